@@ -1,0 +1,95 @@
+// Package keyspace defines keys, spans, routes and the immutable route table.
+package keyspace
+
+import (
+	"bytes"
+	"fmt"
+	"strconv"
+)
+
+// Span is the keys in [Start, End). An empty End is unbounded, so the zero Span holds every key.
+// The byte slices are never modified.
+type Span struct {
+	Start, End []byte
+}
+
+// Contains reports whether key is in s.
+func (s Span) Contains(key []byte) bool {
+	return bytes.Compare(key, s.Start) >= 0 && IsBeforeEnd(key, s.End)
+}
+
+// Covers reports whether every key of other is in s.
+func (s Span) Covers(other Span) bool {
+	return bytes.Compare(s.Start, other.Start) <= 0 && CompareEnds(other.End, s.End) <= 0
+}
+
+// Overlaps reports whether s and other share a key.
+func (s Span) Overlaps(other Span) bool { return !s.Intersect(other).IsEmpty() }
+
+// Intersect returns the keys that are in both s and other. The result may be empty.
+func (s Span) Intersect(other Span) Span {
+	if bytes.Compare(other.Start, s.Start) > 0 {
+		s.Start = other.Start
+	}
+	if CompareEnds(other.End, s.End) < 0 {
+		s.End = other.End
+	}
+	return s
+}
+
+// IsEmpty reports whether s holds no key.
+func (s Span) IsEmpty() bool { return !IsBeforeEnd(s.Start, s.End) }
+
+// Equal reports whether s and other have the same bounds.
+func (s Span) Equal(other Span) bool {
+	return bytes.Equal(s.Start, other.Start) && bytes.Equal(s.End, other.End)
+}
+
+func (s Span) String() string {
+	if len(s.End) == 0 {
+		return fmt.Sprintf("[%q, +inf)", s.Start)
+	}
+	return fmt.Sprintf("[%q, %q)", s.Start, s.End)
+}
+
+// IsBeforeEnd reports whether key precedes the exclusive bound end, which is unbounded if empty.
+func IsBeforeEnd(key, end []byte) bool { return len(end) == 0 || bytes.Compare(key, end) < 0 }
+
+// CompareEnds orders two exclusive bounds. An empty bound follows every other.
+func CompareEnds(a, b []byte) int {
+	if len(a) == 0 || len(b) == 0 {
+		return min(len(b), 1) - min(len(a), 1)
+	}
+	return bytes.Compare(a, b)
+}
+
+// NextKey returns the smallest key that follows key, in new memory.
+func NextKey(key []byte) []byte { return append(key[:len(key):len(key)], 0) }
+
+// PrefixSpan returns the span of the keys that begin with prefix.
+func PrefixSpan(prefix []byte) Span {
+	end := bytes.Clone(prefix)
+	for len(end) > 0 && end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	if len(end) > 0 {
+		end[len(end)-1]++
+	}
+	return Span{Start: prefix, End: end}
+}
+
+// FormatKey returns key as printable text, with Go escapes for control characters, backslashes,
+// quotes and invalid UTF-8. [ParseKey] reverses it.
+func FormatKey(key []byte) string {
+	quoted := strconv.Quote(string(key))
+	return quoted[1 : len(quoted)-1]
+}
+
+// ParseKey decodes the escapes that [FormatKey] writes.
+func ParseKey(text string) ([]byte, error) {
+	key, err := strconv.Unquote(`"` + text + `"`)
+	if err != nil {
+		return nil, fmt.Errorf("key %q has an invalid escape sequence: %w", text, err)
+	}
+	return []byte(key), nil
+}

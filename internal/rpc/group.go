@@ -1,0 +1,137 @@
+package rpc
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	minRetryDelay = 5 * time.Millisecond
+	maxRetryDelay = 100 * time.Millisecond
+)
+
+// Group calls the replicas of one group. It follows leader hints, tries the next replica when one
+// is unavailable, and remembers the one that answered. It is safe for concurrent use.
+type Group struct {
+	client         *Client
+	attemptTimeout time.Duration
+
+	mutex     sync.Mutex
+	addresses []string
+	preferred string
+}
+
+// NewGroup returns a caller of addresses that waits attemptTimeout for each attempt.
+func NewGroup(client *Client, addresses []string, attemptTimeout time.Duration) *Group {
+	group := &Group{client: client, attemptTimeout: attemptTimeout}
+	group.SetAddresses(addresses)
+	return group
+}
+
+// SetAddresses replaces the addresses. The preferred address stays if it is among them.
+func (g *Group) SetAddresses(addresses []string) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.addresses = slices.Clone(addresses)
+	if len(addresses) > 0 && !slices.Contains(addresses, g.preferred) {
+		g.preferred = addresses[0]
+	}
+}
+
+// Prefer makes address the target of the next attempt.
+func (g *Group) Prefer(address string) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.preferred = address
+}
+
+// CallGroup calls method until a replica answers with anything but CodeNotLeader or
+// CodeUnavailable, or until timeout has elapsed. It runs done once, on the client's executor.
+func CallGroup[Request, Response proto.Message](
+	group *Group, method Method[Request, Response], request Request, timeout time.Duration, done func(Response, error),
+) {
+	encoded, err := encodeRequest(method.Name, request)
+	complete := newCompletion(group.client, done)
+	if err != nil {
+		complete(nil, err)
+		return
+	}
+	call := &groupCall{group: group, encoded: encoded, deadline: group.client.platform.Monotonic() + timeout, complete: complete}
+	call.sendAttempt()
+}
+
+// Invoke is the blocking form of [CallGroup], for code that does not run on an executor.
+func Invoke[Request, Response proto.Message](
+	ctx context.Context, group *Group, method Method[Request, Response], request Request, timeout time.Duration,
+) (Response, error) {
+	var result, none Response
+	finished := make(chan error, 1)
+	CallGroup(group, method, request, timeout, func(response Response, err error) {
+		result = response
+		finished <- err
+	})
+	select {
+	case err := <-finished:
+		return result, err
+	case <-ctx.Done():
+		return none, context.Cause(ctx)
+	}
+}
+
+type groupCall struct {
+	group        *Group
+	encoded      []byte
+	deadline     time.Duration
+	complete     completion
+	attemptCount int
+	// cursor indexes the last address tried without a hint, so that a stale hint cannot confine
+	// the attempts to two replicas.
+	cursor int
+}
+
+func (c *groupCall) sendAttempt() {
+	group, client := c.group, c.group.client
+	group.mutex.Lock()
+	address := group.preferred
+	group.mutex.Unlock()
+	c.attemptCount++
+	timeout := max(min(group.attemptTimeout, c.deadline-client.platform.Monotonic()), time.Millisecond)
+	client.send(address, c.encoded, timeout, func(encoded []byte, err error) {
+		if code := GetCode(err); code != CodeNotLeader && code != CodeUnavailable {
+			c.complete(encoded, err)
+			return
+		}
+		delay := c.prepareRetry(address, convertError(err).Leader)
+		if client.platform.Monotonic()+delay >= c.deadline {
+			c.complete(nil, err)
+			return
+		}
+		client.executor.After(delay, c.sendAttempt)
+	})
+}
+
+// prepareRetry selects the address that follows failedAddress, and returns the delay before it.
+func (c *groupCall) prepareRetry(failedAddress, leader string) time.Duration {
+	group := c.group
+	group.mutex.Lock()
+	defer group.mutex.Unlock()
+	if leader != "" && leader != failedAddress {
+		group.preferred = leader
+	} else if group.preferred == failedAddress {
+		for range group.addresses {
+			c.cursor = (c.cursor + 1) % len(group.addresses)
+			if group.preferred = group.addresses[c.cursor]; group.preferred != failedAddress {
+				break
+			}
+		}
+	}
+	if c.attemptCount < len(group.addresses) {
+		return 0
+	}
+	delay := min(minRetryDelay*time.Duration(c.attemptCount), maxRetryDelay)
+	return delay/2 + time.Duration(group.client.platform.Random()%uint64(delay/2))
+}

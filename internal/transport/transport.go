@@ -1,0 +1,97 @@
+// Package transport carries frames between processes.
+//
+// A connection delivers a prefix of the frames sent on it, in order and at most once. A silent peer
+// is not detected here: each protocol has its own timeouts. Frames on different connections are
+// independent, so latency-sensitive traffic gets a connection of its own.
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"io"
+)
+
+// MaxFrameSize is the largest payload between nodes, and from a node to a client.
+const MaxFrameSize = 64 << 20
+
+// MaxClientFrameSize is the largest payload that a node accepts from a client.
+const MaxClientFrameSize = 4 << 20
+
+// MaxQueuedBytes is the send backlog at which a connection is closed.
+const MaxQueuedBytes = 2 * MaxFrameSize
+
+// Kind selects the protocol of a frame.
+type Kind uint8
+
+// The frame kinds. Their values are part of the wire format.
+const (
+	KindData Kind = 1 // Client operations and their results (package wire).
+	KindRaft Kind = 2 // Replication messages.
+	KindCall Kind = 3 // Calls and replies (package rpc).
+)
+
+// Role is what a peer's credential permits. Each role includes the lower ones.
+type Role uint8
+
+// The roles. Their values are part of the wire format.
+const (
+	RoleRead Role = iota + 1
+	RoleWrite
+	RoleAdmin
+	RoleNode
+)
+
+func (r Role) String() string {
+	if r < RoleRead || r > RoleNode {
+		return fmt.Sprintf("role(%d)", uint8(r))
+	}
+	return [...]string{"read", "write", "admin", "node"}[r-RoleRead]
+}
+
+// Errors passed to [Handler.HandleClose].
+var (
+	// ErrNotConnected wraps each error that ended a connection before any frame was sent.
+	ErrNotConnected = errors.New("not connected")
+	// ErrRejected wraps handshake failures that a retry cannot fix: another cluster, another
+	// protocol version or an invalid credential.
+	ErrRejected = errors.New("connection rejected")
+	// ErrClosed reports a local Close.
+	ErrClosed = errors.New("connection closed")
+)
+
+// Network opens and accepts connections for one process.
+type Network interface {
+	// Dial returns at once. Frames are queued until the connection is established; a failure is
+	// reported to handler. Nothing reconnects by itself.
+	Dial(address string, handler Handler) Conn
+	// Listen accepts connections until the result is closed, which also closes them.
+	Listen(address string, handler Handler) (io.Closer, error)
+	// SetClusterID makes handshakes fail with peers that have another non-zero ID.
+	SetClusterID(id uint64)
+}
+
+// Conn is one connection. Its methods are safe for concurrent use, never block, and never call
+// the handler before they return. Conn values are comparable.
+type Conn interface {
+	// Send copies and queues one frame. It returns false if the connection is closed.
+	Send(kind Kind, payload []byte) bool
+	// QueuedBytes returns the size of the frames not yet passed to the operating system.
+	QueuedBytes() int
+	// SetReceiving stops or resumes the delivery of frames, as backpressure on the peer.
+	SetReceiving(enabled bool)
+	// PeerRole returns the peer's authenticated role. It is valid from the first frame on.
+	PeerRole() Role
+	// PeerAddress returns the peer's address, for messages.
+	PeerAddress() string
+	// Close discards unsent frames and closes the connection.
+	Close()
+}
+
+// Handler receives the events of connections. Calls for one connection never overlap; calls for
+// different connections are concurrent.
+type Handler interface {
+	// HandleFrame processes one frame. payload is valid only until it returns. An error closes conn.
+	HandleFrame(conn Conn, kind Kind, payload []byte) error
+	// HandleClose is called exactly once per connection, after its last HandleFrame.
+	HandleClose(conn Conn, cause error)
+}
