@@ -1,0 +1,191 @@
+package transport
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A frame is a little-endian 32-bit payload size, the kind and the payload.
+const frameHeaderSize = 5
+
+// Buffers start small, because a node has thousands of nearly idle connections, and grow with the
+// traffic. One that has outgrown maxRetainedBufferSize is released once it is empty.
+const (
+	minReadBufferSize     = 2 << 10
+	maxReadAheadSize      = 256 << 10
+	maxRetainedBufferSize = 4 << 20
+)
+
+// tcpConn has one goroutine that reads. Another writes while there are frames to send, so that
+// the frames sent during one system call share the next.
+type tcpConn struct {
+	network     *TCP
+	peerAddress string
+	lifetime    context.Context
+	cancel      context.CancelCauseFunc
+	// stream and peerRole are set before the first frame is read or written.
+	stream   net.Conn
+	peerRole Role
+
+	queuedBytes atomic.Int64
+	// resumed is non-nil while delivery is stopped, and is closed when it resumes.
+	resumed atomic.Pointer[chan struct{}]
+
+	mutex   sync.Mutex
+	pending []byte
+	writing bool   // A goroutine will write pending. True until the handshake ends.
+	spare   []byte // Owned by the writing goroutine.
+}
+
+func newTCPConn(network *TCP, peerAddress string) *tcpConn {
+	conn := &tcpConn{network: network, peerAddress: peerAddress, writing: true}
+	conn.lifetime, conn.cancel = context.WithCancelCause(context.Background())
+	return conn
+}
+
+func (c *tcpConn) establish(socket net.Conn, dialed bool) (err error) {
+	context.AfterFunc(c.lifetime, func() { _ = socket.Close() })
+	c.stream, c.peerRole, err = c.network.shakeHands(socket, dialed)
+	return err
+}
+
+func (c *tcpConn) serve(handler Handler) {
+	go c.writeFrames()
+	c.cancel(c.readFrames(handler))
+	handler.HandleClose(c, context.Cause(c.lifetime))
+}
+
+func (c *tcpConn) PeerRole() Role      { return c.peerRole }
+func (c *tcpConn) PeerAddress() string { return c.peerAddress }
+func (c *tcpConn) QueuedBytes() int    { return int(c.queuedBytes.Load()) }
+func (c *tcpConn) Close()              { c.cancel(ErrClosed) }
+
+func (c *tcpConn) SetReceiving(enabled bool) {
+	if !enabled {
+		c.resumed.CompareAndSwap(nil, new(make(chan struct{})))
+	} else if resumed := c.resumed.Swap(nil); resumed != nil {
+		close(*resumed)
+	}
+}
+
+func (c *tcpConn) Send(kind Kind, payload []byte) bool {
+	if c.lifetime.Err() != nil {
+		return false
+	}
+	if queued := c.queuedBytes.Add(int64(frameHeaderSize + len(payload))); queued > MaxQueuedBytes {
+		c.cancel(fmt.Errorf("the send queue has %d bytes, the limit is %d", queued, MaxQueuedBytes))
+		return false
+	}
+	c.mutex.Lock()
+	c.pending = append(binary.LittleEndian.AppendUint32(c.pending, uint32(len(payload))), byte(kind))
+	c.pending = append(c.pending, payload...)
+	wasWriting := c.writing
+	c.writing = true
+	c.mutex.Unlock()
+	if !wasWriting {
+		go c.writeFrames()
+	}
+	return true
+}
+
+func (c *tcpConn) writeFrames() {
+	for {
+		c.waitWhileIsolated()
+		c.mutex.Lock()
+		frames := c.pending
+		if len(frames) == 0 {
+			c.writing = false
+			c.mutex.Unlock()
+			return
+		}
+		c.pending = c.spare
+		c.mutex.Unlock()
+		_ = c.stream.SetWriteDeadline(time.Now().Add(writeTimeout)) // Write reports a closed socket.
+		if _, err := c.stream.Write(frames); err != nil {
+			c.cancel(err)
+			return
+		}
+		c.queuedBytes.Add(-int64(len(frames)))
+		if c.spare = frames[:0]; cap(frames) > maxRetainedBufferSize {
+			c.spare = nil
+		}
+	}
+}
+
+// readFrames delivers frames until the connection fails.
+func (c *tcpConn) readFrames(handler Handler) error {
+	buffer := make([]byte, 0, minReadBufferSize)
+	for {
+		if c.peerRole != RoleNode {
+			_ = c.stream.SetReadDeadline(time.Now().Add(idleTimeout)) // Read reports a closed socket.
+		}
+		readSize, readError := c.stream.Read(buffer[len(buffer):cap(buffer)])
+		buffer = buffer[:len(buffer)+readSize]
+		rest, err := c.deliverFrames(handler, buffer)
+		if err != nil {
+			return err
+		}
+		if readError != nil {
+			return readError
+		}
+		// Growth follows the bytes received, never the size that a header announces.
+		capacity := cap(buffer)
+		switch {
+		case len(rest) == capacity || len(buffer) == capacity && capacity < maxReadAheadSize:
+			buffer = append(make([]byte, 0, 2*capacity), rest...)
+		case len(rest) == 0 && capacity > maxRetainedBufferSize:
+			buffer = make([]byte, 0, maxReadAheadSize)
+		case len(rest) < len(buffer):
+			buffer = append(buffer[:0], rest...)
+		}
+	}
+}
+
+// deliverFrames passes the complete frames in data to handler, and returns the remaining bytes.
+func (c *tcpConn) deliverFrames(handler Handler, data []byte) ([]byte, error) {
+	limit := uint32(MaxClientFrameSize)
+	if c.peerRole == RoleNode {
+		limit = MaxFrameSize
+	}
+	for len(data) >= frameHeaderSize {
+		size := binary.LittleEndian.Uint32(data)
+		if size > limit {
+			return nil, fmt.Errorf("the frame has %d bytes, the limit is %d", size, limit)
+		}
+		end := frameHeaderSize + int(size)
+		if end > len(data) {
+			break
+		}
+		c.waitWhileIsolated()
+		c.waitForSignal(c.resumed.Load())
+		if err := c.lifetime.Err(); err != nil {
+			return nil, err
+		}
+		if err := handler.HandleFrame(c, Kind(data[frameHeaderSize-1]), data[frameHeaderSize:end:end]); err != nil {
+			return nil, err
+		}
+		data = data[end:]
+	}
+	return data, nil
+}
+
+func (c *tcpConn) waitWhileIsolated() {
+	if c.peerRole == RoleNode {
+		c.waitForSignal(c.network.healed.Load())
+	}
+}
+
+// waitForSignal blocks until signal, if there is one, or the connection is closed.
+func (c *tcpConn) waitForSignal(signal *chan struct{}) {
+	if signal != nil {
+		select {
+		case <-*signal:
+		case <-c.lifetime.Done():
+		}
+	}
+}
