@@ -1,0 +1,176 @@
+// Package admission decides which operations a group leader accepts.
+//
+// It bounds the work in flight by delay: to what the leader has recently completed within
+// [TargetDelay]. The excess is shed from the routes with the highest offered load first, so that
+// the other routes of an overloaded group keep their latency.
+//
+// The package performs no I/O and reads no clock. A [Controller] is not safe for concurrent use.
+package admission
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+)
+
+const (
+	// TargetDelay is the queueing delay of admitted work under overload.
+	TargetDelay = 25 * time.Millisecond
+	// RetryAfter is how long a client holds back a shed operation.
+	RetryAfter = 5 * time.Millisecond
+
+	// rankInterval is the period at which routes are ranked. Each ranking halves the load history.
+	rankInterval = 20 * time.Millisecond
+	// protectedShare is the fraction of the admitted load that protected routes may take together.
+	protectedShare = 0.8
+	// burstDuration is the depth of the token bucket of Config.CapacityLimit.
+	burstDuration = 50 * time.Millisecond
+)
+
+// Cost is an amount of work. It is also an upper estimate of the work's memory in bytes.
+type Cost int64
+
+// operationCost is the cost of an operation apart from its bytes.
+const operationCost Cost = 256
+
+// GetCost returns the cost of operationCount operations that have size bytes together.
+func GetCost(operationCount, size int) Cost { return Cost(operationCount)*operationCost + Cost(size) }
+
+// Class selects a queue. Each class has its own limit, so a slow disk does not shed reads.
+type Class uint8
+
+// The classes.
+const (
+	Writes Class = iota
+	Reads
+	classCount
+)
+
+// Config holds the fixed limits of a [Controller].
+type Config struct {
+	// MaxCost bounds the work in flight per class, whatever its delay.
+	MaxCost Cost
+	// CapacityLimit is an artificial limit in operations per second; 0 is none.
+	CapacityLimit int
+}
+
+// Route is the admission state of one route. It is valid until the next [Controller.Advance].
+type Route struct {
+	id      keyspace.RouteID
+	offered Cost // Decays by half per rankInterval.
+	// hot routes are refused at a queue's limit; the others may use its reserve.
+	hot bool
+}
+
+// Offer counts load that was not sent, because its client is holding it back.
+func (r *Route) Offer(cost Cost) { r.offered += cost }
+
+// Controller admits or sheds the operations of one leader.
+type Controller struct {
+	queues [classCount]queue
+
+	routes   map[keyspace.RouteID]*Route
+	ranking  []*Route // The values of routes.
+	admitted Cost     // Decays like Route.offered.
+	rankTime time.Duration
+
+	capacityLimit float64
+	tokens        float64
+	refillTime    time.Duration
+}
+
+// New returns a controller with nothing in flight.
+func New(config Config) *Controller {
+	controller := &Controller{routes: map[keyspace.RouteID]*Route{}, capacityLimit: float64(config.CapacityLimit)}
+	controller.tokens = controller.getBurst()
+	for class := range controller.queues {
+		controller.queues[class] = newQueue(config.MaxCost)
+	}
+	return controller
+}
+
+func (c *Controller) getBurst() float64 { return max(c.capacityLimit*burstDuration.Seconds(), 1) }
+
+// Advance sets the monotonic time. The caller calls it once before each batch of operations.
+func (c *Controller) Advance(now time.Duration) {
+	if c.capacityLimit != 0 && now > c.refillTime {
+		c.tokens = min(c.tokens+c.capacityLimit*(now-c.refillTime).Seconds(), c.getBurst())
+		c.refillTime = now
+	}
+	if elapsed := now - c.rankTime; elapsed >= rankInterval {
+		c.rankTime = now
+		c.rankRoutes(uint(min(elapsed/rankInterval, 63)))
+	}
+}
+
+// rankRoutes protects the coldest routes that fit in protectedShare of the admitted load, then
+// halves the history halvingCount times and forgets idle routes.
+func (c *Controller) rankRoutes(halvingCount uint) {
+	slices.SortFunc(c.ranking, func(a, b *Route) int {
+		return cmp.Or(cmp.Compare(a.offered, b.offered), cmp.Compare(a.id, b.id))
+	})
+	remaining := Cost(protectedShare * float64(c.admitted))
+	for _, route := range c.ranking {
+		remaining -= route.offered
+		route.hot = remaining < 0
+		if route.offered >>= halvingCount; route.offered == 0 {
+			delete(c.routes, route.id)
+		}
+	}
+	c.ranking = slices.DeleteFunc(c.ranking, func(route *Route) bool { return route.offered == 0 })
+	c.admitted >>= halvingCount
+}
+
+// GetRoute returns the state of route id.
+func (c *Controller) GetRoute(id keyspace.RouteID) *Route {
+	route := c.routes[id]
+	if route == nil {
+		route = &Route{id: id}
+		c.routes[id], c.ranking = route, append(c.ranking, route)
+	}
+	return route
+}
+
+// Admit reports whether operationCount operations on route may proceed. If so, their cost is in
+// flight until the caller passes it to Complete or Cancel.
+func (c *Controller) Admit(route *Route, class Class, operationCount int, cost Cost) bool {
+	route.offered += cost
+	queue := &c.queues[class]
+	limit := queue.limit
+	if !route.hot {
+		limit += limit / 2
+	}
+	if queue.inFlight >= limit || (c.capacityLimit != 0 && !c.takeTokens(route, operationCount)) {
+		return false
+	}
+	queue.inFlight += cost
+	c.admitted += cost
+	return true
+}
+
+// takeTokens charges the token bucket. A protected route may borrow one burst.
+func (c *Controller) takeTokens(route *Route, operationCount int) bool {
+	if c.tokens <= 0 && (route.hot || c.tokens <= -c.getBurst()) {
+		return false
+	}
+	c.tokens -= float64(operationCount)
+	return true
+}
+
+// InFlight returns the admitted cost of class that is neither complete nor cancelled.
+func (c *Controller) InFlight(class Class) Cost { return c.queues[class].inFlight }
+
+// Limit returns the cost in flight at which class sheds the load of hot routes.
+func (c *Controller) Limit(class Class) Cost { return c.queues[class].limit }
+
+// Complete releases a batch of cost that was answered latency after its admission. backlog is the
+// value of InFlight after that admission.
+func (c *Controller) Complete(class Class, cost, backlog Cost, latency time.Duration) {
+	c.queues[class].inFlight -= cost
+	c.queues[class].adaptLimit(cost, backlog, latency)
+}
+
+// Cancel releases cost that was not executed.
+func (c *Controller) Cancel(class Class, cost Cost) { c.queues[class].inFlight -= cost }

@@ -1,0 +1,45 @@
+package admission
+
+import "time"
+
+const (
+	// minLimit keeps batches large enough to amortize a log write and a round trip.
+	minLimit = 256 * operationCost
+	// initialLimit lets a new leader take over a saturated group's load before its first sample.
+	initialLimit = 8192 * operationCost
+)
+
+// queue is the work in flight of one class, and the estimator of its limit.
+//
+// A batch that was answered latency after it joined a backlog shows a service rate of at least
+// backlog/latency. The limit follows that rate times the permitted latency.
+type queue struct {
+	inFlight Cost
+	limit    Cost
+	maxLimit Cost
+	// baseLatency is the latency without queueing: round trips and log writes. Only batches with a
+	// backlog near minLimit raise it, so a standing queue never counts as base latency.
+	baseLatency time.Duration
+}
+
+func newQueue(maxCost Cost) queue {
+	maxLimit := max(maxCost*2/3, minLimit) // The reserve for protected routes is half the limit.
+	return queue{limit: min(initialLimit, maxLimit), maxLimit: maxLimit}
+}
+
+func (q *queue) adaptLimit(cost, backlog Cost, latency time.Duration) {
+	if latency < q.baseLatency {
+		q.baseLatency = latency
+	} else if backlog <= 2*minLimit {
+		q.baseLatency += (latency - q.baseLatency) / 16
+	}
+	permitted := q.baseLatency + TargetDelay
+	estimate := min(float64(backlog)*float64(permitted)/float64(max(latency, time.Microsecond)), float64(q.maxLimit))
+	// A low estimate from a short or fast queue reflects the offered load, not the capacity.
+	if Cost(estimate) < q.limit && (latency <= permitted || backlog < q.limit/2) {
+		return
+	}
+	// The weights of one backlog's batches add up to 1/4, however finely it is batched.
+	weight := float64(cost) / float64(max(backlog, cost, 1)) / 4
+	q.limit = max(q.limit+Cost(weight*(estimate-float64(q.limit))), minLimit)
+}
