@@ -1,0 +1,40 @@
+package dispatch
+
+import "errors"
+
+// Every [Error] matches exactly one of these two with errors.Is.
+var (
+	// ErrNotApplied reports that no attempt of the operation changed anything, and that none will.
+	ErrNotApplied = errors.New("not applied")
+	// ErrUnknownOutcome reports that a write may have applied, or may still apply, at most once.
+	ErrUnknownOutcome = errors.New("outcome unknown")
+)
+
+// The causes of an [Error], besides wire.ErrInvalidOperation.
+var (
+	ErrTimeout          = errors.New("timed out")
+	ErrOverloaded       = errors.New("overloaded")
+	ErrDiskFull         = errors.New("the group refuses writes until it has disk space")
+	ErrPermissionDenied = errors.New("permission denied")
+	ErrResultExpired    = errors.New("the group no longer stores the result of the write")
+	ErrClosed           = errors.New("the client is closed")
+)
+
+// Error is the failure of an operation.
+type Error struct {
+	Cause error
+	// Unknown is set if a write has an attempt that no server refused.
+	Unknown bool
+}
+
+func (e *Error) Error() string { return e.getOutcome().Error() + ": " + e.Cause.Error() }
+
+// Unwrap returns the outcome and the cause.
+func (e *Error) Unwrap() []error { return []error{e.getOutcome(), e.Cause} }
+
+func (e *Error) getOutcome() error {
+	if e.Unknown {
+		return ErrUnknownOutcome
+	}
+	return ErrNotApplied
+}
