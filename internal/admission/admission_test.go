@@ -118,6 +118,7 @@ func TestHeldBackLoadRanksRoute(t *testing.T) {
 
 func TestLongRoundTripIsNotMistakenForQueueing(t *testing.T) {
 	server := newServer(100, 80*time.Millisecond, Config{})
+	require.Empty(t, server.run(1).shed)
 	for range 5 {
 		server.run(500)
 	}

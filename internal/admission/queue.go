@@ -28,10 +28,12 @@ func newQueue(maxCost Cost) queue {
 }
 
 func (q *queue) adaptLimit(cost, backlog Cost, latency time.Duration) {
+	// The shares of one backlog's batches add up to 1, however finely it is batched.
+	share := float64(cost) / float64(max(backlog, cost, 1))
 	if latency < q.baseLatency {
 		q.baseLatency = latency
 	} else if backlog <= 2*minLimit {
-		q.baseLatency += (latency - q.baseLatency) / 16
+		q.baseLatency += time.Duration(share * float64(latency-q.baseLatency) / 4)
 	}
 	permitted := q.baseLatency + TargetDelay
 	estimate := min(float64(backlog)*float64(permitted)/float64(max(latency, time.Microsecond)), float64(q.maxLimit))
@@ -39,7 +41,5 @@ func (q *queue) adaptLimit(cost, backlog Cost, latency time.Duration) {
 	if Cost(estimate) < q.limit && (latency <= permitted || backlog < q.limit/2) {
 		return
 	}
-	// The weights of one backlog's batches add up to 1/4, however finely it is batched.
-	weight := float64(cost) / float64(max(backlog, cost, 1)) / 4
-	q.limit = max(q.limit+Cost(weight*(estimate-float64(q.limit))), minLimit)
+	q.limit = max(q.limit+Cost(share/4*(estimate-float64(q.limit))), minLimit)
 }
