@@ -1,0 +1,55 @@
+// Package handoff moves spans between groups: the target's leader drives each handoff, and the
+// source answers its calls.
+//
+// Ownership moves first and data follows, so the pause of a span does not depend on its size. All
+// progress is in the two groups' logs (package ownership): any new leader resumes from there, and
+// a prepared handoff finishes without the catalog. Nothing in this package is needed for safety.
+package handoff
+
+import (
+	"log/slog"
+
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/platform"
+	"github.com/hollowbrook/hollowbrook/internal/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/transport"
+	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
+)
+
+// Replica is the local replica of a storage group. Its methods must be safe for concurrent use.
+type Replica interface {
+	// Ownership returns the applied state.
+	Ownership() *ownership.State
+	// GetLeader reports whether this replica leads its group, or else the leader's address if known.
+	GetLeader() (isLeader bool, address string)
+	// Propose appends command to the log, ahead of queued client operations. It calls done exactly
+	// once, on any executor: with an error, or after Ownership reflects command. releaseRecord is set
+	// if the command's effect was [ownership.ActionRelease].
+	Propose(command *pb.OwnershipCommand, done func(releaseRecord []byte, err error))
+	// Export reads about maxBytes from the start of interval, a part of the span that the replica has
+	// released at generation. It runs on a worker pool and may block on the disk.
+	Export(generation keyspace.Generation, interval keyspace.Span, cursor []byte, maxBytes int) (Chunk, error)
+}
+
+// Chunk is the result of [Replica.Export].
+type Chunk struct {
+	// Covered is a non-empty prefix of the interval, unless Cursor is set.
+	Covered keyspace.Span
+	// Cursor is set if Data holds only a part of what belongs to the interval's first key.
+	Cursor []byte
+	Data   []byte
+}
+
+// Config is the environment of a [Service].
+type Config struct {
+	Platform platform.Platform
+	Network  transport.Network
+	// Server receives the source's methods.
+	Server  *rpc.Server
+	Replica Replica
+	Logger  *slog.Logger
+	// RequestReport is called, on the service's executor, when the catalog should get a report
+	// without waiting for the next window.
+	RequestReport func()
+}
