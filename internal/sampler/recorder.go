@@ -1,0 +1,116 @@
+package sampler
+
+import (
+	"math"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/wire"
+)
+
+// The cost model. A put of a 128-byte value under a 24-byte key costs 1.
+const (
+	writeCost      = 0.75
+	readCost       = 0.35
+	scanCost       = 1.5
+	scannedKeyCost = 0.1
+	costPerByte    = 0.25 / 152
+)
+
+// EstimateCost returns the cost of an operation. size is the value size of a write, or the limit of a scan.
+func EstimateCost(opcode wire.Opcode, keySize, size int) float64 {
+	switch opcode {
+	case wire.OpGet:
+		return readCost + costPerByte*float64(keySize)
+	case wire.OpScan:
+		return scanCost + scannedKeyCost*float64(size)
+	default:
+		return writeCost + costPerByte*float64(keySize+size)
+	}
+}
+
+// Recorder counts the operations of one request frame. It belongs to one goroutine, and takes the
+// sampler's lock only for a sampled operation and in Finish.
+type Recorder struct {
+	sampler *Sampler
+	// gap is the cost until the next sample. Gaps are exponential, so a frame needs no state from
+	// the previous one.
+	gap, stride   float64
+	offered, shed float64
+}
+
+// StartFrame returns a recorder for one request frame.
+func (s *Sampler) StartFrame() Recorder {
+	stride := math.Float64frombits(s.strideBits.Load())
+	return Recorder{sampler: s, stride: stride, gap: stride * s.drawExponential()}
+}
+
+// Record counts operation as offered load, unless it has FlagCounted, and returns its cost in
+// either case. Call it for admitted and for shed operations, not for redirected ones.
+func (r *Recorder) Record(operation *wire.Operation) (cost float64) {
+	size := len(operation.Value)
+	if operation.Opcode == wire.OpScan {
+		size = int(operation.Limit)
+	}
+	cost = EstimateCost(operation.Opcode, len(operation.Key), size)
+	if operation.Flags&wire.FlagCounted == 0 {
+		r.add(operation.Opcode, operation.Key, size, cost)
+	}
+	return cost
+}
+
+// RecordHeldBack counts operations that a client has not sent.
+func (r *Recorder) RecordHeldBack(held *wire.HeldBack) {
+	cost := EstimateCost(held.Opcode, len(held.Key), int(held.Size)) * float64(held.Count)
+	r.add(held.Opcode, held.Key, int(held.Size), cost)
+}
+
+// RecordShed notes that recorded operations of the given cost were refused for overload.
+func (r *Recorder) RecordShed(cost float64) { r.shed += cost }
+
+func (r *Recorder) add(opcode wire.Opcode, key []byte, size int, cost float64) {
+	r.offered += cost
+	if r.gap -= cost; r.gap < 0 {
+		r.takeSample(opcode, key, size)
+	}
+}
+
+// takeSample stores a sample whose weight is one stride plus the operation's cost beyond the
+// sampling point. The expected weight of every operation then equals its cost.
+func (r *Recorder) takeSample(opcode wire.Opcode, key []byte, size int) {
+	taken := sample{key: string(key), weight: r.stride - r.gap}
+	if opcode == wire.OpScan {
+		taken.scanLimit = uint32(size)
+	}
+	r.stride = r.sampler.addSample(taken)
+	r.gap = r.stride * r.sampler.drawExponential()
+}
+
+// Finish adds the frame's totals to the open window.
+func (r *Recorder) Finish() {
+	s := r.sampler
+	s.mutex.Lock()
+	s.counters.offered += r.offered
+	s.counters.shed += r.shed
+	s.counters.frameCount++
+	s.mutex.Unlock()
+}
+
+// RecordServed counts a batch (a log entry's writes, or a frame's reads) that was answered. cost
+// is the sum of Record's results, and latency the time since its first operation arrived.
+func (s *Sampler) RecordServed(cost float64, latency time.Duration) {
+	s.mutex.Lock()
+	s.counters.served += cost
+	s.counters.latencySum += cost * latency.Seconds()
+	s.counters.batchCount++
+	s.mutex.Unlock()
+}
+
+// drawUniform returns a value in (0, 1) from a lock-free SplitMix64 sequence.
+func (s *Sampler) drawUniform() float64 {
+	state := s.randomState.Add(0x9e3779b97f4a7c15)
+	state = (state ^ state>>30) * 0xbf58476d1ce4e5b9
+	state = (state ^ state>>27) * 0x94d049bb133111eb
+	return (float64((state^state>>31)>>12) + 0.5) / (1 << 52)
+}
+
+func (s *Sampler) drawExponential() float64 { return -math.Log(s.drawUniform()) }
