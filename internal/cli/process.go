@@ -1,0 +1,122 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/spf13/cobra"
+
+	"github.com/hollowbrook/hollowbrook/internal/monitor"
+	"github.com/hollowbrook/hollowbrook/internal/security"
+	"github.com/hollowbrook/hollowbrook/internal/version"
+)
+
+const shutdownTimeout = 10 * time.Second
+
+// processFlags are the settings of every long-running process.
+type processFlags struct {
+	listenAddress, httpAddress, endpoints, credentialsFile, logLevel string
+	insecure                                                         bool
+}
+
+// process is what a long-running process gets from processFlags.
+type process struct {
+	*processFlags
+	endpointList []string
+	credentials  *security.Credentials // Nil if security is off.
+	logger       *slog.Logger
+	registry     *prometheus.Registry
+}
+
+// service is a running catalog node, storage node or gateway.
+type service interface {
+	Ready() bool
+	Shutdown(done func())
+}
+
+func addProcessFlags(command *cobra.Command, defaultListenAddress string) *processFlags {
+	process, flags := &processFlags{}, command.Flags()
+	flags.String("config", "", "YAML `file` of settings, named as these flags; HOLLOWBROOK_* variables and flags override it")
+	flags.StringVar(&process.listenAddress, "listen", defaultListenAddress, "`address` to serve on")
+	flags.StringVar(&process.httpAddress, "http", "", "`address` of metrics, health checks and profiles (default none)")
+	flags.StringVar(&process.endpoints, "endpoints", "127.0.0.1:7000", "catalog nodes as `HOST:PORT,...`")
+	flags.StringVar(&process.credentialsFile, "credentials", "", "credentials `file` from \"hollowbrook cert\"")
+	flags.BoolVar(&process.insecure, "insecure", false, "listen on other addresses than loopback without credentials")
+	flags.StringVar(&process.logLevel, "log-level", "info", "debug, info, warn or error")
+	return process
+}
+
+// prepareProcess applies the environment and the settings file to all of command's flags, loads
+// the credentials and checks the listen addresses.
+func (f *processFlags) prepareProcess(command *cobra.Command) (*process, error) {
+	err := applySettings(command.Flags())
+	if err != nil {
+		return nil, err
+	}
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(f.logLevel)); err != nil {
+		return nil, fmt.Errorf("--log-level: %w", err)
+	}
+	prepared := &process{
+		processFlags: f, registry: monitor.NewRegistry(),
+		logger: slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level})),
+	}
+	if prepared.endpointList, err = parseEndpoints(f.endpoints); err != nil {
+		return nil, err
+	}
+	if prepared.credentials, err = security.Load(f.credentialsFile); err != nil {
+		return nil, err
+	}
+	if prepared.credentials != nil && !prepared.credentials.HasPasswords() {
+		return nil, fmt.Errorf("%s is a client's credentials file: pass node.pem to a node or catalog, and %s to a gateway", f.credentialsFile, security.GatewayFile)
+	}
+	if f.httpAddress != "" {
+		if err := prepared.credentials.CheckListenAddress(f.httpAddress, f.insecure); err != nil {
+			return nil, err
+		}
+	}
+	return prepared, prepared.credentials.CheckListenAddress(f.listenAddress, f.insecure)
+}
+
+// serveUntilDone serves HTTP until ctx ends, then shuts running down. dashboard may be nil.
+func (p *process) serveUntilDone(ctx context.Context, running service, dashboard http.Handler) error {
+	if p.httpAddress != "" {
+		server, err := monitor.Start(monitor.Config{
+			Address: p.httpAddress, Credentials: p.credentials, Gatherer: p.registry,
+			IsReady: running.Ready, Dashboard: dashboard, Logger: p.logger,
+		})
+		if err != nil {
+			return errors.Join(explainStartError(err), shutDown(running))
+		}
+		defer func() { _ = server.Close() }()
+	}
+	p.logger.Info("started", "version", version.Number, "listen", p.listenAddress, "http", p.httpAddress, "tls", p.credentials != nil)
+	<-ctx.Done()
+	p.logger.Info("shutting down")
+	return shutDown(running)
+}
+
+func shutDown(running service) error {
+	done := make(chan struct{})
+	running.Shutdown(func() { close(done) })
+	select {
+	case <-done:
+		return nil
+	case <-time.After(shutdownTimeout):
+		return fmt.Errorf("shutdown did not finish within %s; acknowledged data is safe", shutdownTimeout)
+	}
+}
+
+// explainStartError adds the next step to a process's failure to start.
+func explainStartError(err error) error {
+	if errors.Is(err, syscall.EADDRINUSE) {
+		return fmt.Errorf("%w; stop the program that uses the port, or choose another with --listen or --http", err)
+	}
+	return err
+}

@@ -1,0 +1,114 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/signal"
+	"runtime"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"github.com/hollowbrook/hollowbrook/internal/node"
+	"github.com/hollowbrook/hollowbrook/internal/platform"
+	"github.com/hollowbrook/hollowbrook/internal/transport"
+	"github.com/hollowbrook/hollowbrook/internal/version"
+)
+
+// replicaFlags are the settings that storage and catalog nodes share.
+type replicaFlags struct {
+	*processFlags
+	name, directory, advertiseAddress, host, zone string
+	faultSignals                                  bool
+}
+
+func addReplicaFlags(command *cobra.Command, defaultListenAddress string) *replicaFlags {
+	replica, flags := &replicaFlags{processFlags: addProcessFlags(command, defaultListenAddress)}, command.Flags()
+	flags.StringVar(&replica.directory, "data-dir", "", "`directory` of this process's data (required)")
+	flags.StringVar(&replica.name, "name", "", "unique name in the cluster (default the advertised address)")
+	flags.StringVar(&replica.advertiseAddress, "advertise", "", "`address` that other processes use (default --listen)")
+	flags.StringVar(&replica.host, "host", "", "the machine; a group's replicas never share one (default the host name)")
+	flags.StringVar(&replica.zone, "zone", "", "the availability zone; a group's replicas are spread over zones")
+	flags.BoolVar(&replica.faultSignals, "fault-signals", false, "for fault tests: SIGUSR1 cuts the process off from other nodes, SIGUSR2 reconnects it")
+	return replica
+}
+
+// prepareReplica completes the settings and creates the process's network.
+func (f *replicaFlags) prepareReplica(command *cobra.Command) (*process, *transport.TCP, error) {
+	prepared, err := f.prepareProcess(command)
+	if err != nil {
+		return nil, nil, err
+	}
+	f.advertiseAddress = cmp.Or(f.advertiseAddress, f.listenAddress)
+	f.name = cmp.Or(f.name, f.advertiseAddress)
+	host, _, err := net.SplitHostPort(f.advertiseAddress)
+	switch {
+	case f.directory == "":
+		return nil, nil, errors.New("--data-dir is required")
+	case err != nil || host == "" || net.ParseIP(host).IsUnspecified():
+		return nil, nil, fmt.Errorf("other processes cannot reach the address %q: pass --advertise HOST:PORT", f.advertiseAddress)
+	case prepared.credentials != nil && prepared.credentials.Role() != transport.RoleNode:
+		return nil, nil, fmt.Errorf("%s has role %s: pass node.pem", f.credentialsFile, prepared.credentials.Role())
+	}
+	if f.host == "" {
+		if f.host, err = os.Hostname(); err != nil {
+			return nil, nil, err
+		}
+	}
+	network := prepared.credentials.NewNetwork(transport.RoleNode)
+	if f.faultSignals {
+		isolateOnSignal(network)
+	}
+	return prepared, network, nil
+}
+
+func isolateOnSignal(network *transport.TCP) {
+	signals := make(chan os.Signal, 2)
+	signal.Notify(signals, syscall.SIGUSR1, syscall.SIGUSR2)
+	go func() {
+		for received := range signals {
+			network.SetIsolated(received == syscall.SIGUSR1)
+		}
+	}()
+}
+
+func newNodeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "node", Short: "Run a storage node, or manage one", Args: cobra.NoArgs,
+		Example: "  hollowbrook node --data-dir /var/lib/hollowbrook --listen 0.0.0.0:7200 --advertise store-1:7200 \\\n" +
+			"    --zone a --endpoints catalog-1:7000,catalog-2:7000,catalog-3:7000 --credentials node.pem",
+	}
+	flags := addReplicaFlags(command, "127.0.0.1:7200")
+	memoryMiB := command.Flags().Int64("memory-mib", node.DefaultMemoryBudget>>20, "memory budget in MiB")
+	capacityLimit := command.Flags().Int("capacity-limit", 0, "artificial limit in operations per second, for tests and demonstrations")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		prepared, network, err := flags.prepareReplica(command)
+		if err != nil {
+			return err
+		}
+		tuneNodeRuntime(*memoryMiB << 20)
+		running, err := node.Start(node.Config{
+			Platform: platform.New(), Network: network, FS: vfs.Default, Directory: flags.directory, Name: flags.name,
+			ListenAddress: flags.listenAddress, AdvertiseAddress: flags.advertiseAddress, Host: flags.host, Zone: flags.zone,
+			Endpoints: prepared.endpointList, Version: version.Number, Logger: prepared.logger, Registerer: prepared.registry,
+			MemoryBudget: *memoryMiB << 20, CapacityLimit: *capacityLimit,
+		})
+		if err != nil {
+			return explainStartError(err)
+		}
+		return prepared.serveUntilDone(command.Context(), running, nil)
+	}
+	return command
+}
+
+// tuneNodeRuntime configures the Go runtime of a storage node.
+func tuneNodeRuntime(memoryBudget int64) {
+	// A goroutine in fdatasync keeps its processor until the runtime retakes it, so one is too few.
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), 2))
+	debug.SetMemoryLimit(memoryBudget * 7 / 8)
+}

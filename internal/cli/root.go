@@ -1,0 +1,108 @@
+// Package cli is the command line of the hollowbrook binary, one file per command family.
+//
+// Results go to stdout, and logs and progress to stderr. With --json a command prints exactly one
+// JSON document. The command's context ends at the first SIGINT or SIGTERM.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"runtime"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hollowbrook/hollowbrook/internal/transport"
+	"github.com/hollowbrook/hollowbrook/internal/version"
+)
+
+const exitCodeInterrupted = 130
+
+// Run executes the command line arguments and returns the exit code.
+func Run(arguments []string, stdout, stderr io.Writer) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	err := root.ExecuteContext(ctx)
+	switch {
+	case err == nil:
+		return 0
+	case ctx.Err() != nil && errors.Is(err, context.Canceled):
+		fmt.Fprintln(stderr, "hollowbrook: interrupted")
+		return exitCodeInterrupted
+	}
+	fmt.Fprintln(stderr, "hollowbrook:", err)
+	return 1
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "hollowbrook",
+		Short: "A replicated key-value store that spreads hot key ranges within a second",
+		Example: `  hollowbrook demo
+  hollowbrook cluster start --dir /tmp/cluster
+  hollowbrook put greeting hello --dir /tmp/cluster`,
+		Version: version.Number, SilenceUsage: true, SilenceErrors: true,
+	}
+	root.PersistentFlags().Bool("json", false, "print the result as one JSON document")
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see \"%s --help\"", err, command.CommandPath())
+	})
+	addCommandGroup(root, "Getting started",
+		newClusterCommand(),
+	)
+
+	addCommandGroup(root, "Data")
+
+	addCommandGroup(root, "Routes and scheduling")
+
+	addCommandGroup(root, "Workloads")
+
+	addCommandGroup(root, "Processes",
+		newNodeCommand(),
+	)
+
+	addCommandGroup(root, "Operations",
+		newCertCommand(),
+	)
+	root.AddCommand(newVersionCommand())
+	return root
+}
+
+func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
+}
+
+// newParentCommand returns a command that only holds subcommands, and fails for an unknown one.
+func newParentCommand(name, description string, subcommands ...*cobra.Command) *cobra.Command {
+	parent := &cobra.Command{
+		Use: name, Short: description, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	parent.AddCommand(subcommands...)
+	return parent
+}
+
+func newVersionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "version", Short: "Print the version", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			document := map[string]any{"version": version.Number, "protocol_version": transport.ProtocolVersion, "go": runtime.Version()}
+			return printResult(command, document, func(output io.Writer) {
+				fmt.Fprintf(output, "hollowbrook %s (protocol %d, %s)\n", version.Number, transport.ProtocolVersion, runtime.Version())
+			})
+		},
+	}
+}

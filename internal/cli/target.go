@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hollowbrook/hollowbrook/internal/localcluster"
+)
+
+// targetFlags name the cluster that a client command talks to.
+type targetFlags struct{ endpoints, directory, credentialsFile string }
+
+// clusterTarget is the resolved form of targetFlags.
+type clusterTarget struct {
+	endpoints       []string
+	credentialsFile string // Empty if security is off.
+	// local is non-nil if the cluster was named with --dir.
+	local *localcluster.Cluster
+}
+
+func addTargetFlags(command *cobra.Command) *targetFlags {
+	flags := &targetFlags{}
+	command.Flags().StringVar(&flags.endpoints, "endpoints", "", "catalog nodes as `HOST:PORT,...` (default $HOLLOWBROOK_ENDPOINTS)")
+	command.Flags().StringVar(&flags.directory, "dir", "", "`directory` of a local cluster, instead of --endpoints")
+	command.Flags().StringVar(&flags.credentialsFile, "credentials", "", "credentials `file` (default $HOLLOWBROOK_CREDENTIALS)")
+	command.MarkFlagsMutuallyExclusive("endpoints", "dir")
+	return flags
+}
+
+func (f *targetFlags) resolveTarget() (clusterTarget, error) {
+	if f.directory != "" {
+		local, err := localcluster.Open(f.directory)
+		if err != nil {
+			return clusterTarget{}, err
+		}
+		return clusterTarget{local.Endpoints, cmp.Or(f.credentialsFile, local.CredentialsFile), local}, nil
+	}
+	list := cmp.Or(f.endpoints, os.Getenv("HOLLOWBROOK_ENDPOINTS"))
+	if list == "" {
+		return clusterTarget{}, errors.New("no cluster is named: pass --endpoints HOST:PORT,..., set HOLLOWBROOK_ENDPOINTS, or pass --dir for a local cluster")
+	}
+	endpoints, err := parseEndpoints(list)
+	return clusterTarget{endpoints: endpoints, credentialsFile: cmp.Or(f.credentialsFile, os.Getenv("HOLLOWBROOK_CREDENTIALS"))}, err
+}
+
+func parseEndpoints(list string) ([]string, error) {
+	endpoints := strings.Split(list, ",")
+	for index, endpoint := range endpoints {
+		endpoints[index] = strings.TrimSpace(endpoint)
+		if _, port, err := net.SplitHostPort(endpoints[index]); err != nil || port == "" {
+			return nil, fmt.Errorf("endpoint %q is not HOST:PORT", endpoint)
+		}
+	}
+	return endpoints, nil
+}

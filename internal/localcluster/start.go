@@ -1,0 +1,76 @@
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+)
+
+// Options describe a cluster to [Start]. An existing cluster uses only Directory, Executable, CPUs
+// and NoAutoSplit.
+type Options struct {
+	Directory string
+	// Executable is the hollowbrook binary. The default is the running program.
+	Executable     string
+	Groups, Spares int
+	// BasePort is the first of the cluster's consecutive ports. 0 selects a free range.
+	BasePort int
+	// CPUs pins each storage node to one of them in turn, and keeps the other processes off them.
+	CPUs []int
+	// NoAutoSplit pauses the scheduler.
+	NoAutoSplit bool
+	// Secure creates credentials and turns on TLS.
+	Secure bool
+	// CapacityLimit and MemoryMiB are passed to each storage node unless they are 0.
+	CapacityLimit, MemoryMiB int
+}
+
+// Start creates the cluster, or starts the processes of an existing one that have exited. It
+// returns when every group serves. If a new cluster fails to start, its processes are stopped.
+func Start(ctx context.Context, options Options) (*Cluster, error) {
+	cluster, err := openOrCreate(options)
+	if err != nil {
+		return nil, err
+	}
+	if err = cluster.startProcesses(); err == nil {
+		err = cluster.waitUntilServing(ctx, options.NoAutoSplit)
+	}
+	if err != nil && !cluster.Initialized {
+		err = errors.Join(err, cluster.Stop())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return cluster, nil
+}
+
+func openOrCreate(options Options) (*Cluster, error) {
+	directory, err := filepath.Abs(options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	cluster, err := Open(directory)
+	if errors.Is(err, ErrNoCluster) {
+		cluster, err = createCluster(directory, options)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if len(options.CPUs) > 0 {
+		cluster.CPUs = options.CPUs
+	}
+	if cluster.Executable = options.Executable; cluster.Executable == "" {
+		cluster.Executable, err = os.Executable()
+	}
+	return cluster, errors.Join(err, os.MkdirAll(directory, 0o755), cluster.saveManifest())
+}
+
+func (c *Cluster) startProcesses() error {
+	for _, process := range c.Processes {
+		if err := c.startProcess(process); err != nil {
+			return errors.Join(err, c.saveManifest())
+		}
+	}
+	return c.saveManifest()
+}
