@@ -1,6 +1,8 @@
 package ownership
 
 import (
+	"slices"
+
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
 )
@@ -74,6 +76,14 @@ func (s *State) isUndecided(route keyspace.Route) bool {
 		}
 	}
 	return true
+}
+
+// HasRefused reports whether the group will never release route, or has finished doing so. The
+// target may then abort, which has no effect after Acquire.
+func (s *State) HasRefused(route keyspace.Route) bool {
+	isKnown := s.routeVersion >= route.Generation ||
+		slices.ContainsFunc(s.FindOverlapping(route.Span), func(segment *Segment) bool { return segment.Generation >= route.Generation })
+	return isKnown && !s.IsReleased(route) && !s.isUndecided(route)
 }
 
 func (s *State) applyRelease(request *pb.ReleaseRequest) (*State, Effect) {

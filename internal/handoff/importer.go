@@ -1,0 +1,219 @@
+package handoff
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
+)
+
+const (
+	pullBytes        = 64 << 10
+	pacedSweepBytes  = 128 << 10
+	urgentSweepBytes = 512 << 10
+	// maxPullCount and maxSweepCount bound, per handoff, the chunks between request and commit. A
+	// priority pull waits in the log behind at most that much.
+	maxPullCount  = 8
+	maxSweepCount = 3
+	// sweepBytesPerSecond is the pace of all cold sweeps of one target together.
+	sweepBytesPerSecond = 16 << 20
+	sweepBurstBytes     = 2 << 20
+)
+
+// sweepBudget is a token bucket of bytes. It is charged before an export and refunded after it.
+type sweepBudget struct {
+	// deficit is 0 when the bucket is full.
+	deficit    float64
+	refillTime time.Duration
+}
+
+func (b *sweepBudget) tryCharge(now time.Duration, byteCount int) bool {
+	b.refund((now - b.refillTime).Seconds() * sweepBytesPerSecond)
+	b.refillTime = now
+	if b.deficit+float64(byteCount) > sweepBurstBytes {
+		return false
+	}
+	b.deficit += float64(byteCount)
+	return true
+}
+
+func (b *sweepBudget) refund(byteCount float64) { b.deficit = max(b.deficit-byteCount, 0) }
+
+// importState schedules the exports of one handoff.
+type importState struct {
+	waitingKeys [][]byte // Oldest first.
+	// claimed is the keys that are imported or whose import has been proposed.
+	claimed ownership.Intervals
+	// exportStarts holds the first key of each unanswered export. Where it ends is not known yet.
+	exportStarts          [][]byte
+	pullCount, sweepCount int
+}
+
+// chunkRequest is one export and the import of its result.
+type chunkRequest struct {
+	source   *source
+	interval keyspace.Span
+	cursor   []byte
+	maxBytes int
+	isPull   bool
+	isPaced  bool
+}
+
+func (t *transfer) addWaitingKey(key []byte) {
+	if len(t.waitingKeys) < maxWaitingKeys && !t.claimed.Contains(key) {
+		t.waitingKeys = append(t.waitingKeys, key)
+	}
+}
+
+// isUrgent reports whether the sweep is unpaced: the catalog says so, or pulls do not keep up.
+func (t *transfer) isUrgent() bool {
+	return len(t.waitingKeys) > 0 || slices.Contains(t.service.directive.Load().GetUrgentRouteIds(), uint64(t.route.ID))
+}
+
+// startExports starts priority pulls, then sweeps, up to their limits.
+func (t *transfer) startExports(source *source) {
+	for len(t.waitingKeys) > 0 && t.pullCount < maxPullCount {
+		key := t.waitingKeys[0]
+		interval, found := t.findUnrequested(keyspace.Span{Start: key, End: t.route.End})
+		if found && bytes.Equal(interval.Start, key) &&
+			!t.startChunk(chunkRequest{source: source, interval: interval, maxBytes: pullBytes, isPull: true}) {
+			return
+		}
+		t.waitingKeys = t.waitingKeys[1:]
+	}
+	for t.sweepCount < maxSweepCount {
+		interval, found := t.findUnrequested(t.route.Span)
+		if !found {
+			return
+		}
+		request := chunkRequest{source: source, interval: interval, maxBytes: urgentSweepBytes}
+		if !t.isUrgent() {
+			request.maxBytes, request.isPaced = pacedSweepBytes, true
+		}
+		if !t.startChunk(request) {
+			return
+		}
+	}
+}
+
+// findUnrequested returns the first interval of span that is not claimed and does not begin at an
+// unanswered export. It ends where the next such export begins.
+func (t *transfer) findUnrequested(span keyspace.Span) (keyspace.Span, bool) {
+	for {
+		gap, found := t.claimed.FindFirstGap(span)
+		if !found {
+			return gap, false
+		}
+		if !slices.ContainsFunc(t.exportStarts, func(start []byte) bool { return bytes.Equal(start, gap.Start) }) {
+			for _, start := range t.exportStarts {
+				if gap.Contains(start) {
+					gap.End = start
+				}
+			}
+			return gap, true
+		}
+		if len(gap.End) == 0 {
+			return gap, false
+		}
+		span.Start = gap.End
+	}
+}
+
+// startChunk returns false, and schedules a retry, if no replica or no budget is available.
+func (t *transfer) startChunk(request chunkRequest) bool {
+	service := t.service
+	replica := request.source.selectReplica()
+	if replica == nil || request.isPaced && !service.budget.tryCharge(service.config.Platform.Monotonic(), request.maxBytes) {
+		service.scheduleRetry()
+		return false
+	}
+	t.countChunk(request, 1)
+	t.exportStarts = append(t.exportStarts, request.interval.Start)
+	t.exportChunk(request, replica)
+	return true
+}
+
+func (t *transfer) countChunk(request chunkRequest, delta int) {
+	if request.isPull {
+		t.pullCount += delta
+	} else {
+		t.sweepCount += delta
+	}
+}
+
+func (t *transfer) exportChunk(request chunkRequest, replica *sourceReplica) {
+	service := t.service
+	client := service.sweepClient
+	if request.isPull {
+		client = service.priorityClient
+	}
+	message := &pb.ExportRequest{
+		Route: pb.NewRoute(t.route), Interval: pb.NewSpan(request.interval), MaxBytes: uint32(request.maxBytes), Cursor: request.cursor,
+	}
+	request.source.export(client, replica, message, func(command *pb.ImportCommand, err error) {
+		if request.isPaced {
+			service.budget.refund(float64(request.maxBytes - len(command.GetData())))
+		}
+		switch {
+		case t.isRemoved:
+		case err != nil:
+			service.config.Logger.Debug("export failed", "route", t.route.ID, "error", err)
+			t.abandonChunk(request)
+		case len(command.GetCursor()) > 0:
+			t.importPart(request, replica, command)
+		default:
+			t.importChunk(request, command)
+		}
+	})
+}
+
+func (t *transfer) removeExportStart(request chunkRequest) {
+	t.exportStarts = slices.DeleteFunc(t.exportStarts, func(start []byte) bool { return bytes.Equal(start, request.interval.Start) })
+}
+
+func (t *transfer) abandonChunk(request chunkRequest) {
+	t.removeExportStart(request)
+	t.countChunk(request, -1)
+	if request.isPull {
+		t.waitingKeys = slices.Insert(t.waitingKeys, 0, request.interval.Start)
+	}
+	t.service.Notify()
+}
+
+// importChunk lets the next export start while command commits.
+func (t *transfer) importChunk(request chunkRequest, command *pb.ImportCommand) {
+	t.removeExportStart(request)
+	t.claimed = t.claimed.Add(command.GetInterval().Decode())
+	t.proposeImport(command, func(err error) {
+		t.countChunk(request, -1)
+		if err != nil {
+			t.claimed = t.service.config.Replica.Ownership().Find(t.route.Start).Imported
+		}
+		t.service.resume(err)
+	})
+	t.service.Notify()
+}
+
+// importPart continues with the next part of a key only after this one has been applied, because
+// the last part marks the key as imported.
+func (t *transfer) importPart(request chunkRequest, replica *sourceReplica, command *pb.ImportCommand) {
+	t.proposeImport(command, func(err error) {
+		if err != nil || t.isRemoved {
+			t.abandonChunk(request)
+			return
+		}
+		request.cursor, request.isPaced = command.GetCursor(), false
+		t.exportChunk(request, replica)
+	})
+}
+
+func (t *transfer) proposeImport(command *pb.ImportCommand, done func(error)) {
+	service := t.service
+	service.mutex.Lock()
+	service.importedBytes[t.route.ID] += uint64(len(command.GetData()))
+	service.mutex.Unlock()
+	service.propose(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: command}}, done)
+}

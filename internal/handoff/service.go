@@ -1,0 +1,170 @@
+package handoff
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/platform"
+	"github.com/hollowbrook/hollowbrook/internal/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
+)
+
+const (
+	// retryDelay is the delay before a step that has failed, or was paced, is tried again.
+	retryDelay = 10 * time.Millisecond
+	// maxWaitingKeys bounds each queue of keys for priority pulls. The sweep covers the rest.
+	maxWaitingKeys    = 4096
+	exportWorkerCount = 2
+)
+
+// Service is the handoff logic of one replica. Its methods are safe for concurrent use and do not block.
+type Service struct {
+	config     Config
+	executor   platform.Executor
+	exportPool platform.Executor
+	// Sweeps have their own connections, so that they do not delay fences and priority pulls.
+	priorityClient, sweepClient *rpc.Client
+
+	isScheduled atomic.Bool
+	directive   atomic.Pointer[pb.GroupDirective]
+
+	mutex         sync.Mutex
+	waitingKeys   [][]byte
+	importedBytes map[keyspace.RouteID]uint64
+
+	// The remaining fields belong to executor.
+	transfers []*transfer // Oldest first; empty unless this replica leads.
+	sources   map[keyspace.GroupID]*source
+	budget    sweepBudget
+	// directiveProposalCount is the number of unfinished proposals for directives.
+	directiveProposalCount int
+	// appliedDirective needs no further proposal.
+	appliedDirective *pb.GroupDirective
+	lastReport       *pb.GroupReport
+	isRetryScheduled bool
+}
+
+// Start registers the source's methods and resumes the group's handoffs whenever the replica leads.
+func Start(config Config) *Service {
+	executor := config.Platform.NewExecutor("handoff")
+	service := &Service{
+		config: config, executor: executor, exportPool: config.Platform.NewPool("export", exportWorkerCount),
+		priorityClient: rpc.NewClient(config.Platform, config.Network, executor),
+		sweepClient:    rpc.NewClient(config.Platform, config.Network, executor),
+		importedBytes:  map[keyspace.RouteID]uint64{}, sources: map[keyspace.GroupID]*source{},
+	}
+	service.registerMethods()
+	service.Notify()
+	return service
+}
+
+// Close stops the service. An export that has started may still be running.
+func (s *Service) Close() {
+	s.executor.Close()
+	s.exportPool.Close()
+	s.priorityClient.Close()
+	s.sweepClient.Close()
+}
+
+// Notify must be called after each change of the replica's ownership state or leadership.
+func (s *Service) Notify() {
+	if !s.isScheduled.Load() && !s.isScheduled.Swap(true) {
+		s.executor.Submit(func() {
+			s.isScheduled.Store(false)
+			s.reconcile()
+		})
+	}
+}
+
+// Pull requests the import of key ahead of the sweep, because an operation waits for it. It copies key.
+func (s *Service) Pull(key []byte) {
+	s.mutex.Lock()
+	if count := len(s.waitingKeys); count == 0 || count < maxWaitingKeys && !bytes.Equal(s.waitingKeys[count-1], key) {
+		s.waitingKeys = append(s.waitingKeys, bytes.Clone(key))
+	}
+	s.mutex.Unlock()
+	s.Notify()
+}
+
+// reconcile starts every step that the applied state calls for and that is not under way.
+func (s *Service) reconcile() {
+	s.mutex.Lock()
+	waitingKeys := s.waitingKeys
+	s.waitingKeys = nil
+	s.mutex.Unlock()
+
+	state := s.config.Replica.Ownership()
+	isLeader, _ := s.config.Replica.GetLeader()
+	s.removeTransfers(func(t *transfer) bool { return !isLeader || t.findSegment(state) == nil })
+	if !isLeader {
+		return
+	}
+	s.proposeDirective(state)
+	s.addTransfers(state)
+	for _, key := range waitingKeys {
+		if index := slices.IndexFunc(s.transfers, func(t *transfer) bool { return t.route.Contains(key) }); index >= 0 {
+			s.transfers[index].addWaitingKey(key)
+		}
+	}
+	for _, transfer := range s.transfers {
+		transfer.advance(state)
+	}
+	s.requestReportIfChanged()
+}
+
+// isIncoming reports whether the group has a step to take as the target of segment.
+func isIncoming(state *ownership.State, segment *ownership.Segment) bool {
+	return segment.IsMoving() && segment.Group == state.Group() && segment.Phase != ownership.Absent
+}
+
+func (s *Service) addTransfers(state *ownership.State) {
+	for _, segment := range state.Segments() {
+		if isIncoming(state, segment) && !slices.ContainsFunc(s.transfers, func(t *transfer) bool { return t.route.Equal(segment.Span) }) {
+			s.transfers = append(s.transfers, &transfer{
+				service: s, route: segment.Route, startTime: s.config.Platform.Monotonic(),
+				importState: importState{claimed: segment.Imported},
+			})
+		}
+	}
+}
+
+func (s *Service) removeTransfers(isFinished func(*transfer) bool) {
+	s.transfers = slices.DeleteFunc(s.transfers, func(t *transfer) bool {
+		if t.isRemoved = isFinished(t); t.isRemoved {
+			s.mutex.Lock()
+			delete(s.importedBytes, t.route.ID)
+			s.mutex.Unlock()
+		}
+		return t.isRemoved
+	})
+}
+
+// propose runs done on the service's executor.
+func (s *Service) propose(command *pb.OwnershipCommand, done func(error)) {
+	s.config.Replica.Propose(command, func(_ []byte, err error) { s.executor.Submit(func() { done(err) }) })
+}
+
+// resume continues after a step has ended with err: at once, or after retryDelay if it failed.
+func (s *Service) resume(err error) {
+	if err == nil {
+		s.Notify()
+		return
+	}
+	s.config.Logger.Debug("handoff step failed", "error", err)
+	s.scheduleRetry()
+}
+
+func (s *Service) scheduleRetry() {
+	if !s.isRetryScheduled {
+		s.isRetryScheduled = true
+		s.executor.After(retryDelay, func() {
+			s.isRetryScheduled = false
+			s.reconcile()
+		})
+	}
+}
