@@ -95,7 +95,9 @@ type LookupRoutesRequest struct {
 	// The reply holds no route that starts at or after end. Empty is unbounded.
 	End []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	// The largest number of routes. Zero means 64; the server allows 1,024 and about 256 KiB.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Up to 256 further keys. The reply's extra_routes contain them, as far as its size permits.
+	ExtraKeys     [][]byte `protobuf:"bytes,4,rep,name=extra_keys,json=extraKeys,proto3" json:"extra_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +153,13 @@ func (x *LookupRoutesRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *LookupRoutesRequest) GetExtraKeys() [][]byte {
+	if x != nil {
+		return x.ExtraKeys
+	}
+	return nil
+}
+
 type LookupRoutesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Adjacent routes in key order, at least one. The next page starts at the last route's end.
@@ -159,8 +168,10 @@ type LookupRoutesResponse struct {
 	Version          uint64   `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	CatalogAddresses []string `protobuf:"bytes,3,rep,name=catalog_addresses,json=catalogAddresses,proto3" json:"catalog_addresses,omitempty"`
 	ClusterId        uint64   `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The addresses of their groups are in routes.
+	ExtraRoutes   []*Route `protobuf:"bytes,5,rep,name=extra_routes,json=extraRoutes,proto3" json:"extra_routes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupRoutesResponse) Reset() {
@@ -219,6 +230,13 @@ func (x *LookupRoutesResponse) GetClusterId() uint64 {
 		return x.ClusterId
 	}
 	return 0
+}
+
+func (x *LookupRoutesResponse) GetExtraRoutes() []*Route {
+	if x != nil {
+		return x.ExtraRoutes
+	}
+	return nil
 }
 
 // Sent by every process once a second, and every 100 ms while it has no replica.
@@ -1206,17 +1224,20 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\vhollowbrook\x1a\rcatalog.proto\x1a\froutes.proto\"S\n" +
+	"\rcontrol.proto\x12\vhollowbrook\x1a\rcatalog.proto\x1a\froutes.proto\"r\n" +
 	"\x13LookupRoutesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xab\x01\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
+	"\n" +
+	"extra_keys\x18\x04 \x03(\fR\textraKeys\"\xe2\x01\n" +
 	"\x14LookupRoutesResponse\x12-\n" +
 	"\x06routes\x18\x01 \x01(\v2\x15.hollowbrook.RouteSetR\x06routes\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12+\n" +
 	"\x11catalog_addresses\x18\x03 \x03(\tR\x10catalogAddresses\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x04 \x01(\x06R\tclusterId\"\xba\x02\n" +
+	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x125\n" +
+	"\fextra_routes\x18\x05 \x03(\v2\x12.hollowbrook.RouteR\vextraRoutes\"\xba\x02\n" +
 	"\x13RegisterNodeRequest\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x17.hollowbrook.NodeRecordR\x04node\x12\x1d\n" +
 	"\n" +
@@ -1348,33 +1369,34 @@ var file_control_proto_goTypes = []any{
 	(*ForceReplicaRequest)(nil),      // 14: hollowbrook.ForceReplicaRequest
 	(*ForceReplicaResponse)(nil),     // 15: hollowbrook.ForceReplicaResponse
 	(*RouteSet)(nil),                 // 16: hollowbrook.RouteSet
-	(*NodeRecord)(nil),               // 17: hollowbrook.NodeRecord
-	(*Member)(nil),                   // 18: hollowbrook.Member
-	(*Span)(nil),                     // 19: hollowbrook.Span
-	(*Route)(nil),                    // 20: hollowbrook.Route
+	(*Route)(nil),                    // 17: hollowbrook.Route
+	(*NodeRecord)(nil),               // 18: hollowbrook.NodeRecord
+	(*Member)(nil),                   // 19: hollowbrook.Member
+	(*Span)(nil),                     // 20: hollowbrook.Span
 	(*InitializeCatalog)(nil),        // 21: hollowbrook.InitializeCatalog
 }
 var file_control_proto_depIdxs = []int32{
 	16, // 0: hollowbrook.LookupRoutesResponse.routes:type_name -> hollowbrook.RouteSet
-	17, // 1: hollowbrook.RegisterNodeRequest.node:type_name -> hollowbrook.NodeRecord
-	18, // 2: hollowbrook.NodeAssignment.members:type_name -> hollowbrook.Member
-	6,  // 3: hollowbrook.GroupReport.handoffs:type_name -> hollowbrook.HandoffReport
-	7,  // 4: hollowbrook.GroupReport.replicas:type_name -> hollowbrook.ReplicaReport
-	19, // 5: hollowbrook.HandoffReport.span:type_name -> hollowbrook.Span
-	0,  // 6: hollowbrook.HandoffReport.phase:type_name -> hollowbrook.HandoffReport.Phase
-	16, // 7: hollowbrook.GroupDirective.routes:type_name -> hollowbrook.RouteSet
-	16, // 8: hollowbrook.GroupDirective.handoffs:type_name -> hollowbrook.RouteSet
-	20, // 9: hollowbrook.GroupDirective.cancels:type_name -> hollowbrook.Route
-	18, // 10: hollowbrook.GroupDirective.members:type_name -> hollowbrook.Member
-	17, // 11: hollowbrook.ProcessDescription.node:type_name -> hollowbrook.NodeRecord
-	18, // 12: hollowbrook.ProcessDescription.members:type_name -> hollowbrook.Member
-	12, // 13: hollowbrook.ProcessDescription.bootstrap:type_name -> hollowbrook.CatalogBootstrap
-	21, // 14: hollowbrook.CatalogBootstrap.initialize:type_name -> hollowbrook.InitializeCatalog
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	17, // 1: hollowbrook.LookupRoutesResponse.extra_routes:type_name -> hollowbrook.Route
+	18, // 2: hollowbrook.RegisterNodeRequest.node:type_name -> hollowbrook.NodeRecord
+	19, // 3: hollowbrook.NodeAssignment.members:type_name -> hollowbrook.Member
+	6,  // 4: hollowbrook.GroupReport.handoffs:type_name -> hollowbrook.HandoffReport
+	7,  // 5: hollowbrook.GroupReport.replicas:type_name -> hollowbrook.ReplicaReport
+	20, // 6: hollowbrook.HandoffReport.span:type_name -> hollowbrook.Span
+	0,  // 7: hollowbrook.HandoffReport.phase:type_name -> hollowbrook.HandoffReport.Phase
+	16, // 8: hollowbrook.GroupDirective.routes:type_name -> hollowbrook.RouteSet
+	16, // 9: hollowbrook.GroupDirective.handoffs:type_name -> hollowbrook.RouteSet
+	17, // 10: hollowbrook.GroupDirective.cancels:type_name -> hollowbrook.Route
+	19, // 11: hollowbrook.GroupDirective.members:type_name -> hollowbrook.Member
+	18, // 12: hollowbrook.ProcessDescription.node:type_name -> hollowbrook.NodeRecord
+	19, // 13: hollowbrook.ProcessDescription.members:type_name -> hollowbrook.Member
+	12, // 14: hollowbrook.ProcessDescription.bootstrap:type_name -> hollowbrook.CatalogBootstrap
+	21, // 15: hollowbrook.CatalogBootstrap.initialize:type_name -> hollowbrook.InitializeCatalog
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

@@ -1,0 +1,175 @@
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/api"
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
+)
+
+// cutsPerRequest keeps a request with keys of the largest size below the frame limit.
+const cutsPerRequest = 512
+
+// ErrHandoffCancelled reports that a piece went back to its source group. The cuts stay.
+var ErrHandoffCancelled = errors.New("the handoff was cancelled")
+
+// Cut is a route boundary.
+type Cut struct {
+	Key []byte
+	// Group receives the piece that starts at Key. Zero leaves it on its current group.
+	Group keyspace.GroupID
+	// PinnedUntil, if set, keeps the scheduler from merging the piece before that time.
+	PinnedUntil time.Time
+}
+
+// Split makes each key a route boundary, moves the pieces that name a group, and waits for the
+// handoffs. Any number of cuts is allowed; up to 512 are one catalog version. A cut at an existing
+// boundary only moves or pins.
+func (c *Client) Split(ctx context.Context, cuts []Cut) (Change, error) {
+	// In descending order each request cuts the part that stays, so no key moves twice.
+	cuts = slices.Clone(cuts)
+	slices.SortStableFunc(cuts, func(a, b Cut) int { return bytes.Compare(b.Key, a.Key) })
+	var versions []uint64
+	for batch := range slices.Chunk(cuts, cutsPerRequest) {
+		split := &pb.SplitRoutes{}
+		for _, cut := range batch {
+			split.Cuts = append(split.Cuts, &pb.RouteCut{Key: cut.Key, Group: uint32(cut.Group), PinnedUntilMs: max(cut.PinnedUntil.UnixMilli(), 0)})
+		}
+		version, err := c.commitChange(ctx, &pb.ManualChangeRequest{Action: &pb.ManualChangeRequest_Split{Split: split}})
+		if err != nil {
+			return Change{}, err
+		}
+		versions = append(versions, version)
+	}
+	return c.waitForVersions(ctx, versions...)
+}
+
+// Move moves the route that contains key to group, and waits for the handoff.
+func (c *Client) Move(ctx context.Context, key []byte, group keyspace.GroupID) (Change, error) {
+	move := &pb.RouteCut{Key: key, Group: uint32(group)}
+	version, err := c.commitChange(ctx, &pb.ManualChangeRequest{Action: &pb.ManualChangeRequest_Move{Move: move}})
+	if err != nil {
+		return Change{}, err
+	}
+	return c.waitForVersions(ctx, version)
+}
+
+// Merge removes the route boundary at key. If the two routes are on different groups, it first
+// moves the smaller one.
+func (c *Client) Merge(ctx context.Context, key []byte) (Change, error) {
+	for handoffCount := 0; ; handoffCount++ {
+		version, err := c.commitChange(ctx, &pb.ManualChangeRequest{Action: &pb.ManualChangeRequest_Merge{Merge: key}})
+		if err != nil {
+			return Change{}, err
+		}
+		step, err := c.waitForVersions(ctx, version)
+		if err != nil || step.HandoffCount == 0 {
+			return Change{Version: version, HandoffCount: handoffCount}, err
+		}
+	}
+}
+
+// Preparation describes a span that is about to become hot.
+type Preparation struct {
+	Span       keyspace.Span
+	GroupCount int
+	Until      time.Time
+	// SampleKeys holds keys that represent the expected load, such as the span's stored keys. The cuts
+	// are their quantiles. With fewer than GroupCount, the cuts divide the span's bounds evenly.
+	SampleKeys [][]byte
+}
+
+// Prepare cuts a span into GroupCount pieces, puts each on another of the least loaded groups, and
+// pins them against merging. It waits for the handoffs.
+func (c *Client) Prepare(ctx context.Context, preparation Preparation) (Change, error) {
+	span := preparation.Span
+	status, err := c.GetStatus(ctx)
+	if err != nil {
+		return Change{}, err
+	}
+	groups := slices.DeleteFunc(status.Groups, func(group GroupStatus) bool { return group.State != GroupActive || group.Leader == "" })
+	if preparation.GroupCount < 1 || preparation.GroupCount > len(groups) {
+		return Change{}, fmt.Errorf("the group count is %d, but it must be from 1 to %d, the number of active groups with a leader", preparation.GroupCount, len(groups))
+	}
+	starts, err := divideSpan(span, preparation.GroupCount, preparation.SampleKeys)
+	if err != nil {
+		return Change{}, err
+	}
+	slices.SortStableFunc(groups, func(a, b GroupStatus) int {
+		return cmp.Or(cmp.Compare(int(a.Utilization*10), int(b.Utilization*10)), cmp.Compare(a.RouteCount, b.RouteCount))
+	})
+	cuts, err := c.assignPieces(ctx, span, starts, groups)
+	if err != nil {
+		return Change{}, err
+	}
+	for index := range cuts {
+		cuts[index].PinnedUntil = preparation.Until
+	}
+	if len(span.End) > 0 {
+		cuts = append(cuts, Cut{Key: span.End})
+	}
+	return c.Split(ctx, cuts)
+}
+
+// assignPieces returns a cut at each of starts, and at each existing boundary in span so that the
+// route after it follows the piece that contains it.
+func (c *Client) assignPieces(ctx context.Context, span keyspace.Span, starts [][]byte, groups []GroupStatus) ([]Cut, error) {
+	routes, _, err := c.ListRoutes(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	var cuts []Cut
+	for index, start := range starts {
+		cuts = append(cuts, Cut{Key: start, Group: groups[index].ID})
+	}
+	for _, route := range routes {
+		if index, found := slices.BinarySearchFunc(starts, route.Start, bytes.Compare); !found && span.Contains(route.Start) {
+			cuts = append(cuts, Cut{Key: route.Start, Group: groups[index-1].ID})
+		}
+	}
+	return cuts, nil
+}
+
+// commitChange repeats request while an earlier handoff blocks it, and returns the new version.
+func (c *Client) commitChange(ctx context.Context, request *pb.ManualChangeRequest) (version uint64, err error) {
+	request.RequestId = c.newRequestID()
+	err = c.waitUntil(ctx, func() (string, error) {
+		response, err := callCatalog(ctx, c, api.ChangeManually, request)
+		version = response.GetVersion()
+		return response.GetBlockedBy(), err
+	})
+	return version, err
+}
+
+// waitForVersions waits for the handoffs that versions started. It ignores version 0.
+func (c *Client) waitForVersions(ctx context.Context, versions ...uint64) (change Change, err error) {
+	for _, version := range slices.DeleteFunc(versions, func(version uint64) bool { return version == 0 }) {
+		var progress *pb.ChangeProgress
+		err = c.waitUntil(ctx, func() (string, error) {
+			progress, err = callCatalog(ctx, c, api.GetChangeProgress, &pb.GetChangeProgressRequest{Version: version})
+			if progress.GetPendingCount() == 0 {
+				return "", err
+			}
+			return fmt.Sprintf("version %d is committed; %d of its %d handoffs are in progress and have copied %d bytes",
+				version, progress.PendingCount, progress.HandoffCount, progress.ImportedBytes), nil
+		})
+		if err != nil {
+			return change, err
+		}
+		change.Version = version
+		change.HandoffCount += int(progress.HandoffCount)
+		if len(progress.Cancelled) > 0 {
+			route := progress.Cancelled[0].Decode()
+			return change, fmt.Errorf("%w: group %d did not take over %s in time, so it stays on group %d; check the group with \"hollowbrook status\"",
+				ErrHandoffCancelled, route.Group, route.Span, route.SourceGroup)
+		}
+	}
+	return change, nil
+}
