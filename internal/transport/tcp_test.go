@@ -1,0 +1,132 @@
+package transport
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const testTimeout = 20 * time.Second
+
+// recorder collects a connection's events.
+type recorder struct {
+	frames chan []byte
+	closed chan error
+}
+
+func newRecorder() *recorder { return &recorder{make(chan []byte, 4096), make(chan error, 16)} }
+
+func (r *recorder) HandleFrame(_ Conn, _ Kind, payload []byte) error {
+	r.frames <- bytes.Clone(payload)
+	return nil
+}
+
+func (r *recorder) HandleClose(_ Conn, cause error) { r.closed <- cause }
+
+func receive[T any](t *testing.T, events chan T) (event T) {
+	t.Helper()
+	select {
+	case event = <-events:
+	case <-time.After(testTimeout):
+		t.Fatalf("no event within %s", testTimeout)
+	}
+	return event
+}
+
+func listen(t *testing.T, network *TCP, handler Handler) string {
+	listener, err := network.Listen("127.0.0.1:0", handler)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, listener.Close()) })
+	return listener.(*tcpListener).socket.Addr().String()
+}
+
+func TestFramesOfAllSizesArriveInOrder(t *testing.T) {
+	server := newRecorder()
+	conn := NewTCP(RoleNode, nil).Dial(listen(t, NewTCP(RoleNode, nil), server), newRecorder())
+	sizes := []int{0, 1, minReadBufferSize - frameHeaderSize, minReadBufferSize, 9 << 20, 3, maxReadAheadSize, 0}
+	for index, size := range sizes {
+		require.True(t, conn.Send(KindData, bytes.Repeat([]byte{byte(index)}, size)))
+	}
+	for index, size := range sizes {
+		require.True(t, bytes.Equal(bytes.Repeat([]byte{byte(index)}, size), receive(t, server.frames)), "frame %d", index)
+	}
+	conn.Close()
+	require.Error(t, receive(t, server.closed))
+	require.False(t, conn.Send(KindData, nil))
+}
+
+func TestClientFrameAboveLimitClosesConnection(t *testing.T) {
+	server := newRecorder()
+	NewTCP(RoleWrite, nil).Dial(listen(t, NewTCP(RoleNode, nil), server), newRecorder()).Send(KindData, make([]byte, MaxClientFrameSize+1))
+	require.ErrorContains(t, receive(t, server.closed), "the limit is")
+	require.Empty(t, server.frames)
+}
+
+func TestMuxRefusesNodeFramesFromClients(t *testing.T) {
+	var mux Mux
+	server := newRecorder()
+	mux.Register(KindRaft, RoleNode, server)
+	NewTCP(RoleAdmin, nil).Dial(listen(t, NewTCP(RoleNode, nil), &mux), newRecorder()).Send(KindRaft, []byte("vote"))
+	require.ErrorContains(t, receive(t, server.closed), "requires role node")
+	require.Empty(t, server.frames)
+}
+
+func TestClientStaysWithItsFirstCluster(t *testing.T) {
+	first, second := NewTCP(RoleNode, nil), NewTCP(RoleNode, nil)
+	first.SetClusterID(1)
+	second.SetClusterID(2)
+	network, server, client := NewTCP(RoleWrite, nil), newRecorder(), newRecorder()
+	network.Dial(listen(t, first, server), newRecorder()).Send(KindData, nil)
+	receive(t, server.frames)
+	network.Dial(listen(t, second, server), client).Send(KindData, nil)
+	cause := receive(t, client.closed)
+	require.ErrorIs(t, cause, ErrRejected)
+	require.ErrorIs(t, cause, ErrNotConnected)
+	require.Empty(t, server.frames)
+}
+
+func TestUnknownProtocolVersionIsRefused(t *testing.T) {
+	server := newRecorder()
+	network := NewTCP(RoleNode, nil)
+	future := hello{Magic: helloMagic, Version: ProtocolVersion + 1, Role: RoleNode}
+	require.ErrorContains(t, network.checkHello(future, true), "protocol version 2")
+	socket, err := net.Dial("tcp", listen(t, network, server))
+	require.NoError(t, err)
+	require.NoError(t, binary.Write(socket, binary.LittleEndian, future))
+	answer, err := io.ReadAll(socket)
+	require.NoError(t, err)
+	require.Len(t, answer, binary.Size(future), "the listener answers with its own version and closes")
+}
+
+func TestIsolationHoldsNodeFramesOnly(t *testing.T) {
+	network, server := NewTCP(RoleNode, nil), newRecorder()
+	address := listen(t, network, server)
+	network.SetIsolated(true)
+	NewTCP(RoleNode, nil).Dial(address, newRecorder()).Send(KindRaft, []byte("node"))
+	time.Sleep(50 * time.Millisecond)
+	NewTCP(RoleWrite, nil).Dial(address, newRecorder()).Send(KindData, []byte("client"))
+	require.Equal(t, "client", string(receive(t, server.frames)))
+	network.SetIsolated(false)
+	require.Equal(t, "node", string(receive(t, server.frames)))
+}
+
+func FuzzDeliverFrames(f *testing.F) {
+	f.Add([]byte{1, 0, 0, 0, 1, 'x', 0xff, 0xff, 0xff, 0xff, 1})
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		handler := &recorder{frames: make(chan []byte, len(stream))}
+		rest, err := newTCPConn(NewTCP(RoleNode, nil), "").deliverFrames(handler, stream)
+		close(handler.frames)
+		consumed := 0
+		for frame := range handler.frames {
+			consumed += frameHeaderSize + len(frame)
+		}
+		if err == nil {
+			require.Len(t, stream, consumed+len(rest))
+		}
+	})
+}
