@@ -454,7 +454,9 @@ type GroupReport struct {
 	// the route no longer moves at that generation.
 	Handoffs []*HandoffReport `protobuf:"bytes,5,rep,name=handoffs,proto3" json:"handoffs,omitempty"`
 	// The group's applied configuration. Both halves of a joint configuration count as voters.
-	Replicas      []*ReplicaReport `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"` // Field 7 is the load window.
+	Replicas []*ReplicaReport `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The windows that closed since the last report, oldest first.
+	Windows       []*LoadWindow `protobuf:"bytes,7,rep,name=windows,proto3" json:"windows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -527,6 +529,13 @@ func (x *GroupReport) GetHandoffs() []*HandoffReport {
 func (x *GroupReport) GetReplicas() []*ReplicaReport {
 	if x != nil {
 		return x.Replicas
+	}
+	return nil
+}
+
+func (x *GroupReport) GetWindows() []*LoadWindow {
+	if x != nil {
+		return x.Windows
 	}
 	return nil
 }
@@ -1224,7 +1233,7 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\vhollowbrook\x1a\rcatalog.proto\x1a\froutes.proto\"r\n" +
+	"\rcontrol.proto\x12\vhollowbrook\x1a\rcatalog.proto\x1a\x0eevidence.proto\x1a\froutes.proto\"r\n" +
 	"\x13LookupRoutesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
@@ -1258,7 +1267,7 @@ const file_control_proto_rawDesc = "" +
 	"\amembers\x18\x04 \x03(\v2\x13.hollowbrook.MemberR\amembers\x12\x16\n" +
 	"\x06create\x18\x05 \x01(\bR\x06create\x12\x18\n" +
 	"\adiscard\x18\x06 \x01(\bR\adiscard\x12+\n" +
-	"\x11catalog_addresses\x18\a \x03(\tR\x10catalogAddresses\"\x83\x02\n" +
+	"\x11catalog_addresses\x18\a \x03(\tR\x10catalogAddresses\"\xb6\x02\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1266,7 +1275,8 @@ const file_control_proto_rawDesc = "" +
 	"\x11leader_replica_id\x18\x03 \x01(\x04R\x0fleaderReplicaId\x12#\n" +
 	"\rroute_version\x18\x04 \x01(\x04R\frouteVersion\x126\n" +
 	"\bhandoffs\x18\x05 \x03(\v2\x1a.hollowbrook.HandoffReportR\bhandoffs\x126\n" +
-	"\breplicas\x18\x06 \x03(\v2\x1a.hollowbrook.ReplicaReportR\breplicas\"\xa9\x02\n" +
+	"\breplicas\x18\x06 \x03(\v2\x1a.hollowbrook.ReplicaReportR\breplicas\x121\n" +
+	"\awindows\x18\a \x03(\v2\x17.hollowbrook.LoadWindowR\awindows\"\xa9\x02\n" +
 	"\rHandoffReport\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1372,8 +1382,9 @@ var file_control_proto_goTypes = []any{
 	(*Route)(nil),                    // 17: hollowbrook.Route
 	(*NodeRecord)(nil),               // 18: hollowbrook.NodeRecord
 	(*Member)(nil),                   // 19: hollowbrook.Member
-	(*Span)(nil),                     // 20: hollowbrook.Span
-	(*InitializeCatalog)(nil),        // 21: hollowbrook.InitializeCatalog
+	(*LoadWindow)(nil),               // 20: hollowbrook.LoadWindow
+	(*Span)(nil),                     // 21: hollowbrook.Span
+	(*InitializeCatalog)(nil),        // 22: hollowbrook.InitializeCatalog
 }
 var file_control_proto_depIdxs = []int32{
 	16, // 0: hollowbrook.LookupRoutesResponse.routes:type_name -> hollowbrook.RouteSet
@@ -1382,21 +1393,22 @@ var file_control_proto_depIdxs = []int32{
 	19, // 3: hollowbrook.NodeAssignment.members:type_name -> hollowbrook.Member
 	6,  // 4: hollowbrook.GroupReport.handoffs:type_name -> hollowbrook.HandoffReport
 	7,  // 5: hollowbrook.GroupReport.replicas:type_name -> hollowbrook.ReplicaReport
-	20, // 6: hollowbrook.HandoffReport.span:type_name -> hollowbrook.Span
-	0,  // 7: hollowbrook.HandoffReport.phase:type_name -> hollowbrook.HandoffReport.Phase
-	16, // 8: hollowbrook.GroupDirective.routes:type_name -> hollowbrook.RouteSet
-	16, // 9: hollowbrook.GroupDirective.handoffs:type_name -> hollowbrook.RouteSet
-	17, // 10: hollowbrook.GroupDirective.cancels:type_name -> hollowbrook.Route
-	19, // 11: hollowbrook.GroupDirective.members:type_name -> hollowbrook.Member
-	18, // 12: hollowbrook.ProcessDescription.node:type_name -> hollowbrook.NodeRecord
-	19, // 13: hollowbrook.ProcessDescription.members:type_name -> hollowbrook.Member
-	12, // 14: hollowbrook.ProcessDescription.bootstrap:type_name -> hollowbrook.CatalogBootstrap
-	21, // 15: hollowbrook.CatalogBootstrap.initialize:type_name -> hollowbrook.InitializeCatalog
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	20, // 6: hollowbrook.GroupReport.windows:type_name -> hollowbrook.LoadWindow
+	21, // 7: hollowbrook.HandoffReport.span:type_name -> hollowbrook.Span
+	0,  // 8: hollowbrook.HandoffReport.phase:type_name -> hollowbrook.HandoffReport.Phase
+	16, // 9: hollowbrook.GroupDirective.routes:type_name -> hollowbrook.RouteSet
+	16, // 10: hollowbrook.GroupDirective.handoffs:type_name -> hollowbrook.RouteSet
+	17, // 11: hollowbrook.GroupDirective.cancels:type_name -> hollowbrook.Route
+	19, // 12: hollowbrook.GroupDirective.members:type_name -> hollowbrook.Member
+	18, // 13: hollowbrook.ProcessDescription.node:type_name -> hollowbrook.NodeRecord
+	19, // 14: hollowbrook.ProcessDescription.members:type_name -> hollowbrook.Member
+	12, // 15: hollowbrook.ProcessDescription.bootstrap:type_name -> hollowbrook.CatalogBootstrap
+	22, // 16: hollowbrook.CatalogBootstrap.initialize:type_name -> hollowbrook.InitializeCatalog
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -1405,6 +1417,7 @@ func file_control_proto_init() {
 		return
 	}
 	file_catalog_proto_init()
+	file_evidence_proto_init()
 	file_routes_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
