@@ -1,6 +1,9 @@
 package dispatch
 
-import "errors"
+import (
+"errors"
+"fmt"
+)
 
 // Every [Error] matches exactly one of these two with errors.Is.
 var (
@@ -37,4 +40,12 @@ func (e *Error) getOutcome() error {
 		return ErrUnknownOutcome
 	}
 	return ErrNotApplied
+}
+
+// describeTimeout returns ErrTimeout with situation and, unless it is nil, the text of lastError.
+func describeTimeout(situation string, lastError error) error {
+	if lastError != nil {
+		situation += ": " + lastError.Error()
+	}
+	return fmt.Errorf("%w: %s", ErrTimeout, situation)
 }

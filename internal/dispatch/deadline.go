@@ -1,0 +1,65 @@
+package dispatch
+
+import "time"
+
+const (
+	// tickInterval is the resolution of deadlines and failure detection.
+	tickInterval   = 10 * time.Millisecond
+	wheelSlotCount = 128
+)
+
+// deadlineWheel is a hashed timing wheel of all unfinished calls. Insertion and removal take O(1).
+type deadlineWheel struct {
+	slots [wheelSlotCount]*call
+	count int
+	// Invariant: no call has a deadline before nextTick*tickInterval.
+	nextTick uint64
+}
+
+func getTick(deadline time.Duration) uint64 { return uint64(max(deadline, 0) / tickInterval) }
+
+func (w *deadlineWheel) add(c *call) {
+	slot := &w.slots[getTick(c.deadline)%wheelSlotCount]
+	c.wheelPrevious, c.wheelNext = nil, *slot
+	if *slot != nil {
+		(*slot).wheelPrevious = c
+	}
+	*slot = c
+	w.count++
+}
+
+func (w *deadlineWheel) remove(c *call) {
+	if c.wheelPrevious == nil {
+		w.slots[getTick(c.deadline)%wheelSlotCount] = c.wheelNext
+	} else {
+		c.wheelPrevious.wheelNext = c.wheelNext
+	}
+	if c.wheelNext != nil {
+		c.wheelNext.wheelPrevious = c.wheelPrevious
+	}
+	w.count--
+}
+
+// visitExpired calls visit, which must remove its argument, for each call that is due at now.
+func (w *deadlineWheel) visitExpired(now time.Duration, visit func(*call)) {
+	lastTick := getTick(now)
+	for tick := w.nextTick; tick <= min(lastTick, w.nextTick+wheelSlotCount-1); tick++ {
+		for c := w.slots[tick%wheelSlotCount]; c != nil; {
+			next := c.wheelNext
+			if c.deadline <= now {
+				visit(c)
+			}
+			c = next
+		}
+	}
+	w.nextTick = lastTick
+}
+
+// visitAll calls visit, which must remove its argument, for every call.
+func (w *deadlineWheel) visitAll(visit func(*call)) {
+	for index := range w.slots {
+		for w.slots[index] != nil {
+			visit(w.slots[index])
+		}
+	}
+}

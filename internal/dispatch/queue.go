@@ -1,0 +1,105 @@
+package dispatch
+
+import (
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+)
+
+const (
+	maxWindow = 16 << 10
+	// maxRouteInFlightBytes leaves part of maxGroupInFlightBytes to the group's other routes.
+	maxRouteInFlightBytes = maxGroupInFlightBytes / 2
+	// successesPerGrowth makes the server shed about one attempt in 16 during a sustained overload.
+	successesPerGrowth = 16
+	// fastGrowthDelay is the time without shedding after which the window doubles each round trip.
+	fastGrowthDelay = 50 * time.Millisecond
+	// overloadMemory is how long a route counts as overloaded after it was shed.
+	overloadMemory = 500 * time.Millisecond
+	// maxSendMargin is the remaining time below which a call on an overloaded route is not sent.
+	// Without it, a full backlog sends only calls that are about to time out.
+	maxSendMargin = 100 * time.Millisecond
+	minRetryDelay = 2 * time.Millisecond
+	maxRetryDelay = 40 * time.Millisecond
+)
+
+// routeQueue is a cached route with its backlog and congestion window. A newer route gets a new
+// queue, so a redirect releases the backlog at once.
+type routeQueue struct {
+	route keyspace.Route
+	// group is set when the first call is queued.
+	group *group
+	// active is set while the queue is in group.queues.
+	active bool
+	// counted has the waiting calls that the group has counted as offered load, uncounted the others.
+	counted, uncounted callList
+
+	// window bounds inFlightCount+refusedCount.
+	window                       int
+	inFlightCount, inFlightBytes int
+	// refusedCount is the number of refusals that occupy the window until retryTime.
+	refusedCount int
+	retryTime    time.Duration
+	// stallCount is the number of retry delays since the last success.
+	stallCount   int
+	successCount int
+	// lastShedTime is 0 if the route was never shed.
+	lastShedTime time.Duration
+}
+
+func newRouteQueue(route keyspace.Route) *routeQueue {
+	return &routeQueue{route: route, window: maxWindow}
+}
+
+func (q *routeQueue) push(c *call) {
+	if c.counted {
+		q.counted.pushBack(c)
+	} else {
+		q.uncounted.pushBack(c)
+	}
+}
+
+func (q *routeQueue) getBacklog() int { return q.counted.count + q.uncounted.count }
+
+// getOldest returns the next call to send, or nil.
+func (q *routeQueue) getOldest() *call {
+	if q.counted.first != nil {
+		return q.counted.first
+	}
+	return q.uncounted.first
+}
+
+func (q *routeQueue) wasShedWithin(now, interval time.Duration) bool {
+	return q.lastShedTime != 0 && now-q.lastShedTime < interval
+}
+
+func (q *routeQueue) isOverloaded(now time.Duration) bool { return q.wasShedWithin(now, overloadMemory) }
+
+// hasCapacity reports whether the window admits another call.
+func (q *routeQueue) hasCapacity(now time.Duration) bool {
+	if q.refusedCount > 0 && now >= q.retryTime {
+		q.window = max(q.window-q.refusedCount, q.window/2, 1)
+		q.refusedCount = 0
+	}
+	return q.inFlightCount+q.refusedCount < q.window && q.inFlightBytes < maxRouteInFlightBytes
+}
+
+// recordRefusal accounts for a call in flight that the group asked to send again after delay.
+func (q *routeQueue) recordRefusal(now, delay time.Duration) {
+	if q.refusedCount == 0 {
+		q.window = min(q.window, q.inFlightCount)
+		q.retryTime = now + max(delay, min(max(delay, minRetryDelay)<<min(q.stallCount/2, 8), maxRetryDelay))
+		q.stallCount++
+	}
+	q.refusedCount++
+}
+
+func (q *routeQueue) recordSuccess(now time.Duration) {
+	q.stallCount = 0
+	if q.window < maxWindow {
+		q.successCount++
+		if q.successCount >= successesPerGrowth || !q.wasShedWithin(now, fastGrowthDelay) {
+			q.window, q.successCount = q.window+1, 0
+		}
+	}
+}
