@@ -1,0 +1,209 @@
+package handoff_test
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/handoff"
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/platform/virtual"
+	"github.com/hollowbrook/hollowbrook/internal/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/transport"
+	"github.com/hollowbrook/hollowbrook/internal/wire"
+	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
+)
+
+const (
+	valueSize = 16 << 10
+	// partCount is the number of exports that each key of a group with hasParts needs.
+	partCount = 3
+)
+
+// fakeGroup stands for a replicated group: three services over one state, of which the first leads.
+type fakeGroup struct {
+	world     *virtual.World
+	state     *ownership.State
+	parts     map[string][]byte // The numbers of the parts that are stored, by key.
+	hasParts  bool
+	processes []*virtual.Process
+	services  []*handoff.Service
+	addresses []string
+	// failureRate is the share of proposals that are lost.
+	failureRate float64
+}
+
+type fakeReplica struct {
+	*fakeGroup
+	isLeader bool
+}
+
+func newFakeGroup(t *testing.T, world *virtual.World, id keyspace.GroupID) *fakeGroup {
+	group := &fakeGroup{world: world, state: ownership.New(id), parts: map[string][]byte{}}
+	for index := range 3 {
+		address := fmt.Sprintf("group%d-%d", id, index)
+		process, mux := world.NewProcess(address, transport.RoleNode), &transport.Mux{}
+		_, err := process.Listen(address, mux)
+		require.NoError(t, err)
+		group.processes, group.addresses = append(group.processes, process), append(group.addresses, address)
+		group.services = append(group.services, handoff.Start(handoff.Config{
+			Platform: process, Network: process, Server: rpc.NewServer(mux), Replica: fakeReplica{group, index == 0},
+			Logger: slog.New(slog.DiscardHandler), RequestReport: func() {},
+		}))
+	}
+	return group
+}
+
+func (r fakeReplica) Ownership() *ownership.State { return r.state }
+func (r fakeReplica) GetLeader() (bool, string)   { return r.isLeader, r.addresses[0] }
+
+func (r fakeReplica) Propose(command *pb.OwnershipCommand, done func([]byte, error)) {
+	r.world.After(2*time.Millisecond, func() {
+		if r.world.Rand().Float64() < r.failureRate {
+			done(nil, errors.New("proposal lost"))
+			return
+		}
+		var effect ownership.Effect
+		r.state, effect = r.state.Apply(command)
+		r.services[0].Notify()
+		switch effect.Action {
+		case ownership.ActionRelease:
+			done([]byte("record"), nil)
+			return
+		case ownership.ActionImport:
+			r.importRecords(effect)
+		case ownership.ActionDelete:
+			clear(r.parts)
+		}
+		done(nil, nil)
+	})
+}
+
+func (g *fakeGroup) importRecords(effect ownership.Effect) {
+	for data := effect.Data; len(data) > 0; {
+		var record wire.Record
+		size, _ := record.Decode(data)
+		if key, part := string(record.Key), byte(record.Revision); effect.Missing.Contains(record.Key) && !slices.Contains(g.parts[key], part) {
+			g.parts[key] = append(g.parts[key], part)
+		}
+		data = data[size:]
+	}
+}
+
+func (r fakeReplica) Export(_ keyspace.Generation, interval keyspace.Span, cursor []byte, maxBytes int) (handoff.Chunk, error) {
+	chunk := handoff.Chunk{Covered: interval}
+	for _, key := range slices.Sorted(maps.Keys(r.parts)) {
+		if !interval.Contains([]byte(key)) {
+			continue
+		}
+		if len(chunk.Data) >= maxBytes || r.hasParts && key != string(interval.Start) {
+			chunk.Covered.End = []byte(key)
+			break
+		}
+		record := wire.Record{Key: []byte(key), Value: make([]byte, valueSize), Revision: uint64(len(cursor))}
+		chunk.Data = record.Append(chunk.Data)
+		if r.hasParts && len(cursor) < partCount-1 {
+			return handoff.Chunk{Data: chunk.Data, Cursor: append(cursor, 0)}, nil
+		}
+	}
+	return chunk, nil
+}
+
+// move is a handoff of the whole key space from group 1 to group 2.
+type move struct {
+	world          *virtual.World
+	source, target *fakeGroup
+	directive      *pb.GroupDirective
+}
+
+func formatKey(index int) []byte { return fmt.Appendf(nil, "key%05d", index) }
+
+func newMove(t *testing.T, seed uint64, keyCount int) *move {
+	world := virtual.NewWorld(seed)
+	m := &move{world: world, source: newFakeGroup(t, world, 1), target: newFakeGroup(t, world, 2)}
+	for index := range keyCount {
+		m.source.parts[string(formatKey(index))] = []byte{0}
+	}
+	routes := &pb.RouteSet{
+		Routes: []*pb.Route{{Id: 7, Generation: 2, Group: 2, SourceGroup: 1}},
+		Groups: []*pb.GroupAddresses{{Group: 1, Addresses: m.source.addresses}, {Group: 2, Addresses: m.target.addresses}},
+	}
+	m.directive = &pb.GroupDirective{RouteVersion: 2, Routes: routes, Handoffs: routes}
+	return m
+}
+
+func (m *move) sendDirective() {
+	m.source.services[0].HandleDirective(m.directive)
+	m.target.services[0].HandleDirective(m.directive)
+}
+
+func (m *move) waitForSourceReport(t *testing.T, expected pb.HandoffReport_Phase) {
+	require.True(t, m.world.RunUntil(func() bool {
+		var report pb.GroupReport
+		m.source.services[0].FillReport(&report)
+		return len(report.GetHandoffs()) == 1 && report.GetHandoffs()[0].GetPhase() == expected
+	}, time.Minute), "the source did not report %s", expected)
+}
+
+func TestColdSweepIsPacedAndUrgentSweepIsNot(t *testing.T) {
+	const keyCount = 2048 // 32 MiB.
+	measureMove := func(urgentRouteIDs ...uint64) time.Duration {
+		m := newMove(t, 1, keyCount)
+		m.directive.UrgentRouteIds = urgentRouteIDs
+		m.sendDirective()
+		m.waitForSourceReport(t, pb.HandoffReport_DELETED)
+		require.Len(t, m.target.parts, keyCount)
+		return m.world.Now()
+	}
+	require.InDelta(t, 2, measureMove().Seconds(), 0.3)
+	require.Less(t, measureMove(7), 300*time.Millisecond)
+}
+
+func TestPullOvertakesTheSweep(t *testing.T) {
+	m := newMove(t, 1, 2048)
+	m.sendDirective()
+	m.world.RunFor(100 * time.Millisecond)
+	key := formatKey(2000)
+	require.False(t, m.target.state.Find(key).CanServe(key))
+	m.target.services[0].Pull(key)
+	m.world.RunFor(10 * time.Millisecond)
+	require.True(t, m.target.state.Find(key).CanServe(key))
+	require.Less(t, len(m.target.parts), 500)
+}
+
+func TestMoveSurvivesLostProposalsAndFailedReplicas(t *testing.T) {
+	const keyCount = 40
+	for seed := range uint64(20) {
+		m := newMove(t, seed, keyCount)
+		m.source.failureRate, m.target.failureRate, m.source.hasParts = 0.2, 0.2, true
+		m.source.processes[1].Pause()
+		m.source.processes[2].Kill()
+		m.sendDirective()
+		for index := range keyCount {
+			m.world.After(time.Duration(index)*10*time.Millisecond, func() { m.target.services[0].Pull(formatKey(index * 7 % keyCount)) })
+		}
+		m.waitForSourceReport(t, pb.HandoffReport_DELETED)
+		for index := range keyCount {
+			require.Len(t, m.target.parts[string(formatKey(index))], partCount, "seed %d, key %d", seed, index)
+		}
+	}
+}
+
+func TestCancelBeforeReleaseAbortsTheTarget(t *testing.T) {
+	m := newMove(t, 1, 10)
+	m.directive.Cancels = m.directive.GetHandoffs().GetRoutes()
+	m.source.services[0].HandleDirective(m.directive)
+	m.waitForSourceReport(t, pb.HandoffReport_CANCELLED)
+	m.target.services[0].HandleDirective(m.directive)
+	m.world.RunFor(time.Second)
+	require.Equal(t, ownership.Owned, m.source.state.Find(nil).Phase)
+	require.Equal(t, ownership.Absent, m.target.state.Find(nil).Phase)
+	require.Equal(t, keyspace.Generation(2), m.target.state.Find(nil).Generation)
+}
