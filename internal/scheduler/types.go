@@ -118,6 +118,8 @@ type Rationale struct {
 	Reason Reason
 	// Detail is a sentence for an operator. Keys in it are escaped.
 	Detail string
+	// Key is the hot key that the decision concerns, or nil.
+	Key []byte
 	// Load is the route's load in cost units per second.
 	Load     float64
 	Evidence []*pb.EvidenceReference

@@ -1,0 +1,220 @@
+package scheduler
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+)
+
+const (
+	// proposalTimeout is how long a change that the view does not show counts as made.
+	proposalTimeout = 3 * time.Second
+	// capacityTolerance is the relative difference within which extrapolated capacities count as equal.
+	capacityTolerance = 0.3
+	// A round is a storm if more groups than this are at their capacity.
+	stormGroupCount = 3
+)
+
+// Scheduler is the policy's state during one term.
+type Scheduler struct {
+	settings  Settings
+	term      uint64
+	startedAt time.Duration
+	groups    map[keyspace.GroupID]*groupEvidence
+	// epoch increases whenever a route may have been replaced.
+	epoch, viewVersion uint64
+	// pending holds the changes that the view does not show yet, by replaced route.
+	pending        map[keyspace.RouteID]pendingChange
+	quietHistories map[string]quietHistory // By start key.
+	budget         budget
+	skips          map[skipKey]*skipCount
+	roundCount     int
+	// maintenanceCursor is the key at which the next round's maintenance starts.
+	maintenanceCursor []byte
+}
+
+type pendingChange struct {
+	generation keyspace.Generation
+	source     keyspace.GroupID
+	targets    []keyspace.GroupID
+	expiresAt  time.Duration
+}
+
+// New returns the scheduler of term, without evidence.
+func New(settings Settings, term uint64, now Clock) *Scheduler {
+	if settings.Naive.NoHysteresis {
+		settings.Cooldown, settings.QuietPeriod = 0, time.Second
+		settings.QuietUtilization, settings.LowWatermark = settings.TargetUtilization, settings.HighWatermark
+	}
+	return &Scheduler{
+		settings: settings, term: term, startedAt: now.Monotonic, groups: map[keyspace.GroupID]*groupEvidence{},
+		pending: map[keyspace.RouteID]pendingChange{}, quietHistories: map[string]quietHistory{},
+		skips: map[skipKey]*skipCount{}, budget: budget{refilledAt: now.Monotonic},
+	}
+}
+
+// groupState is a group that has recent evidence, as one round sees it.
+type groupState struct {
+	*groupEvidence
+	isEligible bool // As a target.
+	// effectiveCapacity is the reported capacity, or the cluster's typical one if that is close.
+	effectiveCapacity float64
+	// utilization is projected: it includes handoffs in flight and this round's decisions.
+	utilization                  float64
+	outgoingCount, incomingCount int
+}
+
+// round is the state of one call of Plan.
+type round struct {
+	*Scheduler
+	view       View
+	now        Clock
+	states     []*groupState // In ID order.
+	stateByID  map[keyspace.GroupID]*groupState
+	groupCount int
+	isStorm    bool
+	plan       Plan
+}
+
+// Plan returns the changes to make now, and the skips to record.
+func (s *Scheduler) Plan(view View, now Clock) Plan {
+	r := s.startRound(view, now)
+	s.budget.refill(s.settings, now.Monotonic)
+	var warm []*groupState
+	for _, state := range r.states {
+		if state.getLatest().load >= minHotKeyUtilization*state.effectiveCapacity {
+			warm = append(warm, state)
+		}
+	}
+	slices.SortStableFunc(warm, func(a, b *groupState) int { return cmp.Compare(b.utilization, a.utilization) })
+	for _, state := range warm {
+		r.attendGroup(state)
+	}
+	r.maintainRoutes()
+	r.forgetOldState()
+	return r.plan
+}
+
+func (s *Scheduler) startRound(view View, now Clock) *round {
+	s.followView(view)
+	for id, change := range s.pending {
+		if route, found := view.FindRoute(id); !found || route.Generation != change.generation || now.Monotonic >= change.expiresAt {
+			delete(s.pending, id)
+		}
+	}
+	groups := view.Groups()
+	r := &round{Scheduler: s, view: view, now: now, groupCount: len(groups), stateByID: make(map[keyspace.GroupID]*groupState, len(groups))}
+	states := make([]groupState, 0, len(groups))
+	for _, group := range groups {
+		if evidence := s.groups[group.ID]; evidence.isKnown(now.Monotonic) {
+			s.dropStaleParts(evidence, view)
+			states = append(states, groupState{groupEvidence: evidence, isEligible: !group.IsDegraded && !group.IsShortOfDisk && !group.IsDraining})
+			r.stateByID[group.ID] = &states[len(states)-1]
+			r.states = append(r.states, &states[len(states)-1])
+		}
+	}
+	r.projectUtilizations()
+	for _, route := range view.MovingRoutes() {
+		r.countHandoff(route.SourceGroup, route.Group)
+	}
+	for _, change := range s.pending {
+		for _, target := range change.targets {
+			r.countHandoff(change.source, target)
+		}
+	}
+	return r
+}
+
+// projectUtilizations sets each group's capacity and utilization. Extrapolated capacities of equal
+// machines differ by noise, which would make pieces uneven, so those near the median become it.
+func (r *round) projectUtilizations() {
+	var capacities []float64
+	for _, state := range r.states {
+		if state.getLatest().load >= r.settings.LowWatermark*state.capacity {
+			capacities = append(capacities, state.capacity)
+		}
+	}
+	slices.Sort(capacities)
+	saturatedCount := 0
+	for _, state := range r.states {
+		state.effectiveCapacity = state.capacity
+		if len(capacities) > 0 && !state.isCapacityObserved {
+			if median := capacities[len(capacities)/2]; max(median/state.capacity, state.capacity/median) <= 1+capacityTolerance {
+				state.effectiveCapacity = median
+			}
+		}
+		state.utilization = state.getProjectedLoad(r.now.Monotonic) / state.effectiveCapacity
+		if state.utilization >= 1 {
+			saturatedCount++
+		}
+	}
+	r.isStorm = saturatedCount > stormGroupCount
+}
+
+func (r *round) countHandoff(source, target keyspace.GroupID) {
+	if state := r.stateByID[source]; state != nil {
+		state.outgoingCount++
+	}
+	if state := r.stateByID[target]; state != nil {
+		state.incomingCount++
+	}
+}
+
+// addChange adds change, whose routes source owns, to the plan and counts it as made.
+func (r *round) addChange(source *groupState, change Change) {
+	r.plan.Changes = append(r.plan.Changes, change)
+	r.budget.changeTimes = append(r.budget.changeTimes, r.now.Monotonic)
+	r.epoch++
+	pending := pendingChange{source: source.id, expiresAt: r.now.Monotonic + proposalTimeout}
+	for _, route := range change.Replaced {
+		source.release(route.Span)
+	}
+	for _, piece := range change.Pieces {
+		owner := r.stateByID[piece.Group]
+		if piece.Load > 0 {
+			owner.reserve(piece.Span, piece.Load, r.now.Monotonic)
+		}
+		if owner != source {
+			pending.targets = append(pending.targets, piece.Group)
+			r.countHandoff(source.id, piece.Group)
+			utilization := piece.Load / source.effectiveCapacity
+			source.utilization -= utilization
+			owner.utilization += utilization * r.getSlowdown(source, owner)
+		}
+	}
+	for _, route := range change.Replaced {
+		pending.generation = route.Generation
+		r.pending[route.ID] = pending
+	}
+}
+
+func (s *Scheduler) isPending(id keyspace.RouteID) bool {
+	_, found := s.pending[id]
+	return found
+}
+
+// Abandon tells the scheduler that change was not committed.
+func (s *Scheduler) Abandon(change Change) {
+	for _, route := range change.Replaced {
+		delete(s.pending, route.ID)
+	}
+	for _, piece := range change.Pieces {
+		s.getEvidence(piece.Group).release(piece.Span)
+	}
+}
+
+// forgetOldState bounds the scheduler's memory, a little in each round.
+func (r *round) forgetOldState() {
+	r.roundCount++
+	for offset := range min(len(r.states), 4) {
+		r.forgetStaleRoutes(r.states[(4*r.roundCount+offset)%len(r.states)].groupEvidence, r.view)
+	}
+	if r.roundCount%50 == 0 {
+		now := r.now.Monotonic
+		maps.DeleteFunc(r.skips, func(_ skipKey, count *skipCount) bool { return now-count.emittedAt > 5*skipInterval })
+		maps.DeleteFunc(r.quietHistories, func(_ string, history quietHistory) bool { return now >= history.expiresAt })
+	}
+}
