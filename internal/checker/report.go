@@ -1,0 +1,102 @@
+// Package checker verifies what clients observed, and what the catalog recorded, against the
+// store's promises. It performs no I/O and reads no clock except to bound a search.
+//
+//   - [History] checks short histories of any operations for linearizability per key, by search.
+//   - [Monitor] checks histories of any length and concurrency in bounded memory, by using
+//     revisions as the witness order.
+//   - [CounterTally] checks that counters are exact.
+//   - [CatalogAudit] checks route versions, decisions and their evidence.
+//
+// A search that does not finish is never a pass.
+package checker
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Check names a property.
+type Check string
+
+// The properties.
+const (
+	CheckLinearizable Check = "linearizable"
+	CheckDurable      Check = "durable"
+	CheckCounter      Check = "counter"
+	CheckCoverage     Check = "coverage"
+	CheckAppliedOnce  Check = "applied_once"
+	CheckEvidence     Check = "evidence"
+	CheckHandoff      Check = "handoff"
+	// CheckIncomplete means that a property could not be verified.
+	CheckIncomplete Check = "incomplete"
+)
+
+// Violation is one failure of a property.
+type Violation struct {
+	Check   Check  `json:"check"`
+	Message string `json:"message"`
+}
+
+const maxListedViolations = 50
+
+// Report accumulates the outcome of checks. Create it with [NewReport].
+type Report struct {
+	Passed            bool  `json:"passed"`
+	OperationsChecked int64 `json:"operations_checked"`
+	KeysChecked       int64 `json:"keys_checked"`
+	// OperationsSearched counts the checked operations that Porcupine verified.
+	OperationsSearched int64 `json:"operations_searched"`
+	CountersChecked    int64 `json:"counters_checked"`
+	VersionsChecked    int64 `json:"versions_checked"`
+	DecisionsChecked   int64 `json:"decisions_checked"`
+	ViolationCount     int64 `json:"violation_count"`
+	// Violations lists the first 50.
+	Violations []Violation `json:"violations"`
+}
+
+// NewReport returns a report without violations.
+func NewReport() *Report { return &Report{Passed: true, Violations: []Violation{}} }
+
+// AddViolation records a failure of check.
+func (r *Report) AddViolation(check Check, format string, arguments ...any) {
+	r.Passed = false
+	if r.ViolationCount++; len(r.Violations) < maxListedViolations {
+		r.Violations = append(r.Violations, Violation{Check: check, Message: fmt.Sprintf(format, arguments...)})
+	}
+}
+
+// Merge adds other to r.
+func (r *Report) Merge(other *Report) {
+	r.Passed = r.Passed && other.Passed
+	r.OperationsChecked += other.OperationsChecked
+	r.KeysChecked += other.KeysChecked
+	r.OperationsSearched += other.OperationsSearched
+	r.CountersChecked += other.CountersChecked
+	r.VersionsChecked += other.VersionsChecked
+	r.DecisionsChecked += other.DecisionsChecked
+	r.ViolationCount += other.ViolationCount
+	r.Violations = append(r.Violations, other.Violations...)
+	r.Violations = r.Violations[:min(len(r.Violations), maxListedViolations)]
+}
+
+// Describe returns a summary line, followed by a line for each listed violation.
+func (r *Report) Describe() []string {
+	verdict := "passed"
+	if !r.Passed {
+		verdict = fmt.Sprintf("FAILED with %d violations", r.ViolationCount)
+	}
+	lines := []string{fmt.Sprintf("Check %s: %d operations on %d keys, %d counters, %d catalog versions, %d decisions",
+		verdict, r.OperationsChecked, r.KeysChecked, r.CountersChecked, r.VersionsChecked, r.DecisionsChecked)}
+	for _, violation := range r.Violations {
+		lines = append(lines, fmt.Sprintf("  %s: %s", violation.Check, violation.Message))
+	}
+	return lines
+}
+
+// Err returns nil if the report passed, and otherwise an error that lists the violations.
+func (r *Report) Err() error {
+	if r.Passed {
+		return nil
+	}
+	return fmt.Errorf("%s", strings.Join(r.Describe(), "\n"))
+}

@@ -1,0 +1,128 @@
+package result
+
+import (
+	"slices"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+)
+
+// Series holds the counts and latency histograms of one stream for each tick of a run, in a few
+// hundred bytes a tick. Series from several processes merge without loss. It is not safe for
+// concurrent use.
+type Series struct {
+	Name          string           `json:"name"`
+	Timeout       time.Duration    `json:"timeout_ns"`
+	Ticks         []Tick           `json:"ticks"`
+	FailureCauses map[string]int64 `json:"failure_causes"`
+
+	scratch *hdrhistogram.Snapshot
+}
+
+// Tick holds the operations that were scheduled in one [TickInterval].
+type Tick struct {
+	Counts
+	Latencies []byte `json:"latencies"`
+}
+
+// NewSeries returns an empty series for a run of the given duration.
+func NewSeries(name string, duration, timeout time.Duration) *Series {
+	return &Series{Name: name, Timeout: timeout, Ticks: make([]Tick, (duration+TickInterval-1)/TickInterval), FailureCauses: map[string]int64{}}
+}
+
+// sumTicks leaves the ticks' latencies in s.scratch.
+func (s *Series) sumTicks(ticks []Tick) (counts Counts) {
+	if s.scratch == nil {
+		s.scratch = newHistogram(s.Timeout).Export()
+	}
+	clear(s.scratch.Counts)
+	for _, tick := range ticks {
+		counts.Add(tick.Counts)
+		addBuckets(s.scratch.Counts, tick.Latencies)
+	}
+	return counts
+}
+
+func (s *Series) add(index int, tick Tick) {
+	index = min(index, len(s.Ticks)-1)
+	s.Ticks[index].Counts = s.sumTicks([]Tick{s.Ticks[index], tick})
+	s.Ticks[index].Latencies = slices.Clone(encodeBuckets(s.scratch.Counts))
+}
+
+// Merge adds other, which has the same duration and timeout, to s.
+func (s *Series) Merge(other *Series) {
+	for index, tick := range other.Ticks {
+		s.add(index, tick)
+	}
+	for cause, count := range other.FailureCauses {
+		s.FailureCauses[cause] += count
+	}
+}
+
+// computePercentile returns a percentile of s.scratch in milliseconds.
+func (s *Series) computePercentile(percentile float64) float64 {
+	return float64(min(hdrhistogram.Import(s.scratch).ValueAtPercentile(percentile), s.Timeout.Microseconds())) / 1000
+}
+
+// SecondCount returns the number of seconds. The last may be incomplete.
+func (s *Series) SecondCount() int { return (len(s.Ticks) + ticksPerSecond - 1) / ticksPerSecond }
+
+// SummarizeSecond returns what has been recorded for second.
+func (s *Series) SummarizeSecond(second int) Second {
+	counts := s.sumTicks(s.Ticks[second*ticksPerSecond : min((second+1)*ticksPerSecond, len(s.Ticks))])
+	return Second{Second: second, Counts: counts, P99Ms: s.computePercentile(99)}
+}
+
+// Summarize returns the stream's part of a [Document].
+func (s *Series) Summarize() Stream {
+	stream := Stream{Name: s.Name, Counts: s.sumTicks(s.Ticks), FailureCauses: s.FailureCauses}
+	stream.P50Ms, stream.P99Ms, stream.P999Ms = s.computePercentile(50), s.computePercentile(99), s.computePercentile(99.9)
+	for second := range s.SecondCount() {
+		stream.Seconds = append(stream.Seconds, s.SummarizeSecond(second))
+		if stream.Seconds[second].IsClean() {
+			stream.CleanSeconds++
+		}
+	}
+	ticks := &stream.Ticks
+	ticks.IntervalMs = TickInterval.Milliseconds()
+	for index, tick := range s.Ticks {
+		s.sumTicks(s.Ticks[index : index+1])
+		ticks.Scheduled, ticks.Succeeded = append(ticks.Scheduled, tick.Scheduled), append(ticks.Succeeded, tick.Succeeded)
+		ticks.Failed, ticks.P99Ms = append(ticks.Failed, tick.Failed), append(ticks.P99Ms, s.computePercentile(99))
+	}
+	stream.Episodes = findEpisodes(&stream)
+	return stream
+}
+
+const reliefSecondCount = 3
+
+func findEpisodes(stream *Stream) []Episode {
+	episodes := []Episode{}
+	for start := 0; start < len(stream.Seconds); start++ {
+		if stream.Seconds[start].IsClean() {
+			continue
+		}
+		end := start + 1 // One past the last second that is not clean.
+		for next := end; next < min(end+reliefSecondCount, len(stream.Seconds)); next++ {
+			if !stream.Seconds[next].IsClean() {
+				end = next + 1
+			}
+		}
+		episode := Episode{StartSecond: start}
+		if end+reliefSecondCount <= len(stream.Seconds) {
+			episode.TimeToReliefS = new(end - start)
+		}
+		firstTick := -1
+		for tick := start * ticksPerSecond; tick < min(end*ticksPerSecond, len(stream.Ticks.Failed)); tick++ {
+			if stream.Ticks.Failed[tick] > 0 || stream.Ticks.P99Ms[tick] > MaxCleanP99Ms {
+				if firstTick < 0 {
+					firstTick = tick
+				}
+				episode.DisturbedMs = int64(tick-firstTick+1) * stream.Ticks.IntervalMs
+				episode.Failed += stream.Ticks.Failed[tick]
+			}
+		}
+		episodes, start = append(episodes, episode), end
+	}
+	return episodes
+}
