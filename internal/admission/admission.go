@@ -9,6 +9,7 @@ package admission
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -25,18 +26,16 @@ const (
 	rankInterval = 20 * time.Millisecond
 	// protectedShare is the fraction of the admitted load that protected routes may take together.
 	protectedShare = 0.8
+	// reserveFactor is the limit of protected routes relative to that of hot routes.
+	reserveFactor = 1.5
+	// idleCost is the load history below which a route is forgotten.
+	idleCost = 0.01
 	// burstDuration is the depth of the token bucket of Config.CapacityLimit.
 	burstDuration = 50 * time.Millisecond
 )
 
-// Cost is an amount of work. It is also an upper estimate of the work's memory in bytes.
-type Cost int64
-
-// operationCost is the cost of an operation apart from its bytes.
-const operationCost Cost = 256
-
-// GetCost returns the cost of operationCount operations that have size bytes together.
-func GetCost(operationCount, size int) Cost { return Cost(operationCount)*operationCost + Cost(size) }
+// Cost is an amount of work, in the units of package sampler: a 128-byte put costs 1.
+type Cost = float64
 
 // Class selects a queue. Each class has its own limit, so a slow disk does not shed reads.
 type Class uint8
@@ -52,8 +51,8 @@ const (
 type Config struct {
 	// MaxCost bounds the work in flight per class, whatever its delay.
 	MaxCost Cost
-	// CapacityLimit is an artificial limit in operations per second; 0 is none.
-	CapacityLimit int
+	// CapacityLimit is an artificial limit in cost per second; 0 is none.
+	CapacityLimit Cost
 }
 
 // Route is the admission state of one route. It is valid until the next [Controller.Advance].
@@ -76,51 +75,49 @@ type Controller struct {
 	admitted Cost     // Decays like Route.offered.
 	rankTime time.Duration
 
-	capacityLimit float64
-	tokens        float64
-	refillTime    time.Duration
+	capacityLimit, burst, tokens Cost
+	refillTime                   time.Duration
 }
 
 // New returns a controller with nothing in flight.
 func New(config Config) *Controller {
-	controller := &Controller{routes: map[keyspace.RouteID]*Route{}, capacityLimit: float64(config.CapacityLimit)}
-	controller.tokens = controller.getBurst()
+	controller := &Controller{routes: map[keyspace.RouteID]*Route{}, capacityLimit: config.CapacityLimit}
+	controller.burst = max(config.CapacityLimit*burstDuration.Seconds(), 1)
+	controller.tokens = controller.burst
 	for class := range controller.queues {
 		controller.queues[class] = newQueue(config.MaxCost)
 	}
 	return controller
 }
 
-func (c *Controller) getBurst() float64 { return max(c.capacityLimit*burstDuration.Seconds(), 1) }
-
 // Advance sets the monotonic time. The caller calls it once before each batch of operations.
 func (c *Controller) Advance(now time.Duration) {
 	if c.capacityLimit != 0 && now > c.refillTime {
-		c.tokens = min(c.tokens+c.capacityLimit*(now-c.refillTime).Seconds(), c.getBurst())
+		c.tokens = min(c.tokens+c.capacityLimit*(now-c.refillTime).Seconds(), c.burst)
 		c.refillTime = now
 	}
 	if elapsed := now - c.rankTime; elapsed >= rankInterval {
 		c.rankTime = now
-		c.rankRoutes(uint(min(elapsed/rankInterval, 63)))
+		c.rankRoutes(math.Exp2(-float64(elapsed) / float64(rankInterval)))
 	}
 }
 
 // rankRoutes protects the coldest routes that fit in protectedShare of the admitted load, then
-// halves the history halvingCount times and forgets idle routes.
-func (c *Controller) rankRoutes(halvingCount uint) {
+// multiplies the history by decay and forgets idle routes.
+func (c *Controller) rankRoutes(decay float64) {
 	slices.SortFunc(c.ranking, func(a, b *Route) int {
 		return cmp.Or(cmp.Compare(a.offered, b.offered), cmp.Compare(a.id, b.id))
 	})
-	remaining := Cost(protectedShare * float64(c.admitted))
+	remaining := protectedShare * c.admitted
 	for _, route := range c.ranking {
 		remaining -= route.offered
 		route.hot = remaining < 0
-		if route.offered >>= halvingCount; route.offered == 0 {
+		if route.offered *= decay; route.offered < idleCost {
 			delete(c.routes, route.id)
 		}
 	}
-	c.ranking = slices.DeleteFunc(c.ranking, func(route *Route) bool { return route.offered == 0 })
-	c.admitted >>= halvingCount
+	c.ranking = slices.DeleteFunc(c.ranking, func(route *Route) bool { return route.offered < idleCost })
+	c.admitted *= decay
 }
 
 // GetRoute returns the state of route id.
@@ -133,30 +130,28 @@ func (c *Controller) GetRoute(id keyspace.RouteID) *Route {
 	return route
 }
 
-// Admit reports whether operationCount operations on route may proceed. If so, their cost is in
-// flight until the caller passes it to Complete or Cancel.
-func (c *Controller) Admit(route *Route, class Class, operationCount int, cost Cost) bool {
+// Admit reports whether work of cost on route may proceed. If so, it is in flight until the caller
+// passes it to Complete or Cancel.
+func (c *Controller) Admit(route *Route, class Class, cost Cost) bool {
 	route.offered += cost
 	queue := &c.queues[class]
-	limit := queue.limit
+	limit, minTokens := queue.limit, 0.0
 	if !route.hot {
-		limit += limit / 2
+		limit, minTokens = limit*reserveFactor, -c.burst
 	}
-	if queue.inFlight >= limit || (c.capacityLimit != 0 && !c.takeTokens(route, operationCount)) {
+	if queue.inFlight >= limit || (c.capacityLimit != 0 && c.tokens <= minTokens) {
 		return false
 	}
-	queue.inFlight += cost
-	c.admitted += cost
+	c.Readmit(class, cost)
 	return true
 }
 
-// takeTokens charges the token bucket. A protected route may borrow one burst.
-func (c *Controller) takeTokens(route *Route, operationCount int) bool {
-	if c.tokens <= 0 && (route.hot || c.tokens <= -c.getBurst()) {
-		return false
-	}
-	c.tokens -= float64(operationCount)
-	return true
+// Readmit puts work in flight whatever the limit. It is for work that has already waited in
+// another bounded queue.
+func (c *Controller) Readmit(class Class, cost Cost) {
+	c.queues[class].inFlight += cost
+	c.admitted += cost
+	c.tokens -= cost
 }
 
 // InFlight returns the admitted cost of class that is neither complete nor cancelled.

@@ -14,7 +14,7 @@ const (
 	stepsPerSecond = int(time.Second / stepDuration)
 )
 
-var putCost = GetCost(1, 150)
+const putCost Cost = 1
 
 // server is a FIFO server with a fixed service rate, whose answers take baseLatency to arrive.
 type server struct {
@@ -45,7 +45,7 @@ func (s *server) run(ratesPerStep ...int) outcome {
 		for index, rate := range ratesPerStep {
 			id := keyspace.RouteID(index)
 			for range rate {
-				if s.controller.Admit(s.controller.GetRoute(id), Writes, 1, putCost) {
+				if s.controller.Admit(s.controller.GetRoute(id), Writes, putCost) {
 					s.waiting = append(s.waiting, admittedOperation{route: id, backlog: s.controller.InFlight(Writes), admitTime: s.now})
 				} else {
 					result.shed[id]++
@@ -68,7 +68,7 @@ func (s *server) run(ratesPerStep ...int) outcome {
 
 func newServer(capacityPerStep int, baseLatency time.Duration, config Config) *server {
 	if config.MaxCost == 0 {
-		config.MaxCost = 32 << 20
+		config.MaxCost = 50_000
 	}
 	return &server{controller: New(config), capacityPerStep: capacityPerStep, baseLatency: baseLatency}
 }
@@ -104,9 +104,9 @@ func TestHottestRouteIsShedFirst(t *testing.T) {
 }
 
 func TestHeldBackLoadRanksRoute(t *testing.T) {
-	controller := New(Config{MaxCost: 1 << 20})
-	require.True(t, controller.Admit(controller.GetRoute(1), Writes, 6, 6*putCost))
-	require.True(t, controller.Admit(controller.GetRoute(2), Writes, 4, 4*putCost))
+	controller := New(Config{MaxCost: 2000})
+	require.True(t, controller.Admit(controller.GetRoute(1), Writes, 6*putCost))
+	require.True(t, controller.Admit(controller.GetRoute(2), Writes, 4*putCost))
 	controller.GetRoute(2).Offer(50 * putCost)
 	controller.Advance(rankInterval)
 	require.False(t, controller.GetRoute(1).hot)
@@ -133,11 +133,11 @@ func TestCapacityLimitBoundsRate(t *testing.T) {
 }
 
 func TestStalledServerHoldsAtMostMaxCost(t *testing.T) {
-	server := newServer(0, 0, Config{MaxCost: 1 << 20})
+	server := newServer(0, 0, Config{MaxCost: 2000})
 	server.run(100, 1)
-	require.LessOrEqual(t, server.controller.InFlight(Writes), 1<<20+putCost)
-	require.True(t, server.controller.Admit(server.controller.GetRoute(0), Reads, 1, putCost), "reads have their own limit")
+	require.LessOrEqual(t, server.controller.InFlight(Writes), 2000+putCost)
+	require.True(t, server.controller.Admit(server.controller.GetRoute(0), Reads, putCost), "reads have their own limit")
 
 	server.controller.Cancel(Writes, server.controller.InFlight(Writes))
-	require.True(t, server.controller.Admit(server.controller.GetRoute(0), Writes, 1, putCost))
+	require.True(t, server.controller.Admit(server.controller.GetRoute(0), Writes, putCost))
 }

@@ -4,9 +4,9 @@ import "time"
 
 const (
 	// minLimit keeps batches large enough to amortize a log write and a round trip.
-	minLimit = 256 * operationCost
+	minLimit = 160
 	// initialLimit lets a new leader take over a saturated group's load before its first sample.
-	initialLimit = 8192 * operationCost
+	initialLimit = 6000
 )
 
 // queue is the work in flight of one class, and the estimator of its limit.
@@ -23,23 +23,23 @@ type queue struct {
 }
 
 func newQueue(maxCost Cost) queue {
-	maxLimit := max(maxCost*2/3, minLimit) // The reserve for protected routes is half the limit.
+	maxLimit := max(maxCost/reserveFactor, minLimit)
 	return queue{limit: min(initialLimit, maxLimit), maxLimit: maxLimit}
 }
 
 func (q *queue) adaptLimit(cost, backlog Cost, latency time.Duration) {
 	// The shares of one backlog's batches add up to 1, however finely it is batched.
-	share := float64(cost) / float64(max(backlog, cost, 1))
+	share := cost / max(backlog, cost, idleCost)
 	if latency < q.baseLatency {
 		q.baseLatency = latency
 	} else if backlog <= 2*minLimit {
 		q.baseLatency += time.Duration(share * float64(latency-q.baseLatency) / 4)
 	}
 	permitted := q.baseLatency + TargetDelay
-	estimate := min(float64(backlog)*float64(permitted)/float64(max(latency, time.Microsecond)), float64(q.maxLimit))
+	estimate := min(backlog*float64(permitted)/float64(max(latency, time.Microsecond)), q.maxLimit)
 	// A low estimate from a short or fast queue reflects the offered load, not the capacity.
-	if Cost(estimate) < q.limit && (latency <= permitted || backlog < q.limit/2) {
+	if estimate < q.limit && (latency <= permitted || backlog < q.limit/2) {
 		return
 	}
-	q.limit = max(q.limit+Cost(share/4*(estimate-float64(q.limit))), minLimit)
+	q.limit = max(q.limit+share/4*(estimate-q.limit), minLimit)
 }

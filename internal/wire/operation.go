@@ -270,3 +270,6 @@ func (o *Options) decodeOptions(reader *Reader, mask byte) {
 		o.IdempotencyKey = reader.Bytes()
 	}
 }
+
+// IsChained reports whether the first operation of encoded, if there is one, has [FlagChained].
+func IsChained(encoded []byte) bool { return len(encoded) > 1 && Flags(encoded[1])&FlagChained != 0 }

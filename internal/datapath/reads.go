@@ -1,0 +1,162 @@
+package datapath
+
+import (
+	"sync"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/admission"
+	"github.com/hollowbrook/hollowbrook/internal/store"
+	"github.com/hollowbrook/hollowbrook/internal/wire"
+)
+
+const (
+	// maxTaskCost divides a round among the workers: about 1,300 gets, or a third of a millisecond.
+	maxTaskCost = 512
+	// maxPendingRounds bounds the rounds that wait for a quorum. Later reads join the next round.
+	maxPendingRounds = 2
+)
+
+// readTask is the reads that one worker runs in sequence.
+type readTask struct {
+	operations []byte
+	batches    []batch
+	admitted
+	outcome store.Outcome
+	frame   []byte
+}
+
+var readTaskPool = sync.Pool{New: func() any { return &readTask{} }}
+
+// readQueue is the reads whose quorum round has not started.
+type readQueue struct {
+	tasks         []*readTask
+	pendingRounds int
+	// open has a batch for the request that is being dispatched, with openCost so far.
+	open     *readTask
+	openCost admission.Cost
+}
+
+func (s *Server) appendRead(from *origin, u *unit, now time.Duration) {
+	q := &s.reads
+	if q.open == nil {
+		if count := len(q.tasks); count == 0 || q.tasks[count-1].cost >= maxTaskCost {
+			task, _ := readTaskPool.Get().(*readTask)
+			q.tasks = append(q.tasks, task)
+		}
+		q.open = q.tasks[len(q.tasks)-1]
+		q.open.batches = append(q.open.batches, batch{origin: *from, start: len(q.open.operations)})
+	}
+	q.open.operations = append(q.open.operations, u.encoded...)
+	if q.openCost += u.cost; q.openCost >= maxTaskCost {
+		s.closeReadBatch(now)
+	}
+}
+
+func (s *Server) closeReadBatch(now time.Duration) {
+	q := &s.reads
+	q.open.batches[len(q.open.batches)-1].end = len(q.open.operations)
+	q.open.add(q.openCost, s.admission.InFlight(admission.Reads), now)
+	q.open, q.openCost = nil, 0
+}
+
+func (s *Server) finishReadBatch(now time.Duration) {
+	if s.reads.open != nil {
+		s.closeReadBatch(now)
+	}
+	s.startReadRound()
+}
+
+// startReadRound starts a quorum round for all queued reads. The caller holds the mutex.
+func (s *Server) startReadRound() {
+	q := &s.reads
+	if len(q.tasks) == 0 || q.pendingRounds == maxPendingRounds {
+		return
+	}
+	tasks := q.tasks
+	q.tasks = nil
+	q.pendingRounds++
+	s.log.ReadBarrier(func(_ uint64, err error) { s.finishReadRound(tasks, err) })
+}
+
+func (s *Server) finishReadRound(tasks []*readTask, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.reads.pendingRounds--
+	s.startReadRound()
+	for _, task := range tasks {
+		if err == nil && !s.closed {
+			s.runningReads.Add(1)
+			s.readers.Submit(func() { s.runReadTask(task) })
+			continue
+		}
+		s.admission.Cancel(admission.Reads, task.cost)
+		for index := range task.batches {
+			batch := &task.batches[index]
+			_ = s.refuseAll(&batch.origin, task.operations[batch.start:batch.end], getRefusal(err))
+		}
+		task.recycle()
+	}
+}
+
+func (s *Server) runReadTask(task *readTask) {
+	defer s.runningReads.Add(-1)
+	now, groupTime := s.config.Platform.Monotonic(), s.log.Now()
+	for index := range task.batches {
+		batch := &task.batches[index]
+		if now > batch.deadline {
+			s.refuseReads(&batch.origin, task.operations[batch.start:batch.end], wire.StatusRetry)
+		} else {
+			s.runReadBatch(task, batch, groupTime)
+		}
+	}
+	s.mutex.Lock()
+	s.complete(admission.Reads, &task.admitted)
+	s.mutex.Unlock()
+	task.recycle()
+}
+
+func (s *Server) runReadBatch(task *readTask, batch *batch, groupTime int64) {
+	from, outcome := &batch.origin, &task.outcome
+	for operations := task.operations[batch.start:batch.end]; len(operations) > 0; {
+		if isCongested(from.conn) {
+			s.refuseReads(from, operations, wire.StatusOverloaded)
+			return
+		}
+		remaining, err := s.config.Store.Read(operations, groupTime, outcome)
+		if err != nil {
+			s.config.Logger.Error("read failed", "error", err)
+			s.refuseReads(from, operations, wire.StatusRetry)
+			return
+		}
+		operations = remaining
+		task.frame = s.sendResults(from, wire.Response{Results: outcome.Results}, task.frame)
+		if len(outcome.Unserved)+len(outcome.Deferred) > 0 {
+			s.requeueReads(from, outcome)
+		}
+	}
+}
+
+func (s *Server) requeueReads(from *origin, outcome *store.Outcome) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(outcome.Unserved) > 0 {
+		s.redispatch(from, outcome.Unserved)
+	}
+	if len(outcome.Deferred) > 0 {
+		s.deferReads(from, outcome.Deferred)
+	}
+}
+
+func (s *Server) refuseReads(to *origin, operations []byte, status wire.Status) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_ = s.refuseAll(to, operations, status)
+}
+
+func (t *readTask) recycle() {
+	clear(t.batches)
+	t.operations, t.batches, t.admitted = t.operations[:0], t.batches[:0], admitted{}
+	if cap(t.frame) <= maxRetainedSize {
+		readTaskPool.Put(t)
+	}
+}

@@ -1,0 +1,236 @@
+// Package datapath serves client requests on one replica of a storage group.
+//
+// A connection's goroutine decodes a request, checks each operation's role, route and admission,
+// and copies its bytes into the open log entry or the open read round. Locks, clocks and
+// allocations are per frame, entry or round, never per operation. The package guarantees:
+//
+//   - A status that is not final is sent only if that attempt never applies. If the outcome of an
+//     entry is unknown, the connections that it came from are closed.
+//   - A read runs after a quorum round that started after it arrived, and the store checks
+//     ownership again when it runs.
+//   - Admitted operations, held operations and unsent responses are each bounded.
+package datapath
+
+import (
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/admission"
+	"github.com/hollowbrook/hollowbrook/internal/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/platform"
+	"github.com/hollowbrook/hollowbrook/internal/replication"
+	"github.com/hollowbrook/hollowbrook/internal/sampler"
+	"github.com/hollowbrook/hollowbrook/internal/store"
+	"github.com/hollowbrook/hollowbrook/internal/transport"
+	"github.com/hollowbrook/hollowbrook/internal/wire"
+)
+
+// bytesPerCost bounds the memory of one unit of admitted cost.
+const bytesPerCost = 640
+
+// Log is the part of [replication.Replica] that the server uses.
+type Log interface {
+	NotifyProposal()
+	ReadBarrier(done func(term uint64, err error))
+	Now() int64
+	Status() *replication.Status
+}
+
+// Store is the part of [store.Store] that the server uses. Only Read may block or lock.
+type Store interface {
+	Ownership() *ownership.State
+	Read(operations []byte, now int64, outcome *store.Outcome) (remaining []byte, err error)
+	SessionTime(now int64) int64
+	IsOverloaded() bool
+	IsDiskFull() bool
+}
+
+// Config is the environment of a [Server]. Its functions must not block or call the server.
+type Config struct {
+	Platform platform.Platform
+	Store    Store
+	Sampler  *sampler.Sampler
+	Logger   *slog.Logger
+	// Pull requests the import of the interval that contains key.
+	Pull func(key []byte)
+	// ObserveLatency receives the time from admission to answer of each entry and read task.
+	ObserveLatency func(class admission.Class, latency time.Duration)
+	// QueueBytes bounds each of: admitted writes, admitted reads, held operations, unsent responses.
+	QueueBytes int
+	// CapacityLimit is an artificial limit in cost per second; 0 is none.
+	CapacityLimit float64
+	// HoldBlindPuts makes unconditional puts wait for their interval's import like other operations.
+	HoldBlindPuts bool
+}
+
+// Stats are a server's counters since its start, and its queues.
+type Stats struct {
+	// Admitted counts operations by [admission.Class], and Refused by [wire.Status].
+	Admitted [2]uint64
+	Refused  [wire.StatusPermissionDenied + 1]uint64
+	// InFlight and Limit are costs by [admission.Class].
+	InFlight, Limit [2]admission.Cost
+	HeldBytes       int
+}
+
+// Server is the [transport.Handler] of [transport.KindData] and the [replication.ProposalSource] of
+// one replica. Its methods are safe for concurrent use.
+type Server struct {
+	config  Config
+	log     Log
+	timers  platform.Executor
+	readers platform.Executor
+	output  output
+	// runningReads counts the read tasks that may call the store.
+	runningReads atomic.Int32
+
+	// mutex guards the fields below. It is taken while the store is locked, never the reverse.
+	mutex      sync.Mutex
+	leadership replication.Leadership
+	closed     bool
+	admission  *admission.Controller
+	stats      Stats
+	intake     intake
+	writes     writeQueue
+	reads      readQueue
+	held       heldQueue
+}
+
+// New returns a server that refuses every operation until it is told that its replica leads.
+// The caller passes the server to the log as its source, then calls Start.
+func New(config Config) *Server {
+	server := &Server{
+		config: config, timers: config.Platform.NewExecutor("datapath"),
+		// One more worker than cores, so that a read from the disk does not leave a core idle.
+		readers:   config.Platform.NewPool("read", config.Platform.CoreCount()+1),
+		admission: admission.New(admission.Config{MaxCost: float64(config.QueueBytes) / bytesPerCost, CapacityLimit: config.CapacityLimit}),
+	}
+	server.output.executor, server.output.maxBytes = server.timers, config.QueueBytes
+	server.intake.server = server
+	return server
+}
+
+// Start sets the log. It must precede all other methods.
+func (s *Server) Start(log Log) { s.log = log }
+
+// HandleFrame implements [transport.Handler].
+func (s *Server) HandleFrame(conn transport.Conn, _ transport.Kind, payload []byte) error {
+	var request wire.Request
+	if err := request.Decode(payload); err != nil {
+		return err
+	}
+	now := s.config.Platform.Monotonic()
+	from := origin{conn: conn, session: request.Session, watermark: request.Watermark, deadline: now + request.Timeout}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isServing() {
+		return s.refuseAll(&from, request.Operations, wire.StatusNotLeader)
+	}
+	return s.intake.dispatch(&from, request.Operations, request.HeldBack, now, firstArrival)
+}
+
+// HandleClose implements [transport.Handler]. Admitted operations still run.
+func (s *Server) HandleClose(conn transport.Conn, _ error) { s.output.forget(conn) }
+
+func (s *Server) isServing() bool { return s.leadership.IsLeader && !s.closed }
+
+// SetLeadership records the replica's view of its leader. A replica that does not lead refuses the
+// operations that it holds; the log refuses the queued ones.
+func (s *Server) SetLeadership(leadership replication.Leadership) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.leadership = leadership
+	s.scheduleRecheck()
+}
+
+// NotifyOwnership reports that the store's ownership state has changed.
+func (s *Server) NotifyOwnership() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.scheduleRecheck()
+}
+
+// GetStats returns the current counters.
+func (s *Server) GetStats() Stats {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	stats := s.stats
+	for _, class := range [...]admission.Class{admission.Writes, admission.Reads} {
+		stats.InFlight[class], stats.Limit[class] = s.admission.InFlight(class), s.admission.Limit(class)
+	}
+	stats.HeldBytes = s.held.size
+	return stats
+}
+
+// Close refuses all queued and future operations, and calls done once no task uses the store. The
+// log must have stopped.
+func (s *Server) Close(done func()) {
+	s.mutex.Lock()
+	s.closed = true
+	s.recheckHeld()
+	for entry := s.writes.take(); entry != nil; entry = s.writes.take() {
+		s.refuseEntry(entry, wire.StatusNotLeader)
+	}
+	s.mutex.Unlock()
+	platform.Repeat(s.timers, time.Millisecond, func() {
+		if s.runningReads.Load() == 0 {
+			s.readers.Close()
+			s.timers.Close()
+			done()
+		}
+	})
+}
+
+// origin is the request that some operations came from.
+type origin struct {
+	conn      transport.Conn
+	session   wire.SessionID
+	watermark uint64
+	// deadline is the monotonic time after which the client needs no answer.
+	deadline time.Duration
+}
+
+// batch is the operations of one request within a buffer.
+type batch struct {
+	origin
+	start, end int
+}
+
+// admitted is the accounting of the batches of one entry or read task.
+type admitted struct {
+	cost admission.Cost
+	// backlog is the cost in flight after the last admission, and firstArrival the time of the first.
+	backlog                   admission.Cost
+	firstArrival, lastArrival time.Duration
+}
+
+func (a *admitted) add(cost, backlog admission.Cost, now time.Duration) {
+	if a.cost == 0 {
+		a.firstArrival = now
+	}
+	a.cost, a.backlog, a.lastArrival = a.cost+cost, backlog, now
+}
+
+// complete releases the cost of answered work. The caller holds the mutex.
+func (s *Server) complete(class admission.Class, work *admitted) {
+	if work.cost == 0 {
+		return
+	}
+	now := s.config.Platform.Monotonic()
+	s.admission.Complete(class, work.cost, work.backlog, now-(work.firstArrival+work.lastArrival)/2)
+	s.config.Sampler.RecordServed(work.cost, now-work.firstArrival)
+	s.config.ObserveLatency(class, now-work.firstArrival)
+}
+
+// sendResults sends one response, which it encodes in buffer. It returns the buffer for reuse.
+func (s *Server) sendResults(to *origin, response wire.Response, buffer []byte) []byte {
+	if len(response.Results) == 0 {
+		return buffer
+	}
+	response.Session, response.Time = to.session, s.config.Store.SessionTime(s.log.Now())
+	buffer = response.Append(buffer[:0])
+	s.output.send(to.conn, buffer)
+	return buffer
+}
