@@ -25,13 +25,13 @@ func appendEntryHeader(buffer []byte, kind entryKind) []byte {
 }
 
 func decodeEntryHeader(entry []byte) (kind entryKind, body []byte, err error) {
-	if len(entry) < 2 {
-		return 0, nil, fmt.Errorf("log entry has %d bytes, fewer than its header: %w", len(entry), wire.ErrMalformed)
+	if body, err = checkVersion(entry, "log entry", entryVersion); err != nil {
+		return 0, nil, err
 	}
-	if entry[0] != entryVersion {
-		return 0, nil, fmt.Errorf("log entry has format version %d, this build reads version %d", entry[0], entryVersion)
+	if len(body) == 0 {
+		return 0, nil, fmt.Errorf("log entry has no kind: %w", wire.ErrMalformed)
 	}
-	return entryKind(entry[1]), entry[2:], nil
+	return entryKind(body[0]), body[1:], nil
 }
 
 // EntryBuilder encodes a log entry of client operations. An entry is a sequence of batches, each
@@ -90,7 +90,11 @@ func decodeBatch(body []byte) (first batch, rest []byte, err error) {
 	return first, rest[size:], nil
 }
 
-// EncodeRaiseRevision returns a log entry after which every new revision exceeds revision.
+// MaxRaisedRevision leaves the revision counter room never to wrap.
+const MaxRaisedRevision = 1 << 62
+
+// EncodeRaiseRevision returns a log entry after which every new revision exceeds revision, which
+// must not exceed [MaxRaisedRevision].
 func EncodeRaiseRevision(revision uint64) []byte {
 	return binary.AppendUvarint(appendEntryHeader(nil, kindRaiseRevision), revision)
 }

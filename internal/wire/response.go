@@ -93,7 +93,8 @@ type Result struct {
 	Status   Status
 	// Found reports whether the key existed before the operation. A blind put leaves it false.
 	Found bool
-	// Revision is the key's revision after the operation, or 0 if it is absent.
+	// Revision is the key's revision after the operation, or 0 if it is absent. A delete that
+	// removed a record returns that record's revision.
 	Revision uint64
 	// ExpiresAt is the key's expiry after the operation in Unix milliseconds, or 0.
 	ExpiresAt int64

@@ -1,0 +1,219 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/session"
+	"github.com/hollowbrook/hollowbrook/internal/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/wire"
+)
+
+// IdempotencyRetention is how long, in log time, a write with the same key and idempotency key
+// gets the first one's result instead of applying.
+const IdempotencyRetention = 10 * time.Minute
+
+// applier applies log entries. It runs with the store's mutex held, and keeps its buffers between
+// entries, so that an operation allocates nothing.
+type applier struct {
+	store *Store
+	// disk is opened at an entry's first cache miss, and closed at its end.
+	disk           diskReader
+	outcome        Outcome
+	operation      wire.Operation
+	evaluation     evaluation
+	current        cache.Record
+	dataKey        []byte
+	idempotencyKey []byte
+
+	// The arguments of the entry's Completer.
+	releaseRecord []byte
+	rejection     error
+}
+
+// applyEntry applies one command. tag is what the proposer attached, or nil.
+func (a *applier) applyEntry(entry []byte, tag any) (err error) {
+	s := &a.store.state
+	a.releaseRecord, a.rejection = nil, nil
+	s.sessions.Trim(s.logTime)
+	if len(entry) == 0 {
+		return nil
+	}
+	kind, body, err := decodeEntryHeader(entry)
+	if err != nil {
+		return err
+	}
+	switch kind {
+	case kindOperations:
+		responder, _ := tag.(Responder)
+		err = a.applyBatches(body, responder)
+	case kindOwnership:
+		err = a.applyOwnership(body, tag != nil)
+	case kindRaiseRevision:
+		reader := wire.NewReader(body)
+		s.revision, err = max(s.revision, min(reader.Uvarint(), MaxRaisedRevision)), reader.Err()
+	default:
+		err = fmt.Errorf("log entry has unknown kind %d", kind)
+	}
+	return errors.Join(err, a.disk.close())
+}
+
+func (a *applier) applyBatches(body []byte, responder Responder) error {
+	for batchIndex := 0; len(body) > 0; batchIndex++ {
+		batch, rest, err := decodeBatch(body)
+		if err != nil {
+			return err
+		}
+		if err := a.applyBatch(batch, batchIndex, responder); err != nil {
+			return fmt.Errorf("batch %d: %w", batchIndex, err)
+		}
+		body = rest
+	}
+	return nil
+}
+
+func (a *applier) applyBatch(batch batch, batchIndex int, responder Responder) error {
+	s, operation := &a.store.state, &a.operation
+	clientSession := s.sessions.Open(batch.session, batch.watermark, s.logTime)
+	for rest := batch.operations; len(rest) > 0; {
+		size, err := operation.Decode(rest)
+		if err != nil {
+			return err
+		}
+		encoded := rest[:size]
+		rest = rest[size:]
+		switch {
+		case clientSession == nil:
+			a.appendStatus(wire.StatusSessionExpired)
+		case !canApply(s.ownership, operation, rest):
+			a.outcome.Unserved = append(a.outcome.Unserved, encoded...)
+		default:
+			if err := a.applyOnce(clientSession); err != nil {
+				return err
+			}
+		}
+		if len(a.outcome.Results) >= maxResultBytes && len(rest) > 0 {
+			a.respond(batchIndex, responder)
+		}
+	}
+	a.respond(batchIndex, responder)
+	s.sessions.Trim(s.logTime)
+	return nil
+}
+
+func (a *applier) respond(batchIndex int, responder Responder) {
+	if responder != nil {
+		responder.Respond(batchIndex, &a.outcome)
+	}
+	a.outcome.reset()
+}
+
+// canApply is the ownership check of a write. A blind put needs no import, because the import
+// skips keys that exist; it does within a chain, whose other operations might need one.
+func canApply(state *ownership.State, operation *wire.Operation, following []byte) bool {
+	segment := state.Find(operation.Key)
+	if segment.CanServe(operation.Key) {
+		return true
+	}
+	if segment.Phase != ownership.Importing || !operation.IsBlindPut() {
+		return false
+	}
+	var next wire.Operation
+	_, _ = next.Decode(following) // Without a next operation, the flags stay 0.
+	return (operation.Flags|next.Flags)&wire.FlagChained == 0
+}
+
+func (a *applier) appendStatus(status wire.Status) {
+	a.outcome.Results = (&wire.Result{Sequence: a.operation.Sequence, Status: status}).Append(a.outcome.Results)
+}
+
+// applyOnce applies a.operation, unless its session has, and appends its result.
+func (a *applier) applyOnce(clientSession *session.Session) (err error) {
+	operation, start := &a.operation, len(a.outcome.Results)
+	stored, isDuplicate := clientSession.Lookup(operation.Sequence)
+	switch {
+	case stored != nil:
+		a.outcome.Results = append(a.outcome.Results, stored...)
+		return nil
+	case isDuplicate || operation.Opcode == wire.OpScan: // A scan has no meaning in the log.
+		a.appendStatus(wire.StatusUnknown)
+		return nil
+	case len(operation.IdempotencyKey) > 0 && operation.Opcode.IsWrite():
+		err = a.applyIdempotent()
+	default:
+		err = a.applyOperation()
+	}
+	if err == nil {
+		clientSession.Record(operation.Sequence, a.outcome.Results[start:])
+	}
+	return err
+}
+
+func (a *applier) applyIdempotent() error {
+	a.idempotencyKey = appendIdempotencyKey(a.idempotencyKey[:0], a.operation.Key, a.operation.IdempotencyKey)
+	if _, err := a.loadRecord(a.idempotencyKey); err != nil {
+		return err
+	}
+	if a.current.Present {
+		result := &a.evaluation.result
+		if _, err := result.Decode(a.current.Value); err != nil {
+			a.appendStatus(wire.StatusUnknown)
+			return nil //nolint:nilerr // The write applied once, and only its result is unreadable.
+		}
+		result.Sequence = a.operation.Sequence
+		a.outcome.Results = result.Append(a.outcome.Results)
+		return nil
+	}
+	start := len(a.outcome.Results)
+	if err := a.applyOperation(); err != nil {
+		return err
+	}
+	expiresAt := a.store.state.logTime + IdempotencyRetention.Milliseconds()
+	a.store.cache.Put(a.idempotencyKey, &cache.Record{Present: true, ExpiresAt: expiresAt, Value: a.outcome.Results[start:]})
+	return nil
+}
+
+func (a *applier) applyOperation() (err error) {
+	s, operation := &a.store.state, &a.operation
+	a.dataKey = appendDataKey(a.dataKey[:0], operation.Key)
+	source := cache.ActiveSegment
+	if operation.IsBlindPut() {
+		a.current = cache.Record{}
+	} else if source, err = a.loadRecord(a.dataKey); err != nil {
+		return err
+	}
+	isChanged := a.evaluation.evaluate(operation, &a.current, s.logTime, s.revision+1)
+	// The result may alias the value that the put overwrites.
+	a.outcome.Results = a.evaluation.result.Append(a.outcome.Results)
+	if isChanged {
+		s.revision++
+		a.store.cache.Put(a.dataKey, &a.evaluation.next)
+	} else if source != cache.ActiveSegment {
+		a.store.cache.Fill(a.dataKey, &a.current)
+	}
+	return nil
+}
+
+// loadRecord sets a.current to the record of a storage key. An expired record is absent.
+func (a *applier) loadRecord(key []byte) (source cache.Source, err error) {
+	if source = a.store.cache.Get(key, &a.current); source == cache.Miss {
+		if err = a.openDisk(); err == nil {
+			err = a.disk.getRecord(key, &a.current)
+		}
+	}
+	if isExpired(&a.current, a.store.state.logTime) {
+		a.current = cache.Record{}
+	}
+	return source, err
+}
+
+// openDisk opens a.disk. Its version stays valid for cache misses during the entry, because no
+// segment is evicted before the entry ends.
+func (a *applier) openDisk() (err error) {
+	if a.disk.Iterator == nil {
+		a.disk, err = a.store.database.newReader(allStorageKeys)
+	}
+	return err
+}

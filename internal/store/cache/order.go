@@ -1,0 +1,168 @@
+package cache
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+)
+
+// These sizes keep the sort and the merges after one insertion to about a millisecond.
+const (
+	maxTailSize = 2048
+	maxRunSize  = 16 << 10
+)
+
+// order is a segment's nodes as sorted runs and an unsorted tail. New nodes are sorted while they
+// are still in the processor's cache, and an overwrite costs nothing.
+type order struct {
+	// mutex serializes readers, which sort the tail. A writer of the cache excludes all readers.
+	mutex sync.Mutex
+	runs  [][]reference // Immutable, like each run.
+	tail  []reference
+}
+
+func (s *Segment) getKey(address reference) []byte { return node(s.arena.getBytes(address)).getKey() }
+
+func (s *Segment) addToOrder(address reference) {
+	s.order.tail = append(s.order.tail, address)
+	if len(s.order.tail) >= maxTailSize {
+		s.getRuns()
+	}
+}
+
+// getRuns returns sorted runs that together hold every node.
+func (s *Segment) getRuns() [][]reference {
+	o := &s.order
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if len(o.tail) == 0 {
+		return o.runs
+	}
+	run, runs := slices.Clone(o.tail), o.runs
+	slices.SortFunc(run, func(a, b reference) int { return bytes.Compare(s.getKey(a), s.getKey(b)) })
+	for len(runs) > 0 {
+		previous := runs[len(runs)-1]
+		if len(previous) >= 2*len(run) || len(previous)+len(run) > maxRunSize {
+			break
+		}
+		run, runs = s.mergeRuns(previous, run), runs[:len(runs)-1]
+	}
+	o.runs, o.tail = append(slices.Clip(runs), run), o.tail[:0]
+	return o.runs
+}
+
+func (s *Segment) mergeRuns(a, b []reference) []reference {
+	merged := make([]reference, 0, len(a)+len(b))
+	if bytes.Compare(s.getKey(a[len(a)-1]), s.getKey(b[0])) > 0 {
+		for len(a) > 0 && len(b) > 0 {
+			if bytes.Compare(s.getKey(a[0]), s.getKey(b[0])) > 0 {
+				a, b = b, a
+			}
+			merged, a = append(merged, a[0]), a[1:]
+		}
+	}
+	return append(append(merged, a...), b...)
+}
+
+// clipRun returns the part of run that is in span.
+func (s *Segment) clipRun(run []reference, span keyspace.Span) []reference {
+	run = run[s.searchRun(run, span.Start):]
+	if len(span.End) != 0 {
+		run = run[:s.searchRun(run, span.End)]
+	}
+	return run
+}
+
+// searchRun returns the number of keys in run that precede key.
+func (s *Segment) searchRun(run []reference, key []byte) int {
+	return sort.Search(len(run), func(index int) bool { return bytes.Compare(s.getKey(run[index]), key) >= 0 })
+}
+
+// cursor is a position in one run.
+type cursor struct {
+	node node
+	key  []byte
+	rest []reference
+}
+
+// Iterator yields a segment's dirty records in key order.
+type Iterator struct {
+	segment *Segment
+	end     []byte
+	// heap is a binary min-heap by key. container/heap would double the cost of a step.
+	heap []cursor
+}
+
+// NewIterator returns an iterator that is positioned before span. It is valid until the segment
+// changes or is evicted.
+func (s *Segment) NewIterator(span keyspace.Span) *Iterator {
+	runs := s.getRuns()
+	iterator := &Iterator{segment: s, end: span.End, heap: make([]cursor, 0, len(runs))}
+	for _, run := range runs {
+		c := cursor{rest: run[s.searchRun(run, span.Start):]}
+		if iterator.advanceCursor(&c) {
+			iterator.heap = append(iterator.heap, c)
+		}
+	}
+	for index := len(iterator.heap)/2 - 1; index >= 0; index-- {
+		iterator.siftDown(index)
+	}
+	return iterator
+}
+
+func (i *Iterator) advanceCursor(c *cursor) bool {
+	if len(c.rest) == 0 {
+		return false
+	}
+	c.node, c.rest = i.segment.arena.getBytes(c.rest[0]), c.rest[1:]
+	c.key = c.node.getKey()
+	return keyspace.IsBeforeEnd(c.key, i.end)
+}
+
+// Next overwrites record with the next dirty record and returns its key, or nil at the end. Both
+// alias the segment.
+func (i *Iterator) Next(record *Record) (key []byte) {
+	for len(i.heap) > 0 {
+		n := i.heap[0].node
+		if !i.advanceCursor(&i.heap[0]) {
+			last := len(i.heap) - 1
+			i.heap[0], i.heap = i.heap[last], i.heap[:last]
+		}
+		i.siftDown(0)
+		if n[stateOffset]&stateDirty != 0 {
+			i.segment.arena.readNode(n, record)
+			return n.getKey()
+		}
+	}
+	return nil
+}
+
+func (i *Iterator) siftDown(index int) {
+	heap := i.heap
+	for child := 2*index + 1; child < len(heap); index, child = child, 2*child+1 {
+		if child+1 < len(heap) && bytes.Compare(heap[child+1].key, heap[child].key) < 0 {
+			child++
+		}
+		if bytes.Compare(heap[index].key, heap[child].key) < 0 {
+			return
+		}
+		heap[index], heap[child] = heap[child], heap[index]
+	}
+}
+
+// SampleKeys calls visit for a bounded sample of the dirty records in span, in no particular order.
+// size is the approximate bytes of the records that the key stands for.
+func (s *Segment) SampleKeys(span keyspace.Span, visit func(key []byte, size uint64)) {
+	const samplesPerRun = 32
+	for _, run := range s.getRuns() {
+		run = s.clipRun(run, span)
+		for stratum := range slices.Chunk(run, len(run)/samplesPerRun+1) {
+			if n := node(s.arena.getBytes(stratum[len(stratum)/2])); n[stateOffset] == stateDirty|statePresent {
+				visit(n.getKey(), uint64(len(stratum)*(n.getKeySize()+n.getUint32(valueSizeOffset))))
+			}
+		}
+	}
+}

@@ -1,0 +1,124 @@
+package cache
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+)
+
+const (
+	minSlotCount = 64
+	slotSize     = 8
+	// orderSize is the bytes per node of the key order, including the buffer of a merge.
+	orderSize = 8
+)
+
+// Segment holds the records written or read during one interval between checkpoints.
+type Segment struct {
+	arena arena
+	// slots is an open-addressing hash table, at most half full. A slot is 0, or a key's non-zero
+	// hash in the upper 32 bits and its node's reference in the lower.
+	slots     []uint64
+	nodeCount int
+	order     order
+	// deletedSpans is ordered and disjoint. It hides older segments and the disk, not own nodes.
+	deletedSpans []keyspace.Span
+	isDirty      bool
+}
+
+func newSegment(pool *chunkPool, expectedNodeCount int) *Segment {
+	slotCount := minSlotCount
+	for slotCount < 2*expectedNodeCount {
+		slotCount *= 2
+	}
+	return &Segment{arena: arena{pool: pool}, slots: make([]uint64, slotCount)}
+}
+
+// DeletedSpans returns the ordered, disjoint spans that were deleted before the segment's dirty
+// records were written.
+func (s *Segment) DeletedSpans() []keyspace.Span { return s.deletedSpans }
+
+// Size returns the bytes of memory that the segment uses.
+func (s *Segment) Size() int {
+	return s.arena.size + len(s.slots)*slotSize + s.nodeCount*orderSize
+}
+
+// findNode returns key's node, or nil and the index of the slot that it would take.
+func (s *Segment) findNode(key []byte, hash uint32) (n node, slotIndex uint32) {
+	mask := uint32(len(s.slots) - 1)
+	for index := hash & mask; ; index = (index + 1) & mask {
+		slot := s.slots[index]
+		if slot == 0 {
+			return nil, index
+		}
+		if uint32(slot>>32) == hash {
+			if n = s.arena.getBytes(reference(slot)); bytes.Equal(n.getKey(), key) {
+				return n, index
+			}
+		}
+	}
+}
+
+// setRecord stores record under key with the given state.
+func (s *Segment) setRecord(key []byte, hash uint32, record *Record, state byte) {
+	n, slotIndex := s.findNode(key, hash)
+	if n != nil {
+		s.arena.writeNode(n, record, state)
+		return
+	}
+	address, n := s.arena.allocateNode(key, len(record.Value))
+	s.arena.writeNode(n, record, state)
+	s.slots[slotIndex] = uint64(hash)<<32 | uint64(address)
+	s.nodeCount++
+	if 2*s.nodeCount > len(s.slots) {
+		s.growSlots()
+	}
+	s.addToOrder(address)
+}
+
+func (s *Segment) growSlots() {
+	slots := make([]uint64, 2*len(s.slots))
+	mask := uint32(len(slots) - 1)
+	for _, slot := range s.slots {
+		if slot == 0 {
+			continue
+		}
+		index := uint32(slot>>32) & mask
+		for slots[index] != 0 {
+			index = (index + 1) & mask
+		}
+		slots[index] = slot
+	}
+	s.slots = slots
+}
+
+// IsDeleted reports whether key is in one of the deleted spans.
+func (s *Segment) IsDeleted(key []byte) bool {
+	return slices.ContainsFunc(s.deletedSpans, func(span keyspace.Span) bool { return span.Contains(key) })
+}
+
+// deleteSpan makes the nodes in span absent and clean, and adds span to deletedSpans.
+func (s *Segment) deleteSpan(span keyspace.Span) {
+	for _, run := range s.getRuns() {
+		for _, address := range s.clipRun(run, span) {
+			s.arena.writeNode(s.arena.getBytes(address), &Record{}, 0)
+		}
+	}
+	var disjoint []keyspace.Span // A copy, because readers keep the previous slice.
+	for _, other := range s.deletedSpans {
+		if !other.Overlaps(span) {
+			disjoint = append(disjoint, other)
+			continue
+		}
+		if bytes.Compare(other.Start, span.Start) < 0 {
+			span.Start = other.Start
+		}
+		if keyspace.CompareEnds(other.End, span.End) > 0 {
+			span.End = other.End
+		}
+	}
+	disjoint = append(disjoint, span)
+	slices.SortFunc(disjoint, func(a, b keyspace.Span) int { return bytes.Compare(a.Start, b.Start) })
+	s.deletedSpans, s.isDirty = disjoint, true
+}

@@ -1,0 +1,172 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/store/cache"
+)
+
+const (
+	maxManifestSize = 4 << 20
+	// diskFullBackoff delays a write that found the disk full. Pebble retries a failed compaction
+	// at once, which would otherwise occupy a core.
+	diskFullBackoff = 100 * time.Millisecond
+)
+
+// database is Pebble, written only by ingesting sstables. Its memtable stays empty, so what can be
+// read is durable, and is the state at one log index.
+type database struct {
+	*pebble.DB
+	fs           vfs.FS
+	tableOptions sstable.WriterOptions
+	// stagingDirectory holds sstables until they are ingested.
+	stagingDirectory string
+}
+
+func newPebbleOptions(config Config, blockCacheSize int64, onCorruption func(error)) *pebble.Options {
+	coreCount := config.Platform.CoreCount()
+	options := &pebble.Options{
+		FS:                 vfs.OnDiskFull(manifestReservingFS{config.FS}, func() { time.Sleep(diskFullBackoff) }),
+		Logger:             pebbleLogger{config.Logger},
+		FormatMajorVersion: pebble.FormatFlushableIngestExcises,
+		DisableWAL:         true,
+		CacheSize:          blockCacheSize,
+		// Memtables are charged to the block cache, and nothing is written to them.
+		MemTableSize:          64 << 10,
+		MaxManifestFileSize:   maxManifestSize,
+		MaxOpenFiles:          4096,
+		L0CompactionThreshold: 8,
+		L0StopWritesThreshold: 1 << 20, // Ingestion ignores it; see Store.IsOverloaded.
+		LBaseMaxBytes:         1 << 30,
+		FlushSplitBytes:       maxTableSize,
+		CompactionConcurrencyRange: func() (lower, upper int) {
+			return max(1, coreCount/2), max(1, coreCount-1)
+		},
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) { onCorruption(info.Details) },
+		},
+	}
+	options.TargetFileSizes[0] = maxTableSize
+	options.Levels[0] = pebble.LevelOptions{
+		BlockSize:      8 << 10,
+		IndexBlockSize: 64 << 10,
+		FilterPolicy:   bloom.FilterPolicy(10),
+		Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
+	}
+	// An ingestion that is queued behind a memtable is lost in a crash when the WAL is off.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	options.Experimental.ReadSamplingMultiplier = -1 // Reads start no compactions.
+	options.EnsureDefaults()
+	return options
+}
+
+func openDatabase(config Config, blockCacheSize int64, onCorruption func(error)) (*database, error) {
+	d := &database{fs: config.FS, stagingDirectory: config.FS.PathJoin(config.Directory, "staging")}
+	options := newPebbleOptions(config, blockCacheSize, onCorruption)
+	var err error
+	if d.DB, err = pebble.Open(config.getDatabaseDirectory(), options); err != nil {
+		return nil, classifyError(err)
+	}
+	d.tableOptions = options.MakeWriterOptions(0, d.TableFormat())
+	if err := errors.Join(d.fs.RemoveAll(d.stagingDirectory), d.fs.MkdirAll(d.stagingDirectory, 0o700)); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
+}
+
+// classifyError wraps [ErrCorrupt] around the errors that mean damaged or missing files.
+func classifyError(err error) error {
+	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}
+
+// diskReader reads one version of the database.
+type diskReader struct{ *pebble.Iterator }
+
+// newReader returns a reader of span, whose slices it keeps. Unlike DB.Get, it uses the bloom
+// filters of the last level, where a new key would otherwise cost a block read.
+func (d *database) newReader(span keyspace.Span) (diskReader, error) {
+	iterator, err := d.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End, UseL6Filters: true})
+	return diskReader{iterator}, classifyError(err)
+}
+
+// getRecord overwrites record with key's. The value is valid until the reader moves.
+func (r diskReader) getRecord(key []byte, record *cache.Record) error {
+	if !r.SeekPrefixGE(key) {
+		*record = cache.Record{}
+		return classifyError(r.Error())
+	}
+	return r.readRecord(record)
+}
+
+// readRecord overwrites record with the one at the reader's position.
+func (r diskReader) readRecord(record *cache.Record) error {
+	value, err := r.ValueAndErr()
+	if err != nil {
+		return classifyError(err)
+	}
+	return decodeRecordValue(value, record)
+}
+
+// close releases the reader, if it is open, and returns the error that stopped it.
+func (r *diskReader) close() error {
+	if r.Iterator == nil {
+		return nil
+	}
+	err := r.Close()
+	r.Iterator = nil
+	return classifyError(err)
+}
+
+// readState returns the state of the checkpoint that r reads.
+func (r diskReader) readState() (s state, found bool, err error) {
+	if !r.SeekPrefixGE(metadataKey) {
+		return s, false, classifyError(r.Error())
+	}
+	value, err := r.ValueAndErr()
+	if err != nil {
+		return s, false, classifyError(err)
+	}
+	s, err = decodeState(value)
+	return s, true, err
+}
+
+// manifestReservingFS reserves a manifest's disk space when it is created, because Pebble ends the
+// process if it cannot append to that file.
+type manifestReservingFS struct{ vfs.FS }
+
+func (f manifestReservingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(name, category)
+	if err == nil && strings.HasPrefix(f.PathBase(name), "MANIFEST-") {
+		_ = file.Preallocate(0, 2*maxManifestSize) // Without the reservation, the file still works.
+	}
+	return file, err
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, values ...any) {
+	l.logger.Debug("pebble", "message", fmt.Sprintf(format, values...))
+}
+
+func (l pebbleLogger) Errorf(format string, values ...any) {
+	l.logger.Warn("pebble", "message", fmt.Sprintf(format, values...))
+}
+
+// Fatalf must not return: Pebble no longer knows what is on the disk.
+func (l pebbleLogger) Fatalf(format string, values ...any) {
+	panic("pebble: " + fmt.Sprintf(format, values...))
+}

@@ -1,0 +1,183 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/wire"
+	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
+)
+
+// ErrNotReleased reports an export from a replica that has not applied the span's Release, or has
+// deleted the span.
+var ErrNotReleased = errors.New("span is not released on this replica")
+
+// EncodeOwnershipCommand returns the log entry of command.
+func EncodeOwnershipCommand(command *pb.OwnershipCommand) ([]byte, error) {
+	return proto.MarshalOptions{}.MarshalAppend(appendEntryHeader(nil, kindOwnership), command)
+}
+
+// applyOwnership applies a transition and its effect on the data together, or neither.
+func (a *applier) applyOwnership(body []byte, isProposer bool) error {
+	var command pb.OwnershipCommand
+	if err := proto.Unmarshal(body, &command); err != nil {
+		return fmt.Errorf("decode ownership command: %w", err)
+	}
+	s := &a.store.state
+	next, effect := s.ownership.Apply(&command)
+	switch effect.Action {
+	case ownership.ActionRelease:
+		if isProposer {
+			a.releaseRecord = s.append([]byte{releaseVersion})
+		}
+	case ownership.ActionAcquire:
+		a.rejection = s.mergeReleaseRecord(effect.Data)
+	case ownership.ActionImport:
+		if a.rejection = visitExport(effect.Data, func(*wire.Record) error { return nil }); a.rejection == nil {
+			if err := a.importRecords(effect.Data, effect.Missing); err != nil {
+				return err
+			}
+		}
+	case ownership.ActionDelete:
+		a.store.cache.DeleteSpan(getDataSpan(effect.Span))
+		a.store.cache.DeleteSpan(getIdempotencySpan(effect.Span))
+	}
+	if a.rejection == nil {
+		s.ownership = next
+	}
+	return nil
+}
+
+func (h *history) mergeReleaseRecord(encoded []byte) error {
+	body, err := checkVersion(encoded, "release record", releaseVersion)
+	if err != nil {
+		return err
+	}
+	source, err := decodeHistory(body)
+	if err != nil {
+		return fmt.Errorf("decode release record: %w", err)
+	}
+	h.merge(source)
+	return nil
+}
+
+// visitExport calls visit for each record of exported data: a version byte, then encoded
+// [wire.Record] values with ascending storage keys.
+func visitExport(data []byte, visit func(*wire.Record) error) error {
+	rest, err := checkVersion(data, "exported data", exportVersion)
+	var record wire.Record
+	for err == nil && len(rest) > 0 {
+		previousKey := record.Key
+		size, decodeErr := record.Decode(rest)
+		if decodeErr != nil || bytes.Compare(record.Key, previousKey) <= 0 || !isStorable(&record) {
+			return fmt.Errorf("exported record at offset %d: %w", len(data)-len(rest), wire.ErrMalformed)
+		}
+		rest, err = rest[size:], visit(&record)
+	}
+	return err
+}
+
+func isStorable(record *wire.Record) bool {
+	return (record.Key[0] == namespaceData || record.Key[0] == namespaceIdempotency) &&
+		len(record.Key) <= maxStorageKeySize && len(record.Value) <= maxStorageValueSize && record.ExpiresAt >= 0
+}
+
+// importRecords stores the records of data that are in missing. It skips keys that exist, even as
+// expired records: a blind put wrote them after Acquire.
+func (a *applier) importRecords(data []byte, missing ownership.Intervals) error {
+	if err := a.openDisk(); err != nil {
+		return err
+	}
+	isPositioned := false
+	return visitExport(data, func(imported *wire.Record) error {
+		record := cache.Record{Present: true, Value: imported.Value, Revision: imported.Revision, ExpiresAt: imported.ExpiresAt}
+		if !missing.Contains(getUserKey(imported.Key)) || isExpired(&record, a.store.state.logTime) {
+			return nil
+		}
+		if a.store.cache.Get(imported.Key, &a.current) == cache.Miss {
+			// The disk rarely has keys in the interval, so one seek serves most imports.
+			if !isPositioned || a.disk.Valid() && bytes.Compare(a.disk.Key(), imported.Key) < 0 {
+				a.disk.SeekGE(imported.Key)
+				isPositioned = true
+			}
+			if err := a.disk.Error(); err != nil {
+				return classifyError(err)
+			}
+			a.current.Present = a.disk.Valid() && bytes.Equal(a.disk.Key(), imported.Key)
+		}
+		if !a.current.Present {
+			a.store.cache.Put(imported.Key, &record)
+		}
+		return nil
+	})
+}
+
+// Chunk is an exported interval.
+type Chunk struct {
+	// Covered is a non-empty prefix of the requested interval, unless Cursor is set.
+	Covered keyspace.Span
+	// Cursor is set if Data holds only some of the idempotency records of the interval's first key.
+	Cursor []byte
+	Data   []byte
+}
+
+// Export reads about maxBytes from the start of interval, which the replica must have released at
+// generation. cursor is that of the previous chunk, if it had one. Export is safe for concurrent
+// use and may block on the disk.
+func (s *Store) Export(generation keyspace.Generation, interval keyspace.Span, cursor []byte, maxBytes int) (Chunk, error) {
+	if err := s.beginUse(); err != nil {
+		return Chunk{}, err
+	}
+	defer s.endUse()
+	covered := interval
+	data, resumeKey, err := s.exportRecords(generation, covered, getDataSpan(covered), maxBytes)
+	if err != nil {
+		return Chunk{}, err
+	}
+	if resumeKey != nil {
+		covered.End = getUserKey(resumeKey)
+	}
+	idempotencySpan := getIdempotencySpan(covered).Intersect(keyspace.Span{Start: cursor})
+	idempotencyData, resumeKey, err := s.exportRecords(generation, covered, idempotencySpan, maxBytes)
+	if err != nil {
+		return Chunk{}, err
+	}
+	if resumeKey != nil {
+		if covered.End = getUserKey(resumeKey); bytes.Equal(covered.End, covered.Start) {
+			return Chunk{Cursor: resumeKey, Data: idempotencyData}, nil
+		}
+		// The import ignores the records that now lie outside covered.
+	}
+	return Chunk{Covered: covered, Data: append(data, idempotencyData[1:]...)}, nil
+}
+
+// exportRecords encodes the first records of storageSpan, which belongs to interval. It includes
+// expired records, because this replica's log time may be ahead of the target's.
+func (s *Store) exportRecords(generation keyspace.Generation, interval, storageSpan keyspace.Span, maxBytes int) (data, resumeKey []byte, err error) {
+	view := s.getView()
+	defer s.releaseView(view)
+	s.mutex.RLock()
+	segment := s.state.ownership.Find(interval.Start)
+	if segment.Phase != ownership.Released || segment.Generation != generation || interval.IsEmpty() || !segment.Covers(interval) {
+		err = fmt.Errorf("export %s at generation %d: %w", interval, generation, ErrNotReleased)
+	} else {
+		err = view.capture(s, storageSpan, math.MaxInt, maxBytes)
+	}
+	s.mutex.RUnlock()
+	if err != nil {
+		return nil, nil, err
+	}
+	data = []byte{exportVersion}
+	resumeKey, err = view.visitRecords(func(key []byte, record *cache.Record) bool {
+		data = (&wire.Record{Key: key, Value: record.Value, Revision: record.Revision, ExpiresAt: record.ExpiresAt}).Append(data)
+		return true
+	})
+	return data, resumeKey, s.checkCorruption(err)
+}

@@ -1,0 +1,140 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"math/big"
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+)
+
+// maxBisectionSteps bounds the search for a midpoint on the disk.
+const maxBisectionSteps = 64
+
+// EstimateSize returns the approximate bytes of span. It differs between replicas, so it must not
+// decide replicated state. It may block on the disk.
+func (s *Store) EstimateSize(span keyspace.Span) (size uint64, err error) {
+	if err := s.beginUse(); err != nil {
+		return 0, err
+	}
+	defer s.endUse()
+	for _, storageSpan := range [...]keyspace.Span{getDataSpan(span), getIdempotencySpan(span)} {
+		diskSize, err := s.estimateDiskSize(storageSpan)
+		if err != nil {
+			return 0, s.checkCorruption(err)
+		}
+		// A sum would count a hot set twice. The maximum misses new keys until the next checkpoint.
+		size += max(diskSize, s.sampleCache(storageSpan, nil))
+	}
+	return size, nil
+}
+
+func (s *Store) estimateDiskSize(storageSpan keyspace.Span) (uint64, error) {
+	if storageSpan.IsEmpty() {
+		return 0, nil
+	}
+	size, err := s.database.EstimateDiskUsage(storageSpan.Start, storageSpan.End)
+	return size, classifyError(err)
+}
+
+type keySample struct {
+	key  []byte
+	size uint64
+}
+
+// sampleCache returns the bytes in storageSpan of the dirty segment that has the most. If samples
+// is not nil, it receives a sample of that segment's keys.
+func (s *Store) sampleCache(storageSpan keyspace.Span, samples *[]keySample) (largestSize uint64) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, segment := range s.cache.GetDirtySegments() {
+		var segmentSize uint64
+		var segmentSamples []keySample
+		segment.SampleKeys(storageSpan, func(key []byte, size uint64) {
+			if segmentSize += size; samples != nil {
+				segmentSamples = append(segmentSamples, keySample{bytes.Clone(key), size})
+			}
+		})
+		if segmentSize > largestSize {
+			if largestSize = segmentSize; samples != nil {
+				*samples = segmentSamples
+			}
+		}
+	}
+	return largestSize
+}
+
+// FindMidpoint returns a key inside span, other than its start, that divides its bytes about
+// evenly, or nil if there is none. It may block on the disk.
+func (s *Store) FindMidpoint(span keyspace.Span) ([]byte, error) {
+	if err := s.beginUse(); err != nil {
+		return nil, err
+	}
+	defer s.endUse()
+	storageSpan := getDataSpan(span)
+	var samples []keySample
+	cacheSize := s.sampleCache(storageSpan, &samples)
+	diskSize, err := s.estimateDiskSize(storageSpan)
+	var midpoint []byte
+	if cacheSize > diskSize {
+		midpoint = findMedianSample(samples, cacheSize)
+	} else if diskSize > 0 {
+		midpoint, err = s.bisectDisk(storageSpan, diskSize)
+	}
+	if err != nil || midpoint == nil {
+		return nil, s.checkCorruption(err)
+	}
+	return getUserKey(midpoint), nil
+}
+
+// findMedianSample returns the sample, other than the first, with about half of totalSize before it.
+func findMedianSample(samples []keySample, totalSize uint64) (median []byte) {
+	slices.SortFunc(samples, func(a, b keySample) int { return bytes.Compare(a.key, b.key) })
+	var sizeBefore uint64
+	for index := 1; index < len(samples) && 2*sizeBefore < totalSize; index++ {
+		median, sizeBefore = samples[index].key, sizeBefore+samples[index-1].size
+	}
+	return median
+}
+
+// bisectDisk narrows an interval of stored keys around the midpoint. Both ends move to stored keys
+// at each step, so a long common prefix costs no steps.
+func (s *Store) bisectDisk(storageSpan keyspace.Span, totalSize uint64) (midpoint []byte, err error) {
+	disk, err := s.database.newReader(storageSpan)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, disk.close()) }()
+	var low, high []byte
+	if disk.First() && disk.Next() {
+		low = bytes.Clone(disk.Key())
+	}
+	if low == nil || !disk.Last() {
+		return nil, nil
+	}
+	high = bytes.Clone(disk.Key())
+	for step := 0; step < maxBisectionSteps && bytes.Compare(low, high) < 0; step++ {
+		probe := averageKeys(low, high)
+		sizeBefore, err := s.estimateDiskSize(keyspace.Span{Start: storageSpan.Start, End: probe})
+		switch {
+		case err != nil:
+			return nil, err
+		case 2*sizeBefore < totalSize && disk.SeekGE(probe):
+			low = bytes.Clone(disk.Key())
+		case disk.SeekLT(probe):
+			high = bytes.Clone(disk.Key())
+		}
+	}
+	return low, nil
+}
+
+// averageKeys returns the mean of two keys, read as fractions in base 256.
+func averageKeys(a, b []byte) []byte {
+	size := max(len(a), len(b)) + 1
+	toInteger := func(key []byte) *big.Int {
+		return new(big.Int).SetBytes(slices.Concat(key, make([]byte, size-len(key))))
+	}
+	sum := new(big.Int).Add(toInteger(a), toInteger(b))
+	return sum.Rsh(sum, 1).FillBytes(make([]byte, size))
+}

@@ -1,0 +1,141 @@
+package store
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+)
+
+const (
+	maxTableSize    = 8 << 20
+	tableBufferSize = 128 << 10
+	// yieldInterval is the keys between yields of the processor. Without them, background work that
+	// shares a core with the data path delays it by the runtime's time slice of 10 ms.
+	yieldInterval = 1024
+)
+
+// tableWriter writes ascending storage keys into staged sstables that do not overlap. After an
+// error it ignores further keys, and finish returns the error.
+type tableWriter struct {
+	store *Store
+	// deletedSpans is ordered and disjoint. It deletes older keys, not the ones written here.
+	deletedSpans []keyspace.Span
+	maxSize      int
+	paths        []string
+	err          error
+
+	writer   *sstable.Writer // Nil between tables.
+	start    []byte          // The lower bound of the open table, or of the next one.
+	size     int
+	lastKey  []byte
+	keyCount uint64
+}
+
+func (s *Store) newTableWriter(deletedSpans []keyspace.Span, maxSize int) *tableWriter {
+	return &tableWriter{store: s, deletedSpans: deletedSpans, maxSize: maxSize}
+}
+
+func (w *tableWriter) set(key, value []byte) {
+	if w.prepareKey(key, len(value)) {
+		w.err = w.writer.Set(key, value)
+	}
+}
+
+func (w *tableWriter) delete(key []byte) {
+	if w.prepareKey(key, 0) {
+		w.err = w.writer.Delete(key)
+	}
+}
+
+// prepareKey opens the table that key belongs in. Namespaces get separate tables, so that the
+// metadata does not make a table overlap all the data after its first key.
+func (w *tableWriter) prepareKey(key []byte, valueSize int) bool {
+	if w.keyCount++; w.keyCount%yieldInterval == 0 {
+		runtime.Gosched()
+		if w.store.isClosed.Load() {
+			w.err = ErrClosed
+		}
+	}
+	if w.err == nil && w.writer != nil && (w.size >= w.maxSize || key[0] != w.lastKey[0]) {
+		w.err = w.closeTable(bytes.Clone(key))
+	}
+	if w.err == nil && w.writer == nil {
+		w.err = w.openTable()
+	}
+	w.size += len(key) + valueSize
+	w.lastKey = append(w.lastKey[:0], key...)
+	return w.err == nil
+}
+
+func (w *tableWriter) openTable() error {
+	d := w.store.database
+	path := d.fs.PathJoin(d.stagingDirectory, fmt.Sprintf("%d.sst", w.store.stagedTableCount.Add(1)))
+	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// Writing back in steps keeps the final sync from delaying the log's.
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})
+	w.paths, w.size = append(w.paths, path), 0
+	w.writer = sstable.NewWriter(&tableFile{file: file, buffer: bufio.NewWriterSize(file, tableBufferSize)}, d.tableOptions)
+	return nil
+}
+
+// closeTable adds the deletions before end, which is unbounded if nil, and syncs the open table.
+func (w *tableWriter) closeTable(end []byte) (err error) {
+	for _, span := range w.deletedSpans {
+		if span = span.Intersect(keyspace.Span{Start: w.start, End: end}); !span.IsEmpty() {
+			err = errors.Join(err, w.writer.DeleteRange(span.Start, span.End))
+		}
+	}
+	err = errors.Join(err, w.writer.Close())
+	w.writer, w.start = nil, end
+	return err
+}
+
+// finish returns the paths of the synced tables.
+func (w *tableWriter) finish() ([]string, error) {
+	if w.err == nil && w.writer == nil {
+		w.err = w.openTable()
+	}
+	if w.err == nil {
+		w.err = w.closeTable(nil)
+	}
+	return w.paths, w.err
+}
+
+// removeTables removes the staged files, which an ingestion has linked or no longer needs.
+func (w *tableWriter) removeTables() {
+	if w.writer != nil {
+		_ = w.writer.Close() // The file is discarded.
+		w.writer = nil
+	}
+	for _, path := range w.paths {
+		_ = w.store.database.fs.Remove(path) // The next start removes what remains.
+	}
+	w.paths = nil
+}
+
+// tableFile is an objstorage.Writable. Pebble's own makes a system call for each block.
+type tableFile struct {
+	file   vfs.File
+	buffer *bufio.Writer
+}
+
+func (f *tableFile) Write(data []byte) error {
+	_, err := f.buffer.Write(data)
+	return err
+}
+
+func (f *tableFile) Finish() error {
+	return errors.Join(f.buffer.Flush(), f.file.Sync(), f.file.Close())
+}
+
+func (f *tableFile) Abort() { _ = f.file.Close() }

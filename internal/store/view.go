@@ -1,0 +1,148 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/store/cache"
+)
+
+// recordOverhead is what a record counts toward a size limit, beyond its key and value.
+const recordOverhead = 8
+
+type keyedRecord struct {
+	key []byte
+	cache.Record
+}
+
+// recordBuffer holds copies of records in reusable memory.
+type recordBuffer struct {
+	records []keyedRecord
+	bytes   []byte
+}
+
+func (b *recordBuffer) reset() {
+	clear(b.records)
+	b.records, b.bytes = b.records[:0], b.bytes[:0]
+}
+
+func (b *recordBuffer) add(key []byte, record *cache.Record) {
+	keyStart, valueStart := len(b.bytes), len(b.bytes)+len(key)
+	b.bytes = append(append(b.bytes, key...), record.Value...)
+	copied := keyedRecord{key: b.bytes[keyStart:valueStart], Record: *record}
+	copied.Value = b.bytes[valueStart:]
+	b.records = append(b.records, copied)
+}
+
+// view is the first records of a span of storage keys at one log index. It is captured under the
+// store's mutex and read without it, so that reading the disk never delays the log.
+type view struct {
+	span     keyspace.Span
+	maxBytes int
+	// changes is what the disk may lack, in key order, including deletions.
+	changes recordBuffer
+	// changesEnd is the first changed key that was not captured, or nil.
+	changesEnd   []byte
+	deletedSpans []keyspace.Span
+	disk         diskReader
+}
+
+func (s *Store) getView() *view { return s.views.Get().(*view) }
+
+func (s *Store) releaseView(v *view) {
+	_ = v.disk.close() // visitRecords returned the error, if it mattered.
+	v.changes.reset()
+	*v = view{changes: v.changes}
+	s.views.Put(v)
+}
+
+// capture copies enough of span's changes for maxCount records or maxBytes.
+func (v *view) capture(s *Store, span keyspace.Span, maxCount, maxBytes int) (err error) {
+	if err := s.failure.Load(); err != nil {
+		return *err
+	}
+	v.span, v.maxBytes = span, max(maxBytes, 1)
+	if span.IsEmpty() {
+		return nil
+	}
+	segments := s.cache.GetDirtySegments()
+	var iterators [2]*cache.Iterator
+	var heads [2]keyedRecord
+	for index, segment := range segments {
+		v.deletedSpans = append(v.deletedSpans, segment.DeletedSpans()...)
+		iterators[index] = segment.NewIterator(span)
+		heads[index].key = iterators[index].Next(&heads[index].Record)
+	}
+	for liveCount := 0; heads[0].key != nil || heads[1].key != nil; {
+		order := keyspace.CompareEnds(heads[0].key, heads[1].key)
+		head := &heads[max(order, 0)]
+		if liveCount >= maxCount || len(v.changes.bytes)+recordOverhead*len(v.changes.records) >= v.maxBytes {
+			v.changesEnd = bytes.Clone(head.key)
+			break
+		}
+		if order <= 0 || !segments[0].IsDeleted(head.key) {
+			v.changes.add(head.key, &head.Record)
+			if head.Present && !isExpired(&head.Record, s.state.logTime) {
+				liveCount++
+			}
+		}
+		if order <= 0 {
+			heads[0].key = iterators[0].Next(&heads[0].Record)
+		}
+		if order >= 0 {
+			heads[1].key = iterators[1].Next(&heads[1].Record)
+		}
+	}
+	v.disk, err = s.database.newReader(span.Intersect(keyspace.Span{End: v.changesEnd}))
+	return err
+}
+
+// visitRecords calls visit for the stored records in key order, expired ones included, until it
+// returns false or the view's bytes are exhausted. resumeKey is the first storage key that it did
+// not reach, or nil if the span has no more.
+func (v *view) visitRecords(visit func(key []byte, record *cache.Record) bool) (resumeKey []byte, err error) {
+	if v.span.IsEmpty() {
+		return nil, nil
+	}
+	changes, remainingBytes := v.changes.records, v.maxBytes
+	var stored keyedRecord
+	for stored.key = v.skipDeletedSpans(v.disk.First()); len(changes) > 0 || stored.key != nil; {
+		next, order := &stored, 1
+		if len(changes) > 0 {
+			order = keyspace.CompareEnds(changes[0].key, stored.key)
+		}
+		if order <= 0 {
+			next, changes = &changes[0], changes[1:]
+		} else if err := v.disk.readRecord(&stored.Record); err != nil {
+			return nil, err
+		}
+		if next.Present {
+			if remainingBytes <= 0 {
+				return bytes.Clone(next.key), v.disk.close()
+			}
+			remainingBytes -= len(next.key) + len(next.Value) + recordOverhead
+			if !visit(next.key, &next.Record) {
+				remainingBytes = 0
+			}
+		}
+		if order >= 0 {
+			stored.key = v.skipDeletedSpans(v.disk.Next())
+		}
+	}
+	return v.changesEnd, v.disk.close()
+}
+
+// skipDeletedSpans returns the first key on the disk from the reader's position that no deleted
+// span hides, or nil.
+func (v *view) skipDeletedSpans(isValid bool) []byte {
+	for isValid {
+		key := v.disk.Key()
+		index := slices.IndexFunc(v.deletedSpans, func(span keyspace.Span) bool { return span.Contains(key) })
+		if index < 0 {
+			return key
+		}
+		isValid = v.disk.SeekGE(v.deletedSpans[index].End)
+	}
+	return nil
+}
