@@ -1,10 +1,163 @@
 package localcluster
 
 import (
+	"bytes"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/admin"
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/security"
+	"github.com/hollowbrook/hollowbrook/internal/transport"
 )
 
-func (c *Cluster) waitUntilServing(context.Context, bool) error {
-	return errors.New("the catalog process is not available in this build")
+const (
+	servingTimeout = 90 * time.Second
+	// catchUpTimeout bounds the wait for restarted replicas of a cluster that already serves.
+	catchUpTimeout = 15 * time.Second
+	pollInterval   = 20 * time.Millisecond
+)
+
+// NewAdminClient returns a client of the cluster's catalog. The caller closes it.
+func (c *Cluster) NewAdminClient() (*admin.Client, error) {
+	credentials, err := security.Load(c.CredentialsFile)
+	if err != nil {
+		return nil, err
+	}
+	return admin.New(admin.Config{Endpoints: c.Endpoints, Network: credentials.NewNetwork(transport.RoleAdmin), CallTimeout: servingTimeout / 3}), nil
+}
+
+// waitUntilServing initializes a new cluster, and waits until every group has a leader.
+func (c *Cluster) waitUntilServing(ctx context.Context, started launch, pauseScheduler bool) error {
+	ctx, cancelOnTimeout := context.WithTimeoutCause(ctx, servingTimeout,
+		fmt.Errorf("the cluster did not serve within %s; see \"hollowbrook status\" and the logs in %s", servingTimeout, c.directory))
+	defer cancelOnTimeout()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() { cancel(c.waitForExit(ctx, started.processes)) }()
+	client, err := c.NewAdminClient()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	if c.Initialized {
+		err = c.checkGroupsHaveData(ctx, client, started.emptied)
+	} else {
+		err = c.initialize(ctx, client)
+	}
+	if err == nil && pauseScheduler {
+		err = client.SetSchedulerPaused(ctx, true)
+	}
+	if err == nil {
+		err = c.waitUntilReady(ctx, started.processes)
+	}
+	if err != nil {
+		return err
+	}
+	return client.WaitUntilServing(ctx)
+}
+
+// initialize creates the catalog and the groups. It resumes an interrupted attempt.
+func (c *Cluster) initialize(ctx context.Context, client *admin.Client) error {
+	if err := client.Init(ctx, admin.InitOptions{}); err != nil && !errors.Is(err, admin.ErrAlreadyInitialized) {
+		return err
+	}
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if len(status.Groups) == 0 {
+		groups := make([][]string, c.Groups)
+		for _, process := range c.Processes {
+			if process.Role == RoleStorage {
+				groups[process.Group-1] = append(groups[process.Group-1], process.Name)
+			}
+		}
+		if _, err := client.AddGroupsOf(ctx, groups); err != nil {
+			return err
+		}
+	}
+	c.Initialized = true
+	return c.saveManifest()
+}
+
+// checkGroupsHaveData fails if a majority of some group's replicas started with an empty directory.
+func (c *Cluster) checkGroupsHaveData(ctx context.Context, client *admin.Client, emptied map[string]bool) error {
+	if len(emptied) < 2 {
+		return nil
+	}
+	var catalog admin.GroupStatus
+	for _, process := range c.Processes[:replicaCount] {
+		catalog.Replicas = append(catalog.Replicas, admin.ReplicaStatus{Node: admin.Node{Name: process.Name}})
+	}
+	if err := checkGroupHasData(catalog, emptied); err != nil {
+		return err
+	}
+	status, err := client.GetStatus(ctx)
+	for _, group := range status.Groups {
+		err = errors.Join(err, checkGroupHasData(group, emptied))
+	}
+	return err
+}
+
+func checkGroupHasData(group admin.GroupStatus, emptied map[string]bool) error {
+	var names []string
+	for _, replica := range group.Replicas {
+		if emptied[replica.Name] {
+			names = append(names, replica.Name)
+		}
+	}
+	if 2*len(names) <= len(group.Replicas) {
+		return nil
+	}
+	description := fmt.Sprintf("group %d", group.ID)
+	if group.ID == keyspace.CatalogGroup {
+		description = "the catalog"
+	}
+	return fmt.Errorf("%s has no data left on %v, a majority of its replicas, and is not created again; "+
+		"put their data directories back, restore a backup into a new cluster, or see \"hollowbrook node force-recover --help\"", description, names)
+}
+
+// waitForExit returns an error, with the end of the log, once one of processes has exited.
+func (c *Cluster) waitForExit(ctx context.Context, processes []*Process) error {
+	for ; ctx.Err() == nil; time.Sleep(10 * pollInterval) {
+		for _, process := range processes {
+			if running, err := c.IsRunning(process.Name); !running && ctx.Err() == nil {
+				log, _ := os.ReadFile(process.LogFile)
+				log = bytes.TrimSpace(log)
+				return errors.Join(err, fmt.Errorf("%s has exited; %s ends with: %s", process.Name, process.LogFile, log[bytes.LastIndexByte(log, '\n')+1:]))
+			}
+		}
+	}
+	return nil
+}
+
+// waitUntilReady waits up to catchUpTimeout for the readiness checks of processes. A replica that
+// takes longer does not keep its group from serving, so that is no error.
+func (c *Cluster) waitUntilReady(ctx context.Context, processes []*Process) error {
+	scheme, authority := "http://", x509.NewCertPool()
+	if c.CredentialsFile != "" {
+		certificate, err := os.ReadFile(c.GetSecretPath(security.AuthorityCertificateFile))
+		if err != nil {
+			return err
+		}
+		scheme = "https://"
+		authority.AppendCertsFromPEM(certificate)
+	}
+	client := &http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{RootCAs: authority}}}
+	for deadline := time.Now().Add(catchUpTimeout); len(processes) > 0 && time.Now().Before(deadline) && ctx.Err() == nil; {
+		response, err := client.Get(scheme + processes[0].HTTPAddress + "/readyz")
+		if err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK {
+			processes = processes[1:]
+		} else {
+			time.Sleep(pollInterval)
+		}
+	}
+	return context.Cause(ctx)
 }

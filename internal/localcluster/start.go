@@ -33,8 +33,9 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = cluster.startProcesses(); err == nil {
-		err = cluster.waitUntilServing(ctx, options.NoAutoSplit)
+	started, err := cluster.startProcesses()
+	if err = errors.Join(err, cluster.saveManifest()); err == nil {
+		err = cluster.waitUntilServing(ctx, started, options.NoAutoSplit)
 	}
 	if err != nil && !cluster.Initialized {
 		err = errors.Join(err, cluster.Stop())
@@ -66,11 +67,25 @@ func openOrCreate(options Options) (*Cluster, error) {
 	return cluster, errors.Join(err, os.MkdirAll(directory, 0o755), cluster.saveManifest())
 }
 
-func (c *Cluster) startProcesses() error {
+// launch describes the processes that [Start] found exited and started.
+type launch struct {
+	processes []*Process
+	emptied   map[string]bool // The names of those whose data directory was empty.
+}
+
+func (c *Cluster) startProcesses() (launch, error) {
+	started := launch{emptied: map[string]bool{}}
 	for _, process := range c.Processes {
-		if err := c.startProcess(process); err != nil {
-			return errors.Join(err, c.saveManifest())
+		if running, _ := c.IsRunning(process.Name); running {
+			continue
 		}
+		if entries, _ := os.ReadDir(process.DataDirectory); len(entries) == 0 && process.Role != RoleGateway {
+			started.emptied[process.Name] = true
+		}
+		if err := c.startProcess(process); err != nil {
+			return started, err
+		}
+		started.processes = append(started.processes, process)
 	}
-	return c.saveManifest()
+	return started, nil
 }

@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"github.com/hollowbrook/hollowbrook/internal/admin"
+	"github.com/hollowbrook/hollowbrook/internal/controller"
+	"github.com/hollowbrook/hollowbrook/internal/dashboard"
+	"github.com/hollowbrook/hollowbrook/internal/platform"
+	"github.com/hollowbrook/hollowbrook/internal/transport"
+	"github.com/hollowbrook/hollowbrook/internal/version"
+)
+
+func newCatalogCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "catalog", Short: "Run a catalog node, with the dashboard on --http", Args: cobra.NoArgs,
+		Example: "  hollowbrook catalog --data-dir /var/lib/hollowbrook --listen 0.0.0.0:7000 --advertise catalog-1:7000 \\\n" +
+			"    --http 0.0.0.0:8000 --zone a --endpoints catalog-1:7000,catalog-2:7000,catalog-3:7000 --credentials node.pem",
+	}
+	flags := addReplicaFlags(command, "127.0.0.1:7000")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		prepared, network, err := flags.prepareReplica(command)
+		if err != nil {
+			return err
+		}
+		running, err := controller.Start(controller.Config{
+			Platform: platform.New(), Network: network, FS: vfs.Default, Directory: flags.directory, Name: flags.name,
+			ListenAddress: flags.listenAddress, AdvertiseAddress: flags.advertiseAddress, Host: flags.host, Zone: flags.zone,
+			Endpoints: prepared.endpointList, Version: version.Number, Logger: prepared.logger, Registerer: prepared.registry,
+		})
+		if err != nil {
+			return explainStartError(err)
+		}
+		if flags.httpAddress == "" {
+			return prepared.serveUntilDone(command.Context(), running, nil)
+		}
+		source := admin.New(admin.Config{Endpoints: prepared.endpointList, Network: prepared.credentials.NewNetwork(transport.RoleRead)})
+		return prepared.serveUntilDone(command.Context(), running, dashboard.Start(command.Context(), source))
+	}
+	return command
+}
