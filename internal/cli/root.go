@@ -60,7 +60,7 @@ func newRootCommand() *cobra.Command {
 		newClusterCommand(),
 	)
 
-	addCommandGroup(root, "Data")
+	addCommandGroup(root, "Data", newDataCommands()...)
 
 	addCommandGroup(root, "Routes and scheduling")
 

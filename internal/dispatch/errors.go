@@ -1,8 +1,8 @@
 package dispatch
 
 import (
-"errors"
-"fmt"
+	"errors"
+	"fmt"
 )
 
 // Every [Error] matches exactly one of these two with errors.Is.

@@ -73,7 +73,9 @@ func (q *routeQueue) wasShedWithin(now, interval time.Duration) bool {
 	return q.lastShedTime != 0 && now-q.lastShedTime < interval
 }
 
-func (q *routeQueue) isOverloaded(now time.Duration) bool { return q.wasShedWithin(now, overloadMemory) }
+func (q *routeQueue) isOverloaded(now time.Duration) bool {
+	return q.wasShedWithin(now, overloadMemory)
+}
 
 // hasCapacity reports whether the window admits another call.
 func (q *routeQueue) hasCapacity(now time.Duration) bool {

@@ -38,7 +38,7 @@ type resolver struct {
 	nextLookupTime time.Duration
 	inProgress     bool
 	lastError      error
-	clusterID uint64
+	clusterID      uint64
 }
 
 func newResolver(e *Engine, endpoints []string) resolver {

@@ -1,0 +1,66 @@
+package client
+
+import (
+	"errors"
+
+	"github.com/hollowbrook/hollowbrook/internal/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/wire"
+)
+
+// Every error of an operation matches exactly one of these outcomes.
+var (
+	// ErrNotApplied reports that the operation changed nothing and never will.
+	ErrNotApplied = dispatch.ErrNotApplied
+	// ErrUnknownOutcome reports that a write may have applied, or may still apply, at most once.
+	ErrUnknownOutcome = dispatch.ErrUnknownOutcome
+)
+
+// These causes are answers of the cluster. Their outcome is [ErrNotApplied].
+var (
+	// ErrNotFound reports that the key of Get, Expire or Persist is absent.
+	ErrNotFound = errors.New("key not found")
+	// ErrConditionFailed reports that a condition did not hold. The [Result] has the current record.
+	ErrConditionFailed = errors.New("condition failed")
+	// ErrOutOfBounds reports that an increment would cross a bound.
+	ErrOutOfBounds = errors.New("the increment would cross a bound")
+	// ErrOverflow reports that an increment would overflow int64.
+	ErrOverflow = errors.New("the increment would overflow int64")
+	// ErrNotInteger reports that the value of an increment's key is not a decimal int64.
+	ErrNotInteger = errors.New("the value is not a decimal int64")
+	// ErrInvalidArgument reports an exceeded limit or an option that does not suit the operation.
+	ErrInvalidArgument = wire.ErrInvalidOperation
+)
+
+// These causes come with either outcome, as does context.Canceled. If the context's deadline has
+// passed, the error also matches context.DeadlineExceeded.
+var (
+	// ErrTimeout reports that no result arrived before the deadline.
+	ErrTimeout = dispatch.ErrTimeout
+	// ErrOverloaded reports that the key's group shed load until the deadline was near, or that
+	// Config.MaxPendingBytes was reached.
+	ErrOverloaded = dispatch.ErrOverloaded
+	// ErrDiskFull reports that the key's group refuses writes until it has disk space.
+	ErrDiskFull = dispatch.ErrDiskFull
+	// ErrPermissionDenied reports an insufficient or rejected credential, or another cluster.
+	ErrPermissionDenied = dispatch.ErrPermissionDenied
+	// ErrClosed reports a call of [Client.Close].
+	ErrClosed = dispatch.ErrClosed
+)
+
+// getFailureCause returns the cause that result stands for, or nil if the operation succeeded.
+func getFailureCause(opcode wire.Opcode, result *wire.Result) error {
+	switch result.Status {
+	case wire.StatusConditionFailed:
+		return ErrConditionFailed
+	case wire.StatusOutOfBounds:
+		return ErrOutOfBounds
+	case wire.StatusOverflow:
+		return ErrOverflow
+	case wire.StatusNotInteger:
+		return ErrNotInteger
+	}
+	if !result.Found && (opcode == wire.OpGet || opcode == wire.OpExpire) {
+		return ErrNotFound
+	}
+	return nil
+}

@@ -1,0 +1,283 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hollowbrook/hollowbrook/client"
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+)
+
+// dataCommand is what the commands that read and write keys share.
+type dataCommand struct {
+	*cobra.Command
+	*keyFlags
+	target  *targetFlags
+	timeout time.Duration
+}
+
+// recordDocument is the JSON form of a key and its state.
+type recordDocument struct {
+	Key    string `json:"key"`
+	KeyHex string `json:"key_hex"`
+	// Status is absent in the records of a scan.
+	Status    string    `json:"status,omitempty"`
+	Value     *string   `json:"value,omitempty"`
+	ValueHex  *string   `json:"value_hex,omitempty"`
+	Counter   *int64    `json:"counter,omitempty"`
+	Revision  uint64    `json:"revision"`
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
+}
+
+func newRecordDocument(key []byte, revision uint64, expiresAt time.Time) recordDocument {
+	return recordDocument{Key: keyspace.FormatKey(key), KeyHex: hex.EncodeToString(key), Revision: revision, ExpiresAt: expiresAt.UTC()}
+}
+
+func (d *recordDocument) setValue(value []byte) {
+	d.Value, d.ValueHex = new(keyspace.FormatKey(value)), new(hex.EncodeToString(value))
+}
+
+func newDataCommands() []*cobra.Command {
+	return []*cobra.Command{newGetCommand(), newPutCommand(), newDeleteCommand(), newIncrementCommand(), newScanCommand()}
+}
+
+func newDataCommand(command *cobra.Command) *dataCommand {
+	data := &dataCommand{Command: command, keyFlags: addKeyFlags(command), target: addTargetFlags(command)}
+	command.Flags().DurationVar(&data.timeout, "timeout", client.DefaultTimeout, "how long to retry each request")
+	return data
+}
+
+// setAction makes the command connect, decode its first byteArgumentCount arguments and run action.
+func (d *dataCommand) setAction(byteArgumentCount int, action func(context.Context, *client.Client, [][]byte) error) *cobra.Command {
+	d.RunE = func(command *cobra.Command, arguments []string) error {
+		decoded, err := d.parseArguments(arguments[:min(byteArgumentCount, len(arguments))]...)
+		if err != nil {
+			return err
+		}
+		target, err := d.target.resolveTarget()
+		if err != nil {
+			return err
+		}
+		store, err := client.New(client.Config{Endpoints: target.endpoints, CredentialsFile: target.credentialsFile, Timeout: d.timeout})
+		if err != nil {
+			return err
+		}
+		return errors.Join(action(command.Context(), store, decoded), store.Close())
+	}
+	return d.Command
+}
+
+// printOutcome prints the cluster's answer to an operation on key, and returns err with the key.
+// text is the output of a successful operation without --json.
+func (d *dataCommand) printOutcome(key []byte, result client.Result, err error, text string) error {
+	document := newRecordDocument(key, result.Revision, result.ExpiresAt)
+	var detail string
+	switch {
+	case err == nil:
+		document.Status = "ok"
+		if d.Name() == "delete" && !result.Found {
+			document.Status = "not_found"
+		}
+	case errors.Is(err, client.ErrNotFound):
+		document.Status, err = "not_found", client.ErrNotFound
+	case errors.Is(err, client.ErrConditionFailed):
+		document.Status, detail = "condition_failed", "; the key is absent"
+		if result.Found {
+			document.setValue(result.Value)
+			detail = fmt.Sprintf(`; the key has revision %d and value "%.200s"`, result.Revision, d.formatBytes(result.Value))
+		}
+	case errors.Is(err, client.ErrOutOfBounds):
+		document.Status, detail = "out_of_bounds", fmt.Sprintf("; the counter is %d", result.Counter)
+	case errors.Is(err, client.ErrOverflow):
+		document.Status, detail = "overflow", fmt.Sprintf("; the counter is %d", result.Counter)
+	}
+	if d.Name() == "increment" {
+		document.Counter = &result.Counter
+	} else if d.Name() == "get" && err == nil {
+		document.setValue(result.Value)
+	}
+	if err == nil {
+		return printResult(d.Command, document, func(output io.Writer) { fmt.Fprintln(output, text) })
+	}
+	err = fmt.Errorf(`%s "%.200s": %w%s`, d.Name(), d.formatBytes(key), err, detail)
+	if document.Status != "" {
+		err = errors.Join(err, printResult(d.Command, document, func(io.Writer) {}))
+	}
+	return err
+}
+
+func newGetCommand() *cobra.Command {
+	data := newDataCommand(&cobra.Command{
+		Use: "get KEY", Short: "Print the value of a key", Args: cobra.ExactArgs(1),
+		Long: "Print the value of a key, with escapes for unprintable bytes. An absent key is an error.\n--json adds the revision and the expiry.",
+		Example: `  hollowbrook get greeting --dir /tmp/cluster
+  hollowbrook get poster --raw > poster.png`,
+	})
+	raw := data.Flags().Bool("raw", false, "print the value's exact bytes, without escapes or a newline")
+	return data.setAction(1, func(ctx context.Context, store *client.Client, arguments [][]byte) error {
+		result, err := store.Get(ctx, string(arguments[0]))
+		if err == nil && *raw && !isJSON(data.Command) {
+			_, err = data.OutOrStdout().Write(result.Value)
+			return err
+		}
+		return data.printOutcome(arguments[0], result, err, data.formatBytes(result.Value))
+	})
+}
+
+func newPutCommand() *cobra.Command {
+	data := newDataCommand(&cobra.Command{
+		Use: "put KEY VALUE", Short: "Store a value", Args: cobra.RangeArgs(1, 2),
+		Example: `  hollowbrook put greeting hello --dir /tmp/cluster
+  hollowbrook put seat/A12 alice --if-absent --ttl 10m
+  hollowbrook put poster --stdin < poster.png`,
+	})
+	data.addConditionFlags()
+	data.Flags().Duration("ttl", 0, "make the key expire after this `duration`, such as 90s")
+	data.Flags().Bool("keep-ttl", false, "keep the key's expiry instead of clearing it")
+	data.MarkFlagsMutuallyExclusive("ttl", "keep-ttl")
+	useStdin := data.Flags().Bool("stdin", false, "read the value from standard input, instead of VALUE")
+	return data.setWriteAction(2, func(ctx context.Context, store *client.Client, arguments [][]byte, options []client.Option) error {
+		if *useStdin == (len(arguments) == 2) {
+			return errors.New("put takes either VALUE or --stdin")
+		}
+		if *useStdin {
+			value, err := io.ReadAll(io.LimitReader(data.InOrStdin(), client.MaxValueSize+1))
+			if err != nil {
+				return err
+			}
+			if len(value) > client.MaxValueSize {
+				return fmt.Errorf("standard input exceeds the value limit of %d bytes", client.MaxValueSize)
+			}
+			arguments = append(arguments, value)
+		}
+		result, err := store.Put(ctx, string(arguments[0]), arguments[1], options...)
+		return data.printOutcome(arguments[0], result, err, fmt.Sprintf("stored at revision %d", result.Revision))
+	})
+}
+
+func newDeleteCommand() *cobra.Command {
+	data := newDataCommand(&cobra.Command{
+		Use: "delete KEY", Short: "Remove a key", Args: cobra.ExactArgs(1),
+		Example: "  hollowbrook delete seat/A12 --if-value alice --dir /tmp/cluster",
+	})
+	data.addConditionFlags()
+	return data.setWriteAction(1, func(ctx context.Context, store *client.Client, arguments [][]byte, options []client.Option) error {
+		result, err := store.Delete(ctx, string(arguments[0]), options...)
+		text := "the key was absent"
+		if result.Found {
+			text = "deleted"
+		}
+		return data.printOutcome(arguments[0], result, err, text)
+	})
+}
+
+func newIncrementCommand() *cobra.Command {
+	data := newDataCommand(&cobra.Command{
+		Use: "increment KEY [DELTA]", Short: "Add DELTA (default 1) to a counter and print the sum",
+		Example: `  hollowbrook increment visits --dir /tmp/cluster
+  hollowbrook increment stock -2 --min 0`,
+	})
+	data.Flags().Int64("min", 0, "fail if the sum would be less than `N`")
+	data.Flags().Int64("max", 0, "fail if the sum would be greater than `N`")
+	delta := int64(1)
+	data.setWriteAction(1, func(ctx context.Context, store *client.Client, arguments [][]byte, options []client.Option) error {
+		result, err := store.Increment(ctx, string(arguments[0]), delta, options...)
+		return data.printOutcome(arguments[0], result, err, strconv.FormatInt(result.Counter, 10))
+	})
+	// The flag parser would take a negative DELTA for a flag, so the command parses its own flags.
+	data.DisableFlagParsing = true
+	run := data.RunE
+	data.RunE = func(command *cobra.Command, arguments []string) error {
+		arguments, err := parseWithNegativeNumbers(command, arguments)
+		if help, _ := command.Flags().GetBool("help"); help {
+			return command.Help()
+		}
+		if err = errors.Join(err, command.ValidateFlagGroups()); err != nil {
+			return err
+		}
+		if err := cobra.RangeArgs(1, 2)(command, arguments); err != nil {
+			return err
+		}
+		if len(arguments) == 2 {
+			if delta, err = strconv.ParseInt(arguments[1], 10, 64); err != nil {
+				return fmt.Errorf("DELTA %q is not a decimal int64", arguments[1])
+			}
+		}
+		return run(command, arguments)
+	}
+	return data.Command
+}
+
+func newScanCommand() *cobra.Command {
+	data := newDataCommand(&cobra.Command{
+		Use: "scan START END", Short: "List the keys from START up to, but not including, END", Args: cobra.MaximumNArgs(2),
+		Long: "List keys and values in key order, separated by a tab. An empty or omitted END is unbounded.",
+		Example: `  hollowbrook scan seat/A seat/C --dir /tmp/cluster
+  hollowbrook scan seat/ --prefix --keys-only --limit 10`,
+	})
+	limit := data.Flags().Uint32("limit", 0, "stop after `N` keys (default no limit)")
+	isPrefix := data.Flags().Bool("prefix", false, "list the keys that begin with START")
+	keysOnly := data.Flags().Bool("keys-only", false, "omit the values")
+	return data.setAction(2, func(ctx context.Context, store *client.Client, arguments [][]byte) error {
+		if *isPrefix && len(arguments) != 1 {
+			return errors.New("--prefix takes START and no END")
+		}
+		arguments = append(arguments, nil, nil)
+		span := keyspace.Span{Start: arguments[0], End: arguments[1]}
+		if *isPrefix {
+			span = keyspace.PrefixSpan(span.Start)
+		}
+		var options []client.ScanOption
+		if *limit > 0 {
+			options = append(options, client.WithLimit(int(*limit)))
+		}
+		if *keysOnly {
+			options = append(options, client.KeysOnly())
+		}
+		return data.printEntries(store.Scan(ctx, string(span.Start), string(span.End), options...), *keysOnly)
+	})
+}
+
+// printEntries streams entries, so that its memory does not depend on their number.
+func (d *dataCommand) printEntries(entries iter.Seq2[client.Entry, error], keysOnly bool) error {
+	output, useJSON := bufio.NewWriter(d.OutOrStdout()), isJSON(d.Command)
+	encoder := json.NewEncoder(output)
+	encoder.SetEscapeHTML(false)
+	const opening = "{\"records\": [\n  "
+	separator := opening
+	for entry, err := range entries {
+		switch {
+		case err != nil:
+		case useJSON:
+			document := newRecordDocument([]byte(entry.Key), entry.Revision, entry.ExpiresAt)
+			if !keysOnly {
+				document.setValue(entry.Value)
+			}
+			fmt.Fprint(output, separator)
+			separator, err = ", ", encoder.Encode(document)
+		case keysOnly:
+			_, err = fmt.Fprintln(output, d.formatBytes([]byte(entry.Key)))
+		default:
+			_, err = fmt.Fprintf(output, "%s\t%s\n", d.formatBytes([]byte(entry.Key)), d.formatBytes(entry.Value))
+		}
+		if err != nil {
+			return errors.Join(fmt.Errorf("scan: %w", err), output.Flush())
+		}
+	}
+	if useJSON && separator == opening {
+		fmt.Fprintln(output, `{"records": []}`)
+	} else if useJSON {
+		fmt.Fprintln(output, "]}")
+	}
+	return output.Flush()
+}
