@@ -256,7 +256,6 @@ type Explanation struct {
 	Thresholds    map[string]float64 `json:"thresholds"`
 	CooldownUntil time.Time          `json:"cooldown_until,omitzero"`
 	PinnedUntil   time.Time          `json:"pinned_until,omitzero"`
-	IsolatedKey   bool               `json:"isolated_key"`
 	// Decisions holds the latest decisions about the key, oldest first.
 	Decisions []Decision `json:"decisions"`
 }

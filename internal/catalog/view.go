@@ -25,13 +25,12 @@ import (
 // RouteInfo is a route with its scheduling state. Times are Unix milliseconds of catalog time.
 type RouteInfo struct {
 	keyspace.Route
-	// ChangedAtMs is when the route got its generation.
-	ChangedAtMs     int64
-	CooldownUntilMs int64
+	// ChangedAtMs is when the route got its generation. Cooldowns count from it.
+	ChangedAtMs int64
 	// PinnedUntilMs is the time before which the scheduler does not merge the route.
 	PinnedUntilMs int64
-	// IsolatedKey marks a route that was cut around a single hot key.
-	IsolatedKey bool
+	// ManualStart marks a route whose start is an operator's cut.
+	ManualStart bool
 	// Urgent marks a handoff that relieves overload.
 	Urgent bool
 	// Cancelling marks a handoff that its source has been asked to cancel.
@@ -43,7 +42,7 @@ func (r RouteInfo) Reference() *pb.RouteReference {
 	return &pb.RouteReference{Id: uint64(r.ID), Generation: uint64(r.Generation)}
 }
 
-// routeSet orders routes by start key.
+// routeSet orders routes by start key. A stored RouteInfo is never modified.
 type routeSet = btree.Map[string, *RouteInfo]
 
 // group is a group's record with the indexes derived from the routes.
@@ -66,6 +65,13 @@ type View struct {
 	routes     map[keyspace.RouteID]*RouteInfo
 	groups     map[keyspace.GroupID]*group
 	nodes      map[string]*pb.NodeRecord
+	// nodeGroups holds the group of every node that is a member or a departing member.
+	nodeGroups map[string]keyspace.GroupID
+	// history holds the deltas of consecutive versions, up to and including version.
+	history       []*pb.VersionDelta
+	decisions     decisionLog
+	requests      map[uint64]*pb.CommandResult
+	lastReplicaID uint64
 }
 
 // ClusterID returns the cluster's ID, or 0 before initialization.

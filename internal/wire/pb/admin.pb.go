@@ -357,7 +357,6 @@ type ManualChangeRequest struct {
 	//	*ManualChangeRequest_Split
 	//	*ManualChangeRequest_Move
 	//	*ManualChangeRequest_Merge
-	//	*ManualChangeRequest_Pin
 	Action        isManualChangeRequest_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -434,15 +433,6 @@ func (x *ManualChangeRequest) GetMerge() []byte {
 	return nil
 }
 
-func (x *ManualChangeRequest) GetPin() *PinSpan {
-	if x != nil {
-		if x, ok := x.Action.(*ManualChangeRequest_Pin); ok {
-			return x.Pin
-		}
-	}
-	return nil
-}
-
 type isManualChangeRequest_Action interface {
 	isManualChangeRequest_Action()
 }
@@ -459,17 +449,11 @@ type ManualChangeRequest_Merge struct {
 	Merge []byte `protobuf:"bytes,4,opt,name=merge,proto3,oneof"`
 }
 
-type ManualChangeRequest_Pin struct {
-	Pin *PinSpan `protobuf:"bytes,5,opt,name=pin,proto3,oneof"`
-}
-
 func (*ManualChangeRequest_Split) isManualChangeRequest_Action() {}
 
 func (*ManualChangeRequest_Move) isManualChangeRequest_Action() {}
 
 func (*ManualChangeRequest_Merge) isManualChangeRequest_Action() {}
-
-func (*ManualChangeRequest_Pin) isManualChangeRequest_Action() {}
 
 type SplitRoutes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1163,14 +1147,13 @@ const file_admin_proto_rawDesc = "" +
 	"\x04_key\"f\n" +
 	"\x15ListDecisionsResponse\x129\n" +
 	"\tdecisions\x18\x01 \x03(\v2\x1b.hollowbrook.DecisionRecordR\tdecisions\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\xdf\x01\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xb5\x01\n" +
 	"\x13ManualChangeRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x120\n" +
 	"\x05split\x18\x02 \x01(\v2\x18.hollowbrook.SplitRoutesH\x00R\x05split\x12+\n" +
 	"\x04move\x18\x03 \x01(\v2\x15.hollowbrook.RouteCutH\x00R\x04move\x12\x16\n" +
-	"\x05merge\x18\x04 \x01(\fH\x00R\x05merge\x12(\n" +
-	"\x03pin\x18\x05 \x01(\v2\x14.hollowbrook.PinSpanH\x00R\x03pinB\b\n" +
+	"\x05merge\x18\x04 \x01(\fH\x00R\x05mergeB\b\n" +
 	"\x06action\"8\n" +
 	"\vSplitRoutes\x12)\n" +
 	"\x04cuts\x18\x01 \x03(\v2\x15.hollowbrook.RouteCutR\x04cuts\"Z\n" +
@@ -1256,23 +1239,21 @@ var file_admin_proto_goTypes = []any{
 	(*TransferLeadershipResponse)(nil), // 18: hollowbrook.TransferLeadershipResponse
 	(*Route)(nil),                      // 19: hollowbrook.Route
 	(*DecisionRecord)(nil),             // 20: hollowbrook.DecisionRecord
-	(*PinSpan)(nil),                    // 21: hollowbrook.PinSpan
-	(*NodeNames)(nil),                  // 22: hollowbrook.NodeNames
+	(*NodeNames)(nil),                  // 21: hollowbrook.NodeNames
 }
 var file_admin_proto_depIdxs = []int32{
 	19, // 0: hollowbrook.ListRoutesResponse.routes:type_name -> hollowbrook.Route
 	20, // 1: hollowbrook.ListDecisionsResponse.decisions:type_name -> hollowbrook.DecisionRecord
 	7,  // 2: hollowbrook.ManualChangeRequest.split:type_name -> hollowbrook.SplitRoutes
 	8,  // 3: hollowbrook.ManualChangeRequest.move:type_name -> hollowbrook.RouteCut
-	21, // 4: hollowbrook.ManualChangeRequest.pin:type_name -> hollowbrook.PinSpan
-	8,  // 5: hollowbrook.SplitRoutes.cuts:type_name -> hollowbrook.RouteCut
-	19, // 6: hollowbrook.ChangeProgress.cancelled:type_name -> hollowbrook.Route
-	22, // 7: hollowbrook.AddGroupsRequest.groups:type_name -> hollowbrook.NodeNames
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	8,  // 4: hollowbrook.SplitRoutes.cuts:type_name -> hollowbrook.RouteCut
+	19, // 5: hollowbrook.ChangeProgress.cancelled:type_name -> hollowbrook.Route
+	21, // 6: hollowbrook.AddGroupsRequest.groups:type_name -> hollowbrook.NodeNames
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -1287,7 +1268,6 @@ func file_admin_proto_init() {
 		(*ManualChangeRequest_Split)(nil),
 		(*ManualChangeRequest_Move)(nil),
 		(*ManualChangeRequest_Merge)(nil),
-		(*ManualChangeRequest_Pin)(nil),
 	}
 	file_admin_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}

@@ -73,7 +73,7 @@ func (x HandoffUpdate_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HandoffUpdate_Kind.Descriptor instead.
 func (HandoffUpdate_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{10, 0}
+	return file_catalog_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type GroupRecord_State int32
@@ -131,7 +131,7 @@ func (x GroupRecord_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GroupRecord_State.Descriptor instead.
 func (GroupRecord_State) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{14, 0}
+	return file_catalog_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // One entry of the catalog's log. Times in this file are Unix milliseconds.
@@ -146,7 +146,6 @@ type CatalogCommand struct {
 	//	*CatalogCommand_Initialize
 	//	*CatalogCommand_ChangeRoutes
 	//	*CatalogCommand_UpdateHandoffs
-	//	*CatalogCommand_PinSpan
 	//	*CatalogCommand_SetSettings
 	//	*CatalogCommand_RegisterNode
 	//	*CatalogCommand_CreateGroups
@@ -237,15 +236,6 @@ func (x *CatalogCommand) GetUpdateHandoffs() *UpdateHandoffs {
 	return nil
 }
 
-func (x *CatalogCommand) GetPinSpan() *PinSpan {
-	if x != nil {
-		if x, ok := x.Action.(*CatalogCommand_PinSpan); ok {
-			return x.PinSpan
-		}
-	}
-	return nil
-}
-
 func (x *CatalogCommand) GetSetSettings() *ClusterSettings {
 	if x != nil {
 		if x, ok := x.Action.(*CatalogCommand_SetSettings); ok {
@@ -325,10 +315,6 @@ type CatalogCommand_UpdateHandoffs struct {
 	UpdateHandoffs *UpdateHandoffs `protobuf:"bytes,5,opt,name=update_handoffs,json=updateHandoffs,proto3,oneof"`
 }
 
-type CatalogCommand_PinSpan struct {
-	PinSpan *PinSpan `protobuf:"bytes,6,opt,name=pin_span,json=pinSpan,proto3,oneof"`
-}
-
 type CatalogCommand_SetSettings struct {
 	SetSettings *ClusterSettings `protobuf:"bytes,7,opt,name=set_settings,json=setSettings,proto3,oneof"`
 }
@@ -363,8 +349,6 @@ func (*CatalogCommand_Initialize) isCatalogCommand_Action() {}
 func (*CatalogCommand_ChangeRoutes) isCatalogCommand_Action() {}
 
 func (*CatalogCommand_UpdateHandoffs) isCatalogCommand_Action() {}
-
-func (*CatalogCommand_PinSpan) isCatalogCommand_Action() {}
 
 func (*CatalogCommand_SetSettings) isCatalogCommand_Action() {}
 
@@ -509,7 +493,9 @@ type ChangeRoutes struct {
 	Changes []*RouteChange         `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
 	Skips   []*DecisionRecord      `protobuf:"bytes,2,rep,name=skips,proto3" json:"skips,omitempty"`
 	// If set, one invalid change rejects the command. Otherwise it is logged as a skip.
-	Atomic        bool `protobuf:"varint,3,opt,name=atomic,proto3" json:"atomic,omitempty"`
+	Atomic bool `protobuf:"varint,3,opt,name=atomic,proto3" json:"atomic,omitempty"`
+	// Applied after changes. Pins alone create no version.
+	Pins          []*PinSpan `protobuf:"bytes,4,rep,name=pins,proto3" json:"pins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -563,6 +549,13 @@ func (x *ChangeRoutes) GetAtomic() bool {
 		return x.Atomic
 	}
 	return false
+}
+
+func (x *ChangeRoutes) GetPins() []*PinSpan {
+	if x != nil {
+		return x.Pins
+	}
+	return nil
 }
 
 // Replaces adjacent routes of one group with pieces that cover the same keys: one route with several
@@ -689,8 +682,10 @@ type RoutePiece struct {
 	Start []byte `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	// The group that owns the piece afterwards. Zero keeps the current group.
 	Group uint32 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
-	// A piece also inherits the latest pin of the routes that it replaces.
-	Attributes    *RouteAttributes `protobuf:"bytes,3,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	// The piece's handoff relieves overload, so its sweep is not paced.
+	Urgent bool `protobuf:"varint,3,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// An operator made the cut at start.
+	ManualStart   bool `protobuf:"varint,4,opt,name=manual_start,json=manualStart,proto3" json:"manual_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -739,86 +734,21 @@ func (x *RoutePiece) GetGroup() uint32 {
 	return 0
 }
 
-func (x *RoutePiece) GetAttributes() *RouteAttributes {
-	if x != nil {
-		return x.Attributes
-	}
-	return nil
-}
-
-// What the scheduler remembers about a route across leaders.
-type RouteAttributes struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	CooldownUntilMs int64                  `protobuf:"varint,1,opt,name=cooldown_until_ms,json=cooldownUntilMs,proto3" json:"cooldown_until_ms,omitempty"`
-	// The route is not merged before this time.
-	PinnedUntilMs int64 `protobuf:"varint,2,opt,name=pinned_until_ms,json=pinnedUntilMs,proto3" json:"pinned_until_ms,omitempty"`
-	// The route was cut around a single hot key.
-	IsolatedKey bool `protobuf:"varint,3,opt,name=isolated_key,json=isolatedKey,proto3" json:"isolated_key,omitempty"`
-	// The route's handoff relieves overload, so its sweep is not paced.
-	Urgent        bool `protobuf:"varint,4,opt,name=urgent,proto3" json:"urgent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RouteAttributes) Reset() {
-	*x = RouteAttributes{}
-	mi := &file_catalog_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RouteAttributes) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RouteAttributes) ProtoMessage() {}
-
-func (x *RouteAttributes) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RouteAttributes.ProtoReflect.Descriptor instead.
-func (*RouteAttributes) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *RouteAttributes) GetCooldownUntilMs() int64 {
-	if x != nil {
-		return x.CooldownUntilMs
-	}
-	return 0
-}
-
-func (x *RouteAttributes) GetPinnedUntilMs() int64 {
-	if x != nil {
-		return x.PinnedUntilMs
-	}
-	return 0
-}
-
-func (x *RouteAttributes) GetIsolatedKey() bool {
-	if x != nil {
-		return x.IsolatedKey
-	}
-	return false
-}
-
-func (x *RouteAttributes) GetUrgent() bool {
+func (x *RoutePiece) GetUrgent() bool {
 	if x != nil {
 		return x.Urgent
 	}
 	return false
 }
 
-// Sets the pin of every route that overlaps span. It creates no version.
+func (x *RoutePiece) GetManualStart() bool {
+	if x != nil {
+		return x.ManualStart
+	}
+	return false
+}
+
+// Keeps the scheduler from merging the routes that overlap span. Pieces inherit the pin.
 type PinSpan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Span          *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
@@ -829,7 +759,7 @@ type PinSpan struct {
 
 func (x *PinSpan) Reset() {
 	*x = PinSpan{}
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +771,7 @@ func (x *PinSpan) String() string {
 func (*PinSpan) ProtoMessage() {}
 
 func (x *PinSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +784,7 @@ func (x *PinSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinSpan.ProtoReflect.Descriptor instead.
 func (*PinSpan) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{8}
+	return file_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PinSpan) GetSpan() *Span {
@@ -881,7 +811,7 @@ type UpdateHandoffs struct {
 
 func (x *UpdateHandoffs) Reset() {
 	*x = UpdateHandoffs{}
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +823,7 @@ func (x *UpdateHandoffs) String() string {
 func (*UpdateHandoffs) ProtoMessage() {}
 
 func (x *UpdateHandoffs) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +836,7 @@ func (x *UpdateHandoffs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateHandoffs.ProtoReflect.Descriptor instead.
 func (*UpdateHandoffs) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{9}
+	return file_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UpdateHandoffs) GetUpdates() []*HandoffUpdate {
@@ -927,7 +857,7 @@ type HandoffUpdate struct {
 
 func (x *HandoffUpdate) Reset() {
 	*x = HandoffUpdate{}
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +869,7 @@ func (x *HandoffUpdate) String() string {
 func (*HandoffUpdate) ProtoMessage() {}
 
 func (x *HandoffUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +882,7 @@ func (x *HandoffUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoffUpdate.ProtoReflect.Descriptor instead.
 func (*HandoffUpdate) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{10}
+	return file_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HandoffUpdate) GetKind() HandoffUpdate_Kind {
@@ -1013,7 +943,7 @@ type DecisionRecord struct {
 
 func (x *DecisionRecord) Reset() {
 	*x = DecisionRecord{}
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +955,7 @@ func (x *DecisionRecord) String() string {
 func (*DecisionRecord) ProtoMessage() {}
 
 func (x *DecisionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +968,7 @@ func (x *DecisionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionRecord.ProtoReflect.Descriptor instead.
 func (*DecisionRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{11}
+	return file_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DecisionRecord) GetSequence() uint64 {
@@ -1174,7 +1104,7 @@ type EvidenceReference struct {
 
 func (x *EvidenceReference) Reset() {
 	*x = EvidenceReference{}
-	mi := &file_catalog_proto_msgTypes[12]
+	mi := &file_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1116,7 @@ func (x *EvidenceReference) String() string {
 func (*EvidenceReference) ProtoMessage() {}
 
 func (x *EvidenceReference) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[12]
+	mi := &file_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1129,7 @@ func (x *EvidenceReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceReference.ProtoReflect.Descriptor instead.
 func (*EvidenceReference) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{12}
+	return file_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EvidenceReference) GetGroup() uint32 {
@@ -1252,7 +1182,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1194,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1207,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{13}
+	return file_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NodeRecord) GetName() string {
@@ -1319,7 +1249,8 @@ type GroupRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	State GroupRecord_State      `protobuf:"varint,2,opt,name=state,proto3,enum=hollowbrook.GroupRecord_State" json:"state,omitempty"`
-	// The voters that the group has, or will have once the departing members have left.
+	// The voters that the group has, or will have once the departing members have left. Those that
+	// are still joining are marked as learners.
 	Members []*Member `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
 	// Replaced members that may still be in the group's configuration.
 	Departing []*Member `protobuf:"bytes,4,rep,name=departing,proto3" json:"departing,omitempty"`
@@ -1331,7 +1262,7 @@ type GroupRecord struct {
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_catalog_proto_msgTypes[14]
+	mi := &file_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1274,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[14]
+	mi := &file_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1287,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{14}
+	return file_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GroupRecord) GetId() uint32 {
@@ -1404,7 +1335,7 @@ type CreateGroups struct {
 
 func (x *CreateGroups) Reset() {
 	*x = CreateGroups{}
-	mi := &file_catalog_proto_msgTypes[15]
+	mi := &file_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1347,7 @@ func (x *CreateGroups) String() string {
 func (*CreateGroups) ProtoMessage() {}
 
 func (x *CreateGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[15]
+	mi := &file_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1360,7 @@ func (x *CreateGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateGroups.ProtoReflect.Descriptor instead.
 func (*CreateGroups) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{15}
+	return file_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CreateGroups) GetGroups() []*NodeNames {
@@ -1448,7 +1379,7 @@ type NodeNames struct {
 
 func (x *NodeNames) Reset() {
 	*x = NodeNames{}
-	mi := &file_catalog_proto_msgTypes[16]
+	mi := &file_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1391,7 @@ func (x *NodeNames) String() string {
 func (*NodeNames) ProtoMessage() {}
 
 func (x *NodeNames) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[16]
+	mi := &file_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1404,7 @@ func (x *NodeNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeNames.ProtoReflect.Descriptor instead.
 func (*NodeNames) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{16}
+	return file_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NodeNames) GetNames() []string {
@@ -1493,7 +1424,7 @@ type SetGroupState struct {
 
 func (x *SetGroupState) Reset() {
 	*x = SetGroupState{}
-	mi := &file_catalog_proto_msgTypes[17]
+	mi := &file_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1436,7 @@ func (x *SetGroupState) String() string {
 func (*SetGroupState) ProtoMessage() {}
 
 func (x *SetGroupState) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[17]
+	mi := &file_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1449,7 @@ func (x *SetGroupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetGroupState.ProtoReflect.Descriptor instead.
 func (*SetGroupState) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{17}
+	return file_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetGroupState) GetGroup() uint32 {
@@ -1535,7 +1466,8 @@ func (x *SetGroupState) GetState() GroupRecord_State {
 	return GroupRecord_STATE_UNSPECIFIED
 }
 
-// Gives the seat of a member to a spare node, under a new replica ID.
+// Replaces a member with a spare node, under a new replica ID. If spare equals name, the group has
+// already removed the member's replica ID, and the same node joins again.
 type ReplaceMember struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1546,7 +1478,7 @@ type ReplaceMember struct {
 
 func (x *ReplaceMember) Reset() {
 	*x = ReplaceMember{}
-	mi := &file_catalog_proto_msgTypes[18]
+	mi := &file_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1490,7 @@ func (x *ReplaceMember) String() string {
 func (*ReplaceMember) ProtoMessage() {}
 
 func (x *ReplaceMember) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[18]
+	mi := &file_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1503,7 @@ func (x *ReplaceMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceMember.ProtoReflect.Descriptor instead.
 func (*ReplaceMember) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{18}
+	return file_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReplaceMember) GetName() string {
@@ -1599,7 +1531,7 @@ type FinishReplacement struct {
 
 func (x *FinishReplacement) Reset() {
 	*x = FinishReplacement{}
-	mi := &file_catalog_proto_msgTypes[19]
+	mi := &file_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1543,7 @@ func (x *FinishReplacement) String() string {
 func (*FinishReplacement) ProtoMessage() {}
 
 func (x *FinishReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[19]
+	mi := &file_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1556,7 @@ func (x *FinishReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishReplacement.ProtoReflect.Descriptor instead.
 func (*FinishReplacement) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{19}
+	return file_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FinishReplacement) GetGroup() uint32 {
@@ -1654,7 +1586,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_catalog_proto_msgTypes[20]
+	mi := &file_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1598,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[20]
+	mi := &file_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1611,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{20}
+	return file_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CommandResult) GetVersion() uint64 {
@@ -1708,7 +1640,7 @@ type VersionDelta struct {
 
 func (x *VersionDelta) Reset() {
 	*x = VersionDelta{}
-	mi := &file_catalog_proto_msgTypes[21]
+	mi := &file_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1652,7 @@ func (x *VersionDelta) String() string {
 func (*VersionDelta) ProtoMessage() {}
 
 func (x *VersionDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[21]
+	mi := &file_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1665,7 @@ func (x *VersionDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionDelta.ProtoReflect.Descriptor instead.
 func (*VersionDelta) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{21}
+	return file_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VersionDelta) GetVersion() uint64 {
@@ -1760,16 +1692,18 @@ func (x *VersionDelta) GetAfter() []*Route {
 type RouteRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Route         *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
-	Attributes    *RouteAttributes       `protobuf:"bytes,2,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	PinnedUntilMs int64                  `protobuf:"varint,2,opt,name=pinned_until_ms,json=pinnedUntilMs,proto3" json:"pinned_until_ms,omitempty"`
 	ChangedAtMs   int64                  `protobuf:"varint,3,opt,name=changed_at_ms,json=changedAtMs,proto3" json:"changed_at_ms,omitempty"`
 	Cancelling    bool                   `protobuf:"varint,4,opt,name=cancelling,proto3" json:"cancelling,omitempty"`
+	Urgent        bool                   `protobuf:"varint,5,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	ManualStart   bool                   `protobuf:"varint,6,opt,name=manual_start,json=manualStart,proto3" json:"manual_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RouteRecord) Reset() {
 	*x = RouteRecord{}
-	mi := &file_catalog_proto_msgTypes[22]
+	mi := &file_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1715,7 @@ func (x *RouteRecord) String() string {
 func (*RouteRecord) ProtoMessage() {}
 
 func (x *RouteRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[22]
+	mi := &file_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1728,7 @@ func (x *RouteRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteRecord.ProtoReflect.Descriptor instead.
 func (*RouteRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{22}
+	return file_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RouteRecord) GetRoute() *Route {
@@ -1804,11 +1738,11 @@ func (x *RouteRecord) GetRoute() *Route {
 	return nil
 }
 
-func (x *RouteRecord) GetAttributes() *RouteAttributes {
+func (x *RouteRecord) GetPinnedUntilMs() int64 {
 	if x != nil {
-		return x.Attributes
+		return x.PinnedUntilMs
 	}
-	return nil
+	return 0
 }
 
 func (x *RouteRecord) GetChangedAtMs() int64 {
@@ -1825,6 +1759,20 @@ func (x *RouteRecord) GetCancelling() bool {
 	return false
 }
 
+func (x *RouteRecord) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
+	}
+	return false
+}
+
+func (x *RouteRecord) GetManualStart() bool {
+	if x != nil {
+		return x.ManualStart
+	}
+	return false
+}
+
 type RequestRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1835,7 +1783,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_catalog_proto_msgTypes[23]
+	mi := &file_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +1795,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[23]
+	mi := &file_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +1808,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{23}
+	return file_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RequestRecord) GetRequestId() uint64 {
@@ -1877,7 +1825,154 @@ func (x *RequestRecord) GetResult() *CommandResult {
 	return nil
 }
 
-// One length-delimited part of a checkpoint. The first has the scalar fields; lists concatenate.
+// The contents of a catalog node's checkpoint file, and of a snapshot.
+type CatalogCheckpoint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Membership    []byte                 `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
+	Image         *CatalogImage          `protobuf:"bytes,4,opt,name=image,proto3" json:"image,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatalogCheckpoint) Reset() {
+	*x = CatalogCheckpoint{}
+	mi := &file_catalog_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogCheckpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogCheckpoint) ProtoMessage() {}
+
+func (x *CatalogCheckpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogCheckpoint.ProtoReflect.Descriptor instead.
+func (*CatalogCheckpoint) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *CatalogCheckpoint) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *CatalogCheckpoint) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *CatalogCheckpoint) GetMembership() []byte {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
+func (x *CatalogCheckpoint) GetImage() *CatalogImage {
+	if x != nil {
+		return x.Image
+	}
+	return nil
+}
+
+// The contents of a catalog node's identity file.
+type CatalogIdentity struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	ClusterId uint64                 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ReplicaId uint64                 `protobuf:"varint,3,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Members   []*Member              `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
+	// Set on the nodes that created the catalog group.
+	Initialize    *InitializeCatalog `protobuf:"bytes,5,opt,name=initialize,proto3" json:"initialize,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatalogIdentity) Reset() {
+	*x = CatalogIdentity{}
+	mi := &file_catalog_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogIdentity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogIdentity) ProtoMessage() {}
+
+func (x *CatalogIdentity) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogIdentity.ProtoReflect.Descriptor instead.
+func (*CatalogIdentity) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *CatalogIdentity) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CatalogIdentity) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *CatalogIdentity) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *CatalogIdentity) GetMembers() []*Member {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *CatalogIdentity) GetInitialize() *InitializeCatalog {
+	if x != nil {
+		return x.Initialize
+	}
+	return nil
+}
+
+// The whole state of the catalog.
 type CatalogImage struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId            uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -1902,7 +1997,7 @@ type CatalogImage struct {
 
 func (x *CatalogImage) Reset() {
 	*x = CatalogImage{}
-	mi := &file_catalog_proto_msgTypes[24]
+	mi := &file_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2009,7 @@ func (x *CatalogImage) String() string {
 func (*CatalogImage) ProtoMessage() {}
 
 func (x *CatalogImage) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[24]
+	mi := &file_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2022,7 @@ func (x *CatalogImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogImage.ProtoReflect.Descriptor instead.
 func (*CatalogImage) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{24}
+	return file_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CatalogImage) GetClusterId() uint64 {
@@ -2046,7 +2141,7 @@ var File_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\rcatalog.proto\x12\vhollowbrook\x1a\froutes.proto\"\x90\x06\n" +
+	"\rcatalog.proto\x12\vhollowbrook\x1a\froutes.proto\"\xdd\x05\n" +
 	"\x0eCatalogCommand\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
@@ -2055,8 +2150,7 @@ const file_catalog_proto_rawDesc = "" +
 	"initialize\x18\x03 \x01(\v2\x1e.hollowbrook.InitializeCatalogH\x00R\n" +
 	"initialize\x12@\n" +
 	"\rchange_routes\x18\x04 \x01(\v2\x19.hollowbrook.ChangeRoutesH\x00R\fchangeRoutes\x12F\n" +
-	"\x0fupdate_handoffs\x18\x05 \x01(\v2\x1b.hollowbrook.UpdateHandoffsH\x00R\x0eupdateHandoffs\x121\n" +
-	"\bpin_span\x18\x06 \x01(\v2\x14.hollowbrook.PinSpanH\x00R\apinSpan\x12A\n" +
+	"\x0fupdate_handoffs\x18\x05 \x01(\v2\x1b.hollowbrook.UpdateHandoffsH\x00R\x0eupdateHandoffs\x12A\n" +
 	"\fset_settings\x18\a \x01(\v2\x1c.hollowbrook.ClusterSettingsH\x00R\vsetSettings\x12>\n" +
 	"\rregister_node\x18\b \x01(\v2\x17.hollowbrook.NodeRecordH\x00R\fregisterNode\x12@\n" +
 	"\rcreate_groups\x18\t \x01(\v2\x19.hollowbrook.CreateGroupsH\x00R\fcreateGroups\x12D\n" +
@@ -2075,11 +2169,12 @@ const file_catalog_proto_rawDesc = "" +
 	"\x0fClusterSettings\x12)\n" +
 	"\x10scheduler_paused\x18\x01 \x01(\bR\x0fschedulerPaused\x12,\n" +
 	"\x12allow_shared_hosts\x18\x02 \x01(\bR\x10allowSharedHosts\x120\n" +
-	"\x14replacement_delay_ms\x18\x03 \x01(\x03R\x12replacementDelayMs\"\x8d\x01\n" +
+	"\x14replacement_delay_ms\x18\x03 \x01(\x03R\x12replacementDelayMs\"\xb7\x01\n" +
 	"\fChangeRoutes\x122\n" +
 	"\achanges\x18\x01 \x03(\v2\x18.hollowbrook.RouteChangeR\achanges\x121\n" +
 	"\x05skips\x18\x02 \x03(\v2\x1b.hollowbrook.DecisionRecordR\x05skips\x12\x16\n" +
-	"\x06atomic\x18\x03 \x01(\bR\x06atomic\"\xb0\x01\n" +
+	"\x06atomic\x18\x03 \x01(\bR\x06atomic\x12(\n" +
+	"\x04pins\x18\x04 \x03(\v2\x14.hollowbrook.PinSpanR\x04pins\"\xb0\x01\n" +
 	"\vRouteChange\x127\n" +
 	"\breplaced\x18\x01 \x03(\v2\x1b.hollowbrook.RouteReferenceR\breplaced\x12/\n" +
 	"\x06pieces\x18\x02 \x03(\v2\x17.hollowbrook.RoutePieceR\x06pieces\x127\n" +
@@ -2088,19 +2183,13 @@ const file_catalog_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"v\n" +
+	"generation\"s\n" +
 	"\n" +
 	"RoutePiece\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x14\n" +
-	"\x05group\x18\x02 \x01(\rR\x05group\x12<\n" +
-	"\n" +
-	"attributes\x18\x03 \x01(\v2\x1c.hollowbrook.RouteAttributesR\n" +
-	"attributes\"\xa0\x01\n" +
-	"\x0fRouteAttributes\x12*\n" +
-	"\x11cooldown_until_ms\x18\x01 \x01(\x03R\x0fcooldownUntilMs\x12&\n" +
-	"\x0fpinned_until_ms\x18\x02 \x01(\x03R\rpinnedUntilMs\x12!\n" +
-	"\fisolated_key\x18\x03 \x01(\bR\visolatedKey\x12\x16\n" +
-	"\x06urgent\x18\x04 \x01(\bR\x06urgent\"K\n" +
+	"\x05group\x18\x02 \x01(\rR\x05group\x12\x16\n" +
+	"\x06urgent\x18\x03 \x01(\bR\x06urgent\x12!\n" +
+	"\fmanual_start\x18\x04 \x01(\bR\vmanualStart\"K\n" +
 	"\aPinSpan\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.hollowbrook.SpanR\x04span\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\"F\n" +
@@ -2184,20 +2273,37 @@ const file_catalog_proto_rawDesc = "" +
 	"\fVersionDelta\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
 	"\x06before\x18\x02 \x03(\v2\x12.hollowbrook.RouteR\x06before\x12(\n" +
-	"\x05after\x18\x03 \x03(\v2\x12.hollowbrook.RouteR\x05after\"\xb9\x01\n" +
+	"\x05after\x18\x03 \x03(\v2\x12.hollowbrook.RouteR\x05after\"\xde\x01\n" +
 	"\vRouteRecord\x12(\n" +
-	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12<\n" +
-	"\n" +
-	"attributes\x18\x02 \x01(\v2\x1c.hollowbrook.RouteAttributesR\n" +
-	"attributes\x12\"\n" +
+	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12&\n" +
+	"\x0fpinned_until_ms\x18\x02 \x01(\x03R\rpinnedUntilMs\x12\"\n" +
 	"\rchanged_at_ms\x18\x03 \x01(\x03R\vchangedAtMs\x12\x1e\n" +
 	"\n" +
 	"cancelling\x18\x04 \x01(\bR\n" +
-	"cancelling\"b\n" +
+	"cancelling\x12\x16\n" +
+	"\x06urgent\x18\x05 \x01(\bR\x06urgent\x12!\n" +
+	"\fmanual_start\x18\x06 \x01(\bR\vmanualStart\"b\n" +
 	"\rRequestRecord\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x122\n" +
-	"\x06result\x18\x02 \x01(\v2\x1a.hollowbrook.CommandResultR\x06result\"\xc8\x06\n" +
+	"\x06result\x18\x02 \x01(\v2\x1a.hollowbrook.CommandResultR\x06result\"\x8e\x01\n" +
+	"\x11CatalogCheckpoint\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1e\n" +
+	"\n" +
+	"membership\x18\x03 \x01(\fR\n" +
+	"membership\x12/\n" +
+	"\x05image\x18\x04 \x01(\v2\x19.hollowbrook.CatalogImageR\x05image\"\xd2\x01\n" +
+	"\x0fCatalogIdentity\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x03 \x01(\x04R\treplicaId\x12-\n" +
+	"\amembers\x18\x04 \x03(\v2\x13.hollowbrook.MemberR\amembers\x12>\n" +
+	"\n" +
+	"initialize\x18\x05 \x01(\v2\x1e.hollowbrook.InitializeCatalogR\n" +
+	"initialize\"\xc8\x06\n" +
 	"\fCatalogImage\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x128\n" +
@@ -2235,7 +2341,7 @@ func file_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_catalog_proto_goTypes = []any{
 	(HandoffUpdate_Kind)(0),   // 0: hollowbrook.HandoffUpdate.Kind
 	(GroupRecord_State)(0),    // 1: hollowbrook.GroupRecord.State
@@ -2246,77 +2352,79 @@ var file_catalog_proto_goTypes = []any{
 	(*RouteChange)(nil),       // 6: hollowbrook.RouteChange
 	(*RouteReference)(nil),    // 7: hollowbrook.RouteReference
 	(*RoutePiece)(nil),        // 8: hollowbrook.RoutePiece
-	(*RouteAttributes)(nil),   // 9: hollowbrook.RouteAttributes
-	(*PinSpan)(nil),           // 10: hollowbrook.PinSpan
-	(*UpdateHandoffs)(nil),    // 11: hollowbrook.UpdateHandoffs
-	(*HandoffUpdate)(nil),     // 12: hollowbrook.HandoffUpdate
-	(*DecisionRecord)(nil),    // 13: hollowbrook.DecisionRecord
-	(*EvidenceReference)(nil), // 14: hollowbrook.EvidenceReference
-	(*NodeRecord)(nil),        // 15: hollowbrook.NodeRecord
-	(*GroupRecord)(nil),       // 16: hollowbrook.GroupRecord
-	(*CreateGroups)(nil),      // 17: hollowbrook.CreateGroups
-	(*NodeNames)(nil),         // 18: hollowbrook.NodeNames
-	(*SetGroupState)(nil),     // 19: hollowbrook.SetGroupState
-	(*ReplaceMember)(nil),     // 20: hollowbrook.ReplaceMember
-	(*FinishReplacement)(nil), // 21: hollowbrook.FinishReplacement
-	(*CommandResult)(nil),     // 22: hollowbrook.CommandResult
-	(*VersionDelta)(nil),      // 23: hollowbrook.VersionDelta
-	(*RouteRecord)(nil),       // 24: hollowbrook.RouteRecord
-	(*RequestRecord)(nil),     // 25: hollowbrook.RequestRecord
-	(*CatalogImage)(nil),      // 26: hollowbrook.CatalogImage
-	nil,                       // 27: hollowbrook.CatalogImage.GroupRouteVersionsEntry
-	(*Span)(nil),              // 28: hollowbrook.Span
-	(*Member)(nil),            // 29: hollowbrook.Member
-	(*Route)(nil),             // 30: hollowbrook.Route
+	(*PinSpan)(nil),           // 9: hollowbrook.PinSpan
+	(*UpdateHandoffs)(nil),    // 10: hollowbrook.UpdateHandoffs
+	(*HandoffUpdate)(nil),     // 11: hollowbrook.HandoffUpdate
+	(*DecisionRecord)(nil),    // 12: hollowbrook.DecisionRecord
+	(*EvidenceReference)(nil), // 13: hollowbrook.EvidenceReference
+	(*NodeRecord)(nil),        // 14: hollowbrook.NodeRecord
+	(*GroupRecord)(nil),       // 15: hollowbrook.GroupRecord
+	(*CreateGroups)(nil),      // 16: hollowbrook.CreateGroups
+	(*NodeNames)(nil),         // 17: hollowbrook.NodeNames
+	(*SetGroupState)(nil),     // 18: hollowbrook.SetGroupState
+	(*ReplaceMember)(nil),     // 19: hollowbrook.ReplaceMember
+	(*FinishReplacement)(nil), // 20: hollowbrook.FinishReplacement
+	(*CommandResult)(nil),     // 21: hollowbrook.CommandResult
+	(*VersionDelta)(nil),      // 22: hollowbrook.VersionDelta
+	(*RouteRecord)(nil),       // 23: hollowbrook.RouteRecord
+	(*RequestRecord)(nil),     // 24: hollowbrook.RequestRecord
+	(*CatalogCheckpoint)(nil), // 25: hollowbrook.CatalogCheckpoint
+	(*CatalogIdentity)(nil),   // 26: hollowbrook.CatalogIdentity
+	(*CatalogImage)(nil),      // 27: hollowbrook.CatalogImage
+	nil,                       // 28: hollowbrook.CatalogImage.GroupRouteVersionsEntry
+	(*Span)(nil),              // 29: hollowbrook.Span
+	(*Member)(nil),            // 30: hollowbrook.Member
+	(*Route)(nil),             // 31: hollowbrook.Route
 }
 var file_catalog_proto_depIdxs = []int32{
 	3,  // 0: hollowbrook.CatalogCommand.initialize:type_name -> hollowbrook.InitializeCatalog
 	5,  // 1: hollowbrook.CatalogCommand.change_routes:type_name -> hollowbrook.ChangeRoutes
-	11, // 2: hollowbrook.CatalogCommand.update_handoffs:type_name -> hollowbrook.UpdateHandoffs
-	10, // 3: hollowbrook.CatalogCommand.pin_span:type_name -> hollowbrook.PinSpan
-	4,  // 4: hollowbrook.CatalogCommand.set_settings:type_name -> hollowbrook.ClusterSettings
-	15, // 5: hollowbrook.CatalogCommand.register_node:type_name -> hollowbrook.NodeRecord
-	17, // 6: hollowbrook.CatalogCommand.create_groups:type_name -> hollowbrook.CreateGroups
-	19, // 7: hollowbrook.CatalogCommand.set_group_state:type_name -> hollowbrook.SetGroupState
-	20, // 8: hollowbrook.CatalogCommand.replace_member:type_name -> hollowbrook.ReplaceMember
-	21, // 9: hollowbrook.CatalogCommand.finish_replacement:type_name -> hollowbrook.FinishReplacement
-	4,  // 10: hollowbrook.InitializeCatalog.settings:type_name -> hollowbrook.ClusterSettings
-	15, // 11: hollowbrook.InitializeCatalog.nodes:type_name -> hollowbrook.NodeRecord
-	6,  // 12: hollowbrook.ChangeRoutes.changes:type_name -> hollowbrook.RouteChange
-	13, // 13: hollowbrook.ChangeRoutes.skips:type_name -> hollowbrook.DecisionRecord
+	10, // 2: hollowbrook.CatalogCommand.update_handoffs:type_name -> hollowbrook.UpdateHandoffs
+	4,  // 3: hollowbrook.CatalogCommand.set_settings:type_name -> hollowbrook.ClusterSettings
+	14, // 4: hollowbrook.CatalogCommand.register_node:type_name -> hollowbrook.NodeRecord
+	16, // 5: hollowbrook.CatalogCommand.create_groups:type_name -> hollowbrook.CreateGroups
+	18, // 6: hollowbrook.CatalogCommand.set_group_state:type_name -> hollowbrook.SetGroupState
+	19, // 7: hollowbrook.CatalogCommand.replace_member:type_name -> hollowbrook.ReplaceMember
+	20, // 8: hollowbrook.CatalogCommand.finish_replacement:type_name -> hollowbrook.FinishReplacement
+	4,  // 9: hollowbrook.InitializeCatalog.settings:type_name -> hollowbrook.ClusterSettings
+	14, // 10: hollowbrook.InitializeCatalog.nodes:type_name -> hollowbrook.NodeRecord
+	6,  // 11: hollowbrook.ChangeRoutes.changes:type_name -> hollowbrook.RouteChange
+	12, // 12: hollowbrook.ChangeRoutes.skips:type_name -> hollowbrook.DecisionRecord
+	9,  // 13: hollowbrook.ChangeRoutes.pins:type_name -> hollowbrook.PinSpan
 	7,  // 14: hollowbrook.RouteChange.replaced:type_name -> hollowbrook.RouteReference
 	8,  // 15: hollowbrook.RouteChange.pieces:type_name -> hollowbrook.RoutePiece
-	13, // 16: hollowbrook.RouteChange.decision:type_name -> hollowbrook.DecisionRecord
-	9,  // 17: hollowbrook.RoutePiece.attributes:type_name -> hollowbrook.RouteAttributes
-	28, // 18: hollowbrook.PinSpan.span:type_name -> hollowbrook.Span
-	12, // 19: hollowbrook.UpdateHandoffs.updates:type_name -> hollowbrook.HandoffUpdate
-	0,  // 20: hollowbrook.HandoffUpdate.kind:type_name -> hollowbrook.HandoffUpdate.Kind
-	7,  // 21: hollowbrook.HandoffUpdate.route:type_name -> hollowbrook.RouteReference
-	14, // 22: hollowbrook.DecisionRecord.evidence:type_name -> hollowbrook.EvidenceReference
-	28, // 23: hollowbrook.DecisionRecord.span:type_name -> hollowbrook.Span
-	1,  // 24: hollowbrook.GroupRecord.state:type_name -> hollowbrook.GroupRecord.State
-	29, // 25: hollowbrook.GroupRecord.members:type_name -> hollowbrook.Member
-	29, // 26: hollowbrook.GroupRecord.departing:type_name -> hollowbrook.Member
-	18, // 27: hollowbrook.CreateGroups.groups:type_name -> hollowbrook.NodeNames
-	1,  // 28: hollowbrook.SetGroupState.state:type_name -> hollowbrook.GroupRecord.State
-	30, // 29: hollowbrook.VersionDelta.before:type_name -> hollowbrook.Route
-	30, // 30: hollowbrook.VersionDelta.after:type_name -> hollowbrook.Route
-	30, // 31: hollowbrook.RouteRecord.route:type_name -> hollowbrook.Route
-	9,  // 32: hollowbrook.RouteRecord.attributes:type_name -> hollowbrook.RouteAttributes
-	22, // 33: hollowbrook.RequestRecord.result:type_name -> hollowbrook.CommandResult
-	4,  // 34: hollowbrook.CatalogImage.settings:type_name -> hollowbrook.ClusterSettings
-	15, // 35: hollowbrook.CatalogImage.nodes:type_name -> hollowbrook.NodeRecord
-	16, // 36: hollowbrook.CatalogImage.groups:type_name -> hollowbrook.GroupRecord
-	27, // 37: hollowbrook.CatalogImage.group_route_versions:type_name -> hollowbrook.CatalogImage.GroupRouteVersionsEntry
-	24, // 38: hollowbrook.CatalogImage.routes:type_name -> hollowbrook.RouteRecord
-	23, // 39: hollowbrook.CatalogImage.history:type_name -> hollowbrook.VersionDelta
-	13, // 40: hollowbrook.CatalogImage.decisions:type_name -> hollowbrook.DecisionRecord
-	25, // 41: hollowbrook.CatalogImage.requests:type_name -> hollowbrook.RequestRecord
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	12, // 16: hollowbrook.RouteChange.decision:type_name -> hollowbrook.DecisionRecord
+	29, // 17: hollowbrook.PinSpan.span:type_name -> hollowbrook.Span
+	11, // 18: hollowbrook.UpdateHandoffs.updates:type_name -> hollowbrook.HandoffUpdate
+	0,  // 19: hollowbrook.HandoffUpdate.kind:type_name -> hollowbrook.HandoffUpdate.Kind
+	7,  // 20: hollowbrook.HandoffUpdate.route:type_name -> hollowbrook.RouteReference
+	13, // 21: hollowbrook.DecisionRecord.evidence:type_name -> hollowbrook.EvidenceReference
+	29, // 22: hollowbrook.DecisionRecord.span:type_name -> hollowbrook.Span
+	1,  // 23: hollowbrook.GroupRecord.state:type_name -> hollowbrook.GroupRecord.State
+	30, // 24: hollowbrook.GroupRecord.members:type_name -> hollowbrook.Member
+	30, // 25: hollowbrook.GroupRecord.departing:type_name -> hollowbrook.Member
+	17, // 26: hollowbrook.CreateGroups.groups:type_name -> hollowbrook.NodeNames
+	1,  // 27: hollowbrook.SetGroupState.state:type_name -> hollowbrook.GroupRecord.State
+	31, // 28: hollowbrook.VersionDelta.before:type_name -> hollowbrook.Route
+	31, // 29: hollowbrook.VersionDelta.after:type_name -> hollowbrook.Route
+	31, // 30: hollowbrook.RouteRecord.route:type_name -> hollowbrook.Route
+	21, // 31: hollowbrook.RequestRecord.result:type_name -> hollowbrook.CommandResult
+	27, // 32: hollowbrook.CatalogCheckpoint.image:type_name -> hollowbrook.CatalogImage
+	30, // 33: hollowbrook.CatalogIdentity.members:type_name -> hollowbrook.Member
+	3,  // 34: hollowbrook.CatalogIdentity.initialize:type_name -> hollowbrook.InitializeCatalog
+	4,  // 35: hollowbrook.CatalogImage.settings:type_name -> hollowbrook.ClusterSettings
+	14, // 36: hollowbrook.CatalogImage.nodes:type_name -> hollowbrook.NodeRecord
+	15, // 37: hollowbrook.CatalogImage.groups:type_name -> hollowbrook.GroupRecord
+	28, // 38: hollowbrook.CatalogImage.group_route_versions:type_name -> hollowbrook.CatalogImage.GroupRouteVersionsEntry
+	23, // 39: hollowbrook.CatalogImage.routes:type_name -> hollowbrook.RouteRecord
+	22, // 40: hollowbrook.CatalogImage.history:type_name -> hollowbrook.VersionDelta
+	12, // 41: hollowbrook.CatalogImage.decisions:type_name -> hollowbrook.DecisionRecord
+	24, // 42: hollowbrook.CatalogImage.requests:type_name -> hollowbrook.RequestRecord
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -2329,7 +2437,6 @@ func file_catalog_proto_init() {
 		(*CatalogCommand_Initialize)(nil),
 		(*CatalogCommand_ChangeRoutes)(nil),
 		(*CatalogCommand_UpdateHandoffs)(nil),
-		(*CatalogCommand_PinSpan)(nil),
 		(*CatalogCommand_SetSettings)(nil),
 		(*CatalogCommand_RegisterNode)(nil),
 		(*CatalogCommand_CreateGroups)(nil),
@@ -2338,14 +2445,14 @@ func file_catalog_proto_init() {
 		(*CatalogCommand_FinishReplacement)(nil),
 		(*CatalogCommand_RemoveNode)(nil),
 	}
-	file_catalog_proto_msgTypes[11].OneofWrappers = []any{}
+	file_catalog_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

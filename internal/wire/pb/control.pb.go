@@ -456,9 +456,11 @@ type GroupReport struct {
 	// The group's applied configuration. Both halves of a joint configuration count as voters.
 	Replicas []*ReplicaReport `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The windows that closed since the last report, oldest first.
-	Windows       []*LoadWindow `protobuf:"bytes,7,rep,name=windows,proto3" json:"windows,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Windows []*LoadWindow `protobuf:"bytes,7,rep,name=windows,proto3" json:"windows,omitempty"`
+	// The replica IDs that can never be members again.
+	RemovedReplicaIds []uint64 `protobuf:"varint,8,rep,packed,name=removed_replica_ids,json=removedReplicaIds,proto3" json:"removed_replica_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GroupReport) Reset() {
@@ -540,6 +542,13 @@ func (x *GroupReport) GetWindows() []*LoadWindow {
 	return nil
 }
 
+func (x *GroupReport) GetRemovedReplicaIds() []uint64 {
+	if x != nil {
+		return x.RemovedReplicaIds
+	}
+	return nil
+}
+
 type HandoffReport struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -617,7 +626,9 @@ type ReplicaReport struct {
 	Reachable bool `protobuf:"varint,3,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	Suspect   bool `protobuf:"varint,4,opt,name=suspect,proto3" json:"suspect,omitempty"`
 	// The number of committed entries that the replica lacks.
-	LagEntries    uint64 `protobuf:"varint,5,opt,name=lag_entries,json=lagEntries,proto3" json:"lag_entries,omitempty"`
+	LagEntries uint64 `protobuf:"varint,5,opt,name=lag_entries,json=lagEntries,proto3" json:"lag_entries,omitempty"`
+	// The replica's log or state machine makes no progress.
+	Stalled       bool `protobuf:"varint,6,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -685,6 +696,13 @@ func (x *ReplicaReport) GetLagEntries() uint64 {
 		return x.LagEntries
 	}
 	return 0
+}
+
+func (x *ReplicaReport) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
 }
 
 // What the catalog's leader expects of a group. Directives may arrive late, twice or out of order.
@@ -1141,10 +1159,9 @@ func (*BootstrapCatalogResponse) Descriptor() ([]byte, []int) {
 
 // Makes a replica proceed without the members that are missing. Acknowledged writes may be lost.
 type ForceReplicaRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	ReplicaId uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	// The replicas that remain, including replica_id.
-	Survivors     []uint64 `protobuf:"varint,2,rep,packed,name=survivors,proto3" json:"survivors,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only report what would happen.
+	DryRun        bool `protobuf:"varint,1,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1179,22 +1196,21 @@ func (*ForceReplicaRequest) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *ForceReplicaRequest) GetReplicaId() uint64 {
+func (x *ForceReplicaRequest) GetDryRun() bool {
 	if x != nil {
-		return x.ReplicaId
+		return x.DryRun
 	}
-	return 0
+	return false
 }
 
-func (x *ForceReplicaRequest) GetSurvivors() []uint64 {
-	if x != nil {
-		return x.Survivors
-	}
-	return nil
-}
-
+// The encoded form of replication.RecoveryReport.
 type ForceReplicaResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	LastIndex     uint64                 `protobuf:"varint,1,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm      uint64                 `protobuf:"varint,2,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	Kept          []*Member              `protobuf:"bytes,3,rep,name=kept,proto3" json:"kept,omitempty"`
+	Removed       []*Member              `protobuf:"bytes,4,rep,name=removed,proto3" json:"removed,omitempty"`
+	Warning       string                 `protobuf:"bytes,5,opt,name=warning,proto3" json:"warning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1227,6 +1243,41 @@ func (x *ForceReplicaResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ForceReplicaResponse.ProtoReflect.Descriptor instead.
 func (*ForceReplicaResponse) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ForceReplicaResponse) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *ForceReplicaResponse) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *ForceReplicaResponse) GetKept() []*Member {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
+func (x *ForceReplicaResponse) GetRemoved() []*Member {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
+func (x *ForceReplicaResponse) GetWarning() string {
+	if x != nil {
+		return x.Warning
+	}
+	return ""
 }
 
 var File_control_proto protoreflect.FileDescriptor
@@ -1267,7 +1318,7 @@ const file_control_proto_rawDesc = "" +
 	"\amembers\x18\x04 \x03(\v2\x13.hollowbrook.MemberR\amembers\x12\x16\n" +
 	"\x06create\x18\x05 \x01(\bR\x06create\x12\x18\n" +
 	"\adiscard\x18\x06 \x01(\bR\adiscard\x12+\n" +
-	"\x11catalog_addresses\x18\a \x03(\tR\x10catalogAddresses\"\xb6\x02\n" +
+	"\x11catalog_addresses\x18\a \x03(\tR\x10catalogAddresses\"\xe6\x02\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1276,7 +1327,8 @@ const file_control_proto_rawDesc = "" +
 	"\rroute_version\x18\x04 \x01(\x04R\frouteVersion\x126\n" +
 	"\bhandoffs\x18\x05 \x03(\v2\x1a.hollowbrook.HandoffReportR\bhandoffs\x126\n" +
 	"\breplicas\x18\x06 \x03(\v2\x1a.hollowbrook.ReplicaReportR\breplicas\x121\n" +
-	"\awindows\x18\a \x03(\v2\x17.hollowbrook.LoadWindowR\awindows\"\xa9\x02\n" +
+	"\awindows\x18\a \x03(\v2\x17.hollowbrook.LoadWindowR\awindows\x12.\n" +
+	"\x13removed_replica_ids\x18\b \x03(\x04R\x11removedReplicaIds\"\xa9\x02\n" +
 	"\rHandoffReport\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1291,7 +1343,7 @@ const file_control_proto_rawDesc = "" +
 	"\bACQUIRED\x10\x03\x12\f\n" +
 	"\bIMPORTED\x10\x04\x12\v\n" +
 	"\aDELETED\x10\x05\x12\r\n" +
-	"\tCANCELLED\x10\x06\"\xa1\x01\n" +
+	"\tCANCELLED\x10\x06\"\xbb\x01\n" +
 	"\rReplicaReport\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x18\n" +
@@ -1299,7 +1351,8 @@ const file_control_proto_rawDesc = "" +
 	"\treachable\x18\x03 \x01(\bR\treachable\x12\x18\n" +
 	"\asuspect\x18\x04 \x01(\bR\asuspect\x12\x1f\n" +
 	"\vlag_entries\x18\x05 \x01(\x04R\n" +
-	"lagEntries\"\xab\x04\n" +
+	"lagEntries\x12\x18\n" +
+	"\astalled\x18\x06 \x01(\bR\astalled\"\xab\x04\n" +
 	"\x0eGroupDirective\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12%\n" +
 	"\x0escheduler_term\x18\x02 \x01(\x04R\rschedulerTerm\x12'\n" +
@@ -1340,12 +1393,16 @@ const file_control_proto_rawDesc = "" +
 	"initialize\x18\x01 \x01(\v2\x1e.hollowbrook.InitializeCatalogR\n" +
 	"initialize\x12\"\n" +
 	"\fincarnations\x18\x02 \x03(\x06R\fincarnations\"\x1a\n" +
-	"\x18BootstrapCatalogResponse\"R\n" +
-	"\x13ForceReplicaRequest\x12\x1d\n" +
+	"\x18BootstrapCatalogResponse\".\n" +
+	"\x13ForceReplicaRequest\x12\x17\n" +
+	"\adry_run\x18\x01 \x01(\bR\x06dryRun\"\xc4\x01\n" +
+	"\x14ForceReplicaResponse\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1c\n" +
-	"\tsurvivors\x18\x02 \x03(\x04R\tsurvivors\"\x16\n" +
-	"\x14ForceReplicaResponseB5Z3github.com/hollowbrook/hollowbrook/internal/wire/pbb\x06proto3"
+	"last_index\x18\x01 \x01(\x04R\tlastIndex\x12\x1b\n" +
+	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12'\n" +
+	"\x04kept\x18\x03 \x03(\v2\x13.hollowbrook.MemberR\x04kept\x12-\n" +
+	"\aremoved\x18\x04 \x03(\v2\x13.hollowbrook.MemberR\aremoved\x12\x18\n" +
+	"\awarning\x18\x05 \x01(\tR\awarningB5Z3github.com/hollowbrook/hollowbrook/internal/wire/pbb\x06proto3"
 
 var (
 	file_control_proto_rawDescOnce sync.Once
@@ -1404,11 +1461,13 @@ var file_control_proto_depIdxs = []int32{
 	19, // 14: hollowbrook.ProcessDescription.members:type_name -> hollowbrook.Member
 	12, // 15: hollowbrook.ProcessDescription.bootstrap:type_name -> hollowbrook.CatalogBootstrap
 	22, // 16: hollowbrook.CatalogBootstrap.initialize:type_name -> hollowbrook.InitializeCatalog
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	19, // 17: hollowbrook.ForceReplicaResponse.kept:type_name -> hollowbrook.Member
+	19, // 18: hollowbrook.ForceReplicaResponse.removed:type_name -> hollowbrook.Member
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

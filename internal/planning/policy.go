@@ -1,0 +1,128 @@
+// Package planning turns intentions into catalog commands: the scheduler's plans, an operator's
+// changes, drains, and the placement of replicas and leaders. Its functions are pure.
+package planning
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/catalog"
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/scheduler"
+	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
+)
+
+// SchedulerView presents the catalog as a [scheduler.View].
+type SchedulerView struct {
+	Catalog *catalog.View
+	// CheckHealth returns a group's condition. If it is nil, every group is healthy.
+	CheckHealth func(group *pb.GroupRecord) (isDegraded, isShortOfDisk bool)
+}
+
+// Version implements [scheduler.View].
+func (v SchedulerView) Version() uint64 { return v.Catalog.Version() }
+
+// Table implements [scheduler.View].
+func (v SchedulerView) Table() keyspace.Table { return v.Catalog.Routes() }
+
+// IsPaused implements [scheduler.View].
+func (v SchedulerView) IsPaused() bool { return v.Catalog.Settings().GetSchedulerPaused() }
+
+// FindRoute implements [scheduler.View].
+func (v SchedulerView) FindRoute(id keyspace.RouteID) (scheduler.Route, bool) {
+	route, found := v.Catalog.GetRoute(id)
+	return scheduler.Route{
+		Route: route.Route, ChangedAt: time.UnixMilli(route.ChangedAtMs),
+		PinnedUntil: time.UnixMilli(route.PinnedUntilMs), HasManualStart: route.ManualStart,
+	}, found
+}
+
+// Groups implements [scheduler.View].
+func (v SchedulerView) Groups() []scheduler.Group {
+	records := v.Catalog.ListGroups()
+	groups := make([]scheduler.Group, 0, len(records))
+	for _, record := range records {
+		if record.State == pb.GroupRecord_CREATING {
+			continue
+		}
+		group := scheduler.Group{ID: keyspace.GroupID(record.Id), IsDraining: record.State == pb.GroupRecord_DRAINING}
+		if v.CheckHealth != nil {
+			group.IsDegraded, group.IsShortOfDisk = v.CheckHealth(record)
+		}
+		groups = append(groups, group)
+	}
+	return groups
+}
+
+// MovingRoutes implements [scheduler.View].
+func (v SchedulerView) MovingRoutes() []keyspace.Route {
+	var routes []keyspace.Route
+	for _, route := range v.Catalog.ListHandoffs() {
+		routes = append(routes, route.Route)
+	}
+	return routes
+}
+
+// EncodePlan returns the command that commits the changes of plan as one version, and logs its
+// skips. The catalog logs a change that no longer applies as a skip.
+func EncodePlan(plan scheduler.Plan, term uint64) *pb.CatalogCommand {
+	command := &pb.ChangeRoutes{}
+	for _, change := range plan.Changes {
+		command.Changes = append(command.Changes, encodeChange(change))
+	}
+	for _, skip := range plan.Skips {
+		record := encodeRationale(skip.Rationale, skip.Route)
+		record.Count = skip.Count
+		command.Skips = append(command.Skips, record)
+	}
+	return &pb.CatalogCommand{Term: term, Action: &pb.CatalogCommand_ChangeRoutes{ChangeRoutes: command}}
+}
+
+func encodeChange(change scheduler.Change) *pb.RouteChange {
+	encoded := &pb.RouteChange{Decision: encodeRationale(change.Rationale, change.Replaced[0])}
+	for _, route := range change.Replaced {
+		encoded.Replaced = append(encoded.Replaced, catalog.RouteInfo{Route: route}.Reference())
+	}
+	urgent := change.Reason == scheduler.ReasonOverload || change.Reason == scheduler.ReasonRisingLoad || change.Reason == scheduler.ReasonHotKey
+	for _, piece := range change.Pieces {
+		encoded.Pieces = append(encoded.Pieces, &pb.RoutePiece{Start: piece.Start, Group: uint32(piece.Group), Urgent: urgent})
+	}
+	return encoded
+}
+
+func encodeRationale(rationale scheduler.Rationale, route keyspace.Route) *pb.DecisionRecord {
+	return &pb.DecisionRecord{
+		Reason: string(rationale.Reason), Detail: rationale.Detail, Load: rationale.Load, Evidence: rationale.Evidence,
+		RouteId: uint64(route.ID), Group: uint32(route.ServingGroup()), Span: pb.NewSpan(route.Span),
+	}
+}
+
+// NewSimulatedCatalog returns a catalog with groupCount active groups and one route, on group 1.
+func NewSimulatedCatalog(groupCount int, now time.Time) (*catalog.State, error) {
+	commands := []*pb.CatalogCommand{{Action: &pb.CatalogCommand_Initialize{Initialize: &pb.InitializeCatalog{
+		ClusterId: 1, Nodes: []*pb.NodeRecord{{Name: "catalog", Address: "catalog", Catalog: true}},
+	}}}}
+	for group := 1; group <= groupCount; group++ {
+		members := &pb.NodeNames{}
+		for replica := 1; replica <= catalog.GroupSize; replica++ {
+			name := fmt.Sprintf("node-%d-%d", group, replica)
+			members.Names = append(members.Names, name)
+			commands = append(commands, &pb.CatalogCommand{Action: &pb.CatalogCommand_RegisterNode{RegisterNode: &pb.NodeRecord{Name: name, Address: name, Host: name}}})
+		}
+		commands = append(commands,
+			&pb.CatalogCommand{Action: &pb.CatalogCommand_CreateGroups{CreateGroups: &pb.CreateGroups{Groups: []*pb.NodeNames{members}}}},
+			NewGroupStateCommand(keyspace.GroupID(group), pb.GroupRecord_ACTIVE))
+	}
+	state := catalog.NewState()
+	for _, command := range commands {
+		if _, err := state.Apply(command, 0, now.UnixMilli()); err != nil {
+			return nil, err
+		}
+	}
+	return state, nil
+}
+
+// NewGroupStateCommand returns the command that changes a group's state.
+func NewGroupStateCommand(id keyspace.GroupID, state pb.GroupRecord_State) *pb.CatalogCommand {
+	return &pb.CatalogCommand{Action: &pb.CatalogCommand_SetGroupState{SetGroupState: &pb.SetGroupState{Group: uint32(id), State: state}}}
+}
