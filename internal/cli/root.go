@@ -73,6 +73,9 @@ func newRootCommand() *cobra.Command {
 
 	addCommandGroup(root, "Operations",
 		newCertCommand(),
+		newBackupCommand(),
+		newRestoreCommand(),
+		newImportCommand(),
 	)
 	root.AddCommand(newVersionCommand())
 	return root

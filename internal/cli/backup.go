@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hollowbrook/hollowbrook/client"
+	"github.com/hollowbrook/hollowbrook/internal/admin"
+	"github.com/hollowbrook/hollowbrook/internal/backup"
+	"github.com/hollowbrook/hollowbrook/internal/security"
+	"github.com/hollowbrook/hollowbrook/internal/transport"
+)
+
+const defaultBackupMiBPerSecond = 64
+
+func newBackupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "backup DIRECTORY", Short: "Copy all keys of a running cluster to a directory",
+		Long: "Copy all keys of a running cluster to a directory.\n\nA backup is not a snapshot: " +
+			"each key has a value that it had at some instant while the backup ran.",
+		Example: "  hollowbrook backup /backups/monday --rate-mib 200",
+	}
+	return completeCopyCommand(command, "Backed up", defaultBackupMiBPerSecond, (*backup.Cluster).CreateBackup)
+}
+
+func newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "restore DIRECTORY", Short: "Verify a backup and write it to a new, empty cluster",
+		Example: "  hollowbrook restore /backups/monday --credentials admin.pem",
+	}
+	resume := command.Flags().Bool("resume", false, "continue an interrupted restore: write only the keys that are absent")
+	return completeCopyCommand(command, "Restored", 0, func(cluster *backup.Cluster, ctx context.Context, directory string) (backup.Totals, error) {
+		return cluster.Restore(ctx, directory, *resume)
+	})
+}
+
+func newImportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "import FILE", Short: "Load a JSON Lines file, resuming an interrupted import",
+		Long: "Load a JSON Lines file, resuming an interrupted import.\n\n" +
+			"Each line has key or key_hex, value or value_hex, and optionally expires_at (RFC 3339).",
+		Example: "  echo '{\"key\": \"seat/1\", \"value\": \"free\"}' > seats.jsonl\n  hollowbrook import seats.jsonl",
+	}
+	progressPath := command.Flags().String("progress-file", "", "where the import records its position (default FILE.progress)")
+	return completeCopyCommand(command, "Imported", 0, func(cluster *backup.Cluster, ctx context.Context, path string) (backup.Totals, error) {
+		return cluster.Import(ctx, path, cmp.Or(*progressPath, path+".progress"))
+	})
+}
+
+// completeCopyCommand makes command run copyData on its one argument.
+func completeCopyCommand(
+	command *cobra.Command, verb string, defaultRate float64,
+	copyData func(cluster *backup.Cluster, ctx context.Context, path string) (backup.Totals, error),
+) *cobra.Command {
+	flags := addTargetFlags(command)
+	mibPerSecond := command.Flags().Float64("rate-mib", defaultRate, "limit in MiB of keys and values per second; 0 is none")
+	command.Args = cobra.ExactArgs(1)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if !(*mibPerSecond >= 0) {
+			return fmt.Errorf("--rate-mib %g must not be negative", *mibPerSecond)
+		}
+		target, err := flags.resolveTarget()
+		if err != nil {
+			return err
+		}
+		credentials, err := security.Load(target.credentialsFile)
+		if err != nil {
+			return err
+		}
+		cluster := &backup.Cluster{Limiter: backup.NewLimiter(*mibPerSecond), Progress: func(line string) { printProgress(command, "%s", line) }}
+		cluster.Admin = admin.New(admin.Config{Endpoints: target.endpoints, Network: credentials.NewNetwork(transport.RoleAdmin), Progress: cluster.Progress})
+		defer cluster.Admin.Close()
+		cluster.Data, err = client.New(client.Config{Endpoints: target.endpoints, CredentialsFile: target.credentialsFile, Timeout: backup.OperationTimeout})
+		if err != nil {
+			return err
+		}
+		defer func() { _ = cluster.Data.Close() }()
+		totals, err := copyData(cluster, command.Context(), arguments[0])
+		if err != nil {
+			return err
+		}
+		return printResult(command, totals, func(output io.Writer) { fmt.Fprintln(output, verb, totals) })
+	}
+	return command
+}
