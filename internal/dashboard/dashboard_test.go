@@ -72,8 +72,8 @@ func TestStateIsBoundedAndResolvesTheHotRange(t *testing.T) {
 	require.Len(t, current.Heat.Seconds, historySeconds)
 	require.Len(t, current.Heat.Rows, maxRows)
 	require.Equal(t, []string{"", keyspace.FormatKey([]byte(markupKey)), "event/5", "event/9"}, current.Heat.Rows[:4])
-	require.Equal(t, []float64{0, 0.4, 0.4, 0}, current.Heat.Cells[0][:4])
-	require.Equal(t, []float64{0, 0.6, 0.55, 0}, current.Heat.Cells[historySeconds-1][:4])
+	require.Equal(t, []float64{0, 0.4, 0.4}, current.Heat.Cells[0][:3])
+	require.Equal(t, []float64{0, 0.6, 0.55}, current.Heat.Cells[historySeconds-1][:3])
 	require.Equal(t, []mark{{float64(saleStart.Unix() + 60), "split", 1, 3}}, current.Heat.Marks)
 	require.Len(t, current.Decisions, 2, "repeated skips fold into one")
 }

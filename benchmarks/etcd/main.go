@@ -1,0 +1,112 @@
+// Command etcd runs the same closed-loop workloads on one Hollowbrook group and on a three-member
+// etcd cluster, with the same cores, disk and data. It is a module of its own, so that the product
+// does not depend on etcd.
+//
+// For each workload it raises the number of operations in flight, and reports the highest rate at
+// which nothing failed and p99 stayed within 50 ms. It checks every answer.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"slices"
+	"strings"
+	"time"
+
+)
+
+const maxP99 = 50 * time.Millisecond
+
+type settings struct {
+	hollowbrookPath, etcdPath, directory string
+	coresPerNode                         int
+	secure                               bool
+	duration                             time.Duration
+	inFlight                             int
+}
+
+// getCPUs returns the CPUs of the node at index, as a list for taskset.
+func (s settings) getCPUs(index int) string {
+	return fmt.Sprintf("%d-%d", index*s.coresPerNode, (index+1)*s.coresPerNode-1)
+}
+
+var systems = map[string]func(context.Context, settings) (system, error){"hollowbrook": startHollowbrook, "etcd": startEtcd}
+
+func main() {
+	var config settings
+	flag.StringVar(&config.hollowbrookPath, "hollowbrook", "../../bin/hollowbrook", "the hollowbrook binary")
+	flag.StringVar(&config.etcdPath, "etcd", "etcd", "the etcd binary")
+	flag.StringVar(&config.directory, "dir", os.TempDir(), "parent of the data directories")
+	flag.IntVar(&config.coresPerNode, "cores", 1, "cores of each node; the nodes take the first CPUs")
+	flag.BoolVar(&config.secure, "secure", false, "run Hollowbrook with TLS")
+	flag.DurationVar(&config.duration, "duration", 3*time.Second, "length of each measurement")
+	flag.IntVar(&config.inFlight, "in-flight", 0, "operations in flight (default: search)")
+	systemNames := flag.String("systems", "etcd,hollowbrook", "systems to run, in order; repeat them to alternate")
+	workloadNames := flag.String("workloads", "put,get,increment,clients,latency", "workloads to run; also cold-put")
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	err := runAll(ctx, config, strings.Split(*systemNames, ","), strings.Split(*workloadNames, ","))
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func runAll(ctx context.Context, config settings, systemNames, workloadNames []string) error {
+	fmt.Printf("%-10s %-12s %9s %12s %8s %8s\n", "workload", "system", "in flight", "operations/s", "p50 ms", "p99 ms")
+	for _, name := range workloadNames {
+		index := slices.IndexFunc(workloads, func(candidate workload) bool { return candidate.name == name })
+		for _, systemName := range systemNames {
+			if index < 0 || systems[systemName] == nil {
+				return fmt.Errorf("workload %q or system %q is unknown", name, systemName)
+			}
+			best, err := runWorkload(ctx, config, systemName, workloads[index])
+			if err != nil {
+				return fmt.Errorf("%s on %s: %w", name, systemName, err)
+			}
+			fmt.Printf("%-10s %-12s %s\n", name, systemName, best)
+		}
+	}
+	return nil
+}
+
+// runWorkload returns the best measurement on a new cluster. If none meets maxP99, it returns the first.
+func runWorkload(ctx context.Context, config settings, systemName string, load workload) (best measurement, err error) {
+	if config.directory, err = os.MkdirTemp(config.directory, "benchmark"); err != nil {
+		return best, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(config.directory)) }()
+	running, err := systems[systemName](ctx, config)
+	if err != nil {
+		return best, err
+	}
+	defer func() { err = errors.Join(err, running.stop()) }()
+	run, err := prepareRun(ctx, running, load)
+	if err != nil {
+		return best, err
+	}
+	levels := load.inFlightLevels
+	if config.inFlight != 0 {
+		levels = []int{config.inFlight}
+	}
+	for _, inFlight := range levels {
+		result, err := run.measure(ctx, inFlight, config.duration)
+		if err != nil {
+			return best, err
+		}
+		fmt.Fprintf(os.Stderr, "  %-21s %s\n", systemName, result)
+		if best.rate == 0 || result.p99 <= maxP99 && (result.rate > best.rate || best.p99 > maxP99) {
+			best = result
+		}
+		if result.p50 > maxP99/2 {
+			break
+		}
+	}
+	return best, run.verifyData(ctx)
+}
+

@@ -1,0 +1,209 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+)
+
+const (
+	valueSize        = 128
+	operationTimeout = 10 * time.Second
+	verifiedKeyCount = 500
+)
+
+type operationType int
+
+const (
+	operationPut operationType = iota
+	operationGet
+	// operationIncrement is a bounded increment on Hollowbrook, and a plain put on etcd.
+	operationIncrement
+)
+
+type workload struct {
+	name           string
+	operation      operationType
+	keyCount       int
+	clientCount    int // 0 is the system's best number of shared clients.
+	inFlightLevels []int
+}
+
+var searchLevels = []int{64, 256, 512, 1024, 4096, 16384}
+
+var workloads = []workload{
+	{"put", operationPut, 200_000, 0, searchLevels},
+	{"cold-put", operationPut, 10_000_000, 0, searchLevels},
+	{"get", operationGet, 50_000, 0, searchLevels},
+	{"increment", operationIncrement, 1, 0, searchLevels},
+	{"clients", operationPut, 200_000, 2000, []int{2000}},
+	{"latency", operationPut, 200_000, 1, []int{1}},
+}
+
+// system is a running cluster.
+type system interface {
+	// connect returns count independent clients, or the best number of them for 0.
+	connect(count int) ([]connection, error)
+	stop() error
+}
+
+// connection starts an operation and calls done with the value read, or the new counter.
+type connection func(operation operationType, key, value []byte, done func(value []byte, err error))
+
+type measurement struct {
+	inFlight int
+	rate     float64
+	p50, p99 time.Duration
+}
+
+func (m measurement) String() string {
+	return fmt.Sprintf("%9d %12.0f %8.2f %8.2f", m.inFlight, m.rate, m.p50.Seconds()*1000, m.p99.Seconds()*1000)
+}
+
+type run struct {
+	workload
+	connections    []connection
+	incrementCount atomic.Int64
+	maxCounter     atomic.Int64
+	writtenKeys    chan int // The first acknowledged puts.
+}
+
+func prepareRun(ctx context.Context, running system, load workload) (*run, error) {
+	connections, err := running.connect(load.clientCount)
+	if err != nil {
+		return nil, err
+	}
+	prepared := &run{workload: load, connections: connections, writtenKeys: make(chan int, verifiedKeyCount)}
+	if load.operation == operationGet {
+		var next atomic.Int64
+		_, err = prepared.drive(ctx, operationPut, 512, func(*slot) (int, bool) {
+			index := int(next.Add(1)) - 1
+			return index, index < load.keyCount
+		})
+	} else {
+		_, err = prepared.measure(ctx, max(len(connections), load.inFlightLevels[0]), time.Second)
+	}
+	return prepared, err
+}
+
+func (r *run) measure(ctx context.Context, inFlight int, duration time.Duration) (measurement, error) {
+	start := time.Now()
+	latencies, err := r.drive(ctx, r.operation, inFlight, func(current *slot) (int, bool) {
+		return rand.IntN(r.keyCount), current.startedAt.Sub(start) < duration
+	})
+	return measurement{
+		inFlight, float64(latencies.TotalCount()) / time.Since(start).Seconds(),
+		time.Duration(latencies.ValueAtQuantile(50)), time.Duration(latencies.ValueAtQuantile(99)),
+	}, err
+}
+
+func newHistogram() *hdrhistogram.Histogram { return hdrhistogram.New(1000, int64(time.Minute), 2) }
+
+// slot is one operation in flight. Its value is determined by its key, so every read is checkable.
+type slot struct {
+	keyIndex  int
+	key       []byte
+	value     [valueSize]byte
+	startedAt time.Time
+}
+
+func (s *slot) selectKey(index int) {
+	s.keyIndex, s.key = index, strconv.AppendInt(append(s.key[:0], "benchmark/"...), int64(1e9+index), 10)
+	random := rand.NewPCG(uint64(index), 0)
+	for offset := 0; offset < valueSize; offset += 8 {
+		binary.LittleEndian.PutUint64(s.value[offset:], random.Uint64())
+	}
+}
+
+// recorder holds the latencies of one connection.
+type recorder struct {
+	mutex     sync.Mutex
+	latencies *hdrhistogram.Histogram
+}
+
+// drive keeps inFlight operations running until selectNext returns false or one fails.
+func (r *run) drive(ctx context.Context, operation operationType, inFlight int, selectNext func(*slot) (int, bool)) (*hdrhistogram.Histogram, error) {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	recorders := make([]recorder, min(len(r.connections), inFlight))
+	var slots sync.WaitGroup
+	slots.Add(inFlight)
+	for index := range inFlight {
+		current, send, record := &slot{startedAt: time.Now()}, r.connections[index%len(recorders)], &recorders[index%len(recorders)]
+		if index < len(recorders) {
+			record.latencies = newHistogram()
+		}
+		var finish func([]byte, error)
+		start := func() {
+			if keyIndex, more := selectNext(current); more && ctx.Err() == nil {
+				current.selectKey(keyIndex)
+				send(operation, current.key, current.value[:], finish)
+			} else {
+				slots.Done()
+			}
+		}
+		finish = func(value []byte, err error) {
+			if err == nil {
+				err = r.checkAnswer(operation, current, value)
+			}
+			if err != nil {
+				fail(err)
+			}
+			latency := time.Since(current.startedAt)
+			current.startedAt = current.startedAt.Add(latency)
+			record.mutex.Lock()
+			_ = record.latencies.RecordValue(int64(latency)) // operationTimeout is within its range.
+			record.mutex.Unlock()
+			start()
+		}
+		start()
+	}
+	slots.Wait()
+	total := newHistogram()
+	for index := range recorders {
+		total.Merge(recorders[index].latencies)
+	}
+	return total, context.Cause(ctx)
+}
+
+func (r *run) checkAnswer(operation operationType, current *slot, value []byte) error {
+	switch {
+	case operation == operationGet && !bytes.Equal(value, current.value[:]):
+		return fmt.Errorf("key %s has the wrong value %x", current.key, value)
+	case operation == operationPut && len(r.writtenKeys) < verifiedKeyCount:
+		select {
+		case r.writtenKeys <- current.keyIndex:
+		default:
+		}
+	case operation == operationIncrement && value != nil:
+		r.incrementCount.Add(1)
+		counter, err := strconv.ParseInt(string(value), 10, 64)
+		for highest := r.maxCounter.Load(); counter > highest && !r.maxCounter.CompareAndSwap(highest, counter); {
+			highest = r.maxCounter.Load()
+		}
+		return err
+	}
+	return nil
+}
+
+// verifyData reads a sample of the written keys back, and requires an exact counter.
+func (r *run) verifyData(ctx context.Context) error {
+	close(r.writtenKeys)
+	_, err := r.drive(ctx, operationGet, 1, func(*slot) (int, bool) {
+		index, more := <-r.writtenKeys
+		return index, more
+	})
+	if r.maxCounter.Load() != r.incrementCount.Load() {
+		err = errors.Join(err, fmt.Errorf("the counter is %d after %d increments", r.maxCounter.Load(), r.incrementCount.Load()))
+	}
+	return err
+}
