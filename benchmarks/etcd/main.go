@@ -16,7 +16,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
 )
 
 const maxP99 = 50 * time.Millisecond
@@ -109,4 +108,3 @@ func runWorkload(ctx context.Context, config settings, systemName string, load w
 	}
 	return best, run.verifyData(ctx)
 }
-

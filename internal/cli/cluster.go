@@ -34,6 +34,7 @@ func newClusterStartCommand() *cobra.Command {
 	flags.BoolVar(&options.Secure, "secure", false, "give a new cluster credentials and TLS")
 	flags.IntVar(&options.CapacityLimit, "capacity-limit", 0, "artificial limit of each group of a new cluster, in operations per second")
 	flags.IntVar(&options.MemoryMiB, "memory-mib", 0, "memory budget of each storage node of a new cluster (default 512)")
+	flags.IntVar(&options.CoresPerNode, "cores-per-node", 1, "how many of --cpus each storage node gets")
 	cpuList := flags.String("cpus", "", "pin each storage node to one of these CPUs in turn, as in 0-17 or 0,2,4")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if options.CPUs, err = localcluster.ParseCPUList(*cpuList); err != nil {

@@ -8,13 +8,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// startOnCPUs starts command pinned to cpu. With noCPU it avoids reserved, if other CPUs remain.
-func startOnCPUs(command *exec.Cmd, cpu int, reserved []int) error {
+// startOnCPUs starts command pinned to cpus. With none it avoids reserved, if other CPUs remain.
+func startOnCPUs(command *exec.Cmd, cpus, reserved []int) error {
 	result := make(chan error)
 	go func() {
 		// The child inherits this thread's affinity. The thread stays locked, so it ends with the goroutine.
 		runtime.LockOSThread()
-		err := setThreadAffinity(cpu, reserved)
+		err := setThreadAffinity(cpus, reserved)
 		if err == nil {
 			err = command.Start()
 		}
@@ -23,13 +23,15 @@ func startOnCPUs(command *exec.Cmd, cpu int, reserved []int) error {
 	return <-result
 }
 
-func setThreadAffinity(cpu int, reserved []int) error {
+func setThreadAffinity(cpus, reserved []int) error {
 	var allowed unix.CPUSet
-	if cpu != noCPU {
+	for _, cpu := range cpus {
 		allowed.Set(cpu)
-	} else if err := unix.SchedGetaffinity(0, &allowed); err != nil {
-		return err
-	} else {
+	}
+	if len(cpus) == 0 {
+		if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+			return err
+		}
 		for _, excluded := range reserved {
 			allowed.Clear(excluded)
 		}
@@ -38,7 +40,7 @@ func setThreadAffinity(cpu int, reserved []int) error {
 		return nil
 	}
 	if err := unix.SchedSetaffinity(0, &allowed); err != nil {
-		return fmt.Errorf("CPU %d is not available on this machine: %w", cpu, err)
+		return fmt.Errorf("this machine has none of the CPUs %v: %w", cpus, err)
 	}
 	return nil
 }

@@ -7,8 +7,8 @@ import (
 	"os/exec"
 )
 
-func startOnCPUs(command *exec.Cmd, cpu int, _ []int) error {
-	if cpu != noCPU {
+func startOnCPUs(command *exec.Cmd, cpus, _ []int) error {
+	if len(cpus) > 0 {
 		return errors.New("pinning to CPUs requires Linux")
 	}
 	return command.Start()

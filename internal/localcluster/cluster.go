@@ -55,6 +55,7 @@ type Cluster struct {
 	CredentialsFile string `json:"credentials_file,omitempty"`
 	Groups          int    `json:"groups"`
 	CPUs            []int  `json:"cpus,omitempty"`
+	CoresPerNode    int    `json:"cores_per_node,omitempty"`
 	CapacityLimit   int    `json:"capacity_limit,omitempty"`
 	MemoryMiB       int    `json:"memory_mib,omitempty"`
 	// Initialized is set once all groups exist. From then on, nothing is created again.

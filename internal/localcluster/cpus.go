@@ -7,10 +7,7 @@ import (
 	"strings"
 )
 
-const (
-	noCPU       = -1
-	maxCPUCount = 1024
-)
+const maxCPUCount = 1024
 
 // ParseCPUList parses a list such as "0-3,8". An empty list gives nil.
 func ParseCPUList(list string) (cpus []int, err error) {

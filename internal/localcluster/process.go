@@ -88,7 +88,7 @@ func (c *Cluster) startProcess(process *Process) error {
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	// The variables of client commands must not reconfigure the servers.
 	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "HOLLOWBROOK_") })
-	if err := startOnCPUs(command, c.selectCPU(process), c.CPUs); err != nil {
+	if err := startOnCPUs(command, c.selectCPUs(process), c.CPUs); err != nil {
 		return fmt.Errorf("start %s: %w", process.Name, err)
 	}
 	go func() { _ = command.Wait() }() // Reaps the process if it exits before this one.
@@ -96,13 +96,17 @@ func (c *Cluster) startProcess(process *Process) error {
 	return os.WriteFile(c.getLockPath(process), []byte(strconv.Itoa(process.PID)), 0o644)
 }
 
-// selectCPU returns the CPU that process is pinned to, or noCPU.
-func (c *Cluster) selectCPU(process *Process) int {
+// selectCPUs returns the CPUs that process is pinned to, if any.
+func (c *Cluster) selectCPUs(process *Process) (cpus []int) {
 	if len(c.CPUs) == 0 || process.Role == RoleCatalog || process.Role == RoleGateway {
-		return noCPU
+		return nil
 	}
 	firstNode := slices.IndexFunc(c.Processes, func(other *Process) bool { return other.Role == RoleStorage })
-	return c.CPUs[(slices.Index(c.Processes, process)-firstNode)%len(c.CPUs)]
+	coreCount := min(max(c.CoresPerNode, 1), len(c.CPUs))
+	for core := range coreCount {
+		cpus = append(cpus, c.CPUs[((slices.Index(c.Processes, process)-firstNode)*coreCount+core)%len(c.CPUs)])
+	}
+	return cpus
 }
 
 func (c *Cluster) getArguments(process *Process) []string {

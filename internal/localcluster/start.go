@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 )
 
-// Options describe a cluster to [Start]. An existing cluster uses only Directory, Executable, CPUs
-// and NoAutoSplit.
+// Options describe a cluster to [Start]. An existing cluster uses only Directory, Executable, CPUs,
+// CoresPerNode and NoAutoSplit.
 type Options struct {
 	Directory string
 	// Executable is the hollowbrook binary. The default is the running program.
@@ -18,6 +18,8 @@ type Options struct {
 	BasePort int
 	// CPUs pins each storage node to one of them in turn, and keeps the other processes off them.
 	CPUs []int
+	// CoresPerNode is how many of CPUs each storage node gets. The default is 1.
+	CoresPerNode int
 	// NoAutoSplit pauses the scheduler.
 	NoAutoSplit bool
 	// Secure creates credentials and turns on TLS.
@@ -59,7 +61,7 @@ func openOrCreate(options Options) (*Cluster, error) {
 		return nil, err
 	}
 	if len(options.CPUs) > 0 {
-		cluster.CPUs = options.CPUs
+		cluster.CPUs, cluster.CoresPerNode = options.CPUs, options.CoresPerNode
 	}
 	if cluster.Executable = options.Executable; cluster.Executable == "" {
 		cluster.Executable, err = os.Executable()
