@@ -85,7 +85,6 @@ func (s *Server) finishReadRound(tasks []*readTask, err error) {
 	s.startReadRound()
 	for _, task := range tasks {
 		if err == nil && !s.closed {
-			s.runningReads.Add(1)
 			s.readers.Submit(func() { s.runReadTask(task) })
 			continue
 		}
@@ -99,7 +98,6 @@ func (s *Server) finishReadRound(tasks []*readTask, err error) {
 }
 
 func (s *Server) runReadTask(task *readTask) {
-	defer s.runningReads.Add(-1)
 	now, groupTime := s.config.Platform.Monotonic(), s.log.Now()
 	for index := range task.batches {
 		batch := &task.batches[index]

@@ -14,7 +14,6 @@ package datapath
 import (
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/admission"
@@ -83,8 +82,6 @@ type Server struct {
 	timers  platform.Executor
 	readers platform.Executor
 	output  output
-	// runningReads counts the read tasks that may call the store.
-	runningReads atomic.Int32
 
 	// mutex guards the fields below. It is taken while the store is locked, never the reverse.
 	mutex      sync.Mutex
@@ -164,23 +161,17 @@ func (s *Server) GetStats() Stats {
 	return stats
 }
 
-// Close refuses all queued and future operations, and calls done once no task uses the store. The
-// log must have stopped.
-func (s *Server) Close(done func()) {
+// Close refuses all queued and future operations. The log must have stopped.
+func (s *Server) Close() {
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.closed = true
 	s.recheckHeld()
 	for entry := s.writes.take(); entry != nil; entry = s.writes.take() {
 		s.refuseEntry(entry, wire.StatusNotLeader)
 	}
-	s.mutex.Unlock()
-	platform.Repeat(s.timers, time.Millisecond, func() {
-		if s.runningReads.Load() == 0 {
-			s.readers.Close()
-			s.timers.Close()
-			done()
-		}
-	})
+	s.readers.Close()
+	s.timers.Close()
 }
 
 // origin is the request that some operations came from.

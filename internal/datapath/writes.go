@@ -21,8 +21,8 @@ const (
 	maxRetainedSize = 2 * maxEntrySize
 )
 
-// Entry is the tag of a proposal of client operations. The caller passes it to the store as a
-// [store.Responder], then calls Finish; or else it calls Fail.
+// Entry is the tag of a proposal of client operations. Either the store applies it and calls
+// Complete, or the caller calls Fail.
 type Entry struct {
 	server  *Server
 	builder store.EntryBuilder
@@ -129,8 +129,8 @@ func (e *Entry) Respond(batchIndex int, outcome *store.Outcome) {
 	}
 }
 
-// Finish reports that the store has applied the entry.
-func (e *Entry) Finish() {
+// Complete implements [store.Completer].
+func (e *Entry) Complete([]byte, error) {
 	s := e.server
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/hollowbrook/hollowbrook/internal/platform"
+	"github.com/hollowbrook/hollowbrook/internal/replication"
 	"github.com/hollowbrook/hollowbrook/internal/transport"
 )
 
@@ -44,10 +45,19 @@ type Config struct {
 	// MemoryBudget is the process's memory in bytes, from which caches and queues are sized.
 	// The default is DefaultMemoryBudget.
 	MemoryBudget int64
-	// CapacityLimit is an artificial limit in operations per second; 0 is none. It lets functional
+	// CapacityLimit is an artificial limit in 128-byte puts per second; 0 is none. It lets functional
 	// tests and the demo overload a group on a small machine. It is off because it only lowers
 	// throughput, and it must stay off for any measurement. See journal/admission.md.
 	CapacityLimit int
+	// HoldBlindPuts makes an unconditional put to a moving span wait until its interval is imported,
+	// as all other operations do. It saves nothing but the import's check for newer keys, and is off
+	// because it lengthens the pause of a moving span. Turn it on only to compare the two. See
+	// journal/blind-puts.md.
+	HoldBlindPuts bool
+	// LogLimits bounds the Raft log. Its zero fields select defaults.
+	LogLimits replication.Limits
+	// OnFailure, if set, receives each error that stops the replica, which the node then restarts.
+	OnFailure func(error)
 }
 
 // applyDefaults returns the validated configuration with its defaults.

@@ -1,0 +1,87 @@
+package node
+
+import (
+	"github.com/hollowbrook/hollowbrook/internal/api"
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/replication"
+	"github.com/hollowbrook/hollowbrook/internal/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/store"
+	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
+)
+
+// registerMethods serves the calls that outlive a replica.
+func (n *Node) registerMethods() {
+	rpc.Handle(n.server, api.DescribeProcess, n.executor, n.describeProcess)
+	rpc.Handle(n.server, api.ForceReplica, n.executor, n.forceReplica)
+	rpc.Handle(n.server, api.DirectGroup, n.executor, n.directGroup)
+	rpc.Handle(n.server, api.RaiseRevision, n.executor, n.raiseRevision)
+}
+
+// getLeadingReplica returns the node's replica, or the error for a caller that needs the leader.
+func (n *Node) getLeadingReplica() (*replica, error) {
+	r := n.replica.Load()
+	if r == nil {
+		return nil, rpc.NewNotLeaderError("")
+	}
+	if isLeader, address := r.GetLeader(); !isLeader {
+		return nil, rpc.NewNotLeaderError(address)
+	}
+	return r, nil
+}
+
+func (n *Node) describeProcess(_ *pb.DescribeProcessRequest, reply func(*pb.ProcessDescription, error)) {
+	stored := n.directory.Identity()
+	description := &pb.ProcessDescription{
+		Node: n.getRecord(), ClusterId: stored.ClusterID, ReplicaId: stored.ReplicaID, Group: uint32(stored.Group), Suspect: stored.ReplicaID != 0,
+	}
+	if r := n.replica.Load(); r != nil {
+		status := r.log.Status()
+		description.Term, description.LastIndex = status.Term, status.LastIndex
+		description.Suspect, description.LeaderReplicaId = status.Suspect, status.LeaderID
+		for _, member := range status.Members {
+			description.Members = append(description.Members, member.Member)
+		}
+	}
+	reply(description, nil)
+}
+
+func (n *Node) forceReplica(request *pb.ForceReplicaRequest, reply func(*pb.ForceReplicaResponse, error)) {
+	r := n.replica.Load()
+	if r == nil {
+		reply(nil, rpc.Errorf(rpc.CodeConflict, "node %s runs no replica", n.config.Name))
+		return
+	}
+	r.log.ForceRecover(request.GetDryRun(), func(report replication.RecoveryReport, err error) {
+		reply(&pb.ForceReplicaResponse{
+			LastIndex: report.LastIndex, LastTerm: report.LastTerm, Kept: report.Kept, Removed: report.Removed, Warning: report.Warning,
+		}, err)
+	})
+}
+
+func (n *Node) directGroup(directive *pb.GroupDirective, reply func(*pb.DirectGroupResponse, error)) {
+	r, err := n.getLeadingReplica()
+	if err == nil && keyspace.GroupID(directive.GetGroup()) != r.group {
+		err = rpc.Errorf(rpc.CodeConflict, "the directive is for group %d, node %s is in group %d", directive.GetGroup(), n.config.Name, r.group)
+	}
+	if err == nil {
+		r.reporter.executor.Submit(func() { r.reporter.applyDirective(directive) })
+	}
+	reply(&pb.DirectGroupResponse{}, err)
+}
+
+func (n *Node) raiseRevision(request *pb.RaiseRevisionRequest, reply func(*pb.RaiseRevisionResponse, error)) {
+	r, err := n.getLeadingReplica()
+	if err == nil && request.GetRevision() > store.MaxRaisedRevision {
+		err = rpc.Errorf(rpc.CodeInvalidArgument, "revision %d exceeds the limit of %d", request.GetRevision(), uint64(store.MaxRaisedRevision))
+	}
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	r.log.Propose(replication.Proposal{Data: store.EncodeRaiseRevision(request.GetRevision()), Tag: completion(func(_ []byte, err error) {
+		if err != nil {
+			err = rpc.Errorf(rpc.CodeUnavailable, "raise the revision of group %d: %v", r.group, err)
+		}
+		reply(&pb.RaiseRevisionResponse{}, err)
+	})})
+}
