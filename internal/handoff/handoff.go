@@ -23,6 +23,8 @@ type Replica interface {
 	Ownership() *ownership.State
 	// GetLeader reports whether this replica leads its group, or else the leader's address if known.
 	GetLeader() (isLeader bool, address string)
+	// IsOverloaded reports whether storage is behind with its writes. Paced sweeps then pause.
+	IsOverloaded() bool
 	// Propose appends command to the log, ahead of queued client operations. It calls done exactly
 	// once, on any executor: with an error, or after Ownership reflects command. releaseRecord is set
 	// if the command's effect was [ownership.ActionRelease].

@@ -62,6 +62,7 @@ func newFakeGroup(t *testing.T, world *virtual.World, id keyspace.GroupID) *fake
 }
 
 func (r fakeReplica) Ownership() *ownership.State { return r.state }
+func (fakeReplica) IsOverloaded() bool            { return false }
 func (r fakeReplica) GetLeader() (bool, string)   { return r.isLeader, r.addresses[0] }
 
 func (r fakeReplica) Propose(command *pb.OwnershipCommand, done func([]byte, error)) {

@@ -126,7 +126,8 @@ func (t *transfer) findUnrequested(span keyspace.Span) (keyspace.Span, bool) {
 func (t *transfer) startChunk(request chunkRequest) bool {
 	service := t.service
 	replica := request.source.selectReplica()
-	if replica == nil || request.isPaced && !service.budget.tryCharge(service.config.Platform.Monotonic(), request.maxBytes) {
+	if replica == nil || request.isPaced &&
+		(service.config.Replica.IsOverloaded() || !service.budget.tryCharge(service.config.Platform.Monotonic(), request.maxBytes)) {
 		service.scheduleRetry()
 		return false
 	}

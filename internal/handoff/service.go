@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/api"
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/platform"
@@ -65,6 +66,7 @@ func Start(config Config) *Service {
 
 // Close stops the service. An export that has started may still be running.
 func (s *Service) Close() {
+	s.config.Server.Unregister(api.ReleaseSpan.Name, api.ExportSpan.Name, api.DeleteSpan.Name)
 	s.executor.Close()
 	s.exportPool.Close()
 	s.priorityClient.Close()

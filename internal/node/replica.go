@@ -141,6 +141,9 @@ func (r *replica) GetLeader() (isLeader bool, address string) {
 	return leadership.IsLeader, leadership.LeaderAddress
 }
 
+// IsOverloaded implements [handoff.Replica].
+func (r *replica) IsOverloaded() bool { return r.store.IsOverloaded() }
+
 // Propose implements [handoff.Replica].
 func (r *replica) Propose(command *pb.OwnershipCommand, done func(releaseRecord []byte, err error)) {
 	data, err := store.EncodeOwnershipCommand(command)

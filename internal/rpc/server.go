@@ -54,6 +54,13 @@ func Handle[Request, Response proto.Message](
 	}))
 }
 
+// Unregister makes later calls of the methods with these names fail with [CodeUnavailable].
+func (s *Server) Unregister(names ...string) {
+	for _, name := range names {
+		s.methods.Delete(name)
+	}
+}
+
 // HandleFrame implements [transport.Handler].
 func (s *Server) HandleFrame(conn transport.Conn, _ transport.Kind, payload []byte) error {
 	reader := wire.NewReader(payload)
