@@ -38,9 +38,12 @@ type Recorder struct {
 	offered, shed float64
 }
 
+// Stride returns the mean cost between two samples.
+func (s *Sampler) Stride() float64 { return math.Float64frombits(s.strideBits.Load()) }
+
 // StartFrame returns a recorder for one request frame.
 func (s *Sampler) StartFrame() Recorder {
-	stride := math.Float64frombits(s.strideBits.Load())
+	stride := s.Stride()
 	return Recorder{sampler: s, stride: stride, gap: stride * s.drawExponential()}
 }
 

@@ -190,7 +190,7 @@ func (s *Sampler) Tick(now, cpuTime time.Duration) *pb.LoadWindow {
 func (s *Sampler) addSample(taken sample) (stride float64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	stride = math.Float64frombits(s.strideBits.Load())
+	stride = s.Stride()
 	s.samples = append(s.samples, taken)
 	s.sampleBytes += len(taken.key)
 	for len(s.samples) >= maxSampleCount || s.sampleBytes >= maxSampleBytes {

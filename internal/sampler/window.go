@@ -128,10 +128,7 @@ func (s *Sampler) addQuantiles(detail *pb.RouteDetail, part *routeSamples, count
 	samples := part.samples
 	slices.SortFunc(samples, func(a, b sample) int { return strings.Compare(a.key, b.key) })
 	first, last := samples[0].key, samples[len(samples)-1].key
-	prefixSize := 0
-	for prefixSize < min(len(first), len(last)) && first[prefixSize] == last[prefixSize] {
-		prefixSize++
-	}
+	prefixSize := keyspace.MeasureCommonPrefix([]byte(first), []byte(last))
 	suffixBytes := 0
 	for _, taken := range samples {
 		suffixBytes += len(taken.key) - prefixSize

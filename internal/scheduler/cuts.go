@@ -3,7 +3,6 @@ package scheduler
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 )
@@ -11,10 +10,6 @@ import (
 const (
 	// minCutWindowCount is the evidence for a cut: two windows to choose it, one to validate it.
 	minCutWindowCount = 3
-	// A steady span beside a moving hot spot moves if it has this share of the route's load, and has
-	// been observed for this long.
-	minSteadyShare  = 0.25
-	minSteadyLength = 900 * time.Millisecond
 	// minScansPerPiece is how many scan lengths a piece must hold.
 	minScansPerPiece = 2
 )
@@ -136,6 +131,11 @@ func (e *relief) spreadLoad(route routeLoad, windows []loadWindow, keys []hotKey
 	if len(earlier.keys) == 0 || len(latest.keys) == 0 {
 		return nil, SkipNoCutKey
 	}
+	pooled := poolSamples(windows, route.routeEvidence, keys)
+	scale := spreadable / pooled.getTotal() // From the pooled windows' mean load to the current one.
+	if isDrifting(earlier, latest) {
+		return e.separateDrift(route, encloseDrift(earlier, latest), pooled, scale, quotas[0].target), SkipMovingHotSpot
+	}
 	detail := windows[last].findPart(route.routeEvidence).detail
 	if detail.ScanShare > 0.5 && detail.ActiveKeyCount > 0 {
 		pieceCount := int(detail.ActiveKeyCount / (minScansPerPiece * max(1, detail.ScanLimit)))
@@ -143,20 +143,6 @@ func (e *relief) spreadLoad(route routeLoad, windows []loadWindow, keys []hotKey
 			return nil, SkipScansSpanCut
 		}
 		quotas = quotas[:min(len(quotas), pieceCount-1)]
-	}
-	pooled := poolSamples(windows, route.routeEvidence, keys)
-	scale := spreadable / pooled.getTotal() // From the pooled windows' mean load to the current one.
-	if isDrifting(earlier, latest) {
-		oldest := poolSamples(windows[:1], route.routeEvidence, keys)
-		if sumDurations(windows) < minSteadyLength || len(oldest.keys) == 0 {
-			return nil, SkipMovingHotSpot
-		}
-		steady, load := findSteadySpan(oldest, latest)
-		if load < minSteadyShare*spreadable {
-			return nil, SkipMovingHotSpot
-		}
-		pooled = pooled.restrict(steady)
-		quotas = e.trimQuotas(quotas, scale*pooled.getTotal()/e.source.effectiveCapacity, e.source.utilization)
 	}
 	var growth func(keyspace.Span) float64
 	if e.trend > 0 {
@@ -167,6 +153,19 @@ func (e *relief) spreadLoad(route routeLoad, windows []loadWindow, keys []hotKey
 		pooled = pooled.flatten()
 	}
 	return e.fillQuotas(pooled, scale, quotas, growth), SkipNoCutKey
+}
+
+// separateDrift returns one piece for the span of a moving hot spot, if route has other load that
+// this protects. No cut divides such a hot spot, so the piece is placed like a hot key.
+func (e *relief) separateDrift(route routeLoad, span keyspace.Span, pooled distribution, scale float64, target *groupState) []Piece {
+	piece := Piece{Span: span.Intersect(route.Span), Group: e.source.id, Load: scale * pooled.getLoad(span)}
+	if piece.Equal(route.Span) || scale*pooled.getTotal()-piece.Load < e.toLoad(minMoveUtilization) {
+		return nil
+	}
+	if e.canTakeKey(target, piece.Load/e.source.effectiveCapacity, e.source.utilization) {
+		piece.Group = target.id
+	}
+	return []Piece{piece}
 }
 
 func (e *relief) fillQuotas(pooled distribution, scale float64, quotas []quota, growth func(keyspace.Span) float64) []Piece {
@@ -216,7 +215,7 @@ func overlayPieces(base, top []Piece) []Piece {
 	return base
 }
 
-// addCut replaces route with pieces, which are bounded and in key order, and with pieces on the
+// addCut replaces route with pieces, which are in key order, and with pieces on the
 // source for the keys between them.
 func (r *round) addCut(source *groupState, route routeLoad, pieces []Piece, rationale Rationale) {
 	var all []Piece

@@ -12,7 +12,8 @@ import (
 const (
 	validationBinCount = 8
 	// maxDrift is the share of the earlier load that the latest window may lack where it was.
-	maxDrift = 0.15
+	maxDrift         = 0.15
+	driftMarginBytes = 3
 	// placementCount is the number of positions at which the moving part of a route is tried.
 	placementCount = 33
 	// distanceDepth is the number of bytes after the common prefix that key distances consider.
@@ -74,18 +75,6 @@ func (d distribution) findQuantile(load float64) []byte {
 	return d.keys[min(max(sort.SearchFloat64s(d.cumulative, load+1e-9)-1, 0), len(d.keys)-1)]
 }
 
-// restrict returns the part of d in span.
-func (d distribution) restrict(span keyspace.Span) distribution {
-	part := distribution{cumulative: []float64{0}, sampleCount: d.sampleCount}
-	for index, key := range d.keys {
-		if span.Contains(key) {
-			part.keys = append(part.keys, key)
-			part.cumulative = append(part.cumulative, part.getTotal()+d.cumulative[index+1]-d.cumulative[index])
-		}
-	}
-	return part
-}
-
 // listBins divides the sampled keys into spans of about equal load.
 func (d distribution) listBins(count int) []keyspace.Span {
 	var bins []keyspace.Span
@@ -110,25 +99,22 @@ func isDrifting(earlier, latest distribution) bool {
 	return lost > (maxDrift+noise)*earlier.getTotal()
 }
 
-// findSteadySpan returns the heaviest span in which oldest and latest have about the same load.
-func findSteadySpan(oldest, latest distribution) (steady keyspace.Span, load float64) {
-	var current keyspace.Span
-	var currentLoad float64
-	for _, bin := range oldest.listBins(2 * validationBinCount) {
-		ratio := latest.getLoad(bin) / oldest.getLoad(bin)
-		if ratio < 0.5 || ratio > 2 {
-			currentLoad = 0
-			continue
-		}
-		if currentLoad == 0 {
-			current.Start = bin.Start
-		}
-		current.End, currentLoad = bin.End, currentLoad+oldest.getLoad(bin)
-		if currentLoad > load {
-			steady, load = current, currentLoad
+// findVacatedKey returns a key in the part of d that has the least load in other, relative to d.
+func (d distribution) findVacatedKey(other distribution) (key []byte) {
+	maxLoss := math.Inf(-1)
+	for _, bin := range d.listBins(2 * validationBinCount) {
+		if loss := d.getLoad(bin) - other.getLoad(bin); loss > maxLoss {
+			maxLoss, key = loss, d.findQuantile(d.cumulative[d.findIndex(bin.Start)]+d.getLoad(bin)/2)
 		}
 	}
-	return steady, load
+	return key
+}
+
+// encloseDrift returns a span that a hot spot, which has moved from earlier to latest, will stay in
+// for long: the keys that share the prefix of its path, less driftMarginBytes.
+func encloseDrift(earlier, latest distribution) keyspace.Span {
+	from, to := earlier.findVacatedKey(latest), latest.findVacatedKey(earlier)
+	return keyspace.PrefixSpan(from[:max(0, keyspace.MeasureCommonPrefix(from, to)-driftMarginBytes)])
 }
 
 // placeMovingPart returns how much of d's load stays below the part that moves, which has load. It
@@ -175,11 +161,7 @@ type keyRuler struct {
 }
 
 func newKeyRuler(sortedKeys [][]byte) *keyRuler {
-	ruler := &keyRuler{}
-	first, last := sortedKeys[0], sortedKeys[len(sortedKeys)-1]
-	for ruler.prefixSize < min(len(first), len(last)) && first[ruler.prefixSize] == last[ruler.prefixSize] {
-		ruler.prefixSize++
-	}
+	ruler := &keyRuler{prefixSize: keyspace.MeasureCommonPrefix(sortedKeys[0], sortedKeys[len(sortedKeys)-1])}
 	var isUsed [distanceDepth][256]bool
 	for _, key := range sortedKeys {
 		for depth := range distanceDepth {

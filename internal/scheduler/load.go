@@ -98,7 +98,11 @@ func (g *groupEvidence) getProjectedLoad(now time.Duration) float64 {
 
 // getTrend returns the steady rise of the load per second, or 0.
 func (g *groupEvidence) getTrend(capacity float64) float64 {
-	if sumDurations(g.windows) < trendBlockCount*trendBlock-trendBlock/4 {
+	// A long window spreads the start of a burst over several blocks, which would look like a trend.
+	windows := g.getRecent(trendBlockCount * trendBlock)
+	if sumDurations(windows) < trendBlockCount*trendBlock-trendBlock/4 ||
+		slices.ContainsFunc(windows[1:], func(window loadWindow) bool { return window.duration > trendBlock }) ||
+		windows[0].duration > trendBlock && sumDurations(windows[1:]) < (trendBlockCount-1)*trendBlock {
 		return 0
 	}
 	newest := g.getMeanLoad(0, trendBlock)

@@ -256,7 +256,7 @@ func (e *relief) moveWholeRoutes(routes []routeLoad) {
 // group can carry goes only to an idle group, where it harms no other.
 func (e *relief) canTakeKey(target *groupState, keyLoad, sourceLoad float64) bool {
 	after := target.getOccupancy() + keyLoad*e.getSlowdown(e.source, target)
-	return after <= sourceLoad-minGain && (after <= e.settings.TargetCeiling || target.getOccupancy() <= idleUtilization && !e.isStorm)
+	return after <= sourceLoad-minGain*max(1, 2*keyLoad) && (after <= e.settings.TargetCeiling || target.getOccupancy() <= idleUtilization && !e.isStorm)
 }
 
 func (r *round) getCurrent(id keyspace.RouteID) keyspace.Route {

@@ -1,0 +1,221 @@
+package simulator
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+)
+
+const (
+	// peakFactor is a group's throughput under overload, relative to its capacity.
+	peakFactor = 1.05
+	// idleLatency is the latency of an idle group. It rises to ten times that at the capacity.
+	idleLatency = 2 * time.Millisecond
+	// importLatency is added while a group pulls intervals on demand.
+	importLatency = 3 * time.Millisecond
+	// busyShare is the share of a core that the model reports as used at the capacity.
+	busyShare = 0.5
+)
+
+// cohort is the waiting operations of one stream, scheduled in one step, on one route.
+type cohort struct {
+	*stream
+	scheduledAt time.Duration
+	count       int64
+}
+
+// routeQueue holds a route's cohorts, oldest first.
+type routeQueue struct {
+	route   keyspace.Route
+	cohorts []cohort
+	cost    float64
+}
+
+type queueState struct {
+	arrivals []unsampledLoad // Of the current step.
+	queues   []*routeQueue
+	// budget is the cost that the group can still serve in this step. Copying may make it negative.
+	budget      float64
+	isImporting bool
+}
+
+func (g *group) getStepCapacity() float64 { return peakFactor * g.GroupCapacity * step.Seconds() }
+
+func (s *simulation) serveQueues() {
+	for _, member := range s.groups {
+		member.serveStep()
+	}
+}
+
+func (g *group) serveStep() {
+	var arrivedCost float64
+	for _, load := range g.arrivals {
+		arrivedCost += float64(load.count) * load.flow.cost
+	}
+	if g.isAvailable() {
+		g.budget = min(g.budget, 0) + g.getStepCapacity()
+	}
+	if g.isAvailable() && len(g.queues) == 0 && arrivedCost <= g.budget {
+		latency := g.getServiceLatency(arrivedCost)
+		for _, load := range g.arrivals {
+			load.flow.recordEnd(g.now, latency, load.count)
+		}
+		g.recordServed(arrivedCost, latency)
+	} else {
+		for _, load := range g.arrivals {
+			g.enqueue(load.flow, load.flow.segments, cohort{stream: load.flow.stream, scheduledAt: g.now, count: load.count})
+		}
+		g.expireQueues(g.now - g.Scenario.Timeout)
+		if g.isAvailable() {
+			g.drainQueues()
+		}
+	}
+	g.arrivals, g.isImporting = g.arrivals[:0], false
+}
+
+func (g *group) getServiceLatency(stepCost float64) time.Duration {
+	latency := time.Duration(float64(idleLatency) / (1 - 0.9*min(1, stepCost/g.getStepCapacity())))
+	if g.isImporting {
+		latency += importLatency
+	}
+	return latency
+}
+
+func (g *group) recordServed(cost float64, latency time.Duration) {
+	if cost > 0 {
+		g.sampler.RecordServed(cost, latency)
+		g.cpuTime += time.Duration(busyShare * cost / g.GroupCapacity * float64(time.Second))
+	}
+}
+
+// enqueue divides waiting among the routes of segments, by their shares, on the groups that serve them.
+func (s *simulation) enqueue(received *flow, segments []segment, waiting cohort) {
+	var total float64
+	for _, part := range segments {
+		total += part.share
+	}
+	position, assigned := s.random.Float64(), int64(0)
+	for index, part := range segments {
+		share := 1 / float64(len(segments)) // The distribution has moved on since the cohort arrived.
+		if total > 0 {
+			share = part.share / total
+		}
+		position += share * float64(waiting.count)
+		count := min(int64(position), waiting.count) - assigned
+		if index == len(segments)-1 {
+			count = waiting.count - assigned
+		}
+		if assigned += count; count > 0 {
+			s.getGroup(part.route.Group).getQueue(part.route).push(cohort{stream: received.stream, scheduledAt: waiting.scheduledAt, count: count})
+		}
+	}
+}
+
+func (g *group) getQueue(route keyspace.Route) *routeQueue {
+	index, found := slices.BinarySearchFunc(g.queues, route.ID, func(queue *routeQueue, id keyspace.RouteID) int { return cmp.Compare(queue.route.ID, id) })
+	if !found {
+		g.queues = slices.Insert(g.queues, index, &routeQueue{route: route})
+	}
+	return g.queues[index]
+}
+
+func (q *routeQueue) push(waiting cohort) {
+	index := len(q.cohorts)
+	for index > 0 && q.cohorts[index-1].scheduledAt > waiting.scheduledAt {
+		index--
+	}
+	q.cohorts, q.cost = slices.Insert(q.cohorts, index, waiting), q.cost+float64(waiting.count)*waiting.cost
+}
+
+// pop ends count operations of the oldest cohort with latency.
+func (q *routeQueue) pop(count int64, latency time.Duration) (cost float64) {
+	oldest := &q.cohorts[0]
+	oldest.recordEnd(oldest.scheduledAt, latency, count)
+	cost = float64(count) * oldest.cost
+	if q.cost, oldest.count = q.cost-cost, oldest.count-count; oldest.count == 0 {
+		q.cohorts = q.cohorts[1:]
+	}
+	return cost
+}
+
+// expireQueues fails the operations that were scheduled at or before deadline.
+func (g *group) expireQueues(deadline time.Duration) {
+	for _, queue := range g.queues {
+		for len(queue.cohorts) > 0 && queue.cohorts[0].scheduledAt <= deadline {
+			queue.pop(queue.cohorts[0].count, math.MaxInt64)
+		}
+	}
+}
+
+// drainQueues shares the budget max-min fairly among the routes, so the hottest one waits, as under
+// the production admission control.
+func (g *group) drainQueues() {
+	ordered := slices.Clone(g.queues)
+	slices.SortStableFunc(ordered, func(a, b *routeQueue) int { return cmp.Compare(a.cost, b.cost) })
+	latency := g.getServiceLatency(g.budget)
+	var served float64
+	for index, queue := range ordered {
+		for allowance := g.budget / float64(len(ordered)-index); allowance > 0 && len(queue.cohorts) > 0; {
+			oldest := queue.cohorts[0]
+			cost := queue.pop(min(oldest.count, int64(math.Ceil(allowance/oldest.cost))), g.now-oldest.scheduledAt+latency)
+			allowance, g.budget, served = allowance-cost, g.budget-cost, served+cost
+		}
+	}
+	g.recordServed(served, latency)
+	g.queues = slices.DeleteFunc(g.queues, func(queue *routeQueue) bool { return len(queue.cohorts) == 0 })
+}
+
+// serve makes each of routes served by its Group, in place of what overlaps it, and redirects the
+// operations that wait for the replaced routes.
+func (s *simulation) serve(routes []keyspace.Route) {
+	changed := keyspace.NewTable(routes...)
+	isReplaced := func(route keyspace.Route) bool {
+		for range changed.Overlapping(route.Span) {
+			return true
+		}
+		return false
+	}
+	added := map[keyspace.GroupID][]keyspace.Route{}
+	for _, route := range routes {
+		for _, data := range s.datasets {
+			data.cacheBounds(route.Span)
+		}
+		for previous := range s.serving.Overlapping(route.Span) {
+			added[previous.Group] = append(added[previous.Group], []keyspace.Route{}...)
+		}
+		added[route.Group] = append(added[route.Group], route)
+	}
+	s.serving = s.serving.Replace(routes...)
+	var displaced []*routeQueue
+	for _, id := range slices.Sorted(maps.Keys(added)) {
+		member := s.getGroup(id)
+		member.setRoutes(append(slices.DeleteFunc(slices.Collect(member.routes.All()), isReplaced), added[id]...))
+		member.queues = slices.DeleteFunc(member.queues, func(queue *routeQueue) bool {
+			if isReplaced(queue.route) {
+				displaced = append(displaced, queue)
+			}
+			return isReplaced(queue.route)
+		})
+	}
+	for _, queue := range displaced {
+		s.redirect(queue)
+	}
+}
+
+func (s *simulation) redirect(queue *routeQueue) {
+	for _, waiting := range queue.cohorts {
+		received := &flow{stream: waiting.stream}
+		for route := range s.serving.Overlapping(queue.route.Span) {
+			if first, end := waiting.data.locateSpan(route.Intersect(queue.route.Span)); first < end {
+				received.segments = append(received.segments, segment{route: route, first: first, end: end})
+			}
+		}
+		received.updateShares()
+		s.enqueue(received, received.segments, waiting)
+		s.document.ControlPlane.Redirects += uint64(waiting.count)
+	}
+}
