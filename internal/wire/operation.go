@@ -229,19 +229,35 @@ func (o *Options) appendOptions(buffer []byte, mask byte) []byte {
 
 // Decode overwrites o with the first operation of encoded, and returns that operation's size.
 func (o *Operation) Decode(encoded []byte) (size int, err error) {
-	reader := NewReader(encoded)
-	o.Opcode, o.Flags = Opcode(reader.Byte()), Flags(reader.Byte())
-	mask := reader.Byte()
-	o.Sequence, o.Generation = reader.Uvarint(), keyspace.Generation(reader.Uvarint())
-	o.Key, o.Value = reader.Bytes(), reader.Bytes()
+	// A leader decodes each operation twice, so the common fields bypass Reader and stay in registers.
+	sequence, offset := decodeUvarint(encoded, 3)
+	generation, offset := decodeUvarint(encoded, offset)
+	keySize, keyStart := decodeUvarint(encoded, offset)
+	if keyStart > len(encoded) || keySize > uint64(len(encoded)-keyStart) {
+		return 0, o.failDecode()
+	}
+	keyEnd := keyStart + int(keySize)
+	valueSize, valueStart := decodeUvarint(encoded, keyEnd)
+	if valueStart > len(encoded) || valueSize > uint64(len(encoded)-valueStart) {
+		return 0, o.failDecode()
+	}
+	size = valueStart + int(valueSize)
+	o.Opcode, o.Flags, o.Sequence, o.Generation = Opcode(encoded[0]), Flags(encoded[1]), sequence, keyspace.Generation(generation)
+	o.Key, o.Value = encoded[keyStart:keyEnd:keyEnd], encoded[valueStart:size:size]
 	o.Options = Options{}
-	if mask != 0 {
-		o.decodeOptions(&reader, mask)
+	if mask := encoded[2]; mask != 0 {
+		reader := Reader{data: encoded, offset: size}
+		if o.decodeOptions(&reader, mask); reader.failed {
+			return 0, o.failDecode()
+		}
+		size = reader.offset
 	}
-	if err := reader.Err(); err != nil {
-		return 0, err
-	}
-	return reader.Offset(), o.Validate()
+	return size, o.Validate()
+}
+
+func (o *Operation) failDecode() error {
+	*o = Operation{}
+	return ErrMalformed
 }
 
 func (o *Options) decodeOptions(reader *Reader, mask byte) {

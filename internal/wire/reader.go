@@ -48,13 +48,30 @@ func (r *Reader) Byte() byte {
 
 // Uvarint reads an unsigned variable-length integer.
 func (r *Reader) Uvarint() uint64 {
-	value, size := binary.Uvarint(r.data[r.offset:])
-	if size <= 0 {
+	value, offset := decodeUvarint(r.data, r.offset)
+	if offset > len(r.data) {
 		r.fail()
 		return 0
 	}
-	r.offset += size
+	r.offset = offset
 	return value
+}
+
+// decodeUvarint returns the integer at offset and the offset after it, which exceeds len(data) if
+// the integer is truncated or overflows. Unlike [binary.Uvarint] it needs no subslice.
+func decodeUvarint(data []byte, offset int) (value uint64, next int) {
+	for shift := uint(0); uint(offset) < uint(len(data)); shift += 7 {
+		octet := data[offset]
+		offset++
+		if shift == 63 && octet > 1 {
+			break
+		}
+		value |= uint64(octet&0x7f) << (shift & 63)
+		if octet < 0x80 {
+			return value, offset
+		}
+	}
+	return 0, len(data) + 1
 }
 
 // Uint32 reads an unsigned variable-length integer of at most 32 bits.
