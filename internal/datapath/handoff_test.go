@@ -1,0 +1,121 @@
+package datapath
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/replication"
+	"github.com/hollowbrook/hollowbrook/internal/transport"
+	"github.com/hollowbrook/hollowbrook/internal/wire"
+	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
+)
+
+var movingRoute = keyspace.Route{ID: 2, Generation: 2, Group: 2, SourceGroup: 1}
+
+func TestOwnershipIsCheckedAgainAfterAdmission(t *testing.T) {
+	l := newOwner(t)
+	c := l.connect("client", transport.RoleWrite)
+	c.run(newPut("a", "old"))
+	first := c.send(1, newGet("a"), newPut("a", "new"))
+	l.process.SetStalled("read", true)
+	l.finishRounds(nil)
+
+	l.release(movingRoute)
+	l.process.SetStalled("read", false)
+	l.serve()
+	require.Equal(t, []wire.Status{wire.StatusRedirect, wire.StatusRedirect}, c.getStatuses(first))
+	var routes pb.RouteSet
+	require.NoError(t, proto.Unmarshal(c.lastResponse.Routes, &routes))
+	require.Equal(t, []keyspace.Route{{ID: 2, Generation: 2, Group: 2}}, pb.DecodeRoutes(routes.GetRoutes()))
+	require.Equal(t, []string{"target:1"}, routes.GetGroups()[0].GetAddresses())
+}
+
+func TestArrivalChecksGeneration(t *testing.T) {
+	l := newOwner(t)
+	l.applyRoutes(keyspace.Route{ID: 2, Generation: 2, Group: 1})
+	c := l.connect("client", transport.RoleWrite)
+	require.Equal(t, wire.StatusRedirect, c.run(newGet("a")).Status)
+
+	require.Equal(t, wire.StatusRetry, newLeader(t, 2).connect("client", transport.RoleWrite).run(newGet("a")).Status,
+		"a group that has not applied the client's route asks for a retry")
+}
+
+func TestOperationsWaitForAcquireAndImport(t *testing.T) {
+	for _, holdBlindPuts := range []bool{false, true} {
+		source := newOwner(t)
+		writer := source.connect("writer", transport.RoleWrite)
+		writer.run(newPut("a", "old"))
+		writer.run(newPut("b", "old"))
+		target := newLeader(t, 2, func(config *Config) { config.HoldBlindPuts = holdBlindPuts })
+		target.applyRoutes(movingRoute)
+		c := target.connect("client", transport.RoleWrite)
+		c.send(2, newGet("a"), newPut("b", "new"))
+		target.serve()
+		require.Empty(t, c.results)
+
+		acquire := &pb.AcquireCommand{Route: pb.NewRoute(movingRoute), ReleaseRecord: source.release(movingRoute)}
+		target.applyOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Acquire{Acquire: acquire}})
+		target.pulled = nil
+		target.serve()
+		require.Zero(t, c.results[1].Status)
+		require.Equal(t, !holdBlindPuts, c.results[2].Status == wire.StatusOK)
+		require.Contains(t, target.pulled, "a")
+
+		chunk, err := source.store.Export(2, keyspace.Span{}, nil, 1<<20)
+		require.NoError(t, err)
+		imported := &pb.ImportCommand{Generation: 2, Interval: pb.NewSpan(chunk.Covered), Data: chunk.Data}
+		target.applyOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: imported}})
+		target.serve()
+		require.Equal(t, "old", string(c.results[1].Value))
+		c.send(2, newGet("b"))
+		target.serve()
+		require.Equal(t, "new", string(c.results[3].Value))
+		require.Zero(t, target.server.GetStats().HeldBytes)
+	}
+}
+
+func TestHoldingEnds(t *testing.T) {
+	for name, test := range map[string]struct {
+		event    func(*leader)
+		expected wire.Status
+	}{
+		"timeout":  {func(l *leader) { l.world.RunFor(maxHoldTime + recheckInterval) }, wire.StatusRetry},
+		"deposed":  {func(l *leader) { l.server.SetLeadership(replication.Leadership{Term: 2}) }, wire.StatusNotLeader},
+		"shutdown": {func(l *leader) { l.server.Close() }, wire.StatusNotLeader},
+		"cancelled": {func(l *leader) {
+			l.applyOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Abort{Abort: pb.NewRoute(movingRoute)}})
+		}, wire.StatusRedirect},
+	} {
+		l := newLeader(t, 2)
+		l.applyRoutes(movingRoute)
+		c := l.connect("client", transport.RoleWrite)
+		c.send(2, newPut("a", "1"))
+		test.event(l)
+		l.world.RunFor(settleTime)
+		require.Equal(t, test.expected, c.results[1].Status, name)
+		require.Zero(t, l.server.GetStats().HeldBytes, name)
+	}
+}
+
+func TestHeldOperationsAreBounded(t *testing.T) {
+	const queueBytes = 4096
+	l := newLeader(t, 2, func(config *Config) { config.QueueBytes = queueBytes })
+	l.applyRoutes(movingRoute)
+	c := l.connect("client", transport.RoleWrite)
+	c.send(2, slices.Repeat([]wire.Operation{newGet("a")}, 1000)...)
+	require.Equal(t, []wire.Status{0, wire.StatusOverloaded}, slices.Compact(c.getStatuses(1)))
+	require.LessOrEqual(t, l.server.GetStats().HeldBytes, queueBytes)
+}
+
+func TestCloseRefusesQueuedWrites(t *testing.T) {
+	l := newOwner(t)
+	c := l.connect("client", transport.RoleWrite)
+	c.send(1, newPut("a", "1"))
+	l.server.Close()
+	c.send(1, newPut("a", "2"))
+	require.Equal(t, []wire.Status{wire.StatusNotLeader, wire.StatusNotLeader}, c.getStatuses(1))
+}
