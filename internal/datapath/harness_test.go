@@ -43,7 +43,7 @@ type leader struct {
 
 // newLeader returns the leader of group, which owns nothing.
 func newLeader(t testing.TB, group keyspace.GroupID, configure ...func(*Config)) *leader {
-	l := &leader{t: t, world: virtual.NewWorld(1)}
+	l := &leader{t: t, world: virtual.NewWorld(uint64(group))}
 	l.process = l.world.NewProcess("leader", transport.RoleNode)
 	var err error
 	l.store, err = store.Open(store.Config{
@@ -164,7 +164,7 @@ func (c *client) HandleFrame(_ transport.Conn, _ transport.Kind, payload []byte)
 		var result wire.Result
 		size, err := result.Decode(rest)
 		require.NoError(t, err)
-		require.NotContains(t, c.results, result.Sequence, "an attempt has at most one result")
+		require.Zero(t, c.results[result.Sequence].Status, "an attempt has at most one result")
 		c.results[result.Sequence], rest = result, rest[size:]
 	}
 	return nil
