@@ -67,6 +67,7 @@ func newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Workloads")
 
 	addCommandGroup(root, "Processes",
+		newGatewayCommand(),
 		newCatalogCommand(),
 		newNodeCommand(),
 	)

@@ -153,11 +153,12 @@ func (e *Engine) runTask(action func()) {
 	}
 	e.now = e.platform.Monotonic()
 	action()
-	for index := 0; index < len(e.dirtyGroups); index++ {
-		e.dirtyGroups[index].dirty = false
-		e.flushGroup(e.dirtyGroups[index])
+	for len(e.dirtyGroups) > 0 {
+		last := len(e.dirtyGroups) - 1
+		g := e.dirtyGroups[last]
+		e.dirtyGroups, g.dirty = e.dirtyGroups[:last], false
+		e.flushGroup(g)
 	}
-	e.dirtyGroups = e.dirtyGroups[:0]
 	e.startLookup()
 	if e.deadlines.count > 0 {
 		e.scheduleTimer(e.now + tickInterval)

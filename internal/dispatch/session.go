@@ -81,7 +81,7 @@ func (s *sessionSet) find(id wire.SessionID) *session {
 }
 
 func (e *Engine) newSessionID() wire.SessionID {
-	return wire.SessionID{Birth: (e.now + e.sessions.clockOffset).Milliseconds(), Random: e.platform.Random()}
+	return wire.SessionID{Birth: e.GetClusterTime(), Random: e.platform.Random()}
 }
 
 // getCurrentSession returns the session for new sequences, after a rotation if one is due.
@@ -96,3 +96,7 @@ func (e *Engine) getCurrentSession() *session {
 	set.sessions = append(slices.DeleteFunc(set.sessions, func(old *session) bool { return old.watermark == old.next }), s)
 	return s
 }
+
+// GetClusterTime returns the time of the last response in Unix milliseconds, by the clock that
+// expires keys. Only a [Callback] may call it.
+func (e *Engine) GetClusterTime() int64 { return (e.now + e.sessions.clockOffset).Milliseconds() }

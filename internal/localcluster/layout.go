@@ -60,7 +60,7 @@ func listProcesses(options Options) (processes []*Process) {
 	for replica := 1; replica <= replicaCount; replica++ {
 		processes = append(processes, &Process{Name: fmt.Sprintf("catalog-%d", replica), Role: RoleCatalog})
 	}
-	// GATEWAY
+	processes = append(processes, &Process{Name: "gateway", Role: RoleGateway})
 	for group := 1; group <= options.Groups; group++ {
 		for replica := 1; replica <= replicaCount; replica++ {
 			processes = append(processes, &Process{Name: fmt.Sprintf("node-%d-%d", group, replica), Role: RoleStorage, Group: group})

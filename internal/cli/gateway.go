@@ -1,0 +1,36 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/hollowbrook/hollowbrook/internal/gateway"
+)
+
+func newGatewayCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "gateway", Short: "Serve the Redis protocol", Args: cobra.NoArgs,
+		Long: "Serve the Redis protocol in the foreground. A gateway stores no data, so run as many as the load needs.\n" +
+			"With --credentials, clients need TLS and the read, write or admin password.",
+		Example: `  hollowbrook gateway --endpoints 127.0.0.1:7000
+  hollowbrook gateway --listen :6379 --endpoints catalog-1:7000,catalog-2:7000 --credentials gateway.pem`,
+	}
+	flags := addProcessFlags(command, "127.0.0.1:6379")
+	var config gateway.Config
+	command.Flags().IntVar(&config.MaxConnections, "max-connections", gateway.DefaultMaxConnections, "refuse connections beyond this number")
+	command.Flags().DurationVar(&config.IdleTimeout, "idle-timeout", gateway.DefaultIdleTimeout, "close a connection that sends nothing for this long")
+	command.Flags().DurationVar(&config.Timeout, "timeout", gateway.DefaultTimeout, "how long to retry a command before replying TRYAGAIN or UNKNOWN")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		prepared, err := flags.prepareProcess(command)
+		if err != nil {
+			return err
+		}
+		config.ListenAddress, config.Endpoints, config.Credentials = prepared.listenAddress, prepared.endpointList, prepared.credentials
+		config.Logger, config.Registerer = prepared.logger, prepared.registry
+		server, err := gateway.Start(config)
+		if err != nil {
+			return explainStartError(err)
+		}
+		return prepared.serveUntilDone(command.Context(), server, nil)
+	}
+	return command
+}
