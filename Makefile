@@ -1,7 +1,10 @@
 BUF ?= go run github.com/bufbuild/buf/cmd/buf@v1.75.0
 GOLANGCI_LINT ?= go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 
-.PHONY: build test race lint generate
+VERSION = $(shell go run ./cmd/hollowbrook --version | cut -d" " -f3)
+PLATFORMS ?= linux/amd64 linux/arm64 darwin/arm64
+
+.PHONY: build test race lint generate release
 
 build:
 	CGO_ENABLED=0 go build -o bin/hollowbrook ./cmd/hollowbrook
@@ -15,6 +18,19 @@ race:
 lint:
 	go vet ./...
 	$(GOLANGCI_LINT) run
+	cd benchmarks/etcd && go vet ./... && $(GOLANGCI_LINT) run
 
 generate:
 	$(BUF) generate
+
+# One archive per platform in dist/, with checksums.
+release:
+	rm -rf dist
+	for platform in $(PLATFORMS); do \
+		name=hollowbrook-$(VERSION)-$${platform%/*}-$${platform#*/}; \
+		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} \
+			go build -trimpath -o dist/$$name/hollowbrook ./cmd/hollowbrook && \
+		cp -R README.md CHANGELOG.md LICENSE docs deploy scenarios dist/$$name && \
+		tar -C dist -czf dist/$$name.tar.gz $$name && rm -r dist/$$name || exit 1; \
+	done
+	cd dist && shasum -a 256 *.tar.gz > SHA256SUMS

@@ -1,0 +1,96 @@
+package localcluster_test
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/client"
+	"github.com/hollowbrook/hollowbrook/internal/localcluster"
+	"github.com/hollowbrook/hollowbrook/internal/localcluster/clustertest"
+)
+
+const keyCount = 200
+
+func newClient(t *testing.T, cluster *localcluster.Cluster) *client.Client {
+	data, err := client.New(client.Config{Endpoints: cluster.Endpoints, Timeout: 6 * client.DefaultTimeout})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, data.Close()) })
+	return data
+}
+
+func TestStartRestoresExitedProcesses(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{})
+	data := newClient(t, cluster)
+	expectedCounter := int64(0)
+	incrementAll := func() {
+		expectedCounter++
+		for index := range keyCount {
+			result, err := data.Increment(t.Context(), fmt.Sprint(index), 1)
+			require.NoError(t, err)
+			require.Equal(t, expectedCounter, result.Counter)
+		}
+	}
+	restart := func() error {
+		_, err := localcluster.Start(t.Context(), localcluster.Options{Directory: cluster.Directory(), Executable: cluster.Executable})
+		return err
+	}
+	node, err := cluster.FindProcess("node-1-1")
+	require.NoError(t, err)
+	incrementAll()
+
+	t.Log("SIGKILL of every process")
+	for _, process := range cluster.Processes {
+		require.NoError(t, cluster.Kill(process.Name))
+	}
+	oldCopy := filepath.Join(t.TempDir(), "copy")
+	require.NoError(t, os.CopyFS(oldCopy, os.DirFS(node.DataDirectory)))
+	require.NoError(t, restart())
+	incrementAll()
+
+	t.Log("an old copy of one data directory, and an empty catalog directory")
+	require.NoError(t, cluster.Wipe(node.Name))
+	require.NoError(t, os.CopyFS(node.DataDirectory, os.DirFS(oldCopy)))
+	require.NoError(t, cluster.Wipe("catalog-1"))
+	require.NoError(t, restart())
+	incrementAll()
+
+	t.Log("an empty data directory")
+	require.NoError(t, cluster.Wipe("node-1-2"))
+	require.NoError(t, restart())
+	require.NoError(t, cluster.Kill("node-1-3"))
+	incrementAll()
+
+	t.Log("a group with no data left")
+	for replica := 1; replica <= 3; replica++ {
+		require.NoError(t, cluster.Wipe(fmt.Sprint("node-1-", replica)))
+	}
+	require.ErrorContains(t, restart(), "group 1 has no data left")
+}
+
+func TestStartNamesAPortInUseAndAForeignDirectory(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer func() { require.NoError(t, listener.Close()) }()
+	options := localcluster.Options{Directory: t.TempDir(), Groups: 1, BasePort: listener.Addr().(*net.TCPAddr).Port}
+	_, err = localcluster.Start(t.Context(), options)
+	require.ErrorContains(t, err, "choose another --base-port")
+
+	require.NoError(t, os.WriteFile(filepath.Join(options.Directory, "notes.txt"), nil, 0o600))
+	_, err = localcluster.Start(t.Context(), options)
+	require.ErrorContains(t, err, "is not empty")
+}
+
+func TestParseCPUList(t *testing.T) {
+	cpus, err := localcluster.ParseCPUList("0-2, 8")
+	require.NoError(t, err)
+	require.Equal(t, []int{0, 1, 2, 8}, cpus)
+	for _, list := range []string{"3-1", "-1", "1-", "a", "1,,2", "0-99999999"} {
+		_, err := localcluster.ParseCPUList(list)
+		require.Error(t, err, list)
+	}
+}
