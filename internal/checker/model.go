@@ -186,8 +186,8 @@ func appendIfWritten(after []state, before, next state, event *Event) []state {
 	switch {
 	case event.Found != before.isPresent && (event.Found || !isBlind), event.Output.contradicts(returned):
 		return after
-	case !next.isPresent && event.Revision == 0:
-		return append(after, next)
+	case event.Revision == 0 && (!next.isPresent || event.TTL < 0): // An absolute expiry may be in the past.
+		return append(after, state{floor: before.floor})
 	case !next.isPresent: // The result has the revision of the removed record.
 		if len(before.appendIfObserved(nil, event, Value{})) == 0 {
 			return after

@@ -21,7 +21,6 @@ type Check string
 // The properties.
 const (
 	CheckLinearizable Check = "linearizable"
-	CheckDurable      Check = "durable"
 	CheckCounter      Check = "counter"
 	CheckCoverage     Check = "coverage"
 	CheckAppliedOnce  Check = "applied_once"

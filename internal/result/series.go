@@ -126,3 +126,8 @@ func findEpisodes(stream *Stream) []Episode {
 	}
 	return episodes
 }
+
+// IsValid reports whether s, which may be nil or decoded from a file, can be merged and summarized.
+func (s *Series) IsValid() bool {
+	return s != nil && s.Timeout >= time.Millisecond && len(s.Ticks) > 0 && s.FailureCauses != nil
+}

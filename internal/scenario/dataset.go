@@ -153,24 +153,23 @@ func (d *Dataset) ListSliceStarts(sliceCount int) [][]byte {
 	return slices.CompactFunc(starts, bytes.Equal)
 }
 
-// PlanRoutes returns the routes that set-up produces on a cluster whose only route is on groups[0].
-// They cover the key space and have only Span and Group set. Group g gets the g-th slice of each
-// presplit dataset; the keys between datasets stay with the slice before them. Every other dataset
-// is whole on the group that owns its first key.
-func (s *Scenario) PlanRoutes(groups []keyspace.GroupID) []keyspace.Route {
-	table := keyspace.NewTable(keyspace.Route{Group: groups[0]})
+// PlanRoutes returns the routes that set-up produces from current, which by default is one route on
+// groups[0]. They cover the key space, and only Span and Group are meaningful. The g-th group gets
+// the g-th slice of each presplit dataset; the last slice keeps the rest of the route that it was cut
+// from. Every other dataset is whole on the group that then owns its first key.
+func (s *Scenario) PlanRoutes(groups []keyspace.GroupID, current ...keyspace.Route) []keyspace.Route {
+	table := keyspace.NewTable(keyspace.Route{Group: groups[0]}).Replace(current...)
 	ordered := slices.Clone(s.Datasets)
 	slices.SortStableFunc(ordered, func(a, b *Dataset) int { return bytes.Compare(a.Span().Start, b.Span().Start) })
+	var placedEnd []byte // The end of the presplit datasets so far.
 	for _, dataset := range ordered {
 		if !dataset.Presplit {
 			continue
 		}
-		// A dataset inside a slice of an earlier one must not take that one's later keys.
-		var end []byte
-		if slices.ContainsFunc(ordered, func(other *Dataset) bool {
-			return other != dataset && other.Presplit && other.Span().Covers(dataset.Span())
-		}) {
-			end = dataset.Span().End
+		end := dataset.Span().End
+		if bytes.Compare(placedEnd, end) <= 0 { // Otherwise the following keys belong to an earlier dataset.
+			last, _ := table.Find(end[:len(end)-1])
+			placedEnd, end = end, last.End
 		}
 		for slice, start := range dataset.ListSliceStarts(len(groups)) {
 			table = table.Replace(keyspace.Route{Span: keyspace.Span{Start: start, End: end}, Group: groups[slice]})

@@ -256,12 +256,16 @@ func (s *Scenario) parsePeriod(fields map[string]field) Period {
 
 func (s *Scenario) parseFault(item field) Fault {
 	fields := item.readMapping("at", "every", "until", "action", "target", "duration")
-	return Fault{
+	fault := Fault{
 		Period:   s.parsePeriod(fields),
 		Action:   readChoice(fields["action"], Kill, Terminate, Wipe, Pause, Isolate, TransferLeadership),
-		Target:   readChoice(fields["target"], CatalogLeader, HottestGroupLeader, RandomGroupLeader, RandomNode, HandoffSourceLeader, HandoffTargetLeader),
+		Target:   readChoice(fields["target"], CatalogLeader, HottestGroupLeader, RandomGroupLeader, RandomNode, HandoffSourceLeader, HandoffTargetLeader, AllNodes),
 		Duration: readOptional(fields["duration"], 0, field.readDuration, 0, MaxDuration),
 	}
+	if fault.Target == AllNodes && (fault.Action == Wipe || fault.Action == TransferLeadership) {
+		fields["target"].fail("%s cannot be the target of %s", fault.Target, fault.Action)
+	}
+	return fault
 }
 
 func (s *Scenario) parseRouteChanges(item field) RouteChanges {

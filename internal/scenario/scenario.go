@@ -112,6 +112,7 @@ const (
 	RandomNode          FaultTarget = "random_node"
 	HandoffSourceLeader FaultTarget = "handoff_source_leader"
 	HandoffTargetLeader FaultTarget = "handoff_target_leader"
+	AllNodes            FaultTarget = "all_nodes" // Every catalog and storage node at once; not for wipe or transfer.
 )
 
 // NeedsHandoff reports whether a fault on the target waits for the first handoff after its time.

@@ -1,0 +1,103 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/hollowbrook/hollowbrook/internal/checker"
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/scenario"
+	"github.com/hollowbrook/hollowbrook/internal/wire"
+)
+
+// maxCountersPerDataset bounds the tallies. In a larger dataset, several keys are checked as a sum.
+const maxCountersPerDataset = 1 << 16
+
+type counterID struct{ dataset, bucket int32 }
+
+// Counter is what one generator process knows about a counter, or about the sum of several.
+type Counter struct {
+	Name    string `json:"name"`
+	Initial int64  `json:"initial"`
+	Final   int64  `json:"final"`
+	// Revision orders the final reads of different processes without a common clock.
+	Revision uint64 `json:"revision"`
+	checker.CounterTally
+}
+
+// findExactCounters returns for each dataset whether its values follow from its own tallies.
+func findExactCounters(played *scenario.Scenario) (isExact []bool) {
+	for _, dataset := range played.Datasets {
+		isExact = append(isExact, dataset.IsCounter && !slices.ContainsFunc(listAliasingStreams(played, dataset), func(stream *scenario.Stream) bool {
+			weights := stream.Weights
+			return stream.Dataset != dataset || weights[scenario.Put]+weights[scenario.Delete]+weights[scenario.Hold]+weights[scenario.CAS] > 0
+		}))
+	}
+	return isExact
+}
+
+// tallyCall counts an increment or take; result is nil if its outcome is unknown.
+func (b *historyBuffer) tallyCall(t *task, result *wire.Result) {
+	dataset := t.stream.Dataset
+	id := counterID{int32(dataset.Index), int32((int64(t.Instance)*dataset.Count + t.Index) % maxCountersPerDataset)}
+	tally := b.tallies[id]
+	switch isTake := t.Operation == scenario.Take; {
+	case result == nil && isTake:
+		tally.UnknownDecrements++
+	case result == nil:
+		tally.UnknownIncrements++
+	case result.Status != wire.StatusOK:
+	case isTake:
+		tally.Acknowledged--
+	default:
+		tally.Acknowledged++
+	}
+	b.tallies[id] = tally
+}
+
+// readCounters reads every exact counter and adds the generators' tallies.
+func (v *verifier) readCounters(ctx context.Context) (all []Counter, err error) {
+	for _, dataset := range v.run.scenario.Datasets {
+		if !v.isExact[dataset.Index] {
+			continue
+		}
+		appendKey := func(buffer []byte, position int64) []byte {
+			return dataset.AppendKey(buffer, int(position/dataset.Count), position%dataset.Count)
+		}
+		var mutex sync.Mutex
+		counters := make([]Counter, min(dataset.KeyCount(), maxCountersPerDataset))
+		err := v.run.pool.runBulk(ctx, &bulkJob{
+			count: dataset.KeyCount(),
+			build: func(position int64, operation *wire.Operation) {
+				operation.Opcode, operation.Key = wire.OpGet, appendKey(operation.Key, position)
+			},
+			handle: func(position int64, result *wire.Result) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				counter := &counters[position%maxCountersPerDataset]
+				counter.Initial += dataset.Counter
+				counter.Final += checker.NewValue(result.Value).Number
+				counter.Revision += result.Revision
+			},
+		})
+		if err != nil {
+			return nil, fmt.Errorf("read the counters of dataset %q: %w", dataset.Name, err)
+		}
+		for bucket := range counters {
+			counters[bucket].Name = keyspace.FormatKey(appendKey(nil, int64(bucket)))
+			for _, buffer := range v.buffers {
+				counters[bucket].Add(buffer.tallies[counterID{int32(dataset.Index), int32(bucket)}])
+			}
+		}
+		all = append(all, counters...)
+	}
+	return all, nil
+}
+
+func checkCounters(counters []Counter, report *checker.Report) {
+	for _, counter := range counters {
+		counter.Check(counter.Name, counter.Initial, counter.Final, report)
+	}
+}

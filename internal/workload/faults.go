@@ -1,0 +1,204 @@
+package workload
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hollowbrook/hollowbrook/internal/admin"
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/result"
+	"github.com/hollowbrook/hollowbrook/internal/scenario"
+)
+
+const (
+	// statusTimeout is how long a fault waits for a fresh status before it uses the previous one.
+	statusTimeout      = 250 * time.Millisecond
+	targetPollInterval = 5 * time.Millisecond
+	// wipeReportDelay is how long the status may still show a wiped replica as a voter.
+	wipeReportDelay = 3 * time.Second
+)
+
+// injector fires a scenario's faults. A process has one fault at a time, and a group never loses a
+// second disk before it has recovered the first: an occurrence waits until that holds.
+type injector struct {
+	run     *run
+	working sync.WaitGroup
+
+	mutex   sync.Mutex
+	fired   []result.Fault
+	faulted map[string]bool
+	// wipedUntil holds, in run time, until when each group counts as having a wiped replica.
+	wipedUntil map[keyspace.GroupID]time.Duration
+}
+
+// victim is the process that a fault affects.
+type victim struct {
+	name  string
+	group keyspace.GroupID
+}
+
+// injectFaults returns the fired faults once ctx has ended and all of them are undone.
+func injectFaults(ctx context.Context, r *run) []result.Fault {
+	in := &injector{run: r, fired: []result.Fault{}, faulted: map[string]bool{}, wipedUntil: map[keyspace.GroupID]time.Duration{}}
+	for index, fault := range r.scenario.Faults {
+		random := r.scenario.NewRandom(purposeFaults - uint64(index))
+		in.working.Go(func() { r.repeat(ctx, fault.Period, func() { in.fire(ctx, fault, random) }) })
+	}
+	in.working.Wait()
+	return in.fired
+}
+
+// repeat calls action at each time of period. It omits a time that action overran by a whole period.
+func (r *run) repeat(ctx context.Context, period scenario.Period, action func()) {
+	for _, at := range period.ListTimes() {
+		if sleep(ctx, at-r.getElapsed()) != nil {
+			return
+		}
+		if period.Every == 0 || r.getElapsed() < at+period.Every {
+			action()
+		}
+	}
+}
+
+// fire waits until the fault has a victim, injects it, and undoes it in the background.
+func (in *injector) fire(ctx context.Context, fault scenario.Fault, random *rand.Rand) {
+	var victims []victim
+	for interval := targetPollInterval; ; interval = min(interval+time.Millisecond, 4*targetPollInterval) {
+		if victims = in.claimVictims(ctx, fault, random); len(victims) > 0 {
+			break
+		}
+		if sleep(ctx, interval) != nil {
+			return
+		}
+	}
+	at := in.run.getElapsed()
+	record := result.NewFault(fault, at, victims[0].name, victims[0].group)
+	if fault.Target == scenario.AllNodes {
+		record.Process, record.Group = fmt.Sprintf("%d processes", len(victims)), 0
+	}
+	in.mutex.Lock()
+	position := len(in.fired)
+	in.fired = append(in.fired, record)
+	in.mutex.Unlock()
+	in.run.printEvent(at, record)
+	in.working.Go(func() {
+		var group errgroup.Group
+		for _, v := range victims {
+			group.Go(func() error { return in.injectAndUndo(ctx, fault, v, at+fault.Duration) })
+		}
+		if err := group.Wait(); err != nil {
+			in.mutex.Lock()
+			defer in.mutex.Unlock()
+			in.fired[position].Error = err.Error()
+			in.run.printEvent(at, in.fired[position])
+		}
+	})
+}
+
+func (in *injector) injectAndUndo(ctx context.Context, fault scenario.Fault, v victim, undoAt time.Duration) error {
+	defer func() {
+		in.mutex.Lock()
+		defer in.mutex.Unlock()
+		if delete(in.faulted, v.name); fault.Action == scenario.Wipe {
+			in.wipedUntil[v.group] = in.run.getElapsed() + wipeReportDelay
+		}
+	}()
+	if fault.Action == scenario.TransferLeadership {
+		if _, err := in.run.admin.TransferLeadership(ctx, v.group, ""); ctx.Err() == nil {
+			return err
+		}
+		return nil
+	}
+	local := in.run.target.Local
+	steps := map[scenario.FaultAction][2]func(string) error{
+		scenario.Kill: {local.Kill, local.Restart}, scenario.Terminate: {local.Terminate, local.Restart}, scenario.Wipe: {local.Wipe, local.Restart},
+		scenario.Pause: {local.Pause, local.Resume}, scenario.Isolate: {local.Isolate, local.Heal},
+	}[fault.Action]
+	err := steps[0](v.name)
+	_ = sleep(ctx, undoAt-in.run.getElapsed()) // The end of the run undoes the fault early.
+	return errors.Join(err, steps[1](v.name))
+}
+
+// claimVictims returns the processes for fault and marks them, or returns none if it must wait.
+func (in *injector) claimVictims(ctx context.Context, fault scenario.Fault, random *rand.Rand) []victim {
+	callContext, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	var handoffs admin.Handoffs
+	if fault.Target.NeedsHandoff() {
+		if handoffs, _ = in.run.admin.ListHandoffs(callContext); len(handoffs.Handoffs) == 0 {
+			return nil
+		}
+	}
+	status, err := in.run.admin.GetStatus(callContext)
+	if err != nil {
+		if ctx.Err() != nil || fault.Action == scenario.Wipe || fault.Target == scenario.CatalogLeader {
+			return nil
+		}
+		status = *in.run.observer.status.Load()
+	}
+	victims := listCandidates(fault.Target, status, handoffs.Handoffs)
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	candidateCount := len(victims)
+	victims = slices.DeleteFunc(victims, func(v victim) bool {
+		return v.name == "" || in.faulted[v.name] || fault.Action == scenario.Wipe && !in.canWipe(status, v.group)
+	})
+	switch {
+	case len(victims) == 0 || fault.Target == scenario.AllNodes && len(victims) < candidateCount:
+		return nil
+	case fault.Target != scenario.AllNodes:
+		victims = []victim{victims[random.IntN(len(victims))]}
+	}
+	for _, v := range victims {
+		if in.faulted[v.name] = true; fault.Action == scenario.Wipe {
+			in.wipedUntil[v.group] = scenario.Never
+		}
+	}
+	return victims
+}
+
+func (in *injector) canWipe(status admin.Status, id keyspace.GroupID) bool {
+	groups := status.ListAllGroups()
+	index := slices.IndexFunc(groups, func(group admin.GroupStatus) bool { return group.ID == id })
+	return index >= 0 && in.run.getElapsed() >= in.wipedUntil[id] &&
+		!slices.ContainsFunc(groups[index].Replicas, func(replica admin.ReplicaStatus) bool { return replica.State != admin.ReplicaVoter })
+}
+
+// listCandidates returns the processes that target can mean. A name is empty for a missing leader.
+func listCandidates(target scenario.FaultTarget, status admin.Status, handoffs []admin.Handoff) (victims []victim) {
+	addLeader := func(id keyspace.GroupID) {
+		group, _ := status.FindGroup(id)
+		victims = append(victims, victim{group.Leader, id})
+	}
+	switch target {
+	case scenario.CatalogLeader:
+		victims = append(victims, victim{name: status.Catalog.Leader})
+	case scenario.HottestGroupLeader:
+		if len(status.Groups) > 0 {
+			addLeader(slices.MaxFunc(status.Groups, func(a, b admin.GroupStatus) int { return cmp.Compare(a.Load, b.Load) }).ID)
+		}
+	case scenario.RandomGroupLeader:
+		for _, group := range status.Groups {
+			addLeader(group.ID)
+		}
+	case scenario.HandoffSourceLeader:
+		addLeader(handoffs[0].SourceGroup)
+	case scenario.HandoffTargetLeader:
+		addLeader(handoffs[0].Group)
+	default:
+		for _, group := range status.ListAllGroups() {
+			for _, replica := range group.Replicas {
+				victims = append(victims, victim{replica.Name, group.ID})
+			}
+		}
+	}
+	return victims
+}
