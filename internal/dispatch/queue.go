@@ -37,6 +37,9 @@ type routeQueue struct {
 	// window bounds inFlightCount+refusedCount.
 	window                       int
 	inFlightCount, inFlightBytes int
+	// usedWindow is the part of window in use after the last send. Unlike inFlightCount, it does not
+	// fall with the successes that precede a refusal in one response.
+	usedWindow int
 	// refusedCount is the number of refusals that occupy the window until retryTime.
 	refusedCount int
 	retryTime    time.Duration
@@ -89,7 +92,7 @@ func (q *routeQueue) hasCapacity(now time.Duration) bool {
 // recordRefusal accounts for a call in flight that the group asked to send again after delay.
 func (q *routeQueue) recordRefusal(now, delay time.Duration) {
 	if q.refusedCount == 0 {
-		q.window = min(q.window, q.inFlightCount)
+		q.window = min(q.window, q.usedWindow)
 		q.retryTime = now + max(delay, min(max(delay, minRetryDelay)<<min(q.stallCount/2, 8), maxRetryDelay))
 		q.stallCount++
 	}

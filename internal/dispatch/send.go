@@ -131,6 +131,7 @@ func (e *Engine) sendCall(c *call) {
 	c.peer, c.sendTime, c.wasSent, c.counted = g.leader, e.now, true, true
 	c.openAttempts++
 	q.inFlightCount++
+	q.usedWindow = q.inFlightCount + q.refusedCount
 	q.inFlightBytes += c.size
 	g.inFlightBytes += c.size
 }
