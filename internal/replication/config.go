@@ -110,6 +110,6 @@ type ProposalSource interface {
 	// TakeProposal closes and returns the oldest open entry, or returns false if there is none.
 	// After [Replica.NotifyProposal] it is called whenever the pipeline has room, until it returns
 	// false. A replica that does not lead takes every proposal and drops it. TakeProposal runs on
-	// the Raft executor and must not block.
+	// the Raft executor, or on Config.ApplyExecutor once the replica has stopped, and must not block.
 	TakeProposal() (Proposal, bool)
 }

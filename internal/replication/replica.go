@@ -1,65 +1,212 @@
 package replication
 
 import (
-	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3"
 
+	"github.com/hollowbrook/hollowbrook/internal/platform"
+	"github.com/hollowbrook/hollowbrook/internal/transport"
 	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
 )
 
+// tickInterval is the period of heartbeats. Timeouts that detect a silent peer count ticks, not
+// time: a process that was paused or starved does not blame its peers.
+const tickInterval = 100 * time.Millisecond
+
+// shutdownTimeout bounds the wait for another replica to take over.
+const shutdownTimeout = time.Second
+
 // Replica is one member of a group. Its methods are safe for concurrent use and never block.
 // Callbacks run on Config.ApplyExecutor.
-type Replica struct{ config Config }
+type Replica struct {
+	config           Config
+	id               uint64
+	logger           *slog.Logger
+	executor         platform.Executor
+	snapshotExecutor platform.Executor
 
-// Bootstrap writes the first entry of a new group to directory. Call it on every initial member
-// with the same members, before Open, and only when the group is created. It does nothing if
-// directory already holds entries. The first election needs all members running.
-func Bootstrap(fs vfs.FS, directory string, group uint32, replicaID uint64, members []*pb.Member) error {
-	return errors.ErrUnsupported
-}
+	inbox       inbox
+	status      atomic.Pointer[Status]
+	clockOffset atomic.Int64 // The quorum clock minus Platform.Monotonic.
+	stopped     atomic.Bool
 
-// Open reads the log, which blocks on disk. A missing or damaged log is restored from the group.
-func Open(config Config) (*Replica, error) {
-	config.Limits = config.Limits.withDefaults()
-	return &Replica{config}, errors.ErrUnsupported
+	// The remaining fields belong to executor.
+
+	node    *raft.RawNode // Nil until the replica has chosen its start term.
+	storage logStorage
+	// Raft's state as of the last Ready, which is current at the start of each task.
+	role                             raft.StateType
+	term, vote, leaderID             uint64
+	lastIndex, lastTerm, commitIndex uint64
+	applied                          Position
+
+	// membership is active in Raft. newestMembership is the newest known to be committed.
+	membership, newestMembership *pb.Membership
+	encodedMembership            []byte
+
+	peers           []*peer // Ordered by ID.
+	sendBuffer      []byte
+	tickCount       int64
+	writer          logWriter
+	applier         applier
+	proposals       proposalQueue
+	reads           readQueue
+	election        election
+	transfer        transfer
+	recovery        recovery
+	reconfiguration reconfiguration
+	incoming        *incomingSnapshot
+
+	deferredAppendTimer platform.Timer
+	leadership          Leadership // As last reported to the observer.
+	statusChanged       bool
+	counters            Counters
+	shuttingDown        bool
 }
 
 // Start joins the group. No callback runs before it.
-func (r *Replica) Start() {}
+func (r *Replica) Start() {
+	r.config.Mux.Register(transport.KindRaft, transport.RoleNode, connectionHandler{r})
+	r.submit(r.advanceRecovery)
+	platform.Repeat(r.executor, tickInterval, func() { r.runTask(r.tick) })
+}
 
-// Propose queues one entry, ahead of those of Config.Source. Proposals are appended in call order,
-// and wait during a leadership transfer.
-func (r *Replica) Propose(proposal Proposal) {}
+// submit runs task on the Raft executor, unless the replica stops first.
+func (r *Replica) submit(task func()) { r.executor.Submit(func() { r.runTask(task) }) }
 
-// NotifyProposal reports that Config.Source has a proposal. Repeated calls are cheap.
-func (r *Replica) NotifyProposal() {}
+func (r *Replica) schedule(delay time.Duration, task func()) platform.Timer {
+	return r.executor.After(delay, func() { r.runTask(task) })
+}
 
-// ReadBarrier calls done once a quorum round that started after this call has confirmed that this
-// replica led in term, and the state machine has applied all that was committed before the call.
-// Concurrent calls share a round. err matches ErrNotLeader or ErrOverloaded.
-func (r *Replica) ReadBarrier(done func(term uint64, err error)) {}
+// offload runs work on executor, and then done on the Raft executor.
+func (r *Replica) offload(executor platform.Executor, work func() error, done func(error)) {
+	executor.Submit(func() {
+		if !r.stopped.Load() {
+			err := work()
+			r.submit(func() { done(err) })
+		}
+	})
+}
 
-// Now returns the quorum clock in Unix milliseconds: the median of the voters' wall clocks.
-func (r *Replica) Now() int64 { return 0 }
+// runTask runs task and then all the work that it has enabled.
+func (r *Replica) runTask(task func()) {
+	if r.stopped.Load() {
+		return
+	}
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case fatalError:
+			r.fail(cause.err)
+		default:
+			panic(cause)
+		}
+	}()
+	task()
+	if r.stopped.Load() {
+		return
+	}
+	r.processReady()
+	r.publishChanges() // First, so that a caller whose request is dropped knows the new leader.
+	r.advanceProposals()
+	r.advanceReads()
+}
 
-// Status returns the latest status without locking or allocating.
-func (r *Replica) Status() *Status { return &Status{} }
+func (r *Replica) tick() {
+	r.tickCount++
+	r.statusChanged = true
+	r.updateClock()
+	r.closeSilentConnections()
+	r.expireSnapshots()
+	r.expireProposals()
+	if r.recovery.suspect || r.leaderID == 0 && r.tickCount%leaderlessQueryTicks == 0 {
+		r.advanceRecovery()
+	}
+	if r.node == nil {
+		return
+	}
+	r.truncateLog()
+	if r.isLeader() {
+		r.tickLeader()
+	} else {
+		r.tickFollower()
+	}
+}
 
-// SetDesiredMembers makes a leader move the group towards the voters members: it updates addresses,
-// adds learners, waits until they have caught up, and swaps the voters atomically. Other replicas
-// only use the addresses, so repeat the call on each new leader until Status shows the result.
-func (r *Replica) SetDesiredMembers(members []*pb.Member) {}
-
-// TransferLeadership asks a leader to hand over to the voter replicaID, or to the best one if
-// replicaID is 0. It does nothing unless that voter is healthy.
-func (r *Replica) TransferLeadership(replicaID uint64) {}
-
-// ForceRecover restarts a group that has no leader from this replica's log, and permanently removes
-// the members that do not answer. Acknowledged entries may be lost. It fails if the group has a
-// leader or a reachable member has a newer log. With dryRun it only reports.
-func (r *Replica) ForceRecover(dryRun bool, done func(RecoveryReport, error)) {}
+func (r *Replica) now() time.Duration { return r.config.Platform.Monotonic() }
 
 // Shutdown hands over leadership, reports the outcome of every proposal, closes the log and calls
-// done. The state machine is not called afterwards.
-func (r *Replica) Shutdown(done func()) {}
+// done. The state machine is not called afterwards. Call it once, also after a failure.
+func (r *Replica) Shutdown(done func()) {
+	r.executor.Submit(func() {
+		r.shuttingDown = true
+		r.continueShutdown(r.now()+shutdownTimeout, done)
+	})
+}
+
+func (r *Replica) continueShutdown(deadline time.Duration, done func()) {
+	const pollInterval = 2 * time.Millisecond
+	r.runTask(func() { r.startTransfer(0) })
+	isHandingOver := r.transfer.target != 0 || r.election.isRenewing || r.isLeader() && !r.isEstablishedLeader() ||
+		r.leaderID == 0 && r.election.lastLeaderID == r.id || len(r.proposals.pending) > 0 || r.applier.current != nil
+	if isHandingOver && !r.stopped.Load() && r.now() < deadline {
+		r.executor.After(pollInterval, func() { r.continueShutdown(deadline, done) })
+		return
+	}
+	r.stop()
+	r.executor.Close()
+	// Each executor finishes its running task before the next step releases what that task uses.
+	r.config.ApplyExecutor.Submit(func() {
+		r.snapshotExecutor.Submit(func() {
+			r.snapshotExecutor.Close()
+			r.writer.executor.Submit(func() {
+				r.writer.executor.Close()
+				if err := r.storage.log.Close(); err != nil {
+					r.logger.Warn("closing the log failed", "error", err)
+				}
+				r.config.ApplyExecutor.Submit(done)
+			})
+		})
+	})
+}
+
+// fail stops the replica after an error that it cannot recover from.
+func (r *Replica) fail(err error) {
+	err = fmt.Errorf("replica %d of group %d stopped: %w", r.id, r.config.Group, err)
+	r.logger.Error("replica failed", "error", err)
+	r.stop()
+	r.config.ApplyExecutor.Submit(func() { r.config.Observer.HandleFailure(err) })
+}
+
+// stop leaves the group and completes every outstanding request.
+func (r *Replica) stop() {
+	if r.stopped.Swap(true) {
+		return
+	}
+	r.role, r.leaderID, r.election.isRenewing, r.transfer, r.statusChanged = raft.StateFollower, 0, false, transfer{}, true
+	r.publishChanges()
+	r.inbox.close()
+	r.drainInbox()
+	r.dropQueuedProposals(ErrNotLeader)
+	r.abandonProposals()
+	r.failReads()
+	job, incoming := r.applier.current, r.incoming
+	r.config.ApplyExecutor.Submit(func() {
+		if job != nil {
+			job.abandon(r.config.Observer)
+		}
+		if incoming != nil { // After a running Install.
+			r.snapshotExecutor.Submit(incoming.abortWriter)
+		}
+	})
+	if incoming != nil {
+		incoming.conn.Close()
+	}
+	for _, peer := range r.peers {
+		r.disconnectPeer(peer)
+	}
+}

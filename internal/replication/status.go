@@ -27,7 +27,7 @@ type Status struct {
 	Suspect bool
 	// WaitReason says what a suspect replica is waiting for.
 	WaitReason string
-	// Members is ordered by replica ID. It is empty until an empty replica has caught up.
+	// Members is ordered by replica ID. It is empty until an empty replica has heard from a member.
 	Members []MemberStatus
 	// ChangingMembers is true while the voters are being swapped.
 	ChangingMembers bool
@@ -41,9 +41,14 @@ type Status struct {
 	AppendLatency, ApplyLatency time.Duration
 	// LogError is the error of the last log write. The write is repeated until it succeeds.
 	LogError error
+	Counters
+}
 
-	// Counters since the start.
-	ElectionCount, SyncCount, SentFrameCount, SentSnapshotCount, InstalledSnapshotCount uint64
+// Counters count a replica's events since its start.
+type Counters struct {
+	// ElectionCount is the number of terms that this replica has won.
+	ElectionCount                                                        uint64
+	SyncCount, SentFrameCount, SentSnapshotCount, InstalledSnapshotCount uint64
 }
 
 // MemberStatus describes one member. Only a leader knows more than Member about its peers.
@@ -67,4 +72,57 @@ type RecoveryReport struct {
 	Kept, Removed []*pb.Member
 	// Warning states what may be lost, for the operator.
 	Warning string
+}
+
+// Status returns the latest status without locking or allocating.
+func (r *Replica) Status() *Status { return r.status.Load() }
+
+// publishChanges updates the status, and then tells the observer of a change of leadership.
+func (r *Replica) publishChanges() {
+	next := Leadership{Term: r.term, IsLeader: r.isEstablishedLeader(), Removed: r.isRemoved(r.id)}
+	if next.IsLeader {
+		next.LeaderID, next.LeaderAddress, r.election.isRenewing = r.id, r.config.Address, false
+	} else if peer := r.getPeer(r.leaderID); peer != nil {
+		next.LeaderID, next.LeaderAddress = peer.id, peer.getAddress()
+	}
+	// Requests wait through a renewal or a transfer, so callers hear only of its result.
+	isHandingOver := r.election.isRenewing || r.transfer.target != 0 && !r.isLeader()
+	isChanged := next != r.leadership && !isHandingOver
+	if isChanged {
+		r.leadership = next
+	}
+	if isChanged || r.statusChanged {
+		r.publishStatus()
+	}
+	if isChanged {
+		if next.LeaderID != 0 {
+			r.logger.Info("leader changed", "leader", next.LeaderID, "term", next.Term)
+		}
+		reported := next
+		r.config.ApplyExecutor.Submit(func() { r.config.Observer.HandleLeadership(reported) })
+	}
+}
+
+func (r *Replica) publishStatus() {
+	now, progress := r.now(), r.collectProgress()
+	status := &Status{
+		Leadership: r.leadership, Suspect: r.recovery.suspect, WaitReason: r.describeWait(),
+		ChangingMembers: isJoint(r.newestMembership), RemovedIDs: r.newestMembership.RemovedIds,
+		FirstIndex: r.storage.base.index + 1, LastIndex: r.lastIndex, CommitIndex: r.commitIndex, AppliedIndex: r.applied.Index,
+		LogBytes: r.storage.getBytesAfter(0), AppendLatency: r.writer.getLatency(now), ApplyLatency: r.applier.getLatency(now),
+		LogError: r.writer.err, Counters: r.counters,
+	}
+	for _, member := range r.newestMembership.Members {
+		described := MemberStatus{Member: member, Reachable: true, Suspect: r.recovery.suspect, Stalled: r.isStalled()}
+		if peer := r.getPeer(member.ReplicaId); peer != nil {
+			described.Reachable, described.ReceivingSnapshot = r.isReachable(peer.id), peer.snapshot != nil
+			described.Suspect, described.Stalled = peer.flags&flagSuspect != 0, peer.flags&flagStalled != 0
+			if r.isLeader() {
+				described.Lag = r.commitIndex - min(progress[peer.id].Match, r.commitIndex)
+			}
+		}
+		status.Members = append(status.Members, described)
+	}
+	r.status.Store(status)
+	r.statusChanged = false
 }

@@ -1,0 +1,158 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hollowbrook/hollowbrook/internal/platform"
+)
+
+const (
+	// silenceTicks is when a follower gives up on a silent leader: after 500 to 600 ms.
+	silenceTicks = 6
+	// rankDelay separates the first campaigns of the voters.
+	rankDelay = 15 * time.Millisecond
+	// Pre-vote rounds change nothing, so they are repeated quickly at first.
+	minPreVoteInterval, maxPreVoteInterval = 20 * time.Millisecond, 300 * time.Millisecond
+	// A vote waits twice as long for its result each time that it has had none.
+	minVoteTimeout, maxVoteTimeout = 60 * time.Millisecond, 2 * time.Second
+)
+
+type election struct {
+	lastLeaderID    uint64
+	lastContactTick int64 // Of the last message from the leader, or the start of this leadership.
+	// timer is the next campaign. It runs whenever no leader is known.
+	timer    platform.Timer
+	deadline time.Duration
+	// The rounds since a leader was last known.
+	preVoteCount, voteCount int
+
+	// isRenewing is true while a leader moves to a new term. Requests wait meanwhile.
+	isRenewing                       bool
+	renewalDeadline, nextRenewalTime time.Duration
+}
+
+func (r *Replica) isLeader() bool { return r.role == raft.StateLeader }
+
+// isEstablishedLeader reports whether the leader has applied an entry of its term.
+func (r *Replica) isEstablishedLeader() bool { return r.isLeader() && r.applied.Term == r.term }
+
+// handleRoleChange follows each change of term, role or leader.
+func (r *Replica) handleRoleChange() {
+	e := &r.election
+	r.restartReadRound()
+	r.updateClock()
+	if r.leaderID == 0 {
+		if e.timer == nil {
+			others := slices.DeleteFunc(listVoters(r.membership), func(id uint64) bool { return id == e.lastLeaderID })
+			rank := slices.Index(others, r.id)
+			if rank < 0 {
+				rank = len(others)
+			}
+			r.postponeCampaign(time.Duration(rank)*rankDelay + r.addJitter(2*time.Millisecond))
+		}
+		return
+	}
+	if e.timer != nil {
+		e.timer.Stop()
+	}
+	e.timer, e.preVoteCount, e.voteCount, e.isRenewing = nil, 0, 0, e.isRenewing && r.isLeader()
+	e.lastLeaderID, e.lastContactTick = r.leaderID, r.tickCount
+	r.transfer, r.reconfiguration.proposedIndex, r.proposals.lastLeaderTick = transfer{}, 0, r.tickCount
+	if r.isLeader() {
+		r.counters.ElectionCount++
+		return
+	}
+	r.reconfiguration.desired = nil
+	for _, peer := range r.peers {
+		r.closeOutgoingSnapshot(peer)
+	}
+}
+
+// addJitter returns between 1 and 1.5 times delay.
+func (r *Replica) addJitter(delay time.Duration) time.Duration {
+	return delay + time.Duration(r.config.Platform.Random()%uint64(delay/2+1))
+}
+
+// postponeCampaign makes the next campaign start no earlier than after delay.
+func (r *Replica) postponeCampaign(delay time.Duration) {
+	e, deadline := &r.election, r.now()+delay
+	if e.timer != nil {
+		if deadline <= e.deadline {
+			return
+		}
+		e.timer.Stop()
+	}
+	e.timer, e.deadline = r.schedule(delay, r.campaign), deadline
+}
+
+func (r *Replica) campaign() {
+	e := &r.election
+	if e.timer != nil {
+		e.timer.Stop()
+	}
+	e.timer = nil
+	interval := min(minPreVoteInterval*time.Duration(2+e.preVoteCount)/2, maxPreVoteInterval)
+	e.preVoteCount = min(e.preVoteCount+1, 100)
+	r.postponeCampaign(r.addJitter(interval + 2*r.getSyncLatency()))
+	if r.canCampaign() {
+		_ = r.node.Campaign() // Only proposals fail.
+	}
+}
+
+// getSyncLatency returns the expected time of a log write, for election timeouts.
+func (r *Replica) getSyncLatency() time.Duration { return min(r.writer.average, maxVoteTimeout/2) }
+
+// awaitElectionResult follows a vote for this replica or another.
+func (r *Replica) awaitElectionResult() {
+	e := &r.election
+	r.postponeCampaign(r.addJitter(min(minVoteTimeout<<e.voteCount, maxVoteTimeout) + 4*r.getSyncLatency()))
+	e.voteCount = min(e.voteCount+1, 10)
+}
+
+func (r *Replica) canCampaign() bool {
+	return isVoter(r.membership, r.id) && !r.isRemoved(r.id) && !r.shuttingDown && !r.isStalled() &&
+		r.canVoteFor(entryID{r.lastIndex, r.lastTerm})
+}
+
+func (r *Replica) admitVoteRequest(request *raftpb.Message) bool {
+	isPreVote, candidateLog := request.GetType() == raftpb.MsgPreVote, entryID{request.GetIndex(), request.GetLogTerm()}
+	if isPreVote && request.GetTerm() <= r.term {
+		return true // The rejection tells the candidate this replica's term.
+	}
+	if request.GetFrom() == r.leaderID && request.GetTerm() > r.term {
+		r.forgetLeader("it has stepped down")
+		r.processReady()
+	}
+	if !r.canVoteFor(candidateLog) {
+		return false
+	}
+	if isPreVote && r.leaderID == 0 {
+		// A pre-vote for term t is granted only with t-1 on disk. No candidate can then be more than
+		// one term ahead of a majority, which the choice of a start term relies on.
+		if request.GetTerm()-1 > r.term {
+			r.adoptTerm(request.GetTerm() - 1)
+		}
+		if !candidateLog.isBefore(entryID{r.lastIndex, r.lastTerm}) {
+			r.postponeCampaign(r.addJitter(minPreVoteInterval + 2*r.getSyncLatency()))
+		}
+	}
+	return true
+}
+
+// forgetLeader lets this replica grant votes and campaign. A false alarm does no harm: the other
+// voters ignore its pre-vote, and the leader's next message ends the campaign.
+func (r *Replica) forgetLeader(reason string) {
+	r.logger.Info("lost the leader", "leader", r.leaderID, "term", r.term, "reason", reason)
+	_ = r.node.ForgetLeader() // Only proposals fail.
+}
+
+func (r *Replica) tickFollower() {
+	if r.leaderID != 0 && r.tickCount-r.election.lastContactTick >= silenceTicks {
+		r.forgetLeader("it is silent")
+	}
+	r.expireHandover()
+}

@@ -1,0 +1,124 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// A replica is stalled once one log write or one batch of entries has taken this many ticks.
+	writeStallTicks, applyStallTicks = 10, 50
+	// handoverTimeout bounds how long requests wait for a transfer or a new term.
+	handoverTimeout = 400 * time.Millisecond
+	// minRenewalInterval keeps a crash-looping replica from starving its group.
+	minRenewalInterval = 200 * time.Millisecond
+)
+
+// transfer is a handover of leadership. It ends when any leader is known in a later term.
+type transfer struct {
+	target   uint64
+	deadline time.Duration
+	// retryTime is the earliest next transfer after one that timed out.
+	retryTime time.Duration
+}
+
+func (r *Replica) isLogStalled() bool {
+	return r.writer.err != nil || r.writer.isBusyFor(writeStallTicks, r.tickCount)
+}
+
+func (r *Replica) isStalled() bool {
+	return r.isLogStalled() || r.applier.isBusyFor(applyStallTicks, r.tickCount)
+}
+
+func (r *Replica) tickLeader() {
+	r.expireHandover()
+	isResponsive := func(id uint64) bool {
+		peer := r.getPeer(id)
+		return id == r.id || peer != nil && r.tickCount-max(peer.lastResponseTick, r.election.lastContactTick) <= reachableTicks
+	}
+	if !isQuorum(r.membership, isResponsive) {
+		r.logger.Warn("stepping down: no quorum responds", "term", r.term)
+		r.stepDown()
+		return
+	}
+	r.stepLocal(raftpb.MsgBeat, 0)
+	if r.isStalled() {
+		r.startTransfer(0)
+	}
+	r.reconcileMembers()
+}
+
+// stepDown ends this leadership without a new term, unless this replica is the only voter. Raft's
+// first quorum check marks every peer inactive, and the second one fails.
+func (r *Replica) stepDown() {
+	r.stepLocal(raftpb.MsgCheckQuorum, 0)
+	r.stepLocal(raftpb.MsgCheckQuorum, 0)
+	r.processReady()
+}
+
+// TransferLeadership asks a leader to hand over to the voter replicaID, or to the best one if
+// replicaID is 0. It does nothing unless that voter is healthy.
+func (r *Replica) TransferLeadership(replicaID uint64) {
+	r.submit(func() { r.startTransfer(replicaID) })
+}
+
+func (r *Replica) startTransfer(requestedID uint64) {
+	if !r.isLeader() || r.transfer.target != 0 || r.now() < r.transfer.retryTime {
+		return
+	}
+	progress := r.collectProgress()
+	candidates := slices.DeleteFunc(slices.Clone(r.membership.Voters), func(id uint64) bool {
+		match := progress[id].Match
+		// When all disks are slow alike, a transfer would gain nothing.
+		isAsSlow := r.writer.err == nil && r.isLogStalled() && match <= r.storage.getLastIndex() && r.lastIndex > r.storage.getLastIndex()
+		return requestedID != 0 && id != requestedID || !r.isHealthy(id) || isAsSlow || r.storage.getBytesAfter(match) > maxInflightBytes
+	})
+	if len(candidates) == 0 {
+		return
+	}
+	target := candidates[0]
+	for _, id := range candidates {
+		if progress[id].Match > progress[target].Match {
+			target = id
+		}
+	}
+	r.logger.Info("transferring leadership", "target", target, "term", r.term, "stalled", r.isStalled())
+	r.transfer = transfer{target: target, deadline: r.now() + handoverTimeout}
+	r.node.TransferLeader(target)
+}
+
+func (r *Replica) expireHandover() {
+	now := r.now()
+	if r.election.isRenewing && now >= r.election.renewalDeadline {
+		r.election.isRenewing = false
+	}
+	if r.transfer.target != 0 && now >= r.transfer.deadline {
+		r.logger.Warn("leadership transfer timed out", "target", r.transfer.target)
+		r.transfer = transfer{retryTime: now + 2*handoverTimeout}
+		if r.isLeader() {
+			r.node.TransferLeader(r.id) // A transfer to the leader itself aborts the current one.
+		}
+	}
+}
+
+// renewTerm makes a leader win requiredTerm or a later one, for a restarted replica that has voided
+// its acknowledgements of earlier terms.
+func (r *Replica) renewTerm(requiredTerm uint64) {
+	e, now := &r.election, r.now()
+	if !r.isEstablishedLeader() || requiredTerm <= r.term || r.transfer.target != 0 || r.isStalled() || now < e.nextRenewalTime {
+		return
+	}
+	r.logger.Info("moving to a new term for a restarted replica", "term", r.term, "required_term", requiredTerm)
+	syncLatency := r.getSyncLatency()
+	e.isRenewing, e.renewalDeadline, e.nextRenewalTime = true, now+handoverTimeout+4*syncLatency, now+minRenewalInterval+40*syncLatency
+	r.stepDown()
+	if !r.isLeader() && requiredTerm == r.term+1 {
+		r.stepLocal(raftpb.MsgTimeoutNow, 0) // A majority has this term on disk, so no pre-vote is needed.
+		return
+	}
+	r.adoptTerm(max(requiredTerm-1, r.term+1))
+	r.processReady()
+	r.campaign()
+}

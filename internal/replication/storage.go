@@ -1,0 +1,157 @@
+package replication
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hollowbrook/hollowbrook/internal/wal"
+)
+
+// entryOverheadBytes is added to each entry's size, so that byte limits also bound entry counts.
+const entryOverheadBytes = 256
+
+// entryID identifies an entry, and the log that ends with it.
+type entryID struct{ index, term uint64 }
+
+// isBefore reports whether the log that ends with e is less up to date than the one of other.
+func (e entryID) isBefore(other entryID) bool {
+	return e.term < other.term || e.term == other.term && e.index < other.index
+}
+
+// fatalError is the panic value that carries an I/O error through Raft's stack.
+type fatalError struct{ err error }
+
+type slot struct {
+	wal.EntryInfo
+	// endBytes is the total size of this entry and all before it, from an arbitrary origin.
+	endBytes int64
+	cached   *raftpb.Entry
+}
+
+// logStorage is the Raft executor's view of the durable log.
+type logStorage struct {
+	log       *wal.Log
+	base      entryID // The entry before slots[0].
+	baseBytes int64
+	slots     []slot
+	// evictedIndex is the last index whose entry was dropped from memory.
+	evictedIndex uint64
+
+	hardState *raftpb.HardState
+	confState *raftpb.ConfState
+	// getSnapshotID returns a position at which a snapshot could be taken.
+	getSnapshotID func() entryID
+}
+
+var _ raft.Storage = (*logStorage)(nil)
+
+func (s *logStorage) getLastIndex() uint64       { return s.base.index + uint64(len(s.slots)) }
+func (s *logStorage) getSlot(index uint64) *slot { return &s.slots[index-s.base.index-1] }
+
+func (s *logStorage) contains(id entryID) bool {
+	term, err := s.Term(id.index)
+	return err == nil && term == id.term
+}
+
+func (s *logStorage) getEndBytes(index uint64) int64 {
+	if index <= s.base.index {
+		return s.baseBytes
+	}
+	return s.getSlot(min(index, s.getLastIndex())).endBytes
+}
+
+// getBytesAfter returns the size of the entries after index.
+func (s *logStorage) getBytesAfter(index uint64) int64 {
+	last := s.getLastIndex()
+	return s.getEndBytes(last) - s.getEndBytes(min(index, last))
+}
+
+func (s *logStorage) appendSlot(info wal.EntryInfo, cached *raftpb.Entry) {
+	s.slots = append(s.slots, slot{info, s.getEndBytes(s.getLastIndex()) + int64(info.Size) + entryOverheadBytes, cached})
+}
+
+// appendEntries records durable entries, which may replace a suffix.
+func (s *logStorage) appendEntries(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		s.slots = s.slots[:entry.GetIndex()-s.base.index-1]
+		s.evictedIndex = min(s.evictedIndex, entry.GetIndex()-1)
+		s.appendSlot(newLogEntry(entry).Info(), entry)
+	}
+}
+
+func (s *logStorage) reset(base entryID) { s.base, s.slots, s.evictedIndex = base, nil, base.index }
+
+// truncate drops the entries up to index.
+func (s *logStorage) truncate(index uint64) {
+	count, last := index-s.base.index, *s.getSlot(index)
+	clear(s.slots[:count])
+	s.base, s.baseBytes, s.slots = entryID{index, last.Term}, last.endBytes, s.slots[count:]
+}
+
+// evictEntries keeps cacheBytes of the entries up to appliedIndex in memory, and a multiple of that
+// of those that wait for the state machine.
+func (s *logStorage) evictEntries(appliedIndex uint64, cacheBytes int64) {
+	const unappliedFactor = 8
+	for s.evictedIndex = max(s.evictedIndex, s.base.index); s.evictedIndex < s.getLastIndex(); s.evictedIndex++ {
+		if s.getEndBytes(appliedIndex)-s.getEndBytes(s.evictedIndex) <= cacheBytes && s.getBytesAfter(s.evictedIndex) <= unappliedFactor*cacheBytes {
+			return
+		}
+		s.getSlot(s.evictedIndex + 1).cached = nil
+	}
+}
+
+func (s *logStorage) readEntry(index uint64) *raftpb.Entry {
+	if cached := s.getSlot(index).cached; cached != nil {
+		return cached
+	}
+	entry, err := s.log.ReadEntry(index)
+	if err != nil {
+		panic(fatalError{err})
+	}
+	return newRaftEntry(entry.Index, entry.Term, entry.Type, entry.Data)
+}
+
+func newLogEntry(entry *raftpb.Entry) wal.Entry {
+	return wal.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Type: uint8(entry.GetType()), Data: entry.GetData()}
+}
+
+func (s *logStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return s.hardState, s.confState, nil
+}
+
+func (s *logStorage) FirstIndex() (uint64, error) { return s.base.index + 1, nil }
+func (s *logStorage) LastIndex() (uint64, error)  { return s.getLastIndex(), nil }
+
+func (s *logStorage) Term(index uint64) (uint64, error) {
+	switch {
+	case index < s.base.index:
+		return 0, raft.ErrCompacted
+	case index == s.base.index:
+		return s.base.term, nil
+	case index > s.getLastIndex():
+		return 0, raft.ErrUnavailable
+	default:
+		return s.getSlot(index).Term, nil
+	}
+}
+
+func (s *logStorage) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
+	if low <= s.base.index {
+		return nil, raft.ErrCompacted
+	}
+	if high > s.getLastIndex()+1 {
+		return nil, raft.ErrUnavailable
+	}
+	var entries []*raftpb.Entry
+	for index := low; index < high && (index == low || uint64(s.getEndBytes(index)-s.getEndBytes(low-1)) <= maxSize); index++ {
+		entries = append(entries, s.readEntry(index))
+	}
+	return entries, nil
+}
+
+// Snapshot returns a position only. The data is streamed separately, at whichever position the
+// state machine then offers.
+func (s *logStorage) Snapshot() (*raftpb.Snapshot, error) {
+	id := s.getSnapshotID()
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &id.index, Term: &id.term}}, nil
+}

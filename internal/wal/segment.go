@@ -1,0 +1,103 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	segmentSuffix = ".log"
+	freeSuffix    = ".free"
+	// maxFreeSegmentCount bounds the files kept for reuse. Overwriting allocated blocks spares
+	// fdatasync a file system journal commit, and works on a full disk.
+	maxFreeSegmentCount = 20
+)
+
+type segment struct {
+	header segmentHeader
+	file   vfs.File
+}
+
+func formatFileName(sequence uint64, suffix string) string {
+	return fmt.Sprintf("%016x%s", sequence, suffix)
+}
+
+func (l *Log) getPath(name string) string { return l.options.FS.PathJoin(l.options.Directory, name) }
+
+func writeAndSync(file vfs.File, data []byte, offset int64) error {
+	if _, err := file.WriteAt(data, offset); err != nil {
+		return err
+	}
+	return file.SyncData()
+}
+
+// addSegment syncs the new header before the file gets its segment name, so that an invalid header
+// under that name is always damage.
+func (l *Log) addSegment() error {
+	header := segmentHeader{owner: l.options.Owner, sequence: 1, salt: l.options.Random(), previousEnd: l.writeEnd}
+	if len(l.segments) > 0 {
+		header.sequence = l.segments[len(l.segments)-1].header.sequence + 1
+	}
+	if len(l.freeNames) == 0 {
+		l.freeNames = append(l.freeNames, formatFileName(header.sequence, freeSuffix))
+	}
+	freePath := l.getPath(l.freeNames[0])
+	file, err := l.options.FS.OpenReadWrite(freePath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_ = file.Preallocate(0, l.options.SegmentBytes) // An optimization; a write reports a lack of space.
+	err = writeAndSync(file, header.encode(), 0)
+	if err == nil {
+		err = l.options.FS.Rename(freePath, l.getPath(formatFileName(header.sequence, segmentSuffix)))
+	}
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	// From here on a replay ends the previous segment at previousEnd, so it takes no more batches.
+	l.freeNames, l.writeEnd, l.directoryDirty = l.freeNames[1:], segmentHeaderSize, true
+	l.mutex.Lock()
+	l.segments = append(l.segments, &segment{header, file})
+	l.mutex.Unlock()
+	return l.syncDirectory()
+}
+
+// syncDirectory makes earlier renames durable.
+func (l *Log) syncDirectory() error {
+	if !l.directoryDirty {
+		return nil
+	}
+	if err := l.directory.Sync(); err != nil {
+		return fmt.Errorf("sync directory %s: %w", l.options.Directory, err)
+	}
+	l.directoryDirty = false
+	return nil
+}
+
+// releaseSegments recycles or removes the segments before that of the first entry. A segment that
+// cannot be released is tried again after the next batch.
+func (l *Log) releaseSegments() {
+	for len(l.segments) > 1 {
+		oldest := l.segments[0]
+		if len(l.index.locations) > 0 && l.index.locations[0].sequence == oldest.header.sequence {
+			return
+		}
+		path := l.getPath(formatFileName(oldest.header.sequence, segmentSuffix))
+		if len(l.freeNames) < maxFreeSegmentCount {
+			freeName := formatFileName(oldest.header.sequence, freeSuffix)
+			if l.options.FS.Rename(path, l.getPath(freeName)) != nil {
+				return
+			}
+			l.freeNames = append(l.freeNames, freeName)
+		} else if l.options.FS.Remove(path) != nil {
+			return
+		}
+		l.directoryDirty = true
+		l.mutex.Lock()
+		l.segments = l.segments[1:]
+		l.mutex.Unlock()
+		_ = oldest.file.Close() // Its contents are no longer needed.
+	}
+}
