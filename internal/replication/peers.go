@@ -108,6 +108,11 @@ func (r *Replica) getOrAddPeer(id uint64) *peer {
 	return r.peers[index]
 }
 
+// UpdateAddresses tells the replica where else to look for members. It changes no configuration.
+func (r *Replica) UpdateAddresses(members []*pb.Member) {
+	r.submit(func() { r.addAddressHints(members) })
+}
+
 func (r *Replica) addAddressHints(members []*pb.Member) {
 	for _, member := range members {
 		if peer := r.getOrAddPeer(member.GetReplicaId()); peer != nil && peer.addresses[addressHinted] != member.GetAddress() {

@@ -1,0 +1,94 @@
+package replication
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+)
+
+// ledger is the state of testMachine: the data of every proposal, in order.
+type ledger struct {
+	Position Position
+	Values   []string
+}
+
+func (l ledger) clone() ledger { return ledger{l.Position, slices.Clone(l.Values)} }
+
+// testMachine is the state machine and observer of one run of a replica.
+type testMachine struct {
+	node      *testNode
+	state     ledger
+	isBusy    bool
+	openCount int // Of snapshot readers and writers.
+}
+
+func (m *testMachine) DurablePosition() Position { return m.node.checkpoint.Position }
+func (m *testMachine) RequestCheckpoint()        { m.node.checkpoint = m.state.clone() }
+
+func (m *testMachine) Apply(entry Entry) error {
+	if m.isBusy {
+		return ErrBusy
+	}
+	m.node.group.checker.recordApplied(m.state, entry)
+	m.state.Position = entry.Position
+	if len(entry.Data) > 0 {
+		m.state.Values = append(m.state.Values, string(entry.Data))
+	}
+	if write, isProposer := entry.Tag.(*testWrite); isProposer {
+		m.node.group.checker.recordOutcome(write, entry, nil)
+	}
+	return nil
+}
+
+func (m *testMachine) HandleLeadership(leadership Leadership) {
+	m.node.leadership = leadership
+	m.node.group.checker.recordLeadership(m.node.id, leadership)
+}
+
+func (m *testMachine) HandleProposalFailure(tag any, err error) {
+	m.node.group.checker.recordOutcome(tag.(*testWrite), Entry{}, err)
+}
+
+func (m *testMachine) HandleFailure(err error) { m.node.failure = err }
+
+type testSnapshotReader struct {
+	*bytes.Reader
+	machine  *testMachine
+	position Position
+}
+
+func (s testSnapshotReader) Position() Position { return s.position }
+
+func (s testSnapshotReader) Close() error {
+	s.machine.openCount--
+	return nil
+}
+
+func (m *testMachine) OpenSnapshot() (SnapshotReader, error) {
+	encoded, err := json.Marshal(m.node.checkpoint)
+	m.openCount++
+	return testSnapshotReader{bytes.NewReader(encoded), m, m.node.checkpoint.Position}, err
+}
+
+type testSnapshotWriter struct {
+	bytes.Buffer
+	machine *testMachine
+	staged  ledger
+}
+
+func (m *testMachine) BeginRestore(Position) (SnapshotWriter, error) {
+	m.openCount++
+	return &testSnapshotWriter{machine: m}, nil
+}
+
+func (s *testSnapshotWriter) Finish() error { return json.Unmarshal(s.Bytes(), &s.staged) }
+func (s *testSnapshotWriter) Abort()        { s.machine.openCount-- }
+
+func (s *testSnapshotWriter) Install() error {
+	if s.machine.isBusy {
+		return ErrBusy
+	}
+	s.machine.openCount--
+	s.machine.state, s.machine.node.checkpoint = s.staged, s.staged.clone()
+	return nil
+}
