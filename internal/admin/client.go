@@ -133,7 +133,7 @@ func (c *Client) ListDecisions(ctx context.Context, filter DecisionFilter) (Deci
 	}
 }
 
-// SetSchedulerPaused stops or resumes automatic splits, moves and merges. Handoffs in progress,
+// SetSchedulerPaused stops or resumes automatic splits, moves, merges and leader balancing. Handoffs,
 // manual changes, drains and replacements continue.
 func (c *Client) SetSchedulerPaused(ctx context.Context, paused bool) error {
 	_, err := callCatalog(ctx, c, api.UpdateSettings, &pb.UpdateSettingsRequest{RequestId: c.newRequestID(), SchedulerPaused: &paused})

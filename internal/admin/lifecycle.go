@@ -186,6 +186,9 @@ func (c *Client) TransferLeadership(ctx context.Context, id keyspace.GroupID, na
 			if err != nil {
 				return "", err
 			}
+			if response.Name == "" {
+				return fmt.Sprintf("group %d has no leader, or no healthy voter to take over", id), nil
+			}
 			name, requestedAt = response.Name, time.Now()
 		}
 		status, err := c.GetStatus(ctx)

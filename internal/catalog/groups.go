@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"unicode"
@@ -208,6 +209,7 @@ func (s *State) setGroupState(id keyspace.GroupID, state pb.GroupRecord_State) e
 		}
 		s.forgetMembers(record)
 		delete(s.groups, id)
+		s.groupIDs = slices.Sorted(maps.Keys(s.groups))
 	case state == pb.GroupRecord_DRAINING && !slices.ContainsFunc(s.ListGroups(), isOtherActive):
 		return Errorf(ErrConflict, "group %d is the only active group; add another with \"hollowbrook group add\" first", id)
 	case state == pb.GroupRecord_ACTIVE, state == pb.GroupRecord_DRAINING && record.State != pb.GroupRecord_CREATING:
@@ -269,7 +271,10 @@ func (s *State) finishReplacement(command *pb.FinishReplacement) error {
 
 func (s *State) storeGroup(record *pb.GroupRecord) {
 	id := keyspace.GroupID(record.Id)
-	s.groups[id] = s.getGroup(id)
+	if s.groups[id] == nil {
+		s.groups[id] = &group{}
+		s.groupIDs = slices.Sorted(maps.Keys(s.groups))
+	}
 	s.forgetMembers(s.groups[id].record)
 	s.groups[id].record = record
 	for _, member := range ListReplicas(record) {

@@ -19,7 +19,7 @@ func (s *State) Capture() func() *pb.CatalogImage {
 		LastDecisionSequence: s.decisions.lastSequence, Decisions: slices.Collect(s.DecisionsAfter(0)),
 		Nodes: s.ListNodes(), History: slices.Clone(s.history), GroupRouteVersions: map[uint32]uint64{},
 	}
-	for _, id := range s.listGroupIDs() {
+	for _, id := range s.groupIDs {
 		image.Groups = append(image.Groups, s.groups[id].record)
 		image.GroupRouteVersions[uint32(id)] = s.groups[id].routeVersion
 	}

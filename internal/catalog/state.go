@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
 )
@@ -66,11 +68,13 @@ func (s *State) Apply(command *pb.CatalogCommand, entryTerm uint64, timeMs int64
 	if result := s.GetRequestResult(command.RequestId); result != nil {
 		return result, nil
 	}
-	result := &pb.CommandResult{}
+	result, previousVersion := &pb.CommandResult{}, s.version
 	if err := s.executeCommand(command, result); err != nil {
 		return nil, err
 	}
-	result.Version = s.version
+	if s.version != previousVersion {
+		result.Version = s.version
+	}
 	s.rememberRequest(command.RequestId, result)
 	return result, nil
 }
@@ -90,8 +94,8 @@ func (s *State) executeCommand(command *pb.CatalogCommand, result *pb.CommandRes
 		err = s.changeRoutes(action.ChangeRoutes)
 	case *pb.CatalogCommand_UpdateHandoffs:
 		s.updateHandoffs(action.UpdateHandoffs.GetUpdates())
-	case *pb.CatalogCommand_SetSettings:
-		s.settings = action.SetSettings
+	case *pb.CatalogCommand_UpdateSettings:
+		s.updateSettings(action.UpdateSettings)
 	case *pb.CatalogCommand_RegisterNode:
 		err = s.registerNode(action.RegisterNode)
 	case *pb.CatalogCommand_RemoveNode:
@@ -108,6 +112,18 @@ func (s *State) executeCommand(command *pb.CatalogCommand, result *pb.CommandRes
 		err = Errorf(ErrInvalid, "the command has no known action")
 	}
 	return err
+}
+
+func (s *State) updateSettings(update *pb.SettingsUpdate) {
+	settings := &pb.ClusterSettings{}
+	proto.Merge(settings, s.settings)
+	if update.SchedulerPaused != nil {
+		settings.SchedulerPaused = *update.SchedulerPaused
+	}
+	if update.ReplacementDelayMs != nil {
+		settings.ReplacementDelayMs = *update.ReplacementDelayMs
+	}
+	s.settings = settings
 }
 
 func (s *State) rememberRequest(requestID uint64, result *pb.CommandResult) {

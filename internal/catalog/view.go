@@ -64,6 +64,7 @@ type View struct {
 	table      keyspace.Table
 	routes     map[keyspace.RouteID]*RouteInfo
 	groups     map[keyspace.GroupID]*group
+	groupIDs   []keyspace.GroupID // The keys of groups, sorted.
 	nodes      map[string]*pb.NodeRecord
 	// nodeGroups holds the group of every node that is a member or a departing member.
 	nodeGroups map[string]keyspace.GroupID
@@ -135,10 +136,13 @@ func (v *View) GroupHandoffs(id keyspace.GroupID) iter.Seq[RouteInfo] {
 	return iterateRoutes(&v.getGroup(id).handoffs)
 }
 
+// CountGroupHandoffs returns the length of [View.GroupHandoffs].
+func (v *View) CountGroupHandoffs(id keyspace.GroupID) int { return v.getGroup(id).handoffs.Len() }
+
 // ListHandoffs returns the moving routes, ordered by target group and key.
 func (v *View) ListHandoffs() []RouteInfo {
 	var handoffs []RouteInfo
-	for _, id := range v.listGroupIDs() {
+	for _, id := range v.groupIDs {
 		for route := range v.GroupHandoffs(id) {
 			if route.Group == id {
 				handoffs = append(handoffs, route)
@@ -151,16 +155,17 @@ func (v *View) ListHandoffs() []RouteInfo {
 // GetGroup returns a group's record, or nil. The catalog's own group has one too.
 func (v *View) GetGroup(id keyspace.GroupID) *pb.GroupRecord { return v.getGroup(id).record }
 
-// ListGroups returns the storage groups in ID order. Only ACTIVE ones may receive routes.
-func (v *View) ListGroups() []*pb.GroupRecord {
-	records := make([]*pb.GroupRecord, 0, len(v.groups))
-	for _, id := range v.listGroupIDs() {
-		if id != keyspace.CatalogGroup {
-			records = append(records, v.groups[id].record)
-		}
+// ListAllGroups returns the catalog's group followed by the storage groups, in ID order.
+func (v *View) ListAllGroups() []*pb.GroupRecord {
+	records := make([]*pb.GroupRecord, len(v.groupIDs))
+	for index, id := range v.groupIDs {
+		records[index] = v.groups[id].record
 	}
 	return records
 }
+
+// ListGroups returns the storage groups in ID order. Only ACTIVE ones may receive routes.
+func (v *View) ListGroups() []*pb.GroupRecord { return v.ListAllGroups()[min(len(v.groupIDs), 1):] }
 
 // GetNode returns a node's record, or nil.
 func (v *View) GetNode(name string) *pb.NodeRecord { return v.nodes[name] }
@@ -173,8 +178,6 @@ func (v *View) ListNodes() []*pb.NodeRecord {
 	}
 	return records
 }
-
-func (v *View) listGroupIDs() []keyspace.GroupID { return slices.Sorted(maps.Keys(v.groups)) }
 
 // getGroup returns an empty group if id is unknown.
 func (v *View) getGroup(id keyspace.GroupID) *group {

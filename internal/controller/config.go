@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/hollowbrook/hollowbrook/internal/platform"
+	"github.com/hollowbrook/hollowbrook/internal/replication"
 	"github.com/hollowbrook/hollowbrook/internal/transport"
 )
 
@@ -34,12 +35,19 @@ type Config struct {
 	// Logger and Registerer may be nil.
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// LogLimits overrides the defaults, which suit the catalog's small entries.
+	LogLimits replication.Limits
+	// OnFailure, if set, receives an error that has stopped the replica. The process should exit.
+	OnFailure func(error)
 }
 
 // applyDefaults returns the validated configuration with its defaults.
 func (c Config) applyDefaults() (Config, error) {
 	c.AdvertiseAddress = cmp.Or(c.AdvertiseAddress, c.ListenAddress)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	c.LogLimits.SegmentBytes = cmp.Or(c.LogLimits.SegmentBytes, 2<<20)
+	c.LogLimits.CheckpointBytes = cmp.Or(c.LogLimits.CheckpointBytes, 8<<20)
+	c.LogLimits.RetainedBytes = cmp.Or(c.LogLimits.RetainedBytes, 4<<20)
 	if c.Name == "" || c.Directory == "" || c.ListenAddress == "" {
 		return c, fmt.Errorf("name %q, directory %q and listen address %q must not be empty", c.Name, c.Directory, c.ListenAddress)
 	}

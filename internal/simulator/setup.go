@@ -53,7 +53,7 @@ func (s *simulation) setUp() error {
 	if len(routes) < s.RouteCount {
 		routes = s.subdivide(routes)
 	}
-	commands := []*pb.CatalogCommand{{Action: &pb.CatalogCommand_SetSettings{SetSettings: &pb.ClusterSettings{SchedulerPaused: s.NoAutoSplit}}}}
+	commands := []*pb.CatalogCommand{{Action: &pb.CatalogCommand_UpdateSettings{UpdateSettings: &pb.SettingsUpdate{SchedulerPaused: new(s.NoAutoSplit)}}}}
 	if len(routes) > 1 {
 		first, _ := state.FindRoute(nil)
 		change := &pb.RouteChange{Replaced: []*pb.RouteReference{first.Reference()}}

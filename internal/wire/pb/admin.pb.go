@@ -1079,7 +1079,7 @@ func (x *TransferLeadershipRequest) GetName() string {
 
 type TransferLeadershipResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The node that is asked to lead.
+	// The node that is asked to lead. Empty if the group has no leader or no such healthy voter.
 	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -73,7 +73,7 @@ func (x HandoffUpdate_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HandoffUpdate_Kind.Descriptor instead.
 func (HandoffUpdate_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{9, 0}
+	return file_catalog_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type GroupRecord_State int32
@@ -131,7 +131,7 @@ func (x GroupRecord_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GroupRecord_State.Descriptor instead.
 func (GroupRecord_State) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{13, 0}
+	return file_catalog_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // One entry of the catalog's log. Times in this file are Unix milliseconds.
@@ -146,7 +146,7 @@ type CatalogCommand struct {
 	//	*CatalogCommand_Initialize
 	//	*CatalogCommand_ChangeRoutes
 	//	*CatalogCommand_UpdateHandoffs
-	//	*CatalogCommand_SetSettings
+	//	*CatalogCommand_UpdateSettings
 	//	*CatalogCommand_RegisterNode
 	//	*CatalogCommand_CreateGroups
 	//	*CatalogCommand_SetGroupState
@@ -236,10 +236,10 @@ func (x *CatalogCommand) GetUpdateHandoffs() *UpdateHandoffs {
 	return nil
 }
 
-func (x *CatalogCommand) GetSetSettings() *ClusterSettings {
+func (x *CatalogCommand) GetUpdateSettings() *SettingsUpdate {
 	if x != nil {
-		if x, ok := x.Action.(*CatalogCommand_SetSettings); ok {
-			return x.SetSettings
+		if x, ok := x.Action.(*CatalogCommand_UpdateSettings); ok {
+			return x.UpdateSettings
 		}
 	}
 	return nil
@@ -315,8 +315,8 @@ type CatalogCommand_UpdateHandoffs struct {
 	UpdateHandoffs *UpdateHandoffs `protobuf:"bytes,5,opt,name=update_handoffs,json=updateHandoffs,proto3,oneof"`
 }
 
-type CatalogCommand_SetSettings struct {
-	SetSettings *ClusterSettings `protobuf:"bytes,7,opt,name=set_settings,json=setSettings,proto3,oneof"`
+type CatalogCommand_UpdateSettings struct {
+	UpdateSettings *SettingsUpdate `protobuf:"bytes,7,opt,name=update_settings,json=updateSettings,proto3,oneof"`
 }
 
 type CatalogCommand_RegisterNode struct {
@@ -350,7 +350,7 @@ func (*CatalogCommand_ChangeRoutes) isCatalogCommand_Action() {}
 
 func (*CatalogCommand_UpdateHandoffs) isCatalogCommand_Action() {}
 
-func (*CatalogCommand_SetSettings) isCatalogCommand_Action() {}
+func (*CatalogCommand_UpdateSettings) isCatalogCommand_Action() {}
 
 func (*CatalogCommand_RegisterNode) isCatalogCommand_Action() {}
 
@@ -487,6 +487,59 @@ func (x *ClusterSettings) GetReplacementDelayMs() int64 {
 	return 0
 }
 
+// Changes the settings that are present.
+type SettingsUpdate struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	SchedulerPaused    *bool                  `protobuf:"varint,1,opt,name=scheduler_paused,json=schedulerPaused,proto3,oneof" json:"scheduler_paused,omitempty"`
+	ReplacementDelayMs *int64                 `protobuf:"varint,2,opt,name=replacement_delay_ms,json=replacementDelayMs,proto3,oneof" json:"replacement_delay_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *SettingsUpdate) Reset() {
+	*x = SettingsUpdate{}
+	mi := &file_catalog_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettingsUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettingsUpdate) ProtoMessage() {}
+
+func (x *SettingsUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettingsUpdate.ProtoReflect.Descriptor instead.
+func (*SettingsUpdate) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SettingsUpdate) GetSchedulerPaused() bool {
+	if x != nil && x.SchedulerPaused != nil {
+		return *x.SchedulerPaused
+	}
+	return false
+}
+
+func (x *SettingsUpdate) GetReplacementDelayMs() int64 {
+	if x != nil && x.ReplacementDelayMs != nil {
+		return *x.ReplacementDelayMs
+	}
+	return 0
+}
+
 // Commits route changes as one catalog version, and logs skips. Skips alone create no version.
 type ChangeRoutes struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -502,7 +555,7 @@ type ChangeRoutes struct {
 
 func (x *ChangeRoutes) Reset() {
 	*x = ChangeRoutes{}
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +567,7 @@ func (x *ChangeRoutes) String() string {
 func (*ChangeRoutes) ProtoMessage() {}
 
 func (x *ChangeRoutes) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +580,7 @@ func (x *ChangeRoutes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRoutes.ProtoReflect.Descriptor instead.
 func (*ChangeRoutes) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{3}
+	return file_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChangeRoutes) GetChanges() []*RouteChange {
@@ -575,7 +628,7 @@ type RouteChange struct {
 
 func (x *RouteChange) Reset() {
 	*x = RouteChange{}
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +640,7 @@ func (x *RouteChange) String() string {
 func (*RouteChange) ProtoMessage() {}
 
 func (x *RouteChange) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +653,7 @@ func (x *RouteChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteChange.ProtoReflect.Descriptor instead.
 func (*RouteChange) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{4}
+	return file_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RouteChange) GetReplaced() []*RouteReference {
@@ -634,7 +687,7 @@ type RouteReference struct {
 
 func (x *RouteReference) Reset() {
 	*x = RouteReference{}
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +699,7 @@ func (x *RouteReference) String() string {
 func (*RouteReference) ProtoMessage() {}
 
 func (x *RouteReference) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +712,7 @@ func (x *RouteReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteReference.ProtoReflect.Descriptor instead.
 func (*RouteReference) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{5}
+	return file_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RouteReference) GetId() uint64 {
@@ -692,7 +745,7 @@ type RoutePiece struct {
 
 func (x *RoutePiece) Reset() {
 	*x = RoutePiece{}
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +757,7 @@ func (x *RoutePiece) String() string {
 func (*RoutePiece) ProtoMessage() {}
 
 func (x *RoutePiece) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +770,7 @@ func (x *RoutePiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutePiece.ProtoReflect.Descriptor instead.
 func (*RoutePiece) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{6}
+	return file_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RoutePiece) GetStart() []byte {
@@ -759,7 +812,7 @@ type PinSpan struct {
 
 func (x *PinSpan) Reset() {
 	*x = PinSpan{}
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +824,7 @@ func (x *PinSpan) String() string {
 func (*PinSpan) ProtoMessage() {}
 
 func (x *PinSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +837,7 @@ func (x *PinSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinSpan.ProtoReflect.Descriptor instead.
 func (*PinSpan) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7}
+	return file_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PinSpan) GetSpan() *Span {
@@ -811,7 +864,7 @@ type UpdateHandoffs struct {
 
 func (x *UpdateHandoffs) Reset() {
 	*x = UpdateHandoffs{}
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +876,7 @@ func (x *UpdateHandoffs) String() string {
 func (*UpdateHandoffs) ProtoMessage() {}
 
 func (x *UpdateHandoffs) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +889,7 @@ func (x *UpdateHandoffs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateHandoffs.ProtoReflect.Descriptor instead.
 func (*UpdateHandoffs) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{8}
+	return file_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UpdateHandoffs) GetUpdates() []*HandoffUpdate {
@@ -857,7 +910,7 @@ type HandoffUpdate struct {
 
 func (x *HandoffUpdate) Reset() {
 	*x = HandoffUpdate{}
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +922,7 @@ func (x *HandoffUpdate) String() string {
 func (*HandoffUpdate) ProtoMessage() {}
 
 func (x *HandoffUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +935,7 @@ func (x *HandoffUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoffUpdate.ProtoReflect.Descriptor instead.
 func (*HandoffUpdate) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{9}
+	return file_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HandoffUpdate) GetKind() HandoffUpdate_Kind {
@@ -943,7 +996,7 @@ type DecisionRecord struct {
 
 func (x *DecisionRecord) Reset() {
 	*x = DecisionRecord{}
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1008,7 @@ func (x *DecisionRecord) String() string {
 func (*DecisionRecord) ProtoMessage() {}
 
 func (x *DecisionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1021,7 @@ func (x *DecisionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionRecord.ProtoReflect.Descriptor instead.
 func (*DecisionRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{10}
+	return file_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DecisionRecord) GetSequence() uint64 {
@@ -1104,7 +1157,7 @@ type EvidenceReference struct {
 
 func (x *EvidenceReference) Reset() {
 	*x = EvidenceReference{}
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1169,7 @@ func (x *EvidenceReference) String() string {
 func (*EvidenceReference) ProtoMessage() {}
 
 func (x *EvidenceReference) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1182,7 @@ func (x *EvidenceReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceReference.ProtoReflect.Descriptor instead.
 func (*EvidenceReference) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{11}
+	return file_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EvidenceReference) GetGroup() uint32 {
@@ -1175,14 +1228,16 @@ type NodeRecord struct {
 	Host    string                 `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
 	Zone    string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
 	// The process is a catalog node, not a storage node.
-	Catalog       bool `protobuf:"varint,5,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	Catalog bool `protobuf:"varint,5,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	// Set by the catalog while the node is silent, so that a new leader knows for how long.
+	DownSinceMs   int64 `protobuf:"varint,6,opt,name=down_since_ms,json=downSinceMs,proto3" json:"down_since_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_catalog_proto_msgTypes[12]
+	mi := &file_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1249,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[12]
+	mi := &file_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1262,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{12}
+	return file_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeRecord) GetName() string {
@@ -1245,6 +1300,13 @@ func (x *NodeRecord) GetCatalog() bool {
 	return false
 }
 
+func (x *NodeRecord) GetDownSinceMs() int64 {
+	if x != nil {
+		return x.DownSinceMs
+	}
+	return 0
+}
+
 type GroupRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1262,7 +1324,7 @@ type GroupRecord struct {
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1336,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1349,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{13}
+	return file_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GroupRecord) GetId() uint32 {
@@ -1335,7 +1397,7 @@ type CreateGroups struct {
 
 func (x *CreateGroups) Reset() {
 	*x = CreateGroups{}
-	mi := &file_catalog_proto_msgTypes[14]
+	mi := &file_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1409,7 @@ func (x *CreateGroups) String() string {
 func (*CreateGroups) ProtoMessage() {}
 
 func (x *CreateGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[14]
+	mi := &file_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1422,7 @@ func (x *CreateGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateGroups.ProtoReflect.Descriptor instead.
 func (*CreateGroups) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{14}
+	return file_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CreateGroups) GetGroups() []*NodeNames {
@@ -1379,7 +1441,7 @@ type NodeNames struct {
 
 func (x *NodeNames) Reset() {
 	*x = NodeNames{}
-	mi := &file_catalog_proto_msgTypes[15]
+	mi := &file_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1453,7 @@ func (x *NodeNames) String() string {
 func (*NodeNames) ProtoMessage() {}
 
 func (x *NodeNames) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[15]
+	mi := &file_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1466,7 @@ func (x *NodeNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeNames.ProtoReflect.Descriptor instead.
 func (*NodeNames) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{15}
+	return file_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeNames) GetNames() []string {
@@ -1424,7 +1486,7 @@ type SetGroupState struct {
 
 func (x *SetGroupState) Reset() {
 	*x = SetGroupState{}
-	mi := &file_catalog_proto_msgTypes[16]
+	mi := &file_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1498,7 @@ func (x *SetGroupState) String() string {
 func (*SetGroupState) ProtoMessage() {}
 
 func (x *SetGroupState) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[16]
+	mi := &file_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1511,7 @@ func (x *SetGroupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetGroupState.ProtoReflect.Descriptor instead.
 func (*SetGroupState) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{16}
+	return file_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetGroupState) GetGroup() uint32 {
@@ -1478,7 +1540,7 @@ type ReplaceMember struct {
 
 func (x *ReplaceMember) Reset() {
 	*x = ReplaceMember{}
-	mi := &file_catalog_proto_msgTypes[17]
+	mi := &file_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1552,7 @@ func (x *ReplaceMember) String() string {
 func (*ReplaceMember) ProtoMessage() {}
 
 func (x *ReplaceMember) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[17]
+	mi := &file_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1565,7 @@ func (x *ReplaceMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceMember.ProtoReflect.Descriptor instead.
 func (*ReplaceMember) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{17}
+	return file_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplaceMember) GetName() string {
@@ -1531,7 +1593,7 @@ type FinishReplacement struct {
 
 func (x *FinishReplacement) Reset() {
 	*x = FinishReplacement{}
-	mi := &file_catalog_proto_msgTypes[18]
+	mi := &file_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1605,7 @@ func (x *FinishReplacement) String() string {
 func (*FinishReplacement) ProtoMessage() {}
 
 func (x *FinishReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[18]
+	mi := &file_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1618,7 @@ func (x *FinishReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishReplacement.ProtoReflect.Descriptor instead.
 func (*FinishReplacement) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{18}
+	return file_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FinishReplacement) GetGroup() uint32 {
@@ -1576,7 +1638,7 @@ func (x *FinishReplacement) GetMembershipVersion() uint64 {
 // What a command did.
 type CommandResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The catalog version after the command.
+	// The version that the command created, or zero.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The groups that CreateGroups created.
 	Groups        []uint32 `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"`
@@ -1586,7 +1648,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_catalog_proto_msgTypes[19]
+	mi := &file_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1660,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[19]
+	mi := &file_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1673,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{19}
+	return file_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CommandResult) GetVersion() uint64 {
@@ -1640,7 +1702,7 @@ type VersionDelta struct {
 
 func (x *VersionDelta) Reset() {
 	*x = VersionDelta{}
-	mi := &file_catalog_proto_msgTypes[20]
+	mi := &file_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1714,7 @@ func (x *VersionDelta) String() string {
 func (*VersionDelta) ProtoMessage() {}
 
 func (x *VersionDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[20]
+	mi := &file_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1727,7 @@ func (x *VersionDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionDelta.ProtoReflect.Descriptor instead.
 func (*VersionDelta) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{20}
+	return file_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *VersionDelta) GetVersion() uint64 {
@@ -1703,7 +1765,7 @@ type RouteRecord struct {
 
 func (x *RouteRecord) Reset() {
 	*x = RouteRecord{}
-	mi := &file_catalog_proto_msgTypes[21]
+	mi := &file_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1777,7 @@ func (x *RouteRecord) String() string {
 func (*RouteRecord) ProtoMessage() {}
 
 func (x *RouteRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[21]
+	mi := &file_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1790,7 @@ func (x *RouteRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteRecord.ProtoReflect.Descriptor instead.
 func (*RouteRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{21}
+	return file_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RouteRecord) GetRoute() *Route {
@@ -1783,7 +1845,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_catalog_proto_msgTypes[22]
+	mi := &file_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +1857,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[22]
+	mi := &file_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +1870,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{22}
+	return file_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RequestRecord) GetRequestId() uint64 {
@@ -1838,7 +1900,7 @@ type CatalogCheckpoint struct {
 
 func (x *CatalogCheckpoint) Reset() {
 	*x = CatalogCheckpoint{}
-	mi := &file_catalog_proto_msgTypes[23]
+	mi := &file_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1912,7 @@ func (x *CatalogCheckpoint) String() string {
 func (*CatalogCheckpoint) ProtoMessage() {}
 
 func (x *CatalogCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[23]
+	mi := &file_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1925,7 @@ func (x *CatalogCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogCheckpoint.ProtoReflect.Descriptor instead.
 func (*CatalogCheckpoint) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{23}
+	return file_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CatalogCheckpoint) GetIndex() uint64 {
@@ -1890,84 +1952,6 @@ func (x *CatalogCheckpoint) GetMembership() []byte {
 func (x *CatalogCheckpoint) GetImage() *CatalogImage {
 	if x != nil {
 		return x.Image
-	}
-	return nil
-}
-
-// The contents of a catalog node's identity file.
-type CatalogIdentity struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	ClusterId uint64                 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	ReplicaId uint64                 `protobuf:"varint,3,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	Members   []*Member              `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
-	// Set on the nodes that created the catalog group.
-	Initialize    *InitializeCatalog `protobuf:"bytes,5,opt,name=initialize,proto3" json:"initialize,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CatalogIdentity) Reset() {
-	*x = CatalogIdentity{}
-	mi := &file_catalog_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CatalogIdentity) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CatalogIdentity) ProtoMessage() {}
-
-func (x *CatalogIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[24]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CatalogIdentity.ProtoReflect.Descriptor instead.
-func (*CatalogIdentity) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *CatalogIdentity) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *CatalogIdentity) GetClusterId() uint64 {
-	if x != nil {
-		return x.ClusterId
-	}
-	return 0
-}
-
-func (x *CatalogIdentity) GetReplicaId() uint64 {
-	if x != nil {
-		return x.ReplicaId
-	}
-	return 0
-}
-
-func (x *CatalogIdentity) GetMembers() []*Member {
-	if x != nil {
-		return x.Members
-	}
-	return nil
-}
-
-func (x *CatalogIdentity) GetInitialize() *InitializeCatalog {
-	if x != nil {
-		return x.Initialize
 	}
 	return nil
 }
@@ -2141,7 +2125,7 @@ var File_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\rcatalog.proto\x12\vhollowbrook\x1a\froutes.proto\"\xdd\x05\n" +
+	"\rcatalog.proto\x12\vhollowbrook\x1a\froutes.proto\"\xe2\x05\n" +
 	"\x0eCatalogCommand\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
@@ -2150,8 +2134,8 @@ const file_catalog_proto_rawDesc = "" +
 	"initialize\x18\x03 \x01(\v2\x1e.hollowbrook.InitializeCatalogH\x00R\n" +
 	"initialize\x12@\n" +
 	"\rchange_routes\x18\x04 \x01(\v2\x19.hollowbrook.ChangeRoutesH\x00R\fchangeRoutes\x12F\n" +
-	"\x0fupdate_handoffs\x18\x05 \x01(\v2\x1b.hollowbrook.UpdateHandoffsH\x00R\x0eupdateHandoffs\x12A\n" +
-	"\fset_settings\x18\a \x01(\v2\x1c.hollowbrook.ClusterSettingsH\x00R\vsetSettings\x12>\n" +
+	"\x0fupdate_handoffs\x18\x05 \x01(\v2\x1b.hollowbrook.UpdateHandoffsH\x00R\x0eupdateHandoffs\x12F\n" +
+	"\x0fupdate_settings\x18\a \x01(\v2\x1b.hollowbrook.SettingsUpdateH\x00R\x0eupdateSettings\x12>\n" +
 	"\rregister_node\x18\b \x01(\v2\x17.hollowbrook.NodeRecordH\x00R\fregisterNode\x12@\n" +
 	"\rcreate_groups\x18\t \x01(\v2\x19.hollowbrook.CreateGroupsH\x00R\fcreateGroups\x12D\n" +
 	"\x0fset_group_state\x18\n" +
@@ -2169,7 +2153,12 @@ const file_catalog_proto_rawDesc = "" +
 	"\x0fClusterSettings\x12)\n" +
 	"\x10scheduler_paused\x18\x01 \x01(\bR\x0fschedulerPaused\x12,\n" +
 	"\x12allow_shared_hosts\x18\x02 \x01(\bR\x10allowSharedHosts\x120\n" +
-	"\x14replacement_delay_ms\x18\x03 \x01(\x03R\x12replacementDelayMs\"\xb7\x01\n" +
+	"\x14replacement_delay_ms\x18\x03 \x01(\x03R\x12replacementDelayMs\"\xa5\x01\n" +
+	"\x0eSettingsUpdate\x12.\n" +
+	"\x10scheduler_paused\x18\x01 \x01(\bH\x00R\x0fschedulerPaused\x88\x01\x01\x125\n" +
+	"\x14replacement_delay_ms\x18\x02 \x01(\x03H\x01R\x12replacementDelayMs\x88\x01\x01B\x13\n" +
+	"\x11_scheduler_pausedB\x17\n" +
+	"\x15_replacement_delay_ms\"\xb7\x01\n" +
 	"\fChangeRoutes\x122\n" +
 	"\achanges\x18\x01 \x03(\v2\x18.hollowbrook.RouteChangeR\achanges\x121\n" +
 	"\x05skips\x18\x02 \x03(\v2\x1b.hollowbrook.DecisionRecordR\x05skips\x12\x16\n" +
@@ -2233,14 +2222,15 @@ const file_catalog_proto_rawDesc = "" +
 	"group_term\x18\x02 \x01(\x04R\tgroupTerm\x12%\n" +
 	"\x0escheduler_term\x18\x03 \x01(\x04R\rschedulerTerm\x12)\n" +
 	"\x10route_generation\x18\x04 \x01(\x04R\x0frouteGeneration\x12'\n" +
-	"\x0fwindow_sequence\x18\x05 \x01(\x04R\x0ewindowSequence\"|\n" +
+	"\x0fwindow_sequence\x18\x05 \x01(\x04R\x0ewindowSequence\"\xa0\x01\n" +
 	"\n" +
 	"NodeRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12\x12\n" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x12\x18\n" +
-	"\acatalog\x18\x05 \x01(\bR\acatalog\"\xb9\x02\n" +
+	"\acatalog\x18\x05 \x01(\bR\acatalog\x12\"\n" +
+	"\rdown_since_ms\x18\x06 \x01(\x03R\vdownSinceMs\"\xb9\x02\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x124\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1e.hollowbrook.GroupRecord.StateR\x05state\x12-\n" +
@@ -2293,17 +2283,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x03 \x01(\fR\n" +
 	"membership\x12/\n" +
-	"\x05image\x18\x04 \x01(\v2\x19.hollowbrook.CatalogImageR\x05image\"\xd2\x01\n" +
-	"\x0fCatalogIdentity\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
-	"\n" +
-	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12\x1d\n" +
-	"\n" +
-	"replica_id\x18\x03 \x01(\x04R\treplicaId\x12-\n" +
-	"\amembers\x18\x04 \x03(\v2\x13.hollowbrook.MemberR\amembers\x12>\n" +
-	"\n" +
-	"initialize\x18\x05 \x01(\v2\x1e.hollowbrook.InitializeCatalogR\n" +
-	"initialize\"\xc8\x06\n" +
+	"\x05image\x18\x04 \x01(\v2\x19.hollowbrook.CatalogImageR\x05image\"\xc8\x06\n" +
 	"\fCatalogImage\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x128\n" +
@@ -2348,28 +2328,28 @@ var file_catalog_proto_goTypes = []any{
 	(*CatalogCommand)(nil),    // 2: hollowbrook.CatalogCommand
 	(*InitializeCatalog)(nil), // 3: hollowbrook.InitializeCatalog
 	(*ClusterSettings)(nil),   // 4: hollowbrook.ClusterSettings
-	(*ChangeRoutes)(nil),      // 5: hollowbrook.ChangeRoutes
-	(*RouteChange)(nil),       // 6: hollowbrook.RouteChange
-	(*RouteReference)(nil),    // 7: hollowbrook.RouteReference
-	(*RoutePiece)(nil),        // 8: hollowbrook.RoutePiece
-	(*PinSpan)(nil),           // 9: hollowbrook.PinSpan
-	(*UpdateHandoffs)(nil),    // 10: hollowbrook.UpdateHandoffs
-	(*HandoffUpdate)(nil),     // 11: hollowbrook.HandoffUpdate
-	(*DecisionRecord)(nil),    // 12: hollowbrook.DecisionRecord
-	(*EvidenceReference)(nil), // 13: hollowbrook.EvidenceReference
-	(*NodeRecord)(nil),        // 14: hollowbrook.NodeRecord
-	(*GroupRecord)(nil),       // 15: hollowbrook.GroupRecord
-	(*CreateGroups)(nil),      // 16: hollowbrook.CreateGroups
-	(*NodeNames)(nil),         // 17: hollowbrook.NodeNames
-	(*SetGroupState)(nil),     // 18: hollowbrook.SetGroupState
-	(*ReplaceMember)(nil),     // 19: hollowbrook.ReplaceMember
-	(*FinishReplacement)(nil), // 20: hollowbrook.FinishReplacement
-	(*CommandResult)(nil),     // 21: hollowbrook.CommandResult
-	(*VersionDelta)(nil),      // 22: hollowbrook.VersionDelta
-	(*RouteRecord)(nil),       // 23: hollowbrook.RouteRecord
-	(*RequestRecord)(nil),     // 24: hollowbrook.RequestRecord
-	(*CatalogCheckpoint)(nil), // 25: hollowbrook.CatalogCheckpoint
-	(*CatalogIdentity)(nil),   // 26: hollowbrook.CatalogIdentity
+	(*SettingsUpdate)(nil),    // 5: hollowbrook.SettingsUpdate
+	(*ChangeRoutes)(nil),      // 6: hollowbrook.ChangeRoutes
+	(*RouteChange)(nil),       // 7: hollowbrook.RouteChange
+	(*RouteReference)(nil),    // 8: hollowbrook.RouteReference
+	(*RoutePiece)(nil),        // 9: hollowbrook.RoutePiece
+	(*PinSpan)(nil),           // 10: hollowbrook.PinSpan
+	(*UpdateHandoffs)(nil),    // 11: hollowbrook.UpdateHandoffs
+	(*HandoffUpdate)(nil),     // 12: hollowbrook.HandoffUpdate
+	(*DecisionRecord)(nil),    // 13: hollowbrook.DecisionRecord
+	(*EvidenceReference)(nil), // 14: hollowbrook.EvidenceReference
+	(*NodeRecord)(nil),        // 15: hollowbrook.NodeRecord
+	(*GroupRecord)(nil),       // 16: hollowbrook.GroupRecord
+	(*CreateGroups)(nil),      // 17: hollowbrook.CreateGroups
+	(*NodeNames)(nil),         // 18: hollowbrook.NodeNames
+	(*SetGroupState)(nil),     // 19: hollowbrook.SetGroupState
+	(*ReplaceMember)(nil),     // 20: hollowbrook.ReplaceMember
+	(*FinishReplacement)(nil), // 21: hollowbrook.FinishReplacement
+	(*CommandResult)(nil),     // 22: hollowbrook.CommandResult
+	(*VersionDelta)(nil),      // 23: hollowbrook.VersionDelta
+	(*RouteRecord)(nil),       // 24: hollowbrook.RouteRecord
+	(*RequestRecord)(nil),     // 25: hollowbrook.RequestRecord
+	(*CatalogCheckpoint)(nil), // 26: hollowbrook.CatalogCheckpoint
 	(*CatalogImage)(nil),      // 27: hollowbrook.CatalogImage
 	nil,                       // 28: hollowbrook.CatalogImage.GroupRouteVersionsEntry
 	(*Span)(nil),              // 29: hollowbrook.Span
@@ -2378,53 +2358,51 @@ var file_catalog_proto_goTypes = []any{
 }
 var file_catalog_proto_depIdxs = []int32{
 	3,  // 0: hollowbrook.CatalogCommand.initialize:type_name -> hollowbrook.InitializeCatalog
-	5,  // 1: hollowbrook.CatalogCommand.change_routes:type_name -> hollowbrook.ChangeRoutes
-	10, // 2: hollowbrook.CatalogCommand.update_handoffs:type_name -> hollowbrook.UpdateHandoffs
-	4,  // 3: hollowbrook.CatalogCommand.set_settings:type_name -> hollowbrook.ClusterSettings
-	14, // 4: hollowbrook.CatalogCommand.register_node:type_name -> hollowbrook.NodeRecord
-	16, // 5: hollowbrook.CatalogCommand.create_groups:type_name -> hollowbrook.CreateGroups
-	18, // 6: hollowbrook.CatalogCommand.set_group_state:type_name -> hollowbrook.SetGroupState
-	19, // 7: hollowbrook.CatalogCommand.replace_member:type_name -> hollowbrook.ReplaceMember
-	20, // 8: hollowbrook.CatalogCommand.finish_replacement:type_name -> hollowbrook.FinishReplacement
+	6,  // 1: hollowbrook.CatalogCommand.change_routes:type_name -> hollowbrook.ChangeRoutes
+	11, // 2: hollowbrook.CatalogCommand.update_handoffs:type_name -> hollowbrook.UpdateHandoffs
+	5,  // 3: hollowbrook.CatalogCommand.update_settings:type_name -> hollowbrook.SettingsUpdate
+	15, // 4: hollowbrook.CatalogCommand.register_node:type_name -> hollowbrook.NodeRecord
+	17, // 5: hollowbrook.CatalogCommand.create_groups:type_name -> hollowbrook.CreateGroups
+	19, // 6: hollowbrook.CatalogCommand.set_group_state:type_name -> hollowbrook.SetGroupState
+	20, // 7: hollowbrook.CatalogCommand.replace_member:type_name -> hollowbrook.ReplaceMember
+	21, // 8: hollowbrook.CatalogCommand.finish_replacement:type_name -> hollowbrook.FinishReplacement
 	4,  // 9: hollowbrook.InitializeCatalog.settings:type_name -> hollowbrook.ClusterSettings
-	14, // 10: hollowbrook.InitializeCatalog.nodes:type_name -> hollowbrook.NodeRecord
-	6,  // 11: hollowbrook.ChangeRoutes.changes:type_name -> hollowbrook.RouteChange
-	12, // 12: hollowbrook.ChangeRoutes.skips:type_name -> hollowbrook.DecisionRecord
-	9,  // 13: hollowbrook.ChangeRoutes.pins:type_name -> hollowbrook.PinSpan
-	7,  // 14: hollowbrook.RouteChange.replaced:type_name -> hollowbrook.RouteReference
-	8,  // 15: hollowbrook.RouteChange.pieces:type_name -> hollowbrook.RoutePiece
-	12, // 16: hollowbrook.RouteChange.decision:type_name -> hollowbrook.DecisionRecord
+	15, // 10: hollowbrook.InitializeCatalog.nodes:type_name -> hollowbrook.NodeRecord
+	7,  // 11: hollowbrook.ChangeRoutes.changes:type_name -> hollowbrook.RouteChange
+	13, // 12: hollowbrook.ChangeRoutes.skips:type_name -> hollowbrook.DecisionRecord
+	10, // 13: hollowbrook.ChangeRoutes.pins:type_name -> hollowbrook.PinSpan
+	8,  // 14: hollowbrook.RouteChange.replaced:type_name -> hollowbrook.RouteReference
+	9,  // 15: hollowbrook.RouteChange.pieces:type_name -> hollowbrook.RoutePiece
+	13, // 16: hollowbrook.RouteChange.decision:type_name -> hollowbrook.DecisionRecord
 	29, // 17: hollowbrook.PinSpan.span:type_name -> hollowbrook.Span
-	11, // 18: hollowbrook.UpdateHandoffs.updates:type_name -> hollowbrook.HandoffUpdate
+	12, // 18: hollowbrook.UpdateHandoffs.updates:type_name -> hollowbrook.HandoffUpdate
 	0,  // 19: hollowbrook.HandoffUpdate.kind:type_name -> hollowbrook.HandoffUpdate.Kind
-	7,  // 20: hollowbrook.HandoffUpdate.route:type_name -> hollowbrook.RouteReference
-	13, // 21: hollowbrook.DecisionRecord.evidence:type_name -> hollowbrook.EvidenceReference
+	8,  // 20: hollowbrook.HandoffUpdate.route:type_name -> hollowbrook.RouteReference
+	14, // 21: hollowbrook.DecisionRecord.evidence:type_name -> hollowbrook.EvidenceReference
 	29, // 22: hollowbrook.DecisionRecord.span:type_name -> hollowbrook.Span
 	1,  // 23: hollowbrook.GroupRecord.state:type_name -> hollowbrook.GroupRecord.State
 	30, // 24: hollowbrook.GroupRecord.members:type_name -> hollowbrook.Member
 	30, // 25: hollowbrook.GroupRecord.departing:type_name -> hollowbrook.Member
-	17, // 26: hollowbrook.CreateGroups.groups:type_name -> hollowbrook.NodeNames
+	18, // 26: hollowbrook.CreateGroups.groups:type_name -> hollowbrook.NodeNames
 	1,  // 27: hollowbrook.SetGroupState.state:type_name -> hollowbrook.GroupRecord.State
 	31, // 28: hollowbrook.VersionDelta.before:type_name -> hollowbrook.Route
 	31, // 29: hollowbrook.VersionDelta.after:type_name -> hollowbrook.Route
 	31, // 30: hollowbrook.RouteRecord.route:type_name -> hollowbrook.Route
-	21, // 31: hollowbrook.RequestRecord.result:type_name -> hollowbrook.CommandResult
+	22, // 31: hollowbrook.RequestRecord.result:type_name -> hollowbrook.CommandResult
 	27, // 32: hollowbrook.CatalogCheckpoint.image:type_name -> hollowbrook.CatalogImage
-	30, // 33: hollowbrook.CatalogIdentity.members:type_name -> hollowbrook.Member
-	3,  // 34: hollowbrook.CatalogIdentity.initialize:type_name -> hollowbrook.InitializeCatalog
-	4,  // 35: hollowbrook.CatalogImage.settings:type_name -> hollowbrook.ClusterSettings
-	14, // 36: hollowbrook.CatalogImage.nodes:type_name -> hollowbrook.NodeRecord
-	15, // 37: hollowbrook.CatalogImage.groups:type_name -> hollowbrook.GroupRecord
-	28, // 38: hollowbrook.CatalogImage.group_route_versions:type_name -> hollowbrook.CatalogImage.GroupRouteVersionsEntry
-	23, // 39: hollowbrook.CatalogImage.routes:type_name -> hollowbrook.RouteRecord
-	22, // 40: hollowbrook.CatalogImage.history:type_name -> hollowbrook.VersionDelta
-	12, // 41: hollowbrook.CatalogImage.decisions:type_name -> hollowbrook.DecisionRecord
-	24, // 42: hollowbrook.CatalogImage.requests:type_name -> hollowbrook.RequestRecord
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	4,  // 33: hollowbrook.CatalogImage.settings:type_name -> hollowbrook.ClusterSettings
+	15, // 34: hollowbrook.CatalogImage.nodes:type_name -> hollowbrook.NodeRecord
+	16, // 35: hollowbrook.CatalogImage.groups:type_name -> hollowbrook.GroupRecord
+	28, // 36: hollowbrook.CatalogImage.group_route_versions:type_name -> hollowbrook.CatalogImage.GroupRouteVersionsEntry
+	24, // 37: hollowbrook.CatalogImage.routes:type_name -> hollowbrook.RouteRecord
+	23, // 38: hollowbrook.CatalogImage.history:type_name -> hollowbrook.VersionDelta
+	13, // 39: hollowbrook.CatalogImage.decisions:type_name -> hollowbrook.DecisionRecord
+	25, // 40: hollowbrook.CatalogImage.requests:type_name -> hollowbrook.RequestRecord
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -2437,7 +2415,7 @@ func file_catalog_proto_init() {
 		(*CatalogCommand_Initialize)(nil),
 		(*CatalogCommand_ChangeRoutes)(nil),
 		(*CatalogCommand_UpdateHandoffs)(nil),
-		(*CatalogCommand_SetSettings)(nil),
+		(*CatalogCommand_UpdateSettings)(nil),
 		(*CatalogCommand_RegisterNode)(nil),
 		(*CatalogCommand_CreateGroups)(nil),
 		(*CatalogCommand_SetGroupState)(nil),
@@ -2445,7 +2423,8 @@ func file_catalog_proto_init() {
 		(*CatalogCommand_FinishReplacement)(nil),
 		(*CatalogCommand_RemoveNode)(nil),
 	}
-	file_catalog_proto_msgTypes[10].OneofWrappers = []any{}
+	file_catalog_proto_msgTypes[3].OneofWrappers = []any{}
+	file_catalog_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

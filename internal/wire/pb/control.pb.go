@@ -732,8 +732,10 @@ type GroupDirective struct {
 	// If not zero, the leader of group_term hands leadership to this replica.
 	PreferredLeader uint64 `protobuf:"varint,12,opt,name=preferred_leader,json=preferredLeader,proto3" json:"preferred_leader,omitempty"`
 	GroupTerm       uint64 `protobuf:"varint,13,opt,name=group_term,json=groupTerm,proto3" json:"group_term,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sender, to which the next report should go.
+	CatalogLeaderAddress string `protobuf:"bytes,14,opt,name=catalog_leader_address,json=catalogLeaderAddress,proto3" json:"catalog_leader_address,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GroupDirective) Reset() {
@@ -857,6 +859,13 @@ func (x *GroupDirective) GetGroupTerm() uint64 {
 	return 0
 }
 
+func (x *GroupDirective) GetCatalogLeaderAddress() string {
+	if x != nil {
+		return x.CatalogLeaderAddress
+	}
+	return ""
+}
+
 type DirectGroupResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -946,7 +955,7 @@ type ProcessDescription struct {
 	Members         []*Member `protobuf:"bytes,10,rep,name=members,proto3" json:"members,omitempty"`
 	// Catalog nodes only: a random number drawn at each start.
 	Incarnation uint64 `protobuf:"fixed64,11,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// Catalog nodes only: how the cluster was created.
+	// Set by a catalog node that created the catalog group since it started.
 	Bootstrap     *CatalogBootstrap `protobuf:"bytes,12,opt,name=bootstrap,proto3" json:"bootstrap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1352,7 +1361,7 @@ const file_control_proto_rawDesc = "" +
 	"\asuspect\x18\x04 \x01(\bR\asuspect\x12\x1f\n" +
 	"\vlag_entries\x18\x05 \x01(\x04R\n" +
 	"lagEntries\x12\x18\n" +
-	"\astalled\x18\x06 \x01(\bR\astalled\"\xab\x04\n" +
+	"\astalled\x18\x06 \x01(\bR\astalled\"\xe1\x04\n" +
 	"\x0eGroupDirective\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12%\n" +
 	"\x0escheduler_term\x18\x02 \x01(\x04R\rschedulerTerm\x12'\n" +
@@ -1368,7 +1377,8 @@ const file_control_proto_rawDesc = "" +
 	"\x12membership_version\x18\v \x01(\x04R\x11membershipVersion\x12)\n" +
 	"\x10preferred_leader\x18\f \x01(\x04R\x0fpreferredLeader\x12\x1d\n" +
 	"\n" +
-	"group_term\x18\r \x01(\x04R\tgroupTerm\"\x15\n" +
+	"group_term\x18\r \x01(\x04R\tgroupTerm\x124\n" +
+	"\x16catalog_leader_address\x18\x0e \x01(\tR\x14catalogLeaderAddress\"\x15\n" +
 	"\x13DirectGroupResponse\"\x18\n" +
 	"\x16DescribeProcessRequest\"\xb9\x03\n" +
 	"\x12ProcessDescription\x12+\n" +
