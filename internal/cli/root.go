@@ -57,6 +57,7 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see \"%s --help\"", err, command.CommandPath())
 	})
 	addCommandGroup(root, "Getting started",
+		newDemoCommand(),
 		newClusterCommand(),
 	)
 
@@ -64,7 +65,9 @@ func newRootCommand() *cobra.Command {
 
 	addCommandGroup(root, "Routes and scheduling")
 
-	addCommandGroup(root, "Workloads")
+	addCommandGroup(root, "Workloads",
+		newWorkloadCommand(),
+	)
 
 	addCommandGroup(root, "Processes",
 		newGatewayCommand(),

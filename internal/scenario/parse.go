@@ -43,7 +43,10 @@ func Load(path string, scale Scale) (*Scenario, error) {
 
 // Parse decodes content. fileName appears in errors; a bad field gives an [*Error].
 func Parse(fileName string, content []byte, scale Scale) (*Scenario, error) {
-	scale = Scale{Rate: cmp.Or(scale.Rate, 1), Count: cmp.Or(scale.Count, 1)}
+	scale.Rate, scale.Count = cmp.Or(scale.Rate, 1), cmp.Or(scale.Count, 1)
+	if scale.Duration < 0 || scale.Duration > MaxDuration {
+		return nil, fmt.Errorf("duration %s must be positive and at most %s", scale.Duration, MaxDuration)
+	}
 	if lowest := min(scale.Rate, scale.Count); math.IsNaN(lowest) || lowest < 0 || math.IsInf(scale.Rate+scale.Count, 0) {
 		return nil, fmt.Errorf("rate scale %g and count scale %g must be positive and finite", scale.Rate, scale.Count)
 	}
@@ -75,7 +78,7 @@ func parseScenario(root field, scale Scale) *Scenario {
 	s := &Scenario{
 		Name:     strings.TrimSuffix(filepath.Base(root.decoder.file), filepath.Ext(root.decoder.file)),
 		Seed:     uint64(readOptional(fields["seed"], 1, field.readInteger, math.MinInt64, math.MaxInt64)),
-		Duration: fields["duration"].readDuration(time.Millisecond, MaxDuration),
+		Duration: cmp.Or(scale.Duration, fields["duration"].readDuration(time.Millisecond, MaxDuration)),
 		Timeout:  readOptional(fields["timeout"], defaultTimeout, field.readDuration, time.Millisecond, MaxTimeout),
 	}
 	if fields["name"].isSet() {

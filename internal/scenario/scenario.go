@@ -36,12 +36,14 @@ type Scenario struct {
 	RouteChanges []RouteChanges
 }
 
-// Scale holds the factors that are applied while a file is read. A zero factor means 1.
+// Scale holds the adjustments that are applied while a file is read. A zero field changes nothing.
 type Scale struct {
 	// Rate multiplies every rate.
 	Rate float64
 	// Count multiplies every count above 1,000, and the hot key indexes into it.
 	Count float64
+	// Duration replaces the file's duration.
+	Duration time.Duration
 }
 
 // Stream is one open-loop source of operations.

@@ -13,11 +13,8 @@ import (
 )
 
 const (
-	firstTrialRate = 50_000
+	firstTrialRate = 100_000
 	minTrialRate   = 100
-	searchDuration = 2 * time.Second
-	// searchPrecision is the ratio of the bounds at which the search ends.
-	searchPrecision = 1.06
 	// confirmationStep is the factor between successive attempts to hold a rate.
 	confirmationStep = 0.93
 )
@@ -107,18 +104,37 @@ type Trial struct {
 
 var errNotClean = errors.New("a second was not clean")
 
+// search says how thoroughly to look for a capacity.
+type search struct {
+	// Short trials last trialDuration, until the bounds are within the ratio precision.
+	trialDuration time.Duration
+	precision     float64
+	// hold is the duration of the confirming trials. With 0 there are none.
+	hold time.Duration
+}
+
 // Calibrate finds the highest rate of mix that one group carries cleanly for hold. Short trials
 // bracket the rate; long ones then confirm it, stepping down until one succeeds.
 func Calibrate(ctx context.Context, target Target, mix Mix, hold time.Duration, progress func(line string)) (*Calibration, error) {
 	if hold < time.Second || hold > scenario.MaxDuration {
 		return nil, fmt.Errorf("the hold time is %s, but it must be from 1s to %s", hold, scenario.MaxDuration)
 	}
-	calibration := &Calibration{HoldS: hold.Seconds(), Mix: mix}
+	return search{trialDuration: 2 * time.Second, precision: 1.06, hold: hold}.calibrate(ctx, target, mix, progress)
+}
+
+// EstimateCapacity returns a group's capacity for [DefaultMix] within about 20%, from short trials.
+func EstimateCapacity(ctx context.Context, target Target, progress func(line string)) (int64, error) {
+	calibration, err := search{trialDuration: time.Second, precision: 1.2}.calibrate(ctx, target, DefaultMix, progress)
+	return calibration.GroupCapacity, err
+}
+
+func (s search) calibrate(ctx context.Context, target Target, mix Mix, progress func(string)) (*Calibration, error) {
+	calibration := &Calibration{HoldS: s.hold.Seconds(), Mix: mix}
 	if target.Local != nil {
 		calibration.CapacityLimit = target.Local.CapacityLimit
 	}
 	err := runOnMix(ctx, target, mix, progress, func(played *scenario.Scenario) error {
-		rate, err := searchCapacity(hold, func(rate float64, duration time.Duration) (bool, error) {
+		rate, err := s.findCapacity(func(rate float64, duration time.Duration) (bool, error) {
 			trial, err := runTrial(ctx, target, withRate(played, rate, duration), mix.Clients)
 			if err == nil {
 				progress(fmt.Sprintf("%8d operations/s for %2.0f s: worst p99 %6.1f ms, clean: %t", trial.Rate, trial.DurationS, trial.P99Ms, trial.Clean))
@@ -132,33 +148,33 @@ func Calibrate(ctx context.Context, target Target, mix Mix, hold time.Duration, 
 	return calibration, err
 }
 
-// searchCapacity returns the highest rate at which isClean held for hold. A rate counts as too high
-// only after two failures, because one stall of the machine would otherwise end the search.
-func searchCapacity(hold time.Duration, isClean func(rate float64, duration time.Duration) (bool, error)) (float64, error) {
-	retry := func(rate float64, duration time.Duration) (bool, error) {
-		if clean, err := isClean(rate, duration); clean || err != nil {
-			return clean, err
-		}
-		return isClean(rate, duration)
-	}
+// findCapacity returns the highest rate at which isClean held. A short trial that fails is repeated
+// once, because one stall of the machine would otherwise halve the result.
+func (s search) findCapacity(isClean func(rate float64, duration time.Duration) (bool, error)) (float64, error) {
 	low, high := 0.0, math.Inf(1)
-	for rate := float64(firstTrialRate); high > low*searchPrecision && rate >= minTrialRate; {
-		duration := searchDuration
+	for rate := float64(firstTrialRate); high > low*s.precision && rate >= minTrialRate; {
+		duration := s.trialDuration
 		if math.IsInf(high, 1) {
-			duration /= 2
+			duration = time.Second
 		}
-		clean, err := retry(rate, duration)
-		if err != nil {
+		clean, err := isClean(rate, duration)
+		if !clean && err == nil {
+			clean, err = isClean(rate, duration)
+		}
+		switch {
+		case err != nil:
 			return 0, err
-		}
-		if clean {
+		case clean:
 			low, rate = rate, math.Round(min(2*rate, math.Sqrt(rate*high)))
-		} else {
+		default:
 			high, rate = rate, math.Round(max(rate/2, math.Sqrt(rate*low)))
 		}
 	}
+	if s.hold == 0 && low > 0 {
+		return low, nil
+	}
 	for rate := math.Round(low * math.Sqrt(confirmationStep)); rate >= minTrialRate; rate = math.Round(rate * confirmationStep) {
-		if clean, err := isClean(rate, hold); clean || err != nil {
+		if clean, err := isClean(rate, s.hold); clean || err != nil {
 			return rate, err
 		}
 	}

@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hollowbrook/hollowbrook/internal/localcluster"
+	"github.com/hollowbrook/hollowbrook/internal/scenario"
+	"github.com/hollowbrook/hollowbrook/internal/workload"
+	"github.com/hollowbrook/hollowbrook/scenarios"
+)
+
+const (
+	replicasPerGroup = 3
+	// A machine runs the demo at its real capacity if it has a core for each storage node of at least
+	// minDemoGroups groups, and demoSpareCores more for the generator and the catalog.
+	minDemoGroups  = 4
+	maxDemoGroups  = 6
+	demoSpareCores = 8
+	// A smaller machine gives each group this artificial limit for each of its cores.
+	demoLimitPerCore      = 2500
+	smallDemoMemoryMiB    = 128
+	smallDemoCountScale   = 0.1
+	defaultDemoReportFile = "hollowbrook-demo.html"
+)
+
+// sizeDemo returns a cluster for coreCount cores. cpus lists those that can be pinned.
+func sizeDemo(coreCount int, cpus []int) localcluster.Options {
+	groupCount := min((min(coreCount, len(cpus))-demoSpareCores)/replicasPerGroup, maxDemoGroups)
+	if groupCount < minDemoGroups {
+		return localcluster.Options{Groups: minDemoGroups, CapacityLimit: demoLimitPerCore * min(coreCount, 16), MemoryMiB: smallDemoMemoryMiB}
+	}
+	return localcluster.Options{Groups: groupCount, CPUs: cpus[:groupCount*replicasPerGroup]}
+}
+
+func newDemoCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "demo", Short: "Watch a local cluster absorb a flash sale", Args: cobra.NoArgs,
+		Long: `Starts a temporary cluster that is sized to this machine, plays a sale that reaches twice the
+capacity of one group, checks the results, writes a report and removes the cluster.`,
+		Example: "  hollowbrook demo\n  hollowbrook demo --no-auto-split",
+	}
+	files := &scenarioFlags{}
+	command.Flags().StringVar(&files.reportFile, "report", defaultDemoReportFile, "write the HTML report to this `file`; empty for none")
+	noAutoSplit := command.Flags().Bool("no-auto-split", false, "pause the scheduler, to see the sale fail")
+	basePort := command.Flags().Int("base-port", 0, "first port of the cluster (default: free ports)")
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if err := files.checkReportDirectory(); err != nil {
+			return err
+		}
+		options := sizeDemo(runtime.GOMAXPROCS(0), localcluster.ListAllowedCPUs())
+		options.NoAutoSplit, options.BasePort = *noAutoSplit, *basePort
+		if options.Directory, err = os.MkdirTemp("", "hollowbrook-demo-"); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, os.RemoveAll(options.Directory)) }()
+		printProgress(command, "Starting %d groups of three storage nodes, a catalog and a gateway in %s", options.Groups, options.Directory)
+		cluster, err := localcluster.Start(command.Context(), options)
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, cluster.Stop()) }()
+		printProgress(command, "Dashboard: %s\nRedis:     %s", cluster.DashboardURL, cluster.RedisAddress)
+		output, err := playDemo(command, cluster)
+		if err != nil {
+			return err
+		}
+		printProgress(command, "")
+		return files.printDocument(command, output.Document)
+	}
+	return command
+}
+
+func playDemo(command *cobra.Command, cluster *localcluster.Cluster) (*workload.Output, error) {
+	target, err := clusterTarget{endpoints: cluster.Endpoints, local: cluster}.newWorkloadTarget()
+	if err != nil {
+		return nil, err
+	}
+	capacity, scale := int64(cluster.CapacityLimit), scenario.Scale{}
+	if capacity > 0 {
+		scale.Count = smallDemoCountScale
+		printProgress(command, "This machine has no core to spare for each node, so each group has an ARTIFICIAL limit of %d operations/s.", capacity)
+	} else {
+		printProgress(command, "Each storage node has one core. Estimating what one group can carry:")
+		if capacity, err = workload.EstimateCapacity(command.Context(), target, newLinePrinter(command)); err != nil {
+			return nil, err
+		}
+	}
+	scale.Rate = float64(capacity) / scenarios.ReferenceCapacity
+	played, err := scenario.Parse("flash-sale.yaml", scenarios.FlashSale, scale)
+	if err != nil {
+		return nil, fmt.Errorf("read the embedded scenario: %w", err)
+	}
+	printProgress(command, "One group carries about %d writes/s. From second 5, a sale on one group's keys ramps to twice that.", capacity)
+	return workload.Run(command.Context(), target, played, workload.Options{Check: true, Progress: newLinePrinter(command)})
+}

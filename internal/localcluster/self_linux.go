@@ -1,0 +1,45 @@
+package localcluster
+
+import (
+	"os"
+	"runtime"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+// ListAllowedCPUs returns the CPUs that this process may run on, or nil if that is not known.
+func ListAllowedCPUs() (cpus []int) {
+	var allowed unix.CPUSet
+	if unix.SchedGetaffinity(0, &allowed) != nil {
+		return nil
+	}
+	for cpu := 0; len(cpus) < allowed.Count(); cpu++ {
+		if allowed.IsSet(cpu) {
+			cpus = append(cpus, cpu)
+		}
+	}
+	return cpus
+}
+
+// AvoidPinnedCPUs moves this process off the CPUs of the storage nodes, if at least two others
+// remain. It is best effort: a thread that starts or ends meanwhile is ignored.
+func (c *Cluster) AvoidPinnedCPUs() {
+	var remaining unix.CPUSet
+	for _, cpu := range ListAllowedCPUs() {
+		if !slices.Contains(c.CPUs, cpu) {
+			remaining.Set(cpu)
+		}
+	}
+	if len(c.CPUs) == 0 || remaining.Count() < 2 {
+		return
+	}
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		if id, err := strconv.Atoi(thread.Name()); err == nil {
+			_ = unix.SchedSetaffinity(id, &remaining)
+		}
+	}
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), remaining.Count()))
+}
