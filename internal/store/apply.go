@@ -22,11 +22,14 @@ type applier struct {
 	// disk is opened at an entry's first cache miss, and closed at its end.
 	disk           diskReader
 	outcome        Outcome
-	operation      wire.Operation
+	window         window
+	loader         loader
+	operation      *decodedOperation
 	evaluation     evaluation
 	current        cache.Record
-	dataKey        []byte
 	idempotencyKey []byte
+	// missCount is the records that the last entry needed from the disk.
+	missCount int
 
 	// The arguments of the entry's Completer.
 	releaseRecord []byte
@@ -75,27 +78,29 @@ func (a *applier) applyBatches(body []byte, responder Responder) error {
 }
 
 func (a *applier) applyBatch(batch batch, batchIndex int, responder Responder) error {
-	s, operation := &a.store.state, &a.operation
+	s := &a.store.state
 	clientSession := s.sessions.Open(batch.session, batch.watermark, s.logTime)
 	for rest := batch.operations; len(rest) > 0; {
-		size, err := operation.Decode(rest)
+		operations, err := a.window.decode(rest, a.store.cache)
 		if err != nil {
 			return err
 		}
-		encoded := rest[:size]
-		rest = rest[size:]
-		switch {
-		case clientSession == nil:
-			a.appendStatus(wire.StatusSessionExpired)
-		case !canApply(s.ownership, operation, rest):
-			a.outcome.Unserved = append(a.outcome.Unserved, encoded...)
-		default:
-			if err := a.applyOnce(clientSession); err != nil {
-				return err
+		for index := range operations {
+			a.operation = &operations[index]
+			rest = rest[len(a.operation.encoded):]
+			switch {
+			case clientSession == nil:
+				a.appendStatus(wire.StatusSessionExpired)
+			case !canApply(s.ownership, &a.operation.Operation, rest):
+				a.outcome.Unserved = append(a.outcome.Unserved, a.operation.encoded...)
+			default:
+				if err := a.applyOnce(clientSession); err != nil {
+					return err
+				}
 			}
-		}
-		if len(a.outcome.Results) >= maxResultBytes && len(rest) > 0 {
-			a.respond(batchIndex, responder)
+			if len(a.outcome.Results) >= maxResultBytes && len(rest) > 0 {
+				a.respond(batchIndex, responder)
+			}
 		}
 	}
 	a.respond(batchIndex, responder)
@@ -131,7 +136,7 @@ func (a *applier) appendStatus(status wire.Status) {
 
 // applyOnce applies a.operation, unless its session has, and appends its result.
 func (a *applier) applyOnce(clientSession *session.Session) (err error) {
-	operation, start := &a.operation, len(a.outcome.Results)
+	operation, start := a.operation, len(a.outcome.Results)
 	stored, isDuplicate := clientSession.Lookup(operation.Sequence)
 	switch {
 	case stored != nil:
@@ -153,7 +158,8 @@ func (a *applier) applyOnce(clientSession *session.Session) (err error) {
 
 func (a *applier) applyIdempotent() error {
 	a.idempotencyKey = appendIdempotencyKey(a.idempotencyKey[:0], a.operation.Key, a.operation.IdempotencyKey)
-	if _, err := a.loadRecord(a.idempotencyKey); err != nil {
+	key := cache.NewKey(a.idempotencyKey)
+	if _, err := a.loadRecord(key); err != nil {
 		return err
 	}
 	if a.current.Present {
@@ -171,36 +177,36 @@ func (a *applier) applyIdempotent() error {
 		return err
 	}
 	expiresAt := a.store.state.logTime + IdempotencyRetention.Milliseconds()
-	a.store.cache.Put(a.idempotencyKey, &cache.Record{Present: true, ExpiresAt: expiresAt, Value: a.outcome.Results[start:]})
+	a.store.cache.Put(key, &cache.Record{Present: true, ExpiresAt: expiresAt, Value: a.outcome.Results[start:]})
 	return nil
 }
 
 func (a *applier) applyOperation() (err error) {
-	s, operation := &a.store.state, &a.operation
-	a.dataKey = appendDataKey(a.dataKey[:0], operation.Key)
+	s, operation := &a.store.state, a.operation
 	source := cache.ActiveSegment
 	if operation.IsBlindPut() {
 		a.current = cache.Record{}
-	} else if source, err = a.loadRecord(a.dataKey); err != nil {
+	} else if source, err = a.loadRecord(operation.dataKey); err != nil {
 		return err
 	}
-	isChanged := a.evaluation.evaluate(operation, &a.current, s.logTime, s.revision+1)
+	isChanged := a.evaluation.evaluate(&operation.Operation, &a.current, s.logTime, s.revision+1)
 	// The result may alias the value that the put overwrites.
 	a.outcome.Results = a.evaluation.result.Append(a.outcome.Results)
 	if isChanged {
 		s.revision++
-		a.store.cache.Put(a.dataKey, &a.evaluation.next)
+		a.store.cache.Put(operation.dataKey, &a.evaluation.next)
 	} else if source != cache.ActiveSegment {
-		a.store.cache.Fill(a.dataKey, &a.current)
+		a.store.cache.Fill(operation.dataKey, &a.current)
 	}
 	return nil
 }
 
 // loadRecord sets a.current to the record of a storage key. An expired record is absent.
-func (a *applier) loadRecord(key []byte) (source cache.Source, err error) {
+func (a *applier) loadRecord(key cache.Key) (source cache.Source, err error) {
 	if source = a.store.cache.Get(key, &a.current); source == cache.Miss {
+		a.missCount++
 		if err = a.openDisk(); err == nil {
-			err = a.disk.getRecord(key, &a.current)
+			err = a.disk.getRecord(key.Bytes, &a.current)
 		}
 	}
 	if isExpired(&a.current, a.store.state.logTime) {

@@ -59,7 +59,7 @@ func newPebbleOptions(config Config, blockCacheSize int64, onCorruption func(err
 	}
 	options.TargetFileSizes[0] = maxTableSize
 	options.Levels[0] = pebble.LevelOptions{
-		BlockSize:      8 << 10,
+		BlockSize:      4 << 10,
 		IndexBlockSize: 64 << 10,
 		FilterPolicy:   bloom.FilterPolicy(10),
 		Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
@@ -87,7 +87,12 @@ func openDatabase(config Config, blockCacheSize int64, onCorruption func(error))
 
 // classifyError wraps [ErrCorrupt] around the errors that mean damaged or missing files.
 func classifyError(err error) error {
-	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
+	if err == nil {
+		return nil
+	}
+	// Pebble marks neither a lost format marker nor a truncated sstable as corruption.
+	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) ||
+		errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), "object size mismatch") {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return err

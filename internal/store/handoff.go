@@ -101,7 +101,8 @@ func (a *applier) importRecords(data []byte, missing ownership.Intervals) error 
 		if !missing.Contains(getUserKey(imported.Key)) || isExpired(&record, a.store.state.logTime) {
 			return nil
 		}
-		if a.store.cache.Get(imported.Key, &a.current) == cache.Miss {
+		key := cache.NewKey(imported.Key)
+		if a.store.cache.Get(key, &a.current) == cache.Miss {
 			// The disk rarely has keys in the interval, so one seek serves most imports.
 			if !isPositioned || a.disk.Valid() && bytes.Compare(a.disk.Key(), imported.Key) < 0 {
 				a.disk.SeekGE(imported.Key)
@@ -113,7 +114,7 @@ func (a *applier) importRecords(data []byte, missing ownership.Intervals) error 
 			a.current.Present = a.disk.Valid() && bytes.Equal(a.disk.Key(), imported.Key)
 		}
 		if !a.current.Present {
-			a.store.cache.Put(imported.Key, &record)
+			a.store.cache.Put(key, &record)
 		}
 		return nil
 	})
@@ -174,10 +175,11 @@ func (s *Store) exportRecords(generation keyspace.Generation, interval, storageS
 	if err != nil {
 		return nil, nil, err
 	}
-	data = []byte{exportVersion}
+	buffer := append(view.buffer[:0], exportVersion)
 	resumeKey, err = view.visitRecords(func(key []byte, record *cache.Record) bool {
-		data = (&wire.Record{Key: key, Value: record.Value, Revision: record.Revision, ExpiresAt: record.ExpiresAt}).Append(data)
+		buffer = (&wire.Record{Key: key, Value: record.Value, Revision: record.Revision, ExpiresAt: record.ExpiresAt}).Append(buffer)
 		return true
 	})
-	return data, resumeKey, s.checkCorruption(err)
+	view.buffer = buffer
+	return bytes.Clone(buffer), resumeKey, s.checkCorruption(err)
 }

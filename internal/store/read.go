@@ -2,7 +2,7 @@ package store
 
 import (
 	"errors"
-	"slices"
+	"fmt"
 
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/store/cache"
@@ -21,23 +21,13 @@ const (
 
 // reader is the reusable state of one call of Read.
 type reader struct {
-	store     *Store
-	outcome   *Outcome
-	now       int64
-	operation wire.Operation
-	record    cache.Record
-	key       []byte
-	page      []byte
-
-	// These describe the store at the moment when the gets looked at the cache.
-	logTime       int64
-	cache         *cache.Cache
-	evictionCount uint64
-	disk          diskReader
-
-	misses []byte // Encoded gets.
-	// fills is the records that were not in the cache's active segment.
-	fills recordBuffer
+	loader
+	outcome *Outcome
+	// now is the caller's clock, and logTime the log time at which the operations run.
+	now, logTime int64
+	window       window
+	operation    wire.Operation
+	page         []byte
 }
 
 // Read runs encoded gets and scans and overwrites outcome. now is the quorum clock in Unix
@@ -66,111 +56,60 @@ func (r *reader) isFull() bool { return len(r.outcome.Results) >= maxResultBytes
 
 // runGets runs some gets from the start of operations. All see the state at one log index.
 func (r *reader) runGets(operations []byte) (remaining []byte, err error) {
-	r.misses = r.misses[:0]
-	r.fills.reset()
 	remaining, err = r.readCache(operations)
-	misses := r.misses
-	for err == nil && len(misses) > 0 && !r.isFull() && len(r.fills.bytes) < maxScanBytes {
-		misses, err = r.readDisk(misses)
+	unloaded, loadErr := r.loadMisses(func(encoded []byte, record *cache.Record) {
+		_, _ = r.operation.Decode(encoded) // readCache decoded it.
+		r.answerGet(&r.operation, encoded, record)
+	})
+	if len(unloaded) > 0 {
+		remaining = append(unloaded, remaining...)
 	}
-	if err = errors.Join(err, r.disk.close()); err != nil {
-		return nil, err
-	}
-	if len(r.fills.records) > 0 {
-		r.fillCache()
-	}
-	if len(misses) > 0 {
-		remaining = slices.Concat(misses, remaining)
-	}
-	return remaining, nil
+	return remaining, errors.Join(err, loadErr)
 }
 
-// readCache answers the gets that hit the cache, and opens r.disk for the others.
+// readCache answers the gets that hit the cache, and passes the others to the loader.
 func (r *reader) readCache(operations []byte) (remaining []byte, err error) {
-	s, operation := r.store, &r.operation
+	s := r.store
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
+	r.begin()
 	if err := s.failure.Load(); err != nil {
 		return nil, *err
 	}
-	r.logTime, r.cache, r.evictionCount = s.state.logTime, s.cache, s.cache.EvictionCount()
-	for count := 0; count < maxGetsPerLock && len(operations) > 0 && !r.isFull(); count++ {
-		size, err := operation.Decode(operations)
+	r.logTime = s.state.logTime
+	for count := 0; count < maxGetsPerLock && len(operations) > 0; count += windowSize {
+		gets, err := r.window.decode(operations, s.cache)
 		if err != nil {
 			return nil, err
 		}
-		if operation.Opcode == wire.OpScan {
-			break
+		for index := range gets {
+			get := &gets[index]
+			switch {
+			case get.Opcode == wire.OpScan || r.isFull():
+				return operations, r.openDisk()
+			case get.Opcode != wire.OpGet:
+				return nil, fmt.Errorf("opcode %d is not a read: %w", get.Opcode, wire.ErrInvalidOperation)
+			case !s.state.ownership.Find(get.Key).CanServe(get.Key):
+				r.outcome.Unserved = append(r.outcome.Unserved, get.encoded...)
+			case r.lookUp(get):
+				r.answerGet(&get.Operation, get.encoded, &r.record)
+			}
+			operations = operations[len(get.encoded):]
 		}
-		if operation.Opcode != wire.OpGet {
-			return nil, errors.New("a write was passed to Store.Read")
-		}
-		encoded := operations[:size]
-		operations = operations[size:]
-		if !s.state.ownership.Find(operation.Key).CanServe(operation.Key) {
-			r.outcome.Unserved = append(r.outcome.Unserved, encoded...)
-			continue
-		}
-		r.key = appendDataKey(r.key[:0], operation.Key)
-		source := s.cache.Get(r.key, &r.record)
-		if source == cache.Miss {
-			r.misses = append(r.misses, encoded...)
-			continue
-		}
-		if source == cache.OlderSegment {
-			r.fills.add(r.key, &cache.Record{}) // fillCache copies the record within the cache.
-		}
-		r.answerGet(encoded)
 	}
-	if len(r.misses) > 0 {
-		r.disk, err = s.database.newReader(allStorageKeys)
-	}
-	return operations, err
+	return operations, r.openDisk()
 }
 
-// readDisk answers the first get of misses.
-func (r *reader) readDisk(misses []byte) (remaining []byte, err error) {
-	size, _ := r.operation.Decode(misses) // readCache decoded it.
-	r.key = appendDataKey(r.key[:0], r.operation.Key)
-	if err := r.disk.getRecord(r.key, &r.record); err != nil {
-		return nil, err
+func (r *reader) answerGet(get *wire.Operation, encoded []byte, record *cache.Record) {
+	result := wire.Result{Sequence: get.Sequence, Status: wire.StatusOK}
+	if !isExpired(record, r.logTime) {
+		if isExpired(record, r.now) {
+			r.outcome.Deferred = append(r.outcome.Deferred, encoded...)
+			return
+		}
+		describeRecord(&result, record, get.Flags)
 	}
-	r.fills.add(r.key, &r.record)
-	r.answerGet(misses[:size])
-	return misses[size:], nil
-}
-
-func (r *reader) answerGet(encoded []byte) {
-	if isExpired(&r.record, r.logTime) {
-		r.record = cache.Record{}
-	} else if isExpired(&r.record, r.now) {
-		r.outcome.Deferred = append(r.outcome.Deferred, encoded...)
-		return
-	}
-	result := wire.Result{Sequence: r.operation.Sequence, Status: wire.StatusOK}
-	describeRecord(&result, &r.record, r.operation.Flags)
 	r.outcome.Results = result.Append(r.outcome.Results)
-}
-
-// fillCache puts r.fills into the active segment. Without an eviction since readCache, a key that
-// misses also missed then, and has not been written in between.
-func (r *reader) fillCache() {
-	s := r.store
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.cache != r.cache || s.cache.EvictionCount() != r.evictionCount {
-		return
-	}
-	for index := 0; index < len(r.fills.records) && s.cache.ActiveSize() < s.segmentLimit; index++ {
-		fill := &r.fills.records[index]
-		switch s.cache.Get(fill.key, &r.record) {
-		case cache.Miss:
-			s.cache.Fill(fill.key, &fill.Record)
-		case cache.OlderSegment:
-			s.cache.Fill(fill.key, &r.record)
-		}
-	}
-	s.maintainCache()
 }
 
 // runScan runs the first operation of operations, which is a scan.
@@ -204,7 +143,7 @@ func (r *reader) runScan(operations []byte) (remaining []byte, err error) {
 
 // answerScan encodes a page of view. servedEnd is where the scan continues after the view's span.
 func (r *reader) answerScan(encoded []byte, view *view, servedEnd []byte) error {
-	page := wire.ScanPage{ResumeKey: servedEnd, Records: r.page[:0]}
+	page := wire.ScanPage{ResumeKey: servedEnd, Records: view.buffer[:0]}
 	remainingCount, isDeferred := r.operation.Limit, false
 	resumeKey, err := view.visitRecords(func(key []byte, record *cache.Record) bool {
 		if isExpired(record, r.logTime) {
@@ -219,7 +158,7 @@ func (r *reader) answerScan(encoded []byte, view *view, servedEnd []byte) error 
 		remainingCount--
 		return remainingCount > 0 && !isDeferred
 	})
-	r.page = page.Records
+	view.buffer = page.Records
 	if err != nil {
 		return err
 	}
@@ -230,7 +169,7 @@ func (r *reader) answerScan(encoded []byte, view *view, servedEnd []byte) error 
 	if resumeKey != nil {
 		page.ResumeKey = getUserKey(resumeKey)
 	}
-	r.key = page.Append(r.key[:0])
-	r.outcome.Results = (&wire.Result{Sequence: r.operation.Sequence, Status: wire.StatusOK, Value: r.key}).Append(r.outcome.Results)
+	r.page = page.Append(r.page[:0])
+	r.outcome.Results = (&wire.Result{Sequence: r.operation.Sequence, Status: wire.StatusOK, Value: r.page}).Append(r.outcome.Results)
 	return nil
 }

@@ -23,6 +23,8 @@ const (
 )
 
 // checkVersion returns what follows encoded's version byte.
+//
+//nolint:unparam // The versions of the formats are independent, although equal so far.
 func checkVersion(encoded []byte, formatName string, expected byte) (body []byte, err error) {
 	if len(encoded) == 0 {
 		return nil, fmt.Errorf("%s is empty: %w", formatName, wire.ErrMalformed)

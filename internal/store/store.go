@@ -175,8 +175,8 @@ func openStore(config Config) (*Store, error) {
 	s := &Store{config: config, snapshots: map[*snapshotReader]struct{}{}}
 	s.cacheBudget = int(min(config.MemoryBudget*3/4, maxCacheBudget))
 	s.segmentLimit = s.cacheBudget * 2 / 5
-	s.applier.store = s
-	s.readers.New = func() any { return &reader{store: s} }
+	s.applier.store, s.applier.loader.store = s, s
+	s.readers.New = func() any { return &reader{loader: loader{store: s}} }
 	s.views.New = func() any { return &view{} }
 	var err error
 	if s.database, err = openDatabase(config, config.MemoryBudget-int64(s.cacheBudget), s.reportCorruption); err != nil {
@@ -276,6 +276,7 @@ func (s *Store) applyLocked(entry replication.Entry) error {
 		return err
 	}
 	defer s.endUse()
+	s.applier.preloadRecords(entry.Data)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(entry.Data) > 0 && s.cache.ActiveSize() >= s.segmentLimit+s.segmentLimit/4 && s.checkpoint != nil {

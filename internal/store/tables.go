@@ -18,7 +18,7 @@ const (
 	tableBufferSize = 128 << 10
 	// yieldInterval is the keys between yields of the processor. Without them, background work that
 	// shares a core with the data path delays it by the runtime's time slice of 10 ms.
-	yieldInterval = 1024
+	yieldInterval = 2048
 )
 
 // tableWriter writes ascending storage keys into staged sstables that do not overlap. After an

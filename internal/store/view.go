@@ -46,6 +46,8 @@ type view struct {
 	changesEnd   []byte
 	deletedSpans []keyspace.Span
 	disk         diskReader
+	// buffer is reusable memory for the caller's encoding of the records.
+	buffer []byte
 }
 
 func (s *Store) getView() *view { return s.views.Get().(*view) }
@@ -53,7 +55,7 @@ func (s *Store) getView() *view { return s.views.Get().(*view) }
 func (s *Store) releaseView(v *view) {
 	_ = v.disk.close() // visitRecords returned the error, if it mattered.
 	v.changes.reset()
-	*v = view{changes: v.changes}
+	*v = view{changes: v.changes, buffer: v.buffer}
 	s.views.Put(v)
 }
 

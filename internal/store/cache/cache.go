@@ -27,6 +27,18 @@ type Record struct {
 	Present   bool
 }
 
+// hashSeed affects only the order of slots, which is never observed.
+var hashSeed = maphash.MakeSeed()
+
+// Key is a key with its hash.
+type Key struct {
+	Bytes []byte
+	hash  uint32 // Never 0.
+}
+
+// NewKey returns the Key of key, which it aliases.
+func NewKey(key []byte) Key { return Key{key, uint32(maphash.Bytes(hashSeed, key)) | 1<<31} }
+
 // Source says where a lookup found its answer.
 type Source uint8
 
@@ -40,7 +52,6 @@ const (
 // Cache is the segments in front of one database.
 type Cache struct {
 	budget int
-	seed   maphash.Seed // Affects only the order of slots, which is never observed.
 	pool   chunkPool
 	active *Segment
 	// older is newest first. Invariant: only older[0] can be dirty.
@@ -52,23 +63,32 @@ type Cache struct {
 
 // New returns an empty cache that evicts clean segments to stay within budget bytes.
 func New(budget int) *Cache {
-	c := &Cache{budget: budget, seed: maphash.MakeSeed()}
+	c := &Cache{budget: budget}
 	c.active = newSegment(&c.pool, 0)
 	return c
 }
 
-func (c *Cache) hashKey(key []byte) uint32 { return uint32(maphash.Bytes(c.seed, key)) | 1<<31 }
+// Prefetch loads the memory that lookups of keys will read into the processor's cache. The result
+// has no meaning: it keeps the compiler from removing the loads.
+//
+//go:noinline
+func (c *Cache) Prefetch(keys []Key) (sum uint64) {
+	sum = c.active.prefetchSlots(keys)
+	if len(c.older) > 0 {
+		sum += c.older[0].prefetchSlots(keys)
+	}
+	return sum + c.active.prefetchNodes(keys)
+}
 
 // Get overwrites record with key's state, unless it returns [Miss]. The value aliases the cache.
-func (c *Cache) Get(key []byte, record *Record) Source {
-	hash := c.hashKey(key)
+func (c *Cache) Get(key Key, record *Record) Source {
 	segment, source := c.active, ActiveSegment
 	for index := 0; ; index++ {
-		if n, _ := segment.findNode(key, hash); n != nil {
+		if n, _ := segment.findNode(key); n != nil {
 			segment.arena.readNode(n, record)
 			return source
 		}
-		if segment.IsDeleted(key) {
+		if segment.IsDeleted(key.Bytes) {
 			*record = Record{}
 			return ActiveSegment // There is no record to promote.
 		}
@@ -80,14 +100,14 @@ func (c *Cache) Get(key []byte, record *Record) Source {
 }
 
 // Put stores a copy of record as dirty.
-func (c *Cache) Put(key []byte, record *Record) {
+func (c *Cache) Put(key Key, record *Record) {
 	c.active.isDirty = true
-	c.active.setRecord(key, c.hashKey(key), record, stateDirty)
+	c.active.setRecord(key, record, stateDirty)
 }
 
 // Fill stores a copy of record as clean. record must be key's current state, and the active segment
 // must not have key.
-func (c *Cache) Fill(key []byte, record *Record) { c.active.setRecord(key, c.hashKey(key), record, 0) }
+func (c *Cache) Fill(key Key, record *Record) { c.active.setRecord(key, record, 0) }
 
 // DeleteSpan makes every key of span absent. The cache keeps span's slices.
 func (c *Cache) DeleteSpan(span keyspace.Span) { c.active.deleteSpan(span) }
@@ -145,9 +165,6 @@ func (c *Cache) Trim() {
 // EvictionCount returns how many segments have been evicted. If it is equal at two misses of a key,
 // the key did not change in between.
 func (c *Cache) EvictionCount() uint64 { return c.evictionCount }
-
-// IsActiveDirty reports whether anything has changed since the last Freeze.
-func (c *Cache) IsActiveDirty() bool { return c.active.isDirty }
 
 // ActiveSize returns the bytes of the active segment.
 func (c *Cache) ActiveSize() int { return c.active.Size() }

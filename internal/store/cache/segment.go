@@ -45,31 +45,62 @@ func (s *Segment) Size() int {
 }
 
 // findNode returns key's node, or nil and the index of the slot that it would take.
-func (s *Segment) findNode(key []byte, hash uint32) (n node, slotIndex uint32) {
+func (s *Segment) findNode(key Key) (n node, slotIndex uint32) {
 	mask := uint32(len(s.slots) - 1)
-	for index := hash & mask; ; index = (index + 1) & mask {
+	for index := key.hash & mask; ; index = (index + 1) & mask {
 		slot := s.slots[index]
 		if slot == 0 {
 			return nil, index
 		}
-		if uint32(slot>>32) == hash {
-			if n = s.arena.getBytes(reference(slot)); bytes.Equal(n.getKey(), key) {
+		if uint32(slot>>32) == key.hash {
+			if n = s.arena.getBytes(reference(slot)); bytes.Equal(n.getKey(), key.Bytes) {
 				return n, index
 			}
 		}
 	}
 }
 
+func (s *Segment) prefetchSlots(keys []Key) (sum uint64) {
+	mask := uint32(len(s.slots) - 1)
+	for index := range keys {
+		sum += s.slots[keys[index].hash&mask]
+	}
+	return sum
+}
+
+// prefetchNodes first finds the nodes and then reads them, so that no mispredicted branch comes
+// between two loads.
+func (s *Segment) prefetchNodes(keys []Key) (sum uint64) {
+	const cacheLineSize = 64
+	var addresses [64]reference
+	mask, count := uint32(len(s.slots)-1), 0
+	for _, key := range keys[:min(len(keys), len(addresses))] {
+		for index := key.hash & mask; s.slots[index] != 0; index = (index + 1) & mask {
+			if uint32(s.slots[index]>>32) == key.hash {
+				addresses[count] = reference(s.slots[index])
+				count++
+				break
+			}
+		}
+	}
+	for _, address := range addresses[:count] {
+		n := s.arena.getBytes(address)
+		last := len(n) - 1
+		sum += uint64(n[0]) + uint64(n[min(cacheLineSize, last)]) + uint64(n[min(2*cacheLineSize, last)])
+	}
+	return sum
+}
+
 // setRecord stores record under key with the given state.
-func (s *Segment) setRecord(key []byte, hash uint32, record *Record, state byte) {
-	n, slotIndex := s.findNode(key, hash)
+func (s *Segment) setRecord(key Key, record *Record, state byte) {
+	n, slotIndex := s.findNode(key)
 	if n != nil {
 		s.arena.writeNode(n, record, state)
 		return
 	}
-	address, n := s.arena.allocateNode(key, len(record.Value))
+	address, n := s.arena.allocateNode(key.Bytes, len(record.Value))
 	s.arena.writeNode(n, record, state)
-	s.slots[slotIndex] = uint64(hash)<<32 | uint64(address)
+	s.slots[slotIndex] = uint64(key.hash)<<32 | uint64(address)
 	s.nodeCount++
 	if 2*s.nodeCount > len(s.slots) {
 		s.growSlots()

@@ -1,0 +1,100 @@
+package cache
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+)
+
+func isEqual(a, b Record) bool {
+	return a.Present == b.Present && a.Revision == b.Revision && a.ExpiresAt == b.ExpiresAt && bytes.Equal(a.Value, b.Value)
+}
+
+func deleteSpan(records map[string]Record, span keyspace.Span) {
+	maps.DeleteFunc(records, func(key string, _ Record) bool { return span.Contains([]byte(key)) })
+}
+
+// writeBack applies a frozen segment to disk, and checks that it yields ascending keys.
+func writeBack(t require.TestingT, segment *Segment, disk map[string]Record) {
+	for _, span := range segment.DeletedSpans() {
+		deleteSpan(disk, span)
+	}
+	var record Record
+	var previous []byte
+	iterator := segment.NewIterator(keyspace.Span{})
+	for key := iterator.Next(&record); key != nil; previous, key = key, iterator.Next(&record) {
+		require.Negative(t, bytes.Compare(previous, key))
+		record.Value = bytes.Clone(record.Value)
+		disk[string(key)] = record
+	}
+}
+
+// The cache over a map that stands for the disk must behave like one map.
+func TestCacheMatchesMap(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		keyCount := rapid.SampledFrom([]int{5, 300, 20_000}).Draw(t, "key count")
+		newKey := func() []byte { return fmt.Appendf(nil, "%d", random.IntN(keyCount)) }
+		c := New(rapid.IntRange(0, 2<<20).Draw(t, "budget"))
+		expected, disk := map[string]Record{}, map[string]Record{}
+		var frozen *Segment
+		for step := range 10_000 {
+			key, choice := NewKey(newKey()), random.IntN(min(keyCount, 5000)+20)
+			switch {
+			case choice == 0 && frozen == nil:
+				frozen = c.Freeze()
+			case choice <= 1 && frozen != nil:
+				writeBack(t, frozen, disk)
+				c.MarkClean(frozen)
+				frozen = nil
+			case choice == 2:
+				if span := (keyspace.Span{Start: newKey(), End: newKey()}); !span.IsEmpty() {
+					c.DeleteSpan(span)
+					deleteSpan(expected, span)
+				}
+			case choice%2 == 0:
+				value := bytes.Repeat([]byte{byte(step)}, random.IntN(1<<random.IntN(15))>>random.IntN(8))
+				expected[string(key.Bytes)] = Record{Present: choice%10 != 0, Revision: uint64(step), ExpiresAt: int64(choice), Value: value}
+				c.Put(key, new(expected[string(key.Bytes)]))
+			default:
+				c.Prefetch([]Key{key})
+				actual := disk[string(key.Bytes)]
+				if c.Get(key, &actual) != ActiveSegment {
+					c.Fill(key, &actual)
+				}
+				require.True(t, isEqual(expected[string(key.Bytes)], actual), "key %s at step %d", key.Bytes, step)
+			}
+			c.Trim()
+		}
+		for _, segment := range slices.Backward(c.GetDirtySegments()) {
+			writeBack(t, segment, disk)
+		}
+		require.True(t, maps.EqualFunc(expected, disk, isEqual))
+	})
+}
+
+func TestHotSetStaysCachedWithinBudget(t *testing.T) {
+	const budget = 1 << 20
+	c, hotKey := New(budget), NewKey([]byte("hot"))
+	c.Put(hotKey, &Record{Present: true})
+	for index := range 100_000 {
+		c.Put(NewKey(fmt.Appendf(nil, "%d", index)), &Record{Present: true, Value: make([]byte, 100)})
+		if c.ActiveSize() > budget/3 {
+			c.MarkClean(c.Freeze())
+			var record Record
+			require.Equal(t, OlderSegment, c.Get(hotKey, &record))
+			c.Fill(hotKey, &record)
+		}
+		c.Trim()
+		require.LessOrEqual(t, c.Size(), budget)
+	}
+	require.Equal(t, Miss, c.Get(NewKey([]byte("0")), &Record{}))
+}

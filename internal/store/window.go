@@ -1,0 +1,48 @@
+package store
+
+import (
+	"github.com/hollowbrook/hollowbrook/internal/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/wire"
+)
+
+// windowSize is about the number of loads from memory that a core can have in flight.
+const windowSize = 32
+
+// decodedOperation is an operation, its encoding and the storage key of its record.
+type decodedOperation struct {
+	wire.Operation
+	encoded []byte
+	dataKey cache.Key
+}
+
+// window decodes operations ahead of their execution. A lookup in a large cache waits for memory
+// twice, and prefetching lets the lookups of a window wait at the same time.
+type window struct {
+	operations [windowSize]decodedOperation
+	keys       [windowSize]cache.Key
+	keyBytes   []byte
+}
+
+// decode returns the first operations of encoded, and prefetches their records from c. They are
+// valid until the next call.
+func (w *window) decode(encoded []byte, c *cache.Cache) ([]decodedOperation, error) {
+	count, keyBytes := 0, w.keyBytes[:0]
+	for ; count < windowSize && len(encoded) > 0; count++ {
+		operation := &w.operations[count]
+		size, err := operation.Decode(encoded)
+		if err != nil {
+			return nil, err
+		}
+		operation.encoded, encoded = encoded[:size], encoded[size:]
+		keyBytes = appendDataKey(keyBytes, operation.Key)
+	}
+	w.keyBytes = keyBytes
+	for index := range count {
+		operation := &w.operations[index]
+		size := 1 + len(operation.Key)
+		w.keys[index], keyBytes = cache.NewKey(keyBytes[:size]), keyBytes[size:]
+		operation.dataKey = w.keys[index]
+	}
+	c.Prefetch(w.keys[:count])
+	return w.operations[:count], nil
+}
