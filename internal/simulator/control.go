@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// Copying costs, in cost units per byte. An import is a batched write, an export a scan.
-	importCostPerByte, exportCostPerByte = 0.4 / 152, 0.1 / 152
+	// Copying costs, in cost units per byte. An import is a batched write. An export is a scan, which
+	// any replica of the source serves.
+	importCostPerByte, exportCostPerByte = 0.4 / 152, 0.1 / 152 / catalog.GroupSize
 	// The shares of a target's capacity that its sweeps may take together.
 	urgentSweepShare, pacedSweepShare = 0.3, 0.1
 	// redirectsPerHandoff stands for the clients that learn a route from a redirect, and
