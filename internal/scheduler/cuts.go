@@ -33,8 +33,8 @@ func (e *relief) cutRoute(route routeLoad) {
 		}
 	}
 	// The load that the group had before the heat stays, and with it the cold bytes that it is on.
-	if e.source.baseline <= e.settings.TargetUtilization {
-		floor = max(floor, e.source.baseline)
+	if baseline := slices.Min(e.source.minima[:]); baseline <= e.settings.TargetUtilization {
+		floor = max(floor, baseline)
 	}
 	var moved []Piece
 	reason := SkipNoTarget

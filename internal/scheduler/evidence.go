@@ -15,8 +15,8 @@ const (
 	// maxWindowAge bounds the time from a window's nonce to its arrival, and the silence after
 	// which a group is unknown. A longer window spans a pause of its leader.
 	maxWindowAge = 1500 * time.Millisecond
-	// baselineRise is the utilization per second at which a group's baseline follows a higher load.
-	baselineRise = 0.01
+	// A group's baseline is its lowest utilization in the last one to two baselinePeriods.
+	baselinePeriod = 2500 * time.Millisecond
 )
 
 // routeEvidence is what one group has reported about one generation of a route.
@@ -63,8 +63,9 @@ type groupEvidence struct {
 	capacity                 float64
 	isCapacityObserved       bool
 	latency                  time.Duration
-	// baseline is the utilization before the recent rise.
-	baseline     float64
+	// minima holds the lowest utilization of the previous and the current baselinePeriod.
+	minima       [2]float64
+	periodStart  time.Duration
 	routes       map[keyspace.RouteID]*routeEvidence
 	bytes        uint64 // The sum over routes.
 	checkedEpoch uint64
@@ -99,7 +100,10 @@ func (s *Scheduler) Observe(window *pb.LoadWindow, view View, now Clock) (planNo
 	s.recordSizes(group, window, view, now.Monotonic)
 
 	utilization := window.OfferedLoad / window.Capacity
-	group.baseline = min(utilization, group.baseline+baselineRise*time.Duration(window.DurationNanos).Seconds())
+	if now.Monotonic-group.periodStart >= baselinePeriod {
+		group.minima, group.periodStart = [2]float64{group.minima[1], utilization}, now.Monotonic
+	}
+	group.minima[1] = min(group.minima[1], utilization)
 	if utilization >= s.settings.LowWatermark {
 		group.calmSince = now.Monotonic
 	}
@@ -129,7 +133,7 @@ func (s *Scheduler) isAcceptable(window *pb.LoadWindow, now Clock) bool {
 func (s *Scheduler) getEvidence(id keyspace.GroupID) *groupEvidence {
 	group := s.groups[id]
 	if group == nil {
-		group = &groupEvidence{id: id, routes: map[keyspace.RouteID]*routeEvidence{}, baseline: math.Inf(1)}
+		group = &groupEvidence{id: id, routes: map[keyspace.RouteID]*routeEvidence{}, minima: [2]float64{math.Inf(1), math.Inf(1)}}
 		s.groups[id] = group
 	}
 	return group

@@ -17,6 +17,7 @@ const (
 	trendBlock       = 200 * time.Millisecond
 	trendBlockCount  = 4
 	minTrendEvenness = 0.35
+	maxTrendWindow   = 170 * time.Millisecond
 	minTrend         = 0.08
 	// trendNoiseFactor is the least total rise, in standard deviations of a block's Poisson noise.
 	trendNoiseFactor = 6
@@ -101,8 +102,8 @@ func (g *groupEvidence) getTrend(capacity float64) float64 {
 	// A long window spreads the start of a burst over several blocks, which would look like a trend.
 	windows := g.getRecent(trendBlockCount * trendBlock)
 	if sumDurations(windows) < trendBlockCount*trendBlock-trendBlock/4 ||
-		slices.ContainsFunc(windows[1:], func(window loadWindow) bool { return window.duration > trendBlock }) ||
-		windows[0].duration > trendBlock && sumDurations(windows[1:]) < (trendBlockCount-1)*trendBlock {
+		slices.ContainsFunc(windows[1:], func(window loadWindow) bool { return window.duration > maxTrendWindow }) ||
+		windows[0].duration > maxTrendWindow && sumDurations(windows[1:]) < (trendBlockCount-1)*trendBlock {
 		return 0
 	}
 	newest := g.getMeanLoad(0, trendBlock)

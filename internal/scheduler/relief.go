@@ -104,6 +104,9 @@ func (e *relief) run() {
 	initial := e.source.utilization
 	for _, route := range routes {
 		if obstacle := e.findObstacle(e.source, route.routeEvidence, e.share); obstacle != "" && route.load >= e.toLoad(materialShare*initial) {
+			if obstacle == SkipCooldown && isSingleKey(route.Span) {
+				obstacle = SkipSingleHotKey
+			}
 			e.leave(route, obstacle)
 		}
 	}

@@ -29,7 +29,7 @@ func BenchmarkRound(b *testing.B) {
 				c.splitManually(cuts...)
 			}
 			require.Equal(b, groupCount*routesPerGroup, c.catalog.Routes().Len())
-			c.run(35 * time.Second)
+			c.run(6 * time.Second)
 			c.traffic = []traffic{newUniform(0.1*groupCount, 0, groupCount*keysPerGroup), newUniform(2*float64(hotGroupCount), 0, max(1, hotGroupCount*keysPerGroup))}
 			var durations []time.Duration
 			for b.Loop() {
