@@ -67,6 +67,7 @@ func newRootCommand() *cobra.Command {
 
 	addCommandGroup(root, "Workloads",
 		newWorkloadCommand(),
+		newSimulateCommand(),
 	)
 
 	addCommandGroup(root, "Processes",

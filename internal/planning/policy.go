@@ -19,8 +19,10 @@ type SchedulerView struct {
 	CheckHealth func(group *pb.GroupRecord) (isDegraded, isShortOfDisk bool)
 }
 
-// Version implements [scheduler.View].
-func (v SchedulerView) Version() uint64 { return v.Catalog.Version() }
+// GetGroupVersion implements [scheduler.View].
+func (v SchedulerView) GetGroupVersion(id keyspace.GroupID) uint64 {
+	return v.Catalog.GetGroupRouteVersion(id)
+}
 
 // Table implements [scheduler.View].
 func (v SchedulerView) Table() keyspace.Table { return v.Catalog.Routes() }

@@ -51,12 +51,19 @@ func (r *round) countAvailableRoutes(share priority) int {
 func (r *round) findObstacle(source *groupState, route *routeEvidence, share priority) Reason {
 	current, _ := r.view.FindRoute(route.ID)
 	switch {
-	case r.view.IsPaused():
-		return SkipPaused
 	case current.IsMoving() || r.isPending(route.ID):
 		return SkipHandoffInProgress
 	case share == priorityEarly && r.getCooldown(current) > 0:
 		return SkipCooldown
+	}
+	return r.findLimit(source, share)
+}
+
+// findLimit returns why none of source's routes can change now, or "".
+func (r *round) findLimit(source *groupState, share priority) Reason {
+	switch {
+	case r.view.IsPaused():
+		return SkipPaused
 	case !r.isWithin(len(r.budget.changeTimes), r.settings.MaxChangesPerSecond, share):
 		return SkipChangeBudget
 	case !r.isWithin(source.outgoingCount, r.settings.MaxSourceHandoffs, share):

@@ -87,7 +87,7 @@ func (e *relief) placeHotKeys(route routeLoad, keys []hotKey) (pieces []Piece, u
 	for _, key := range keys {
 		piece := Piece{Span: getKeySpan(key.Key), Group: e.source.id, Load: key.sampledShare * route.load}
 		load := piece.Load / e.source.effectiveCapacity
-		if next := len(usedTargets); next < len(targets) && sourceLoad > e.getGoal() && e.canTakeKey(targets[next], load, sourceLoad) {
+		if next := len(usedTargets); next < len(targets) && sourceLoad > e.getGoal() && e.canTakeKey(targets[next], load, sourceLoad-load) {
 			piece.Group, usedTargets, sourceLoad = targets[next].id, targets[:next+1], sourceLoad-load
 		}
 		pieces = append(pieces, piece)
@@ -162,7 +162,7 @@ func (e *relief) separateDrift(route routeLoad, span keyspace.Span, pooled distr
 	if piece.Equal(route.Span) || scale*pooled.getTotal()-piece.Load < e.toLoad(minMoveUtilization) {
 		return nil
 	}
-	if e.canTakeKey(target, piece.Load/e.source.effectiveCapacity, e.source.utilization) {
+	if load := piece.Load / e.source.effectiveCapacity; e.canTakeKey(target, load, e.source.utilization-load) {
 		piece.Group = target.id
 	}
 	return []Piece{piece}

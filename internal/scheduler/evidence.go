@@ -64,12 +64,13 @@ type groupEvidence struct {
 	isCapacityObserved       bool
 	latency                  time.Duration
 	// minima holds the lowest utilization of the previous and the current baselinePeriod.
-	minima       [2]float64
-	periodStart  time.Duration
-	routes       map[keyspace.RouteID]*routeEvidence
-	bytes        uint64 // The sum over routes.
-	checkedEpoch uint64
-	reservations []reservation
+	minima      [2]float64
+	periodStart time.Duration
+	routes      map[keyspace.RouteID]*routeEvidence
+	bytes       uint64 // The sum over routes.
+	// epoch increases whenever one of routes may have been replaced. windows were checked at checkedEpoch.
+	epoch, checkedEpoch, viewVersion uint64
+	reservations                     []reservation
 }
 
 func (g *groupEvidence) getLatest() *loadWindow { return &g.windows[len(g.windows)-1] }
@@ -87,8 +88,8 @@ func (s *Scheduler) Observe(window *pb.LoadWindow, view View, now Clock) (planNo
 	if !s.isAcceptable(window, now) {
 		return false
 	}
-	s.followView(view)
 	group := s.getEvidence(keyspace.GroupID(window.Group))
+	group.followView(view)
 	isNewTerm := window.GroupTerm != group.groupTerm
 	if isNewTerm || !group.isKnown(now.Monotonic) || window.Sequence != group.getLatest().sequence+1 {
 		group.restart(window, isNewTerm, now.Monotonic)
@@ -185,7 +186,7 @@ func (s *Scheduler) decodeWindow(group *groupEvidence, window *pb.LoadWindow, vi
 // trackRoute returns group's evidence of a route, or nil unless the route is the group's at generation.
 func (s *Scheduler) trackRoute(group *groupEvidence, id, generation, sequence uint64, view View, now time.Duration) *routeEvidence {
 	tracked := group.routes[keyspace.RouteID(id)]
-	if tracked != nil && uint64(tracked.Generation) == generation && s.isCurrent(tracked, view) {
+	if tracked != nil && uint64(tracked.Generation) == generation && s.isCurrent(group, tracked, view) {
 		return tracked
 	}
 	route, found := view.FindRoute(keyspace.RouteID(id))
@@ -195,7 +196,7 @@ func (s *Scheduler) trackRoute(group *groupEvidence, id, generation, sequence ui
 	if tracked != nil {
 		group.bytes -= tracked.bytes
 	}
-	tracked = &routeEvidence{Route: route.Route, checkedEpoch: s.epoch, firstSequence: sequence, quietSince: now}
+	tracked = &routeEvidence{Route: route.Route, checkedEpoch: group.epoch, firstSequence: sequence, quietSince: now}
 	if inherited, found := s.quietHistories[string(route.Start)]; found && inherited.span.Equal(route.Span) {
 		tracked.quietSince = inherited.quietSince
 	}
@@ -209,25 +210,27 @@ func (s *Scheduler) recordSizes(group *groupEvidence, window *pb.LoadWindow, vie
 		if route == nil {
 			continue
 		}
-		// The size of a route that is still being imported is too low to merge by.
-		current, _ := view.FindRoute(route.ID)
+		if route.IsMoving() { // The size of a route that is still being imported is too low to merge by.
+			current, _ := view.FindRoute(route.ID)
+			route.SourceGroup = current.SourceGroup
+		}
 		group.bytes += size.Bytes - route.bytes
-		route.bytes, route.middleKey, route.hasSize = size.Bytes, size.MiddleKey, !current.IsMoving()
+		route.bytes, route.middleKey, route.hasSize = size.Bytes, size.MiddleKey, !route.IsMoving()
 	}
 }
 
 // followView starts a new epoch if routes may have been replaced.
-func (s *Scheduler) followView(view View) {
-	if version := view.Version(); version != s.viewVersion {
-		s.viewVersion = version
-		s.epoch++
+func (g *groupEvidence) followView(view View) {
+	if version := view.GetGroupVersion(g.id); version != g.viewVersion {
+		g.viewVersion = version
+		g.epoch++
 	}
 }
 
-func (s *Scheduler) isCurrent(route *routeEvidence, view View) bool {
-	if route.checkedEpoch != s.epoch && !route.isStale {
+func (s *Scheduler) isCurrent(group *groupEvidence, route *routeEvidence, view View) bool {
+	if route.checkedEpoch != group.epoch && !route.isStale {
 		current, found := view.FindRoute(route.ID)
-		route.checkedEpoch = s.epoch
+		route.checkedEpoch = group.epoch
 		route.isStale = !found || current.Generation != route.Generation || s.isPending(route.ID)
 	}
 	return !route.isStale
@@ -235,14 +238,14 @@ func (s *Scheduler) isCurrent(route *routeEvidence, view View) bool {
 
 // dropStaleParts removes the load of replaced routes from group's history.
 func (s *Scheduler) dropStaleParts(group *groupEvidence, view View) {
-	if group.checkedEpoch == s.epoch {
+	if group.checkedEpoch == group.epoch {
 		return
 	}
-	group.checkedEpoch = s.epoch
+	group.checkedEpoch = group.epoch
 	for index := range group.windows {
 		window := &group.windows[index]
 		window.parts = slices.DeleteFunc(window.parts, func(part routePart) bool {
-			isStale := !s.isCurrent(part.route, view)
+			isStale := !s.isCurrent(group, part.route, view)
 			if isStale && !s.settings.Naive.UnfencedEvidence {
 				window.load = max(0, window.load-part.load)
 			}
@@ -254,7 +257,7 @@ func (s *Scheduler) dropStaleParts(group *groupEvidence, view View) {
 // forgetStaleRoutes frees the evidence of group's replaced routes.
 func (s *Scheduler) forgetStaleRoutes(group *groupEvidence, view View) {
 	for id, route := range group.routes {
-		if !s.isCurrent(route, view) {
+		if !s.isCurrent(group, route, view) {
 			group.bytes -= route.bytes
 			delete(group.routes, id)
 		}

@@ -103,7 +103,10 @@ func (e *relief) run() {
 	routes := e.source.listRouteLoads()
 	initial := e.source.utilization
 	for _, route := range routes {
-		if obstacle := e.findObstacle(e.source, route.routeEvidence, e.share); obstacle != "" && route.load >= e.toLoad(materialShare*initial) {
+		if route.load < e.toLoad(materialShare*initial) && route != routes[0] {
+			break
+		}
+		if obstacle := e.findObstacle(e.source, route.routeEvidence, e.share); obstacle != "" {
 			if obstacle == SkipCooldown && isSingleKey(route.Span) {
 				obstacle = SkipSingleHotKey
 			}
@@ -126,7 +129,7 @@ func (e *relief) run() {
 		if e.source.utilization < initial && (reason == "" || reason == SkipNoTarget) && e.source.utilization < e.settings.HighWatermark {
 			reason = SkipRelievedByOthers
 		}
-		e.addSkip(e.source, route, cmp.Or(reason, SkipNoTarget))
+		e.addSkip(e.source, route, cmp.Or(reason, e.findLimit(e.source, e.share), SkipNoTarget))
 	}
 }
 
@@ -217,7 +220,7 @@ func (e *relief) assignQuotas(load, floor float64, limit int, excluded []*groupS
 
 // moveWholeRoutes moves routes, heaviest first, to the least loaded group that they fit on.
 func (e *relief) moveWholeRoutes(routes []routeLoad) {
-	if e.findObstacle(e.source, &routeEvidence{}, e.share) != "" {
+	if e.findLimit(e.source, e.share) != "" {
 		return
 	}
 	_, level := e.assignQuotas(e.source.utilization, e.stuckLoad, maxTargetCount, nil)
@@ -229,7 +232,7 @@ func (e *relief) moveWholeRoutes(routes []routeLoad) {
 	targets := e.listTargets()
 	for _, route := range routes {
 		load := route.load / e.source.effectiveCapacity
-		if len(targets) == 0 || e.source.utilization <= goal || load < minMoveUtilization {
+		if len(targets) == 0 || e.source.utilization <= goal || load < minMoveUtilization || e.findLimit(e.source, e.share) != "" {
 			return
 		}
 		if _, isDecided := e.outcomes[route.ID]; isDecided {
@@ -239,7 +242,9 @@ func (e *relief) moveWholeRoutes(routes []routeLoad) {
 		after := target.getOccupancy() + load*e.getSlowdown(e.source, target)
 		fits := after <= limit && after <= max(e.source.utilization-load, level)+imbalanceTolerance && after <= e.source.utilization-minGain
 		if isSingleKey(route.Span) {
-			fits = e.canTakeKey(target, load, e.source.utilization)
+			latest := e.source.getLatest()
+			otherLoad := (latest.load - latest.findPart(route.routeEvidence).load) / e.source.effectiveCapacity
+			fits = e.canTakeKey(target, load, min(otherLoad, e.source.utilization-load))
 		} else if fits && load >= minHotKeyUtilization {
 			fits = len(e.findMaterialKeys(e.source, e.windows, route)) == 0
 		}
@@ -255,11 +260,11 @@ func (e *relief) moveWholeRoutes(routes []routeLoad) {
 	}
 }
 
-// canTakeKey reports whether moving one key to target helps a source at sourceLoad. A key that no
-// group can carry goes only to an idle group, where it harms no other.
-func (e *relief) canTakeKey(target *groupState, keyLoad, sourceLoad float64) bool {
+// canTakeKey reports whether one key is better off on target than beside the source's otherLoad. A
+// key that no group can carry goes only to an idle group, where it harms no other.
+func (e *relief) canTakeKey(target *groupState, keyLoad, otherLoad float64) bool {
 	after := target.getOccupancy() + keyLoad*e.getSlowdown(e.source, target)
-	return after <= sourceLoad-minGain*max(1, 2*keyLoad) && (after <= e.settings.TargetCeiling || target.getOccupancy() <= idleUtilization && !e.isStorm)
+	return after <= keyLoad+otherLoad-minPieceUtilization-imbalanceTolerance*otherLoad && (after <= e.settings.TargetCeiling || target.getOccupancy() <= idleUtilization && !e.isStorm)
 }
 
 func (r *round) getCurrent(id keyspace.RouteID) keyspace.Route {

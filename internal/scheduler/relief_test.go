@@ -34,6 +34,7 @@ func TestEarlierLoadInTheSameRouteStays(t *testing.T) {
 	for _, saleStart := range []int{0, 900_000} {
 		c := newCluster(t, 6)
 		c.traffic = []traffic{newUniform(0.25, 100_000, 800_000), {}}
+		c.run(6 * time.Second)
 		for load := 0.0; load < 3; load += 0.03 {
 			c.traffic[1] = newUniform(load, saleStart, 20_000)
 			c.run(100 * time.Millisecond)
@@ -97,7 +98,9 @@ func TestHotKeyStaysIfNoGroupCanTakeItAndItsNeighboursLeave(t *testing.T) {
 	c.traffic = []traffic{newUniform(1.5, 500, 1), newUniform(0.4, 0, 1000), newUniform(0.4, keysPerGroup, 2*keysPerGroup)}
 	c.run(4 * time.Second)
 	require.InDelta(t, 1.5, c.measureLoads()[0], 0.03)
-	require.Len(t, c.changes, 1)
+	for _, change := range c.changes[1:] {
+		require.Equal(t, scheduler.ActionMove, change.Action)
+	}
 }
 
 func TestEmptyAndBinaryKeysCanBeHot(t *testing.T) {
@@ -201,7 +204,7 @@ func TestUnfinishedHandoffsCountTowardsTheirTargets(t *testing.T) {
 
 func TestPausedSchedulerOnlySkips(t *testing.T) {
 	c := newCluster(t, 3)
-	c.apply(&pb.CatalogCommand{Action: &pb.CatalogCommand_SetSettings{SetSettings: &pb.ClusterSettings{SchedulerPaused: true}}})
+	c.apply(&pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateSettings{UpdateSettings: &pb.SettingsUpdate{SchedulerPaused: new(true)}}})
 	c.traffic = []traffic{newUniform(2, 0, 100_000)}
 	c.run(3 * time.Second)
 	require.Empty(t, c.changes)

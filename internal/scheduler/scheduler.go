@@ -24,8 +24,6 @@ type Scheduler struct {
 	term      uint64
 	startedAt time.Duration
 	groups    map[keyspace.GroupID]*groupEvidence
-	// epoch increases whenever a route may have been replaced.
-	epoch, viewVersion uint64
 	// pending holds the changes that the view does not show yet, by replaced route.
 	pending        map[keyspace.RouteID]pendingChange
 	quietHistories map[string]quietHistory // By start key.
@@ -99,7 +97,6 @@ func (s *Scheduler) Plan(view View, now Clock) Plan {
 }
 
 func (s *Scheduler) startRound(view View, now Clock) *round {
-	s.followView(view)
 	for id, change := range s.pending {
 		if route, found := view.FindRoute(id); !found || route.Generation != change.generation || now.Monotonic >= change.expiresAt {
 			delete(s.pending, id)
@@ -110,6 +107,7 @@ func (s *Scheduler) startRound(view View, now Clock) *round {
 	states := make([]groupState, 0, len(groups))
 	for _, group := range groups {
 		if evidence := s.groups[group.ID]; evidence.isKnown(now.Monotonic) {
+			evidence.followView(view)
 			s.dropStaleParts(evidence, view)
 			states = append(states, groupState{groupEvidence: evidence, isEligible: !group.IsDegraded && !group.IsShortOfDisk && !group.IsDraining})
 			r.stateByID[group.ID] = &states[len(states)-1]
@@ -167,7 +165,7 @@ func (r *round) countHandoff(source, target keyspace.GroupID) {
 func (r *round) addChange(source *groupState, change Change) {
 	r.plan.Changes = append(r.plan.Changes, change)
 	r.budget.changeTimes = append(r.budget.changeTimes, r.now.Monotonic)
-	r.epoch++
+	source.epoch++
 	pending := pendingChange{source: source.id, expiresAt: r.now.Monotonic + proposalTimeout}
 	for _, route := range change.Replaced {
 		source.release(route.Span)
@@ -209,8 +207,8 @@ func (s *Scheduler) Abandon(change Change) {
 // forgetOldState bounds the scheduler's memory, a little in each round.
 func (r *round) forgetOldState() {
 	r.roundCount++
-	for offset := range min(len(r.states), 4) {
-		r.forgetStaleRoutes(r.states[(4*r.roundCount+offset)%len(r.states)].groupEvidence, r.view)
+	if len(r.states) > 0 {
+		r.forgetStaleRoutes(r.states[r.roundCount%len(r.states)].groupEvidence, r.view)
 	}
 	if r.roundCount%50 == 0 {
 		now := r.now.Monotonic

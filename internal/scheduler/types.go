@@ -30,8 +30,8 @@ type Clock struct {
 
 // View is the committed state of the catalog. It must not change during a call of the scheduler.
 type View interface {
-	// Version changes whenever a route is replaced.
-	Version() uint64
+	// GetGroupVersion returns a number that changes whenever a route of the group is replaced.
+	GetGroupVersion(id keyspace.GroupID) uint64
 	Table() keyspace.Table
 	// FindRoute returns the current route with the given ID, in constant time.
 	FindRoute(id keyspace.RouteID) (Route, bool)
