@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -172,6 +173,14 @@ func (c *Client) SetReplacementDelay(ctx context.Context, delay time.Duration) e
 // CheckSafeToStop reports whether every group keeps a quorum if the named nodes stop together.
 func (c *Client) CheckSafeToStop(ctx context.Context, names ...string) (StopCheck, error) {
 	return queryDocument[StopCheck](ctx, c, api.CheckSafeToStop, &pb.AdminQuery{Names: names})
+}
+
+// WaitUntilSafeToStop waits until [Client.CheckSafeToStop] succeeds.
+func (c *Client) WaitUntilSafeToStop(ctx context.Context, names ...string) error {
+	return c.waitUntil(ctx, func() (string, error) {
+		check, err := c.CheckSafeToStop(ctx, names...)
+		return strings.Join(check.Reasons, "; "), err
+	})
 }
 
 // TransferLeadership makes the named node, or any healthy follower if name is empty, the leader of

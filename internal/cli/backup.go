@@ -9,10 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hollowbrook/hollowbrook/client"
-	"github.com/hollowbrook/hollowbrook/internal/admin"
 	"github.com/hollowbrook/hollowbrook/internal/backup"
-	"github.com/hollowbrook/hollowbrook/internal/security"
-	"github.com/hollowbrook/hollowbrook/internal/transport"
 )
 
 const defaultBackupMiBPerSecond = 64
@@ -67,12 +64,11 @@ func completeCopyCommand(
 		if err != nil {
 			return err
 		}
-		credentials, err := security.Load(target.credentialsFile)
+		adminClient, err := target.newAdminClient(command)
 		if err != nil {
 			return err
 		}
-		cluster := &backup.Cluster{Limiter: backup.NewLimiter(*mibPerSecond), Progress: func(line string) { printProgress(command, "%s", line) }}
-		cluster.Admin = admin.New(admin.Config{Endpoints: target.endpoints, Network: credentials.NewNetwork(transport.RoleAdmin), Progress: cluster.Progress})
+		cluster := &backup.Cluster{Admin: adminClient, Limiter: backup.NewLimiter(*mibPerSecond), Progress: func(line string) { printProgress(command, "%s", line) }}
 		defer cluster.Admin.Close()
 		cluster.Data, err = client.New(client.Config{Endpoints: target.endpoints, CredentialsFile: target.credentialsFile, Timeout: backup.OperationTimeout})
 		if err != nil {

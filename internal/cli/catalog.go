@@ -1,6 +1,10 @@
 package cli
 
 import (
+	"context"
+	"errors"
+	"net/http"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
@@ -24,19 +28,26 @@ func newCatalogCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		ctx, stop := context.WithCancelCause(command.Context())
+		defer stop(nil)
 		running, err := controller.Start(controller.Config{
 			Platform: platform.New(), Network: network, FS: vfs.Default, Directory: flags.directory, Name: flags.name,
 			ListenAddress: flags.listenAddress, AdvertiseAddress: flags.advertiseAddress, Host: flags.host, Zone: flags.zone,
 			Endpoints: prepared.endpointList, Version: version.Number, Logger: prepared.logger, Registerer: prepared.registry,
+			OnFailure: stop,
 		})
 		if err != nil {
 			return explainStartError(err)
 		}
-		if flags.httpAddress == "" {
-			return prepared.serveUntilDone(command.Context(), running, nil)
+		var page http.Handler
+		if flags.httpAddress != "" {
+			page = dashboard.Start(ctx, admin.New(admin.Config{Endpoints: prepared.endpointList, Network: prepared.credentials.NewNetwork(transport.RoleRead)}))
 		}
-		source := admin.New(admin.Config{Endpoints: prepared.endpointList, Network: prepared.credentials.NewNetwork(transport.RoleRead)})
-		return prepared.serveUntilDone(command.Context(), running, dashboard.Start(command.Context(), source))
+		err = prepared.serveUntilDone(ctx, running, page)
+		if command.Context().Err() == nil {
+			return errors.Join(context.Cause(ctx), err) // The replica has failed.
+		}
+		return err
 	}
 	return command
 }

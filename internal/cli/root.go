@@ -63,7 +63,7 @@ func newRootCommand() *cobra.Command {
 
 	addCommandGroup(root, "Data", newDataCommands()...)
 
-	addCommandGroup(root, "Routes and scheduling")
+	addCommandGroup(root, "Routes and scheduling", newRouteCommands()...)
 
 	addCommandGroup(root, "Workloads",
 		newWorkloadCommand(),
@@ -73,11 +73,13 @@ func newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Processes",
 		newGatewayCommand(),
 		newCatalogCommand(),
-		newNodeCommand(),
+		addNodeSubcommands(newNodeCommand()),
 	)
 
 	addCommandGroup(root, "Operations",
 		newCertCommand(),
+		newInitCommand(),
+		newGroupCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
 		newImportCommand(),

@@ -1,0 +1,135 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hollowbrook/hollowbrook/client"
+	"github.com/hollowbrook/hollowbrook/internal/admin"
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+)
+
+// maxSampleCount bounds the stored keys that prepare holds in memory.
+const maxSampleCount = 8192
+
+// setChangeAction makes command decode its arguments as keys, run change and print its result.
+func setChangeAction(command *cobra.Command, change func(context.Context, adminCall, [][]byte) (admin.Change, error)) *cobra.Command {
+	notation := addKeyFlags(command)
+	return setAdminAction(command, func(ctx context.Context, call adminCall) error {
+		keys, err := notation.parseArguments(call.arguments...)
+		if err != nil {
+			return err
+		}
+		if flag := command.Flags().Lookup("to-group"); flag != nil && flag.Changed && flag.Value.String() == "0" {
+			return errors.New("--to-group 0 does not exist: storage groups are numbered from 1")
+		}
+		result, err := change(ctx, call, keys)
+		switch {
+		case err != nil:
+			return err
+		case result.Version == 0:
+			return call.printLine(result, "The routes are already as requested")
+		}
+		return call.printLine(result, "Committed at catalog version %d; routes moved: %d", result.Version, result.HandoffCount)
+	})
+}
+
+func newSplitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "split KEY...", Short: "Cut routes at keys, and optionally move the pieces", Args: cobra.MinimumNArgs(1),
+		Long:    "Cut routes at each KEY. With --to-group, move the pieces that start there and wait for the handoffs.\n\nThe scheduler may merge quiet pieces again, unless they are pinned.",
+		Example: "  hollowbrook split event/42/ event/43/\n  hollowbrook split user/m --to-group 2 --pin-until 24h",
+	}
+	group := command.Flags().Uint32("to-group", 0, "the `group` that receives the pieces (default: they stay)")
+	pin := command.Flags().String("pin-until", "", "keep the pieces from merging until a `time` (RFC 3339) or for a duration")
+	return setChangeAction(command, func(ctx context.Context, call adminCall, keys [][]byte) (admin.Change, error) {
+		pinnedUntil, err := parseInstant("pin-until", *pin, 1)
+		if err != nil {
+			return admin.Change{}, err
+		}
+		cuts := make([]admin.Cut, len(keys))
+		for index, key := range keys {
+			cuts[index] = admin.Cut{Key: key, Group: keyspace.GroupID(*group), PinnedUntil: pinnedUntil}
+		}
+		return call.client.Split(ctx, cuts)
+	})
+}
+
+func newMoveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "move KEY", Short: "Move the route that holds a key to another group", Args: cobra.ExactArgs(1),
+		Example: "  hollowbrook move event/42/seat/1 --to-group 3",
+	}
+	group := command.Flags().Uint32("to-group", 0, "the `group` that receives the route (required)")
+	cobra.CheckErr(command.MarkFlagRequired("to-group"))
+	return setChangeAction(command, func(ctx context.Context, call adminCall, keys [][]byte) (admin.Change, error) {
+		return call.client.Move(ctx, keys[0], keyspace.GroupID(*group))
+	})
+}
+
+func newMergeCommand() *cobra.Command {
+	return setChangeAction(&cobra.Command{
+		Use: "merge KEY", Short: "Remove the cut at a key, first moving the smaller side if necessary", Args: cobra.ExactArgs(1),
+		Example: "  hollowbrook merge event/43/",
+	}, func(ctx context.Context, call adminCall, keys [][]byte) (admin.Change, error) {
+		return call.client.Merge(ctx, keys[0])
+	})
+}
+
+func newPrepareCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "prepare START END", Short: "Spread a key range over groups ahead of a sale, and pin it", Args: cobra.ExactArgs(2),
+		Long: "Spread the keys from START up to END over the least loaded groups, and keep the pieces from merging.\n\n" +
+			"Each piece gets an equal share of the stored keys. If the range is empty, the cuts divide START and END evenly, " +
+			"so give bounds that look like the future keys.",
+		Example: "  hollowbrook prepare event/42/seat/00000 event/42/seat/50000 --groups 6 --until 2030-06-01T20:00:00Z",
+	}
+	groupCount := command.Flags().Int("groups", 0, "the number of groups, and of pieces (required)")
+	until := command.Flags().String("until", "", "the end of the pin: a `time` (RFC 3339) or a duration such as 3h (required)")
+	cobra.CheckErr(errors.Join(command.MarkFlagRequired("groups"), command.MarkFlagRequired("until")))
+	return setChangeAction(command, func(ctx context.Context, call adminCall, keys [][]byte) (change admin.Change, err error) {
+		preparation := admin.Preparation{Span: keyspace.Span{Start: keys[0], End: keys[1]}, GroupCount: *groupCount}
+		if preparation.Until, err = parseInstant("until", *until, 1); err != nil {
+			return change, err
+		}
+		if !preparation.Until.After(time.Now()) {
+			return change, fmt.Errorf("--until %q is not in the future", *until)
+		}
+		if preparation.SampleKeys, err = sampleStoredKeys(ctx, call, preparation.Span); err != nil {
+			return change, fmt.Errorf("read the keys of %s: %w", preparation.Span, err)
+		}
+		return call.client.Prepare(ctx, preparation)
+	})
+}
+
+// sampleStoredKeys returns evenly spaced keys of span.
+func sampleStoredKeys(ctx context.Context, call adminCall, span keyspace.Span) (samples [][]byte, err error) {
+	reader, err := client.New(client.Config{Endpoints: call.target.endpoints, CredentialsFile: call.target.credentialsFile, Timeout: 10 * time.Second})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = reader.Close() }()
+	keyCount, stride := 0, 1
+	for entry, err := range reader.Scan(ctx, string(span.Start), string(span.End), client.KeysOnly()) {
+		if err != nil {
+			return nil, err
+		}
+		if keyCount%stride == 0 {
+			samples = append(samples, []byte(entry.Key))
+		}
+		if len(samples) == maxSampleCount {
+			for index := range maxSampleCount / 2 {
+				samples[index] = samples[2*index]
+			}
+			samples, stride = samples[:maxSampleCount/2], 2*stride
+		}
+		if keyCount++; keyCount%1_000_000 == 0 {
+			printProgress(call.command, "read %d keys to select the cuts", keyCount)
+		}
+	}
+	return samples, nil
+}

@@ -1,0 +1,220 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hollowbrook/hollowbrook/internal/admin"
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+)
+
+func newInitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "init", Short: "Create a cluster from running, empty catalog nodes", Args: cobra.NoArgs,
+		Long:    "Create a cluster, once. The nodes in --endpoints, 3 or 5, become the catalog. Then create storage groups with \"hollowbrook group add\".",
+		Example: "  hollowbrook init --endpoints catalog-1:7000,catalog-2:7000,catalog-3:7000 --credentials admin.pem",
+	}
+	var options admin.InitOptions
+	command.Flags().BoolVar(&options.SchedulerPaused, "no-auto-split", false, "start with the scheduler paused")
+	command.Flags().BoolVar(&options.AllowSharedHosts, "allow-shared-hosts", false, "let a group's replicas share a host or zone; for development only")
+	command.Flags().DurationVar(&options.ReplacementDelay, "replace-after", admin.DefaultReplacementDelay, "how long a replica stays down before a spare replaces it; 0 is never")
+	return setAdminAction(command, func(ctx context.Context, call adminCall) error {
+		if options.ReplacementDelay == 0 {
+			options.ReplacementDelay = -1
+		}
+		if err := call.client.Init(ctx, options); err != nil {
+			return err
+		}
+		status, err := call.client.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		return call.printLine(map[string]string{"cluster_id": status.ClusterID},
+			"Created cluster %s. Start the storage nodes, then run \"hollowbrook group add --count N\"", status.ClusterID)
+	})
+}
+
+func newGroupCommand() *cobra.Command {
+	return newParentCommand("group", "Add or drain storage groups, or move a leader", newGroupAddCommand(), newGroupDrainCommand(), newGroupLeaderCommand())
+}
+
+func newGroupAddCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "add [NODE NODE NODE]", Short: "Create storage groups from spare nodes",
+		Long:    "Create a storage group from three named spares, or from spares on different hosts and zones that the catalog selects.",
+		Example: "  hollowbrook group add --count 4\n  hollowbrook group add store-a7 store-b7 store-c7",
+	}
+	count := command.Flags().Int("count", 1, "the number of groups")
+	return setAdminAction(command, func(ctx context.Context, call adminCall) (err error) {
+		var ids []keyspace.GroupID
+		switch {
+		case len(call.arguments) == 0:
+			ids, err = call.client.AddGroups(ctx, *count)
+		case *count != 1:
+			err = errors.New("pass either node names or --count")
+		default:
+			ids, err = call.client.AddGroupsOf(ctx, [][]string{call.arguments})
+		}
+		if err != nil {
+			return err
+		}
+		return call.printLine(map[string]any{"groups": ids}, "Created groups: %s", strings.Trim(fmt.Sprint(ids), "[]"))
+	})
+}
+
+func newGroupDrainCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "drain GROUP", Short: "Move a group's routes away, and turn its nodes into spares", Args: cobra.ExactArgs(1),
+		Long:    "Move a group's routes to the other groups, remove it, and erase its nodes, which become spares.\n\nThe drain continues if this command is interrupted.",
+		Example: "  hollowbrook group drain 7\n  hollowbrook group drain 7 --cancel",
+	}
+	cancel := command.Flags().Bool("cancel", false, "return a draining group to service")
+	return setAdminAction(command, func(ctx context.Context, call adminCall) error {
+		id, err := parseGroup(call.arguments[0])
+		if err != nil {
+			return err
+		}
+		change, state := call.client.DrainGroup, "removed"
+		if *cancel {
+			change, state = call.client.CancelDrain, admin.GroupActive
+		}
+		if err := change(ctx, id); err != nil {
+			return err
+		}
+		return call.printLine(map[string]any{"group": id, "state": state}, "Group %d is %s", id, state)
+	})
+}
+
+func newGroupLeaderCommand() *cobra.Command {
+	return setAdminAction(&cobra.Command{
+		Use: "transfer-leader GROUP|catalog [NODE]", Short: "Hand a group's leadership to another replica", Args: cobra.RangeArgs(1, 2),
+		Example: "  hollowbrook group transfer-leader 3 store-b3\n  hollowbrook group transfer-leader catalog",
+	}, func(ctx context.Context, call adminCall) error {
+		id, err := parseGroup(call.arguments[0])
+		if err != nil {
+			return err
+		}
+		name, err := call.client.TransferLeadership(ctx, id, strings.Join(call.arguments[1:], ""))
+		if err != nil {
+			return err
+		}
+		return call.printLine(map[string]any{"group": id, "leader": name}, "%s leads group %s", name, formatGroup(id))
+	})
+}
+
+// addNodeSubcommands adds the commands that manage nodes to the command that runs one.
+func addNodeSubcommands(node *cobra.Command) *cobra.Command {
+	node.AddCommand(newNodeReplaceCommand(), newAutoReplaceCommand(), newNodeRemoveCommand(), newSafeToStopCommand(), newForceRecoverCommand())
+	return node
+}
+
+func newNodeReplaceCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "replace NODE", Short: "Replace a storage or catalog node with a spare", Args: cobra.ExactArgs(1),
+		Long: "Replace a node, running or not, with a spare. The spare copies the group's data as a learner, then takes the node's vote. " +
+			"The old node erases its data and becomes a spare.\n\nThe replacement continues if this command is interrupted.",
+		Example: "  hollowbrook node replace store-b3\n  hollowbrook node replace catalog-2 --with catalog-4",
+	}
+	spare := command.Flags().String("with", "", "the `name` of the spare (default: the catalog selects one by host and zone)")
+	return setAdminAction(command, func(ctx context.Context, call adminCall) error {
+		if err := call.client.ReplaceNode(ctx, call.arguments[0], *spare); err != nil {
+			return err
+		}
+		return call.printLine(map[string]string{"replaced": call.arguments[0]}, "%s has left its group and can be stopped", call.arguments[0])
+	})
+}
+
+func newAutoReplaceCommand() *cobra.Command {
+	return setAdminAction(&cobra.Command{
+		Use: "replace-after DURATION", Short: "Set how long a replica stays down before a spare replaces it; 0 is never", Args: cobra.ExactArgs(1),
+		Example: "  hollowbrook node replace-after 30m",
+	}, func(ctx context.Context, call adminCall) error {
+		delay, err := time.ParseDuration(call.arguments[0])
+		if err == nil {
+			err = call.client.SetReplacementDelay(ctx, delay)
+		}
+		if err != nil {
+			return err
+		}
+		return call.printLine(map[string]float64{"replacement_delay_seconds": delay.Seconds()}, "Automatic replacement: %s", formatReplacementDelay(delay))
+	})
+}
+
+func formatReplacementDelay(delay time.Duration) string {
+	if delay == 0 {
+		return "off"
+	}
+	return "after " + delay.String()
+}
+
+func newNodeRemoveCommand() *cobra.Command {
+	return setAdminAction(&cobra.Command{
+		Use: "remove NODE", Short: "Delete the record of a spare that has been stopped for good", Args: cobra.ExactArgs(1),
+		Example: "  hollowbrook node remove store-b3",
+	}, func(ctx context.Context, call adminCall) error {
+		if err := call.client.RemoveNode(ctx, call.arguments[0]); err != nil {
+			return err
+		}
+		return call.printLine(map[string]string{"removed": call.arguments[0]}, "Removed %s", call.arguments[0])
+	})
+}
+
+func newSafeToStopCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "safe-to-stop NODE...", Short: "Succeed only if every group keeps serving without these nodes", Args: cobra.MinimumNArgs(1),
+		Example: "  hollowbrook node safe-to-stop store-a1 store-a2 --wait && systemctl restart 'hollowbrook@*'",
+	}
+	wait := command.Flags().Bool("wait", false, "wait until it is safe")
+	return setAdminAction(command, func(ctx context.Context, call adminCall) (err error) {
+		check := admin.StopCheck{Safe: true, Reasons: []string{}}
+		if *wait {
+			err = call.client.WaitUntilSafeToStop(ctx, call.arguments...)
+		} else {
+			check, err = call.client.CheckSafeToStop(ctx, call.arguments...)
+		}
+		if err == nil && (check.Safe || isJSON(command)) {
+			err = call.printLine(check, "Safe to stop")
+		}
+		if err == nil && !check.Safe {
+			err = fmt.Errorf("not safe to stop: %s", strings.Join(check.Reasons, "; "))
+		}
+		return err
+	})
+}
+
+func newForceRecoverCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "force-recover GROUP|catalog", Short: "Restart a group without the replicas that it waits for; may lose writes", Args: cobra.ExactArgs(1),
+		Long: "Restart a group that has no leader from its newest reachable log, and remove the replicas that do not answer.\n\n" +
+			"Writes that only the missing replicas hold are lost, even acknowledged ones. First try to start those replicas, " +
+			"and make sure that they are stopped, not just unreachable. Without --accept-data-loss nothing is changed.",
+		Example: "  hollowbrook node force-recover 3\n  hollowbrook node force-recover 3 --accept-data-loss",
+	}
+	apply := command.Flags().Bool("accept-data-loss", false, "recover the group, instead of only reporting what would be lost")
+	return setAdminAction(command, func(ctx context.Context, call adminCall) error {
+		id, err := parseGroup(call.arguments[0])
+		if err != nil {
+			return err
+		}
+		recovery, err := call.client.ForceRecover(ctx, id, *apply)
+		if err != nil {
+			return err
+		}
+		err = printResult(command, recovery, func(output io.Writer) {
+			fmt.Fprintf(output, "log\tof %s, up to index %d of term %d\n", recovery.Source, recovery.LastIndex, recovery.LastTerm)
+			printRow(output, "kept", strings.Join(recovery.Kept, ", "))
+			printRow(output, "removed", strings.Join(recovery.Removed, ", "))
+			printRow(output, "warning", recovery.Warning)
+		})
+		if err == nil && !*apply {
+			err = errors.New("nothing was changed; repeat the command with --accept-data-loss to recover the group")
+		}
+		return err
+	})
+}

@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/hollowbrook/hollowbrook/internal/admin"
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+)
+
+func newStatusCommand() *cobra.Command {
+	return setAdminAction(&cobra.Command{
+		Use: "status", Short: "Show the groups, their leaders and load, and every node", Args: cobra.NoArgs,
+		Example: "  hollowbrook status --dir /tmp/cluster\n  hollowbrook status --json | jq '.groups[] | select(.leader == \"\")'",
+	}, func(ctx context.Context, call adminCall) error {
+		status, err := call.client.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		return printResult(call.command, status, func(output io.Writer) {
+			printStatusSummary(output, status)
+			printGroups(output, status.Groups)
+			printNodes(output, status)
+		})
+	})
+}
+
+func printStatusSummary(output io.Writer, status admin.Status) {
+	scheduler, replacement := "running", formatReplacementDelay(time.Duration(status.ReplacementDelaySeconds*float64(time.Second)))
+	if status.SchedulerPaused {
+		scheduler = "paused"
+	}
+	fmt.Fprintf(output, "cluster\t%s\ncatalog\tleader %s, term %d, version %d\n", status.ClusterID, status.Catalog.Leader, status.Catalog.Term, status.Catalog.Version)
+	fmt.Fprintf(output, "routes\t%d (%d moving, %s moved so far)\n", status.RouteCount, status.PendingHandoffs, humanize.IBytes(status.BytesMoved))
+	fmt.Fprintf(output, "scheduler\t%s\nreplacement\t%s\n\n", scheduler, replacement)
+}
+
+func printGroups(output io.Writer, groups []admin.GroupStatus) {
+	printRow(output, "GROUP", "STATE", "LEADER", "TERM", "VOTERS", "ROUTES", "LOAD", "UTILIZATION")
+	for _, group := range groups {
+		voters := slices.DeleteFunc(slices.Clone(group.Replicas), func(replica admin.ReplicaStatus) bool { return replica.State != admin.ReplicaVoter })
+		load, utilization := "", ""
+		if group.Capacity > 0 {
+			load, utilization = formatLoad(group.Load), formatPercent(group.Utilization)
+		}
+		printRow(output, group.ID, group.State, group.Leader, group.Term, fmt.Sprintf("%d/%d", len(voters), len(group.Replicas)), group.RouteCount, load, utilization)
+	}
+	fmt.Fprintln(output)
+}
+
+func formatLoad(load float64) string { return humanize.Comma(int64(load)) + "/s" }
+
+func printNodes(output io.Writer, status admin.Status) {
+	printNode := func(node admin.Node, group, state, lag any) {
+		disk := ""
+		if node.DiskTotalBytes > 0 {
+			disk = fmt.Sprintf("%s (%s)", humanize.IBytes(node.DiskFreeBytes), formatPercent(float64(node.DiskFreeBytes)/float64(node.DiskTotalBytes)))
+		}
+		printRow(output, node.Name, group, state, node.Address, node.Host, node.Zone, lag, disk, node.BuildVersion)
+	}
+	printRow(output, "NODE", "GROUP", "STATE", "ADDRESS", "HOST", "ZONE", "LAG", "DISK FREE", "VERSION")
+	for _, group := range status.ListAllGroups() {
+		for _, replica := range group.Replicas {
+			state := string(replica.State)
+			if replica.Departing {
+				state += ", departing"
+			}
+			printNode(replica.Node, formatGroup(group.ID), state, replica.LagEntries)
+		}
+	}
+	for _, spare := range status.Spares {
+		state := "spare"
+		if spare.Catalog {
+			state = "catalog spare"
+		}
+		if !spare.Up {
+			state += ", down"
+		}
+		printNode(spare.Node, "", state, "")
+	}
+}
+
+func formatGroup(id keyspace.GroupID) string {
+	if id == keyspace.CatalogGroup {
+		return "catalog"
+	}
+	return fmt.Sprint(id)
+}
