@@ -113,6 +113,7 @@ func (n *Node) applyAssignment(assignment *pb.NodeAssignment) error {
 		n.restartReplica()
 	} else if r := n.replica.Load(); r != nil {
 		r.reporter.catalog.SetAddresses(n.getCatalogAddresses())
+		r.log.UpdateAddresses(stored.Members)
 	}
 	return nil
 }
