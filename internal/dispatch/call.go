@@ -27,10 +27,8 @@ type callState struct {
 	// size estimates the call's memory in bytes.
 	size            int
 	unansweredCount int
-	deadline        time.Duration
-	// sendDeadline is the last time at which an overloaded group can be expected to answer in time.
-	sendDeadline time.Duration
-	sendTime     time.Duration
+	// sendTime is the start of the current attempt.
+	startTime, sendTime, deadline time.Duration
 
 	// session is nil unless the call has sequences: sequence, sequence+1, and so on.
 	session  *session
@@ -78,6 +76,11 @@ func (c *call) setOperations(operations []wire.Operation, payloadSize int) {
 func (c *call) copyBytes(value []byte) []byte {
 	c.payload = append(c.payload, value...)
 	return c.payload[len(c.payload)-len(value):]
+}
+
+// isNearDeadline reports whether c has at most margin, and at most a quarter of its timeout, left.
+func (c *call) isNearDeadline(now, margin time.Duration) bool {
+	return c.deadline-now <= min(margin, (c.deadline-c.startTime)/4)
 }
 
 func (c *call) hasWrite() bool {

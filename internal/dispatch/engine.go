@@ -204,7 +204,7 @@ func (e *Engine) admitCall(c *call) {
 		e.failCall(c, ErrTimeout)
 		return
 	}
-	c.sendDeadline = c.deadline - min((c.deadline-e.now)/4, maxSendMargin)
+	c.startTime = e.now
 	e.routeCall(c)
 	for e.pendingBytes > e.maxPendingBytes {
 		victim := e.selectEviction()

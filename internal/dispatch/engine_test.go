@@ -173,25 +173,34 @@ func TestLookupRateIsBounded(t *testing.T) {
 	require.LessOrEqual(t, c.Counters().Lookups, uint64(lookupBurst+2+f.world.Now()/lookupInterval))
 }
 
+const capacityPerMillisecond = 10
+
+// limitCapacity makes group 1 shed the operations on key that exceed a token bucket. The result adds
+// the tokens of one millisecond.
+func (f *fakeCluster) limitCapacity(key string) (refillTokens func()) {
+	tokenCount := 0
+	f.refuse = func(group keyspace.GroupID, operation *wire.Operation) wire.Status {
+		if group == 1 && string(operation.Key) == key {
+			if tokenCount == 0 {
+				return wire.StatusOverloaded
+			}
+			tokenCount--
+		}
+		return 0
+	}
+	return func() { tokenCount = min(tokenCount+capacityPerMillisecond, 25*capacityPerMillisecond) }
+}
+
 func TestOverloadedRoute(t *testing.T) {
-	const capacityPerMillisecond, durationMilliseconds = 10, 2000
+	const durationMilliseconds = 2000
 	for name, maxPendingBytes := range map[string]int{"default memory": 0, "little memory": 1 << 20} {
 		t.Run(name, func(t *testing.T) {
 			f := newFakeCluster(t, 1, newRoute("hot", "hou", 2, 1))
 			c := f.newClient(maxPendingBytes)
-			tokenCount := 0
-			f.refuse = func(group keyspace.GroupID, operation *wire.Operation) wire.Status {
-				if group == 1 && string(operation.Key) == "hot" {
-					if tokenCount == 0 {
-						return wire.StatusOverloaded
-					}
-					tokenCount--
-				}
-				return 0
-			}
+			refillTokens := f.limitCapacity("hot")
 			var neighbours []*outcome
 			for range durationMilliseconds {
-				tokenCount = min(tokenCount+capacityPerMillisecond, 25*capacityPerMillisecond)
+				refillTokens()
 				for range 5 * capacityPerMillisecond {
 					c.submitIncrement("hot")
 				}
@@ -215,6 +224,31 @@ func TestOverloadedRoute(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLatencyRecoversAsSoonAsAnOverloadEnds(t *testing.T) {
+	f := newFakeCluster(t, 1)
+	c := f.newConnectedClient()
+	refillTokens := f.limitCapacity("hot")
+	for millisecond := range 2000 {
+		refillTokens()
+		operationCount := 5 * capacityPerMillisecond
+		if millisecond >= 1500 {
+			operationCount = capacityPerMillisecond * 7 / 10
+		}
+		for range operationCount {
+			c.submitIncrement("hot")
+		}
+		f.world.RunFor(time.Millisecond)
+	}
+	slowCount := 0
+	const sampleCount = 2000
+	for _, o := range c.outcomes[len(c.outcomes)-sampleCount-200:][:sampleCount] {
+		if !o.isDone || o.err != nil || o.latency > 50*time.Millisecond {
+			slowCount++
+		}
+	}
+	require.Less(t, slowCount, sampleCount/10)
 }
 
 func TestCloseFailsPendingOperations(t *testing.T) {

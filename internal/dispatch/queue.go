@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
@@ -16,9 +17,11 @@ const (
 	fastGrowthDelay = 50 * time.Millisecond
 	// overloadMemory is how long a route counts as overloaded after it was shed.
 	overloadMemory = 500 * time.Millisecond
-	// maxSendMargin is the remaining time below which a call on an overloaded route is not sent.
-	// Without it, a full backlog sends only calls that are about to time out.
-	maxSendMargin = 100 * time.Millisecond
+	// A call with less time left than these margins is not sent: it would only add load and turn a
+	// certain outcome into an unknown one.
+	sendMargin           = 10 * time.Millisecond
+	overloadedSendMargin = 100 * time.Millisecond
+
 	minRetryDelay = 2 * time.Millisecond
 	maxRetryDelay = 40 * time.Millisecond
 )
@@ -64,12 +67,20 @@ func (q *routeQueue) push(c *call) {
 
 func (q *routeQueue) getBacklog() int { return q.counted.count + q.uncounted.count }
 
-// getOldest returns the next call to send, or nil.
-func (q *routeQueue) getOldest() *call {
-	if q.counted.first != nil {
-		return q.counted.first
+// selectNext returns the next call to send, or nil. The order is FIFO until an overload has used half
+// of the oldest call's timeout. From then on some calls fail in any order, and LIFO keeps the others
+// fast, also as soon as the overload ends.
+func (q *routeQueue) selectNext(now time.Duration) *call {
+	oldest := q.getOldest()
+	if oldest == nil || !q.isOverloaded(now) || now-oldest.startTime < oldest.deadline-now {
+		return oldest
 	}
-	return q.uncounted.first
+	return cmp.Or(q.uncounted.last, q.counted.last)
+}
+
+// getOldest returns the call at the front of the backlog, or nil.
+func (q *routeQueue) getOldest() *call {
+	return cmp.Or(q.counted.first, q.uncounted.first)
 }
 
 func (q *routeQueue) wasShedWithin(now, interval time.Duration) bool {

@@ -91,13 +91,13 @@ func (e *Engine) shouldLinger(g *group) bool {
 // sendQuantum sends up to roundRobinQuantum calls of q, and reports whether it could send more.
 func (e *Engine) sendQuantum(q *routeQueue) bool {
 	for range roundRobinQuantum {
-		c := q.getOldest()
+		c := q.selectNext(e.now)
 		switch {
 		case !q.hasCapacity(e.now) || c == nil || q.group.inFlightBytes >= maxGroupInFlightBytes:
 			return false
-		case c.sendDeadline <= e.now && q.isOverloaded(e.now):
+		case q.isOverloaded(e.now) && c.isNearDeadline(e.now, overloadedSendMargin):
 			e.failCall(c, ErrOverloaded)
-		case c.deadline <= e.now:
+		case c.isNearDeadline(e.now, sendMargin):
 			e.failCall(c, ErrTimeout)
 		default:
 			e.sendCall(c)

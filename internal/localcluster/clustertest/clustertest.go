@@ -4,6 +4,7 @@ package clustertest
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -23,13 +24,22 @@ const maxLoggedBytes = 3000
 // binary has the race detector if the test has.
 func BuildExecutable(t testing.TB) string {
 	t.Helper()
+	path, err := BuildExecutableIn(t.TempDir())
+	require.NoError(t, err)
+	return path
+}
+
+// BuildExecutableIn is [BuildExecutable] for TestMain. It writes the binary to directory.
+func BuildExecutableIn(directory string) (path string, err error) {
 	info, _ := debug.ReadBuildInfo()
 	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-	path := filepath.Join(t.TempDir(), "hollowbrook")
+	path = filepath.Join(directory, "hollowbrook")
 	output, err := exec.Command("go", "build", "-race="+strconv.FormatBool(race), "-ldflags=-w", "-o", path,
 		"github.com/hollowbrook/hollowbrook/cmd/hollowbrook").CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return path
+	if err != nil {
+		return "", fmt.Errorf("go build: %w: %s", err, output)
+	}
+	return path, nil
 }
 
 // Start starts a cluster on free ports, with one group unless options says otherwise. When the

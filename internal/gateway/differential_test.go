@@ -1,0 +1,146 @@
+package gateway
+
+import (
+	"flag"
+	"math/rand/v2"
+	"net"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var differentialSeeds = flag.Uint64("differential-seeds", 6, "number of command sequences that are compared with a real server")
+
+// startReferenceServer returns a connection to a new Valkey or Redis server.
+func startReferenceServer(t *testing.T) *rawClient {
+	directory := t.TempDir()
+	server := exec.CommandContext(t.Context(), findProgram(t, "valkey-server", "redis-server"), "--port", "0", "--unixsocket", "socket", "--save", "")
+	server.Dir = directory
+	require.NoError(t, server.Start())
+	t.Cleanup(func() { _ = server.Wait() })
+	var socket net.Conn
+	require.Eventually(t, func() bool {
+		socket, _ = net.Dial("unix", filepath.Join(directory, "socket"))
+		return socket != nil
+	}, testTimeout, 10*time.Millisecond)
+	return newRawClient(t, socket)
+}
+
+// commandTemplates are expanded word by word. A word that is a key of wordChoices is replaced by one
+// of its choices, which may be several words or none.
+var commandTemplates = []string{
+	"GET key", "STRLEN key", "TYPE key", "MGET key key key", "EXISTS key key", "DEL key key", "UNLINK key", "GETDEL key",
+	"SET key value", "SET key value setOption", "SET key value setOption setOption setOption", "SETNX key value", "GETSET key value",
+	"SETEX key duration value", "PSETEX key duration value", "GETEX key getOption getOption",
+	"INCR key", "DECR key", "INCRBY key value", "DECRBY key value",
+	"EXPIRE key duration", "PEXPIRE key duration", "EXPIRE key duration existence", "PERSIST key",
+	"SET key value PXAT time", "EXPIREAT key time existence", "PEXPIREAT key time existence",
+	"TTL key", "PTTL key", "EXPIRETIME key", "PEXPIRETIME key",
+	"GET", "SET key", "INCRBY key", "NOSUCH key value", "PING value", "ECHO value", "SELECT badNumber", "EXEC", "DISCARD", "SCAN 0 COUNT badNumber",
+}
+
+// Durations either expire a key at once or outlast the test, so that no reply depends on timing.
+var wordChoices = map[string][]string{
+	"key":       {"differential:0", "differential:1", "differential:2", "differential:3"},
+	"value":     {"0", "1", "-7", "text", "empty", "01", "+1", "-0", "1.5", "9223372036854775807", "-9223372036854775808", "9223372036854775808", "a\r\nb"},
+	"badNumber": {"-1", "x", "1.5", "9223372036854775808"},
+	"duration":  {"5000000", "7000000", "5000000", "0", "-5", "badNumber", "9223372036854775807", "9223372036854775", "-9223372036854775808"},
+	"time":      {"1", "0", "-5", "9000000000000", "9000000000499", "9000000000500", "9223372036854775807", "badNumber"},
+	"setOption": {"", "NX", "xx", "GET", "GET", "KEEPTTL", "expiry", "expiry", "bogus"},
+	"getOption": {"", "", "PERSIST", "EX 5000000", "px 7000000", "EXAT 9000000000000", "PXAT 1", "KEEPTTL"},
+	"expiry":    {"EX duration", "px duration", "EXAT time", "PXAT time"},
+	"existence": {"", "NX", "xx", "NX XX", "GT LT", "bogus"},
+	"order":     {"GT", "lt", "XX GT", "LT XX", "NX GT"},
+}
+
+func expandTemplate(random *rand.Rand, template string) (words []string) {
+	for word := range strings.SplitSeq(template, " ") {
+		if choices := wordChoices[word]; choices != nil {
+			words = append(words, expandTemplate(random, choices[random.IntN(len(choices))])...)
+		} else if word == "empty" {
+			words = append(words, "")
+		} else if word != "" {
+			words = append(words, word)
+		}
+	}
+	return words
+}
+
+func testDifferential(t *testing.T, address string) {
+	reference, gateway := startReferenceServer(t), dial(t, address)
+	templates := append(slices.Clone(commandTemplates), "PEXPIREAT key time order", "EXPIREAT key time order")
+	if strings.HasPrefix(reference.runCommand("DELIFEQ", "a", "b"), ":") {
+		templates = append(templates, "DELIFEQ key value", "SET key value IFEQ value setOption", "SET key value setOption IFEQ value")
+	}
+	for seed := range *differentialSeeds {
+		random := rand.New(rand.NewPCG(seed, 0))
+		for _, c := range []*rawClient{reference, gateway} {
+			c.runCommand("HELLO", strconv.Itoa(2+int(seed%2)))
+			c.runCommand(append([]string{"DEL"}, wordChoices["key"]...)...)
+		}
+		for range 100 {
+			pipeline := make([][]string, 1+random.IntN(40))
+			for index := range pipeline {
+				pipeline[index] = expandTemplate(random, templates[random.IntN(len(templates))])
+			}
+			reference.writeText(encodeCommands(pipeline...))
+			gateway.writeText(encodeCommands(pipeline...))
+			for index, command := range pipeline {
+				expected, actual := reference.readReply(), gateway.readReply()
+				if !isSameReply(command[0], expected, actual) {
+					require.Equal(t, expected, actual, "seed %d, after %q", seed, pipeline[:index+1])
+				}
+			}
+		}
+	}
+	compareScans(t, reference, gateway)
+}
+
+// isSameReply compares exactly, except for expiry times that depend on when a command ran.
+func isSameReply(name, expected, actual string) bool {
+	tolerance := map[string]int64{"TTL": 10, "EXPIRETIME": 10, "PTTL": 10_000, "PEXPIRETIME": 10_000}[name]
+	expectedNumber, _ := strconv.ParseInt(strings.Trim(expected, ":\r\n"), 10, 64)
+	actualNumber, _ := strconv.ParseInt(strings.Trim(actual, ":\r\n"), 10, 64)
+	isFixedTime := strings.HasSuffix(name, "TIME") && strings.HasPrefix(expected, ":9000000000")
+	if tolerance == 0 || expectedNumber <= 0 || actualNumber <= 0 || isFixedTime {
+		return expected == actual
+	}
+	return max(expectedNumber-actualNumber, actualNumber-expectedNumber) <= tolerance
+}
+
+// compareScans compares the keys that random glob patterns select.
+func compareScans(t *testing.T, reference, gateway *rawClient) {
+	random := rand.New(rand.NewPCG(0, 0))
+	generateText := func(alphabet string) string {
+		text := "glob:"
+		for range 1 + random.IntN(5) {
+			text += string(alphabet[random.IntN(len(alphabet))])
+		}
+		return text
+	}
+	for range 100 {
+		key := generateText(`abc-]^*\`)
+		require.Equal(t, reference.runCommand("SET", key, ""), gateway.runCommand("SET", key, ""))
+	}
+	listKeys := func(c *rawClient, pattern string) (keys []string) {
+		for cursor := "0"; ; {
+			lines := strings.Split(c.runCommand("SCAN", cursor, "MATCH", pattern, "COUNT", "60"), "\r\n")
+			for index := 5; index < len(lines); index += 2 {
+				keys = append(keys, lines[index])
+			}
+			if cursor = lines[2]; cursor == "0" {
+				return keys
+			}
+		}
+	}
+	for range 100 * *differentialSeeds {
+		pattern := generateText(`abc-[[]^**?\`)
+		require.ElementsMatch(t, listKeys(reference, pattern), listKeys(gateway, pattern), "pattern %q", pattern)
+	}
+}
