@@ -173,13 +173,15 @@ func (p *reporter) sendReport() {
 	if !p.isRequested || p.isSending || !p.isLeader() {
 		return
 	}
-	r := p.replica
-	report := &pb.GroupReport{Group: uint32(r.group), GroupTerm: p.fence.GroupTerm, LeaderReplicaId: r.id, Windows: p.windows}
+	r, status := p.replica, p.replica.log.Status()
+	report := &pb.GroupReport{
+		Group: uint32(r.group), GroupTerm: p.fence.GroupTerm, LeaderReplicaId: r.id, Windows: p.windows, RemovedReplicaIds: status.RemovedIDs,
+	}
 	r.handoff.FillReport(report)
-	for _, member := range r.log.Status().Members {
+	for _, member := range status.Members {
 		report.Replicas = append(report.Replicas, &pb.ReplicaReport{
 			ReplicaId: member.Member.GetReplicaId(), Learner: member.Member.GetLearner(),
-			Reachable: member.Reachable && !member.Stalled, Suspect: member.Suspect, LagEntries: member.Lag,
+			Reachable: member.Reachable, Stalled: member.Stalled, Suspect: member.Suspect, LagEntries: member.Lag,
 		})
 	}
 	p.windows, p.isRequested, p.isSending, p.lastReport = nil, false, true, p.platform.Monotonic()
@@ -202,6 +204,9 @@ func (p *reporter) applyDirective(directive *pb.GroupDirective) {
 	if term > p.fence.SchedulerTerm || term == p.fence.SchedulerTerm && nonce > p.fence.Nonce {
 		p.fence.SchedulerTerm, p.fence.Nonce = term, nonce
 		p.sampler.SetFence(p.fence, p.platform.Monotonic())
+		if address := directive.GetCatalogLeaderAddress(); address != "" {
+			p.catalog.Prefer(address)
+		}
 	}
 	if len(directive.GetMembers()) > 0 && directive.GetMembershipVersion() >= p.membershipVersion {
 		p.membershipVersion = directive.GetMembershipVersion()
