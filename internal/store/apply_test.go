@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/store/cache"
 	"github.com/hollowbrook/hollowbrook/internal/wire"
 )
 
@@ -95,6 +96,7 @@ func TestReadOfDueKeyWaitsForLogTime(t *testing.T) {
 }
 
 func TestLargeReadsAreReturnedInParts(t *testing.T) {
+	t.Parallel()
 	r := newTestReplica(t, 1, func(config *Config) { config.MemoryBudget = 64 << 20 })
 	r.putKeys(20, newPut("", strings.Repeat("v", 300<<10)))
 	var gets []wire.Operation
@@ -154,7 +156,7 @@ func TestColdConditionalWritesSeeTheDisk(t *testing.T) {
 	r.crash(0)
 	r.putKeys(1000, newIncrement("", 1))
 	require.GreaterOrEqual(t, r.applier.missCount, minPreloadMissCount)
-	records := r.scanAll(keyspace.Span{})
+	records := r.scanAll()
 	require.Len(t, records, 1000)
 	for _, record := range records {
 		require.Equal(t, "11", string(record.Value))
@@ -199,4 +201,24 @@ func TestHotOperationsDoNotAllocate(t *testing.T) {
 	})
 	require.LessOrEqual(t, allocations, 2.0, "per entry of 200 operations")
 	require.Equal(t, "10100", r.getValue("counter"))
+}
+
+func TestSlowDiskReadDoesNotCacheAnOverwrittenRecord(t *testing.T) {
+	r := newTestReplica(t, 1)
+	r.write(newPut("k", "old"))
+	r.writeCheckpoint()
+	r.crash(0)
+	slowReader := &reader{loader: loader{store: r.Store}, outcome: &Outcome{}}
+	_, err := slowReader.readCache(encodeOperations(newGet("k")))
+	require.NoError(t, err)
+	r.write(newPut("k", "new"))
+	for r.cache.EvictionCount() == 0 {
+		r.writeCheckpoint()
+		r.write(newPut("other", ""))
+	}
+	var loaded string
+	_, err = slowReader.loadMisses(func(_ []byte, record *cache.Record) { loaded = string(record.Value) })
+	require.NoError(t, err)
+	require.Equal(t, "old", loaded, "the read takes effect when it looks at the cache")
+	require.Equal(t, "new", r.getValue("k"))
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -241,4 +242,26 @@ func BenchmarkSnapshot(b *testing.B) {
 	require.NoError(b, err)
 	_, err = io.CopyBuffer(writer, snapshot, make([]byte, 256<<10))
 	require.NoError(b, errors.Join(err, snapshot.Close(), writer.Finish(), writer.Install()))
+}
+
+// BenchmarkWithoutCache is the rejected design: one Pebble batch per entry, through the memtable.
+// It does no decoding and no deduplication.
+func BenchmarkWithoutCache(b *testing.B) {
+	for _, keyCount := range []int{1, hotKeyCount, coldKeyCount} {
+		b.Run(fmt.Sprintf("keys=%d", keyCount), func(b *testing.B) {
+			options := newPebbleOptions(newBenchmarkReplica(b, 1).Store.config, DefaultMemoryBudget, func(error) {})
+			options.MemTableSize = 64 << 20
+			db, err := pebble.Open(b.TempDir(), options)
+			require.NoError(b, err)
+			var operation wire.Operation
+			for batch, index := db.NewBatch(), 1; index <= b.N && err == nil; index++ {
+				setKey(&operation, rand.IntN(keyCount))
+				if err = batch.Set(operation.Key, benchmarkValue, nil); err == nil && index%batchSize == 0 {
+					err = batch.Commit(pebble.NoSync)
+					batch.Reset()
+				}
+			}
+			require.NoError(b, errors.Join(err, db.Close()))
+		})
+	}
 }

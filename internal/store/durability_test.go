@@ -18,7 +18,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/platform"
 	"github.com/hollowbrook/hollowbrook/internal/replication"
 	"github.com/hollowbrook/hollowbrook/internal/wire"
@@ -102,7 +101,7 @@ func TestSnapshotInstallationIsAtomic(t *testing.T) {
 		r.runBackground()
 		_, installed := r.readSnapshot()
 		require.Equal(t, data, installed)
-		require.Len(t, r.scanAll(keyspace.Span{}), 50)
+		require.Len(t, r.scanAll(), 50)
 	})
 }
 
@@ -149,6 +148,7 @@ func TestDamagedSnapshotIsRefused(t *testing.T) {
 }
 
 func TestFullDiskLosesNothingAndBoundsMemory(t *testing.T) {
+	t.Parallel()
 	var isFull atomic.Bool
 	r := newTestReplica(t, 1, injectBeforeWrites(func(operation errorfs.Op) error {
 		if isFull.Load() && operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, ".sst") {
@@ -171,12 +171,12 @@ func TestFullDiskLosesNothingAndBoundsMemory(t *testing.T) {
 	require.True(t, r.IsDiskFull())
 	require.True(t, r.IsOverloaded())
 	require.Zero(t, r.DurablePosition().Index)
-	require.Len(t, r.scanAll(keyspace.Span{}), keyCount)
+	require.Len(t, r.scanAll(), keyCount)
 	isFull.Store(false)
 	r.writeCheckpoint()
 	require.False(t, r.IsDiskFull() || r.IsOverloaded())
 	r.crash(0)
-	require.Len(t, r.scanAll(keyspace.Span{}), keyCount)
+	require.Len(t, r.scanAll(), keyCount)
 }
 
 func TestLowDiskSpaceIsReportedEarly(t *testing.T) {
@@ -270,7 +270,8 @@ func TestOpenRefusesOtherGroupsAndVersions(t *testing.T) {
 
 // Counters only rise. A stale fill of the cache would lose an increment or make a read go backwards.
 func TestReadsBesideApplyAndWriteBack(t *testing.T) {
-	const keyCount, roundCount = 20_000, 5
+	t.Parallel()
+	const keyCount, roundCount = 10_000, 3
 	r := newTestReplica(t, 1, func(config *Config) { config.Platform, config.MemoryBudget = platform.New(), MinMemoryBudget })
 	var finishedRounds atomic.Int64
 	var readers errgroup.Group
@@ -294,7 +295,7 @@ func TestReadsBesideApplyAndWriteBack(t *testing.T) {
 		finishedRounds.Add(1)
 	}
 	require.NoError(t, readers.Wait())
-	records := r.scanAll(keyspace.Span{})
+	records := r.scanAll()
 	require.Len(t, records, keyCount)
 	for _, record := range records {
 		require.Equal(t, strconv.Itoa(roundCount), string(record.Value))

@@ -56,7 +56,7 @@ func FuzzSnapshot(f *testing.F) {
 		r := newTestReplica(t, 1)
 		if writer, err := r.stageSnapshot(position, data, 50); err == nil {
 			require.NoError(t, writer.Install())
-			require.Len(t, r.scanAll(keyspace.Span{}), 50)
+			require.Len(t, r.scanAll(), 50)
 		}
 	})
 }

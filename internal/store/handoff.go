@@ -175,11 +175,10 @@ func (s *Store) exportRecords(generation keyspace.Generation, interval, storageS
 	if err != nil {
 		return nil, nil, err
 	}
-	buffer := append(view.buffer[:0], exportVersion)
+	view.buffer = append(view.buffer[:0], exportVersion)
 	resumeKey, err = view.visitRecords(func(key []byte, record *cache.Record) bool {
-		buffer = (&wire.Record{Key: key, Value: record.Value, Revision: record.Revision, ExpiresAt: record.ExpiresAt}).Append(buffer)
+		view.buffer = (&wire.Record{Key: key, Value: record.Value, Revision: record.Revision, ExpiresAt: record.ExpiresAt}).Append(view.buffer)
 		return true
 	})
-	view.buffer = buffer
-	return bytes.Clone(buffer), resumeKey, s.checkCorruption(err)
+	return bytes.Clone(view.buffer), resumeKey, s.checkCorruption(err)
 }

@@ -113,6 +113,7 @@ func TestIdempotencyRecordsOfOneKeyMoveInBoundedChunks(t *testing.T) {
 
 // A deletion that spans several sstables of one checkpoint must not remove that checkpoint's keys.
 func TestSpanReturnsBeforeItsDeletionIsWritten(t *testing.T) {
+	t.Parallel()
 	large := func(config *Config) { config.MemoryBudget = 128 << 20 }
 	a, b := newTestReplica(t, 1, large), newTestReplica(t, 2, large)
 	a.putKeys(100, newPut("", string(make([]byte, 200<<10))))

@@ -235,7 +235,8 @@ func decodePage(t testingT, result wire.Result) (records []wire.Record, resumeKe
 	return records, page.ResumeKey
 }
 
-func (r *testReplica) scanAll(span keyspace.Span) (all []wire.Record) {
+func (r *testReplica) scanAll() (all []wire.Record) {
+	var span keyspace.Span
 	for {
 		records, resumeKey := decodePage(r.t, r.read(newScan(span, wire.MaxScanLimit)))
 		if all = append(all, records...); len(resumeKey) == 0 {

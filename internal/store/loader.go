@@ -95,7 +95,11 @@ func (l *loader) fillCache() {
 	if s.cache != l.cache || s.cache.EvictionCount() != l.evictionCount {
 		return
 	}
-	for index := 0; index < len(l.fills.records) && s.cache.ActiveSize() < s.segmentLimit; index++ {
+	limit := s.segmentLimit
+	if s.checkpoint != nil {
+		limit /= 2 // The segment cannot be replaced yet, and a full one makes the node shed writes.
+	}
+	for index := 0; index < len(l.fills.records) && s.cache.ActiveSize() < limit; index++ {
 		fill := &l.fills.records[index]
 		key := cache.NewKey(fill.key)
 		switch s.cache.Get(key, &l.record) {

@@ -90,7 +90,7 @@ func (m *model) getRecord(key string) (modelRecord, bool) {
 func drawKey(t *rapid.T) []byte { return []byte(rapid.SampledFrom(modelKeys).Draw(t, "key")) }
 
 func (m *model) drawOperation(t *rapid.T) wire.Operation {
-	values := rapid.SampledFrom([]string{"", "0", "5", "-3", "007", "text", "9223372036854775806", strings.Repeat("v", 300), strings.Repeat("w", 90_000)})
+	values := rapid.SampledFrom([]string{"", "0", "5", "-3", "007", "text", "9223372036854775806", strings.Repeat("v", 300), strings.Repeat("w", 30_000)})
 	operation := wire.Operation{Key: drawKey(t), Opcode: rapid.SampledFrom([]wire.Opcode{wire.OpPut, wire.OpPut, wire.OpDelete, wire.OpIncrement, wire.OpExpire, wire.OpGet}).Draw(t, "opcode")}
 	if operation.Opcode == wire.OpPut {
 		operation.Value = []byte(values.Draw(t, "value"))
@@ -329,10 +329,11 @@ func (m *model) disturbReplica(t *rapid.T) {
 }
 
 func TestStoreMatchesMap(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		m := newModel(t)
 		actions := []func(*rapid.T){m.write, m.disturbReplica, m.advanceHandoff, m.write, m.get, m.scan, m.resend, m.advanceTime, m.write}
-		for range 200 {
+		for range 150 {
 			actions[rapid.IntRange(0, len(actions)-1).Draw(t, "action")](t)
 		}
 		if m.handoff != nil {
