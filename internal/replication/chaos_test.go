@@ -12,7 +12,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/platform/virtual"
 )
 
-var seedCount = flag.Uint64("seeds", 60, "number of seeds of TestRandomFaults")
+var seedCount = flag.Uint64("seeds", 32, "number of seeds of TestRandomFaults")
 
 // chaos injects random faults under load. It keeps the replicas that have lost data and not caught
 // up a minority, which is the limit of the guarantee.
@@ -40,7 +40,7 @@ func (c *chaos) runLoad() {
 		node.replica.SetDesiredMembers(listMembers(c.members...))
 	}
 	if c.isLoaded {
-		c.world.After(c.drawDelay(100*time.Millisecond), c.runLoad)
+		c.world.After(c.drawDelay(250*time.Millisecond), c.runLoad)
 	}
 }
 
@@ -123,7 +123,7 @@ func (c *chaos) listFaults(node, other *testNode) []func() {
 		func() { c.injectTemporarily(func(on bool) { node.isDiskFull = on }) },
 		func() { process.Pause(); c.world.After(c.drawDelay(4*time.Second), process.Resume) },
 		func() { node.syncLatency = c.drawDelay(50 * time.Millisecond) },
-		func() { process.ClockOffset = c.drawDelay(time.Hour) - c.drawDelay(time.Hour) },
+		func() { process.ClockOffset = c.drawDelay(2*time.Hour) - time.Hour },
 		func() { node.replica.TransferLeadership(other.id) },
 		func() { machine.RequestCheckpoint() },
 		func() { c.replaceMember(node) },

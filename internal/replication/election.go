@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// silenceTicks is when a follower gives up on a silent leader: after 500 to 600 ms.
+	// silenceTicks is when a follower gives up on a silent leader: after 500 to 600 ms. A leader
+	// gives up on a silent quorum one tick later.
 	silenceTicks = 6
 	// rankDelay separates the first campaigns of the voters.
 	rankDelay = 15 * time.Millisecond
