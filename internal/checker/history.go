@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	searchTimeout     = 30 * time.Second
-	maxDescribedCount = 12
+	defaultSearchTimeout = 30 * time.Second
+	maxDescribedCount    = 12
 )
 
 // History records operations on keys that start absent, and checks them with Porcupine. It keeps
@@ -24,8 +24,10 @@ const (
 // safe for concurrent use. The zero History is empty.
 type History struct {
 	Options Options
-	events  map[string][]Event
-	scans   []recordedScan
+	// SearchTimeout bounds the search of one key. The default is 30 s.
+	SearchTimeout time.Duration
+	events        map[string][]Event
+	scans         []recordedScan
 }
 
 type recordedScan struct {
@@ -59,7 +61,7 @@ func (h *History) Add(operation *wire.Operation, call, returned time.Duration, r
 // Check verifies that each key's operations are linearizable. A scan counts as a read of every key
 // in its page's span that another operation names.
 func (h *History) Check() *Report {
-	report := NewReport()
+	report, searchTimeout := NewReport(), cmp.Or(h.SearchTimeout, defaultSearchTimeout)
 	keys := slices.Sorted(maps.Keys(h.events))
 	reads := make([][]Event, len(keys))
 	for _, scan := range h.scans {

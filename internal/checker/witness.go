@@ -99,13 +99,17 @@ func (w *witness) sortPending(watermark time.Duration) (order []orderEntry, sett
 
 func (w *witness) advance(watermark time.Duration) {
 	order, settled := w.sortPending(watermark)
-	// No version that remains unchecked can begin before horizon.
+	// A future read of the settled revision can still precede a delete of it that has not returned.
+	isSettled := func(event *Event) bool {
+		return event.Call < watermark && (event.Revision < settled || event.Revision == settled && (event.Opcode != wire.OpDelete || event.Return < watermark))
+	}
+	// No write that remains unchecked can take effect before horizon.
 	horizon := watermark
 	for _, entry := range order {
-		if entry.revision > settled {
+		if event := &w.pending[entry.index]; !isSettled(event) {
 			horizon = min(horizon, entry.call)
 		} else if !w.hasFailed {
-			w.checkEvent(&w.pending[entry.index], entry.deadline)
+			w.checkEvent(event, entry.deadline)
 		}
 	}
 	var absences []Event
@@ -114,7 +118,7 @@ func (w *witness) advance(watermark time.Duration) {
 		switch event := &w.pending[index]; {
 		case event.Revision == 0 && event.Return < horizon:
 			absences = append(absences, *event)
-		case event.Revision == 0 || event.Revision > settled || event.Call >= watermark:
+		case event.Revision == 0 || !isSettled(event):
 			oldestCall = min(oldestCall, event.Call)
 			remaining = append(remaining, *event)
 		}
