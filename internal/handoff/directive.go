@@ -1,10 +1,12 @@
 package handoff
 
 import (
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
 )
@@ -15,8 +17,18 @@ func (s *Service) HandleDirective(directive *pb.GroupDirective) {
 	s.executor.Submit(func() {
 		if directive.GetRouteVersion() >= s.directive.Load().GetRouteVersion() {
 			s.directive.Store(directive)
+			s.forgetImportedBytes(directive.GetHandoffs().GetRoutes())
 			s.reconcile()
 		}
+	})
+}
+
+// forgetImportedBytes keeps a count until the catalog has ended its handoff.
+func (s *Service) forgetImportedBytes(unfinished []*pb.Route) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.importedBytes, func(id keyspace.RouteID, _ uint64) bool {
+		return !slices.ContainsFunc(unfinished, func(route *pb.Route) bool { return route.GetId() == uint64(id) })
 	})
 }
 
@@ -49,7 +61,7 @@ func (s *Service) requestReportIfChanged() {
 	report := &pb.GroupReport{}
 	s.fillProgress(report)
 	report.Handoffs = slices.DeleteFunc(report.Handoffs, func(handoff *pb.HandoffReport) bool {
-		return handoff.GetPhase() != pb.HandoffReport_DELETED && handoff.GetPhase() != pb.HandoffReport_CANCELLED
+		return handoff.GetPhase() < pb.HandoffReport_IMPORTED
 	})
 	isNew := report.GetRouteVersion() != s.lastReport.GetRouteVersion() || len(report.Handoffs) > 0 && !proto.Equal(report, s.lastReport)
 	s.lastReport = report

@@ -137,11 +137,7 @@ func (s *Service) addTransfers(state *ownership.State) {
 
 func (s *Service) removeTransfers(isFinished func(*transfer) bool) {
 	s.transfers = slices.DeleteFunc(s.transfers, func(t *transfer) bool {
-		if t.isRemoved = isFinished(t); t.isRemoved {
-			s.mutex.Lock()
-			delete(s.importedBytes, t.route.ID)
-			s.mutex.Unlock()
-		}
+		t.isRemoved = isFinished(t)
 		return t.isRemoved
 	})
 }
