@@ -151,6 +151,7 @@ func (n *Node) startReplica() error {
 		return fmt.Errorf("open replica %d of group %d: %w", stored.ReplicaID, stored.Group, err)
 	}
 	n.replica.Store(r)
+	n.applying.Store(r)
 	r.start()
 	return nil
 }
@@ -195,6 +196,7 @@ func (n *Node) stopReplica(done func()) {
 	n.stopping.stop(func() {
 		waiting := n.afterStop
 		n.stopping, n.afterStop = nil, nil
+		n.applying.Store(nil)
 		for _, task := range waiting {
 			task()
 		}

@@ -42,6 +42,8 @@ type Node struct {
 	metrics  *metrics
 	// replica is nil while the node is a spare, and while its replica restarts.
 	replica atomic.Pointer[replica]
+	// applying is replica, and stays set until it has stopped.
+	applying atomic.Pointer[replica]
 	// isSpare is true once the catalog has said that the node has no replica.
 	isSpare, isShuttingDown atomic.Bool
 
@@ -106,9 +108,10 @@ func (n *Node) IsLeader() bool {
 	return r != nil && r.leadership.Load().IsLeader
 }
 
-// Ownership returns the replica's applied ownership state, or nil if the node has no replica.
+// Ownership returns the replica's applied ownership state, also while it stops, or nil if the node
+// has no replica.
 func (n *Node) Ownership() *ownership.State {
-	if r := n.replica.Load(); r != nil {
+	if r := n.applying.Load(); r != nil {
 		return r.store.Ownership()
 	}
 	return nil
