@@ -99,6 +99,7 @@ func (r *Replica) campaign() {
 	interval := min(minPreVoteInterval*time.Duration(2+e.preVoteCount)/2, maxPreVoteInterval)
 	e.preVoteCount = min(e.preVoteCount+1, 100)
 	r.postponeCampaign(r.addJitter(interval + 2*r.getSyncLatency()))
+	r.commitNewestMembership()
 	if r.canCampaign() {
 		_ = r.node.Campaign() // Only proposals fail.
 	}

@@ -69,3 +69,17 @@ func TestAllAddressesChange(t *testing.T) {
 	g.waitUntilConverged()
 	g.replaceMembers(g.nodes...)
 }
+
+// The new voter holds the entry that removes the old one, but only the old one knows that it is
+// committed.
+func TestRemainingVoterLearnsCommitFromRemovedOne(t *testing.T) {
+	g := newGroup(t, 1, 1, Limits{})
+	removed, remaining := g.nodes[0], g.addNode()
+	remaining.start()
+	g.replaceMembers(remaining)
+	g.world.RunFor(time.Second)
+	require.True(t, removed.leadership.Removed)
+	require.Less(t, remaining.replica.storage.log.State().Commit, remaining.replica.membership.Index)
+	remaining.restart()
+	g.waitUntilConverged()
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hollowbrook/hollowbrook/internal/transport"
@@ -101,18 +102,17 @@ func (r *Replica) handleReply(peer *peer, f *frame) {
 	if floor := reports.floor; floor == nil || floor.Incomplete && !report.Incomplete || getReportedLog(report).isBefore(getReportedLog(floor)) {
 		reports.floor = report
 	}
-	if r.node != nil {
-		r.commitNewestMembership(peer)
-	} else if r.tryJoin() || r.newestMembership != knownMembership {
+	if r.node == nil && (r.tryJoin() || r.newestMembership != knownMembership) {
 		r.advanceRecovery()
 	}
 }
 
-// commitNewestMembership passes on, without a leader, that a configuration entry is committed. The
-// only replica with a sufficient log may not know yet that it is a voter.
-func (r *Replica) commitNewestMembership(source *peer) {
+// commitNewestMembership tells Raft that a peer has reported a configuration entry as committed.
+// Otherwise the only replica with a sufficient log might not know that it is a voter, or might wait
+// for the vote of a removed one.
+func (r *Replica) commitNewestMembership() {
 	if id := r.newestMembershipID(); r.leaderID == 0 && id.index > r.commitIndex && id.index <= r.lastIndex && r.storage.contains(id) {
-		_ = r.node.Step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &source.id, Term: new(r.term), Commit: &id.index})
+		_ = r.node.Step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(raft.LocalAppendThread), Term: new(r.term), Commit: &id.index})
 		_ = r.node.ForgetLeader() // Only proposals fail.
 	}
 }

@@ -142,7 +142,7 @@ func (l *Log) openSegment(sequence uint64) error {
 // replaySegment applies the batches in data, the contents of l.segments[index], and sets writeEnd.
 func (l *Log) replaySegment(index int, data []byte) error {
 	header, isLast := l.segments[index].header, index == len(l.segments)-1
-	l.writeEnd = segmentHeaderSize
+	l.writeEnd, l.segments[index].fileSize = segmentHeaderSize, int64(len(data))
 	for isLast || l.writeEnd < l.segments[index+1].header.previousEnd {
 		record, end, valid := decodeBatch(data, header, l.writeEnd)
 		if !valid && isLast && !hasLaterBatch(data, header.salt, l.writeEnd) {

@@ -18,6 +18,18 @@ const (
 type segment struct {
 	header segmentHeader
 	file   vfs.File
+	// fileSize includes padding and the previous contents of a recycled file.
+	fileSize int64
+}
+
+// getPaddingSize returns how many zeros to write after a batch that ends at end. Small batches that
+// follow then overwrite existing blocks, as in a recycled file (journal/log-format.md).
+func (l *Log) getPaddingSize(current *segment, end int64) int64 {
+	const paddingSize, smallBatchSize = 512 << 10, 64 << 10
+	if end <= current.fileSize || end-l.writeEnd > smallBatchSize {
+		return 0
+	}
+	return max(min(paddingSize, end/4, l.options.SegmentBytes-end), 0)
 }
 
 func formatFileName(sequence uint64, suffix string) string {
@@ -49,7 +61,10 @@ func (l *Log) addSegment() error {
 		return err
 	}
 	_ = file.Preallocate(0, l.options.SegmentBytes) // An optimization; a write reports a lack of space.
-	err = writeAndSync(file, header.encode(), 0)
+	info, err := file.Stat()
+	if err == nil {
+		err = writeAndSync(file, header.encode(), 0)
+	}
 	if err == nil {
 		err = l.options.FS.Rename(freePath, l.getPath(formatFileName(header.sequence, segmentSuffix)))
 	}
@@ -59,7 +74,7 @@ func (l *Log) addSegment() error {
 	// From here on a replay ends the previous segment at previousEnd, so it takes no more batches.
 	l.freeNames, l.writeEnd, l.directoryDirty = l.freeNames[1:], segmentHeaderSize, true
 	l.mutex.Lock()
-	l.segments = append(l.segments, &segment{header, file})
+	l.segments = append(l.segments, &segment{header, file, info.Size()})
 	l.mutex.Unlock()
 	return l.syncDirectory()
 }

@@ -122,13 +122,15 @@ func (l *Log) Write(batch Batch) error {
 	}
 	current := l.segments[len(l.segments)-1]
 	encoded, record := encodeBatch(l.buffer[:0], batch, current.header, l.writeEnd)
+	end := l.writeEnd + int64(len(encoded))
+	encoded = append(encoded, make([]byte, l.getPaddingSize(current, end))...)
 	if cap(encoded) <= maxRetainedBufferSize {
 		l.buffer = encoded
 	}
 	if err := writeAndSync(current.file, encoded, l.writeEnd); err != nil {
 		return fmt.Errorf("write segment %d of %s: %w", current.header.sequence, l.options.Directory, err)
 	}
-	l.writeEnd += int64(len(encoded))
+	current.fileSize, l.writeEnd = max(current.fileSize, l.writeEnd+int64(len(encoded))), end
 	l.mutex.Lock()
 	l.index.applyBatch(record)
 	l.mutex.Unlock()

@@ -144,10 +144,17 @@ func replaceSegment(t testing.TB, fs vfs.FS, sequence uint64, data []byte) {
 	require.NoError(t, writeAndSync(file, data, 0))
 }
 
+// findEnd returns the offset after the last batch.
+func findEnd(t testing.TB, fs vfs.FS) int {
+	log, err := Open(newOptions(fs))
+	require.NoError(t, err)
+	return int(log.writeEnd)
+}
+
 func TestEachFlippedByteIsDamageOrTornTail(t *testing.T) {
 	fs := writeLog(t, 3, 20)
-	original := readSegment(t, fs, 1)
-	lastBatchOffset := len(readSegment(t, writeLog(t, 2, 20), 1))
+	original := readSegment(t, fs, 1)[:findEnd(t, fs)]
+	lastBatchOffset := findEnd(t, writeLog(t, 2, 20))
 	for offset := range original {
 		flipped := slices.Clone(original)
 		flipped[offset] ^= 0x10
@@ -230,7 +237,8 @@ func TestSegmentsAreRecycledOnRealDisk(t *testing.T) {
 
 // FuzzOpen reads arbitrary bytes as a segment, and as the descriptor of a batch with a valid checksum.
 func FuzzOpen(f *testing.F) {
-	valid := readSegment(f, writeLog(f, 2, 5), 1)
+	seed := writeLog(f, 2, 5)
+	valid := readSegment(f, seed, 1)[:findEnd(f, seed)]
 	f.Add(valid, []byte{0, 1, 1, 1, 0, 0, 3, 1, 1, 0, 0, 0})
 	f.Fuzz(func(t *testing.T, segment, descriptor []byte) {
 		descriptor = append(binary.AppendUvarint(nil, uint64(len(segment))), descriptor...)
