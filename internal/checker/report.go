@@ -36,7 +36,10 @@ type Violation struct {
 	Message string `json:"message"`
 }
 
-const maxListedViolations = 50
+const (
+	maxListedViolations    = 50
+	maxDescribedViolations = 8
+)
 
 // Report accumulates the outcome of checks. Create it with [NewReport].
 type Report struct {
@@ -78,7 +81,7 @@ func (r *Report) Merge(other *Report) {
 	r.Violations = r.Violations[:min(len(r.Violations), maxListedViolations)]
 }
 
-// Describe returns a summary line, followed by a line for each listed violation.
+// Describe returns a summary line, followed by a line for each of the first violations.
 func (r *Report) Describe() []string {
 	verdict := "passed"
 	if !r.Passed {
@@ -86,7 +89,7 @@ func (r *Report) Describe() []string {
 	}
 	lines := []string{fmt.Sprintf("Check %s: %d operations on %d keys, %d counters, %d catalog versions, %d decisions",
 		verdict, r.OperationsChecked, r.KeysChecked, r.CountersChecked, r.VersionsChecked, r.DecisionsChecked)}
-	for _, violation := range r.Violations {
+	for _, violation := range r.Violations[:min(len(r.Violations), maxDescribedViolations)] {
 		lines = append(lines, fmt.Sprintf("  %s: %s", violation.Check, violation.Message))
 	}
 	return lines

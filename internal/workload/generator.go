@@ -149,7 +149,8 @@ func (g *generator) startDue(now time.Duration) (nextArrival time.Duration) {
 func (g *generator) startTask(stream *streamState, now time.Duration) {
 	scheduledAt := stream.nextArrival
 	stream.recorder.RecordStart(scheduledAt, 1)
-	if now >= scheduledAt+g.run.scenario.Timeout {
+	// A generator that sent operations just before their deadline would never catch up.
+	if now >= scheduledAt+g.run.scenario.Timeout/2 {
 		stream.failureCauses[causeNeverSent]++
 		stream.recorder.RecordEnd(scheduledAt, 0, result.Failed, 1)
 		return
