@@ -8,23 +8,30 @@ import (
 const (
 	// priorSecondsPerCost is the marginal processor time of one cost unit that is assumed before any
 	// load has been served. priorCost is how much variation in served cost outweighs it.
-	priorSecondsPerCost = 2.5e-6
+	priorSecondsPerCost = 1.3e-6
 	priorCost           = 10_000
+	// minSecondsPerCost bounds the extrapolation. A higher capacity must be shown by serving it.
+	minSecondsPerCost = 0.9e-6
 	// frameWeight is the processor time of a request frame relative to that of a batch.
 	frameWeight = 0.25
 	// usableShare is the share of the processor that marginal cost may take at a low latency.
-	usableShare = 0.75
+	usableShare = 0.55
 	// maxParallelism bounds the extrapolation on many cores, because a log is applied serially.
 	maxParallelism  = 2
 	regressionDecay = 30 * time.Second
 
 	// A group that answers within promptLatency is at most at promptUtilization.
 	promptLatency     = 8 * time.Millisecond
-	promptUtilization = 0.7
-	// A group is congested if it sheds load or its latency exceeds congestedLatency. After
-	// minCongestion of that, its throughput is its capacity.
+	promptUtilization = 0.85
+	// A group is congested if it sheds load, or falls behind with a latency above congestedLatency.
 	congestedLatency = 30 * time.Millisecond
-	minCongestion    = 400 * time.Millisecond
+	// Congestion bounds the capacity after minCongestion if the load is surgeFactor times what the
+	// group has served, and otherwise after stallTolerance. Only after lastingCongestion can the
+	// bound be below what the group has served.
+	minCongestion     = 400 * time.Millisecond
+	stallTolerance    = time.Second
+	lastingCongestion = 2500 * time.Millisecond
+	surgeFactor       = 1.25
 	// boundDecay is the time constant with which an observed bound gives way to the model.
 	boundDecay = 60 * time.Second
 	// minCapacityShare of the model's estimate is the least that congestion can show.
@@ -40,10 +47,14 @@ const (
 // processor. See journal/capacity.md.
 type capacityEstimator struct {
 	parallelism, limit float64
+	isLimitExact       bool
 	// Exponentially weighted sums of the products of exchanges (x), cost (c) and processor time (t).
 	xx, xc, cc, xt, ct float64
 	// floor was shown by prompt service, and ceiling (0 if none) by congestion.
 	floor, ceiling float64
+	// provenLoad is the highest throughput without congestion, and congestedLoad the offered load
+	// that set ceiling.
+	provenLoad, congestedLoad float64
 	// The current run of intervals that were all congested, or all not.
 	isCongested bool
 	run         counters
@@ -52,7 +63,7 @@ type capacityEstimator struct {
 }
 
 func newCapacityEstimator(config Config) capacityEstimator {
-	return capacityEstimator{parallelism: float64(min(max(config.CoreCount, 1), maxParallelism)), limit: config.CapacityLimit}
+	return capacityEstimator{parallelism: float64(min(max(config.CoreCount, 1), maxParallelism)), limit: config.CapacityLimit, isLimitExact: config.IsLimitExact}
 }
 
 func (e *capacityEstimator) observe(interval counters, elapsed, cpuTime time.Duration) {
@@ -69,7 +80,7 @@ func (e *capacityEstimator) observe(interval counters, elapsed, cpuTime time.Dur
 
 func (e *capacityEstimator) updateBounds(interval counters, elapsed time.Duration) {
 	keep := math.Exp(-elapsed.Seconds() / boundDecay.Seconds())
-	e.floor *= keep
+	e.floor, e.provenLoad = keep*e.floor, keep*e.provenLoad
 	if e.ceiling /= keep; e.ceiling > 2*max(e.extrapolate(), e.floor) {
 		e.ceiling = 0
 	}
@@ -85,17 +96,39 @@ func (e *capacityEstimator) updateBounds(interval counters, elapsed time.Duratio
 	e.run.add(interval)
 	e.runSeconds += elapsed.Seconds()
 	e.runLength += elapsed
-	throughput := e.run.served / e.runSeconds
-	switch {
-	case isCongested && e.runLength >= minCongestion && throughput > 0 && e.run.served < 0.97*e.run.offered:
-		e.ceiling = max(throughput, minCapacityShare*e.extrapolate())
-		e.floor = e.ceiling
-	case !isCongested && e.runLength >= minCongestion/2:
-		if e.run.getMeanLatency() < promptLatency {
-			throughput /= promptUtilization
-		}
-		e.floor = max(e.floor, throughput)
+	if isCongested {
+		e.lowerCeiling()
+	} else if e.runLength >= minCongestion/2 {
+		e.raiseFloor()
 	}
+}
+
+func (e *capacityEstimator) lowerCeiling() {
+	throughput, offered := e.run.served/e.runSeconds, e.run.offered/e.runSeconds
+	requiredLength := stallTolerance
+	if offered > surgeFactor*e.provenLoad {
+		requiredLength = minCongestion
+	}
+	if e.runLength < requiredLength || throughput == 0 || throughput >= 0.97*offered {
+		return
+	}
+	if e.runLength >= lastingCongestion {
+		e.provenLoad = min(e.provenLoad, throughput)
+	}
+	e.ceiling, e.congestedLoad = max(throughput, e.provenLoad, minCapacityShare*e.extrapolate()), offered
+	e.floor = e.provenLoad
+}
+
+func (e *capacityEstimator) raiseFloor() {
+	throughput := min(e.run.served, e.run.offered) / e.runSeconds // Without the drain of a backlog.
+	e.provenLoad = max(e.provenLoad, throughput)
+	if e.run.getMeanLatency() < promptLatency {
+		if throughput >= 0.9*e.congestedLoad { // The congestion was a stall, not overload.
+			e.ceiling = 0
+		}
+		throughput /= promptUtilization
+	}
+	e.floor = max(e.floor, throughput)
 }
 
 // extrapolate returns the capacity that the marginal cost implies. The fit is a ridge regression
@@ -107,10 +140,13 @@ func (e *capacityEstimator) extrapolate() float64 {
 		// A negative cost per exchange is noise; the fit without exchanges is then the best.
 		secondsPerCost = min(secondsPerCost, (e.xx*ct-e.xc*e.xt)/determinant)
 	}
-	return usableShare * e.parallelism / max(secondsPerCost, priorSecondsPerCost/4)
+	return usableShare * e.parallelism / max(secondsPerCost, minSecondsPerCost)
 }
 
 func (e *capacityEstimator) estimate() float64 {
+	if e.isLimitExact {
+		return e.limit
+	}
 	capacity := e.extrapolate()
 	if e.ceiling > 0 {
 		capacity = min(capacity, e.ceiling)

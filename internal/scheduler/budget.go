@@ -16,6 +16,9 @@ const (
 
 	// changeInterval is a second, and a margin for the varying delay between decision and commit.
 	changeInterval = 1100 * time.Millisecond
+	// shedPenalty is how long a group that has shed load is no target, whatever its utilization. When a
+	// resource that groups share is the bottleneck, moving load among them only adds to it.
+	shedPenalty = time.Second
 	// skipInterval is the least time between two records of the same skip.
 	skipInterval = time.Second
 )
@@ -84,7 +87,7 @@ func (r *round) getCooldown(route Route) time.Duration {
 
 // canReceive reports whether target may be given a route now.
 func (r *round) canReceive(target *groupState, share priority) bool {
-	return target.isEligible && r.isWithin(target.incomingCount, r.settings.MaxTargetHandoffs, share)
+	return target.isEligible && r.now.Monotonic-target.shedAt > shedPenalty && r.isWithin(target.incomingCount, r.settings.MaxTargetHandoffs, share)
 }
 
 type skipKey struct {

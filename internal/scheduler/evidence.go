@@ -63,6 +63,8 @@ type groupEvidence struct {
 	capacity                 float64
 	isCapacityObserved       bool
 	latency                  time.Duration
+	// shedAt is when the group last refused a material share of its load.
+	shedAt time.Duration
 	// minima holds the lowest utilization of the previous and the current baselinePeriod.
 	minima      [2]float64
 	periodStart time.Duration
@@ -96,6 +98,9 @@ func (s *Scheduler) Observe(window *pb.LoadWindow, view View, now Clock) (planNo
 	}
 	group.receivedAt, group.latency = now.Monotonic, time.Duration(window.LatencyNanos)
 	group.capacity, group.isCapacityObserved = window.Capacity, window.CapacityObserved
+	if window.ShedLoad > materialShare*window.OfferedLoad {
+		group.shedAt = now.Monotonic
+	}
 	wasTriggered := s.isTriggered(group)
 	group.append(s.decodeWindow(group, window, view, now.Monotonic))
 	s.recordSizes(group, window, view, now.Monotonic)
@@ -134,7 +139,7 @@ func (s *Scheduler) isAcceptable(window *pb.LoadWindow, now Clock) bool {
 func (s *Scheduler) getEvidence(id keyspace.GroupID) *groupEvidence {
 	group := s.groups[id]
 	if group == nil {
-		group = &groupEvidence{id: id, routes: map[keyspace.RouteID]*routeEvidence{}, minima: [2]float64{math.Inf(1), math.Inf(1)}}
+		group = &groupEvidence{id: id, routes: map[keyspace.RouteID]*routeEvidence{}, shedAt: math.MinInt64 / 2, minima: [2]float64{math.Inf(1), math.Inf(1)}}
 		s.groups[id] = group
 	}
 	return group

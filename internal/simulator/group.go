@@ -70,7 +70,6 @@ type group struct {
 	unsampled            []unsampledLoad
 	keyBuffer            []byte
 	queueState
-	cpuTime     time.Duration
 	offeredCost float64 // Since the document's last sample.
 	recentCost  float64 // A decaying sum.
 }
@@ -86,7 +85,7 @@ func (g *group) electLeader(at time.Duration) {
 	g.electedAt, g.unsampled = at, nil
 	g.fence = sampler.Fence{GroupTerm: g.fence.GroupTerm + 1}
 	g.sampler = sampler.New(sampler.Config{
-		Group: g.id, Seed: g.random.Uint64(), CoreCount: 2, CapacityLimit: g.GroupCapacity,
+		Group: g.id, Seed: g.random.Uint64(), CapacityLimit: g.GroupCapacity, IsLimitExact: true,
 		MeasureRoute:  func(span keyspace.Span) uint64 { return uint64(g.measureBytes(span)) },
 		FindMiddleKey: g.findMiddleKey,
 	})
@@ -211,7 +210,7 @@ func (s *simulation) closeWindows() []*pb.LoadWindow {
 		member.recentCost /= 2
 		if member.isAvailable() {
 			member.feedSampler()
-			windows[member.id-1] = member.sampler.Tick(s.now, member.cpuTime)
+			windows[member.id-1] = member.sampler.Tick(s.now, 0)
 		}
 	})
 	return windows

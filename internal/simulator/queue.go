@@ -17,8 +17,6 @@ const (
 	idleLatency = 2 * time.Millisecond
 	// importLatency is added while a group pulls intervals on demand.
 	importLatency = 3 * time.Millisecond
-	// busyShare is the share of a core that the model reports as used at the capacity.
-	busyShare = 0.5
 )
 
 // cohort is the waiting operations of one stream, scheduled in one step, on one route.
@@ -64,7 +62,7 @@ func (g *group) serveStep() {
 		for _, load := range g.arrivals {
 			load.flow.recordEnd(g.now, latency, load.count)
 		}
-		g.recordServed(arrivedCost, latency)
+		g.sampler.RecordServed(arrivedCost, latency)
 	} else {
 		for _, load := range g.arrivals {
 			g.enqueue(load.flow, load.flow.segments, cohort{stream: load.flow.stream, scheduledAt: g.now, count: load.count})
@@ -83,13 +81,6 @@ func (g *group) getServiceLatency(stepCost float64) time.Duration {
 		latency += importLatency
 	}
 	return latency
-}
-
-func (g *group) recordServed(cost float64, latency time.Duration) {
-	if cost > 0 {
-		g.sampler.RecordServed(cost, latency)
-		g.cpuTime += time.Duration(busyShare * cost / g.GroupCapacity * float64(time.Second))
-	}
 }
 
 // enqueue divides waiting among the routes of segments, by their shares, on the groups that serve them.
@@ -165,7 +156,7 @@ func (g *group) drainQueues() {
 			allowance, g.budget, served = allowance-cost, g.budget-cost, served+cost
 		}
 	}
-	g.recordServed(served, latency)
+	g.sampler.RecordServed(served, latency)
 	g.queues = slices.DeleteFunc(g.queues, func(queue *routeQueue) bool { return len(queue.cohorts) == 0 })
 }
 

@@ -26,7 +26,7 @@ import (
 const (
 	MaxGroupCount    = 2000
 	MaxRouteCount    = 400_000
-	MaxGroupCapacity = 2_000_000
+	MaxGroupCapacity = 100_000_000
 )
 
 const (
