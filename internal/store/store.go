@@ -66,6 +66,12 @@ type Config struct {
 	OnCorruption func(error)
 }
 
+// GetBlockCacheSize returns the part of memoryBudget that Pebble gets. In a build with cgo it lies
+// outside the Go heap, so the runtime's memory limit does not count it.
+func GetBlockCacheSize(memoryBudget int64) int64 {
+	return max(memoryBudget/4, memoryBudget-maxCacheBudget)
+}
+
 func (c Config) getDatabaseDirectory() string { return c.FS.PathJoin(c.Directory, "pebble") }
 
 // Outcome is what became of some operations. Its slices are reused by the next call.
@@ -173,13 +179,13 @@ func openStore(config Config) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{config: config, snapshots: map[*snapshotReader]struct{}{}}
-	s.cacheBudget = int(min(config.MemoryBudget*3/4, maxCacheBudget))
+	s.cacheBudget = int(config.MemoryBudget - GetBlockCacheSize(config.MemoryBudget))
 	s.segmentLimit = s.cacheBudget * 2 / 5
 	s.applier.store, s.applier.loader.store = s, s
 	s.readers.New = func() any { return &reader{loader: loader{store: s}} }
 	s.views.New = func() any { return &view{} }
 	var err error
-	if s.database, err = openDatabase(config, config.MemoryBudget-int64(s.cacheBudget), s.reportCorruption); err != nil {
+	if s.database, err = openDatabase(config, GetBlockCacheSize(config.MemoryBudget), s.reportCorruption); err != nil {
 		return nil, err
 	}
 	if err := s.loadState(); err != nil {

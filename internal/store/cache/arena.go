@@ -136,3 +136,16 @@ func (a *arena) writeNode(n node, record *Record, state byte) {
 	n.setUint32(valueSizeOffset, len(record.Value))
 	copy(a.getValueSpace(n), record.Value)
 }
+
+// prefetchNodes loads the first three cache lines of each node. See [Cache.Prefetch] for the result.
+//
+//go:noinline
+func (a *arena) prefetchNodes(addresses []reference) (sum uint64) {
+	const cacheLineSize = 64
+	for _, address := range addresses {
+		n := a.getBytes(address)
+		last := len(n) - 1
+		sum += uint64(n[0]) + uint64(n[min(cacheLineSize, last)]) + uint64(n[min(2*cacheLineSize, last)])
+	}
+	return sum
+}

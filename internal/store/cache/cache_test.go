@@ -98,3 +98,24 @@ func TestHotSetStaysCachedWithinBudget(t *testing.T) {
 	}
 	require.Equal(t, Miss, c.Get(NewKey([]byte("0")), &Record{}))
 }
+
+func TestIteratorOrdersKeysWithCommonPrefixes(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		parts := []string{"\x00", "\x00\x00\x00\x00\x00\x00\x00", "a", "shared/prefix/", "\xff"}[:rapid.IntRange(1, 5).Draw(t, "part count")]
+		c, expected, actual := New(0), map[string]Record{}, map[string]Record{}
+		for range rapid.IntRange(1, 2000).Draw(t, "key count") {
+			var key []byte
+			for range 1 + random.IntN(20) {
+				key = append(key, parts[random.IntN(len(parts))]...)
+			}
+			c.Put(NewKey(key), &Record{})
+			expected[string(key)] = Record{}
+			if random.IntN(200) == 0 {
+				c.active.getRuns()
+			}
+		}
+		writeBack(t, c.Freeze(), actual)
+		require.True(t, maps.EqualFunc(expected, actual, isEqual))
+	})
+}

@@ -9,14 +9,15 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 )
 
-// These sizes keep the sort and the merges after one insertion to about a millisecond.
 const (
-	maxTailSize = 2048
-	maxRunSize  = 16 << 10
+	// maxRunSize keeps a sort or a merge to about two milliseconds.
+	maxRunSize = 16 << 10
+	// prefetchCount is the nodes of one run that an iterator loads together.
+	prefetchCount = 16
 )
 
-// order is a segment's nodes as sorted runs and an unsorted tail. New nodes are sorted while they
-// are still in the processor's cache, and an overwrite costs nothing.
+// order is a segment's nodes as sorted runs and an unsorted tail. An overwrite costs nothing. A
+// reader sorts the tail early, and the short runs that result are merged.
 type order struct {
 	// mutex serializes readers, which sort the tail. A writer of the cache excludes all readers.
 	mutex sync.Mutex
@@ -28,7 +29,7 @@ func (s *Segment) getKey(address reference) []byte { return node(s.arena.getByte
 
 func (s *Segment) addToOrder(address reference) {
 	s.order.tail = append(s.order.tail, address)
-	if len(s.order.tail) >= maxTailSize {
+	if len(s.order.tail) >= maxRunSize {
 		s.getRuns()
 	}
 }
@@ -42,7 +43,7 @@ func (s *Segment) getRuns() [][]reference {
 		return o.runs
 	}
 	run, runs := slices.Clone(o.tail), o.runs
-	slices.SortFunc(run, func(a, b reference) int { return bytes.Compare(s.getKey(a), s.getKey(b)) })
+	s.sortNodes(run)
 	for len(runs) > 0 {
 		previous := runs[len(runs)-1]
 		if len(previous) >= 2*len(run) || len(previous)+len(run) > maxRunSize {
@@ -127,6 +128,9 @@ func (i *Iterator) advanceCursor(c *cursor) bool {
 func (i *Iterator) Next(record *Record) (key []byte) {
 	for len(i.heap) > 0 {
 		n := i.heap[0].node
+		if rest := i.heap[0].rest; len(rest)%prefetchCount == 0 {
+			i.segment.arena.prefetchNodes(rest[:min(prefetchCount, len(rest))])
+		}
 		if !i.advanceCursor(&i.heap[0]) {
 			last := len(i.heap) - 1
 			i.heap[0], i.heap = i.heap[last], i.heap[:last]

@@ -71,7 +71,6 @@ func (s *Segment) prefetchSlots(keys []Key) (sum uint64) {
 // prefetchNodes first finds the nodes and then reads them, so that no mispredicted branch comes
 // between two loads.
 func (s *Segment) prefetchNodes(keys []Key) (sum uint64) {
-	const cacheLineSize = 64
 	var addresses [64]reference
 	mask, count := uint32(len(s.slots)-1), 0
 	for _, key := range keys[:min(len(keys), len(addresses))] {
@@ -83,12 +82,7 @@ func (s *Segment) prefetchNodes(keys []Key) (sum uint64) {
 			}
 		}
 	}
-	for _, address := range addresses[:count] {
-		n := s.arena.getBytes(address)
-		last := len(n) - 1
-		sum += uint64(n[0]) + uint64(n[min(cacheLineSize, last)]) + uint64(n[min(2*cacheLineSize, last)])
-	}
-	return sum
+	return s.arena.prefetchNodes(addresses[:count])
 }
 
 // setRecord stores record under key with the given state.
