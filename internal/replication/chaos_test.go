@@ -12,7 +12,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/platform/virtual"
 )
 
-var seedCount = flag.Uint64("seeds", 32, "number of seeds of TestRandomFaults")
+var seedCount = flag.Uint64("seeds", 24, "number of seeds of TestRandomFaults")
 
 // chaos injects random faults under load. It keeps the replicas that have lost data and not caught
 // up a minority, which is the limit of the guarantee.

@@ -34,7 +34,7 @@ func (r *Replica) startRaft(term, vote uint64) {
 		DisableConfChangeValidation: true,
 		MaxSizePerMsg:               maxMessageBytes, MaxCommittedSizePerReady: maxApplyingBytes,
 		MaxInflightMsgs: maxInflightCount, MaxInflightBytes: maxInflightBytes,
-		Logger: raftLogger{&raft.DefaultLogger{Logger: slog.NewLogLogger(r.logger.Handler(), slog.LevelWarn)}, r.logger},
+		Logger: raftLogger{&raft.DefaultLogger{Logger: slog.NewLogLogger(r.logger.Handler(), slog.LevelError)}, r.logger},
 	})
 	if err != nil {
 		panic(fatalError{err})
@@ -45,7 +45,7 @@ func (r *Replica) startRaft(term, vote uint64) {
 	r.handleRoleChange()
 }
 
-// raftLogger lowers Raft's informational messages to the debug level.
+// raftLogger lowers Raft's notices and warnings to the debug level. The replica logs their causes.
 type raftLogger struct {
 	*raft.DefaultLogger
 	logger *slog.Logger
@@ -56,6 +56,8 @@ func (l raftLogger) Infof(format string, arguments ...any) {
 		l.logger.Debug(fmt.Sprintf(format, arguments...))
 	}
 }
+
+func (l raftLogger) Warningf(format string, arguments ...any) { l.Infof(format, arguments...) }
 
 // stepLocal steps a message of this replica. With a term other than 0 it makes Raft adopt that term.
 func (r *Replica) stepLocal(messageType raftpb.MessageType, term uint64) {

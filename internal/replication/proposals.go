@@ -160,7 +160,8 @@ func (r *Replica) advanceProposals() {
 		r.dropQueuedProposals(fmt.Errorf("%w: %w", ErrLogUnwritable, r.writer.err))
 		return
 	}
-	for r.isEstablishedLeader() && r.transfer.target == 0 && q.pendingBytes+q.applyingBytes < maxUnappliedBytes {
+	// A leader that renews its term has proposed every earlier entry itself, so it need not wait.
+	for (r.isEstablishedLeader() || r.isLeader() && r.election.isRenewing) && r.transfer.target == 0 && q.pendingBytes+q.applyingBytes < maxUnappliedBytes {
 		if len(q.queued) > 0 {
 			r.appendProposal(r.takeQueuedProposal())
 			continue
