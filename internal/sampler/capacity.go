@@ -9,7 +9,7 @@ const (
 	// priorSecondsPerCost is the marginal processor time of one cost unit that is assumed before any
 	// load has been served. priorCost is how much variation in served cost outweighs it.
 	priorSecondsPerCost = 1.3e-6
-	priorCost           = 10_000
+	priorCost           = 3000
 	// minSecondsPerCost bounds the extrapolation. A higher capacity must be shown by serving it.
 	minSecondsPerCost = 0.9e-6
 	// frameWeight is the processor time of a request frame relative to that of a batch.
@@ -23,8 +23,6 @@ const (
 	// A group that answers within promptLatency is at most at promptUtilization.
 	promptLatency     = 8 * time.Millisecond
 	promptUtilization = 0.85
-	// A group is congested if it sheds load, or falls behind with a latency above congestedLatency.
-	congestedLatency = 30 * time.Millisecond
 	// Congestion bounds the capacity after minCongestion if the load is surgeFactor times what the
 	// group has served, and otherwise after stallTolerance. Only after lastingCongestion can the
 	// bound be below what the group has served.
@@ -84,9 +82,9 @@ func (e *capacityEstimator) updateBounds(interval counters, elapsed time.Duratio
 	if e.ceiling /= keep; e.ceiling > 2*max(e.extrapolate(), e.floor) {
 		e.ceiling = 0
 	}
-	// Latency alone is no congestion: a slow link delays a group that has room.
-	isCongested := interval.shed > 0.01*interval.offered || (e.isCongested && interval.served == 0 && interval.offered > 0) ||
-		(interval.getMeanLatency() > congestedLatency && (e.isCongested || interval.served < 0.9*interval.offered))
+	// Congestion starts with shedding, and lasts while clients hold load back. Latency alone is no
+	// congestion: a slow link delays a group that has room.
+	isCongested := interval.shed > 0.01*interval.offered || e.isCongested && interval.served < 0.9*interval.offered
 	if isCongested != e.isCongested {
 		e.isCongested, e.run, e.runSeconds, e.runLength = isCongested, counters{}, 0, 0
 	}
@@ -122,10 +120,10 @@ func (e *capacityEstimator) lowerCeiling() {
 func (e *capacityEstimator) raiseFloor() {
 	throughput := min(e.run.served, e.run.offered) / e.runSeconds // Without the drain of a backlog.
 	e.provenLoad = max(e.provenLoad, throughput)
+	if e.runLength >= minCongestion && throughput >= 0.9*e.congestedLoad { // It was a stall, not overload.
+		e.ceiling = 0
+	}
 	if e.run.getMeanLatency() < promptLatency {
-		if throughput >= 0.9*e.congestedLoad { // The congestion was a stall, not overload.
-			e.ceiling = 0
-		}
 		throughput /= promptUtilization
 	}
 	e.floor = max(e.floor, throughput)

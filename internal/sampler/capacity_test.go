@@ -15,8 +15,9 @@ type server struct {
 	*leader
 	secondsPerPut, secondsPerRound float64
 	// diskLimit is the most puts per second that the disk takes.
-	diskLimit float64
-	cpuTime   time.Duration
+	diskLimit   float64
+	linkLatency time.Duration
+	cpuTime     time.Duration
 }
 
 func newServer(secondsPerPut float64, config sampler.Config) *server {
@@ -37,7 +38,7 @@ func (s *server) serve(rate float64, duration time.Duration) {
 		}
 		recorder.Finish()
 		for range int(roundCount) {
-			s.RecordServed(served*seconds/float64(int(roundCount)), latency)
+			s.RecordServed(served*seconds/float64(int(roundCount)), latency+s.linkLatency)
 		}
 		s.cpuTime += time.Duration((served*seconds*s.secondsPerPut + roundCount*s.secondsPerRound) * float64(time.Second))
 		s.now += sampler.TickInterval
@@ -78,6 +79,13 @@ func TestStallIsNoLossOfCapacityButASlowDiskIs(t *testing.T) {
 	s.diskLimit = 1e9
 	s.serve(100_000, time.Second)
 	require.Greater(t, s.Capacity(), 0.8*healthy)
+}
+
+func TestLatencyWithoutSheddingDoesNotLowerTheCapacity(t *testing.T) {
+	s := newServer(1e-6, sampler.Config{})
+	s.linkLatency = 200 * time.Millisecond
+	s.serve(10_000, 10*time.Second)
+	require.Greater(t, s.Capacity(), 100_000.0)
 }
 
 func TestCapacityIsAtLeastWhatWasServedAndAtMostTheLimit(t *testing.T) {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 )
 
 // priority is the share of each budget that a change may use. The rest is reserved.
@@ -18,7 +20,8 @@ const (
 	changeInterval = 1100 * time.Millisecond
 	// shedPenalty is how long a group that has shed load is no target, whatever its utilization. When a
 	// resource that groups share is the bottleneck, moving load among them only adds to it.
-	shedPenalty = time.Second
+	shedPenalty    = time.Second
+	maxMoveBackoff = 2 * time.Minute
 	// skipInterval is the least time between two records of the same skip.
 	skipInterval = time.Second
 )
@@ -85,6 +88,15 @@ func (r *round) getCooldown(route Route) time.Duration {
 	return r.settings.Cooldown - max(elapsed, 0)
 }
 
+// moveBackoff keeps a route on the group that it was moved to for its load. If that group is soon
+// overloaded too, the move did not help, so overload does not override it and each move doubles it.
+type moveBackoff struct{ length, endsAt time.Duration }
+
+func (r *round) extendMoveBackoff(id keyspace.RouteID) {
+	length := min(max(2*r.moveBackoffs[id].length, r.settings.Cooldown), maxMoveBackoff)
+	r.moveBackoffs[id] = moveBackoff{length: length, endsAt: r.now.Monotonic + length}
+}
+
 // canReceive reports whether target may be given a route now.
 func (r *round) canReceive(target *groupState, share priority) bool {
 	return target.isEligible && r.now.Monotonic-target.shedAt > shedPenalty && r.isWithin(target.incomingCount, r.settings.MaxTargetHandoffs, share)
@@ -105,7 +117,7 @@ var skipDetails = map[Reason]string{
 	SkipTermChange:         "a leader changed, and the new term's evidence is not long enough yet",
 	SkipPaused:             "an operator has paused the scheduler",
 	SkipHandoffInProgress:  "the route cannot change until its handoff ends",
-	SkipCooldown:           "the route changed recently, and the group is not really overloaded",
+	SkipCooldown:           "the route changed recently",
 	SkipSingleHotKey:       "the route holds one key, which no cut divides and no move relieves",
 	SkipMovingHotSpot:      "the load leaves the sampled keys faster than a cut would take effect",
 	SkipScansSpanCut:       "most scans would span every cut",

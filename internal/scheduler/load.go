@@ -99,6 +99,10 @@ func (g *groupEvidence) getProjectedLoad(now time.Duration) float64 {
 
 // getTrend returns the steady rise of the load per second, or 0.
 func (g *groupEvidence) getTrend(capacity float64) float64 {
+	// Load also rises for a moment when clients find a new leader or a moved route.
+	if g.followsTermChange || len(g.reservations) > 0 {
+		return 0
+	}
 	// A long window spreads the start of a burst over several blocks, which would look like a trend.
 	windows := g.getRecent(trendBlockCount * trendBlock)
 	if sumDurations(windows) < trendBlockCount*trendBlock-trendBlock/4 ||

@@ -251,6 +251,11 @@ func (e *relief) moveWholeRoutes(routes []routeLoad) {
 		if !fits || e.findObstacle(e.source, route.routeEvidence, e.share) != "" {
 			continue
 		}
+		if e.now.Monotonic < e.moveBackoffs[route.ID].endsAt {
+			e.leave(route, SkipCooldown)
+			continue
+		}
+		e.extendMoveBackoff(route.ID)
 		e.outcomes[route.ID] = ""
 		e.addChange(e.source, Change{
 			Action: ActionMove, Replaced: []keyspace.Route{e.getCurrent(route.ID)},

@@ -210,3 +210,17 @@ func TestPausedSchedulerOnlySkips(t *testing.T) {
 	require.Empty(t, c.changes)
 	require.Contains(t, c.listSkipReasons(), scheduler.SkipPaused)
 }
+
+func TestMovesThatDoNotHelpBecomeRare(t *testing.T) {
+	c := newCluster(t, 2)
+	c.splitManually(&pb.RouteCut{Key: formatKey(1)}, &pb.RouteCut{Key: keyspace.NextKey(formatKey(1))})
+	for range 60 { // Other load follows the hot key to whichever group has it.
+		route, _ := c.catalog.Routes().Find(formatKey(1))
+		scans := newUniform(0.5, int(route.Group)*keysPerGroup-10, 1)
+		scans.opcode, scans.size = wire.OpScan, 100
+		c.traffic = []traffic{newUniform(0.6, 1, 1), scans}
+		c.run(time.Second)
+	}
+	require.NotEmpty(t, c.changes)
+	require.LessOrEqual(t, len(c.changes), 12)
+}

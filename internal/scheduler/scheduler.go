@@ -27,6 +27,7 @@ type Scheduler struct {
 	// pending holds the changes that the view does not show yet, by replaced route.
 	pending        map[keyspace.RouteID]pendingChange
 	quietHistories map[string]quietHistory // By start key.
+	moveBackoffs   map[keyspace.RouteID]moveBackoff
 	budget         budget
 	skips          map[skipKey]*skipCount
 	roundCount     int
@@ -50,7 +51,7 @@ func New(settings Settings, term uint64, now Clock) *Scheduler {
 	return &Scheduler{
 		settings: settings, term: term, startedAt: now.Monotonic, groups: map[keyspace.GroupID]*groupEvidence{},
 		pending: map[keyspace.RouteID]pendingChange{}, quietHistories: map[string]quietHistory{},
-		skips: map[skipKey]*skipCount{}, budget: budget{refilledAt: now.Monotonic},
+		skips: map[skipKey]*skipCount{}, moveBackoffs: map[keyspace.RouteID]moveBackoff{}, budget: budget{refilledAt: now.Monotonic},
 	}
 }
 
@@ -198,6 +199,7 @@ func (s *Scheduler) isPending(id keyspace.RouteID) bool {
 func (s *Scheduler) Abandon(change Change) {
 	for _, route := range change.Replaced {
 		delete(s.pending, route.ID)
+		delete(s.moveBackoffs, route.ID)
 	}
 	for _, piece := range change.Pieces {
 		s.getEvidence(piece.Group).release(piece.Span)
@@ -213,6 +215,7 @@ func (r *round) forgetOldState() {
 	if r.roundCount%50 == 0 {
 		now := r.now.Monotonic
 		maps.DeleteFunc(r.skips, func(_ skipKey, count *skipCount) bool { return now-count.emittedAt > 5*skipInterval })
+		maps.DeleteFunc(r.moveBackoffs, func(_ keyspace.RouteID, backoff moveBackoff) bool { return now >= backoff.endsAt+maxMoveBackoff })
 		maps.DeleteFunc(r.quietHistories, func(_ string, history quietHistory) bool { return now >= history.expiresAt })
 	}
 }
