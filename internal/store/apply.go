@@ -195,7 +195,7 @@ func (a *applier) applyOperation() (err error) {
 	if isChanged {
 		s.revision++
 		a.store.cache.Put(operation.dataKey, &a.evaluation.next)
-	} else if source != cache.ActiveSegment {
+	} else if source != cache.ActiveSegment && a.store.canFillCache() {
 		a.store.cache.Fill(operation.dataKey, &a.current)
 	}
 	return nil

@@ -95,11 +95,7 @@ func (l *loader) fillCache() {
 	if s.cache != l.cache || s.cache.EvictionCount() != l.evictionCount {
 		return
 	}
-	limit := s.segmentLimit
-	if s.checkpoint != nil {
-		limit /= 2 // The segment cannot be replaced yet, and a full one makes the node shed writes.
-	}
-	for index := 0; index < len(l.fills.records) && s.cache.ActiveSize() < limit; index++ {
+	for index := 0; index < len(l.fills.records) && s.canFillCache(); index++ {
 		fill := &l.fills.records[index]
 		key := cache.NewKey(fill.key)
 		switch s.cache.Get(key, &l.record) {
@@ -110,6 +106,15 @@ func (l *loader) fillCache() {
 		}
 	}
 	s.maintainCache()
+}
+
+// canFillCache reports whether there is room for a clean record. During a checkpoint the active
+// segment cannot be replaced, and a full one makes the node shed writes.
+func (s *Store) canFillCache() bool {
+	if s.checkpoint != nil {
+		return s.cache.ActiveSize() < s.segmentLimit/2
+	}
+	return s.cache.ActiveSize() < s.segmentLimit
 }
 
 // preloadRecords caches the records that entry will read, if the previous entry missed the cache.
