@@ -43,6 +43,9 @@ var (
 	ErrDiskFull = dispatch.ErrDiskFull
 	// ErrPermissionDenied reports an insufficient or rejected credential, or another cluster.
 	ErrPermissionDenied = dispatch.ErrPermissionDenied
+	// ErrResultExpired reports that a write was retried for longer than the five minutes for which
+	// a group remembers its result.
+	ErrResultExpired = dispatch.ErrResultExpired
 	// ErrClosed reports a call of [Client.Close].
 	ErrClosed = dispatch.ErrClosed
 )

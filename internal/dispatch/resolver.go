@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/api"
@@ -29,6 +30,8 @@ type resolver struct {
 	client    *rpc.Client
 	catalog   *rpc.Group
 	endpoints []string
+	// silenceMessage explains the timeout of an unrouted call.
+	silenceMessage string
 	// unrouted holds the calls whose keys have no cached route. Its group is nil.
 	unrouted routeQueue
 	// staleKeys have cached routes or group addresses that do not work.
@@ -47,7 +50,10 @@ func newResolver(e *Engine, endpoints []string) resolver {
 	if len(endpoints) > 0 { // Any catalog node answers, so engines spread over them.
 		catalog.Prefer(endpoints[e.platform.Random()%uint64(len(endpoints))])
 	}
-	return resolver{client: client, catalog: catalog, endpoints: slices.Clone(endpoints)}
+	return resolver{
+		client: client, catalog: catalog, endpoints: slices.Clone(endpoints),
+		silenceMessage: "no route from the catalog at " + strings.Join(endpoints, ","),
+	}
 }
 
 // requestRefresh adds key to a later lookup.

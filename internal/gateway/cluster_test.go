@@ -20,10 +20,12 @@ import (
 // TestWhileRangesMove runs against a gateway process while the keys that it uses change groups.
 func TestWhileRangesMove(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{Groups: 2, NoAutoSplit: true})
-	stopMoving := clustertest.StartMoving(t, cluster, "c", "differential:", "differential:2", "key:", "order", "scan:0500")
+	stopMoving := clustertest.StartMoving(t, cluster, "c", "differential:", "differential:2", "key:", "node-redis", "order", "python", "scan:0500")
 	for name, test := range map[string]func(*testing.T, string){
 		"differential": testDifferential, "commands beyond Valkey": testOwnCommands, "same-key order": testSameKeyOrder,
 		"large values": testLargeValues, "go-redis": testGoRedis, "command-line clients": testCommandLineClients,
+		"redis-py":               newScriptTest("testdata/clients.py", "-c", "import redis", "python3", "/usr/bin/python3"),
+		"ioredis and node-redis": newScriptTest("testdata/clients.js", "-e", `require("ioredis"), require("redis")`, "node"),
 	} {
 		t.Run(name, func(t *testing.T) { test(t, cluster.RedisAddress) })
 	}
@@ -131,4 +133,20 @@ func testCommandLineClients(t *testing.T, address string) {
 	require.NotRegexp(t, "(?i)warning|error", runProgram("benchmark", "-t", "set,get,incr", "-n", "2000", "-q"))
 	require.Equal(t, "2000\n", runProgram("cli", "-3", "GET", "counter:__rand_int__"))
 	require.Equal(t, "key:__rand_int__\n", runProgram("cli", "--scan", "--pattern", "key:*"))
+}
+
+// newScriptTest returns a test that runs script with the first of interpreters that can run imports.
+func newScriptTest(script, evaluateFlag, imports string, interpreters ...string) func(*testing.T, string) {
+	return func(t *testing.T, address string) {
+		_, port, err := net.SplitHostPort(address)
+		require.NoError(t, err)
+		for _, interpreter := range interpreters {
+			if exec.Command(interpreter, evaluateFlag, imports).Run() == nil {
+				output, err := exec.CommandContext(t.Context(), interpreter, script, port).CombinedOutput()
+				require.NoError(t, err, "%s", output)
+				return
+			}
+		}
+		t.Skipf("none of %q can run %s", interpreters, imports)
+	}
 }

@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/localcluster"
+	"github.com/hollowbrook/hollowbrook/internal/localcluster/clustertest"
+)
+
+func TestDataCommands(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{})
+	for _, step := range []struct {
+		commandLine, input string
+		// expectedOutput and expectedError are regular expressions.
+		expectedOutput, expectedError string
+	}{
+		{"get a", "", "", `get "a": key not found`},
+		{"get a --json", "", `.*"status": "not_found".*`, "key not found"},
+		{"put a one --if-absent --ttl 1h", "", `stored at revision \d+\n`, ""},
+		{"put a two --if-absent", "", "", `condition failed; the key has revision \d+ and value "one"`},
+		{"put a two --if-value one --keep-ttl", "", "stored.*", ""},
+		{"get a --json", "", `.*"key_hex": "61".*"value": "two".*"expires_at".*`, ""},
+		{"put a x --ttl 0s", "", "", "ttl 0s is not positive"},
+		{"put a", "", "", "either VALUE or --stdin"},
+		{"put 62ff --hex --stdin", "\x1b\n", "stored.*", ""},
+		{`get b\xff --escaped`, "", `\\x1b\\n\n`, ""},
+		{`get b\xff --escaped --raw`, "", "\x1b\n", ""},
+		{"put a --stdin", strings.Repeat("v", 1<<20+1), "", "exceeds the value limit"},
+		{"increment c", "", "1\n", ""},
+		{"increment c -3 --min -2 --idempotency-key x", "", "-2\n", ""},
+		{"increment c -3 --min -2 --idempotency-key x --json", "", `.*"counter": -2.*`, ""},
+		{"increment c -1 --min -2", "", "", "would cross a bound; the counter is -2"},
+		{"increment c 1.5", "", "", "not a decimal int64"},
+		{"increment c --unknown", "", "", "unknown flag"},
+		{"increment --help", "", "Add DELTA.*", ""},
+		{"increment a", "", "", "not a decimal int64"},
+		{"scan a c", "", "a\ttwo\n" + `b\\xff\t\\x1b\\n\n`, ""},
+		{"scan b --keys-only --limit 1 --hex", "", "", "odd length"},
+		{"scan b --prefix --keys-only", "", `b\\xff\n`, ""},
+		{"scan --limit 2 --json", "", `.*"key":"a".*"key_hex":"62ff"[^{]*`, ""},
+		{"scan x y --json", "", `{"records": \[\]}\n`, ""},
+		{"delete a --if-value one", "", "", "condition failed"},
+		{"delete a", "", "deleted\n", ""},
+		{"delete a", "", "the key was absent\n", ""},
+	} {
+		var output strings.Builder
+		root := newRootCommand()
+		root.SetArgs(append(strings.Fields(step.commandLine), "--dir", cluster.Directory()))
+		root.SetIn(strings.NewReader(step.input))
+		root.SetOut(&output)
+		if err := root.ExecuteContext(t.Context()); step.expectedError == "" {
+			require.NoError(t, err, step.commandLine)
+		} else {
+			require.Error(t, err, step.commandLine)
+			require.Regexp(t, step.expectedError, err.Error())
+		}
+		require.Regexp(t, "(?s)^"+step.expectedOutput+"$", output.String(), step.commandLine)
+		require.True(t, !strings.Contains(step.commandLine, "--json") || json.Valid([]byte(output.String())), step.commandLine)
+	}
+}
