@@ -14,7 +14,7 @@ import (
 )
 
 // tickInterval is the period of heartbeats. Timeouts that detect a silent peer count ticks, not
-// time: a process that was paused or starved does not blame its peers.
+// time: a process that was paused or starved does not report its peers as silent.
 const tickInterval = 100 * time.Millisecond
 
 // shutdownTimeout bounds the wait for another replica to take over.
