@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -22,7 +23,7 @@ const (
 )
 
 // tcpConn has one goroutine that reads. Another writes while there are frames to send, so that
-// the frames sent during one system call share the next.
+// the frames sent during one system call share the next. A poller may take over both jobs.
 type tcpConn struct {
 	network     *TCP
 	peerAddress string
@@ -31,6 +32,8 @@ type tcpConn struct {
 	// stream and peerRole are set before the first frame is read or written.
 	stream   net.Conn
 	peerRole Role
+	// requestFlush, if a poller has set it, replaces the writing goroutine.
+	requestFlush func()
 
 	queuedBytes atomic.Int64
 	// resumed is non-nil while delivery is stopped, and is closed when it resumes.
@@ -55,7 +58,7 @@ func (c *tcpConn) establish(socket net.Conn, dialed bool) (err error) {
 }
 
 func (c *tcpConn) serve(handler Handler) {
-	go c.writeFrames()
+	go c.writeFrames(c.stream)
 	c.cancel(c.readFrames(handler))
 	handler.HandleClose(c, context.Cause(c.lifetime))
 }
@@ -87,13 +90,23 @@ func (c *tcpConn) Send(kind Kind, payload []byte) bool {
 	wasWriting := c.writing
 	c.writing = true
 	c.mutex.Unlock()
-	if !wasWriting {
-		go c.writeFrames()
+	switch {
+	case wasWriting:
+	case c.requestFlush != nil:
+		c.requestFlush()
+	default:
+		go c.writeFrames(c.stream)
 	}
 	return true
 }
 
-func (c *tcpConn) writeFrames() {
+// deadlineWriter is a socket.
+type deadlineWriter interface {
+	io.Writer
+	SetWriteDeadline(time.Time) error
+}
+
+func (c *tcpConn) writeFrames(socket deadlineWriter) {
 	for {
 		c.waitWhileIsolated()
 		c.mutex.Lock()
@@ -105,8 +118,8 @@ func (c *tcpConn) writeFrames() {
 		}
 		c.pending = c.spare
 		c.mutex.Unlock()
-		_ = c.stream.SetWriteDeadline(time.Now().Add(writeTimeout)) // Write reports a closed socket.
-		if _, err := c.stream.Write(frames); err != nil {
+		_ = socket.SetWriteDeadline(time.Now().Add(writeTimeout)) // Write reports a closed socket.
+		if _, err := socket.Write(frames); err != nil {
 			c.cancel(err)
 			return
 		}
@@ -126,7 +139,7 @@ func (c *tcpConn) readFrames(handler Handler) error {
 		}
 		readSize, readError := c.stream.Read(buffer[len(buffer):cap(buffer)])
 		buffer = buffer[:len(buffer)+readSize]
-		rest, err := c.deliverFrames(handler, buffer)
+		rest, err := c.deliverFrames(handler, buffer, c.waitUntilDeliverable)
 		if err != nil {
 			return err
 		}
@@ -146,8 +159,9 @@ func (c *tcpConn) readFrames(handler Handler) error {
 	}
 }
 
-// deliverFrames passes the complete frames in data to handler, and returns the remaining bytes.
-func (c *tcpConn) deliverFrames(handler Handler, data []byte) ([]byte, error) {
+// deliverFrames passes the complete frames in data to handler, and returns the remaining bytes. It
+// stops early if canDeliver returns false.
+func (c *tcpConn) deliverFrames(handler Handler, data []byte, canDeliver func() bool) ([]byte, error) {
 	limit := uint32(MaxClientFrameSize)
 	if c.peerRole == RoleNode {
 		limit = MaxFrameSize
@@ -158,11 +172,9 @@ func (c *tcpConn) deliverFrames(handler Handler, data []byte) ([]byte, error) {
 			return nil, fmt.Errorf("the frame has %d bytes, the limit is %d", size, limit)
 		}
 		end := frameHeaderSize + int(size)
-		if end > len(data) {
+		if end > len(data) || !canDeliver() {
 			break
 		}
-		c.waitWhileIsolated()
-		c.waitForSignal(c.resumed.Load())
 		if err := c.lifetime.Err(); err != nil {
 			return nil, err
 		}
@@ -172,6 +184,12 @@ func (c *tcpConn) deliverFrames(handler Handler, data []byte) ([]byte, error) {
 		data = data[end:]
 	}
 	return data, nil
+}
+
+func (c *tcpConn) waitUntilDeliverable() bool {
+	c.waitWhileIsolated()
+	c.waitForSignal(c.resumed.Load())
+	return true
 }
 
 func (c *tcpConn) waitWhileIsolated() {

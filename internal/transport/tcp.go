@@ -10,8 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/net/netutil"
 )
 
 const (
@@ -78,20 +76,22 @@ func (t *TCP) Listen(address string, handler Handler) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	listener := &tcpListener{network: t, socket: netutil.LimitListener(socket, maxConnections), handler: handler}
+	listener := &tcpListener{network: t, socket: socket, handler: handler}
 	listener.lifetime, listener.cancel = context.WithCancel(context.Background())
 	listener.accepting.Go(listener.acceptConnections)
 	return listener, nil
 }
 
 type tcpListener struct {
-	network     *TCP
-	socket      net.Listener
-	handler     Handler
-	lifetime    context.Context
-	cancel      context.CancelFunc
-	accepting   sync.WaitGroup
-	clientCount atomic.Int32
+	network   *TCP
+	socket    net.Listener
+	handler   Handler
+	lifetime  context.Context
+	cancel    context.CancelFunc
+	accepting sync.WaitGroup
+	// connectionCount includes the connections whose handshake has not ended.
+	connectionCount, clientCount atomic.Int32
+	pollers                      pollerSet
 }
 
 func (l *tcpListener) Close() error {
@@ -104,7 +104,10 @@ func (l *tcpListener) acceptConnections() {
 	for {
 		socket, err := l.socket.Accept()
 		switch {
+		case err == nil && l.connectionCount.Load() >= maxConnections:
+			_ = socket.Close()
 		case err == nil:
+			l.connectionCount.Add(1)
 			go l.serveConnection(socket)
 		case errors.Is(err, net.ErrClosed):
 			return
@@ -116,6 +119,7 @@ func (l *tcpListener) acceptConnections() {
 
 func (l *tcpListener) serveConnection(socket net.Conn) {
 	conn := newTCPConn(l.network, socket.RemoteAddr().String())
+	defer l.connectionCount.Add(-1)
 	defer conn.Close()
 	defer context.AfterFunc(l.lifetime, conn.Close)()
 	if conn.establish(socket, false) != nil {
@@ -123,7 +127,7 @@ func (l *tcpListener) serveConnection(socket net.Conn) {
 	}
 	if conn.peerRole != RoleNode {
 		defer l.clientCount.Add(-1)
-		if l.clientCount.Add(1) > maxClientConnections {
+		if l.clientCount.Add(1) > maxClientConnections || l.pollers.serve(l.lifetime, conn, l.handler) {
 			return
 		}
 	}

@@ -1,0 +1,179 @@
+package transport
+
+import (
+	"context"
+	"io"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// polledConn is a client's connection that a poller reads and writes. Whatever must wait runs on
+// other goroutines: stopped delivery, and writes that the socket cannot take at once.
+type polledConn struct {
+	*tcpConn
+	poller  *poller
+	handler Handler
+	// descriptor is open until isReleased, which is set under both readMutex and tcpConn.mutex.
+	descriptor int
+	isReleased bool
+	wasActive  atomic.Bool
+	// stopped tells serve that the poller has left undelivered frames in partial.
+	stopped chan struct{}
+
+	// readMutex serializes the handler's calls and guards partial, the bytes not yet delivered.
+	readMutex sync.Mutex
+	partial   []byte
+}
+
+func newPolledConn(conn *tcpConn, owner *poller, handler Handler, descriptor int) *polledConn {
+	c := &polledConn{tcpConn: conn, poller: owner, handler: handler, descriptor: descriptor, stopped: make(chan struct{}, 1)}
+	conn.writing, conn.requestFlush = false, func() { owner.requestFlush(c) }
+	return c
+}
+
+// serve returns after the handler's HandleClose.
+func (c *polledConn) serve() {
+	idleCheck := time.NewTicker(idleTimeout)
+	defer idleCheck.Stop()
+	for err := c.poller.watch(c, true); c.lifetime.Err() == nil; {
+		if err != nil {
+			c.cancel(err)
+		}
+		select {
+		case <-c.lifetime.Done():
+		case <-c.stopped:
+			err = c.resumeDelivery()
+		case <-idleCheck.C:
+			if !c.wasActive.Swap(false) {
+				err = os.ErrDeadlineExceeded
+			}
+		}
+	}
+	c.readMutex.Lock()
+	_ = c.poller.watch(c, false) // Fails if delivery was stopped or the poller has ended.
+	c.mutex.Lock()
+	c.isReleased = true
+	c.mutex.Unlock()
+	c.readMutex.Unlock()
+	_ = unix.Shutdown(c.descriptor, unix.SHUT_RDWR) // Also ends a write on a duplicate descriptor.
+	_ = unix.Close(c.descriptor)
+	c.handler.HandleClose(c.tcpConn, context.Cause(c.lifetime))
+}
+
+// transfer reads or writes a non-blocking socket. It does not tell the scheduler, which would hand
+// the processor to another thread during a long copy. A call that would block transfers 0 bytes.
+func transfer(call uintptr, descriptor int, data []byte, flags uintptr) (size int, wouldBlock bool, err error) {
+	result, _, errno := unix.RawSyscall6(call, uintptr(descriptor), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), flags, 0, 0)
+	switch errno {
+	case 0:
+		return int(result), false, nil
+	case unix.EAGAIN, unix.EINTR:
+		return 0, true, nil
+	default:
+		return 0, false, errno
+	}
+}
+
+// readAvailable reads once into buffer, and delivers the complete frames.
+func (c *polledConn) readAvailable(buffer []byte) {
+	c.readMutex.Lock()
+	defer c.readMutex.Unlock()
+	if c.isReleased {
+		return
+	}
+	size, wouldBlock, err := transfer(unix.SYS_RECVFROM, c.descriptor, buffer, 0)
+	if size > 0 {
+		c.wasActive.Store(true)
+		err = c.deliverReceived(buffer[:size])
+	} else if err == nil && !wouldBlock {
+		err = io.EOF
+	}
+	if err != nil {
+		c.cancel(err)
+		_ = c.poller.watch(c, false) // Keeps the poller from spinning until serve runs.
+	}
+}
+
+func (c *polledConn) deliverReceived(data []byte) error {
+	if len(c.partial) > 0 {
+		c.partial = append(c.partial, data...)
+		data = c.partial
+	}
+	isStopped := false
+	rest, err := c.deliverFrames(c.handler, data, func() bool {
+		isStopped = c.resumed.Load() != nil
+		return !isStopped
+	})
+	if len(rest) < len(data) || len(c.partial) == 0 {
+		c.keepPartial(rest)
+	}
+	if err == nil && isStopped {
+		err = c.poller.watch(c, false)
+		c.stopped <- struct{}{}
+	}
+	return err
+}
+
+func (c *polledConn) keepPartial(rest []byte) {
+	if cap(c.partial) > 2*maxReadAheadSize {
+		c.partial = nil
+	}
+	c.partial = append(c.partial[:0], rest...)
+}
+
+// resumeDelivery waits until the stopped frames are delivered, and returns the socket to the poller.
+func (c *polledConn) resumeDelivery() error {
+	c.readMutex.Lock()
+	data := c.partial
+	c.readMutex.Unlock() // The poller does not read this connection until watch.
+	rest, err := c.deliverFrames(c.handler, data, c.waitUntilDeliverable)
+	if err != nil {
+		return err
+	}
+	c.readMutex.Lock()
+	defer c.readMutex.Unlock()
+	c.keepPartial(rest)
+	return c.poller.watch(c, true)
+}
+
+// flush writes the pending frames. A goroutine continues if the socket does not take them all.
+func (c *polledConn) flush() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isReleased {
+		return
+	}
+	size, _, err := transfer(unix.SYS_SENDTO, c.descriptor, c.pending, unix.MSG_NOSIGNAL)
+	c.queuedBytes.Add(-int64(size))
+	switch {
+	case err != nil:
+		c.cancel(err)
+	case size < len(c.pending):
+		c.pending = c.pending[size:]
+		c.startBlockingWrites()
+	case cap(c.pending) > maxRetainedBufferSize:
+		c.pending, c.writing = nil, false
+	default:
+		c.pending, c.writing = c.pending[:0], false
+	}
+}
+
+// startBlockingWrites writes through a duplicate descriptor, which the runtime's poller waits for,
+// until nothing is pending. The caller holds tcpConn.mutex.
+func (c *polledConn) startBlockingWrites() {
+	duplicate, err := unix.FcntlInt(uintptr(c.descriptor), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		c.cancel(os.NewSyscallError("fcntl", err))
+		return
+	}
+	go func() {
+		file := os.NewFile(uintptr(duplicate), "socket")
+		c.writeFrames(file)
+		_ = file.Close()
+	}()
+}
