@@ -56,7 +56,8 @@ function addChart(id, times, lines, {height = 180, threshold = 0, logarithmic = 
     scales: {x: {time: false, min: 0, max: result.duration_s}, y: {distr: logarithmic ? 3 : 1, range: getRange}},
     axes: [
       {size: 30, values: (_, ticks) => ticks.map(tick => `${tick} s`)},
-      {size: 56, values: (_, ticks) => ticks.map(tick => tick === null ? "" : formatCount(tick))},
+      {size: 56, grid: {filter: (_, ticks) => ticks.map(tick => logarithmic && Math.log10(tick) % 1 ? null : tick)},
+        values: (_, ticks) => ticks.map(tick => tick === null ? "" : formatCount(tick))},
     ],
     series: [{label: "second"}, ...lines.map(({values, ...style}, index) => (
       {stroke: colors[index % colors.length], width: 1.5, points: {show: false}, ...style}))],

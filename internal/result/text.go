@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-const maxPrintedEpisodes = 5
+const maxPrintedEpisodes = 3
 
 // WriteText writes a summary for people. Table columns are separated by tabs.
 func (d *Document) WriteText(output io.Writer) {
@@ -58,7 +58,7 @@ func (d *Document) Describe() (lines []string) {
 		lines = append(lines, "Faults: "+formatCounts(faultCounts))
 	}
 	if g := d.Generator; g != nil && g.Limited {
-		lines = append(lines, fmt.Sprintf("The generator was behind its schedule in %d seconds (first in second %d, %.1f cores used), which raised their latency. Give it more cores or machines.",
+		lines = append(lines, fmt.Sprintf("The generator was behind its schedule in %d seconds (first in second %d, %.1f cores used), which raised their latency. It needs more cores or a less busy machine.",
 			len(g.LimitedSeconds), g.LimitedSeconds[0], g.CoresUsed))
 	}
 	lines = append(lines, d.Notes...)

@@ -109,6 +109,8 @@ type search struct {
 	// Short trials last trialDuration, until the bounds are within the ratio precision.
 	trialDuration time.Duration
 	precision     float64
+	// maxP99Ms is the latency limit of every second.
+	maxP99Ms float64
 	// hold is the duration of the confirming trials. With 0 there are none.
 	hold time.Duration
 }
@@ -119,12 +121,13 @@ func Calibrate(ctx context.Context, target Target, mix Mix, hold time.Duration, 
 	if hold < time.Second || hold > scenario.MaxDuration {
 		return nil, fmt.Errorf("the hold time is %s, but it must be from 1s to %s", hold, scenario.MaxDuration)
 	}
-	return search{trialDuration: 2 * time.Second, precision: 1.06, hold: hold}.calibrate(ctx, target, mix, progress)
+	return search{trialDuration: 2 * time.Second, precision: 1.06, maxP99Ms: result.MaxCleanP99Ms, hold: hold}.calibrate(ctx, target, mix, progress)
 }
 
 // EstimateCapacity returns a group's capacity for [DefaultMix] within about 20%, from short trials.
+// Its latency limit is lax, so that a busy machine does not make the capacity look small.
 func EstimateCapacity(ctx context.Context, target Target, progress func(line string)) (int64, error) {
-	calibration, err := search{trialDuration: time.Second, precision: 1.2}.calibrate(ctx, target, DefaultMix, progress)
+	calibration, err := search{trialDuration: time.Second, precision: 1.2, maxP99Ms: 3 * result.MaxCleanP99Ms}.calibrate(ctx, target, DefaultMix, progress)
 	return calibration.GroupCapacity, err
 }
 
@@ -135,9 +138,10 @@ func (s search) calibrate(ctx context.Context, target Target, mix Mix, progress 
 	}
 	err := runOnMix(ctx, target, mix, progress, func(played *scenario.Scenario) error {
 		rate, err := s.findCapacity(func(rate float64, duration time.Duration) (bool, error) {
-			trial, err := runTrial(ctx, target, withRate(played, rate, duration), mix.Clients)
+			trial, err := s.runTrial(ctx, target, withRate(played, rate, duration), mix.Clients)
 			if err == nil {
-				progress(fmt.Sprintf("%8d operations/s for %2.0f s: worst p99 %6.1f ms, clean: %t", trial.Rate, trial.DurationS, trial.P99Ms, trial.Clean))
+				progress(fmt.Sprintf("%8d operations/s for %2.0f s: worst p99 %6.1f ms, %s", trial.Rate, trial.DurationS, trial.P99Ms,
+					map[bool]string{true: "carried", false: "too much"}[trial.Clean]))
 			}
 			calibration.Trials, calibration.P99Ms = append(calibration.Trials, trial), trial.P99Ms
 			return trial.Clean, err
@@ -181,14 +185,14 @@ func (s search) findCapacity(isClean func(rate float64, duration time.Duration) 
 	return 0, fmt.Errorf("no rate down to %d operations/s was clean; check the cluster with \"hollowbrook status\"", minTrialRate)
 }
 
-func runTrial(ctx context.Context, target Target, played *scenario.Scenario, clients int) (Trial, error) {
+func (s search) runTrial(ctx context.Context, target Target, played *scenario.Scenario, clients int) (Trial, error) {
 	trial := Trial{Rate: int64(played.Streams[0].Rate.Peak())}
 	trialContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	_, err := Run(trialContext, target, played, Options{Clients: clients, SkipSetUp: true, handleSecond: func(streams []result.Second) {
 		trial.DurationS++
 		trial.P99Ms = max(trial.P99Ms, streams[0].P99Ms)
-		if !streams[0].IsClean() {
+		if streams[0].Failed > 0 || streams[0].P99Ms > s.maxP99Ms {
 			cancel(errNotClean)
 		}
 	}})

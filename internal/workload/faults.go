@@ -90,11 +90,7 @@ func (in *injector) fire(ctx context.Context, fault scenario.Fault, random *rand
 	in.mutex.Unlock()
 	in.run.printEvent(at, record)
 	in.working.Go(func() {
-		var group errgroup.Group
-		for _, v := range victims {
-			group.Go(func() error { return in.injectAndUndo(ctx, fault, v, at+fault.Duration) })
-		}
-		if err := group.Wait(); err != nil {
+		if err := in.injectAndUndo(ctx, fault, victims, at+fault.Duration); err != nil {
 			in.mutex.Lock()
 			defer in.mutex.Unlock()
 			in.fired[position].Error = err.Error()
@@ -103,16 +99,18 @@ func (in *injector) fire(ctx context.Context, fault scenario.Fault, random *rand
 	})
 }
 
-func (in *injector) injectAndUndo(ctx context.Context, fault scenario.Fault, v victim, undoAt time.Duration) error {
+func (in *injector) injectAndUndo(ctx context.Context, fault scenario.Fault, victims []victim, undoAt time.Duration) error {
 	defer func() {
 		in.mutex.Lock()
 		defer in.mutex.Unlock()
-		if delete(in.faulted, v.name); fault.Action == scenario.Wipe {
-			in.wipedUntil[v.group] = in.run.getElapsed() + wipeReportDelay
+		for _, v := range victims {
+			if delete(in.faulted, v.name); fault.Action == scenario.Wipe {
+				in.wipedUntil[v.group] = in.run.getElapsed() + wipeReportDelay
+			}
 		}
 	}()
 	if fault.Action == scenario.TransferLeadership {
-		if _, err := in.run.admin.TransferLeadership(ctx, v.group, ""); ctx.Err() == nil {
+		if _, err := in.run.admin.TransferLeadership(ctx, victims[0].group, ""); ctx.Err() == nil {
 			return err
 		}
 		return nil
@@ -122,9 +120,18 @@ func (in *injector) injectAndUndo(ctx context.Context, fault scenario.Fault, v v
 		scenario.Kill: {local.Kill, local.Restart}, scenario.Terminate: {local.Terminate, local.Restart}, scenario.Wipe: {local.Wipe, local.Restart},
 		scenario.Pause: {local.Pause, local.Resume}, scenario.Isolate: {local.Isolate, local.Heal},
 	}[fault.Action]
-	err := steps[0](v.name)
+	err := applyToAll(steps[0], victims)
 	_ = sleep(ctx, undoAt-in.run.getElapsed()) // The end of the run undoes the fault early.
-	return errors.Join(err, steps[1](v.name))
+	return errors.Join(err, applyToAll(steps[1], victims))
+}
+
+// applyToAll runs step on all victims at once.
+func applyToAll(step func(name string) error, victims []victim) error {
+	var group errgroup.Group
+	for _, v := range victims {
+		group.Go(func() error { return step(v.name) })
+	}
+	return group.Wait()
 }
 
 // claimVictims returns the processes for fault and marks them, or returns none if it must wait.

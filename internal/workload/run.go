@@ -117,11 +117,6 @@ func Run(ctx context.Context, target Target, played *scenario.Scenario, options 
 	if err := options.normalize(target, played); err != nil {
 		return nil, err
 	}
-	if !options.SkipSetUp {
-		if err := SetUp(ctx, target, played, options.Progress); err != nil {
-			return nil, err
-		}
-	}
 	r := &run{scenario: played, target: target, options: options, admin: target.newAdminClient(nil)}
 	defer r.admin.Close()
 	r.pool = newClientPool(target, options.Threads, options.Clients)
@@ -166,8 +161,8 @@ func (o *Options) normalize(target Target, played *scenario.Scenario) error {
 	return nil
 }
 
-// prepare does everything up to the start of the clock.
-func (r *run) prepare(ctx context.Context) error {
+// connect warms the clients up and, for a check, reads the pre-existing data.
+func (r *run) connect(ctx context.Context) error {
 	routes, _, err := r.admin.ListRoutes(ctx, 0)
 	if err != nil {
 		return err
@@ -175,11 +170,22 @@ func (r *run) prepare(ctx context.Context) error {
 	if err := r.pool.warmUp(ctx, listWarmUpKeys(r.scenario, routes)); err != nil {
 		return fmt.Errorf("connect %d clients: %w", r.options.Clients, err)
 	}
-	if r.options.Check {
-		r.report, r.verifier = checker.NewReport(), newVerifier(r)
-		if err := r.verifier.readSample(ctx, true); err != nil {
-			return err
-		}
+	if !r.options.Check {
+		return nil
+	}
+	r.report, r.verifier = checker.NewReport(), newVerifier(r)
+	return r.verifier.readSample(ctx, true)
+}
+
+// prepare does everything up to the start of the clock.
+func (r *run) prepare(ctx context.Context) (err error) {
+	if r.options.SkipSetUp {
+		err = r.connect(ctx)
+	} else {
+		err = setUpAndPrepare(ctx, r.target, r.scenario, r.options.Progress, func() error { return r.connect(ctx) })
+	}
+	if err != nil {
+		return err
 	}
 	r.totals.lag = result.NewSeries("lag", r.scenario.Duration, r.scenario.Timeout)
 	r.totals.started = make([]time.Duration, len(r.pool.threads))

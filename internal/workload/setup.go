@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -19,7 +18,7 @@ import (
 )
 
 const (
-	// settleTime lets the load of the preload leave the scheduler's evidence.
+	// settleTime lets the load of set-up leave the scheduler's evidence.
 	settleTime = time.Second
 	// stripeCount is the number of positions in a dataset at which the preload writes at once, so
 	// that it uses all groups.
@@ -44,14 +43,16 @@ func selectValue(pool []byte, dataset *scenario.Dataset, entropy uint64) []byte 
 
 // SetUp places and preloads the datasets of played. The scheduler is paused meanwhile.
 func SetUp(ctx context.Context, target Target, played *scenario.Scenario, progress func(line string)) error {
+	return setUpAndPrepare(ctx, target, played, progress, func() error { return nil })
+}
+
+// setUpAndPrepare is like SetUp, and calls prepare while the scheduler is still paused.
+func setUpAndPrepare(ctx context.Context, target Target, played *scenario.Scenario, progress func(string), prepare func() error) error {
 	client := target.newAdminClient(progress)
 	defer client.Close()
 	return runWithSchedulerPaused(ctx, client, func() error {
 		if err := placeDatasets(ctx, client, played); err != nil {
 			return fmt.Errorf("place the datasets: %w", err)
-		}
-		if !slices.ContainsFunc(played.Datasets, func(dataset *scenario.Dataset) bool { return dataset.Preload }) {
-			return nil
 		}
 		pool := newBulkPool(target)
 		defer pool.close()
@@ -59,6 +60,9 @@ func SetUp(ctx context.Context, target Target, played *scenario.Scenario, progre
 			if err := preload(ctx, pool, dataset, progress); err != nil {
 				return fmt.Errorf("preload dataset %q: %w", dataset.Name, err)
 			}
+		}
+		if err := prepare(); err != nil {
+			return err
 		}
 		return sleep(ctx, settleTime)
 	})
