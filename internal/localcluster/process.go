@@ -52,7 +52,6 @@ func openFile(path string, flags int) (*os.File, error) {
 
 // getRunningPID returns the ID of process, or 0 if it has exited.
 func (c *Cluster) getRunningPID(process *Process) (int, error) {
-	// A child that this process forks meanwhile would inherit the lock until its exec.
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	lock, err := c.lockProcess(process, syscall.LOCK_SH)
@@ -60,7 +59,8 @@ func (c *Cluster) getRunningPID(process *Process) (int, error) {
 		return 0, err
 	}
 	if lock != nil {
-		return 0, lock.Close()
+		// Close alone would leave the lock with a child that is forked meanwhile, until its exec.
+		return 0, errors.Join(syscall.Flock(int(lock.Fd()), syscall.LOCK_UN), lock.Close())
 	}
 	contents, err := os.ReadFile(c.getLockPath(process))
 	if err != nil {
