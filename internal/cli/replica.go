@@ -109,6 +109,7 @@ func newNodeCommand() *cobra.Command {
 // tuneNodeRuntime configures the Go runtime of a storage node.
 func tuneNodeRuntime(memoryBudget int64) {
 	// A goroutine in fdatasync keeps its processor until the runtime retakes it, so one is too few.
+	// See journal/client-connections.md.
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), 2))
-	debug.SetMemoryLimit(memoryBudget * 7 / 8)
+	debug.SetMemoryLimit(node.GetRuntimeMemoryLimit(memoryBudget))
 }

@@ -16,13 +16,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
 )
 
-// Shares of [Config.MemoryBudget]. The rest is for the log's cache, connections and garbage.
-const (
-	storeBudgetPercent = 55
-	// queueBudgetPercent applies to each of the data path's four queues.
-	queueBudgetPercent = 4
-)
-
 // replica connects the parts of one running replica. It is the [replication.Observer] and the
 // [handoff.Replica].
 type replica struct {
@@ -46,7 +39,7 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 	var err error
 	r.store, err = store.Open(store.Config{
 		Platform: config.Platform, FS: config.FS, Directory: n.directory.Join(storeDirectory), Group: r.group,
-		MemoryBudget: config.MemoryBudget * storeBudgetPercent / 100, Logger: logger,
+		MemoryBudget: getStoreBudget(config.MemoryBudget), Logger: logger,
 		OnOwnershipChange: r.handleOwnershipChange, OnCorruption: r.HandleFailure,
 	})
 	if err != nil {

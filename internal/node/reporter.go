@@ -202,11 +202,14 @@ func (p *reporter) applyDirective(directive *pb.GroupDirective) {
 	r.handoff.HandleDirective(directive)
 	term, nonce := directive.GetSchedulerTerm(), directive.GetSchedulerNonce()
 	if term > p.fence.SchedulerTerm || term == p.fence.SchedulerTerm && nonce > p.fence.Nonce {
+		// A new catalog leader knows nothing about the group until it has a report.
+		p.isRequested = p.isRequested || term > p.fence.SchedulerTerm
 		p.fence.SchedulerTerm, p.fence.Nonce = term, nonce
 		p.sampler.SetFence(p.fence, p.platform.Monotonic())
 		if address := directive.GetCatalogLeaderAddress(); address != "" {
 			p.catalog.Prefer(address)
 		}
+		p.sendReport()
 	}
 	if len(directive.GetMembers()) > 0 && directive.GetMembershipVersion() >= p.membershipVersion {
 		p.membershipVersion = directive.GetMembershipVersion()
