@@ -17,6 +17,9 @@ const (
 	minTrialRate   = 100
 	// confirmationStep is the factor between successive attempts to hold a rate.
 	confirmationStep = 0.93
+	// sustainedShare is about how much of a one-second rate a group sustains: one second includes no
+	// checkpoint, and may end with a backlog.
+	sustainedShare = 0.65
 )
 
 // Mix describes uniform traffic on one group.
@@ -124,11 +127,11 @@ func Calibrate(ctx context.Context, target Target, mix Mix, hold time.Duration, 
 	return search{trialDuration: 2 * time.Second, precision: 1.06, maxP99Ms: result.MaxCleanP99Ms, hold: hold}.calibrate(ctx, target, mix, progress)
 }
 
-// EstimateCapacity returns a group's capacity for [DefaultMix] within about 20%, from short trials.
+// EstimateCapacity returns a rough capacity of a group for [DefaultMix], from short trials.
 // Its latency limit is lax, so that a busy machine does not make the capacity look small.
 func EstimateCapacity(ctx context.Context, target Target, progress func(line string)) (int64, error) {
 	calibration, err := search{trialDuration: time.Second, precision: 1.2, maxP99Ms: 3 * result.MaxCleanP99Ms}.calibrate(ctx, target, DefaultMix, progress)
-	return calibration.GroupCapacity, err
+	return int64(sustainedShare * float64(calibration.GroupCapacity)), err
 }
 
 func (s search) calibrate(ctx context.Context, target Target, mix Mix, progress func(string)) (*Calibration, error) {

@@ -30,6 +30,7 @@ type generator struct {
 	random   *rand.Rand
 	streams  []streamState
 	callback dispatch.Callback
+	pumpTask func()
 	values   []byte
 
 	// tasks holds the unfinished operations; a callback's token is an index into it.
@@ -80,7 +81,7 @@ func newGenerator(r *run, index int, choosers []*scenario.Chooser) *generator {
 		run: r, index: index, thread: r.pool.threads[index], values: getValuePool(),
 		random: played.NewRandom(uint64(r.options.Shard.Index)<<32 | uint64(index)), lag: result.NewRecorder(played.Timeout),
 	}
-	g.callback = g.handleOutcome
+	g.callback, g.pumpTask = g.handleOutcome, g.pump
 	for _, stream := range played.Streams {
 		arrivals := scenario.NewArrivals(stream.Rate, 1/float64(threadCount*r.options.Shard.Count), played.Duration, g.random)
 		g.streams = append(g.streams, streamState{
@@ -111,9 +112,9 @@ func (g *generator) pump() {
 		g.nextFlush = now + flushInterval
 	}
 	if nextArrival <= now {
-		g.thread.executor.Submit(g.pump)
+		g.thread.executor.Submit(g.pumpTask)
 	} else {
-		g.thread.executor.After(max(min(nextArrival, g.nextFlush)-g.run.getElapsed(), minPumpInterval), g.pump)
+		g.thread.executor.After(max(min(nextArrival, g.nextFlush)-g.run.getElapsed(), minPumpInterval), g.pumpTask)
 	}
 }
 

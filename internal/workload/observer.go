@@ -16,6 +16,8 @@ import (
 const (
 	pollInterval       = 200 * time.Millisecond
 	maxLoadSampleCount = 1200
+	// skipLineInterval limits the progress lines of one skip reason. The document has every skip.
+	skipLineInterval = 5 * time.Second
 	// quiesceTimeout is how long handoffs may take to finish after the run.
 	quiesceTimeout = 2 * time.Minute
 )
@@ -31,6 +33,7 @@ type observer struct {
 	// counts that the folded skips had at its start.
 	decisions    map[decisionID]admin.Decision
 	countsBefore map[decisionID]uint64
+	nextSkipLine map[string]time.Duration // By reason.
 	routesPeak   int
 	samples      []result.LoadSample
 
@@ -57,7 +60,7 @@ func identifyDecision(decision admin.Decision) decisionID {
 
 // newObserver records the catalog's state before the run. report is nil unless the run is checked.
 func newObserver(ctx context.Context, r *run, report *checker.Report) (*observer, error) {
-	o := &observer{run: r, decisions: map[decisionID]admin.Decision{}, countsBefore: map[decisionID]uint64{}}
+	o := &observer{run: r, decisions: map[decisionID]admin.Decision{}, countsBefore: map[decisionID]uint64{}, nextSkipLine: map[string]time.Duration{}}
 	earlier, err := r.admin.ListDecisions(ctx, admin.DecisionFilter{})
 	if err != nil {
 		return nil, err
@@ -128,9 +131,12 @@ func (o *observer) addDecision(decision admin.Decision) {
 	_, isRepeat := o.decisions[id]
 	decision.Count -= o.countsBefore[id]
 	o.decisions[id] = decision
-	if !isRepeat {
-		o.run.printEvent(o.getTime(decision), result.Decision{Decision: decision})
+	at := o.getTime(decision)
+	if isRepeat || decision.Action == "skip" && at < o.nextSkipLine[decision.Reason] {
+		return
 	}
+	o.nextSkipLine[decision.Reason] = at + skipLineInterval
+	o.run.printEvent(at, result.Decision{Decision: decision})
 }
 
 // getTime returns the time in the run of the decision's first occurrence, by the catalog's clock.
