@@ -64,16 +64,19 @@ func newCapacityEstimator(config Config) capacityEstimator {
 	return capacityEstimator{parallelism: float64(min(max(config.CoreCount, 1), maxParallelism)), limit: config.CapacityLimit, isLimitExact: config.IsLimitExact}
 }
 
-func (e *capacityEstimator) observe(interval counters, elapsed, cpuTime time.Duration) {
+func (e *capacityEstimator) observe(interval counters, elapsed time.Duration, isCPUAttributable bool, cpuTime time.Duration) {
 	if elapsed > 10*TickInterval { // The process was paused.
 		e.run, e.runSeconds, e.runLength = counters{}, 0, 0
+		return
+	}
+	e.updateBounds(interval, elapsed)
+	if !isCPUAttributable {
 		return
 	}
 	keep := math.Exp(-elapsed.Seconds() / regressionDecay.Seconds())
 	x, c, t := interval.batchCount+frameWeight*interval.frameCount, interval.served, cpuTime.Seconds()
 	e.xx, e.xc, e.cc = keep*e.xx+x*x, keep*e.xc+x*c, keep*e.cc+c*c
 	e.xt, e.ct = keep*e.xt+x*t, keep*e.ct+c*t
-	e.updateBounds(interval, elapsed)
 }
 
 func (e *capacityEstimator) updateBounds(interval counters, elapsed time.Duration) {

@@ -32,6 +32,9 @@ const (
 	// Samples per window. Precise cuts are needed only when the load is high or rising.
 	coldSampleCount, warmSampleCount, hotSampleCount = 64, 256, 2048
 
+	// copyTail is how long exports, imports and deletes are assumed to follow a change of routes.
+	copyTail = time.Second
+
 	maxSampleCount = 2 * hotSampleCount
 	maxSampleBytes = 1 << 20
 	minStride      = 0.05
@@ -111,9 +114,12 @@ type Sampler struct {
 	openedAt          time.Duration
 	lastTick, lastCPU time.Duration
 	hasTicked         bool
-	averageLoad       float64
-	capacity          capacityEstimator
-	sizeCursor        []byte
+	// Until copyEndsAt, processor time also goes to handoffs, so it says nothing about the load's cost.
+	hasMovingRoute bool
+	copyEndsAt     time.Duration
+	averageLoad    float64
+	capacity       capacityEstimator
+	sizeCursor     []byte
 }
 
 // New returns a sampler that produces no windows until SetFence gives it both terms.
@@ -140,7 +146,9 @@ func (s *Sampler) SetFence(fence Fence, now time.Duration) {
 // SetRoutes sets the routes that the group serves: including a moving route until Release on its
 // source, and from Acquire on its target.
 func (s *Sampler) SetRoutes(routes keyspace.Table) {
+	s.hasMovingRoute = false
 	for route := range routes.All() {
+		s.hasMovingRoute = s.hasMovingRoute || route.IsMoving()
 		previous, found := s.routes.Find(route.Start)
 		if !found || previous.ID != route.ID || previous.Generation != route.Generation {
 			s.changedRoutes[route.ID] = true
@@ -163,8 +171,12 @@ func (s *Sampler) Tick(now, cpuTime time.Duration) *pb.LoadWindow {
 	interval := s.counters
 	s.counters = counters{}
 	s.mutex.Unlock()
+	isFirstOfTerm := !s.hasTicked // A new scheduler needs to know the idle groups at once: they are its targets.
 	if s.hasTicked && s.fence.GroupTerm != 0 {
-		s.capacity.observe(interval, elapsed, cpuTime-s.lastCPU)
+		if s.hasMovingRoute || len(s.changedRoutes) > 0 {
+			s.copyEndsAt = now + copyTail
+		}
+		s.capacity.observe(interval, elapsed, now >= s.copyEndsAt, cpuTime-s.lastCPU)
 	}
 	s.hasTicked, s.lastTick, s.lastCPU = true, now, cpuTime
 	s.window.add(interval)
@@ -173,7 +185,7 @@ func (s *Sampler) Tick(now, cpuTime time.Duration) *pb.LoadWindow {
 	isRising := load > 1.15*s.averageLoad && load > warmUtilization/2*capacity
 	isWarm := isRising || max(load, s.averageLoad) >= warmUtilization*capacity
 	s.averageLoad += (load - s.averageLoad) * min(1, elapsed.Seconds()/2)
-	if !isWarm && now-s.openedAt < ColdWindow-TickInterval/2 {
+	if !isWarm && !isFirstOfTerm && now-s.openedAt < ColdWindow-TickInterval/2 {
 		return nil
 	}
 	stride := load * ColdWindow.Seconds() / coldSampleCount

@@ -108,6 +108,7 @@ func TestGenerationChangeDiscardsOnlyThatRoute(t *testing.T) {
 
 func TestColdWindowIsLongAndEndsWhenLoadArrives(t *testing.T) {
 	l := newLeader(sampler.Config{CapacityLimit: 10_000}, 1)
+	require.NotNil(t, l.tick(), "the first window of a term is short")
 	for range 4 {
 		require.Nil(t, l.tick())
 	}

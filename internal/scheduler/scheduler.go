@@ -12,8 +12,9 @@ import (
 const (
 	// proposalTimeout is how long a change that the view does not show counts as made.
 	proposalTimeout = 3 * time.Second
-	// capacityTolerance is the relative difference within which extrapolated capacities count as equal.
-	capacityTolerance = 0.3
+	// capacityTolerance is the factor within which extrapolated capacities count as equal. Equal
+	// machines have reported capacities 2.5 times apart; see journal/capacity.md.
+	capacityTolerance = 3
 	// A round is a storm if more groups than this are at their capacity.
 	stormGroupCount = 3
 )
@@ -141,7 +142,7 @@ func (r *round) projectUtilizations() {
 	for _, state := range r.states {
 		state.effectiveCapacity = state.capacity
 		if len(capacities) > 0 && !state.isCapacityObserved {
-			if median := capacities[len(capacities)/2]; max(median/state.capacity, state.capacity/median) <= 1+capacityTolerance {
+			if median := capacities[len(capacities)/2]; max(median/state.capacity, state.capacity/median) <= capacityTolerance {
 				state.effectiveCapacity = median
 			}
 		}
