@@ -112,6 +112,11 @@ func (l *leader) storeReport(record *pb.GroupRecord, report *pb.GroupReport) {
 		group.ledSince = l.now()
 		l.publishRoutes(true)
 	}
+	if report.RouteVersion > l.view.Version() && !l.view.Settings().GetSchedulerPaused() {
+		// If this commits, the term is current, so a forced recovery has lost versions that the group applied.
+		pause := &pb.CatalogCommand_UpdateSettings{UpdateSettings: &pb.SettingsUpdate{SchedulerPaused: new(true)}}
+		l.proposeOnce(proposalKey{purpose: "pause the scheduler: a group is ahead of the catalog", group: id}, &pb.CatalogCommand{Action: pause})
+	}
 	if record.State == pb.GroupRecord_CREATING {
 		l.proposeOnce(proposalKey{purpose: "activate group", group: id}, planning.NewGroupStateCommand(id, pb.GroupRecord_ACTIVE))
 	}
