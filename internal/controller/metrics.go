@@ -9,6 +9,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/admin"
 	"github.com/hollowbrook/hollowbrook/internal/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/scheduler"
 )
 
 const (
@@ -58,7 +59,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		handoffAge:       newGauge("oldest_handoff_age_seconds", "Age of the oldest unfinished handoff."),
 		replicas:         factory.NewGaugeVec(prometheus.GaugeOpts{Name: metricPrefix + "replicas", Help: "Replicas of all groups, by state."}, []string{"state"}),
 	}
-	m.decisions.WithLabelValues(catalog.ActionCancel, catalog.ReasonHandoffStalled)
+	m.decisions.WithLabelValues(catalog.ActionSkip, string(scheduler.SkipNoTarget)) // A vector without a series is not exported.
 	m.describeCluster(admin.Status{}, nil)
 	return m
 }

@@ -17,6 +17,9 @@ const (
 	maxReportAge = 1500 * time.Millisecond
 	// maxTransferWait is how long directives repeat a preferred leader.
 	maxTransferWait = time.Second
+	// maxPushedRouteCount stops the pushes to a group until its next report. Each push repeats all
+	// that is unacknowledged, so a bulk change would otherwise cost quadratic time.
+	maxPushedRouteCount = 1000
 )
 
 // groupState is what a group's leader has reported in this term.
@@ -30,6 +33,8 @@ type groupState struct {
 	handoffProgressAt time.Duration
 
 	pushedRouteVersion, pushedMembershipVersion uint64
+	// pushedRouteCount is the size of the pushes since the latest report.
+	pushedRouteCount int
 	// preferredLeader is in the directives until preferredUntil, for the leader of preferredTerm.
 	preferredLeader, preferredTerm uint64
 	preferredUntil                 time.Duration
@@ -107,7 +112,7 @@ func (l *leader) storeReport(record *pb.GroupRecord, report *pb.GroupReport) {
 	id := keyspace.GroupID(record.Id)
 	group := l.getGroup(id)
 	isNewLeader := l.getRecentReport(id).GetLeaderReplicaId() != report.LeaderReplicaId
-	group.report, group.reportedAt = report, l.now()
+	group.report, group.reportedAt, group.pushedRouteCount = report, l.now(), 0
 	if isNewLeader {
 		group.ledSince = l.now()
 		l.publishRoutes(true)
@@ -185,7 +190,9 @@ func (l *leader) pushChanges() {
 		group, routeVersion := l.getGroup(id), l.view.GetGroupRouteVersion(id)
 		if record.State != pb.GroupRecord_CREATING && (group.pushedRouteVersion != routeVersion || group.pushedMembershipVersion != record.MembershipVersion) {
 			group.pushedRouteVersion, group.pushedMembershipVersion = routeVersion, record.MembershipVersion
-			l.pushDirective(record)
+			if group.pushedRouteCount < maxPushedRouteCount {
+				l.pushDirective(record)
+			}
 		}
 	}
 }
@@ -199,6 +206,7 @@ func (l *leader) pushDirective(record *pb.GroupRecord) {
 		recipients, routeVersion = []*pb.Member{member}, l.getGroup(id).report.RouteVersion
 	}
 	directive := l.newDirective(record, routeVersion)
+	l.getGroup(id).pushedRouteCount += len(directive.Routes.Routes) + len(directive.Handoffs.Routes)
 	for _, member := range recipients {
 		rpc.Call(l.calls, member.Address, api.DirectGroup, directive, callTimeout, func(*pb.DirectGroupResponse, error) {})
 	}

@@ -1,0 +1,52 @@
+# Prometheus alert rules for one cluster. docs/operations.md says what to do about each.
+groups:
+  - name: hollowbrook
+    rules:
+      - alert: HollowbrookCatalogHasNoLeader
+        expr: absent(hollowbrook_catalog_is_leader == 1)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: The catalog has no leader. Routes cannot change, and hot ranges are not split.
+      - alert: HollowbrookGroupHasNoLeader
+        expr: max(hollowbrook_catalog_groups_without_leader) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} storage groups report no leader, so their keys may be unavailable."
+      - alert: HollowbrookReplicaSuspect
+        expr: max(hollowbrook_catalog_replicas{state="recovering"}) > 0 or hollowbrook_node_is_suspect == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A replica has not caught up since its start. Its group tolerates no further failure.
+      - alert: HollowbrookReplicaDown
+        expr: max(hollowbrook_catalog_replicas{state="down"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} replicas are down and have not been replaced."
+      - alert: HollowbrookHandoffStuck
+        expr: max(hollowbrook_catalog_oldest_handoff_age_seconds) > 600
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A route has been moving for over ten minutes, and cannot be split meanwhile.
+      - alert: HollowbrookShedding
+        expr: rate(hollowbrook_node_refused_operations_total{status="overloaded"}[1m]) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} keeps shedding operations."
+      - alert: HollowbrookRepeatedSkips
+        expr: sum by (reason) (rate(hollowbrook_catalog_decisions_total{action="skip"}[2m])) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The scheduler keeps skipping a route, with the reason {{ $labels.reason }}."
+      - alert: HollowbrookDiskLow
+        expr: hollowbrook_node_disk_free_bytes / hollowbrook_node_disk_total_bytes < 0.15 or max(hollowbrook_catalog_max_disk_used_ratio) > 0.85
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A node has less than 15% of its disk free.

@@ -1,0 +1,8 @@
+# A Redis gateway. The settings are the flags of "hollowbrook gateway --help".
+listen: 0.0.0.0:6379
+http: 0.0.0.0:8100 # /metrics, /livez and /readyz.
+endpoints:
+  - catalog-a.db.example.com:7000
+  - catalog-b.db.example.com:7000
+  - catalog-c.db.example.com:7000
+credentials: /etc/hollowbrook/gateway.pem
