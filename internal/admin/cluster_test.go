@@ -61,7 +61,7 @@ func startLoadedCluster(t *testing.T, options localcluster.Options) *loadedClust
 	t.Cleanup(c.admin.Close)
 	c.scenario, err = scenario.Parse("life-cycle.yaml", []byte(loadScenario), scenario.Scale{})
 	require.NoError(t, err)
-	require.NoError(t, workload.SetUp(t.Context(), c.target, c.scenario, nil))
+	require.NoError(t, workload.SetUp(t.Context(), c.target, c.scenario, func(string) {}))
 	return c
 }
 

@@ -1,0 +1,139 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/admin"
+	"github.com/hollowbrook/hollowbrook/internal/localcluster/clustertest"
+)
+
+// deployment follows docs/operations.md on loopback, with the files in deploy.
+type deployment struct {
+	t                                *testing.T
+	executable, directory, endpoints string
+}
+
+func reserveAddress(t *testing.T) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	require.NoError(t, listener.Close())
+	return listener.Addr().String()
+}
+
+// startProcess overrides all addresses and paths of the role's example file.
+func (d *deployment) startProcess(role, name, zone, address string) {
+	process := exec.Command(d.executable, role, "--config", "../../deploy/"+role+".yaml", "--name", name, "--host", name, "--zone", zone,
+		"--listen", address, "--advertise", address, "--http", "127.0.0.1:0", "--endpoints", d.endpoints, "--credentials", filepath.Join(d.directory, "secrets", "node.pem"))
+	process.Env = append(os.Environ(), "HOLLOWBROOK_DATA_DIR="+filepath.Join(d.directory, name))
+	require.NoError(d.t, process.Start())
+	d.t.Cleanup(func() {
+		require.NoError(d.t, process.Process.Kill())
+		_ = process.Wait() // It reports the signal.
+	})
+}
+
+func (d *deployment) run(role, line string) (stdout, stderr string, exitCode int) {
+	var output, errorOutput bytes.Buffer
+	exitCode = Run(append(strings.Fields(line), "--endpoints", d.endpoints, "--credentials", filepath.Join(d.directory, "secrets", role+".pem")), &output, &errorOutput)
+	return output.String(), errorOutput.String(), exitCode
+}
+
+func (d *deployment) mustRun(line string) string {
+	d.t.Helper()
+	stdout, stderr, exitCode := d.run("admin", line)
+	require.Zero(d.t, exitCode, "%s: %s", line, stderr)
+	return stdout
+}
+
+func readDocument[Document any](d *deployment, line string) (document Document) {
+	d.t.Helper()
+	require.NoError(d.t, json.Unmarshal([]byte(d.mustRun(line+" --json")), &document))
+	return document
+}
+
+func startDeployment(t *testing.T) *deployment {
+	addresses := []string{reserveAddress(t), reserveAddress(t), reserveAddress(t)}
+	d := &deployment{t, clustertest.BuildExecutable(t), t.TempDir(), strings.Join(addresses, ",")}
+	require.Zero(t, Run([]string{"cert", filepath.Join(d.directory, "secrets")}, &bytes.Buffer{}, os.Stderr))
+	for index, zone := range []string{"a", "b", "c"} {
+		d.startProcess("catalog", "catalog-"+zone, zone, addresses[index])
+	}
+	d.mustRun("init --no-auto-split --replace-after 1h")
+	for _, name := range []string{"a1", "a2", "a3", "b1", "b2", "c1", "c2"} {
+		d.startProcess("node", "store-"+name, name[:1], reserveAddress(t))
+	}
+	for deadline := time.Now().Add(time.Minute); len(readDocument[admin.Status](d, "status").Spares) < 7; time.Sleep(50 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "the storage nodes did not register")
+	}
+	return d
+}
+
+func TestThreeZoneDeployment(t *testing.T) {
+	d := startDeployment(t)
+	requireFailure := func(line, expected string) {
+		t.Helper()
+		_, stderr, exitCode := d.run("admin", line)
+		require.Equal(t, 1, exitCode, line)
+		require.Contains(t, stderr, expected)
+	}
+	requireFailure("init", "already initialized")
+	requireFailure("split a", "group add")
+	requireFailure("group add store-a1 store-a2 store-b1", `in zone "a"`)
+	require.Equal(t, "Created groups: 1 2\n", d.mustRun("group add --count 2"))
+	status := readDocument[admin.Status](d, "status")
+	require.True(t, status.SchedulerPaused)
+	for _, group := range status.Groups {
+		require.ElementsMatch(t, []string{"a", "b", "c"}, []string{group.Replicas[0].Zone, group.Replicas[1].Zone, group.Replicas[2].Zone})
+	}
+	require.Regexp(t, `replacement +after 1h0m0s`, d.mustRun("status"))
+
+	for index := range 4 {
+		d.mustRun(fmt.Sprintf("put seat/%d free", index))
+	}
+	d.mustRun("prepare seat/ seat0 --groups 2 --until 1h")
+	d.mustRun(`split --escaped z\x1b[2J\t --to-group 2`)
+	require.Contains(t, d.mustRun("routes"), `z\x1b[2J\t`)
+	require.Contains(t, d.mustRun("routes --hex"), "7a1b5b324a09")
+	require.Contains(t, d.mustRun("explain seat/3"), "[seat/2, seat0)")
+	require.Contains(t, d.mustRun("move --hex 7b --to-group 2"), "already as requested")
+	d.mustRun("merge seat/2")
+	require.Contains(t, d.mustRun("get seat/3"), "free")
+	require.Len(t, readDocument[admin.Routes](d, "routes").Routes, 4)
+	require.Len(t, readDocument[admin.Routes](d, "routes --version 1").Routes, 1)
+	require.Empty(t, readDocument[admin.Handoffs](d, "handoffs").Handoffs)
+	require.Len(t, readDocument[admin.Decisions](d, "decisions --key zz --since 10m").Decisions, 2)
+	require.Regexp(t, `merge +manual`, d.mustRun("decisions"))
+	require.Empty(t, readDocument[admin.Decisions](d, "decisions --since 2999-01-01T00:00:00Z").Decisions)
+	d.mustRun("scheduler resume")
+	require.False(t, readDocument[admin.Status](d, "status").SchedulerPaused)
+
+	d.mustRun("node safe-to-stop --wait catalog-a store-a1 store-a2 store-a3")
+	require.Contains(t, d.mustRun("group transfer-leader catalog catalog-c"), "catalog-c leads")
+	requireFailure("node safe-to-stop catalog-a catalog-b", "only 1 of its 3")
+	requireFailure("node replace store-b1", `in zone "a"`)
+	requireFailure("node force-recover 1", "needs no recovery")
+	requireFailure("routes --version 999", "version 999 is not available")
+	requireFailure("move a --to-group 9", "group 9 does not exist")
+	requireFailure("split a --to-group 0", "numbered from 1")
+	requireFailure("merge nowhere", "there is no cut")
+	requireFailure("split "+strings.Repeat("k", 5000), "the limit is 4097")
+	requireFailure("prepare b a --groups 2 --until 1h", "is empty")
+	requireFailure("prepare a b --groups 3 --until 1h", "from 1 to 2")
+	requireFailure("decisions --since yesterday", "neither a duration")
+
+	for _, line := range []string{"split q", "scheduler pause", "group drain 1", "node replace store-a1", "node force-recover 1", "init"} {
+		_, stderr, _ := d.run("write", line)
+		require.Contains(t, stderr, "requires role admin", line)
+	}
+}
