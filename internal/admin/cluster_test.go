@@ -14,9 +14,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/hollowbrook/hollowbrook/client"
 	"github.com/hollowbrook/hollowbrook/internal/admin"
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/localcluster"
@@ -35,7 +37,7 @@ duration: 3s
 timeout: 10s
 datasets:
   - {name: items, key: "item/{i:04}", count: 1000, value_size: 64, preload: true}
-  - {name: counters, key: "counter/{i:02}", count: 20, counter: 0}
+  - {name: counters, key: "counter/%d/{i:02}", count: 10, counter: 0}
 streams:
   - {name: items, dataset: items, operations: {get: 4, put: 4, cas: 2}, distribution: {type: uniform}, rate: 400}
   - {name: counters, dataset: counters, operations: {increment: 1}, distribution: {type: uniform}, rate: 200}
@@ -46,9 +48,8 @@ const stepTimeout = 90 * time.Second
 // loadedCluster is a cluster of real processes on which steps run under checked load.
 type loadedCluster struct {
 	*localcluster.Cluster
-	admin    *admin.Client
-	target   workload.Target
-	scenario *scenario.Scenario
+	admin  *admin.Client
+	target workload.Target
 }
 
 func startLoadedCluster(t *testing.T, options localcluster.Options) *loadedCluster {
@@ -59,10 +60,27 @@ func startLoadedCluster(t *testing.T, options localcluster.Options) *loadedClust
 	c.admin, err = c.NewAdminClient()
 	require.NoError(t, err)
 	t.Cleanup(c.admin.Close)
-	c.scenario, err = scenario.Parse("life-cycle.yaml", []byte(loadScenario), scenario.Scale{})
-	require.NoError(t, err)
-	require.NoError(t, workload.SetUp(t.Context(), c.target, c.scenario, func(string) {}))
+	require.NoError(t, workload.SetUp(t.Context(), c.target, parseScenario(t, 0), func(string) {}))
 	return c
+}
+
+// parseScenario gives each round its own counters, because the check expects them to start at 0.
+func parseScenario(t *testing.T, round int) *scenario.Scenario {
+	parsed, err := scenario.Parse("life-cycle.yaml", fmt.Appendf(nil, loadScenario, round), scenario.Scale{})
+	assert.NoError(t, err)
+	return parsed
+}
+
+func (c *loadedCluster) requireAllItems(t *testing.T) {
+	reader, err := client.New(client.Config{Endpoints: c.Endpoints, CredentialsFile: c.CredentialsFile, Timeout: stepTimeout})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, reader.Close()) }()
+	itemCount := 0
+	for _, err := range reader.ScanPrefix(t.Context(), "item/") {
+		require.NoError(t, err)
+		itemCount++
+	}
+	require.Equal(t, 1000, itemCount)
 }
 
 // runUnderLoad plays the scenario until steps has returned. No operation may fail or be wrong.
@@ -73,8 +91,8 @@ func (c *loadedCluster) runUnderLoad(t *testing.T, steps func(ctx context.Contex
 	markStarted := sync.OnceFunc(func() { close(started) })
 	load.Go(func() error {
 		defer markStarted()
-		for ctx.Err() == nil {
-			output, err := workload.Run(t.Context(), c.target, c.scenario, workload.Options{Check: true, SkipSetUp: true, Progress: func(string) { markStarted() }})
+		for round := 0; ctx.Err() == nil; round++ {
+			output, err := workload.Run(t.Context(), c.target, parseScenario(t, round), workload.Options{Check: true, SkipSetUp: true, Progress: func(string) { markStarted() }})
 			if err != nil {
 				return err
 			}
@@ -143,7 +161,9 @@ func TestRealCluster(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test.options.Executable = executable
-			test.run(t, startLoadedCluster(t, test.options))
+			cluster := startLoadedCluster(t, test.options)
+			test.run(t, cluster)
+			cluster.requireAllItems(t)
 		})
 	}
 }
