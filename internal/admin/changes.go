@@ -14,7 +14,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
 )
 
-// cutsPerRequest keeps a request with keys of the largest size below the frame limit.
+// cutsPerRequest keeps a request with keys of the largest size below the frame limit, and bounds the
+// concurrent handoffs of a bulk split. See journal/catalog.md.
 const cutsPerRequest = 512
 
 // ErrHandoffCancelled reports that a piece went back to its source group. The cuts stay.
@@ -36,42 +37,37 @@ func (c *Client) Split(ctx context.Context, cuts []Cut) (Change, error) {
 	// In descending order each request cuts the part that stays, so no key moves twice.
 	cuts = slices.Clone(cuts)
 	slices.SortStableFunc(cuts, func(a, b Cut) int { return bytes.Compare(b.Key, a.Key) })
-	var versions []uint64
+	total, remainingCount := Change{}, len(cuts)
 	for batch := range slices.Chunk(cuts, cutsPerRequest) {
 		split := &pb.SplitRoutes{}
 		for _, cut := range batch {
 			split.Cuts = append(split.Cuts, &pb.RouteCut{Key: cut.Key, Group: uint32(cut.Group), PinnedUntilMs: max(cut.PinnedUntil.UnixMilli(), 0)})
 		}
-		version, err := c.commitChange(ctx, &pb.ManualChangeRequest{Action: &pb.ManualChangeRequest_Split{Split: split}})
+		step, err := c.applyChange(ctx, &pb.ManualChangeRequest{Action: &pb.ManualChangeRequest_Split{Split: split}})
+		total.Version, total.HandoffCount = max(total.Version, step.Version), total.HandoffCount+step.HandoffCount
 		if err != nil {
-			return Change{}, err
+			return total, err
 		}
-		versions = append(versions, version)
+		if remainingCount -= len(batch); remainingCount > 0 {
+			c.reportProgress(fmt.Sprintf("%d of %d cuts are done", len(cuts)-remainingCount, len(cuts)))
+		}
 	}
-	return c.waitForVersions(ctx, versions...)
+	return total, nil
 }
 
 // Move moves the route that contains key to group, and waits for the handoff.
 func (c *Client) Move(ctx context.Context, key []byte, group keyspace.GroupID) (Change, error) {
 	move := &pb.RouteCut{Key: key, Group: uint32(group)}
-	version, err := c.commitChange(ctx, &pb.ManualChangeRequest{Action: &pb.ManualChangeRequest_Move{Move: move}})
-	if err != nil {
-		return Change{}, err
-	}
-	return c.waitForVersions(ctx, version)
+	return c.applyChange(ctx, &pb.ManualChangeRequest{Action: &pb.ManualChangeRequest_Move{Move: move}})
 }
 
 // Merge removes the route boundary at key. If the two routes are on different groups, it first
 // moves the smaller one.
 func (c *Client) Merge(ctx context.Context, key []byte) (Change, error) {
 	for handoffCount := 0; ; handoffCount++ {
-		version, err := c.commitChange(ctx, &pb.ManualChangeRequest{Action: &pb.ManualChangeRequest_Merge{Merge: key}})
-		if err != nil {
-			return Change{}, err
-		}
-		step, err := c.waitForVersions(ctx, version)
+		step, err := c.applyChange(ctx, &pb.ManualChangeRequest{Action: &pb.ManualChangeRequest_Merge{Merge: key}})
 		if err != nil || step.HandoffCount == 0 {
-			return Change{Version: version, HandoffCount: handoffCount}, err
+			return Change{Version: step.Version, HandoffCount: handoffCount}, err
 		}
 	}
 }
@@ -137,39 +133,31 @@ func (c *Client) assignPieces(ctx context.Context, span keyspace.Span, starts []
 	return cuts, nil
 }
 
-// commitChange repeats request while an earlier handoff blocks it, and returns the new version.
-func (c *Client) commitChange(ctx context.Context, request *pb.ManualChangeRequest) (version uint64, err error) {
+// applyChange repeats request while an earlier handoff blocks it, and waits for its own handoffs.
+func (c *Client) applyChange(ctx context.Context, request *pb.ManualChangeRequest) (change Change, err error) {
 	request.RequestId = c.newRequestID()
 	err = c.waitUntil(ctx, func() (string, error) {
 		response, err := callCatalog(ctx, c, api.ChangeManually, request)
-		version = response.GetVersion()
+		change.Version = response.GetVersion()
 		return response.GetBlockedBy(), err
 	})
-	return version, err
-}
-
-// waitForVersions waits for the handoffs that versions started. It ignores version 0.
-func (c *Client) waitForVersions(ctx context.Context, versions ...uint64) (change Change, err error) {
-	for _, version := range slices.DeleteFunc(versions, func(version uint64) bool { return version == 0 }) {
-		var progress *pb.ChangeProgress
-		err = c.waitUntil(ctx, func() (string, error) {
-			progress, err = callCatalog(ctx, c, api.GetChangeProgress, &pb.GetChangeProgressRequest{Version: version})
-			if progress.GetPendingCount() == 0 {
-				return "", err
-			}
-			return fmt.Sprintf("version %d is committed; %d of its %d handoffs are in progress and have copied %d bytes",
-				version, progress.PendingCount, progress.HandoffCount, progress.ImportedBytes), nil
-		})
-		if err != nil {
-			return change, err
-		}
-		change.Version = version
-		change.HandoffCount += int(progress.HandoffCount)
-		if len(progress.Cancelled) > 0 {
-			route := progress.Cancelled[0].Decode()
-			return change, fmt.Errorf("%w: group %d did not take over %s in time, so it stays on group %d; check the group with \"hollowbrook status\"",
-				ErrHandoffCancelled, route.Group, route.Span, route.SourceGroup)
-		}
+	if err != nil || change.Version == 0 {
+		return change, err
 	}
-	return change, nil
+	var progress *pb.ChangeProgress
+	err = c.waitUntil(ctx, func() (string, error) {
+		progress, err = callCatalog(ctx, c, api.GetChangeProgress, &pb.GetChangeProgressRequest{Version: change.Version})
+		if progress.GetPendingCount() == 0 {
+			return "", err
+		}
+		return fmt.Sprintf("version %d is committed; %d of its %d handoffs are in progress and have copied %d bytes",
+			change.Version, progress.PendingCount, progress.HandoffCount, progress.ImportedBytes), nil
+	})
+	change.HandoffCount = int(progress.GetHandoffCount())
+	if cancelled := progress.GetCancelled(); err == nil && len(cancelled) > 0 {
+		route := cancelled[0].Decode()
+		err = fmt.Errorf("%w: group %d did not take over %s in time, so it stays on group %d; check the group with \"hollowbrook status\"",
+			ErrHandoffCancelled, route.Group, route.Span, route.SourceGroup)
+	}
+	return change, err
 }

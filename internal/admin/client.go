@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hollowbrook/hollowbrook/internal/api"
@@ -26,7 +27,7 @@ const (
 	defaultCallTimeout = 10 * time.Second
 	attemptTimeout     = time.Second
 	minPollInterval    = 5 * time.Millisecond
-	maxPollInterval    = 200 * time.Millisecond
+	maxPollInterval    = 100 * time.Millisecond
 	progressInterval   = time.Second
 )
 
@@ -48,6 +49,7 @@ type Client struct {
 	executor platform.Executor
 	calls    *rpc.Client
 	catalog  *rpc.Group
+	progress rate.Sometimes
 }
 
 // New returns a client. It connects on first use.
@@ -55,7 +57,7 @@ func New(config Config) *Client {
 	if config.CallTimeout == 0 {
 		config.CallTimeout = defaultCallTimeout
 	}
-	client := &Client{config: config, platform: platform.New()}
+	client := &Client{config: config, platform: platform.New(), progress: rate.Sometimes{Interval: progressInterval}}
 	client.executor = client.platform.NewExecutor("admin")
 	client.calls = rpc.NewClient(client.platform, config.Network, client.executor)
 	client.catalog = rpc.NewGroup(client.calls, config.Endpoints, attemptTimeout)
@@ -190,10 +192,16 @@ func queryDocument[Document any](ctx context.Context, c *Client, method api.Docu
 	return document, err
 }
 
+func (c *Client) reportProgress(line string) {
+	if c.config.Progress != nil {
+		c.progress.Do(func() { c.config.Progress(line) })
+	}
+}
+
 // waitUntil calls check until it returns an error or no pending condition.
 func (c *Client) waitUntil(ctx context.Context, check func() (pending string, err error)) error {
 	var lastPending string
-	lastReport := time.Now()
+	startedAt := time.Now()
 	for interval := minPollInterval; ; interval = min(interval*5/4, maxPollInterval) {
 		pending, err := check()
 		if err != nil && ctx.Err() != nil && lastPending != "" {
@@ -203,9 +211,8 @@ func (c *Client) waitUntil(ctx context.Context, check func() (pending string, er
 			return err
 		}
 		lastPending = pending
-		if c.config.Progress != nil && time.Since(lastReport) >= progressInterval {
-			c.config.Progress(pending)
-			lastReport = time.Now()
+		if time.Since(startedAt) >= progressInterval {
+			c.reportProgress(pending)
 		}
 		select {
 		case <-time.After(interval):

@@ -240,7 +240,8 @@ type HotKey struct {
 // Overview is the load of the cluster, for a dashboard.
 type Overview struct {
 	Status Status `json:"status"`
-	// Routes holds the routes with the highest load, in key order.
+	// Routes holds the routes with the highest load, in key order. Only the 16 hottest have their size
+	// and hot keys.
 	Routes   []RouteLoad `json:"routes"`
 	Handoffs []Handoff   `json:"handoffs"`
 }

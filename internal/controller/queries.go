@@ -21,7 +21,7 @@ const (
 	// maxPageBytes bounds the time for which one page of a listing occupies the executor.
 	maxPageBytes           = 512 << 10
 	maxOverviewRouteCount  = 4096
-	maxExplainedRouteCount = 64
+	maxExplainedRouteCount = 16
 	explainedDecisionCount = 10
 )
 
