@@ -86,7 +86,7 @@ func (c *Controller) discoverGroup() {
 			if err != nil || !peer.GetNode().GetCatalog() || c.replica.Load() != nil {
 				return
 			}
-			if slices.Contains(peer.GetBootstrap().GetIncarnations(), c.incarnation) {
+			if c.directory.Identity().ClusterID == 0 && slices.Contains(peer.GetBootstrap().GetIncarnations(), c.incarnation) {
 				err = c.createGroup(peer.Bootstrap)
 			} else if member := findMember(peer.Members, c.config.Name); member.GetAddress() == c.config.AdvertiseAddress && member.ReplicaId > c.retiredReplicaID {
 				err = c.joinGroup(peer.ClusterId, member.ReplicaId, peer.Members, false)

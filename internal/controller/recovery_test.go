@@ -175,7 +175,8 @@ func TestCatalogLeaderIsReplacedAndBecomesASpare(t *testing.T) {
 	require.Contains(t, listMemberNames(status, keyspace.CatalogGroup), replacement)
 	require.Equal(t, version, c.processes[replacement].controller.View().Version())
 	c.RunFor(3 * time.Second)
-	require.Zero(t, c.describe(old).ReplicaId)
+	hasReplica := func() bool { return c.processes[old].controller.View() != nil }
+	require.False(t, c.RunUntil(hasReplica, 3*time.Second), "the node must not create or join the group again")
 	require.Equal(t, old, status.Spares[0].Name)
 }
 
