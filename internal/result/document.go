@@ -71,6 +71,7 @@ type Stream struct {
 	P50Ms  float64 `json:"p50_ms"`
 	P99Ms  float64 `json:"p99_ms"`
 	P999Ms float64 `json:"p999_ms"`
+	MaxMs  float64 `json:"max_ms"`
 	// FailureCauses counts the failed operations by cause.
 	FailureCauses map[string]int64 `json:"failure_causes,omitempty"`
 	CleanSeconds  int              `json:"clean_seconds"`

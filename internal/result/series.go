@@ -77,6 +77,7 @@ func (s *Series) SummarizeSecond(second int) Second {
 func (s *Series) Summarize() Stream {
 	stream := Stream{Name: s.Name, Counts: s.sumTicks(s.Ticks), FailureCauses: s.FailureCauses}
 	stream.P50Ms, stream.P99Ms, stream.P999Ms = s.computePercentile(50), s.computePercentile(99), s.computePercentile(99.9)
+	stream.MaxMs = s.computePercentile(100)
 	for second := range s.SecondCount() {
 		stream.Seconds = append(stream.Seconds, s.SummarizeSecond(second))
 		if stream.Seconds[second].IsClean() {
