@@ -28,15 +28,14 @@ type handoffRecord struct {
 // observer follows the applied ownership state of every replica, and requires that the steps of
 // each handoff occur in an order in which no key has two owners or none that stores it.
 type observer struct {
-	cluster    *cluster
-	lastStates []*ownership.State // By machine index.
-	handoffs   map[handoffID]*handoffRecord
+	cluster  *cluster
+	handoffs map[handoffID]*handoffRecord
 	// latest is the handoff that was seen last for the first time.
 	latest *handoffRecord
 }
 
 func newObserver(c *cluster) *observer {
-	return &observer{cluster: c, handoffs: map[handoffID]*handoffRecord{}, lastStates: make([]*ownership.State, 3*(c.groupCount+1))}
+	return &observer{cluster: c, handoffs: map[handoffID]*handoffRecord{}}
 }
 
 // requiredPhases maps a phase to one that must have been applied before it.
@@ -48,12 +47,12 @@ var requiredPhases = map[pb.HandoffReport_Phase]pb.HandoffReport_Phase{
 }
 
 func (o *observer) observe() {
-	for index, m := range o.cluster.machines {
+	for _, m := range o.cluster.machines {
 		state := m.getOwnership()
-		if state == nil || state == o.lastStates[index] {
+		if state == nil || state == m.observedState {
 			continue
 		}
-		o.lastStates[index] = state
+		m.observedState = state
 		for _, segment := range state.Segments() {
 			o.observeSegment(m, state, segment)
 		}

@@ -48,7 +48,7 @@ func (k *client) submit(operation wire.Operation, timeout time.Duration, done fu
 	c, submitted := k.cluster, &outcome{}
 	callTime := c.world.Now()
 	if operation.Opcode != wire.OpScan {
-		c.keys[string(operation.Key)] = struct{}{}
+		c.keys[string(operation.Key)] += 0
 	}
 	k.pendingCount++
 	err := k.engine.Submit(&operation, k.process.Monotonic()+timeout, func(_ uint64, result *wire.Result, err error) {
@@ -61,6 +61,9 @@ func (k *client) submit(operation wire.Operation, timeout time.Duration, done fu
 		} else {
 			submitted.result = *result
 			submitted.result.Value = bytes.Clone(result.Value)
+			if operation.Opcode != wire.OpScan {
+				c.keys[string(operation.Key)] = result.Revision
+			}
 			k.successCount++
 			k.highestLatency = max(k.highestLatency, c.world.Now()-callTime)
 		}
@@ -147,8 +150,12 @@ func (c *cluster) newMixedOperations(keyCount int) func() wire.Operation {
 			return newIncrement(key)
 		case choice < 10:
 			return wire.Operation{Opcode: wire.OpDelete, Key: []byte(key)}
-		case choice < 13:
+		case choice < 12:
 			operation.Condition = wire.ConditionAbsent
+		case choice == 12:
+			operation.Condition, operation.ExpectedRevision = wire.ConditionRevision, c.keys[key]
+		case choice == 19 && index%3 == 1:
+			return wire.Operation{Opcode: wire.OpExpire, Key: []byte(key), Options: wire.Options{Expiry: c.random.Int64N(400)}}
 		case choice < 15:
 			operation.Flags = wire.FlagReturnPrevious
 		case choice < 18 && index%3 == 1:

@@ -56,8 +56,9 @@ type cluster struct {
 	observer  *observer
 	clients   []*client
 	history   checker.History
-	// keys holds every key that a client has named.
-	keys map[string]struct{}
+	// keys holds every key that a client has named, with the last revision that one has seen.
+	keys map[string]uint64
+	logs countingHandler
 }
 
 func newRandom(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 1)) }
@@ -65,13 +66,13 @@ func newRandom(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 1)) }
 // startCluster returns a cluster in which group 1 owns every key and all replicas are ready.
 func startCluster(t *testing.T, options clusterOptions) *cluster {
 	options.groupCount = cmp.Or(options.groupCount, 2)
-	c := &cluster{clusterOptions: options, t: t, world: virtual.NewWorld(options.seed), random: newRandom(options.seed), keys: map[string]struct{}{}}
+	c := &cluster{clusterOptions: options, t: t, world: virtual.NewWorld(options.seed), random: newRandom(options.seed), keys: map[string]uint64{}}
+	c.logs.counts = map[string]int{}
 	c.observer = newObserver(c)
 	for group := range keyspace.GroupID(options.groupCount + 1) {
 		c.groups = append(c.groups, nil)
 		for index := range 3 {
-			m := &machine{cluster: c, name: fmt.Sprintf("g%d-%d", group, index), group: group, disk: vfs.NewCrashableMem()}
-			c.machines, c.groups[group] = append(c.machines, m), append(c.groups[group], m)
+			c.addMachine(fmt.Sprintf("g%d-%d", group, index), group)
 		}
 	}
 	c.endpoints = getNames(c.groups[keyspace.CatalogGroup])
@@ -81,6 +82,18 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 	c.operator.initialize()
 	c.waitUntilSettled()
 	return c
+}
+
+func (c *cluster) addMachine(name string, group keyspace.GroupID) *machine {
+	m := &machine{cluster: c, name: name, group: group, disk: vfs.NewCrashableMem()}
+	c.machines, c.groups[group] = append(c.machines, m), append(c.groups[group], m)
+	return m
+}
+
+func (c *cluster) removeMachine(removed *machine) {
+	removed.kill()
+	isRemoved := func(m *machine) bool { return m == removed }
+	c.machines, c.groups[removed.group] = slices.DeleteFunc(c.machines, isRemoved), slices.DeleteFunc(c.groups[removed.group], isRemoved)
 }
 
 func getNames(machines []*machine) (names []string) {

@@ -1,8 +1,10 @@
 package faulttest
 
 import (
+	"context"
 	"log/slog"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,6 +35,8 @@ type machine struct {
 	process     *virtual.Process
 	server      server // nil while the machine is down.
 	isPaused    bool
+	// observedState is the last state that the observer has checked.
+	observedState *ownership.State
 }
 
 func (m *machine) start() {
@@ -59,9 +63,35 @@ func (m *machine) start() {
 	require.NoError(c.t, err, "start %s", m.name)
 }
 
+// countingHandler counts records, so that a test can assert that a branch was reached. Pebble logs
+// from its own goroutines, hence the mutex.
+type countingHandler struct {
+	mutex  sync.Mutex
+	counts map[string]int
+}
+
+func (*countingHandler) Enabled(_ context.Context, level slog.Level) bool {
+	return level >= slog.LevelInfo
+}
+func (h *countingHandler) WithAttrs([]slog.Attr) slog.Handler { return h }
+func (h *countingHandler) WithGroup(string) slog.Handler      { return h }
+
+func (h *countingHandler) Handle(_ context.Context, record slog.Record) error {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.counts[record.Message]++
+	return nil
+}
+
+func (h *countingHandler) getCount(message string) int {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.counts[message]
+}
+
 func (m *machine) newLogger() *slog.Logger {
 	if !*isTracing {
-		return slog.New(slog.DiscardHandler)
+		return slog.New(&m.cluster.logs)
 	}
 	useVirtualTime := func(_ []string, attribute slog.Attr) slog.Attr {
 		if attribute.Key == slog.TimeKey {
@@ -70,7 +100,7 @@ func (m *machine) newLogger() *slog.Logger {
 		return attribute
 	}
 	options := &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: useVirtualTime}
-	return slog.New(slog.NewTextHandler(os.Stdout, options)).With("machine", m.name)
+	return slog.New(slog.NewMultiHandler(&m.cluster.logs, slog.NewTextHandler(os.Stdout, options))).With("machine", m.name)
 }
 
 // copyDisk returns the disk with everything that has been written, or only with what has been synced.

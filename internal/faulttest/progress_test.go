@@ -116,6 +116,7 @@ func TestFollowerCatchesUpWithManySplits(t *testing.T) {
 	stopped.start()
 	c.waitUntilSettled()
 	require.Less(t, c.world.Now()-startTime, 2*time.Second)
+	require.Positive(t, c.logs.getCount("installed a snapshot"))
 	c.verify()
 }
 

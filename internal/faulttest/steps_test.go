@@ -2,6 +2,7 @@ package faulttest
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -71,8 +72,7 @@ func isSourceReply(c *cluster, frame virtual.Frame) bool {
 }
 
 func (c *cluster) isMember(name string, group keyspace.GroupID) bool {
-	members := c.groups[group]
-	return name == members[0].name || name == members[1].name || name == members[2].name
+	return slices.ContainsFunc(c.groups[group], func(m *machine) bool { return m.name == name })
 }
 
 func matchTargetSegment(matches func(*ownership.Segment) bool) func(*cluster) bool {
