@@ -6,12 +6,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/hollowbrook/hollowbrook/internal/api"
 	"github.com/hollowbrook/hollowbrook/internal/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/platform/virtual"
 	"github.com/hollowbrook/hollowbrook/internal/transport"
-	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
 )
 
 // faultInjector applies random faults. It damages at most one disk of a group at a time; a majority
@@ -110,22 +108,15 @@ func (f *faultInjector) replaceNode(replaced *machine) {
 	}
 	f.endFaults()
 	f.waitUntilSettled()
-	spare := f.addMachine(replaced.name+"+", group)
-	f.backups[spare] = spare.copyDisk(true)
-	spare.start()
-	f.waitUntil("the spare", func() bool { return f.findView() != nil && f.findView().GetNode(spare.name) != nil })
-	invoke(f.cluster, f.operator.catalog, api.ReplaceNode, &pb.ReplaceNodeRequest{RequestId: f.random.Uint64(), Name: replaced.name, Spare: spare.name})
+	spare := f.operator.startReplacement(replaced)
+	f.backups[spare] = vfs.NewCrashableMem()
 	f.requestRandomChange()
 	f.runFor(f.drawDuration(300 * time.Millisecond))
 	restarted := f.waitForLeader(group)
 	restarted.powerOff()
 	restarted.start()
 	f.requestRandomChange()
-	f.waitUntil("the replacement of "+replaced.name, func() bool {
-		return spare.isReady() && f.findView() != nil && len(f.findView().GetGroup(group).GetDeparting()) == 0 &&
-			slices.ContainsFunc(f.findView().GetGroup(group).GetMembers(), func(member *pb.Member) bool { return member.GetName() == spare.name })
-	})
-	f.removeMachine(replaced)
+	f.operator.finishReplacement(replaced, spare)
 	delete(f.damaged, group)
 }
 

@@ -2,6 +2,7 @@ package faulttest
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -112,6 +113,29 @@ func (o *operator) finishChange(request *pb.ManualChangeRequest) {
 	o.cluster.t.Helper()
 	o.commitChange(request)
 	o.cluster.waitUntilSettled()
+}
+
+// startReplacement starts a new machine, and tells the catalog to swap replaced for it.
+func (o *operator) startReplacement(replaced *machine) (spare *machine) {
+	c := o.cluster
+	spare = c.addMachine(replaced.name+"+", replaced.group)
+	spare.start()
+	c.waitUntil("the spare", func() bool { return c.findView() != nil && c.findView().GetNode(spare.name) != nil })
+	invoke(c, o.catalog, api.ReplaceNode, &pb.ReplaceNodeRequest{RequestId: c.random.Uint64(), Name: replaced.name, Spare: spare.name})
+	return spare
+}
+
+// finishReplacement removes replaced for good, as soon as the catalog says that it has left.
+func (o *operator) finishReplacement(replaced, spare *machine) {
+	c := o.cluster
+	c.waitUntil("the replacement of "+replaced.name, func() bool {
+		if !spare.isReady() || c.findView() == nil {
+			return false
+		}
+		record := c.findView().GetGroup(spare.group)
+		return len(record.GetDeparting()) == 0 && slices.ContainsFunc(record.GetMembers(), func(member *pb.Member) bool { return member.GetName() == spare.name })
+	})
+	c.removeMachine(replaced)
 }
 
 func (o *operator) pauseScheduler() {

@@ -214,3 +214,15 @@ func TestClientKeepsItsNewerRouteWhileTheTargetDoesNotApply(t *testing.T) {
 	require.False(t, slices.ContainsFunc(receivers[1:], func(name string) bool { return c.isMember(name, sourceGroup) }), "requests went to %v", receivers)
 	c.verify()
 }
+
+// An idle group writes nothing after the entry that removes a replica. Unless it also records that
+// the entry is committed, it restarts in the old configuration and waits for the removed replica.
+func TestIdleGroupRestartsAfterAReplacement(t *testing.T) {
+	c, client := startWithValue(t, "old")
+	replaced := c.getFollowers(sourceGroup)[0]
+	c.operator.finishReplacement(replaced, c.operator.startReplacement(replaced))
+	forEach(c.groups[sourceGroup], (*machine).powerOff)
+	c.endFaults()
+	client.requireValue(movedKey, "old")
+	c.verify()
+}

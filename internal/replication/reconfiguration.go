@@ -110,6 +110,8 @@ func (r *Replica) applyMembershipEntry(entry *raftpb.Entry) {
 		r.node.ApplyConfChange(change)
 	}
 	r.setMembership(next)
+	r.writer.unsyncedMembership = next.Index
+	r.advanceWriter()
 }
 
 func (r *Replica) setMembership(membership *pb.Membership) {

@@ -76,6 +76,12 @@ func TestRemainingVoterLearnsCommitFromRemovedOne(t *testing.T) {
 	g := newGroup(t, 1, 1, Limits{})
 	removed, remaining := g.nodes[0], g.addNode()
 	remaining.start()
+	remaining.process.TaskDelay = func(executorName string) time.Duration {
+		if executorName == "log" && len(remaining.replica.membership.RemovedIds) > 0 {
+			return time.Hour // The restart precedes the write of the commit index.
+		}
+		return 0
+	}
 	g.replaceMembers(remaining)
 	g.world.RunFor(time.Second)
 	require.True(t, removed.leadership.Removed)

@@ -31,7 +31,8 @@ type Status struct {
 	Members []MemberStatus
 	// ChangingMembers is true while the voters are being swapped.
 	ChangingMembers bool
-	// RemovedIDs holds the replica IDs that can never be members again.
+	// RemovedIDs holds the replica IDs that can never be members again. It is empty while a restart
+	// could still forget the latest removal.
 	RemovedIDs []uint64
 
 	FirstIndex, LastIndex, CommitIndex, AppliedIndex uint64
@@ -107,10 +108,13 @@ func (r *Replica) publishStatus() {
 	now, progress := r.now(), r.collectProgress()
 	status := &Status{
 		Leadership: r.leadership, Suspect: r.recovery.suspect, WaitReason: r.describeWait(),
-		ChangingMembers: isJoint(r.newestMembership), RemovedIDs: r.newestMembership.RemovedIds,
-		FirstIndex: r.storage.base.index + 1, LastIndex: r.lastIndex, CommitIndex: r.commitIndex, AppliedIndex: r.applied.Index,
+		ChangingMembers: isJoint(r.newestMembership),
+		FirstIndex:      r.storage.base.index + 1, LastIndex: r.lastIndex, CommitIndex: r.commitIndex, AppliedIndex: r.applied.Index,
 		LogBytes: r.storage.getBytesAfter(0), AppendLatency: r.writer.getLatency(now), ApplyLatency: r.applier.getLatency(now),
 		LogError: r.writer.err, Counters: r.counters,
+	}
+	if r.writer.unsyncedMembership == 0 {
+		status.RemovedIDs = r.newestMembership.RemovedIds
 	}
 	for _, member := range r.newestMembership.Members {
 		described := MemberStatus{Member: member, Reachable: true, Suspect: r.recovery.suspect, Stalled: r.isStalled()}

@@ -61,6 +61,15 @@ type logWriter struct {
 	// durable is the state after the last completed batch. Its commit index may not be on disk.
 	durable wal.State
 	err     error
+	// unsyncedMembership is the index of the active configuration, until the commit index on disk
+	// has reached it, and otherwise 0. A group that restarted without that knowledge would wait for
+	// the replicas that the configuration removed.
+	unsyncedMembership uint64
+}
+
+// commitsMembership reports whether writing group clears unsyncedMembership.
+func (w *logWriter) commitsMembership(group *writeGroup) bool {
+	return w.unsyncedMembership != 0 && group.batch.State.Commit >= w.unsyncedMembership
 }
 
 func (w *logWriter) isFull() bool {
@@ -97,7 +106,7 @@ func (r *Replica) advanceWriter() {
 		case group.batch.Reset:
 			w.start(r.now(), r.tickCount)
 			r.enqueueInstall(func() { r.writeGroup(group) })
-		case len(group.entries) > 0 || group.batch.State != unchanged:
+		case len(group.entries) > 0 || group.batch.State != unchanged || w.commitsMembership(group):
 			w.start(r.now(), r.tickCount)
 			r.writeGroup(group)
 		default:
@@ -153,6 +162,9 @@ func (r *Replica) writeGroup(group *writeGroup) {
 		}
 		w.finish(r.now())
 		r.counters.SyncCount++
+		if w.commitsMembership(group) {
+			w.unsyncedMembership, r.statusChanged = 0, true
+		}
 		r.completeWrite(group)
 		r.advanceWriter()
 	})
