@@ -54,9 +54,6 @@ func (t *TCP) SetIsolated(isolated bool) {
 
 // Dial implements [Network].
 func (t *TCP) Dial(address string, handler Handler) Conn {
-	if t.role != RoleNode {
-		return dialGRPC(address, handler)
-	}
 	conn := newTCPConn(t, address)
 	go func() {
 		socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(conn.lifetime, "tcp", address)
@@ -82,7 +79,7 @@ func (t *TCP) Listen(address string, handler Handler) (io.Closer, error) {
 	listener := &tcpListener{network: t, socket: socket, handler: handler}
 	listener.lifetime, listener.cancel = context.WithCancel(context.Background())
 	listener.accepting.Go(listener.acceptConnections)
-	return listener, listenGRPC(listener.lifetime, address, handler)
+	return listener, nil
 }
 
 type tcpListener struct {
