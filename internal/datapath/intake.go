@@ -198,9 +198,6 @@ func (in *intake) admit(u *unit, segment *ownership.Segment) {
 	}
 	in.countOffered(u)
 	switch {
-	case class == admission.Writes && !s.isServing():
-		in.refuse(u, wire.StatusNotLeader)
-		return
 	case class == admission.Writes && in.writeRefusal == wire.StatusDiskFull && (u.count > 1 || u.first.Opcode != wire.OpDelete):
 		in.refuse(u, wire.StatusDiskFull) // A delete is admitted, because it is how users free space.
 		return

@@ -75,11 +75,7 @@ func (s *Server) startReadRound() {
 	tasks := q.tasks
 	q.tasks = nil
 	q.pendingRounds++
-	barrier := s.log.ReadBarrier
-	if !s.leadership.IsLeader && s.config.FollowerBarrier != nil {
-		barrier = s.config.FollowerBarrier
-	}
-	barrier(func(_ uint64, err error) { s.finishReadRound(tasks, err) })
+	s.log.ReadBarrier(func(_ uint64, err error) { s.finishReadRound(tasks, err) })
 }
 
 func (s *Server) finishReadRound(tasks []*readTask, err error) {

@@ -62,8 +62,6 @@ type Config struct {
 	CapacityLimit float64
 	// HoldBlindPuts makes unconditional puts wait for their interval's import like other operations.
 	HoldBlindPuts bool
-	// FollowerBarrier, if set, is the read barrier of a replica that does not lead.
-	FollowerBarrier func(done func(term uint64, err error))
 }
 
 // Stats are a server's counters since its start, and its queues.
@@ -124,7 +122,7 @@ func (s *Server) HandleFrame(conn transport.Conn, _ transport.Kind, payload []by
 	from := origin{conn: conn, session: request.Session, watermark: request.Watermark, deadline: now + request.Timeout}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.isServing() && !s.isFollowerRead(request.Operations) {
+	if !s.isServing() {
 		return s.refuseAll(&from, request.Operations, wire.StatusNotLeader)
 	}
 	return s.intake.dispatch(&from, request.Operations, request.HeldBack, now, firstArrival)
@@ -132,13 +130,6 @@ func (s *Server) HandleFrame(conn transport.Conn, _ transport.Kind, payload []by
 
 // HandleClose implements [transport.Handler]. Admitted operations still run.
 func (s *Server) HandleClose(conn transport.Conn, _ error) { s.output.forget(conn) }
-
-// isFollowerRead excludes retries, because clients find the leader with a counted get.
-func (s *Server) isFollowerRead(operations []byte) bool {
-	var first wire.Operation
-	_, err := first.Decode(operations)
-	return err == nil && s.config.FollowerBarrier != nil && !s.closed && first.Flags&wire.FlagCounted == 0
-}
 
 func (s *Server) isServing() bool { return s.leadership.IsLeader && !s.closed }
 

@@ -54,9 +54,6 @@ type Config struct {
 	// because it lengthens the pause of a moving span. Turn it on only to compare the two. See
 	// journal/blind-puts.md.
 	HoldBlindPuts bool
-	// FollowerReads lets a follower serve the linearizable reads that it receives. It is an
-	// experiment: their load is not reported to the scheduler.
-	FollowerReads bool
 	// LogLimits bounds the Raft log. Its zero fields select defaults.
 	LogLimits replication.Limits
 	// OnFailure, if set, receives each error that stops the replica, which the node then restarts.

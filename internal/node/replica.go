@@ -46,21 +46,15 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 		return nil, err
 	}
 	r.applier, r.reporter = config.Platform.NewExecutor("apply"), newReporter(r, n.getCatalogAddresses())
-	var machine replication.StateMachine = r.store
-	var followerBarrier func(func(uint64, error))
-	if config.FollowerReads {
-		reads := newFollowerReads(r)
-		machine, followerBarrier = reads, reads.waitForReadIndex
-	}
 	r.data = datapath.New(datapath.Config{
 		Platform: config.Platform, Store: r.store, Sampler: r.reporter.sampler, Logger: logger,
-		Pull: func(key []byte) { r.handoff.Pull(key) }, ObserveLatency: n.metrics.observeLatency, FollowerBarrier: followerBarrier,
+		Pull: func(key []byte) { r.handoff.Pull(key) }, ObserveLatency: n.metrics.observeLatency,
 		QueueBytes: int(config.MemoryBudget * queueBudgetPercent / 100), CapacityLimit: float64(config.CapacityLimit), HoldBlindPuts: config.HoldBlindPuts,
 	})
 	r.log, err = replication.Open(replication.Config{
 		Platform: config.Platform, Network: config.Network, Mux: n.mux, FS: config.FS, Directory: n.directory.Join(logDirectory),
 		Group: uint32(r.group), ReplicaID: r.id, Address: config.AdvertiseAddress, Members: stored.Members,
-		StateMachine: machine, ApplyExecutor: r.applier, Observer: r, Source: r.data, Logger: config.Logger, Limits: config.LogLimits,
+		StateMachine: r.store, ApplyExecutor: r.applier, Observer: r, Source: r.data, Logger: config.Logger, Limits: config.LogLimits,
 	})
 	if err != nil {
 		return nil, errors.Join(err, r.closeParts())
