@@ -26,6 +26,8 @@ const (
 	rankInterval = 20 * time.Millisecond
 	// protectedShare is the fraction of the admitted load that protected routes may take together.
 	protectedShare = 0.8
+	// minorShare is the fraction of the offered load that is admitted under backpressure.
+	minorShare = 0.1
 	// reserveFactor is the limit of protected routes relative to that of hot routes.
 	reserveFactor = 1.5
 	// idleCost is the load history below which a route is forgotten.
@@ -61,6 +63,8 @@ type Route struct {
 	offered Cost // Decays by half per rankInterval.
 	// hot routes are refused at a queue's limit; the others may use its reserve.
 	hot bool
+	// minor routes are the coldest ones that have minorShare of the offered load together.
+	minor bool
 }
 
 // Offer counts load that was not sent, because its client is holding it back.
@@ -108,10 +112,13 @@ func (c *Controller) rankRoutes(decay float64) {
 	slices.SortFunc(c.ranking, func(a, b *Route) int {
 		return cmp.Or(cmp.Compare(a.offered, b.offered), cmp.Compare(a.id, b.id))
 	})
-	remaining := protectedShare * c.admitted
+	var total, cumulative Cost
 	for _, route := range c.ranking {
-		remaining -= route.offered
-		route.hot = remaining < 0
+		total += route.offered
+	}
+	for _, route := range c.ranking {
+		cumulative += route.offered
+		route.hot, route.minor = cumulative > protectedShare*c.admitted, cumulative <= minorShare*total
 		if route.offered *= decay; route.offered < idleCost {
 			delete(c.routes, route.id)
 		}
@@ -130,6 +137,10 @@ func (c *Controller) GetRoute(id keyspace.RouteID) *Route {
 	return route
 }
 
+// SetBackpressure makes class shed all but its coldest routes. It is for a backlog that latency
+// does not show yet, such as that of background writes.
+func (c *Controller) SetBackpressure(class Class, isOn bool) { c.queues[class].hasBackpressure = isOn }
+
 // Admit reports whether work of cost on route may proceed. If so, it is in flight until the caller
 // passes it to Complete or Cancel.
 func (c *Controller) Admit(route *Route, class Class, cost Cost) bool {
@@ -139,7 +150,7 @@ func (c *Controller) Admit(route *Route, class Class, cost Cost) bool {
 	if !route.hot {
 		limit, minTokens = limit*reserveFactor, -c.burst
 	}
-	if queue.inFlight >= limit || (c.capacityLimit != 0 && c.tokens <= minTokens) {
+	if queue.inFlight >= limit || (queue.hasBackpressure && !route.minor) || (c.capacityLimit != 0 && c.tokens <= minTokens) {
 		return false
 	}
 	c.Readmit(class, cost)

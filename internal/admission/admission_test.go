@@ -103,6 +103,15 @@ func TestHottestRouteIsShedFirst(t *testing.T) {
 	}
 }
 
+func TestBackpressureSparesOnlyMinorRoutes(t *testing.T) {
+	server := newServer(100, 2*time.Millisecond, Config{})
+	server.run(60, 20, 2)
+	server.controller.SetBackpressure(Writes, true)
+	require.Equal(t, map[keyspace.RouteID]int{0: 60 * stepsPerSecond, 1: 20 * stepsPerSecond}, server.run(60, 20, 2).shed)
+	server.controller.SetBackpressure(Writes, false)
+	require.Empty(t, server.run(60, 20, 2).shed)
+}
+
 func TestHeldBackLoadRanksRoute(t *testing.T) {
 	controller := New(Config{MaxCost: 2000})
 	require.True(t, controller.Admit(controller.GetRoute(1), Writes, 6*putCost))

@@ -14,9 +14,10 @@ const (
 // A batch that was answered latency after it joined a backlog shows a service rate of at least
 // backlog/latency. The limit follows that rate times the permitted latency.
 type queue struct {
-	inFlight Cost
-	limit    Cost
-	maxLimit Cost
+	inFlight        Cost
+	limit           Cost
+	maxLimit        Cost
+	hasBackpressure bool
 	// baseLatency is the latency without queueing: round trips and log writes. Only batches with a
 	// backlog near minLimit raise it, so a standing queue never counts as base latency.
 	baseLatency time.Duration

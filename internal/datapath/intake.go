@@ -74,16 +74,14 @@ func (u *unit) visitOperations(visit func(*wire.Operation)) {
 
 // intake is the state of the request that is being dispatched. Server.mutex guards it.
 type intake struct {
-	server   *Server
-	from     origin
-	arrival  arrival
-	now      time.Duration
-	state    *ownership.State
-	recorder sampler.Recorder
-	unit     unit
-	// writeRefusal is the status of every unit that needs the log, or 0.
-	writeRefusal wire.Status
-	canWrite     bool
+	server               *Server
+	from                 origin
+	arrival              arrival
+	now                  time.Duration
+	state                *ownership.State
+	recorder             sampler.Recorder
+	unit                 unit
+	canWrite, isDiskFull bool
 	// segment is the last one used, and route is its admission state.
 	segment *ownership.Segment
 	route   *admission.Route
@@ -97,9 +95,10 @@ type intake struct {
 func (in *intake) dispatch(from *origin, operations, heldBack []byte, now time.Duration, kind arrival) error {
 	s := in.server
 	in.from, in.arrival, in.now, in.state, in.segment = *from, kind, now, s.config.Store.Ownership(), nil
-	in.canWrite, in.writeRefusal = from.conn.PeerRole() >= transport.RoleWrite, s.getWriteRefusal()
+	in.canWrite, in.isDiskFull = from.conn.PeerRole() >= transport.RoleWrite, s.config.Store.IsDiskFull() || s.log.Status().LogError != nil
 	in.recorder = s.config.Sampler.StartFrame()
 	s.admission.Advance(now)
+	s.admission.SetBackpressure(admission.Writes, s.config.Store.IsOverloaded())
 	err := in.countHeldBack(heldBack)
 	for err == nil && len(operations) > 0 {
 		if err = in.unit.decode(operations); err == nil {
@@ -113,17 +112,6 @@ func (in *intake) dispatch(from *origin, operations, heldBack []byte, now time.D
 	s.held.isBatchOpen = false
 	in.sendRefusals(from)
 	return err
-}
-
-func (s *Server) getWriteRefusal() wire.Status {
-	switch {
-	case s.config.Store.IsDiskFull() || s.log.Status().LogError != nil:
-		return wire.StatusDiskFull
-	case s.config.Store.IsOverloaded():
-		return wire.StatusOverloaded
-	default:
-		return 0
-	}
 }
 
 func (in *intake) countHeldBack(encoded []byte) error {
@@ -198,13 +186,12 @@ func (in *intake) admit(u *unit, segment *ownership.Segment) {
 	}
 	in.countOffered(u)
 	switch {
-	case class == admission.Writes && in.writeRefusal == wire.StatusDiskFull && (u.count > 1 || u.first.Opcode != wire.OpDelete):
+	case class == admission.Writes && in.isDiskFull && (u.count > 1 || u.first.Opcode != wire.OpDelete):
 		in.refuse(u, wire.StatusDiskFull) // A delete is admitted, because it is how users free space.
 		return
 	case in.arrival == repeatedArrival:
 		s.admission.Readmit(class, u.cost)
-	case class == admission.Writes && in.writeRefusal == wire.StatusOverloaded,
-		!s.admission.Admit(in.getRoute(segment), class, u.cost):
+	case !s.admission.Admit(in.getRoute(segment), class, u.cost):
 		in.recorder.RecordShed(u.cost)
 		in.refuse(u, wire.StatusOverloaded)
 		return
