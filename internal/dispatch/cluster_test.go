@@ -137,9 +137,10 @@ func (r *fakeReplica) HandleFrame(conn transport.Conn, _ transport.Kind, frame [
 			refusal = r.getRefusal(&request, &operation, response.Time)
 		}
 		result := wire.Result{Sequence: operation.Sequence, Status: refusal}
-		if refusal == 0 {
+		switch refusal {
+		case 0:
 			result = r.applyOnce(request.Session, &operation)
-		} else if refusal == wire.StatusRedirect {
+		case wire.StatusRedirect:
 			redirectedKeys = append(redirectedKeys, operation.Key)
 		}
 		response.Results = result.Append(response.Results)

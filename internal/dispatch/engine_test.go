@@ -44,6 +44,21 @@ func TestConcurrentOperationsShareFrames(t *testing.T) {
 	require.Zero(t, c.Counters().Retries)
 }
 
+func TestSlowGroupReceivesFewFramesPerRoundTrip(t *testing.T) {
+	f := newFakeCluster(t, 1)
+	f.world.MinLatency, f.world.MaxLatency = 10*time.Millisecond, 10*time.Millisecond
+	c := f.newConnectedClient()
+	for index := range 1000 {
+		c.submitIncrement(strconv.Itoa(index))
+		f.world.RunFor(time.Millisecond)
+	}
+	c.waitForOutcomes()
+	require.Less(t, c.Counters().Frames, uint64(250))
+	for _, o := range c.outcomes[1:] {
+		require.Less(t, o.latency, 30*time.Millisecond)
+	}
+}
+
 func TestLostResponseIsResentWithoutSecondEffect(t *testing.T) {
 	f := newFakeCluster(t, 1)
 	c := f.newConnectedClient()

@@ -55,6 +55,8 @@ type group struct {
 	lastSendTime   time.Duration
 	nextReportTime time.Duration
 	dirty          bool
+	// latency is the moving average of the time from a send to its final result.
+	latency time.Duration
 }
 
 // peer is one connection to a replica.

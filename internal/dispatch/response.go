@@ -9,8 +9,14 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
 )
 
-// refreshStallCount is the number of retry delays in a row after which the catalog is asked for a route.
-const refreshStallCount = 8
+const (
+	// refreshStallCount is the number of retry delays in a row after which the catalog is asked for a route.
+	refreshStallCount = 8
+	// Each response contributes 1/latencySmoothing of a group's latency. maxLatencySample keeps one
+	// stall from lengthening the linger for long.
+	latencySmoothing = 4
+	maxLatencySample = 2 * framesInFlight * maxLinger
+)
 
 func (e *Engine) handleResponse(p *peer, frame []byte) error {
 	var response wire.Response
@@ -28,7 +34,7 @@ func (e *Engine) handleResponse(p *peer, frame []byte) error {
 		e.learnRoutes(&routes)
 	}
 	g, s, result := p.group, e.sessions.find(response.Session), &e.result
-	lostLeadership := false
+	lostLeadership, hasLatencySample := false, false
 	for rest := response.Results; len(rest) > 0; {
 		size, err := result.Decode(rest)
 		if err != nil {
@@ -44,6 +50,10 @@ func (e *Engine) handleResponse(p *peer, frame []byte) error {
 		switch c := s.findCall(result.Sequence); {
 		case c == nil:
 		case result.Status.IsFinal():
+			if !hasLatencySample && c.peer == p {
+				hasLatencySample = true
+				g.latency += (min(e.now-c.sendTime, maxLatencySample) - g.latency) / latencySmoothing
+			}
 			e.handleOutcome(c, result)
 		case result.Sequence == c.sequence: // A chain is refused as a whole.
 			lostLeadership = lostLeadership || result.Status == wire.StatusNotLeader && c.peer == p

@@ -16,11 +16,12 @@ const (
 	roundRobinQuantum = 32
 
 	// A frame leaves at once if it has a 1/framesInFlight share of the calls in flight, or
-	// fullBatchSize calls. Otherwise it waits for a response, more calls or maxLinger. So a lone
-	// caller never waits, and a busy client pays for few frames.
+	// fullBatchSize calls. Otherwise it waits for a response, more calls or the end of the linger.
+	// So a lone caller never waits, and a busy client pays for few frames.
 	framesInFlight = 3
 	fullBatchSize  = 256
-	maxLinger      = time.Millisecond
+	minLinger      = time.Millisecond
+	maxLinger      = 15 * time.Millisecond
 
 	reportInterval = 20 * time.Millisecond
 	// samplesPerReport is the number of samples that stand for one route's held-back calls.
@@ -52,7 +53,7 @@ func (e *Engine) flushGroup(g *group) {
 		return
 	}
 	if e.shouldLinger(g) {
-		e.scheduleTimer(g.lastSendTime + maxLinger)
+		e.scheduleTimer(g.getLingerEnd())
 		return
 	}
 	for hasMore := true; hasMore; {
@@ -75,8 +76,14 @@ func (e *Engine) flushGroup(g *group) {
 	e.sendRequest(g)
 }
 
+// getLingerEnd returns the time until which a small frame may wait. The linger grows with the
+// latency, so a group that is slow because it receives too many frames receives fewer.
+func (g *group) getLingerEnd() time.Duration {
+	return g.lastSendTime + min(max(g.latency/framesInFlight, minLinger), maxLinger)
+}
+
 func (e *Engine) shouldLinger(g *group) bool {
-	if e.now-g.lastSendTime >= maxLinger {
+	if e.now >= g.getLingerEnd() {
 		return false
 	}
 	readyCount := 0

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -94,11 +95,8 @@ func testGoRedis(t *testing.T, address string) {
 	}
 	_, err := pipeline.Exec(ctx)
 	require.NoError(t, err)
-	var scanned []string
 	iterator := client.Scan(ctx, 0, "scan:*", 0).Iterator()
-	for iterator.Next(ctx) {
-		scanned = append(scanned, iterator.Val())
-	}
+	scanned := slices.Collect(iterator.Vals(ctx))
 	require.NoError(t, iterator.Err())
 	require.Equal(t, keys, scanned)
 	values := client.MGet(ctx, keys...).Val()
