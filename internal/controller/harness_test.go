@@ -1,7 +1,9 @@
 package controller
 
 import (
+	"cmp"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"strings"
 	"testing"
@@ -27,6 +29,8 @@ const (
 	waitTimeout   = time.Minute
 )
 
+var seed = flag.Uint64("seed", 1, "seed of the simulation")
+
 var catalogNames = []string{"catalog-a", "catalog-b", "catalog-c"}
 
 // testCluster runs catalog and storage processes on virtual time. A process's name is also its
@@ -38,6 +42,8 @@ type testCluster struct {
 	calls     *rpc.Client
 	catalog   *rpc.Group
 	logLimits replication.Limits
+	// addresses holds the storage nodes whose address is not their name.
+	addresses map[string]string
 }
 
 type testProcess struct {
@@ -48,7 +54,7 @@ type testProcess struct {
 
 // newEmptyCluster starts the catalog processes without initializing them.
 func newEmptyCluster(t testing.TB, logLimits replication.Limits) *testCluster {
-	c := &testCluster{World: virtual.NewWorld(1), t: t, processes: map[string]*testProcess{}, logLimits: logLimits}
+	c := &testCluster{World: virtual.NewWorld(*seed), t: t, processes: map[string]*testProcess{}, logLimits: logLimits}
 	operator := c.NewProcess("operator", transport.RoleNode)
 	c.calls = rpc.NewClient(operator, operator, operator.NewExecutor("calls"))
 	c.catalog = rpc.NewGroup(c.calls, catalogNames, time.Second)
@@ -119,7 +125,7 @@ func (c *testCluster) startProcess(name string) (err error) {
 		return err
 	}
 	_, err = node.Start(node.Config{
-		Platform: process.Process, Network: process.Process, FS: process.disk, Directory: dataDirectory, Name: name, ListenAddress: name,
+		Platform: process.Process, Network: process.Process, FS: process.disk, Directory: dataDirectory, Name: name, ListenAddress: cmp.Or(c.addresses[name], name),
 		Host: "host-" + zone, Zone: zone, Endpoints: catalogNames, MemoryBudget: node.MinMemoryBudget, OnFailure: onFailure,
 	})
 	return err

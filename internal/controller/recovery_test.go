@@ -198,6 +198,16 @@ func TestForcedRecoveryRestoresThreeVoters(t *testing.T) {
 	}
 }
 
+func TestStorageNodeReturnsAtAnotherAddress(t *testing.T) {
+	c := newCluster(t, 1, nil)
+	c.kill("n1b")
+	c.addresses = map[string]string{"n1b": "moved"}
+	c.start("n1b")
+	c.RunFor(2 * maxHeartbeatAge)
+	c.waitUntilHealthy()
+	require.ElementsMatch(t, []string{"n1a", "moved", "n1c"}, mustCall(c, api.LookupRoutes, &pb.LookupRoutesRequest{}).Routes.Groups[0].Addresses)
+}
+
 func TestRegistrationRefusesAnImpostor(t *testing.T) {
 	c := newCluster(t, 1, nil)
 	for expected, request := range map[string]*pb.RegisterNodeRequest{
