@@ -144,15 +144,19 @@ func TestLeadersSpreadOverHosts(t *testing.T) {
 	c.kill(hostA...)
 	c.RunFor(3 * time.Second)
 	c.start(hostA...)
-	c.RunFor(2 * minLeaderAge)
-	require.Zero(t, countLeaders(c.waitUntilHealthy())[0], "a paused scheduler moves no leader")
+	requireStableLeaders := func(before admin.Status) {
+		t.Helper()
+		c.RunFor(2 * minLeaderAge)
+		for index, group := range c.getStatus().Groups {
+			require.Equal(t, before.Groups[index].Term, group.Term)
+		}
+	}
+	uneven := c.waitUntilHealthy()
+	require.Less(t, countLeaders(uneven)[0], 2)
+	requireStableLeaders(uneven) // The scheduler is paused.
 
 	mustCall(c, api.UpdateSettings, &pb.UpdateSettingsRequest{SchedulerPaused: new(false)})
-	balanced := c.waitForStatus(func(status admin.Status) bool { return countLeaders(status) == [3]int{2, 2, 2} })
-	c.RunFor(2 * minLeaderAge)
-	for index, group := range c.getStatus().Groups {
-		require.Equal(t, balanced.Groups[index].Term, group.Term)
-	}
+	requireStableLeaders(c.waitForStatus(func(status admin.Status) bool { return countLeaders(status) == [3]int{2, 2, 2} }))
 }
 
 func TestSafeToStop(t *testing.T) {
