@@ -11,6 +11,9 @@ const (
 	maxHoldTime = 400 * time.Millisecond
 	// recheckInterval is the longest time between two checks of the held operations' deadlines.
 	recheckInterval = 20 * time.Millisecond
+	// recheckBytesPerMillisecond spaces the checks of a long queue, which would otherwise take the
+	// processor from the imports that it waits for.
+	recheckBytesPerMillisecond = 32 << 10
 	// heldBatchOverhead is the memory of a heldBatch apart from its operations.
 	heldBatchOverhead = 128
 )
@@ -60,10 +63,11 @@ func (in *intake) hold(u *unit) {
 
 func (s *Server) startRecheckTimer() { s.queueRecheck(&s.held.isTimerActive, recheckInterval) }
 
-// scheduleRecheck checks the held operations soon. Changes until then share that check.
+// scheduleRecheck checks the held operations soon. Changes until then share that check, and
+// the timer checks at the latest after recheckInterval.
 func (s *Server) scheduleRecheck() {
 	if len(s.held.batches) > 0 {
-		s.queueRecheck(&s.held.isRecheckQueued, 0)
+		s.queueRecheck(&s.held.isRecheckQueued, time.Duration(s.held.size/recheckBytesPerMillisecond)*time.Millisecond)
 	}
 }
 

@@ -11,13 +11,15 @@ import (
 )
 
 const (
-	pullBytes        = 64 << 10
+	pullBytes        = 16 << 10
 	pacedSweepBytes  = 128 << 10
-	urgentSweepBytes = 512 << 10
+	urgentSweepBytes = 1 << 20
 	// maxPullCount and maxSweepCount bound, per handoff, the chunks between request and commit. A
 	// priority pull waits in the log behind at most that much.
 	maxPullCount  = 8
 	maxSweepCount = 3
+	// urgentKeyCount is the number of keys, queued behind the pulls, from which a sweep is not paced.
+	urgentKeyCount = 256
 	// sweepBytesPerSecond is the pace of all cold sweeps of one target together.
 	sweepBytesPerSecond = 16 << 20
 	sweepBurstBytes     = 2 << 20
@@ -47,8 +49,10 @@ type importState struct {
 	waitingKeys [][]byte // Oldest first.
 	// claimed is the keys that are imported or whose import has been proposed.
 	claimed ownership.Intervals
-	// exportStarts holds the first key of each unanswered export. Where it ends is not known yet.
-	exportStarts          [][]byte
+	// pullStarts holds the key of each unanswered pull. Where its interval ends is not known yet.
+	pullStarts [][]byte
+	// isSweeping is set while a sweep's export is unanswered.
+	isSweeping            bool
 	pullCount, sweepCount int
 }
 
@@ -70,56 +74,46 @@ func (t *transfer) addWaitingKey(key []byte) {
 
 // isUrgent reports whether the sweep is unpaced: the catalog says so, or pulls do not keep up.
 func (t *transfer) isUrgent() bool {
-	return len(t.waitingKeys) > 0 || slices.Contains(t.service.directive.Load().GetUrgentRouteIds(), uint64(t.route.ID))
+	return len(t.waitingKeys) >= urgentKeyCount || slices.Contains(t.service.directive.Load().GetUrgentRouteIds(), uint64(t.route.ID))
 }
 
-// startExports starts priority pulls, then sweeps, up to their limits.
+// startExports starts priority pulls, then the sweep, up to their limits.
 func (t *transfer) startExports(source *source) {
 	for len(t.waitingKeys) > 0 && t.pullCount < maxPullCount {
-		key := t.waitingKeys[0]
-		interval, found := t.findUnrequested(keyspace.Span{Start: key, End: t.route.End})
-		if found && bytes.Equal(interval.Start, key) &&
+		if interval, isNeeded := t.planPull(t.waitingKeys[0]); isNeeded &&
 			!t.startChunk(chunkRequest{source: source, interval: interval, maxBytes: pullBytes, isPull: true}) {
 			return
 		}
 		t.waitingKeys = t.waitingKeys[1:]
 	}
-	for t.sweepCount < maxSweepCount {
-		interval, found := t.findUnrequested(t.route.Span)
-		if !found {
-			return
-		}
-		request := chunkRequest{source: source, interval: interval, maxBytes: urgentSweepBytes}
-		if !t.isUrgent() {
-			request.maxBytes, request.isPaced = pacedSweepBytes, true
-		}
-		if !t.startChunk(request) {
-			return
-		}
+	gap, found := t.claimed.FindFirstGap(t.route.Span)
+	if !found || t.isSweeping || t.sweepCount == maxSweepCount {
+		return
 	}
+	// The sweep reads across the intervals that pulls have covered. Limited to the gaps between them,
+	// its chunks shrink until round trips bound the import (journal/handoff.md).
+	request := chunkRequest{source: source, interval: keyspace.Span{Start: gap.Start, End: t.route.End}, maxBytes: urgentSweepBytes}
+	if !t.isUrgent() {
+		request.maxBytes, request.isPaced = pacedSweepBytes, true
+	}
+	t.startChunk(request)
 }
 
-// findUnrequested returns the first interval of span that is not claimed and does not begin at an
-// unanswered export. It ends where the next such export begins.
-func (t *transfer) findUnrequested(span keyspace.Span) (keyspace.Span, bool) {
-	for {
-		gap, found := t.claimed.FindFirstGap(span)
-		if !found {
-			return gap, false
-		}
-		if !slices.ContainsFunc(t.exportStarts, func(start []byte) bool { return bytes.Equal(start, gap.Start) }) {
-			for _, start := range t.exportStarts {
-				if gap.Contains(start) {
-					gap.End = start
-				}
-			}
-			return gap, true
-		}
-		if len(gap.End) == 0 {
-			return gap, false
-		}
-		span.Start = gap.End
+// planPull returns the interval from key to the next claimed key or unanswered pull.
+func (t *transfer) planPull(key []byte) (interval keyspace.Span, isNeeded bool) {
+	interval, found := t.claimed.FindFirstGap(keyspace.Span{Start: key, End: t.route.End})
+	if !found || !bytes.Equal(interval.Start, key) {
+		return interval, false
 	}
+	for _, start := range t.pullStarts {
+		if bytes.Equal(start, key) {
+			return interval, false
+		}
+		if interval.Contains(start) {
+			interval.End = start
+		}
+	}
+	return interval, true
 }
 
 // startChunk returns false, and schedules a retry, if no replica or no budget is available.
@@ -132,7 +126,11 @@ func (t *transfer) startChunk(request chunkRequest) bool {
 		return false
 	}
 	t.countChunk(request, 1)
-	t.exportStarts = append(t.exportStarts, request.interval.Start)
+	if request.isPull {
+		t.pullStarts = append(t.pullStarts, request.interval.Start)
+	} else {
+		t.isSweeping = true
+	}
 	t.exportChunk(request, replica)
 	return true
 }
@@ -171,12 +169,16 @@ func (t *transfer) exportChunk(request chunkRequest, replica *sourceReplica) {
 	})
 }
 
-func (t *transfer) removeExportStart(request chunkRequest) {
-	t.exportStarts = slices.DeleteFunc(t.exportStarts, func(start []byte) bool { return bytes.Equal(start, request.interval.Start) })
+func (t *transfer) endExport(request chunkRequest) {
+	if request.isPull {
+		t.pullStarts = slices.DeleteFunc(t.pullStarts, func(start []byte) bool { return bytes.Equal(start, request.interval.Start) })
+	} else {
+		t.isSweeping = false
+	}
 }
 
 func (t *transfer) abandonChunk(request chunkRequest) {
-	t.removeExportStart(request)
+	t.endExport(request)
 	t.countChunk(request, -1)
 	if request.isPull {
 		t.waitingKeys = slices.Insert(t.waitingKeys, 0, request.interval.Start)
@@ -186,7 +188,7 @@ func (t *transfer) abandonChunk(request chunkRequest) {
 
 // importChunk lets the next export start while command commits.
 func (t *transfer) importChunk(request chunkRequest, command *pb.ImportCommand) {
-	t.removeExportStart(request)
+	t.endExport(request)
 	t.claimed = t.claimed.Add(command.GetInterval().Decode())
 	t.proposeImport(command, func(err error) {
 		t.countChunk(request, -1)
