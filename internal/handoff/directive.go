@@ -1,7 +1,6 @@
 package handoff
 
 import (
-	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -27,9 +26,12 @@ func (s *Service) HandleDirective(directive *pb.GroupDirective) {
 func (s *Service) forgetImportedBytes(unfinished []*pb.Route) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	maps.DeleteFunc(s.importedBytes, func(id keyspace.RouteID, _ uint64) bool {
-		return !slices.ContainsFunc(unfinished, func(route *pb.Route) bool { return route.GetId() == uint64(id) })
-	})
+	kept := make(map[keyspace.RouteID]uint64, len(unfinished))
+	for _, route := range unfinished {
+		id := keyspace.RouteID(route.GetId())
+		kept[id] = s.importedBytes[id]
+	}
+	s.importedBytes = kept
 }
 
 // FillReport sets the route version and the handoffs of report.

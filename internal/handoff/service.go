@@ -40,8 +40,10 @@ type Service struct {
 
 	// The remaining fields belong to executor.
 	transfers []*transfer // Oldest first; empty unless this replica leads.
-	sources   map[keyspace.GroupID]*source
-	budget    sweepBudget
+	// transferByStart indexes transfers by the first key of their spans.
+	transferByStart map[string]*transfer
+	sources         map[keyspace.GroupID]*source
+	budget          sweepBudget
 	// directiveProposalCount is the number of unfinished proposals for directives.
 	directiveProposalCount int
 	// appliedDirective needs no further proposal.
@@ -57,7 +59,7 @@ func Start(config Config) *Service {
 		config: config, executor: executor, exportPool: config.Platform.NewPool("export", exportWorkerCount),
 		priorityClient: rpc.NewClient(config.Platform, config.Network, executor),
 		sweepClient:    rpc.NewClient(config.Platform, config.Network, executor),
-		importedBytes:  map[keyspace.RouteID]uint64{}, sources: map[keyspace.GroupID]*source{},
+		importedBytes:  map[keyspace.RouteID]uint64{}, sources: map[keyspace.GroupID]*source{}, transferByStart: map[string]*transfer{},
 	}
 	service.registerMethods()
 	service.Notify()
@@ -109,8 +111,8 @@ func (s *Service) reconcile() {
 	s.proposeDirective(state)
 	s.addTransfers(state)
 	for _, key := range waitingKeys {
-		if index := slices.IndexFunc(s.transfers, func(t *transfer) bool { return t.route.Contains(key) }); index >= 0 {
-			s.transfers[index].addWaitingKey(key)
+		if transfer := s.transferByStart[string(state.Find(key).Start)]; transfer != nil {
+			transfer.addWaitingKey(key)
 		}
 	}
 	for _, transfer := range s.transfers {
@@ -126,18 +128,21 @@ func isIncoming(state *ownership.State, segment *ownership.Segment) bool {
 
 func (s *Service) addTransfers(state *ownership.State) {
 	for _, segment := range state.Segments() {
-		if isIncoming(state, segment) && !slices.ContainsFunc(s.transfers, func(t *transfer) bool { return t.route.Equal(segment.Span) }) {
-			s.transfers = append(s.transfers, &transfer{
+		if isIncoming(state, segment) && s.transferByStart[string(segment.Start)] == nil {
+			added := &transfer{
 				service: s, route: segment.Route, startTime: s.config.Platform.Monotonic(),
 				importState: importState{claimed: segment.Imported},
-			})
+			}
+			s.transfers, s.transferByStart[string(segment.Start)] = append(s.transfers, added), added
 		}
 	}
 }
 
 func (s *Service) removeTransfers(isFinished func(*transfer) bool) {
 	s.transfers = slices.DeleteFunc(s.transfers, func(t *transfer) bool {
-		t.isRemoved = isFinished(t)
+		if t.isRemoved = isFinished(t); t.isRemoved {
+			delete(s.transferByStart, string(t.route.Start))
+		}
 		return t.isRemoved
 	})
 }
