@@ -79,6 +79,12 @@ func (l *leader) checkRegistration(request *pb.RegisterNodeRequest) error {
 	if known := l.view.GetNode(name); known != nil && known.Address != request.Node.Address && !l.isNodeSilent(name) {
 		return rpc.Errorf(rpc.CodeConflict, "a node named %q may still run at %s; stop it, or give this one another --name", name, known.Address)
 	}
+	// Silence does not prove that the member has stopped, and two processes with one replica ID
+	// could each be part of a majority.
+	if member, record := l.view.FindReplica(name); member != nil && member.Address != request.Node.Address && request.ReplicaId != member.ReplicaId {
+		return rpc.Errorf(rpc.CodeConflict, "%q is a member of %s at %s, and this node lacks its data; give this node another --name, then run \"hollowbrook node replace\"",
+			name, describeGroup(record), member.Address)
+	}
 	return nil
 }
 

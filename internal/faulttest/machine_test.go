@@ -1,6 +1,7 @@
 package faulttest
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"os"
@@ -27,8 +28,10 @@ type server interface {
 
 // machine is a disk, a clock and at most one process. Its name is also its address.
 type machine struct {
-	cluster     *cluster
-	name        string
+	cluster *cluster
+	name    string
+	// nodeName, if set, is the name under which a storage node registers.
+	nodeName    string
 	group       keyspace.GroupID
 	disk        *vfs.MemFS
 	clockOffset time.Duration
@@ -55,7 +58,7 @@ func (m *machine) start() {
 		})
 	} else {
 		m.server, err = node.Start(node.Config{
-			Platform: m.process, Network: m.process, FS: m.disk, Directory: "/data", Name: m.name, ListenAddress: m.name,
+			Platform: m.process, Network: m.process, FS: m.disk, Directory: "/data", Name: cmp.Or(m.nodeName, m.name), ListenAddress: m.name,
 			Host: m.name, Endpoints: c.endpoints, Logger: m.newLogger(), LogLimits: c.logLimits,
 			MemoryBudget: node.MinMemoryBudget, CapacityLimit: c.capacityLimit, OnFailure: m.reportFailure,
 		})

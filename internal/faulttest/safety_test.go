@@ -162,6 +162,34 @@ func TestReplicaThatLostAWriteDoesNotElectALeaderWithoutIt(t *testing.T) {
 	}
 }
 
+// A node is cut off but runs on, and an empty node takes its name at another address. If both acted
+// as one replica, each could form a majority with one of the other two.
+func TestEmptyNodeWithTheNameOfAMemberFormsNoSecondMajority(t *testing.T) {
+	c, writer := startWithValue(t, "old")
+	leader, followers := c.waitForLeader(sourceGroup), c.getFollowers(sourceGroup)
+	original, otherFollower := followers[0], followers[1]
+	duplicate := c.addMachine("duplicate", sourceGroup)
+	duplicate.nodeName = original.name
+	c.disconnect([]string{original.name}, c.getOtherNames(original))
+	duplicate.start()
+	c.runFor(6 * time.Second)
+
+	reader := c.newClient()
+	reader.requireValue(movedKey, "old")
+	c.world.Heal()
+	side := []string{original.name, otherFollower.name, reader.name}
+	c.disconnect(side, append(c.getOtherNames(original, otherFollower), writer.name))
+	c.runFor(5 * time.Second)
+	writer.submit(newPut(movedKey, "new"), 3*time.Second, nil)
+	c.runFor(3 * time.Second)
+	reader.submit(newGet(movedKey), 3*time.Second, nil)
+	c.runFor(3 * time.Second)
+	require.False(t, leader.server.IsLeader() && otherFollower.server.IsLeader(), "the group has two leaders")
+
+	c.removeMachine(duplicate)
+	c.verify()
+}
+
 func TestAcknowledgedWriteSurvivesAFullPowerLoss(t *testing.T) {
 	c, client := startWithValue(t, "old")
 	c.operator.finishChange(newSplit(newCut(movedKey, targetGroup)))
