@@ -3,6 +3,7 @@ package datapath
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/admission"
@@ -13,7 +14,10 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/wire"
 )
 
-var errInvalidChain = errors.New("a chained operation must follow one with the same key, and neither may be a scan")
+var (
+	errInvalidChain = errors.New("a chained operation must follow one with the same key, and neither may be a scan")
+	errLongChain    = fmt.Errorf("a chain has more than %d operations", wire.MaxChainLength)
+)
 
 // arrival says whether operations reach the intake for the first time.
 type arrival bool
@@ -52,11 +56,17 @@ func (u *unit) decode(operations []byte) error {
 		if !bytes.Equal(next.Key, u.first.Key) || next.Opcode == wire.OpScan || u.first.Opcode == wire.OpScan {
 			return errInvalidChain
 		}
+		if u.count == wire.MaxChainLength {
+			return errLongChain
+		}
 		size, u.count, u.hasWrite = size+nextSize, u.count+1, u.hasWrite || next.Opcode.IsWrite()
 	}
 	u.encoded = operations[:size]
 	return nil
 }
+
+// needsLog reports whether the unit runs in the log, as every chain does.
+func (u *unit) needsLog() bool { return u.hasWrite || u.count > 1 }
 
 // visitOperations calls visit for each operation of the unit.
 func (u *unit) visitOperations(visit func(*wire.Operation)) {
@@ -138,7 +148,7 @@ func (in *intake) getRoute(segment *ownership.Segment) *admission.Route {
 }
 
 func (in *intake) dispatchUnit(u *unit) {
-	if u.hasWrite && !in.canWrite {
+	if u.needsLog() && !in.canWrite {
 		in.refuse(u, wire.StatusPermissionDenied)
 		return
 	}
@@ -181,7 +191,7 @@ func (in *intake) countOperation(operation *wire.Operation) admission.Cost {
 
 func (in *intake) admit(u *unit, segment *ownership.Segment) {
 	s, class := in.server, admission.Reads
-	if u.hasWrite || u.count > 1 {
+	if u.needsLog() {
 		class = admission.Writes
 	}
 	in.countOffered(u)

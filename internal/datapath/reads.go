@@ -115,6 +115,9 @@ func (s *Server) runReadTask(task *readTask) {
 
 func (s *Server) runReadBatch(task *readTask, batch *batch, groupTime int64) {
 	from, outcome := &batch.origin, &task.outcome
+	if from.wasDeferred {
+		groupTime = 0
+	}
 	for operations := task.operations[batch.start:batch.end]; len(operations) > 0; {
 		if isCongested(from.conn) {
 			s.refuseReads(from, operations, wire.StatusOverloaded)

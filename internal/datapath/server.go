@@ -181,6 +181,9 @@ type origin struct {
 	watermark uint64
 	// deadline is the monotonic time after which the client needs no answer.
 	deadline time.Duration
+	// wasDeferred is set once log time has passed the request's arrival, so it alone expires keys.
+	// Otherwise a scan of keys that become due faster than entries commit would never finish.
+	wasDeferred bool
 }
 
 // batch is the operations of one request within a buffer.

@@ -70,6 +70,7 @@ func TestInvalidRequestClosesConnection(t *testing.T) {
 		"chain without a head": {chain(newGet("a"))},
 		"chain of two keys":    {newPut("a", "1"), chain(newPut("b", "1"))},
 		"chain with a scan":    {newPut("a", "1"), chain(scan)},
+		"oversized chain":      append([]wire.Operation{newPut("a", "1")}, slices.Repeat([]wire.Operation{chain(newGet("a"))}, wire.MaxChainLength)...),
 		"oversized key":        {newGet(strings.Repeat("k", wire.MaxKeySize+1))},
 	} {
 		l := newOwner(t)
@@ -88,6 +89,15 @@ func TestReadRoleCannotWrite(t *testing.T) {
 	l.serve()
 	denied := wire.StatusPermissionDenied
 	require.Equal(t, []wire.Status{denied, wire.StatusOK, denied, denied}, c.getStatuses(1))
+}
+
+func TestReadRoleCannotAppendAChainToTheLog(t *testing.T) {
+	l := newOwner(t)
+	c := l.connect("client", transport.RoleRead)
+	c.send(1, newGet("a"), chain(newGet("a")))
+	l.serve()
+	require.Equal(t, []wire.Status{wire.StatusPermissionDenied, wire.StatusPermissionDenied}, c.getStatuses(1))
+	require.Zero(t, l.store.GetStats().SessionCount)
 }
 
 func TestFollowerNamesTheLeader(t *testing.T) {

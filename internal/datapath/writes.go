@@ -99,7 +99,9 @@ func (s *Server) deferReads(from *origin, operations []byte) {
 		return
 	}
 	entry := s.getOpenEntry()
-	entry.deferredReads = append(entry.deferredReads, heldBatch{origin: *from, operations: bytes.Clone(operations)})
+	deferred := heldBatch{origin: *from, operations: bytes.Clone(operations)}
+	deferred.wasDeferred = true
+	entry.deferredReads = append(entry.deferredReads, deferred)
 	s.held.size += len(operations)
 	s.log.NotifyProposal()
 }

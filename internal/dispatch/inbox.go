@@ -12,7 +12,7 @@ import (
 
 // Limits of one chain.
 const (
-	MaxChainLength = 1024
+	MaxChainLength = wire.MaxChainLength
 	// MaxChainBytes bounds the sum of [GetPayloadSize]. Any single operation is within it.
 	MaxChainBytes = 3 << 20
 )

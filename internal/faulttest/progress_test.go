@@ -226,3 +226,20 @@ func TestIdleGroupRestartsAfterAReplacement(t *testing.T) {
 	client.requireValue(movedKey, "old")
 	c.verify()
 }
+
+// A key of the scanned span becomes due every millisecond, which is faster than an entry commits.
+func TestScanFinishesWhileItsKeysExpire(t *testing.T) {
+	c, client := startWithValue(t, "0")
+	const keyCount = 3000
+	for index := range keyCount {
+		hold := newPut(formatKey(index), "hold")
+		hold.Expiry = 1000 + int64(index)
+		require.NoError(t, client.engine.Submit(&hold, client.process.Monotonic()+time.Second, func(_ uint64, _ *wire.Result, err error) {
+			require.NoError(t, err)
+		}, 0))
+	}
+	c.runFor(1200 * time.Millisecond)
+	scan := wire.Operation{Opcode: wire.OpScan, Key: []byte(formatKey(0)), Value: []byte(formatKey(keyCount)), Options: wire.Options{Limit: 100}}
+	client.wait(client.submit(scan, time.Second, nil))
+	require.Less(t, client.highestLatency, 100*time.Millisecond)
+}

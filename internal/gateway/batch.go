@@ -133,7 +133,7 @@ func resetBuffer(buffer []byte) []byte {
 	return buffer[:0]
 }
 
-// linkSteps links the steps on each key into a list. A get that directly follows an equal get shares
+// linkSteps links the steps on each key into a list. A get that directly follows another get shares
 // its result, which keeps a pipeline of reads out of the log.
 func (b *batch) linkSteps() {
 	tableSize := 2 << bits.Len(uint(len(b.steps)))
@@ -146,7 +146,8 @@ func (b *batch) linkSteps() {
 		}
 		if lastIndex := int(b.lastByKey[slot]) - 1; lastIndex < 0 {
 			s.isChainStart = true
-		} else if last := &b.steps[lastIndex]; isSameGet(&last.operation, &s.operation) {
+		} else if last := &b.steps[lastIndex]; last.operation.Opcode == wire.OpGet && s.operation.Opcode == wire.OpGet {
+			last.operation.Flags &= s.operation.Flags // Omits the value only if no step needs it.
 			s.source = lastIndex
 			continue
 		} else {
@@ -154,10 +155,6 @@ func (b *batch) linkSteps() {
 		}
 		b.lastByKey[slot] = int32(index + 1)
 	}
-}
-
-func isSameGet(first, second *wire.Operation) bool {
-	return first.Opcode == wire.OpGet && second.Opcode == wire.OpGet && first.Flags == second.Flags
 }
 
 // runSteps submits each key's steps as one chain, and waits for all results.

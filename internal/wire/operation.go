@@ -22,6 +22,9 @@ const (
 	MaxScanLimit          = 10_000
 )
 
+// MaxChainLength bounds the operations of one chain. See [FlagChained].
+const MaxChainLength = 1024
+
 // Opcode is the type of an operation.
 type Opcode uint8
 
