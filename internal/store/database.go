@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	maxManifestSize = 4 << 20
+	maxManifestSize     = 4 << 20
+	manifestReservation = 2 * maxManifestSize
 	// diskFullBackoff delays a write that found the disk full. Pebble retries a failed compaction
 	// at once, which would otherwise occupy a core.
 	diskFullBackoff = 100 * time.Millisecond
@@ -72,6 +73,10 @@ func newPebbleOptions(config Config, blockCacheSize int64, onCorruption func(err
 }
 
 func openDatabase(config Config, blockCacheSize int64, onCorruption func(error)) (*database, error) {
+	// Pebble starts a new manifest when it opens, and ends the process if that does not fit.
+	if usage, err := config.FS.GetDiskUsage(config.Directory); err == nil && usage.AvailBytes < manifestReservation {
+		return nil, fmt.Errorf("the disk has %d bytes free, and a start needs %d", usage.AvailBytes, manifestReservation)
+	}
 	d := &database{fs: config.FS, stagingDirectory: config.FS.PathJoin(config.Directory, "staging")}
 	options := newPebbleOptions(config, blockCacheSize, onCorruption)
 	var err error
@@ -156,7 +161,7 @@ type manifestReservingFS struct{ vfs.FS }
 func (f manifestReservingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.Create(name, category)
 	if err == nil && strings.HasPrefix(f.PathBase(name), "MANIFEST-") {
-		_ = file.Preallocate(0, 2*maxManifestSize) // Without the reservation, the file still works.
+		_ = file.Preallocate(0, manifestReservation) // Without the reservation, the file still works.
 	}
 	return file, err
 }

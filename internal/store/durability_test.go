@@ -188,6 +188,14 @@ func TestLowDiskSpaceIsReportedEarly(t *testing.T) {
 	}
 }
 
+func TestOpenRefusesADiskWithoutSpaceForTheManifest(t *testing.T) {
+	r := newTestReplica(t, 1)
+	require.NoError(t, r.Close())
+	r.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 4096, TotalBytes: 100 << 30})
+	_, err := Open(r.config)
+	require.ErrorContains(t, err, "the disk has 4096 bytes free")
+}
+
 // findFile returns the path of a file whose name begins with text or that contains it, and text's offset.
 func (r *testReplica) findFile(text string) (path string, offset int) {
 	names, err := r.disk.List(r.config.getDatabaseDirectory())
