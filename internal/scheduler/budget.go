@@ -70,7 +70,7 @@ func (r *round) findLimit(source *groupState, share priority) Reason {
 	switch {
 	case r.view.IsPaused():
 		return SkipPaused
-	case !r.isWithin(len(r.budget.changeTimes), r.settings.MaxChangesPerSecond, share):
+	case r.isBudgetHeld || !r.isWithin(len(r.budget.changeTimes), r.settings.MaxChangesPerSecond, share):
 		return SkipChangeBudget
 	case !r.isWithin(source.outgoingCount, r.settings.MaxSourceHandoffs, share):
 		return SkipHandoffLimit

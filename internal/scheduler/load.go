@@ -125,6 +125,25 @@ func (g *groupEvidence) getTrend(capacity float64) float64 {
 	return trend
 }
 
+// measureSlope returns the least-squares rise of the load per second over windows, less two standard
+// errors, or 0 if that is not positive.
+func measureSlope(windows []loadWindow) float64 {
+	count := float64(len(windows))
+	if count < 4 {
+		return 0
+	}
+	var elapsed, sumT, sumL, sumTT, sumTL, sumLL float64
+	for _, window := range windows {
+		middle := elapsed + window.duration.Seconds()/2
+		elapsed += window.duration.Seconds()
+		sumT, sumL = sumT+middle, sumL+window.load
+		sumTT, sumTL, sumLL = sumTT+middle*middle, sumTL+middle*window.load, sumLL+window.load*window.load
+	}
+	varianceT, covariance, varianceL := sumTT-sumT*sumT/count, sumTL-sumT*sumL/count, sumLL-sumL*sumL/count
+	slope := covariance / varianceT
+	return max(0, slope-2*math.Sqrt(max(0, varianceL-slope*covariance)/(count-2)/varianceT))
+}
+
 // getOverloadDuration returns for how long, up to the latest window, the load has been at least
 // threshold. The windows at the edges count by the fraction that the overload must have covered,
 // so that a burst does not look longer for touching more windows.

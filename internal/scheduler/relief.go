@@ -4,13 +4,15 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 )
 
 const (
-	// materialShare is the share of its group's load from which a route without action gets a skip.
+	// materialShare is the share of its group's load from which a route without action gets a skip,
+	// and the share of the capacity from which a route may be the cause of an overload.
 	materialShare = 0.05
 	// minMoveUtilization is the least load that is worth moving a whole route for.
 	minMoveUtilization = 0.002
@@ -67,6 +69,9 @@ func (r *round) attendGroup(source *groupState) {
 		}
 		return
 	}
+	if r.isStorm && source.getOverloadDuration(r.settings.HighWatermark*source.effectiveCapacity) >= r.settings.MinOverload-RoundInterval {
+		r.isBudgetHeld = true
+	}
 	reason = SkipIncompleteEvidence
 	if source.followsTermChange {
 		reason = SkipTermChange
@@ -93,7 +98,11 @@ func (r *round) startRelief(source *groupState, reason Reason, length time.Durat
 			backlog += window.unservedCost
 		}
 		backlog = min(max(0, backlog)/capacity, max(0, source.utilization-1))
-		e.extraDemand = min(e.trend*r.settings.SizingHorizon.Seconds()+backlog/drainTime.Seconds(), (maxDemandFactor-1)*source.utilization)
+		growth := e.trend * r.settings.SizingHorizon.Seconds()
+		if growth == 0 { // A rise that is too noisy to trigger relief still sizes it, within a lower bound.
+			growth = min(measureSlope(e.windows[1:])/capacity*r.settings.SizingHorizon.Seconds(), 2*source.utilization)
+		}
+		e.extraDemand = min(growth+backlog/drainTime.Seconds(), (maxDemandFactor-1)*source.utilization)
 	}
 	return e
 }
@@ -113,14 +122,29 @@ func (e *relief) run() {
 			e.leave(route, obstacle)
 		}
 	}
-	e.moveWholeRoutes(routes)
+	majorCount := sort.Search(len(routes), func(index int) bool { return routes[index].load < e.toLoad(materialShare) })
+	var minorLoad float64
+	for _, route := range routes[majorCount:] {
+		minorLoad += route.load / e.source.effectiveCapacity
+	}
+	e.moveWholeRoutes(routes[:majorCount], 0)
 	if e.source.utilization == initial || e.trend > 0 || e.source.utilization > e.settings.HighWatermark-minGain {
-		for _, route := range routes {
-			if _, isDecided := e.outcomes[route.ID]; !isDecided && route.load >= e.toLoad(minPieceUtilization) {
+		for _, route := range routes[:majorCount] {
+			if _, isDecided := e.outcomes[route.ID]; !isDecided {
 				e.cutRoute(route)
 			}
 		}
 	}
+	// Minor routes move only if they are too much by themselves. Otherwise they would spend the budget
+	// that the cause needs.
+	if minorLoad > e.getGoal() {
+		e.moveWholeRoutes(routes[majorCount:], e.source.utilization-minorLoad+e.getGoal())
+	}
+	e.addSkips(routes, initial)
+}
+
+// addSkips explains the material routes that get no action. initial is the source's utilization before.
+func (e *relief) addSkips(routes []routeLoad, initial float64) {
 	for index, route := range routes {
 		reason, isDecided := e.outcomes[route.ID]
 		if isDecided && reason == "" || index > 0 && route.load < e.toLoad(materialShare*initial) {
@@ -218,9 +242,10 @@ func (e *relief) assignQuotas(load, floor float64, limit int, excluded []*groupS
 	return quotas, level
 }
 
-// moveWholeRoutes moves routes, heaviest first, to the least loaded group that they fit on.
-func (e *relief) moveWholeRoutes(routes []routeLoad) {
-	if e.findLimit(e.source, e.share) != "" {
+// moveWholeRoutes moves routes, heaviest first, to the least loaded group that they fit on, until the
+// source is at its goal or at minGoal.
+func (e *relief) moveWholeRoutes(routes []routeLoad, minGoal float64) {
+	if len(routes) == 0 || e.findLimit(e.source, e.share) != "" {
 		return
 	}
 	_, level := e.assignQuotas(e.source.utilization, e.stuckLoad, maxTargetCount, nil)
@@ -228,7 +253,7 @@ func (e *relief) moveWholeRoutes(routes []routeLoad) {
 	if e.trend > 0 {
 		goal, limit = level, 1.15*level
 	}
-	limit = min(limit, e.settings.TargetCeiling)
+	goal, limit = max(goal, minGoal), min(limit, e.settings.TargetCeiling)
 	targets := e.listTargets()
 	for _, route := range routes {
 		load := route.load / e.source.effectiveCapacity

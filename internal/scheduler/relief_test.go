@@ -224,3 +224,16 @@ func TestMovesThatDoNotHelpBecomeRare(t *testing.T) {
 	require.NotEmpty(t, c.changes)
 	require.LessOrEqual(t, len(c.changes), 12)
 }
+
+func TestMinorRoutesStayWhileAHotOneIsTheCause(t *testing.T) {
+	c := newCluster(t, 4)
+	var cuts []*pb.RouteCut
+	for index := 1; index < 50; index++ {
+		cuts = append(cuts, &pb.RouteCut{Key: formatKey(index * 10_000)})
+	}
+	c.splitManually(cuts...)
+	c.traffic = []traffic{newUniform(0.3, 0, 490_000), newUniform(1.5, 600_000, 10_000)}
+	c.run(5 * time.Second)
+	require.Len(t, c.changes, 1)
+	require.Equal(t, scheduler.ActionSplit, c.changes[0].Action)
+}

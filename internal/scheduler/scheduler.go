@@ -13,8 +13,8 @@ const (
 	// proposalTimeout is how long a change that the view does not show counts as made.
 	proposalTimeout = 3 * time.Second
 	// capacityTolerance is the factor within which extrapolated capacities count as equal. Equal
-	// machines have reported capacities 2.5 times apart; see journal/capacity.md.
-	capacityTolerance = 3
+	// machines have reported capacities 3 times apart; see journal/capacity.md.
+	capacityTolerance = 4
 	// A round is a storm if more groups than this are at their capacity.
 	stormGroupCount = 3
 )
@@ -76,7 +76,9 @@ type round struct {
 	stateByID  map[keyspace.GroupID]*groupState
 	groupCount int
 	isStorm    bool
-	plan       Plan
+	// isBudgetHeld keeps the change budget for a worse group whose next window completes its evidence.
+	isBudgetHeld bool
+	plan         Plan
 }
 
 // Plan returns the changes to make now, and the skips to record.
@@ -129,7 +131,8 @@ func (s *Scheduler) startRound(view View, now Clock) *round {
 }
 
 // projectUtilizations sets each group's capacity and utilization. Extrapolated capacities of equal
-// machines differ by noise, which would make pieces uneven, so those near the median become it.
+// machines differ by noise, which would make pieces uneven, so those near the upper quartile become it.
+// Congestion corrects a capacity that is too high, whereas one that is too low causes futile moves.
 func (r *round) projectUtilizations() {
 	var capacities []float64
 	for _, state := range r.states {
@@ -142,8 +145,8 @@ func (r *round) projectUtilizations() {
 	for _, state := range r.states {
 		state.effectiveCapacity = state.capacity
 		if len(capacities) > 0 && !state.isCapacityObserved {
-			if median := capacities[len(capacities)/2]; max(median/state.capacity, state.capacity/median) <= capacityTolerance {
-				state.effectiveCapacity = median
+			if typical := capacities[len(capacities)*3/4]; max(typical/state.capacity, state.capacity/typical) <= capacityTolerance {
+				state.effectiveCapacity = typical
 			}
 		}
 		state.utilization = state.getProjectedLoad(r.now.Monotonic) / state.effectiveCapacity
