@@ -166,9 +166,10 @@ func TestReplicaThatLostAWriteDoesNotElectALeaderWithoutIt(t *testing.T) {
 // as one replica, each could form a majority with one of the other two.
 func TestEmptyNodeWithTheNameOfAMemberFormsNoSecondMajority(t *testing.T) {
 	c, writer := startWithValue(t, "old")
-	leader, followers := c.waitForLeader(sourceGroup), c.getFollowers(sourceGroup)
+	c.operator.finishChange(newSplit(newCut(movedKey, targetGroup)))
+	leader, followers := c.waitForLeader(targetGroup), c.getFollowers(targetGroup)
 	original, otherFollower := followers[0], followers[1]
-	duplicate := c.addMachine("duplicate", sourceGroup)
+	duplicate := c.addMachine("duplicate", targetGroup)
 	duplicate.nodeName = original.name
 	c.disconnect([]string{original.name}, c.getOtherNames(original))
 	duplicate.start()
