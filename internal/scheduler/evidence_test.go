@@ -208,3 +208,25 @@ func TestExplainReportsASilentGroupAsUnknown(t *testing.T) {
 	require.False(t, explanation.HasEvidence)
 	require.Equal(t, keyspace.GroupID(1), explanation.Route.Group)
 }
+
+func TestWindowsOfALeaderThatWakesChangeNothing(t *testing.T) {
+	for _, isFenced := range []bool{true, false} {
+		c := newCluster(t, 6)
+		c.settings.Naive.UnfencedEvidence = !isFenced
+		c.electScheduler()
+		paused := c.groups[0]
+		paused.isSilent, c.traffic = true, []traffic{newUniform(2, 0, 100_000)}
+		c.run(time.Second)
+		paused.isSilent, paused.term, c.traffic = false, paused.term+1, nil
+		c.run(5 * time.Second)
+		var changes []scheduler.Change
+		for _, window := range paused.withheld {
+			c.scheduler.Observe(window, c.getView(), c.getClock())
+			changes = append(changes, c.scheduler.Plan(c.getView(), c.getClock()).Changes...)
+		}
+		require.Equal(t, isFenced, len(changes) == 0)
+		for _, change := range changes {
+			t.Logf("unfenced: an idle route is cut into %d pieces", len(change.Pieces))
+		}
+	}
+}

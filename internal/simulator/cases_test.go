@@ -114,7 +114,7 @@ func TestHotKeyIsCutOnceAndItsNeighboursStayClean(t *testing.T) {
 func TestStormIsRelievedWorstFirstWithinTheBudgets(t *testing.T) {
 	t.Parallel()
 	config := loadCase(t, "storm")
-	config.RouteCount, config.Scenario.Duration = 4000, 24*time.Second // Fewer routes, for speed.
+	config.Scenario.Duration = 24 * time.Second
 	document := run(t, config)
 	require.Less(t, findLastUncleanSecond(document), 3+20)
 	require.Less(t, document.ControlPlane.RoutesPeak-document.ControlPlane.RoutesStart, 300)

@@ -23,7 +23,6 @@ func TestNaivePoliciesCostMore(t *testing.T) {
 	}{
 		{"midpoint cuts", "skewed-step", scheduler.NaivePolicy{MidpointCuts: true}},
 		{"halving once a round", "skewed-step", scheduler.NaivePolicy{HalveOnce: true}},
-		{"unfenced evidence", "warm-routes", scheduler.NaivePolicy{UnfencedEvidence: true}},
 		{"no caps", "storm", scheduler.NaivePolicy{NoCaps: true}},
 		{"no hysteresis", "bursts", scheduler.NaivePolicy{NoHysteresis: true}},
 		{"no hysteresis", "hover", scheduler.NaivePolicy{NoHysteresis: true}},
