@@ -164,7 +164,7 @@ func TestColdSweepIsPacedAndUrgentSweepIsNot(t *testing.T) {
 		return m.world.Now()
 	}
 	require.InDelta(t, 2, measureMove().Seconds(), 0.3)
-	require.Less(t, measureMove(7), 300*time.Millisecond)
+	require.Less(t, measureMove(7), 500*time.Millisecond)
 }
 
 func TestPullOvertakesTheSweep(t *testing.T) {

@@ -11,15 +11,18 @@ import (
 )
 
 const (
-	pullBytes        = 16 << 10
-	pacedSweepBytes  = 128 << 10
-	urgentSweepBytes = 1 << 20
+	pullBytes = 16 << 10
+	// sweepBytes takes about a millisecond to export or apply, so it barely delays other operations.
+	sweepBytes = 128 << 10
+	// backlogSweepBytes applies while operations wait for the import itself.
+	backlogSweepBytes = 1 << 20
 	// maxPullCount and maxSweepCount bound, per handoff, the chunks between request and commit. A
 	// priority pull waits in the log behind at most that much.
 	maxPullCount  = 8
 	maxSweepCount = 3
-	// urgentKeyCount is the number of keys, queued behind the pulls, from which a sweep is not paced.
-	urgentKeyCount = 256
+	// backlogKeyCount is the number of keys, queued behind the pulls, from which a sweep is unpaced
+	// and uses backlogSweepBytes.
+	backlogKeyCount = 256
 	// sweepBytesPerSecond is the pace of all cold sweeps of one target together.
 	sweepBytesPerSecond = 16 << 20
 	sweepBurstBytes     = 2 << 20
@@ -72,11 +75,6 @@ func (t *transfer) addWaitingKey(key []byte) {
 	}
 }
 
-// isUrgent reports whether the sweep is unpaced: the catalog says so, or pulls do not keep up.
-func (t *transfer) isUrgent() bool {
-	return len(t.waitingKeys) >= urgentKeyCount || slices.Contains(t.service.directive.Load().GetUrgentRouteIds(), uint64(t.route.ID))
-}
-
 // startExports starts priority pulls, then the sweep, up to their limits.
 func (t *transfer) startExports(source *source) {
 	for len(t.waitingKeys) > 0 && t.pullCount < maxPullCount {
@@ -92,9 +90,11 @@ func (t *transfer) startExports(source *source) {
 	}
 	// The sweep reads across the intervals that pulls have covered. Limited to the gaps between them,
 	// its chunks shrink until round trips bound the import (journal/handoff.md).
-	request := chunkRequest{source: source, interval: keyspace.Span{Start: gap.Start, End: t.route.End}, maxBytes: urgentSweepBytes}
-	if !t.isUrgent() {
-		request.maxBytes, request.isPaced = pacedSweepBytes, true
+	request := chunkRequest{source: source, interval: keyspace.Span{Start: gap.Start, End: t.route.End}, maxBytes: sweepBytes}
+	if len(t.waitingKeys) >= backlogKeyCount {
+		request.maxBytes = backlogSweepBytes
+	} else {
+		request.isPaced = !slices.Contains(t.service.directive.Load().GetUrgentRouteIds(), uint64(t.route.ID))
 	}
 	t.startChunk(request)
 }
