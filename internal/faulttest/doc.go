@@ -8,4 +8,7 @@
 //
 //	go test ./internal/faulttest -run TestRandomFaults -seeds 10000
 //	go test ./internal/faulttest -run TestRandomFaults -first-seed 1234 -seeds 1 -trace
+//
+// The tests are excluded from builds with the race detector: a world runs in one goroutine, and the
+// detector makes it ten times slower.
 package faulttest

@@ -1,0 +1,59 @@
+# Deterministic fault tests of whole clusters
+
+## Problem
+
+A handoff lasts about 10 ms. Faults on real processes rarely hit a given step of it, and cannot be repeated.
+
+## Design
+
+`internal/faulttest` runs the production node, controller and client engine on `platform/virtual`, with Pebble's
+crashable in-memory file system. A model of the groups would be faster, but would miss bugs between packages; the one
+bug below is of that kind. `internal/ownership` has such a model for the transitions alone.
+
+- `TestCrashAtEveryHandoffStep` kills the leader, or cuts the power of the whole group, of the source, the target or the
+  catalog at each of 17 moments. A moment that is not reached fails the test.
+- `TestRandomFaults` draws a subset of 19 faults per seed, changes routes before each fault, and drops, delays and
+  duplicates calls. It fails unless its seeds together reach cancellations, moves back, snapshots and scheduler decisions.
+- After every event, an observer checks the order of the handoff phases that any replica has applied.
+
+Limits: a power loss drops all unsynced writes, because Pebble's partial loss depends on map order and would not
+reproduce; `internal/wal` tests torn writes. At most one disk of a group is lost at a time. Runs are too short for
+sessions to expire, groups have three replicas, and clients send no chains or idempotency keys.
+
+## Results (simulated)
+
+Seeds 1 to 10,000 pass, with the fix below and the first version of the import (`handoff.md`): 12 million successful
+operations, 91,145 finished and 773 cancelled handoffs, 5,770 scheduler decisions and 13,904 snapshots. That took 14
+minutes on four cores.
+
+- **Bug found**, in 25 of 4,500 seeds once replacements were among the faults: an idle group never wrote the commit
+  index of the entry that removes a replica. After a power loss it restarted in the joint configuration and waited for
+  the removed replica for good. The commit index is now synced, and the removal is reported only then
+  (`TestIdleGroupRestartsAfterAReplacement`).
+- **Delay found:** the target did not report its last import at once, so the catalog ended a 12 ms handoff after 450 ms.
+- **Wrong guess:** that 16 random seeds would always include a cancellation and a scheduler decision. Unrelated timing
+  changes broke that, so the seed now selects those two directly.
+
+## Each guard, removed in turn
+
+The last column lists some of the tests that failed; a test without a package is in `internal/faulttest`.
+
+| Guard | Removal | Caught by |
+| --- | --- | --- |
+| Ownership check at apply | `store.canApply` returns true | `TestWriteBehindTheFenceIsRedirected`, `TestCrashAtEveryHandoffStep`, `store.TestReleasedSpanIsNotServed` |
+| Ownership check at read | no `CanServe` for gets; no `LimitScan` for scans | `TestReadHeldAcrossAMoveChecksOwnershipAgain`, `store.TestReleasedSpanIsNotServed` (each for both) |
+| Quorum round before a read | no `ReadBarrier` | `TestDeposedSourceLeaderServesNoStaleRead`, `datapath.TestReadJoinsOnlyALaterRound` |
+| Deduplication transfer | Acquire does not merge sessions | `TestRetryAcrossAMoveAppliesOnce`, `TestRandomFaults`, `store.TestRetryAcrossMovesAppliesOnce` |
+| Time transfer | Acquire keeps its log time | `TestExpiredKeyStaysExpiredUnderTheTargetsSlowerClock`, `store.TestLogTimeMovesWithTheSpan` |
+| Revision transfer | Acquire keeps its revision | `TestCrashAtEveryHandoffStep`, `TestRandomFaults`, `store.TestStoreMatchesMap` |
+| Import keeps newer keys | it overwrites them | `TestMoveEndsUnderWritesTenTimesAsFastAsItsCopy`, `store.TestImportSkipsBlindPutsEvenAfterTheyExpire` |
+| Import skips covered keys | it stores its whole interval | `ownership.TestHandoffsSurviveAnyDeliveryOrder` only |
+| Handoff ID at Release and Cancel | a lower ID passes | `TestLateCallsAreHarmlessAfterMovingBack`, `ownership.TestHandoffsSurviveAnyDeliveryOrder` |
+| Outcome of Cancel | Release ignores it | `TestRandomFaults`, `ownership.TestHandoffsSurviveAnyDeliveryOrder` |
+| Handoff ID at Acquire and Delete | any ID passes | `TestLateCallsAreHarmlessAfterMovingBack`, `ownership.TestHandoffsSurviveAnyDeliveryOrder` |
+| Handoff ID at Import; at Prepare | any ID passes | `ownership.TestHandoffsSurviveAnyDeliveryOrder` only |
+| Term fence of commands | the catalog ignores the command's term | `catalog.TestCommandOfAnotherTermHasNoEffect` only; the proposal's own term check hides it in a cluster |
+| Term fence of evidence | the scheduler accepts other terms | `scheduler.TestOnlyFencedWindowsAreEvidence` only |
+| Suspect rule: votes | a suspect votes for any log | `replication.TestRolledBackReplicasDoNotElectReplicaThatLacksWrite` |
+| Suspect rule: votes and joining | it also joins without its peers' terms | `TestReplicaThatLostAWriteDoesNotElectALeaderWithoutIt` |
+| fsync | the log does not sync | `TestAcknowledgedWriteSurvivesAFullPowerLoss`, `TestRandomFaults`, `wal.TestLogMatchesModelUnderCrashesAndErrors` |
