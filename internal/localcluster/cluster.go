@@ -22,7 +22,7 @@ const (
 	manifestVersion = 1
 )
 
-// Role is the job that a process was created for.
+// Role is the job that a process had when [Start] last returned.
 type Role string
 
 // The roles.
@@ -44,6 +44,9 @@ type Process struct {
 	DataDirectory string `json:"data_directory"`
 	LogFile       string `json:"log_file"`
 }
+
+// isNode reports whether p is a storage node, in a group or spare.
+func (p *Process) isNode() bool { return p.Role == RoleStorage || p.Role == RoleSpare }
 
 // Cluster is the contents of cluster.json. Its methods are safe for concurrent use.
 type Cluster struct {

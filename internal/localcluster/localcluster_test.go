@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -92,5 +93,21 @@ func TestParseCPUList(t *testing.T) {
 	for _, list := range []string{"3-1", "-1", "1-", "a", "1,,2", "0-99999999"} {
 		_, err := localcluster.ParseCPUList(list)
 		require.Error(t, err, list)
+	}
+}
+
+func TestStartSavesTheRolesAfterAReplacement(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{Spares: 1})
+	output, err := exec.CommandContext(t.Context(), cluster.Executable, "node", "replace", "node-1-1", "--dir", cluster.Directory()).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	_, err = localcluster.Start(t.Context(), localcluster.Options{Directory: cluster.Directory(), Executable: cluster.Executable})
+	require.NoError(t, err)
+
+	saved, err := localcluster.Open(cluster.Directory())
+	require.NoError(t, err)
+	for name, expected := range map[string]string{"node-1-1": "spare 0", "node-1-2": "storage 1", "spare-1": "storage 1", "catalog-1": "catalog 0"} {
+		process, err := saved.FindProcess(name)
+		require.NoError(t, err)
+		require.Equal(t, expected, fmt.Sprintf("%s %d", process.Role, process.Group), name)
 	}
 }

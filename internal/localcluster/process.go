@@ -98,10 +98,10 @@ func (c *Cluster) startProcess(process *Process) error {
 
 // selectCPUs returns the CPUs that process is pinned to, if any.
 func (c *Cluster) selectCPUs(process *Process) (cpus []int) {
-	if len(c.CPUs) == 0 || process.Role == RoleCatalog || process.Role == RoleGateway {
+	if len(c.CPUs) == 0 || !process.isNode() {
 		return nil
 	}
-	firstNode := slices.IndexFunc(c.Processes, func(other *Process) bool { return other.Role == RoleStorage })
+	firstNode := slices.IndexFunc(c.Processes, func(other *Process) bool { return other.isNode() })
 	coreCount := min(max(c.CoresPerNode, 1), len(c.CPUs))
 	for core := range coreCount {
 		cpus = append(cpus, c.CPUs[((slices.Index(c.Processes, process)-firstNode)*coreCount+core)%len(c.CPUs)])
@@ -110,7 +110,7 @@ func (c *Cluster) selectCPUs(process *Process) (cpus []int) {
 }
 
 func (c *Cluster) getArguments(process *Process) []string {
-	// Each node is its own failure domain, because faults here strike processes.
+	// Each node is its own failure domain, because the injected faults affect single processes.
 	replica := []string{"--name", process.Name, "--host", process.Name, "--data-dir", process.DataDirectory, "--fault-signals"}
 	credentialsFile := security.GetCredentialsFile(transport.RoleNode)
 	var arguments []string

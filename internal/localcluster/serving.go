@@ -57,10 +57,36 @@ func (c *Cluster) waitUntilServing(ctx context.Context, started launch, pauseSch
 	if err == nil {
 		err = c.waitUntilReady(ctx, started.processes)
 	}
+	if err == nil {
+		err = client.WaitUntilServing(ctx)
+	}
 	if err != nil {
 		return err
 	}
-	return client.WaitUntilServing(ctx)
+	return c.updateRoles(ctx, client)
+}
+
+// updateRoles saves each node's current role and group, which a replacement, a drain or a new group changes.
+func (c *Cluster) updateRoles(ctx context.Context, client *admin.Client) error {
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	groupByName := map[string]int{}
+	for _, group := range status.Groups {
+		for _, replica := range group.Replicas {
+			groupByName[replica.Name] = int(group.ID)
+		}
+	}
+	for _, process := range c.Processes {
+		if !process.isNode() {
+			continue
+		}
+		if process.Role, process.Group = RoleStorage, groupByName[process.Name]; process.Group == 0 {
+			process.Role = RoleSpare
+		}
+	}
+	return c.saveManifest()
 }
 
 // initialize creates the catalog and the groups. It resumes an interrupted attempt.
