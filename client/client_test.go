@@ -74,6 +74,7 @@ func TestWithoutCluster(t *testing.T) {
 	shortContext, cancel := context.WithTimeout(ctx, 30*time.Millisecond)
 	defer cancel()
 	future := store.PutAsync(shortContext, "k", nil)
+	<-future.Done()
 	newChecker(t, client.ErrTimeout)(future.Wait())
 	newChecker(t, context.DeadlineExceeded)(future.Wait())
 

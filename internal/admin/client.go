@@ -8,6 +8,7 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -174,6 +175,8 @@ func callCatalog[Request, Response proto.Message](ctx context.Context, c *Client
 	if isTemporary(err) {
 		err = fmt.Errorf("no catalog leader answered at %s within %s; check that a majority of the catalog nodes runs: %w",
 			strings.Join(c.config.Endpoints, ","), c.config.CallTimeout, err)
+	} else if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		err = fmt.Errorf("waiting for the catalog at %s: %w", strings.Join(c.config.Endpoints, ","), err)
 	}
 	return response, err
 }

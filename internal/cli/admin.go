@@ -32,7 +32,7 @@ type adminCall struct {
 // setAdminAction completes command with the flags that name a cluster, and makes it run action.
 func setAdminAction(command *cobra.Command, action func(context.Context, adminCall) error) *cobra.Command {
 	flags := addTargetFlags(command)
-	timeout := command.Flags().Duration("timeout", 0, "give up after this `duration`; a committed change continues (default: wait while the catalog answers)")
+	timeout := command.Flags().Duration("timeout", 0, "fail after this `duration`; a committed change continues (default: wait while the catalog answers)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		target, err := flags.resolveTarget()
 		if err != nil {

@@ -20,6 +20,8 @@ func TestDataCommands(t *testing.T) {
 	}{
 		{"get a", "", "", `get "a": key not found`},
 		{"get a --json", "", `.*"status": "not_found".*`, "key not found"},
+		{"get", "", "", "received 0; usage: hollowbrook get KEY"},
+		{"increment", "", "", `usage: hollowbrook increment KEY \[DELTA\]`},
 		{"put a one --if-absent --ttl 1h", "", `stored at revision \d+\n`, ""},
 		{"put a two --if-absent", "", "", `condition failed; the key has revision \d+ and value "one"`},
 		{"put a two --if-value one --keep-ttl", "", "stored.*", ""},

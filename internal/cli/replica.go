@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"os"
 	"os/signal"
@@ -90,6 +91,9 @@ func newNodeCommand() *cobra.Command {
 		prepared, network, err := flags.prepareReplica(command)
 		if err != nil {
 			return err
+		}
+		if *memoryMiB < node.MinMemoryBudget>>20 || *memoryMiB > math.MaxInt32 {
+			return fmt.Errorf("--memory-mib %d is outside [%d, %d]", *memoryMiB, node.MinMemoryBudget>>20, math.MaxInt32)
 		}
 		tuneNodeRuntime(*memoryMiB << 20)
 		running, err := node.Start(node.Config{

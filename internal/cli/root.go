@@ -13,6 +13,7 @@ import (
 	"os/signal"
 	"runtime"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,13 +21,18 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/version"
 )
 
-const exitCodeInterrupted = 130
+const (
+	exitCodeInterrupted = 130
+	// repeatedSignalDelay is how long after the first signal a second one ends the process at once. It is
+	// not 0 because timeout(1) signals both the process and its group, which must not skip the shutdown.
+	repeatedSignalDelay = 500 * time.Millisecond
+)
 
 // Run executes the command line arguments and returns the exit code.
 func Run(arguments []string, stdout, stderr io.Writer) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+	context.AfterFunc(ctx, func() { time.AfterFunc(repeatedSignalDelay, stop) })
 	root := newRootCommand()
 	root.SetArgs(arguments)
 	root.SetOut(stdout)
@@ -85,7 +91,28 @@ func newRootCommand() *cobra.Command {
 		newImportCommand(),
 	)
 	root.AddCommand(newVersionCommand())
+	addUsageToArgumentErrors(root)
 	return root
+}
+
+// addUsageToArgumentErrors makes command and its subcommands name their arguments when the count is wrong.
+func addUsageToArgumentErrors(command *cobra.Command) {
+	if validate := command.Args; validate != nil {
+		command.Args = func(command *cobra.Command, arguments []string) error {
+			return addUsage(command, validate(command, arguments))
+		}
+	}
+	for _, subcommand := range command.Commands() {
+		addUsageToArgumentErrors(subcommand)
+	}
+}
+
+// addUsage appends the usage line of command to err, unless err is nil.
+func addUsage(command *cobra.Command, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w; usage: %s", err, command.UseLine())
 }
 
 func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Command) {

@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hollowbrook/hollowbrook/client"
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+)
+
+func newScanCommand() *cobra.Command {
+	data := newDataCommand(&cobra.Command{
+		Use: "scan START END", Short: "List the keys from START up to, but not including, END", Args: cobra.MaximumNArgs(2),
+		Long: "List keys and values in key order, separated by a tab. An empty or omitted END is unbounded.",
+		Example: `  hollowbrook scan seat/A seat/C --dir /tmp/cluster
+  hollowbrook scan seat/ --prefix --keys-only --limit 10`,
+	})
+	limit := data.Flags().Uint32("limit", 0, "stop after `N` keys (default no limit)")
+	isPrefix := data.Flags().Bool("prefix", false, "list the keys that begin with START")
+	keysOnly := data.Flags().Bool("keys-only", false, "omit the values")
+	return data.setAction(2, func(ctx context.Context, store *client.Client, arguments [][]byte) error {
+		if *isPrefix && len(arguments) != 1 {
+			return errors.New("--prefix takes START and no END")
+		}
+		arguments = append(arguments, nil, nil)
+		span := keyspace.Span{Start: arguments[0], End: arguments[1]}
+		if *isPrefix {
+			span = keyspace.PrefixSpan(span.Start)
+		}
+		var options []client.ScanOption
+		if *limit > 0 {
+			options = append(options, client.WithLimit(int(*limit)))
+		}
+		if *keysOnly {
+			options = append(options, client.KeysOnly())
+		}
+		return data.printEntries(store.Scan(ctx, string(span.Start), string(span.End), options...), *keysOnly)
+	})
+}
+
+// printEntries streams entries, so that its memory does not depend on their number.
+func (d *dataCommand) printEntries(entries iter.Seq2[client.Entry, error], keysOnly bool) error {
+	output, useJSON := bufio.NewWriter(d.OutOrStdout()), isJSON(d.Command)
+	encoder := json.NewEncoder(output)
+	encoder.SetEscapeHTML(false)
+	const opening = "{\"records\": [\n  "
+	separator := opening
+	for entry, err := range entries {
+		switch {
+		case err != nil:
+		case useJSON:
+			document := newRecordDocument([]byte(entry.Key), entry.Revision, entry.ExpiresAt)
+			if !keysOnly {
+				document.setValue(entry.Value)
+			}
+			fmt.Fprint(output, separator)
+			separator, err = ", ", encoder.Encode(document)
+		case keysOnly:
+			_, err = fmt.Fprintln(output, d.formatBytes([]byte(entry.Key)))
+		default:
+			_, err = fmt.Fprintf(output, "%s\t%s\n", d.formatBytes([]byte(entry.Key)), d.formatBytes(entry.Value))
+		}
+		if err != nil {
+			return errors.Join(fmt.Errorf("scan: %w", err), output.Flush())
+		}
+	}
+	if useJSON && separator == opening {
+		fmt.Fprintln(output, `{"records": []}`)
+	} else if useJSON {
+		fmt.Fprintln(output, "]}")
+	}
+	return output.Flush()
+}
