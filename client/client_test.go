@@ -56,10 +56,10 @@ func TestWithoutCluster(t *testing.T) {
 		_, err := client.New(config)
 		require.Error(t, err)
 	}
-	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	unresponsive, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	defer func() { require.NoError(t, silent.Close()) }()
-	ctx, store := t.Context(), newClient(t, client.Config{Endpoints: []string{silent.Addr().String()}})
+	defer func() { require.NoError(t, unresponsive.Close()) }()
+	ctx, store := t.Context(), newClient(t, client.Config{Endpoints: []string{unresponsive.Addr().String()}})
 
 	requireInvalid := newChecker(t, client.ErrInvalidArgument)
 	requireInvalid(store.Get(ctx, strings.Repeat("k", client.MaxKeySize+1)))

@@ -155,7 +155,7 @@ func formatReplacementDelay(delay time.Duration) string {
 
 func newNodeRemoveCommand() *cobra.Command {
 	return setAdminAction(&cobra.Command{
-		Use: "remove NODE", Short: "Delete the record of a spare that has been stopped for good", Args: cobra.ExactArgs(1),
+		Use: "remove NODE", Short: "Delete the record of a spare that has been stopped permanently", Args: cobra.ExactArgs(1),
 		Example: "  hollowbrook node remove store-b3",
 	}, func(ctx context.Context, call adminCall) error {
 		if err := call.client.RemoveNode(ctx, call.arguments[0]); err != nil {

@@ -78,7 +78,7 @@ func (l *leader) planGroups(request *pb.AddGroupsRequest) (*pb.CatalogCommand, e
 
 func (l *leader) getRunningSpare(name string) (*pb.NodeRecord, error) {
 	node, err := l.view.GetSpare(name)
-	if err == nil && l.isNodeSilent(name) {
+	if err == nil && l.isNodeUnresponsive(name) {
 		return nil, catalog.Errorf(catalog.ErrConflict, "spare %q is down; start it first", name)
 	}
 	return node, err

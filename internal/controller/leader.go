@@ -157,7 +157,7 @@ func (l *leader) runRound() {
 	l.updateHandoffs()
 	if l.now()-l.lastMaintenance >= maintenanceInterval {
 		l.lastMaintenance = l.now()
-		l.markSilentNodes()
+		l.markUnresponsiveNodes()
 		l.replaceDownReplicas()
 		l.balanceLeaders()
 	}

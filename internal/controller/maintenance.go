@@ -42,7 +42,7 @@ func (l *leader) replaceDownReplicas() {
 	for _, record := range records {
 		for _, member := range record.Members {
 			node := l.view.GetNode(member.Name)
-			if node.DownSinceMs == 0 || l.replica.Now()-node.DownSinceMs < delayMs || !l.isNodeSilent(node.Name) ||
+			if node.DownSinceMs == 0 || l.replica.Now()-node.DownSinceMs < delayMs || !l.isNodeUnresponsive(node.Name) ||
 				l.findLeader(record) == nil || l.getReplicaState(record, member) != admin.ReplicaDown {
 				continue
 			}

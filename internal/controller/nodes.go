@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxHeartbeatAge is the silence after which a node counts as down.
+	// maxHeartbeatAge is the time without a message after which a node counts as down.
 	maxHeartbeatAge = 2500 * time.Millisecond
 	// maxHealthyLag is the lag in entries above which a replica degrades its group.
 	maxHealthyLag = 5000
@@ -34,8 +34,8 @@ func (l *leader) isNodeUp(name string) bool {
 	return node.heartbeat != nil && l.now()-node.receivedAt <= maxHeartbeatAge
 }
 
-// isNodeSilent reports whether a node has missed its heartbeats, which a new leader cannot yet tell.
-func (l *leader) isNodeSilent(name string) bool {
+// isNodeUnresponsive reports whether a node has missed its heartbeats, which a new leader cannot yet tell.
+func (l *leader) isNodeUnresponsive(name string) bool {
 	return l.now()-max(l.nodes[name].receivedAt, l.startedAt) > maxHeartbeatAge
 }
 
@@ -76,10 +76,10 @@ func (l *leader) checkRegistration(request *pb.RegisterNodeRequest) error {
 	if request.ClusterId != 0 && request.ClusterId != l.view.ClusterID() {
 		return rpc.Errorf(rpc.CodeConflict, "node %q belongs to cluster %016x, but this is cluster %016x", name, request.ClusterId, l.view.ClusterID())
 	}
-	if known := l.view.GetNode(name); known != nil && known.Address != request.Node.Address && !l.isNodeSilent(name) {
+	if known := l.view.GetNode(name); known != nil && known.Address != request.Node.Address && !l.isNodeUnresponsive(name) {
 		return rpc.Errorf(rpc.CodeConflict, "a node named %q may still run at %s; stop it, or give this one another --name", name, known.Address)
 	}
-	// Silence does not prove that the member has stopped, and two processes with one replica ID
+	// A timeout does not prove that the member has stopped, and two processes with one replica ID
 	// could each be part of a majority.
 	if member, record := l.view.FindReplica(name); member != nil && member.Address != request.Node.Address && request.ReplicaId != member.ReplicaId {
 		return rpc.Errorf(rpc.CodeConflict, "%q is a member of %s at %s, and this node lacks its data; give this node another --name, then run \"hollowbrook node replace\"",
@@ -104,10 +104,10 @@ func (l *leader) newAssignment(request *pb.RegisterNodeRequest) (*pb.NodeAssignm
 	return assignment, nil
 }
 
-// markSilentNodes commits the time at which a node fell silent. Its next heartbeat clears it.
-func (l *leader) markSilentNodes() {
+// markUnresponsiveNodes commits the time at which a node became unresponsive. Its next heartbeat clears it.
+func (l *leader) markUnresponsiveNodes() {
 	for _, node := range l.view.ListNodes() {
-		if node.DownSinceMs == 0 && l.isNodeSilent(node.Name) {
+		if node.DownSinceMs == 0 && l.isNodeUnresponsive(node.Name) {
 			node = proto.CloneOf(node)
 			node.DownSinceMs = l.replica.Now() - maxHeartbeatAge.Milliseconds()
 			l.proposeOnce(proposalKey{purpose: "mark node down", node: node.Name}, newRegisterCommand(node))

@@ -41,7 +41,7 @@ func (l *leader) getStatus(*pb.AdminQuery) admin.Status {
 	}
 	for _, node := range l.view.ListNodes() {
 		if member, _ := l.view.FindReplica(node.Name); member == nil {
-			isUp := l.isNodeUp(node.Name) || node.DownSinceMs == 0 && !l.isNodeSilent(node.Name)
+			isUp := l.isNodeUp(node.Name) || node.DownSinceMs == 0 && !l.isNodeUnresponsive(node.Name)
 			status.Spares = append(status.Spares, admin.SpareStatus{Node: l.describeNodeStatus(node), Catalog: node.Catalog, Up: isUp})
 		}
 	}

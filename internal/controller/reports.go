@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxReportAge is the silence after which a group counts as having no leader.
+	// maxReportAge is the time without a message after which a group counts as having no leader.
 	maxReportAge = 1500 * time.Millisecond
 	// maxTransferWait is how long directives repeat a preferred leader.
 	maxTransferWait = time.Second
@@ -52,7 +52,7 @@ func (l *leader) getGroup(id keyspace.GroupID) *groupState {
 	return l.groups[id]
 }
 
-// getRecentReport returns nil if the group's leader is silent.
+// getRecentReport returns nil if the group's leader is unresponsive.
 func (l *leader) getRecentReport(id keyspace.GroupID) *pb.GroupReport {
 	if group := l.groups[id]; group != nil && l.now()-group.reportedAt <= maxReportAge {
 		return group.report

@@ -255,7 +255,7 @@ func (e *Engine) expireCall(c *call) {
 	cause := ErrTimeout
 	switch q := c.queue; {
 	case q.group == nil:
-		cause = describeTimeout(e.resolver.silenceMessage, e.resolver.lastError)
+		cause = describeTimeout(e.resolver.timeoutMessage, e.resolver.lastError)
 	case q.group.leader == nil:
 		cause = describeTimeout("the key's group has no reachable leader", q.group.lastError)
 	case c.peer == nil && q.isOverloaded(e.now):

@@ -94,7 +94,7 @@ func TestOutcomeOfFailure(t *testing.T) {
 			f.replicas[f.leaders[1]].Kill()
 			f.world.RunFor(10 * time.Millisecond)
 		}, ErrNotApplied, ErrTimeout},
-		{"silent leader", func(f *fakeCluster) { f.dropResponses = true }, ErrUnknownOutcome, ErrTimeout},
+		{"unresponsive leader", func(f *fakeCluster) { f.dropResponses = true }, ErrUnknownOutcome, ErrTimeout},
 		{"lost response, then shed", loseFirstResponseThenRefuse(wire.StatusOverloaded), ErrUnknownOutcome, ErrOverloaded},
 		{"lost response, then disk full", loseFirstResponseThenRefuse(wire.StatusDiskFull), ErrUnknownOutcome, ErrDiskFull},
 		{"lost response, then expired session", loseFirstResponseThenRefuse(wire.StatusSessionExpired), ErrUnknownOutcome, ErrResultExpired},

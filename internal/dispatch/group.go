@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// probeSilence is how long the leader may answer nothing before the other replicas are probed.
-	probeSilence = 100 * time.Millisecond
+	// probeDelay is how long the leader may answer nothing before the other replicas are probed.
+	probeDelay = 100 * time.Millisecond
 	// The delay between rounds of probes grows from the minimum to the maximum.
 	minProbeInterval = 10 * time.Millisecond
 	maxProbeInterval = 40 * time.Millisecond
@@ -21,16 +21,16 @@ const (
 	probeTimeout = 250 * time.Millisecond
 	// resendDelay is how long a call may stay unanswered before it is sent to the same leader again.
 	resendDelay = 600 * time.Millisecond
-	// maxSilence is how long a connection may answer nothing before it is replaced. After a
+	// connectionTimeout is how long a connection may answer nothing before it is replaced. After a
 	// partition a new connection works at once, whereas TCP retransmission backs off for seconds.
-	maxSilence = 2 * time.Second
+	connectionTimeout = 2 * time.Second
 	// refreshDelay is how long a group may have no leader before the catalog is asked for its addresses.
 	refreshDelay = 500 * time.Millisecond
 	// maxAddressCount bounds the addresses that leader hints add to a group.
 	maxAddressCount = 8
 )
 
-var errSilent = fmt.Errorf("no response for %s", maxSilence)
+var errUnresponsive = fmt.Errorf("no response for %s", connectionTimeout)
 
 // group is the state of one storage group.
 //
@@ -66,9 +66,9 @@ type peer struct {
 	address string
 	conn    transport.Conn
 	closed  bool
-	// awaited is set if a response has been due since silenceTime and none has arrived.
-	awaited     bool
-	silenceTime time.Duration
+	// awaited is set if a response has been due since awaitedSince and none has arrived.
+	awaited      bool
+	awaitedSince time.Duration
 	// probeSession identifies the probes on this connection. It is zero when none is unanswered.
 	probeSession wire.SessionID
 	probeTime    time.Duration
@@ -90,12 +90,12 @@ func (p *peer) close() {
 
 func (p *peer) awaitResponse(now time.Duration) {
 	if !p.awaited {
-		p.awaited, p.silenceTime = true, now
+		p.awaited, p.awaitedSince = true, now
 	}
 }
 
-func (p *peer) isSilent(now, duration time.Duration) bool {
-	return p.awaited && now-p.silenceTime >= duration
+func (p *peer) isUnresponsive(now, duration time.Duration) bool {
+	return p.awaited && now-p.awaitedSince >= duration
 }
 
 func (e *Engine) getGroup(id keyspace.GroupID) *group {
@@ -160,9 +160,9 @@ func (e *Engine) checkLeader(g *group) {
 	leader := g.leader
 	switch {
 	case leader == nil || g.inFlight.count == 0:
-	case leader.isSilent(e.now, maxSilence):
-		e.dropPeer(leader, errSilent)
-	case leader.isSilent(e.now, probeSilence):
+	case leader.isUnresponsive(e.now, connectionTimeout):
+		e.dropPeer(leader, errUnresponsive)
+	case leader.isUnresponsive(e.now, probeDelay):
 		e.probeReplicas(g)
 	}
 	// While the send buffer is not empty, the original may not have left yet.
@@ -211,8 +211,8 @@ func (e *Engine) probeReplica(g *group, address string) {
 	switch {
 	case p == g.leader || isPending && e.now-p.probeTime < probeTimeout:
 		return
-	case isPending && p.isSilent(e.now, maxSilence):
-		e.dropPeer(p, errSilent)
+	case isPending && p.isUnresponsive(e.now, connectionTimeout):
+		e.dropPeer(p, errUnresponsive)
 		return
 	case !isPending:
 		p.probeSession, p.awaited = e.newSessionID(), false
@@ -223,7 +223,7 @@ func (e *Engine) probeReplica(g *group, address string) {
 		Sequence: 1, Generation: q.route.Generation, Opcode: wire.OpGet, Flags: wire.FlagCounted | wire.FlagOmitValues,
 		Key: key[:min(len(key), wire.MaxKeySize)],
 	}
-	request := wire.Request{Session: p.probeSession, Watermark: 1, Timeout: maxSilence, Operations: probe.Append(nil)}
+	request := wire.Request{Session: p.probeSession, Watermark: 1, Timeout: connectionTimeout, Operations: probe.Append(nil)}
 	p.conn.Send(transport.KindData, request.Append(nil))
 	e.counters.frames.Add(1)
 }
@@ -250,7 +250,7 @@ func (e *Engine) handleProbeResult(p *peer, status wire.Status, hint []byte) {
 		if address := string(hint); !slices.Contains(g.addresses, address) {
 			e.followHint(p, address)
 		}
-	case g.leader == nil, g.leader != p && g.leader.isSilent(e.now, probeSilence):
+	case g.leader == nil, g.leader != p && g.leader.isUnresponsive(e.now, probeDelay):
 		e.setLeader(g, p)
 	}
 }

@@ -30,8 +30,8 @@ type resolver struct {
 	client    *rpc.Client
 	catalog   *rpc.Group
 	endpoints []string
-	// silenceMessage explains the timeout of an unrouted call.
-	silenceMessage string
+	// timeoutMessage explains the timeout of an unrouted call.
+	timeoutMessage string
 	// unrouted holds the calls whose keys have no cached route. Its group is nil.
 	unrouted routeQueue
 	// staleKeys have cached routes or group addresses that do not work.
@@ -52,7 +52,7 @@ func newResolver(e *Engine, endpoints []string) resolver {
 	}
 	return resolver{
 		client: client, catalog: catalog, endpoints: slices.Clone(endpoints),
-		silenceMessage: "no route from the catalog at " + strings.Join(endpoints, ","),
+		timeoutMessage: "no route from the catalog at " + strings.Join(endpoints, ","),
 	}
 }
 

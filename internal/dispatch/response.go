@@ -60,7 +60,7 @@ func (e *Engine) handleResponse(p *peer, frame []byte) error {
 			e.handleRefusal(p, c, result.Status, response.RetryAfter)
 		}
 	}
-	p.awaited, p.silenceTime = p == g.leader && g.inFlight.count > 0, e.now
+	p.awaited, p.awaitedSince = p == g.leader && g.inFlight.count > 0, e.now
 	if lostLeadership {
 		e.setLeader(g, nil)
 		if len(response.Leader) > 0 {

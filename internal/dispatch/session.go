@@ -48,7 +48,7 @@ func (s *session) assignSequence(c *call) {
 	}
 }
 
-// releaseSequence gives up the sequences of c, if it has any. Their results are ignored from now on.
+// releaseSequence abandons the sequences of c, if it has any. Their results are ignored from now on.
 func (c *call) releaseSequence() {
 	s := c.session
 	if s == nil {

@@ -99,7 +99,7 @@ func (r *Replica) runJob(job *applyJob) {
 			r.applier.current, r.proposals.applyingBytes = nil, 0
 			r.applier.finish(r.now())
 			job.done()
-			// The observer and the readers hear of this job before the next one starts.
+			// The observer and the readers are notified of this job before the next one starts.
 			r.publishChanges()
 			r.releaseReads()
 			r.advanceApplier()

@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// silenceTicks is when a follower gives up on a silent leader: after 500 to 600 ms. A leader
-	// gives up on a silent quorum one tick later.
-	silenceTicks = 6
+	// contactTimeoutTicks is when a follower times out on its leader: after 500 to 600 ms. A leader
+	// times out on its quorum one tick later.
+	contactTimeoutTicks = 6
 	// rankDelay separates the first campaigns of the voters.
 	rankDelay = 15 * time.Millisecond
 	// Pre-vote rounds change nothing, so they are repeated quickly at first.
@@ -153,8 +153,8 @@ func (r *Replica) forgetLeader(reason string) {
 }
 
 func (r *Replica) tickFollower() {
-	if r.leaderID != 0 && r.tickCount-r.election.lastContactTick >= silenceTicks {
-		r.forgetLeader("it is silent")
+	if r.leaderID != 0 && r.tickCount-r.election.lastContactTick >= contactTimeoutTicks {
+		r.forgetLeader("it is unresponsive")
 	}
 	r.expireHandover()
 }

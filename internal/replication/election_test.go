@@ -18,17 +18,17 @@ func TestFailoverTime(t *testing.T) {
 		fault func(*testNode)
 		limit time.Duration
 	}{
-		"killed leader":   {(*testNode).kill, 250 * time.Millisecond},
-		"silent leader":   {(*testNode).cutPower, time.Second},
-		"isolated leader": {func(leader *testNode) { leader.setIsolated(true) }, time.Second},
+		"killed leader":       {(*testNode).kill, 250 * time.Millisecond},
+		"unresponsive leader": {(*testNode).cutPower, time.Second},
+		"isolated leader":     {func(leader *testNode) { leader.setIsolated(true) }, time.Second},
 		"leader that sends but does not receive": {func(leader *testNode) {
 			for _, node := range leader.group.nodes {
 				leader.group.world.SetBlocked(node.getName(), leader.getName(), true)
 			}
 		}, time.Second},
-		"stuck disk":          {func(leader *testNode) { leader.process.SetStalled("log", true) }, 1500 * time.Millisecond},
-		"full disk":           {func(leader *testNode) { leader.isDiskFull = true }, 250 * time.Millisecond},
-		"stuck state machine": {func(leader *testNode) { leader.machine.isBusy = true }, 6 * time.Second},
+		"stalled disk":          {func(leader *testNode) { leader.process.SetStalled("log", true) }, 1500 * time.Millisecond},
+		"full disk":             {func(leader *testNode) { leader.isDiskFull = true }, 250 * time.Millisecond},
+		"stalled state machine": {func(leader *testNode) { leader.machine.isBusy = true }, 6 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var outages []time.Duration
@@ -83,7 +83,7 @@ func TestDisturbanceCausesNoElection(t *testing.T) {
 				return virtual.Fate{}
 			})
 		},
-		"all disks stuck": func(g *testGroup, _, _ *testNode) {
+		"all disks stalled": func(g *testGroup, _, _ *testNode) {
 			for _, node := range g.nodes {
 				node.syncLatency = 3 * time.Second
 			}

@@ -15,7 +15,7 @@ import (
 const (
 	// forceQueryTimeout is how long a forced recovery waits for the members to answer.
 	forceQueryTimeout = time.Second
-	// forcedTermGap puts the recovered group above any term that the silent members can have.
+	// forcedTermGap puts the recovered group above any term that the unresponsive members can have.
 	forcedTermGap = 1 << 16
 )
 
@@ -50,7 +50,7 @@ func (r *Replica) planForcedRecovery(previous map[uint64]*pb.PeerReport) (Recove
 	case r.leaderID != 0:
 		return report, fmt.Errorf("group %d has a leader, replica %d, and needs no recovery", r.config.Group, r.leaderID)
 	case r.isStalled():
-		return report, errors.New("the disk of this replica is full or stuck")
+		return report, errors.New("the disk of this replica is full or stalled")
 	}
 	for _, member := range members {
 		reply := r.getReports(member.ReplicaId).latest
@@ -72,7 +72,7 @@ func (r *Replica) planForcedRecovery(previous map[uint64]*pb.PeerReport) (Recove
 		report.Warning = fmt.Sprintf("group %d continues empty; all its data is lost", r.config.Group)
 	}
 	for _, member := range report.Removed {
-		report.Warning += fmt.Sprintf("; %s did not answer and is removed for good", member.Name)
+		report.Warning += fmt.Sprintf("; %s did not answer and is removed permanently", member.Name)
 	}
 	return report, nil
 }

@@ -36,7 +36,7 @@ func (r *Replica) tickLeader() {
 	r.expireHandover()
 	isResponsive := func(id uint64) bool {
 		peer := r.getPeer(id)
-		return id == r.id || peer != nil && r.tickCount-max(peer.lastResponseTick, r.election.lastContactTick) <= silenceTicks
+		return id == r.id || peer != nil && r.tickCount-max(peer.lastResponseTick, r.election.lastContactTick) <= contactTimeoutTicks
 	}
 	if !isQuorum(r.membership, isResponsive) {
 		r.logger.Warn("stepping down: no quorum responds", "term", r.term)

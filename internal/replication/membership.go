@@ -63,7 +63,7 @@ func isQuorum(membership *pb.Membership, condition func(id uint64) bool) bool {
 }
 
 // deriveMembership returns the successor of previous that has members and the given voters. The
-// previous members that are not in members are removed for good.
+// previous members that are not in members are removed permanently.
 func deriveMembership(previous *pb.Membership, members []*pb.Member, voters, outgoingVoters []uint64) *pb.Membership {
 	next := &pb.Membership{Group: previous.Group, Voters: voters, OutgoingVoters: outgoingVoters, RemovedIds: slices.Clone(previous.RemovedIds)}
 	for _, member := range members {

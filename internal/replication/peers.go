@@ -16,7 +16,7 @@ import (
 
 const (
 	maxPeerCount = 4 * maxMemberCount
-	// reachableTicks is the silence after which a peer counts as unreachable.
+	// reachableTicks is the time without a message after which a peer counts as unreachable.
 	reachableTicks = 8
 	redialInterval = 40 * time.Millisecond
 	// maxRetainedBufferSize is the largest encoding buffer that is kept for reuse.
@@ -33,7 +33,7 @@ const (
 )
 
 // responseTimeoutTicks is when an unanswered connection is replaced: after a partition, TCP's
-// retransmission backoff would keep it silent for much longer.
+// retransmission backoff would keep it unresponsive for much longer.
 var responseTimeoutTicks = [laneCount]int64{laneControl: 20, laneAppend: 50}
 
 // The sources of a peer's address, in the order in which they are tried.
@@ -198,7 +198,7 @@ func (r *Replica) transmitMessage(peer *peer, message *raftpb.Message) {
 	}
 }
 
-func (r *Replica) closeSilentConnections() {
+func (r *Replica) closeUnresponsiveConnections() {
 	for _, peer := range r.peers {
 		for lane := range peer.links {
 			link := &peer.links[lane]

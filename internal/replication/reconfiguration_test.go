@@ -13,22 +13,22 @@ func TestDeadMemberIsReplacedThroughLearner(t *testing.T) {
 	g.commitMany(100)
 	g.world.RunFor(time.Second)
 	leader, followers := g.getRoles()
-	dead, spare := followers[0], g.addNode()
-	dead.kill()
+	crashed, spare := followers[0], g.addNode()
+	crashed.kill()
 	leader.replica.SetDesiredMembers(listMembers(leader, followers[1], spare))
 	g.world.RunFor(2 * time.Second)
 	members := leader.replica.Status().Members
 	require.Len(t, members, 4)
 	require.True(t, members[3].Member.Learner, "a learner that has not caught up was promoted")
-	require.False(t, members[dead.id-1].Reachable)
-	require.Positive(t, members[dead.id-1].Lag)
+	require.False(t, members[crashed.id-1].Reachable)
+	require.Positive(t, members[crashed.id-1].Lag)
 
 	spare.start()
 	g.replaceMembers(leader, followers[1], spare)
 	g.waitUntilConverged()
 	require.Equal(t, uint64(1), spare.replica.counters.InstalledSnapshotCount)
-	dead.start()
-	g.waitUntil("the removed replica finds out", time.Second, func() bool { return dead.leadership.Removed })
+	crashed.start()
+	g.waitUntil("the removed replica detects its removal", time.Second, func() bool { return crashed.leadership.Removed })
 	g.measureOutage(leader.kill)
 }
 

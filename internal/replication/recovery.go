@@ -124,8 +124,8 @@ func (r *Replica) getReports(id uint64) peerReports {
 	return peerReports{}
 }
 
-// listSilentVoters returns the other voters that have not replied since the start.
-func (r *Replica) listSilentVoters() []uint64 {
+// listUnresponsiveVoters returns the other voters that have not replied since the start.
+func (r *Replica) listUnresponsiveVoters() []uint64 {
 	return slices.DeleteFunc(listVoters(r.newestMembership), func(id uint64) bool { return id == r.id || r.getReports(id).latest != nil })
 }
 
@@ -137,7 +137,7 @@ func (r *Replica) tryJoin() bool {
 		return false
 	}
 	isUnknown := func(id uint64) bool { return !r.getReports(id).isTrusted }
-	if len(r.listSilentVoters()) > 0 && (isMajority(membership.Voters, isUnknown) || isMajority(membership.OutgoingVoters, isUnknown)) {
+	if len(r.listUnresponsiveVoters()) > 0 && (isMajority(membership.Voters, isUnknown) || isMajority(membership.OutgoingVoters, isUnknown)) {
 		return false
 	}
 	r.join()
@@ -174,7 +174,7 @@ func (r *Replica) canVoteFor(candidateLog entryID) bool {
 	if !r.recovery.suspect {
 		return true
 	}
-	return len(r.listSilentVoters()) == 0 && r.hasCompleteQuorum() &&
+	return len(r.listUnresponsiveVoters()) == 0 && r.hasCompleteQuorum() &&
 		!slices.ContainsFunc(listVoters(r.newestMembership), func(id uint64) bool {
 			return candidateLog.isBefore(getReportedLog(r.getReports(id).floor))
 		})
@@ -192,7 +192,7 @@ func (r *Replica) completeRecovery() {
 }
 
 func (r *Replica) describeWait() string {
-	switch silent := r.listSilentVoters(); {
+	switch unresponsive := r.listUnresponsiveVoters(); {
 	case !r.recovery.suspect:
 		return ""
 	case r.isRemoved(r.id):
@@ -201,8 +201,8 @@ func (r *Replica) describeWait() string {
 		return "catching up with the leader"
 	case r.newestMembership.Index == 0:
 		return "no reachable member has the group's data"
-	case len(silent) > 0:
-		return fmt.Sprintf("waiting for replicas %v; if they are gone for good, force a recovery", silent)
+	case len(unresponsive) > 0:
+		return fmt.Sprintf("waiting for replicas %v; if they are gone permanently, force a recovery", unresponsive)
 	case !r.hasCompleteQuorum():
 		return "a majority of the replicas have lost their data; restore their disks or force a recovery"
 	default:

@@ -146,7 +146,7 @@ func TestRolledBackReplicasDoNotElectReplicaThatLacksWrite(t *testing.T) {
 	}
 }
 
-// The rolled-back replica has heard from everybody, but the leader dies before it sends the write.
+// The rolled-back replica has replies from all peers, but the leader crashes before it sends the write.
 func TestSuspectVotesOnlyForNewestReportedLog(t *testing.T) {
 	g := newGroup(t, 1, 3, Limits{})
 	leader, followers := g.getRoles()
@@ -161,7 +161,7 @@ func TestSuspectVotesOnlyForNewestReportedLog(t *testing.T) {
 	g.waitUntilConverged()
 }
 
-// Among five, three trusted replies suffice to join but not to vote: the silent leader may have
+// Among five, three trusted replies suffice to join but not to vote: the unresponsive leader may have
 // committed with this replica's forgotten acknowledgement and one that arrived later.
 func TestSuspectAmongFiveJoinsWithOneReplicaDown(t *testing.T) {
 	g := newGroup(t, 1, 5, Limits{})
@@ -265,7 +265,7 @@ func TestMajorityOfEmptyDisksWaitsForForcedRecovery(t *testing.T) {
 	})
 }
 
-func TestForcedRecoveryRemovesSilentMembers(t *testing.T) {
+func TestForcedRecoveryRemovesUnresponsiveMembers(t *testing.T) {
 	g := newGroup(t, 1, 3, Limits{})
 	gone, followers := g.getRoles()
 	gone.kill()
@@ -279,7 +279,7 @@ func TestForcedRecoveryRemovesSilentMembers(t *testing.T) {
 	g.waitUntilConverged()
 
 	gone.start()
-	g.waitUntil("the removed replica finds out", time.Second, func() bool { return gone.leadership.Removed })
+	g.waitUntil("the removed replica detects its removal", time.Second, func() bool { return gone.leadership.Removed })
 	spare := g.addNode()
 	spare.start()
 	g.replaceMembers(followers[0], followers[1], spare)

@@ -13,8 +13,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
 )
 
-// tickInterval is the period of heartbeats. Timeouts that detect a silent peer count ticks, not
-// time: a process that was paused or starved does not report its peers as silent.
+// tickInterval is the period of heartbeats. Timeouts that detect an unresponsive peer count ticks, not
+// time: a process that was paused or starved does not report its peers as unresponsive.
 const tickInterval = 100 * time.Millisecond
 
 // shutdownTimeout bounds the wait for another replica to take over.
@@ -120,7 +120,7 @@ func (r *Replica) tick() {
 	r.tickCount++
 	r.statusChanged = true
 	r.updateClock()
-	r.closeSilentConnections()
+	r.closeUnresponsiveConnections()
 	r.expireSnapshots()
 	r.expireProposals()
 	if r.recovery.suspect || r.leaderID == 0 && r.tickCount%leaderlessQueryTicks == 0 {

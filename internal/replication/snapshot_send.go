@@ -18,7 +18,7 @@ const (
 	snapshotChunkBytes = 256 << 10
 	// snapshotWindow is the number of chunks that may be unacknowledged.
 	snapshotWindow = 16
-	// snapshotTimeoutTicks is when either side gives up a snapshot that makes no progress.
+	// snapshotTimeoutTicks is when either side aborts a snapshot that makes no progress.
 	snapshotTimeoutTicks = 600
 )
 

@@ -27,7 +27,7 @@ type Status struct {
 	Suspect bool
 	// WaitReason says what a suspect replica is waiting for.
 	WaitReason string
-	// Members is ordered by replica ID. It is empty until an empty replica has heard from a member.
+	// Members is ordered by replica ID. It is empty until an empty replica has a message from a member.
 	Members []MemberStatus
 	// ChangingMembers is true while the voters are being swapped.
 	ChangingMembers bool
@@ -55,7 +55,7 @@ type Counters struct {
 // MemberStatus describes one member. Only a leader knows more than Member about its peers.
 type MemberStatus struct {
 	Member *pb.Member
-	// Reachable is true if the member was heard within the last second.
+	// Reachable is true if the member sent a message within the last second.
 	Reachable bool
 	Suspect   bool
 	// Stalled is true if the member's log or state machine makes no progress.
@@ -86,7 +86,7 @@ func (r *Replica) publishChanges() {
 	} else if peer := r.getPeer(r.leaderID); peer != nil {
 		next.LeaderID, next.LeaderAddress = peer.id, peer.getAddress()
 	}
-	// Requests wait through a renewal or a transfer, so callers hear only of its result.
+	// Requests wait through a renewal or a transfer, so callers are notified only of its result.
 	isHandingOver := r.election.isRenewing || r.transfer.target != 0 && !r.isLeader()
 	isChanged := next != r.leadership && !isHandingOver
 	if isChanged {

@@ -21,7 +21,7 @@ const (
 	// The multiples of Limits.RetainedBytes that a leader keeps for a follower.
 	laggingRetentionFactor  = 16
 	snapshotRetentionFactor = 64
-	// retentionTicks is the silence after which a leader keeps no entries for a follower.
+	// retentionTicks is the time without a message after which a leader keeps no entries for a follower.
 	retentionTicks = 300
 )
 

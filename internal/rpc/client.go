@@ -15,9 +15,9 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/wire"
 )
 
-// maxSilence is how long a connection may answer no call before a timeout replaces it. After a
+// connectionTimeout is how long a connection may answer no call before a timeout replaces it. After a
 // partition a new connection works at once, whereas TCP retransmission backs off for seconds.
-const maxSilence = 2 * time.Second
+const connectionTimeout = 2 * time.Second
 
 // Client makes calls over one connection per address. It is safe for concurrent use. Bulk
 // transfers use a Client of their own, so that they do not delay small calls.
@@ -126,7 +126,7 @@ func (p *peer) finishCall(callID uint64, encoded []byte, err error) {
 
 func (p *peer) expireCall(callID uint64, timeout time.Duration) {
 	p.client.mutex.Lock()
-	if p.client.platform.Monotonic()-p.lastReply > maxSilence && len(p.calls) == 1 {
+	if p.client.platform.Monotonic()-p.lastReply > connectionTimeout && len(p.calls) == 1 {
 		p.detach()
 		p.conn.Close()
 	}

@@ -48,13 +48,13 @@ func TestGroupCallPassesDeadPausedAndMisinformedReplicas(t *testing.T) {
 	startServer(t, world, "paused", "paused").Pause()
 	startServer(t, world, "stale", "paused")
 	startServer(t, world, "leader", "leader")
-	name, err := callGroup(t, world, transport.RoleAdmin, "dead", "paused", "stale", "leader")
+	name, err := callGroup(t, world, transport.RoleAdmin, "crashed", "paused", "stale", "leader")
 	require.NoError(t, err)
 	require.Equal(t, "leader", name)
 }
 
 func TestGroupCallEndsAtItsTimeout(t *testing.T) {
-	_, err := callGroup(t, virtual.NewWorld(1), transport.RoleAdmin, "dead")
+	_, err := callGroup(t, virtual.NewWorld(1), transport.RoleAdmin, "crashed")
 	require.Equal(t, CodeUnavailable, GetCode(err))
 	require.ErrorContains(t, err, "connection refused")
 }

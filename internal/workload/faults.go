@@ -39,8 +39,8 @@ type injector struct {
 	wipedUntil map[keyspace.GroupID]time.Duration
 }
 
-// victim is the process that a fault affects.
-type victim struct {
+// affectedProcess is the process that a fault affects.
+type affectedProcess struct {
 	name  string
 	group keyspace.GroupID
 }
@@ -68,11 +68,11 @@ func (r *run) repeat(ctx context.Context, period scenario.Period, action func())
 	}
 }
 
-// fire waits until the fault has a victim, injects it, and undoes it in the background.
+// fire waits until the fault has a process to affect, injects it, and undoes it in the background.
 func (in *injector) fire(ctx context.Context, fault scenario.Fault, random *rand.Rand) {
-	var victims []victim
+	var processes []affectedProcess
 	for interval := targetPollInterval; ; interval = min(interval+time.Millisecond, 4*targetPollInterval) {
-		if victims = in.claimVictims(ctx, fault, random); len(victims) > 0 {
+		if processes = in.claimProcesses(ctx, fault, random); len(processes) > 0 {
 			break
 		}
 		if sleep(ctx, interval) != nil {
@@ -80,9 +80,9 @@ func (in *injector) fire(ctx context.Context, fault scenario.Fault, random *rand
 		}
 	}
 	at := in.run.getElapsed()
-	record := result.NewFault(fault, at, victims[0].name, victims[0].group)
+	record := result.NewFault(fault, at, processes[0].name, processes[0].group)
 	if fault.Target == scenario.AllNodes {
-		record.Process, record.Group = fmt.Sprintf("%d processes", len(victims)), 0
+		record.Process, record.Group = fmt.Sprintf("%d processes", len(processes)), 0
 	}
 	in.mutex.Lock()
 	position := len(in.fired)
@@ -90,7 +90,7 @@ func (in *injector) fire(ctx context.Context, fault scenario.Fault, random *rand
 	in.mutex.Unlock()
 	in.run.printEvent(at, record)
 	in.working.Go(func() {
-		if err := in.injectAndUndo(ctx, fault, victims, at+fault.Duration); err != nil {
+		if err := in.injectAndUndo(ctx, fault, processes, at+fault.Duration); err != nil {
 			in.mutex.Lock()
 			defer in.mutex.Unlock()
 			in.fired[position].Error = err.Error()
@@ -99,18 +99,18 @@ func (in *injector) fire(ctx context.Context, fault scenario.Fault, random *rand
 	})
 }
 
-func (in *injector) injectAndUndo(ctx context.Context, fault scenario.Fault, victims []victim, undoAt time.Duration) error {
+func (in *injector) injectAndUndo(ctx context.Context, fault scenario.Fault, processes []affectedProcess, undoAt time.Duration) error {
 	defer func() {
 		in.mutex.Lock()
 		defer in.mutex.Unlock()
-		for _, v := range victims {
+		for _, v := range processes {
 			if delete(in.faulted, v.name); fault.Action == scenario.Wipe {
 				in.wipedUntil[v.group] = in.run.getElapsed() + wipeReportDelay
 			}
 		}
 	}()
 	if fault.Action == scenario.TransferLeadership {
-		if _, err := in.run.admin.TransferLeadership(ctx, victims[0].group, ""); ctx.Err() == nil {
+		if _, err := in.run.admin.TransferLeadership(ctx, processes[0].group, ""); ctx.Err() == nil {
 			return err
 		}
 		return nil
@@ -120,22 +120,22 @@ func (in *injector) injectAndUndo(ctx context.Context, fault scenario.Fault, vic
 		scenario.Kill: {local.Kill, local.Restart}, scenario.Terminate: {local.Terminate, local.Restart}, scenario.Wipe: {local.Wipe, local.Restart},
 		scenario.Pause: {local.Pause, local.Resume}, scenario.Isolate: {local.Isolate, local.Heal},
 	}[fault.Action]
-	err := applyToAll(steps[0], victims)
+	err := applyToAll(steps[0], processes)
 	_ = sleep(ctx, undoAt-in.run.getElapsed()) // The end of the run undoes the fault early.
-	return errors.Join(err, applyToAll(steps[1], victims))
+	return errors.Join(err, applyToAll(steps[1], processes))
 }
 
-// applyToAll runs step on all victims at once.
-func applyToAll(step func(name string) error, victims []victim) error {
+// applyToAll runs step on all processes at once.
+func applyToAll(step func(name string) error, processes []affectedProcess) error {
 	var group errgroup.Group
-	for _, v := range victims {
+	for _, v := range processes {
 		group.Go(func() error { return step(v.name) })
 	}
 	return group.Wait()
 }
 
-// claimVictims returns the processes for fault and marks them, or returns none if it must wait.
-func (in *injector) claimVictims(ctx context.Context, fault scenario.Fault, random *rand.Rand) []victim {
+// claimProcesses returns the processes for fault and marks them, or returns none if it must wait.
+func (in *injector) claimProcesses(ctx context.Context, fault scenario.Fault, random *rand.Rand) []affectedProcess {
 	callContext, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	var handoffs admin.Handoffs
@@ -151,25 +151,25 @@ func (in *injector) claimVictims(ctx context.Context, fault scenario.Fault, rand
 		}
 		status = *in.run.observer.status.Load()
 	}
-	victims := listCandidates(fault.Target, status, handoffs.Handoffs)
+	processes := listCandidates(fault.Target, status, handoffs.Handoffs)
 	in.mutex.Lock()
 	defer in.mutex.Unlock()
-	candidateCount := len(victims)
-	victims = slices.DeleteFunc(victims, func(v victim) bool {
+	candidateCount := len(processes)
+	processes = slices.DeleteFunc(processes, func(v affectedProcess) bool {
 		return v.name == "" || in.faulted[v.name] || fault.Action == scenario.Wipe && !in.canWipe(status, v.group)
 	})
 	switch {
-	case len(victims) == 0 || fault.Target == scenario.AllNodes && len(victims) < candidateCount:
+	case len(processes) == 0 || fault.Target == scenario.AllNodes && len(processes) < candidateCount:
 		return nil
 	case fault.Target != scenario.AllNodes:
-		victims = []victim{victims[random.IntN(len(victims))]}
+		processes = []affectedProcess{processes[random.IntN(len(processes))]}
 	}
-	for _, v := range victims {
+	for _, v := range processes {
 		if in.faulted[v.name] = true; fault.Action == scenario.Wipe {
 			in.wipedUntil[v.group] = scenario.Never
 		}
 	}
-	return victims
+	return processes
 }
 
 func (in *injector) canWipe(status admin.Status, id keyspace.GroupID) bool {
@@ -180,14 +180,14 @@ func (in *injector) canWipe(status admin.Status, id keyspace.GroupID) bool {
 }
 
 // listCandidates returns the processes that target can mean. A name is empty for a missing leader.
-func listCandidates(target scenario.FaultTarget, status admin.Status, handoffs []admin.Handoff) (victims []victim) {
+func listCandidates(target scenario.FaultTarget, status admin.Status, handoffs []admin.Handoff) (processes []affectedProcess) {
 	addLeader := func(id keyspace.GroupID) {
 		group, _ := status.FindGroup(id)
-		victims = append(victims, victim{group.Leader, id})
+		processes = append(processes, affectedProcess{group.Leader, id})
 	}
 	switch target {
 	case scenario.CatalogLeader:
-		victims = append(victims, victim{name: status.Catalog.Leader})
+		processes = append(processes, affectedProcess{name: status.Catalog.Leader})
 	case scenario.HottestGroupLeader:
 		if len(status.Groups) > 0 {
 			addLeader(slices.MaxFunc(status.Groups, func(a, b admin.GroupStatus) int { return cmp.Compare(a.Load, b.Load) }).ID)
@@ -203,9 +203,9 @@ func listCandidates(target scenario.FaultTarget, status admin.Status, handoffs [
 	default:
 		for _, group := range status.ListAllGroups() {
 			for _, replica := range group.Replicas {
-				victims = append(victims, victim{replica.Name, group.ID})
+				processes = append(processes, affectedProcess{replica.Name, group.ID})
 			}
 		}
 	}
-	return victims
+	return processes
 }

@@ -118,14 +118,14 @@ type segment struct {
 func (c *conn) connect(deadline time.Duration) {
 	world := c.process.world
 	target := world.listeners[c.peerAddress]
-	silent := target != nil && (target.process.poweredOff && world.processes[target.process.name].killed ||
+	unresponsive := target != nil && (target.process.poweredOff && world.processes[target.process.name].killed ||
 		target.process.paused && !target.process.killed ||
 		world.blocked[link{c.process.name, target.process.name}] || world.blocked[link{target.process.name, c.process.name}])
 	switch {
 	case c.closed:
-	case silent && world.now < deadline:
+	case unresponsive && world.now < deadline:
 		c.process.schedule(retransmitInterval, "", func() { c.connect(deadline) })
-	case silent:
+	case unresponsive:
 		c.closeWithCause(errors.New("i/o timeout"))
 	case target == nil || target.closed || target.process.killed:
 		c.closeWithCause(errors.New("connection refused"))

@@ -65,7 +65,7 @@ func (p *Process) Resume() {
 	p.retryDeferred()
 }
 
-// SetStalled suspends or resumes the executors named executorName, as a stuck disk does.
+// SetStalled suspends or resumes the executors named executorName, as a stalled disk does.
 func (p *Process) SetStalled(executorName string, stalled bool) {
 	p.stalled[executorName] = stalled
 	p.retryDeferred()
