@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hollowbrook/hollowbrook/internal/localcluster"
+	"github.com/hollowbrook/hollowbrook/internal/node"
 )
 
 func newClusterCommand() *cobra.Command {
@@ -37,6 +38,9 @@ func newClusterStartCommand() *cobra.Command {
 	flags.IntVar(&options.CoresPerNode, "cores-per-node", 1, "how many of --cpus each storage node gets")
 	cpuList := flags.String("cpus", "", "pin each storage node to one of these CPUs in turn, as in 0-17 or 0,2,4")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if minimum := node.MinMemoryBudget >> 20; options.MemoryMiB != 0 && options.MemoryMiB < minimum {
+			return fmt.Errorf("--memory-mib %d is below the minimum of %d", options.MemoryMiB, minimum)
+		}
 		if options.CPUs, err = localcluster.ParseCPUList(*cpuList); err != nil {
 			return err
 		}
