@@ -24,7 +24,7 @@ sessions to expire, groups have three replicas, and clients send no chains or id
 
 Seeds 1 to 10,000 pass, with the fix below and the first version of the import (`handoff.md`): 12 million successful
 operations, 91,145 finished and 773 cancelled handoffs, 5,770 scheduler decisions and 13,904 snapshots. That took 14
-minutes on four cores.
+minutes on four cores. Seeds 10,001 to 12,400 pass with the present import.
 
 - **Bug found**, in 25 of 4,500 seeds once replacements were among the faults: an idle group never wrote the commit
   index of the entry that removes a replica. After a power loss it restarted in the joint configuration and waited for
