@@ -230,3 +230,19 @@ func TestWindowsOfALeaderThatWakesChangeNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnObservedFallOfCapacityCausesRelief(t *testing.T) {
+	for _, isObserved := range []bool{false, true} {
+		c := newCluster(t, 2)
+		c.traffic = []traffic{newUniform(0.4, 0, 100_000)}
+		c.run(2 * time.Second)
+		c.groups[0].isSilent = true
+		for range 10 {
+			c.run(sampler.TickInterval)
+			window := c.groups[0].withheld[len(c.groups[0].withheld)-1]
+			window.Capacity, window.CapacityObserved = 0.4*capacity, isObserved
+			c.scheduler.Observe(window, c.getView(), c.getClock())
+		}
+		require.Equal(t, isObserved, len(c.changes) > 0)
+	}
+}

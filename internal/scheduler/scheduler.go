@@ -3,6 +3,7 @@ package scheduler
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -14,7 +15,8 @@ const (
 	proposalTimeout = 3 * time.Second
 	// capacityTolerance is the factor within which extrapolated capacities count as equal. Equal
 	// machines have reported capacities 3 times apart; see journal/capacity.md.
-	capacityTolerance = 4
+	capacityTolerance    = 4
+	typicalCapacityDecay = 2 * time.Minute
 	// A round is a storm if more groups than this are at their capacity.
 	stormGroupCount = 3
 )
@@ -32,6 +34,9 @@ type Scheduler struct {
 	budget         budget
 	skips          map[skipKey]*skipCount
 	roundCount     int
+	// typicalCapacity is a decaying maximum of the warm groups' upper quartile, as of typicalAt.
+	typicalCapacity float64
+	typicalAt       time.Duration
 	// maintenanceCursor is the key at which the next round's maintenance starts.
 	maintenanceCursor []byte
 }
@@ -140,14 +145,17 @@ func (r *round) projectUtilizations() {
 			capacities = append(capacities, state.capacity)
 		}
 	}
-	slices.Sort(capacities)
+	r.typicalCapacity *= math.Exp(-(r.now.Monotonic - r.typicalAt).Seconds() / typicalCapacityDecay.Seconds())
+	r.typicalAt = r.now.Monotonic
+	if slices.Sort(capacities); len(capacities) > 0 {
+		r.typicalCapacity = max(r.typicalCapacity, capacities[len(capacities)*3/4])
+	}
 	saturatedCount := 0
 	for _, state := range r.states {
 		state.effectiveCapacity = state.capacity
-		if len(capacities) > 0 && !state.isCapacityObserved {
-			if typical := capacities[len(capacities)*3/4]; max(typical/state.capacity, state.capacity/typical) <= capacityTolerance {
-				state.effectiveCapacity = typical
-			}
+		if ratio := r.typicalCapacity / state.capacity; !state.isCapacityObserved && ratio <= capacityTolerance &&
+			(ratio >= 1 || len(capacities) > 0 && ratio >= 1.0/capacityTolerance) {
+			state.effectiveCapacity = r.typicalCapacity
 		}
 		state.utilization = state.getProjectedLoad(r.now.Monotonic) / state.effectiveCapacity
 		if state.utilization >= 1 {

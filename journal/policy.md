@@ -1,0 +1,51 @@
+# The scheduling policy
+
+## Problem
+
+A step to twice a group's capacity must be relieved within about a second, a burst of under half a second must change nothing,
+and a ramp must be met before it hurts, without moving cold bytes.
+
+## Choices
+
+- **Duration, not window count.** A 490 ms burst touches six windows of 100 ms, so a count would need seven. Counting the edge
+  windows by their covered fraction acts after 520 ms. Measured: the split commits 0.57 s after the step.
+- **A trend is four rising blocks of 200 ms**, not a regression: a step or a burst has a slope too, but leaves two blocks level.
+  Wrong twice (simulated): a 500 ms cold window, and then a 200 ms one, smeared a burst's start over several blocks. A trend now
+  needs short windows. Measured on real processes, moved load and failovers also looked like trends, so there is none for 1.5 s after them.
+- **Spread wide at once.** A ramp is sized for ten more seconds, while handoffs are cheap. Pieces are levelled at the current load, so
+  they stay even as it grows. Measured: five targets within 5% of each other at 1,200,000 puts/s, with no second round.
+- **Tight cuts without a byte histogram.** The source keeps both ends, and the moving part is the one that spans the fewest keys,
+  in a number system learned from the sample. The source also keeps the load that it had before the heat. The first version let that
+  baseline rise by 1% a second, so a background that had run for a few seconds moved away with its bytes (simulated).
+- **Drift is load that left**, not a change of distribution. The latter would also reject a sale that starts beside steady traffic.
+  Moving the steady part away from an append point did nothing for neighbours with 1% of the load (simulated: never clean); one cut
+  around the append point's prefix does.
+- **Minor routes stay.** "Prefer whole routes" first moved whatever fitted. Measured on 20 groups: most of 202 changes moved routes of
+  64 to 500 operations/s, while the hot pieces waited 2 to 3 s for the budget.
+
+## Against naive policies
+
+Simulated, one change at a time: `go test ./internal/simulator -run Naive -naive -v`. "Disturbed" is the time until the last
+100 ms that is not clean.
+
+| Naive policy | Scenario | The policy | The naive one |
+| --- | --- | --- | --- |
+| Cuts at equal key distances | `skewed-step` | 1.2 s disturbed, none failed, 1 change, 6 routes added | 4.4 s, 50,481 failed, 5 changes, 24 routes |
+| Halving once a round | `skewed-step` | the same | 4.2 s, 9,965 failed, 6 changes, 11 routes |
+| No hysteresis | `hover` | 1 change, 12 MB moved | 615 changes, 3,953 MB |
+| No hysteresis | `bursts` | no change | 32 changes, 114 MB, and 7% less time disturbed |
+| No caps | `storm` | 20 changes a second, 12.7 s disturbed | 200 in one second, 2.2 s disturbed |
+| The sketch's raw count | streams with no key above 19.5% | no false hot key in 10,000 trials | 206 in 1,000 |
+| Unfenced evidence | a deposed leader's windows arrive 5 s late | no change | an idle route is cut into 7 pieces |
+
+The last two rows are tests of `internal/scheduler`. Two results went against expectation:
+
+- Unfenced evidence cost nothing in five simulated scenarios, because the model delivers every window on time. It needs a late one.
+- The caps cost ten seconds of relief in the storm. The model does not charge the catalog or the clients for 200 simultaneous
+  handoffs, so it shows only the caps' price. They stay as a bound on the damage of a wrong capacity estimate, which real runs
+  did produce (`capacity.md`).
+
+## Round time
+
+A round first revalidated every remembered route whenever the catalog's version changed, and was dominated by cache misses in the
+catalog's map. Routes are now revalidated only for groups whose routes changed. `docs/scheduler.md` has the figures.
