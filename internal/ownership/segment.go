@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
-	"github.com/hollowbrook/hollowbrook/internal/wire"
 )
 
 // Phase is a group's relation to a span.
@@ -88,14 +87,6 @@ func (g *Segment) CheckArrival(key []byte, generation keyspace.Generation) Acces
 	default:
 		return Retry
 	}
-}
-
-// GetRefusal returns the status of an admitted operation for which [Segment.CanServe] has become false.
-func (g *Segment) GetRefusal(key []byte, generation keyspace.Generation) wire.Status {
-	if g.CheckArrival(key, generation) == Redirect {
-		return wire.StatusRedirect
-	}
-	return wire.StatusRetry
 }
 
 // getClientRoute returns the route for a redirect from group: without its source from the fence on.
