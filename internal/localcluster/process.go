@@ -69,6 +69,15 @@ func (c *Cluster) getRunningPID(process *Process) (int, error) {
 	return strconv.Atoi(string(contents))
 }
 
+// hasPendingKill reports whether process pid has received SIGKILL. It is false on systems without /proc.
+func hasPendingKill(pid int) bool {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	_, field, _ := strings.Cut(string(status), "\nShdPnd:")
+	var pendingSignals uint64
+	_, err := fmt.Sscanf(field, "%x", &pendingSignals)
+	return err == nil && pendingSignals&(1<<(syscall.SIGKILL-1)) != 0
+}
+
 // startProcess starts process unless it is running.
 func (c *Cluster) startProcess(process *Process) error {
 	c.mutex.Lock()

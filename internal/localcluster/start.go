@@ -78,6 +78,12 @@ type launch struct {
 func (c *Cluster) startProcesses() (launch, error) {
 	started := launch{emptied: map[string]bool{}}
 	for _, process := range c.Processes {
+		// A killed process keeps its lock until the kernel has freed its memory. Kill waits for that.
+		if pid, _ := c.getRunningPID(process); pid != 0 && hasPendingKill(pid) {
+			if err := c.Kill(process.Name); err != nil {
+				return started, err
+			}
+		}
 		if running, _ := c.IsRunning(process.Name); running {
 			continue
 		}
