@@ -41,7 +41,10 @@ The program fails when it should (measured, 8 to 25 s of faults each):
 ## Found
 
 Five runs found no lost write and no wrong answer: 173 faults, 573 route commands and 2.6 million
-recorded operations, of which 104,000 had an unknown outcome (measured). These defects were found and fixed:
+recorded operations, of which 104,000 had an unknown outcome (measured). A sixth run, with an artificial
+capacity limit to cause shedding and automatic splits, also passed: 42 faults, 683 decisions.
+
+These defects were found and fixed:
 
 | Defect | Found by | Fix | Test |
 | --- | --- | --- | --- |
@@ -59,6 +62,5 @@ destroyed a group that was merely down.
 
 - Real power loss and wrong clocks: SIGKILL keeps the page cache, and the processes shared one clock. The simulated tests cover both.
 - Five catalog nodes, TLS, forced recovery, backups, and the end of the 5 and 10 minute retentions.
-- Few automatic splits occurred, so the audit of evidence terms is thin.
 - A writer that crafts frames can still slow its group, by scattered sequences or by failed conditions
   that each return 1 MiB. This is from reading; it was not measured.
