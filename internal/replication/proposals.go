@@ -15,8 +15,8 @@ const (
 	maxUnappliedBytes = 16 << 20
 	// The source's open entry keeps filling while pipelineDepth entries are uncommitted, unless the
 	// previous one had fullEntryBytes, and while maxUnappliedSourceBytes are unapplied. Excess load
-	// thus waits in the source, which knows its deadlines.
-	pipelineDepth           = 2
+	// thus waits in the source, which knows its deadlines. See journal/tail-latency.md for the depth.
+	pipelineDepth           = 1
 	fullEntryBytes          = 256 << 10
 	maxUnappliedSourceBytes = 4 << 20
 	// outcomeTimeoutTicks is how long a former leader waits for the outcome of its proposals.

@@ -31,7 +31,7 @@ const MaxClients = 20_000
 
 const (
 	// The default number of threads gives each at most this rate, and this many clients.
-	ratePerThread    = 200_000
+	ratePerThread    = 120_000
 	clientsPerThread = 100
 )
 
