@@ -207,11 +207,11 @@ func (e *Engine) admitCall(c *call) {
 	c.startTime = e.now
 	e.routeCall(c)
 	for e.pendingBytes > e.maxPendingBytes {
-		victim := e.selectEviction()
-		if victim == nil {
+		evicted := e.selectEviction()
+		if evicted == nil {
 			return
 		}
-		e.failCall(victim, ErrOverloaded)
+		e.failCall(evicted, ErrOverloaded)
 	}
 }
 

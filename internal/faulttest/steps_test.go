@@ -107,23 +107,23 @@ func startMove(t *testing.T, seed uint64, step step) *cluster {
 // After a crash at any step the split is applied exactly once, its handoff finishes or is undone,
 // and no operation fails.
 func TestCrashAtEveryHandoffStep(t *testing.T) {
-	victims := []struct {
+	crashTargets := []struct {
 		name  string
 		group keyspace.GroupID
 	}{{"catalog", keyspace.CatalogGroup}, {"source", sourceGroup}, {"target", targetGroup}}
 	seed := uint64(0)
 	for _, step := range steps {
-		for _, victim := range victims {
+		for _, crashTarget := range crashTargets {
 			for _, scope := range []string{"leader", "group"} {
 				seed++
 				seed := seed
-				t.Run(step.name+"/"+victim.name+" "+scope, func(t *testing.T) {
+				t.Run(step.name+"/"+crashTarget.name+" "+scope, func(t *testing.T) {
 					t.Parallel()
 					c := startMove(t, seed, step)
 					if scope == "leader" {
-						c.findLeader(victim.group).kill()
+						c.findLeader(crashTarget.group).kill()
 					} else {
-						forEach(c.groups[victim.group], (*machine).powerOff)
+						forEach(c.groups[crashTarget.group], (*machine).powerOff)
 					}
 					c.runFor(c.drawDuration(300 * time.Millisecond))
 					c.endFaults()

@@ -16,8 +16,8 @@ const (
 	// client's deadline, and long enough for a slow disk or link.
 	minCallTimeout = 250 * time.Millisecond
 	maxCallTimeout = 16 * time.Second
-	// silencePenalty is how long a replica gets no exports after a timeout, unless all have timed out.
-	silencePenalty = 2 * time.Second
+	// timeoutBackoff is how long a replica gets no exports after a timeout, unless all have timed out.
+	timeoutBackoff = 2 * time.Second
 	// leaderCallTimeout is the time for one Release or Delete, with all its attempts.
 	leaderCallTimeout = 2 * time.Second
 )
@@ -35,8 +35,8 @@ type source struct {
 
 type sourceReplica struct {
 	address string
-	// The replica gets no exports before refusedUntil, and none before silentUntil if another can.
-	refusedUntil, silentUntil time.Duration
+	// The replica gets no exports before refusedUntil, and none before backoffUntil if another can.
+	refusedUntil, backoffUntil time.Duration
 }
 
 // getSource returns the source for group, with the addresses in state.
@@ -84,9 +84,9 @@ func (s *source) selectReplica() *sourceReplica {
 		s.lastIndex = (s.lastIndex + 1) % len(s.replicas)
 		switch replica := s.replicas[s.lastIndex]; {
 		case replica.refusedUntil > now:
-		case replica.silentUntil <= now:
+		case replica.backoffUntil <= now:
 			return replica
-		case fallback == nil || replica.silentUntil < fallback.silentUntil:
+		case fallback == nil || replica.backoffUntil < fallback.backoffUntil:
 			fallback = replica
 		}
 	}
@@ -100,10 +100,10 @@ func (s *source) export(client *rpc.Client, replica *sourceReplica, request *pb.
 		now := clock.Monotonic()
 		switch elapsed := now - startTime; {
 		case err == nil:
-			replica.silentUntil = 0
+			replica.backoffUntil = 0
 			s.exportTimeout = min(max(minCallTimeout, 4*elapsed, s.exportTimeout*7/8), maxCallTimeout)
 		case elapsed >= timeout:
-			replica.silentUntil = now + silencePenalty
+			replica.backoffUntil = now + timeoutBackoff
 			s.exportTimeout = min(max(s.exportTimeout, 2*timeout), maxCallTimeout)
 		default:
 			replica.refusedUntil = now + retryDelay

@@ -67,6 +67,7 @@ type Cluster struct {
 	Processes   []*Process `json:"processes"`
 
 	directory string
+	isNew     bool       // Created by this process.
 	mutex     sync.Mutex // Guards each PID and the manifest file.
 }
 

@@ -31,7 +31,7 @@ func createCluster(directory string, options Options) (*Cluster, error) {
 	}
 	cluster := &Cluster{
 		FormatVersion: manifestVersion, Groups: options.Groups, CapacityLimit: options.CapacityLimit,
-		MemoryMiB: options.MemoryMiB, Processes: listProcesses(options), directory: directory,
+		MemoryMiB: options.MemoryMiB, Processes: listProcesses(options), directory: directory, isNew: true,
 	}
 	basePort, err := selectBasePort(options.BasePort, 2*len(cluster.Processes))
 	if err != nil {

@@ -81,6 +81,11 @@ func TestStartNamesAPortInUseAndAForeignDirectory(t *testing.T) {
 	_, err = localcluster.Start(t.Context(), options)
 	require.ErrorContains(t, err, "choose another --base-port")
 
+	options.BasePort, options.Executable = 0, filepath.Join(options.Directory, "missing")
+	_, err = localcluster.Start(t.Context(), options)
+	require.ErrorIs(t, err, os.ErrNotExist)
+	require.NoFileExists(t, filepath.Join(options.Directory, "cluster.json"), "a failed first start leaves no layout behind")
+
 	require.NoError(t, os.WriteFile(filepath.Join(options.Directory, "notes.txt"), nil, 0o600))
 	_, err = localcluster.Start(t.Context(), options)
 	require.ErrorContains(t, err, "is not empty")

@@ -29,7 +29,7 @@ type Options struct {
 }
 
 // Start creates the cluster, or starts the processes of an existing one that have exited. It
-// returns when every group serves. If a new cluster fails to start, its processes are stopped.
+// returns when every group serves. If a new cluster fails to start, it is removed.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
 	cluster, err := openOrCreate(options)
 	if err != nil {
@@ -41,6 +41,11 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	}
 	if err != nil && !cluster.Initialized {
 		err = errors.Join(err, cluster.Stop())
+		if cluster.isNew { // The directory was empty, and the next attempt may have other options.
+			for _, name := range []string{manifestFile, "data", "locks", "logs", "secrets"} {
+				err = errors.Join(err, os.RemoveAll(filepath.Join(cluster.directory, name)))
+			}
+		}
 	}
 	if err != nil {
 		return nil, err

@@ -23,7 +23,7 @@ func (e *relief) cutRoute(route routeLoad) {
 	}
 	keys := e.findMaterialKeys(e.source, windows, route)
 	isolated, usedTargets := e.placeHotKeys(route, keys)
-	load, floor, spreadable := e.source.utilization, e.stuckLoad, route.load
+	load, floor, spreadable := e.source.utilization, e.unmovableLoad, route.load
 	for _, piece := range isolated {
 		spreadable -= piece.Load
 		if piece.Group == e.source.id {
@@ -58,7 +58,7 @@ func (e *relief) cutRoute(route routeLoad) {
 		rationale.nameKey(keys[0].Key)
 	}
 	e.outcomes[route.ID] = ""
-	e.stuckLoad = max(e.stuckLoad, floor)
+	e.unmovableLoad = max(e.unmovableLoad, floor)
 	e.addCut(e.source, route, overlayPieces(moved, isolated), rationale)
 }
 
@@ -106,7 +106,7 @@ func (e *relief) trimQuotas(quotas []quota, available, sourceLoad float64) []quo
 	if e.isStorm && sourceLoad < 1 {
 		requiredGain = 3 * minGain
 	}
-	if min(total, available) < min(requiredGain, sourceLoad-e.stuckLoad-minPieceUtilization) || min(total, available) < minPieceUtilization {
+	if min(total, available) < min(requiredGain, sourceLoad-e.unmovableLoad-minPieceUtilization) || min(total, available) < minPieceUtilization {
 		return nil
 	}
 	if total <= available {

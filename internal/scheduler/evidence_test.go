@@ -36,7 +36,7 @@ func TestOnlyFencedWindowsAreEvidence(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 2)
 			c.run(2400 * time.Millisecond)
-			c.groups[0].isSilent, c.traffic = true, []traffic{newUniform(2, 0, 1000)}
+			c.groups[0].isUnreported, c.traffic = true, []traffic{newUniform(2, 0, 1000)}
 			c.run(sampler.TickInterval)
 			test.corrupt(c.groups[0].withheld[0])
 			c.scheduler.Observe(c.groups[0].withheld[0], c.getView(), c.getClock())
@@ -50,9 +50,9 @@ func TestLostWindowRestartsTheCount(t *testing.T) {
 	c := newCluster(t, 2)
 	c.traffic = []traffic{newUniform(1.2, 0, 1000)}
 	c.run(400 * time.Millisecond)
-	c.groups[0].isSilent = true
+	c.groups[0].isUnreported = true
 	c.run(sampler.TickInterval)
-	c.groups[0].isSilent = false
+	c.groups[0].isUnreported = false
 	require.Equal(t, 600*time.Millisecond, c.runUntilChange(time.Second))
 }
 
@@ -89,7 +89,7 @@ func TestPartialWindowsAreNotReadAsLowLoad(t *testing.T) {
 func TestLateAndReorderedWindowsMoveNothingBack(t *testing.T) {
 	c := newCluster(t, 2)
 	c.splitManually(&pb.RouteCut{Key: formatKey(1000)})
-	c.groups[0].isSilent, c.traffic = true, []traffic{newUniform(1.2, 0, 2000)}
+	c.groups[0].isUnreported, c.traffic = true, []traffic{newUniform(1.2, 0, 2000)}
 	c.run(time.Second)
 	c.splitManually(&pb.RouteCut{Key: formatKey(1000), Group: 2})
 	reversed := slices.Clone(c.groups[0].withheld)
@@ -98,14 +98,14 @@ func TestLateAndReorderedWindowsMoveNothingBack(t *testing.T) {
 		c.scheduler.Observe(proto.CloneOf(window), c.getView(), c.getClock())
 		require.Empty(t, c.scheduler.Plan(c.getView(), c.getClock()).Changes)
 	}
-	c.groups[0].isSilent = false
+	c.groups[0].isUnreported = false
 	c.run(3 * time.Second)
 	require.Empty(t, c.changes)
 }
 
 func TestNewTermStartsWithoutEvidenceAndSaysSo(t *testing.T) {
 	c := newCluster(t, 4)
-	c.groups[3].isSilent, c.traffic = true, []traffic{newUniform(2, 0, 100_000)}
+	c.groups[3].isUnreported, c.traffic = true, []traffic{newUniform(2, 0, 100_000)}
 	c.run(400 * time.Millisecond)
 	c.electScheduler()
 	require.Equal(t, 600*time.Millisecond, c.runUntilChange(time.Second))
@@ -122,7 +122,7 @@ func TestReliefSurvivesAHundredElections(t *testing.T) {
 	for range 100 {
 		c.electScheduler()
 		for _, group := range c.groups {
-			group.isSilent = c.random.IntN(4) == 0
+			group.isUnreported = c.random.IntN(4) == 0
 		}
 		c.run(time.Duration(c.random.IntN(8)) * sampler.TickInterval)
 	}
@@ -202,7 +202,7 @@ func TestSketchErrorNeverMakesAColdKeyHot(t *testing.T) {
 
 func TestExplainReportsASilentGroupAsUnknown(t *testing.T) {
 	c := newCluster(t, 2)
-	c.groups[0].isSilent = true
+	c.groups[0].isUnreported = true
 	c.run(2 * time.Second)
 	explanation := c.scheduler.Explain(nil, c.getView(), c.getClock())
 	require.False(t, explanation.HasEvidence)
@@ -215,9 +215,9 @@ func TestWindowsOfALeaderThatWakesChangeNothing(t *testing.T) {
 		c.settings.Naive.UnfencedEvidence = !isFenced
 		c.electScheduler()
 		paused := c.groups[0]
-		paused.isSilent, c.traffic = true, []traffic{newUniform(2, 0, 100_000)}
+		paused.isUnreported, c.traffic = true, []traffic{newUniform(2, 0, 100_000)}
 		c.run(time.Second)
-		paused.isSilent, paused.term, c.traffic = false, paused.term+1, nil
+		paused.isUnreported, paused.term, c.traffic = false, paused.term+1, nil
 		c.run(5 * time.Second)
 		var changes []scheduler.Change
 		for _, window := range paused.withheld {
@@ -236,7 +236,7 @@ func TestOnlyAnObservedFallOfCapacityCausesRelief(t *testing.T) {
 		c := newCluster(t, 2)
 		c.traffic = []traffic{newUniform(0.4, 0, 100_000)}
 		c.run(2 * time.Second)
-		c.groups[0].isSilent = true
+		c.groups[0].isUnreported = true
 		for range 10 {
 			c.run(sampler.TickInterval)
 			window := c.groups[0].withheld[len(c.groups[0].withheld)-1]

@@ -38,9 +38,9 @@ func newUniform(load float64, first, count int) traffic {
 }
 
 type testGroup struct {
-	sampler              *sampler.Sampler
-	term                 uint64
-	isSilent, isDegraded bool
+	sampler                  *sampler.Sampler
+	term                     uint64
+	isUnreported, isDegraded bool
 	// withheld collects the windows of a silent group.
 	withheld []*pb.LoadWindow
 }
@@ -163,7 +163,7 @@ func (c *cluster) offer(duration time.Duration) {
 // endTick closes the windows, and commits one round's plan.
 func (c *cluster) endTick() {
 	for _, group := range c.groups {
-		if window := group.sampler.Tick(c.now, 0); window != nil && group.isSilent {
+		if window := group.sampler.Tick(c.now, 0); window != nil && group.isUnreported {
 			group.withheld = append(group.withheld, window)
 		} else if window != nil {
 			window.ServedLoad = min(window.OfferedLoad, window.Capacity)

@@ -35,7 +35,7 @@ func TestRoutesOfASilentGroupDoNotMerge(t *testing.T) {
 	c := newCluster(t, 1)
 	c.splitManually(&pb.RouteCut{Key: formatKey(10)})
 	c.run(20 * time.Second)
-	c.groups[0].isSilent = true
+	c.groups[0].isUnreported = true
 	c.run(time.Minute)
 	require.Empty(t, c.changes)
 }

@@ -43,8 +43,8 @@ type relief struct {
 	trend float64
 	// extraDemand is the load beyond the current one that the response is sized for.
 	extraDemand float64
-	// stuckLoad is the load of the source's routes that cannot leave.
-	stuckLoad float64
+	// unmovableLoad is the load of the source's routes that cannot leave.
+	unmovableLoad float64
 	// outcomes holds "" for a route that changes, and otherwise the reason why it does not.
 	outcomes map[keyspace.RouteID]Reason
 }
@@ -162,7 +162,7 @@ func (e *relief) toLoad(utilization float64) float64 { return utilization * e.so
 // leave decides that route stays as it is.
 func (e *relief) leave(route routeLoad, reason Reason) {
 	e.outcomes[route.ID] = reason
-	e.stuckLoad += route.load / e.source.effectiveCapacity
+	e.unmovableLoad += route.load / e.source.effectiveCapacity
 }
 
 // getSlowdown returns how much more of target's capacity than of source's a load takes. It is never
@@ -248,7 +248,7 @@ func (e *relief) moveWholeRoutes(routes []routeLoad, minGoal float64) {
 	if len(routes) == 0 || e.findLimit(e.source, e.share) != "" {
 		return
 	}
-	_, level := e.assignQuotas(e.source.utilization, e.stuckLoad, maxTargetCount, nil)
+	_, level := e.assignQuotas(e.source.utilization, e.unmovableLoad, maxTargetCount, nil)
 	goal, limit := max(level, e.getGoal()), max(level+minPieceUtilization, e.settings.HighWatermark-minGain)
 	if e.trend > 0 {
 		goal, limit = level, 1.15*level

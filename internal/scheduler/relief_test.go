@@ -170,7 +170,7 @@ func TestExactlyOneOfTwoEqualRoutesMoves(t *testing.T) {
 
 func TestDegradedAndSilentGroupsAreNoTargets(t *testing.T) {
 	c := newCluster(t, 4)
-	c.groups[1].isDegraded, c.groups[2].isSilent = true, true
+	c.groups[1].isDegraded, c.groups[2].isUnreported = true, true
 	c.electScheduler()
 	c.traffic = []traffic{newUniform(3, 0, 100_000)}
 	c.run(5 * time.Second)

@@ -36,8 +36,8 @@ func (s *simulation) injectFault(fault scenario.Fault) {
 	if fault.Action == scenario.TransferLeadership || fault.Action == scenario.Terminate {
 		outage = step
 	}
-	id, isLeader := s.selectVictim(fault.Target)
-	s.document.Faults = append(s.document.Faults, result.NewFault(fault, s.now, describeVictim(id, isLeader), id))
+	id, isLeader := s.selectFaultTarget(fault.Target)
+	s.document.Faults = append(s.document.Faults, result.NewFault(fault, s.now, describeFaultTarget(id, isLeader), id))
 	if id == keyspace.CatalogGroup {
 		s.control.scheduler, s.control.proposal, s.control.electedAt = nil, nil, s.now+outage
 		return
@@ -54,7 +54,7 @@ func (s *simulation) injectFault(fault scenario.Fault) {
 	}
 }
 
-func (s *simulation) selectVictim(target scenario.FaultTarget) (id keyspace.GroupID, isLeader bool) {
+func (s *simulation) selectFaultTarget(target scenario.FaultTarget) (id keyspace.GroupID, isLeader bool) {
 	switch target {
 	case scenario.CatalogLeader:
 		return keyspace.CatalogGroup, true
@@ -69,7 +69,7 @@ func (s *simulation) selectVictim(target scenario.FaultTarget) (id keyspace.Grou
 	}
 }
 
-func describeVictim(id keyspace.GroupID, isLeader bool) string {
+func describeFaultTarget(id keyspace.GroupID, isLeader bool) string {
 	switch {
 	case id == keyspace.CatalogGroup:
 		return "catalog-leader"
