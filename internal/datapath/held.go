@@ -9,11 +9,11 @@ import (
 const (
 	// maxHoldTime is below the time after which a client sends an unanswered operation again.
 	maxHoldTime = 400 * time.Millisecond
-	// recheckInterval is the longest time between two checks of the held operations' deadlines.
+	// recheckInterval is the time between two checks of a short queue's deadlines.
 	recheckInterval = 20 * time.Millisecond
-	// recheckBytesPerMillisecond spaces the checks of a long queue, which would otherwise take the
-	// processor from the imports that it waits for.
-	recheckBytesPerMillisecond = 32 << 10
+	// recheckDelayPerUnit spaces the checks of a long queue, which would otherwise take the processor
+	// from the imports that it waits for. It is about three times the cost of checking one unit.
+	recheckDelayPerUnit = time.Microsecond
 	// heldBatchOverhead is the memory of a heldBatch apart from its operations.
 	heldBatchOverhead = 128
 )
@@ -24,6 +24,7 @@ type heldBatch struct {
 	operations []byte
 	// heldUntil is the monotonic time at which they are refused.
 	heldUntil time.Duration
+	unitCount int
 }
 
 // heldQueue is the operations that wait for a span's Acquire or for an interval's import.
@@ -31,6 +32,8 @@ type heldQueue struct {
 	batches []heldBatch // In arrival order.
 	// size is the memory of batches and of the entries' deferred reads, in bytes.
 	size int
+	// unitCount is the number of operations and chains in batches.
+	unitCount int
 	// isBatchOpen is true if the last batch belongs to the request that is being dispatched.
 	isBatchOpen bool
 	// heldUntil is that of the batch that is being checked again, or 0.
@@ -58,26 +61,25 @@ func (in *intake) hold(u *unit) {
 	}
 	last := &q.batches[len(q.batches)-1]
 	last.operations = append(last.operations, u.encoded...)
-	q.size += len(u.encoded)
+	q.size, q.unitCount, last.unitCount = q.size+len(u.encoded), q.unitCount+1, last.unitCount+1
 }
 
 func (s *Server) startRecheckTimer() { s.queueRecheck(&s.held.isTimerActive, recheckInterval) }
 
-// scheduleRecheck checks the held operations soon. Changes until then share that check, and
-// the timer checks at the latest after recheckInterval.
+// scheduleRecheck checks the held operations soon. Changes until then share that check.
 func (s *Server) scheduleRecheck() {
 	if len(s.held.batches) > 0 {
-		s.queueRecheck(&s.held.isRecheckQueued, time.Duration(s.held.size/recheckBytesPerMillisecond)*time.Millisecond)
+		s.queueRecheck(&s.held.isRecheckQueued, 0)
 	}
 }
 
-// queueRecheck runs recheckHeld after delay unless isQueued is set. The caller holds the mutex.
-func (s *Server) queueRecheck(isQueued *bool, delay time.Duration) {
+// queueRecheck runs recheckHeld after at least minDelay unless isQueued is set. The caller holds the mutex.
+func (s *Server) queueRecheck(isQueued *bool, minDelay time.Duration) {
 	if *isQueued {
 		return
 	}
 	*isQueued = true
-	s.timers.After(delay, func() {
+	s.timers.After(max(minDelay, time.Duration(s.held.unitCount)*recheckDelayPerUnit), func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		*isQueued = false
@@ -92,7 +94,7 @@ func (s *Server) recheckHeld() {
 	q.batches = nil
 	for index := range batches {
 		batch := &batches[index]
-		q.size -= heldBatchOverhead + len(batch.operations)
+		q.size, q.unitCount = q.size-heldBatchOverhead-len(batch.operations), q.unitCount-batch.unitCount
 		if q.heldUntil = batch.heldUntil; now > batch.heldUntil {
 			_ = s.refuseAll(&batch.origin, batch.operations, wire.StatusRetry)
 		} else {
