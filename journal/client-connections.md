@@ -44,3 +44,14 @@ noise, and cost small clients a quarter.
   change, but it misses a close that arrives together with the last bytes.
 - The first comparisons ran on a VM with 30% steal time, where one binary gave 57,000 to 380,000
   puts/s and the poller looked like a loss. Check `vmstat` before believing a figure.
+
+**Tried without a clear gain** (measured on a machine that other jobs kept half busy).
+
+| Change | Result |
+| --- | --- |
+| One uncommitted entry instead of two | At 200,000 puts/s, 35 to 53% fewer log syncs but a median 9 to 23% higher. Saturated throughput was within the noise in three of four pairs. Two stay. |
+| Five processors on 4 cores | Gets 4.3 to 4.7 million/s instead of 3.9 to 4.2; puts over 10 million keys 700,000 to 710,000/s instead of 740,000 to 830,000 (3 s runs). Four stay. |
+
+In those runs one core served 1.8 to 2.5 million gets/s and 365,000 such puts/s, so 4 cores give
+about twice as much. The 4-core leader used under 3 of them; decoding and applying are each serial.
+Sampling took 4.4% of a saturated leader's profile for puts and 4.6% for gets (about 250 samples each).

@@ -1,6 +1,7 @@
 package datapath
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/wire"
@@ -14,6 +15,8 @@ const (
 	// recheckDelayPerUnit spaces the checks of a long queue, which would otherwise take the processor
 	// from the imports that it waits for. It is about three times the cost of checking one unit.
 	recheckDelayPerUnit = time.Microsecond
+	// postponeDelay is about the time in which a socket takes a congested backlog.
+	postponeDelay = 2 * time.Millisecond
 	// heldBatchOverhead is the memory of a heldBatch apart from its operations.
 	heldBatchOverhead = 128
 )
@@ -27,7 +30,7 @@ type heldBatch struct {
 	unitCount int
 }
 
-// heldQueue is the operations that wait for a span's Acquire or for an interval's import.
+// heldQueue is the operations that wait for a span's Acquire, an interval's import or a socket.
 type heldQueue struct {
 	batches []heldBatch // In arrival order.
 	// size is the memory of batches and of the entries' deferred reads, in bytes.
@@ -37,8 +40,8 @@ type heldQueue struct {
 	// isBatchOpen is true if the last batch belongs to the request that is being dispatched.
 	isBatchOpen bool
 	// heldUntil is that of the batch that is being checked again, or 0.
-	heldUntil                      time.Duration
-	isRecheckQueued, isTimerActive bool
+	heldUntil                                    time.Duration
+	isRecheckQueued, isTimerActive, isPostponing bool
 }
 
 func (in *intake) hold(u *unit) {
@@ -62,6 +65,22 @@ func (in *intake) hold(u *unit) {
 	last := &q.batches[len(q.batches)-1]
 	last.operations = append(last.operations, u.encoded...)
 	q.size, q.unitCount, last.unitCount = q.size+len(u.encoded), q.unitCount+1, last.unitCount+1
+}
+
+// postponeReads holds reads whose results cannot be sent yet. A refusal would make the client back
+// off, although a client that reads many large values only needs its socket to drain.
+func (s *Server) postponeReads(from origin, operations []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	q := &s.held
+	if s.closed || q.size+len(operations) > s.config.QueueBytes {
+		_ = s.refuseAll(&from, operations, wire.StatusOverloaded)
+		return
+	}
+	from.deadline = min(from.deadline, s.config.Platform.Monotonic()+maxHoldTime)
+	q.batches = append(q.batches, heldBatch{origin: from, operations: bytes.Clone(operations), heldUntil: from.deadline})
+	q.size += heldBatchOverhead + len(operations)
+	s.queueRecheck(&q.isPostponing, postponeDelay)
 }
 
 func (s *Server) startRecheckTimer() { s.queueRecheck(&s.held.isTimerActive, recheckInterval) }

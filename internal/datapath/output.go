@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/platform"
@@ -14,28 +15,38 @@ const (
 	// trackedBacklog is the unsent size from which a connection counts towards the total bound.
 	trackedBacklog = 32 << 10
 	// congestedBacklog is the unsent size from which a connection's requests are not read, and its
-	// admitted reads are refused.
-	congestedBacklog = 8 << 20
+	// admitted reads are postponed.
+	congestedBacklog = 3 << 20
 	backlogInterval  = 10 * time.Millisecond
+	// maxStalledChecks is how many checks a backlog may fail to shrink while memory is short.
+	maxStalledChecks = 25
 )
 
-// output bounds the responses that clients have not read: per connection by backpressure, and in
-// total by closing the connections with the largest backlogs.
+// output bounds the responses that clients have not read. From half of maxBytes in total it postpones
+// the reads of connections with a backlog and closes stalled ones; from maxBytes it postpones all
+// reads; from twice that, which only the results of writes can reach, it closes the largest.
 type output struct {
 	executor platform.Executor
 	maxBytes int
+	// totalSize is the tracked backlogs at the last check, plus what was added to them since.
+	totalSize atomic.Int64
 
 	mutex     sync.Mutex
 	backlogs  []backlog
 	isTracked map[transport.Conn]bool
+	// isChecking is true while a check is scheduled.
+	isChecking bool
 }
 
 type backlog struct {
-	conn transport.Conn
-	size int
+	conn               transport.Conn
+	size, stalledCount int
 }
 
-func isCongested(conn transport.Conn) bool { return conn.QueuedBytes() >= congestedBacklog }
+func (o *output) isCongested(conn transport.Conn) bool {
+	size, totalSize := conn.QueuedBytes(), int(o.totalSize.Load())
+	return size >= congestedBacklog || totalSize >= o.maxBytes || totalSize >= o.maxBytes/2 && size >= trackedBacklog
+}
 
 func (o *output) send(conn transport.Conn, frame []byte) {
 	if !conn.Send(transport.KindData, frame) || conn.QueuedBytes() < trackedBacklog {
@@ -43,11 +54,12 @@ func (o *output) send(conn transport.Conn, frame []byte) {
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if isCongested(conn) {
+	o.totalSize.Add(int64(len(frame)))
+	if conn.QueuedBytes() >= congestedBacklog {
 		conn.SetReceiving(false)
 	}
-	if len(o.backlogs) == 0 {
-		o.isTracked = map[transport.Conn]bool{}
+	if !o.isChecking {
+		o.isChecking, o.isTracked = true, map[transport.Conn]bool{}
 		o.executor.After(backlogInterval, o.checkBacklogs)
 	}
 	if !o.isTracked[conn] {
@@ -59,13 +71,17 @@ func (o *output) checkBacklogs() {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for index := range o.backlogs {
-		o.backlogs[index].size = o.backlogs[index].conn.QueuedBytes()
+		tracked := &o.backlogs[index]
+		size := tracked.conn.QueuedBytes()
+		if tracked.stalledCount++; size < tracked.size {
+			tracked.stalledCount = 0
+		}
+		tracked.size = size
 	}
 	slices.SortStableFunc(o.backlogs, func(a, b backlog) int { return cmp.Compare(a.size, b.size) })
 	totalSize := 0
 	o.backlogs = slices.DeleteFunc(o.backlogs, func(tracked backlog) bool {
-		totalSize += tracked.size
-		isExcess := totalSize > max(o.maxBytes, 2*congestedBacklog)
+		isExcess := totalSize >= 2*o.maxBytes || tracked.stalledCount > maxStalledChecks && totalSize+tracked.size >= o.maxBytes/2
 		if isExcess {
 			tracked.conn.Close()
 		}
@@ -74,9 +90,11 @@ func (o *output) checkBacklogs() {
 			delete(o.isTracked, tracked.conn)
 			return true
 		}
+		totalSize += tracked.size
 		return false
 	})
-	if len(o.backlogs) > 0 {
+	o.totalSize.Store(int64(totalSize))
+	if o.isChecking = len(o.backlogs) > 0; o.isChecking {
 		o.executor.After(backlogInterval, o.checkBacklogs)
 	}
 }

@@ -14,6 +14,8 @@ const (
 	maxTaskCost = 512
 	// maxPendingRounds bounds the rounds that wait for a quorum. Later reads join the next round.
 	maxPendingRounds = 2
+	// maxRetainedFrameSize lets reads of the largest values reuse their buffers.
+	maxRetainedFrameSize = 2 * wire.MaxValueSize
 )
 
 // readTask is the reads that one worker runs in sequence.
@@ -119,8 +121,8 @@ func (s *Server) runReadBatch(task *readTask, batch *batch, groupTime int64) {
 		groupTime = 0
 	}
 	for operations := task.operations[batch.start:batch.end]; len(operations) > 0; {
-		if isCongested(from.conn) {
-			s.refuseReads(from, operations, wire.StatusOverloaded)
+		if s.output.isCongested(from.conn) {
+			s.postponeReads(*from, operations)
 			return
 		}
 		remaining, err := s.config.Store.Read(operations, groupTime, outcome)
@@ -157,7 +159,7 @@ func (s *Server) refuseReads(to *origin, operations []byte, status wire.Status) 
 func (t *readTask) recycle() {
 	clear(t.batches)
 	t.operations, t.batches, t.admitted = t.operations[:0], t.batches[:0], admitted{}
-	if cap(t.frame) <= maxRetainedSize {
+	if cap(t.frame) <= maxRetainedFrameSize {
 		readTaskPool.Put(t)
 	}
 }

@@ -212,24 +212,44 @@ func TestSlowClientsHaveBoundedOutput(t *testing.T) {
 	l := newOwner(t)
 	require.Equal(t, wire.StatusOK, l.connect("writer", transport.RoleWrite).run(newPut("a", strings.Repeat("v", wire.MaxValueSize))).Status)
 	var clients []*client
-	for index := range 3 {
+	for index := range 30 {
 		c := l.connect(fmt.Sprint("slow", index), transport.RoleRead)
 		c.queue(1, slices.Repeat([]wire.Operation{newGet("a")}, 100)...)
 		c.process.Pause()
 		clients = append(clients, c)
+		l.world.RunFor(time.Millisecond)
+		l.finishRounds(nil)
+		require.LessOrEqual(t, l.server.output.totalSize.Load(), int64(l.server.config.QueueBytes+2*wire.MaxValueSize))
 	}
 	l.serve()
-	l.world.RunFor(2 * backlogInterval)
+	l.world.RunFor(maxHoldTime)
+	l.serve()
+	require.Equal(t, wire.StatusOK, l.connect("prompt", transport.RoleRead).run(newGet("a")).Status)
 	for _, c := range clients {
 		c.process.Resume()
 	}
 	l.world.RunFor(2 * backlogInterval)
 
+	require.True(t, slices.ContainsFunc(clients, func(c *client) bool { return c.isClosed }))
 	survivors := slices.DeleteFunc(clients, func(c *client) bool { return c.isClosed })
-	require.Len(t, survivors, 1, "16 MiB hold only one full backlog and its refusals")
-	statuses := survivors[0].getStatuses(1)
-	require.Equal(t, congestedBacklog/wire.MaxValueSize, slices.Index(statuses, wire.StatusOverloaded))
-	require.Equal(t, wire.StatusOK, survivors[0].run(newGet("a")).Status, "the connection resumes")
+	require.NotEmpty(t, survivors)
+	for _, c := range survivors {
+		require.Equal(t, wire.StatusRetry, c.results[congestedBacklog/wire.MaxValueSize+1].Status)
+		require.Equal(t, wire.StatusOK, c.run(newGet("a")).Status, "the connection resumes")
+	}
+}
+
+func TestLargeReadsWaitForTheSocket(t *testing.T) {
+	l := newOwner(t)
+	c := l.connect("client", transport.RoleWrite)
+	c.run(newPut("a", strings.Repeat("v", wire.MaxValueSize)))
+	c.queue(1, slices.Repeat([]wire.Operation{newGet("a")}, 10)...)
+	c.process.Pause()
+	l.serve()
+	require.Equal(t, congestedBacklog/wire.MaxValueSize, int(l.server.output.totalSize.Load())/wire.MaxValueSize)
+	c.process.Resume()
+	l.serve()
+	require.Equal(t, []wire.Status{wire.StatusOK}, slices.Compact(c.getStatuses(1)))
 }
 
 func FuzzRequest(f *testing.F) {

@@ -4,11 +4,11 @@ import "github.com/hollowbrook/hollowbrook/internal/store"
 
 // Shares of [Config.MemoryBudget]. The rest is for the log's cache, connections and garbage.
 const (
-	storeBudgetPercent = 55
+	storeBudgetPercent = 50
 	// queueBudgetPercent applies to each of the data path's four queues.
 	queueBudgetPercent = 4
 	// runtimeLimitPercent leaves room for the program's code and for the overshoot of a soft limit.
-	runtimeLimitPercent = 85
+	runtimeLimitPercent = 80
 )
 
 func getStoreBudget(memoryBudget int64) int64 { return memoryBudget * storeBudgetPercent / 100 }

@@ -124,7 +124,7 @@ func (c *tcpConn) writeFrames(socket deadlineWriter) {
 			return
 		}
 		c.queuedBytes.Add(-int64(len(frames)))
-		if c.spare = frames[:0]; cap(frames) > maxRetainedBufferSize {
+		if c.spare = frames[:0]; cap(frames) > maxRetainedBufferSize || c.requestFlush != nil {
 			c.spare = nil
 		}
 	}

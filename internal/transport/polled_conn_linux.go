@@ -12,6 +12,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// maxPolledBufferSize is the largest buffer that one of thousands of connections keeps for reuse.
+const maxPolledBufferSize = 2 * maxReadAheadSize
+
 // polledConn is a client's connection that a poller reads and writes. Whatever must wait runs on
 // other goroutines: stopped delivery, and writes that the socket cannot take at once.
 type polledConn struct {
@@ -120,7 +123,7 @@ func (c *polledConn) deliverReceived(data []byte) error {
 }
 
 func (c *polledConn) keepPartial(rest []byte) {
-	if cap(c.partial) > 2*maxReadAheadSize {
+	if cap(c.partial) > maxPolledBufferSize {
 		c.partial = nil
 	}
 	c.partial = append(c.partial[:0], rest...)
@@ -156,7 +159,7 @@ func (c *polledConn) flush() {
 	case size < len(c.pending):
 		c.pending = c.pending[size:]
 		c.startBlockingWrites()
-	case cap(c.pending) > maxRetainedBufferSize:
+	case cap(c.pending) > maxPolledBufferSize:
 		c.pending, c.writing = nil, false
 	default:
 		c.pending, c.writing = c.pending[:0], false

@@ -1,0 +1,50 @@
+# Admission under overload
+
+**Problem.** At five times its capacity a group must keep its goodput, its leader and its memory
+bound, and its other routes must keep working. Capacity differs tenfold between machines and
+workloads, so no queue length can be configured.
+
+**Options.**
+
+| Limit | Why not, or result |
+| --- | --- |
+| Fixed queue length | 10,000 puts are 14 ms on a hot set and a second on a small VM. Not built. |
+| Shed when the oldest work is older than the target | At 5 C the queue holds five targets of work before the first one is old. Not built. |
+| **Work in flight at most service rate times delay** | Chosen. A batch answered `latency` after it joined `backlog` shows a rate of `backlog/latency`. The limit follows that rate times (base latency + 25 ms). |
+
+Reads and writes have a limit each, so a slow disk sheds no reads. Every 20 ms the routes are ranked
+by offered load, including what clients report holding back. The coldest ones, up to 80% of the
+admitted load, may use a reserve of half the limit. While the store's write-back is behind, only the
+coldest 10% of the offered writes are admitted.
+
+**Result** (measured once: three processes, one pinned core each, fsync on, on a machine that other
+jobs kept half busy). A group that saturated at 605,000 puts/s got 3,750,000 puts/s on one route for
+9 s, and 20,000 puts/s on another.
+
+| | |
+| --- | --- |
+| Goodput | 654,000 puts/s; worst second 514,000 |
+| Attempts shed | 3.5 million, against 25 million operations that clients held back until their timeout |
+| Successful puts on the hot route, from the third second | p50 31 to 36 ms, p99 60 to 85 ms |
+| The other route | no failure; p99 47 to 86 ms, and 6 ms one second after the load ended |
+| Elections, peak resident memory | none, 391 MiB of 512 |
+
+The other route kept working but missed a p99 of 50 ms: it shares the log with the hot route's 25 ms
+of admitted work, and checkpoints add to that. A priority entry for protected routes would not help,
+because most of the backlog is already in the log. A lower `TargetDelay` would, and would shed
+earlier in a short disk stall; it is untested.
+
+**Wrong guesses.**
+- The base latency first followed every batch with a small backlog. The onset of an overload passes
+  through small backlogs, so at 20,000 puts/s it inflated the base and the delay reached 40 ms
+  (simulated). Samples are now weighted by their share of the backlog.
+- Clients first sent their backlog oldest first. After 5 C ended, 0.5 C still saw 197 ms after 1.5 s
+  (simulated). The server cannot fix that; clients now send the newest first on an overloaded route.
+- Unsent responses were first bounded at 8 MiB a connection, by refusing reads. With 256 gets of 1 MB
+  in flight the leader reached 585 MiB, because each backlog lives in two growing buffers, and the
+  total bound closed healthy connections. Now the bound is 3 MiB, reads wait instead of being refused,
+  only stalled connections are closed, client buffers are released, and the store and the runtime
+  each get 5% less of the budget: 471 MiB (measured, these changes together).
+
+**The artificial limit.** `--capacity-limit` is a token bucket of 50 ms in the same controller, with
+the same preference for cold routes. It lets a laptop show an overload and never yields a figure.
