@@ -15,6 +15,8 @@ const (
 	// recheckDelayPerUnit spaces the checks of a long queue, which would otherwise take the processor
 	// from the imports that it waits for. It is about three times the cost of checking one unit.
 	recheckDelayPerUnit = time.Microsecond
+	// recheckBytesPerMillisecond does the same for large operations, which each check copies.
+	recheckBytesPerMillisecond = 32 << 10
 	// postponeDelay is about the time in which a socket takes a congested backlog.
 	postponeDelay = 2 * time.Millisecond
 	// heldBatchOverhead is the memory of a heldBatch apart from its operations.
@@ -88,7 +90,7 @@ func (s *Server) startRecheckTimer() { s.queueRecheck(&s.held.isTimerActive, rec
 // scheduleRecheck checks the held operations soon. Changes until then share that check.
 func (s *Server) scheduleRecheck() {
 	if len(s.held.batches) > 0 {
-		s.queueRecheck(&s.held.isRecheckQueued, 0)
+		s.queueRecheck(&s.held.isRecheckQueued, min(time.Duration(s.held.size/recheckBytesPerMillisecond)*time.Millisecond, recheckInterval))
 	}
 }
 
