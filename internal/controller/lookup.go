@@ -106,9 +106,12 @@ func (s *routeSnapshot) lookUp(request *pb.LookupRoutesRequest) *pb.LookupRoutes
 		}
 	}
 	adjacentCount := len(page.routes)
+	adjacentSpan := keyspace.Span{Start: page.routes[0].Start, End: page.routes[adjacentCount-1].End}
+	extraStarts := make(map[string]bool, len(request.ExtraKeys))
 	for _, key := range request.ExtraKeys {
 		route, _ := s.table.Find(key)
-		if page.remainingBytes > 0 && !slices.ContainsFunc(page.routes, func(listed keyspace.Route) bool { return listed.ID == route.ID }) {
+		if page.remainingBytes > 0 && !adjacentSpan.Covers(route.Span) && !extraStarts[string(route.Start)] {
+			extraStarts[string(route.Start)] = true
 			page.add(route)
 		}
 	}

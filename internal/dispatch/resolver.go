@@ -17,12 +17,18 @@ const (
 	lookupBurst    = 8
 	lookupInterval = 25 * time.Millisecond
 	// refreshInterval separates the lookups of keys that already have a route.
-	refreshInterval      = 250 * time.Millisecond
-	lookupAttemptTimeout = 250 * time.Millisecond
-	lookupTimeout        = 600 * time.Millisecond
-	maxLookupKeys        = 256
+	refreshInterval = 250 * time.Millisecond
+	// The attempt timeout follows the latency of lookups between these limits. With a fixed timeout, a
+	// crowd of engines repeats its lookups faster than the catalog answers, and every reply is too late.
+	minLookupAttemptTimeout = 250 * time.Millisecond
+	maxLookupAttemptTimeout = 4 * time.Second
+	maxLookupKeys           = 256
 	// lookupPageSize is the number of consecutive routes requested with the first key.
 	lookupPageSize = 64
+	// An engine with more than sweepThreshold cached routes reads the whole route table once, in key
+	// order. That takes far fewer lookups than one for each miss.
+	sweepThreshold = 256
+	sweepPageSize  = 1024
 )
 
 // resolver asks the catalog for routes, one lookup at a time.
@@ -41,18 +47,23 @@ type resolver struct {
 	nextLookupTime time.Duration
 	inProgress     bool
 	lastError      error
+	attemptTimeout time.Duration
 	clusterID      uint64
+	// sweepKey is the start of the sweep's next page.
+	sweepKey    []byte
+	isSweepDone bool
 }
 
 func newResolver(e *Engine, endpoints []string) resolver {
 	client := rpc.NewClient(e.platform, e.network, e.executor)
-	catalog := rpc.NewGroup(client, endpoints, lookupAttemptTimeout)
+	catalog := rpc.NewGroup(client, endpoints, minLookupAttemptTimeout)
 	if len(endpoints) > 0 { // Any catalog node answers, so engines spread over them.
 		catalog.Prefer(endpoints[e.platform.Random()%uint64(len(endpoints))])
 	}
 	return resolver{
 		client: client, catalog: catalog, endpoints: slices.Clone(endpoints),
 		timeoutMessage: "no route from the catalog at " + strings.Join(endpoints, ","),
+		attemptTimeout: minLookupAttemptTimeout,
 	}
 }
 
@@ -69,7 +80,16 @@ func (e *Engine) requestRefresh(key []byte) {
 func (e *Engine) startLookup() {
 	r := &e.resolver
 	isRefreshDue := len(r.staleKeys) > 0 && e.now >= r.nextRefreshTime
-	if r.inProgress || r.unrouted.getBacklog() == 0 && !isRefreshDue || e.now < r.nextLookupTime-lookupBurst*lookupInterval {
+	isSweeping := !r.isSweepDone && len(e.routes.queues) > sweepThreshold
+	// After a failure, only a call's lookup resumes the sweep, so an idle engine stays silent.
+	isSweepDue := isSweeping && r.lastError == nil
+	if r.inProgress || r.unrouted.getBacklog() == 0 && !isRefreshDue && !isSweepDue {
+		return
+	}
+	if allowedTime := r.nextLookupTime - lookupBurst*lookupInterval; e.now < allowedTime {
+		if isSweepDue {
+			e.scheduleTimer(allowedTime)
+		}
 		return
 	}
 	var keys [][]byte
@@ -82,9 +102,25 @@ func (e *Engine) startLookup() {
 	}
 	r.inProgress, r.nextLookupTime = true, max(r.nextLookupTime, e.now)+lookupInterval
 	e.counters.lookups.Add(1)
-	request := &pb.LookupRoutesRequest{Start: keys[0], Limit: lookupPageSize, ExtraKeys: keys[1:]}
-	rpc.CallGroup(r.catalog, api.LookupRoutes, request, lookupTimeout, func(response *pb.LookupRoutesResponse, err error) {
-		e.runTask(func() { e.finishLookup(response, err) })
+	request := &pb.LookupRoutesRequest{Start: r.sweepKey, Limit: sweepPageSize, ExtraKeys: keys}
+	if !isSweeping {
+		request.Start, request.Limit, request.ExtraKeys = keys[0], lookupPageSize, keys[1:]
+	}
+	if isSweepDue && len(r.endpoints) > 0 { // Otherwise the sweeps of a crowd stay on the nodes that were fast once.
+		r.catalog.Prefer(r.endpoints[e.platform.Random()%uint64(len(r.endpoints))])
+	}
+	startTime := e.now
+	// The timeout covers two attempts and the start of a third.
+	rpc.CallGroup(r.catalog, api.LookupRoutes, request, r.attemptTimeout*12/5, func(response *pb.LookupRoutesResponse, err error) {
+		e.runTask(func() {
+			r.attemptTimeout = min(max(3*(e.now-startTime), r.attemptTimeout*3/4, minLookupAttemptTimeout), maxLookupAttemptTimeout)
+			r.catalog.SetAttemptTimeout(r.attemptTimeout)
+			if page := response.GetRoutes().GetRoutes(); isSweeping && len(page) > 0 {
+				r.sweepKey = page[len(page)-1].GetEnd()
+				r.isSweepDone = len(r.sweepKey) == 0
+			}
+			e.finishLookup(response, err)
+		})
 	})
 }
 

@@ -17,12 +17,12 @@ const (
 // Group calls the replicas of one group. It follows leader hints, tries the next replica when one
 // is unavailable, and remembers the one that answered. It is safe for concurrent use.
 type Group struct {
-	client         *Client
-	attemptTimeout time.Duration
+	client *Client
 
-	mutex     sync.Mutex
-	addresses []string
-	preferred string
+	mutex          sync.Mutex
+	addresses      []string
+	preferred      string
+	attemptTimeout time.Duration
 }
 
 // NewGroup returns a caller of addresses that waits attemptTimeout for each attempt.
@@ -40,6 +40,13 @@ func (g *Group) SetAddresses(addresses []string) {
 	if len(addresses) > 0 && !slices.Contains(addresses, g.preferred) {
 		g.preferred = addresses[0]
 	}
+}
+
+// SetAttemptTimeout replaces the timeout of later attempts.
+func (g *Group) SetAttemptTimeout(attemptTimeout time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.attemptTimeout = attemptTimeout
 }
 
 // Prefer makes address the target of the next attempt.
@@ -96,10 +103,10 @@ type groupCall struct {
 func (c *groupCall) sendAttempt() {
 	group, client := c.group, c.group.client
 	group.mutex.Lock()
-	address := group.preferred
+	address, attemptTimeout := group.preferred, group.attemptTimeout
 	group.mutex.Unlock()
 	c.attemptCount++
-	timeout := max(min(group.attemptTimeout, c.deadline-client.platform.Monotonic()), time.Millisecond)
+	timeout := max(min(attemptTimeout, c.deadline-client.platform.Monotonic()), time.Millisecond)
 	client.send(address, c.encoded, timeout, func(encoded []byte, err error) {
 		if code := GetCode(err); code != CodeNotLeader && code != CodeUnavailable {
 			c.complete(encoded, err)

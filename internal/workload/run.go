@@ -163,11 +163,7 @@ func (o *Options) normalize(target Target, played *scenario.Scenario) error {
 
 // connect warms the clients up and, for a check, reads the pre-existing data.
 func (r *run) connect(ctx context.Context) error {
-	routes, _, err := r.admin.ListRoutes(ctx, 0)
-	if err != nil {
-		return err
-	}
-	if err := r.pool.warmUp(ctx, listWarmUpKeys(r.scenario, routes)); err != nil {
+	if err := r.pool.warmUp(ctx, listWarmUpKeys(r.scenario)); err != nil {
 		return fmt.Errorf("connect %d clients: %w", r.options.Clients, err)
 	}
 	if !r.options.Check {

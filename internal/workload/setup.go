@@ -25,7 +25,7 @@ const (
 	stripeCount       = 64
 	maxBulkThreads    = 8
 	progressInterval  = 2 * time.Second
-	maxWarmUpKeyCount = 256
+	maxWarmUpKeyCount = 1024
 )
 
 // getValuePool returns random bytes from which every value is cut.
@@ -168,15 +168,16 @@ func preload(ctx context.Context, pool *clientPool, dataset *scenario.Dataset, p
 	}
 }
 
-// listWarmUpKeys returns a key from each of the first routes that hold keys of a dataset.
-func listWarmUpKeys(played *scenario.Scenario, routes []keyspace.Route) (keys [][]byte) {
-	table := keyspace.NewTable(routes...)
-	for _, dataset := range played.Datasets {
-		span := dataset.Span()
-		for route := range table.Overlapping(span) {
-			if key := route.Intersect(span).Start; len(keys) < maxWarmUpKeyCount && len(key) <= wire.MaxKeySize {
-				keys = append(keys, key)
-			}
+// listWarmUpKeys returns evenly spaced keys of each stream. It does not list the routes, because
+// hundreds of shards that do so at once overload the catalog leader.
+func listWarmUpKeys(played *scenario.Scenario) (keys [][]byte) {
+	for _, stream := range played.Streams {
+		dataset := stream.Dataset
+		keyCount := int64(stream.InstanceCount()) * dataset.Count
+		count := min(keyCount, int64(maxWarmUpKeyCount/len(played.Streams)))
+		for index := range count {
+			position := keyCount / count * index
+			keys = append(keys, dataset.AppendKey(nil, stream.FirstInstance+int(position/dataset.Count), position%dataset.Count))
 		}
 	}
 	return keys
