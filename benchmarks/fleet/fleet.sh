@@ -43,7 +43,7 @@ start)
 init)
   "$hollowbrook" init
   until "$hollowbrook" group add --count "$group_count"; do sleep 1; done
-  "$hollowbrook" workload setup "$(dirname "$0")/sale.yaml" --count-scale "$count_scale"
+  "$hollowbrook" workload setup "$(dirname "$0")/hot-key.yaml" --count-scale "$count_scale"
   # The routes are far smaller than a full cluster's, so they are pinned against merging.
   seq -f 'user/%09.0f' 0 $((users_per_group / routes_per_group)) $((group_count * users_per_group - 1)) |
     xargs "$hollowbrook" split --pin-until 24h

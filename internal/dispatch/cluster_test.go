@@ -42,6 +42,8 @@ type fakeCluster struct {
 	// dropResponses loses the responses to operations, which still apply.
 	dropResponses bool
 	offeredCount  int
+	// lookupDelay delays the catalog's replies.
+	lookupDelay time.Duration
 }
 
 type attemptID struct {
@@ -74,7 +76,17 @@ func newFakeCluster(t *testing.T, seed uint64, routes ...keyspace.Route) *fakeCl
 	mux := &transport.Mux{}
 	rpc.Handle(rpc.NewServer(mux), api.LookupRoutes, f.catalog.NewExecutor("catalog"),
 		func(request *pb.LookupRoutesRequest, reply func(*pb.LookupRoutesResponse, error)) {
-			reply(&pb.LookupRoutesResponse{Routes: newRouteSet(f.catalogRoutes, append(request.GetExtraKeys(), request.GetStart()))}, nil)
+			keys := [][]byte{request.GetStart()}
+			for route := range f.catalogRoutes.Overlapping(keyspace.Span{Start: request.GetStart()}) {
+				if len(keys) < int(request.GetLimit()) && request.GetLimit() == sweepPageSize && len(route.End) > 0 {
+					keys = append(keys, route.End)
+				}
+			}
+			response := &pb.LookupRoutesResponse{
+				Routes:      newRouteSet(f.catalogRoutes, keys),
+				ExtraRoutes: newRouteSet(f.catalogRoutes, request.GetExtraKeys()).GetRoutes(),
+			}
+			f.world.After(f.lookupDelay, func() { reply(response, nil) })
 		})
 	_, err := f.catalog.Listen("catalog", mux)
 	require.NoError(t, err)

@@ -172,11 +172,37 @@ func TestRetryKeepsTheNewerRoute(t *testing.T) {
 	require.Less(t, c.Counters().Retries, uint64(40))
 }
 
-func TestLookupRateIsBounded(t *testing.T) {
-	var routes []keyspace.Route
-	for index := range 2000 {
+func newAdjacentRoutes(count int) (routes []keyspace.Route) {
+	for index := range count {
 		routes = append(routes, newRoute(fmt.Sprintf("%04d", index), fmt.Sprintf("%04d", index+1), 2, 2))
 	}
+	return routes
+}
+
+func TestLookupTimeoutFollowsSlowCatalog(t *testing.T) {
+	f := newFakeCluster(t, 1)
+	f.lookupDelay = 3 * minLookupAttemptTimeout
+	c := f.newClient(0)
+	require.Error(t, c.runIncrement("a").err, "the first lookup times out")
+	require.NoError(t, c.runIncrement("a").err)
+}
+
+func TestSweepCachesEveryRoute(t *testing.T) {
+	routes := newAdjacentRoutes(9000)
+	f := newFakeCluster(t, 1, routes...)
+	c := f.newClient(0)
+	for _, route := range routes[:sweepThreshold+1] {
+		c.submitIncrement(string(route.Start))
+	}
+	f.world.RunFor(time.Second)
+	lookupCount := c.Counters().Lookups
+	require.Less(t, lookupCount, uint64(15))
+	require.NoError(t, c.runIncrement("8765").err)
+	require.Equal(t, lookupCount, c.Counters().Lookups)
+}
+
+func TestLookupRateIsBounded(t *testing.T) {
+	routes := newAdjacentRoutes(2000)
 	f := newFakeCluster(t, 1, routes...)
 	c := f.newClient(0)
 	for _, route := range routes {
