@@ -42,7 +42,8 @@ The program fails when it should (measured, 8 to 25 s of faults each):
 
 Five runs found no lost write and no wrong answer: 173 faults, 573 route commands and 2.6 million
 recorded operations, of which 104,000 had an unknown outcome (measured). A sixth run, with an artificial
-capacity limit to cause shedding and automatic splits, also passed: 42 faults, 683 decisions.
+capacity limit to cause shedding and automatic splits, also passed: 42 faults, 683 decisions. Both kinds of run passed
+again after the fixes below, at commit 6cacd6e: 75 faults.
 
 These defects were found and fixed:
 
