@@ -16,6 +16,8 @@ const (
 	contactTimeoutTicks = 6
 	// rankDelay separates the first campaigns of the voters.
 	rankDelay = 15 * time.Millisecond
+	// A replica with more unapplied entries campaigns last: as leader it would replay before it serves.
+	maxCandidateApplyLag = 32
 	// Pre-vote rounds change nothing, so they are repeated quickly at first.
 	minPreVoteInterval, maxPreVoteInterval = 20 * time.Millisecond, 300 * time.Millisecond
 	// A vote waits twice as long for its result each time that it has had none.
@@ -50,7 +52,7 @@ func (r *Replica) handleRoleChange() {
 		if e.timer == nil {
 			others := slices.DeleteFunc(listVoters(r.membership), func(id uint64) bool { return id == e.lastLeaderID })
 			rank := slices.Index(others, r.id)
-			if rank < 0 {
+			if rank < 0 || r.commitIndex > r.applied.Index+maxCandidateApplyLag {
 				rank = len(others)
 			}
 			r.postponeCampaign(time.Duration(rank)*rankDelay + r.addJitter(2*time.Millisecond))

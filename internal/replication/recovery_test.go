@@ -303,3 +303,16 @@ func TestUnreadableLogStopsReplica(t *testing.T) {
 	g.waitUntil("the shutdown ends", time.Second, func() bool { return isShutDown })
 	require.ErrorIs(t, write.err, ErrDropped)
 }
+
+func TestReplayingReplicaDoesNotDelayFailover(t *testing.T) {
+	g := newGroup(t, 1, 3, Limits{})
+	_, followers := g.getRoles()
+	replaying := followers[0]
+	replaying.restart()
+	replaying.process.SetStalled("apply", true)
+	g.commitMany(2 * maxCandidateApplyLag)
+	g.world.RunFor(200 * time.Millisecond)
+	require.True(t, replaying.replica.Status().Suspect)
+	leader := g.findLeader()
+	require.Less(t, g.measureOutage(leader.kill), 250*time.Millisecond)
+}
