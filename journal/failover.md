@@ -49,6 +49,17 @@ operation failed. Twelve seconds at saturation (2,000,000 operations/s offered) 
 The leader first waited eight ticks for its quorum, to tolerate slow followers. A leader that sends but does not receive
 suppresses elections until it steps down, so that case took up to 1.05 s (simulated). It now waits six.
 
+## A replaying replica as the new leader
+
+With a leader killed every 2 s at 290,000 puts/s, the gap in writes reached 1 s and 594,832 operations
+failed in 50 trials (measured, on a busy machine). The replica restarted in the previous trial was still
+replaying its log, for up to 1.5 s, won the election, and served only afterwards.
+
+The first guess was that a suspect's missing vote blocked the election, and the suspect rule was changed
+to end at a durable entry instead of an applied one. A test showed that the suspect could already vote,
+so that change was dropped. What remains is that a replica with over 32 unapplied entries campaigns last.
+With both changes the longest gap was 238 ms, and with this one alone 293 ms; no operation failed in either.
+
 ## Frames per commit
 
 Raft sends each follower a second, empty append when the commit index advances, and gets a second
