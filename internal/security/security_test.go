@@ -34,13 +34,18 @@ func (o outcome) HandleFrame(conn transport.Conn, _ transport.Kind, _ []byte) er
 
 func (o outcome) HandleClose(_ transport.Conn, cause error) { o <- cause }
 
+// serverOutcome ignores the end of an accepted connection, which races the dialer's error.
+type serverOutcome struct{ outcome }
+
+func (serverOutcome) HandleClose(transport.Conn, error) {}
+
 // connect returns the role that server sees for client, or client's error. Both declare the node role.
 func connect(t *testing.T, client, server *Credentials) any {
 	socket, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	require.NoError(t, socket.Close())
 	result := make(outcome, 3)
-	listener, err := server.NewNetwork(transport.RoleNode).Listen(socket.Addr().String(), result)
+	listener, err := server.NewNetwork(transport.RoleNode).Listen(socket.Addr().String(), serverOutcome{result})
 	require.NoError(t, err)
 	defer func() { require.NoError(t, listener.Close()) }()
 	client.NewNetwork(transport.RoleNode).Dial(socket.Addr().String(), result).Send(transport.KindData, nil)
