@@ -114,6 +114,9 @@ func handleCommand[Request commandRequest](
 			return
 		}
 		command, err := plan(l, request)
+		if err != nil && l.isAwaitingHeartbeats() {
+			err = rpc.Errorf(rpc.CodeUnavailable, "the new catalog leader has not heard from every node yet: %v", err)
+		}
 		if err != nil {
 			reply(nil, err)
 			return

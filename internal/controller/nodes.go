@@ -39,6 +39,16 @@ func (l *leader) isNodeUnresponsive(name string) bool {
 	return l.now()-max(l.nodes[name].receivedAt, l.startedAt) > maxHeartbeatAge
 }
 
+// isAwaitingHeartbeats reports whether some node is not yet known to be up or down in this term.
+func (l *leader) isAwaitingHeartbeats() bool {
+	for _, node := range l.view.ListNodes() {
+		if !l.isNodeUp(node.Name) && !l.isNodeUnresponsive(node.Name) {
+			return true
+		}
+	}
+	return false
+}
+
 func (l *leader) registerNode(request *pb.RegisterNodeRequest, reply func(*pb.NodeAssignment, error)) {
 	if err := l.checkRegistration(request); err != nil {
 		reply(nil, err)
