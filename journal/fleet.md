@@ -34,3 +34,11 @@ with the same start, so it does not show that probes are harmless.
 **Open options, none measured.** Gateways in front of the clients; closing or not reading client
 connections at a source that has released a span; no moves of routes with a negligible share of an
 overloaded group's load; a catalog audit that reads changes instead of whole tables.
+
+## Counters that were too high
+
+The 200-group run's counter check failed on counters that an aborted run had already incremented; a
+sharded check assumes the scenario's initial value. To look for a real duplicate, the same distribution
+ran on one machine with fresh counters: four shards of 50 clients, four groups with an artificial limit,
+over half of the operations refused or timed out, and the hottest leader killed four times. All 1,000
+counters were exact. The fleet run itself has not been repeated.
