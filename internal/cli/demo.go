@@ -21,6 +21,9 @@ const (
 	minDemoGroups  = 4
 	maxDemoGroups  = 6
 	demoSpareCores = 8
+	// maxDemoCapacity bounds the estimate that sizes the sale. One-second trials overstate what a
+	// group sustains, and a larger sale saturates the one disk that all groups share.
+	maxDemoCapacity = 400_000
 	// A smaller machine gives each group this artificial limit for each of its cores.
 	demoLimitPerCore      = 2500
 	smallDemoMemoryMiB    = 128
@@ -89,12 +92,13 @@ func playDemo(command *cobra.Command, cluster *localcluster.Cluster) (*workload.
 		if capacity, err = workload.EstimateCapacity(command.Context(), target, newLinePrinter(command)); err != nil {
 			return nil, err
 		}
+		capacity = min(capacity, maxDemoCapacity)
 	}
 	scale.Rate = float64(capacity) / scenarios.ReferenceCapacity
 	played, err := scenario.Parse("flash-sale.yaml", scenarios.FlashSale, scale)
 	if err != nil {
 		return nil, fmt.Errorf("read the embedded scenario: %w", err)
 	}
-	printProgress(command, "One group carries about %d writes/s. From second 5, a sale on one group's keys ramps to twice that.", capacity)
+	printProgress(command, "From second 5, a sale on one group's keys ramps to %d writes/s.", 2*capacity)
 	return workload.Run(command.Context(), target, played, workload.Options{Check: true, Progress: newLinePrinter(command)})
 }
