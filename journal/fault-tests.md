@@ -57,3 +57,14 @@ The last column lists some of the tests that failed; a test without a package is
 | Suspect rule: votes | a suspect votes for any log | `replication.TestRolledBackReplicasDoNotElectReplicaThatLacksWrite` |
 | Suspect rule: votes and joining | it also joins without its peers' terms | `TestReplicaThatLostAWriteDoesNotElectALeaderWithoutIt` |
 | fsync | the log does not sync | `TestAcknowledgedWriteSurvivesAFullPowerLoss`, `TestRandomFaults`, `wal.TestLogMatchesModelUnderCrashesAndErrors` |
+
+## The one-hour run
+
+`scenarios/chaos.yaml` for one hour on three groups, at commit edc3f47: 2,760 faults, 27,589 catalog
+changes and 95 million checked operations (measured). **The check failed**, with 30 violations within
+1.3 s: 27 keys outlived their TTL, and 3 expired early. Nothing else was violated.
+
+One replica had been paused for 1.5 s while another was killed. It then read the frames that had waited
+in its sockets, took their timestamps for its peers' clocks, and stamped entries about a second in the
+past. A reading that falls by over 20 ms must now persist for two ticks
+(`TestFramesDelayedByAPauseDoNotSetTheClockBack`). The hour has not been repeated with this fix.

@@ -63,7 +63,7 @@ type peer struct {
 	lastHeardTick    int64
 	lastResponseTick int64 // Of a response to this replica as leader.
 	flags            uint8
-	clockOffset      time.Duration // The peer's wall clock minus Platform.Monotonic.
+	clock            peerClock
 
 	// sentEnd is the last index of the last append message, and that message's term.
 	sentEnd         entryID
@@ -241,7 +241,7 @@ func (r *Replica) handleFrame(conn transport.Conn, f *frame) {
 		return
 	}
 	peer.wasHeard, peer.lastHeardTick, peer.flags = true, r.tickCount, f.flags
-	peer.clockOffset = time.Duration(f.wallTime)*time.Millisecond - r.now()
+	peer.clock.addReading(time.Duration(f.wallTime)*time.Millisecond-r.now(), r.tickCount)
 	for lane := range peer.links {
 		link := &peer.links[lane]
 		link.nextDialTime = 0

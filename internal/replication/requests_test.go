@@ -202,3 +202,18 @@ func TestMemoryIsBoundedWithoutQuorum(t *testing.T) {
 	g.world.RunFor(50 * time.Millisecond)
 	require.Len(t, leader.replica.proposals.pending, maxUnappliedBytes>>20)
 }
+
+func TestFramesDelayedByAPauseDoNotSetTheClockBack(t *testing.T) {
+	g := newGroup(t, 1, 3, Limits{})
+	leader, followers := g.getRoles()
+	leader.process.Pause()
+	g.world.RunFor(2 * tickInterval)
+	for _, follower := range followers {
+		follower.replica.sendQuery(follower.replica.getPeer(leader.id))
+		follower.process.Pause()
+	}
+	g.world.RunFor(1500 * time.Millisecond)
+	leader.process.Resume()
+	g.world.RunFor(3 * tickInterval / 2)
+	require.InDelta(t, virtual.Epoch.Add(g.world.Now()).UnixMilli(), leader.replica.Now(), 10)
+}
