@@ -107,6 +107,10 @@ type Episode struct {
 	StartSecond int `json:"start_second"`
 	// TimeToReliefS is the episode's length. It is null if the run ended first.
 	TimeToReliefS *int `json:"time_to_relief_s"`
+	// StartMs is the start of the first tick that is not clean. TimeToReliefMs lasts from then until
+	// three clean intervals of one second begin, at any tick. It is null with TimeToReliefS.
+	StartMs        int64  `json:"start_ms"`
+	TimeToReliefMs *int64 `json:"time_to_relief_ms"`
 	// DisturbedMs is the time from the start of the first to the end of the last tick that is not clean.
 	DisturbedMs int64 `json:"disturbed_ms"`
 	Failed      int64 `json:"failed"`

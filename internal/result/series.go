@@ -69,8 +69,13 @@ func (s *Series) SecondCount() int { return (len(s.Ticks) + ticksPerSecond - 1) 
 
 // SummarizeSecond returns what has been recorded for second.
 func (s *Series) SummarizeSecond(second int) Second {
-	counts := s.sumTicks(s.Ticks[second*ticksPerSecond : min((second+1)*ticksPerSecond, len(s.Ticks))])
-	return Second{Second: second, Counts: counts, P99Ms: s.computePercentile(99)}
+	return s.summarizeSecondAt(second * ticksPerSecond)
+}
+
+// summarizeSecondAt summarizes the one-second interval that begins at firstTick.
+func (s *Series) summarizeSecondAt(firstTick int) Second {
+	counts := s.sumTicks(s.Ticks[firstTick:min(firstTick+ticksPerSecond, len(s.Ticks))])
+	return Second{Second: firstTick / ticksPerSecond, Counts: counts, P99Ms: s.computePercentile(99)}
 }
 
 // Summarize returns the stream's part of a [Document].
@@ -91,13 +96,13 @@ func (s *Series) Summarize() Stream {
 		ticks.Scheduled, ticks.Succeeded = append(ticks.Scheduled, tick.Scheduled), append(ticks.Succeeded, tick.Succeeded)
 		ticks.Failed, ticks.P99Ms = append(ticks.Failed, tick.Failed), append(ticks.P99Ms, s.computePercentile(99))
 	}
-	stream.Episodes = findEpisodes(&stream)
+	stream.Episodes = s.findEpisodes(&stream)
 	return stream
 }
 
 const reliefSecondCount = 3
 
-func findEpisodes(stream *Stream) []Episode {
+func (s *Series) findEpisodes(stream *Stream) []Episode {
 	episodes := []Episode{}
 	for start := 0; start < len(stream.Seconds); start++ {
 		if stream.Seconds[start].IsClean() {
@@ -117,15 +122,31 @@ func findEpisodes(stream *Stream) []Episode {
 		for tick := start * ticksPerSecond; tick < min(end*ticksPerSecond, len(stream.Ticks.Failed)); tick++ {
 			if stream.Ticks.Failed[tick] > 0 || stream.Ticks.P99Ms[tick] > MaxCleanP99Ms {
 				if firstTick < 0 {
-					firstTick = tick
+					firstTick, episode.StartMs = tick, int64(tick)*stream.Ticks.IntervalMs
 				}
 				episode.DisturbedMs = int64(tick-firstTick+1) * stream.Ticks.IntervalMs
 				episode.Failed += stream.Ticks.Failed[tick]
 			}
 		}
+		if episode.TimeToReliefS != nil && firstTick >= 0 {
+			episode.TimeToReliefMs = new(int64(s.findReliefTick(firstTick, end*ticksPerSecond)-firstTick) * stream.Ticks.IntervalMs)
+		}
 		episodes, start = append(episodes, episode), end
 	}
 	return episodes
+}
+
+// findReliefTick returns the earliest tick after firstTick from which on every tick up to lastTick
+// begins reliefSecondCount clean intervals of one second. lastTick begins such intervals.
+func (s *Series) findReliefTick(firstTick, lastTick int) int {
+	for tick := lastTick - 1; tick > firstTick; tick-- {
+		for second := range reliefSecondCount {
+			if !s.summarizeSecondAt(tick + second*ticksPerSecond).IsClean() {
+				return tick + 1
+			}
+		}
+	}
+	return firstTick + 1
 }
 
 // IsValid reports whether s, which may be nil or decoded from a file, can be merged and summarized.

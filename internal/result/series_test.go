@@ -51,8 +51,8 @@ func TestReliefNeedsThreeCleanSecondsInARow(t *testing.T) {
 	record(series, 6000*time.Millisecond, 49*time.Millisecond, Succeeded, 5)
 	record(series, 9000*time.Millisecond, 0, Failed, 1)
 	require.Equal(t, []Episode{
-		{StartSecond: 1, TimeToReliefS: new(4), DisturbedMs: 2900, Failed: 2},
-		{StartSecond: 9, DisturbedMs: 100, Failed: 1},
+		{StartSecond: 1, TimeToReliefS: new(4), StartMs: 1200, TimeToReliefMs: new(int64(2900)), DisturbedMs: 2900, Failed: 2},
+		{StartSecond: 9, StartMs: 9000, DisturbedMs: 100, Failed: 1},
 	}, series.Summarize().Episodes)
 }
 

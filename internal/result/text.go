@@ -28,8 +28,8 @@ func (d *Document) Describe() (lines []string) {
 	for _, stream := range d.Streams {
 		for _, episode := range stream.Episodes[:min(len(stream.Episodes), maxPrintedEpisodes)] {
 			relief := "no relief before the end"
-			if episode.TimeToReliefS != nil {
-				relief = fmt.Sprintf("relief after %d s", *episode.TimeToReliefS)
+			if episode.TimeToReliefMs != nil {
+				relief = fmt.Sprintf("relief after %.1f s", float64(*episode.TimeToReliefMs)/1000)
 			}
 			lines = append(lines, fmt.Sprintf("%s: not clean from second %d, %s (%d ms disturbed, %d failed)",
 				stream.Name, episode.StartSecond, relief, episode.DisturbedMs, episode.Failed))
