@@ -33,9 +33,9 @@ func formatURL(port int) string { return fmt.Sprintf("http://127.0.0.1:%d", port
 func startEtcd(ctx context.Context, config settings) (system, error) {
 	cluster := &etcdCluster{}
 	peers := fmt.Sprintf("m0=%s,m1=%s,m2=%s", formatURL(etcdPeerPort), formatURL(etcdPeerPort+1), formatURL(etcdPeerPort+2))
-	for index := range 3 {
+	for index := range nodeCount {
 		name, clientURL, peerURL := fmt.Sprint("m", index), formatURL(etcdClientPort+index), formatURL(etcdPeerPort+index)
-		member := exec.Command("taskset", "-c", config.getCPUs(index), config.etcdPath, "--name", name,
+		member := exec.Command("taskset", "-c", config.cpus.formatNodeCPUs(index), config.etcdPath, "--name", name,
 			"--data-dir", filepath.Join(config.directory, name), "--initial-cluster", peers, "--log-level", "fatal",
 			"--listen-client-urls", clientURL, "--advertise-client-urls", clientURL,
 			"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--quota-backend-bytes", fmt.Sprint(8<<30))

@@ -6,6 +6,7 @@ import (
 	"math"
 	"os/exec"
 	"runtime"
+	"slices"
 	"sync"
 
 	"github.com/hollowbrook/hollowbrook/internal/dispatch"
@@ -29,12 +30,8 @@ func startHollowbrook(ctx context.Context, config settings) (system, error) {
 	if err != nil {
 		return nil, err
 	}
-	cpus, err := localcluster.ParseCPUList(fmt.Sprintf("0-%d", 3*config.coresPerNode-1))
-	if err != nil {
-		return nil, err
-	}
 	cluster, err := localcluster.Start(ctx, localcluster.Options{
-		Directory: config.directory, Executable: path, Groups: 1, CPUs: cpus, CoresPerNode: config.coresPerNode,
+		Directory: config.directory, Executable: path, Groups: 1, CPUs: slices.Concat(config.cpus.nodes...), CoresPerNode: config.coresPerNode,
 		NoAutoSplit: true, Secure: config.secure,
 	})
 	return &hollowbrookCluster{Cluster: cluster, coresPerNode: config.coresPerNode}, err
@@ -46,7 +43,7 @@ func (h *hollowbrookCluster) connect(count int) (connections []connection, err e
 	}
 	credentials, err := security.Load(h.CredentialsFile)
 	host := platform.New()
-	executors := make([]platform.Executor, min(count, runtime.NumCPU()))
+	executors := make([]platform.Executor, min(count, runtime.GOMAXPROCS(0)))
 	for index := range count {
 		if index < len(executors) {
 			executors[index] = host.NewExecutor("client")

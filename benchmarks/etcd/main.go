@@ -4,6 +4,9 @@
 //
 // For each workload it raises the number of operations in flight, and reports the highest rate at
 // which nothing failed and p99 stayed within 50 ms. It checks every answer.
+//
+// The nodes take the first CPUs that the command may use, and the clients the others. The output has
+// the utilization of the busiest node's CPUs and of the clients' CPUs, which shows the bottleneck.
 package main
 
 import (
@@ -16,6 +19,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/localcluster"
 )
 
 const maxP99 = 50 * time.Millisecond
@@ -23,14 +28,10 @@ const maxP99 = 50 * time.Millisecond
 type settings struct {
 	hollowbrookPath, etcdPath, directory string
 	coresPerNode                         int
+	cpus                                 cpuLayout
 	secure                               bool
 	duration                             time.Duration
 	inFlight                             int
-}
-
-// getCPUs returns the CPUs of the node at index, as a list for taskset.
-func (s settings) getCPUs(index int) string {
-	return fmt.Sprintf("%d-%d", index*s.coresPerNode, (index+1)*s.coresPerNode-1)
 }
 
 var systems = map[string]func(context.Context, settings) (system, error){"hollowbrook": startHollowbrook, "etcd": startEtcd}
@@ -40,12 +41,12 @@ func main() {
 	flag.StringVar(&config.hollowbrookPath, "hollowbrook", "../../bin/hollowbrook", "the hollowbrook binary")
 	flag.StringVar(&config.etcdPath, "etcd", "etcd", "the etcd binary")
 	flag.StringVar(&config.directory, "dir", os.TempDir(), "parent of the data directories")
-	flag.IntVar(&config.coresPerNode, "cores", 1, "cores of each node; the nodes take the first CPUs")
+	flag.IntVar(&config.coresPerNode, "cores", 1, "cores of each node")
 	flag.BoolVar(&config.secure, "secure", false, "run Hollowbrook with TLS")
 	flag.DurationVar(&config.duration, "duration", 3*time.Second, "length of each measurement")
 	flag.IntVar(&config.inFlight, "in-flight", 0, "operations in flight (default: search)")
 	systemNames := flag.String("systems", "etcd,hollowbrook", "systems to run, in order; repeat them to alternate")
-	workloadNames := flag.String("workloads", "put,get,increment,clients,latency", "workloads to run; also cold-put")
+	workloadNames := flag.String("workloads", "put,get,increment,clients,latency", "workloads to run; also cold-put, large-put, large-get")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	err := runAll(ctx, config, strings.Split(*systemNames, ","), strings.Split(*workloadNames, ","))
@@ -56,8 +57,12 @@ func main() {
 	}
 }
 
-func runAll(ctx context.Context, config settings, systemNames, workloadNames []string) error {
-	fmt.Printf("%-10s %-12s %9s %12s %8s %8s\n", "workload", "system", "in flight", "operations/s", "p50 ms", "p99 ms")
+func runAll(ctx context.Context, config settings, systemNames, workloadNames []string) (err error) {
+	if config.cpus, err = divideCPUs(localcluster.ListAllowedCPUs(), config.coresPerNode); err != nil {
+		return err
+	}
+	(&localcluster.Cluster{CPUs: slices.Concat(config.cpus.nodes...)}).AvoidPinnedCPUs()
+	fmt.Printf("%-10s %-12s %9s %12s %8s %8s %6s %8s\n", "workload", "system", "in flight", "operations/s", "p50 ms", "p99 ms", "node %", "client %")
 	for _, name := range workloadNames {
 		index := slices.IndexFunc(workloads, func(candidate workload) bool { return candidate.name == name })
 		for _, systemName := range systemNames {
@@ -94,10 +99,12 @@ func runWorkload(ctx context.Context, config settings, systemName string, load w
 		levels = []int{config.inFlight}
 	}
 	for _, inFlight := range levels {
+		before := readCPUTimes()
 		result, err := run.measure(ctx, inFlight, config.duration)
 		if err != nil {
 			return best, err
 		}
+		result.nodeUtilization, result.clientUtilization = config.cpus.getUtilization(before, readCPUTimes())
 		fmt.Fprintf(os.Stderr, "  %-21s %s\n", systemName, result)
 		if best.rate == 0 || result.p99 <= maxP99 && (result.rate > best.rate || best.p99 > maxP99) {
 			best = result

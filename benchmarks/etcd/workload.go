@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	valueSize        = 128
+	smallValueSize   = 128
+	largeValueSize   = 1 << 20
 	operationTimeout = 10 * time.Second
 	verifiedKeyCount = 500
 )
@@ -31,22 +32,24 @@ const (
 )
 
 type workload struct {
-	name           string
-	operation      operationType
-	keyCount       int
-	clientCount    int // 0 is the system's best number of shared clients.
-	inFlightLevels []int
+	name                string
+	operation           operationType
+	keyCount, valueSize int
+	clientCount         int // 0 is the system's best number of shared clients.
+	inFlightLevels      []int
 }
 
-var searchLevels = []int{64, 256, 512, 1024, 4096, 16384}
+var searchLevels, largeLevels = []int{64, 256, 512, 1024, 4096, 16384}, []int{1, 4, 16, 64}
 
 var workloads = []workload{
-	{"put", operationPut, 200_000, 0, searchLevels},
-	{"cold-put", operationPut, 10_000_000, 0, searchLevels},
-	{"get", operationGet, 50_000, 0, searchLevels},
-	{"increment", operationIncrement, 1, 0, searchLevels},
-	{"clients", operationPut, 200_000, 2000, []int{2000}},
-	{"latency", operationPut, 200_000, 1, []int{1}},
+	{"put", operationPut, 200_000, smallValueSize, 0, searchLevels},
+	{"cold-put", operationPut, 10_000_000, smallValueSize, 0, searchLevels},
+	{"get", operationGet, 50_000, smallValueSize, 0, searchLevels},
+	{"increment", operationIncrement, 1, smallValueSize, 0, searchLevels},
+	{"clients", operationPut, 200_000, smallValueSize, 2000, []int{2000}},
+	{"latency", operationPut, 200_000, smallValueSize, 1, []int{1}},
+	{"large-put", operationPut, 1000, largeValueSize, 1, largeLevels},
+	{"large-get", operationGet, 64, largeValueSize, 1, largeLevels},
 }
 
 // system is a running cluster.
@@ -63,10 +66,13 @@ type measurement struct {
 	inFlight int
 	rate     float64
 	p50, p99 time.Duration
+	// The utilization of the busiest node's CPUs and of the clients' CPUs, from 0 to 1.
+	nodeUtilization, clientUtilization float64
 }
 
 func (m measurement) String() string {
-	return fmt.Sprintf("%9d %12.0f %8.2f %8.2f", m.inFlight, m.rate, m.p50.Seconds()*1000, m.p99.Seconds()*1000)
+	return fmt.Sprintf("%9d %12.0f %8.2f %8.2f %6.0f %8.0f",
+		m.inFlight, m.rate, m.p50.Seconds()*1000, m.p99.Seconds()*1000, m.nodeUtilization*100, m.clientUtilization*100)
 }
 
 type run struct {
@@ -85,7 +91,7 @@ func prepareRun(ctx context.Context, running system, load workload) (*run, error
 	prepared := &run{workload: load, connections: connections, writtenKeys: make(chan int, verifiedKeyCount)}
 	if load.operation == operationGet {
 		var next atomic.Int64
-		_, err = prepared.drive(ctx, operationPut, 512, func(*slot) (int, bool) {
+		_, err = prepared.drive(ctx, operationPut, min(512, load.keyCount), func(*slot) (int, bool) {
 			index := int(next.Add(1)) - 1
 			return index, index < load.keyCount
 		})
@@ -101,8 +107,8 @@ func (r *run) measure(ctx context.Context, inFlight int, duration time.Duration)
 		return rand.IntN(r.keyCount), current.startedAt.Sub(start) < duration
 	})
 	return measurement{
-		inFlight, float64(latencies.TotalCount()) / time.Since(start).Seconds(),
-		time.Duration(latencies.ValueAtQuantile(50)), time.Duration(latencies.ValueAtQuantile(99)),
+		inFlight: inFlight, rate: float64(latencies.TotalCount()) / time.Since(start).Seconds(),
+		p50: time.Duration(latencies.ValueAtQuantile(50)), p99: time.Duration(latencies.ValueAtQuantile(99)),
 	}, err
 }
 
@@ -112,14 +118,14 @@ func newHistogram() *hdrhistogram.Histogram { return hdrhistogram.New(1000, int6
 type slot struct {
 	keyIndex  int
 	key       []byte
-	value     [valueSize]byte
+	value     []byte
 	startedAt time.Time
 }
 
 func (s *slot) selectKey(index int) {
 	s.keyIndex, s.key = index, strconv.AppendInt(append(s.key[:0], "benchmark/"...), int64(1e9+index), 10)
 	random := rand.NewPCG(uint64(index), 0)
-	for offset := 0; offset < valueSize; offset += 8 {
+	for offset := 0; offset < len(s.value); offset += 8 {
 		binary.LittleEndian.PutUint64(s.value[offset:], random.Uint64())
 	}
 }
@@ -138,7 +144,7 @@ func (r *run) drive(ctx context.Context, operation operationType, inFlight int, 
 	var slots sync.WaitGroup
 	slots.Add(inFlight)
 	for index := range inFlight {
-		current, send, record := &slot{startedAt: time.Now()}, r.connections[index%len(recorders)], &recorders[index%len(recorders)]
+		current, send, record := &slot{value: make([]byte, r.valueSize), startedAt: time.Now()}, r.connections[index%len(recorders)], &recorders[index%len(recorders)]
 		if index < len(recorders) {
 			record.latencies = newHistogram()
 		}
@@ -146,7 +152,7 @@ func (r *run) drive(ctx context.Context, operation operationType, inFlight int, 
 		start := func() {
 			if keyIndex, more := selectNext(current); more && ctx.Err() == nil {
 				current.selectKey(keyIndex)
-				send(operation, current.key, current.value[:], finish)
+				send(operation, current.key, current.value, finish)
 			} else {
 				slots.Done()
 			}
@@ -177,8 +183,8 @@ func (r *run) drive(ctx context.Context, operation operationType, inFlight int, 
 
 func (r *run) checkAnswer(operation operationType, current *slot, value []byte) error {
 	switch {
-	case operation == operationGet && !bytes.Equal(value, current.value[:]):
-		return fmt.Errorf("key %s has the wrong value %x", current.key, value)
+	case operation == operationGet && !bytes.Equal(value, current.value):
+		return fmt.Errorf("key %s has the wrong value %.128x", current.key, value)
 	case operation == operationPut && len(r.writtenKeys) < verifiedKeyCount:
 		select {
 		case r.writtenKeys <- current.keyIndex:
