@@ -146,7 +146,10 @@ func preload(ctx context.Context, pool *clientPool, dataset *scenario.Dataset, p
 	}
 	values := getValuePool()
 	job := &bulkJob{count: dataset.KeyCount(), valueSize: dataset.MaxValueSize, build: func(index int64, operation *wire.Operation) {
-		operation.Opcode, operation.Key = wire.OpPut, dataset.AppendKeyAt(operation.Key, stripeIndex(index, dataset.KeyCount()))
+		if dataset.Presplit { // On one group, ascending keys need no compaction.
+			index = stripeIndex(index, dataset.KeyCount())
+		}
+		operation.Opcode, operation.Key = wire.OpPut, dataset.AppendKeyAt(operation.Key, index)
 		if dataset.IsCounter {
 			operation.Value = strconv.AppendInt(operation.Value, dataset.Counter, 10)
 		} else {
