@@ -39,6 +39,8 @@ type clusterOptions struct {
 	seed uint64
 	// groupCount is the number of storage groups. The default is 2.
 	groupCount int
+	// catalogSize is the number of catalog nodes. The default is 3.
+	catalogSize int
 	// capacityLimit, if not 0, turns the scheduler on and limits each group's operations per second.
 	capacityLimit int
 	logLimits     replication.Limits
@@ -73,7 +75,11 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 	c.observer = newObserver(c)
 	for group := range keyspace.GroupID(options.groupCount + 1) {
 		c.groups = append(c.groups, nil)
-		for index := range 3 {
+		size := 3
+		if group == keyspace.CatalogGroup {
+			size = cmp.Or(options.catalogSize, size)
+		}
+		for index := range size {
 			c.addMachine(fmt.Sprintf("g%d-%d", group, index), group)
 		}
 	}

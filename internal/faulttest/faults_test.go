@@ -22,8 +22,10 @@ type faultInjector struct {
 	damaged map[keyspace.GroupID]*machine
 }
 
+type fault func(*faultInjector, *machine)
+
 // faults lists the faults by name. Each acts on a random machine, which is a leader half the time.
-var faults = map[string]func(*faultInjector, *machine){
+var faults = map[string]fault{
 	"kill":      func(_ *faultInjector, m *machine) { m.kill() },
 	"power off": func(_ *faultInjector, m *machine) { m.powerOff() },
 	"pause":     func(_ *faultInjector, m *machine) { m.setPaused(true) },

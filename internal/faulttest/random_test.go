@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -20,8 +21,8 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestRandomFaults")
-	seedCount = flag.Uint64("seeds", quickSeedCount, "the number of seeds of TestRandomFaults")
+	firstSeed = flag.Uint64("first-seed", 1, "the first seed of the random tests")
+	seedCount = flag.Uint64("seeds", quickSeedCount, "the number of seeds of the random tests")
 )
 
 const (
@@ -50,18 +51,25 @@ func runRandomFaults(t *testing.T, seed uint64) *cluster {
 	if options.capacityLimit > 0 {
 		c.runUntil(func() bool { return c.findView().Version() > 1 }, 2*time.Second)
 	}
+	c.injectRandomFaults(random, faults)
+	c.verify()
+	return c
+}
+
+// injectRandomFaults requests faultCount route changes, and follows each with one of the available faults.
+func (c *cluster) injectRandomFaults(random *rand.Rand, available map[string]fault) {
 	injector := &faultInjector{cluster: c, backups: map[*machine]*vfs.MemFS{}, damaged: map[keyspace.GroupID]*machine{}}
 	for _, m := range c.machines {
 		injector.backups[m] = m.copyDisk(true)
 	}
 	// Each run uses a subset of the faults, so that rare combinations repeat within it.
-	names := slices.Sorted(maps.Keys(faults))
+	names := slices.Sorted(maps.Keys(available))
 	random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	names = names[:2+random.IntN(8)]
 	disturbsFrames := random.IntN(3) > 0
 	for step := range uint64(faultCount) {
-		if seed%8 == 1 && step == seed/8%faultCount { // Rare, because it takes 10 s of virtual time.
-			injector.stallTarget(seed%16 != 1)
+		if c.seed%8 == 1 && step == c.seed/8%faultCount { // Rare, because it takes 10 s of virtual time.
+			injector.stallTarget(c.seed%16 != 1)
 		}
 		if disturbsFrames {
 			c.world.Intercept = injector.disturbFrame
@@ -70,7 +78,7 @@ func runRandomFaults(t *testing.T, seed uint64) *cluster {
 		c.runFor(c.drawDuration(40 * time.Millisecond)) // The duration of a handoff.
 		name, m := drawElement(c, names), injector.drawMachine()
 		c.trace("fault %q on %s", name, m.name)
-		faults[name](injector, m)
+		available[name](injector, m)
 		c.runFor(c.drawDuration(drawElement(c, []time.Duration{20 * time.Millisecond, 200 * time.Millisecond, time.Second})))
 		if c.random.IntN(3) > 0 {
 			c.endFaults()
@@ -80,12 +88,11 @@ func runRandomFaults(t *testing.T, seed uint64) *cluster {
 			injector.backups[m] = m.copyDisk(true)
 		}
 	}
-	c.verify()
-	return c
 }
 
-// countEvents adds to counts the situations that the random test exists to reach.
-func (c *cluster) countEvents(counts map[string]int) {
+// countEvents counts the situations that the random test exists to reach.
+func (c *cluster) countEvents() map[string]int {
+	counts := map[string]int{}
 	counts["finished handoffs"] += c.observer.countHandoffs(pb.HandoffReport_DELETED)
 	counts["cancelled handoffs"] += c.observer.countHandoffs(pb.HandoffReport_CANCELLED)
 	counts["snapshots"] += c.logs.getCount("installed a snapshot")
@@ -104,19 +111,23 @@ func (c *cluster) countEvents(counts map[string]int) {
 		counts["redirects"] += int(client.engine.Counters().Redirects)
 		counts["retries"] += int(client.engine.Counters().Retries)
 	}
+	return counts
 }
 
-func TestRandomFaults(t *testing.T) {
+// runSeeds runs the selected seeds in parallel, and requires that together they reach every event that run counts.
+func runSeeds(t *testing.T, run func(t *testing.T, seed uint64) (counts map[string]int)) {
 	var mutex sync.Mutex
 	counts := map[string]int{}
 	t.Run("seed", func(t *testing.T) {
 		for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
-				c := runRandomFaults(t, seed)
+				seedCounts := run(t, seed)
 				mutex.Lock()
 				defer mutex.Unlock()
-				c.countEvents(counts)
+				for event, count := range seedCounts {
+					counts[event] += count
+				}
 			})
 		}
 	})
@@ -124,6 +135,10 @@ func TestRandomFaults(t *testing.T) {
 	for event, count := range counts {
 		require.True(t, count > 0 || *seedCount < quickSeedCount, "no seed had %s", event)
 	}
+}
+
+func TestRandomFaults(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) map[string]int { return runRandomFaults(t, seed).countEvents() })
 }
 
 func TestSeedReproducesARun(t *testing.T) {
