@@ -5,15 +5,12 @@ import (
 	"errors"
 	"net/http"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/hollowbrook/hollowbrook/internal/admin"
 	"github.com/hollowbrook/hollowbrook/internal/controller"
 	"github.com/hollowbrook/hollowbrook/internal/dashboard"
-	"github.com/hollowbrook/hollowbrook/internal/platform"
 	"github.com/hollowbrook/hollowbrook/internal/transport"
-	"github.com/hollowbrook/hollowbrook/internal/version"
 )
 
 func newCatalogCommand() *cobra.Command {
@@ -24,18 +21,14 @@ func newCatalogCommand() *cobra.Command {
 	}
 	flags := addReplicaFlags(command, "127.0.0.1:7000")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		prepared, network, err := flags.prepareReplica(command)
+		prepared, config, err := flags.prepareReplica(command)
 		if err != nil {
 			return err
 		}
 		ctx, stop := context.WithCancelCause(command.Context())
 		defer stop(nil)
-		running, err := controller.Start(controller.Config{
-			Platform: platform.New(), Network: network, FS: vfs.Default, Directory: flags.directory, Name: flags.name,
-			ListenAddress: flags.listenAddress, AdvertiseAddress: flags.advertiseAddress, Host: flags.host, Zone: flags.zone,
-			Endpoints: prepared.endpointList, Version: version.Number, Logger: prepared.logger, Registerer: prepared.registry,
-			OnFailure: stop,
-		})
+		config.OnFailure = stop
+		running, err := controller.Start(config)
 		if err != nil {
 			return explainStartError(err)
 		}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/node"
 	"github.com/hollowbrook/hollowbrook/internal/platform"
+	"github.com/hollowbrook/hollowbrook/internal/server"
 	"github.com/hollowbrook/hollowbrook/internal/transport"
 	"github.com/hollowbrook/hollowbrook/internal/version"
 )
@@ -40,32 +41,36 @@ func addReplicaFlags(command *cobra.Command, defaultListenAddress string) *repli
 }
 
 // prepareReplica completes the settings and creates the process's network.
-func (f *replicaFlags) prepareReplica(command *cobra.Command) (*process, *transport.TCP, error) {
+func (f *replicaFlags) prepareReplica(command *cobra.Command) (*process, server.Config, error) {
 	prepared, err := f.prepareProcess(command)
 	if err != nil {
-		return nil, nil, err
+		return nil, server.Config{}, err
 	}
 	f.advertiseAddress = cmp.Or(f.advertiseAddress, f.listenAddress)
 	f.name = cmp.Or(f.name, f.advertiseAddress)
 	host, _, err := net.SplitHostPort(f.advertiseAddress)
 	switch {
 	case f.directory == "":
-		return nil, nil, errors.New("--data-dir is required")
+		return nil, server.Config{}, errors.New("--data-dir is required")
 	case err != nil || host == "" || net.ParseIP(host).IsUnspecified():
-		return nil, nil, fmt.Errorf("other processes cannot reach the address %q: pass --advertise HOST:PORT", f.advertiseAddress)
+		return nil, server.Config{}, fmt.Errorf("other processes cannot reach the address %q: pass --advertise HOST:PORT", f.advertiseAddress)
 	case prepared.credentials != nil && prepared.credentials.Role() != transport.RoleNode:
-		return nil, nil, fmt.Errorf("%s has role %s: pass node.pem", f.credentialsFile, prepared.credentials.Role())
+		return nil, server.Config{}, fmt.Errorf("%s has role %s: pass node.pem", f.credentialsFile, prepared.credentials.Role())
 	}
 	if f.host == "" {
 		if f.host, err = os.Hostname(); err != nil {
-			return nil, nil, err
+			return nil, server.Config{}, err
 		}
 	}
 	network := prepared.credentials.NewNetwork(transport.RoleNode)
 	if f.faultSignals {
 		isolateOnSignal(network)
 	}
-	return prepared, network, nil
+	return prepared, server.Config{
+		Platform: platform.New(), Network: network, FS: vfs.Default, Directory: f.directory, Name: f.name,
+		ListenAddress: f.listenAddress, AdvertiseAddress: f.advertiseAddress, Host: f.host, Zone: f.zone,
+		Endpoints: prepared.endpointList, Version: version.Number, Logger: prepared.logger, Registerer: prepared.registry,
+	}, nil
 }
 
 func isolateOnSignal(network *transport.TCP) {
@@ -88,7 +93,7 @@ func newNodeCommand() *cobra.Command {
 	memoryMiB := command.Flags().Int64("memory-mib", node.DefaultMemoryBudget>>20, "memory budget in MiB")
 	capacityLimit := command.Flags().Int("capacity-limit", 0, "artificial limit in operations per second, for tests and demonstrations")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		prepared, network, err := flags.prepareReplica(command)
+		prepared, config, err := flags.prepareReplica(command)
 		if err != nil {
 			return err
 		}
@@ -96,12 +101,7 @@ func newNodeCommand() *cobra.Command {
 			return fmt.Errorf("--memory-mib %d is outside [%d, %d]", *memoryMiB, node.MinMemoryBudget>>20, math.MaxInt32)
 		}
 		tuneNodeRuntime(*memoryMiB << 20)
-		running, err := node.Start(node.Config{
-			Platform: platform.New(), Network: network, FS: vfs.Default, Directory: flags.directory, Name: flags.name,
-			ListenAddress: flags.listenAddress, AdvertiseAddress: flags.advertiseAddress, Host: flags.host, Zone: flags.zone,
-			Endpoints: prepared.endpointList, Version: version.Number, Logger: prepared.logger, Registerer: prepared.registry,
-			MemoryBudget: *memoryMiB << 20, CapacityLimit: *capacityLimit,
-		})
+		running, err := node.Start(node.Config{Config: config, MemoryBudget: *memoryMiB << 20, CapacityLimit: *capacityLimit})
 		if err != nil {
 			return explainStartError(err)
 		}

@@ -7,6 +7,7 @@
 package controller
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -20,13 +21,14 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/platform"
 	"github.com/hollowbrook/hollowbrook/internal/replication"
 	"github.com/hollowbrook/hollowbrook/internal/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/server"
 	"github.com/hollowbrook/hollowbrook/internal/transport"
 	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
 )
 
 // Controller is a running catalog process.
 type Controller struct {
-	config Config
+	config server.Config
 	// executor owns every field that is not atomic.
 	executor platform.Executor
 	// lookups serves clients, so that a crowd of them cannot delay the scheduler.
@@ -58,8 +60,13 @@ type Controller struct {
 
 // Start opens the directory and listens. A node without a replica waits until it is initialized, or
 // until another catalog node names it as a member.
-func Start(config Config) (*Controller, error) {
-	config, err := config.applyDefaults()
+func Start(config server.Config) (*Controller, error) {
+	// The catalog's entries are small.
+	limits := &config.LogLimits
+	limits.SegmentBytes = cmp.Or(limits.SegmentBytes, 2<<20)
+	limits.CheckpointBytes = cmp.Or(limits.CheckpointBytes, 8<<20)
+	limits.RetainedBytes = cmp.Or(limits.RetainedBytes, 4<<20)
+	err := config.ApplyDefaults()
 	if err != nil {
 		return nil, err
 	}

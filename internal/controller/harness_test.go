@@ -20,6 +20,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/platform/virtual"
 	"github.com/hollowbrook/hollowbrook/internal/replication"
 	"github.com/hollowbrook/hollowbrook/internal/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/server"
 	"github.com/hollowbrook/hollowbrook/internal/transport"
 	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
 )
@@ -118,16 +119,16 @@ func (c *testCluster) startProcess(name string) (err error) {
 	c.processes[name] = process
 	zone, onFailure := name[len(name)-1:], func(err error) { c.t.Errorf("%s failed: %v", name, err) }
 	if strings.HasPrefix(name, "catalog") {
-		process.controller, err = Start(Config{
+		process.controller, err = Start(server.Config{
 			Platform: process.Process, Network: process.Process, FS: process.disk, Directory: dataDirectory, Name: name, ListenAddress: name,
 			Host: name, Zone: zone, Endpoints: catalogNames, LogLimits: c.logLimits, OnFailure: onFailure,
 		})
 		return err
 	}
-	_, err = node.Start(node.Config{
+	_, err = node.Start(node.Config{MemoryBudget: node.MinMemoryBudget, Config: server.Config{
 		Platform: process.Process, Network: process.Process, FS: process.disk, Directory: dataDirectory, Name: name, ListenAddress: cmp.Or(c.addresses[name], name),
-		Host: "host-" + zone, Zone: zone, Endpoints: catalogNames, MemoryBudget: node.MinMemoryBudget, OnFailure: onFailure,
-	})
+		Host: "host-" + zone, Zone: zone, Endpoints: catalogNames, OnFailure: onFailure,
+	}})
 	return err
 }
 

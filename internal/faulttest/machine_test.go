@@ -18,11 +18,12 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/node"
 	"github.com/hollowbrook/hollowbrook/internal/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/platform/virtual"
+	"github.com/hollowbrook/hollowbrook/internal/server"
 	"github.com/hollowbrook/hollowbrook/internal/transport"
 )
 
-// server is what storage and catalog processes have in common.
-type server interface {
+// service is what storage and catalog processes have in common.
+type service interface {
 	Ready() bool
 	IsLeader() bool
 	Shutdown(done func())
@@ -38,7 +39,7 @@ type machine struct {
 	disk        *vfs.MemFS
 	clockOffset time.Duration
 	process     *virtual.Process
-	server      server // nil while the machine is down.
+	server      service // nil while the machine is down.
 	isPaused    bool
 	// observedState is the last state that the observer has checked.
 	observedState *ownership.State
@@ -52,18 +53,15 @@ func (m *machine) start() {
 	c.trace("start %s", m.name)
 	m.process, m.isPaused = c.world.NewProcess(m.name, transport.RoleNode), false
 	m.process.ClockOffset = m.clockOffset
+	config := server.Config{
+		Platform: m.process, Network: m.process, FS: m.disk, Directory: "/data", Name: cmp.Or(m.nodeName, m.name), ListenAddress: m.name,
+		Host: m.name, Endpoints: c.endpoints, Logger: m.newLogger(), LogLimits: c.logLimits, OnFailure: m.reportFailure,
+	}
 	var err error
 	if m.group == keyspace.CatalogGroup {
-		m.server, err = controller.Start(controller.Config{
-			Platform: m.process, Network: m.process, FS: m.disk, Directory: "/data", Name: m.name, ListenAddress: m.name,
-			Host: m.name, Endpoints: c.endpoints, Logger: m.newLogger(), LogLimits: c.logLimits, OnFailure: m.reportFailure,
-		})
+		m.server, err = controller.Start(config)
 	} else {
-		m.server, err = node.Start(node.Config{
-			Platform: m.process, Network: m.process, FS: m.disk, Directory: "/data", Name: cmp.Or(m.nodeName, m.name), ListenAddress: m.name,
-			Host: m.name, Endpoints: c.endpoints, Logger: m.newLogger(), LogLimits: c.logLimits,
-			MemoryBudget: node.MinMemoryBudget, CapacityLimit: c.capacityLimit, OnFailure: m.reportFailure,
-		})
+		m.server, err = node.Start(node.Config{Config: config, MemoryBudget: node.MinMemoryBudget, CapacityLimit: c.capacityLimit})
 	}
 	require.NoError(c.t, err, "start %s", m.name)
 }

@@ -2,16 +2,9 @@ package node
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"log/slog"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/prometheus/client_golang/prometheus"
-
-	"github.com/hollowbrook/hollowbrook/internal/platform"
-	"github.com/hollowbrook/hollowbrook/internal/replication"
-	"github.com/hollowbrook/hollowbrook/internal/transport"
+	"github.com/hollowbrook/hollowbrook/internal/server"
 )
 
 // Bounds of [Config.MemoryBudget].
@@ -22,26 +15,7 @@ const (
 
 // Config describes one storage process.
 type Config struct {
-	Platform platform.Platform
-	Network  transport.Network
-	FS       vfs.FS
-	// Directory holds the node's identity, log and data. It is created if it does not exist.
-	Directory string
-	// Name identifies the node in its cluster, also after its directory has been emptied.
-	Name          string
-	ListenAddress string
-	// AdvertiseAddress is where other processes reach the node. The default is ListenAddress.
-	AdvertiseAddress string
-	// Host and Zone are the failure domains that the catalog places replicas by.
-	Host, Zone string
-	// Endpoints are the addresses of catalog nodes.
-	Endpoints []string
-	// Version is the software version that the node reports.
-	Version string
-	// Logger and Registerer may be nil.
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
-
+	server.Config
 	// MemoryBudget is the process's memory in bytes, from which caches and queues are sized.
 	// The default is DefaultMemoryBudget.
 	MemoryBudget int64
@@ -54,29 +28,17 @@ type Config struct {
 	// because it lengthens the pause of a moving span. Turn it on only to compare the two. See
 	// journal/blind-puts.md.
 	HoldBlindPuts bool
-	// LogLimits bounds the Raft log. Its zero fields select defaults.
-	LogLimits replication.Limits
-	// OnFailure, if set, receives each error that stops the replica, which the node then restarts.
-	OnFailure func(error)
 }
 
 // applyDefaults returns the validated configuration with its defaults.
 func (c Config) applyDefaults() (Config, error) {
-	c.AdvertiseAddress = cmp.Or(c.AdvertiseAddress, c.ListenAddress)
 	c.MemoryBudget = cmp.Or(c.MemoryBudget, DefaultMemoryBudget)
-	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
-	if c.Registerer == nil {
-		c.Registerer = prometheus.NewRegistry()
-	}
 	switch {
-	case c.Name == "" || c.Directory == "" || c.ListenAddress == "":
-		return c, fmt.Errorf("name %q, directory %q and listen address %q must not be empty", c.Name, c.Directory, c.ListenAddress)
-	case len(c.Endpoints) == 0:
-		return c, errors.New("at least one catalog endpoint is required")
 	case c.MemoryBudget < MinMemoryBudget:
 		return c, fmt.Errorf("memory budget of %d bytes is below the minimum of %d", c.MemoryBudget, MinMemoryBudget)
 	case c.CapacityLimit < 0:
 		return c, fmt.Errorf("capacity limit %d is negative", c.CapacityLimit)
 	}
-	return c, nil
+	err := c.ApplyDefaults()
+	return c, err
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/platform/virtual"
 	"github.com/hollowbrook/hollowbrook/internal/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/server"
 	"github.com/hollowbrook/hollowbrook/internal/transport"
 	"github.com/hollowbrook/hollowbrook/internal/wire"
 	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
@@ -81,10 +82,10 @@ func startCluster(t *testing.T, configure func(*Config)) *cluster {
 
 func (c *cluster) start(m *machine) {
 	m.process, m.registry = c.world.NewProcess(m.name, transport.RoleNode), prometheus.NewRegistry()
-	config := Config{
+	config := Config{Config: server.Config{
 		Platform: m.process, Network: m.process, FS: m.disk, Directory: "/data", Name: m.name, ListenAddress: m.name + ":1",
 		Endpoints: []string{catalogAddress}, Registerer: m.registry, OnFailure: func(err error) { require.NoError(c.t, err) },
-	}
+	}}
 	if c.configure != nil {
 		c.configure(&config)
 	}

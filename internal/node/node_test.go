@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/server"
 	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
 )
 
@@ -174,7 +175,7 @@ func TestDeposedLeaderReportsNoWindow(t *testing.T) {
 }
 
 func TestInvalidConfigIsRefused(t *testing.T) {
-	valid := Config{Name: "node", Directory: "/data", ListenAddress: "node:1", Endpoints: []string{catalogAddress}}
+	valid := Config{Config: server.Config{Name: "node", Directory: "/data", ListenAddress: "node:1", Endpoints: []string{catalogAddress}}}
 	for errorText, change := range map[string]func(*Config){
 		"must not be empty": func(config *Config) { config.Name = "" },
 		"endpoint":          func(config *Config) { config.Endpoints = nil },
