@@ -14,11 +14,13 @@ bug below is of that kind. `internal/ownership` has such a model for the transit
   catalog at each of 17 moments. A moment that is not reached fails the test.
 - `TestRandomFaults` draws a subset of 19 faults per seed, changes routes before each fault, and drops, delays and
   duplicates calls. It fails unless its seeds together reach cancellations, moves back, snapshots and scheduler decisions.
+- `TestOrdersUnderRandomFaults` applies the same faults to idempotency keys, chains, forgotten sessions and a catalog of
+  five nodes. Its first version held a client's replies instead of dropping them. They then arrived before the refusal
+  of the retry, so a client that resent in a new session went unnoticed; now 15 of 16 seeds catch that.
 - After every event, an observer checks the order of the handoff phases that any replica has applied.
 
 Limits: a power loss drops all unsynced writes, because Pebble's partial loss depends on map order and would not
-reproduce; `internal/wal` tests torn writes. At most one disk of a group is lost at a time. Runs are too short for
-sessions to expire, groups have three replicas, and clients send no chains or idempotency keys.
+reproduce; `internal/wal` tests torn writes. At most one disk of a group is lost at a time.
 
 ## Results (simulated)
 
@@ -44,6 +46,8 @@ The last column lists some of the tests that failed; a test without a package is
 | Ownership check at read | no `CanServe` for gets; no `LimitScan` for scans | `TestReadHeldAcrossAMoveChecksOwnershipAgain`, `store.TestReleasedSpanIsNotServed` (each for both) |
 | Quorum round before a read | no `ReadBarrier` | `TestDeposedSourceLeaderServesNoStaleRead`, `datapath.TestReadJoinsOnlyALaterRound` |
 | Deduplication transfer | Acquire does not merge sessions | `TestRetryAcrossAMoveAppliesOnce`, `TestRandomFaults`, `store.TestRetryAcrossMovesAppliesOnce` |
+| Idempotency record | it is never read | `TestOrdersUnderRandomFaults` |
+| Floor of forgotten sessions | any birth is accepted; the client resends in a new session | `TestOrdersUnderRandomFaults` (for both) |
 | Time transfer | Acquire keeps its log time | `TestExpiredKeyStaysExpiredUnderTheTargetsSlowerClock`, `store.TestLogTimeMovesWithTheSpan` |
 | Revision transfer | Acquire keeps its revision | `TestCrashAtEveryHandoffStep`, `TestRandomFaults`, `store.TestStoreMatchesMap` |
 | Import keeps newer keys | it overwrites them | `TestMoveEndsUnderWritesTenTimesAsFastAsItsCopy`, `store.TestImportSkipsBlindPutsEvenAfterTheyExpire` |
