@@ -47,6 +47,9 @@ type Config struct {
 	// empty; otherwise it only supplies addresses.
 	Members      []*pb.Member
 	StateMachine StateMachine
+	// GetStateSize returns the approximate bytes of a snapshot, which bound the log that a leader
+	// keeps for a follower. It may block on disk. The default reports 0.
+	GetStateSize func() int64
 	// ApplyExecutor is the serial executor of StateMachine, Observer and all callbacks. The caller
 	// may run its own tasks on it, and closes it after Shutdown.
 	ApplyExecutor platform.Executor
@@ -65,8 +68,8 @@ type Limits struct {
 	// CheckpointBytes is the log size past the last checkpoint at which the replica requests the
 	// next one. The default is 256 MiB.
 	CheckpointBytes int64
-	// RetainedBytes is the log size that truncation always leaves. A leader keeps up to 16 times as
-	// much for a lagging follower, and 64 times during a snapshot. The default is 64 MiB.
+	// RetainedBytes is the log size that truncation always leaves. It also scales what a leader keeps
+	// for a follower; see selectRetainedIndex. The default is 64 MiB.
 	RetainedBytes int64
 	// CacheBytes is the size of the applied entries kept in memory. The default is 8 MiB.
 	CacheBytes int64

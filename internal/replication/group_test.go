@@ -1,9 +1,11 @@
 package replication
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -43,10 +45,13 @@ func (d disk) clone() disk { return disk{d.fs.CrashClone(vfs.CrashCloneCfg{}), d
 // testNode is one replica across its restarts.
 type testNode struct {
 	disk
-	group       *testGroup
-	id          uint64
-	address     string
-	isDiskFull  bool
+	group      *testGroup
+	id         uint64
+	address    string
+	isDiskFull bool
+	// The values that the replica measures. The default of freeBytes is unlimited.
+	stateBytes  int64
+	freeBytes   uint64
 	syncLatency time.Duration
 	source      ProposalSource
 
@@ -126,11 +131,21 @@ func (n *testNode) newConfig() Config {
 		return nil
 	}))
 	return Config{
-		Platform: n.process, Network: n.process, Mux: &transport.Mux{}, FS: fs, Directory: logDirectory,
+		Platform: n.process, Network: n.process, Mux: &transport.Mux{}, FS: usageReportingFS{fs, n}, Directory: logDirectory,
 		Group: testGroupID, ReplicaID: n.id, Address: n.address, Members: listMembers(n.group.nodes...),
 		StateMachine: n.machine, Observer: n.machine, ApplyExecutor: n.process.NewExecutor("apply"),
 		Source: n.source, Limits: n.group.limits, Logger: n.group.newLogger(),
+		GetStateSize: func() int64 { return n.stateBytes },
 	}
+}
+
+type usageReportingFS struct {
+	vfs.FS
+	node *testNode
+}
+
+func (f usageReportingFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: cmp.Or(f.node.freeBytes, math.MaxUint64)}, nil
 }
 
 func (g *testGroup) newLogger() *slog.Logger {

@@ -10,6 +10,7 @@ import (
 const (
 	// A replica is stalled once one log write or one batch of entries has taken this many ticks.
 	writeStallTicks, applyStallTicks = 10, 50
+	maxApplyBacklogBytes             = 4 * MaxProposalSize
 	// handoverTimeout bounds how long requests wait for a transfer or a new term.
 	handoverTimeout = 400 * time.Millisecond
 	// minRenewalInterval keeps a crash-looping replica from starving its group.
@@ -32,6 +33,12 @@ func (r *Replica) isStalled() bool {
 	return r.isLogStalled() || r.applier.isBusyFor(applyStallTicks, r.tickCount)
 }
 
+// hasApplyBacklog reports whether this replica would replay for seconds before it could serve. After
+// a rebuild, its log catches up long before its state machine does.
+func (r *Replica) hasApplyBacklog() bool {
+	return r.storage.getEndBytes(r.commitIndex)-r.storage.getEndBytes(r.applied.Index) > maxApplyBacklogBytes
+}
+
 func (r *Replica) tickLeader() {
 	r.expireHandover()
 	isResponsive := func(id uint64) bool {
@@ -44,7 +51,7 @@ func (r *Replica) tickLeader() {
 		return
 	}
 	r.stepLocal(raftpb.MsgBeat, 0)
-	if r.isStalled() {
+	if r.isStalled() || r.hasApplyBacklog() {
 		r.startTransfer(0)
 	}
 	r.reconcileMembers()

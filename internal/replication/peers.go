@@ -72,7 +72,9 @@ type peer struct {
 	snapshot        *outgoingSnapshot
 	// catchUpIndex is the index of the last snapshot sent, until the peer has caught up from there.
 	catchUpIndex uint64
-	reports      peerReports
+	// needsSnapshot is true once this replica, as leader, has stopped keeping its log for the peer.
+	needsSnapshot bool
+	reports       peerReports
 }
 
 func (p *peer) getAddress() string {
@@ -157,7 +159,7 @@ func (r *Replica) sendFrame(conn transport.Conn, to uint64, f frame) bool {
 		return false
 	}
 	f.group, f.from, f.to, f.wallTime = r.config.Group, r.id, to, r.config.Platform.WallTime().UnixMilli()
-	if r.recovery.suspect {
+	if r.recovery.suspect || r.hasApplyBacklog() {
 		f.flags |= flagSuspect
 	}
 	if r.shuttingDown || r.isStalled() {

@@ -60,6 +60,7 @@ type Replica struct {
 	recovery        recovery
 	reconfiguration reconfiguration
 	incoming        *incomingSnapshot
+	disk            diskState
 
 	deferredAppendTimer platform.Timer
 	leadership          Leadership // As last reported to the observer.

@@ -194,7 +194,7 @@ func (r *Replica) expireSnapshots() {
 		case r.tickCount-s.lastProgressTick > snapshotTimeoutTicks || r.tickCount-peer.lastHeardTick > responseTimeoutTicks[laneAppend]:
 			r.finishOutgoingSnapshot(peer, errors.New("timed out"))
 		case s.index < r.storage.base.index:
-			r.finishOutgoingSnapshot(peer, errors.New("the log grew faster than the snapshot was sent"))
+			r.finishOutgoingSnapshot(peer, fmt.Errorf("the log after index %d was truncated: it outgrew the free disk space or the state", s.index))
 		}
 	}
 	if r.incoming != nil && r.tickCount-r.incoming.lastProgressTick > snapshotTimeoutTicks {

@@ -54,16 +54,15 @@ func (s *logStorage) contains(id entryID) bool {
 }
 
 func (s *logStorage) getEndBytes(index uint64) int64 {
-	if index <= s.base.index {
+	if index = min(index, s.getLastIndex()); index <= s.base.index {
 		return s.baseBytes
 	}
-	return s.getSlot(min(index, s.getLastIndex())).endBytes
+	return s.getSlot(index).endBytes
 }
 
 // getBytesAfter returns the size of the entries after index.
 func (s *logStorage) getBytesAfter(index uint64) int64 {
-	last := s.getLastIndex()
-	return s.getEndBytes(last) - s.getEndBytes(min(index, last))
+	return s.getEndBytes(s.getLastIndex()) - s.getEndBytes(index)
 }
 
 func (s *logStorage) appendSlot(info wal.EntryInfo, cached *raftpb.Entry) {

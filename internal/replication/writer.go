@@ -2,7 +2,6 @@ package replication
 
 import (
 	"slices"
-	"sort"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -17,12 +16,6 @@ const (
 	maxQueuedWriteCount = 4 * maxInflightCount
 	maxQueuedWriteBytes = 4 * maxInflightBytes
 	writeRetryInterval  = 100 * time.Millisecond
-
-	// The multiples of Limits.RetainedBytes that a leader keeps for a follower.
-	laggingRetentionFactor  = 16
-	snapshotRetentionFactor = 64
-	// retentionTicks is the time without a message after which a leader keeps no entries for a follower.
-	retentionTicks = 300
 )
 
 // latencyMeter measures a stage that handles one batch at a time.
@@ -196,42 +189,6 @@ func isSuperseded(response *raftpb.Message, later []*raftpb.Message) bool {
 	return isAcknowledgement(response) && slices.ContainsFunc(later, func(other *raftpb.Message) bool {
 		return isAcknowledgement(other) && other.GetIndex() >= response.GetIndex()
 	})
-}
-
-// truncateLog drops the entries that the state machine has checkpointed and no follower needs, and
-// requests a checkpoint if the log is too long.
-func (r *Replica) truncateLog() {
-	limits, storage := r.config.Limits, &r.storage
-	target := min(r.config.StateMachine.DurablePosition().Index, r.applied.Index)
-	if storage.getEndBytes(r.applied.Index)-storage.getEndBytes(target) > limits.CheckpointBytes {
-		r.requestCheckpoint()
-	}
-	progress := r.collectProgress()
-	for _, peer := range r.peers {
-		member, isFollower := progress[peer.id]
-		neededIndex, factor := member.Match, int64(laggingRetentionFactor)
-		if peer.snapshot != nil {
-			neededIndex, factor = peer.snapshot.index, snapshotRetentionFactor
-		} else if peer.catchUpIndex != 0 {
-			neededIndex, factor = max(member.Match, peer.catchUpIndex), snapshotRetentionFactor
-		}
-		if storage.getBytesAfter(member.Match) <= limits.RetainedBytes && member.Match >= storage.base.index {
-			peer.catchUpIndex = 0
-		}
-		// Match is 0 after each election, until the follower has answered.
-		if isFollower && r.tickCount-peer.lastHeardTick < retentionTicks && (neededIndex == 0 || neededIndex >= storage.base.index) &&
-			storage.getBytesAfter(neededIndex) <= factor*limits.RetainedBytes {
-			target = min(target, neededIndex)
-		}
-	}
-	count := sort.Search(len(storage.slots), func(offset int) bool {
-		index := storage.base.index + uint64(offset) + 1
-		return index > target || storage.getBytesAfter(index) < limits.RetainedBytes
-	})
-	if count > 0 {
-		storage.truncate(storage.base.index + uint64(count))
-		r.advanceWriter()
-	}
 }
 
 func (r *Replica) requestCheckpoint() {

@@ -22,16 +22,35 @@ const (
 	maxSnapshotPairSize = 64 << 20
 	// snapshotTableSize keeps a 60 GB snapshot to about a thousand files.
 	snapshotTableSize = 64 << 20
+	// snapshotIteratorBytes is how much one iterator reads of a snapshot.
+	snapshotIteratorBytes = 4 << 20
 )
 
-// snapshotReader streams one checkpoint. Its iterator keeps that checkpoint's files on the disk.
+// snapshotReader streams one checkpoint. An iterator keeps every file of its version on the disk,
+// which compactions may rewrite several times during a long copy. So the reader replaces its iterator
+// regularly, and view keeps only the records that have been overwritten since.
 type snapshotReader struct {
 	store    *Store
 	position replication.Position
+	view     *pebble.Snapshot // Nil after release.
 	disk     diskReader
-	checksum *xxhash.Digest
-	buffer   bytes.Buffer
-	isAtEnd  bool
+	// iteratedBytes is what disk has returned.
+	iteratedBytes int
+	// isViewExcised is true once an installation has removed the data of view, which only disk still
+	// reads. The store's mutex guards it.
+	isViewExcised bool
+	checksum      *xxhash.Digest
+	buffer        bytes.Buffer
+	isAtEnd       bool
+}
+
+// GetDiskSize returns the bytes of all tables, or 0 if the store is closed. It may block on the disk.
+func (s *Store) GetDiskSize() int64 {
+	if s.beginUse() != nil {
+		return 0
+	}
+	defer s.endUse()
+	return s.database.Metrics().Total().TablesSize
 }
 
 // OpenSnapshot implements [replication.StateMachine]. The snapshot is the last checkpoint.
@@ -40,25 +59,55 @@ func (s *Store) OpenSnapshot() (replication.SnapshotReader, error) {
 		return nil, err
 	}
 	defer s.endUse()
-	disk, err := s.database.newReader(allStorageKeys)
-	if err != nil {
-		return nil, err
+	snapshot := &snapshotReader{store: s, view: s.database.NewSnapshot(), checksum: xxhash.New()}
+	if err := snapshot.readPosition(); err != nil {
+		return nil, s.checkCorruption(errors.Join(err, snapshot.release()))
 	}
-	stored, found, err := disk.readState()
-	if err == nil && !found {
-		s.RequestCheckpoint()
-		err = replication.ErrBusy
-	}
-	if err != nil {
-		return nil, s.checkCorruption(errors.Join(err, disk.close()))
-	}
-	disk.First()
-	snapshot := &snapshotReader{store: s, position: stored.position, disk: disk, checksum: xxhash.New()}
 	snapshot.buffer.WriteByte(snapshotVersion)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.snapshots[snapshot] = struct{}{}
 	return snapshot, nil
+}
+
+// readPosition sets position, and leaves disk at the first key.
+func (r *snapshotReader) readPosition() error {
+	if err := r.replaceIterator(); err != nil {
+		return err
+	}
+	stored, found, err := r.disk.readState()
+	if err == nil && !found {
+		r.store.RequestCheckpoint()
+		return replication.ErrBusy
+	}
+	r.position = stored.position
+	r.disk.First()
+	return err
+}
+
+func (r *snapshotReader) replaceIterator() error {
+	if err := r.disk.close(); err != nil {
+		return err
+	}
+	iterator, err := r.view.NewIter(&pebble.IterOptions{LowerBound: allStorageKeys.Start, UpperBound: allStorageKeys.End})
+	r.disk, r.iteratedBytes = diskReader{iterator}, 0
+	return classifyError(err)
+}
+
+// releaseObsoleteTables continues at the same key with a new iterator.
+func (r *snapshotReader) releaseObsoleteTables() error {
+	key := bytes.Clone(r.disk.Key())
+	r.store.mutex.RLock()
+	if r.isViewExcised {
+		r.store.mutex.RUnlock()
+		return nil
+	}
+	err := r.replaceIterator()
+	r.store.mutex.RUnlock()
+	if err == nil {
+		r.disk.SeekGE(key)
+	}
+	return err
 }
 
 func (r *snapshotReader) Position() replication.Position { return r.position }
@@ -68,6 +117,11 @@ func (r *snapshotReader) Read(output []byte) (int, error) {
 		return 0, err
 	}
 	defer r.store.endUse()
+	if r.iteratedBytes >= snapshotIteratorBytes && r.disk.Valid() {
+		if err := r.releaseObsoleteTables(); err != nil {
+			return 0, r.store.checkCorruption(err)
+		}
+	}
 	for !r.isAtEnd && r.buffer.Len() < len(output) {
 		if err := r.bufferPair(); err != nil {
 			return 0, r.store.checkCorruption(classifyError(err))
@@ -93,6 +147,7 @@ func (r *snapshotReader) bufferPair() (err error) {
 	pair := wire.AppendBytes(wire.AppendBytes(r.buffer.AvailableBuffer(), key), value)
 	_, _ = r.checksum.Write(pair) // Never fails.
 	r.buffer.Write(pair)
+	r.iteratedBytes += len(pair)
 	r.disk.Next()
 	return nil
 }
@@ -104,7 +159,16 @@ func (r *snapshotReader) Close() error {
 	s.mutex.Lock()
 	delete(s.snapshots, r)
 	s.mutex.Unlock()
-	return r.disk.close()
+	return r.release()
+}
+
+func (r *snapshotReader) release() error {
+	if r.view == nil {
+		return nil
+	}
+	err := errors.Join(r.disk.close(), r.view.Close())
+	r.view = nil
+	return err
 }
 
 // snapshotWriter stages a snapshot as sstables.
@@ -224,6 +288,9 @@ func (s *Store) installTables(paths []string) error {
 	defer s.diskMutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	for snapshot := range s.snapshots {
+		snapshot.isViewExcised = true
+	}
 	everything := pebble.KeyRange{Start: allStorageKeys.Start, End: allStorageKeys.End}
 	_, err := s.database.IngestAndExcise(context.Background(), paths, nil, nil, everything)
 	if err == nil {

@@ -256,7 +256,7 @@ func (s *Store) Close() error {
 	s.useMutex.Lock()
 	defer s.useMutex.Unlock()
 	for snapshot := range s.snapshots {
-		_ = snapshot.disk.close() // Its next Read fails with ErrClosed.
+		_ = snapshot.release() // Its next Read fails with ErrClosed.
 	}
 	return s.database.Close()
 }

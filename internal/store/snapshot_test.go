@@ -1,0 +1,43 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLongSnapshotReleasesObsoleteTablesAndStaysStable(t *testing.T) {
+	const valueSize = 4 << 10
+	for _, installsSnapshot := range []bool{false, true} {
+		r := newTestReplica(t, 1, func(config *Config) { config.MemoryBudget = 128 << 20 })
+		writeAll := func(character string) {
+			r.putKeys(3*snapshotIteratorBytes/valueSize, newPut("", strings.Repeat(character, valueSize)))
+			r.writeCheckpoint()
+		}
+		writeAll("a")
+		_, expected := r.readSnapshot()
+		snapshot, err := r.OpenSnapshot()
+		require.NoError(t, err)
+		if installsSnapshot {
+			position, data := newSnapshotSource(t).readSnapshot()
+			writer, err := r.stageSnapshot(position, data, 100)
+			require.NoError(t, err)
+			require.NoError(t, writer.Install())
+		} else {
+			writeAll("b")
+			require.NoError(t, r.database.Compact(context.Background(), allStorageKeys.Start, allStorageKeys.End, false))
+		}
+		require.Positive(t, r.database.Metrics().Table.ZombieCount)
+
+		var actual bytes.Buffer
+		_, err = io.Copy(struct{ io.Writer }{&actual}, snapshot) // In reads of 32 KiB.
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expected, actual.Bytes()), "the snapshot has changed")
+		require.Equal(t, installsSnapshot, r.database.Metrics().Table.ZombieCount > 0)
+		require.NoError(t, snapshot.Close())
+	}
+}
