@@ -59,11 +59,10 @@ func TestOperationsWaitForAcquireAndImport(t *testing.T) {
 
 		acquire := &pb.AcquireCommand{Route: pb.NewRoute(movingRoute), ReleaseRecord: source.release(movingRoute)}
 		target.applyOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Acquire{Acquire: acquire}})
-		target.pulled = nil
 		target.serve()
 		require.Zero(t, c.results[1].Status)
 		require.Equal(t, !holdBlindPuts, c.results[2].Status == wire.StatusOK)
-		require.Contains(t, target.pulled, "a")
+		require.Contains(t, string(target.store.ListMissingKeys(target.fetches[0].operations)), "da")
 
 		chunk, err := source.store.Export(2, keyspace.Span{}, nil, 1<<20)
 		require.NoError(t, err)
@@ -76,6 +75,41 @@ func TestOperationsWaitForAcquireAndImport(t *testing.T) {
 		require.Equal(t, "new", string(c.results[3].Value))
 		require.Zero(t, target.server.GetStats().HeldBytes)
 	}
+}
+
+type testFetch struct {
+	operations []byte
+	done       func()
+}
+
+func TestFetchedOperationsPrecedeTheImportOfTheirInterval(t *testing.T) {
+	source, target := newOwner(t), newLeader(t, 2)
+	source.connect("writer", transport.RoleWrite).run(newPut("a", "old"))
+	target.applyRoutes(movingRoute)
+	acquire := &pb.AcquireCommand{Route: pb.NewRoute(movingRoute), ReleaseRecord: source.release(movingRoute)}
+	target.applyOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Acquire{Acquire: acquire}})
+	c := target.connect("client", transport.RoleWrite)
+	scan := wire.Operation{Opcode: wire.OpScan, Key: []byte("b"), Options: wire.Options{Limit: 1}}
+	c.send(2, newGet("a"), wire.Operation{Opcode: wire.OpDelete, Key: []byte("absent")}, scan)
+	target.serve()
+	require.Len(t, target.fetches, 1)
+	require.Equal(t, []string{"b"}, slices.Compact(target.pulled))
+
+	target.fetches[0].done()
+	target.serve()
+	require.Empty(t, c.results, "the store must refuse operations whose fetch has imported nothing")
+
+	for _, fetch := range target.fetches[1:] {
+		data, err := source.store.Fetch(2, keyspace.Span{}, target.store.ListMissingKeys(fetch.operations), 1<<20)
+		require.NoError(t, err)
+		imported := &pb.ImportCommand{Generation: 2, Data: data, IsSparse: true}
+		target.applyOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: imported}})
+		fetch.done()
+	}
+	target.serve()
+	require.Equal(t, []wire.Status{wire.StatusOK, wire.StatusOK, 0}, c.getStatuses(1))
+	require.Equal(t, "old", string(c.results[1].Value))
+	require.False(t, c.results[2].Found)
 }
 
 func TestHoldingEnds(t *testing.T) {

@@ -39,6 +39,7 @@ type leader struct {
 	index    uint64
 	barriers []func(uint64, error)
 	pulled   []string
+	fetches  []testFetch
 }
 
 // newLeader returns the leader of group, which owns nothing.
@@ -55,6 +56,7 @@ func newLeader(t testing.TB, group keyspace.GroupID, configure ...func(*Config))
 	config := Config{
 		Platform: l.process, Store: l.store, Sampler: sampler.New(sampler.Config{}), Logger: slog.New(slog.DiscardHandler), QueueBytes: 16 << 20,
 		Pull:           func(key []byte) { l.pulled = append(l.pulled, string(key)) },
+		Fetch:          func(_, operations []byte, done func()) { l.fetches = append(l.fetches, testFetch{operations, done}) },
 		ObserveLatency: func(admission.Class, time.Duration) {},
 	}
 	for _, change := range configure {

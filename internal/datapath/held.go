@@ -2,8 +2,10 @@ package datapath
 
 import (
 	"bytes"
+	"cmp"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/wire"
 )
 
@@ -19,6 +21,8 @@ const (
 	recheckBytesPerMillisecond = 32 << 10
 	// postponeDelay is about the time in which a socket takes a congested backlog.
 	postponeDelay = 2 * time.Millisecond
+	// maxHeldBatchSize is the size at which a batch is closed. It bounds the work of one fetch.
+	maxHeldBatchSize = 16 << 10
 	// heldBatchOverhead is the memory of a heldBatch apart from its operations.
 	heldBatchOverhead = 128
 )
@@ -30,43 +34,76 @@ type heldBatch struct {
 	// heldUntil is the monotonic time at which they are refused.
 	heldUntil time.Duration
 	unitCount int
+	// fetch is set if the records of the operations, which are in one segment, have been requested.
+	fetch *fetch
+	// state is the one in which the operations were found to wait.
+	state *ownership.State
 }
 
-// heldQueue is the operations that wait for a span's Acquire, an interval's import or a socket.
+// fetch is one call of Config.Fetch.
+type fetch struct{ isDone bool }
+
+// heldQueue is the operations that wait for a span's Acquire, an import or a socket.
 type heldQueue struct {
 	batches []heldBatch // In arrival order.
 	// size is the memory of batches and of the entries' deferred reads, in bytes.
 	size int
 	// unitCount is the number of operations and chains in batches.
 	unitCount int
-	// isBatchOpen is true if the last batch belongs to the request that is being dispatched.
-	isBatchOpen bool
-	// heldUntil is that of the batch that is being checked again, or 0.
-	heldUntil                                    time.Duration
+	// openSegment is set if the last batch belongs to the request that is being dispatched.
+	openSegment *ownership.Segment
+	// isOpenFetchable is true if a fetch can serve the operations of that batch.
+	isOpenFetchable bool
+	// rechecked is the batch that is being checked again, or zero.
+	rechecked                                    heldBatch
 	isRecheckQueued, isTimerActive, isPostponing bool
 }
 
-func (in *intake) hold(u *unit) {
+// canPrecedeImport reports whether the store may be able to run u before its interval is imported.
+func (in *intake) canPrecedeImport(u *unit) bool {
+	s := in.server
+	return u.count == 1 && u.first.IsBlindPut() && !s.config.HoldBlindPuts || s.held.rechecked.fetch != nil && s.held.rechecked.fetch.isDone
+}
+
+func (in *intake) hold(u *unit, segment *ownership.Segment) {
 	s := in.server
 	q := &s.held
 	in.countOffered(u)
-	s.config.Pull(u.first.Key)
+	if u.first.Opcode == wire.OpScan {
+		s.config.Pull(u.first.Key)
+	}
 	if q.size+len(u.encoded) > s.config.QueueBytes {
 		in.refuse(u, wire.StatusOverloaded)
 		return
 	}
-	if !q.isBatchOpen {
-		heldUntil := q.heldUntil
-		if heldUntil == 0 {
-			heldUntil = in.now + maxHoldTime
-		}
-		q.batches = append(q.batches, heldBatch{origin: in.from, heldUntil: heldUntil})
-		q.isBatchOpen, q.size = true, q.size+heldBatchOverhead
+	isFetchable := segment.Phase == ownership.Importing && u.first.Opcode != wire.OpScan
+	if q.openSegment != segment || q.isOpenFetchable != isFetchable || len(q.batches[len(q.batches)-1].operations) >= maxHeldBatchSize {
+		s.closeHeldBatch()
+		q.batches = append(q.batches, heldBatch{
+			origin: in.from, heldUntil: cmp.Or(q.rechecked.heldUntil, in.now+maxHoldTime), fetch: q.rechecked.fetch, state: in.state,
+		})
+		q.openSegment, q.isOpenFetchable, q.size = segment, isFetchable, q.size+heldBatchOverhead
 		s.startRecheckTimer()
 	}
 	last := &q.batches[len(q.batches)-1]
 	last.operations = append(last.operations, u.encoded...)
 	q.size, q.unitCount, last.unitCount = q.size+len(u.encoded), q.unitCount+1, last.unitCount+1
+}
+
+// closeHeldBatch ends the open batch, and requests its records. The caller holds the mutex.
+func (s *Server) closeHeldBatch() {
+	q := &s.held
+	if q.openSegment != nil && q.isOpenFetchable && q.rechecked.fetch == nil {
+		last, started := &q.batches[len(q.batches)-1], &fetch{}
+		last.fetch = started
+		s.config.Fetch(q.openSegment.Start, last.operations, func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			started.isDone = true
+			s.scheduleRecheck()
+		})
+	}
+	q.openSegment = nil
 }
 
 // postponeReads holds reads whose results cannot be sent yet. A refusal would make the client back
@@ -108,19 +145,24 @@ func (s *Server) queueRecheck(isQueued *bool, minDelay time.Duration) {
 	})
 }
 
-// recheckHeld dispatches every held operation again. The caller holds the mutex.
+// recheckHeld dispatches the held operations again, if their situation has changed. The caller holds the mutex.
 func (s *Server) recheckHeld() {
 	q := &s.held
-	batches, now := q.batches, s.config.Platform.Monotonic()
+	batches, now, state := q.batches, s.config.Platform.Monotonic(), s.config.Store.Ownership()
 	q.batches = nil
 	for index := range batches {
 		batch := &batches[index]
+		if batch.state == state && (batch.fetch == nil || !batch.fetch.isDone) && now <= batch.heldUntil && s.isServing() {
+			q.batches = append(q.batches, *batch)
+			s.startRecheckTimer()
+			continue
+		}
 		q.size, q.unitCount = q.size-heldBatchOverhead-len(batch.operations), q.unitCount-batch.unitCount
-		if q.heldUntil = batch.heldUntil; now > batch.heldUntil {
+		if q.rechecked = *batch; now > batch.heldUntil {
 			_ = s.refuseAll(&batch.origin, batch.operations, wire.StatusRetry)
 		} else {
 			s.redispatch(&batch.origin, batch.operations)
 		}
 	}
-	q.heldUntil = 0
+	q.rechecked = heldBatch{}
 }

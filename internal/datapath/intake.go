@@ -119,7 +119,7 @@ func (in *intake) dispatch(from *origin, operations, heldBack []byte, now time.D
 	in.recorder.Finish()
 	s.finishWriteBatch(now)
 	s.finishReadBatch(now)
-	s.held.isBatchOpen = false
+	s.closeHeldBatch()
 	in.sendRefusals(from)
 	return err
 }
@@ -157,10 +157,10 @@ func (in *intake) dispatchUnit(u *unit) {
 	case ownership.Serve:
 		in.admit(u, segment)
 	case ownership.Wait:
-		if segment.Phase == ownership.Importing && u.count == 1 && u.first.IsBlindPut() && !in.server.config.HoldBlindPuts {
+		if segment.Phase == ownership.Importing && in.canPrecedeImport(u) {
 			in.admit(u, segment)
 		} else {
-			in.hold(u)
+			in.hold(u, segment)
 		}
 	case ownership.Redirect:
 		in.redirect(u, u.first.Generation)

@@ -52,8 +52,11 @@ type Config struct {
 	Store    Store
 	Sampler  *sampler.Sampler
 	Logger   *slog.Logger
-	// Pull requests the import of the interval that contains key.
+	// Pull requests the import of an interval that starts at key.
 	Pull func(key []byte)
+	// Fetch requests the import of the records of operations, which are in the segment of key. It may
+	// retain its arguments. It calls done later, or never.
+	Fetch func(key, operations []byte, done func())
 	// ObserveLatency receives the time from admission to answer of each entry and read task.
 	ObserveLatency func(class admission.Class, latency time.Duration)
 	// QueueBytes bounds each of: admitted writes, admitted reads, held operations, unsent responses.

@@ -32,6 +32,11 @@ type Replica interface {
 	// Export reads about maxBytes from the start of interval, a part of the span that the replica has
 	// released at generation. It runs on a worker pool and may block on the disk.
 	Export(generation keyspace.Generation, interval keyspace.Span, cursor []byte, maxBytes int) (Chunk, error)
+	// ListMissingKeys returns the keys of the records that the encoded operations depend on and that
+	// the replica may lack, or nothing.
+	ListMissingKeys(operations []byte) (encodedKeys []byte)
+	// Fetch is like Export for a result of ListMissingKeys. It returns the data of a sparse import.
+	Fetch(generation keyspace.Generation, span keyspace.Span, encodedKeys []byte, maxBytes int) ([]byte, error)
 }
 
 // Chunk is the result of [Replica.Export].

@@ -117,6 +117,18 @@ func (r fakeReplica) Export(_ keyspace.Generation, interval keyspace.Span, curso
 	return chunk, nil
 }
 
+// ListMissingKeys treats operations as one key.
+func (r fakeReplica) ListMissingKeys(operations []byte) []byte {
+	if r.parts[string(operations)] != nil {
+		return nil
+	}
+	return operations
+}
+
+func (fakeReplica) Fetch(_ keyspace.Generation, _ keyspace.Span, key []byte, _ int) ([]byte, error) {
+	return (&wire.Record{Key: key}).Append(nil), nil
+}
+
 // move is a handoff of the whole key space from group 1 to group 2.
 type move struct {
 	world          *virtual.World
@@ -177,6 +189,19 @@ func TestPullOvertakesTheSweep(t *testing.T) {
 	m.world.RunFor(10 * time.Millisecond)
 	require.True(t, m.target.state.Find(key).CanServe(key))
 	require.Less(t, len(m.target.parts), 500)
+}
+
+func TestFetchOvertakesTheSweepDespiteFailedReplicas(t *testing.T) {
+	m := newMove(t, 1, 2048)
+	m.sendDirective()
+	m.world.RunFor(100 * time.Millisecond)
+	m.source.processes[1].Kill()
+	m.source.processes[2].Kill()
+	key, isDone := formatKey(2000), false
+	m.target.services[0].Fetch(key, key, func() { isDone = true })
+	require.True(t, m.world.RunUntil(func() bool { return isDone }, 50*time.Millisecond))
+	require.Contains(t, m.target.parts, string(key))
+	require.False(t, m.target.state.Find(key).CanServe(key))
 }
 
 func TestMoveSurvivesLostProposalsAndFailedReplicas(t *testing.T) {

@@ -20,9 +20,10 @@ const (
 	// priority pull waits in the log behind at most that much.
 	maxPullCount  = 8
 	maxSweepCount = 3
-	// backlogKeyCount is the number of keys, queued behind the pulls, from which a sweep is unpaced
-	// and uses backlogSweepBytes.
-	backlogKeyCount = 256
+	// A sweep is unpaced and uses backlogSweepBytes while backlogKeyCount keys are queued behind the
+	// pulls, or a request has been queued behind the fetches for backlogFetchDelay.
+	backlogKeyCount   = 256
+	backlogFetchDelay = 40 * time.Millisecond
 	// sweepBytesPerSecond is the pace of all cold sweeps of one target together.
 	sweepBytesPerSecond = 16 << 20
 	sweepBurstBytes     = 2 << 20
@@ -91,7 +92,7 @@ func (t *transfer) startExports(source *source) {
 	// The sweep reads across the intervals that pulls have covered. Limited to the gaps between them,
 	// its chunks shrink until round trips bound the import (journal/handoff.md).
 	request := chunkRequest{source: source, interval: keyspace.Span{Start: gap.Start, End: t.route.End}, maxBytes: sweepBytes}
-	if len(t.waitingKeys) >= backlogKeyCount {
+	if len(t.waitingKeys) >= backlogKeyCount || t.getFetchDelay() >= backlogFetchDelay {
 		request.maxBytes = backlogSweepBytes
 	} else {
 		request.isPaced = !slices.Contains(t.service.directive.Load().GetUrgentRouteIds(), uint64(t.route.ID))

@@ -71,12 +71,20 @@ func (s *Service) exportInterval(request *pb.ExportRequest) (*pb.ImportCommand, 
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "this replica has not applied the release of %s", route)
 	}
 	maxBytes := int(min(max(request.GetMaxBytes(), 1), maxExportBytes))
-	chunk, err := s.config.Replica.Export(route.Generation, interval, request.GetCursor(), maxBytes)
+	chunk, isSparse := Chunk{Covered: interval}, len(request.GetKeys()) > 0
+	var err error
+	if isSparse {
+		chunk.Data, err = s.config.Replica.Fetch(route.Generation, interval, request.GetKeys(), maxBytes)
+	} else {
+		chunk, err = s.config.Replica.Export(route.Generation, interval, request.GetCursor(), maxBytes)
+	}
 	if err != nil {
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "export %s: %v", interval, err)
 	}
 	if len(chunk.Cursor) > 0 {
 		chunk.Covered = keyspace.Span{Start: interval.Start, End: keyspace.NextKey(interval.Start)}
 	}
-	return &pb.ImportCommand{Generation: uint64(route.Generation), Interval: pb.NewSpan(chunk.Covered), Data: chunk.Data, Cursor: chunk.Cursor}, nil
+	return &pb.ImportCommand{
+		Generation: uint64(route.Generation), Interval: pb.NewSpan(chunk.Covered), Data: chunk.Data, Cursor: chunk.Cursor, IsSparse: isSparse,
+	}, nil
 }

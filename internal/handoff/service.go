@@ -36,6 +36,7 @@ type Service struct {
 
 	mutex         sync.Mutex
 	waitingKeys   [][]byte
+	fetchRequests []fetchRequest
 	importedBytes map[keyspace.RouteID]uint64
 
 	// The remaining fields belong to executor.
@@ -85,7 +86,7 @@ func (s *Service) Notify() {
 	}
 }
 
-// Pull requests the import of key ahead of the sweep, because an operation waits for it. It copies key.
+// Pull requests the import of an interval from key ahead of the sweep, because a scan waits for it. It copies key.
 func (s *Service) Pull(key []byte) {
 	s.mutex.Lock()
 	if count := len(s.waitingKeys); count == 0 || count < maxWaitingKeys && !bytes.Equal(s.waitingKeys[count-1], key) {
@@ -98,8 +99,8 @@ func (s *Service) Pull(key []byte) {
 // reconcile starts every step that the applied state calls for and that is not under way.
 func (s *Service) reconcile() {
 	s.mutex.Lock()
-	waitingKeys := s.waitingKeys
-	s.waitingKeys = nil
+	waitingKeys, fetchRequests := s.waitingKeys, s.fetchRequests
+	s.waitingKeys, s.fetchRequests = nil, nil
 	s.mutex.Unlock()
 
 	state := s.config.Replica.Ownership()
@@ -113,6 +114,11 @@ func (s *Service) reconcile() {
 	for _, key := range waitingKeys {
 		if transfer := s.transferByStart[string(state.Find(key).Start)]; transfer != nil {
 			transfer.addWaitingKey(key)
+		}
+	}
+	for _, request := range fetchRequests {
+		if transfer := s.transferByStart[string(state.Find(request.key).Start)]; transfer != nil {
+			transfer.fetchRequests = append(transfer.fetchRequests, request)
 		}
 	}
 	for _, transfer := range s.transfers {

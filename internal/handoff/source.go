@@ -76,15 +76,17 @@ func (s *source) release(request *pb.ReleaseRequest, done func(*pb.ReleaseRespon
 	})
 }
 
-// selectReplica returns the replica for the next export, or nil if all have just refused one.
+// selectReplica returns the replica for the next export, or nil if all have just refused one. It
+// spares the leader, which has the load that the handoff relieves, while a follower answers.
 func (s *source) selectReplica() *sourceReplica {
 	now := s.service.config.Platform.Monotonic()
 	var fallback *sourceReplica
+	leader := s.leader.Preferred()
 	for range s.replicas {
 		s.lastIndex = (s.lastIndex + 1) % len(s.replicas)
 		switch replica := s.replicas[s.lastIndex]; {
 		case replica.refusedUntil > now:
-		case replica.backoffUntil <= now:
+		case replica.backoffUntil <= now && replica.address != leader:
 			return replica
 		case fallback == nil || replica.backoffUntil < fallback.backoffUntil:
 			fallback = replica

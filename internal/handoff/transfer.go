@@ -19,6 +19,7 @@ type transfer struct {
 	// isStepPending is set during Release with Acquire or Abort, and during Delete with Finish.
 	isStepPending bool
 	importState
+	fetchState
 }
 
 // findSegment returns the transfer's segment, or nil if the group has nothing left to do for it.
@@ -34,6 +35,7 @@ func (t *transfer) advance(state *ownership.State) {
 	segment, source := t.findSegment(state), t.service.getSource(state, t.route.SourceGroup)
 	switch {
 	case segment.Phase == ownership.Importing:
+		t.startFetches(source)
 		t.startExports(source)
 	case t.isStepPending:
 	case segment.Phase == ownership.Prepared:

@@ -48,8 +48,9 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 	r.applier, r.reporter = config.Platform.NewExecutor("apply"), newReporter(r, n.getCatalogAddresses())
 	r.data = datapath.New(datapath.Config{
 		Platform: config.Platform, Store: r.store, Sampler: r.reporter.sampler, Logger: logger,
-		Pull: func(key []byte) { r.handoff.Pull(key) }, ObserveLatency: n.metrics.observeLatency,
-		QueueBytes: int(config.MemoryBudget * queueBudgetPercent / 100), CapacityLimit: float64(config.CapacityLimit), HoldBlindPuts: config.HoldBlindPuts,
+		Pull: func(key []byte) { r.handoff.Pull(key) }, Fetch: func(key, operations []byte, done func()) { r.handoff.Fetch(key, operations, done) },
+		ObserveLatency: n.metrics.observeLatency,
+		QueueBytes:     int(config.MemoryBudget * queueBudgetPercent / 100), CapacityLimit: float64(config.CapacityLimit), HoldBlindPuts: config.HoldBlindPuts,
 	})
 	r.log, err = replication.Open(replication.Config{
 		Platform: config.Platform, Network: config.Network, Mux: n.mux, FS: config.FS, Directory: n.directory.Join(logDirectory),
@@ -146,6 +147,16 @@ func (r *replica) Propose(command *pb.OwnershipCommand, done func(releaseRecord 
 		return
 	}
 	r.log.Propose(replication.Proposal{Data: data, Tag: completion(done)})
+}
+
+// ListMissingKeys implements [handoff.Replica].
+func (r *replica) ListMissingKeys(operations []byte) []byte {
+	return r.store.ListMissingKeys(operations)
+}
+
+// Fetch implements [handoff.Replica].
+func (r *replica) Fetch(generation keyspace.Generation, span keyspace.Span, encodedKeys []byte, maxBytes int) ([]byte, error) {
+	return r.store.Fetch(generation, span, encodedKeys, maxBytes)
 }
 
 // Export implements [handoff.Replica].

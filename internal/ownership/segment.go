@@ -42,7 +42,11 @@ type Segment struct {
 	Imported Intervals
 }
 
-// CanServe reports whether the group may read or write key, which must be in the segment.
+// IsAcquired reports whether the group owns the segment's keys, imported or not.
+func (g *Segment) IsAcquired() bool { return g.Phase == Owned || g.Phase == Importing }
+
+// CanServe reports whether the group owns key, which must be in the segment, and needs nothing of it
+// from another group.
 func (g *Segment) CanServe(key []byte) bool {
 	return g.Phase == Owned || g.Phase == Importing && g.Imported.Contains(key)
 }

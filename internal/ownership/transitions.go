@@ -32,6 +32,8 @@ type Effect struct {
 	Span keyspace.Span
 	// Missing is the part of the command's interval that no earlier import has covered.
 	Missing Intervals
+	// IsSparse is set if Data holds single keys of Missing, which stays uncovered.
+	IsSparse bool
 	// Data aliases the command.
 	Data []byte
 }
@@ -126,8 +128,8 @@ func (s *State) applyImport(command *pb.ImportCommand) (*State, Effect) {
 	if len(missing) == 0 {
 		return s, Effect{}
 	}
-	effect := Effect{Action: ActionImport, Span: segment.Span, Missing: missing, Data: command.GetData()}
-	if len(command.GetCursor()) > 0 {
+	effect := Effect{Action: ActionImport, Span: segment.Span, Missing: missing, IsSparse: command.GetIsSparse(), Data: command.GetData()}
+	if effect.IsSparse || len(command.GetCursor()) > 0 {
 		return s, effect
 	}
 	segment.Imported = segment.Imported.Add(interval)

@@ -56,6 +56,13 @@ func (g *Group) Prefer(address string) {
 	g.preferred = address
 }
 
+// Preferred returns the target of the next attempt: the replica that answered last, unless it has failed.
+func (g *Group) Preferred() string {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.preferred
+}
+
 // CallGroup calls method until a replica answers with anything but CodeNotLeader or
 // CodeUnavailable, or until timeout has elapsed. It runs done once, on the client's executor.
 func CallGroup[Request, Response proto.Message](

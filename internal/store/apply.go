@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/hollowbrook/hollowbrook/internal/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/session"
 	"github.com/hollowbrook/hollowbrook/internal/store/cache"
 	"github.com/hollowbrook/hollowbrook/internal/wire"
@@ -28,6 +27,8 @@ type applier struct {
 	evaluation     evaluation
 	current        cache.Record
 	idempotencyKey []byte
+	// isImported is false if the key of operation is outside the imported intervals of its span.
+	isImported bool
 	// missCount is the records that the last entry needed from the disk.
 	missCount int
 
@@ -80,18 +81,23 @@ func (a *applier) applyBatches(body []byte, responder Responder) error {
 func (a *applier) applyBatch(batch batch, batchIndex int, responder Responder) error {
 	s := &a.store.state
 	clientSession := s.sessions.Open(batch.session, batch.watermark, s.logTime)
+	canApply := false
 	for rest := batch.operations; len(rest) > 0; {
 		operations, err := a.window.decode(rest, a.store.cache)
 		if err != nil {
 			return err
 		}
 		for index := range operations {
-			a.operation = &operations[index]
+			if a.operation = &operations[index]; a.operation.Flags&wire.FlagChained == 0 {
+				if canApply, err = a.checkOwnership(rest); err != nil {
+					return err
+				}
+			}
 			rest = rest[len(a.operation.encoded):]
 			switch {
 			case clientSession == nil:
 				a.appendStatus(wire.StatusSessionExpired)
-			case !canApply(s.ownership, &a.operation.Operation, rest):
+			case !canApply:
 				a.outcome.Unserved = append(a.outcome.Unserved, a.operation.encoded...)
 			default:
 				if err := a.applyOnce(clientSession); err != nil {
@@ -113,21 +119,6 @@ func (a *applier) respond(batchIndex int, responder Responder) {
 		responder.Respond(batchIndex, &a.outcome)
 	}
 	a.outcome.reset()
-}
-
-// canApply is the ownership check of a write. A blind put needs no import, because the import
-// skips keys that exist; it does within a chain, whose other operations might need one.
-func canApply(state *ownership.State, operation *wire.Operation, following []byte) bool {
-	segment := state.Find(operation.Key)
-	if segment.CanServe(operation.Key) {
-		return true
-	}
-	if segment.Phase != ownership.Importing || !operation.IsBlindPut() {
-		return false
-	}
-	var next wire.Operation
-	_, _ = next.Decode(following) // Without a next operation, the flags stay 0.
-	return (operation.Flags|next.Flags)&wire.FlagChained == 0
 }
 
 func (a *applier) appendStatus(status wire.Status) {
@@ -194,8 +185,11 @@ func (a *applier) applyOperation() (err error) {
 	a.outcome.Results = a.evaluation.result.Append(a.outcome.Results)
 	if isChanged {
 		s.revision++
+		if !a.isImported && !a.evaluation.next.Present {
+			a.evaluation.next = tombstone
+		}
 		a.store.cache.Put(operation.dataKey, &a.evaluation.next)
-	} else if source != cache.ActiveSegment && a.store.canFillCache() {
+	} else if source != cache.ActiveSegment && a.isImported && a.store.canFillCache() {
 		a.store.cache.Fill(operation.dataKey, &a.current)
 	}
 	return nil
@@ -203,14 +197,18 @@ func (a *applier) applyOperation() (err error) {
 
 // loadRecord sets a.current to the record of a storage key. An expired record is absent.
 func (a *applier) loadRecord(key cache.Key) (source cache.Source, err error) {
+	if source, err = a.loadStoredRecord(key); isExpired(&a.current, a.store.state.logTime) {
+		a.current = cache.Record{}
+	}
+	return source, err
+}
+
+func (a *applier) loadStoredRecord(key cache.Key) (source cache.Source, err error) {
 	if source = a.store.cache.Get(key, &a.current); source == cache.Miss {
 		a.missCount++
 		if err = a.openDisk(); err == nil {
 			err = a.disk.getRecord(key.Bytes, &a.current)
 		}
-	}
-	if isExpired(&a.current, a.store.state.logTime) {
-		a.current = cache.Record{}
 	}
 	return source, err
 }

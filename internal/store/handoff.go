@@ -41,7 +41,7 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 		a.rejection = s.mergeReleaseRecord(effect.Data)
 	case ownership.ActionImport:
 		if a.rejection = visitExport(effect.Data, func(*wire.Record) error { return nil }); a.rejection == nil {
-			if err := a.importRecords(effect.Data, effect.Missing); err != nil {
+			if err := a.importRecords(&effect); err != nil {
 				return err
 			}
 		}
@@ -89,16 +89,16 @@ func isStorable(record *wire.Record) bool {
 		len(record.Key) <= maxStorageKeySize && len(record.Value) <= maxStorageValueSize && record.ExpiresAt >= 0
 }
 
-// importRecords stores the records of data that are in missing. It skips keys that exist, even as
-// expired records: a blind put wrote them after Acquire.
-func (a *applier) importRecords(data []byte, missing ownership.Intervals) error {
+// importRecords stores the records of an import that are in its missing intervals. It skips keys that
+// have a record, even an expired one: see [tombstone].
+func (a *applier) importRecords(effect *ownership.Effect) error {
 	if err := a.openDisk(); err != nil {
 		return err
 	}
 	isPositioned := false
-	return visitExport(data, func(imported *wire.Record) error {
+	return visitExport(effect.Data, func(imported *wire.Record) error {
 		record := cache.Record{Present: true, Value: imported.Value, Revision: imported.Revision, ExpiresAt: imported.ExpiresAt}
-		if !missing.Contains(getUserKey(imported.Key)) || isExpired(&record, a.store.state.logTime) {
+		if !effect.Missing.Contains(getUserKey(imported.Key)) || !effect.IsSparse && isExpired(&record, a.store.state.logTime) {
 			return nil
 		}
 		key := cache.NewKey(imported.Key)
@@ -165,10 +165,7 @@ func (s *Store) exportRecords(generation keyspace.Generation, interval, storageS
 	view := s.getView()
 	defer s.releaseView(view)
 	s.mutex.RLock()
-	segment := s.state.ownership.Find(interval.Start)
-	if segment.Phase != ownership.Released || segment.Generation != generation || interval.IsEmpty() || !segment.Covers(interval) {
-		err = fmt.Errorf("export %s at generation %d: %w", interval, generation, ErrNotReleased)
-	} else {
+	if err = s.checkReleased(generation, interval); err == nil {
 		err = view.capture(s, storageSpan, math.MaxInt, maxBytes)
 	}
 	s.mutex.RUnlock()
@@ -177,8 +174,24 @@ func (s *Store) exportRecords(generation keyspace.Generation, interval, storageS
 	}
 	view.buffer = append(view.buffer[:0], exportVersion)
 	resumeKey, err = view.visitRecords(func(key []byte, record *cache.Record) bool {
-		view.buffer = (&wire.Record{Key: key, Value: record.Value, Revision: record.Revision, ExpiresAt: record.ExpiresAt}).Append(view.buffer)
+		view.buffer = appendExportedRecord(view.buffer, key, record)
 		return true
 	})
 	return bytes.Clone(view.buffer), resumeKey, s.checkCorruption(err)
+}
+
+// checkReleased returns nil if the replica may export interval. The caller holds the mutex.
+func (s *Store) checkReleased(generation keyspace.Generation, interval keyspace.Span) error {
+	if err := s.failure.Load(); err != nil {
+		return *err
+	}
+	segment := s.state.ownership.Find(interval.Start)
+	if segment.Phase != ownership.Released || segment.Generation != generation || interval.IsEmpty() || !segment.Covers(interval) {
+		return fmt.Errorf("export %s at generation %d: %w", interval, generation, ErrNotReleased)
+	}
+	return nil
+}
+
+func appendExportedRecord(buffer, key []byte, record *cache.Record) []byte {
+	return (&wire.Record{Key: key, Value: record.Value, Revision: record.Revision, ExpiresAt: record.ExpiresAt}).Append(buffer)
 }

@@ -72,6 +72,49 @@ func TestImportSkipsBlindPutsEvenAfterTheyExpire(t *testing.T) {
 	require.Equal(t, 3, target.countStoredKeys(namespaceData))
 }
 
+func TestFetchedKeysAreServedAndNeverImportedAgain(t *testing.T) {
+	source, target := newTestReplica(t, 1), newTestReplica(t, 2)
+	source.write(newPut("deleted", "old"))
+	source.write(newPut("stored", "old"))
+	source.writeCheckpoint()
+	source.crash(0)
+	source.write(newPut("counter", "1"))
+	handoff := prepareHandoff(source, target, keyspace.Span{}, 2)
+	handoff.transferOwnership()
+
+	chain := newChain(newIncrement("counter", 1), newIncrement("counter", 1))
+	chain[1].IdempotencyKey = []byte("second")
+	handoff.fetch(1, chain...)
+	require.Equal(t, "1", target.getValue("counter"))
+	require.Empty(t, target.commit(target.encodeNew(chain...)).Results, "the chain lacks its idempotency record")
+	handoff.fetch(1<<20, append(chain, newGet("absent"), newGet("deleted"), newGet("stored"))...)
+	require.Len(t, decodeResults(t, target.commit(target.encodeNew(chain...)).Results), 2)
+	deletion := wire.Operation{Opcode: wire.OpDelete, Key: []byte("deleted")}
+	require.True(t, target.write(deletion).Found)
+	target.writeCheckpoint()
+	target.crash(0)
+	require.False(t, target.write(deletion).Found)
+
+	for range 2 {
+		for key, expected := range map[string]string{"absent": "", "counter": "3", "deleted": "", "stored": "old"} {
+			require.Equal(t, expected, target.getValue(key), key)
+		}
+		handoff.importAll(1 << 20)
+	}
+	target.advanceTime(2 * sweepRetryDelay)
+	target.writeCheckpoint()
+	target.runBackground()
+	require.Equal(t, 2, target.countStoredKeys(namespaceData))
+
+	for _, key := range []string{"", "m"} {
+		_, err := source.Fetch(2, keyspace.Span{}, wire.AppendBytes(nil, []byte(key)), 100)
+		require.ErrorIs(t, err, wire.ErrMalformed)
+	}
+	handoff.finish()
+	_, err := source.Fetch(2, keyspace.Span{}, nil, 100)
+	require.ErrorIs(t, err, ErrNotReleased)
+}
+
 func TestSourceClockDoesNotExpireReleasedRecords(t *testing.T) {
 	source, target := newTestReplica(t, 1), newTestReplica(t, 2)
 	source.write(withExpiry(newPut("hold", "v"), time.Minute))

@@ -313,6 +313,14 @@ func (h *testHandoff) importFrom(start []byte, maxBytes int) (covered keyspace.S
 	}
 }
 
+// fetch imports the records that operations depend on, up to maxBytes.
+func (h *testHandoff) fetch(maxBytes int, operations ...wire.Operation) {
+	data, err := h.source.Fetch(h.route.Generation, h.route.Span, h.target.ListMissingKeys(encodeOperations(operations...)), maxBytes)
+	require.NoError(h.target.t, err)
+	command := &pb.ImportCommand{Generation: uint64(h.route.Generation), Interval: pb.NewSpan(h.route.Span), Data: data, IsSparse: true}
+	require.NoError(h.target.t, h.target.commitOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: command}}).rejection)
+}
+
 func (h *testHandoff) importAll(maxBytes int) {
 	for covered, _ := h.importFrom(h.route.Start, maxBytes); !bytes.Equal(covered.End, h.route.End); {
 		covered, _ = h.importFrom(covered.End, maxBytes)

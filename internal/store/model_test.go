@@ -53,6 +53,8 @@ type model struct {
 	lastRevisions map[string]uint64
 	firstResults  map[[2]string]timedResult
 	sent          []sentWrite
+	// localRecords has the records, by key and idempotency key, that the target of handoff has fetched or written.
+	localRecords map[[2]string]bool
 }
 
 func newModel(t *rapid.T) *model {
@@ -72,11 +74,28 @@ func (m *model) findOwner(t *rapid.T, key []byte) (owner *testReplica, canServe 
 			require.Nil(t, owner)
 			owner, canServe = replica, segment.CanServe(key)
 		}
-		if !segment.CanServe(key) {
+		if !segment.CanServe(key) && (replica != owner || !m.localRecords[[2]string{string(key)}]) {
 			require.NotEmpty(t, replica.readAt(0, newGet(string(key))).Unserved)
 		}
 	}
 	return owner, canServe
+}
+
+// prepareOperation may fetch the records of operation. It returns the owner, and whether that must run it.
+func (m *model) prepareOperation(t *rapid.T, operation wire.Operation) (owner *testReplica, canRun bool) {
+	owner, canServe := m.findOwner(t, operation.Key)
+	if canServe {
+		return owner, true
+	}
+	dataID, idempotencyID := [2]string{string(operation.Key)}, [2]string{string(operation.Key)}
+	if operation.Opcode.IsWrite() {
+		idempotencyID[1] = string(operation.IdempotencyKey)
+	}
+	if rapid.Bool().Draw(t, "fetch") {
+		m.handoff.fetch(1<<20, operation)
+		m.localRecords[dataID], m.localRecords[idempotencyID] = true, true
+	}
+	return owner, operation.IsBlindPut() || m.localRecords[dataID] && m.localRecords[idempotencyID]
 }
 
 func (m *model) getRecord(key string) (modelRecord, bool) {
@@ -201,11 +220,14 @@ func (m *model) write(t *rapid.T) {
 	operation, clientSession := m.drawOperation(t), wire.SessionID{Birth: m.now}
 	m.sequence += rapid.SampledFrom([]uint64{1, 50}).Draw(t, "gap")
 	operation.Sequence = m.sequence
-	owner, canServe := m.findOwner(t, operation.Key)
+	owner, canRun := m.prepareOperation(t, operation)
 	outcome := owner.commit(encodeEntry(clientSession, 0, operation))
-	if !canServe && !operation.IsBlindPut() {
+	if !canRun {
 		require.Equal(t, Outcome{Unserved: encodeOperations(operation)}, outcome.Outcome)
 		return
+	}
+	if m.handoff != nil && m.handoff.route.Contains(operation.Key) {
+		m.localRecords[[2]string{string(operation.Key)}] = true
 	}
 	actual := decodeResults(t, outcome.Results)[0]
 	require.Equal(t, operation.Sequence, actual.Sequence)
@@ -226,8 +248,8 @@ func (m *model) resend(t *rapid.T) {
 		return
 	}
 	sent := m.sent[len(m.sent)-1-rapid.IntRange(0, len(m.sent)-1).Draw(t, "age")]
-	owner, canServe := m.findOwner(t, sent.operation.Key)
-	if !canServe && !sent.operation.IsBlindPut() {
+	owner, canRun := m.prepareOperation(t, sent.operation)
+	if !canRun {
 		return
 	}
 	actual := decodeResults(t, owner.commit(encodeEntry(sent.session, 0, sent.operation)).Results)[0]
@@ -239,7 +261,7 @@ func (m *model) resend(t *rapid.T) {
 
 func (m *model) get(t *rapid.T) {
 	get := newGet(string(drawKey(t)))
-	if owner, canServe := m.findOwner(t, get.Key); canServe {
+	if owner, canRun := m.prepareOperation(t, get); canRun {
 		requireEqualResults(t, m.applyToMap(t, get, 0), owner.read(get))
 	}
 }
@@ -282,7 +304,7 @@ func (m *model) advanceHandoff(t *rapid.T) {
 		source, _ := m.findOwner(t, start)
 		span := keyspace.Span{Start: start, End: drawKey(t)}.Intersect(source.Ownership().Find(start).Span)
 		if !span.IsEmpty() {
-			m.generation++
+			m.generation, m.localRecords = m.generation+1, map[[2]string]bool{}
 			m.handoff = prepareHandoff(source, m.replicas[2-source.config.Group], span, m.generation)
 			m.handoff.transferOwnership()
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/store/cache"
 	"github.com/hollowbrook/hollowbrook/internal/wire"
 )
@@ -25,6 +26,7 @@ type reader struct {
 	outcome *Outcome
 	// now is the caller's clock, and logTime the log time at which the operations run.
 	now, logTime int64
+	ownership    *ownership.State
 	window       window
 	operation    wire.Operation
 	page         []byte
@@ -76,7 +78,7 @@ func (r *reader) readCache(operations []byte) (remaining []byte, err error) {
 	if err := s.failure.Load(); err != nil {
 		return nil, *err
 	}
-	r.logTime = s.state.logTime
+	r.logTime, r.ownership = s.state.logTime, s.state.ownership
 	for count := 0; count < maxGetsPerLock && len(operations) > 0; count += windowSize {
 		gets, err := r.window.decode(operations, s.cache)
 		if err != nil {
@@ -89,7 +91,7 @@ func (r *reader) readCache(operations []byte) (remaining []byte, err error) {
 				return operations, r.openDisk()
 			case get.Opcode != wire.OpGet:
 				return nil, fmt.Errorf("opcode %d is not a read: %w", get.Opcode, wire.ErrInvalidOperation)
-			case !s.state.ownership.Find(get.Key).CanServe(get.Key):
+			case !r.ownership.Find(get.Key).IsAcquired():
 				r.outcome.Unserved = append(r.outcome.Unserved, get.encoded...)
 			case r.lookUp(get):
 				r.answerGet(&get.Operation, get.encoded, &r.record)
@@ -101,6 +103,10 @@ func (r *reader) readCache(operations []byte) (remaining []byte, err error) {
 }
 
 func (r *reader) answerGet(get *wire.Operation, encoded []byte, record *cache.Record) {
+	if !record.Present && !r.ownership.Find(get.Key).CanServe(get.Key) {
+		r.outcome.Unserved = append(r.outcome.Unserved, encoded...)
+		return
+	}
 	result := wire.Result{Sequence: get.Sequence, Status: wire.StatusOK}
 	if !isExpired(record, r.logTime) {
 		if isExpired(record, r.now) {

@@ -2,8 +2,8 @@
 //
 // It guarantees, for the same log on every replica:
 //
-//   - An operation runs only while the group owns its key and has imported it. That is checked when
-//     a write is applied and when a read is executed.
+//   - An operation runs only while the group owns its key and has imported the records that it depends
+//     on. That is checked when a write is applied and when a read is executed.
 //   - A write applies at most once per session and sequence, and once per idempotency key within
 //     [IdempotencyRetention], also after its key has moved to another group.
 //   - A key's revisions strictly increase, across deletes and moves.

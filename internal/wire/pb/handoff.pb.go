@@ -439,7 +439,9 @@ type ImportCommand struct {
 	Data []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	// If set, interval is one key and data is only a part of what belongs to it. The key stays
 	// uncovered, and the next export of it continues at cursor.
-	Cursor        []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// If set, data holds some keys of interval, absent ones included, and nothing becomes covered.
+	IsSparse      bool `protobuf:"varint,5,opt,name=is_sparse,json=isSparse,proto3" json:"is_sparse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,6 +504,13 @@ func (x *ImportCommand) GetCursor() []byte {
 	return nil
 }
 
+func (x *ImportCommand) GetIsSparse() bool {
+	if x != nil {
+		return x.IsSparse
+	}
+	return false
+}
+
 type ExportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Route *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
@@ -509,7 +518,9 @@ type ExportRequest struct {
 	Interval *Span  `protobuf:"bytes,2,opt,name=interval,proto3" json:"interval,omitempty"`
 	MaxBytes uint32 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	// The cursor of the previous response for the first key of interval, if it had one.
-	Cursor        []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// If set, the response is sparse and holds these keys of interval. They are in the store's encoding.
+	Keys          []byte `protobuf:"bytes,5,opt,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -568,6 +579,13 @@ func (x *ExportRequest) GetMaxBytes() uint32 {
 func (x *ExportRequest) GetCursor() []byte {
 	if x != nil {
 		return x.Cursor
+	}
+	return nil
+}
+
+func (x *ExportRequest) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
 	}
 	return nil
 }
@@ -781,19 +799,21 @@ const file_handoff_proto_rawDesc = "" +
 	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\"a\n" +
 	"\x0eAcquireCommand\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12%\n" +
-	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\"\x8a\x01\n" +
+	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\"\xa7\x01\n" +
 	"\rImportCommand\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12-\n" +
 	"\binterval\x18\x02 \x01(\v2\x11.hollowbrook.SpanR\binterval\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\fR\x06cursor\"\x9d\x01\n" +
+	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12\x1b\n" +
+	"\tis_sparse\x18\x05 \x01(\bR\bisSparse\"\xb1\x01\n" +
 	"\rExportRequest\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12-\n" +
 	"\binterval\x18\x02 \x01(\v2\x11.hollowbrook.SpanR\binterval\x12\x1b\n" +
 	"\tmax_bytes\x18\x03 \x01(\rR\bmaxBytes\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\fR\x06cursor\"\x10\n" +
+	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12\x12\n" +
+	"\x04keys\x18\x05 \x01(\fR\x04keys\"\x10\n" +
 	"\x0eDeleteResponse\"\xe2\x01\n" +
 	"\x0eOwnershipState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +

@@ -1,0 +1,147 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/wire"
+)
+
+// tombstone stands for an absent key outside the imported intervals of a span.
+//
+// Invariant: there, a stored record is the key's current state, even if it has expired, and a key
+// without a record has its state at the source. Expired records stay while a span moves, so all
+// replicas agree on which keys have one.
+var tombstone = cache.Record{Present: true, ExpiresAt: 1}
+
+// visitRequiredKeys calls visit for each storage key that the first operation or chain of operations
+// depends on, and returns the operations after it. The keys are valid only during the call.
+func visitRequiredKeys(operations []byte, buffer *[]byte, visit func(key []byte)) (rest []byte, err error) {
+	var operation wire.Operation
+	for isFirst := true; isFirst || wire.IsChained(operations); isFirst = false {
+		size, err := operation.Decode(operations)
+		if err != nil {
+			return nil, err
+		}
+		if operations = operations[size:]; isFirst {
+			*buffer = appendDataKey((*buffer)[:0], operation.Key)
+			visit(*buffer)
+		}
+		if len(operation.IdempotencyKey) > 0 && operation.Opcode.IsWrite() {
+			*buffer = appendIdempotencyKey((*buffer)[:0], operation.Key, operation.IdempotencyKey)
+			visit(*buffer)
+		}
+	}
+	return operations, nil
+}
+
+// checkOwnership reports whether a.operation, the first of operations, may apply. The operations
+// that are chained to it get the same answer.
+func (a *applier) checkOwnership(operations []byte) (canApply bool, err error) {
+	operation := a.operation
+	segment := a.store.state.ownership.Find(operation.Key)
+	if a.isImported = segment.CanServe(operation.Key); a.isImported || segment.Phase != ownership.Importing {
+		return a.isImported, nil
+	}
+	if operation.IsBlindPut() && !wire.IsChained(operations[len(operation.encoded):]) {
+		return true, nil
+	}
+	canApply = true
+	_, decodeErr := visitRequiredKeys(operations, &a.idempotencyKey, func(key []byte) {
+		if canApply {
+			_, err = a.loadStoredRecord(cache.NewKey(key))
+			canApply = err == nil && a.current.Present
+		}
+	})
+	if decodeErr != nil {
+		return false, decodeErr
+	}
+	return canApply, err
+}
+
+// ListMissingKeys returns an argument for [Store.Fetch]: the records that the encoded operations,
+// which are not scans, depend on and that are not cached. It is empty if there are none.
+func (s *Store) ListMissingKeys(operations []byte) (encodedKeys []byte) {
+	var missing recordBuffer
+	var record cache.Record
+	var buffer []byte
+	s.mutex.RLock()
+	for len(operations) > 0 {
+		operations, _ = visitRequiredKeys(operations, &buffer, func(key []byte) { // The operations are validated.
+			if s.cache.Get(cache.NewKey(key), &record) == cache.Miss || !record.Present {
+				missing.add(key, &cache.Record{})
+			}
+		})
+	}
+	s.mutex.RUnlock()
+	keys := make([][]byte, len(missing.records))
+	for index := range keys {
+		keys[index] = missing.records[index].key
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	for _, key := range slices.CompactFunc(keys, bytes.Equal) {
+		encodedKeys = wire.AppendBytes(encodedKeys, key)
+	}
+	return encodedKeys
+}
+
+// Fetch returns the data of a sparse import: the records of encodedKeys, or of as many of the first
+// ones as fill maxBytes. The keys must be in span, which the replica must have released at
+// generation. Fetch is safe for concurrent use and may block on the disk.
+func (s *Store) Fetch(generation keyspace.Generation, span keyspace.Span, encodedKeys []byte, maxBytes int) ([]byte, error) {
+	if err := s.beginUse(); err != nil {
+		return nil, err
+	}
+	defer s.endUse()
+	view := s.getView()
+	defer s.releaseView(view)
+	s.mutex.RLock()
+	err := s.checkReleased(generation, span)
+	if err == nil {
+		err = view.captureKeys(s, span, encodedKeys, maxBytes)
+	}
+	s.mutex.RUnlock()
+	if err != nil {
+		return nil, err
+	}
+	view.buffer = append(view.buffer[:0], exportVersion)
+	for index := 0; index < len(view.changes.records) && len(view.buffer) <= maxBytes; index++ {
+		found := &view.changes.records[index]
+		if !found.Present {
+			if err := view.disk.getRecord(found.key, &found.Record); err != nil {
+				return nil, s.checkCorruption(err)
+			}
+		}
+		if !found.Present {
+			found.Record = tombstone
+		}
+		view.buffer = appendExportedRecord(view.buffer, found.key, &found.Record)
+	}
+	return bytes.Clone(view.buffer), nil
+}
+
+// captureKeys copies the cached records of the first keys. Those that the disk holds are left absent.
+func (v *view) captureKeys(s *Store, span keyspace.Span, encodedKeys []byte, maxBytes int) (err error) {
+	var record cache.Record
+	hasMisses := false
+	for keys := wire.NewReader(encodedKeys); len(keys.Rest()) > 0 && len(v.changes.bytes) < maxBytes; {
+		key := keys.Bytes()
+		if len(key) == 0 || !isStorable(&wire.Record{Key: key}) || !span.Contains(getUserKey(key)) {
+			return fmt.Errorf("fetched key %q is not a storage key of %s: %w", key, span, wire.ErrMalformed)
+		}
+		if s.cache.Get(cache.NewKey(key), &record) == cache.Miss {
+			record, hasMisses = cache.Record{}, true
+		} else if !record.Present {
+			record = tombstone
+		}
+		v.changes.add(key, &record)
+	}
+	if hasMisses {
+		v.disk, err = s.database.newReader(allStorageKeys)
+	}
+	return err
+}
