@@ -26,6 +26,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/platform"
+	"github.com/hollowbrook/hollowbrook/internal/relay"
 	"github.com/hollowbrook/hollowbrook/internal/security"
 	"github.com/hollowbrook/hollowbrook/internal/transport"
 	"github.com/hollowbrook/hollowbrook/internal/wire"
@@ -41,10 +42,13 @@ const (
 // DefaultTimeout is the default of [Config.Timeout].
 const DefaultTimeout = 5 * time.Second
 
-// Config configures a [Client]. Only Endpoints is required.
+// Config configures a [Client]. Either Endpoints or Gateway is required.
 type Config struct {
 	// Endpoints are addresses of catalog nodes, as HOST:PORT. One that is reachable is enough.
 	Endpoints []string
+	// Gateway is the relay address of a gateway, which then batches the operations of many clients and
+	// does all retries. If the connection to it fails, the unanswered writes end with [ErrUnknownOutcome].
+	Gateway string
 	// CredentialsFile is read.pem, write.pem or admin.pem from "hollowbrook cert". If it is empty,
 	// connections use no TLS.
 	CredentialsFile string
@@ -58,17 +62,23 @@ type Config struct {
 // Client is a connection to a cluster.
 type Client struct {
 	platform  platform.Platform
-	engine    *dispatch.Engine
+	engine    dispatch.Submitter
 	timeout   time.Duration
 	closeOnce sync.Once
 }
 
 // New returns a client. It connects on first use, and from then on refuses any other cluster.
 func New(config Config) (*Client, error) {
-	if len(config.Endpoints) == 0 {
+	addresses := config.Endpoints
+	switch {
+	case config.Gateway != "" && len(addresses) > 0:
+		return nil, errors.New("client.Config has both Endpoints and Gateway")
+	case config.Gateway != "":
+		addresses = []string{config.Gateway}
+	case len(addresses) == 0:
 		return nil, errors.New("client.Config.Endpoints is empty")
 	}
-	for _, endpoint := range config.Endpoints {
+	for _, endpoint := range addresses {
 		if _, _, err := net.SplitHostPort(endpoint); err != nil {
 			return nil, fmt.Errorf("endpoint %q is not HOST:PORT", endpoint)
 		}
@@ -80,12 +90,13 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	host := platform.New()
-	engine := dispatch.New(dispatch.Config{
-		Platform: host, Network: credentials.NewNetwork(transport.RoleWrite),
-		Endpoints: config.Endpoints, MaxPendingBytes: config.MaxPendingBytes,
-	})
-	return &Client{platform: host, engine: engine, timeout: cmp.Or(config.Timeout, DefaultTimeout)}, nil
+	c, network := &Client{platform: platform.New(), timeout: cmp.Or(config.Timeout, DefaultTimeout)}, credentials.NewNetwork(transport.RoleWrite)
+	if config.Gateway != "" {
+		c.engine = relay.NewClient(relay.ClientConfig{Platform: c.platform, Network: network.NewGatewayNetwork(), Address: config.Gateway})
+	} else {
+		c.engine = dispatch.New(dispatch.Config{Platform: c.platform, Network: network, Endpoints: config.Endpoints, MaxPendingBytes: config.MaxPendingBytes})
+	}
+	return c, nil
 }
 
 // Close fails the unfinished operations with [ErrClosed] and releases the connections. It always

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/hollowbrook/hollowbrook/internal/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/relay"
 	"github.com/hollowbrook/hollowbrook/internal/wire"
 )
 
@@ -43,6 +44,8 @@ var (
 	ErrDiskFull = dispatch.ErrDiskFull
 	// ErrPermissionDenied reports an insufficient or rejected credential, or another cluster.
 	ErrPermissionDenied = dispatch.ErrPermissionDenied
+	// ErrDisconnected reports that the connection to Config.Gateway failed.
+	ErrDisconnected = relay.ErrDisconnected
 	// ErrResultExpired reports that a write was retried for longer than the five minutes for which
 	// a group remembers its result.
 	ErrResultExpired = dispatch.ErrResultExpired

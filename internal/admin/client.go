@@ -108,6 +108,21 @@ func (c *Client) ListRoutes(ctx context.Context, version uint64) ([]keyspace.Rou
 	}
 }
 
+// VersionDelta is what one version changed.
+type VersionDelta struct {
+	Version        uint64
+	Removed, Added []keyspace.Route
+}
+
+// ListVersions returns one or more consecutive versions, starting with afterVersion+1, which must exist.
+func (c *Client) ListVersions(ctx context.Context, afterVersion uint64) (deltas []VersionDelta, err error) {
+	page, err := callCatalog(ctx, c, api.ListVersions, &pb.ListVersionsRequest{AfterVersion: afterVersion})
+	for _, delta := range page.GetDeltas() {
+		deltas = append(deltas, VersionDelta{delta.Version, pb.DecodeRoutes(delta.Before), pb.DecodeRoutes(delta.After)})
+	}
+	return deltas, err
+}
+
 // DecisionFilter selects decisions. The zero value selects all.
 type DecisionFilter struct {
 	// Key, if not nil, selects the decisions whose span contains it.

@@ -17,6 +17,7 @@ var (
 	ListHandoffs      = DocumentMethod{Name: "ListHandoffs", Role: transport.RoleRead}
 	CheckSafeToStop   = DocumentMethod{Name: "CheckSafeToStop", Role: transport.RoleRead}
 	ListRoutes        = rpc.Method[*pb.ListRoutesRequest, *pb.ListRoutesResponse]{Name: "ListRoutes", Role: transport.RoleRead}
+	ListVersions      = rpc.Method[*pb.ListVersionsRequest, *pb.ListVersionsResponse]{Name: "ListVersions", Role: transport.RoleRead}
 	ListDecisions     = rpc.Method[*pb.ListDecisionsRequest, *pb.ListDecisionsResponse]{Name: "ListDecisions", Role: transport.RoleRead}
 	GetChangeProgress = rpc.Method[*pb.GetChangeProgressRequest, *pb.ChangeProgress]{Name: "GetChangeProgress", Role: transport.RoleRead}
 )

@@ -14,8 +14,8 @@ const RetainedVersionCount = 16_384
 // OldestVersion returns the oldest version that is still readable.
 func (v *View) OldestVersion() uint64 { return v.version + 1 - uint64(len(v.history)) }
 
-// listDeltasFrom returns the deltas of version and of all later versions.
-func (v *View) listDeltasFrom(version uint64) ([]*pb.VersionDelta, error) {
+// ListDeltasFrom returns the deltas of version and of all later versions.
+func (v *View) ListDeltasFrom(version uint64) ([]*pb.VersionDelta, error) {
 	if version < v.OldestVersion() || version > v.version {
 		return nil, Errorf(ErrNotFound, "version %d is not available: the catalog holds versions %d to %d", version, v.OldestVersion(), v.version)
 	}
@@ -24,7 +24,7 @@ func (v *View) listDeltasFrom(version uint64) ([]*pb.VersionDelta, error) {
 
 // GetRoutesAt returns the routes of version. Its cost is proportional to the changes since then.
 func (v *View) GetRoutesAt(version uint64) (keyspace.Table, error) {
-	deltas, err := v.listDeltasFrom(version)
+	deltas, err := v.ListDeltasFrom(version)
 	if err != nil {
 		return keyspace.Table{}, err
 	}
@@ -40,7 +40,7 @@ type HandoffOutcomes struct{ Pending, Finished, Cancelled []keyspace.Route }
 
 // GetHandoffOutcomes returns the outcomes of the handoffs that version started.
 func (v *View) GetHandoffOutcomes(version uint64) (outcomes HandoffOutcomes, err error) {
-	deltas, err := v.listDeltasFrom(version)
+	deltas, err := v.ListDeltasFrom(version)
 	if err != nil {
 		return outcomes, err
 	}
@@ -82,7 +82,7 @@ func (v *View) GetRouteUpdate(id keyspace.GroupID, knownVersion uint64) RouteUpd
 	if update.Version == knownVersion {
 		return update
 	}
-	if deltas, err := v.listDeltasFrom(knownVersion + 1); err == nil && knownVersion > 0 {
+	if deltas, err := v.ListDeltasFrom(knownVersion + 1); err == nil && knownVersion > 0 {
 		update.Routes = v.listChangedRoutes(id, deltas)
 	} else {
 		update.BaseVersion = 0

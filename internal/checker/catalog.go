@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"bytes"
 	"encoding/hex"
 	"slices"
 
@@ -28,10 +29,53 @@ func NewCatalogAudit(report *Report) *CatalogAudit {
 // those of any version; the ones that created this version must be among them. The first call sets
 // the starting point, and checks only coverage.
 func (a *CatalogAudit) AddVersion(version uint64, routes []keyspace.Route, decisions []admin.Decision) {
-	a.report.VersionsChecked++
 	if err := keyspace.CheckCoverage(slices.Values(routes)); err != nil {
 		a.report.AddViolation(CheckCoverage, "version %d: %v", version, err)
 	}
+	a.checkVersion(version, routes, decisions)
+	a.version, a.table = version, keyspace.NewTable(routes...)
+}
+
+// AddDelta is like AddVersion, in time proportional to the change. It must not be the first call.
+func (a *CatalogAudit) AddDelta(delta admin.VersionDelta, decisions []admin.Decision) {
+	for _, route := range delta.Removed {
+		if current, _ := a.table.Find(route.Start); !isSameRoute(current, route) {
+			a.report.AddViolation(CheckAppliedOnce, "version %d removed %s, but the previous version has %s", delta.Version, route, current)
+		}
+	}
+	if removed, added := joinSpans(delta.Removed), joinSpans(delta.Added); !slices.EqualFunc(removed, added, keyspace.Span.Equal) {
+		a.report.AddViolation(CheckCoverage, "version %d removed the keys %v, but added %v", delta.Version, removed, added)
+	}
+	a.checkVersion(delta.Version, delta.Added, decisions)
+	a.version, a.table = delta.Version, a.table.Replace(delta.Added...)
+}
+
+// CheckListing verifies that the deltas have led to routes, which the catalog lists for the latest version.
+func (a *CatalogAudit) CheckListing(routes []keyspace.Route) {
+	if !slices.EqualFunc(slices.Collect(a.table.All()), routes, isSameRoute) {
+		a.report.AddViolation(CheckCoverage, "version %d lists %d routes, which differ from the %d that its changes give", a.version, len(routes), a.table.Len())
+	}
+}
+
+func isSameRoute(a, b keyspace.Route) bool {
+	return a.Equal(b.Span) && a.ID == b.ID && a.Generation == b.Generation && a.Group == b.Group && a.SourceGroup == b.SourceGroup
+}
+
+// joinSpans returns the spans of routes in key order, with exactly adjacent ones joined.
+func joinSpans(routes []keyspace.Route) (spans []keyspace.Span) {
+	for _, route := range slices.SortedFunc(slices.Values(routes), func(a, b keyspace.Route) int { return bytes.Compare(a.Start, b.Start) }) {
+		if last := len(spans) - 1; last >= 0 && len(route.Start) > 0 && !route.IsEmpty() && bytes.Equal(spans[last].End, route.Start) {
+			spans[last].End = route.End
+		} else {
+			spans = append(spans, route.Span)
+		}
+	}
+	return spans
+}
+
+// checkVersion checks routes, which include all that version wrote, against the previous version.
+func (a *CatalogAudit) checkVersion(version uint64, routes []keyspace.Route, decisions []admin.Decision) {
+	a.report.VersionsChecked++
 	switch {
 	case a.version == 0:
 	case version != a.version+1:
@@ -41,7 +85,6 @@ func (a *CatalogAudit) AddVersion(version uint64, routes []keyspace.Route, decis
 			return decision.CatalogVersion != version || decision.Action == "skip"
 		}))
 	}
-	a.version, a.table = version, keyspace.NewTable(routes...)
 }
 
 func decodeSpan(span admin.Span) keyspace.Span {

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -49,8 +50,44 @@ func (l *catalogLog) audit() *Report {
 	return report
 }
 
+// auditDeltas is like audit, but passes only the routes that differ between the versions.
+func (l *catalogLog) auditDeltas() *Report {
+	report := NewReport()
+	audit := NewCatalogAudit(report)
+	for _, decision := range l.decisions {
+		audit.AddDecision(decision)
+	}
+	subtract := func(routes, others []keyspace.Route) []keyspace.Route {
+		return slices.DeleteFunc(slices.Clone(routes), func(route keyspace.Route) bool {
+			return slices.ContainsFunc(others, func(other keyspace.Route) bool { return isSameRoute(route, other) })
+		})
+	}
+	previous := l.versions[0]
+	audit.AddVersion(1, previous, nil)
+	for index, routes := range l.versions[1:] {
+		if routes != nil {
+			audit.AddDelta(admin.VersionDelta{Version: uint64(index + 2), Removed: subtract(previous, routes), Added: subtract(routes, previous)}, l.decisions)
+			previous = routes
+		}
+	}
+	audit.CheckListing(previous)
+	audit.CheckFinished()
+	return report
+}
+
+func TestCatalogAuditComparesDeltasWithItsTable(t *testing.T) {
+	log, report := newCatalogLog(), NewReport()
+	audit := NewCatalogAudit(report)
+	audit.AddVersion(2, log.versions[1], nil)
+	audit.CheckListing(log.versions[2])
+	require.ErrorContains(t, report.Err(), "version 2 lists 2 routes, which differ")
+	audit.AddDelta(admin.VersionDelta{Version: 3, Removed: log.versions[2][1:], Added: log.versions[2][1:]}, nil)
+	require.ErrorContains(t, report.Err(), "version 3 removed")
+}
+
 func TestCatalogAuditFindsEachCorruption(t *testing.T) {
 	require.NoError(t, newCatalogLog().audit().Err())
+	require.NoError(t, newCatalogLog().auditDeltas().Err())
 	for name, test := range map[string]struct {
 		corrupt  func(*catalogLog)
 		expected Check
@@ -72,8 +109,9 @@ func TestCatalogAuditFindsEachCorruption(t *testing.T) {
 	} {
 		log := newCatalogLog()
 		test.corrupt(log)
-		report := log.audit()
-		require.False(t, report.Passed, name)
-		require.Equal(t, test.expected, report.Violations[0].Check, name)
+		for _, report := range []*Report{log.audit(), log.auditDeltas()} {
+			require.False(t, report.Passed, name)
+			require.Equal(t, test.expected, report.Violations[0].Check, name)
+		}
 	}
 }

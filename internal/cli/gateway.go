@@ -19,10 +19,17 @@ func newGatewayCommand() *cobra.Command {
 	command.Flags().IntVar(&config.MaxConnections, "max-connections", gateway.DefaultMaxConnections, "refuse connections beyond this number")
 	command.Flags().DurationVar(&config.IdleTimeout, "idle-timeout", gateway.DefaultIdleTimeout, "close a connection that sends nothing for this long")
 	command.Flags().DurationVar(&config.Timeout, "timeout", gateway.DefaultTimeout, "how long to retry a command before replying TRYAGAIN or UNKNOWN")
+	command.Flags().StringVar(&config.RelayAddress, "relay", "", "also serve Go clients and workloads on this `address` (default none)")
+	command.Flags().DurationVar(&config.Linger, "linger", 0, "least time between two frames to one group, unless a batch is full; saves packets")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		prepared, err := flags.prepareProcess(command)
 		if err != nil {
 			return err
+		}
+		if config.RelayAddress != "" {
+			if err := prepared.credentials.CheckListenAddress(config.RelayAddress, prepared.insecure); err != nil {
+				return err
+			}
 		}
 		config.ListenAddress, config.Endpoints, config.Credentials = prepared.listenAddress, prepared.endpointList, prepared.credentials
 		config.Logger, config.Registerer = prepared.logger, prepared.registry

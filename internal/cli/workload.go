@@ -64,6 +64,7 @@ func newWorkloadRunCommand() *cobra.Command {
 	flags.IntVar(&options.Threads, "threads", 0, "number of generator threads (default: by the peak rate)")
 	flags.BoolVar(&options.Check, "check", false, "verify histories, counters and the catalog, and fail on a violation")
 	flags.BoolVar(&options.SkipSetUp, "skip-setup", false, `do not place or preload the datasets, because "workload setup" has`)
+	gateway := flags.String("gateway", "", "send the operations through the gateway with this relay `address`")
 	flags.Func("shard", "play part `I/N` of every stream, with I from 0; implies --skip-setup", func(text string) error {
 		if _, err := fmt.Sscanf(text+"\n", "%d/%d\n", &options.Shard.Index, &options.Shard.Count); err != nil || options.Shard.Count < 1 {
 			return fmt.Errorf("expected a shard such as 0/4")
@@ -82,6 +83,7 @@ func newWorkloadRunCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		target.Gateway = *gateway
 		output, err := workload.Run(command.Context(), target, played, options)
 		if err != nil {
 			return err

@@ -184,6 +184,7 @@ func (c *Controller) registerMethods(server *rpc.Server) {
 	handleDocument(c, server, api.ListHandoffs, (*leader).listHandoffs)
 	handleConfirmed(c, server, api.CheckSafeToStop, (*leader).checkSafeToStop)
 	handleQuery(c, server, api.ListRoutes, (*leader).listRoutes)
+	handleQuery(c, server, api.ListVersions, (*leader).listVersions)
 	handleQuery(c, server, api.ListDecisions, (*leader).listDecisions)
 	handleQuery(c, server, api.GetChangeProgress, (*leader).getChangeProgress)
 

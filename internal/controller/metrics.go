@@ -26,7 +26,7 @@ type metrics struct {
 	decisions        *prometheus.CounterVec
 	roundSeconds     prometheus.Histogram
 
-	isLeader, version, routes, movedBytes                   prometheus.Gauge
+	isLeader, version, commitIndex, routes, movedBytes      prometheus.Gauge
 	groups, leaderlessGroups, spares, utilization, diskUsed prometheus.Gauge
 	handoffs, handoffAge                                    prometheus.Gauge
 	replicas                                                *prometheus.GaugeVec
@@ -48,6 +48,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 		isLeader:         newGauge("is_leader", "1 on the catalog's leader."),
 		version:          newGauge("version", "Applied version of the routes."),
+		commitIndex:      newGauge("commit_index", "Index of the last committed log entry, which may hold many changes."),
 		routes:           newGauge("routes", "Number of routes."),
 		movedBytes:       newGauge("moved_bytes", "Bytes that all finished handoffs have imported."),
 		groups:           newGauge("groups", "Storage groups."),
@@ -66,6 +67,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 
 func (c *Controller) updateMetrics() {
 	m, now := c.metrics, c.config.Platform.Monotonic()
+	if replica := c.replica.Load(); replica != nil {
+		m.commitIndex.Set(float64(replica.Status().CommitIndex))
+	}
 	if now-m.updatedAt < metricsInterval {
 		return
 	}

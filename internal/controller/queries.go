@@ -197,6 +197,15 @@ func (l *leader) listRoutes(request *pb.ListRoutesRequest) (*pb.ListRoutesRespon
 	return &pb.ListRoutesResponse{Version: l.listedVersion, Routes: pb.NewRoutes(page.routes)}, nil
 }
 
+func (l *leader) listVersions(request *pb.ListVersionsRequest) (*pb.ListVersionsResponse, error) {
+	deltas, err := l.view.ListDeltasFrom(request.AfterVersion + 1)
+	count := 0
+	for size := 0; count < len(deltas) && size < maxPageBytes; count++ {
+		size += proto.Size(deltas[count])
+	}
+	return &pb.ListVersionsResponse{Deltas: slices.Clone(deltas[:count])}, err
+}
+
 func (l *leader) listDecisions(request *pb.ListDecisionsRequest) (*pb.ListDecisionsResponse, error) {
 	response, size := &pb.ListDecisionsResponse{}, 0
 	for record := range l.view.DecisionsAfter(request.AfterSequence) {

@@ -41,6 +41,17 @@ type Config struct {
 	// MaxPendingBytes bounds the memory of unfinished operations. The default is 256 MiB. At the
 	// bound, the oldest operations of the route with the longest backlog fail with ErrOverloaded.
 	MaxPendingBytes int
+	// Linger is the least time between two frames to one group, unless a batch is full. It trades
+	// latency for fewer packets, which pays on a network that limits packets (journal/fleet.md). The
+	// default, 0, never delays a lone operation.
+	Linger time.Duration
+}
+
+// Submitter runs operations, as an [Engine] does itself and a relay client through a gateway.
+type Submitter interface {
+	Submit(operation *wire.Operation, deadline time.Duration, callback Callback, token uint64) error
+	Counters() Counters
+	Close(done func())
 }
 
 // Callback receives the outcome of one operation, on the engine's executor: either a result with a
@@ -66,6 +77,7 @@ type Engine struct {
 	executor        platform.Executor
 	ownsExecutor    bool
 	maxPendingBytes int
+	linger          time.Duration
 	inbox           inbox
 	counters        struct{ redirects, retries, shed, heldBack, frames, lookups atomic.Uint64 }
 
@@ -97,7 +109,7 @@ type Engine struct {
 // New returns an engine. It connects on first use.
 func New(config Config) *Engine {
 	e := &Engine{
-		platform: config.Platform, network: config.Network, executor: config.Executor,
+		platform: config.Platform, network: config.Network, executor: config.Executor, linger: config.Linger,
 		maxPendingBytes: cmp.Or(config.MaxPendingBytes, defaultMaxPendingBytes),
 		groups:          map[keyspace.GroupID]*group{},
 	}

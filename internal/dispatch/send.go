@@ -53,7 +53,7 @@ func (e *Engine) flushGroup(g *group) {
 		return
 	}
 	if e.shouldLinger(g) {
-		e.scheduleTimer(g.getLingerEnd())
+		e.scheduleTimer(e.getLingerEnd(g))
 		return
 	}
 	for hasMore := true; hasMore; {
@@ -78,12 +78,13 @@ func (e *Engine) flushGroup(g *group) {
 
 // getLingerEnd returns the time until which a small frame may wait. The linger grows with the
 // latency, so a group that is slow because it receives too many frames receives fewer.
-func (g *group) getLingerEnd() time.Duration {
-	return g.lastSendTime + min(max(g.latency/framesInFlight, minLinger), maxLinger)
+func (e *Engine) getLingerEnd(g *group) time.Duration {
+	// The configured linger ends at a whole millisecond, so that one timer serves many groups.
+	return max(g.lastSendTime+min(max(g.latency/framesInFlight, minLinger), maxLinger), (g.lastSendTime + e.linger).Truncate(time.Millisecond))
 }
 
 func (e *Engine) shouldLinger(g *group) bool {
-	if e.now >= g.getLingerEnd() {
+	if e.now >= e.getLingerEnd(g) {
 		return false
 	}
 	readyCount := 0
@@ -92,7 +93,7 @@ func (e *Engine) shouldLinger(g *group) bool {
 			readyCount += min(q.getBacklog(), q.window-q.inFlightCount-q.refusedCount)
 		}
 	}
-	return readyCount < fullBatchSize && readyCount*framesInFlight < g.inFlight.count
+	return readyCount < fullBatchSize && (readyCount*framesInFlight < g.inFlight.count || e.now < g.lastSendTime+e.linger)
 }
 
 // sendQuantum sends up to roundRobinQuantum calls of q, and reports whether it could send more.

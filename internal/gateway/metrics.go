@@ -31,6 +31,8 @@ func newMetrics(s *Server, registerer prometheus.Registerer) *metrics {
 		func() float64 { return float64(s.getConnectionCount()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "stalled_bytes", Help: "Buffers of connections that do not read their replies."},
 		func() float64 { return float64(s.stalledBytes.Load()) })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: prefix + "relayed_total", Help: "Operations received from Go clients."},
+		func() float64 { return float64(s.relay.CountOperations()) })
 	addEngineCounter := func(name, help string, selectCounter func(dispatch.Counters) uint64) {
 		factory.NewCounterFunc(prometheus.CounterOpts{Name: prefix + name, Help: help}, func() (total float64) {
 			for _, engine := range s.engines {

@@ -1,4 +1,4 @@
-// Package gateway serves the Redis protocol on top of the client engine.
+// Package gateway serves the Redis protocol, and that of package relay, on top of the client engine.
 //
 // Each connection has one goroutine. It parses the commands that have arrived, runs them as one
 // batch, writes the replies in order, and reads again. The commands of a batch on one key form a
@@ -14,6 +14,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"sync"
@@ -24,6 +25,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/platform"
+	"github.com/hollowbrook/hollowbrook/internal/relay"
 	"github.com/hollowbrook/hollowbrook/internal/security"
 	"github.com/hollowbrook/hollowbrook/internal/transport"
 )
@@ -47,6 +49,10 @@ const (
 // Config configures a [Server]. A zero limit selects its default.
 type Config struct {
 	ListenAddress string
+	// RelayAddress, unless empty, is where Go clients connect; see package relay.
+	RelayAddress string
+	// Linger is [dispatch.Config.Linger].
+	Linger time.Duration
 	// Endpoints are addresses of catalog nodes.
 	Endpoints []string
 	// Credentials, unless nil, turn on TLS and AUTH, and identify the gateway to the cluster.
@@ -71,6 +77,9 @@ type Server struct {
 	engines   []*dispatch.Engine
 	cursors   cursorTable
 	metrics   *metrics
+	relay     *relay.Server
+	// relayListener is nil without Config.RelayAddress.
+	relayListener io.Closer
 
 	draining     atomic.Bool
 	stalledBytes atomic.Int64
@@ -82,8 +91,8 @@ type Server struct {
 
 // Start listens and serves until [Server.Shutdown].
 func Start(config Config) (*Server, error) {
-	if config.MaxConnections < 0 || config.IdleTimeout < 0 || config.Timeout < 0 {
-		return nil, fmt.Errorf("connection limit %d, idle timeout %s or timeout %s is negative", config.MaxConnections, config.IdleTimeout, config.Timeout)
+	if config.MaxConnections < 0 || config.IdleTimeout < 0 || config.Timeout < 0 || config.Linger < 0 {
+		return nil, fmt.Errorf("connection limit %d, idle timeout %s, timeout %s or linger %s is negative", config.MaxConnections, config.IdleTimeout, config.Timeout, config.Linger)
 	}
 	config.MaxConnections = cmp.Or(config.MaxConnections, DefaultMaxConnections)
 	config.IdleTimeout, config.Timeout = cmp.Or(config.IdleTimeout, DefaultIdleTimeout), cmp.Or(config.Timeout, DefaultTimeout)
@@ -98,7 +107,12 @@ func Start(config Config) (*Server, error) {
 	}
 	network := config.Credentials.NewNetwork(transport.RoleWrite)
 	for range max(s.platform.CoreCount()/coresPerEngine, 1) {
-		s.engines = append(s.engines, dispatch.New(dispatch.Config{Platform: s.platform, Network: network, Endpoints: config.Endpoints}))
+		s.engines = append(s.engines, dispatch.New(dispatch.Config{Platform: s.platform, Network: network, Endpoints: config.Endpoints, Linger: config.Linger}))
+	}
+	if err := s.startRelay(); err != nil {
+		_ = listener.Close()
+		s.closeEngines()
+		return nil, err
 	}
 	s.metrics = newMetrics(s, config.Registerer)
 	s.goroutines.Go(s.acceptConnections)
@@ -119,13 +133,19 @@ func (s *Server) Shutdown(done func()) {
 	s.visitSockets(func(socket net.Conn) error { return socket.SetReadDeadline(time.Now()) })
 	timer := time.AfterFunc(drainTimeout, func() { s.visitSockets(net.Conn.Close) })
 	go func() {
+		s.stopRelay()
 		s.goroutines.Wait()
 		timer.Stop()
-		for _, engine := range s.engines {
-			engine.Close(nil)
-		}
+		s.closeEngines()
 		done()
 	}()
+}
+
+func (s *Server) closeEngines() {
+	s.relay.Close()
+	for _, engine := range s.engines {
+		engine.Close(nil)
+	}
 }
 
 func (s *Server) visitSockets(visit func(net.Conn) error) {

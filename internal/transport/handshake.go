@@ -57,18 +57,22 @@ func (t *TCP) shakeHands(socket net.Conn, dialed bool) (stream net.Conn, peerRol
 	if err != nil {
 		return nil, 0, explainHandshakeError(socket, err, dialed)
 	}
+	isGateway := t.dialsGateways
 	if secured != nil {
-		if peer.Role, err = GetCertificateRole(secured.ConnectionState().PeerCertificates[0]); err != nil {
+		certificate := secured.ConnectionState().PeerCertificates[0]
+		if peer.Role, err = GetCertificateRole(certificate); err != nil {
 			return nil, 0, fmt.Errorf("%w: %w", ErrRejected, err)
 		}
+		// A client's certificate may have a gateway's role, but is not a server's.
+		isGateway = isGateway && slices.Contains(certificate.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	}
-	if err := t.checkHello(peer, dialed); err != nil {
+	if err := t.checkHello(peer, dialed && !isGateway); err != nil {
 		return nil, 0, fmt.Errorf("%w: %w", ErrRejected, err)
 	}
 	return stream, peer.Role, socket.SetDeadline(time.Time{})
 }
 
-func (t *TCP) checkHello(peer hello, dialed bool) error {
+func (t *TCP) checkHello(peer hello, requiresNode bool) error {
 	switch {
 	case peer.Magic != helloMagic:
 		return errors.New("the peer is not a Hollowbrook node")
@@ -76,7 +80,7 @@ func (t *TCP) checkHello(peer hello, dialed bool) error {
 		return fmt.Errorf("the peer has protocol version %d, but this build supports version %d", peer.Version, ProtocolVersion)
 	case peer.Role == 0:
 		return errors.New("the peer requires credentials: pass a file that \"hollowbrook cert\" created")
-	case peer.Role > RoleNode || dialed && peer.Role != RoleNode:
+	case peer.Role > RoleNode || requiresNode && peer.Role != RoleNode:
 		return fmt.Errorf("the peer has the unexpected role %s", peer.Role)
 	}
 	if t.role != RoleNode {

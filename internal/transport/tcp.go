@@ -30,6 +30,8 @@ type TCP struct {
 	role      Role
 	tls       *tls.Config
 	clusterID atomic.Uint64
+	// dialsGateways makes Dial accept a gateway, besides a node.
+	dialsGateways bool
 	// healed is non-nil while the process is isolated, and is closed when that ends.
 	healed atomic.Pointer[chan struct{}]
 }
@@ -38,6 +40,9 @@ type TCP struct {
 // and a peer's role comes from its certificate; without, the role that a peer declares is trusted.
 // A client's network stays with the first cluster that it reaches.
 func NewTCP(role Role, tlsConfig *tls.Config) *TCP { return &TCP{role: role, tls: tlsConfig} }
+
+// NewGatewayNetwork returns a network with the same credentials whose Dial also accepts a gateway.
+func (t *TCP) NewGatewayNetwork() *TCP { return &TCP{role: t.role, tls: t.tls, dialsGateways: true} }
 
 // SetClusterID implements [Network].
 func (t *TCP) SetClusterID(id uint64) { t.clusterID.Store(id) }

@@ -25,9 +25,10 @@ type Kind uint8
 
 // The frame kinds. Their values are part of the wire format.
 const (
-	KindData Kind = 1 // Client operations and their results (package wire).
-	KindRaft Kind = 2 // Replication messages.
-	KindCall Kind = 3 // Calls and replies (package rpc).
+	KindData  Kind = 1 // Client operations and their results (package wire).
+	KindRaft  Kind = 2 // Replication messages.
+	KindCall  Kind = 3 // Calls and replies (package rpc).
+	KindRelay Kind = 4 // Operations and results between a client and a gateway (package relay).
 )
 
 // Role is what a peer's credential permits. Each role includes the lower ones.

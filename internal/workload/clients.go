@@ -11,6 +11,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/platform"
+	"github.com/hollowbrook/hollowbrook/internal/relay"
 	"github.com/hollowbrook/hollowbrook/internal/wire"
 )
 
@@ -30,7 +31,7 @@ type clientPool struct {
 // thread is one executor with the clients that run on it.
 type thread struct {
 	executor platform.Executor
-	engines  []*dispatch.Engine
+	engines  []dispatch.Submitter
 }
 
 func newClientPool(target Target, threadCount, clientCount int) *clientPool {
@@ -40,11 +41,16 @@ func newClientPool(target Target, threadCount, clientCount int) *clientPool {
 	}
 	for client := range clientCount {
 		owner := pool.threads[client%threadCount]
-		owner.engines = append(owner.engines, dispatch.New(dispatch.Config{
-			Platform: pool.platform, Network: target.Network, Endpoints: target.Endpoints, Executor: owner.executor,
-		}))
+		owner.engines = append(owner.engines, target.newClient(pool.platform, owner.executor))
 	}
 	return pool
+}
+
+func (t Target) newClient(host platform.Platform, executor platform.Executor) dispatch.Submitter {
+	if t.Gateway != "" {
+		return relay.NewClient(relay.ClientConfig{Platform: host, Network: t.Network.NewGatewayNetwork(), Address: t.Gateway, Executor: executor})
+	}
+	return dispatch.New(dispatch.Config{Platform: host, Network: t.Network, Endpoints: t.Endpoints, Executor: executor})
 }
 
 func (p *clientPool) close() {
@@ -92,7 +98,7 @@ func (p *clientPool) runBulk(ctx context.Context, job *bulkJob) error {
 	return group.Wait()
 }
 
-func (p *clientPool) runBulkOn(ctx context.Context, thread *thread, engine *dispatch.Engine, job *bulkJob) error {
+func (p *clientPool) runBulkOn(ctx context.Context, thread *thread, engine dispatch.Submitter, job *bulkJob) error {
 	worker := &bulkWorker{ctx: ctx, job: job, platform: p.platform, engine: engine, done: make(chan error, 1)}
 	worker.callback = worker.handleOutcome
 	thread.executor.Submit(worker.fillWindow)
@@ -109,7 +115,7 @@ type bulkWorker struct {
 	ctx           context.Context
 	job           *bulkJob
 	platform      platform.Platform
-	engine        *dispatch.Engine
+	engine        dispatch.Submitter
 	callback      dispatch.Callback
 	operation     wire.Operation
 	inFlightCount int

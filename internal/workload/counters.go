@@ -24,6 +24,8 @@ type Counter struct {
 	Final   int64  `json:"final"`
 	// Revision orders the final reads of different processes without a common clock.
 	Revision uint64 `json:"revision"`
+	// InitialRevision does the same for the initial reads.
+	InitialRevision uint64 `json:"initial_revision"`
 	checker.CounterTally
 }
 
@@ -57,7 +59,16 @@ func (b *historyBuffer) tallyCall(t *task, result *wire.Result) {
 	b.tallies[id] = tally
 }
 
-// readCounters reads every exact counter and adds the generators' tallies.
+// finishCounters is readCounters with the initial values.
+func (v *verifier) finishCounters(ctx context.Context) ([]Counter, error) {
+	counters, err := v.readCounters(ctx)
+	for index := range counters {
+		counters[index].Initial, counters[index].InitialRevision = v.initialCounters[index].Final, v.initialCounters[index].Revision
+	}
+	return counters, err
+}
+
+// readCounters returns every exact counter with its current value as Final, and the tallies so far.
 func (v *verifier) readCounters(ctx context.Context) (all []Counter, err error) {
 	for _, dataset := range v.run.scenario.Datasets {
 		if !v.isExact[dataset.Index] {
@@ -77,8 +88,9 @@ func (v *verifier) readCounters(ctx context.Context) (all []Counter, err error) 
 				mutex.Lock()
 				defer mutex.Unlock()
 				counter := &counters[position%maxCountersPerDataset]
-				counter.Initial += dataset.Counter
-				counter.Final += checker.NewValue(result.Value).Number
+				if result.Found { // An increment treats an absent key as 0.
+					counter.Final += checker.NewValue(result.Value).Number
+				}
 				counter.Revision += result.Revision
 			},
 		})

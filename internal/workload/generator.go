@@ -17,6 +17,8 @@ const (
 	// maxPumpCount bounds one round, so that a generator that is behind still handles responses.
 	maxPumpCount  = 2048
 	flushInterval = 50 * time.Millisecond
+	// A shard rounds its latencies up to shardLatencyResolution, which makes its output several times smaller.
+	shardLatencyResolution = 500 * time.Microsecond
 	// minRecordedGap is the shortest interval without a successful write that counts as a gap.
 	minRecordedGap = 5 * time.Millisecond
 )
@@ -61,7 +63,7 @@ type streamState struct {
 // task is one scheduled operation, which may take several calls.
 type task struct {
 	stream      *streamState // Nil while the task is free.
-	engine      *dispatch.Engine
+	engine      dispatch.Submitter
 	scheduledAt time.Duration
 	scenario.Draw
 	// isWriting is set in the second call of a compare-and-swap.
@@ -186,6 +188,9 @@ func (g *generator) submit(token uint64, now time.Duration) {
 func (g *generator) finishTask(token uint64, now time.Duration, outcome result.Outcome) {
 	t := &g.tasks[token]
 	latency := now - t.scheduledAt
+	if g.run.options.Shard.Count > 1 {
+		latency = (latency + shardLatencyResolution - 1).Truncate(shardLatencyResolution)
+	}
 	if outcome != result.Failed && latency > g.run.scenario.Timeout {
 		t.stream.failureCauses[causeTimeout]++
 	}

@@ -72,9 +72,14 @@ func newObserver(ctx context.Context, r *run, report *checker.Report) (*observer
 		return nil, err
 	}
 	o.status.Store(&o.initial)
-	o.routesPeak, o.auditedVersion = o.initial.RouteCount, o.initial.Catalog.Version-1
+	o.routesPeak, o.auditedVersion = o.initial.RouteCount, o.initial.Catalog.Version
 	if report != nil {
+		routes, _, err := r.admin.ListRoutes(ctx, o.auditedVersion)
+		if err != nil {
+			return nil, err
+		}
 		o.audit = checker.NewCatalogAudit(report)
+		o.audit.AddVersion(o.auditedVersion, routes, nil)
 	}
 	return o, nil
 }
@@ -110,13 +115,16 @@ func (o *observer) poll(ctx context.Context) (admin.Status, error) {
 		o.addDecision(decision)
 	}
 	for o.audit != nil && o.auditedVersion < status.Catalog.Version {
-		routes, version, err := o.run.admin.ListRoutes(ctx, o.auditedVersion+1)
+		deltas, err := o.run.admin.ListVersions(ctx, o.auditedVersion)
 		if err != nil {
 			return status, err
 		}
-		o.audit.AddVersion(version, routes, o.unaudited)
-		o.auditedVersion++
-		o.unaudited = slices.DeleteFunc(o.unaudited, func(decision admin.Decision) bool { return decision.CatalogVersion <= version })
+		// The decisions of later versions than the status's may not have been read.
+		for _, delta := range deltas[:min(uint64(len(deltas)), status.Catalog.Version-o.auditedVersion)] {
+			o.audit.AddDelta(delta, o.unaudited)
+			o.auditedVersion++
+		}
+		o.unaudited = slices.DeleteFunc(o.unaudited, func(decision admin.Decision) bool { return decision.CatalogVersion <= o.auditedVersion })
 	}
 	return status, nil
 }
@@ -168,7 +176,13 @@ func (o *observer) finishAudit(ctx context.Context, report *checker.Report) {
 	for deadline := time.Now().Add(quiesceTimeout); ; {
 		status, err := o.poll(ctx)
 		if err == nil && status.PendingHandoffs == 0 || time.Now().After(deadline) || sleep(ctx, pollInterval/4) != nil {
-			if err != nil {
+			var routes []keyspace.Route
+			if err == nil {
+				routes, _, err = o.run.admin.ListRoutes(ctx, o.auditedVersion)
+			}
+			if err == nil {
+				o.audit.CheckListing(routes)
+			} else {
 				report.AddViolation(checker.CheckIncomplete, "audit of the catalog after version %d: %v", o.auditedVersion, err)
 			}
 			o.audit.CheckFinished()

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	partFormatVersion = 1
+	partFormatVersion = 2
 	// maxLagP99Ms is the generator lag that marks a second as limited: half the clean latency.
 	maxLagP99Ms = result.MaxCleanP99Ms / 2
 )
@@ -131,6 +131,10 @@ func (o *Output) add(other *Output) {
 		counter, otherCounter := &o.Part.Counters[index], other.Part.Counters[index]
 		if counter.Add(otherCounter.CounterTally); otherCounter.Revision > counter.Revision {
 			counter.Final, counter.Revision = otherCounter.Final, otherCounter.Revision
+		}
+		// The process that started first read before every write, and saw the lowest revision.
+		if otherCounter.InitialRevision < counter.InitialRevision {
+			counter.Initial, counter.InitialRevision = otherCounter.Initial, otherCounter.InitialRevision
 		}
 	}
 }

@@ -45,7 +45,9 @@ const (
 // Target is a cluster.
 type Target struct {
 	Endpoints []string
-	Network   transport.Network
+	Network   *transport.TCP
+	// Gateway, unless empty, is the relay address through which the clients send their operations.
+	Gateway string
 	// Local is nil unless the cluster's processes run on this machine. Faults need it.
 	Local *localcluster.Cluster
 }
@@ -162,14 +164,21 @@ func (o *Options) normalize(target Target, played *scenario.Scenario) error {
 }
 
 // connect warms the clients up and, for a check, reads the pre-existing data.
-func (r *run) connect(ctx context.Context) error {
-	if err := r.pool.warmUp(ctx, listWarmUpKeys(r.scenario)); err != nil {
+func (r *run) connect(ctx context.Context) (err error) {
+	keys := listWarmUpKeys(r.scenario)
+	if r.target.Gateway != "" { // The clients have only their connection to set up.
+		keys = keys[:min(len(keys), 1)]
+	}
+	if err := r.pool.warmUp(ctx, keys); err != nil {
 		return fmt.Errorf("connect %d clients: %w", r.options.Clients, err)
 	}
 	if !r.options.Check {
 		return nil
 	}
 	r.report, r.verifier = checker.NewReport(), newVerifier(r)
+	if r.verifier.initialCounters, err = r.verifier.readCounters(ctx); err != nil {
+		return err
+	}
 	return r.verifier.readSample(ctx, true)
 }
 
@@ -246,6 +255,9 @@ func (r *run) play(ctx context.Context) *Output {
 	for _, generator := range r.generators {
 		output.writeGaps = append(output.writeGaps, generator.writeGaps...)
 		output.writeGaps = append(output.writeGaps, interval{generator.lastWrite, r.scenario.Duration})
+	}
+	if r.target.Gateway != "" {
+		output.Notes = append(output.Notes, "The clients used a gateway, so redirects are in its metrics and not counted here.")
 	}
 	if local := r.target.Local; local != nil && local.CapacityLimit > 0 {
 		output.Notes = append(output.Notes, fmt.Sprintf("Each group has an artificial capacity limit of %d operations/s, so these figures are not a benchmark.", local.CapacityLimit))

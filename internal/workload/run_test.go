@@ -3,6 +3,8 @@ package workload
 import (
 	"context"
 	"encoding/json"
+	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hollowbrook/hollowbrook/internal/checker"
+	"github.com/hollowbrook/hollowbrook/internal/gateway"
 	"github.com/hollowbrook/hollowbrook/internal/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/localcluster/clustertest"
 	"github.com/hollowbrook/hollowbrook/internal/result"
@@ -66,6 +69,7 @@ func TestRunOnARealCluster(t *testing.T) {
 	}{
 		{"every operation is counted and checked", testMixedRun},
 		{"shards merge", testShards},
+		{"clients share a gateway", testGatewayRun},
 		{"an outside write fails the check", testOutsideWrite},
 		{"an interrupted run undoes its fault", testInterruption},
 		{"acknowledged data survives SIGKILL of every node", testFullCrash},
@@ -95,9 +99,34 @@ func testMixedRun(t *testing.T, target Target) {
 	require.True(t, status.SchedulerPaused, "set-up leaves the switch as it found it")
 }
 
+func testGatewayRun(t *testing.T, target Target) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	target.Gateway = listener.Addr().String()
+	require.NoError(t, listener.Close())
+	server, err := gateway.Start(gateway.Config{
+		ListenAddress: "127.0.0.1:0", RelayAddress: target.Gateway, Linger: 5 * time.Millisecond, Endpoints: target.Endpoints, Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	stopped := make(chan struct{})
+	defer func() {
+		server.Shutdown(func() { close(stopped) })
+		<-stopped
+	}()
+	output := runChecked(t, target, parseScenario(t, mixedScenario+"route_changes: [{every: 200ms, dataset: items, actions: [split, move]}]", 0))
+	for _, stream := range output.Streams {
+		require.Positive(t, stream.StateChangingWrites)
+		require.Equal(t, stream.Scheduled, stream.Succeeded)
+	}
+	require.Greater(t, output.Check.VersionsChecked, int64(1))
+}
+
 func testShards(t *testing.T, target Target) {
 	played, directory := parseScenario(t, mixedScenario, 0), t.TempDir()
 	require.NoError(t, SetUp(t.Context(), target, played, func(string) {}))
+	// An earlier run has changed the counters.
+	_, err := Run(t.Context(), target, played, Options{SkipSetUp: true})
+	require.NoError(t, err)
 	startAt, outputs := time.Now().Add(4*time.Second), make([]*Output, 2)
 	var shards errgroup.Group
 	for index := range outputs {

@@ -35,6 +35,8 @@ type verifier struct {
 	// isExact says by dataset index whether increments and takes are the only writes of a counter.
 	isExact []bool
 	buffers []*historyBuffer
+	// initialCounters holds the values before the run, which an earlier run may have changed.
+	initialCounters []Counter
 }
 
 type keyedEvent struct {
@@ -126,7 +128,7 @@ func (v *verifier) finish(ctx context.Context, report *checker.Report) []Counter
 	}
 	var counters []Counter
 	if err == nil {
-		counters, err = v.readCounters(ctx)
+		counters, err = v.finishCounters(ctx)
 	}
 	if err != nil {
 		report.AddViolation(checker.CheckIncomplete, "%v", err)

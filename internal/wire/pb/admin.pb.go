@@ -235,6 +235,95 @@ func (x *ListRoutesResponse) GetRoutes() []*Route {
 	return nil
 }
 
+type ListVersionsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AfterVersion  uint64                 `protobuf:"varint,1,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListVersionsRequest) Reset() {
+	*x = ListVersionsRequest{}
+	mi := &file_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListVersionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListVersionsRequest) ProtoMessage() {}
+
+func (x *ListVersionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListVersionsRequest.ProtoReflect.Descriptor instead.
+func (*ListVersionsRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ListVersionsRequest) GetAfterVersion() uint64 {
+	if x != nil {
+		return x.AfterVersion
+	}
+	return 0
+}
+
+type ListVersionsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One page of the versions that follow after_version, in order.
+	Deltas        []*VersionDelta `protobuf:"bytes,1,rep,name=deltas,proto3" json:"deltas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListVersionsResponse) Reset() {
+	*x = ListVersionsResponse{}
+	mi := &file_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListVersionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListVersionsResponse) ProtoMessage() {}
+
+func (x *ListVersionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListVersionsResponse.ProtoReflect.Descriptor instead.
+func (*ListVersionsResponse) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ListVersionsResponse) GetDeltas() []*VersionDelta {
+	if x != nil {
+		return x.Deltas
+	}
+	return nil
+}
+
 type ListDecisionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Selects the records whose span contains key.
@@ -247,7 +336,7 @@ type ListDecisionsRequest struct {
 
 func (x *ListDecisionsRequest) Reset() {
 	*x = ListDecisionsRequest{}
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -259,7 +348,7 @@ func (x *ListDecisionsRequest) String() string {
 func (*ListDecisionsRequest) ProtoMessage() {}
 
 func (x *ListDecisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -272,7 +361,7 @@ func (x *ListDecisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDecisionsRequest.ProtoReflect.Descriptor instead.
 func (*ListDecisionsRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{4}
+	return file_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListDecisionsRequest) GetKey() []byte {
@@ -307,7 +396,7 @@ type ListDecisionsResponse struct {
 
 func (x *ListDecisionsResponse) Reset() {
 	*x = ListDecisionsResponse{}
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +408,7 @@ func (x *ListDecisionsResponse) String() string {
 func (*ListDecisionsResponse) ProtoMessage() {}
 
 func (x *ListDecisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +421,7 @@ func (x *ListDecisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDecisionsResponse.ProtoReflect.Descriptor instead.
 func (*ListDecisionsResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{5}
+	return file_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListDecisionsResponse) GetDecisions() []*DecisionRecord {
@@ -364,7 +453,7 @@ type ManualChangeRequest struct {
 
 func (x *ManualChangeRequest) Reset() {
 	*x = ManualChangeRequest{}
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +465,7 @@ func (x *ManualChangeRequest) String() string {
 func (*ManualChangeRequest) ProtoMessage() {}
 
 func (x *ManualChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +478,7 @@ func (x *ManualChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManualChangeRequest.ProtoReflect.Descriptor instead.
 func (*ManualChangeRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{6}
+	return file_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ManualChangeRequest) GetRequestId() uint64 {
@@ -464,7 +553,7 @@ type SplitRoutes struct {
 
 func (x *SplitRoutes) Reset() {
 	*x = SplitRoutes{}
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +565,7 @@ func (x *SplitRoutes) String() string {
 func (*SplitRoutes) ProtoMessage() {}
 
 func (x *SplitRoutes) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +578,7 @@ func (x *SplitRoutes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRoutes.ProtoReflect.Descriptor instead.
 func (*SplitRoutes) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{7}
+	return file_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SplitRoutes) GetCuts() []*RouteCut {
@@ -511,7 +600,7 @@ type RouteCut struct {
 
 func (x *RouteCut) Reset() {
 	*x = RouteCut{}
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +612,7 @@ func (x *RouteCut) String() string {
 func (*RouteCut) ProtoMessage() {}
 
 func (x *RouteCut) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +625,7 @@ func (x *RouteCut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteCut.ProtoReflect.Descriptor instead.
 func (*RouteCut) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{8}
+	return file_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RouteCut) GetKey() []byte {
@@ -572,7 +661,7 @@ type ManualChangeResponse struct {
 
 func (x *ManualChangeResponse) Reset() {
 	*x = ManualChangeResponse{}
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +673,7 @@ func (x *ManualChangeResponse) String() string {
 func (*ManualChangeResponse) ProtoMessage() {}
 
 func (x *ManualChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +686,7 @@ func (x *ManualChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManualChangeResponse.ProtoReflect.Descriptor instead.
 func (*ManualChangeResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{9}
+	return file_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ManualChangeResponse) GetVersion() uint64 {
@@ -623,7 +712,7 @@ type GetChangeProgressRequest struct {
 
 func (x *GetChangeProgressRequest) Reset() {
 	*x = GetChangeProgressRequest{}
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +724,7 @@ func (x *GetChangeProgressRequest) String() string {
 func (*GetChangeProgressRequest) ProtoMessage() {}
 
 func (x *GetChangeProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +737,7 @@ func (x *GetChangeProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChangeProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetChangeProgressRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{10}
+	return file_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetChangeProgressRequest) GetVersion() uint64 {
@@ -672,7 +761,7 @@ type ChangeProgress struct {
 
 func (x *ChangeProgress) Reset() {
 	*x = ChangeProgress{}
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +773,7 @@ func (x *ChangeProgress) String() string {
 func (*ChangeProgress) ProtoMessage() {}
 
 func (x *ChangeProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +786,7 @@ func (x *ChangeProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeProgress.ProtoReflect.Descriptor instead.
 func (*ChangeProgress) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{11}
+	return file_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChangeProgress) GetHandoffCount() uint32 {
@@ -739,7 +828,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +840,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +853,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{12}
+	return file_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UpdateSettingsRequest) GetRequestId() uint64 {
@@ -801,7 +890,7 @@ type AddGroupsRequest struct {
 
 func (x *AddGroupsRequest) Reset() {
 	*x = AddGroupsRequest{}
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +902,7 @@ func (x *AddGroupsRequest) String() string {
 func (*AddGroupsRequest) ProtoMessage() {}
 
 func (x *AddGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +915,7 @@ func (x *AddGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddGroupsRequest.ProtoReflect.Descriptor instead.
 func (*AddGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{13}
+	return file_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AddGroupsRequest) GetRequestId() uint64 {
@@ -862,7 +951,7 @@ type DrainGroupRequest struct {
 
 func (x *DrainGroupRequest) Reset() {
 	*x = DrainGroupRequest{}
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +963,7 @@ func (x *DrainGroupRequest) String() string {
 func (*DrainGroupRequest) ProtoMessage() {}
 
 func (x *DrainGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +976,7 @@ func (x *DrainGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainGroupRequest.ProtoReflect.Descriptor instead.
 func (*DrainGroupRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{14}
+	return file_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DrainGroupRequest) GetRequestId() uint64 {
@@ -923,7 +1012,7 @@ type ReplaceNodeRequest struct {
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1024,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1037,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{15}
+	return file_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReplaceNodeRequest) GetRequestId() uint64 {
@@ -982,7 +1071,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1083,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1096,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{16}
+	return file_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RemoveNodeRequest) GetRequestId() uint64 {
@@ -1035,7 +1124,7 @@ type TransferLeadershipRequest struct {
 
 func (x *TransferLeadershipRequest) Reset() {
 	*x = TransferLeadershipRequest{}
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1136,7 @@ func (x *TransferLeadershipRequest) String() string {
 func (*TransferLeadershipRequest) ProtoMessage() {}
 
 func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1149,7 @@ func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{17}
+	return file_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TransferLeadershipRequest) GetGroup() uint32 {
@@ -1087,7 +1176,7 @@ type TransferLeadershipResponse struct {
 
 func (x *TransferLeadershipResponse) Reset() {
 	*x = TransferLeadershipResponse{}
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1188,7 @@ func (x *TransferLeadershipResponse) String() string {
 func (*TransferLeadershipResponse) ProtoMessage() {}
 
 func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1201,7 @@ func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{18}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TransferLeadershipResponse) GetName() string {
@@ -1139,7 +1228,11 @@ const file_admin_proto_rawDesc = "" +
 	"\x05start\x18\x02 \x01(\fR\x05start\"Z\n" +
 	"\x12ListRoutesResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
-	"\x06routes\x18\x02 \x03(\v2\x12.hollowbrook.RouteR\x06routes\"w\n" +
+	"\x06routes\x18\x02 \x03(\v2\x12.hollowbrook.RouteR\x06routes\":\n" +
+	"\x13ListVersionsRequest\x12#\n" +
+	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"I\n" +
+	"\x14ListVersionsResponse\x121\n" +
+	"\x06deltas\x18\x01 \x03(\v2\x19.hollowbrook.VersionDeltaR\x06deltas\"w\n" +
 	"\x14ListDecisionsRequest\x12\x15\n" +
 	"\x03key\x18\x01 \x01(\fH\x00R\x03key\x88\x01\x01\x12\x19\n" +
 	"\bsince_ms\x18\x02 \x01(\x03R\asinceMs\x12%\n" +
@@ -1216,44 +1309,48 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_admin_proto_goTypes = []any{
 	(*AdminDocument)(nil),              // 0: hollowbrook.AdminDocument
 	(*AdminQuery)(nil),                 // 1: hollowbrook.AdminQuery
 	(*ListRoutesRequest)(nil),          // 2: hollowbrook.ListRoutesRequest
 	(*ListRoutesResponse)(nil),         // 3: hollowbrook.ListRoutesResponse
-	(*ListDecisionsRequest)(nil),       // 4: hollowbrook.ListDecisionsRequest
-	(*ListDecisionsResponse)(nil),      // 5: hollowbrook.ListDecisionsResponse
-	(*ManualChangeRequest)(nil),        // 6: hollowbrook.ManualChangeRequest
-	(*SplitRoutes)(nil),                // 7: hollowbrook.SplitRoutes
-	(*RouteCut)(nil),                   // 8: hollowbrook.RouteCut
-	(*ManualChangeResponse)(nil),       // 9: hollowbrook.ManualChangeResponse
-	(*GetChangeProgressRequest)(nil),   // 10: hollowbrook.GetChangeProgressRequest
-	(*ChangeProgress)(nil),             // 11: hollowbrook.ChangeProgress
-	(*UpdateSettingsRequest)(nil),      // 12: hollowbrook.UpdateSettingsRequest
-	(*AddGroupsRequest)(nil),           // 13: hollowbrook.AddGroupsRequest
-	(*DrainGroupRequest)(nil),          // 14: hollowbrook.DrainGroupRequest
-	(*ReplaceNodeRequest)(nil),         // 15: hollowbrook.ReplaceNodeRequest
-	(*RemoveNodeRequest)(nil),          // 16: hollowbrook.RemoveNodeRequest
-	(*TransferLeadershipRequest)(nil),  // 17: hollowbrook.TransferLeadershipRequest
-	(*TransferLeadershipResponse)(nil), // 18: hollowbrook.TransferLeadershipResponse
-	(*Route)(nil),                      // 19: hollowbrook.Route
-	(*DecisionRecord)(nil),             // 20: hollowbrook.DecisionRecord
-	(*NodeNames)(nil),                  // 21: hollowbrook.NodeNames
+	(*ListVersionsRequest)(nil),        // 4: hollowbrook.ListVersionsRequest
+	(*ListVersionsResponse)(nil),       // 5: hollowbrook.ListVersionsResponse
+	(*ListDecisionsRequest)(nil),       // 6: hollowbrook.ListDecisionsRequest
+	(*ListDecisionsResponse)(nil),      // 7: hollowbrook.ListDecisionsResponse
+	(*ManualChangeRequest)(nil),        // 8: hollowbrook.ManualChangeRequest
+	(*SplitRoutes)(nil),                // 9: hollowbrook.SplitRoutes
+	(*RouteCut)(nil),                   // 10: hollowbrook.RouteCut
+	(*ManualChangeResponse)(nil),       // 11: hollowbrook.ManualChangeResponse
+	(*GetChangeProgressRequest)(nil),   // 12: hollowbrook.GetChangeProgressRequest
+	(*ChangeProgress)(nil),             // 13: hollowbrook.ChangeProgress
+	(*UpdateSettingsRequest)(nil),      // 14: hollowbrook.UpdateSettingsRequest
+	(*AddGroupsRequest)(nil),           // 15: hollowbrook.AddGroupsRequest
+	(*DrainGroupRequest)(nil),          // 16: hollowbrook.DrainGroupRequest
+	(*ReplaceNodeRequest)(nil),         // 17: hollowbrook.ReplaceNodeRequest
+	(*RemoveNodeRequest)(nil),          // 18: hollowbrook.RemoveNodeRequest
+	(*TransferLeadershipRequest)(nil),  // 19: hollowbrook.TransferLeadershipRequest
+	(*TransferLeadershipResponse)(nil), // 20: hollowbrook.TransferLeadershipResponse
+	(*Route)(nil),                      // 21: hollowbrook.Route
+	(*VersionDelta)(nil),               // 22: hollowbrook.VersionDelta
+	(*DecisionRecord)(nil),             // 23: hollowbrook.DecisionRecord
+	(*NodeNames)(nil),                  // 24: hollowbrook.NodeNames
 }
 var file_admin_proto_depIdxs = []int32{
-	19, // 0: hollowbrook.ListRoutesResponse.routes:type_name -> hollowbrook.Route
-	20, // 1: hollowbrook.ListDecisionsResponse.decisions:type_name -> hollowbrook.DecisionRecord
-	7,  // 2: hollowbrook.ManualChangeRequest.split:type_name -> hollowbrook.SplitRoutes
-	8,  // 3: hollowbrook.ManualChangeRequest.move:type_name -> hollowbrook.RouteCut
-	8,  // 4: hollowbrook.SplitRoutes.cuts:type_name -> hollowbrook.RouteCut
-	19, // 5: hollowbrook.ChangeProgress.cancelled:type_name -> hollowbrook.Route
-	21, // 6: hollowbrook.AddGroupsRequest.groups:type_name -> hollowbrook.NodeNames
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	21, // 0: hollowbrook.ListRoutesResponse.routes:type_name -> hollowbrook.Route
+	22, // 1: hollowbrook.ListVersionsResponse.deltas:type_name -> hollowbrook.VersionDelta
+	23, // 2: hollowbrook.ListDecisionsResponse.decisions:type_name -> hollowbrook.DecisionRecord
+	9,  // 3: hollowbrook.ManualChangeRequest.split:type_name -> hollowbrook.SplitRoutes
+	10, // 4: hollowbrook.ManualChangeRequest.move:type_name -> hollowbrook.RouteCut
+	10, // 5: hollowbrook.SplitRoutes.cuts:type_name -> hollowbrook.RouteCut
+	21, // 6: hollowbrook.ChangeProgress.cancelled:type_name -> hollowbrook.Route
+	24, // 7: hollowbrook.AddGroupsRequest.groups:type_name -> hollowbrook.NodeNames
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -1263,20 +1360,20 @@ func file_admin_proto_init() {
 	}
 	file_catalog_proto_init()
 	file_routes_proto_init()
-	file_admin_proto_msgTypes[4].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[6].OneofWrappers = []any{
+	file_admin_proto_msgTypes[6].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[8].OneofWrappers = []any{
 		(*ManualChangeRequest_Split)(nil),
 		(*ManualChangeRequest_Move)(nil),
 		(*ManualChangeRequest_Merge)(nil),
 	}
-	file_admin_proto_msgTypes[12].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
