@@ -1,58 +1,185 @@
 #!/usr/bin/env bash
-# Runs one host's part of a fleet benchmark. Run it on the hosts with any parallel shell, such as pdsh.
+# Runs one host's part of the fleet benchmark. Run it on the hosts with any parallel shell, such as pdsh.
 #
-#   fleet.sh start                           on every host: start its processes that are not running
-#   fleet.sh init                            on one host: create the groups, data and routes
-#   fleet.sh play SCENARIO START [FLAGS]     on every generator: play its share from Unix time START
-#   fleet.sh COMMAND ...                     any other hollowbrook command, against the fleet
+#   fleet.sh probe               on every host: print its CPU speed and steal time, to leave out bad hosts
+#   fleet.sh start               on every host: start its processes that are not running, and record metrics
+#   fleet.sh init                on one host: create the groups, data and routes
+#   fleet.sh play START PHASE... on every host: play the phases of scenario.sh, with their faults, from Unix time START
+#   fleet.sh stop                on every host: kill its processes
+#   fleet.sh COMMAND ...         any other hollowbrook command, against the fleet
 #
-# The hosts must be on a private network: the processes run without credentials.
+# The hosts must be on a private network: the processes run without credentials. Their clocks must agree
+# within about 0.1 s. Hosts named 127.x.y.z rehearse a fleet on one machine.
 set -euo pipefail
 : "${FLEET_INVENTORY:?a file with one line per host: catalog, storage or generator, then its name}"
 : "${FLEET_DATA:?the directory of the data}" "${FLEET_OUTPUT:?the directory of the logs and results}"
 host=${FLEET_HOST:-$(hostname)}
 nodes_per_host=${FLEET_NODES_PER_HOST:-6}
-routes_per_group=250
-users_per_group=20000
-hollowbrook=$(dirname "$0")/../../bin/hollowbrook
+clients_per_host=${FLEET_CLIENTS_PER_HOST:-100}
+linger=${FLEET_LINGER:-12ms}
+# The pause between two phases, and the part of it in which the generators connect.
+gap_seconds=7 lead_seconds=5
+# The artificial capacity of each group in the phase storm-limited.
+storm_limit=13000
+directory=$(dirname "$0")
+hollowbrook=$directory/../../bin/hollowbrook
+listen_host=0.0.0.0 local_host=127.0.0.1
+[[ $host != 127.* ]] || listen_host=$host local_host=$host
 
 list_hosts() { awk -v role="$1" '$1 == role { print $2 }' "$FLEET_INVENTORY"; }
 
-# Prints this host's index among those of a role, or nothing.
-get_index() { list_hosts "$1" | awk -v host="$host" '$0 == host { print NR - 1 }'; }
-
+role=$(awk -v host="$host" '$2 == host { print $1 }' "$FLEET_INVENTORY")
+index=$(list_hosts "$role" | awk -v host="$host" '$0 == host { print NR - 1 }')
+group_count=$(($(list_hosts storage | wc -l) * nodes_per_host / 3))
 HOLLOWBROOK_ENDPOINTS=$(list_hosts catalog | sed 's/$/:7000/' | paste -sd,)
 export HOLLOWBROOK_ENDPOINTS
-group_count=$(($(list_hosts storage | wc -l) * nodes_per_host / 3))
-# The scenarios hold the users of 200 groups.
-count_scale=$(awk "BEGIN { print $group_count / 200 }")
+case $role in
+catalog) ports=7000 ;;
+storage) ports=$(seq 7201 $((7200 + nodes_per_host))) ;;
+generator) ports=7400 ;;
+*) ports= ;;
+esac
 
-start_process() {
-  local command=$1 port=$2 name=$host-$2
-  flock --nonblock "$FLEET_OUTPUT/$name.lock" "$hollowbrook" "$command" --name "$name" --host "$host" --insecure \
-    --data-dir "$FLEET_DATA/$name" --listen "0.0.0.0:$port" --advertise "$host:$port" --http "127.0.0.1:$((port + 1000))" \
-    >>"$FLEET_OUTPUT/$name.log" 2>&1 &
+print_scenario() { "$directory/scenario.sh" "$1" "$group_count" "${@:2}"; }
+
+sleep_until() { sleep "$(awk -v end="$1" -v now="$EPOCHREALTIME" 'BEGIN { printf "%.3f", (end > now ? end - now : 0) }')"; }
+
+# spawn_process NAME COMMAND...: runs COMMAND in the background, unless NAME is running.
+spawn_process() {
+  (flock --nonblock 9 && echo $BASHPID >"$FLEET_DATA/$1.pid" && exec "${@:2}") \
+    9>"$FLEET_DATA/$1.lock" </dev/null >>"$FLEET_OUTPUT/$1.log" 2>&1 &
+}
+
+# signal_process SIGNAL NAME. After KILL it waits for the end of the process.
+signal_process() {
+  flock --nonblock "$FLEET_DATA/$2.lock" true || kill -"$1" "$(<"$FLEET_DATA/$2.pid")"
+  [[ $1 != KILL ]] || flock "$FLEET_DATA/$2.lock" true
+}
+
+signal_all() { for port in $ports; do signal_process "$1" "$host-$port"; done; }
+
+start_all() {
+  local port
+  for port in $ports; do
+    local name=$host-$port
+    local replica=(--name "$name" --host "$host" --insecure --data-dir "$FLEET_DATA/$name" --listen "$listen_host:$port" --advertise "$host:$port")
+    case $role in
+    catalog) set -- catalog "${replica[@]}" ;;
+    storage) set -- node "${replica[@]}" --capacity-limit "${capacity_limit:-0}" ;;
+    generator) set -- gateway --listen "$local_host:6379" --relay "$local_host:$port" --linger "$linger" ;;
+    esac
+    spawn_process "$name" "$hollowbrook" "$@" --http "$local_host:$((port + 1000))"
+  done
+}
+
+# Prints lines of a time, a source and NAME=VALUE pairs: one for the host and one for each process.
+record_metrics() {
+  local interval=1 pattern='^(process_(cpu_seconds_total|resident_memory_bytes)|hollowbrook_(gateway_(relayed|redirects|frames|shed)_total|'
+  pattern+='catalog_(is_leader|commit_index|version|route_lookups_total|groups_without_leader)|[a-z]+_(raft_frames_total|log_syncs_total|elections_total|capacity_cost_per_second|admitted_operations_total.*)))$'
+  [[ $role != storage ]] || interval=${FLEET_STORAGE_SAMPLE_SECONDS:-5}
+  while sleep_until $((EPOCHSECONDS / interval * interval + interval)); do
+    for port in $ports; do
+      curl -s --max-time 0.5 "http://$local_host:$((port + 1000))/metrics" | awk -v prefix="$EPOCHREALTIME $port" -v pattern="$pattern" \
+        '$1 ~ pattern { gsub(/^hollowbrook_[a-z]+_|class=|["{}]/, "", $1); line = line " " $1 "=" $2 } END { if (line) print prefix line }' || true
+    done
+    awk -v prefix="$EPOCHREALTIME $role" '$1 == "cpu" { line = " busy=" $2 + $3 + $4 + $7 + $8 " idle=" $5 + $6 " steal=" $9 }
+      $1 == "Tcp:" && $2 ~ /^[0-9]/ { print prefix line " segments_in=" $11 " segments_out=" $12 " retransmits=" $13 }' /proc/stat /proc/net/snmp
+  done
+}
+
+# kill_leader NAME: if this host has the process, kills it and restarts it after 3 s.
+kill_leader() {
+  [[ $1 == "$host"-* ]] || return 0
+  signal_process KILL "$1" && log_fault "killed $1" && sleep 3 && start_all
+}
+
+log_fault() { echo "$EPOCHREALTIME $*" >>"$FLEET_OUTPUT/$host.faults"; }
+
+get_event_leader() { "$hollowbrook" explain "$(print_scenario "$1" event)" --json | jq -r .group.leader; }
+
+# inject_faults PHASE START END: this host's faults in one phase.
+inject_faults() {
+  local leader
+  case ${1%:*}/$role in
+  sale-paused/generator)
+    [[ $index == 0 ]] || return 0
+    "$hollowbrook" scheduler pause && sleep_until $(($3 + 3)) && "$hollowbrook" scheduler resume
+    ;;
+  sale-faults/catalog)
+    sleep_until $(($2 + 5)) && leader=$("$hollowbrook" status --json | jq -r .catalog.leader)
+    sleep_until $(($2 + 6)) && kill_leader "$leader"
+    ;;
+  sale-faults/storage)
+    sleep_until $(($2 + 9)) && leader=$(get_event_leader "$1")
+    sleep_until $(($2 + 10)) && kill_leader "$leader"
+    sleep_until $(($2 + 23)) && leader=$(get_event_leader "$1")
+    [[ $leader == "$host"-* ]] || return 0
+    # A stopped process closes no connection, like a lost machine.
+    sleep_until $(($2 + 25)) && signal_all STOP && log_fault "stopped all processes of $host"
+    sleep_until "$3" && signal_all KILL && start_all
+    ;;
+  catalog-down/catalog)
+    sleep_until $(($2 + 4)) && signal_all KILL && log_fault "killed catalog $host"
+    sleep_until $(($2 + 64)) && start_all
+    ;;
+  cold-start/generator) sleep_until $(($2 + 5)) && signal_all KILL && start_all && log_fault "restarted gateway $host" ;;
+  storm-limited/storage) sleep_until $(($2 - gap_seconds - 5)) && signal_all KILL && capacity_limit=$storm_limit start_all ;;
+  esac
+}
+
+# run_workload PHASE START KIND NAME [FLAGS]
+run_workload() {
+  print_scenario "$1" "$3" >"$FLEET_DATA/$host-$2-$3.yaml"
+  "$hollowbrook" workload run "$FLEET_DATA/$host-$2-$3.yaml" --gateway "$local_host:7400" --start-at "$2" --skip-setup --check --json "${@:5}" \
+    2>"$FLEET_DATA/$host-$2-$3.log" | jq -c 'if .part then del(.streams) else . end' | nice xz -2 >"$FLEET_OUTPUT/$2-${1/:/-}.$4.json.xz" ||
+    tail -n 3 "$FLEET_DATA/$host-$2-$3.log" >>"$FLEET_OUTPUT/$host.errors"
+}
+
+play_phase() {
+  local count
+  count=$(list_hosts generator | wc -l)
+  if [[ $role == generator ]]; then
+    sleep_until $(($2 - lead_seconds))
+    run_workload "$1" "$2" load "shard-$index" --shard "$index/$count" --clients "$clients_per_host" --threads "${FLEET_THREADS:-3}" &
+    [[ $index != $((count - 1)) ]] || run_workload "$1" "$2" history history &
+  fi
+  inject_faults "$@" >>"$FLEET_OUTPUT/$host.errors" 2>&1 || log_fault "failed in phase $1"
+  wait
 }
 
 case $1 in
+probe)
+  read_steal() { awk '$1 == "cpu" { print $9 }' /proc/stat; }
+  steal=$(read_steal) began=${EPOCHREALTIME/./}
+  for _ in $(seq "$(nproc)"); do head -c 1G /dev/zero | md5sum >/dev/null & done
+  wait
+  elapsed_ms=$(((${EPOCHREALTIME/./} - began) / 1000))
+  echo "$elapsed_ms ms, $((($(read_steal) - steal) * 1000 / elapsed_ms / $(nproc)))% steal"
+  ;;
 start)
   ulimit -n "$(ulimit -Hn)"
-  [[ -z $(get_index catalog) ]] || start_process catalog 7000
-  [[ -z $(get_index storage) ]] || for port in $(seq 7201 $((7200 + nodes_per_host))); do start_process node "$port"; done
+  start_all
+  [[ -z $role ]] || spawn_process "$host-metrics" "$0" record
   ;;
+record) record_metrics ;;
+stop) signal_all KILL && signal_process TERM "$host-metrics" ;;
 init)
   "$hollowbrook" init
   until "$hollowbrook" group add --count "$group_count"; do sleep 1; done
-  "$hollowbrook" workload setup "$(dirname "$0")/hot-key.yaml" --count-scale "$count_scale"
-  # The routes are far smaller than a full cluster's, so they are pinned against merging.
-  seq -f 'user/%09.0f' 0 $((users_per_group / routes_per_group)) $((group_count * users_per_group - 1)) |
-    xargs "$hollowbrook" split --pin-until 24h
+  print_scenario background >"$FLEET_DATA/setup.yaml"
+  "$hollowbrook" workload setup "$FLEET_DATA/setup.yaml"
+  # 250 routes a group. They are far smaller than a full cluster's, so they are pinned against merging.
+  seq -f 'user/%09.0f' 0 40 $((group_count * 10000 - 1)) | xargs "$hollowbrook" split --pin-until 24h | tail -n 1
   ;;
 play)
-  index=$(get_index generator)
-  result=$FLEET_OUTPUT/$(basename "$2" .yaml)-$3-$index
-  "$hollowbrook" workload run "$2" --start-at "$3" --shard "$index/$(list_hosts generator | wc -l)" \
-    --count-scale "$count_scale" --check --json "${@:4}" >"$result.json" 2>"$result.log"
+  start=$2
+  for phase in "${@:3}"; do
+    [[ $phase != storm-limited ]] || start=$((start + 8)) # All storage processes restart.
+    end=$((start + $(print_scenario "$phase" | awk '$1 == "duration:" { print $2 + 0 }')))
+    play_phase "$phase" "$start" "$end" &
+    start=$((end + gap_seconds))
+  done
+  wait
   ;;
 *) "$hollowbrook" "$@" ;;
 esac

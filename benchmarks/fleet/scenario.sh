@@ -1,0 +1,94 @@
+#!/usr/bin/env bash
+# Prints the scenario of one phase of the fleet benchmark.
+#
+#   scenario.sh PHASE GROUPS            the load, which all generators play together
+#   scenario.sh PHASE GROUPS history    a light load on the same ranges, which one process plays and checks in full
+#   scenario.sh PHASE GROUPS event      the middle key of the phase's event
+#
+# A phase is NAME or NAME:PEAK. Each group starts with 10,000 users, and has 10,000 operations/s of
+# background load. Each phase has its own event, which starts inside one route of users.
+set -euo pipefail
+phase=$1 name=${1%:*} groups=$2 peak=300000
+[[ $phase != *:* ]] || peak=${phase#*:}
+background=$((groups * 10000))
+phase_hash=$(cksum <<<"$phase" | cut -d' ' -f1)
+datasets=() streams=() faults=()
+
+get_event_prefix() { printf 'user/%05d%04d/%s/seat' $(((phase_hash + 7 * $1) % groups)) $((phase_hash / 1000 % 9000 + $1)) "${phase/:/-}"; }
+
+# add_stream NAME DATASET_FIELDS STREAM_FIELDS
+add_stream() {
+  datasets+=("{name: $1, $2}")
+  streams+=("{name: $1, dataset: $1, $3}")
+}
+
+# add_sale INDEX START END: a ramp of 10 s. The counters lie between the seats, so they move with them.
+add_sale() {
+  local prefix
+  prefix=$(get_event_prefix "$1")
+  add_stream "sale-$1" "key: \"$prefix/{i:06}\", count: 200000" \
+    "operations: {put: 1}, rate: [[$2s, 0], [$(($2 + 10))s, $peak], [$3s, $peak], [$3s, 0]]"
+  add_stream "sold-$1" "key: \"$prefix/{i:03}250/sold\", count: 200, counter: 0" \
+    "operations: {increment: 1}, rate: [[$2s, 0], [$(($2 + 10))s, 3000], [$3s, 3000], [$3s, 0]]"
+}
+
+# add_storm FIELDS RATE: three routes on each of half of the groups become hot at second 5.
+add_storm() {
+  for offset in 1 4 7; do
+    add_stream "storm-$offset" "key: \"user/{n:05}${offset}010/$name/{i:04}\", instances: $((groups / 2)), count: 1000, $1" \
+      "operations: {put: 1}, rate: [[5s, 0], [5s, $2]]"
+  done
+}
+
+background_rate="[[0s, 0], [2s, $background]]"
+case $name in
+background) duration=30 ;;
+cold-start) duration=20 ;;
+catalog-down) duration=70 ;;
+throughput)
+  duration=32
+  background_rate="[[0s, 0], [2s, $background], [32s, $((background * 5 / 2))]]"
+  ;;
+sale) duration=73 && add_sale 0 3 73 ;;
+sale-paused) duration=25 && add_sale 0 3 25 ;;
+sale-faults) duration=40 && add_sale 0 3 40 ;;
+hot-key)
+  duration=33
+  add_stream stock "key: \"$(get_event_prefix 0)/{i:03}000/stock\", count: 200, counter: 0" \
+    "operations: {increment: 1}, distribution: {type: hot_keys, indexes: [100], share: 0.8}, rate: [[3s, 0], [13s, 150000]]"
+  ;;
+storm) duration=35 && add_storm "value_size: 4096" "$peak" ;;
+storm-limited)
+  duration=35 background_rate="[[0s, 0], [2s, $((background / 2))]]"
+  add_storm "value_size: 128" 3700
+  ;;
+churn)
+  duration=300
+  for index in 0 1 2 3 4; do add_sale $index $((index * 60 + 3)) $((index * 60 + 50)); done
+  faults=("{at: 5s, every: 7s, action: transfer_leadership, target: catalog_leader}"
+    "{at: 6s, every: 5s, action: transfer_leadership, target: hottest_group_leader}"
+    "{at: 3s, every: 1s, action: transfer_leadership, target: random_group_leader}")
+  ;;
+*) echo "unknown phase $phase" >&2 && exit 1 ;;
+esac
+
+case ${3:-load} in
+load)
+  add_stream background "key: \"user/{i:09}\", count: $((groups * 10000)), preload: true, presplit: true" \
+    "operations: {get: 1, put: 1}, distribution: {type: zipf, theta: 0.7, scramble: true}, rate: $background_rate"
+  add_stream visits "key: \"user/{i:05}7777/${phase/:/-}/visits\", count: $groups, counter: 0" "operations: {increment: 1}, rate: $((groups * 50))"
+  ;;
+history)
+  datasets=() streams=() faults=()
+  mix="operations: {get: 4, put: 3, cas: 2, delete: 1}, rate: 1000"
+  add_stream hot "key: \"$(get_event_prefix 0)/{i:02}5000/history\", count: 20" "$mix"
+  add_stream cold "key: \"user/{i:05}1010/$name/0500/history-$peak\", count: $groups" "$mix"
+  ;;
+event) echo "$(get_event_prefix 0)/100000" && exit ;;
+esac
+
+printf 'name: %s\nduration: %ds\ndatasets:\n' "${phase/:/-}" "$duration"
+printf '  - %s\n' "${datasets[@]}"
+echo streams:
+printf '  - %s\n' "${streams[@]}"
+[[ ${#faults[@]} == 0 ]] || { echo faults: && printf '  - %s\n' "${faults[@]}"; }
