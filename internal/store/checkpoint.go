@@ -17,6 +17,18 @@ const (
 	// Writes are refused below minFreeDiskBytes plus the cache's budget, or below a tenth of a small
 	// disk, so that the cache can still be written back.
 	minFreeDiskBytes = 256 << 20
+	// A small hot set is written back once its log is logSizeRatio times its size. The log then stays
+	// short and soon overwrites its own files, which costs the disk half as much as new blocks.
+	logSizeRatio          = 8
+	minCheckpointLogBytes = 32 << 20
+	// A checkpoint is paced to end before any of these: the time, the further log, and the part of
+	// the next segment.
+	checkpointDuration     = 2 * time.Second
+	checkpointLogGrowth    = 128 << 20
+	checkpointSegmentShare = 0.8
+	// Compaction starts at compactionSublevels, and stops pausing at urgentSublevels.
+	compactionSublevels = 4
+	urgentSublevels     = 12
 	// Compaction is behind when level 0 exceeds both of these.
 	maxLevel0Sublevels = 16
 	maxLevel0Bytes     = 512 << 20
@@ -28,6 +40,8 @@ type checkpoint struct {
 	segment      *cache.Segment
 	encodedState []byte
 	rule         removalRule
+	// logBytes is the size of the entries since the previous checkpoint.
+	logBytes int
 }
 
 // DurablePosition implements [replication.StateMachine].
@@ -44,7 +58,8 @@ func (s *Store) RequestCheckpoint() {
 
 // maintainCache enforces the cache's budget after a change. The caller holds the mutex.
 func (s *Store) maintainCache() {
-	if s.cache.ActiveSize() >= s.segmentLimit {
+	size := s.cache.ActiveSize()
+	if size >= s.segmentLimit || float64(s.logBytes) >= s.logSizeFactor*float64(max(minCheckpointLogBytes, logSizeRatio*size)) {
 		s.startCheckpoint()
 	}
 	s.cache.Trim()
@@ -56,16 +71,38 @@ func (s *Store) startCheckpoint() {
 	if s.checkpoint != nil || s.failure.Load() != nil {
 		return
 	}
-	segment := s.cache.Freeze()
+	segment, logBytes := s.cache.Freeze(), s.logBytes
+	s.resetLogBytes()
 	if s.state.position.Index == s.DurablePosition().Index {
 		return // Only reads have filled the segment.
 	}
 	started := &checkpoint{
 		position: s.state.position, segment: segment, encodedState: s.state.encode(),
-		rule: removalRule{s.state.logTime, s.state.ownership},
+		rule: removalRule{s.state.logTime, s.state.ownership}, logBytes: logBytes,
 	}
 	s.checkpoint = started
 	s.background.Submit(func() { s.runCheckpoint(started) })
+}
+
+func (s *Store) resetLogBytes() {
+	s.logBytes, s.logSizeFactor = 0, 0.75+float64(s.config.Platform.Random()%1024)/2048
+}
+
+// getCheckpointShare returns the part of the time that c needs, given the part that it has written.
+func (s *Store) getCheckpointShare(c *checkpoint, progress float64, elapsed time.Duration) float64 {
+	const gain = 8 // A checkpoint that is an eighth behind its schedule does not pause.
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	expectedProgress := max(
+		float64(elapsed)/float64(checkpointDuration),
+		float64(s.logBytes)/float64(min(checkpointLogGrowth, c.logBytes/2+minCheckpointLogBytes)),
+		float64(s.cache.ActiveSize())/(checkpointSegmentShare*float64(s.segmentLimit)))
+	return gain * (expectedProgress - progress)
+}
+
+// getCompactionShare returns the part of the time that a compaction needs.
+func (s *Store) getCompactionShare() float64 {
+	return max(2*minShare, float64(s.level0Sublevels.Load()-compactionSublevels)/(urgentSublevels-compactionSublevels))
 }
 
 // runCheckpoint writes c, and repeats after a failure. Until it succeeds, the cache keeps the
@@ -111,7 +148,10 @@ func (s *Store) writeCheckpoint(c *checkpoint) error {
 	defer writer.removeTables()
 	var record cache.Record
 	var value []byte
-	iterator := c.segment.NewIterator(keyspace.Span{})
+	iterator, start := c.segment.NewIterator(keyspace.Span{}), s.config.Platform.Monotonic()
+	writer.pacer = s.newPacer(func() float64 {
+		return s.getCheckpointShare(c, iterator.GetProgress(), s.config.Platform.Monotonic()-start)
+	})
 	for key := iterator.Next(&record); key != nil && writer.err == nil; key = iterator.Next(&record) {
 		if !record.Present || c.rule.canRemove(key, &record) {
 			writer.delete(key)
@@ -168,5 +208,6 @@ func (s *Store) checkDiskSpace() {
 
 func (s *Store) checkCompaction() {
 	level := s.database.Metrics().Levels[0]
+	s.level0Sublevels.Store(level.Sublevels)
 	s.isCompactionBehind.Store(level.Sublevels > maxLevel0Sublevels && level.TablesSize > maxLevel0Bytes)
 }

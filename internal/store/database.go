@@ -35,27 +35,29 @@ type database struct {
 	stagingDirectory string
 }
 
-func newPebbleOptions(config Config, blockCacheSize int64, onCorruption func(error)) *pebble.Options {
+func (s *Store) newPebbleOptions() *pebble.Options {
+	config := s.config
+	files := databaseFS{config.FS, func() *pacer { return s.newPacer(s.getCompactionShare) }}
 	coreCount := config.Platform.CoreCount()
 	options := &pebble.Options{
-		FS:                 vfs.OnDiskFull(manifestReservingFS{config.FS}, func() { time.Sleep(diskFullBackoff) }),
+		FS:                 vfs.OnDiskFull(files, func() { time.Sleep(diskFullBackoff) }),
 		Logger:             pebbleLogger{config.Logger},
 		FormatMajorVersion: pebble.FormatFlushableIngestExcises,
 		DisableWAL:         true,
-		CacheSize:          blockCacheSize,
+		CacheSize:          GetBlockCacheSize(config.MemoryBudget),
 		// Memtables are charged to the block cache, and nothing is written to them.
 		MemTableSize:          64 << 10,
 		MaxManifestFileSize:   maxManifestSize,
 		MaxOpenFiles:          4096,
-		L0CompactionThreshold: 8,
-		L0StopWritesThreshold: 1 << 20, // Ingestion ignores it; see Store.IsOverloaded.
+		L0CompactionThreshold: 2 * compactionSublevels, // Pebble counts a sublevel twice.
+		L0StopWritesThreshold: 1 << 20,                 // Ingestion ignores it; see Store.IsOverloaded.
 		LBaseMaxBytes:         1 << 30,
 		FlushSplitBytes:       maxTableSize,
 		CompactionConcurrencyRange: func() (lower, upper int) {
 			return max(1, coreCount/2), max(1, coreCount-1)
 		},
 		EventListener: &pebble.EventListener{
-			DataCorruption: func(info pebble.DataCorruptionInfo) { onCorruption(info.Details) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) { s.reportCorruption(info.Details) },
 		},
 	}
 	options.TargetFileSizes[0] = maxTableSize
@@ -72,13 +74,14 @@ func newPebbleOptions(config Config, blockCacheSize int64, onCorruption func(err
 	return options
 }
 
-func openDatabase(config Config, blockCacheSize int64, onCorruption func(error)) (*database, error) {
+func (s *Store) openDatabase() (*database, error) {
+	config := s.config
 	// Pebble starts a new manifest when it opens, and ends the process if that does not fit.
 	if usage, err := config.FS.GetDiskUsage(config.Directory); err == nil && usage.AvailBytes < manifestReservation {
 		return nil, fmt.Errorf("the disk has %d bytes free, and a start needs %d", usage.AvailBytes, manifestReservation)
 	}
 	d := &database{fs: config.FS, stagingDirectory: config.FS.PathJoin(config.Directory, "staging")}
-	options := newPebbleOptions(config, blockCacheSize, onCorruption)
+	options := s.newPebbleOptions()
 	var err error
 	if d.DB, err = pebble.Open(config.getDatabaseDirectory(), options); err != nil {
 		return nil, classifyError(err)
@@ -152,18 +155,6 @@ func (r diskReader) readState() (s state, found bool, err error) {
 	}
 	s, err = decodeState(value)
 	return s, true, err
-}
-
-// manifestReservingFS reserves a manifest's disk space when it is created, because Pebble ends the
-// process if it cannot append to that file.
-type manifestReservingFS struct{ vfs.FS }
-
-func (f manifestReservingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := f.FS.Create(name, category)
-	if err == nil && strings.HasPrefix(f.PathBase(name), "MANIFEST-") {
-		_ = file.Preallocate(0, manifestReservation) // Without the reservation, the file still works.
-	}
-	return file, err
 }
 
 type pebbleLogger struct{ logger *slog.Logger }

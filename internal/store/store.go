@@ -129,7 +129,11 @@ type Store struct {
 	applier applier
 	// checkpoint is the one that is being written, or nil.
 	checkpoint *checkpoint
-	snapshots  map[*snapshotReader]struct{}
+	// logBytes is the size of the entries applied since the last checkpoint began.
+	logBytes int
+	// logSizeFactor is random, so that nodes which share a disk write their checkpoints at different times.
+	logSizeFactor float64
+	snapshots     map[*snapshotReader]struct{}
 
 	// Copies for the methods that never block.
 	ownership       atomic.Pointer[ownership.State]
@@ -146,6 +150,7 @@ type Store struct {
 	isCompactionBehind  atomic.Bool
 	isDiskLow           atomic.Bool
 	isWriteBackFailing  atomic.Bool
+	level0Sublevels     atomic.Int32
 	stagedTableCount    atomic.Uint64
 	checkpointCount     atomic.Uint64
 	removedExpiredCount atomic.Uint64
@@ -181,11 +186,12 @@ func openStore(config Config) (*Store, error) {
 	s := &Store{config: config, snapshots: map[*snapshotReader]struct{}{}}
 	s.cacheBudget = int(config.MemoryBudget - GetBlockCacheSize(config.MemoryBudget))
 	s.segmentLimit = s.cacheBudget * 2 / 5
+	s.resetLogBytes()
 	s.applier.store, s.applier.loader.store = s, s
 	s.readers.New = func() any { return &reader{loader: loader{store: s}} }
 	s.views.New = func() any { return &view{} }
 	var err error
-	if s.database, err = openDatabase(config, GetBlockCacheSize(config.MemoryBudget), s.reportCorruption); err != nil {
+	if s.database, err = s.openDatabase(); err != nil {
 		return nil, err
 	}
 	if err := s.loadState(); err != nil {
@@ -293,6 +299,7 @@ func (s *Store) applyLocked(entry replication.Entry) error {
 		return s.fail(fmt.Errorf("apply entry %d: %w", entry.Index, err))
 	}
 	s.state.position = entry.Position
+	s.logBytes += len(entry.Data)
 	s.publishState()
 	s.maintainCache()
 	return nil

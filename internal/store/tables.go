@@ -1,11 +1,9 @@
 package store
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
-	"runtime"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,13 +11,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 )
 
-const (
-	maxTableSize    = 8 << 20
-	tableBufferSize = 128 << 10
-	// yieldInterval is the keys between yields of the processor. Without them, background work that
-	// shares a core with the data path delays it by the runtime's time slice of 10 ms.
-	yieldInterval = 2048
-)
+const maxTableSize = 8 << 20
 
 // tableWriter writes ascending storage keys into staged sstables that do not overlap. After an
 // error it ignores further keys, and finish returns the error.
@@ -28,18 +20,19 @@ type tableWriter struct {
 	// deletedSpans is ordered and disjoint. It deletes older keys, not the ones written here.
 	deletedSpans []keyspace.Span
 	maxSize      int
+	pacer        *pacer
 	paths        []string
 	err          error
 
-	writer   *sstable.Writer // Nil between tables.
-	start    []byte          // The lower bound of the open table, or of the next one.
-	size     int
-	lastKey  []byte
-	keyCount uint64
+	writer  *sstable.Writer // Nil between tables.
+	start   []byte          // The lower bound of the open table, or of the next one.
+	size    int
+	lastKey []byte
 }
 
+// newTableWriter returns a writer that does not pause until its pacer is replaced.
 func (s *Store) newTableWriter(deletedSpans []keyspace.Span, maxSize int) *tableWriter {
-	return &tableWriter{store: s, deletedSpans: deletedSpans, maxSize: maxSize}
+	return &tableWriter{store: s, deletedSpans: deletedSpans, maxSize: maxSize, pacer: s.newPacer(func() float64 { return 1 })}
 }
 
 func (w *tableWriter) set(key, value []byte) {
@@ -57,11 +50,8 @@ func (w *tableWriter) delete(key []byte) {
 // prepareKey opens the table that key belongs in. Namespaces get separate tables, so that the
 // metadata does not make a table overlap all the data after its first key.
 func (w *tableWriter) prepareKey(key []byte, valueSize int) bool {
-	if w.keyCount++; w.keyCount%yieldInterval == 0 {
-		runtime.Gosched()
-		if w.store.isClosed.Load() {
-			w.err = ErrClosed
-		}
+	if w.store.isClosed.Load() {
+		w.err = ErrClosed
 	}
 	if w.err == nil && w.writer != nil && (w.size >= w.maxSize || key[0] != w.lastKey[0]) {
 		w.err = w.closeTable(bytes.Clone(key))
@@ -81,10 +71,8 @@ func (w *tableWriter) openTable() error {
 	if err != nil {
 		return err
 	}
-	// Writing back in steps keeps the final sync from delaying the log's.
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})
 	w.paths, w.size = append(w.paths, path), 0
-	w.writer = sstable.NewWriter(&tableFile{file: file, buffer: bufio.NewWriterSize(file, tableBufferSize)}, d.tableOptions)
+	w.writer = sstable.NewWriter(tableWritable{newTableFile(file, w.pacer)}, d.tableOptions)
 	return nil
 }
 
@@ -122,20 +110,3 @@ func (w *tableWriter) removeTables() {
 	}
 	w.paths = nil
 }
-
-// tableFile is an objstorage.Writable. Pebble's own makes a system call for each block.
-type tableFile struct {
-	file   vfs.File
-	buffer *bufio.Writer
-}
-
-func (f *tableFile) Write(data []byte) error {
-	_, err := f.buffer.Write(data)
-	return err
-}
-
-func (f *tableFile) Finish() error {
-	return errors.Join(f.buffer.Flush(), f.file.Sync(), f.file.Close())
-}
-
-func (f *tableFile) Abort() { _ = f.file.Close() }

@@ -81,7 +81,7 @@ func (p *Process) Listen(address string, handler transport.Handler) (io.Closer, 
 // Dial implements [transport.Network].
 func (p *Process) Dial(address string, handler transport.Handler) transport.Conn {
 	dialer := p.newConn(address, handler)
-	deadline := p.world.now + dialTimeout
+	deadline := p.world.Now() + dialTimeout
 	p.schedule(p.world.drawLatency(), "", func() { dialer.connect(deadline) })
 	return dialer
 }
@@ -123,7 +123,7 @@ func (c *conn) connect(deadline time.Duration) {
 		world.blocked[link{c.process.name, target.process.name}] || world.blocked[link{target.process.name, c.process.name}])
 	switch {
 	case c.closed:
-	case unresponsive && world.now < deadline:
+	case unresponsive && world.Now() < deadline:
 		c.process.schedule(retransmitInterval, "", func() { c.connect(deadline) })
 	case unresponsive:
 		c.closeWithCause(errors.New("i/o timeout"))
@@ -174,7 +174,7 @@ func (c *conn) enqueue(frame segment, extraDelay time.Duration) {
 	if c.closed || c.process.killed {
 		return
 	}
-	frame.arrival = world.now + world.drawLatency() + extraDelay
+	frame.arrival = world.Now() + world.drawLatency() + extraDelay
 	c.inbox = append(c.inbox, frame)
 	c.inboxBytes += len(frame.payload)
 	c.scheduleDelivery(0)
@@ -183,7 +183,7 @@ func (c *conn) enqueue(frame segment, extraDelay time.Duration) {
 func (c *conn) scheduleDelivery(minimumDelay time.Duration) {
 	if !c.delivering && len(c.inbox) > 0 {
 		c.delivering = true
-		c.process.schedule(max(c.inbox[0].arrival-c.process.world.now, minimumDelay), "", c.deliver)
+		c.process.schedule(max(c.inbox[0].arrival-c.process.world.Now(), minimumDelay), "", c.deliver)
 	}
 }
 

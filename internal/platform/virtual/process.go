@@ -32,7 +32,7 @@ type Process struct {
 
 // NewProcess starts a process whose connections have role.
 func (w *World) NewProcess(name string, role transport.Role) *Process {
-	process := &Process{world: w, name: name, role: role, start: w.now, stalled: map[string]bool{}}
+	process := &Process{world: w, name: name, role: role, start: w.Now(), stalled: map[string]bool{}}
 	w.processes[name] = process
 	return process
 }
@@ -94,10 +94,10 @@ func (p *Process) schedule(delay time.Duration, executorName string, action func
 }
 
 // Monotonic implements [platform.Platform].
-func (p *Process) Monotonic() time.Duration { return p.world.now - p.start }
+func (p *Process) Monotonic() time.Duration { return p.world.Now() - p.start }
 
 // WallTime implements [platform.Platform].
-func (p *Process) WallTime() time.Time { return Epoch.Add(p.world.now + p.ClockOffset) }
+func (p *Process) WallTime() time.Time { return Epoch.Add(p.world.Now() + p.ClockOffset) }
 
 // CPUTime implements [platform.Platform]. Each task costs one microsecond.
 func (p *Process) CPUTime() time.Duration { return p.cpuTime }

@@ -8,6 +8,7 @@ package virtual
 import (
 	"container/heap"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 )
 
@@ -24,7 +25,7 @@ type World struct {
 	Intercept func(Frame) Fate
 
 	random      *rand.Rand
-	now         time.Duration
+	now         atomic.Int64 // A time.Duration. It is atomic because Pebble's compactions read the clock.
 	events      eventHeap
 	eventCount  uint64
 	fingerprint uint64
@@ -43,7 +44,7 @@ func NewWorld(seed uint64) *World {
 }
 
 // Now returns the time since the world started.
-func (w *World) Now() time.Duration { return w.now }
+func (w *World) Now() time.Duration { return time.Duration(w.now.Load()) }
 
 // Rand returns the world's random source.
 func (w *World) Rand() *rand.Rand { return w.random }
@@ -54,7 +55,7 @@ func (w *World) Fingerprint() uint64 { return w.fingerprint }
 // After runs action after delay, outside every process.
 func (w *World) After(delay time.Duration, action func()) {
 	w.eventCount++
-	heap.Push(&w.events, event{w.now + max(delay, 0), w.eventCount, action})
+	heap.Push(&w.events, event{w.Now() + max(delay, 0), w.eventCount, action})
 }
 
 // RunFor runs the events of the next duration.
@@ -66,15 +67,15 @@ func (w *World) RunFor(duration time.Duration) {
 // if timeout elapses first.
 func (w *World) RunUntil(condition func() bool, timeout time.Duration) bool {
 	const fnvPrime = 1099511628211
-	deadline := w.now + timeout
+	deadline := w.Now() + timeout
 	for !condition() {
 		if len(w.events) == 0 || w.events[0].time > deadline {
-			w.now = deadline
+			w.now.Store(int64(deadline))
 			return condition()
 		}
 		next := w.events[0]
 		heap.Pop(&w.events)
-		w.now = next.time
+		w.now.Store(int64(next.time))
 		w.fingerprint = (w.fingerprint ^ uint64(next.time)) * fnvPrime
 		next.action()
 	}

@@ -95,6 +95,8 @@ type Iterator struct {
 	end     []byte
 	// heap is a binary min-heap by key. container/heap would double the cost of a step.
 	heap []cursor
+	// visitedCount includes clean nodes.
+	visitedCount int
 }
 
 // NewIterator returns an iterator that is positioned before span. It is valid until the segment
@@ -128,6 +130,7 @@ func (i *Iterator) advanceCursor(c *cursor) bool {
 func (i *Iterator) Next(record *Record) (key []byte) {
 	for len(i.heap) > 0 {
 		n := i.heap[0].node
+		i.visitedCount++
 		if rest := i.heap[0].rest; len(rest)%prefetchCount == 0 {
 			i.segment.arena.prefetchNodes(rest[:min(prefetchCount, len(rest))])
 		}
@@ -142,6 +145,11 @@ func (i *Iterator) Next(record *Record) (key []byte) {
 		}
 	}
 	return nil
+}
+
+// GetProgress returns the part of the segment, from 0 to 1, that the iterator has passed.
+func (i *Iterator) GetProgress() float64 {
+	return float64(i.visitedCount) / float64(max(i.segment.nodeCount, 1))
 }
 
 func (i *Iterator) siftDown(index int) {

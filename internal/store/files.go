@@ -1,0 +1,87 @@
+package store
+
+import (
+	"bufio"
+	"errors"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	tableBufferSize = 128 << 10
+	// tableSyncBytes makes a table reach the disk in steps, so that its final sync does not delay
+	// the log's.
+	tableSyncBytes = 256 << 10
+)
+
+// databaseFS is the file system that Pebble writes through.
+type databaseFS struct {
+	vfs.FS
+	newCompactionPacer func() *pacer
+}
+
+func (f databaseFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(name, category)
+	switch {
+	case err != nil:
+		return nil, err
+	case strings.HasSuffix(name, ".sst"):
+		return newTableFile(file, f.newCompactionPacer()), nil
+	case strings.HasPrefix(f.PathBase(name), "MANIFEST-"):
+		// Pebble ends the process if it cannot append to its manifest.
+		_ = file.Preallocate(0, manifestReservation) // Without the reservation, the file still works.
+	}
+	return file, nil
+}
+
+// tableFile is an sstable that is being written. It paces its writer, and buffers because Pebble
+// would make a system call for each block.
+type tableFile struct {
+	vfs.File
+	buffer *bufio.Writer
+	pacer  *pacer
+	// size is the bytes passed to Write, and submittedSize those that the kernel was told to write.
+	size, submittedSize int64
+}
+
+func newTableFile(file vfs.File, pacer *pacer) *tableFile {
+	return &tableFile{File: file, buffer: bufio.NewWriterSize(file, tableBufferSize), pacer: pacer}
+}
+
+func (f *tableFile) Write(data []byte) (int, error) {
+	f.pacer.pause()
+	if f.size-f.submittedSize >= tableSyncBytes {
+		if _, err := f.SyncTo(f.size); err != nil {
+			return 0, err
+		}
+	}
+	f.size += int64(len(data))
+	return f.buffer.Write(data)
+}
+
+func (f *tableFile) SyncTo(offset int64) (isFullSync bool, err error) {
+	if offset <= f.submittedSize {
+		return false, nil
+	}
+	if err := f.buffer.Flush(); err != nil {
+		return false, err
+	}
+	f.submittedSize = offset
+	return f.File.SyncTo(offset)
+}
+
+func (f *tableFile) Sync() error     { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
+func (f *tableFile) SyncData() error { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
+func (f *tableFile) Close() error    { return errors.Join(f.buffer.Flush(), f.File.Close()) }
+
+// tableWritable adapts a tableFile to objstorage.Writable.
+type tableWritable struct{ file *tableFile }
+
+func (w tableWritable) Write(data []byte) error {
+	_, err := w.file.Write(data)
+	return err
+}
+
+func (w tableWritable) Finish() error { return errors.Join(w.file.Sync(), w.file.Close()) }
+func (w tableWritable) Abort()        { _ = w.file.File.Close() }
