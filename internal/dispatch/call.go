@@ -83,6 +83,8 @@ func (c *call) isNearDeadline(now, margin time.Duration) bool {
 	return c.deadline-now <= min(margin, (c.deadline-c.startTime)/4)
 }
 
+func (c *call) isPastHalfTimeout(now time.Duration) bool { return now-c.startTime >= c.deadline-now }
+
 func (c *call) hasWrite() bool {
 	return slices.ContainsFunc(c.operations, func(o wire.Operation) bool { return o.Opcode.IsWrite() })
 }

@@ -1,11 +1,15 @@
 package dispatch
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// tickInterval is the resolution of deadlines and failure detection.
 	tickInterval   = 10 * time.Millisecond
 	wheelSlotCount = 128
+	noWakeTime     = time.Duration(math.MaxInt64)
 )
 
 // deadlineWheel is a hashed timing wheel of all unfinished calls. Insertion and removal take O(1).
@@ -17,6 +21,23 @@ type deadlineWheel struct {
 }
 
 func getTick(deadline time.Duration) uint64 { return uint64(max(deadline, 0) / tickInterval) }
+
+// getDueTime returns the end of the tick that contains deadline.
+func getDueTime(deadline time.Duration) time.Duration {
+	return time.Duration(getTick(deadline)+1) * tickInterval
+}
+
+// getNextDueTime returns a time before which no call is overdue by a tick. It searches as far as horizon.
+func (w *deadlineWheel) getNextDueTime(horizon time.Duration) time.Duration {
+	if w.count == 0 {
+		return noWakeTime
+	}
+	tick := w.nextTick
+	for tick < w.nextTick+getTick(horizon) && w.slots[tick%wheelSlotCount] == nil {
+		tick++
+	}
+	return time.Duration(tick+1) * tickInterval
+}
 
 func (w *deadlineWheel) add(c *call) {
 	slot := &w.slots[getTick(c.deadline)%wheelSlotCount]

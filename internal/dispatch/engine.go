@@ -10,7 +10,7 @@
 //   - An overloaded route delays no other route, and memory is bounded by Config.MaxPendingBytes.
 //
 // Separate submissions are concurrent; only a chain is ordered. In the steady state nothing is
-// allocated per operation, and an engine without operations has no timer.
+// allocated per operation, and an engine that has been idle for 100 ms has no timer.
 //
 // All state except the inbox belongs to the engine's executor.
 package dispatch
@@ -102,8 +102,10 @@ type Engine struct {
 
 	timer     platform.Timer
 	timerTime time.Duration
-	request   requestBuilder
-	result    wire.Result
+	// wakeTime is the earliest time that the current task has passed to scheduleTimer.
+	wakeTime time.Duration
+	request  requestBuilder
+	result   wire.Result
 }
 
 // New returns an engine. It connects on first use.
@@ -163,18 +165,20 @@ func (e *Engine) runTask(action func()) {
 	if e.closed {
 		return
 	}
-	e.now = e.platform.Monotonic()
+	e.now, e.wakeTime = e.platform.Monotonic(), noWakeTime
 	action()
 	for len(e.dirtyGroups) > 0 {
 		last := len(e.dirtyGroups) - 1
 		g := e.dirtyGroups[last]
 		e.dirtyGroups, g.dirty = e.dirtyGroups[:last], false
 		e.flushGroup(g)
+		e.scheduleTimer(g.getCheckTime(e.now))
 	}
 	e.startLookup()
-	if e.deadlines.count > 0 {
+	if e.resolver.unrouted.getBacklog() > 0 || e.deadlines.count > 0 && len(e.resolver.staleKeys) > 0 {
 		e.scheduleTimer(e.now + tickInterval)
 	}
+	e.startTimer()
 	e.recycleCalls()
 }
 
@@ -186,20 +190,23 @@ func (e *Engine) markDirty(g *group) {
 }
 
 // scheduleTimer makes handleTimer run no later than wakeTime.
-func (e *Engine) scheduleTimer(wakeTime time.Duration) {
+func (e *Engine) scheduleTimer(wakeTime time.Duration) { e.wakeTime = min(e.wakeTime, wakeTime) }
+
+func (e *Engine) startTimer() {
+	if e.wakeTime == noWakeTime || e.timer != nil && e.timerTime <= e.wakeTime {
+		return
+	}
 	if e.timer != nil {
-		if e.timerTime <= wakeTime {
-			return
-		}
 		e.timer.Stop()
 	}
-	e.timerTime = wakeTime
-	e.timer = e.executor.After(wakeTime-e.now, func() { e.runTask(e.handleTimer) })
+	e.timerTime = e.wakeTime
+	e.timer = e.executor.After(e.wakeTime-e.now, func() { e.runTask(e.handleTimer) })
 }
 
 func (e *Engine) handleTimer() {
 	e.timer, e.evictionQueue = nil, nil
 	e.deadlines.visitExpired(e.now, e.expireCall)
+	e.scheduleTimer(e.deadlines.getNextDueTime(probeDelay))
 	for _, g := range e.groupList {
 		if len(g.queues) > 0 || g.inFlight.count > 0 {
 			e.checkLeader(g)
@@ -217,13 +224,14 @@ func (e *Engine) admitCall(c *call) {
 		return
 	}
 	c.startTime = e.now
+	e.scheduleTimer(getDueTime(c.deadline))
 	e.routeCall(c)
 	for e.pendingBytes > e.maxPendingBytes {
 		evicted := e.selectEviction()
 		if evicted == nil {
 			return
 		}
-		e.failCall(evicted, ErrOverloaded)
+		e.failOverloadedCall(evicted)
 	}
 }
 
@@ -271,9 +279,16 @@ func (e *Engine) expireCall(c *call) {
 	case q.group.leader == nil:
 		cause = describeTimeout("the key's group has no reachable leader", q.group.lastError)
 	case c.peer == nil && q.isOverloaded(e.now):
-		cause = ErrOverloaded
+		e.failOverloadedCall(c)
+		return
 	}
 	e.failCall(c, cause)
+}
+
+// failOverloadedCall fails c, which waits in the backlog of an overloaded route.
+func (e *Engine) failOverloadedCall(c *call) {
+	c.queue.isLIFO = true
+	e.failCall(c, ErrOverloaded)
 }
 
 // failCall reports cause for each unanswered operation of c.

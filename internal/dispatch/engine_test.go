@@ -27,7 +27,7 @@ func TestLoneOperationTakesOneRoundTripAndLeavesNoTimer(t *testing.T) {
 	for range 10 {
 		require.Less(t, c.runIncrement("a").latency, 150*time.Microsecond)
 	}
-	f.world.RunFor(2 * tickInterval)
+	f.world.RunFor(probeDelay + tickInterval)
 	require.Nil(t, c.timer)
 	require.Zero(t, c.pendingBytes)
 }
@@ -281,6 +281,47 @@ func TestOverloadedRoute(t *testing.T) {
 				require.NotErrorIs(t, o.err, ErrUnknownOutcome)
 			}
 		})
+	}
+}
+
+func TestClosedLoopWithinTheTimeoutNeverFails(t *testing.T) {
+	// At 100 operations/s, each of the calls waits for 64% of its timeout.
+	const inFlightCount, serviceMilliseconds = 64, 10
+	f := newFakeCluster(t, 1)
+	c := f.newConnectedClient()
+	tokenCount := 0
+	f.refuse = func(keyspace.GroupID, *wire.Operation) wire.Status {
+		if tokenCount == 0 {
+			return wire.StatusOverloaded
+		}
+		tokenCount--
+		return 0
+	}
+	for millisecond := range 5000 {
+		if millisecond%serviceMilliseconds == 0 {
+			tokenCount = min(tokenCount+1, 3)
+		}
+		for c.pendingCount < inFlightCount {
+			c.submitIncrement("hot")
+		}
+		f.world.RunFor(time.Millisecond)
+	}
+	for _, o := range c.outcomes {
+		require.NoError(t, o.err)
+	}
+	require.InEpsilon(t, 5000/serviceMilliseconds, f.counters["hot"], 0.05, "goodput")
+}
+
+func TestDeadlinesAreMetWithoutPeriodicTimer(t *testing.T) {
+	f := newFakeCluster(t, 1)
+	c := f.newConnectedClient()
+	f.dropResponses = true
+	for _, timeout := range []time.Duration{25 * time.Millisecond, 70 * time.Millisecond, 430 * time.Millisecond} {
+		deadline, failureTime := c.process.Monotonic()+timeout, time.Duration(0)
+		callback := func(uint64, *wire.Result, error) { failureTime = c.process.Monotonic() }
+		require.NoError(t, c.Submit(&wire.Operation{Opcode: wire.OpGet, Key: []byte("a")}, deadline, callback, 0))
+		f.world.RunFor(time.Second)
+		require.InDelta(t, deadline+tickInterval/2, failureTime, float64(tickInterval/2+time.Millisecond))
 	}
 }
 

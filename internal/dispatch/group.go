@@ -155,6 +155,19 @@ func (e *Engine) setLeader(g *group, leader *peer) {
 	e.markDirty(g)
 }
 
+// getCheckTime returns when checkLeader or flushGroup may next have work for g. A group that answers
+// needs no periodic check, which would cost a client with one call in flight more than the call.
+func (g *group) getCheckTime(now time.Duration) time.Duration {
+	switch {
+	case slices.ContainsFunc(g.queues, func(q *routeQueue) bool { return q.getBacklog() > 0 }):
+		return now + tickInterval
+	case g.inFlight.count == 0:
+		return noWakeTime
+	default:
+		return max(now+tickInterval, min(g.leader.awaitedSince+probeDelay, g.inFlight.first.sendTime+resendDelay))
+	}
+}
+
 // checkLeader reacts to missing responses.
 func (e *Engine) checkLeader(g *group) {
 	leader := g.leader

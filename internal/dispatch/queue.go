@@ -34,8 +34,9 @@ type routeQueue struct {
 	group *group
 	// active is set while the queue is in group.queues.
 	active bool
-	// counted has the waiting calls that the group has counted as offered load, uncounted the others.
-	counted, uncounted callList
+	// The waiting calls, in the order in which they are sent: those that were sent before, the others
+	// that the group has counted as offered load, and the rest.
+	retried, counted, uncounted callList
 
 	// window bounds inFlightCount+refusedCount.
 	window                       int
@@ -51,6 +52,8 @@ type routeQueue struct {
 	successCount int
 	// lastShedTime is 0 if the route was never shed.
 	lastShedTime time.Duration
+	// isLIFO is set when a call of an overloaded route fails, until the backlog is recent again.
+	isLIFO bool
 }
 
 func newRouteQueue(route keyspace.Route) *routeQueue {
@@ -58,29 +61,37 @@ func newRouteQueue(route keyspace.Route) *routeQueue {
 }
 
 func (q *routeQueue) push(c *call) {
-	if c.counted {
+	switch {
+	case c.wasSent:
+		q.retried.pushBack(c)
+	case c.counted:
 		q.counted.pushBack(c)
-	} else {
+	default:
 		q.uncounted.pushBack(c)
 	}
 }
 
-func (q *routeQueue) getBacklog() int { return q.counted.count + q.uncounted.count }
+func (q *routeQueue) getBacklog() int { return q.retried.count + q.counted.count + q.uncounted.count }
 
-// selectNext returns the next call to send, or nil. The order is FIFO until an overload has used half
-// of the oldest call's timeout. From then on some calls fail in any order, and LIFO keeps the others
-// fast, also as soon as the overload ends.
+// selectNext returns the next call to send, or nil. The order is FIFO, so no call fails while the
+// group can serve the backlog in time. Once an overload has failed a call, some fail in any order, and
+// LIFO keeps the others fast, also as soon as the overload ends.
 func (q *routeQueue) selectNext(now time.Duration) *call {
 	oldest := q.getOldest()
-	if oldest == nil || !q.isOverloaded(now) || now-oldest.startTime < oldest.deadline-now {
+	if q.isLIFO {
+		// A retried call may be recent although the calls that LIFO has skipped are not.
+		skipped := cmp.Or(q.counted.first, oldest)
+		q.isLIFO = oldest != nil && q.isOverloaded(now) && (oldest.isPastHalfTimeout(now) || skipped.isPastHalfTimeout(now))
+	}
+	if !q.isLIFO {
 		return oldest
 	}
-	return cmp.Or(q.uncounted.last, q.counted.last)
+	return cmp.Or(q.uncounted.last, q.counted.last, q.retried.last)
 }
 
 // getOldest returns the call at the front of the backlog, or nil.
 func (q *routeQueue) getOldest() *call {
-	return cmp.Or(q.counted.first, q.uncounted.first)
+	return cmp.Or(q.retried.first, q.counted.first, q.uncounted.first)
 }
 
 func (q *routeQueue) wasShedWithin(now, interval time.Duration) bool {

@@ -72,7 +72,7 @@ func (e *Engine) learnRoutes(set *pb.RouteSet) {
 		}
 	}
 	for _, q := range append(removed, &e.resolver.unrouted) {
-		for _, list := range []*callList{&q.counted, &q.uncounted} {
+		for _, list := range []*callList{&q.retried, &q.counted, &q.uncounted} {
 			for range list.count {
 				c := list.first
 				list.remove(c)

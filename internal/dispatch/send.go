@@ -104,7 +104,7 @@ func (e *Engine) sendQuantum(q *routeQueue) bool {
 		case !q.hasCapacity(e.now) || c == nil || q.group.inFlightBytes >= maxGroupInFlightBytes:
 			return false
 		case q.isOverloaded(e.now) && c.isNearDeadline(e.now, overloadedSendMargin):
-			e.failCall(c, ErrOverloaded)
+			e.failOverloadedCall(c)
 		case c.isNearDeadline(e.now, sendMargin):
 			e.failCall(c, ErrTimeout)
 		default:
