@@ -145,16 +145,21 @@ func (c *Controller) SetBackpressure(class Class, isOn bool) { c.queues[class].h
 // passes it to Complete or Cancel.
 func (c *Controller) Admit(route *Route, class Class, cost Cost) bool {
 	route.offered += cost
+	if !c.HasRoom(route, class) {
+		return false
+	}
+	c.Readmit(class, cost)
+	return true
+}
+
+// HasRoom reports whether [Controller.Admit] would admit work on route.
+func (c *Controller) HasRoom(route *Route, class Class) bool {
 	queue := &c.queues[class]
 	limit, minTokens := queue.limit, 0.0
 	if !route.hot {
 		limit, minTokens = limit*reserveFactor, -c.burst
 	}
-	if queue.inFlight >= limit || (queue.hasBackpressure && !route.minor) || (c.capacityLimit != 0 && c.tokens <= minTokens) {
-		return false
-	}
-	c.Readmit(class, cost)
-	return true
+	return queue.inFlight < limit && (!queue.hasBackpressure || route.minor) && (c.capacityLimit == 0 || c.tokens > minTokens)
 }
 
 // Readmit puts work in flight whatever the limit. It is for work that has already waited in

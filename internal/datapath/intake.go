@@ -107,8 +107,7 @@ func (in *intake) dispatch(from *origin, operations, heldBack []byte, now time.D
 	in.from, in.arrival, in.now, in.state, in.segment = *from, kind, now, s.config.Store.Ownership(), nil
 	in.canWrite, in.isDiskFull = from.conn.PeerRole() >= transport.RoleWrite, s.config.Store.IsDiskFull() || s.log.Status().LogError != nil
 	in.recorder = s.config.Sampler.StartFrame()
-	s.admission.Advance(now)
-	s.admission.SetBackpressure(admission.Writes, s.config.Store.IsOverloaded())
+	s.advanceAdmission(now)
 	err := in.countHeldBack(heldBack)
 	for err == nil && len(operations) > 0 {
 		if err = in.unit.decode(operations); err == nil {
@@ -202,8 +201,10 @@ func (in *intake) admit(u *unit, segment *ownership.Segment) {
 	case in.arrival == repeatedArrival:
 		s.admission.Readmit(class, u.cost)
 	case !s.admission.Admit(in.getRoute(segment), class, u.cost):
-		in.recorder.RecordShed(u.cost)
-		in.refuse(u, wire.StatusOverloaded)
+		if !in.addWaitingWrite(u) {
+			in.recorder.RecordShed(u.cost)
+			in.refuse(u, wire.StatusOverloaded)
+		}
 		return
 	}
 	s.stats.Admitted[class] += uint64(u.count)

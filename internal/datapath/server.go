@@ -96,6 +96,7 @@ type Server struct {
 	writes     writeQueue
 	reads      readQueue
 	held       heldQueue
+	waiting    waitingQueue
 }
 
 // New returns a server that refuses every operation until it is told that its replica leads.
@@ -136,6 +137,12 @@ func (s *Server) HandleClose(conn transport.Conn, _ error) { s.output.forget(con
 
 func (s *Server) isServing() bool { return s.leadership.IsLeader && !s.closed }
 
+// advanceAdmission updates the controller's time and backpressure. The caller holds the mutex.
+func (s *Server) advanceAdmission(now time.Duration) {
+	s.admission.Advance(now)
+	s.admission.SetBackpressure(admission.Writes, s.config.Store.IsOverloaded())
+}
+
 // SetLeadership records the replica's view of its leader. A replica that does not lead refuses the
 // operations that it holds; the log refuses the queued ones.
 func (s *Server) SetLeadership(leadership replication.Leadership) {
@@ -170,6 +177,7 @@ func (s *Server) Close() {
 	defer s.mutex.Unlock()
 	s.closed = true
 	s.recheckHeld()
+	s.advanceWaitingWrites()
 	for entry := s.writes.take(); entry != nil; entry = s.writes.take() {
 		s.refuseEntry(entry, wire.StatusNotLeader)
 	}

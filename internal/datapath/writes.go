@@ -141,6 +141,7 @@ func (e *Entry) Complete([]byte, error) {
 		s.redispatch(&e.deferredReads[index].origin, e.deferredReads[index].operations)
 	}
 	s.recycleEntry(e)
+	s.advanceWaitingWrites()
 }
 
 // Fail reports that the entry will not reach the store with this tag, as

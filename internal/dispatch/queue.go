@@ -22,6 +22,10 @@ const (
 	sendMargin           = 10 * time.Millisecond
 	overloadedSendMargin = 100 * time.Millisecond
 
+	// resendTimePerByte lengthens the delays after a large call is shed, because even a refusal costs the
+	// server its transfer. It bounds a route's resent bytes at 8 MB/s for each call in its window.
+	resendTimePerByte = 125 * time.Nanosecond
+
 	minRetryDelay = 2 * time.Millisecond
 	maxRetryDelay = 40 * time.Millisecond
 )
@@ -52,6 +56,8 @@ type routeQueue struct {
 	successCount int
 	// lastShedTime is 0 if the route was never shed.
 	lastShedTime time.Duration
+	// fastGrowthTime is when the window starts to double each round trip.
+	fastGrowthTime time.Duration
 	// isLIFO is set when a call of an overloaded route fails, until the backlog is recent again.
 	isLIFO bool
 }
@@ -94,12 +100,8 @@ func (q *routeQueue) getOldest() *call {
 	return cmp.Or(q.retried.first, q.counted.first, q.uncounted.first)
 }
 
-func (q *routeQueue) wasShedWithin(now, interval time.Duration) bool {
-	return q.lastShedTime != 0 && now-q.lastShedTime < interval
-}
-
 func (q *routeQueue) isOverloaded(now time.Duration) bool {
-	return q.wasShedWithin(now, overloadMemory)
+	return q.lastShedTime != 0 && now-q.lastShedTime < overloadMemory
 }
 
 // hasCapacity reports whether the window admits another call.
@@ -109,6 +111,13 @@ func (q *routeQueue) hasCapacity(now time.Duration) bool {
 		q.refusedCount = 0
 	}
 	return q.inFlightCount+q.refusedCount < q.window && q.inFlightBytes < maxRouteInFlightBytes
+}
+
+// recordShed notes that a call of size bytes was shed, and returns the delay that its size adds.
+func (q *routeQueue) recordShed(now time.Duration, size int) time.Duration {
+	delay := time.Duration(size) * resendTimePerByte
+	q.lastShedTime, q.fastGrowthTime = now, max(q.fastGrowthTime, now+fastGrowthDelay+4*delay)
+	return delay
 }
 
 // recordRefusal accounts for a call in flight that the group asked to send again after delay.
@@ -125,7 +134,7 @@ func (q *routeQueue) recordSuccess(now time.Duration) {
 	q.stallCount = 0
 	if q.window < maxWindow {
 		q.successCount++
-		if q.successCount >= successesPerGrowth || !q.wasShedWithin(now, fastGrowthDelay) {
+		if q.successCount >= successesPerGrowth || now >= q.fastGrowthTime {
 			q.window, q.successCount = q.window+1, 0
 		}
 	}

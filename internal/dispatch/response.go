@@ -117,7 +117,7 @@ func (e *Engine) handleRefusal(p *peer, c *call, status wire.Status, retryAfter 
 		e.counters.redirects.Add(uint64(len(c.operations)))
 	case wire.StatusOverloaded:
 		e.counters.shed.Add(uint64(len(c.operations)))
-		q.lastShedTime = e.now
+		retryAfter += q.recordShed(e.now, len(c.payload))
 	}
 	// After a redirect to a newer route, q is no longer in the cache and its delay has no effect.
 	if status != wire.StatusNotLeader {
