@@ -186,7 +186,6 @@ func openStore(config Config) (*Store, error) {
 	s := &Store{config: config, snapshots: map[*snapshotReader]struct{}{}}
 	s.cacheBudget = int(config.MemoryBudget - GetBlockCacheSize(config.MemoryBudget))
 	s.segmentLimit = s.cacheBudget * 2 / 5
-	s.resetLogBytes()
 	s.applier.store, s.applier.loader.store = s, s
 	s.readers.New = func() any { return &reader{loader: loader{store: s}} }
 	s.views.New = func() any { return &view{} }
@@ -217,6 +216,7 @@ func (s *Store) loadState() error {
 		return err
 	}
 	s.state, s.cache, s.checkpoint = loaded, cache.New(s.cacheBudget), nil
+	s.resetLogBytes()
 	s.durableRule = removalRule{loaded.logTime, loaded.ownership}
 	s.durablePosition.Store(&loaded.position)
 	s.isCacheFull.Store(false)
