@@ -107,6 +107,7 @@ func (in *intake) dispatch(from *origin, operations, heldBack []byte, now time.D
 	in.from, in.arrival, in.now, in.state, in.segment = *from, kind, now, s.config.Store.Ownership(), nil
 	in.canWrite, in.isDiskFull = from.conn.PeerRole() >= transport.RoleWrite, s.config.Store.IsDiskFull() || s.log.Status().LogError != nil
 	in.recorder = s.config.Sampler.StartFrame()
+	in.recorder.SetSender(from.session.Random)
 	s.advanceAdmission(now)
 	err := in.countHeldBack(heldBack)
 	for err == nil && len(operations) > 0 {

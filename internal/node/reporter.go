@@ -2,6 +2,7 @@ package node
 
 import (
 	"math"
+	"net"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/replication"
 	"github.com/hollowbrook/hollowbrook/internal/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/sampler"
+	"github.com/hollowbrook/hollowbrook/internal/security"
 	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
 )
 
@@ -56,9 +58,11 @@ func newReporter(r *replica, catalogAddresses []string) *reporter {
 	p := &reporter{replica: r, platform: config.Platform, executor: config.Platform.NewExecutor("report")}
 	p.client = rpc.NewClient(config.Platform, config.Network, p.executor)
 	p.catalog = rpc.NewGroup(p.client, catalogAddresses, catalogAttemptTimeout)
+	host, _, _ := net.SplitHostPort(config.AdvertiseAddress)
 	// A size that cannot be measured only delays a split by size; the store reports its own failures.
 	p.sampler = sampler.New(sampler.Config{
 		Group: r.group, Seed: config.Platform.Random(), CoreCount: config.Platform.CoreCount(), CapacityLimit: float64(config.CapacityLimit),
+		UsesNetworkLink: !security.IsLoopbackHost(host),
 		MeasureRoute: func(span keyspace.Span) uint64 {
 			size, _ := r.store.EstimateSize(span)
 			return size

@@ -6,26 +6,19 @@ import (
 )
 
 const (
-	// priorSecondsPerCost is the marginal processor time of one cost unit that is assumed before any
-	// load has been served. priorCost is how much variation in served cost outweighs it.
-	priorSecondsPerCost = 1.3e-6
-	priorCost           = 3000
-	// minSecondsPerCost bounds the extrapolation. A higher capacity must be shown by serving it.
-	minSecondsPerCost = 0.9e-6
-	// frameWeight is the processor time of a request frame relative to that of a batch.
-	frameWeight = 0.25
-	// usableShare is the share of the processor that marginal cost may take at a low latency.
-	usableShare = 0.55
-	// maxParallelism bounds the extrapolation on many cores, because a log is applied serially.
-	maxParallelism  = 2
-	regressionDecay = 30 * time.Second
+	// assumedLinkCapacity is what a leader serves on 55% of a link of 1 Gbit/s: each put crosses it three
+	// times. Nothing shows a link's speed before it is full, and a spread that comes early costs little.
+	assumedLinkCapacity = 120_000
+	// A link is assumed to carry linkHeadroom times the load that it has carried for steadyPeriod.
+	linkHeadroom = 2.5
+	steadyPeriod = 3 * time.Second
 
 	// A group that answers within promptLatency is at most at promptUtilization.
-	promptLatency     = 8 * time.Millisecond
+	promptLatency     = 20 * time.Millisecond
 	promptUtilization = 0.85
 	// Congestion bounds the capacity after minCongestion if the load is surgeFactor times what the
 	// group has served, and otherwise after stallTolerance. Only after lastingCongestion can the
-	// bound be below what the group has served.
+	// bound be below what the group has served, or be set while a route is being copied.
 	minCongestion     = 400 * time.Millisecond
 	stallTolerance    = time.Second
 	lastingCongestion = 2500 * time.Millisecond
@@ -36,23 +29,25 @@ const (
 	minCapacityShare = 0.002
 )
 
-// capacityEstimator estimates the load that a group can serve at a low latency. It fits
-//
-//	processor time = a * exchanges + b * served cost
-//
-// and extrapolates from b alone, because batching amortizes the exchanges as the load rises. The
-// latency bounds the result from both sides, which covers bottlenecks other than the leader's
-// processor. See journal/capacity.md.
+// capacityEstimator estimates the load that a group can serve at a low latency. What the group has
+// served and refused bounds the extrapolation from both sides, which covers bottlenecks other than
+// the leader's processor. See journal/capacity.md.
 type capacityEstimator struct {
-	parallelism, limit float64
-	isLimitExact       bool
-	// Exponentially weighted sums of the products of exchanges (x), cost (c) and processor time (t).
-	xx, xc, cc, xt, ct float64
+	config    Config
+	processor processorModel
 	// floor was shown by prompt service, and ceiling (0 if none) by congestion.
 	floor, ceiling float64
 	// provenLoad is the highest throughput without congestion, and congestedLoad the offered load
 	// that set ceiling.
 	provenLoad, congestedLoad float64
+	// refutedLoad is the provenLoad that the current congestion has lowered, or 0.
+	refutedLoad float64
+	// steadyLoad is the highest throughput that lasted for a whole steadyPeriod. periodLoad is the
+	// lowest of the current period.
+	steadyLoad, periodLoad float64
+	periodLength           time.Duration
+	// isCeilingTemporary is true if the ceiling was observed while the group copied a route.
+	isCeilingTemporary bool
 	// The current run of intervals that were all congested, or all not.
 	isCongested bool
 	run         counters
@@ -60,28 +55,41 @@ type capacityEstimator struct {
 	runLength   time.Duration
 }
 
+// observation is what a leader has measured between two ticks.
+type observation struct {
+	counters
+	senderCount      int
+	elapsed, cpuTime time.Duration
+	// isMoving is true during a handoff, and isCopying also for copyTail after it.
+	isMoving, isCopying bool
+}
+
 func newCapacityEstimator(config Config) capacityEstimator {
-	return capacityEstimator{parallelism: float64(min(max(config.CoreCount, 1), maxParallelism)), limit: config.CapacityLimit, isLimitExact: config.IsLimitExact}
+	return capacityEstimator{config: config, processor: processorModel{parallelism: float64(min(max(config.CoreCount, 1), maxParallelism))}}
 }
 
-func (e *capacityEstimator) observe(interval counters, elapsed time.Duration, isCPUAttributable bool, cpuTime time.Duration) {
-	if elapsed > 10*TickInterval { // The process was paused.
-		e.run, e.runSeconds, e.runLength = counters{}, 0, 0
+func (e *capacityEstimator) observe(interval observation) {
+	if interval.elapsed > 10*TickInterval { // The process was paused.
+		e.restartRun()
 		return
 	}
-	e.updateBounds(interval, elapsed)
-	if !isCPUAttributable {
-		return
+	if e.isCeilingTemporary && !interval.isMoving {
+		e.ceiling, e.isCeilingTemporary = 0, false
+		e.restartRun()
 	}
-	keep := math.Exp(-elapsed.Seconds() / regressionDecay.Seconds())
-	x, c, t := interval.batchCount+frameWeight*interval.frameCount, interval.served, cpuTime.Seconds()
-	e.xx, e.xc, e.cc = keep*e.xx+x*x, keep*e.xc+x*c, keep*e.cc+c*c
-	e.xt, e.ct = keep*e.xt+x*t, keep*e.ct+c*t
+	e.processor.observeTraffic(interval.counters, interval.senderCount, interval.elapsed)
+	e.updateBounds(interval)
+	if !interval.isCopying {
+		e.processor.observeTime(interval.counters, interval.elapsed, interval.cpuTime)
+	}
 }
 
-func (e *capacityEstimator) updateBounds(interval counters, elapsed time.Duration) {
+func (e *capacityEstimator) restartRun() { e.run, e.runSeconds, e.runLength = counters{}, 0, 0 }
+
+func (e *capacityEstimator) updateBounds(interval observation) {
+	elapsed := interval.elapsed
 	keep := math.Exp(-elapsed.Seconds() / boundDecay.Seconds())
-	e.floor, e.provenLoad = keep*e.floor, keep*e.provenLoad
+	e.floor, e.provenLoad, e.steadyLoad = keep*e.floor, keep*e.provenLoad, keep*e.steadyLoad
 	if e.ceiling /= keep; e.ceiling > 2*max(e.extrapolate(), e.floor) {
 		e.ceiling = 0
 	}
@@ -89,40 +97,48 @@ func (e *capacityEstimator) updateBounds(interval counters, elapsed time.Duratio
 	// congestion: a slow link delays a group that has room.
 	isCongested := interval.shed > 0.01*interval.offered || e.isCongested && interval.served < 0.9*interval.offered
 	if isCongested != e.isCongested {
-		e.isCongested, e.run, e.runSeconds, e.runLength = isCongested, counters{}, 0, 0
+		e.isCongested, e.periodLoad, e.refutedLoad = isCongested, 0, 0
+		e.restartRun()
 	}
 	if e.runSeconds > 2*minCongestion.Seconds() {
 		e.run, e.runSeconds = counters{offered: e.run.offered / 2, served: e.run.served / 2, latencySum: e.run.latencySum / 2}, e.runSeconds/2
 	}
-	e.run.add(interval)
+	e.run.add(interval.counters)
 	e.runSeconds += elapsed.Seconds()
 	e.runLength += elapsed
 	if isCongested {
-		e.lowerCeiling()
+		e.lowerCeiling(interval)
 	} else if e.runLength >= minCongestion/2 {
-		e.raiseFloor()
+		e.raiseFloor(elapsed)
 	}
 }
 
-func (e *capacityEstimator) lowerCeiling() {
+func (e *capacityEstimator) lowerCeiling(interval observation) {
 	throughput, offered := e.run.served/e.runSeconds, e.run.offered/e.runSeconds
-	requiredLength := stallTolerance
-	if offered > surgeFactor*e.provenLoad {
+	requiredLength, isSurge := stallTolerance, offered > surgeFactor*max(e.provenLoad, e.refutedLoad)
+	if interval.isCopying {
+		requiredLength = lastingCongestion
+	} else if isSurge {
 		requiredLength = minCongestion
 	}
 	if e.runLength < requiredLength || throughput == 0 || throughput >= 0.97*offered {
 		return
 	}
-	if e.runLength >= lastingCongestion {
+	// Refusals take time too, so the throughput under a surge does not refute what was served before it.
+	if e.runLength >= lastingCongestion && !isSurge && !interval.isMoving {
+		e.refutedLoad = max(e.refutedLoad, e.provenLoad)
 		e.provenLoad = min(e.provenLoad, throughput)
 	}
 	e.ceiling, e.congestedLoad = max(throughput, e.provenLoad, minCapacityShare*e.extrapolate()), offered
-	e.floor = e.provenLoad
+	e.floor, e.isCeilingTemporary = e.provenLoad, interval.isMoving
 }
 
-func (e *capacityEstimator) raiseFloor() {
+func (e *capacityEstimator) raiseFloor(elapsed time.Duration) {
 	throughput := min(e.run.served, e.run.offered) / e.runSeconds // Without the drain of a backlog.
-	e.provenLoad = max(e.provenLoad, throughput)
+	e.provenLoad, e.periodLoad = max(e.provenLoad, throughput), min(e.periodLoad, throughput)
+	if e.periodLength += elapsed; e.periodLength >= steadyPeriod {
+		e.steadyLoad, e.periodLoad, e.periodLength = max(e.steadyLoad, e.periodLoad), throughput, 0
+	}
 	if e.runLength >= minCongestion && throughput >= 0.9*e.congestedLoad { // It was a stall, not overload.
 		e.ceiling = 0
 	}
@@ -132,34 +148,30 @@ func (e *capacityEstimator) raiseFloor() {
 	e.floor = max(e.floor, throughput)
 }
 
-// extrapolate returns the capacity that the marginal cost implies. The fit is a ridge regression
-// towards the prior, so it is defined when exchanges and cost are proportional, as at a low load.
+// extrapolate returns the capacity of the leader's processor or of its link, whichever is lower.
 func (e *capacityEstimator) extrapolate() float64 {
-	cc, ct := e.cc+priorCost*priorCost, e.ct+priorCost*priorCost*priorSecondsPerCost
-	secondsPerCost := ct / cc
-	if determinant := e.xx*cc - e.xc*e.xc; determinant > 0 {
-		// A negative cost per exchange is noise; the fit without exchanges is then the best.
-		secondsPerCost = min(secondsPerCost, (e.xx*ct-e.xc*e.xt)/determinant)
+	if e.config.UsesNetworkLink {
+		return min(e.processor.extrapolate(), max(assumedLinkCapacity, linkHeadroom*e.steadyLoad))
 	}
-	return usableShare * e.parallelism / max(secondsPerCost, minSecondsPerCost)
+	return e.processor.extrapolate()
 }
 
 func (e *capacityEstimator) estimate() float64 {
-	if e.isLimitExact {
-		return e.limit
+	if e.config.IsLimitExact {
+		return e.config.CapacityLimit
 	}
 	capacity := e.extrapolate()
 	if e.ceiling > 0 {
 		capacity = min(capacity, e.ceiling)
 	}
 	capacity = max(capacity, e.floor)
-	if e.limit > 0 {
-		capacity = min(capacity, e.limit)
+	if e.config.CapacityLimit > 0 {
+		capacity = min(capacity, e.config.CapacityLimit)
 	}
 	return capacity
 }
 
 func (e *capacityEstimator) isObserved() bool {
 	capacity := e.estimate()
-	return capacity == e.limit || capacity == e.ceiling
+	return capacity == e.config.CapacityLimit || capacity == e.ceiling
 }

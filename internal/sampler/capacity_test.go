@@ -1,11 +1,14 @@
 package sampler_test
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/sampler"
 	"github.com/hollowbrook/hollowbrook/internal/wire"
 )
@@ -96,4 +99,66 @@ func TestCapacityIsAtLeastWhatWasServedAndAtMostTheLimit(t *testing.T) {
 	require.InDelta(t, 2000, limited.Capacity(), 0)
 	limited.serve(1990, time.Second)
 	require.InDelta(t, 2000, limited.Capacity(), 0)
+}
+
+func TestOnlyManySendersMakeFramesPartOfTheMarginalCost(t *testing.T) {
+	estimate := func(senderCount uint64) float64 {
+		s := newLeader(sampler.Config{}, 1)
+		for range 3 {
+			for index := range uint64(1000) { // 10,000 frames a second, with one put each.
+				recorder := s.StartFrame()
+				recorder.SetSender(index % senderCount)
+				recorder.RecordHeldBack(&wire.HeldBack{Opcode: wire.OpPut, Key: formatKey(1), Size: 128, Count: 1})
+				recorder.Finish()
+			}
+			s.now += sampler.TickInterval
+			s.Tick(s.now, 0)
+		}
+		return s.Capacity()
+	}
+	require.Greater(t, estimate(8), 10*estimate(2000))
+}
+
+func TestEqualServersWithNoisyProcessorTimeGetEqualEstimates(t *testing.T) {
+	var estimates []float64
+	for seed := range uint64(5) {
+		s, random := newServer(1.2e-6, sampler.Config{}), rand.New(rand.NewPCG(seed, 0))
+		for rate := 10_000.0; rate < 200_000; rate += 10_000 {
+			s.cpuTime += time.Duration(random.IntN(60)) * time.Millisecond // A checkpoint.
+			s.serve(rate, 300*time.Millisecond)
+		}
+		estimates = append(estimates, s.Capacity())
+	}
+	require.InEpsilon(t, slices.Min(estimates), slices.Max(estimates), 0.01)
+}
+
+func TestLinkIsAssumedSlowUntilItHasCarriedMore(t *testing.T) {
+	s := newServer(1e-6, sampler.Config{UsesNetworkLink: true})
+	s.serve(10_000, 10*time.Second)
+	require.Less(t, s.Capacity(), 150_000.0)
+	s.serve(150_000, 10*time.Second)
+	require.Greater(t, s.Capacity(), 300_000.0)
+}
+
+func TestCongestionUnderASurgeKeepsTheProvenLoad(t *testing.T) {
+	s := newServer(1e-6, sampler.Config{})
+	s.serve(10_000, 3*time.Second)
+	s.diskLimit = 2000
+	s.serve(300_000, 5*time.Second)
+	require.InEpsilon(t, 10_000, s.Capacity(), 0.15)
+}
+
+func TestCongestionDuringAHandoffIsForgottenAtItsEnd(t *testing.T) {
+	s := newServer(1e-6, sampler.Config{})
+	route := keyspace.Route{ID: 1, Generation: 2, Group: 1, SourceGroup: 2}
+	s.SetRoutes(keyspace.NewTable(route))
+	s.diskLimit = 20_000
+	s.serve(100_000, 2*time.Second)
+	require.Greater(t, s.Capacity(), 300_000.0)
+	s.serve(100_000, 2*time.Second)
+	require.Less(t, s.Capacity(), 30_000.0)
+	route.SourceGroup = 0
+	s.SetRoutes(keyspace.NewTable(route))
+	s.serve(100_000, sampler.TickInterval)
+	require.Greater(t, s.Capacity(), 300_000.0)
 }

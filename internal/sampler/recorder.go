@@ -36,6 +36,7 @@ type Recorder struct {
 	// the previous one.
 	gap, stride   float64
 	offered, shed float64
+	sender        uint64
 }
 
 // Stride returns the mean cost between two samples.
@@ -46,6 +47,9 @@ func (s *Sampler) StartFrame() Recorder {
 	stride := s.Stride()
 	return Recorder{sampler: s, stride: stride, gap: stride * s.drawExponential()}
 }
+
+// SetSender identifies the frame's client. Few clients batch a high load, whereas many cannot.
+func (r *Recorder) SetSender(id uint64) { r.sender = id }
 
 // Record counts operation as offered load, unless it has FlagCounted, and returns its cost in
 // either case. Call it for admitted and for shed operations, not for redirected ones.
@@ -95,6 +99,7 @@ func (r *Recorder) Finish() {
 	s.counters.offered += r.offered
 	s.counters.shed += r.shed
 	s.counters.frameCount++
+	s.senders.add(r.sender)
 	s.mutex.Unlock()
 }
 

@@ -27,8 +27,10 @@ const (
 	// ColdWindow is the length of a cold group's windows.
 	ColdWindow = 500 * time.Millisecond
 
-	warmUtilization = 0.25
-	highUtilization = 0.7
+	// A group is warm from warmUtilization on, and from minRisingUtilization on while its load rises.
+	minRisingUtilization = 0.04
+	warmUtilization      = 0.5
+	highUtilization      = 0.7
 	// Samples per window. Precise cuts are needed only when the load is high or rising.
 	coldSampleCount, warmSampleCount, hotSampleCount = 64, 256, 2048
 
@@ -46,6 +48,8 @@ type Config struct {
 	Seed  uint64
 	// CoreCount is the number of cores that the process may use.
 	CoreCount int
+	// UsesNetworkLink is false if the node is reachable on the loopback interface only.
+	UsesNetworkLink bool
 	// CapacityLimit is the node's artificial limit in cost units per second, or 0.
 	CapacityLimit float64
 	// IsLimitExact makes CapacityLimit the capacity, without measurement. It is for a simulated group.
@@ -101,8 +105,9 @@ type Sampler struct {
 	randomState atomic.Uint64
 
 	mutex       sync.Mutex
-	counters    counters // Since the last Tick.
-	samples     []sample // Of the open window, in arrival order.
+	counters    counters  // Since the last Tick.
+	senders     senderSet // Since the last Tick.
+	samples     []sample  // Of the open window, in arrival order.
 	sampleBytes int
 
 	fence    Fence
@@ -168,21 +173,25 @@ func (s *Sampler) Tick(now, cpuTime time.Duration) *pb.LoadWindow {
 		return nil
 	}
 	s.mutex.Lock()
-	interval := s.counters
-	s.counters = counters{}
+	interval, senderCount := s.counters, s.senders.count()
+	s.counters, s.senders = counters{}, senderSet{}
 	s.mutex.Unlock()
 	isFirstOfTerm := !s.hasTicked // A new scheduler needs to know the idle groups at once: they are its targets.
 	if s.hasTicked && s.fence.GroupTerm != 0 {
 		if s.hasMovingRoute || len(s.changedRoutes) > 0 {
 			s.copyEndsAt = now + copyTail
 		}
-		s.capacity.observe(interval, elapsed, now >= s.copyEndsAt, cpuTime-s.lastCPU)
+		s.capacity.observe(observation{
+			counters: interval, senderCount: senderCount, elapsed: elapsed, cpuTime: cpuTime - s.lastCPU,
+			isMoving: s.hasMovingRoute, isCopying: now < s.copyEndsAt,
+		})
 	}
 	s.hasTicked, s.lastTick, s.lastCPU = true, now, cpuTime
 	s.window.add(interval)
 
 	load, capacity := interval.offered/elapsed.Seconds(), s.Capacity()
-	isRising := load > 1.15*s.averageLoad && load > warmUtilization/2*capacity
+	noise := 4 * math.Sqrt(s.averageLoad/elapsed.Seconds()) // Four standard deviations of Poisson arrivals.
+	isRising := load > s.averageLoad+max(0.15*s.averageLoad, noise) && load > minRisingUtilization*capacity
 	isWarm := isRising || max(load, s.averageLoad) >= warmUtilization*capacity
 	s.averageLoad += (load - s.averageLoad) * min(1, elapsed.Seconds()/2)
 	if !isWarm && !isFirstOfTerm && now-s.openedAt < ColdWindow-TickInterval/2 {
