@@ -33,7 +33,7 @@ func (e *relief) cutRoute(route routeLoad) {
 		}
 	}
 	// The load that the group had before the heat stays, and with it the cold bytes that it is on.
-	if baseline := slices.Min(e.source.minima[:]); baseline <= e.settings.TargetUtilization {
+	if baseline := slices.Min(e.source.minima[:]) / e.source.effectiveCapacity; baseline <= e.settings.TargetUtilization {
 		floor = max(floor, baseline)
 	}
 	var moved []Piece
@@ -105,6 +105,8 @@ func (e *relief) trimQuotas(quotas []quota, available, sourceLoad float64) []quo
 	requiredGain := minGain
 	if e.isStorm && sourceLoad < 1 {
 		requiredGain = 3 * minGain
+	} else if sourceLoad < e.settings.TargetCeiling {
+		requiredGain = 2 * minGain
 	}
 	if min(total, available) < min(requiredGain, sourceLoad-e.unmovableLoad-minPieceUtilization) || min(total, available) < minPieceUtilization {
 		return nil

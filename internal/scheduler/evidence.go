@@ -15,7 +15,7 @@ const (
 	// maxWindowAge bounds the time from a window's nonce to its arrival, and the silence after
 	// which a group is unknown. A longer window spans a pause of its leader.
 	maxWindowAge = 1500 * time.Millisecond
-	// A group's baseline is its lowest utilization in the last one to two baselinePeriods.
+	// A group's baseline is its lowest steady load in the last one to two baselinePeriods.
 	baselinePeriod = 2500 * time.Millisecond
 )
 
@@ -63,9 +63,12 @@ type groupEvidence struct {
 	capacity                 float64
 	isCapacityObserved       bool
 	latency                  time.Duration
-	// shedAt is when the group last refused a material share of its load.
-	shedAt time.Duration
-	// minima holds the lowest utilization of the previous and the current baselinePeriod.
+	// shedAt is when the group last refused a material share of its load. It has done so at least once
+	// in each shedPenalty since shedSince.
+	shedAt, shedSince time.Duration
+	// majorLoadAt is when a round last found the group's overload to come from major routes.
+	majorLoadAt time.Duration
+	// minima holds the lowest steady load of the previous and the current baselinePeriod.
 	minima      [2]float64
 	periodStart time.Duration
 	routes      map[keyspace.RouteID]*routeEvidence
@@ -99,21 +102,31 @@ func (s *Scheduler) Observe(window *pb.LoadWindow, view View, now Clock) (planNo
 	group.receivedAt, group.latency = now.Monotonic, time.Duration(window.LatencyNanos)
 	group.capacity, group.isCapacityObserved = window.Capacity, window.CapacityObserved
 	if window.ShedLoad > materialShare*window.OfferedLoad {
+		if now.Monotonic-group.shedAt > shedPenalty {
+			group.shedSince = now.Monotonic
+		}
 		group.shedAt = now.Monotonic
 	}
 	wasTriggered := s.isTriggered(group)
 	group.append(s.decodeWindow(group, window, view, now.Monotonic))
 	s.recordSizes(group, window, view, now.Monotonic)
 
-	utilization := window.OfferedLoad / window.Capacity
-	if now.Monotonic-group.periodStart >= baselinePeriod {
-		group.minima, group.periodStart = [2]float64{group.minima[1], utilization}, now.Monotonic
-	}
-	group.minima[1] = min(group.minima[1], utilization)
-	if utilization >= s.settings.LowWatermark {
+	group.updateBaseline(now.Monotonic)
+	if window.OfferedLoad >= s.settings.LowWatermark*window.Capacity {
 		group.calmSince = now.Monotonic
 	}
 	return !wasTriggered && s.isTriggered(group)
+}
+
+// updateBaseline counts the recent load only if it is steady. The start of a ramp is no baseline: it
+// grows with the rest, so a source that kept it as well as its share would get too much.
+func (g *groupEvidence) updateBaseline(now time.Duration) {
+	if now-g.periodStart >= baselinePeriod {
+		g.minima, g.periodStart = [2]float64{g.minima[1], math.Inf(1)}, now
+	}
+	if load := g.getMeanLoad(0, levelLength); sumDurations(g.windows) > trendBlockCount*trendBlock && g.getRise() <= minTrend/4*g.capacity {
+		g.minima[1] = min(g.minima[1], load)
+	}
 }
 
 func (s *Scheduler) isAcceptable(window *pb.LoadWindow, now Clock) bool {

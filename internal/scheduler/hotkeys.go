@@ -20,6 +20,8 @@ const (
 	minHotKeyUtilization = 0.08
 	// dominantKeyShare is the share of its route from which a key is isolated even on a group with room.
 	dominantKeyShare = 0.5
+	// It must also have that share of its group's load, or the rest of its route minNeighbourUtilization.
+	minNeighbourUtilization = 0.01
 	// minDominantWindowCount is the number of consecutive windows that must show such a key. The
 	// first and last may be covered in part, so they do not count towards MinOverload.
 	minDominantWindowCount = 3
@@ -123,6 +125,12 @@ func (r *round) isolateDominantKeys(source *groupState) {
 		}
 		keys := r.findMaterialKeys(source, windows, route)
 		if len(keys) == 0 || keys[0].Share < dominantKeyShare {
+			continue
+		}
+		// The most popular key of a skewed background has no neighbours to protect, and is no threat.
+		meanLoad := getMeanRouteLoad(windows, part.route)
+		if (1-keys[0].sampledShare)*meanLoad < max(minNeighbourUtilization*source.effectiveCapacity, materialShare*meanLoad) &&
+			keys[0].Share*meanLoad < dominantKeyShare*source.getLatest().load {
 			continue
 		}
 		obstacle := r.findObstacle(source, route.routeEvidence, priorityOverload)

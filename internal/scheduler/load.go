@@ -100,7 +100,7 @@ func (g *groupEvidence) getProjectedLoad(now time.Duration) float64 {
 // getTrend returns the steady rise of the load per second, or 0.
 func (g *groupEvidence) getTrend(capacity float64) float64 {
 	// Load also rises for a moment when clients find a new leader or a moved route.
-	if g.followsTermChange || len(g.reservations) > 0 {
+	if g.followsTermChange && sumDurations(g.windows) < (trendBlockCount+1)*trendBlock || len(g.reservations) > 0 {
 		return 0
 	}
 	// A long window spreads the start of a burst over several blocks, which would look like a trend.
@@ -123,6 +123,15 @@ func (g *groupEvidence) getTrend(capacity float64) float64 {
 		return 0
 	}
 	return trend
+}
+
+// getRise returns the recent change of the load per second, whether or not it is steady.
+func (g *groupEvidence) getRise() float64 {
+	const distance = trendBlockCount * trendBlock
+	if sumDurations(g.windows) <= distance {
+		return 0
+	}
+	return (g.getMeanLoad(0, trendBlock) - g.getMeanLoad(distance, distance+trendBlock)) / distance.Seconds()
 }
 
 // measureSlope returns the least-squares rise of the load per second over windows, less two standard
@@ -231,6 +240,14 @@ func (g *groupEvidence) listRouteLoads() []routeLoad {
 	}
 	slices.SortFunc(loads, func(a, b routeLoad) int { return cmp.Or(cmp.Compare(b.load, a.load), cmp.Compare(a.ID, b.ID)) })
 	return loads
+}
+
+func getMeanRouteLoad(windows []loadWindow, route *routeEvidence) (load float64) {
+	total := sumDurations(windows)
+	for _, window := range windows {
+		load += window.findPart(route).load * float64(window.duration) / float64(total)
+	}
+	return load
 }
 
 // selectSince returns the windows from sequence on, and at least the last.

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -14,12 +15,22 @@ const (
 	// materialShare is the share of its group's load from which a route without action gets a skip,
 	// and the share of the capacity from which a route may be the cause of an overload.
 	materialShare = 0.05
+	// minMajorShare is the share of its group's load that such a major route has too.
+	minMajorShare = 0.02
+	// A group's rise is its own if it is minRiseExcess times the rise that most groups have.
+	minRiseExcess = 3
+	// A route is steady if its load rises by less than minRiseShare of the fastest route's rise.
+	minRiseShare = 0.2
+	// Minor routes move to a group only if they have minMinorExcess times its load, or if their own
+	// group has been shedding them for lastingOverload.
+	minMinorExcess  = 1.5
+	lastingOverload = 10 * time.Second
 	// minMoveUtilization is the least load that is worth moving a whole route for.
 	minMoveUtilization = 0.002
 	// minPieceUtilization is the least load that is worth a cut.
 	minPieceUtilization = 0.02
-	// minGain is the least fall of a source's utilization that is worth a cut, and the least room
-	// that makes a group a target.
+	// minGain is the least fall of a saturated source's utilization that is worth a cut, and the least
+	// room that makes a group a target.
 	minGain = 0.05
 	// idleUtilization is the load below which a group may take a key that overloads any group.
 	idleUtilization = 0.02
@@ -28,8 +39,9 @@ const (
 	// drainTime is how soon the backlog of an overload should be served.
 	drainTime = 400 * time.Millisecond
 	// maxDemandFactor bounds how far beyond the current load a response is sized.
-	maxDemandFactor = 8
-	maxTargetCount  = 32
+	maxDemandFactor = 16
+	// maxTargetCount is what one redirect carries.
+	maxTargetCount = 128
 )
 
 // relief plans the changes for one overloaded group. Loads are utilizations of the source.
@@ -58,6 +70,9 @@ type quota struct {
 // attendGroup relieves source if it needs it, or records why it has to wait.
 func (r *round) attendGroup(source *groupState) {
 	reason, length := r.findTrigger(source.groupEvidence, source.effectiveCapacity)
+	if reason == ReasonRisingLoad && !r.isRiseUrgent(source) {
+		reason = ""
+	}
 	if reason != "" {
 		r.startRelief(source, reason, length).run()
 		return
@@ -83,6 +98,28 @@ func (r *round) attendGroup(source *groupState) {
 	}
 }
 
+// isRiseUrgent reports whether source's rising load is to be met now. No move helps against a rise that
+// nine groups in ten share.
+func (r *round) isRiseUrgent(source *groupState) bool {
+	rises, rise := r.listRises(), source.getRise()
+	horizon, _ := r.getHorizons(source)
+	return rise >= minRiseExcess*rises[len(rises)/10] &&
+		source.getMeanLoad(0, trendBlock)+source.getTrend(source.effectiveCapacity)*horizon >= r.settings.HighWatermark*source.effectiveCapacity
+}
+
+// getHorizons returns how early source's trend is met, and how long it is assumed to last. Load that the
+// other groups lose is drifting: it leaves again, and an early or wide spread would only add routes.
+func (r *round) getHorizons(source *groupState) (reactionSeconds, sizingSeconds float64) {
+	var netRise float64
+	for _, rise := range r.listRises() {
+		netRise += rise
+	}
+	if netRise < source.getRise()/2 {
+		return r.settings.ReactionHorizon.Seconds() / 2, r.settings.ReactionHorizon.Seconds()
+	}
+	return r.settings.ReactionHorizon.Seconds(), r.settings.SizingHorizon.Seconds()
+}
+
 func (r *round) startRelief(source *groupState, reason Reason, length time.Duration) *relief {
 	capacity := source.effectiveCapacity
 	e := &relief{
@@ -98,9 +135,10 @@ func (r *round) startRelief(source *groupState, reason Reason, length time.Durat
 			backlog += window.unservedCost
 		}
 		backlog = min(max(0, backlog)/capacity, max(0, source.utilization-1))
-		growth := e.trend * r.settings.SizingHorizon.Seconds()
+		_, horizon := r.getHorizons(source)
+		growth := e.trend * horizon
 		if growth == 0 { // A rise that is too noisy to trigger relief still sizes it, within a lower bound.
-			growth = min(measureSlope(e.windows[1:])/capacity*r.settings.SizingHorizon.Seconds(), 2*source.utilization)
+			growth = min(measureSlope(e.windows[1:])/capacity*horizon, 2*source.utilization)
 		}
 		e.extraDemand = min(growth+backlog/drainTime.Seconds(), (maxDemandFactor-1)*source.utilization)
 	}
@@ -122,12 +160,13 @@ func (e *relief) run() {
 			e.leave(route, obstacle)
 		}
 	}
-	majorCount := sort.Search(len(routes), func(index int) bool { return routes[index].load < e.toLoad(materialShare) })
-	var minorLoad float64
-	for _, route := range routes[majorCount:] {
-		minorLoad += route.load / e.source.effectiveCapacity
+	latest := e.source.getLatest()
+	minMajorLoad := max(e.toLoad(materialShare), minMajorShare*(latest.load+latest.leavingLoad))
+	majorCount := sort.Search(len(routes), func(index int) bool { return routes[index].load < minMajorLoad })
+	if e.reason == ReasonRisingLoad {
+		e.leaveSteadyRoutes(routes[:majorCount])
 	}
-	e.moveWholeRoutes(routes[:majorCount], 0)
+	e.moveWholeRoutes(routes[:majorCount], 0, math.Inf(1))
 	if e.source.utilization == initial || e.trend > 0 || e.source.utilization > e.settings.HighWatermark-minGain {
 		for _, route := range routes[:majorCount] {
 			if _, isDecided := e.outcomes[route.ID]; !isDecided {
@@ -135,12 +174,45 @@ func (e *relief) run() {
 			}
 		}
 	}
-	// Minor routes move only if they are too much by themselves. Otherwise they would spend the budget
-	// that the cause needs.
-	if minorLoad > e.getGoal() {
-		e.moveWholeRoutes(routes[majorCount:], e.source.utilization-minorLoad+e.getGoal())
-	}
+	e.moveMinorRoutes(routes[majorCount:])
 	e.addSkips(routes, initial)
+}
+
+// leaveSteadyRoutes leaves the routes that have no material part in the source's rising load.
+func (e *relief) leaveSteadyRoutes(routes []routeLoad) {
+	windows := e.source.getRecent(trendBlockCount * trendBlock)
+	earlier, later := windows[:len(windows)/2], windows[len(windows)/2:]
+	rises, maxRise := make([]float64, len(routes)), 0.0
+	for index, route := range routes {
+		rises[index] = getMeanRouteLoad(later, route.routeEvidence) - getMeanRouteLoad(earlier, route.routeEvidence)
+		maxRise = max(maxRise, rises[index])
+	}
+	for index, route := range routes {
+		if _, isDecided := e.outcomes[route.ID]; !isDecided && rises[index] < minRiseShare*maxRise {
+			e.leave(route, SkipRelievedByOthers)
+		}
+	}
+}
+
+// moveMinorRoutes moves minor routes only if they are an overload by themselves, and one that the
+// targets do not share. Otherwise each move would give next to nothing, and spend the budget that
+// the cause needs.
+func (e *relief) moveMinorRoutes(routes []routeLoad) {
+	var load float64
+	for _, route := range routes {
+		load += route.load
+	}
+	source, now := e.source, e.now.Monotonic
+	if latest := source.getLatest(); load < 0.8*(latest.load+latest.leavingLoad) {
+		source.majorLoadAt = now
+	}
+	maxTargetLoad := load / minMinorExcess
+	if now-source.shedAt <= shedPenalty && now-max(source.shedSince, source.majorLoadAt) >= lastingOverload {
+		maxTargetLoad = math.Inf(1) // The group is slower than the others.
+	}
+	if utilization := load / source.effectiveCapacity; utilization+e.trend*e.settings.ReactionHorizon.Seconds() > e.settings.HighWatermark-minGain {
+		e.moveWholeRoutes(routes, source.utilization-utilization+e.getGoal(), maxTargetLoad)
+	}
 }
 
 // addSkips explains the material routes that get no action. initial is the source's utilization before.
@@ -167,9 +239,9 @@ func (e *relief) leave(route routeLoad, reason Reason) {
 
 // getSlowdown returns how much more of target's capacity than of source's a load takes. It is never
 // below 1, because the source's low capacity may be due to load that costs more than it seems to.
+// For the same reason, a target's extrapolation from other load says nothing about this one.
 func (r *round) getSlowdown(source, target *groupState) float64 {
-	ratio := source.effectiveCapacity / target.effectiveCapacity
-	if ratio > 1.1 && (target.isCapacityObserved || target.getLatest().load >= r.settings.LowWatermark*target.capacity) {
+	if ratio := source.effectiveCapacity / target.effectiveCapacity; ratio > 1.1 && target.isCapacityObserved {
 		return ratio
 	}
 	return 1
@@ -180,15 +252,21 @@ func (g *groupState) getOccupancy() float64 {
 	return g.utilization + g.getLatest().leavingLoad/g.effectiveCapacity
 }
 
-// listTargets returns the groups that have room, least loaded first.
-func (e *relief) listTargets() []*groupState {
+// hasRoom reports whether target may receive load from the source, whose trend it must not share.
+func (e *relief) hasRoom(target *groupState) bool {
 	limit := e.settings.TargetCeiling - minGain
 	if e.isStorm {
 		limit = e.settings.HighWatermark - minGain
 	}
+	return target != e.source && e.canReceive(target, e.share) && target.getOccupancy() <= limit &&
+		(e.trend == 0 || target.getRise() < e.toLoad(e.trend)/2)
+}
+
+// listTargets returns the groups that have room, least loaded first.
+func (e *relief) listTargets() []*groupState {
 	var targets []*groupState
 	for _, state := range e.states {
-		if state != e.source && e.canReceive(state, e.share) && state.getOccupancy() <= limit {
+		if e.hasRoom(state) {
 			targets = append(targets, state)
 		}
 	}
@@ -220,31 +298,45 @@ func (e *relief) fillLevel(targets []*groupState, load, floor float64) float64 {
 }
 
 // assignQuotas picks the fewest targets, at most limit, that bring the expected demand down to the
-// goal, and levels the current load over them.
-func (e *relief) assignQuotas(load, floor float64, limit int, excluded []*groupState) (quotas []quota, level float64) {
+// goal. It divides the current load so that they are level at that demand, and returns the
+// level that the current load would have.
+func (e *relief) assignQuotas(load, floor float64, limit int, excluded []*groupState) (quotas []quota, currentLevel float64) {
 	targets := slices.DeleteFunc(e.listTargets(), func(target *groupState) bool { return slices.Contains(excluded, target) })
 	if e.settings.Naive.HalveOnce {
 		limit = min(limit, 1)
 	}
+	// Demand beyond the high watermark is a guess that would only hide the differences between targets.
+	getLevel := func(count int) float64 {
+		return max(e.fillLevel(targets[:count], load, floor), min(e.fillLevel(targets[:count], load+e.extraDemand, floor), e.settings.HighWatermark))
+	}
 	count := 0
-	for count < min(len(targets), limit, maxTargetCount) {
-		if count > 0 && e.fillLevel(targets[:count], load+e.extraDemand, floor) <= e.getGoal() ||
-			targets[count].getOccupancy()+minPieceUtilization >= e.fillLevel(targets[:count+1], load, floor) {
+	for ; count < min(len(targets), limit, maxTargetCount); count++ {
+		// On a busy cluster, a target fills half of its room below the high watermark.
+		occupancy := targets[count].getOccupancy()
+		goal := max(e.getGoal(), min((occupancy+e.settings.HighWatermark)/2, e.settings.HighWatermark-imbalanceTolerance))
+		if count > 0 && e.fillLevel(targets[:count], load+e.extraDemand, floor) <= goal || occupancy+minPieceUtilization >= getLevel(count+1) {
 			break
 		}
-		count++
 	}
-	level = e.fillLevel(targets[:count], load, floor)
+	level := getLevel(count)
+	demand := max(0, level-floor)
+	for _, target := range targets[:count] {
+		demand += (level - target.getOccupancy()) / e.getSlowdown(e.source, target)
+	}
+	scale := 1.0
+	if demand > load-floor && load > floor {
+		scale = (load - floor) / demand
+	}
 	for _, target := range targets[:count] {
 		room := min(level, e.settings.TargetCeiling) - target.getOccupancy()
-		quotas = append(quotas, quota{target: target, load: room / e.getSlowdown(e.source, target)})
+		quotas = append(quotas, quota{target: target, load: scale * room / e.getSlowdown(e.source, target)})
 	}
-	return quotas, level
+	return quotas, e.fillLevel(targets[:count], load, floor)
 }
 
 // moveWholeRoutes moves routes, heaviest first, to the least loaded group that they fit on, until the
-// source is at its goal or at minGoal.
-func (e *relief) moveWholeRoutes(routes []routeLoad, minGoal float64) {
+// source is at its goal or at minGoal. A target has a load of at most maxTargetLoad.
+func (e *relief) moveWholeRoutes(routes []routeLoad, minGoal, maxTargetLoad float64) {
 	if len(routes) == 0 || e.findLimit(e.source, e.share) != "" {
 		return
 	}
@@ -254,7 +346,7 @@ func (e *relief) moveWholeRoutes(routes []routeLoad, minGoal float64) {
 		goal, limit = level, 1.15*level
 	}
 	goal, limit = max(goal, minGoal), min(limit, e.settings.TargetCeiling)
-	targets := e.listTargets()
+	targets := slices.DeleteFunc(e.listTargets(), func(target *groupState) bool { return target.getOccupancy()*target.effectiveCapacity > maxTargetLoad })
 	for _, route := range routes {
 		load := route.load / e.source.effectiveCapacity
 		if len(targets) == 0 || e.source.utilization <= goal || load < minMoveUtilization || e.findLimit(e.source, e.share) != "" {
@@ -286,7 +378,10 @@ func (e *relief) moveWholeRoutes(routes []routeLoad, minGoal float64) {
 			Action: ActionMove, Replaced: []keyspace.Route{e.getCurrent(route.ID)},
 			Pieces: []Piece{{Span: route.Span, Group: target.id, Load: route.load}}, Rationale: e.describe(route),
 		})
-		targets = e.listTargets()
+		if targets = targets[1:]; e.hasRoom(target) {
+			index, _ := slices.BinarySearchFunc(targets, target, compareOccupancy)
+			targets = slices.Insert(targets, index, target)
+		}
 	}
 }
 

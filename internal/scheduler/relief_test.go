@@ -227,13 +227,56 @@ func TestMovesThatDoNotHelpBecomeRare(t *testing.T) {
 
 func TestMinorRoutesStayWhileAHotOneIsTheCause(t *testing.T) {
 	c := newCluster(t, 4)
+	cutIntoMinorRoutes(c)
+	c.traffic = []traffic{newUniform(0.3, 0, 490_000), newUniform(1.5, 600_000, 10_000)}
+	c.run(5 * time.Second)
+	require.Len(t, c.changes, 1)
+	require.Equal(t, scheduler.ActionSplit, c.changes[0].Action)
+}
+
+// cutIntoMinorRoutes cuts the first 490,000 keys of group 1 into 49 routes.
+func cutIntoMinorRoutes(c *cluster) {
 	var cuts []*pb.RouteCut
 	for index := 1; index < 50; index++ {
 		cuts = append(cuts, &pb.RouteCut{Key: formatKey(index * 10_000)})
 	}
 	c.splitManually(cuts...)
-	c.traffic = []traffic{newUniform(0.3, 0, 490_000), newUniform(1.5, 600_000, 10_000)}
+}
+
+func TestBackgroundThatEveryGroupCarriesStaysOnAGroupWhoseCapacityFell(t *testing.T) {
+	c := newCluster(t, 3)
+	cutIntoMinorRoutes(c)
+	c.groups[0].sampler, c.groups[0].term = c.newSampler(1, 0.3*capacity), 2
+	c.publishRoutes()
+	c.traffic = []traffic{newUniform(0.3, 0, 490_000), newUniform(0.6, keysPerGroup, 2*keysPerGroup), newUniform(2, 600_000, 1)}
 	c.run(5 * time.Second)
+	require.NotEmpty(t, c.changes)
+	for _, change := range c.changes {
+		require.Greater(t, change.Load, 0.1*capacity, change.Detail)
+	}
+}
+
+func TestLoadThatRisesOnEveryGroupChangesNothing(t *testing.T) {
+	c := newCluster(t, 4)
+	for load := 0.0; load < 0.7; load += 0.02 {
+		c.traffic = []traffic{newUniform(load/2, 0, keysPerGroup), newUniform(4*load/2, 0, 4*keysPerGroup)}
+		c.run(100 * time.Millisecond)
+	}
+	c.run(2 * time.Second)
+	require.Empty(t, c.changes)
+}
+
+func TestRampIsLevelAtItsPeakAndLeavesSteadyRoutes(t *testing.T) {
+	c := newCluster(t, 6)
+	c.splitManually(&pb.RouteCut{Key: formatKey(1000)})
+	c.traffic = []traffic{{}, newUniform(0.1, 0, 1000), newUniform(0.3, keysPerGroup, keysPerGroup), newUniform(0.3, 2*keysPerGroup, 2*keysPerGroup)}
+	c.run(3 * time.Second)
+	for load := 0.0; load < 3; load += 0.03 {
+		c.traffic[0] = newUniform(load, 500_000, 20_000)
+		c.run(100 * time.Millisecond)
+	}
 	require.Len(t, c.changes, 1)
-	require.Equal(t, scheduler.ActionSplit, c.changes[0].Action)
+	for _, load := range c.measureLoads() {
+		require.InDelta(t, 3.7/6, load, 0.12)
+	}
 }

@@ -81,6 +81,8 @@ type round struct {
 	stateByID  map[keyspace.GroupID]*groupState
 	groupCount int
 	isStorm    bool
+	// rises caches listRises.
+	rises []float64
 	// isBudgetHeld keeps the change budget for a worse group whose next window completes its evidence.
 	isBudgetHeld bool
 	plan         Plan
@@ -163,6 +165,17 @@ func (r *round) projectUtilizations() {
 		}
 	}
 	r.isStorm = saturatedCount > stormGroupCount
+}
+
+// listRises returns each group's rise of the load per second, in ascending order.
+func (r *round) listRises() []float64 {
+	if r.rises == nil {
+		for _, state := range r.states {
+			r.rises = append(r.rises, state.getRise())
+		}
+		slices.Sort(r.rises)
+	}
+	return r.rises
 }
 
 func (r *round) countHandoff(source, target keyspace.GroupID) {

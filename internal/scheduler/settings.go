@@ -48,7 +48,7 @@ type NaivePolicy struct {
 func DefaultSettings() Settings {
 	return Settings{
 		HighWatermark: 0.8, TargetUtilization: 0.5, TargetCeiling: 0.9, LowWatermark: 0.3, QuietUtilization: 0.05,
-		MinOverload: 520 * time.Millisecond, ReactionHorizon: time.Second, SizingHorizon: 10 * time.Second,
+		MinOverload: 520 * time.Millisecond, ReactionHorizon: 2 * time.Second, SizingHorizon: 10 * time.Second,
 		Cooldown: 5 * time.Second, QuietPeriod: 30 * time.Second, HotKeyShare: 0.2, MaxRouteBytes: 256 << 20,
 		MaxChangesPerSecond: 20, RouteBurst: 48, RoutesPerSecond: 2, MaxSourceHandoffs: 32, MaxTargetHandoffs: 8,
 	}
