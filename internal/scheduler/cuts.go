@@ -41,7 +41,7 @@ func (e *relief) cutRoute(route routeLoad) {
 	if len(usedTargets) == 0 || load > e.settings.HighWatermark-minGain {
 		quotas, _ := e.assignQuotas(load, floor, e.countAvailableRoutes(e.share)-1-3*len(keys), usedTargets)
 		if quotas = e.trimQuotas(quotas, spreadable/e.source.effectiveCapacity, load); len(quotas) > 0 {
-			moved, reason = e.spreadLoad(route, windows, keys, quotas, spreadable)
+			moved, reason = e.spreadLoad(route, windows, keys, quotas, spreadable, max(0, spreadable-e.toLoad(load-floor)))
 		}
 	}
 	if len(moved)+len(isolated) == 0 {
@@ -126,8 +126,8 @@ func (e *relief) trimQuotas(quotas []quota, available, sourceLoad float64) []quo
 }
 
 // spreadLoad returns adjacent pieces of route that fill quotas, or the reason why there are none.
-// spreadable is the route's current load without the hot keys.
-func (e *relief) spreadLoad(route routeLoad, windows []loadWindow, keys []hotKey, quotas []quota, spreadable float64) ([]Piece, Reason) {
+// spreadable is the route's current load without the hot keys, and steady the part of it that stays.
+func (e *relief) spreadLoad(route routeLoad, windows []loadWindow, keys []hotKey, quotas []quota, spreadable, steady float64) ([]Piece, Reason) {
 	last := len(windows) - 1
 	earlier, latest := poolSamples(windows[:last], route.routeEvidence, keys), poolSamples(windows[last:], route.routeEvidence, keys)
 	if len(earlier.keys) == 0 || len(latest.keys) == 0 {
@@ -148,6 +148,9 @@ func (e *relief) spreadLoad(route routeLoad, windows []loadWindow, keys []hotKey
 	}
 	var growth func(keyspace.Span) float64
 	if e.trend > 0 {
+		if rising := pooled.getTotal() - steady; rising > (spreadable-steady)/4 {
+			scale = (spreadable - steady) / rising // Only this part was lower in the earlier windows.
+		}
 		before, after := poolSamples(windows[:len(windows)/2], route.routeEvidence, keys), poolSamples(windows[len(windows)/2:], route.routeEvidence, keys)
 		growth = func(span keyspace.Span) float64 { return after.getLoad(span) - before.getLoad(span) }
 	}

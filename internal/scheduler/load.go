@@ -127,11 +127,13 @@ func (g *groupEvidence) getTrend(capacity float64) float64 {
 
 // getRise returns the recent change of the load per second, whether or not it is steady.
 func (g *groupEvidence) getRise() float64 {
-	const distance = trendBlockCount * trendBlock
-	if sumDurations(g.windows) <= distance {
+	windows := g.getRecent((trendBlockCount + 1) * trendBlock)
+	length := sumDurations(windows)
+	if len(windows) < 2 || length <= trendBlockCount*trendBlock {
 		return 0
 	}
-	return (g.getMeanLoad(0, trendBlock) - g.getMeanLoad(distance, distance+trendBlock)) / distance.Seconds()
+	middle := sumDurations(windows[len(windows)/2:])
+	return (g.getMeanLoad(0, middle) - g.getMeanLoad(middle, length)) / (length.Seconds() / 2)
 }
 
 // measureSlope returns the least-squares rise of the load per second over windows, less two standard
