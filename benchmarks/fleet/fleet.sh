@@ -44,10 +44,10 @@ print_scenario() { "$directory/scenario.sh" "$1" "$group_count" "${@:2}"; }
 
 sleep_until() { sleep "$(awk -v end="$1" -v now="$EPOCHREALTIME" 'BEGIN { printf "%.3f", (end > now ? end - now : 0) }')"; }
 
-# spawn_process NAME COMMAND...: runs COMMAND in the background, unless NAME is running.
+# spawn_process NAME COMMAND...: runs COMMAND as a daemon, unless NAME is running.
 spawn_process() {
-  (flock --nonblock 9 && echo $BASHPID >"$FLEET_DATA/$1.pid" && exec "${@:2}") \
-    9>"$FLEET_DATA/$1.lock" </dev/null >>"$FLEET_OUTPUT/$1.log" 2>&1 &
+  ( (flock --nonblock 9 && echo $BASHPID >"$FLEET_DATA/$1.pid" && exec "${@:2}") &) \
+    9>"$FLEET_DATA/$1.lock" </dev/null >>"$FLEET_OUTPUT/$1.log" 2>&1
 }
 
 # signal_process SIGNAL NAME. After KILL it waits for the end of the process.
