@@ -24,6 +24,22 @@ func loadFile(t *testing.T, directory, name string) *Credentials {
 	return credentials
 }
 
+// loadNamesakeNode returns the node credentials of an authority that has the name of the one in
+// directory, but another key. TLS offers only a certificate whose issuer the server has named.
+func loadNamesakeNode(t *testing.T, directory string) *Credentials {
+	authority, err := loadOrCreateAuthority(directory)
+	require.NoError(t, err)
+	template := newTemplate(authority.Leaf.Subject.CommonName, 1)
+	template.IsCA, template.KeyUsage = true, authority.Leaf.KeyUsage
+	certificate, key, err := issueCertificate(template, nil)
+	require.NoError(t, err)
+	namesakeDirectory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(namesakeDirectory, AuthorityCertificateFile), certificate, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(namesakeDirectory, AuthorityKeyFile), key, 0o600))
+	require.NoError(t, Create(namesakeDirectory, nil))
+	return loadFile(t, namesakeDirectory, "node.pem")
+}
+
 // outcome receives the peer's role at the first frame, or the cause of a failed dial.
 type outcome chan any
 
@@ -64,17 +80,21 @@ func TestRoleComesFromTheCertificate(t *testing.T) {
 func TestMismatchedCredentialsAreRejected(t *testing.T) {
 	directory := createDirectory(t)
 	node, foreignNode := loadFile(t, directory, "node.pem"), loadFile(t, createDirectory(t), "node.pem")
-	trustingForeignNode := *foreignNode
-	trustingForeignNode.authority = node.authority
+	// These two trust node, so only node's verification can reject the connection.
+	trustingForeignNode, trustingNamesakeNode := *foreignNode, loadNamesakeNode(t, directory)
+	trustingForeignNode.authority, trustingNamesakeNode.authority = node.authority, node.authority
 	for name, test := range map[string]struct{ client, server *Credentials }{
-		"client without credentials":   {nil, node},
-		"server without credentials":   {node, nil},
-		"server of another cluster":    {node, foreignNode},
-		"client of another cluster":    {&trustingForeignNode, node},
-		"gateway in place of the node": {loadFile(t, directory, "read.pem"), loadFile(t, directory, GatewayFile)},
+		"client without credentials":                       {nil, node},
+		"server without credentials":                       {node, nil},
+		"server of another cluster":                        {node, foreignNode},
+		"client of another cluster":                        {&trustingForeignNode, node},
+		"server of another cluster that trusts the client": {node, &trustingForeignNode},
+		"client of an authority with the same name":        {trustingNamesakeNode, node},
+		"gateway in place of the node":                     {loadFile(t, directory, "read.pem"), loadFile(t, directory, GatewayFile)},
 	} {
 		err, _ := connect(t, test.client, test.server).(error)
 		require.ErrorIs(t, err, transport.ErrNotConnected, name)
+		require.ErrorIs(t, err, transport.ErrRejected, name)
 	}
 }
 
