@@ -9,8 +9,12 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 )
 
-// maxBisectionSteps bounds the search for a midpoint on the disk.
-const maxBisectionSteps = 64
+const (
+	// maxBisectionSteps bounds the search for a midpoint on the disk.
+	maxBisectionSteps = 64
+	// The search ends once the halves differ by at most the total size over midpointPrecision.
+	midpointPrecision = 16
+)
 
 // EstimateSize returns the approximate bytes of span. It differs between replicas, so it must not
 // decide replicated state. It may block on the disk.
@@ -25,7 +29,7 @@ func (s *Store) EstimateSize(span keyspace.Span) (size uint64, err error) {
 			return 0, s.checkCorruption(err)
 		}
 		// A sum would count a hot set twice. The maximum misses new keys until the next checkpoint.
-		size += max(diskSize, s.sampleCache(storageSpan, nil))
+		size += max(diskSize, s.sampleCache(storageSpan, diskSize, nil))
 	}
 	return size, nil
 }
@@ -44,11 +48,14 @@ type keySample struct {
 }
 
 // sampleCache returns the bytes in storageSpan of the dirty segment that has the most. If samples
-// is not nil, it receives a sample of that segment's keys.
-func (s *Store) sampleCache(storageSpan keyspace.Span, samples *[]keySample) (largestSize uint64) {
+// is not nil, it receives a sample of that segment's keys. It skips segments smaller than minSize.
+func (s *Store) sampleCache(storageSpan keyspace.Span, minSize uint64, samples *[]keySample) (largestSize uint64) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	for _, segment := range s.cache.GetDirtySegments() {
+		if uint64(segment.Size()) < minSize {
+			continue
+		}
 		var segmentSize uint64
 		var segmentSamples []keySample
 		segment.SampleKeys(storageSpan, func(key []byte, size uint64) {
@@ -74,8 +81,8 @@ func (s *Store) FindMidpoint(span keyspace.Span) ([]byte, error) {
 	defer s.endUse()
 	storageSpan := getDataSpan(span)
 	var samples []keySample
-	cacheSize := s.sampleCache(storageSpan, &samples)
 	diskSize, err := s.estimateDiskSize(storageSpan)
+	cacheSize := s.sampleCache(storageSpan, diskSize, &samples)
 	var midpoint []byte
 	if cacheSize > diskSize {
 		midpoint = findMedianSample(samples, cacheSize)
@@ -120,6 +127,8 @@ func (s *Store) bisectDisk(storageSpan keyspace.Span, totalSize uint64) (midpoin
 		switch {
 		case err != nil:
 			return nil, err
+		case max(2*sizeBefore, totalSize)-min(2*sizeBefore, totalSize) <= totalSize/midpointPrecision && disk.SeekGE(probe):
+			return bytes.Clone(disk.Key()), nil
 		case 2*sizeBefore < totalSize && disk.SeekGE(probe):
 			low = bytes.Clone(disk.Key())
 		case disk.SeekLT(probe):
