@@ -1,0 +1,85 @@
+#!/usr/bin/env bash
+# Times one kind of operation on a new group with one pinned core per node, and reports its memory.
+#
+#   benchmarks/operations.sh ramp    KEY_COUNT PEAK_RATE OPERATIONS [VALUE_SIZE]
+#       raises the rate to PEAK_RATE in 20 s, and reports the best clean second and the best second
+#   benchmarks/operations.sh hold    KEY_COUNT RATE OPERATIONS [VALUE_SIZE]
+#       holds RATE for $DURATION seconds (default 30)
+#   benchmarks/operations.sh expiry  KEY_COUNT RATE
+#       writes KEY_COUNT holds at RATE, and times their removal beside 50,000 other operations/s
+#   benchmarks/operations.sh restart KEY_COUNT RATE
+#       kills all replicas after 10 s of puts at RATE, and times their start until a read succeeds
+#
+# OPERATIONS is a mix such as "get: 1, put: 1". Keys are uniform, and written in advance unless
+# OPERATIONS has holds. $NODE_CPUS names the nodes' cores (default 0-2). It needs bin/hollowbrook
+# ("make build"), curl, jq and Linux.
+set -euo pipefail
+mode=$1 key_count=$2 rate=$3 operations=${4:-put: 1} value_size=${5:-128}
+hollowbrook=${HOLLOWBROOK:-$(dirname "$0")/../bin/hollowbrook}
+directory=$(mktemp -d)
+cluster=(--dir "$directory/cluster")
+trap '"$hollowbrook" cluster stop "${cluster[@]}" >/dev/null; rm -rf "$directory"' EXIT
+
+get_time_ms() { echo $(($(date +%s%N) / 1000000)); }
+
+list_nodes() { jq -r ".processes[] | select(.group == 1) | .$1" "$directory/cluster/cluster.json"; }
+
+# get_memory_mib prints the highest value of a field of /proc/PID/status among the nodes.
+get_memory_mib() {
+  for pid in $(list_nodes pid); do awk "/^$1:/ {print int(\$2 / 1024)}" "/proc/$pid/status"; done | sort -n | tail -n 1
+}
+
+get_expired_count() {
+  curl -s "$(list_nodes http_address | head -n 1)/metrics" | awk '/^hollowbrook_node_expired_keys_total/ {printf "%d", $2}'
+}
+
+# play_stream DURATION_S STREAM_FIELDS runs one checked stream on the data set, and prints its summary.
+play_stream() {
+  local is_preloaded=true
+  [[ $2 != *hold:* ]] || is_preloaded=false
+  cat >"$directory/scenario.yaml" <<END
+{name: $mode, seed: 1, duration: $1s, timeout: 1s,
+ datasets: [{name: records, key: "$prefix/{i:09}", count: $key_count, value_size: $value_size, preload: $is_preloaded}],
+ streams: [{name: load, dataset: records, $2}]}
+END
+  "$hollowbrook" workload run "$directory/scenario.yaml" "${cluster[@]}" --check --json 2>"$directory/errors" >"$directory/result.json" ||
+    { tail -n 5 "$directory/errors" >&2 && return 1; }
+  jq -c '.streams[0] | {failed, p50_ms, p99_ms, clean_seconds, worst_p99_ms: ([.seconds[].p99_ms] | max), best: ([.seconds[].succeeded] | max),
+    best_clean: ([.seconds[] | select(.failed == 0 and .p99_ms <= 50) | .succeeded] | max)}' "$directory/result.json"
+}
+
+time_expiry() {
+  local duration=$(((key_count + rate - 1) / rate))
+  play_stream "$duration" "operations: {hold: 1}, ttl: $((duration + 5))s, distribution: {type: sequential}, rate: [[0s, $rate]]"
+  local hold_count due_ms=$(($(get_time_ms) + (duration + 5) * 1000))
+  hold_count=$(jq '.streams[0].state_changing_writes' "$directory/result.json")
+  prefix=other key_count=200000 play_stream $((duration + 40)) "operations: {get: 1, put: 1}, $uniform, rate: [[0s, 50000]]" &
+  until (($(get_expired_count) >= hold_count)); do sleep 0.2; done
+  echo "$hold_count holds were removed $(($(get_time_ms) - due_ms)) ms after the last one expired"
+  wait $!
+}
+
+time_restart() {
+  play_stream 10 "operations: {put: 1}, $uniform, rate: [[0s, $rate]]"
+  list_nodes pid | xargs kill -KILL
+  sleep 1
+  local start_ms
+  start_ms=$(get_time_ms)
+  "$hollowbrook" cluster start "${cluster[@]}" >/dev/null 2>&1
+  until "$hollowbrook" get "$prefix/000000000" "${cluster[@]}" >/dev/null 2>&1; do sleep 0.01; done
+  echo "a read succeeded $(($(get_time_ms) - start_ms)) ms after the start"
+}
+
+"$hollowbrook" cluster start "${cluster[@]}" --groups 1 --base-port 0 --no-auto-split --cpus "${NODE_CPUS:-0-2}" >/dev/null 2>&1
+idle_mib=$(get_memory_mib VmRSS) prefix=record uniform="distribution: {type: uniform}"
+fields="operations: {$operations}, $uniform"
+[[ $operations != *hold:* ]] || fields+=", ttl: 1h"
+echo "$*"
+case $mode in
+  ramp) play_stream 20 "$fields, rate: [[0s, 0], [20s, $rate]]" ;;
+  hold) play_stream "${DURATION:-30}" "$fields, rate: [[0s, $rate]]" ;;
+  expiry) time_expiry ;;
+  restart) time_restart ;;
+  *) echo "mode $mode is not ramp, hold, expiry or restart" >&2 && exit 2 ;;
+esac
+echo "resident MiB: $idle_mib at the start, $(get_memory_mib VmHWM) at most"
