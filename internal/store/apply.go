@@ -217,7 +217,7 @@ func (a *applier) loadStoredRecord(key cache.Key) (source cache.Source, err erro
 // segment is evicted before the entry ends.
 func (a *applier) openDisk() (err error) {
 	if a.disk.Iterator == nil {
-		a.disk, err = a.store.database.newReader(allStorageKeys)
+		a.disk, err = a.store.database.newPointReader()
 	}
 	return err
 }

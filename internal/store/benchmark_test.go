@@ -122,7 +122,10 @@ func BenchmarkIncrementOneKey(b *testing.B) {
 func BenchmarkColdPut(b *testing.B) {
 	r := newBenchmarkReplica(b, 1)
 	r.load(min(coldKeyCount, b.N), 1)
+	before := r.database.Metrics().Total()
 	r.measureWrites(b, wire.Operation{Opcode: wire.OpPut, Value: benchmarkValue}, selectUniformly(coldKeyCount))
+	after := r.database.Metrics().Total()
+	b.ReportMetric(float64(after.TableBytesCompacted-before.TableBytesCompacted)/float64(b.N), "compacted-bytes/op")
 	b.ReportMetric(float64(r.database.Metrics().Levels[0].Sublevels), "level0-sublevels")
 }
 

@@ -27,10 +27,10 @@ const (
 	checkpointLogGrowth    = 128 << 20
 	checkpointSegmentShare = 0.8
 	// Compaction starts at compactionSublevels, and stops pausing at urgentSublevels.
-	compactionSublevels = 4
-	urgentSublevels     = 12
+	compactionSublevels = 8
+	urgentSublevels     = 20
 	// Compaction is behind when level 0 exceeds both of these.
-	maxLevel0Sublevels = 16
+	maxLevel0Sublevels = 24
 	maxLevel0Bytes     = 512 << 20
 )
 
@@ -146,6 +146,7 @@ func (s *Store) changeDisk(change func() error) error {
 func (s *Store) writeCheckpoint(c *checkpoint) error {
 	writer, expiries := s.newTableWriter(c.segment.DeletedSpans(), maxTableSize), expiryIndexBuilder{}
 	defer writer.removeTables()
+	writer.previousCuts = s.tableCuts
 	var record cache.Record
 	var value []byte
 	iterator, start := c.segment.NewIterator(keyspace.Span{}), s.config.Platform.Monotonic()
@@ -164,6 +165,7 @@ func (s *Store) writeCheckpoint(c *checkpoint) error {
 		}
 	}
 	writer.set(metadataKey, c.encodedState)
+	s.tableCuts = writer.cuts
 	expiries.writeTo(writer)
 	return s.ingestTables(writer)
 }
@@ -207,7 +209,9 @@ func (s *Store) checkDiskSpace() {
 }
 
 func (s *Store) checkCompaction() {
-	level := s.database.Metrics().Levels[0]
+	metrics := s.database.Metrics()
+	s.database.lookupIndex.Maintain(s.database.DB, metrics.Table.Local.LiveSize)
+	level := metrics.Levels[0]
 	s.level0Sublevels.Store(level.Sublevels)
 	s.isCompactionBehind.Store(level.Sublevels > maxLevel0Sublevels && level.TablesSize > maxLevel0Bytes)
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/store/lookup"
 )
 
 const (
@@ -30,6 +32,7 @@ const (
 type database struct {
 	*pebble.DB
 	fs           vfs.FS
+	lookupIndex  *lookup.Index
 	tableOptions sstable.WriterOptions
 	// stagingDirectory holds sstables until they are ingested.
 	stagingDirectory string
@@ -82,6 +85,12 @@ func (s *Store) openDatabase() (*database, error) {
 	}
 	d := &database{fs: config.FS, stagingDirectory: config.FS.PathJoin(config.Directory, "staging")}
 	options := s.newPebbleOptions()
+	options.Cache = pebble.NewCache(options.CacheSize)
+	defer options.Cache.Unref()
+	d.lookupIndex = lookup.New(lookup.Config{
+		FS: config.FS, Directory: config.getDatabaseDirectory(), Budget: options.CacheSize * 3 / 4, BlockCache: options.Cache,
+	})
+	options.EventListener.TableDeleted = func(pebble.TableDeleteInfo) { d.lookupIndex.Invalidate() }
 	var err error
 	if d.DB, err = pebble.Open(config.getDatabaseDirectory(), options); err != nil {
 		return nil, classifyError(err)
@@ -91,6 +100,22 @@ func (s *Store) openDatabase() (*database, error) {
 		return nil, errors.Join(err, d.Close())
 	}
 	return d, nil
+}
+
+// Close closes the files.
+func (d *database) Close() error {
+	d.lookupIndex.Close()
+	return d.DB.Close()
+}
+
+// ingest adds the tables at paths atomically and durably. If isReplacement, they replace all contents.
+func (d *database) ingest(paths []string, isReplacement bool) error {
+	defer d.lookupIndex.Invalidate()
+	if !isReplacement {
+		return d.Ingest(context.Background(), paths)
+	}
+	_, err := d.IngestAndExcise(context.Background(), paths, nil, nil, pebble.KeyRange{Start: allStorageKeys.Start, End: allStorageKeys.End})
+	return err
 }
 
 // classifyError wraps [ErrCorrupt] around the errors that mean damaged or missing files.
@@ -107,22 +132,43 @@ func classifyError(err error) error {
 }
 
 // diskReader reads one version of the database.
-type diskReader struct{ *pebble.Iterator }
+type diskReader struct {
+	*pebble.Iterator
+	// lookups may be nil. Its version can differ from the iterator's by a checkpoint that is being
+	// ingested, whose keys are all still cached.
+	lookups *lookup.Reader
+}
 
 // newReader returns a reader of span, whose slices it keeps. Unlike DB.Get, it uses the bloom
 // filters of the last level, where a new key would otherwise cost a block read.
 func (d *database) newReader(span keyspace.Span) (diskReader, error) {
 	iterator, err := d.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End, UseL6Filters: true})
-	return diskReader{iterator}, classifyError(err)
+	return diskReader{Iterator: iterator}, classifyError(err)
 }
 
-// getRecord overwrites record with key's. The value is valid until the reader moves.
+// newPointReader returns a reader of all keys whose getRecord is faster.
+func (d *database) newPointReader() (diskReader, error) {
+	reader, err := d.newReader(allStorageKeys)
+	if err == nil {
+		reader.lookups = d.lookupIndex.NewReader(d.DB)
+	}
+	return reader, err
+}
+
+// getRecord overwrites record with key's. The value is valid until the reader is used again, and
+// the iterator's position is undefined.
 func (r diskReader) getRecord(key []byte, record *cache.Record) error {
-	if !r.SeekPrefixGE(key) {
-		*record = cache.Record{}
+	*record = cache.Record{}
+	switch value, result := r.lookups.Get(key); {
+	case result == lookup.Found:
+		return decodeRecordValue(value, record)
+	case result == lookup.Absent:
+		return nil
+	case r.SeekPrefixGE(key):
+		return r.readRecord(record)
+	default:
 		return classifyError(r.Error())
 	}
-	return r.readRecord(record)
 }
 
 // readRecord overwrites record with the one at the reader's position.
@@ -140,7 +186,8 @@ func (r *diskReader) close() error {
 		return nil
 	}
 	err := r.Close()
-	r.Iterator = nil
+	r.lookups.Close()
+	*r = diskReader{}
 	return classifyError(err)
 }
 

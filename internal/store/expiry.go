@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
 	"errors"
 	"maps"
@@ -22,6 +21,9 @@ const (
 	minExpiryGranularity = 1 << 12
 	// maxSweepBytes bounds the keys of one sweep.
 	maxSweepBytes = 2 << 20
+	// A sweep's share of the time grows from minSweepShare to all of it as its delay nears urgentSweepDelay.
+	minSweepShare    = 0.2
+	urgentSweepDelay = 5 * time.Minute
 	// sweepRetryDelay is the log time until a record in a moving span is examined again.
 	sweepRetryDelay = time.Minute
 	// maxIdleLogTimeLag is how far log time may lag while expired records await removal.
@@ -85,7 +87,7 @@ func (s *Store) loadEarliestDueTime() error {
 // logical state, so each replica does it alone. The caller holds diskMutex, so a record cannot be
 // rewritten on the disk between its check and its removal.
 func (s *Store) sweepExpired() (err error) {
-	disk, err := s.database.newReader(allStorageKeys)
+	disk, err := s.database.newPointReader()
 	if err != nil {
 		return err
 	}
@@ -97,6 +99,7 @@ func (s *Store) sweepExpired() (err error) {
 	}
 	writer, postponed := s.newTableWriter([]keyspace.Span{swept}, maxTableSize), expiryIndexBuilder{}
 	defer writer.removeTables()
+	writer.pacer = s.newPacer(s.getSweepShare)
 	var record cache.Record
 	for _, key := range keys {
 		if err := disk.getRecord(key, &record); err != nil {
@@ -111,6 +114,17 @@ func (s *Store) sweepExpired() (err error) {
 	}
 	postponed.writeTo(writer)
 	return s.ingestTables(writer)
+}
+
+// getSweepShare returns the part of the time that a sweep needs. The caller holds diskMutex.
+func (s *Store) getSweepShare() float64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.checkpoint != nil {
+		return 1 // The checkpoint waits for the sweep.
+	}
+	delay := s.durableRule.logTime - s.earliestDueTime.Load()
+	return minSweepShare + float64(delay)/float64(urgentSweepDelay.Milliseconds())
 }
 
 // collectDueKeys returns sorted, distinct storage keys, and the span of the index that named them.
@@ -134,7 +148,7 @@ func (s *Store) ingestTables(writer *tableWriter) error {
 	if err != nil {
 		return err
 	}
-	if err := s.database.Ingest(context.Background(), paths); err != nil {
+	if err := s.database.ingest(paths, false); err != nil {
 		return err
 	}
 	return s.loadEarliestDueTime()

@@ -141,7 +141,7 @@ func (v *view) captureKeys(s *Store, span keyspace.Span, encodedKeys []byte, max
 		v.changes.add(key, &record)
 	}
 	if hasMisses {
-		v.disk, err = s.database.newReader(allStorageKeys)
+		v.disk, err = s.database.newPointReader()
 	}
 	return err
 }

@@ -61,7 +61,7 @@ func (l *loader) lookUp(operation *decodedOperation) bool {
 // openDisk fixes the version of the database that has the state of the misses.
 func (l *loader) openDisk() (err error) {
 	if len(l.misses) > 0 {
-		l.disk, err = l.store.database.newReader(allStorageKeys)
+		l.disk, err = l.store.database.newPointReader()
 	}
 	return err
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -90,7 +89,7 @@ func (r *snapshotReader) replaceIterator() error {
 		return err
 	}
 	iterator, err := r.view.NewIter(&pebble.IterOptions{LowerBound: allStorageKeys.Start, UpperBound: allStorageKeys.End})
-	r.disk, r.iteratedBytes = diskReader{iterator}, 0
+	r.disk, r.iteratedBytes = diskReader{Iterator: iterator}, 0
 	return classifyError(err)
 }
 
@@ -291,8 +290,7 @@ func (s *Store) installTables(paths []string) error {
 	for snapshot := range s.snapshots {
 		snapshot.isViewExcised = true
 	}
-	everything := pebble.KeyRange{Start: allStorageKeys.Start, End: allStorageKeys.End}
-	_, err := s.database.IngestAndExcise(context.Background(), paths, nil, nil, everything)
+	err := s.database.ingest(paths, true)
 	if err == nil {
 		err = s.loadState()
 	}

@@ -121,6 +121,8 @@ type Store struct {
 	// diskMutex is held to change the database.
 	diskMutex   sync.Mutex
 	durableRule removalRule
+	// tableCuts is where the tables of the last checkpoint end.
+	tableCuts [][]byte
 
 	// mutex is held exclusively for a whole entry, so readers see the state between entries.
 	mutex   sync.RWMutex

@@ -20,9 +20,12 @@ type tableWriter struct {
 	// deletedSpans is ordered and disjoint. It deletes older keys, not the ones written here.
 	deletedSpans []keyspace.Span
 	maxSize      int
-	pacer        *pacer
-	paths        []string
-	err          error
+	// previousCuts is the remaining keys at which the previous checkpoint's tables ended, and cuts is
+	// this writer's. Tables with equal bounds form columns in level 0, which compact separately.
+	previousCuts, cuts [][]byte
+	pacer              *pacer
+	paths              []string
+	err                error
 
 	writer  *sstable.Writer // Nil between tables.
 	start   []byte          // The lower bound of the open table, or of the next one.
@@ -53,7 +56,7 @@ func (w *tableWriter) prepareKey(key []byte, valueSize int) bool {
 	if w.store.isClosed.Load() {
 		w.err = ErrClosed
 	}
-	if w.err == nil && w.writer != nil && (w.size >= w.maxSize || key[0] != w.lastKey[0]) {
+	if w.err == nil && w.writer != nil && w.shouldEndTable(key) {
 		w.err = w.closeTable(bytes.Clone(key))
 	}
 	if w.err == nil && w.writer == nil {
@@ -62,6 +65,23 @@ func (w *tableWriter) prepareKey(key []byte, valueSize int) bool {
 	w.size += len(key) + valueSize
 	w.lastKey = append(w.lastKey[:0], key...)
 	return w.err == nil
+}
+
+// shouldEndTable reports whether the open table ends before key, and notes the cut.
+func (w *tableWriter) shouldEndTable(key []byte) bool {
+	var previousCut []byte
+	for len(w.previousCuts) > 0 && bytes.Compare(w.previousCuts[0], key) <= 0 {
+		previousCut, w.previousCuts = w.previousCuts[0], w.previousCuts[1:]
+	}
+	switch {
+	case previousCut != nil && w.size >= w.maxSize/4:
+		w.cuts = append(w.cuts, previousCut)
+	case w.size >= 2*w.maxSize, w.size >= w.maxSize && len(w.previousCuts) == 0:
+		w.cuts = append(w.cuts, bytes.Clone(key))
+	default:
+		return key[0] != w.lastKey[0]
+	}
+	return true
 }
 
 func (w *tableWriter) openTable() error {

@@ -1,0 +1,163 @@
+package lookup
+
+import (
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// testDatabase is Pebble, its index, and a map with the expected contents.
+type testDatabase struct {
+	*pebble.DB
+	t        *testing.T
+	options  *pebble.Options
+	index    *Index
+	expected map[string]string
+	random   *rand.Rand
+}
+
+func newTestDatabase(t *testing.T, seed uint64, budget int64) *testDatabase {
+	options := &pebble.Options{
+		FS: vfs.NewMem(), FormatMajorVersion: pebble.FormatFlushableIngestExcises, Cache: pebble.NewCache(64 << 20),
+		DisableAutomaticCompactions: true, L0StopWritesThreshold: 1000,
+	}
+	options.TargetFileSizes[0] = 4 << 10
+	options.Levels[0] = pebble.LevelOptions{
+		BlockSize: 128, IndexBlockSize: 256, FilterPolicy: bloom.FilterPolicy(2),
+		Compression: func() *sstable.CompressionProfile { return sstable.NoCompression },
+	}
+	options.EnsureDefaults()
+	db, err := pebble.Open("db", options)
+	require.NoError(t, err)
+	index := New(Config{FS: options.FS, Directory: "db", Budget: budget, BlockCache: options.Cache})
+	t.Cleanup(func() {
+		index.Close()
+		require.Zero(t, index.usedBytes.Load())
+		require.NoError(t, db.Close())
+		options.Cache.Unref()
+	})
+	return &testDatabase{db, t, options, index, map[string]string{}, rand.New(rand.NewPCG(seed, 0))}
+}
+
+// generateKey returns keys that are prefixes of each other, end in zeros and tie in their abbreviations.
+func (d *testDatabase) generateKey() string {
+	parts := []string{"\x00", "a", "\xff", "long-common-part"}
+	var key strings.Builder
+	for range 1 + d.random.IntN(5) {
+		key.WriteString(parts[d.random.IntN(len(parts))])
+	}
+	return key.String()
+}
+
+// ingestChanges adds one table that sets and deletes the keys of a random interval.
+func (d *testDatabase) ingestChanges(deletesRange bool) {
+	file, err := d.options.FS.Create("staged.sst", vfs.WriteCategoryUnspecified)
+	require.NoError(d.t, err)
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), d.options.MakeWriterOptions(0, d.TableFormat()))
+	keys := make([]string, 400)
+	for index := range keys {
+		keys[index] = d.generateKey()
+	}
+	slices.Sort(keys)
+	keys = slices.Compact(keys[d.random.IntN(300):][:100])
+	if start, end := keys[0], keys[len(keys)-1]; deletesRange {
+		require.NoError(d.t, writer.DeleteRange([]byte(start), []byte(end)))
+		maps.DeleteFunc(d.expected, func(key, _ string) bool { return start <= key && key < end })
+	}
+	for _, key := range keys {
+		if d.random.IntN(4) == 0 {
+			delete(d.expected, key)
+			require.NoError(d.t, writer.Delete([]byte(key)))
+		} else {
+			d.expected[key] = d.generateKey()
+			require.NoError(d.t, writer.Set([]byte(key), []byte(d.expected[key])))
+		}
+	}
+	require.NoError(d.t, errors.Join(writer.Close(), d.Ingest(d.t.Context(), []string{"staged.sst"})))
+	d.index.Invalidate()
+}
+
+// checkLookups requires that every answer is right, and counts the results.
+func (d *testDatabase) checkLookups(reader *Reader) (counts [3]int) {
+	defer reader.Close()
+	for range 500 {
+		key := d.generateKey()
+		value, result := reader.Get([]byte(key))
+		expected, isPresent := d.expected[key]
+		if counts[result]++; result != Unknown {
+			require.Equal(d.t, isPresent, result == Found, "key %q", key)
+			require.Equal(d.t, expected, string(value), "key %q", key)
+		}
+	}
+	return counts
+}
+
+func (d *testDatabase) compactBetween(start, end string) {
+	require.NoError(d.t, d.Compact(d.t.Context(), []byte(min(start, end)), []byte(max(start, end)+"\x00"), false))
+	d.index.Invalidate()
+}
+
+func TestLookupsMatchAMap(t *testing.T) {
+	for seed := range uint64(8) {
+		d, deletesRanges := newTestDatabase(t, seed, 32<<20), seed%2 == 1
+		for step := range 40 {
+			d.ingestChanges(deletesRanges && step%7 == 3)
+			if step == 10 { // From here on, compactions keep several versions of a key.
+				snapshot := d.NewSnapshot()
+				t.Cleanup(func() { require.NoError(t, snapshot.Close()) })
+			}
+			if step%9 == 8 {
+				d.compactBetween(d.generateKey(), d.generateKey())
+			}
+			counts := d.checkLookups(d.index.NewReader(d.DB))
+			require.True(t, deletesRanges || counts[Unknown] == 0, "seed %d, step %d: results %v", seed, step, counts)
+		}
+	}
+}
+
+func TestReaderOfClosedTablesKnowsNoKey(t *testing.T) {
+	d := newTestDatabase(t, 1, 32<<20)
+	for range 20 {
+		d.ingestChanges(false)
+	}
+	reader := d.index.NewReader(d.DB)
+	require.Positive(t, d.checkLookups(d.index.NewReader(d.DB))[Found])
+	d.compactBetween("", "\xff\xff\xff\xff\xff\xff")
+	d.index.Maintain(d.DB, 0)
+	require.Greater(t, d.checkLookups(reader)[Unknown], 400)
+}
+
+func TestIndexKeepsItsBudget(t *testing.T) {
+	const budget = 3 * tableOverhead
+	d := newTestDatabase(t, 1, budget)
+	for range 20 {
+		d.ingestChanges(false)
+	}
+	require.Positive(t, d.checkLookups(d.index.NewReader(d.DB))[Unknown])
+	require.Less(t, d.index.usedBytes.Load(), int64(budget+tableOverhead))
+	d.index.Maintain(d.DB, budget*maxDiskRatio+1)
+	require.Zero(t, d.index.usedBytes.Load())
+	require.Equal(t, 500, d.checkLookups(d.index.NewReader(d.DB))[Unknown])
+}
+
+func TestDamagedBlockIsLeftToPebble(t *testing.T) {
+	d := newTestDatabase(t, 1, 32<<20)
+	d.ingestChanges(false)
+	reader := d.index.NewReader(d.DB)
+	file, err := d.options.FS.OpenReadWrite("db/"+reader.runs[0][0].name, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte("damage"), 20)
+	require.NoError(t, errors.Join(err, file.Close()))
+	_, result := reader.Get(reader.runs[0][0].smallest)
+	require.Equal(t, Unknown, result)
+}

@@ -1,0 +1,180 @@
+package lookup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// tableOverhead is charged for each loaded table, so that the budget also bounds the open files.
+const tableOverhead = 32 << 10
+
+var errUnsupported = errors.New("table has a feature that only Pebble reads")
+
+// table is one sstable. It is loaded by the first lookup within its bounds.
+type table struct {
+	index *Index
+	name  string
+	// smallest and largest are inclusive.
+	smallest, largest []byte
+	loadOnce          sync.Once
+
+	// mutex is shared by lookups, and held exclusively to load and to close.
+	mutex    sync.RWMutex
+	isUsable bool
+	file     vfs.File // Nil unless the table is loaded.
+	filter   []byte
+	blocks   blockIndex
+	// release returns the table's memory to the budget.
+	release func()
+}
+
+func newTable(index *Index, info *pebble.SSTableInfo) *table {
+	return &table{
+		index: index, name: info.BackingSSTNum.String() + ".sst", isUsable: !info.Virtual && info.Size <= math.MaxUint32,
+		smallest: bytes.Clone(info.Smallest.UserKey), largest: bytes.Clone(info.Largest.UserKey),
+	}
+}
+
+// find looks for key, which is within the table's bounds. Unless isFinal, older tables decide.
+func (t *table) find(key []byte, reader *Reader) (value []byte, result Result, isFinal bool) {
+	t.loadOnce.Do(t.load)
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if t.file == nil {
+		return nil, Unknown, true
+	}
+	if !bloom.FilterPolicy(0).MayContain(pebble.TableFilter, t.filter, key) {
+		return nil, Absent, false
+	}
+	handle, isInRange := t.blocks.findBlock(key)
+	if !isInRange {
+		return nil, Absent, false
+	}
+	data, err := readBlock(t.file, handle, &reader.buffer)
+	comparer, iterator := pebble.DefaultComparer, &reader.iterator
+	if err != nil || iterator.Init(comparer.Compare, comparer.ComparePointSuffixes, comparer.Split, data, block.NoTransforms) != nil {
+		return nil, Unknown, true
+	}
+	iterator.SetHasValuePrefix(true)
+	pair := iterator.SeekGE(key, 0) // The newest version of a key comes first.
+	if pair == nil || !bytes.Equal(pair.K.UserKey, key) {
+		return nil, Absent, false
+	}
+	switch pair.Kind() {
+	case pebble.InternalKeyKindSet, pebble.InternalKeyKindSetWithDelete:
+		return pair.InPlaceValue(), Found, true
+	case pebble.InternalKeyKindDelete:
+		return nil, Absent, true
+	default:
+		return nil, Unknown, true
+	}
+}
+
+// readBlock returns the verified contents of a block, in the memory of buffer.
+func readBlock(file vfs.File, handle block.Handle, buffer *[]byte) ([]byte, error) {
+	size := int(handle.Length) + block.TrailerLen
+	*buffer = slices.Grow((*buffer)[:0], size)
+	data := (*buffer)[:size]
+	if count, err := file.ReadAt(data, int64(handle.Offset)); count < size {
+		return nil, fmt.Errorf("read %d of %d bytes at offset %d: %w", count, size, handle.Offset, err)
+	}
+	if block.CompressionIndicator(data[handle.Length]) != block.NoCompressionIndicator {
+		return nil, errUnsupported
+	}
+	return data[:handle.Length], block.ValidateChecksum(block.ChecksumTypeCRC32c, data, handle)
+}
+
+// load leaves the table unloaded after any error. Pebble then reads it, and reports damage.
+func (t *table) load() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	x := t.index
+	if !t.isUsable || x.usedBytes.Load() >= x.config.Budget {
+		return
+	}
+	file, err := x.config.FS.Open(x.config.FS.PathJoin(x.config.Directory, t.name), vfs.RandomReadsOption)
+	if err != nil {
+		return
+	}
+	if err := t.readMetadata(file); err != nil {
+		t.filter, t.blocks = nil, blockIndex{}
+		_ = file.Close() // It was only read.
+		return
+	}
+	size := cap(t.filter) + t.blocks.getSize() + tableOverhead
+	x.usedBytes.Add(int64(size))
+	releaseCache := x.config.BlockCache.Reserve(size)
+	t.file, t.release = file, func() {
+		releaseCache()
+		x.usedBytes.Add(-int64(size))
+	}
+}
+
+func (t *table) readMetadata(file vfs.File) error {
+	layout, err := readLayout(file)
+	if err != nil {
+		return err
+	}
+	if layout.Format != sstable.TableFormatPebblev4 || len(layout.Filter) != 1 || layout.RangeDel.Length != 0 {
+		return errUnsupported
+	}
+	var filterBuffer, buffer []byte
+	if t.filter, err = readBlock(file, layout.Filter[0].Handle, &filterBuffer); err != nil {
+		return err
+	}
+	t.blocks = newBlockIndex(t.smallest, t.largest, len(layout.Data))
+	var iterator rowblk.IndexIter
+	for _, indexHandle := range layout.Index {
+		data, err := readBlock(file, indexHandle, &buffer)
+		if err == nil {
+			err = iterator.Init(pebble.DefaultComparer, data, block.NoTransforms)
+		}
+		if err != nil {
+			return err
+		}
+		for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+			t.blocks.addBlock(iterator.Separator(), layout.Data[len(t.blocks.entries)].Handle)
+		}
+	}
+	return nil
+}
+
+// borrowedFile is a file that its user cannot close.
+type borrowedFile struct{ vfs.File }
+
+func (borrowedFile) Close() error { return nil }
+
+func readLayout(file vfs.File) (*sstable.Layout, error) {
+	readable, err := sstable.NewSimpleReadable(borrowedFile{file})
+	if err != nil {
+		return nil, err
+	}
+	reader, err := sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{})
+	if err != nil {
+		return nil, err
+	}
+	layout, err := reader.Layout()
+	return layout, errors.Join(err, reader.Close())
+}
+
+func (t *table) close() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.file != nil {
+		_ = t.file.Close() // It was only read.
+		t.release()
+	}
+	t.isUsable, t.file, t.filter, t.blocks = false, nil, nil, blockIndex{}
+}
