@@ -3,8 +3,6 @@ package handoff
 import (
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
@@ -16,60 +14,60 @@ func (s *Service) HandleDirective(directive *pb.GroupDirective) {
 	s.executor.Submit(func() {
 		if directive.GetRouteVersion() >= s.directive.Load().GetRouteVersion() {
 			s.directive.Store(directive)
-			s.forgetImportedBytes(directive.GetHandoffs().GetRoutes())
+			s.unfinished = pb.DecodeRoutes(directive.GetHandoffs().GetRoutes())
+			s.forgetImportedBytes()
 			s.reconcile()
 		}
 	})
 }
 
 // forgetImportedBytes keeps a count until the catalog has ended its handoff.
-func (s *Service) forgetImportedBytes(unfinished []*pb.Route) {
+func (s *Service) forgetImportedBytes() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	kept := make(map[keyspace.RouteID]uint64, len(unfinished))
-	for _, route := range unfinished {
-		id := keyspace.RouteID(route.GetId())
-		kept[id] = s.importedBytes[id]
+	kept := make(map[keyspace.RouteID]uint64, len(s.unfinished))
+	for _, route := range s.unfinished {
+		kept[route.ID] = s.importedBytes[route.ID]
 	}
 	s.importedBytes = kept
 }
 
-// FillReport sets the route version and the handoffs of report.
+// FillReport sets the route version and the handoffs of report. It answers for the handoffs that the
+// catalog lists as unfinished, from the applied state, so the group stores no acknowledgement of them.
 func (s *Service) FillReport(report *pb.GroupReport) {
-	s.fillProgress(report)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	state := s.config.Replica.Ownership()
-	for _, handoff := range report.GetHandoffs() {
-		handoff.ImportedBytes = s.importedBytes[state.Find(handoff.GetSpan().GetStart()).ID]
-	}
-}
-
-// fillProgress answers for the handoffs that the catalog lists as unfinished. The answers come
-// from the applied state, so the group stores no acknowledgement of them.
-func (s *Service) fillProgress(report *pb.GroupReport) {
 	state := s.config.Replica.Ownership()
 	report.RouteVersion, report.Handoffs = uint64(state.RouteVersion()), nil
 	for _, route := range pb.DecodeRoutes(s.directive.Load().GetHandoffs().GetRoutes()) {
 		if phase := state.GetProgress(route); phase != pb.HandoffReport_PHASE_UNSPECIFIED {
-			report.Handoffs = append(report.Handoffs,
-				&pb.HandoffReport{Generation: uint64(route.Generation), Span: pb.NewSpan(route.Span), Phase: phase})
+			report.Handoffs = append(report.Handoffs, &pb.HandoffReport{
+				Generation: uint64(route.Generation), Span: pb.NewSpan(route.Span), Phase: phase, ImportedBytes: s.importedBytes[route.ID],
+			})
 		}
 	}
 }
 
+// progress summarizes the facts that the catalog waits for.
+type progress struct {
+	routeVersion keyspace.Generation
+	// checksum covers the handoffs that are imported or have ended, and is 0 if there is none. A
+	// collision only delays a report until the next window.
+	checksum uint64
+}
+
 // requestReportIfChanged requests a report when there is a new fact that the catalog waits for.
-func (s *Service) requestReportIfChanged() {
-	report := &pb.GroupReport{}
-	s.fillProgress(report)
-	report.Handoffs = slices.DeleteFunc(report.Handoffs, func(handoff *pb.HandoffReport) bool {
-		return handoff.GetPhase() < pb.HandoffReport_IMPORTED
-	})
-	isNew := report.GetRouteVersion() != s.lastReport.GetRouteVersion() || len(report.Handoffs) > 0 && !proto.Equal(report, s.lastReport)
-	s.lastReport = report
-	if isNew {
+func (s *Service) requestReportIfChanged(state *ownership.State) {
+	current := progress{routeVersion: state.RouteVersion()}
+	for _, route := range s.unfinished {
+		if phase := state.GetProgress(route); phase >= pb.HandoffReport_IMPORTED {
+			current.checksum = 31*current.checksum + uint64(route.ID)*uint64(phase)
+		}
+	}
+	if current.routeVersion != s.reported.routeVersion || current.checksum != 0 && current != s.reported {
 		s.config.RequestReport()
 	}
+	s.reported = current
 }
 
 // proposeDirective proposes those commands of the latest directive that would change state.

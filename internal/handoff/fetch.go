@@ -57,7 +57,7 @@ func (t *transfer) startFetches(source *source) {
 	for len(t.fetchRequests) > 0 && t.fetchCount < maxFetchCount {
 		replica := source.selectReplica()
 		if replica == nil {
-			t.service.scheduleRetry()
+			t.service.scheduleRetry(retryDelay)
 			return
 		}
 		var operations []byte

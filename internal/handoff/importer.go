@@ -6,27 +6,32 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
-	"github.com/hollowbrook/hollowbrook/internal/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
 )
 
 const (
 	pullBytes = 16 << 10
-	// sweepBytes takes about a millisecond to export or apply, so it barely delays other operations.
-	sweepBytes = 128 << 10
-	// backlogSweepBytes applies while operations wait for the import itself.
+	// pacedSweepBytes takes about a fifth of a millisecond to export or apply, and urgentSweepBytes four
+	// times that.
+	pacedSweepBytes  = 32 << 10
+	urgentSweepBytes = 128 << 10
+	// backlogSweepBytes applies while pulls or fetches do not keep up.
 	backlogSweepBytes = 1 << 20
 	// maxPullCount and maxSweepCount bound, per handoff, the chunks between request and commit. A
 	// priority pull waits in the log behind at most that much.
 	maxPullCount  = 8
 	maxSweepCount = 3
+	// maxIdleChunkTime is the time from a chunk's request to its commit above which the source or the
+	// target has a queue. An urgent sweep then has one chunk at a time, so clients get the rest.
+	maxIdleChunkTime = 5 * time.Millisecond
 	// A sweep is unpaced and uses backlogSweepBytes while backlogKeyCount keys are queued behind the
 	// pulls, or a request has been queued behind the fetches for backlogFetchDelay.
 	backlogKeyCount   = 256
 	backlogFetchDelay = 40 * time.Millisecond
 	// sweepBytesPerSecond is the pace of all cold sweeps of one target together.
 	sweepBytesPerSecond = 16 << 20
-	sweepBurstBytes     = 2 << 20
+	sweepBurstBytes     = 8 * pacedSweepBytes
+	paceInterval        = time.Second * pacedSweepBytes / sweepBytesPerSecond
 )
 
 // sweepBudget is a token bucket of bytes. It is charged before an export and refunded after it.
@@ -36,14 +41,10 @@ type sweepBudget struct {
 	refillTime time.Duration
 }
 
-func (b *sweepBudget) tryCharge(now time.Duration, byteCount int) bool {
+func (b *sweepBudget) isAvailable(now time.Duration) bool {
 	b.refund((now - b.refillTime).Seconds() * sweepBytesPerSecond)
 	b.refillTime = now
-	if b.deficit+float64(byteCount) > sweepBurstBytes {
-		return false
-	}
-	b.deficit += float64(byteCount)
-	return true
+	return b.deficit < sweepBurstBytes
 }
 
 func (b *sweepBudget) refund(byteCount float64) { b.deficit = max(b.deficit-byteCount, 0) }
@@ -52,22 +53,25 @@ func (b *sweepBudget) refund(byteCount float64) { b.deficit = max(b.deficit-byte
 type importState struct {
 	waitingKeys [][]byte // Oldest first.
 	// claimed is the keys that are imported or whose import has been proposed.
-	claimed ownership.Intervals
+	claimed keyspace.Intervals
 	// pullStarts holds the key of each unanswered pull. Where its interval ends is not known yet.
 	pullStarts [][]byte
 	// isSweeping is set while a sweep's export is unanswered.
 	isSweeping            bool
 	pullCount, sweepCount int
+	// isQueueing is set if the latest chunk of the sweep exceeded maxIdleChunkTime.
+	isQueueing bool
 }
 
 // chunkRequest is one export and the import of its result.
 type chunkRequest struct {
-	source   *source
-	interval keyspace.Span
-	cursor   []byte
-	maxBytes int
-	isPull   bool
-	isPaced  bool
+	source    *source
+	interval  keyspace.Span
+	cursor    []byte
+	maxBytes  int
+	isPull    bool
+	isPaced   bool
+	startTime time.Duration
 }
 
 func (t *transfer) addWaitingKey(key []byte) {
@@ -91,11 +95,16 @@ func (t *transfer) startExports(source *source) {
 	}
 	// The sweep reads across the intervals that pulls have covered. Limited to the gaps between them,
 	// its chunks shrink until round trips bound the import (journal/handoff.md).
-	request := chunkRequest{source: source, interval: keyspace.Span{Start: gap.Start, End: t.route.End}, maxBytes: sweepBytes}
-	if len(t.waitingKeys) >= backlogKeyCount || t.getFetchDelay() >= backlogFetchDelay {
+	request := chunkRequest{source: source, interval: keyspace.Span{Start: gap.Start, End: t.route.End}}
+	switch {
+	case len(t.waitingKeys) >= backlogKeyCount || t.getFetchDelay() >= backlogFetchDelay:
 		request.maxBytes = backlogSweepBytes
-	} else {
-		request.isPaced = !slices.Contains(t.service.directive.Load().GetUrgentRouteIds(), uint64(t.route.ID))
+	case !slices.Contains(t.service.directive.Load().GetUrgentRouteIds(), uint64(t.route.ID)):
+		request.maxBytes, request.isPaced = pacedSweepBytes, true
+	case t.isQueueing && t.sweepCount > 0:
+		return
+	default:
+		request.maxBytes = urgentSweepBytes
 	}
 	t.startChunk(request)
 }
@@ -120,11 +129,18 @@ func (t *transfer) planPull(key []byte) (interval keyspace.Span, isNeeded bool) 
 // startChunk returns false, and schedules a retry, if no replica or no budget is available.
 func (t *transfer) startChunk(request chunkRequest) bool {
 	service := t.service
-	replica := request.source.selectReplica()
-	if replica == nil || request.isPaced &&
-		(service.config.Replica.IsOverloaded() || !service.budget.tryCharge(service.config.Platform.Monotonic(), request.maxBytes)) {
-		service.scheduleRetry()
+	request.startTime = service.config.Platform.Monotonic()
+	if request.isPaced && (service.config.Replica.IsOverloaded() || !service.budget.isAvailable(request.startTime)) {
+		service.scheduleRetry(paceInterval)
 		return false
+	}
+	replica := request.source.selectReplica()
+	if replica == nil {
+		service.scheduleRetry(retryDelay)
+		return false
+	}
+	if request.isPaced {
+		service.budget.deficit += float64(request.maxBytes)
 	}
 	t.countChunk(request, 1)
 	if request.isPull {
@@ -193,6 +209,9 @@ func (t *transfer) importChunk(request chunkRequest, command *pb.ImportCommand) 
 	t.claimed = t.claimed.Add(command.GetInterval().Decode())
 	t.proposeImport(command, func(err error) {
 		t.countChunk(request, -1)
+		if !request.isPull {
+			t.isQueueing = t.service.config.Platform.Monotonic()-request.startTime > maxIdleChunkTime
+		}
 		if err != nil {
 			t.claimed = t.service.config.Replica.Ownership().Find(t.route.Start).Imported
 		}

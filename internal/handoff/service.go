@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// retryDelay is the delay before a step that has failed, or was paced, is tried again.
+	// retryDelay is the delay before a step that has failed is tried again.
 	retryDelay = 10 * time.Millisecond
 	// maxWaitingKeys bounds each queue of keys for priority pulls. The sweep covers the rest.
 	maxWaitingKeys    = 4096
@@ -49,7 +49,11 @@ type Service struct {
 	directiveProposalCount int
 	// appliedDirective needs no further proposal.
 	appliedDirective *pb.GroupDirective
-	lastReport       *pb.GroupReport
+	// unfinished is the handoffs of directive, and reported their progress at the last report request.
+	unfinished []keyspace.Route
+	reported   progress
+	// scannedState is the state in which addTransfers has last found all incoming segments.
+	scannedState     *ownership.State
 	isRetryScheduled bool
 }
 
@@ -105,8 +109,9 @@ func (s *Service) reconcile() {
 
 	state := s.config.Replica.Ownership()
 	isLeader, _ := s.config.Replica.GetLeader()
-	s.removeTransfers(func(t *transfer) bool { return !isLeader || t.findSegment(state) == nil })
+	s.removeTransfers(func(t *transfer) bool { return !isLeader || !t.updateSegment(state) })
 	if !isLeader {
+		s.scannedState = nil
 		return
 	}
 	s.proposeDirective(state)
@@ -124,7 +129,7 @@ func (s *Service) reconcile() {
 	for _, transfer := range s.transfers {
 		transfer.advance(state)
 	}
-	s.requestReportIfChanged()
+	s.requestReportIfChanged(state)
 }
 
 // isIncoming reports whether the group has a step to take as the target of segment.
@@ -133,11 +138,15 @@ func isIncoming(state *ownership.State, segment *ownership.Segment) bool {
 }
 
 func (s *Service) addTransfers(state *ownership.State) {
+	if s.scannedState == state {
+		return
+	}
+	s.scannedState = state
 	for _, segment := range state.Segments() {
 		if isIncoming(state, segment) && s.transferByStart[string(segment.Start)] == nil {
 			added := &transfer{
-				service: s, route: segment.Route, startTime: s.config.Platform.Monotonic(),
-				importState: importState{claimed: segment.Imported},
+				service: s, route: segment.Route, segment: segment, startTime: s.config.Platform.Monotonic(),
+				importState: importState{claimed: segment.Imported, isQueueing: true},
 			}
 			s.transfers, s.transferByStart[string(segment.Start)] = append(s.transfers, added), added
 		}
@@ -165,13 +174,13 @@ func (s *Service) resume(err error) {
 		return
 	}
 	s.config.Logger.Debug("handoff step failed", "error", err)
-	s.scheduleRetry()
+	s.scheduleRetry(retryDelay)
 }
 
-func (s *Service) scheduleRetry() {
+func (s *Service) scheduleRetry(delay time.Duration) {
 	if !s.isRetryScheduled {
 		s.isRetryScheduled = true
-		s.executor.After(retryDelay, func() {
+		s.executor.After(delay, func() {
 			s.isRetryScheduled = false
 			s.reconcile()
 		})

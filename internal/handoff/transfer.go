@@ -14,6 +14,7 @@ import (
 type transfer struct {
 	service   *Service
 	route     keyspace.Route
+	segment   *ownership.Segment
 	startTime time.Duration
 	isRemoved bool
 	// isStepPending is set during Release with Acquire or Abort, and during Delete with Finish.
@@ -22,23 +23,22 @@ type transfer struct {
 	fetchState
 }
 
-// findSegment returns the transfer's segment, or nil if the group has nothing left to do for it.
-func (t *transfer) findSegment(state *ownership.State) *ownership.Segment {
-	segment := state.Find(t.route.Start)
-	if !isIncoming(state, segment) || segment.Generation != t.route.Generation || !segment.Equal(t.route.Span) {
-		return nil
-	}
-	return segment
+// updateSegment finds the transfer's segment in state. It returns false if the group has nothing left
+// to do for it.
+func (t *transfer) updateSegment(state *ownership.State) bool {
+	t.segment = state.Find(t.route.Start)
+	return isIncoming(state, t.segment) && t.segment.Generation == t.route.Generation && t.segment.Equal(t.route.Span)
 }
 
 func (t *transfer) advance(state *ownership.State) {
-	segment, source := t.findSegment(state), t.service.getSource(state, t.route.SourceGroup)
-	switch {
-	case segment.Phase == ownership.Importing:
+	if t.isStepPending && t.segment.Phase != ownership.Importing {
+		return
+	}
+	switch source := t.service.getSource(state, t.route.SourceGroup); t.segment.Phase {
+	case ownership.Importing:
 		t.startFetches(source)
 		t.startExports(source)
-	case t.isStepPending:
-	case segment.Phase == ownership.Prepared:
+	case ownership.Prepared:
 		t.requestRelease(state, source)
 	default:
 		t.requestDelete(source)

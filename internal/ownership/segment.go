@@ -39,7 +39,7 @@ type Segment struct {
 	// Cancelled is set in phase Owned if the group has refused to release the route.
 	Cancelled bool
 	// Imported is the part that the group serves in phase Importing. It is never the whole span.
-	Imported Intervals
+	Imported keyspace.Intervals
 }
 
 // IsAcquired reports whether the group owns the segment's keys, imported or not.

@@ -119,25 +119,44 @@ func (s *State) findActive(route keyspace.Route, phase Phase) *Segment {
 
 func (s *State) withSegments(segments []*Segment) *State {
 	next := *s
-	next.segments, next.prefixes = segments, make([]keyPrefix, len(segments))
-	for index, segment := range segments {
-		next.prefixes[index] = abbreviateKey(segment.Start)
-	}
+	next.segments, next.prefixes = segments, abbreviateStarts(segments)
 	return &next
 }
 
-// withReplacement returns a state in which replacement takes the keys of its span. A segment that
-// it overlaps in part keeps its other keys.
+func abbreviateStarts(segments []*Segment) []keyPrefix {
+	prefixes := make([]keyPrefix, len(segments))
+	for index, segment := range segments {
+		prefixes[index] = abbreviateKey(segment.Start)
+	}
+	return prefixes
+}
+
+// clone returns a copy that replace may change.
+func (s *State) clone() *State {
+	next := *s
+	next.segments, next.prefixes = slices.Clone(s.segments), slices.Clone(s.prefixes)
+	return &next
+}
+
+// withReplacement returns the state after replace.
 func (s *State) withReplacement(replacement Segment) *State {
+	if index := s.FindIndex(replacement.Start); s.segments[index].Equal(replacement.Span) {
+		next := *s
+		next.segments = slices.Clone(s.segments)
+		next.segments[index] = &replacement
+		return &next
+	}
+	next := s.clone()
+	next.replace(replacement)
+	return next
+}
+
+// replace gives replacement the keys of its span. A segment that it overlaps in part keeps its other
+// keys. s must be an unpublished clone.
+func (s *State) replace(replacement Segment) {
 	overlapped := s.FindOverlapping(replacement.Span)
 	first := s.FindIndex(replacement.Start)
 	left, right := *overlapped[0], *overlapped[len(overlapped)-1]
-	if len(overlapped) == 1 && left.Equal(replacement.Span) {
-		next := *s
-		next.segments = slices.Clone(s.segments)
-		next.segments[first] = &replacement
-		return &next
-	}
 	inserted := []*Segment{&replacement}
 	if bytes.Compare(left.Start, replacement.Start) < 0 {
 		left.End = replacement.Start
@@ -147,5 +166,6 @@ func (s *State) withReplacement(replacement Segment) *State {
 		right.Start = replacement.End
 		inserted = append(inserted, &right)
 	}
-	return s.withSegments(slices.Concat(s.segments[:first], inserted, s.segments[first+len(overlapped):]))
+	s.segments = slices.Replace(s.segments, first, first+len(overlapped), inserted...)
+	s.prefixes = slices.Replace(s.prefixes, first, first+len(overlapped), abbreviateStarts(inserted)...)
 }

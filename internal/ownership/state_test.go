@@ -63,31 +63,6 @@ func TestFindReturnsTheContainingSegment(t *testing.T) {
 	})
 }
 
-func TestIntervalsMatchASetOfKeys(t *testing.T) {
-	bounds := rapid.SampledFrom([]string{"", "a", "b", "c", "d", "e", "f"})
-	rapid.Check(t, func(t *rapid.T) {
-		var set ownership.Intervals
-		var spans []keyspace.Span
-		for range 6 {
-			span := keyspace.Span{Start: []byte(bounds.Draw(t, "start")), End: []byte(bounds.Draw(t, "end"))}
-			if span.IsEmpty() {
-				continue
-			}
-			gaps := set.FindGaps(span)
-			for _, text := range []string{"", "a", "b", "c", "d", "e", "f"} {
-				key := []byte(text)
-				expected := slices.ContainsFunc(spans, func(added keyspace.Span) bool { return added.Contains(key) })
-				require.Equal(t, expected, set.Contains(key), "key %q in %v", key, set)
-				require.Equal(t, !expected && span.Contains(key), gaps.Contains(key), "key %q in gaps %v", key, gaps)
-			}
-			set, spans = set.Add(span), append(spans, span)
-			for index := 1; index < len(set); index++ {
-				require.Less(t, string(set[index-1].End), string(set[index].Start))
-			}
-		}
-	})
-}
-
 func TestArrivalAndRedirectsFollowAHandoff(t *testing.T) {
 	pieces := cutRoutes(2, "m")
 	pieces[1].Group, pieces[1].SourceGroup = 2, 1

@@ -31,7 +31,7 @@ type Effect struct {
 	// Span is the span of the handoff.
 	Span keyspace.Span
 	// Missing is the part of the command's interval that no earlier import has covered.
-	Missing Intervals
+	Missing keyspace.Intervals
 	// IsSparse is set if Data holds single keys of Missing, which stays uncovered.
 	IsSparse bool
 	// Data aliases the command.

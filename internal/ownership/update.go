@@ -21,21 +21,22 @@ func (s *State) applyUpdate(update *pb.RouteUpdate) *State {
 	}
 	next := s
 	if version > s.routeVersion {
+		next = s.clone()
 		for _, route := range pb.DecodeRoutes(update.GetRoutes()) {
 			if route.Generation > s.routeVersion && !route.IsEmpty() {
-				next = next.applyRoute(route)
+				next.applyRoute(route)
 			}
 		}
-		advanced := *next
-		advanced.routeVersion = version
-		next = advanced.withoutOldestForwardingRoutes()
+		next.routeVersion = version
+		next = next.withoutOldestForwardingRoutes()
 	}
 	return next.withAddresses(update.GetGroups())
 }
 
 // applyRoute applies route to all of its keys or to none. If the group has applied this generation
-// or a later one for some key, the next update brings the current routes of the others.
-func (s *State) applyRoute(route keyspace.Route) *State {
+// or a later one for some key, the next update brings the current routes of the others. s must be
+// an unpublished clone.
+func (s *State) applyRoute(route keyspace.Route) {
 	var phase Phase
 	switch s.group {
 	case route.ServingGroup():
@@ -43,14 +44,14 @@ func (s *State) applyRoute(route keyspace.Route) *State {
 	case route.Group:
 		phase = Prepared
 	default:
-		return s
+		return
 	}
 	for _, segment := range s.FindOverlapping(route.Span) {
 		if segment.Generation >= route.Generation || !canBecome(segment, phase) {
-			return s
+			return
 		}
 	}
-	return s.withReplacement(Segment{Route: route, Phase: phase})
+	s.replace(Segment{Route: route, Phase: phase})
 }
 
 func canBecome(segment *Segment, phase Phase) bool {

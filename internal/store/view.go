@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/store/cache"
@@ -44,7 +43,7 @@ type view struct {
 	changes recordBuffer
 	// changesEnd is the first changed key that was not captured, or nil.
 	changesEnd   []byte
-	deletedSpans []keyspace.Span
+	deletedSpans [2]keyspace.Intervals // By dirty segment.
 	disk         diskReader
 	// buffer is reusable memory for the caller's encoding of the records.
 	buffer []byte
@@ -72,7 +71,7 @@ func (v *view) capture(s *Store, span keyspace.Span, maxCount, maxBytes int) (er
 	var iterators [2]*cache.Iterator
 	var heads [2]keyedRecord
 	for index, segment := range segments {
-		v.deletedSpans = append(v.deletedSpans, segment.DeletedSpans()...)
+		v.deletedSpans[index] = segment.DeletedSpans()
 		iterators[index] = segment.NewIterator(span)
 		heads[index].key = iterators[index].Next(&heads[index].Record)
 	}
@@ -140,11 +139,14 @@ func (v *view) visitRecords(visit func(key []byte, record *cache.Record) bool) (
 func (v *view) skipDeletedSpans(isValid bool) []byte {
 	for isValid {
 		key := v.disk.Key()
-		index := slices.IndexFunc(v.deletedSpans, func(span keyspace.Span) bool { return span.Contains(key) })
-		if index < 0 {
+		deleted, isDeleted := v.deletedSpans[0].Find(key)
+		if !isDeleted {
+			deleted, isDeleted = v.deletedSpans[1].Find(key)
+		}
+		if !isDeleted {
 			return key
 		}
-		isValid = v.disk.SeekGE(v.deletedSpans[index].End)
+		isValid = v.disk.SeekGE(deleted.End)
 	}
 	return nil
 }

@@ -2,7 +2,6 @@ package cache
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 )
@@ -22,8 +21,8 @@ type Segment struct {
 	slots     []uint64
 	nodeCount int
 	order     order
-	// deletedSpans is ordered and disjoint. It hides older segments and the disk, not own nodes.
-	deletedSpans []keyspace.Span
+	// deletedSpans hides older segments and the disk, not own nodes.
+	deletedSpans keyspace.Intervals
 	isDirty      bool
 }
 
@@ -37,7 +36,7 @@ func newSegment(pool *chunkPool, expectedNodeCount int) *Segment {
 
 // DeletedSpans returns the ordered, disjoint spans that were deleted before the segment's dirty
 // records were written.
-func (s *Segment) DeletedSpans() []keyspace.Span { return s.deletedSpans }
+func (s *Segment) DeletedSpans() keyspace.Intervals { return s.deletedSpans }
 
 // Size returns the bytes of memory that the segment uses.
 func (s *Segment) Size() int {
@@ -120,30 +119,15 @@ func (s *Segment) growSlots() {
 
 // IsDeleted reports whether key is in one of the deleted spans.
 func (s *Segment) IsDeleted(key []byte) bool {
-	return slices.ContainsFunc(s.deletedSpans, func(span keyspace.Span) bool { return span.Contains(key) })
+	return len(s.deletedSpans) > 0 && s.deletedSpans.Contains(key)
 }
 
-// deleteSpan makes the nodes in span absent and clean, and adds span to deletedSpans.
+// deleteSpan makes the nodes in span absent and clean, and adds span, which is not empty, to deletedSpans.
 func (s *Segment) deleteSpan(span keyspace.Span) {
 	for _, run := range s.getRuns() {
 		for _, address := range s.clipRun(run, span) {
 			s.arena.writeNode(s.arena.getBytes(address), &Record{}, 0)
 		}
 	}
-	var disjoint []keyspace.Span // A copy, because readers keep the previous slice.
-	for _, other := range s.deletedSpans {
-		if !other.Overlaps(span) {
-			disjoint = append(disjoint, other)
-			continue
-		}
-		if bytes.Compare(other.Start, span.Start) < 0 {
-			span.Start = other.Start
-		}
-		if keyspace.CompareEnds(other.End, span.End) > 0 {
-			span.End = other.End
-		}
-	}
-	disjoint = append(disjoint, span)
-	slices.SortFunc(disjoint, func(a, b keyspace.Span) int { return bytes.Compare(a.Start, b.Start) })
-	s.deletedSpans, s.isDirty = disjoint, true
+	s.deletedSpans, s.isDirty = s.deletedSpans.Add(span), true
 }

@@ -1,27 +1,25 @@
-package ownership
+package keyspace
 
 import (
 	"bytes"
 	"slices"
 	"sort"
-
-	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 )
 
 // Intervals is an immutable set of keys: non-empty spans in key order that neither overlap nor touch.
-type Intervals []keyspace.Span
+type Intervals []Span
 
 // findFirstEndingAfter returns the index of the first interval that contains or follows key.
 func (v Intervals) findFirstEndingAfter(key []byte) int {
-	return sort.Search(len(v), func(index int) bool { return keyspace.IsBeforeEnd(key, v[index].End) })
+	return sort.Search(len(v), func(index int) bool { return IsBeforeEnd(key, v[index].End) })
 }
 
 // Find returns the interval that contains key.
-func (v Intervals) Find(key []byte) (keyspace.Span, bool) {
+func (v Intervals) Find(key []byte) (Span, bool) {
 	if index := v.findFirstEndingAfter(key); index < len(v) && bytes.Compare(v[index].Start, key) <= 0 {
 		return v[index], true
 	}
-	return keyspace.Span{}, false
+	return Span{}, false
 }
 
 // Contains reports whether key is in the set.
@@ -31,7 +29,7 @@ func (v Intervals) Contains(key []byte) bool {
 }
 
 // Add returns the union of the set and span, which must not be empty.
-func (v Intervals) Add(span keyspace.Span) Intervals {
+func (v Intervals) Add(span Span) Intervals {
 	first := sort.Search(len(v), func(index int) bool {
 		return len(v[index].End) == 0 || bytes.Compare(v[index].End, span.Start) >= 0
 	})
@@ -40,7 +38,7 @@ func (v Intervals) Add(span keyspace.Span) Intervals {
 		if bytes.Compare(v[end].Start, span.Start) < 0 {
 			span.Start = v[end].Start
 		}
-		if keyspace.CompareEnds(v[end].End, span.End) > 0 {
+		if CompareEnds(v[end].End, span.End) > 0 {
 			span.End = v[end].End
 		}
 	}
@@ -48,23 +46,23 @@ func (v Intervals) Add(span keyspace.Span) Intervals {
 }
 
 // FindFirstGap returns the first interval of span that is outside the set.
-func (v Intervals) FindFirstGap(span keyspace.Span) (gap keyspace.Span, found bool) {
+func (v Intervals) FindFirstGap(span Span) (gap Span, found bool) {
 	index := v.findFirstEndingAfter(span.Start)
 	if index < len(v) && bytes.Compare(v[index].Start, span.Start) <= 0 {
 		if len(v[index].End) == 0 {
-			return keyspace.Span{}, false
+			return Span{}, false
 		}
 		span.Start = v[index].End
 		index++
 	}
-	if index < len(v) && keyspace.IsBeforeEnd(v[index].Start, span.End) {
+	if index < len(v) && IsBeforeEnd(v[index].Start, span.End) {
 		span.End = v[index].Start
 	}
 	return span, !span.IsEmpty()
 }
 
 // FindGaps returns the keys of span that are outside the set.
-func (v Intervals) FindGaps(span keyspace.Span) (gaps Intervals) {
+func (v Intervals) FindGaps(span Span) (gaps Intervals) {
 	for {
 		gap, found := v.FindFirstGap(span)
 		if !found {
