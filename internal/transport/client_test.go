@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -73,6 +74,39 @@ func TestSlowClientDelaysNoOtherClient(t *testing.T) {
 	require.Equal(t, "after", string(receive(t, slow.frames)))
 	slowConn.Send(KindData, []byte("last"))
 	require.Equal(t, "last", string(receive(t, slow.frames)))
+}
+
+// blockingServer reports each frame's size, and returns from HandleFrame when the test permits it.
+type blockingServer struct {
+	*recorder
+	sizes   chan int
+	permits chan struct{}
+}
+
+func (s blockingServer) HandleFrame(_ Conn, _ Kind, payload []byte) error {
+	if s.sizes <- len(payload); len(payload) > maxReadAheadSize {
+		<-s.permits
+	}
+	return nil
+}
+
+func TestLargeFramesShareABudget(t *testing.T) {
+	const clientCount, budgetCount = 12, largeFrameBudget / MaxClientFrameSize
+	server := blockingServer{newRecorder(), make(chan int, clientCount), make(chan struct{})}
+	address := listen(t, NewTCP(RoleNode, nil), server)
+	for range clientCount {
+		NewTCP(RoleWrite, nil).Dial(address, newRecorder()).Send(KindData, make([]byte, MaxClientFrameSize))
+	}
+	for range budgetCount {
+		require.Equal(t, MaxClientFrameSize, receive(t, server.sizes))
+	}
+	time.Sleep(50 * time.Millisecond)
+	NewTCP(RoleWrite, nil).Dial(address, newRecorder()).Send(KindData, []byte("x"))
+	require.Equal(t, 1, receive(t, server.sizes), "only a small frame passes a full budget")
+	close(server.permits)
+	for range clientCount - budgetCount {
+		require.Equal(t, MaxClientFrameSize, receive(t, server.sizes))
+	}
 }
 
 func TestEitherSideClosesClientConnection(t *testing.T) {

@@ -28,12 +28,16 @@ type tcpConn struct {
 	network     *TCP
 	peerAddress string
 	lifetime    context.Context
-	cancel      context.CancelCauseFunc
+	endLifetime context.CancelCauseFunc
+	// isClosed is set once lifetime has ended. Reading it costs no cache miss of its own.
+	isClosed atomic.Bool
 	// stream and peerRole are set before the first frame is read or written.
 	stream   net.Conn
 	peerRole Role
 	// requestFlush, if a poller has set it, replaces the writing goroutine.
 	requestFlush func()
+	// largeFrames is set on the connections that a listener has accepted from clients.
+	largeFrames *largeFrameReceiver
 
 	queuedBytes atomic.Int64
 	// resumed is non-nil while delivery is stopped, and is closed when it resumes.
@@ -47,8 +51,13 @@ type tcpConn struct {
 
 func newTCPConn(network *TCP, peerAddress string) *tcpConn {
 	conn := &tcpConn{network: network, peerAddress: peerAddress, writing: true}
-	conn.lifetime, conn.cancel = context.WithCancelCause(context.Background())
+	conn.lifetime, conn.endLifetime = context.WithCancelCause(context.Background())
 	return conn
+}
+
+func (c *tcpConn) cancel(cause error) {
+	c.endLifetime(cause)
+	c.isClosed.Store(true)
 }
 
 func (c *tcpConn) establish(socket net.Conn, dialed bool) (err error) {
@@ -77,7 +86,7 @@ func (c *tcpConn) SetReceiving(enabled bool) {
 }
 
 func (c *tcpConn) Send(kind Kind, payload []byte) bool {
-	if c.lifetime.Err() != nil {
+	if c.isClosed.Load() {
 		return false
 	}
 	if queued := c.queuedBytes.Add(int64(frameHeaderSize + len(payload))); queued > MaxQueuedBytes {
@@ -149,6 +158,11 @@ func (c *tcpConn) readFrames(handler Handler) error {
 		// Growth follows the bytes received, never the size that a header announces.
 		capacity := cap(buffer)
 		switch {
+		case c.startsLargeFrame(rest):
+			if err := c.receiveLargeFrame(handler, c.stream, rest); err != nil {
+				return err
+			}
+			buffer = buffer[:0]
 		case len(rest) == capacity || len(buffer) == capacity && capacity < maxReadAheadSize:
 			buffer = append(make([]byte, 0, 2*capacity), rest...)
 		case len(rest) == 0 && capacity > maxRetainedBufferSize:
@@ -175,8 +189,8 @@ func (c *tcpConn) deliverFrames(handler Handler, data []byte, canDeliver func() 
 		if end > len(data) || !canDeliver() {
 			break
 		}
-		if err := c.lifetime.Err(); err != nil {
-			return nil, err
+		if c.isClosed.Load() {
+			return nil, ErrClosed
 		}
 		if err := handler.HandleFrame(c, Kind(data[frameHeaderSize-1]), data[frameHeaderSize:end:end]); err != nil {
 			return nil, err
@@ -204,6 +218,7 @@ func (c *tcpConn) waitForSignal(signal *chan struct{}) {
 		select {
 		case <-*signal:
 		case <-c.lifetime.Done():
+			c.isClosed.Store(true) // The cancelling goroutine may not have set it yet.
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"os"
@@ -12,11 +13,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxPolledBufferSize is the largest buffer that one of thousands of connections keeps for reuse.
-const maxPolledBufferSize = 2 * maxReadAheadSize
+const (
+	// maxPolledBufferSize is the largest buffer that one of thousands of connections keeps for reuse.
+	maxPolledBufferSize = 2 * maxReadAheadSize
+	// A connection keeps what was read of a large frame while it waits for the budget. So reads are
+	// limited to shortReadSize while more than maxReadAheadCount connections wait.
+	shortReadSize, maxReadAheadCount = 8 << 10, 16
+)
 
 // polledConn is a client's connection that a poller reads and writes. Whatever must wait runs on
-// other goroutines: stopped delivery, and writes that the socket cannot take at once.
+// other goroutines: stopped delivery, large frames, and writes that the socket cannot take at once.
 type polledConn struct {
 	*tcpConn
 	poller  *poller
@@ -31,6 +37,8 @@ type polledConn struct {
 	// readMutex serializes the handler's calls and guards partial, the bytes not yet delivered.
 	readMutex sync.Mutex
 	partial   []byte
+	// isWaiting is true while the connection counts towards largeFrames.waitingCount.
+	isWaiting bool
 }
 
 func newPolledConn(conn *tcpConn, owner *poller, handler Handler, descriptor int) *polledConn {
@@ -59,6 +67,7 @@ func (c *polledConn) serve() {
 	}
 	c.readMutex.Lock()
 	_ = c.poller.watch(c, false) // Fails if delivery was stopped or the poller has ended.
+	c.stopWaiting()
 	c.mutex.Lock()
 	c.isReleased = true
 	c.mutex.Unlock()
@@ -89,6 +98,9 @@ func (c *polledConn) readAvailable(buffer []byte) {
 	if c.isReleased {
 		return
 	}
+	if c.largeFrames.waitingCount.Load() > maxReadAheadCount {
+		buffer = buffer[:shortReadSize]
+	}
 	size, wouldBlock, err := transfer(unix.SYS_RECVFROM, c.descriptor, buffer, 0)
 	if size > 0 {
 		c.wasActive.Store(true)
@@ -115,7 +127,10 @@ func (c *polledConn) deliverReceived(data []byte) error {
 	if len(rest) < len(data) || len(c.partial) == 0 {
 		c.keepPartial(rest)
 	}
-	if err == nil && isStopped {
+	if err == nil && (isStopped || c.startsLargeFrame(c.partial)) {
+		if c.isWaiting = !isStopped; c.isWaiting {
+			c.largeFrames.waitingCount.Add(1)
+		}
 		err = c.poller.watch(c, false)
 		c.stopped <- struct{}{}
 	}
@@ -135,13 +150,44 @@ func (c *polledConn) resumeDelivery() error {
 	data := c.partial
 	c.readMutex.Unlock() // The poller does not read this connection until watch.
 	rest, err := c.deliverFrames(c.handler, data, c.waitUntilDeliverable)
+	if err == nil && c.startsLargeFrame(rest) {
+		rest, err = nil, c.receiveThroughDuplicate(rest)
+	}
 	if err != nil {
 		return err
 	}
 	c.readMutex.Lock()
 	defer c.readMutex.Unlock()
-	c.keepPartial(rest)
+	c.stopWaiting()
+	c.partial = bytes.Clone(rest)
 	return c.poller.watch(c, true)
+}
+
+func (c *polledConn) stopWaiting() {
+	if c.isWaiting {
+		c.isWaiting = false
+		c.largeFrames.waitingCount.Add(-1)
+	}
+}
+
+func (c *polledConn) receiveThroughDuplicate(start []byte) error {
+	file, err := c.duplicateSocket()
+	if err != nil {
+		return err
+	}
+	closeFile := func() { _ = file.Close() }
+	defer closeFile()
+	defer context.AfterFunc(c.lifetime, closeFile)()
+	return c.receiveLargeFrame(c.handler, file, start)
+}
+
+// duplicateSocket returns a descriptor for blocking calls, which the runtime's poller waits for.
+func (c *polledConn) duplicateSocket() (*os.File, error) {
+	duplicate, err := unix.FcntlInt(uintptr(c.descriptor), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("fcntl", err)
+	}
+	return os.NewFile(uintptr(duplicate), "socket"), nil
 }
 
 // flush writes the pending frames. A goroutine continues if the socket does not take them all.
@@ -166,16 +212,14 @@ func (c *polledConn) flush() {
 	}
 }
 
-// startBlockingWrites writes through a duplicate descriptor, which the runtime's poller waits for,
-// until nothing is pending. The caller holds tcpConn.mutex.
+// startBlockingWrites writes until nothing is pending. The caller holds tcpConn.mutex.
 func (c *polledConn) startBlockingWrites() {
-	duplicate, err := unix.FcntlInt(uintptr(c.descriptor), unix.F_DUPFD_CLOEXEC, 0)
+	file, err := c.duplicateSocket()
 	if err != nil {
-		c.cancel(os.NewSyscallError("fcntl", err))
+		c.cancel(err)
 		return
 	}
 	go func() {
-		file := os.NewFile(uintptr(duplicate), "socket")
 		c.writeFrames(file)
 		_ = file.Close()
 	}()

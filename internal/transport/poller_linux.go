@@ -8,6 +8,8 @@ import (
 	"runtime"
 	"sync"
 	"syscall"
+	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,6 +17,8 @@ import (
 const (
 	maxPollerCount = 8
 	maxEventCount  = 128
+	// busyConnectionCount is the number of connections in one iteration from which a poller is busy.
+	busyConnectionCount = 8
 )
 
 // pollerSet spreads a listener's plaintext client connections over one poller per core.
@@ -67,106 +71,159 @@ func detachSocket(socket *net.TCPConn) (descriptor int, err error) {
 	return descriptor, err
 }
 
-// poller reads many connections on one goroutine and writes them on another. A request then costs
-// one read and one write system call and no goroutine switch, and thousands of active clients are
-// two runnable goroutines, so they do not delay the goroutines that serve nodes. See
-// journal/client-connections.md.
+// poller reads and writes many connections on one goroutine. A request then costs one read and one
+// write system call and no goroutine switch, and thousands of active clients occupy one processor, so
+// they do not delay the goroutines that serve nodes. See journal/client-connections.md.
 type poller struct {
-	// epoll is level-triggered. The runtime's poller waits for it like for any other file.
-	epoll  syscall.RawConn
-	buffer []byte // Belongs to the reading goroutine.
-	// flushRequested holds a token while unflushed may be non-empty.
-	flushRequested chan struct{}
+	// sockets is a level-triggered epoll instance with the connections. wakeup is one with only sockets,
+	// which the runtime waits for. A busy poller disarms it, or each packet would wake an idle thread.
+	sockets, wakeup epoll
+
+	// These belong to the poller's goroutine.
+	isArmed         bool
+	buffer          []byte
+	events          [maxEventCount]unix.EpollEvent
+	ready, flushing []*polledConn
 
 	mutex     sync.Mutex
 	conns     map[int32]*polledConn // By descriptor.
 	unflushed []*polledConn
+	// isParked is true while the goroutine may wait for wakeup. A past read deadline interrupts that.
+	isParked bool
+}
+
+// epoll is an epoll instance. Only its poller's goroutine may use descriptor outside of conn.Control.
+type epoll struct {
+	*os.File
+	conn       syscall.RawConn
+	descriptor int
+}
+
+// openEpoll returns a new instance. The runtime's poller can wait for one that is pollable.
+func openEpoll(isPollable bool) (epoll, error) {
+	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return epoll{}, err
+	}
+	err = unix.SetNonblock(descriptor, isPollable)
+	file := os.NewFile(uintptr(descriptor), "epoll")
+	conn, connErr := file.SyscallConn()
+	return epoll{file, conn, descriptor}, errors.Join(err, connErr)
+}
+
+func (e epoll) control(operation, descriptor int, events uint32) (err error) {
+	controlErr := e.conn.Control(func(instance uintptr) {
+		err = unix.EpollCtl(int(instance), operation, descriptor, &unix.EpollEvent{Events: events, Fd: int32(descriptor)})
+	})
+	return errors.Join(err, controlErr)
 }
 
 func startPoller(lifetime context.Context) (*poller, error) {
-	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	sockets, socketsErr := openEpoll(false)
+	wakeup, wakeupErr := openEpoll(true)
+	err := errors.Join(socketsErr, wakeupErr)
+	if err == nil {
+		err = wakeup.control(unix.EPOLL_CTL_ADD, sockets.descriptor, unix.EPOLLIN)
+	}
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, sockets.Close(), wakeup.Close())
 	}
-	err = unix.SetNonblock(descriptor, true)
-	file := os.NewFile(uintptr(descriptor), "epoll")
-	epoll, rawErr := file.SyscallConn()
-	if err = errors.Join(err, rawErr); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	p := &poller{epoll: epoll, buffer: make([]byte, maxReadAheadSize), flushRequested: make(chan struct{}, 1), conns: map[int32]*polledConn{}}
-	context.AfterFunc(lifetime, func() { _ = file.Close() })
-	go p.readConnections(lifetime)
-	go p.flushConnections(lifetime)
+	p := &poller{sockets: sockets, wakeup: wakeup, isArmed: true, buffer: make([]byte, maxReadAheadSize), conns: map[int32]*polledConn{}}
+	context.AfterFunc(lifetime, func() { _ = wakeup.Close() })
+	go p.run(lifetime)
 	return p, nil
 }
 
 // watch starts or stops reading conn.
-func (p *poller) watch(conn *polledConn, isWatched bool) (err error) {
+func (p *poller) watch(conn *polledConn, isWatched bool) error {
 	operation, key := unix.EPOLL_CTL_DEL, int32(conn.descriptor)
 	p.mutex.Lock()
 	if delete(p.conns, key); isWatched {
 		operation, p.conns[key] = unix.EPOLL_CTL_ADD, conn
 	}
 	p.mutex.Unlock()
-	controlErr := p.epoll.Control(func(epoll uintptr) {
-		err = unix.EpollCtl(int(epoll), operation, conn.descriptor, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: key})
-	})
-	return errors.Join(err, controlErr)
+	return p.sockets.control(operation, conn.descriptor, unix.EPOLLIN)
 }
 
-func (p *poller) readConnections(lifetime context.Context) {
-	events, ready := make([]unix.EpollEvent, maxEventCount), make([]*polledConn, 0, maxEventCount)
-	_ = p.epoll.Read(func(epoll uintptr) bool { // Fails when lifetime has ended.
-		for lifetime.Err() == nil {
-			count, err := unix.EpollWait(int(epoll), events, 0)
-			if err == nil && count == 0 {
-				return false
-			}
-			p.mutex.Lock()
-			for _, event := range events[:max(count, 0)] {
-				if conn := p.conns[event.Fd]; conn != nil {
-					ready = append(ready, conn)
+func (p *poller) run(lifetime context.Context) {
+	for lifetime.Err() == nil {
+		// Both fail when lifetime has ended, and Read also when requestFlush interrupts it.
+		_ = p.wakeup.SetReadDeadline(time.Time{})
+		_ = p.wakeup.conn.Read(func(uintptr) bool {
+			for lifetime.Err() == nil {
+				switch count := p.flushConnections() + p.readConnections(); {
+				case count >= busyConnectionCount:
+					p.setArmed(false)
+				case count == 0 && p.park():
+					p.setArmed(true)
+					return false
 				}
 			}
-			p.mutex.Unlock()
-			for index, conn := range ready {
-				conn.readAvailable(p.buffer)
-				ready[index] = nil
-			}
-			ready = ready[:0]
+			return true
+		})
+	}
+	_ = p.sockets.Close()
+}
+
+func (p *poller) setArmed(isArmed bool) {
+	if p.isArmed == isArmed {
+		return
+	}
+	var events uint32
+	if p.isArmed = isArmed; isArmed {
+		events = unix.EPOLLIN
+	}
+	_ = p.wakeup.control(unix.EPOLL_CTL_MOD, p.sockets.descriptor, events) // Fails when lifetime has ended.
+}
+
+// park reports whether nothing is left to flush. If so, the next requestFlush interrupts the wait.
+func (p *poller) park() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isParked = len(p.unflushed) == 0
+	return p.isParked
+}
+
+// readConnections reads each of some ready connections once, and returns their number.
+func (p *poller) readConnections() int {
+	// With a timeout of 0 the call does not block, so the scheduler need not know of it.
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.sockets.descriptor), uintptr(unsafe.Pointer(&p.events)), maxEventCount, 0, 0, 0)
+	if errno != 0 {
+		return 1 // Interrupted: the caller must not park yet.
+	}
+	p.mutex.Lock()
+	for _, event := range p.events[:count] {
+		if conn := p.conns[event.Fd]; conn != nil {
+			p.ready = append(p.ready, conn)
 		}
-		return true
-	})
+	}
+	p.mutex.Unlock()
+	for _, conn := range p.ready {
+		conn.readAvailable(p.buffer)
+	}
+	clear(p.ready)
+	p.ready = p.ready[:0]
+	return int(count)
 }
 
 func (p *poller) requestFlush(conn *polledConn) {
 	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	p.unflushed = append(p.unflushed, conn)
-	isFirst := len(p.unflushed) == 1
-	p.mutex.Unlock()
-	if isFirst {
-		select {
-		case p.flushRequested <- struct{}{}:
-		default:
-		}
+	if p.isParked {
+		p.isParked = false
+		_ = p.wakeup.SetReadDeadline(time.Unix(1, 0)) // Fails when lifetime has ended.
 	}
 }
 
-func (p *poller) flushConnections(lifetime context.Context) {
-	var conns []*polledConn
-	for {
-		select {
-		case <-lifetime.Done():
-			return
-		case <-p.flushRequested:
-		}
-		p.mutex.Lock()
-		conns, p.unflushed = p.unflushed, conns[:0]
-		p.mutex.Unlock()
-		for index, conn := range conns {
-			conn.flush()
-			conns[index] = nil
-		}
+// flushConnections writes all pending frames, and returns the number of their connections.
+func (p *poller) flushConnections() int {
+	p.mutex.Lock()
+	p.flushing, p.unflushed, p.isParked = p.unflushed, p.flushing[:0], false
+	p.mutex.Unlock()
+	for _, conn := range p.flushing {
+		conn.flush()
 	}
+	clear(p.flushing)
+	return len(p.flushing)
 }

@@ -81,7 +81,7 @@ func (t *TCP) Listen(address string, handler Handler) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	listener := &tcpListener{network: t, socket: socket, handler: handler}
+	listener := &tcpListener{network: t, socket: socket, handler: handler, largeFrames: newLargeFrameReceiver()}
 	listener.lifetime, listener.cancel = context.WithCancel(context.Background())
 	listener.accepting.Go(listener.acceptConnections)
 	return listener, nil
@@ -97,6 +97,7 @@ type tcpListener struct {
 	// connectionCount includes the connections whose handshake has not ended.
 	connectionCount, clientCount atomic.Int32
 	pollers                      pollerSet
+	largeFrames                  *largeFrameReceiver
 }
 
 func (l *tcpListener) Close() error {
@@ -131,6 +132,7 @@ func (l *tcpListener) serveConnection(socket net.Conn) {
 		return // The handshake has told the peer why.
 	}
 	if conn.peerRole != RoleNode {
+		conn.largeFrames = l.largeFrames
 		defer l.clientCount.Add(-1)
 		if l.clientCount.Add(1) > maxClientConnections || l.pollers.serve(l.lifetime, conn, l.handler) {
 			return
