@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hollowbrook/hollowbrook/internal/catalog"
+	"github.com/hollowbrook/hollowbrook/internal/durable"
 	"github.com/hollowbrook/hollowbrook/internal/replication"
 	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
 )
@@ -79,7 +80,7 @@ func openStateMachine(controller *Controller, directory string) (*stateMachine, 
 	if err := m.fs.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
-	if err := m.syncDirectory(m.fs.PathDir(directory)); err != nil {
+	if err := durable.SyncDirectory(m.fs, m.fs.PathDir(directory)); err != nil {
 		return nil, err
 	}
 	switch err := m.loadCheckpoint(); {
@@ -107,7 +108,7 @@ func (m *stateMachine) loadCheckpoint() error {
 	}
 	m.state, m.applied = state, position
 	// The previous process may have been killed between its rename and its sync.
-	return m.syncDirectory(m.directory)
+	return durable.SyncDirectory(m.fs, m.directory)
 }
 
 func (m *stateMachine) DurablePosition() replication.Position { return *m.durable.Load() }
@@ -149,12 +150,7 @@ func (m *stateMachine) RequestCheckpoint() {
 }
 
 func (m *stateMachine) stageFile(name string, contents []byte) error {
-	file, err := m.fs.Create(m.fs.PathJoin(m.directory, name), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(contents)
-	return errors.Join(err, file.Sync(), file.Close())
+	return durable.WriteFile(m.fs, m.fs.PathJoin(m.directory, name), contents)
 }
 
 // commitFile makes a staged file the checkpoint, unless a newer one exists.
@@ -167,19 +163,11 @@ func (m *stateMachine) commitFile(name string, position replication.Position) er
 	if err := m.fs.Rename(m.fs.PathJoin(m.directory, name), m.fs.PathJoin(m.directory, checkpointFile)); err != nil {
 		return err
 	}
-	if err := m.syncDirectory(m.directory); err != nil {
+	if err := durable.SyncDirectory(m.fs, m.directory); err != nil {
 		return err
 	}
 	m.durable.Store(&position)
 	return nil
-}
-
-func (m *stateMachine) syncDirectory(path string) error {
-	directory, err := m.fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func (m *stateMachine) OpenSnapshot() (replication.SnapshotReader, error) {

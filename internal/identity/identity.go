@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/hollowbrook/hollowbrook/internal/durable"
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
 )
@@ -103,19 +104,11 @@ func (d *Directory) create() error {
 	}
 	for path := d.path; d.fs.PathDir(path) != path; path = d.fs.PathDir(path) {
 		// An ancestor that cannot be opened existed before, so its entry is already durable.
-		if err := d.syncDirectory(d.fs.PathDir(path)); err != nil && !errors.Is(err, fs.ErrPermission) {
+		if err := durable.SyncDirectory(d.fs, d.fs.PathDir(path)); err != nil && !errors.Is(err, fs.ErrPermission) {
 			return err
 		}
 	}
 	return nil
-}
-
-func (d *Directory) syncDirectory(path string) error {
-	directory, err := d.fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func (d *Directory) load() error {
@@ -160,18 +153,13 @@ func (d *Directory) Save(identity Identity) error {
 }
 
 func (d *Directory) replaceFile(contents []byte) error {
-	file, err := d.fs.Create(d.Join(temporaryFile), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(contents)
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if err := durable.WriteFile(d.fs, d.Join(temporaryFile), contents); err != nil {
 		return err
 	}
 	if err := d.fs.Rename(d.Join(temporaryFile), d.Join(identityFile)); err != nil {
 		return err
 	}
-	return d.syncDirectory(d.path)
+	return durable.SyncDirectory(d.fs, d.path)
 }
 
 // Join returns the path of name within the directory.
@@ -184,7 +172,7 @@ func (d *Directory) Erase(names ...string) error {
 			return err
 		}
 	}
-	return d.syncDirectory(d.path)
+	return durable.SyncDirectory(d.fs, d.path)
 }
 
 // Close releases the lock.

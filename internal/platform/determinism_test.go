@@ -16,7 +16,7 @@ import (
 
 // protocolPackages run unchanged in the seeded simulation. The paths are relative to internal/.
 var protocolPackages = []string{
-	"admission", "api", "catalog", "controller", "datapath", "dispatch", "handoff", "identity", "keyspace", "node", "ownership",
+	"admission", "api", "catalog", "controller", "datapath", "dispatch", "durable", "handoff", "identity", "keyspace", "node", "ownership",
 	"planning", "replication", "rpc", "sampler", "scheduler", "session", "sketch", "store", "store/cache", "wal", "wire",
 }
 

@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hollowbrook/hollowbrook/internal/durable"
 )
 
 func getMarkerPath(config Config) string {
@@ -34,7 +36,7 @@ func (s *Store) reportCorruption(err error) {
 	}
 	marker, markerErr := s.config.FS.Create(getMarkerPath(s.config), vfs.WriteCategoryUnspecified)
 	if markerErr == nil {
-		markerErr = errors.Join(marker.Close(), syncDirectory(s.config.FS, s.config.getDatabaseDirectory()))
+		markerErr = errors.Join(marker.Close(), durable.SyncDirectory(s.config.FS, s.config.getDatabaseDirectory()))
 	}
 	s.config.Logger.Error("store is corrupt and is rebuilt at the next start", "error", errors.Join(err, markerErr))
 	if s.config.OnCorruption != nil && s.isOpen.Load() {
@@ -60,13 +62,5 @@ func quarantineDatabase(config Config, cause error) error {
 	if err := config.FS.Rename(config.getDatabaseDirectory(), quarantine); err != nil {
 		return errors.Join(cause, err)
 	}
-	return syncDirectory(config.FS, config.Directory)
-}
-
-func syncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return durable.SyncDirectory(config.FS, config.Directory)
 }

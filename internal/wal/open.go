@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hollowbrook/hollowbrook/internal/durable"
 )
 
 // Open verifies and opens the log in options.Directory, which it creates if needed. After an error
@@ -49,11 +51,7 @@ func createDirectory(fs vfs.FS, path string) error {
 	if err := fs.MkdirAll(path, 0o750); err != nil {
 		return err
 	}
-	parent, err := fs.OpenDir(parentPath)
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return durable.SyncDirectory(fs, parentPath)
 }
 
 // listSegments fills freeNames and returns the last run of consecutive segment sequences. Segments
