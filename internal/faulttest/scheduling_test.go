@@ -23,11 +23,6 @@ func (c *cluster) startOverload() {
 	})
 }
 
-// transferLeadership returns the node that the catalog has asked to lead group, or "".
-func (o *operator) transferLeadership(group keyspace.GroupID) string {
-	return invoke(o.cluster, o.catalog, api.TransferLeadership, &pb.TransferLeadershipRequest{Group: uint32(group)}).GetName()
-}
-
 func TestOverloadIsRelievedDuringAHundredCatalogTransfers(t *testing.T) {
 	t.Parallel()
 	const leaderlessGroup = 3
@@ -36,7 +31,7 @@ func TestOverloadIsRelievedDuringAHundredCatalogTransfers(t *testing.T) {
 	c.startOverload()
 	for c.logs.getCount("catalog term ended") < 100 {
 		require.Less(t, c.world.Now(), 3*waitTimeout)
-		c.operator.transferLeadership(keyspace.CatalogGroup)
+		invoke(c, c.operator.catalog, api.TransferLeadership, &pb.TransferLeadershipRequest{Group: uint32(keyspace.CatalogGroup)})
 		c.runFor(c.drawDuration(100 * time.Millisecond))
 	}
 	c.waitForLeader(keyspace.CatalogGroup)
@@ -48,27 +43,42 @@ func TestOverloadIsRelievedDuringAHundredCatalogTransfers(t *testing.T) {
 	c.verify()
 }
 
-func TestReplicaWithASlowDiskIsNotSelected(t *testing.T) {
+func TestGroupWithAStalledDiskIsNoTarget(t *testing.T) {
 	t.Parallel()
 	const healthyGroup = 3
 	c := startCluster(t, clusterOptions{seed: 1, groupCount: 3, capacityLimit: 200})
 	c.operator.finishChange(newSplit(newCut(formatKey(1000), targetGroup)))
-	followers := c.getFollowers(targetGroup)
-	followers[0].process.TaskDelay = func(executorName string) time.Duration {
-		if executorName == "log" {
-			return 3 * time.Second
-		}
-		return 0
-	}
+	stalled := c.getFollowers(targetGroup)[0].process
+	stalled.SetStalled("log", true)
 	c.newClient().startWorkers(1, 100*time.Millisecond, clientTimeout, func() wire.Operation { return newIncrement(formatKey(1000)) })
 	c.runFor(2 * time.Second)
 	c.startOverload()
+	c.startOverload() // One more group is not enough.
 	c.runFor(3 * time.Second)
 	require.Positive(t, c.findView().CountGroupRoutes(healthyGroup))
-	require.Equal(t, 1, c.findView().CountGroupRoutes(targetGroup), "the group with the slow replica received a route")
+	require.Equal(t, 1, c.findView().CountGroupRoutes(targetGroup), "the group with the stalled replica received a route")
+	stalled.SetStalled("log", false)
+	c.verify()
+}
 
-	require.Equal(t, followers[1].name, c.operator.transferLeadership(targetGroup))
-	c.waitUntil("the transfer", followers[1].server.IsLeader)
+// A leader applies only the entries on its own disk, so a slow one would delay every write.
+func TestReplicaWithAThrottledDiskDoesNotLead(t *testing.T) {
+	c, client := startWithValue(t, "0")
+	followers := c.getFollowers(sourceGroup)
+	followers[0].process.TaskDelay = func(executorName string) time.Duration {
+		if executorName == "log" {
+			return 150 * time.Millisecond
+		}
+		return 0
+	}
+	client.startWorkers(4, 20*time.Millisecond, clientTimeout, func() wire.Operation { return newIncrement(movedKey) })
+	c.runFor(time.Second)
+	for _, follower := range followers {
+		invoke(c, c.operator.catalog, api.TransferLeadership, &pb.TransferLeadershipRequest{Group: uint32(sourceGroup), Name: follower.name})
+		c.runFor(2 * time.Second)
+		require.Equal(t, follower != followers[0], follower.server.IsLeader(), follower.name)
+	}
+	require.Less(t, client.highestLatency, 50*time.Millisecond)
 	c.verify()
 }
 
