@@ -51,10 +51,19 @@ func (r *Replica) tickLeader() {
 		return
 	}
 	r.stepLocal(raftpb.MsgBeat, 0)
+	r.markLaggingPeers()
 	if r.isStalled() || r.hasApplyBacklog() {
 		r.startTransfer(0)
 	}
 	r.reconcileMembers()
+}
+
+// markLaggingPeers measures lag in time, which shows a slow disk at any write rate.
+func (r *Replica) markLaggingPeers() {
+	progress := r.collectProgress()
+	for _, peer := range r.peers {
+		peer.isLagging, peer.tickCommitIndex = progress[peer.id].Match < peer.tickCommitIndex, r.commitIndex
+	}
 }
 
 // stepDown ends this leadership without a new term, unless this replica is the only voter. Raft's
@@ -66,7 +75,7 @@ func (r *Replica) stepDown() {
 }
 
 // TransferLeadership asks a leader to hand over to the voter replicaID, or to the best one if
-// replicaID is 0. It does nothing unless that voter is healthy.
+// replicaID is 0. It does nothing unless that voter is healthy and, if it is named, does not lag.
 func (r *Replica) TransferLeadership(replicaID uint64) {
 	r.submit(func() { r.startTransfer(replicaID) })
 }
@@ -80,7 +89,8 @@ func (r *Replica) startTransfer(requestedID uint64) {
 		match := progress[id].Match
 		// When all disks are slow alike, a transfer would gain nothing.
 		isAsSlow := r.writer.err == nil && r.isLogStalled() && match <= r.storage.getLastIndex() && r.lastIndex > r.storage.getLastIndex()
-		return requestedID != 0 && id != requestedID || !r.isHealthy(id) || isAsSlow || r.storage.getBytesAfter(match) > maxInflightBytes
+		return !r.isHealthy(id) || requestedID != 0 && (id != requestedID || r.getPeer(id).isLagging) ||
+			isAsSlow || r.storage.getBytesAfter(match) > maxInflightBytes
 	})
 	if len(candidates) == 0 {
 		return

@@ -65,6 +65,10 @@ type peer struct {
 	flags            uint8
 	clock            peerClock
 
+	// isLagging is true if, at the leader's last tick, the peer lacked the tickCommitIndex of the tick before.
+	isLagging       bool
+	tickCommitIndex uint64
+
 	// sentEnd is the last index of the last append message, and that message's term.
 	sentEnd         entryID
 	deferredAppend  *raftpb.Message
