@@ -31,6 +31,8 @@ type routeEvidence struct {
 	hasSize       bool
 	bytes         uint64
 	middleKey     []byte
+	// listIndex is the route's index in the latest list of listRouteLoads, which saves a map.
+	listIndex int
 }
 
 type routePart struct {

@@ -52,7 +52,7 @@ func (s *Scheduler) Explain(key []byte, view View, now Clock) Explanation {
 		return explanation
 	}
 	explanation.Group, explanation.HasEvidence = s.GetGroupLoad(route.Group, now)
-	for _, listed := range owner.listRouteLoads() {
+	for _, listed := range owner.listRouteLoads(0) {
 		if listed.ID == route.ID {
 			explanation.Load = listed.load
 		}

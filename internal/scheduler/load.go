@@ -222,25 +222,32 @@ type routeLoad struct {
 	load float64
 }
 
-// listRouteLoads returns the routes that have recent load, heaviest first.
-func (g *groupEvidence) listRouteLoads() []routeLoad {
+// listRouteLoads returns the heaviest route and those with a recent load of at least minLoad, heaviest first.
+func (g *groupEvidence) listRouteLoads(minLoad float64) []routeLoad {
 	windows := g.getRecent(levelLength)
-	var loads []routeLoad
-	indexes := map[*routeEvidence]int{}
+	loads := make([]routeLoad, 0, len(g.getLatest().parts))
 	for _, window := range windows {
+		seconds := window.duration.Seconds()
 		for _, part := range window.parts {
-			index, found := indexes[part.route]
-			if !found {
-				index, indexes[part.route] = len(loads), len(loads)
-				loads = append(loads, routeLoad{routeEvidence: part.route})
+			route := part.route
+			if route.listIndex >= len(loads) || loads[route.listIndex].routeEvidence != route {
+				route.listIndex, loads = len(loads), append(loads, routeLoad{routeEvidence: route})
 			}
-			loads[index].load += part.load * window.duration.Seconds()
+			loads[route.listIndex].load += part.load * seconds
 		}
 	}
+	var maxLoad float64
 	for index := range loads {
 		loads[index].load /= sumDurations(selectSince(windows, loads[index].firstSequence)).Seconds()
+		maxLoad = max(maxLoad, loads[index].load)
 	}
-	slices.SortFunc(loads, func(a, b routeLoad) int { return cmp.Or(cmp.Compare(b.load, a.load), cmp.Compare(a.ID, b.ID)) })
+	loads = slices.DeleteFunc(loads, func(route routeLoad) bool { return route.load < min(minLoad, maxLoad) })
+	slices.SortFunc(loads, func(a, b routeLoad) int {
+		if a.load != b.load {
+			return cmp.Compare(b.load, a.load)
+		}
+		return cmp.Compare(a.ID, b.ID)
+	})
 	return loads
 }
 

@@ -139,9 +139,14 @@ func (r *round) tryMerge(left, right placedRoute) bool {
 		r.findObstacle(guest.owner, guest.routeEvidence, priorityMaintenance) != "" {
 		return false
 	}
+	// On a calm group routes merge without being quiet, which would undo an operator's cut at once.
+	current, _ := r.view.FindRoute(right.ID)
+	if current.HasManualStart && !r.isQuiet(right) && r.now.Wall.Sub(current.ChangedAt) < r.settings.QuietPeriod {
+		return false
+	}
 	detail := fmt.Sprintf("the load has been low for %s", r.settings.QuietPeriod)
 	if left.owner != right.owner {
-		if current, _ := r.view.FindRoute(right.ID); current.HasManualStart || !r.canReceive(host.owner, priorityMaintenance) {
+		if current.HasManualStart || !r.canReceive(host.owner, priorityMaintenance) {
 			return false
 		}
 		r.moveQuietRoute(guest, host.owner, r.describeMaintenance(guest, ReasonQuiet, detail+"; the route joins its neighbour's group"))

@@ -106,3 +106,12 @@ func TestBytesAreBalancedWithoutReversal(t *testing.T) {
 		}))
 	}
 }
+
+func TestManualCutOnACalmGroupLastsForTheQuietPeriod(t *testing.T) {
+	c := newCluster(t, 1)
+	c.run(time.Minute)
+	c.splitManually(&pb.RouteCut{Key: formatKey(1000)})
+	c.run(c.settings.QuietPeriod - time.Second)
+	require.Empty(t, c.changes)
+	c.runUntilChange(5 * time.Second)
+}

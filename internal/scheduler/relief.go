@@ -91,8 +91,9 @@ func (r *round) attendGroup(source *groupState) {
 	if source.followsTermChange {
 		reason = SkipTermChange
 	}
-	for _, route := range source.listRouteLoads() {
-		if route.load >= materialShare*source.getLatest().load {
+	minLoad := materialShare * source.getLatest().load
+	for _, route := range source.listRouteLoads(minLoad) {
+		if route.load >= minLoad {
 			r.addSkip(source, route, reason)
 		}
 	}
@@ -147,8 +148,11 @@ func (r *round) startRelief(source *groupState, reason Reason, length time.Durat
 
 // run moves whole routes if that is enough, and otherwise cuts the heaviest ones.
 func (e *relief) run() {
-	routes := e.source.listRouteLoads()
-	initial := e.source.utilization
+	initial, minLoad := e.source.utilization, 0.0
+	if e.findLimit(e.source, e.share) != "" { // Nothing can change, so only the routes that get a skip matter.
+		minLoad = e.toLoad(materialShare * initial)
+	}
+	routes := e.source.listRouteLoads(minLoad)
 	for _, route := range routes {
 		if route.load < e.toLoad(materialShare*initial) && route != routes[0] {
 			break
@@ -203,6 +207,9 @@ func (e *relief) moveMinorRoutes(routes []routeLoad) {
 		load += route.load
 	}
 	source, now := e.source, e.now.Monotonic
+	if e.findLimit(source, e.share) != "" {
+		return
+	}
 	if latest := source.getLatest(); load < 0.8*(latest.load+latest.leavingLoad) {
 		source.majorLoadAt = now
 	}
