@@ -13,6 +13,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/api"
 	"github.com/hollowbrook/hollowbrook/internal/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/planning"
 	"github.com/hollowbrook/hollowbrook/internal/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
 )
@@ -89,7 +90,7 @@ func TestHandoffOutlastsADeadSource(t *testing.T) {
 	c := newCluster(t, 2, nil)
 	c.kill("n1a", "n1b", "n1c")
 	version := c.split(2, "m")
-	c.RunFor(3 * stallTimeout)
+	c.RunFor(3 * planning.StallTimeout)
 	c.start("n1a", "n1b", "n1c")
 	c.waitUntilHealthy()
 	require.Empty(t, mustCall(c, api.GetChangeProgress, &pb.GetChangeProgressRequest{Version: version}).Cancelled)

@@ -6,16 +6,13 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/planning"
 	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
 )
 
 const (
 	// minUpdateInterval batches the ends of handoffs into at most ten versions a second.
 	minUpdateInterval = 100 * time.Millisecond
-	// The ages at which a handoff that the source has not released is cancelled. The first outlasts
-	// an election in the target, yet frees an overloaded route soon for another target.
-	urgentStallTimeout = 2500 * time.Millisecond
-	stallTimeout       = 10 * time.Second
 	// minObservation is how long the source must have reported before a cancellation.
 	minObservation = 1500 * time.Millisecond
 	// maxByteCountWait is how long a finished handoff waits for the target's final byte count.
@@ -112,11 +109,11 @@ func (l *leader) isStalled(route catalog.RouteInfo) bool {
 		return false
 	}
 	if route.Urgent {
-		return l.getHandoffAge(route) >= urgentStallTimeout
+		return l.getHandoffAge(route) >= planning.UrgentStallTimeout
 	}
 	// A bulk change queues many handoffs behind each other.
 	progressAt := l.getGroup(route.Group).handoffProgressAt
-	return l.getHandoffAge(route) >= stallTimeout && (progressAt == 0 || l.now()-progressAt >= stallTimeout)
+	return l.getHandoffAge(route) >= planning.StallTimeout && (progressAt == 0 || l.now()-progressAt >= planning.StallTimeout)
 }
 
 func (l *leader) getHandoffAge(route catalog.RouteInfo) time.Duration {

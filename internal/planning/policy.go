@@ -99,6 +99,13 @@ func encodeRationale(rationale scheduler.Rationale, route keyspace.Route) *pb.De
 	}
 }
 
+// The ages at which a handoff that the source has not released is cancelled. The first outlasts an
+// election in the target, yet frees an overloaded route soon for another target.
+const (
+	UrgentStallTimeout = 2500 * time.Millisecond
+	StallTimeout       = 10 * time.Second
+)
+
 // NewSimulatedCatalog returns a catalog with groupCount active groups and one route, on group 1.
 func NewSimulatedCatalog(groupCount int, now time.Time) (*catalog.State, error) {
 	commands := []*pb.CatalogCommand{{Action: &pb.CatalogCommand_Initialize{Initialize: &pb.InitializeCatalog{

@@ -157,8 +157,8 @@ func (e *capacityEstimator) extrapolate() float64 {
 }
 
 func (e *capacityEstimator) estimate() float64 {
-	if e.config.IsLimitExact {
-		return e.config.CapacityLimit
+	if e.config.GetExactCapacity != nil {
+		return e.config.GetExactCapacity()
 	}
 	capacity := e.extrapolate()
 	if e.ceiling > 0 {
@@ -173,5 +173,5 @@ func (e *capacityEstimator) estimate() float64 {
 
 func (e *capacityEstimator) isObserved() bool {
 	capacity := e.estimate()
-	return capacity == e.config.CapacityLimit || capacity == e.ceiling
+	return e.config.GetExactCapacity != nil || capacity == e.config.CapacityLimit || capacity == e.ceiling
 }

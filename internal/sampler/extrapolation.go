@@ -11,10 +11,10 @@ const (
 	priorSecondsPerWork = 1.1e-6
 	// minSecondsPerWork bounds the extrapolation. A higher capacity must be shown by serving it.
 	minSecondsPerWork = 0.7e-6
-	// frameCost is the work of receiving and answering one request frame, in cost units.
-	frameCost = 12
-	// maxSenderFrameRate is how many frames a second a client sends to a busy group. It batches the rest.
-	maxSenderFrameRate = 100
+	// FrameCost is the work of receiving and answering one request frame, in cost units.
+	FrameCost = 12
+	// MaxSenderFrameRate is how many frames a second a client sends to a busy group. It batches the rest.
+	MaxSenderFrameRate = 100
 	// usableShare is the share of the processor that marginal work may take at a low latency.
 	usableShare = 0.55
 	// maxParallelism bounds the extrapolation on many cores, because a log is applied serially.
@@ -43,7 +43,7 @@ func (s *senderSet) count() (count int) {
 
 // processorModel extrapolates the load that the leader's processor can serve. It fits
 //
-//	processor time = a * batches + b * work, where work = served cost + frameCost * frames
+//	processor time = a * batches + b * work, where work = served cost + FrameCost * frames
 //
 // and extrapolates from b alone, because a rising load fills the batches. It fills the frames only if
 // there are few senders. See journal/capacity.md.
@@ -63,7 +63,7 @@ func (m *processorModel) observeTraffic(interval counters, senderCount int, elap
 
 func (m *processorModel) observeTime(interval counters, elapsed, cpuTime time.Duration) {
 	keep := math.Exp(-elapsed.Seconds() / regressionDecay.Seconds())
-	x, w, t := interval.batchCount, interval.served+frameCost*interval.frameCount, cpuTime.Seconds()
+	x, w, t := interval.batchCount, interval.served+FrameCost*interval.frameCount, cpuTime.Seconds()
 	m.weight, m.xx, m.xw, m.ww = keep*m.weight+1, keep*m.xx+x*x, keep*m.xw+x*w, keep*m.ww+w*w
 	m.xt, m.wt, m.tt = keep*m.xt+x*t, keep*m.wt+w*t, keep*m.tt+t*t
 }
@@ -87,9 +87,13 @@ func (m *processorModel) estimateSecondsPerWork() float64 {
 	return max(min(seconds, m.wt/m.ww), minSecondsPerWork)
 }
 
-// extrapolate returns the cost per second whose work, with its frames, takes the usable processor time.
+// extrapolate returns the cost per second whose work takes the usable processor time.
 func (m *processorModel) extrapolate() float64 {
-	work := usableShare * m.parallelism / m.estimateSecondsPerWork()
-	framesPerCost := min(m.frameCount/max(m.cost, 1), 1/readCost)
-	return max(work/(1+frameCost*framesPerCost), work-frameCost*maxSenderFrameRate*m.senderCount)
+	return ConvertWorkToLoad(usableShare*m.parallelism/m.estimateSecondsPerWork(), m.frameCount/max(m.cost, 1), m.senderCount)
+}
+
+// ConvertWorkToLoad returns the cost per second that amounts to work per second together with its
+// frames. The senders keep framesPerCost until each is at MaxSenderFrameRate.
+func ConvertWorkToLoad(work, framesPerCost, senderCount float64) float64 {
+	return max(work/(1+FrameCost*min(framesPerCost, 1/readCost)), work-FrameCost*MaxSenderFrameRate*senderCount)
 }

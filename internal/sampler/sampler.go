@@ -52,8 +52,8 @@ type Config struct {
 	UsesNetworkLink bool
 	// CapacityLimit is the node's artificial limit in cost units per second, or 0.
 	CapacityLimit float64
-	// IsLimitExact makes CapacityLimit the capacity, without measurement. It is for a simulated group.
-	IsLimitExact bool
+	// GetExactCapacity, unless it is nil, replaces the measurement. It is for a simulated group.
+	GetExactCapacity func() float64
 	// MeasureRoute returns the approximate stored size of span. Tick calls it a few times per window.
 	MeasureRoute func(span keyspace.Span) (bytes uint64)
 	// FindMiddleKey returns a key that divides the bytes of span about evenly, or nil. Tick calls it

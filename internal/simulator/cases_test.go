@@ -214,3 +214,38 @@ func BenchmarkFleet(b *testing.B) {
 		require.Equal(b, -1, findLastUncleanSecond(run(b, loadCase(b, "fleet"))))
 	}
 }
+
+func TestManyClientsMakeASaleNeedMoreGroups(t *testing.T) {
+	t.Parallel()
+	config := loadCase(t, "after-sale")
+	config.GroupCount, config.GroupCapacity, config.Scenario.Duration = 24, 4*capacity, 10*time.Second
+	require.Empty(t, listChanges(run(t, config)))
+	config.ClientCount = 2000
+	document := run(t, config)
+	require.Greater(t, len(listChanges(document)[0].TargetGroups), 10)
+	require.LessOrEqual(t, findLastUncleanSecond(document), 2)
+}
+
+func TestManualRouteChangesAreMade(t *testing.T) {
+	t.Parallel()
+	config := loadCase(t, "step")
+	config.Scenario.RouteChanges = []scenario.RouteChanges{{
+		Period:  scenario.Period{At: time.Second, Every: 300 * time.Millisecond, Until: 10 * time.Second},
+		Dataset: config.Scenario.Datasets[1], Actions: []scenario.RouteAction{scenario.Split, scenario.Move, scenario.Merge},
+	}}
+	changes := listChanges(run(t, config))
+	for _, action := range []string{"split", "move", "merge"} {
+		require.True(t, slices.ContainsFunc(changes, func(change result.Decision) bool { return change.Action == action && change.Reason == "manual" }), action)
+	}
+}
+
+func TestHandoffToAGroupWithoutAQuorumIsCancelled(t *testing.T) {
+	t.Parallel()
+	config := loadCase(t, "step")
+	for range 2 {
+		config.Scenario.Faults = append(config.Scenario.Faults, scenario.Fault{Action: scenario.Kill, Target: scenario.HandoffTargetLeader, Duration: 20 * time.Second})
+	}
+	document := run(t, config)
+	require.True(t, slices.ContainsFunc(document.Decisions, func(decision result.Decision) bool { return decision.Action == "cancel" }))
+	require.LessOrEqual(t, findLastUncleanSecond(document, "sale"), 4)
+}

@@ -76,6 +76,7 @@ func (s *simulation) runRound(windows []*pb.LoadWindow) {
 		s.apply(newFinishCommand(control.finishes, control.term))
 		control.finishes = nil
 	}
+	s.cancelStalledHandoffs()
 	if plan := control.scheduler.Plan(view, clock); len(plan.Changes)+len(plan.Skips) > 0 {
 		control.proposal = &plan
 	}
@@ -91,20 +92,22 @@ func (s *simulation) apply(command *pb.CatalogCommand) {
 	}
 }
 
-// commitProposals commits the pending plan, and tells the groups about its routes.
+// commitProposals commits the pending plan. It precedes the step's manual changes, so it is valid.
 func (s *simulation) commitProposals() {
-	plan, state := s.control.proposal, s.control.catalog
-	if plan == nil {
-		return
+	if plan := s.control.proposal; plan != nil {
+		s.control.proposal = nil
+		s.commitChanges(planning.EncodePlan(*plan, s.control.term).GetChangeRoutes())
 	}
-	s.control.proposal = nil
-	command := planning.EncodePlan(*plan, s.control.term)
-	command.GetChangeRoutes().Atomic = true // Nobody else changes routes, so every change must be valid.
-	s.apply(command)
+}
+
+// commitChanges commits command, and tells the groups about its routes.
+func (s *simulation) commitChanges(command *pb.ChangeRoutes) {
+	command.Atomic = true
+	s.apply(&pb.CatalogCommand{Term: s.control.term, Action: &pb.CatalogCommand_ChangeRoutes{ChangeRoutes: command}})
 	var routes []keyspace.Route
-	for _, change := range plan.Changes {
+	for _, change := range command.Changes {
 		for _, piece := range change.Pieces {
-			route, _ := state.FindRoute(piece.Start)
+			route, _ := s.control.catalog.FindRoute(piece.Start)
 			if route.IsMoving() {
 				s.handoffs = append(s.handoffs, &handoff{route: route, startedAt: s.now})
 			}
@@ -114,8 +117,25 @@ func (s *simulation) commitProposals() {
 	}
 	if len(routes) > 0 {
 		s.serve(routes)
-		s.document.ControlPlane.RoutesPeak = max(s.document.ControlPlane.RoutesPeak, state.Routes().Len())
+		s.document.ControlPlane.RoutesPeak = max(s.document.ControlPlane.RoutesPeak, s.control.catalog.Routes().Len())
 	}
+}
+
+// cancelStalledHandoffs gives back the routes that a target without a leader has not taken over in time.
+func (s *simulation) cancelStalledHandoffs() {
+	s.handoffs = slices.DeleteFunc(s.handoffs, func(moving *handoff) bool {
+		timeout := planning.StallTimeout
+		if moving.route.Urgent {
+			timeout = planning.UrgentStallTimeout
+		}
+		if moving.isReleased || !s.getGroup(moving.route.SourceGroup).isAvailable() || s.now-moving.startedAt < timeout {
+			return false
+		}
+		s.apply(newFinishCommand([]*pb.HandoffUpdate{{Kind: pb.HandoffUpdate_GIVE_BACK, Route: moving.route.Reference()}}, s.control.term))
+		route, _ := s.control.catalog.FindRoute(moving.route.Start)
+		s.serve([]keyspace.Route{route.Route})
+		return true
+	})
 }
 
 // advanceHandoffs releases the routes that were committed in an earlier step, and copies bytes.

@@ -70,8 +70,8 @@ type group struct {
 	unsampled            []unsampledLoad
 	keyBuffer            []byte
 	queueState
-	offeredCost float64 // Since the document's last sample.
-	recentCost  float64 // A decaying sum.
+	offeredWork             float64 // The cost of operations and frames since the document's last sample.
+	recentCost, recentCount float64 // Decaying sums over the operations.
 }
 
 func newGroup(s *simulation, id keyspace.GroupID) *group {
@@ -85,12 +85,17 @@ func (g *group) electLeader(at time.Duration) {
 	g.electedAt, g.unsampled = at, nil
 	g.fence = sampler.Fence{GroupTerm: g.fence.GroupTerm + 1}
 	g.sampler = sampler.New(sampler.Config{
-		Group: g.id, Seed: g.random.Uint64(), CapacityLimit: g.GroupCapacity, IsLimitExact: true,
+		Group: g.id, Seed: g.random.Uint64(), GetExactCapacity: g.getCapacity,
 		MeasureRoute:  func(span keyspace.Span) uint64 { return uint64(g.measureBytes(span)) },
 		FindMiddleKey: g.findMiddleKey,
 	})
 	g.sampler.SetRoutes(g.routes)
 	g.sampler.SetFence(g.fence, g.now)
+}
+
+// getCapacity returns the load that the group can serve, with the frames that its operations need.
+func (g *group) getCapacity() float64 {
+	return sampler.ConvertWorkToLoad(g.GroupCapacity, g.recentCount/max(g.recentCost, 1), float64(g.ClientCount))
 }
 
 func (g *group) isAvailable() bool { return g.now >= g.electedAt }
@@ -142,7 +147,7 @@ func (s *simulation) offerLoad() {
 
 func (g *group) offer(received *flow, count int64) {
 	received.recorder.RecordStart(g.now, count)
-	g.offeredCost += float64(count) * received.cost
+	g.recentCount += float64(count)
 	g.recentCost += float64(count) * received.cost
 	g.arrivals = append(g.arrivals, unsampledLoad{received, count})
 	if !g.isAvailable() {
@@ -207,7 +212,7 @@ func (s *simulation) feedSamplers() { s.forEachGroup((*group).feedSampler) }
 func (s *simulation) closeWindows() []*pb.LoadWindow {
 	windows := make([]*pb.LoadWindow, len(s.groups))
 	s.forEachGroup(func(member *group) {
-		member.recentCost /= 2
+		member.recentCost, member.recentCount = member.recentCost/2, member.recentCount/2
 		if member.isAvailable() {
 			member.feedSampler()
 			windows[member.id-1] = member.sampler.Tick(s.now, 0)

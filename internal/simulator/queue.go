@@ -8,11 +8,14 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/sampler"
 )
 
 const (
 	// peakFactor is a group's throughput under overload, relative to its capacity.
 	peakFactor = 1.05
+	// minServingShare of a group's time goes to operations, however many frames arrive.
+	minServingShare = 0.02
 	// idleLatency is the latency of an idle group. It rises to ten times that at the capacity.
 	idleLatency = 2 * time.Millisecond
 	// importLatency is added while a group pulls intervals on demand.
@@ -50,15 +53,18 @@ func (s *simulation) serveQueues() {
 }
 
 func (g *group) serveStep() {
-	var arrivedCost float64
+	var arrivedCost, arrivedCount float64
 	for _, load := range g.arrivals {
-		arrivedCost += float64(load.count) * load.flow.cost
+		arrivedCost, arrivedCount = arrivedCost+float64(load.count)*load.flow.cost, arrivedCount+float64(load.count)
 	}
+	// A frame costs the same whether it is served or refused, so many clients lower an overloaded group's goodput.
+	frameWork := sampler.FrameCost * min(arrivedCount, float64(g.ClientCount)*sampler.MaxSenderFrameRate*step.Seconds())
+	g.offeredWork += arrivedCost + frameWork
 	if g.isAvailable() {
-		g.budget = min(g.budget, 0) + g.getStepCapacity()
+		g.budget = min(g.budget, 0) + max(g.getStepCapacity()-frameWork, minServingShare*g.getStepCapacity())
 	}
 	if g.isAvailable() && len(g.queues) == 0 && arrivedCost <= g.budget {
-		latency := g.getServiceLatency(arrivedCost)
+		latency := g.getServiceLatency(arrivedCost + frameWork)
 		for _, load := range g.arrivals {
 			load.flow.recordEnd(g.now, latency, load.count)
 		}

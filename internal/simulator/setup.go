@@ -49,6 +49,9 @@ func (s *simulation) setUp() error {
 	for _, described := range s.Scenario.Streams {
 		s.streams = append(s.streams, newStream(s, described))
 	}
+	for _, changes := range s.Scenario.RouteChanges {
+		s.operators = append(s.operators, &operator{RouteChanges: changes, times: changes.ListTimes()})
+	}
 	routes := s.Scenario.PlanRoutes(ids)
 	if len(routes) < s.RouteCount {
 		routes = s.subdivide(routes)

@@ -1,6 +1,6 @@
 // Package simulator plays a scenario against the production sampler, sketch, scheduler and catalog
-// on virtual time. The data path is a queueing model, which charges for overload, copying,
-// elections and redirects. A run is a function of its configuration.
+// on virtual time. The data path is a queueing model, which charges for overload, request frames,
+// copying, elections and redirects. A run is a function of its configuration.
 //
 // The model knows each group's capacity, so it does not test the capacity estimate, and it stores
 // no values, so every write counts as state-changing.
@@ -51,6 +51,8 @@ type Config struct {
 	RouteCount int
 	// GroupCapacity is one group's C, in puts of 128 bytes per second.
 	GroupCapacity float64
+	// ClientCount is the number of client processes, whose request frames the groups pay for.
+	ClientCount int
 	// NoAutoSplit pauses the scheduler.
 	NoAutoSplit bool
 	Settings    scheduler.Settings
@@ -62,6 +64,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("the group count %d is outside [1, %d]", c.GroupCount, MaxGroupCount)
 	case c.RouteCount < 0 || c.RouteCount > MaxRouteCount:
 		return fmt.Errorf("the route count %d is outside [0, %d]", c.RouteCount, MaxRouteCount)
+	case c.ClientCount < 0:
+		return fmt.Errorf("the client count %d is negative", c.ClientCount)
 	case !(c.GroupCapacity >= 1 && c.GroupCapacity <= MaxGroupCapacity):
 		return fmt.Errorf("the group capacity %g is outside [1, %d]", c.GroupCapacity, MaxGroupCapacity)
 	}
@@ -82,6 +86,7 @@ type simulation struct {
 	coldBytes coldBytes
 	control   controlPlane
 	handoffs  []*handoff
+	operators []*operator
 	faults    []scenario.Fault // Those that have not fired, in time order.
 }
 
@@ -102,6 +107,7 @@ func Run(ctx context.Context, config Config) (*result.Document, error) {
 	for index := 0; s.now <= config.Scenario.Duration+config.Scenario.Timeout; index++ {
 		s.fireFaults()
 		s.commitProposals()
+		s.advanceOperators()
 		s.advanceHandoffs()
 		s.offerLoad()
 		s.serveQueues()
@@ -135,8 +141,8 @@ func (s *simulation) recordSecond() {
 	}
 	sample := result.LoadSample{AtS: float64(seconds), Routes: s.control.catalog.Routes().Len(), Utilization: map[keyspace.GroupID]float64{}}
 	for _, member := range s.groups {
-		sample.Utilization[member.id] = math.Round(1000*member.offeredCost/float64(interval)/s.GroupCapacity) / 1000
-		member.offeredCost = 0
+		sample.Utilization[member.id] = math.Round(1000*member.offeredWork/float64(interval)/s.GroupCapacity) / 1000
+		member.offeredWork = 0
 	}
 	s.document.GroupLoad = append(s.document.GroupLoad, sample)
 }

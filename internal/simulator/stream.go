@@ -29,6 +29,8 @@ type stream struct {
 	requests         []request
 	cost, writeShare float64
 	issuedCount      float64
+	// writeRemainder carries the fraction of a write from one recorded outcome to the next.
+	writeRemainder float64
 
 	recorder *result.Recorder
 	series   *result.Series
@@ -135,7 +137,9 @@ func (p *stream) findPosition(mass float64, random *rand.Rand) int64 {
 
 // recordEnd records the outcome of count operations. A latency above the timeout is a failure.
 func (p *stream) recordEnd(scheduledAt, latency time.Duration, count int64) {
-	writeCount := int64(math.Round(p.writeShare * float64(count)))
+	whole, fraction := math.Modf(p.writeRemainder + p.writeShare*float64(count))
+	writeCount := min(int64(whole), count)
+	p.writeRemainder = fraction
 	p.recorder.RecordEnd(scheduledAt, latency, result.Changed, writeCount)
 	p.recorder.RecordEnd(scheduledAt, latency, result.Succeeded, count-writeCount)
 }
