@@ -23,6 +23,8 @@ const (
 	stallTolerance    = time.Second
 	lastingCongestion = 2500 * time.Millisecond
 	surgeFactor       = 1.25
+	// provenDecay is short, because the load of a minute ago may have been cheaper than its cost says.
+	provenDecay = time.Second
 	// boundDecay is the time constant with which an observed bound gives way to the model.
 	boundDecay = 60 * time.Second
 	// minCapacityShare of the model's estimate is the least that congestion can show.
@@ -37,7 +39,7 @@ type capacityEstimator struct {
 	processor processorModel
 	// floor was shown by prompt service, and ceiling (0 if none) by congestion.
 	floor, ceiling float64
-	// provenLoad is the highest throughput without congestion, and congestedLoad the offered load
+	// provenLoad is the highest recent throughput without congestion, and congestedLoad the offered load
 	// that set ceiling.
 	provenLoad, congestedLoad float64
 	// refutedLoad is the provenLoad that the current congestion has lowered, or 0.
@@ -62,6 +64,8 @@ type observation struct {
 	elapsed, cpuTime time.Duration
 	// isMoving is true during a handoff, and isCopying also for copyTail after it.
 	isMoving, isCopying bool
+	// followsChange is true for copyTail after any change of the routes.
+	followsChange bool
 }
 
 func newCapacityEstimator(config Config) capacityEstimator {
@@ -79,7 +83,7 @@ func (e *capacityEstimator) observe(interval observation) {
 	}
 	e.processor.observeTraffic(interval.counters, interval.senderCount, interval.elapsed)
 	e.updateBounds(interval)
-	if !interval.isCopying {
+	if !interval.isCopying && !interval.followsChange {
 		e.processor.observeTime(interval.counters, interval.elapsed, interval.cpuTime)
 	}
 }
@@ -89,7 +93,7 @@ func (e *capacityEstimator) restartRun() { e.run, e.runSeconds, e.runLength = co
 func (e *capacityEstimator) updateBounds(interval observation) {
 	elapsed := interval.elapsed
 	keep := math.Exp(-elapsed.Seconds() / boundDecay.Seconds())
-	e.floor, e.provenLoad, e.steadyLoad = keep*e.floor, keep*e.provenLoad, keep*e.steadyLoad
+	e.floor, e.steadyLoad = keep*e.floor, keep*e.steadyLoad
 	if e.ceiling /= keep; e.ceiling > 2*max(e.extrapolate(), e.floor) {
 		e.ceiling = 0
 	}
@@ -135,6 +139,7 @@ func (e *capacityEstimator) lowerCeiling(interval observation) {
 
 func (e *capacityEstimator) raiseFloor(elapsed time.Duration) {
 	throughput := min(e.run.served, e.run.offered) / e.runSeconds // Without the drain of a backlog.
+	e.provenLoad *= math.Exp(-elapsed.Seconds() / provenDecay.Seconds())
 	e.provenLoad, e.periodLoad = max(e.provenLoad, throughput), min(e.periodLoad, throughput)
 	if e.periodLength += elapsed; e.periodLength >= steadyPeriod {
 		e.steadyLoad, e.periodLoad, e.periodLength = max(e.steadyLoad, e.periodLoad), throughput, 0

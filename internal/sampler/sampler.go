@@ -119,12 +119,12 @@ type Sampler struct {
 	openedAt          time.Duration
 	lastTick, lastCPU time.Duration
 	hasTicked         bool
-	// Until copyEndsAt, processor time also goes to handoffs, so it says nothing about the load's cost.
-	hasMovingRoute bool
-	copyEndsAt     time.Duration
-	averageLoad    float64
-	capacity       capacityEstimator
-	sizeCursor     []byte
+	// Until copyEndsAt and changeEndsAt, processor time may also go to handoffs, so it says nothing about the load's cost.
+	hasMovingRoute           bool
+	copyEndsAt, changeEndsAt time.Duration
+	averageLoad              float64
+	capacity                 capacityEstimator
+	sizeCursor               []byte
 }
 
 // New returns a sampler that produces no windows until SetFence gives it both terms.
@@ -178,12 +178,15 @@ func (s *Sampler) Tick(now, cpuTime time.Duration) *pb.LoadWindow {
 	s.mutex.Unlock()
 	isFirstOfTerm := !s.hasTicked // A new scheduler needs to know the idle groups at once: they are its targets.
 	if s.hasTicked && s.fence.GroupTerm != 0 {
-		if s.hasMovingRoute || len(s.changedRoutes) > 0 {
+		if s.hasMovingRoute {
 			s.copyEndsAt = now + copyTail
+		}
+		if len(s.changedRoutes) > 0 {
+			s.changeEndsAt = now + copyTail
 		}
 		s.capacity.observe(observation{
 			counters: interval, senderCount: senderCount, elapsed: elapsed, cpuTime: cpuTime - s.lastCPU,
-			isMoving: s.hasMovingRoute, isCopying: now < s.copyEndsAt,
+			isMoving: s.hasMovingRoute, isCopying: now < s.copyEndsAt, followsChange: now < s.changeEndsAt,
 		})
 	}
 	s.hasTicked, s.lastTick, s.lastCPU = true, now, cpuTime

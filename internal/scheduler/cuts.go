@@ -12,6 +12,8 @@ const (
 	minCutWindowCount = 3
 	// minScansPerPiece is how many scan lengths a piece must hold.
 	minScansPerPiece = 2
+	// maxPieceBytes is the size of a hot piece that is imported quickly and then fits in a write-back cache.
+	maxPieceBytes = 40 << 20
 )
 
 // cutRoute isolates route's hot keys and gives parts of its other load to targets, in one change.
@@ -39,7 +41,7 @@ func (e *relief) cutRoute(route routeLoad) {
 	var moved []Piece
 	reason := SkipNoTarget
 	if len(usedTargets) == 0 || load > e.settings.HighWatermark-minGain {
-		quotas, _ := e.assignQuotas(load, floor, e.countAvailableRoutes(e.share)-1-3*len(keys), usedTargets)
+		quotas, _ := e.assignQuotas(load, floor, e.getMinTargetCount(route), e.countAvailableRoutes(e.share)-1-3*len(keys), usedTargets)
 		if quotas = e.trimQuotas(quotas, spreadable/e.source.effectiveCapacity, load); len(quotas) > 0 {
 			moved, reason = e.spreadLoad(route, windows, keys, quotas, spreadable, max(0, spreadable-e.toLoad(load-floor)))
 		}
@@ -60,6 +62,14 @@ func (e *relief) cutRoute(route routeLoad) {
 	e.outcomes[route.ID] = ""
 	e.unmovableLoad = max(e.unmovableLoad, floor)
 	e.addCut(e.source, route, overlayPieces(moved, isolated), rationale)
+}
+
+// getMinTargetCount returns the number of targets that route's size asks for.
+func (e *relief) getMinTargetCount(route routeLoad) int {
+	if e.isStorm {
+		return 1
+	}
+	return max(1, int(route.bytes/maxPieceBytes))
 }
 
 func (e *relief) findCutObstacle(route routeLoad, windows []loadWindow) Reason {

@@ -106,6 +106,10 @@ func (r *round) splitBySize(route placedRoute) {
 	if obstacle == "" && (!route.Contains(route.middleKey) || bytes.Equal(route.middleKey, route.Start)) {
 		obstacle = SkipNoCutKey
 	}
+	// The cut would void the evidence of a load that has just risen, and so delay its relief.
+	if obstacle == "" && route.owner.getRise() >= minTrend*route.owner.effectiveCapacity {
+		obstacle = SkipIncompleteEvidence
+	}
 	if obstacle != "" {
 		r.addSkip(route.owner, routeLoad{routeEvidence: route.routeEvidence}, obstacle)
 		return

@@ -304,10 +304,10 @@ func (e *relief) fillLevel(targets []*groupState, load, floor float64) float64 {
 	return (load - floor + occupied) / size
 }
 
-// assignQuotas picks the fewest targets, at most limit, that bring the expected demand down to the
+// assignQuotas picks the fewest targets, from minCount to limit, that bring the expected demand down to the
 // goal. It divides the current load so that they are level at that demand, and returns the
 // level that the current load would have.
-func (e *relief) assignQuotas(load, floor float64, limit int, excluded []*groupState) (quotas []quota, currentLevel float64) {
+func (e *relief) assignQuotas(load, floor float64, minCount, limit int, excluded []*groupState) (quotas []quota, currentLevel float64) {
 	targets := slices.DeleteFunc(e.listTargets(), func(target *groupState) bool { return slices.Contains(excluded, target) })
 	if e.settings.Naive.HalveOnce {
 		limit = min(limit, 1)
@@ -321,7 +321,7 @@ func (e *relief) assignQuotas(load, floor float64, limit int, excluded []*groupS
 		// On a busy cluster, a target fills half of its room below the high watermark.
 		occupancy := targets[count].getOccupancy()
 		goal := max(e.getGoal(), min((occupancy+e.settings.HighWatermark)/2, e.settings.HighWatermark-imbalanceTolerance))
-		if count > 0 && e.fillLevel(targets[:count], load+e.extraDemand, floor) <= goal || occupancy+minPieceUtilization >= getLevel(count+1) {
+		if count >= minCount && e.fillLevel(targets[:count], load+e.extraDemand, floor) <= goal || occupancy+minPieceUtilization >= getLevel(count+1) {
 			break
 		}
 	}
@@ -347,7 +347,7 @@ func (e *relief) moveWholeRoutes(routes []routeLoad, minGoal, maxTargetLoad floa
 	if len(routes) == 0 || e.findLimit(e.source, e.share) != "" {
 		return
 	}
-	_, level := e.assignQuotas(e.source.utilization, e.unmovableLoad, maxTargetCount, nil)
+	_, level := e.assignQuotas(e.source.utilization, e.unmovableLoad, 1, maxTargetCount, nil)
 	goal, limit := max(level, e.getGoal()), max(level+minPieceUtilization, e.settings.HighWatermark-minGain)
 	if e.trend > 0 {
 		goal, limit = level, 1.15*level
