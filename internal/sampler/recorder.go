@@ -60,7 +60,9 @@ func (r *Recorder) Record(operation *wire.Operation) (cost float64) {
 	}
 	cost = EstimateCost(operation.Opcode, len(operation.Key), size)
 	if operation.Flags&wire.FlagCounted == 0 {
-		r.add(operation.Opcode, operation.Key, size, cost)
+		if r.add(cost) {
+			r.takeSample(operation.Opcode, operation.Key, size)
+		}
 	}
 	return cost
 }
@@ -68,17 +70,19 @@ func (r *Recorder) Record(operation *wire.Operation) (cost float64) {
 // RecordHeldBack counts operations that a client has not sent.
 func (r *Recorder) RecordHeldBack(held *wire.HeldBack) {
 	cost := EstimateCost(held.Opcode, len(held.Key), int(held.Size)) * float64(held.Count)
-	r.add(held.Opcode, held.Key, int(held.Size), cost)
+	if r.add(cost) {
+		r.takeSample(held.Opcode, held.Key, int(held.Size))
+	}
 }
 
 // RecordShed notes that recorded operations of the given cost were refused for overload.
 func (r *Recorder) RecordShed(cost float64) { r.shed += cost }
 
-func (r *Recorder) add(opcode wire.Opcode, key []byte, size int, cost float64) {
+// add counts cost, and reports whether its operation is sampled. It is small enough to be inlined.
+func (r *Recorder) add(cost float64) bool {
 	r.offered += cost
-	if r.gap -= cost; r.gap < 0 {
-		r.takeSample(opcode, key, size)
-	}
+	r.gap -= cost
+	return r.gap < 0
 }
 
 // takeSample stores a sample whose weight is one stride plus the operation's cost beyond the

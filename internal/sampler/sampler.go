@@ -125,6 +125,8 @@ type Sampler struct {
 	averageLoad              float64
 	capacity                 capacityEstimator
 	sizeCursor               []byte
+	// nextSizePassAt is 0 while the scheduler may lack the size of a route.
+	nextSizePassAt time.Duration
 }
 
 // New returns a sampler that produces no windows until SetFence gives it both terms.
@@ -141,7 +143,7 @@ func (s *Sampler) SetFence(fence Fence, now time.Duration) {
 		s.mutex.Lock()
 		s.counters = counters{}
 		s.mutex.Unlock()
-		s.hasTicked, s.lastTick = false, now
+		s.hasTicked, s.lastTick, s.nextSizePassAt = false, now, 0
 		s.takeSamples()
 		s.openWindow(now)
 	}
@@ -156,7 +158,7 @@ func (s *Sampler) SetRoutes(routes keyspace.Table) {
 		s.hasMovingRoute = s.hasMovingRoute || route.IsMoving()
 		previous, found := s.routes.Find(route.Start)
 		if !found || previous.ID != route.ID || previous.Generation != route.Generation {
-			s.changedRoutes[route.ID] = true
+			s.changedRoutes[route.ID], s.nextSizePassAt = true, 0
 		}
 	}
 	s.routes = routes

@@ -70,7 +70,7 @@ func (s *Sampler) closeWindow(now time.Duration, isWarm bool) *pb.LoadWindow {
 		}
 		window.Routes = append(window.Routes, listed)
 	}
-	s.addSizes(window)
+	s.addSizes(window, now)
 	return window
 }
 
@@ -163,9 +163,13 @@ func estimateKeyCount(sorted []sample) float64 {
 }
 
 // addSizes adds the sizes of the next routes in key order, a fixed number per unit of time.
-func (s *Sampler) addSizes(window *pb.LoadWindow) {
-	if s.config.MeasureRoute == nil {
+// Measuring a busy route is expensive, so a pass over the routes starts at most once per ColdWindow.
+func (s *Sampler) addSizes(window *pb.LoadWindow, now time.Duration) {
+	if s.config.MeasureRoute == nil || len(s.sizeCursor) == 0 && now < s.nextSizePassAt {
 		return
+	}
+	if len(s.sizeCursor) == 0 {
+		s.nextSizePassAt = now + ColdWindow - TickInterval/2
 	}
 	limit := max(1, int(sizesPerWindow*min(1, float64(window.DurationNanos)/float64(ColdWindow))))
 	start := s.sizeCursor

@@ -7,7 +7,8 @@ package sketch
 import (
 	"bytes"
 	"cmp"
-	"container/heap"
+	"hash/maphash"
+	"math"
 	"slices"
 )
 
@@ -23,76 +24,56 @@ type Entry struct {
 // LowerBound returns the weight that the key certainly has.
 func (e Entry) LowerBound() float64 { return e.Count - e.Error }
 
-type counter struct {
-	key          string
-	count, error float64
-	heapIndex    int
-}
-
 // Sketch tracks the heaviest keys of a stream. It is not safe for concurrent use.
+//
+// Add scans the counters. For a few dozen that is faster than a map and a heap, which a stream of
+// distinct keys changes with every key.
 type Sketch struct {
 	capacity int
-	byKey    map[string]*counter
-	counters counterHeap
+	seed     maphash.Seed // The results do not depend on it.
+	// The counters, as parallel slices.
+	keys           []string
+	hashes         []uint64
+	counts, errors []float64
 }
 
 // New returns a sketch of capacity counters. capacity must be positive.
-func New(capacity int) *Sketch {
-	return &Sketch{capacity: capacity, byKey: make(map[string]*counter, capacity)}
-}
+func New(capacity int) *Sketch { return &Sketch{capacity: capacity, seed: maphash.MakeSeed()} }
 
 // Add adds a positive weight to key.
 func (s *Sketch) Add(key string, weight float64) {
-	tracked := s.byKey[key]
-	switch {
-	case tracked != nil:
-	case len(s.counters) < s.capacity:
-		tracked = &counter{key: key}
-		s.byKey[key] = tracked
-		heap.Push(&s.counters, tracked)
-	default:
-		tracked = s.counters[0]
-		delete(s.byKey, tracked.key)
-		tracked.key, tracked.error = key, tracked.count
-		s.byKey[key] = tracked
+	hash := maphash.String(s.seed, key)
+	for index, candidate := range s.hashes {
+		if candidate == hash && s.keys[index] == key {
+			s.counts[index] += weight
+			return
+		}
 	}
-	tracked.count += weight
-	heap.Fix(&s.counters, tracked.heapIndex)
+	if len(s.keys) < s.capacity {
+		s.keys, s.hashes, s.counts, s.errors = append(s.keys, key), append(s.hashes, hash), append(s.counts, weight), append(s.errors, 0)
+		return
+	}
+	// The bits of positive floats have their order, and an integer minimum needs no branch.
+	minIndex, minBits := 0, uint64(math.MaxUint64)
+	for index, count := range s.counts {
+		if bits := math.Float64bits(count); bits < minBits {
+			minIndex, minBits = index, bits
+		}
+	}
+	s.keys[minIndex], s.hashes[minIndex], s.errors[minIndex] = key, hash, s.counts[minIndex]
+	s.counts[minIndex] += weight
 }
 
 // Entries returns the tracked keys whose Count is at least minCount, by descending lower bound.
 func (s *Sketch) Entries(minCount float64) []Entry {
 	var entries []Entry
-	for _, tracked := range s.counters {
-		if tracked.count >= minCount {
-			entries = append(entries, Entry{Key: []byte(tracked.key), Count: tracked.count, Error: tracked.error})
+	for index, count := range s.counts {
+		if count >= minCount {
+			entries = append(entries, Entry{Key: []byte(s.keys[index]), Count: count, Error: s.errors[index]})
 		}
 	}
 	slices.SortFunc(entries, func(a, b Entry) int {
 		return cmp.Or(cmp.Compare(b.LowerBound(), a.LowerBound()), bytes.Compare(a.Key, b.Key))
 	})
 	return entries
-}
-
-// counterHeap is a min-heap by count.
-type counterHeap []*counter
-
-func (h counterHeap) Len() int           { return len(h) }
-func (h counterHeap) Less(i, j int) bool { return h[i].count < h[j].count }
-
-func (h counterHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].heapIndex, h[j].heapIndex = i, j
-}
-
-func (h *counterHeap) Push(value any) {
-	added := value.(*counter)
-	added.heapIndex = len(*h)
-	*h = append(*h, added)
-}
-
-func (h *counterHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
 }
