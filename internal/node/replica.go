@@ -56,7 +56,7 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 		Platform: config.Platform, Network: config.Network, Mux: n.mux, FS: config.FS, Directory: n.directory.Join(logDirectory),
 		Group: uint32(r.group), ReplicaID: r.id, Address: config.AdvertiseAddress, Members: stored.Members,
 		StateMachine: r.store, ApplyExecutor: r.applier, Observer: r, Source: r.data, Logger: config.Logger, Limits: config.LogLimits,
-		GetStateSize: r.store.GetDiskSize,
+		GetStateSize: func() int64 { return int64(r.store.GetStats().DiskBytes) },
 	})
 	if err != nil {
 		return nil, errors.Join(err, r.closeParts())

@@ -39,6 +39,8 @@ func (r *Replica) hasApplyBacklog() bool {
 	return r.storage.getEndBytes(r.commitIndex)-r.storage.getEndBytes(r.applied.Index) > maxApplyBacklogBytes
 }
 
+func (r *Replica) isCatchingUp() bool { return r.recovery.suspect || r.hasApplyBacklog() }
+
 func (r *Replica) tickLeader() {
 	r.expireHandover()
 	isResponsive := func(id uint64) bool {

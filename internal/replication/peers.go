@@ -163,7 +163,7 @@ func (r *Replica) sendFrame(conn transport.Conn, to uint64, f frame) bool {
 		return false
 	}
 	f.group, f.from, f.to, f.wallTime = r.config.Group, r.id, to, r.config.Platform.WallTime().UnixMilli()
-	if r.recovery.suspect || r.hasApplyBacklog() {
+	if r.isCatchingUp() {
 		f.flags |= flagSuspect
 	}
 	if r.shuttingDown || r.isStalled() {

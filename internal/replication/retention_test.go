@@ -82,6 +82,7 @@ func TestReplicaWithApplyBacklogIsNotHealthy(t *testing.T) {
 	storage := &followers[0].replica.storage
 	storage.getSlot(storage.getLastIndex()).endBytes += maxApplyBacklogBytes
 	g.world.RunFor(2 * tickInterval)
+	require.True(t, followers[0].replica.Status().Suspect)
 	require.False(t, leader.replica.isHealthy(followers[0].id))
 	require.True(t, leader.replica.isHealthy(followers[1].id))
 

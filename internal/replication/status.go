@@ -23,7 +23,8 @@ type Leadership struct {
 // Status is an immutable description of a replica, at most 100 ms old.
 type Status struct {
 	Leadership
-	// Suspect is true from the start until the replica has caught up in a new term.
+	// Suspect is true from the start until the replica has caught up in a new term, and while it
+	// has a long backlog of entries to apply.
 	Suspect bool
 	// WaitReason says what a suspect replica is waiting for.
 	WaitReason string
@@ -107,7 +108,7 @@ func (r *Replica) publishChanges() {
 func (r *Replica) publishStatus() {
 	now, progress := r.now(), r.collectProgress()
 	status := &Status{
-		Leadership: r.leadership, Suspect: r.recovery.suspect, WaitReason: r.describeWait(),
+		Leadership: r.leadership, Suspect: r.isCatchingUp(), WaitReason: r.describeWait(),
 		ChangingMembers: isJoint(r.newestMembership),
 		FirstIndex:      r.storage.base.index + 1, LastIndex: r.lastIndex, CommitIndex: r.commitIndex, AppliedIndex: r.applied.Index,
 		LogBytes: r.storage.getBytesAfter(0), AppendLatency: r.writer.getLatency(now), ApplyLatency: r.applier.getLatency(now),
@@ -117,7 +118,7 @@ func (r *Replica) publishStatus() {
 		status.RemovedIDs = r.newestMembership.RemovedIds
 	}
 	for _, member := range r.newestMembership.Members {
-		described := MemberStatus{Member: member, Reachable: true, Suspect: r.recovery.suspect, Stalled: r.isStalled()}
+		described := MemberStatus{Member: member, Reachable: true, Suspect: r.isCatchingUp(), Stalled: r.isStalled()}
 		if peer := r.getPeer(member.ReplicaId); peer != nil {
 			described.Reachable, described.ReceivingSnapshot = r.isReachable(peer.id), peer.snapshot != nil
 			described.Suspect, described.Stalled = peer.flags&flagSuspect != 0, peer.flags&flagStalled != 0

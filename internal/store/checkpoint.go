@@ -211,6 +211,7 @@ func (s *Store) checkDiskSpace() {
 func (s *Store) checkCompaction() {
 	metrics := s.database.Metrics()
 	s.database.lookupIndex.Maintain(s.database.DB, metrics.Table.Local.LiveSize)
+	s.database.skipsLastFilters.Store(metrics.Levels[len(metrics.Levels)-1].TablesSize > maxFilteredSizeRatio*GetBlockCacheSize(s.config.MemoryBudget))
 	level := metrics.Levels[0]
 	s.level0Sublevels.Store(level.Sublevels)
 	s.isCompactionBehind.Store(level.Sublevels > maxLevel0Sublevels && level.TablesSize > maxLevel0Bytes)

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,6 +23,9 @@ import (
 const (
 	maxManifestSize     = 4 << 20
 	manifestReservation = 2 * maxManifestSize
+	// maxFilteredSizeRatio is the size of the last level, in block caches, up to which its filters are
+	// used. Those of 150-byte records then take a quarter of the cache.
+	maxFilteredSizeRatio = 32
 	// diskFullBackoff delays a write that found the disk full. Pebble retries a failed compaction
 	// at once, which would otherwise occupy a core.
 	diskFullBackoff = 100 * time.Millisecond
@@ -36,6 +40,9 @@ type database struct {
 	tableOptions sstable.WriterOptions
 	// stagingDirectory holds sstables until they are ingested.
 	stagingDirectory string
+	// skipsLastFilters is true if the last level's bloom filters do not fit the block cache. A filter
+	// that misses the cache costs far more to load than the two blocks that it may save.
+	skipsLastFilters atomic.Bool
 }
 
 func (s *Store) newPebbleOptions() *pebble.Options {
@@ -66,7 +73,7 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 	options.TargetFileSizes[0] = maxTableSize
 	options.Levels[0] = pebble.LevelOptions{
 		BlockSize:      4 << 10,
-		IndexBlockSize: 64 << 10,
+		IndexBlockSize: 4 << 10, // A cold read of a large store misses its index block too.
 		FilterPolicy:   bloom.FilterPolicy(10),
 		Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
 	}
@@ -139,10 +146,10 @@ type diskReader struct {
 	lookups *lookup.Reader
 }
 
-// newReader returns a reader of span, whose slices it keeps. Unlike DB.Get, it uses the bloom
+// newReader returns a reader of span, whose slices it keeps. Unlike DB.Get, it may use the bloom
 // filters of the last level, where a new key would otherwise cost a block read.
 func (d *database) newReader(span keyspace.Span) (diskReader, error) {
-	iterator, err := d.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End, UseL6Filters: true})
+	iterator, err := d.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End, UseL6Filters: !d.skipsLastFilters.Load()})
 	return diskReader{Iterator: iterator}, classifyError(err)
 }
 

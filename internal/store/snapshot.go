@@ -43,15 +43,6 @@ type snapshotReader struct {
 	isAtEnd       bool
 }
 
-// GetDiskSize returns the bytes of all tables, or 0 if the store is closed. It may block on the disk.
-func (s *Store) GetDiskSize() int64 {
-	if s.beginUse() != nil {
-		return 0
-	}
-	defer s.endUse()
-	return s.database.Metrics().Total().TablesSize
-}
-
 // OpenSnapshot implements [replication.StateMachine]. The snapshot is the last checkpoint.
 func (s *Store) OpenSnapshot() (replication.SnapshotReader, error) {
 	if err := s.beginUse(); err != nil {
