@@ -1,16 +1,17 @@
 #!/usr/bin/env bash
 # Measures one group that stores far more than its memory; see docs/data-size.md. Every run is checked.
 #
-# With HOLLOWBROOK_ENDPOINTS set, on a host that stores no data:
-#   data-size.sh load                                     write the records
-#   data-size.sh play OPERATIONS KEYS SECONDS RATE...     play each rate until one has failed operations;
-#                                                         OPERATIONS is get, put or mixed, KEYS uniform or zipf
+# On any host, with HOLLOWBROOK_ENDPOINTS set:
+#   data-size.sh load                                     write RECORD_COUNT records, 100 million by default
+#   data-size.sh play OPERATIONS KEYS SECONDS RATE...     play each rate until one has failed operations. OPERATIONS
+#                                                         is get, put or mixed; KEYS is uniform, zipf or hot
 #   data-size.sh sale RATE_SCALE                          play sale.yaml
-# With the variables of ../fleet/fleet.sh, on a storage host with one node:
-#   data-size.sh restart                                  kill the node, start it, and time it until it is ready
-#   data-size.sh rebuild                                  the same with an empty disk
+# On the host of a process, with DATA_DIRECTORY set too:
+#   data-size.sh start catalog|node PORT                  start it, without credentials
+#   data-size.sh restart PORT                             kill a node, start it, and time it until it is ready
+#   data-size.sh rebuild PORT                             the same with an empty disk
 #
-# RECORD_COUNT is 100 million by default. If RESULT_DIRECTORY is set, it receives each run's JSON result.
+# If RESULT_DIRECTORY is set, it receives each run's JSON result.
 set -euo pipefail
 script_directory=$(dirname "$0")
 hollowbrook=$script_directory/../../bin/hollowbrook
@@ -30,26 +31,38 @@ run_scenario() {
 # Prints a scenario with the dataset of sale.yaml and one stream.
 print_scenario() {
   local -A operations=([get]='{get: 1}' [put]='{put: 1}' [mixed]='{get: 1, put: 1}')
-  local -A distributions=([uniform]='{type: uniform}' [zipf]='{type: zipf, theta: 0.99, scramble: true}')
+  local -A distributions=([uniform]='{type: uniform}' [zipf]='{type: zipf, theta: 0.99, scramble: true}'
+    [hot]='{type: window, start: 0.25, width: 0.002, speed: 0}')
   # A new seed selects keys that earlier runs have not cached.
   echo "{duration: $3s, seed: $RANDOM, streams: [{name: users, dataset: users, rate: $4,"
   echo "  operations: ${operations[$1]}, distribution: ${distributions[$2]}}],"
   echo "  datasets: [$(sed -n 's/^  - \({name: users.*\)/\1/p' "$script_directory/sale.yaml")]}"
 }
 
+start_process() {
+  local name=$HOSTNAME-$2
+  mkdir -p "$DATA_DIRECTORY"
+  "$hollowbrook" "$1" --name "$name" --insecure --data-dir "$DATA_DIRECTORY/$name" --listen "0.0.0.0:$2" \
+    --advertise "$HOSTNAME:$2" --http "127.0.0.1:$(($2 + 1000))" </dev/null >>"$DATA_DIRECTORY/$name.log" 2>&1 &
+}
+
+# Prints the ID of the process that has locked a node's directory, if there is one.
+find_process() { lslocks --noheadings --notruncate --output PID,PATH | awk -v path="$(realpath "$1")/LOCK" '$2 == path { print $1 }'; }
+
 case $1 in
+start) start_process "$2" "$3" ;;
 load) "$hollowbrook" workload setup "$script_directory/sale.yaml" --count-scale "$count_scale" ;;
 play) for rate in "${@:5}"; do run_scenario "$2 $3 $rate" <(print_scenario "$2" "$3" "$4" "$rate"); done ;;
 sale) run_scenario "sale $2" "$script_directory/sale.yaml" --rate-scale "$2" ;;
 restart | rebuild)
-  name=${FLEET_HOST:-$(hostname)}-7201
-  kill -KILL "$(lslocks --noheadings --notruncate --output PID,PATH | awk -v path="$FLEET_DATA/$name/LOCK" '$2 == path { print $1 }')"
-  flock "$FLEET_OUTPUT/$name.lock" true
-  [[ $1 == restart ]] || rm -rf "${FLEET_DATA:?}/$name"
+  node_directory=${DATA_DIRECTORY:?}/$HOSTNAME-$2
+  kill -KILL "$(find_process "$node_directory")"
+  while [[ -n $(ss --no-header --listening --tcp "( sport = $2 or sport = $(($2 + 1000)) )") ]]; do sleep 0.05; done
+  [[ $1 == restart ]] || rm -rf "$node_directory"
   start_time=$EPOCHREALTIME
-  FLEET_NODES_PER_HOST=1 "$script_directory/../fleet/fleet.sh" start
-  until curl --silent --fail http://127.0.0.1:8201/readyz >/dev/null; do sleep 0.1; done
-  awk "BEGIN { printf \"$1 of $name: ready after %.1f s\n\", $EPOCHREALTIME - $start_time }"
+  start_process node "$2"
+  until curl --silent --fail "http://127.0.0.1:$(($2 + 1000))/readyz" >/dev/null; do kill -0 $! && sleep 0.1 || exit 1; done
+  awk "BEGIN { printf \"$1: ready after %.1f s\n\", $EPOCHREALTIME - $start_time }"
   ;;
 *)
   echo "unknown command $1" >&2
