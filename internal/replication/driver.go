@@ -94,7 +94,9 @@ func (r *Replica) admitMessage(peer *peer, message *raftpb.Message) bool {
 		}
 		return !r.writer.isFull()
 	case raftpb.MsgAppResp:
-		return !isCurrent || message.GetIndex() <= r.lastIndex
+		// Index 0 answers a message of an earlier term. Raft would take it for an empty log, and
+		// start a snapshot.
+		return !isCurrent || message.GetIndex() <= r.lastIndex && (message.GetIndex() > 0 || message.GetReject())
 	case raftpb.MsgHeartbeatResp:
 		if isCurrent {
 			peer.lastResponseTick = r.tickCount

@@ -95,6 +95,7 @@ func (r *Replica) openLog() error {
 	state := log.State()
 	r.storage = logStorage{log: log, base: entryID{state.BaseIndex, state.BaseTerm}}
 	r.storage.getSnapshotID = func() entryID { return entryID{r.applied.Index, r.applied.Term} }
+	r.storage.limitEntries = r.limitCatchUp
 	for _, info := range log.ListEntries() {
 		r.storage.appendSlot(info, nil)
 	}

@@ -61,6 +61,7 @@ type Replica struct {
 	reconfiguration reconfiguration
 	incoming        *incomingSnapshot
 	disk            diskState
+	growth          logGrowth
 
 	deferredAppendTimer platform.Timer
 	leadership          Leadership // As last reported to the observer.
@@ -130,6 +131,7 @@ func (r *Replica) tick() {
 	if r.node == nil {
 		return
 	}
+	r.measureLogGrowth()
 	r.truncateLog()
 	if r.isLeader() {
 		r.tickLeader()

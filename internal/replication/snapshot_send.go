@@ -17,7 +17,7 @@ import (
 const (
 	snapshotChunkBytes = 256 << 10
 	// snapshotWindow is the number of chunks that may be unacknowledged.
-	snapshotWindow = 16
+	snapshotWindow = catchUpWindowBytes / snapshotChunkBytes
 	// snapshotTimeoutTicks is when either side aborts a snapshot that makes no progress.
 	snapshotTimeoutTicks = 600
 )

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"math"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -41,6 +43,9 @@ type logStorage struct {
 	confState *raftpb.ConfState
 	// getSnapshotID returns a position at which a snapshot could be taken.
 	getSnapshotID func() entryID
+	// limitEntries returns how many of maxSize bytes Raft may now read from index on. If that is
+	// negative, it gets no entry.
+	limitEntries func(index uint64, maxSize int64) int64
 }
 
 var _ raft.Storage = (*logStorage)(nil)
@@ -142,7 +147,8 @@ func (s *logStorage) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error)
 		return nil, raft.ErrUnavailable
 	}
 	var entries []*raftpb.Entry
-	for index := low; index < high && (index == low || uint64(s.getEndBytes(index)-s.getEndBytes(low-1)) <= maxSize); index++ {
+	limit := s.limitEntries(low, int64(min(maxSize, math.MaxInt64)))
+	for index := low; index < high && limit >= 0 && (index == low || s.getEndBytes(index)-s.getEndBytes(low-1) <= limit); index++ {
 		entries = append(entries, s.readEntry(index))
 	}
 	return entries, nil

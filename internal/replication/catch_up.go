@@ -1,0 +1,44 @@
+package replication
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// catchUpWindowBytes bounds the old data in flight to one follower. What exceeds the capacity of the
+// leader's link queues there, ahead of the entries and responses that clients wait for.
+const catchUpWindowBytes = 1 << 20
+
+// logGrowth is the bytes that were appended during the last tick.
+type logGrowth struct{ bytes, endBytes int64 }
+
+func (r *Replica) measureLogGrowth() {
+	endBytes := r.storage.getEndBytes(r.lastIndex)
+	r.growth = logGrowth{max(endBytes-r.growth.endBytes, 0), endBytes}
+}
+
+// limitCatchUp is logStorage.limitEntries. Raft reads applied entries only for a follower that no
+// client waits for. Its window includes the log's growth, so that it catches up at any write rate.
+// Raft continues at the follower's next response, as it does when its own window is full.
+func (r *Replica) limitCatchUp(index uint64, maxSize int64) int64 {
+	if index > r.applied.Index {
+		return maxSize
+	}
+	inflightBytes := int64(-1)
+	r.node.WithProgress(func(_ uint64, _ raft.ProgressType, follower tracker.Progress) {
+		if follower.Next != index {
+			return
+		}
+		size := int64(0)
+		if follower.State == tracker.StateReplicate {
+			size = r.storage.getEndBytes(index-1) - r.storage.getEndBytes(follower.Match)
+		}
+		if inflightBytes < 0 || size < inflightBytes { // Raft may be asking for either of two followers.
+			inflightBytes = size
+		}
+	})
+	if inflightBytes >= catchUpWindowBytes+r.growth.bytes {
+		return -1
+	}
+	return min(maxSize, snapshotChunkBytes)
+}

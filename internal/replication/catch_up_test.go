@@ -1,0 +1,59 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hollowbrook/hollowbrook/internal/platform/virtual"
+)
+
+func TestCatchUpKeepsASmallWindowAndSurvivesItsLoss(t *testing.T) {
+	const entrySize = 64 << 10
+	g := newGroup(t, 1, 3, Limits{})
+	leader, followers := g.getRoles()
+	followers[0].kill()
+	for range 6 * catchUpWindowBytes / entrySize {
+		leader.propose(entrySize)
+		g.commit()
+	}
+	g.world.RunFor(time.Second)
+	peakBytes, isReset := int64(0), false
+	g.interceptFrames(func(f *frame) virtual.Fate {
+		if f.to != followers[0].id || len(f.message.GetEntries()) == 0 {
+			return virtual.Fate{}
+		}
+		storage := &leader.replica.storage
+		size := storage.getEndBytes(f.message.GetIndex()) - storage.getEndBytes(followers[0].replica.lastIndex)
+		if size < 5*catchUpWindowBytes { // The first probe starts at the end of the log.
+			peakBytes = max(peakBytes, size)
+		}
+		resets := !isReset && peakBytes > catchUpWindowBytes/2
+		isReset = isReset || resets
+		return virtual.Fate{Reset: resets}
+	})
+	followers[0].start()
+	g.waitUntilConverged()
+	require.True(t, isReset)
+	require.Less(t, peakBytes, int64(catchUpWindowBytes+snapshotChunkBytes))
+}
+
+func TestResponseToAnEarlierTermStartsNoSnapshot(t *testing.T) {
+	g := newGroup(t, 1, 3, smallLimits)
+	g.commitMany(100)
+	g.world.RunFor(time.Second)
+	leader, followers := g.getRoles()
+	r, term := leader.replica, leader.replica.term
+	r.submit(func() { r.renewTerm(term + 1) })
+	g.waitUntil("it leads a new term", time.Second, func() bool { return r.isLeader() && r.term > term })
+	r.submit(func() {
+		peer := r.getPeer(followers[0].id)
+		require.Zero(t, r.collectProgress()[peer.id].Match)
+		r.stepPeerMessage(peer, &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &peer.id, To: &r.id, Term: new(r.term)})
+		r.processReady()
+		require.Nil(t, peer.snapshot)
+	})
+	g.waitUntilConverged()
+}
