@@ -91,6 +91,7 @@ func New(config Config) *Controller {
 	for class := range controller.queues {
 		controller.queues[class] = newQueue(config.MaxCost)
 	}
+	controller.queues[Reads].hasVariableCost = true
 	return controller
 }
 

@@ -150,3 +150,16 @@ func TestStalledServerHoldsAtMostMaxCost(t *testing.T) {
 	server.controller.Cancel(Writes, server.controller.InFlight(Writes))
 	require.True(t, server.controller.Admit(server.controller.GetRoute(0), Writes, putCost))
 }
+
+func TestSlowReadsLowerTheLimitBelowAShortBacklog(t *testing.T) {
+	const backlog, cost = initialLimit / 4, 10
+	controller := New(Config{MaxCost: 50_000})
+	for range 20 * backlog / cost {
+		for class := range classCount {
+			controller.Readmit(class, cost)
+			controller.Complete(class, cost, backlog, time.Second)
+		}
+	}
+	require.Less(t, controller.Limit(Reads), Cost(backlog/4))
+	require.Equal(t, Cost(initialLimit), controller.Limit(Writes), "a stall of the log is no overload")
+}

@@ -7,6 +7,8 @@ const (
 	minLimit = 160
 	// initialLimit lets a new leader take over a saturated group's load before its first sample.
 	initialLimit = 6000
+	// slowLatencyFactor times the permitted latency is overload, even with a short backlog.
+	slowLatencyFactor = 4
 )
 
 // queue is the work in flight of one class, and the estimator of its limit.
@@ -18,6 +20,9 @@ type queue struct {
 	limit           Cost
 	maxLimit        Cost
 	hasBackpressure bool
+	// hasVariableCost is true for reads, which cost a hundred times more from the disk. Deadlines
+	// can then keep the backlog of an overload far below the limit.
+	hasVariableCost bool
 	// baseLatency is the latency without queueing: round trips and log writes. Only batches with a
 	// backlog near minLimit raise it, so a standing queue never counts as base latency.
 	baseLatency time.Duration
@@ -39,7 +44,8 @@ func (q *queue) adaptLimit(cost, backlog Cost, latency time.Duration) {
 	permitted := q.baseLatency + TargetDelay
 	estimate := min(backlog*float64(permitted)/float64(max(latency, time.Microsecond)), q.maxLimit)
 	// A low estimate from a short or fast queue reflects the offered load, not the capacity.
-	if estimate < q.limit && (latency <= permitted || backlog < q.limit/2) {
+	isShort := backlog < q.limit/2 && (!q.hasVariableCost || latency < slowLatencyFactor*permitted)
+	if estimate < q.limit && (latency <= permitted || isShort) {
 		return
 	}
 	q.limit = max(q.limit+share/4*(estimate-q.limit), minLimit)

@@ -12,6 +12,8 @@ import (
 const (
 	// maxTaskCost divides a round among the workers: about 1,300 gets, or a third of a millisecond.
 	maxTaskCost = 512
+	// diskReadCount is the workers beyond the cores. They keep several reads in flight on the disk.
+	diskReadCount = 16
 	// maxPendingRounds bounds the rounds that wait for a quorum. Later reads join the next round.
 	maxPendingRounds = 2
 	// maxRetainedFrameSize lets reads of the largest values reuse their buffers.
