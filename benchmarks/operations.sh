@@ -44,8 +44,9 @@ play_stream() {
 END
   "$hollowbrook" workload run "$directory/scenario.yaml" "${cluster[@]}" --check --json 2>"$directory/errors" >"$directory/result.json" ||
     { tail -n 5 "$directory/errors" >&2 && return 1; }
-  jq -c '.streams[0] | {failed, p50_ms, p99_ms, clean_seconds, worst_p99_ms: ([.seconds[].p99_ms] | max), best: ([.seconds[].succeeded] | max),
-    best_clean: ([.seconds[] | select(.failed == 0 and .p99_ms <= 50) | .succeeded] | max)}' "$directory/result.json"
+  jq -c '.streams[0] | (.seconds | length / 10 | ceil) as $step | {failed, p50_ms, p99_ms, clean_seconds,
+    best: ([.seconds[].succeeded] | max), best_clean: ([.seconds[] | select(.failed == 0 and .p99_ms <= 50) | .succeeded] | max),
+    worst_p99_ms_by_tenth: (.seconds | group_by(.second / $step | floor) | map(map(.p99_ms) | max | round))}' "$directory/result.json"
 }
 
 time_expiry() {

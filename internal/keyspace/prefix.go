@@ -1,9 +1,22 @@
 package keyspace
 
+import "encoding/binary"
+
 // MeasureCommonPrefix returns the number of leading bytes that a and b share.
 func MeasureCommonPrefix(a, b []byte) (size int) {
 	for size < min(len(a), len(b)) && a[size] == b[size] {
 		size++
 	}
 	return size
+}
+
+// AbbreviationSize is the bytes of a key that [Abbreviate] reads.
+const AbbreviationSize = 8
+
+// Abbreviate returns the first bytes of key, padded with zeros. Of two keys, the one with the lower
+// abbreviation is the lower.
+func Abbreviate(key []byte) uint64 {
+	var padded [AbbreviationSize]byte
+	copy(padded[:], key)
+	return binary.BigEndian.Uint64(padded[:])
 }

@@ -14,6 +14,8 @@ const (
 	maxRunSize = 16 << 10
 	// prefetchCount is the nodes of one run that an iterator loads together.
 	prefetchCount = 16
+	// firstPrefetchCount is the nodes of each run that a short scan is likely to read.
+	firstPrefetchCount = 3
 )
 
 // order is a segment's nodes as sorted runs and an unsorted tail. An overwrite costs nothing. A
@@ -21,8 +23,26 @@ const (
 type order struct {
 	// mutex serializes readers, which sort the tail. A writer of the cache excludes all readers.
 	mutex sync.Mutex
-	runs  [][]reference // Immutable, like each run.
+	runs  []sortedRun // Immutable, like each run.
 	tail  []reference
+}
+
+// sortedRun is nodes in key order. It is not empty.
+type sortedRun struct {
+	addresses []reference
+	// abbreviations has the bytes of each key that follow prefix, so that a search reads few nodes.
+	abbreviations []uint64
+	prefix        []byte
+}
+
+func (s *Segment) newSortedRun(addresses []reference) sortedRun {
+	first := s.getKey(addresses[0])
+	prefix := first[:keyspace.MeasureCommonPrefix(first, s.getKey(addresses[len(addresses)-1]))]
+	abbreviations := make([]uint64, len(addresses))
+	for index, address := range addresses {
+		abbreviations[index] = keyspace.Abbreviate(s.getKey(address)[len(prefix):])
+	}
+	return sortedRun{addresses, abbreviations, prefix}
 }
 
 func (s *Segment) getKey(address reference) []byte { return node(s.arena.getBytes(address)).getKey() }
@@ -35,7 +55,7 @@ func (s *Segment) addToOrder(address reference) {
 }
 
 // getRuns returns sorted runs that together hold every node.
-func (s *Segment) getRuns() [][]reference {
+func (s *Segment) getRuns() []sortedRun {
 	o := &s.order
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
@@ -45,13 +65,13 @@ func (s *Segment) getRuns() [][]reference {
 	run, runs := slices.Clone(o.tail), o.runs
 	s.sortNodes(run)
 	for len(runs) > 0 {
-		previous := runs[len(runs)-1]
+		previous := runs[len(runs)-1].addresses
 		if len(previous) >= 2*len(run) || len(previous)+len(run) > maxRunSize {
 			break
 		}
 		run, runs = s.mergeRuns(previous, run), runs[:len(runs)-1]
 	}
-	o.runs, o.tail = append(slices.Clip(runs), run), o.tail[:0]
+	o.runs, o.tail = append(slices.Clip(runs), s.newSortedRun(run)), o.tail[:0]
 	return o.runs
 }
 
@@ -69,17 +89,27 @@ func (s *Segment) mergeRuns(a, b []reference) []reference {
 }
 
 // clipRun returns the part of run that is in span.
-func (s *Segment) clipRun(run []reference, span keyspace.Span) []reference {
-	run = run[s.searchRun(run, span.Start):]
+func (s *Segment) clipRun(run sortedRun, span keyspace.Span) []reference {
+	start, end := s.searchRun(run, span.Start), len(run.addresses)
 	if len(span.End) != 0 {
-		run = run[:s.searchRun(run, span.End)]
+		end = max(start, s.searchRun(run, span.End))
 	}
-	return run
+	return run.addresses[start:end]
 }
 
 // searchRun returns the number of keys in run that precede key.
-func (s *Segment) searchRun(run []reference, key []byte) int {
-	return sort.Search(len(run), func(index int) bool { return bytes.Compare(s.getKey(run[index]), key) >= 0 })
+func (s *Segment) searchRun(run sortedRun, key []byte) int {
+	suffix, hasPrefix := bytes.CutPrefix(key, run.prefix)
+	if !hasPrefix {
+		return max(bytes.Compare(key, run.prefix), 0) * len(run.addresses)
+	}
+	abbreviation := keyspace.Abbreviate(suffix)
+	return sort.Search(len(run.addresses), func(index int) bool {
+		if run.abbreviations[index] != abbreviation {
+			return run.abbreviations[index] > abbreviation
+		}
+		return bytes.Compare(s.getKey(run.addresses[index]), key) >= 0
+	})
 }
 
 // cursor is a position in one run.
@@ -103,9 +133,15 @@ type Iterator struct {
 // changes or is evicted.
 func (s *Segment) NewIterator(span keyspace.Span) *Iterator {
 	runs := s.getRuns()
-	iterator := &Iterator{segment: s, end: span.End, heap: make([]cursor, 0, len(runs))}
-	for _, run := range runs {
-		c := cursor{rest: run[s.searchRun(run, span.Start):]}
+	// The first nodes of all runs are loaded together, and only then compared.
+	cursors, firstNodes := make([]cursor, len(runs)), make([]reference, 0, 128)
+	for index, run := range runs {
+		rest := run.addresses[s.searchRun(run, span.Start):]
+		cursors[index].rest, firstNodes = rest, append(firstNodes, rest[:min(firstPrefetchCount, len(rest))]...)
+	}
+	s.arena.prefetchNodes(firstNodes)
+	iterator := &Iterator{segment: s, end: span.End, heap: cursors[:0]}
+	for _, c := range cursors {
 		if iterator.advanceCursor(&c) {
 			iterator.heap = append(iterator.heap, c)
 		}
@@ -170,8 +206,8 @@ func (i *Iterator) siftDown(index int) {
 func (s *Segment) SampleKeys(span keyspace.Span, visit func(key []byte, size uint64)) {
 	const samplesPerRun = 32
 	for _, run := range s.getRuns() {
-		run = s.clipRun(run, span)
-		for stratum := range slices.Chunk(run, len(run)/samplesPerRun+1) {
+		addresses := s.clipRun(run, span)
+		for stratum := range slices.Chunk(addresses, len(addresses)/samplesPerRun+1) {
 			if n := node(s.arena.getBytes(stratum[len(stratum)/2])); n[stateOffset] == stateDirty|statePresent {
 				visit(n.getKey(), uint64(len(stratum)*(n.getKeySize()+n.getUint32(valueSizeOffset))))
 			}

@@ -10,7 +10,7 @@ const (
 	minSlotCount = 64
 	slotSize     = 8
 	// orderSize is the bytes per node of the key order, including the buffer of a merge.
-	orderSize = 8
+	orderSize = 16
 )
 
 // Segment holds the records written or read during one interval between checkpoints.

@@ -2,8 +2,9 @@ package cache
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 )
 
 const (
@@ -45,15 +46,13 @@ func (s *Segment) sortByComparison(addresses []reference) {
 func (s *Segment) abbreviateKeys(addresses []reference) []uint64 {
 	prefix := s.getKey(addresses[0])
 	for _, address := range addresses {
-		for key := s.getKey(address); !bytes.HasPrefix(key, prefix); {
-			prefix = prefix[:len(prefix)-1]
+		if key := s.getKey(address); !bytes.HasPrefix(key, prefix) {
+			prefix = prefix[:keyspace.MeasureCommonPrefix(prefix, key)]
 		}
 	}
 	items := make([]uint64, len(addresses))
 	for index, address := range addresses {
-		var padded [8]byte
-		copy(padded[:], s.getKey(address)[len(prefix):])
-		items[index] = binary.BigEndian.Uint64(padded[:])&^sortIndexMask | uint64(index)
+		items[index] = keyspace.Abbreviate(s.getKey(address)[len(prefix):])&^sortIndexMask | uint64(index)
 	}
 	return items
 }

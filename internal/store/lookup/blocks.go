@@ -2,11 +2,12 @@ package lookup
 
 import (
 	"bytes"
-	"encoding/binary"
 	"sort"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/sstable/block"
+
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 )
 
 // blockIndex finds the data block of a key. Its search reads one array, unless abbreviations tie.
@@ -27,22 +28,15 @@ type blockEntry struct {
 	offset, length           uint32
 }
 
-const abbreviationSize = 8
-
 func newBlockIndex(smallest, largest []byte, blockCount int) blockIndex {
-	size := 0
-	for size < min(len(smallest), len(largest)) && smallest[size] == largest[size] {
-		size++
-	}
-	return blockIndex{largest: largest, prefixSize: size, entries: make([]blockEntry, 0, blockCount)}
+	return blockIndex{largest: largest, prefixSize: keyspace.MeasureCommonPrefix(smallest, largest), entries: make([]blockEntry, 0, blockCount)}
 }
 
 // splitKey divides what follows the prefix of key. Abbreviations, then suffixes, then lengths
 // compare as the keys do.
 func (x *blockIndex) splitKey(key []byte) (abbreviation uint64, suffix []byte) {
-	var padded [abbreviationSize]byte
-	size := copy(padded[:], key[x.prefixSize:])
-	return binary.BigEndian.Uint64(padded[:]), key[x.prefixSize+size:]
+	rest := key[x.prefixSize:]
+	return keyspace.Abbreviate(rest), rest[min(len(rest), keyspace.AbbreviationSize):]
 }
 
 func (x *blockIndex) addBlock(separator []byte, handle block.Handle) {
