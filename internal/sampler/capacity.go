@@ -2,6 +2,7 @@ package sampler
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -48,6 +49,9 @@ type capacityEstimator struct {
 	// lowest of the current period.
 	steadyLoad, periodLoad float64
 	periodLength           time.Duration
+	// recentThroughputs has one element for each tick. A shorter peak raises no floor, because a group
+	// serves far more for a moment than it sustains.
+	recentThroughputs [9]float64
 	// isCeilingTemporary is true if the ceiling was observed while the group copied a route.
 	isCeilingTemporary bool
 	// The current run of intervals that were all congested, or all not.
@@ -108,6 +112,8 @@ func (e *capacityEstimator) updateBounds(interval observation) {
 		e.run, e.runSeconds = counters{offered: e.run.offered / 2, served: e.run.served / 2, latencySum: e.run.latencySum / 2}, e.runSeconds/2
 	}
 	e.run.add(interval.counters)
+	copy(e.recentThroughputs[1:], e.recentThroughputs[:])
+	e.recentThroughputs[0] = interval.served / elapsed.Seconds()
 	e.runSeconds += elapsed.Seconds()
 	e.runLength += elapsed
 	if isCongested {
@@ -147,10 +153,11 @@ func (e *capacityEstimator) raiseFloor(elapsed time.Duration) {
 	if e.runLength >= minCongestion && throughput >= 0.9*e.congestedLoad { // It was a stall, not overload.
 		e.ceiling = 0
 	}
+	sustained := min(throughput, slices.Min(e.recentThroughputs[:]))
 	if e.run.getMeanLatency() < promptLatency {
-		throughput /= promptUtilization
+		sustained /= promptUtilization
 	}
-	e.floor = max(e.floor, throughput)
+	e.floor = max(e.floor, sustained)
 }
 
 // extrapolate returns the capacity of the leader's processor or of its link, whichever is lower.

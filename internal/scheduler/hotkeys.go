@@ -103,7 +103,8 @@ func (p routePart) getKeyLoad(key []byte) float64 {
 }
 
 // isolateDominantKeys gives a route of its own to a key that has most of its route's load, on a
-// group that needs no relief. Nothing moves; admission can then shed the key without its neighbours.
+// group that needs no relief. The key moves if a group has less other load; where it stays,
+// admission can shed it without its neighbours.
 func (r *round) isolateDominantKeys(source *groupState) {
 	minLoad := minHotKeyUtilization * source.effectiveCapacity
 	for _, part := range source.getLatest().parts {
@@ -142,6 +143,10 @@ func (r *round) isolateDominantKeys(source *groupState) {
 			continue
 		}
 		isolated := Piece{Span: getKeySpan(key), Group: source.id, Load: keys[0].sampledShare * route.load}
+		placement, keyLoad := &relief{round: r, source: source, share: priorityEarly}, isolated.Load/source.effectiveCapacity
+		if targets := placement.listTargets(); len(targets) > 0 && !r.isStorm && placement.canTakeKey(targets[0], keyLoad, source.utilization-keyLoad) {
+			isolated.Group = targets[0].id
+		}
 		rationale := Rationale{
 			Reason: ReasonHotKey, Load: route.load, Evidence: r.citeWindows(source.groupEvidence, windows, route.routeEvidence),
 			Detail: fmt.Sprintf("one key has at least %.0f%% of the route's load", 100*keys[0].Share),

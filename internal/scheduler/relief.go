@@ -141,7 +141,11 @@ func (r *round) startRelief(source *groupState, reason Reason, length time.Durat
 		if growth == 0 { // A rise that is too noisy to trigger relief still sizes it, within a lower bound.
 			growth = min(measureSlope(e.windows[1:])/capacity*horizon, 2*source.utilization)
 		}
-		e.extraDemand = min(growth+backlog/drainTime.Seconds(), (maxDemandFactor-1)*source.utilization)
+		drain := backlog / drainTime.Seconds()
+		if r.now.Monotonic-source.shedAt <= shedPenalty { // Clients hold a backlog that is older than the evidence.
+			drain = max(drain, source.utilization)
+		}
+		e.extraDemand = min(growth+drain, (maxDemandFactor-1)*source.utilization)
 	}
 	return e
 }
