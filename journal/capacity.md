@@ -41,8 +41,38 @@ The wrong guess was that the regression would be the main signal. It is good for
 ramp: the first split comes at a third to a half of the real capacity. Even pieces come from treating groups as equal, not from
 their estimates, and only congestion establishes that one is slower.
 
+## Second version
+
+Traces of every tick on one pinned core (measured, on a busy machine) showed why equal groups differed.
+
+| Load | Clean up to about | First version's estimate during the ramp |
+| --- | --- | --- |
+| Puts of a few clients | 500,000/s | 611,000, 216,000 and 611,000 again within five seconds |
+| Puts and gets of 1,000 clients | 35,000 cost units/s | 440,000 to 460,000 |
+
+A round costs 0.3 to 1 ms, varying with its size and with the host, and it is most of the processor time. So the fit's error is as
+large as the cost that it looks for, and averaging does not shrink it. Frames were fitted as exchanges that amortize, but a
+thousand clients send one operation in each.
+
+| Option | Result |
+| --- | --- |
+| One scale factor for fixed shares of rounds, frames and cost | By hand on the traces: 0.7 to 1.65 on one machine, and five times too high for a modelled slow server. Not built |
+| A stronger prior | The same prior cannot suit small and large counts. Not built |
+| **The prior, unless it is outside the fit's error, taken without the usual division by the root of the count** | Chosen. Six equal groups at 4 C showed 52 to 56% (measured). A new leader starts from the same value as its predecessor, unless that had refuted it |
+| Queue delay that grows with the load | A full link and a checkpoint look alike, and the delay comes at 80 to 90% of a link, which a ramp crosses in under a second. Not built |
+
+Other changes, each for one observation:
+
+| Observation | Change |
+| --- | --- |
+| Frames of many clients do not amortize | A frame costs 12 units, up to 100 frames a second for each sender |
+| Machines whose link carried 120,000 to 200,000 puts/s were estimated at 850,000 | A node that is not on loopback assumes 1 Gbit/s, or 2.5 times what it has carried for 3 s. A faster link costs an early spread; a slower guess would cost the sale |
+| Under a flood, groups that had served 10,000/s reported 2,000, and shed their background routes | Throughput under a surge does not lower the capacity below the load just before it |
+| Targets that shed while importing kept a low capacity, so their pieces moved again | Congestion counts only after 2.5 s during a handoff, and is forgotten at its end |
+| Cold reads after a preload were relieved only after 2.7 s: the preload's rate protected the estimate | The proven load decays in 1 s instead of 60 |
+| A step to 1.6 C went to one target, because the source served it for half a second and so raised every group's capacity | Only throughput that lasts 0.9 s raises the estimate |
+
 ## Still weak
 
-- The prior (1.3 µs) and the clamp come from one machine. A much faster one splits earlier than it must.
-- If the network or disk is the limit, nothing shows it before the first shedding, so the first ramp on such a group is met late.
-- A new leader starts from the prior.
+- The priors come from one machine. A much faster one splits earlier than it must.
+- A disk, or a link under 1 Gbit/s, shows nothing before the first shedding.

@@ -23,6 +23,32 @@ and a ramp must be met before it hurts, without moving cold bytes.
 - **Minor routes stay.** "Prefer whole routes" first moved whatever fitted. Measured on 20 groups: most of 202 changes moved routes of
   64 to 500 operations/s, while the hot pieces waited 2 to 3 s for the budget.
 
+## Material relief
+
+On 200 groups one sale caused 945 moves and 61 splits (measured). Apart from the capacity estimate (`capacity.md`), there were four causes.
+The figures are simulated: 200 groups, 50,000 routes, a Zipf background of 2 million operations/s, and a ten-second ramp.
+
+| Group capacity, peak | Before | After |
+| --- | --- | --- |
+| 15,000, 300,000 | 33 changes, 287 routes added, 20 MB moved | 1 change, 118 routes, 1 MB |
+| 25,000, 1,000,000 | 53 changes, 279 routes, 4,770 failed, ten seconds not clean | 1 change, 129 routes, none failed, one second not clean |
+| 100,000, 1,000,000 | 13 changes, 62 routes, 17 MB | 1 change, 25 routes, 3 MB |
+
+- **Pieces were level at the current load.** In a ramp's first second the differences between the targets' backgrounds are as large
+  as the sale, so a few targets got all of it. They are now level at the projected peak, over up to 128 groups instead of 32.
+  Wrong at first: the source also kept the start of the ramp as its "earlier load", and ended at 82% beside 62%. Only a steady load counts now.
+- **Minor routes moved when they exceeded half of a capacity that had collapsed.** They now move only if they overload the group by
+  themselves, and only to a group with two thirds of their load or less. Ten seconds of shedding lifts the second condition.
+- **Steady routes moved with a ramp**, and a background that rose everywhere looked like a ramp. A rise now counts if it is three
+  times that of most groups, and only the routes that rise change.
+- **The most popular background key got its own route.** It now needs neighbours with load, or half of its group's load.
+
+Meeting a ramp 2 s ahead instead of 1 s absorbs a capacity estimate that is too high. It also made a drifting hot spot add 100 routes
+instead of 36, because each group that the spot enters sees a ramp. Load that other groups lose is now met 1 s ahead and sized for 2 s: 41 routes.
+
+A hot span of 256 MiB was relieved in 1.1 s when cut six ways, and not at all when cut four ways, because a piece of 64 MiB overflows
+the write-back cache (measured). So a cut has one target for each 40 MiB.
+
 ## Against naive policies
 
 Simulated, one change at a time: `go test ./internal/simulator -run Naive -naive -v`. "Disturbed" is the time until the last

@@ -125,7 +125,7 @@ var skipDetails = map[Reason]string{
 	SkipNoTarget:           "no healthy, reporting group has enough room",
 	SkipChangeBudget:       "the limit of catalog changes per second is reached",
 	SkipRouteBudget:        "the limit of route growth is reached",
-	SkipHandoffLimit:       "the group has its limit of unfinished handoffs",
+	SkipHandoffLimit:       "the group, or each group with room, has its limit of unfinished handoffs",
 	SkipRelievedByOthers:   "changes of other routes relieve the group",
 }
 

@@ -236,8 +236,18 @@ func (e *relief) addSkips(routes []routeLoad, initial float64) {
 		if e.source.utilization < initial && (reason == "" || reason == SkipNoTarget) && e.source.utilization < e.settings.HighWatermark {
 			reason = SkipRelievedByOthers
 		}
-		e.addSkip(e.source, route, cmp.Or(reason, e.findLimit(e.source, e.share), SkipNoTarget))
+		if reason = cmp.Or(reason, e.findLimit(e.source, e.share), SkipNoTarget); reason == SkipNoTarget && e.isWaitingForImports() {
+			reason = SkipHandoffLimit
+		}
+		e.addSkip(e.source, route, reason)
 	}
+}
+
+// isWaitingForImports reports whether a group with room is no target only for its unfinished handoffs.
+func (e *relief) isWaitingForImports() bool {
+	return slices.ContainsFunc(e.states, func(state *groupState) bool {
+		return !e.isWithin(state.incomingCount, e.settings.MaxTargetHandoffs, e.share) && state.isEligible && state.utilization < e.getGoal()
+	})
 }
 
 func (e *relief) toLoad(utilization float64) float64 { return utilization * e.source.effectiveCapacity }
