@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Plays overload.yaml under --check on one group with the splitter off, and prints each node's
-# Raft term and peak memory before and after.
+# Plays overload.yaml and overload-other-client.yaml together, under --check, on one group with the
+# splitter off. It prints each node's Raft term and peak memory before and after.
 #
 #   benchmarks/overload.sh C [FLAGS OF "workload run"]
 #
@@ -19,7 +19,13 @@ print_nodes() {
 }
 
 "$hollowbrook" cluster start --dir "$directory" --groups 1 --cpus "${CPUS:-0-2}" --base-port 0 --no-auto-split >/dev/null
-"$hollowbrook" split user/ --dir "$directory" >/dev/null
+"$hollowbrook" split user/ visitor/ --dir "$directory" >/dev/null
 print_nodes before
-"$hollowbrook" workload run "$(dirname "$0")/overload.yaml" --rate-scale "$1" --dir "$directory" --check "${@:2}"
+flags=(--rate-scale "$1" --dir "$directory" --check --start-at $(($(date +%s) + 3)) "${@:2}")
+"$hollowbrook" workload run "$(dirname "$0")/overload-other-client.yaml" "${flags[@]}" >"$directory/other-client" 2>"$directory/progress" &
+"$hollowbrook" workload run "$(dirname "$0")/overload.yaml" "${flags[@]}"
+wait $! || status=$?
+cat "$directory/progress" >&2
+cat "$directory/other-client"
 print_nodes after
+exit "${status:-0}"

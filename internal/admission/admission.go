@@ -19,6 +19,11 @@ import (
 const (
 	// TargetDelay is the queueing delay of admitted work under overload.
 	TargetDelay = 25 * time.Millisecond
+	// sharedDelay replaces TargetDelay once an overload has lasted for sustainedOverload while a protected
+	// route has load, which waits behind the admitted work. A pause of overloadGap ends an overload.
+	sharedDelay       = 8 * time.Millisecond
+	sustainedOverload = 100 * time.Millisecond
+	overloadGap       = 60 * time.Millisecond
 	// RetryAfter is how long a client holds back a shed operation.
 	RetryAfter = 5 * time.Millisecond
 
@@ -104,6 +109,10 @@ func (c *Controller) Advance(now time.Duration) {
 	if elapsed := now - c.rankTime; elapsed >= rankInterval {
 		c.rankTime = now
 		c.rankRoutes(math.Exp2(-float64(elapsed) / float64(rankInterval)))
+		hasProtectedRoute := len(c.ranking) > 1 && !c.ranking[0].hot
+		for class := range c.queues {
+			c.queues[class].selectDelay(now, hasProtectedRoute)
+		}
 	}
 }
 
@@ -147,6 +156,7 @@ func (c *Controller) SetBackpressure(class Class, isOn bool) { c.queues[class].h
 func (c *Controller) Admit(route *Route, class Class, cost Cost) bool {
 	route.offered += cost
 	if !c.HasRoom(route, class) {
+		c.queues[class].recordShed(c.rankTime)
 		return false
 	}
 	c.Readmit(class, cost)

@@ -103,6 +103,18 @@ func TestHottestRouteIsShedFirst(t *testing.T) {
 	}
 }
 
+func TestSustainedOverloadShortensTheQueueForOtherRoutes(t *testing.T) {
+	server := newServer(400, 2*time.Millisecond, Config{})
+	server.run(2000, 20)
+	result := server.run(2000, 20)
+	require.Zero(t, result.shed[1])
+	require.Less(t, result.maxLatency, 15*time.Millisecond)
+	require.InEpsilon(t, 400*stepsPerSecond, result.completed[0]+result.completed[1], 0.01)
+
+	server.run(200, 20)
+	require.Equal(t, TargetDelay, server.controller.queues[Writes].delay)
+}
+
 func TestBackpressureSparesOnlyMinorRoutes(t *testing.T) {
 	server := newServer(100, 2*time.Millisecond, Config{})
 	server.run(60, 20, 2)

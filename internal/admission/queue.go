@@ -26,11 +26,30 @@ type queue struct {
 	// baseLatency is the latency without queueing: round trips and log writes. Only batches with a
 	// backlog near minLimit raise it, so a standing queue never counts as base latency.
 	baseLatency time.Duration
+	// delay is the queueing delay that the limit permits.
+	delay time.Duration
+	// overloadStart and lastShedTime delimit the latest overload.
+	overloadStart, lastShedTime time.Duration
 }
 
 func newQueue(maxCost Cost) queue {
 	maxLimit := max(maxCost/reserveFactor, minLimit)
-	return queue{limit: min(initialLimit, maxLimit), maxLimit: maxLimit}
+	return queue{limit: min(initialLimit, maxLimit), maxLimit: maxLimit, delay: TargetDelay}
+}
+
+func (q *queue) recordShed(now time.Duration) {
+	if now-q.lastShedTime > overloadGap {
+		q.overloadStart = now
+	}
+	q.lastShedTime = now
+}
+
+// selectDelay keeps a long queue for a burst or a short stall, and shortens a standing one.
+func (q *queue) selectDelay(now time.Duration, hasProtectedRoute bool) {
+	q.delay = TargetDelay
+	if hasProtectedRoute && now-q.lastShedTime <= overloadGap && q.lastShedTime-q.overloadStart >= sustainedOverload {
+		q.delay = sharedDelay
+	}
 }
 
 func (q *queue) adaptLimit(cost, backlog Cost, latency time.Duration) {
@@ -41,7 +60,7 @@ func (q *queue) adaptLimit(cost, backlog Cost, latency time.Duration) {
 	} else if backlog <= 2*minLimit {
 		q.baseLatency += time.Duration(share * float64(latency-q.baseLatency) / 4)
 	}
-	permitted := q.baseLatency + TargetDelay
+	permitted := q.baseLatency + q.delay
 	estimate := min(backlog*float64(permitted)/float64(max(latency, time.Microsecond)), q.maxLimit)
 	// A low estimate from a short or fast queue reflects the offered load, not the capacity.
 	isShort := backlog < q.limit/2 && (!q.hasVariableCost || latency < slowLatencyFactor*permitted)
