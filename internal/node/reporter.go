@@ -2,7 +2,6 @@ package node
 
 import (
 	"math"
-	"net"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -58,11 +57,10 @@ func newReporter(r *replica, catalogAddresses []string) *reporter {
 	p := &reporter{replica: r, platform: config.Platform, executor: config.Platform.NewExecutor("report")}
 	p.client = rpc.NewClient(config.Platform, config.Network, p.executor)
 	p.catalog = rpc.NewGroup(p.client, catalogAddresses, catalogAttemptTimeout)
-	host, _, _ := net.SplitHostPort(config.AdvertiseAddress)
 	// A size that cannot be measured only delays a split by size; the store reports its own failures.
 	p.sampler = sampler.New(sampler.Config{
 		Group: r.group, Seed: config.Platform.Random(), CoreCount: config.Platform.CoreCount(), CapacityLimit: float64(config.CapacityLimit),
-		UsesNetworkLink: !security.IsLoopbackHost(host),
+		UsesNetworkLink: !security.IsLoopbackAddress(config.AdvertiseAddress),
 		MeasureRoute: func(span keyspace.Span) uint64 {
 			size, _ := r.store.EstimateSize(span)
 			return size

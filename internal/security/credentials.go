@@ -153,3 +153,9 @@ func (c *Credentials) CheckListenAddress(address string, insecure bool) error {
 
 // IsLoopbackHost reports whether host is "localhost" or a loopback IP address.
 func IsLoopbackHost(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+
+// IsLoopbackAddress reports whether address has the form HOST:PORT with a loopback host.
+func IsLoopbackAddress(address string) bool {
+	host, _, err := net.SplitHostPort(address)
+	return err == nil && IsLoopbackHost(host)
+}
