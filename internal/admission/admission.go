@@ -19,9 +19,11 @@ import (
 const (
 	// TargetDelay is the queueing delay of admitted work under overload.
 	TargetDelay = 25 * time.Millisecond
-	// sharedDelay replaces TargetDelay once an overload has lasted for sustainedOverload while a protected
-	// route has load, which waits behind the admitted work. A pause of overloadGap ends an overload.
-	sharedDelay       = 8 * time.Millisecond
+	// A shorter delay applies once an overload has lasted for sustainedOverload while a protected route
+	// has load, which waits behind the admitted work. A pause of overloadGap ends an overload. The delay
+	// covers sharedSyncCount log syncs, so that a slow disk does not leave the processor idle.
+	minSharedDelay    = 8 * time.Millisecond
+	sharedSyncCount   = 4
 	sustainedOverload = 100 * time.Millisecond
 	overloadGap       = 60 * time.Millisecond
 	// RetryAfter is how long a client holds back a shed operation.
@@ -84,6 +86,8 @@ type Controller struct {
 	admitted Cost     // Decays like Route.offered.
 	rankTime time.Duration
 
+	syncLatency time.Duration
+
 	capacityLimit, burst, tokens Cost
 	refillTime                   time.Duration
 }
@@ -111,7 +115,7 @@ func (c *Controller) Advance(now time.Duration) {
 		c.rankRoutes(math.Exp2(-float64(elapsed) / float64(rankInterval)))
 		hasProtectedRoute := len(c.ranking) > 1 && !c.ranking[0].hot
 		for class := range c.queues {
-			c.queues[class].selectDelay(now, hasProtectedRoute)
+			c.queues[class].selectDelay(now, hasProtectedRoute, c.syncLatency)
 		}
 	}
 }
@@ -150,6 +154,9 @@ func (c *Controller) GetRoute(id keyspace.RouteID) *Route {
 // SetBackpressure makes class shed all but its coldest routes. It is for a backlog that latency
 // does not show yet, such as that of background writes.
 func (c *Controller) SetBackpressure(class Class, isOn bool) { c.queues[class].hasBackpressure = isOn }
+
+// SetSyncLatency sets the recent duration of a log sync.
+func (c *Controller) SetSyncLatency(latency time.Duration) { c.syncLatency = latency }
 
 // Admit reports whether work of cost on route may proceed. If so, it is in flight until the caller
 // passes it to Complete or Cancel.

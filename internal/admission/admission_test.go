@@ -111,6 +111,10 @@ func TestSustainedOverloadShortensTheQueueForOtherRoutes(t *testing.T) {
 	require.Less(t, result.maxLatency, 15*time.Millisecond)
 	require.InEpsilon(t, 400*stepsPerSecond, result.completed[0]+result.completed[1], 0.01)
 
+	server.controller.SetSyncLatency(5 * time.Millisecond)
+	server.run(2000, 20)
+	require.Equal(t, 20*time.Millisecond, server.controller.queues[Writes].delay)
+
 	server.run(200, 20)
 	require.Equal(t, TargetDelay, server.controller.queues[Writes].delay)
 }

@@ -45,10 +45,10 @@ func (q *queue) recordShed(now time.Duration) {
 }
 
 // selectDelay keeps a long queue for a burst or a short stall, and shortens a standing one.
-func (q *queue) selectDelay(now time.Duration, hasProtectedRoute bool) {
+func (q *queue) selectDelay(now time.Duration, hasProtectedRoute bool, syncLatency time.Duration) {
 	q.delay = TargetDelay
 	if hasProtectedRoute && now-q.lastShedTime <= overloadGap && q.lastShedTime-q.overloadStart >= sustainedOverload {
-		q.delay = sharedDelay
+		q.delay = min(max(sharedSyncCount*syncLatency, minSharedDelay), TargetDelay)
 	}
 }
 

@@ -137,8 +137,9 @@ func (s *Server) HandleClose(conn transport.Conn, _ error) { s.output.forget(con
 
 func (s *Server) isServing() bool { return s.leadership.IsLeader && !s.closed }
 
-// advanceAdmission updates the controller's time and backpressure. The caller holds the mutex.
+// advanceAdmission updates the controller's view of the time, the log and the store. The caller holds the mutex.
 func (s *Server) advanceAdmission(now time.Duration) {
+	s.admission.SetSyncLatency(s.log.Status().AppendLatency)
 	s.admission.Advance(now)
 	s.admission.SetBackpressure(admission.Writes, s.config.Store.IsOverloaded())
 }
