@@ -196,6 +196,13 @@ func callCatalog[Request, Response proto.Message](ctx context.Context, c *Client
 	return response, err
 }
 
+// callProcess calls the process at address, and retries until timeout while it is unavailable.
+func callProcess[Request, Response proto.Message](
+	ctx context.Context, c *Client, address string, method rpc.Method[Request, Response], request Request, timeout time.Duration,
+) (Response, error) {
+	return rpc.Invoke(ctx, rpc.NewGroup(c.calls, []string{address}, timeout), method, request, timeout)
+}
+
 func isTemporary(err error) bool {
 	code := rpc.GetCode(err)
 	return code == rpc.CodeUnavailable || code == rpc.CodeNotLeader

@@ -71,11 +71,7 @@ func (c *Client) listReplicaAddresses(ctx context.Context, id keyspace.GroupID) 
 	if err == nil && !found {
 		err = fmt.Errorf("group %d does not exist; \"hollowbrook status\" lists the groups", id)
 	}
-	var addresses []string
-	for _, replica := range group.Replicas {
-		addresses = append(addresses, replica.Address)
-	}
-	return addresses, err
+	return group.listAddresses(), err
 }
 
 func listNames(members []*pb.Member) []string {

@@ -8,11 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/hollowbrook/hollowbrook/internal/api"
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
-	"github.com/hollowbrook/hollowbrook/internal/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
 )
 
@@ -207,44 +204,4 @@ func (c *Client) TransferLeadership(ctx context.Context, id keyspace.GroupID, na
 		return "", err
 	})
 	return name, err
-}
-
-// callProcess calls the process at address, and retries until timeout while it is unavailable.
-func callProcess[Request, Response proto.Message](
-	ctx context.Context, c *Client, address string, method rpc.Method[Request, Response], request Request, timeout time.Duration,
-) (Response, error) {
-	return rpc.Invoke(ctx, rpc.NewGroup(c.calls, []string{address}, timeout), method, request, timeout)
-}
-
-// FindGroup returns the status of a group. For [keyspace.CatalogGroup] it describes the catalog.
-func (s Status) FindGroup(id keyspace.GroupID) (GroupStatus, bool) {
-	for _, group := range s.ListAllGroups() {
-		if group.ID == id {
-			return group, true
-		}
-	}
-	return GroupStatus{}, false
-}
-
-// ListAllGroups returns the catalog's group followed by the storage groups.
-func (s Status) ListAllGroups() []GroupStatus {
-	catalog := GroupStatus{ID: keyspace.CatalogGroup, State: GroupActive, Leader: s.Catalog.Leader, Term: s.Catalog.Term, Replicas: s.Catalog.Replicas}
-	return append([]GroupStatus{catalog}, s.Groups...)
-}
-
-// FindReplica returns the replica on the named node, and its group.
-func (s Status) FindReplica(name string) (ReplicaStatus, keyspace.GroupID, bool) {
-	for _, group := range s.ListAllGroups() {
-		for _, replica := range group.Replicas {
-			if replica.Name == name {
-				return replica, group.ID, true
-			}
-		}
-	}
-	return ReplicaStatus{}, 0, false
-}
-
-func (s Status) hasNode(name string) bool {
-	_, _, found := s.FindReplica(name)
-	return found || slices.ContainsFunc(s.Spares, func(spare SpareStatus) bool { return spare.Name == name })
 }

@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 
 	"github.com/spf13/cobra"
 
-	"github.com/hollowbrook/hollowbrook/client"
 	"github.com/hollowbrook/hollowbrook/internal/backup"
 )
 
@@ -53,33 +51,22 @@ func completeCopyCommand(
 	command *cobra.Command, verb string, defaultRate float64,
 	copyData func(cluster *backup.Cluster, ctx context.Context, path string) (backup.Totals, error),
 ) *cobra.Command {
-	flags := addTargetFlags(command)
 	mibPerSecond := command.Flags().Float64("rate-mib", defaultRate, "limit in MiB of keys and values per second; 0 is none")
 	command.Args = cobra.ExactArgs(1)
-	command.RunE = func(command *cobra.Command, arguments []string) error {
+	return setAdminAction(command, func(ctx context.Context, call adminCall) error {
 		if !(*mibPerSecond >= 0) {
 			return fmt.Errorf("--rate-mib %g must not be negative", *mibPerSecond)
 		}
-		target, err := flags.resolveTarget()
+		store, err := call.target.newDataClient(backup.OperationTimeout)
 		if err != nil {
 			return err
 		}
-		adminClient, err := target.newAdminClient(command)
+		defer func() { _ = store.Close() }()
+		cluster := &backup.Cluster{Data: store, Admin: call.client, Limiter: backup.NewLimiter(*mibPerSecond), Progress: newLinePrinter(command)}
+		totals, err := copyData(cluster, ctx, call.arguments[0])
 		if err != nil {
 			return err
 		}
-		cluster := &backup.Cluster{Admin: adminClient, Limiter: backup.NewLimiter(*mibPerSecond), Progress: func(line string) { printProgress(command, "%s", line) }}
-		defer cluster.Admin.Close()
-		cluster.Data, err = client.New(client.Config{Endpoints: target.endpoints, CredentialsFile: target.credentialsFile, Timeout: backup.OperationTimeout})
-		if err != nil {
-			return err
-		}
-		defer func() { _ = cluster.Data.Close() }()
-		totals, err := copyData(cluster, command.Context(), arguments[0])
-		if err != nil {
-			return err
-		}
-		return printResult(command, totals, func(output io.Writer) { fmt.Fprintln(output, verb, totals) })
-	}
-	return command
+		return call.printLine(totals, "%s %s", verb, totals)
+	})
 }

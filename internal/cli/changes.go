@@ -108,7 +108,7 @@ func newPrepareCommand() *cobra.Command {
 
 // sampleStoredKeys returns evenly spaced keys of span.
 func sampleStoredKeys(ctx context.Context, call adminCall, span keyspace.Span) (samples [][]byte, err error) {
-	reader, err := client.New(client.Config{Endpoints: call.target.endpoints, CredentialsFile: call.target.credentialsFile, Timeout: 10 * time.Second})
+	reader, err := call.target.newDataClient(10 * time.Second)
 	if err != nil {
 		return nil, err
 	}

@@ -57,6 +57,9 @@ func newDataCommand(command *cobra.Command) *dataCommand {
 // setAction makes the command connect, decode its first byteArgumentCount arguments and run action.
 func (d *dataCommand) setAction(byteArgumentCount int, action func(context.Context, *client.Client, [][]byte) error) *cobra.Command {
 	d.RunE = func(command *cobra.Command, arguments []string) error {
+		if d.timeout < 0 {
+			return fmt.Errorf("--timeout %s must not be negative", d.timeout)
+		}
 		decoded, err := d.parseArguments(arguments[:min(byteArgumentCount, len(arguments))]...)
 		if err != nil {
 			return err
@@ -65,7 +68,7 @@ func (d *dataCommand) setAction(byteArgumentCount int, action func(context.Conte
 		if err != nil {
 			return err
 		}
-		store, err := client.New(client.Config{Endpoints: target.endpoints, CredentialsFile: target.credentialsFile, Timeout: d.timeout})
+		store, err := target.newDataClient(d.timeout)
 		if err != nil {
 			return err
 		}
@@ -143,7 +146,7 @@ func newPutCommand() *cobra.Command {
 	data.Flags().Bool("keep-ttl", false, "keep the key's expiry instead of clearing it")
 	data.MarkFlagsMutuallyExclusive("ttl", "keep-ttl")
 	useStdin := data.Flags().Bool("stdin", false, "read the value from standard input, instead of VALUE")
-	return data.setWriteAction(2, func(ctx context.Context, store *client.Client, arguments [][]byte, options []client.Option) error {
+	data.setWriteAction(2, func(ctx context.Context, store *client.Client, arguments [][]byte, options []client.Option) error {
 		if *useStdin == (len(arguments) == 2) {
 			return errors.New("put takes either VALUE or --stdin")
 		}
@@ -160,6 +163,7 @@ func newPutCommand() *cobra.Command {
 		result, err := store.Put(ctx, string(arguments[0]), arguments[1], options...)
 		return data.printOutcome(arguments[0], result, err, fmt.Sprintf("stored at revision %d", result.Revision))
 	})
+	return acceptNegativeNumbers(data.Command)
 }
 
 func newDeleteCommand() *cobra.Command {
@@ -180,7 +184,7 @@ func newDeleteCommand() *cobra.Command {
 
 func newIncrementCommand() *cobra.Command {
 	data := newDataCommand(&cobra.Command{
-		Use: "increment KEY [DELTA]", Short: "Add DELTA (default 1) to a counter and print the sum",
+		Use: "increment KEY [DELTA]", Short: "Add DELTA (default 1) to a counter and print the sum", Args: cobra.RangeArgs(1, 2),
 		Example: `  hollowbrook increment visits --dir /tmp/cluster
   hollowbrook increment stock -2 --min 0`,
 	})
@@ -191,20 +195,8 @@ func newIncrementCommand() *cobra.Command {
 		result, err := store.Increment(ctx, string(arguments[0]), delta, options...)
 		return data.printOutcome(arguments[0], result, err, strconv.FormatInt(result.Counter, 10))
 	})
-	// The flag parser would take a negative DELTA for a flag, so the command parses its own flags.
-	data.DisableFlagParsing = true
 	run := data.RunE
-	data.RunE = func(command *cobra.Command, arguments []string) error {
-		arguments, err := parseWithNegativeNumbers(command, arguments)
-		if help, _ := command.Flags().GetBool("help"); help {
-			return command.Help()
-		}
-		if err = errors.Join(err, command.ValidateFlagGroups()); err != nil {
-			return err
-		}
-		if err := cobra.RangeArgs(1, 2)(command, arguments); err != nil {
-			return addUsage(command, err)
-		}
+	data.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if len(arguments) == 2 {
 			if delta, err = strconv.ParseInt(arguments[1], 10, 64); err != nil {
 				return fmt.Errorf("DELTA %q is not a decimal int64", arguments[1])
@@ -212,5 +204,5 @@ func newIncrementCommand() *cobra.Command {
 		}
 		return run(command, arguments)
 	}
-	return data.Command
+	return acceptNegativeNumbers(data.Command)
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"regexp"
 	"strings"
 
@@ -61,6 +62,27 @@ func (d *dataCommand) getWriteOptions() ([]client.Option, error) {
 		}
 	})
 	return options, nil
+}
+
+// acceptNegativeNumbers makes command parse its own flags, because cobra takes an argument such as -5 for one.
+func acceptNegativeNumbers(command *cobra.Command) *cobra.Command {
+	validate, run := command.Args, command.RunE
+	command.Args, command.DisableFlagParsing = nil, true
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		arguments, err := parseWithNegativeNumbers(command, arguments)
+		if help, _ := command.Flags().GetBool("help"); help {
+			return command.Help()
+		}
+		command.DisableFlagParsing = false // Otherwise ValidateFlagGroups checks nothing.
+		if err = errors.Join(err, command.ValidateFlagGroups()); err != nil {
+			return err
+		}
+		if err := validate(command, arguments); err != nil {
+			return addUsage(command, err)
+		}
+		return run(command, arguments)
+	}
+	return command
 }
 
 var negativeNumber = regexp.MustCompile(`^-[0-9]+$`)

@@ -37,6 +37,10 @@ func printProgress(command *cobra.Command, format string, arguments ...any) {
 	fmt.Fprintf(command.ErrOrStderr(), format+"\n", arguments...)
 }
 
+func newLinePrinter(command *cobra.Command) func(string) {
+	return func(line string) { printProgress(command, "%s", line) }
+}
+
 // keyFlags select the notation of the keys and values on a command line.
 type keyFlags struct{ hex, escaped bool }
 

@@ -7,10 +7,14 @@ import (
 	"net"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/hollowbrook/hollowbrook/client"
 	"github.com/hollowbrook/hollowbrook/internal/localcluster"
+	"github.com/hollowbrook/hollowbrook/internal/security"
+	"github.com/hollowbrook/hollowbrook/internal/transport"
 )
 
 // targetFlags name the cluster that a client command talks to.
@@ -47,6 +51,17 @@ func (f *targetFlags) resolveTarget() (clusterTarget, error) {
 	}
 	endpoints, err := parseEndpoints(list)
 	return clusterTarget{endpoints: endpoints, credentialsFile: cmp.Or(f.credentialsFile, os.Getenv("HOLLOWBROOK_CREDENTIALS"))}, err
+}
+
+// newAdminNetwork returns a network with the target's credentials.
+func (t clusterTarget) newAdminNetwork() (*transport.TCP, error) {
+	credentials, err := security.Load(t.credentialsFile)
+	return credentials.NewNetwork(transport.RoleAdmin), err
+}
+
+// newDataClient returns a client that retries each request for timeout. The caller closes it.
+func (t clusterTarget) newDataClient(timeout time.Duration) (*client.Client, error) {
+	return client.New(client.Config{Endpoints: t.endpoints, CredentialsFile: t.credentialsFile, Timeout: timeout})
 }
 
 func parseEndpoints(list string) ([]string, error) {

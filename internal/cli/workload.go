@@ -10,8 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hollowbrook/hollowbrook/internal/scenario"
-	"github.com/hollowbrook/hollowbrook/internal/security"
-	"github.com/hollowbrook/hollowbrook/internal/transport"
 	"github.com/hollowbrook/hollowbrook/internal/workload"
 )
 
@@ -38,18 +36,14 @@ func setWorkloadAction(command *cobra.Command, action func(target workload.Targe
 }
 
 func (t clusterTarget) newWorkloadTarget() (workload.Target, error) {
-	credentials, err := security.Load(t.credentialsFile)
+	network, err := t.newAdminNetwork()
 	if err != nil {
 		return workload.Target{}, err
 	}
 	if t.local != nil {
 		t.local.AvoidPinnedCPUs()
 	}
-	return workload.Target{Endpoints: t.endpoints, Network: credentials.NewNetwork(transport.RoleAdmin), Local: t.local}, nil
-}
-
-func newLinePrinter(command *cobra.Command) func(string) {
-	return func(line string) { printProgress(command, "%s", line) }
+	return workload.Target{Endpoints: t.endpoints, Network: network, Local: t.local}, nil
 }
 
 func newWorkloadRunCommand() *cobra.Command {

@@ -38,9 +38,6 @@ const (
 // GetCredentialsFile returns the name of the credentials file of role.
 func GetCredentialsFile(role transport.Role) string { return role.String() + ".pem" }
 
-// GetPasswordFile returns the name of the password file of role.
-func GetPasswordFile(role transport.Role) string { return role.String() + ".password" }
-
 // Create writes a cluster's credentials to directory. It keeps an authority and passwords that
 // are there already, so a second call renews the certificates. hosts are the names and addresses
 // under which browsers and Redis clients reach the cluster; loopback is always included.
@@ -100,7 +97,7 @@ func loadOrCreateAuthority(directory string) (tls.Certificate, error) {
 // loadOrCreatePasswords returns the PEM blocks of the passwords' hashes.
 func loadOrCreatePasswords(directory string) (blocks []byte, err error) {
 	for _, role := range passwordRoles {
-		path := filepath.Join(directory, GetPasswordFile(role))
+		path := filepath.Join(directory, role.String()+".password")
 		password, err := readText(path)
 		if errors.Is(err, fs.ErrNotExist) || err == nil && password == "" {
 			password = rand.Text()

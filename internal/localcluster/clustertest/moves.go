@@ -11,8 +11,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/admin"
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/localcluster"
-	"github.com/hollowbrook/hollowbrook/internal/security"
-	"github.com/hollowbrook/hollowbrook/internal/transport"
 )
 
 const (
@@ -23,9 +21,8 @@ const (
 // NewAdmin returns an admin client of cluster, which is closed when the test ends.
 func NewAdmin(t testing.TB, cluster *localcluster.Cluster) *admin.Client {
 	t.Helper()
-	credentials, err := security.Load(cluster.CredentialsFile)
+	client, err := cluster.NewAdminClient()
 	require.NoError(t, err)
-	client := admin.New(admin.Config{Endpoints: cluster.Endpoints, Network: credentials.NewNetwork(transport.RoleAdmin)})
 	t.Cleanup(client.Close)
 	return client
 }
