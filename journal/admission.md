@@ -46,5 +46,20 @@ earlier in a short disk stall; it is untested.
   only stalled connections are closed, client buffers are released, and the store and the runtime
   each get 5% less of the budget: 471 MiB (measured, these changes together).
 
+**Large writes.** A refusal is cheap only for a small operation. One core carries about 100 puts of 1 MiB
+a second, so the limit admits two or three, and every other one was transferred, shed and transferred
+again. Measured with 200 in flight from 8 clients, a timeout of 5 s, one run of 8 s each on a busy machine:
+
+| Design | Attempts shed a second, from the second second on | Failed | Highest latency of a success |
+| --- | --- | --- | --- |
+| Shed like any other operation (after other load on the same store) | 187 to 237 | 13 of 498 | 4.5 s |
+| From 64 KiB, wait on the leader for up to 400 ms; a client delays a retry by 125 ns a byte | 9 to 26 | 20 of 712 | 5.0 s |
+| **The same, with half of the queue reserved for retries of connections that have under 1.5 MiB in it** | 10 to 27 | 0 of 706 | 3.2 s |
+
+Without the reserve, a client refills each slot that it frees, so clients with a small window starve.
+The queue holds about 20 such values. Far beyond that the transfers still dominate: 1,000 clients with
+one each got 24 to 87 puts/s, within 440 MiB. Memory holds because frames above 256 KiB share a budget of
+16 MiB in the transport, and the others stay in their sockets.
+
 **The artificial limit.** `--capacity-limit` is a token bucket of 50 ms in the same controller, with
 the same preference for cold routes. It lets a laptop show an overload and never yields a figure.

@@ -42,13 +42,31 @@ nearly reached zero, and the window collapsed.
 | Order of the backlog | Operations over 50 ms, about 0.2 to 0.5 s after the load fell to 70% of capacity (simulated) |
 | --- | --- |
 | FIFO | all |
-| LIFO once the oldest call has used half of its timeout (chosen) | under 10% |
+| LIFO once the oldest call has used half of its timeout | under 10% |
+| LIFO only after a call has failed, until the oldest has used under half of its timeout (chosen) | under 10% |
 
 Switching to LIFO after a short wait was rejected: a closed loop with a modest queue would then
-starve its oldest calls, although FIFO serves them all in time.
+starve its oldest calls, although FIFO serves them all in time. Half of the timeout was still too
+short. With 64 puts of 1 MiB in flight and a timeout of 5 s, the mean wait was 0.7 s, yet 55 of 1,181
+failed in 14 s (measured, one run). Two causes combined:
+
+- A shed call went to the end of the backlog, so three refusals took it to 2.5 s. Retries now go first.
+- That switched the route to LIFO, in which a closed loop never reaches its oldest calls. LIFO now
+  starts only when FIFO has failed a call.
+
+With both changes none of 1,443 failed, and the highest latency was 1.0 s. One case remains: after a
+real failure, a closed loop that needs more than half of its timeout stays in LIFO and keeps failing
+some calls. From the client it looks the same as an open-loop overload.
 
 With LIFO, a redirect released calls that had less than a round trip left, and they ended with an
 unknown outcome. So a call is not sent in its last 10 ms, or 100 ms on an overloaded route.
+
+## Timers
+
+An engine with a call in flight woke every 10 ms to check deadlines and the leader. With 2,000 engines
+and a latency of 30 ms that was three wake-ups per operation, and 14% of the clients' processor time
+(measured). It now wakes at the next deadline or when the leader has been silent for 100 ms, and
+every 10 ms only while calls wait in a backlog.
 
 ## Exact outcomes and leader search
 
