@@ -93,6 +93,7 @@ func (t *transfer) fetchKeys(source *source, replica *sourceReplica, keys []byte
 			t.service.Notify() // Another replica may answer at once.
 			return
 		}
+		t.service.budget.refund(float64(sweepBytesPerFetchedByte * len(command.GetData())))
 		t.proposeImport(command, finish)
 	})
 }

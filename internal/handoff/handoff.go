@@ -25,6 +25,8 @@ type Replica interface {
 	GetLeader() (isLeader bool, address string)
 	// IsOverloaded reports whether storage is behind with its writes. Paced sweeps then pause.
 	IsOverloaded() bool
+	// CountOperations returns how many client operations the replica has admitted.
+	CountOperations() uint64
 	// Propose appends command to the log, ahead of queued client operations. It calls done exactly
 	// once, on any executor: with an error, or after Ownership reflects command. releaseRecord is set
 	// if the command's effect was [ownership.ActionRelease].

@@ -37,7 +37,8 @@ type fakeGroup struct {
 	services  []*handoff.Service
 	addresses []string
 	// failureRate is the share of proposals that are lost.
-	failureRate float64
+	failureRate    float64
+	operationCount uint64
 }
 
 type fakeReplica struct {
@@ -63,6 +64,7 @@ func newFakeGroup(t *testing.T, world *virtual.World, id keyspace.GroupID) *fake
 
 func (r fakeReplica) Ownership() *ownership.State { return r.state }
 func (fakeReplica) IsOverloaded() bool            { return false }
+func (r fakeReplica) CountOperations() uint64     { return r.operationCount }
 func (r fakeReplica) GetLeader() (bool, string)   { return r.isLeader, r.addresses[0] }
 
 func (r fakeReplica) Propose(command *pb.OwnershipCommand, done func([]byte, error)) {
@@ -177,6 +179,16 @@ func TestColdSweepIsPacedAndUrgentSweepIsNot(t *testing.T) {
 	}
 	require.InDelta(t, 2, measureMove().Seconds(), 0.3)
 	require.Less(t, measureMove(7), 500*time.Millisecond)
+}
+
+func TestColdSweepSlowsDownWhileTheTargetHasClients(t *testing.T) {
+	m := newMove(t, 1, 1024) // 16 MiB.
+	for index := range 10_000 {
+		m.world.After(time.Duration(index)*time.Millisecond, func() { m.target.operationCount++ })
+	}
+	m.sendDirective()
+	m.waitForSourceReport(t, pb.HandoffReport_DELETED)
+	require.InDelta(t, 4, m.world.Now().Seconds(), 0.3)
 }
 
 func TestPullOvertakesTheSweep(t *testing.T) {

@@ -28,26 +28,7 @@ const (
 	// pulls, or a request has been queued behind the fetches for backlogFetchDelay.
 	backlogKeyCount   = 256
 	backlogFetchDelay = 40 * time.Millisecond
-	// sweepBytesPerSecond is the pace of all cold sweeps of one target together.
-	sweepBytesPerSecond = 16 << 20
-	sweepBurstBytes     = 8 * pacedSweepBytes
-	paceInterval        = time.Second * pacedSweepBytes / sweepBytesPerSecond
 )
-
-// sweepBudget is a token bucket of bytes. It is charged before an export and refunded after it.
-type sweepBudget struct {
-	// deficit is 0 when the bucket is full.
-	deficit    float64
-	refillTime time.Duration
-}
-
-func (b *sweepBudget) isAvailable(now time.Duration) bool {
-	b.refund((now - b.refillTime).Seconds() * sweepBytesPerSecond)
-	b.refillTime = now
-	return b.deficit < sweepBurstBytes
-}
-
-func (b *sweepBudget) refund(byteCount float64) { b.deficit = max(b.deficit-byteCount, 0) }
 
 // importState schedules the exports of one handoff.
 type importState struct {
@@ -130,7 +111,7 @@ func (t *transfer) planPull(key []byte) (interval keyspace.Span, isNeeded bool) 
 func (t *transfer) startChunk(request chunkRequest) bool {
 	service := t.service
 	request.startTime = service.config.Platform.Monotonic()
-	if request.isPaced && (service.config.Replica.IsOverloaded() || !service.budget.isAvailable(request.startTime)) {
+	if local := service.config.Replica; request.isPaced && (local.IsOverloaded() || !service.budget.refill(request.startTime, local.CountOperations())) {
 		service.scheduleRetry(paceInterval)
 		return false
 	}
@@ -140,7 +121,7 @@ func (t *transfer) startChunk(request chunkRequest) bool {
 		return false
 	}
 	if request.isPaced {
-		service.budget.deficit += float64(request.maxBytes)
+		service.budget.charge(float64(request.maxBytes))
 	}
 	t.countChunk(request, 1)
 	if request.isPull {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync/atomic"
 
+	"github.com/hollowbrook/hollowbrook/internal/admission"
 	"github.com/hollowbrook/hollowbrook/internal/datapath"
 	"github.com/hollowbrook/hollowbrook/internal/handoff"
 	"github.com/hollowbrook/hollowbrook/internal/identity"
@@ -138,6 +139,12 @@ func (r *replica) GetLeader() (isLeader bool, address string) {
 
 // IsOverloaded implements [handoff.Replica].
 func (r *replica) IsOverloaded() bool { return r.store.IsOverloaded() }
+
+// CountOperations implements [handoff.Replica].
+func (r *replica) CountOperations() uint64 {
+	admitted := r.data.GetStats().Admitted
+	return admitted[admission.Writes] + admitted[admission.Reads]
+}
 
 // Propose implements [handoff.Replica].
 func (r *replica) Propose(command *pb.OwnershipCommand, done func(releaseRecord []byte, err error)) {
