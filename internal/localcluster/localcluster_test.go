@@ -1,12 +1,14 @@
 package localcluster_test
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -71,6 +73,12 @@ func TestStartRestoresExitedProcesses(t *testing.T) {
 		require.NoError(t, cluster.Wipe(fmt.Sprint("node-1-", replica)))
 	}
 	require.ErrorContains(t, restart(), "group 1 has no data left")
+
+	t.Log("a second start, while the catalog still names the group's last leader")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err = localcluster.Start(ctx, localcluster.Options{Directory: cluster.Directory(), Executable: cluster.Executable})
+	require.ErrorIs(t, err, context.DeadlineExceeded)
 }
 
 func TestStartNamesAPortInUseAndAForeignDirectory(t *testing.T) {

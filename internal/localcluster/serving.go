@@ -3,11 +3,8 @@ package localcluster
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"time"
 
@@ -19,8 +16,6 @@ import (
 
 const (
 	servingTimeout = 90 * time.Second
-	// catchUpTimeout bounds the wait for restarted replicas of a cluster that already serves.
-	catchUpTimeout = 15 * time.Second
 	pollInterval   = 20 * time.Millisecond
 )
 
@@ -55,10 +50,7 @@ func (c *Cluster) waitUntilServing(ctx context.Context, started launch, pauseSch
 		err = client.SetSchedulerPaused(ctx, true)
 	}
 	if err == nil {
-		err = c.waitUntilReady(ctx, started.processes)
-	}
-	if err == nil {
-		err = client.WaitUntilServing(ctx)
+		err = c.waitUntilReady(ctx, client, started.processes)
 	}
 	if err != nil {
 		return err
@@ -162,28 +154,4 @@ func (c *Cluster) waitForExit(ctx context.Context, processes []*Process) error {
 		}
 	}
 	return nil
-}
-
-// waitUntilReady waits up to catchUpTimeout for the readiness checks of processes. A replica that
-// takes longer does not keep its group from serving, so that is no error.
-func (c *Cluster) waitUntilReady(ctx context.Context, processes []*Process) error {
-	scheme, authority := "http://", x509.NewCertPool()
-	if c.CredentialsFile != "" {
-		certificate, err := os.ReadFile(c.GetSecretPath(security.AuthorityCertificateFile))
-		if err != nil {
-			return err
-		}
-		scheme = "https://"
-		authority.AppendCertsFromPEM(certificate)
-	}
-	client := &http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{RootCAs: authority}}}
-	for deadline := time.Now().Add(catchUpTimeout); len(processes) > 0 && time.Now().Before(deadline) && ctx.Err() == nil; {
-		response, err := client.Get(scheme + processes[0].HTTPAddress + "/readyz")
-		if err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK {
-			processes = processes[1:]
-		} else {
-			time.Sleep(pollInterval)
-		}
-	}
-	return context.Cause(ctx)
 }
