@@ -62,6 +62,20 @@ The last column lists some of the tests that failed; a test without a package is
 | Suspect rule: votes and joining | it also joins without its peers' terms | `TestReplicaThatLostAWriteDoesNotElectALeaderWithoutIt` |
 | fsync | the log does not sync | `TestAcknowledgedWriteSurvivesAFullPowerLoss`, `TestRandomFaults`, `wal.TestLogMatchesModelUnderCrashesAndErrors` |
 
+## Removals that no test caught at first
+
+| Removal | Why the tests passed | Caught now by |
+| --- | --- | --- |
+| All certificate verification | TLS offers no certificate to a server that names another issuer, so foreign credentials failed anyway | `security.TestMismatchedCredentialsAreRejected` |
+| The workload counts every write as a state change | a loosened bound included that share | `workload.TestOnlyWritesThatChangeStateAreCounted` |
+| A snapshot is installed before queued entries | no receiver had any | `replication.TestSnapshotIsInstalledAfterQueuedEntries` |
+| A log batch keeps overwritten entries | no batch had both versions | `replication.TestQueuedEntriesAreOverwrittenBeforeTheyAreWritten` |
+| Raft's storage errors are wrapped | no test made Raft read a compacted index | `replication.TestStorageReturnsRaftErrorsUnwrapped` |
+
+**Bug found** by `TestReplicaWithAThrottledDiskDoesNotLead`: lag was measured only in entries, so a follower whose syncs
+took 150 ms accepted a leadership transfer and stayed leader, and writes took up to 750 ms (simulated). A transfer to a
+named replica now requires a lag of under one tick. Such a replica can still win an election.
+
 ## The one-hour run
 
 `scenarios/chaos.yaml` for one hour on three groups, at commit edc3f47: 2,760 faults, 27,589 catalog
