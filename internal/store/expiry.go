@@ -118,10 +118,8 @@ func (s *Store) sweepExpired() (err error) {
 
 // getSweepShare returns the part of the time that a sweep needs. The caller holds diskMutex.
 func (s *Store) getSweepShare() float64 {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if s.checkpoint != nil {
-		return 1 // The checkpoint waits for the sweep.
+	if s.isIngestionWaiting.Load() {
+		return 1
 	}
 	delay := s.durableRule.logTime - s.earliestDueTime.Load()
 	return minSweepShare + float64(delay)/float64(urgentSweepDelay.Milliseconds())

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/platform"
 	"github.com/hollowbrook/hollowbrook/internal/platform/virtual"
 	"github.com/hollowbrook/hollowbrook/internal/replication"
 	"github.com/hollowbrook/hollowbrook/internal/transport"
@@ -60,7 +61,7 @@ func (r *testReplica) open() {
 	config := r.config
 	if config.Platform == nil {
 		r.world = virtual.NewWorld(1)
-		config.Platform = r.world.NewProcess("store", transport.RoleNode)
+		config.Platform = multicorePlatform{r.world.NewProcess("store", transport.RoleNode), int(config.Group)}
 	}
 	opened, err := Open(config)
 	require.NoError(r.t, err)
@@ -359,3 +360,11 @@ func (r *testReplica) stageSnapshot(position replication.Position, data []byte, 
 	}
 	return writer, err
 }
+
+// multicorePlatform makes a store divide its checkpoints. Each group has as many cores as its ID.
+type multicorePlatform struct {
+	platform.Platform
+	coreCount int
+}
+
+func (p multicorePlatform) CoreCount() int { return p.coreCount }

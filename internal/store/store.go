@@ -108,9 +108,9 @@ type Completer interface {
 // Store is one replica's data. It implements [replication.StateMachine]; all other methods are safe
 // for concurrent use. Locks are taken in the order useMutex, diskMutex, mutex.
 type Store struct {
-	config     Config
-	database   *database
-	background platform.Executor
+	config                    Config
+	database                  *database
+	background, writeBackPool platform.Executor
 	// cacheBudget holds two segments that exceed segmentLimit by a quarter.
 	cacheBudget, segmentLimit int
 	readers, views            sync.Pool
@@ -121,8 +121,6 @@ type Store struct {
 	// diskMutex is held to change the database.
 	diskMutex   sync.Mutex
 	durableRule removalRule
-	// tableCuts is where the tables of the last checkpoint end.
-	tableCuts [][]byte
 
 	// mutex is held exclusively for a whole entry, so readers see the state between entries.
 	mutex   sync.RWMutex
@@ -131,6 +129,8 @@ type Store struct {
 	applier applier
 	// checkpoint is the one that is being written, or nil.
 	checkpoint *checkpoint
+	// tableCuts is where the full tables of the last checkpoint end, in ascending order.
+	tableCuts [][]byte
 	// logBytes is the size of the entries applied since the last checkpoint began.
 	logBytes int
 	// logSizeFactor is random, so that nodes which share a disk write their checkpoints at different times.
@@ -148,6 +148,7 @@ type Store struct {
 	failure             atomic.Pointer[error]
 	isOpen              atomic.Bool // Open has succeeded.
 	isClosed            atomic.Bool
+	isIngestionWaiting  atomic.Bool // A checkpoint waits for diskMutex.
 	isCacheFull         atomic.Bool
 	isCompactionBehind  atomic.Bool
 	isDiskLow           atomic.Bool
@@ -261,6 +262,7 @@ func (s *Store) Close() error {
 		return nil
 	}
 	s.background.Close()
+	s.writeBackPool.Close()
 	s.useMutex.Lock()
 	defer s.useMutex.Unlock()
 	for snapshot := range s.snapshots {

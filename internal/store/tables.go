@@ -17,6 +17,8 @@ const maxTableSize = 8 << 20
 // error it ignores further keys, and finish returns the error.
 type tableWriter struct {
 	store *Store
+	// span bounds the deletions that remain to be written.
+	span keyspace.Span
 	// deletedSpans is ordered and disjoint. It deletes older keys, not the ones written here.
 	deletedSpans []keyspace.Span
 	maxSize      int
@@ -28,7 +30,6 @@ type tableWriter struct {
 	err                error
 
 	writer  *sstable.Writer // Nil between tables.
-	start   []byte          // The lower bound of the open table, or of the next one.
 	size    int
 	lastKey []byte
 }
@@ -99,22 +100,25 @@ func (w *tableWriter) openTable() error {
 // closeTable adds the deletions before end, which is unbounded if nil, and syncs the open table.
 func (w *tableWriter) closeTable(end []byte) (err error) {
 	for _, span := range w.deletedSpans {
-		if span = span.Intersect(keyspace.Span{Start: w.start, End: end}); !span.IsEmpty() {
+		if span = span.Intersect(keyspace.Span{Start: w.span.Start, End: end}); !span.IsEmpty() {
 			err = errors.Join(err, w.writer.DeleteRange(span.Start, span.End))
 		}
 	}
 	err = errors.Join(err, w.writer.Close())
-	w.writer, w.start = nil, end
+	w.writer, w.span.Start = nil, end
 	return err
 }
 
 // finish returns the paths of the synced tables.
 func (w *tableWriter) finish() ([]string, error) {
-	if w.err == nil && w.writer == nil {
+	if w.err == nil && w.writer == nil && len(w.deletedSpans) > 0 {
 		w.err = w.openTable()
 	}
-	if w.err == nil {
-		w.err = w.closeTable(nil)
+	if w.err == nil && w.writer != nil {
+		w.err = w.closeTable(w.span.End)
+	}
+	if len(w.previousCuts) > 0 && w.size >= w.maxSize/4 {
+		w.cuts = append(w.cuts, w.previousCuts[0])
 	}
 	return w.paths, w.err
 }

@@ -112,6 +112,14 @@ func (s *Segment) searchRun(run sortedRun, key []byte) int {
 	})
 }
 
+// CountNodes returns the nodes, clean or dirty, in span.
+func (s *Segment) CountNodes(span keyspace.Span) (count int) {
+	for _, run := range s.getRuns() {
+		count += len(s.clipRun(run, span))
+	}
+	return count
+}
+
 // cursor is a position in one run.
 type cursor struct {
 	node node
@@ -124,8 +132,7 @@ type Iterator struct {
 	segment *Segment
 	end     []byte
 	// heap is a binary min-heap by key. container/heap would double the cost of a step.
-	heap []cursor
-	// visitedCount includes clean nodes.
+	heap         []cursor
 	visitedCount int
 }
 
@@ -183,10 +190,8 @@ func (i *Iterator) Next(record *Record) (key []byte) {
 	return nil
 }
 
-// GetProgress returns the part of the segment, from 0 to 1, that the iterator has passed.
-func (i *Iterator) GetProgress() float64 {
-	return float64(i.visitedCount) / float64(max(i.segment.nodeCount, 1))
-}
+// VisitedCount returns the nodes, clean or dirty, that the iterator has passed.
+func (i *Iterator) VisitedCount() int { return i.visitedCount }
 
 func (i *Iterator) siftDown(index int) {
 	heap := i.heap

@@ -1,0 +1,63 @@
+package store
+
+import (
+	"errors"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/platform"
+)
+
+const (
+	maintenanceInterval = 500 * time.Millisecond
+	// Writes are refused below minFreeDiskBytes plus the cache's budget, or below a tenth of a small
+	// disk, so that the cache can still be written back.
+	minFreeDiskBytes = 256 << 20
+	// Compaction starts at compactionSublevels, and stops pausing at urgentSublevels.
+	compactionSublevels = 8
+	urgentSublevels     = 20
+	// Compaction is behind when level 0 exceeds both of these.
+	maxLevel0Sublevels = 24
+	maxLevel0Bytes     = 512 << 20
+)
+
+func (s *Store) startMaintenance() {
+	s.background = s.config.Platform.NewExecutor("store-background")
+	s.writeBackPool = s.config.Platform.NewPool("store-background", s.config.Platform.CoreCount())
+	s.checkDiskSpace()
+	platform.Repeat(s.background, checkpointInterval, s.RequestCheckpoint)
+	platform.Repeat(s.background, maintenanceInterval, func() {
+		s.checkDiskSpace()
+		err := s.changeDisk(func() error {
+			s.checkCompaction()
+			if s.earliestDueTime.Load() > s.durableRule.logTime || s.isWriteBackFailing.Load() || s.IsOverloaded() {
+				return nil
+			}
+			return s.sweepExpired()
+		})
+		if err != nil && !errors.Is(err, ErrClosed) && s.failure.Load() == nil {
+			s.config.Logger.Warn("removal of expired records failed", "error", err)
+		}
+	})
+}
+
+func (s *Store) checkDiskSpace() {
+	// A file system that reports no usage is found full only by a failed checkpoint.
+	if usage, err := s.config.FS.GetDiskUsage(s.config.Directory); err == nil {
+		s.isDiskLow.Store(usage.AvailBytes < min(minFreeDiskBytes+uint64(s.cacheBudget), usage.TotalBytes/10))
+	}
+}
+
+func (s *Store) checkCompaction() {
+	metrics := s.database.Metrics()
+	s.database.lookupIndex.Maintain(s.database.DB, metrics.Table.Local.LiveSize)
+	s.database.skipsLastFilters.Store(metrics.Levels[len(metrics.Levels)-1].TablesSize > maxFilteredSizeRatio*GetBlockCacheSize(s.config.MemoryBudget))
+	level := metrics.Levels[0]
+	s.level0Sublevels.Store(level.Sublevels)
+	s.isCompactionBehind.Store(level.Sublevels > maxLevel0Sublevels && level.TablesSize > maxLevel0Bytes)
+}
+
+// getCompactionShare returns the part of the time that a compaction needs.
+func (s *Store) getCompactionShare() float64 {
+	urgency := float64(s.level0Sublevels.Load()-compactionSublevels) / (urgentSublevels - compactionSublevels)
+	return max(2*minShare, urgency) * float64(s.config.Platform.CoreCount())
+}

@@ -1,0 +1,62 @@
+package store
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/wire"
+)
+
+// putWithStride writes every stride-th of 5,000 keys with values of 1 kB.
+func (r *testReplica) putWithStride(stride int, expiry time.Duration) {
+	var operations []wire.Operation
+	for index := 0; index < 5000; index += stride {
+		put := newPut(fmt.Sprintf("key/%04d", index), strings.Repeat("v", 1000))
+		put.Expiry = expiry.Milliseconds()
+		operations = append(operations, put)
+	}
+	r.commit(r.encodeNew(operations...))
+}
+
+func TestParallelWriteBackKeepsRecordsDeletionsAndExpiries(t *testing.T) {
+	other, r := newTestReplica(t, 1), newTestReplica(t, 4)
+	moveSpan(other, r, keyspace.Span{}, 2)
+	r.putWithStride(1, 0)
+	r.writeCheckpoint()
+	cuts := r.tableCuts
+	require.Greater(t, len(cuts), 4)
+	r.putWithStride(2, 0)
+	r.writeCheckpoint()
+	require.Equal(t, cuts[:4], r.tableCuts[:4], "tables must end where the previous ones did")
+
+	moveSpan(r, other, newSpan("key/0500", "key/4500"), 3)
+	moveSpan(other, r, newSpan("key/2000", "key/3000"), 4)
+	r.putWithStride(5, time.Minute)
+	r.writeCheckpoint()
+	r.crash(0)
+	require.Equal(t, 2000, r.countStoredKeys(namespaceData))
+	require.Equal(t, 400, r.countStoredKeys(namespaceExpiry))
+	r.advanceTime(2 * time.Minute)
+	r.writeCheckpoint()
+	require.Equal(t, 1600, r.countStoredKeys(namespaceData))
+}
+
+func TestSmallHotSetIsCheckpointedAfterAShortLog(t *testing.T) {
+	r := newTestReplica(t, 1)
+	put := newPut("key", strings.Repeat("v", 256<<10))
+	for range minCheckpointLogBytes / len(put.Value) / 2 {
+		r.write(put)
+	}
+	r.runBackground()
+	require.Zero(t, r.GetStats().CheckpointCount)
+	for range minCheckpointLogBytes / len(put.Value) * 4 / 5 {
+		r.write(put)
+	}
+	r.runBackground()
+	require.EqualValues(t, 1, r.GetStats().CheckpointCount)
+}
