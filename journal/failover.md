@@ -25,6 +25,9 @@ drawn from an unseeded source. A timeout short enough for the first goal fails t
 - Heartbeats, appends and snapshots use separate connections, and the Raft executor never writes to disk.
 - Every frame says whether its sender is suspect or stalled. A leader whose log write takes 1 s or fails,
   or whose state machine makes no progress for 5 s, hands over, but only to a follower that is doing better.
+- A disk that is slow but not stuck used to keep its leader, and with 150 ms syncs every write took over 300 ms
+  (simulated). A leader now also hands over after about a second in which its syncs average 40 ms and a follower's log
+  is ahead of its own. Equally slow disks cause no transfer.
 
 ## Results
 

@@ -172,6 +172,16 @@ func (m *machine) setClockOffset(offset time.Duration) {
 	m.clockOffset, m.process.ClockOffset = offset, offset
 }
 
+// throttleDisk makes each sync of the log take 150 ms.
+func (m *machine) throttleDisk() {
+	m.process.TaskDelay = func(executorName string) time.Duration {
+		if executorName == "log" {
+			return 150 * time.Millisecond
+		}
+		return 0
+	}
+}
+
 // isReady reports whether the machine runs a replica that has recovered.
 func (m *machine) isReady() bool {
 	return m.server != nil && !m.isPaused && m.server.Ready() && (m.group == keyspace.CatalogGroup || m.getOwnership() != nil)

@@ -65,12 +65,7 @@ func TestGroupWithAStalledDiskIsNoTarget(t *testing.T) {
 func TestReplicaWithAThrottledDiskDoesNotLead(t *testing.T) {
 	c, client := startWithValue(t, "0")
 	followers := c.getFollowers(sourceGroup)
-	followers[0].process.TaskDelay = func(executorName string) time.Duration {
-		if executorName == "log" {
-			return 150 * time.Millisecond
-		}
-		return 0
-	}
+	followers[0].throttleDisk()
 	client.startWorkers(4, 20*time.Millisecond, clientTimeout, func() wire.Operation { return newIncrement(movedKey) })
 	c.runFor(time.Second)
 	for _, follower := range followers {
@@ -80,6 +75,22 @@ func TestReplicaWithAThrottledDiskDoesNotLead(t *testing.T) {
 	}
 	require.Less(t, client.highestLatency, 50*time.Millisecond)
 	c.verify()
+}
+
+func TestLeaderHandsOverOnlyIfAFollowersDiskIsFaster(t *testing.T) {
+	t.Parallel()
+	for name, areAllThrottled := range map[string]bool{"one slow disk": false, "all disks slow": true} {
+		t.Run(name, func(t *testing.T) {
+			c, client := startWithValue(t, "0")
+			leader := c.waitForLeader(sourceGroup)
+			if leader.throttleDisk(); areAllThrottled {
+				forEach(c.groups[sourceGroup], (*machine).throttleDisk)
+			}
+			client.startWorkers(4, 20*time.Millisecond, clientTimeout, func() wire.Operation { return newIncrement(movedKey) })
+			require.Equal(t, !areAllThrottled, c.runUntil(func() bool { return !leader.server.IsLeader() }, 5*time.Second))
+			c.verify()
+		})
+	}
 }
 
 func TestNoRoutePausesLongWhileThreeHundredMove(t *testing.T) {

@@ -32,6 +32,8 @@ type election struct {
 	deadline time.Duration
 	// The rounds since a leader was last known.
 	preVoteCount, voteCount int
+	// slowDiskTickCount rises to slowDiskTicks while this leader's disk is slower than a follower's.
+	slowDiskTickCount int
 
 	// isRenewing is true while a leader moves to a new term. Requests wait meanwhile.
 	isRenewing                       bool
@@ -63,7 +65,7 @@ func (r *Replica) handleRoleChange() {
 		e.timer.Stop()
 	}
 	e.timer, e.preVoteCount, e.voteCount, e.isRenewing = nil, 0, 0, e.isRenewing && r.isLeader()
-	e.lastLeaderID, e.lastContactTick = r.leaderID, r.tickCount
+	e.lastLeaderID, e.lastContactTick, e.slowDiskTickCount = r.leaderID, r.tickCount, 0
 	r.transfer, r.reconfiguration.proposedIndex, r.proposals.lastLeaderTick = transfer{}, 0, r.tickCount
 	if r.isLeader() {
 		r.counters.ElectionCount++

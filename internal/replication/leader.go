@@ -11,6 +11,9 @@ const (
 	// A replica is stalled once one log write or one batch of entries has taken this many ticks.
 	writeStallTicks, applyStallTicks = 10, 50
 	maxApplyBacklogBytes             = 4 * MaxProposalSize
+	// A leader hands over once its syncs have taken slowSyncLatency, and a follower's log has been
+	// ahead of its own, in slowDiskTicks more ticks than not.
+	slowSyncLatency, slowDiskTicks = 40 * time.Millisecond, 10
 	// handoverTimeout bounds how long requests wait for a transfer or a new term.
 	handoverTimeout = 400 * time.Millisecond
 	// minRenewalInterval keeps a crash-looping replica from starving its group.
@@ -53,19 +56,23 @@ func (r *Replica) tickLeader() {
 		return
 	}
 	r.stepLocal(raftpb.MsgBeat, 0)
-	r.markLaggingPeers()
-	if r.isStalled() || r.hasApplyBacklog() {
+	r.markLaggingReplicas()
+	if r.isStalled() || r.hasApplyBacklog() || r.election.slowDiskTickCount == slowDiskTicks {
 		r.startTransfer(0)
 	}
 	r.reconcileMembers()
 }
 
-// markLaggingPeers measures lag in time, which shows a slow disk at any write rate.
-func (r *Replica) markLaggingPeers() {
-	progress := r.collectProgress()
+// markLaggingReplicas measures lag in time, which shows a slow disk at any write rate.
+func (r *Replica) markLaggingReplicas() {
+	progress, step := r.collectProgress(), -1
 	for _, peer := range r.peers {
 		peer.isLagging, peer.tickCommitIndex = progress[peer.id].Match < peer.tickCommitIndex, r.commitIndex
+		if r.writer.average >= slowSyncLatency && progress[peer.id].Match > r.storage.getLastIndex() {
+			step = 1
+		}
 	}
+	r.election.slowDiskTickCount = min(max(r.election.slowDiskTickCount+step, 0), slowDiskTicks)
 }
 
 // stepDown ends this leadership without a new term, unless this replica is the only voter. Raft's
