@@ -14,6 +14,11 @@ import (
 // gets the first one's result instead of applying.
 const IdempotencyRetention = 10 * time.Minute
 
+// maxEntryReadBytes bounds the stored values that one entry reads. A short operation can copy a
+// large value into the cache or into its result, so the operations after that are left unserved. The
+// bound is part of the log format.
+const maxEntryReadBytes = 8 << 20
+
 // applier applies log entries. It runs with the store's mutex held, and keeps its buffers between
 // entries, so that an operation allocates nothing.
 type applier struct {
@@ -31,6 +36,8 @@ type applier struct {
 	isImported bool
 	// missCount is the records that the last entry needed from the disk.
 	missCount int
+	// readBytes is the size of the live values that the entry has read. All replicas agree on it.
+	readBytes int
 
 	// The arguments of the entry's Completer.
 	releaseRecord []byte
@@ -40,7 +47,7 @@ type applier struct {
 // applyEntry applies one command. tag is what the proposer attached, or nil.
 func (a *applier) applyEntry(entry []byte, tag any) (err error) {
 	s := &a.store.state
-	a.releaseRecord, a.rejection = nil, nil
+	a.releaseRecord, a.rejection, a.readBytes = nil, nil, 0
 	s.sessions.Trim(s.logTime)
 	if len(entry) == 0 {
 		return nil
@@ -92,6 +99,7 @@ func (a *applier) applyBatch(batch batch, batchIndex int, responder Responder) e
 				if canApply, err = a.checkOwnership(rest); err != nil {
 					return err
 				}
+				canApply = canApply && a.readBytes < maxEntryReadBytes
 			}
 			rest = rest[len(a.operation.encoded):]
 			switch {
@@ -200,6 +208,7 @@ func (a *applier) loadRecord(key cache.Key) (source cache.Source, err error) {
 	if source, err = a.loadStoredRecord(key); isExpired(&a.current, a.store.state.logTime) {
 		a.current = cache.Record{}
 	}
+	a.readBytes += len(a.current.Value)
 	return source, err
 }
 

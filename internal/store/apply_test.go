@@ -222,3 +222,19 @@ func TestSlowDiskReadDoesNotCacheAnOverwrittenRecord(t *testing.T) {
 	require.Equal(t, "old", loaded, "the read takes effect when it looks at the cache")
 	require.Equal(t, "new", r.getValue("k"))
 }
+
+func TestEntryStopsAfterReadingManyLargeValues(t *testing.T) {
+	r := newTestReplica(t, 1)
+	var renewals []wire.Operation
+	for index := range 12 {
+		put := newPut(strconv.Itoa(index), strings.Repeat("v", wire.MaxValueSize))
+		r.write(put)
+		renewals = append(renewals, wire.Operation{Opcode: wire.OpExpire, Key: put.Key, Options: wire.Options{Expiry: 60_000}})
+	}
+	r.writeCheckpoint()
+	outcome := r.commit(r.encodeNew(renewals...))
+	const servedCount = maxEntryReadBytes / wire.MaxValueSize
+	require.Len(t, decodeResults(t, outcome.Results), servedCount)
+	require.Equal(t, encodeOperations(renewals[servedCount:]...), outcome.Unserved)
+	require.Len(t, decodeResults(t, r.commit(encodeEntry(r.session, 0, renewals[servedCount:]...)).Results), len(renewals)-servedCount)
+}

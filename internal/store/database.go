@@ -47,10 +47,9 @@ type database struct {
 
 func (s *Store) newPebbleOptions() *pebble.Options {
 	config := s.config
-	files := databaseFS{config.FS, func() *pacer { return s.newPacer(s.getCompactionShare) }}
 	coreCount := config.Platform.CoreCount()
 	options := &pebble.Options{
-		FS:                 vfs.OnDiskFull(files, func() { time.Sleep(diskFullBackoff) }),
+		FS:                 vfs.OnDiskFull(databaseFS{config.FS, s}, func() { time.Sleep(diskFullBackoff) }),
 		Logger:             pebbleLogger{config.Logger},
 		FormatMajorVersion: pebble.FormatFlushableIngestExcises,
 		DisableWAL:         true,

@@ -18,7 +18,7 @@ const (
 // databaseFS is the file system that Pebble writes through.
 type databaseFS struct {
 	vfs.FS
-	newCompactionPacer func() *pacer
+	store *Store
 }
 
 func (f databaseFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -27,12 +27,21 @@ func (f databaseFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	case err != nil:
 		return nil, err
 	case strings.HasSuffix(name, ".sst"):
-		return newTableFile(file, f.newCompactionPacer()), nil
+		return newTableFile(file, f.store.newPacer(f.store.getCompactionShare)), nil
 	case strings.HasPrefix(f.PathBase(name), "MANIFEST-"):
 		// Pebble ends the process if it cannot append to its manifest.
 		_ = file.Preallocate(0, manifestReservation) // Without the reservation, the file still works.
 	}
 	return file, nil
+}
+
+// Remove paces the deletion of tables. A file system that discards freed blocks keeps the disk busy
+// for milliseconds per table, and a compaction ends with dozens.
+func (f databaseFS) Remove(name string) error {
+	if strings.HasSuffix(name, ".sst") {
+		defer f.store.newPacer(func() float64 { return minShare }).pause()
+	}
+	return f.FS.Remove(name)
 }
 
 // tableFile is an sstable that is being written. It paces its writer, and buffers because Pebble

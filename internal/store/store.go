@@ -79,7 +79,8 @@ type Outcome struct {
 	// Results is a sequence of encoded [wire.Result] records.
 	Results []byte
 	// Unserved is the encoded operations that did not run because the group does not own their key
-	// or has not imported it. A chain is unserved as a whole. The caller holds or redirects them.
+	// or has not imported it, or because their entry has read too much. A chain is unserved as a
+	// whole. The caller dispatches them again.
 	Unserved []byte
 	// Deferred is the encoded reads that met a key which is due by the caller's clock but not by
 	// log time. The caller commits an entry, which may be empty, and reads them again.

@@ -10,6 +10,7 @@ package lookup
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"sort"
 	"sync"
@@ -53,6 +54,8 @@ type Index struct {
 	mutex      sync.Mutex
 	isTooLarge bool
 	tables     map[uint64]*table // By file number.
+	// obsolete is closed by Maintain, because closing a deleted file takes milliseconds.
+	obsolete []*table
 	// runs is newest first, and immutable. The tables of a run are ordered and disjoint.
 	runs [][]*table
 	// isListed is false if runs does not describe the database.
@@ -71,19 +74,24 @@ func (x *Index) Invalidate() { x.isCurrent.Store(false) }
 // Maintain closes deleted tables, and turns the index off while diskBytes is far above its budget.
 func (x *Index) Maintain(db *pebble.DB, diskBytes uint64) {
 	x.mutex.Lock()
-	defer x.mutex.Unlock()
 	if isTooLarge := diskBytes > uint64(x.config.Budget)*maxDiskRatio; isTooLarge != x.isTooLarge {
 		x.isTooLarge = isTooLarge
 		x.Invalidate()
 	}
-	if x.usedBytes.Load() > 0 {
+	if len(x.tables) > 0 {
 		x.listTables(db)
+	}
+	obsolete := x.obsolete
+	x.obsolete = nil
+	x.mutex.Unlock()
+	for _, t := range obsolete {
+		t.close()
 	}
 }
 
 // Close closes the files. The index must not be in use.
 func (x *Index) Close() {
-	for _, t := range x.tables {
+	for _, t := range slices.AppendSeq(x.obsolete, maps.Values(x.tables)) {
 		t.close()
 	}
 }
@@ -113,9 +121,7 @@ func (x *Index) listTables(db *pebble.DB) {
 			x.tables[number], x.runs = t, addToRuns(x.runs, t)
 		}
 	}
-	for _, t := range previous {
-		t.close()
-	}
+	x.obsolete = slices.AppendSeq(x.obsolete, maps.Values(previous))
 }
 
 // searchRun returns the index of the first table of run that does not end before key.
