@@ -18,9 +18,10 @@ nodes_per_host=${FLEET_NODES_PER_HOST:-6}
 clients_per_host=${FLEET_CLIENTS_PER_HOST:-100}
 linger=${FLEET_LINGER:-12ms}
 # The pause between two phases, and the part of it in which the generators connect.
-gap_seconds=7 lead_seconds=5
-# The artificial capacity of each group in the phase storm-limited.
-storm_limit=13000
+gap_seconds=7 lead_seconds=6
+# The artificial capacity of each group in the phase storm-limited, and the time to restart all
+# storage processes before and after it.
+storm_limit=13000 restart_seconds=8
 directory=$(dirname "$0")
 hollowbrook=$directory/../../bin/hollowbrook
 listen_host=0.0.0.0 local_host=127.0.0.1
@@ -123,7 +124,10 @@ inject_faults() {
     sleep_until $(($2 + 64)) && start_all
     ;;
   cold-start/generator) sleep_until $(($2 + 5)) && signal_all KILL && start_all && log_fault "restarted gateway $host" ;;
-  storm-limited/storage) sleep_until $(($2 - gap_seconds - 5)) && signal_all KILL && capacity_limit=$storm_limit start_all ;;
+  storm-limited/storage)
+    sleep_until $(($2 - gap_seconds - 5)) && signal_all KILL && capacity_limit=$storm_limit start_all
+    sleep_until $(($3 + 4)) && signal_all KILL && start_all
+    ;;
   esac
 }
 
@@ -174,10 +178,11 @@ init)
 play)
   start=$2
   for phase in "${@:3}"; do
-    [[ $phase != storm-limited ]] || start=$((start + 8)) # All storage processes restart.
+    [[ $phase != storm-limited ]] || start=$((start + restart_seconds))
     end=$((start + $(print_scenario "$phase" | awk '$1 == "duration:" { print $2 + 0 }')))
     play_phase "$phase" "$start" "$end" &
     start=$((end + gap_seconds))
+    [[ $phase != storm-limited ]] || start=$((start + restart_seconds))
   done
   wait
   ;;
