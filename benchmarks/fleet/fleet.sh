@@ -170,7 +170,7 @@ stop) signal_all KILL && signal_process TERM "$host-metrics" ;;
 init)
   "$hollowbrook" init
   until "$hollowbrook" group add --count "$group_count"; do sleep 1; done
-  print_scenario background >"$FLEET_DATA/setup.yaml"
+  print_scenario background unchecked >"$FLEET_DATA/setup.yaml"
   "$hollowbrook" workload setup "$FLEET_DATA/setup.yaml"
   # 250 routes a group. They are far smaller than a full cluster's, so they are pinned against merging.
   seq -f 'user/%09.0f' 0 40 $((group_count * 10000 - 1)) | xargs "$hollowbrook" split --pin-until 24h | tail -n 1

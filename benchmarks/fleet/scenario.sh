@@ -2,6 +2,7 @@
 # Prints the scenario of one phase of the fleet benchmark.
 #
 #   scenario.sh PHASE GROUPS            the load, which all generators play together
+#   scenario.sh PHASE GROUPS unchecked  the load without the counters among the users, for set-up and simulation
 #   scenario.sh PHASE GROUPS history    a light load on the same ranges, which one process plays and checks in full
 #   scenario.sh PHASE GROUPS event      the middle key of the phase's event
 #
@@ -73,10 +74,11 @@ churn)
 esac
 
 case ${3:-load} in
-load)
+load | unchecked)
   add_stream background "key: \"user/{i:09}\", count: $((groups * 10000)), preload: true, presplit: true" \
     "operations: {get: 1, put: 1}, distribution: {type: zipf, theta: 0.7, scramble: true}, rate: $background_rate"
-  add_stream visits "key: \"user/{i:05}7777/${phase/:/-}/visits\", count: $groups, counter: 0" "operations: {increment: 1}, rate: $((groups * 50))"
+  # Set-up would put the whole span of these counters on one group.
+  [[ ${3:-} == unchecked ]] || add_stream visits "key: \"user/{i:05}7777/${phase/:/-}/visits\", count: $groups, counter: 0" "operations: {increment: 1}, rate: $((groups * 50))"
   ;;
 history)
   datasets=() streams=() faults=()
