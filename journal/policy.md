@@ -56,11 +56,11 @@ Simulated, one change at a time: `go test ./internal/simulator -run Naive -naive
 
 | Naive policy | Scenario | The policy | The naive one |
 | --- | --- | --- | --- |
-| Cuts at equal key distances | `skewed-step` | 1.2 s disturbed, none failed, 1 change, 6 routes added | 4.4 s, 50,481 failed, 5 changes, 24 routes |
+| Cuts at equal key distances | `skewed-step` | 1.2 s disturbed, none failed, 1 change, 6 routes added | 4.3 s, 50,470 failed, 5 changes, 24 routes |
 | Halving once a round | `skewed-step` | the same | 4.2 s, 9,965 failed, 6 changes, 11 routes |
-| No hysteresis | `hover` | 1 change, 12 MB moved | 615 changes, 3,953 MB |
-| No hysteresis | `bursts` | no change | 32 changes, 114 MB, and 7% less time disturbed |
-| No caps | `storm` | 20 changes a second, 12.7 s disturbed | 200 in one second, 2.2 s disturbed |
+| No hysteresis | `hover` | 1 change, 12 MB moved | 547 changes, 3,628 MB |
+| No hysteresis | `bursts` | no change | 26 changes, 91 MB, and 5% less time disturbed |
+| No caps | `storm` | 20 changes a second, 12.8 s disturbed | 200 in one second, 2.2 s disturbed |
 | The sketch's raw count | streams with no key above 19.5% | no false hot key in 10,000 trials | 206 in 1,000 |
 | Unfenced evidence | a deposed leader's windows arrive 5 s late | no change | an idle route is cut into 7 pieces |
 
@@ -74,4 +74,5 @@ The last two rows are tests of `internal/scheduler`. Two results went against ex
 ## Round time
 
 A round first revalidated every remembered route whenever the catalog's version changed, and was dominated by cache misses in the
-catalog's map. Routes are now revalidated only for groups whose routes changed. `docs/scheduler.md` has the figures.
+catalog's map. Routes are now revalidated only for groups whose routes changed. In a storm, half of what remained went to
+indexing and sorting the routes of groups that the change budget had already excluded. `docs/scheduler.md` has the figures.
