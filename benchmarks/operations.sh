@@ -11,8 +11,9 @@
 #       kills all replicas after 10 s of puts at RATE, and times their start until a read succeeds
 #
 # OPERATIONS is a mix such as "get: 1, put: 1". Keys are uniform, and written in advance unless
-# OPERATIONS has holds. $NODE_CPUS names the nodes' cores (default 0-2). It needs bin/hollowbrook
-# ("make build"), curl, jq and Linux.
+# OPERATIONS has holds. $CLUSTER_FLAGS replaces the pinning, "--cpus 0-2", and $RUN_FLAGS goes to
+# "workload run". It needs bin/hollowbrook ("make build"), curl, jq and Linux.
+# shellcheck disable=SC2086 # The flag variables hold several words.
 set -euo pipefail
 mode=$1 key_count=$2 rate=$3 operations=${4:-put: 1} value_size=${5:-128}
 hollowbrook=${HOLLOWBROOK:-$(dirname "$0")/../bin/hollowbrook}
@@ -42,7 +43,7 @@ play_stream() {
  datasets: [{name: records, key: "$prefix/{i:09}", count: $key_count, value_size: $value_size, preload: $is_preloaded}],
  streams: [{name: load, dataset: records, $2}]}
 END
-  "$hollowbrook" workload run "$directory/scenario.yaml" "${cluster[@]}" --check --json 2>"$directory/errors" >"$directory/result.json" ||
+  "$hollowbrook" workload run "$directory/scenario.yaml" "${cluster[@]}" --check --json ${RUN_FLAGS:-} 2>"$directory/errors" >"$directory/result.json" ||
     { tail -n 5 "$directory/errors" >&2 && return 1; }
   jq -c '.streams[0] | (.seconds | length / 10 | ceil) as $step | {failed, p50_ms, p99_ms, clean_seconds,
     best: ([.seconds[].succeeded] | max), best_clean: ([.seconds[] | select(.failed == 0 and .p99_ms <= 50) | .succeeded] | max),
@@ -71,7 +72,7 @@ time_restart() {
   echo "a read succeeded $(($(get_time_ms) - start_ms)) ms after the start"
 }
 
-"$hollowbrook" cluster start "${cluster[@]}" --groups 1 --base-port 0 --no-auto-split --cpus "${NODE_CPUS:-0-2}" >/dev/null 2>&1
+"$hollowbrook" cluster start "${cluster[@]}" --groups 1 --base-port 0 --no-auto-split ${CLUSTER_FLAGS---cpus 0-2} >/dev/null 2>&1
 idle_mib=$(get_memory_mib VmRSS) prefix=record uniform="distribution: {type: uniform}"
 fields="operations: {$operations}, $uniform"
 [[ $operations != *hold:* ]] || fields+=", ttl: 1h"
