@@ -26,7 +26,7 @@ const (
 	maxDemoCapacity = 400_000
 	// A smaller machine gives each group this artificial limit for each of its cores.
 	demoLimitPerCore      = 2500
-	smallDemoMemoryMiB    = 128
+	smallDemoMemoryMiB    = 256
 	smallDemoCountScale   = 0.1
 	defaultDemoReportFile = "hollowbrook-demo.html"
 )

@@ -10,7 +10,7 @@ import (
 // Bounds of [Config.MemoryBudget].
 const (
 	DefaultMemoryBudget = 512 << 20
-	MinMemoryBudget     = 128 << 20
+	MinMemoryBudget     = 256 << 20
 )
 
 // Config describes one storage process.

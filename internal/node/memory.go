@@ -11,12 +11,21 @@ const (
 	runtimeLimitPercent = 80
 )
 
-func getStoreBudget(memoryBudget int64) int64 { return memoryBudget * storeBudgetPercent / 100 }
+// These lower the shares of a small budget, because the program, the log's buffers and large values
+// in flight do not shrink with it.
+const (
+	fixedBytes           = 128 << 20
+	minRuntimeLimitSlack = 112 << 20
+)
+
+func getStoreBudget(memoryBudget int64) int64 {
+	return min(memoryBudget*storeBudgetPercent/100, (memoryBudget-fixedBytes)*2/3)
+}
 
 // GetRuntimeMemoryLimit returns the value for [runtime/debug.SetMemoryLimit] that keeps the resident
 // size of a process with one node within memoryBudget.
 func GetRuntimeMemoryLimit(memoryBudget int64) int64 {
-	limit := memoryBudget * runtimeLimitPercent / 100
+	limit := min(memoryBudget*runtimeLimitPercent/100, memoryBudget-minRuntimeLimitSlack)
 	if isCgoEnabled {
 		limit -= store.GetBlockCacheSize(getStoreBudget(memoryBudget))
 	}
