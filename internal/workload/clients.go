@@ -176,7 +176,7 @@ func (p *clientPool) warmUp(ctx context.Context, keys [][]byte) error {
 		for _, engine := range thread.engines {
 			group.Go(func() error {
 				return p.runBulkOn(ctx, thread, engine, &bulkJob{count: int64(len(keys)), build: func(index int64, operation *wire.Operation) {
-					operation.Opcode, operation.Key = wire.OpGet, append(operation.Key, keys[index]...)
+					operation.Opcode, operation.Flags, operation.Key = wire.OpGet, wire.FlagOmitValues, append(operation.Key, keys[index]...)
 				}})
 			})
 		}
