@@ -9,6 +9,21 @@ import (
 // leader's link queues there, ahead of the entries and responses that clients wait for.
 const catchUpWindowBytes = 1 << 20
 
+// A replica beyond either of these is still catching up.
+const maxApplyBacklogBytes, maxMissingEntryCount = 4 * MaxProposalSize, 4 * maxInflightCount
+
+// hasApplyBacklog reports whether this replica would replay for seconds before it could serve. After
+// a rebuild, its log catches up long before its state machine does.
+func (r *Replica) hasApplyBacklog() bool {
+	return r.storage.getEndBytes(r.commitIndex)-r.storage.getEndBytes(r.applied.Index) > maxApplyBacklogBytes
+}
+
+// isCatchingUp reports whether the replica is suspect or far behind. A rebuilt one stops being suspect
+// at the first entry after its start, long before the entries that were written during the copy.
+func (r *Replica) isCatchingUp() bool {
+	return r.recovery.suspect || r.hasApplyBacklog() || !r.isLeader() && r.leaderCommitIndex > r.lastIndex+maxMissingEntryCount
+}
+
 // logGrowth is the bytes that were appended during the last tick.
 type logGrowth struct{ bytes, endBytes int64 }
 

@@ -57,3 +57,26 @@ func TestResponseToAnEarlierTermStartsNoSnapshot(t *testing.T) {
 	})
 	g.waitUntilConverged()
 }
+
+func TestRebuiltReplicaIsSuspectUntilItHasTheRecentLog(t *testing.T) {
+	limits := smallLimits
+	limits.SnapshotBytesPerSecond, limits.RetainedBytes, limits.SegmentBytes = 10_000, 32<<10, 1<<20
+	g := newGroup(t, 1, 3, limits)
+	leader, followers := g.getRoles()
+	leader.propose(100_000)
+	g.commitMany(200)
+	g.world.RunFor(time.Second)
+	followers[0].restartWith(newDisk())
+	r := followers[0].replica
+	g.waitUntil("the copy starts", time.Second, func() bool { return r.incoming != nil })
+	g.commitMany(3 * maxMissingEntryCount)
+	require.NotNil(t, r.incoming)
+	g.interceptFrames(func(f *frame) virtual.Fate {
+		return virtual.Fate{Reset: f.to == r.id && len(f.message.GetEntries()) > 0 && f.message.GetIndex() > maxMissingEntryCount/2}
+	})
+	g.waitUntil("it has an entry of its term", settleTimeout, func() bool { return !r.recovery.suspect })
+	g.world.RunFor(2 * tickInterval)
+	require.True(t, r.Status().Suspect)
+	g.world.Intercept = nil
+	g.waitUntilConverged()
+}

@@ -92,6 +92,9 @@ func (r *Replica) admitMessage(peer *peer, message *raftpb.Message) bool {
 		if message.GetType() == raftpb.MsgHeartbeat {
 			return message.GetCommit() <= r.lastIndex
 		}
+		if message.GetTerm() >= r.term {
+			r.leaderCommitIndex = message.GetCommit()
+		}
 		return !r.writer.isFull()
 	case raftpb.MsgAppResp:
 		// Index 0 answers a message of an earlier term. Raft would take it for an empty log, and

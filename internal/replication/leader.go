@@ -10,7 +10,6 @@ import (
 const (
 	// A replica is stalled once one log write or one batch of entries has taken this many ticks.
 	writeStallTicks, applyStallTicks = 10, 50
-	maxApplyBacklogBytes             = 4 * MaxProposalSize
 	// A leader hands over once its syncs have taken slowSyncLatency, and a follower's log has been
 	// ahead of its own, in slowDiskTicks more ticks than not.
 	slowSyncLatency, slowDiskTicks = 40 * time.Millisecond, 10
@@ -35,14 +34,6 @@ func (r *Replica) isLogStalled() bool {
 func (r *Replica) isStalled() bool {
 	return r.isLogStalled() || r.applier.isBusyFor(applyStallTicks, r.tickCount)
 }
-
-// hasApplyBacklog reports whether this replica would replay for seconds before it could serve. After
-// a rebuild, its log catches up long before its state machine does.
-func (r *Replica) hasApplyBacklog() bool {
-	return r.storage.getEndBytes(r.commitIndex)-r.storage.getEndBytes(r.applied.Index) > maxApplyBacklogBytes
-}
-
-func (r *Replica) isCatchingUp() bool { return r.recovery.suspect || r.hasApplyBacklog() }
 
 func (r *Replica) tickLeader() {
 	r.expireHandover()

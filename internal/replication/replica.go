@@ -44,6 +44,9 @@ type Replica struct {
 	lastIndex, lastTerm, commitIndex uint64
 	applied                          Position
 
+	// leaderCommitIndex is from the last append message. Unlike commitIndex, it may exceed lastIndex.
+	leaderCommitIndex uint64
+
 	// membership is active in Raft. newestMembership is the newest known to be committed.
 	membership, newestMembership *pb.Membership
 	encodedMembership            []byte

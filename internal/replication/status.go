@@ -24,7 +24,7 @@ type Leadership struct {
 type Status struct {
 	Leadership
 	// Suspect is true from the start until the replica has caught up in a new term, and while it
-	// has a long backlog of entries to apply.
+	// is far behind its leader.
 	Suspect bool
 	// WaitReason says what a suspect replica is waiting for.
 	WaitReason string
