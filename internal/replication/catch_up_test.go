@@ -80,3 +80,45 @@ func TestRebuiltReplicaIsSuspectUntilItHasTheRecentLog(t *testing.T) {
 	g.world.Intercept = nil
 	g.waitUntilConverged()
 }
+
+func TestLeaderRestartDuringARebuildDoesNotWaitForIt(t *testing.T) {
+	limits := smallLimits
+	limits.SnapshotBytesPerSecond = 1000
+	g := newGroup(t, 1, 3, limits)
+	leader, followers := g.getRoles()
+	leader.propose(100_000)
+	g.commitMany(10)
+	g.world.RunFor(time.Second)
+	followers[0].restartWith(newDisk())
+	g.world.RunFor(2 * time.Second)
+	leader.kill()
+	g.waitUntil("the complete follower is elected", time.Second, followers[1].replica.isLeader)
+	require.Less(t, g.measureOutage(leader.start), time.Second)
+	require.Zero(t, followers[0].replica.counters.InstalledSnapshotCount)
+}
+
+func TestSlowSnapshotReadsYieldUnlessTheLogGrowsFaster(t *testing.T) {
+	const readTime = 10 * time.Millisecond
+	measureCopy := func(logBytes int) time.Duration {
+		limits := smallLimits
+		limits.SnapshotBytesPerSecond = 1 << 30
+		g := newGroup(t, 1, 3, limits)
+		leader, followers := g.getRoles()
+		leader.stateBytes = 8 * snapshotChunkBytes
+		leader.propose(int(leader.stateBytes))
+		g.commit()
+		g.world.RunFor(2 * time.Second)
+		leader.process.TaskDelay = func(executorName string) time.Duration {
+			return map[string]time.Duration{"snapshot": readTime}[executorName]
+		}
+		followers[0].restartWith(newDisk())
+		r := followers[0].replica
+		g.waitUntil("the copy starts", time.Second, func() bool { return r.incoming != nil })
+		start := g.world.Now()
+		leader.propose(logBytes)
+		g.waitUntil("the copy ends", time.Second, func() bool { return r.counters.InstalledSnapshotCount == 1 })
+		return g.world.Now() - start
+	}
+	require.Greater(t, measureCopy(0), 8*snapshotPauseFactor*readTime)
+	require.Less(t, measureCopy(5*snapshotChunkBytes), 2*8*readTime)
+}

@@ -13,6 +13,8 @@ const (
 	// A leader hands over once its syncs have taken slowSyncLatency, and a follower's log has been
 	// ahead of its own, in slowDiskTicks more ticks than not.
 	slowSyncLatency, slowDiskTicks = 40 * time.Millisecond, 10
+	// firstCommitTicks is how long a new leader tries to commit in its term before it renews the term.
+	firstCommitTicks = 3
 	// handoverTimeout bounds how long requests wait for a transfer or a new term.
 	handoverTimeout = 400 * time.Millisecond
 	// minRenewalInterval keeps a crash-looping replica from starving its group.
@@ -124,7 +126,9 @@ func (r *Replica) expireHandover() {
 // its acknowledgements of earlier terms.
 func (r *Replica) renewTerm(requiredTerm uint64) {
 	e, now := &r.election, r.now()
-	if !r.isEstablishedLeader() || requiredTerm <= r.term || r.transfer.target != 0 || r.isStalled() || now < e.nextRenewalTime {
+	// A leader whose other follower is being rebuilt can commit nothing until this replica returns.
+	isReady := r.isEstablishedLeader() || r.isLeader() && r.tickCount-e.lastContactTick > firstCommitTicks
+	if !isReady || requiredTerm <= r.term || r.transfer.target != 0 || r.isStalled() || now < e.nextRenewalTime {
 		return
 	}
 	r.logger.Info("moving to a new term for a restarted replica", "term", r.term, "required_term", requiredTerm)

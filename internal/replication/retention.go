@@ -54,6 +54,9 @@ func (r *Replica) truncateLog() {
 	if r.tickCount%diskMeasurementTicks == 0 {
 		r.measureDisk()
 	}
+	if r.election.isRenewing && !r.isLeader() {
+		return // The followers' progress is unknown until this replica leads again.
+	}
 	progress := r.collectProgress()
 	for _, peer := range r.peers {
 		if member, isFollower := progress[peer.id]; isFollower {

@@ -95,3 +95,20 @@ func TestReplicaWithApplyBacklogIsNotHealthy(t *testing.T) {
 	g.world.RunFor(2 * tickInterval)
 	require.True(t, g.findLeader().replica.isHealthy(followers[0].id))
 }
+
+func TestRenewalOfTheTermKeepsTheLogOfAnAbsentFollower(t *testing.T) {
+	g := newGroup(t, 1, 3, smallLimits)
+	leader, followers := g.getRoles()
+	leader.stateBytes = 1 << 20
+	followers[0].kill()
+	g.world.RunFor(retentionTicks * tickInterval)
+	g.commitBytes(100_000)
+	r, firstIndex := leader.replica, leader.replica.Status().FirstIndex
+	r.submit(func() {
+		r.renewTerm(r.term + 1)
+		require.False(t, r.isLeader())
+		r.tick()
+	})
+	g.world.RunFor(time.Second)
+	require.Equal(t, firstIndex, r.Status().FirstIndex)
+}

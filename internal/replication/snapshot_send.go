@@ -18,6 +18,11 @@ const (
 	snapshotChunkBytes = 256 << 10
 	// snapshotWindow is the number of chunks that may be unacknowledged.
 	snapshotWindow = catchUpWindowBytes / snapshotChunkBytes
+	// After a chunk, the sender pauses snapshotPauseFactor times as long as the chunk took to read,
+	// which on a busy leader includes the wait for the processor. It pauses only while it has sent
+	// minSnapshotToLogRatio times what the log has grown, so the log stays smaller than the state.
+	snapshotPauseFactor, minSnapshotToLogRatio = 4, 2
+	maxSnapshotPause                           = 100 * time.Millisecond
 	// snapshotTimeoutTicks is when either side aborts a snapshot that makes no progress.
 	snapshotTimeoutTicks = 600
 )
@@ -32,6 +37,7 @@ type outgoingSnapshot struct {
 	index, announcedIndex uint64
 	conn                  transport.Conn // Nil until the snapshot is open.
 	unacknowledgedCount   int
+	sentBytes             int64
 	isReading, sentLast   bool
 	nextReadTime          time.Duration
 	lastProgressTick      int64
@@ -124,6 +130,9 @@ func (r *Replica) advanceOutgoingSnapshot(peer *peer, s *outgoingSnapshot) {
 		case err != nil:
 			r.finishOutgoingSnapshot(peer, err)
 		default:
+			if s.sentBytes += size; s.sentBytes > minSnapshotToLogRatio*r.storage.getBytesAfter(s.announcedIndex) {
+				s.nextReadTime = max(s.nextReadTime, r.now()+min(snapshotPauseFactor*(r.now()-now), maxSnapshotPause))
+			}
 			r.sendSnapshotChunk(peer, chunk)
 			r.advanceOutgoingSnapshot(peer, s)
 		}
