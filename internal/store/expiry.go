@@ -112,6 +112,7 @@ func (s *Store) sweepExpired() (err error) {
 			postponed.add(key, rule.logTime+sweepRetryDelay.Milliseconds(), rule.logTime)
 		}
 	}
+	writer.delete(swept.Start) // This starts a table, so that the range deletion does not widen the records'.
 	postponed.writeTo(writer)
 	return s.ingestTables(writer)
 }
@@ -133,6 +134,9 @@ func collectDueKeys(disk diskReader, logTime int64) (keys [][]byte, swept keyspa
 		if size += len(disk.Key()); size > maxSweepBytes {
 			swept.End = bytes.Clone(disk.Key())
 			break
+		}
+		if len(keys) == 0 {
+			swept.Start = bytes.Clone(disk.Key()) // The deletions of successive sweeps do not overlap.
 		}
 		keys = append(keys, bytes.Clone(disk.Key()[expiryPrefixSize:]))
 	}

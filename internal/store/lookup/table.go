@@ -15,6 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 )
 
 // tableOverhead is charged for each loaded table, so that the budget also bounds the open files.
@@ -36,6 +38,8 @@ type table struct {
 	file     vfs.File // Nil unless the table is loaded.
 	filter   []byte
 	blocks   blockIndex
+	// deletedSpans is the range deletions. Pebble decides which versions they hide.
+	deletedSpans keyspace.Intervals
 	// release returns the table's memory to the budget.
 	release func()
 }
@@ -52,7 +56,7 @@ func (t *table) find(key []byte, reader *Reader) (value []byte, result Result, i
 	t.loadOnce.Do(t.load)
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	if t.file == nil {
+	if t.file == nil || t.deletedSpans.Contains(key) {
 		return nil, Unknown, true
 	}
 	if !bloom.FilterPolicy(0).MayContain(pebble.TableFilter, t.filter, key) {
@@ -123,11 +127,11 @@ func (t *table) load() {
 }
 
 func (t *table) readMetadata(file vfs.File) error {
-	layout, err := readLayout(file)
+	layout, err := t.readLayout(file)
 	if err != nil {
 		return err
 	}
-	if layout.Format != sstable.TableFormatPebblev4 || len(layout.Filter) != 1 || layout.RangeDel.Length != 0 {
+	if layout.Format != sstable.TableFormatPebblev4 || len(layout.Filter) != 1 {
 		return errUnsupported
 	}
 	var filterBuffer, buffer []byte
@@ -156,7 +160,8 @@ type borrowedFile struct{ vfs.File }
 
 func (borrowedFile) Close() error { return nil }
 
-func readLayout(file vfs.File) (*sstable.Layout, error) {
+// readLayout also sets deletedSpans.
+func (t *table) readLayout(file vfs.File) (*sstable.Layout, error) {
 	readable, err := sstable.NewSimpleReadable(borrowedFile{file})
 	if err != nil {
 		return nil, err
@@ -166,7 +171,20 @@ func readLayout(file vfs.File) (*sstable.Layout, error) {
 		return nil, err
 	}
 	layout, err := reader.Layout()
-	return layout, errors.Join(err, reader.Close())
+	return layout, errors.Join(err, t.readDeletedSpans(reader), reader.Close())
+}
+
+func (t *table) readDeletedSpans(reader *sstable.Reader) error {
+	iterator, err := reader.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
+	if iterator == nil {
+		return err
+	}
+	defer iterator.Close()
+	span, err := iterator.First()
+	for ; span != nil; span, err = iterator.Next() {
+		t.deletedSpans = t.deletedSpans.Add(keyspace.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)})
+	}
+	return err
 }
 
 func (t *table) close() {
