@@ -8,7 +8,8 @@
 #   data-size.sh sale RATE_SCALE                          play sale.yaml
 # On the host of a process, with DATA_DIRECTORY set too:
 #   data-size.sh start catalog|node PORT                  start it, without credentials
-#   data-size.sh restart PORT                             kill a node, start it, and time it until it is ready
+#   data-size.sh kill PORT                                kill it
+#   data-size.sh restart PORT                             kill a node if it runs, start it, and time it until it is ready
 #   data-size.sh rebuild PORT                             the same with an empty disk
 #
 # If RESULT_DIRECTORY is set, it receives each run's JSON result.
@@ -40,25 +41,29 @@ print_scenario() {
 }
 
 start_process() {
-  local name=$HOSTNAME-$2
+  local name=$HOSTNAME-$2 listen_host=0.0.0.0
+  [[ $HOSTNAME != 127.* ]] || listen_host=$HOSTNAME
   mkdir -p "$DATA_DIRECTORY"
-  "$hollowbrook" "$1" --name "$name" --insecure --data-dir "$DATA_DIRECTORY/$name" --listen "0.0.0.0:$2" \
+  "$hollowbrook" "$1" --name "$name" --insecure --data-dir "$DATA_DIRECTORY/$name" --listen "$listen_host:$2" \
     --advertise "$HOSTNAME:$2" --http "127.0.0.1:$(($2 + 1000))" </dev/null >>"$DATA_DIRECTORY/$name.log" 2>&1 &
 }
 
-# Prints the ID of the process that has locked a node's directory, if there is one.
-find_process() { lslocks --noheadings --notruncate --output PID,PATH | awk -v path="$(realpath "$1")/LOCK" '$2 == path { print $1 }'; }
+# Kills the process that has locked its data directory, if there is one, and waits until its ports are free.
+kill_process() {
+  lslocks --noheadings --notruncate --output PID,PATH |
+    awk -v path="$(realpath "$DATA_DIRECTORY")/$HOSTNAME-$1/LOCK" '$2 == path { print $1 }' | xargs --no-run-if-empty kill -KILL
+  while [[ -n $(ss --no-header --listening --tcp "( sport = $1 or sport = $(($1 + 1000)) )") ]]; do sleep 0.05; done
+}
 
 case $1 in
 start) start_process "$2" "$3" ;;
+kill) kill_process "$2" ;;
 load) "$hollowbrook" workload setup "$script_directory/sale.yaml" --count-scale "$count_scale" ;;
 play) for rate in "${@:5}"; do run_scenario "$2 $3 $rate" <(print_scenario "$2" "$3" "$4" "$rate"); done ;;
 sale) run_scenario "sale $2" "$script_directory/sale.yaml" --rate-scale "$2" ;;
 restart | rebuild)
-  node_directory=${DATA_DIRECTORY:?}/$HOSTNAME-$2
-  kill -KILL "$(find_process "$node_directory")"
-  while [[ -n $(ss --no-header --listening --tcp "( sport = $2 or sport = $(($2 + 1000)) )") ]]; do sleep 0.05; done
-  [[ $1 == restart ]] || rm -rf "$node_directory"
+  kill_process "$2"
+  [[ $1 == restart ]] || rm -rf "${DATA_DIRECTORY:?}/$HOSTNAME-$2"
   start_time=$EPOCHREALTIME
   start_process node "$2"
   until curl --silent --fail "http://127.0.0.1:$(($2 + 1000))/readyz" >/dev/null; do kill -0 $! && sleep 0.1 || exit 1; done
