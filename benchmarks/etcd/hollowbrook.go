@@ -17,7 +17,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/wire"
 )
 
-const hollowbrookClientsPerCore = 4
+const hollowbrookClientsPerCore = 8
 
 type hollowbrookCluster struct {
 	*localcluster.Cluster

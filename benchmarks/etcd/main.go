@@ -10,6 +10,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -31,7 +32,7 @@ type settings struct {
 	cpus                                 cpuLayout
 	secure                               bool
 	duration                             time.Duration
-	inFlight                             int
+	inFlight, clientCount                int
 }
 
 var systems = map[string]func(context.Context, settings) (system, error){"hollowbrook": startHollowbrook, "etcd": startEtcd}
@@ -45,6 +46,7 @@ func main() {
 	flag.BoolVar(&config.secure, "secure", false, "run Hollowbrook with TLS")
 	flag.DurationVar(&config.duration, "duration", 3*time.Second, "length of each measurement")
 	flag.IntVar(&config.inFlight, "in-flight", 0, "operations in flight (default: search)")
+	flag.IntVar(&config.clientCount, "clients", 0, "number of clients (default: by workload and system)")
 	systemNames := flag.String("systems", "etcd,hollowbrook", "systems to run, in order; repeat them to alternate")
 	workloadNames := flag.String("workloads", "put,get,increment,clients,latency", "workloads to run; also cold-put, large-put, large-get")
 	flag.Parse()
@@ -90,6 +92,7 @@ func runWorkload(ctx context.Context, config settings, systemName string, load w
 		return best, err
 	}
 	defer func() { err = errors.Join(err, running.stop()) }()
+	load.clientCount = cmp.Or(config.clientCount, load.clientCount)
 	run, err := prepareRun(ctx, running, load)
 	if err != nil {
 		return best, err

@@ -39,7 +39,7 @@ type workload struct {
 	inFlightLevels      []int
 }
 
-var searchLevels, largeLevels = []int{64, 256, 512, 1024, 4096, 16384}, []int{1, 4, 16, 64}
+var searchLevels, largeLevels = []int{64, 256, 512, 1024, 4096, 16384, 32768}, []int{1, 4, 16, 64}
 
 var workloads = []workload{
 	{"put", operationPut, 200_000, smallValueSize, 0, searchLevels},
@@ -134,6 +134,7 @@ func (s *slot) selectKey(index int) {
 type recorder struct {
 	mutex     sync.Mutex
 	latencies *hdrhistogram.Histogram
+	_         [112]byte // Padding to cache lines of its own.
 }
 
 // drive keeps inFlight operations running until selectNext returns false or one fails.
@@ -144,8 +145,10 @@ func (r *run) drive(ctx context.Context, operation operationType, inFlight int, 
 	var slots sync.WaitGroup
 	slots.Add(inFlight)
 	for index := range inFlight {
-		current, send, record := &slot{value: make([]byte, r.valueSize), startedAt: time.Now()}, r.connections[index%len(recorders)], &recorders[index%len(recorders)]
-		if index < len(recorders) {
+		// A connection gets consecutive slots, so that different threads do not write to one cache line.
+		owner := index * len(recorders) / inFlight
+		current, send, record := &slot{value: make([]byte, r.valueSize), startedAt: time.Now()}, r.connections[owner], &recorders[owner]
+		if record.latencies == nil {
 			record.latencies = newHistogram()
 		}
 		var finish func([]byte, error)
