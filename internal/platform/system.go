@@ -36,6 +36,9 @@ func (system) NewPool(name string, workerCount int) Executor {
 		go pprof.Do(context.Background(), pprof.Labels("executor", name), func(context.Context) {
 			for task := pool.takeTask(); task != nil; task = pool.takeTask() {
 				task()
+				if workerCount > 1 {
+					runtime.Gosched() // Workers that occupy every processor would delay the goroutines that feed them.
+				}
 			}
 		})
 	}

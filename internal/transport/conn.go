@@ -14,6 +14,10 @@ import (
 // A frame is a little-endian 32-bit payload size, the kind and the payload.
 const frameHeaderSize = 5
 
+// minDirectWriteSize is the payload size from which the sender writes to a polled socket itself. That
+// saves a copy, and the frame need not wait for a processor while workers occupy all of them.
+const minDirectWriteSize = 16 << 10
+
 // Buffers start small, because a node has thousands of nearly idle connections, and grow with the
 // traffic. One that has outgrown maxRetainedBufferSize is released once it is empty.
 const (
@@ -36,6 +40,8 @@ type tcpConn struct {
 	peerRole Role
 	// requestFlush, if a poller has set it, replaces the writing goroutine.
 	requestFlush func()
+	// writeDirectly, if a poller has set it, sends one frame while nothing is pending, under mutex.
+	writeDirectly func(kind Kind, payload []byte)
 	// largeFrames is set on the connections that a listener has accepted from clients.
 	largeFrames *largeFrameReceiver
 
@@ -85,6 +91,10 @@ func (c *tcpConn) SetReceiving(enabled bool) {
 	}
 }
 
+func appendFrameHeader(buffer []byte, kind Kind, payloadSize int) []byte {
+	return append(binary.LittleEndian.AppendUint32(buffer, uint32(payloadSize)), byte(kind))
+}
+
 func (c *tcpConn) Send(kind Kind, payload []byte) bool {
 	if c.isClosed.Load() {
 		return false
@@ -94,8 +104,12 @@ func (c *tcpConn) Send(kind Kind, payload []byte) bool {
 		return false
 	}
 	c.mutex.Lock()
-	c.pending = append(binary.LittleEndian.AppendUint32(c.pending, uint32(len(payload))), byte(kind))
-	c.pending = append(c.pending, payload...)
+	if !c.writing && c.writeDirectly != nil && len(payload) >= minDirectWriteSize {
+		c.writeDirectly(kind, payload)
+		c.mutex.Unlock()
+		return true
+	}
+	c.pending = append(appendFrameHeader(c.pending, kind, len(payload)), payload...)
 	wasWriting := c.writing
 	c.writing = true
 	c.mutex.Unlock()

@@ -44,6 +44,7 @@ type polledConn struct {
 func newPolledConn(conn *tcpConn, owner *poller, handler Handler, descriptor int) *polledConn {
 	c := &polledConn{tcpConn: conn, poller: owner, handler: handler, descriptor: descriptor, stopped: make(chan struct{}, 1)}
 	conn.writing, conn.requestFlush = false, func() { owner.requestFlush(c) }
+	conn.writeDirectly = c.writeFrame
 	return c
 }
 
@@ -188,6 +189,24 @@ func (c *polledConn) duplicateSocket() (*os.File, error) {
 		return nil, os.NewSyscallError("fcntl", err)
 	}
 	return os.NewFile(uintptr(duplicate), "socket"), nil
+}
+
+// writeFrame writes one frame, and queues what the socket does not take. The caller holds tcpConn.mutex.
+func (c *polledConn) writeFrame(kind Kind, payload []byte) {
+	if c.isReleased {
+		return
+	}
+	header := appendFrameHeader(c.pending, kind, len(payload))
+	size, err := unix.SendmsgBuffers(c.descriptor, [][]byte{header, payload}, nil, nil, unix.MSG_NOSIGNAL)
+	if err != nil {
+		size = 0 // The next write reports an error that lasts.
+	}
+	c.queuedBytes.Add(-int64(size))
+	if size < len(header)+len(payload) {
+		c.pending = append(header[min(size, len(header)):], payload[max(size-len(header), 0):]...)
+		c.writing = true
+		c.startBlockingWrites()
+	}
 }
 
 // flush writes the pending frames. A goroutine continues if the socket does not take them all.
