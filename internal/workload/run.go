@@ -33,6 +33,8 @@ const (
 	// The default number of threads gives each at most this rate, and this many clients.
 	ratePerThread    = 120_000
 	clientsPerThread = 100
+	// bytesPerOperation of a value cost a thread as much as one more operation.
+	bytesPerOperation = 1 << 10
 )
 
 // The purposes of random sources other than the generators'.
@@ -153,7 +155,7 @@ func (o *Options) normalize(target Target, played *scenario.Scenario) error {
 	if o.Threads == 0 {
 		peak := 0.0
 		for _, stream := range played.Streams {
-			peak += stream.Rate.Peak() / float64(o.Shard.Count)
+			peak += stream.Rate.Peak() * float64(1+stream.Dataset.MaxValueSize/bytesPerOperation) / float64(o.Shard.Count)
 		}
 		o.Threads = min(max(int(peak/ratePerThread), o.Clients/clientsPerThread)+1, runtime.GOMAXPROCS(0))
 	}
