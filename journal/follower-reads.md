@@ -15,8 +15,18 @@ on a machine that other jobs kept two thirds busy.
 | Processor use per replica | 96 to 99% on the leader, 10 to 12% on followers | 71 to 90% on each |
 | p50 of three single-request clients, beside 200 puts/s | 0.45 to 0.50 ms | 0.50 ms |
 
-No replica was saturated in the second column, so it is a lower bound; three times the leader's rate
-is the limit (extrapolated).
+A second comparison used a 32-core VM that ran nothing else, on a host whose other load fell from
+round to round: 50,000 keys, 18 clients with 16,384 gets in flight, three alternating runs of 3 s.
+
+| | Leader only | All three replicas | Gain |
+| --- | --- | --- | --- |
+| Gets/s | 1,455,000; 1,663,000; 3,199,000 | 1,833,000; 2,216,000; 3,732,000 | 1.26; 1.33; 1.17 |
+| p99, ms | 28; 20; 11 | 24; 16; 9 | |
+
+With follower reads the replicas used about two thirds of their cores, so these gains are lower
+bounds; three times the leader's rate is the limit (extrapolated). To repeat it, set
+`FollowerReads: true` in `internal/cli/replica.go` of that commit, and make `flushGroup` start each
+client on another of `g.addresses`.
 
 **Choice: leader only.** One core already serves more gets than the whole target cluster receives
 (2 million operations/s), and a leader with 4 cores served 3.9 to 4.7 million. Follower reads would
