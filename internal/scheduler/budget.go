@@ -2,7 +2,9 @@ package scheduler
 
 import (
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
@@ -50,7 +52,7 @@ func (r *round) countAvailableRoutes(share priority) int {
 	if r.settings.Naive.NoCaps {
 		return math.MaxInt32
 	}
-	return int((r.settings.RouteBurst+float64(r.groupCount))*float64(share) - r.budget.routeDebt)
+	return int((r.settings.RouteBurst+float64(len(r.viewGroups)))*float64(share) - r.budget.routeDebt)
 }
 
 // findObstacle returns why route, which source owns, cannot change now, or "".
@@ -129,6 +131,30 @@ var skipDetails = map[Reason]string{
 	SkipRelievedByOthers:   "changes of other routes relieve the group",
 }
 
+// describeExcludedGroups counts the groups that are no target for a reason other than their load.
+func (r *round) describeExcludedGroups(source *groupState) (text string) {
+	counts := map[string]int{}
+	for _, group := range r.viewGroups {
+		switch state := r.stateByID[group.ID]; {
+		case state == source:
+		case group.IsShortOfDisk:
+			counts["short of disk"]++
+		case group.IsDraining:
+			counts["draining"]++
+		case state == nil:
+			counts["silent"]++
+		case group.IsDegraded:
+			counts["degraded"]++
+		case r.now.Monotonic-state.shedAt <= shedPenalty:
+			counts["shedding load"]++
+		}
+	}
+	for _, cause := range slices.Sorted(maps.Keys(counts)) {
+		text += fmt.Sprintf("; %s: %d", cause, counts[cause])
+	}
+	return text
+}
+
 // addSkip records that route got no action, unless the same record was returned recently.
 func (r *round) addSkip(source *groupState, route routeLoad, reason Reason) {
 	key := skipKey{routeID: uint64(route.ID), reason: reason}
@@ -144,8 +170,11 @@ func (r *round) addSkip(source *groupState, route routeLoad, reason Reason) {
 		Reason: reason, Load: route.load, Evidence: r.citeWindows(source.groupEvidence, source.getRecent(levelLength), route.routeEvidence),
 		Detail: fmt.Sprintf("group %d is at %.0f%% of its capacity; %s", source.id, 100*source.utilization, skipDetails[reason]),
 	}
-	if reason == SkipSingleHotKey {
+	switch reason {
+	case SkipSingleHotKey:
 		rationale.nameKey(route.Start)
+	case SkipNoTarget:
+		rationale.Detail += r.describeExcludedGroups(source)
 	}
 	current, _ := r.view.FindRoute(route.ID)
 	r.plan.Skips = append(r.plan.Skips, Skip{Route: current.Route, Count: count.count, Rationale: rationale})

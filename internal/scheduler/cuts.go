@@ -76,7 +76,7 @@ func (e *relief) findCutObstacle(route routeLoad, windows []loadWindow) Reason {
 	if isSingleKey(route.Span) {
 		return SkipSingleHotKey
 	}
-	if obstacle := e.findObstacle(e.source, route.routeEvidence, e.share); obstacle != "" {
+	if obstacle := e.findReliefObstacle(route); obstacle != "" {
 		return obstacle
 	}
 	if len(windows) < minCutWindowCount {

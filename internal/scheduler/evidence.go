@@ -68,6 +68,10 @@ type groupEvidence struct {
 	// shedAt is when the group last refused a material share of its load. It has done so at least once
 	// in each shedPenalty since shedSince.
 	shedAt, shedSince time.Duration
+	// Rounds have found that the group needs relief from reliefSince to reliefAt, without a long gap.
+	reliefSince, reliefAt time.Duration
+	// balanceAt is the earliest time at which the group may receive a route for its bytes.
+	balanceAt time.Duration
 	// majorLoadAt is when a round last found the group's overload to come from major routes.
 	majorLoadAt time.Duration
 	// minima holds the lowest steady load of the previous and the current baselinePeriod.
@@ -154,7 +158,8 @@ func (s *Scheduler) isAcceptable(window *pb.LoadWindow, now Clock) bool {
 func (s *Scheduler) getEvidence(id keyspace.GroupID) *groupEvidence {
 	group := s.groups[id]
 	if group == nil {
-		group = &groupEvidence{id: id, routes: map[keyspace.RouteID]*routeEvidence{}, shedAt: math.MinInt64 / 2, minima: [2]float64{math.Inf(1), math.Inf(1)}}
+		group = &groupEvidence{id: id, routes: map[keyspace.RouteID]*routeEvidence{}, shedAt: math.MinInt64 / 2, reliefAt: math.MinInt64 / 2}
+		group.minima = [2]float64{math.Inf(1), math.Inf(1)}
 		s.groups[id] = group
 	}
 	return group

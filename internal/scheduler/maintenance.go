@@ -16,6 +16,8 @@ const (
 	maxMergedShare = 0.75
 	// balanceTolerance is the share by which a group's bytes may exceed the mean.
 	balanceTolerance = 0.05
+	// balanceDelay is how long a group that has taken part in a relief receives no route for its bytes.
+	balanceDelay = 5 * time.Minute
 )
 
 // quietHistory carries a quiet period over to the route that a merge, or a move for one, creates.
@@ -37,6 +39,7 @@ func (r *round) maintainRoutes() {
 	for _, state := range r.states {
 		meanBytes += float64(state.bytes) / float64(len(r.states))
 		if state.isEligible && state.incomingCount == 0 && r.isFullyObserved(state) && state.utilization < r.settings.TargetUtilization &&
+			r.now.Monotonic >= state.balanceAt && r.now.Monotonic-state.shedAt >= r.settings.QuietPeriod &&
 			(emptiest == nil || state.bytes < emptiest.bytes) {
 			emptiest = state
 		}

@@ -25,6 +25,9 @@ const (
 	// group has been shedding them for lastingOverload.
 	minMinorExcess  = 1.5
 	lastingOverload = 10 * time.Second
+	// bytesPerOverloadCost is how many bytes may move for each cost unit that their route has been offered
+	// during the overload: a full route after half a second at 2,000/s, or after 10 s at 100/s.
+	bytesPerOverloadCost = 256 << 10
 	// minMoveUtilization is the least load that is worth moving a whole route for.
 	minMoveUtilization = 0.002
 	// minPieceUtilization is the least load that is worth a cut.
@@ -74,6 +77,10 @@ func (r *round) attendGroup(source *groupState) {
 		reason = ""
 	}
 	if reason != "" {
+		if r.now.Monotonic-source.reliefAt > shedPenalty {
+			source.reliefSince = r.now.Monotonic - length
+		}
+		source.reliefAt = r.now.Monotonic
 		r.startRelief(source, reason, length).run()
 		return
 	}
@@ -161,7 +168,7 @@ func (e *relief) run() {
 		if route.load < e.toLoad(materialShare*initial) && route != routes[0] {
 			break
 		}
-		if obstacle := e.findObstacle(e.source, route.routeEvidence, e.share); obstacle != "" {
+		if obstacle := e.findReliefObstacle(route); obstacle != "" {
 			if obstacle == SkipCooldown && isSingleKey(route.Span) {
 				obstacle = SkipSingleHotKey
 			}
@@ -184,6 +191,17 @@ func (e *relief) run() {
 	}
 	e.moveMinorRoutes(routes[majorCount:])
 	e.addSkips(routes, initial)
+}
+
+// findReliefObstacle returns why route cannot change now, or "". The more bytes a route has for its
+// load, the longer the overload must have lasted, so that a burst does not start a large copy.
+func (e *relief) findReliefObstacle(route routeLoad) Reason {
+	obstacle := e.findObstacle(e.source, route.routeEvidence, e.share)
+	requiredSeconds := min(float64(route.bytes)/route.load/bytesPerOverloadCost, lastingOverload.Seconds())
+	if obstacle == "" && (e.now.Monotonic-e.source.reliefSince).Seconds() < requiredSeconds {
+		return SkipIncompleteEvidence
+	}
+	return obstacle
 }
 
 // leaveSteadyRoutes leaves the routes that have no material part in the source's rising load.
@@ -386,7 +404,7 @@ func (e *relief) moveWholeRoutes(routes []routeLoad, minGoal, maxTargetLoad floa
 		} else if fits && load >= minHotKeyUtilization {
 			fits = len(e.findMaterialKeys(e.source, e.windows, route)) == 0
 		}
-		if !fits || e.findObstacle(e.source, route.routeEvidence, e.share) != "" {
+		if !fits || e.findReliefObstacle(route) != "" {
 			continue
 		}
 		if e.now.Monotonic < e.moveBackoffs[route.ID].endsAt {

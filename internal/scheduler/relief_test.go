@@ -280,3 +280,23 @@ func TestRampIsLevelAtItsPeakAndLeavesSteadyRoutes(t *testing.T) {
 		require.InDelta(t, 3.7/6, load, 0.12)
 	}
 }
+
+func TestLargeRoutesWithLittleLoadMoveOnlyForALastingOverload(t *testing.T) {
+	c := newCluster(t, 3)
+	cutIntoMinorRoutes(c)
+	c.measure = func(keyspace.Span) uint64 { return 230 << 20 }
+	c.run(3 * time.Second)
+	c.traffic = []traffic{newUniform(1.2, 0, 490_000)}
+	c.run(2 * time.Second)
+	require.Empty(t, c.changes)
+	c.runUntilChange(3 * time.Second)
+}
+
+func TestSkipWithoutATargetCountsTheExcludedGroups(t *testing.T) {
+	c := newCluster(t, 3)
+	c.groups[1].isDegraded, c.groups[2].isUnreported = true, true
+	c.run(2 * time.Second)
+	c.traffic = []traffic{newUniform(2, 0, 100_000)}
+	c.run(time.Second)
+	require.Contains(t, c.skips[len(c.skips)-1].Detail, "degraded: 1; silent: 1")
+}

@@ -79,7 +79,7 @@ type round struct {
 	now        Clock
 	states     []*groupState // In ID order.
 	stateByID  map[keyspace.GroupID]*groupState
-	groupCount int
+	viewGroups []Group
 	isStorm    bool
 	// rises caches listRises.
 	rises []float64
@@ -114,7 +114,7 @@ func (s *Scheduler) startRound(view View, now Clock) *round {
 		}
 	}
 	groups := view.Groups()
-	r := &round{Scheduler: s, view: view, now: now, groupCount: len(groups), stateByID: make(map[keyspace.GroupID]*groupState, len(groups))}
+	r := &round{Scheduler: s, view: view, now: now, viewGroups: groups, stateByID: make(map[keyspace.GroupID]*groupState, len(groups))}
 	states := make([]groupState, 0, len(groups))
 	for _, group := range groups {
 		if evidence := s.groups[group.ID]; evidence.isKnown(now.Monotonic) {
@@ -204,6 +204,9 @@ func (r *round) addChange(source *groupState, change Change) {
 		if owner != source {
 			pending.targets = append(pending.targets, piece.Group)
 			r.countHandoff(source.id, piece.Group)
+			if piece.Load > 0 {
+				source.balanceAt, owner.balanceAt = r.now.Monotonic+balanceDelay, r.now.Monotonic+balanceDelay
+			}
 			utilization := piece.Load / source.effectiveCapacity
 			source.utilization -= utilization
 			owner.utilization += utilization * r.getSlowdown(source, owner)
