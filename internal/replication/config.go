@@ -106,6 +106,9 @@ type Proposal struct {
 	Tag any
 	// Term, if not 0, drops the proposal unless its entry would get this term.
 	Term uint64
+	// IsBackground makes the entry wait for room in the pipeline, and share the messages and the sync of
+	// the source's next entry. A round of its own would delay that entry.
+	IsBackground bool
 }
 
 // ProposalSource lets the caller fill an open entry for as long as earlier ones are in flight.

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 const (
@@ -76,12 +78,14 @@ type proposalQueue struct {
 	// isSourceBacklogged is true if the source's last entry was full.
 	isSourceBacklogged bool
 	lastLeaderTick     int64
-	buffer             []byte
+	// round and buffer are reusable memory.
+	round  []Proposal
+	buffer []byte
 }
 
 func getQueuedSize(proposal Proposal) int64 { return int64(len(proposal.Data)) + entryOverheadBytes }
 
-// Propose queues one entry, ahead of those of Config.Source. Proposals are appended in call order,
+// Propose queues one entry, ahead of those of Config.Source unless it is background work. Proposals are appended in call order,
 // and wait during a leadership transfer.
 func (r *Replica) Propose(proposal Proposal) {
 	cause := ErrNotLeader
@@ -162,39 +166,61 @@ func (r *Replica) advanceProposals() {
 	}
 	// A leader that renews its term has proposed every earlier entry itself, so it need not wait.
 	for (r.isEstablishedLeader() || r.isLeader() && r.election.isRenewing) && r.transfer.target == 0 && q.pendingBytes+q.applyingBytes < maxUnappliedBytes {
-		if len(q.queued) > 0 {
-			r.appendProposal(r.takeQueuedProposal())
+		if slices.ContainsFunc(q.queued, func(proposal Proposal) bool { return !proposal.IsBackground }) {
+			r.appendProposals(append(q.round[:0], r.takeQueuedProposal()))
 			continue
 		}
-		isPipelineFull := len(q.pending) >= pipelineDepth && q.pending[len(q.pending)-pipelineDepth].index > r.commitIndex
-		if !r.inbox.sourceNotified.Load() || isPipelineFull && !q.isSourceBacklogged || q.pendingBytes+q.applyingBytes >= maxUnappliedSourceBytes {
+		if isPipelineFull := len(q.pending) >= pipelineDepth && q.pending[len(q.pending)-pipelineDepth].index > r.commitIndex; isPipelineFull && !q.isSourceBacklogged {
 			return
 		}
-		proposal, found := r.takeSourceProposal()
-		q.isSourceBacklogged = len(proposal.Data) >= fullEntryBytes
-		if found {
-			r.appendProposal(proposal)
+		round := q.round[:0]
+		if r.inbox.sourceNotified.Load() && q.pendingBytes+q.applyingBytes < maxUnappliedSourceBytes {
+			proposal, found := r.takeSourceProposal()
+			if q.isSourceBacklogged = len(proposal.Data) >= fullEntryBytes; found {
+				round = append(round, proposal)
+			}
 		}
+		for size := 0; len(q.queued) > 0 && size < fullEntryBytes; size += len(round[len(round)-1].Data) {
+			round = append(round, r.takeQueuedProposal())
+		}
+		if len(round) == 0 {
+			return
+		}
+		r.appendProposals(round)
 	}
 }
 
-func (r *Replica) appendProposal(proposal Proposal) {
-	if len(proposal.Data) > MaxProposalSize {
-		r.dropProposal(proposal.Tag, fmt.Errorf("its size is %d bytes, and the limit is %d", len(proposal.Data), MaxProposalSize))
-		return
-	}
+// appendProposals appends the entries of round in one step, so that they share messages and a sync.
+func (r *Replica) appendProposals(round []Proposal) {
 	q := &r.proposals
-	data := append(binary.LittleEndian.AppendUint64(q.buffer[:0], uint64(r.Now())), proposal.Data...)
-	if cap(data) <= maxRetainedBufferSize {
-		q.buffer = data // Raft copies what it appends.
+	accepted, buffer := round[:0], q.buffer[:0]
+	var entries []*raftpb.Entry
+	for _, proposal := range round {
+		switch start := len(buffer); {
+		case len(proposal.Data) > MaxProposalSize:
+			r.dropProposal(proposal.Tag, fmt.Errorf("its size is %d bytes, and the limit is %d", len(proposal.Data), MaxProposalSize))
+		case proposal.Term != 0 && proposal.Term != r.term:
+			r.dropProposal(proposal.Tag, ErrNotLeader)
+		default:
+			buffer = append(binary.LittleEndian.AppendUint64(buffer, uint64(r.Now())), proposal.Data...)
+			accepted, entries = append(accepted, proposal), append(entries, &raftpb.Entry{Data: buffer[start:]})
+		}
 	}
-	if proposal.Term != 0 && proposal.Term != r.term || r.node.Propose(data) != nil {
-		r.dropProposal(proposal.Tag, ErrNotLeader)
-		return
+	if cap(buffer) <= maxRetainedBufferSize {
+		q.buffer = buffer // Raft copies what it appends.
 	}
-	size := int(getQueuedSize(proposal))
-	q.pending = append(q.pending, pendingProposal{entryID{r.lastIndex + 1, r.term}, size, proposal.Tag})
-	q.pendingBytes += size
+	isDropped := len(entries) == 0 || r.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(r.config.ReplicaID), Entries: entries}) != nil
+	for index, proposal := range accepted {
+		if isDropped {
+			r.dropProposal(proposal.Tag, ErrNotLeader)
+			continue
+		}
+		size := int(getQueuedSize(proposal))
+		q.pending = append(q.pending, pendingProposal{entryID{r.lastIndex + 1 + uint64(index), r.term}, size, proposal.Tag})
+		q.pendingBytes += size
+	}
+	clear(round)
+	q.round = round
 	r.processReady()
 }
 

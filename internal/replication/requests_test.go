@@ -108,6 +108,35 @@ func TestSourceFillsEntriesWhileOthersAreInFlight(t *testing.T) {
 	require.ErrorIs(t, source.writes[len(source.writes)-1].err, ErrNotLeader)
 }
 
+func TestBackgroundProposalsShareTheRoundsOfTheSource(t *testing.T) {
+	g := newStoppedGroup(t, 1, 3, Limits{})
+	source := &openEntry{group: g}
+	for _, node := range g.nodes {
+		node.source = source
+		node.start()
+	}
+	g.waitUntilConverged()
+	leader, _ := g.getRoles()
+	syncCount := leader.replica.counters.SyncCount
+	var writes []*testWrite
+	for index := range 1000 {
+		source.operationCount++
+		leader.replica.NotifyProposal()
+		if index%10 == 9 {
+			write := g.newWrite(1)
+			leader.replica.Propose(Proposal{Data: []byte(write.value), Tag: write, IsBackground: true})
+			writes = append(writes, write)
+		}
+		g.world.RunFor(20 * time.Microsecond)
+	}
+	g.world.RunFor(time.Second)
+	for _, write := range append(writes, source.writes...) {
+		require.True(t, write.isApplied(), write.value)
+	}
+	require.LessOrEqual(t, leader.replica.counters.SyncCount-syncCount, uint64(len(source.writes))+1)
+	require.Less(t, len(source.writes), 50)
+}
+
 func TestFramesAndSyncsPerCommit(t *testing.T) {
 	g := newGroup(t, 1, 3, Limits{})
 	g.world.MinLatency, g.world.MaxLatency, g.world.MaxTaskDelay = time.Millisecond, time.Millisecond, time.Microsecond
