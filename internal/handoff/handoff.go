@@ -25,11 +25,11 @@ type Replica interface {
 	GetLeader() (isLeader bool, address string)
 	// IsOverloaded reports whether storage is behind with its writes. Paced sweeps then pause.
 	IsOverloaded() bool
-	// CountOperations returns how many client operations the replica has admitted.
-	CountOperations() uint64
-	// Propose appends command to the log, ahead of queued client operations. It calls done exactly
-	// once, on any executor: with an error, or after Ownership reflects command. releaseRecord is set
-	// if the command's effect was [ownership.ActionRelease].
+	// CountOperations returns how many client operations the replica has admitted and shed.
+	CountOperations() (admittedCount, shedCount uint64)
+	// Propose appends command to the log, ahead of queued client operations or, for an import, with
+	// the next ones. It calls done exactly once, on any executor: with an error, or after Ownership
+	// reflects command. releaseRecord is set if the command's effect was [ownership.ActionRelease].
 	Propose(command *pb.OwnershipCommand, done func(releaseRecord []byte, err error))
 	// Export reads about maxBytes from the start of interval, a part of the span that the replica has
 	// released at generation. It runs on a worker pool and may block on the disk.

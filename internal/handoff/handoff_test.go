@@ -37,8 +37,9 @@ type fakeGroup struct {
 	services  []*handoff.Service
 	addresses []string
 	// failureRate is the share of proposals that are lost.
-	failureRate    float64
-	operationCount uint64
+	failureRate               float64
+	operationCount, shedCount uint64
+	commitDelay               time.Duration
 }
 
 type fakeReplica struct {
@@ -47,7 +48,7 @@ type fakeReplica struct {
 }
 
 func newFakeGroup(t *testing.T, world *virtual.World, id keyspace.GroupID) *fakeGroup {
-	group := &fakeGroup{world: world, state: ownership.New(id), parts: map[string][]byte{}}
+	group := &fakeGroup{world: world, state: ownership.New(id), parts: map[string][]byte{}, commitDelay: 2 * time.Millisecond}
 	for index := range 3 {
 		address := fmt.Sprintf("group%d-%d", id, index)
 		process, mux := world.NewProcess(address, transport.RoleNode), &transport.Mux{}
@@ -62,13 +63,13 @@ func newFakeGroup(t *testing.T, world *virtual.World, id keyspace.GroupID) *fake
 	return group
 }
 
-func (r fakeReplica) Ownership() *ownership.State { return r.state }
-func (fakeReplica) IsOverloaded() bool            { return false }
-func (r fakeReplica) CountOperations() uint64     { return r.operationCount }
-func (r fakeReplica) GetLeader() (bool, string)   { return r.isLeader, r.addresses[0] }
+func (r fakeReplica) Ownership() *ownership.State       { return r.state }
+func (fakeReplica) IsOverloaded() bool                  { return false }
+func (r fakeReplica) CountOperations() (uint64, uint64) { return r.operationCount, r.shedCount }
+func (r fakeReplica) GetLeader() (bool, string)         { return r.isLeader, r.addresses[0] }
 
 func (r fakeReplica) Propose(command *pb.OwnershipCommand, done func([]byte, error)) {
-	r.world.After(2*time.Millisecond, func() {
+	r.world.After(r.commitDelay, func() {
 		if r.world.Rand().Float64() < r.failureRate {
 			done(nil, errors.New("proposal lost"))
 			return
@@ -189,6 +190,21 @@ func TestColdSweepSlowsDownWhileTheTargetHasClients(t *testing.T) {
 	m.sendDirective()
 	m.waitForSourceReport(t, pb.HandoffReport_DELETED)
 	require.InDelta(t, 4, m.world.Now().Seconds(), 0.3)
+}
+
+func TestUrgentSweepYieldsToAQueueUnlessTheOverloadLasts(t *testing.T) {
+	measureMove := func(overloadMilliseconds int) time.Duration {
+		m := newMove(t, 1, 1024) // 128 chunks.
+		m.directive.UrgentRouteIds, m.target.commitDelay = []uint64{7}, 30*time.Millisecond
+		for index := range overloadMilliseconds {
+			m.world.After(time.Duration(index)*time.Millisecond, func() { m.target.shedCount++ })
+		}
+		m.sendDirective()
+		m.waitForSourceReport(t, pb.HandoffReport_DELETED)
+		return m.world.Now()
+	}
+	require.InDelta(t, 4, measureMove(500).Seconds(), 0.3)
+	require.InDelta(t, 1.3, measureMove(5000).Seconds(), 0.3)
 }
 
 func TestPullOvertakesTheSweep(t *testing.T) {

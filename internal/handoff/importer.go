@@ -15,7 +15,7 @@ const (
 	// times that.
 	pacedSweepBytes  = 32 << 10
 	urgentSweepBytes = 128 << 10
-	// backlogSweepBytes applies while pulls or fetches do not keep up.
+	// backlogSweepBytes applies while pulls or fetches do not keep up, and during a lasting overload.
 	backlogSweepBytes = 1 << 20
 	// maxPullCount and maxSweepCount bound, per handoff, the chunks between request and commit. A
 	// priority pull waits in the log behind at most that much.
@@ -77,10 +77,10 @@ func (t *transfer) startExports(source *source) {
 	// The sweep reads across the intervals that pulls have covered. Limited to the gaps between them,
 	// its chunks shrink until round trips bound the import (journal/handoff.md).
 	request := chunkRequest{source: source, interval: keyspace.Span{Start: gap.Start, End: t.route.End}}
-	switch {
-	case len(t.waitingKeys) >= backlogKeyCount || t.getFetchDelay() >= backlogFetchDelay:
+	switch isUrgent := slices.Contains(t.service.directive.Load().GetUrgentRouteIds(), uint64(t.route.ID)); {
+	case len(t.waitingKeys) >= backlogKeyCount, t.getFetchDelay() >= backlogFetchDelay, isUrgent && t.service.load.hasLastingOverload():
 		request.maxBytes = backlogSweepBytes
-	case !slices.Contains(t.service.directive.Load().GetUrgentRouteIds(), uint64(t.route.ID)):
+	case !isUrgent:
 		request.maxBytes, request.isPaced = pacedSweepBytes, true
 	case t.isQueueing && t.sweepCount > 0:
 		return
@@ -111,7 +111,7 @@ func (t *transfer) planPull(key []byte) (interval keyspace.Span, isNeeded bool) 
 func (t *transfer) startChunk(request chunkRequest) bool {
 	service := t.service
 	request.startTime = service.config.Platform.Monotonic()
-	if local := service.config.Replica; request.isPaced && (local.IsOverloaded() || !service.budget.refill(request.startTime, local.CountOperations())) {
+	if request.isPaced && (service.config.Replica.IsOverloaded() || !service.budget.refill(request.startTime, service.load.isIdle(request.startTime))) {
 		service.scheduleRetry(paceInterval)
 		return false
 	}

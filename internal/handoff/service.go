@@ -45,6 +45,7 @@ type Service struct {
 	transferByStart map[string]*transfer
 	sources         map[keyspace.GroupID]*source
 	budget          sweepBudget
+	load            clientLoad
 	// directiveProposalCount is the number of unfinished proposals for directives.
 	directiveProposalCount int
 	// appliedDirective needs no further proposal.
@@ -126,6 +127,7 @@ func (s *Service) reconcile() {
 			transfer.fetchRequests = append(transfer.fetchRequests, request)
 		}
 	}
+	s.load.update(s.config.Platform.Monotonic(), s.config.Replica)
 	for _, transfer := range s.transfers {
 		transfer.advance(state)
 	}

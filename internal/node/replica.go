@@ -14,6 +14,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/replication"
 	"github.com/hollowbrook/hollowbrook/internal/store"
 	"github.com/hollowbrook/hollowbrook/internal/transport"
+	"github.com/hollowbrook/hollowbrook/internal/wire"
 	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
 )
 
@@ -141,9 +142,9 @@ func (r *replica) GetLeader() (isLeader bool, address string) {
 func (r *replica) IsOverloaded() bool { return r.store.IsOverloaded() }
 
 // CountOperations implements [handoff.Replica].
-func (r *replica) CountOperations() uint64 {
-	admitted := r.data.GetStats().Admitted
-	return admitted[admission.Writes] + admitted[admission.Reads]
+func (r *replica) CountOperations() (admittedCount, shedCount uint64) {
+	stats := r.data.GetStats()
+	return stats.Admitted[admission.Writes] + stats.Admitted[admission.Reads], stats.Refused[wire.StatusOverloaded]
 }
 
 // Propose implements [handoff.Replica].
@@ -153,7 +154,7 @@ func (r *replica) Propose(command *pb.OwnershipCommand, done func(releaseRecord 
 		r.applier.Submit(func() { done(nil, err) })
 		return
 	}
-	r.log.Propose(replication.Proposal{Data: data, Tag: completion(done)})
+	r.log.Propose(replication.Proposal{Data: data, Tag: completion(done), IsBackground: command.GetImport() != nil})
 }
 
 // ListMissingKeys implements [handoff.Replica].
