@@ -85,4 +85,5 @@ changes and 95 million checked operations (measured). **The check failed**, with
 One replica had been paused for 1.5 s while another was killed. It then read the frames that had waited
 in its sockets, took their timestamps for its peers' clocks, and stamped entries about a second in the
 past. A reading that falls by over 20 ms must now persist for two ticks
-(`TestFramesDelayedByAPauseDoNotSetTheClockBack`). The hour has not been repeated with this fix.
+(`TestFramesDelayedByAPauseDoNotSetTheClockBack`). With that fix, at commit 6d63fbc, the same hour passed:
+2,760 faults, 27,756 catalog versions and 94.8 million checked operations (measured).
