@@ -18,7 +18,9 @@ type transfer struct {
 	startTime time.Duration
 	isRemoved bool
 	// isStepPending is set during Release with Acquire or Abort, and during Delete with Finish.
-	isStepPending bool
+	isStepPending    bool
+	attempt          *copyAttempt
+	copyFailureCount int
 	importState
 	fetchState
 }
@@ -39,7 +41,11 @@ func (t *transfer) advance(state *ownership.State) {
 		t.startFetches(source)
 		t.startExports(source)
 	case ownership.Prepared:
-		t.requestRelease(state, source)
+		if ownership.CopiesBeforeFence {
+			t.advanceCopy(state, source)
+		} else {
+			t.requestRelease(state, source)
+		}
 	default:
 		t.requestDelete(source)
 	}

@@ -23,6 +23,8 @@ const (
 	ActionImport
 	// ActionDelete: remove everything in Span.
 	ActionDelete
+	// ActionCopy: store all records of Data.
+	ActionCopy
 )
 
 // Effect is the change of data that must be atomic with a transition.
@@ -59,7 +61,9 @@ func (s *State) Apply(command *pb.OwnershipCommand) (*State, Effect) {
 	case *pb.OwnershipCommand_Finish:
 		return s.applyFinish(step.Finish.Decode()), Effect{}
 	case *pb.OwnershipCommand_Abort:
-		return s.applyAbort(step.Abort.Decode()), Effect{}
+		return s.applyAbort(step.Abort.Decode())
+	case *pb.OwnershipCommand_Copy:
+		return s.applyCopy(step.Copy)
 	default:
 		return s, Effect{}
 	}
@@ -110,10 +114,14 @@ func (s *State) applyCancel(route keyspace.Route) *State {
 
 func (s *State) applyAcquire(command *pb.AcquireCommand) (*State, Effect) {
 	segment := s.findActive(command.GetRoute().Decode(), Prepared)
-	if segment == nil {
+	if segment == nil || segment.CopyID != command.GetCopyId() {
 		return s, Effect{}
 	}
-	next := s.withReplacement(Segment{Route: segment.Route, Phase: Importing})
+	phase := Importing
+	if segment.CopyID != 0 {
+		phase = Owned
+	}
+	next := s.withReplacement(Segment{Route: segment.Route, Phase: phase})
 	return next, Effect{Action: ActionAcquire, Span: segment.Span, Data: command.GetReleaseRecord()}
 }
 
@@ -156,12 +164,26 @@ func (s *State) applyFinish(route keyspace.Route) *State {
 	return s.withReplacement(Segment{Route: segment.getClientRoute(s.group), Phase: Owned})
 }
 
-func (s *State) applyAbort(route keyspace.Route) *State {
+func (s *State) applyAbort(route keyspace.Route) (*State, Effect) {
 	segment := s.findActive(route, Prepared)
 	if segment == nil {
-		return s
+		return s, Effect{}
 	}
-	return s.withReplacement(Segment{Route: segment.Route, Phase: Absent})
+	var effect Effect
+	if segment.CopyID != 0 {
+		effect = Effect{Action: ActionDelete, Span: segment.Span}
+	}
+	return s.withReplacement(Segment{Route: segment.Route, Phase: Absent}), effect
+}
+
+func (s *State) applyCopy(command *pb.CopyCommand) (*State, Effect) {
+	switch segment := s.findActive(command.GetRoute().Decode(), Prepared); {
+	case segment != nil && len(command.GetData()) == 0:
+		return s.withReplacement(Segment{Route: segment.Route, Phase: Prepared, CopyID: command.GetCopyId()}), Effect{Action: ActionDelete, Span: segment.Span}
+	case segment != nil && segment.CopyID == command.GetCopyId():
+		return s, Effect{Action: ActionCopy, Span: segment.Span, Data: command.GetData()}
+	}
+	return s, Effect{}
 }
 
 // GetProgress returns what the group has committed for the handoff of route, a moving route of
