@@ -12,8 +12,6 @@ var (
 	ReleaseSpan = rpc.Method[*pb.ReleaseRequest, *pb.ReleaseResponse]{Name: "handoff.Release", Role: transport.RoleNode}
 	// ExportSpan reads an interval from any replica that has applied the fence.
 	ExportSpan = rpc.Method[*pb.ExportRequest, *pb.ImportCommand]{Name: "handoff.Export", Role: transport.RoleNode}
-	// CopySpan reads a span that the source still writes, from one replica.
-	CopySpan = rpc.Method[*pb.CopyRequest, *pb.CopyResponse]{Name: "handoff.Copy", Role: transport.RoleNode}
 	// DeleteSpan makes the source's leader delete a span that the target has imported completely.
 	DeleteSpan = rpc.Method[*pb.Route, *pb.DeleteResponse]{Name: "handoff.Delete", Role: transport.RoleNode}
 )

@@ -6,7 +6,6 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
-	"github.com/hollowbrook/hollowbrook/internal/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/planning"
 	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
 )
@@ -109,7 +108,7 @@ func (l *leader) isStalled(route catalog.RouteInfo) bool {
 	if l.getRecentReport(route.SourceGroup) == nil || l.now()-l.getGroup(route.SourceGroup).ledSince < minObservation {
 		return false
 	}
-	if route.Urgent && !ownership.CopiesBeforeFence {
+	if route.Urgent {
 		return l.getHandoffAge(route) >= planning.UrgentStallTimeout
 	}
 	// A bulk change queues many handoffs behind each other.

@@ -34,8 +34,6 @@ type Replica interface {
 	// Export reads about maxBytes from the start of interval, a part of the span that the replica has
 	// released at generation. It runs on a worker pool and may block on the disk.
 	Export(generation keyspace.Generation, interval keyspace.Span, cursor []byte, maxBytes int) (Chunk, error)
-	// Copy serves the copy-then-fence handoff, like Export.
-	Copy(request *pb.CopyRequest) (*pb.CopyResponse, error)
 	// ListMissingKeys returns the keys of the records that the encoded operations depend on and that
 	// the replica may lack, or nothing.
 	ListMissingKeys(operations []byte) (encodedKeys []byte)

@@ -120,8 +120,6 @@ func (r fakeReplica) Export(_ keyspace.Generation, interval keyspace.Span, curso
 	return chunk, nil
 }
 
-func (fakeReplica) Copy(*pb.CopyRequest) (*pb.CopyResponse, error) { return nil, errors.ErrUnsupported }
-
 // ListMissingKeys treats operations as one key.
 func (r fakeReplica) ListMissingKeys(operations []byte) []byte {
 	if r.parts[string(operations)] != nil {

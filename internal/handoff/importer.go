@@ -214,13 +214,10 @@ func (t *transfer) importPart(request chunkRequest, replica *sourceReplica, comm
 	})
 }
 
-func (t *transfer) countImportedBytes(byteCount int) {
-	t.service.mutex.Lock()
-	defer t.service.mutex.Unlock()
-	t.service.importedBytes[t.route.ID] += uint64(byteCount)
-}
-
 func (t *transfer) proposeImport(command *pb.ImportCommand, done func(error)) {
-	t.countImportedBytes(len(command.GetData()))
-	t.service.propose(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: command}}, done)
+	service := t.service
+	service.mutex.Lock()
+	service.importedBytes[t.route.ID] += uint64(len(command.GetData()))
+	service.mutex.Unlock()
+	service.propose(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: command}}, done)
 }

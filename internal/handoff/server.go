@@ -13,9 +13,6 @@ const maxExportBytes = 4 << 20
 func (s *Service) registerMethods() {
 	rpc.Handle(s.config.Server, api.ReleaseSpan, s.executor, s.handleRelease)
 	rpc.Handle(s.config.Server, api.DeleteSpan, s.executor, s.handleDelete)
-	rpc.Handle(s.config.Server, api.CopySpan, s.exportPool, func(request *pb.CopyRequest, reply func(*pb.CopyResponse, error)) {
-		reply(s.config.Replica.Copy(request))
-	})
 	rpc.Handle(s.config.Server, api.ExportSpan, s.exportPool, func(request *pb.ExportRequest, reply func(*pb.ImportCommand, error)) {
 		reply(s.exportInterval(request))
 	})

@@ -74,7 +74,7 @@ func Start(config Config) *Service {
 
 // Close stops the service. An export that has started may still be running.
 func (s *Service) Close() {
-	s.config.Server.Unregister(api.ReleaseSpan.Name, api.ExportSpan.Name, api.DeleteSpan.Name, api.CopySpan.Name)
+	s.config.Server.Unregister(api.ReleaseSpan.Name, api.ExportSpan.Name, api.DeleteSpan.Name)
 	s.executor.Close()
 	s.exportPool.Close()
 	s.priorityClient.Close()

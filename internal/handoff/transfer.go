@@ -18,9 +18,7 @@ type transfer struct {
 	startTime time.Duration
 	isRemoved bool
 	// isStepPending is set during Release with Acquire or Abort, and during Delete with Finish.
-	isStepPending    bool
-	attempt          *copyAttempt
-	copyFailureCount int
+	isStepPending bool
 	importState
 	fetchState
 }
@@ -41,11 +39,7 @@ func (t *transfer) advance(state *ownership.State) {
 		t.startFetches(source)
 		t.startExports(source)
 	case ownership.Prepared:
-		if ownership.CopiesBeforeFence {
-			t.advanceCopy(state, source)
-		} else {
-			t.requestRelease(state, source)
-		}
+		t.requestRelease(state, source)
 	default:
 		t.requestDelete(source)
 	}

@@ -2,7 +2,6 @@ package node
 
 import (
 	"errors"
-	"os"
 	"sync/atomic"
 
 	"github.com/hollowbrook/hollowbrook/internal/admission"
@@ -53,7 +52,7 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 		Platform: config.Platform, Store: r.store, Sampler: r.reporter.sampler, Logger: logger,
 		Pull: func(key []byte) { r.handoff.Pull(key) }, Fetch: func(key, operations []byte, done func()) { r.handoff.Fetch(key, operations, done) },
 		ObserveLatency: n.metrics.observeLatency,
-		QueueBytes:     int(config.MemoryBudget * queueBudgetPercent / 100), CapacityLimit: float64(config.CapacityLimit), HoldBlindPuts: config.HoldBlindPuts || os.Getenv("HOLD_BLIND_PUTS") != "",
+		QueueBytes:     int(config.MemoryBudget * queueBudgetPercent / 100), CapacityLimit: float64(config.CapacityLimit), HoldBlindPuts: config.HoldBlindPuts,
 	})
 	r.log, err = replication.Open(replication.Config{
 		Platform: config.Platform, Network: config.Network, Mux: n.mux, FS: config.FS, Directory: n.directory.Join(logDirectory),
@@ -155,17 +154,12 @@ func (r *replica) Propose(command *pb.OwnershipCommand, done func(releaseRecord 
 		r.applier.Submit(func() { done(nil, err) })
 		return
 	}
-	r.log.Propose(replication.Proposal{Data: data, Tag: completion(done), IsBackground: command.GetImport() != nil || command.GetCopy() != nil})
+	r.log.Propose(replication.Proposal{Data: data, Tag: completion(done), IsBackground: command.GetImport() != nil})
 }
 
 // ListMissingKeys implements [handoff.Replica].
 func (r *replica) ListMissingKeys(operations []byte) []byte {
 	return r.store.ListMissingKeys(operations)
-}
-
-// Copy implements [handoff.Replica].
-func (r *replica) Copy(request *pb.CopyRequest) (*pb.CopyResponse, error) {
-	return r.store.Copy(request)
 }
 
 // Fetch implements [handoff.Replica].

@@ -18,7 +18,7 @@ func (s *State) Encode() *pb.OwnershipState {
 		Groups: s.encodeAddresses(slices.Sorted(maps.Keys(s.addresses))),
 	}
 	for _, segment := range s.segments {
-		message := &pb.OwnershipSegment{Route: pb.NewRoute(segment.Route), Phase: uint32(segment.Phase), Cancelled: segment.Cancelled, CopyId: segment.CopyID}
+		message := &pb.OwnershipSegment{Route: pb.NewRoute(segment.Route), Phase: uint32(segment.Phase), Cancelled: segment.Cancelled}
 		for _, interval := range segment.Imported {
 			message.Imported = append(message.Imported, pb.NewSpan(interval))
 		}
@@ -45,7 +45,7 @@ func Decode(encoded *pb.OwnershipState) (*State, error) {
 	var segments []*Segment
 	var routes []keyspace.Route
 	for _, message := range encoded.GetSegments() {
-		segment := &Segment{Route: message.GetRoute().Decode(), Phase: Phase(message.GetPhase()), Cancelled: message.GetCancelled(), CopyID: message.GetCopyId()}
+		segment := &Segment{Route: message.GetRoute().Decode(), Phase: Phase(message.GetPhase()), Cancelled: message.GetCancelled()}
 		if message.GetPhase() > uint32(Released) {
 			return nil, fmt.Errorf("ownership state: %s has unknown phase %d", segment.Route, message.GetPhase())
 		}

@@ -2,14 +2,9 @@ package ownership
 
 import (
 	"fmt"
-	"os"
 
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 )
-
-// CopiesBeforeFence selects the copy-then-fence handoff, for the comparison in journal/handoff.md. All
-// processes of a cluster need the same value.
-var CopiesBeforeFence = os.Getenv("COPY_BEFORE_FENCE") != ""
 
 // Phase is a group's relation to a span.
 type Phase uint8
@@ -43,8 +38,6 @@ type Segment struct {
 	Phase Phase
 	// Cancelled is set in phase Owned if the group has refused to release the route.
 	Cancelled bool
-	// CopyID identifies the copy that the group holds in phase Prepared, or is 0.
-	CopyID uint64
 	// Imported is the part that the group serves in phase Importing. It is never the whole span.
 	Imported keyspace.Intervals
 }

@@ -23,8 +23,6 @@ const (
 	ActionImport
 	// ActionDelete: remove everything in Span.
 	ActionDelete
-	// ActionCopy: store all records of Data.
-	ActionCopy
 )
 
 // Effect is the change of data that must be atomic with a transition.
@@ -61,9 +59,7 @@ func (s *State) Apply(command *pb.OwnershipCommand) (*State, Effect) {
 	case *pb.OwnershipCommand_Finish:
 		return s.applyFinish(step.Finish.Decode()), Effect{}
 	case *pb.OwnershipCommand_Abort:
-		return s.applyAbort(step.Abort.Decode())
-	case *pb.OwnershipCommand_Copy:
-		return s.applyCopy(step.Copy)
+		return s.applyAbort(step.Abort.Decode()), Effect{}
 	default:
 		return s, Effect{}
 	}
@@ -114,14 +110,10 @@ func (s *State) applyCancel(route keyspace.Route) *State {
 
 func (s *State) applyAcquire(command *pb.AcquireCommand) (*State, Effect) {
 	segment := s.findActive(command.GetRoute().Decode(), Prepared)
-	if segment == nil || segment.CopyID != command.GetCopyId() {
+	if segment == nil {
 		return s, Effect{}
 	}
-	phase := Importing
-	if segment.CopyID != 0 {
-		phase = Owned
-	}
-	next := s.withReplacement(Segment{Route: segment.Route, Phase: phase})
+	next := s.withReplacement(Segment{Route: segment.Route, Phase: Importing})
 	return next, Effect{Action: ActionAcquire, Span: segment.Span, Data: command.GetReleaseRecord()}
 }
 
@@ -164,26 +156,12 @@ func (s *State) applyFinish(route keyspace.Route) *State {
 	return s.withReplacement(Segment{Route: segment.getClientRoute(s.group), Phase: Owned})
 }
 
-func (s *State) applyAbort(route keyspace.Route) (*State, Effect) {
+func (s *State) applyAbort(route keyspace.Route) *State {
 	segment := s.findActive(route, Prepared)
 	if segment == nil {
-		return s, Effect{}
+		return s
 	}
-	var effect Effect
-	if segment.CopyID != 0 {
-		effect = Effect{Action: ActionDelete, Span: segment.Span}
-	}
-	return s.withReplacement(Segment{Route: segment.Route, Phase: Absent}), effect
-}
-
-func (s *State) applyCopy(command *pb.CopyCommand) (*State, Effect) {
-	switch segment := s.findActive(command.GetRoute().Decode(), Prepared); {
-	case segment != nil && len(command.GetData()) == 0:
-		return s.withReplacement(Segment{Route: segment.Route, Phase: Prepared, CopyID: command.GetCopyId()}), Effect{Action: ActionDelete, Span: segment.Span}
-	case segment != nil && segment.CopyID == command.GetCopyId():
-		return s, Effect{Action: ActionCopy, Span: segment.Span, Data: command.GetData()}
-	}
-	return s, Effect{}
+	return s.withReplacement(Segment{Route: segment.Route, Phase: Absent})
 }
 
 // GetProgress returns what the group has committed for the handoff of route, a moving route of

@@ -177,7 +177,6 @@ func (a *applier) applyIdempotent() error {
 	}
 	expiresAt := a.store.state.logTime + IdempotencyRetention.Milliseconds()
 	a.store.cache.Put(key, &cache.Record{Present: true, ExpiresAt: expiresAt, Value: a.outcome.Results[start:]})
-	a.store.noteWrite(a.operation.Key, key.Bytes)
 	return nil
 }
 
@@ -198,7 +197,6 @@ func (a *applier) applyOperation() (err error) {
 			a.evaluation.next = tombstone
 		}
 		a.store.cache.Put(operation.dataKey, &a.evaluation.next)
-		a.store.noteWrite(operation.Key, operation.dataKey.Bytes)
 	} else if source != cache.ActiveSegment && a.isImported && a.store.canFillCache() {
 		a.store.cache.Fill(operation.dataKey, &a.current)
 	}

@@ -108,26 +108,20 @@ func (s *Store) Fetch(generation keyspace.Generation, span keyspace.Span, encode
 	if err != nil {
 		return nil, err
 	}
-	data, err := view.encodeKeys(maxBytes)
-	return data, s.checkCorruption(err)
-}
-
-// encodeKeys encodes the records that captureKeys has selected.
-func (v *view) encodeKeys(maxBytes int) ([]byte, error) {
-	v.buffer = append(v.buffer[:0], exportVersion)
-	for index := 0; index < len(v.changes.records) && len(v.buffer) <= maxBytes; index++ {
-		found := &v.changes.records[index]
+	view.buffer = append(view.buffer[:0], exportVersion)
+	for index := 0; index < len(view.changes.records) && len(view.buffer) <= maxBytes; index++ {
+		found := &view.changes.records[index]
 		if !found.Present {
-			if err := v.disk.getRecord(found.key, &found.Record); err != nil {
-				return nil, err
+			if err := view.disk.getRecord(found.key, &found.Record); err != nil {
+				return nil, s.checkCorruption(err)
 			}
 		}
 		if !found.Present {
 			found.Record = tombstone
 		}
-		v.buffer = appendExportedRecord(v.buffer, found.key, &found.Record)
+		view.buffer = appendExportedRecord(view.buffer, found.key, &found.Record)
 	}
-	return bytes.Clone(v.buffer), nil
+	return bytes.Clone(view.buffer), nil
 }
 
 // captureKeys copies the cached records of the first keys. Those that the disk holds are left absent.

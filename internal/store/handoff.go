@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -46,17 +45,12 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 				return err
 			}
 		}
-	case ownership.ActionCopy:
-		if a.rejection = visitExport(effect.Data, func(*wire.Record) error { return nil }); a.rejection == nil {
-			a.rejection = a.overwriteRecords(effect.Data)
-		}
 	case ownership.ActionDelete:
 		a.store.cache.DeleteSpan(getDataSpan(effect.Span))
 		a.store.cache.DeleteSpan(getIdempotencySpan(effect.Span))
 	}
 	if a.rejection == nil {
 		s.ownership = next
-		a.store.copies = slices.DeleteFunc(a.store.copies, func(c *spanCopy) bool { return !canCopy(next, c.route) })
 	}
 	return nil
 }

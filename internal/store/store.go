@@ -128,7 +128,6 @@ type Store struct {
 	state   state
 	cache   *cache.Cache
 	applier applier
-	copies  []*spanCopy
 	// checkpoint is the one that is being written, or nil.
 	checkpoint *checkpoint
 	// tableCuts is where the full tables of the last checkpoint end, in ascending order.
@@ -224,7 +223,6 @@ func (s *Store) loadState() error {
 	s.resetLogBytes()
 	s.durableRule = removalRule{loaded.logTime, loaded.ownership}
 	s.durablePosition.Store(&loaded.position)
-	s.copies = nil
 	s.isCacheFull.Store(false)
 	s.isWriteBackFailing.Store(false)
 	s.publishState()

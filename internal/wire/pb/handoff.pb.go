@@ -104,7 +104,6 @@ type OwnershipCommand struct {
 	//	*OwnershipCommand_Delete
 	//	*OwnershipCommand_Finish
 	//	*OwnershipCommand_Abort
-	//	*OwnershipCommand_Copy
 	Step          isOwnershipCommand_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -219,15 +218,6 @@ func (x *OwnershipCommand) GetAbort() *Route {
 	return nil
 }
 
-func (x *OwnershipCommand) GetCopy() *CopyCommand {
-	if x != nil {
-		if x, ok := x.Step.(*OwnershipCommand_Copy); ok {
-			return x.Copy
-		}
-	}
-	return nil
-}
-
 type isOwnershipCommand_Step interface {
 	isOwnershipCommand_Step()
 }
@@ -266,10 +256,6 @@ type OwnershipCommand_Abort struct {
 	Abort *Route `protobuf:"bytes,8,opt,name=abort,proto3,oneof"`
 }
 
-type OwnershipCommand_Copy struct {
-	Copy *CopyCommand `protobuf:"bytes,9,opt,name=copy,proto3,oneof"`
-}
-
 func (*OwnershipCommand_Update) isOwnershipCommand_Step() {}
 
 func (*OwnershipCommand_Release) isOwnershipCommand_Step() {}
@@ -285,8 +271,6 @@ func (*OwnershipCommand_Delete) isOwnershipCommand_Step() {}
 func (*OwnershipCommand_Finish) isOwnershipCommand_Step() {}
 
 func (*OwnershipCommand_Abort) isOwnershipCommand_Step() {}
-
-func (*OwnershipCommand_Copy) isOwnershipCommand_Step() {}
 
 type ReleaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -399,8 +383,6 @@ type AcquireCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Route         *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
 	ReleaseRecord []byte                 `protobuf:"bytes,2,opt,name=release_record,json=releaseRecord,proto3" json:"release_record,omitempty"`
-	// If set, that copy is complete, and nothing is left to import.
-	CopyId        uint64 `protobuf:"varint,3,opt,name=copy_id,json=copyId,proto3" json:"copy_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -449,221 +431,6 @@ func (x *AcquireCommand) GetReleaseRecord() []byte {
 	return nil
 }
 
-func (x *AcquireCommand) GetCopyId() uint64 {
-	if x != nil {
-		return x.CopyId
-	}
-	return 0
-}
-
-// Stores records in a prepared span. Without data, it empties the span and starts the copy.
-type CopyCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Route         *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
-	CopyId        uint64                 `protobuf:"varint,2,opt,name=copy_id,json=copyId,proto3" json:"copy_id,omitempty"`
-	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CopyCommand) Reset() {
-	*x = CopyCommand{}
-	mi := &file_handoff_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CopyCommand) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CopyCommand) ProtoMessage() {}
-
-func (x *CopyCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_handoff_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CopyCommand.ProtoReflect.Descriptor instead.
-func (*CopyCommand) Descriptor() ([]byte, []int) {
-	return file_handoff_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *CopyCommand) GetRoute() *Route {
-	if x != nil {
-		return x.Route
-	}
-	return nil
-}
-
-func (x *CopyCommand) GetCopyId() uint64 {
-	if x != nil {
-		return x.CopyId
-	}
-	return 0
-}
-
-func (x *CopyCommand) GetData() []byte {
-	if x != nil {
-		return x.Data
-	}
-	return nil
-}
-
-type CopyRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Route *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
-	// 0 starts a copy.
-	CopyId        uint64 `protobuf:"varint,2,opt,name=copy_id,json=copyId,proto3" json:"copy_id,omitempty"`
-	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	MaxBytes      uint32 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CopyRequest) Reset() {
-	*x = CopyRequest{}
-	mi := &file_handoff_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CopyRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CopyRequest) ProtoMessage() {}
-
-func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_handoff_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
-func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_handoff_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *CopyRequest) GetRoute() *Route {
-	if x != nil {
-		return x.Route
-	}
-	return nil
-}
-
-func (x *CopyRequest) GetCopyId() uint64 {
-	if x != nil {
-		return x.CopyId
-	}
-	return 0
-}
-
-func (x *CopyRequest) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
-func (x *CopyRequest) GetMaxBytes() uint32 {
-	if x != nil {
-		return x.MaxBytes
-	}
-	return 0
-}
-
-type CopyResponse struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	CopyId uint64                 `protobuf:"varint,1,opt,name=copy_id,json=copyId,proto3" json:"copy_id,omitempty"`
-	Data   []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	// Set once the first pass has ended. dirty_count keys have then changed since they were sent.
-	IsSwept    bool   `protobuf:"varint,3,opt,name=is_swept,json=isSwept,proto3" json:"is_swept,omitempty"`
-	DirtyCount uint64 `protobuf:"varint,4,opt,name=dirty_count,json=dirtyCount,proto3" json:"dirty_count,omitempty"`
-	// The span is released, and data is the last of it.
-	IsComplete    bool `protobuf:"varint,5,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CopyResponse) Reset() {
-	*x = CopyResponse{}
-	mi := &file_handoff_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CopyResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CopyResponse) ProtoMessage() {}
-
-func (x *CopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_handoff_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CopyResponse.ProtoReflect.Descriptor instead.
-func (*CopyResponse) Descriptor() ([]byte, []int) {
-	return file_handoff_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *CopyResponse) GetCopyId() uint64 {
-	if x != nil {
-		return x.CopyId
-	}
-	return 0
-}
-
-func (x *CopyResponse) GetData() []byte {
-	if x != nil {
-		return x.Data
-	}
-	return nil
-}
-
-func (x *CopyResponse) GetIsSwept() bool {
-	if x != nil {
-		return x.IsSwept
-	}
-	return false
-}
-
-func (x *CopyResponse) GetDirtyCount() uint64 {
-	if x != nil {
-		return x.DirtyCount
-	}
-	return 0
-}
-
-func (x *CopyResponse) GetIsComplete() bool {
-	if x != nil {
-		return x.IsComplete
-	}
-	return false
-}
-
 type ImportCommand struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -681,7 +448,7 @@ type ImportCommand struct {
 
 func (x *ImportCommand) Reset() {
 	*x = ImportCommand{}
-	mi := &file_handoff_proto_msgTypes[8]
+	mi := &file_handoff_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +460,7 @@ func (x *ImportCommand) String() string {
 func (*ImportCommand) ProtoMessage() {}
 
 func (x *ImportCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_handoff_proto_msgTypes[8]
+	mi := &file_handoff_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +473,7 @@ func (x *ImportCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportCommand.ProtoReflect.Descriptor instead.
 func (*ImportCommand) Descriptor() ([]byte, []int) {
-	return file_handoff_proto_rawDescGZIP(), []int{8}
+	return file_handoff_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ImportCommand) GetGeneration() uint64 {
@@ -760,7 +527,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_handoff_proto_msgTypes[9]
+	mi := &file_handoff_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +539,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_handoff_proto_msgTypes[9]
+	mi := &file_handoff_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +552,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_handoff_proto_rawDescGZIP(), []int{9}
+	return file_handoff_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExportRequest) GetRoute() *Route {
@@ -831,7 +598,7 @@ type DeleteResponse struct {
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_handoff_proto_msgTypes[10]
+	mi := &file_handoff_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +610,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_handoff_proto_msgTypes[10]
+	mi := &file_handoff_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +623,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_handoff_proto_rawDescGZIP(), []int{10}
+	return file_handoff_proto_rawDescGZIP(), []int{7}
 }
 
 // The encoded form of ownership.State.
@@ -873,7 +640,7 @@ type OwnershipState struct {
 
 func (x *OwnershipState) Reset() {
 	*x = OwnershipState{}
-	mi := &file_handoff_proto_msgTypes[11]
+	mi := &file_handoff_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +652,7 @@ func (x *OwnershipState) String() string {
 func (*OwnershipState) ProtoMessage() {}
 
 func (x *OwnershipState) ProtoReflect() protoreflect.Message {
-	mi := &file_handoff_proto_msgTypes[11]
+	mi := &file_handoff_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +665,7 @@ func (x *OwnershipState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnershipState.ProtoReflect.Descriptor instead.
 func (*OwnershipState) Descriptor() ([]byte, []int) {
-	return file_handoff_proto_rawDescGZIP(), []int{11}
+	return file_handoff_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OwnershipState) GetFormatVersion() uint32 {
@@ -942,14 +709,13 @@ type OwnershipSegment struct {
 	Phase         uint32                 `protobuf:"varint,2,opt,name=phase,proto3" json:"phase,omitempty"`
 	Cancelled     bool                   `protobuf:"varint,3,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
 	Imported      []*Span                `protobuf:"bytes,4,rep,name=imported,proto3" json:"imported,omitempty"`
-	CopyId        uint64                 `protobuf:"varint,5,opt,name=copy_id,json=copyId,proto3" json:"copy_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OwnershipSegment) Reset() {
 	*x = OwnershipSegment{}
-	mi := &file_handoff_proto_msgTypes[12]
+	mi := &file_handoff_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +727,7 @@ func (x *OwnershipSegment) String() string {
 func (*OwnershipSegment) ProtoMessage() {}
 
 func (x *OwnershipSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_handoff_proto_msgTypes[12]
+	mi := &file_handoff_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +740,7 @@ func (x *OwnershipSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnershipSegment.ProtoReflect.Descriptor instead.
 func (*OwnershipSegment) Descriptor() ([]byte, []int) {
-	return file_handoff_proto_rawDescGZIP(), []int{12}
+	return file_handoff_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OwnershipSegment) GetRoute() *Route {
@@ -1005,13 +771,6 @@ func (x *OwnershipSegment) GetImported() []*Span {
 	return nil
 }
 
-func (x *OwnershipSegment) GetCopyId() uint64 {
-	if x != nil {
-		return x.CopyId
-	}
-	return 0
-}
-
 var File_handoff_proto protoreflect.FileDescriptor
 
 const file_handoff_proto_rawDesc = "" +
@@ -1021,7 +780,7 @@ const file_handoff_proto_rawDesc = "" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12*\n" +
 	"\x06routes\x18\x03 \x03(\v2\x12.hollowbrook.RouteR\x06routes\x123\n" +
-	"\x06groups\x18\x04 \x03(\v2\x1b.hollowbrook.GroupAddressesR\x06groups\"\xdc\x03\n" +
+	"\x06groups\x18\x04 \x03(\v2\x1b.hollowbrook.GroupAddressesR\x06groups\"\xac\x03\n" +
 	"\x10OwnershipCommand\x122\n" +
 	"\x06update\x18\x01 \x01(\v2\x18.hollowbrook.RouteUpdateH\x00R\x06update\x127\n" +
 	"\arelease\x18\x02 \x01(\v2\x1b.hollowbrook.ReleaseRequestH\x00R\arelease\x12,\n" +
@@ -1030,36 +789,17 @@ const file_handoff_proto_rawDesc = "" +
 	"\x06import\x18\x05 \x01(\v2\x1a.hollowbrook.ImportCommandH\x00R\x06import\x12,\n" +
 	"\x06delete\x18\x06 \x01(\v2\x12.hollowbrook.RouteH\x00R\x06delete\x12,\n" +
 	"\x06finish\x18\a \x01(\v2\x12.hollowbrook.RouteH\x00R\x06finish\x12*\n" +
-	"\x05abort\x18\b \x01(\v2\x12.hollowbrook.RouteH\x00R\x05abort\x12.\n" +
-	"\x04copy\x18\t \x01(\v2\x18.hollowbrook.CopyCommandH\x00R\x04copyB\x06\n" +
+	"\x05abort\x18\b \x01(\v2\x12.hollowbrook.RouteH\x00R\x05abortB\x06\n" +
 	"\x04step\"o\n" +
 	"\x0eReleaseRequest\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x123\n" +
 	"\x06target\x18\x02 \x01(\v2\x1b.hollowbrook.GroupAddressesR\x06target\"T\n" +
 	"\x0fReleaseResponse\x12\x1a\n" +
 	"\breleased\x18\x01 \x01(\bR\breleased\x12%\n" +
-	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\"z\n" +
+	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\"a\n" +
 	"\x0eAcquireCommand\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12%\n" +
-	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\x12\x17\n" +
-	"\acopy_id\x18\x03 \x01(\x04R\x06copyId\"d\n" +
-	"\vCopyCommand\x12(\n" +
-	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12\x17\n" +
-	"\acopy_id\x18\x02 \x01(\x04R\x06copyId\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x89\x01\n" +
-	"\vCopyRequest\x12(\n" +
-	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12\x17\n" +
-	"\acopy_id\x18\x02 \x01(\x04R\x06copyId\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x1b\n" +
-	"\tmax_bytes\x18\x04 \x01(\rR\bmaxBytes\"\x98\x01\n" +
-	"\fCopyResponse\x12\x17\n" +
-	"\acopy_id\x18\x01 \x01(\x04R\x06copyId\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\x12\x19\n" +
-	"\bis_swept\x18\x03 \x01(\bR\aisSwept\x12\x1f\n" +
-	"\vdirty_count\x18\x04 \x01(\x04R\n" +
-	"dirtyCount\x12\x1f\n" +
-	"\vis_complete\x18\x05 \x01(\bR\n" +
-	"isComplete\"\xa7\x01\n" +
+	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\"\xa7\x01\n" +
 	"\rImportCommand\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1080,13 +820,12 @@ const file_handoff_proto_rawDesc = "" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12#\n" +
 	"\rroute_version\x18\x03 \x01(\x04R\frouteVersion\x129\n" +
 	"\bsegments\x18\x04 \x03(\v2\x1d.hollowbrook.OwnershipSegmentR\bsegments\x123\n" +
-	"\x06groups\x18\x05 \x03(\v2\x1b.hollowbrook.GroupAddressesR\x06groups\"\xb8\x01\n" +
+	"\x06groups\x18\x05 \x03(\v2\x1b.hollowbrook.GroupAddressesR\x06groups\"\x9f\x01\n" +
 	"\x10OwnershipSegment\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\rR\x05phase\x12\x1c\n" +
 	"\tcancelled\x18\x03 \x01(\bR\tcancelled\x12-\n" +
-	"\bimported\x18\x04 \x03(\v2\x11.hollowbrook.SpanR\bimported\x12\x17\n" +
-	"\acopy_id\x18\x05 \x01(\x04R\x06copyIdB5Z3github.com/hollowbrook/hollowbrook/internal/wire/pbb\x06proto3"
+	"\bimported\x18\x04 \x03(\v2\x11.hollowbrook.SpanR\bimportedB5Z3github.com/hollowbrook/hollowbrook/internal/wire/pbb\x06proto3"
 
 var (
 	file_handoff_proto_rawDescOnce sync.Once
@@ -1100,54 +839,48 @@ func file_handoff_proto_rawDescGZIP() []byte {
 	return file_handoff_proto_rawDescData
 }
 
-var file_handoff_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_handoff_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_handoff_proto_goTypes = []any{
 	(*RouteUpdate)(nil),      // 0: hollowbrook.RouteUpdate
 	(*OwnershipCommand)(nil), // 1: hollowbrook.OwnershipCommand
 	(*ReleaseRequest)(nil),   // 2: hollowbrook.ReleaseRequest
 	(*ReleaseResponse)(nil),  // 3: hollowbrook.ReleaseResponse
 	(*AcquireCommand)(nil),   // 4: hollowbrook.AcquireCommand
-	(*CopyCommand)(nil),      // 5: hollowbrook.CopyCommand
-	(*CopyRequest)(nil),      // 6: hollowbrook.CopyRequest
-	(*CopyResponse)(nil),     // 7: hollowbrook.CopyResponse
-	(*ImportCommand)(nil),    // 8: hollowbrook.ImportCommand
-	(*ExportRequest)(nil),    // 9: hollowbrook.ExportRequest
-	(*DeleteResponse)(nil),   // 10: hollowbrook.DeleteResponse
-	(*OwnershipState)(nil),   // 11: hollowbrook.OwnershipState
-	(*OwnershipSegment)(nil), // 12: hollowbrook.OwnershipSegment
-	(*Route)(nil),            // 13: hollowbrook.Route
-	(*GroupAddresses)(nil),   // 14: hollowbrook.GroupAddresses
-	(*Span)(nil),             // 15: hollowbrook.Span
+	(*ImportCommand)(nil),    // 5: hollowbrook.ImportCommand
+	(*ExportRequest)(nil),    // 6: hollowbrook.ExportRequest
+	(*DeleteResponse)(nil),   // 7: hollowbrook.DeleteResponse
+	(*OwnershipState)(nil),   // 8: hollowbrook.OwnershipState
+	(*OwnershipSegment)(nil), // 9: hollowbrook.OwnershipSegment
+	(*Route)(nil),            // 10: hollowbrook.Route
+	(*GroupAddresses)(nil),   // 11: hollowbrook.GroupAddresses
+	(*Span)(nil),             // 12: hollowbrook.Span
 }
 var file_handoff_proto_depIdxs = []int32{
-	13, // 0: hollowbrook.RouteUpdate.routes:type_name -> hollowbrook.Route
-	14, // 1: hollowbrook.RouteUpdate.groups:type_name -> hollowbrook.GroupAddresses
+	10, // 0: hollowbrook.RouteUpdate.routes:type_name -> hollowbrook.Route
+	11, // 1: hollowbrook.RouteUpdate.groups:type_name -> hollowbrook.GroupAddresses
 	0,  // 2: hollowbrook.OwnershipCommand.update:type_name -> hollowbrook.RouteUpdate
 	2,  // 3: hollowbrook.OwnershipCommand.release:type_name -> hollowbrook.ReleaseRequest
-	13, // 4: hollowbrook.OwnershipCommand.cancel:type_name -> hollowbrook.Route
+	10, // 4: hollowbrook.OwnershipCommand.cancel:type_name -> hollowbrook.Route
 	4,  // 5: hollowbrook.OwnershipCommand.acquire:type_name -> hollowbrook.AcquireCommand
-	8,  // 6: hollowbrook.OwnershipCommand.import:type_name -> hollowbrook.ImportCommand
-	13, // 7: hollowbrook.OwnershipCommand.delete:type_name -> hollowbrook.Route
-	13, // 8: hollowbrook.OwnershipCommand.finish:type_name -> hollowbrook.Route
-	13, // 9: hollowbrook.OwnershipCommand.abort:type_name -> hollowbrook.Route
-	5,  // 10: hollowbrook.OwnershipCommand.copy:type_name -> hollowbrook.CopyCommand
-	13, // 11: hollowbrook.ReleaseRequest.route:type_name -> hollowbrook.Route
-	14, // 12: hollowbrook.ReleaseRequest.target:type_name -> hollowbrook.GroupAddresses
-	13, // 13: hollowbrook.AcquireCommand.route:type_name -> hollowbrook.Route
-	13, // 14: hollowbrook.CopyCommand.route:type_name -> hollowbrook.Route
-	13, // 15: hollowbrook.CopyRequest.route:type_name -> hollowbrook.Route
-	15, // 16: hollowbrook.ImportCommand.interval:type_name -> hollowbrook.Span
-	13, // 17: hollowbrook.ExportRequest.route:type_name -> hollowbrook.Route
-	15, // 18: hollowbrook.ExportRequest.interval:type_name -> hollowbrook.Span
-	12, // 19: hollowbrook.OwnershipState.segments:type_name -> hollowbrook.OwnershipSegment
-	14, // 20: hollowbrook.OwnershipState.groups:type_name -> hollowbrook.GroupAddresses
-	13, // 21: hollowbrook.OwnershipSegment.route:type_name -> hollowbrook.Route
-	15, // 22: hollowbrook.OwnershipSegment.imported:type_name -> hollowbrook.Span
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	5,  // 6: hollowbrook.OwnershipCommand.import:type_name -> hollowbrook.ImportCommand
+	10, // 7: hollowbrook.OwnershipCommand.delete:type_name -> hollowbrook.Route
+	10, // 8: hollowbrook.OwnershipCommand.finish:type_name -> hollowbrook.Route
+	10, // 9: hollowbrook.OwnershipCommand.abort:type_name -> hollowbrook.Route
+	10, // 10: hollowbrook.ReleaseRequest.route:type_name -> hollowbrook.Route
+	11, // 11: hollowbrook.ReleaseRequest.target:type_name -> hollowbrook.GroupAddresses
+	10, // 12: hollowbrook.AcquireCommand.route:type_name -> hollowbrook.Route
+	12, // 13: hollowbrook.ImportCommand.interval:type_name -> hollowbrook.Span
+	10, // 14: hollowbrook.ExportRequest.route:type_name -> hollowbrook.Route
+	12, // 15: hollowbrook.ExportRequest.interval:type_name -> hollowbrook.Span
+	9,  // 16: hollowbrook.OwnershipState.segments:type_name -> hollowbrook.OwnershipSegment
+	11, // 17: hollowbrook.OwnershipState.groups:type_name -> hollowbrook.GroupAddresses
+	10, // 18: hollowbrook.OwnershipSegment.route:type_name -> hollowbrook.Route
+	12, // 19: hollowbrook.OwnershipSegment.imported:type_name -> hollowbrook.Span
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_handoff_proto_init() }
@@ -1165,7 +898,6 @@ func file_handoff_proto_init() {
 		(*OwnershipCommand_Delete)(nil),
 		(*OwnershipCommand_Finish)(nil),
 		(*OwnershipCommand_Abort)(nil),
-		(*OwnershipCommand_Copy)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1173,7 +905,7 @@ func file_handoff_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_handoff_proto_rawDesc), len(file_handoff_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
