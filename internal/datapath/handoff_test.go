@@ -45,36 +45,34 @@ func TestArrivalChecksGeneration(t *testing.T) {
 }
 
 func TestOperationsWaitForAcquireAndImport(t *testing.T) {
-	for _, holdBlindPuts := range []bool{false, true} {
-		source := newOwner(t)
-		writer := source.connect("writer", transport.RoleWrite)
-		writer.run(newPut("a", "old"))
-		writer.run(newPut("b", "old"))
-		target := newLeader(t, 2, func(config *Config) { config.HoldBlindPuts = holdBlindPuts })
-		target.applyRoutes(movingRoute)
-		c := target.connect("client", transport.RoleWrite)
-		c.send(2, newGet("a"), newPut("b", "new"))
-		target.serve()
-		require.Empty(t, c.results)
+	source := newOwner(t)
+	writer := source.connect("writer", transport.RoleWrite)
+	writer.run(newPut("a", "old"))
+	writer.run(newPut("b", "old"))
+	target := newLeader(t, 2)
+	target.applyRoutes(movingRoute)
+	c := target.connect("client", transport.RoleWrite)
+	c.send(2, newGet("a"), newPut("b", "new"))
+	target.serve()
+	require.Empty(t, c.results)
 
-		acquire := &pb.AcquireCommand{Route: pb.NewRoute(movingRoute), ReleaseRecord: source.release(movingRoute)}
-		target.applyOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Acquire{Acquire: acquire}})
-		target.serve()
-		require.Zero(t, c.results[1].Status)
-		require.Equal(t, !holdBlindPuts, c.results[2].Status == wire.StatusOK)
-		require.Contains(t, string(target.store.ListMissingKeys(target.fetches[0].operations)), "da")
+	acquire := &pb.AcquireCommand{Route: pb.NewRoute(movingRoute), ReleaseRecord: source.release(movingRoute)}
+	target.applyOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Acquire{Acquire: acquire}})
+	target.serve()
+	require.Zero(t, c.results[1].Status)
+	require.Equal(t, wire.StatusOK, c.results[2].Status)
+	require.Contains(t, string(target.store.ListMissingKeys(target.fetches[0].operations)), "da")
 
-		chunk, err := source.store.Export(2, keyspace.Span{}, nil, 1<<20)
-		require.NoError(t, err)
-		imported := &pb.ImportCommand{Generation: 2, Interval: pb.NewSpan(chunk.Covered), Data: chunk.Data}
-		target.applyOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: imported}})
-		target.serve()
-		require.Equal(t, "old", string(c.results[1].Value))
-		c.send(2, newGet("b"))
-		target.serve()
-		require.Equal(t, "new", string(c.results[3].Value))
-		require.Zero(t, target.server.GetStats().HeldBytes)
-	}
+	chunk, err := source.store.Export(2, keyspace.Span{}, nil, 1<<20)
+	require.NoError(t, err)
+	imported := &pb.ImportCommand{Generation: 2, Interval: pb.NewSpan(chunk.Covered), Data: chunk.Data}
+	target.applyOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: imported}})
+	target.serve()
+	require.Equal(t, "old", string(c.results[1].Value))
+	c.send(2, newGet("b"))
+	target.serve()
+	require.Equal(t, "new", string(c.results[3].Value))
+	require.Zero(t, target.server.GetStats().HeldBytes)
 }
 
 type testFetch struct {

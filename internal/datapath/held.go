@@ -61,8 +61,8 @@ type heldQueue struct {
 
 // canPrecedeImport reports whether the store may be able to run u before its interval is imported.
 func (in *intake) canPrecedeImport(u *unit) bool {
-	s := in.server
-	return u.count == 1 && u.first.IsBlindPut() && !s.config.HoldBlindPuts || s.held.rechecked.fetch != nil && s.held.rechecked.fetch.isDone
+	fetch := in.server.held.rechecked.fetch
+	return u.count == 1 && u.first.IsBlindPut() || fetch != nil && fetch.isDone
 }
 
 func (in *intake) hold(u *unit, segment *ownership.Segment) {

@@ -63,8 +63,6 @@ type Config struct {
 	QueueBytes int
 	// CapacityLimit is an artificial limit in cost per second; 0 is none.
 	CapacityLimit float64
-	// HoldBlindPuts makes unconditional puts wait for their interval's import like other operations.
-	HoldBlindPuts bool
 }
 
 // Stats are a server's counters since its start, and its queues.

@@ -23,11 +23,6 @@ type Config struct {
 	// tests and the demo overload a group on a small machine. It is off because it only lowers
 	// throughput, and it must stay off for any measurement. See journal/admission.md.
 	CapacityLimit int
-	// HoldBlindPuts makes an unconditional put to a moving span wait until its interval is imported,
-	// as all other operations do. It saves nothing but the import's check for newer keys, and is off
-	// because it lengthens the pause of a moving span. Turn it on only to compare the two. See
-	// journal/blind-puts.md.
-	HoldBlindPuts bool
 }
 
 // applyDefaults returns the validated configuration with its defaults.
