@@ -96,7 +96,9 @@ func (s *Server) closeHeldBatch() {
 	if q.openSegment != nil && q.isOpenFetchable && q.rechecked.fetch == nil {
 		last, started := &q.batches[len(q.batches)-1], &fetch{}
 		last.fetch = started
-		s.config.Fetch(q.openSegment.Start, last.operations, func() {
+		var first wire.Operation
+		_, _ = first.Decode(last.operations) // The intake has validated it.
+		s.config.Fetch(bytes.Clone(first.Key), last.operations, func() {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			started.isDone = true

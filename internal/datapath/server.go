@@ -54,8 +54,8 @@ type Config struct {
 	Logger   *slog.Logger
 	// Pull requests the import of an interval that starts at key.
 	Pull func(key []byte)
-	// Fetch requests the import of the records of operations, which are in the segment of key. It may
-	// retain its arguments. It calls done later, or never.
+	// Fetch requests the import of the records of operations, which are in one segment. key is the first
+	// one's. It may retain its arguments. It calls done later, or never.
 	Fetch func(key, operations []byte, done func())
 	// ObserveLatency receives the time from admission to answer of each entry and read task.
 	ObserveLatency func(class admission.Class, latency time.Duration)

@@ -32,8 +32,8 @@ type fetchState struct {
 }
 
 // Fetch imports the records that the encoded operations depend on, ahead of the sweep. The operations
-// are no scans, and are in the same segment as key. It retains both arguments. done runs on the
-// service's executor once the operations are worth another attempt; after a failure, it may never run.
+// are no scans and are in one segment; key is the first one's. It retains both arguments. done runs on
+// the service's executor once the operations are worth another attempt; after a failure, it may never run.
 func (s *Service) Fetch(key, operations []byte, done func()) {
 	request := fetchRequest{key: key, operations: operations, arrivalTime: s.config.Platform.Monotonic(), done: done}
 	s.mutex.Lock()
@@ -67,6 +67,10 @@ func (t *transfer) startFetches(source *source) {
 		}
 		requests := slices.Clone(t.fetchRequests[:count])
 		t.fetchRequests = slices.Delete(t.fetchRequests, 0, count)
+		// A key that is used again is probably hot. Once its interval is imported, it needs no holding.
+		if sample := requests[0].key; t.pullCount == 0 && len(t.waitingKeys) == 0 && t.service.config.Replica.IsCached(sample) {
+			t.addWaitingKey(sample)
+		}
 		if keys := t.service.config.Replica.ListMissingKeys(operations); len(keys) > 0 {
 			t.fetchKeys(source, replica, keys, requests)
 		} else {

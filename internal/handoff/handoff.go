@@ -34,6 +34,8 @@ type Replica interface {
 	// Export reads about maxBytes from the start of interval, a part of the span that the replica has
 	// released at generation. It runs on a worker pool and may block on the disk.
 	Export(generation keyspace.Generation, interval keyspace.Span, cursor []byte, maxBytes int) (Chunk, error)
+	// IsCached reports whether the replica has a record of key in memory.
+	IsCached(key []byte) bool
 	// ListMissingKeys returns the keys of the records that the encoded operations depend on and that
 	// the replica may lack, or nothing.
 	ListMissingKeys(operations []byte) (encodedKeys []byte)

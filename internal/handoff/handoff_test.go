@@ -120,6 +120,8 @@ func (r fakeReplica) Export(_ keyspace.Generation, interval keyspace.Span, curso
 	return chunk, nil
 }
 
+func (r fakeReplica) IsCached(key []byte) bool { return r.parts[string(key)] != nil }
+
 // ListMissingKeys treats operations as one key.
 func (r fakeReplica) ListMissingKeys(operations []byte) []byte {
 	if r.parts[string(operations)] != nil {
@@ -230,6 +232,10 @@ func TestFetchOvertakesTheSweepDespiteFailedReplicas(t *testing.T) {
 	require.True(t, m.world.RunUntil(func() bool { return isDone }, 50*time.Millisecond))
 	require.Contains(t, m.target.parts, string(key))
 	require.False(t, m.target.state.Find(key).CanServe(key))
+
+	m.target.services[0].Fetch(key, key, func() {})
+	m.world.RunFor(50 * time.Millisecond)
+	require.True(t, m.target.state.Find(key).CanServe(key), "the second use of a key imports its interval")
 }
 
 func TestMoveSurvivesLostProposalsAndFailedReplicas(t *testing.T) {

@@ -63,15 +63,20 @@ func (v Intervals) FindFirstGap(span Span) (gap Span, found bool) {
 
 // FindGaps returns the keys of span that are outside the set.
 func (v Intervals) FindGaps(span Span) (gaps Intervals) {
-	for {
-		gap, found := v.FindFirstGap(span)
-		if !found {
+	for _, interval := range v[v.findFirstEndingAfter(span.Start):] {
+		if !IsBeforeEnd(interval.Start, span.End) {
+			break
+		}
+		if bytes.Compare(span.Start, interval.Start) < 0 {
+			gaps = append(gaps, Span{Start: span.Start, End: interval.Start})
+		}
+		if len(interval.End) == 0 {
 			return gaps
 		}
-		gaps = append(gaps, gap)
-		if len(gap.End) == 0 {
-			return gaps
-		}
-		span.Start = gap.End
+		span.Start = interval.End
 	}
+	if !span.IsEmpty() {
+		gaps = append(gaps, span)
+	}
+	return gaps
 }

@@ -157,6 +157,9 @@ func (r *replica) Propose(command *pb.OwnershipCommand, done func(releaseRecord 
 	r.log.Propose(replication.Proposal{Data: data, Tag: completion(done), IsBackground: command.GetImport() != nil})
 }
 
+// IsCached implements [handoff.Replica].
+func (r *replica) IsCached(key []byte) bool { return r.store.IsCached(key) }
+
 // ListMissingKeys implements [handoff.Replica].
 func (r *replica) ListMissingKeys(operations []byte) []byte {
 	return r.store.ListMissingKeys(operations)

@@ -63,16 +63,27 @@ func (a *applier) checkOwnership(operations []byte) (canApply bool, err error) {
 	return canApply, err
 }
 
+// IsCached reports whether the cache has a record of key, even an expired one.
+func (s *Store) IsCached(key []byte) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.isCached(appendDataKey(nil, key))
+}
+
+func (s *Store) isCached(storageKey []byte) bool {
+	var record cache.Record
+	return s.cache.Get(cache.NewKey(storageKey), &record) != cache.Miss && record.Present
+}
+
 // ListMissingKeys returns an argument for [Store.Fetch]: the records that the encoded operations,
 // which are not scans, depend on and that are not cached. It is empty if there are none.
 func (s *Store) ListMissingKeys(operations []byte) (encodedKeys []byte) {
 	var missing recordBuffer
-	var record cache.Record
 	var buffer []byte
 	s.mutex.RLock()
 	for len(operations) > 0 {
 		operations, _ = visitRequiredKeys(operations, &buffer, func(key []byte) { // The operations are validated.
-			if s.cache.Get(cache.NewKey(key), &record) == cache.Miss || !record.Present {
+			if !s.isCached(key) {
 				missing.add(key, &cache.Record{})
 			}
 		})
