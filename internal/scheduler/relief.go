@@ -181,6 +181,7 @@ func (e *relief) run() {
 	if e.reason == ReasonRisingLoad {
 		e.leaveSteadyRoutes(routes[:majorCount])
 	}
+	e.cutLargeRoutes(routes[:majorCount])
 	e.moveWholeRoutes(routes[:majorCount], 0, math.Inf(1))
 	if e.source.utilization == initial || e.trend > 0 || e.source.utilization > e.settings.HighWatermark-minGain {
 		for _, route := range routes[:majorCount] {
@@ -216,6 +217,22 @@ func (e *relief) leaveSteadyRoutes(routes []routeLoad) {
 	for index, route := range routes {
 		if _, isDecided := e.outcomes[route.ID]; !isDecided && rises[index] < minRiseShare*maxRise {
 			e.leave(route, SkipRelievedByOthers)
+		}
+	}
+}
+
+// cutLargeRoutes cuts the routes that one target would have to serve at a high load throughout a long
+// import, in which they cannot change again. A route that no cut divides may still move whole.
+func (e *relief) cutLargeRoutes(routes []routeLoad) {
+	for _, route := range routes {
+		if _, isDecided := e.outcomes[route.ID]; isDecided || route.load < e.toLoad(e.settings.TargetUtilization) ||
+			e.getMinTargetCount(route) < 2 || len(e.listTargets()) < 2 {
+			continue
+		}
+		unmovableLoad := e.unmovableLoad
+		if e.cutRoute(route); e.outcomes[route.ID] != "" {
+			delete(e.outcomes, route.ID)
+			e.unmovableLoad = unmovableLoad
 		}
 	}
 }

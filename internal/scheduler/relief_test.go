@@ -300,3 +300,13 @@ func TestSkipWithoutATargetCountsTheExcludedGroups(t *testing.T) {
 	c.run(time.Second)
 	require.Contains(t, c.skips[len(c.skips)-1].Detail, "degraded: 1; silent: 1")
 }
+
+func TestLargeHotRoutesAreCutInsteadOfMovedWhole(t *testing.T) {
+	c := newCluster(t, 6)
+	c.splitManually(&pb.RouteCut{Key: formatKey(100_000)})
+	c.measure = func(keyspace.Span) uint64 { return 128 << 20 }
+	c.run(6 * time.Second)
+	c.traffic = []traffic{newUniform(1.4, 0, 200_000)}
+	c.runUntilChange(time.Second)
+	require.Less(t, slices.Max(c.measureLoads()), 0.4, "%v", c.measureLoads())
+}
