@@ -31,7 +31,7 @@ func BenchmarkRound(b *testing.B) {
 			require.Equal(b, groupCount*routesPerGroup, c.catalog.Routes().Len())
 			c.run(6 * time.Second)
 			c.traffic = []traffic{newUniform(0.1*groupCount, 0, groupCount*keysPerGroup), newUniform(2*float64(hotGroupCount), 0, max(1, hotGroupCount*keysPerGroup))}
-			var durations []time.Duration
+			var durations, planDurations []time.Duration
 			for b.Loop() {
 				b.StopTimer()
 				c.offer(sampler.TickInterval)
@@ -47,13 +47,16 @@ func BenchmarkRound(b *testing.B) {
 				for _, window := range windows {
 					c.scheduler.Observe(window, c.getView(), c.getClock())
 				}
+				planStart := time.Now()
 				for _, change := range c.scheduler.Plan(c.getView(), c.getClock()).Changes {
 					c.scheduler.Abandon(change)
 				}
-				durations = append(durations, time.Since(start))
+				durations, planDurations = append(durations, time.Since(start)), append(planDurations, time.Since(planStart))
 			}
-			slices.Sort(durations)
-			b.ReportMetric(durations[len(durations)*99/100].Seconds()*1000, "p99-ms")
+			for unit, measured := range map[string][]time.Duration{"p99-ms": durations, "plan-p99-ms": planDurations} {
+				slices.Sort(measured)
+				b.ReportMetric(measured[len(measured)*99/100].Seconds()*1000, unit)
+			}
 		})
 	}
 }
