@@ -66,7 +66,7 @@ start_all() {
     local replica=(--name "$name" --host "$host" --insecure --data-dir "$FLEET_DATA/$name" --listen "$listen_host:$port" --advertise "$host:$port")
     case $role in
     catalog) set -- catalog "${replica[@]}" ;;
-    storage) set -- node "${replica[@]}" --capacity-limit "${capacity_limit:-0}" ;;
+    storage) set -- node "${replica[@]}" --reads-share-writes --capacity-limit "${capacity_limit:-0}" ;;
     generator) set -- gateway --listen "$local_host:6379" --relay "$local_host:$port" --linger "$linger" ;;
     esac
     spawn_process "$name" "$hollowbrook" "$@" --http "$local_host:$((port + 1000))"
@@ -133,10 +133,13 @@ inject_faults() {
 
 # run_workload PHASE START KIND NAME [FLAGS]
 run_workload() {
-  print_scenario "$1" "$3" >"$FLEET_DATA/$host-$2-$3.yaml"
-  "$hollowbrook" workload run "$FLEET_DATA/$host-$2-$3.yaml" --gateway "$local_host:7400" --start-at "$2" --skip-setup --check --json "${@:5}" \
-    2>"$FLEET_DATA/$host-$2-$3.log" | jq -c 'if .part then del(.streams) else . end' | nice xz -2 >"$FLEET_OUTPUT/$2-${1/:/-}.$4.json.xz" ||
-    tail -n 3 "$FLEET_DATA/$host-$2-$3.log" >>"$FLEET_OUTPUT/$host.errors"
+  local stem=$FLEET_DATA/$2-${1/:/-}.$4
+  print_scenario "$1" "$3" >"$stem.yaml"
+  "$hollowbrook" workload run "$stem.yaml" --gateway "$local_host:7400" --start-at "$2" --skip-setup --check --json "${@:5}" \
+    >"$stem.json" 2>"$stem.log" || tail -n 3 "$stem.log" >>"$FLEET_OUTPUT/$host.errors"
+  [[ -s $stem.json ]] || return 0
+  nice jq -c 'if .part then del(.streams) else . end' "$stem.json" | nice xz -2 >"$stem.json.xz"
+  mv "$stem.json.xz" "$FLEET_OUTPUT"
 }
 
 play_phase() {

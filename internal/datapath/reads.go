@@ -16,6 +16,9 @@ const (
 	diskReadCount = 16
 	// maxPendingRounds bounds the rounds that wait for a quorum. Later reads join the next round.
 	maxPendingRounds = 2
+	// Reads share no entry that is larger or has waited longer than these, so slow writes do not delay them.
+	maxSharedEntrySize = 128 << 10
+	maxSharedEntryAge  = 30 * time.Millisecond
 	// maxRetainedFrameSize lets reads of the largest values reuse their buffers.
 	maxRetainedFrameSize = 2 * wire.MaxValueSize
 )
@@ -73,7 +76,7 @@ func (s *Server) finishReadBatch(now time.Duration) {
 // startReadRound starts a quorum round for all queued reads. The caller holds the mutex.
 func (s *Server) startReadRound() {
 	q := &s.reads
-	if len(q.tasks) == 0 || q.pendingRounds == maxPendingRounds {
+	if len(q.tasks) == 0 || q.pendingRounds == maxPendingRounds || s.canShareEntry() {
 		return
 	}
 	tasks := q.tasks
@@ -87,6 +90,19 @@ func (s *Server) finishReadRound(tasks []*readTask, err error) {
 	defer s.mutex.Unlock()
 	s.reads.pendingRounds--
 	s.startReadRound()
+	s.runOrRefuseReads(tasks, err)
+}
+
+// canShareEntry reports whether the queued reads should wait for the only queued entry. That entry is
+// proposed after they arrived, so its application confirms them as a quorum round does.
+func (s *Server) canShareEntry() bool {
+	entries := s.writes.entries
+	return s.config.ReadsShareWrites && len(s.reads.tasks) == 1 && len(entries) == 1 && entries[0].builder.Len() <= maxSharedEntrySize &&
+		s.config.Platform.Monotonic()-entries[0].firstArrival <= maxSharedEntryAge
+}
+
+// runOrRefuseReads ends the wait of tasks, whose confirmation failed unless err is nil. The caller holds the mutex.
+func (s *Server) runOrRefuseReads(tasks []*readTask, err error) {
 	for _, task := range tasks {
 		if err == nil && !s.closed {
 			s.readers.Submit(func() { s.runReadTask(task) })

@@ -6,7 +6,7 @@
 //
 //   - A status that is not final is sent only if that attempt never applies. If the outcome of an
 //     entry is unknown, the connections that it came from are closed.
-//   - A read runs after a quorum round that started after it arrived, and the store checks
+//   - A read runs after a quorum round or an entry that started after it arrived, and the store checks
 //     ownership again when it runs.
 //   - Admitted operations, held operations and unsent responses are each bounded.
 package datapath
@@ -63,6 +63,10 @@ type Config struct {
 	QueueBytes int
 	// CapacityLimit is an artificial limit in cost per second; 0 is none.
 	CapacityLimit float64
+	// ReadsShareWrites confirms a few reads by the next log entry instead of a quorum round of their own.
+	// That saves over half of the Raft frames under a mixed load. It is off because such reads wait for
+	// a log sync; turn it on where packets are the limit. See journal/fleet.md.
+	ReadsShareWrites bool
 }
 
 // Stats are a server's counters since its start, and its queues.
@@ -180,6 +184,8 @@ func (s *Server) Close() {
 	for entry := s.writes.take(); entry != nil; entry = s.writes.take() {
 		s.refuseEntry(entry, wire.StatusNotLeader)
 	}
+	s.runOrRefuseReads(s.reads.tasks, replication.ErrNotLeader)
+	s.reads.tasks = nil
 	s.readers.Close()
 	s.timers.Close()
 }

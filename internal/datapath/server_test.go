@@ -54,6 +54,49 @@ func TestReadJoinsOnlyALaterRound(t *testing.T) {
 	require.Equal(t, []wire.Status{wire.StatusNotLeader, wire.StatusNotLeader}, c.getStatuses(maxPendingRounds+1))
 }
 
+func TestReadSharesOnlyAnEntryThatIsProposedLater(t *testing.T) {
+	l := newOwner(t, func(config *Config) { config.ReadsShareWrites = true })
+	c := l.connect("client", transport.RoleWrite)
+	c.send(1, newPut("a", "1"), newGet("b"))
+	proposal, found := l.server.TakeProposal()
+	require.True(t, found)
+	require.Empty(t, l.barriers)
+	c.send(1, newGet("c"))
+	require.Len(t, l.barriers, 1)
+	l.world.RunFor(settleTime)
+	require.Empty(t, c.results)
+
+	l.apply(proposal)
+	l.world.RunFor(settleTime)
+	require.Len(t, c.results, 2, "the later read waits for its own round")
+	l.serve()
+	require.Equal(t, []wire.Status{wire.StatusOK, wire.StatusOK, wire.StatusOK}, c.getStatuses(1))
+}
+
+func TestReadFallsBackToARoundIfItsEntryFailsOrWaits(t *testing.T) {
+	for name, disturb := range map[string]func(*leader){
+		"dropped": func(l *leader) {
+			proposal, _ := l.server.TakeProposal()
+			entry, _ := proposal.Tag.(*Entry)
+			entry.Fail(replication.ErrDropped)
+		},
+		"late": func(l *leader) {
+			l.world.RunFor(2 * maxSharedEntryAge)
+			l.server.TakeProposal()
+		},
+	} {
+		l := newOwner(t, func(config *Config) { config.ReadsShareWrites = true })
+		c := l.connect("client", transport.RoleWrite)
+		c.send(1, newPut("a", "1"), newGet("b"))
+		disturb(l)
+		l.world.RunFor(settleTime)
+		require.NotContains(t, c.results, uint64(2), name)
+		l.finishRounds(nil)
+		l.world.RunFor(settleTime)
+		require.Equal(t, wire.StatusOK, c.results[2].Status, name)
+	}
+}
+
 func TestChainRunsInOrderThroughTheLog(t *testing.T) {
 	l := newOwner(t)
 	c := l.connect("client", transport.RoleWrite)

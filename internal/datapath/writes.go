@@ -30,6 +30,8 @@ type Entry struct {
 	admitted
 	// deferredReads run again once this entry has advanced log time.
 	deferredReads []heldBatch
+	// sharingReads arrived before the log took this entry, and run once it is applied.
+	sharingReads []*readTask
 }
 
 // writeQueue is the entries that the log has not taken.
@@ -110,14 +112,23 @@ func (s *Server) deferReads(from *origin, operations []byte) {
 func (s *Server) TakeProposal() (replication.Proposal, bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for entry := s.writes.take(); entry != nil; entry = s.writes.take() {
+	for {
+		isShared := s.canShareEntry()
+		entry := s.writes.take()
+		if isShared {
+			entry.sharingReads, s.reads.tasks = s.reads.tasks, nil
+		} else {
+			s.startReadRound() // The reads may have waited for an entry that has since grown too large or too old.
+		}
+		if entry == nil {
+			return replication.Proposal{}, false
+		}
 		now := s.config.Platform.Monotonic()
 		if len(entry.deferredReads) > 0 || slices.ContainsFunc(entry.batches, func(b batch) bool { return now <= b.deadline }) {
 			return replication.Proposal{Data: entry.builder.Bytes(), Tag: entry}, true
 		}
 		s.refuseEntry(entry, wire.StatusRetry)
 	}
-	return replication.Proposal{}, false
 }
 
 // Respond implements [store.Responder].
@@ -137,6 +148,7 @@ func (e *Entry) Complete([]byte, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.complete(admission.Writes, &e.admitted)
+	s.runOrRefuseReads(e.sharingReads, nil)
 	for index := range e.deferredReads {
 		s.redispatch(&e.deferredReads[index].origin, e.deferredReads[index].operations)
 	}
@@ -176,6 +188,10 @@ func getRefusal(err error) wire.Status {
 // refuseEntry answers the operations of an entry that never applies. The caller holds the mutex.
 func (s *Server) refuseEntry(entry *Entry, status wire.Status) {
 	s.admission.Cancel(admission.Writes, entry.cost)
+	if len(entry.sharingReads) > 0 {
+		s.reads.tasks = append(entry.sharingReads, s.reads.tasks...)
+		s.startReadRound()
+	}
 	for index := range entry.batches {
 		batch := &entry.batches[index]
 		_ = s.refuseAll(&batch.origin, entry.builder.Bytes()[batch.start:batch.end], status)

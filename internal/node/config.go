@@ -23,6 +23,8 @@ type Config struct {
 	// tests and the demo overload a group on a small machine. It is off because it only lowers
 	// throughput, and it must stay off for any measurement. See journal/admission.md.
 	CapacityLimit int
+	// ReadsShareWrites is [datapath.Config.ReadsShareWrites].
+	ReadsShareWrites bool
 }
 
 // applyDefaults returns the validated configuration with its defaults.

@@ -53,6 +53,7 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 		Pull: func(key []byte) { r.handoff.Pull(key) }, Fetch: func(key, operations []byte, done func()) { r.handoff.Fetch(key, operations, done) },
 		ObserveLatency: n.metrics.observeLatency,
 		QueueBytes:     int(config.MemoryBudget * queueBudgetPercent / 100), CapacityLimit: float64(config.CapacityLimit),
+		ReadsShareWrites: config.ReadsShareWrites,
 	})
 	r.log, err = replication.Open(replication.Config{
 		Platform: config.Platform, Network: config.Network, Mux: n.mux, FS: config.FS, Directory: n.directory.Join(logDirectory),
