@@ -104,7 +104,7 @@ inject_faults() {
   case ${1%:*}/$role in
   sale-paused/generator)
     [[ $index == 0 ]] || return 0
-    "$hollowbrook" scheduler pause && sleep_until $(($3 + 3)) && "$hollowbrook" scheduler resume
+    "$hollowbrook" scheduler pause >/dev/null && sleep_until $(($3 + 3)) && "$hollowbrook" scheduler resume >/dev/null
     ;;
   sale-faults/catalog)
     sleep_until $(($2 + 5)) && leader=$("$hollowbrook" status --json | jq -r .catalog.leader)

@@ -33,14 +33,6 @@ add_sale() {
     "operations: {increment: 1}, rate: [[$2s, 0], [$(($2 + 10))s, 3000], [$3s, 3000], [$3s, 0]]"
 }
 
-# add_storm FIELDS RATE: three routes on each of half of the groups become hot at second 5.
-add_storm() {
-  for offset in 1 4 7; do
-    add_stream "storm-$offset" "key: \"user/{n:05}${offset}010/$name/{i:04}\", instances: $((groups / 2)), count: 1000, $1" \
-      "operations: {put: 1}, rate: [[5s, 0], [5s, $2]]"
-  done
-}
-
 background_rate="[[0s, 0], [2s, $background]]"
 case $name in
 background) duration=30 ;;
@@ -58,10 +50,13 @@ hot-key)
   add_stream stock "key: \"$(get_event_prefix 0)/{i:03}000/stock\", count: 200, counter: 0" \
     "operations: {increment: 1}, distribution: {type: hot_keys, indexes: [100], share: 0.8}, rate: [[3s, 0], [13s, 150000]]"
   ;;
-storm) duration=35 && add_storm "value_size: 4096" "$peak" ;;
 storm-limited)
   duration=35 background_rate="[[0s, 0], [2s, $((background / 2))]]"
-  add_storm "value_size: 128" 3700
+  # Three routes on each of half of the groups become hot at second 5.
+  for offset in 1 4 7; do
+    add_stream "storm-$offset" "key: \"user/{n:05}${offset}010/$name/{i:04}\", instances: $((groups / 2)), count: 1000" \
+      "operations: {put: 1}, rate: [[5s, 0], [5s, 3700]]"
+  done
   ;;
 churn)
   duration=300
