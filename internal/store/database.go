@@ -78,7 +78,9 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 	}
 	// An ingestion that is queued behind a memtable is lost in a crash when the WAL is off.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
-	options.Experimental.ReadSamplingMultiplier = -1 // Reads start no compactions.
+	// A scan seeks in every level, so a table that overlaps others is compacted once scans have read
+	// about 16 times its size in its span. One pass, such as an export, is not enough.
+	options.Experimental.ReadSamplingMultiplier = 2
 	options.EnsureDefaults()
 	return options
 }
