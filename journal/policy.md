@@ -49,6 +49,9 @@ instead of 36, because each group that the spot enters sees a ramp. Load that ot
 A hot span of 256 MiB was relieved in 1.1 s when cut six ways, and not at all when cut four ways, because a piece of 64 MiB overflows
 the write-back cache (measured). So a cut has one target for each 40 MiB.
 
+160 generated series of bursts found two that the shipped scenario had not (simulated). A sawtooth of 457 ms passed as a trend, so the
+last window must not fall. Two bursts on one key were joined by a long window between them, so the key's load must be even.
+
 ## Against naive policies
 
 Simulated, one change at a time: `go test ./internal/simulator -run Naive -naive -v`. "Disturbed" is the time until the last

@@ -204,7 +204,8 @@ func (s *Scheduler) findTrigger(group *groupEvidence, capacity float64) (Reason,
 	if duration := group.getOverloadDuration(threshold); duration >= s.settings.MinOverload {
 		return ReasonOverload, min(duration, time.Second)
 	}
-	if trend := group.getTrend(capacity); trend > 0 &&
+	// The blocks of a short burst that rose and has just ended look like a trend, but its last window falls.
+	if trend := group.getTrend(capacity); trend > 0 && group.getLatest().load >= 0.95*group.getMeanLoad(0, trendBlock) &&
 		group.getMeanLoad(0, trendBlock)+trend*s.settings.ReactionHorizon.Seconds() >= threshold {
 		return ReasonRisingLoad, s.settings.MinOverload
 	}

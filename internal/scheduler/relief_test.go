@@ -310,3 +310,19 @@ func TestLargeHotRoutesAreCutInsteadOfMovedWhole(t *testing.T) {
 	c.runUntilChange(time.Second)
 	require.Less(t, slices.Max(c.measureLoads()), 0.4, "%v", c.measureLoads())
 }
+
+func TestBurstThatRisesForUnderHalfASecondChangesNothing(t *testing.T) {
+	c := newCluster(t, 3)
+	for phase := range 10 {
+		for slot := range 300 { // Of 10 ms.
+			c.traffic = []traffic{newUniform(0.05, 0, 100_000)}
+			if age := slot - 100 - phase; age >= 0 && age < 49 {
+				c.traffic[0].load += 3.5 * float64(age) / 49
+			}
+			if c.offer(10 * time.Millisecond); slot%10 == 9 {
+				c.endTick()
+			}
+		}
+	}
+	require.Empty(t, c.changes)
+}
