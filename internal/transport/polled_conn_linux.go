@@ -207,6 +207,7 @@ func (c *polledConn) writeFrame(kind Kind, payload []byte) {
 		c.writing = true
 		c.startBlockingWrites()
 	}
+	c.poller.requestRead() // So that receiving overlaps with the workers that produce large frames.
 }
 
 // flush writes the pending frames. A goroutine continues if the socket does not take them all.

@@ -210,6 +210,18 @@ func (p *poller) requestFlush(conn *polledConn) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.unflushed = append(p.unflushed, conn)
+	p.interruptWait()
+}
+
+// requestRead makes the poller check its sockets. The runtime checks them only when a processor is idle.
+func (p *poller) requestRead() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.interruptWait()
+}
+
+// interruptWait resumes a parked poller. The caller holds the mutex.
+func (p *poller) interruptWait() {
 	if p.isParked {
 		p.isParked = false
 		_ = p.wakeup.SetReadDeadline(time.Unix(1, 0)) // Fails when lifetime has ended.
