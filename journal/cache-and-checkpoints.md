@@ -73,11 +73,14 @@ Wrong guesses:
   to 2.1 s in the profile, but the extra pass and the fills took it back. It stays because the disk reads
   no longer block readers.
 - Yielding every 1,024 keys starved the checkpoint with `GOMAXPROCS=1` and a saturated log: none
-  finished in four seconds. It now yields every 2,048, and a node runs at least two threads.
+  finished in four seconds. A node runs at least two threads, and the yields became
+  pauses ([background-work.md](background-work.md)).
 - Pebble reports neither a truncated sstable nor a lost format marker as corruption. A test that damages
   each kind of file found both.
 
 ## Other figures (busy)
+
+The cold reads and scans predate [cold-reads.md](cold-reads.md).
 
 | Operation | Cost |
 | --- | --- |
@@ -94,8 +97,6 @@ Half of an export is reading disk blocks whose records the cache has replaced.
 
 ## Limits
 
-- Memory is checked between entries. An entry that changes the expiry of hundreds of uncached 1 MiB
-  values copies them all into the cache, and exceeds the budget until the next checkpoint.
 - A size estimate counts a key once per level that has it, so it is high for a span that is rewritten often.
 - Pebble ends the process if it cannot write its manifest. The store reserves that file's space when it
   is created, which leaves only the creation of the next one exposed to a full disk.
