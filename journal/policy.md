@@ -50,7 +50,8 @@ A hot span of 256 MiB was relieved in 1.1 s when cut six ways, and not at all wh
 the write-back cache (measured). So a cut has one target for each 40 MiB.
 
 160 generated series of bursts found two that the shipped scenario had not (simulated). A sawtooth of 457 ms passed as a trend, so the
-last window must not fall. Two bursts on one key were joined by a long window between them, so the key's load must be even.
+last window must not fall. Two bursts on one key were joined by a long window between them, so windows stay short while the load falls too.
+Requiring an even load of the key, instead, still failed for 1 seed in 1,000.
 
 ## Against naive policies
 

@@ -27,10 +27,11 @@ const (
 	// ColdWindow is the length of a cold group's windows.
 	ColdWindow = 500 * time.Millisecond
 
-	// A group is warm from warmUtilization on, and from minRisingUtilization on while its load rises.
-	minRisingUtilization = 0.04
-	warmUtilization      = 0.5
-	highUtilization      = 0.7
+	// A group is warm from warmUtilization on, and from minChangingUtilization on while its load
+	// changes. A long window would hide the gap between two bursts.
+	minChangingUtilization = 0.04
+	warmUtilization        = 0.5
+	highUtilization        = 0.7
 	// Samples per window. Precise cuts are needed only when the load is high or rising.
 	coldSampleCount, warmSampleCount, hotSampleCount = 64, 256, 2048
 
@@ -196,8 +197,9 @@ func (s *Sampler) Tick(now, cpuTime time.Duration) *pb.LoadWindow {
 
 	load, capacity := interval.offered/elapsed.Seconds(), s.Capacity()
 	noise := 4 * math.Sqrt(s.averageLoad/elapsed.Seconds()) // Four standard deviations of Poisson arrivals.
-	isRising := load > s.averageLoad+max(0.15*s.averageLoad, noise) && load > minRisingUtilization*capacity
-	isWarm := isRising || max(load, s.averageLoad) >= warmUtilization*capacity
+	isChanging := math.Abs(load-s.averageLoad) > max(0.15*s.averageLoad, noise) && max(load, s.averageLoad) > minChangingUtilization*capacity
+	isRising := isChanging && load > s.averageLoad
+	isWarm := isChanging || max(load, s.averageLoad) >= warmUtilization*capacity
 	s.averageLoad += (load - s.averageLoad) * min(1, elapsed.Seconds()/2)
 	if !isWarm && !isFirstOfTerm && now-s.openedAt < ColdWindow-TickInterval/2 {
 		return nil

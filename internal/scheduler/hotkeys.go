@@ -112,8 +112,12 @@ func (r *round) isolateDominantKeys(source *groupState) {
 			continue
 		}
 		key, route := part.detail.FrequentKeys[0].GetKey(), routeLoad{routeEvidence: part.route, load: part.load}
-		windows := source.selectLastingWindows(part.route, key, minLoad)
-		if windows == nil {
+		first := len(source.windows)
+		for first > 0 && source.windows[first-1].findPart(part.route).getKeyLoad(key) >= minLoad {
+			first--
+		}
+		windows := source.windows[first:]
+		if len(windows) < minDominantWindowCount || sumDurations(windows[1:len(windows)-1]) < 450*time.Millisecond {
 			continue
 		}
 		if isSingleKey(route.Span) {
@@ -150,25 +154,6 @@ func (r *round) isolateDominantKeys(source *groupState) {
 		rationale.nameKey(key)
 		r.addCut(source, route, []Piece{isolated}, rationale)
 	}
-}
-
-// selectLastingWindows returns the latest windows in which key has minLoad, or nil if they may be a burst.
-func (g *groupEvidence) selectLastingWindows(route *routeEvidence, key []byte, minLoad float64) []loadWindow {
-	var loads []float64 // Newest first.
-	for _, window := range slices.Backward(g.windows) {
-		load := window.findPart(route).getKeyLoad(key)
-		if load < minLoad {
-			break
-		}
-		loads = append(loads, load)
-	}
-	windows := g.windows[len(g.windows)-len(loads):]
-	// A long window that holds only the end of one burst has a much lower load, and must not join it to the next.
-	if len(windows) < minDominantWindowCount || sumDurations(windows[1:len(windows)-1]) < 450*time.Millisecond ||
-		slices.Min(loads[1:len(loads)-1]) < slices.Max(loads)/3 {
-		return nil
-	}
-	return windows
 }
 
 func getKeySpan(key []byte) keyspace.Span {

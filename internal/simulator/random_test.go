@@ -73,3 +73,34 @@ func TestRandomScenariosAreRelievedAndSettle(t *testing.T) {
 		})
 	}
 }
+
+// generateBursts returns a scenario file with rectangular, triangular and sawtooth bursts of under 500 ms.
+func generateBursts(seed uint64) string {
+	random := rand.New(rand.NewPCG(seed, 1))
+	distribution, base := "hot_keys, indexes: [5], share: 0.8", 0.0
+	if random.IntN(2) == 0 {
+		distribution, base = pick(random, "uniform", "zipf, theta: 0.8"), pick(random, 0, 0.05, 0.3)
+	}
+	var points strings.Builder
+	for start := 1000; start < 9000; {
+		length, height := 100+random.IntN(390), 0.9+3*random.Float64()
+		rise := pick(random, 0, length/2, length)
+		fmt.Fprintf(&points, "[%dms, %g], [%dms, %.3f], [%dms, %.3f], [%[5]dms, %[2]g], ", start, base, start+rise, height, start+length, pick(random, height, base))
+		start += length + 600 + random.IntN(2000)
+	}
+	return fmt.Sprintf(`{name: bursts, seed: %d, duration: 10s, datasets: [{name: seats, key: "seat/{i:06}", count: 200000}],
+  streams: [{name: sale, dataset: seats, operations: {put: 1}, distribution: {type: %s}, rate: [%s]}]}`, seed, distribution, &points)
+}
+
+func TestRandomBurstsChangeNothing(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			text := generateBursts(seed)
+			played, err := scenario.Parse("bursts.yaml", []byte(text), scenario.Scale{Rate: capacity})
+			require.NoError(t, err, text)
+			document := run(t, simulator.Config{Scenario: played, GroupCount: 3, GroupCapacity: capacity, Settings: scheduler.DefaultSettings()})
+			require.Empty(t, listChanges(document), text)
+		})
+	}
+}
