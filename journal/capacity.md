@@ -66,7 +66,7 @@ Other changes, each for one observation:
 | Observation | Change |
 | --- | --- |
 | Frames of many clients do not amortize | A frame costs 12 units, up to 100 frames a second for each sender |
-| Machines whose link carried 120,000 to 200,000 puts/s were estimated at 850,000 | A node that is not on loopback assumes 1 Gbit/s, or 2.5 times what it has carried for 3 s. A faster link costs an early spread; a slower guess would cost the sale |
+| Machines whose link carried 120,000 to 200,000 puts/s were estimated at 850,000 | A node that is not on loopback assumes half of 1 Gbit/s ([fleet.md](fleet.md)), or 2.5 times what it has carried for 3 s. A faster link costs an early spread; a slower guess would cost the sale |
 | Under a flood, groups that had served 10,000/s reported 2,000, and shed their background routes | Throughput under a surge does not lower the capacity below the load just before it |
 | Targets that shed while importing kept a low capacity, so their pieces moved again | Congestion counts only after 2.5 s during a handoff, and is forgotten at its end |
 | Cold reads after a preload were relieved only after 2.7 s: the preload's rate protected the estimate | The proven load decays in 1 s instead of 60 |

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// assumedLinkCapacity is what a leader serves on 55% of a link of 1 Gbit/s: each put crosses it three
-	// times. Nothing shows a link's speed before it is full, and a spread that comes early costs little.
-	assumedLinkCapacity = 120_000
+	// assumedLinkCapacity is what a leader serves on 55% of a link of 1 Gbit/s that it shares with a second leader:
+	// each put crosses it three times. Nothing shows a link's speed before it is full, and a spread that comes early costs little.
+	assumedLinkCapacity = 60_000
 	// A link is assumed to carry linkHeadroom times the load that it has carried for steadyPeriod.
 	linkHeadroom = 2.5
 	steadyPeriod = 3 * time.Second
