@@ -87,6 +87,7 @@ func (l *leader) updateHandoffs() {
 		return
 	}
 	tracker.isUpdating, tracker.lastUpdateAt = true, l.now()
+	l.countCommit()
 	l.propose(&pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateHandoffs{UpdateHandoffs: command}}, func(*pb.CommandResult, error) { tracker.isUpdating = false })
 }
 

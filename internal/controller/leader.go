@@ -18,6 +18,10 @@ const (
 	tickInterval = scheduler.RoundInterval
 	// minRoundInterval bounds the cost of the rounds that evidence triggers between ticks.
 	minRoundInterval = 20 * time.Millisecond
+	// Plans and the ends of handoffs take commitBurst commits at once, and then one per commitInterval:
+	// at most 20 in any second. Only plans wait, because the ends have a lower rate of their own.
+	commitBurst    = 5
+	commitInterval = 72 * time.Millisecond
 	// maxStartupWait is how long a new leader holds operators' calls for the first reports.
 	maxStartupWait      = 700 * time.Millisecond
 	startupPollInterval = 5 * time.Millisecond
@@ -37,7 +41,9 @@ type leader struct {
 	schedulerView    planning.SchedulerView
 	lastRoundAt      time.Duration
 	isRoundScheduled bool
-	lastMaintenance  time.Duration
+	// nextCommitAt is the theoretical arrival time of the generic cell rate algorithm.
+	nextCommitAt    time.Duration
+	lastMaintenance time.Duration
 
 	groups   map[keyspace.GroupID]*groupState
 	nodes    map[string]nodeState
@@ -177,10 +183,12 @@ func (l *leader) requestSchedulerRound() {
 	})
 }
 
+func (l *leader) countCommit() { l.nextCommitAt = max(l.nextCommitAt, l.now()) + commitInterval }
+
 // runScheduler decides, then confirms the term, then proposes. In the other order a deposed leader
 // could append a decision and commit it after winning a later term.
 func (l *leader) runScheduler() {
-	if l.view.Version() == 0 {
+	if l.view.Version() == 0 || l.now() < l.nextCommitAt-(commitBurst-1)*commitInterval {
 		return
 	}
 	l.lastRoundAt = l.now()
@@ -189,6 +197,7 @@ func (l *leader) runScheduler() {
 	if len(plan.Changes)+len(plan.Skips) == 0 {
 		return
 	}
+	l.countCommit()
 	finish := func(_ *pb.CommandResult, err error) {
 		if err != nil {
 			for _, change := range plan.Changes {
