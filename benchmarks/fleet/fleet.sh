@@ -36,8 +36,9 @@ HOLLOWBROOK_ENDPOINTS=$(list_hosts catalog | sed 's/$/:7000/' | paste -sd,)
 export HOLLOWBROOK_ENDPOINTS
 case $role in
 catalog) ports=7000 ;;
-storage) ports=$(seq 7201 $((7200 + nodes_per_host))) ;;
-generator) ports=7400 ;;
+# Several processes share a host, so each gets only some of its cores.
+storage) ports=$(seq 7201 $((7200 + nodes_per_host))) && export GOMAXPROCS=${GOMAXPROCS:-2} ;;
+generator) ports=7400 && export GOMAXPROCS=${GOMAXPROCS:-3} ;;
 *) ports= ;;
 esac
 
@@ -147,7 +148,7 @@ play_phase() {
   count=$(list_hosts generator | wc -l)
   if [[ $role == generator ]]; then
     sleep_until $(($2 - lead_seconds))
-    run_workload "$1" "$2" load "shard-$index" --shard "$index/$count" --clients "$clients_per_host" --threads "${FLEET_THREADS:-3}" &
+    run_workload "$1" "$2" load "shard-$index" --shard "$index/$count" --clients "$clients_per_host" --threads "${FLEET_THREADS:-2}" &
     [[ $index != $((count - 1)) ]] || run_workload "$1" "$2" history history &
   fi
   inject_faults "$@" >>"$FLEET_OUTPUT/$host.errors" 2>&1 || log_fault "failed in phase $1"

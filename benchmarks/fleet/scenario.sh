@@ -40,7 +40,7 @@ cold-start) duration=20 ;;
 catalog-down) duration=70 ;;
 throughput)
   duration=32
-  background_rate="[[0s, 0], [2s, $background], [32s, $((background * 5 / 2))]]"
+  background_rate="[[0s, 0], [2s, $background], [32s, $((background * 4))]]"
   ;;
 sale) duration=73 && add_sale 0 3 73 ;;
 sale-paused) duration=25 && add_sale 0 3 25 ;;
