@@ -31,8 +31,18 @@ jobs kept half busy). A group that saturated at 605,000 puts/s got 3,750,000 put
 
 The other route kept working but missed a p99 of 50 ms: it shares the log with the hot route's 25 ms
 of admitted work, and checkpoints add to that. A priority entry for protected routes would not help,
-because most of the backlog is already in the log. A lower `TargetDelay` would, and would shed
-earlier in a short disk stall; it is untested.
+because most of the backlog is already in the log. A lower `TargetDelay` would shed earlier in every
+short disk stall. So the delay is lowered only when shedding has lasted 100 ms and a protected route
+has load: to 8 ms, or to four log syncs if that is longer, so that a slow disk does not starve the
+processor. With 900,000 puts/s offered on a busy machine, a client on another route had these p99 in
+the ten seconds of overload (measured):
+
+| Delay | Median second | Seconds above 50 ms |
+| --- | --- | --- |
+| 25 ms, two runs | 56 ms | 6 and 7 |
+| 8 ms, two runs | 30 to 34 ms | 2 and 0 |
+
+[performance.md](../docs/performance.md) has the figures at 5 C.
 
 **Wrong guesses.**
 - The base latency first followed every batch with a small backlog. The onset of an overload passes

@@ -16,8 +16,8 @@ values over 200,000 keys, closed loop, three alternating runs of 1 to 2 s on an 
 | **Poller** | **2** | **56,300 to 69,900** | **39 to 75** | **679,000 to 857,000** | **0.74 to 0.91** |
 | Poller | 4 | 44,900 to 47,700 | 66 to 79 | 742,000 to 954,000 | 0.71 to 0.82 |
 
-The poller is one level-triggered epoll set per core. One goroutine reads each ready socket once into
-a shared buffer, and another writes all pending responses. Both use raw system calls, so the runtime
+The poller is one level-triggered epoll set per core. In these runs one goroutine read each ready socket once into
+a shared buffer, and another wrote all pending responses. Both use raw system calls, so the runtime
 does not hand the processor to another thread in the middle of a copy. A connection falls back to a
 goroutine while its socket is full or its delivery is stopped.
 
@@ -54,4 +54,56 @@ noise, and cost small clients a quarter.
 
 In those runs one core served 1.8 to 2.5 million gets/s and 365,000 such puts/s, so 4 cores give
 about twice as much. The 4-core leader used under 3 of them; decoding and applying are each serial.
-Sampling took 4.4% of a saturated leader's profile for puts and 4.6% for gets (about 250 samples each).
+
+## One goroutine per poller
+
+The reader and the flusher occupied both processors of a one-core node, so Raft waited for a
+preemption. And while a processor was idle, every packet woke its thread through the nested epoll
+instance. Now one goroutine does both jobs, and disarms that wake-up while it is busy.
+
+Measured with 2,000 clients, three alternating runs of 2 s. Only the first round had a quiet host;
+in the others the virtual CPUs waited for the host 30 times as long.
+
+| Variant | Puts/s | p99, ms |
+| --- | --- | --- |
+| Reader and flusher | 51,600; 46,200; 36,400 | 59; 82; 81 |
+| **One goroutine** | 64,100; 40,300; 41,200 | 43; 88; 79 |
+| The same with 6 client cores instead of 29 | 62,700; 39,200; 47,300 | 49; 73; 59 |
+| The same, an entry waits for 256 frames or 4 ms | 60,200; 46,800; 51,200 | 51; 61; 56 |
+| 512 frames or 8 ms, and edge-triggered epoll | 62,000; 38,900; 49,200 | 41; 73; 58 |
+| One processor, and edge-triggered epoll | 62,700; 40,300; 43,600 | 57; 69; 69 |
+
+The gain of one goroutine rests on the quiet round, and on three later quiet runs of 56,500 to 63,700.
+The clients are not the limit: they use 16% of 29 cores, and 6 cores give the same rate. Larger entries
+were expected to help, but gave no gain on the quiet host, and they add latency. They were not kept.
+
+What remains is the kernel's TCP path on 2,000 cold sockets. Of 16 µs per put, `sendto` takes 8,
+which includes the delivery to the client's socket; `recvfrom` and `epoll_pwait` take 3; applying
+takes under 2. No kernel function has over 6%, and the entry into system calls has about 1%, so
+`io_uring` was not tried. Above 40 ms of latency the delayed-acknowledgement timer expires and
+`recvfrom` costs twice as much, which is why a slower host loses more than its share.
+
+## Gets on four cores
+
+Four cores gave 1.8 to 2.0 times one core, and the leader was 60% busy.
+
+- **The benchmark was a limit.** Its threads wrote to shared cache lines, and four clients did not
+  saturate even one core (80%). Fixing both raised one core from 2.0 to 3.3 million gets/s and four from
+  2.7 to 6.7 million, in separate runs, so the ratio stayed at 2.0.
+- **Receiving did not overlap with reading.** Go polls the network only when a processor is idle, and
+  the read workers occupy all of them. So a cycle was 55 ns a get of serial intake, then 370 ns on four
+  cores, which predicts the measured 6.8 million and 72%.
+
+Measured with a generator that resends encoded frames, on a busy machine, two to four runs of 2 s each:
+
+| Variant | Gets/s, millions | Leader's use of 4 cores |
+| --- | --- | --- |
+| Before, 16,000 in flight | 6.1 to 6.3 | 81% |
+| Workers write large responses themselves | 5.4 to 6.2 | 73 to 78% |
+| Workers yield between tasks | 6.4 to 7.0 | 84% |
+| Both | 6.3 to 7.8 | 80% |
+| Both, 33,000 in flight | 6.3 to 6.8 | 77 to 86% |
+| **That, and a worker wakes the poller after each write** | 6.7 to 7.5 | 91 to 92% |
+| That with 4 workers on 6 processors | 6.9 to 7.5 | 99 to 100% |
+
+The last row was not kept: reads from the disk need more workers than cores, and it served no more gets.

@@ -53,3 +53,18 @@ was elected. The nonce is the scheduler's own monotonic time, which the group on
 - **A sketch of every operation:** a hash and a heap update per operation, about 50 ns of a 2,000 ns budget, for
   precision that only matters below the threshold of a hot key.
 - **Fixed key-prefix histograms:** keys may share a prefix of any length.
+
+## The cost of sampling
+
+Shares of a saturated one-core leader's `perf` profile, for `Recorder.Record` and `Sampler.Tick` together (measured, one
+profile of 3 to 4 s each, 5,000 to 7,000 samples).
+
+| | Puts | Gets |
+| --- | --- | --- |
+| Before | 3.4 to 3.7% | 2.8% |
+| Route sizes at most twice a second, instead of in every window | 0.8 points less | no change |
+| The sketch scans 32 counters instead of updating a map and a heap | 0.1 points less | 0.15 points less |
+| **After** | **2.6%** | **2.6%** |
+
+The per-operation path was suspected, but counting takes only 0.5 to 1%. The largest item was the size estimate, which walks
+the write-back cache. The number of samples and their distribution did not change.

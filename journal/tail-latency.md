@@ -28,3 +28,13 @@ them the responses and the syncs.
 **Choice.** A pipeline depth of 1, which entries of 256 KiB still bypass, and one generator thread
 per 120,000 operations/s. The price of the depth is that a write may wait for one more round on a
 busy group. The tmpfs row shows that the disk remains most of the latency.
+
+**Confirmation.** The depth was later compared by itself, in three alternating runs on a quiet 32-core VM (measured).
+
+| Load | Depth 1 | Depth 2 |
+| --- | --- | --- |
+| Six groups, 1.3 million puts/s for 9 s: p50; p99, ms | 4.3 to 4.7; 10.0 to 11.3 | 4.7 to 5.3; 12.8 to 15.8 |
+| One group, 2,000 clients: puts/s; p99, ms | 56,500 to 63,700; 43 to 51 | 54,100 to 56,500; 48 to 60 |
+| One group, 64 in flight: puts/s; leader's processor | 44,400 to 52,200; 74 to 76% | 48,000 to 51,200; 85 to 89% |
+
+Depth 1 stays. Its gain is a quarter of the p99, far less than the single runs suggested. A long round trip was not tested.
