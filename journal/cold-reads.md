@@ -30,6 +30,9 @@ What remains of a get is the system call (half) and waits for memory in filters 
 keys, so holds beside expiry spent 48% of the core in the iterator again. The index now knows the deleted spans, and a sweep puts its
 deletion in a table of its own.
 
+A checked run with moves on several cores then crashed: a part of a checkpoint can hold only range deletions, and Pebble gives such a
+table one empty block with an empty separator. The package's random test had never written one.
+
 ## Scans
 
 Scans were the worst gap among the operations. Beside writes, a third of a scan was binary searches in the cache's sorted runs, each

@@ -40,8 +40,9 @@ func (x *blockIndex) splitKey(key []byte) (abbreviation uint64, suffix []byte) {
 }
 
 func (x *blockIndex) addBlock(separator []byte, handle block.Handle) {
-	if bytes.Compare(separator, x.largest) > 0 {
-		separator = x.largest // The last separator may lack the prefix.
+	// Only the last separator can lack the prefix. It is empty in a table with only range deletions.
+	if !bytes.HasPrefix(separator, x.largest[:x.prefixSize]) {
+		separator = x.largest
 	}
 	abbreviation, suffix := x.splitKey(separator)
 	x.suffixes = append(x.suffixes, suffix...)

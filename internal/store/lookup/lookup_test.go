@@ -59,32 +59,42 @@ func (d *testDatabase) generateKey() string {
 	return key.String()
 }
 
-// ingestChanges adds one table that sets and deletes the keys of a random interval.
-func (d *testDatabase) ingestChanges(deletesRange bool) {
+func (d *testDatabase) ingestTable(write func(*sstable.Writer)) {
 	file, err := d.options.FS.Create("staged.sst", vfs.WriteCategoryUnspecified)
 	require.NoError(d.t, err)
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), d.options.MakeWriterOptions(0, d.TableFormat()))
+	write(writer)
+	require.NoError(d.t, errors.Join(writer.Close(), d.Ingest(d.t.Context(), []string{"staged.sst"})))
+	d.index.Invalidate()
+}
+
+func (d *testDatabase) deleteRange(writer *sstable.Writer, start, end string) {
+	require.NoError(d.t, writer.DeleteRange([]byte(start), []byte(end)))
+	maps.DeleteFunc(d.expected, func(key, _ string) bool { return start <= key && key < end })
+}
+
+// ingestChanges adds one table that sets and deletes the keys of a random interval.
+func (d *testDatabase) ingestChanges(deletesRange bool) {
 	keys := make([]string, 400)
 	for index := range keys {
 		keys[index] = d.generateKey()
 	}
 	slices.Sort(keys)
 	keys = slices.Compact(keys[d.random.IntN(300):][:100])
-	if start, end := keys[0], keys[len(keys)-1]; deletesRange {
-		require.NoError(d.t, writer.DeleteRange([]byte(start), []byte(end)))
-		maps.DeleteFunc(d.expected, func(key, _ string) bool { return start <= key && key < end })
-	}
-	for _, key := range keys {
-		if d.random.IntN(4) == 0 {
-			delete(d.expected, key)
-			require.NoError(d.t, writer.Delete([]byte(key)))
-		} else {
-			d.expected[key] = d.generateKey()
-			require.NoError(d.t, writer.Set([]byte(key), []byte(d.expected[key])))
+	d.ingestTable(func(writer *sstable.Writer) {
+		if deletesRange {
+			d.deleteRange(writer, keys[0], keys[len(keys)-1])
 		}
-	}
-	require.NoError(d.t, errors.Join(writer.Close(), d.Ingest(d.t.Context(), []string{"staged.sst"})))
-	d.index.Invalidate()
+		for _, key := range keys {
+			if d.random.IntN(4) == 0 {
+				delete(d.expected, key)
+				require.NoError(d.t, writer.Delete([]byte(key)))
+			} else {
+				d.expected[key] = d.generateKey()
+				require.NoError(d.t, writer.Set([]byte(key), []byte(d.expected[key])))
+			}
+		}
+	})
 }
 
 // checkLookups requires that every answer is right, and counts the results.
@@ -112,6 +122,10 @@ func TestLookupsMatchAMap(t *testing.T) {
 		d, deletesRanges := newTestDatabase(t, seed, 32<<20), seed%2 == 1
 		for step := range 40 {
 			d.ingestChanges(deletesRanges && step%7 == 3)
+			if deletesRanges && step%5 == 4 {
+				start := d.generateKey()
+				d.ingestTable(func(writer *sstable.Writer) { d.deleteRange(writer, start, start+d.generateKey()) })
+			}
 			if step == 10 { // From here on, compactions keep several versions of a key.
 				snapshot := d.NewSnapshot()
 				t.Cleanup(func() { require.NoError(t, snapshot.Close()) })
@@ -160,4 +174,16 @@ func TestDamagedBlockIsLeftToPebble(t *testing.T) {
 	require.NoError(t, errors.Join(err, file.Close()))
 	_, result := reader.Get(reader.runs[0][0].smallest)
 	require.Equal(t, Unknown, result)
+}
+
+func TestTableWithOnlyRangeDeletions(t *testing.T) {
+	d := newTestDatabase(t, 1, 32<<20)
+	for range 10 {
+		d.ingestChanges(false)
+	}
+	d.ingestTable(func(writer *sstable.Writer) {
+		d.deleteRange(writer, "a\x00", "aa")
+		d.deleteRange(writer, "al", "a\xff")
+	})
+	require.Positive(t, d.checkLookups(d.index.NewReader(d.DB))[Found])
 }
