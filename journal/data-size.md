@@ -38,7 +38,8 @@ The retention was the known fault. These were not known:
    101, 71 and 71 ms after; 5.1 to 6.7 s before and 5.2 to 5.8 s after.
 2. **The copy took a one-core leader's last third.** At 60,000 puts/s and about 40 MB/s, seconds had a p99 of 58 to 168 ms, and
    five had timeouts. The sender now pauses four times as long as a chunk took to read, which includes the wait for the processor:
-   25 MB/s, p99 17 to 50 ms, no failure. The price is a longer time with two replicas, and more log.
+   25 MB/s, p99 17 to 50 ms, no failure. The price is a longer time with two replicas, and more log: 2.8 GB took 49 to 53 s
+   on two-core machines without the pause, and 2.6 GB takes 77 s on one core with it.
 3. **A leader's restart stopped the group until the copy ended.** The other follower was elected with the empty replica's vote, and
    could commit nothing. The restarted leader needed a new term, which only a leader that had committed would start. It was still
    waiting after 69 s. A leader now also renews its term after 300 ms without a commit: 0.5 s.
@@ -68,3 +69,6 @@ same ratio of data to cache, small index blocks alone gained nothing (29 to 31 Â
 The collapse under overload was admission's. Its limit falls only when the backlog exceeds half of it, and starts at 16,000 gets;
 the deadline of 1 s kept the backlog below that. Nothing was shed, so the scheduler saw a utilization of 1%. Reads at four times the
 permitted latency now lower the limit whatever the backlog, and the same overload shows as 396%. It still takes seconds to fall.
+
+Once such overload was visible, the scheduler overreacted: the checker's final burst of 8,192 gets set the group's capacity to
+1,769/s, and 15 routes, over 3 GB, moved for a load that had ended. Since bb79e8e a large copy waits for a lasting overload.
