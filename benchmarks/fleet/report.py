@@ -60,10 +60,11 @@ def print_metrics(metrics, start, end):
     def get_mean_total(sources, name):
         return statistics.mean([sum(second.values()) for second in get_rates(sources, name).values()] or [0])
 
+    catalog_cores = statistics.mean([max(second.values()) for second in get_rates("7000", "process_cpu_seconds_total").values()] or [0])
     relayed = get_rates("7400", "relayed_total")
     redirect_share = max((sum(second.values()) / (sum(relayed[at].values()) or 1) for at, second in get_rates("7400", "redirects_total").items()), default=0)
     print(f"  worst second: {redirect_share:.2%} redirects, {get_peak('7000', 'commit_index'):.0f} catalog commits,"
-          f" {get_peak('7000', 'process_cpu_seconds_total'):.2f} cores of a catalog process")
+          f" {get_peak('7000', 'process_cpu_seconds_total'):.2f} cores of a catalog process (mean of the busiest: {catalog_cores:.2f})")
     print(f"  frames/s: {get_mean_total('7400', 'frames_total'):.0f} from gateways, {get_mean_total('72', 'raft_frames_total'):.0f} of Raft;"
           f" cores: {get_mean_total('7400', 'process_cpu_seconds_total'):.1f} in gateways, {get_mean_total('72', 'process_cpu_seconds_total'):.1f} in nodes")
     for role in "storage", "generator":
@@ -93,6 +94,9 @@ def print_result(document):
     counts = collections.Counter(f"{change['action']}/{change['reason']}" for change in changes)
     print(f"  changes: {dict(counts)}, first at {[change['at_s'] for change in changes[:4]]}; skips: {document['control_plane']['skips']};"
           f" {document['control_plane']['routes_start']} routes; {len(document['faults'])} transfers")
+    overloads = [(sample["at_s"], sum(value > 1 for value in sample["utilization"].values())) for sample in document["group_load"]]
+    if times := [time for time, count in overloads if count]:
+        print(f"  up to {max(count for _, count in overloads)} groups over their capacity, from {times[0]} to {times[-1]} s")
     print(f"  check: {describe_check(document)}")
 
 
@@ -133,7 +137,7 @@ def main():
             for time, text in [fault for fault in faults if 0 <= float(fault[0]) - start < document["duration_s"]][:5]:
                 print(f"  {float(time) - start:.1f} s: {text}")
     if len(sys.argv) > 2:
-        plot_phases(documents, sys.argv[2])
+        plot_phases([document for document in documents if document["scenario"] != "warm-up"], sys.argv[2])
 
 
 if __name__ == "__main__":

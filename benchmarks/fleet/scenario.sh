@@ -35,6 +35,7 @@ add_sale() {
 
 background_rate="[[0s, 0], [2s, $background]]"
 case $name in
+warm-up) duration=15 ;;
 background) duration=30 ;;
 cold-start) duration=20 ;;
 catalog-down) duration=70 ;;
