@@ -209,6 +209,9 @@ func (in *intake) admit(u *unit, segment *ownership.Segment) {
 		return
 	}
 	s.stats.Admitted[class] += uint64(u.count)
+	if segment.Phase == ownership.Importing {
+		s.stats.ImportingCount += uint64(u.count)
+	}
 	if class == admission.Writes {
 		s.appendWrite(&in.from, u, in.now)
 	} else {

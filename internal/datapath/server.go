@@ -74,6 +74,8 @@ type Stats struct {
 	// Admitted counts operations by [admission.Class], and Refused by [wire.Status].
 	Admitted [2]uint64
 	Refused  [wire.StatusPermissionDenied + 1]uint64
+	// ImportingCount is the admitted operations on spans in phase [ownership.Importing].
+	ImportingCount uint64
 	// InFlight and Limit are costs by [admission.Class].
 	InFlight, Limit [2]admission.Cost
 	HeldBytes       int

@@ -25,8 +25,7 @@ type Replica interface {
 	GetLeader() (isLeader bool, address string)
 	// IsOverloaded reports whether storage is behind with its writes. Paced sweeps then pause.
 	IsOverloaded() bool
-	// CountOperations returns how many client operations the replica has admitted and shed.
-	CountOperations() (admittedCount, shedCount uint64)
+	CountOperations() OperationCounts
 	// Propose appends command to the log, ahead of queued client operations or, for an import, with
 	// the next ones. It calls done exactly once, on any executor: with an error, or after Ownership
 	// reflects command. releaseRecord is set if the command's effect was [ownership.ActionRelease].
@@ -41,6 +40,13 @@ type Replica interface {
 	ListMissingKeys(operations []byte) (encodedKeys []byte)
 	// Fetch is like Export for a result of ListMissingKeys. It returns the data of a sparse import.
 	Fetch(generation keyspace.Generation, span keyspace.Span, encodedKeys []byte, maxBytes int) ([]byte, error)
+}
+
+// OperationCounts counts a replica's client operations since its start.
+type OperationCounts struct {
+	Admitted, Shed uint64
+	// Importing is the admitted operations on spans in phase [ownership.Importing].
+	Importing uint64
 }
 
 // Chunk is the result of [Replica.Export].

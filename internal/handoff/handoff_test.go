@@ -37,9 +37,9 @@ type fakeGroup struct {
 	services  []*handoff.Service
 	addresses []string
 	// failureRate is the share of proposals that are lost.
-	failureRate               float64
-	operationCount, shedCount uint64
-	commitDelay               time.Duration
+	failureRate float64
+	counts      handoff.OperationCounts
+	commitDelay time.Duration
 }
 
 type fakeReplica struct {
@@ -63,10 +63,10 @@ func newFakeGroup(t *testing.T, world *virtual.World, id keyspace.GroupID) *fake
 	return group
 }
 
-func (r fakeReplica) Ownership() *ownership.State       { return r.state }
-func (fakeReplica) IsOverloaded() bool                  { return false }
-func (r fakeReplica) CountOperations() (uint64, uint64) { return r.operationCount, r.shedCount }
-func (r fakeReplica) GetLeader() (bool, string)         { return r.isLeader, r.addresses[0] }
+func (r fakeReplica) Ownership() *ownership.State              { return r.state }
+func (fakeReplica) IsOverloaded() bool                         { return false }
+func (r fakeReplica) CountOperations() handoff.OperationCounts { return r.counts }
+func (r fakeReplica) GetLeader() (bool, string)                { return r.isLeader, r.addresses[0] }
 
 func (r fakeReplica) Propose(command *pb.OwnershipCommand, done func([]byte, error)) {
 	r.world.After(r.commitDelay, func() {
@@ -184,29 +184,37 @@ func TestColdSweepIsPacedAndUrgentSweepIsNot(t *testing.T) {
 	require.Less(t, measureMove(7), 500*time.Millisecond)
 }
 
-func TestColdSweepSlowsDownWhileTheTargetHasClients(t *testing.T) {
-	m := newMove(t, 1, 1024) // 16 MiB.
-	for index := range 10_000 {
-		m.world.After(time.Duration(index)*time.Millisecond, func() { m.target.operationCount++ })
-	}
-	m.sendDirective()
-	m.waitForSourceReport(t, pb.HandoffReport_DELETED)
-	require.InDelta(t, 4, m.world.Now().Seconds(), 0.3)
-}
-
-func TestUrgentSweepYieldsToAQueueUnlessTheOverloadLasts(t *testing.T) {
-	measureMove := func(overloadMilliseconds int) time.Duration {
-		m := newMove(t, 1, 1024) // 128 chunks.
-		m.directive.UrgentRouteIds, m.target.commitDelay = []uint64{7}, 30*time.Millisecond
-		for index := range overloadMilliseconds {
-			m.world.After(time.Duration(index)*time.Millisecond, func() { m.target.shedCount++ })
+func TestSweepAdaptsToTheLoadOfTheTarget(t *testing.T) {
+	const queueDelay = 30 * time.Millisecond
+	for name, test := range map[string]struct {
+		isUrgent    bool
+		commitDelay time.Duration
+		// The target's counts grow by load each millisecond, for loadMilliseconds.
+		load             handoff.OperationCounts
+		loadMilliseconds int
+		expectedSeconds  float64
+	}{
+		"clients of other spans":       {false, time.Millisecond, handoff.OperationCounts{Admitted: 50}, 5000, 4},
+		"clients of the span":          {false, time.Millisecond, handoff.OperationCounts{Admitted: 50, Importing: 50}, 5000, 1},
+		"overload by other spans":      {false, queueDelay, handoff.OperationCounts{Admitted: 50, Shed: 1}, 5000, 4},
+		"lasting overload by the span": {false, queueDelay, handoff.OperationCounts{Admitted: 50, Importing: 50, Shed: 1}, 5000, 1.1},
+		"urgent, short overload":       {true, queueDelay, handoff.OperationCounts{Admitted: 50, Importing: 50, Shed: 1}, 500, 2},
+		"urgent, lasting overload":     {true, queueDelay, handoff.OperationCounts{Admitted: 50, Importing: 50, Shed: 1}, 5000, 1.1},
+	} {
+		m := newMove(t, 1, 512) // 8 MiB.
+		if m.target.commitDelay = test.commitDelay; test.isUrgent {
+			m.directive.UrgentRouteIds = []uint64{7}
+		}
+		for index := range test.loadMilliseconds {
+			m.world.After(time.Duration(index)*time.Millisecond, func() {
+				counts := &m.target.counts
+				counts.Admitted, counts.Importing, counts.Shed = counts.Admitted+test.load.Admitted, counts.Importing+test.load.Importing, counts.Shed+test.load.Shed
+			})
 		}
 		m.sendDirective()
 		m.waitForSourceReport(t, pb.HandoffReport_DELETED)
-		return m.world.Now()
+		require.InDelta(t, test.expectedSeconds, m.world.Now().Seconds(), 0.3, name)
 	}
-	require.InDelta(t, 4, measureMove(500).Seconds(), 0.3)
-	require.InDelta(t, 1.3, measureMove(5000).Seconds(), 0.3)
 }
 
 func TestPullOvertakesTheSweep(t *testing.T) {

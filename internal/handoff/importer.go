@@ -77,10 +77,10 @@ func (t *transfer) startExports(source *source) {
 	// The sweep reads across the intervals that pulls have covered. Limited to the gaps between them,
 	// its chunks shrink until round trips bound the import (journal/handoff.md).
 	request := chunkRequest{source: source, interval: keyspace.Span{Start: gap.Start, End: t.route.End}}
-	switch isUrgent := slices.Contains(t.service.directive.Load().GetUrgentRouteIds(), uint64(t.route.ID)); {
-	case len(t.waitingKeys) >= backlogKeyCount, t.getFetchDelay() >= backlogFetchDelay, isUrgent && t.service.load.hasLastingOverload():
+	switch {
+	case len(t.waitingKeys) >= backlogKeyCount, t.getFetchDelay() >= backlogFetchDelay, t.service.load.isOverloadedByImportingSpans():
 		request.maxBytes = backlogSweepBytes
-	case !isUrgent:
+	case !slices.Contains(t.service.directive.Load().GetUrgentRouteIds(), uint64(t.route.ID)):
 		request.maxBytes, request.isPaced = pacedSweepBytes, true
 	case t.isQueueing && t.sweepCount > 0:
 		return

@@ -4,16 +4,18 @@ import "time"
 
 const (
 	// The pace of all cold sweeps of one target together, in bytes per second. The busy pace takes about
-	// a tenth of the leader's core. See journal/handoff.md.
+	// a twentieth of the leader's core. See journal/handoff.md.
 	idlePace = 16 << 20
-	busyPace = 4 << 20
+	busyPace = 2 << 20
 	// idleDelay is the time without client operations after which a target is idle.
 	idleDelay = 10 * time.Millisecond
 	// A target that has shed at least every maxShedInterval for lastingOverloadDuration has more than
 	// the backlog of a split. Its route needs another cut, which has to wait for the import.
 	maxShedInterval         = 200 * time.Millisecond
 	lastingOverloadDuration = time.Second
-	// sweepBytesPerFetchedByte speeds up the sweep of a span that is in use, because a fetch costs more.
+	// The sweep of a span that is in use is faster, because the span cannot be cut until it ends, and
+	// because a fetch costs more.
+	sweepBytesPerOperation   = 128
 	sweepBytesPerFetchedByte = 4
 	sweepBurstBytes          = 4 * pacedSweepBytes
 	paceInterval             = time.Second * pacedSweepBytes / idlePace
@@ -21,29 +23,35 @@ const (
 
 // clientLoad follows the target's counters of client operations.
 type clientLoad struct {
-	admittedCount, shedCount uint64
+	counts OperationCounts
 	// admitTime and shedTime are when the counts last changed.
 	admitTime, shedTime time.Duration
 	overloadStart       time.Duration
+	overloadStartCounts OperationCounts
 }
 
-func (l *clientLoad) update(now time.Duration, replica Replica) {
-	admittedCount, shedCount := replica.CountOperations()
-	if admittedCount != l.admittedCount {
-		l.admittedCount, l.admitTime = admittedCount, now
+// update returns the number of operations on importing spans since the previous call.
+func (l *clientLoad) update(now time.Duration, counts OperationCounts) (importingCount uint64) {
+	if counts.Admitted != l.counts.Admitted {
+		l.admitTime = now
 	}
 	if now-l.shedTime > maxShedInterval {
-		l.overloadStart = now
+		l.overloadStart, l.overloadStartCounts = now, counts
 	}
-	if shedCount != l.shedCount {
-		l.shedCount, l.shedTime = shedCount, now
+	if counts.Shed != l.counts.Shed {
+		l.shedTime = now
 	}
+	importingCount, l.counts = counts.Importing-l.counts.Importing, counts
+	return importingCount
 }
 
 func (l *clientLoad) isIdle(now time.Duration) bool { return now-l.admitTime >= idleDelay }
 
-func (l *clientLoad) hasLastingOverload() bool {
-	return l.shedTime-l.overloadStart >= lastingOverloadDuration
+// isOverloadedByImportingSpans reports whether the overload lasts, and importing spans have at least a
+// quarter of its operations.
+func (l *clientLoad) isOverloadedByImportingSpans() bool {
+	start := &l.overloadStartCounts
+	return l.shedTime-l.overloadStart >= lastingOverloadDuration && 4*(l.counts.Importing-start.Importing) >= l.counts.Admitted-start.Admitted
 }
 
 // sweepBudget is a token bucket of bytes. It is charged before an export and refunded after it.

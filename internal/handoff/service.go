@@ -127,7 +127,7 @@ func (s *Service) reconcile() {
 			transfer.fetchRequests = append(transfer.fetchRequests, request)
 		}
 	}
-	s.load.update(s.config.Platform.Monotonic(), s.config.Replica)
+	s.budget.refund(float64(sweepBytesPerOperation * s.load.update(s.config.Platform.Monotonic(), s.config.Replica.CountOperations())))
 	for _, transfer := range s.transfers {
 		transfer.advance(state)
 	}

@@ -143,9 +143,11 @@ func (r *replica) GetLeader() (isLeader bool, address string) {
 func (r *replica) IsOverloaded() bool { return r.store.IsOverloaded() }
 
 // CountOperations implements [handoff.Replica].
-func (r *replica) CountOperations() (admittedCount, shedCount uint64) {
+func (r *replica) CountOperations() handoff.OperationCounts {
 	stats := r.data.GetStats()
-	return stats.Admitted[admission.Writes] + stats.Admitted[admission.Reads], stats.Refused[wire.StatusOverloaded]
+	return handoff.OperationCounts{
+		Admitted: stats.Admitted[admission.Writes] + stats.Admitted[admission.Reads], Shed: stats.Refused[wire.StatusOverloaded], Importing: stats.ImportingCount,
+	}
 }
 
 // Propose implements [handoff.Replica].
