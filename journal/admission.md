@@ -40,7 +40,7 @@ the ten seconds of overload (measured):
 | Delay | Median second | Seconds above 50 ms |
 | --- | --- | --- |
 | 25 ms, two runs | 56 ms | 6 and 7 |
-| 8 ms, two runs | 30 to 34 ms | 2 and 0 |
+| 8 ms, two runs | 30 to 34 ms | 2 and 1 |
 
 [performance.md](../docs/performance.md) has the figures at 5 C.
 
