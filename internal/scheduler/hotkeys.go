@@ -20,7 +20,8 @@ const (
 	minHotKeyUtilization = 0.06
 	// dominantKeyShare is the share of its route from which a key is isolated even on a group with room.
 	dominantKeyShare = 0.5
-	// It must also have that share of its group's load, or the rest of its route minNeighbourUtilization.
+	// Unless the rest of its route has minNeighbourUtilization, it must also have that share of its
+	// group's load, and twice minHotKeyUtilization.
 	minNeighbourUtilization = 0.01
 	// minDominantWindowCount is the number of consecutive windows that must show such a key. The
 	// first and last may be covered in part, so they do not count towards MinOverload.
@@ -131,7 +132,7 @@ func (r *round) isolateDominantKeys(source *groupState) {
 		// The most popular key of a skewed background has no neighbours to protect, and is no threat.
 		meanLoad := getMeanRouteLoad(windows, part.route)
 		if (1-keys[0].sampledShare)*meanLoad < max(minNeighbourUtilization*source.effectiveCapacity, materialShare*meanLoad) &&
-			keys[0].Share*meanLoad < dominantKeyShare*source.getLatest().load {
+			keys[0].Share*meanLoad < max(dominantKeyShare*source.getLatest().load, 2*minLoad) {
 			continue
 		}
 		obstacle := r.findObstacle(source, route.routeEvidence, priorityOverload)
