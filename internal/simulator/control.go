@@ -17,8 +17,9 @@ const (
 	// Copying costs, in cost units per byte. An import is a batched write. An export is a scan, which
 	// any replica of the source serves.
 	importCostPerByte, exportCostPerByte = 0.4 / 152, 0.1 / 152 / catalog.GroupSize
-	// The shares of a target's capacity that its sweeps may take together.
-	urgentSweepShare, pacedSweepShare = 0.3, 0.1
+	// sweepShare is the share of a target's capacity that its sweeps may take together. Those that are
+	// neither urgent nor in use also copy at most pacedBytesPerSecond.
+	sweepShare, pacedBytesPerSecond = 0.3, 2 << 20
 	// redirectsPerHandoff stands for the clients that learn a route from a redirect, and
 	// redirectCost is what each costs the source.
 	redirectsPerHandoff, redirectCost = 64, 0.2
@@ -158,11 +159,11 @@ func (s *simulation) advanceHandoffs() {
 			s.document.ControlPlane.Redirects += redirectsPerHandoff
 			return false
 		}
-		share := pacedSweepShare
-		if moving.route.Urgent {
-			share = urgentSweepShare
+		allowedSize := sweepShare * target.getStepCapacity() / importCostPerByte
+		if !moving.route.Urgent && !target.isInUse(moving.route.ID) {
+			allowedSize = min(allowedSize, pacedBytesPerSecond*step.Seconds())
 		}
-		copied := min(moving.remainingSize, share*target.getStepCapacity()/importCostPerByte/sweepCounts[target.id])
+		copied := min(moving.remainingSize, allowedSize/sweepCounts[target.id])
 		source.budget, target.budget = min(source.budget, 0)-copied*exportCostPerByte, min(target.budget, 0)-copied*importCostPerByte
 		target.isImporting = true
 		if moving.remainingSize -= copied; moving.remainingSize > 0 || !source.isAvailable() {

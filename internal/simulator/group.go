@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sort"
 	"sync"
 	"time"
@@ -99,6 +100,14 @@ func (g *group) getCapacity() float64 {
 }
 
 func (g *group) isAvailable() bool { return g.now >= g.electedAt }
+
+// isInUse reports whether a stream sends operations to the route in the current step.
+func (g *group) isInUse(id keyspace.RouteID) bool {
+	return slices.ContainsFunc(g.flows, func(received *flow) bool {
+		return received.Rate.Integrate(g.now, g.now+step) > 0 &&
+			slices.ContainsFunc(received.segments, func(part segment) bool { return part.route.ID == id && part.share > 0 })
+	})
+}
 
 // setRoutes makes routes the ones that the group serves.
 func (g *group) setRoutes(routes []keyspace.Route) {
