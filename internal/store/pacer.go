@@ -28,7 +28,7 @@ type pacer struct {
 
 func (s *Store) newPacer(getShare func() float64) *pacer {
 	return &pacer{platform: s.config.Platform, workStart: s.config.Platform.Monotonic(), getShare: func() float64 {
-		if s.isClosed.Load() {
+		if !s.isOpen.Load() || s.isClosed.Load() { // Pebble waits for its compactions to open and to close.
 			return 1
 		}
 		return getShare()
