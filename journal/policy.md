@@ -75,6 +75,10 @@ The last two rows are tests of `internal/scheduler`. Two results went against ex
   handoffs, so it shows only the caps' price. They stay as a bound on the damage of a wrong capacity estimate, which real runs
   did produce (`capacity.md`).
 
+Not solved: when the host starves every process, groups shed in turn, each gets a low capacity for a while, and load moves among them
+to no effect (measured: 9 changes in one ramp instead of 1). A new scheduler in mid-ramp has no baseline, so it spreads a route's
+steady load as if it rose, and needs up to five more changes (simulated; every second stayed clean).
+
 ## Round time
 
 A round first revalidated every remembered route whenever the catalog's version changed, and was dominated by cache misses in the
