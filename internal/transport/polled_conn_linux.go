@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -203,7 +204,7 @@ func (c *polledConn) writeFrame(kind Kind, payload []byte) {
 	}
 	c.queuedBytes.Add(-int64(size))
 	if size < len(header)+len(payload) {
-		c.pending = append(header[min(size, len(header)):], payload[max(size-len(header), 0):]...)
+		c.pending = slices.Concat(header[min(size, len(header)):], payload[max(size-len(header), 0):])
 		c.writing = true
 		c.startBlockingWrites()
 	}
