@@ -96,15 +96,15 @@ a faster sweep: otherwise a sale that began during a cold move could not be cut 
 
 ed92518 has a working copy-then-fence handoff, selected by `COPY_BEFORE_FENCE=1`. It passed 100 seeds of both random fault tests.
 A follower of the source sends the span in chunks of 1 MiB (paced for an operator's move) and tracks the keys that change behind
-the copy. The target requests the fence when at most 2,000 remain, or when catching up has cost as much as the first pass. Both
-sides had the same scheduler, and the cancellation of slow urgent handoffs was off for copying.
+the copy. The target requests the fence when at most 2,000 remain, or when catching up has cost as much as the first pass. The
+cancellation of slow urgent handoffs was off for copying. Ownership first also ran on neighbouring commits.
 
 | Case | Ownership first | Copy-then-fence |
 | --- | --- | --- |
 | 20 MiB, step to 2 C of puts: highest latency; time to relief | 283, 350 ms; 0.7 s | 618, 717 ms; 1.1 s |
 | 20 MiB, step to 1,200,000/s, half gets | 184 ms; 0.7 s | 209 ms; 1.0 s |
 | 256 MiB, step to 2 C of puts: failed operations; time to relief | 0; 0.7 to 0.8 s | 5.2 million; none in 10 s, fence after 7.2 s |
-| 256 MiB, step to 792,000/s, half gets | 22,000, 36,000; 2.1, 2.2 s | 1.2 million; 3 to 4 s |
+| 256 MiB, step to 792,000/s, half gets | 22,000, 36,000; 2.0 to 2.3 s | 1.2 million; 3 to 4 s |
 | 20 MiB under 200,000/s, half gets, operator's move: highest latency | 68 ms | 55 ms |
 | 256 MiB, cold, 4 MiB/s, busy host: median p99 of other keys, before and during | 7.3, 13.2 ms | 8.7, 8.1 ms |
 | The same, for 500 gets/s on the span | 4.9, 26 ms | 8.4, 6.8 ms |
