@@ -28,6 +28,9 @@ processor time from the run, in the right one about 5 s. The figure is the worst
 | **Paced, checkpoint at 8 times the hot set** | 31 | |
 | That with direct writes | 50 | |
 
+One full run of 70 s with the chosen variant, on a busy host: no failure, 9 to 27 ms in every second of the peak, but 86 and 76 ms in
+two seconds of the ramp, while the logs still grew. The generator fell behind in one of them.
+
 Pacing alone, on one group at 330,000 puts/s (shared): the seconds with a checkpoint fell from 66 to 71 ms to 30 to 37 ms.
 
 Direct writes were a throwaway patch. In a loop of 150 kB writes they saved 25 to 45% of the processor time of a sync, but the sale
