@@ -59,6 +59,43 @@ For the first defect I also considered giving the empty node a new replica ID, w
 But a retired replica erases its data when it returns, so three misnamed empty nodes would have
 destroyed a group that was merely down.
 
+## Second check: sparse imports, relays and shared reads
+
+Another model that wrote none of the code read the changes from 6d63fbc to 3ebc500, and extended the program:
+
+- Half of the clients use two gateways' relays, one with `--linger`. These are killed, terminated or paused every few seconds.
+- 8,000 to 160,000 rarely used keys make imports last seconds. Each has one worker, which knows its exact state and
+  checks deletes, conditions, puts that expire at once, and idempotency keys that it repeats later.
+- None, half or all of the nodes have `--reads-share-writes`. Each has 256 MiB.
+- At the end the leaders are killed twice, and all keys are read from their successors.
+
+Seven runs of 45 to 100 s found no lost write and no wrong answer (measured). Three were at commit 05a2dec, with 34 node
+faults, 142 gateway faults and 181 route commands. Slow imports leave time for fewer route commands than in the first check.
+
+| Deliberate defect, 20 s of faults | Violations reported |
+| --- | --- |
+| A delete during an import leaves no tombstone | 755 |
+| An import overwrites a tombstone | 2,160 |
+| A checkpoint drops the tombstones of an importing span | 10 |
+| An operation does not wait for its idempotency record | 216 |
+| A relay client calls a write "not applied" when its connection ends | 32 |
+| The relay drops the unknown outcome | 3,384 |
+| Shared reads run before their entry is applied | **None** |
+| The index of cold reads misses an ingested table | **None** |
+
+So the runs say little about the last two paths. The first probably needs a deposed leader that still takes an entry,
+and the second more data than the cache holds.
+
+One defect was found. After all processes were killed, two nodes with 160 MB of tables took 10 s to start, and their group
+was down meanwhile. I first suspected the shared disk. A stack dump showed that `pebble.Open` starts the due compactions
+and waits for them, and that they were paced. Since 3ebc500 nothing is paced before the store is open
+(`TestCompactionsArePacedOnlyWhileTheStoreIsOpen`). The start still waits for them; that was not timed on a large store.
+
+In the last three runs, which shared four cores, the slowest return to full health took 16 s. Its cause was not examined.
+
+The counter check of `workload run --check` now reads the initial values, so that runs can repeat on one cluster. It
+therefore no longer notices a preloaded counter that is lost before that read.
+
 ## Not covered
 
 - Real power loss and wrong clocks: SIGKILL keeps the page cache, and the processes shared one clock. The simulated tests cover both.
