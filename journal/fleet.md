@@ -1,6 +1,9 @@
 # What broke with 2,000 clients and 50,000 routes
 
-All figures are measured on the fleet of [docs/scale.md](../docs/scale.md), one run each.
+All figures are measured, one run each, on the fleets of [docs/scale.md](../docs/scale.md). The first three sections
+are from 200 groups with direct clients, and the others from 20 groups with gateways.
+
+![Load, p99 and failures of the phases on 200 groups with direct clients](../docs/images/fleet-phases.png)
 
 ## Cold start
 
@@ -23,7 +26,8 @@ lookups instead. With one lookup in flight for each client, it is enough not to 
 
 ## The sale
 
-**Problem.** The machines of a hot group saturate on packets, and its handoffs stall.
+**Problem.** The machines of a hot group saturate on packets, and its handoffs stall. A client with 150
+operations/s sends about one in each frame, and each machine's tunnel cost about twice Hollowbrook's CPU.
 
 **Tried without a gain.** A client probes the followers every 40 ms once the leader has been silent
 for 100 ms, which could be 100,000 probes/s from 2,000 clients (extrapolated). A variant scaled the
@@ -31,14 +35,48 @@ probe delay, the probe interval and the linger (up to 100 ms) with the group's l
 a sale that started on one group still failed, so the variant was dropped. That run had no control
 with the same start, so it does not show that probes are harmless.
 
-**Open options, none measured.** Gateways in front of the clients; closing or not reading client
-connections at a source that has released a span; no moves of routes with a negligible share of an
-overloaded group's load; a catalog audit that reads changes instead of whole tables.
-
 ## Counters that were too high
 
 The 200-group run's counter check failed on counters that an aborted run had already incremented; a
-sharded check assumes the scenario's initial value. To look for a real duplicate, the same distribution
+sharded check assumed the scenario's initial value. To look for a real duplicate, the same distribution
 ran on one machine with fresh counters: four shards of 50 clients, four groups with an artificial limit,
 over half of the operations refused or timed out, and the hottest leader killed four times. All 1,000
-counters were exact. The fleet run itself has not been repeated.
+counters were exact. The check now reads the values before the run. The catalog audit, which listed 50,000
+routes for each version and never finished, now reads each version's changes and compares one listing at the end.
+
+## Fanning clients in
+
+| Option | Result |
+| --- | --- |
+| The Redis protocol | Not built. A connection's batch waits for its slowest group, and replies have no revisions for the history check. |
+| A proxy that only merges frames | Not built. It keeps exactly-once across a gateway's failure, but also 2,000 route caches and 2,000 sessions in each group. |
+| **A relay into the gateway's engine, with results in any order** | Chosen. A client never resends, so a gateway's failure leaves unknown outcomes. On the fleet it costs about 15 to 25 µs of gateway CPU per operation, mostly in system calls and wake-ups. |
+
+Each row keeps the changes above it. The load is the background, and then the sale on top of it.
+
+| Change | Raft frames/s | Background p99 | Sale p99; clean seconds |
+| --- | --- | --- | --- |
+| Gateways with a linger of 2 ms | 54,000 | 35 ms | 60 ms; 36 of 73 |
+| Two processors a node, three a gateway, and a disk with faster syncs | 52,000 | 36 ms | 61 ms (with faults) |
+| Reads share the next write's entry | 25,000 | 26 ms | 46 ms; 60 of 73 |
+| A linger of 10 ms: 6,000 instead of 23,000 client frames/s | 21,000 | 35 ms | 64 ms (with faults) |
+| The assumed link capacity is 60,000 instead of 120,000 puts/s | 20,000 | 38 ms, during the sale | 39 ms; 71 of 73 |
+
+- **Wrong guess:** that fewer threads and faster syncs would help. The machines are bound by wake-ups per packet.
+- **Read rounds were over half of Raft's frames.** An entry that is proposed after a read arrived confirms it as well.
+  The switch `--reads-share-writes` is off by default, because on a fast network the read would wait for a log sync.
+- **The linger only costs on 20 groups.** It is there for 200, where a gateway would otherwise send ten times the frames.
+- **The link.** One group collapsed near 100,000 puts/s. At the higher estimate the sale went to 7 groups, and at the lower to 10 and then 20.
+- **Catalog commits.** Ten overloaded groups already caused 15 a second, and nothing bounded the sum of plans and ends of
+  handoffs. They now share a limit of 20. No run has reached it.
+- **A storm under real overload** was not run: each machine holds replicas of six groups, so overloading half of the groups
+  overloads every machine, and no move helps.
+
+## The message load of 200 groups, on 20
+
+A temporary build gave each of two gateways ten engines on one thread, with a linger of 12 ms. Each gateway then sent 16,000
+frames/s and each leader received 1,600, as they would with 20 gateways and 200 groups. The background had a p99 of 39 ms and 29
+of 30 clean seconds. Raised to 2.5 times, nothing failed, but p99 was 66 to 107 ms from 1.25 times on, while one generator lost
+up to 3.2 cores to steal. With one engine each, the same machines stayed clean up to 3.6 times.
+
+The 200-group run with gateways is scripted, and has not been made.
