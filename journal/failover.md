@@ -63,6 +63,14 @@ to end at a durable entry instead of an applied one. A test showed that the susp
 so that change was dropped. What remains is that a replica with over 32 unapplied entries campaigns last.
 With both changes the longest gap was 238 ms, and with this one alone 293 ms; no operation failed in either.
 
+## Where a SIGKILL's gap goes
+
+Measured over 25 kills at 290,000 puts/s on a busy machine: the gap was 50 to 206 ms, and the election took 5 to 39 ms of
+it. The followers saw the connection close at times that varied by 75 ms, probably because the kernel frees a killed
+process's memory before it closes the sockets. A restarted replica needed up to 2 s to replay, so with a kill every 2 s a
+survivor is often still replaying. That is the likely cause of the longest gaps on a quiet machine (283, 308 and 509 ms in
+three runs of 50, with medians of 69 to 84 ms); they were not traced. Untried: a silence timeout that shrinks under load.
+
 ## Frames per commit
 
 Raft sends each follower a second, empty append when the commit index advances, and gets a second

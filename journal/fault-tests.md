@@ -28,6 +28,9 @@ Seeds 1 to 10,000 pass, with the fix below and the first version of the import (
 operations, 91,145 finished and 773 cancelled handoffs, 5,770 scheduler decisions and 13,904 snapshots. That took 14
 minutes on four cores. Seeds 10,001 to 12,400 pass with the present import.
 
+At commit 3ebc500, with sparse imports and paced checkpoints, seeds 1 to 10,000 pass again, in processes of 50 seeds.
+One process for all of them grew to 123 GiB and stalled the machine. The cause is not found; finished clusters probably stay reachable.
+
 - **Bug found**, in 25 of 4,500 seeds once replacements were among the faults: an idle group never wrote the commit
   index of the entry that removes a replica. After a power loss it restarted in the joint configuration and waited for
   the removed replica for good. The commit index is now synced, and the removal is reported only then
@@ -87,3 +90,5 @@ in its sockets, took their timestamps for its peers' clocks, and stamped entries
 past. A reading that falls by over 20 ms must now persist for two ticks
 (`TestFramesDelayedByAPauseDoNotSetTheClockBack`). With that fix, at commit 6d63fbc, the same hour passed:
 2,760 faults, 27,756 catalog versions and 94.8 million checked operations (measured).
+
+After the redesign of imports and checkpoints, 25 minutes passed at commit bb79e8e: 1,149 faults and 39 million operations.

@@ -93,8 +93,8 @@ and waits for them, and that they were paced. Since 3ebc500 nothing is paced bef
 
 In the last three runs, which shared four cores, the slowest return to full health took 16 s. Its cause was not examined.
 
-The counter check of `workload run --check` now reads the initial values, so that runs can repeat on one cluster. It
-therefore no longer notices a preloaded counter that is lost before that read.
+The counter check of `workload run --check` now reads the initial values, so that runs can repeat on one cluster. That
+hid a preloaded counter that was lost before the read, so a run that does its own set-up expects the scenario's values.
 
 ## Not covered
 

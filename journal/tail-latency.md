@@ -38,3 +38,8 @@ busy group. The tmpfs row shows that the disk remains most of the latency.
 | One group, 64 in flight: puts/s; leader's processor | 44,400 to 52,200; 74 to 76% | 48,000 to 51,200; 85 to 89% |
 
 Depth 1 stays. Its gain is a quarter of the p99, far less than the single runs suggested. A long round trip was not tested.
+
+**Later.** Pacing did matter once it covered compactions too ([background-work.md](background-work.md)).
+
+**The demo's cap.** Sized from one-second trials, the demo offered 1.68 million writes/s and failed operations on the shared
+disk, so its estimate of a group is capped at 400,000/s. The uncapped demo has not been run since checkpoints are paced.

@@ -27,6 +27,7 @@ var (
 
 const (
 	quickSeedCount = 16
+	maxSeedCount   = 200
 	randomKeyCount = 24
 	faultCount     = 14
 )
@@ -116,6 +117,7 @@ func (c *cluster) countEvents() map[string]int {
 
 // runSeeds runs the selected seeds in parallel, and requires that together they reach every event that run counts.
 func runSeeds(t *testing.T, run func(t *testing.T, seed uint64) (counts map[string]int)) {
+	require.LessOrEqual(t, *seedCount, uint64(maxSeedCount), "-seeds is too high for one process; see the package documentation")
 	var mutex sync.Mutex
 	counts := map[string]int{}
 	t.Run("seed", func(t *testing.T) {
