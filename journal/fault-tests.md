@@ -92,3 +92,6 @@ past. A reading that falls by over 20 ms must now persist for two ticks
 2,760 faults, 27,756 catalog versions and 94.8 million checked operations (measured).
 
 After the redesign of imports and checkpoints, 25 minutes passed at commit bb79e8e: 1,149 faults and 39 million operations.
+
+A second hour, at commit 3ebc500, passed its check too (622 faults, 19.6 million operations), but is no valid hour: the machine was
+out of memory for 45 of its minutes, and 80% of the operations failed. The cluster recovered by itself.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
+	"syscall"
 )
 
 // Options describe a cluster to [Start]. An existing cluster uses only Directory, Executable, CPUs,
@@ -31,6 +33,15 @@ type Options struct {
 // Start creates the cluster, or starts the processes of an existing one that have exited. It
 // returns when every group serves. If a new cluster fails to start, it is removed.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
+	cluster, err := startOnce(ctx, options)
+	// Another program can bind a selected port before the node does. The node's log has the error.
+	if err != nil && options.BasePort == 0 && strings.Contains(err.Error(), syscall.EADDRINUSE.Error()) {
+		return startOnce(ctx, options)
+	}
+	return cluster, err
+}
+
+func startOnce(ctx context.Context, options Options) (*Cluster, error) {
 	cluster, err := openOrCreate(options)
 	if err != nil {
 		return nil, err
