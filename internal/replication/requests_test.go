@@ -83,7 +83,8 @@ func (e *openEntry) TakeProposal() (Proposal, bool) {
 	return Proposal{Data: []byte(write.value), Tag: write}, true
 }
 
-func TestSourceFillsEntriesWhileOthersAreInFlight(t *testing.T) {
+// startGroupWithSource returns a converged group whose replicas take their entries from one source.
+func startGroupWithSource(t *testing.T) (*testGroup, *openEntry) {
 	g := newStoppedGroup(t, 1, 3, Limits{})
 	source := &openEntry{group: g}
 	for _, node := range g.nodes {
@@ -91,6 +92,11 @@ func TestSourceFillsEntriesWhileOthersAreInFlight(t *testing.T) {
 		node.start()
 	}
 	g.waitUntilConverged()
+	return g, source
+}
+
+func TestSourceFillsEntriesWhileOthersAreInFlight(t *testing.T) {
+	g, source := startGroupWithSource(t)
 	leader, followers := g.getRoles()
 	for range 1000 {
 		source.operationCount++
@@ -109,13 +115,7 @@ func TestSourceFillsEntriesWhileOthersAreInFlight(t *testing.T) {
 }
 
 func TestBackgroundProposalsShareTheRoundsOfTheSource(t *testing.T) {
-	g := newStoppedGroup(t, 1, 3, Limits{})
-	source := &openEntry{group: g}
-	for _, node := range g.nodes {
-		node.source = source
-		node.start()
-	}
-	g.waitUntilConverged()
+	g, source := startGroupWithSource(t)
 	leader, _ := g.getRoles()
 	syncCount := leader.replica.counters.SyncCount
 	var writes []*testWrite
