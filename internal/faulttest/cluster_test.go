@@ -84,12 +84,21 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 		}
 	}
 	c.endpoints = getNames(c.groups[keyspace.CatalogGroup])
-	t.Cleanup(func() { forEach(c.machines, func(m *machine) { m.discardProcess(nil) }) })
+	c.discardAtCleanup()
 	forEach(c.machines, (*machine).start)
 	c.operator = newOperator(c)
 	c.operator.initialize()
 	c.waitUntilSettled()
 	return c
+}
+
+// discardAtCleanup frees the cluster when its test ends. A finished test still references its cleanup
+// functions, and a parallel test stays reachable until its siblings end, so the function drops its reference.
+func (c *cluster) discardAtCleanup() {
+	c.t.Cleanup(func() {
+		forEach(c.machines, func(m *machine) { m.discardProcess(nil) })
+		c = nil
+	})
 }
 
 func (c *cluster) addMachine(name string, group keyspace.GroupID) *machine {

@@ -8,10 +8,6 @@
 //
 //	go test ./internal/faulttest -run TestRandomFaults -first-seed 1234 -seeds 1 -trace
 //
-// A process grows by tens of MiB with each seed, so run many seeds in batches:
-//
-//	seq 1 50 10000 | xargs -I{} go test ./internal/faulttest -run TestRandomFaults -first-seed {} -seeds 50
-//
 // The tests are excluded from builds with the race detector: a world runs in one goroutine, and the
 // detector makes it ten times slower.
 package faulttest

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -27,7 +29,6 @@ var (
 
 const (
 	quickSeedCount = 16
-	maxSeedCount   = 200
 	randomKeyCount = 24
 	faultCount     = 14
 )
@@ -117,7 +118,6 @@ func (c *cluster) countEvents() map[string]int {
 
 // runSeeds runs the selected seeds in parallel, and requires that together they reach every event that run counts.
 func runSeeds(t *testing.T, run func(t *testing.T, seed uint64) (counts map[string]int)) {
-	require.LessOrEqual(t, *seedCount, uint64(maxSeedCount), "-seeds is too high for one process; see the package documentation")
 	var mutex sync.Mutex
 	counts := map[string]int{}
 	t.Run("seed", func(t *testing.T) {
@@ -148,4 +148,17 @@ func TestSeedReproducesARun(t *testing.T) {
 	first, second, other := runRandomFaults(t, 3), runRandomFaults(t, 3), runRandomFaults(t, 4)
 	require.Equal(t, first.world.Fingerprint(), second.world.Fingerprint())
 	require.NotEqual(t, first.world.Fingerprint(), other.world.Fingerprint())
+}
+
+// A reference from a goroutine or a global variable to any killed or stopped node would retain its cluster too.
+func TestFinishedSeedIsGarbageCollected(t *testing.T) {
+	t.Parallel()
+	var finishedTest *testing.T
+	var reference weak.Pointer[cluster]
+	t.Run("seed", func(t *testing.T) { finishedTest, reference = t, weak.Make(runRandomFaults(t, 2)) })
+	require.Eventually(t, func() bool {
+		runtime.GC() // Pools and finalizers need several cycles.
+		return reference.Value() == nil
+	}, 30*time.Second, 10*time.Millisecond, "the cluster of a finished test is still reachable")
+	runtime.KeepAlive(finishedTest) // As the parent of parallel tests does.
 }
