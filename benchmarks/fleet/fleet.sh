@@ -17,6 +17,9 @@ host=${FLEET_HOST:-$(hostname)}
 nodes_per_host=${FLEET_NODES_PER_HOST:-6}
 clients_per_host=${FLEET_CLIENTS_PER_HOST:-100}
 linger=${FLEET_LINGER:-12ms}
+# For a functional test on small machines: a factor for the load, and an artificial capacity of each
+# group before that factor (0 is none).
+rate_scale=${FLEET_RATE_SCALE:-1} capacity_limit=${FLEET_CAPACITY_LIMIT:-0}
 # The pause between two phases, and the part of it in which the generators connect.
 gap_seconds=7 lead_seconds=6
 # The artificial capacity of each group in the phase storm-limited, and the time to restart all
@@ -44,6 +47,8 @@ esac
 
 print_scenario() { "$directory/scenario.sh" "$1" "$group_count" "${@:2}"; }
 
+scale_rate() { awk -v rate="$1" -v factor="$rate_scale" 'BEGIN { printf "%.0f", rate * factor }'; }
+
 sleep_until() { sleep "$(awk -v end="$1" -v now="$EPOCHREALTIME" 'BEGIN { printf "%.3f", (end > now ? end - now : 0) }')"; }
 
 # spawn_process NAME COMMAND...: runs COMMAND as a daemon, unless NAME is running.
@@ -67,7 +72,7 @@ start_all() {
     local replica=(--name "$name" --host "$host" --insecure --data-dir "$FLEET_DATA/$name" --listen "$listen_host:$port" --advertise "$host:$port")
     case $role in
     catalog) set -- catalog "${replica[@]}" ;;
-    storage) set -- node "${replica[@]}" --reads-share-writes --capacity-limit "${capacity_limit:-0}" ;;
+    storage) set -- node "${replica[@]}" --reads-share-writes --capacity-limit "$(scale_rate "$capacity_limit")" ;;
     generator) set -- gateway --listen "$local_host:6379" --relay "$local_host:$port" --linger "$linger" ;;
     esac
     spawn_process "$name" "$hollowbrook" "$@" --http "$local_host:$((port + 1000))"
@@ -148,7 +153,7 @@ play_phase() {
   count=$(list_hosts generator | wc -l)
   if [[ $role == generator ]]; then
     sleep_until $(($2 - lead_seconds))
-    run_workload "$1" "$2" load "shard-$index" --shard "$index/$count" --clients "$clients_per_host" --threads "${FLEET_THREADS:-2}" &
+    run_workload "$1" "$2" load "shard-$index" --shard "$index/$count" --clients "$clients_per_host" --threads "${FLEET_THREADS:-2}" --rate-scale "$rate_scale" &
     [[ $index != $((count - 1)) ]] || run_workload "$1" "$2" history history &
   fi
   inject_faults "$@" >>"$FLEET_OUTPUT/$host.errors" 2>&1 || log_fault "failed in phase $1"
@@ -169,7 +174,8 @@ start)
   start_all
   [[ -z $role ]] || spawn_process "$host-metrics" "$0" record
   ;;
-record) record_metrics ;;
+# Its children must not inherit the lock of spawn_process.
+record) record_metrics 9>&- ;;
 stop) signal_all KILL && signal_process TERM "$host-metrics" ;;
 init)
   "$hollowbrook" init
