@@ -84,9 +84,6 @@ func (v *View) Settings() *pb.ClusterSettings { return v.settings }
 // Version returns the version of the routes. It is 0 until the first group is active.
 func (v *View) Version() uint64 { return v.version }
 
-// TimeMs returns the catalog's time: the highest time of any applied entry.
-func (v *View) TimeMs() int64 { return v.timeMs }
-
 // BytesMoved returns the bytes that all finished handoffs have imported.
 func (v *View) BytesMoved() uint64 { return v.bytesMoved }
 

@@ -64,8 +64,6 @@ type Counters struct {
 	// Redirects, Retries and Shed count attempts: those answered with wire.StatusRedirect, those
 	// after an operation's first, and those answered with wire.StatusOverloaded.
 	Redirects, Retries, Shed uint64
-	// HeldBack counts the operations that were reported as held back.
-	HeldBack uint64
 	// Frames counts requests to storage groups, and Lookups those to the catalog.
 	Frames, Lookups uint64
 }
@@ -79,7 +77,7 @@ type Engine struct {
 	maxPendingBytes int
 	linger          time.Duration
 	inbox           inbox
-	counters        struct{ redirects, retries, shed, heldBack, frames, lookups atomic.Uint64 }
+	counters        struct{ redirects, retries, shed, frames, lookups atomic.Uint64 }
 
 	// now is the monotonic time at which the current task started.
 	now      time.Duration
@@ -129,7 +127,7 @@ func (e *Engine) Counters() Counters {
 	c := &e.counters
 	return Counters{
 		Redirects: c.redirects.Load(), Retries: c.retries.Load(), Shed: c.shed.Load(),
-		HeldBack: c.heldBack.Load(), Frames: c.frames.Load(), Lookups: c.lookups.Load(),
+		Frames: c.frames.Load(), Lookups: c.lookups.Load(),
 	}
 }
 

@@ -165,7 +165,6 @@ func (e *Engine) reportHeldBack(q *routeQueue) {
 			q.push(c)
 		}
 		e.request.heldBack = sample.Append(e.request.heldBack)
-		e.counters.heldBack.Add(uint64(sample.Count))
 	}
 }
 

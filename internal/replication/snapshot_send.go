@@ -162,7 +162,6 @@ func (r *Replica) finishOutgoingSnapshot(peer *peer, err error) {
 	result := raft.SnapshotFailure
 	if err == nil {
 		result, peer.catchUpIndex = raft.SnapshotFinish, peer.snapshot.index
-		r.counters.SentSnapshotCount++
 	} else if !errors.Is(err, ErrBusy) {
 		r.logger.Warn("sending a snapshot failed", "peer", peer.id, "error", err)
 	}

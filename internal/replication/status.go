@@ -49,8 +49,8 @@ type Status struct {
 // Counters count a replica's events since its start.
 type Counters struct {
 	// ElectionCount is the number of terms that this replica has won.
-	ElectionCount                                                        uint64
-	SyncCount, SentFrameCount, SentSnapshotCount, InstalledSnapshotCount uint64
+	ElectionCount                                     uint64
+	SyncCount, SentFrameCount, InstalledSnapshotCount uint64
 }
 
 // MemberStatus describes one member. Only a leader knows more than Member about its peers.
@@ -60,8 +60,7 @@ type MemberStatus struct {
 	Reachable bool
 	Suspect   bool
 	// Stalled is true if the member's log or state machine makes no progress.
-	Stalled           bool
-	ReceivingSnapshot bool
+	Stalled bool
 	// Lag is the number of committed entries that the member has not acknowledged.
 	Lag uint64
 }
@@ -120,7 +119,7 @@ func (r *Replica) publishStatus() {
 	for _, member := range r.newestMembership.Members {
 		described := MemberStatus{Member: member, Reachable: true, Suspect: r.isCatchingUp(), Stalled: r.isStalled()}
 		if peer := r.getPeer(member.ReplicaId); peer != nil {
-			described.Reachable, described.ReceivingSnapshot = r.isReachable(peer.id), peer.snapshot != nil
+			described.Reachable = r.isReachable(peer.id)
 			described.Suspect, described.Stalled = peer.flags&flagSuspect != 0, peer.flags&flagStalled != 0
 			if r.isLeader() {
 				described.Lag = r.commitIndex - min(progress[peer.id].Match, r.commitIndex)

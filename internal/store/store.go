@@ -344,9 +344,6 @@ func (s *Store) IsDiskFull() bool { return s.isDiskLow.Load() || s.isWriteBackFa
 
 // Stats describes a store, for metrics.
 type Stats struct {
-	AppliedIndex, DurableIndex uint64
-	// Revision is the highest revision that the group has given out or acquired.
-	Revision                             uint64
 	CacheBytes, DiskBytes                uint64
 	SessionCount                         int
 	CheckpointCount, RemovedExpiredCount uint64
@@ -359,12 +356,11 @@ func (s *Store) GetStats() Stats {
 	}
 	defer s.endUse()
 	stats := Stats{
-		DurableIndex: s.DurablePosition().Index, DiskBytes: s.database.Metrics().DiskSpaceUsage(),
+		DiskBytes:       s.database.Metrics().DiskSpaceUsage(),
 		CheckpointCount: s.checkpointCount.Load(), RemovedExpiredCount: s.removedExpiredCount.Load(),
 	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	stats.AppliedIndex, stats.Revision = s.state.position.Index, s.state.revision
 	stats.CacheBytes, stats.SessionCount = uint64(s.cache.Size()), s.state.sessions.Len()
 	return stats
 }

@@ -30,7 +30,6 @@ const (
 // the frames sent during one system call share the next. A poller may take over both jobs.
 type tcpConn struct {
 	network     *TCP
-	peerAddress string
 	lifetime    context.Context
 	endLifetime context.CancelCauseFunc
 	// isClosed is set once lifetime has ended. Reading it costs no cache miss of its own.
@@ -55,8 +54,8 @@ type tcpConn struct {
 	spare   []byte // Owned by the writing goroutine.
 }
 
-func newTCPConn(network *TCP, peerAddress string) *tcpConn {
-	conn := &tcpConn{network: network, peerAddress: peerAddress, writing: true}
+func newTCPConn(network *TCP) *tcpConn {
+	conn := &tcpConn{network: network, writing: true}
 	conn.lifetime, conn.endLifetime = context.WithCancelCause(context.Background())
 	return conn
 }
@@ -78,10 +77,9 @@ func (c *tcpConn) serve(handler Handler) {
 	handler.HandleClose(c, context.Cause(c.lifetime))
 }
 
-func (c *tcpConn) PeerRole() Role      { return c.peerRole }
-func (c *tcpConn) PeerAddress() string { return c.peerAddress }
-func (c *tcpConn) QueuedBytes() int    { return int(c.queuedBytes.Load()) }
-func (c *tcpConn) Close()              { c.cancel(ErrClosed) }
+func (c *tcpConn) PeerRole() Role   { return c.peerRole }
+func (c *tcpConn) QueuedBytes() int { return int(c.queuedBytes.Load()) }
+func (c *tcpConn) Close()           { c.cancel(ErrClosed) }
 
 func (c *tcpConn) SetReceiving(enabled bool) {
 	if !enabled {

@@ -59,7 +59,7 @@ func (t *TCP) SetIsolated(isolated bool) {
 
 // Dial implements [Network].
 func (t *TCP) Dial(address string, handler Handler) Conn {
-	conn := newTCPConn(t, address)
+	conn := newTCPConn(t)
 	go func() {
 		socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(conn.lifetime, "tcp", address)
 		if err == nil {
@@ -124,7 +124,7 @@ func (l *tcpListener) acceptConnections() {
 }
 
 func (l *tcpListener) serveConnection(socket net.Conn) {
-	conn := newTCPConn(l.network, socket.RemoteAddr().String())
+	conn := newTCPConn(l.network)
 	defer l.connectionCount.Add(-1)
 	defer conn.Close()
 	defer context.AfterFunc(l.lifetime, conn.Close)()

@@ -119,7 +119,7 @@ func FuzzDeliverFrames(f *testing.F) {
 	f.Add([]byte{1, 0, 0, 0, 1, 'x', 0xff, 0xff, 0xff, 0xff, 1})
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		handler := &recorder{frames: make(chan []byte, len(stream))}
-		rest, err := newTCPConn(NewTCP(RoleNode, nil), "").deliverFrames(handler, stream, func() bool { return true })
+		rest, err := newTCPConn(NewTCP(RoleNode, nil)).deliverFrames(handler, stream, func() bool { return true })
 		close(handler.frames)
 		consumed := 0
 		for frame := range handler.frames {

@@ -82,8 +82,6 @@ type Conn interface {
 	SetReceiving(enabled bool)
 	// PeerRole returns the peer's authenticated role. It is valid from the first frame on.
 	PeerRole() Role
-	// PeerAddress returns the peer's address, for messages.
-	PeerAddress() string
 	// Close discards unsent frames and closes the connection.
 	Close()
 }

@@ -223,7 +223,6 @@ func (c *conn) SetReceiving(enabled bool) {
 }
 
 func (c *conn) PeerRole() transport.Role { return c.peer.process.role }
-func (c *conn) PeerAddress() string      { return c.peerAddress }
 func (c *conn) Close()                   { c.closeWithCause(transport.ErrClosed) }
 
 func (c *conn) closeWithCause(cause error) {
