@@ -55,7 +55,8 @@ type Config struct {
 	// Timeout applies to each operation, and each page of a scan, whose context has no deadline.
 	Timeout time.Duration
 	// MaxPendingBytes bounds the memory of unfinished operations. Beyond it, operations on the
-	// range with the longest backlog fail with [ErrOverloaded]. The default is 256 MiB.
+	// range with the longest backlog fail with [ErrOverloaded]. The default is 256 MiB. With
+	// Gateway it is ignored: the limits are 262,144 unfinished operations and 64 MiB of unsent ones.
 	MaxPendingBytes int
 }
 

@@ -31,7 +31,7 @@ type Controller struct {
 	config server.Config
 	// executor owns every field that is not atomic.
 	executor platform.Executor
-	// lookups serves clients, so that a crowd of them cannot delay the scheduler.
+	// lookups serves clients, so that their number cannot delay the scheduler.
 	lookups   platform.Executor
 	disk      platform.Executor
 	directory *identity.Directory

@@ -103,7 +103,7 @@ func (l *leader) selectUpdate(route catalog.RouteInfo) pb.HandoffUpdate_Kind {
 	return pb.HandoffUpdate_KIND_UNSPECIFIED
 }
 
-// isStalled reports whether the target is to blame for an unreleased handoff. Its age is catalog
+// isStalled reports whether the target is the cause of an unreleased handoff. Its age is catalog
 // time, so changes of the catalog's leader do not restart it.
 func (l *leader) isStalled(route catalog.RouteInfo) bool {
 	if l.getRecentReport(route.SourceGroup) == nil || l.now()-l.getGroup(route.SourceGroup).ledSince < minObservation {

@@ -132,7 +132,7 @@ func (in *intake) countHeldBack(encoded []byte) error {
 			return err
 		}
 		encoded = encoded[size:]
-		if segment := in.state.Find(held.Key); segment.Phase == ownership.Owned || segment.Phase == ownership.Importing {
+		if segment := in.state.Find(held.Key); segment.IsAcquired() {
 			in.recorder.RecordHeldBack(&held)
 			in.getRoute(segment).Offer(sampler.EstimateCost(held.Opcode, len(held.Key), int(held.Size)) * float64(held.Count))
 		}

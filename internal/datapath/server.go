@@ -108,7 +108,6 @@ type Server struct {
 func New(config Config) *Server {
 	server := &Server{
 		config: config, timers: config.Platform.NewExecutor("datapath"),
-		// One more worker than cores, so that a read from the disk does not leave a core idle.
 		readers:   config.Platform.NewPool("read", config.Platform.CoreCount()+diskReadCount),
 		admission: admission.New(admission.Config{MaxCost: float64(config.QueueBytes) / bytesPerCost, CapacityLimit: config.CapacityLimit}),
 	}

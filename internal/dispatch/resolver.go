@@ -18,8 +18,8 @@ const (
 	lookupInterval = 25 * time.Millisecond
 	// refreshInterval separates the lookups of keys that already have a route.
 	refreshInterval = 250 * time.Millisecond
-	// The attempt timeout follows the latency of lookups between these limits. With a fixed timeout, a
-	// crowd of engines repeats its lookups faster than the catalog answers, and every reply is too late.
+	// The attempt timeout follows the latency of lookups between these limits. With a fixed timeout,
+	// many engines repeat their lookups faster than the catalog answers, and every reply is too late.
 	minLookupAttemptTimeout = 250 * time.Millisecond
 	maxLookupAttemptTimeout = 4 * time.Second
 	maxLookupKeys           = 256
@@ -81,7 +81,7 @@ func (e *Engine) startLookup() {
 	r := &e.resolver
 	isRefreshDue := len(r.staleKeys) > 0 && e.now >= r.nextRefreshTime
 	isSweeping := !r.isSweepDone && len(e.routes.queues) > sweepThreshold
-	// After a failure, only a call's lookup resumes the sweep, so an idle engine stays silent.
+	// After a failure, only a call's lookup resumes the sweep, so an idle engine sends nothing.
 	isSweepDue := isSweeping && r.lastError == nil
 	if r.inProgress || r.unrouted.getBacklog() == 0 && !isRefreshDue && !isSweepDue {
 		return
@@ -106,7 +106,7 @@ func (e *Engine) startLookup() {
 	if !isSweeping {
 		request.Start, request.Limit, request.ExtraKeys = keys[0], lookupPageSize, keys[1:]
 	}
-	if isSweepDue && len(r.endpoints) > 0 { // Otherwise the sweeps of a crowd stay on the nodes that were fast once.
+	if isSweepDue && len(r.endpoints) > 0 { // Otherwise the sweeps of many engines stay on the nodes that were fast once.
 		r.catalog.Prefer(r.endpoints[e.platform.Random()%uint64(len(r.endpoints))])
 	}
 	startTime := e.now

@@ -90,7 +90,7 @@ func (r *replica) collectReplication(out metricWriter) {
 	out.writeGauge("log_sync_seconds", "Moving average of the time to sync a log write.", status.AppendLatency.Seconds())
 	out.writeGauge("apply_seconds", "Moving average of the time to apply a batch of entries.", status.ApplyLatency.Seconds())
 	out.writeCounter("applied_entries_total", "The index of the last applied entry.", status.AppliedIndex)
-	out.writeCounter("elections_total", "Elections that the replica has started.", status.ElectionCount)
+	out.writeCounter("elections_total", "Elections that the replica has won.", status.ElectionCount)
 	out.writeCounter("log_syncs_total", "Syncs of the Raft log.", status.SyncCount)
 	out.writeCounter("raft_frames_total", "Frames sent to other replicas.", status.SentFrameCount)
 	out.writeCounter("snapshots_installed_total", "Snapshots received and installed.", status.InstalledSnapshotCount)

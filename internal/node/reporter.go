@@ -144,7 +144,7 @@ func (p *reporter) updateRoutes() {
 	var routes []keyspace.Route
 	handoffStarts := map[keyspace.RouteID]time.Duration{}
 	for _, segment := range state.Segments() {
-		if segment.Phase == ownership.Owned || segment.Phase == ownership.Importing {
+		if segment.IsAcquired() {
 			routes = append(routes, segment.Route)
 		}
 		if segment.Phase != ownership.Absent && segment.IsMoving() {

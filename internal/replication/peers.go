@@ -101,7 +101,7 @@ func (r *Replica) getPeer(id uint64) *peer {
 	return nil
 }
 
-// getOrAddPeer returns nil for this replica, a removed one, and strangers beyond maxPeerCount.
+// getOrAddPeer returns nil for this replica, a removed one, and non-members beyond maxPeerCount.
 func (r *Replica) getOrAddPeer(id uint64) *peer {
 	index, found := r.findPeerIndex(id)
 	if !found {
