@@ -71,7 +71,7 @@ func Start(config server.Config) (*Controller, error) {
 		return nil, err
 	}
 	c := &Controller{config: config, incarnation: config.Platform.Random() | 1, metrics: newMetrics(config.Registerer)}
-	if err := catalog.CheckNode(c.describeNode()); err != nil {
+	if err := catalog.CheckNode(config.NewNodeRecord(identity.KindCatalog)); err != nil {
 		return nil, err
 	}
 	if c.directory, err = identity.Open(config.FS, config.Directory, identity.KindCatalog, config.Name); err != nil {

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -22,10 +21,6 @@ const (
 	heartbeatInterval = time.Second
 	callTimeout       = 500 * time.Millisecond
 )
-
-func (c *Controller) describeNode() *pb.NodeRecord {
-	return &pb.NodeRecord{Name: c.config.Name, Address: c.config.AdvertiseAddress, Host: c.config.Host, Zone: c.config.Zone, Catalog: true}
-}
 
 // listMembers returns the replicas of the catalog group, as far as this node knows them.
 func (c *Controller) listMembers() []*pb.Member {
@@ -51,14 +46,9 @@ func listAddresses(members []*pb.Member) []string {
 
 // sendHeartbeat registers this node with the leader, again and again.
 func (c *Controller) sendHeartbeat() {
-	stored := c.directory.Identity()
-	request := &pb.RegisterNodeRequest{Node: c.describeNode(), ClusterId: stored.ClusterID, ReplicaId: stored.ReplicaID, BuildVersion: c.config.Version}
-	if usage, err := c.config.FS.GetDiskUsage(c.config.Directory); err == nil {
-		request.DiskFreeBytes, request.DiskTotalBytes = usage.AvailBytes, usage.TotalBytes
-	}
-	if replica := c.replica.Load(); replica != nil {
-		request.Recovered, request.AppliedIndex = !replica.Status().Suspect, replica.Status().AppliedIndex
-	} else {
+	replica := c.replica.Load()
+	request := c.config.NewRegistration(c.directory.Identity(), replica)
+	if replica == nil {
 		c.discoverGroup()
 	}
 	rpc.CallGroup(c.catalog, api.RegisterNode, request, tickInterval, func(assignment *pb.NodeAssignment, err error) {
@@ -225,7 +215,7 @@ func (c *Controller) leaveGroup() {
 func (c *Controller) describeProcess(_ *pb.DescribeProcessRequest, reply func(*pb.ProcessDescription, error)) {
 	stored := c.directory.Identity()
 	description := &pb.ProcessDescription{
-		Node: c.describeNode(), ClusterId: stored.ClusterID, ReplicaId: stored.ReplicaID, Incarnation: c.incarnation, Bootstrap: c.bootstrap,
+		Node: c.config.NewNodeRecord(stored.Kind), ClusterId: stored.ClusterID, ReplicaId: stored.ReplicaID, Incarnation: c.incarnation, Bootstrap: c.bootstrap,
 	}
 	if replica := c.replica.Load(); replica != nil {
 		status := replica.Status()
@@ -236,12 +226,5 @@ func (c *Controller) describeProcess(_ *pb.DescribeProcessRequest, reply func(*p
 }
 
 func (c *Controller) forceReplica(request *pb.ForceReplicaRequest, reply func(*pb.ForceReplicaResponse, error)) {
-	replica := c.replica.Load()
-	if replica == nil {
-		reply(nil, errors.New("this node has no replica of the catalog"))
-		return
-	}
-	replica.ForceRecover(request.DryRun, func(report replication.RecoveryReport, err error) {
-		reply(&pb.ForceReplicaResponse{LastIndex: report.LastIndex, LastTerm: report.LastTerm, Kept: report.Kept, Removed: report.Removed, Warning: report.Warning}, err)
-	})
+	c.config.ForceReplica(c.replica.Load(), request, reply)
 }

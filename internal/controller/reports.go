@@ -9,6 +9,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/planning"
 	"github.com/hollowbrook/hollowbrook/internal/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/server"
 	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
 )
 
@@ -96,14 +97,9 @@ func (l *leader) reportGroup(report *pb.GroupReport, reply func(*pb.GroupDirecti
 // reportCatalogGroup lets the catalog's own group share the code of storage groups.
 func (l *leader) reportCatalogGroup() {
 	status, record := l.replica.Status(), l.view.GetGroup(keyspace.CatalogGroup)
-	report := &pb.GroupReport{GroupTerm: l.term, LeaderReplicaId: l.directory.Identity().ReplicaID, RemovedReplicaIds: status.RemovedIDs}
-	for _, member := range status.Members {
-		report.Replicas = append(report.Replicas, &pb.ReplicaReport{
-			ReplicaId: member.Member.ReplicaId, Learner: member.Member.Learner, Reachable: member.Reachable,
-			Suspect: member.Suspect, Stalled: member.Stalled, LagEntries: member.Lag,
-		})
-	}
-	l.storeReport(record, report)
+	l.storeReport(record, &pb.GroupReport{
+		GroupTerm: l.term, LeaderReplicaId: l.directory.Identity().ReplicaID, Replicas: server.NewReplicaReports(status), RemovedReplicaIds: status.RemovedIDs,
+	})
 	l.replica.SetDesiredMembers(listDesiredVoters(record))
 }
 

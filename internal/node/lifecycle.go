@@ -32,21 +32,17 @@ func (n *Node) getCatalogAddresses() []string {
 	return slices.Compact(addresses)
 }
 
-func (n *Node) getRecord() *pb.NodeRecord {
-	return &pb.NodeRecord{Name: n.config.Name, Address: n.config.AdvertiseAddress, Host: n.config.Host, Zone: n.config.Zone}
+// getLog returns the log of the node's replica, or nil.
+func (n *Node) getLog() *replication.Replica {
+	if r := n.replica.Load(); r != nil {
+		return r.log
+	}
+	return nil
 }
 
 // register reports the node's health, obeys the reply, and repeats.
 func (n *Node) register() {
-	stored := n.directory.Identity()
-	request := &pb.RegisterNodeRequest{Node: n.getRecord(), ClusterId: stored.ClusterID, ReplicaId: stored.ReplicaID, BuildVersion: n.config.Version}
-	if r := n.replica.Load(); r != nil {
-		status := r.log.Status()
-		request.Recovered, request.AppliedIndex = !status.Suspect, status.AppliedIndex
-	}
-	if usage, err := n.config.FS.GetDiskUsage(n.config.Directory); err == nil {
-		request.DiskFreeBytes, request.DiskTotalBytes = usage.AvailBytes, usage.TotalBytes
-	}
+	request := n.config.NewRegistration(n.directory.Identity(), n.getLog())
 	rpc.CallGroup(n.catalog, api.RegisterNode, request, registrationTimeout, func(assignment *pb.NodeAssignment, err error) {
 		if n.isShuttingDown.Load() {
 			return

@@ -32,7 +32,7 @@ func (n *Node) getLeadingReplica() (*replica, error) {
 func (n *Node) describeProcess(_ *pb.DescribeProcessRequest, reply func(*pb.ProcessDescription, error)) {
 	stored := n.directory.Identity()
 	description := &pb.ProcessDescription{
-		Node: n.getRecord(), ClusterId: stored.ClusterID, ReplicaId: stored.ReplicaID, Group: uint32(stored.Group), Suspect: stored.ReplicaID != 0,
+		Node: n.config.NewNodeRecord(stored.Kind), ClusterId: stored.ClusterID, ReplicaId: stored.ReplicaID, Group: uint32(stored.Group), Suspect: stored.ReplicaID != 0,
 	}
 	if r := n.replica.Load(); r != nil {
 		status := r.log.Status()
@@ -46,16 +46,7 @@ func (n *Node) describeProcess(_ *pb.DescribeProcessRequest, reply func(*pb.Proc
 }
 
 func (n *Node) forceReplica(request *pb.ForceReplicaRequest, reply func(*pb.ForceReplicaResponse, error)) {
-	r := n.replica.Load()
-	if r == nil {
-		reply(nil, rpc.Errorf(rpc.CodeConflict, "node %s runs no replica", n.config.Name))
-		return
-	}
-	r.log.ForceRecover(request.GetDryRun(), func(report replication.RecoveryReport, err error) {
-		reply(&pb.ForceReplicaResponse{
-			LastIndex: report.LastIndex, LastTerm: report.LastTerm, Kept: report.Kept, Removed: report.Removed, Warning: report.Warning,
-		}, err)
-	})
+	n.config.ForceReplica(n.getLog(), request, reply)
 }
 
 func (n *Node) directGroup(directive *pb.GroupDirective, reply func(*pb.DirectGroupResponse, error)) {

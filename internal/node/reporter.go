@@ -14,6 +14,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/sampler"
 	"github.com/hollowbrook/hollowbrook/internal/security"
+	"github.com/hollowbrook/hollowbrook/internal/server"
 	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
 )
 
@@ -177,15 +178,10 @@ func (p *reporter) sendReport() {
 	}
 	r, status := p.replica, p.replica.log.Status()
 	report := &pb.GroupReport{
-		Group: uint32(r.group), GroupTerm: p.fence.GroupTerm, LeaderReplicaId: r.id, Windows: p.windows, RemovedReplicaIds: status.RemovedIDs,
+		Group: uint32(r.group), GroupTerm: p.fence.GroupTerm, LeaderReplicaId: r.id, Windows: p.windows,
+		Replicas: server.NewReplicaReports(status), RemovedReplicaIds: status.RemovedIDs,
 	}
 	r.handoff.FillReport(report)
-	for _, member := range status.Members {
-		report.Replicas = append(report.Replicas, &pb.ReplicaReport{
-			ReplicaId: member.Member.GetReplicaId(), Learner: member.Member.GetLearner(),
-			Reachable: member.Reachable, Stalled: member.Stalled, Suspect: member.Suspect, LagEntries: member.Lag,
-		})
-	}
 	p.windows, p.isRequested, p.isSending, p.lastReport = nil, false, true, p.platform.Monotonic()
 	rpc.CallGroup(p.catalog, api.ReportGroup, report, reportTimeout, func(directive *pb.GroupDirective, err error) {
 		p.isSending = false

@@ -1,4 +1,4 @@
-// Package server holds the settings that storage and catalog processes share.
+// Package server holds the settings and the messages that storage and catalog processes share.
 package server
 
 import (
