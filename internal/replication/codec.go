@@ -47,6 +47,8 @@ type frame struct {
 	group     uint32
 	from, to  uint64
 	wallTime  int64 // Unix milliseconds.
+	// appliedIndex only guides the choice of a leader. Safety does not depend on it.
+	appliedIndex uint64
 
 	message *raftpb.Message   // frameMessage.
 	report  *pb.PeerReport    // frameQuery and frameReply.
@@ -73,7 +75,7 @@ func appendProto(buffer []byte, message proto.Message) []byte {
 
 func appendFrame(buffer []byte, f *frame) []byte {
 	buffer = append(buffer, frameVersion, byte(f.frameType), f.flags)
-	buffer = appendUvarints(buffer, uint64(f.group), f.from, f.to, uint64(min(max(f.wallTime, 0), maxWallTime)))
+	buffer = appendUvarints(buffer, uint64(f.group), f.from, f.to, uint64(min(max(f.wallTime, 0), maxWallTime)), f.appliedIndex)
 	switch f.frameType {
 	case frameMessage:
 		return appendMessage(buffer, f.message)
@@ -111,6 +113,7 @@ func decodeFrame(payload []byte) (*frame, error) {
 	f := &frame{
 		frameType: frameType(reader.Byte()), flags: reader.Byte(), group: reader.Uint32(),
 		from: reader.Uvarint(), to: reader.Uvarint(), wallTime: int64(min(reader.Uvarint(), maxWallTime)),
+		appliedIndex: min(reader.Uvarint(), maxCounter),
 	}
 	if reader.Err() != nil || !isValidReplicaID(f.from) || f.from == f.to {
 		return nil, fmt.Errorf("replication frame header: %w", wire.ErrMalformed)

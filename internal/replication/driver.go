@@ -78,6 +78,7 @@ func (r *Replica) stepPeerMessage(peer *peer, message *raftpb.Message) {
 	}
 	if r.admitMessage(peer, message) {
 		_ = r.node.Step(message) // Fails only for a response from a replica that is not a member.
+		r.handOverReplay(peer)
 	}
 }
 
@@ -106,7 +107,7 @@ func (r *Replica) admitMessage(peer *peer, message *raftpb.Message) bool {
 		}
 		return !isCurrent || decodeReadContext(message) <= r.reads.sentContext
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		return r.admitVoteRequest(message)
+		return r.admitVoteRequest(peer, message)
 	case raftpb.MsgPreVoteResp:
 		return message.GetReject() || message.GetTerm() == r.term+1 // Raft would count a stale grant.
 	case raftpb.MsgTimeoutNow:

@@ -16,8 +16,12 @@ const (
 	contactTimeoutTicks = 6
 	// rankDelay separates the first campaigns of the voters.
 	rankDelay = 15 * time.Millisecond
-	// A replica with more unapplied entries campaigns last: as leader it would replay before it serves.
+	// A replica with more unapplied entries would replay before it serves as leader. It campaigns last,
+	// and hands over if it wins nevertheless.
 	maxCandidateApplyLag = 32
+	// contestedPreVoteCount is the number of rounds in which a voter refuses pre-votes to the candidates
+	// that it outranks. It grants them afterwards, because it may be unable to reach a quorum itself.
+	contestedPreVoteCount = 3
 	// Pre-vote rounds change nothing, so they are repeated quickly at first.
 	minPreVoteInterval, maxPreVoteInterval = 20 * time.Millisecond, 300 * time.Millisecond
 	// A vote waits twice as long for its result each time that it has had none.
@@ -45,6 +49,10 @@ func (r *Replica) isLeader() bool { return r.role == raft.StateLeader }
 // isEstablishedLeader reports whether the leader has applied an entry of its term.
 func (r *Replica) isEstablishedLeader() bool { return r.isLeader() && r.applied.Term == r.term }
 
+func isFarBehind(appliedIndex, otherIndex uint64) bool {
+	return otherIndex > appliedIndex+maxCandidateApplyLag
+}
+
 // handleRoleChange follows each change of term, role or leader.
 func (r *Replica) handleRoleChange() {
 	e := &r.election
@@ -54,7 +62,7 @@ func (r *Replica) handleRoleChange() {
 		if e.timer == nil {
 			others := slices.DeleteFunc(listVoters(r.membership), func(id uint64) bool { return id == e.lastLeaderID })
 			rank := slices.Index(others, r.id)
-			if rank < 0 || r.commitIndex > r.applied.Index+maxCandidateApplyLag {
+			if rank < 0 || isFarBehind(r.applied.Index, r.commitIndex) {
 				rank = len(others)
 			}
 			r.postponeCampaign(time.Duration(rank)*rankDelay + r.addJitter(2*time.Millisecond))
@@ -69,6 +77,9 @@ func (r *Replica) handleRoleChange() {
 	r.transfer, r.reconfiguration.proposedIndex, r.proposals.lastLeaderTick = transfer{}, 0, r.tickCount
 	if r.isLeader() {
 		r.counters.ElectionCount++
+		for _, peer := range r.peers {
+			peer.isLagging = false // It was measured in an earlier term.
+		}
 		return
 	}
 	r.reconfiguration.desired = nil
@@ -124,7 +135,7 @@ func (r *Replica) canCampaign() bool {
 		r.canVoteFor(entryID{r.lastIndex, r.lastTerm})
 }
 
-func (r *Replica) admitVoteRequest(request *raftpb.Message) bool {
+func (r *Replica) admitVoteRequest(candidate *peer, request *raftpb.Message) bool {
 	isPreVote, candidateLog := request.GetType() == raftpb.MsgPreVote, entryID{request.GetIndex(), request.GetLogTerm()}
 	if isPreVote && request.GetTerm() <= r.term {
 		return true // The rejection tells the candidate this replica's term.
@@ -142,11 +153,32 @@ func (r *Replica) admitVoteRequest(request *raftpb.Message) bool {
 		if request.GetTerm()-1 > r.term {
 			r.adoptTerm(request.GetTerm() - 1)
 		}
+		if e := &r.election; e.voteCount == 0 && e.preVoteCount <= contestedPreVoteCount && r.outranks(candidate, candidateLog) {
+			if e.preVoteCount == 0 {
+				r.campaign()
+			}
+			return false
+		}
 		if !candidateLog.isBefore(entryID{r.lastIndex, r.lastTerm}) {
 			r.postponeCampaign(r.addJitter(minPreVoteInterval + 2*r.getSyncLatency()))
 		}
 	}
 	return true
+}
+
+// outranks reports whether this replica should lead instead of candidate. Two pre-candidates that
+// granted each other's requests would split the vote, so the lower ID breaks a tie.
+func (r *Replica) outranks(candidate *peer, candidateLog entryID) bool {
+	switch ownLog := (entryID{r.lastIndex, r.lastTerm}); {
+	case !r.canCampaign():
+		return false
+	case candidateLog != ownLog:
+		return candidateLog.isBefore(ownLog)
+	case isFarBehind(candidate.appliedIndex, r.applied.Index):
+		return true
+	default:
+		return r.role == raft.StatePreCandidate && r.id < candidate.id && !isFarBehind(r.applied.Index, candidate.appliedIndex)
+	}
 }
 
 // forgetLeader lets this replica grant votes and campaign. A false alarm does no harm: the other

@@ -97,6 +97,11 @@ func (r *Replica) startTransfer(requestedID uint64) {
 	if len(candidates) == 0 {
 		return
 	}
+	highestAppliedIndex := uint64(0)
+	for _, id := range candidates {
+		highestAppliedIndex = max(highestAppliedIndex, r.getPeer(id).appliedIndex)
+	}
+	candidates = slices.DeleteFunc(candidates, func(id uint64) bool { return isFarBehind(r.getPeer(id).appliedIndex, highestAppliedIndex) })
 	target := candidates[0]
 	for _, id := range candidates {
 		if progress[id].Match > progress[target].Match {
@@ -106,6 +111,15 @@ func (r *Replica) startTransfer(requestedID uint64) {
 	r.logger.Info("transferring leadership", "target", target, "term", r.term, "stalled", r.isStalled())
 	r.transfer = transfer{target: target, deadline: r.now() + handoverTimeout}
 	r.node.TransferLeader(target)
+}
+
+// handOverReplay starts a transfer if this replica was elected while it replays its log, and peer can
+// serve sooner. Raft elects it whenever its log is one entry longer. See journal/failover.md.
+func (r *Replica) handOverReplay(peer *peer) {
+	if r.isLeader() && !r.isEstablishedLeader() && isFarBehind(r.applied.Index, peer.appliedIndex) {
+		r.processReady() // The peer's message may have ended this leadership.
+		r.startTransfer(peer.id)
+	}
 }
 
 func (r *Replica) expireHandover() {

@@ -63,6 +63,7 @@ type peer struct {
 	lastHeardTick    int64
 	lastResponseTick int64 // Of a response to this replica as leader.
 	flags            uint8
+	appliedIndex     uint64
 	clock            peerClock
 
 	// isLagging is true if, at the leader's last tick, the peer lacked the tickCommitIndex of the tick before.
@@ -163,6 +164,7 @@ func (r *Replica) sendFrame(conn transport.Conn, to uint64, f frame) bool {
 		return false
 	}
 	f.group, f.from, f.to, f.wallTime = r.config.Group, r.id, to, r.config.Platform.WallTime().UnixMilli()
+	f.appliedIndex = r.applied.Index
 	if r.isCatchingUp() {
 		f.flags |= flagSuspect
 	}
@@ -246,7 +248,7 @@ func (r *Replica) handleFrame(conn transport.Conn, f *frame) {
 		}
 		return
 	}
-	peer.wasHeard, peer.lastHeardTick, peer.flags = true, r.tickCount, f.flags
+	peer.wasHeard, peer.lastHeardTick, peer.flags, peer.appliedIndex = true, r.tickCount, f.flags, f.appliedIndex
 	peer.clock.addReading(time.Duration(f.wallTime)*time.Millisecond-r.now(), r.tickCount)
 	for lane := range peer.links {
 		link := &peer.links[lane]

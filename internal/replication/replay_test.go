@@ -1,0 +1,90 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hollowbrook/hollowbrook/internal/platform/virtual"
+)
+
+// startReplay leaves follower with a complete log, of which it applies nothing for the rest of the test.
+func (g *testGroup) startReplay(follower *testNode) {
+	follower.machine.isBusy = true
+	g.commitMany(2 * maxCandidateApplyLag)
+	g.world.RunFor(tickInterval)
+}
+
+// delayPreVotes makes the pre-vote requests of two voters cross.
+func (g *testGroup) delayPreVotes() {
+	arrivalTime := g.world.Now() + 4*rankDelay
+	g.interceptFrames(func(f *frame) virtual.Fate {
+		if f.message.GetType() == raftpb.MsgPreVote {
+			return virtual.Fate{Delay: max(arrivalTime-g.world.Now(), 0)}
+		}
+		return virtual.Fate{}
+	})
+}
+
+func TestReplayingReplicaWithTheLongestLogHandsOver(t *testing.T) {
+	for seed := range uint64(20) {
+		g := newGroup(t, seed, 3, Limits{})
+		leader, followers := g.getRoles()
+		replaying, current := followers[seed%2], followers[1-seed%2]
+		g.startReplay(replaying)
+		g.interceptFrames(func(f *frame) virtual.Fate { return virtual.Fate{Drop: f.from == leader.id && f.to == current.id} })
+		write := leader.propose(1)
+		g.waitUntil("only the replaying follower has the last entry", time.Second, write.isApplied)
+		electionCount := replaying.replica.counters.ElectionCount
+
+		require.Less(t, g.measureOutage(leader.kill), 60*time.Millisecond, "seed %d", seed)
+		require.Equal(t, electionCount+1, replaying.replica.counters.ElectionCount, "seed %d", seed)
+		require.Equal(t, current.id, g.findLeader().id, "seed %d", seed)
+		replaying.machine.isBusy = false
+		g.waitUntilConverged()
+	}
+}
+
+func TestReplayingReplicaThatCampaignsFirstIsNotElected(t *testing.T) {
+	for seed := range uint64(20) {
+		g := newGroup(t, seed, 3, Limits{})
+		leader, followers := g.getRoles()
+		replaying, current := followers[seed%2], followers[1-seed%2]
+		g.startReplay(replaying)
+		electionCount := replaying.replica.counters.ElectionCount
+		current.process.Pause()
+		leader.kill()
+		g.waitUntil("the replaying follower campaigns", time.Second, func() bool { return replaying.replica.election.preVoteCount > 0 })
+
+		g.measureOutage(current.process.Resume)
+		require.Equal(t, electionCount, replaying.replica.counters.ElectionCount, "seed %d", seed)
+	}
+}
+
+func TestSimultaneousCampaignsDoNotSplitTheVote(t *testing.T) {
+	for seed := range uint64(20) {
+		g := newGroup(t, seed, 3, Limits{})
+		leader, _ := g.getRoles()
+		g.world.RunFor(tickInterval)
+		term := leader.replica.term
+		g.delayPreVotes()
+		g.measureOutage(leader.kill)
+		require.Equal(t, term+1, g.findLeader().leadership.Term, "seed %d", seed)
+	}
+}
+
+func TestShutdownDoesNotHandOverToAReplayingReplica(t *testing.T) {
+	for seed := range uint64(4) {
+		g := newGroup(t, seed, 3, Limits{})
+		leader, followers := g.getRoles()
+		replaying := followers[seed%2]
+		g.startReplay(replaying)
+		electionCount, isShutDown := replaying.replica.counters.ElectionCount, false
+		leader.replica.Shutdown(func() { isShutDown = true })
+		g.waitUntil("the leader has shut down", time.Second, func() bool { return isShutDown })
+		g.commit()
+		require.Equal(t, electionCount, replaying.replica.counters.ElectionCount, "seed %d", seed)
+	}
+}
