@@ -43,6 +43,8 @@ type database struct {
 	// skipsLastFilters is true if the last level's bloom filters do not fit the block cache. A filter
 	// that misses the cache costs far more to load than the two blocks that it may save.
 	skipsLastFilters atomic.Bool
+	// overlappedRangeCount is the range readers that began in several tables.
+	overlappedRangeCount atomic.Uint64
 }
 
 func (s *Store) newPebbleOptions() *pebble.Options {
@@ -78,9 +80,9 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 	}
 	// An ingestion that is queued behind a memtable is lost in a crash when the WAL is off.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
-	// A scan seeks in every level, so a table that overlaps others is compacted once scans have read
-	// about 16 times its size in its span. One pass, such as an export, is not enough.
-	options.Experimental.ReadSamplingMultiplier = 2
+	// A scan seeks in every level, so a table that overlaps others is compacted once Pebble's iterators
+	// have read about 4 times its size in its span. See sampledRangeInterval.
+	options.Experimental.ReadSamplingMultiplier = 1
 	options.EnsureDefaults()
 	return options
 }

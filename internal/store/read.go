@@ -20,6 +20,9 @@ const (
 	maxGetsPerLock = 512
 )
 
+// errShortEstimate reports that deleted or expired records left a page short at its estimated end.
+var errShortEstimate = errors.New("scan reached its estimated end before its limit")
+
 // reader is the reusable state of one call of Read.
 type reader struct {
 	loader
@@ -120,13 +123,22 @@ func (r *reader) answerGet(get *wire.Operation, encoded []byte, record *cache.Re
 
 // runScan runs the first operation of operations, which is a scan.
 func (r *reader) runScan(operations []byte) (remaining []byte, err error) {
-	s, operation := r.store, &r.operation
-	size, err := operation.Decode(operations)
+	size, err := r.operation.Decode(operations)
 	if err != nil {
 		return nil, err
 	}
+	if err = r.attemptScan(operations[:size], true); errors.Is(err, errShortEstimate) {
+		err = r.attemptScan(operations[:size], false)
+	}
+	return operations[size:], err
+}
+
+// attemptScan answers r.operation from one view. If usesEstimate, it may return errShortEstimate instead.
+func (r *reader) attemptScan(encoded []byte, usesEstimate bool) (err error) {
+	s, operation := r.store, &r.operation
 	view := s.getView()
 	defer s.releaseView(view)
+	view.usesEstimate = usesEstimate
 	requested := keyspace.Span{Start: operation.Key, End: operation.Value}
 	s.mutex.RLock()
 	r.logTime = s.state.logTime
@@ -136,15 +148,15 @@ func (r *reader) runScan(operations []byte) (remaining []byte, err error) {
 	}
 	s.mutex.RUnlock()
 	if !canServe {
-		r.outcome.Unserved = append(r.outcome.Unserved, operations[:size]...)
+		r.outcome.Unserved = append(r.outcome.Unserved, encoded...)
 	} else if err == nil {
 		var servedEnd []byte
 		if !served.Equal(requested) {
 			servedEnd = served.End
 		}
-		err = r.answerScan(operations[:size], view, servedEnd)
+		err = r.answerScan(encoded, view, servedEnd)
 	}
-	return operations[size:], err
+	return err
 }
 
 // answerScan encodes a page of view. servedEnd is where the scan continues after the view's span.
@@ -171,6 +183,9 @@ func (r *reader) answerScan(encoded []byte, view *view, servedEnd []byte) error 
 	if isDeferred {
 		r.outcome.Deferred = append(r.outcome.Deferred, encoded...)
 		return nil
+	}
+	if remainingCount > 0 && view.isAtEstimate(resumeKey) {
+		return errShortEstimate
 	}
 	if resumeKey != nil {
 		page.ResumeKey = getUserKey(resumeKey)

@@ -67,7 +67,7 @@ func (w *writeBack) writePart(part *writeBackPart) {
 	tables.pacer = s.newPacer(func() float64 { return w.getShare(float64(iterator.VisitedCount()) / float64(nodeCount+1)) })
 	var record cache.Record
 	var value []byte
-	for key := iterator.Next(&record); key != nil && tables.err == nil; key = iterator.Next(&record) {
+	for key := iterator.NextDirty(&record); key != nil && tables.err == nil; key = iterator.NextDirty(&record) {
 		if !record.Present || w.rule.canRemove(key, &record) {
 			tables.delete(key)
 			continue

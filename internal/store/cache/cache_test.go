@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,7 +31,7 @@ func writeBack(t require.TestingT, segment *Segment, disk map[string]Record) {
 	var record Record
 	var previous []byte
 	iterator := segment.NewIterator(keyspace.Span{})
-	for key := iterator.Next(&record); key != nil; previous, key = key, iterator.Next(&record) {
+	for key := iterator.NextDirty(&record); key != nil; previous, key = key, iterator.NextDirty(&record) {
 		require.Negative(t, bytes.Compare(previous, key))
 		record.Value = bytes.Clone(record.Value)
 		disk[string(key)] = record
@@ -117,5 +118,45 @@ func TestIteratorOrdersKeysWithCommonPrefixes(t *testing.T) {
 		}
 		writeBack(t, c.Freeze(), actual)
 		require.True(t, maps.EqualFunc(expected, actual, isEqual))
+	})
+}
+
+// One iterator seeks in many runs, whose keys tie in their abbreviations and lack each other's prefixes.
+func TestSeekMatchesSortedKeys(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		parts := []string{"\x00", "a", "shared/prefix/", "\xff\xff\xff\xff\xff\xff\xff\xff"}
+		generateKey := func(prefix string) string {
+			for range 1 + random.IntN(6) {
+				prefix += parts[random.IntN(len(parts))]
+			}
+			return prefix
+		}
+		c, isCached := New(0), map[string]bool{}
+		for size := rapid.IntRange(1, 1000).Draw(t, "run size"); size > 0; size /= 3 {
+			prefix := generateKey("")[:random.IntN(2)]
+			for range size {
+				key := generateKey(prefix)
+				isCached[key] = true
+				c.active.setRecord(NewKey([]byte(key)), &Record{}, byte(random.IntN(2))*stateDirty)
+			}
+			c.active.getRuns()
+		}
+		keys := slices.Sorted(maps.Keys(isCached))
+		var iterator Iterator
+		for range 30 {
+			span := keyspace.Span{Start: []byte(generateKey("")), End: []byte(strings.Repeat(generateKey(""), random.IntN(2)))}
+			var expected, actual []string
+			for _, key := range keys {
+				if span.Contains([]byte(key)) {
+					expected = append(expected, key)
+				}
+			}
+			iterator.Seek(c.active, span, random.IntN(50))
+			for key := iterator.Next(&Record{}); key != nil; key = iterator.Next(&Record{}) {
+				actual = append(actual, string(key))
+			}
+			require.Equal(t, expected, actual, "span %s", span)
+		}
 	})
 }

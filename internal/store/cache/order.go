@@ -9,14 +9,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 )
 
-const (
-	// maxRunSize keeps a sort or a merge to about two milliseconds.
-	maxRunSize = 16 << 10
-	// prefetchCount is the nodes of one run that an iterator loads together.
-	prefetchCount = 16
-	// firstPrefetchCount is the nodes of each run that a short scan is likely to read.
-	firstPrefetchCount = 3
-)
+// maxRunSize keeps a sort or a merge to about two milliseconds.
+const maxRunSize = 16 << 10
 
 // order is a segment's nodes as sorted runs and an unsorted tail. An overwrite costs nothing. A
 // reader sorts the tail early, and the short runs that result are merged.
@@ -118,92 +112,6 @@ func (s *Segment) CountNodes(span keyspace.Span) (count int) {
 		count += len(s.clipRun(run, span))
 	}
 	return count
-}
-
-// cursor is a position in one run.
-type cursor struct {
-	node node
-	key  []byte
-	rest []reference
-}
-
-// Iterator yields a segment's dirty records in key order.
-type Iterator struct {
-	segment *Segment
-	end     []byte
-	// heap is a binary min-heap by key. container/heap would double the cost of a step.
-	heap         []cursor
-	visitedCount int
-}
-
-// NewIterator returns an iterator that is positioned before span. It is valid until the segment
-// changes or is evicted.
-func (s *Segment) NewIterator(span keyspace.Span) *Iterator {
-	runs := s.getRuns()
-	// The first nodes of all runs are loaded together, and only then compared.
-	cursors, firstNodes := make([]cursor, len(runs)), make([]reference, 0, 128)
-	for index, run := range runs {
-		rest := run.addresses[s.searchRun(run, span.Start):]
-		cursors[index].rest, firstNodes = rest, append(firstNodes, rest[:min(firstPrefetchCount, len(rest))]...)
-	}
-	s.arena.prefetchNodes(firstNodes)
-	iterator := &Iterator{segment: s, end: span.End, heap: cursors[:0]}
-	for _, c := range cursors {
-		if iterator.advanceCursor(&c) {
-			iterator.heap = append(iterator.heap, c)
-		}
-	}
-	for index := len(iterator.heap)/2 - 1; index >= 0; index-- {
-		iterator.siftDown(index)
-	}
-	return iterator
-}
-
-func (i *Iterator) advanceCursor(c *cursor) bool {
-	if len(c.rest) == 0 {
-		return false
-	}
-	c.node, c.rest = i.segment.arena.getBytes(c.rest[0]), c.rest[1:]
-	c.key = c.node.getKey()
-	return keyspace.IsBeforeEnd(c.key, i.end)
-}
-
-// Next overwrites record with the next dirty record and returns its key, or nil at the end. Both
-// alias the segment.
-func (i *Iterator) Next(record *Record) (key []byte) {
-	for len(i.heap) > 0 {
-		n := i.heap[0].node
-		i.visitedCount++
-		if rest := i.heap[0].rest; len(rest)%prefetchCount == 0 {
-			i.segment.arena.prefetchNodes(rest[:min(prefetchCount, len(rest))])
-		}
-		if !i.advanceCursor(&i.heap[0]) {
-			last := len(i.heap) - 1
-			i.heap[0], i.heap = i.heap[last], i.heap[:last]
-		}
-		i.siftDown(0)
-		if n[stateOffset]&stateDirty != 0 {
-			i.segment.arena.readNode(n, record)
-			return n.getKey()
-		}
-	}
-	return nil
-}
-
-// VisitedCount returns the nodes, clean or dirty, that the iterator has passed.
-func (i *Iterator) VisitedCount() int { return i.visitedCount }
-
-func (i *Iterator) siftDown(index int) {
-	heap := i.heap
-	for child := 2*index + 1; child < len(heap); index, child = child, 2*child+1 {
-		if child+1 < len(heap) && bytes.Compare(heap[child+1].key, heap[child].key) < 0 {
-			child++
-		}
-		if bytes.Compare(heap[index].key, heap[child].key) < 0 {
-			return
-		}
-		heap[index], heap[child] = heap[child], heap[index]
-	}
 }
 
 // SampleKeys calls visit for a bounded sample of the dirty records in span, in no particular order.

@@ -1,4 +1,5 @@
-// Package lookup reads single keys from the sstables of a Pebble database with one read system call.
+// Package lookup reads keys and short ranges from the sstables of a Pebble database with one read
+// system call per table.
 //
 // It keeps the filter and the block index of each table in memory, stops at the newest table that
 // has the key, and bypasses the block cache, whose upkeep costs more than the read. It only saves
@@ -25,7 +26,7 @@ import (
 // 128-byte values need about a seventieth of their size.
 const maxDiskRatio = 96
 
-// Result is the outcome of [Reader.Get].
+// Result is the outcome of [Reader.Get], or of a move of an [Iterator].
 type Result uint8
 
 // The results.
@@ -129,6 +130,14 @@ func searchRun(run []*table, key []byte) int {
 	return sort.Search(len(run), func(index int) bool { return bytes.Compare(run[index].largest, key) >= 0 })
 }
 
+// findTable returns the table of run whose bounds contain key, or nil.
+func findTable(run []*table, key []byte) *table {
+	if index := searchRun(run, key); index < len(run) && bytes.Compare(run[index].smallest, key) <= 0 {
+		return run[index]
+	}
+	return nil
+}
+
 // addToRuns adds t, which is older than every table that it overlaps, to the first run that follows
 // all those tables.
 func addToRuns(runs [][]*table, t *table) [][]*table {
@@ -148,10 +157,14 @@ func addToRuns(runs [][]*table, t *table) [][]*table {
 
 // Reader reads one version of the database. It is not safe for concurrent use.
 type Reader struct {
-	index    *Index
-	runs     [][]*table
+	index *Index
+	runs  [][]*table
+	// buffer and pairs hold the block of the last Get.
 	buffer   []byte
-	iterator rowblk.Iter
+	pairs    rowblk.Iter
+	iterator Iterator
+	// candidate is a buffer of EstimateEnd.
+	candidate []byte
 }
 
 // NewReader returns a reader of db's current contents. It returns nil while the index is off, which
@@ -173,8 +186,8 @@ func (r *Reader) Get(key []byte) ([]byte, Result) {
 		return nil, Unknown
 	}
 	for _, run := range r.runs {
-		if index := searchRun(run, key); index < len(run) && bytes.Compare(run[index].smallest, key) <= 0 {
-			if value, result, isFinal := run[index].find(key, r); isFinal {
+		if t := findTable(run, key); t != nil {
+			if value, result, isFinal := t.find(key, r); isFinal {
 				return value, result
 			}
 		}
@@ -185,6 +198,7 @@ func (r *Reader) Get(key []byte) ([]byte, Result) {
 // Close releases the reader.
 func (r *Reader) Close() {
 	if r != nil {
+		r.iterator.release()
 		r.runs = nil
 		r.index.readers.Put(r)
 	}

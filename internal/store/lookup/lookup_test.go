@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -112,6 +113,36 @@ func (d *testDatabase) checkLookups(reader *Reader) (counts [3]int) {
 	return counts
 }
 
+// checkRanges requires that each iteration yields the expected keys until it ends or returns Unknown.
+// It returns how many returned Unknown.
+func (d *testDatabase) checkRanges(reader *Reader) (unknownCount int) {
+	defer reader.Close()
+	keys := slices.Sorted(maps.Keys(d.expected))
+	for range 40 {
+		start, end := d.generateKey(), strings.Repeat(d.generateKey(), d.random.IntN(2))
+		extent := Extent{RecordCount: d.random.IntN(40), ByteCount: 1 << d.random.IntN(20)}
+		if estimate := reader.EstimateEnd(nil, []byte(start), extent); len(estimate) > 0 {
+			require.GreaterOrEqual(d.t, string(estimate), start)
+		}
+		iterator := reader.NewIterator([]byte(end), extent)
+		index, _ := slices.BinarySearch(keys, start)
+		result := iterator.SeekGE([]byte(start))
+		for count := 0; result == Found && count < 60; index, count, result = index+1, count+1, iterator.Next() {
+			require.True(d.t, index < len(keys) && (end == "" || keys[index] < end), "key %q follows the end", iterator.Key())
+			require.Equal(d.t, [2]string{keys[index], d.expected[keys[index]]}, [2]string{string(iterator.Key()), string(iterator.Value())})
+		}
+		switch result {
+		case Absent:
+			require.True(d.t, index == len(keys) || end != "" && keys[index] >= end, "range %q to %q ended early", start, end)
+		case Unknown:
+			unknownCount++
+			resumeIndex, _ := slices.BinarySearch(keys, string(iterator.Position()))
+			require.Equal(d.t, index, resumeIndex, "position %q", iterator.Position())
+		}
+	}
+	return unknownCount
+}
+
 func (d *testDatabase) compactBetween(start, end string) {
 	require.NoError(d.t, d.Compact(d.t.Context(), []byte(min(start, end)), []byte(max(start, end)+"\x00"), false))
 	d.index.Invalidate()
@@ -135,6 +166,8 @@ func TestLookupsMatchAMap(t *testing.T) {
 			}
 			counts := d.checkLookups(d.index.NewReader(d.DB))
 			require.True(t, deletesRanges || counts[Unknown] == 0, "seed %d, step %d: results %v", seed, step, counts)
+			unknownCount := d.checkRanges(d.index.NewReader(d.DB))
+			require.True(t, deletesRanges || unknownCount == 0, "seed %d, step %d: %d ranges were left to Pebble", seed, step, unknownCount)
 		}
 	}
 }
@@ -144,11 +177,12 @@ func TestReaderOfClosedTablesKnowsNoKey(t *testing.T) {
 	for range 20 {
 		d.ingestChanges(false)
 	}
-	reader := d.index.NewReader(d.DB)
+	reader, rangeReader := d.index.NewReader(d.DB), d.index.NewReader(d.DB)
 	require.Positive(t, d.checkLookups(d.index.NewReader(d.DB))[Found])
 	d.compactBetween("", "\xff\xff\xff\xff\xff\xff")
 	d.index.Maintain(d.DB, 0)
 	require.Greater(t, d.checkLookups(reader)[Unknown], 400)
+	require.Greater(t, d.checkRanges(rangeReader), 10)
 }
 
 func TestIndexKeepsItsBudget(t *testing.T) {
@@ -174,6 +208,7 @@ func TestDamagedBlockIsLeftToPebble(t *testing.T) {
 	require.NoError(t, errors.Join(err, file.Close()))
 	_, result := reader.Get(reader.runs[0][0].smallest)
 	require.Equal(t, Unknown, result)
+	require.Equal(t, Unknown, reader.NewIterator(nil, Extent{}).SeekGE(nil))
 }
 
 func TestTableWithOnlyRangeDeletions(t *testing.T) {
@@ -186,4 +221,23 @@ func TestTableWithOnlyRangeDeletions(t *testing.T) {
 		d.deleteRange(writer, "al", "a\xff")
 	})
 	require.Positive(t, d.checkLookups(d.index.NewReader(d.DB))[Found])
+}
+
+func TestEstimatedEndFollowsTheExtent(t *testing.T) {
+	d := newTestDatabase(t, 1, 32<<20)
+	formatKey := func(number int) []byte { return fmt.Appendf(nil, "key%05d", number) }
+	d.ingestTable(func(writer *sstable.Writer) {
+		for number := range 1000 {
+			require.NoError(t, writer.Set(formatKey(number), make([]byte, 20)))
+		}
+	})
+	reader, extent := d.index.NewReader(d.DB), Extent{RecordCount: 50, ByteCount: 1 << 20}
+	defer reader.Close()
+	require.Empty(t, reader.EstimateEnd(nil, formatKey(0), extent), "an estimate must not load a table")
+	reader.Get(formatKey(0))
+	for number := range 900 {
+		estimate := string(reader.EstimateEnd(nil, formatKey(number), extent))
+		require.True(t, string(formatKey(number+50)) <= estimate && estimate < string(formatKey(number+65)), "key %d: estimate %q", number, estimate)
+	}
+	require.Empty(t, reader.EstimateEnd(nil, formatKey(960), extent))
 }

@@ -37,7 +37,7 @@ type table struct {
 	isUsable bool
 	file     vfs.File // Nil unless the table is loaded.
 	filter   []byte
-	blocks   blockIndex
+	blocks   *blockIndex // Immutable once the table is loaded.
 	// deletedSpans is the range deletions. Pebble decides which versions they hide.
 	deletedSpans keyspace.Intervals
 	// release returns the table's memory to the budget.
@@ -62,42 +62,95 @@ func (t *table) find(key []byte, reader *Reader) (value []byte, result Result, i
 	if !bloom.FilterPolicy(0).MayContain(pebble.TableFilter, t.filter, key) {
 		return nil, Absent, false
 	}
-	handle, isInRange := t.blocks.findBlock(key)
-	if !isInRange {
+	index := t.blocks.findBlock(key)
+	if index == len(t.blocks.entries) {
 		return nil, Absent, false
 	}
-	data, err := readBlock(t.file, handle, &reader.buffer)
-	comparer, iterator := pebble.DefaultComparer, &reader.iterator
-	if err != nil || iterator.Init(comparer.Compare, comparer.ComparePointSuffixes, comparer.Split, data, block.NoTransforms) != nil {
+	data, err := readBlock(t.file, t.blocks.getHandle(index), &reader.buffer)
+	if err != nil || initPairs(&reader.pairs, data) != nil {
 		return nil, Unknown, true
 	}
-	iterator.SetHasValuePrefix(true)
-	pair := iterator.SeekGE(key, 0) // The newest version of a key comes first.
+	pair := reader.pairs.SeekGE(key, 0) // The newest version of a key comes first.
 	if pair == nil || !bytes.Equal(pair.K.UserKey, key) {
 		return nil, Absent, false
 	}
-	switch pair.Kind() {
+	if result = classifyKind(pair.Kind()); result == Found {
+		value = pair.InPlaceValue()
+	}
+	return value, result, true
+}
+
+// getBlocks loads the table and returns its block index, or nil if only Pebble can read it.
+func (t *table) getBlocks() *blockIndex {
+	t.loadOnce.Do(t.load)
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.blocks
+}
+
+// estimateEnd is [blockIndex.estimateEnd]. It appends nothing unless the table is loaded.
+func (t *table) estimateEnd(buffer, start []byte, extent Extent) []byte {
+	if !t.mutex.TryRLock() {
+		return buffer
+	}
+	defer t.mutex.RUnlock()
+	if t.blocks == nil {
+		return buffer
+	}
+	return t.blocks.estimateEnd(buffer, start, extent)
+}
+
+// read is [readExtent] for a table that may have been closed. It reports whether it succeeded.
+func (t *table) read(extent block.Handle, buffer *[]byte) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.file != nil && readExtent(t.file, extent, buffer) == nil
+}
+
+// initPairs makes pairs an iterator of the data block in data.
+func initPairs(pairs *rowblk.Iter, data []byte) error {
+	comparer := pebble.DefaultComparer
+	err := pairs.Init(comparer.Compare, comparer.ComparePointSuffixes, comparer.Split, data, block.NoTransforms)
+	pairs.SetHasValuePrefix(true)
+	return err
+}
+
+// classifyKind returns the result for a key whose newest version is of kind.
+func classifyKind(kind pebble.InternalKeyKind) Result {
+	switch kind {
 	case pebble.InternalKeyKindSet, pebble.InternalKeyKindSetWithDelete:
-		return pair.InPlaceValue(), Found, true
+		return Found
 	case pebble.InternalKeyKindDelete:
-		return nil, Absent, true
+		return Absent
 	default:
-		return nil, Unknown, true
+		return Unknown
 	}
 }
 
-// readBlock returns the verified contents of a block, in the memory of buffer.
-func readBlock(file vfs.File, handle block.Handle, buffer *[]byte) ([]byte, error) {
-	size := int(handle.Length) + block.TrailerLen
-	*buffer = slices.Grow((*buffer)[:0], size)
-	data := (*buffer)[:size]
-	if count, err := file.ReadAt(data, int64(handle.Offset)); count < size {
-		return nil, fmt.Errorf("read %d of %d bytes at offset %d: %w", count, size, handle.Offset, err)
+// readExtent overwrites buffer with the bytes of extent and the block trailer that follows them.
+func readExtent(file vfs.File, extent block.Handle, buffer *[]byte) error {
+	size := int(extent.Length) + block.TrailerLen
+	*buffer = slices.Grow((*buffer)[:0], size)[:size]
+	if count, err := file.ReadAt(*buffer, int64(extent.Offset)); count < size {
+		return fmt.Errorf("read %d of %d bytes at offset %d: %w", count, size, extent.Offset, err)
 	}
+	return nil
+}
+
+// verifyBlock returns the contents of the block of handle, with which data begins.
+func verifyBlock(data []byte, handle block.Handle) ([]byte, error) {
 	if block.CompressionIndicator(data[handle.Length]) != block.NoCompressionIndicator {
 		return nil, errUnsupported
 	}
 	return data[:handle.Length], block.ValidateChecksum(block.ChecksumTypeCRC32c, data, handle)
+}
+
+// readBlock returns the verified contents of a block, in the memory of buffer.
+func readBlock(file vfs.File, handle block.Handle, buffer *[]byte) ([]byte, error) {
+	if err := readExtent(file, handle, buffer); err != nil {
+		return nil, err
+	}
+	return verifyBlock(*buffer, handle)
 }
 
 // load leaves the table unloaded after any error. Pebble then reads it, and reports damage.
@@ -113,7 +166,7 @@ func (t *table) load() {
 		return
 	}
 	if err := t.readMetadata(file); err != nil {
-		t.filter, t.blocks = nil, blockIndex{}
+		t.filter, t.blocks = nil, nil
 		_ = file.Close() // It was only read.
 		return
 	}
@@ -127,7 +180,7 @@ func (t *table) load() {
 }
 
 func (t *table) readMetadata(file vfs.File) error {
-	layout, err := t.readLayout(file)
+	layout, pairCount, err := t.readLayout(file)
 	if err != nil {
 		return err
 	}
@@ -138,7 +191,7 @@ func (t *table) readMetadata(file vfs.File) error {
 	if t.filter, err = readBlock(file, layout.Filter[0].Handle, &filterBuffer); err != nil {
 		return err
 	}
-	t.blocks = newBlockIndex(t.smallest, t.largest, len(layout.Data))
+	t.blocks = newBlockIndex(t.smallest, t.largest, len(layout.Data), pairCount)
 	var iterator rowblk.IndexIter
 	for _, indexHandle := range layout.Index {
 		data, err := readBlock(file, indexHandle, &buffer)
@@ -161,17 +214,18 @@ type borrowedFile struct{ vfs.File }
 func (borrowedFile) Close() error { return nil }
 
 // readLayout also sets deletedSpans.
-func (t *table) readLayout(file vfs.File) (*sstable.Layout, error) {
+func (t *table) readLayout(file vfs.File) (layout *sstable.Layout, pairCount int, err error) {
 	readable, err := sstable.NewSimpleReadable(borrowedFile{file})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	reader, err := sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	layout, err := reader.Layout()
-	return layout, errors.Join(err, t.readDeletedSpans(reader), reader.Close())
+	layout, err = reader.Layout()
+	properties, propertiesErr := reader.ReadPropertiesBlock(context.Background(), nil)
+	return layout, int(properties.NumEntries - properties.NumRangeDeletions), errors.Join(err, propertiesErr, t.readDeletedSpans(reader), reader.Close())
 }
 
 func (t *table) readDeletedSpans(reader *sstable.Reader) error {
@@ -194,5 +248,5 @@ func (t *table) close() {
 		_ = t.file.Close() // It was only read.
 		t.release()
 	}
-	t.isUsable, t.file, t.filter, t.blocks = false, nil, nil, blockIndex{}
+	t.isUsable, t.file, t.filter, t.blocks = false, nil, nil, nil
 }
