@@ -139,7 +139,7 @@ func (s *Server) runReadBatch(task *readTask, batch *batch, groupTime int64) {
 		groupTime = 0
 	}
 	for operations := task.operations[batch.start:batch.end]; len(operations) > 0; {
-		if s.output.isCongested(from.conn) {
+		if s.output.IsCongested(from.conn) {
 			s.postponeReads(*from, operations)
 			return
 		}

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/admission"
+	"github.com/hollowbrook/hollowbrook/internal/backlog"
 	"github.com/hollowbrook/hollowbrook/internal/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/platform"
 	"github.com/hollowbrook/hollowbrook/internal/replication"
@@ -88,7 +89,7 @@ type Server struct {
 	log     Log
 	timers  platform.Executor
 	readers platform.Executor
-	output  output
+	output  *backlog.Limiter
 
 	// mutex guards the fields below. It is taken while the store is locked, never the reverse.
 	mutex      sync.Mutex
@@ -111,7 +112,7 @@ func New(config Config) *Server {
 		readers:   config.Platform.NewPool("read", config.Platform.CoreCount()+diskReadCount),
 		admission: admission.New(admission.Config{MaxCost: float64(config.QueueBytes) / bytesPerCost, CapacityLimit: config.CapacityLimit}),
 	}
-	server.output.executor, server.output.maxBytes = server.timers, config.QueueBytes
+	server.output = backlog.NewLimiter(server.timers, config.QueueBytes)
 	server.intake.server = server
 	return server
 }
@@ -136,7 +137,7 @@ func (s *Server) HandleFrame(conn transport.Conn, _ transport.Kind, payload []by
 }
 
 // HandleClose implements [transport.Handler]. Admitted operations still run.
-func (s *Server) HandleClose(conn transport.Conn, _ error) { s.output.forget(conn) }
+func (s *Server) HandleClose(conn transport.Conn, _ error) { s.output.Forget(conn) }
 
 func (s *Server) isServing() bool { return s.leadership.IsLeader && !s.closed }
 
@@ -242,6 +243,6 @@ func (s *Server) sendResults(to *origin, response wire.Response, buffer []byte) 
 	}
 	response.Session, response.Time = to.session, s.config.Store.SessionTime(s.log.Now())
 	buffer = response.Append(buffer[:0])
-	s.output.send(to.conn, buffer)
+	s.output.Send(to.conn, transport.KindData, buffer)
 	return buffer
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/admission"
+	"github.com/hollowbrook/hollowbrook/internal/backlog"
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/replication"
 	"github.com/hollowbrook/hollowbrook/internal/transport"
@@ -262,7 +263,7 @@ func TestSlowClientsHaveBoundedOutput(t *testing.T) {
 		clients = append(clients, c)
 		l.world.RunFor(time.Millisecond)
 		l.finishRounds(nil)
-		require.LessOrEqual(t, l.server.output.totalSize.Load(), int64(l.server.config.QueueBytes+2*wire.MaxValueSize))
+		require.LessOrEqual(t, l.server.output.TotalSize(), l.server.config.QueueBytes+2*wire.MaxValueSize)
 	}
 	l.serve()
 	l.world.RunFor(maxHoldTime)
@@ -271,13 +272,13 @@ func TestSlowClientsHaveBoundedOutput(t *testing.T) {
 	for _, c := range clients {
 		c.process.Resume()
 	}
-	l.world.RunFor(2 * backlogInterval)
+	l.world.RunFor(2 * backlog.CheckInterval)
 
 	require.True(t, slices.ContainsFunc(clients, func(c *client) bool { return c.isClosed }))
 	survivors := slices.DeleteFunc(clients, func(c *client) bool { return c.isClosed })
 	require.NotEmpty(t, survivors)
 	for _, c := range survivors {
-		require.Equal(t, wire.StatusRetry, c.results[congestedBacklog/wire.MaxValueSize+1].Status)
+		require.Equal(t, wire.StatusRetry, c.results[backlog.CongestedSize/wire.MaxValueSize+1].Status)
 		require.Equal(t, wire.StatusOK, c.run(newGet("a")).Status, "the connection resumes")
 	}
 }
@@ -289,7 +290,7 @@ func TestLargeReadsWaitForTheSocket(t *testing.T) {
 	c.queue(1, slices.Repeat([]wire.Operation{newGet("a")}, 10)...)
 	c.process.Pause()
 	l.serve()
-	require.Equal(t, congestedBacklog/wire.MaxValueSize, int(l.server.output.totalSize.Load())/wire.MaxValueSize)
+	require.Equal(t, backlog.CongestedSize/wire.MaxValueSize, l.server.output.TotalSize()/wire.MaxValueSize)
 	c.process.Resume()
 	l.serve()
 	require.Equal(t, []wire.Status{wire.StatusOK}, slices.Compact(c.getStatuses(1)))

@@ -238,6 +238,9 @@ func (l *link) HandleFrame(_ transport.Conn, _ transport.Kind, payload []byte) e
 
 // HandleClose implements [transport.Handler].
 func (l *link) HandleClose(_ transport.Conn, cause error) {
+	if errors.Is(cause, transport.ErrRejected) {
+		cause = fmt.Errorf("%w: %w", dispatch.ErrPermissionDenied, cause)
+	}
 	l.client.config.Executor.Submit(func() {
 		l.failCalls(fmt.Errorf("%w at %s: %w", ErrDisconnected, l.client.config.Address, cause))
 	})

@@ -141,5 +141,5 @@ func TestCredentialsAreCheckedInBothDirections(t *testing.T) {
 	require.Equal(t, outcome{revision: 7}, <-read)
 
 	f = newFixture(t, load("write.pem"), load("write.pem"))
-	requireFailure(t, f.submit(wire.OpPut, "key", testTimeout), dispatch.ErrNotApplied, transport.ErrRejected)
+	requireFailure(t, f.submit(wire.OpPut, "key", testTimeout), dispatch.ErrNotApplied, transport.ErrRejected, dispatch.ErrPermissionDenied)
 }

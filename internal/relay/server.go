@@ -5,18 +5,23 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/hollowbrook/hollowbrook/internal/backlog"
 	"github.com/hollowbrook/hollowbrook/internal/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/platform"
 	"github.com/hollowbrook/hollowbrook/internal/transport"
 	"github.com/hollowbrook/hollowbrook/internal/wire"
 )
 
+// maxBacklogBytes is the limit of the unsent results of all connections; see [backlog.Limiter].
+const maxBacklogBytes = 256 << 20
+
 // Server is the [transport.Handler] of a gateway's relay listener. The engines bound the unfinished
-// operations, and the transport bounds each connection's unsent results.
+// operations, and output bounds the unsent results.
 type Server struct {
 	platform platform.Platform
 	engines  []dispatch.Submitter
 	timers   platform.Executor
+	output   *backlog.Limiter
 
 	operationCount  atomic.Uint64
 	unansweredCount atomic.Int64
@@ -31,10 +36,11 @@ type Server struct {
 
 // connection collects the results of one client.
 type connection struct {
-	server   *Server
-	conn     transport.Conn
-	engine   dispatch.Submitter
-	callback dispatch.Callback
+	server *Server
+	conn   transport.Conn
+	engine dispatch.Submitter
+	// The callbacks are addOutcome and addReadOutcome, bound once.
+	writeCallback, readCallback dispatch.Callback
 
 	mutex           sync.Mutex
 	unansweredCount int
@@ -44,7 +50,11 @@ type connection struct {
 
 // NewServer returns a server that spreads its connections over engines.
 func NewServer(host platform.Platform, engines []dispatch.Submitter) *Server {
-	return &Server{platform: host, engines: engines, timers: host.NewExecutor("relay"), connections: map[transport.Conn]*connection{}}
+	timers := host.NewExecutor("relay")
+	return &Server{
+		platform: host, engines: engines, timers: timers, output: backlog.NewLimiter(timers, maxBacklogBytes),
+		connections: map[transport.Conn]*connection{},
+	}
 }
 
 // CountOperations returns the number of operations received.
@@ -65,7 +75,7 @@ func (s *Server) getConnection(conn transport.Conn) *connection {
 	c := s.connections[conn]
 	if c == nil {
 		c = &connection{server: s, conn: conn, engine: s.engines[s.nextEngine%len(s.engines)]}
-		c.callback, s.connections[conn] = c.addOutcome, c
+		c.writeCallback, c.readCallback, s.connections[conn] = c.addOutcome, c.addReadOutcome, c
 		s.nextEngine++
 	}
 	return c
@@ -92,10 +102,12 @@ func (s *Server) HandleFrame(conn transport.Conn, kind transport.Kind, frame []b
 		switch {
 		case s.isDraining.Load():
 			err = &dispatch.Error{Cause: ErrDisconnected}
-		case operation.Opcode.IsWrite() && conn.PeerRole() < transport.RoleWrite:
+		case !operation.Opcode.IsWrite():
+			err = c.engine.Submit(&operation, now+timeout, c.readCallback, operation.Sequence)
+		case conn.PeerRole() < transport.RoleWrite:
 			err = &dispatch.Error{Cause: dispatch.ErrPermissionDenied}
 		default:
-			err = c.engine.Submit(&operation, now+timeout, c.callback, operation.Sequence)
+			err = c.engine.Submit(&operation, now+timeout, c.writeCallback, operation.Sequence)
 		}
 		if err != nil {
 			c.addOutcome(operation.Sequence, nil, err)
@@ -106,9 +118,19 @@ func (s *Server) HandleFrame(conn transport.Conn, kind transport.Kind, frame []b
 
 // HandleClose implements [transport.Handler]. The connection's operations still run.
 func (s *Server) HandleClose(conn transport.Conn, _ error) {
+	s.output.Forget(conn)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.connections, conn)
+}
+
+// addReadOutcome discards a result that the backlog has no room for. The connection thus stays open,
+// and the outcomes of its writes stay known.
+func (c *connection) addReadOutcome(sequence uint64, result *wire.Result, err error) {
+	if err == nil && (c.server.output.IsMemoryShort(c.conn) || c.conn.QueuedBytes() >= transport.MaxQueuedBytes/2) {
+		err = &dispatch.Error{Cause: dispatch.ErrOverloaded}
+	}
+	c.addOutcome(sequence, result, err)
 }
 
 func (c *connection) addOutcome(sequence uint64, result *wire.Result, err error) {
@@ -134,7 +156,7 @@ func (c *connection) addOutcome(sequence uint64, result *wire.Result, err error)
 // sendFrame needs c.mutex.
 func (c *connection) sendFrame() {
 	if len(c.frame) > 0 {
-		c.conn.Send(transport.KindRelay, c.frame) // On failure, the client sees the connection end.
+		c.server.output.Send(c.conn, transport.KindRelay, c.frame) // On failure, the client sees the connection end.
 	}
 	if c.frame = c.frame[:0]; cap(c.frame) > 2*targetFrameSize {
 		c.frame = nil
