@@ -17,6 +17,9 @@ const maxCountersPerDataset = 1 << 16
 
 type counterID struct{ dataset, bucket int32 }
 
+// selectBucket returns the index of the [Counter] that covers the key at position in its dataset.
+func selectBucket(position int64) int32 { return int32(position % maxCountersPerDataset) }
+
 // Counter is what one generator process knows about a counter, or about the sum of several.
 type Counter struct {
 	Name    string `json:"name"`
@@ -43,7 +46,7 @@ func findExactCounters(played *scenario.Scenario) (isExact []bool) {
 // tallyCall counts an increment or take; result is nil if its outcome is unknown.
 func (b *historyBuffer) tallyCall(t *task, result *wire.Result) {
 	dataset := t.stream.Dataset
-	id := counterID{int32(dataset.Index), int32((int64(t.Instance)*dataset.Count + t.Index) % maxCountersPerDataset)}
+	id := counterID{int32(dataset.Index), selectBucket(int64(t.Instance)*dataset.Count + t.Index)}
 	tally := b.tallies[id]
 	switch isTake := t.Operation == scenario.Take; {
 	case result == nil && isTake:
@@ -59,16 +62,21 @@ func (b *historyBuffer) tallyCall(t *task, result *wire.Result) {
 	b.tallies[id] = tally
 }
 
-// finishCounters is readCounters with the initial values.
+// finishCounters is readCounters with the initial values. After its own set-up a run expects the
+// values that the set-up wrote, so that the check notices a lost preload.
 func (v *verifier) finishCounters(ctx context.Context) ([]Counter, error) {
 	counters, err := v.readCounters(ctx)
 	for index := range counters {
-		counters[index].Initial, counters[index].InitialRevision = v.initialCounters[index].Final, v.initialCounters[index].Revision
+		counters[index].InitialRevision = v.initialCounters[index].Revision
+		if v.run.options.SkipSetUp {
+			counters[index].Initial = v.initialCounters[index].Final
+		}
 	}
 	return counters, err
 }
 
-// readCounters returns every exact counter with its current value as Final, and the tallies so far.
+// readCounters returns every exact counter with its preloaded value as Initial, its current value as
+// Final, and the tallies so far.
 func (v *verifier) readCounters(ctx context.Context) (all []Counter, err error) {
 	for _, dataset := range v.run.scenario.Datasets {
 		if !v.isExact[dataset.Index] {
@@ -87,7 +95,8 @@ func (v *verifier) readCounters(ctx context.Context) (all []Counter, err error) 
 			handle: func(position int64, result *wire.Result) {
 				mutex.Lock()
 				defer mutex.Unlock()
-				counter := &counters[position%maxCountersPerDataset]
+				counter := &counters[selectBucket(position)]
+				counter.Initial += dataset.Counter
 				if result.Found { // An increment treats an absent key as 0.
 					counter.Final += checker.NewValue(result.Value).Number
 				}
@@ -106,22 +115,6 @@ func (v *verifier) readCounters(ctx context.Context) (all []Counter, err error) 
 		all = append(all, counters...)
 	}
 	return all, nil
-}
-
-// setPreloadedValues replaces the values that readCounters has returned by those that the set-up
-// wrote, so that the check notices a lost preload.
-func setPreloadedValues(counters []Counter, played *scenario.Scenario) {
-	for index, isExact := range findExactCounters(played) {
-		if !isExact {
-			continue
-		}
-		dataset := played.Datasets[index]
-		bucketCount := min(dataset.KeyCount(), maxCountersPerDataset)
-		for bucket := range bucketCount {
-			counters[bucket].Final = dataset.Counter * ((dataset.KeyCount() - bucket + bucketCount - 1) / bucketCount)
-		}
-		counters = counters[bucketCount:]
-	}
 }
 
 func checkCounters(counters []Counter, report *checker.Report) {

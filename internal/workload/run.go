@@ -181,9 +181,6 @@ func (r *run) connect(ctx context.Context) (err error) {
 	if r.verifier.initialCounters, err = r.verifier.readCounters(ctx); err != nil {
 		return err
 	}
-	if !r.options.SkipSetUp {
-		setPreloadedValues(r.verifier.initialCounters, r.scenario)
-	}
 	return r.verifier.readSample(ctx, true)
 }
 

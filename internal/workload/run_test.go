@@ -71,6 +71,7 @@ func TestRunOnARealCluster(t *testing.T) {
 		{"shards merge", testShards},
 		{"clients share a gateway", testGatewayRun},
 		{"an outside write fails the check", testOutsideWrite},
+		{"a lost preload fails the check", testLostPreload},
 		{"an interrupted run undoes its fault", testInterruption},
 		{"acknowledged data survives SIGKILL of every node", testFullCrash},
 	} {
@@ -174,6 +175,30 @@ func testOutsideWrite(t *testing.T, target Target) {
 	require.NoError(t, writeErr)
 	require.ErrorContains(t, output.Check.Err(), `linearizable: key "stock/1/0"`)
 	require.ErrorContains(t, output.Check.Err(), `counter: counter "stock/1/0"`)
+}
+
+func testLostPreload(t *testing.T, target Target) {
+	outsider := newClientPool(target, 1, 1)
+	defer outsider.close()
+	// The first bucket has two keys.
+	played := parseScenario(t, `
+duration: 100ms
+timeout: 30s
+datasets: [{name: tickets, key: "tickets/{i:05}", count: 65537, counter: 20}]
+streams: [{name: takes, dataset: tickets, operations: {take: 1}, rate: 100}]
+`, 0)
+	var deleteErr error
+	output, err := Run(t.Context(), target, played, Options{Check: true, Progress: func(line string) {
+		if strings.HasPrefix(line, "Preloaded tickets") {
+			deleteErr = outsider.runBulk(t.Context(), &bulkJob{count: 1, build: func(_ int64, operation *wire.Operation) {
+				operation.Opcode, operation.Key = wire.OpDelete, []byte("tickets/00001")
+			}})
+		}
+	}})
+	require.NoError(t, err)
+	require.NoError(t, deleteErr)
+	require.Len(t, output.Check.Violations, 1)
+	require.ErrorContains(t, output.Check.Err(), `counter: counter "tickets/00001"`)
 }
 
 func testInterruption(t *testing.T, target Target) {
