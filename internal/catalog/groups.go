@@ -129,6 +129,14 @@ func (s *State) registerNode(node *pb.NodeRecord) error {
 	return nil
 }
 
+func (s *State) setDownSince(names []string, timeMs int64) {
+	for _, name := range names {
+		if node := proto.CloneOf(s.nodes[name]); node != nil {
+			node.DownSinceMs, s.nodes[name] = timeMs, node
+		}
+	}
+}
+
 func (s *State) removeNode(name string) error {
 	if _, err := s.GetSpare(name); err != nil {
 		return err

@@ -98,6 +98,9 @@ func (s *State) executeCommand(command *pb.CatalogCommand, result *pb.CommandRes
 		s.updateSettings(action.UpdateSettings)
 	case *pb.CatalogCommand_RegisterNode:
 		err = s.registerNode(action.RegisterNode)
+	case *pb.CatalogCommand_UpdateLiveness:
+		s.setDownSince(action.UpdateLiveness.GetDownNodes(), action.UpdateLiveness.GetDownSinceMs())
+		s.setDownSince(action.UpdateLiveness.GetUpNodes(), 0)
 	case *pb.CatalogCommand_RemoveNode:
 		err = s.removeNode(action.RemoveNode)
 	case *pb.CatalogCommand_CreateGroups:

@@ -18,8 +18,8 @@ const (
 	tickInterval = scheduler.RoundInterval
 	// minRoundInterval bounds the cost of the rounds that evidence triggers between ticks.
 	minRoundInterval = 20 * time.Millisecond
-	// Plans and the ends of handoffs take commitBurst commits at once, and then one per commitInterval:
-	// at most 20 in any second. Only plans wait, because the ends have a lower rate of their own.
+	// Plans, the ends of handoffs and changes of liveness take commitBurst commits at once, and then one
+	// per commitInterval: at most 20 in any second. Only plans wait: the others have lower rates of their own.
 	commitBurst    = 5
 	commitInterval = 72 * time.Millisecond
 	// maxStartupWait is how long a new leader holds operators' calls for the first reports.
@@ -163,7 +163,7 @@ func (l *leader) runRound() {
 	l.updateHandoffs()
 	if l.now()-l.lastMaintenance >= maintenanceInterval {
 		l.lastMaintenance = l.now()
-		l.markUnresponsiveNodes()
+		l.updateLiveness()
 		l.replaceDownReplicas()
 		l.balanceLeaders()
 	}

@@ -62,20 +62,17 @@ func (l *leader) registerNode(request *pb.RegisterNodeRequest, reply func(*pb.No
 		l.nodes[request.Node.Name] = nodeState{request, l.now()}
 		reply(l.newAssignment(request))
 	}
-	request.Node.DownSinceMs = 0
+	request.Node.DownSinceMs = l.view.GetNode(request.Node.Name).GetDownSinceMs() // updateLiveness clears it.
 	switch _, record := l.view.FindReplica(request.Node.Name); {
 	case !proto.Equal(l.view.GetNode(request.Node.Name), request.Node):
-		l.propose(newRegisterCommand(request.Node), func(_ *pb.CommandResult, err error) { finish(err) })
+		command := &pb.CatalogCommand{Action: &pb.CatalogCommand_RegisterNode{RegisterNode: request.Node}}
+		l.propose(command, func(_ *pb.CommandResult, err error) { finish(err) })
 	case record.GetState() == pb.GroupRecord_CREATING:
 		// A deposed leader must not tell a wiped node to create a group that has since become active.
 		l.confirmTerm(finish)
 	default:
 		finish(nil)
 	}
-}
-
-func newRegisterCommand(node *pb.NodeRecord) *pb.CatalogCommand {
-	return &pb.CatalogCommand{Action: &pb.CatalogCommand_RegisterNode{RegisterNode: node}}
 }
 
 func (l *leader) checkRegistration(request *pb.RegisterNodeRequest) error {
@@ -114,14 +111,22 @@ func (l *leader) newAssignment(request *pb.RegisterNodeRequest) (*pb.NodeAssignm
 	return assignment, nil
 }
 
-// markUnresponsiveNodes commits the time at which a node became unresponsive. Its next heartbeat clears it.
-func (l *leader) markUnresponsiveNodes() {
+// updateLiveness commits which nodes have become unresponsive or have returned. One command covers
+// all of them, because a zone fails at once.
+func (l *leader) updateLiveness() {
+	update := &pb.UpdateLiveness{DownSinceMs: l.replica.Now() - maxHeartbeatAge.Milliseconds()}
 	for _, node := range l.view.ListNodes() {
 		if node.DownSinceMs == 0 && l.isNodeUnresponsive(node.Name) {
-			node = proto.CloneOf(node)
-			node.DownSinceMs = l.replica.Now() - maxHeartbeatAge.Milliseconds()
-			l.proposeOnce(proposalKey{purpose: "mark node down", node: node.Name}, newRegisterCommand(node))
+			update.DownNodes = append(update.DownNodes, node.Name)
+		} else if node.DownSinceMs != 0 && l.isNodeUp(node.Name) {
+			update.UpNodes = append(update.UpNodes, node.Name)
 		}
+	}
+	key := proposalKey{purpose: "update the liveness of nodes"}
+	if len(update.DownNodes)+len(update.UpNodes) > 0 && !l.pendingProposals[key] {
+		l.config.Logger.Info("the liveness of nodes has changed", "down", update.DownNodes, "up", update.UpNodes)
+		l.countCommit()
+		l.proposeOnce(key, &pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateLiveness{UpdateLiveness: update}})
 	}
 }
 

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 	"io"
 	"slices"
@@ -141,6 +142,25 @@ func TestDownReplicaIsReplacedInItsZoneDespiteLeaderChurn(t *testing.T) {
 	c.start("n1b")
 	c.RunFor(2 * time.Second)
 	require.Zero(t, c.describe("n1b").ReplicaId, "the replaced node erases its replica")
+}
+
+func TestLossAndReturnOfAZoneTakeFewCommits(t *testing.T) {
+	const groupCount = 12
+	c := newCluster(t, groupCount, &pb.ClusterSettings{})
+	leader := c.processes[c.getStatus().Catalog.Leader].controller
+	var names []string
+	for group := 1; group <= groupCount; group++ {
+		names = append(names, fmt.Sprint("n", group, "b"))
+	}
+	for index, change := range []func(...string){c.kill, c.start} {
+		commitIndex := leader.replica.Load().Status().CommitIndex
+		change(names...)
+		c.RunFor(5 * time.Second)
+		for _, name := range names {
+			require.Equal(t, index == 0, leader.View().GetNode(name).DownSinceMs != 0, name)
+		}
+		require.LessOrEqual(t, leader.replica.Load().Status().CommitIndex-commitIndex, uint64(3))
+	}
 }
 
 func TestReplicaCutOffOnlyFromTheCatalogIsNotReplaced(t *testing.T) {

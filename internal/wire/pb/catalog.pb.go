@@ -73,7 +73,7 @@ func (x HandoffUpdate_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HandoffUpdate_Kind.Descriptor instead.
 func (HandoffUpdate_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{10, 0}
+	return file_catalog_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type GroupRecord_State int32
@@ -131,7 +131,7 @@ func (x GroupRecord_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GroupRecord_State.Descriptor instead.
 func (GroupRecord_State) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{14, 0}
+	return file_catalog_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // One entry of the catalog's log. Times in this file are Unix milliseconds.
@@ -153,6 +153,7 @@ type CatalogCommand struct {
 	//	*CatalogCommand_ReplaceMember
 	//	*CatalogCommand_FinishReplacement
 	//	*CatalogCommand_RemoveNode
+	//	*CatalogCommand_UpdateLiveness
 	Action        isCatalogCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -299,6 +300,15 @@ func (x *CatalogCommand) GetRemoveNode() string {
 	return ""
 }
 
+func (x *CatalogCommand) GetUpdateLiveness() *UpdateLiveness {
+	if x != nil {
+		if x, ok := x.Action.(*CatalogCommand_UpdateLiveness); ok {
+			return x.UpdateLiveness
+		}
+	}
+	return nil
+}
+
 type isCatalogCommand_Action interface {
 	isCatalogCommand_Action()
 }
@@ -344,6 +354,10 @@ type CatalogCommand_RemoveNode struct {
 	RemoveNode string `protobuf:"bytes,13,opt,name=remove_node,json=removeNode,proto3,oneof"`
 }
 
+type CatalogCommand_UpdateLiveness struct {
+	UpdateLiveness *UpdateLiveness `protobuf:"bytes,14,opt,name=update_liveness,json=updateLiveness,proto3,oneof"`
+}
+
 func (*CatalogCommand_Initialize) isCatalogCommand_Action() {}
 
 func (*CatalogCommand_ChangeRoutes) isCatalogCommand_Action() {}
@@ -364,6 +378,69 @@ func (*CatalogCommand_FinishReplacement) isCatalogCommand_Action() {}
 
 func (*CatalogCommand_RemoveNode) isCatalogCommand_Action() {}
 
+func (*CatalogCommand_UpdateLiveness) isCatalogCommand_Action() {}
+
+// Sets NodeRecord.down_since_ms of many nodes at once. Unknown names are ignored.
+type UpdateLiveness struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DownNodes     []string               `protobuf:"bytes,1,rep,name=down_nodes,json=downNodes,proto3" json:"down_nodes,omitempty"`
+	DownSinceMs   int64                  `protobuf:"varint,2,opt,name=down_since_ms,json=downSinceMs,proto3" json:"down_since_ms,omitempty"`
+	UpNodes       []string               `protobuf:"bytes,3,rep,name=up_nodes,json=upNodes,proto3" json:"up_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateLiveness) Reset() {
+	*x = UpdateLiveness{}
+	mi := &file_catalog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateLiveness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateLiveness) ProtoMessage() {}
+
+func (x *UpdateLiveness) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateLiveness.ProtoReflect.Descriptor instead.
+func (*UpdateLiveness) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *UpdateLiveness) GetDownNodes() []string {
+	if x != nil {
+		return x.DownNodes
+	}
+	return nil
+}
+
+func (x *UpdateLiveness) GetDownSinceMs() int64 {
+	if x != nil {
+		return x.DownSinceMs
+	}
+	return 0
+}
+
+func (x *UpdateLiveness) GetUpNodes() []string {
+	if x != nil {
+		return x.UpNodes
+	}
+	return nil
+}
+
 type InitializeCatalog struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -376,7 +453,7 @@ type InitializeCatalog struct {
 
 func (x *InitializeCatalog) Reset() {
 	*x = InitializeCatalog{}
-	mi := &file_catalog_proto_msgTypes[1]
+	mi := &file_catalog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +465,7 @@ func (x *InitializeCatalog) String() string {
 func (*InitializeCatalog) ProtoMessage() {}
 
 func (x *InitializeCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[1]
+	mi := &file_catalog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +478,7 @@ func (x *InitializeCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitializeCatalog.ProtoReflect.Descriptor instead.
 func (*InitializeCatalog) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{1}
+	return file_catalog_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *InitializeCatalog) GetClusterId() uint64 {
@@ -438,7 +515,7 @@ type ClusterSettings struct {
 
 func (x *ClusterSettings) Reset() {
 	*x = ClusterSettings{}
-	mi := &file_catalog_proto_msgTypes[2]
+	mi := &file_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +527,7 @@ func (x *ClusterSettings) String() string {
 func (*ClusterSettings) ProtoMessage() {}
 
 func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[2]
+	mi := &file_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +540,7 @@ func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
 func (*ClusterSettings) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{2}
+	return file_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ClusterSettings) GetSchedulerPaused() bool {
@@ -498,7 +575,7 @@ type SettingsUpdate struct {
 
 func (x *SettingsUpdate) Reset() {
 	*x = SettingsUpdate{}
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +587,7 @@ func (x *SettingsUpdate) String() string {
 func (*SettingsUpdate) ProtoMessage() {}
 
 func (x *SettingsUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +600,7 @@ func (x *SettingsUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsUpdate.ProtoReflect.Descriptor instead.
 func (*SettingsUpdate) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{3}
+	return file_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SettingsUpdate) GetSchedulerPaused() bool {
@@ -555,7 +632,7 @@ type ChangeRoutes struct {
 
 func (x *ChangeRoutes) Reset() {
 	*x = ChangeRoutes{}
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +644,7 @@ func (x *ChangeRoutes) String() string {
 func (*ChangeRoutes) ProtoMessage() {}
 
 func (x *ChangeRoutes) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +657,7 @@ func (x *ChangeRoutes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRoutes.ProtoReflect.Descriptor instead.
 func (*ChangeRoutes) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{4}
+	return file_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ChangeRoutes) GetChanges() []*RouteChange {
@@ -628,7 +705,7 @@ type RouteChange struct {
 
 func (x *RouteChange) Reset() {
 	*x = RouteChange{}
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +717,7 @@ func (x *RouteChange) String() string {
 func (*RouteChange) ProtoMessage() {}
 
 func (x *RouteChange) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +730,7 @@ func (x *RouteChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteChange.ProtoReflect.Descriptor instead.
 func (*RouteChange) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{5}
+	return file_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RouteChange) GetReplaced() []*RouteReference {
@@ -687,7 +764,7 @@ type RouteReference struct {
 
 func (x *RouteReference) Reset() {
 	*x = RouteReference{}
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +776,7 @@ func (x *RouteReference) String() string {
 func (*RouteReference) ProtoMessage() {}
 
 func (x *RouteReference) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +789,7 @@ func (x *RouteReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteReference.ProtoReflect.Descriptor instead.
 func (*RouteReference) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{6}
+	return file_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RouteReference) GetId() uint64 {
@@ -745,7 +822,7 @@ type RoutePiece struct {
 
 func (x *RoutePiece) Reset() {
 	*x = RoutePiece{}
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +834,7 @@ func (x *RoutePiece) String() string {
 func (*RoutePiece) ProtoMessage() {}
 
 func (x *RoutePiece) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +847,7 @@ func (x *RoutePiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutePiece.ProtoReflect.Descriptor instead.
 func (*RoutePiece) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7}
+	return file_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RoutePiece) GetStart() []byte {
@@ -812,7 +889,7 @@ type PinSpan struct {
 
 func (x *PinSpan) Reset() {
 	*x = PinSpan{}
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +901,7 @@ func (x *PinSpan) String() string {
 func (*PinSpan) ProtoMessage() {}
 
 func (x *PinSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +914,7 @@ func (x *PinSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinSpan.ProtoReflect.Descriptor instead.
 func (*PinSpan) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{8}
+	return file_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PinSpan) GetSpan() *Span {
@@ -864,7 +941,7 @@ type UpdateHandoffs struct {
 
 func (x *UpdateHandoffs) Reset() {
 	*x = UpdateHandoffs{}
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +953,7 @@ func (x *UpdateHandoffs) String() string {
 func (*UpdateHandoffs) ProtoMessage() {}
 
 func (x *UpdateHandoffs) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +966,7 @@ func (x *UpdateHandoffs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateHandoffs.ProtoReflect.Descriptor instead.
 func (*UpdateHandoffs) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{9}
+	return file_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UpdateHandoffs) GetUpdates() []*HandoffUpdate {
@@ -910,7 +987,7 @@ type HandoffUpdate struct {
 
 func (x *HandoffUpdate) Reset() {
 	*x = HandoffUpdate{}
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +999,7 @@ func (x *HandoffUpdate) String() string {
 func (*HandoffUpdate) ProtoMessage() {}
 
 func (x *HandoffUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1012,7 @@ func (x *HandoffUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoffUpdate.ProtoReflect.Descriptor instead.
 func (*HandoffUpdate) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{10}
+	return file_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HandoffUpdate) GetKind() HandoffUpdate_Kind {
@@ -996,7 +1073,7 @@ type DecisionRecord struct {
 
 func (x *DecisionRecord) Reset() {
 	*x = DecisionRecord{}
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1085,7 @@ func (x *DecisionRecord) String() string {
 func (*DecisionRecord) ProtoMessage() {}
 
 func (x *DecisionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1098,7 @@ func (x *DecisionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionRecord.ProtoReflect.Descriptor instead.
 func (*DecisionRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{11}
+	return file_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DecisionRecord) GetSequence() uint64 {
@@ -1157,7 +1234,7 @@ type EvidenceReference struct {
 
 func (x *EvidenceReference) Reset() {
 	*x = EvidenceReference{}
-	mi := &file_catalog_proto_msgTypes[12]
+	mi := &file_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1246,7 @@ func (x *EvidenceReference) String() string {
 func (*EvidenceReference) ProtoMessage() {}
 
 func (x *EvidenceReference) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[12]
+	mi := &file_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1259,7 @@ func (x *EvidenceReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceReference.ProtoReflect.Descriptor instead.
 func (*EvidenceReference) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{12}
+	return file_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EvidenceReference) GetGroup() uint32 {
@@ -1237,7 +1314,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1326,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1339,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{13}
+	return file_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NodeRecord) GetName() string {
@@ -1324,7 +1401,7 @@ type GroupRecord struct {
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_catalog_proto_msgTypes[14]
+	mi := &file_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1413,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[14]
+	mi := &file_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1426,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{14}
+	return file_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GroupRecord) GetId() uint32 {
@@ -1397,7 +1474,7 @@ type CreateGroups struct {
 
 func (x *CreateGroups) Reset() {
 	*x = CreateGroups{}
-	mi := &file_catalog_proto_msgTypes[15]
+	mi := &file_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1486,7 @@ func (x *CreateGroups) String() string {
 func (*CreateGroups) ProtoMessage() {}
 
 func (x *CreateGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[15]
+	mi := &file_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1499,7 @@ func (x *CreateGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateGroups.ProtoReflect.Descriptor instead.
 func (*CreateGroups) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{15}
+	return file_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CreateGroups) GetGroups() []*NodeNames {
@@ -1441,7 +1518,7 @@ type NodeNames struct {
 
 func (x *NodeNames) Reset() {
 	*x = NodeNames{}
-	mi := &file_catalog_proto_msgTypes[16]
+	mi := &file_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1530,7 @@ func (x *NodeNames) String() string {
 func (*NodeNames) ProtoMessage() {}
 
 func (x *NodeNames) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[16]
+	mi := &file_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1543,7 @@ func (x *NodeNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeNames.ProtoReflect.Descriptor instead.
 func (*NodeNames) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{16}
+	return file_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeNames) GetNames() []string {
@@ -1486,7 +1563,7 @@ type SetGroupState struct {
 
 func (x *SetGroupState) Reset() {
 	*x = SetGroupState{}
-	mi := &file_catalog_proto_msgTypes[17]
+	mi := &file_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1575,7 @@ func (x *SetGroupState) String() string {
 func (*SetGroupState) ProtoMessage() {}
 
 func (x *SetGroupState) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[17]
+	mi := &file_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1588,7 @@ func (x *SetGroupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetGroupState.ProtoReflect.Descriptor instead.
 func (*SetGroupState) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{17}
+	return file_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetGroupState) GetGroup() uint32 {
@@ -1540,7 +1617,7 @@ type ReplaceMember struct {
 
 func (x *ReplaceMember) Reset() {
 	*x = ReplaceMember{}
-	mi := &file_catalog_proto_msgTypes[18]
+	mi := &file_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1629,7 @@ func (x *ReplaceMember) String() string {
 func (*ReplaceMember) ProtoMessage() {}
 
 func (x *ReplaceMember) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[18]
+	mi := &file_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1642,7 @@ func (x *ReplaceMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceMember.ProtoReflect.Descriptor instead.
 func (*ReplaceMember) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{18}
+	return file_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReplaceMember) GetName() string {
@@ -1593,7 +1670,7 @@ type FinishReplacement struct {
 
 func (x *FinishReplacement) Reset() {
 	*x = FinishReplacement{}
-	mi := &file_catalog_proto_msgTypes[19]
+	mi := &file_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1682,7 @@ func (x *FinishReplacement) String() string {
 func (*FinishReplacement) ProtoMessage() {}
 
 func (x *FinishReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[19]
+	mi := &file_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1695,7 @@ func (x *FinishReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishReplacement.ProtoReflect.Descriptor instead.
 func (*FinishReplacement) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{19}
+	return file_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FinishReplacement) GetGroup() uint32 {
@@ -1648,7 +1725,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_catalog_proto_msgTypes[20]
+	mi := &file_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1737,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[20]
+	mi := &file_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1750,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{20}
+	return file_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CommandResult) GetVersion() uint64 {
@@ -1702,7 +1779,7 @@ type VersionDelta struct {
 
 func (x *VersionDelta) Reset() {
 	*x = VersionDelta{}
-	mi := &file_catalog_proto_msgTypes[21]
+	mi := &file_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1791,7 @@ func (x *VersionDelta) String() string {
 func (*VersionDelta) ProtoMessage() {}
 
 func (x *VersionDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[21]
+	mi := &file_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1804,7 @@ func (x *VersionDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionDelta.ProtoReflect.Descriptor instead.
 func (*VersionDelta) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{21}
+	return file_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *VersionDelta) GetVersion() uint64 {
@@ -1765,7 +1842,7 @@ type RouteRecord struct {
 
 func (x *RouteRecord) Reset() {
 	*x = RouteRecord{}
-	mi := &file_catalog_proto_msgTypes[22]
+	mi := &file_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1854,7 @@ func (x *RouteRecord) String() string {
 func (*RouteRecord) ProtoMessage() {}
 
 func (x *RouteRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[22]
+	mi := &file_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1867,7 @@ func (x *RouteRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteRecord.ProtoReflect.Descriptor instead.
 func (*RouteRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{22}
+	return file_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RouteRecord) GetRoute() *Route {
@@ -1845,7 +1922,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_catalog_proto_msgTypes[23]
+	mi := &file_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1934,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[23]
+	mi := &file_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +1947,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{23}
+	return file_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RequestRecord) GetRequestId() uint64 {
@@ -1900,7 +1977,7 @@ type CatalogCheckpoint struct {
 
 func (x *CatalogCheckpoint) Reset() {
 	*x = CatalogCheckpoint{}
-	mi := &file_catalog_proto_msgTypes[24]
+	mi := &file_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +1989,7 @@ func (x *CatalogCheckpoint) String() string {
 func (*CatalogCheckpoint) ProtoMessage() {}
 
 func (x *CatalogCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[24]
+	mi := &file_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2002,7 @@ func (x *CatalogCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogCheckpoint.ProtoReflect.Descriptor instead.
 func (*CatalogCheckpoint) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{24}
+	return file_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CatalogCheckpoint) GetIndex() uint64 {
@@ -1981,7 +2058,7 @@ type CatalogImage struct {
 
 func (x *CatalogImage) Reset() {
 	*x = CatalogImage{}
-	mi := &file_catalog_proto_msgTypes[25]
+	mi := &file_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2070,7 @@ func (x *CatalogImage) String() string {
 func (*CatalogImage) ProtoMessage() {}
 
 func (x *CatalogImage) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[25]
+	mi := &file_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2083,7 @@ func (x *CatalogImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogImage.ProtoReflect.Descriptor instead.
 func (*CatalogImage) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{25}
+	return file_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CatalogImage) GetClusterId() uint64 {
@@ -2125,7 +2202,7 @@ var File_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\rcatalog.proto\x12\vhollowbrook\x1a\froutes.proto\"\xe2\x05\n" +
+	"\rcatalog.proto\x12\vhollowbrook\x1a\froutes.proto\"\xaa\x06\n" +
 	"\x0eCatalogCommand\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
@@ -2143,8 +2220,14 @@ const file_catalog_proto_rawDesc = "" +
 	"\x0ereplace_member\x18\v \x01(\v2\x1a.hollowbrook.ReplaceMemberH\x00R\rreplaceMember\x12O\n" +
 	"\x12finish_replacement\x18\f \x01(\v2\x1e.hollowbrook.FinishReplacementH\x00R\x11finishReplacement\x12!\n" +
 	"\vremove_node\x18\r \x01(\tH\x00R\n" +
-	"removeNodeB\b\n" +
-	"\x06action\"\x9b\x01\n" +
+	"removeNode\x12F\n" +
+	"\x0fupdate_liveness\x18\x0e \x01(\v2\x1b.hollowbrook.UpdateLivenessH\x00R\x0eupdateLivenessB\b\n" +
+	"\x06action\"n\n" +
+	"\x0eUpdateLiveness\x12\x1d\n" +
+	"\n" +
+	"down_nodes\x18\x01 \x03(\tR\tdownNodes\x12\"\n" +
+	"\rdown_since_ms\x18\x02 \x01(\x03R\vdownSinceMs\x12\x19\n" +
+	"\bup_nodes\x18\x03 \x03(\tR\aupNodes\"\x9b\x01\n" +
 	"\x11InitializeCatalog\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x128\n" +
@@ -2321,88 +2404,90 @@ func file_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_catalog_proto_goTypes = []any{
 	(HandoffUpdate_Kind)(0),   // 0: hollowbrook.HandoffUpdate.Kind
 	(GroupRecord_State)(0),    // 1: hollowbrook.GroupRecord.State
 	(*CatalogCommand)(nil),    // 2: hollowbrook.CatalogCommand
-	(*InitializeCatalog)(nil), // 3: hollowbrook.InitializeCatalog
-	(*ClusterSettings)(nil),   // 4: hollowbrook.ClusterSettings
-	(*SettingsUpdate)(nil),    // 5: hollowbrook.SettingsUpdate
-	(*ChangeRoutes)(nil),      // 6: hollowbrook.ChangeRoutes
-	(*RouteChange)(nil),       // 7: hollowbrook.RouteChange
-	(*RouteReference)(nil),    // 8: hollowbrook.RouteReference
-	(*RoutePiece)(nil),        // 9: hollowbrook.RoutePiece
-	(*PinSpan)(nil),           // 10: hollowbrook.PinSpan
-	(*UpdateHandoffs)(nil),    // 11: hollowbrook.UpdateHandoffs
-	(*HandoffUpdate)(nil),     // 12: hollowbrook.HandoffUpdate
-	(*DecisionRecord)(nil),    // 13: hollowbrook.DecisionRecord
-	(*EvidenceReference)(nil), // 14: hollowbrook.EvidenceReference
-	(*NodeRecord)(nil),        // 15: hollowbrook.NodeRecord
-	(*GroupRecord)(nil),       // 16: hollowbrook.GroupRecord
-	(*CreateGroups)(nil),      // 17: hollowbrook.CreateGroups
-	(*NodeNames)(nil),         // 18: hollowbrook.NodeNames
-	(*SetGroupState)(nil),     // 19: hollowbrook.SetGroupState
-	(*ReplaceMember)(nil),     // 20: hollowbrook.ReplaceMember
-	(*FinishReplacement)(nil), // 21: hollowbrook.FinishReplacement
-	(*CommandResult)(nil),     // 22: hollowbrook.CommandResult
-	(*VersionDelta)(nil),      // 23: hollowbrook.VersionDelta
-	(*RouteRecord)(nil),       // 24: hollowbrook.RouteRecord
-	(*RequestRecord)(nil),     // 25: hollowbrook.RequestRecord
-	(*CatalogCheckpoint)(nil), // 26: hollowbrook.CatalogCheckpoint
-	(*CatalogImage)(nil),      // 27: hollowbrook.CatalogImage
-	nil,                       // 28: hollowbrook.CatalogImage.GroupRouteVersionsEntry
-	(*Span)(nil),              // 29: hollowbrook.Span
-	(*Member)(nil),            // 30: hollowbrook.Member
-	(*Route)(nil),             // 31: hollowbrook.Route
+	(*UpdateLiveness)(nil),    // 3: hollowbrook.UpdateLiveness
+	(*InitializeCatalog)(nil), // 4: hollowbrook.InitializeCatalog
+	(*ClusterSettings)(nil),   // 5: hollowbrook.ClusterSettings
+	(*SettingsUpdate)(nil),    // 6: hollowbrook.SettingsUpdate
+	(*ChangeRoutes)(nil),      // 7: hollowbrook.ChangeRoutes
+	(*RouteChange)(nil),       // 8: hollowbrook.RouteChange
+	(*RouteReference)(nil),    // 9: hollowbrook.RouteReference
+	(*RoutePiece)(nil),        // 10: hollowbrook.RoutePiece
+	(*PinSpan)(nil),           // 11: hollowbrook.PinSpan
+	(*UpdateHandoffs)(nil),    // 12: hollowbrook.UpdateHandoffs
+	(*HandoffUpdate)(nil),     // 13: hollowbrook.HandoffUpdate
+	(*DecisionRecord)(nil),    // 14: hollowbrook.DecisionRecord
+	(*EvidenceReference)(nil), // 15: hollowbrook.EvidenceReference
+	(*NodeRecord)(nil),        // 16: hollowbrook.NodeRecord
+	(*GroupRecord)(nil),       // 17: hollowbrook.GroupRecord
+	(*CreateGroups)(nil),      // 18: hollowbrook.CreateGroups
+	(*NodeNames)(nil),         // 19: hollowbrook.NodeNames
+	(*SetGroupState)(nil),     // 20: hollowbrook.SetGroupState
+	(*ReplaceMember)(nil),     // 21: hollowbrook.ReplaceMember
+	(*FinishReplacement)(nil), // 22: hollowbrook.FinishReplacement
+	(*CommandResult)(nil),     // 23: hollowbrook.CommandResult
+	(*VersionDelta)(nil),      // 24: hollowbrook.VersionDelta
+	(*RouteRecord)(nil),       // 25: hollowbrook.RouteRecord
+	(*RequestRecord)(nil),     // 26: hollowbrook.RequestRecord
+	(*CatalogCheckpoint)(nil), // 27: hollowbrook.CatalogCheckpoint
+	(*CatalogImage)(nil),      // 28: hollowbrook.CatalogImage
+	nil,                       // 29: hollowbrook.CatalogImage.GroupRouteVersionsEntry
+	(*Span)(nil),              // 30: hollowbrook.Span
+	(*Member)(nil),            // 31: hollowbrook.Member
+	(*Route)(nil),             // 32: hollowbrook.Route
 }
 var file_catalog_proto_depIdxs = []int32{
-	3,  // 0: hollowbrook.CatalogCommand.initialize:type_name -> hollowbrook.InitializeCatalog
-	6,  // 1: hollowbrook.CatalogCommand.change_routes:type_name -> hollowbrook.ChangeRoutes
-	11, // 2: hollowbrook.CatalogCommand.update_handoffs:type_name -> hollowbrook.UpdateHandoffs
-	5,  // 3: hollowbrook.CatalogCommand.update_settings:type_name -> hollowbrook.SettingsUpdate
-	15, // 4: hollowbrook.CatalogCommand.register_node:type_name -> hollowbrook.NodeRecord
-	17, // 5: hollowbrook.CatalogCommand.create_groups:type_name -> hollowbrook.CreateGroups
-	19, // 6: hollowbrook.CatalogCommand.set_group_state:type_name -> hollowbrook.SetGroupState
-	20, // 7: hollowbrook.CatalogCommand.replace_member:type_name -> hollowbrook.ReplaceMember
-	21, // 8: hollowbrook.CatalogCommand.finish_replacement:type_name -> hollowbrook.FinishReplacement
-	4,  // 9: hollowbrook.InitializeCatalog.settings:type_name -> hollowbrook.ClusterSettings
-	15, // 10: hollowbrook.InitializeCatalog.nodes:type_name -> hollowbrook.NodeRecord
-	7,  // 11: hollowbrook.ChangeRoutes.changes:type_name -> hollowbrook.RouteChange
-	13, // 12: hollowbrook.ChangeRoutes.skips:type_name -> hollowbrook.DecisionRecord
-	10, // 13: hollowbrook.ChangeRoutes.pins:type_name -> hollowbrook.PinSpan
-	8,  // 14: hollowbrook.RouteChange.replaced:type_name -> hollowbrook.RouteReference
-	9,  // 15: hollowbrook.RouteChange.pieces:type_name -> hollowbrook.RoutePiece
-	13, // 16: hollowbrook.RouteChange.decision:type_name -> hollowbrook.DecisionRecord
-	29, // 17: hollowbrook.PinSpan.span:type_name -> hollowbrook.Span
-	12, // 18: hollowbrook.UpdateHandoffs.updates:type_name -> hollowbrook.HandoffUpdate
-	0,  // 19: hollowbrook.HandoffUpdate.kind:type_name -> hollowbrook.HandoffUpdate.Kind
-	8,  // 20: hollowbrook.HandoffUpdate.route:type_name -> hollowbrook.RouteReference
-	14, // 21: hollowbrook.DecisionRecord.evidence:type_name -> hollowbrook.EvidenceReference
-	29, // 22: hollowbrook.DecisionRecord.span:type_name -> hollowbrook.Span
-	1,  // 23: hollowbrook.GroupRecord.state:type_name -> hollowbrook.GroupRecord.State
-	30, // 24: hollowbrook.GroupRecord.members:type_name -> hollowbrook.Member
-	30, // 25: hollowbrook.GroupRecord.departing:type_name -> hollowbrook.Member
-	18, // 26: hollowbrook.CreateGroups.groups:type_name -> hollowbrook.NodeNames
-	1,  // 27: hollowbrook.SetGroupState.state:type_name -> hollowbrook.GroupRecord.State
-	31, // 28: hollowbrook.VersionDelta.before:type_name -> hollowbrook.Route
-	31, // 29: hollowbrook.VersionDelta.after:type_name -> hollowbrook.Route
-	31, // 30: hollowbrook.RouteRecord.route:type_name -> hollowbrook.Route
-	22, // 31: hollowbrook.RequestRecord.result:type_name -> hollowbrook.CommandResult
-	27, // 32: hollowbrook.CatalogCheckpoint.image:type_name -> hollowbrook.CatalogImage
-	4,  // 33: hollowbrook.CatalogImage.settings:type_name -> hollowbrook.ClusterSettings
-	15, // 34: hollowbrook.CatalogImage.nodes:type_name -> hollowbrook.NodeRecord
-	16, // 35: hollowbrook.CatalogImage.groups:type_name -> hollowbrook.GroupRecord
-	28, // 36: hollowbrook.CatalogImage.group_route_versions:type_name -> hollowbrook.CatalogImage.GroupRouteVersionsEntry
-	24, // 37: hollowbrook.CatalogImage.routes:type_name -> hollowbrook.RouteRecord
-	23, // 38: hollowbrook.CatalogImage.history:type_name -> hollowbrook.VersionDelta
-	13, // 39: hollowbrook.CatalogImage.decisions:type_name -> hollowbrook.DecisionRecord
-	25, // 40: hollowbrook.CatalogImage.requests:type_name -> hollowbrook.RequestRecord
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	4,  // 0: hollowbrook.CatalogCommand.initialize:type_name -> hollowbrook.InitializeCatalog
+	7,  // 1: hollowbrook.CatalogCommand.change_routes:type_name -> hollowbrook.ChangeRoutes
+	12, // 2: hollowbrook.CatalogCommand.update_handoffs:type_name -> hollowbrook.UpdateHandoffs
+	6,  // 3: hollowbrook.CatalogCommand.update_settings:type_name -> hollowbrook.SettingsUpdate
+	16, // 4: hollowbrook.CatalogCommand.register_node:type_name -> hollowbrook.NodeRecord
+	18, // 5: hollowbrook.CatalogCommand.create_groups:type_name -> hollowbrook.CreateGroups
+	20, // 6: hollowbrook.CatalogCommand.set_group_state:type_name -> hollowbrook.SetGroupState
+	21, // 7: hollowbrook.CatalogCommand.replace_member:type_name -> hollowbrook.ReplaceMember
+	22, // 8: hollowbrook.CatalogCommand.finish_replacement:type_name -> hollowbrook.FinishReplacement
+	3,  // 9: hollowbrook.CatalogCommand.update_liveness:type_name -> hollowbrook.UpdateLiveness
+	5,  // 10: hollowbrook.InitializeCatalog.settings:type_name -> hollowbrook.ClusterSettings
+	16, // 11: hollowbrook.InitializeCatalog.nodes:type_name -> hollowbrook.NodeRecord
+	8,  // 12: hollowbrook.ChangeRoutes.changes:type_name -> hollowbrook.RouteChange
+	14, // 13: hollowbrook.ChangeRoutes.skips:type_name -> hollowbrook.DecisionRecord
+	11, // 14: hollowbrook.ChangeRoutes.pins:type_name -> hollowbrook.PinSpan
+	9,  // 15: hollowbrook.RouteChange.replaced:type_name -> hollowbrook.RouteReference
+	10, // 16: hollowbrook.RouteChange.pieces:type_name -> hollowbrook.RoutePiece
+	14, // 17: hollowbrook.RouteChange.decision:type_name -> hollowbrook.DecisionRecord
+	30, // 18: hollowbrook.PinSpan.span:type_name -> hollowbrook.Span
+	13, // 19: hollowbrook.UpdateHandoffs.updates:type_name -> hollowbrook.HandoffUpdate
+	0,  // 20: hollowbrook.HandoffUpdate.kind:type_name -> hollowbrook.HandoffUpdate.Kind
+	9,  // 21: hollowbrook.HandoffUpdate.route:type_name -> hollowbrook.RouteReference
+	15, // 22: hollowbrook.DecisionRecord.evidence:type_name -> hollowbrook.EvidenceReference
+	30, // 23: hollowbrook.DecisionRecord.span:type_name -> hollowbrook.Span
+	1,  // 24: hollowbrook.GroupRecord.state:type_name -> hollowbrook.GroupRecord.State
+	31, // 25: hollowbrook.GroupRecord.members:type_name -> hollowbrook.Member
+	31, // 26: hollowbrook.GroupRecord.departing:type_name -> hollowbrook.Member
+	19, // 27: hollowbrook.CreateGroups.groups:type_name -> hollowbrook.NodeNames
+	1,  // 28: hollowbrook.SetGroupState.state:type_name -> hollowbrook.GroupRecord.State
+	32, // 29: hollowbrook.VersionDelta.before:type_name -> hollowbrook.Route
+	32, // 30: hollowbrook.VersionDelta.after:type_name -> hollowbrook.Route
+	32, // 31: hollowbrook.RouteRecord.route:type_name -> hollowbrook.Route
+	23, // 32: hollowbrook.RequestRecord.result:type_name -> hollowbrook.CommandResult
+	28, // 33: hollowbrook.CatalogCheckpoint.image:type_name -> hollowbrook.CatalogImage
+	5,  // 34: hollowbrook.CatalogImage.settings:type_name -> hollowbrook.ClusterSettings
+	16, // 35: hollowbrook.CatalogImage.nodes:type_name -> hollowbrook.NodeRecord
+	17, // 36: hollowbrook.CatalogImage.groups:type_name -> hollowbrook.GroupRecord
+	29, // 37: hollowbrook.CatalogImage.group_route_versions:type_name -> hollowbrook.CatalogImage.GroupRouteVersionsEntry
+	25, // 38: hollowbrook.CatalogImage.routes:type_name -> hollowbrook.RouteRecord
+	24, // 39: hollowbrook.CatalogImage.history:type_name -> hollowbrook.VersionDelta
+	14, // 40: hollowbrook.CatalogImage.decisions:type_name -> hollowbrook.DecisionRecord
+	26, // 41: hollowbrook.CatalogImage.requests:type_name -> hollowbrook.RequestRecord
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -2422,16 +2507,17 @@ func file_catalog_proto_init() {
 		(*CatalogCommand_ReplaceMember)(nil),
 		(*CatalogCommand_FinishReplacement)(nil),
 		(*CatalogCommand_RemoveNode)(nil),
+		(*CatalogCommand_UpdateLiveness)(nil),
 	}
-	file_catalog_proto_msgTypes[3].OneofWrappers = []any{}
-	file_catalog_proto_msgTypes[11].OneofWrappers = []any{}
+	file_catalog_proto_msgTypes[4].OneofWrappers = []any{}
+	file_catalog_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
