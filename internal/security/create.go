@@ -15,6 +15,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"time"
 
@@ -40,8 +41,13 @@ func GetCredentialsFile(role transport.Role) string { return role.String() + ".p
 
 // Create writes a cluster's credentials to directory. It keeps an authority and passwords that
 // are there already, so a second call renews the certificates. hosts are the names and addresses
-// under which browsers and Redis clients reach the cluster; loopback is always included.
+// under which browsers and Redis clients reach the cluster; loopback is always included. A renewal
+// without hosts keeps those of the previous certificates.
 func Create(directory string, hosts []string) error {
+	hosts, err := selectHosts(directory, hosts)
+	if err != nil {
+		return err
+	}
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
@@ -73,6 +79,47 @@ func Create(directory string, hosts []string) error {
 		err = errors.Join(err, writeBundle(GetCredentialsFile(role), role, role == transport.RoleNode))
 	}
 	return err
+}
+
+var (
+	loopbackHosts = []string{"localhost", "127.0.0.1", "::1"}
+	hostName      = regexp.MustCompile(`^(\*\.)?[\w-]+(\.[\w-]+)*$`)
+)
+
+// selectHosts returns the loopback hosts and requested, or the previous hosts if requested is empty.
+func selectHosts(directory string, requested []string) ([]string, error) {
+	for _, host := range requested {
+		if net.ParseIP(host) == nil && !hostName.MatchString(host) {
+			return nil, fmt.Errorf("host %q is neither an IP address nor a DNS name such as db.example.com or *.example.com; omit the scheme and port", host)
+		}
+	}
+	if len(requested) == 0 {
+		path := filepath.Join(directory, GetCredentialsFile(transport.RoleNode))
+		hosts, err := readHosts(path)
+		if err == nil {
+			return hosts, nil
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("read the previous hosts from %s: %w; pass --hosts", path, err)
+		}
+	}
+	return slices.Concat(loopbackHosts, requested), nil
+}
+
+// readHosts returns the names and addresses of the certificate in path, which may have expired.
+func readHosts(path string) ([]string, error) {
+	contents, err := readText(path)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := tls.X509KeyPair([]byte(contents), []byte(contents))
+	if err != nil {
+		return nil, err
+	}
+	hosts := certificate.Leaf.DNSNames
+	for _, address := range certificate.Leaf.IPAddresses {
+		hosts = append(hosts, address.String())
+	}
+	return hosts, nil
 }
 
 func loadOrCreateAuthority(directory string) (tls.Certificate, error) {
@@ -123,7 +170,7 @@ func newTemplate(name string, validityYears int) *x509.Certificate {
 
 func addServerNames(template *x509.Certificate, hosts []string) {
 	template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
-	for _, host := range append([]string{"localhost", "127.0.0.1", "::1"}, hosts...) {
+	for _, host := range hosts {
 		if address := net.ParseIP(host); address != nil {
 			template.IPAddresses = append(template.IPAddresses, address)
 		} else {

@@ -112,6 +112,30 @@ func TestRenewalKeepsAuthorityAndPasswords(t *testing.T) {
 	require.False(t, accepted)
 }
 
+func TestRenewalKeepsTheHostsUnlessOthersAreGiven(t *testing.T) {
+	directory := t.TempDir()
+	for _, step := range []struct{ requested, expected []string }{
+		{[]string{"*.db.example.com", "192.0.2.10"}, []string{"*.db.example.com", "192.0.2.10"}},
+		{nil, []string{"*.db.example.com", "192.0.2.10"}},
+		{[]string{"cache.example.com"}, []string{"cache.example.com"}},
+	} {
+		require.NoError(t, Create(directory, step.requested))
+		for _, name := range []string{"node.pem", GatewayFile} {
+			hosts, err := readHosts(filepath.Join(directory, name))
+			require.NoError(t, err)
+			require.ElementsMatch(t, append(step.expected, "localhost", "127.0.0.1", "::1"), hosts)
+		}
+	}
+}
+
+func TestInvalidHostCreatesNothing(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "secrets")
+	for _, host := range []string{"https://db.example.com", "db.example.com:6379", " db.example.com", "db.*.com", ""} {
+		require.ErrorContains(t, Create(directory, []string{host}), "neither an IP address nor a DNS name")
+		require.NoDirExists(t, directory)
+	}
+}
+
 func TestLoadAcceptsCRLFAndByteOrderMark(t *testing.T) {
 	directory := createDirectory(t)
 	contents, err := os.ReadFile(filepath.Join(directory, "node.pem"))
