@@ -101,7 +101,7 @@ func TestBrowserShowsKeysAsText(t *testing.T) {
 	page := string(output)
 	require.Contains(t, page, "<title>Hollowbrook</title>")
 	require.Contains(t, page, `<p id="error" role="alert" hidden=""></p>`)
-	require.Contains(t, page, `>&lt;img src=x onerror=\"document.title='injected'\"&gt;\xff</td>`)
+	require.Contains(t, page, `>&lt;img src=x onerror="document.title='injected'"&gt;\xff</td>`)
 	require.Contains(t, page, ">single_hot_key</td>")
 	require.Contains(t, page, "node-7-2: down")
 	require.Equal(t, 2, strings.Count(page, "<canvas"))

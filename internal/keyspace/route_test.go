@@ -66,3 +66,14 @@ func TestFormatKeyIsPrintableAndReversible(t *testing.T) {
 		require.Equal(t, string(key), string(parsed))
 	})
 }
+
+func TestFormatKeyLeavesQuotesUnescaped(t *testing.T) {
+	for key, expected := range map[string]string{`{"id": "é"}`: `{"id": "é"}`, `\"`: `\\"`, "\u200b\xff\n": `\u200b\xff\n`} {
+		require.Equal(t, expected, FormatKey([]byte(key)))
+		parsed, err := ParseKey(expected)
+		require.NoError(t, err)
+		require.Equal(t, key, string(parsed))
+	}
+	_, err := ParseKey(`ab\xf`)
+	require.ErrorContains(t, err, "invalid escape sequence at byte 2")
+}

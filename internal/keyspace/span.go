@@ -5,6 +5,8 @@ import (
 	"bytes"
 	"fmt"
 	"strconv"
+	"strings"
+	"unicode/utf8"
 )
 
 // Span is the keys in [Start, End). An empty End is unbounded, so the zero Span holds every key.
@@ -78,18 +80,31 @@ func PrefixSpan(prefix []byte) Span {
 	return Span{Start: prefix, End: end}
 }
 
-// FormatKey returns key as printable text, with Go escapes for control characters, backslashes,
-// quotes and invalid UTF-8. [ParseKey] reverses it.
+// FormatKey returns key as printable text, with Go escapes for control characters, backslashes
+// and invalid UTF-8. [ParseKey] reverses it.
 func FormatKey(key []byte) string {
 	quoted := strconv.Quote(string(key))
-	return quoted[1 : len(quoted)-1]
+	return strings.ReplaceAll(quoted[1:len(quoted)-1], `\"`, `"`)
 }
 
 // ParseKey decodes the escapes that [FormatKey] writes.
 func ParseKey(text string) ([]byte, error) {
-	key, err := strconv.Unquote(`"` + text + `"`)
-	if err != nil {
-		return nil, fmt.Errorf("key %q has an invalid escape sequence: %w", text, err)
+	key := []byte{}
+	for rest := text; rest != ""; {
+		if rest[0] != '\\' {
+			key, rest = append(key, rest[0]), rest[1:]
+			continue
+		}
+		character, isMultibyte, tail, err := strconv.UnquoteChar(rest, '"')
+		switch {
+		case err != nil:
+			return nil, fmt.Errorf("invalid escape sequence at byte %d", len(text)-len(rest))
+		case isMultibyte:
+			key = utf8.AppendRune(key, character)
+		default:
+			key = append(key, byte(character))
+		}
+		rest = tail
 	}
-	return []byte(key), nil
+	return key, nil
 }
