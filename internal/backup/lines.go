@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
+	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -55,6 +57,9 @@ func parseLine(text []byte) (record wire.Record, err error) {
 	if !utf8.Valid(text) {
 		return record, errors.New("the line is not UTF-8 (binary data goes in key_hex and value_hex)")
 	}
+	if hasUnpairedSurrogate(text) {
+		return record, errors.New(`the line has an unpaired surrogate escape, \ud800 to \udfff (binary data goes in key_hex and value_hex)`)
+	}
 	var line importLine
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
@@ -74,6 +79,18 @@ func parseLine(text []byte) (record wire.Record, err error) {
 		record.ExpiresAt = max(line.ExpiresAt.UnixMilli(), 1)
 	}
 	return record, (&wire.Operation{Opcode: wire.OpPut, Key: record.Key, Value: record.Value}).Validate()
+}
+
+// jsonEscape matches one escape or surrogate pair. Its group matches an unpaired surrogate.
+var jsonEscape = regexp.MustCompile(`(?i)\\(?:ud[89ab]..\\ud[c-f]..|(ud[89a-f]..)|.)`)
+
+// hasUnpairedSurrogate reports whether text has an escape that encoding/json would silently replace
+// with U+FFFD, so that distinct keys would overwrite each other.
+func hasUnpairedSurrogate(text []byte) bool {
+	if !bytes.Contains(text, []byte(`\ud`)) && !bytes.Contains(text, []byte(`\uD`)) {
+		return false
+	}
+	return slices.ContainsFunc(jsonEscape.FindAllSubmatch(text, -1), func(match [][]byte) bool { return match[1] != nil })
 }
 
 func selectBytes(field string, text, hexadecimal *string) ([]byte, error) {

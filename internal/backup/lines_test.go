@@ -39,6 +39,16 @@ func TestReadLinesNamesTheBadLine(t *testing.T) {
 	}
 }
 
+func TestReadLinesRefusesUnpairedSurrogates(t *testing.T) {
+	for _, key := range []string{`\udcff`, `\uD800a`, `\ud83d\ude00\ud83d`, `\\\ud800`} {
+		_, err := parseFile(`{"value": "", "key": "` + key + `"}`)
+		require.ErrorContains(t, err, "unpaired surrogate", key)
+	}
+	records, err := parseFile(`{"value": "", "key": "\ud83d\uDE00 \\ud800 \ud7ff"}`)
+	require.NoError(t, err)
+	require.Equal(t, "\U0001f600 \\ud800 \ud7ff", string(records[0].Key))
+}
+
 func FuzzParseLine(f *testing.F) {
 	f.Add([]byte(`{"key": "a", "value_hex": "00", "expires_at": "2030-01-01T00:00:00Z"}`))
 	f.Fuzz(func(t *testing.T, line []byte) {
