@@ -67,12 +67,12 @@ func (r *Replica) planForcedRecovery(previous map[uint64]*pb.PeerReport) (Recove
 		}
 		report.Kept = append(report.Kept, member)
 	}
-	report.Warning = fmt.Sprintf("group %d continues from log index %d of term %d; any later write is lost, even if it was acknowledged", r.config.Group, r.lastIndex, r.lastTerm)
+	report.Warning = fmt.Sprintf("the group continues from log index %d of term %d; any later write is lost, even if it was acknowledged", r.lastIndex, r.lastTerm)
 	if r.lastIndex == 0 {
-		report.Warning = fmt.Sprintf("group %d continues empty; all its data is lost", r.config.Group)
+		report.Warning = "the group continues empty; all its data is lost"
 	}
 	for _, member := range report.Removed {
-		report.Warning += fmt.Sprintf("; %s did not answer and is removed permanently", member.Name)
+		report.Warning += fmt.Sprintf("; %s did not answer, and erases its data if it returns", member.Name)
 	}
 	return report, nil
 }
