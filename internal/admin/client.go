@@ -6,6 +6,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -55,9 +56,7 @@ type Client struct {
 
 // New returns a client. It connects on first use.
 func New(config Config) *Client {
-	if config.CallTimeout == 0 {
-		config.CallTimeout = defaultCallTimeout
-	}
+	config.CallTimeout = cmp.Or(config.CallTimeout, defaultCallTimeout)
 	client := &Client{config: config, platform: platform.New(), progress: rate.Sometimes{Interval: progressInterval}}
 	client.executor = client.platform.NewExecutor("admin")
 	client.calls = rpc.NewClient(client.platform, config.Network, client.executor)

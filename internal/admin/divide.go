@@ -43,11 +43,8 @@ func divideSpan(span keyspace.Span, pieceCount int, sampleKeys [][]byte) ([][]by
 // interpolateKey returns the key at numerator/denominator of span. It reads the bounds as fractions
 // in the smallest alphabet that holds them, so decimal bounds give decimal cuts.
 func interpolateKey(span keyspace.Span, numerator, denominator int) []byte {
-	prefixLength := 0
-	for prefixLength < min(len(span.Start), len(span.End)) && span.Start[prefixLength] == span.End[prefixLength] {
-		prefixLength++
-	}
-	low, high := span.Start[prefixLength:], span.End[min(prefixLength, len(span.End)):]
+	prefixLength := keyspace.MeasureCommonPrefix(span.Start, span.End)
+	low, high := span.Start[prefixLength:], span.End[prefixLength:]
 	alphabet := selectAlphabet(low, high)
 	base := big.NewInt(int64(len(alphabet)))
 	lowValue, value := parseFraction(low, alphabet), parseFraction(high, alphabet)

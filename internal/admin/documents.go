@@ -92,6 +92,9 @@ type Decision struct {
 	Evidence     []Evidence `json:"evidence"`
 }
 
+// IsSkip reports whether d explains why a route did not change.
+func (d Decision) IsSkip() bool { return d.Action == "skip" }
+
 // Evidence identifies a load window that a decision used.
 type Evidence struct {
 	Group           keyspace.GroupID    `json:"group"`

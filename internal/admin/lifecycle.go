@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,9 +35,7 @@ type InitOptions struct {
 // Init creates the catalog group from the nodes at all endpoints, and waits for its leader. It
 // waits up to the call timeout for each node to listen. [Client.AddGroups] is the next step.
 func (c *Client) Init(ctx context.Context, options InitOptions) error {
-	if options.ReplacementDelay == 0 {
-		options.ReplacementDelay = DefaultReplacementDelay
-	}
+	options.ReplacementDelay = cmp.Or(options.ReplacementDelay, DefaultReplacementDelay)
 	bootstrap := &pb.CatalogBootstrap{Initialize: &pb.InitializeCatalog{ClusterId: c.newRequestID(), Settings: &pb.ClusterSettings{
 		SchedulerPaused: options.SchedulerPaused, AllowSharedHosts: options.AllowSharedHosts,
 		ReplacementDelayMs: max(options.ReplacementDelay.Milliseconds(), 0),

@@ -18,8 +18,10 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 
+	"github.com/hollowbrook/hollowbrook/internal/durable"
 	"github.com/hollowbrook/hollowbrook/internal/wire"
 )
 
@@ -82,11 +84,7 @@ func writeJSON(path string, document any) error {
 	if err := renameio.WriteFile(path, append(contents, '\n'), 0o600, renameio.WithTempDir(filepath.Dir(path))); err != nil {
 		return err
 	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return durable.SyncDirectory(vfs.Default, filepath.Dir(path))
 }
 
 func readManifest(directory string) (contents manifest, err error) {

@@ -82,7 +82,7 @@ func (a *CatalogAudit) checkVersion(version uint64, routes []keyspace.Route, dec
 		a.report.AddViolation(CheckIncomplete, "version %d follows version %d", version, a.version)
 	default:
 		a.checkTransition(version, routes, slices.DeleteFunc(slices.Clone(decisions), func(decision admin.Decision) bool {
-			return decision.CatalogVersion != version || decision.Action == "skip"
+			return decision.CatalogVersion != version || decision.IsSkip()
 		}))
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/hollowbrook/hollowbrook/internal/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/scenario"
 	"github.com/hollowbrook/hollowbrook/internal/workload"
@@ -15,7 +16,6 @@ import (
 )
 
 const (
-	replicasPerGroup = 3
 	// A machine runs the demo at its real capacity if it has a core for each storage node of at least
 	// minDemoGroups groups, and demoSpareCores more for the generator and the catalog.
 	minDemoGroups  = 4
@@ -33,11 +33,11 @@ const (
 
 // sizeDemo returns a cluster for coreCount cores. cpus lists those that can be pinned.
 func sizeDemo(coreCount int, cpus []int) localcluster.Options {
-	groupCount := min((min(coreCount, len(cpus))-demoSpareCores)/replicasPerGroup, maxDemoGroups)
+	groupCount := min((min(coreCount, len(cpus))-demoSpareCores)/catalog.GroupSize, maxDemoGroups)
 	if groupCount < minDemoGroups {
 		return localcluster.Options{Groups: minDemoGroups, CapacityLimit: demoLimitPerCore * min(coreCount, 16), MemoryMiB: smallDemoMemoryMiB}
 	}
-	return localcluster.Options{Groups: groupCount, CPUs: cpus[:groupCount*replicasPerGroup]}
+	return localcluster.Options{Groups: groupCount, CPUs: cpus[:groupCount*catalog.GroupSize]}
 }
 
 func newDemoCommand() *cobra.Command {

@@ -116,7 +116,7 @@ func newHeatMap(samples []sample, decisions []admin.Decision) heatMap {
 		heat.Load, heat.MaxUtilization = append(heat.Load, current.load), append(heat.MaxUtilization, current.maxUtilization)
 	}
 	for _, decision := range decisions {
-		if decision.Action != "skip" {
+		if !decision.IsSkip() {
 			first, end := starts.findRows(decision.Span)
 			heat.Marks = append(heat.Marks, mark{float64(decision.Time.UnixMilli()) / 1000, decision.Action, first, end})
 		}

@@ -43,7 +43,7 @@ func NewDocument(played *scenario.Scenario) *Document {
 // Its Count must cover only this run.
 func (d *Document) AddDecision(decision admin.Decision, at time.Duration) {
 	d.Decisions = append(d.Decisions, NewDecision(decision, at))
-	if decision.Action == "skip" {
+	if decision.IsSkip() {
 		d.ControlPlane.Skips[decision.Reason] += decision.Count
 	}
 }

@@ -44,7 +44,7 @@ func runCase(t *testing.T, name string) *result.Document {
 }
 
 func listChanges(document *result.Document) []result.Decision {
-	return slices.DeleteFunc(slices.Clone(document.Decisions), func(decision result.Decision) bool { return decision.Action == "skip" })
+	return slices.DeleteFunc(slices.Clone(document.Decisions), func(decision result.Decision) bool { return decision.IsSkip() })
 }
 
 // findLastUncleanSecond returns -1 if every second of the named streams, or of all, is clean.

@@ -52,7 +52,7 @@ type decisionID struct {
 }
 
 func identifyDecision(decision admin.Decision) decisionID {
-	if decision.Action != "skip" {
+	if !decision.IsSkip() {
 		return decisionID{sequence: decision.Sequence}
 	}
 	return decisionID{0, decision.Term, decision.Reason, decision.RouteID, decision.Group, decision.FirstTime.UnixMilli()}
@@ -140,7 +140,7 @@ func (o *observer) addDecision(decision admin.Decision) {
 	decision.Count -= o.countsBefore[id]
 	o.decisions[id] = decision
 	at := o.getTime(decision)
-	if isRepeat || decision.Action == "skip" && at < o.nextSkipLine[decision.Reason] {
+	if isRepeat || decision.IsSkip() && at < o.nextSkipLine[decision.Reason] {
 		return
 	}
 	o.nextSkipLine[decision.Reason] = at + skipLineInterval
