@@ -134,6 +134,11 @@ func NewReplaceCommand(name, spare string) *pb.CatalogCommand {
 	return &pb.CatalogCommand{Action: &pb.CatalogCommand_ReplaceMember{ReplaceMember: &pb.ReplaceMember{Name: name, Spare: spare}}}
 }
 
+// NewGroupStateCommand returns the command that changes a group's state.
+func NewGroupStateCommand(id keyspace.GroupID, state pb.GroupRecord_State) *pb.CatalogCommand {
+	return &pb.CatalogCommand{Action: &pb.CatalogCommand_SetGroupState{SetGroupState: &pb.SetGroupState{Group: uint32(id), State: state}}}
+}
+
 // LeaderLocation is where a group is led, and where it could be.
 type LeaderLocation struct {
 	Group keyspace.GroupID
