@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -17,9 +16,6 @@ import (
 // cutsPerRequest keeps a request with keys of the largest size below the frame limit, and bounds the
 // concurrent handoffs of a bulk split. See journal/catalog.md.
 const cutsPerRequest = 512
-
-// ErrHandoffCancelled reports that a piece went back to its source group. The cuts stay.
-var ErrHandoffCancelled = errors.New("the handoff was cancelled")
 
 // Cut is a route boundary.
 type Cut struct {
@@ -156,8 +152,8 @@ func (c *Client) applyChange(ctx context.Context, request *pb.ManualChangeReques
 	change.HandoffCount = int(progress.GetHandoffCount())
 	if cancelled := progress.GetCancelled(); err == nil && len(cancelled) > 0 {
 		route := cancelled[0].Decode()
-		err = fmt.Errorf("%w: group %d did not take over %s in time, so it stays on group %d; check the group with \"hollowbrook status\"",
-			ErrHandoffCancelled, route.Group, route.Span, route.SourceGroup)
+		err = fmt.Errorf("the handoff was cancelled: group %d did not take over %s in time, so it stays on group %d; check the group with \"hollowbrook status\"",
+			route.Group, route.Span, route.SourceGroup)
 	}
 	return change, err
 }

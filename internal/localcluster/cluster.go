@@ -71,8 +71,8 @@ type Cluster struct {
 	mutex     sync.Mutex // Guards each PID and the manifest file.
 }
 
-// ErrNoCluster reports a directory without cluster.json.
-var ErrNoCluster = errors.New("there is no local cluster")
+// errNoCluster reports a directory without cluster.json.
+var errNoCluster = errors.New("there is no local cluster")
 
 // Open reads the cluster in directory. It starts nothing.
 func Open(directory string) (*Cluster, error) {
@@ -83,7 +83,7 @@ func Open(directory string) (*Cluster, error) {
 	path := filepath.Join(directory, manifestFile)
 	contents, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w in %s; create one with \"hollowbrook cluster start --dir %s\"", ErrNoCluster, directory, directory)
+		return nil, fmt.Errorf("%w in %s; create one with \"hollowbrook cluster start --dir %s\"", errNoCluster, directory, directory)
 	}
 	if err != nil {
 		return nil, err

@@ -70,7 +70,7 @@ func openOrCreate(options Options) (*Cluster, error) {
 		return nil, err
 	}
 	cluster, err := Open(directory)
-	if errors.Is(err, ErrNoCluster) {
+	if errors.Is(err, errNoCluster) {
 		cluster, err = createCluster(directory, options)
 	}
 	if err != nil {

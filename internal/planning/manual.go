@@ -11,8 +11,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
 )
 
-// MaxCutCount bounds the cuts of one manual split.
-const MaxCutCount = 1024
+// maxCutCount bounds the cuts of one manual split.
+const maxCutCount = 1024
 
 // ErrMoving reports that a change must wait for the end of a handoff.
 var ErrMoving = errors.New("the route is moving")
@@ -42,8 +42,8 @@ func PlanManualChange(view *catalog.View, request *pb.ManualChangeRequest, getSi
 }
 
 func planSplit(view *catalog.View, cuts []*pb.RouteCut) (*pb.ChangeRoutes, error) {
-	if len(cuts) > MaxCutCount {
-		return nil, catalog.Errorf(catalog.ErrInvalid, "the request has %d cuts, the limit is %d", len(cuts), MaxCutCount)
+	if len(cuts) > maxCutCount {
+		return nil, catalog.Errorf(catalog.ErrInvalid, "the request has %d cuts, the limit is %d", len(cuts), maxCutCount)
 	}
 	for _, cut := range cuts {
 		if cut.Group != 0 {

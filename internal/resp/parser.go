@@ -12,9 +12,9 @@ import (
 
 // Limits of one command.
 const (
-	MaxCommandSize   = 4 << 20
-	MaxArgumentCount = 64 << 10
-	MaxInlineSize    = 64 << 10
+	maxCommandSize   = 4 << 20
+	maxArgumentCount = 64 << 10
+	maxInlineSize    = 64 << 10
 	maxLengthLine    = len("$-9223372036854775808\r\n")
 )
 
@@ -44,7 +44,7 @@ func (p *Parser) Parse(input []byte) (arguments [][]byte, size int, err error) {
 		return p.parseInline(input)
 	case p.argumentCount == 0:
 		count, lineSize, isValid := parseLength(input)
-		if !isValid || count > MaxArgumentCount {
+		if !isValid || count > maxArgumentCount {
 			return nil, 0, ProtocolError("invalid multibulk length")
 		}
 		if lineSize == 0 || count <= 0 {
@@ -78,8 +78,8 @@ func (p *Parser) parseBulk(input []byte) (isComplete bool, err error) {
 	switch {
 	case !isValid || length < 0:
 		return false, ProtocolError("invalid bulk length")
-	case length > int64(MaxCommandSize-start-2):
-		return false, ProtocolError(fmt.Sprintf("invalid bulk length: a command has at most %d bytes", MaxCommandSize))
+	case length > int64(maxCommandSize-start-2):
+		return false, ProtocolError(fmt.Sprintf("invalid bulk length: a command has at most %d bytes", maxCommandSize))
 	case lineSize == 0 || len(input) < start+int(length)+2:
 		return false, nil
 	}
@@ -116,10 +116,10 @@ func ParseInteger(text []byte) (value int64, isValid bool) {
 }
 
 func (p *Parser) parseInline(input []byte) (arguments [][]byte, size int, err error) {
-	input = input[:min(len(input), MaxInlineSize)]
+	input = input[:min(len(input), maxInlineSize)]
 	index := bytes.IndexByte(input[p.offset:], '\n')
 	if index < 0 {
-		if p.offset = len(input); len(input) == MaxInlineSize {
+		if p.offset = len(input); len(input) == maxInlineSize {
 			return nil, 0, ProtocolError("too big inline request")
 		}
 		return nil, 0, nil

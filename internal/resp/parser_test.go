@@ -60,7 +60,7 @@ func TestInvalidStreamsAreRefusedBeforeTheirPayload(t *testing.T) {
 		"GET \"a\r\n":                      "unbalanced quotes",
 		"GET \"a\\\n":                      "unbalanced quotes",
 		"GET 'a'b\r\n":                     "unbalanced quotes",
-		strings.Repeat("a", MaxInlineSize): "too big inline request",
+		strings.Repeat("a", maxInlineSize): "too big inline request",
 	} {
 		_, err := parseStream(stream, 7)
 		require.ErrorContains(t, err, expected)

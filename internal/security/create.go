@@ -25,7 +25,7 @@ import (
 // Names of the files that [Create] writes, besides ROLE.pem and ROLE.password.
 const (
 	AuthorityCertificateFile = "ca.crt"
-	AuthorityKeyFile         = "ca.key"
+	authorityKeyFile         = "ca.key"
 	GatewayFile              = "gateway.pem"
 )
 
@@ -123,7 +123,7 @@ func readHosts(path string) ([]string, error) {
 }
 
 func loadOrCreateAuthority(directory string) (tls.Certificate, error) {
-	certificatePath, keyPath := filepath.Join(directory, AuthorityCertificateFile), filepath.Join(directory, AuthorityKeyFile)
+	certificatePath, keyPath := filepath.Join(directory, AuthorityCertificateFile), filepath.Join(directory, authorityKeyFile)
 	if _, err := os.Stat(certificatePath); errors.Is(err, fs.ErrNotExist) {
 		if entries, _ := os.ReadDir(directory); len(entries) > 0 {
 			return tls.Certificate{}, fmt.Errorf("%s has no %s and is not empty: name an empty directory", directory, AuthorityCertificateFile)

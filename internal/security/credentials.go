@@ -136,8 +136,8 @@ func (c *Credentials) Authenticate(password []byte) (transport.Role, bool) {
 	return 0, false
 }
 
-// ErrUnprotectedListener reports a listener that other machines could use without credentials.
-var ErrUnprotectedListener = errors.New("pass --credentials with a file from \"hollowbrook cert\", or --insecure to let anyone who reaches it read and change all data")
+// errUnprotectedListener reports a listener that other machines could use without credentials.
+var errUnprotectedListener = errors.New("pass --credentials with a file from \"hollowbrook cert\", or --insecure to let anyone who reaches it read and change all data")
 
 // CheckListenAddress refuses an address other than loopback, unless c is non-nil or insecure is set.
 func (c *Credentials) CheckListenAddress(address string, insecure bool) error {
@@ -146,7 +146,7 @@ func (c *Credentials) CheckListenAddress(address string, insecure bool) error {
 		return fmt.Errorf("listen address %q is not HOST:PORT: %w", address, err)
 	}
 	if c == nil && !insecure && !IsLoopbackHost(host) {
-		return fmt.Errorf("listen address %s is not a loopback address: %w", address, ErrUnprotectedListener)
+		return fmt.Errorf("listen address %s is not a loopback address: %w", address, errUnprotectedListener)
 	}
 	return nil
 }

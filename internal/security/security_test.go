@@ -35,7 +35,7 @@ func loadNamesakeNode(t *testing.T, directory string) *Credentials {
 	require.NoError(t, err)
 	namesakeDirectory := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(namesakeDirectory, AuthorityCertificateFile), certificate, 0o600))
-	require.NoError(t, os.WriteFile(filepath.Join(namesakeDirectory, AuthorityKeyFile), key, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(namesakeDirectory, authorityKeyFile), key, 0o600))
 	require.NoError(t, Create(namesakeDirectory, nil))
 	return loadFile(t, namesakeDirectory, "node.pem")
 }
@@ -151,7 +151,7 @@ func TestOnlyLoopbackIsAllowedWithoutCredentials(t *testing.T) {
 		require.NoError(t, none.CheckListenAddress(address, false))
 	}
 	for _, address := range []string{":1", "0.0.0.0:1", "[::]:1", "db.example.com:1"} {
-		require.ErrorIs(t, none.CheckListenAddress(address, false), ErrUnprotectedListener)
+		require.ErrorIs(t, none.CheckListenAddress(address, false), errUnprotectedListener)
 		require.NoError(t, none.CheckListenAddress(address, true))
 		require.NoError(t, new(Credentials).CheckListenAddress(address, false))
 	}

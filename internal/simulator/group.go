@@ -15,9 +15,9 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
 )
 
-// parcelsPerSample is the number of parcels, each standing for several operations on one key, that
+// batchesPerSample is the number of batches, each standing for several operations on one key, that
 // the sampler is given for each sample that it takes.
-const parcelsPerSample = 1.5
+const batchesPerSample = 1.5
 
 // segment is the part of a stream that one route receives.
 type segment struct {
@@ -171,7 +171,7 @@ func (g *group) offer(received *flow, count int64) {
 	g.unsampled = append(g.unsampled, unsampledLoad{received, count})
 }
 
-// feedSampler passes the unsampled load to the sampler, in parcels with random keys.
+// feedSampler passes the unsampled load to the sampler, in batches with random keys.
 func (g *group) feedSampler() {
 	if len(g.unsampled) == 0 {
 		return
@@ -180,7 +180,7 @@ func (g *group) feedSampler() {
 	for _, load := range g.unsampled {
 		for _, sent := range load.flow.requests {
 			for remaining := math.Floor(float64(load.count)*sent.weight + g.random.Float64()); remaining > 0; {
-				count := min(remaining, math.Ceil(g.sampler.Stride()/parcelsPerSample/sent.cost), math.MaxUint32)
+				count := min(remaining, math.Ceil(g.sampler.Stride()/batchesPerSample/sent.cost), math.MaxUint32)
 				recorder.RecordHeldBack(&wire.HeldBack{Opcode: sent.opcode, Key: g.drawKey(load.flow), Size: sent.size, Count: uint32(count)})
 				remaining -= count
 			}

@@ -11,17 +11,17 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
 )
 
-// operator requests one entry of a scenario's route_changes, one change at a time.
-type operator struct {
+// routeChanger requests one entry of a scenario's route_changes, one change at a time.
+type routeChanger struct {
 	scenario.RouteChanges
 	times []time.Duration // Those that have not come, in order.
 	// request is nil unless a change is unfinished.
 	request *pb.ManualChangeRequest
 }
 
-// advanceOperators commits the next step of each operator's request.
-func (s *simulation) advanceOperators() {
-	for _, next := range s.operators {
+// advanceRouteChangers commits the next step of each routeChanger's request.
+func (s *simulation) advanceRouteChangers() {
+	for _, next := range s.routeChangers {
 		for len(next.times) > 0 && next.times[0] <= s.now {
 			if next.times = next.times[1:]; next.request == nil {
 				next.request = s.drawRequest(next.RouteChanges)

@@ -22,17 +22,17 @@ const (
 	importLatency = 3 * time.Millisecond
 )
 
-// cohort is the waiting operations of one stream, scheduled in one step, on one route.
-type cohort struct {
+// operationBatch is the waiting operations of one stream, scheduled in one step, on one route.
+type operationBatch struct {
 	*stream
 	scheduledAt time.Duration
 	count       int64
 }
 
-// routeQueue holds a route's cohorts, oldest first.
+// routeQueue holds a route's batches, oldest first.
 type routeQueue struct {
 	route   keyspace.Route
-	cohorts []cohort
+	batches []operationBatch
 	cost    float64
 }
 
@@ -71,7 +71,7 @@ func (g *group) serveStep() {
 		g.sampler.RecordServed(arrivedCost, latency)
 	} else {
 		for _, load := range g.arrivals {
-			g.enqueue(load.flow, load.flow.segments, cohort{stream: load.flow.stream, scheduledAt: g.now, count: load.count})
+			g.enqueue(load.flow, load.flow.segments, operationBatch{stream: load.flow.stream, scheduledAt: g.now, count: load.count})
 		}
 		g.expireQueues(g.now - g.Scenario.Timeout)
 		if g.isAvailable() {
@@ -90,14 +90,14 @@ func (g *group) getServiceLatency(stepCost float64) time.Duration {
 }
 
 // enqueue divides waiting among the routes of segments, by their shares, on the groups that serve them.
-func (s *simulation) enqueue(received *flow, segments []segment, waiting cohort) {
+func (s *simulation) enqueue(received *flow, segments []segment, waiting operationBatch) {
 	var total float64
 	for _, part := range segments {
 		total += part.share
 	}
 	position, assigned := s.random.Float64(), int64(0)
 	for index, part := range segments {
-		share := 1 / float64(len(segments)) // The distribution has moved on since the cohort arrived.
+		share := 1 / float64(len(segments)) // The distribution has moved on since the batch arrived.
 		if total > 0 {
 			share = part.share / total
 		}
@@ -107,7 +107,7 @@ func (s *simulation) enqueue(received *flow, segments []segment, waiting cohort)
 			count = waiting.count - assigned
 		}
 		if assigned += count; count > 0 {
-			s.getGroup(part.route.Group).getQueue(part.route).push(cohort{stream: received.stream, scheduledAt: waiting.scheduledAt, count: count})
+			s.getGroup(part.route.Group).getQueue(part.route).push(operationBatch{stream: received.stream, scheduledAt: waiting.scheduledAt, count: count})
 		}
 	}
 }
@@ -120,21 +120,21 @@ func (g *group) getQueue(route keyspace.Route) *routeQueue {
 	return g.queues[index]
 }
 
-func (q *routeQueue) push(waiting cohort) {
-	index := len(q.cohorts)
-	for index > 0 && q.cohorts[index-1].scheduledAt > waiting.scheduledAt {
+func (q *routeQueue) push(waiting operationBatch) {
+	index := len(q.batches)
+	for index > 0 && q.batches[index-1].scheduledAt > waiting.scheduledAt {
 		index--
 	}
-	q.cohorts, q.cost = slices.Insert(q.cohorts, index, waiting), q.cost+float64(waiting.count)*waiting.cost
+	q.batches, q.cost = slices.Insert(q.batches, index, waiting), q.cost+float64(waiting.count)*waiting.cost
 }
 
-// pop ends count operations of the oldest cohort with latency.
+// pop ends count operations of the oldest batch with latency.
 func (q *routeQueue) pop(count int64, latency time.Duration) (cost float64) {
-	oldest := &q.cohorts[0]
+	oldest := &q.batches[0]
 	oldest.recordEnd(oldest.scheduledAt, latency, count)
 	cost = float64(count) * oldest.cost
 	if q.cost, oldest.count = q.cost-cost, oldest.count-count; oldest.count == 0 {
-		q.cohorts = q.cohorts[1:]
+		q.batches = q.batches[1:]
 	}
 	return cost
 }
@@ -142,8 +142,8 @@ func (q *routeQueue) pop(count int64, latency time.Duration) (cost float64) {
 // expireQueues fails the operations that were scheduled at or before deadline.
 func (g *group) expireQueues(deadline time.Duration) {
 	for _, queue := range g.queues {
-		for len(queue.cohorts) > 0 && queue.cohorts[0].scheduledAt <= deadline {
-			queue.pop(queue.cohorts[0].count, math.MaxInt64)
+		for len(queue.batches) > 0 && queue.batches[0].scheduledAt <= deadline {
+			queue.pop(queue.batches[0].count, math.MaxInt64)
 		}
 	}
 }
@@ -156,14 +156,14 @@ func (g *group) drainQueues() {
 	latency := g.getServiceLatency(g.budget)
 	var served float64
 	for index, queue := range ordered {
-		for allowance := g.budget / float64(len(ordered)-index); allowance > 0 && len(queue.cohorts) > 0; {
-			oldest := queue.cohorts[0]
+		for allowance := g.budget / float64(len(ordered)-index); allowance > 0 && len(queue.batches) > 0; {
+			oldest := queue.batches[0]
 			cost := queue.pop(min(oldest.count, int64(math.Ceil(allowance/oldest.cost))), g.now-oldest.scheduledAt+latency)
 			allowance, g.budget, served = allowance-cost, g.budget-cost, served+cost
 		}
 	}
 	g.sampler.RecordServed(served, latency)
-	g.queues = slices.DeleteFunc(g.queues, func(queue *routeQueue) bool { return len(queue.cohorts) == 0 })
+	g.queues = slices.DeleteFunc(g.queues, func(queue *routeQueue) bool { return len(queue.batches) == 0 })
 }
 
 // serve makes each of routes served by its Group, in place of what overlaps it, and redirects the
@@ -182,7 +182,9 @@ func (s *simulation) serve(routes []keyspace.Route) {
 			data.cacheBounds(route.Span)
 		}
 		for previous := range s.serving.Overlapping(route.Span) {
-			added[previous.Group] = append(added[previous.Group], []keyspace.Route{}...)
+			if _, isListed := added[previous.Group]; !isListed {
+				added[previous.Group] = nil // The group only loses routes.
+			}
 		}
 		added[route.Group] = append(added[route.Group], route)
 	}
@@ -204,7 +206,7 @@ func (s *simulation) serve(routes []keyspace.Route) {
 }
 
 func (s *simulation) redirect(queue *routeQueue) {
-	for _, waiting := range queue.cohorts {
+	for _, waiting := range queue.batches {
 		received := &flow{stream: waiting.stream}
 		for route := range s.serving.Overlapping(queue.route.Span) {
 			if first, end := waiting.data.locateSpan(route.Intersect(queue.route.Span)); first < end {

@@ -50,7 +50,7 @@ func (s *simulation) setUp() error {
 		s.streams = append(s.streams, newStream(s, described))
 	}
 	for _, changes := range s.Scenario.RouteChanges {
-		s.operators = append(s.operators, &operator{RouteChanges: changes, times: changes.ListTimes()})
+		s.routeChangers = append(s.routeChangers, &routeChanger{RouteChanges: changes, times: changes.ListTimes()})
 	}
 	routes := s.Scenario.PlanRoutes(ids)
 	if len(routes) < s.RouteCount {

@@ -83,11 +83,11 @@ type simulation struct {
 	// serving has the group that answers for each key in Group.
 	serving keyspace.Table
 	// coldBytes holds the bytes outside the scenario's datasets, by the start key of an initial route.
-	coldBytes coldBytes
-	control   controlPlane
-	handoffs  []*handoff
-	operators []*operator
-	faults    []scenario.Fault // Those that have not fired, in time order.
+	coldBytes     coldBytes
+	control       controlPlane
+	handoffs      []*handoff
+	routeChangers []*routeChanger
+	faults        []scenario.Fault // Those that have not fired, in time order.
 }
 
 // Run plays the scenario and returns its result.
@@ -107,7 +107,7 @@ func Run(ctx context.Context, config Config) (*result.Document, error) {
 	for index := 0; s.now <= config.Scenario.Duration+config.Scenario.Timeout; index++ {
 		s.fireFaults()
 		s.commitProposals()
-		s.advanceOperators()
+		s.advanceRouteChangers()
 		s.advanceHandoffs()
 		s.offerLoad()
 		s.serveQueues()
