@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -123,4 +124,16 @@ func TestStartSavesTheRolesAfterAReplacement(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, fmt.Sprintf("%s %d", process.Role, process.Group), name)
 	}
+}
+
+func TestStartRetriesWhenANodeLosesItsPort(t *testing.T) {
+	directory := t.TempDir()
+	marker, executable := filepath.Join(directory, "has-failed"), filepath.Join(directory, "fail-once")
+	script := fmt.Sprintf("#!/bin/sh\n[ \"$1\" = node ] && mkdir %q 2>/dev/null && echo 'listen: %s' && exit 1\nexec %q \"$@\"\n",
+		marker, syscall.EADDRINUSE, clustertest.BuildExecutable(t))
+	require.NoError(t, os.WriteFile(executable, []byte(script), 0o700))
+	cluster := clustertest.Start(t, localcluster.Options{Executable: executable})
+	require.DirExists(t, marker)
+	_, err := newClient(t, cluster).Put(t.Context(), "key", nil)
+	require.NoError(t, err)
 }
