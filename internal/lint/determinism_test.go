@@ -1,4 +1,4 @@
-package platform_test
+package lint
 
 import (
 	"go/ast"
@@ -17,7 +17,7 @@ import (
 // protocolPackages run unchanged in the seeded simulation. The paths are relative to internal/.
 var protocolPackages = []string{
 	"admission", "api", "catalog", "controller", "datapath", "dispatch", "durable", "handoff", "identity", "keyspace", "node", "ownership",
-	"planning", "replication", "rpc", "sampler", "scheduler", "session", "sketch", "store", "store/cache", "wal", "wire",
+	"planning", "relay", "replication", "rpc", "sampler", "scheduler", "server", "session", "sketch", "store", "store/cache", "store/lookup", "wal", "wire",
 }
 
 var (

@@ -1,0 +1,3 @@
+// Package lint holds the tests that enforce the architecture: protocol packages are deterministic, and
+// no import crosses a layer. See docs/architecture.md.
+package lint
