@@ -6,9 +6,14 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
-const nodeCount = 3
+const (
+	nodeCount = 3
+	// saturatedUtilization is below 1, because a closed loop leaves even its bottleneck idle between bursts.
+	saturatedUtilization = 0.75
+)
 
 // cpuLayout is the CPUs of each node and of the clients.
 type cpuLayout struct {
@@ -48,17 +53,46 @@ func readCPUTimes() map[int]cpuTime {
 	return times
 }
 
-// getUtilization returns that of the busiest node's CPUs and that of the clients' CPUs.
-func (l cpuLayout) getUtilization(before, after map[int]cpuTime) (node, clients float64) {
-	getMean := func(cpus []int) float64 {
-		var busy, total float64
-		for _, cpu := range cpus {
-			busy, total = busy+after[cpu].busy-before[cpu].busy, total+after[cpu].total-before[cpu].total
+// readWrittenBytes returns the bytes written to all disks. It is 0 on a system without /proc/vmstat.
+func readWrittenBytes() float64 {
+	contents, _ := os.ReadFile("/proc/vmstat")
+	_, rest, _ := strings.Cut(string(contents), "\npgpgout ")
+	var kibibytes float64
+	_, _ = fmt.Sscan(rest, &kibibytes)
+	return kibibytes * 1024
+}
+
+// usage is the machine's use during one measurement.
+type usage struct {
+	// node and clients are the utilization of the busiest node's CPUs and of the clients' CPUs, from 0 to 1.
+	node, clients      float64
+	diskBytesPerSecond float64
+}
+
+func (u usage) String() string {
+	text := fmt.Sprintf("%6.0f %8.0f %9.0f", u.node*100, u.clients*100, u.diskBytesPerSecond/1e6)
+	if u.clients >= saturatedUtilization {
+		text += "  the clients are the limit: give the benchmark more CPUs"
+	}
+	return text
+}
+
+// startUsageMeter returns a function that returns the usage since this call.
+func (l cpuLayout) startUsageMeter() func() usage {
+	start, before, writtenBytes := time.Now(), readCPUTimes(), readWrittenBytes()
+	return func() usage {
+		after := readCPUTimes()
+		getMean := func(cpus []int) float64 {
+			var busy, total float64
+			for _, cpu := range cpus {
+				busy, total = busy+after[cpu].busy-before[cpu].busy, total+after[cpu].total-before[cpu].total
+			}
+			return busy / max(total, 1)
 		}
-		return busy / max(total, 1)
+		result := usage{clients: getMean(l.clients), diskBytesPerSecond: (readWrittenBytes() - writtenBytes) / time.Since(start).Seconds()}
+		for _, cpus := range l.nodes {
+			result.node = max(result.node, getMean(cpus))
+		}
+		return result
 	}
-	for _, cpus := range l.nodes {
-		node = max(node, getMean(cpus))
-	}
-	return node, getMean(l.clients)
 }

@@ -6,7 +6,8 @@
 // which nothing failed and p99 stayed within 50 ms. It checks every answer.
 //
 // The nodes take the first CPUs that the command may use, and the clients the others. The output has
-// the utilization of the busiest node's CPUs and of the clients' CPUs, which shows the bottleneck.
+// the utilization of the busiest node's CPUs and of the clients' CPUs, and the disk's write rate, which
+// show the bottleneck.
 package main
 
 import (
@@ -18,6 +19,7 @@ import (
 	"os"
 	"os/signal"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -32,7 +34,8 @@ type settings struct {
 	cpus                                 cpuLayout
 	secure                               bool
 	duration                             time.Duration
-	inFlight, clientCount                int
+	inFlightLevels                       []int
+	clientCount                          int
 }
 
 var systems = map[string]func(context.Context, settings) (system, error){"hollowbrook": startHollowbrook, "etcd": startEtcd}
@@ -45,7 +48,11 @@ func main() {
 	flag.IntVar(&config.coresPerNode, "cores", 1, "cores of each node")
 	flag.BoolVar(&config.secure, "secure", false, "run Hollowbrook with TLS")
 	flag.DurationVar(&config.duration, "duration", 3*time.Second, "length of each measurement")
-	flag.IntVar(&config.inFlight, "in-flight", 0, "operations in flight (default: search)")
+	flag.Func("in-flight", "operations in flight; repeat it to try several levels (default: search)", func(text string) error {
+		level, err := strconv.ParseUint(text, 10, 24)
+		config.inFlightLevels = append(config.inFlightLevels, max(int(level), 1))
+		return err
+	})
 	flag.IntVar(&config.clientCount, "clients", 0, "number of clients (default: by workload and system)")
 	systemNames := flag.String("systems", "etcd,hollowbrook", "systems to run, in order; repeat them to alternate")
 	workloadNames := flag.String("workloads", "put,get,increment,clients,latency", "workloads to run; also cold-put, large-put, large-get")
@@ -64,7 +71,7 @@ func runAll(ctx context.Context, config settings, systemNames, workloadNames []s
 		return err
 	}
 	(&localcluster.Cluster{CPUs: slices.Concat(config.cpus.nodes...)}).AvoidPinnedCPUs()
-	fmt.Printf("%-10s %-12s %9s %12s %8s %8s %6s %8s\n", "workload", "system", "in flight", "operations/s", "p50 ms", "p99 ms", "node %", "client %")
+	fmt.Printf("%-10s %-12s %9s %12s %8s %8s %6s %8s %9s\n", "workload", "system", "in flight", "operations/s", "p50 ms", "p99 ms", "node %", "client %", "disk MB/s")
 	for _, name := range workloadNames {
 		index := slices.IndexFunc(workloads, func(candidate workload) bool { return candidate.name == name })
 		for _, systemName := range systemNames {
@@ -98,16 +105,16 @@ func runWorkload(ctx context.Context, config settings, systemName string, load w
 		return best, err
 	}
 	levels := load.inFlightLevels
-	if config.inFlight != 0 {
-		levels = []int{config.inFlight}
+	if config.inFlightLevels != nil {
+		levels = config.inFlightLevels
 	}
 	for _, inFlight := range levels {
-		before := readCPUTimes()
+		getUsage := config.cpus.startUsageMeter()
 		result, err := run.measure(ctx, inFlight, config.duration)
 		if err != nil {
 			return best, err
 		}
-		result.nodeUtilization, result.clientUtilization = config.cpus.getUtilization(before, readCPUTimes())
+		result.usage = getUsage()
 		fmt.Fprintf(os.Stderr, "  %-21s %s\n", systemName, result)
 		if best.rate == 0 || result.p99 <= maxP99 && (result.rate > best.rate || best.p99 > maxP99) {
 			best = result

@@ -66,13 +66,11 @@ type measurement struct {
 	inFlight int
 	rate     float64
 	p50, p99 time.Duration
-	// The utilization of the busiest node's CPUs and of the clients' CPUs, from 0 to 1.
-	nodeUtilization, clientUtilization float64
+	usage    usage
 }
 
 func (m measurement) String() string {
-	return fmt.Sprintf("%9d %12.0f %8.2f %8.2f %6.0f %8.0f",
-		m.inFlight, m.rate, m.p50.Seconds()*1000, m.p99.Seconds()*1000, m.nodeUtilization*100, m.clientUtilization*100)
+	return fmt.Sprintf("%9d %12.0f %8.2f %8.2f %s", m.inFlight, m.rate, m.p50.Seconds()*1000, m.p99.Seconds()*1000, m.usage)
 }
 
 type run struct {
