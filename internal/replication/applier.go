@@ -68,7 +68,7 @@ func (r *Replica) setApplied(position Position) {
 
 func (r *Replica) advanceApplier() {
 	a := &r.applier
-	if a.current != nil || len(a.queue) == 0 {
+	if a.current != nil || len(a.queue) == 0 || a.queue[0].install == nil && r.postponesReplay() {
 		return
 	}
 	job := a.queue[0]

@@ -9,6 +9,10 @@ import (
 // leader's link queues there, ahead of the entries and responses that clients wait for.
 const catchUpWindowBytes = 1 << 20
 
+// logPriorityTicks bounds how long after a change of leader a follower postpones its replay. A longer
+// catch-up is probably limited by the network, and then overlaps with the replay at no cost.
+const logPriorityTicks = 10
+
 // A replica beyond either of these is still catching up.
 const maxApplyBacklogBytes, maxMissingEntryCount = 4 * MaxProposalSize, 4 * maxInflightCount
 
@@ -24,6 +28,21 @@ func (r *Replica) isCatchingUp() bool {
 	return r.recovery.suspect || r.hasApplyBacklog() || !r.isLeader() && r.leaderCommitIndex > r.lastIndex+maxMissingEntryCount
 }
 
+// postponesReplay reports whether this follower leaves its core to the entries that it lacks. Its group
+// tolerates another failure as soon as its log is complete, whatever it has applied.
+func (r *Replica) postponesReplay() bool {
+	return !r.isLeader() && r.leaderID != 0 && isFarBehind(r.lastIndex, r.leaderCommitIndex) &&
+		r.tickCount-r.election.leaderChangeTick < logPriorityTicks
+}
+
+// hasCurrentQuorum reports whether this leader can commit without the followers that are catching up.
+func (r *Replica) hasCurrentQuorum() bool {
+	progress := r.collectProgress()
+	return isQuorum(r.membership, func(id uint64) bool {
+		return id == r.id || progress[id].State == tracker.StateReplicate && progress[id].Match >= r.commitIndex
+	})
+}
+
 // logGrowth is the bytes that were appended during the last tick.
 type logGrowth struct{ bytes, endBytes int64 }
 
@@ -32,11 +51,12 @@ func (r *Replica) measureLogGrowth() {
 	r.growth = logGrowth{max(endBytes-r.growth.endBytes, 0), endBytes}
 }
 
-// limitCatchUp is logStorage.limitEntries. Raft reads applied entries only for a follower that no
-// client waits for. Its window includes the log's growth, so that it catches up at any write rate.
+// limitCatchUp is logStorage.limitEntries. Raft reads applied entries only for a follower that is catching
+// up. Unless commits wait for that follower, it gets a small window. The window includes the log's
+// growth, so that the follower catches up at any write rate.
 // Raft continues at the follower's next response, as it does when its own window is full.
 func (r *Replica) limitCatchUp(index uint64, maxSize int64) int64 {
-	if index > r.applied.Index {
+	if index > r.applied.Index || !r.hasCurrentQuorum() {
 		return maxSize
 	}
 	inflightBytes := int64(-1)

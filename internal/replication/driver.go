@@ -76,7 +76,11 @@ func (r *Replica) stepPeerMessage(peer *peer, message *raftpb.Message) {
 	if r.recovery.suspect && message.GetTerm() < r.term && message.GetType() != raftpb.MsgPreVote {
 		return
 	}
-	if r.admitMessage(peer, message) {
+	switch {
+	case !r.admitMessage(peer, message):
+	case message.GetType() == raftpb.MsgTimeoutNow:
+		r.storage.runCampaignStep(func() error { return r.node.Step(message) })
+	default:
 		_ = r.node.Step(message) // Fails only for a response from a replica that is not a member.
 		r.handOverReplay(peer)
 	}

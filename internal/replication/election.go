@@ -31,6 +31,8 @@ const (
 type election struct {
 	lastLeaderID    uint64
 	lastContactTick int64 // Of the last message from the leader, or the start of this leadership.
+	// leaderChangeTick is when the current leader became known.
+	leaderChangeTick int64
 	// timer is the next campaign. It runs whenever no leader is known.
 	timer    platform.Timer
 	deadline time.Duration
@@ -49,9 +51,7 @@ func (r *Replica) isLeader() bool { return r.role == raft.StateLeader }
 // isEstablishedLeader reports whether the leader has applied an entry of its term.
 func (r *Replica) isEstablishedLeader() bool { return r.isLeader() && r.applied.Term == r.term }
 
-func isFarBehind(appliedIndex, otherIndex uint64) bool {
-	return otherIndex > appliedIndex+maxCandidateApplyLag
-}
+func isFarBehind(index, otherIndex uint64) bool { return otherIndex > index+maxCandidateApplyLag }
 
 // handleRoleChange follows each change of term, role or leader.
 func (r *Replica) handleRoleChange() {
@@ -73,7 +73,7 @@ func (r *Replica) handleRoleChange() {
 		e.timer.Stop()
 	}
 	e.timer, e.preVoteCount, e.voteCount, e.isRenewing = nil, 0, 0, e.isRenewing && r.isLeader()
-	e.lastLeaderID, e.lastContactTick, e.slowDiskTickCount = r.leaderID, r.tickCount, 0
+	e.lastLeaderID, e.lastContactTick, e.leaderChangeTick, e.slowDiskTickCount = r.leaderID, r.tickCount, r.tickCount, 0
 	r.transfer, r.reconfiguration.proposedIndex, r.proposals.lastLeaderTick = transfer{}, 0, r.tickCount
 	if r.isLeader() {
 		r.counters.ElectionCount++
@@ -116,7 +116,7 @@ func (r *Replica) campaign() {
 	r.postponeCampaign(r.addJitter(interval + 2*r.getSyncLatency()))
 	r.commitNewestMembership()
 	if r.canCampaign() {
-		_ = r.node.Campaign() // Only proposals fail.
+		r.storage.runCampaignStep(r.node.Campaign)
 	}
 }
 

@@ -49,6 +49,7 @@ type testNode struct {
 	id         uint64
 	address    string
 	isDiskFull bool
+	readCount  int // Of the log files.
 	// The values that the replica measures. The default of freeBytes is unlimited.
 	stateBytes  int64
 	freeBytes   uint64
@@ -125,6 +126,9 @@ func (n *testNode) newConfig() Config {
 	}
 	n.machine, n.leadership, n.failure = &testMachine{node: n, state: n.checkpoint.clone()}, Leadership{}, nil
 	fs := errorfs.Wrap(n.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt {
+			n.readCount++
+		}
 		if n.isDiskFull && operation.Kind == errorfs.OpFileWriteAt {
 			return syscall.ENOSPC
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hollowbrook/hollowbrook/internal/platform/virtual"
@@ -61,6 +62,60 @@ func TestReplayingReplicaThatCampaignsFirstIsNotElected(t *testing.T) {
 		g.measureOutage(current.process.Resume)
 		require.Equal(t, electionCount, replaying.replica.counters.ElectionCount, "seed %d", seed)
 	}
+}
+
+func TestCampaignDoesNotReadTheUnappliedLog(t *testing.T) {
+	for name, startCampaign := range map[string]func(leader, follower *testNode){
+		"election": func(leader, _ *testNode) { leader.kill() },
+		"transfer": func(leader, follower *testNode) { leader.replica.TransferLeadership(follower.id) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t, 1, 3, Limits{CacheBytes: 1 << 10})
+			leader, followers := g.getRoles()
+			r := followers[0].replica
+			g.startReplay(followers[0])
+			require.Nil(t, r.storage.getSlot(r.applied.Index+1).cached)
+			followers[1].process.Pause()
+			readCount := followers[0].readCount
+			startCampaign(leader, followers[0])
+			g.waitUntil("the replaying follower campaigns", time.Second, func() bool { return r.role != raft.StateFollower })
+			require.Equal(t, readCount, followers[0].readCount)
+		})
+	}
+}
+
+func TestFollowerCompletesItsLogBeforeItReplays(t *testing.T) {
+	g := newGroup(t, 1, 3, Limits{})
+	leader, followers := g.getRoles()
+	followers[0].kill()
+	for range 16 * maxCandidateApplyLag {
+		leader.propose(16 << 10)
+		g.commit()
+	}
+	followers[0].start()
+	r, missingIndex := followers[0].replica, leader.replica.lastIndex-2*maxCandidateApplyLag
+	g.waitUntil("it receives entries", time.Second, func() bool { return r.leaderCommitIndex > 0 })
+	storedIndex := r.lastIndex
+	g.waitUntil("its log is almost complete", time.Second, func() bool { return r.lastIndex > missingIndex })
+	require.LessOrEqual(t, r.applied.Index, storedIndex)
+	g.waitUntilConverged()
+}
+
+func TestFollowerThatCommitsWaitForGetsTheFullWindow(t *testing.T) {
+	const entrySize = 64 << 10
+	g := newGroup(t, 1, 3, Limits{})
+	leader, followers := g.getRoles()
+	followers[0].kill()
+	for range 8 * catchUpWindowBytes / entrySize {
+		leader.propose(entrySize)
+		g.commit()
+	}
+	g.world.RunFor(time.Second)
+	followers[0].syncLatency = 50 * time.Millisecond
+	followers[0].start()
+	r := followers[0].replica
+	g.waitUntil("it receives entries", settleTimeout, func() bool { return r.lastIndex > r.storage.getLastIndex() })
+	require.Less(t, g.measureOutage(followers[1].kill), 4*followers[0].syncLatency)
 }
 
 func TestSimultaneousCampaignsDoNotSplitTheVote(t *testing.T) {

@@ -116,6 +116,7 @@ func (r *Replica) runTask(task func()) {
 		return
 	}
 	r.processReady()
+	r.advanceApplier() // A postponed replay resumes.
 	r.publishChanges() // First, so that a caller whose request is dropped knows the new leader.
 	r.advanceProposals()
 	r.advanceReads()

@@ -38,6 +38,8 @@ type logStorage struct {
 	slots     []slot
 	// evictedIndex is the last index whose entry was dropped from memory.
 	evictedIndex uint64
+	// omitsData is true only within runCampaignStep.
+	omitsData bool
 
 	hardState *raftpb.HardState
 	confState *raftpb.ConfState
@@ -104,9 +106,21 @@ func (s *logStorage) evictEntries(appliedIndex uint64, cacheBytes int64) {
 	}
 }
 
+// runCampaignStep runs a step that starts a campaign. Raft then searches all unapplied entries for a
+// configuration change, which needs only their types. Reading their data would block the Raft executor
+// for hundreds of milliseconds during a replay. Raft neither sends nor applies entries in such a step.
+func (s *logStorage) runCampaignStep(step func() error) {
+	s.omitsData = true
+	_ = step() // Only proposals fail.
+	s.omitsData = false
+}
+
 func (s *logStorage) readEntry(index uint64) *raftpb.Entry {
 	if cached := s.getSlot(index).cached; cached != nil {
 		return cached
+	}
+	if s.omitsData {
+		return newRaftEntry(index, s.getSlot(index).Term, s.getSlot(index).Type, nil)
 	}
 	entry, err := s.log.ReadEntry(index)
 	if err != nil {
