@@ -68,6 +68,23 @@ func (t *Table) Open(id wire.SessionID, watermark uint64, logTime int64) *Sessio
 	return session
 }
 
+// Prefetch loads the memory that opening ids will read into the processor's cache. The result has no
+// meaning: it keeps the compiler from removing the loads.
+//
+//go:noinline
+func (t *Table) Prefetch(ids []wire.SessionID) (sum uint64) {
+	sessions := make([]*Session, 0, 32)
+	for _, id := range ids {
+		sessions = append(sessions, t.sessions[id])
+	}
+	for _, session := range sessions {
+		if session != nil && len(session.pages) > 0 {
+			sum += session.pages[0].applied
+		}
+	}
+	return sum
+}
+
 // getSession returns the session id, which it creates if necessary.
 func (t *Table) getSession(id wire.SessionID) *Session {
 	session := t.sessions[id]

@@ -73,6 +73,9 @@ func (a *applier) applyEntry(entry []byte, tag any) (err error) {
 
 func (a *applier) applyBatches(body []byte, responder Responder) error {
 	for batchIndex := 0; len(body) > 0; batchIndex++ {
+		if batchIndex%windowSize == 0 {
+			a.window.prefetchBatches(body, a.store.cache, a.store.state.sessions)
+		}
 		batch, rest, err := decodeBatch(body)
 		if err != nil {
 			return err

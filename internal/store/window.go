@@ -1,6 +1,7 @@
 package store
 
 import (
+	"github.com/hollowbrook/hollowbrook/internal/session"
 	"github.com/hollowbrook/hollowbrook/internal/store/cache"
 	"github.com/hollowbrook/hollowbrook/internal/wire"
 )
@@ -45,4 +46,25 @@ func (w *window) decode(encoded []byte, c *cache.Cache) ([]decodedOperation, err
 	}
 	c.Prefetch(w.keys[:count])
 	return w.operations[:count], nil
+}
+
+// prefetchBatches prefetches the session and the first record of each of the first batches of body. It
+// serves entries of many short batches, whose own windows have no lookups to overlap.
+func (w *window) prefetchBatches(body []byte, c *cache.Cache, sessions *session.Table) {
+	var ids [windowSize]wire.SessionID
+	count, operation := 0, &w.operations[0]
+	for w.keyBytes = w.keyBytes[:0]; count < windowSize && len(body) > 0; count++ {
+		batch, rest, err := decodeBatch(body)
+		if err == nil {
+			_, err = operation.Decode(batch.operations)
+		}
+		if err != nil {
+			return // The application of the batch reports it.
+		}
+		start := len(w.keyBytes)
+		w.keyBytes = appendDataKey(w.keyBytes, operation.Key)
+		ids[count], w.keys[count], body = batch.session, cache.NewKey(w.keyBytes[start:]), rest
+	}
+	c.Prefetch(w.keys[:count])
+	sessions.Prefetch(ids[:count])
 }

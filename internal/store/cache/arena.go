@@ -137,7 +137,8 @@ func (a *arena) writeNode(n node, record *Record, state byte) {
 	copy(a.getValueSpace(n), record.Value)
 }
 
-// prefetchNodes loads the first three cache lines of each node. See [Cache.Prefetch] for the result.
+// prefetchNodes loads the first 185 bytes of each node, which span up to four cache lines.
+// See [Cache.Prefetch] for the result.
 //
 //go:noinline
 func (a *arena) prefetchNodes(addresses []reference) (sum uint64) {
@@ -145,7 +146,8 @@ func (a *arena) prefetchNodes(addresses []reference) (sum uint64) {
 	for _, address := range addresses {
 		n := a.getBytes(address)
 		last := len(n) - 1
-		sum += uint64(n[0]) + uint64(n[min(cacheLineSize, last)]) + uint64(n[min(2*cacheLineSize, last)])
+		sum += uint64(n[0]) + uint64(n[min(cacheLineSize, last)]) + uint64(n[min(2*cacheLineSize, last)]) +
+			uint64(n[min(3*cacheLineSize-alignment, last)])
 	}
 	return sum
 }
