@@ -171,13 +171,16 @@ func (c *Controller) Admit(route *Route, class Class, cost Cost) bool {
 }
 
 // HasRoom reports whether [Controller.Admit] would admit work on route.
-func (c *Controller) HasRoom(route *Route, class Class) bool {
+func (c *Controller) HasRoom(route *Route, class Class) bool { return c.HasRoomAfter(route, class, 0) }
+
+// HasRoomAfter is what [Controller.HasRoom] would report after the admission of cost.
+func (c *Controller) HasRoomAfter(route *Route, class Class, cost Cost) bool {
 	queue := &c.queues[class]
 	limit, minTokens := queue.limit, 0.0
 	if !route.hot {
 		limit, minTokens = limit*reserveFactor, -c.burst
 	}
-	return queue.inFlight < limit && (!queue.hasBackpressure || route.minor) && (c.capacityLimit == 0 || c.tokens > minTokens)
+	return queue.inFlight+cost < limit && (!queue.hasBackpressure || route.minor) && (c.capacityLimit == 0 || c.tokens-cost > minTokens)
 }
 
 // Readmit puts work in flight whatever the limit. It is for work that has already waited in

@@ -68,6 +68,21 @@ func (u *unit) decode(operations []byte) error {
 // needsLog reports whether the unit runs in the log, as every chain does.
 func (u *unit) needsLog() bool { return u.hasWrite || u.count > 1 }
 
+func (u *unit) getClass() admission.Class {
+	if u.needsLog() {
+		return admission.Writes
+	}
+	return admission.Reads
+}
+
+// addMemoryCost raises cost until it bounds the unit's memory.
+func (u *unit) addMemoryCost(cost admission.Cost) admission.Cost {
+	if memoryCost := float64(len(u.encoded)) * (1.0 / bytesPerCost); memoryCost > cost {
+		return memoryCost
+	}
+	return cost
+}
+
 // visitOperations calls visit for each operation of the unit.
 func (u *unit) visitOperations(visit func(*wire.Operation)) {
 	if u.count == 1 {
@@ -101,8 +116,8 @@ type intake struct {
 	frame     []byte
 }
 
-// dispatch admits, holds or refuses each operation. The server must be serving.
-func (in *intake) dispatch(from *origin, operations, heldBack []byte, now time.Duration, kind arrival) error {
+// dispatch admits, holds or refuses each operation. The server must be serving. runs may be nil.
+func (in *intake) dispatch(from *origin, operations, heldBack []byte, runs *runList, now time.Duration, kind arrival) error {
 	s := in.server
 	in.from, in.arrival, in.now, in.state, in.segment = *from, kind, now, s.config.Store.Ownership(), nil
 	in.canWrite, in.isDiskFull = from.conn.PeerRole() >= transport.RoleWrite, s.config.Store.IsDiskFull() || s.log.Status().LogError != nil
@@ -110,11 +125,8 @@ func (in *intake) dispatch(from *origin, operations, heldBack []byte, now time.D
 	in.recorder.SetSender(from.session.Random)
 	s.advanceAdmission(now)
 	err := in.countHeldBack(heldBack)
-	for err == nil && len(operations) > 0 {
-		if err = in.unit.decode(operations); err == nil {
-			operations = operations[len(in.unit.encoded):]
-			in.dispatchUnit(&in.unit)
-		}
+	if err == nil {
+		err = in.dispatchUnits(in.dispatchRuns(runs, operations))
 	}
 	in.recorder.Finish()
 	s.finishWriteBatch(now)
@@ -147,6 +159,17 @@ func (in *intake) getRoute(segment *ownership.Segment) *admission.Route {
 	return in.route
 }
 
+func (in *intake) dispatchUnits(operations []byte) error {
+	for len(operations) > 0 {
+		if err := in.unit.decode(operations); err != nil {
+			return err
+		}
+		operations = operations[len(in.unit.encoded):]
+		in.dispatchUnit(&in.unit)
+	}
+	return nil
+}
+
 func (in *intake) dispatchUnit(u *unit) {
 	if u.needsLog() && !in.canWrite {
 		in.refuse(u, wire.StatusPermissionDenied)
@@ -177,9 +200,7 @@ func (in *intake) countOffered(u *unit) {
 		u.cost = 0
 		u.visitOperations(func(operation *wire.Operation) { u.cost += in.countOperation(operation) })
 	}
-	if memoryCost := float64(len(u.encoded)) * (1.0 / bytesPerCost); memoryCost > u.cost {
-		u.cost = memoryCost
-	}
+	u.cost = u.addMemoryCost(u.cost)
 }
 
 func (in *intake) countOperation(operation *wire.Operation) admission.Cost {
@@ -190,10 +211,7 @@ func (in *intake) countOperation(operation *wire.Operation) admission.Cost {
 }
 
 func (in *intake) admit(u *unit, segment *ownership.Segment) {
-	s, class := in.server, admission.Reads
-	if u.needsLog() {
-		class = admission.Writes
-	}
+	s, class := in.server, u.getClass()
 	in.countOffered(u)
 	switch {
 	case class == admission.Writes && in.isDiskFull && (u.count > 1 || u.first.Opcode != wire.OpDelete):
@@ -208,14 +226,20 @@ func (in *intake) admit(u *unit, segment *ownership.Segment) {
 		}
 		return
 	}
-	s.stats.Admitted[class] += uint64(u.count)
-	if segment.Phase == ownership.Importing {
-		s.stats.ImportingCount += uint64(u.count)
+	in.enqueue(&run{segment: segment, class: class, count: u.count, cost: u.cost}, u.encoded)
+}
+
+// enqueue copies the admitted operations of r into the open entry or read task.
+func (in *intake) enqueue(r *run, encoded []byte) {
+	s := in.server
+	s.stats.Admitted[r.class] += uint64(r.count)
+	if r.segment.Phase == ownership.Importing {
+		s.stats.ImportingCount += uint64(r.count)
 	}
-	if class == admission.Writes {
-		s.appendWrite(&in.from, u, in.now)
+	if r.class == admission.Writes {
+		s.appendWrites(&in.from, encoded, r.cost, in.now)
 	} else {
-		s.appendRead(&in.from, u, in.now)
+		s.appendReads(&in.from, encoded, r.cost, in.now)
 	}
 }
 
@@ -267,6 +291,6 @@ func (s *Server) redispatch(from *origin, operations []byte) {
 	case now > from.deadline:
 		_ = s.refuseAll(from, operations, wire.StatusRetry)
 	default:
-		_ = s.intake.dispatch(from, operations, nil, now, repeatedArrival)
+		_ = s.intake.dispatch(from, operations, nil, nil, now, repeatedArrival)
 	}
 }

@@ -14,7 +14,8 @@ const (
 	maxTaskCost = 512
 	// diskReadCount is the workers beyond the cores. They keep several reads in flight on the disk.
 	diskReadCount = 16
-	// maxPendingRounds bounds the rounds that wait for a quorum. Later reads join the next round.
+	// While maxPendingRounds wait for a quorum, later reads wait until they fill a task. The log merges
+	// the rounds that it has not started, so a full task gains nothing by waiting here.
 	maxPendingRounds = 2
 	// Reads share no entry that is larger or has waited longer than these, so slow writes do not delay them.
 	maxSharedEntrySize = 128 << 10
@@ -28,11 +29,19 @@ type readTask struct {
 	operations []byte
 	batches    []batch
 	admitted
+}
+
+// readBuffers is the memory of a running task. A worker takes it from the pool itself, so that it stays
+// in one core's cache.
+type readBuffers struct {
 	outcome store.Outcome
 	frame   []byte
 }
 
-var readTaskPool = sync.Pool{New: func() any { return &readTask{} }}
+var (
+	readTaskPool   = sync.Pool{New: func() any { return &readTask{} }}
+	readBufferPool = sync.Pool{New: func() any { return &readBuffers{} }}
+)
 
 // readQueue is the reads whose quorum round has not started.
 type readQueue struct {
@@ -43,7 +52,7 @@ type readQueue struct {
 	openCost admission.Cost
 }
 
-func (s *Server) appendRead(from *origin, u *unit, now time.Duration) {
+func (s *Server) appendReads(from *origin, operations []byte, cost admission.Cost, now time.Duration) {
 	q := &s.reads
 	if q.open == nil {
 		if count := len(q.tasks); count == 0 || q.tasks[count-1].cost >= maxTaskCost {
@@ -53,8 +62,8 @@ func (s *Server) appendRead(from *origin, u *unit, now time.Duration) {
 		q.open = q.tasks[len(q.tasks)-1]
 		q.open.batches = append(q.open.batches, batch{origin: *from, start: len(q.open.operations)})
 	}
-	q.open.operations = append(q.open.operations, u.encoded...)
-	if q.openCost += u.cost; q.openCost >= maxTaskCost {
+	q.open.operations = append(q.open.operations, operations...)
+	if q.openCost += cost; q.openCost >= maxTaskCost {
 		s.closeReadBatch(now)
 	}
 }
@@ -76,7 +85,7 @@ func (s *Server) finishReadBatch(now time.Duration) {
 // startReadRound starts a quorum round for all queued reads. The caller holds the mutex.
 func (s *Server) startReadRound() {
 	q := &s.reads
-	if len(q.tasks) == 0 || q.pendingRounds == maxPendingRounds || s.canShareEntry() {
+	if len(q.tasks) == 0 || q.pendingRounds >= maxPendingRounds && q.tasks[0].cost < maxTaskCost || s.canShareEntry() {
 		return
 	}
 	tasks := q.tasks
@@ -119,13 +128,17 @@ func (s *Server) runOrRefuseReads(tasks []*readTask, err error) {
 
 func (s *Server) runReadTask(task *readTask) {
 	now, groupTime := s.config.Platform.Monotonic(), s.log.Now()
+	buffers, _ := readBufferPool.Get().(*readBuffers)
 	for index := range task.batches {
 		batch := &task.batches[index]
 		if now > batch.deadline {
 			s.refuseReads(&batch.origin, task.operations[batch.start:batch.end], wire.StatusRetry)
 		} else {
-			s.runReadBatch(task, batch, groupTime)
+			s.runReadBatch(&batch.origin, task.operations[batch.start:batch.end], groupTime, buffers)
 		}
+	}
+	if cap(buffers.frame) <= maxRetainedFrameSize {
+		readBufferPool.Put(buffers)
 	}
 	s.mutex.Lock()
 	s.complete(admission.Reads, &task.admitted)
@@ -133,12 +146,12 @@ func (s *Server) runReadTask(task *readTask) {
 	task.recycle()
 }
 
-func (s *Server) runReadBatch(task *readTask, batch *batch, groupTime int64) {
-	from, outcome := &batch.origin, &task.outcome
+func (s *Server) runReadBatch(from *origin, operations []byte, groupTime int64, buffers *readBuffers) {
+	outcome := &buffers.outcome
 	if from.wasDeferred {
 		groupTime = 0
 	}
-	for operations := task.operations[batch.start:batch.end]; len(operations) > 0; {
+	for len(operations) > 0 {
 		if s.output.IsCongested(from.conn) {
 			s.postponeReads(*from, operations)
 			return
@@ -150,7 +163,7 @@ func (s *Server) runReadBatch(task *readTask, batch *batch, groupTime int64) {
 			return
 		}
 		operations = remaining
-		task.frame = s.sendResults(from, wire.Response{Results: outcome.Results}, task.frame)
+		buffers.frame = s.sendResults(from, wire.Response{Results: outcome.Results}, buffers.frame)
 		if len(outcome.Unserved)+len(outcome.Deferred) > 0 {
 			s.requeueReads(from, outcome)
 		}
@@ -177,7 +190,5 @@ func (s *Server) refuseReads(to *origin, operations []byte, status wire.Status) 
 func (t *readTask) recycle() {
 	clear(t.batches)
 	t.operations, t.batches, t.admitted = t.operations[:0], t.batches[:0], admitted{}
-	if cap(t.frame) <= maxRetainedFrameSize {
-		readTaskPool.Put(t)
-	}
+	readTaskPool.Put(t)
 }

@@ -128,12 +128,14 @@ func (s *Server) HandleFrame(conn transport.Conn, _ transport.Kind, payload []by
 	}
 	now := s.config.Platform.Monotonic()
 	from := origin{conn: conn, session: request.Session, watermark: request.Watermark, deadline: now + request.Timeout}
+	runs := newRunList(request.Operations, s.config.Store.Ownership())
+	defer runs.release()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.isServing() {
 		return s.refuseAll(&from, request.Operations, wire.StatusNotLeader)
 	}
-	return s.intake.dispatch(&from, request.Operations, request.HeldBack, now, firstArrival)
+	return s.intake.dispatch(&from, request.Operations, request.HeldBack, runs, now, firstArrival)
 }
 
 // HandleClose implements [transport.Handler]. Admitted operations still run.

@@ -19,6 +19,11 @@ const (
 	// maxFreeEntries and maxRetainedSize bound the buffers that are kept for reuse.
 	maxFreeEntries  = 16
 	maxRetainedSize = 2 * maxEntrySize
+	// An entry lingers while the connections that wait for a flush exceed minLingerBacklog plus twice its
+	// requests. lingerPerResponse is about the time of one flush. See journal/client-connections.md.
+	minLingerBacklog  = 64
+	lingerPerResponse = 4 * time.Microsecond
+	maxEntryLinger    = 10 * time.Millisecond
 )
 
 // Entry is the tag of a proposal of client operations. Either the store applies it and calls
@@ -41,6 +46,8 @@ type writeQueue struct {
 	// open has a batch for the request that is being dispatched, with openCost so far.
 	open     *Entry
 	openCost admission.Cost
+	// isTimerActive is true while a timer will notify the log of a lingering entry.
+	isTimerActive bool
 	// frame belongs to the apply executor.
 	frame []byte
 }
@@ -69,15 +76,15 @@ func (s *Server) getOpenEntry() *Entry {
 	return entry
 }
 
-func (s *Server) appendWrite(from *origin, u *unit, now time.Duration) {
+func (s *Server) appendWrites(from *origin, operations []byte, cost admission.Cost, now time.Duration) {
 	q := &s.writes
 	if q.open == nil {
 		q.open = s.getOpenEntry()
 		q.open.builder.BeginBatch(from.session, from.watermark)
 		q.open.batches = append(q.open.batches, batch{origin: *from, start: q.open.builder.Len()})
 	}
-	q.open.builder.AppendOperations(u.encoded)
-	q.openCost += u.cost
+	q.open.builder.AppendOperations(operations)
+	q.openCost += cost
 	if q.open.builder.Len() >= maxEntrySize {
 		s.finishWriteBatch(now)
 	}
@@ -91,7 +98,35 @@ func (s *Server) finishWriteBatch(now time.Duration) {
 	q.open.batches[len(q.open.batches)-1].end = q.open.builder.Len()
 	q.open.add(q.openCost, s.admission.InFlight(admission.Writes), now)
 	q.open, q.openCost = nil, 0
-	s.log.NotifyProposal()
+	if !s.lingerEntry(now) {
+		s.log.NotifyProposal()
+	}
+}
+
+// lingerEntry reports whether the only queued entry should keep filling, and if so starts a timer that
+// notifies the log. An entry costs as much processor time as dozens of requests. While its responses
+// would wait behind many others, proposing it sooner only takes that time from them.
+func (s *Server) lingerEntry(now time.Duration) bool {
+	q := &s.writes
+	if len(q.entries) != 1 || len(q.entries[0].batches) == 0 || !s.isServing() {
+		return false
+	}
+	entry := q.entries[0]
+	excessCount := entry.batches[len(entry.batches)-1].conn.GetFlushBacklog() - minLingerBacklog - 2*len(entry.batches)
+	delay := min(time.Duration(excessCount)*lingerPerResponse, entry.firstArrival+maxEntryLinger-now)
+	if delay <= 0 || entry.builder.Len() >= maxEntrySize {
+		return false
+	}
+	if !q.isTimerActive {
+		q.isTimerActive = true
+		s.timers.After(delay, func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			q.isTimerActive = false
+			s.log.NotifyProposal()
+		})
+	}
+	return true
 }
 
 // deferReads runs operations again after the next entry, which may be empty. The caller holds the mutex.
@@ -112,6 +147,10 @@ func (s *Server) deferReads(from *origin, operations []byte) {
 func (s *Server) TakeProposal() (replication.Proposal, bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	now := s.config.Platform.Monotonic()
+	if s.lingerEntry(now) {
+		return replication.Proposal{}, false
+	}
 	for {
 		isShared := s.canShareEntry()
 		entry := s.writes.take()
@@ -123,7 +162,6 @@ func (s *Server) TakeProposal() (replication.Proposal, bool) {
 		if entry == nil {
 			return replication.Proposal{}, false
 		}
-		now := s.config.Platform.Monotonic()
 		if len(entry.deferredReads) > 0 || slices.ContainsFunc(entry.batches, func(b batch) bool { return now <= b.deadline }) {
 			return replication.Proposal{Data: entry.builder.Bytes(), Tag: entry}, true
 		}

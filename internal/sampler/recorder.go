@@ -28,6 +28,18 @@ func EstimateCost(opcode wire.Opcode, keySize, size int) float64 {
 	}
 }
 
+// EstimateOperationCost returns the cost of operation.
+func EstimateOperationCost(operation *wire.Operation) float64 {
+	return EstimateCost(operation.Opcode, len(operation.Key), getSize(operation))
+}
+
+func getSize(operation *wire.Operation) int {
+	if operation.Opcode == wire.OpScan {
+		return int(operation.Limit)
+	}
+	return len(operation.Value)
+}
+
 // Recorder counts the operations of one request frame. It belongs to one goroutine, and takes the
 // sampler's lock only for a sampled operation and in Finish.
 type Recorder struct {
@@ -54,18 +66,18 @@ func (r *Recorder) SetSender(id uint64) { r.sender = id }
 // Record counts operation as offered load, unless it has FlagCounted, and returns its cost in
 // either case. Call it for admitted and for shed operations, not for redirected ones.
 func (r *Recorder) Record(operation *wire.Operation) (cost float64) {
-	size := len(operation.Value)
-	if operation.Opcode == wire.OpScan {
-		size = int(operation.Limit)
-	}
-	cost = EstimateCost(operation.Opcode, len(operation.Key), size)
+	cost = EstimateOperationCost(operation)
 	if operation.Flags&wire.FlagCounted == 0 {
 		if r.add(cost) {
-			r.takeSample(operation.Opcode, operation.Key, size)
+			r.takeSample(operation.Opcode, operation.Key, getSize(operation))
 		}
 	}
 	return cost
 }
+
+// RecordUnlessSampled counts consecutive operations by their total cost. If one of them is to be
+// sampled, it counts nothing and returns false; the caller then passes each to Record.
+func (r *Recorder) RecordUnlessSampled(cost float64) bool { return cost <= r.gap && !r.add(cost) }
 
 // RecordHeldBack counts operations that a client has not sent.
 func (r *Recorder) RecordHeldBack(held *wire.HeldBack) {

@@ -39,6 +39,8 @@ type tcpConn struct {
 	peerRole Role
 	// requestFlush, if a poller has set it, replaces the writing goroutine.
 	requestFlush func()
+	// flushBacklog, if a poller has set it, counts the connections that wait for that poller to write.
+	flushBacklog *atomic.Int32
 	// writeDirectly, if a poller has set it, sends one frame while nothing is pending, under mutex.
 	writeDirectly func(kind Kind, payload []byte)
 	// largeFrames is set on the connections that a listener has accepted from clients.
@@ -80,6 +82,13 @@ func (c *tcpConn) serve(handler Handler) {
 func (c *tcpConn) PeerRole() Role   { return c.peerRole }
 func (c *tcpConn) QueuedBytes() int { return int(c.queuedBytes.Load()) }
 func (c *tcpConn) Close()           { c.cancel(ErrClosed) }
+
+func (c *tcpConn) GetFlushBacklog() int {
+	if c.flushBacklog == nil {
+		return 0
+	}
+	return int(c.flushBacklog.Load())
+}
 
 func (c *tcpConn) SetReceiving(enabled bool) {
 	if !enabled {

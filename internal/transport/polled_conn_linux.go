@@ -20,6 +20,8 @@ const (
 	// A connection keeps what was read of a large frame while it waits for the budget. So reads are
 	// limited to shortReadSize while more than maxReadAheadCount connections wait.
 	shortReadSize, maxReadAheadCount = 8 << 10, 16
+	// slowResponseTime is a little below Linux's shortest delayed-acknowledgement timeout, 40 ms.
+	slowResponseTime = 30 * time.Millisecond
 )
 
 // polledConn is a client's connection that a poller reads and writes. Whatever must wait runs on
@@ -32,6 +34,8 @@ type polledConn struct {
 	descriptor int
 	isReleased bool
 	wasActive  atomic.Bool
+	// readTime is poller.now at the last read. It belongs to the poller's goroutine.
+	readTime time.Duration
 	// stopped tells serve that the poller has left undelivered frames in partial.
 	stopped chan struct{}
 
@@ -45,7 +49,7 @@ type polledConn struct {
 func newPolledConn(conn *tcpConn, owner *poller, handler Handler, descriptor int) *polledConn {
 	c := &polledConn{tcpConn: conn, poller: owner, handler: handler, descriptor: descriptor, stopped: make(chan struct{}, 1)}
 	conn.writing, conn.requestFlush = false, func() { owner.requestFlush(c) }
-	conn.writeDirectly = c.writeFrame
+	conn.writeDirectly, conn.flushBacklog = c.writeFrame, &owner.flushBacklog
 	return c
 }
 
@@ -106,6 +110,7 @@ func (c *polledConn) readAvailable(buffer []byte) {
 	size, wouldBlock, err := transfer(unix.SYS_RECVFROM, c.descriptor, buffer, 0)
 	if size > 0 {
 		c.wasActive.Store(true)
+		c.readTime = c.poller.now
 		err = c.deliverReceived(buffer[:size])
 	} else if err == nil && !wouldBlock {
 		err = io.EOF
@@ -220,6 +225,11 @@ func (c *polledConn) flush() {
 	}
 	size, _, err := transfer(unix.SYS_SENDTO, c.descriptor, c.pending, unix.MSG_NOSIGNAL)
 	c.queuedBytes.Add(-int64(size))
+	if c.poller.now-c.readTime > slowResponseTime {
+		// After a slow response, Linux would acknowledge the next request in a packet of its own. That
+		// costs a third more per request, which keeps the responses of a saturated node slow.
+		_ = unix.SetsockoptInt(c.descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) // Only an optimization.
+	}
 	switch {
 	case err != nil:
 		c.cancel(err)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -19,6 +20,9 @@ const (
 	maxEventCount  = 128
 	// busyConnectionCount is the number of connections in one iteration from which a poller is busy.
 	busyConnectionCount = 8
+	// minFlushCount is the connections that one iteration writes after a short read. With so few, a
+	// client's next request is read while its socket is still in the processor's cache.
+	minFlushCount = 12
 )
 
 // pollerSet spreads a listener's plaintext client connections over one poller per core.
@@ -80,14 +84,18 @@ type poller struct {
 	sockets, wakeup epoll
 
 	// These belong to the poller's goroutine.
-	isArmed         bool
-	buffer          []byte
-	events          [maxEventCount]unix.EpollEvent
-	ready, flushing []*polledConn
+	// now is the time from the start of the poller to that of the current iteration.
+	now     time.Duration
+	isArmed bool
+	buffer  []byte
+	events  [maxEventCount]unix.EpollEvent
+	ready   []*polledConn
 
 	mutex     sync.Mutex
 	conns     map[int32]*polledConn // By descriptor.
-	unflushed []*polledConn
+	unflushed []*polledConn         // Oldest first.
+	// flushBacklog is the length of unflushed, for readers without the mutex.
+	flushBacklog atomic.Int32
 	// isParked is true while the goroutine may wait for wakeup. A past read deadline interrupts that.
 	isParked bool
 }
@@ -146,12 +154,17 @@ func (p *poller) watch(conn *polledConn, isWatched bool) error {
 }
 
 func (p *poller) run(lifetime context.Context) {
+	startTime, readCount := time.Now(), 0
 	for lifetime.Err() == nil {
 		// Both fail when lifetime has ended, and Read also when requestFlush interrupts it.
 		_ = p.wakeup.SetReadDeadline(time.Time{})
 		_ = p.wakeup.conn.Read(func(uintptr) bool {
 			for lifetime.Err() == nil {
-				switch count := p.flushConnections() + p.readConnections(); {
+				p.now = time.Since(startTime)
+				// Writes keep up with clients that send without waiting for a response.
+				flushCount := p.flushConnections(max(minFlushCount, readCount*3/4))
+				readCount = p.readConnections()
+				switch count := flushCount + readCount; {
 				case count >= busyConnectionCount:
 					p.setArmed(false)
 				case count == 0 && p.park():
@@ -210,6 +223,7 @@ func (p *poller) requestFlush(conn *polledConn) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.unflushed = append(p.unflushed, conn)
+	p.flushBacklog.Add(1)
 	p.interruptWait()
 }
 
@@ -228,14 +242,17 @@ func (p *poller) interruptWait() {
 	}
 }
 
-// flushConnections writes all pending frames, and returns the number of their connections.
-func (p *poller) flushConnections() int {
+// flushConnections writes the pending frames of up to maxCount connections, and returns their number.
+func (p *poller) flushConnections(maxCount int) int {
 	p.mutex.Lock()
-	p.flushing, p.unflushed, p.isParked = p.unflushed, p.flushing[:0], false
+	count := min(maxCount, len(p.unflushed))
+	flushing := p.unflushed[:count]
+	p.unflushed, p.isParked = p.unflushed[count:], false
+	p.flushBacklog.Add(-int32(count))
 	p.mutex.Unlock()
-	for _, conn := range p.flushing {
+	for _, conn := range flushing {
 		conn.flush()
 	}
-	clear(p.flushing)
-	return len(p.flushing)
+	clear(flushing)
+	return count
 }

@@ -78,6 +78,8 @@ type Conn interface {
 	Send(kind Kind, payload []byte) bool
 	// QueuedBytes returns the size of the frames not yet passed to the operating system.
 	QueuedBytes() int
+	// GetFlushBacklog returns the number of connections that would be written before a frame sent now.
+	GetFlushBacklog() int
 	// SetReceiving stops or resumes the delivery of frames, as backpressure on the peer.
 	SetReceiving(enabled bool)
 	// PeerRole returns the peer's authenticated role. It is valid from the first frame on.
