@@ -144,7 +144,7 @@ func (s search) calibrate(ctx context.Context, target Target, mix Mix, progress 
 			trial, err := s.runTrial(ctx, target, withRate(played, rate, duration), mix.Clients)
 			if err == nil {
 				progress(fmt.Sprintf("%8d operations/s for %2.0f s: worst p99 %6.1f ms, %s", trial.Rate, trial.DurationS, trial.P99Ms,
-					map[bool]string{true: "carried", false: "too much"}[trial.Clean]))
+					map[bool]string{true: "clean", false: "not clean"}[trial.Clean]))
 			}
 			calibration.Trials, calibration.P99Ms = append(calibration.Trials, trial), trial.P99Ms
 			return trial.Clean, err

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/hollowbrook/hollowbrook/internal/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/wire"
 )
 
@@ -40,7 +41,7 @@ func ComputeDigest(ctx context.Context, target Target) (Digest, error) {
 			},
 			handle: func(_ int64, result *wire.Result) {
 				var resumeKey []byte
-				resumeKey, pageErr = visitPage(result, addRecord)
+				resumeKey, pageErr = dispatch.VisitScanPage(result.Value, addRecord)
 				start = append(start[:0], resumeKey...)
 			},
 		})

@@ -173,10 +173,9 @@ func (in *injector) claimProcesses(ctx context.Context, fault scenario.Fault, ra
 }
 
 func (in *injector) canWipe(status admin.Status, id keyspace.GroupID) bool {
-	groups := status.ListAllGroups()
-	index := slices.IndexFunc(groups, func(group admin.GroupStatus) bool { return group.ID == id })
-	return index >= 0 && in.run.getElapsed() >= in.wipedUntil[id] &&
-		!slices.ContainsFunc(groups[index].Replicas, func(replica admin.ReplicaStatus) bool { return replica.State != admin.ReplicaVoter })
+	group, isFound := status.FindGroup(id)
+	return isFound && in.run.getElapsed() >= in.wipedUntil[id] &&
+		!slices.ContainsFunc(group.Replicas, func(replica admin.ReplicaStatus) bool { return replica.State != admin.ReplicaVoter })
 }
 
 // listCandidates returns the processes that target can mean. A name is empty for a missing leader.

@@ -123,7 +123,7 @@ func (g *generator) handleOutcome(token uint64, response *wire.Result, err error
 // continueScan reads the next page if this one ended before the limit, as it does at a route's end.
 func (g *generator) continueScan(token uint64, response *wire.Result, now time.Duration) {
 	t := &g.tasks[token]
-	resumeKey, err := visitPage(response, func(*wire.Record) { t.scanLimit = max(t.scanLimit, 1) - 1 })
+	resumeKey, err := dispatch.VisitScanPage(response.Value, func(*wire.Record) { t.scanLimit = max(t.scanLimit, 1) - 1 })
 	switch {
 	case err != nil:
 		t.stream.failureCauses[causeError]++
@@ -135,18 +135,4 @@ func (g *generator) continueScan(token uint64, response *wire.Result, now time.D
 		g.setScan(t)
 		g.submit(token, now)
 	}
-}
-
-// visitPage calls visit with each record of a scan's result.
-func visitPage(response *wire.Result, visit func(*wire.Record)) (resumeKey []byte, err error) {
-	var page wire.ScanPage
-	var record wire.Record
-	for err = page.Decode(response.Value); err == nil && len(page.Records) > 0; {
-		var size int
-		if size, err = record.Decode(page.Records); err == nil {
-			page.Records = page.Records[size:]
-			visit(&record)
-		}
-	}
-	return page.ResumeKey, err
 }
