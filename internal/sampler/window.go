@@ -48,7 +48,7 @@ func (s *Sampler) closeWindow(now time.Duration, isWarm bool) *pb.LoadWindow {
 		Group: uint32(s.config.Group), SchedulerTerm: s.fence.SchedulerTerm, GroupTerm: s.fence.GroupTerm,
 		Sequence: s.sequence, Nonce: s.fence.Nonce, DurationNanos: int64(now - s.openedAt),
 		OfferedLoad: s.window.offered / seconds, ServedLoad: s.window.served / seconds, ShedLoad: s.window.shed / seconds,
-		Capacity: s.Capacity(), CapacityObserved: s.capacity.isObserved(), LatencyNanos: int64(s.window.getMeanLatency()),
+		Capacity: s.Capacity(), CapacityObserved: s.capacity.isObserved(),
 	}
 	if len(samples) == 0 {
 		window.UnlistedLoad = window.OfferedLoad

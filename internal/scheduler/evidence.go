@@ -60,11 +60,10 @@ type groupEvidence struct {
 	// followsTermChange is true while windows begins with the first window of a term.
 	followsTermChange bool
 	receivedAt        time.Duration
-	// observedSince starts the gapless history. The group has been below LowWatermark since calmSince.
-	observedSince, calmSince time.Duration
-	capacity                 float64
-	isCapacityObserved       bool
-	latency                  time.Duration
+	// observedSince starts the gapless history. The group has been below LowWatermark since underloadedSince.
+	observedSince, underloadedSince time.Duration
+	capacity                        float64
+	isCapacityObserved              bool
 	// shedAt is when the group last refused a material share of its load. It has done so at least once
 	// in each shedPenalty since shedSince.
 	shedAt, shedSince time.Duration
@@ -105,7 +104,7 @@ func (s *Scheduler) Observe(window *pb.LoadWindow, view View, now Clock) (planNo
 	if isNewTerm || !group.isKnown(now.Monotonic) || window.Sequence != group.getLatest().sequence+1 {
 		group.restart(window, isNewTerm, now.Monotonic)
 	}
-	group.receivedAt, group.latency = now.Monotonic, time.Duration(window.LatencyNanos)
+	group.receivedAt = now.Monotonic
 	group.capacity, group.isCapacityObserved = window.Capacity, window.CapacityObserved
 	if window.ShedLoad > materialShare*window.OfferedLoad {
 		if now.Monotonic-group.shedAt > shedPenalty {
@@ -119,7 +118,7 @@ func (s *Scheduler) Observe(window *pb.LoadWindow, view View, now Clock) (planNo
 
 	group.updateBaseline(now.Monotonic)
 	if window.OfferedLoad >= s.settings.LowWatermark*window.Capacity {
-		group.calmSince = now.Monotonic
+		group.underloadedSince = now.Monotonic
 	}
 	return !wasTriggered && s.isTriggered(group)
 }
@@ -168,7 +167,7 @@ func (s *Scheduler) getEvidence(id keyspace.GroupID) *groupEvidence {
 // restart discards the history, because window does not continue it.
 func (g *groupEvidence) restart(window *pb.LoadWindow, isNewTerm bool, now time.Duration) {
 	g.windows, g.groupTerm, g.followsTermChange = nil, window.GroupTerm, isNewTerm
-	g.observedSince, g.calmSince = now, now
+	g.observedSince, g.underloadedSince = now, now
 	for _, route := range g.routes {
 		route.firstSequence = 0
 	}

@@ -15,10 +15,7 @@ func (s *Scheduler) GetGroupLoad(id keyspace.GroupID, now Clock) (GroupLoad, boo
 		return GroupLoad{}, false
 	}
 	load := group.getProjectedLoad(now.Monotonic)
-	return GroupLoad{
-		Load: load, Capacity: group.capacity, Utilization: load / group.capacity,
-		Trend: group.getTrend(group.capacity) / group.capacity, Latency: group.latency, Bytes: group.bytes,
-	}, true
+	return GroupLoad{Load: load, Capacity: group.capacity, Utilization: load / group.capacity}, true
 }
 
 // RankGroups returns the groups that may receive routes, least loaded first. Silent groups are omitted.

@@ -91,8 +91,8 @@ func (r *round) isQuiet(route placedRoute) bool {
 	return r.isFullyObserved(route.owner) && r.now.Monotonic-route.quietSince >= r.settings.QuietPeriod
 }
 
-func (r *round) isCalm(group *groupState) bool {
-	return r.now.Monotonic-group.calmSince >= r.settings.QuietPeriod
+func (r *round) isUnderloaded(group *groupState) bool {
+	return r.now.Monotonic-group.underloadedSince >= r.settings.QuietPeriod
 }
 
 func (r *round) isPinned(route placedRoute) bool {
@@ -137,26 +137,26 @@ func (r *round) tryMerge(left, right placedRoute) bool {
 	if left.bytes+right.bytes > r.getMaxMergedBytes() || !r.isFullyObserved(left.owner) || !r.isFullyObserved(right.owner) {
 		return false
 	}
-	// The guest is the quiet side, or the smaller of two equally quiet ones.
-	guest, host := right, left
+	// The source is the quiet side, or the smaller of two equally quiet ones.
+	source, target := right, left
 	if r.isQuiet(left) && !r.isQuiet(right) || r.isQuiet(left) == r.isQuiet(right) && left.bytes < right.bytes {
-		guest, host = left, right
+		source, target = left, right
 	}
-	if !r.isWorthMerging(guest, host) || r.isPinned(left) || r.isPinned(right) ||
-		r.findObstacle(guest.owner, guest.routeEvidence, priorityMaintenance) != "" {
+	if !r.isWorthMerging(source, target) || r.isPinned(left) || r.isPinned(right) ||
+		r.findObstacle(source.owner, source.routeEvidence, priorityMaintenance) != "" {
 		return false
 	}
-	// On a calm group routes merge without being quiet, which would undo an operator's cut at once.
+	// On an underloaded group routes merge without being quiet, which would undo an operator's cut at once.
 	current, _ := r.view.FindRoute(right.ID)
 	if current.HasManualStart && !r.isQuiet(right) && r.now.Wall.Sub(current.ChangedAt) < r.settings.QuietPeriod {
 		return false
 	}
 	detail := fmt.Sprintf("the load has been low for %s", r.settings.QuietPeriod)
 	if left.owner != right.owner {
-		if current.HasManualStart || !r.canReceive(host.owner, priorityMaintenance) {
+		if current.HasManualStart || !r.canReceive(target.owner, priorityMaintenance) {
 			return false
 		}
-		r.moveQuietRoute(guest, host.owner, r.describeMaintenance(guest, ReasonQuiet, detail+"; the route joins its neighbour's group"))
+		r.moveQuietRoute(source, target.owner, r.describeMaintenance(source, ReasonQuiet, detail+"; the route joins its neighbour's group"))
 		return true
 	}
 	merged := Piece{Span: keyspace.Span{Start: left.Start, End: right.End}, Group: left.Group}
@@ -169,19 +169,19 @@ func (r *round) tryMerge(left, right placedRoute) bool {
 	return true
 }
 
-// isWorthMerging reports whether joining guest to host neither undoes a spread that is still needed
+// isWorthMerging reports whether joining source to target neither undoes a spread that is still needed
 // nor moves cold bytes to the heat.
-func (r *round) isWorthMerging(guest, host placedRoute) bool {
+func (r *round) isWorthMerging(source, target placedRoute) bool {
 	switch {
-	case r.isQuiet(guest) && r.isQuiet(host):
-		return guest.owner == host.owner || host.owner.utilization < r.settings.HighWatermark-imbalanceTolerance
-	case isSingleKey(host.Span) || isSingleKey(guest.Span) && !r.isQuiet(guest):
+	case r.isQuiet(source) && r.isQuiet(target):
+		return source.owner == target.owner || target.owner.utilization < r.settings.HighWatermark-imbalanceTolerance
+	case isSingleKey(target.Span) || isSingleKey(source.Span) && !r.isQuiet(source):
 		return false
-	case guest.owner == host.owner:
-		return r.isCalm(host.owner) || r.isQuiet(guest) && host.owner.utilization < r.settings.HighWatermark-imbalanceTolerance
+	case source.owner == target.owner:
+		return r.isUnderloaded(target.owner) || r.isQuiet(source) && target.owner.utilization < r.settings.HighWatermark-imbalanceTolerance
 	default:
-		return r.isQuiet(guest) && (r.isCalm(host.owner) && guest.bytes <= r.getMaxMergedBytes()/2 ||
-			guest.bytes <= host.bytes/2 && host.owner.utilization < r.settings.TargetUtilization)
+		return r.isQuiet(source) && (r.isUnderloaded(target.owner) && source.bytes <= r.getMaxMergedBytes()/2 ||
+			source.bytes <= target.bytes/2 && target.owner.utilization < r.settings.TargetUtilization)
 	}
 }
 

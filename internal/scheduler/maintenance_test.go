@@ -107,7 +107,7 @@ func TestBytesAreBalancedWithoutReversal(t *testing.T) {
 	}
 }
 
-func TestManualCutOnACalmGroupLastsForTheQuietPeriod(t *testing.T) {
+func TestManualCutOnAnUnderloadedGroupLastsForTheQuietPeriod(t *testing.T) {
 	c := newCluster(t, 1)
 	c.run(time.Minute)
 	c.splitManually(&pb.RouteCut{Key: formatKey(1000)})

@@ -21,30 +21,15 @@ const (
 	minRiseExcess = 3
 	// A route is steady if its load rises by less than minRiseShare of the fastest route's rise.
 	minRiseShare = 0.2
-	// Minor routes move to a group only if they have minMinorExcess times its load, or if their own
-	// group has been shedding them for lastingOverload.
-	minMinorExcess  = 1.5
-	lastingOverload = 10 * time.Second
 	// bytesPerOverloadCost is how many bytes may move for each cost unit that their route has been offered
 	// during the overload: a full route after half a second at 2,000/s, or after 10 s at 100/s.
 	bytesPerOverloadCost = 256 << 10
-	// minMoveUtilization is the least load that is worth moving a whole route for.
-	minMoveUtilization = 0.002
 	// minPieceUtilization is the least load that is worth a cut.
 	minPieceUtilization = 0.02
-	// minGain is the least fall of a saturated source's utilization that is worth a cut, and the least
-	// room that makes a group a target.
-	minGain = 0.05
-	// idleUtilization is the load below which a group may take a key that overloads any group.
-	idleUtilization = 0.02
-	// imbalanceTolerance is how much more than its source a target may have after a whole move.
-	imbalanceTolerance = 0.1
 	// drainTime is how soon the backlog of an overload should be served.
 	drainTime = 400 * time.Millisecond
 	// maxDemandFactor bounds how far beyond the current load a response is sized.
 	maxDemandFactor = 16
-	// maxTargetCount is what one redirect carries.
-	maxTargetCount = 128
 )
 
 // relief plans the changes for one overloaded group. Loads are utilizations of the source.
@@ -64,14 +49,8 @@ type relief struct {
 	outcomes map[keyspace.RouteID]Reason
 }
 
-// quota is the load that a target should receive.
-type quota struct {
-	target *groupState
-	load   float64
-}
-
-// attendGroup relieves source if it needs it, or records why it has to wait.
-func (r *round) attendGroup(source *groupState) {
+// evaluateGroup relieves source if it needs it, or records why it has to wait.
+func (r *round) evaluateGroup(source *groupState) {
 	reason, length := r.findTrigger(source.groupEvidence, source.effectiveCapacity)
 	if reason == ReasonRisingLoad && !r.isRiseUrgent(source) {
 		reason = ""
@@ -237,30 +216,6 @@ func (e *relief) cutLargeRoutes(routes []routeLoad) {
 	}
 }
 
-// moveMinorRoutes moves minor routes only if they are an overload by themselves, and one that the
-// targets do not share. Otherwise each move would give next to nothing, and spend the budget that
-// the cause needs.
-func (e *relief) moveMinorRoutes(routes []routeLoad) {
-	var load float64
-	for _, route := range routes {
-		load += route.load
-	}
-	source, now := e.source, e.now.Monotonic
-	if e.findLimit(source, e.share) != "" {
-		return
-	}
-	if latest := source.getLatest(); load < 0.8*(latest.load+latest.leavingLoad) {
-		source.majorLoadAt = now
-	}
-	maxTargetLoad := load / minMinorExcess
-	if now-source.shedAt <= shedPenalty && now-max(source.shedSince, source.majorLoadAt) >= lastingOverload {
-		maxTargetLoad = math.Inf(1) // The group is slower than the others.
-	}
-	if utilization := load / source.effectiveCapacity; utilization+e.trend*e.settings.ReactionHorizon.Seconds() > e.settings.HighWatermark-minGain {
-		e.moveWholeRoutes(routes, source.utilization-utilization+e.getGoal(), maxTargetLoad)
-	}
-}
-
 // addSkips explains the material routes that get no action. initial is the source's utilization before.
 func (e *relief) addSkips(routes []routeLoad, initial float64) {
 	for index, route := range routes {
@@ -291,161 +246,6 @@ func (e *relief) toLoad(utilization float64) float64 { return utilization * e.so
 func (e *relief) leave(route routeLoad, reason Reason) {
 	e.outcomes[route.ID] = reason
 	e.unmovableLoad += route.load / e.source.effectiveCapacity
-}
-
-// getSlowdown returns how much more of target's capacity than of source's a load takes. It is never
-// below 1, because the source's low capacity may be due to load that costs more than it seems to.
-// For the same reason, a target's extrapolation from other load says nothing about this one.
-func (r *round) getSlowdown(source, target *groupState) float64 {
-	if ratio := source.effectiveCapacity / target.effectiveCapacity; ratio > 1.1 && target.isCapacityObserved {
-		return ratio
-	}
-	return 1
-}
-
-// getOccupancy returns the projected utilization, with the load that has not left yet.
-func (g *groupState) getOccupancy() float64 {
-	return g.utilization + g.getLatest().leavingLoad/g.effectiveCapacity
-}
-
-// hasRoom reports whether target may receive load from the source, whose trend it must not share.
-func (e *relief) hasRoom(target *groupState) bool {
-	limit := e.settings.TargetCeiling - minGain
-	if e.isStorm {
-		limit = e.settings.HighWatermark - minGain
-	}
-	return target != e.source && e.canReceive(target, e.share) && target.getOccupancy() <= limit &&
-		(e.trend == 0 || target.getRise() < e.toLoad(e.trend)/2)
-}
-
-// listTargets returns the groups that have room, least loaded first.
-func (e *relief) listTargets() []*groupState {
-	var targets []*groupState
-	for _, state := range e.states {
-		if e.hasRoom(state) {
-			targets = append(targets, state)
-		}
-	}
-	slices.SortStableFunc(targets, compareOccupancy)
-	return targets
-}
-
-func compareOccupancy(a, b *groupState) int { return cmp.Compare(a.getOccupancy(), b.getOccupancy()) }
-
-func (e *relief) getGoal() float64 {
-	if e.isStorm {
-		return e.settings.HighWatermark - imbalanceTolerance
-	}
-	return e.settings.TargetUtilization
-}
-
-// fillLevel returns the utilization at which the source and targets share the source's load, if the
-// source keeps at least floor.
-func (e *relief) fillLevel(targets []*groupState, load, floor float64) float64 {
-	var occupied, size float64
-	for _, target := range targets {
-		slowdown := e.getSlowdown(e.source, target)
-		occupied, size = occupied+target.getOccupancy()/slowdown, size+1/slowdown
-	}
-	if level := (load + occupied) / (size + 1); level >= floor || size == 0 {
-		return level
-	}
-	return (load - floor + occupied) / size
-}
-
-// assignQuotas picks the fewest targets, from minCount to limit, that bring the expected demand down to the
-// goal. It divides the current load so that they are level at that demand, and returns the
-// level that the current load would have.
-func (e *relief) assignQuotas(load, floor float64, minCount, limit int, excluded []*groupState) (quotas []quota, currentLevel float64) {
-	targets := slices.DeleteFunc(e.listTargets(), func(target *groupState) bool { return slices.Contains(excluded, target) })
-	if e.settings.Naive.HalveOnce {
-		limit = min(limit, 1)
-	}
-	// Demand beyond the high watermark is a guess that would only hide the differences between targets.
-	getLevel := func(count int) float64 {
-		return max(e.fillLevel(targets[:count], load, floor), min(e.fillLevel(targets[:count], load+e.extraDemand, floor), e.settings.HighWatermark))
-	}
-	count := 0
-	for ; count < min(len(targets), limit, maxTargetCount); count++ {
-		// On a busy cluster, a target fills half of its room below the high watermark.
-		occupancy := targets[count].getOccupancy()
-		goal := max(e.getGoal(), min((occupancy+e.settings.HighWatermark)/2, e.settings.HighWatermark-imbalanceTolerance))
-		if count >= minCount && e.fillLevel(targets[:count], load+e.extraDemand, floor) <= goal || occupancy+minPieceUtilization >= getLevel(count+1) {
-			break
-		}
-	}
-	level := getLevel(count)
-	demand := max(0, level-floor)
-	for _, target := range targets[:count] {
-		demand += (level - target.getOccupancy()) / e.getSlowdown(e.source, target)
-	}
-	scale := 1.0
-	if demand > load-floor && load > floor {
-		scale = (load - floor) / demand
-	}
-	for _, target := range targets[:count] {
-		room := min(level, e.settings.TargetCeiling) - target.getOccupancy()
-		quotas = append(quotas, quota{target: target, load: scale * room / e.getSlowdown(e.source, target)})
-	}
-	return quotas, e.fillLevel(targets[:count], load, floor)
-}
-
-// moveWholeRoutes moves routes, heaviest first, to the least loaded group that they fit on, until the
-// source is at its goal or at minGoal. A target has a load of at most maxTargetLoad.
-func (e *relief) moveWholeRoutes(routes []routeLoad, minGoal, maxTargetLoad float64) {
-	if len(routes) == 0 || e.findLimit(e.source, e.share) != "" {
-		return
-	}
-	_, level := e.assignQuotas(e.source.utilization, e.unmovableLoad, 1, maxTargetCount, nil)
-	goal, limit := max(level, e.getGoal()), max(level+minPieceUtilization, e.settings.HighWatermark-minGain)
-	if e.trend > 0 {
-		goal, limit = level, 1.15*level
-	}
-	goal, limit = max(goal, minGoal), min(limit, e.settings.TargetCeiling)
-	targets := slices.DeleteFunc(e.listTargets(), func(target *groupState) bool { return target.getOccupancy()*target.effectiveCapacity > maxTargetLoad })
-	for _, route := range routes {
-		load := route.load / e.source.effectiveCapacity
-		if len(targets) == 0 || e.source.utilization <= goal || load < minMoveUtilization || e.findLimit(e.source, e.share) != "" {
-			return
-		}
-		if _, isDecided := e.outcomes[route.ID]; isDecided {
-			continue
-		}
-		target := targets[0]
-		after := target.getOccupancy() + load*e.getSlowdown(e.source, target)
-		fits := after <= limit && after <= max(e.source.utilization-load, level)+imbalanceTolerance && after <= e.source.utilization-minGain
-		if isSingleKey(route.Span) {
-			latest := e.source.getLatest()
-			otherLoad := (latest.load - latest.findPart(route.routeEvidence).load) / e.source.effectiveCapacity
-			fits = e.canTakeKey(target, load, min(otherLoad, e.source.utilization-load))
-		} else if fits && load >= minHotKeyUtilization {
-			fits = len(e.findMaterialKeys(e.source, e.windows, route)) == 0
-		}
-		if !fits || e.findReliefObstacle(route) != "" {
-			continue
-		}
-		if e.now.Monotonic < e.moveBackoffs[route.ID].endsAt {
-			e.leave(route, SkipCooldown)
-			continue
-		}
-		e.extendMoveBackoff(route.ID)
-		e.outcomes[route.ID] = ""
-		e.addChange(e.source, Change{
-			Action: ActionMove, Replaced: []keyspace.Route{e.getCurrent(route.ID)},
-			Pieces: []Piece{{Span: route.Span, Group: target.id, Load: route.load}}, Rationale: e.describe(route),
-		})
-		if targets = targets[1:]; e.hasRoom(target) {
-			index, _ := slices.BinarySearchFunc(targets, target, compareOccupancy)
-			targets = slices.Insert(targets, index, target)
-		}
-	}
-}
-
-// canTakeKey reports whether one key is better off on target than beside the source's otherLoad. A
-// key that no group can carry goes only to an idle group, where it harms no other.
-func (e *relief) canTakeKey(target *groupState, keyLoad, otherLoad float64) bool {
-	after := target.getOccupancy() + keyLoad*e.getSlowdown(e.source, target)
-	return after <= keyLoad+otherLoad-minPieceUtilization-imbalanceTolerance*otherLoad && (after <= e.settings.TargetCeiling || target.getOccupancy() <= idleUtilization && !e.isStorm)
 }
 
 func (r *round) getCurrent(id keyspace.RouteID) keyspace.Route {

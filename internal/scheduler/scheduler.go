@@ -100,7 +100,7 @@ func (s *Scheduler) Plan(view View, now Clock) Plan {
 	}
 	slices.SortStableFunc(warm, func(a, b *groupState) int { return cmp.Compare(b.utilization, a.utilization) })
 	for _, state := range warm {
-		r.attendGroup(state)
+		r.evaluateGroup(state)
 	}
 	r.maintainRoutes()
 	r.forgetOldState()

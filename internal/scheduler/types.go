@@ -153,11 +153,6 @@ type Plan struct {
 // GroupLoad is a group's recent load in cost units per second.
 type GroupLoad struct {
 	Load, Capacity, Utilization float64
-	// Trend is the steady rise of Utilization per second, or 0.
-	Trend   float64
-	Latency time.Duration
-	// Bytes is the sum of the route sizes that the group has reported in this term.
-	Bytes uint64
 }
 
 // HotKey is a key that certainly carries a large share of its route's load.

@@ -39,8 +39,6 @@ type LoadWindow struct {
 	Capacity    float64 `protobuf:"fixed64,9,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	// Whether capacity is a throughput observed under congestion or a limit, not an extrapolation.
 	CapacityObserved bool `protobuf:"varint,10,opt,name=capacity_observed,json=capacityObserved,proto3" json:"capacity_observed,omitempty"`
-	// The mean time from arrival to response.
-	LatencyNanos int64 `protobuf:"varint,11,opt,name=latency_nanos,json=latencyNanos,proto3" json:"latency_nanos,omitempty"`
 	// The load of the routes that are too cold to list.
 	UnlistedLoad float64 `protobuf:"fixed64,12,opt,name=unlisted_load,json=unlistedLoad,proto3" json:"unlisted_load,omitempty"`
 	// Routes that the group served at one generation throughout the window.
@@ -150,13 +148,6 @@ func (x *LoadWindow) GetCapacityObserved() bool {
 		return x.CapacityObserved
 	}
 	return false
-}
-
-func (x *LoadWindow) GetLatencyNanos() int64 {
-	if x != nil {
-		return x.LatencyNanos
-	}
-	return 0
 }
 
 func (x *LoadWindow) GetUnlistedLoad() float64 {
@@ -489,7 +480,7 @@ var File_evidence_proto protoreflect.FileDescriptor
 
 const file_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x0eevidence.proto\x12\vhollowbrook\"\x93\x04\n" +
+	"\x0eevidence.proto\x12\vhollowbrook\"\xf4\x03\n" +
 	"\n" +
 	"LoadWindow\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12%\n" +
@@ -505,11 +496,10 @@ const file_evidence_proto_rawDesc = "" +
 	"\bcapacity\x18\t \x01(\x01R\bcapacity\x12+\n" +
 	"\x11capacity_observed\x18\n" +
 	" \x01(\bR\x10capacityObserved\x12#\n" +
-	"\rlatency_nanos\x18\v \x01(\x03R\flatencyNanos\x12#\n" +
 	"\runlisted_load\x18\f \x01(\x01R\funlistedLoad\x12.\n" +
 	"\x06routes\x18\r \x03(\v2\x16.hollowbrook.RouteLoadR\x06routes\x12,\n" +
 	"\x05sizes\x18\x0e \x03(\v2\x16.hollowbrook.RouteSizeR\x05sizes\x12\x1b\n" +
-	"\tshed_load\x18\x0f \x01(\x01R\bshedLoad\"\x8c\x01\n" +
+	"\tshed_load\x18\x0f \x01(\x01R\bshedLoadJ\x04\b\v\x10\f\"\x8c\x01\n" +
 	"\tRouteLoad\x12\x19\n" +
 	"\broute_id\x18\x01 \x01(\x04R\arouteId\x12\x1e\n" +
 	"\n" +
