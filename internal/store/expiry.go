@@ -1,9 +1,7 @@
 package store
 
 import (
-	"bytes"
 	"encoding/binary"
-	"errors"
 	"maps"
 	"math"
 	"math/bits"
@@ -19,13 +17,6 @@ import (
 const (
 	// minExpiryGranularity is the least rounding of a time in the expiry index, in milliseconds.
 	minExpiryGranularity = 1 << 12
-	// maxSweepBytes bounds the keys of one sweep.
-	maxSweepBytes = 2 << 20
-	// A sweep's share of the time grows from minSweepShare to all of it as its delay nears urgentSweepDelay.
-	minSweepShare    = 0.2
-	urgentSweepDelay = 5 * time.Minute
-	// sweepRetryDelay is the log time until a record in a moving span is examined again.
-	sweepRetryDelay = time.Minute
 	// maxIdleLogTimeLag is how far log time may lag while expired records await removal.
 	maxIdleLogTimeLag = 10 * time.Second
 )
@@ -52,14 +43,16 @@ func (b expiryIndexBuilder) add(key []byte, expiresAt, logTime int64) {
 	b[dueTime] = wire.AppendBytes(b[dueTime], key)
 }
 
-func (b expiryIndexBuilder) writeTo(writer *tableWriter) {
+// writeTo returns the number of entries.
+func (b expiryIndexBuilder) writeTo(writer *tableWriter) (count int) {
 	var indexKey []byte
 	for _, dueTime := range slices.Sorted(maps.Keys(b)) {
-		for keys := wire.NewReader(b[dueTime]); len(keys.Rest()) > 0; {
+		for keys := wire.NewReader(b[dueTime]); len(keys.Rest()) > 0; count++ {
 			indexKey = appendExpiryKey(indexKey[:0], dueTime, keys.Bytes())
 			writer.set(indexKey, nil)
 		}
 	}
+	return count
 }
 
 // NeedsEntry reports whether expired records await removal and log time is too old to allow it.
@@ -81,67 +74,6 @@ func (s *Store) loadEarliestDueTime() error {
 	}
 	s.earliestDueTime.Store(dueTime)
 	return disk.close()
-}
-
-// sweepExpired removes some records that had expired at the last checkpoint. That changes no
-// logical state, so each replica does it alone. The caller holds diskMutex, so a record cannot be
-// rewritten on the disk between its check and its removal.
-func (s *Store) sweepExpired() (err error) {
-	disk, err := s.database.newPointReader()
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, disk.close()) }()
-	rule := s.durableRule
-	keys, swept := collectDueKeys(disk, rule.logTime)
-	if err := disk.Error(); err != nil {
-		return classifyError(err)
-	}
-	writer, postponed := s.newTableWriter([]keyspace.Span{swept}, maxTableSize), expiryIndexBuilder{}
-	defer writer.removeTables()
-	writer.pacer = s.newPacer(s.getSweepShare)
-	var record cache.Record
-	for _, key := range keys {
-		if err := disk.getRecord(key, &record); err != nil {
-			return err
-		}
-		if rule.canRemove(key, &record) {
-			writer.delete(key)
-			s.removedExpiredCount.Add(1)
-		} else if isExpired(&record, rule.logTime) {
-			postponed.add(key, rule.logTime+sweepRetryDelay.Milliseconds(), rule.logTime)
-		}
-	}
-	writer.delete(swept.Start) // This starts a table, so that the range deletion does not widen the records'.
-	postponed.writeTo(writer)
-	return s.ingestTables(writer)
-}
-
-// getSweepShare returns the part of the time that a sweep needs. The caller holds diskMutex.
-func (s *Store) getSweepShare() float64 {
-	if s.isIngestionWaiting.Load() {
-		return 1
-	}
-	delay := s.durableRule.logTime - s.earliestDueTime.Load()
-	return minSweepShare + float64(delay)/float64(urgentSweepDelay.Milliseconds())
-}
-
-// collectDueKeys returns sorted, distinct storage keys, and the span of the index that named them.
-func collectDueKeys(disk diskReader, logTime int64) (keys [][]byte, swept keyspace.Span) {
-	swept = keyspace.Span{Start: []byte{namespaceExpiry}, End: appendExpiryKey(nil, logTime+1, nil)}
-	size := 0
-	for isValid := disk.SeekGE(swept.Start); isValid && swept.Contains(disk.Key()); isValid = disk.Next() {
-		if size += len(disk.Key()); size > maxSweepBytes {
-			swept.End = bytes.Clone(disk.Key())
-			break
-		}
-		if len(keys) == 0 {
-			swept.Start = bytes.Clone(disk.Key()) // The deletions of successive sweeps do not overlap.
-		}
-		keys = append(keys, bytes.Clone(disk.Key()[expiryPrefixSize:]))
-	}
-	slices.SortFunc(keys, bytes.Compare)
-	return slices.CompactFunc(keys, bytes.Equal), swept
 }
 
 // ingestTables adds writer's tables to the database, atomically and durably.

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/platform"
@@ -27,16 +26,12 @@ func (s *Store) startMaintenance() {
 	platform.Repeat(s.background, checkpointInterval, s.RequestCheckpoint)
 	platform.Repeat(s.background, maintenanceInterval, func() {
 		s.checkDiskSpace()
-		err := s.changeDisk(func() error {
+		s.sweeper.measureSpareShare()
+		_ = s.changeDisk(func() error { // It fails only once the store is closed or has failed.
 			s.checkCompaction()
-			if s.earliestDueTime.Load() > s.durableRule.logTime || s.isWriteBackFailing.Load() || s.IsOverloaded() {
-				return nil
-			}
-			return s.sweepExpired()
+			return nil
 		})
-		if err != nil && !errors.Is(err, ErrClosed) && s.failure.Load() == nil {
-			s.config.Logger.Warn("removal of expired records failed", "error", err)
-		}
+		s.sweeper.start()
 	})
 }
 

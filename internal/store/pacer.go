@@ -48,3 +48,10 @@ func (p *pacer) pause() {
 	}
 	p.workStart = p.platform.Monotonic()
 }
+
+// pauseAt is pause for step index of a loop whose steps are too short to read the clock in each.
+func (p *pacer) pauseAt(index int) {
+	if index%64 == 0 {
+		p.pause()
+	}
+}

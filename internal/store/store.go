@@ -122,6 +122,7 @@ type Store struct {
 	// diskMutex is held to change the database.
 	diskMutex   sync.Mutex
 	durableRule removalRule
+	sweeper     sweeper
 
 	// mutex is held exclusively for a whole entry, so readers see the state between entries.
 	mutex   sync.RWMutex
@@ -152,6 +153,7 @@ type Store struct {
 	isIngestionWaiting  atomic.Bool // A checkpoint waits for diskMutex.
 	isCacheFull         atomic.Bool
 	isCompactionBehind  atomic.Bool
+	isSweepBehind       atomic.Bool
 	isDiskLow           atomic.Bool
 	isWriteBackFailing  atomic.Bool
 	level0Sublevels     atomic.Int32
@@ -190,7 +192,7 @@ func openStore(config Config) (*Store, error) {
 	s := &Store{config: config, snapshots: map[*snapshotReader]struct{}{}}
 	s.cacheBudget = int(config.MemoryBudget - GetBlockCacheSize(config.MemoryBudget))
 	s.segmentLimit = s.cacheBudget * 2 / 5
-	s.applier.store, s.applier.loader.store = s, s
+	s.applier.store, s.applier.loader.store, s.sweeper.store = s, s, s
 	s.readers.New = func() any { return &reader{loader: loader{store: s}} }
 	s.views.New = func() any { return &view{} }
 	var err error
@@ -223,6 +225,7 @@ func (s *Store) loadState() error {
 	s.resetLogBytes()
 	s.durableRule = removalRule{loaded.logTime, loaded.ownership}
 	s.durablePosition.Store(&loaded.position)
+	s.sweeper.addDebt(-s.sweeper.debt)
 	s.isCacheFull.Store(false)
 	s.isWriteBackFailing.Store(false)
 	s.publishState()
@@ -335,9 +338,11 @@ func (s *Store) SessionTime(now int64) int64 {
 	return max(now, s.logTime.Load(), s.sessionFloor.Load()+1)
 }
 
-// IsOverloaded reports whether write-back or compaction is behind. The caller then sheds writes. It
-// never blocks.
-func (s *Store) IsOverloaded() bool { return s.isCacheFull.Load() || s.isCompactionBehind.Load() }
+// IsOverloaded reports whether write-back, compaction or the removal of expired records is behind.
+// The caller then sheds writes. It never blocks.
+func (s *Store) IsOverloaded() bool {
+	return s.isCacheFull.Load() || s.isCompactionBehind.Load() || s.isSweepBehind.Load()
+}
 
 // IsDiskFull reports whether the disk is nearly full or write-back is failing. It never blocks.
 func (s *Store) IsDiskFull() bool { return s.isDiskLow.Load() || s.isWriteBackFailing.Load() }

@@ -18,6 +18,9 @@ const (
 	writeBackSegmentShare = 0.8
 )
 
+// minIndexShare is the least part of the time for writing the expiry index of a checkpoint.
+const minIndexShare = 0.2
+
 // writeBack is one attempt to write a checkpoint. Its parts are written in parallel, and the last
 // one to end ingests all tables in one step.
 type writeBack struct {
@@ -120,11 +123,14 @@ func (w *writeBack) ingestParts() error {
 		} else if err != nil {
 			return err
 		}
-		last.pacer = s.newPacer(func() float64 { return max(minSweepShare, w.getShare(1)) })
+		last.pacer = s.newPacer(func() float64 { return max(minIndexShare, w.getShare(1)) })
 		last.set(metadataKey, w.encodedState)
-		expiries.writeTo(last)
+		expiryCount, isSweepBehind := expiries.writeTo(last), s.hasDueEntries()
 		if err := s.ingestTables(last); err != nil {
 			return err
+		}
+		if isSweepBehind {
+			s.sweeper.addDebt(expiryCount)
 		}
 		s.finishCheckpoint(w.checkpoint, cuts)
 		return nil

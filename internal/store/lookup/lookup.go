@@ -155,14 +155,25 @@ func addToRuns(runs [][]*table, t *table) [][]*table {
 	return runs
 }
 
+// maxRetainedBlockSize is the largest block that a reader keeps for each run.
+const maxRetainedBlockSize = 16 << 10
+
+// loadedBlock is the verified block at index of table, unless table is nil.
+type loadedBlock struct {
+	table  *table
+	index  int
+	buffer []byte
+	pairs  rowblk.Iter
+}
+
 // Reader reads one version of the database. It is not safe for concurrent use.
 type Reader struct {
 	index *Index
 	runs  [][]*table
-	// buffer and pairs hold the block of the last Get.
-	buffer   []byte
-	pairs    rowblk.Iter
-	iterator Iterator
+	// lastBlocks is the block that Get last read in each run, so ascending keys share reads.
+	lastBlocks []loadedBlock
+	largeBlock loadedBlock
+	iterator   Iterator
 	// candidate is a buffer of EstimateEnd.
 	candidate []byte
 }
@@ -177,6 +188,9 @@ func (x *Index) NewReader(db *pebble.DB) *Reader {
 	}
 	reader := x.readers.Get().(*Reader)
 	reader.index, reader.runs = x, x.runs
+	if len(reader.lastBlocks) < len(x.runs) {
+		reader.lastBlocks = make([]loadedBlock, len(x.runs))
+	}
 	return reader
 }
 
@@ -185,9 +199,9 @@ func (r *Reader) Get(key []byte) ([]byte, Result) {
 	if r == nil {
 		return nil, Unknown
 	}
-	for _, run := range r.runs {
+	for runIndex, run := range r.runs {
 		if t := findTable(run, key); t != nil {
-			if value, result, isFinal := t.find(key, r); isFinal {
+			if value, result, isFinal := t.find(key, r, runIndex); isFinal {
 				return value, result
 			}
 		}
@@ -199,7 +213,10 @@ func (r *Reader) Get(key []byte) ([]byte, Result) {
 func (r *Reader) Close() {
 	if r != nil {
 		r.iterator.release()
-		r.runs = nil
+		for index := range r.runs {
+			r.lastBlocks[index].table = nil
+		}
+		r.runs, r.largeBlock.table = nil, nil
 		r.index.readers.Put(r)
 	}
 }

@@ -101,8 +101,12 @@ func (d *testDatabase) ingestChanges(deletesRange bool) {
 // checkLookups requires that every answer is right, and counts the results.
 func (d *testDatabase) checkLookups(reader *Reader) (counts [3]int) {
 	defer reader.Close()
-	for range 500 {
-		key := d.generateKey()
+	keys := make([]string, 500)
+	for index := range keys {
+		keys[index] = d.generateKey()
+	}
+	slices.Sort(keys[:len(keys)/2]) // Ascending keys reuse the last block.
+	for _, key := range keys {
 		value, result := reader.Get([]byte(key))
 		expected, isPresent := d.expected[key]
 		if counts[result]++; result != Unknown {

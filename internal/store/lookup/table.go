@@ -52,7 +52,7 @@ func newTable(index *Index, info *pebble.SSTableInfo) *table {
 }
 
 // find looks for key, which is within the table's bounds. Unless isFinal, older tables decide.
-func (t *table) find(key []byte, reader *Reader) (value []byte, result Result, isFinal bool) {
+func (t *table) find(key []byte, reader *Reader, runIndex int) (value []byte, result Result, isFinal bool) {
 	t.loadOnce.Do(t.load)
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
@@ -66,11 +66,19 @@ func (t *table) find(key []byte, reader *Reader) (value []byte, result Result, i
 	if index == len(t.blocks.entries) {
 		return nil, Absent, false
 	}
-	data, err := readBlock(t.file, t.blocks.getHandle(index), &reader.buffer)
-	if err != nil || initPairs(&reader.pairs, data) != nil {
-		return nil, Unknown, true
+	last := &reader.lastBlocks[runIndex]
+	if t.blocks.entries[index].length > maxRetainedBlockSize {
+		last = &reader.largeBlock
 	}
-	pair := reader.pairs.SeekGE(key, 0) // The newest version of a key comes first.
+	if last.table != t || last.index != index {
+		last.table = nil
+		data, err := readBlock(t.file, t.blocks.getHandle(index), &last.buffer)
+		if err != nil || initPairs(&last.pairs, data) != nil {
+			return nil, Unknown, true
+		}
+		last.table, last.index = t, index
+	}
+	pair := last.pairs.SeekGE(key, 0) // The newest version of a key comes first.
 	if pair == nil || !bytes.Equal(pair.K.UserKey, key) {
 		return nil, Absent, false
 	}
