@@ -268,3 +268,20 @@ func BenchmarkWithoutCache(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkExpiringHolds writes new random keys as fast as the store admits them. A million are live
+// at a time. Run with -benchtime 10000000x.
+func BenchmarkExpiringHolds(b *testing.B) {
+	const holdsPerSecond = 100_000
+	r := newBenchmarkReplica(b, 1)
+	hold := wire.Operation{Opcode: wire.OpPut, Value: benchmarkValue, Options: wire.Options{Condition: wire.ConditionAbsent, Expiry: 10_000}}
+	var maxDiskBytes uint64
+	r.measureWrites(b, hold, func(index int) int {
+		if index%holdsPerSecond == 0 {
+			r.advanceTime(time.Second)
+			maxDiskBytes = max(maxDiskBytes, r.GetStats().DiskBytes)
+		}
+		return rand.IntN(100_000_000)
+	})
+	b.ReportMetric(float64(maxDiskBytes>>20), "max-disk-MiB")
+}

@@ -26,8 +26,12 @@ func (r *Reader) EstimateEnd(buffer, start []byte, extent Extent) []byte {
 	}
 	offset := len(buffer)
 	for _, run := range r.runs {
-		if index := searchRun(run, start); index < len(run) {
-			r.candidate = run[index].estimateEnd(r.candidate[:0], start, extent)
+		index := searchRun(run, start)
+		if index == len(run) {
+			continue
+		}
+		if loaded := run[index].metadata.Load(); loaded != nil {
+			r.candidate = loaded.blocks.estimateEnd(r.candidate[:0], start, extent)
 			if keyspace.CompareEnds(r.candidate, buffer[offset:]) < 0 {
 				buffer = append(buffer[:offset], r.candidate...)
 			}
@@ -196,8 +200,7 @@ func (i *Iterator) advanceCursor(c *cursor) bool {
 			return false
 		}
 		handle := c.blocks.getHandle(c.blockIndex)
-		data, err := verifyBlock(c.buffer[handle.Offset-c.bufferOffset:], handle)
-		if err != nil || initPairs(&c.pairs, data) != nil {
+		if initPairs(&c.pairs, c.buffer[handle.Offset-c.bufferOffset:], handle) != nil {
 			return false
 		}
 		if pair := c.pairs.SeekGE(i.position, 0); pair != nil {
@@ -211,16 +214,16 @@ func (i *Iterator) advanceCursor(c *cursor) bool {
 
 // openTable selects the block of position in c's table, and notes the table's range deletions.
 func (i *Iterator) openTable(c *cursor) bool {
-	t := c.tables[0]
-	if c.blocks = t.getBlocks(); c.blocks == nil {
+	loaded := c.tables[0].getMetadata()
+	if loaded == nil {
 		return false
 	}
-	spans := t.deletedSpans
+	spans := loaded.deletedSpans
 	index := sort.Search(len(spans), func(index int) bool { return bytes.Compare(i.position, spans[index].End) < 0 })
 	if index < len(spans) && keyspace.IsBeforeEnd(spans[index].Start, i.unknownStart) {
 		i.unknownStart = spans[index].Start
 	}
-	c.blockIndex, c.bufferedEnd = c.blocks.findBlock(i.position), 0
+	c.blocks, c.blockIndex, c.bufferedEnd = loaded.blocks, loaded.blocks.findBlock(i.position), 0
 	return true
 }
 

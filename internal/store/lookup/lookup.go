@@ -18,7 +18,6 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -153,70 +152,4 @@ func addToRuns(runs [][]*table, t *table) [][]*table {
 	}
 	runs[target] = slices.Insert(runs[target], searchRun(runs[target], t.smallest), t)
 	return runs
-}
-
-// maxRetainedBlockSize is the largest block that a reader keeps for each run.
-const maxRetainedBlockSize = 16 << 10
-
-// loadedBlock is the verified block at index of table, unless table is nil.
-type loadedBlock struct {
-	table  *table
-	index  int
-	buffer []byte
-	pairs  rowblk.Iter
-}
-
-// Reader reads one version of the database. It is not safe for concurrent use.
-type Reader struct {
-	index *Index
-	runs  [][]*table
-	// lastBlocks is the block that Get last read in each run, so ascending keys share reads.
-	lastBlocks []loadedBlock
-	largeBlock loadedBlock
-	iterator   Iterator
-	// candidate is a buffer of EstimateEnd.
-	candidate []byte
-}
-
-// NewReader returns a reader of db's current contents. It returns nil while the index is off, which
-// is a valid reader that knows no key.
-func (x *Index) NewReader(db *pebble.DB) *Reader {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	if x.listTables(db); !x.isListed {
-		return nil
-	}
-	reader := x.readers.Get().(*Reader)
-	reader.index, reader.runs = x, x.runs
-	if len(reader.lastBlocks) < len(x.runs) {
-		reader.lastBlocks = make([]loadedBlock, len(x.runs))
-	}
-	return reader
-}
-
-// Get returns key's value, which is valid until the next call.
-func (r *Reader) Get(key []byte) ([]byte, Result) {
-	if r == nil {
-		return nil, Unknown
-	}
-	for runIndex, run := range r.runs {
-		if t := findTable(run, key); t != nil {
-			if value, result, isFinal := t.find(key, r, runIndex); isFinal {
-				return value, result
-			}
-		}
-	}
-	return nil, Absent
-}
-
-// Close releases the reader.
-func (r *Reader) Close() {
-	if r != nil {
-		r.iterator.release()
-		for index := range r.runs {
-			r.lastBlocks[index].table = nil
-		}
-		r.runs, r.largeBlock.table = nil, nil
-		r.index.readers.Put(r)
-	}
 }

@@ -245,3 +245,25 @@ func TestEstimatedEndFollowsTheExtent(t *testing.T) {
 	}
 	require.Empty(t, reader.EstimateEnd(nil, formatKey(960), extent))
 }
+
+func TestFilterAgreesWithPebble(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for _, keyCount := range []int{0, 1, 100, 5000} {
+		keys, writer := make([][]byte, 2*keyCount+100), bloom.FilterPolicy(10).NewWriter(pebble.TableFilter)
+		for index := range keys {
+			for range random.IntN(12) {
+				keys[index] = append(keys[index], byte(random.Uint32()))
+			}
+			if index < keyCount {
+				writer.AddKey(keys[index])
+			}
+		}
+		data := writer.Finish(nil)
+		decoded, err := decodeFilter(data)
+		require.NoError(t, err)
+		for _, key := range keys {
+			hash := hashKey(key)
+			require.Equal(t, bloom.FilterPolicy(10).MayContain(pebble.TableFilter, data, key), decoded.mayContain(decoded.getLine(hash), hash), "key %q", key)
+		}
+	}
+}

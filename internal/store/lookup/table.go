@@ -8,9 +8,9 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
@@ -32,16 +32,23 @@ type table struct {
 	smallest, largest []byte
 	loadOnce          sync.Once
 
-	// mutex is shared by lookups, and held exclusively to load and to close.
+	// metadata is nil unless the table is loaded.
+	metadata atomic.Pointer[metadata]
+
+	// mutex is shared by reads of the file, and held exclusively to load and to close.
 	mutex    sync.RWMutex
 	isUsable bool
 	file     vfs.File // Nil unless the table is loaded.
-	filter   []byte
-	blocks   *blockIndex // Immutable once the table is loaded.
-	// deletedSpans is the range deletions. Pebble decides which versions they hide.
-	deletedSpans keyspace.Intervals
 	// release returns the table's memory to the budget.
 	release func()
+}
+
+// metadata is the part of a table that stays in memory. It is immutable.
+type metadata struct {
+	filter filter
+	// deletedSpans is the range deletions. Pebble decides which versions they hide.
+	deletedSpans keyspace.Intervals
+	blocks       *blockIndex
 }
 
 func newTable(index *Index, info *pebble.SSTableInfo) *table {
@@ -51,61 +58,10 @@ func newTable(index *Index, info *pebble.SSTableInfo) *table {
 	}
 }
 
-// find looks for key, which is within the table's bounds. Unless isFinal, older tables decide.
-func (t *table) find(key []byte, reader *Reader, runIndex int) (value []byte, result Result, isFinal bool) {
+// getMetadata loads the table. It returns nil if only Pebble can read it.
+func (t *table) getMetadata() *metadata {
 	t.loadOnce.Do(t.load)
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	if t.file == nil || t.deletedSpans.Contains(key) {
-		return nil, Unknown, true
-	}
-	if !bloom.FilterPolicy(0).MayContain(pebble.TableFilter, t.filter, key) {
-		return nil, Absent, false
-	}
-	index := t.blocks.findBlock(key)
-	if index == len(t.blocks.entries) {
-		return nil, Absent, false
-	}
-	last := &reader.lastBlocks[runIndex]
-	if t.blocks.entries[index].length > maxRetainedBlockSize {
-		last = &reader.largeBlock
-	}
-	if last.table != t || last.index != index {
-		last.table = nil
-		data, err := readBlock(t.file, t.blocks.getHandle(index), &last.buffer)
-		if err != nil || initPairs(&last.pairs, data) != nil {
-			return nil, Unknown, true
-		}
-		last.table, last.index = t, index
-	}
-	pair := last.pairs.SeekGE(key, 0) // The newest version of a key comes first.
-	if pair == nil || !bytes.Equal(pair.K.UserKey, key) {
-		return nil, Absent, false
-	}
-	if result = classifyKind(pair.Kind()); result == Found {
-		value = pair.InPlaceValue()
-	}
-	return value, result, true
-}
-
-// getBlocks loads the table and returns its block index, or nil if only Pebble can read it.
-func (t *table) getBlocks() *blockIndex {
-	t.loadOnce.Do(t.load)
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	return t.blocks
-}
-
-// estimateEnd is [blockIndex.estimateEnd]. It appends nothing unless the table is loaded.
-func (t *table) estimateEnd(buffer, start []byte, extent Extent) []byte {
-	if !t.mutex.TryRLock() {
-		return buffer
-	}
-	defer t.mutex.RUnlock()
-	if t.blocks == nil {
-		return buffer
-	}
-	return t.blocks.estimateEnd(buffer, start, extent)
+	return t.metadata.Load()
 }
 
 // read is [readExtent] for a table that may have been closed. It reports whether it succeeded.
@@ -115,10 +71,14 @@ func (t *table) read(extent block.Handle, buffer *[]byte) bool {
 	return t.file != nil && readExtent(t.file, extent, buffer) == nil
 }
 
-// initPairs makes pairs an iterator of the data block in data.
-func initPairs(pairs *rowblk.Iter, data []byte) error {
+// initPairs verifies the data block of handle, with which data begins, and makes pairs its iterator.
+func initPairs(pairs *rowblk.Iter, data []byte, handle block.Handle) error {
+	data, err := verifyBlock(data, handle)
+	if err != nil {
+		return err
+	}
 	comparer := pebble.DefaultComparer
-	err := pairs.Init(comparer.Compare, comparer.ComparePointSuffixes, comparer.Split, data, block.NoTransforms)
+	err = pairs.Init(comparer.Compare, comparer.ComparePointSuffixes, comparer.Split, data, block.NoTransforms)
 	pairs.SetHasValuePrefix(true)
 	return err
 }
@@ -173,12 +133,13 @@ func (t *table) load() {
 	if err != nil {
 		return
 	}
-	if err := t.readMetadata(file); err != nil {
-		t.filter, t.blocks = nil, nil
+	loaded, err := t.readMetadata(file)
+	if err != nil {
 		_ = file.Close() // It was only read.
 		return
 	}
-	size := cap(t.filter) + t.blocks.getSize() + tableOverhead
+	t.metadata.Store(loaded)
+	size := cap(loaded.filter.lines) + loaded.blocks.getSize() + tableOverhead
 	x.usedBytes.Add(int64(size))
 	releaseCache := x.config.BlockCache.Reserve(size)
 	t.file, t.release = file, func() {
@@ -187,19 +148,24 @@ func (t *table) load() {
 	}
 }
 
-func (t *table) readMetadata(file vfs.File) error {
-	layout, pairCount, err := t.readLayout(file)
+func (t *table) readMetadata(file vfs.File) (*metadata, error) {
+	m := &metadata{}
+	layout, pairCount, err := m.readLayout(file)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if layout.Format != sstable.TableFormatPebblev4 || len(layout.Filter) != 1 {
-		return errUnsupported
+	if layout.Format != sstable.TableFormatPebblev4 || len(layout.Filter) != 1 || layout.Filter[0].Name != filterBlockName {
+		return nil, errUnsupported
 	}
 	var filterBuffer, buffer []byte
-	if t.filter, err = readBlock(file, layout.Filter[0].Handle, &filterBuffer); err != nil {
-		return err
+	data, err := readBlock(file, layout.Filter[0].Handle, &filterBuffer)
+	if err == nil {
+		m.filter, err = decodeFilter(data)
 	}
-	t.blocks = newBlockIndex(t.smallest, t.largest, len(layout.Data), pairCount)
+	if err != nil {
+		return nil, err
+	}
+	m.blocks = newBlockIndex(t.smallest, t.largest, len(layout.Data), pairCount)
 	var iterator rowblk.IndexIter
 	for _, indexHandle := range layout.Index {
 		data, err := readBlock(file, indexHandle, &buffer)
@@ -207,13 +173,13 @@ func (t *table) readMetadata(file vfs.File) error {
 			err = iterator.Init(pebble.DefaultComparer, data, block.NoTransforms)
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-			t.blocks.addBlock(iterator.Separator(), layout.Data[len(t.blocks.entries)].Handle)
+			m.blocks.addBlock(iterator.Separator(), layout.Data[len(m.blocks.entries)].Handle)
 		}
 	}
-	return nil
+	return m, nil
 }
 
 // borrowedFile is a file that its user cannot close.
@@ -222,7 +188,7 @@ type borrowedFile struct{ vfs.File }
 func (borrowedFile) Close() error { return nil }
 
 // readLayout also sets deletedSpans.
-func (t *table) readLayout(file vfs.File) (layout *sstable.Layout, pairCount int, err error) {
+func (m *metadata) readLayout(file vfs.File) (layout *sstable.Layout, pairCount int, err error) {
 	readable, err := sstable.NewSimpleReadable(borrowedFile{file})
 	if err != nil {
 		return nil, 0, err
@@ -233,10 +199,10 @@ func (t *table) readLayout(file vfs.File) (layout *sstable.Layout, pairCount int
 	}
 	layout, err = reader.Layout()
 	properties, propertiesErr := reader.ReadPropertiesBlock(context.Background(), nil)
-	return layout, int(properties.NumEntries - properties.NumRangeDeletions), errors.Join(err, propertiesErr, t.readDeletedSpans(reader), reader.Close())
+	return layout, int(properties.NumEntries - properties.NumRangeDeletions), errors.Join(err, propertiesErr, m.readDeletedSpans(reader), reader.Close())
 }
 
-func (t *table) readDeletedSpans(reader *sstable.Reader) error {
+func (m *metadata) readDeletedSpans(reader *sstable.Reader) error {
 	iterator, err := reader.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
 	if iterator == nil {
 		return err
@@ -244,7 +210,7 @@ func (t *table) readDeletedSpans(reader *sstable.Reader) error {
 	defer iterator.Close()
 	span, err := iterator.First()
 	for ; span != nil; span, err = iterator.Next() {
-		t.deletedSpans = t.deletedSpans.Add(keyspace.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)})
+		m.deletedSpans = m.deletedSpans.Add(keyspace.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)})
 	}
 	return err
 }
@@ -256,5 +222,6 @@ func (t *table) close() {
 		_ = t.file.Close() // It was only read.
 		t.release()
 	}
-	t.isUsable, t.file, t.filter, t.blocks = false, nil, nil, nil
+	t.isUsable, t.file = false, nil
+	t.metadata.Store(nil)
 }
