@@ -22,6 +22,7 @@ const (
 func (s *Store) startMaintenance() {
 	s.background = s.config.Platform.NewExecutor("store-background")
 	s.writeBackPool = s.config.Platform.NewPool("store-background", s.config.Platform.CoreCount())
+	s.sorter = s.config.Platform.NewExecutor("store-background")
 	s.checkDiskSpace()
 	platform.Repeat(s.background, checkpointInterval, s.RequestCheckpoint)
 	platform.Repeat(s.background, maintenanceInterval, func() {

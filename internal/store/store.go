@@ -109,9 +109,9 @@ type Completer interface {
 // Store is one replica's data. It implements [replication.StateMachine]; all other methods are safe
 // for concurrent use. Locks are taken in the order useMutex, diskMutex, mutex.
 type Store struct {
-	config                    Config
-	database                  *database
-	background, writeBackPool platform.Executor
+	config                            Config
+	database                          *database
+	background, writeBackPool, sorter platform.Executor
 	// cacheBudget holds two segments that exceed segmentLimit by a quarter.
 	cacheBudget, segmentLimit int
 	readers, views            sync.Pool
@@ -222,6 +222,9 @@ func (s *Store) loadState() error {
 		return err
 	}
 	s.state, s.cache, s.checkpoint = loaded, cache.New(s.cacheBudget), nil
+	if s.config.Platform.CoreCount() > 1 {
+		s.cache.SortConcurrently(func(task func()) { s.sorter.Submit(task) })
+	}
 	s.resetLogBytes()
 	s.durableRule = removalRule{loaded.logTime, loaded.ownership}
 	s.durablePosition.Store(&loaded.position)
@@ -267,6 +270,7 @@ func (s *Store) Close() error {
 	}
 	s.background.Close()
 	s.writeBackPool.Close()
+	s.sorter.Close()
 	s.useMutex.Lock()
 	defer s.useMutex.Unlock()
 	for snapshot := range s.snapshots {

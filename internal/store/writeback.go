@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -41,6 +42,10 @@ type writeBackPart struct {
 // startWriteBack divides c at the previous checkpoint's cuts, into up to one part per core.
 func (s *Store) startWriteBack(c *checkpoint) {
 	w := &writeBack{checkpoint: c, store: s, startTime: s.config.Platform.Monotonic()}
+	tableSize := min(maxTableSize, s.segmentLimit/8)
+	if coreCount := s.config.Platform.CoreCount(); len(c.previousCuts)+1 < coreCount {
+		c.previousCuts = c.selectCuts(coreCount, tableSize)
+	}
 	columnCount := len(c.previousCuts) + 1
 	w.parts = make([]writeBackPart, min(s.config.Platform.CoreCount(), columnCount))
 	w.remainingCount.Store(int32(len(w.parts)))
@@ -49,7 +54,7 @@ func (s *Store) startWriteBack(c *checkpoint) {
 		first, last := index*columnCount/len(w.parts), (index+1)*columnCount/len(w.parts)
 		part := &w.parts[index]
 		part.span, part.expiries = keyspace.Span{Start: bounds[first], End: bounds[last]}, expiryIndexBuilder{}
-		part.tables = s.newTableWriter(c.segment.DeletedSpans(), min(maxTableSize, s.segmentLimit/8))
+		part.tables = s.newTableWriter(c.segment.DeletedSpans(), tableSize)
 		part.tables.span, part.tables.previousCuts = part.span, c.previousCuts[first:min(last, len(c.previousCuts))]
 		s.writeBackPool.Submit(func() {
 			if w.writePart(part); w.remainingCount.Add(-1) == 0 {
@@ -57,6 +62,32 @@ func (s *Store) startWriteBack(c *checkpoint) {
 			}
 		})
 	}
+}
+
+// selectCuts returns cuts that divide the records of c evenly into a multiple of partCount tables of at
+// most about tableSize. If there are too few records for that, it returns the previous cuts.
+func (c *checkpoint) selectCuts(partCount, tableSize int) (cuts [][]byte) {
+	type sample struct {
+		key  []byte
+		size int
+	}
+	var samples []sample
+	totalSize := 0
+	c.segment.SampleKeys(keyspace.Span{Start: allStorageKeys.Start, End: metadataKey}, func(key []byte, size uint64) {
+		samples, totalSize = append(samples, sample{key, int(size)}), totalSize+int(size)
+	})
+	if totalSize < partCount*tableSize/2 {
+		return c.previousCuts
+	}
+	slices.SortFunc(samples, func(a, b sample) int { return bytes.Compare(a.key, b.key) })
+	tableCount, size := (totalSize/(partCount*tableSize)+1)*partCount, 0
+	for _, sample := range samples {
+		if size >= (len(cuts)+1)*(totalSize/tableCount+1) {
+			cuts = append(cuts, bytes.Clone(sample.key))
+		}
+		size += sample.size
+	}
+	return cuts
 }
 
 // writePart leaves any error in part.tables.

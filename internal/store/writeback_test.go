@@ -60,3 +60,20 @@ func TestSmallHotSetIsCheckpointedAfterAShortLog(t *testing.T) {
 	r.runBackground()
 	require.EqualValues(t, 1, r.GetStats().CheckpointCount)
 }
+
+func TestFirstCheckpointIsDividedEvenly(t *testing.T) {
+	const partCount = 4
+	r := newTestReplica(t, 1)
+	r.putWithStride(1, 0)
+	first := checkpoint{segment: r.cache.GetDirtySegments()[0]}
+	nodeCount := first.segment.CountNodes(keyspace.Span{})
+	require.Empty(t, first.selectCuts(partCount, 1000*nodeCount), "a small checkpoint stays whole")
+
+	cuts := first.selectCuts(partCount, 1000*nodeCount/7)
+	require.Len(t, cuts, 2*partCount-1)
+	var start []byte
+	for _, end := range append(cuts, nil) {
+		require.InEpsilon(t, nodeCount/(2*partCount), first.segment.CountNodes(keyspace.Span{Start: start, End: end}), 0.3)
+		start = end
+	}
+}

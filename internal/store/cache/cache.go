@@ -68,6 +68,10 @@ func New(budget int) *Cache {
 	return c
 }
 
+// SortConcurrently passes the sorting of new keys to submit, which runs a task later or never. Writes
+// then do not wait for it. Without this call, it happens while the keys are in the processor's cache.
+func (c *Cache) SortConcurrently(submit func(task func())) { c.active.order.submitSort = submit }
+
 // Prefetch loads the memory that lookups of keys will read into the processor's cache. The result
 // has no meaning: it keeps the compiler from removing the loads.
 //
@@ -120,6 +124,7 @@ func (c *Cache) Freeze() *Segment {
 		return newSegment(&c.pool, 0) // An idle group keeps its read cache.
 	}
 	c.active = newSegment(&c.pool, frozen.nodeCount)
+	c.active.order.submitSort = frozen.order.submitSort
 	c.older = slices.Insert(c.older, 0, frozen)
 	c.olderSize += frozen.Size()
 	c.Trim()
@@ -151,6 +156,7 @@ func (c *Cache) Trim() {
 		c.older[last], c.older = nil, c.older[:last]
 		c.olderSize -= evicted.Size()
 		c.evictionCount++
+		evicted.order.finishSorts() // No sort may read a chunk that is reused.
 		for _, chunk := range evicted.arena.chunks {
 			if len(chunk) == chunkSize {
 				c.pool.chunks = append(c.pool.chunks, chunk)

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -159,4 +160,26 @@ func TestSeekMatchesSortedKeys(t *testing.T) {
 			require.Equal(t, expected, actual, "span %s", span)
 		}
 	})
+}
+
+func TestConcurrentSortsLoseNoKey(t *testing.T) {
+	var sorts sync.WaitGroup
+	defer sorts.Wait()
+	for name, submit := range map[string]func(func()){"concurrent": sorts.Go, "never": func(func()) {}} {
+		const keyCount = 3*maxRunSize + 100
+		c, submitCount := New(0), 0
+		c.SortConcurrently(func(task func()) { submitCount++; submit(task) })
+		for range 2 {
+			for _, index := range rand.New(rand.NewPCG(1, 2)).Perm(keyCount) {
+				c.Put(NewKey(fmt.Appendf(nil, "%d", index)), &Record{Present: true, Value: []byte("new")})
+				c.Put(NewKey(fmt.Appendf(nil, "%d", index/2)), &Record{Present: true, Value: []byte("overwritten")})
+			}
+			frozen, disk := c.Freeze(), map[string]Record{}
+			writeBack(t, frozen, disk)
+			require.Equal(t, keyCount, len(disk), name)
+			c.MarkClean(frozen)
+			c.Trim()
+		}
+		require.Equal(t, 6, submitCount, name)
+	}
 }

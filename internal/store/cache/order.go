@@ -18,7 +18,11 @@ type order struct {
 	// mutex serializes readers, which sort the tail. A writer of the cache excludes all readers.
 	mutex sync.Mutex
 	runs  []sortedRun // Immutable, like each run.
-	tail  []reference
+	// pending yields the runs that were passed to submitSort. Each sorts at its first call.
+	pending []func() sortedRun
+	tail    []reference
+	// submitSort, if set, runs a task on another core.
+	submitSort func(task func())
 }
 
 // sortedRun is nodes in key order. It is not empty.
@@ -42,10 +46,29 @@ func (s *Segment) newSortedRun(addresses []reference) sortedRun {
 func (s *Segment) getKey(address reference) []byte { return node(s.arena.getBytes(address)).getKey() }
 
 func (s *Segment) addToOrder(address reference) {
-	s.order.tail = append(s.order.tail, address)
-	if len(s.order.tail) >= maxRunSize {
+	o := &s.order
+	switch o.tail = append(o.tail, address); {
+	case len(o.tail) < maxRunSize:
+	case o.submitSort == nil:
 		s.getRuns()
+	default:
+		// A sort reads only keys and existing chunks, which later writes do not change.
+		view, addresses := &Segment{arena: arena{chunks: s.arena.chunks}}, o.tail
+		getRun := sync.OnceValue(func() sortedRun {
+			view.sortNodes(addresses)
+			return view.newSortedRun(addresses)
+		})
+		o.pending, o.tail = append(o.pending, getRun), make([]reference, 0, maxRunSize)
+		o.submitSort(func() { getRun() })
 	}
+}
+
+// finishSorts moves the pending runs to runs. The caller excludes other readers.
+func (o *order) finishSorts() {
+	for _, getRun := range o.pending {
+		o.runs = append(slices.Clip(o.runs), getRun())
+	}
+	o.pending = nil
 }
 
 // getRuns returns sorted runs that together hold every node.
@@ -53,7 +76,7 @@ func (s *Segment) getRuns() []sortedRun {
 	o := &s.order
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if len(o.tail) == 0 {
+	if o.finishSorts(); len(o.tail) == 0 {
 		return o.runs
 	}
 	run, runs := slices.Clone(o.tail), o.runs
