@@ -226,9 +226,7 @@ func (c *polledConn) flush() {
 	size, _, err := transfer(unix.SYS_SENDTO, c.descriptor, c.pending, unix.MSG_NOSIGNAL)
 	c.queuedBytes.Add(-int64(size))
 	if c.poller.now-c.readTime > slowResponseTime {
-		// After a slow response, Linux would acknowledge the next request in a packet of its own. That
-		// costs a third more per request, which keeps the responses of a saturated node slow.
-		_ = unix.SetsockoptInt(c.descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) // Only an optimization.
+		c.delayAcknowledgements()
 	}
 	switch {
 	case err != nil:
@@ -241,6 +239,14 @@ func (c *polledConn) flush() {
 	default:
 		c.pending, c.writing = c.pending[:0], false
 	}
+}
+
+// delayAcknowledgements makes the next response carry the acknowledgement of its request. After a slow
+// response, Linux would send a separate packet, whose cost keeps a saturated node's responses slow.
+func (c *polledConn) delayAcknowledgements() {
+	var isQuick int32
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(c.descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK,
+		uintptr(unsafe.Pointer(&isQuick)), unsafe.Sizeof(isQuick), 0) // A failure costs only that packet.
 }
 
 // startBlockingWrites writes until nothing is pending. The caller holds tcpConn.mutex.
