@@ -24,6 +24,8 @@ const (
 	minLingerBacklog  = 64
 	lingerPerResponse = 4 * time.Microsecond
 	maxEntryLinger    = 10 * time.Millisecond
+	// prefetchCount is the connections that are loaded together before their responses are queued.
+	prefetchCount = 32
 )
 
 // Entry is the tag of a proposal of client operations. Either the store applies it and calls
@@ -172,6 +174,12 @@ func (s *Server) TakeProposal() (replication.Proposal, bool) {
 // Respond implements [store.Responder].
 func (e *Entry) Respond(batchIndex int, outcome *store.Outcome) {
 	s, to := e.server, &e.batches[batchIndex].origin
+	if batchIndex%prefetchCount == 0 {
+		for index := batchIndex; index < min(batchIndex+prefetchCount, len(e.batches)); index++ {
+			conn := e.batches[index].conn
+			_ = conn.QueuedBytes() + conn.GetFlushBacklog() // Prefetches, so that the cache misses overlap.
+		}
+	}
 	s.writes.frame = s.sendResults(to, wire.Response{Results: outcome.Results}, s.writes.frame)
 	if len(outcome.Unserved) > 0 {
 		s.mutex.Lock()

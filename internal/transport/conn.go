@@ -29,31 +29,33 @@ const (
 // tcpConn has one goroutine that reads. Another writes while there are frames to send, so that
 // the frames sent during one system call share the next. A poller may take over both jobs.
 type tcpConn struct {
-	network     *TCP
-	lifetime    context.Context
-	endLifetime context.CancelCauseFunc
-	// isClosed is set once lifetime has ended. Reading it costs no cache miss of its own.
+	// The fields up to flushBacklog are adjacent, because each Send to a polled connection reads them.
+	queuedBytes atomic.Int64
+	// isClosed is set once lifetime has ended.
 	isClosed atomic.Bool
-	// stream and peerRole are set before the first frame is read or written.
-	stream   net.Conn
-	peerRole Role
+	// writing is true if a goroutine will write pending, and until the handshake ends. mutex guards both.
+	writing bool
+	mutex   sync.Mutex
+	pending []byte
 	// requestFlush, if a poller has set it, replaces the writing goroutine.
 	requestFlush func()
 	// flushBacklog, if a poller has set it, counts the connections that wait for that poller to write.
 	flushBacklog *atomic.Int32
 	// writeDirectly, if a poller has set it, sends one frame while nothing is pending, under mutex.
 	writeDirectly func(kind Kind, payload []byte)
+
+	// stream and peerRole are set before the first frame is read or written.
+	stream   net.Conn
+	peerRole Role
 	// largeFrames is set on the connections that a listener has accepted from clients.
 	largeFrames *largeFrameReceiver
-
-	queuedBytes atomic.Int64
 	// resumed is non-nil while delivery is stopped, and is closed when it resumes.
 	resumed atomic.Pointer[chan struct{}]
 
-	mutex   sync.Mutex
-	pending []byte
-	writing bool   // A goroutine will write pending. True until the handshake ends.
-	spare   []byte // Owned by the writing goroutine.
+	network     *TCP
+	lifetime    context.Context
+	endLifetime context.CancelCauseFunc
+	spare       []byte // Owned by the writing goroutine.
 }
 
 func newTCPConn(network *TCP) *tcpConn {

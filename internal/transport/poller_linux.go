@@ -251,6 +251,9 @@ func (p *poller) flushConnections(maxCount int) int {
 	p.flushBacklog.Add(-int32(count))
 	p.mutex.Unlock()
 	for _, conn := range flushing {
+		_ = conn.QueuedBytes() + conn.GetFlushBacklog() // Prefetches, so that the cache misses overlap.
+	}
+	for _, conn := range flushing {
 		conn.flush()
 	}
 	clear(flushing)
