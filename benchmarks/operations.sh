@@ -7,6 +7,9 @@
 #       holds RATE for $DURATION seconds (default 30)
 #   benchmarks/operations.sh expiry  KEY_COUNT RATE
 #       writes KEY_COUNT holds at RATE, and times their removal beside 50,000 other operations/s
+#   benchmarks/operations.sh churn   KEY_COUNT RATE
+#       writes KEY_COUNT holds at RATE that expire after 10 s, and reports the size of the largest
+#       store at each tenth of the run, and the holds that remain at its end
 #   benchmarks/operations.sh restart KEY_COUNT RATE
 #       kills all replicas after 10 s of puts at RATE, and times their start until a read succeeds
 #
@@ -61,6 +64,21 @@ time_expiry() {
   wait $!
 }
 
+get_store_mib() { du -sm "$directory"/cluster/data/node-*/store 2>/dev/null | sort -n | tail -n 1 | cut -f 1 || true; }
+
+measure_churn() {
+  local duration=$(((key_count + rate - 1) / rate)) sizes=""
+  play_stream "$duration" "operations: {hold: 1}, ttl: 10s, distribution: {type: sequential}, rate: [[0s, $rate]]" &
+  for _ in {1..10}; do
+    sleep "$((duration / 10)).$((duration % 10))"
+    sizes+=" $(get_store_mib)"
+  done
+  wait $!
+  local hold_count
+  hold_count=$(jq '.streams[0].state_changing_writes' "$directory/result.json")
+  echo "store MiB by tenth:$sizes; $((hold_count - $(get_expired_count))) of $hold_count holds were not swept"
+}
+
 time_restart() {
   play_stream 10 "operations: {put: 1}, $uniform, rate: [[0s, $rate]]"
   list_nodes pid | xargs kill -KILL
@@ -81,7 +99,8 @@ case $mode in
   ramp) play_stream 20 "$fields, rate: [[0s, 0], [20s, $rate]]" ;;
   hold) play_stream "${DURATION:-30}" "$fields, rate: [[0s, $rate]]" ;;
   expiry) time_expiry ;;
+  churn) measure_churn ;;
   restart) time_restart ;;
-  *) echo "mode $mode is not ramp, hold, expiry or restart" >&2 && exit 2 ;;
+  *) echo "mode $mode is not ramp, hold, expiry, churn or restart" >&2 && exit 2 ;;
 esac
 echo "resident MiB: $idle_mib at the start, $(get_memory_mib VmHWM) at most"
