@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/client"
+	"github.com/hollowbrook/hollowbrook/internal/admin"
 	"github.com/hollowbrook/hollowbrook/internal/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/localcluster/clustertest"
 )
@@ -25,6 +26,20 @@ func newClient(t *testing.T, cluster *localcluster.Cluster) *client.Client {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, data.Close()) })
 	return data
+}
+
+func TestNewClusterHasOnlyVoters(t *testing.T) {
+	operator, err := clustertest.Start(t, localcluster.Options{Groups: 3}).NewAdminClient()
+	require.NoError(t, err)
+	defer operator.Close()
+	status, err := operator.GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Len(t, status.Groups, 3)
+	for _, group := range status.Groups {
+		for _, replica := range group.Replicas {
+			require.Equal(t, admin.ReplicaVoter, replica.State, replica.Name)
+		}
+	}
 }
 
 func TestStartRestoresExitedProcesses(t *testing.T) {

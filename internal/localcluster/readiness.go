@@ -45,6 +45,20 @@ func (c *Cluster) waitUntilReady(ctx context.Context, client *admin.Client, star
 	}
 }
 
+// waitForVoters waits up to catchUpTimeout until the status lists every replica as a voter. The
+// status follows the leaders' reports, so it lags behind the replicas' own readiness.
+func waitForVoters(ctx context.Context, client *admin.Client) error {
+	hasNonVoter := func(group admin.GroupStatus) bool {
+		return slices.ContainsFunc(group.Replicas, func(replica admin.ReplicaStatus) bool { return replica.State != admin.ReplicaVoter })
+	}
+	for deadline := time.Now().Add(catchUpTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		if status, err := client.GetStatus(ctx); err != nil || !slices.ContainsFunc(status.Groups, hasNonVoter) {
+			return err
+		}
+	}
+	return nil
+}
+
 // newReadinessCheck returns a function that asks a process's HTTP listener whether it is ready.
 func (c *Cluster) newReadinessCheck() (func(*Process) bool, error) {
 	scheme, authority := "http://", x509.NewCertPool()

@@ -41,7 +41,8 @@ func (c *Cluster) waitUntilServing(ctx context.Context, started launch, pauseSch
 		return err
 	}
 	defer client.Close()
-	if c.Initialized {
+	isNew := !c.Initialized
+	if !isNew {
 		err = c.checkGroupsHaveData(ctx, client, started.emptied)
 	} else {
 		err = c.initialize(ctx, client)
@@ -51,6 +52,9 @@ func (c *Cluster) waitUntilServing(ctx context.Context, started launch, pauseSch
 	}
 	if err == nil {
 		err = c.waitUntilReady(ctx, client, started.processes)
+	}
+	if err == nil && isNew {
+		err = waitForVoters(ctx, client)
 	}
 	if err != nil {
 		return err
