@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
@@ -67,37 +68,53 @@ func (a *applier) checkOwnership(operations []byte) (canApply bool, err error) {
 func (s *Store) IsCached(key []byte) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.isCached(appendDataKey(nil, key))
+	return s.isCached(cache.NewKey(appendDataKey(nil, key)))
 }
 
-func (s *Store) isCached(storageKey []byte) bool {
+func (s *Store) isCached(key cache.Key) bool {
 	var record cache.Record
-	return s.cache.Get(cache.NewKey(storageKey), &record) != cache.Miss && record.Present
+	return s.cache.Get(key, &record) != cache.Miss && record.Present
 }
 
 // ListMissingKeys returns an argument for [Store.Fetch]: the records that the encoded operations,
 // which are not scans, depend on and that are not cached. It is empty if there are none.
 func (s *Store) ListMissingKeys(operations []byte) (encodedKeys []byte) {
-	var missing recordBuffer
+	var keys []cache.Key
 	var buffer []byte
-	s.mutex.RLock()
+	keyBytes := make([]byte, 0, len(operations))
 	for len(operations) > 0 {
 		operations, _ = visitRequiredKeys(operations, &buffer, func(key []byte) { // The operations are validated.
-			if !s.isCached(key) {
-				missing.add(key, &cache.Record{})
-			}
+			keyBytes = append(keyBytes, key...)
+			keys = append(keys, cache.NewKey(keyBytes[len(keyBytes)-len(key):]))
 		})
 	}
-	s.mutex.RUnlock()
-	keys := make([][]byte, len(missing.records))
-	for index := range keys {
-		keys[index] = missing.records[index].key
+	missing := make([][]byte, 0, len(keys))
+	s.mutex.RLock()
+	for key := range s.prefetchKeys(keys) {
+		if !s.isCached(key) {
+			missing = append(missing, key.Bytes)
+		}
 	}
-	slices.SortFunc(keys, bytes.Compare)
-	for _, key := range slices.CompactFunc(keys, bytes.Equal) {
+	s.mutex.RUnlock()
+	slices.SortFunc(missing, bytes.Compare)
+	for _, key := range slices.CompactFunc(missing, bytes.Equal) {
 		encodedKeys = wire.AppendBytes(encodedKeys, key)
 	}
 	return encodedKeys
+}
+
+// prefetchKeys yields keys, each after the prefetch of its [window]. The caller holds the mutex.
+func (s *Store) prefetchKeys(keys []cache.Key) iter.Seq[cache.Key] {
+	return func(yield func(cache.Key) bool) {
+		for index, key := range keys {
+			if index%windowSize == 0 {
+				s.cache.Prefetch(keys[index:min(index+windowSize, len(keys))])
+			}
+			if !yield(key) {
+				return
+			}
+		}
+	}
 }
 
 // Fetch returns the data of a sparse import: the records of encodedKeys, or of as many of the first
@@ -108,12 +125,15 @@ func (s *Store) Fetch(generation keyspace.Generation, span keyspace.Span, encode
 		return nil, err
 	}
 	defer s.endUse()
+	keys, err := decodeFetchedKeys(encodedKeys, span)
+	if err != nil {
+		return nil, err
+	}
 	view := s.getView()
 	defer s.releaseView(view)
 	s.mutex.RLock()
-	err := s.checkReleased(generation, span)
-	if err == nil {
-		err = view.captureKeys(s, span, encodedKeys, maxBytes)
+	if err = s.checkReleased(generation, span); err == nil {
+		err = view.captureKeys(s, keys, maxBytes)
 	}
 	s.mutex.RUnlock()
 	if err != nil {
@@ -135,21 +155,31 @@ func (s *Store) Fetch(generation keyspace.Generation, span keyspace.Span, encode
 	return bytes.Clone(view.buffer), nil
 }
 
+// decodeFetchedKeys returns the keys of encodedKeys, which must be storage keys of span.
+func decodeFetchedKeys(encodedKeys []byte, span keyspace.Span) (keys []cache.Key, err error) {
+	for reader := wire.NewReader(encodedKeys); len(reader.Rest()) > 0; {
+		key := reader.Bytes()
+		if len(key) == 0 || !isStorable(&wire.Record{Key: key}) || !span.Contains(getUserKey(key)) {
+			return nil, fmt.Errorf("fetched key %q is not a storage key of %s: %w", key, span, wire.ErrMalformed)
+		}
+		keys = append(keys, cache.NewKey(key))
+	}
+	return keys, nil
+}
+
 // captureKeys copies the cached records of the first keys. Those that the disk holds are left absent.
-func (v *view) captureKeys(s *Store, span keyspace.Span, encodedKeys []byte, maxBytes int) (err error) {
+func (v *view) captureKeys(s *Store, keys []cache.Key, maxBytes int) (err error) {
 	var record cache.Record
 	hasMisses := false
-	for keys := wire.NewReader(encodedKeys); len(keys.Rest()) > 0 && len(v.changes.bytes) < maxBytes; {
-		key := keys.Bytes()
-		if len(key) == 0 || !isStorable(&wire.Record{Key: key}) || !span.Contains(getUserKey(key)) {
-			return fmt.Errorf("fetched key %q is not a storage key of %s: %w", key, span, wire.ErrMalformed)
-		}
-		if s.cache.Get(cache.NewKey(key), &record) == cache.Miss {
+	for key := range s.prefetchKeys(keys) {
+		if s.cache.Get(key, &record) == cache.Miss {
 			record, hasMisses = cache.Record{}, true
 		} else if !record.Present {
 			record = tombstone
 		}
-		v.changes.add(key, &record)
+		if v.changes.add(key.Bytes, &record); len(v.changes.bytes) >= maxBytes {
+			break
+		}
 	}
 	if hasMisses {
 		v.disk, err = s.database.newPointReader()

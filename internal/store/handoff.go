@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math"
 
 	"google.golang.org/protobuf/proto"
 
@@ -95,29 +94,56 @@ func (a *applier) importRecords(effect *ownership.Effect) error {
 	if err := a.openDisk(); err != nil {
 		return err
 	}
-	isPositioned := false
-	return visitExport(effect.Data, func(imported *wire.Record) error {
+	w := importWindow{applier: a}
+	err := visitExport(effect.Data, func(imported *wire.Record) error {
 		record := cache.Record{Present: true, Value: imported.Value, Revision: imported.Revision, ExpiresAt: imported.ExpiresAt}
 		if !effect.Missing.Contains(getUserKey(imported.Key)) || !effect.IsSparse && isExpired(&record, a.store.state.logTime) {
 			return nil
 		}
-		key := cache.NewKey(imported.Key)
-		if a.store.cache.Get(key, &a.current) == cache.Miss {
+		w.keys[w.count], w.records[w.count] = cache.NewKey(imported.Key), record
+		if w.count++; w.count < windowSize {
+			return nil
+		}
+		return w.flush()
+	})
+	if err != nil {
+		return err
+	}
+	return w.flush()
+}
+
+// importWindow is consecutive records of one import, whose lookups wait for memory together: see [window].
+type importWindow struct {
+	*applier
+	keys    [windowSize]cache.Key
+	records [windowSize]cache.Record
+	count   int
+	// isPositioned is set once the disk's iterator has been positioned for this import.
+	isPositioned bool
+}
+
+// flush stores the records whose keys have none, and empties the window.
+func (w *importWindow) flush() error {
+	keys := w.keys[:w.count]
+	w.count = 0
+	w.store.cache.Prefetch(keys)
+	for index, key := range keys {
+		if w.store.cache.Get(key, &w.current) == cache.Miss {
 			// The disk rarely has keys in the interval, so one seek serves most imports.
-			if !isPositioned || a.disk.Valid() && bytes.Compare(a.disk.Key(), imported.Key) < 0 {
-				a.disk.SeekGE(imported.Key)
-				isPositioned = true
+			if !w.isPositioned || w.disk.Valid() && bytes.Compare(w.disk.Key(), key.Bytes) < 0 {
+				w.disk.SeekGE(key.Bytes)
+				w.isPositioned = true
 			}
-			if err := a.disk.Error(); err != nil {
+			if err := w.disk.Error(); err != nil {
 				return classifyError(err)
 			}
-			a.current.Present = a.disk.Valid() && bytes.Equal(a.disk.Key(), imported.Key)
+			w.current.Present = w.disk.Valid() && bytes.Equal(w.disk.Key(), key.Bytes)
 		}
-		if !a.current.Present {
-			a.store.cache.Put(key, &record)
+		if !w.current.Present {
+			w.store.cache.Put(key, &w.records[index])
 		}
-		return nil
-	})
+	}
+	return nil
 }
 
 // Chunk is an exported interval.
@@ -164,9 +190,11 @@ func (s *Store) Export(generation keyspace.Generation, interval keyspace.Span, c
 func (s *Store) exportRecords(generation keyspace.Generation, interval, storageSpan keyspace.Span, maxBytes int) (data, resumeKey []byte, err error) {
 	view := s.getView()
 	defer s.releaseView(view)
+	// An estimated end lies within the span but need not be a stored key. Only a data key is valid as such.
+	view.usesEstimate = storageSpan.Start[0] == namespaceData
 	s.mutex.RLock()
 	if err = s.checkReleased(generation, interval); err == nil {
-		err = view.capture(s, storageSpan, math.MaxInt, maxBytes)
+		err = view.capture(s, storageSpan, maxBytes, maxBytes)
 	}
 	s.mutex.RUnlock()
 	if err != nil {
@@ -177,7 +205,7 @@ func (s *Store) exportRecords(generation keyspace.Generation, interval, storageS
 		view.buffer = appendExportedRecord(view.buffer, key, record)
 		return true
 	})
-	return bytes.Clone(view.buffer), resumeKey, s.checkCorruption(err)
+	return bytes.Clone(view.buffer), bytes.Clone(resumeKey), s.checkCorruption(err) // Both may alias the view.
 }
 
 // checkReleased returns nil if the replica may export interval. The caller holds the mutex.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"strconv"
 	"testing"
 	"time"
@@ -113,6 +114,29 @@ func TestFetchedKeysAreServedAndNeverImportedAgain(t *testing.T) {
 	handoff.finish()
 	_, err := source.Fetch(2, keyspace.Span{}, nil, 100)
 	require.ErrorIs(t, err, ErrNotReleased)
+}
+
+// Where most stored records are deleted in the cache, a chunk ends at its estimated end, between two keys.
+func TestShortChunksCoverEveryRecord(t *testing.T) {
+	const keyCount, maxBytes = 3000, 4 << 10
+	source, target := newTestReplica(t, 1), newTestReplica(t, 2)
+	source.putKeys(keyCount, newPut("", string(make([]byte, 100))))
+	source.writeCheckpoint()
+	source.crash(0)
+	for index := range keyCount {
+		if key := fmt.Sprintf("key%05d", index); index%20 != 0 {
+			require.True(t, source.write(wire.Operation{Opcode: wire.OpDelete, Key: []byte(key)}).Found)
+		}
+	}
+	expected := source.scanAll()
+	handoff := prepareHandoff(source, target, keyspace.Span{}, 2)
+	handoff.transferOwnership()
+	chunk, err := source.Export(2, keyspace.Span{}, nil, maxBytes)
+	require.NoError(t, err)
+	require.Less(t, len(chunk.Data), maxBytes/2)
+	handoff.importAll(maxBytes)
+	require.Len(t, expected, keyCount/20)
+	require.Equal(t, expected, target.scanAll())
 }
 
 func TestSourceClockDoesNotExpireReleasedRecords(t *testing.T) {
