@@ -110,6 +110,30 @@ func TestFetchedOperationsPrecedeTheImportOfTheirInterval(t *testing.T) {
 	require.False(t, c.results[2].Found)
 }
 
+func TestSweepDoesNotRecheckOperationsThatWaitForAFetch(t *testing.T) {
+	source, target := newOwner(t), newLeader(t, 2)
+	source.connect("writer", transport.RoleWrite).run(newPut("a", "old"))
+	target.applyRoutes(movingRoute)
+	acquire := &pb.AcquireCommand{Route: pb.NewRoute(movingRoute), ReleaseRecord: source.release(movingRoute)}
+	target.applyOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Acquire{Acquire: acquire}})
+	c := target.connect("client", transport.RoleWrite)
+	c.send(2, newGet("a"), newGet("z"))
+	importInterval := func(interval keyspace.Span) {
+		chunk, err := source.store.Export(2, interval, nil, 1<<20)
+		require.NoError(t, err)
+		imported := &pb.ImportCommand{Generation: 2, Interval: pb.NewSpan(chunk.Covered), Data: chunk.Data}
+		target.applyOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: imported}})
+		target.serve()
+	}
+
+	importInterval(keyspace.Span{End: []byte("m")})
+	require.Empty(t, c.results)
+	importInterval(keyspace.Span{Start: []byte("m")})
+	require.Equal(t, []wire.Status{wire.StatusOK, wire.StatusOK}, c.getStatuses(1), "the last chunk releases them without their fetch")
+	require.Equal(t, "old", string(c.results[1].Value))
+	require.Len(t, target.fetches, 1)
+}
+
 func TestHoldingEnds(t *testing.T) {
 	for name, test := range map[string]struct {
 		event    func(*leader)

@@ -41,7 +41,20 @@ type heldBatch struct {
 }
 
 // fetch is one call of Config.Fetch.
-type fetch struct{ isDone bool }
+type fetch struct {
+	isDone bool
+	// key is that of the first operation.
+	key []byte
+}
+
+// isWaiting reports whether another check of the batch in state would be useless. One with a fetch
+// waits for it until the import ends: each chunk of the sweep changes the state, and releases few operations.
+func (b *heldBatch) isWaiting(state *ownership.State) bool {
+	if b.fetch == nil {
+		return b.state == state
+	}
+	return !b.fetch.isDone && state.Find(b.fetch.key).Phase == ownership.Importing
+}
 
 // heldQueue is the operations that wait for a span's Acquire, an import or a socket.
 type heldQueue struct {
@@ -94,11 +107,12 @@ func (in *intake) hold(u *unit, segment *ownership.Segment) {
 func (s *Server) closeHeldBatch() {
 	q := &s.held
 	if q.openSegment != nil && q.isOpenFetchable && q.rechecked.fetch == nil {
-		last, started := &q.batches[len(q.batches)-1], &fetch{}
-		last.fetch = started
+		last := &q.batches[len(q.batches)-1]
 		var first wire.Operation
 		_, _ = first.Decode(last.operations) // The intake has validated it.
-		s.config.Fetch(bytes.Clone(first.Key), last.operations, func() {
+		started := &fetch{key: bytes.Clone(first.Key)}
+		last.fetch = started
+		s.config.Fetch(started.key, last.operations, func() {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			started.isDone = true
@@ -154,7 +168,7 @@ func (s *Server) recheckHeld() {
 	q.batches = nil
 	for index := range batches {
 		batch := &batches[index]
-		if batch.state == state && (batch.fetch == nil || !batch.fetch.isDone) && now <= batch.heldUntil && s.isServing() {
+		if batch.isWaiting(state) && now <= batch.heldUntil && s.isServing() {
 			q.batches = append(q.batches, *batch)
 			s.startRecheckTimer()
 			continue
