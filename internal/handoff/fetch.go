@@ -27,8 +27,11 @@ type fetchRequest struct {
 
 // fetchState schedules the fetches of one handoff.
 type fetchState struct {
-	fetchRequests []fetchRequest // Oldest first.
+	// fetchRequests is oldest first. Only the data path's queue and fetchTimeout bound it.
+	fetchRequests []fetchRequest
 	fetchCount    int
+	// fetchedBytes is the size of the records fetched since the latest chunk of the sweep began.
+	fetchedBytes int
 }
 
 // Fetch imports the records that the encoded operations depend on, ahead of the sweep. The operations
@@ -97,6 +100,7 @@ func (t *transfer) fetchKeys(source *source, replica *sourceReplica, keys []byte
 			t.service.Notify() // Another replica may answer at once.
 			return
 		}
+		t.fetchedBytes += len(command.GetData())
 		t.service.budget.refund(float64(sweepBytesPerFetchedByte * len(command.GetData())))
 		t.proposeImport(command, finish)
 	})

@@ -131,7 +131,7 @@ func (r fakeReplica) ListMissingKeys(operations []byte) []byte {
 }
 
 func (fakeReplica) Fetch(_ keyspace.Generation, _ keyspace.Span, key []byte, _ int) ([]byte, error) {
-	return (&wire.Record{Key: key}).Append(nil), nil
+	return (&wire.Record{Key: key, Value: make([]byte, valueSize)}).Append(nil), nil
 }
 
 // move is a handoff of the whole key space from group 1 to group 2.
@@ -244,6 +244,22 @@ func TestFetchOvertakesTheSweepDespiteFailedReplicas(t *testing.T) {
 	m.target.services[0].Fetch(key, key, func() {})
 	m.world.RunFor(50 * time.Millisecond)
 	require.True(t, m.target.state.Find(key).CanServe(key), "the second use of a key imports its interval")
+}
+
+func TestUrgentSweepGrowsWithTheFetches(t *testing.T) {
+	const keyCount = 2048
+	measureMove := func(fetchCount int) time.Duration {
+		m := newMove(t, 1, keyCount)
+		m.directive.UrgentRouteIds, m.target.commitDelay = []uint64{7}, 10*time.Millisecond
+		for index := range fetchCount {
+			key := formatKey(keyCount - 1 - index)
+			m.world.After(time.Duration(index)*3500*time.Microsecond, func() { m.target.services[0].Fetch(key, key, func() {}) })
+		}
+		m.sendDirective()
+		m.waitForSourceReport(t, pb.HandoffReport_DELETED)
+		return m.world.Now()
+	}
+	require.Less(t, measureMove(keyCount/2), measureMove(0)*4/5)
 }
 
 func TestMoveSurvivesLostProposalsAndFailedReplicas(t *testing.T) {

@@ -15,7 +15,10 @@ const (
 	// times that.
 	pacedSweepBytes  = 32 << 10
 	urgentSweepBytes = 128 << 10
-	// backlogSweepBytes applies while pulls or fetches do not keep up, and during a lasting overload.
+	// maxFetchingSweepBytes bounds an urgent chunk that grows with the fetches. Those commit behind it, so
+	// larger or pipelined chunks delay the waiting operations by more than they save.
+	maxFetchingSweepBytes = 512 << 10
+	// backlogSweepBytes applies while pulls do not keep up, and during a lasting overload.
 	backlogSweepBytes = 1 << 20
 	// maxPullCount and maxSweepCount bound, per handoff, the chunks between request and commit. A
 	// priority pull waits in the log behind at most that much.
@@ -24,8 +27,8 @@ const (
 	// maxIdleChunkTime is the time from a chunk's request to its commit above which the source or the
 	// target has a queue. An urgent sweep then has one chunk at a time, so clients get the rest.
 	maxIdleChunkTime = 5 * time.Millisecond
-	// A sweep is unpaced and uses backlogSweepBytes while backlogKeyCount keys are queued behind the
-	// pulls, or a request has been queued behind the fetches for backlogFetchDelay.
+	// A sweep is unpaced while backlogKeyCount keys are queued behind the pulls, or a request has been
+	// queued behind the fetches for backlogFetchDelay.
 	backlogKeyCount   = 256
 	backlogFetchDelay = 40 * time.Millisecond
 )
@@ -77,15 +80,17 @@ func (t *transfer) startExports(source *source) {
 	// The sweep reads across the intervals that pulls have covered. Limited to the gaps between them,
 	// its chunks shrink until round trips bound the import (journal/handoff.md).
 	request := chunkRequest{source: source, interval: keyspace.Span{Start: gap.Start, End: t.route.End}}
-	switch {
-	case len(t.waitingKeys) >= backlogKeyCount, t.getFetchDelay() >= backlogFetchDelay, t.service.load.isOverloadedByImportingSpans():
+	switch hasFetchBacklog := t.getFetchDelay() >= backlogFetchDelay; {
+	case len(t.waitingKeys) >= backlogKeyCount, t.service.load.isOverloadedByImportingSpans():
 		request.maxBytes = backlogSweepBytes
-	case !slices.Contains(t.service.directive.Load().GetUrgentRouteIds(), uint64(t.route.ID)):
+	case !hasFetchBacklog && !slices.Contains(t.service.directive.Load().GetUrgentRouteIds(), uint64(t.route.ID)):
 		request.maxBytes, request.isPaced = pacedSweepBytes, true
 	case t.isQueueing && t.sweepCount > 0:
 		return
+	case hasFetchBacklog:
+		request.maxBytes = maxFetchingSweepBytes
 	default:
-		request.maxBytes = urgentSweepBytes
+		request.maxBytes = min(max(urgentSweepBytes, sweepBytesPerFetchedByte*t.fetchedBytes), maxFetchingSweepBytes)
 	}
 	t.startChunk(request)
 }
@@ -127,7 +132,7 @@ func (t *transfer) startChunk(request chunkRequest) bool {
 	if request.isPull {
 		t.pullStarts = append(t.pullStarts, request.interval.Start)
 	} else {
-		t.isSweeping = true
+		t.isSweeping, t.fetchedBytes = true, 0
 	}
 	t.exportChunk(request, replica)
 	return true

@@ -36,7 +36,7 @@ type Service struct {
 
 	mutex         sync.Mutex
 	waitingKeys   [][]byte
-	fetchRequests []fetchRequest
+	fetchRequests []fetchRequest // Bounded by the data path, which holds their operations.
 	importedBytes map[keyspace.RouteID]uint64
 
 	// The remaining fields belong to executor.

@@ -68,7 +68,7 @@ type Access uint8
 const (
 	// Serve admits the operation.
 	Serve Access = iota
-	// Wait holds the operation until the state changes. The key needs a priority pull.
+	// Wait holds the operation until the state changes. Its records need a fetch, or a scan's interval a pull.
 	Wait
 	// Redirect answers wire.StatusRedirect with the routes of a [RedirectSet].
 	Redirect

@@ -8,7 +8,8 @@
 //
 // A [State] is immutable, so any goroutine may read it without a lock. The caller passes each
 // committed command to [State.Apply], executes the [Effect] on its data, and checks
-// [Segment.CanServe] when it applies a write and when it executes a read.
+// ownership when it applies a write and when it executes a read. Where [Segment.CanServe] is false
+// in phase [Importing], it may run only blind puts and operations whose records it has.
 package ownership
 
 import (
