@@ -70,7 +70,8 @@ func Start(config server.Config) (*Controller, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Controller{config: config, incarnation: config.Platform.Random() | 1, metrics: newMetrics(config.Registerer)}
+	c := &Controller{config: config, incarnation: config.Platform.Random() | 1}
+	c.metrics = newMetrics(config.Registerer, c.getCommitIndex)
 	if err := catalog.CheckNode(config.NewNodeRecord(identity.KindCatalog)); err != nil {
 		return nil, err
 	}

@@ -20,7 +20,7 @@ const (
 	minRoundInterval = 20 * time.Millisecond
 	// Plans, the ends of handoffs and changes of liveness take commitBurst commits at once, and then one
 	// per commitInterval: at most 20 in any second. Only plans wait: the others have lower rates of their own.
-	commitBurst    = 5
+	commitBurst    = 4
 	commitInterval = 72 * time.Millisecond
 	// maxStartupWait is how long a new leader holds operators' calls for the first reports.
 	maxStartupWait      = 700 * time.Millisecond

@@ -26,13 +26,13 @@ type metrics struct {
 	decisions        *prometheus.CounterVec
 	roundSeconds     prometheus.Histogram
 
-	isLeader, version, commitIndex, routes, movedBytes      prometheus.Gauge
+	isLeader, version, routes, movedBytes                   prometheus.Gauge
 	groups, leaderlessGroups, spares, utilization, diskUsed prometheus.Gauge
 	handoffs, handoffAge                                    prometheus.Gauge
 	replicas                                                *prometheus.GaugeVec
 }
 
-func newMetrics(registerer prometheus.Registerer) *metrics {
+func newMetrics(registerer prometheus.Registerer, getCommitIndex func() float64) *metrics {
 	factory := promauto.With(registerer)
 	newGauge := func(name, help string) prometheus.Gauge {
 		return factory.NewGauge(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help})
@@ -48,7 +48,6 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 		isLeader:         newGauge("is_leader", "1 on the catalog's leader."),
 		version:          newGauge("version", "Applied version of the routes."),
-		commitIndex:      newGauge("commit_index", "Index of the last committed log entry, which may hold many changes."),
 		routes:           newGauge("routes", "Number of routes."),
 		movedBytes:       newGauge("moved_bytes", "Bytes that all finished handoffs have imported."),
 		groups:           newGauge("groups", "Storage groups."),
@@ -60,16 +59,24 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		handoffAge:       newGauge("oldest_handoff_age_seconds", "Age of the oldest unfinished handoff."),
 		replicas:         factory.NewGaugeVec(prometheus.GaugeOpts{Name: metricPrefix + "replicas", Help: "Replicas of all groups, by state."}, []string{"state"}),
 	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: metricPrefix + "commit_index", Help: "Index of the last committed log entry, which may hold many changes.",
+	}, getCommitIndex)
 	m.decisions.WithLabelValues(catalog.ActionSkip, string(scheduler.SkipNoTarget)) // A vector without a series is not exported.
 	m.describeCluster(admin.Status{}, nil)
 	return m
 }
 
+// getCommitIndex may be called from any goroutine. It returns 0 without a replica.
+func (c *Controller) getCommitIndex() float64 {
+	if replica := c.replica.Load(); replica != nil {
+		return float64(replica.Status().CommitIndex)
+	}
+	return 0
+}
+
 func (c *Controller) updateMetrics() {
 	m, now := c.metrics, c.config.Platform.Monotonic()
-	if replica := c.replica.Load(); replica != nil {
-		m.commitIndex.Set(float64(replica.Status().CommitIndex))
-	}
 	if now-m.updatedAt < metricsInterval {
 		return
 	}
