@@ -17,9 +17,11 @@ host=${FLEET_HOST:-$(hostname)}
 nodes_per_host=${FLEET_NODES_PER_HOST:-6}
 clients_per_host=${FLEET_CLIENTS_PER_HOST:-100}
 linger=${FLEET_LINGER:-12ms}
+storage_sample_seconds=${FLEET_STORAGE_SAMPLE_SECONDS:-5} # 0 records no metrics of storage hosts.
 # For a functional test on small machines: a factor for the load, and an artificial capacity of each
 # group before that factor (0 is none).
 rate_scale=${FLEET_RATE_SCALE:-1} capacity_limit=${FLEET_CAPACITY_LIMIT:-0}
+history_rate_scale=${FLEET_HISTORY_RATE_SCALE:-1}
 # The pause between two phases, and the part of it in which the generators connect.
 gap_seconds=7 lead_seconds=6
 # The artificial capacity of each group in the phase storm-limited, and the time to restart all
@@ -81,13 +83,14 @@ start_all() {
 
 # Prints lines of a time, a source and NAME=VALUE pairs: one for the host and one for each process.
 record_metrics() {
-  local interval=1 pattern='^(process_(cpu_seconds_total|resident_memory_bytes)|hollowbrook_(gateway_(relayed|redirects|frames|shed)_total|'
+  local text interval=1 pattern='^(process_(cpu_seconds_total|resident_memory_bytes)|hollowbrook_(gateway_(relayed|redirects|frames|shed)_total|'
   pattern+='catalog_(is_leader|commit_index|version|route_lookups_total|groups_without_leader)|[a-z]+_(raft_frames_total|log_syncs_total|elections_total|capacity_cost_per_second|admitted_operations_total.*)))$'
-  [[ $role != storage ]] || interval=${FLEET_STORAGE_SAMPLE_SECONDS:-5}
+  [[ $role != storage ]] || interval=$storage_sample_seconds
   while sleep_until $((EPOCHSECONDS / interval * interval + interval)); do
     for port in $ports; do
-      curl -s --max-time 0.5 "http://$local_host:$((port + 1000))/metrics" | awk -v prefix="$EPOCHREALTIME $port" -v pattern="$pattern" \
-        '$1 ~ pattern { gsub(/^hollowbrook_[a-z]+_|class=|["{}]/, "", $1); line = line " " $1 "=" $2 } END { if (line) print prefix line }' || true
+      text=$(curl -s --max-time 0.5 "http://$local_host:$((port + 1000))/metrics") || continue
+      awk -v prefix="$EPOCHREALTIME $port" -v pattern="$pattern" \
+        '$1 ~ pattern { gsub(/^hollowbrook_[a-z]+_|class=|["{}]/, "", $1); line = line " " $1 "=" $2 } END { if (line) print prefix line }' <<<"$text"
     done
     awk -v prefix="$EPOCHREALTIME $role" '$1 == "cpu" { line = " busy=" $2 + $3 + $4 + $7 + $8 " idle=" $5 + $6 " steal=" $9 }
       $1 == "Tcp:" && $2 ~ /^[0-9]/ { print prefix line " segments_in=" $11 " segments_out=" $12 " retransmits=" $13 }' /proc/stat /proc/net/snmp
@@ -100,20 +103,28 @@ kill_leader() {
   signal_process KILL "$1" && log_fault "killed $1" && sleep 3 && start_all
 }
 
+# pause_leader NAME: if this host has the process, stops it for 2 s. It resumes as a deposed leader.
+pause_leader() {
+  [[ $1 == "$host"-* ]] || return 0
+  signal_process STOP "$1" && log_fault "paused $1" && sleep 2 && signal_process CONT "$1"
+}
+
 log_fault() { echo "$EPOCHREALTIME $*" >>"$FLEET_OUTPUT/$host.faults"; }
+
+get_catalog_leader() { "$hollowbrook" status --json | jq -r .catalog.leader; }
 
 get_event_leader() { "$hollowbrook" explain "$(print_scenario "$1" event)" --json | jq -r .group.leader; }
 
 # inject_faults PHASE START END: this host's faults in one phase.
 inject_faults() {
-  local leader
+  local leader at
   case ${1%:*}/$role in
   sale-paused/generator)
     [[ $index == 0 ]] || return 0
     "$hollowbrook" scheduler pause >/dev/null && sleep_until $(($3 + 3)) && "$hollowbrook" scheduler resume >/dev/null
     ;;
   sale-faults/catalog)
-    sleep_until $(($2 + 5)) && leader=$("$hollowbrook" status --json | jq -r .catalog.leader)
+    sleep_until $(($2 + 5)) && leader=$(get_catalog_leader)
     sleep_until $(($2 + 6)) && kill_leader "$leader"
     ;;
   sale-faults/storage)
@@ -124,6 +135,12 @@ inject_faults() {
     # A stopped process closes no connection, like a lost machine.
     sleep_until $(($2 + 25)) && signal_all STOP && log_fault "stopped all processes of $host"
     sleep_until "$3" && signal_all KILL && start_all
+    ;;
+  churn/catalog) # In the ramp of every second sale, when the scheduler is about to decide.
+    for ((at = $2 + 16; at < $3 - 30; at += 60)); do
+      sleep_until "$at" && leader=$(get_catalog_leader) && sleep_until $((at + 1)) && pause_leader "$leader"
+      sleep_until $((at + 30)) && leader=$(get_catalog_leader) && sleep_until $((at + 31)) && kill_leader "$leader"
+    done
     ;;
   catalog-down/catalog)
     sleep_until $(($2 + 4)) && signal_all KILL && log_fault "killed catalog $host"
@@ -154,7 +171,7 @@ play_phase() {
   if [[ $role == generator ]]; then
     sleep_until $(($2 - lead_seconds))
     run_workload "$1" "$2" load "shard-$index" --shard "$index/$count" --clients "$clients_per_host" --threads "${FLEET_THREADS:-2}" --rate-scale "$rate_scale" &
-    [[ $index != $((count - 1)) ]] || run_workload "$1" "$2" history history &
+    [[ $index != $((count - 1)) ]] || run_workload "$1" "$2" history history --rate-scale "$history_rate_scale" &
   fi
   inject_faults "$@" >>"$FLEET_OUTPUT/$host.errors" 2>&1 || log_fault "failed in phase $1"
   wait
@@ -172,7 +189,7 @@ probe)
 start)
   ulimit -n "$(ulimit -Hn)"
   start_all
-  [[ -z $role ]] || spawn_process "$host-metrics" "$0" record
+  [[ -z $role || $role == storage && $storage_sample_seconds == 0 ]] || spawn_process "$host-metrics" "$0" record
   ;;
 # Its children must not inherit the lock of spawn_process.
 record) record_metrics 9>&- ;;

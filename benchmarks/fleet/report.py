@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """Summarizes a fleet run: report.py DIRECTORY [PLOT.png]
 
-DIRECTORY holds the output files of all hosts, at any depth. Each phase's merged result is written
-there as JSON and HTML. The plot needs matplotlib.
+DIRECTORY holds the output files of all hosts, at any depth. The merged result of each phase with
+several generators is written there as JSON and HTML. The plot needs matplotlib.
 """
 import collections
+import itertools
 import json
 import lzma
 import pathlib
@@ -18,6 +19,8 @@ CLEAN_P99_MS = 50
 
 
 def merge_shards(paths, output_stem):
+    if len(paths) == 1 and "part" not in (document := json.load(lzma.open(paths[0]))):
+        return document  # The only shard of a run needs no merge.
     with tempfile.TemporaryDirectory() as directory:
         files = [pathlib.Path(directory, path.stem) for path in paths]
         for path, file in zip(paths, files):
@@ -58,16 +61,23 @@ def print_metrics(metrics, start, end):
         return max((max(second.values()) for second in get_rates(sources, name).values()), default=0)
 
     def get_mean_total(sources, name):
-        return statistics.mean([sum(second.values()) for second in get_rates(sources, name).values()] or [0])
+        rates = collections.defaultdict(list)  # The processes are not all sampled in the same second.
+        for second in get_rates(sources, name).values():
+            for key, rate in second.items():
+                rates[key].append(rate)
+        return sum(map(statistics.mean, rates.values()))
 
     catalog_cores = statistics.mean([max(second.values()) for second in get_rates("7000", "process_cpu_seconds_total").values()] or [0])
     relayed = get_rates("7400", "relayed_total")
     redirect_share = max((sum(second.values()) / (sum(relayed[at].values()) or 1) for at, second in get_rates("7400", "redirects_total").items()), default=0)
-    print(f"  worst second: {redirect_share:.2%} redirects, {get_peak('7000', 'commit_index'):.0f} catalog commits,"
+    # A follower's commit index jumps when it catches up.
+    leader_metrics = {key: [sample for sample in samples if sample[1].get("is_leader")] for key, samples in metrics.items()}
+    commit_rate = max((max(second.values()) for second in compute_rates(leader_metrics, "7000", "commit_index", start, end).values()), default=0)
+    print(f"  worst second: {redirect_share:.2%} redirects, {commit_rate:.0f} catalog commits,"
           f" {get_peak('7000', 'process_cpu_seconds_total'):.2f} cores of a catalog process (mean of the busiest: {catalog_cores:.2f})")
     print(f"  frames/s: {get_mean_total('7400', 'frames_total'):.0f} from gateways, {get_mean_total('72', 'raft_frames_total'):.0f} of Raft;"
           f" cores: {get_mean_total('7400', 'process_cpu_seconds_total'):.1f} in gateways, {get_mean_total('72', 'process_cpu_seconds_total'):.1f} in nodes")
-    for role in "storage", "generator":
+    for role in sorted({source for _, source in metrics} & {"storage", "generator"}):
         print(f"  {role} hosts: {get_mean_total(role, 'busy') / 100:.1f} cores busy, {get_mean_total(role, 'idle') / 100:.1f} idle,"
               f" {get_mean_total(role, 'steal') / 100:.1f} stolen; worst host: {get_peak(role, 'busy') / 100:.1f} busy,"
               f" {get_peak(role, 'steal') / 100:.1f} stolen, {get_peak(role, 'segments_in'):.0f} segments/s in")
@@ -77,16 +87,33 @@ def is_clean(second):
     return second["failed"] == 0 and second["p99_ms"] <= CLEAN_P99_MS
 
 
+def format_ranges(numbers):
+    """Formats the ascending numbers [1, 2, 3, 7] as "1-3 7"."""
+    runs = [[number for _, number in run] for _, run in itertools.groupby(enumerate(numbers), lambda pair: pair[1] - pair[0])]
+    return " ".join(f"{run[0]}-{run[-1]}" if len(run) > 1 else str(run[0]) for run in runs) or "none"
+
+
 def describe_check(document):
     check = document["check"]
     return ", ".join(f"{name} {value}" for name, value in check.items() if value and name != "violations") + "".join(
         f"\n    VIOLATION {violation}" for violation in (check.get("violations") or [])[:3])
 
 
+def count_overloaded_groups(document):
+    """Returns, for each second that has any, the number of groups whose mean utilization exceeds 1."""
+    utilizations = collections.defaultdict(list)
+    for sample in document["group_load"]:
+        for group, utilization in sample["utilization"].items():
+            utilizations[int(sample["at_s"]), group].append(utilization)
+    return collections.Counter(second for (second, _), values in utilizations.items() if statistics.mean(values) > 1)
+
+
 def print_result(document):
     seconds = list(zip(*(stream["seconds"] for stream in document["streams"])))
     unclean = [index for index, streams in enumerate(seconds) if not all(map(is_clean, streams))]
-    print(f"  {len(seconds) - len(unclean)} of {len(seconds)} seconds clean; not clean: {unclean[:40]}; generator late: {document['generator']['limited_seconds'][:20]}")
+    failing = [index for index, streams in enumerate(seconds) if any(second["failed"] for second in streams)]
+    print(f"  {len(seconds) - len(unclean)} of {len(seconds)} seconds clean; not clean: {format_ranges(unclean)}; with failures: {format_ranges(failing)};"
+          f" generator late: {format_ranges(document['generator']['limited_seconds'])}")
     for stream in document["streams"]:
         print(f"  {stream['name']}: {stream['failed']} of {stream['scheduled']} failed, p50 {stream['p50_ms']:.0f} ms, p99 {stream['p99_ms']:.0f} ms,"
               f" worst second {max(second['p99_ms'] for second in stream['seconds']):.0f} ms, {stream['clean_seconds']} clean")
@@ -94,9 +121,8 @@ def print_result(document):
     counts = collections.Counter(f"{change['action']}/{change['reason']}" for change in changes)
     print(f"  changes: {dict(counts)}, first at {[change['at_s'] for change in changes[:4]]}; skips: {document['control_plane']['skips']};"
           f" {document['control_plane']['routes_start']} routes; {len(document['faults'])} transfers")
-    overloads = [(sample["at_s"], sum(value > 1 for value in sample["utilization"].values())) for sample in document["group_load"]]
-    if times := [time for time, count in overloads if count]:
-        print(f"  up to {max(count for _, count in overloads)} groups over their capacity, from {times[0]} to {times[-1]} s")
+    if overloads := count_overloaded_groups(document):
+        print(f"  up to {max(overloads.values())} groups over their capacity, in seconds {format_ranges(sorted(overloads))}")
     print(f"  check: {describe_check(document)}")
 
 
@@ -134,7 +160,7 @@ def main():
             for path in directory.rglob(f"{phase}.history.json.xz"):
                 print(f"  full histories: {describe_check(json.load(lzma.open(path)))}")
             print_metrics(metrics, start, start + document["duration_s"])
-            for time, text in [fault for fault in faults if 0 <= float(fault[0]) - start < document["duration_s"]][:5]:
+            for time, text in [fault for fault in faults if 0 <= float(fault[0]) - start < document["duration_s"]][:10]:
                 print(f"  {float(time) - start:.1f} s: {text}")
     if len(sys.argv) > 2:
         plot_phases([document for document in documents if document["scenario"] != "warm-up"], sys.argv[2])

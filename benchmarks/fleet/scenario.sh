@@ -45,7 +45,12 @@ throughput)
   ;;
 sale) duration=73 && add_sale 0 3 73 ;;
 sale-paused) duration=25 && add_sale 0 3 25 ;;
-sale-faults) duration=40 && add_sale 0 3 40 ;;
+sale-faults)
+  duration=40 && add_sale 0 3 40
+  # For the simulator. On real processes, fleet.sh injects them.
+  [[ ${3:-} != unchecked ]] || faults=("{at: 6s, action: kill, target: catalog_leader, duration: 3s}"
+    "{at: 10s, action: kill, target: hottest_group_leader, duration: 3s}" "{at: 25s, action: pause, target: hottest_group_leader, duration: 15s}")
+  ;;
 hot-key)
   duration=33
   add_stream stock "key: \"$(get_event_prefix 0)/{i:03}000/stock\", count: 200, counter: 0" \
@@ -61,7 +66,7 @@ storm-limited)
   ;;
 churn)
   duration=300
-  for index in 0 1 2 3 4; do add_sale $index $((index * 60 + 3)) $((index * 60 + 50)); done
+  for index in {0..19}; do add_sale "$index" $((index * 15 + 1)) $((index * 15 + 15)); done
   faults=("{at: 5s, every: 7s, action: transfer_leadership, target: catalog_leader}"
     "{at: 6s, every: 5s, action: transfer_leadership, target: hottest_group_leader}"
     "{at: 3s, every: 1s, action: transfer_leadership, target: random_group_leader}")
