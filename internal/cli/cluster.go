@@ -44,9 +44,14 @@ func newClusterStartCommand() *cobra.Command {
 		if options.CPUs, err = localcluster.ParseCPUList(*cpuList); err != nil {
 			return err
 		}
-		if existing, err := localcluster.Open(options.Directory); err == nil && flags.Changed("groups") && existing.Groups != options.Groups {
-			return fmt.Errorf("the cluster in %s was created with --groups %d, not %d; use \"hollowbrook group add\" or another directory",
-				options.Directory, existing.Groups, options.Groups)
+		if existing, err := localcluster.Open(options.Directory); err == nil {
+			switch {
+			case flags.Changed("groups") && existing.Groups != options.Groups:
+				return fmt.Errorf("the cluster in %s was created with --groups %d, not %d; use \"hollowbrook group add\" or another directory",
+					options.Directory, existing.Groups, options.Groups)
+			case options.Secure && existing.CredentialsFile == "":
+				return fmt.Errorf("the cluster in %s was created without --secure; use another directory", options.Directory)
+			}
 		}
 		printProgress(command, "Starting the cluster in %s", options.Directory)
 		cluster, err := localcluster.Start(command.Context(), options)

@@ -43,6 +43,12 @@ func (f *targetFlags) resolveTarget() (clusterTarget, error) {
 		if err != nil {
 			return clusterTarget{}, err
 		}
+		// Faults restart processes, but "go run" deletes the binary that started the cluster.
+		if _, err := os.Stat(local.Executable); err != nil {
+			if local.Executable, err = os.Executable(); err != nil {
+				return clusterTarget{}, err
+			}
+		}
 		return clusterTarget{local.Endpoints, cmp.Or(f.credentialsFile, local.CredentialsFile), local}, nil
 	}
 	list := cmp.Or(f.endpoints, os.Getenv("HOLLOWBROOK_ENDPOINTS"))

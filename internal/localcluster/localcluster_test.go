@@ -42,6 +42,22 @@ func TestNewClusterHasOnlyVoters(t *testing.T) {
 	}
 }
 
+func TestConcurrentStartsShareOneCluster(t *testing.T) {
+	options := localcluster.Options{Directory: filepath.Join(t.TempDir(), "new"), Executable: clustertest.BuildExecutable(t), Groups: 1}
+	var other *localcluster.Cluster
+	otherError := make(chan error, 1)
+	go func() {
+		var err error
+		other, err = localcluster.Start(t.Context(), options)
+		otherError <- err
+	}()
+	cluster := clustertest.Start(t, options)
+	require.NoError(t, <-otherError)
+	require.Equal(t, cluster.Endpoints, other.Endpoints)
+	_, err := newClient(t, cluster).Put(t.Context(), "key", nil)
+	require.NoError(t, err)
+}
+
 func TestStartRestoresExitedProcesses(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{})
 	data := newClient(t, cluster)

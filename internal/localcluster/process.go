@@ -31,6 +31,12 @@ func (c *Cluster) lockProcess(process *Process, mode int) (*os.File, error) {
 	return nil, errors.Join(err, lock.Close())
 }
 
+// releaseLock unlocks and closes file. Close alone would leave the lock with a child that is forked
+// meanwhile, until its exec.
+func releaseLock(file *os.File) error {
+	return errors.Join(syscall.Flock(int(file.Fd()), syscall.LOCK_UN), file.Close())
+}
+
 func (c *Cluster) getLockPath(process *Process) string {
 	return filepath.Join(c.directory, "locks", process.Name)
 }
@@ -51,8 +57,7 @@ func (c *Cluster) getRunningPID(process *Process) (int, error) {
 		return 0, err
 	}
 	if lock != nil {
-		// Close alone would leave the lock with a child that is forked meanwhile, until its exec.
-		return 0, errors.Join(syscall.Flock(int(lock.Fd()), syscall.LOCK_UN), lock.Close())
+		return 0, releaseLock(lock)
 	}
 	contents, err := os.ReadFile(c.getLockPath(process))
 	if err != nil {

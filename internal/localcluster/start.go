@@ -3,10 +3,12 @@ package localcluster
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 )
 
 // Options describe a cluster to [Start]. An existing cluster uses only Directory, Executable, CPUs,
@@ -31,14 +33,42 @@ type Options struct {
 }
 
 // Start creates the cluster, or starts the processes of an existing one that have exited. It
-// returns when every group serves. If a new cluster fails to start, it is removed.
+// returns when every group serves. If a new cluster fails to start, it is removed. Concurrent calls
+// for one directory run one after another.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
+	unlock, err := lockDirectory(ctx, options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
 	cluster, err := startOnce(ctx, options)
 	// Another program can bind a selected port before the node does. The node's log has the error.
 	if err != nil && options.BasePort == 0 && strings.Contains(err.Error(), syscall.EADDRINUSE.Error()) {
 		return startOnce(ctx, options)
 	}
 	return cluster, err
+}
+
+// lockDirectory creates the directory at path and waits for its exclusive lock.
+func lockDirectory(ctx context.Context, path string) (unlock func(), err error) {
+	if err := os.MkdirAll(path, 0o755); err != nil {
+		return nil, err
+	}
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	unlock = func() { _ = releaseLock(directory) }
+	for ; ctx.Err() == nil; time.Sleep(pollInterval) {
+		err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		if err == nil {
+			return unlock, nil
+		}
+		if !errors.Is(err, syscall.EWOULDBLOCK) {
+			return nil, errors.Join(fmt.Errorf("lock %s: %w", path, err), directory.Close())
+		}
+	}
+	return nil, errors.Join(ctx.Err(), directory.Close())
 }
 
 func startOnce(ctx context.Context, options Options) (*Cluster, error) {
@@ -82,7 +112,7 @@ func openOrCreate(options Options) (*Cluster, error) {
 	if cluster.Executable = options.Executable; cluster.Executable == "" {
 		cluster.Executable, err = os.Executable()
 	}
-	return cluster, errors.Join(err, os.MkdirAll(directory, 0o755), cluster.saveManifest())
+	return cluster, errors.Join(err, cluster.saveManifest())
 }
 
 // launch describes the processes that [Start] found exited and started.
