@@ -59,10 +59,15 @@ hot-key)
 storm-limited)
   duration=35 background_rate="[[0s, 0], [2s, $((background / 2))]]"
   # Three routes on each of half of the groups become hot at second 5.
-  for offset in 1 4 7; do
-    add_stream "storm-$offset" "key: \"user/{n:05}${offset}010/$name/{i:04}\", instances: $((groups / 2)), count: 1000" \
-      "operations: {put: 1}, rate: [[5s, 0], [5s, 3700]]"
-  done
+  storm="operations: {put: 1}, rate: [[5s, 0], [5s, 3700]]"
+  if [[ ${3:-} == unchecked ]]; then # The simulator would put the whole span of each dataset below on one group.
+    # With 50 keys, each range gets one route from "simulate --routes" at 250 routes a group.
+    add_stream storm "key: \"storm/{n:05}/{i:04}\", instances: $((groups * 3)), count: 50, presplit: true" "instances: [0, $((groups * 3 / 2 - 1))], $storm"
+  else
+    for offset in 1 4 7; do
+      add_stream "storm-$offset" "key: \"user/{n:05}${offset}010/$name/{i:04}\", instances: $((groups / 2)), count: 1000" "$storm"
+    done
+  fi
   ;;
 churn)
   duration=300
