@@ -76,7 +76,7 @@ measure_churn() {
   wait $!
   local hold_count
   hold_count=$(jq '.streams[0].state_changing_writes' "$directory/result.json")
-  echo "store MiB by tenth:$sizes; $((hold_count - $(get_expired_count))) of $hold_count holds were not swept"
+  echo "store MiB by tenth:$sizes; $((hold_count - $(get_expired_count))) of $hold_count holds were not removed"
 }
 
 time_restart() {

@@ -62,3 +62,12 @@ func TestRecordsThatExpireTogetherShedNoWrites(t *testing.T) {
 	require.Greater(t, r.countStoredKeys(namespaceExpiry), r.sweeper.getDebtLimit())
 	require.False(t, r.IsOverloaded())
 }
+
+func TestRecordsThatExpireBeforeTheirCheckpointAreCounted(t *testing.T) {
+	r := newTestReplica(t, 1)
+	r.putKeys(10, withExpiry(newPut("", "v"), time.Second))
+	r.write(wire.Operation{Opcode: wire.OpDelete, Key: []byte("key00003")})
+	r.advanceTime(time.Minute)
+	r.writeCheckpoint()
+	require.EqualValues(t, 9, r.GetStats().RemovedExpiredCount)
+}

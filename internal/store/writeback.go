@@ -37,6 +37,8 @@ type writeBackPart struct {
 	span     keyspace.Span
 	tables   *tableWriter
 	expiries expiryIndexBuilder
+	// removedCount is the records that expired before they were written.
+	removedCount uint64
 }
 
 // startWriteBack divides c at the previous checkpoint's cuts, into up to one part per core.
@@ -103,7 +105,9 @@ func (w *writeBack) writePart(part *writeBackPart) {
 	var value []byte
 	for key := iterator.NextDirty(&record); key != nil && tables.err == nil; key = iterator.NextDirty(&record) {
 		if !record.Present || w.rule.canRemove(key, &record) {
-			tables.delete(key)
+			if tables.delete(key); record.Present {
+				part.removedCount++
+			}
 			continue
 		}
 		value = appendRecordValue(value[:0], &record)
@@ -159,6 +163,9 @@ func (w *writeBack) ingestParts() error {
 		expiryCount, isSweepBehind := expiries.writeTo(last), s.hasDueEntries()
 		if err := s.ingestTables(last); err != nil {
 			return err
+		}
+		for _, part := range w.parts {
+			s.removedExpiredCount.Add(part.removedCount)
 		}
 		if isSweepBehind {
 			s.sweeper.addDebt(expiryCount)
