@@ -1,12 +1,8 @@
 package localcluster
 
 import (
-	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
-	"strconv"
 
 	"github.com/hollowbrook/hollowbrook/internal/security"
 	"github.com/hollowbrook/hollowbrook/internal/transport"
@@ -15,14 +11,10 @@ import (
 const (
 	replicaCount = 3
 	maxNodeCount = 3000
-	maxPort      = 65535
-	// Free ports are drawn from below the ephemeral range, where no outgoing connection takes them.
-	minFreePort, maxFreePort = 20000, 32000
-	maxPortAttempts          = 50
 )
 
-// createCluster lays out a new cluster in the empty directory.
-func createCluster(directory string, options Options) (*Cluster, error) {
+// createCluster writes the manifest of a new cluster to the empty directory.
+func createCluster(directory string, options Options, registry portRegistry) (*Cluster, error) {
 	if options.Groups < 1 || options.Spares < 0 || options.Groups > maxNodeCount || options.Spares > maxNodeCount-replicaCount*options.Groups {
 		return nil, fmt.Errorf("%d groups and %d spares: a local cluster has at least 1 group and at most %d nodes", options.Groups, options.Spares, maxNodeCount)
 	}
@@ -33,27 +25,40 @@ func createCluster(directory string, options Options) (*Cluster, error) {
 		FormatVersion: manifestVersion, Groups: options.Groups, CapacityLimit: options.CapacityLimit,
 		MemoryMiB: options.MemoryMiB, Processes: listProcesses(options), directory: directory, isNew: true,
 	}
-	basePort, err := selectBasePort(options.BasePort, 2*len(cluster.Processes))
-	if err != nil {
+	if options.Secure {
+		cluster.CredentialsFile = security.GetCredentialsFile(transport.RoleAdmin)
+	}
+	cluster.assignPaths()
+	portCount := 2 * len(cluster.Processes)
+	if options.BasePort == 0 {
+		return cluster, registry.reservePorts(directory, portCount, cluster.saveLayout)
+	}
+	if err := checkRequestedPorts(options.BasePort, portCount); err != nil {
 		return nil, err
 	}
-	for index, process := range cluster.Processes {
-		process.Address, process.HTTPAddress = formatAddress(basePort+index), formatAddress(basePort+len(cluster.Processes)+index)
+	return cluster, cluster.saveLayout(options.BasePort)
+}
+
+// saveLayout assigns the addresses, and writes the credentials and the manifest.
+func (c *Cluster) saveLayout(basePort int) error {
+	for index, process := range c.Processes {
+		process.Address, process.HTTPAddress = formatAddress(basePort+index), formatAddress(basePort+len(c.Processes)+index)
 		if process.Role == RoleCatalog {
-			cluster.Endpoints = append(cluster.Endpoints, process.Address)
+			c.Endpoints = append(c.Endpoints, process.Address)
 		}
 		if process.Role == RoleGateway {
-			cluster.RedisAddress = process.Address
+			c.RedisAddress = process.Address
 		}
 	}
 	scheme := "http"
-	if options.Secure {
-		scheme, cluster.CredentialsFile = "https", security.GetCredentialsFile(transport.RoleAdmin)
-		err = security.Create(cluster.GetSecretPath(""), nil)
+	if c.CredentialsFile != "" {
+		scheme = "https"
+		if err := security.Create(c.GetSecretPath(""), nil); err != nil {
+			return err
+		}
 	}
-	cluster.DashboardURL = scheme + "://" + cluster.Processes[0].HTTPAddress + "/"
-	cluster.assignPaths()
-	return cluster, err
+	c.DashboardURL = scheme + "://" + c.Processes[0].HTTPAddress + "/"
+	return c.saveManifest()
 }
 
 func listProcesses(options Options) (processes []*Process) {
@@ -71,37 +76,3 @@ func listProcesses(options Options) (processes []*Process) {
 	}
 	return processes
 }
-
-// selectBasePort returns the first of portCount free ports: requested, or any if that is 0.
-func selectBasePort(requested, portCount int) (int, error) {
-	if requested != 0 {
-		if requested < 0 || requested > maxPort-portCount+1 {
-			return 0, fmt.Errorf("base port %d: the cluster needs %d ports in [1, %d]", requested, portCount, maxPort)
-		}
-		if err := checkPortsFree(requested, portCount); err != nil {
-			return 0, fmt.Errorf("%w; the cluster needs ports %d to %d, so choose another --base-port", err, requested, requested+portCount-1)
-		}
-		return requested, nil
-	}
-	for range maxPortAttempts {
-		if basePort := minFreePort + rand.IntN(maxFreePort-minFreePort-portCount); checkPortsFree(basePort, portCount) == nil {
-			return basePort, nil
-		}
-	}
-	return 0, errors.New("found no free range of ports; pass --base-port")
-}
-
-func checkPortsFree(basePort, portCount int) error {
-	for port := basePort; port < basePort+portCount; port++ {
-		listener, err := net.Listen("tcp", formatAddress(port))
-		if err == nil {
-			err = listener.Close()
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func formatAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }

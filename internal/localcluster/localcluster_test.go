@@ -157,14 +157,12 @@ func TestStartSavesTheRolesAfterAReplacement(t *testing.T) {
 	}
 }
 
-func TestStartRetriesWhenANodeLosesItsPort(t *testing.T) {
-	directory := t.TempDir()
-	marker, executable := filepath.Join(directory, "has-failed"), filepath.Join(directory, "fail-once")
-	script := fmt.Sprintf("#!/bin/sh\n[ \"$1\" = node ] && mkdir %q 2>/dev/null && echo 'listen: %s' && exit 1\nexec %q \"$@\"\n",
-		marker, syscall.EADDRINUSE, clustertest.BuildExecutable(t))
+func TestStartReportsTheLogOfANodeThatExits(t *testing.T) {
+	executable := filepath.Join(t.TempDir(), "fail-as-node")
+	script := fmt.Sprintf("#!/bin/sh\n[ \"$1\" = node ] && echo 'listen: %s' && exit 1\nexec %q \"$@\"\n", syscall.EADDRINUSE, clustertest.BuildExecutable(t))
 	require.NoError(t, os.WriteFile(executable, []byte(script), 0o700))
-	cluster := clustertest.Start(t, localcluster.Options{Executable: executable})
-	require.DirExists(t, marker)
-	_, err := newClient(t, cluster).Put(t.Context(), "key", nil)
-	require.NoError(t, err)
+	options := localcluster.Options{Directory: t.TempDir(), Executable: executable, Groups: 1}
+	_, err := localcluster.Start(t.Context(), options)
+	require.ErrorContains(t, err, syscall.EADDRINUSE.Error())
+	require.NoFileExists(t, filepath.Join(options.Directory, "cluster.json"))
 }

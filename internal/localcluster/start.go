@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"time"
 )
@@ -18,7 +17,8 @@ type Options struct {
 	// Executable is the hollowbrook binary. The default is the running program.
 	Executable     string
 	Groups, Spares int
-	// BasePort is the first of the cluster's consecutive ports. 0 selects a free range.
+	// BasePort is the first of the cluster's consecutive ports. 0 selects free ports, which no later
+	// cluster of this user selects until Directory is deleted.
 	BasePort int
 	// CPUs pins each storage node to one of them in turn, and keeps the other processes off them.
 	CPUs []int
@@ -41,12 +41,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		return nil, err
 	}
 	defer unlock()
-	cluster, err := startOnce(ctx, options)
-	// Another program can bind a selected port before the node does. The node's log has the error.
-	if err != nil && options.BasePort == 0 && strings.Contains(err.Error(), syscall.EADDRINUSE.Error()) {
-		return startOnce(ctx, options)
-	}
-	return cluster, err
+	return startLocked(ctx, options)
 }
 
 // lockDirectory creates the directory at path and waits for its exclusive lock.
@@ -71,7 +66,7 @@ func lockDirectory(ctx context.Context, path string) (unlock func(), err error) 
 	return nil, errors.Join(ctx.Err(), directory.Close())
 }
 
-func startOnce(ctx context.Context, options Options) (*Cluster, error) {
+func startLocked(ctx context.Context, options Options) (*Cluster, error) {
 	cluster, err := openOrCreate(options)
 	if err != nil {
 		return nil, err
@@ -101,7 +96,7 @@ func openOrCreate(options Options) (*Cluster, error) {
 	}
 	cluster, err := Open(directory)
 	if errors.Is(err, errNoCluster) {
-		cluster, err = createCluster(directory, options)
+		cluster, err = createCluster(directory, options, newPortRegistry())
 	}
 	if err != nil {
 		return nil, err
