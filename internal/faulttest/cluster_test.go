@@ -44,6 +44,8 @@ type clusterOptions struct {
 	// capacityLimit, if not 0, turns the scheduler on and limits each group's operations per second.
 	capacityLimit int
 	logLimits     replication.Limits
+	// readsShareWrites is --reads-share-writes of every storage node.
+	readsShareWrites bool
 }
 
 // cluster is a catalog, storage groups, an operator and clients in one simulated world. Its methods

@@ -61,7 +61,7 @@ func (m *machine) start() {
 	if m.group == keyspace.CatalogGroup {
 		m.server, err = controller.Start(config)
 	} else {
-		m.server, err = node.Start(node.Config{Config: config, MemoryBudget: node.MinMemoryBudget, CapacityLimit: c.capacityLimit})
+		m.server, err = node.Start(node.Config{Config: config, MemoryBudget: node.MinMemoryBudget, CapacityLimit: c.capacityLimit, ReadsShareWrites: c.readsShareWrites})
 	}
 	require.NoError(c.t, err, "start %s", m.name)
 }
