@@ -83,27 +83,62 @@ takes under 2. No kernel function has over 6%, and the entry into system calls h
 `io_uring` was not tried. Above 40 ms of latency the delayed-acknowledgement timer expires and
 `recvfrom` costs twice as much, which is why a slower host loses more than its share.
 
-## Gets on four cores
+## Acknowledgements, order and entry size
 
-Four cores gave 1.8 to 2.0 times one core, and the leader was 60% busy.
+**Counts.** `perf stat` on a leader with 2,000 clients showed that the system calls were already at their minimum: per put, one
+`recvfrom`, one `sendto` and 0.2 others, with 0.05 context switches. But the leader sent 1.4 to 2.0 packets per put instead of one,
+and single loads of a connection's fields took 2% of its time each. So the cost is packets and cache misses, not calls.
 
-- **The benchmark was a limit.** Its threads wrote to shared cache lines, and four clients did not
-  saturate even one core (80%). Fixing both raised one core from 2.0 to 3.3 million gets/s and four from
-  2.7 to 6.7 million, in separate runs, so the ratio stayed at 2.0.
-- **Receiving did not overlap with reading.** Go polls the network only when a processor is idle, and
-  the read workers occupy all of them. So a cycle was 55 ns a get of serial intake, then 370 ns on four
-  cores, which predicts the measured 6.8 million and 72%.
+**Method.** The host's speed changes by more than most of these effects, so separate runs had hidden them. A throwaway patch switched
+between variants inside one leader every 150 to 250 ms, and counted the puts of each interval after its first fifth.
 
-Measured with a generator that resends encoded frames, on a busy machine, two to four runs of 2 s each:
+| Change | What it does |
+| --- | --- |
+| Delayed acknowledgements | A response that takes over 40 ms makes Linux acknowledge the next request in a packet of its own. That costs a third more, so the latency stays above 40 ms: the leader had two stable rates. `TCP_QUICKACK=0` after a slow response removes the lower one |
+| Short flushes | The poller writes 12 responses, then reads. The queue moves from the kernel's ready list to the unsent responses, and a client's next request is read while its socket is cached. `recvfrom` fell from 13% to 5% of the leader, separate acknowledgements included |
+| Larger entries | An entry waits for 256 requests or 4 ms, or for 512 or 8 ms |
+| Prefetching | Of a record's fourth cache line; of records and sessions across batches; of connections |
 
-| Variant | Gets/s, millions | Leader's use of 4 cores |
-| --- | --- | --- |
-| Before, 16,000 in flight | 6.1 to 6.3 | 81% |
-| Workers write large responses themselves | 5.4 to 6.2 | 73 to 78% |
-| Workers yield between tasks | 6.4 to 7.0 | 84% |
-| Both | 6.3 to 7.8 | 80% |
-| Both, 33,000 in flight | 6.3 to 6.8 | 77 to 86% |
-| **That, and a worker wakes the poller after each write** | 6.7 to 7.5 | 91 to 92% |
-| That with 4 workers on 6 processors | 6.9 to 7.5 | 99 to 100% |
+Thousands of puts/s, median interval (quartiles). The first column is from an idle machine, 7 intervals each; the others are from two runs on a
+shared one, with 10 and 39 intervals each. Compare within a column.
 
-The last row was not kept: reads from the disk need more workers than cores, and it served no more gets.
+| Variant | Idle | Shared | Shared, slow host |
+| --- | --- | --- | --- |
+| Before | 52 (50 to 55) | 51 (43 to 59) | |
+| Flushes of 32, alone | 41 (38 to 50) | | |
+| All prefetching, alone | 53 (46 to 60) | | |
+| `TCP_QUICKACK=0` after every response, alone | | 55 (49 to 59) | |
+| Entries of 256, alone | 51 (46 to 63) | | |
+| Entries of 512, alone | 58 (53 to 65) | | |
+| Entries of 512, prefetching | 56 (52 to 66) | 64 (47 to 74) | |
+| That with flushes of 32 | 60 (58 to 68) | | |
+| That on one processor | 67 (46 to 70) | | |
+| Entries of 512, prefetching, flushes of 12 | 67 (57 to 69) | 67 (56 to 73) | 35 (31 to 39) |
+| **That with delayed acknowledgements** | | 68 (55 to 74) | 43 (38 to 47) |
+| The last without larger entries | | 59 (52 to 64) | |
+| The last without prefetching | | | 35 (32 to 42) |
+| With only the fourth line | | | 39 (36 to 45) |
+| With that and sessions and records; with that and connections | | | 42 (38 to 47); 41 (37 to 47) |
+
+Short flushes alone lose a fifth: requests then arrive a few at a time, so entries shrink. And larger entries alone gain little, as in the
+previous section, probably because a socket leaves the cache between its read and its write. Only both together pay.
+
+**Choice.** All four. A fixed wait would add latency to a lightly loaded group, so an entry lingers only while the poller's unsent
+responses exceed 64 plus a multiple of the entry's requests. Its own responses would wait behind those anyway. With a multiple of 2 and a limit of 10 ms, a
+saturated leader synced 86 times a second instead of about 540. In a further shared run of 28 intervals each:
+
+| Variant | Thousands of puts/s |
+| --- | --- |
+| Multiple of 2 and 10 ms, flushes of 12 | 45 (40 to 49) |
+| Multiple of 4 | 44 (40 to 49) |
+| **Multiple of 1** and 20 ms (kept with 15 ms) | 47 (44 to 50) |
+| Flushes of 6; of 24 | 47 (42 to 51); 44 (39 to 50) |
+| **Prefetching connections** | 49 (45 to 51) |
+| One processor | 47 (44 to 52); on the idle machine 62 instead of 64 |
+
+An entry still costs the leader about 12 preemptions of the poller: four in `fdatasync`, and the rest for Raft's messages and the runtime's threads.
+
+`io_uring` would replace `epoll_pwait` and the entry into system calls, together about 7% of the leader, and has no well-kept Go library.
+It was not built. Over 40% of the leader is `sendto`, and more than half of that is the client's receive path, which loopback runs on the sender's core.
+
+[cores.md](cores.md) continues with several cores.

@@ -133,7 +133,7 @@ func TestEntryLingersBehindUnsentResponses(t *testing.T) {
 	const flushBacklog = minLingerBacklog + 100
 	for name, endLinger := range map[string]func(l *leader, conn *capturingConn, sendPut func()){
 		"enough requests": func(_ *leader, _ *capturingConn, sendPut func()) {
-			for range 50 {
+			for range 100 {
 				sendPut()
 			}
 		},

@@ -19,11 +19,11 @@ const (
 	// maxFreeEntries and maxRetainedSize bound the buffers that are kept for reuse.
 	maxFreeEntries  = 16
 	maxRetainedSize = 2 * maxEntrySize
-	// An entry lingers while the connections that wait for a flush exceed minLingerBacklog plus twice its
+	// An entry lingers while the connections that wait for a flush exceed minLingerBacklog plus its
 	// requests. lingerPerResponse is about the time of one flush. See journal/client-connections.md.
 	minLingerBacklog  = 64
 	lingerPerResponse = 4 * time.Microsecond
-	maxEntryLinger    = 10 * time.Millisecond
+	maxEntryLinger    = 15 * time.Millisecond
 	// prefetchCount is the connections that are loaded together before their responses are queued.
 	prefetchCount = 32
 )
@@ -114,7 +114,7 @@ func (s *Server) lingerEntry(now time.Duration) bool {
 		return false
 	}
 	entry := q.entries[0]
-	excessCount := entry.batches[len(entry.batches)-1].conn.GetFlushBacklog() - minLingerBacklog - 2*len(entry.batches)
+	excessCount := entry.batches[len(entry.batches)-1].conn.GetFlushBacklog() - minLingerBacklog - len(entry.batches)
 	delay := min(time.Duration(excessCount)*lingerPerResponse, entry.firstArrival+maxEntryLinger-now)
 	if delay <= 0 || entry.builder.Len() >= maxEntrySize {
 		return false
