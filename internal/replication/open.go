@@ -97,7 +97,7 @@ func (r *Replica) openLog() error {
 	r.storage.getSnapshotID = func() entryID { return entryID{r.applied.Index, r.applied.Term} }
 	r.storage.limitEntries = r.limitCatchUp
 	for _, info := range log.ListEntries() {
-		r.storage.appendSlot(info, nil)
+		r.storage.appendSlot(info)
 	}
 	if state, err = r.alignLog(state); err != nil {
 		return errors.Join(err, log.Close())

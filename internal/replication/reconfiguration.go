@@ -146,7 +146,7 @@ func (r *Replica) isRemoved(id uint64) bool {
 // learnLoggedMembership finds a committed configuration that is still waiting to be applied.
 func (r *Replica) learnLoggedMembership() {
 	for index := r.writer.durable.Commit; index > max(r.applied.Index, r.storage.base.index, r.newestMembership.Index); index-- {
-		if raftpb.EntryType(r.storage.getSlot(index).Type) != raftpb.EntryConfChangeV2 {
+		if raftpb.EntryType(r.storage.kinds.Get(index).entryType) != raftpb.EntryConfChangeV2 {
 			continue
 		}
 		membership, err := decodeMembershipEntry(r.storage.readEntry(index))

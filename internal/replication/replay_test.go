@@ -74,7 +74,7 @@ func TestCampaignDoesNotReadTheUnappliedLog(t *testing.T) {
 			leader, followers := g.getRoles()
 			r := followers[0].replica
 			g.startReplay(followers[0])
-			require.Nil(t, r.storage.getSlot(r.applied.Index+1).cached)
+			require.Greater(t, r.storage.getEvictedIndex(), r.applied.Index)
 			followers[1].process.Pause()
 			readCount := followers[0].readCount
 			startCampaign(leader, followers[0])

@@ -12,7 +12,7 @@ const (
 	diskReserveFactor = 32
 	// maxRebuildLogRatio is how many times the state's size the log may grow during a rebuild.
 	maxRebuildLogRatio = 4
-	// Each retained entry takes about 72 bytes of memory.
+	// Each retained entry takes about 20 bytes of memory.
 	maxLaggingEntryCount, maxRebuildEntryCount = 1 << 20, 16 << 20
 	// retentionTicks is the time without a message after which a follower counts as absent.
 	retentionTicks       = 300

@@ -23,11 +23,15 @@ func (e entryID) isBefore(other entryID) bool {
 // fatalError is the panic value that carries an I/O error through Raft's stack.
 type fatalError struct{ err error }
 
+// slot is kept for each retained entry, of which a rebuild can need millions.
 type slot struct {
-	wal.EntryInfo
 	// endBytes is the total size of this entry and all before it, from an arbitrary origin.
 	endBytes int64
-	cached   *raftpb.Entry
+}
+
+type entryKind struct {
+	term      uint64
+	entryType uint8
 }
 
 // logStorage is the Raft executor's view of the durable log.
@@ -36,8 +40,9 @@ type logStorage struct {
 	base      entryID // The entry before slots[0].
 	baseBytes int64
 	slots     []slot
-	// evictedIndex is the last index whose entry was dropped from memory.
-	evictedIndex uint64
+	kinds     wal.Runs[entryKind]
+	// cachedEntries is the last entries of the log, which are in memory.
+	cachedEntries []*raftpb.Entry
 	// omitsData is true only within runCampaignStep.
 	omitsData bool
 
@@ -72,38 +77,53 @@ func (s *logStorage) getBytesAfter(index uint64) int64 {
 	return s.getEndBytes(s.getLastIndex()) - s.getEndBytes(index)
 }
 
-func (s *logStorage) appendSlot(info wal.EntryInfo, cached *raftpb.Entry) {
-	s.slots = append(s.slots, slot{info, s.getEndBytes(s.getLastIndex()) + int64(info.Size) + entryOverheadBytes, cached})
+// getEvictedIndex returns the last index whose entry is not in memory.
+func (s *logStorage) getEvictedIndex() uint64 { return s.getLastIndex() - uint64(len(s.cachedEntries)) }
+
+// appendSlot records an entry without caching it. The caller keeps cachedEntries a suffix of the log.
+func (s *logStorage) appendSlot(info wal.EntryInfo) {
+	s.slots = append(s.slots, slot{s.getEndBytes(s.getLastIndex()) + int64(info.Size) + entryOverheadBytes})
+	s.kinds.SetFrom(s.getLastIndex(), entryKind{info.Term, info.Type})
 }
 
 // appendEntries records durable entries, which may replace a suffix.
 func (s *logStorage) appendEntries(entries []*raftpb.Entry) {
 	for _, entry := range entries {
-		s.slots = s.slots[:entry.GetIndex()-s.base.index-1]
-		s.evictedIndex = min(s.evictedIndex, entry.GetIndex()-1)
-		s.appendSlot(newLogEntry(entry).Info(), entry)
+		keptCount := entry.GetIndex() - 1 - min(s.getEvictedIndex(), entry.GetIndex()-1)
+		clear(s.cachedEntries[keptCount:])
+		s.slots, s.cachedEntries = s.slots[:entry.GetIndex()-s.base.index-1], append(s.cachedEntries[:keptCount], entry)
+		s.appendSlot(newLogEntry(entry).Info())
 	}
 }
 
-func (s *logStorage) reset(base entryID) { s.base, s.slots, s.evictedIndex = base, nil, base.index }
+func (s *logStorage) reset(base entryID) {
+	s.base, s.slots, s.kinds, s.cachedEntries = base, nil, wal.Runs[entryKind]{}, nil
+}
 
 // truncate drops the entries up to index.
 func (s *logStorage) truncate(index uint64) {
-	count, last := index-s.base.index, *s.getSlot(index)
-	clear(s.slots[:count])
-	s.base, s.baseBytes, s.slots = entryID{index, last.Term}, last.endBytes, s.slots[count:]
+	s.evictThrough(index)
+	s.baseBytes, s.slots = s.getEndBytes(index), s.slots[index-s.base.index:]
+	s.base = entryID{index, s.kinds.Get(index).term}
+	s.kinds.DropBefore(index + 1)
+}
+
+// evictThrough drops the entries up to index from memory.
+func (s *logStorage) evictThrough(index uint64) {
+	count := index - min(s.getEvictedIndex(), index)
+	clear(s.cachedEntries[:count])
+	s.cachedEntries = s.cachedEntries[count:]
 }
 
 // evictEntries keeps cacheBytes of the entries up to appliedIndex in memory, and a multiple of that
 // of those that wait for the state machine.
 func (s *logStorage) evictEntries(appliedIndex uint64, cacheBytes int64) {
 	const unappliedFactor = 8
-	for s.evictedIndex = max(s.evictedIndex, s.base.index); s.evictedIndex < s.getLastIndex(); s.evictedIndex++ {
-		if s.getEndBytes(appliedIndex)-s.getEndBytes(s.evictedIndex) <= cacheBytes && s.getBytesAfter(s.evictedIndex) <= unappliedFactor*cacheBytes {
-			return
-		}
-		s.getSlot(s.evictedIndex + 1).cached = nil
+	index := s.getEvictedIndex()
+	for index < s.getLastIndex() && (s.getEndBytes(appliedIndex)-s.getEndBytes(index) > cacheBytes || s.getBytesAfter(index) > unappliedFactor*cacheBytes) {
+		index++
 	}
+	s.evictThrough(index)
 }
 
 // runCampaignStep runs a step that starts a campaign. Raft then searches all unapplied entries for a
@@ -116,11 +136,12 @@ func (s *logStorage) runCampaignStep(step func() error) {
 }
 
 func (s *logStorage) readEntry(index uint64) *raftpb.Entry {
-	if cached := s.getSlot(index).cached; cached != nil {
-		return cached
+	if evictedIndex := s.getEvictedIndex(); index > evictedIndex {
+		return s.cachedEntries[index-evictedIndex-1]
 	}
 	if s.omitsData {
-		return newRaftEntry(index, s.getSlot(index).Term, s.getSlot(index).Type, nil)
+		kind := s.kinds.Get(index)
+		return newRaftEntry(index, kind.term, kind.entryType, nil)
 	}
 	entry, err := s.log.ReadEntry(index)
 	if err != nil {
@@ -149,7 +170,7 @@ func (s *logStorage) Term(index uint64) (uint64, error) {
 	case index > s.getLastIndex():
 		return 0, raft.ErrUnavailable
 	default:
-		return s.getSlot(index).Term, nil
+		return s.kinds.Get(index).term, nil
 	}
 }
 

@@ -96,7 +96,7 @@ func (l *Log) syncDirectory() error {
 func (l *Log) releaseSegments() {
 	for len(l.segments) > 1 {
 		oldest := l.segments[0]
-		if len(l.index.locations) > 0 && l.index.locations[0].sequence == oldest.header.sequence {
+		if len(l.index.extents) > 0 && l.index.getLocation(l.index.baseIndex+1).sequence == oldest.header.sequence {
 			return
 		}
 		path := l.getPath(formatFileName(oldest.header.sequence, segmentSuffix))

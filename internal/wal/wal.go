@@ -94,9 +94,9 @@ func (l *Log) State() State { return l.index.state }
 
 // ListEntries describes the entries from State().BaseIndex+1 on.
 func (l *Log) ListEntries() []EntryInfo {
-	infos := make([]EntryInfo, len(l.index.locations))
-	for index, location := range l.index.locations {
-		infos[index] = location.EntryInfo
+	infos := make([]EntryInfo, len(l.index.extents))
+	for offset := range infos {
+		infos[offset] = l.index.getLocation(l.index.baseIndex + 1 + uint64(offset)).EntryInfo
 	}
 	return infos
 }
@@ -180,7 +180,7 @@ func (l *Log) locateEntry(index uint64) (location, vfs.File, bool) {
 	if index <= l.index.baseIndex || index > l.index.getLastIndex() {
 		return location{}, nil, false
 	}
-	found := l.index.locations[index-l.index.baseIndex-1]
+	found := l.index.getLocation(index)
 	return found, l.segments[found.sequence-l.segments[0].header.sequence].file, true
 }
 
@@ -191,32 +191,4 @@ func (l *Log) Close() error {
 		err = errors.Join(err, segment.file.Close())
 	}
 	return err
-}
-
-// entryIndex is the result of a sequence of batches.
-type entryIndex struct {
-	state State
-	// baseIndex is the index before locations[0]. It equals state.BaseIndex, except during a replay
-	// that starts after the segments of earlier entries were released.
-	baseIndex uint64
-	locations []location
-}
-
-func (x *entryIndex) getLastIndex() uint64 { return x.baseIndex + uint64(len(x.locations)) }
-
-func (x *entryIndex) applyBatch(record batchRecord) {
-	x.state = record.state
-	if record.reset {
-		x.baseIndex, x.locations = record.state.BaseIndex, nil
-	}
-	if len(record.locations) > 0 {
-		if record.firstIndex <= x.baseIndex || record.firstIndex > x.getLastIndex()+1 {
-			x.baseIndex, x.locations = record.firstIndex-1, nil
-		}
-		x.locations = append(x.locations[:record.firstIndex-x.baseIndex-1], record.locations...)
-	}
-	if record.state.BaseIndex > x.baseIndex {
-		x.locations = x.locations[min(record.state.BaseIndex-x.baseIndex, uint64(len(x.locations))):]
-		x.baseIndex = record.state.BaseIndex
-	}
 }
