@@ -85,18 +85,17 @@ func (w *sweeper) run() {
 	s := w.store
 	w.isRunning = false
 	err := s.changeDisk(func() error {
-		if !s.hasDueEntries() || s.isWriteBackFailing.Load() || s.isCacheFull.Load() || s.isCompactionBehind.Load() {
+		if !s.hasDueEntries() {
+			w.addDebt(-w.debt)
+			return nil
+		}
+		if s.isWriteBackFailing.Load() || s.isCacheFull.Load() || s.isCompactionBehind.Load() {
 			return nil
 		}
 		entryCount, err := w.sweep()
-		if err != nil {
-			return err
-		}
-		if w.isRunning = s.hasDueEntries(); !w.isRunning {
-			entryCount = w.debt
-		}
 		w.addDebt(-entryCount)
-		return nil
+		w.isRunning = err == nil
+		return err
 	})
 	if w.isRunning {
 		s.background.Submit(w.run)
