@@ -116,8 +116,9 @@ func (c *Cache) Fill(key Key, record *Record) { c.active.setRecord(key, record, 
 // DeleteSpan makes every key of span absent. The cache keeps span's slices.
 func (c *Cache) DeleteSpan(span keyspace.Span) { c.active.deleteSpan(span) }
 
-// Freeze starts a new active segment and returns the previous one, which no longer changes. If that
-// is dirty, it must be marked clean before the next call.
+// Freeze starts a new active segment and returns the previous one, which no longer changes. It must be
+// marked clean before the next call. Instead of a clean one, which may be evicted while the caller
+// reads it, Freeze returns an empty segment.
 func (c *Cache) Freeze() *Segment {
 	frozen := c.active
 	if frozen.nodeCount == 0 && !frozen.isDirty {
@@ -128,6 +129,9 @@ func (c *Cache) Freeze() *Segment {
 	c.older = slices.Insert(c.older, 0, frozen)
 	c.olderSize += frozen.Size()
 	c.Trim()
+	if !frozen.isDirty {
+		return newSegment(&c.pool, 0)
+	}
 	return frozen
 }
 

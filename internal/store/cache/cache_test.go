@@ -183,3 +183,18 @@ func TestConcurrentSortsLoseNoKey(t *testing.T) {
 		require.Equal(t, 6, submitCount, name)
 	}
 }
+
+func TestCheckpointOfCleanRecordsIgnoresReusedMemory(t *testing.T) {
+	const keyCount = 3 * chunkSize / 100
+	c, record := New(8*chunkSize), Record{Present: true, Value: make([]byte, 100)}
+	for index := range keyCount {
+		c.Fill(NewKey(fmt.Appendf(nil, "old%06d", index)), &record)
+	}
+	frozen := c.Freeze()
+	for index := range 3 * keyCount {
+		c.Put(NewKey(fmt.Appendf(nil, "new%06d", index)), &record)
+		c.Trim()
+	}
+	require.Positive(t, c.EvictionCount())
+	require.Nil(t, frozen.NewIterator(keyspace.Span{}).NextDirty(&record), "the checkpoint has a later write")
+}
