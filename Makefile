@@ -23,14 +23,21 @@ lint:
 generate:
 	$(BUF) generate
 
-# One archive per platform in dist/, with checksums.
+# One archive per platform in dist/, with checksums and the licences of the linked modules.
 release:
-	rm -rf dist
+	rm -rf dist && mkdir dist
+	{ printf '==== uPlot\n\n' && cat internal/webassets/uPlot.LICENSE && \
+		go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/hollowbrook | sort -u | \
+		while read -r module directory; do \
+			printf '\n==== %s\n\n' "$$module" && \
+			find "$$directory" -maxdepth 1 -type f \( -iname 'licen*' -o -iname 'notice*' \) -exec cat {} + || exit 1; \
+		done; } > dist/THIRD_PARTY_LICENSES
 	for platform in $(PLATFORMS); do \
 		name=hollowbrook-$(VERSION)-$${platform%/*}-$${platform#*/}; \
 		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} \
 			go build -trimpath -o dist/$$name/hollowbrook ./cmd/hollowbrook && \
 		cp -R README.md CHANGELOG.md LICENSE docs deploy scenarios dist/$$name && \
+		rm dist/$$name/scenarios/*.go && cp dist/THIRD_PARTY_LICENSES dist/$$name && \
 		tar -C dist -czf dist/$$name.tar.gz $$name && rm -r dist/$$name || exit 1; \
 	done
 	cd dist && shasum -a 256 *.tar.gz > SHA256SUMS
