@@ -18,3 +18,4 @@ scrape_configs:
           - store-a1.db.example.com:8200
           - store-b1.db.example.com:8200
           - store-c1.db.example.com:8200
+          - gateway-a.db.example.com:8100

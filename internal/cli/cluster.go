@@ -23,7 +23,9 @@ func addDirectoryFlag(command *cobra.Command, directory *string) {
 func newClusterStartCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "start", Short: "Start a cluster, or restart its processes that have exited", Args: cobra.NoArgs,
-		Example: "  hollowbrook cluster start --dir /tmp/cluster --groups 6 --cpus 0-17",
+		Long: "Start a cluster in the background on loopback, and return when it serves.\n\n" +
+			"In a directory that holds a cluster, start only the processes that have exited. DIR/cluster.json lists every process.",
+		Example: "  hollowbrook cluster start --dir /tmp/cluster\n  hollowbrook cluster start --dir /tmp/sale --base-port 0 --groups 6 --cpus 0-17",
 	}
 	var options localcluster.Options
 	flags := command.Flags()

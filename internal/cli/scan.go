@@ -16,7 +16,7 @@ import (
 
 func newScanCommand() *cobra.Command {
 	data := newDataCommand(&cobra.Command{
-		Use: "scan START END", Short: "List the keys from START up to, but not including, END", Args: cobra.MaximumNArgs(2),
+		Use: "scan [START [END]]", Short: "List the keys from START up to, but not including, END", Args: cobra.MaximumNArgs(2),
 		Long: "List keys and values in key order, separated by a tab. An empty or omitted END is unbounded.",
 		Example: `  hollowbrook scan seat/A seat/C --dir /tmp/cluster
   hollowbrook scan seat/ --prefix --keys-only --limit 10`,
