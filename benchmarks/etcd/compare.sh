@@ -24,7 +24,7 @@ run_trial clients 3s
 run_trial latency 1s
 if [[ $system == etcd ]]; then
 	for workload in put get increment; do
-		run_trial $workload 1.5s -in-flight 256 -in-flight 512
+		run_trial $workload 1s -in-flight 128 -in-flight 256 -in-flight 512
 	done
 else
 	run_trial put 1.5s -in-flight 8192
