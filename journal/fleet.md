@@ -1,7 +1,7 @@
 # What broke with 2,000 clients and 50,000 routes
 
 All figures are measured, one run each, on the fleets of [docs/scale.md](../docs/scale.md). The first three sections
-are from 200 groups with direct clients, and the others from 20 groups with gateways.
+are from 200 groups with direct clients, the next two from 20 groups with gateways, and the rest from one machine.
 
 ![Load, p99 and failures of the phases on 200 groups with direct clients](../docs/images/fleet-phases.png)
 
@@ -79,4 +79,42 @@ frames/s and each leader received 1,600, as they would with 20 gateways and 200 
 of 30 clean seconds. Raised to 2.5 times, nothing failed, but p99 was 66 to 107 ms from 1.25 times on, while one generator lost
 up to 3.2 cores to steal. With one engine each, the same machines stayed clean up to 3.6 times.
 
-The 200-group run with gateways is scripted, and has not been made.
+The 200-group run with gateways is scripted, and has not been made on a fleet.
+
+## Fitting 600 nodes on one machine
+
+**Problem.** Without a fleet, one 32-core machine had to show what depends on the number of groups and routes. 40 groups
+already saturated four cores at 12,000 operations/s.
+
+An idle group sends 40 Raft frames a second for heartbeats, and a few for the quorum rounds of its reports. An idle node has 12 to
+17 MiB of anonymous memory, and 16 MiB of preallocated log. Its CPU goes to the Go runtime, not to these messages: after
+each event the runtime's monitor thread polls at 20 µs, which made 270 of a follower's 400 wake-ups a second.
+
+| 40 groups on four shared cores | Idle follower: CPU, wake-ups | Follower and leader at 20 entries/s | p50 at 8,000 operations/s |
+| --- | --- | --- | --- |
+| Default | 12 ms/s, 400/s | 20 and 38 ms/s, saturated | 174 and 221 ms |
+| Timer slack of 2 ms | 6.1 ms/s, 200/s | 15 and 36 ms/s | 52 ms |
+| **The same, with `SCHED_BATCH`** | **5.9 ms/s, 180/s** | **14 and 31 ms/s** | **37 ms** |
+
+**Choice.** `local.sh` sets both for its processes. The product does not: it would delay timers and wake-ups to save
+under 1% of a core.
+
+- **A frame costs about 2 ms of CPU on three cold processes, and an operation nearly nothing.** The budget is therefore about 30
+  frames a second for each group. Two gateways with a linger of 60 ms carry 60,000 operations/s in it, and 20 gateways only 4,000.
+- **Wrong guess:** a linger of 100 ms, to halve that. The artificial limit's token bucket holds 50 ms and a load window is 100 ms long, so
+  a frame that long overloads a group by itself. A third of a storm failed, on cores that were also saturated.
+- **The harness was part of the load.** Scraping 600 nodes every 10 s would cost about 1.3 cores (extrapolated from 120), so it is off.
+  The unscaled history stream alone overloaded its group.
+- **Commit-only appends** and their acknowledgements were 130 of 285 Raft frames a second, at 32 entries a second. A commit delay of 100 ms instead
+  of 10 left 203 frames and saved 11% of the CPU. Under the fleet's load the next entry replaces them anyway.
+
+## What the rehearsals found
+
+| Finding | Fix |
+| --- | --- |
+| A restart of 120 nodes took 83 catalog commits in one second: one for each node that went down or came back | One command every 500 ms covers all nodes, and counts towards the limit of 20 |
+| The commit index in the metrics was up to a tick old, which distorted commits per second | It is read at each scrape |
+| Five sales in five minutes of churn gave too few decisions to audit | 20 sales, with the catalog's leader paused or killed in every second ramp |
+| The report summed only the processes that were sampled in the same second: 0.6 cores where `perf` showed 2.8 | It sums each process's mean |
+| The simulator's set-up put all ranges of the storm on one group | The storm has a presplit form for it |
+| The metrics recorder's children inherited its lock, so a quick restart recorded nothing | They no longer do |
