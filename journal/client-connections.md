@@ -138,6 +138,9 @@ saturated leader synced 86 times a second instead of about 540. In a further sha
 
 An entry still costs the leader about 12 preemptions of the poller: four in `fdatasync`, and the rest for Raft's messages and the runtime's threads.
 
+With fewer clients (shared, alternating runs of 1.5 s), 300 went from 31,000 to 35,000 puts/s to 39,000 to 42,000, and 100 stayed at 24,000 to 36,000.
+Writing a backlog of up to 96 responses at once gave those 100 no more (23,000 to 30,000), and was not kept.
+
 `io_uring` would replace `epoll_pwait` and the entry into system calls, together about 7% of the leader, and has no well-kept Go library.
 It was not built. Over 40% of the leader is `sendto`, and more than half of that is the client's receive path, which loopback runs on the sender's core.
 
