@@ -20,14 +20,13 @@ drawn from an unseeded source. A timeout short enough for the first goal fails t
   other voters still ignore pre-votes.
 - Silence is six 100 ms ticks. Ticks that a paused or starved process missed do not count, so it does not
   report its peers as silent.
-- Voters campaign 15 ms apart by rank. Pre-votes repeat after 20 ms and back off; a real vote waits 60 ms
+- Voters campaign 15 ms apart by rank. One that has a newer log or has applied far more than a pre-candidate campaigns
+  instead of granting. Pre-votes repeat after 20 ms and back off; a real vote waits 60 ms
   and doubles. Both add a multiple of the measured sync time, so 400 ms disks still converge.
 - Heartbeats, appends and snapshots use separate connections, and the Raft executor never writes to disk.
 - Every frame says whether its sender is suspect or stalled. A leader whose log write takes 1 s or fails,
   or whose state machine makes no progress for 5 s, hands over, but only to a follower that is doing better.
-- A disk that is slow but not stuck used to keep its leader, and with 150 ms syncs every write took over 300 ms
-  (simulated). A leader now also hands over after about a second in which its syncs average 40 ms and a follower's log
-  is ahead of its own. Equally slow disks cause no transfer.
+- A leader also hands over if its disk is slow but not stuck; see [A slow disk](#a-slow-disk).
 
 ## Results
 
@@ -65,11 +64,62 @@ With both changes the longest gap was 238 ms, and with this one alone 293 ms; no
 
 ## Where a SIGKILL's gap goes
 
-Measured over 25 kills at 290,000 puts/s on a busy machine: the gap was 50 to 206 ms, and the election took 5 to 39 ms of
-it. The followers saw the connection close at times that varied by 75 ms, probably because the kernel frees a killed
-process's memory before it closes the sockets. A restarted replica needed up to 2 s to replay, so with a kill every 2 s a
-survivor is often still replaying. That is the likely cause of the longest gaps on a quiet machine (283, 308 and 509 ms in
-three runs of 50, with medians of 69 to 84 ms); they were not traced. Untried: a silence timeout that shrinks under load.
+The median was 69 to 84 ms, but three runs of 50 kills had gaps of 283, 308 and 509 ms. The guess was that the replaying replica
+still won some elections. It was right in part. Raft's own log, with times for the kill, the first commit and each client's first
+write, showed four causes. The traces ran on three busy cores that the clients shared, at 240,000 to 290,000 puts/s, so their
+times are longer than on a quiet machine.
+
+A typical gap: 25 to 70 ms until the sockets close, probably because the kernel frees a killed process's memory first; 5 to 25 ms
+for the election; 1 ms for the first commit; 25 to 60 ms until the last client's backlog has its turn.
+
+| Cause | Trace | Fix | Effect of that fix alone |
+| --- | --- | --- | --- |
+| Before a campaign, Raft reads every unapplied entry, to look for a configuration change. A replaying replica did that on its Raft executor, and meanwhile gave the other survivor no vote | No vote for 370 ms with 300 MB unapplied. Elections took over 130 ms in 6 of 45 trials | That search gets entries without data, from the index in memory (5e639e5) | None of 40 elections took over 103 ms |
+| The replaying replica's log is one entry longer, so only it can win | Elected with 142 MiB unapplied | Frames carry the applied index. Such a winner hands over once the other has its log (e68731d) | The other served 4 ms after that election |
+| Two pre-candidates grant each other's pre-votes and split the vote | 75 ms more, and the replaying one may win the next round | For three rounds, the better candidate refuses: newer log, then far more applied, then lower ID (e68731d) | No split in 20 simulated seeds with crossing requests |
+| The restarted replica's log is still incomplete at the next kill, so the new leader cannot commit | First commit 210 ms after the election | For up to 1 s, a follower completes its log before it replays. It gets the full window while commits wait for it (5e639e5) | Log complete 115 to 275 ms after joining, before 215 to 490 ms (20 trials each) |
+
+On a quiet machine, three runs of 50 kills each, old and then new (measured):
+
+| Commit | Median | Longest gap of each run |
+| --- | --- | --- |
+| afe528d | 64 to 71 ms | 205, 429 and 477 ms |
+| f13b8de | 71 to 82 ms | 129, 176 and 178 ms |
+
+The median is about 10 ms higher. That was not traced; other packages changed between the two commits too.
+
+**Wrong guess:** that the replica which gave no vote was starved by the garbage collector or the Go scheduler. A flight recorder that
+was to save a trace whenever the campaign timer ran 25 ms late never fired: the timer was on time, and the campaign itself was slow.
+
+Not built: a silence timeout that shrinks under load, which would turn a leader's pauses into elections; and more frequent checkpoints,
+which would shorten the replay at the expense of C. So if both survivors are replaying, the group still waits for one of them.
+
+## A slow disk
+
+Raft applies an entry only once it is on the leader's own disk, so a slow leader delays every write although its followers could commit.
+The leader hands over once its syncs average over a threshold and a follower's log is ahead of its own, in more ticks than not.
+
+Simulated (`go test ./internal/replication -run TestOnlyAPersistentlySlowDisk -v`, with the two constants edited; three seeds each).
+Each cell gives the writes of 1,000 in 10 s that took over 30 ms or were refused, and the transfers:
+
+| Syncs | No handover | 40 ms, 10 ticks (chosen) | 40 ms, 3 ticks | 10 ms, 10 ticks | 10 ms, 3 ticks |
+| --- | --- | --- | --- | --- | --- |
+| Leader at 30 ms | 1,000; 0 | 1,000; 0 | 1,000; 0 | 109; 1 | 39; 1 |
+| Leader at 60 ms | 1,000; 0 | 149; 1 | 79; 1 | 109; 1 | 39; 1 |
+| Leader at 150 ms | 1,000; 0 | 139; 1 | 69; 1 | 109; 1 | 39; 1 |
+| All at 150 ms | 1,000; 0 | 1,000; 0 | 1,000; 0 | 1,000; 0 | 1,000; 0 |
+| Each in turn at 150 ms, for 600 ms | 232; 0 | 232; 0 | 232; 0 | 232; 0 | 273 to 312; 7 to 8 |
+
+Lowering both constants makes leadership follow short bursts, and is worse than no handover there. Lowering only one is better in
+this model, by 0.3 to 0.7 s once, or for a disk between 10 and 40 ms. The model has no jitter, though, and each transfer discards the
+scheduler's evidence for the group. Neither variant has run on real disks under load, so the conservative pair stays.
+
+## A rebuild starts again after a change of leader
+
+A snapshot is a stream of the sender's own checkpoint, and replicas checkpoint at different indexes, so a new leader cannot continue
+it. A deposed sender that still runs could, but only the leader keeps its log for a rebuild: the new leader would usually have
+truncated the entries that follow the snapshot. All replicas would have to keep them. That is not built. A new term of the same
+leader, which every restart of a follower causes, does not interrupt the stream.
 
 ## Frames per commit
 

@@ -29,7 +29,7 @@ operations, 91,145 finished and 773 cancelled handoffs, 5,770 scheduler decision
 minutes on four cores. Seeds 10,001 to 12,400 pass with the present import.
 
 At commit 3ebc500, with sparse imports and paced checkpoints, seeds 1 to 10,000 pass again, in processes of 50 seeds.
-One process for all of them grew to 123 GiB and stalled the machine. The cause is not found; finished clusters probably stay reachable.
+One process for all of them had grown to 123 GiB; see [Memory of many seeds](#memory-of-many-seeds).
 
 - **Bug found**, in 25 of 4,500 seeds once replacements were among the faults: an idle group never wrote the commit
   index of the entry that removes a replica. After a power loss it restarted in the joint configuration and waited for
@@ -78,6 +78,43 @@ The last column lists some of the tests that failed; a test without a package is
 **Bug found** by `TestReplicaWithAThrottledDiskDoesNotLead`: lag was measured only in entries, so a follower whose syncs
 took 150 ms accepted a leadership transfer and stayed leader, and writes took up to 750 ms (simulated). A transfer to a
 named replica now requires a lag of under one tick. Such a replica can still win an election.
+
+## Shared reads and the cold-read index
+
+`shared_reads_test.go` runs with `--reads-share-writes`. Each cell is the number of 16 seeds that fail with the planted defect.
+
+| Defect | `TestDeposedLeaderServesNoStaleSharedRead` | `TestLateAcknowledgementsConfirmNoLaterSharedRead` | `TestSharedReadsUnderRandomFaults` |
+| --- | --- | --- | --- |
+| The read runs when its entry is proposed | 16 | 3 | 4, and 3 more whose history search was stopped after 3 s |
+| The read runs when its entry fails | 12 | 2 | 3 |
+| The read joins an entry that is already proposed | 0 | 16 | 1 |
+
+The existing tests of `internal/store` catch a stale index of tables:
+
+| The index is not invalidated after | Caught by |
+| --- | --- |
+| A checkpoint | `TestParallelWriteBackKeepsRecordsDeletionsAndExpiries`, `TestLargestOperations` and others |
+| A checkpoint that deletes a span | `TestScansOfManyBlocksMatchArray`, `TestStoreMatchesMap`; both also fail if the index ignores range deletions |
+| The installation of a snapshot | `TestStoreMatchesMap` |
+| A sweep of expired keys | None. A sweep removes only records that already read as absent, and all four cases share one call |
+
+## Memory of many seeds
+
+A process grew by about 50 MB a seed. The first guess was a goroutine of a crashed node. But after the test there were no goroutines
+and 1 MiB of heap; just before its end, 48 seeds held 1,511 MiB. `testing.T` keeps a cleanup function in its slice after running it,
+a parent keeps its parallel subtests, and each seed's cleanup function referenced its cluster. With that reference dropped, 150 seeds
+hold 1 MiB (measured). The product did not leak; `TestFinishedSeedIsGarbageCollected` checks both.
+
+## Ports of local clusters
+
+Tests that start real clusters in parallel sometimes lost a port between its selection and the node's bind.
+
+| Option | Drawback |
+| --- | --- |
+| Retry when the error says "address already in use" (215b166) | Matches text, and covers only the first start: a new cluster can take the ports of a killed process |
+| Pass listeners to the processes | A restart must bind again, or a killed node would still accept connections |
+| A lock that the processes inherit | It is free while all of them are killed or stopped |
+| A locked file that lists the user's cluster directories, whose manifests list the ports (chosen) | Other users' clusters, and programs with a fixed port in 20000 to 31999, are seen only while they listen |
 
 ## The one-hour run
 

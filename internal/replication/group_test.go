@@ -85,7 +85,11 @@ func newStoppedGroup(t testing.TB, seed uint64, size int, limits Limits) *testGr
 	for _, node := range g.nodes {
 		require.NoError(t, Bootstrap(node.fs, logDirectory, testGroupID, node.id, listMembers(g.nodes...)))
 	}
-	t.Cleanup(func() { require.Empty(t, g.checker.violations, "seed %d", seed) })
+	checked := g.checker
+	t.Cleanup(func() {
+		require.Empty(t, checked.violations, "seed %d", seed)
+		checked = nil // A finished parallel test retains this function until its siblings end.
+	})
 	return g
 }
 
