@@ -48,11 +48,14 @@ start_process() {
     --advertise "$HOSTNAME:$2" --http "127.0.0.1:$(($2 + 1000))" </dev/null >>"$DATA_DIRECTORY/$name.log" 2>&1 &
 }
 
-# Kills the process that has locked its data directory, if there is one, and waits until its ports are free.
+# Kills the process that has locked its data directory, if there is one, and waits until it has closed its ports.
 kill_process() {
-  lslocks --noheadings --notruncate --output PID,PATH |
-    awk -v path="$(realpath "$DATA_DIRECTORY")/$HOSTNAME-$1/LOCK" '$2 == path { print $1 }' | xargs --no-run-if-empty kill -KILL
-  while [[ -n $(ss --no-header --listening --tcp "( sport = $1 or sport = $(($1 + 1000)) )") ]]; do sleep 0.05; done
+  local pid
+  pid=$(lslocks --noheadings --notruncate --output PID,PATH |
+    awk -v path="$(realpath "$DATA_DIRECTORY")/$HOSTNAME-$1/LOCK" '$2 == path { print $1 }')
+  [[ -n $pid ]] || return 0
+  kill -KILL "$pid"
+  while [[ $(ps -L -o state= -p "$pid") == *[RSD]* ]]; do sleep 0.05; done # Its last thread closes the files.
 }
 
 case $1 in
