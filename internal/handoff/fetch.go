@@ -58,7 +58,7 @@ func (t *transfer) startFetches(source *source) {
 		t.fetchRequests = t.fetchRequests[1:]
 	}
 	for len(t.fetchRequests) > 0 && t.fetchCount < maxFetchCount {
-		replica := source.selectReplica()
+		replica := source.selectReplica(sparseExport)
 		if replica == nil {
 			t.service.scheduleRetry(retryDelay)
 			return

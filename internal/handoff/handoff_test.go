@@ -40,12 +40,24 @@ type fakeGroup struct {
 	failureRate float64
 	counts      handoff.OperationCounts
 	commitDelay time.Duration
+	// followerFetchDuration is the time by which a follower's fetch advances its clock.
+	followerFetchDuration time.Duration
+	leaderFetchCount      int
 }
 
 type fakeReplica struct {
 	*fakeGroup
 	isLeader bool
+	clock    *skewedPlatform
 }
+
+// skewedPlatform lets a task take time, which stands still in a simulation.
+type skewedPlatform struct {
+	*virtual.Process
+	offset time.Duration
+}
+
+func (p *skewedPlatform) Monotonic() time.Duration { return p.Process.Monotonic() + p.offset }
 
 func newFakeGroup(t *testing.T, world *virtual.World, id keyspace.GroupID) *fakeGroup {
 	group := &fakeGroup{world: world, state: ownership.New(id), parts: map[string][]byte{}, commitDelay: 2 * time.Millisecond}
@@ -55,8 +67,9 @@ func newFakeGroup(t *testing.T, world *virtual.World, id keyspace.GroupID) *fake
 		_, err := process.Listen(address, mux)
 		require.NoError(t, err)
 		group.processes, group.addresses = append(group.processes, process), append(group.addresses, address)
+		clock := &skewedPlatform{Process: process}
 		group.services = append(group.services, handoff.Start(handoff.Config{
-			Platform: process, Network: process, Server: rpc.NewServer(mux), Replica: fakeReplica{group, index == 0},
+			Platform: clock, Network: process, Server: rpc.NewServer(mux), Replica: fakeReplica{group, index == 0, clock},
 			Logger: slog.New(slog.DiscardHandler), RequestReport: func() {},
 		}))
 	}
@@ -130,7 +143,12 @@ func (r fakeReplica) ListMissingKeys(operations []byte) []byte {
 	return operations
 }
 
-func (fakeReplica) Fetch(_ keyspace.Generation, _ keyspace.Span, key []byte, _ int) ([]byte, error) {
+func (r fakeReplica) Fetch(_ keyspace.Generation, _ keyspace.Span, key []byte, _ int) ([]byte, error) {
+	if r.isLeader {
+		r.leaderFetchCount++
+	} else {
+		r.clock.offset += r.followerFetchDuration
+	}
 	return (&wire.Record{Key: key, Value: make([]byte, valueSize)}).Append(nil), nil
 }
 
@@ -244,6 +262,44 @@ func TestFetchOvertakesTheSweepDespiteFailedReplicas(t *testing.T) {
 	m.target.services[0].Fetch(key, key, func() {})
 	m.world.RunFor(50 * time.Millisecond)
 	require.True(t, m.target.state.Find(key).CanServe(key), "the second use of a key imports its interval")
+}
+
+func TestSweepProceedsWhileFetchesWaitForTheDisk(t *testing.T) {
+	m := newMove(t, 1, 256)
+	for _, process := range m.source.processes {
+		process.SetStalled("fetch", true)
+	}
+	m.sendDirective()
+	m.world.RunFor(50 * time.Millisecond)
+	key, isDone := formatKey(255), false
+	m.target.services[0].Fetch(key, key, func() { isDone = true })
+	m.world.RunFor(200 * time.Millisecond)
+	require.False(t, isDone)
+	require.Greater(t, len(m.target.parts), 200)
+}
+
+func TestSlowFollowersMoveFetchesToTheLeaderAndEndThePacing(t *testing.T) {
+	const keyCount, fetchCount = 2048, 10
+	for _, isSlow := range []bool{false, true} {
+		m := newMove(t, 1, keyCount)
+		if isSlow {
+			m.source.followerFetchDuration = 50 * time.Millisecond
+		}
+		m.sendDirective()
+		m.world.RunFor(50 * time.Millisecond)
+		for index := range fetchCount {
+			key, isDone := formatKey(keyCount-1-index), false
+			m.target.services[0].Fetch(key, key, func() { isDone = true })
+			require.True(t, m.world.RunUntil(func() bool { return isDone }, time.Second))
+		}
+		m.waitForSourceReport(t, pb.HandoffReport_DELETED)
+		require.Equal(t, isSlow, m.world.Now() < time.Second, "the move took %s", m.world.Now())
+		if isSlow {
+			require.Equal(t, fetchCount-2, m.source.leaderFetchCount)
+		} else {
+			require.Zero(t, m.source.leaderFetchCount)
+		}
+	}
 }
 
 func TestUrgentSweepGrowsWithTheFetches(t *testing.T) {

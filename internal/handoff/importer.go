@@ -27,8 +27,8 @@ const (
 	// maxIdleChunkTime is the time from a chunk's request to its commit above which the source or the
 	// target has a queue. An urgent sweep then has one chunk at a time, so clients get the rest.
 	maxIdleChunkTime = 5 * time.Millisecond
-	// A sweep is unpaced while backlogKeyCount keys are queued behind the pulls, or a request has been
-	// queued behind the fetches for backlogFetchDelay.
+	// A sweep is unpaced while backlogKeyCount keys are queued behind the pulls, a request has been
+	// queued behind the fetches for backlogFetchDelay, or fetches wait for the source's disk.
 	backlogKeyCount   = 256
 	backlogFetchDelay = 40 * time.Millisecond
 )
@@ -80,7 +80,7 @@ func (t *transfer) startExports(source *source) {
 	// The sweep reads across the intervals that pulls have covered. Limited to the gaps between them,
 	// its chunks shrink until round trips bound the import (journal/handoff.md).
 	request := chunkRequest{source: source, interval: keyspace.Span{Start: gap.Start, End: t.route.End}}
-	switch hasFetchBacklog := t.getFetchDelay() >= backlogFetchDelay; {
+	switch hasFetchBacklog := t.getFetchDelay() >= backlogFetchDelay || source.isDiskBound(); {
 	case len(t.waitingKeys) >= backlogKeyCount, t.service.load.isOverloadedByImportingSpans():
 		request.maxBytes = backlogSweepBytes
 	case !hasFetchBacklog && !slices.Contains(t.service.directive.Load().GetUrgentRouteIds(), uint64(t.route.ID)):
@@ -120,7 +120,7 @@ func (t *transfer) startChunk(request chunkRequest) bool {
 		service.scheduleRetry(paceInterval)
 		return false
 	}
-	replica := request.source.selectReplica()
+	replica := request.source.selectReplica(intervalExport)
 	if replica == nil {
 		service.scheduleRetry(retryDelay)
 		return false

@@ -1,21 +1,25 @@
 package handoff
 
 import (
+	"time"
+
 	"github.com/hollowbrook/hollowbrook/internal/api"
 	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/wire/pb"
 )
 
-// maxExportBytes limits the size that an export may ask for.
-const maxExportBytes = 4 << 20
+const (
+	// maxExportBytes limits the size that an export may ask for.
+	maxExportBytes = 4 << 20
+	// slowFetchDuration is about six times what the largest fetch takes from the page cache.
+	slowFetchDuration = 40 * time.Millisecond
+)
 
 func (s *Service) registerMethods() {
 	rpc.Handle(s.config.Server, api.ReleaseSpan, s.executor, s.handleRelease)
 	rpc.Handle(s.config.Server, api.DeleteSpan, s.executor, s.handleDelete)
-	rpc.Handle(s.config.Server, api.ExportSpan, s.exportPool, func(request *pb.ExportRequest, reply func(*pb.ImportCommand, error)) {
-		reply(s.exportInterval(request))
-	})
+	rpc.Handle(s.config.Server, api.ExportSpan, s.executor, s.handleExport)
 }
 
 // proposeAsSource proposes command if this replica leads the source of route. An address can
@@ -60,6 +64,14 @@ func (s *Service) handleDelete(route *pb.Route, reply func(*pb.DeleteResponse, e
 	})
 }
 
+func (s *Service) handleExport(request *pb.ExportRequest, reply func(*pb.ImportCommand, error)) {
+	pool := s.exportPool
+	if len(request.GetKeys()) > 0 {
+		pool = s.fetchPool
+	}
+	pool.Submit(func() { reply(s.exportInterval(request)) })
+}
+
 // exportInterval needs no leadership check. The span is immutable from the fence to the delete, and
 // the delete follows the target's last import, so a result read during the delete is never imported.
 func (s *Service) exportInterval(request *pb.ExportRequest) (*pb.ImportCommand, error) {
@@ -72,6 +84,7 @@ func (s *Service) exportInterval(request *pb.ExportRequest) (*pb.ImportCommand, 
 	}
 	maxBytes := int(min(max(request.GetMaxBytes(), 1), maxExportBytes))
 	chunk, isSparse := Chunk{Covered: interval}, len(request.GetKeys()) > 0
+	startTime := s.config.Platform.Monotonic()
 	var err error
 	if isSparse {
 		chunk.Data, err = s.config.Replica.Fetch(route.Generation, interval, request.GetKeys(), maxBytes)
@@ -86,5 +99,6 @@ func (s *Service) exportInterval(request *pb.ExportRequest) (*pb.ImportCommand, 
 	}
 	return &pb.ImportCommand{
 		Generation: uint64(route.Generation), Interval: pb.NewSpan(chunk.Covered), Data: chunk.Data, Cursor: chunk.Cursor, IsSparse: isSparse,
+		IsSlow: isSparse && s.config.Platform.Monotonic()-startTime >= slowFetchDuration,
 	}, nil
 }

@@ -21,13 +21,16 @@ const (
 	// maxWaitingKeys bounds each queue of keys for priority pulls. The sweep covers the rest.
 	maxWaitingKeys    = 4096
 	exportWorkerCount = 2
+	// fetchWorkerCount keeps several random reads in flight on the disk.
+	fetchWorkerCount = 8
 )
 
 // Service is the handoff logic of one replica. Its methods are safe for concurrent use and do not block.
 type Service struct {
-	config     Config
-	executor   platform.Executor
-	exportPool platform.Executor
+	config   Config
+	executor platform.Executor
+	// Fetches have their own workers. Those that wait for the disk would stop the sweep, which ends that wait.
+	exportPool, fetchPool platform.Executor
 	// Sweeps have their own connections, so that they do not delay fences and priority pulls.
 	priorityClient, sweepClient *rpc.Client
 
@@ -62,7 +65,8 @@ type Service struct {
 func Start(config Config) *Service {
 	executor := config.Platform.NewExecutor("handoff")
 	service := &Service{
-		config: config, executor: executor, exportPool: config.Platform.NewPool("export", exportWorkerCount),
+		config: config, executor: executor,
+		exportPool: config.Platform.NewPool("export", exportWorkerCount), fetchPool: config.Platform.NewPool("fetch", fetchWorkerCount),
 		priorityClient: rpc.NewClient(config.Platform, config.Network, executor),
 		sweepClient:    rpc.NewClient(config.Platform, config.Network, executor),
 		importedBytes:  map[keyspace.RouteID]uint64{}, sources: map[keyspace.GroupID]*source{}, transferByStart: map[string]*transfer{},
@@ -77,6 +81,7 @@ func (s *Service) Close() {
 	s.config.Server.Unregister(api.ReleaseSpan.Name, api.ExportSpan.Name, api.DeleteSpan.Name)
 	s.executor.Close()
 	s.exportPool.Close()
+	s.fetchPool.Close()
 	s.priorityClient.Close()
 	s.sweepClient.Close()
 }

@@ -18,6 +18,8 @@ const (
 	maxCallTimeout = 16 * time.Second
 	// timeoutBackoff is how long a replica gets no exports after a timeout, unless all have timed out.
 	timeoutBackoff = 2 * time.Second
+	// slowBackoff is the same for fetches, after one that waited for the disk.
+	slowBackoff = time.Second
 	// leaderCallTimeout is the time for one Release or Delete, with all its attempts.
 	leaderCallTimeout = 2 * time.Second
 )
@@ -37,6 +39,23 @@ type sourceReplica struct {
 	address string
 	// The replica gets no exports before refusedUntil, and none before backoffUntil if another can.
 	refusedUntil, backoffUntil time.Duration
+	// slowUntil is backoffUntil for fetches alone.
+	slowUntil time.Duration
+}
+
+// exportKind says whether an export reads an interval in sequence, or single keys.
+type exportKind bool
+
+const (
+	intervalExport exportKind = false
+	sparseExport   exportKind = true
+)
+
+func (r *sourceReplica) getBackoffEnd(kind exportKind) time.Duration {
+	if kind == sparseExport {
+		return max(r.backoffUntil, r.slowUntil)
+	}
+	return r.backoffUntil
 }
 
 // getSource returns the source for group, with the addresses in state.
@@ -77,8 +96,9 @@ func (s *source) release(request *pb.ReleaseRequest, done func(*pb.ReleaseRespon
 }
 
 // selectReplica returns the replica for the next export, or nil if all have just refused one. It
-// spares the leader, which has the load that the handoff relieves, while a follower answers.
-func (s *source) selectReplica() *sourceReplica {
+// spares the leader, which has the load that the handoff relieves, while a follower answers. But only
+// the leader has cached the records that clients read, so it gets the fetches that followers are slow at.
+func (s *source) selectReplica(kind exportKind) *sourceReplica {
 	now := s.service.config.Platform.Monotonic()
 	var fallback *sourceReplica
 	leader := s.leader.Preferred()
@@ -86,13 +106,19 @@ func (s *source) selectReplica() *sourceReplica {
 		s.lastIndex = (s.lastIndex + 1) % len(s.replicas)
 		switch replica := s.replicas[s.lastIndex]; {
 		case replica.refusedUntil > now:
-		case replica.backoffUntil <= now && replica.address != leader:
+		case replica.getBackoffEnd(kind) <= now && replica.address != leader:
 			return replica
-		case fallback == nil || replica.backoffUntil < fallback.backoffUntil:
+		case fallback == nil || replica.getBackoffEnd(kind) < fallback.getBackoffEnd(kind):
 			fallback = replica
 		}
 	}
 	return fallback
+}
+
+// isDiskBound reports whether a recent fetch has waited for a replica's disk.
+func (s *source) isDiskBound() bool {
+	now := s.service.config.Platform.Monotonic()
+	return slices.ContainsFunc(s.replicas, func(replica *sourceReplica) bool { return replica.slowUntil > now })
 }
 
 func (s *source) export(client *rpc.Client, replica *sourceReplica, request *pb.ExportRequest, done func(*pb.ImportCommand, error)) {
@@ -102,7 +128,9 @@ func (s *source) export(client *rpc.Client, replica *sourceReplica, request *pb.
 		now := clock.Monotonic()
 		switch elapsed := now - startTime; {
 		case err == nil:
-			replica.backoffUntil = 0
+			if replica.backoffUntil = 0; command.GetIsSlow() {
+				replica.slowUntil = now + slowBackoff
+			}
 			s.exportTimeout = min(max(minCallTimeout, 4*elapsed, s.exportTimeout*7/8), maxCallTimeout)
 		case elapsed >= timeout:
 			replica.backoffUntil = now + timeoutBackoff

@@ -441,7 +441,9 @@ type ImportCommand struct {
 	// uncovered, and the next export of it continues at cursor.
 	Cursor []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// If set, data holds some keys of interval, absent ones included, and nothing becomes covered.
-	IsSparse      bool `protobuf:"varint,5,opt,name=is_sparse,json=isSparse,proto3" json:"is_sparse,omitempty"`
+	IsSparse bool `protobuf:"varint,5,opt,name=is_sparse,json=isSparse,proto3" json:"is_sparse,omitempty"`
+	// Set on a sparse import whose replica waited for its disk. It has no effect in the log.
+	IsSlow        bool `protobuf:"varint,6,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,6 +509,13 @@ func (x *ImportCommand) GetCursor() []byte {
 func (x *ImportCommand) GetIsSparse() bool {
 	if x != nil {
 		return x.IsSparse
+	}
+	return false
+}
+
+func (x *ImportCommand) GetIsSlow() bool {
+	if x != nil {
+		return x.IsSlow
 	}
 	return false
 }
@@ -799,7 +808,7 @@ const file_handoff_proto_rawDesc = "" +
 	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\"a\n" +
 	"\x0eAcquireCommand\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12%\n" +
-	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\"\xa7\x01\n" +
+	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\"\xc0\x01\n" +
 	"\rImportCommand\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -807,7 +816,8 @@ const file_handoff_proto_rawDesc = "" +
 	"\binterval\x18\x02 \x01(\v2\x11.hollowbrook.SpanR\binterval\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12\x1b\n" +
-	"\tis_sparse\x18\x05 \x01(\bR\bisSparse\"\xb1\x01\n" +
+	"\tis_sparse\x18\x05 \x01(\bR\bisSparse\x12\x17\n" +
+	"\ais_slow\x18\x06 \x01(\bR\x06isSlow\"\xb1\x01\n" +
 	"\rExportRequest\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12-\n" +
 	"\binterval\x18\x02 \x01(\v2\x11.hollowbrook.SpanR\binterval\x12\x1b\n" +
