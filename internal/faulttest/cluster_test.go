@@ -7,8 +7,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -25,12 +23,6 @@ import (
 )
 
 var isTracing = flag.Bool("trace", false, "print faults and the logs of all processes")
-
-// TestMain lets the heap grow, because the runs allocate much and retain little.
-func TestMain(m *testing.M) {
-	debug.SetGCPercent(400)
-	os.Exit(m.Run())
-}
 
 // waitTimeout is the virtual time after which a cluster without faults counts as stuck.
 const waitTimeout = time.Minute
