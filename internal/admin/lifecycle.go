@@ -147,10 +147,23 @@ func (c *Client) ReplaceNode(ctx context.Context, name, spare string) error {
 	}
 	return c.waitForStatus(ctx, func(status Status) string {
 		if replica, id, found := status.FindReplica(name); found && replica.Departing {
-			return fmt.Sprintf("the replacement of %s is catching up with group %d", name, id)
+			group, _ := status.FindGroup(id)
+			return describeReplacement(name, group)
 		}
 		return ""
 	})
+}
+
+// describeReplacement says what the replacement of name waits for. New voters join together, so
+// after a forced recovery it also waits for every other missing replica.
+func describeReplacement(name string, group GroupStatus) string {
+	text := fmt.Sprintf("the replacement of %s is catching up with group %d", name, group.ID)
+	for _, replica := range group.Replicas {
+		if replica.State == ReplicaDown && !replica.Departing {
+			text += fmt.Sprintf("; it may wait until %s, which is down, is started or replaced too", replica.Name)
+		}
+	}
+	return text
 }
 
 // RemoveNode deletes the record of a spare that has stopped.
