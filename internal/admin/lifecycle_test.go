@@ -8,8 +8,10 @@ import (
 
 func TestReplacementNamesTheOtherMissingReplica(t *testing.T) {
 	group := GroupStatus{ID: 1, Replicas: []ReplicaStatus{
-		{Name: "spare", State: ReplicaLearner}, {Name: "missing", State: ReplicaDown},
-		{Name: "kept", State: ReplicaVoter}, {Name: "replaced", State: ReplicaDown, Departing: true},
+		{Node: Node{Name: "spare"}, State: ReplicaLearner},
+		{Node: Node{Name: "missing"}, State: ReplicaDown},
+		{Node: Node{Name: "kept"}, State: ReplicaVoter},
+		{Node: Node{Name: "replaced"}, State: ReplicaDown, Departing: true},
 	}}
 	const progress = "the replacement of replaced is catching up with group 1"
 	require.Equal(t, progress+"; it may wait until missing, which is down, is started or replaced too", describeReplacement("replaced", group))
