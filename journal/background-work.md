@@ -43,7 +43,7 @@ and filling the log's files with zeros at the start, which helps only a node's f
 
 - A **pacer** sleeps after each 200 µs of work, so that the job gets the share of time that its schedule needs. A checkpoint must end
   within 2 s, before the log has grown by half again, and before the next segment is 80% full. Compaction's share grows with the
-  depth of level 0, and a sweep's with its delay. A job that is behind does not sleep, so pacing never lowers the capacity.
+  depth of level 0; [expiry.md](expiry.md) has a sweep's. A job that is behind does not sleep, so pacing never lowers the capacity.
 - A checkpoint starts when the log is 8 times the hot set, at least 32 MiB, times a random 0.75 to 1.25. It adds about 10% to the
   bytes written for a small hot set.
 - Tables are written in steps of 128 KiB. Pebble made one system call for each 4 KiB block.

@@ -26,6 +26,17 @@ is a dependence on Pebble's row block format; a table of any other format falls 
 
 What remains of a get is the system call (half) and waits for memory in filters and boundaries.
 
+With random holds and up to 20 sublevels, the filters were 29% of the core. A lookup now hashes its key once, and loads the lines of all
+filters together: 10% (`BenchmarkExpiringHolds`, shared machine, one profile each, the second of half the length).
+
+Two more changes were tried on half gets and half puts over 256 MiB: the store alone, three runs each, side by side on a shared machine.
+
+| Variant | Processor time per operation | Decision |
+| --- | --- | --- |
+| As it is | 3.6 to 4.1 µs | |
+| Huge pages for the whole heap | 3.2 to 3.3 µs | dropped: the kernel can fill released pages again, which the memory budget cannot see |
+| Blocks of 2 KiB | 3.0 to 3.6 µs | dropped: the index would cover a third less data |
+
 **Wrong guess.** Tables with a range deletion were first left to Pebble, as rare. But each expiry sweep wrote one that spanned all
 keys, so holds beside expiry spent 48% of the core in the iterator again. The index now knows the deleted spans, and a sweep puts its
 deletion in a table of its own.
@@ -45,6 +56,42 @@ them (the store alone, one run).
 
 **Wrong guess.** A cluster showed no such compaction, so I wrote a trigger of my own, which showed none either. The generator had
 loaded the keys in order, and the tables did not overlap. What such a scan costs is Pebble's block cache, as it was for gets.
+
+### Scans through the index
+
+Scans of 50 keys still fell from 40,000/s at 200,000 keys to under 10,000/s at 2 million. The roofline is about 12 µs a scan, derived
+from the parts of a profile: one read of 12 to 16 KiB from the page cache (4 µs), its checksums, 50 records decoded and encoded (3 µs), and 7.5 kB
+sent to a socket (5 µs). The leader's profile at 2 million keys had 100 µs a scan (shared machine, as are all figures of this section):
+
+| Part | Before | After | Change |
+| --- | --- | --- | --- |
+| Reading the tables | 38 µs | 12 µs | `lookup.Iterator` merges the runs of the index, and reads a table's adjacent blocks in one call |
+| Copying the cache's changes | 26 µs | 6 µs | It stops where the index says that the disk alone fills the page twice; the searches of all runs advance together |
+| Sockets and the rest | 39 µs | 12 µs | None in the code: at 30,000 scans/s for 8,000, more scans share a frame |
+
+**Wrong guess.** I had blamed only the block cache. But each scan also copied the next 50 changed records, even if they lay a million keys
+beyond its page. The same step was 40% of a scan of 200,000 cached keys, half of it in 13 binary searches that each waited for memory.
+It also skipped clean records without a bound, so one dirty key among 400,000 clean ones made a scan visit them all under the lock. Clean
+records now count towards the page.
+
+- The estimated end only saves time. If deletions leave the page short, the scan runs again without it, so a page is still one state.
+- Reading the disk first and merging under the lock would avoid the copy, but must buffer the disk's records. It was not built.
+- Where the index cannot answer, the scan continues in Pebble at the same key.
+- Pebble compacts overlapping tables only if its own iterators read them. One in 16 scans of such tables therefore goes through Pebble, which takes
+  about a tenth of their time. The trigger comes eight times later than before. A trigger of our own would need manual compactions, which block the automatic ones.
+
+What remains: after uniform overwrites a scan reads one block in each sublevel. Beside as many puts it cost about 90 µs, a quarter of it in those reads.
+
+`TestScansOfManyBlocksMatchArray` is new, because the keys of `TestStoreMatchesMap` fit one block. Each defect was planted in turn:
+
+| Defect | Failing tests include |
+| --- | --- |
+| The oldest version of a key wins; range deletions are ignored | both models, `TestLookupsMatchAMap` |
+| Pebble continues one key late | both models |
+| The estimated end counts as the end of the span; a short page is not repeated | only the new model |
+| A run of the cache is cut at an equal abbreviation | `TestSeekMatchesSortedKeys`, `TestStoreMatchesMap` |
+| The last block is reused for another table | `TestLookupsMatchAMap`, `TestStoreMatchesMap` |
+| The filter's hash does not extend the sign | `TestFilterAgreesWithPebble`, `TestStoreMatchesMap` |
 
 ## Size reports
 

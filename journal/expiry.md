@@ -1,0 +1,43 @@
+# Removal of expired keys
+
+## Problem
+
+A sweep ran twice a second and handled 2 MiB of index keys. Above that rate the disk filled without bound, under default settings, and ten
+million holds were not removed within 110 s. A removal also cost 7.7 µs, more than the write of a hold, so lifting the cap alone could
+not keep up. All figures are measured, on a shared machine unless they come from [performance.md](../docs/performance.md#other-operations).
+
+## Cost of a removal
+
+A sweep must read each record, because the key may have been written again. Its keys are sorted, and mostly come from one checkpoint, but
+each cost a system call and a checksum. A reader now keeps the last block of each run: `BenchmarkRemoveExpired` takes 2.1 µs a key (one run of 3 million).
+With random keys the next cost was the bloom filters ([cold-reads.md](cold-reads.md)).
+
+Not built: dropping records during compaction, for which Pebble has no hook; and range deletions over adjacent expired keys, which
+would send the lookups in those spans to Pebble.
+
+## Pace
+
+| Option | Result |
+| --- | --- |
+| A share that grows with the age of the backlog (before) | It reached the whole core after five minutes, which is gigabytes of backlog. A burst would also take half of a busy core although nothing leaks |
+| Shed writes above a backlog size | Not built: holds that expire together after a sale would stop all writes |
+| **Spare time, plus a share by debt** | Chosen |
+
+- Sweeps follow each other while entries are due. They get a tenth of the time, or what keeps the process at 85% utilization if that is more.
+- The **debt** is the index entries that checkpoints add during a backlog, less those swept. It is zero for a burst, however large, and grows
+  only if removal is slower than writing. The share reaches the whole time at half of the debt's limit.
+- Above the limit, 2.5 million entries by default, the leader sheds writes. An unpaced sweep gets only half of a saturated core, or
+  less beside compaction, so nothing else bounds the backlog at every rate.
+
+`BenchmarkExpiringHolds` writes random keys at saturation, with a million live. Before the change to the filters, one run of ten million reached the
+limit after six million; from there the disk held 0.9 to 1.4 GB and the backlog about 2.5 million.
+
+Planted defects, each found: removal without the expiry check (six tests), one sweep per interval (`TestSweepsFollowEachOtherUntilNothingIsDue`), and
+debt without a backlog (`TestRecordsThatExpireTogetherShedNoWrites`).
+
+## Limits
+
+- A record is removed only once a checkpoint is later than its expiry, because a replay must see it. That takes up to 30 s, after the rounding of the
+  index by up to a quarter of the lifetime.
+- A follower cannot shed. If it is slower than its leader, its sweeps get the whole time, and its backlog can still grow.
+- The space returns when Pebble compacts the deletions.
