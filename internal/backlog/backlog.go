@@ -15,8 +15,9 @@ import (
 const (
 	// trackedSize is the unsent size from which a connection counts towards the total bound.
 	trackedSize = 32 << 10
-	// CongestedSize is the unsent size from which a connection's requests are not read.
-	CongestedSize = 3 << 20
+	// CongestedSize is the unsent size from which a connection's requests are not read. It exceeds what
+	// scans produce in one 10 ms time slice, during which the socket's writer may not run.
+	CongestedSize = 8 << 20
 	// CheckInterval is the time between two measurements of the backlogs.
 	CheckInterval = 10 * time.Millisecond
 	// maxStalledChecks is how many checks a backlog may fail to shrink while memory is short.
