@@ -14,6 +14,8 @@ const (
 	maxBisectionSteps = 64
 	// The search ends once the halves differ by at most the total size over midpointPrecision.
 	midpointPrecision = 16
+	// tableMidpointPrecision is midpointPrecision for a midpoint at the start of a table.
+	tableMidpointPrecision = 5
 )
 
 // EstimateSize returns the approximate bytes of span. It differs between replicas, so it must not
@@ -87,7 +89,9 @@ func (s *Store) FindMidpoint(span keyspace.Span) ([]byte, error) {
 	if cacheSize > diskSize {
 		midpoint = findMedianSample(samples, cacheSize)
 	} else if diskSize > 0 {
-		midpoint, err = s.bisectDisk(storageSpan, diskSize)
+		if midpoint, err = s.findMiddleTable(storageSpan, diskSize); midpoint == nil && err == nil {
+			midpoint, err = s.bisectDisk(storageSpan, diskSize)
+		}
 	}
 	if err != nil || midpoint == nil {
 		return nil, s.checkCorruption(err)
@@ -103,6 +107,42 @@ func findMedianSample(samples []keySample, totalSize uint64) (median []byte) {
 		median, sizeBefore = samples[index].key, sizeBefore+samples[index-1].size
 	}
 	return median
+}
+
+// findMiddleTable returns the first key of a table that divides a large span about evenly, or nil.
+// It reads no records: an iterator could have to pass millions of deletions of expired keys.
+func (s *Store) findMiddleTable(storageSpan keyspace.Span, totalSize uint64) (midpoint []byte, err error) {
+	if totalSize < uint64(s.segmentLimit) {
+		return nil, nil
+	}
+	levels, err := s.database.SSTables()
+	err = classifyError(err)
+	var starts [][]byte
+	for _, table := range slices.Concat(levels...) {
+		if start := table.Smallest.UserKey; storageSpan.Contains(start) && !bytes.Equal(start, storageSpan.Start) {
+			starts = append(starts, start)
+		}
+	}
+	slices.SortFunc(starts, bytes.Compare)
+	for leastImbalance := totalSize / tableMidpointPrecision; len(starts) > 0 && err == nil; {
+		var sizeBefore uint64
+		index := len(starts) / 2
+		sizeBefore, err = s.estimateDiskSize(keyspace.Span{Start: storageSpan.Start, End: starts[index]})
+		if imbalance := getImbalance(sizeBefore, totalSize); imbalance < leastImbalance {
+			leastImbalance, midpoint = imbalance, bytes.Clone(starts[index])
+		}
+		if 2*sizeBefore < totalSize {
+			starts = starts[index+1:]
+		} else {
+			starts = starts[:index]
+		}
+	}
+	return midpoint, err
+}
+
+// getImbalance returns the difference between the two parts of totalSize.
+func getImbalance(sizeBefore, totalSize uint64) uint64 {
+	return max(2*sizeBefore, totalSize) - min(2*sizeBefore, totalSize)
 }
 
 // bisectDisk narrows an interval of stored keys around the midpoint. Both ends move to stored keys
@@ -127,7 +167,7 @@ func (s *Store) bisectDisk(storageSpan keyspace.Span, totalSize uint64) (midpoin
 		switch {
 		case err != nil:
 			return nil, err
-		case max(2*sizeBefore, totalSize)-min(2*sizeBefore, totalSize) <= totalSize/midpointPrecision && disk.SeekGE(probe):
+		case getImbalance(sizeBefore, totalSize) <= totalSize/midpointPrecision && disk.SeekGE(probe):
 			return bytes.Clone(disk.Key()), nil
 		case 2*sizeBefore < totalSize && disk.SeekGE(probe):
 			low = bytes.Clone(disk.Key())

@@ -71,3 +71,26 @@ func TestRecordsThatExpireBeforeTheirCheckpointAreCounted(t *testing.T) {
 	r.writeCheckpoint()
 	require.EqualValues(t, 9, r.GetStats().RemovedExpiredCount)
 }
+
+func TestMidpointOfManyTablesIsATableStart(t *testing.T) {
+	const keyCount = 8000
+	r := newTestReplica(t, 1, func(config *Config) { config.MemoryBudget = MinMemoryBudget })
+	for number := 0; number < keyCount; number += 100 {
+		puts := make([]wire.Operation, 100)
+		for index := range puts {
+			puts[index] = newPut(formatModelKey(number+index), strings.Repeat("v", 100))
+		}
+		r.commit(r.encodeNew(puts...))
+	}
+	r.writeCheckpoint()
+	span := newSpan(formatModelKey(2000), "")
+	size, err := r.EstimateSize(span)
+	require.NoError(t, err)
+	expected, err := r.findMiddleTable(getDataSpan(span), size)
+	require.NoError(t, err)
+	require.NotNil(t, expected)
+	midpoint, err := r.FindMidpoint(span)
+	require.NoError(t, err)
+	require.Equal(t, getUserKey(expected), midpoint)
+	require.True(t, newSpan(formatModelKey(4500), formatModelKey(5500)).Contains(midpoint), "midpoint %q", midpoint)
+}

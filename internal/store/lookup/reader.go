@@ -5,6 +5,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
+
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 )
 
 // maxRetainedBlockSize is the largest block that a reader keeps for each run.
@@ -34,8 +36,10 @@ type Reader struct {
 	// lastBlocks is the block that Get last read in each run, so ascending keys share reads.
 	lastBlocks []loadedBlock
 	largeBlock loadedBlock
-	probes     []probe // Has room for each run.
-	iterator   Iterator
+	// probes is the tables of the keys from probedStart up to probedEnd, unless probedStart is empty.
+	probes                 []probe
+	probedStart, probedEnd []byte
+	iterator               Iterator
 	// candidate is a buffer of EstimateEnd.
 	candidate []byte
 }
@@ -51,7 +55,7 @@ func (x *Index) NewReader(db *pebble.DB) *Reader {
 	reader := x.readers.Get().(*Reader)
 	reader.index, reader.runs = x, x.runs
 	if len(reader.lastBlocks) < len(x.runs) {
-		reader.lastBlocks, reader.probes = make([]loadedBlock, len(x.runs)), make([]probe, len(x.runs))
+		reader.lastBlocks = make([]loadedBlock, len(x.runs))
 	}
 	return reader
 }
@@ -61,14 +65,14 @@ func (r *Reader) Get(key []byte) ([]byte, Result) {
 	if r == nil {
 		return nil, Unknown
 	}
-	hash, probes := hashKey(key), r.probes[:0]
-	for runIndex, run := range r.runs {
-		if t := findTable(run, key); t != nil {
-			p := probe{table: t, metadata: t.getMetadata(), runIndex: runIndex}
-			if p.metadata != nil && !p.metadata.deletedSpans.Contains(key) {
-				p.line = p.metadata.filter.getLine(hash)
-			}
-			probes = append(probes, p)
+	if len(r.probedStart) == 0 || bytes.Compare(key, r.probedStart) < 0 || !keyspace.IsBeforeEnd(key, r.probedEnd) {
+		r.selectTables(key)
+	}
+	hash, probes := hashKey(key), r.probes
+	for index := range probes {
+		p := &probes[index]
+		if p.line = nil; p.metadata != nil && !p.metadata.deletedSpans.Contains(key) {
+			p.line = p.metadata.filter.getLine(hash)
 		}
 	}
 	prefetchLines(probes)
@@ -82,6 +86,25 @@ func (r *Reader) Get(key []byte) ([]byte, Result) {
 		}
 	}
 	return nil, Absent
+}
+
+// selectTables sets probes to the tables whose bounds contain key.
+func (r *Reader) selectTables(key []byte) {
+	r.probes, r.probedStart, r.probedEnd = r.probes[:0], append(r.probedStart[:0], key...), nil
+	for runIndex, run := range r.runs {
+		index := searchRun(run, key)
+		if index == len(run) {
+			continue
+		}
+		t := run[index]
+		bound := t.smallest
+		if bytes.Compare(t.smallest, key) <= 0 {
+			bound, r.probes = t.largest, append(r.probes, probe{table: t, metadata: t.getMetadata(), runIndex: runIndex})
+		}
+		if keyspace.IsBeforeEnd(bound, r.probedEnd) {
+			r.probedEnd = bound
+		}
+	}
 }
 
 // prefetchLines makes the cache misses of all filters overlap. The result keeps the compiler from
@@ -129,9 +152,10 @@ func (r *Reader) Close() {
 	if r != nil {
 		r.iterator.release()
 		for index := range r.runs {
-			r.lastBlocks[index].table, r.probes[index] = nil, probe{}
+			r.lastBlocks[index].table = nil
 		}
-		r.runs, r.largeBlock.table = nil, nil
+		clear(r.probes[:cap(r.probes)])
+		r.runs, r.largeBlock.table, r.probedStart = nil, nil, r.probedStart[:0]
 		r.index.readers.Put(r)
 	}
 }
