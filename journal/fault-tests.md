@@ -105,6 +105,12 @@ and 1 MiB of heap; just before its end, 48 seeds held 1,511 MiB. `testing.T` kee
 a parent keeps its parallel subtests, and each seed's cleanup function referenced its cluster. With that reference dropped, 150 seeds
 hold 1 MiB (measured). The product did not leak; `TestFinishedSeedIsGarbageCollected` checks both.
 
+That was not enough: 1,500 seeds still exhausted 12 GiB, although nothing remained after a few collections. The runtime references a
+used `sync.Pool` for two collections, a store embeds its pools, and the tests ran with `GOGC=400`. The likely mechanism is that each
+collection counted a part of the previous garbage as live, and so set a higher goal than the one before. 200 seeds peak at 1.6 GiB
+with `GOGC=200`, and at 0.8 GiB in 26% more time with the default, which the tests now use. At commit 958a75d, seeds 1 to 2,000
+pass in one process, in 231 s on three cores, with a peak of 1.7 GiB (measured).
+
 ## Ports of local clusters
 
 Tests that start real clusters in parallel sometimes lost a port between its selection and the node's bind.
