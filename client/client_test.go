@@ -23,7 +23,7 @@ import (
 func TestLinksNoServerCode(t *testing.T) {
 	output, err := exec.Command("go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", ".").Output()
 	require.NoError(t, err)
-	const allowed = `^(github.com/hollowbrook/hollowbrook/(client|internal/(api|dispatch|keyspace|platform|relay|rpc|security|transport|wire|wire/pb))` +
+	const allowed = `^(github.com/hollowbrook/hollowbrook/(client|internal/(api|backlog|dispatch|keyspace|platform|relay|rpc|security|transport|wire|wire/pb))` +
 		`|google.golang.org/protobuf/.*|github.com/tidwall/btree|golang.org/x/.*)$`
 	require.Contains(t, string(output), "internal/dispatch")
 	for path := range strings.FieldsSeq(string(output)) {
