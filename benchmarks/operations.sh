@@ -5,6 +5,8 @@
 #       raises the rate to PEAK_RATE in 20 s, and reports the best clean second and the best second
 #   benchmarks/operations.sh hold    KEY_COUNT RATE OPERATIONS [VALUE_SIZE]
 #       holds RATE for $DURATION seconds (default 30)
+#   benchmarks/operations.sh pause   KEY_COUNT RATE OPERATIONS [VALUE_SIZE]
+#       is hold, with one follower stopped by SIGSTOP for the first half of $DURATION
 #   benchmarks/operations.sh expiry  KEY_COUNT RATE
 #       writes KEY_COUNT holds at RATE, and times their removal beside 50,000 other operations/s
 #   benchmarks/operations.sh churn   KEY_COUNT RATE
@@ -53,6 +55,18 @@ END
     worst_p99_ms_by_tenth: (.seconds | group_by(.second / $step | floor) | map(map(.p99_ms) | max | round))}' "$directory/result.json"
 }
 
+hold_rate() { play_stream "${DURATION:-30}" "$fields, rate: [[0s, $rate]]"; }
+
+# pause_follower waits until the data set is written, and then stops a follower for half of $DURATION.
+pause_follower() {
+  until grep -qs Preloaded "$directory/errors"; do [[ -d $directory ]] && sleep 0.2 || return; done
+  local pid address
+  while read -r pid address; do
+    [[ $(curl -s "$address/metrics") == *$'\nhollowbrook_node_is_leader 1'* ]] || break
+  done < <(paste <(list_nodes pid) <(list_nodes http_address))
+  kill -STOP "$pid" && sleep $((${DURATION:-30} / 2)) && kill -CONT "$pid"
+}
+
 time_expiry() {
   local duration=$(((key_count + rate - 1) / rate))
   play_stream "$duration" "operations: {hold: 1}, ttl: $((duration + 5))s, distribution: {type: sequential}, rate: [[0s, $rate]]"
@@ -97,10 +111,11 @@ fields="operations: {$operations}, $uniform"
 echo "$*"
 case $mode in
   ramp) play_stream 20 "$fields, rate: [[0s, 0], [20s, $rate]]" ;;
-  hold) play_stream "${DURATION:-30}" "$fields, rate: [[0s, $rate]]" ;;
+  hold) hold_rate ;;
+  pause) pause_follower & hold_rate && wait $! ;;
   expiry) time_expiry ;;
   churn) measure_churn ;;
   restart) time_restart ;;
-  *) echo "mode $mode is not ramp, hold, expiry, churn or restart" >&2 && exit 2 ;;
+  *) echo "mode $mode is not ramp, hold, pause, expiry, churn or restart" >&2 && exit 2 ;;
 esac
 echo "resident MiB: $idle_mib at the start, $(get_memory_mib VmHWM) at most"
