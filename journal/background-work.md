@@ -54,6 +54,10 @@ and filling the log's files with zeros at the start, which helps only a node's f
 Wrong guess: `/proc/PID/io` showed 305 bytes written per 160-byte put, which suggested that large folios amplify the log's writes.
 The device's own counter showed 5 to 12%.
 
+Wrong guess: that a checkpoint of a large set, which takes a quarter of the core for 2 s, caused the unclean seconds of the mixed load over 256 MiB. With 6 s
+for 2, three runs on a quiet machine had 28, 30 and 30 clean seconds of 30, and so had three without. In the first of two rounds of four groups, three
+groups had unclean seconds, whatever their version; in the second none had. The 2 s stay.
+
 ## The shape of level 0
 
 Each checkpoint adds a sublevel. Its tables used to end at arbitrary keys, so a compaction of one pulled in its neighbours in every
@@ -83,5 +87,9 @@ Floods of 1 MiB values, 40 kB values and 8-byte values stayed within the default
   give the store less, and the minimum is 256 MiB.
 - By reading the code: one entry of expiry changes could copy thousands of 1 MiB values into the cache on every replica, and again at
   each restart. An entry now stops after reading 8 MiB, and the leader proposes the rest again.
+
+A stopped follower did not take a node above 433 MiB, with small or 1 MiB values, nor with 438,000 retained entries. Retained entries stay on the disk, but their
+index took 72 bytes each, and a 40-minute rebuild retains about 4 million (extrapolated). Terms, types and segments are now run-length encoded, which leaves 20 bytes.
+A lower limit on their number would make such a rebuild start again for ever. Paging the index out was not built.
 
 An idle node keeps its caches. Dropping them would make the first second of a sale slower.

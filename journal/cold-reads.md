@@ -80,6 +80,10 @@ records now count towards the page.
 - Pebble compacts overlapping tables only if its own iterators read them. One in 16 scans of such tables therefore goes through Pebble, which takes
   about a tenth of their time. The trigger comes eight times later than before. A trigger of our own would need manual compactions, which block the automatic ones.
 
+On a quiet machine the best second at 2 million keys then rose from 22,000 to 24,000 scans to 60,000 to 63,000, but at 200,000 keys no second above
+30,000 was clean, and the leader was only 78% busy. The cause was outside the store: scans produce 5 MB in one time slice, and a connection counted as congested
+from 3 MiB, so its reads were postponed and its requests not read. The limit is now 8 MiB. With 10 MiB, the p99 at 51,000 scans/s fell from 455 to 57 ms (one run each).
+
 What remains: after uniform overwrites a scan reads one block in each sublevel. Beside as many puts it cost about 90 µs, a quarter of it in those reads.
 
 `TestScansOfManyBlocksMatchArray` is new, because the keys of `TestStoreMatchesMap` fit one block. Each defect was planted in turn:
@@ -96,3 +100,6 @@ What remains: after uniform overwrites a scan reads one block in each sublevel. 
 ## Size reports
 
 The search for a large route's midpoint bisected down to one key, 7% of the leader's core. It now stops within 3% of the middle.
+
+Beside sequential holds that expire, its iterator passed millions of deletions: 13% of the core, and growing. A large span is now divided at the
+start of a table, which reads no record ([expiry.md](expiry.md)).

@@ -32,6 +32,10 @@ would send the lookups in those spans to Pebble.
 `BenchmarkExpiringHolds` writes random keys at saturation, with a million live. Before the change to the filters, one run of ten million reached the
 limit after six million; from there the disk held 0.9 to 1.4 GB and the backlog about 2.5 million.
 
+**Wrong guess.** I took the sweeps for the only cost. At 150,000 sequential holds/s on a quiet machine the backlog stayed at the live keys, but 11% of the
+operations failed from the 55th second on. The search for the route's midpoint passed all deletions (13% of the core), and each lookup searched the tables of
+every run again (21%). With both fixed, 130,000 holds/s on a shared machine went from 245,000 failures in 65 s to none, and the store stayed under 490 MiB.
+
 Planted defects, each found: removal without the expiry check (six tests), one sweep per interval (`TestSweepsFollowEachOtherUntilNothingIsDue`), and
 debt without a backlog (`TestRecordsThatExpireTogetherShedNoWrites`).
 
@@ -40,4 +44,4 @@ debt without a backlog (`TestRecordsThatExpireTogetherShedNoWrites`).
 - A record is removed only once a checkpoint is later than its expiry, because a replay must see it. That takes up to 30 s, after the rounding of the
   index by up to a quarter of the lifetime.
 - A follower cannot shed. If it is slower than its leader, its sweeps get the whole time, and its backlog can still grow.
-- The space returns when Pebble compacts the deletions.
+- The space returns when Pebble compacts the deletions. Until then a scan must pass them.
