@@ -72,3 +72,20 @@ permitted latency now lower the limit whatever the backlog, and the same overloa
 
 Once such overload was visible, the scheduler overreacted: the checker's final burst of 8,192 gets set the group's capacity to
 1,769/s, and 15 routes, over 3 GB, moved for a load that had ended. Since bb79e8e a large copy waits for a lasting overload.
+
+## A sale
+
+On the virtual machines, puts on 200,000 of the 100 million records ramped to 150,000/s, and three more groups shared three two-core
+machines. In three runs, 0.6% failed while one target was overloaded, 47% because the targets had too little free disk to take routes,
+and 0.3% after a move for byte balance. Most seconds had a p99 of 40 to 130 ms.
+
+The sale was repeated on one shared machine with 30 million records ([docs/data-size.md](../docs/data-size.md)). With five cores, a
+group's three replicas had to share one. The capacity estimate assumes a whole core, so it falls only when the group sheds, and
+the split is late. That explains most seconds that were not clean. Two causes of failures were the product's:
+
+1. **Gets failed in a handoff whose source's followers were cold.** [handoff.md](handoff.md#followers-that-wait-for-the-disk) has the fix.
+2. **The sale hit a route in a paced move.** 160 MB had been moving for byte balance for 10 s when the ramp began. Each operation
+   speeds the sweep up by 128 bytes, but chunks of 32 KiB bound it until the target has shed for a second. The target was overloaded
+   from the ramp's ninth second, and the move ended three seconds later. **Not fixed.** The target counts operations on importing spans
+   only in total, so a lower threshold would also unpace its cold moves during every relief. The scheduler knows each route's load,
+   and could mark the handoff as urgent.

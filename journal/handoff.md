@@ -67,11 +67,65 @@ A sweep that yields to clients has a failure mode. The scheduler once moved 128 
 shed, so the sweep crawled, and a moving route cannot be cut: no relief in 8 s. An overload that importing spans cause for a
 second now switches to chunks of 1 MiB. Only a unit test covers that; the scheduler no longer makes such a move.
 
-With half gets, the limit is the source. Its followers spend over half of their cores on fetches that miss the cache and on
-the sweep, and its leader reads its own piece from the disk.
-
 **Not built:** importing chunks as tables. The disk holds the state at one log index, so such a table could be ingested only by
 a checkpoint. The cache was a sixth of the target leader's time in a local paced move; rounds and copies were most of the rest.
+
+## The same step with half gets
+
+At afe528d, relief took 2.0 s or more and 19,000 to 708,000 operations failed (three runs). Processor use by node showed the
+source's followers saturated from Acquire on, and no import had ended 2.5 s later. A local profile of one target's share
+(300,000 records, 132,000 operations/s, on a busy machine) gave the costs:
+
+| Work | Before | After | Change |
+| --- | --- | --- | --- |
+| Export of a record | 1.6 µs | 0.7 µs | Tables are read through the lookup index (6a5f210). The copy of the cache's changes ends near the chunk's end, not ten chunks later (3d1d296) |
+| Import of a record | 1.1 µs | 0.5 µs | Its cache lookup waited for memory alone; 32 now wait together (3d1d296) |
+| Fetch of a record, at the source | about 4.5 µs | about 4 µs | The same prefetch. Half of the rest is the read of a 4 KiB block from the page cache |
+| Held operations | dispatched again after every chunk | only after their fetch or the last chunk (d36974e) | Not measured by itself |
+
+**Roofline.** The split comes after 0.5 to 0.65 s, when about 300,000 operations wait. The five targets then need 330,000 records a
+second, which is 1.3 of the followers' two cores, and the followers also apply the source's own piece. Demand falls as puts, fetches and the sweep
+cover the keys. The remaining third of the cores drains the backlog in about 0.6 s, so relief cannot come much before 1.2 s.
+
+**The wrong guess** was that a faster sweep would win, because a swept record costs the source a sixth of a fetched one. It costs the
+target's leader 2 to 3 µs with its copies and page faults, it saves only a third of a fetch within the next second, and fetches commit behind it.
+Locally, three chunks of 2 MiB in flight with one fetch at a time ended the import in 1.2 s instead of 4, and operations timed out.
+
+| Chunk while fetches are queued; otherwise | First 100 ms with a p99 under 50 ms | Failed | Import ended after |
+| --- | --- | --- | --- |
+| 128 KiB; the same | 1.3, 2.0 s | 0; 3,910 | over 3.2 s |
+| Two of 1 MiB; 8 times the fetched bytes | 1.3, 1.9 s | 0; 7,205 | 2.8, 3.2 s |
+| **512 KiB; 4 times the fetched bytes** (f248949) | 1.2, 1.2, 1.2, 1.3 s; 2.7 s as the first run of a new machine | 0; 84,320 in that first run | 2.8 s or more |
+
+The policies differ less than the runs do, so most of the gain is the lower costs. The chosen one lies between the other
+two. Alternating on a host that withheld 3 to 56% of the processor time:
+
+| Commit | Relief | Failed |
+| --- | --- | --- |
+| afe528d | none in 6 s (56% withheld), 2.2, 2.4 s | 609,263; 24,810; 45,445 |
+| b12421f | 2.7 (19% withheld), 1.6, 1.6 s | 0; 611; 631 |
+
+The operations that still fail were sent before the split, and had used over half of their timeout by then (inferred: both runs
+had the later split, at 0.63 s).
+
+A test of chunks that end at an estimate found that their end key aliased a pooled buffer, before that code was committed.
+
+## Followers that wait for the disk
+
+Gets fill only the leader's cache, so on a large group the followers read each awaited record from the device, at 0.15 ms or more.
+Two workers served fetches and sweeps, and a cold move stayed paced because few requests were queued. Local: 30 MB of a 4.4 GB group
+move under 30,000 gets/s, after the tables have been dropped from the page cache.
+
+| Design | Dropped on | Highest p99 of 100 ms | The move |
+| --- | --- | --- | --- |
+| f248949 | all replicas | 360, 733 ms | 2.1, 5.1 s |
+| Separate workers; a fetch returns what it has after 50 ms | all | 770 ms; timeouts | 3.4, 3.5 s |
+| The same, with the next row's rule | all | 848 ms; timeouts | 1.0, 1.9 s |
+| f248949 | followers | 766, 803 ms | 3.7, 4.0 s |
+| **Separate workers; a slow fetch sends later ones to the leader and ends the pacing** (b12421f) | followers | 257, 299 ms | 1.3, 2.1 s |
+
+Partial fetches failed because keys are read in order: the low keys of new operations displaced the high keys of old ones. The chosen
+design was not measured with all replicas cold.
 
 ## The pace of a cold move
 
@@ -91,6 +145,14 @@ messages and sync (38ebd04). Locally, at 4 MiB/s, the rise fell from 37 and 50% 
 
 The price of 2 MiB/s is two minutes for a full route. So a target without clients keeps 16 MiB/s, and operations on the span earn
 a faster sweep: otherwise a sale that began during a cold move could not be cut for those two minutes.
+
+With the cheaper import, one move changed its pace every second, so that each pace saw the same host. The median of seven seconds' p99 was
+7.3 ms without a sweep, and 9.4, 8.4, 18.7 and 12.4 ms at 2, 4, 8 and 16 MiB/s; single seconds had 5 to 43 ms. That excludes 8 MiB/s, and
+cannot show that 4 MiB/s stays within 20%, so the pace stays.
+
+**Not built:** a pace that follows the target's headroom. These groups carry 50,000 operations/s, under a tenth of their capacity, so such a
+pace would be near its maximum exactly where the table shows the p99 doubling. The bound is relative, and a lightly loaded
+group has the lowest p99. A drain gains more from its eight targets: together 16 MiB/s, or about an hour for 60 GB (extrapolated).
 
 ## Ownership first against copy-then-fence
 
