@@ -86,6 +86,7 @@ the split is late. That explains most seconds that were not clean. Two causes of
 1. **Gets failed in a handoff whose source's followers were cold.** [handoff.md](handoff.md#followers-that-wait-for-the-disk) has the fix.
 2. **The sale hit a route in a paced move.** 160 MB had been moving for byte balance for 10 s when the ramp began. Each operation
    speeds the sweep up by 128 bytes, but chunks of 32 KiB bound it until the target has shed for a second. The target was overloaded
-   from the ramp's ninth second, and the move ended three seconds later. **Not fixed.** The target counts operations on importing spans
-   only in total, so a lower threshold would also unpace its cold moves during every relief. The scheduler knows each route's load,
-   and could mark the handoff as urgent.
+   from the ramp's ninth second, and the move ended three seconds later. A span with 20,000 operations/s that has imported 32 MiB now gets
+   chunks of 512 KiB at once. The target attributes operations to spans by sampling, because a threshold on their total would
+   unpace its cold moves during every relief. The first version used the urgent sweep's single chunk of 128 KiB, which on a target with
+   a queue is hardly faster than three paced ones. Only a simulated test shows the gain.

@@ -235,6 +235,7 @@ func (in *intake) enqueue(r *run, encoded []byte) {
 	s.stats.Admitted[r.class] += uint64(r.count)
 	if r.segment.Phase == ownership.Importing {
 		s.stats.ImportingCount += uint64(r.count)
+		s.stats.ImportingRoute = r.segment.ID
 	}
 	if r.class == admission.Writes {
 		s.appendWrites(&in.from, encoded, r.cost, in.now)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/admission"
 	"github.com/hollowbrook/hollowbrook/internal/backlog"
+	"github.com/hollowbrook/hollowbrook/internal/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/platform"
 	"github.com/hollowbrook/hollowbrook/internal/replication"
@@ -77,6 +78,8 @@ type Stats struct {
 	Refused  [wire.StatusPermissionDenied + 1]uint64
 	// ImportingCount is the admitted operations on spans in phase [ownership.Importing].
 	ImportingCount uint64
+	// ImportingRoute is the route of the latest of those operations.
+	ImportingRoute keyspace.RouteID
 	// InFlight and Limit are costs by [admission.Class].
 	InFlight, Limit [2]admission.Cost
 	HeldBytes       int

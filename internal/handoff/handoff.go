@@ -47,6 +47,8 @@ type OperationCounts struct {
 	Admitted, Shed uint64
 	// Importing is the admitted operations on spans in phase [ownership.Importing].
 	Importing uint64
+	// ImportingRoute is the route of the latest of those. It serves as a sample of their routes.
+	ImportingRoute keyspace.RouteID
 }
 
 // Chunk is the result of [Replica.Export].

@@ -235,6 +235,28 @@ func TestSweepAdaptsToTheLoadOfTheTarget(t *testing.T) {
 	}
 }
 
+func TestPacingEndsOnlyIfItsOwnSpanIsHot(t *testing.T) {
+	// measureRest returns the time for the last 16 MiB of 48.
+	measureRest := func(route keyspace.RouteID, operationsPerMillisecond uint64) time.Duration {
+		m := newMove(t, 1, 3072)
+		m.sendDirective()
+		require.True(t, m.world.RunUntil(func() bool { return len(m.target.parts) >= 2048 }, time.Minute))
+		startTime := m.world.Now()
+		m.target.commitDelay = 20 * time.Millisecond
+		for index := range 10_000 {
+			m.world.After(time.Duration(index)*time.Millisecond, func() {
+				counts := &m.target.counts
+				counts.Admitted, counts.Importing, counts.ImportingRoute = counts.Admitted+operationsPerMillisecond, counts.Importing+operationsPerMillisecond, route
+			})
+		}
+		m.waitForSourceReport(t, pb.HandoffReport_DELETED)
+		return m.world.Now() - startTime
+	}
+	require.Less(t, measureRest(7, 30), 1500*time.Millisecond)
+	require.Greater(t, measureRest(7, 10), 3*time.Second)
+	require.Greater(t, measureRest(8, 30), 3*time.Second)
+}
+
 func TestPullOvertakesTheSweep(t *testing.T) {
 	m := newMove(t, 1, 2048)
 	m.sendDirective()

@@ -15,9 +15,9 @@ const (
 	// times that.
 	pacedSweepBytes  = 32 << 10
 	urgentSweepBytes = 128 << 10
-	// maxFetchingSweepBytes bounds an urgent chunk that grows with the fetches. Those commit behind it, so
-	// larger or pipelined chunks delay the waiting operations by more than they save.
-	maxFetchingSweepBytes = 512 << 10
+	// demandedSweepBytes bounds the chunks of a span whose operations need the sweep to end. Those commit
+	// behind a chunk, so larger or pipelined ones delay them by more than they save.
+	demandedSweepBytes = 512 << 10
 	// backlogSweepBytes applies while pulls do not keep up, and during a lasting overload.
 	backlogSweepBytes = 1 << 20
 	// maxPullCount and maxSweepCount bound, per handoff, the chunks between request and commit. A
@@ -80,19 +80,29 @@ func (t *transfer) startExports(source *source) {
 	// The sweep reads across the intervals that pulls have covered. Limited to the gaps between them,
 	// its chunks shrink until round trips bound the import (journal/handoff.md).
 	request := chunkRequest{source: source, interval: keyspace.Span{Start: gap.Start, End: t.route.End}}
-	switch hasFetchBacklog := t.getFetchDelay() >= backlogFetchDelay || source.isDiskBound(); {
+	// The pieces of an urgent handoff are hot, but the scheduler has just sized them.
+	isUrgent := slices.Contains(t.service.directive.Load().GetUrgentRouteIds(), uint64(t.route.ID))
+	isDemanded := t.getFetchDelay() >= backlogFetchDelay || source.isDiskBound() || !isUrgent && t.isLargeAndHot()
+	switch {
 	case len(t.waitingKeys) >= backlogKeyCount, t.service.load.isOverloadedByImportingSpans():
 		request.maxBytes = backlogSweepBytes
-	case !hasFetchBacklog && !slices.Contains(t.service.directive.Load().GetUrgentRouteIds(), uint64(t.route.ID)):
+	case !isDemanded && !isUrgent:
 		request.maxBytes, request.isPaced = pacedSweepBytes, true
 	case t.isQueueing && t.sweepCount > 0:
 		return
-	case hasFetchBacklog:
-		request.maxBytes = maxFetchingSweepBytes
+	case isDemanded:
+		request.maxBytes = demandedSweepBytes
 	default:
-		request.maxBytes = min(max(urgentSweepBytes, sweepBytesPerFetchedByte*t.fetchedBytes), maxFetchingSweepBytes)
+		request.maxBytes = min(max(urgentSweepBytes, sweepBytesPerFetchedByte*t.fetchedBytes), demandedSweepBytes)
 	}
 	t.startChunk(request)
+}
+
+// isLargeAndHot reports whether the span may need a cut before a slower sweep would end.
+func (t *transfer) isLargeAndHot() bool {
+	t.service.mutex.Lock()
+	defer t.service.mutex.Unlock()
+	return t.load.isHot && t.service.importedBytes[t.route.ID] >= minHotSweepBytes
 }
 
 // planPull returns the interval from key to the next claimed key or unanswered pull.

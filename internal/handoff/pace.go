@@ -19,6 +19,11 @@ const (
 	sweepBytesPerFetchedByte = 4
 	sweepBurstBytes          = 4 * pacedSweepBytes
 	paceInterval             = time.Second * pacedSweepBytes / idlePace
+	// A span is hot while it has hotOperationCount operations per hotWindow. It may soon need a cut, so its
+	// sweep is unpaced. One that has not imported minHotSweepBytes may be small, and then ends soon anyway.
+	hotOperationCount = 5000
+	hotWindow         = 250 * time.Millisecond
+	minHotSweepBytes  = 32 << 20
 )
 
 // clientLoad follows the target's counters of client operations.
@@ -52,6 +57,20 @@ func (l *clientLoad) isIdle(now time.Duration) bool { return now-l.admitTime >= 
 func (l *clientLoad) isOverloadedByImportingSpans() bool {
 	start := &l.overloadStartCounts
 	return l.shedTime-l.overloadStart >= lastingOverloadDuration && 4*(l.counts.Importing-start.Importing) >= l.counts.Admitted-start.Admitted
+}
+
+// spanLoad estimates the operations on one importing span.
+type spanLoad struct {
+	windowStart    time.Duration
+	operationCount uint64
+	// isHot describes the previous window.
+	isHot bool
+}
+
+func (l *spanLoad) update(now time.Duration) {
+	if elapsed := now - l.windowStart; elapsed >= hotWindow {
+		*l = spanLoad{windowStart: now, isHot: float64(l.operationCount) >= hotOperationCount*float64(elapsed)/float64(hotWindow)}
+	}
 }
 
 // sweepBudget is a token bucket of bytes. It is charged before an export and refunded after it.

@@ -132,11 +132,24 @@ func (s *Service) reconcile() {
 			transfer.fetchRequests = append(transfer.fetchRequests, request)
 		}
 	}
-	s.budget.refund(float64(sweepBytesPerOperation * s.load.update(s.config.Platform.Monotonic(), s.config.Replica.CountOperations())))
+	s.updateLoad()
 	for _, transfer := range s.transfers {
 		transfer.advance(state)
 	}
 	s.requestReportIfChanged(state)
+}
+
+// updateLoad attributes the operations since its previous call to the route of the latest one.
+func (s *Service) updateLoad() {
+	now, counts := s.config.Platform.Monotonic(), s.config.Replica.CountOperations()
+	importingCount := s.load.update(now, counts)
+	s.budget.refund(float64(sweepBytesPerOperation * importingCount))
+	for _, transfer := range s.transfers {
+		if transfer.route.ID == counts.ImportingRoute {
+			transfer.load.operationCount += importingCount
+		}
+		transfer.load.update(now)
+	}
 }
 
 // isIncoming reports whether the group has a step to take as the target of segment.

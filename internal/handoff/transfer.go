@@ -19,6 +19,7 @@ type transfer struct {
 	isRemoved bool
 	// isStepPending is set during Release with Acquire or Abort, and during Delete with Finish.
 	isStepPending bool
+	load          spanLoad
 	importState
 	fetchState
 }

@@ -146,7 +146,8 @@ func (r *replica) IsOverloaded() bool { return r.store.IsOverloaded() }
 func (r *replica) CountOperations() handoff.OperationCounts {
 	stats := r.data.GetStats()
 	return handoff.OperationCounts{
-		Admitted: stats.Admitted[admission.Writes] + stats.Admitted[admission.Reads], Shed: stats.Refused[wire.StatusOverloaded], Importing: stats.ImportingCount,
+		Admitted: stats.Admitted[admission.Writes] + stats.Admitted[admission.Reads], Shed: stats.Refused[wire.StatusOverloaded],
+		Importing: stats.ImportingCount, ImportingRoute: stats.ImportingRoute,
 	}
 }
 
