@@ -33,8 +33,10 @@ const (
 	// The default number of threads gives each at most this rate, and this many clients.
 	ratePerThread    = 120_000
 	clientsPerThread = 100
-	// bytesPerOperation of a value cost a thread as much as one more operation.
+	// bytesPerOperation of a value cost a thread as much as one more operation. It is also about the
+	// memory of a waiting operation.
 	bytesPerOperation = 1 << 10
+	maxBallastSize    = 1 << 30
 )
 
 // The purposes of random sources other than the generators'.
@@ -125,6 +127,10 @@ func Run(ctx context.Context, target Target, played *scenario.Scenario, options 
 	defer r.admin.Close()
 	r.pool = newClientPool(target, options.Threads, options.Clients)
 	defer r.pool.close()
+	// The ballast is never accessed. It postpones garbage collection until the heap has grown by a backlog
+	// of half the timeout, because collections of a growing backlog stall the threads (journal/step.md).
+	ballast := make([]byte, int(min(options.getPeakRate(played)*played.Timeout.Seconds()/2*bytesPerOperation, maxBallastSize)))
+	defer runtime.KeepAlive(ballast)
 	if err := r.prepare(ctx); err != nil {
 		return nil, err
 	}
@@ -153,16 +159,20 @@ func (o *Options) normalize(target Target, played *scenario.Scenario) error {
 	}
 	o.SkipSetUp = o.SkipSetUp || o.Shard.Count > 1
 	if o.Threads == 0 {
-		peak := 0.0
-		for _, stream := range played.Streams {
-			peak += stream.Rate.Peak() * float64(1+stream.Dataset.MaxValueSize/bytesPerOperation) / float64(o.Shard.Count)
-		}
-		o.Threads = min(max(int(peak/ratePerThread), o.Clients/clientsPerThread)+1, runtime.GOMAXPROCS(0))
+		o.Threads = min(max(int(o.getPeakRate(played)/ratePerThread), o.Clients/clientsPerThread)+1, runtime.GOMAXPROCS(0))
 	}
 	o.Clients = cmp.Or(o.Clients, o.Threads)
 	o.Threads = min(o.Threads, o.Clients)
 	o.Progress = serializeProgress(o.Progress)
 	return nil
+}
+
+// getPeakRate returns this shard's highest rate, in which a large value counts as several operations.
+func (o *Options) getPeakRate(played *scenario.Scenario) (peak float64) {
+	for _, stream := range played.Streams {
+		peak += stream.Rate.Peak() * float64(1+stream.Dataset.MaxValueSize/bytesPerOperation) / float64(o.Shard.Count)
+	}
+	return peak
 }
 
 // connect warms the clients up and, for a check, reads the pre-existing data.
