@@ -2,7 +2,8 @@
 //
 // It bounds the work in flight by delay: to what the leader has recently completed within
 // [TargetDelay]. The excess is shed from the routes with the highest offered load first, so that
-// the other routes of an overloaded group keep their latency.
+// the other routes of an overloaded group keep their latency. Among the clients of a hot route, those
+// that have waited longest are shed last.
 //
 // The package performs no I/O and reads no clock. A [Controller] is not safe for concurrent use.
 package admission
@@ -37,6 +38,10 @@ const (
 	minorShare = 0.1
 	// reserveFactor is the limit of protected routes relative to that of hot routes.
 	reserveFactor = 1.5
+	// A batch with urgencyRange less time left than the mean has maxUrgencyFactor times the limit of hot
+	// routes. Otherwise the clients that are served refill the queue, and the others never get room.
+	urgencyRange     = 200 * time.Millisecond
+	maxUrgencyFactor = 1.35
 	// idleCost is the load history below which a route is forgotten.
 	idleCost = 0.01
 	// burstDuration is the depth of the token bucket of Config.CapacityLimit.
@@ -86,6 +91,11 @@ type Controller struct {
 	admitted Cost     // Decays like Route.offered.
 	rankTime time.Duration
 
+	// timeLeft is the time until the deadline of the current batch, in seconds, and admittedTimeLeft its
+	// sum over admitted, weighted by cost.
+	timeLeft, admittedTimeLeft float64
+	urgencyFactor              float64
+
 	syncLatency time.Duration
 
 	capacityLimit, burst, tokens Cost
@@ -94,7 +104,7 @@ type Controller struct {
 
 // New returns a controller with nothing in flight.
 func New(config Config) *Controller {
-	controller := &Controller{routes: map[keyspace.RouteID]*Route{}, capacityLimit: config.CapacityLimit}
+	controller := &Controller{routes: map[keyspace.RouteID]*Route{}, capacityLimit: config.CapacityLimit, urgencyFactor: 1}
 	controller.burst = max(config.CapacityLimit*burstDuration.Seconds(), 1)
 	controller.tokens = controller.burst
 	for class := range controller.queues {
@@ -139,6 +149,14 @@ func (c *Controller) rankRoutes(decay float64) {
 	}
 	c.ranking = slices.DeleteFunc(c.ranking, func(route *Route) bool { return route.offered < idleCost })
 	c.admitted *= decay
+	c.admittedTimeLeft *= decay
+}
+
+// SetTimeLeft sets the time until the deadline of the following operations.
+func (c *Controller) SetTimeLeft(timeLeft time.Duration) {
+	c.timeLeft = timeLeft.Seconds()
+	urgency := (c.admittedTimeLeft/max(c.admitted, idleCost) - c.timeLeft) / urgencyRange.Seconds()
+	c.urgencyFactor = 1 + min(max(urgency, 0), 1)*(maxUrgencyFactor-1)
 }
 
 // GetRoute returns the state of route id.
@@ -176,9 +194,9 @@ func (c *Controller) HasRoom(route *Route, class Class) bool { return c.HasRoomA
 // HasRoomAfter is what [Controller.HasRoom] would report after the admission of cost.
 func (c *Controller) HasRoomAfter(route *Route, class Class, cost Cost) bool {
 	queue := &c.queues[class]
-	limit, minTokens := queue.limit, 0.0
+	limit, minTokens := queue.limit*c.urgencyFactor, 0.0
 	if !route.hot {
-		limit, minTokens = limit*reserveFactor, -c.burst
+		limit, minTokens = queue.limit*reserveFactor, -c.burst
 	}
 	return queue.inFlight+cost < limit && (!queue.hasBackpressure || route.minor) && (c.capacityLimit == 0 || c.tokens-cost > minTokens)
 }
@@ -188,6 +206,7 @@ func (c *Controller) HasRoomAfter(route *Route, class Class, cost Cost) bool {
 func (c *Controller) Readmit(class Class, cost Cost) {
 	c.queues[class].inFlight += cost
 	c.admitted += cost
+	c.admittedTimeLeft += cost * c.timeLeft
 	c.tokens -= cost
 }
 

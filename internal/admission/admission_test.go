@@ -179,3 +179,26 @@ func TestSlowReadsLowerTheLimitBelowAShortBacklog(t *testing.T) {
 	require.Less(t, controller.Limit(Reads), Cost(backlog/4))
 	require.Equal(t, Cost(initialLimit), controller.Limit(Writes), "a stall of the log is no overload")
 }
+
+func TestOperationsThatWaitedLongestAreShedLast(t *testing.T) {
+	controller := New(Config{MaxCost: 50_000})
+	hot, cold := controller.GetRoute(1), controller.GetRoute(2)
+	hot.Offer(1e6)
+	cold.Offer(1)
+	controller.Readmit(Reads, 100)
+	controller.Advance(rankInterval)
+	fillQueue := func(route *Route, timeLeft time.Duration) (admittedCount int) {
+		for controller.SetTimeLeft(timeLeft); controller.Admit(route, Writes, putCost); {
+			admittedCount++
+		}
+		return admittedCount
+	}
+	require.Equal(t, initialLimit, fillQueue(hot, time.Second))
+	require.Zero(t, fillQueue(hot, time.Second))
+	require.Zero(t, fillQueue(hot, time.Minute))
+	require.Positive(t, fillQueue(hot, 900*time.Millisecond))
+	require.Zero(t, fillQueue(hot, 950*time.Millisecond))
+	require.Positive(t, fillQueue(hot, 500*time.Millisecond))
+	require.Zero(t, fillQueue(hot, time.Millisecond), "urgency is bounded")
+	require.Positive(t, fillQueue(cold, time.Minute), "a protected route keeps part of the reserve")
+}

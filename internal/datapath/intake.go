@@ -123,7 +123,7 @@ func (in *intake) dispatch(from *origin, operations, heldBack []byte, runs *runL
 	in.canWrite, in.isDiskFull = from.conn.PeerRole() >= transport.RoleWrite, s.config.Store.IsDiskFull() || s.log.Status().LogError != nil
 	in.recorder = s.config.Sampler.StartFrame()
 	in.recorder.SetSender(from.session.Random)
-	s.advanceAdmission(now)
+	s.advanceAdmission(now, from.deadline)
 	err := in.countHeldBack(heldBack)
 	if err == nil {
 		err = in.dispatchUnits(in.dispatchRuns(runs, operations))

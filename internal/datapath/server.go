@@ -146,10 +146,12 @@ func (s *Server) HandleClose(conn transport.Conn, _ error) { s.output.Forget(con
 
 func (s *Server) isServing() bool { return s.leadership.IsLeader && !s.closed }
 
-// advanceAdmission updates the controller's view of the time, the log and the store. The caller holds the mutex.
-func (s *Server) advanceAdmission(now time.Duration) {
+// advanceAdmission updates the controller's view of the time, the log and the store, for operations with
+// deadline. The caller holds the mutex.
+func (s *Server) advanceAdmission(now, deadline time.Duration) {
 	s.admission.SetSyncLatency(s.log.Status().AppendLatency)
 	s.admission.Advance(now)
+	s.admission.SetTimeLeft(deadline - now)
 	s.admission.SetBackpressure(admission.Writes, s.config.Store.IsOverloaded())
 }
 

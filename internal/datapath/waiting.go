@@ -82,7 +82,7 @@ func (s *Server) startWaitingTimer() {
 func (s *Server) advanceWaitingWrites() {
 	for q := &s.waiting; len(q.writes) > 0; {
 		write, now := q.writes[0], s.config.Platform.Monotonic()
-		s.advanceAdmission(now)
+		s.advanceAdmission(now, write.deadline)
 		route := s.admission.GetRoute(s.config.Store.Ownership().Find(write.key).ID)
 		canDispatch := !s.isServing() || s.admission.HasRoom(route, admission.Writes)
 		if !canDispatch && now < min(write.arrivalTime+maxWaitTime, write.deadline) {
