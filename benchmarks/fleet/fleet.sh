@@ -23,7 +23,7 @@ storage_sample_seconds=${FLEET_STORAGE_SAMPLE_SECONDS:-5} # 0 records no metrics
 rate_scale=${FLEET_RATE_SCALE:-1} capacity_limit=${FLEET_CAPACITY_LIMIT:-0}
 history_rate_scale=${FLEET_HISTORY_RATE_SCALE:-1}
 # The pause between two phases, and the part of it in which the generators connect.
-gap_seconds=7 lead_seconds=6
+gap_seconds=${FLEET_GAP_SECONDS:-7} && lead_seconds=$((gap_seconds - 1))
 # The artificial capacity of each group in the phase storm-limited, and the time to restart all
 # storage processes before and after it.
 storm_limit=13000 restart_seconds=8

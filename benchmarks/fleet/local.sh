@@ -12,6 +12,7 @@ fleet=$(dirname "$0")/fleet.sh directory=$(realpath "$1")
 export FLEET_INVENTORY=$directory/inventory FLEET_DATA=$directory/data FLEET_OUTPUT=$directory/output
 export FLEET_RATE_SCALE=${FLEET_RATE_SCALE:-0.03} FLEET_HISTORY_RATE_SCALE=0.1 FLEET_CAPACITY_LIMIT=${FLEET_CAPACITY_LIMIT:-60000}
 export FLEET_LINGER=${FLEET_LINGER:-60ms} FLEET_STORAGE_SAMPLE_SECONDS=${FLEET_STORAGE_SAMPLE_SECONDS:-0}
+export FLEET_GAP_SECONDS=${FLEET_GAP_SECONDS:-20}
 min_available_memory_gib=20 min_free_disk_gib=10
 
 # list_hosts ROLE_PATTERN
@@ -49,7 +50,7 @@ play_phases() {
   run_on_hosts generator stop
   sed -i /^generator/d "$FLEET_INVENTORY" && seq -f 'generator 127.1.2.%.0f' "$1" >>"$FLEET_INVENTORY"
   run_on_hosts generator start
-  run_on_hosts . play $((EPOCHSECONDS + 10)) "${@:2}"
+  run_on_hosts . play $((EPOCHSECONDS + FLEET_GAP_SECONDS + 3)) "${@:2}"
 }
 
 # A nearly idle process spends most of its CPU time on wake-ups. A timer slack of 2 ms and no
