@@ -44,6 +44,20 @@ func TestConcurrentOperationsShareFrames(t *testing.T) {
 	require.Zero(t, c.Counters().Retries)
 }
 
+func TestALeaderThatIsAlwaysSlowCausesNoProbes(t *testing.T) {
+	f := newFakeCluster(t, 1)
+	c := f.newConnectedClient()
+	f.world.MinLatency, f.world.MaxLatency = 125*time.Millisecond, 125*time.Millisecond
+	for range 3 {
+		c.runIncrement("a")
+	}
+	frameCount := c.Counters().Frames
+	for range 20 {
+		require.NoError(t, c.runIncrement("a").err)
+	}
+	require.EqualValues(t, 20, c.Counters().Frames-frameCount)
+}
+
 func TestSlowGroupReceivesFewFramesPerRoundTrip(t *testing.T) {
 	f := newFakeCluster(t, 1)
 	f.world.MinLatency, f.world.MaxLatency = 10*time.Millisecond, 10*time.Millisecond

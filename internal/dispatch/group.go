@@ -13,7 +13,9 @@ import (
 
 const (
 	// probeDelay is how long the leader may answer nothing before the other replicas are probed.
-	probeDelay = 100 * time.Millisecond
+	// For a leader that is always slow it grows to maxProbeDelay, before which no follower campaigns.
+	probeDelay    = 100 * time.Millisecond
+	maxProbeDelay = 500 * time.Millisecond
 	// The delay between rounds of probes grows from the minimum to the maximum.
 	minProbeInterval = 10 * time.Millisecond
 	maxProbeInterval = 40 * time.Millisecond
@@ -57,6 +59,13 @@ type group struct {
 	dirty          bool
 	// latency is the moving average of the time from a send to its final result.
 	latency time.Duration
+	// responseGap is the moving average of how long a response of the leader was due.
+	responseGap time.Duration
+}
+
+// getProbeDelay keeps probes from adding load to a slow group; see journal/fleet.md.
+func (g *group) getProbeDelay() time.Duration {
+	return min(max(probeDelay, 3*g.responseGap), maxProbeDelay)
 }
 
 // peer is one connection to a replica.
@@ -164,7 +173,7 @@ func (g *group) getCheckTime(now time.Duration) time.Duration {
 	case g.inFlight.count == 0:
 		return noWakeTime
 	default:
-		return max(now+tickInterval, min(g.leader.awaitedSince+probeDelay, g.inFlight.first.sendTime+resendDelay))
+		return max(now+tickInterval, min(g.leader.awaitedSince+g.getProbeDelay(), g.inFlight.first.sendTime+resendDelay))
 	}
 }
 
@@ -175,7 +184,7 @@ func (e *Engine) checkLeader(g *group) {
 	case leader == nil || g.inFlight.count == 0:
 	case leader.isUnresponsive(e.now, connectionTimeout):
 		e.dropPeer(leader, errUnresponsive)
-	case leader.isUnresponsive(e.now, probeDelay):
+	case leader.isUnresponsive(e.now, g.getProbeDelay()):
 		e.probeReplicas(g)
 	}
 	// While the send buffer is not empty, the original may not have left yet.
@@ -205,7 +214,11 @@ func (e *Engine) probeReplicas(g *group) {
 		return
 	}
 	searchDuration := e.now - g.searchTime
-	g.nextProbeTime = e.now + min(max(searchDuration/4, minProbeInterval), maxProbeInterval)
+	interval := min(max(searchDuration/4, minProbeInterval), maxProbeInterval)
+	if g.leader != nil {
+		interval = max(interval, g.responseGap)
+	}
+	g.nextProbeTime = e.now + interval
 	for _, address := range g.addresses {
 		e.probeReplica(g, address)
 	}

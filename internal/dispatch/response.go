@@ -60,6 +60,9 @@ func (e *Engine) handleResponse(p *peer, frame []byte) error {
 			e.handleRefusal(p, c, result.Status, response.RetryAfter)
 		}
 	}
+	if p.awaited && p == g.leader {
+		g.responseGap += (min(e.now-p.awaitedSince, maxProbeDelay) - g.responseGap) / latencySmoothing
+	}
 	p.awaited, p.awaitedSince = p == g.leader && g.inFlight.count > 0, e.now
 	if lostLeadership {
 		e.setLeader(g, nil)
