@@ -491,3 +491,25 @@ func TestRouteCacheKeepsTheNewestRouteOfEachKey(t *testing.T) {
 		}
 	})
 }
+
+func TestCutDoesNotSendTheBacklogToTheOverloadedGroup(t *testing.T) {
+	f := newFakeCluster(t, 1, newRoute("hot", "hou", 2, 1))
+	c := f.newClient(0)
+	refillTokens := f.limitCapacity("hot")
+	runOverload := func(milliseconds int) (shedCount uint64) {
+		before := c.Counters().Shed
+		for range milliseconds {
+			refillTokens()
+			for range 2 * capacityPerMillisecond {
+				c.submitIncrement("hot")
+			}
+			f.world.RunFor(time.Millisecond)
+		}
+		return c.Counters().Shed - before
+	}
+	runOverload(500)
+	backlog := c.pendingCount
+	f.routes = f.routes.Replace(newRoute("hot", "hou", 3, 1))
+	require.Less(t, runOverload(50), uint64(backlog/10))
+	require.Positive(t, c.Counters().Redirects)
+}

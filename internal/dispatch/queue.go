@@ -9,6 +9,8 @@ import (
 
 const (
 	maxWindow = 16 << 10
+	// minMovedWindow is the least first window of a route that has moved to another group.
+	minMovedWindow = 1 << 10
 	// maxRouteInFlightBytes leaves part of maxGroupInFlightBytes to the group's other routes.
 	maxRouteInFlightBytes = maxGroupInFlightBytes / 2
 	// successesPerGrowth makes the server shed about one attempt in 16 during a sustained overload.
@@ -31,7 +33,7 @@ const (
 )
 
 // routeQueue is a cached route with its backlog and congestion window. A newer route gets a new
-// queue, so a redirect releases the backlog at once.
+// queue, so a redirect ends the retry delay at once.
 type routeQueue struct {
 	route keyspace.Route
 	// group is set when the first call is queued.
@@ -62,8 +64,21 @@ type routeQueue struct {
 	isLIFO bool
 }
 
-func newRouteQueue(route keyspace.Route) *routeQueue {
-	return &routeQueue{route: route, window: maxWindow}
+// newRouteQueue returns the queue of route, which inherits the windows of the queues that it replaces.
+// With a full window, a cut would send the whole backlog to the overloaded source, whose refusals then
+// delay the handoffs.
+func newRouteQueue(route keyspace.Route, replaced []*routeQueue) *routeQueue {
+	q := &routeQueue{route: route, window: maxWindow}
+	for _, previous := range replaced {
+		switch {
+		case !previous.route.Overlaps(route.Span):
+		case previous.route.ServingGroup() == route.ServingGroup():
+			q.window = min(q.window, previous.window)
+		default:
+			q.window = min(q.window, max(previous.window, minMovedWindow))
+		}
+	}
+	return q
 }
 
 func (q *routeQueue) push(c *call) {

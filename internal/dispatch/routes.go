@@ -50,7 +50,7 @@ func (r *routeCache) merge(route keyspace.Route) (removed []*routeQueue) {
 	for piece := range keyspace.NewTable(slices.Concat(older, []keyspace.Route{route}, current)...).All() {
 		q := kept[string(piece.Start)]
 		if q == nil {
-			q = newRouteQueue(piece)
+			q = newRouteQueue(piece, removed)
 		}
 		merged = append(merged, q)
 	}
