@@ -18,8 +18,19 @@ min_available_memory_gib=20 min_free_disk_gib=10
 # list_hosts ROLE_PATTERN
 list_hosts() { awk -v pattern="$1" '$1 ~ pattern { print $2 }' "$FLEET_INVENTORY"; }
 
+# run_on_host HOST ARGUMENT...: runs fleet.sh. On a fleet the other roles have their own machines. Here
+# they get a higher priority than the storage nodes, or the catalog would get only 1/600 of busy cores.
+run_on_host() {
+  local niceness=0
+  [[ $1 != 127.1.1.* ]] || niceness=15
+  FLEET_HOST=$1 nice -n "$niceness" "$fleet" "${@:2}"
+}
+
 # run_on_hosts ROLE_PATTERN ARGUMENT...: runs fleet.sh on those hosts at once.
-run_on_hosts() { list_hosts "$1" | xargs -P 0 -I % env FLEET_HOST=% "$fleet" "${@:2}"; }
+run_on_hosts() (
+  for host in $(list_hosts "$1"); do run_on_host "$host" "${@:2}" & done
+  wait
+)
 
 has_resources() {
   (($(awk '$1 == "MemAvailable:" { print $2 }' /proc/meminfo) >= min_available_memory_gib << 20)) &&
@@ -40,9 +51,9 @@ start_cluster() {
   { seq -f 'catalog 127.1.0.%.0f' 5 && seq -f 'storage 127.1.1.%.0f' $(($1 / 2)); } >"$FLEET_INVENTORY"
   watch_resources </dev/null >"$FLEET_OUTPUT/watchdog.errors" 2>&1 &
   for host in $(list_hosts .); do
-    [[ -e $directory/running ]] && FLEET_HOST=$host "$fleet" start
+    [[ -e $directory/running ]] && run_on_host "$host" start
   done
-  FLEET_HOST=127.1.0.1 "$fleet" init
+  run_on_host 127.1.0.1 init
 }
 
 play_phases() {
