@@ -52,7 +52,7 @@ the ten seconds of overload (measured):
   (simulated). The server cannot fix that; clients now send the newest first on an overloaded route.
 - Unsent responses were first bounded at 8 MiB a connection, by refusing reads. With 256 gets of 1 MB
   in flight the leader reached 585 MiB, because each backlog lives in two growing buffers, and the
-  total bound closed healthy connections. Now the bound is 3 MiB, reads wait instead of being refused,
+  total bound closed healthy connections. Then the bound became 3 MiB (8 MiB since cold-reads.md), reads wait instead of being refused,
   only stalled connections are closed, client buffers are released, and the store and the runtime
   each get 5% less of the budget: 471 MiB (measured, these changes together).
 
