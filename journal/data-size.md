@@ -79,9 +79,22 @@ On the virtual machines, puts on 200,000 of the 100 million records ramped to 15
 machines. In three runs, 0.6% failed while one target was overloaded, 47% because the targets had too little free disk to take routes,
 and 0.3% after a move for byte balance. Most seconds had a p99 of 40 to 130 ms.
 
-The sale was repeated on one shared machine with 30 million records ([docs/data-size.md](../docs/data-size.md)). With five cores, a
-group's three replicas had to share one. The capacity estimate assumes a whole core, so it falls only when the group sheds, and
-the split is late. That explains most seconds that were not clean. Two causes of failures were the product's:
+The sale was repeated on one shared machine with 30 million records. [docs/data-size.md](../docs/data-size.md) has the last four runs;
+these came before them:
+
+| Cores of a group | Peak | Commit | Failed | Clean seconds of 40 | Remark |
+| --- | --- | --- | --- | --- | --- |
+| One | 250,000 puts/s | f248949 | 0 | 5 | The generator was late in 24 seconds |
+| One | 150,000 puts/s | f248949 | 0 | 20 | The split came 13 s after the ramp |
+| One | 200,000/s, half gets | f248949 | 115 | 22 | Cause 1 |
+| Two | 150,000 puts/s | b12421f | 0 | 38 | No split was needed |
+| Two | 600,000 puts/s, three runs | b12421f | 15 to 44% | 3 to 5 | The generator was late from the middle of the ramp on |
+| One | 150,000 puts/s | b12421f | 11% | 7 | Cause 2, on an overloaded machine; its check was not completed |
+| Two or three | 500,000 puts/s | a98f7bf | 77% | 5 | Another cluster overloaded the machine. All four groups stalled together, probably on the disk |
+
+Where three replicas share a core, the split is late: the capacity estimate assumes a whole core, and falls only when the group sheds.
+In the last row the estimates fell to about 1,000/s, and the scheduler made some twenty useless changes before the stall ended.
+Two causes of failures were the product's:
 
 1. **Gets failed in a handoff whose source's followers were cold.** [handoff.md](handoff.md#followers-that-wait-for-the-disk) has the fix.
 2. **The sale hit a route in a paced move.** 160 MB had been moving for byte balance for 10 s when the ramp began. Each operation
