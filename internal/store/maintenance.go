@@ -17,6 +17,9 @@ const (
 	// Compaction is behind when level 0 exceeds both of these.
 	maxLevel0Sublevels = 24
 	maxLevel0Bytes     = 512 << 20
+	// Compaction also stops pausing once Pebble estimates that deleted records take half of the tables,
+	// plus minUrgentGarbageBytes.
+	minUrgentGarbageBytes = 128 << 20
 )
 
 func (s *Store) startMaintenance() {
@@ -47,6 +50,7 @@ func (s *Store) checkCompaction() {
 	metrics := s.database.Metrics()
 	s.database.lookupIndex.Maintain(s.database.DB, metrics.Table.Local.LiveSize)
 	s.database.skipsLastFilters.Store(metrics.Levels[len(metrics.Levels)-1].TablesSize > maxFilteredSizeRatio*GetBlockCacheSize(s.config.MemoryBudget))
+	s.garbagePercent.Store(int32(100 * metrics.Table.Garbage.PointDeletionsBytesEstimate / (metrics.Table.Local.LiveSize/2 + minUrgentGarbageBytes)))
 	level := metrics.Levels[0]
 	s.level0Sublevels.Store(level.Sublevels)
 	s.isCompactionBehind.Store(level.Sublevels > maxLevel0Sublevels && level.TablesSize > maxLevel0Bytes)
@@ -55,5 +59,5 @@ func (s *Store) checkCompaction() {
 // getCompactionShare returns the part of the time that a compaction needs.
 func (s *Store) getCompactionShare() float64 {
 	urgency := float64(s.level0Sublevels.Load()-compactionSublevels) / (urgentSublevels - compactionSublevels)
-	return max(2*minShare, urgency) * float64(s.config.Platform.CoreCount())
+	return max(2*minShare, urgency, float64(s.garbagePercent.Load())/100) * float64(s.config.Platform.CoreCount())
 }

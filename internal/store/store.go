@@ -156,6 +156,7 @@ type Store struct {
 	isSweepBehind       atomic.Bool
 	isDiskLow           atomic.Bool
 	isWriteBackFailing  atomic.Bool
+	garbagePercent      atomic.Int32 // The bytes of deleted records, relative to those that make compaction urgent.
 	level0Sublevels     atomic.Int32
 	stagedTableCount    atomic.Uint64
 	checkpointCount     atomic.Uint64
