@@ -80,9 +80,23 @@ records now count towards the page.
 - Pebble compacts overlapping tables only if its own iterators read them. One in 16 scans of such tables therefore goes through Pebble, which takes
   about a tenth of their time. The trigger comes eight times later than before. A trigger of our own would need manual compactions, which block the automatic ones.
 
-On a quiet machine the best second at 2 million keys then rose from 22,000 to 24,000 scans to 60,000 to 63,000, but at 200,000 keys no second above
-30,000 was clean, and the leader was only 78% busy. The cause was outside the store: scans produce 5 MB in one time slice, and a connection counted as congested
-from 3 MiB, so its reads were postponed and its requests not read. The limit is now 8 MiB. With 10 MiB, the p99 at 51,000 scans/s fell from 455 to 57 ms (one run each).
+On a quiet machine, three runs of `operations.sh ramp` per cell. The best clean second, and in parentheses the best second:
+
+| Commit | 200,000 keys | 2 million keys |
+| --- | --- | --- |
+| afe528d, before; peaks 60,000 and 25,000 | 50,000 to 58,000 (58,000) | 9,500 to 18,000 (22,000 to 24,000) |
+| 5ac1ce9; peaks 110,000 and 80,000 | 25,000 to 30,000 (63,000 to 69,000) | 26,000 to 38,000 (60,000 to 63,000) |
+| 16eb88a; peaks 85,000 and 75,000 | 27,000 to 36,000 (69,000 to 72,000) | 24,000 to 32,000 (44,000 to 60,000) |
+
+**A cached scan did not get cheaper**: 43 to 44 µs of the leader's time against 41 to 43 µs, at 20,000 scans/s (shared machine, three alternating runs).
+Capturing the changes is still 40% of it, mostly waits for memory, and sockets are a quarter.
+
+**The lower clean rate at 200,000 keys is not explained.** Every run, old or new, has a second above 50 ms between 25,000 and 40,000 scans/s, and
+only the old runs, with their slower ramp, were clean again. The new runs were also the first on their machine. With equal ramps on the shared
+machine, three pairs showed no difference.
+
+I suspected the connection's congestion limit: scans produce 5 MB in one time slice, and from 3 MiB their reads were postponed. In one pair of runs on the
+shared machine, 10 MiB lowered the p99 at 51,000 scans/s from 455 to 57 ms, so the limit became 8 MiB. The last row does not confirm that gain.
 
 What remains: after uniform overwrites a scan reads one block in each sublevel. Beside as many puts it cost about 90 µs, a quarter of it in those reads.
 

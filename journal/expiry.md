@@ -32,9 +32,16 @@ would send the lookups in those spans to Pebble.
 `BenchmarkExpiringHolds` writes random keys at saturation, with a million live. Before the change to the filters, one run of ten million reached the
 limit after six million; from there the disk held 0.9 to 1.4 GB and the backlog about 2.5 million.
 
-**Wrong guess.** I took the sweeps for the only cost. At 150,000 sequential holds/s on a quiet machine the backlog stayed at the live keys, but 11% of the
-operations failed from the 55th second on. The search for the route's midpoint passed all deletions (13% of the core), and each lookup searched the tables of
+**Wrong guess.** I took the sweeps for the only cost. At 150,000 sequential holds/s on a quiet machine the backlog stayed at the live keys, but 11% of all
+operations failed, in the last third of the run. The search for the route's midpoint passed all deletions (13% of the core), and each lookup searched the tables of
 every run again (21%). With both fixed, 130,000 holds/s on a shared machine went from 245,000 failures in 65 s to none, and the store stayed under 490 MiB.
+
+**Wrong guess.** I took a bounded backlog for bounded disk use. Deletions of sequential keys do not deepen level 0, so their compaction kept its minimum share:
+in five minutes at 100,000 holds/s the store grew steadily to 2,274 MiB. The share now also follows Pebble's estimate of the deleted bytes, and the same
+run ended at 771 MiB (one run each; 6,384 operations of the second failed while tests used the same cores). It was still growing by 1.7 MiB/s. The share grows with
+that size, but no run was long enough to show where it stops. Pebble's estimate is low, and large values were not tried.
+
+With the cap (afe528d), one run of 90 s at 150,000 holds/s left 9.0 million holds stored, in 1.6 GiB, and 1.5% of its operations failed.
 
 Planted defects, each found: removal without the expiry check (six tests), one sweep per interval (`TestSweepsFollowEachOtherUntilNothingIsDue`), and
 debt without a backlog (`TestRecordsThatExpireTogetherShedNoWrites`).
