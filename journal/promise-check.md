@@ -96,9 +96,84 @@ In the last three runs, which shared four cores, the slowest return to full heal
 The counter check of `workload run --check` now reads the initial values, so that runs can repeat on one cluster. That
 hid a preloaded counter that was lost before the read, so a run that does its own set-up expects the scenario's values.
 
+## Third check: runs, indexed scans, expiry removal and real power loss
+
+A third model that wrote none of the code read the changes from afe528d to af70b29, and extended the program:
+
+- Sixteen key ranges have one worker each, with an exact model of every value, revision and expiry. It sends bursts of up to
+  200 asynchronous operations, which the server admits as runs, and compares range scans with the model, absent keys included.
+  Half of its blind puts expire within 2 or 20 s, so also during moves, and some are renewed.
+- A new fault stops the workload, then isolates and pauses all storage leaders. After their successors have acknowledged
+  writes, they resume, still isolated, and receive writes and reads in one frame. Another kills leaders while a follower replays.
+- Nodes use up to four cores. One run has 380 MB of values for caches of 64 MiB, and another 1.6 million keys.
+- A *small-cache* build changes one line, to a store budget of 3 MiB. It writes about 15 times as many checkpoints.
+
+### Deliberate defects
+
+Each ran with 8 to 20 s of faults, on commits shortly before af70b29 (measured). The first two are those that the second check missed.
+
+| Deliberate defect | Small cache | Violations reported |
+| --- | --- | --- |
+| Shared reads run before their entry is applied | No | 24 |
+| The index of cold reads misses an ingested table | Yes | 17,654 |
+| A scan prefers the oldest table | Yes | 877 |
+| A scan ignores range deletions | Yes | 813 |
+| A scan or export ends at its estimated end | Yes | 2,075 |
+| A sweep removes a renewed record | Yes | 3,782 |
+| Expired records are removed during an import | Yes | 5,438 |
+| An import ignores the records on the target's disk | Yes | 5,205 |
+| An import drops a last window of one record | Yes | 16 |
+| A parallel checkpoint skips the first key of each part | Yes | 8 |
+| Keys that are sorted on another core are left out | No | 35,581 |
+| Every 97th entry is read from the log without its data | No | 9,154; in another run only a final scan that timed out |
+| Some runs of writes are admitted and also refused | No | 989 |
+| A write joins a run of reads | No | **None.** The store refuses it and the client retries, so no answer is wrong |
+
+Two first attempts changed no answer either: reads that join a run of writes just go through the log, and the
+refusal at first needed a longer run than writes form. My own model was wrong once: a put that has expired when it applies returns revision 0.
+
+### Results at commit af70b29
+
+**No run found a lost write or a wrong answer** (measured). Two small-cache runs failed the program's limit of 30 s for a recovery; see below.
+
+| Runs | Node faults | Route commands | Operations; of unknown outcome | Scanned records | Checkpoints |
+| --- | --- | --- | --- | --- | --- |
+| 4 of the unchanged code | 77 | 370 | 8.5 million; 50,695 | 8.2 million | 642 |
+| 6 with the small cache, one under the race detector | 125 | 843 | 5.9 million; 49,017 | 3.7 million | 14,874 |
+| 1 on [virtual machines](../docs/scale.md#machine-faults), with power losses | 15 | 124 | 4.1 million; 23,538 | 2.4 million | not counted |
+
+One more run passed at commit dc3779a, after the last change to the pace of compactions.
+
+| Promise | Evidence | Verdict |
+| --- | --- | --- |
+| No acknowledged write is lost or duplicated | Every key is compared at the end, in local runs also on two more sets of leaders; 82,000 writes were repeated with their idempotency key | Held |
+| "Not applied" never applies | No such value was ever read, and counters have no unexplained increment | Held |
+| Linearizable per key; revisions increase | The order of all register and counter results, and the exact models | Held |
+| A scan returns each key once, in order and current | The scanned records above | Held |
+| An expired key never returns, and none expires early | 1.4 million expiries seen; local replicas removed 2.3 million records | Held, with correct clocks |
+| Each version covers each key once and never changes | 1,244 versions read again; `--check` found one decision for each new route on the virtual machines | Held |
+| Decisions use evidence of their own term | 5,770 cited windows | Held. A skip that is never logged cannot be seen from outside |
+| A fault costs only time; old, empty and damaged disks catch up | The faults above | Held; but see the next section |
+| Reads and writes continue without the catalog | 7 outages, each with writes to all 16 ranges | Held. Prepared handoffs were not checked during an outage |
+
+### A large damaged block delays a rebuild
+
+In both failed runs, a replica with flipped bytes in its tables stayed down for over 30 s. The first run's logs were lost. In the second, the program then killed that group's leader, so the group
+waited, as documented. The replica's log had thousands of failed compactions, so I guessed that `pebble.Open` waited for them forever. That was
+wrong. A stack dump from a third run showed the read of the checkpoint's metadata, a block of 1,070,668 bytes, in Pebble's `CheckSliceForBitFlip`. After a checksum
+mismatch, Pebble flips each bit of the first 40 KiB and computes the whole block's checksum again, only to improve its error message. In the second run, a block of that size
+took 39 s; then the replica rebuilt itself. Three more recoveries from damaged tables took 18 to 23 s, one of them in a rehearsal with the normal cache.
+
+This is not fixed. Pebble has no option for it. Reporting the damage from `lookup` would miss compactions, which `Close` waits for. A file
+wrapper that verifies large reads would cover all cases, but one read that is not exactly a block would make every replica discard a good
+store. That risk outweighs the delay of a replica that is damaged anyway.
+
+Other slow recoveries were not examined beyond their logs, which show a replica that replays. They took 23 s after full disks with
+the large data, 21 s after an emptied directory under the race detector, and just over the limit in a rehearsal with the small cache, whose 17 processes shared two cores.
+
 ## Not covered
 
-- Real power loss and wrong clocks: SIGKILL keeps the page cache, and the processes shared one clock. The simulated tests cover both.
+- Wrong clocks: all processes had the same time. The simulated tests cover them. Power loss was tested only on virtual disks, without torn blocks.
 - Five catalog nodes, TLS, forced recovery, backups, and the end of the 5 and 10 minute retentions.
 - A writer that crafts frames can still slow its group, by scattered sequences or by failed conditions
   that each return 1 MiB. This is from reading; it was not measured.
