@@ -24,9 +24,9 @@ rate_scale=${FLEET_RATE_SCALE:-1} capacity_limit=${FLEET_CAPACITY_LIMIT:-0}
 history_rate_scale=${FLEET_HISTORY_RATE_SCALE:-1}
 # The pause between two phases, and the part of it in which the generators connect.
 gap_seconds=${FLEET_GAP_SECONDS:-7} && lead_seconds=$((gap_seconds - 1))
-# The artificial capacity of each group in the phase storm-limited, and the time to restart all
+# The artificial capacity in the phase storm-limited, 90% of a hot group's load, and the time to restart all
 # storage processes before and after it.
-storm_limit=13000 restart_seconds=8
+storm_limit=$((10000 + ${FLEET_BACKGROUND_PER_GROUP:-10000} * 3 / 10)) restart_seconds=8
 directory=$(dirname "$0")
 hollowbrook=$directory/../../bin/hollowbrook
 listen_host=0.0.0.0 local_host=127.0.0.1
@@ -121,7 +121,7 @@ inject_faults() {
   case ${1%:*}/$role in
   sale-paused/generator)
     [[ $index == 0 ]] || return 0
-    "$hollowbrook" scheduler pause >/dev/null && sleep_until $(($3 + 3)) && "$hollowbrook" scheduler resume >/dev/null
+    pause_scheduler_until $(($3 + 3))
     ;;
   sale-faults/catalog)
     sleep_until $(($2 + 5)) && leader=$(get_catalog_leader)
@@ -165,6 +165,9 @@ run_workload() {
   mv "$stem.json.xz" "$FLEET_OUTPUT"
 }
 
+# pause_scheduler_until TIME
+pause_scheduler_until() { "$hollowbrook" scheduler pause >/dev/null && sleep_until "$1" && "$hollowbrook" scheduler resume >/dev/null; }
+
 play_phase() {
   local count
   count=$(list_hosts generator | wc -l)
@@ -172,6 +175,8 @@ play_phase() {
     sleep_until $(($2 - lead_seconds))
     run_workload "$1" "$2" load "shard-$index" --shard "$index/$count" --clients "$clients_per_host" --threads "${FLEET_THREADS:-2}" --rate-scale "$rate_scale" &
     [[ $index != $((count - 1)) ]] || run_workload "$1" "$2" history history --rate-scale "$history_rate_scale" &
+    # The check's initial reads exceed an artificial capacity, and would split the event before its sale.
+    [[ $index != 0 || $capacity_limit == 0 || $1 == sale-paused* ]] || pause_scheduler_until $(($2 - 1))
   fi
   inject_faults "$@" >>"$FLEET_OUTPUT/$host.errors" 2>&1 || log_fault "failed in phase $1"
   wait

@@ -6,13 +6,13 @@
 #   local.sh DIRECTORY play GATEWAYS PHASE...   play phases with ten clients for each group, behind new gateways
 #   local.sh DIRECTORY stop                     kill all processes; report.py reads DIRECTORY/output
 #
-# 200 groups need about 26 cores, 30 GB of memory and 30 GB of disk.
+# 200 groups need about 26 cores, 25 GB of memory and 25 GB of disk.
 set -euo pipefail
 fleet=$(dirname "$0")/fleet.sh directory=$(realpath "$1")
 export FLEET_INVENTORY=$directory/inventory FLEET_DATA=$directory/data FLEET_OUTPUT=$directory/output
 export FLEET_RATE_SCALE=${FLEET_RATE_SCALE:-0.03} FLEET_HISTORY_RATE_SCALE=0.1 FLEET_CAPACITY_LIMIT=${FLEET_CAPACITY_LIMIT:-60000}
-export FLEET_LINGER=${FLEET_LINGER:-60ms} FLEET_STORAGE_SAMPLE_SECONDS=${FLEET_STORAGE_SAMPLE_SECONDS:-0}
-export FLEET_GAP_SECONDS=${FLEET_GAP_SECONDS:-20}
+export FLEET_LINGER=${FLEET_LINGER:-20ms} FLEET_STORAGE_SAMPLE_SECONDS=${FLEET_STORAGE_SAMPLE_SECONDS:-0}
+export FLEET_GAP_SECONDS=${FLEET_GAP_SECONDS:-18} FLEET_BACKGROUND_PER_GROUP=${FLEET_BACKGROUND_PER_GROUP:-400}
 min_available_memory_gib=20 min_free_disk_gib=10
 
 # list_hosts ROLE_PATTERN

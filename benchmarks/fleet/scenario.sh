@@ -6,12 +6,12 @@
 #   scenario.sh PHASE GROUPS history    a light load on the same ranges, which one process plays and checks in full
 #   scenario.sh PHASE GROUPS event      the middle key of the phase's event
 #
-# A phase is NAME or NAME:PEAK. Each group starts with 10,000 users, and has 10,000 operations/s of
+# A phase is NAME or NAME:PEAK. Each group starts with 10,000 users, and by default has 10,000 operations/s of
 # background load. Each phase has its own event, which starts inside one route of users.
 set -euo pipefail
 phase=$1 name=${1%:*} groups=$2 peak=300000
 [[ $phase != *:* ]] || peak=${phase#*:}
-background=$((groups * 10000))
+background=$((groups * ${FLEET_BACKGROUND_PER_GROUP:-10000}))
 phase_hash=$(cksum <<<"$phase" | cut -d' ' -f1)
 datasets=() streams=() faults=()
 
