@@ -99,14 +99,31 @@ each event the runtime's monitor thread polls at 20 µs, which made 270 of a fol
 **Choice.** `local.sh` sets both for its processes. The product does not: it would delay timers and wake-ups to save
 under 1% of a core.
 
-- **A frame costs about 2 ms of CPU on three cold processes, and an operation nearly nothing.** The budget is therefore about 30
-  frames a second for each group. Two gateways with a linger of 60 ms carry 60,000 operations/s in it, and 20 gateways only 4,000.
+- **A frame costs about 2 ms of CPU on three cold processes, and an operation nearly nothing.** So the linger and the number
+  of gateways set the cost, not the rate.
+- **Wrong guess:** that CPU would be the limit at 200 groups. The disk was. With 60,000 operations/s in 7,500 frames/s, p50 was 129 ms and 447
+  operations failed; in 4,100 frames/s it was 134 ms, with a third of the machine waiting for I/O. At 2,400 operations/s, p50 was 4 ms.
+  So the background got its own rate. A storm keeps all groups writing, and stays near that limit.
 - **Wrong guess:** a linger of 100 ms, to halve that. The artificial limit's token bucket holds 50 ms and a load window is 100 ms long, so
   a frame that long overloads a group by itself. A third of a storm failed, on cores that were also saturated.
 - **The harness was part of the load.** Scraping 600 nodes every 10 s would cost about 1.3 cores (extrapolated from 120), so it is off.
   The unscaled history stream alone overloaded its group.
 - **Commit-only appends** and their acknowledgements were 130 of 285 Raft frames a second, at 32 entries a second. A commit delay of 100 ms instead
   of 10 left 203 frames and saved 11% of the CPU. Under the fleet's load the next entry replaces them anyway.
+
+## Probes that sustained an overload
+
+**Problem.** On ten cores, 200 groups were just saturated. After a fault they did not recover: two gateways sent 9,760 frames/s for 1,400
+operations/s. Every leader was silent for over 100 ms, so every group's followers were probed every 40 ms, which kept the leaders slow.
+
+| The sale with faults, at 1,000 operations/s of background | Gateway frames/s | Background failed | Seconds with failures, of 40 |
+| --- | --- | --- | --- |
+| A fixed delay of 100 ms | 9,760 | 39% | 36 |
+| **Three times the leader's usual response time, from 100 to 500 ms** (6d1e444) | **2,577** | **6.5%** | **19** |
+
+**Choice.** The second. A follower campaigns only after 500 ms of silence, a closed connection still starts the search at once, and a group that
+answers within 33 ms is probed as before. A fixed budget of probes for each client was not built: it would delay the search after a zone's loss.
+The variant that was dropped under "The sale" probably had a gain that its run could not show.
 
 ## What the rehearsals found
 
@@ -118,3 +135,18 @@ under 1% of a core.
 | The report summed only the processes that were sampled in the same second: 0.6 cores where `perf` showed 2.8 | It sums each process's mean |
 | The simulator's set-up put all ranges of the storm on one group | The storm has a presplit form for it |
 | The metrics recorder's children inherited its lock, so a quick restart recorded nothing | They no longer do |
+| On saturated cores the catalog's leader got one share in 600, and an audit ended incomplete after ten seconds without an answer | The storage processes run with a lower priority |
+| 20 generators needed up to 19 s to read their sampled keys, and missed the start | The pause between phases is a setting |
+| A sale with faults showed no decision. The check's initial reads had exceeded the artificial capacity, and split the event before the start | The scheduler is paused during those reads. That run counts only towards the checks |
+
+## What 200 groups on one machine showed
+
+[docs/scale.md](../docs/scale.md#200-groups-on-one-machine) has the figures. The counter check and the audit passed in all 20 phases, also with leaders killed and
+up to 91% of a sale failing. That supports the explanation under "Counters that were too high"; the old run itself cannot be checked again.
+
+- **The storm is bound by the budget of 20 changes a second.** The number of overloaded groups fell by about nine a second, so 200 overloaded
+  groups would need over 20 s (extrapolated). In two of three runs, writes kept failing on groups below their limit. The disk is the likely cause:
+  their p50 was twice that of the third run. No run isolated it.
+- **The catalog's leader has little margin in a storm:** 0.9 cores in the worst second. In one profile, queries took 16%, from the two checks and five
+  dashboards, and handling reports 15%; the scheduler's rounds took 4%. Most of the rest is sockets and the runtime.
+- **The fault script disturbs the run.** Seconds 9 and 23 of the sale with faults were never clean. In them, 100 hosts start a process to ask for the hot leader.
