@@ -138,3 +138,13 @@ After the redesign of imports and checkpoints, 25 minutes passed at commit bb79e
 
 A second hour, at commit 3ebc500, passed its check too (622 faults, 19.6 million operations), but is no valid hour: the machine was
 out of memory for 45 of its minutes, and 80% of the operations failed. The cluster recovered by itself.
+
+The hour then passed twice more (measured). The second run overlapped with 600 other nodes on the same disk for half an hour.
+
+| Commit | Faults | Checked operations | Catalog versions | Failed operations |
+| --- | --- | --- | --- | --- |
+| afe528d | 2,760 | 94.5 million | 27,171 | 2.3% |
+| af70b29 | 2,760 | 94.4 million | 26,411 | 2.8% |
+
+One change of code follows af70b29: the pace of compaction after deletions (a0572ae). With it, seeds 100,001 to 110,000 of
+`TestRandomFaults` pass in one process, and 500 seeds each of the tests of orders and shared reads.

@@ -74,6 +74,9 @@ relief did not change**: 1.1 to 1.3 s without, 1.0 to 1.3 s with. The worst p99 
 Windows of 50 ms under overload would gain 25 ms on average. One stalled client could then put a window below the threshold, which
 restarts the evidence. The rest of the gap to 0.69 s is the handoff, the source's warm-up and the import beside the backlog.
 
+A stall of all groups at once, as on a shared disk, once lowered every capacity estimate to about 1,000/s. The scheduler then made some twenty
+changes to no effect, and 77% of that run failed (measured, once). That is not fixed.
+
 ## Sale capacity
 
 At 2.0 to 2.6 million puts/s, a second that is not clean comes alone or in a pair, with a p99 of 60 to 125 ms. It also occurs when the range was
