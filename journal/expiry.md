@@ -39,7 +39,8 @@ every run again (21%). With both fixed, 130,000 holds/s on a shared machine went
 **Wrong guess.** I took a bounded backlog for bounded disk use. Deletions of sequential keys do not deepen level 0, so their compaction kept its minimum share:
 in five minutes at 100,000 holds/s the store grew steadily to 2,274 MiB. The share now also follows Pebble's estimate of the deleted bytes, and the same
 run ended at 771 MiB (one run each; 6,384 operations of the second failed while tests used the same cores). It was still growing by 1.7 MiB/s. The share grows with
-that size, but no run was long enough to show where it stops. Pebble's estimate is low, and large values were not tried.
+that size. A run of 560 s on an idle machine (313a5b2, measured) had 317, 441, 528, 612, 719, 796, 860, 921, 922 and 925 MiB at its tenths, so the
+growth stopped for its last two minutes. Pebble's estimate is low, and large values were not tried.
 
 With the cap (afe528d), one run of 90 s at 150,000 holds/s left 9.0 million holds stored, in 1.6 GiB, and 1.5% of its operations failed.
 
