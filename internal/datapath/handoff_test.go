@@ -80,12 +80,18 @@ type testFetch struct {
 	done       func()
 }
 
-func TestFetchedOperationsPrecedeTheImportOfTheirInterval(t *testing.T) {
-	source, target := newOwner(t), newLeader(t, 2)
+// startImport returns a source that has released movingRoute with the key "a", and a target that has acquired it.
+func startImport(t *testing.T) (source, target *leader) {
+	source, target = newOwner(t), newLeader(t, 2)
 	source.connect("writer", transport.RoleWrite).run(newPut("a", "old"))
 	target.applyRoutes(movingRoute)
 	acquire := &pb.AcquireCommand{Route: pb.NewRoute(movingRoute), ReleaseRecord: source.release(movingRoute)}
 	target.applyOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Acquire{Acquire: acquire}})
+	return source, target
+}
+
+func TestFetchedOperationsPrecedeTheImportOfTheirInterval(t *testing.T) {
+	source, target := startImport(t)
 	c := target.connect("client", transport.RoleWrite)
 	scan := wire.Operation{Opcode: wire.OpScan, Key: []byte("b"), Options: wire.Options{Limit: 1}}
 	c.send(2, newGet("a"), wire.Operation{Opcode: wire.OpDelete, Key: []byte("absent")}, scan)
@@ -111,11 +117,7 @@ func TestFetchedOperationsPrecedeTheImportOfTheirInterval(t *testing.T) {
 }
 
 func TestSweepDoesNotRecheckOperationsThatWaitForAFetch(t *testing.T) {
-	source, target := newOwner(t), newLeader(t, 2)
-	source.connect("writer", transport.RoleWrite).run(newPut("a", "old"))
-	target.applyRoutes(movingRoute)
-	acquire := &pb.AcquireCommand{Route: pb.NewRoute(movingRoute), ReleaseRecord: source.release(movingRoute)}
-	target.applyOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Acquire{Acquire: acquire}})
+	source, target := startImport(t)
 	c := target.connect("client", transport.RoleWrite)
 	c.send(2, newGet("a"), newGet("z"))
 	importInterval := func(interval keyspace.Span) {

@@ -10,16 +10,21 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/platform/virtual"
 )
 
+// growLog commits totalSize bytes in entries of entrySize, and then runs the group for a second.
+func (g *testGroup) growLog(leader *testNode, totalSize, entrySize int) {
+	for range totalSize / entrySize {
+		leader.propose(entrySize)
+		g.commit()
+	}
+	g.world.RunFor(time.Second)
+}
+
 func TestCatchUpKeepsASmallWindowAndSurvivesItsLoss(t *testing.T) {
 	const entrySize = 64 << 10
 	g := newGroup(t, 1, 3, Limits{})
 	leader, followers := g.getRoles()
 	followers[0].kill()
-	for range 6 * catchUpWindowBytes / entrySize {
-		leader.propose(entrySize)
-		g.commit()
-	}
-	g.world.RunFor(time.Second)
+	g.growLog(leader, 6*catchUpWindowBytes, entrySize)
 	peakBytes, isReset := int64(0), false
 	g.interceptFrames(func(f *frame) virtual.Fate {
 		if f.to != followers[0].id || len(f.message.GetEntries()) == 0 {

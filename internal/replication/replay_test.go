@@ -106,11 +106,7 @@ func TestFollowerThatCommitsWaitForGetsTheFullWindow(t *testing.T) {
 	g := newGroup(t, 1, 3, Limits{})
 	leader, followers := g.getRoles()
 	followers[0].kill()
-	for range 8 * catchUpWindowBytes / entrySize {
-		leader.propose(entrySize)
-		g.commit()
-	}
-	g.world.RunFor(time.Second)
+	g.growLog(leader, 8*catchUpWindowBytes, entrySize)
 	followers[0].syncLatency = 50 * time.Millisecond
 	followers[0].start()
 	r := followers[0].replica
