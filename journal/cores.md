@@ -83,7 +83,7 @@ The last four rows are within the noise or worse, and were not kept. At 1,320,00
 value is written to the log and to a table, on each node. Only separate disks, or tables that refer to values in the log, would go much further.
 
 [docs/performance.md](../docs/performance.md#cores) has the final comparison. In it, one core's puts vary more than those of the tag `baseline`, and two of three runs are
-lower, which raises the ratio. Whether that is the host or a change since the tag was not determined.
+lower, which raises the ratio.
 
-**One core did not regress.** Two of the three reported one-core runs of cold puts were below `baseline`. Four more alternating runs of 2.5 s,
+**A repeat showed no regression.** Four more alternating runs of 2.5 s,
 on another machine of the same kind, gave 371,000 to 400,000 puts/s for `baseline` and 391,000 to 423,000 for 66084de (measured).
