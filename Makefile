@@ -26,7 +26,7 @@ generate:
 # One archive per platform in dist/, with checksums and the licences of the linked modules.
 release:
 	rm -rf dist && mkdir dist
-	{ printf '==== uPlot\n\n' && cat internal/webassets/uPlot.LICENSE && \
+	{ printf '==== uPlot\n\n' && cat internal/operator/webassets/uPlot.LICENSE && \
 		go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/hollowbrook | sort -u | \
 		while read -r module directory; do \
 			printf '\n==== %s\n\n' "$$module" && \

@@ -1,7 +1,7 @@
 version: v2
 inputs:
-  - directory: internal/wire/pb
+  - directory: internal/protocol/wire/pb
 plugins:
   - local: [go, run, google.golang.org/protobuf/cmd/protoc-gen-go]
-    out: internal/wire/pb
+    out: internal/protocol/wire/pb
     opt: paths=source_relative

@@ -24,12 +24,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hollowbrook/hollowbrook/internal/dispatch"
-	"github.com/hollowbrook/hollowbrook/internal/platform"
-	"github.com/hollowbrook/hollowbrook/internal/relay"
-	"github.com/hollowbrook/hollowbrook/internal/security"
-	"github.com/hollowbrook/hollowbrook/internal/transport"
-	"github.com/hollowbrook/hollowbrook/internal/wire"
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/access/relay"
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
 // Limits in bytes.

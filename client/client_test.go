@@ -15,17 +15,17 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hollowbrook/hollowbrook/client"
-	"github.com/hollowbrook/hollowbrook/internal/admin"
-	"github.com/hollowbrook/hollowbrook/internal/localcluster"
-	"github.com/hollowbrook/hollowbrook/internal/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 )
 
 func TestLinksNoServerCode(t *testing.T) {
 	output, err := exec.Command("go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", ".").Output()
 	require.NoError(t, err)
-	const allowed = `^(github.com/hollowbrook/hollowbrook/(client|internal/(api|backlog|dispatch|keyspace|platform|relay|rpc|security|transport|wire|wire/pb))` +
+	const allowed = `^(github.com/hollowbrook/hollowbrook/(client|internal/(access/(dispatch|relay)|base/(keyspace|platform)|protocol/.*))` +
 		`|google.golang.org/protobuf/.*|github.com/tidwall/btree|golang.org/x/.*)$`
-	require.Contains(t, string(output), "internal/dispatch")
+	require.Contains(t, string(output), "internal/access/dispatch")
 	for path := range strings.FieldsSeq(string(output)) {
 		require.Regexp(t, allowed, path)
 	}

@@ -3,9 +3,9 @@ package client
 import (
 	"errors"
 
-	"github.com/hollowbrook/hollowbrook/internal/dispatch"
-	"github.com/hollowbrook/hollowbrook/internal/relay"
-	"github.com/hollowbrook/hollowbrook/internal/wire"
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/access/relay"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
 // Every error of an operation matches exactly one of these outcomes.

@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/hollowbrook/hollowbrook/internal/dispatch"
-	"github.com/hollowbrook/hollowbrook/internal/wire"
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
 // Result is the outcome of an operation.

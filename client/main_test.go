@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hollowbrook/hollowbrook/internal/localcluster"
-	"github.com/hollowbrook/hollowbrook/internal/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 )
 
 // executable is the hollowbrook binary.

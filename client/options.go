@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/hollowbrook/hollowbrook/internal/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
 // Option modifies a write. A write takes at most one condition and one expiry option. An option

@@ -5,9 +5,9 @@ import (
 	"iter"
 	"time"
 
-	"github.com/hollowbrook/hollowbrook/internal/dispatch"
-	"github.com/hollowbrook/hollowbrook/internal/keyspace"
-	"github.com/hollowbrook/hollowbrook/internal/wire"
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
 // Pages double in size, so a loop that ends early reads little, and a long one needs few requests.

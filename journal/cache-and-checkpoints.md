@@ -6,13 +6,13 @@ A node has about 2.5 µs of one core for a put, all layers included. A Pebble ba
 Writes to a hot set must therefore stay in memory, while scans, exports, snapshots and restarts still
 see one consistent state, and the write-back must never stop the log.
 
-All figures are measured with `internal/store/benchmark_test.go`: one pinned core of a shared AMD EPYC
+All figures are measured with `internal/storage/store/benchmark_test.go`: one pinned core of a shared AMD EPYC
 virtual machine, 19-byte keys, 128-byte values, entries of 256 operations. They include about 50 ns for
 encoding each operation. "Idle" is a load average below 4 with `-cpu 1`; "busy" is a load average of 23
 to 53 with `-cpu 2`. Memory latency dominates, so a busy machine nearly doubles some figures. A figure
 without a range is a single run.
 
-    taskset -c 20 go test ./internal/store -run '^$' -cpu 2 -bench 'HotPut' -benchtime 10000000x
+    taskset -c 20 go test ./internal/storage/store -run '^$' -cpu 2 -bench 'HotPut' -benchtime 10000000x
 
 ## Options
 

@@ -9,7 +9,7 @@ upper bounds.
 copy-on-write B-tree, so keeping every root was an option, but a checkpoint would still need deltas. The
 catalog therefore stores only deltas (routes before and after), and rebuilds an old version by undoing them.
 
-`go test ./internal/catalog -bench .`, with 200 groups, 50,000 routes and 16,384 versions:
+`go test ./internal/control/catalog -bench .`, with 200 groups, 50,000 routes and 16,384 versions:
 
 | Operation | Cost |
 | --- | --- |
@@ -27,7 +27,7 @@ A directive holds the current routes of every span that changed since the group'
 list of events, so a lost, late or repeated one needs no special handling. It is pushed after each commit
 and repeated in each reply to a report.
 
-`go test ./internal/controller -bench .` plays 200 groups at ten reports a second and 600 heartbeats, on
+`go test ./internal/control/controller -bench .` plays 200 groups at ten reports a second and 600 heartbeats, on
 50,000 routes: 0.10 to 0.13 s of processor time per second, including the senders and excluding sockets.
 
 Route lookups read an immutable snapshot on their own executor. A cold start of 2,000 real clients on 5,000

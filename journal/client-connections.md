@@ -36,7 +36,7 @@ noise, and cost small clients a quarter.
 
 **Other changes and wrong guesses.**
 - Decoding an operation without the general reader: 40 ns before, 25 ns after (measured,
-  `go test ./internal/wire -bench Decode`). A leader decodes twice, so this is about 2% of a put.
+  `go test ./internal/protocol/wire -bench Decode`). A leader decodes twice, so this is about 2% of a put.
 - Garbage collection was expected to matter and does not. The cache holds no pointers and the data
   path reuses its entries, so a saturated leader collected about once every 2 s, and the collector is
   absent from the profile. `GOGC` keeps its default; only the memory limit is set.

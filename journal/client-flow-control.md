@@ -6,7 +6,7 @@ One engine serves a lone command-line call, a gateway at hundreds of thousands o
 second, and 2,000 nearly idle clients. It must add no latency when idle, send few frames when busy,
 not multiply an overload by retrying, and say exactly whether a failed write may have applied.
 
-Simulated figures are from `go test ./internal/dispatch`, against a model of the servers.
+Simulated figures are from `go test ./internal/access/dispatch`, against a model of the servers.
 
 ## Batching
 
@@ -23,7 +23,7 @@ one frame per operation, which made it slower. A stream with at most three calls
 cannot batch.
 
 The engine costs 330 to 360 ns and no allocation per 128-byte put over 100 routes, including a
-fake server but no sockets (measured on a busy machine: `go test -bench Put ./internal/dispatch`).
+fake server but no sockets (measured on a busy machine: `go test -bench Put ./internal/access/dispatch`).
 
 ## Overload
 

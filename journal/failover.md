@@ -30,7 +30,7 @@ drawn from an unseeded source. A timeout short enough for the first goal fails t
 
 ## Results
 
-Simulated (`go test ./internal/replication -run TestFailoverTime -v`; 50 seeds, groups of 3 and 5, up to
+Simulated (`go test ./internal/consensus/replication -run TestFailoverTime -v`; 50 seeds, groups of 3 and 5, up to
 1 ms one way, 0.5 ms sync), from the fault to the next applied write:
 
 | Fault of the leader | Median | Maximum |
@@ -99,7 +99,7 @@ which would shorten the replay at the expense of C. So if both survivors are rep
 Raft applies an entry only once it is on the leader's own disk, so a slow leader delays every write although its followers could commit.
 The leader hands over once its syncs average over a threshold and a follower's log is ahead of its own, in more ticks than not.
 
-Simulated (`go test ./internal/replication -run TestOnlyAPersistentlySlowDisk -v`, with the two constants edited; three seeds each).
+Simulated (`go test ./internal/consensus/replication -run TestOnlyAPersistentlySlowDisk -v`, with the two constants edited; three seeds each).
 Each cell gives the writes of 1,000 in 10 s that took over 30 ms or were refused, and the transfers:
 
 | Syncs | No handover | 40 ms, 10 ticks (chosen) | 40 ms, 3 ticks | 10 ms, 10 ticks | 10 ms, 3 ticks |

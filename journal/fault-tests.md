@@ -6,9 +6,9 @@ A handoff lasts about 10 ms. Faults on real processes rarely hit a given step of
 
 ## Design
 
-`internal/faulttest` runs the production node, controller and client engine on `platform/virtual`, with Pebble's
+`internal/testing/faulttest` runs the production node, controller and client engine on `simworld`, with Pebble's
 crashable in-memory file system. A model of the groups would be faster, but would miss bugs between packages; the one
-bug below is of that kind. `internal/ownership` has such a model for the transitions alone.
+bug below is of that kind. `internal/storage/ownership` has such a model for the transitions alone.
 
 - `TestCrashAtEveryHandoffStep` kills the leader, or cuts the power of the whole group, of the source, the target or the
   catalog at each of 17 moments. A moment that is not reached fails the test.
@@ -20,7 +20,7 @@ bug below is of that kind. `internal/ownership` has such a model for the transit
 - After every event, an observer checks the order of the handoff phases that any replica has applied.
 
 Limits: a power loss drops all unsynced writes, because Pebble's partial loss depends on map order and would not
-reproduce; `internal/wal` tests torn writes. At most one disk of a group is lost at a time.
+reproduce; `internal/consensus/wal` tests torn writes. At most one disk of a group is lost at a time.
 
 ## Results (simulated)
 
@@ -41,7 +41,7 @@ One process for all of them had grown to 123 GiB; see [Memory of many seeds](#me
 
 ## Each guard, removed in turn
 
-The last column lists some of the tests that failed; a test without a package is in `internal/faulttest`.
+The last column lists some of the tests that failed; a test without a package is in `internal/testing/faulttest`.
 
 | Guard | Removal | Caught by |
 | --- | --- | --- |
@@ -89,7 +89,7 @@ named replica now requires a lag of under one tick. Such a replica can still win
 | The read runs when its entry fails | 12 | 2 | 3 |
 | The read joins an entry that is already proposed | 0 | 16 | 1 |
 
-The existing tests of `internal/store` catch a stale index of tables:
+The existing tests of `internal/storage/store` catch a stale index of tables:
 
 | The index is not invalidated after | Caught by |
 | --- | --- |

@@ -55,7 +55,7 @@ Requiring an even load of the key, instead, still failed for 1 seed in 1,000.
 
 ## Against naive policies
 
-Simulated, one change at a time: `go test ./internal/simulator -run Naive -naive -v`. "Disturbed" is the time until the last
+Simulated, one change at a time: `go test ./internal/testing/simulator -run Naive -naive -v`. "Disturbed" is the time until the last
 100 ms that is not clean.
 
 | Naive policy | Scenario | The policy | The naive one |
@@ -68,7 +68,7 @@ Simulated, one change at a time: `go test ./internal/simulator -run Naive -naive
 | The sketch's raw count | streams with no key above 19.5% | no false hot key in 10,000 trials | 206 in 1,000 |
 | Unfenced evidence | a deposed leader's windows arrive 5 s late | no change | an idle route is cut into 7 pieces |
 
-The last two rows are tests of `internal/scheduler`. Two results went against expectation:
+The last two rows are tests of `internal/control/scheduler`. Two results went against expectation:
 
 - Unfenced evidence cost nothing in five simulated scenarios, because the model delivers every window on time. It needs a late one.
 - The caps cost ten seconds of relief in the storm. The model does not charge the catalog or the clients for 200 simultaneous

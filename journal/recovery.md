@@ -17,7 +17,7 @@ lacks an acknowledged write. A restored disk looks exactly like a current one.
 ## The rule
 
 A starting replica queries its peers, with a nonce, and replaces what it may have forgotten with two
-upper bounds (`internal/replication/recovery.go`).
+upper bounds (`internal/consensus/replication/recovery.go`).
 
 **Term.** It joins in term T+1, where T is the highest reported term, and counts T+1 as voted in. It
 needs replies from all voters, or from so many non-suspect voters that the rest, itself included, are
@@ -73,7 +73,7 @@ for good, because they may hold different committed entries. It refuses if a rea
 
 ## What the tests found
 
-`go test ./internal/replication -run TestRandomFaults -seeds 3000` (simulated; 40 faults a seed in groups
+`go test ./internal/consensus/replication -run TestRandomFaults -seeds 3000` (simulated; 40 faults a seed in groups
 of 1, 3 and 5) found no safety violation, and one stall in 7 seeds. A group had shrunk to one voter, which
 restarted without knowing that the final configuration entry was committed, and waited for the vote of
 the removed replica. I had passed that knowledge on only when a member replied; each campaign now uses it,

@@ -31,7 +31,7 @@ The TCP side above was `a0bb9a7` with its two calls into gRPC disabled, which is
 
 ## Control calls
 
-Control, handoff and admin calls are protobuf messages over `internal/rpc`, on the same framed transport, instead of gRPC:
+Control, handoff and admin calls are protobuf messages over `internal/protocol/rpc`, on the same framed transport, instead of gRPC:
 
 - A process has one port for all of them.
 - There is one authentication path: `transport.Mux` checks the peer's role for every frame kind.

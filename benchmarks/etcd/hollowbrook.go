@@ -9,12 +9,12 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/hollowbrook/hollowbrook/internal/dispatch"
-	"github.com/hollowbrook/hollowbrook/internal/localcluster"
-	"github.com/hollowbrook/hollowbrook/internal/platform"
-	"github.com/hollowbrook/hollowbrook/internal/security"
-	"github.com/hollowbrook/hollowbrook/internal/transport"
-	"github.com/hollowbrook/hollowbrook/internal/wire"
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 )
 
 const hollowbrookClientsPerCore = 8

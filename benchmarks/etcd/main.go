@@ -23,7 +23,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hollowbrook/hollowbrook/internal/localcluster"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 )
 
 const maxP99 = 50 * time.Millisecond

@@ -17,7 +17,7 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/hollowbrook/hollowbrook/internal/resp"
+	"github.com/hollowbrook/hollowbrook/internal/access/resp"
 )
 
 const (

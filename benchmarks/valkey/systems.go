@@ -14,7 +14,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/hollowbrook/hollowbrook/internal/localcluster"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hollowbrook/hollowbrook/internal/localcluster"
-	"github.com/hollowbrook/hollowbrook/internal/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 )
 
 func TestFaultIsUndoneAfterTheClustersBinaryIsDeleted(t *testing.T) {

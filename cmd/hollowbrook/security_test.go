@@ -11,14 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"github.com/hollowbrook/hollowbrook/internal/api"
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/cli"
-	"github.com/hollowbrook/hollowbrook/internal/localcluster"
-	"github.com/hollowbrook/hollowbrook/internal/localcluster/clustertest"
-	"github.com/hollowbrook/hollowbrook/internal/platform"
-	"github.com/hollowbrook/hollowbrook/internal/rpc"
-	"github.com/hollowbrook/hollowbrook/internal/security"
-	"github.com/hollowbrook/hollowbrook/internal/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 )
 
 // runCommand returns the exit code and all output of a command line.

@@ -14,8 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hollowbrook/hollowbrook/internal/admin"
-	"github.com/hollowbrook/hollowbrook/internal/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 )
 
 // deployment follows docs/operations.md on loopback, with the files in deploy.

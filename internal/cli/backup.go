@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hollowbrook/hollowbrook/internal/backup"
+	"github.com/hollowbrook/hollowbrook/internal/operator/backup"
 )
 
 const defaultBackupMiBPerSecond = 64

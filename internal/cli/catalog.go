@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hollowbrook/hollowbrook/internal/admin"
-	"github.com/hollowbrook/hollowbrook/internal/controller"
-	"github.com/hollowbrook/hollowbrook/internal/dashboard"
-	"github.com/hollowbrook/hollowbrook/internal/transport"
+	"github.com/hollowbrook/hollowbrook/internal/control/controller"
+	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/operator/dashboard"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
 
 func newCatalogCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hollowbrook/hollowbrook/internal/security"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
 )
 
 const credentialsSummary = `node.pem	--credentials of storage and catalog nodes

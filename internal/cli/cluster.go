@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hollowbrook/hollowbrook/internal/localcluster"
-	"github.com/hollowbrook/hollowbrook/internal/node"
+	"github.com/hollowbrook/hollowbrook/internal/storage/node"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 )
 
 func newClusterCommand() *cobra.Command {

@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/hollowbrook/hollowbrook/internal/gateway"
+	"github.com/hollowbrook/hollowbrook/internal/access/gateway"
 )
 
 func newGatewayCommand() *cobra.Command {

@@ -12,9 +12,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
-	"github.com/hollowbrook/hollowbrook/internal/monitor"
-	"github.com/hollowbrook/hollowbrook/internal/security"
-	"github.com/hollowbrook/hollowbrook/internal/version"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/process/httpserver"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
 )
 
 const shutdownTimeout = 10 * time.Second
@@ -64,7 +64,7 @@ func (f *processFlags) prepareProcess(command *cobra.Command) (*process, error) 
 		return nil, fmt.Errorf("--log-level: %w", err)
 	}
 	prepared := &process{
-		processFlags: f, registry: monitor.NewRegistry(),
+		processFlags: f, registry: httpserver.NewRegistry(),
 		logger: slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level})),
 	}
 	if prepared.endpointList, err = parseEndpoints(f.endpoints); err != nil {
@@ -87,7 +87,7 @@ func (f *processFlags) prepareProcess(command *cobra.Command) (*process, error) 
 // serveUntilDone serves HTTP until ctx ends, then shuts running down. dashboard may be nil.
 func (p *process) serveUntilDone(ctx context.Context, running service, dashboard http.Handler) error {
 	if p.httpAddress != "" {
-		server, err := monitor.Start(monitor.Config{
+		server, err := httpserver.Start(httpserver.Config{
 			Address: p.httpAddress, Credentials: p.credentials, Gatherer: p.registry,
 			IsReady: running.Ready, Dashboard: dashboard, Logger: p.logger,
 		})

@@ -15,11 +15,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"github.com/hollowbrook/hollowbrook/internal/node"
-	"github.com/hollowbrook/hollowbrook/internal/platform"
-	"github.com/hollowbrook/hollowbrook/internal/server"
-	"github.com/hollowbrook/hollowbrook/internal/transport"
-	"github.com/hollowbrook/hollowbrook/internal/version"
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/storage/node"
 )
 
 // replicaFlags are the settings that storage and catalog nodes share.
@@ -41,32 +41,32 @@ func addReplicaFlags(command *cobra.Command, defaultListenAddress string) *repli
 }
 
 // prepareReplica completes the settings and creates the process's network.
-func (f *replicaFlags) prepareReplica(command *cobra.Command) (*process, server.Config, error) {
+func (f *replicaFlags) prepareReplica(command *cobra.Command) (*process, serverconfig.Config, error) {
 	prepared, err := f.prepareProcess(command)
 	if err != nil {
-		return nil, server.Config{}, err
+		return nil, serverconfig.Config{}, err
 	}
 	f.advertiseAddress = cmp.Or(f.advertiseAddress, f.listenAddress)
 	f.name = cmp.Or(f.name, f.advertiseAddress)
 	host, _, err := net.SplitHostPort(f.advertiseAddress)
 	switch {
 	case f.directory == "":
-		return nil, server.Config{}, errors.New("--data-dir is required")
+		return nil, serverconfig.Config{}, errors.New("--data-dir is required")
 	case err != nil || host == "" || net.ParseIP(host).IsUnspecified():
-		return nil, server.Config{}, fmt.Errorf("other processes cannot reach the address %q: pass --advertise HOST:PORT", f.advertiseAddress)
+		return nil, serverconfig.Config{}, fmt.Errorf("other processes cannot reach the address %q: pass --advertise HOST:PORT", f.advertiseAddress)
 	case prepared.credentials != nil && prepared.credentials.Role() != transport.RoleNode:
-		return nil, server.Config{}, fmt.Errorf("%s has role %s: pass node.pem", f.credentialsFile, prepared.credentials.Role())
+		return nil, serverconfig.Config{}, fmt.Errorf("%s has role %s: pass node.pem", f.credentialsFile, prepared.credentials.Role())
 	}
 	if f.host == "" {
 		if f.host, err = os.Hostname(); err != nil {
-			return nil, server.Config{}, err
+			return nil, serverconfig.Config{}, err
 		}
 	}
 	network := prepared.credentials.NewNetwork(transport.RoleNode)
 	if f.faultSignals {
 		isolateOnSignal(network)
 	}
-	return prepared, server.Config{
+	return prepared, serverconfig.Config{
 		Platform: platform.New(), Network: network, FS: vfs.Default, Directory: f.directory, Name: f.name,
 		ListenAddress: f.listenAddress, AdvertiseAddress: f.advertiseAddress, Host: f.host, Zone: f.zone,
 		Endpoints: prepared.endpointList, Version: version.Number, Logger: prepared.logger, Registerer: prepared.registry,

@@ -13,8 +13,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/hollowbrook/hollowbrook/internal/admin"
-	"github.com/hollowbrook/hollowbrook/internal/catalog"
+	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
+	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 )
 
 func newRouteCommands() []*cobra.Command {

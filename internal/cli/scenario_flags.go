@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hollowbrook/hollowbrook/internal/report"
-	"github.com/hollowbrook/hollowbrook/internal/result"
-	"github.com/hollowbrook/hollowbrook/internal/scenario"
+	"github.com/hollowbrook/hollowbrook/internal/testing/report"
+	"github.com/hollowbrook/hollowbrook/internal/testing/result"
+	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
 )
 
 // scenarioFlags say how to read a scenario and where its report goes.

@@ -3,8 +3,8 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/hollowbrook/hollowbrook/internal/scheduler"
-	"github.com/hollowbrook/hollowbrook/internal/simulator"
+	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
+	"github.com/hollowbrook/hollowbrook/internal/testing/simulator"
 )
 
 func newSimulateCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hollowbrook/hollowbrook/internal/admin"
+	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 )
 
 // maxCellLength is the length at which a table shortens a key. JSON output has the whole key.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hollowbrook/hollowbrook/internal/scenario"
-	"github.com/hollowbrook/hollowbrook/internal/workload"
+	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
+	"github.com/hollowbrook/hollowbrook/internal/testing/workload"
 )
 
 func newWorkloadCommand() *cobra.Command {

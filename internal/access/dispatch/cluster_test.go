@@ -1,0 +1,261 @@
+package dispatch
+
+import (
+	"fmt"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+)
+
+const fakeGroupCount = 3
+
+// fakeCluster is a model of the servers' contract: counters that deduplicate by session and
+// sequence, with one leader per group.
+type fakeCluster struct {
+	t     *testing.T
+	world *simworld.World
+	// routes is what the groups enforce, and catalogRoutes what lookups return.
+	routes, catalogRoutes keyspace.Table
+	catalog               *simworld.Process
+	replicas              map[string]*simworld.Process
+	leaders               map[keyspace.GroupID]string
+
+	counters   map[string]int64
+	results    map[attemptID]wire.Result
+	watermarks map[wire.SessionID]uint64
+	// sessionFloor is the last birth that is refused.
+	sessionFloor int64
+
+	// refuse, if set, returns the status that refuses an operation, or 0.
+	refuse func(keyspace.GroupID, *wire.Operation) wire.Status
+	// dropResponses loses the responses to operations, which still apply.
+	dropResponses bool
+	offeredCount  int
+	// lookupDelay delays the catalog's replies.
+	lookupDelay time.Duration
+}
+
+type attemptID struct {
+	session  wire.SessionID
+	sequence uint64
+}
+
+type fakeReplica struct {
+	*fakeCluster
+	group   keyspace.GroupID
+	address string
+}
+
+func getAddress(group keyspace.GroupID, replica int) string {
+	return fmt.Sprintf("node-%d-%d", group, replica)
+}
+
+func newRoute(start, end string, generation keyspace.Generation, group keyspace.GroupID) keyspace.Route {
+	return keyspace.Route{Span: keyspace.Span{Start: []byte(start), End: []byte(end)}, Generation: generation, Group: group}
+}
+
+func newFakeCluster(t *testing.T, seed uint64, routes ...keyspace.Route) *fakeCluster {
+	f := &fakeCluster{
+		t: t, world: simworld.NewWorld(seed), routes: keyspace.NewTable(newRoute("", "", 1, 1)).Replace(routes...),
+		replicas: map[string]*simworld.Process{}, leaders: map[keyspace.GroupID]string{},
+		counters: map[string]int64{}, results: map[attemptID]wire.Result{}, watermarks: map[wire.SessionID]uint64{},
+	}
+	f.world.MinLatency, f.world.MaxLatency = 500*time.Microsecond, time.Millisecond
+	f.catalogRoutes, f.catalog = f.routes, f.world.NewProcess("catalog", transport.RoleNode)
+	mux := &transport.Mux{}
+	rpc.Handle(rpc.NewServer(mux), api.LookupRoutes, f.catalog.NewExecutor("catalog"),
+		func(request *pb.LookupRoutesRequest, reply func(*pb.LookupRoutesResponse, error)) {
+			keys := [][]byte{request.GetStart()}
+			for route := range f.catalogRoutes.Overlapping(keyspace.Span{Start: request.GetStart()}) {
+				if len(keys) < int(request.GetLimit()) && request.GetLimit() == sweepPageSize && len(route.End) > 0 {
+					keys = append(keys, route.End)
+				}
+			}
+			response := &pb.LookupRoutesResponse{
+				Routes:      newRouteSet(f.catalogRoutes, keys),
+				ExtraRoutes: newRouteSet(f.catalogRoutes, request.GetExtraKeys()).GetRoutes(),
+			}
+			f.world.After(f.lookupDelay, func() { reply(response, nil) })
+		})
+	_, err := f.catalog.Listen("catalog", mux)
+	require.NoError(t, err)
+	for group := keyspace.GroupID(1); group <= fakeGroupCount; group++ {
+		f.leaders[group] = getAddress(group, 0)
+		for replica := range 3 {
+			f.startReplica(group, getAddress(group, replica))
+		}
+	}
+	return f
+}
+
+func (f *fakeCluster) startReplica(group keyspace.GroupID, address string) {
+	process := f.world.NewProcess(address, transport.RoleNode)
+	f.replicas[address] = process
+	_, err := process.Listen(address, &fakeReplica{f, group, address})
+	require.NoError(f.t, err)
+}
+
+func newRouteSet(table keyspace.Table, keys [][]byte) *pb.RouteSet {
+	set := &pb.RouteSet{}
+	for _, key := range keys {
+		route, _ := table.Find(key)
+		set.Routes = append(set.Routes, pb.NewRoute(route))
+	}
+	for group := keyspace.GroupID(1); group <= fakeGroupCount; group++ {
+		set.Groups = append(set.Groups, &pb.GroupAddresses{Group: uint32(group), Addresses: []string{getAddress(group, 0), getAddress(group, 1), getAddress(group, 2)}})
+	}
+	return set
+}
+
+func (*fakeReplica) HandleClose(transport.Conn, error) {}
+
+func (r *fakeReplica) HandleFrame(conn transport.Conn, _ transport.Kind, frame []byte) error {
+	var request wire.Request
+	require.NoError(r.t, request.Decode(frame))
+	require.LessOrEqual(r.t, len(frame), transport.MaxClientFrameSize)
+	for rest := request.HeldBack; len(rest) > 0; {
+		var heldBack wire.HeldBack
+		size, err := heldBack.Decode(rest)
+		require.NoError(r.t, err)
+		r.offeredCount, rest = r.offeredCount+int(heldBack.Count), rest[size:]
+	}
+	response := wire.Response{
+		Session: request.Session, Time: simworld.Epoch.Add(r.world.Now()).UnixMilli(),
+		RetryAfter: 5 * time.Millisecond, Leader: []byte(r.leaders[r.group]),
+	}
+	r.watermarks[request.Session] = max(r.watermarks[request.Session], request.Watermark)
+	var redirectedKeys [][]byte
+	var refusal wire.Status
+	for rest := request.Operations; len(rest) > 0; {
+		var operation wire.Operation
+		size, err := operation.Decode(rest)
+		require.NoError(r.t, err)
+		rest = rest[size:]
+		if operation.Flags&wire.FlagCounted == 0 {
+			r.offeredCount++
+		}
+		if operation.Flags&wire.FlagChained == 0 {
+			refusal = r.getRefusal(&request, &operation, response.Time)
+		}
+		result := wire.Result{Sequence: operation.Sequence, Status: refusal}
+		switch refusal {
+		case 0:
+			result = r.applyOnce(request.Session, &operation)
+		case wire.StatusRedirect:
+			redirectedKeys = append(redirectedKeys, operation.Key)
+		}
+		response.Results = result.Append(response.Results)
+	}
+	if len(redirectedKeys) > 0 {
+		response.Routes, _ = proto.Marshal(newRouteSet(r.routes, redirectedKeys))
+	}
+	if len(response.Results) > 0 && !r.dropResponses {
+		conn.Send(transport.KindData, response.Append(nil))
+	}
+	return nil
+}
+
+func (r *fakeReplica) getRefusal(request *wire.Request, operation *wire.Operation, now int64) wire.Status {
+	route, _ := r.routes.Find(operation.Key)
+	switch birth := request.Session.Birth; {
+	case r.leaders[r.group] != r.address:
+		return wire.StatusNotLeader
+	case route.ServingGroup() != r.group || operation.Generation < route.Generation:
+		return wire.StatusRedirect
+	case operation.Opcode.IsWrite() && (birth <= r.sessionFloor || birth > now+time.Minute.Milliseconds()):
+		return wire.StatusSessionExpired
+	case r.refuse != nil:
+		return r.refuse(r.group, operation)
+	}
+	return 0
+}
+
+func (f *fakeCluster) applyOnce(session wire.SessionID, operation *wire.Operation) wire.Result {
+	id := attemptID{session, operation.Sequence}
+	if operation.Sequence < f.watermarks[session] {
+		return wire.Result{Sequence: operation.Sequence, Status: wire.StatusUnknown}
+	}
+	if _, isDuplicate := f.results[id]; !isDuplicate {
+		f.counters[string(operation.Key)] += operation.Delta
+		f.results[id] = wire.Result{Sequence: operation.Sequence, Status: wire.StatusOK, Value: strconv.AppendInt(nil, f.counters[string(operation.Key)], 10)}
+	}
+	return f.results[id]
+}
+
+// testClient submits increments and records their outcomes.
+type testClient struct {
+	*Engine
+	cluster *fakeCluster
+	process *simworld.Process
+	// outcomes is indexed by token.
+	outcomes     []*outcome
+	pendingCount int
+}
+
+type outcome struct {
+	key       string
+	startTime time.Duration
+	latency   time.Duration
+	value     string
+	err       error
+	isDone    bool
+}
+
+func (f *fakeCluster) newClient(maxPendingBytes int) *testClient {
+	process := f.world.NewProcess("client", transport.RoleWrite)
+	engine := New(Config{Platform: process, Network: process, Endpoints: []string{"catalog"}, MaxPendingBytes: maxPendingBytes})
+	return &testClient{Engine: engine, cluster: f, process: process}
+}
+
+// submitChain submits length increments of key with a timeout of one second.
+func (c *testClient) submitChain(key string, length int) []*outcome {
+	firstToken := len(c.outcomes)
+	var operations []wire.Operation
+	for range length {
+		operations = append(operations, wire.Operation{Opcode: wire.OpIncrement, Key: []byte(key), Options: wire.Options{Delta: 1}})
+		c.outcomes = append(c.outcomes, &outcome{key: key, startTime: c.cluster.world.Now()})
+	}
+	c.pendingCount += length
+	require.NoError(c.cluster.t, c.SubmitChain(operations, c.process.Monotonic()+time.Second, c.recordOutcome, uint64(firstToken)))
+	return c.outcomes[firstToken:]
+}
+
+func (c *testClient) submitIncrement(key string) *outcome { return c.submitChain(key, 1)[0] }
+
+func (c *testClient) recordOutcome(token uint64, result *wire.Result, err error) {
+	o := c.outcomes[token]
+	require.False(c.cluster.t, o.isDone, "second callback for token %d", token)
+	o.isDone, o.err, o.latency = true, err, c.cluster.world.Now()-o.startTime
+	if err == nil {
+		o.value = string(result.Value)
+	}
+	c.pendingCount--
+}
+
+func (c *testClient) waitForOutcomes() {
+	require.True(c.cluster.t, c.cluster.world.RunUntil(func() bool { return c.pendingCount == 0 }, time.Second+2*tickInterval))
+}
+
+func (c *testClient) runIncrement(key string) *outcome {
+	o := c.submitIncrement(key)
+	c.waitForOutcomes()
+	return o
+}
+
+// newConnectedClient returns a client that has the route and the leader of the key "warm".
+func (f *fakeCluster) newConnectedClient() *testClient {
+	c := f.newClient(0)
+	require.NoError(f.t, c.runIncrement("warm").err)
+	return c
+}

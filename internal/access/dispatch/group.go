@@ -1,0 +1,282 @@
+package dispatch
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+const (
+	// probeDelay is how long the leader may answer nothing before the other replicas are probed.
+	// For a leader that is always slow it grows to maxProbeDelay, before which no follower campaigns.
+	probeDelay    = 100 * time.Millisecond
+	maxProbeDelay = 500 * time.Millisecond
+	// The delay between rounds of probes grows from the minimum to the maximum.
+	minProbeInterval = 10 * time.Millisecond
+	maxProbeInterval = 40 * time.Millisecond
+	// probeTimeout is how long a probe may stay unanswered before another follows it.
+	probeTimeout = 250 * time.Millisecond
+	// resendDelay is how long a call may stay unanswered before it is sent to the same leader again.
+	resendDelay = 600 * time.Millisecond
+	// connectionTimeout is how long a connection may answer nothing before it is replaced. After a
+	// partition a new connection works at once, whereas TCP retransmission backs off for seconds.
+	connectionTimeout = 2 * time.Second
+	// refreshDelay is how long a group may have no leader before the catalog is asked for its addresses.
+	refreshDelay = 500 * time.Millisecond
+	// maxAddressCount bounds the addresses that leader hints add to a group.
+	maxAddressCount = 8
+)
+
+var errUnresponsive = fmt.Errorf("no response for %s", connectionTimeout)
+
+// group is the state of one storage group.
+//
+// Calls go only to the leader. A hint is verified by a probe, which is a read, before any call
+// follows it: a stale hint then neither duplicates the backlog nor makes an outcome unknown.
+type group struct {
+	addresses []string
+	peers     []*peer
+	// leader is nil during a search. The first address is presumed to lead until it says otherwise.
+	leader       *peer
+	wasContacted bool
+	lastError    error
+	// searchTime is when the last search started.
+	searchTime    time.Duration
+	nextProbeTime time.Duration
+
+	// queues has every queue of this group with a backlog, and possibly some without.
+	queues []*routeQueue
+	// inFlight has the calls whose current attempt went to leader, oldest first.
+	inFlight       callList
+	inFlightBytes  int
+	lastSendTime   time.Duration
+	nextReportTime time.Duration
+	dirty          bool
+	// latency is the moving average of the time from a send to its final result.
+	latency time.Duration
+	// responseGap is the moving average of how long a response of the leader was due.
+	responseGap time.Duration
+}
+
+// getProbeDelay keeps probes from adding load to a slow group; see journal/fleet.md.
+func (g *group) getProbeDelay() time.Duration {
+	return min(max(probeDelay, 3*g.responseGap), maxProbeDelay)
+}
+
+// peer is one connection to a replica.
+type peer struct {
+	engine  *Engine
+	group   *group
+	address string
+	conn    transport.Conn
+	closed  bool
+	// awaited is set if a response has been due since awaitedSince and none has arrived.
+	awaited      bool
+	awaitedSince time.Duration
+	// probeSession identifies the probes on this connection. It is zero when none is unanswered.
+	probeSession wire.SessionID
+	probeTime    time.Duration
+}
+
+// HandleFrame implements [transport.Handler].
+func (p *peer) HandleFrame(_ transport.Conn, _ transport.Kind, payload []byte) error {
+	p.engine.postPeerEvent(p, payload, nil)
+	return nil
+}
+
+// HandleClose implements [transport.Handler].
+func (p *peer) HandleClose(_ transport.Conn, cause error) { p.engine.postPeerEvent(p, nil, cause) }
+
+func (p *peer) close() {
+	p.closed = true
+	p.conn.Close()
+}
+
+func (p *peer) awaitResponse(now time.Duration) {
+	if !p.awaited {
+		p.awaited, p.awaitedSince = true, now
+	}
+}
+
+func (p *peer) isUnresponsive(now, duration time.Duration) bool {
+	return p.awaited && now-p.awaitedSince >= duration
+}
+
+func (e *Engine) getGroup(id keyspace.GroupID) *group {
+	g := e.groups[id]
+	if g == nil {
+		g = &group{}
+		e.groups[id], e.groupList = g, append(e.groupList, g)
+	}
+	return g
+}
+
+// setAddresses puts addresses first. Earlier ones stay, because addresses may be the staler list.
+func (g *group) setAddresses(addresses []string) {
+	earlier := slices.DeleteFunc(g.addresses, func(address string) bool { return slices.Contains(addresses, address) })
+	g.addresses = slices.Concat(addresses, earlier)
+	g.addresses = g.addresses[:min(len(g.addresses), max(len(addresses), maxAddressCount))]
+}
+
+func (e *Engine) getPeer(g *group, address string) *peer {
+	for _, p := range g.peers {
+		if p.address == address {
+			return p
+		}
+	}
+	p := &peer{engine: e, group: g, address: address}
+	p.conn = e.network.Dial(address, p)
+	g.peers = append(g.peers, p)
+	return p
+}
+
+// dropPeer closes p after a failure, and searches for the leader if p was the leader.
+func (e *Engine) dropPeer(p *peer, cause error) {
+	if p.closed {
+		return
+	}
+	p.close()
+	g := p.group
+	g.peers = slices.DeleteFunc(g.peers, func(other *peer) bool { return other == p })
+	g.lastError = fmt.Errorf("%s: %w", p.address, cause)
+	if p != g.leader {
+		return
+	}
+	if errors.Is(cause, transport.ErrNotConnected) {
+		for c := g.inFlight.first; c != nil; c = c.next {
+			c.openAttempts--
+		}
+	}
+	e.setLeader(g, nil)
+}
+
+// setLeader requeues the calls in flight and sends later ones to leader. nil starts a search.
+func (e *Engine) setLeader(g *group, leader *peer) {
+	g.leader, g.searchTime, g.nextProbeTime = leader, e.now, e.now
+	for g.inFlight.first != nil {
+		e.requeueCall(g.inFlight.first)
+	}
+	e.markDirty(g)
+}
+
+// getCheckTime returns when checkLeader or flushGroup may next have work for g. A group that answers
+// needs no periodic check, which would cost a client with one call in flight more than the call.
+func (g *group) getCheckTime(now time.Duration) time.Duration {
+	switch {
+	case slices.ContainsFunc(g.queues, func(q *routeQueue) bool { return q.getBacklog() > 0 }):
+		return now + tickInterval
+	case g.inFlight.count == 0:
+		return noWakeTime
+	default:
+		return max(now+tickInterval, min(g.leader.awaitedSince+g.getProbeDelay(), g.inFlight.first.sendTime+resendDelay))
+	}
+}
+
+// checkLeader reacts to missing responses.
+func (e *Engine) checkLeader(g *group) {
+	leader := g.leader
+	switch {
+	case leader == nil || g.inFlight.count == 0:
+	case leader.isUnresponsive(e.now, connectionTimeout):
+		e.dropPeer(leader, errUnresponsive)
+	case leader.isUnresponsive(e.now, g.getProbeDelay()):
+		e.probeReplicas(g)
+	}
+	// While the send buffer is not empty, the original may not have left yet.
+	if g.leader != nil && leader.conn.QueuedBytes() == 0 {
+		for c := g.inFlight.first; c != nil && e.now-c.sendTime >= resendDelay; c = g.inFlight.first {
+			e.requeueCall(c)
+		}
+	}
+}
+
+// getPendingKey returns the key of one unfinished call of g.
+func (g *group) getPendingKey() (key []byte, q *routeQueue) {
+	c := g.inFlight.first
+	for index := 0; c == nil && index < len(g.queues); index++ {
+		c = g.queues[index].getOldest()
+	}
+	if c == nil {
+		return nil, nil
+	}
+	return c.operations[0].Key, c.queue
+}
+
+// probeReplicas sends a round of probes to every replica but the leader, if one is due.
+func (e *Engine) probeReplicas(g *group) {
+	key, q := g.getPendingKey()
+	if q == nil || e.now < g.nextProbeTime {
+		return
+	}
+	searchDuration := e.now - g.searchTime
+	interval := min(max(searchDuration/4, minProbeInterval), maxProbeInterval)
+	if g.leader != nil {
+		interval = max(interval, g.responseGap)
+	}
+	g.nextProbeTime = e.now + interval
+	for _, address := range g.addresses {
+		e.probeReplica(g, address)
+	}
+	if g.leader == nil && (searchDuration >= refreshDelay || len(g.addresses) == 0) {
+		e.requestRefresh(key)
+	}
+}
+
+func (e *Engine) probeReplica(g *group, address string) {
+	key, q := g.getPendingKey()
+	if q == nil {
+		return
+	}
+	p := e.getPeer(g, address)
+	isPending := p.probeSession != wire.SessionID{}
+	switch {
+	case p == g.leader || isPending && e.now-p.probeTime < probeTimeout:
+		return
+	case isPending && p.isUnresponsive(e.now, connectionTimeout):
+		e.dropPeer(p, errUnresponsive)
+		return
+	case !isPending:
+		p.probeSession, p.awaited = e.newSessionID(), false
+	}
+	p.probeTime = e.now
+	p.awaitResponse(e.now)
+	probe := wire.Operation{
+		Sequence: 1, Generation: q.route.Generation, Opcode: wire.OpGet, Flags: wire.FlagCounted | wire.FlagOmitValues,
+		Key: key[:min(len(key), wire.MaxKeySize)],
+	}
+	request := wire.Request{Session: p.probeSession, Watermark: 1, Timeout: connectionTimeout, Operations: probe.Append(nil)}
+	p.conn.Send(transport.KindData, request.Append(nil))
+	e.counters.frames.Add(1)
+}
+
+// followHint probes the address that the replica p named as its leader.
+func (e *Engine) followHint(p *peer, address string) {
+	g := p.group
+	if address == "" || address == p.address {
+		return
+	}
+	if !slices.Contains(g.addresses, address) {
+		g.setAddresses([]string{address})
+	}
+	e.probeReplica(g, address)
+}
+
+// handleProbeResult makes p the leader if status shows that it is.
+func (e *Engine) handleProbeResult(p *peer, status wire.Status, hint []byte) {
+	g := p.group
+	p.probeSession = wire.SessionID{}
+	switch {
+	case status == wire.StatusNotLeader:
+		// Known addresses are probed in the next round anyway, so stale hints cannot form a loop.
+		if address := string(hint); !slices.Contains(g.addresses, address) {
+			e.followHint(p, address)
+		}
+	case g.leader == nil, g.leader != p && g.leader.isUnresponsive(e.now, probeDelay):
+		e.setLeader(g, p)
+	}
+}

@@ -1,0 +1,102 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+const (
+	// sessionLifetime is how long a session issues sequences. Groups remember one for five minutes.
+	sessionLifetime = time.Minute
+	// maxSessionWindow bounds the sequences above the watermark, and so the results that groups store.
+	maxSessionWindow = 1 << 19
+)
+
+// session issues sequences and finds the call of a result.
+type session struct {
+	id           wire.SessionID
+	rotationTime time.Duration
+	// Invariant: ring[s%len(ring)] is the call of sequence s, or nil, for watermark <= s < next; the
+	// other elements are nil. len(ring) is a power of two.
+	ring            []*call
+	watermark, next uint64
+}
+
+func (s *session) getSlot(sequence uint64) **call { return &s.ring[sequence&uint64(len(s.ring)-1)] }
+
+func (s *session) findCall(sequence uint64) *call {
+	if sequence < s.watermark || sequence >= s.next {
+		return nil
+	}
+	return *s.getSlot(sequence)
+}
+
+func (s *session) assignSequence(c *call) {
+	c.session, c.sequence = s, s.next
+	for range c.operations {
+		if s.next-s.watermark == uint64(len(s.ring)) {
+			previous := *s
+			s.ring = make([]*call, 2*len(s.ring))
+			for sequence := s.watermark; sequence < s.next; sequence++ {
+				*s.getSlot(sequence) = *previous.getSlot(sequence)
+			}
+		}
+		*s.getSlot(s.next) = c
+		s.next++
+	}
+}
+
+// releaseSequence abandons the sequences of c, if it has any. Their results are ignored from now on.
+func (c *call) releaseSequence() {
+	s := c.session
+	if s == nil {
+		return
+	}
+	for index := range c.operations {
+		*s.getSlot(c.sequence + uint64(index)) = nil
+	}
+	for s.watermark < s.next && *s.getSlot(s.watermark) == nil {
+		s.watermark++
+	}
+	c.session = nil
+}
+
+// sessionSet is the current session, and the earlier ones that still have calls.
+type sessionSet struct {
+	sessions []*session // The last one is current.
+	// clockOffset is Unix time minus monotonic time. It follows the groups' time, so a wrong local
+	// clock costs one refused attempt.
+	clockOffset time.Duration
+}
+
+func (s *sessionSet) find(id wire.SessionID) *session {
+	for _, candidate := range slices.Backward(s.sessions) {
+		if candidate.id == id {
+			return candidate
+		}
+	}
+	return nil
+}
+
+func (e *Engine) newSessionID() wire.SessionID {
+	return wire.SessionID{Birth: e.GetClusterTime(), Random: e.platform.Random()}
+}
+
+// getCurrentSession returns the session for new sequences, after a rotation if one is due.
+func (e *Engine) getCurrentSession() *session {
+	set := &e.sessions
+	if last := len(set.sessions) - 1; last >= 0 {
+		if s := set.sessions[last]; e.now < s.rotationTime && s.next-s.watermark < maxSessionWindow {
+			return s
+		}
+	}
+	s := &session{id: e.newSessionID(), rotationTime: e.now + sessionLifetime, ring: make([]*call, 16), watermark: 1, next: 1}
+	set.sessions = append(slices.DeleteFunc(set.sessions, func(old *session) bool { return old.watermark == old.next }), s)
+	return s
+}
+
+// GetClusterTime returns the time of the last response in Unix milliseconds, by the clock that
+// expires keys. Only a [Callback] may call it.
+func (e *Engine) GetClusterTime() int64 { return (e.now + e.sessions.clockOffset).Milliseconds() }

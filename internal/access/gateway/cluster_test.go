@@ -1,0 +1,150 @@
+package gateway
+
+import (
+	"fmt"
+	"net"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+)
+
+// TestWhileRangesMove runs against a gateway process while the keys that it uses change groups.
+func TestWhileRangesMove(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{Groups: 2, NoAutoSplit: true})
+	stopMoving := clustertest.StartMoving(t, cluster, "c", "differential:", "differential:2", "key:", "node-redis", "order", "python", "scan:0500")
+	for name, test := range map[string]func(*testing.T, string){
+		"differential": testDifferential, "commands beyond Valkey": testOwnCommands, "same-key order": testSameKeyOrder,
+		"large values": testLargeValues, "go-redis": testGoRedis, "command-line clients": testCommandLineClients,
+		"redis-py":               newScriptTest("testdata/clients.py", "-c", "import redis", "python3", "/usr/bin/python3"),
+		"ioredis and node-redis": newScriptTest("testdata/clients.js", "-e", `require("ioredis"), require("redis")`, "node"),
+	} {
+		t.Run(name, func(t *testing.T) { test(t, cluster.RedisAddress) })
+	}
+	require.Positive(t, stopMoving())
+
+	t.Run("unknown outcome", func(t *testing.T) {
+		server, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: time.Second})
+		c := dial(t, server.Address())
+		c.requireReplies("INCR unknown", ":1")
+		for _, process := range cluster.Processes {
+			if process.Role == localcluster.RoleStorage {
+				require.NoError(t, cluster.Pause(process.Name))
+			}
+		}
+		c.requireReplies("INCR unknown", "-UNKNOWN .*", "GET unknown", "-TRYAGAIN .*")
+	})
+}
+
+func testOwnCommands(t *testing.T, address string) {
+	const refused = "-ERR .*nothing was applied"
+	dial(t, address).requireReplies(
+		"INCREX c1 BYINT 3 UBOUND 5", `\*2 :3 :3`, "INCREX c1 BYINT 3 UBOUND 5", `\*2 :3 :0`, "INCREX c1 LBOUND 0 BYINT -3", `\*2 :0 :-3`,
+		"INCREX c1", `\*2 :1 :1`, "INCREX c1 BYINT 9223372036854775807", `\*2 :1 :0`, "INCREX c2 BYINT -1 LBOUND 0", `\*2 :0 :0`, "EXISTS c2", ":0",
+		"INCREX c1 BYINT", "-ERR syntax error", "INCREX c1 LBOUND 2 UBOUND 1", "-ERR LBOUND .*",
+		"SET c1 x IFEQ 2", `\$-1`, "SET c1 x IFEQ 1", `\+OK`, "INCREX c1", "-ERR value is not an integer.*",
+		"DELEX c1 IFEQ y", ":0", "DELIFEQ c1 y", ":0", "DELEX c1 IFEQ x", ":1", "DELEX c1", ":0",
+		"MSET c1 1 c2 2", refused, "EVAL x 0", refused, "MULTI", refused, "SET c1 1", refused, "EXEC", "-EXECABORT .*",
+		"MULTI", refused, "INCR c1", refused, "DISCARD", `\+OK`, "EXISTS c1 c2", ":0",
+		"SET c1 1", `\+OK`, "DEL c1 "+strings.Repeat("k", wire.MaxKeySize+1), "-ERR .*limit is 4096", "EXISTS c1", ":1",
+		"SCAN 0 MATCH c1* COUNT 5", `\*2 \$\d+ \d+ \*1 \$2 c1`, "SCAN 12345", "-ERR invalid cursor.*",
+		"GET c3", `\$-1`, "HELLO 3", "%7 .*", "GET c3", "_",
+	)
+}
+
+func testSameKeyOrder(t *testing.T, address string) {
+	const roundCount = 5000
+	c := dial(t, address)
+	c.writeText(strings.Repeat("INCR order\r\nGET order\r\nGET order\r\nINCR c-order\r\n", roundCount))
+	for round := 1; round <= roundCount; round++ {
+		counter := strconv.Itoa(round)
+		integer, bulk := ":"+counter+"\r\n", fmt.Sprintf("$%d\r\n%s\r\n", len(counter), counter)
+		require.Equal(t, integer+bulk+bulk+integer, c.readReply()+c.readReply()+c.readReply()+c.readReply())
+	}
+}
+
+func testLargeValues(t *testing.T, address string) {
+	c, value := dial(t, address), strings.Repeat("v", wire.MaxValueSize)
+	const roundCount = 5
+	c.writeText(strings.Repeat(encodeCommands([]string{"SET", "big", value}, []string{"GET", "big"}), roundCount))
+	for range roundCount {
+		require.Equal(t, "+OK\r\n", c.readReply())
+		require.True(t, c.readReply() == "$1048576\r\n"+value+"\r\n")
+	}
+	require.Regexp(t, "^-ERR .*limit is 1048576", c.runCommand("SET", "big", value+"v"))
+	c.requireReplies("STRLEN big", ":1048576", "DEL big", ":1")
+}
+
+func testGoRedis(t *testing.T, address string) {
+	ctx, client := t.Context(), redis.NewClient(&redis.Options{Addr: address})
+	defer func() { require.NoError(t, client.Close()) }()
+	var keys []string
+	pipeline := client.Pipeline()
+	for index := range 1500 {
+		keys = append(keys, fmt.Sprintf("scan:%04d", index))
+		pipeline.Set(ctx, keys[index], index, time.Hour)
+	}
+	_, err := pipeline.Exec(ctx)
+	require.NoError(t, err)
+	iterator := client.Scan(ctx, 0, "scan:*", 0).Iterator()
+	scanned := slices.Collect(iterator.Vals(ctx))
+	require.NoError(t, iterator.Err())
+	require.Equal(t, keys, scanned)
+	values := client.MGet(ctx, keys...).Val()
+	require.Len(t, values, len(keys))
+	for index, value := range values {
+		require.Equal(t, strconv.Itoa(index), value)
+	}
+	require.InDelta(t, time.Hour, client.TTL(ctx, keys[0]).Val(), float64(testTimeout))
+	require.EqualValues(t, len(keys), client.Del(ctx, keys...).Val())
+	require.ErrorIs(t, client.Get(ctx, keys[0]).Err(), redis.Nil)
+}
+
+// findProgram returns the path of the first of names on PATH, or skips the test.
+func findProgram(t *testing.T, names ...string) string {
+	for _, name := range names {
+		if path, err := exec.LookPath(name); err == nil {
+			return path
+		}
+	}
+	t.Skipf("none of %q is on PATH", names)
+	return ""
+}
+
+func testCommandLineClients(t *testing.T, address string) {
+	_, port, err := net.SplitHostPort(address)
+	require.NoError(t, err)
+	runProgram := func(name string, arguments ...string) string {
+		output, err := exec.CommandContext(t.Context(), findProgram(t, "redis-"+name, "valkey-"+name), append([]string{"-p", port}, arguments...)...).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		return string(output)
+	}
+	require.NotRegexp(t, "(?i)warning|error", runProgram("benchmark", "-t", "set,get,incr", "-n", "2000", "-q"))
+	require.Equal(t, "2000\n", runProgram("cli", "-3", "GET", "counter:__rand_int__"))
+	require.Equal(t, "key:__rand_int__\n", runProgram("cli", "--scan", "--pattern", "key:*"))
+}
+
+// newScriptTest returns a test that runs script with the first of interpreters that can run imports.
+func newScriptTest(script, evaluateFlag, imports string, interpreters ...string) func(*testing.T, string) {
+	return func(t *testing.T, address string) {
+		_, port, err := net.SplitHostPort(address)
+		require.NoError(t, err)
+		for _, interpreter := range interpreters {
+			if exec.Command(interpreter, evaluateFlag, imports).Run() == nil {
+				output, err := exec.CommandContext(t.Context(), interpreter, script, port).CombinedOutput()
+				require.NoError(t, err, "%s", output)
+				return
+			}
+		}
+		t.Skipf("none of %q can run %s", interpreters, imports)
+	}
+}

@@ -1,0 +1,113 @@
+package gateway
+
+import (
+	"bufio"
+	"io"
+	"log/slog"
+	"net"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/resp"
+)
+
+const testTimeout = time.Minute
+
+// startServer starts a gateway in this process. shutDown also runs when the test ends.
+func startServer(t testing.TB, config Config) (server *Server, shutDown func()) {
+	config.ListenAddress, config.Logger = "127.0.0.1:0", slog.New(slog.DiscardHandler)
+	server, err := Start(config)
+	require.NoError(t, err)
+	shutDown = sync.OnceFunc(func() {
+		done := make(chan struct{})
+		server.Shutdown(func() { close(done) })
+		<-done
+	})
+	t.Cleanup(shutDown)
+	return server, shutDown
+}
+
+// rawClient exchanges commands for the exact bytes of their replies.
+type rawClient struct {
+	t      testing.TB
+	socket net.Conn
+	reader *bufio.Reader
+}
+
+func newRawClient(t testing.TB, socket net.Conn) *rawClient {
+	t.Cleanup(func() { _ = socket.Close() })
+	require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
+	return &rawClient{t, socket, bufio.NewReader(socket)}
+}
+
+func dial(t testing.TB, address string) *rawClient {
+	socket, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	return newRawClient(t, socket)
+}
+
+func encodeCommands(commands ...[]string) string {
+	var output resp.Writer
+	for _, command := range commands {
+		output.WriteArrayHeader(len(command))
+		output.WriteStrings(command...)
+	}
+	return string(output.Buffer)
+}
+
+func (c *rawClient) writeText(text string) {
+	_, err := io.WriteString(c.socket, text)
+	require.NoError(c.t, err)
+}
+
+func (c *rawClient) readReply() string {
+	reply, err := c.reader.ReadString('\n')
+	require.NoError(c.t, err)
+	length, _ := strconv.Atoi(strings.TrimSpace(reply[1:]))
+	switch kind := reply[0]; {
+	case (kind == '$' || kind == '=') && length >= 0:
+		body := make([]byte, length+2)
+		_, err := io.ReadFull(c.reader, body)
+		require.NoError(c.t, err)
+		reply += string(body)
+	case kind == '%':
+		length *= 2
+		fallthrough
+	case kind == '*':
+		for range length {
+			reply += c.readReply()
+		}
+	}
+	return reply
+}
+
+func (c *rawClient) runCommand(words ...string) string {
+	c.writeText(encodeCommands(words))
+	return c.readReply()
+}
+
+// requireReplies sends the inline commands of script as one pipeline. Each is followed in script by a
+// regular expression for its reply, in which a space stands for CRLF.
+func (c *rawClient) requireReplies(script ...string) {
+	c.t.Helper()
+	var pipeline string
+	for index := 0; index < len(script); index += 2 {
+		pipeline += script[index] + "\r\n"
+	}
+	c.writeText(pipeline)
+	for index := 0; index < len(script); index += 2 {
+		reply := strings.TrimSpace(strings.ReplaceAll(c.readReply(), "\r\n", " "))
+		require.Regexp(c.t, "^"+script[index+1]+"$", reply, "%.100s", script[index])
+	}
+}
+
+func (c *rawClient) requireClosed() {
+	rest, err := io.ReadAll(c.reader)
+	require.NoError(c.t, err)
+	require.Empty(c.t, string(rest))
+}

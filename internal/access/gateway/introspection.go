@@ -1,0 +1,108 @@
+package gateway
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/resp"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+)
+
+func runInfo(c *connection, arguments [][]byte) {
+	s := c.server
+	sections := [][2]string{
+		{"Server", fmt.Sprintf("redis_version:%s server_name:hollowbrook hollowbrook_version:%s redis_mode:standalone uptime_in_seconds:%.0f",
+			compatibleVersion, version.Number, s.platform.Monotonic().Seconds())},
+		{"Clients", fmt.Sprintf("connected_clients:%d maxclients:%d", s.getConnectionCount(), s.config.MaxConnections)},
+		{"Memory", "maxmemory:0 maxmemory_policy:noeviction"},
+		{"Persistence", "loading:0"},
+		{"Replication", "role:master"},
+		{"Cluster", "cluster_enabled:0"},
+	}
+	var selected []string
+	for _, section := range sections {
+		names := []string{strings.ToLower(section[0]), "all", "default", "everything"}
+		if len(arguments) == 1 || slices.ContainsFunc(arguments[1:], func(word []byte) bool { return slices.Contains(names, getName(word)) }) {
+			selected = append(selected, "# "+section[0]+"\r\n"+strings.ReplaceAll(section[1], " ", "\r\n")+"\r\n")
+		}
+	}
+	c.reply().WriteText(strings.Join(selected, "\r\n"))
+}
+
+func runConfig(c *connection, arguments [][]byte) {
+	if getName(arguments[1]) != "get" {
+		c.replyUnknownSubcommand(arguments)
+		return
+	}
+	if len(arguments) < 3 {
+		c.replyArityError("config|get")
+		return
+	}
+	config := &c.server.config
+	var selected []string
+	for _, setting := range [][2]string{
+		{"save", ""}, {"appendonly", "yes"}, {"appendfsync", "always"}, {"databases", "1"}, {"maxmemory", "0"}, {"maxmemory-policy", "noeviction"},
+		{"maxclients", strconv.Itoa(config.MaxConnections)}, {"timeout", strconv.Itoa(int(config.IdleTimeout.Seconds()))},
+	} {
+		if slices.ContainsFunc(arguments[2:], func(pattern []byte) bool { return matchGlob(bytes.ToLower(pattern), []byte(setting[0])) }) {
+			selected = append(selected, setting[:]...)
+		}
+	}
+	c.reply().WriteMapHeader(len(selected) / 2)
+	c.reply().WriteStrings(selected...)
+}
+
+func runCommandInfo(c *connection, arguments [][]byte) {
+	output, names, subcommand := c.reply(), slices.Sorted(maps.Keys(commands)), "info"
+	if len(arguments) > 1 {
+		subcommand = getName(arguments[1])
+	}
+	switch subcommand {
+	case "count":
+		output.WriteInteger(int64(len(names)))
+	case "list":
+		output.WriteArrayHeader(len(names))
+		output.WriteStrings(names...)
+	case "docs":
+		output.WriteMapHeader(0)
+	case "info":
+		if len(arguments) > 2 {
+			names = nil
+			for _, word := range arguments[2:] {
+				names = append(names, getName(word))
+			}
+		}
+		output.WriteArrayHeader(len(names))
+		for _, name := range names {
+			describeCommand(output, name)
+		}
+	default:
+		c.replyUnknownSubcommand(arguments)
+	}
+}
+
+// describeCommand writes one element of the reply to COMMAND.
+func describeCommand(output *resp.Writer, name string) {
+	entry := commands[name]
+	if entry == nil {
+		output.WriteNull()
+		return
+	}
+	output.WriteArrayHeader(10)
+	output.WriteStrings(name)
+	output.WriteInteger(int64(entry.arity))
+	output.WriteArrayHeader(1)
+	output.WriteStatus(map[transport.Role]string{0: "no_auth", transport.RoleRead: "readonly", transport.RoleWrite: "write"}[entry.role])
+	firstKey := countIf(entry.lastKey != 0)
+	output.WriteInteger(firstKey)
+	output.WriteInteger(int64(entry.lastKey))
+	output.WriteInteger(firstKey) // The step between keys.
+	for range 4 {                 // Categories, tips, key specifications and subcommands.
+		output.WriteArrayHeader(0)
+	}
+}

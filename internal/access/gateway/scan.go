@@ -1,0 +1,202 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/access/resp"
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+const (
+	defaultScanCount = 10
+	// maxMatchCost bounds the pattern's size times the page's keys, and so the time spent matching.
+	maxMatchCost = 256 << 10
+	// maxCursor keeps cursors exact in clients that hold them in a float64.
+	maxCursor = 1<<53 - 1
+	// cursorGenerationBytes is the size of each of the table's two generations.
+	cursorGenerationBytes = 16 << 20
+	cursorOverheadBytes   = 48
+)
+
+// cursorTable maps cursors to the keys at which scans continue, because a key does not fit in 64
+// bits. It forgets the oldest cursors first. It is safe for concurrent use.
+type cursorTable struct {
+	mutex             sync.Mutex
+	current, previous map[uint64]string
+	currentBytes      int
+}
+
+func (t *cursorTable) addCursor(resumeKey []byte) uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.current == nil || t.currentBytes > cursorGenerationBytes {
+		t.previous, t.current, t.currentBytes = t.current, map[uint64]string{}, 0
+	}
+	// Cursors are random, so that another gateway's cursor is refused instead of misread.
+	cursor := 1 + rand.Uint64N(maxCursor)
+	t.current[cursor] = string(resumeKey)
+	t.currentBytes += len(resumeKey) + cursorOverheadBytes
+	return cursor
+}
+
+// findResumeKey returns the key of cursor, which is empty if the cursor is unknown.
+func (t *cursorTable) findResumeKey(cursor uint64) []byte {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return []byte(cmp.Or(t.current[cursor], t.previous[cursor]))
+}
+
+type scanOptions struct {
+	pattern []byte
+	count   int64
+	// isOtherType is set if TYPE names a type that no key has.
+	isOtherType bool
+}
+
+// parseScanOptions returns the options, or the text of an error reply.
+func parseScanOptions(words [][]byte) (options scanOptions, problem string) {
+	options = scanOptions{pattern: []byte("*"), count: defaultScanCount}
+	for pair := range slices.Chunk(words, 2) {
+		switch name := getName(pair[0]); {
+		case len(pair) < 2:
+			return options, errorSyntax
+		case name == "match":
+			if options.pattern = pair[1]; len(pair[1]) > wire.MaxKeySize {
+				return options, "ERR the pattern exceeds " + strconv.Itoa(wire.MaxKeySize) + " bytes"
+			}
+		case name == "count":
+			var isValid bool
+			if options.count, isValid = resp.ParseInteger(pair[1]); !isValid {
+				return options, errorNotInteger
+			} else if options.count < 1 {
+				return options, errorSyntax
+			}
+		case name == "type":
+			options.isOtherType = getName(pair[1]) != "string"
+		default:
+			return options, errorSyntax
+		}
+	}
+	return options, ""
+}
+
+func runScan(c *connection, arguments [][]byte) {
+	cursor, err := strconv.ParseUint(string(arguments[1]), 10, 64)
+	if err != nil {
+		c.replyError("ERR invalid cursor")
+		return
+	}
+	options, problem := parseScanOptions(arguments[2:])
+	resumeKey := c.server.cursors.findResumeKey(cursor)
+	if problem == "" && cursor != 0 && len(resumeKey) == 0 {
+		problem = "ERR invalid cursor: it has expired or is from another gateway; restart the scan"
+	}
+	if problem != "" {
+		c.replyError(problem)
+		return
+	}
+	span := keyspace.PrefixSpan(getLiteralPrefix(options.pattern)).Intersect(keyspace.Span{Start: resumeKey})
+	if span.IsEmpty() || options.isOtherType {
+		writeScanReply(c.reply(), 0, nil)
+		return
+	}
+	limit := min(options.count, wire.MaxScanLimit, int64(maxMatchCost/(len(options.pattern)+1)))
+	// A batch of its own orders the scan with the connection's commands on every key.
+	c.runBatch()
+	c.queueOperation(&wire.Operation{
+		Opcode: wire.OpScan, Flags: wire.FlagOmitValues, Key: span.Start, Value: span.End, Options: wire.Options{Limit: uint32(limit)},
+	}, func(c *connection, s *step) { c.writeScanPage(s, options.pattern) })
+	c.runBatch()
+}
+
+func (c *connection) writeScanPage(s *step, pattern []byte) {
+	var keys [][]byte
+	var resumeKey []byte
+	err := s.err
+	if err == nil {
+		resumeKey, err = dispatch.VisitScanPage(s.result.Value, func(record *wire.Record) {
+			if matchGlob(pattern, record.Key) {
+				keys = append(keys, record.Key)
+			}
+		})
+	}
+	switch {
+	case err != nil:
+		c.writeFailure(err)
+	case len(resumeKey) == 0:
+		writeScanReply(&c.output, 0, keys)
+	default:
+		writeScanReply(&c.output, c.server.cursors.addCursor(resumeKey), keys)
+	}
+}
+
+func writeScanReply(output *resp.Writer, cursor uint64, keys [][]byte) {
+	output.WriteArrayHeader(2)
+	output.WriteStrings(strconv.FormatUint(cursor, 10))
+	output.WriteArrayHeader(len(keys))
+	for _, key := range keys {
+		output.WriteBulk(key)
+	}
+}
+
+// getLiteralPrefix returns the bytes with which every key that matches pattern begins.
+func getLiteralPrefix(pattern []byte) (prefix []byte) {
+	for len(pattern) > 0 && bytes.IndexByte([]byte("*?["), pattern[0]) < 0 {
+		if pattern[0] == '\\' && len(pattern) > 1 {
+			pattern = pattern[1:]
+		}
+		prefix, pattern = append(prefix, pattern[0]), pattern[1:]
+	}
+	return prefix
+}
+
+// matchGlob reports whether text matches a Redis glob pattern, in O(len(pattern)*len(text)). Unlike
+// path.Match, it works on bytes, gives "/" no meaning, and accepts every pattern.
+func matchGlob(pattern, text []byte) bool {
+	var starPattern, starText []byte // What follows the last star, and the text that it is tried on.
+	hasStar := false
+	for len(text) > 0 {
+		if len(pattern) > 0 && pattern[0] == '*' {
+			pattern = pattern[1:]
+			starPattern, starText, hasStar = pattern, text, true
+		} else if rest, isMatch := matchByte(pattern, text[0]); isMatch {
+			pattern, text = rest, text[1:]
+		} else if hasStar {
+			starText = starText[1:]
+			pattern, text = starPattern, starText
+		} else {
+			return false
+		}
+	}
+	return len(bytes.TrimLeft(pattern, "*")) == 0
+}
+
+// matchByte matches character against the first element of pattern, which is not a star.
+func matchByte(pattern []byte, character byte) (rest []byte, isMatch bool) {
+	switch {
+	case len(pattern) == 0:
+		return nil, false
+	case pattern[0] == '\\' && len(pattern) > 1:
+		return pattern[2:], pattern[1] == character
+	case pattern[0] != '[':
+		return pattern[1:], pattern[0] == '?' || pattern[0] == character
+	}
+	class, isNegated := bytes.CutPrefix(pattern[1:], []byte("^"))
+	for len(class) > 0 && class[0] != ']' {
+		low, high, size := class[0], class[0], 1
+		if class[0] == '\\' && len(class) > 1 {
+			low, high, size = class[1], class[1], 2
+		} else if len(class) > 2 && class[1] == '-' {
+			low, high, size = min(class[0], class[2]), max(class[0], class[2]), 3
+		}
+		isMatch, class = isMatch || low <= character && character <= high, class[size:]
+	}
+	return bytes.TrimPrefix(class, []byte("]")), isMatch != isNegated
+}

@@ -1,0 +1,173 @@
+package gateway
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/resp"
+)
+
+const (
+	// compatibleVersion is the Redis version that clients see. They select features by it.
+	compatibleVersion = "7.2.4"
+	maxFailedLogins   = 10
+	maxClientNameSize = 1 << 10
+	errorNoAuth       = "NOAUTH Authentication required."
+)
+
+func runPing(c *connection, arguments [][]byte) {
+	switch len(arguments) {
+	case 1:
+		c.reply().WriteStatus("PONG")
+	case 2:
+		c.reply().WriteBulk(arguments[1])
+	default:
+		c.replyArityError("ping")
+	}
+}
+
+func runQuit(c *connection, _ [][]byte) {
+	c.reply().WriteStatus("OK")
+	c.closeReason = reasonQuit
+}
+
+func runSelect(c *connection, arguments [][]byte) {
+	switch index, isValid := resp.ParseInteger(arguments[1]); {
+	case !isValid:
+		c.replyError(errorNotInteger)
+	case index != 0:
+		c.replyError("ERR DB index is out of range")
+	default:
+		c.reply().WriteStatus("OK")
+	}
+}
+
+func runAuth(c *connection, arguments [][]byte) {
+	username := []byte("default")
+	switch {
+	case len(arguments) > 3:
+		c.replyError(errorSyntax)
+		return
+	case len(arguments) == 3:
+		username = arguments[1]
+	case c.server.config.Credentials == nil:
+		c.replyError("ERR AUTH <password> called without any password configured for the default user. Are you sure your configuration is correct?")
+		return
+	}
+	if c.authenticate(string(username), arguments[len(arguments)-1]) {
+		c.reply().WriteStatus("OK")
+	}
+}
+
+// authenticate sets the role that password stands for, or replies with an error and returns false.
+// username is "default" or the name of that role.
+func (c *connection) authenticate(username string, password []byte) bool {
+	role, isValid := c.role, true
+	if credentials := c.server.config.Credentials; credentials != nil {
+		role, isValid = credentials.Authenticate(password)
+	}
+	if isValid && (username == "default" || username == role.String()) {
+		c.role = role
+		return true
+	}
+	c.replyError("WRONGPASS invalid username-password pair or user is disabled.")
+	if c.failedLoginCount++; c.failedLoginCount >= maxFailedLogins {
+		c.closeReason = reasonAuthentication
+	}
+	return false
+}
+
+func runHello(c *connection, arguments [][]byte) {
+	protocol := c.getProtocol()
+	if len(arguments) > 1 {
+		var isValid bool
+		if protocol, isValid = resp.ParseInteger(arguments[1]); !isValid {
+			c.replyError("ERR Protocol version is not an integer or out of range")
+			return
+		} else if protocol != 2 && protocol != 3 {
+			c.replyError("NOPROTO unsupported protocol version")
+			return
+		}
+	}
+	if !c.applyHelloOptions(arguments[min(len(arguments), 2):]) {
+		return
+	}
+	c.runBatch() // Earlier commands reply in the earlier protocol.
+	output := c.reply()
+	output.IsRESP3, c.output.IsRESP3 = protocol == 3, protocol == 3
+	output.WriteMapHeader(7)
+	output.WriteStrings("server", "redis", "version", compatibleVersion, "proto")
+	output.WriteInteger(protocol)
+	output.WriteStrings("id")
+	output.WriteInteger(c.id)
+	output.WriteStrings("mode", "standalone", "role", "master", "modules")
+	output.WriteArrayHeader(0)
+}
+
+func (c *connection) getProtocol() int64 { return 2 + countIf(c.output.IsRESP3) }
+
+// applyHelloOptions returns false if it has replied with an error.
+func (c *connection) applyHelloOptions(options [][]byte) bool {
+	var login [][]byte
+	clientName := []byte(c.name)
+	for len(options) > 0 {
+		switch name := getName(options[0]); {
+		case name == "auth" && len(options) >= 3:
+			login, options = options[1:3], options[3:]
+		case name == "setname" && len(options) >= 2:
+			clientName, options = options[1], options[2:]
+		default:
+			c.replyError("ERR Syntax error in HELLO option '" + truncateArgument(options[0]) + "'")
+			return false
+		}
+	}
+	if login != nil && !c.authenticate(string(login[0]), login[1]) {
+		return false
+	}
+	if c.role == 0 {
+		c.replyError("NOAUTH HELLO must be called with the client already authenticated, otherwise the HELLO <proto> AUTH <user> <pass> " +
+			"option can be used to authenticate the client and select the RESP protocol version at the same time")
+		return false
+	}
+	return c.setName(clientName)
+}
+
+// setName returns false if it has replied with an error.
+func (c *connection) setName(name []byte) bool {
+	switch {
+	case bytes.ContainsFunc(name, func(character rune) bool { return character < '!' || character > '~' }):
+		c.replyError("ERR Client names cannot contain spaces, newlines or special characters.")
+	case len(name) > maxClientNameSize:
+		c.replyError(fmt.Sprintf("ERR the client name has %d bytes, the limit is %d", len(name), maxClientNameSize))
+	default:
+		c.name = string(name)
+		return true
+	}
+	return false
+}
+
+var clientArities = map[string]int{"id": 2, "getname": 2, "setname": 3, "setinfo": 4, "info": 2, "list": 2}
+
+func runClient(c *connection, arguments [][]byte) {
+	switch name, output := getName(arguments[1]), c.reply(); {
+	case clientArities[name] == 0:
+		c.replyUnknownSubcommand(arguments)
+	case clientArities[name] != len(arguments):
+		c.replyArityError("client|" + name)
+	case name == "id":
+		output.WriteInteger(c.id)
+	case name == "getname" && c.name == "":
+		output.WriteNull()
+	case name == "getname":
+		output.WriteStrings(c.name)
+	case name == "info" || name == "list":
+		output.WriteText(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 user=%s resp=%d\n",
+			c.id, c.socket.RemoteAddr(), c.socket.LocalAddr(), c.name, c.role, c.getProtocol()))
+	case name == "setinfo" || c.setName(arguments[2]):
+		output.WriteStatus("OK")
+	}
+}
+
+func (c *connection) replyUnknownSubcommand(arguments [][]byte) {
+	c.replyError(fmt.Sprintf("ERR unknown subcommand '%s'. Try %s HELP.", truncateArgument(arguments[1]), bytes.ToUpper(arguments[0])))
+}

@@ -1,0 +1,129 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+)
+
+// growLog commits totalSize bytes in entries of entrySize, and then runs the group for a second.
+func (g *testGroup) growLog(leader *testNode, totalSize, entrySize int) {
+	for range totalSize / entrySize {
+		leader.propose(entrySize)
+		g.commit()
+	}
+	g.world.RunFor(time.Second)
+}
+
+func TestCatchUpKeepsASmallWindowAndSurvivesItsLoss(t *testing.T) {
+	const entrySize = 64 << 10
+	g := newGroup(t, 1, 3, Limits{})
+	leader, followers := g.getRoles()
+	followers[0].kill()
+	g.growLog(leader, 6*catchUpWindowBytes, entrySize)
+	peakBytes, isReset := int64(0), false
+	g.interceptFrames(func(f *frame) simworld.Fate {
+		if f.to != followers[0].id || len(f.message.GetEntries()) == 0 {
+			return simworld.Fate{}
+		}
+		storage := &leader.replica.storage
+		size := storage.getEndBytes(f.message.GetIndex()) - storage.getEndBytes(followers[0].replica.lastIndex)
+		if size < 5*catchUpWindowBytes { // The first probe starts at the end of the log.
+			peakBytes = max(peakBytes, size)
+		}
+		resets := !isReset && peakBytes > catchUpWindowBytes/2
+		isReset = isReset || resets
+		return simworld.Fate{Reset: resets}
+	})
+	followers[0].start()
+	g.waitUntilConverged()
+	require.True(t, isReset)
+	require.Less(t, peakBytes, int64(catchUpWindowBytes+snapshotChunkBytes))
+}
+
+func TestResponseToAnEarlierTermStartsNoSnapshot(t *testing.T) {
+	g := newGroup(t, 1, 3, smallLimits)
+	g.commitMany(100)
+	g.world.RunFor(time.Second)
+	leader, followers := g.getRoles()
+	r, term := leader.replica, leader.replica.term
+	r.submit(func() { r.renewTerm(term + 1) })
+	g.waitUntil("it leads a new term", time.Second, func() bool { return r.isLeader() && r.term > term })
+	r.submit(func() {
+		peer := r.getPeer(followers[0].id)
+		require.Zero(t, r.collectProgress()[peer.id].Match)
+		r.stepPeerMessage(peer, &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &peer.id, To: &r.id, Term: new(r.term)})
+		r.processReady()
+		require.Nil(t, peer.snapshot)
+	})
+	g.waitUntilConverged()
+}
+
+func TestRebuiltReplicaIsSuspectUntilItHasTheRecentLog(t *testing.T) {
+	limits := smallLimits
+	limits.SnapshotBytesPerSecond, limits.RetainedBytes, limits.SegmentBytes = 10_000, 32<<10, 1<<20
+	g := newGroup(t, 1, 3, limits)
+	leader, followers := g.getRoles()
+	leader.propose(100_000)
+	g.commitMany(200)
+	g.world.RunFor(time.Second)
+	followers[0].restartWith(newDisk())
+	r := followers[0].replica
+	g.waitUntil("the copy starts", time.Second, func() bool { return r.incoming != nil })
+	g.commitMany(3 * maxMissingEntryCount)
+	require.NotNil(t, r.incoming)
+	g.interceptFrames(func(f *frame) simworld.Fate {
+		return simworld.Fate{Reset: f.to == r.id && len(f.message.GetEntries()) > 0 && f.message.GetIndex() > maxMissingEntryCount/2}
+	})
+	g.waitUntil("it has an entry of its term", settleTimeout, func() bool { return !r.recovery.suspect })
+	g.world.RunFor(2 * tickInterval)
+	require.True(t, r.Status().Suspect)
+	g.world.Intercept = nil
+	g.waitUntilConverged()
+}
+
+func TestLeaderRestartDuringARebuildDoesNotWaitForIt(t *testing.T) {
+	limits := smallLimits
+	limits.SnapshotBytesPerSecond = 1000
+	g := newGroup(t, 1, 3, limits)
+	leader, followers := g.getRoles()
+	leader.propose(100_000)
+	g.commitMany(10)
+	g.world.RunFor(time.Second)
+	followers[0].restartWith(newDisk())
+	g.world.RunFor(2 * time.Second)
+	leader.kill()
+	g.waitUntil("the complete follower is elected", time.Second, followers[1].replica.isLeader)
+	require.Less(t, g.measureOutage(leader.start), time.Second)
+	require.Zero(t, followers[0].replica.counters.InstalledSnapshotCount)
+}
+
+func TestSlowSnapshotReadsYieldUnlessTheLogGrowsFaster(t *testing.T) {
+	const readTime = 10 * time.Millisecond
+	measureCopy := func(logBytes int) time.Duration {
+		limits := smallLimits
+		limits.SnapshotBytesPerSecond = 1 << 30
+		g := newGroup(t, 1, 3, limits)
+		leader, followers := g.getRoles()
+		leader.stateBytes = 8 * snapshotChunkBytes
+		leader.propose(int(leader.stateBytes))
+		g.commit()
+		g.world.RunFor(2 * time.Second)
+		leader.process.TaskDelay = func(executorName string) time.Duration {
+			return map[string]time.Duration{"snapshot": readTime}[executorName]
+		}
+		followers[0].restartWith(newDisk())
+		r := followers[0].replica
+		g.waitUntil("the copy starts", time.Second, func() bool { return r.incoming != nil })
+		start := g.world.Now()
+		leader.propose(logBytes)
+		g.waitUntil("the copy ends", time.Second, func() bool { return r.counters.InstalledSnapshotCount == 1 })
+		return g.world.Now() - start
+	}
+	require.Greater(t, measureCopy(0), 8*snapshotPauseFactor*readTime)
+	require.Less(t, measureCopy(5*snapshotChunkBytes), 2*8*readTime)
+}

@@ -1,0 +1,175 @@
+package replication
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+)
+
+var seedCount = flag.Uint64("seeds", 24, "number of seeds of TestRandomFaults")
+
+// chaos injects random faults under load. It keeps the replicas that have lost data and not caught
+// up a minority, which is the limit of the guarantee.
+type chaos struct {
+	*testGroup
+	members  []*testNode // The desired members.
+	previous []*testNode // The members before the last change, until it has completed.
+	backups  map[uint64]disk
+	hasLoss  map[uint64]bool
+	isLoaded bool
+}
+
+func (c *chaos) drawDelay(limit time.Duration) time.Duration {
+	// Most delays are short, so that faults overlap with elections and recoveries.
+	return time.Duration(c.world.Rand().Int64N(int64(limit) >> c.world.Rand().IntN(10)))
+}
+
+func (c *chaos) runLoad() {
+	for _, node := range c.nodes {
+		if !node.isRunning() || !node.leadership.IsLeader {
+			continue
+		}
+		node.propose(c.world.Rand().IntN(200))
+		node.read()
+		node.replica.SetDesiredMembers(listMembers(c.members...))
+	}
+	if c.isLoaded {
+		c.world.After(c.drawDelay(250*time.Millisecond), c.runLoad)
+	}
+}
+
+// permitLoss records that node loses data, unless too many others have.
+func (c *chaos) permitLoss(node *testNode) bool {
+	lossCount := 0
+	for _, other := range c.nodes {
+		if other.isRunning() && !other.replica.Status().Suspect || c.previous == nil && !slices.Contains(c.members, other) {
+			delete(c.hasLoss, other.id)
+		}
+		if other == node || c.hasLoss[other.id] {
+			lossCount++
+		}
+	}
+	if 2*lossCount >= len(c.members) {
+		return false
+	}
+	c.hasLoss[node.id] = true
+	return true
+}
+
+func (c *chaos) startLater(node *testNode) {
+	c.world.After(c.drawDelay(3*time.Second), func() {
+		if !node.isRunning() {
+			node.isDiskFull = false
+			node.start()
+		}
+	})
+}
+
+func (c *chaos) loseData(node *testNode, change func()) {
+	if c.permitLoss(node) {
+		node.kill()
+		change()
+		c.startLater(node)
+	}
+}
+
+func (c *chaos) injectTemporarily(set func(bool)) {
+	set(true)
+	c.world.After(c.drawDelay(4*time.Second), func() { set(false) })
+}
+
+func (c *chaos) replaceMember(node *testNode) {
+	if leader := c.findLeader(); leader != nil && c.previous != nil && !isJoint(leader.replica.membership) &&
+		slices.Equal(leader.replica.membership.Voters, listIDs(listMembers(c.members...))) {
+		c.previous = nil
+	}
+	if index := slices.Index(c.members, node); c.previous == nil && index >= 0 {
+		added := c.addNode()
+		added.start()
+		c.previous, c.members = c.members, append(slices.Delete(slices.Clone(c.members), index, index+1), added)
+	}
+}
+
+func (c *chaos) listFaults(node, other *testNode) []func() {
+	process, machine, backup := node.process, node.machine, c.backups[node.id]
+	if backup.fs == nil {
+		backup = newDisk()
+	}
+	return []func(){
+		func() { node.kill(); c.startLater(node) },
+		func() { node.cutPower(); c.startLater(node) },
+		func() { node.replica.Shutdown(func() { process.Kill(); c.startLater(node) }) },
+		func() {
+			for _, node := range c.nodes {
+				node.cutPower()
+				c.startLater(node)
+			}
+		},
+		func() { c.backups[node.id] = node.clone() },
+		func() { c.loseData(node, func() { node.disk = newDisk() }) },
+		func() { c.loseData(node, func() { node.disk = backup.clone() }) },
+		func() { c.loseData(node, func() { node.fs = backup.clone().fs }) },
+		func() { c.loseData(node, func() { node.checkpoint = backup.checkpoint.clone() }) },
+		func() { c.injectTemporarily(node.setIsolated) },
+		func() { c.injectTemporarily(func(on bool) { c.world.SetBlocked(node.getName(), other.getName(), on) }) },
+		func() { c.injectTemporarily(func(on bool) { process.SetStalled("log", on) }) },
+		func() { c.injectTemporarily(func(on bool) { machine.isBusy = on }) },
+		func() { c.injectTemporarily(func(on bool) { node.isDiskFull = on }) },
+		func() { process.Pause(); c.world.After(c.drawDelay(4*time.Second), process.Resume) },
+		func() { node.syncLatency = c.drawDelay(50 * time.Millisecond) },
+		func() { process.ClockOffset = c.drawDelay(2*time.Hour) - time.Hour },
+		func() { node.replica.TransferLeadership(other.id) },
+		func() { machine.RequestCheckpoint() },
+		func() { c.replaceMember(node) },
+	}
+}
+
+func runChaos(t *testing.T, seed uint64) *chaos {
+	size := []int{3, 5, 3, 1}[seed%4]
+	c := &chaos{testGroup: newGroup(t, seed, size, smallLimits), backups: map[uint64]disk{}, hasLoss: map[uint64]bool{}, isLoaded: true}
+	c.members = slices.Clone(c.nodes)
+	random := c.world.Rand()
+	c.world.Intercept = func(simworld.Frame) simworld.Fate {
+		if random.IntN(200) > 0 {
+			return simworld.Fate{}
+		}
+		return simworld.Fate{Reset: random.IntN(4) == 0, Delay: c.drawDelay(2 * time.Second)}
+	}
+	c.runLoad()
+	for range 40 {
+		c.world.RunFor(c.drawDelay(3 * time.Second))
+		targets := slices.Concat(c.members, c.previous)
+		if leader := c.findLeader(); leader != nil {
+			targets = append(targets, leader)
+		}
+		if node := targets[random.IntN(len(targets))]; node.isRunning() && !node.replica.shuttingDown {
+			faults := c.listFaults(node, targets[random.IntN(len(targets))])
+			faults[random.IntN(len(faults))]()
+		}
+	}
+	c.world.RunFor(8 * time.Second) // Every fault ends.
+	c.world.Intercept, c.isLoaded = nil, false
+	c.replaceMembers(c.members...)
+	c.waitUntilConverged()
+	return c
+}
+
+func TestRandomFaults(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			c := runChaos(t, seed)
+			require.Greater(t, c.checker.acknowledgedIndex, uint64(100))
+		})
+	}
+}
+
+func TestSeedDeterminesExecution(t *testing.T) {
+	require.Equal(t, runChaos(t, 1).world.Fingerprint(), runChaos(t, 1).world.Fingerprint())
+}

@@ -1,0 +1,223 @@
+package replication
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+const (
+	frameVersion = 1
+	// maxCounter bounds terms, indexes and times, so that arithmetic on them cannot overflow.
+	maxCounter = 1 << 62
+	// maxWallTime is the year 2248 in Unix milliseconds, which a time.Duration still holds.
+	maxWallTime = 1 << 43
+	// entryTimeSize is the size of the time that precedes a proposal's data in its entry.
+	entryTimeSize   = 8
+	readContextSize = 8
+	transferContext = "CampaignTransfer" // Raft's mark on a vote request that ignores the current leader.
+
+	flagSuspect = 1 << 0
+	flagStalled = 1 << 1
+)
+
+// frameType values are part of the wire format.
+type frameType uint8
+
+const (
+	frameMessage frameType = iota + 1
+	frameQuery
+	frameReply
+	frameSnapshotChunk
+	frameSnapshotAcknowledgement
+)
+
+// frame is one transport.KindRaft payload. Its header describes the sender.
+type frame struct {
+	frameType frameType
+	flags     uint8
+	group     uint32
+	from, to  uint64
+	wallTime  int64 // Unix milliseconds.
+	// appliedIndex only guides the choice of a leader. Safety does not depend on it.
+	appliedIndex uint64
+
+	message *raftpb.Message   // frameMessage.
+	report  *pb.PeerReport    // frameQuery and frameReply.
+	chunk   *pb.SnapshotChunk // frameSnapshotChunk.
+}
+
+func isValidReplicaID(id uint64) bool { return id != raft.None && !raft.IsLocalMsgTarget(id) }
+
+func appendUvarints(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return buffer
+}
+
+// appendProto appends a message of this package, all of which can be encoded.
+func appendProto(buffer []byte, message proto.Message) []byte {
+	buffer, err := proto.MarshalOptions{}.MarshalAppend(buffer, message)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", message, err))
+	}
+	return buffer
+}
+
+func appendFrame(buffer []byte, f *frame) []byte {
+	buffer = append(buffer, frameVersion, byte(f.frameType), f.flags)
+	buffer = appendUvarints(buffer, uint64(f.group), f.from, f.to, uint64(min(max(f.wallTime, 0), maxWallTime)), f.appliedIndex)
+	switch f.frameType {
+	case frameMessage:
+		return appendMessage(buffer, f.message)
+	case frameQuery, frameReply:
+		return appendProto(buffer, f.report)
+	case frameSnapshotChunk:
+		return appendProto(buffer, f.chunk)
+	default:
+		return buffer
+	}
+}
+
+func appendMessage(buffer []byte, message *raftpb.Message) []byte {
+	var reject byte
+	if message.GetReject() {
+		reject = 1
+	}
+	buffer = append(buffer, byte(message.GetType()), reject)
+	buffer = appendUvarints(buffer, message.GetTerm(), message.GetLogTerm(), message.GetIndex(), message.GetCommit(), message.GetRejectHint())
+	buffer = wire.AppendBytes(buffer, message.GetContext())
+	for _, entry := range message.GetEntries() {
+		buffer = append(binary.AppendUvarint(buffer, entry.GetTerm()), byte(entry.GetType()))
+		buffer = wire.AppendBytes(buffer, entry.GetData())
+	}
+	return buffer
+}
+
+// decodeFrame decodes payload and checks all that does not depend on the replica's state. The
+// result does not alias payload.
+func decodeFrame(payload []byte) (*frame, error) {
+	reader := wire.NewReader(payload)
+	if version := reader.Byte(); version != frameVersion {
+		return nil, fmt.Errorf("replication frame has version %d, but this program reads only version %d", version, frameVersion)
+	}
+	f := &frame{
+		frameType: frameType(reader.Byte()), flags: reader.Byte(), group: reader.Uint32(),
+		from: reader.Uvarint(), to: reader.Uvarint(), wallTime: int64(min(reader.Uvarint(), maxWallTime)),
+		appliedIndex: min(reader.Uvarint(), maxCounter),
+	}
+	if reader.Err() != nil || !isValidReplicaID(f.from) || f.from == f.to {
+		return nil, fmt.Errorf("replication frame header: %w", wire.ErrMalformed)
+	}
+	var err error
+	switch f.frameType {
+	case frameMessage:
+		f.message, err = decodeMessage(bytes.Clone(reader.Rest()), f.from, f.to)
+	case frameQuery, frameReply:
+		f.report, err = decodeReport(reader.Rest())
+	case frameSnapshotChunk:
+		f.chunk = &pb.SnapshotChunk{}
+		err = proto.Unmarshal(reader.Rest(), f.chunk)
+	case frameSnapshotAcknowledgement:
+	default:
+		err = errors.New("unknown type")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("replication frame of type %d from replica %d: %w", f.frameType, f.from, err)
+	}
+	return f, nil
+}
+
+func decodeReport(encoded []byte) (*pb.PeerReport, error) {
+	report := &pb.PeerReport{}
+	if err := proto.Unmarshal(encoded, report); err != nil {
+		return nil, err
+	}
+	if report.Term > maxCounter {
+		return nil, fmt.Errorf("term %d is out of range", report.Term)
+	}
+	if report.Membership == nil {
+		return report, nil
+	}
+	return report, validateMembership(report.Membership)
+}
+
+// decodeMessage returns a message that aliases encoded.
+func decodeMessage(encoded []byte, from, to uint64) (*raftpb.Message, error) {
+	reader := wire.NewReader(encoded)
+	// One allocation holds the message and the scalars that it points to.
+	fields := &struct {
+		messageType                                        raftpb.MessageType
+		reject                                             bool
+		term, logTerm, index, commit, rejectHint, from, to uint64
+		message                                            raftpb.Message
+	}{
+		messageType: raftpb.MessageType(reader.Byte()), reject: reader.Byte() != 0, term: reader.Uvarint(),
+		logTerm: reader.Uvarint(), index: reader.Uvarint(), commit: reader.Uvarint(), rejectHint: reader.Uvarint(),
+		from: from, to: to,
+	}
+	message := &fields.message
+	message.Type, message.Reject, message.From, message.To = &fields.messageType, &fields.reject, &fields.from, &fields.to
+	message.Term, message.LogTerm, message.Index = &fields.term, &fields.logTerm, &fields.index
+	message.Commit, message.RejectHint, message.Context = &fields.commit, &fields.rejectHint, reader.Bytes()
+	if fields.term == 0 || max(fields.term, fields.index, fields.commit, fields.rejectHint) > maxCounter || fields.logTerm > fields.term {
+		return nil, errors.New("a term or index is out of range")
+	}
+	if !isValidPeerMessage(fields.messageType, message.Context) {
+		return nil, fmt.Errorf("message type %s with %d bytes of context is not valid between peers", fields.messageType, len(message.Context))
+	}
+	for previousTerm := max(fields.logTerm, 1); len(reader.Rest()) > 0; {
+		term, entryType, data := reader.Uvarint(), reader.Byte(), reader.Bytes()
+		if fields.messageType != raftpb.MsgApp || term < previousTerm || term > fields.term {
+			return nil, fmt.Errorf("unexpected entry of term %d", term)
+		}
+		entry := newRaftEntry(fields.index+uint64(len(message.Entries))+1, term, entryType, data)
+		if err := validateEntry(entry); err != nil {
+			return nil, err
+		}
+		message.Entries, previousTerm = append(message.Entries, entry), term
+	}
+	return message, reader.Err()
+}
+
+func isValidPeerMessage(messageType raftpb.MessageType, context []byte) bool {
+	switch messageType {
+	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
+		return len(context) == 0 || len(context) == readContextSize
+	case raftpb.MsgVote:
+		return len(context) == 0 || string(context) == transferContext
+	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgVoteResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow:
+		return len(context) == 0
+	default:
+		return false
+	}
+}
+
+func newRaftEntry(index, term uint64, entryType uint8, data []byte) *raftpb.Entry {
+	if len(data) == 0 {
+		data = nil
+	}
+	return &raftpb.Entry{Index: &index, Term: &term, Type: raftpb.EntryType(entryType).Enum(), Data: data}
+}
+
+func validateEntry(entry *raftpb.Entry) error {
+	size := len(entry.GetData())
+	switch {
+	case entry.GetType() == raftpb.EntryConfChangeV2:
+		_, err := decodeMembershipEntry(entry)
+		return err
+	case entry.GetType() != raftpb.EntryNormal || size > 0 && size < entryTimeSize:
+		return fmt.Errorf("entry %d has type %d and %d bytes", entry.GetIndex(), entry.GetType(), size)
+	default:
+		return nil
+	}
+}

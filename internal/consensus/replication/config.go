@@ -1,0 +1,121 @@
+package replication
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// MaxProposalSize is the largest Proposal.Data.
+const MaxProposalSize = 32 << 20
+
+// The outcomes of a proposal or read barrier that did not succeed.
+var (
+	// ErrDropped wraps every error after which the proposal is certain never to be applied.
+	ErrDropped = errors.New("proposal was not applied")
+	// ErrUnknownOutcome reports that the proposal may have been applied, or may be applied later.
+	ErrUnknownOutcome = errors.New("outcome of the proposal is unknown")
+	// ErrNotLeader reports that this replica does not lead, or did not lead in the required term.
+	ErrNotLeader = errors.New("this replica is not the leader")
+	// ErrOverloaded reports a full queue.
+	ErrOverloaded = errors.New("replication queue is full")
+	// ErrLogUnwritable reports that the log cannot be written, for example because the disk is full.
+	ErrLogUnwritable = errors.New("log cannot be written")
+)
+
+// Config describes a replica. Fields are required unless they name a default.
+type Config struct {
+	Platform platform.Platform
+	Network  transport.Network
+	// Mux is the process's listener. Start registers transport.KindRaft on it.
+	Mux *transport.Mux
+	FS  vfs.FS
+	// Directory holds the log and nothing else.
+	Directory string
+	// Group distinguishes the groups of a cluster. The catalog is group 0.
+	Group     uint32
+	ReplicaID uint64
+	// Address is the address that this replica announces to its peers.
+	Address string
+	// Members tells the replica where to find its group. It is required if the directories may be
+	// empty; otherwise it only supplies addresses.
+	Members      []*pb.Member
+	StateMachine StateMachine
+	// GetStateSize returns the approximate bytes of a snapshot, which bound the log that a leader
+	// keeps for a follower. It may block on disk. The default reports 0.
+	GetStateSize func() int64
+	// ApplyExecutor is the serial executor of StateMachine, Observer and all callbacks. The caller
+	// may run its own tasks on it, and closes it after Shutdown.
+	ApplyExecutor platform.Executor
+	Observer      Observer
+	// Source supplies batched proposals. The default is none.
+	Source ProposalSource
+	// Logger defaults to a logger that discards.
+	Logger *slog.Logger
+	Limits Limits
+}
+
+// Limits bounds the log and snapshots. A zero field selects its default.
+type Limits struct {
+	// SegmentBytes is the size of a log file. The default is 16 MiB.
+	SegmentBytes int64
+	// CheckpointBytes is the log size past the last checkpoint at which the replica requests the
+	// next one. The default is 256 MiB.
+	CheckpointBytes int64
+	// RetainedBytes is the log size that truncation always leaves. It also scales what a leader keeps
+	// for a follower; see selectRetainedIndex. The default is 64 MiB.
+	RetainedBytes int64
+	// CacheBytes is the size of the applied entries kept in memory. The default is 8 MiB.
+	CacheBytes int64
+	// SnapshotBytesPerSecond limits each outgoing snapshot. The default is 64 MiB/s.
+	SnapshotBytesPerSecond int64
+}
+
+func (l Limits) withDefaults() Limits {
+	return Limits{
+		SegmentBytes:           cmp.Or(l.SegmentBytes, 16<<20),
+		CheckpointBytes:        cmp.Or(l.CheckpointBytes, 256<<20),
+		RetainedBytes:          cmp.Or(l.RetainedBytes, 64<<20),
+		CacheBytes:             cmp.Or(l.CacheBytes, 8<<20),
+		SnapshotBytesPerSecond: cmp.Or(l.SnapshotBytesPerSecond, 64<<20),
+	}
+}
+
+// Observer receives a replica's events on Config.ApplyExecutor, in order with the applied entries.
+type Observer interface {
+	// HandleLeadership reports each change of [Leadership].
+	HandleLeadership(leadership Leadership)
+	// HandleProposalFailure reports that the proposal with the non-nil tag will not reach
+	// StateMachine.Apply with that tag. err matches ErrDropped (and its cause) or ErrUnknownOutcome.
+	HandleProposalFailure(tag any, err error)
+	// HandleFailure reports an error that has stopped the replica. The process should exit.
+	HandleFailure(err error)
+}
+
+// Proposal is the data of one entry.
+type Proposal struct {
+	// Data may be empty, which only advances log time. The caller may reuse it after the outcome.
+	Data []byte
+	// Tag is returned exactly once: in Entry.Tag or to Observer.HandleProposalFailure.
+	Tag any
+	// Term, if not 0, drops the proposal unless its entry would get this term.
+	Term uint64
+	// IsBackground makes the entry wait for room in the pipeline, and share the messages and the sync of
+	// the source's next entry. A round of its own would delay that entry.
+	IsBackground bool
+}
+
+// ProposalSource lets the caller fill an open entry for as long as earlier ones are in flight.
+type ProposalSource interface {
+	// TakeProposal closes and returns the oldest open entry, or returns false if there is none.
+	// After [Replica.NotifyProposal] it is called whenever the pipeline has room, until it returns
+	// false. A replica that does not lead takes every proposal and drops it. TakeProposal runs on
+	// the Raft executor, or on Config.ApplyExecutor once the replica has stopped, and must not block.
+	TakeProposal() (Proposal, bool)
+}

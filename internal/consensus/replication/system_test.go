@@ -1,0 +1,130 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// discardMachine keeps no state, so every applied entry counts as checkpointed. Tags are channels.
+type discardMachine struct{ position atomic.Pointer[Position] }
+
+func (m *discardMachine) DurablePosition() Position { return *m.position.Load() }
+
+func (m *discardMachine) Apply(entry Entry) error {
+	m.position.Store(&entry.Position)
+	if entry.Tag != nil {
+		m.HandleProposalFailure(entry.Tag, nil)
+	}
+	return nil
+}
+
+func (*discardMachine) RequestCheckpoint()                    {}
+func (*discardMachine) OpenSnapshot() (SnapshotReader, error) { return nil, errors.ErrUnsupported }
+func (*discardMachine) BeginRestore(Position) (SnapshotWriter, error) {
+	return nil, errors.ErrUnsupported
+}
+func (*discardMachine) HandleLeadership(Leadership)              {}
+func (*discardMachine) HandleProposalFailure(tag any, err error) { tag.(chan error) <- err }
+func (*discardMachine) HandleFailure(err error)                  { panic(err) }
+
+func shutDown(replica *Replica) {
+	done := make(chan struct{})
+	replica.Shutdown(func() { close(done) })
+	<-done
+}
+
+// startSystemGroup runs three replicas on goroutines, loopback sockets and real files, and returns
+// them with the leader first. The caller shuts the leader down.
+func startSystemGroup(t testing.TB) []*Replica {
+	var members []*pb.Member
+	var muxes [3]transport.Mux
+	network := transport.NewTCP(transport.RoleNode, nil)
+	for index := range muxes {
+		reservation, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		require.NoError(t, reservation.Close())
+		listener, err := network.Listen(reservation.Addr().String(), &muxes[index])
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, listener.Close()) })
+		members = append(members, &pb.Member{ReplicaId: uint64(index + 1), Address: reservation.Addr().String()})
+	}
+	var replicas []*Replica
+	for index, member := range members {
+		system, machine, directory := platform.New(), &discardMachine{}, t.TempDir()
+		machine.position.Store(&Position{})
+		require.NoError(t, Bootstrap(vfs.Default, directory, testGroupID, member.ReplicaId, members))
+		replica, err := Open(Config{
+			Platform: system, Network: network, Mux: &muxes[index], FS: vfs.Default, Directory: directory, Group: testGroupID,
+			ReplicaID: member.ReplicaId, Address: member.Address, StateMachine: machine, Observer: machine, ApplyExecutor: system.NewExecutor("apply"),
+		})
+		require.NoError(t, err)
+		replica.Start()
+		replicas = append(replicas, replica)
+	}
+	require.Eventually(t, func() bool {
+		replicas[0], replicas[1], replicas[2] = replicas[1], replicas[2], replicas[0]
+		return replicas[0].Status().IsLeader && !replicas[1].Status().Suspect && !replicas[2].Status().Suspect
+	}, time.Minute, time.Millisecond)
+	t.Cleanup(func() {
+		shutDown(replicas[1])
+		shutDown(replicas[2])
+	})
+	return replicas
+}
+
+// This test gives the race detector real concurrency.
+func TestConcurrentRequestsGetOutcomesThroughShutdown(t *testing.T) {
+	leader := startSystemGroup(t)[0]
+	var clients sync.WaitGroup
+	var appliedCount atomic.Int64
+	for range 8 {
+		clients.Go(func() {
+			outcome := make(chan error, 2)
+			for err := error(nil); err == nil; appliedCount.Add(1) {
+				leader.Propose(Proposal{Data: make([]byte, 1000), Tag: outcome})
+				leader.ReadBarrier(func(_ uint64, err error) { outcome <- err })
+				err = errors.Join(<-outcome, <-outcome)
+			}
+		})
+	}
+	require.Eventually(t, func() bool { return appliedCount.Load() > 200 }, time.Minute, time.Millisecond)
+	shutDown(leader)
+	clients.Wait()
+	require.False(t, leader.Status().IsLeader)
+}
+
+// BenchmarkCommit reports the processor time of all three replicas together.
+func BenchmarkCommit(b *testing.B) {
+	const operationBytes = 170
+	for _, test := range []struct{ operationCount, depth int }{{1, 1}, {256, 2}, {6000, 4}} {
+		b.Run(fmt.Sprintf("operations=%d/depth=%d", test.operationCount, test.depth), func(b *testing.B) {
+			leader := startSystemGroup(b)[0]
+			defer shutDown(leader)
+			data, outcome := make([]byte, test.operationCount*operationBytes), make(chan error, test.depth)
+			for range test.depth {
+				outcome <- nil
+			}
+			b.SetBytes(int64(len(data)))
+			start := platform.New().CPUTime()
+			for b.Loop() {
+				require.NoError(b, <-outcome)
+				leader.Propose(Proposal{Data: data, Tag: outcome})
+			}
+			operationCount := float64(b.N * test.operationCount)
+			b.ReportMetric(operationCount/b.Elapsed().Seconds(), "operations/s")
+			b.ReportMetric(float64(platform.New().CPUTime()-start)/operationCount, "cpu-ns/operation")
+		})
+	}
+}

@@ -1,0 +1,128 @@
+package catalog
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// RetainedVersionCount is the number of latest versions that stay readable.
+const RetainedVersionCount = 16_384
+
+// OldestVersion returns the oldest version that is still readable.
+func (v *View) OldestVersion() uint64 { return v.version + 1 - uint64(len(v.history)) }
+
+// ListDeltasFrom returns the deltas of version and of all later versions.
+func (v *View) ListDeltasFrom(version uint64) ([]*pb.VersionDelta, error) {
+	if version < v.OldestVersion() || version > v.version {
+		return nil, Errorf(ErrNotFound, "version %d is not available: the catalog holds versions %d to %d", version, v.OldestVersion(), v.version)
+	}
+	return v.history[version-v.OldestVersion():], nil
+}
+
+// GetRoutesAt returns the routes of version. Its cost is proportional to the changes since then.
+func (v *View) GetRoutesAt(version uint64) (keyspace.Table, error) {
+	deltas, err := v.ListDeltasFrom(version)
+	if err != nil {
+		return keyspace.Table{}, err
+	}
+	var restored []keyspace.Route
+	for _, delta := range slices.Backward(deltas[1:]) {
+		restored = append(restored, pb.DecodeRoutes(delta.Before)...)
+	}
+	return v.table.Replace(restored...), nil
+}
+
+// HandoffOutcomes divides the handoffs that one version started by their outcome.
+type HandoffOutcomes struct{ Pending, Finished, Cancelled []keyspace.Route }
+
+// GetHandoffOutcomes returns the outcomes of the handoffs that version started.
+func (v *View) GetHandoffOutcomes(version uint64) (outcomes HandoffOutcomes, err error) {
+	deltas, err := v.ListDeltasFrom(version)
+	if err != nil {
+		return outcomes, err
+	}
+	// A moving route keeps its ID, and its next change is the end of its handoff.
+	nextGenerations := map[uint64]uint64{}
+	for _, delta := range slices.Backward(deltas[1:]) {
+		for _, route := range delta.After {
+			nextGenerations[route.Id] = route.Generation
+		}
+	}
+	for _, route := range deltas[0].After {
+		switch next := nextGenerations[route.Id]; {
+		case route.SourceGroup == 0:
+		case next == 0:
+			outcomes.Pending = append(outcomes.Pending, route.Decode())
+		case next == version:
+			outcomes.Finished = append(outcomes.Finished, route.Decode())
+		default:
+			outcomes.Cancelled = append(outcomes.Cancelled, route.Decode())
+		}
+	}
+	return outcomes, nil
+}
+
+// GetGroupRouteVersion returns the latest version that changed a route which names the group.
+func (v *View) GetGroupRouteVersion(id keyspace.GroupID) uint64 { return v.getGroup(id).routeVersion }
+
+// RouteUpdate brings a group from BaseVersion, or any later version, to Version.
+type RouteUpdate struct {
+	BaseVersion, Version uint64
+	// Routes is in key order. No generation in it exceeds Version.
+	Routes []keyspace.Route
+}
+
+// GetRouteUpdate returns the current routes of each span that the group has owned, gained or lost
+// after knownVersion. If that is 0 or too old, it returns all routes that name the group.
+func (v *View) GetRouteUpdate(id keyspace.GroupID, knownVersion uint64) RouteUpdate {
+	update := RouteUpdate{BaseVersion: knownVersion, Version: max(v.GetGroupRouteVersion(id), knownVersion)}
+	if update.Version == knownVersion {
+		return update
+	}
+	if deltas, err := v.ListDeltasFrom(knownVersion + 1); err == nil && knownVersion > 0 {
+		update.Routes = v.listChangedRoutes(id, deltas)
+	} else {
+		update.BaseVersion = 0
+		for _, routes := range []*routeSet{&v.getGroup(id).routes, &v.getGroup(id).handoffs} {
+			for route := range iterateRoutes(routes) {
+				update.Routes = append(update.Routes, route.Route)
+			}
+		}
+	}
+	slices.SortFunc(update.Routes, func(a, b keyspace.Route) int { return bytes.Compare(a.Start, b.Start) })
+	update.Routes = slices.CompactFunc(update.Routes, func(a, b keyspace.Route) bool { return a.ID == b.ID })
+	for _, route := range update.Routes {
+		update.Version = max(update.Version, uint64(route.Generation))
+	}
+	return update
+}
+
+// listChangedRoutes returns the current routes, in no order, of the spans that deltas changed for a group.
+func (v *View) listChangedRoutes(id keyspace.GroupID, deltas []*pb.VersionDelta) []keyspace.Route {
+	var spans []keyspace.Span
+	for _, delta := range deltas {
+		for _, routes := range [][]*pb.Route{delta.Before, delta.After} {
+			for _, route := range routes {
+				if route.Group == uint32(id) || route.SourceGroup == uint32(id) {
+					spans = append(spans, route.Decode().Span)
+				}
+			}
+		}
+	}
+	slices.SortFunc(spans, func(a, b keyspace.Span) int { return bytes.Compare(a.Start, b.Start) })
+	var routes []keyspace.Route
+	for _, span := range spans {
+		if len(routes) > 0 { // Skip the keys that are already covered.
+			if end := routes[len(routes)-1].End; len(end) > 0 {
+				span = span.Intersect(keyspace.Span{Start: end})
+			} else {
+				break
+			}
+		}
+		routes = slices.AppendSeq(routes, v.table.Overlapping(span))
+	}
+	return routes
+}

@@ -1,0 +1,304 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+const (
+	// MaxRouteCount bounds the catalog's memory.
+	MaxRouteCount = 500_000
+	// MaxBoundSize allows a route that holds exactly one key of the largest size.
+	MaxBoundSize = wire.MaxKeySize + 1
+)
+
+// draft collects the routes that the next version removes and adds.
+type draft struct{ removed, added []*RouteInfo }
+
+func (s *State) changeRoutes(command *pb.ChangeRoutes) error {
+	var next draft
+	var records []*pb.DecisionRecord
+	claimed := map[keyspace.RouteID]bool{}
+	for _, change := range command.GetChanges() {
+		replaced, err := s.checkChange(change, claimed, len(next.added))
+		if err != nil && command.Atomic {
+			return err
+		}
+		if err != nil {
+			records = append(records, s.describeRejection(change, err))
+			continue
+		}
+		for _, route := range replaced {
+			claimed[route.ID] = true
+		}
+		pieces := buildPieces(replaced, change.Pieces, keyspace.Generation(s.version+1), s.timeMs)
+		next.removed, next.added = append(next.removed, replaced...), append(next.added, pieces...)
+		records = append(records, describeChange(change, replaced, pieces))
+	}
+	s.commitVersion(next)
+	for _, record := range records {
+		s.logDecision(record)
+	}
+	for _, skip := range command.GetSkips() {
+		record := cloneDecision(skip)
+		record.Action = ActionSkip
+		s.logDecision(record)
+	}
+	for _, pin := range command.GetPins() {
+		s.pinSpan(pin)
+	}
+	return nil
+}
+
+// checkChange returns the routes that change replaces. claimed holds the routes of the version's
+// earlier changes, which have addedCount pieces.
+func (s *State) checkChange(change *pb.RouteChange, claimed map[keyspace.RouteID]bool, addedCount int) ([]*RouteInfo, error) {
+	var replaced []*RouteInfo
+	for index, reference := range change.GetReplaced() {
+		route := s.findReferencedRoute(reference)
+		switch {
+		case route == nil || route.IsMoving() || claimed[route.ID]:
+			return nil, Errorf(ErrStaleRoute, "route %d is moving or no longer has generation %d", reference.GetId(), reference.GetGeneration())
+		case index > 0 && (len(route.Start) == 0 || !bytes.Equal(replaced[index-1].End, route.Start) || replaced[0].Group != route.Group):
+			return nil, Errorf(ErrInvalid, "routes %d and %d are not adjacent routes of one group", replaced[index-1].ID, route.ID)
+		}
+		replaced = append(replaced, route)
+	}
+	pieces := change.GetPieces()
+	if len(replaced) == 0 || len(pieces) == 0 {
+		return nil, Errorf(ErrInvalid, "a change of %d routes into %d pieces is empty", len(replaced), len(pieces))
+	}
+	if len(pieces) > 1 && len(s.routes)+addedCount+len(pieces) > MaxRouteCount {
+		return nil, Errorf(ErrConflict, "the change would exceed the limit of %d routes", MaxRouteCount)
+	}
+	return replaced, s.checkPieces(replaced, pieces)
+}
+
+func (s *State) checkPieces(replaced []*RouteInfo, pieces []*pb.RoutePiece) error {
+	span, owner := joinSpans(replaced), replaced[0].Group
+	moves := false
+	for index, piece := range pieces {
+		start := piece.GetStart()
+		ordered := bytes.Equal(start, span.Start)
+		if index > 0 {
+			ordered = bytes.Compare(pieces[index-1].GetStart(), start) < 0 && span.Contains(start)
+		}
+		if len(start) > MaxBoundSize {
+			return Errorf(ErrInvalid, "a cut has %d bytes, the limit is %d", len(start), MaxBoundSize)
+		}
+		if !ordered {
+			return Errorf(ErrInvalid, "piece %d starts at %q, which is out of order or outside %s", index, start, span)
+		}
+		if target := cmp.Or(keyspace.GroupID(piece.GetGroup()), owner); target != owner {
+			if err := s.CheckTarget(target); err != nil {
+				return err
+			}
+			moves = true
+		}
+	}
+	if len(replaced) > 1 && (len(pieces) > 1 || moves) {
+		return Errorf(ErrInvalid, "a merge must yield one piece on group %d", owner)
+	}
+	if len(replaced) == 1 && len(pieces) == 1 && !moves {
+		return Errorf(ErrInvalid, "the change leaves route %d as it is", replaced[0].ID)
+	}
+	return nil
+}
+
+// CheckTarget returns an error unless the group may receive routes.
+func (v *View) CheckTarget(id keyspace.GroupID) error {
+	record := v.GetGroup(id)
+	if record == nil || id == keyspace.CatalogGroup {
+		return Errorf(ErrNotFound, "storage group %d does not exist; \"hollowbrook status\" lists the groups", id)
+	}
+	if record.State != pb.GroupRecord_ACTIVE {
+		return Errorf(ErrConflict, "group %d is %s, so it receives no routes", id, FormatGroupState(record.State))
+	}
+	return nil
+}
+
+// findReferencedRoute returns nil unless the route exists at the referenced generation.
+func (s *State) findReferencedRoute(reference *pb.RouteReference) *RouteInfo {
+	route := s.routes[keyspace.RouteID(reference.GetId())]
+	if route == nil || uint64(route.Generation) != reference.GetGeneration() {
+		return nil
+	}
+	return route
+}
+
+func joinSpans(routes []*RouteInfo) keyspace.Span {
+	return keyspace.Span{Start: routes[0].Start, End: routes[len(routes)-1].End}
+}
+
+// buildPieces returns the routes of a valid change. Only a moved route has an ID already.
+func buildPieces(replaced []*RouteInfo, pieces []*pb.RoutePiece, generation keyspace.Generation, timeMs int64) []*RouteInfo {
+	template := RouteInfo{ChangedAtMs: timeMs}
+	template.Generation, template.End = generation, joinSpans(replaced).End
+	for _, route := range replaced {
+		template.PinnedUntilMs = max(template.PinnedUntilMs, route.PinnedUntilMs)
+	}
+	if len(replaced) == 1 && len(pieces) == 1 {
+		template.ID = replaced[0].ID
+	}
+	owner := replaced[0].Group
+	routes := make([]*RouteInfo, len(pieces))
+	for index, piece := range pieces {
+		route := template
+		route.Start, route.Group = piece.GetStart(), cmp.Or(keyspace.GroupID(piece.GetGroup()), owner)
+		route.ManualStart = piece.GetManualStart() || index == 0 && replaced[0].ManualStart
+		if index+1 < len(pieces) {
+			route.End = pieces[index+1].GetStart()
+		}
+		if route.Group != owner {
+			route.SourceGroup, route.Urgent = owner, piece.GetUrgent()
+		}
+		routes[index] = &route
+	}
+	return routes
+}
+
+func describeChange(change *pb.RouteChange, replaced, pieces []*RouteInfo) *pb.DecisionRecord {
+	record := cloneDecision(change.Decision)
+	record.RouteId, record.Group, record.Span = uint64(replaced[0].ID), uint32(replaced[0].Group), pb.NewSpan(joinSpans(replaced))
+	record.PieceCount, record.Count, record.TargetGroups = uint32(len(pieces)), 1, nil
+	switch {
+	case len(replaced) > 1:
+		record.Action = ActionMerge
+	case len(pieces) > 1:
+		record.Action = ActionSplit
+	default:
+		record.Action = ActionMove
+	}
+	for _, piece := range pieces {
+		if piece.IsMoving() {
+			record.TargetGroups = append(record.TargetGroups, uint32(piece.Group))
+		}
+	}
+	slices.Sort(record.TargetGroups)
+	record.TargetGroups = slices.Compact(record.TargetGroups)
+	return record
+}
+
+func (s *State) describeRejection(change *pb.RouteChange, cause error) *pb.DecisionRecord {
+	record := cloneDecision(change.GetDecision())
+	record.Action, record.Reason, record.Detail = ActionSkip, ReasonRejected, cause.Error()
+	if errors.Is(cause, ErrStaleRoute) {
+		record.Reason = ReasonStaleRoute
+	}
+	if references := change.GetReplaced(); len(references) > 0 {
+		record.RouteId = references[0].GetId()
+		if route, found := s.GetRoute(keyspace.RouteID(record.RouteId)); found {
+			record.Group, record.Span = uint32(route.ServingGroup()), pb.NewSpan(route.Span)
+		}
+	}
+	return record
+}
+
+func (s *State) updateHandoffs(updates []*pb.HandoffUpdate) {
+	var next draft
+	var records []*pb.DecisionRecord
+	ended := map[keyspace.RouteID]bool{}
+	for _, update := range updates {
+		route := s.findReferencedRoute(update.GetRoute())
+		if route == nil || !route.IsMoving() || ended[route.ID] {
+			continue
+		}
+		settled := *route
+		settled.SourceGroup, settled.Urgent, settled.Cancelling = 0, false, false
+		switch update.Kind {
+		case pb.HandoffUpdate_FINISH:
+			s.bytesMoved += update.BytesMoved
+		case pb.HandoffUpdate_GIVE_BACK:
+			settled.Group, settled.Generation, settled.ChangedAtMs = route.SourceGroup, keyspace.Generation(s.version+1), s.timeMs
+			records = append(records, describeCancellation(route))
+		case pb.HandoffUpdate_REQUEST_CANCEL:
+			s.updateRoute(route, func(route *RouteInfo) { route.Cancelling = true })
+			continue
+		default:
+			continue
+		}
+		ended[route.ID] = true
+		next.removed, next.added = append(next.removed, route), append(next.added, &settled)
+	}
+	s.commitVersion(next)
+	for _, record := range records {
+		s.logDecision(record)
+	}
+}
+
+func describeCancellation(route *RouteInfo) *pb.DecisionRecord {
+	return &pb.DecisionRecord{
+		Action: ActionCancel, Reason: ReasonHandoffStalled, RouteId: uint64(route.ID), Span: pb.NewSpan(route.Span),
+		Group: uint32(route.SourceGroup), PieceCount: 1, TargetGroups: []uint32{uint32(route.Group)},
+		Detail: "the target did not take over in time, so the route stays on its source",
+	}
+}
+
+func (s *State) pinSpan(pin *pb.PinSpan) {
+	for route := range s.table.Overlapping(pin.GetSpan().Decode()) {
+		s.updateRoute(s.routes[route.ID], func(route *RouteInfo) { route.PinnedUntilMs = pin.GetUntilMs() })
+	}
+}
+
+// updateRoute changes the scheduling state of a route, which creates no version.
+func (s *State) updateRoute(route *RouteInfo, update func(*RouteInfo)) {
+	updated := *route
+	update(&updated)
+	s.indexRoute(&updated)
+}
+
+// commitVersion makes next the current version, unless it is empty.
+func (s *State) commitVersion(next draft) {
+	if len(next.added) == 0 {
+		return
+	}
+	s.version++
+	delta := &pb.VersionDelta{Version: s.version}
+	for _, route := range next.removed {
+		s.unindexRoute(route)
+		s.markGroupsChanged(route)
+		delta.Before = append(delta.Before, pb.NewRoute(route.Route))
+	}
+	added := make([]keyspace.Route, len(next.added))
+	for index, route := range next.added {
+		if route.ID == 0 {
+			s.lastRouteID++
+			route.ID = s.lastRouteID
+		}
+		s.indexRoute(route)
+		s.markGroupsChanged(route)
+		added[index] = route.Route
+	}
+	delta.After = pb.NewRoutes(added)
+	s.table = s.table.Replace(added...)
+	s.history = append(s.history[max(len(s.history)+1-RetainedVersionCount, 0):], delta)
+}
+
+func (s *State) markGroupsChanged(route *RouteInfo) {
+	s.groups[route.Group].routeVersion = s.version
+	s.groups[route.ServingGroup()].routeVersion = s.version
+}
+
+func (s *State) indexRoute(route *RouteInfo) {
+	s.routes[route.ID] = route
+	s.groups[route.Group].routes.Set(string(route.Start), route)
+	if route.IsMoving() {
+		s.groups[route.Group].handoffs.Set(string(route.Start), route)
+		s.groups[route.SourceGroup].handoffs.Set(string(route.Start), route)
+	}
+}
+
+func (s *State) unindexRoute(route *RouteInfo) {
+	delete(s.routes, route.ID)
+	s.groups[route.Group].routes.Delete(string(route.Start))
+	if route.IsMoving() {
+		s.groups[route.Group].handoffs.Delete(string(route.Start))
+		s.groups[route.SourceGroup].handoffs.Delete(string(route.Start))
+	}
+}

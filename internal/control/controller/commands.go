@@ -1,0 +1,215 @@
+package controller
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
+	"github.com/hollowbrook/hollowbrook/internal/control/planning"
+	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// manualLeaderPeriod is how long balancing leaves an operator's choice of leader alone.
+const manualLeaderPeriod = 10 * time.Minute
+
+func (l *leader) changeManually(request *pb.ManualChangeRequest, reply func(*pb.ManualChangeResponse, error)) {
+	finish := func(result *pb.CommandResult, err error) {
+		if errors.Is(err, planning.ErrMoving) || errors.Is(err, catalog.ErrStaleRoute) {
+			reply(&pb.ManualChangeResponse{BlockedBy: err.Error()}, nil)
+			return
+		}
+		reply(&pb.ManualChangeResponse{Version: result.GetVersion()}, err)
+	}
+	if result := l.view.GetRequestResult(request.RequestId); result != nil {
+		finish(result, nil)
+		return
+	}
+	command, err := planning.PlanManualChange(l.view, request, func(route keyspace.Route) uint64 {
+		return l.scheduler.Explain(route.Start, l.schedulerView, l.readClock()).Bytes
+	})
+	if err != nil {
+		finish(nil, err)
+		return
+	}
+	// A request that changes nothing is committed too, so that a late duplicate cannot apply.
+	l.propose(&pb.CatalogCommand{RequestId: request.RequestId, Action: &pb.CatalogCommand_ChangeRoutes{ChangeRoutes: command}}, finish)
+}
+
+func (l *leader) planSettings(request *pb.UpdateSettingsRequest) (*pb.CatalogCommand, error) {
+	if request.GetReplacementDelayMs() < 0 {
+		return nil, catalog.Errorf(catalog.ErrInvalid, "the replacement delay of %d ms is negative", request.GetReplacementDelayMs())
+	}
+	update := &pb.SettingsUpdate{SchedulerPaused: request.SchedulerPaused, ReplacementDelayMs: request.ReplacementDelayMs}
+	return &pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateSettings{UpdateSettings: update}}, nil
+}
+
+func (l *leader) planGroups(request *pb.AddGroupsRequest) (*pb.CatalogCommand, error) {
+	groups, placement := request.Groups, l.newPlacement()
+	if len(groups) == 0 {
+		spares := l.listSpares(false)
+		if groups = placement.SelectGroups(spares, int(request.Count)); len(groups) < int(request.Count) {
+			return nil, catalog.Errorf(catalog.ErrConflict,
+				"the %d running spares form %d of the %d groups; each group needs %d nodes on different hosts, and in different zones where there are three",
+				len(spares), len(groups), request.Count, catalog.GroupSize)
+		}
+	}
+	for _, group := range groups {
+		var nodes []*pb.NodeRecord
+		for _, name := range group.GetNames() {
+			node, err := l.getRunningSpare(name)
+			if err != nil {
+				return nil, err
+			}
+			nodes = append(nodes, node)
+		}
+		if err := placement.CheckGroup(nodes); err != nil {
+			return nil, err
+		}
+	}
+	return &pb.CatalogCommand{Action: &pb.CatalogCommand_CreateGroups{CreateGroups: &pb.CreateGroups{Groups: groups}}}, nil
+}
+
+func (l *leader) getRunningSpare(name string) (*pb.NodeRecord, error) {
+	node, err := l.view.GetSpare(name)
+	if err == nil && l.isNodeUnresponsive(name) {
+		return nil, catalog.Errorf(catalog.ErrConflict, "spare %q is down; start it first", name)
+	}
+	return node, err
+}
+
+func (l *leader) planDrain(request *pb.DrainGroupRequest) (*pb.CatalogCommand, error) {
+	id := keyspace.GroupID(request.Group)
+	isCreating := l.view.GetGroup(id).GetState() == pb.GroupRecord_CREATING
+	switch {
+	case request.Cancel && isCreating:
+		return nil, catalog.Errorf(catalog.ErrConflict, "group %d is not draining", id)
+	case request.Cancel:
+		return planning.NewGroupStateCommand(id, pb.GroupRecord_ACTIVE), nil
+	case isCreating:
+		return planning.NewGroupStateCommand(id, pb.GroupRecord_REMOVED), nil
+	}
+	return planning.NewGroupStateCommand(id, pb.GroupRecord_DRAINING), nil
+}
+
+func (l *leader) planReplacement(request *pb.ReplaceNodeRequest) (*pb.CatalogCommand, error) {
+	node, err := l.view.GetRegisteredNode(request.Name)
+	if err != nil {
+		return nil, err
+	}
+	_, record := l.view.FindReplica(node.Name)
+	if findMember(record.GetMembers(), node.Name) == nil {
+		return nil, catalog.Errorf(catalog.ErrConflict, "node %q is a spare or is already being replaced", node.Name)
+	}
+	spares := l.listSpares(node.Catalog)
+	if request.Spare != "" {
+		spare, err := l.getRunningSpare(request.Spare)
+		if err != nil {
+			return nil, err
+		}
+		spares = []*pb.NodeRecord{spare}
+	}
+	return l.newPlacement().PlanReplacement(l.view, node.Name, spares)
+}
+
+func (l *leader) planRemoval(request *pb.RemoveNodeRequest) (*pb.CatalogCommand, error) {
+	if _, err := l.view.GetSpare(request.Name); err == nil && l.isNodeUp(request.Name) {
+		return nil, catalog.Errorf(catalog.ErrConflict, "node %q is running and would register again; stop it and wait %s", request.Name, maxHeartbeatAge)
+	}
+	return &pb.CatalogCommand{Action: &pb.CatalogCommand_RemoveNode{RemoveNode: request.Name}}, nil
+}
+
+func (l *leader) transferLeadership(request *pb.TransferLeadershipRequest, reply func(*pb.TransferLeadershipResponse, error)) {
+	l.reportCatalogGroup()
+	record := l.view.GetGroup(keyspace.GroupID(request.Group))
+	if record == nil || request.Name != "" && findMember(record.Members, request.Name) == nil {
+		reply(nil, catalog.Errorf(catalog.ErrNotFound, "group %d does not exist or has no member %q; \"hollowbrook status\" lists them", request.Group, request.Name))
+		return
+	}
+	current := l.findLeader(record)
+	if current != nil && current.Name == request.Name {
+		reply(&pb.TransferLeadershipResponse{Name: current.Name}, nil)
+		return
+	}
+	// Starting after the leader makes repeated transfers visit every member.
+	start := slices.Index(record.Members, current) + 1
+	for _, member := range slices.Concat(record.Members[start:], record.Members[:start]) {
+		if member != current && cmp.Or(request.Name, member.Name) == member.Name && l.isReplicaHealthy(record, member) {
+			l.requestTransfer(record, member, manualLeaderPeriod)
+			reply(&pb.TransferLeadershipResponse{Name: member.Name}, nil)
+			return
+		}
+	}
+	reply(&pb.TransferLeadershipResponse{}, nil)
+}
+
+// checkSafeToStop asks the other members directly, because a report may predate their restart. All
+// of them must be healthy: a restarted replica recovers only once it has reached them.
+func (l *leader) checkSafeToStop(query *pb.AdminQuery, reply func(*pb.AdminDocument, error)) {
+	for _, name := range query.Names {
+		if _, err := l.view.GetRegisteredNode(name); err != nil {
+			reply(nil, err)
+			return
+		}
+	}
+	l.reportCatalogGroup()
+	reasons, pendingCount := []string{}, 1
+	finish := func() {
+		if pendingCount--; pendingCount == 0 {
+			slices.Sort(reasons)
+			reply(encodeDocument(admin.StopCheck{Safe: len(reasons) == 0, Reasons: reasons}))
+		}
+	}
+	for _, record := range l.view.ListAllGroups() {
+		replicas := catalog.ListReplicas(record)
+		others := slices.DeleteFunc(slices.Clone(replicas), func(member *pb.Member) bool { return slices.Contains(query.Names, member.Name) })
+		if len(others) == len(replicas) {
+			continue
+		}
+		if reason := l.findStopObstacle(record, others); reason != "" {
+			reasons = append(reasons, describeGroup(record)+" "+reason)
+			continue
+		}
+		for _, member := range others {
+			pendingCount++
+			rpc.Call(l.calls, member.Address, api.DescribeProcess, &pb.DescribeProcessRequest{}, callTimeout, func(process *pb.ProcessDescription, err error) {
+				if err != nil || process.Suspect || process.ReplicaId != member.ReplicaId || process.LeaderReplicaId == 0 {
+					reasons = append(reasons, fmt.Sprintf("%s also needs %s, which is down or recovering", describeGroup(record), member.Name))
+				}
+				finish()
+			})
+		}
+	}
+	finish()
+}
+
+// findStopObstacle says why a group cannot continue with only others, or returns "".
+func (l *leader) findStopObstacle(record *pb.GroupRecord, others []*pb.Member) string {
+	switch {
+	case isReplacing(record):
+		return "is replacing a replica"
+	case 2*len(others) <= len(record.Members):
+		return fmt.Sprintf("would keep only %d of its %d replicas", len(others), len(record.Members))
+	case l.findLeader(record) == nil:
+		return "has no leader"
+	}
+	for _, member := range others {
+		if !l.isReplicaHealthy(record, member) {
+			return fmt.Sprintf("also needs %s, which is down, recovering or lagging", member.Name)
+		}
+	}
+	return ""
+}
+
+func describeGroup(record *pb.GroupRecord) string {
+	if keyspace.GroupID(record.Id) == keyspace.CatalogGroup {
+		return "the catalog"
+	}
+	return fmt.Sprintf("group %d", record.Id)
+}

@@ -1,0 +1,265 @@
+// Package controller is the catalog process: a replica of the catalog group that, while it leads,
+// registers nodes, directs storage groups, runs the scheduler and answers operators.
+//
+// Everything but route lookups and checkpoint writes runs on one serial executor, which also applies
+// the log. What a leader learns from reports lives in a [leader] value that ends with its term, so no
+// decision uses evidence of another term. Storage groups keep serving while the catalog is down.
+package controller
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
+	"github.com/hollowbrook/hollowbrook/internal/process/identity"
+	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// Controller is a running catalog process.
+type Controller struct {
+	config serverconfig.Config
+	// executor owns every field that is not atomic.
+	executor platform.Executor
+	// lookups serves clients, so that their number cannot delay the scheduler.
+	lookups   platform.Executor
+	disk      platform.Executor
+	directory *identity.Directory
+	mux       transport.Mux
+	listener  io.Closer
+	calls     *rpc.Client
+	catalog   *rpc.Group
+	metrics   *metrics
+
+	incarnation uint64
+	// bootstrap is set if this incarnation created the catalog group.
+	bootstrap *pb.CatalogBootstrap
+	// replica and machine are nil unless the node is a member of the catalog group.
+	replica atomic.Pointer[replication.Replica]
+	machine *stateMachine
+	// leader is nil unless the replica leads.
+	leader *leader
+	routes atomic.Pointer[routeSnapshot]
+	// retiredReplicaID is the last replica that this incarnation erased. Stale peers may still list it.
+	retiredReplicaID uint64
+	// isLeaving is set while a retired replica shuts down.
+	isLeaving    bool
+	isStopping   atomic.Bool
+	isRegistered atomic.Bool
+}
+
+// Start opens the directory and listens. A node without a replica waits until it is initialized, or
+// until another catalog node names it as a member.
+func Start(config serverconfig.Config) (*Controller, error) {
+	// The catalog's entries are small.
+	limits := &config.LogLimits
+	limits.SegmentBytes = cmp.Or(limits.SegmentBytes, 2<<20)
+	limits.CheckpointBytes = cmp.Or(limits.CheckpointBytes, 8<<20)
+	limits.RetainedBytes = cmp.Or(limits.RetainedBytes, 4<<20)
+	err := config.ApplyDefaults()
+	if err != nil {
+		return nil, err
+	}
+	c := &Controller{config: config, incarnation: config.Platform.Random() | 1}
+	c.metrics = newMetrics(config.Registerer, c.getCommitIndex)
+	if err := catalog.CheckNode(config.NewNodeRecord(identity.KindCatalog)); err != nil {
+		return nil, err
+	}
+	if c.directory, err = identity.Open(config.FS, config.Directory, identity.KindCatalog, config.Name); err != nil {
+		return nil, err
+	}
+	config.Network.SetClusterID(c.directory.Identity().ClusterID)
+	c.executor, c.disk = config.Platform.NewExecutor("control"), config.Platform.NewExecutor("checkpoint")
+	c.lookups = config.Platform.NewPool("lookup", max(config.Platform.CoreCount()/4, 1))
+	c.calls = rpc.NewClient(config.Platform, config.Network, c.executor)
+	c.catalog = rpc.NewGroup(c.calls, c.listPeerAddresses(), callTimeout)
+	if c.listener, err = config.Network.Listen(config.ListenAddress, &c.mux); err != nil {
+		return nil, errors.Join(err, c.release())
+	}
+	var replica *replication.Replica
+	if c.directory.Identity().ReplicaID != 0 {
+		if replica, err = c.openReplica(); err != nil {
+			return nil, errors.Join(err, c.listener.Close(), c.release())
+		}
+	}
+	c.executor.Submit(func() {
+		if replica != nil {
+			replica.Start()
+		}
+		c.registerMethods(rpc.NewServer(&c.mux))
+		c.sendHeartbeat()
+		platform.Repeat(c.executor, tickInterval, c.tick)
+	})
+	return c, nil
+}
+
+// Ready reports whether the node's replica has recovered and knows a leader, or the node is a
+// registered spare.
+func (c *Controller) Ready() bool {
+	replica := c.replica.Load()
+	if replica == nil || c.isStopping.Load() {
+		return c.isRegistered.Load() && !c.isStopping.Load()
+	}
+	status := replica.Status()
+	return !status.Suspect && status.LeaderID != 0
+}
+
+// IsLeader reports whether the node leads the catalog, as far as it knows.
+func (c *Controller) IsLeader() bool {
+	replica := c.replica.Load()
+	return replica != nil && replica.Status().IsLeader
+}
+
+// View returns the applied state, or nil without a replica. Only a single-threaded simulation may
+// call it, between tasks.
+func (c *Controller) View() *catalog.View {
+	if c.machine == nil {
+		return nil
+	}
+	return &c.machine.state.View
+}
+
+// Shutdown hands over leadership, closes the directory and calls done. Call it once.
+func (c *Controller) Shutdown(done func()) {
+	c.isStopping.Store(true)
+	c.executor.Submit(func() {
+		if c.isLeaving {
+			c.executor.After(tickInterval, func() { c.Shutdown(done) })
+			return
+		}
+		c.stopReplica(func() {
+			if err := errors.Join(c.listener.Close(), c.release()); err != nil {
+				c.config.Logger.Warn("shutdown was not clean", "error", err)
+			}
+			done()
+		})
+	})
+}
+
+// stopReplica runs done on the executor once nothing writes to the replica's files.
+func (c *Controller) stopReplica(done func()) {
+	replica := c.replica.Load()
+	if replica == nil {
+		done()
+		return
+	}
+	finish := func() {
+		c.leader, c.machine = nil, nil
+		c.replica.Store(nil)
+		c.routes.Store(nil)
+		done()
+	}
+	replica.Shutdown(func() { c.disk.Submit(func() { c.executor.Submit(finish) }) })
+}
+
+func (c *Controller) release() error {
+	c.calls.Close()
+	c.lookups.Close()
+	c.disk.Close()
+	c.executor.Close()
+	return c.directory.Close()
+}
+
+func (c *Controller) registerMethods(server *rpc.Server) {
+	rpc.Handle(server, api.LookupRoutes, c.lookups, c.lookupRoutes)
+	rpc.Handle(server, api.DescribeProcess, c.executor, c.describeProcess)
+	rpc.Handle(server, api.BootstrapCatalog, c.executor, c.bootstrapCatalog)
+	rpc.Handle(server, api.ForceReplica, c.executor, c.forceReplica)
+
+	handleOnLeader(c, server, api.RegisterNode, (*leader).registerNode)
+	handleOnLeader(c, server, api.ReportGroup, (*leader).reportGroup)
+
+	handleDocument(c, server, api.GetStatus, (*leader).getStatus)
+	handleDocument(c, server, api.GetOverview, (*leader).getOverview)
+	handleDocument(c, server, api.ExplainKey, (*leader).explainKey)
+	handleDocument(c, server, api.ListHandoffs, (*leader).listHandoffs)
+	handleConfirmed(c, server, api.CheckSafeToStop, (*leader).checkSafeToStop)
+	handleQuery(c, server, api.ListRoutes, (*leader).listRoutes)
+	handleQuery(c, server, api.ListVersions, (*leader).listVersions)
+	handleQuery(c, server, api.ListDecisions, (*leader).listDecisions)
+	handleQuery(c, server, api.GetChangeProgress, (*leader).getChangeProgress)
+
+	handleConfirmed(c, server, api.ChangeManually, (*leader).changeManually)
+	handleConfirmed(c, server, api.TransferLeadership, (*leader).transferLeadership)
+	handleCommand(c, server, api.UpdateSettings, (*leader).planSettings)
+	handleCommand(c, server, api.AddGroups, (*leader).planGroups)
+	handleCommand(c, server, api.DrainGroup, (*leader).planDrain)
+	handleCommand(c, server, api.ReplaceNode, (*leader).planReplacement)
+	handleCommand(c, server, api.RemoveNode, (*leader).planRemoval)
+}
+
+func (c *Controller) tick() {
+	if c.leader != nil && c.View().ClusterID() != 0 {
+		c.leader.runRound()
+	} else if c.leader != nil {
+		c.leader.initializeCatalog()
+	}
+	c.updateMetrics()
+}
+
+// observer receives the replica's events.
+type observer struct{ *Controller }
+
+func (o observer) HandleLeadership(leadership replication.Leadership) {
+	if o.leader != nil && (!leadership.IsLeader || leadership.Term != o.leader.term) {
+		o.config.Logger.Info("catalog term ended", "term", o.leader.term)
+		o.leader = nil
+	}
+	if leadership.LeaderAddress != "" {
+		o.catalog.Prefer(leadership.LeaderAddress)
+	}
+	if leadership.IsLeader && o.leader == nil {
+		o.config.Logger.Info("leading the catalog", "term", leadership.Term, "version", o.View().Version())
+		o.startTerm(leadership.Term)
+	}
+}
+
+func (o observer) HandleProposalFailure(tag any, err error) {
+	if done, ok := tag.(resultFunc); ok {
+		done(nil, err)
+	}
+}
+
+func (o observer) HandleFailure(err error) { o.fail(err) }
+
+func (c *Controller) fail(err error) {
+	c.config.Logger.Error("the catalog replica has stopped", "error", err)
+	c.isStopping.Store(true)
+	c.leader = nil
+	c.routes.Store(nil)
+	if c.config.OnFailure != nil {
+		c.config.OnFailure(err)
+	}
+}
+
+// resultFunc receives the outcome of a proposed command. It is the proposal's tag.
+type resultFunc func(*pb.CommandResult, error)
+
+// applyCommand applies one entry that has data.
+func (c *Controller) applyCommand(entry replication.Entry) error {
+	command := &pb.CatalogCommand{}
+	if err := proto.Unmarshal(entry.Data, command); err != nil || command.Action == nil {
+		return errors.Join(fmt.Errorf("entry %d holds a catalog command that this build does not know; upgrade it", entry.Index), err)
+	}
+	lastSequence := c.View().LastDecisionSequence()
+	result, err := c.machine.state.Apply(command, entry.Term, entry.Time)
+	c.publishRoutes(command.GetChangeRoutes() == nil && command.GetUpdateHandoffs() == nil)
+	if c.leader != nil {
+		c.leader.pushChanges()
+		c.recordDecisions(lastSequence)
+	}
+	if done, ok := entry.Tag.(resultFunc); ok {
+		done(result, err)
+	}
+	return nil
+}

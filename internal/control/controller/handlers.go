@@ -1,0 +1,127 @@
+package controller
+
+import (
+	"encoding/json"
+	"errors"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// errorCodes gives the code of each error that has none of its own.
+var errorCodes = []struct {
+	kind error
+	code rpc.Code
+}{
+	{catalog.ErrInvalid, rpc.CodeInvalidArgument},
+	{catalog.ErrNotFound, rpc.CodeNotFound},
+	{catalog.ErrConflict, rpc.CodeConflict},
+	{catalog.ErrStaleTerm, rpc.CodeUnavailable},
+	{replication.ErrDropped, rpc.CodeUnavailable},
+	{replication.ErrUnknownOutcome, rpc.CodeUnavailable},
+	{replication.ErrNotLeader, rpc.CodeUnavailable},
+	{replication.ErrOverloaded, rpc.CodeUnavailable},
+}
+
+func convertError(err error) error {
+	for _, mapping := range errorCodes {
+		if errors.Is(err, mapping.kind) {
+			return rpc.Errorf(mapping.code, "%v", err)
+		}
+	}
+	return err
+}
+
+// handleOnLeader serves method on a node that believes that it leads.
+func handleOnLeader[Request, Response proto.Message](
+	c *Controller, server *rpc.Server, method rpc.Method[Request, Response], handler func(*leader, Request, func(Response, error)),
+) {
+	rpc.Handle(server, method, c.executor, func(request Request, reply func(Response, error)) {
+		if c.leader == nil || c.View().ClusterID() == 0 {
+			var none Response
+			reply(none, c.describeMissingLeader())
+			return
+		}
+		handler(c.leader, request, func(response Response, err error) { reply(response, convertError(err)) })
+	})
+}
+
+func (c *Controller) describeMissingLeader() error {
+	replica := c.replica.Load()
+	if replica == nil {
+		return rpc.Errorf(rpc.CodeUnavailable, "%s is no member of a catalog; a new cluster needs \"hollowbrook init\"", c.config.Name)
+	}
+	status := replica.Status()
+	if status.LeaderID == 0 && status.WaitReason != "" {
+		return rpc.Errorf(rpc.CodeUnavailable, "%s is recovering: %s", c.config.Name, status.WaitReason)
+	}
+	return rpc.NewNotLeaderError(status.LeaderAddress)
+}
+
+// handleConfirmed serves method once a quorum has confirmed the term, so the handler sees every
+// earlier commit.
+func handleConfirmed[Request, Response proto.Message](
+	c *Controller, server *rpc.Server, method rpc.Method[Request, Response], handler func(*leader, Request, func(Response, error)),
+) {
+	handleOnLeader(c, server, method, func(l *leader, request Request, reply func(Response, error)) {
+		l.waitUntilInformed(func() {
+			l.confirmTerm(func(err error) {
+				if err != nil {
+					var none Response
+					reply(none, err)
+					return
+				}
+				handler(l, request, reply)
+			})
+		})
+	})
+}
+
+func handleQuery[Request, Response proto.Message](
+	c *Controller, server *rpc.Server, method rpc.Method[Request, Response], query func(*leader, Request) (Response, error),
+) {
+	handleConfirmed(c, server, method, func(l *leader, request Request, reply func(Response, error)) { reply(query(l, request)) })
+}
+
+func handleDocument[Document any](c *Controller, server *rpc.Server, method api.DocumentMethod, query func(*leader, *pb.AdminQuery) Document) {
+	handleQuery(c, server, method, func(l *leader, request *pb.AdminQuery) (*pb.AdminDocument, error) {
+		return encodeDocument(query(l, request))
+	})
+}
+
+func encodeDocument(document any) (*pb.AdminDocument, error) {
+	encoded, err := json.Marshal(document)
+	return &pb.AdminDocument{Json: encoded}, err
+}
+
+type commandRequest interface {
+	proto.Message
+	GetRequestId() uint64
+}
+
+// handleCommand commits the command that plan returns, at most once per request ID.
+func handleCommand[Request commandRequest](
+	c *Controller, server *rpc.Server, method rpc.Method[Request, *pb.CommandResult], plan func(*leader, Request) (*pb.CatalogCommand, error),
+) {
+	handleConfirmed(c, server, method, func(l *leader, request Request, reply func(*pb.CommandResult, error)) {
+		if result := l.view.GetRequestResult(request.GetRequestId()); result != nil {
+			reply(result, nil)
+			return
+		}
+		command, err := plan(l, request)
+		if err != nil && l.isAwaitingHeartbeats() {
+			err = rpc.Errorf(rpc.CodeUnavailable, "the new catalog leader has not heard from every node yet: %v", err)
+		}
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		command.RequestId = request.GetRequestId()
+		l.propose(command, reply)
+	})
+}

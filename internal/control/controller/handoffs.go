@@ -1,0 +1,122 @@
+package controller
+
+import (
+	"maps"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
+	"github.com/hollowbrook/hollowbrook/internal/control/planning"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+const (
+	// minUpdateInterval batches the ends of handoffs into at most ten versions a second.
+	minUpdateInterval = 100 * time.Millisecond
+	// minObservation is how long the source must have reported before a cancellation.
+	minObservation = 1500 * time.Millisecond
+	// maxByteCountWait is how long a finished handoff waits for the target's final byte count.
+	maxByteCountWait = 500 * time.Millisecond
+)
+
+type handoffTracker struct {
+	progress     map[keyspace.RouteID]*handoffProgress
+	lastUpdateAt time.Duration
+	isUpdating   bool
+}
+
+// handoffProgress is the furthest step that either group has reported.
+type handoffProgress struct {
+	generation    keyspace.Generation
+	phase         pb.HandoffReport_Phase
+	phaseSince    time.Duration
+	importedBytes uint64
+	isCountFinal  bool
+}
+
+func (l *leader) getProgress(route keyspace.Route) *handoffProgress {
+	progress := l.handoffs.progress[route.ID]
+	if progress == nil || progress.generation != route.Generation {
+		progress = &handoffProgress{generation: route.Generation}
+		l.handoffs.progress[route.ID] = progress
+	}
+	return progress
+}
+
+// observeHandoffs records facts from a group's log, which hold whichever term reports them.
+func (l *leader) observeHandoffs(id keyspace.GroupID, reports []*pb.HandoffReport) {
+	hasEnded := false
+	for _, report := range reports {
+		route, _ := l.view.FindRoute(report.GetSpan().GetStart())
+		if !route.IsMoving() || uint64(route.Generation) != report.GetGeneration() || !route.Equal(report.GetSpan().Decode()) || id != route.Group && id != route.SourceGroup {
+			continue
+		}
+		progress := l.getProgress(route.Route)
+		if report.Phase > max(progress.phase, pb.HandoffReport_PREPARED) || report.ImportedBytes > progress.importedBytes {
+			l.getGroup(route.Group).handoffProgressAt = l.now()
+		}
+		if report.Phase > progress.phase {
+			progress.phase, progress.phaseSince = report.Phase, l.now()
+		}
+		progress.importedBytes = max(progress.importedBytes, report.ImportedBytes)
+		progress.isCountFinal = progress.isCountFinal || id == route.Group && report.Phase >= pb.HandoffReport_IMPORTED
+		hasEnded = hasEnded || progress.phase >= pb.HandoffReport_DELETED
+	}
+	if hasEnded {
+		l.updateHandoffs()
+	}
+}
+
+// updateHandoffs commits the ends of handoffs, and asks for the cancellation of stalled ones.
+func (l *leader) updateHandoffs() {
+	tracker := &l.handoffs
+	if tracker.isUpdating || l.now()-tracker.lastUpdateAt < minUpdateInterval {
+		return
+	}
+	maps.DeleteFunc(tracker.progress, func(id keyspace.RouteID, _ *handoffProgress) bool {
+		route, _ := l.view.GetRoute(id)
+		return !route.IsMoving()
+	})
+	command := &pb.UpdateHandoffs{}
+	for _, route := range l.view.ListHandoffs() {
+		if kind := l.selectUpdate(route); kind != pb.HandoffUpdate_KIND_UNSPECIFIED {
+			command.Updates = append(command.Updates, &pb.HandoffUpdate{Kind: kind, Route: route.Reference(), BytesMoved: l.getProgress(route.Route).importedBytes})
+		}
+	}
+	if len(command.Updates) == 0 {
+		return
+	}
+	tracker.isUpdating, tracker.lastUpdateAt = true, l.now()
+	l.countCommit()
+	l.propose(&pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateHandoffs{UpdateHandoffs: command}}, func(*pb.CommandResult, error) { tracker.isUpdating = false })
+}
+
+func (l *leader) selectUpdate(route catalog.RouteInfo) pb.HandoffUpdate_Kind {
+	switch progress := l.getProgress(route.Route); {
+	case progress.phase == pb.HandoffReport_CANCELLED:
+		return pb.HandoffUpdate_GIVE_BACK
+	case progress.phase == pb.HandoffReport_DELETED && (progress.isCountFinal || l.now()-progress.phaseSince >= maxByteCountWait):
+		return pb.HandoffUpdate_FINISH
+	case progress.phase < pb.HandoffReport_RELEASED && !route.Cancelling && l.isStalled(route):
+		return pb.HandoffUpdate_REQUEST_CANCEL
+	}
+	return pb.HandoffUpdate_KIND_UNSPECIFIED
+}
+
+// isStalled reports whether the target is the cause of an unreleased handoff. Its age is catalog
+// time, so changes of the catalog's leader do not restart it.
+func (l *leader) isStalled(route catalog.RouteInfo) bool {
+	if l.getRecentReport(route.SourceGroup) == nil || l.now()-l.getGroup(route.SourceGroup).ledSince < minObservation {
+		return false
+	}
+	if route.Urgent {
+		return l.getHandoffAge(route) >= planning.UrgentStallTimeout
+	}
+	// A bulk change queues many handoffs behind each other.
+	progressAt := l.getGroup(route.Group).handoffProgressAt
+	return l.getHandoffAge(route) >= planning.StallTimeout && (progressAt == 0 || l.now()-progressAt >= planning.StallTimeout)
+}
+
+func (l *leader) getHandoffAge(route catalog.RouteInfo) time.Duration {
+	return max(time.Duration(l.replica.Now()-route.ChangedAtMs)*time.Millisecond, 0)
+}

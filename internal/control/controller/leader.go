@@ -1,0 +1,215 @@
+package controller
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
+	"github.com/hollowbrook/hollowbrook/internal/control/planning"
+	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
+	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+const (
+	tickInterval = scheduler.RoundInterval
+	// minRoundInterval bounds the cost of the rounds that evidence triggers between ticks.
+	minRoundInterval = 20 * time.Millisecond
+	// Plans, the ends of handoffs and changes of liveness take commitBurst commits at once, and then one
+	// per commitInterval: at most 20 in any second. Only plans wait: the others have lower rates of their own.
+	commitBurst    = 4
+	commitInterval = 72 * time.Millisecond
+	// maxStartupWait is how long a new leader holds operators' calls for the first reports.
+	maxStartupWait      = 700 * time.Millisecond
+	startupPollInterval = 5 * time.Millisecond
+	maintenanceInterval = 500 * time.Millisecond
+)
+
+// leader is what the catalog's leader knows in one term. Callbacks may outlive the term; their
+// proposals are then dropped.
+type leader struct {
+	*Controller
+	replica   *replication.Replica
+	view      *catalog.View
+	term      uint64
+	startedAt time.Duration
+
+	scheduler        *scheduler.Scheduler
+	schedulerView    planning.SchedulerView
+	lastRoundAt      time.Duration
+	isRoundScheduled bool
+	// nextCommitAt is the theoretical arrival time of the generic cell rate algorithm.
+	nextCommitAt    time.Duration
+	lastMaintenance time.Duration
+
+	groups   map[keyspace.GroupID]*groupState
+	nodes    map[string]nodeState
+	handoffs handoffTracker
+	// pendingProposals holds the keys of the proposeOnce calls that have no outcome yet.
+	pendingProposals map[proposalKey]bool
+	// listedRoutes caches the version that an operator is paging through.
+	listedRoutes  keyspace.Table
+	listedVersion uint64
+}
+
+// proposalKey identifies the subject of a background proposal.
+type proposalKey struct {
+	purpose string
+	group   keyspace.GroupID
+	node    string
+}
+
+// startTerm tells every group the new term at once, so that its next window is evidence.
+func (c *Controller) startTerm(term uint64) {
+	l := &leader{
+		Controller: c, replica: c.replica.Load(), view: c.View(), term: term, startedAt: c.config.Platform.Monotonic(),
+		groups: map[keyspace.GroupID]*groupState{}, nodes: map[string]nodeState{}, pendingProposals: map[proposalKey]bool{},
+		handoffs: handoffTracker{progress: map[keyspace.RouteID]*handoffProgress{}},
+	}
+	l.scheduler = scheduler.New(scheduler.DefaultSettings(), term, l.readClock())
+	l.schedulerView = planning.SchedulerView{Catalog: l.view, CheckHealth: l.checkHealth}
+	c.leader = l
+	l.initializeCatalog()
+	l.pushChanges()
+}
+
+func (l *leader) now() time.Duration { return l.config.Platform.Monotonic() }
+
+func (l *leader) readClock() scheduler.Clock {
+	return scheduler.Clock{Monotonic: l.now(), Wall: time.UnixMilli(l.replica.Now())}
+}
+
+// initializeCatalog commits the first command. If the process restarted since init, the options of
+// init are lost and the defaults apply.
+func (l *leader) initializeCatalog() {
+	if l.view.ClusterID() != 0 {
+		return
+	}
+	command := l.bootstrap.GetInitialize()
+	if command == nil {
+		stored := l.directory.Identity()
+		command = &pb.InitializeCatalog{ClusterId: stored.ClusterID, Settings: &pb.ClusterSettings{ReplacementDelayMs: admin.DefaultReplacementDelay.Milliseconds()}}
+		for _, member := range stored.Members {
+			command.Nodes = append(command.Nodes, &pb.NodeRecord{Name: member.Name, Address: member.Address, Catalog: true})
+		}
+	}
+	l.proposeOnce(proposalKey{purpose: "initialize"}, &pb.CatalogCommand{Action: &pb.CatalogCommand_Initialize{Initialize: command}})
+}
+
+// confirmTerm calls done with nil if a quorum round that starts now confirms the term.
+func (l *leader) confirmTerm(done func(error)) {
+	if l.leader != l {
+		done(replication.ErrNotLeader)
+		return
+	}
+	l.replica.ReadBarrier(func(term uint64, err error) {
+		if err == nil && (term != l.term || l.leader != l) {
+			err = replication.ErrNotLeader
+		}
+		done(err)
+	})
+}
+
+// propose appends command in this term, or not at all.
+func (l *leader) propose(command *pb.CatalogCommand, done resultFunc) {
+	command.Term = l.term
+	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(command)
+	if err == nil && l.leader != l {
+		err = replication.ErrNotLeader
+	}
+	if err != nil {
+		done(nil, err)
+		return
+	}
+	l.replica.Propose(replication.Proposal{Data: data, Tag: done, Term: l.term})
+}
+
+// proposeOnce proposes command unless one with the same key is pending. The caller repeats the call
+// while its cause lasts.
+func (l *leader) proposeOnce(key proposalKey, command *pb.CatalogCommand) {
+	if l.pendingProposals[key] {
+		return
+	}
+	l.pendingProposals[key] = true
+	l.propose(command, func(_ *pb.CommandResult, err error) {
+		delete(l.pendingProposals, key)
+		if err != nil {
+			l.config.Logger.Warn("a catalog command failed", "purpose", key.purpose, "group", key.group, "node", key.node, "error", err)
+		} else {
+			l.config.Logger.Info("catalog changed", "purpose", key.purpose, "group", key.group, "node", key.node)
+		}
+	})
+}
+
+// waitUntilInformed runs task once every group has reported in this term, or after maxStartupWait.
+func (l *leader) waitUntilInformed(task func()) {
+	if l.leader == l && l.now()-l.startedAt < maxStartupWait {
+		for _, record := range l.view.ListGroups() {
+			if record.State != pb.GroupRecord_CREATING && l.getGroup(keyspace.GroupID(record.Id)).report == nil {
+				l.executor.After(startupPollInterval, func() { l.waitUntilInformed(task) })
+				return
+			}
+		}
+	}
+	task()
+}
+
+func (l *leader) runRound() {
+	l.runScheduler()
+	l.reportCatalogGroup()
+	l.updateHandoffs()
+	if l.now()-l.lastMaintenance >= maintenanceInterval {
+		l.lastMaintenance = l.now()
+		l.updateLiveness()
+		l.replaceDownReplicas()
+		l.balanceLeaders()
+	}
+	l.drainGroups()
+}
+
+// requestSchedulerRound runs the scheduler as soon as the reports already queued are counted.
+func (l *leader) requestSchedulerRound() {
+	if l.isRoundScheduled {
+		return
+	}
+	l.isRoundScheduled = true
+	l.executor.After(max(l.lastRoundAt+minRoundInterval-l.now(), 0), func() {
+		if l.isRoundScheduled = false; l.leader == l {
+			l.runScheduler()
+		}
+	})
+}
+
+func (l *leader) countCommit() { l.nextCommitAt = max(l.nextCommitAt, l.now()) + commitInterval }
+
+// runScheduler decides, then confirms the term, then proposes. In the other order a deposed leader
+// could append a decision and commit it after winning a later term.
+func (l *leader) runScheduler() {
+	if l.view.Version() == 0 || l.now() < l.nextCommitAt-(commitBurst-1)*commitInterval {
+		return
+	}
+	l.lastRoundAt = l.now()
+	plan := l.scheduler.Plan(l.schedulerView, l.readClock())
+	l.metrics.roundSeconds.Observe((l.now() - l.lastRoundAt).Seconds())
+	if len(plan.Changes)+len(plan.Skips) == 0 {
+		return
+	}
+	l.countCommit()
+	finish := func(_ *pb.CommandResult, err error) {
+		if err != nil {
+			for _, change := range plan.Changes {
+				l.scheduler.Abandon(change)
+			}
+		}
+	}
+	l.confirmTerm(func(err error) {
+		if err != nil {
+			finish(nil, err)
+			return
+		}
+		l.propose(planning.EncodePlan(plan, l.term), finish)
+	})
+}

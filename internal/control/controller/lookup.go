@@ -1,0 +1,122 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+const (
+	defaultLookupLimit = 64
+	maxLookupLimit     = 1024
+	maxLookupKeyCount  = 256
+	maxLookupBytes     = 256 << 10
+)
+
+// routeSnapshot is an immutable copy of what lookups need.
+type routeSnapshot struct {
+	clusterID, version uint64
+	table              keyspace.Table
+	addresses          map[keyspace.GroupID]*pb.GroupAddresses
+}
+
+// publishRoutes makes the applied state visible to lookups. groupsChanged also refreshes addresses.
+func (c *Controller) publishRoutes(groupsChanged bool) {
+	view := c.View()
+	snapshot := &routeSnapshot{clusterID: view.ClusterID(), version: view.Version(), table: view.Routes()}
+	if previous := c.routes.Load(); previous != nil && !groupsChanged {
+		snapshot.addresses = previous.addresses
+	} else {
+		snapshot.addresses = map[keyspace.GroupID]*pb.GroupAddresses{}
+		for _, record := range view.ListAllGroups() {
+			replicas := catalog.ListReplicas(record)
+			if c.leader != nil {
+				leaderID := c.leader.getGroup(keyspace.GroupID(record.Id)).report.GetLeaderReplicaId()
+				if index := findReplicaID(replicas, leaderID); index > 0 {
+					replicas[0], replicas[index] = replicas[index], replicas[0]
+				}
+			}
+			snapshot.addresses[keyspace.GroupID(record.Id)] = &pb.GroupAddresses{Group: record.Id, Addresses: listAddresses(replicas)}
+		}
+	}
+	c.routes.Store(snapshot)
+}
+
+func findReplicaID(members []*pb.Member, replicaID uint64) int {
+	return slices.IndexFunc(members, func(member *pb.Member) bool { return member.ReplicaId == replicaID })
+}
+
+func (s *routeSnapshot) getCatalogAddresses() []string {
+	return s.addresses[keyspace.CatalogGroup].GetAddresses()
+}
+
+// newRouteSet returns routes with the addresses of their groups.
+func (s *routeSnapshot) newRouteSet(routes []keyspace.Route) *pb.RouteSet {
+	ids := make([]keyspace.GroupID, 0, 2*len(routes))
+	for _, route := range routes {
+		ids = append(ids, route.Group, route.ServingGroup())
+	}
+	slices.Sort(ids)
+	set := &pb.RouteSet{Routes: pb.NewRoutes(routes)}
+	for _, id := range slices.Compact(ids) {
+		set.Groups = append(set.Groups, s.addresses[id])
+	}
+	return set
+}
+
+// routePage collects routes until their keys reach a size.
+type routePage struct {
+	routes         []keyspace.Route
+	remainingBytes int
+}
+
+// add appends route and reports whether another fits.
+func (p *routePage) add(route keyspace.Route) bool {
+	const routeOverhead = 24
+	p.routes = append(p.routes, route)
+	p.remainingBytes -= len(route.Start) + len(route.End) + routeOverhead
+	return p.remainingBytes > 0
+}
+
+func (c *Controller) lookupRoutes(request *pb.LookupRoutesRequest, reply func(*pb.LookupRoutesResponse, error)) {
+	c.metrics.lookups.Inc()
+	snapshot, replica := c.routes.Load(), c.replica.Load()
+	switch {
+	case len(request.ExtraKeys) > maxLookupKeyCount:
+		reply(nil, rpc.Errorf(rpc.CodeInvalidArgument, "the lookup has %d extra keys, the limit is %d", len(request.ExtraKeys), maxLookupKeyCount))
+	case snapshot == nil || replica == nil || replica.Status().Suspect || replica.Status().Removed:
+		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "catalog node %s is recovering, or waits for \"hollowbrook init\"", c.config.Name))
+	case snapshot.version == 0:
+		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "the cluster has no storage group yet; see \"hollowbrook group add\""))
+	default:
+		reply(snapshot.lookUp(request), nil)
+	}
+}
+
+func (s *routeSnapshot) lookUp(request *pb.LookupRoutesRequest) *pb.LookupRoutesResponse {
+	limit := int(min(cmp.Or(request.Limit, defaultLookupLimit), maxLookupLimit))
+	page := routePage{remainingBytes: maxLookupBytes}
+	for route := range s.table.Overlapping(keyspace.Span{Start: request.Start}) {
+		if !page.add(route) || len(page.routes) == limit || keyspace.CompareEnds(route.End, request.End) >= 0 {
+			break
+		}
+	}
+	adjacentCount := len(page.routes)
+	adjacentSpan := keyspace.Span{Start: page.routes[0].Start, End: page.routes[adjacentCount-1].End}
+	extraStarts := make(map[string]bool, len(request.ExtraKeys))
+	for _, key := range request.ExtraKeys {
+		route, _ := s.table.Find(key)
+		if page.remainingBytes > 0 && !adjacentSpan.Covers(route.Span) && !extraStarts[string(route.Start)] {
+			extraStarts[string(route.Start)] = true
+			page.add(route)
+		}
+	}
+	set := s.newRouteSet(page.routes)
+	extraRoutes := set.Routes[adjacentCount:]
+	set.Routes = set.Routes[:adjacentCount]
+	return &pb.LookupRoutesResponse{Routes: set, ExtraRoutes: extraRoutes, Version: s.version, ClusterId: s.clusterID, CatalogAddresses: s.getCatalogAddresses()}
+}

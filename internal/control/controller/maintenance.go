@@ -1,0 +1,131 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
+	"github.com/hollowbrook/hollowbrook/internal/control/planning"
+	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
+	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+const (
+	// maxConcurrentReplacements bounds the snapshots that automatic replacement starts.
+	maxConcurrentReplacements = 8
+	// drainGracePeriod lets an empty group redirect its last clients before it is removed.
+	drainGracePeriod = 2 * time.Second
+	// A leader is moved for balance only if it has led for minLeaderAge, below maxBalanceUtilization.
+	minLeaderAge          = 10 * time.Second
+	maxBalanceUtilization = 0.3
+)
+
+func (l *leader) newPlacement() planning.Placement {
+	return planning.NewPlacement(l.view.Settings(), l.view.ListNodes())
+}
+
+// replaceDownReplicas starts at most one replacement, so that two never select the same spare. A
+// replica is replaced only if both the catalog and its group's leader have lost contact with it.
+func (l *leader) replaceDownReplicas() {
+	delayMs, records := l.view.Settings().GetReplacementDelayMs(), l.view.ListAllGroups()
+	copyingCount := 0
+	for _, record := range records {
+		if slices.ContainsFunc(record.Members, func(member *pb.Member) bool { return l.getReplicaState(record, member) == admin.ReplicaLearner }) {
+			copyingCount++
+		}
+	}
+	if delayMs == 0 || copyingCount >= maxConcurrentReplacements {
+		return
+	}
+	for _, record := range records {
+		for _, member := range record.Members {
+			node := l.view.GetNode(member.Name)
+			if node.DownSinceMs == 0 || l.replica.Now()-node.DownSinceMs < delayMs || !l.isNodeUnresponsive(node.Name) ||
+				l.findLeader(record) == nil || l.getReplicaState(record, member) != admin.ReplicaDown {
+				continue
+			}
+			if command, err := l.newPlacement().PlanReplacement(l.view, member.Name, l.listSpares(node.Catalog)); err == nil {
+				l.proposeOnce(proposalKey{purpose: "replace a replica that stayed down"}, command)
+				return
+			}
+		}
+	}
+}
+
+func (l *leader) drainGroups() {
+	for _, record := range l.view.ListGroups() {
+		id := keyspace.GroupID(record.Id)
+		group := l.getGroup(id)
+		switch {
+		case record.State != pb.GroupRecord_DRAINING:
+			group.drainedSince = 0
+		case l.view.CountGroupRoutes(id)+l.view.CountGroupHandoffs(id) > 0:
+			group.drainedSince = 0
+			l.moveDrainingRoutes(id)
+		case group.drainedSince == 0:
+			group.drainedSince = l.now()
+		case l.now()-group.drainedSince >= drainGracePeriod:
+			l.proposeOnce(proposalKey{purpose: "remove drained group", group: id}, planning.NewGroupStateCommand(id, pb.GroupRecord_REMOVED))
+		}
+	}
+}
+
+func (l *leader) moveDrainingRoutes(id keyspace.GroupID) {
+	if l.getRecentReport(id) == nil {
+		return
+	}
+	targets := l.scheduler.RankGroups(l.schedulerView, l.readClock())
+	command := &pb.ChangeRoutes{Changes: planning.PlanDrain(l.view, id, targets)}
+	if group := l.getGroup(id); len(targets) == 0 && l.now()-max(group.lastDrainSkip, l.startedAt) >= maxReportAge {
+		group.lastDrainSkip = l.now()
+		for route := range l.view.GroupRoutes(id) {
+			command.Skips = append(command.Skips, &pb.DecisionRecord{
+				Reason: string(scheduler.SkipNoTarget), Group: uint32(id), RouteId: uint64(route.ID), Span: pb.NewSpan(route.Span),
+				Detail: "the drain waits for an active group that is healthy and has free disk",
+			})
+			break
+		}
+	}
+	if len(command.Changes)+len(command.Skips) > 0 {
+		l.proposeOnce(proposalKey{purpose: catalog.ReasonDrain}, &pb.CatalogCommand{Action: &pb.CatalogCommand_ChangeRoutes{ChangeRoutes: command}})
+	}
+}
+
+// balanceLeaders moves one leader of a quiet group to a host that leads fewer groups.
+func (l *leader) balanceLeaders() {
+	if l.view.Settings().GetSchedulerPaused() {
+		return
+	}
+	var locations []planning.LeaderLocation
+	for _, record := range l.view.ListGroups() {
+		id, current := keyspace.GroupID(record.Id), l.findLeader(record)
+		if group := l.getGroup(id); l.now() < group.preferredUntil && group.report.GetGroupTerm() == group.preferredTerm {
+			return // The counts are about to change.
+		}
+		if current == nil {
+			continue
+		}
+		location := planning.LeaderLocation{Group: id, Host: l.view.GetNode(current.Name).Host}
+		if l.isLeaderMovable(record) {
+			for _, member := range record.Members {
+				location.Alternatives = append(location.Alternatives, l.view.GetNode(member.Name))
+			}
+		}
+		locations = append(locations, location)
+	}
+	if _, target := planning.SelectLeaderTransfer(locations); target != nil {
+		member, record := l.view.FindReplica(target.Name)
+		l.requestTransfer(record, member, minLeaderAge)
+	}
+}
+
+func (l *leader) isLeaderMovable(record *pb.GroupRecord) bool {
+	id := keyspace.GroupID(record.Id)
+	group := l.getGroup(id)
+	load, isKnown := l.scheduler.GetGroupLoad(id, l.readClock())
+	isDegraded, _ := l.checkHealth(record)
+	return isKnown && load.Utilization < maxBalanceUtilization && !isDegraded && l.view.CountGroupHandoffs(id) == 0 &&
+		l.now() >= max(group.ledSince+minLeaderAge, group.leaderFixedUntil)
+}

@@ -1,0 +1,145 @@
+package controller
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
+	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
+	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+)
+
+const (
+	metricPrefix    = "hollowbrook_catalog_"
+	metricsInterval = 500 * time.Millisecond
+)
+
+// metrics has no label that grows with the cluster. Gauges about the cluster are 0 on a follower,
+// so the maximum over the catalog nodes is the leader's value.
+type metrics struct {
+	updatedAt time.Duration
+
+	lookups, reports prometheus.Counter
+	decisions        *prometheus.CounterVec
+	roundSeconds     prometheus.Histogram
+
+	isLeader, version, routes, movedBytes                   prometheus.Gauge
+	groups, leaderlessGroups, spares, utilization, diskUsed prometheus.Gauge
+	handoffs, handoffAge                                    prometheus.Gauge
+	replicas                                                *prometheus.GaugeVec
+}
+
+func newMetrics(registerer prometheus.Registerer, getCommitIndex func() float64) *metrics {
+	factory := promauto.With(registerer)
+	newGauge := func(name, help string) prometheus.Gauge {
+		return factory.NewGauge(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help})
+	}
+	m := &metrics{
+		lookups: factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + "route_lookups_total", Help: "Route lookups received."}),
+		reports: factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + "group_reports_total", Help: "Group reports received as leader."}),
+		decisions: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: metricPrefix + "decisions_total", Help: "Decisions logged as leader. A continuing skip is logged about once a second.",
+		}, []string{"action", "reason"}),
+		roundSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: metricPrefix + "scheduler_round_seconds", Help: "Duration of a scheduler round.", Buckets: prometheus.ExponentialBuckets(1e-4, 3, 8),
+		}),
+		isLeader:         newGauge("is_leader", "1 on the catalog's leader."),
+		version:          newGauge("version", "Applied version of the routes."),
+		routes:           newGauge("routes", "Number of routes."),
+		movedBytes:       newGauge("moved_bytes", "Bytes that all finished handoffs have imported."),
+		groups:           newGauge("groups", "Storage groups."),
+		leaderlessGroups: newGauge("groups_without_leader", "Storage groups whose leader does not report."),
+		spares:           newGauge("spare_nodes", "Running storage nodes that belong to no group."),
+		utilization:      newGauge("max_group_utilization", "Highest ratio of a group's offered load to its capacity."),
+		diskUsed:         newGauge("max_disk_used_ratio", "Highest used share of a running node's disk."),
+		handoffs:         newGauge("pending_handoffs", "Unfinished handoffs."),
+		handoffAge:       newGauge("oldest_handoff_age_seconds", "Age of the oldest unfinished handoff."),
+		replicas:         factory.NewGaugeVec(prometheus.GaugeOpts{Name: metricPrefix + "replicas", Help: "Replicas of all groups, by state."}, []string{"state"}),
+	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: metricPrefix + "commit_index", Help: "Index of the last committed log entry, which may hold many changes.",
+	}, getCommitIndex)
+	m.decisions.WithLabelValues(catalog.ActionSkip, string(scheduler.SkipNoTarget)) // A vector without a series is not exported.
+	m.describeCluster(admin.Status{}, nil)
+	return m
+}
+
+// getCommitIndex may be called from any goroutine. It returns 0 without a replica.
+func (c *Controller) getCommitIndex() float64 {
+	if replica := c.replica.Load(); replica != nil {
+		return float64(replica.Status().CommitIndex)
+	}
+	return 0
+}
+
+func (c *Controller) updateMetrics() {
+	m, now := c.metrics, c.config.Platform.Monotonic()
+	if now-m.updatedAt < metricsInterval {
+		return
+	}
+	m.updatedAt = now
+	if view := c.View(); view != nil {
+		m.version.Set(float64(view.Version()))
+		m.routes.Set(float64(view.Routes().Len()))
+		m.movedBytes.Set(float64(view.BytesMoved()))
+	}
+	if l := c.leader; l == nil || l.view.ClusterID() == 0 {
+		m.isLeader.Set(0)
+		m.describeCluster(admin.Status{}, nil)
+	} else if m.isLeader.Set(1); now-l.startedAt >= maxStartupWait {
+		var ages []time.Duration
+		for _, route := range l.view.ListHandoffs() {
+			ages = append(ages, l.getHandoffAge(route))
+		}
+		m.describeCluster(l.getStatus(nil), ages)
+	}
+}
+
+func (m *metrics) describeCluster(status admin.Status, handoffAges []time.Duration) {
+	replicaCounts := map[admin.ReplicaState]int{admin.ReplicaVoter: 0, admin.ReplicaLearner: 0, admin.ReplicaRecovering: 0, admin.ReplicaDown: 0}
+	var leaderlessCount, spareCount, utilization, diskUsed, handoffAge float64
+	for _, group := range status.ListAllGroups() {
+		if group.ID != keyspace.CatalogGroup && group.Leader == "" {
+			leaderlessCount++
+		}
+		utilization = max(utilization, group.Utilization)
+		for _, replica := range group.Replicas {
+			replicaCounts[replica.State]++
+			if replica.DiskTotalBytes > 0 && replica.State != admin.ReplicaDown {
+				diskUsed = max(diskUsed, 1-float64(replica.DiskFreeBytes)/float64(replica.DiskTotalBytes))
+			}
+		}
+	}
+	for _, spare := range status.Spares {
+		if spare.Up && !spare.Catalog {
+			spareCount++
+		}
+	}
+	for _, age := range handoffAges {
+		handoffAge = max(handoffAge, age.Seconds())
+	}
+	for state, count := range replicaCounts {
+		m.replicas.WithLabelValues(string(state)).Set(float64(count))
+	}
+	m.groups.Set(float64(len(status.Groups)))
+	m.leaderlessGroups.Set(leaderlessCount)
+	m.spares.Set(spareCount)
+	m.utilization.Set(utilization)
+	m.diskUsed.Set(diskUsed)
+	m.handoffs.Set(float64(len(handoffAges)))
+	m.handoffAge.Set(handoffAge)
+}
+
+// recordDecisions counts the decisions that follow sequence, and logs the changes among them.
+func (c *Controller) recordDecisions(sequence uint64) {
+	for record := range c.View().DecisionsAfter(sequence) {
+		c.metrics.decisions.WithLabelValues(record.Action, record.Reason).Inc()
+		if record.Action != catalog.ActionSkip {
+			c.config.Logger.Info("routes changed", "action", record.Action, "reason", record.Reason, "route", record.RouteId,
+				"version", record.CatalogVersion, "pieces", record.PieceCount, "targets", record.TargetGroups)
+		}
+	}
+}

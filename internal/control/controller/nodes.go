@@ -1,0 +1,185 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
+	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+const (
+	// maxHeartbeatAge is the time without a message after which a node counts as down.
+	maxHeartbeatAge = 2500 * time.Millisecond
+	// maxHealthyLag is the lag in entries above which a replica degrades its group.
+	maxHealthyLag = 5000
+	// A node is short of disk if it has less than both of these free.
+	minFreeDiskRatio = 0.1
+	minFreeDiskBytes = 16 << 30
+)
+
+// nodeState is a node's latest heartbeat in this term.
+type nodeState struct {
+	heartbeat  *pb.RegisterNodeRequest
+	receivedAt time.Duration
+}
+
+func (l *leader) isNodeUp(name string) bool {
+	node := l.nodes[name]
+	return node.heartbeat != nil && l.now()-node.receivedAt <= maxHeartbeatAge
+}
+
+// isNodeUnresponsive reports whether a node has missed its heartbeats, which a new leader cannot yet tell.
+func (l *leader) isNodeUnresponsive(name string) bool {
+	return l.now()-max(l.nodes[name].receivedAt, l.startedAt) > maxHeartbeatAge
+}
+
+// isAwaitingHeartbeats reports whether some node is not yet known to be up or down in this term.
+func (l *leader) isAwaitingHeartbeats() bool {
+	for _, node := range l.view.ListNodes() {
+		if !l.isNodeUp(node.Name) && !l.isNodeUnresponsive(node.Name) {
+			return true
+		}
+	}
+	return false
+}
+
+func (l *leader) registerNode(request *pb.RegisterNodeRequest, reply func(*pb.NodeAssignment, error)) {
+	if err := l.checkRegistration(request); err != nil {
+		reply(nil, err)
+		return
+	}
+	finish := func(err error) {
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		l.nodes[request.Node.Name] = nodeState{request, l.now()}
+		reply(l.newAssignment(request))
+	}
+	request.Node.DownSinceMs = l.view.GetNode(request.Node.Name).GetDownSinceMs() // updateLiveness clears it.
+	switch _, record := l.view.FindReplica(request.Node.Name); {
+	case !proto.Equal(l.view.GetNode(request.Node.Name), request.Node):
+		command := &pb.CatalogCommand{Action: &pb.CatalogCommand_RegisterNode{RegisterNode: request.Node}}
+		l.propose(command, func(_ *pb.CommandResult, err error) { finish(err) })
+	case record.GetState() == pb.GroupRecord_CREATING:
+		// A deposed leader must not tell a wiped node to create a group that has since become active.
+		l.confirmTerm(finish)
+	default:
+		finish(nil)
+	}
+}
+
+func (l *leader) checkRegistration(request *pb.RegisterNodeRequest) error {
+	if err := catalog.CheckNode(request.Node); err != nil {
+		return err
+	}
+	name := request.Node.Name
+	if request.ClusterId != 0 && request.ClusterId != l.view.ClusterID() {
+		return rpc.Errorf(rpc.CodeConflict, "node %q belongs to cluster %016x, but this is cluster %016x", name, request.ClusterId, l.view.ClusterID())
+	}
+	if known := l.view.GetNode(name); known != nil && known.Address != request.Node.Address && !l.isNodeUnresponsive(name) {
+		return rpc.Errorf(rpc.CodeConflict, "a node named %q may still run at %s; stop it, or give this one another --name", name, known.Address)
+	}
+	// A timeout does not prove that the member has stopped, and two processes with one replica ID
+	// could each be part of a majority.
+	if member, record := l.view.FindReplica(name); member != nil && member.Address != request.Node.Address && request.ReplicaId != member.ReplicaId {
+		return rpc.Errorf(rpc.CodeConflict, "%q is a member of %s at %s, and this node lacks its data; give this node another --name, then run \"hollowbrook node replace\"",
+			name, describeGroup(record), member.Address)
+	}
+	return nil
+}
+
+func (l *leader) newAssignment(request *pb.RegisterNodeRequest) (*pb.NodeAssignment, error) {
+	assignment := &pb.NodeAssignment{ClusterId: l.view.ClusterID(), CatalogAddresses: listAddresses(catalog.ListReplicas(l.view.GetGroup(keyspace.CatalogGroup)))}
+	member, record := l.view.FindReplica(request.Node.Name)
+	switch {
+	case request.ReplicaId != 0 && request.ReplicaId != member.GetReplicaId():
+		if !l.view.IsReplicaRetired(request.ReplicaId) {
+			return nil, rpc.Errorf(rpc.CodeConflict, "the catalog does not list replica %d on node %q", request.ReplicaId, request.Node.Name)
+		}
+		assignment.Discard = true
+	case member != nil:
+		assignment.ReplicaId, assignment.Group, assignment.Members = member.ReplicaId, record.Id, catalog.ListReplicas(record)
+		assignment.Create = record.State == pb.GroupRecord_CREATING
+	}
+	return assignment, nil
+}
+
+// updateLiveness commits which nodes have become unresponsive or have returned. One command covers
+// all of them, because a zone fails at once.
+func (l *leader) updateLiveness() {
+	update := &pb.UpdateLiveness{DownSinceMs: l.replica.Now() - maxHeartbeatAge.Milliseconds()}
+	for _, node := range l.view.ListNodes() {
+		if node.DownSinceMs == 0 && l.isNodeUnresponsive(node.Name) {
+			update.DownNodes = append(update.DownNodes, node.Name)
+		} else if node.DownSinceMs != 0 && l.isNodeUp(node.Name) {
+			update.UpNodes = append(update.UpNodes, node.Name)
+		}
+	}
+	key := proposalKey{purpose: "update the liveness of nodes"}
+	if len(update.DownNodes)+len(update.UpNodes) > 0 && !l.pendingProposals[key] {
+		l.config.Logger.Info("the liveness of nodes has changed", "down", update.DownNodes, "up", update.UpNodes)
+		l.countCommit()
+		l.proposeOnce(key, &pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateLiveness{UpdateLiveness: update}})
+	}
+}
+
+// listSpares returns the running, empty catalog nodes or storage nodes that belong to no group.
+func (l *leader) listSpares(forCatalog bool) []*pb.NodeRecord {
+	return slices.DeleteFunc(l.view.ListNodes(), func(node *pb.NodeRecord) bool {
+		member, _ := l.view.FindReplica(node.Name)
+		return member != nil || node.Catalog != forCatalog || !l.isNodeUp(node.Name) || l.isShortOfDisk(node.Name)
+	})
+}
+
+func (l *leader) isShortOfDisk(name string) bool {
+	heartbeat := l.nodes[name].heartbeat
+	return float64(heartbeat.GetDiskFreeBytes()) < min(minFreeDiskRatio*float64(heartbeat.GetDiskTotalBytes()), minFreeDiskBytes)
+}
+
+// findReplicaReport returns what the group's leader last said about a replica, or nil.
+func (l *leader) findReplicaReport(record *pb.GroupRecord, member *pb.Member) *pb.ReplicaReport {
+	for _, replica := range l.getRecentReport(keyspace.GroupID(record.Id)).GetReplicas() {
+		if replica.GetReplicaId() == member.ReplicaId {
+			return replica
+		}
+	}
+	return nil
+}
+
+// getReplicaState prefers the view of the group's leader to the node's own heartbeat.
+func (l *leader) getReplicaState(record *pb.GroupRecord, member *pb.Member) admin.ReplicaState {
+	isUp, isLearner, isSuspect := l.isNodeUp(member.Name), member.Learner, !l.nodes[member.Name].heartbeat.GetRecovered()
+	if report := l.findReplicaReport(record, member); report != nil {
+		isUp, isLearner, isSuspect = report.Reachable, report.Learner, report.Suspect
+	}
+	switch {
+	case !isUp:
+		return admin.ReplicaDown
+	case isLearner:
+		return admin.ReplicaLearner
+	case isSuspect:
+		return admin.ReplicaRecovering
+	}
+	return admin.ReplicaVoter
+}
+
+// isReplicaHealthy reports whether the group's leader knows member as a voter that keeps up.
+func (l *leader) isReplicaHealthy(record *pb.GroupRecord, member *pb.Member) bool {
+	report := l.findReplicaReport(record, member)
+	return report.GetReachable() && !report.Learner && !report.Suspect && !report.Stalled && report.LagEntries <= maxHealthyLag
+}
+
+func (l *leader) checkHealth(record *pb.GroupRecord) (isDegraded, isShortOfDisk bool) {
+	for _, member := range record.Members {
+		isDegraded = isDegraded || !l.isReplicaHealthy(record, member)
+		isShortOfDisk = isShortOfDisk || l.isShortOfDisk(member.Name)
+	}
+	return isDegraded, isShortOfDisk
+}

@@ -1,0 +1,223 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
+	"github.com/hollowbrook/hollowbrook/internal/control/planning"
+	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+const (
+	// maxReportAge is the time without a message after which a group counts as having no leader.
+	maxReportAge = 1500 * time.Millisecond
+	// maxTransferWait is how long directives repeat a preferred leader.
+	maxTransferWait = time.Second
+	// maxPushedRouteCount stops the pushes to a group until its next report. Each push repeats all
+	// that is unacknowledged, so a bulk change would otherwise cost quadratic time.
+	maxPushedRouteCount = 1000
+)
+
+// groupState is what a group's leader has reported in this term.
+type groupState struct {
+	report     *pb.GroupReport // The latest one, or nil.
+	reportedAt time.Duration
+	window     *pb.LoadWindow // The latest one, or nil.
+	// ledSince is when the present leader's uninterrupted reports began.
+	ledSince time.Duration
+	// handoffProgressAt is when a handoff to this group last advanced.
+	handoffProgressAt time.Duration
+
+	pushedRouteVersion, pushedMembershipVersion uint64
+	// pushedRouteCount is the size of the pushes since the latest report.
+	pushedRouteCount int
+	// preferredLeader is in the directives until preferredUntil, for the leader of preferredTerm.
+	preferredLeader, preferredTerm uint64
+	preferredUntil                 time.Duration
+	// leaderFixedUntil keeps balancing from undoing a transfer.
+	leaderFixedUntil time.Duration
+	// drainedSince is when a draining group was first seen without routes, or 0.
+	drainedSince  time.Duration
+	lastDrainSkip time.Duration
+}
+
+func (l *leader) getGroup(id keyspace.GroupID) *groupState {
+	if l.groups[id] == nil {
+		l.groups[id] = &groupState{}
+	}
+	return l.groups[id]
+}
+
+// getRecentReport returns nil if the group's leader is unresponsive.
+func (l *leader) getRecentReport(id keyspace.GroupID) *pb.GroupReport {
+	if group := l.groups[id]; group != nil && l.now()-group.reportedAt <= maxReportAge {
+		return group.report
+	}
+	return nil
+}
+
+// findLeader returns the member that leads a group, or nil if that is unknown.
+func (l *leader) findLeader(record *pb.GroupRecord) *pb.Member {
+	replicas := catalog.ListReplicas(record)
+	if index := findReplicaID(replicas, l.getRecentReport(keyspace.GroupID(record.Id)).GetLeaderReplicaId()); index >= 0 {
+		return replicas[index]
+	}
+	return nil
+}
+
+func (l *leader) reportGroup(report *pb.GroupReport, reply func(*pb.GroupDirective, error)) {
+	l.metrics.reports.Inc()
+	id := keyspace.GroupID(report.Group)
+	record := l.view.GetGroup(id)
+	if id == keyspace.CatalogGroup || findReplicaID(catalog.ListReplicas(record), report.LeaderReplicaId) < 0 {
+		reply(nil, rpc.Errorf(rpc.CodeNotFound, "replica %d is no member of storage group %d", report.LeaderReplicaId, id))
+		return
+	}
+	if report.GroupTerm >= l.getGroup(id).report.GetGroupTerm() {
+		l.storeReport(record, report)
+	}
+	for _, window := range report.Windows {
+		if window.GetGroup() != report.Group {
+			continue
+		}
+		l.getGroup(id).window = window
+		if l.scheduler.Observe(window, l.schedulerView, l.readClock()) {
+			l.requestSchedulerRound()
+		}
+	}
+	l.observeHandoffs(id, report.Handoffs)
+	reply(l.newDirective(record, report.RouteVersion), nil)
+}
+
+// reportCatalogGroup lets the catalog's own group share the code of storage groups.
+func (l *leader) reportCatalogGroup() {
+	status, record := l.replica.Status(), l.view.GetGroup(keyspace.CatalogGroup)
+	l.storeReport(record, &pb.GroupReport{
+		GroupTerm: l.term, LeaderReplicaId: l.directory.Identity().ReplicaID, Replicas: serverconfig.NewReplicaReports(status), RemovedReplicaIds: status.RemovedIDs,
+	})
+	l.replica.SetDesiredMembers(listDesiredVoters(record))
+}
+
+// storeReport records the report of a group's newest leader, and commits what follows from it.
+func (l *leader) storeReport(record *pb.GroupRecord, report *pb.GroupReport) {
+	id := keyspace.GroupID(record.Id)
+	group := l.getGroup(id)
+	isNewLeader := l.getRecentReport(id).GetLeaderReplicaId() != report.LeaderReplicaId
+	group.report, group.reportedAt, group.pushedRouteCount = report, l.now(), 0
+	if isNewLeader {
+		group.ledSince = l.now()
+		l.publishRoutes(true)
+	}
+	if report.RouteVersion > l.view.Version() && !l.view.Settings().GetSchedulerPaused() {
+		// If this commits, the term is current, so a forced recovery has lost versions that the group applied.
+		pause := &pb.CatalogCommand_UpdateSettings{UpdateSettings: &pb.SettingsUpdate{SchedulerPaused: new(true)}}
+		l.proposeOnce(proposalKey{purpose: "pause the scheduler: a group is ahead of the catalog", group: id}, &pb.CatalogCommand{Action: pause})
+	}
+	if record.State == pb.GroupRecord_CREATING {
+		l.proposeOnce(proposalKey{purpose: "activate group", group: id}, planning.NewGroupStateCommand(id, pb.GroupRecord_ACTIVE))
+	}
+	for _, member := range record.Members {
+		if slices.Contains(report.RemovedReplicaIds, member.ReplicaId) {
+			l.proposeOnce(proposalKey{purpose: "renew replica after forced recovery", group: id, node: member.Name}, planning.NewReplaceCommand(member.Name, member.Name))
+		}
+	}
+	if isReplacing(record) && hasOnlyDesiredVoters(record, report) {
+		finish := &pb.FinishReplacement{Group: record.Id, MembershipVersion: record.MembershipVersion}
+		l.proposeOnce(proposalKey{purpose: "finish replacement", group: id}, &pb.CatalogCommand{Action: &pb.CatalogCommand_FinishReplacement{FinishReplacement: finish}})
+	}
+}
+
+func isReplacing(record *pb.GroupRecord) bool {
+	return slices.ContainsFunc(record.Members, (*pb.Member).GetLearner)
+}
+
+func hasOnlyDesiredVoters(record *pb.GroupRecord, report *pb.GroupReport) bool {
+	return len(report.Replicas) == len(record.Members) && !slices.ContainsFunc(report.Replicas, func(replica *pb.ReplicaReport) bool {
+		return replica.Learner || findReplicaID(record.Members, replica.ReplicaId) < 0
+	})
+}
+
+func listDesiredVoters(record *pb.GroupRecord) []*pb.Member {
+	if !isReplacing(record) {
+		return record.Members
+	}
+	voters := make([]*pb.Member, len(record.Members))
+	for index, member := range record.Members {
+		voters[index] = &pb.Member{ReplicaId: member.ReplicaId, Name: member.Name, Address: member.Address}
+	}
+	return voters
+}
+
+// newDirective returns the directive for a group that has applied the routes up to routeVersion.
+func (l *leader) newDirective(record *pb.GroupRecord, routeVersion uint64) *pb.GroupDirective {
+	id, snapshot := keyspace.GroupID(record.Id), l.routes.Load()
+	update := l.view.GetRouteUpdate(id, routeVersion)
+	directive := &pb.GroupDirective{
+		Group: record.Id, SchedulerTerm: l.term, SchedulerNonce: l.scheduler.Nonce(l.readClock()), CatalogLeaderAddress: l.config.AdvertiseAddress,
+		BaseRouteVersion: update.BaseVersion, RouteVersion: update.Version, Routes: snapshot.newRouteSet(update.Routes),
+		Members: listDesiredVoters(record), MembershipVersion: record.MembershipVersion,
+	}
+	var handoffs []keyspace.Route
+	for route := range l.view.GroupHandoffs(id) {
+		handoffs = append(handoffs, route.Route)
+		if route.Urgent {
+			directive.UrgentRouteIds = append(directive.UrgentRouteIds, uint64(route.ID))
+		}
+		if route.Cancelling && route.SourceGroup == id {
+			directive.Cancels = append(directive.Cancels, pb.NewRoute(route.Route))
+		}
+	}
+	directive.Handoffs = snapshot.newRouteSet(handoffs)
+	if group := l.getGroup(id); l.now() < group.preferredUntil {
+		directive.PreferredLeader, directive.GroupTerm = group.preferredLeader, group.preferredTerm
+	}
+	return directive
+}
+
+// pushChanges sends a directive to each group whose routes or members have changed.
+func (l *leader) pushChanges() {
+	for _, record := range l.view.ListGroups() {
+		id := keyspace.GroupID(record.Id)
+		group, routeVersion := l.getGroup(id), l.view.GetGroupRouteVersion(id)
+		if record.State != pb.GroupRecord_CREATING && (group.pushedRouteVersion != routeVersion || group.pushedMembershipVersion != record.MembershipVersion) {
+			group.pushedRouteVersion, group.pushedMembershipVersion = routeVersion, record.MembershipVersion
+			if group.pushedRouteCount < maxPushedRouteCount {
+				l.pushDirective(record)
+			}
+		}
+	}
+}
+
+// pushDirective calls the group's leader, or all its members if none is known. A lost push costs
+// time only, because the reply to the next report repeats it.
+func (l *leader) pushDirective(record *pb.GroupRecord) {
+	id := keyspace.GroupID(record.Id)
+	recipients, routeVersion := catalog.ListReplicas(record), l.view.GetGroupRouteVersion(id)
+	if member := l.findLeader(record); member != nil {
+		recipients, routeVersion = []*pb.Member{member}, l.getGroup(id).report.RouteVersion
+	}
+	directive := l.newDirective(record, routeVersion)
+	l.getGroup(id).pushedRouteCount += len(directive.Routes.Routes) + len(directive.Handoffs.Routes)
+	for _, member := range recipients {
+		rpc.Call(l.calls, member.Address, api.DirectGroup, directive, callTimeout, func(*pb.DirectGroupResponse, error) {})
+	}
+}
+
+// requestTransfer asks a group's leader to hand over to target.
+func (l *leader) requestTransfer(record *pb.GroupRecord, target *pb.Member, fixedFor time.Duration) {
+	id := keyspace.GroupID(record.Id)
+	l.config.Logger.Info("transferring leadership", "group", id, "to", target.Name)
+	if id == keyspace.CatalogGroup {
+		l.replica.TransferLeadership(target.ReplicaId)
+		return
+	}
+	group := l.getGroup(id)
+	group.preferredLeader, group.preferredTerm = target.ReplicaId, group.report.GetGroupTerm()
+	group.preferredUntil, group.leaderFixedUntil = l.now()+maxTransferWait, l.now()+fixedFor
+	l.pushDirective(record)
+}

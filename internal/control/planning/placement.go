@@ -1,0 +1,197 @@
+package planning
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// minZoneCount is the number of zones from which every group must survive the loss of one.
+const minZoneCount = 3
+
+// Placement decides which nodes may form a group. Replicas never share a host, and with three or
+// more zones no zone holds more than a third of them, rounded up.
+type Placement struct {
+	allowSharedHosts bool
+	zoneCount        int
+}
+
+// NewPlacement returns the rules for a cluster of nodes. A zone counts while any node in it is
+// registered, also one that is down.
+func NewPlacement(settings *pb.ClusterSettings, nodes []*pb.NodeRecord) Placement {
+	zones := map[string]bool{}
+	for _, node := range nodes {
+		zones[node.Zone] = true
+	}
+	delete(zones, "")
+	return Placement{allowSharedHosts: settings.GetAllowSharedHosts(), zoneCount: len(zones)}
+}
+
+// CheckGroup returns an error unless nodes may form a group.
+func (p Placement) CheckGroup(nodes []*pb.NodeRecord) error {
+	for index, node := range nodes {
+		if err := p.checkCandidate(node, nodes[:index], len(nodes)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkCandidate returns an error unless candidate may join others in a group of groupSize.
+func (p Placement) checkCandidate(candidate *pb.NodeRecord, others []*pb.NodeRecord, groupSize int) error {
+	if p.allowSharedHosts {
+		return nil
+	}
+	for _, other := range others {
+		if other.Host == candidate.Host {
+			return catalog.Errorf(catalog.ErrConflict, "nodes %q and %q share the host %q; a cluster on one machine needs \"hollowbrook init --allow-shared-hosts\"",
+				other.Name, candidate.Name, candidate.Host)
+		}
+	}
+	if _, zoneCount := countNeighbors(candidate, others); p.zoneCount >= minZoneCount && zoneCount*minZoneCount >= groupSize {
+		return catalog.Errorf(catalog.ErrConflict, "node %q would put %d of a group's %d replicas in zone %q", candidate.Name, zoneCount+1, groupSize, candidate.Zone)
+	}
+	return nil
+}
+
+// countNeighbors returns how many of others share the host and the zone of node.
+func countNeighbors(node *pb.NodeRecord, others []*pb.NodeRecord) (hostCount, zoneCount int) {
+	for _, other := range others {
+		if other.Host == node.Host {
+			hostCount++
+		}
+		if other.Zone == node.Zone {
+			zoneCount++
+		}
+	}
+	return hostCount, zoneCount
+}
+
+// selectSpare returns the index of the best of spares to join others, or -1. It avoids the failure
+// domains of others, then takes from the zone and host with the most spares, so that the rest can
+// still form groups.
+func (p Placement) selectSpare(spares, others []*pb.NodeRecord, groupSize int) int {
+	hostSpares, zoneSpares := map[string]int{}, map[string]int{}
+	for _, spare := range spares {
+		hostSpares[spare.Host]++
+		zoneSpares[spare.Zone]++
+	}
+	best, bestRank := -1, [4]int{}
+	for index, spare := range spares {
+		hostCount, zoneCount := countNeighbors(spare, others)
+		rank := [4]int{hostCount, zoneCount, -zoneSpares[spare.Zone], -hostSpares[spare.Host]}
+		if (best < 0 || slices.Compare(rank[:], bestRank[:]) < 0) && p.checkCandidate(spare, others, groupSize) == nil {
+			best, bestRank = index, rank
+		}
+	}
+	return best
+}
+
+// SelectGroups forms up to count storage groups from spares.
+func (p Placement) SelectGroups(spares []*pb.NodeRecord, count int) []*pb.NodeNames {
+	spares = slices.Clone(spares)
+	var groups []*pb.NodeNames
+	for len(groups) < count {
+		var members []*pb.NodeRecord
+		names := &pb.NodeNames{}
+		for range catalog.GroupSize {
+			index := p.selectSpare(spares, members, catalog.GroupSize)
+			if index < 0 {
+				return groups
+			}
+			members, names.Names = append(members, spares[index]), append(names.Names, spares[index].Name)
+			spares = slices.Delete(spares, index, index+1)
+		}
+		groups = append(groups, names)
+	}
+	return groups
+}
+
+// PlanReplacement selects one of spares to replace the member on the named node.
+func (p Placement) PlanReplacement(view *catalog.View, name string, spares []*pb.NodeRecord) (*pb.CatalogCommand, error) {
+	_, record := view.FindReplica(name)
+	var others []*pb.NodeRecord
+	for _, member := range record.GetMembers() {
+		if member.Name != name {
+			others = append(others, view.GetNode(member.Name))
+		}
+	}
+	if index := p.selectSpare(spares, others, len(record.GetMembers())); index >= 0 {
+		return NewReplaceCommand(name, spares[index].Name), nil
+	}
+	if len(spares) == 1 {
+		return nil, p.checkCandidate(spares[0], others, len(record.GetMembers()))
+	}
+	return nil, catalog.Errorf(catalog.ErrConflict, "none of the %d running spares can replace %q; start an empty node in zone %q on a host that group %d does not use",
+		len(spares), name, view.GetNode(name).GetZone(), record.GetId())
+}
+
+// NewReplaceCommand returns the command that replaces the member on the named node with spare.
+func NewReplaceCommand(name, spare string) *pb.CatalogCommand {
+	return &pb.CatalogCommand{Action: &pb.CatalogCommand_ReplaceMember{ReplaceMember: &pb.ReplaceMember{Name: name, Spare: spare}}}
+}
+
+// NewGroupStateCommand returns the command that changes a group's state.
+func NewGroupStateCommand(id keyspace.GroupID, state pb.GroupRecord_State) *pb.CatalogCommand {
+	return &pb.CatalogCommand{Action: &pb.CatalogCommand_SetGroupState{SetGroupState: &pb.SetGroupState{Group: uint32(id), State: state}}}
+}
+
+// LeaderLocation is where a group is led, and where it could be.
+type LeaderLocation struct {
+	Group keyspace.GroupID
+	Host  string
+	// Alternatives holds the followers that may take over now. It is empty for a busy group.
+	Alternatives []*pb.NodeRecord
+}
+
+// SelectLeaderTransfer returns the transfer that best evens out the leaders per host, or a nil node.
+// Each transfer lowers the sum of the squared counts, so a sequence of them ends.
+func SelectLeaderTransfer(locations []LeaderLocation) (group keyspace.GroupID, target *pb.NodeRecord) {
+	leaderCounts := map[string]int{}
+	for _, location := range locations {
+		leaderCounts[location.Host]++
+	}
+	bestGap := 1
+	for _, location := range locations {
+		for _, node := range location.Alternatives {
+			if gap := leaderCounts[location.Host] - leaderCounts[node.Host]; gap > bestGap {
+				group, target, bestGap = location.Group, node, gap
+			}
+		}
+	}
+	return group, target
+}
+
+// The limits of a drain's concurrent handoffs.
+const (
+	maxDrainHandoffs     = 8
+	maxHandoffsPerTarget = 2
+)
+
+// PlanDrain returns the next moves of a draining group to targets, which are ordered by preference.
+func PlanDrain(view *catalog.View, id keyspace.GroupID, targets []keyspace.GroupID) []*pb.RouteChange {
+	handoffCounts := map[keyspace.GroupID]int{}
+	for _, route := range view.ListHandoffs() {
+		handoffCounts[route.Group]++
+		handoffCounts[route.SourceGroup]++
+	}
+	var changes []*pb.RouteChange
+	for route := range view.GroupRoutes(id) {
+		if len(targets) == 0 || handoffCounts[id] >= maxDrainHandoffs {
+			break
+		}
+		target := slices.MinFunc(targets, func(a, b keyspace.GroupID) int { return cmp.Compare(handoffCounts[a], handoffCounts[b]) })
+		if handoffCounts[target] >= maxHandoffsPerTarget {
+			break
+		}
+		if !route.IsMoving() {
+			changes = append(changes, newMove(catalog.ReasonDrain, route, target))
+			handoffCounts[id]++
+			handoffCounts[target]++
+		}
+	}
+	return changes
+}

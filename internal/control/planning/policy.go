@@ -1,0 +1,106 @@
+// Package planning turns intentions into catalog commands: the scheduler's plans, an operator's
+// changes, drains, and the placement of replicas and leaders. Its functions are pure.
+package planning
+
+import (
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
+	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// SchedulerView presents the catalog as a [scheduler.View].
+type SchedulerView struct {
+	Catalog *catalog.View
+	// CheckHealth returns a group's condition. If it is nil, every group is healthy.
+	CheckHealth func(group *pb.GroupRecord) (isDegraded, isShortOfDisk bool)
+}
+
+// GetGroupVersion implements [scheduler.View].
+func (v SchedulerView) GetGroupVersion(id keyspace.GroupID) uint64 {
+	return v.Catalog.GetGroupRouteVersion(id)
+}
+
+// Table implements [scheduler.View].
+func (v SchedulerView) Table() keyspace.Table { return v.Catalog.Routes() }
+
+// IsPaused implements [scheduler.View].
+func (v SchedulerView) IsPaused() bool { return v.Catalog.Settings().GetSchedulerPaused() }
+
+// FindRoute implements [scheduler.View].
+func (v SchedulerView) FindRoute(id keyspace.RouteID) (scheduler.Route, bool) {
+	route, found := v.Catalog.GetRoute(id)
+	return scheduler.Route{
+		Route: route.Route, ChangedAt: time.UnixMilli(route.ChangedAtMs),
+		PinnedUntil: time.UnixMilli(route.PinnedUntilMs), HasManualStart: route.ManualStart,
+	}, found
+}
+
+// Groups implements [scheduler.View].
+func (v SchedulerView) Groups() []scheduler.Group {
+	records := v.Catalog.ListGroups()
+	groups := make([]scheduler.Group, 0, len(records))
+	for _, record := range records {
+		if record.State == pb.GroupRecord_CREATING {
+			continue
+		}
+		group := scheduler.Group{ID: keyspace.GroupID(record.Id), IsDraining: record.State == pb.GroupRecord_DRAINING}
+		if v.CheckHealth != nil {
+			group.IsDegraded, group.IsShortOfDisk = v.CheckHealth(record)
+		}
+		groups = append(groups, group)
+	}
+	return groups
+}
+
+// MovingRoutes implements [scheduler.View].
+func (v SchedulerView) MovingRoutes() []keyspace.Route {
+	var routes []keyspace.Route
+	for _, route := range v.Catalog.ListHandoffs() {
+		routes = append(routes, route.Route)
+	}
+	return routes
+}
+
+// EncodePlan returns the command that commits the changes of plan as one version, and logs its
+// skips. The catalog logs a change that no longer applies as a skip.
+func EncodePlan(plan scheduler.Plan, term uint64) *pb.CatalogCommand {
+	command := &pb.ChangeRoutes{}
+	for _, change := range plan.Changes {
+		command.Changes = append(command.Changes, encodeChange(change))
+	}
+	for _, skip := range plan.Skips {
+		record := encodeRationale(skip.Rationale, skip.Route)
+		record.Count = skip.Count
+		command.Skips = append(command.Skips, record)
+	}
+	return &pb.CatalogCommand{Term: term, Action: &pb.CatalogCommand_ChangeRoutes{ChangeRoutes: command}}
+}
+
+func encodeChange(change scheduler.Change) *pb.RouteChange {
+	encoded := &pb.RouteChange{Decision: encodeRationale(change.Rationale, change.Replaced[0])}
+	for _, route := range change.Replaced {
+		encoded.Replaced = append(encoded.Replaced, catalog.RouteInfo{Route: route}.Reference())
+	}
+	urgent := change.Reason == scheduler.ReasonOverload || change.Reason == scheduler.ReasonRisingLoad || change.Reason == scheduler.ReasonHotKey
+	for _, piece := range change.Pieces {
+		encoded.Pieces = append(encoded.Pieces, &pb.RoutePiece{Start: piece.Start, Group: uint32(piece.Group), Urgent: urgent})
+	}
+	return encoded
+}
+
+func encodeRationale(rationale scheduler.Rationale, route keyspace.Route) *pb.DecisionRecord {
+	return &pb.DecisionRecord{
+		Reason: string(rationale.Reason), Detail: rationale.Detail, Load: rationale.Load, Evidence: rationale.Evidence, Key: rationale.Key,
+		RouteId: uint64(route.ID), Group: uint32(route.ServingGroup()), Span: pb.NewSpan(route.Span),
+	}
+}
+
+// The ages at which a handoff that the source has not released is cancelled. The first outlasts an
+// election in the target, yet frees an overloaded route soon for another target.
+const (
+	UrgentStallTimeout = 2500 * time.Millisecond
+	StallTimeout       = 10 * time.Second
+)

@@ -1,0 +1,117 @@
+package scheduler_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+func newClusterAfterSale(t *testing.T) *cluster {
+	c := newCluster(t, 4)
+	c.traffic = []traffic{newUniform(1.8, 1000, 100_000)}
+	c.run(2 * time.Second)
+	require.Greater(t, c.catalog.Routes().Len(), 6)
+	return c
+}
+
+func TestRoutesMergeOnlyAfterAFullyObservedQuietPeriod(t *testing.T) {
+	c := newClusterAfterSale(t)
+	c.traffic = nil
+	c.run(20 * time.Second)
+	c.electScheduler()
+	require.GreaterOrEqual(t, c.runUntilChange(time.Minute), c.settings.QuietPeriod)
+	c.run(20 * time.Second)
+	require.InDelta(t, 4, c.catalog.Routes().Len(), 1)
+}
+
+func TestRoutesOfASilentGroupDoNotMerge(t *testing.T) {
+	c := newCluster(t, 1)
+	c.splitManually(&pb.RouteCut{Key: formatKey(10)})
+	c.run(20 * time.Second)
+	c.groups[0].isUnreported = true
+	c.run(time.Minute)
+	require.Empty(t, c.changes)
+}
+
+func TestSlowDisksCauseNoMerge(t *testing.T) {
+	c := newClusterAfterSale(t)
+	for index, group := range c.groups {
+		group.sampler, group.term = c.newSampler(index+1, capacity/4), 2
+	}
+	c.publishRoutes()
+	c.run(time.Minute)
+	require.Len(t, c.changes, 1)
+}
+
+func TestPinnedPiecesStayUntilThePinExpires(t *testing.T) {
+	c := newCluster(t, 3)
+	until := c.getClock().Wall.Add(90 * time.Second).UnixMilli()
+	c.splitManually(&pb.RouteCut{Key: formatKey(1000), Group: 2, PinnedUntilMs: until},
+		&pb.RouteCut{Key: formatKey(2000), Group: 3, PinnedUntilMs: until}, &pb.RouteCut{Key: formatKey(3000), Group: 1, PinnedUntilMs: until})
+	c.run(80 * time.Second)
+	c.traffic = []traffic{newUniform(1.8, 1000, 3000)}
+	c.run(5 * time.Second)
+	require.Empty(t, c.changes)
+	c.traffic = nil
+	c.run(time.Minute)
+	require.LessOrEqual(t, c.catalog.Routes().Len(), 3)
+}
+
+func TestIsolatedKeyIsNotMergedWhileItIsHot(t *testing.T) {
+	c := newCluster(t, 2)
+	c.traffic = []traffic{newUniform(0.2, 500, 1), newUniform(0.02, 0, 1000)}
+	c.run(70 * time.Second)
+	require.Len(t, c.changes, 1)
+	c.traffic = nil
+	c.run(45 * time.Second)
+	require.Equal(t, 2, c.catalog.Routes().Len())
+}
+
+func TestLargeRouteIsSplitOnceAndStaysSplit(t *testing.T) {
+	c := newCluster(t, 1)
+	c.measure = func(span keyspace.Span) uint64 {
+		if span.Equal(keyspace.Span{}) {
+			return 260 << 20
+		}
+		return 130 << 20
+	}
+	c.run(time.Minute)
+	require.Len(t, c.changes, 1)
+	require.Equal(t, scheduler.ReasonSize, c.changes[0].Reason)
+}
+
+func TestBytesAreBalancedWithoutReversal(t *testing.T) {
+	c := newCluster(t, 3)
+	c.measure = func(keyspace.Span) uint64 { return 200 << 20 }
+	var cuts []*pb.RouteCut
+	for index := range 27 {
+		cuts = append(cuts, &pb.RouteCut{Key: formatKey(1 + index)})
+	}
+	c.splitManually(cuts...)
+	c.run(2 * time.Minute)
+	for id := range keyspace.GroupID(3) {
+		require.InDelta(t, 10, c.catalog.CountGroupRoutes(id+1), 2)
+	}
+	for index, change := range c.changes {
+		require.Equal(t, scheduler.ReasonByteBalance, change.Reason)
+		require.False(t, slices.ContainsFunc(c.changes[:index], func(earlier scheduler.Change) bool {
+			return bytes.Equal(earlier.Replaced[0].Start, change.Replaced[0].Start)
+		}))
+	}
+}
+
+func TestManualCutOnAnUnderloadedGroupLastsForTheQuietPeriod(t *testing.T) {
+	c := newCluster(t, 1)
+	c.run(time.Minute)
+	c.splitManually(&pb.RouteCut{Key: formatKey(1000)})
+	c.run(c.settings.QuietPeriod - time.Second)
+	require.Empty(t, c.changes)
+	c.runUntilChange(5 * time.Second)
+}

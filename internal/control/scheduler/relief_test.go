@@ -1,0 +1,328 @@
+package scheduler_test
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+func TestHeatInsideALargeRouteIsCutTightlyAndEvenly(t *testing.T) {
+	c := newCluster(t, 6)
+	c.traffic = []traffic{newUniform(2, 400_000, 5000)}
+	require.LessOrEqual(t, c.runUntilChange(time.Second), 600*time.Millisecond)
+	c.run(3 * time.Second)
+	require.Len(t, c.changes, 1)
+	for _, piece := range c.changes[0].Pieces {
+		require.True(t, piece.Group == 1 || keyspace.Span{Start: formatKey(400_000), End: formatKey(405_000)}.Covers(piece.Span), piece)
+	}
+	for _, load := range c.measureLoads() {
+		require.InDelta(t, 2.0/6, load, 0.05)
+	}
+}
+
+func TestEarlierLoadInTheSameRouteStays(t *testing.T) {
+	for _, saleStart := range []int{0, 900_000} {
+		c := newCluster(t, 6)
+		c.traffic = []traffic{newUniform(0.25, 100_000, 800_000), {}}
+		c.run(6 * time.Second)
+		for load := 0.0; load < 3; load += 0.03 {
+			c.traffic[1] = newUniform(load, saleStart, 20_000)
+			c.run(100 * time.Millisecond)
+			require.Less(t, slices.Max(c.measureLoads()), 0.9)
+		}
+		c.traffic = c.traffic[:1]
+		require.Greater(t, c.measureLoads()[0], 0.22)
+	}
+}
+
+func TestHotRangeOnAGroupWithRoomIsLeftAlone(t *testing.T) {
+	c := newCluster(t, 3)
+	c.traffic = []traffic{newUniform(0.65, 0, 100)}
+	c.run(10 * time.Second)
+	require.Empty(t, c.changes)
+	explanation := c.scheduler.Explain(formatKey(5), c.getView(), c.getClock())
+	require.InEpsilon(t, 0.65*capacity, explanation.Load, 0.05)
+	require.Contains(t, explanation.Summary, "below the high watermark")
+}
+
+func TestBurstsUnderHalfASecondChangeNothing(t *testing.T) {
+	for _, base := range []float64{0, 0.15, 0.6} {
+		c := newCluster(t, 3)
+		for phase := range 10 {
+			for slot := range 200 { // Of 10 ms.
+				c.traffic = []traffic{newUniform(base, 0, 100_000)}
+				if slot >= 10*phase+phase && slot < 10*phase+phase+49 {
+					c.traffic[0].load = 1 + float64(phase%4)
+				}
+				if c.offer(10 * time.Millisecond); slot%10 == 9 {
+					c.endTick()
+				}
+			}
+		}
+		require.Empty(t, c.changes, "base load %g", base)
+		require.Contains(t, c.listSkipReasons(), scheduler.SkipIncompleteEvidence)
+	}
+}
+
+func TestHotKeyIsIsolatedOnceAtAnyPosition(t *testing.T) {
+	for _, share := range []float64{0.5, 0.79, 0.8, 0.95} {
+		for _, index := range []int{keysPerGroup, keysPerGroup + 500_000, 2*keysPerGroup - 1} {
+			c := newCluster(t, 4)
+			c.traffic = []traffic{newUniform(1.6*share, index, 1), newUniform(1.6*(1-share), keysPerGroup, keysPerGroup)}
+			c.run(4 * time.Second)
+			require.Len(t, c.changes, 1, "share %g, index %d", share, index)
+			require.Equal(t, scheduler.ReasonHotKey, c.changes[0].Reason)
+			route, _ := c.catalog.Routes().Find(formatKey(index))
+			require.Equal(t, keyspace.Span{Start: formatKey(index), End: keyspace.NextKey(formatKey(index))}, route.Span)
+			require.True(t, slices.ContainsFunc(c.skips, func(skip scheduler.Skip) bool {
+				return skip.Reason == scheduler.SkipSingleHotKey && bytes.Equal(skip.Key, formatKey(index))
+			}))
+			c.traffic = c.traffic[1:]
+			require.Less(t, c.measureLoads()[route.Group-1], 0.02, "the neighbours share the key's group")
+		}
+	}
+}
+
+func TestHotKeyStaysIfNoGroupCanTakeItAndItsNeighboursLeave(t *testing.T) {
+	c := newCluster(t, 3)
+	c.traffic = []traffic{newUniform(1.5, 500, 1), newUniform(0.4, 0, 1000), newUniform(0.4, keysPerGroup, 2*keysPerGroup)}
+	c.run(4 * time.Second)
+	require.InDelta(t, 1.5, c.measureLoads()[0], 0.03)
+	for _, change := range c.changes[1:] {
+		require.Equal(t, scheduler.ActionMove, change.Action)
+	}
+}
+
+func TestEmptyAndBinaryKeysCanBeHot(t *testing.T) {
+	for _, key := range [][]byte{{}, {0}, {0xff, 0xff}, bytes.Repeat([]byte{0xff}, wire.MaxKeySize)} {
+		c := newCluster(t, 1)
+		c.traffic = []traffic{{load: 1.2, opcode: wire.OpPut, size: 1024, drawKey: func(*rand.Rand) []byte { return key }}}
+		c.run(2 * time.Second)
+		require.Len(t, c.changes, 1)
+		require.Equal(t, key, c.changes[0].Key)
+	}
+}
+
+func TestKeysWithALongCommonPrefixAreCutEvenly(t *testing.T) {
+	c := newCluster(t, 4)
+	c.traffic = []traffic{{load: 0.4, opcode: wire.OpPut, size: 128, drawKey: func(random *rand.Rand) []byte {
+		return append(make([]byte, 3000), byte(random.Uint32()), byte(random.Uint32()))
+	}}}
+	c.runUntilChange(time.Second)
+	require.Less(t, slices.Max(c.measureLoads()), 0.4*0.35)
+}
+
+func TestSmallIncrementsAndLargeValuesAreBothFound(t *testing.T) {
+	c := newCluster(t, 6)
+	increments, uploads := newUniform(1.3, 0, 10_000), newUniform(1.3, keysPerGroup, 10_000)
+	increments.opcode, increments.size, uploads.size = wire.OpIncrement, 0, 64<<10
+	c.traffic = []traffic{increments, uploads}
+	c.run(3 * time.Second)
+	require.Less(t, slices.Max(c.measureLoads()), 0.8)
+}
+
+func TestAppendPointIsSeparatedOnceAndThenNamed(t *testing.T) {
+	c := newCluster(t, 4)
+	next := 0
+	appends := traffic{load: 1.3, opcode: wire.OpPut, size: 128, drawKey: func(random *rand.Rand) []byte {
+		next++
+		return fmt.Appendf(nil, "audit/%012d", next+random.IntN(64*50)) // 64 writers with jitter.
+	}}
+	c.traffic = []traffic{appends, newUniform(0.1, 0, keysPerGroup)}
+	c.run(20 * time.Second)
+	require.Len(t, c.changes, 1)
+	require.Contains(t, c.listSkipReasons(), scheduler.SkipMovingHotSpot)
+	require.InDelta(t, 0.1, c.measureLoads()[0], 0.01)
+}
+
+func TestScansOfASmallRangeCauseNoCut(t *testing.T) {
+	for _, startKeyCount := range []int{1, 100} {
+		c := newCluster(t, 3)
+		scans := newUniform(1.5, 5000, startKeyCount)
+		scans.opcode, scans.size = wire.OpScan, 100
+		c.traffic = []traffic{scans}
+		c.run(5 * time.Second)
+		require.Empty(t, c.changes)
+		require.Contains(t, c.listSkipReasons(), scheduler.SkipScansSpanCut)
+	}
+}
+
+func TestExactlyOneOfTwoEqualRoutesMoves(t *testing.T) {
+	for _, load := range []float64{0.45, 0.7, 0.85} {
+		c := newCluster(t, 2)
+		c.splitManually(&pb.RouteCut{Key: formatKey(1000)})
+		c.traffic = []traffic{newUniform(load, 0, 1000), newUniform(load, 1000, 1000)}
+		c.run(15 * time.Second)
+		require.Len(t, c.changes, 1, "load %g", load)
+		require.Equal(t, scheduler.ActionMove, c.changes[0].Action)
+	}
+}
+
+func TestDegradedAndSilentGroupsAreNoTargets(t *testing.T) {
+	c := newCluster(t, 4)
+	c.groups[1].isDegraded, c.groups[2].isUnreported = true, true
+	c.electScheduler()
+	c.traffic = []traffic{newUniform(3, 0, 100_000)}
+	c.run(5 * time.Second)
+	loads := c.measureLoads()
+	require.Zero(t, loads[1]+loads[2])
+	require.InDelta(t, c.settings.TargetCeiling, loads[3], 0.07)
+	require.Contains(t, c.listSkipReasons(), scheduler.SkipNoTarget)
+	require.Equal(t, []keyspace.GroupID{4, 1}, c.scheduler.RankGroups(c.getView(), c.getClock()))
+}
+
+func TestSlowerTargetReceivesLess(t *testing.T) {
+	c := newCluster(t, 3)
+	c.groups[2].sampler, c.groups[2].term = c.newSampler(3, capacity/2), 2
+	c.publishRoutes()
+	c.run(time.Second)
+	c.traffic = []traffic{newUniform(1.5, 0, 100_000)}
+	c.run(2 * time.Second)
+	require.InDeltaSlice(t, []float64{0.6, 0.6, 0.3}, c.measureLoads(), 0.06)
+}
+
+func TestUnfinishedHandoffsCountTowardsTheirTargets(t *testing.T) {
+	c := newCluster(t, 3)
+	c.holdHandoff = true
+	c.traffic = []traffic{newUniform(2.4, 0, 100_000)}
+	c.runUntilChange(time.Second)
+	c.electScheduler()
+	c.run(5 * time.Second)
+	require.Less(t, slices.Max(c.measureLoads()), 0.9)
+	require.Len(t, c.changes, 1)
+}
+
+func TestPausedSchedulerOnlySkips(t *testing.T) {
+	c := newCluster(t, 3)
+	c.apply(&pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateSettings{UpdateSettings: &pb.SettingsUpdate{SchedulerPaused: new(true)}}})
+	c.traffic = []traffic{newUniform(2, 0, 100_000)}
+	c.run(3 * time.Second)
+	require.Empty(t, c.changes)
+	require.Contains(t, c.listSkipReasons(), scheduler.SkipPaused)
+}
+
+func TestMovesThatDoNotHelpBecomeRare(t *testing.T) {
+	c := newCluster(t, 2)
+	c.splitManually(&pb.RouteCut{Key: formatKey(1)}, &pb.RouteCut{Key: keyspace.NextKey(formatKey(1))})
+	for range 60 { // Other load follows the hot key to whichever group has it.
+		route, _ := c.catalog.Routes().Find(formatKey(1))
+		scans := newUniform(0.5, int(route.Group)*keysPerGroup-10, 1)
+		scans.opcode, scans.size = wire.OpScan, 100
+		c.traffic = []traffic{newUniform(0.6, 1, 1), scans}
+		c.run(time.Second)
+	}
+	require.NotEmpty(t, c.changes)
+	require.LessOrEqual(t, len(c.changes), 12)
+}
+
+func TestMinorRoutesStayWhileAHotOneIsTheCause(t *testing.T) {
+	c := newCluster(t, 4)
+	cutIntoMinorRoutes(c)
+	c.traffic = []traffic{newUniform(0.3, 0, 490_000), newUniform(1.5, 600_000, 10_000)}
+	c.run(5 * time.Second)
+	require.Len(t, c.changes, 1)
+	require.Equal(t, scheduler.ActionSplit, c.changes[0].Action)
+}
+
+// cutIntoMinorRoutes cuts the first 490,000 keys of group 1 into 49 routes.
+func cutIntoMinorRoutes(c *cluster) {
+	var cuts []*pb.RouteCut
+	for index := 1; index < 50; index++ {
+		cuts = append(cuts, &pb.RouteCut{Key: formatKey(index * 10_000)})
+	}
+	c.splitManually(cuts...)
+}
+
+func TestBackgroundThatEveryGroupCarriesStaysOnAGroupWhoseCapacityFell(t *testing.T) {
+	c := newCluster(t, 3)
+	cutIntoMinorRoutes(c)
+	c.groups[0].sampler, c.groups[0].term = c.newSampler(1, 0.3*capacity), 2
+	c.publishRoutes()
+	c.traffic = []traffic{newUniform(0.3, 0, 490_000), newUniform(0.6, keysPerGroup, 2*keysPerGroup), newUniform(2, 600_000, 1)}
+	c.run(5 * time.Second)
+	require.NotEmpty(t, c.changes)
+	for _, change := range c.changes {
+		require.Greater(t, change.Load, 0.1*capacity, change.Detail)
+	}
+}
+
+func TestLoadThatRisesOnEveryGroupChangesNothing(t *testing.T) {
+	c := newCluster(t, 4)
+	for load := 0.0; load < 0.7; load += 0.02 {
+		c.traffic = []traffic{newUniform(load/2, 0, keysPerGroup), newUniform(4*load/2, 0, 4*keysPerGroup)}
+		c.run(100 * time.Millisecond)
+	}
+	c.run(2 * time.Second)
+	require.Empty(t, c.changes)
+}
+
+func TestRampIsLevelAtItsPeakAndLeavesSteadyRoutes(t *testing.T) {
+	c := newCluster(t, 6)
+	c.splitManually(&pb.RouteCut{Key: formatKey(1000)})
+	c.traffic = []traffic{{}, newUniform(0.1, 0, 1000), newUniform(0.3, keysPerGroup, keysPerGroup), newUniform(0.3, 2*keysPerGroup, 2*keysPerGroup)}
+	c.run(3 * time.Second)
+	for load := 0.0; load < 3; load += 0.03 {
+		c.traffic[0] = newUniform(load, 500_000, 20_000)
+		c.run(100 * time.Millisecond)
+	}
+	require.Len(t, c.changes, 1)
+	for _, load := range c.measureLoads() {
+		require.InDelta(t, 3.7/6, load, 0.12)
+	}
+}
+
+func TestLargeRoutesWithLittleLoadMoveOnlyForALastingOverload(t *testing.T) {
+	c := newCluster(t, 3)
+	cutIntoMinorRoutes(c)
+	c.measure = func(keyspace.Span) uint64 { return 230 << 20 }
+	c.run(3 * time.Second)
+	c.traffic = []traffic{newUniform(1.2, 0, 490_000)}
+	c.run(2 * time.Second)
+	require.Empty(t, c.changes)
+	c.runUntilChange(3 * time.Second)
+}
+
+func TestSkipWithoutATargetCountsTheExcludedGroups(t *testing.T) {
+	c := newCluster(t, 3)
+	c.groups[1].isDegraded, c.groups[2].isUnreported = true, true
+	c.run(2 * time.Second)
+	c.traffic = []traffic{newUniform(2, 0, 100_000)}
+	c.run(time.Second)
+	require.Contains(t, c.skips[len(c.skips)-1].Detail, "degraded: 1; silent: 1")
+}
+
+func TestLargeHotRoutesAreCutInsteadOfMovedWhole(t *testing.T) {
+	c := newCluster(t, 6)
+	c.splitManually(&pb.RouteCut{Key: formatKey(100_000)})
+	c.measure = func(keyspace.Span) uint64 { return 128 << 20 }
+	c.run(6 * time.Second)
+	c.traffic = []traffic{newUniform(1.4, 0, 200_000)}
+	c.runUntilChange(time.Second)
+	require.Less(t, slices.Max(c.measureLoads()), 0.4, "%v", c.measureLoads())
+}
+
+func TestBurstThatRisesForUnderHalfASecondChangesNothing(t *testing.T) {
+	c := newCluster(t, 3)
+	for phase := range 10 {
+		for slot := range 300 { // Of 10 ms.
+			c.traffic = []traffic{newUniform(0.05, 0, 100_000)}
+			if age := slot - 100 - phase; age >= 0 && age < 49 {
+				c.traffic[0].load += 3.5 * float64(age) / 49
+			}
+			if c.offer(10 * time.Millisecond); slot%10 == 9 {
+				c.endTick()
+			}
+		}
+	}
+	require.Empty(t, c.changes)
+}

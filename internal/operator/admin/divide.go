@@ -1,0 +1,88 @@
+package admin
+
+import (
+	"bytes"
+	"fmt"
+	"math/big"
+	"slices"
+	"strings"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+)
+
+// interpolationDigits is the number of positions after the bounds' common prefix that a cut uses.
+const interpolationDigits = 12
+
+// textAlphabets holds the character sets that keys commonly use, smallest first.
+var textAlphabets = []string{"0123456789", "0123456789abcdef", "abcdefghijklmnopqrstuvwxyz", "0123456789abcdefghijklmnopqrstuvwxyz"}
+
+// divideSpan returns the start keys of pieceCount pieces of span.
+func divideSpan(span keyspace.Span, pieceCount int, sampleKeys [][]byte) ([][]byte, error) {
+	if span.IsEmpty() {
+		return nil, fmt.Errorf("span %s is empty: its start must precede its end", span)
+	}
+	samples := slices.DeleteFunc(slices.Clone(sampleKeys), func(key []byte) bool { return !span.Contains(key) })
+	slices.SortFunc(samples, bytes.Compare)
+	samples = slices.CompactFunc(samples, bytes.Equal)
+	starts := [][]byte{span.Start}
+	for index := 1; index < pieceCount; index++ {
+		var start []byte
+		if len(samples) >= pieceCount {
+			start = samples[index*len(samples)/pieceCount]
+		} else {
+			start = interpolateKey(span, index, pieceCount)
+		}
+		if bytes.Compare(start, starts[index-1]) <= 0 || !span.Contains(start) {
+			return nil, fmt.Errorf("span %s is too narrow for %d pieces", span, pieceCount)
+		}
+		starts = append(starts, start)
+	}
+	return starts, nil
+}
+
+// interpolateKey returns the key at numerator/denominator of span. It reads the bounds as fractions
+// in the smallest alphabet that holds them, so decimal bounds give decimal cuts.
+func interpolateKey(span keyspace.Span, numerator, denominator int) []byte {
+	prefixLength := keyspace.MeasureCommonPrefix(span.Start, span.End)
+	low, high := span.Start[prefixLength:], span.End[prefixLength:]
+	alphabet := selectAlphabet(low, high)
+	base := big.NewInt(int64(len(alphabet)))
+	lowValue, value := parseFraction(low, alphabet), parseFraction(high, alphabet)
+	if len(span.End) == 0 {
+		value.Exp(base, big.NewInt(interpolationDigits), nil)
+	}
+	value.Sub(value, lowValue).Mul(value, big.NewInt(int64(numerator))).Div(value, big.NewInt(int64(denominator))).Add(value, lowValue)
+	digits := make([]byte, interpolationDigits)
+	for index, digit := interpolationDigits-1, new(big.Int); index >= 0; index-- {
+		value.DivMod(value, base, digit)
+		digits[index] = alphabet[digit.Int64()]
+	}
+	for len(digits) > max(len(low), 1) && digits[len(digits)-1] == alphabet[0] {
+		digits = digits[:len(digits)-1]
+	}
+	return slices.Concat(span.Start[:prefixLength], digits)
+}
+
+func selectAlphabet(low, high []byte) string {
+	for _, alphabet := range textAlphabets {
+		if len(high) > 0 && strings.Trim(string(low)+string(high), alphabet) == "" {
+			return alphabet
+		}
+	}
+	allBytes := make([]byte, 256)
+	for index := range allBytes {
+		allBytes[index] = byte(index)
+	}
+	return string(allBytes)
+}
+
+func parseFraction(digits []byte, alphabet string) *big.Int {
+	value := new(big.Int)
+	for index := range interpolationDigits {
+		value.Mul(value, big.NewInt(int64(len(alphabet))))
+		if index < len(digits) {
+			value.Add(value, big.NewInt(int64(strings.IndexByte(alphabet, digits[index]))))
+		}
+	}
+	return value
+}

@@ -1,0 +1,50 @@
+package admin
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+)
+
+func TestDivideSpan(t *testing.T) {
+	samples := [][]byte{[]byte("a"), []byte("e/9"), []byte("e/1"), []byte("e/1"), []byte("e/2"), []byte("e/3")}
+	for _, test := range []struct {
+		start, end string
+		samples    [][]byte
+		expected   string
+	}{
+		{"seat/0000", "seat/8000", nil, "[seat/0000 seat/2000 seat/4000 seat/6000]"},
+		{"id/00", "id/c0", nil, "[id/00 id/30 id/60 id/90]"},
+		{"", "", nil, "[ @ \x80 \xc0]"},
+		{"e/", "e0", samples, "[e/ e/2 e/3 e/9]"},
+	} {
+		starts, err := divideSpan(keyspace.Span{Start: []byte(test.start), End: []byte(test.end)}, 4, test.samples)
+		require.NoError(t, err)
+		require.Equal(t, test.expected, fmt.Sprintf("%s", starts))
+	}
+	_, err := divideSpan(keyspace.Span{Start: []byte("k"), End: []byte("k\x00")}, 2, nil)
+	require.ErrorContains(t, err, "too narrow")
+	_, err = divideSpan(keyspace.Span{Start: []byte("b"), End: []byte("a")}, 2, nil)
+	require.ErrorContains(t, err, "is empty")
+}
+
+func TestDivideSpanReturnsIncreasingKeysInsideTheSpan(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		keys := rapid.SliceOfN(rapid.Byte(), 0, 16)
+		span := keyspace.Span{Start: keys.Draw(t, "start"), End: keys.Draw(t, "end")}
+		pieceCount := rapid.IntRange(1, 20).Draw(t, "pieces")
+		starts, err := divideSpan(span, pieceCount, nil)
+		if err != nil {
+			t.Skip()
+		}
+		require.True(t, slices.IsSortedFunc(starts, bytes.Compare))
+		require.Len(t, slices.CompactFunc(starts, bytes.Equal), pieceCount)
+		require.True(t, span.Contains(starts[pieceCount-1]))
+	})
+}

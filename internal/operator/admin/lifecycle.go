@@ -1,0 +1,219 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// DefaultReplacementDelay is longer than a reboot, so that one does not cause a copy of a replica.
+const DefaultReplacementDelay = 5 * time.Minute
+
+// ErrAlreadyInitialized reports that a catalog node already belongs to a cluster.
+var ErrAlreadyInitialized = errors.New("the cluster is already initialized")
+
+// InitOptions holds a new cluster's settings.
+type InitOptions struct {
+	SchedulerPaused bool
+	// AllowSharedHosts permits replicas of one group on one host or in one zone. It lets a cluster run
+	// on one machine. It is off by default because one failure can then stop a group; turn it on only
+	// for development and tests. See journal/placement.md.
+	AllowSharedHosts bool
+	// ReplacementDelay is how long a replica stays down before a spare replaces it. Zero means
+	// [DefaultReplacementDelay], and a negative value disables automatic replacement.
+	ReplacementDelay time.Duration
+}
+
+// Init creates the catalog group from the nodes at all endpoints, and waits for its leader. It
+// waits up to the call timeout for each node to listen. [Client.AddGroups] is the next step.
+func (c *Client) Init(ctx context.Context, options InitOptions) error {
+	options.ReplacementDelay = cmp.Or(options.ReplacementDelay, DefaultReplacementDelay)
+	bootstrap := &pb.CatalogBootstrap{Initialize: &pb.InitializeCatalog{ClusterId: c.newRequestID(), Settings: &pb.ClusterSettings{
+		SchedulerPaused: options.SchedulerPaused, AllowSharedHosts: options.AllowSharedHosts,
+		ReplacementDelayMs: max(options.ReplacementDelay.Milliseconds(), 0),
+	}}}
+	for _, endpoint := range c.config.Endpoints {
+		process, err := callProcess(ctx, c, endpoint, api.DescribeProcess, &pb.DescribeProcessRequest{}, c.config.CallTimeout)
+		switch {
+		case err != nil:
+			return fmt.Errorf("every catalog node must run for init: %w", err)
+		case process.ClusterId != 0:
+			return fmt.Errorf("%w: %s belongs to cluster %016x", ErrAlreadyInitialized, endpoint, process.ClusterId)
+		case !process.Node.GetCatalog():
+			return fmt.Errorf("%s is a storage node; the endpoints must be catalog nodes", endpoint)
+		}
+		bootstrap.Initialize.Nodes = append(bootstrap.Initialize.Nodes, process.Node)
+		bootstrap.Incarnations = append(bootstrap.Incarnations, process.Incarnation)
+	}
+	for _, endpoint := range c.config.Endpoints {
+		if _, err := callProcess(ctx, c, endpoint, api.BootstrapCatalog, bootstrap, c.config.CallTimeout); err != nil {
+			return fmt.Errorf("create the catalog on %s: %w", endpoint, err)
+		}
+	}
+	_, err := c.GetStatus(ctx)
+	return err
+}
+
+// AddGroups creates count storage groups from spares that the catalog selects, and waits until
+// they serve. A new cluster's first group gets the first route.
+func (c *Client) AddGroups(ctx context.Context, count int) ([]keyspace.GroupID, error) {
+	if count < 1 {
+		return nil, fmt.Errorf("the group count is %d, but it must be at least 1", count)
+	}
+	return c.addGroups(ctx, &pb.AddGroupsRequest{Count: uint32(count)})
+}
+
+// AddGroupsOf creates one storage group for each list of node names, with consecutive IDs in that
+// order. It waits until the nodes have registered, and then until the groups serve.
+func (c *Client) AddGroupsOf(ctx context.Context, groups [][]string) ([]keyspace.GroupID, error) {
+	request := &pb.AddGroupsRequest{}
+	for _, names := range groups {
+		request.Groups = append(request.Groups, &pb.NodeNames{Names: names})
+	}
+	registration, cancel := context.WithTimeoutCause(ctx, c.config.CallTimeout, errors.New("check its name, and that it runs with this catalog's endpoints"))
+	defer cancel()
+	err := c.waitForStatus(registration, func(status Status) string {
+		for _, name := range slices.Concat(groups...) {
+			if !status.hasNode(name) {
+				return fmt.Sprintf("node %q has not registered", name)
+			}
+		}
+		return ""
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c.addGroups(ctx, request)
+}
+
+func (c *Client) addGroups(ctx context.Context, request *pb.AddGroupsRequest) ([]keyspace.GroupID, error) {
+	request.RequestId = c.newRequestID()
+	result, err := callCatalog(ctx, c, api.AddGroups, request)
+	if err != nil {
+		return nil, err
+	}
+	var ids []keyspace.GroupID
+	for _, id := range result.Groups {
+		ids = append(ids, keyspace.GroupID(id))
+	}
+	return ids, c.waitForStatus(ctx, func(status Status) string {
+		for _, id := range ids {
+			if group, _ := status.FindGroup(id); group.State != GroupActive {
+				return fmt.Sprintf("group %d has not elected its first leader", id)
+			}
+		}
+		return ""
+	})
+}
+
+// DrainGroup moves a group's routes to other groups, and waits until the group is removed and its
+// nodes are spares.
+func (c *Client) DrainGroup(ctx context.Context, id keyspace.GroupID) error {
+	if _, err := callCatalog(ctx, c, api.DrainGroup, &pb.DrainGroupRequest{RequestId: c.newRequestID(), Group: uint32(id)}); err != nil {
+		return err
+	}
+	return c.waitUntil(ctx, func() (string, error) {
+		status, err := c.GetStatus(ctx)
+		group, found := status.FindGroup(id)
+		if !found {
+			return "", err
+		}
+		if group.State != GroupDraining {
+			return "", fmt.Errorf("the drain of group %d was cancelled", id)
+		}
+		return fmt.Sprintf("group %d is draining: %d routes remain, %d handoffs are in progress", id, group.RouteCount, status.PendingHandoffs), nil
+	})
+}
+
+// CancelDrain returns a draining group to service. Routes that have moved stay where they are.
+func (c *Client) CancelDrain(ctx context.Context, id keyspace.GroupID) error {
+	_, err := callCatalog(ctx, c, api.DrainGroup, &pb.DrainGroupRequest{RequestId: c.newRequestID(), Group: uint32(id), Cancel: true})
+	return err
+}
+
+// ReplaceNode replaces a storage or catalog node with spare, or with a spare that the catalog
+// selects if it is empty. It waits until the node has left its group.
+func (c *Client) ReplaceNode(ctx context.Context, name, spare string) error {
+	if _, err := callCatalog(ctx, c, api.ReplaceNode, &pb.ReplaceNodeRequest{RequestId: c.newRequestID(), Name: name, Spare: spare}); err != nil {
+		return err
+	}
+	return c.waitForStatus(ctx, func(status Status) string {
+		if replica, id, found := status.FindReplica(name); found && replica.Departing {
+			group, _ := status.FindGroup(id)
+			return describeReplacement(name, group)
+		}
+		return ""
+	})
+}
+
+// describeReplacement says what the replacement of name waits for. New voters join together, so
+// after a forced recovery it also waits for every other missing replica.
+func describeReplacement(name string, group GroupStatus) string {
+	text := fmt.Sprintf("the replacement of %s is catching up with group %d", name, group.ID)
+	for _, replica := range group.Replicas {
+		if replica.State == ReplicaDown && !replica.Departing {
+			text += fmt.Sprintf("; it may wait until %s, which is down, is started or replaced too", replica.Name)
+		}
+	}
+	return text
+}
+
+// RemoveNode deletes the record of a spare that has stopped.
+func (c *Client) RemoveNode(ctx context.Context, name string) error {
+	_, err := callCatalog(ctx, c, api.RemoveNode, &pb.RemoveNodeRequest{RequestId: c.newRequestID(), Name: name})
+	return err
+}
+
+// SetReplacementDelay sets how long a replica stays down before a spare replaces it. Zero disables
+// automatic replacement.
+func (c *Client) SetReplacementDelay(ctx context.Context, delay time.Duration) error {
+	_, err := callCatalog(ctx, c, api.UpdateSettings, &pb.UpdateSettingsRequest{RequestId: c.newRequestID(), ReplacementDelayMs: new(delay.Milliseconds())})
+	return err
+}
+
+// CheckSafeToStop reports whether every group keeps a quorum if the named nodes stop together.
+func (c *Client) CheckSafeToStop(ctx context.Context, names ...string) (StopCheck, error) {
+	return queryDocument[StopCheck](ctx, c, api.CheckSafeToStop, &pb.AdminQuery{Names: names})
+}
+
+// WaitUntilSafeToStop waits until [Client.CheckSafeToStop] succeeds.
+func (c *Client) WaitUntilSafeToStop(ctx context.Context, names ...string) error {
+	return c.waitUntil(ctx, func() (string, error) {
+		check, err := c.CheckSafeToStop(ctx, names...)
+		return strings.Join(check.Reasons, "; "), err
+	})
+}
+
+// TransferLeadership makes the named node, or any healthy follower if name is empty, the leader of
+// a group, which may be [keyspace.CatalogGroup]. It waits for the change and returns the new leader.
+func (c *Client) TransferLeadership(ctx context.Context, id keyspace.GroupID, name string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.config.CallTimeout)
+	defer cancel()
+	var requestedAt time.Time
+	err := c.waitUntil(ctx, func() (string, error) {
+		if time.Since(requestedAt) > attemptTimeout {
+			response, err := callCatalog(ctx, c, api.TransferLeadership, &pb.TransferLeadershipRequest{Group: uint32(id), Name: name})
+			if err != nil {
+				return "", err
+			}
+			if response.Name == "" {
+				return fmt.Sprintf("group %d has no leader, or no healthy voter to take over", id), nil
+			}
+			name, requestedAt = response.Name, time.Now()
+		}
+		status, err := c.GetStatus(ctx)
+		if group, _ := status.FindGroup(id); err == nil && group.Leader != name {
+			return fmt.Sprintf("%s does not lead group %d yet", name, id), nil
+		}
+		return "", err
+	})
+	return name, err
+}

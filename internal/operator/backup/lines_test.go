@@ -1,0 +1,60 @@
+package backup
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+func parseFile(contents string) (records []wire.Record, err error) {
+	err = readLines(strings.NewReader(contents), "data.jsonl", 0, func(_ int64, record wire.Record) error {
+		records = append(records, record)
+		return nil
+	})
+	return records, err
+}
+
+func TestReadLinesAcceptsFilesAsEditorsSaveThem(t *testing.T) {
+	records, err := parseFile("\ufeff{\"key\": \"é\", \"value\": \"\"}\r\n\r\n" + `{"key_hex": "ff", "value_hex": "00", "expires_at": "1970-01-01T00:00:01Z"}`)
+	require.NoError(t, err)
+	require.Equal(t, []wire.Record{{Key: []byte("é"), Value: []byte{}}, {Key: []byte{0xff}, Value: []byte{0}, ExpiresAt: 1000}}, records)
+}
+
+func TestReadLinesNamesTheBadLine(t *testing.T) {
+	for message, line := range map[string]string{
+		"exactly one of value":    `{"key": "a"}`,
+		"exactly one of key":      `{"key": "a", "key_hex": "61", "value": ""}`,
+		"unknown field":           `{"key": "a", "value": "", "ttl": 1}`,
+		"text follows the object": `{"key": "a", "value": ""}}`,
+		"not UTF-8":               "{\"key\": \"\xff\", \"value\": \"\"}",
+		"key has 4097 bytes":      `{"value": "", "key": "` + strings.Repeat("k", wire.MaxKeySize+1) + `"}`,
+		"the line exceeds":        strings.Repeat("x", maxLineSize+1),
+	} {
+		_, err := parseFile("\n" + line)
+		require.ErrorContains(t, err, "data.jsonl:2: ")
+		require.ErrorContains(t, err, message)
+	}
+}
+
+func TestReadLinesRefusesUnpairedSurrogates(t *testing.T) {
+	for _, key := range []string{`\udcff`, `\uD800a`, `\ud83d\ude00\ud83d`, `\\\ud800`} {
+		_, err := parseFile(`{"value": "", "key": "` + key + `"}`)
+		require.ErrorContains(t, err, "unpaired surrogate", key)
+	}
+	records, err := parseFile(`{"value": "", "key": "\ud83d\uDE00 \\ud800 \ud7ff"}`)
+	require.NoError(t, err)
+	require.Equal(t, "\U0001f600 \\ud800 \ud7ff", string(records[0].Key))
+}
+
+func FuzzParseLine(f *testing.F) {
+	f.Add([]byte(`{"key": "a", "value_hex": "00", "expires_at": "2030-01-01T00:00:00Z"}`))
+	f.Fuzz(func(t *testing.T, line []byte) {
+		if record, err := parseLine(line); err == nil {
+			require.LessOrEqual(t, len(record.Key), wire.MaxKeySize)
+			require.GreaterOrEqual(t, record.ExpiresAt, int64(0))
+		}
+	})
+}

@@ -1,0 +1,126 @@
+// Package httpserver is a process's HTTP listener: metrics, health checks, profiles and the dashboard.
+//
+// With credentials it serves HTTPS, and everything but the health checks needs a password through
+// basic authentication. On loopback without credentials it answers only requests that name a
+// loopback host, which defeats DNS rebinding. It refuses requests that another site's page makes.
+package httpserver
+
+import (
+	"crypto/tls"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"net/url"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/netutil"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+)
+
+const (
+	maxConnections = 256
+	maxHeaderBytes = 16 << 10
+	readTimeout    = 10 * time.Second
+	// writeTimeout also bounds idle connections. A longer CPU profile extends it by itself.
+	writeTimeout = time.Minute
+)
+
+// Config describes the listener.
+type Config struct {
+	Address     string
+	Credentials *security.Credentials
+	Gatherer    prometheus.Gatherer
+	IsReady     func() bool
+	// Dashboard, if set, serves all other paths.
+	Dashboard http.Handler
+	Logger    *slog.Logger
+}
+
+// NewRegistry returns a registry with the metrics of the Go runtime and of the process.
+func NewRegistry() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return registry
+}
+
+// Start serves until the result is closed.
+func Start(config Config) (io.Closer, error) {
+	listener, err := net.Listen("tcp", config.Address)
+	if err != nil {
+		return nil, err
+	}
+	listener = netutil.LimitListener(listener, maxConnections)
+	if config.Credentials != nil {
+		listener = tls.NewListener(listener, config.Credentials.NewServerTLS())
+	}
+	server := &http.Server{
+		Handler: newHandler(config), MaxHeaderBytes: maxHeaderBytes,
+		ReadHeaderTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: writeTimeout,
+		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
+	}
+	go func() { _ = server.Serve(listener) }() // Serve retries temporary errors, and returns at Close.
+	return server, nil
+}
+
+func newHandler(config Config) http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /livez", func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "ok\n") })
+	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
+		if !config.IsReady() {
+			http.Error(writer, "not ready", http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = io.WriteString(writer, "ok\n")
+	})
+	handle := func(pattern string, role transport.Role, handler http.Handler) {
+		mux.Handle(pattern, requireRole(config.Credentials, role, handler))
+	}
+	handle("GET /metrics", transport.RoleRead, promhttp.HandlerFor(config.Gatherer, promhttp.HandlerOpts{}))
+	handle("GET /debug/pprof/", transport.RoleAdmin, http.HandlerFunc(pprof.Index))
+	handle("GET /debug/pprof/profile", transport.RoleAdmin, http.HandlerFunc(pprof.Profile))
+	handle("GET /debug/pprof/trace", transport.RoleAdmin, http.HandlerFunc(pprof.Trace))
+	if config.Dashboard != nil {
+		handle("GET /", transport.RoleRead, config.Dashboard)
+	}
+	host, _, _ := net.SplitHostPort(config.Address)
+	return refuseOtherSites(config.Credentials == nil && security.IsLoopbackHost(host), mux)
+}
+
+func requireRole(credentials *security.Credentials, required transport.Role, next http.Handler) http.Handler {
+	if credentials == nil {
+		return next
+	}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_, password, _ := request.BasicAuth()
+		if role, _ := credentials.Authenticate([]byte(password)); role < required {
+			writer.Header().Set("WWW-Authenticate", `Basic realm="Hollowbrook"`)
+			http.Error(writer, "this page requires the password of role "+required.String(), http.StatusUnauthorized)
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
+
+func refuseOtherSites(loopbackOnly bool, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		site := request.Header.Get("Sec-Fetch-Site")
+		isLinkToDashboard := request.URL.Path == "/" && request.Header.Get("Sec-Fetch-Dest") == "document"
+		switch {
+		case loopbackOnly && !security.IsLoopbackHost((&url.URL{Host: request.Host}).Hostname()):
+			http.Error(writer, "the Host header must name a loopback address", http.StatusForbidden)
+		case (site == "cross-site" || site == "same-site") && !isLinkToDashboard:
+			http.Error(writer, "requests from other sites are refused", http.StatusForbidden)
+		default:
+			writer.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
+			writer.Header().Set("X-Content-Type-Options", "nosniff")
+			next.ServeHTTP(writer, request)
+		}
+	})
+}

@@ -1,0 +1,179 @@
+// Package identity locks a process's data directory and records whom the directory belongs to.
+//
+// A directory is used only if it is empty or carries this process's name and kind. The identity
+// file is replaced atomically and has a version and a checksum.
+package identity
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/durable"
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+const (
+	formatVersion = 1
+	maxFileSize   = 1 << 20
+
+	identityFile  = "identity.json"
+	temporaryFile = identityFile + ".tmp"
+	lockFile      = "LOCK"
+)
+
+// Kind is the type of process that a directory belongs to.
+type Kind string
+
+// The kinds.
+const (
+	KindStorage Kind = "storage"
+	KindCatalog Kind = "catalog"
+)
+
+// Identity is what a process must remember to start without the catalog.
+type Identity struct {
+	Kind Kind   `json:"kind"`
+	Name string `json:"name"`
+	// ClusterID is 0 until the process has joined a cluster.
+	ClusterID uint64 `json:"cluster_id,string"`
+	// ReplicaID is 0 unless the directory holds a replica of Group, which Members help it to find.
+	ReplicaID        uint64           `json:"replica_id"`
+	Group            keyspace.GroupID `json:"group"`
+	Members          []*pb.Member     `json:"members"`
+	CatalogAddresses []string         `json:"catalog_addresses"`
+}
+
+type envelope struct {
+	FormatVersion int             `json:"format_version"`
+	Checksum      uint32          `json:"checksum"`
+	Identity      json.RawMessage `json:"identity"`
+}
+
+// Directory is a locked data directory. It is not safe for concurrent use.
+type Directory struct {
+	fs       vfs.FS
+	path     string
+	lock     io.Closer
+	identity Identity
+	encoded  []byte
+}
+
+// Open creates or opens the directory at path for the process of kind and name, and locks it.
+func Open(fileSystem vfs.FS, path string, kind Kind, name string) (*Directory, error) {
+	d := &Directory{fs: fileSystem, path: path}
+	if err := d.create(); err != nil {
+		return nil, fmt.Errorf("data directory %s: %w", path, err)
+	}
+	var err error
+	if d.lock, err = fileSystem.Lock(d.Join(lockFile)); err != nil {
+		return nil, fmt.Errorf("data directory %s is in use by another process: %w", path, err)
+	}
+	switch err = d.load(); {
+	case errors.Is(err, fs.ErrNotExist):
+		err = d.Save(Identity{Kind: kind, Name: name})
+	case err == nil && (d.identity.Kind != kind || d.identity.Name != name):
+		err = fmt.Errorf("it belongs to %s node %q, not to %s node %q", d.identity.Kind, d.identity.Name, kind, name)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), d.Close())
+	}
+	return d, nil
+}
+
+// create makes the directory durable, and refuses one that holds files but no identity.
+func (d *Directory) create() error {
+	if err := d.fs.MkdirAll(d.path, 0o700); err != nil {
+		return err
+	}
+	names, err := d.fs.List(d.path)
+	if err != nil || slices.Contains(names, identityFile) {
+		return err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return name == lockFile || name == temporaryFile || name == "lost+found" })
+	if len(names) > 0 {
+		return fmt.Errorf("it holds %q but no %s; use an empty directory", slices.Min(names), identityFile)
+	}
+	for path := d.path; d.fs.PathDir(path) != path; path = d.fs.PathDir(path) {
+		// An ancestor that cannot be opened existed before, so its entry is already durable.
+		if err := durable.SyncDirectory(d.fs, d.fs.PathDir(path)); err != nil && !errors.Is(err, fs.ErrPermission) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Directory) load() error {
+	file, err := d.fs.Open(d.Join(identityFile))
+	if err != nil {
+		return err
+	}
+	contents, err := io.ReadAll(io.LimitReader(file, maxFileSize))
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	var stored envelope
+	err = json.Unmarshal(contents, &stored)
+	if err == nil && stored.FormatVersion != formatVersion {
+		return fmt.Errorf("%s has format version %d, this build reads version %d", identityFile, stored.FormatVersion, formatVersion)
+	}
+	if err != nil || crc32.ChecksumIEEE(stored.Identity) != stored.Checksum || json.Unmarshal(stored.Identity, &d.identity) != nil {
+		return fmt.Errorf("%s is damaged; empty the directory, and the node recovers from its group", identityFile)
+	}
+	d.encoded = stored.Identity
+	return nil
+}
+
+// Identity returns the stored identity. The caller must not modify its slices.
+func (d *Directory) Identity() Identity { return d.identity }
+
+// Save stores identity durably. It writes nothing if identity is unchanged.
+func (d *Directory) Save(identity Identity) error {
+	encoded, err := json.Marshal(identity)
+	if err != nil || bytes.Equal(encoded, d.encoded) {
+		return err
+	}
+	contents, err := json.Marshal(envelope{formatVersion, crc32.ChecksumIEEE(encoded), encoded})
+	if err == nil {
+		err = d.replaceFile(append(contents, '\n'))
+	}
+	if err != nil {
+		return fmt.Errorf("write %s: %w", identityFile, err)
+	}
+	d.identity, d.encoded = identity, encoded
+	return nil
+}
+
+func (d *Directory) replaceFile(contents []byte) error {
+	if err := durable.WriteFile(d.fs, d.Join(temporaryFile), contents); err != nil {
+		return err
+	}
+	if err := d.fs.Rename(d.Join(temporaryFile), d.Join(identityFile)); err != nil {
+		return err
+	}
+	return durable.SyncDirectory(d.fs, d.path)
+}
+
+// Join returns the path of name within the directory.
+func (d *Directory) Join(name string) string { return d.fs.PathJoin(d.path, name) }
+
+// Erase durably removes the named subdirectories.
+func (d *Directory) Erase(names ...string) error {
+	for _, name := range names {
+		if err := d.fs.RemoveAll(d.Join(name)); err != nil {
+			return err
+		}
+	}
+	return durable.SyncDirectory(d.fs, d.path)
+}
+
+// Close releases the lock.
+func (d *Directory) Close() error { return d.lock.Close() }

@@ -1,0 +1,17 @@
+package api
+
+import (
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// The calls from the target of a handoff to its source.
+var (
+	// ReleaseSpan makes the source's leader commit the fence.
+	ReleaseSpan = rpc.Method[*pb.ReleaseRequest, *pb.ReleaseResponse]{Name: "handoff.Release", Role: transport.RoleNode}
+	// ExportSpan reads an interval from any replica that has applied the fence.
+	ExportSpan = rpc.Method[*pb.ExportRequest, *pb.ImportCommand]{Name: "handoff.Export", Role: transport.RoleNode}
+	// DeleteSpan makes the source's leader delete a span that the target has imported completely.
+	DeleteSpan = rpc.Method[*pb.Route, *pb.DeleteResponse]{Name: "handoff.Delete", Role: transport.RoleNode}
+)

@@ -1,0 +1,173 @@
+package rpc
+
+import (
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+// connectionTimeout is how long a connection may answer no call before a timeout replaces it. After a
+// partition a new connection works at once, whereas TCP retransmission backs off for seconds.
+const connectionTimeout = 2 * time.Second
+
+// Client makes calls over one connection per address. It is safe for concurrent use. Bulk
+// transfers use a Client of their own, so that they do not delay small calls.
+type Client struct {
+	platform platform.Platform
+	network  transport.Network
+	executor platform.Executor
+
+	mutex      sync.Mutex
+	peers      map[string]*peer
+	lastCallID uint64
+	closed     bool
+}
+
+// NewClient returns a client whose callbacks run on executor.
+func NewClient(host platform.Platform, network transport.Network, executor platform.Executor) *Client {
+	return &Client{platform: host, network: network, executor: executor, peers: map[string]*peer{}}
+}
+
+// Close closes the connections. Pending and later calls fail.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.closed = true
+	for _, address := range slices.Sorted(maps.Keys(c.peers)) {
+		c.peers[address].conn.Close()
+	}
+}
+
+// Call sends request to address once. It encodes request before it returns, and runs done exactly
+// once, on the client's executor.
+func Call[Request, Response proto.Message](
+	client *Client, address string, method Method[Request, Response], request Request,
+	timeout time.Duration, done func(Response, error),
+) {
+	encoded, err := encodeRequest(method.Name, request)
+	complete := newCompletion(client, done)
+	if err != nil {
+		complete(nil, err)
+		return
+	}
+	client.send(address, encoded, timeout, complete)
+}
+
+// completion receives an encoded response, which is valid only until it returns.
+type completion func(encoded []byte, err error)
+
+func newCompletion[Response proto.Message](client *Client, done func(Response, error)) completion {
+	return func(encoded []byte, err error) {
+		var response Response
+		if err == nil {
+			response, err = decodeMessage[Response](encoded)
+		}
+		client.executor.Submit(func() { done(response, err) })
+	}
+}
+
+func encodeRequest(name string, request proto.Message) ([]byte, error) {
+	return proto.MarshalOptions{Deterministic: true}.MarshalAppend(wire.AppendBytes(nil, []byte(name)), request)
+}
+
+func (c *Client) send(address string, encoded []byte, timeout time.Duration, complete completion) {
+	c.mutex.Lock()
+	if c.closed {
+		c.mutex.Unlock()
+		complete(nil, Errorf(CodeFailed, "call %s: the client is closed", address))
+		return
+	}
+	defer c.mutex.Unlock()
+	target := c.peers[address]
+	if target == nil {
+		target = &peer{client: c, address: address, calls: map[uint64]pendingCall{}, lastReply: c.platform.Monotonic()}
+		target.conn = c.network.Dial(address, target)
+		c.peers[address] = target
+	}
+	c.lastCallID++
+	callID := c.lastCallID
+	target.calls[callID] = pendingCall{complete, c.executor.After(timeout, func() { target.expireCall(callID, timeout) })}
+	target.conn.Send(transport.KindCall, append(binary.AppendUvarint(nil, callID), encoded...))
+}
+
+// peer is the connection to one address. client.mutex guards its fields.
+type peer struct {
+	client    *Client
+	address   string
+	conn      transport.Conn
+	calls     map[uint64]pendingCall
+	lastReply time.Duration
+}
+
+type pendingCall struct {
+	complete completion
+	timer    platform.Timer
+}
+
+func (p *peer) finishCall(callID uint64, encoded []byte, err error) {
+	p.client.mutex.Lock()
+	call, found := p.calls[callID]
+	delete(p.calls, callID)
+	p.client.mutex.Unlock()
+	if found {
+		call.timer.Stop()
+		call.complete(encoded, err)
+	}
+}
+
+func (p *peer) expireCall(callID uint64, timeout time.Duration) {
+	p.client.mutex.Lock()
+	if p.client.platform.Monotonic()-p.lastReply > connectionTimeout && len(p.calls) == 1 {
+		p.detach()
+		p.conn.Close()
+	}
+	p.client.mutex.Unlock()
+	p.finishCall(callID, nil, Errorf(CodeUnavailable, "%s did not answer within %s", p.address, timeout))
+}
+
+// detach makes later calls use a new connection. The caller holds client.mutex.
+func (p *peer) detach() {
+	if p.client.peers[p.address] == p {
+		delete(p.client.peers, p.address)
+	}
+}
+
+func (p *peer) HandleFrame(_ transport.Conn, _ transport.Kind, payload []byte) error {
+	reader := wire.NewReader(payload)
+	callID, code := reader.Uvarint(), Code(reader.Byte())
+	var failure error
+	if code != 0 {
+		failure = &Error{Code: code, Message: string(reader.Bytes()), Leader: string(reader.Bytes())}
+	}
+	if err := reader.Err(); err != nil {
+		return err
+	}
+	p.client.mutex.Lock()
+	p.lastReply = p.client.platform.Monotonic()
+	p.client.mutex.Unlock()
+	p.finishCall(callID, reader.Rest(), failure)
+	return nil
+}
+
+func (p *peer) HandleClose(_ transport.Conn, cause error) {
+	p.client.mutex.Lock()
+	p.detach()
+	callIDs := slices.Sorted(maps.Keys(p.calls))
+	p.client.mutex.Unlock()
+	code := CodeUnavailable
+	if errors.Is(cause, transport.ErrRejected) {
+		code = CodePermissionDenied
+	}
+	for _, callID := range callIDs {
+		p.finishCall(callID, nil, Errorf(code, "%s: %v", p.address, cause))
+	}
+}

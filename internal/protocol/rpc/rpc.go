@@ -1,0 +1,84 @@
+// Package rpc makes typed protobuf calls over package transport.
+//
+// Calls complete through callbacks, so they run in the deterministic simulation. A call may be
+// delivered late or more than once, also after it has timed out: every method must be idempotent.
+package rpc
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+)
+
+// Method describes one remote procedure. Request and Response are pointers to protobuf messages.
+type Method[Request, Response proto.Message] struct {
+	// Name identifies the method on the wire.
+	Name string
+	// Role is the lowest role that may call the method.
+	Role transport.Role
+}
+
+// Code classifies an [Error].
+type Code uint8
+
+// The codes. Their values are part of the wire format.
+const (
+	// CodeFailed is any failure that a retry does not fix.
+	CodeFailed Code = iota + 1
+	// CodeNotLeader asks the caller to use Error.Leader or another replica.
+	CodeNotLeader
+	// CodeUnavailable is a temporary failure, including a timeout or a lost connection.
+	CodeUnavailable
+	CodeInvalidArgument
+	CodeNotFound
+	// CodeConflict reports that the state does not permit the request.
+	CodeConflict
+	// CodePermissionDenied reports an insufficient role or a rejected connection.
+	CodePermissionDenied
+)
+
+// Error is the failure of a call.
+type Error struct {
+	Code    Code
+	Message string
+	// Leader is the leader's address, if Code is CodeNotLeader and it is known.
+	Leader string
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Errorf returns an [Error] with code.
+func Errorf(code Code, format string, arguments ...any) error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// NewNotLeaderError returns the error of a replica that is not the leader. leader may be empty.
+func NewNotLeaderError(leader string) error {
+	return &Error{Code: CodeNotLeader, Message: "this replica is not the leader of its group", Leader: leader}
+}
+
+// GetCode returns the code of err: 0 for nil, and CodeFailed for an error of another type.
+func GetCode(err error) Code {
+	if err == nil {
+		return 0
+	}
+	return convertError(err).Code
+}
+
+// convertError returns err as an Error, keeping the text of the errors that wrap it.
+func convertError(err error) *Error {
+	if typed, ok := errors.AsType[*Error](err); ok {
+		return &Error{Code: typed.Code, Message: err.Error(), Leader: typed.Leader}
+	}
+	return &Error{Code: CodeFailed, Message: err.Error()}
+}
+
+// decodeMessage unmarshals a new message of type Message. The result does not alias encoded.
+func decodeMessage[Message proto.Message](encoded []byte) (Message, error) {
+	var message Message
+	message, _ = message.ProtoReflect().New().Interface().(Message)
+	return message, proto.Unmarshal(encoded, message)
+}

@@ -1,0 +1,91 @@
+package rpc
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+)
+
+type text = *wrapperspb.StringValue
+
+var getName = Method[text, text]{Name: "GetName", Role: transport.RoleAdmin}
+
+// startServer starts a process that answers with its name, or refers to leader if that is another.
+func startServer(t testing.TB, world *simworld.World, name, leader string) *simworld.Process {
+	process, mux := world.NewProcess(name, transport.RoleNode), &transport.Mux{}
+	Handle(NewServer(mux), getName, process.NewExecutor("main"), func(_ text, reply func(text, error)) {
+		if leader != name {
+			reply(nil, NewNotLeaderError(leader))
+			return
+		}
+		reply(wrapperspb.String(name), nil)
+	})
+	_, err := process.Listen(name, mux)
+	require.NoError(t, err)
+	return process
+}
+
+func callGroup(t *testing.T, world *simworld.World, role transport.Role, addresses ...string) (name string, err error) {
+	process := world.NewProcess("client", role)
+	group := NewGroup(NewClient(process, process, process.NewExecutor("main")), addresses, 100*time.Millisecond)
+	callbackCount := 0
+	CallGroup(group, getName, wrapperspb.String(""), time.Second, func(response text, failure error) {
+		name, err = response.GetValue(), failure
+		callbackCount++
+	})
+	world.RunFor(5 * time.Second)
+	require.Equal(t, 1, callbackCount)
+	return name, err
+}
+
+func TestGroupCallPassesDeadPausedAndMisinformedReplicas(t *testing.T) {
+	world := simworld.NewWorld(1)
+	startServer(t, world, "paused", "paused").Pause()
+	startServer(t, world, "stale", "paused")
+	startServer(t, world, "leader", "leader")
+	name, err := callGroup(t, world, transport.RoleAdmin, "crashed", "paused", "stale", "leader")
+	require.NoError(t, err)
+	require.Equal(t, "leader", name)
+}
+
+func TestGroupCallEndsAtItsTimeout(t *testing.T) {
+	_, err := callGroup(t, simworld.NewWorld(1), transport.RoleAdmin, "crashed")
+	require.Equal(t, CodeUnavailable, GetCode(err))
+	require.ErrorContains(t, err, "connection refused")
+}
+
+func TestCallRequiresTheMethodsRole(t *testing.T) {
+	world := simworld.NewWorld(1)
+	startServer(t, world, "leader", "leader")
+	_, err := callGroup(t, world, transport.RoleWrite, "leader")
+	require.Equal(t, CodePermissionDenied, GetCode(err))
+}
+
+func TestDuplicatedFramesCompleteACallOnceAndReproducibly(t *testing.T) {
+	run := func(seed uint64) uint64 {
+		world := simworld.NewWorld(seed)
+		world.Intercept = func(simworld.Frame) simworld.Fate { return simworld.Fate{Copies: []time.Duration{0, time.Second}} }
+		startServer(t, world, "leader", "leader")
+		_, err := callGroup(t, world, transport.RoleAdmin, "leader")
+		require.NoError(t, err)
+		return world.Fingerprint()
+	}
+	require.Equal(t, run(1), run(1))
+	require.NotEqual(t, run(1), run(2))
+}
+
+func FuzzServerSurvivesAnyFrame(f *testing.F) {
+	f.Add([]byte("\x01\x07GetName\x0a\xff"))
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		world := simworld.NewWorld(1)
+		startServer(t, world, "leader", "leader")
+		world.NewProcess("sender", transport.RoleAdmin).Dial("leader", &transport.Mux{}).Send(transport.KindCall, frame)
+		_, err := callGroup(t, world, transport.RoleAdmin, "leader")
+		require.NoError(t, err)
+	})
+}

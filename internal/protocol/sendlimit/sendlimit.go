@@ -1,0 +1,128 @@
+// Package sendlimit bounds the responses that a server's clients have not read, over all connections.
+package sendlimit
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+)
+
+const (
+	// trackedSize is the unsent size from which a connection counts towards the total bound.
+	trackedSize = 32 << 10
+	// CongestedSize is the unsent size from which a connection's requests are not read. It exceeds what
+	// scans produce in one 10 ms time slice, during which the socket's writer may not run.
+	CongestedSize = 8 << 20
+	// CheckInterval is the time between two measurements of the backlogs.
+	CheckInterval = 10 * time.Millisecond
+	// maxStalledChecks is how many checks a backlog may fail to shrink while memory is short.
+	maxStalledChecks = 25
+)
+
+// Limiter sends responses and tracks their backlogs. From half of maxBytes in total it closes stalled
+// connections. From twice maxBytes, which only the results of writes can reach if the server obeys
+// [Limiter.IsMemoryShort], it closes those with the largest backlogs. It is safe for concurrent use.
+type Limiter struct {
+	executor platform.Executor
+	maxBytes int
+	// totalSize is the tracked backlogs at the last check, plus what was added to them since.
+	totalSize atomic.Int64
+
+	mutex     sync.Mutex
+	backlogs  []backlog
+	isTracked map[transport.Conn]bool
+	// isChecking is true while a check is scheduled.
+	isChecking bool
+}
+
+type backlog struct {
+	conn               transport.Conn
+	size, stalledCount int
+}
+
+// NewLimiter returns a limiter that runs its checks on executor.
+func NewLimiter(executor platform.Executor, maxBytes int) *Limiter {
+	return &Limiter{executor: executor, maxBytes: maxBytes}
+}
+
+// TotalSize returns the approximate bytes of all backlogs.
+func (l *Limiter) TotalSize() int { return int(l.totalSize.Load()) }
+
+// IsMemoryShort reports whether the server must postpone or refuse the reads of conn: from half of
+// maxBytes in total if conn has a backlog, and from maxBytes in any case.
+func (l *Limiter) IsMemoryShort(conn transport.Conn) bool {
+	totalSize := l.TotalSize()
+	return totalSize >= l.maxBytes || totalSize >= l.maxBytes/2 && conn.QueuedBytes() >= trackedSize
+}
+
+// IsCongested reports whether memory is short for conn, or its backlog has reached CongestedSize.
+func (l *Limiter) IsCongested(conn transport.Conn) bool {
+	return conn.QueuedBytes() >= CongestedSize || l.IsMemoryShort(conn)
+}
+
+// Send sends frame, unless conn is closed.
+func (l *Limiter) Send(conn transport.Conn, kind transport.Kind, frame []byte) {
+	if !conn.Send(kind, frame) || conn.QueuedBytes() < trackedSize {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.totalSize.Add(int64(len(frame)))
+	if conn.QueuedBytes() >= CongestedSize {
+		conn.SetReceiving(false)
+	}
+	if !l.isChecking {
+		l.isChecking, l.isTracked = true, map[transport.Conn]bool{}
+		l.executor.After(CheckInterval, l.checkBacklogs)
+	}
+	if !l.isTracked[conn] {
+		l.isTracked[conn], l.backlogs = true, append(l.backlogs, backlog{conn: conn})
+	}
+}
+
+func (l *Limiter) checkBacklogs() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for index := range l.backlogs {
+		tracked := &l.backlogs[index]
+		size := tracked.conn.QueuedBytes()
+		if tracked.stalledCount++; size < tracked.size {
+			tracked.stalledCount = 0
+		}
+		tracked.size = size
+	}
+	slices.SortStableFunc(l.backlogs, func(a, b backlog) int { return cmp.Compare(a.size, b.size) })
+	totalSize := 0
+	l.backlogs = slices.DeleteFunc(l.backlogs, func(tracked backlog) bool {
+		isExcess := totalSize >= 2*l.maxBytes || tracked.stalledCount > maxStalledChecks && totalSize+tracked.size >= l.maxBytes/2
+		if isExcess {
+			tracked.conn.Close()
+		}
+		tracked.conn.SetReceiving(tracked.size < CongestedSize)
+		if isExcess || tracked.size < trackedSize {
+			delete(l.isTracked, tracked.conn)
+			return true
+		}
+		totalSize += tracked.size
+		return false
+	})
+	l.totalSize.Store(int64(totalSize))
+	if l.isChecking = len(l.backlogs) > 0; l.isChecking {
+		l.executor.After(CheckInterval, l.checkBacklogs)
+	}
+}
+
+// Forget stops counting a closed connection's backlog.
+func (l *Limiter) Forget(conn transport.Conn) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isTracked[conn] {
+		delete(l.isTracked, conn)
+		l.backlogs = slices.DeleteFunc(l.backlogs, func(tracked backlog) bool { return tracked.conn == conn })
+	}
+}

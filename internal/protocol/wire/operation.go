@@ -1,0 +1,294 @@
+// Package wire is the codec of the data path: requests from clients, responses to them, and the
+// operations that the Raft log stores in the same encoding.
+//
+// Nothing here allocates per operation: decoded byte slices alias the input. Decoders validate
+// every length and option, so a decoded [Operation] is safe to apply. The transport's handshake
+// carries the protocol version.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+)
+
+// Limits of one operation.
+const (
+	MaxKeySize            = 4 << 10
+	MaxValueSize          = 1 << 20
+	MaxIdempotencyKeySize = 256
+	MaxScanLimit          = 10_000
+)
+
+// MaxChainLength bounds the operations of one chain. See [FlagChained].
+const MaxChainLength = 1024
+
+// Opcode is the type of an operation.
+type Opcode uint8
+
+// The opcodes.
+const (
+	OpGet       Opcode = iota + 1
+	OpScan             // Reads up to Limit keys of [Key, Value).
+	OpPut              // Stores Value. Clears the expiry unless FlagKeepExpiry or Expiry is set.
+	OpDelete           // Removes the key.
+	OpIncrement        // Adds Delta. Keeps the expiry.
+	OpExpire           // Sets the expiry of an existing key, or clears it if Expiry is 0.
+)
+
+// IsWrite reports whether the operation can change state.
+func (o Opcode) IsWrite() bool { return o >= OpPut }
+
+// Flags modify an operation.
+type Flags uint8
+
+// The flags.
+const (
+	// FlagCounted marks an operation that already counted as offered load: it is a retry, or the
+	// client reported it as held back.
+	FlagCounted Flags = 1 << iota
+	// FlagChained marks an operation with the same key as the one before it in the request. A chain
+	// goes through the log as a whole, reads included, in order, or is refused as a whole.
+	FlagChained
+	// FlagKeepExpiry makes a put keep the key's expiry.
+	FlagKeepExpiry
+	// FlagAbsoluteExpiry makes Expiry a Unix time instead of a duration from the log time.
+	FlagAbsoluteExpiry
+	// FlagReturnPrevious makes a write that applies return the previous value.
+	FlagReturnPrevious
+	// FlagOmitValues makes a scan, or a failed condition, return no values.
+	FlagOmitValues
+
+	allFlags = FlagOmitValues<<1 - 1
+)
+
+// Condition is what must hold for a write to apply.
+type Condition uint8
+
+// The conditions.
+const (
+	ConditionNone Condition = iota
+	ConditionAbsent
+	ConditionPresent
+	ConditionRevision // The key has ExpectedRevision; 0 means that it is absent.
+	ConditionValue    // The key exists and has ExpectedValue.
+)
+
+// ExpiryCondition further restricts OpExpire. A key without expiry counts as expiring last.
+type ExpiryCondition uint8
+
+// The expiry conditions. All that are set must hold.
+const (
+	ExpiryIfNone ExpiryCondition = 1 << iota
+	ExpiryIfSet
+	ExpiryIfLater
+	ExpiryIfEarlier
+
+	allExpiryConditions = ExpiryIfEarlier<<1 - 1
+)
+
+// Operation is one client operation.
+type Operation struct {
+	// Sequence identifies the operation within its session, in every attempt. It counts from 1.
+	Sequence uint64
+	// Generation is the generation of the route that the client used.
+	Generation keyspace.Generation
+	Opcode     Opcode
+	Flags      Flags
+	Key        []byte
+	// Value is the value of a put, or the exclusive end of a scan.
+	Value []byte
+	Options
+}
+
+// Options are the fields that plain gets, puts and deletes leave zero.
+type Options struct {
+	Condition        Condition
+	ExpiryCondition  ExpiryCondition
+	HasLowerBound    bool
+	HasUpperBound    bool
+	ExpectedRevision uint64
+	ExpectedValue    []byte
+	// Expiry is in milliseconds; 0 is none. See FlagAbsoluteExpiry.
+	Expiry         int64
+	Delta          int64
+	LowerBound     int64
+	UpperBound     int64
+	Limit          uint32
+	IdempotencyKey []byte
+}
+
+// The bits of the option mask. The options that it selects follow the value in this order.
+const (
+	hasCondition = 1 << iota
+	hasExpiryCondition
+	hasExpiry
+	hasDelta
+	hasLowerBound
+	hasUpperBound
+	hasLimit
+	hasIdempotencyKey
+)
+
+// IsBlindPut reports whether the operation's effect and result are independent of the key's state.
+func (o *Operation) IsBlindPut() bool {
+	return o.Opcode == OpPut && o.Condition == ConditionNone && len(o.IdempotencyKey) == 0 &&
+		o.Flags&(FlagKeepExpiry|FlagReturnPrevious) == 0
+}
+
+// ErrInvalidOperation wraps the errors of [Operation.Validate].
+var ErrInvalidOperation = errors.New("invalid operation")
+
+// Validate checks the operation against the limits.
+func (o *Operation) Validate() error {
+	maxKeySize, maxValueSize := MaxKeySize, MaxValueSize
+	if o.Opcode == OpScan { // A bound may be the successor of a key of the maximum size.
+		maxKeySize, maxValueSize = MaxKeySize+1, MaxKeySize+1
+	}
+	switch {
+	case o.Opcode < OpGet || o.Opcode > OpExpire:
+		return newInvalidError("opcode %d is unknown", int64(o.Opcode))
+	case o.Flags > allFlags || o.Condition > ConditionValue || o.ExpiryCondition > allExpiryConditions:
+		return newInvalidError("flags %d, condition %d or expiry condition %d is unknown", int64(o.Flags), int64(o.Condition), int64(o.ExpiryCondition))
+	case len(o.Key) > maxKeySize:
+		return newInvalidError("key has %d bytes, the limit is %d", int64(len(o.Key)), MaxKeySize)
+	case max(len(o.Value), len(o.ExpectedValue)) > maxValueSize:
+		return newInvalidError("value has %d bytes, the limit is %d", int64(max(len(o.Value), len(o.ExpectedValue))), int64(maxValueSize))
+	case len(o.IdempotencyKey) > MaxIdempotencyKeySize:
+		return newInvalidError("idempotency key has %d bytes, the limit is %d", int64(len(o.IdempotencyKey)), MaxIdempotencyKeySize)
+	case o.Expiry < 0:
+		return newInvalidError("expiry %d ms is negative", o.Expiry)
+	case o.Opcode == OpScan && (o.Limit == 0 || o.Limit > MaxScanLimit):
+		return newInvalidError("scan limit %d is outside [1, %d]", int64(o.Limit), MaxScanLimit)
+	}
+	return nil
+}
+
+func newInvalidError(format string, values ...int64) error {
+	arguments := []any{ErrInvalidOperation}
+	for _, value := range values {
+		arguments = append(arguments, value)
+	}
+	return fmt.Errorf("%w: "+format, arguments...)
+}
+
+// Append appends the encoded operation to buffer.
+func (o *Operation) Append(buffer []byte) []byte {
+	mask := o.getMask()
+	buffer = append(buffer, byte(o.Opcode), byte(o.Flags), mask)
+	buffer = binary.AppendUvarint(buffer, o.Sequence)
+	buffer = binary.AppendUvarint(buffer, uint64(o.Generation))
+	buffer = AppendBytes(AppendBytes(buffer, o.Key), o.Value)
+	if mask != 0 {
+		buffer = o.appendOptions(buffer, mask)
+	}
+	return buffer
+}
+
+func (o *Options) getMask() byte {
+	return bitIf(o.Condition != ConditionNone, hasCondition) | bitIf(o.ExpiryCondition != 0, hasExpiryCondition) |
+		bitIf(o.Expiry != 0, hasExpiry) | bitIf(o.Delta != 0, hasDelta) |
+		bitIf(o.HasLowerBound, hasLowerBound) | bitIf(o.HasUpperBound, hasUpperBound) |
+		bitIf(o.Limit != 0, hasLimit) | bitIf(len(o.IdempotencyKey) != 0, hasIdempotencyKey)
+}
+
+func bitIf(condition bool, bit byte) byte {
+	if condition {
+		return bit
+	}
+	return 0
+}
+
+func (o *Options) appendOptions(buffer []byte, mask byte) []byte {
+	if mask&hasCondition != 0 {
+		buffer = append(buffer, byte(o.Condition))
+		buffer = AppendBytes(binary.AppendUvarint(buffer, o.ExpectedRevision), o.ExpectedValue)
+	}
+	if mask&hasExpiryCondition != 0 {
+		buffer = append(buffer, byte(o.ExpiryCondition))
+	}
+	if mask&hasExpiry != 0 {
+		buffer = binary.AppendVarint(buffer, o.Expiry)
+	}
+	if mask&hasDelta != 0 {
+		buffer = binary.AppendVarint(buffer, o.Delta)
+	}
+	if mask&hasLowerBound != 0 {
+		buffer = binary.AppendVarint(buffer, o.LowerBound)
+	}
+	if mask&hasUpperBound != 0 {
+		buffer = binary.AppendVarint(buffer, o.UpperBound)
+	}
+	if mask&hasLimit != 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(o.Limit))
+	}
+	if mask&hasIdempotencyKey != 0 {
+		buffer = AppendBytes(buffer, o.IdempotencyKey)
+	}
+	return buffer
+}
+
+// Decode overwrites o with the first operation of encoded, and returns that operation's size.
+func (o *Operation) Decode(encoded []byte) (size int, err error) {
+	// A leader decodes each operation twice, so the common fields bypass Reader and stay in registers.
+	sequence, offset := decodeUvarint(encoded, 3)
+	generation, offset := decodeUvarint(encoded, offset)
+	keySize, keyStart := decodeUvarint(encoded, offset)
+	if keyStart > len(encoded) || keySize > uint64(len(encoded)-keyStart) {
+		return 0, o.failDecode()
+	}
+	keyEnd := keyStart + int(keySize)
+	valueSize, valueStart := decodeUvarint(encoded, keyEnd)
+	if valueStart > len(encoded) || valueSize > uint64(len(encoded)-valueStart) {
+		return 0, o.failDecode()
+	}
+	size = valueStart + int(valueSize)
+	o.Opcode, o.Flags, o.Sequence, o.Generation = Opcode(encoded[0]), Flags(encoded[1]), sequence, keyspace.Generation(generation)
+	o.Key, o.Value = encoded[keyStart:keyEnd:keyEnd], encoded[valueStart:size:size]
+	o.Options = Options{}
+	if mask := encoded[2]; mask != 0 {
+		reader := Reader{data: encoded, offset: size}
+		if o.decodeOptions(&reader, mask); reader.failed {
+			return 0, o.failDecode()
+		}
+		size = reader.offset
+	}
+	return size, o.Validate()
+}
+
+func (o *Operation) failDecode() error {
+	*o = Operation{}
+	return ErrMalformed
+}
+
+func (o *Options) decodeOptions(reader *Reader, mask byte) {
+	if mask&hasCondition != 0 {
+		o.Condition, o.ExpectedRevision, o.ExpectedValue = Condition(reader.Byte()), reader.Uvarint(), reader.Bytes()
+	}
+	if mask&hasExpiryCondition != 0 {
+		o.ExpiryCondition = ExpiryCondition(reader.Byte())
+	}
+	if mask&hasExpiry != 0 {
+		o.Expiry = reader.Varint()
+	}
+	if mask&hasDelta != 0 {
+		o.Delta = reader.Varint()
+	}
+	if mask&hasLowerBound != 0 {
+		o.HasLowerBound, o.LowerBound = true, reader.Varint()
+	}
+	if mask&hasUpperBound != 0 {
+		o.HasUpperBound, o.UpperBound = true, reader.Varint()
+	}
+	if mask&hasLimit != 0 {
+		o.Limit = reader.Uint32()
+	}
+	if mask&hasIdempotencyKey != 0 {
+		o.IdempotencyKey = reader.Bytes()
+	}
+}
+
+// IsChained reports whether the first operation of encoded, if there is one, has [FlagChained].
+func IsChained(encoded []byte) bool { return len(encoded) > 1 && Flags(encoded[1])&FlagChained != 0 }

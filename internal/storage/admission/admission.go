@@ -1,0 +1,227 @@
+// Package admission decides which operations a group leader accepts.
+//
+// It bounds the work in flight by delay: to what the leader has recently completed within
+// [TargetDelay]. The excess is shed from the routes with the highest offered load first, so that
+// the other routes of an overloaded group keep their latency. Among the clients of a hot route, those
+// that have waited longest are shed last.
+//
+// The package performs no I/O and reads no clock. A [Controller] is not safe for concurrent use.
+package admission
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+)
+
+const (
+	// TargetDelay is the queueing delay of admitted work under overload.
+	TargetDelay = 25 * time.Millisecond
+	// A shorter delay applies once an overload has lasted for sustainedOverload while a protected route
+	// has load, which waits behind the admitted work. A pause of overloadGap ends an overload. The delay
+	// covers sharedSyncCount log syncs, so that a slow disk does not leave the processor idle.
+	minSharedDelay    = 8 * time.Millisecond
+	sharedSyncCount   = 4
+	sustainedOverload = 100 * time.Millisecond
+	overloadGap       = 60 * time.Millisecond
+	// RetryAfter is how long a client holds back a shed operation.
+	RetryAfter = 5 * time.Millisecond
+
+	// rankInterval is the period at which routes are ranked. Each ranking halves the load history.
+	rankInterval = 20 * time.Millisecond
+	// protectedShare is the fraction of the admitted load that protected routes may take together.
+	protectedShare = 0.8
+	// minorShare is the fraction of the offered load that is admitted under backpressure.
+	minorShare = 0.1
+	// reserveFactor is the limit of protected routes relative to that of hot routes.
+	reserveFactor = 1.5
+	// A batch with urgencyRange less time left than the mean has maxUrgencyFactor times the limit of hot
+	// routes. Otherwise the clients that are served refill the queue, and the others never get room.
+	urgencyRange     = 200 * time.Millisecond
+	maxUrgencyFactor = 1.35
+	// idleCost is the load history below which a route is forgotten.
+	idleCost = 0.01
+	// burstDuration is the depth of the token bucket of Config.CapacityLimit.
+	burstDuration = 50 * time.Millisecond
+)
+
+// Cost is an amount of work, in the units of package sampler: a 128-byte put costs 1.
+type Cost = float64
+
+// Class selects a queue. Each class has its own limit, so a slow disk does not shed reads.
+type Class uint8
+
+// The classes.
+const (
+	Writes Class = iota
+	Reads
+	classCount
+)
+
+// Config holds the fixed limits of a [Controller].
+type Config struct {
+	// MaxCost bounds the work in flight per class, whatever its delay.
+	MaxCost Cost
+	// CapacityLimit is an artificial limit in cost per second; 0 is none.
+	CapacityLimit Cost
+}
+
+// Route is the admission state of one route. It is valid until the next [Controller.Advance].
+type Route struct {
+	id      keyspace.RouteID
+	offered Cost // Decays by half per rankInterval.
+	// hot routes are refused at a queue's limit; the others may use its reserve.
+	hot bool
+	// minor routes are the coldest ones that have minorShare of the offered load together.
+	minor bool
+}
+
+// Offer counts load that was not sent, because its client is holding it back.
+func (r *Route) Offer(cost Cost) { r.offered += cost }
+
+// Controller admits or sheds the operations of one leader.
+type Controller struct {
+	queues [classCount]queue
+
+	routes   map[keyspace.RouteID]*Route
+	ranking  []*Route // The values of routes.
+	admitted Cost     // Decays like Route.offered.
+	rankTime time.Duration
+
+	// timeLeft is the time until the deadline of the current batch, in seconds, and admittedTimeLeft its
+	// sum over admitted, weighted by cost.
+	timeLeft, admittedTimeLeft float64
+	urgencyFactor              float64
+
+	syncLatency time.Duration
+
+	capacityLimit, burst, tokens Cost
+	refillTime                   time.Duration
+}
+
+// New returns a controller with nothing in flight.
+func New(config Config) *Controller {
+	controller := &Controller{routes: map[keyspace.RouteID]*Route{}, capacityLimit: config.CapacityLimit, urgencyFactor: 1}
+	controller.burst = max(config.CapacityLimit*burstDuration.Seconds(), 1)
+	controller.tokens = controller.burst
+	for class := range controller.queues {
+		controller.queues[class] = newQueue(config.MaxCost)
+	}
+	controller.queues[Reads].hasVariableCost = true
+	return controller
+}
+
+// Advance sets the monotonic time. The caller calls it once before each batch of operations.
+func (c *Controller) Advance(now time.Duration) {
+	if c.capacityLimit != 0 && now > c.refillTime {
+		c.tokens = min(c.tokens+c.capacityLimit*(now-c.refillTime).Seconds(), c.burst)
+		c.refillTime = now
+	}
+	if elapsed := now - c.rankTime; elapsed >= rankInterval {
+		c.rankTime = now
+		c.rankRoutes(math.Exp2(-float64(elapsed) / float64(rankInterval)))
+		hasProtectedRoute := len(c.ranking) > 1 && !c.ranking[0].hot
+		for class := range c.queues {
+			c.queues[class].selectDelay(now, hasProtectedRoute, c.syncLatency)
+		}
+	}
+}
+
+// rankRoutes protects the coldest routes that fit in protectedShare of the admitted load, then
+// multiplies the history by decay and forgets idle routes.
+func (c *Controller) rankRoutes(decay float64) {
+	slices.SortFunc(c.ranking, func(a, b *Route) int {
+		return cmp.Or(cmp.Compare(a.offered, b.offered), cmp.Compare(a.id, b.id))
+	})
+	var total, cumulative Cost
+	for _, route := range c.ranking {
+		total += route.offered
+	}
+	for _, route := range c.ranking {
+		cumulative += route.offered
+		route.hot, route.minor = cumulative > protectedShare*c.admitted, cumulative <= minorShare*total
+		if route.offered *= decay; route.offered < idleCost {
+			delete(c.routes, route.id)
+		}
+	}
+	c.ranking = slices.DeleteFunc(c.ranking, func(route *Route) bool { return route.offered < idleCost })
+	c.admitted *= decay
+	c.admittedTimeLeft *= decay
+}
+
+// SetTimeLeft sets the time until the deadline of the following operations.
+func (c *Controller) SetTimeLeft(timeLeft time.Duration) {
+	c.timeLeft = timeLeft.Seconds()
+	urgency := (c.admittedTimeLeft/max(c.admitted, idleCost) - c.timeLeft) / urgencyRange.Seconds()
+	c.urgencyFactor = 1 + min(max(urgency, 0), 1)*(maxUrgencyFactor-1)
+}
+
+// GetRoute returns the state of route id.
+func (c *Controller) GetRoute(id keyspace.RouteID) *Route {
+	route := c.routes[id]
+	if route == nil {
+		route = &Route{id: id}
+		c.routes[id], c.ranking = route, append(c.ranking, route)
+	}
+	return route
+}
+
+// SetBackpressure makes class shed all but its coldest routes. It is for a backlog that latency
+// does not show yet, such as that of background writes.
+func (c *Controller) SetBackpressure(class Class, isOn bool) { c.queues[class].hasBackpressure = isOn }
+
+// SetSyncLatency sets the recent duration of a log sync.
+func (c *Controller) SetSyncLatency(latency time.Duration) { c.syncLatency = latency }
+
+// Admit reports whether work of cost on route may proceed. If so, it is in flight until the caller
+// passes it to Complete or Cancel.
+func (c *Controller) Admit(route *Route, class Class, cost Cost) bool {
+	route.offered += cost
+	if !c.HasRoom(route, class) {
+		c.queues[class].recordShed(c.rankTime)
+		return false
+	}
+	c.Readmit(class, cost)
+	return true
+}
+
+// HasRoom reports whether [Controller.Admit] would admit work on route.
+func (c *Controller) HasRoom(route *Route, class Class) bool { return c.HasRoomAfter(route, class, 0) }
+
+// HasRoomAfter is what [Controller.HasRoom] would report after the admission of cost.
+func (c *Controller) HasRoomAfter(route *Route, class Class, cost Cost) bool {
+	queue := &c.queues[class]
+	limit, minTokens := queue.limit*c.urgencyFactor, 0.0
+	if !route.hot {
+		limit, minTokens = queue.limit*reserveFactor, -c.burst
+	}
+	return queue.inFlight+cost < limit && (!queue.hasBackpressure || route.minor) && (c.capacityLimit == 0 || c.tokens-cost > minTokens)
+}
+
+// Readmit puts work in flight whatever the limit. It is for work that has already waited in
+// another bounded queue.
+func (c *Controller) Readmit(class Class, cost Cost) {
+	c.queues[class].inFlight += cost
+	c.admitted += cost
+	c.admittedTimeLeft += cost * c.timeLeft
+	c.tokens -= cost
+}
+
+// InFlight returns the admitted cost of class that is neither complete nor cancelled.
+func (c *Controller) InFlight(class Class) Cost { return c.queues[class].inFlight }
+
+// Limit returns the cost in flight at which class sheds the load of hot routes.
+func (c *Controller) Limit(class Class) Cost { return c.queues[class].limit }
+
+// Complete releases a batch of cost that was answered latency after its admission. backlog is the
+// value of InFlight after that admission.
+func (c *Controller) Complete(class Class, cost, backlog Cost, latency time.Duration) {
+	c.queues[class].inFlight -= cost
+	c.queues[class].adaptLimit(cost, backlog, latency)
+}
+
+// Cancel releases cost that was not executed.
+func (c *Controller) Cancel(class Class, cost Cost) { c.queues[class].inFlight -= cost }

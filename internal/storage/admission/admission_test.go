@@ -1,0 +1,204 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+)
+
+const (
+	stepDuration   = time.Millisecond
+	stepsPerSecond = int(time.Second / stepDuration)
+)
+
+const putCost Cost = 1
+
+// server is a FIFO server with a fixed service rate, whose answers take baseLatency to arrive.
+type server struct {
+	controller      *Controller
+	capacityPerStep int
+	baseLatency     time.Duration
+	now             time.Duration
+	waiting, served []admittedOperation
+}
+
+type admittedOperation struct {
+	route                 keyspace.RouteID
+	backlog               Cost
+	admitTime, answerTime time.Duration
+}
+
+type outcome struct {
+	completed, shed map[keyspace.RouteID]int
+	maxLatency      time.Duration
+}
+
+// run offers ratesPerStep[i] operations on route i in each step of one second.
+func (s *server) run(ratesPerStep ...int) outcome {
+	result := outcome{completed: map[keyspace.RouteID]int{}, shed: map[keyspace.RouteID]int{}}
+	for range stepsPerSecond {
+		s.now += stepDuration
+		s.controller.Advance(s.now)
+		for index, rate := range ratesPerStep {
+			id := keyspace.RouteID(index)
+			for range rate {
+				if s.controller.Admit(s.controller.GetRoute(id), Writes, putCost) {
+					s.waiting = append(s.waiting, admittedOperation{route: id, backlog: s.controller.InFlight(Writes), admitTime: s.now})
+				} else {
+					result.shed[id]++
+				}
+			}
+		}
+		for range min(s.capacityPerStep, len(s.waiting)) {
+			s.waiting[0].answerTime = s.now + s.baseLatency
+			s.served, s.waiting = append(s.served, s.waiting[0]), s.waiting[1:]
+		}
+		for ; len(s.served) > 0 && s.served[0].answerTime <= s.now; s.served = s.served[1:] {
+			latency := s.now - s.served[0].admitTime
+			s.controller.Complete(Writes, putCost, s.served[0].backlog, latency)
+			result.completed[s.served[0].route]++
+			result.maxLatency = max(result.maxLatency, latency)
+		}
+	}
+	return result
+}
+
+func newServer(capacityPerStep int, baseLatency time.Duration, config Config) *server {
+	if config.MaxCost == 0 {
+		config.MaxCost = 50_000
+	}
+	return &server{controller: New(config), capacityPerStep: capacityPerStep, baseLatency: baseLatency}
+}
+
+func TestOverloadKeepsGoodputAndBoundsDelay(t *testing.T) {
+	for _, capacity := range []int{20, 100, 400} {
+		server := newServer(capacity, 2*time.Millisecond, Config{})
+		require.Empty(t, server.run(capacity*9/10).shed)
+		for range 3 {
+			server.run(5 * capacity)
+		}
+		result := server.run(5 * capacity)
+		require.InDelta(t, capacity*stepsPerSecond, result.completed[0], float64(capacity*stepsPerSecond)/100)
+		require.Less(t, result.maxLatency, 40*time.Millisecond)
+
+		server.run(capacity / 2)
+		result = server.run(capacity / 2)
+		require.Empty(t, result.shed)
+		require.Equal(t, server.baseLatency, result.maxLatency)
+	}
+}
+
+func TestHottestRouteIsShedFirst(t *testing.T) {
+	for _, config := range []Config{{}, {CapacityLimit: 50_000}} {
+		server := newServer(100, 2*time.Millisecond, config)
+		server.run(500, 20, 10, 1)
+		result := server.run(500, 20, 10, 1)
+		require.Len(t, result.shed, 1)
+		require.Positive(t, result.shed[0])
+		require.Positive(t, result.completed[0])
+		require.Less(t, result.maxLatency, 50*time.Millisecond)
+	}
+}
+
+func TestSustainedOverloadShortensTheQueueForOtherRoutes(t *testing.T) {
+	server := newServer(400, 2*time.Millisecond, Config{})
+	server.run(2000, 20)
+	result := server.run(2000, 20)
+	require.Zero(t, result.shed[1])
+	require.Less(t, result.maxLatency, 15*time.Millisecond)
+	require.InEpsilon(t, 400*stepsPerSecond, result.completed[0]+result.completed[1], 0.01)
+
+	server.controller.SetSyncLatency(5 * time.Millisecond)
+	server.run(2000, 20)
+	require.Equal(t, 20*time.Millisecond, server.controller.queues[Writes].delay)
+
+	server.run(200, 20)
+	require.Equal(t, TargetDelay, server.controller.queues[Writes].delay)
+}
+
+func TestBackpressureSparesOnlyMinorRoutes(t *testing.T) {
+	server := newServer(100, 2*time.Millisecond, Config{})
+	server.run(60, 20, 2)
+	server.controller.SetBackpressure(Writes, true)
+	require.Equal(t, map[keyspace.RouteID]int{0: 60 * stepsPerSecond, 1: 20 * stepsPerSecond}, server.run(60, 20, 2).shed)
+	server.controller.SetBackpressure(Writes, false)
+	require.Empty(t, server.run(60, 20, 2).shed)
+}
+
+func TestHeldBackLoadRanksRoute(t *testing.T) {
+	controller := New(Config{MaxCost: 2000})
+	require.True(t, controller.Admit(controller.GetRoute(1), Writes, 6*putCost))
+	require.True(t, controller.Admit(controller.GetRoute(2), Writes, 4*putCost))
+	controller.GetRoute(2).Offer(50 * putCost)
+	controller.Advance(rankInterval)
+	require.False(t, controller.GetRoute(1).hot)
+	require.True(t, controller.GetRoute(2).hot)
+
+	controller.Advance(time.Minute)
+	require.Empty(t, controller.routes)
+}
+
+func TestLongRoundTripIsNotMistakenForQueueing(t *testing.T) {
+	server := newServer(100, 80*time.Millisecond, Config{})
+	require.Empty(t, server.run(1).shed)
+	for range 5 {
+		server.run(500)
+	}
+	require.Greater(t, server.run(500).completed[0], 95*stepsPerSecond)
+}
+
+func TestCapacityLimitBoundsRate(t *testing.T) {
+	server := newServer(100, time.Millisecond, Config{CapacityLimit: 5000})
+	require.Empty(t, server.run(4).shed)
+	server.run(25)
+	require.InDelta(t, 5000, server.run(25).completed[0], 50)
+}
+
+func TestStalledServerHoldsAtMostMaxCost(t *testing.T) {
+	server := newServer(0, 0, Config{MaxCost: 2000})
+	server.run(100, 1)
+	require.LessOrEqual(t, server.controller.InFlight(Writes), 2000+putCost)
+	require.True(t, server.controller.Admit(server.controller.GetRoute(0), Reads, putCost), "reads have their own limit")
+
+	server.controller.Cancel(Writes, server.controller.InFlight(Writes))
+	require.True(t, server.controller.Admit(server.controller.GetRoute(0), Writes, putCost))
+}
+
+func TestSlowReadsLowerTheLimitBelowAShortBacklog(t *testing.T) {
+	const backlog, cost = initialLimit / 4, 10
+	controller := New(Config{MaxCost: 50_000})
+	for range 20 * backlog / cost {
+		for class := range classCount {
+			controller.Readmit(class, cost)
+			controller.Complete(class, cost, backlog, time.Second)
+		}
+	}
+	require.Less(t, controller.Limit(Reads), Cost(backlog/4))
+	require.Equal(t, Cost(initialLimit), controller.Limit(Writes), "a stall of the log is no overload")
+}
+
+func TestOperationsThatWaitedLongestAreShedLast(t *testing.T) {
+	controller := New(Config{MaxCost: 50_000})
+	hot, cold := controller.GetRoute(1), controller.GetRoute(2)
+	hot.Offer(1e6)
+	cold.Offer(1)
+	controller.Readmit(Reads, 100)
+	controller.Advance(rankInterval)
+	fillQueue := func(route *Route, timeLeft time.Duration) (admittedCount int) {
+		for controller.SetTimeLeft(timeLeft); controller.Admit(route, Writes, putCost); {
+			admittedCount++
+		}
+		return admittedCount
+	}
+	require.Equal(t, initialLimit, fillQueue(hot, time.Second))
+	require.Zero(t, fillQueue(hot, time.Second))
+	require.Zero(t, fillQueue(hot, time.Minute))
+	require.Positive(t, fillQueue(hot, 900*time.Millisecond))
+	require.Zero(t, fillQueue(hot, 950*time.Millisecond))
+	require.Positive(t, fillQueue(hot, 500*time.Millisecond))
+	require.Zero(t, fillQueue(hot, time.Millisecond), "urgency is bounded")
+	require.Positive(t, fillQueue(cold, time.Minute), "a protected route keeps part of the reserve")
+}

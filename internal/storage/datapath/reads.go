@@ -1,0 +1,194 @@
+package datapath
+
+import (
+	"sync"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/admission"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store"
+)
+
+const (
+	// maxTaskCost divides a round among the workers: about 1,300 gets, or a third of a millisecond.
+	maxTaskCost = 512
+	// diskReadCount is the workers beyond the cores. They keep several reads in flight on the disk.
+	diskReadCount = 16
+	// While maxPendingRounds wait for a quorum, later reads wait until they fill a task. The log merges
+	// the rounds that it has not started, so a full task gains nothing by waiting here.
+	maxPendingRounds = 2
+	// Reads share no entry that is larger or has waited longer than these, so slow writes do not delay them.
+	maxSharedEntrySize = 128 << 10
+	maxSharedEntryAge  = 30 * time.Millisecond
+	// maxRetainedFrameSize lets reads of the largest values reuse their buffers.
+	maxRetainedFrameSize = 2 * wire.MaxValueSize
+)
+
+// readTask is the reads that one worker runs in sequence.
+type readTask struct {
+	operations []byte
+	batches    []batch
+	admitted
+}
+
+// readBuffers is the memory of a running task. A worker takes it from the pool itself, so that it stays
+// in one core's cache.
+type readBuffers struct {
+	outcome store.Outcome
+	frame   []byte
+}
+
+var (
+	readTaskPool   = sync.Pool{New: func() any { return &readTask{} }}
+	readBufferPool = sync.Pool{New: func() any { return &readBuffers{} }}
+)
+
+// readQueue is the reads whose quorum round has not started.
+type readQueue struct {
+	tasks         []*readTask
+	pendingRounds int
+	// open has a batch for the request that is being dispatched, with openCost so far.
+	open     *readTask
+	openCost admission.Cost
+}
+
+func (s *Server) appendReads(from *origin, operations []byte, cost admission.Cost, now time.Duration) {
+	q := &s.reads
+	if q.open == nil {
+		if count := len(q.tasks); count == 0 || q.tasks[count-1].cost >= maxTaskCost {
+			task, _ := readTaskPool.Get().(*readTask)
+			q.tasks = append(q.tasks, task)
+		}
+		q.open = q.tasks[len(q.tasks)-1]
+		q.open.batches = append(q.open.batches, batch{origin: *from, start: len(q.open.operations)})
+	}
+	q.open.operations = append(q.open.operations, operations...)
+	if q.openCost += cost; q.openCost >= maxTaskCost {
+		s.closeReadBatch(now)
+	}
+}
+
+func (s *Server) closeReadBatch(now time.Duration) {
+	q := &s.reads
+	q.open.batches[len(q.open.batches)-1].end = len(q.open.operations)
+	q.open.add(q.openCost, s.admission.InFlight(admission.Reads), now)
+	q.open, q.openCost = nil, 0
+}
+
+func (s *Server) finishReadBatch(now time.Duration) {
+	if s.reads.open != nil {
+		s.closeReadBatch(now)
+	}
+	s.startReadRound()
+}
+
+// startReadRound starts a quorum round for all queued reads. The caller holds the mutex.
+func (s *Server) startReadRound() {
+	q := &s.reads
+	if len(q.tasks) == 0 || q.pendingRounds >= maxPendingRounds && q.tasks[0].cost < maxTaskCost || s.canShareEntry() {
+		return
+	}
+	tasks := q.tasks
+	q.tasks = nil
+	q.pendingRounds++
+	s.log.ReadBarrier(func(_ uint64, err error) { s.finishReadRound(tasks, err) })
+}
+
+func (s *Server) finishReadRound(tasks []*readTask, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.reads.pendingRounds--
+	s.startReadRound()
+	s.runOrRefuseReads(tasks, err)
+}
+
+// canShareEntry reports whether the queued reads should wait for the only queued entry. That entry is
+// proposed after they arrived, so its application confirms them as a quorum round does.
+func (s *Server) canShareEntry() bool {
+	entries := s.writes.entries
+	return s.config.ReadsShareWrites && len(s.reads.tasks) == 1 && len(entries) == 1 && entries[0].builder.Len() <= maxSharedEntrySize &&
+		s.config.Platform.Monotonic()-entries[0].firstArrival <= maxSharedEntryAge
+}
+
+// runOrRefuseReads ends the wait of tasks, whose confirmation failed unless err is nil. The caller holds the mutex.
+func (s *Server) runOrRefuseReads(tasks []*readTask, err error) {
+	for _, task := range tasks {
+		if err == nil && !s.closed {
+			s.readers.Submit(func() { s.runReadTask(task) })
+			continue
+		}
+		s.admission.Cancel(admission.Reads, task.cost)
+		for index := range task.batches {
+			batch := &task.batches[index]
+			_ = s.refuseAll(&batch.origin, task.operations[batch.start:batch.end], getRefusal(err))
+		}
+		task.recycle()
+	}
+}
+
+func (s *Server) runReadTask(task *readTask) {
+	now, groupTime := s.config.Platform.Monotonic(), s.log.Now()
+	buffers, _ := readBufferPool.Get().(*readBuffers)
+	for index := range task.batches {
+		batch := &task.batches[index]
+		if now > batch.deadline {
+			s.refuseReads(&batch.origin, task.operations[batch.start:batch.end], wire.StatusRetry)
+		} else {
+			s.runReadBatch(&batch.origin, task.operations[batch.start:batch.end], groupTime, buffers)
+		}
+	}
+	if cap(buffers.frame) <= maxRetainedFrameSize {
+		readBufferPool.Put(buffers)
+	}
+	s.mutex.Lock()
+	s.complete(admission.Reads, &task.admitted)
+	s.mutex.Unlock()
+	task.recycle()
+}
+
+func (s *Server) runReadBatch(from *origin, operations []byte, groupTime int64, buffers *readBuffers) {
+	outcome := &buffers.outcome
+	if from.wasDeferred {
+		groupTime = 0
+	}
+	for len(operations) > 0 {
+		if s.output.IsCongested(from.conn) {
+			s.postponeReads(*from, operations)
+			return
+		}
+		remaining, err := s.config.Store.Read(operations, groupTime, outcome)
+		if err != nil {
+			s.config.Logger.Error("read failed", "error", err)
+			s.refuseReads(from, operations, wire.StatusRetry)
+			return
+		}
+		operations = remaining
+		buffers.frame = s.sendResults(from, wire.Response{Results: outcome.Results}, buffers.frame)
+		if len(outcome.Unserved)+len(outcome.Deferred) > 0 {
+			s.requeueReads(from, outcome)
+		}
+	}
+}
+
+func (s *Server) requeueReads(from *origin, outcome *store.Outcome) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(outcome.Unserved) > 0 {
+		s.redispatch(from, outcome.Unserved)
+	}
+	if len(outcome.Deferred) > 0 {
+		s.deferReads(from, outcome.Deferred)
+	}
+}
+
+func (s *Server) refuseReads(to *origin, operations []byte, status wire.Status) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_ = s.refuseAll(to, operations, status)
+}
+
+func (t *readTask) recycle() {
+	clear(t.batches)
+	t.operations, t.batches, t.admitted = t.operations[:0], t.batches[:0], admitted{}
+	readTaskPool.Put(t)
+}

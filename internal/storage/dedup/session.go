@@ -1,0 +1,133 @@
+// Package dedup is a group's record of which operations have applied, and of their results.
+//
+// An operation is identified by its session and its sequence. It applies at most once: a [Table]
+// either remembers that it applied, or knows from the session's watermark that the client no
+// longer sends it, or has forgotten the session and refuses all of it. Memory is bounded in two
+// steps that preserve this: results are dropped first, which leaves one bit per operation, and then
+// the floor rises. A table is deterministic and not safe for concurrent use. See journal/sessions.md.
+package dedup
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+// A page covers 64 consecutive sequences, so the order in which retries arrive has little cost.
+const pageShift = 6
+
+type page struct {
+	number  uint64 // Sequence >> pageShift.
+	applied uint64 // One bit per sequence.
+	// results holds encoded wire.Result records, for a subset of applied.
+	results []byte
+}
+
+func getBit(sequence uint64) uint64 { return 1 << (sequence & (1<<pageShift - 1)) }
+
+// visitResults calls visit for each stored result until it returns false.
+func (p *page) visitResults(visit func(sequence uint64, encoded []byte) bool) {
+	var result wire.Result
+	for rest := p.results; len(rest) > 0; {
+		size, err := result.Decode(rest)
+		if err != nil || !visit(result.Sequence, rest[:size]) {
+			return
+		}
+		rest = rest[size:]
+	}
+}
+
+// Session is the state of one client session in one group.
+type Session struct {
+	table     *Table
+	id        wire.SessionID
+	watermark uint64
+	// pages is ordered by number, and has no page that lies wholly below watermark.
+	pages []*page
+}
+
+// Lookup reports whether the operation with sequence must not apply, because it has applied or is
+// below the watermark. result is then its encoded result, or nil if that is no longer stored.
+func (s *Session) Lookup(sequence uint64) (result []byte, isDuplicate bool) {
+	if sequence < s.watermark {
+		return nil, true
+	}
+	index, found := s.findPage(sequence >> pageShift)
+	if !found || s.pages[index].applied&getBit(sequence) == 0 {
+		return nil, false
+	}
+	s.pages[index].visitResults(func(storedSequence uint64, encoded []byte) bool {
+		if storedSequence == sequence {
+			result = encoded
+		}
+		return result == nil
+	})
+	return result, true
+}
+
+// Record notes that the operation with sequence applied, and copies its encoded result.
+func (s *Session) Record(sequence uint64, result []byte) {
+	page := s.getPage(sequence >> pageShift)
+	page.applied |= getBit(sequence)
+	s.table.appendResult(page, result)
+}
+
+func (s *Session) findPage(number uint64) (index int, found bool) {
+	last := len(s.pages) - 1
+	switch {
+	case last < 0 || s.pages[last].number < number:
+		return last + 1, false
+	case s.pages[last].number == number:
+		return last, true
+	}
+	return slices.BinarySearchFunc(s.pages, number, func(p *page, number uint64) int { return cmp.Compare(p.number, number) })
+}
+
+// getPage returns the page with number, which it creates if necessary.
+func (s *Session) getPage(number uint64) *page {
+	index, found := s.findPage(number)
+	if !found {
+		s.pages = slices.Insert(s.pages, index, s.table.allocatePage(number))
+	}
+	return s.pages[index]
+}
+
+func (s *Session) raiseWatermark(watermark uint64) {
+	if watermark <= s.watermark {
+		return
+	}
+	s.watermark = watermark
+	obsoleteCount := 0
+	for _, page := range s.pages {
+		lastSequence := page.number<<pageShift + uint64(bits.Len64(page.applied)) - 1
+		if lastSequence >= watermark {
+			break
+		}
+		s.table.releasePage(page)
+		obsoleteCount++
+	}
+	s.pages = slices.Delete(s.pages, 0, obsoleteCount)
+}
+
+// merge adds what other knows. Both describe the same session.
+func (s *Session) merge(other *Session) {
+	watermark := max(s.watermark, other.watermark)
+	for _, source := range other.pages {
+		target := s.getPage(source.number)
+		missing := source.applied &^ target.applied
+		target.applied |= source.applied
+		if missing == 0 {
+			continue
+		}
+		source.visitResults(func(sequence uint64, encoded []byte) bool {
+			if missing&getBit(sequence) != 0 {
+				s.table.appendResult(target, encoded)
+			}
+			return true
+		})
+	}
+	s.watermark = 0 // Makes raiseWatermark release the merged pages that are obsolete.
+	s.raiseWatermark(watermark)
+}

@@ -1,0 +1,179 @@
+package dedup
+
+import (
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+// The interval of births that a table accepts, relative to log time.
+const (
+	Retention    = 5 * time.Minute
+	MaxBirthLead = time.Minute
+)
+
+// limits bound a table's size. They are part of the log format: all replicas must use the same.
+type limits struct {
+	resultBytes, pageCount, sessionCount int
+}
+
+// An encoded table has at most about 12 MiB with these limits.
+var defaultLimits = limits{resultBytes: 4 << 20, pageCount: 256 << 10, sessionCount: 100_000}
+
+// Bounds of the pages that are kept for reuse.
+const (
+	maxFreePageCount    = 1024
+	maxFreePageCapacity = 4 << 10
+)
+
+// Table is the sessions of one group.
+type Table struct {
+	limits limits
+	// Invariant: every session in the table was born after floor. The floor never decreases.
+	floor    int64
+	sessions map[wire.SessionID]*Session
+	byBirth  *btree.BTreeG[*Session]
+
+	resultBytes int
+	pageCount   int
+	freePages   []*page
+}
+
+// NewTable returns an empty table.
+func NewTable() *Table {
+	isOlder := func(a, b *Session) bool { return a.id.Compare(b.id) < 0 }
+	return &Table{
+		limits:   defaultLimits,
+		sessions: map[wire.SessionID]*Session{},
+		byBirth:  btree.NewBTreeGOptions(isOlder, btree.Options{NoLocks: true}),
+	}
+}
+
+// Floor returns the latest birth that the table refuses as too old.
+func (t *Table) Floor() int64 { return t.floor }
+
+// Len returns the number of sessions.
+func (t *Table) Len() int { return len(t.sessions) }
+
+// Open returns the session id with its watermark raised, or nil if its birth is outside the
+// accepted interval at logTime. The session is valid until the next call of Trim or Merge.
+func (t *Table) Open(id wire.SessionID, watermark uint64, logTime int64) *Session {
+	if id.Birth <= t.floor || id.Birth > logTime+MaxBirthLead.Milliseconds() {
+		return nil
+	}
+	session := t.getSession(id)
+	session.raiseWatermark(watermark)
+	return session
+}
+
+// Prefetch loads the memory that opening ids will read into the processor's cache. The result has no
+// meaning: it keeps the compiler from removing the loads.
+//
+//go:noinline
+func (t *Table) Prefetch(ids []wire.SessionID) (sum uint64) {
+	sessions := make([]*Session, 0, 32)
+	for _, id := range ids {
+		sessions = append(sessions, t.sessions[id])
+	}
+	for _, session := range sessions {
+		if session != nil && len(session.pages) > 0 {
+			sum += session.pages[0].applied
+		}
+	}
+	return sum
+}
+
+// getSession returns the session id, which it creates if necessary.
+func (t *Table) getSession(id wire.SessionID) *Session {
+	session := t.sessions[id]
+	if session == nil {
+		session = &Session{table: t, id: id}
+		t.sessions[id] = session
+		t.byBirth.Set(session)
+	}
+	return session
+}
+
+// Trim forgets the sessions that are older than [Retention] at logTime, and enforces the size
+// limits. The caller runs it at the same points of the log on every replica.
+func (t *Table) Trim(logTime int64) {
+	t.raiseFloor(logTime - Retention.Milliseconds())
+	for t.pageCount > t.limits.pageCount || len(t.sessions) > t.limits.sessionCount {
+		oldest, _ := t.byBirth.Min()
+		t.raiseFloor(oldest.id.Birth)
+	}
+	if t.resultBytes > t.limits.resultBytes {
+		t.dropResults(t.limits.resultBytes * 3 / 4)
+	}
+}
+
+func (t *Table) raiseFloor(floor int64) {
+	if floor <= t.floor {
+		return
+	}
+	t.floor = floor
+	for oldest, found := t.byBirth.Min(); found && oldest.id.Birth <= floor; oldest, found = t.byBirth.Min() {
+		for _, page := range oldest.pages {
+			t.releasePage(page)
+		}
+		t.byBirth.Delete(oldest)
+		delete(t.sessions, oldest.id)
+	}
+}
+
+// dropResults drops results until targetBytes remain. Pages with large values go first, so that
+// they do not displace thousands of small results; then the oldest sessions' pages.
+func (t *Table) dropResults(targetBytes int) {
+	for _, minPageBytes := range [...]int{64 << 10, maxFreePageCapacity, 1} {
+		t.byBirth.Scan(func(session *Session) bool {
+			for _, page := range session.pages {
+				if len(page.results) >= minPageBytes && t.resultBytes > targetBytes {
+					t.resultBytes -= len(page.results)
+					page.results = nil
+				}
+			}
+			return t.resultBytes > targetBytes
+		})
+	}
+}
+
+// Merge adds everything that other remembers, and forgets everything that other has forgotten.
+func (t *Table) Merge(other *Table) {
+	t.raiseFloor(other.floor)
+	other.byBirth.Scan(func(session *Session) bool {
+		if session.id.Birth > t.floor {
+			t.getSession(session.id).merge(session)
+		}
+		return true
+	})
+}
+
+// appendResult stores result in p, unless one batch has already taken the table far past its limit.
+func (t *Table) appendResult(p *page, result []byte) {
+	if t.resultBytes < 2*t.limits.resultBytes {
+		p.results = append(p.results, result...)
+		t.resultBytes += len(result)
+	}
+}
+
+func (t *Table) allocatePage(number uint64) *page {
+	t.pageCount++
+	last := len(t.freePages) - 1
+	if last < 0 {
+		return &page{number: number}
+	}
+	p := t.freePages[last]
+	t.freePages = t.freePages[:last]
+	*p = page{number: number, results: p.results[:0]}
+	return p
+}
+
+func (t *Table) releasePage(p *page) {
+	t.pageCount--
+	t.resultBytes -= len(p.results)
+	if len(t.freePages) < maxFreePageCount && cap(p.results) <= maxFreePageCapacity {
+		t.freePages = append(t.freePages, p)
+	}
+}

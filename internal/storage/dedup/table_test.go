@@ -1,0 +1,135 @@
+package dedup
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+const startTime = 1_900_000_000_000
+
+func encodeResult(sequence uint64, valueSize int) []byte {
+	return (&wire.Result{Sequence: sequence, Status: wire.StatusOK, Value: make([]byte, valueSize)}).Append(nil)
+}
+
+// One key moves between two groups while its operations arrive late, repeated and out of order.
+func TestOperationAppliesAtMostOnce(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		isBounded := rapid.Bool().Draw(t, "small limits")
+		tables := [2]*Table{NewTable(), NewTable()}
+		if isBounded {
+			tables[0].limits = limits{resultBytes: 200, pageCount: 6, sessionCount: 3}
+			tables[1].limits = tables[0].limits
+		}
+		type operationID struct {
+			session  wire.SessionID
+			sequence uint64
+		}
+		results, watermarks := map[operationID][]byte{}, map[wire.SessionID]uint64{}
+		for range 300 {
+			if rapid.IntRange(0, 9).Draw(t, "move") == 9 {
+				decoded, err := Decode(tables[0].Append(nil))
+				require.NoError(t, err)
+				require.Equal(t, tables[0].Append(nil), decoded.Append(nil))
+				tables[1].Merge(decoded)
+				tables[0], tables[1] = tables[1], tables[0]
+			}
+			table := tables[0]
+			table.Trim(startTime)
+			require.LessOrEqual(t, table.resultBytes, table.limits.resultBytes)
+			require.LessOrEqual(t, table.pageCount, table.limits.pageCount)
+			require.LessOrEqual(t, table.Len(), table.limits.sessionCount)
+			id := operationID{wire.SessionID{Birth: startTime + rapid.Int64Range(0, 4).Draw(t, "birth")}, 13 * rapid.Uint64Range(1, 20).Draw(t, "sequence")}
+			watermark := rapid.Uint64Range(0, id.sequence/2).Draw(t, "watermark")
+			session := table.Open(id.session, watermark, startTime)
+			if session == nil {
+				require.True(t, isBounded)
+				continue
+			}
+			watermarks[id.session] = max(watermarks[id.session], watermark)
+			stored, isDuplicate := session.Lookup(id.sequence)
+			isAnswered := id.sequence < watermarks[id.session]
+			require.Equal(t, isAnswered || results[id] != nil, isDuplicate)
+			if !isDuplicate {
+				results[id] = encodeResult(id.sequence, rapid.IntRange(0, 50).Draw(t, "size"))
+				session.Record(id.sequence, results[id])
+			} else if stored != nil || !isBounded && !isAnswered {
+				require.Equal(t, results[id], stored)
+			}
+		}
+	})
+}
+
+func TestAcceptedBirths(t *testing.T) {
+	table := NewTable()
+	table.Trim(startTime)
+	oldest, newest := startTime-Retention.Milliseconds()+1, startTime+MaxBirthLead.Milliseconds()
+	for birth, expected := range map[int64]bool{oldest - 1: false, oldest: true, newest: true, newest + 1: false} {
+		require.Equal(t, expected, table.Open(wire.SessionID{Birth: birth}, 0, startTime) != nil, "birth %d", birth)
+	}
+	table.Trim(startTime + 1)
+	table.Trim(0)
+	require.Equal(t, 1, table.Len())
+	other := NewTable()
+	other.Merge(table)
+	require.Nil(t, other.Open(wire.SessionID{Birth: oldest}, 0, startTime))
+}
+
+func TestLargeResultsAreDroppedFirst(t *testing.T) {
+	table := NewTable()
+	small := table.Open(wire.SessionID{Birth: startTime}, 0, startTime)
+	small.Record(1, encodeResult(1, 1))
+	large := table.Open(wire.SessionID{Birth: startTime + 1}, 0, startTime)
+	for sequence := range uint64(20) {
+		large.Record(sequence, encodeResult(sequence, wire.MaxValueSize))
+	}
+	table.Trim(startTime)
+	stored, _ := small.Lookup(1)
+	require.NotNil(t, stored)
+	stored, isDuplicate := large.Lookup(19)
+	require.Nil(t, stored)
+	require.True(t, isDuplicate)
+}
+
+func FuzzDecode(f *testing.F) {
+	table := NewTable()
+	table.Open(wire.SessionID{Birth: startTime}, 3, startTime).Record(70, encodeResult(70, 2))
+	f.Add(table.Append(nil))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		decoded, err := Decode(encoded)
+		if err != nil {
+			require.ErrorIs(t, err, wire.ErrMalformed)
+			return
+		}
+		merged := NewTable()
+		merged.Merge(decoded)
+		merged.Trim(startTime)
+		_, err = Decode(merged.Append(nil))
+		require.NoError(t, err)
+	})
+}
+
+// BenchmarkRecord keeps 100,000 operations unanswered. With a stride, they arrive out of order.
+func BenchmarkRecord(b *testing.B) {
+	const windowSize = 100_000
+	for name, stride := range map[string]uint64{"ordered": 1, "shuffled": 7919} {
+		b.Run(name, func(b *testing.B) {
+			table, result := NewTable(), encodeResult(1, 0)
+			b.ReportAllocs()
+			var session *Session
+			for index := range uint64(b.N) {
+				if index%windowSize == 0 {
+					session = table.Open(wire.SessionID{Birth: startTime}, index, startTime)
+				}
+				sequence := index - index%windowSize + index*stride%windowSize
+				if _, isDuplicate := session.Lookup(sequence); isDuplicate {
+					b.Fatalf("sequence %d is a duplicate", sequence)
+				}
+				session.Record(sequence, result)
+			}
+		})
+	}
+}

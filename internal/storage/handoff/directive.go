@@ -1,0 +1,101 @@
+package handoff
+
+import (
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+)
+
+// HandleDirective applies the routes and cancels of directive, which it retains. The directive's
+// term does not matter: its routes are committed, and a cancel is always safe.
+func (s *Service) HandleDirective(directive *pb.GroupDirective) {
+	s.executor.Submit(func() {
+		if directive.GetRouteVersion() >= s.directive.Load().GetRouteVersion() {
+			s.directive.Store(directive)
+			s.unfinished = pb.DecodeRoutes(directive.GetHandoffs().GetRoutes())
+			s.forgetImportedBytes()
+			s.reconcile()
+		}
+	})
+}
+
+// forgetImportedBytes keeps a count until the catalog has ended its handoff.
+func (s *Service) forgetImportedBytes() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	kept := make(map[keyspace.RouteID]uint64, len(s.unfinished))
+	for _, route := range s.unfinished {
+		kept[route.ID] = s.importedBytes[route.ID]
+	}
+	s.importedBytes = kept
+}
+
+// FillReport sets the route version and the handoffs of report. It answers for the handoffs that the
+// catalog lists as unfinished, from the applied state, so the group stores no acknowledgement of them.
+func (s *Service) FillReport(report *pb.GroupReport) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	state := s.config.Replica.Ownership()
+	report.RouteVersion, report.Handoffs = uint64(state.RouteVersion()), nil
+	for _, route := range pb.DecodeRoutes(s.directive.Load().GetHandoffs().GetRoutes()) {
+		if phase := state.GetProgress(route); phase != pb.HandoffReport_PHASE_UNSPECIFIED {
+			report.Handoffs = append(report.Handoffs, &pb.HandoffReport{
+				Generation: uint64(route.Generation), Span: pb.NewSpan(route.Span), Phase: phase, ImportedBytes: s.importedBytes[route.ID],
+			})
+		}
+	}
+}
+
+// progress summarizes the facts that the catalog waits for.
+type progress struct {
+	routeVersion keyspace.Generation
+	// checksum covers the handoffs that are imported or have ended, and is 0 if there is none. A
+	// collision only delays a report until the next window.
+	checksum uint64
+}
+
+// requestReportIfChanged requests a report when there is a new fact that the catalog waits for.
+func (s *Service) requestReportIfChanged(state *ownership.State) {
+	current := progress{routeVersion: state.RouteVersion()}
+	for _, route := range s.unfinished {
+		if phase := state.GetProgress(route); phase >= pb.HandoffReport_IMPORTED {
+			current.checksum = 31*current.checksum + uint64(route.ID)*uint64(phase)
+		}
+	}
+	if current.routeVersion != s.reported.routeVersion || current.checksum != 0 && current != s.reported {
+		s.config.RequestReport()
+	}
+	s.reported = current
+}
+
+// proposeDirective proposes those commands of the latest directive that would change state.
+func (s *Service) proposeDirective(state *ownership.State) {
+	directive := s.directive.Load()
+	if s.directiveProposalCount > 0 || directive == s.appliedDirective {
+		return
+	}
+	commands := []*pb.OwnershipCommand{{Step: &pb.OwnershipCommand_Update{Update: &pb.RouteUpdate{
+		BaseVersion: directive.GetBaseRouteVersion(), Version: directive.GetRouteVersion(), Routes: directive.GetRoutes().GetRoutes(),
+		Groups: slices.Concat(directive.GetRoutes().GetGroups(), directive.GetHandoffs().GetGroups()),
+	}}}}
+	for _, route := range directive.GetCancels() {
+		commands = append(commands, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Cancel{Cancel: route}})
+	}
+	for _, command := range commands {
+		next, _ := state.Apply(command)
+		if next == state {
+			continue
+		}
+		state = next
+		s.directiveProposalCount++
+		s.propose(command, func(err error) {
+			s.directiveProposalCount--
+			s.resume(err)
+		})
+	}
+	if s.directiveProposalCount == 0 {
+		s.appliedDirective = directive
+	}
+}

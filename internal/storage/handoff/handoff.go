@@ -1,0 +1,74 @@
+// Package handoff moves spans between groups: the target's leader drives each handoff, and the
+// source answers its calls.
+//
+// Ownership moves first and data follows, so the pause of a span does not depend on its size. All
+// progress is in the two groups' logs (package ownership): any new leader resumes from there, and
+// a prepared handoff finishes without the catalog. Nothing in this package is needed for safety.
+package handoff
+
+import (
+	"log/slog"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+)
+
+// Replica is the local replica of a storage group. Its methods must be safe for concurrent use.
+type Replica interface {
+	// Ownership returns the applied state.
+	Ownership() *ownership.State
+	// GetLeader reports whether this replica leads its group, or else the leader's address if known.
+	GetLeader() (isLeader bool, address string)
+	// IsOverloaded reports whether storage is behind with its writes. Paced sweeps then pause.
+	IsOverloaded() bool
+	CountOperations() OperationCounts
+	// Propose appends command to the log, ahead of queued client operations or, for an import, with
+	// the next ones. It calls done exactly once, on any executor: with an error, or after Ownership
+	// reflects command. releaseRecord is set if the command's effect was [ownership.ActionRelease].
+	Propose(command *pb.OwnershipCommand, done func(releaseRecord []byte, err error))
+	// Export reads about maxBytes from the start of interval, a part of the span that the replica has
+	// released at generation. It runs on a worker pool and may block on the disk.
+	Export(generation keyspace.Generation, interval keyspace.Span, cursor []byte, maxBytes int) (Chunk, error)
+	// IsCached reports whether the replica has a record of key in memory.
+	IsCached(key []byte) bool
+	// ListMissingKeys returns the keys of the records that the encoded operations depend on and that
+	// the replica may lack, or nothing.
+	ListMissingKeys(operations []byte) (encodedKeys []byte)
+	// Fetch is like Export for a result of ListMissingKeys. It returns the data of a sparse import.
+	Fetch(generation keyspace.Generation, span keyspace.Span, encodedKeys []byte, maxBytes int) ([]byte, error)
+}
+
+// OperationCounts counts a replica's client operations since its start.
+type OperationCounts struct {
+	Admitted, Shed uint64
+	// Importing is the admitted operations on spans in phase [ownership.Importing].
+	Importing uint64
+	// ImportingRoute is the route of the latest of those. It serves as a sample of their routes.
+	ImportingRoute keyspace.RouteID
+}
+
+// Chunk is the result of [Replica.Export].
+type Chunk struct {
+	// Covered is a non-empty prefix of the interval, unless Cursor is set.
+	Covered keyspace.Span
+	// Cursor is set if Data holds only a part of what belongs to the interval's first key.
+	Cursor []byte
+	Data   []byte
+}
+
+// Config is the environment of a [Service].
+type Config struct {
+	Platform platform.Platform
+	Network  transport.Network
+	// Server receives the source's methods.
+	Server  *rpc.Server
+	Replica Replica
+	Logger  *slog.Logger
+	// RequestReport is called, on the service's executor, when the catalog should get a report
+	// without waiting for the next window.
+	RequestReport func()
+}

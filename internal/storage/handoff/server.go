@@ -1,0 +1,104 @@
+package handoff
+
+import (
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+const (
+	// maxExportBytes limits the size that an export may ask for.
+	maxExportBytes = 4 << 20
+	// slowFetchDuration is about six times what the largest fetch takes from the page cache.
+	slowFetchDuration = 40 * time.Millisecond
+)
+
+func (s *Service) registerMethods() {
+	rpc.Handle(s.config.Server, api.ReleaseSpan, s.executor, s.handleRelease)
+	rpc.Handle(s.config.Server, api.DeleteSpan, s.executor, s.handleDelete)
+	rpc.Handle(s.config.Server, api.ExportSpan, s.executor, s.handleExport)
+}
+
+// proposeAsSource proposes command if this replica leads the source of route. An address can
+// outlive its replica, and another group's answer would abort or finish the handoff wrongly.
+func (s *Service) proposeAsSource(route keyspace.Route, command *pb.OwnershipCommand, done func(releaseRecord []byte, err error)) {
+	replica := s.config.Replica
+	if group := replica.Ownership().Group(); group != route.SourceGroup {
+		done(nil, rpc.Errorf(rpc.CodeUnavailable, "this replica belongs to group %d, not to the source of %s", group, route))
+		return
+	}
+	if isLeader, leader := replica.GetLeader(); !isLeader {
+		done(nil, rpc.NewNotLeaderError(leader))
+		return
+	}
+	replica.Propose(command, func(releaseRecord []byte, err error) {
+		if err != nil {
+			err = rpc.Errorf(rpc.CodeUnavailable, "commit a step of %s: %v", route, err)
+		}
+		done(releaseRecord, err)
+	})
+}
+
+func (s *Service) handleRelease(request *pb.ReleaseRequest, reply func(*pb.ReleaseResponse, error)) {
+	route := request.GetRoute().Decode()
+	s.proposeAsSource(route, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Release{Release: request}}, func(releaseRecord []byte, err error) {
+		switch {
+		case err != nil:
+			reply(nil, err)
+		case len(releaseRecord) > 0:
+			reply(&pb.ReleaseResponse{Released: true, ReleaseRecord: releaseRecord}, nil)
+		case s.config.Replica.Ownership().HasRefused(route):
+			reply(&pb.ReleaseResponse{}, nil)
+		default:
+			reply(nil, rpc.Errorf(rpc.CodeConflict, "the source has not applied the route that precedes %s", route))
+		}
+	})
+}
+
+func (s *Service) handleDelete(route *pb.Route, reply func(*pb.DeleteResponse, error)) {
+	s.proposeAsSource(route.Decode(), &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Delete{Delete: route}}, func(_ []byte, err error) {
+		reply(&pb.DeleteResponse{}, err)
+	})
+}
+
+func (s *Service) handleExport(request *pb.ExportRequest, reply func(*pb.ImportCommand, error)) {
+	pool := s.exportPool
+	if len(request.GetKeys()) > 0 {
+		pool = s.fetchPool
+	}
+	pool.Submit(func() { reply(s.exportInterval(request)) })
+}
+
+// exportInterval needs no leadership check. The span is immutable from the fence to the delete, and
+// the delete follows the target's last import, so a result read during the delete is never imported.
+func (s *Service) exportInterval(request *pb.ExportRequest) (*pb.ImportCommand, error) {
+	route, interval := request.GetRoute().Decode(), request.GetInterval().Decode()
+	if interval.IsEmpty() || !route.Covers(interval) {
+		return nil, rpc.Errorf(rpc.CodeInvalidArgument, "interval %s is empty or outside %s", interval, route)
+	}
+	if !s.config.Replica.Ownership().IsReleased(route) {
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "this replica has not applied the release of %s", route)
+	}
+	maxBytes := int(min(max(request.GetMaxBytes(), 1), maxExportBytes))
+	chunk, isSparse := Chunk{Covered: interval}, len(request.GetKeys()) > 0
+	startTime := s.config.Platform.Monotonic()
+	var err error
+	if isSparse {
+		chunk.Data, err = s.config.Replica.Fetch(route.Generation, interval, request.GetKeys(), maxBytes)
+	} else {
+		chunk, err = s.config.Replica.Export(route.Generation, interval, request.GetCursor(), maxBytes)
+	}
+	if err != nil {
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "export %s: %v", interval, err)
+	}
+	if len(chunk.Cursor) > 0 {
+		chunk.Covered = keyspace.Span{Start: interval.Start, End: keyspace.NextKey(interval.Start)}
+	}
+	return &pb.ImportCommand{
+		Generation: uint64(route.Generation), Interval: pb.NewSpan(chunk.Covered), Data: chunk.Data, Cursor: chunk.Cursor, IsSparse: isSparse,
+		IsSlow: isSparse && s.config.Platform.Monotonic()-startTime >= slowFetchDuration,
+	}, nil
+}

@@ -1,0 +1,208 @@
+package handoff
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+)
+
+const (
+	// retryDelay is the delay before a step that has failed is tried again.
+	retryDelay = 10 * time.Millisecond
+	// maxWaitingKeys bounds each queue of keys for priority pulls. The sweep covers the rest.
+	maxWaitingKeys    = 4096
+	exportWorkerCount = 2
+	// fetchWorkerCount keeps several random reads in flight on the disk.
+	fetchWorkerCount = 8
+)
+
+// Service is the handoff logic of one replica. Its methods are safe for concurrent use and do not block.
+type Service struct {
+	config   Config
+	executor platform.Executor
+	// Fetches have their own workers. Those that wait for the disk would stop the sweep, which ends that wait.
+	exportPool, fetchPool platform.Executor
+	// Sweeps have their own connections, so that they do not delay fences and priority pulls.
+	priorityClient, sweepClient *rpc.Client
+
+	isScheduled atomic.Bool
+	directive   atomic.Pointer[pb.GroupDirective]
+
+	mutex         sync.Mutex
+	waitingKeys   [][]byte
+	fetchRequests []fetchRequest // Bounded by the data path, which holds their operations.
+	importedBytes map[keyspace.RouteID]uint64
+
+	// The remaining fields belong to executor.
+	transfers []*transfer // Oldest first; empty unless this replica leads.
+	// transferByStart indexes transfers by the first key of their spans.
+	transferByStart map[string]*transfer
+	sources         map[keyspace.GroupID]*source
+	budget          sweepBudget
+	load            clientLoad
+	// directiveProposalCount is the number of unfinished proposals for directives.
+	directiveProposalCount int
+	// appliedDirective needs no further proposal.
+	appliedDirective *pb.GroupDirective
+	// unfinished is the handoffs of directive, and reported their progress at the last report request.
+	unfinished []keyspace.Route
+	reported   progress
+	// scannedState is the state in which addTransfers has last found all incoming segments.
+	scannedState     *ownership.State
+	isRetryScheduled bool
+}
+
+// Start registers the source's methods and resumes the group's handoffs whenever the replica leads.
+func Start(config Config) *Service {
+	executor := config.Platform.NewExecutor("handoff")
+	service := &Service{
+		config: config, executor: executor,
+		exportPool: config.Platform.NewPool("export", exportWorkerCount), fetchPool: config.Platform.NewPool("fetch", fetchWorkerCount),
+		priorityClient: rpc.NewClient(config.Platform, config.Network, executor),
+		sweepClient:    rpc.NewClient(config.Platform, config.Network, executor),
+		importedBytes:  map[keyspace.RouteID]uint64{}, sources: map[keyspace.GroupID]*source{}, transferByStart: map[string]*transfer{},
+	}
+	service.registerMethods()
+	service.Notify()
+	return service
+}
+
+// Close stops the service. An export that has started may still be running.
+func (s *Service) Close() {
+	s.config.Server.Unregister(api.ReleaseSpan.Name, api.ExportSpan.Name, api.DeleteSpan.Name)
+	s.executor.Close()
+	s.exportPool.Close()
+	s.fetchPool.Close()
+	s.priorityClient.Close()
+	s.sweepClient.Close()
+}
+
+// Notify must be called after each change of the replica's ownership state or leadership.
+func (s *Service) Notify() {
+	if !s.isScheduled.Load() && !s.isScheduled.Swap(true) {
+		s.executor.Submit(func() {
+			s.isScheduled.Store(false)
+			s.reconcile()
+		})
+	}
+}
+
+// Pull requests the import of an interval from key ahead of the sweep, because a scan waits for it. It copies key.
+func (s *Service) Pull(key []byte) {
+	s.mutex.Lock()
+	if count := len(s.waitingKeys); count == 0 || count < maxWaitingKeys && !bytes.Equal(s.waitingKeys[count-1], key) {
+		s.waitingKeys = append(s.waitingKeys, bytes.Clone(key))
+	}
+	s.mutex.Unlock()
+	s.Notify()
+}
+
+// reconcile starts every step that the applied state calls for and that is not under way.
+func (s *Service) reconcile() {
+	s.mutex.Lock()
+	waitingKeys, fetchRequests := s.waitingKeys, s.fetchRequests
+	s.waitingKeys, s.fetchRequests = nil, nil
+	s.mutex.Unlock()
+
+	state := s.config.Replica.Ownership()
+	isLeader, _ := s.config.Replica.GetLeader()
+	s.removeTransfers(func(t *transfer) bool { return !isLeader || !t.updateSegment(state) })
+	if !isLeader {
+		s.scannedState = nil
+		return
+	}
+	s.proposeDirective(state)
+	s.addTransfers(state)
+	for _, key := range waitingKeys {
+		if transfer := s.transferByStart[string(state.Find(key).Start)]; transfer != nil {
+			transfer.addWaitingKey(key)
+		}
+	}
+	for _, request := range fetchRequests {
+		if transfer := s.transferByStart[string(state.Find(request.key).Start)]; transfer != nil {
+			transfer.fetchRequests = append(transfer.fetchRequests, request)
+		}
+	}
+	s.updateLoad()
+	for _, transfer := range s.transfers {
+		transfer.advance(state)
+	}
+	s.requestReportIfChanged(state)
+}
+
+// updateLoad attributes the operations since its previous call to the route of the latest one.
+func (s *Service) updateLoad() {
+	now, counts := s.config.Platform.Monotonic(), s.config.Replica.CountOperations()
+	importingCount := s.load.update(now, counts)
+	s.budget.refund(float64(sweepBytesPerOperation * importingCount))
+	for _, transfer := range s.transfers {
+		if transfer.route.ID == counts.ImportingRoute {
+			transfer.load.operationCount += importingCount
+		}
+		transfer.load.update(now)
+	}
+}
+
+// isIncoming reports whether the group has a step to take as the target of segment.
+func isIncoming(state *ownership.State, segment *ownership.Segment) bool {
+	return segment.IsMoving() && segment.Group == state.Group() && segment.Phase != ownership.Absent
+}
+
+func (s *Service) addTransfers(state *ownership.State) {
+	if s.scannedState == state {
+		return
+	}
+	s.scannedState = state
+	for _, segment := range state.Segments() {
+		if isIncoming(state, segment) && s.transferByStart[string(segment.Start)] == nil {
+			added := &transfer{
+				service: s, route: segment.Route, segment: segment, startTime: s.config.Platform.Monotonic(),
+				importState: importState{claimed: segment.Imported, isQueueing: true},
+			}
+			s.transfers, s.transferByStart[string(segment.Start)] = append(s.transfers, added), added
+		}
+	}
+}
+
+func (s *Service) removeTransfers(isFinished func(*transfer) bool) {
+	s.transfers = slices.DeleteFunc(s.transfers, func(t *transfer) bool {
+		if t.isRemoved = isFinished(t); t.isRemoved {
+			delete(s.transferByStart, string(t.route.Start))
+		}
+		return t.isRemoved
+	})
+}
+
+// propose runs done on the service's executor.
+func (s *Service) propose(command *pb.OwnershipCommand, done func(error)) {
+	s.config.Replica.Propose(command, func(_ []byte, err error) { s.executor.Submit(func() { done(err) }) })
+}
+
+// resume continues after a step has ended with err: at once, or after retryDelay if it failed.
+func (s *Service) resume(err error) {
+	if err == nil {
+		s.Notify()
+		return
+	}
+	s.config.Logger.Debug("handoff step failed", "error", err)
+	s.scheduleRetry(retryDelay)
+}
+
+func (s *Service) scheduleRetry(delay time.Duration) {
+	if !s.isRetryScheduled {
+		s.isRetryScheduled = true
+		s.executor.After(delay, func() {
+			s.isRetryScheduled = false
+			s.reconcile()
+		})
+	}
+}

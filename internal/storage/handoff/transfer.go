@@ -1,0 +1,96 @@
+package handoff
+
+import (
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+)
+
+// transfer is the target leader's work in progress for one handoff. Losing it loses only time.
+type transfer struct {
+	service   *Service
+	route     keyspace.Route
+	segment   *ownership.Segment
+	startTime time.Duration
+	isRemoved bool
+	// isStepPending is set during Release with Acquire or Abort, and during Delete with Finish.
+	isStepPending bool
+	load          spanLoad
+	importState
+	fetchState
+}
+
+// updateSegment finds the transfer's segment in state. It returns false if the group has nothing left
+// to do for it.
+func (t *transfer) updateSegment(state *ownership.State) bool {
+	t.segment = state.Find(t.route.Start)
+	return isIncoming(state, t.segment) && t.segment.Generation == t.route.Generation && t.segment.Equal(t.route.Span)
+}
+
+func (t *transfer) advance(state *ownership.State) {
+	if t.isStepPending && t.segment.Phase != ownership.Importing {
+		return
+	}
+	switch source := t.service.getSource(state, t.route.SourceGroup); t.segment.Phase {
+	case ownership.Importing:
+		t.startFetches(source)
+		t.startExports(source)
+	case ownership.Prepared:
+		t.requestRelease(state, source)
+	default:
+		t.requestDelete(source)
+	}
+}
+
+func (t *transfer) requestRelease(state *ownership.State, source *source) {
+	t.isStepPending = true
+	route := pb.NewRoute(t.route)
+	target := &pb.GroupAddresses{Group: uint32(t.route.Group), Addresses: state.GetAddresses(t.route.Group)}
+	source.release(&pb.ReleaseRequest{Route: route, Target: target}, func(response *pb.ReleaseResponse, err error) {
+		command := &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Abort{Abort: route}}
+		event := "handoff aborted"
+		if response.GetReleased() {
+			command.Step = &pb.OwnershipCommand_Acquire{Acquire: &pb.AcquireCommand{Route: route, ReleaseRecord: response.GetReleaseRecord()}}
+			event = "handoff acquired"
+		}
+		t.commitStep(command, event, err)
+	})
+}
+
+func (t *transfer) requestDelete(source *source) {
+	t.isStepPending = true
+	route := pb.NewRoute(t.route)
+	rpc.CallGroup(source.leader, api.DeleteSpan, route, leaderCallTimeout, func(_ *pb.DeleteResponse, err error) {
+		t.commitStep(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Finish{Finish: route}}, "handoff finished", err)
+	})
+}
+
+// commitStep commits the source's answer, unless the call failed with callError.
+func (t *transfer) commitStep(command *pb.OwnershipCommand, event string, callError error) {
+	service := t.service
+	if callError != nil || t.isRemoved {
+		t.endStep(callError)
+		return
+	}
+	service.propose(command, func(err error) {
+		if err == nil {
+			service.config.Logger.Info(event, "route", t.route.ID, "generation", t.route.Generation,
+				"source_group", t.route.SourceGroup, "elapsed", service.config.Platform.Monotonic()-t.startTime)
+		}
+		t.endStep(err)
+	})
+}
+
+func (t *transfer) endStep(err error) {
+	if err != nil {
+		t.service.config.Logger.Debug("handoff step failed", "route", t.route.ID, "error", err)
+		t.service.executor.After(retryDelay, func() { t.endStep(nil) })
+		return
+	}
+	t.isStepPending = false
+	t.service.Notify()
+}

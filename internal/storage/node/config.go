@@ -1,0 +1,41 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
+)
+
+// Bounds of [Config.MemoryBudget].
+const (
+	DefaultMemoryBudget = 512 << 20
+	MinMemoryBudget     = 256 << 20
+)
+
+// Config describes one storage process.
+type Config struct {
+	serverconfig.Config
+	// MemoryBudget is the process's memory in bytes, from which caches and queues are sized.
+	// The default is DefaultMemoryBudget.
+	MemoryBudget int64
+	// CapacityLimit is an artificial limit in 128-byte puts per second; 0 is none. It lets functional
+	// tests and the demo overload a group on a small machine. It is off because it only lowers
+	// throughput, and it must stay off for any measurement. See journal/admission.md.
+	CapacityLimit int
+	// ReadsShareWrites is [datapath.Config.ReadsShareWrites].
+	ReadsShareWrites bool
+}
+
+// applyDefaults returns the validated configuration with its defaults.
+func (c Config) applyDefaults() (Config, error) {
+	c.MemoryBudget = cmp.Or(c.MemoryBudget, DefaultMemoryBudget)
+	switch {
+	case c.MemoryBudget < MinMemoryBudget:
+		return c, fmt.Errorf("memory budget of %d bytes is below the minimum of %d", c.MemoryBudget, MinMemoryBudget)
+	case c.CapacityLimit < 0:
+		return c, fmt.Errorf("capacity limit %d is negative", c.CapacityLimit)
+	}
+	err := c.ApplyDefaults()
+	return c, err
+}

@@ -1,0 +1,33 @@
+package node
+
+import "github.com/hollowbrook/hollowbrook/internal/storage/store"
+
+// Shares of [Config.MemoryBudget]. The rest is for the log's cache, connections and garbage.
+const (
+	storeBudgetPercent = 50
+	// queueBudgetPercent applies to each of the data path's four queues.
+	queueBudgetPercent = 4
+	// runtimeLimitPercent leaves room for the program's code and for the overshoot of a soft limit.
+	runtimeLimitPercent = 80
+)
+
+// These lower the shares of a small budget, because the program, the log's buffers and large values
+// in flight do not shrink with it.
+const (
+	fixedBytes           = 128 << 20
+	minRuntimeLimitSlack = 112 << 20
+)
+
+func getStoreBudget(memoryBudget int64) int64 {
+	return min(memoryBudget*storeBudgetPercent/100, (memoryBudget-fixedBytes)*2/3)
+}
+
+// GetRuntimeMemoryLimit returns the value for [runtime/debug.SetMemoryLimit] that keeps the resident
+// size of a process with one node within memoryBudget.
+func GetRuntimeMemoryLimit(memoryBudget int64) int64 {
+	limit := min(memoryBudget*runtimeLimitPercent/100, memoryBudget-minRuntimeLimitSlack)
+	if isCgoEnabled {
+		limit -= store.GetBlockCacheSize(getStoreBudget(memoryBudget))
+	}
+	return limit
+}

@@ -1,0 +1,78 @@
+package node
+
+import (
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store"
+)
+
+// registerMethods serves the calls that outlive a replica.
+func (n *Node) registerMethods() {
+	rpc.Handle(n.server, api.DescribeProcess, n.executor, n.describeProcess)
+	rpc.Handle(n.server, api.ForceReplica, n.executor, n.forceReplica)
+	rpc.Handle(n.server, api.DirectGroup, n.executor, n.directGroup)
+	rpc.Handle(n.server, api.RaiseRevision, n.executor, n.raiseRevision)
+}
+
+// getLeadingReplica returns the node's replica, or the error for a caller that needs the leader.
+func (n *Node) getLeadingReplica() (*replica, error) {
+	r := n.replica.Load()
+	if r == nil {
+		return nil, rpc.NewNotLeaderError("")
+	}
+	if isLeader, address := r.GetLeader(); !isLeader {
+		return nil, rpc.NewNotLeaderError(address)
+	}
+	return r, nil
+}
+
+func (n *Node) describeProcess(_ *pb.DescribeProcessRequest, reply func(*pb.ProcessDescription, error)) {
+	stored := n.directory.Identity()
+	description := &pb.ProcessDescription{
+		Node: n.config.NewNodeRecord(stored.Kind), ClusterId: stored.ClusterID, ReplicaId: stored.ReplicaID, Group: uint32(stored.Group), Suspect: stored.ReplicaID != 0,
+	}
+	if r := n.replica.Load(); r != nil {
+		status := r.log.Status()
+		description.Term, description.LastIndex = status.Term, status.LastIndex
+		description.Suspect, description.LeaderReplicaId = status.Suspect, status.LeaderID
+		for _, member := range status.Members {
+			description.Members = append(description.Members, member.Member)
+		}
+	}
+	reply(description, nil)
+}
+
+func (n *Node) forceReplica(request *pb.ForceReplicaRequest, reply func(*pb.ForceReplicaResponse, error)) {
+	n.config.ForceReplica(n.getLog(), request, reply)
+}
+
+func (n *Node) directGroup(directive *pb.GroupDirective, reply func(*pb.DirectGroupResponse, error)) {
+	r, err := n.getLeadingReplica()
+	if err == nil && keyspace.GroupID(directive.GetGroup()) != r.group {
+		err = rpc.Errorf(rpc.CodeConflict, "the directive is for group %d, node %s is in group %d", directive.GetGroup(), n.config.Name, r.group)
+	}
+	if err == nil {
+		r.reporter.executor.Submit(func() { r.reporter.applyDirective(directive) })
+	}
+	reply(&pb.DirectGroupResponse{}, err)
+}
+
+func (n *Node) raiseRevision(request *pb.RaiseRevisionRequest, reply func(*pb.RaiseRevisionResponse, error)) {
+	r, err := n.getLeadingReplica()
+	if err == nil && request.GetRevision() > store.MaxRaisedRevision {
+		err = rpc.Errorf(rpc.CodeInvalidArgument, "revision %d exceeds the limit of %d", request.GetRevision(), uint64(store.MaxRaisedRevision))
+	}
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	r.log.Propose(replication.Proposal{Data: store.EncodeRaiseRevision(request.GetRevision()), Tag: completion(func(_ []byte, err error) {
+		if err != nil {
+			err = rpc.Errorf(rpc.CodeUnavailable, "raise the revision of group %d: %v", r.group, err)
+		}
+		reply(&pb.RaiseRevisionResponse{}, err)
+	})})
+}

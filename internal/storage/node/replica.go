@@ -1,0 +1,181 @@
+package node
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/process/identity"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/admission"
+	"github.com/hollowbrook/hollowbrook/internal/storage/datapath"
+	"github.com/hollowbrook/hollowbrook/internal/storage/handoff"
+	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store"
+)
+
+// replica connects the parts of one running replica. It is the [replication.Observer] and the
+// [handoff.Replica].
+type replica struct {
+	node       *Node
+	id         uint64
+	group      keyspace.GroupID
+	applier    platform.Executor
+	store      *store.Store
+	log        *replication.Replica
+	data       *datapath.Server
+	handoff    *handoff.Service
+	reporter   *reporter
+	leadership atomic.Pointer[replication.Leadership]
+}
+
+// openReplica opens the files. Nothing runs until start.
+func openReplica(n *Node, stored identity.Identity) (*replica, error) {
+	config, logger := n.config, n.config.Logger.With("group", stored.Group)
+	r := &replica{node: n, id: stored.ReplicaID, group: stored.Group}
+	r.leadership.Store(&replication.Leadership{})
+	var err error
+	r.store, err = store.Open(store.Config{
+		Platform: config.Platform, FS: config.FS, Directory: n.directory.Join(storeDirectory), Group: r.group,
+		MemoryBudget: getStoreBudget(config.MemoryBudget), Logger: logger,
+		OnOwnershipChange: r.handleOwnershipChange, OnCorruption: r.HandleFailure,
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.applier, r.reporter = config.Platform.NewExecutor("apply"), newReporter(r, n.getCatalogAddresses())
+	r.data = datapath.New(datapath.Config{
+		Platform: config.Platform, Store: r.store, Sampler: r.reporter.sampler, Logger: logger,
+		Pull: func(key []byte) { r.handoff.Pull(key) }, Fetch: func(key, operations []byte, done func()) { r.handoff.Fetch(key, operations, done) },
+		ObserveLatency: n.metrics.observeLatency,
+		QueueBytes:     int(config.MemoryBudget * queueBudgetPercent / 100), CapacityLimit: float64(config.CapacityLimit),
+		ReadsShareWrites: config.ReadsShareWrites,
+	})
+	r.log, err = replication.Open(replication.Config{
+		Platform: config.Platform, Network: config.Network, Mux: n.mux, FS: config.FS, Directory: n.directory.Join(logDirectory),
+		Group: uint32(r.group), ReplicaID: r.id, Address: config.AdvertiseAddress, Members: stored.Members,
+		StateMachine: r.store, ApplyExecutor: r.applier, Observer: r, Source: r.data, Logger: config.Logger, Limits: config.LogLimits,
+		GetStateSize: func() int64 { return int64(r.store.GetStats().DiskBytes) },
+	})
+	if err != nil {
+		return nil, errors.Join(err, r.closeParts())
+	}
+	return r, nil
+}
+
+func (r *replica) start() {
+	config := r.node.config
+	r.data.Start(r.log)
+	r.handoff = handoff.Start(handoff.Config{
+		Platform: config.Platform, Network: config.Network, Server: r.node.server, Replica: r,
+		Logger: config.Logger.With("group", r.group), RequestReport: r.reporter.requestReport,
+	})
+	r.reporter.start()
+	r.node.mux.Register(transport.KindData, transport.RoleRead, r.data)
+	r.log.Start()
+}
+
+// stop hands over leadership, closes the files and runs done on the node's executor.
+func (r *replica) stop(done func()) {
+	r.log.Shutdown(func() {
+		r.node.executor.Submit(func() {
+			r.handoff.Close()
+			if err := r.closeParts(); err != nil {
+				r.node.config.Logger.Warn("closing the store failed", "error", err)
+			}
+			done()
+		})
+	})
+}
+
+func (r *replica) closeParts() error {
+	r.data.Close()
+	r.reporter.close()
+	r.applier.Close()
+	return r.store.Close()
+}
+
+func (r *replica) handleOwnershipChange(*ownership.State) {
+	r.data.NotifyOwnership()
+	r.handoff.Notify()
+}
+
+// HandleLeadership implements [replication.Observer].
+func (r *replica) HandleLeadership(leadership replication.Leadership) {
+	r.leadership.Store(&leadership)
+	r.data.SetLeadership(leadership)
+	r.handoff.Notify()
+	r.reporter.setLeadership(leadership)
+}
+
+// failable is what the tags of all proposals have in common.
+type failable interface{ Fail(err error) }
+
+// HandleProposalFailure implements [replication.Observer].
+func (*replica) HandleProposalFailure(tag any, err error) { tag.(failable).Fail(err) }
+
+// HandleFailure implements [replication.Observer].
+func (r *replica) HandleFailure(err error) { r.node.handleFailure(r, err) }
+
+// completion is the tag of a proposal that holds no client operations.
+type completion func(releaseRecord []byte, err error)
+
+// Complete implements [store.Completer].
+func (c completion) Complete(releaseRecord []byte, err error) { c(releaseRecord, err) }
+
+// Fail implements [failable].
+func (c completion) Fail(err error) { c(nil, err) }
+
+// Ownership implements [handoff.Replica].
+func (r *replica) Ownership() *ownership.State { return r.store.Ownership() }
+
+// GetLeader implements [handoff.Replica].
+func (r *replica) GetLeader() (isLeader bool, address string) {
+	leadership := r.leadership.Load()
+	return leadership.IsLeader, leadership.LeaderAddress
+}
+
+// IsOverloaded implements [handoff.Replica].
+func (r *replica) IsOverloaded() bool { return r.store.IsOverloaded() }
+
+// CountOperations implements [handoff.Replica].
+func (r *replica) CountOperations() handoff.OperationCounts {
+	stats := r.data.GetStats()
+	return handoff.OperationCounts{
+		Admitted: stats.Admitted[admission.Writes] + stats.Admitted[admission.Reads], Shed: stats.Refused[wire.StatusOverloaded],
+		Importing: stats.ImportingCount, ImportingRoute: stats.ImportingRoute,
+	}
+}
+
+// Propose implements [handoff.Replica].
+func (r *replica) Propose(command *pb.OwnershipCommand, done func(releaseRecord []byte, err error)) {
+	data, err := store.EncodeOwnershipCommand(command)
+	if err != nil {
+		r.applier.Submit(func() { done(nil, err) })
+		return
+	}
+	r.log.Propose(replication.Proposal{Data: data, Tag: completion(done), IsBackground: command.GetImport() != nil})
+}
+
+// IsCached implements [handoff.Replica].
+func (r *replica) IsCached(key []byte) bool { return r.store.IsCached(key) }
+
+// ListMissingKeys implements [handoff.Replica].
+func (r *replica) ListMissingKeys(operations []byte) []byte {
+	return r.store.ListMissingKeys(operations)
+}
+
+// Fetch implements [handoff.Replica].
+func (r *replica) Fetch(generation keyspace.Generation, span keyspace.Span, encodedKeys []byte, maxBytes int) ([]byte, error) {
+	return r.store.Fetch(generation, span, encodedKeys, maxBytes)
+}
+
+// Export implements [handoff.Replica].
+func (r *replica) Export(generation keyspace.Generation, interval keyspace.Span, cursor []byte, maxBytes int) (handoff.Chunk, error) {
+	chunk, err := r.store.Export(generation, interval, cursor, maxBytes)
+	return handoff.Chunk(chunk), err
+}

@@ -1,0 +1,219 @@
+package node
+
+import (
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
+)
+
+const (
+	reportTimeout = time.Second
+	// maxReportInterval is the longest time between a leader's reports, with or without windows.
+	maxReportInterval = sampler.ColdWindow + sampler.TickInterval
+	maxQueuedWindows  = 16
+	// timeAdvanceInterval is how often a leader checks whether expired keys need a log entry.
+	timeAdvanceInterval = 2 * time.Second
+)
+
+// reporter sends a leader's reports to the catalog and obeys the directives. It has its own
+// executor and connection, so client traffic never delays it.
+type reporter struct {
+	replica  *replica
+	platform platform.Platform
+	sampler  *sampler.Sampler
+	client   *rpc.Client
+	catalog  *rpc.Group
+	// capacityBits and oldestHandoffAge are copies for the metrics.
+	capacityBits     atomic.Uint64
+	oldestHandoffAge atomic.Int64
+
+	// executor owns the fields below.
+	executor platform.Executor
+	fence    sampler.Fence
+	// sampledState is the ownership state whose routes the sampler has.
+	sampledState *ownership.State
+	// handoffStarts holds the time at which each unfinished handoff was first seen.
+	handoffStarts map[keyspace.RouteID]time.Duration
+	// windows are confirmed and unsent, oldest first.
+	windows                []*pb.LoadWindow
+	isSending, isRequested bool
+	lastReport             time.Duration
+	membershipVersion      uint64
+}
+
+func newReporter(r *replica, catalogAddresses []string) *reporter {
+	config := r.node.config
+	p := &reporter{replica: r, platform: config.Platform, executor: config.Platform.NewExecutor("report")}
+	p.client = rpc.NewClient(config.Platform, config.Network, p.executor)
+	p.catalog = rpc.NewGroup(p.client, catalogAddresses, catalogAttemptTimeout)
+	// A size that cannot be measured only delays a split by size; the store reports its own failures.
+	p.sampler = sampler.New(sampler.Config{
+		Group: r.group, Seed: config.Platform.Random(), CoreCount: config.Platform.CoreCount(), CapacityLimit: float64(config.CapacityLimit),
+		UsesNetworkLink: !security.IsLoopbackAddress(config.AdvertiseAddress),
+		MeasureRoute: func(span keyspace.Span) uint64 {
+			size, _ := r.store.EstimateSize(span)
+			return size
+		},
+		FindMiddleKey: func(span keyspace.Span) []byte {
+			key, _ := r.store.FindMidpoint(span)
+			return key
+		},
+	})
+	return p
+}
+
+func (p *reporter) start() {
+	platform.Repeat(p.executor, sampler.TickInterval, p.tick)
+	platform.Repeat(p.executor, timeAdvanceInterval, func() {
+		if r := p.replica; p.isLeader() && r.store.NeedsEntry(r.log.Now()) {
+			r.log.Propose(replication.Proposal{})
+		}
+	})
+}
+
+func (p *reporter) close() {
+	p.executor.Close()
+	p.client.Close()
+}
+
+func (p *reporter) isLeader() bool { return p.fence.GroupTerm != 0 }
+
+// setLeadership may be called from any executor.
+func (p *reporter) setLeadership(leadership replication.Leadership) {
+	var term uint64
+	if leadership.IsLeader {
+		term = leadership.Term
+	}
+	p.executor.Submit(func() {
+		if term != p.fence.GroupTerm {
+			p.updateRoutes()
+			p.fence.GroupTerm, p.windows, p.isRequested = term, nil, true
+			p.sampler.SetFence(p.fence, p.platform.Monotonic())
+			p.sendReport()
+		}
+	})
+}
+
+// requestReport may be called from any executor.
+func (p *reporter) requestReport() {
+	p.executor.Submit(func() {
+		p.isRequested = true
+		p.sendReport()
+	})
+}
+
+func (p *reporter) tick() {
+	p.updateRoutes()
+	now := p.platform.Monotonic()
+	window := p.sampler.Tick(now, p.platform.CPUTime())
+	p.capacityBits.Store(math.Float64bits(p.sampler.Capacity()))
+	oldestStart := now
+	for _, start := range p.handoffStarts {
+		oldestStart = min(oldestStart, start)
+	}
+	p.oldestHandoffAge.Store(int64(now - oldestStart))
+	if window != nil {
+		p.replica.log.ReadBarrier(func(term uint64, err error) {
+			if err == nil && term == window.GetGroupTerm() {
+				p.executor.Submit(func() { p.queueWindow(window) })
+			}
+		})
+	} else if now-p.lastReport >= maxReportInterval || p.fence.SchedulerTerm == 0 {
+		p.isRequested = true
+		p.sendReport()
+	}
+}
+
+// updateRoutes gives the sampler the routes that the group serves.
+func (p *reporter) updateRoutes() {
+	state := p.replica.store.Ownership()
+	if state == p.sampledState {
+		return
+	}
+	var routes []keyspace.Route
+	handoffStarts := map[keyspace.RouteID]time.Duration{}
+	for _, segment := range state.Segments() {
+		if segment.IsAcquired() {
+			routes = append(routes, segment.Route)
+		}
+		if segment.Phase != ownership.Absent && segment.IsMoving() {
+			start, isKnown := p.handoffStarts[segment.ID]
+			if !isKnown {
+				start = p.platform.Monotonic()
+			}
+			handoffStarts[segment.ID] = start
+		}
+	}
+	p.sampledState, p.handoffStarts = state, handoffStarts
+	p.sampler.SetRoutes(keyspace.NewTable(routes...))
+}
+
+func (p *reporter) queueWindow(window *pb.LoadWindow) {
+	if window.GetGroupTerm() != p.fence.GroupTerm {
+		return
+	}
+	if len(p.windows) == maxQueuedWindows {
+		p.windows = slices.Delete(p.windows, 0, 1)
+	}
+	p.windows, p.isRequested = append(p.windows, window), true
+	p.sendReport()
+}
+
+// sendReport sends the requested report, unless one is in flight: windows must arrive in order.
+func (p *reporter) sendReport() {
+	if !p.isRequested || p.isSending || !p.isLeader() {
+		return
+	}
+	r, status := p.replica, p.replica.log.Status()
+	report := &pb.GroupReport{
+		Group: uint32(r.group), GroupTerm: p.fence.GroupTerm, LeaderReplicaId: r.id, Windows: p.windows,
+		Replicas: serverconfig.NewReplicaReports(status), RemovedReplicaIds: status.RemovedIDs,
+	}
+	r.handoff.FillReport(report)
+	p.windows, p.isRequested, p.isSending, p.lastReport = nil, false, true, p.platform.Monotonic()
+	rpc.CallGroup(p.catalog, api.ReportGroup, report, reportTimeout, func(directive *pb.GroupDirective, err error) {
+		p.isSending = false
+		if err == nil {
+			p.applyDirective(directive)
+		} else {
+			r.node.config.Logger.Debug("report failed", "error", err)
+		}
+		p.sendReport()
+	})
+}
+
+// applyDirective obeys a directive, which may be late or repeated.
+func (p *reporter) applyDirective(directive *pb.GroupDirective) {
+	r := p.replica
+	r.handoff.HandleDirective(directive)
+	term, nonce := directive.GetSchedulerTerm(), directive.GetSchedulerNonce()
+	if term > p.fence.SchedulerTerm || term == p.fence.SchedulerTerm && nonce > p.fence.Nonce {
+		// A new catalog leader knows nothing about the group until it has a report.
+		p.isRequested = p.isRequested || term > p.fence.SchedulerTerm
+		p.fence.SchedulerTerm, p.fence.Nonce = term, nonce
+		p.sampler.SetFence(p.fence, p.platform.Monotonic())
+		if address := directive.GetCatalogLeaderAddress(); address != "" {
+			p.catalog.Prefer(address)
+		}
+		p.sendReport()
+	}
+	if len(directive.GetMembers()) > 0 && directive.GetMembershipVersion() >= p.membershipVersion {
+		p.membershipVersion = directive.GetMembershipVersion()
+		r.log.SetDesiredMembers(directive.GetMembers())
+	}
+	if preferred := directive.GetPreferredLeader(); preferred != 0 && preferred != r.id && directive.GetGroupTerm() == p.fence.GroupTerm {
+		r.log.TransferLeadership(preferred)
+	}
+}

@@ -1,0 +1,292 @@
+package ownership_test
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+)
+
+const (
+	groupCount = 3
+	modelKeys  = "abcd"
+)
+
+// model is a catalog, groups with one value per key, and a network that may deliver any message
+// that was ever sent, at any time.
+type model struct {
+	t        *rapid.T
+	version  keyspace.Generation
+	routes   keyspace.Table
+	states   [groupCount + 1]*ownership.State
+	data     [groupCount + 1]map[byte]byte
+	expected map[byte]byte
+	messages []func()
+}
+
+func newModel(t *rapid.T) *model {
+	m := &model{t: t, expected: map[byte]byte{}}
+	for group := range m.states {
+		m.states[group], m.data[group] = ownership.New(keyspace.GroupID(group)), map[byte]byte{}
+	}
+	m.commitRoutes(keyspace.Route{Group: 1})
+	return m
+}
+
+func (m *model) commitRoutes(routes ...keyspace.Route) {
+	m.version++
+	for index := range routes {
+		routes[index].Generation, routes[index].ID = m.version, keyspace.RouteID(int(m.version)*10+index)
+	}
+	m.routes = m.routes.Replace(routes...)
+}
+
+func (m *model) send(message func()) { m.messages = append(m.messages, message) }
+
+func (m *model) apply(group keyspace.GroupID, command *pb.OwnershipCommand) ownership.Effect {
+	before := m.states[group].Encode()
+	next, effect := m.states[group].Apply(command)
+	require.True(m.t, proto.Equal(before, m.states[group].Encode()), "Apply modified its receiver")
+	decoded, err := ownership.Decode(next.Encode())
+	require.NoError(m.t, err)
+	m.states[group] = decoded
+	switch effect.Action {
+	case ownership.ActionImport:
+		for record := range slices.Chunk(effect.Data, 2) {
+			if effect.Missing.Contains(record[:1]) {
+				m.data[group][record[0]] = record[1]
+			}
+		}
+	case ownership.ActionDelete:
+		maps.DeleteFunc(m.data[group], func(key, _ byte) bool { return effect.Span.Contains([]byte{key}) })
+	}
+	m.checkOwners()
+	return effect
+}
+
+func (m *model) sendCommand(group keyspace.GroupID, command *pb.OwnershipCommand) {
+	m.send(func() { m.apply(group, command) })
+}
+
+// checkOwners requires that at most one group serves each key, and with the latest value.
+func (m *model) checkOwners() (servedCount int) {
+	for _, key := range []byte(modelKeys) {
+		var owners []int
+		for group, state := range m.states {
+			if state.Find([]byte{key}).CanServe([]byte{key}) {
+				owners = append(owners, group)
+				require.Equal(m.t, m.expected[key], m.data[group][key], "value of key %c in group %d", key, group)
+			}
+		}
+		require.LessOrEqual(m.t, len(owners), 1, "owners of key %c: %v", key, owners)
+		servedCount += len(owners)
+	}
+	return servedCount
+}
+
+func (m *model) writeAllKeys() {
+	for group, state := range m.states {
+		for _, key := range []byte(modelKeys) {
+			if state.Find([]byte{key}).CanServe([]byte{key}) {
+				m.expected[key]++
+				m.data[group][key]++
+			}
+		}
+	}
+}
+
+// changeRoute cuts a route, moves its pieces, or merges it with the next.
+func (m *model) changeRoute() {
+	routes := slices.Collect(m.routes.All())
+	index := rapid.IntRange(0, len(routes)-1).Draw(m.t, "route")
+	route := routes[index]
+	if route.IsMoving() {
+		return
+	}
+	if index+1 < len(routes) && routes[index+1].Group == route.Group && !routes[index+1].IsMoving() && rapid.Bool().Draw(m.t, "merge") {
+		route.End = routes[index+1].End
+		m.commitRoutes(route)
+		return
+	}
+	pieces := []keyspace.Route{route}
+	if cut := m.drawKey(); route.Contains(cut) && string(cut) != string(route.Start) {
+		pieces = append(pieces, route)
+		pieces[0].End, pieces[1].Start = cut, cut
+	}
+	for index := range pieces {
+		if target := m.drawGroup(); target != route.Group {
+			pieces[index].Group, pieces[index].SourceGroup = target, route.Group
+		}
+	}
+	m.commitRoutes(pieces...)
+}
+
+func (m *model) drawKey() []byte {
+	return []byte{rapid.SampledFrom([]byte(modelKeys)).Draw(m.t, "key")}
+}
+
+func (m *model) drawGroup() keyspace.GroupID {
+	return keyspace.GroupID(rapid.IntRange(1, groupCount).Draw(m.t, "group"))
+}
+
+func (m *model) sendUpdate(group keyspace.GroupID) {
+	update := &pb.RouteUpdate{BaseVersion: uint64(m.states[group].RouteVersion()), Version: uint64(m.version)}
+	for route := range m.routes.All() {
+		if uint64(route.Generation) > update.GetBaseVersion() {
+			update.Routes = append(update.Routes, pb.NewRoute(route))
+		}
+	}
+	m.sendCommand(group, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Update{Update: update}})
+}
+
+func (m *model) sendCancel() {
+	if route, _ := m.routes.Find(m.drawKey()); route.IsMoving() {
+		m.sendCommand(route.SourceGroup, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Cancel{Cancel: pb.NewRoute(route)}})
+	}
+}
+
+// sendTargetSteps sends the next message of each handoff of which group is the target.
+func (m *model) sendTargetSteps(group keyspace.GroupID, exportSpan keyspace.Span) {
+	for _, segment := range m.states[group].Segments() {
+		route, encoded := segment.Route, pb.NewRoute(segment.Route)
+		switch {
+		case !route.IsMoving() || route.Group != group:
+		case segment.Phase == ownership.Prepared:
+			m.send(func() { m.release(route) })
+		case segment.Phase == ownership.Importing:
+			m.send(func() { m.export(route, route.Intersect(exportSpan)) })
+		case segment.Phase == ownership.Owned:
+			m.send(func() {
+				m.apply(route.SourceGroup, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Delete{Delete: encoded}})
+				m.sendCommand(group, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Finish{Finish: encoded}})
+			})
+		}
+	}
+}
+
+func (m *model) release(route keyspace.Route) {
+	encoded := pb.NewRoute(route)
+	effect := m.apply(route.SourceGroup, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Release{Release: &pb.ReleaseRequest{Route: encoded}}})
+	if effect.Action == ownership.ActionRelease {
+		m.sendCommand(route.Group, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Acquire{Acquire: &pb.AcquireCommand{Route: encoded}}})
+	} else if m.states[route.SourceGroup].HasRefused(route) {
+		m.sendCommand(route.Group, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Abort{Abort: encoded}})
+	}
+}
+
+func (m *model) export(route keyspace.Route, interval keyspace.Span) {
+	if interval.IsEmpty() || !m.states[route.SourceGroup].IsReleased(route) {
+		return
+	}
+	command := &pb.ImportCommand{Generation: uint64(route.Generation), Interval: pb.NewSpan(interval)}
+	for _, key := range []byte(modelKeys) {
+		if value, found := m.data[route.SourceGroup][key]; found && interval.Contains([]byte{key}) {
+			command.Data = append(command.Data, key, value)
+		}
+	}
+	m.sendCommand(route.Group, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: command}})
+}
+
+func (m *model) sendReports() {
+	for route := range m.routes.All() {
+		if !route.IsMoving() {
+			continue
+		}
+		phase := m.states[route.SourceGroup].GetProgress(route)
+		m.send(func() {
+			current, _ := m.routes.Find(route.Start)
+			switch {
+			case current.Generation != route.Generation || !current.IsMoving():
+			case phase == pb.HandoffReport_DELETED:
+				current.SourceGroup = 0
+				m.routes = m.routes.Replace(current)
+			case phase == pb.HandoffReport_CANCELLED:
+				m.commitRoutes(keyspace.Route{Span: route.Span, Group: route.SourceGroup})
+			}
+		})
+	}
+}
+
+// deliverNew runs send, and delivers in order what it sends and what those messages send.
+func (m *model) deliverNew(send func()) {
+	index := len(m.messages)
+	for send(); index < len(m.messages); index++ {
+		m.messages[index]()
+	}
+}
+
+func (m *model) runRound() {
+	for group := keyspace.GroupID(1); group <= groupCount; group++ {
+		m.deliverNew(func() { m.sendUpdate(group) })
+		m.deliverNew(func() { m.sendTargetSteps(group, keyspace.Span{}) })
+	}
+	m.deliverNew(m.sendReports)
+}
+
+func (m *model) sendRandomMessages() {
+	switch rapid.IntRange(0, 5).Draw(m.t, "sender") {
+	case 0:
+		m.sendUpdate(m.drawGroup())
+	case 1:
+		m.sendCancel()
+	case 2:
+		m.sendReports()
+	default:
+		m.sendTargetSteps(m.drawGroup(), keyspace.Span{Start: m.drawKey(), End: m.drawKey()})
+	}
+}
+
+func (m *model) requireConvergence() {
+	for range 6 {
+		m.runRound()
+	}
+	require.Equal(m.t, len(modelKeys), m.checkOwners(), "number of keys with an owner")
+	for route := range m.routes.All() {
+		require.False(m.t, route.IsMoving(), "unfinished %s", route)
+		require.Equal(m.t, route.String(), m.states[route.Group].Find(route.Start).String())
+	}
+	for group, state := range m.states {
+		for _, segment := range state.Segments() {
+			require.Contains(m.t, []ownership.Phase{ownership.Absent, ownership.Owned}, segment.Phase, "group %d, %s", group, segment.Route)
+		}
+		for key := range m.data[group] {
+			require.Equal(m.t, ownership.Owned, state.Find([]byte{key}).Phase, "group %d stores key %c", group, key)
+		}
+	}
+}
+
+// Under any delivery order, with any repetition, each key has at most one owner, which has its
+// latest value; and every handoff ends once messages are delivered.
+func TestHandoffsSurviveAnyDeliveryOrder(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m := newModel(t)
+		for range 120 {
+			switch action := rapid.IntRange(0, 9).Draw(t, "action"); {
+			case action == 0:
+				m.runRound()
+			case action == 1:
+				m.changeRoute()
+			case action == 2:
+				m.sendRandomMessages()
+			case action < 6:
+				m.deliverNew(m.sendRandomMessages)
+			case len(m.messages) > 0:
+				m.messages[rapid.IntRange(0, len(m.messages)-1).Draw(t, "message")]()
+			}
+			m.writeAllKeys()
+			if rapid.IntRange(0, 30).Draw(t, "replay") == 30 {
+				for _, message := range slices.Clone(m.messages) {
+					message()
+				}
+			}
+		}
+		m.requireConvergence()
+	})
+}

@@ -1,0 +1,103 @@
+package ownership
+
+import (
+	"fmt"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+)
+
+// Phase is a group's relation to a span.
+type Phase uint8
+
+// The phases. Their values are part of the disk format.
+const (
+	// Absent: the group stores nothing. The route, unless its generation is 0, says where to ask.
+	Absent Phase = iota
+	// Prepared: the group is the target of a handoff and holds requests until Acquire.
+	Prepared
+	// Importing: the group owns the span and serves the imported intervals.
+	Importing
+	// Owned: the group serves the span. Only here may a replica remove expired records.
+	Owned
+	// Released: the group keeps the data, unchanged, for the target to import.
+	Released
+)
+
+func (p Phase) String() string {
+	if p > Released {
+		return fmt.Sprintf("phase(%d)", uint8(p))
+	}
+	return [...]string{"absent", "prepared", "importing", "owned", "released"}[p]
+}
+
+// Segment is a span whose keys all have the same state.
+type Segment struct {
+	// Route is the latest route that the group has applied, reduced to the keys of this segment.
+	// Its generation is the highest handoff ID of these keys.
+	keyspace.Route
+	Phase Phase
+	// Cancelled is set in phase Owned if the group has refused to release the route.
+	Cancelled bool
+	// Imported is the part that the group serves in phase Importing. It is never the whole span.
+	Imported keyspace.Intervals
+}
+
+// IsAcquired reports whether the group owns the segment's keys, imported or not.
+func (g *Segment) IsAcquired() bool { return g.Phase == Owned || g.Phase == Importing }
+
+// CanServe reports whether the group owns key, which must be in the segment, and needs nothing of it
+// from another group.
+func (g *Segment) CanServe(key []byte) bool {
+	return g.Phase == Owned || g.Phase == Importing && g.Imported.Contains(key)
+}
+
+// LimitScan returns the longest prefix of span that the segment can serve. span.Start must be in
+// the segment. The result is valid only if ok is true.
+func (g *Segment) LimitScan(span keyspace.Span) (prefix keyspace.Span, ok bool) {
+	if g.Phase == Importing {
+		interval, found := g.Imported.Find(span.Start)
+		return span.Intersect(interval), found
+	}
+	return span.Intersect(g.Span), g.Phase == Owned
+}
+
+// Access is the treatment of an operation that arrives at the leader.
+type Access uint8
+
+// The treatments.
+const (
+	// Serve admits the operation.
+	Serve Access = iota
+	// Wait holds the operation until the state changes. Its records need a fetch, or a scan's interval a pull.
+	Wait
+	// Redirect answers wire.StatusRedirect with the routes of a [RedirectSet].
+	Redirect
+	// Retry answers wire.StatusRetry: the client knows a route that the group has not applied.
+	Retry
+)
+
+// CheckArrival returns the treatment of an operation on key, which must be in the segment, from a
+// client whose route has generation.
+func (g *Segment) CheckArrival(key []byte, generation keyspace.Generation) Access {
+	switch {
+	case generation < g.Generation:
+		return Redirect
+	case g.CanServe(key):
+		return Serve
+	case g.Phase == Importing, g.Phase == Prepared && generation == g.Generation:
+		return Wait
+	case generation == g.Generation:
+		return Redirect
+	default:
+		return Retry
+	}
+}
+
+// getClientRoute returns the route for a redirect from group: without its source from the fence on.
+func (g *Segment) getClientRoute(group keyspace.GroupID) keyspace.Route {
+	route := g.Route
+	if g.Phase == Released || g.Phase == Importing || g.Phase == Owned && route.Group == group {
+		route.SourceGroup = 0
+	}
+	return route
+}

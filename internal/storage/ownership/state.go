@@ -1,0 +1,172 @@
+// Package ownership is a group's replicated record of the keys that it owns, and the transitions
+// of a handoff as pure functions.
+//
+// The logs of the two groups decide who owns a key: the source until it applies Release, the target
+// from Acquire on, never both. Every command is harmless when it is late or repeated, also after
+// the span has moved back, because each key remembers the highest generation that the group has
+// applied for it, and the generation is the handoff ID.
+//
+// A [State] is immutable, so any goroutine may read it without a lock. The caller passes each
+// committed command to [State.Apply], executes the [Effect] on its data, and checks
+// ownership when it applies a write and when it executes a read. Where [Segment.CanServe] is false
+// in phase [Importing], it may run only blind puts and operations whose records it has.
+package ownership
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+)
+
+// State is one group's view of the whole key space.
+type State struct {
+	group keyspace.GroupID
+	// Invariant: every route of the group with a generation up to routeVersion has been applied or
+	// superseded, so such a route is ignored even if its segment has been forgotten.
+	routeVersion keyspace.Generation
+	// Invariant: the segments are in key order and contain every key exactly once.
+	segments []*Segment
+	// prefixes[i] abbreviates segments[i].Start.
+	prefixes  []keyPrefix
+	addresses map[keyspace.GroupID][]string
+}
+
+// New returns the state of a group that owns nothing.
+func New(group keyspace.GroupID) *State {
+	return (&State{group: group}).withSegments([]*Segment{{}})
+}
+
+// Group returns the ID of the group.
+func (s *State) Group() keyspace.GroupID { return s.group }
+
+// RouteVersion returns the catalog version up to which the group has applied its routes.
+func (s *State) RouteVersion() keyspace.Generation { return s.routeVersion }
+
+// Segments returns the segments in key order. They contain every key. The caller must not modify them.
+func (s *State) Segments() []*Segment { return s.segments }
+
+// GetAddresses returns the addresses of a group that a segment names.
+func (s *State) GetAddresses(group keyspace.GroupID) []string { return s.addresses[group] }
+
+// Find returns the segment that contains key. It never returns nil and does not allocate.
+func (s *State) Find(key []byte) *Segment { return s.segments[s.FindIndex(key)] }
+
+// FindIndex returns the index in [State.Segments] of the segment that contains key.
+func (s *State) FindIndex(key []byte) int {
+	low, high := 0, len(s.prefixes)
+	if high == 1 {
+		return 0
+	}
+	prefix := abbreviateKey(key)
+	for high-low > 1 {
+		middle := int(uint(low+high) >> 1)
+		start := &s.prefixes[middle]
+		var precedes bool
+		switch {
+		case prefix[0] != start[0]:
+			precedes = prefix[0] < start[0]
+		case prefix[1] != start[1]:
+			precedes = prefix[1] < start[1]
+		default:
+			precedes = bytes.Compare(key, s.segments[middle].Start) < 0
+		}
+		if precedes {
+			high = middle
+		} else {
+			low = middle
+		}
+	}
+	return low
+}
+
+// keyPrefix is the first 16 bytes of a key, padded with zeros. Unequal prefixes order their keys.
+type keyPrefix [2]uint64
+
+func abbreviateKey(key []byte) keyPrefix {
+	var padded [16]byte
+	if len(key) < len(padded) {
+		copy(padded[:], key)
+		key = padded[:]
+	}
+	return keyPrefix{binary.BigEndian.Uint64(key), binary.BigEndian.Uint64(key[8:])}
+}
+
+// FindOverlapping returns the segments that share a key with span.
+func (s *State) FindOverlapping(span keyspace.Span) []*Segment {
+	if span.IsEmpty() {
+		return nil
+	}
+	first := s.FindIndex(span.Start)
+	end := first + 1
+	for end < len(s.segments) && keyspace.IsBeforeEnd(s.segments[end].Start, span.End) {
+		end++
+	}
+	return s.segments[first:end]
+}
+
+// IsReleased reports whether the group holds the immutable data of the handoff of route.
+func (s *State) IsReleased(route keyspace.Route) bool { return s.findActive(route, Released) != nil }
+
+// findActive returns the segment of the handoff of route if it is in phase, or else nil.
+func (s *State) findActive(route keyspace.Route, phase Phase) *Segment {
+	segment := s.Find(route.Start)
+	if segment.Phase != phase || segment.Generation != route.Generation || !segment.Equal(route.Span) {
+		return nil
+	}
+	return segment
+}
+
+func (s *State) withSegments(segments []*Segment) *State {
+	next := *s
+	next.segments, next.prefixes = segments, abbreviateStarts(segments)
+	return &next
+}
+
+func abbreviateStarts(segments []*Segment) []keyPrefix {
+	prefixes := make([]keyPrefix, len(segments))
+	for index, segment := range segments {
+		prefixes[index] = abbreviateKey(segment.Start)
+	}
+	return prefixes
+}
+
+// clone returns a copy that replace may change.
+func (s *State) clone() *State {
+	next := *s
+	next.segments, next.prefixes = slices.Clone(s.segments), slices.Clone(s.prefixes)
+	return &next
+}
+
+// withReplacement returns the state after replace.
+func (s *State) withReplacement(replacement Segment) *State {
+	if index := s.FindIndex(replacement.Start); s.segments[index].Equal(replacement.Span) {
+		next := *s
+		next.segments = slices.Clone(s.segments)
+		next.segments[index] = &replacement
+		return &next
+	}
+	next := s.clone()
+	next.replace(replacement)
+	return next
+}
+
+// replace gives replacement the keys of its span. A segment that it overlaps in part keeps its other
+// keys. s must be an unpublished clone.
+func (s *State) replace(replacement Segment) {
+	overlapped := s.FindOverlapping(replacement.Span)
+	first := s.FindIndex(replacement.Start)
+	left, right := *overlapped[0], *overlapped[len(overlapped)-1]
+	inserted := []*Segment{&replacement}
+	if bytes.Compare(left.Start, replacement.Start) < 0 {
+		left.End = replacement.Start
+		inserted = slices.Insert(inserted, 0, &left)
+	}
+	if keyspace.CompareEnds(replacement.End, right.End) < 0 {
+		right.Start = replacement.End
+		inserted = append(inserted, &right)
+	}
+	s.segments = slices.Replace(s.segments, first, first+len(overlapped), inserted...)
+	s.prefixes = slices.Replace(s.prefixes, first, first+len(overlapped), abbreviateStarts(inserted)...)
+}

@@ -1,0 +1,117 @@
+package ownership
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// maxForwardingRoutes bounds the routes that a group remembers for spans that it no longer stores.
+// A client that needs a forgotten one asks the catalog.
+const maxForwardingRoutes = 1024
+
+// applyUpdate applies the catalog's routes: the first route, cuts, merges, the give-back after
+// Cancel, and Prepare.
+func (s *State) applyUpdate(update *pb.RouteUpdate) *State {
+	version := keyspace.Generation(update.GetVersion())
+	if version < s.routeVersion || keyspace.Generation(update.GetBaseVersion()) > s.routeVersion {
+		return s
+	}
+	next := s
+	if version > s.routeVersion {
+		next = s.clone()
+		for _, route := range pb.DecodeRoutes(update.GetRoutes()) {
+			if route.Generation > s.routeVersion && !route.IsEmpty() {
+				next.applyRoute(route)
+			}
+		}
+		next.routeVersion = version
+		next = next.withoutOldestForwardingRoutes()
+	}
+	return next.withAddresses(update.GetGroups())
+}
+
+// applyRoute applies route to all of its keys or to none. If the group has applied this generation
+// or a later one for some key, the next update brings the current routes of the others. s must be
+// an unpublished clone.
+func (s *State) applyRoute(route keyspace.Route) {
+	var phase Phase
+	switch s.group {
+	case route.ServingGroup():
+		phase = Owned
+	case route.Group:
+		phase = Prepared
+	default:
+		return
+	}
+	for _, segment := range s.FindOverlapping(route.Span) {
+		if segment.Generation >= route.Generation || !canBecome(segment, phase) {
+			return
+		}
+	}
+	s.replace(Segment{Route: route, Phase: phase})
+}
+
+func canBecome(segment *Segment, phase Phase) bool {
+	if phase == Prepared {
+		// A higher ID proves that the handoff of a prepared segment was cancelled.
+		return segment.Phase == Absent || segment.Phase == Prepared
+	}
+	// The catalog gives a group keys without a handoff only in the cluster's first route and its
+	// pieces. A late route for keys that the group has forgotten does not pass routeVersion.
+	return segment.Phase == Owned || segment.Generation == 0
+}
+
+// withoutOldestForwardingRoutes enforces maxForwardingRoutes.
+func (s *State) withoutOldestForwardingRoutes() *State {
+	isForgettable := func(segment *Segment) bool {
+		return segment.Phase == Absent && segment.Generation != 0 && segment.Generation <= s.routeVersion
+	}
+	var generations []keyspace.Generation
+	for _, segment := range s.segments {
+		if isForgettable(segment) {
+			generations = append(generations, segment.Generation)
+		}
+	}
+	if len(generations) <= maxForwardingRoutes {
+		return s
+	}
+	slices.Sort(generations)
+	newestForgotten := generations[len(generations)-maxForwardingRoutes-1]
+	var segments []*Segment
+	for _, segment := range s.segments {
+		if isForgettable(segment) && segment.Generation <= newestForgotten {
+			segment = &Segment{Route: keyspace.Route{Span: segment.Span}}
+		}
+		if last := len(segments) - 1; last >= 0 && segment.Generation == 0 && segments[last].Generation == 0 {
+			segments[last] = &Segment{Route: keyspace.Route{Span: keyspace.Span{Start: segments[last].Start, End: segment.End}}}
+		} else {
+			segments = append(segments, segment)
+		}
+	}
+	return s.withSegments(segments)
+}
+
+// withAddresses records the addresses of groups. A change of order alone is ignored, so that a
+// leader change elsewhere costs no log entry here. The map has at most one entry per group.
+func (s *State) withAddresses(groups []*pb.GroupAddresses) *State {
+	next := s
+	for _, group := range groups {
+		id, addresses := keyspace.GroupID(group.GetGroup()), group.GetAddresses()
+		if len(addresses) == 0 || slices.Equal(sortAddresses(addresses), sortAddresses(next.addresses[id])) {
+			continue
+		}
+		if next == s {
+			copied := *s
+			copied.addresses = make(map[keyspace.GroupID][]string, len(s.addresses)+1)
+			maps.Copy(copied.addresses, s.addresses)
+			next = &copied
+		}
+		next.addresses[id] = addresses
+	}
+	return next
+}
+
+func sortAddresses(addresses []string) []string { return slices.Sorted(slices.Values(addresses)) }

@@ -1,0 +1,140 @@
+package sampler
+
+import (
+	"math"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+// The cost model. A put of a 128-byte value under a 24-byte key costs 1.
+const (
+	writeCost      = 0.75
+	readCost       = 0.35
+	scanCost       = 1.5
+	scannedKeyCost = 0.1
+	costPerByte    = 0.25 / 152
+)
+
+// EstimateCost returns the cost of an operation. size is the value size of a write, or the limit of a scan.
+func EstimateCost(opcode wire.Opcode, keySize, size int) float64 {
+	switch opcode {
+	case wire.OpGet:
+		return readCost + costPerByte*float64(keySize)
+	case wire.OpScan:
+		return scanCost + scannedKeyCost*float64(size)
+	default:
+		return writeCost + costPerByte*float64(keySize+size)
+	}
+}
+
+// EstimateOperationCost returns the cost of operation.
+func EstimateOperationCost(operation *wire.Operation) float64 {
+	return EstimateCost(operation.Opcode, len(operation.Key), getSize(operation))
+}
+
+func getSize(operation *wire.Operation) int {
+	if operation.Opcode == wire.OpScan {
+		return int(operation.Limit)
+	}
+	return len(operation.Value)
+}
+
+// Recorder counts the operations of one request frame. It belongs to one goroutine, and takes the
+// sampler's lock only for a sampled operation and in Finish.
+type Recorder struct {
+	sampler *Sampler
+	// gap is the cost until the next sample. Gaps are exponential, so a frame needs no state from
+	// the previous one.
+	gap, stride   float64
+	offered, shed float64
+	sender        uint64
+}
+
+// Stride returns the mean cost between two samples.
+func (s *Sampler) Stride() float64 { return math.Float64frombits(s.strideBits.Load()) }
+
+// StartFrame returns a recorder for one request frame.
+func (s *Sampler) StartFrame() Recorder {
+	stride := s.Stride()
+	return Recorder{sampler: s, stride: stride, gap: stride * s.drawExponential()}
+}
+
+// SetSender identifies the frame's client. Few clients batch a high load, whereas many cannot.
+func (r *Recorder) SetSender(id uint64) { r.sender = id }
+
+// Record counts operation as offered load, unless it has FlagCounted, and returns its cost in
+// either case. Call it for admitted and for shed operations, not for redirected ones.
+func (r *Recorder) Record(operation *wire.Operation) (cost float64) {
+	cost = EstimateOperationCost(operation)
+	if operation.Flags&wire.FlagCounted == 0 {
+		if r.add(cost) {
+			r.takeSample(operation.Opcode, operation.Key, getSize(operation))
+		}
+	}
+	return cost
+}
+
+// RecordUnlessSampled counts consecutive operations by their total cost. If one of them is to be
+// sampled, it counts nothing and returns false; the caller then passes each to Record.
+func (r *Recorder) RecordUnlessSampled(cost float64) bool { return cost <= r.gap && !r.add(cost) }
+
+// RecordHeldBack counts operations that a client has not sent.
+func (r *Recorder) RecordHeldBack(held *wire.HeldBack) {
+	cost := EstimateCost(held.Opcode, len(held.Key), int(held.Size)) * float64(held.Count)
+	if r.add(cost) {
+		r.takeSample(held.Opcode, held.Key, int(held.Size))
+	}
+}
+
+// RecordShed notes that recorded operations of the given cost were refused for overload.
+func (r *Recorder) RecordShed(cost float64) { r.shed += cost }
+
+// add counts cost, and reports whether its operation is sampled. It is small enough to be inlined.
+func (r *Recorder) add(cost float64) bool {
+	r.offered += cost
+	r.gap -= cost
+	return r.gap < 0
+}
+
+// takeSample stores a sample whose weight is one stride plus the operation's cost beyond the
+// sampling point. The expected weight of every operation then equals its cost.
+func (r *Recorder) takeSample(opcode wire.Opcode, key []byte, size int) {
+	taken := sample{key: string(key), weight: r.stride - r.gap}
+	if opcode == wire.OpScan {
+		taken.scanLimit = uint32(size)
+	}
+	r.stride = r.sampler.addSample(taken)
+	r.gap = r.stride * r.sampler.drawExponential()
+}
+
+// Finish adds the frame's totals to the open window.
+func (r *Recorder) Finish() {
+	s := r.sampler
+	s.mutex.Lock()
+	s.counters.offered += r.offered
+	s.counters.shed += r.shed
+	s.counters.frameCount++
+	s.senders.add(r.sender)
+	s.mutex.Unlock()
+}
+
+// RecordServed counts a batch (a log entry's writes, or a frame's reads) that was answered. cost
+// is the sum of Record's results, and latency the time since its first operation arrived.
+func (s *Sampler) RecordServed(cost float64, latency time.Duration) {
+	s.mutex.Lock()
+	s.counters.served += cost
+	s.counters.latencySum += cost * latency.Seconds()
+	s.counters.batchCount++
+	s.mutex.Unlock()
+}
+
+// drawUniform returns a value in (0, 1) from a lock-free SplitMix64 sequence.
+func (s *Sampler) drawUniform() float64 {
+	state := s.randomState.Add(0x9e3779b97f4a7c15)
+	state = (state ^ state>>30) * 0xbf58476d1ce4e5b9
+	state = (state ^ state>>27) * 0x94d049bb133111eb
+	return (float64((state^state>>31)>>12) + 0.5) / (1 << 52)
+}
+
+func (s *Sampler) drawExponential() float64 { return -math.Log(s.drawUniform()) }

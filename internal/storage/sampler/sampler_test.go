@@ -1,0 +1,201 @@
+package sampler_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
+)
+
+const keyCount = 250_000
+
+var value = make([]byte, 128)
+
+func formatKey(index int) []byte { return fmt.Appendf(nil, "event/0001/seat/%08d", index) }
+
+func newRoutes(count int) []keyspace.Route {
+	routes := make([]keyspace.Route, count)
+	for index := range routes {
+		span := keyspace.Span{Start: formatKey(index * keyCount / count), End: formatKey((index + 1) * keyCount / count)}
+		routes[index] = keyspace.Route{Span: span, ID: keyspace.RouteID(index + 1), Generation: 1, Group: 1}
+	}
+	return routes
+}
+
+type leader struct {
+	*sampler.Sampler
+	now    time.Duration
+	random *rand.Rand
+}
+
+func newLeader(config sampler.Config, routeCount int) *leader {
+	l := &leader{Sampler: sampler.New(config), random: rand.New(rand.NewPCG(1, 2))}
+	l.SetRoutes(keyspace.NewTable(newRoutes(routeCount)...))
+	l.SetFence(sampler.Fence{SchedulerTerm: 3, GroupTerm: 5, Nonce: 1}, 0)
+	return l
+}
+
+func (l *leader) put(count int, flags wire.Flags) {
+	recorder := l.StartFrame()
+	for range count {
+		recorder.Record(&wire.Operation{Opcode: wire.OpPut, Flags: flags, Key: formatKey(l.random.IntN(keyCount)), Value: value})
+	}
+	recorder.Finish()
+}
+
+func (l *leader) tick() *pb.LoadWindow {
+	l.now += sampler.TickInterval
+	return l.Tick(l.now, 0)
+}
+
+func TestOfferedLoadCountsHeldBackOperationsAndRetriesOnce(t *testing.T) {
+	l := newLeader(sampler.Config{CapacityLimit: 10_000}, 1)
+	l.put(1000, 0)
+	l.put(5000, wire.FlagCounted)
+	recorder := l.StartFrame()
+	recorder.RecordHeldBack(&wire.HeldBack{Opcode: wire.OpPut, Key: formatKey(7), Size: 128, Count: 500})
+	recorder.Finish()
+	window := l.tick()
+	require.InDelta(t, 15_000, window.OfferedLoad, 1)
+	require.InDelta(t, 15_000, window.Routes[0].Load, 1)
+}
+
+func TestTermChangeDiscardsTheOpenWindow(t *testing.T) {
+	for _, fence := range []sampler.Fence{{SchedulerTerm: 4, GroupTerm: 5}, {SchedulerTerm: 3, GroupTerm: 6}} {
+		l := newLeader(sampler.Config{CapacityLimit: 10_000}, 1)
+		l.put(9000, 0)
+		l.now += 60 * time.Millisecond
+		l.SetFence(fence, l.now)
+		l.put(1000, 0)
+		window := l.tick()
+		require.Equal(t, fence, sampler.Fence{SchedulerTerm: window.SchedulerTerm, GroupTerm: window.GroupTerm})
+		require.InDelta(t, 10_000, window.OfferedLoad, 1)
+	}
+}
+
+func TestNoWindowWithoutBothTerms(t *testing.T) {
+	for _, fence := range []sampler.Fence{{SchedulerTerm: 4}, {GroupTerm: 6}} {
+		l := newLeader(sampler.Config{CapacityLimit: 10_000}, 1)
+		l.SetFence(fence, 0)
+		l.put(1000, 0)
+		require.Nil(t, l.tick())
+	}
+}
+
+func TestGenerationChangeDiscardsOnlyThatRoute(t *testing.T) {
+	l := newLeader(sampler.Config{CapacityLimit: 10_000}, 2)
+	l.put(1000, 0)
+	routes := newRoutes(2)
+	routes[0].Generation++
+	l.SetRoutes(keyspace.NewTable(routes...))
+	window := l.tick()
+	require.Len(t, window.Routes, 1)
+	require.EqualValues(t, 2, window.Routes[0].RouteId)
+	l.put(1000, 0)
+	require.Len(t, l.tick().Routes, 2)
+}
+
+func TestColdWindowIsLongAndEndsWhenLoadArrives(t *testing.T) {
+	l := newLeader(sampler.Config{CapacityLimit: 10_000}, 1)
+	require.NotNil(t, l.tick(), "the first window of a term is short")
+	for range 4 {
+		require.Nil(t, l.tick())
+	}
+	require.EqualValues(t, sampler.ColdWindow, l.tick().DurationNanos)
+	require.Nil(t, l.tick())
+	l.put(2000, 0)
+	require.EqualValues(t, 2*sampler.TickInterval, l.tick().DurationNanos)
+}
+
+func TestQuantilesStayUnbiasedWhenTheBufferIsThinned(t *testing.T) {
+	l := newLeader(sampler.Config{CapacityLimit: 100_000}, 1)
+	recorder := l.StartFrame()
+	for index := range keyCount { // In key order, so that a bias towards early samples would show.
+		recorder.Record(&wire.Operation{Opcode: wire.OpPut, Key: formatKey(index), Value: value})
+	}
+	recorder.Finish()
+	detail := l.tick().Routes[0].Detail
+	median := string(slices.Concat(detail.KeyPrefix, detail.KeySuffixes[len(detail.KeySuffixes)/2]))
+	require.Greater(t, median, string(formatKey(keyCount*45/100)))
+	require.Less(t, median, string(formatKey(keyCount*55/100)))
+	require.Empty(t, detail.FrequentKeys)
+}
+
+func TestReportsStaySmall(t *testing.T) {
+	l := newLeader(sampler.Config{CapacityLimit: 100_000, MeasureRoute: func(keyspace.Span) uint64 { return 200 << 20 }}, 250)
+	sized := map[uint64]bool{}
+	for tick := range 80 {
+		count, maxSize := 200, 600
+		if tick >= 60 {
+			count, maxSize = 15_000, 4096
+		}
+		l.put(count, 0)
+		window := l.tick()
+		require.Less(t, proto.Size(window), maxSize)
+		for _, size := range window.GetSizes() {
+			sized[size.RouteId] = true
+		}
+	}
+	require.Len(t, sized, 250)
+}
+
+func TestLongKeysDoNotInflateAReport(t *testing.T) {
+	l := newLeader(sampler.Config{CapacityLimit: 1000}, 1)
+	recorder := l.StartFrame()
+	for index := range 5000 {
+		recorder.Record(&wire.Operation{Opcode: wire.OpGet, Key: append(formatKey(index), strings.Repeat("x", 4000)...)})
+	}
+	recorder.Finish()
+	require.Less(t, proto.Size(l.tick()), 80<<10)
+}
+
+func TestConcurrentRecordersLoseNothing(t *testing.T) {
+	l := newLeader(sampler.Config{CapacityLimit: 1000}, 3)
+	var connections sync.WaitGroup
+	for range 8 {
+		connections.Go(func() {
+			own := &leader{Sampler: l.Sampler, random: rand.New(rand.NewPCG(3, 4))}
+			for range 100 {
+				own.put(10, 0)
+			}
+		})
+	}
+	connections.Wait()
+	require.InDelta(t, 80_000, l.tick().OfferedLoad, 1)
+}
+
+// BenchmarkLeaderSecond measures all the sampler's work for one second at 500,000 puts/s, in frames
+// of 100. 10 ms/op is 1% of a core.
+func BenchmarkLeaderSecond(b *testing.B) {
+	l := newLeader(sampler.Config{CapacityLimit: 500_000}, 6)
+	keys := make([][]byte, 1<<12)
+	for index := range keys {
+		keys[index] = formatKey(l.random.IntN(keyCount))
+	}
+	operation, next := wire.Operation{Opcode: wire.OpPut, Value: value}, 0
+	for b.Loop() {
+		for frame := range 5000 {
+			recorder := l.StartFrame()
+			for range 100 {
+				operation.Key, next = keys[next%len(keys)], next+1
+				recorder.Record(&operation)
+			}
+			recorder.Finish()
+			l.RecordServed(100, time.Millisecond)
+			if frame%500 == 499 {
+				l.tick()
+			}
+		}
+	}
+}

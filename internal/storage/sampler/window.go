@@ -1,0 +1,189 @@
+package sampler
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/sketch"
+)
+
+const (
+	// minDetailUtilization is the share of the capacity from which a route has detail. A cold group
+	// lists no route below it.
+	minDetailUtilization = 0.02
+	maxDetailCount       = 16
+	// quantileCount is the number of quantiles of a route that has all of the group's load.
+	quantileCount    = 128
+	minQuantileCount = 16
+	maxQuantileBytes = 16 << 10
+	sketchCapacity   = 32
+	// minFrequentShare is the share of its route's load from which a key is reported.
+	minFrequentShare = 0.1
+
+	sizesPerWindow = 24
+	// LargeRouteBytes is the size from which a route's middle key is reported.
+	LargeRouteBytes = 256 << 20
+)
+
+// routeSamples are one route's samples in arrival order.
+type routeSamples struct {
+	route   keyspace.Route
+	samples []sample
+	weight  float64
+}
+
+func (s *Sampler) closeWindow(now time.Duration, isWarm bool) *pb.LoadWindow {
+	defer s.openWindow(now)
+	samples := s.takeSamples()
+	if s.fence.SchedulerTerm == 0 || s.fence.GroupTerm == 0 {
+		return nil
+	}
+	s.sequence++
+	seconds := (now - s.openedAt).Seconds()
+	window := &pb.LoadWindow{
+		Group: uint32(s.config.Group), SchedulerTerm: s.fence.SchedulerTerm, GroupTerm: s.fence.GroupTerm,
+		Sequence: s.sequence, Nonce: s.fence.Nonce, DurationNanos: int64(now - s.openedAt),
+		OfferedLoad: s.window.offered / seconds, ServedLoad: s.window.served / seconds, ShedLoad: s.window.shed / seconds,
+		Capacity: s.Capacity(), CapacityObserved: s.capacity.isObserved(),
+	}
+	if len(samples) == 0 {
+		window.UnlistedLoad = window.OfferedLoad
+	}
+	totalWeight := sumWeights(samples)
+	for rank, part := range s.groupByRoute(samples) {
+		load := window.OfferedLoad * part.weight / totalWeight
+		isMaterial := load >= minDetailUtilization*window.Capacity
+		if !isWarm && !isMaterial {
+			window.UnlistedLoad += load
+			continue
+		}
+		listed := &pb.RouteLoad{RouteId: uint64(part.route.ID), Generation: uint64(part.route.Generation), Load: float32(load)}
+		if isMaterial && rank < maxDetailCount {
+			listed.Detail = describeRoute(part, load)
+			if isWarm {
+				s.addQuantiles(listed.Detail, part, max(minQuantileCount, int(quantileCount*part.weight/totalWeight)))
+			}
+		}
+		window.Routes = append(window.Routes, listed)
+	}
+	s.addSizes(window, now)
+	return window
+}
+
+// groupByRoute divides samples among the routes that were served throughout the window, heaviest first.
+func (s *Sampler) groupByRoute(samples []sample) []*routeSamples {
+	var parts []*routeSamples
+	var current *routeSamples
+	byID := map[keyspace.RouteID]*routeSamples{}
+	for _, taken := range samples {
+		if current == nil || !current.route.Contains([]byte(taken.key)) {
+			route, found := s.routes.Find([]byte(taken.key))
+			if !found || s.changedRoutes[route.ID] {
+				continue
+			}
+			if current = byID[route.ID]; current == nil {
+				current = &routeSamples{route: route}
+				byID[route.ID], parts = current, append(parts, current)
+			}
+		}
+		current.samples = append(current.samples, taken)
+		current.weight += taken.weight
+	}
+	slices.SortStableFunc(parts, func(a, b *routeSamples) int { return cmp.Compare(b.weight, a.weight) })
+	return parts
+}
+
+// describeRoute returns the detail of a route, without quantiles.
+func describeRoute(part *routeSamples, load float64) *pb.RouteDetail {
+	frequent := sketch.New(sketchCapacity)
+	var squares, scanWeight, scanLimits float64
+	for _, taken := range part.samples {
+		squares += taken.weight * taken.weight
+		if taken.scanLimit == 0 {
+			frequent.Add(taken.key, taken.weight)
+		} else { // A scan loads many keys, not its first.
+			scanWeight += taken.weight
+			scanLimits += taken.weight * float64(taken.scanLimit)
+		}
+	}
+	detail := &pb.RouteDetail{SampleCount: float32(part.weight * part.weight / squares)}
+	if scanWeight > 0 {
+		detail.ScanShare, detail.ScanLimit = float32(scanWeight/part.weight), float32(scanLimits/scanWeight)
+	}
+	scale := load / part.weight
+	for _, entry := range frequent.Entries(minFrequentShare * part.weight) {
+		detail.FrequentKeys = append(detail.FrequentKeys,
+			&pb.KeyLoad{Key: entry.Key, Load: float32(entry.Count * scale), Error: float32(entry.Error * scale)})
+	}
+	return detail
+}
+
+// addQuantiles sorts part's samples and adds count quantiles to detail. Their offset is random, so
+// the pooled quantiles of several windows are unbiased.
+func (s *Sampler) addQuantiles(detail *pb.RouteDetail, part *routeSamples, count int) {
+	samples := part.samples
+	slices.SortFunc(samples, func(a, b sample) int { return strings.Compare(a.key, b.key) })
+	first, last := samples[0].key, samples[len(samples)-1].key
+	prefixSize := keyspace.MeasureCommonPrefix([]byte(first), []byte(last))
+	suffixBytes := 0
+	for _, taken := range samples {
+		suffixBytes += len(taken.key) - prefixSize
+	}
+	count = min(count, len(samples), max(minQuantileCount, maxQuantileBytes/(1+suffixBytes/len(samples))))
+	detail.KeyPrefix, detail.ActiveKeyCount = []byte(first[:prefixSize]), float32(estimateKeyCount(samples))
+	step := part.weight / float64(count)
+	remaining := step * s.drawUniform()
+	for _, taken := range samples {
+		for remaining -= taken.weight; remaining < 0; remaining += step {
+			detail.KeySuffixes = append(detail.KeySuffixes, []byte(taken.key[prefixSize:]))
+		}
+	}
+}
+
+// estimateKeyCount returns the Good-Turing estimate of the number of keys that sorted was drawn
+// from, or 0 if no key repeats.
+func estimateKeyCount(sorted []sample) float64 {
+	distinctCount, singletonCount := 0, 0
+	for index, taken := range sorted {
+		if index == 0 || sorted[index-1].key != taken.key {
+			distinctCount++
+			if index == len(sorted)-1 || sorted[index+1].key != taken.key {
+				singletonCount++
+			}
+		}
+	}
+	if singletonCount == len(sorted) {
+		return 0
+	}
+	return float64(distinctCount) * float64(len(sorted)) / float64(len(sorted)-singletonCount)
+}
+
+// addSizes adds the sizes of the next routes in key order, a fixed number per unit of time.
+// Measuring a busy route is expensive, so a pass over the routes starts at most once per ColdWindow.
+func (s *Sampler) addSizes(window *pb.LoadWindow, now time.Duration) {
+	if s.config.MeasureRoute == nil || len(s.sizeCursor) == 0 && now < s.nextSizePassAt {
+		return
+	}
+	if len(s.sizeCursor) == 0 {
+		s.nextSizePassAt = now + ColdWindow - TickInterval/2
+	}
+	limit := max(1, int(sizesPerWindow*min(1, float64(window.DurationNanos)/float64(ColdWindow))))
+	start := s.sizeCursor
+	s.sizeCursor = nil
+	for route := range s.routes.Overlapping(keyspace.Span{Start: start}) {
+		size := &pb.RouteSize{RouteId: uint64(route.ID), Generation: uint64(route.Generation), Bytes: s.config.MeasureRoute(route.Span)}
+		window.Sizes = append(window.Sizes, size)
+		isLarge := size.Bytes >= LargeRouteBytes && s.config.FindMiddleKey != nil
+		if isLarge {
+			size.MiddleKey = s.config.FindMiddleKey(route.Span)
+		}
+		if isLarge || len(window.Sizes) == limit {
+			s.sizeCursor = route.End
+			return
+		}
+	}
+}

@@ -1,0 +1,235 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/dedup"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+)
+
+// IdempotencyRetention is how long, in log time, a write with the same key and idempotency key
+// gets the first one's result instead of applying.
+const IdempotencyRetention = 10 * time.Minute
+
+// maxEntryReadBytes bounds the stored values that one entry reads. A short operation can copy a
+// large value into the cache or into its result, so the operations after that are left unserved. The
+// bound is part of the log format.
+const maxEntryReadBytes = 8 << 20
+
+// applier applies log entries. It runs with the store's mutex held, and keeps its buffers between
+// entries, so that an operation allocates nothing.
+type applier struct {
+	store *Store
+	// disk is opened at an entry's first cache miss, and closed at its end.
+	disk           diskReader
+	outcome        Outcome
+	window         window
+	loader         loader
+	operation      *decodedOperation
+	evaluation     evaluation
+	current        cache.Record
+	idempotencyKey []byte
+	// isImported is false if the key of operation is outside the imported intervals of its span.
+	isImported bool
+	// missCount is the records that the last entry needed from the disk.
+	missCount int
+	// readBytes is the size of the live values that the entry has read. All replicas agree on it.
+	readBytes int
+
+	// The arguments of the entry's Completer.
+	releaseRecord []byte
+	rejection     error
+}
+
+// applyEntry applies one command. tag is what the proposer attached, or nil.
+func (a *applier) applyEntry(entry []byte, tag any) (err error) {
+	s := &a.store.state
+	a.releaseRecord, a.rejection, a.readBytes = nil, nil, 0
+	s.sessions.Trim(s.logTime)
+	if len(entry) == 0 {
+		return nil
+	}
+	kind, body, err := decodeEntryHeader(entry)
+	if err != nil {
+		return err
+	}
+	switch kind {
+	case kindOperations:
+		responder, _ := tag.(Responder)
+		err = a.applyBatches(body, responder)
+	case kindOwnership:
+		err = a.applyOwnership(body, tag != nil)
+	case kindRaiseRevision:
+		reader := wire.NewReader(body)
+		s.revision, err = max(s.revision, min(reader.Uvarint(), MaxRaisedRevision)), reader.Err()
+	default:
+		err = fmt.Errorf("log entry has unknown kind %d", kind)
+	}
+	return errors.Join(err, a.disk.close())
+}
+
+func (a *applier) applyBatches(body []byte, responder Responder) error {
+	for batchIndex := 0; len(body) > 0; batchIndex++ {
+		if batchIndex%windowSize == 0 {
+			a.window.prefetchBatches(body, a.store.cache, a.store.state.sessions)
+		}
+		batch, rest, err := decodeBatch(body)
+		if err != nil {
+			return err
+		}
+		if err := a.applyBatch(batch, batchIndex, responder); err != nil {
+			return fmt.Errorf("batch %d: %w", batchIndex, err)
+		}
+		body = rest
+	}
+	return nil
+}
+
+func (a *applier) applyBatch(batch batch, batchIndex int, responder Responder) error {
+	s := &a.store.state
+	clientSession := s.sessions.Open(batch.session, batch.watermark, s.logTime)
+	canApply := false
+	for rest := batch.operations; len(rest) > 0; {
+		operations, err := a.window.decode(rest, a.store.cache)
+		if err != nil {
+			return err
+		}
+		for index := range operations {
+			if a.operation = &operations[index]; a.operation.Flags&wire.FlagChained == 0 {
+				if canApply, err = a.checkOwnership(rest); err != nil {
+					return err
+				}
+				canApply = canApply && a.readBytes < maxEntryReadBytes
+			}
+			rest = rest[len(a.operation.encoded):]
+			switch {
+			case clientSession == nil:
+				a.appendStatus(wire.StatusSessionExpired)
+			case !canApply:
+				a.outcome.Unserved = append(a.outcome.Unserved, a.operation.encoded...)
+			default:
+				if err := a.applyOnce(clientSession); err != nil {
+					return err
+				}
+			}
+			if len(a.outcome.Results) >= maxResultBytes && len(rest) > 0 {
+				a.respond(batchIndex, responder)
+			}
+		}
+	}
+	a.respond(batchIndex, responder)
+	s.sessions.Trim(s.logTime)
+	return nil
+}
+
+func (a *applier) respond(batchIndex int, responder Responder) {
+	if responder != nil {
+		responder.Respond(batchIndex, &a.outcome)
+	}
+	a.outcome.reset()
+}
+
+func (a *applier) appendStatus(status wire.Status) {
+	a.outcome.Results = (&wire.Result{Sequence: a.operation.Sequence, Status: status}).Append(a.outcome.Results)
+}
+
+// applyOnce applies a.operation, unless its session has, and appends its result.
+func (a *applier) applyOnce(clientSession *dedup.Session) (err error) {
+	operation, start := a.operation, len(a.outcome.Results)
+	stored, isDuplicate := clientSession.Lookup(operation.Sequence)
+	switch {
+	case stored != nil:
+		a.outcome.Results = append(a.outcome.Results, stored...)
+		return nil
+	case isDuplicate || operation.Opcode == wire.OpScan: // A scan has no meaning in the log.
+		a.appendStatus(wire.StatusUnknown)
+		return nil
+	case len(operation.IdempotencyKey) > 0 && operation.Opcode.IsWrite():
+		err = a.applyIdempotent()
+	default:
+		err = a.applyOperation()
+	}
+	if err == nil {
+		clientSession.Record(operation.Sequence, a.outcome.Results[start:])
+	}
+	return err
+}
+
+func (a *applier) applyIdempotent() error {
+	a.idempotencyKey = appendIdempotencyKey(a.idempotencyKey[:0], a.operation.Key, a.operation.IdempotencyKey)
+	key := cache.NewKey(a.idempotencyKey)
+	if _, err := a.loadRecord(key); err != nil {
+		return err
+	}
+	if a.current.Present {
+		result := &a.evaluation.result
+		if _, err := result.Decode(a.current.Value); err != nil {
+			a.appendStatus(wire.StatusUnknown)
+			return nil //nolint:nilerr // The write applied once, and only its result is unreadable.
+		}
+		result.Sequence = a.operation.Sequence
+		a.outcome.Results = result.Append(a.outcome.Results)
+		return nil
+	}
+	start := len(a.outcome.Results)
+	if err := a.applyOperation(); err != nil {
+		return err
+	}
+	expiresAt := a.store.state.logTime + IdempotencyRetention.Milliseconds()
+	a.store.cache.Put(key, &cache.Record{Present: true, ExpiresAt: expiresAt, Value: a.outcome.Results[start:]})
+	return nil
+}
+
+func (a *applier) applyOperation() (err error) {
+	s, operation := &a.store.state, a.operation
+	source := cache.ActiveSegment
+	if operation.IsBlindPut() {
+		a.current = cache.Record{}
+	} else if source, err = a.loadRecord(operation.dataKey); err != nil {
+		return err
+	}
+	isChanged := a.evaluation.evaluate(&operation.Operation, &a.current, s.logTime, s.revision+1)
+	// The result may alias the value that the put overwrites.
+	a.outcome.Results = a.evaluation.result.Append(a.outcome.Results)
+	if isChanged {
+		s.revision++
+		if !a.isImported && !a.evaluation.next.Present {
+			a.evaluation.next = tombstone
+		}
+		a.store.cache.Put(operation.dataKey, &a.evaluation.next)
+	} else if source != cache.ActiveSegment && a.isImported && a.store.canFillCache() {
+		a.store.cache.Fill(operation.dataKey, &a.current)
+	}
+	return nil
+}
+
+// loadRecord sets a.current to the record of a storage key. An expired record is absent.
+func (a *applier) loadRecord(key cache.Key) (source cache.Source, err error) {
+	if source, err = a.loadStoredRecord(key); isExpired(&a.current, a.store.state.logTime) {
+		a.current = cache.Record{}
+	}
+	a.readBytes += len(a.current.Value)
+	return source, err
+}
+
+func (a *applier) loadStoredRecord(key cache.Key) (source cache.Source, err error) {
+	if source = a.store.cache.Get(key, &a.current); source == cache.Miss {
+		a.missCount++
+		if err = a.openDisk(); err == nil {
+			err = a.disk.getRecord(key.Bytes, &a.current)
+		}
+	}
+	return source, err
+}
+
+// openDisk opens a.disk. Its version stays valid for cache misses during the entry, because no
+// segment is evicted before the entry ends.
+func (a *applier) openDisk() (err error) {
+	if a.disk.Iterator == nil {
+		a.disk, err = a.store.database.newPointReader()
+	}
+	return err
+}

@@ -1,0 +1,287 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+const (
+	hotKeyCount  = 200_000
+	coldKeyCount = 10_000_000
+	batchSize    = 256
+	// checkpointLogBytes is the log size at which replication requests a checkpoint.
+	checkpointLogBytes = 256 << 20
+)
+
+var benchmarkValue = make([]byte, 128)
+
+// benchmarkReplica is a store on the real disk with real background threads. Pin the process to
+// one core to get figures per core. They include encoding the operations, about 30 ns each.
+type benchmarkReplica struct {
+	*testReplica
+	builder    EntryBuilder
+	encoded    []byte
+	logBytes   int
+	applyTimes []time.Duration
+}
+
+func newBenchmarkReplica(b *testing.B, group keyspace.GroupID) *benchmarkReplica {
+	return &benchmarkReplica{testReplica: newTestReplica(b, group, func(config *Config) {
+		config.Platform, config.FS, config.Directory, config.MemoryBudget = platform.New(), vfs.Default, b.TempDir(), 0
+	})}
+}
+
+func setKey(operation *wire.Operation, number int) {
+	operation.Key = append(operation.Key[:0], "event/0042/00000000"...)
+	for index := len(operation.Key) - 1; number > 0; index, number = index-1, number/10 {
+		operation.Key[index] += byte(number % 10)
+	}
+}
+
+// applyOperations applies count copies of operation, with the keys that getNumber selects.
+func (r *benchmarkReplica) applyOperations(operation wire.Operation, count int, getNumber func(index int) int) {
+	for index := 0; index < count; {
+		r.builder.Reset(r.builder.Bytes())
+		r.builder.BeginBatch(r.session, max(r.sequence, 4096)-4096)
+		r.encoded = r.encoded[:0]
+		for end := min(index+batchSize, count); index < end; index++ {
+			r.sequence++
+			operation.Sequence = r.sequence
+			setKey(&operation, getNumber(index))
+			r.encoded = operation.Append(r.encoded)
+		}
+		r.builder.AppendOperations(r.encoded)
+		r.applyWithBackpressure(r.newEntry(r.builder.Bytes()))
+	}
+}
+
+func (r *benchmarkReplica) applyWithBackpressure(entry replication.Entry) {
+	for r.IsOverloaded() {
+		time.Sleep(time.Millisecond)
+	}
+	start := time.Now()
+	require.NoError(r.t, r.Apply(entry))
+	r.applyTimes, r.log = append(r.applyTimes, time.Since(start)), append(r.log, replication.Entry{})
+	if r.logBytes += len(entry.Data); r.logBytes >= checkpointLogBytes {
+		r.logBytes = 0
+		r.RequestCheckpoint()
+	}
+}
+
+func (r *benchmarkReplica) waitForCheckpoint() {
+	for r.DurablePosition().Index < uint64(len(r.log)) {
+		r.RequestCheckpoint()
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// load writes the keys with numbers below keyCount that are multiples of stride.
+func (r *benchmarkReplica) load(keyCount, stride int) {
+	r.applyOperations(wire.Operation{Opcode: wire.OpPut, Value: benchmarkValue}, keyCount/stride, func(index int) int { return index * stride })
+	r.waitForCheckpoint()
+}
+
+func (r *benchmarkReplica) measureWrites(b *testing.B, operation wire.Operation, getNumber func(int) int) {
+	r.applyTimes = r.applyTimes[:0]
+	b.ReportAllocs()
+	b.ResetTimer()
+	r.applyOperations(operation, b.N, getNumber)
+	b.StopTimer()
+	slices.Sort(r.applyTimes)
+	b.ReportMetric(float64(r.applyTimes[len(r.applyTimes)*999/1000].Microseconds()), "p999-µs/entry")
+	b.ReportMetric(float64(r.GetStats().CheckpointCount), "checkpoints")
+}
+
+func selectUniformly(keyCount int) func(int) int { return func(int) int { return rand.IntN(keyCount) } }
+
+func BenchmarkHotPut(b *testing.B) {
+	newBenchmarkReplica(b, 1).measureWrites(b, wire.Operation{Opcode: wire.OpPut, Value: benchmarkValue}, selectUniformly(hotKeyCount))
+}
+
+func BenchmarkIncrementOneKey(b *testing.B) {
+	increment := wire.Operation{Opcode: wire.OpIncrement, Options: wire.Options{Delta: 1, HasUpperBound: true, UpperBound: 1 << 40}}
+	newBenchmarkReplica(b, 1).measureWrites(b, increment, func(int) int { return 0 })
+}
+
+// Run with -benchtime 20000000x, so that compaction reaches its steady state.
+func BenchmarkColdPut(b *testing.B) {
+	r := newBenchmarkReplica(b, 1)
+	r.load(min(coldKeyCount, b.N), 1)
+	before := r.database.Metrics().Total()
+	r.measureWrites(b, wire.Operation{Opcode: wire.OpPut, Value: benchmarkValue}, selectUniformly(coldKeyCount))
+	after := r.database.Metrics().Total()
+	b.ReportMetric(float64(after.TableBytesCompacted-before.TableBytesCompacted)/float64(b.N), "compacted-bytes/op")
+	b.ReportMetric(float64(r.database.Metrics().Levels[0].Sublevels), "level0-sublevels")
+}
+
+func BenchmarkColdPutIfAbsent(b *testing.B) {
+	r := newBenchmarkReplica(b, 1)
+	r.load(min(coldKeyCount, b.N)*10, 10)
+	put := wire.Operation{Opcode: wire.OpPut, Value: benchmarkValue, Options: wire.Options{Condition: wire.ConditionAbsent}}
+	r.measureWrites(b, put, func(int) int { return 2*rand.IntN(min(coldKeyCount, b.N)*5) + 1 })
+}
+
+func (r *benchmarkReplica) measureReads(b *testing.B, operation wire.Operation, keyCount int) {
+	batches := make([][]byte, 4096)
+	for index := range batchSize * len(batches) {
+		setKey(&operation, rand.IntN(keyCount))
+		batches[index/batchSize] = operation.Append(batches[index/batchSize])
+	}
+	var nextBatch atomic.Int64
+	b.ReportAllocs()
+	b.ResetTimer()
+	b.RunParallel(func(iterations *testing.PB) {
+		var outcome Outcome
+		for count := 1; iterations.Next(); count++ {
+			if count%batchSize != 0 {
+				continue
+			}
+			var err error
+			for remaining := batches[int(nextBatch.Add(1))%len(batches)]; len(remaining) > 0 && err == nil; {
+				remaining, err = r.Read(remaining, 0, &outcome)
+			}
+			if err != nil || len(outcome.Results) == 0 {
+				b.Error(errors.Join(errors.New("read returned no results"), err))
+			}
+		}
+	})
+}
+
+func BenchmarkHotGet(b *testing.B) {
+	r := newBenchmarkReplica(b, 1)
+	r.load(hotKeyCount, 1)
+	r.measureReads(b, wire.Operation{Opcode: wire.OpGet}, hotKeyCount)
+}
+
+func BenchmarkColdGet(b *testing.B) {
+	r := newBenchmarkReplica(b, 1)
+	keyCount := min(coldKeyCount, 10*b.N)
+	r.load(keyCount, 1)
+	r.measureReads(b, wire.Operation{Opcode: wire.OpGet}, keyCount)
+}
+
+// newHotReplica has its keys on the disk and, in random order, in the dirty cache.
+func newHotReplica(b *testing.B) *benchmarkReplica {
+	r := newBenchmarkReplica(b, 1)
+	r.load(hotKeyCount, 1)
+	r.applyOperations(wire.Operation{Opcode: wire.OpPut, Value: benchmarkValue}, 3*hotKeyCount, selectUniformly(hotKeyCount))
+	return r
+}
+
+func BenchmarkHotScan(b *testing.B) {
+	for _, limit := range []uint32{10, 1000} {
+		b.Run(fmt.Sprintf("limit=%d", limit), func(b *testing.B) {
+			newHotReplica(b).measureReads(b, wire.Operation{Opcode: wire.OpScan, Options: wire.Options{Limit: limit}}, hotKeyCount)
+		})
+	}
+}
+
+// BenchmarkHandoff moves 30 MB of hot records in chunks of 64 KiB.
+func BenchmarkHandoff(b *testing.B) {
+	var firstExport, exportTime, importTime, deleteTime time.Duration
+	for range b.N {
+		handoff := prepareHandoff(newHotReplica(b).testReplica, newBenchmarkReplica(b, 2).testReplica, keyspace.Span{}, 2)
+		handoff.transferOwnership()
+		for span, isDone := handoff.route.Span, false; !isDone; {
+			start := time.Now()
+			chunk, err := handoff.source.Export(2, span, nil, 64<<10)
+			exported := time.Now()
+			require.NoError(b, errors.Join(err, handoff.importChunk(span.Start, chunk)))
+			exportTime, importTime = exportTime+exported.Sub(start), importTime+time.Since(exported)
+			if len(span.Start) == 0 {
+				firstExport += exported.Sub(start)
+			}
+			span.Start, isDone = chunk.Covered.End, len(chunk.Covered.End) == 0
+		}
+		start := time.Now()
+		handoff.finish()
+		deleteTime += time.Since(start)
+	}
+	for unit, total := range map[string]time.Duration{"first-export-ms": firstExport, "export-ms": exportTime, "import-ms": importTime, "delete-ms": deleteTime} {
+		b.ReportMetric(total.Seconds()*1000/float64(b.N), unit)
+	}
+}
+
+// BenchmarkRemoveExpired reports the processor time per key. Run with -benchtime 1000000x.
+func BenchmarkRemoveExpired(b *testing.B) {
+	r := newBenchmarkReplica(b, 1)
+	order := rand.Perm(b.N)
+	hold := wire.Operation{Opcode: wire.OpPut, Value: benchmarkValue, Options: wire.Options{Expiry: 60_000}}
+	r.applyOperations(hold, b.N, func(index int) int { return order[index] })
+	r.waitForCheckpoint()
+	r.advanceTime(2 * time.Minute)
+	start := r.config.Platform.CPUTime()
+	r.waitForCheckpoint()
+	for r.GetStats().RemovedExpiredCount < uint64(b.N) {
+		time.Sleep(50 * time.Millisecond)
+	}
+	b.ReportMetric(float64(r.config.Platform.CPUTime()-start)/float64(b.N), "ns/op")
+}
+
+// BenchmarkSnapshot reads, stages and installs b.N records.
+func BenchmarkSnapshot(b *testing.B) {
+	source, target := newBenchmarkReplica(b, 1), newBenchmarkReplica(b, 1)
+	source.load(b.N, 1)
+	b.SetBytes(150)
+	b.ResetTimer()
+	snapshot, err := source.OpenSnapshot()
+	require.NoError(b, err)
+	writer, err := target.BeginRestore(snapshot.Position())
+	require.NoError(b, err)
+	_, err = io.CopyBuffer(writer, snapshot, make([]byte, 256<<10))
+	require.NoError(b, errors.Join(err, snapshot.Close(), writer.Finish(), writer.Install()))
+}
+
+// BenchmarkWithoutCache is the rejected design: one Pebble batch per entry, through the memtable.
+// It does no decoding and no deduplication.
+func BenchmarkWithoutCache(b *testing.B) {
+	for _, keyCount := range []int{1, hotKeyCount, coldKeyCount} {
+		b.Run(fmt.Sprintf("keys=%d", keyCount), func(b *testing.B) {
+			options := newBenchmarkReplica(b, 1).newPebbleOptions()
+			options.MemTableSize = 64 << 20
+			db, err := pebble.Open(b.TempDir(), options)
+			require.NoError(b, err)
+			var operation wire.Operation
+			for batch, index := db.NewBatch(), 1; index <= b.N && err == nil; index++ {
+				setKey(&operation, rand.IntN(keyCount))
+				if err = batch.Set(operation.Key, benchmarkValue, nil); err == nil && index%batchSize == 0 {
+					err = batch.Commit(pebble.NoSync)
+					batch.Reset()
+				}
+			}
+			require.NoError(b, errors.Join(err, db.Close()))
+		})
+	}
+}
+
+// BenchmarkExpiringHolds writes new random keys as fast as the store admits them. A million are live
+// at a time. Run with -benchtime 10000000x.
+func BenchmarkExpiringHolds(b *testing.B) {
+	const holdsPerSecond = 100_000
+	r := newBenchmarkReplica(b, 1)
+	hold := wire.Operation{Opcode: wire.OpPut, Value: benchmarkValue, Options: wire.Options{Condition: wire.ConditionAbsent, Expiry: 10_000}}
+	var maxDiskBytes uint64
+	r.measureWrites(b, hold, func(index int) int {
+		if index%holdsPerSecond == 0 {
+			r.advanceTime(time.Second)
+			maxDiskBytes = max(maxDiskBytes, r.GetStats().DiskBytes)
+		}
+		return rand.IntN(100_000_000)
+	})
+	b.ReportMetric(float64(maxDiskBytes>>20), "max-disk-MiB")
+}

@@ -1,0 +1,183 @@
+// Package cache is a write-back cache of ordered records that the garbage collector does not scan.
+//
+// The cache is a short list of segments. Writes go to the newest, in place. [Cache.Freeze] makes
+// that segment immutable in constant time, so that a checkpoint can write it without a lock. Once
+// written, it serves reads until it is evicted as a whole, oldest first. A record that is read from
+// an older segment should be filled into the newest, which keeps a hot set cached.
+//
+// The caller holds a reader-writer lock: methods that change the cache need it exclusively. Keys
+// are not empty and have less than 64 KiB.
+package cache
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+)
+
+// maxSegmentCount bounds the hash tables that a miss probes.
+const maxSegmentCount = 4
+
+// Record is the state of a key. The zero Record is an absent key.
+type Record struct {
+	Value     []byte
+	Revision  uint64
+	ExpiresAt int64
+	Present   bool
+}
+
+// hashSeed affects only the order of slots, which is never observed.
+var hashSeed = maphash.MakeSeed()
+
+// Key is a key with its hash.
+type Key struct {
+	Bytes []byte
+	hash  uint32 // Never 0.
+}
+
+// NewKey returns the Key of key, which it aliases.
+func NewKey(key []byte) Key { return Key{key, uint32(maphash.Bytes(hashSeed, key)) | 1<<31} }
+
+// Source says where a lookup found its answer.
+type Source uint8
+
+// The sources.
+const (
+	Miss Source = iota // The disk has the key's current state.
+	ActiveSegment
+	OlderSegment
+)
+
+// Cache is the segments in front of one database.
+type Cache struct {
+	budget int
+	pool   chunkPool
+	active *Segment
+	// older is newest first. Invariant: only older[0] can be dirty.
+	older []*Segment
+	// olderSize is the bytes of older.
+	olderSize     int
+	evictionCount uint64
+}
+
+// New returns an empty cache that evicts clean segments to stay within budget bytes.
+func New(budget int) *Cache {
+	c := &Cache{budget: budget}
+	c.active = newSegment(&c.pool, 0)
+	return c
+}
+
+// SortConcurrently passes the sorting of new keys to submit, which runs a task later or never. Writes
+// then do not wait for it. Without this call, it happens while the keys are in the processor's cache.
+func (c *Cache) SortConcurrently(submit func(task func())) { c.active.order.submitSort = submit }
+
+// Prefetch loads the memory that lookups of keys will read into the processor's cache. The result
+// has no meaning: it keeps the compiler from removing the loads.
+//
+//go:noinline
+func (c *Cache) Prefetch(keys []Key) (sum uint64) {
+	sum = c.active.prefetchSlots(keys)
+	if len(c.older) > 0 {
+		sum += c.older[0].prefetchSlots(keys)
+	}
+	return sum + c.active.prefetchNodes(keys)
+}
+
+// Get overwrites record with key's state, unless it returns [Miss]. The value aliases the cache.
+func (c *Cache) Get(key Key, record *Record) Source {
+	segment, source := c.active, ActiveSegment
+	for index := 0; ; index++ {
+		if n, _ := segment.findNode(key); n != nil {
+			segment.arena.readNode(n, record)
+			return source
+		}
+		if segment.IsDeleted(key.Bytes) {
+			*record = Record{}
+			return ActiveSegment // There is no record to promote.
+		}
+		if index == len(c.older) {
+			return Miss
+		}
+		segment, source = c.older[index], OlderSegment
+	}
+}
+
+// Put stores a copy of record as dirty.
+func (c *Cache) Put(key Key, record *Record) {
+	c.active.isDirty = true
+	c.active.setRecord(key, record, stateDirty)
+}
+
+// Fill stores a copy of record as clean. record must be key's current state, and the active segment
+// must not have key.
+func (c *Cache) Fill(key Key, record *Record) { c.active.setRecord(key, record, 0) }
+
+// DeleteSpan makes every key of span absent. The cache keeps span's slices.
+func (c *Cache) DeleteSpan(span keyspace.Span) { c.active.deleteSpan(span) }
+
+// Freeze starts a new active segment and returns the previous one, which no longer changes. It must be
+// marked clean before the next call. Instead of a clean one, which may be evicted while the caller
+// reads it, Freeze returns an empty segment.
+func (c *Cache) Freeze() *Segment {
+	frozen := c.active
+	if frozen.nodeCount == 0 && !frozen.isDirty {
+		return newSegment(&c.pool, 0) // An idle group keeps its read cache.
+	}
+	c.active = newSegment(&c.pool, frozen.nodeCount)
+	c.active.order.submitSort = frozen.order.submitSort
+	c.older = slices.Insert(c.older, 0, frozen)
+	c.olderSize += frozen.Size()
+	c.Trim()
+	if !frozen.isDirty {
+		return newSegment(&c.pool, 0)
+	}
+	return frozen
+}
+
+// MarkClean notes that the disk has the frozen segment's changes.
+func (c *Cache) MarkClean(frozen *Segment) { frozen.isDirty = false }
+
+// GetDirtySegments returns the segments with changes that the disk may lack, newest first.
+func (c *Cache) GetDirtySegments() []*Segment {
+	var segments []*Segment
+	if c.active.isDirty {
+		segments = append(segments, c.active)
+	}
+	if len(c.older) > 0 && c.older[0].isDirty {
+		segments = append(segments, c.older[0])
+	}
+	return segments
+}
+
+// Trim evicts clean segments while the cache exceeds its budget. It invalidates aliased values.
+func (c *Cache) Trim() {
+	for last := len(c.older) - 1; last >= 0 && !c.older[last].isDirty; last-- {
+		if c.ActiveSize()+c.olderSize <= c.budget && len(c.older) < maxSegmentCount {
+			break
+		}
+		evicted := c.older[last]
+		c.older[last], c.older = nil, c.older[:last]
+		c.olderSize -= evicted.Size()
+		c.evictionCount++
+		evicted.order.finishSorts() // No sort may read a chunk that is reused.
+		for _, chunk := range evicted.arena.chunks {
+			if len(chunk) == chunkSize {
+				c.pool.chunks = append(c.pool.chunks, chunk)
+			}
+		}
+	}
+	for len(c.pool.chunks) > 0 && c.Size() > c.budget {
+		c.pool.getChunk()
+	}
+}
+
+// EvictionCount returns how many segments have been evicted. If it is equal at two misses of a key,
+// the key did not change in between.
+func (c *Cache) EvictionCount() uint64 { return c.evictionCount }
+
+// ActiveSize returns the bytes of the active segment.
+func (c *Cache) ActiveSize() int { return c.active.Size() }
+
+// Size returns the bytes of the whole cache.
+func (c *Cache) Size() int { return c.ActiveSize() + c.olderSize + len(c.pool.chunks)*chunkSize }

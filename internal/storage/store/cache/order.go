@@ -1,0 +1,152 @@
+package cache
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+)
+
+// maxRunSize keeps a sort or a merge to about two milliseconds.
+const maxRunSize = 16 << 10
+
+// order is a segment's nodes as sorted runs and an unsorted tail. An overwrite costs nothing. A
+// reader sorts the tail early, and the short runs that result are merged.
+type order struct {
+	// mutex serializes readers, which sort the tail. A writer of the cache excludes all readers.
+	mutex sync.Mutex
+	runs  []sortedRun // Immutable, like each run.
+	// pending yields the runs that were passed to submitSort. Each sorts at its first call.
+	pending []func() sortedRun
+	tail    []reference
+	// submitSort, if set, runs a task on another core.
+	submitSort func(task func())
+}
+
+// sortedRun is nodes in key order. It is not empty.
+type sortedRun struct {
+	addresses []reference
+	// abbreviations has the bytes of each key that follow prefix, so that a search reads few nodes.
+	abbreviations []uint64
+	prefix        []byte
+}
+
+func (s *Segment) newSortedRun(addresses []reference) sortedRun {
+	first := s.getKey(addresses[0])
+	prefix := first[:keyspace.MeasureCommonPrefix(first, s.getKey(addresses[len(addresses)-1]))]
+	abbreviations := make([]uint64, len(addresses))
+	for index, address := range addresses {
+		abbreviations[index] = keyspace.Abbreviate(s.getKey(address)[len(prefix):])
+	}
+	return sortedRun{addresses, abbreviations, prefix}
+}
+
+func (s *Segment) getKey(address reference) []byte { return node(s.arena.getBytes(address)).getKey() }
+
+func (s *Segment) addToOrder(address reference) {
+	o := &s.order
+	switch o.tail = append(o.tail, address); {
+	case len(o.tail) < maxRunSize:
+	case o.submitSort == nil:
+		s.getRuns()
+	default:
+		// A sort reads only keys and existing chunks, which later writes do not change.
+		view, addresses := &Segment{arena: arena{chunks: s.arena.chunks}}, o.tail
+		getRun := sync.OnceValue(func() sortedRun {
+			view.sortNodes(addresses)
+			return view.newSortedRun(addresses)
+		})
+		o.pending, o.tail = append(o.pending, getRun), make([]reference, 0, maxRunSize)
+		o.submitSort(func() { getRun() })
+	}
+}
+
+// finishSorts moves the pending runs to runs. The caller excludes other readers.
+func (o *order) finishSorts() {
+	for _, getRun := range o.pending {
+		o.runs = append(slices.Clip(o.runs), getRun())
+	}
+	o.pending = nil
+}
+
+// getRuns returns sorted runs that together hold every node.
+func (s *Segment) getRuns() []sortedRun {
+	o := &s.order
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.finishSorts(); len(o.tail) == 0 {
+		return o.runs
+	}
+	run, runs := slices.Clone(o.tail), o.runs
+	s.sortNodes(run)
+	for len(runs) > 0 {
+		previous := runs[len(runs)-1].addresses
+		if len(previous) >= 2*len(run) || len(previous)+len(run) > maxRunSize {
+			break
+		}
+		run, runs = s.mergeRuns(previous, run), runs[:len(runs)-1]
+	}
+	o.runs, o.tail = append(slices.Clip(runs), s.newSortedRun(run)), o.tail[:0]
+	return o.runs
+}
+
+func (s *Segment) mergeRuns(a, b []reference) []reference {
+	merged := make([]reference, 0, len(a)+len(b))
+	if bytes.Compare(s.getKey(a[len(a)-1]), s.getKey(b[0])) > 0 {
+		for len(a) > 0 && len(b) > 0 {
+			if bytes.Compare(s.getKey(a[0]), s.getKey(b[0])) > 0 {
+				a, b = b, a
+			}
+			merged, a = append(merged, a[0]), a[1:]
+		}
+	}
+	return append(append(merged, a...), b...)
+}
+
+// clipRun returns the part of run that is in span.
+func (s *Segment) clipRun(run sortedRun, span keyspace.Span) []reference {
+	start, end := s.searchRun(run, span.Start), len(run.addresses)
+	if len(span.End) != 0 {
+		end = max(start, s.searchRun(run, span.End))
+	}
+	return run.addresses[start:end]
+}
+
+// searchRun returns the number of keys in run that precede key.
+func (s *Segment) searchRun(run sortedRun, key []byte) int {
+	suffix, hasPrefix := bytes.CutPrefix(key, run.prefix)
+	if !hasPrefix {
+		return max(bytes.Compare(key, run.prefix), 0) * len(run.addresses)
+	}
+	abbreviation := keyspace.Abbreviate(suffix)
+	return sort.Search(len(run.addresses), func(index int) bool {
+		if run.abbreviations[index] != abbreviation {
+			return run.abbreviations[index] > abbreviation
+		}
+		return bytes.Compare(s.getKey(run.addresses[index]), key) >= 0
+	})
+}
+
+// CountNodes returns the nodes, clean or dirty, in span.
+func (s *Segment) CountNodes(span keyspace.Span) (count int) {
+	for _, run := range s.getRuns() {
+		count += len(s.clipRun(run, span))
+	}
+	return count
+}
+
+// SampleKeys calls visit for a bounded sample of the dirty records in span, in no particular order.
+// size is the approximate bytes of the records that the key stands for.
+func (s *Segment) SampleKeys(span keyspace.Span, visit func(key []byte, size uint64)) {
+	const samplesPerRun = 32
+	for _, run := range s.getRuns() {
+		addresses := s.clipRun(run, span)
+		for stratum := range slices.Chunk(addresses, len(addresses)/samplesPerRun+1) {
+			if n := node(s.arena.getBytes(stratum[len(stratum)/2])); n[stateOffset] == stateDirty|statePresent {
+				visit(n.getKey(), uint64(len(stratum)*(n.getKeySize()+n.getUint32(valueSizeOffset))))
+			}
+		}
+	}
+}

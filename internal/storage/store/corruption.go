@@ -1,0 +1,66 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/durable"
+)
+
+func getMarkerPath(config Config) string {
+	return config.FS.PathJoin(config.getDatabaseDirectory(), "CORRUPT")
+}
+
+func getQuarantineDirectory(config Config) string {
+	return config.FS.PathJoin(config.Directory, "corrupt")
+}
+
+// checkCorruption reports err if it means corruption, and returns it.
+func (s *Store) checkCorruption(err error) error {
+	if errors.Is(err, ErrCorrupt) {
+		s.reportCorruption(err)
+	}
+	return err
+}
+
+// reportCorruption stops the store and leaves a marker for the next Open. If the marker is lost,
+// the damage is found again when it is next read.
+func (s *Store) reportCorruption(err error) {
+	if !errors.Is(err, ErrCorrupt) {
+		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	if !s.failure.CompareAndSwap(nil, &err) {
+		return
+	}
+	marker, markerErr := s.config.FS.Create(getMarkerPath(s.config), vfs.WriteCategoryUnspecified)
+	if markerErr == nil {
+		markerErr = errors.Join(marker.Close(), durable.SyncDirectory(s.config.FS, s.config.getDatabaseDirectory()))
+	}
+	s.config.Logger.Error("store is corrupt and is rebuilt at the next start", "error", errors.Join(err, markerErr))
+	if s.config.OnCorruption != nil && s.isOpen.Load() {
+		s.config.OnCorruption(err)
+	}
+}
+
+func checkCorruptionMarker(config Config) error {
+	if _, err := config.FS.Stat(getMarkerPath(config)); err == nil {
+		return fmt.Errorf("%w: the previous run found damaged files", ErrCorrupt)
+	}
+	return nil
+}
+
+// quarantineDatabase renames the database's directory. The files may be the last copy of some data,
+// so they stay until a snapshot has replaced them.
+func quarantineDatabase(config Config, cause error) error {
+	quarantine := getQuarantineDirectory(config)
+	config.Logger.Error("store starts empty", "error", cause, "damaged_files", quarantine)
+	if err := config.FS.RemoveAll(quarantine); err != nil {
+		return err
+	}
+	if err := config.FS.Rename(config.getDatabaseDirectory(), quarantine); err != nil {
+		return errors.Join(cause, err)
+	}
+	return durable.SyncDirectory(config.FS, config.Directory)
+}

@@ -1,0 +1,230 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/lookup"
+)
+
+const (
+	maxManifestSize     = 4 << 20
+	manifestReservation = 2 * maxManifestSize
+	// maxFilteredSizeRatio is the size of the last level, in block caches, up to which its filters are
+	// used. Those of 150-byte records then take a quarter of the cache.
+	maxFilteredSizeRatio = 32
+	// diskFullBackoff delays a write that found the disk full. Pebble retries a failed compaction
+	// at once, which would otherwise occupy a core.
+	diskFullBackoff = 100 * time.Millisecond
+)
+
+// database is Pebble, written only by ingesting sstables. Its memtable stays empty, so what can be
+// read is durable, and is the state at one log index.
+type database struct {
+	*pebble.DB
+	fs           vfs.FS
+	lookupIndex  *lookup.Index
+	tableOptions sstable.WriterOptions
+	// stagingDirectory holds sstables until they are ingested.
+	stagingDirectory string
+	// skipsLastFilters is true if the last level's bloom filters do not fit the block cache. A filter
+	// that misses the cache costs far more to load than the two blocks that it may save.
+	skipsLastFilters atomic.Bool
+	// overlappedRangeCount is the range readers that began in several tables.
+	overlappedRangeCount atomic.Uint64
+}
+
+func (s *Store) newPebbleOptions() *pebble.Options {
+	config := s.config
+	coreCount := config.Platform.CoreCount()
+	options := &pebble.Options{
+		FS:                 vfs.OnDiskFull(databaseFS{config.FS, s}, func() { time.Sleep(diskFullBackoff) }),
+		Logger:             pebbleLogger{config.Logger},
+		FormatMajorVersion: pebble.FormatFlushableIngestExcises,
+		DisableWAL:         true,
+		CacheSize:          GetBlockCacheSize(config.MemoryBudget),
+		// Memtables are charged to the block cache, and nothing is written to them.
+		MemTableSize:          64 << 10,
+		MaxManifestFileSize:   maxManifestSize,
+		MaxOpenFiles:          4096,
+		L0CompactionThreshold: 2 * compactionSublevels, // Pebble counts a sublevel twice.
+		L0StopWritesThreshold: 1 << 20,                 // Ingestion ignores it; see Store.IsOverloaded.
+		LBaseMaxBytes:         1 << 30,
+		FlushSplitBytes:       maxTableSize,
+		CompactionConcurrencyRange: func() (lower, upper int) {
+			return max(1, coreCount/2), max(1, coreCount-1)
+		},
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) { s.reportCorruption(info.Details) },
+		},
+	}
+	options.TargetFileSizes[0] = maxTableSize
+	options.Levels[0] = pebble.LevelOptions{
+		BlockSize:      4 << 10,
+		IndexBlockSize: 4 << 10, // A cold read of a large store misses its index block too.
+		FilterPolicy:   bloom.FilterPolicy(10),
+		Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
+	}
+	// An ingestion that is queued behind a memtable is lost in a crash when the WAL is off.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// A scan seeks in every level, so a table that overlaps others is compacted once Pebble's iterators
+	// have read about 4 times its size in its span. See sampledRangeInterval.
+	options.Experimental.ReadSamplingMultiplier = 1
+	options.EnsureDefaults()
+	return options
+}
+
+func (s *Store) openDatabase() (*database, error) {
+	config := s.config
+	// Pebble starts a new manifest when it opens, and ends the process if that does not fit.
+	if usage, err := config.FS.GetDiskUsage(config.Directory); err == nil && usage.AvailBytes < manifestReservation {
+		return nil, fmt.Errorf("the disk has %d bytes free, and a start needs %d", usage.AvailBytes, manifestReservation)
+	}
+	d := &database{fs: config.FS, stagingDirectory: config.FS.PathJoin(config.Directory, "staging")}
+	options := s.newPebbleOptions()
+	options.Cache = pebble.NewCache(options.CacheSize)
+	defer options.Cache.Unref()
+	d.lookupIndex = lookup.New(lookup.Config{
+		FS: config.FS, Directory: config.getDatabaseDirectory(), Budget: options.CacheSize * 3 / 4, BlockCache: options.Cache,
+	})
+	options.EventListener.TableDeleted = func(pebble.TableDeleteInfo) { d.lookupIndex.Invalidate() }
+	var err error
+	if d.DB, err = pebble.Open(config.getDatabaseDirectory(), options); err != nil {
+		return nil, classifyError(err)
+	}
+	d.tableOptions = options.MakeWriterOptions(0, d.TableFormat())
+	if err := errors.Join(d.fs.RemoveAll(d.stagingDirectory), d.fs.MkdirAll(d.stagingDirectory, 0o700)); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
+}
+
+// Close closes the files.
+func (d *database) Close() error {
+	d.lookupIndex.Close()
+	return d.DB.Close()
+}
+
+// ingest adds the tables at paths atomically and durably. If isReplacement, they replace all contents.
+func (d *database) ingest(paths []string, isReplacement bool) error {
+	defer d.lookupIndex.Invalidate()
+	if !isReplacement {
+		return d.Ingest(context.Background(), paths)
+	}
+	_, err := d.IngestAndExcise(context.Background(), paths, nil, nil, pebble.KeyRange{Start: allStorageKeys.Start, End: allStorageKeys.End})
+	return err
+}
+
+// classifyError wraps [ErrCorrupt] around the errors that mean damaged or missing files.
+func classifyError(err error) error {
+	if err == nil {
+		return nil
+	}
+	// Pebble marks neither a lost format marker nor a truncated sstable as corruption.
+	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) ||
+		errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), "object size mismatch") {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}
+
+// diskReader reads one version of the database.
+type diskReader struct {
+	*pebble.Iterator
+	// lookups may be nil. Its version can differ from the iterator's by a checkpoint that is being
+	// ingested, whose keys are all still cached.
+	lookups *lookup.Reader
+}
+
+// newReader returns a reader of span, whose slices it keeps. Unlike DB.Get, it may use the bloom
+// filters of the last level, where a new key would otherwise cost a block read.
+func (d *database) newReader(span keyspace.Span) (diskReader, error) {
+	iterator, err := d.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End, UseL6Filters: !d.skipsLastFilters.Load()})
+	return diskReader{Iterator: iterator}, classifyError(err)
+}
+
+// newPointReader returns a reader of all keys whose getRecord is faster.
+func (d *database) newPointReader() (diskReader, error) {
+	reader, err := d.newReader(allStorageKeys)
+	if err == nil {
+		reader.lookups = d.lookupIndex.NewReader(d.DB)
+	}
+	return reader, err
+}
+
+// getRecord overwrites record with key's. The value is valid until the reader is used again, and
+// the iterator's position is undefined.
+func (r diskReader) getRecord(key []byte, record *cache.Record) error {
+	*record = cache.Record{}
+	switch value, result := r.lookups.Get(key); {
+	case result == lookup.Found:
+		return decodeRecordValue(value, record)
+	case result == lookup.Absent:
+		return nil
+	case r.SeekPrefixGE(key):
+		return r.readRecord(record)
+	default:
+		return classifyError(r.Error())
+	}
+}
+
+// readRecord overwrites record with the one at the reader's position.
+func (r diskReader) readRecord(record *cache.Record) error {
+	value, err := r.ValueAndErr()
+	if err != nil {
+		return classifyError(err)
+	}
+	return decodeRecordValue(value, record)
+}
+
+// close releases the reader, if it is open, and returns the error that stopped it.
+func (r *diskReader) close() error {
+	if r.Iterator == nil {
+		return nil
+	}
+	err := r.Close()
+	r.lookups.Close()
+	*r = diskReader{}
+	return classifyError(err)
+}
+
+// readState returns the state of the checkpoint that r reads.
+func (r diskReader) readState() (s state, found bool, err error) {
+	if !r.SeekPrefixGE(metadataKey) {
+		return s, false, classifyError(r.Error())
+	}
+	value, err := r.ValueAndErr()
+	if err != nil {
+		return s, false, classifyError(err)
+	}
+	s, err = decodeState(value)
+	return s, true, err
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, values ...any) {
+	l.logger.Debug("pebble", "message", fmt.Sprintf(format, values...))
+}
+
+func (l pebbleLogger) Errorf(format string, values ...any) {
+	l.logger.Warn("pebble", "message", fmt.Sprintf(format, values...))
+}
+
+// Fatalf must not return: Pebble no longer knows what is on the disk.
+func (l pebbleLogger) Fatalf(format string, values ...any) {
+	panic("pebble: " + fmt.Sprintf(format, values...))
+}

@@ -1,0 +1,84 @@
+package store
+
+import (
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+)
+
+// Whatever an entry applies must survive a checkpoint and a restart.
+func FuzzApply(f *testing.F) {
+	source, target := newTestReplica(f, 1), newTestReplica(f, 2)
+	source.commit(source.encodeNew(newPut("k", "1"), newIncrement("k", 1)))
+	source.commit(EncodeRaiseRevision(9))
+	moveSpan(source, target, newSpan("k", ""), 2)
+	for _, entry := range append(source.log, target.log...) {
+		f.Add(entry.Data)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		r := newTestReplica(t, 1)
+		entry := r.newEntry(data)
+		if r.Apply(entry) != nil {
+			require.Error(t, r.Apply(r.newEntry(nil)))
+			return
+		}
+		r.log = append(r.log, entry)
+		expected := r.state.encode()
+		r.writeCheckpoint()
+		r.crash(0)
+		require.Equal(t, expected, r.state.encode())
+	})
+}
+
+func FuzzHandoffData(f *testing.F) {
+	source := newSnapshotSource(f)
+	releaseRecord := prepareHandoff(source, newTestReplica(f, 2), keyspace.Span{}, 2).release()
+	chunk, err := source.Export(2, keyspace.Span{}, nil, 100)
+	require.NoError(f, err)
+	f.Add(releaseRecord, chunk.Data)
+	f.Fuzz(func(t *testing.T, releaseRecord, data []byte) {
+		target := newTestReplica(t, 2)
+		handoff := prepareHandoff(source, target, keyspace.Span{}, 2)
+		isAccepted := handoff.acquire(releaseRecord) == nil && handoff.importChunk(nil, Chunk{Data: data}) == nil
+		target.writeCheckpoint()
+		target.crash(0)
+		require.Equal(t, isAccepted, target.Ownership().Find(nil).CanServe(nil))
+	})
+}
+
+func FuzzSnapshot(f *testing.F) {
+	position, valid := newSnapshotSource(f).readSnapshot()
+	f.Add(valid)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		r := newTestReplica(t, 1)
+		if writer, err := r.stageSnapshot(position, data, 50); err == nil {
+			require.NoError(t, writer.Install())
+			require.Len(t, r.scanAll(), 50)
+		}
+	})
+}
+
+func FuzzParseCounter(f *testing.F) {
+	for _, text := range []string{"", "0", "-0", "-", "+1", "01", " 1", "9223372036854775807", "9223372036854775808", "-9223372036854775808", "-9223372036854775809", "99999999999999999999"} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		expected, err := strconv.ParseInt(text, 10, 64)
+		actual, isInteger := parseCounter([]byte(text))
+		require.Equal(t, err == nil && strconv.FormatInt(expected, 10) == text, isInteger)
+		require.True(t, !isInteger || actual == expected)
+	})
+}
+
+func FuzzIdempotencyKeyOrder(f *testing.F) {
+	f.Add([]byte("a"), []byte("\xff"), []byte("a\x00"), []byte(""))
+	f.Add([]byte("\x00\x01"), []byte("\x00\x01"), []byte("\x00"), []byte("\x00\xff"))
+	f.Fuzz(func(t *testing.T, key, idempotencyKey, start, end []byte) {
+		span, storageKey := keyspace.Span{Start: start, End: end}, appendIdempotencyKey(nil, key, idempotencyKey)
+		require.Equal(t, string(key), string(getUserKey(storageKey)))
+		require.Equal(t, span.Contains(key), getIdempotencySpan(span).Contains(storageKey))
+	})
+}

@@ -1,0 +1,225 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+)
+
+// ErrNotReleased reports an export from a replica that has not applied the span's Release, or has
+// deleted the span.
+var ErrNotReleased = errors.New("span is not released on this replica")
+
+// EncodeOwnershipCommand returns the log entry of command.
+func EncodeOwnershipCommand(command *pb.OwnershipCommand) ([]byte, error) {
+	return proto.MarshalOptions{}.MarshalAppend(appendEntryHeader(nil, kindOwnership), command)
+}
+
+// applyOwnership applies a transition and its effect on the data together, or neither.
+func (a *applier) applyOwnership(body []byte, isProposer bool) error {
+	var command pb.OwnershipCommand
+	if err := proto.Unmarshal(body, &command); err != nil {
+		return fmt.Errorf("decode ownership command: %w", err)
+	}
+	s := &a.store.state
+	next, effect := s.ownership.Apply(&command)
+	switch effect.Action {
+	case ownership.ActionRelease:
+		if isProposer {
+			a.releaseRecord = s.append([]byte{releaseVersion})
+		}
+	case ownership.ActionAcquire:
+		a.rejection = s.mergeReleaseRecord(effect.Data)
+	case ownership.ActionImport:
+		if a.rejection = visitExport(effect.Data, func(*wire.Record) error { return nil }); a.rejection == nil {
+			if err := a.importRecords(&effect); err != nil {
+				return err
+			}
+		}
+	case ownership.ActionDelete:
+		a.store.cache.DeleteSpan(getDataSpan(effect.Span))
+		a.store.cache.DeleteSpan(getIdempotencySpan(effect.Span))
+	}
+	if a.rejection == nil {
+		s.ownership = next
+	}
+	return nil
+}
+
+func (h *history) mergeReleaseRecord(encoded []byte) error {
+	body, err := checkVersion(encoded, "release record", releaseVersion)
+	if err != nil {
+		return err
+	}
+	source, err := decodeHistory(body)
+	if err != nil {
+		return fmt.Errorf("decode release record: %w", err)
+	}
+	h.merge(source)
+	return nil
+}
+
+// visitExport calls visit for each record of exported data: a version byte, then encoded
+// [wire.Record] values with ascending storage keys.
+func visitExport(data []byte, visit func(*wire.Record) error) error {
+	rest, err := checkVersion(data, "exported data", exportVersion)
+	var record wire.Record
+	for err == nil && len(rest) > 0 {
+		previousKey := record.Key
+		size, decodeErr := record.Decode(rest)
+		if decodeErr != nil || bytes.Compare(record.Key, previousKey) <= 0 || !isStorable(&record) {
+			return fmt.Errorf("exported record at offset %d: %w", len(data)-len(rest), wire.ErrMalformed)
+		}
+		rest, err = rest[size:], visit(&record)
+	}
+	return err
+}
+
+func isStorable(record *wire.Record) bool {
+	return (record.Key[0] == namespaceData || record.Key[0] == namespaceIdempotency) &&
+		len(record.Key) <= maxStorageKeySize && len(record.Value) <= maxStorageValueSize && record.ExpiresAt >= 0
+}
+
+// importRecords stores the records of an import that are in its missing intervals. It skips keys that
+// have a record, even an expired one: see [tombstone].
+func (a *applier) importRecords(effect *ownership.Effect) error {
+	if err := a.openDisk(); err != nil {
+		return err
+	}
+	w := importWindow{applier: a}
+	err := visitExport(effect.Data, func(imported *wire.Record) error {
+		record := cache.Record{Present: true, Value: imported.Value, Revision: imported.Revision, ExpiresAt: imported.ExpiresAt}
+		if !effect.Missing.Contains(getUserKey(imported.Key)) || !effect.IsSparse && isExpired(&record, a.store.state.logTime) {
+			return nil
+		}
+		w.keys[w.count], w.records[w.count] = cache.NewKey(imported.Key), record
+		if w.count++; w.count < windowSize {
+			return nil
+		}
+		return w.flush()
+	})
+	if err != nil {
+		return err
+	}
+	return w.flush()
+}
+
+// importWindow is consecutive records of one import, whose lookups wait for memory together: see [window].
+type importWindow struct {
+	*applier
+	keys    [windowSize]cache.Key
+	records [windowSize]cache.Record
+	count   int
+	// isPositioned is set once the disk's iterator has been positioned for this import.
+	isPositioned bool
+}
+
+// flush stores the records whose keys have none, and empties the window.
+func (w *importWindow) flush() error {
+	keys := w.keys[:w.count]
+	w.count = 0
+	w.store.cache.Prefetch(keys)
+	for index, key := range keys {
+		if w.store.cache.Get(key, &w.current) == cache.Miss {
+			// The disk rarely has keys in the interval, so one seek serves most imports.
+			if !w.isPositioned || w.disk.Valid() && bytes.Compare(w.disk.Key(), key.Bytes) < 0 {
+				w.disk.SeekGE(key.Bytes)
+				w.isPositioned = true
+			}
+			if err := w.disk.Error(); err != nil {
+				return classifyError(err)
+			}
+			w.current.Present = w.disk.Valid() && bytes.Equal(w.disk.Key(), key.Bytes)
+		}
+		if !w.current.Present {
+			w.store.cache.Put(key, &w.records[index])
+		}
+	}
+	return nil
+}
+
+// Chunk is an exported interval.
+type Chunk struct {
+	// Covered is a non-empty prefix of the requested interval, unless Cursor is set.
+	Covered keyspace.Span
+	// Cursor is set if Data holds only some of the idempotency records of the interval's first key.
+	Cursor []byte
+	Data   []byte
+}
+
+// Export reads about maxBytes from the start of interval, which the replica must have released at
+// generation. cursor is that of the previous chunk, if it had one. Export is safe for concurrent
+// use and may block on the disk.
+func (s *Store) Export(generation keyspace.Generation, interval keyspace.Span, cursor []byte, maxBytes int) (Chunk, error) {
+	if err := s.beginUse(); err != nil {
+		return Chunk{}, err
+	}
+	defer s.endUse()
+	covered := interval
+	data, resumeKey, err := s.exportRecords(generation, covered, getDataSpan(covered), maxBytes)
+	if err != nil {
+		return Chunk{}, err
+	}
+	if resumeKey != nil {
+		covered.End = getUserKey(resumeKey)
+	}
+	idempotencySpan := getIdempotencySpan(covered).Intersect(keyspace.Span{Start: cursor})
+	idempotencyData, resumeKey, err := s.exportRecords(generation, covered, idempotencySpan, maxBytes)
+	if err != nil {
+		return Chunk{}, err
+	}
+	if resumeKey != nil {
+		if covered.End = getUserKey(resumeKey); bytes.Equal(covered.End, covered.Start) {
+			return Chunk{Cursor: resumeKey, Data: idempotencyData}, nil
+		}
+		// The import ignores the records that now lie outside covered.
+	}
+	return Chunk{Covered: covered, Data: append(data, idempotencyData[1:]...)}, nil
+}
+
+// exportRecords encodes the first records of storageSpan, which belongs to interval. It includes
+// expired records, because this replica's log time may be ahead of the target's.
+func (s *Store) exportRecords(generation keyspace.Generation, interval, storageSpan keyspace.Span, maxBytes int) (data, resumeKey []byte, err error) {
+	view := s.getView()
+	defer s.releaseView(view)
+	// An estimated end lies within the span but need not be a stored key. Only a data key is valid as such.
+	view.usesEstimate = storageSpan.Start[0] == namespaceData
+	s.mutex.RLock()
+	if err = s.checkReleased(generation, interval); err == nil {
+		err = view.capture(s, storageSpan, maxBytes, maxBytes)
+	}
+	s.mutex.RUnlock()
+	if err != nil {
+		return nil, nil, err
+	}
+	view.buffer = append(view.buffer[:0], exportVersion)
+	resumeKey, err = view.visitRecords(func(key []byte, record *cache.Record) bool {
+		view.buffer = appendExportedRecord(view.buffer, key, record)
+		return true
+	})
+	return bytes.Clone(view.buffer), bytes.Clone(resumeKey), s.checkCorruption(err) // Both may alias the view.
+}
+
+// checkReleased returns nil if the replica may export interval. The caller holds the mutex.
+func (s *Store) checkReleased(generation keyspace.Generation, interval keyspace.Span) error {
+	if err := s.failure.Load(); err != nil {
+		return *err
+	}
+	segment := s.state.ownership.Find(interval.Start)
+	if segment.Phase != ownership.Released || segment.Generation != generation || interval.IsEmpty() || !segment.Covers(interval) {
+		return fmt.Errorf("export %s at generation %d: %w", interval, generation, ErrNotReleased)
+	}
+	return nil
+}
+
+func appendExportedRecord(buffer, key []byte, record *cache.Record) []byte {
+	return (&wire.Record{Key: key, Value: record.Value, Revision: record.Revision, ExpiresAt: record.ExpiresAt}).Append(buffer)
+}

@@ -1,0 +1,370 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+)
+
+const startTime = 1_900_000_000_000
+
+// testingT is what *testing.T, *testing.B, *testing.F and *rapid.T share.
+type testingT interface {
+	require.TestingT
+	Helper()
+	Cleanup(func())
+}
+
+// testReplica is a store with a log in memory. Its background work runs only in runBackground.
+type testReplica struct {
+	*Store
+	t      testingT
+	config Config
+	disk   *vfs.MemFS
+	world  *simworld.World
+	log    []replication.Entry
+	// now is the time of the next entry.
+	now      int64
+	session  wire.SessionID
+	sequence uint64
+}
+
+// newTestReplica returns a replica of group. Group 1 owns every key at generation 1.
+func newTestReplica(t testingT, group keyspace.GroupID, configure ...func(*Config)) *testReplica {
+	r := &testReplica{t: t, disk: vfs.NewCrashableMem(), now: startTime, session: wire.SessionID{Birth: startTime, Random: uint64(group)}}
+	r.config = Config{FS: r.disk, Directory: "store", Group: group, MemoryBudget: 16 << 20}
+	for _, change := range configure {
+		change(&r.config)
+	}
+	r.open()
+	t.Cleanup(func() { require.NoError(t, r.Close()) })
+	if group == 1 {
+		r.applyRoute(keyspace.Route{Generation: 1, Group: 1})
+	}
+	return r
+}
+
+func (r *testReplica) open() {
+	config := r.config
+	if config.Platform == nil {
+		r.world = simworld.NewWorld(1)
+		config.Platform = multicorePlatform{r.world.NewProcess("store", transport.RoleNode), int(config.Group)}
+	}
+	opened, err := Open(config)
+	require.NoError(r.t, err)
+	r.Store = opened
+}
+
+func (r *testReplica) runBackground() {
+	if r.world == nil {
+		time.Sleep(time.Millisecond) // The platform has real threads.
+	} else {
+		r.world.RunFor(time.Second)
+	}
+}
+
+func (r *testReplica) writeCheckpoint() {
+	r.runBackground()
+	r.RequestCheckpoint()
+	r.runBackground()
+	require.EqualValues(r.t, len(r.log), r.DurablePosition().Index)
+}
+
+// cloneCrashed returns disk after a power loss that keeps none, half or all of the unsynced writes.
+func cloneCrashed(disk *vfs.MemFS, seed uint64) *vfs.MemFS {
+	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: int(seed%3) * 50, RNG: rand.New(rand.NewPCG(seed, 0))})
+}
+
+func (r *testReplica) crash(seed uint64) { r.restartOn(cloneCrashed(r.disk, seed)) }
+
+func (r *testReplica) restartOn(disk *vfs.MemFS) {
+	require.NoError(r.t, r.Close())
+	r.disk, r.config.FS = disk, disk
+	r.open()
+}
+
+func (r *testReplica) replayLog() {
+	for _, entry := range r.log[r.DurablePosition().Index:] {
+		r.applyEntry(entry)
+	}
+}
+
+func (r *testReplica) applyEntry(entry replication.Entry) {
+	err := r.Apply(entry)
+	for deadline := time.Now().Add(time.Minute); errors.Is(err, replication.ErrBusy) && time.Now().Before(deadline); {
+		r.runBackground()
+		err = r.Apply(entry)
+	}
+	require.NoError(r.t, err)
+}
+
+// testTag collects what an entry returns.
+type testTag struct {
+	Outcome
+	releaseRecord []byte
+	rejection     error
+}
+
+func (g *testTag) Respond(_ int, outcome *Outcome) {
+	g.Results, g.Unserved = append(g.Results, outcome.Results...), append(g.Unserved, outcome.Unserved...)
+}
+
+func (g *testTag) Complete(releaseRecord []byte, err error) {
+	g.releaseRecord, g.rejection = releaseRecord, err
+}
+
+func (r *testReplica) newEntry(data []byte) replication.Entry {
+	position := replication.Position{Index: uint64(len(r.log) + 1), Term: 1, Membership: []byte("members")}
+	return replication.Entry{Position: position, Time: r.now, Data: data}
+}
+
+func (r *testReplica) commit(data []byte) *testTag {
+	entry, tag := r.newEntry(data), &testTag{}
+	r.log = append(r.log, entry)
+	entry.Tag = tag
+	r.applyEntry(entry)
+	return tag
+}
+
+func (r *testReplica) advanceTime(duration time.Duration) {
+	r.now += duration.Milliseconds()
+	r.session.Birth = r.now
+	r.commit(nil)
+}
+
+func encodeOperations(operations ...wire.Operation) (encoded []byte) {
+	for _, operation := range operations {
+		encoded = operation.Append(encoded)
+	}
+	return encoded
+}
+
+func encodeEntry(session wire.SessionID, watermark uint64, operations ...wire.Operation) []byte {
+	var builder EntryBuilder
+	builder.BeginBatch(session, watermark)
+	builder.AppendOperations(encodeOperations(operations...))
+	return builder.Bytes()
+}
+
+func decodeResults(t testingT, encoded []byte) (results []wire.Result) {
+	for len(encoded) > 0 {
+		var result wire.Result
+		size, err := result.Decode(encoded)
+		require.NoError(t, err)
+		results, encoded = append(results, result), encoded[size:]
+	}
+	return results
+}
+
+// encodeNew gives operations the next sequences of the replica's session.
+func (r *testReplica) encodeNew(operations ...wire.Operation) []byte {
+	watermark := r.sequence + 1
+	for index := range operations {
+		r.sequence++
+		operations[index].Sequence = r.sequence
+	}
+	return encodeEntry(r.session, watermark, operations...)
+}
+
+// write commits one operation, and returns its result without the sequence.
+func (r *testReplica) write(operation wire.Operation) wire.Result {
+	results := decodeResults(r.t, r.commit(r.encodeNew(operation)).Results)
+	require.Len(r.t, results, 1)
+	results[0].Sequence = 0
+	return results[0]
+}
+
+func newPut(key, value string) wire.Operation {
+	return wire.Operation{Opcode: wire.OpPut, Key: []byte(key), Value: []byte(value)}
+}
+
+func newGet(key string) wire.Operation { return wire.Operation{Opcode: wire.OpGet, Key: []byte(key)} }
+
+func newScan(span keyspace.Span, limit uint32) wire.Operation {
+	return wire.Operation{Opcode: wire.OpScan, Key: span.Start, Value: span.End, Options: wire.Options{Limit: limit}}
+}
+
+func newIncrement(key string, delta int64) wire.Operation {
+	return wire.Operation{Opcode: wire.OpIncrement, Key: []byte(key), Options: wire.Options{Delta: delta}}
+}
+
+func newSpan(start, end string) keyspace.Span {
+	return keyspace.Span{Start: []byte(start), End: []byte(end)}
+}
+
+func (r *testReplica) readAt(now int64, operations ...wire.Operation) (total Outcome) {
+	var outcome Outcome
+	for remaining := encodeOperations(operations...); len(remaining) > 0; {
+		var err error
+		remaining, err = r.Read(remaining, now, &outcome)
+		require.NoError(r.t, err)
+		total = Outcome{append(total.Results, outcome.Results...), append(total.Unserved, outcome.Unserved...), append(total.Deferred, outcome.Deferred...)}
+	}
+	return total
+}
+
+func (r *testReplica) read(operation wire.Operation) wire.Result {
+	results := decodeResults(r.t, r.readAt(0, operation).Results)
+	require.Len(r.t, results, 1)
+	return results[0]
+}
+
+func (r *testReplica) getValue(key string) string { return string(r.read(newGet(key)).Value) }
+
+func decodePage(t testingT, result wire.Result) (records []wire.Record, resumeKey []byte) {
+	var page wire.ScanPage
+	require.NoError(t, page.Decode(result.Value))
+	for rest := page.Records; len(rest) > 0; {
+		var record wire.Record
+		size, err := record.Decode(rest)
+		require.NoError(t, err)
+		records, rest = append(records, record), rest[size:]
+	}
+	return records, page.ResumeKey
+}
+
+func (r *testReplica) scanAll() (all []wire.Record) {
+	var span keyspace.Span
+	for {
+		records, resumeKey := decodePage(r.t, r.read(newScan(span, wire.MaxScanLimit)))
+		if all = append(all, records...); len(resumeKey) == 0 {
+			return all
+		}
+		span.Start = resumeKey
+	}
+}
+
+// countStoredKeys returns the number of keys of a namespace on the disk.
+func (r *testReplica) countStoredKeys(namespace byte) (count int) {
+	disk, err := r.database.newReader(keyspace.PrefixSpan([]byte{namespace}))
+	require.NoError(r.t, err)
+	for isValid := disk.First(); isValid; isValid = disk.Next() {
+		count++
+	}
+	require.NoError(r.t, disk.close())
+	return count
+}
+
+func (r *testReplica) commitOwnership(command *pb.OwnershipCommand) *testTag {
+	data, err := EncodeOwnershipCommand(command)
+	require.NoError(r.t, err)
+	return r.commit(data)
+}
+
+func (r *testReplica) applyRoute(route keyspace.Route) {
+	update := &pb.RouteUpdate{Version: uint64(route.Generation), Routes: []*pb.Route{pb.NewRoute(route)}}
+	r.commitOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Update{Update: update}})
+}
+
+// testHandoff moves a span step by step.
+type testHandoff struct {
+	source, target *testReplica
+	route          keyspace.Route
+}
+
+func prepareHandoff(source, target *testReplica, span keyspace.Span, generation keyspace.Generation) *testHandoff {
+	route := keyspace.Route{Span: span, Generation: generation, Group: target.config.Group, SourceGroup: source.config.Group}
+	target.applyRoute(route)
+	return &testHandoff{source: source, target: target, route: route}
+}
+
+func (h *testHandoff) release() (releaseRecord []byte) {
+	request := &pb.ReleaseRequest{Route: pb.NewRoute(h.route)}
+	return h.source.commitOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Release{Release: request}}).releaseRecord
+}
+
+func (h *testHandoff) acquire(releaseRecord []byte) error {
+	command := &pb.AcquireCommand{Route: pb.NewRoute(h.route), ReleaseRecord: releaseRecord}
+	return h.target.commitOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Acquire{Acquire: command}}).rejection
+}
+
+func (h *testHandoff) transferOwnership() { require.NoError(h.target.t, h.acquire(h.release())) }
+
+func (h *testHandoff) importChunk(start []byte, chunk Chunk) error {
+	if chunk.Cursor != nil {
+		chunk.Covered = keyspace.Span{Start: start, End: keyspace.NextKey(start)}
+	}
+	command := &pb.ImportCommand{Generation: uint64(h.route.Generation), Interval: pb.NewSpan(chunk.Covered), Data: chunk.Data, Cursor: chunk.Cursor}
+	return h.target.commitOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: command}}).rejection
+}
+
+// importFrom imports one interval that begins at start, and returns the number of its chunks.
+func (h *testHandoff) importFrom(start []byte, maxBytes int) (covered keyspace.Span, chunkCount int) {
+	for cursor := []byte(nil); ; {
+		chunk, err := h.source.Export(h.route.Generation, keyspace.Span{Start: start, End: h.route.End}, cursor, maxBytes)
+		require.NoError(h.target.t, err)
+		require.NoError(h.target.t, h.importChunk(start, chunk))
+		if chunkCount++; chunk.Cursor == nil {
+			return chunk.Covered, chunkCount
+		}
+		cursor = chunk.Cursor
+	}
+}
+
+// fetch imports the records that operations depend on, up to maxBytes.
+func (h *testHandoff) fetch(maxBytes int, operations ...wire.Operation) {
+	data, err := h.source.Fetch(h.route.Generation, h.route.Span, h.target.ListMissingKeys(encodeOperations(operations...)), maxBytes)
+	require.NoError(h.target.t, err)
+	command := &pb.ImportCommand{Generation: uint64(h.route.Generation), Interval: pb.NewSpan(h.route.Span), Data: data, IsSparse: true}
+	require.NoError(h.target.t, h.target.commitOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: command}}).rejection)
+}
+
+func (h *testHandoff) importAll(maxBytes int) {
+	for covered, _ := h.importFrom(h.route.Start, maxBytes); !bytes.Equal(covered.End, h.route.End); {
+		covered, _ = h.importFrom(covered.End, maxBytes)
+	}
+}
+
+func (h *testHandoff) finish() {
+	h.source.commitOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Delete{Delete: pb.NewRoute(h.route)}})
+	h.target.commitOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Finish{Finish: pb.NewRoute(h.route)}})
+}
+
+func moveSpan(source, target *testReplica, span keyspace.Span, generation keyspace.Generation) {
+	handoff := prepareHandoff(source, target, span, generation)
+	handoff.transferOwnership()
+	handoff.importAll(64 << 10)
+	handoff.finish()
+}
+
+func (r *testReplica) readSnapshot() (replication.Position, []byte) {
+	snapshot, err := r.OpenSnapshot()
+	require.NoError(r.t, err)
+	data, err := io.ReadAll(snapshot)
+	require.NoError(r.t, errors.Join(err, snapshot.Close()))
+	return snapshot.Position(), data
+}
+
+// stageSnapshot writes data in pieces of pieceSize bytes.
+func (r *testReplica) stageSnapshot(position replication.Position, data []byte, pieceSize int) (replication.SnapshotWriter, error) {
+	writer, err := r.BeginRestore(position)
+	require.NoError(r.t, err)
+	if _, err = io.CopyBuffer(writer, io.LimitReader(bytes.NewReader(data), int64(len(data))), make([]byte, pieceSize)); err == nil {
+		err = writer.Finish()
+	}
+	if err != nil {
+		writer.Abort()
+	}
+	return writer, err
+}
+
+// multicorePlatform makes a store divide its checkpoints. Each group has as many cores as its ID.
+type multicorePlatform struct {
+	platform.Platform
+	coreCount int
+}
+
+func (p multicorePlatform) CoreCount() int { return p.coreCount }

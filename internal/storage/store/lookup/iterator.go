@@ -1,0 +1,252 @@
+package lookup
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+)
+
+// maxReadAheadSize bounds one read of several blocks, and the buffer that an idle cursor keeps.
+const maxReadAheadSize = 64 << 10
+
+// Extent is an amount of consecutive records. It ends at the first bound that is reached.
+type Extent struct{ RecordCount, ByteCount int }
+
+// EstimateEnd appends to buffer a key before which the tables are likely to hold extent after start.
+// It appends nothing if no loaded table holds that much. It never blocks.
+func (r *Reader) EstimateEnd(buffer, start []byte, extent Extent) []byte {
+	if r == nil {
+		return buffer
+	}
+	offset := len(buffer)
+	for _, run := range r.runs {
+		index := searchRun(run, start)
+		if index == len(run) {
+			continue
+		}
+		if loaded := run[index].metadata.Load(); loaded != nil {
+			r.candidate = loaded.blocks.estimateEnd(r.candidate[:0], start, extent)
+			if keyspace.CompareEnds(r.candidate, buffer[offset:]) < 0 {
+				buffer = append(buffer[:offset], r.candidate...)
+			}
+		}
+	}
+	return buffer
+}
+
+// CountTables returns the number of tables whose bounds contain key.
+func (r *Reader) CountTables(key []byte) (count int) {
+	for _, run := range r.runs {
+		if findTable(run, key) != nil {
+			count++
+		}
+	}
+	return count
+}
+
+// Iterator yields the keys of one version of the database in ascending order. It reads the adjacent
+// blocks of a table with one system call.
+type Iterator struct {
+	reader *Reader
+	end    []byte
+	extent Extent
+	// position is the least key that has been neither yielded nor skipped.
+	position []byte
+	// readAheadEnd is the estimated end of extent, or empty.
+	readAheadEnd []byte
+	// unknownStart is the start of the first range deletion in the opened tables, or nil.
+	unknownStart []byte
+	cursors      []cursor // By run.
+	// order is the cursors that are not exhausted, by key and then newest first.
+	order []*cursor
+}
+
+// cursor is a position in one run.
+type cursor struct {
+	age    int
+	tables []*table // The current table and its successors.
+	// blocks is nil until tables[0] is opened. key is then that table's smallest key.
+	blocks     *blockIndex
+	key, value []byte
+	kind       pebble.InternalKeyKind
+	// buffer holds the blocks from blockIndex up to bufferedEnd. It starts at bufferOffset of the file.
+	blockIndex, bufferedEnd int
+	buffer                  []byte
+	bufferOffset            uint64
+	pairs                   rowblk.Iter
+}
+
+// NewIterator returns the reader's only iterator, for the keys before end. The caller expects to
+// read extent. The iterator keeps end, and is valid until the reader is closed.
+func (r *Reader) NewIterator(end []byte, extent Extent) *Iterator {
+	i := &r.iterator
+	i.reader, i.end, i.extent = r, end, extent
+	if len(i.cursors) < len(r.runs) {
+		i.cursors = make([]cursor, len(r.runs))
+	}
+	return i
+}
+
+// release drops the references to tables, and large buffers.
+func (i *Iterator) release() {
+	if i.reader == nil {
+		return
+	}
+	for index := range i.reader.runs {
+		c := &i.cursors[index]
+		if c.tables, c.blocks = nil, nil; cap(c.buffer) > 2*maxReadAheadSize {
+			*c = cursor{}
+		}
+	}
+	i.reader, i.end = nil, nil
+}
+
+// SeekGE moves to the first key that is not below key. It returns [Absent] if there is none. After
+// [Unknown], the caller continues in Pebble from [Iterator.Position].
+func (i *Iterator) SeekGE(key []byte) Result {
+	i.position, i.unknownStart, i.order = append(i.position[:0], key...), nil, i.order[:0]
+	i.readAheadEnd = i.reader.EstimateEnd(i.readAheadEnd[:0], i.position, i.extent)
+	for age, run := range i.reader.runs {
+		c := &i.cursors[age]
+		c.age = age
+		c.setTables(run[searchRun(run, i.position):])
+		i.order = append(i.order, nil)
+		copy(i.order[1:], i.order)
+		i.order[0] = c
+		i.restoreOrder()
+	}
+	return i.Next()
+}
+
+// Next moves to the next key. Its results are those of [Iterator.SeekGE].
+func (i *Iterator) Next() Result {
+	for len(i.order) > 0 {
+		c := i.order[0]
+		if c.blocks == nil && keyspace.IsBeforeEnd(c.key, i.end) || bytes.Compare(c.key, i.position) < 0 {
+			if !i.advanceCursor(c) {
+				return Unknown
+			}
+			i.restoreOrder()
+			continue
+		}
+		if !keyspace.IsBeforeEnd(c.key, i.end) {
+			break
+		}
+		result := classifyKind(c.kind)
+		if result == Unknown || !keyspace.IsBeforeEnd(c.key, i.unknownStart) {
+			return Unknown
+		}
+		// The older versions of the key now precede position.
+		if i.position = append(append(i.position[:0], c.key...), 0); result == Found {
+			return Found
+		}
+	}
+	return Absent
+}
+
+// Key returns the current key, which is valid until the iterator moves.
+func (i *Iterator) Key() []byte { return i.order[0].key }
+
+// Value returns the current value, which is valid until the iterator moves.
+func (i *Iterator) Value() []byte { return i.order[0].value }
+
+// Position returns the least key that the iterator has not passed.
+func (i *Iterator) Position() []byte { return i.position }
+
+// restoreOrder moves the first cursor to its index in order, or removes it if it is exhausted.
+func (i *Iterator) restoreOrder() {
+	order, c := i.order, i.order[0]
+	if len(c.tables) == 0 {
+		i.order = slices.Delete(order, 0, 1)
+		return
+	}
+	index := 0
+	for ; index+1 < len(order); index++ {
+		next := order[index+1]
+		if comparison := bytes.Compare(c.key, next.key); comparison < 0 || comparison == 0 && c.age < next.age {
+			break
+		}
+		order[index] = next
+	}
+	order[index] = c
+}
+
+func (c *cursor) setTables(tables []*table) {
+	if c.tables, c.blocks = tables, nil; len(tables) > 0 {
+		c.key = tables[0].smallest
+	}
+}
+
+// advanceCursor moves c towards position. It returns false if only Pebble can read c's table.
+func (i *Iterator) advanceCursor(c *cursor) bool {
+	if c.blocks == nil {
+		if !i.openTable(c) {
+			return false
+		}
+	} else if pair := c.pairs.Next(); pair != nil {
+		c.key, c.kind, c.value = pair.K.UserKey, pair.Kind(), pair.InPlaceValue()
+		return true
+	} else {
+		c.blockIndex++
+	}
+	for ; c.blockIndex < len(c.blocks.entries); c.blockIndex++ {
+		if c.blockIndex >= c.bufferedEnd && !i.readAhead(c) {
+			return false
+		}
+		handle := c.blocks.getHandle(c.blockIndex)
+		if initPairs(&c.pairs, c.buffer[handle.Offset-c.bufferOffset:], handle) != nil {
+			return false
+		}
+		if pair := c.pairs.SeekGE(i.position, 0); pair != nil {
+			c.key, c.kind, c.value = pair.K.UserKey, pair.Kind(), pair.InPlaceValue()
+			return true
+		}
+	}
+	c.setTables(c.tables[1:])
+	return true
+}
+
+// openTable selects the block of position in c's table, and notes the table's range deletions.
+func (i *Iterator) openTable(c *cursor) bool {
+	loaded := c.tables[0].getMetadata()
+	if loaded == nil {
+		return false
+	}
+	spans := loaded.deletedSpans
+	index := sort.Search(len(spans), func(index int) bool { return bytes.Compare(i.position, spans[index].End) < 0 })
+	if index < len(spans) && keyspace.IsBeforeEnd(spans[index].Start, i.unknownStart) {
+		i.unknownStart = spans[index].Start
+	}
+	c.blocks, c.blockIndex, c.bufferedEnd = loaded.blocks, loaded.blocks.findBlock(i.position), 0
+	return true
+}
+
+// readAhead reads c's block, and its successors up to readAheadEnd.
+func (i *Iterator) readAhead(c *cursor) bool {
+	if !keyspace.IsBeforeEnd(i.position, i.readAheadEnd) {
+		i.readAheadEnd = i.reader.EstimateEnd(i.readAheadEnd[:0], i.position, i.extent)
+	}
+	end, lastIndex := i.end, len(c.blocks.entries)-1
+	if keyspace.CompareEnds(i.readAheadEnd, end) < 0 {
+		end = i.readAheadEnd
+	}
+	if len(end) > 0 {
+		lastIndex = min(lastIndex, c.blocks.findBlock(end))
+	}
+	extent := c.blocks.getHandle(c.blockIndex)
+	for c.bufferedEnd = c.blockIndex + 1; c.bufferedEnd <= lastIndex; c.bufferedEnd++ {
+		next := c.blocks.getHandle(c.bufferedEnd)
+		if next.Offset != extent.Offset+extent.Length+block.TrailerLen || extent.Length+next.Length > maxReadAheadSize {
+			break
+		}
+		extent.Length += block.TrailerLen + next.Length
+	}
+	c.bufferOffset = extent.Offset
+	return c.tables[0].read(extent, &c.buffer)
+}

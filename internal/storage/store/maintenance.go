@@ -1,0 +1,63 @@
+package store
+
+import (
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+)
+
+const (
+	maintenanceInterval = 500 * time.Millisecond
+	// Writes are refused below minFreeDiskBytes plus the cache's budget, or below a tenth of a small
+	// disk, so that the cache can still be written back.
+	minFreeDiskBytes = 256 << 20
+	// Compaction starts at compactionSublevels, and stops pausing at urgentSublevels.
+	compactionSublevels = 8
+	urgentSublevels     = 20
+	// Compaction is behind when level 0 exceeds both of these.
+	maxLevel0Sublevels = 24
+	maxLevel0Bytes     = 512 << 20
+	// Compaction also stops pausing once Pebble estimates that deleted records take half of the tables,
+	// plus minUrgentGarbageBytes.
+	minUrgentGarbageBytes = 128 << 20
+)
+
+func (s *Store) startMaintenance() {
+	s.background = s.config.Platform.NewExecutor("store-background")
+	s.writeBackPool = s.config.Platform.NewPool("store-background", s.config.Platform.CoreCount())
+	s.sorter = s.config.Platform.NewExecutor("store-background")
+	s.checkDiskSpace()
+	platform.Repeat(s.background, checkpointInterval, s.RequestCheckpoint)
+	platform.Repeat(s.background, maintenanceInterval, func() {
+		s.checkDiskSpace()
+		s.sweeper.measureSpareShare()
+		_ = s.changeDisk(func() error { // It fails only once the store is closed or has failed.
+			s.checkCompaction()
+			return nil
+		})
+		s.sweeper.start()
+	})
+}
+
+func (s *Store) checkDiskSpace() {
+	// A file system that reports no usage is found full only by a failed checkpoint.
+	if usage, err := s.config.FS.GetDiskUsage(s.config.Directory); err == nil {
+		s.isDiskLow.Store(usage.AvailBytes < min(minFreeDiskBytes+uint64(s.cacheBudget), usage.TotalBytes/10))
+	}
+}
+
+func (s *Store) checkCompaction() {
+	metrics := s.database.Metrics()
+	s.database.lookupIndex.Maintain(s.database.DB, metrics.Table.Local.LiveSize)
+	s.database.skipsLastFilters.Store(metrics.Levels[len(metrics.Levels)-1].TablesSize > maxFilteredSizeRatio*GetBlockCacheSize(s.config.MemoryBudget))
+	s.garbagePercent.Store(int32(100 * metrics.Table.Garbage.PointDeletionsBytesEstimate / (metrics.Table.Local.LiveSize/2 + minUrgentGarbageBytes)))
+	level := metrics.Levels[0]
+	s.level0Sublevels.Store(level.Sublevels)
+	s.isCompactionBehind.Store(level.Sublevels > maxLevel0Sublevels && level.TablesSize > maxLevel0Bytes)
+}
+
+// getCompactionShare returns the part of the time that a compaction needs.
+func (s *Store) getCompactionShare() float64 {
+	urgency := float64(s.level0Sublevels.Load()-compactionSublevels) / (urgentSublevels - compactionSublevels)
+	return max(2*minShare, urgency, float64(s.garbagePercent.Load())/100) * float64(s.config.Platform.CoreCount())
+}

@@ -1,0 +1,57 @@
+package store
+
+import (
+	"runtime"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+)
+
+const (
+	// minShare is the part of one core that background work gets while it is ahead of its schedule.
+	minShare = 1.0 / 32
+	// minWorkTime is the work between two pauses. Shorter steps would spend it on context switches.
+	minWorkTime = 200 * time.Microsecond
+	maxPause    = 20 * time.Millisecond
+)
+
+// pacer spreads one background job over time. A job that ran without pauses would take half of a
+// shared core, and much of the disk, until it ended. See journal/background-work.md.
+//
+// Simulated time stands still during a task, so no task of a simulation sleeps.
+type pacer struct {
+	platform platform.Platform
+	// getShare returns the part of the time, from 0 to 1, that the job needs to keep its schedule.
+	getShare  func() float64
+	workStart time.Duration
+}
+
+func (s *Store) newPacer(getShare func() float64) *pacer {
+	return &pacer{platform: s.config.Platform, workStart: s.config.Platform.Monotonic(), getShare: func() float64 {
+		if !s.isOpen.Load() || s.isClosed.Load() { // Pebble waits for its compactions to open and to close.
+			return 1
+		}
+		return getShare()
+	}}
+}
+
+// pause sleeps in proportion to the work since the previous pause.
+func (p *pacer) pause() {
+	workTime := p.platform.Monotonic() - p.workStart
+	if workTime < minWorkTime {
+		return
+	}
+	if share := max(p.getShare(), minShare); share < 1 {
+		time.Sleep(min(time.Duration(float64(workTime)*(1/share-1)), maxPause))
+	} else {
+		runtime.Gosched() // The runtime's own time slice is 10 ms.
+	}
+	p.workStart = p.platform.Monotonic()
+}
+
+// pauseAt is pause for step index of a loop whose steps are too short to read the clock in each.
+func (p *pacer) pauseAt(index int) {
+	if index%64 == 0 {
+		p.pause()
+	}
+}

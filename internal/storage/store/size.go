@@ -1,0 +1,189 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"math/big"
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+)
+
+const (
+	// maxBisectionSteps bounds the search for a midpoint on the disk.
+	maxBisectionSteps = 64
+	// The search ends once the halves differ by at most the total size over midpointPrecision.
+	midpointPrecision = 16
+	// tableMidpointPrecision is midpointPrecision for a midpoint at the start of a table.
+	tableMidpointPrecision = 5
+)
+
+// EstimateSize returns the approximate bytes of span. It differs between replicas, so it must not
+// decide replicated state. It may block on the disk.
+func (s *Store) EstimateSize(span keyspace.Span) (size uint64, err error) {
+	if err := s.beginUse(); err != nil {
+		return 0, err
+	}
+	defer s.endUse()
+	for _, storageSpan := range [...]keyspace.Span{getDataSpan(span), getIdempotencySpan(span)} {
+		diskSize, err := s.estimateDiskSize(storageSpan)
+		if err != nil {
+			return 0, s.checkCorruption(err)
+		}
+		// A sum would count a hot set twice. The maximum misses new keys until the next checkpoint.
+		size += max(diskSize, s.sampleCache(storageSpan, diskSize, nil))
+	}
+	return size, nil
+}
+
+func (s *Store) estimateDiskSize(storageSpan keyspace.Span) (uint64, error) {
+	if storageSpan.IsEmpty() {
+		return 0, nil
+	}
+	size, err := s.database.EstimateDiskUsage(storageSpan.Start, storageSpan.End)
+	return size, classifyError(err)
+}
+
+type keySample struct {
+	key  []byte
+	size uint64
+}
+
+// sampleCache returns the bytes in storageSpan of the dirty segment that has the most. If samples
+// is not nil, it receives a sample of that segment's keys. It skips segments smaller than minSize.
+func (s *Store) sampleCache(storageSpan keyspace.Span, minSize uint64, samples *[]keySample) (largestSize uint64) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, segment := range s.cache.GetDirtySegments() {
+		if uint64(segment.Size()) < minSize {
+			continue
+		}
+		var segmentSize uint64
+		var segmentSamples []keySample
+		segment.SampleKeys(storageSpan, func(key []byte, size uint64) {
+			if segmentSize += size; samples != nil {
+				segmentSamples = append(segmentSamples, keySample{bytes.Clone(key), size})
+			}
+		})
+		if segmentSize > largestSize {
+			if largestSize = segmentSize; samples != nil {
+				*samples = segmentSamples
+			}
+		}
+	}
+	return largestSize
+}
+
+// FindMidpoint returns a key inside span, other than its start, that divides its bytes about
+// evenly, or nil if there is none. It may block on the disk.
+func (s *Store) FindMidpoint(span keyspace.Span) ([]byte, error) {
+	if err := s.beginUse(); err != nil {
+		return nil, err
+	}
+	defer s.endUse()
+	storageSpan := getDataSpan(span)
+	var samples []keySample
+	diskSize, err := s.estimateDiskSize(storageSpan)
+	cacheSize := s.sampleCache(storageSpan, diskSize, &samples)
+	var midpoint []byte
+	if cacheSize > diskSize {
+		midpoint = findMedianSample(samples, cacheSize)
+	} else if diskSize > 0 {
+		if midpoint, err = s.findMiddleTable(storageSpan, diskSize); midpoint == nil && err == nil {
+			midpoint, err = s.bisectDisk(storageSpan, diskSize)
+		}
+	}
+	if err != nil || midpoint == nil {
+		return nil, s.checkCorruption(err)
+	}
+	return getUserKey(midpoint), nil
+}
+
+// findMedianSample returns the sample, other than the first, with about half of totalSize before it.
+func findMedianSample(samples []keySample, totalSize uint64) (median []byte) {
+	slices.SortFunc(samples, func(a, b keySample) int { return bytes.Compare(a.key, b.key) })
+	var sizeBefore uint64
+	for index := 1; index < len(samples) && 2*sizeBefore < totalSize; index++ {
+		median, sizeBefore = samples[index].key, sizeBefore+samples[index-1].size
+	}
+	return median
+}
+
+// findMiddleTable returns the first key of a table that divides a large span about evenly, or nil.
+// It reads no records: an iterator could have to pass millions of deletions of expired keys.
+func (s *Store) findMiddleTable(storageSpan keyspace.Span, totalSize uint64) (midpoint []byte, err error) {
+	if totalSize < uint64(s.segmentLimit) {
+		return nil, nil
+	}
+	levels, err := s.database.SSTables()
+	err = classifyError(err)
+	var starts [][]byte
+	for _, table := range slices.Concat(levels...) {
+		if start := table.Smallest.UserKey; storageSpan.Contains(start) && !bytes.Equal(start, storageSpan.Start) {
+			starts = append(starts, start)
+		}
+	}
+	slices.SortFunc(starts, bytes.Compare)
+	for leastImbalance := totalSize / tableMidpointPrecision; len(starts) > 0 && err == nil; {
+		var sizeBefore uint64
+		index := len(starts) / 2
+		sizeBefore, err = s.estimateDiskSize(keyspace.Span{Start: storageSpan.Start, End: starts[index]})
+		if imbalance := getImbalance(sizeBefore, totalSize); imbalance < leastImbalance {
+			leastImbalance, midpoint = imbalance, bytes.Clone(starts[index])
+		}
+		if 2*sizeBefore < totalSize {
+			starts = starts[index+1:]
+		} else {
+			starts = starts[:index]
+		}
+	}
+	return midpoint, err
+}
+
+// getImbalance returns the difference between the two parts of totalSize.
+func getImbalance(sizeBefore, totalSize uint64) uint64 {
+	return max(2*sizeBefore, totalSize) - min(2*sizeBefore, totalSize)
+}
+
+// bisectDisk narrows an interval of stored keys around the midpoint. Both ends move to stored keys
+// at each step, so a long common prefix costs no steps.
+func (s *Store) bisectDisk(storageSpan keyspace.Span, totalSize uint64) (midpoint []byte, err error) {
+	disk, err := s.database.newReader(storageSpan)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, disk.close()) }()
+	var low, high []byte
+	if disk.First() && disk.Next() {
+		low = bytes.Clone(disk.Key())
+	}
+	if low == nil || !disk.Last() {
+		return nil, nil
+	}
+	high = bytes.Clone(disk.Key())
+	for step := 0; step < maxBisectionSteps && bytes.Compare(low, high) < 0; step++ {
+		probe := averageKeys(low, high)
+		sizeBefore, err := s.estimateDiskSize(keyspace.Span{Start: storageSpan.Start, End: probe})
+		switch {
+		case err != nil:
+			return nil, err
+		case getImbalance(sizeBefore, totalSize) <= totalSize/midpointPrecision && disk.SeekGE(probe):
+			return bytes.Clone(disk.Key()), nil
+		case 2*sizeBefore < totalSize && disk.SeekGE(probe):
+			low = bytes.Clone(disk.Key())
+		case disk.SeekLT(probe):
+			high = bytes.Clone(disk.Key())
+		}
+	}
+	return low, nil
+}
+
+// averageKeys returns the mean of two keys, read as fractions in base 256.
+func averageKeys(a, b []byte) []byte {
+	size := max(len(a), len(b)) + 1
+	toInteger := func(key []byte) *big.Int {
+		return new(big.Int).SetBytes(slices.Concat(key, make([]byte, size-len(key))))
+	}
+	sum := new(big.Int).Add(toInteger(a), toInteger(b))
+	return sum.Rsh(sum, 1).FillBytes(make([]byte, size))
+}

@@ -1,0 +1,292 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+// A snapshot is a version byte, then each storage key and its value with length prefixes, in key
+// order. The last pair has an empty key, and the checksum of all earlier pairs as its value.
+const (
+	// maxSnapshotPairSize exceeds the metadata record, which is the largest.
+	maxSnapshotPairSize = 64 << 20
+	// snapshotTableSize keeps a 60 GB snapshot to about a thousand files.
+	snapshotTableSize = 64 << 20
+	// snapshotIteratorBytes is how much one iterator reads of a snapshot.
+	snapshotIteratorBytes = 4 << 20
+)
+
+// snapshotReader streams one checkpoint. An iterator keeps every file of its version on the disk,
+// which compactions may rewrite several times during a long copy. So the reader replaces its iterator
+// regularly, and view keeps only the records that have been overwritten since.
+type snapshotReader struct {
+	store    *Store
+	position replication.Position
+	view     *pebble.Snapshot // Nil after release.
+	disk     diskReader
+	// iteratedBytes is what disk has returned.
+	iteratedBytes int
+	// isViewExcised is true once an installation has removed the data of view, which only disk still
+	// reads. The store's mutex guards it.
+	isViewExcised bool
+	checksum      *xxhash.Digest
+	buffer        bytes.Buffer
+	isAtEnd       bool
+}
+
+// OpenSnapshot implements [replication.StateMachine]. The snapshot is the last checkpoint.
+func (s *Store) OpenSnapshot() (replication.SnapshotReader, error) {
+	if err := s.beginUse(); err != nil {
+		return nil, err
+	}
+	defer s.endUse()
+	snapshot := &snapshotReader{store: s, view: s.database.NewSnapshot(), checksum: xxhash.New()}
+	if err := snapshot.readPosition(); err != nil {
+		return nil, s.checkCorruption(errors.Join(err, snapshot.release()))
+	}
+	snapshot.buffer.WriteByte(snapshotVersion)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.snapshots[snapshot] = struct{}{}
+	return snapshot, nil
+}
+
+// readPosition sets position, and leaves disk at the first key.
+func (r *snapshotReader) readPosition() error {
+	if err := r.replaceIterator(); err != nil {
+		return err
+	}
+	stored, found, err := r.disk.readState()
+	if err == nil && !found {
+		r.store.RequestCheckpoint()
+		return replication.ErrBusy
+	}
+	r.position = stored.position
+	r.disk.First()
+	return err
+}
+
+func (r *snapshotReader) replaceIterator() error {
+	if err := r.disk.close(); err != nil {
+		return err
+	}
+	iterator, err := r.view.NewIter(&pebble.IterOptions{LowerBound: allStorageKeys.Start, UpperBound: allStorageKeys.End})
+	r.disk, r.iteratedBytes = diskReader{Iterator: iterator}, 0
+	return classifyError(err)
+}
+
+// releaseObsoleteTables continues at the same key with a new iterator.
+func (r *snapshotReader) releaseObsoleteTables() error {
+	key := bytes.Clone(r.disk.Key())
+	r.store.mutex.RLock()
+	if r.isViewExcised {
+		r.store.mutex.RUnlock()
+		return nil
+	}
+	err := r.replaceIterator()
+	r.store.mutex.RUnlock()
+	if err == nil {
+		r.disk.SeekGE(key)
+	}
+	return err
+}
+
+func (r *snapshotReader) Position() replication.Position { return r.position }
+
+func (r *snapshotReader) Read(output []byte) (int, error) {
+	if err := r.store.beginUse(); err != nil {
+		return 0, err
+	}
+	defer r.store.endUse()
+	if r.iteratedBytes >= snapshotIteratorBytes && r.disk.Valid() {
+		if err := r.releaseObsoleteTables(); err != nil {
+			return 0, r.store.checkCorruption(err)
+		}
+	}
+	for !r.isAtEnd && r.buffer.Len() < len(output) {
+		if err := r.bufferPair(); err != nil {
+			return 0, r.store.checkCorruption(classifyError(err))
+		}
+	}
+	if r.buffer.Len() == 0 && r.isAtEnd {
+		return 0, io.EOF
+	}
+	return r.buffer.Read(output)
+}
+
+func (r *snapshotReader) bufferPair() (err error) {
+	var key, value []byte
+	if r.disk.Valid() {
+		key = r.disk.Key()
+		value, err = r.disk.ValueAndErr()
+	} else if err = r.disk.Error(); err == nil {
+		value, r.isAtEnd = r.checksum.Sum(nil), true
+	}
+	if err != nil {
+		return err
+	}
+	pair := wire.AppendBytes(wire.AppendBytes(r.buffer.AvailableBuffer(), key), value)
+	_, _ = r.checksum.Write(pair) // Never fails.
+	r.buffer.Write(pair)
+	r.iteratedBytes += len(pair)
+	r.disk.Next()
+	return nil
+}
+
+func (r *snapshotReader) Close() error {
+	s := r.store
+	s.useMutex.RLock()
+	defer s.useMutex.RUnlock()
+	s.mutex.Lock()
+	delete(s.snapshots, r)
+	s.mutex.Unlock()
+	return r.release()
+}
+
+func (r *snapshotReader) release() error {
+	if r.view == nil {
+		return nil
+	}
+	err := errors.Join(r.disk.close(), r.view.Close())
+	r.view = nil
+	return err
+}
+
+// snapshotWriter stages a snapshot as sstables.
+type snapshotWriter struct {
+	store    *Store
+	position replication.Position
+	tables   *tableWriter
+	checksum *xxhash.Digest
+	// pending is the bytes that do not yet form a pair.
+	pending []byte
+
+	hasVersion, hasState, hasChecksum, isFinished bool
+}
+
+// BeginRestore implements [replication.StateMachine].
+func (s *Store) BeginRestore(position replication.Position) (replication.SnapshotWriter, error) {
+	return &snapshotWriter{store: s, position: position, tables: s.newTableWriter(nil, snapshotTableSize), checksum: xxhash.New()}, nil
+}
+
+func (w *snapshotWriter) Write(data []byte) (size int, err error) {
+	w.pending = append(w.pending, data...)
+	rest := w.pending
+	if !w.hasVersion && len(rest) > 0 {
+		if rest, err = checkVersion(rest, "snapshot", snapshotVersion); err != nil {
+			return 0, err
+		}
+		w.hasVersion = true
+	}
+	for len(rest) > 0 {
+		reader := wire.NewReader(rest)
+		key, value := reader.Bytes(), reader.Bytes()
+		if reader.Err() != nil {
+			break
+		}
+		if err := w.writePair(key, value); err != nil {
+			return 0, err
+		}
+		_, _ = w.checksum.Write(rest[:reader.Offset()]) // Never fails.
+		rest = reader.Rest()
+	}
+	if len(rest) > maxSnapshotPairSize {
+		return 0, fmt.Errorf("snapshot has a record of over %d bytes: %w", maxSnapshotPairSize, wire.ErrMalformed)
+	}
+	w.pending = w.pending[:copy(w.pending, rest)]
+	return len(data), nil
+}
+
+func (w *snapshotWriter) writePair(key, value []byte) error {
+	switch {
+	case w.hasChecksum:
+		return fmt.Errorf("snapshot continues after its checksum: %w", wire.ErrMalformed)
+	case len(key) == 0:
+		if len(value) != 8 || binary.BigEndian.Uint64(value) != w.checksum.Sum64() {
+			return fmt.Errorf("snapshot has checksum %x, expected %016x: %w", value, w.checksum.Sum64(), wire.ErrMalformed)
+		}
+		w.hasChecksum = true
+		return nil
+	case bytes.Compare(key, w.tables.lastKey) <= 0 || !allStorageKeys.Contains(key):
+		return fmt.Errorf("snapshot key %q is out of order: %w", key, wire.ErrMalformed)
+	case bytes.Equal(key, metadataKey):
+		if err := w.checkState(value); err != nil {
+			return err
+		}
+	}
+	w.tables.set(key, value)
+	return w.tables.err
+}
+
+func (w *snapshotWriter) checkState(encoded []byte) error {
+	decoded, err := decodeState(encoded)
+	if err != nil {
+		return fmt.Errorf("snapshot metadata: %w", err)
+	}
+	if decoded.position.Index != w.position.Index || decoded.position.Term != w.position.Term {
+		return fmt.Errorf("snapshot is at index %d of term %d, expected index %d of term %d",
+			decoded.position.Index, decoded.position.Term, w.position.Index, w.position.Term)
+	}
+	w.hasState = true
+	return w.store.checkGroup(&decoded)
+}
+
+func (w *snapshotWriter) Finish() error {
+	if !w.hasState || !w.hasChecksum || len(w.pending) > 0 {
+		return fmt.Errorf("snapshot is incomplete: %w", wire.ErrMalformed)
+	}
+	_, err := w.tables.finish()
+	w.isFinished = err == nil
+	return err
+}
+
+func (w *snapshotWriter) Install() error {
+	if !w.isFinished {
+		return errors.New("snapshot was not finished before its installation")
+	}
+	if err := w.store.installTables(w.tables.paths); err != nil {
+		return err
+	}
+	w.tables.removeTables()
+	if err := w.store.config.FS.RemoveAll(getQuarantineDirectory(w.store.config)); err != nil {
+		w.store.config.Logger.Warn("damaged files were not removed", "error", err)
+	}
+	w.store.notifyOwnership()
+	return nil
+}
+
+func (w *snapshotWriter) Abort() { w.tables.removeTables() }
+
+// installTables replaces the database's contents in one change of its manifest.
+func (s *Store) installTables(paths []string) error {
+	if err := s.beginUse(); err != nil {
+		return err
+	}
+	defer s.endUse()
+	if !s.diskMutex.TryLock() {
+		return replication.ErrBusy
+	}
+	defer s.diskMutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for snapshot := range s.snapshots {
+		snapshot.isViewExcised = true
+	}
+	err := s.database.ingest(paths, true)
+	if err == nil {
+		err = s.loadState()
+	}
+	if err != nil {
+		return s.fail(fmt.Errorf("install snapshot: %w", classifyError(err)))
+	}
+	return nil
+}

@@ -1,0 +1,183 @@
+package store
+
+import (
+	"bytes"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/lookup"
+)
+
+// recordOverhead is what a record counts toward a size limit, beyond its key and value.
+const recordOverhead = 8
+
+type keyedRecord struct {
+	key []byte
+	cache.Record
+}
+
+// recordBuffer holds copies of records in reusable memory.
+type recordBuffer struct {
+	records []keyedRecord
+	bytes   []byte
+}
+
+func (b *recordBuffer) reset() {
+	clear(b.records)
+	b.records, b.bytes = b.records[:0], b.bytes[:0]
+}
+
+func (b *recordBuffer) add(key []byte, record *cache.Record) {
+	keyStart, valueStart := len(b.bytes), len(b.bytes)+len(key)
+	b.bytes = append(append(b.bytes, key...), record.Value...)
+	copied := keyedRecord{key: b.bytes[keyStart:valueStart], Record: *record}
+	copied.Value = b.bytes[valueStart:]
+	b.records = append(b.records, copied)
+}
+
+// view is the first records of a span of storage keys at one log index. It is captured under the
+// store's mutex and read without it, so that reading the disk never delays the log.
+type view struct {
+	span     keyspace.Span
+	maxBytes int
+	// usesEstimate lets capture stop where the disk alone is likely to hold twice the requested
+	// records. Sparse changes would otherwise be copied far beyond the end of the page.
+	usesEstimate bool
+	estimatedEnd []byte
+	// changes is the records of the dirty segments in key order, including deletions.
+	changes recordBuffer
+	// changesEnd is the first key for which changes is incomplete, or nil.
+	changesEnd   []byte
+	deletedSpans [2]keyspace.Intervals // By dirty segment.
+	iterators    [2]cache.Iterator
+	disk         diskReader
+	stored       rangeReader
+	// buffer is reusable memory for the caller's encoding of the records.
+	buffer []byte
+}
+
+func (s *Store) getView() *view { return s.views.Get().(*view) }
+
+func (s *Store) releaseView(v *view) {
+	_ = v.disk.close() // visitRecords returned the error, if it mattered.
+	v.changes.reset()
+	*v = view{changes: v.changes, buffer: v.buffer, estimatedEnd: v.estimatedEnd[:0], iterators: v.iterators}
+	s.views.Put(v)
+}
+
+// capture copies enough of span's changes for maxCount records or maxBytes.
+func (v *view) capture(s *Store, span keyspace.Span, maxCount, maxBytes int) (err error) {
+	if err := s.failure.Load(); err != nil {
+		return *err
+	}
+	v.span, v.maxBytes = span, max(maxBytes, 1)
+	if span.IsEmpty() {
+		return nil
+	}
+	if v.disk, err = s.database.newPointReader(); err != nil {
+		return err
+	}
+	if segments := s.cache.GetDirtySegments(); len(segments) > 0 {
+		if v.usesEstimate {
+			v.estimatedEnd = v.disk.lookups.EstimateEnd(v.estimatedEnd, span.Start, lookup.Extent{RecordCount: 2 * maxCount, ByteCount: 2 * maxBytes})
+			if keyspace.CompareEnds(v.estimatedEnd, span.End) < 0 {
+				v.changesEnd = v.estimatedEnd
+			}
+		}
+		v.copyChanges(segments, maxCount, s.state.logTime)
+	}
+	v.stored = s.database.newRangeReader(v.disk, v.getCapturedSpan(), lookup.Extent{RecordCount: maxCount, ByteCount: maxBytes})
+	return nil
+}
+
+func (v *view) getCapturedSpan() keyspace.Span {
+	return v.span.Intersect(keyspace.Span{End: v.changesEnd})
+}
+
+// isAtEstimate reports whether resumeKey, a result of visitRecords, is the estimated end.
+func (v *view) isAtEstimate(resumeKey []byte) bool {
+	return resumeKey != nil && bytes.Equal(resumeKey, v.estimatedEnd)
+}
+
+// copyChanges merges segments, which is newest first. Their clean records are current too, and
+// count towards the limits: skipping them could visit a whole segment to find a few dirty ones.
+func (v *view) copyChanges(segments []*cache.Segment, maxCount int, logTime int64) {
+	var heads [2]keyedRecord
+	for index, segment := range segments {
+		v.deletedSpans[index] = segment.DeletedSpans()
+		v.iterators[index].Seek(segment, v.getCapturedSpan(), maxCount)
+		defer v.iterators[index].Close()
+		heads[index].key = v.iterators[index].Next(&heads[index].Record)
+	}
+	for liveCount := 0; heads[0].key != nil || heads[1].key != nil; {
+		order := keyspace.CompareEnds(heads[0].key, heads[1].key)
+		head := &heads[max(order, 0)]
+		if liveCount >= maxCount || len(v.changes.bytes)+recordOverhead*len(v.changes.records) >= v.maxBytes {
+			v.changesEnd = bytes.Clone(head.key)
+			return
+		}
+		if order <= 0 || !segments[0].IsDeleted(head.key) {
+			v.changes.add(head.key, &head.Record)
+			if head.Present && !isExpired(&head.Record, logTime) {
+				liveCount++
+			}
+		}
+		if order <= 0 {
+			heads[0].key = v.iterators[0].Next(&heads[0].Record)
+		}
+		if order >= 0 {
+			heads[1].key = v.iterators[1].Next(&heads[1].Record)
+		}
+	}
+}
+
+// visitRecords calls visit for the stored records in key order, expired ones included, until it
+// returns false or the view's bytes are exhausted. resumeKey is the first storage key that it did
+// not reach, or nil if the span has no more.
+func (v *view) visitRecords(visit func(key []byte, record *cache.Record) bool) (resumeKey []byte, err error) {
+	if v.span.IsEmpty() {
+		return nil, nil
+	}
+	changes, remainingBytes := v.changes.records, v.maxBytes
+	var stored keyedRecord
+	for stored.key = v.skipDeletedSpans(v.stored.seek(v.span.Start)); len(changes) > 0 || stored.key != nil; {
+		next, order := &stored, 1
+		if len(changes) > 0 {
+			order = keyspace.CompareEnds(changes[0].key, stored.key)
+		}
+		if order <= 0 {
+			next, changes = &changes[0], changes[1:]
+		} else if err := v.stored.readRecord(&stored.Record); err != nil {
+			return nil, err
+		}
+		if next.Present {
+			if remainingBytes <= 0 {
+				return bytes.Clone(next.key), v.disk.close()
+			}
+			remainingBytes -= len(next.key) + len(next.Value) + recordOverhead
+			if !visit(next.key, &next.Record) {
+				remainingBytes = 0
+			}
+		}
+		if order >= 0 {
+			stored.key = v.skipDeletedSpans(v.stored.next())
+		}
+	}
+	return v.changesEnd, v.disk.close()
+}
+
+// skipDeletedSpans returns the first key on the disk from key, the reader's position, that no deleted
+// span hides, or nil.
+func (v *view) skipDeletedSpans(key []byte) []byte {
+	for key != nil && len(v.deletedSpans[0])+len(v.deletedSpans[1]) > 0 {
+		deleted, isDeleted := v.deletedSpans[0].Find(key)
+		if !isDeleted {
+			deleted, isDeleted = v.deletedSpans[1].Find(key)
+		}
+		if !isDeleted {
+			break
+		}
+		key = v.stored.seek(deleted.End)
+	}
+	return key
+}

@@ -1,0 +1,176 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+)
+
+// A write-back is paced to end before any of these: the time, the further log, and the part of the
+// next segment.
+const (
+	writeBackDuration     = 2 * time.Second
+	writeBackLogBytes     = 128 << 20
+	writeBackSegmentShare = 0.8
+)
+
+// minIndexShare is the least part of the time for writing the expiry index of a checkpoint.
+const minIndexShare = 0.2
+
+// writeBack is one attempt to write a checkpoint. Its parts are written in parallel, and the last
+// one to end ingests all tables in one step.
+type writeBack struct {
+	*checkpoint
+	store          *Store
+	startTime      time.Duration
+	parts          []writeBackPart
+	remainingCount atomic.Int32
+}
+
+// writeBackPart is the records of one span of storage keys.
+type writeBackPart struct {
+	span     keyspace.Span
+	tables   *tableWriter
+	expiries expiryIndexBuilder
+	// removedCount is the records that expired before they were written.
+	removedCount uint64
+}
+
+// startWriteBack divides c at the previous checkpoint's cuts, into up to one part per core.
+func (s *Store) startWriteBack(c *checkpoint) {
+	w := &writeBack{checkpoint: c, store: s, startTime: s.config.Platform.Monotonic()}
+	tableSize := min(maxTableSize, s.segmentLimit/8)
+	if coreCount := s.config.Platform.CoreCount(); len(c.previousCuts)+1 < coreCount {
+		c.previousCuts = c.selectCuts(coreCount, tableSize)
+	}
+	columnCount := len(c.previousCuts) + 1
+	w.parts = make([]writeBackPart, min(s.config.Platform.CoreCount(), columnCount))
+	w.remainingCount.Store(int32(len(w.parts)))
+	bounds := slices.Concat([][]byte{allStorageKeys.Start}, c.previousCuts, [][]byte{metadataKey})
+	for index := range w.parts {
+		first, last := index*columnCount/len(w.parts), (index+1)*columnCount/len(w.parts)
+		part := &w.parts[index]
+		part.span, part.expiries = keyspace.Span{Start: bounds[first], End: bounds[last]}, expiryIndexBuilder{}
+		part.tables = s.newTableWriter(c.segment.DeletedSpans(), tableSize)
+		part.tables.span, part.tables.previousCuts = part.span, c.previousCuts[first:min(last, len(c.previousCuts))]
+		s.writeBackPool.Submit(func() {
+			if w.writePart(part); w.remainingCount.Add(-1) == 0 {
+				s.endWriteBack(c, w.ingestParts())
+			}
+		})
+	}
+}
+
+// selectCuts returns cuts that divide the records of c evenly into a multiple of partCount tables of at
+// most about tableSize. If there are too few records for that, it returns the previous cuts.
+func (c *checkpoint) selectCuts(partCount, tableSize int) (cuts [][]byte) {
+	type sample struct {
+		key  []byte
+		size int
+	}
+	var samples []sample
+	totalSize := 0
+	c.segment.SampleKeys(keyspace.Span{Start: allStorageKeys.Start, End: metadataKey}, func(key []byte, size uint64) {
+		samples, totalSize = append(samples, sample{key, int(size)}), totalSize+int(size)
+	})
+	if totalSize < partCount*tableSize/2 {
+		return c.previousCuts
+	}
+	slices.SortFunc(samples, func(a, b sample) int { return bytes.Compare(a.key, b.key) })
+	tableCount, size := (totalSize/(partCount*tableSize)+1)*partCount, 0
+	for _, sample := range samples {
+		if size >= (len(cuts)+1)*(totalSize/tableCount+1) {
+			cuts = append(cuts, bytes.Clone(sample.key))
+		}
+		size += sample.size
+	}
+	return cuts
+}
+
+// writePart leaves any error in part.tables.
+func (w *writeBack) writePart(part *writeBackPart) {
+	s, tables := w.store, part.tables
+	if tables.err = s.beginUse(); tables.err != nil {
+		return
+	}
+	defer s.endUse()
+	iterator, nodeCount := w.segment.NewIterator(part.span), w.segment.CountNodes(part.span)
+	tables.pacer = s.newPacer(func() float64 { return w.getShare(float64(iterator.VisitedCount()) / float64(nodeCount+1)) })
+	var record cache.Record
+	var value []byte
+	for key := iterator.NextDirty(&record); key != nil && tables.err == nil; key = iterator.NextDirty(&record) {
+		if !record.Present || w.rule.canRemove(key, &record) {
+			if tables.delete(key); record.Present {
+				part.removedCount++
+			}
+			continue
+		}
+		value = appendRecordValue(value[:0], &record)
+		tables.set(key, value)
+		if record.ExpiresAt != 0 {
+			part.expiries.add(key, record.ExpiresAt, w.rule.logTime)
+		}
+	}
+	if _, err := tables.finish(); err != nil {
+		tables.removeTables()
+	}
+}
+
+// getShare returns the part of the time that a part needs, given how much of it is written.
+func (w *writeBack) getShare(progress float64) float64 {
+	const gain = 8 // A part that is an eighth behind its schedule does not pause.
+	s := w.store
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	expectedProgress := max(
+		float64(s.config.Platform.Monotonic()-w.startTime)/float64(writeBackDuration),
+		float64(s.logBytes)/float64(min(writeBackLogBytes, w.logBytes/2+minCheckpointLogBytes)),
+		float64(s.cache.ActiveSize())/(writeBackSegmentShare*float64(s.segmentLimit)))
+	return gain * (expectedProgress - progress)
+}
+
+// ingestParts adds the metadata and the expiry index, and makes the checkpoint durable.
+func (w *writeBack) ingestParts() error {
+	s := w.store
+	s.isIngestionWaiting.Store(true)
+	return s.changeDisk(func() (err error) {
+		s.isIngestionWaiting.Store(false)
+		last, expiries := s.newTableWriter(nil, maxTableSize), expiryIndexBuilder{}
+		defer last.removeTables()
+		var cuts [][]byte
+		for _, part := range w.parts {
+			last.paths, err = append(last.paths, part.tables.paths...), errors.Join(err, part.tables.err)
+			cuts = append(cuts, part.tables.cuts...)
+			for dueTime, keys := range part.expiries {
+				expiries[dueTime] = append(expiries[dueTime], keys...)
+			}
+		}
+		s.mutex.RLock()
+		isCurrent := s.checkpoint == w.checkpoint // A snapshot may have replaced the state.
+		s.mutex.RUnlock()
+		if !isCurrent {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		last.pacer = s.newPacer(func() float64 { return max(minIndexShare, w.getShare(1)) })
+		last.set(metadataKey, w.encodedState)
+		expiryCount, isSweepBehind := expiries.writeTo(last), s.hasDueEntries()
+		if err := s.ingestTables(last); err != nil {
+			return err
+		}
+		for _, part := range w.parts {
+			s.removedExpiredCount.Add(part.removedCount)
+		}
+		if isSweepBehind {
+			s.sweeper.addDebt(expiryCount)
+		}
+		s.finishCheckpoint(w.checkpoint, cuts)
+		return nil
+	})
+}

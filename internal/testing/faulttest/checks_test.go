@@ -1,0 +1,186 @@
+//go:build !race
+
+package faulttest
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/testing/checker"
+)
+
+type handoffID struct {
+	generation keyspace.Generation
+	start      string
+}
+
+// handoffRecord holds the phases that any replica of either group has applied.
+type handoffRecord struct {
+	route  keyspace.Route
+	phases map[pb.HandoffReport_Phase]bool
+}
+
+// observer follows the applied ownership state of every replica, and requires that the steps of
+// each handoff occur in an order in which no key has two owners or none that stores it.
+type observer struct {
+	cluster  *cluster
+	handoffs map[handoffID]*handoffRecord
+	// latest is the handoff that was seen last for the first time.
+	latest *handoffRecord
+}
+
+func newObserver(c *cluster) *observer {
+	return &observer{cluster: c, handoffs: map[handoffID]*handoffRecord{}}
+}
+
+// requiredPhases maps a phase to one that must have been applied before it.
+var requiredPhases = map[pb.HandoffReport_Phase]pb.HandoffReport_Phase{
+	pb.HandoffReport_RELEASED: pb.HandoffReport_PREPARED,
+	pb.HandoffReport_ACQUIRED: pb.HandoffReport_RELEASED,
+	pb.HandoffReport_IMPORTED: pb.HandoffReport_RELEASED,
+	pb.HandoffReport_DELETED:  pb.HandoffReport_IMPORTED,
+}
+
+func (o *observer) observe() {
+	for _, m := range o.cluster.machines {
+		state := m.getOwnership()
+		if state == nil || state == m.observedState {
+			continue
+		}
+		m.observedState = state
+		for _, segment := range state.Segments() {
+			o.observeSegment(m, state, segment)
+		}
+	}
+}
+
+func (o *observer) observeSegment(m *machine, state *ownership.State, segment *ownership.Segment) {
+	id := handoffID{segment.Generation, string(segment.Start)}
+	record := o.handoffs[id]
+	if record == nil {
+		// A known handoff's segment may have been cut by a later one, so only these start a record.
+		if segment.Phase != ownership.Prepared && !segment.Cancelled && segment.Phase != ownership.Released && segment.Phase != ownership.Importing {
+			return
+		}
+		record = &handoffRecord{route: segment.Route, phases: map[pb.HandoffReport_Phase]bool{}}
+		o.handoffs[id], o.latest = record, record
+	}
+	phase := state.GetProgress(record.route)
+	if record.phases[phase] || m.group != record.route.Group && m.group != record.route.SourceGroup {
+		return
+	}
+	c := o.cluster
+	c.trace("%s: %s is %s", m.name, record.route, phase)
+	record.phases[phase] = true
+	if required, found := requiredPhases[phase]; found {
+		require.True(c.t, record.phases[required], "seed %d: %s is %s on %s, but was never %s", c.seed, record.route, phase, m.name, required)
+	}
+	require.False(c.t, record.phases[pb.HandoffReport_RELEASED] && record.phases[pb.HandoffReport_CANCELLED],
+		"seed %d: %s was both released and cancelled", c.seed, record.route)
+}
+
+// hasReached reports whether the latest handoff has reached phase.
+func (o *observer) hasReached(phase pb.HandoffReport_Phase) bool {
+	return o.latest != nil && o.latest.phases[phase]
+}
+
+func (o *observer) countHandoffs(phase pb.HandoffReport_Phase) (count int) {
+	for _, record := range o.handoffs {
+		if record.phases[phase] {
+			count++
+		}
+	}
+	return count
+}
+
+func (c *cluster) waitForPhase(phase pb.HandoffReport_Phase) {
+	c.t.Helper()
+	c.waitUntil("phase "+phase.String(), func() bool { return c.observer.hasReached(phase) })
+}
+
+// waitUntilSettled waits until no handoff is unfinished, and every running replica is ready and
+// owns exactly the routes that the catalog gives its group.
+func (c *cluster) waitUntilSettled() {
+	c.t.Helper()
+	c.pollUntil(func() string {
+		view := c.findView()
+		if view == nil {
+			return "the catalog has no leader"
+		}
+		if handoffs := view.ListHandoffs(); len(handoffs) > 0 {
+			return fmt.Sprintf("unfinished handoff: %s", handoffs[0].Route)
+		}
+		for _, m := range c.machines {
+			if obstacle := findDisagreement(m, view.Routes()); obstacle != "" {
+				return m.name + ": " + obstacle
+			}
+			if view.GetGroup(m.group).GetState() == pb.GroupRecord_CREATING && m.group != keyspace.CatalogGroup {
+				return m.name + ": its group is not active"
+			}
+		}
+		return ""
+	})
+}
+
+func findDisagreement(m *machine, routes keyspace.Table) string {
+	switch {
+	case m.server == nil || m.isPaused:
+		return ""
+	case !m.isReady():
+		return "not ready"
+	case m.group == keyspace.CatalogGroup:
+		return ""
+	}
+	state := m.getOwnership()
+	for route := range routes.All() {
+		for _, segment := range state.FindOverlapping(route.Span) {
+			isOwner := route.Group == m.group
+			if isOwner && (segment.Phase != ownership.Owned || segment.String() != route.String()) || !isOwner && segment.Phase != ownership.Absent {
+				return fmt.Sprintf("%s is %s, but the catalog has %s", segment.Route, segment.Phase, route)
+			}
+		}
+	}
+	return ""
+}
+
+// verify ends all faults and traffic, and runs the checks that every test shares.
+func (c *cluster) verify() {
+	c.t.Helper()
+	c.endFaults()
+	for _, client := range c.clients {
+		client.stopWorkers()
+	}
+	c.operator.pauseScheduler()
+	c.waitUntilSettled()
+	reader := c.newClient()
+	for _, key := range slices.Sorted(maps.Keys(c.keys)) {
+		reader.start(newGet(key))
+	}
+	reader.stopWorkers()
+	require.Empty(c.t, reader.failures, "seed %d: final reads", c.seed)
+	require.NoError(c.t, c.history.Check().Err(), "seed %d", c.seed)
+	c.waitUntilSettled()
+	require.NoError(c.t, c.auditCatalog().Err(), "seed %d", c.seed)
+}
+
+func (c *cluster) auditCatalog() *checker.Report {
+	report, lastVersion := checker.NewReport(), c.findView().Version()
+	audit := checker.NewCatalogAudit(report)
+	var decisions []admin.Decision
+	for _, record := range c.operator.listDecisions() {
+		decision := admin.NewDecision(record)
+		decisions = append(decisions, decision)
+		audit.AddDecision(decision)
+	}
+	for version := uint64(1); version <= lastVersion; version++ {
+		audit.AddVersion(version, c.operator.listRoutes(version), decisions)
+	}
+	return report
+}

@@ -1,0 +1,116 @@
+//go:build !race
+
+package faulttest
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// startOverload offers about twice capacityLimit, in increments of 200 keys.
+func (c *cluster) startOverload() {
+	const workerCount = 32
+	maxInterval := workerCount * time.Second / time.Duration(c.capacityLimit)
+	c.newClient().startWorkers(workerCount, maxInterval, time.Second, func() wire.Operation {
+		return newIncrement(formatKey(c.random.IntN(200)))
+	})
+}
+
+func TestOverloadIsRelievedDuringAHundredCatalogTransfers(t *testing.T) {
+	t.Parallel()
+	const leaderlessGroup = 3
+	c := startCluster(t, clusterOptions{seed: 1, groupCount: 3, capacityLimit: 60, logLimits: tinyLogLimits})
+	forEach(c.groups[leaderlessGroup][:2], (*machine).kill)
+	c.startOverload()
+	for c.logs.getCount("catalog term ended") < 100 {
+		require.Less(t, c.world.Now(), 3*waitTimeout)
+		invoke(c, c.operator.catalog, api.TransferLeadership, &pb.TransferLeadershipRequest{Group: uint32(keyspace.CatalogGroup)})
+		c.runFor(c.drawDuration(100 * time.Millisecond))
+	}
+	c.waitForLeader(keyspace.CatalogGroup)
+	require.Positive(t, c.findView().CountGroupRoutes(targetGroup))
+	for _, record := range c.observer.handoffs {
+		require.NotEqualValues(t, leaderlessGroup, record.route.Group)
+	}
+	require.Zero(t, c.findView().CountGroupRoutes(leaderlessGroup))
+	c.verify()
+}
+
+func TestGroupWithAStalledDiskIsNoTarget(t *testing.T) {
+	t.Parallel()
+	const healthyGroup = 3
+	c := startCluster(t, clusterOptions{seed: 1, groupCount: 3, capacityLimit: 200})
+	c.operator.finishChange(newSplit(newCut(formatKey(1000), targetGroup)))
+	stalled := c.getFollowers(targetGroup)[0].process
+	stalled.SetStalled("log", true)
+	c.newClient().startWorkers(1, 100*time.Millisecond, clientTimeout, func() wire.Operation { return newIncrement(formatKey(1000)) })
+	c.runFor(2 * time.Second)
+	c.startOverload()
+	c.startOverload() // One more group is not enough.
+	c.runFor(3 * time.Second)
+	require.Positive(t, c.findView().CountGroupRoutes(healthyGroup))
+	require.Equal(t, 1, c.findView().CountGroupRoutes(targetGroup), "the group with the stalled replica received a route")
+	stalled.SetStalled("log", false)
+	c.verify()
+}
+
+// A leader applies only the entries on its own disk, so a slow one would delay every write.
+func TestReplicaWithAThrottledDiskDoesNotLead(t *testing.T) {
+	c, client := startWithValue(t, "0")
+	followers := c.getFollowers(sourceGroup)
+	followers[0].throttleDisk()
+	client.startWorkers(4, 20*time.Millisecond, clientTimeout, func() wire.Operation { return newIncrement(movedKey) })
+	c.runFor(time.Second)
+	for _, follower := range followers {
+		invoke(c, c.operator.catalog, api.TransferLeadership, &pb.TransferLeadershipRequest{Group: uint32(sourceGroup), Name: follower.name})
+		c.runFor(2 * time.Second)
+		require.Equal(t, follower != followers[0], follower.server.IsLeader(), follower.name)
+	}
+	require.Less(t, client.highestLatency, 50*time.Millisecond)
+	c.verify()
+}
+
+func TestLeaderHandsOverOnlyIfAFollowersDiskIsFaster(t *testing.T) {
+	t.Parallel()
+	for name, areAllThrottled := range map[string]bool{"one slow disk": false, "all disks slow": true} {
+		t.Run(name, func(t *testing.T) {
+			c, client := startWithValue(t, "0")
+			leader := c.waitForLeader(sourceGroup)
+			if leader.throttleDisk(); areAllThrottled {
+				forEach(c.groups[sourceGroup], (*machine).throttleDisk)
+			}
+			client.startWorkers(4, 20*time.Millisecond, clientTimeout, func() wire.Operation { return newIncrement(movedKey) })
+			require.Equal(t, !areAllThrottled, c.runUntil(func() bool { return !leader.server.IsLeader() }, 5*time.Second))
+			c.verify()
+		})
+	}
+}
+
+func TestNoRoutePausesLongWhileThreeHundredMove(t *testing.T) {
+	t.Parallel()
+	const routeCount = 300
+	c := startCluster(t, clusterOptions{seed: 1, groupCount: 4})
+	c.loadBulkData(routeCount, 1<<10)
+	client, nextIndex := c.newClient(), 0
+	client.startWorkers(routeCount/10, 10*time.Millisecond, clientTimeout, func() wire.Operation {
+		nextIndex++
+		return newIncrement(formatKey(nextIndex % routeCount))
+	})
+	var cuts []*pb.RouteCut
+	for index := range routeCount {
+		cuts = append(cuts, newCut(formatKey(index), keyspace.GroupID(2+index%3)))
+	}
+	c.operator.finishChange(newSplit(cuts...))
+	c.verify()
+	require.Equal(t, routeCount, c.observer.countHandoffs(pb.HandoffReport_DELETED))
+	require.Greater(t, client.successCount, routeCount)
+	require.Empty(t, client.failures)
+	require.Less(t, client.highestLatency, 100*time.Millisecond)
+}

@@ -1,0 +1,71 @@
+package lint
+
+import (
+	"path"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// allowedImports lists, for each directory of internal/ and for the public client, the directories and
+// packages of this module that its non-test code may import besides its own.
+var allowedImports = map[string][]string{
+	"base":      {},
+	"protocol":  {"base"},
+	"consensus": {"base", "protocol"},
+	"process":   {"base", "protocol", "consensus"},
+	"storage":   {"base", "protocol", "consensus", "process"},
+	"control":   {"base", "protocol", "consensus", "process", "operator/admin"},
+	"access":    {"base", "protocol"},
+	"client":    {"base", "protocol", "access/dispatch", "access/relay"},
+	"operator":  {"base", "protocol", "client"},
+	"testing":   {"base", "protocol", "storage/sampler", "control", "access", "client", "operator"},
+	"cli": {
+		"base", "protocol", "process", "storage/node", "control", "access/gateway", "client", "operator", "testing",
+		"scenarios",
+	},
+}
+
+// listForbiddenImports returns the imports of this module that the package called name may not have.
+func listForbiddenImports(name string, imports []string) []string {
+	directory, _, _ := strings.Cut(strings.TrimPrefix(name, "internal/"), "/")
+	allowed := append([]string{directory}, allowedImports[directory]...)
+	return slices.DeleteFunc(slices.Clone(imports), func(importPath string) bool {
+		imported, isLocal := strings.CutPrefix(importPath, modulePrefix)
+		imported = strings.TrimPrefix(imported, "internal/")
+		return !isLocal || slices.ContainsFunc(allowed, func(prefix string) bool { return isWithin(imported, prefix) })
+	})
+}
+
+func isWithin(name, directory string) bool { return strings.HasPrefix(name+"/", directory+"/") }
+
+func TestImportsAreAllowed(t *testing.T) {
+	for _, directory := range []string{"internal", "client"} {
+		for name, described := range listPackages(t, directory) {
+			require.Empty(t, listForbiddenImports(name, described.Imports), "imports of %s", name)
+		}
+	}
+}
+
+// State machines and the policy are functions of their input, so they must not reach the network.
+func TestStateMachinesImportNoNetworkPackage(t *testing.T) {
+	packages := listPackages(t, "internal")
+	for _, name := range []string{
+		"control/catalog", "control/planning", "control/scheduler", "protocol/wire",
+		"storage/dedup", "storage/ownership", "storage/store",
+	} {
+		for _, forbidden := range []string{"api", "rpc", "transport"} {
+			importPath := path.Join(modulePrefix, "internal/protocol", forbidden)
+			require.NotContains(t, packages["internal/"+name].Imports, importPath, "imports of %s", name)
+		}
+	}
+}
+
+func TestListForbiddenImportsFindsAnImport(t *testing.T) {
+	store := modulePrefix + "internal/storage/store"
+	imports := []string{"fmt", modulePrefix + "internal/protocol/wire", store}
+	require.Equal(t, []string{store}, listForbiddenImports("internal/access/gateway", imports))
+	require.Equal(t, imports[1:], listForbiddenImports("internal/unlisted", imports))
+}

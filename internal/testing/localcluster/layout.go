@@ -1,0 +1,78 @@
+package localcluster
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+)
+
+const (
+	replicaCount = 3
+	maxNodeCount = 3000
+)
+
+// createCluster writes the manifest of a new cluster to the empty directory.
+func createCluster(directory string, options Options, registry portRegistry) (*Cluster, error) {
+	if options.Groups < 1 || options.Spares < 0 || options.Groups > maxNodeCount || options.Spares > maxNodeCount-replicaCount*options.Groups {
+		return nil, fmt.Errorf("%d groups and %d spares: a local cluster has at least 1 group and at most %d nodes", options.Groups, options.Spares, maxNodeCount)
+	}
+	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
+		return nil, fmt.Errorf("%s is not empty and holds no %s; name an empty or new directory", directory, manifestFile)
+	}
+	cluster := &Cluster{
+		FormatVersion: manifestVersion, Groups: options.Groups, CapacityLimit: options.CapacityLimit,
+		MemoryMiB: options.MemoryMiB, Processes: listProcesses(options), directory: directory, isNew: true,
+	}
+	if options.Secure {
+		cluster.CredentialsFile = security.GetCredentialsFile(transport.RoleAdmin)
+	}
+	cluster.assignPaths()
+	portCount := 2 * len(cluster.Processes)
+	if options.BasePort == 0 {
+		return cluster, registry.reservePorts(directory, portCount, cluster.saveLayout)
+	}
+	if err := checkRequestedPorts(options.BasePort, portCount); err != nil {
+		return nil, err
+	}
+	return cluster, cluster.saveLayout(options.BasePort)
+}
+
+// saveLayout assigns the addresses, and writes the credentials and the manifest.
+func (c *Cluster) saveLayout(basePort int) error {
+	for index, process := range c.Processes {
+		process.Address, process.HTTPAddress = formatAddress(basePort+index), formatAddress(basePort+len(c.Processes)+index)
+		if process.Role == RoleCatalog {
+			c.Endpoints = append(c.Endpoints, process.Address)
+		}
+		if process.Role == RoleGateway {
+			c.RedisAddress = process.Address
+		}
+	}
+	scheme := "http"
+	if c.CredentialsFile != "" {
+		scheme = "https"
+		if err := security.Create(c.GetSecretPath(""), nil); err != nil {
+			return err
+		}
+	}
+	c.DashboardURL = scheme + "://" + c.Processes[0].HTTPAddress + "/"
+	return c.saveManifest()
+}
+
+func listProcesses(options Options) (processes []*Process) {
+	for replica := 1; replica <= replicaCount; replica++ {
+		processes = append(processes, &Process{Name: fmt.Sprintf("catalog-%d", replica), Role: RoleCatalog})
+	}
+	processes = append(processes, &Process{Name: "gateway", Role: RoleGateway})
+	for group := 1; group <= options.Groups; group++ {
+		for replica := 1; replica <= replicaCount; replica++ {
+			processes = append(processes, &Process{Name: fmt.Sprintf("node-%d-%d", group, replica), Role: RoleStorage, Group: group})
+		}
+	}
+	for spare := 1; spare <= options.Spares; spare++ {
+		processes = append(processes, &Process{Name: fmt.Sprintf("spare-%d", spare), Role: RoleSpare})
+	}
+	return processes
+}

@@ -1,0 +1,151 @@
+package localcluster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+)
+
+// lockProcess takes the process's lock in mode. It returns nil if the process holds the lock.
+// The lock file holds the ID of the process that was last started.
+func (c *Cluster) lockProcess(process *Process, mode int) (*os.File, error) {
+	lock, err := openFile(c.getLockPath(process), os.O_RDWR)
+	if err != nil {
+		return nil, err
+	}
+	if err = syscall.Flock(int(lock.Fd()), mode|syscall.LOCK_NB); err == nil {
+		return lock, nil
+	}
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		err = nil
+	}
+	return nil, errors.Join(err, lock.Close())
+}
+
+// releaseLock unlocks and closes file. Close alone would leave the lock with a child that is forked
+// meanwhile, until its exec.
+func releaseLock(file *os.File) error {
+	return errors.Join(syscall.Flock(int(file.Fd()), syscall.LOCK_UN), file.Close())
+}
+
+func (c *Cluster) getLockPath(process *Process) string {
+	return filepath.Join(c.directory, "locks", process.Name)
+}
+
+func openFile(path string, flags int) (*os.File, error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return nil, err
+	}
+	return os.OpenFile(path, flags|os.O_CREATE, 0o644)
+}
+
+// getRunningPID returns the ID of process, or 0 if it has exited.
+func (c *Cluster) getRunningPID(process *Process) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	lock, err := c.lockProcess(process, syscall.LOCK_SH)
+	if err != nil {
+		return 0, err
+	}
+	if lock != nil {
+		return 0, releaseLock(lock)
+	}
+	contents, err := os.ReadFile(c.getLockPath(process))
+	if err != nil {
+		return 0, err
+	}
+	return strconv.Atoi(string(contents))
+}
+
+// hasPendingKill reports whether process pid has received SIGKILL. It is false on systems without /proc.
+func hasPendingKill(pid int) bool {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	_, field, _ := strings.Cut(string(status), "\nShdPnd:")
+	var pendingSignals uint64
+	_, err := fmt.Sscanf(field, "%x", &pendingSignals)
+	return err == nil && pendingSignals&(1<<(syscall.SIGKILL-1)) != 0
+}
+
+// startProcess starts process unless it is running.
+func (c *Cluster) startProcess(process *Process) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	lock, err := c.lockProcess(process, syscall.LOCK_EX)
+	if lock == nil {
+		return err
+	}
+	defer func() { _ = lock.Close() }()
+	log, err := openFile(process.LogFile, os.O_WRONLY|os.O_APPEND)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = log.Close() }()
+	command := exec.Command(c.Executable, c.getArguments(process)...)
+	command.Stdout, command.Stderr, command.ExtraFiles = log, log, []*os.File{lock}
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	// The variables of client commands must not reconfigure the servers.
+	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "HOLLOWBROOK_") })
+	if err := startOnCPUs(command, c.selectCPUs(process), c.CPUs); err != nil {
+		return fmt.Errorf("start %s: %w", process.Name, err)
+	}
+	go func() { _ = command.Wait() }() // Reaps the process if it exits before this one.
+	process.PID = command.Process.Pid
+	return os.WriteFile(c.getLockPath(process), []byte(strconv.Itoa(process.PID)), 0o644)
+}
+
+// selectCPUs returns the CPUs that process is pinned to, if any.
+func (c *Cluster) selectCPUs(process *Process) (cpus []int) {
+	if len(c.CPUs) == 0 || !process.isNode() {
+		return nil
+	}
+	firstNode := slices.IndexFunc(c.Processes, func(other *Process) bool { return other.isNode() })
+	coreCount := min(max(c.CoresPerNode, 1), len(c.CPUs))
+	for core := range coreCount {
+		cpus = append(cpus, c.CPUs[((slices.Index(c.Processes, process)-firstNode)*coreCount+core)%len(c.CPUs)])
+	}
+	return cpus
+}
+
+func (c *Cluster) getArguments(process *Process) []string {
+	// Each node is its own failure domain, because the injected faults affect single processes.
+	replica := []string{"--name", process.Name, "--host", process.Name, "--data-dir", process.DataDirectory, "--fault-signals"}
+	credentialsFile := security.GetCredentialsFile(transport.RoleNode)
+	var arguments []string
+	switch process.Role {
+	case RoleGateway:
+		arguments, credentialsFile = []string{"gateway"}, security.GatewayFile
+	case RoleCatalog:
+		arguments = append([]string{"catalog"}, replica...)
+	default:
+		arguments = append([]string{"node"}, replica...)
+		if c.CapacityLimit != 0 {
+			arguments = append(arguments, "--capacity-limit", strconv.Itoa(c.CapacityLimit))
+		}
+		if c.MemoryMiB != 0 {
+			arguments = append(arguments, "--memory-mib", strconv.Itoa(c.MemoryMiB))
+		}
+	}
+	if c.CredentialsFile != "" {
+		arguments = append(arguments, "--credentials", c.GetSecretPath(credentialsFile))
+	}
+	return append(arguments, "--listen", process.Address, "--http", process.HTTPAddress, "--endpoints", strings.Join(c.Endpoints, ","))
+}
+
+// IsRunning reports whether the named process exists. A paused process is running.
+func (c *Cluster) IsRunning(name string) (bool, error) {
+	process, err := c.FindProcess(name)
+	if err != nil {
+		return false, err
+	}
+	pid, err := c.getRunningPID(process)
+	return pid != 0, err
+}

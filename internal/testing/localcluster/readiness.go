@@ -1,0 +1,78 @@
+package localcluster
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
+)
+
+// catchUpTimeout bounds the wait for restarted replicas. One that takes longer does not keep its
+// group from serving, so that is no error.
+const catchUpTimeout = 15 * time.Second
+
+// waitUntilReady waits for the started processes, and then until every group has a ready leader.
+func (c *Cluster) waitUntilReady(ctx context.Context, client *admin.Client, started []*Process) error {
+	isReady, err := c.newReadinessCheck()
+	if err != nil {
+		return err
+	}
+	for deadline := time.Now().Add(catchUpTimeout); len(started) > 0 && time.Now().Before(deadline) && ctx.Err() == nil; {
+		if isReady(started[0]) {
+			started = started[1:]
+		} else {
+			time.Sleep(pollInterval)
+		}
+	}
+	// The catalog names a leader until its last report expires, also one that has since lost its data.
+	hasStaleLeader := func(group admin.GroupStatus) bool {
+		leader, err := c.FindProcess(group.Leader)
+		return group.Leader == "" || err == nil && !isReady(leader)
+	}
+	for ; ; time.Sleep(pollInterval) {
+		if err := client.WaitUntilServing(ctx); err != nil {
+			return err
+		}
+		if status, err := client.GetStatus(ctx); err != nil || !slices.ContainsFunc(status.Groups, hasStaleLeader) {
+			return err
+		}
+	}
+}
+
+// waitForVoters waits up to catchUpTimeout until the status lists every replica as a voter. The
+// status follows the leaders' reports, so it lags behind the replicas' own readiness.
+func waitForVoters(ctx context.Context, client *admin.Client) error {
+	hasNonVoter := func(group admin.GroupStatus) bool {
+		return slices.ContainsFunc(group.Replicas, func(replica admin.ReplicaStatus) bool { return replica.State != admin.ReplicaVoter })
+	}
+	for deadline := time.Now().Add(catchUpTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		if status, err := client.GetStatus(ctx); err != nil || !slices.ContainsFunc(status.Groups, hasNonVoter) {
+			return err
+		}
+	}
+	return nil
+}
+
+// newReadinessCheck returns a function that asks a process's HTTP listener whether it is ready.
+func (c *Cluster) newReadinessCheck() (func(*Process) bool, error) {
+	scheme, authority := "http://", x509.NewCertPool()
+	if c.CredentialsFile != "" {
+		certificate, err := os.ReadFile(c.GetSecretPath(security.AuthorityCertificateFile))
+		if err != nil {
+			return nil, err
+		}
+		scheme = "https://"
+		authority.AppendCertsFromPEM(certificate)
+	}
+	client := &http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{RootCAs: authority}}}
+	return func(process *Process) bool {
+		response, err := client.Get(scheme + process.HTTPAddress + "/readyz")
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	}, nil
+}

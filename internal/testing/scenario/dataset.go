@@ -1,0 +1,192 @@
+package scenario
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/bits"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+// Dataset is a family of keys: Count keys for each of Instances instances.
+type Dataset struct {
+	Name string
+	// Index is the position in [Scenario.Datasets].
+	Index     int
+	Instances int
+	Count     int64
+	// MinValueSize and MaxValueSize are inclusive.
+	MinValueSize, MaxValueSize int
+	// Preload is true for every counter dataset.
+	Preload  bool
+	Presplit bool
+	// IsCounter is true if the values are integers, preloaded with Counter.
+	IsCounter bool
+	Counter   int64
+
+	template      []templatePart
+	unscaledCount int64
+}
+
+// templatePart is literal text followed by an optional placeholder.
+type templatePart struct {
+	text     string
+	variable byte // 'i', 'n' or 0.
+	width    int
+}
+
+const maxPlaceholderWidth = 64
+
+var placeholderPattern = regexp.MustCompile(`\{([in])(?::([^{}]*))?\}`)
+
+func (d *Dataset) parseTemplate(template string) error {
+	offset := 0
+	for _, match := range placeholderPattern.FindAllStringSubmatchIndex(template, -1) {
+		part := templatePart{text: template[offset:match[0]], variable: template[match[2]], width: 1}
+		if match[4] >= 0 {
+			var err error
+			if part.width, err = strconv.Atoi(template[match[4]:match[5]]); err != nil || part.width < 0 || part.width > maxPlaceholderWidth {
+				return fmt.Errorf("the width in %q must be an integer from 0 to %d", template[match[0]:match[1]], maxPlaceholderWidth)
+			}
+		}
+		d.template, offset = append(d.template, part), match[1]
+	}
+	d.template = append(d.template, templatePart{text: template[offset:]})
+	switch size := len(d.AppendKey(nil, d.Instances-1, d.Count-1)); {
+	case d.Count > 1 && d.findPlaceholder('i') < 0:
+		return errors.New("a count above 1 needs the placeholder {i:W}")
+	case d.Instances > 1 && d.findPlaceholder('n') < 0:
+		return errors.New("more than 1 instance needs the placeholder {n:W}")
+	case size > wire.MaxKeySize:
+		return fmt.Errorf("keys have up to %d bytes, the limit is %d", size, wire.MaxKeySize)
+	}
+	return nil
+}
+
+func (d *Dataset) findPlaceholder(variable byte) int {
+	return slices.IndexFunc(d.template, func(part templatePart) bool { return part.variable == variable })
+}
+
+// KeyCount returns the number of keys of all instances.
+func (d *Dataset) KeyCount() int64 { return int64(d.Instances) * d.Count }
+
+// AppendKey appends the key with the given instance and index to buffer.
+func (d *Dataset) AppendKey(buffer []byte, instance int, index int64) []byte {
+	for _, part := range d.template {
+		buffer = append(buffer, part.text...)
+		switch part.variable {
+		case 'i':
+			buffer = appendPadded(buffer, index, part.width)
+		case 'n':
+			buffer = appendPadded(buffer, int64(instance), part.width)
+		}
+	}
+	return buffer
+}
+
+func appendPadded(buffer []byte, value int64, width int) []byte {
+	var storage [20]byte
+	digits := strconv.AppendInt(storage[:0], value, 10)
+	for range width - len(digits) {
+		buffer = append(buffer, '0')
+	}
+	return append(buffer, digits...)
+}
+
+// Locate returns the instance and index of the key at position in [0, KeyCount). Positions follow
+// key order unless a number has more digits than its placeholder's width.
+func (d *Dataset) Locate(position int64) (instance int, index int64) {
+	if d.findPlaceholder('i') < d.findPlaceholder('n') {
+		return int(position % int64(d.Instances)), position / int64(d.Instances)
+	}
+	return int(position / d.Count), position % d.Count
+}
+
+// AppendKeyAt appends the key at position, as [Dataset.Locate] defines it, to buffer.
+func (d *Dataset) AppendKeyAt(buffer []byte, position int64) []byte {
+	instance, index := d.Locate(position)
+	return d.AppendKey(buffer, instance, index)
+}
+
+// Span returns the smallest span that contains every key of the dataset.
+func (d *Dataset) Span() keyspace.Span {
+	var keys [][]byte
+	for _, instance := range listExtremes(int64(d.Instances)) {
+		for _, index := range listExtremes(d.Count) {
+			keys = append(keys, d.AppendKey(nil, int(instance), index))
+		}
+	}
+	return keyspace.Span{Start: slices.MinFunc(keys, bytes.Compare), End: keyspace.NextKey(slices.MaxFunc(keys, bytes.Compare))}
+}
+
+// listExtremes returns the smallest and the largest number of each length in [0, count).
+func listExtremes(count int64) []int64 {
+	extremes := []int64{0, count - 1}
+	for power := int64(10); power < count; power *= 10 {
+		extremes = append(extremes, power-1, power)
+	}
+	return extremes
+}
+
+// ListSliceStarts divides the keys into sliceCount equal slices in key order, and returns the first
+// key of each. With fewer keys than slices, each key is a slice. The division is exact unless a
+// number exceeds its placeholder's width; then it is taken from a sample of keys.
+func (d *Dataset) ListSliceStarts(sliceCount int) [][]byte {
+	const samplesPerSlice = 256
+	sampleCount := min(d.KeyCount(), int64(sliceCount)*samplesPerSlice)
+	sample := make([][]byte, sampleCount)
+	for index := range sampleCount {
+		high, low := bits.Mul64(uint64(index), uint64(d.KeyCount()))
+		position, _ := bits.Div64(high, low, uint64(sampleCount))
+		sample[index] = d.AppendKeyAt(nil, int64(position))
+	}
+	slices.SortFunc(sample, bytes.Compare)
+	starts := [][]byte{d.Span().Start}
+	for slice := 1; slice < sliceCount; slice++ {
+		starts = append(starts, sample[slice*len(sample)/sliceCount])
+	}
+	return slices.CompactFunc(starts, bytes.Equal)
+}
+
+// PlanRoutes returns the routes that set-up produces from current, which by default is one route on
+// groups[0]. They cover the key space, and only Span and Group are meaningful. The g-th group gets
+// the g-th slice of each presplit dataset; the last slice keeps the rest of the route that it was cut
+// from. Every other dataset is whole on the group that then owns its first key.
+func (s *Scenario) PlanRoutes(groups []keyspace.GroupID, current ...keyspace.Route) []keyspace.Route {
+	table := keyspace.NewTable(keyspace.Route{Group: groups[0]}).Replace(current...)
+	ordered := slices.Clone(s.Datasets)
+	slices.SortStableFunc(ordered, func(a, b *Dataset) int { return bytes.Compare(a.Span().Start, b.Span().Start) })
+	var placedEnd []byte // The end of the presplit datasets so far.
+	for _, dataset := range ordered {
+		if !dataset.Presplit {
+			continue
+		}
+		end := dataset.Span().End
+		if bytes.Compare(placedEnd, end) <= 0 { // Otherwise the following keys belong to an earlier dataset.
+			last, _ := table.Find(end[:len(end)-1])
+			placedEnd, end = end, last.End
+		}
+		for slice, start := range dataset.ListSliceStarts(len(groups)) {
+			table = table.Replace(keyspace.Route{Span: keyspace.Span{Start: start, End: end}, Group: groups[slice]})
+		}
+	}
+	for _, dataset := range ordered {
+		if owner, _ := table.Find(dataset.Span().Start); !dataset.Presplit && !owner.Covers(dataset.Span()) {
+			table = table.Replace(keyspace.Route{Span: dataset.Span(), Group: owner.Group})
+		}
+	}
+	var routes []keyspace.Route
+	for route := range table.All() {
+		if last := len(routes) - 1; last >= 0 && routes[last].Group == route.Group {
+			routes[last].End = route.End
+		} else {
+			routes = append(routes, route)
+		}
+	}
+	return routes
+}

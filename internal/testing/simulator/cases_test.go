@@ -1,0 +1,251 @@
+package simulator_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
+	"github.com/hollowbrook/hollowbrook/internal/testing/result"
+	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
+	"github.com/hollowbrook/hollowbrook/internal/testing/simulator"
+)
+
+const capacity = 100_000
+
+func loadCase(t testing.TB, name string) simulator.Config {
+	played, err := scenario.Load("../../../scenarios/scheduler/"+name+".yaml", scenario.Scale{Rate: capacity})
+	require.NoError(t, err)
+	config := simulator.Config{Scenario: played, GroupCount: 6, GroupCapacity: capacity, Settings: scheduler.DefaultSettings()}
+	switch name {
+	case "storm", "storm-no-room", "fleet":
+		config.GroupCount, config.RouteCount = 200, 50_000
+	case "warm-routes":
+		config.RouteCount = 240
+	}
+	return config
+}
+
+func run(t testing.TB, config simulator.Config) *result.Document {
+	document, err := simulator.Run(t.Context(), config)
+	require.NoError(t, err)
+	for _, stream := range document.Streams {
+		require.Equal(t, stream.Scheduled, stream.Succeeded+stream.Failed, stream.Name)
+	}
+	return document
+}
+
+func runCase(t *testing.T, name string) *result.Document {
+	t.Parallel()
+	return run(t, loadCase(t, name))
+}
+
+func listChanges(document *result.Document) []result.Decision {
+	return slices.DeleteFunc(slices.Clone(document.Decisions), func(decision result.Decision) bool { return decision.IsSkip() })
+}
+
+// findLastUncleanSecond returns -1 if every second of the named streams, or of all, is clean.
+func findLastUncleanSecond(document *result.Document, names ...string) int {
+	last := -1
+	for _, stream := range document.Streams {
+		for _, second := range stream.Seconds {
+			if !second.IsClean() && (len(names) == 0 || slices.Contains(names, stream.Name)) {
+				last = max(last, second.Second)
+			}
+		}
+	}
+	return last
+}
+
+func TestRampIsCleanAndMovesOnlyHotBytes(t *testing.T) {
+	document := runCase(t, "ramp")
+	require.Equal(t, -1, findLastUncleanSecond(document))
+	require.Less(t, float64(document.ControlPlane.BytesMoved), 1.5*200_000*150)
+}
+
+func TestRampFailsWithoutTheScheduler(t *testing.T) {
+	config := loadCase(t, "ramp")
+	config.NoAutoSplit = true
+	document := run(t, config)
+	require.Greater(t, document.Streams[0].Failed, document.Streams[0].Scheduled/2)
+	require.Positive(t, document.ControlPlane.Skips[string(scheduler.SkipPaused)])
+}
+
+func TestRampToNinetyPercentOfTheClusterIsClean(t *testing.T) {
+	t.Parallel()
+	config := loadCase(t, "ramp")
+	config.Scenario.Streams[0].Rate[1].Value = 0.9 * 6 * capacity
+	require.Equal(t, -1, findLastUncleanSecond(run(t, config)))
+}
+
+func TestStepIsRelievedWithinASecondByOneChange(t *testing.T) {
+	document := runCase(t, "step")
+	require.Equal(t, 3, findLastUncleanSecond(document))
+	require.Len(t, listChanges(document), 1)
+}
+
+func TestLeaderChurnDelaysReliefByAnElectionAndASecond(t *testing.T) {
+	document := runCase(t, "leader-churn")
+	changes := listChanges(document)
+	require.Less(t, changes[0].AtS, 4.2+1) // The last change of leader before the relief is a transfer at 4.2 s.
+	require.Positive(t, document.ControlPlane.Skips[string(scheduler.SkipTermChange)])
+	for _, decision := range document.Decisions {
+		require.NotEmpty(t, decision.Evidence)
+		for _, window := range decision.Evidence {
+			require.Equal(t, decision.Term, window.SchedulerTerm)
+		}
+	}
+}
+
+func TestHotKeyIsCutOnceAndItsNeighboursStayClean(t *testing.T) {
+	document := runCase(t, "hot-key")
+	require.Equal(t, -1, findLastUncleanSecond(document, "neighbours", "browse"))
+	require.Equal(t, document.ControlPlane.RoutesStart+2, document.ControlPlane.RoutesPeak)
+	for _, change := range listChanges(document)[1:] {
+		require.Equal(t, "move", change.Action)
+	}
+	index := slices.IndexFunc(document.Decisions, func(d result.Decision) bool { return d.Reason == string(scheduler.SkipSingleHotKey) })
+	require.Contains(t, document.Decisions[index].Detail, "event/0001/stock/0500")
+}
+
+func TestStormIsRelievedWorstFirstWithinTheBudgets(t *testing.T) {
+	t.Parallel()
+	config := loadCase(t, "storm")
+	config.Scenario.Duration = 24 * time.Second
+	document := run(t, config)
+	require.Less(t, findLastUncleanSecond(document), 3+20)
+	require.Less(t, document.ControlPlane.RoutesPeak-document.ControlPlane.RoutesStart, 300)
+	changes := listChanges(document)
+	for index, change := range changes {
+		require.True(t, index < 20 || change.AtS-changes[index-20].AtS >= 1, "more than 20 changes in the second before %g s", change.AtS)
+		require.True(t, index >= 40 || change.Group <= 10, "group %d is served before the worst ones", change.Group)
+	}
+	for _, sample := range document.GroupLoad {
+		for id, utilization := range sample.Utilization {
+			require.True(t, id <= 30 || utilization < 0.9, "target %d is at %g", id, utilization)
+		}
+	}
+}
+
+func TestStormWithoutRoomChangesNothing(t *testing.T) {
+	t.Parallel()
+	config := loadCase(t, "storm-no-room")
+	config.RouteCount, config.Scenario.Duration = 4000, 4*time.Second
+	document := run(t, config)
+	require.Zero(t, document.ControlPlane.CatalogChanges)
+	require.Positive(t, document.ControlPlane.Skips[string(scheduler.SkipNoTarget)])
+}
+
+func TestHoveringLoadCausesNoReversal(t *testing.T) {
+	require.Len(t, listChanges(runCase(t, "hover")), 1)
+}
+
+func TestBurstsChangeNothing(t *testing.T) {
+	require.Zero(t, runCase(t, "bursts").ControlPlane.CatalogChanges)
+}
+
+func TestAppendPointIsNamedAndSeparatedFromItsNeighbours(t *testing.T) {
+	document := runCase(t, "append")
+	require.Positive(t, document.ControlPlane.Skips[string(scheduler.SkipMovingHotSpot)])
+	require.LessOrEqual(t, document.ControlPlane.RoutesPeak, document.ControlPlane.RoutesStart+2)
+	require.LessOrEqual(t, findLastUncleanSecond(document, "browse"), 4)
+}
+
+func TestDriftIsFollowedWithBoundedGrowth(t *testing.T) {
+	document := runCase(t, "drift")
+	require.Equal(t, 3, findLastUncleanSecond(document))
+	require.Less(t, document.ControlPlane.RoutesPeak, 60)
+}
+
+func TestReadsAndLargeValuesAreRelieved(t *testing.T) {
+	for _, name := range []string{"read-heat", "large-values"} {
+		t.Run(name, func(t *testing.T) { require.Equal(t, -1, findLastUncleanSecond(runCase(t, name))) })
+	}
+}
+
+func TestSmallScansAreNamed(t *testing.T) {
+	document := runCase(t, "small-scans")
+	require.Zero(t, document.ControlPlane.CatalogChanges)
+	require.Positive(t, document.ControlPlane.Skips[string(scheduler.SkipScansSpanCut)])
+}
+
+func TestWarmRoutesMoveWhole(t *testing.T) {
+	document := runCase(t, "warm-routes")
+	require.Equal(t, document.ControlPlane.RoutesStart, document.ControlPlane.RoutesPeak)
+	require.Less(t, findLastUncleanSecond(document), 7)
+}
+
+func TestRoutesMergeBackAfterTheSale(t *testing.T) {
+	control := runCase(t, "after-sale").ControlPlane
+	require.Greater(t, control.RoutesPeak, control.RoutesStart+3)
+	require.InEpsilon(t, control.RoutesStart, control.RoutesEnd, 0.25)
+}
+
+func TestEqualConfigurationsGiveEqualResults(t *testing.T) {
+	t.Parallel()
+	config := loadCase(t, "leader-churn")
+	config.GroupCount = 24
+	require.Equal(t, run(t, config), run(t, config))
+}
+
+func TestBadConfigurationsAndCancellationAreErrors(t *testing.T) {
+	for expected, corrupt := range map[string]func(*simulator.Config){
+		"group count":    func(c *simulator.Config) { c.GroupCount = 0 },
+		"route count":    func(c *simulator.Config) { c.RouteCount = simulator.MaxRouteCount + 1 },
+		"group capacity": func(c *simulator.Config) { c.GroupCapacity = -1 },
+	} {
+		config := loadCase(t, "step")
+		corrupt(&config)
+		_, err := simulator.Run(t.Context(), config)
+		require.ErrorContains(t, err, expected)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := simulator.Run(ctx, loadCase(t, "step"))
+	require.ErrorIs(t, err, context.Canceled)
+}
+
+// BenchmarkFleet plays ten minutes of 200 groups and 50,000 routes.
+func BenchmarkFleet(b *testing.B) {
+	for b.Loop() {
+		require.Equal(b, -1, findLastUncleanSecond(run(b, loadCase(b, "fleet"))))
+	}
+}
+
+func TestManyClientsMakeASaleNeedMoreGroups(t *testing.T) {
+	t.Parallel()
+	config := loadCase(t, "after-sale")
+	config.GroupCount, config.GroupCapacity, config.Scenario.Duration = 24, 4*capacity, 10*time.Second
+	require.Empty(t, listChanges(run(t, config)))
+	config.ClientCount = 2000
+	document := run(t, config)
+	require.Greater(t, len(listChanges(document)[0].TargetGroups), 10)
+	require.LessOrEqual(t, findLastUncleanSecond(document), 2)
+}
+
+func TestManualRouteChangesAreMade(t *testing.T) {
+	t.Parallel()
+	config := loadCase(t, "step")
+	config.Scenario.RouteChanges = []scenario.RouteChanges{{
+		Period:  scenario.Period{At: time.Second, Every: 300 * time.Millisecond, Until: 10 * time.Second},
+		Dataset: config.Scenario.Datasets[1], Actions: []scenario.RouteAction{scenario.Split, scenario.Move, scenario.Merge},
+	}}
+	changes := listChanges(run(t, config))
+	for _, action := range []string{"split", "move", "merge"} {
+		require.True(t, slices.ContainsFunc(changes, func(change result.Decision) bool { return change.Action == action && change.Reason == "manual" }), action)
+	}
+}
+
+func TestHandoffToAGroupWithoutAQuorumIsCancelled(t *testing.T) {
+	t.Parallel()
+	config := loadCase(t, "step")
+	for range 2 {
+		config.Scenario.Faults = append(config.Scenario.Faults, scenario.Fault{Action: scenario.Kill, Target: scenario.HandoffTargetLeader, Duration: 20 * time.Second})
+	}
+	document := run(t, config)
+	require.True(t, slices.ContainsFunc(document.Decisions, func(decision result.Decision) bool { return decision.Action == "cancel" }))
+	require.LessOrEqual(t, findLastUncleanSecond(document, "sale"), 4)
+}

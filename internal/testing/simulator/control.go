@@ -1,0 +1,178 @@
+package simulator
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
+	"github.com/hollowbrook/hollowbrook/internal/control/planning"
+	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+const (
+	// Copying costs, in cost units per byte. An import is a batched write. An export is a scan, which
+	// any replica of the source serves.
+	importCostPerByte, exportCostPerByte = 0.4 / 152, 0.1 / 152 / catalog.GroupSize
+	// sweepShare is the share of a target's capacity that its sweeps may take together. Those that are
+	// neither urgent nor in use also copy at most pacedBytesPerSecond.
+	sweepShare, pacedBytesPerSecond = 0.3, 2 << 20
+	// redirectsPerHandoff stands for the clients that learn a route from a redirect, and
+	// redirectCost is what each costs the source.
+	redirectsPerHandoff, redirectCost = 64, 0.2
+)
+
+// controlPlane is the catalog group.
+type controlPlane struct {
+	catalog *catalog.State
+	// scheduler is nil while the catalog has no leader, which lasts until electedAt.
+	scheduler *scheduler.Scheduler
+	term      uint64
+	electedAt time.Duration
+	// proposal commits in the next step, unless the leader changes first.
+	proposal                    *scheduler.Plan
+	finishes                    []*pb.HandoffUpdate
+	setUpVersion, setUpSequence uint64
+	// err is the first command that the catalog refused, which is a defect of the scheduler.
+	err error
+}
+
+// handoff is a moving route that has not been imported yet.
+type handoff struct {
+	route               catalog.RouteInfo
+	isReleased          bool
+	startedAt           time.Duration
+	size, remainingSize float64
+}
+
+func (s *simulation) getView() scheduler.View {
+	return planning.SchedulerView{Catalog: &s.control.catalog.View, CheckHealth: func(record *pb.GroupRecord) (bool, bool) {
+		return s.now < s.getGroup(keyspace.GroupID(record.Id)).healthyAt, false
+	}}
+}
+
+// runRound delivers windows to the scheduler, answers the leaders, and lets the scheduler plan.
+func (s *simulation) runRound(windows []*pb.LoadWindow) {
+	control, clock, view := &s.control, s.getClock(), s.getView()
+	if s.now < control.electedAt {
+		return
+	}
+	if control.scheduler == nil {
+		control.term++
+		control.scheduler = scheduler.New(s.Settings, control.term, clock)
+	}
+	for index, member := range s.groups {
+		if windows[index] != nil {
+			control.scheduler.Observe(windows[index], view, clock)
+		}
+		if member.isAvailable() && (windows[index] != nil || member.fence.SchedulerTerm != control.term) {
+			member.fence.SchedulerTerm, member.fence.Nonce = control.term, control.scheduler.Nonce(clock)
+			member.sampler.SetFence(member.fence, s.now)
+		}
+	}
+	if len(control.finishes) > 0 {
+		s.apply(newFinishCommand(control.finishes, control.term))
+		control.finishes = nil
+	}
+	s.cancelStalledHandoffs()
+	if plan := control.scheduler.Plan(view, clock); len(plan.Changes)+len(plan.Skips) > 0 {
+		control.proposal = &plan
+	}
+}
+
+func newFinishCommand(finishes []*pb.HandoffUpdate, term uint64) *pb.CatalogCommand {
+	return &pb.CatalogCommand{Term: term, Action: &pb.CatalogCommand_UpdateHandoffs{UpdateHandoffs: &pb.UpdateHandoffs{Updates: finishes}}}
+}
+
+func (s *simulation) apply(command *pb.CatalogCommand) {
+	if _, err := s.control.catalog.Apply(command, s.control.term, s.getClock().Wall.UnixMilli()); err != nil {
+		s.control.err = cmp.Or(s.control.err, fmt.Errorf("the catalog refused a command at %s: %w", s.now, err))
+	}
+}
+
+// commitProposals commits the pending plan. It precedes the step's manual changes, so it is valid.
+func (s *simulation) commitProposals() {
+	if plan := s.control.proposal; plan != nil {
+		s.control.proposal = nil
+		s.commitChanges(planning.EncodePlan(*plan, s.control.term).GetChangeRoutes())
+	}
+}
+
+// commitChanges commits command, and tells the groups about its routes.
+func (s *simulation) commitChanges(command *pb.ChangeRoutes) {
+	command.Atomic = true
+	s.apply(&pb.CatalogCommand{Term: s.control.term, Action: &pb.CatalogCommand_ChangeRoutes{ChangeRoutes: command}})
+	var routes []keyspace.Route
+	for _, change := range command.Changes {
+		for _, piece := range change.Pieces {
+			route, _ := s.control.catalog.FindRoute(piece.Start)
+			if route.IsMoving() {
+				s.handoffs = append(s.handoffs, &handoff{route: route, startedAt: s.now})
+			}
+			route.Group, route.SourceGroup = route.ServingGroup(), 0
+			routes = append(routes, route.Route)
+		}
+	}
+	if len(routes) > 0 {
+		s.serve(routes)
+		s.document.ControlPlane.RoutesPeak = max(s.document.ControlPlane.RoutesPeak, s.control.catalog.Routes().Len())
+	}
+}
+
+// cancelStalledHandoffs gives back the routes that a target without a leader has not taken over in time.
+func (s *simulation) cancelStalledHandoffs() {
+	s.handoffs = slices.DeleteFunc(s.handoffs, func(moving *handoff) bool {
+		timeout := planning.StallTimeout
+		if moving.route.Urgent {
+			timeout = planning.UrgentStallTimeout
+		}
+		if moving.isReleased || !s.getGroup(moving.route.SourceGroup).isAvailable() || s.now-moving.startedAt < timeout {
+			return false
+		}
+		s.apply(newFinishCommand([]*pb.HandoffUpdate{{Kind: pb.HandoffUpdate_GIVE_BACK, Route: moving.route.Reference()}}, s.control.term))
+		route, _ := s.control.catalog.FindRoute(moving.route.Start)
+		s.serve([]keyspace.Route{route.Route})
+		return true
+	})
+}
+
+// advanceHandoffs releases the routes that were committed in an earlier step, and copies bytes.
+func (s *simulation) advanceHandoffs() {
+	var released []keyspace.Route
+	sweepCounts := map[keyspace.GroupID]float64{}
+	for _, moving := range s.handoffs {
+		sweepCounts[moving.route.Group]++
+	}
+	s.handoffs = slices.DeleteFunc(s.handoffs, func(moving *handoff) bool {
+		source, target := s.getGroup(moving.route.SourceGroup), s.getGroup(moving.route.Group)
+		if s.now == moving.startedAt || !target.isAvailable() || !moving.isReleased && !source.isAvailable() {
+			return false
+		}
+		if !moving.isReleased {
+			route := moving.route.Route
+			route.SourceGroup, moving.isReleased, moving.size = 0, true, s.measureBytes(route.Span)
+			released, moving.remainingSize = append(released, route), moving.size
+			source.budget = min(source.budget, 0) - min(redirectsPerHandoff*redirectCost, source.getStepCapacity()/10)
+			s.document.ControlPlane.Redirects += redirectsPerHandoff
+			return false
+		}
+		allowedSize := sweepShare * target.getStepCapacity() / importCostPerByte
+		if !moving.route.Urgent && !target.isInUse(moving.route.ID) {
+			allowedSize = min(allowedSize, pacedBytesPerSecond*step.Seconds())
+		}
+		copied := min(moving.remainingSize, allowedSize/sweepCounts[target.id])
+		source.budget, target.budget = min(source.budget, 0)-copied*exportCostPerByte, min(target.budget, 0)-copied*importCostPerByte
+		target.isImporting = true
+		if moving.remainingSize -= copied; moving.remainingSize > 0 || !source.isAvailable() {
+			return false
+		}
+		s.control.finishes = append(s.control.finishes, &pb.HandoffUpdate{Kind: pb.HandoffUpdate_FINISH, Route: moving.route.Reference(), BytesMoved: uint64(moving.size)})
+		return true
+	})
+	if len(released) > 0 {
+		s.serve(released)
+	}
+}

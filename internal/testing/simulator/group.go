@@ -1,0 +1,231 @@
+package simulator
+
+import (
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
+)
+
+// batchesPerSample is the number of batches, each standing for several operations on one key, that
+// the sampler is given for each sample that it takes.
+const batchesPerSample = 1.5
+
+// segment is the part of a stream that one route receives.
+type segment struct {
+	route      keyspace.Route
+	first, end int64 // Positions.
+	// startMass is the stream's mass at first. cumulative is the share of this and the flow's earlier segments.
+	startMass, share, cumulative float64
+}
+
+// flow is the part of a stream that one group receives.
+type flow struct {
+	*stream
+	segments []segment
+}
+
+func (f *flow) getShare() float64 {
+	if len(f.segments) == 0 {
+		return 0
+	}
+	return f.segments[len(f.segments)-1].cumulative
+}
+
+func (f *flow) updateShares() {
+	var cumulative float64
+	for index := range f.segments {
+		part := &f.segments[index]
+		part.startMass = f.getMass(part.first)
+		part.share = max(0, f.getMass(part.end)-part.startMass)
+		cumulative += part.share
+		part.cumulative = cumulative
+	}
+}
+
+// unsampledLoad is load that the sampler has not seen yet.
+type unsampledLoad struct {
+	flow  *flow
+	count int64
+}
+
+// group is a storage group: a queueing model, and the production sampler of its leader.
+type group struct {
+	*simulation
+	id      keyspace.GroupID
+	random  *rand.Rand
+	routes  keyspace.Table
+	flows   []*flow
+	sampler *sampler.Sampler
+	fence   sampler.Fence
+	// The group has no leader before electedAt, and a replica is down before healthyAt.
+	electedAt, healthyAt time.Duration
+	unsampled            []unsampledLoad
+	keyBuffer            []byte
+	queueState
+	offeredWork             float64 // The cost of operations and frames since the document's last sample.
+	recentCost, recentCount float64 // Decaying sums over the operations.
+}
+
+func newGroup(s *simulation, id keyspace.GroupID) *group {
+	g := &group{simulation: s, id: id, random: s.Scenario.NewRandom(randomPurpose + uint64(id))}
+	g.electLeader(0)
+	return g
+}
+
+// electLeader replaces the leader with one that starts at the given time, and knows no scheduler.
+func (g *group) electLeader(at time.Duration) {
+	g.electedAt, g.unsampled = at, nil
+	g.fence = sampler.Fence{GroupTerm: g.fence.GroupTerm + 1}
+	g.sampler = sampler.New(sampler.Config{
+		Group: g.id, Seed: g.random.Uint64(), GetExactCapacity: g.getCapacity,
+		MeasureRoute:  func(span keyspace.Span) uint64 { return uint64(g.measureBytes(span)) },
+		FindMiddleKey: g.findMiddleKey,
+	})
+	g.sampler.SetRoutes(g.routes)
+	g.sampler.SetFence(g.fence, g.now)
+}
+
+// getCapacity returns the load that the group can serve, with the frames that its operations need.
+func (g *group) getCapacity() float64 {
+	return sampler.ConvertWorkToLoad(g.GroupCapacity, g.recentCount/max(g.recentCost, 1), float64(g.ClientCount))
+}
+
+func (g *group) isAvailable() bool { return g.now >= g.electedAt }
+
+// isInUse reports whether a stream sends operations to the route in the current step.
+func (g *group) isInUse(id keyspace.RouteID) bool {
+	return slices.ContainsFunc(g.flows, func(received *flow) bool {
+		return received.Rate.Integrate(g.now, g.now+step) > 0 &&
+			slices.ContainsFunc(received.segments, func(part segment) bool { return part.route.ID == id && part.share > 0 })
+	})
+}
+
+// setRoutes makes routes the ones that the group serves.
+func (g *group) setRoutes(routes []keyspace.Route) {
+	g.feedSampler()
+	g.routes, g.flows = keyspace.NewTable(routes...), nil
+	g.sampler.SetRoutes(g.routes)
+	for _, played := range g.streams {
+		received := &flow{stream: played}
+		for route := range g.routes.Overlapping(played.data.span) {
+			if first, end := played.data.locateSpan(route.Span); first < end {
+				received.segments = append(received.segments, segment{route: route, first: first, end: end})
+			}
+		}
+		if len(received.segments) > 0 {
+			received.updateShares()
+			g.flows = append(g.flows, received)
+		}
+	}
+}
+
+// offerLoad draws the arrivals of the current step.
+func (s *simulation) offerLoad() {
+	if s.now >= s.Scenario.Duration {
+		return
+	}
+	counts, hasMoved := make([]float64, len(s.streams)), make([]bool, len(s.streams))
+	for index, played := range s.streams {
+		counts[index] = played.Rate.Integrate(s.now, min(s.now+step, s.Scenario.Duration))
+		if kind := played.Distribution; counts[index] > 0 && (kind.Speed != 0 || played.issuedCount > 0) {
+			s.feedSamplers() // The keys of the unsampled load depend on the distribution.
+		}
+		hasMoved[index] = played.advance(s.now, counts[index])
+		played.data.writeCount += counts[index] * played.writeShare
+	}
+	for _, member := range s.groups {
+		for _, received := range member.flows {
+			if hasMoved[received.Index] {
+				received.updateShares()
+			}
+			if mean := counts[received.Index] * received.getShare(); mean > 0 {
+				member.offer(received, drawPoisson(mean, member.random))
+			}
+		}
+	}
+}
+
+func (g *group) offer(received *flow, count int64) {
+	received.recorder.RecordStart(g.now, count)
+	g.recentCount += float64(count)
+	g.recentCost += float64(count) * received.cost
+	g.arrivals = append(g.arrivals, unsampledLoad{received, count})
+	if !g.isAvailable() {
+		return
+	}
+	for index := range g.unsampled {
+		if g.unsampled[index].flow == received {
+			g.unsampled[index].count += count
+			return
+		}
+	}
+	g.unsampled = append(g.unsampled, unsampledLoad{received, count})
+}
+
+// feedSampler passes the unsampled load to the sampler, in batches with random keys.
+func (g *group) feedSampler() {
+	if len(g.unsampled) == 0 {
+		return
+	}
+	recorder := g.sampler.StartFrame()
+	for _, load := range g.unsampled {
+		for _, sent := range load.flow.requests {
+			for remaining := math.Floor(float64(load.count)*sent.weight + g.random.Float64()); remaining > 0; {
+				count := min(remaining, math.Ceil(g.sampler.Stride()/batchesPerSample/sent.cost), math.MaxUint32)
+				recorder.RecordHeldBack(&wire.HeldBack{Opcode: sent.opcode, Key: g.drawKey(load.flow), Size: sent.size, Count: uint32(count)})
+				remaining -= count
+			}
+		}
+	}
+	recorder.Finish()
+	g.unsampled = g.unsampled[:0]
+}
+
+func (g *group) drawKey(received *flow) []byte {
+	point := g.random.Float64() * received.getShare()
+	part := &received.segments[sort.Search(len(received.segments)-1, func(index int) bool { return received.segments[index].cumulative > point })]
+	position := received.findPosition(part.startMass+max(0, point-part.cumulative+part.share), g.random)
+	g.keyBuffer = received.data.AppendKeyAt(g.keyBuffer[:0], min(max(position, part.first), part.end-1))
+	return g.keyBuffer
+}
+
+// forEachGroup calls visit for every group, concurrently. visit may change only its group.
+func (s *simulation) forEachGroup(visit func(member *group)) {
+	const groupsPerWorker = 8
+	workerCount := min(runtime.GOMAXPROCS(0), 1+len(s.groups)/groupsPerWorker)
+	visitShare := func(worker int) {
+		for index := worker; index < len(s.groups); index += workerCount {
+			visit(s.groups[index])
+		}
+	}
+	var workers sync.WaitGroup
+	for worker := 1; worker < workerCount; worker++ {
+		workers.Go(func() { visitShare(worker) })
+	}
+	visitShare(0)
+	workers.Wait()
+}
+
+func (s *simulation) feedSamplers() { s.forEachGroup((*group).feedSampler) }
+
+// closeWindows ticks every leader's sampler, and returns each group's window or nil.
+func (s *simulation) closeWindows() []*pb.LoadWindow {
+	windows := make([]*pb.LoadWindow, len(s.groups))
+	s.forEachGroup(func(member *group) {
+		member.recentCost, member.recentCount = member.recentCost/2, member.recentCount/2
+		if member.isAvailable() {
+			member.feedSampler()
+			windows[member.id-1] = member.sampler.Tick(s.now, 0)
+		}
+	})
+	return windows
+}

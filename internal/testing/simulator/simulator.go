@@ -1,0 +1,172 @@
+// Package simulator plays a scenario against the production sampler, sketch, scheduler and catalog
+// on virtual time. The data path is a queueing model, which charges for overload, request frames,
+// copying, elections and redirects. A run is a function of its configuration.
+//
+// The model knows each group's capacity, so it does not test the capacity estimate, and it stores
+// no values, so every write counts as state-changing.
+package simulator
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
+	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
+	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
+	"github.com/hollowbrook/hollowbrook/internal/testing/result"
+	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
+)
+
+// Limits of a configuration.
+const (
+	MaxGroupCount    = 2000
+	MaxRouteCount    = 400_000
+	MaxGroupCapacity = 100_000_000
+)
+
+const (
+	// step is the resolution of virtual time, and the delay of each stage of a change.
+	step         = 20 * time.Millisecond
+	stepsPerTick = int(sampler.TickInterval / step)
+	// maxLoadSampleCount bounds the document's samples of utilization, all groups together.
+	maxLoadSampleCount = 20_000
+	// randomPurpose separates the simulator's random sources from a scenario's other ones.
+	randomPurpose = 1 << 40
+)
+
+// startTime is the wall time at which every run starts.
+var startTime = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// Config describes a run.
+type Config struct {
+	Scenario   *scenario.Scenario
+	GroupCount int
+	// RouteCount is the least number of routes at the start. If it is above what the scenario's
+	// set-up makes, every route also holds cold bytes that no stream reads.
+	RouteCount int
+	// GroupCapacity is one group's C, in puts of 128 bytes per second.
+	GroupCapacity float64
+	// ClientCount is the number of client processes, whose request frames the groups pay for.
+	ClientCount int
+	// NoAutoSplit pauses the scheduler.
+	NoAutoSplit bool
+	Settings    scheduler.Settings
+}
+
+func (c *Config) validate() error {
+	switch {
+	case c.GroupCount < 1 || c.GroupCount > MaxGroupCount:
+		return fmt.Errorf("the group count %d is outside [1, %d]", c.GroupCount, MaxGroupCount)
+	case c.RouteCount < 0 || c.RouteCount > MaxRouteCount:
+		return fmt.Errorf("the route count %d is outside [0, %d]", c.RouteCount, MaxRouteCount)
+	case c.ClientCount < 0:
+		return fmt.Errorf("the client count %d is negative", c.ClientCount)
+	case !(c.GroupCapacity >= 1 && c.GroupCapacity <= MaxGroupCapacity):
+		return fmt.Errorf("the group capacity %g is outside [1, %d]", c.GroupCapacity, MaxGroupCapacity)
+	}
+	return nil
+}
+
+type simulation struct {
+	Config
+	now      time.Duration
+	random   *rand.Rand
+	document *result.Document
+	datasets []*dataset
+	streams  []*stream
+	groups   []*group // Group g is at index g-1.
+	// serving has the group that answers for each key in Group.
+	serving keyspace.Table
+	// coldBytes holds the bytes outside the scenario's datasets, by the start key of an initial route.
+	coldBytes     coldBytes
+	control       controlPlane
+	handoffs      []*handoff
+	routeChangers []*routeChanger
+	faults        []scenario.Fault // Those that have not fired, in time order.
+}
+
+// Run plays the scenario and returns its result.
+func Run(ctx context.Context, config Config) (*result.Document, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	s := &simulation{
+		Config: config, random: config.Scenario.NewRandom(randomPurpose),
+		document: result.NewDocument(config.Scenario), faults: config.Scenario.ScheduleFaults(),
+	}
+	if err := s.setUp(); err != nil {
+		return nil, fmt.Errorf("set up the routes: %w", err)
+	}
+	// A scenario's times are not aligned with a real cluster's windows.
+	tickPhase := s.random.IntN(stepsPerTick)
+	for index := 0; s.now <= config.Scenario.Duration+config.Scenario.Timeout; index++ {
+		s.fireFaults()
+		s.commitProposals()
+		s.advanceRouteChangers()
+		s.advanceHandoffs()
+		s.offerLoad()
+		s.serveQueues()
+		s.now += step
+		if index%stepsPerTick == tickPhase && s.now <= config.Scenario.Duration {
+			s.runRound(s.closeWindows())
+		}
+		if s.now%time.Second == 0 {
+			if s.recordSecond(); ctx.Err() != nil {
+				return nil, ctx.Err()
+			}
+		}
+	}
+	return s.finishDocument(), s.control.err
+}
+
+func (s *simulation) getGroup(id keyspace.GroupID) *group { return s.groups[id-1] }
+
+func (s *simulation) getClock() scheduler.Clock {
+	return scheduler.Clock{Monotonic: s.now, Wall: startTime.Add(s.now)}
+}
+
+func (s *simulation) recordSecond() {
+	for _, played := range s.streams {
+		played.recorder.Flush(played.series)
+	}
+	seconds := int(s.now / time.Second)
+	interval := 1 + int(s.Scenario.Duration/time.Second)*s.GroupCount/maxLoadSampleCount
+	if seconds%interval != 0 || s.now > s.Scenario.Duration {
+		return
+	}
+	sample := result.LoadSample{AtS: float64(seconds), Routes: s.control.catalog.Routes().Len(), Utilization: map[keyspace.GroupID]float64{}}
+	for _, member := range s.groups {
+		sample.Utilization[member.id] = math.Round(1000*member.offeredWork/float64(interval)/s.GroupCapacity) / 1000
+		member.offeredWork = 0
+	}
+	s.document.GroupLoad = append(s.document.GroupLoad, sample)
+}
+
+func (s *simulation) finishDocument() *result.Document {
+	document, state := s.document, s.control.catalog
+	document.Simulated = true
+	document.Notes = append(document.Notes, fmt.Sprintf("Simulated: %d groups of %.0f puts/s each.", s.GroupCount, s.GroupCapacity))
+	for _, member := range s.groups {
+		member.expireQueues(math.MaxInt64)
+	}
+	for _, played := range s.streams {
+		played.recorder.Flush(played.series)
+		document.Streams = append(document.Streams, played.series.Summarize())
+	}
+	for record := range state.DecisionsAfter(s.control.setUpSequence) {
+		at := record.TimeMs
+		if record.Action == catalog.ActionSkip {
+			at = record.FirstTimeMs
+		}
+		document.AddDecision(admin.NewDecision(record), time.UnixMilli(at).Sub(startTime))
+	}
+	document.ControlPlane.CatalogChanges = state.Version() - s.control.setUpVersion
+	document.ControlPlane.RoutesEnd = state.Routes().Len()
+	document.ControlPlane.BytesMoved = state.BytesMoved()
+	return document
+}

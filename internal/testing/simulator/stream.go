@@ -1,0 +1,157 @@
+package simulator
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
+	"github.com/hollowbrook/hollowbrook/internal/testing/result"
+	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
+)
+
+// populationSize is the number of draws that stand for a skewed distribution.
+const populationSize = 1 << 17
+
+// stream is a scenario's stream as a measure over its dataset's positions. The "mass" of a position
+// is the share of the stream's operations on the keys before it, so a route's share is a difference
+// and a key inside a route is drawn by inversion.
+type stream struct {
+	*scenario.Stream
+	data         *dataset
+	isIndexMajor bool
+	// population holds sorted indexes. If it is nil, indexes are uniform over width from offset on, and wrap.
+	population    []int64
+	offset, width float64
+	// requests are the wire operations that one of the stream's operations sends on average.
+	requests         []request
+	cost, writeShare float64
+	issuedCount      float64
+	// writeRemainder carries the fraction of a write from one recorded outcome to the next.
+	writeRemainder float64
+
+	recorder *result.Recorder
+	series   *result.Series
+}
+
+type request struct {
+	opcode       wire.Opcode
+	size         uint32
+	weight, cost float64
+}
+
+func newStream(s *simulation, described *scenario.Stream) *stream {
+	p := &stream{
+		Stream: described, data: s.datasets[described.Dataset.Index], width: float64(described.Dataset.Count),
+		recorder: result.NewRecorder(s.Scenario.Timeout), series: result.NewSeries(described.Name, s.Scenario.Duration, s.Scenario.Timeout),
+	}
+	if instance, _ := p.data.Locate(1); p.data.Count > 1 && instance == 1 {
+		p.isIndexMajor = true
+	}
+	if kind := p.Distribution.Type; kind == scenario.Zipf || kind == scenario.HotKeys {
+		chooser := p.NewChooser(0, 1)
+		for range populationSize {
+			p.population = append(p.population, chooser.Next(s.random, 0).Index)
+		}
+		slices.Sort(p.population)
+	}
+	weights, valueSize := p.Weights, uint32(p.data.valueSize)
+	p.writeShare = 1 - weights[scenario.Get] - weights[scenario.Scan]
+	for _, next := range []request{
+		{opcode: wire.OpGet, weight: weights[scenario.Get] + weights[scenario.CAS]},
+		{opcode: wire.OpScan, weight: weights[scenario.Scan], size: uint32(p.ScanLimit)},
+		{opcode: wire.OpPut, weight: weights[scenario.Put] + weights[scenario.Hold] + weights[scenario.CAS], size: valueSize},
+		{opcode: wire.OpIncrement, weight: weights[scenario.Delete] + weights[scenario.Increment] + weights[scenario.Take]},
+	} {
+		if next.weight > 0 {
+			next.cost = sampler.EstimateCost(next.opcode, p.data.keySize, int(next.size))
+			p.requests, p.cost = append(p.requests, next), p.cost+next.weight*next.cost
+		}
+	}
+	return p
+}
+
+// advance sets the distribution of the step that starts at now, and reports whether it may have moved.
+func (p *stream) advance(now time.Duration, operationCount float64) (hasMoved bool) {
+	count := float64(p.data.Count)
+	switch described := p.Distribution; described.Type {
+	case scenario.Window:
+		start := described.Start + described.Speed*now.Seconds()
+		p.offset, p.width = (start-math.Floor(start))*count, max(1, described.Width*count)
+		return described.Speed != 0 || now == 0
+	case scenario.Sequential:
+		perInstance := operationCount / float64(p.InstanceCount())
+		p.offset, p.width = math.Mod(p.issuedCount, count), min(max(1, perInstance), count)
+		p.issuedCount += perInstance
+		return operationCount > 0
+	default:
+		return false
+	}
+}
+
+// getIndexMass returns the share of the operations on the indexes below index.
+func (p *stream) getIndexMass(index int64) float64 {
+	if p.population != nil {
+		rank, _ := slices.BinarySearch(p.population, index)
+		return float64(rank) / populationSize
+	}
+	wrapped := max(0, p.offset+p.width-float64(p.data.Count))
+	return (min(float64(index), wrapped) + min(max(float64(index)-p.offset, 0), p.width-wrapped)) / p.width
+}
+
+// findIndex is the inverse of getIndexMass.
+func (p *stream) findIndex(mass float64) int64 {
+	if p.population != nil {
+		return p.population[min(int(mass*populationSize), populationSize-1)]
+	}
+	index := mass * p.width
+	if wrapped := max(0, p.offset+p.width-float64(p.data.Count)); index >= wrapped {
+		index += p.offset - wrapped
+	}
+	return min(int64(index), p.data.Count-1)
+}
+
+// getMass returns the share of the operations on the positions below position.
+func (p *stream) getMass(position int64) float64 {
+	if position >= p.data.KeyCount() {
+		return 1
+	}
+	instance, index := p.data.Locate(position)
+	instanceCount, below := float64(p.InstanceCount()), p.getIndexMass(index)
+	if p.isIndexMajor {
+		return below + (p.getIndexMass(index+1)-below)*min(max(float64(instance-p.FirstInstance)/instanceCount, 0), 1)
+	}
+	return min(max((float64(instance-p.FirstInstance)+below)/instanceCount, 0), 1)
+}
+
+// findPosition is the inverse of getMass.
+func (p *stream) findPosition(mass float64, random *rand.Rand) int64 {
+	if p.isIndexMajor {
+		return p.findIndex(mass)*int64(p.data.Instances) + int64(p.FirstInstance+random.IntN(p.InstanceCount()))
+	}
+	instance, fraction := math.Modf(mass * float64(p.InstanceCount()))
+	return (int64(p.FirstInstance)+int64(instance))*p.data.Count + p.findIndex(fraction)
+}
+
+// recordEnd records the outcome of count operations. A latency above the timeout is a failure.
+func (p *stream) recordEnd(scheduledAt, latency time.Duration, count int64) {
+	whole, fraction := math.Modf(p.writeRemainder + p.writeShare*float64(count))
+	writeCount := min(int64(whole), count)
+	p.writeRemainder = fraction
+	p.recorder.RecordEnd(scheduledAt, latency, result.Changed, writeCount)
+	p.recorder.RecordEnd(scheduledAt, latency, result.Succeeded, count-writeCount)
+}
+
+// drawPoisson returns a Poisson variate, approximately for a large mean.
+func drawPoisson(mean float64, random *rand.Rand) int64 {
+	if mean > 30 {
+		return max(0, int64(math.Round(mean+math.Sqrt(mean)*random.NormFloat64())))
+	}
+	var count int64
+	for mean -= random.ExpFloat64(); mean > 0; mean -= random.ExpFloat64() {
+		count++
+	}
+	return count
+}

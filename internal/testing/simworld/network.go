@@ -1,0 +1,242 @@
+package simworld
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+)
+
+const (
+	// retransmitInterval is how often a blocked link is tried again.
+	retransmitInterval = 20 * time.Millisecond
+	dialTimeout        = 2 * time.Second
+)
+
+var errReset = errors.New("connection reset by peer")
+
+// Frame describes a frame to [World.Intercept]. Payload must not be modified.
+type Frame struct {
+	From, To string // Process names.
+	Kind     transport.Kind
+	Payload  []byte
+}
+
+// Fate is what happens to a frame. The zero value is normal delivery.
+type Fate struct {
+	// Delay holds back the frame and those behind it.
+	Delay time.Duration
+	// Reset loses the frame and closes its connection.
+	Reset bool
+	// Drop loses only this frame, and Copies delivers further copies after these delays, out of
+	// order. TCP does neither: they model the timeouts and retries of calls, so they suit
+	// transport.KindCall only.
+	Drop   bool
+	Copies []time.Duration
+}
+
+type link struct{ from, to string }
+
+// SetBlocked holds or releases everything that the process named from sends to the one named to.
+// As with TCP, held frames arrive once the link is released.
+func (w *World) SetBlocked(from, to string, blocked bool) { w.blocked[link{from, to}] = blocked }
+
+// Heal releases all blocked links.
+func (w *World) Heal() { clear(w.blocked) }
+
+func (w *World) drawLatency() time.Duration { return w.drawDelay(w.MinLatency, w.MaxLatency) }
+
+type listener struct {
+	process *Process
+	handler transport.Handler
+	closed  bool
+}
+
+func (l *listener) Close() error {
+	l.closed = true
+	for _, conn := range slices.Clone(l.process.conns) {
+		if conn.listener == l {
+			conn.Close()
+		}
+	}
+	return nil
+}
+
+// SetClusterID implements [transport.Network].
+func (p *Process) SetClusterID(id uint64) { p.clusterID = id }
+
+// Listen implements [transport.Network]. Any string is an address.
+func (p *Process) Listen(address string, handler transport.Handler) (io.Closer, error) {
+	if existing := p.world.listeners[address]; existing != nil && !existing.closed && !existing.process.killed {
+		return nil, fmt.Errorf("listen on %s: address already in use", address)
+	}
+	p.world.listeners[address] = &listener{process: p, handler: handler}
+	return p.world.listeners[address], nil
+}
+
+// Dial implements [transport.Network].
+func (p *Process) Dial(address string, handler transport.Handler) transport.Conn {
+	dialer := p.newConn(address, handler)
+	deadline := p.world.Now() + dialTimeout
+	p.schedule(p.world.drawLatency(), "", func() { dialer.connect(deadline) })
+	return dialer
+}
+
+func (p *Process) newConn(peerAddress string, handler transport.Handler) *conn {
+	created := &conn{process: p, peerAddress: peerAddress, handler: handler}
+	p.conns = append(p.conns, created)
+	return created
+}
+
+// conn is one end of a connection.
+type conn struct {
+	process     *Process
+	listener    *listener // Set on the accepting end.
+	peer        *conn     // Set once connected.
+	peerAddress string
+	handler     transport.Handler
+
+	unsent       []segment // Sent before the connection was established.
+	inbox        []segment // In flight to this end, in order.
+	inboxBytes   int
+	delivering   bool // An event for inbox[0] is scheduled.
+	notReceiving bool
+	closed       bool
+}
+
+// segment is a frame, or the end of the stream if kind is 0.
+type segment struct {
+	kind    transport.Kind
+	payload []byte
+	arrival time.Duration
+}
+
+func (c *conn) connect(deadline time.Duration) {
+	world := c.process.world
+	target := world.listeners[c.peerAddress]
+	unresponsive := target != nil && (target.process.poweredOff && world.processes[target.process.name].killed ||
+		target.process.paused && !target.process.killed ||
+		world.blocked[link{c.process.name, target.process.name}] || world.blocked[link{target.process.name, c.process.name}])
+	switch {
+	case c.closed:
+	case unresponsive && world.Now() < deadline:
+		c.process.schedule(retransmitInterval, "", func() { c.connect(deadline) })
+	case unresponsive:
+		c.closeWithCause(errors.New("i/o timeout"))
+	case target == nil || target.closed || target.process.killed:
+		c.closeWithCause(errors.New("connection refused"))
+	case c.process.clusterID != 0 && target.process.clusterID != 0 && c.process.clusterID != target.process.clusterID:
+		c.closeWithCause(fmt.Errorf("%w: the peer belongs to another cluster", transport.ErrRejected))
+	default:
+		c.peer = target.process.newConn(c.process.name, target.handler)
+		c.peer.peer, c.peer.listener = c, target
+		for _, frame := range c.unsent {
+			c.Send(frame.kind, frame.payload)
+		}
+		c.unsent = nil
+	}
+}
+
+func (c *conn) Send(kind transport.Kind, payload []byte) bool {
+	if c.closed || c.process.killed {
+		return false
+	}
+	frame := segment{kind: kind, payload: bytes.Clone(payload)}
+	if c.peer == nil {
+		c.unsent = append(c.unsent, frame)
+		return true
+	}
+	world := c.process.world
+	var fate Fate
+	if world.Intercept != nil {
+		fate = world.Intercept(Frame{From: c.process.name, To: c.peer.process.name, Kind: kind, Payload: frame.payload})
+	}
+	for _, delay := range fate.Copies {
+		world.After(delay, func() { c.peer.enqueue(segment{kind: kind, payload: bytes.Clone(frame.payload)}, 0) })
+	}
+	if fate.Reset {
+		c.closeWithCause(errReset)
+	} else if !fate.Drop && !c.process.killed {
+		c.peer.enqueue(segment{kind: kind, payload: bytes.Clone(frame.payload)}, fate.Delay)
+	}
+	return true
+}
+
+func (c *conn) enqueue(frame segment, extraDelay time.Duration) {
+	world := c.process.world
+	if c.process.poweredOff && !world.processes[c.process.name].killed {
+		c.Close()
+	}
+	if c.closed || c.process.killed {
+		return
+	}
+	frame.arrival = world.Now() + world.drawLatency() + extraDelay
+	c.inbox = append(c.inbox, frame)
+	c.inboxBytes += len(frame.payload)
+	c.scheduleDelivery(0)
+}
+
+func (c *conn) scheduleDelivery(minimumDelay time.Duration) {
+	if !c.delivering && len(c.inbox) > 0 {
+		c.delivering = true
+		c.process.schedule(max(c.inbox[0].arrival-c.process.world.Now(), minimumDelay), "", c.deliver)
+	}
+}
+
+func (c *conn) deliver() {
+	c.delivering = false
+	if c.closed || c.notReceiving {
+		return
+	}
+	if c.process.world.blocked[link{c.peer.process.name, c.process.name}] {
+		c.scheduleDelivery(retransmitInterval)
+		return
+	}
+	frame := c.inbox[0]
+	c.inbox, c.inboxBytes = c.inbox[1:], c.inboxBytes-len(frame.payload)
+	err := errReset
+	if frame.kind != 0 {
+		err = c.handler.HandleFrame(c, frame.kind, frame.payload)
+		clear(frame.payload) // Exposes a handler that retains the payload.
+	}
+	if err != nil {
+		c.closeWithCause(err)
+	}
+	c.scheduleDelivery(0)
+}
+
+// QueuedBytes counts the frames that a peer which does not receive has left waiting.
+func (c *conn) QueuedBytes() int {
+	if c.peer != nil && (c.peer.notReceiving || c.peer.process.paused) {
+		return c.peer.inboxBytes
+	}
+	return 0
+}
+
+func (*conn) GetFlushBacklog() int { return 0 }
+
+func (c *conn) SetReceiving(enabled bool) {
+	c.notReceiving = !enabled
+	c.scheduleDelivery(0)
+}
+
+func (c *conn) PeerRole() transport.Role { return c.peer.process.role }
+func (c *conn) Close()                   { c.closeWithCause(transport.ErrClosed) }
+
+func (c *conn) closeWithCause(cause error) {
+	if c.closed {
+		return
+	}
+	c.closed, c.inbox, c.inboxBytes = true, nil, 0
+	c.process.conns = slices.DeleteFunc(c.process.conns, func(other *conn) bool { return other == c })
+	if c.peer == nil {
+		cause = fmt.Errorf("%w: %w", transport.ErrNotConnected, cause)
+	} else {
+		c.peer.enqueue(segment{}, 0)
+	}
+	c.process.schedule(time.Microsecond, "", func() { c.handler.HandleClose(c, cause) })
+}

@@ -1,0 +1,124 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/checker"
+	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
+)
+
+// maxCountersPerDataset bounds the tallies. In a larger dataset, several keys are checked as a sum.
+const maxCountersPerDataset = 1 << 16
+
+type counterID struct{ dataset, bucket int32 }
+
+// selectBucket returns the index of the [Counter] that covers the key at position in its dataset.
+func selectBucket(position int64) int32 { return int32(position % maxCountersPerDataset) }
+
+// Counter is what one generator process knows about a counter, or about the sum of several.
+type Counter struct {
+	Name    string `json:"name"`
+	Initial int64  `json:"initial"`
+	Final   int64  `json:"final"`
+	// Revision orders the final reads of different processes without a common clock.
+	Revision uint64 `json:"revision"`
+	// InitialRevision does the same for the initial reads.
+	InitialRevision uint64 `json:"initial_revision"`
+	checker.CounterTally
+}
+
+// findExactCounters returns for each dataset whether its values follow from its own tallies.
+func findExactCounters(played *scenario.Scenario) (isExact []bool) {
+	for _, dataset := range played.Datasets {
+		isExact = append(isExact, dataset.IsCounter && !slices.ContainsFunc(listAliasingStreams(played, dataset), func(stream *scenario.Stream) bool {
+			weights := stream.Weights
+			return stream.Dataset != dataset || weights[scenario.Put]+weights[scenario.Delete]+weights[scenario.Hold]+weights[scenario.CAS] > 0
+		}))
+	}
+	return isExact
+}
+
+// tallyCall counts an increment or take; result is nil if its outcome is unknown.
+func (b *historyBuffer) tallyCall(t *task, result *wire.Result) {
+	dataset := t.stream.Dataset
+	id := counterID{int32(dataset.Index), selectBucket(int64(t.Instance)*dataset.Count + t.Index)}
+	tally := b.tallies[id]
+	switch isTake := t.Operation == scenario.Take; {
+	case result == nil && isTake:
+		tally.UnknownDecrements++
+	case result == nil:
+		tally.UnknownIncrements++
+	case result.Status != wire.StatusOK:
+	case isTake:
+		tally.Acknowledged--
+	default:
+		tally.Acknowledged++
+	}
+	b.tallies[id] = tally
+}
+
+// finishCounters is readCounters with the initial values. After its own set-up a run expects the
+// values that the set-up wrote, so that the check notices a lost preload.
+func (v *verifier) finishCounters(ctx context.Context) ([]Counter, error) {
+	counters, err := v.readCounters(ctx)
+	for index := range counters {
+		counters[index].InitialRevision = v.initialCounters[index].Revision
+		if v.run.options.SkipSetUp {
+			counters[index].Initial = v.initialCounters[index].Final
+		}
+	}
+	return counters, err
+}
+
+// readCounters returns every exact counter with its preloaded value as Initial, its current value as
+// Final, and the tallies so far.
+func (v *verifier) readCounters(ctx context.Context) (all []Counter, err error) {
+	for _, dataset := range v.run.scenario.Datasets {
+		if !v.isExact[dataset.Index] {
+			continue
+		}
+		appendKey := func(buffer []byte, position int64) []byte {
+			return dataset.AppendKey(buffer, int(position/dataset.Count), position%dataset.Count)
+		}
+		var mutex sync.Mutex
+		counters := make([]Counter, min(dataset.KeyCount(), maxCountersPerDataset))
+		err := v.run.pool.runBulk(ctx, &bulkJob{
+			count: dataset.KeyCount(),
+			build: func(position int64, operation *wire.Operation) {
+				operation.Opcode, operation.Key = wire.OpGet, appendKey(operation.Key, position)
+			},
+			handle: func(position int64, result *wire.Result) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				counter := &counters[selectBucket(position)]
+				counter.Initial += dataset.Counter
+				if result.Found { // An increment treats an absent key as 0.
+					counter.Final += checker.NewValue(result.Value).Number
+				}
+				counter.Revision += result.Revision
+			},
+		})
+		if err != nil {
+			return nil, fmt.Errorf("read the counters of dataset %q: %w", dataset.Name, err)
+		}
+		for bucket := range counters {
+			counters[bucket].Name = keyspace.FormatKey(appendKey(nil, int64(bucket)))
+			for _, buffer := range v.buffers {
+				counters[bucket].Add(buffer.tallies[counterID{int32(dataset.Index), int32(bucket)}])
+			}
+		}
+		all = append(all, counters...)
+	}
+	return all, nil
+}
+
+func checkCounters(counters []Counter, report *checker.Report) {
+	for _, counter := range counters {
+		counter.Check(counter.Name, counter.Initial, counter.Final, report)
+	}
+}

@@ -1,0 +1,210 @@
+package workload
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/testing/result"
+	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
+)
+
+const (
+	// statusTimeout is how long a fault waits for a fresh status before it uses the previous one.
+	statusTimeout      = 250 * time.Millisecond
+	targetPollInterval = 5 * time.Millisecond
+	// wipeReportDelay is how long the status may still show a wiped replica as a voter.
+	wipeReportDelay = 3 * time.Second
+)
+
+// injector fires a scenario's faults. A process has one fault at a time, and a group never loses a
+// second disk before it has recovered the first: an occurrence waits until that holds.
+type injector struct {
+	run     *run
+	working sync.WaitGroup
+
+	mutex   sync.Mutex
+	fired   []result.Fault
+	faulted map[string]bool
+	// wipedUntil holds, in run time, until when each group counts as having a wiped replica.
+	wipedUntil map[keyspace.GroupID]time.Duration
+}
+
+// affectedProcess is the process that a fault affects.
+type affectedProcess struct {
+	name  string
+	group keyspace.GroupID
+}
+
+// injectFaults returns the fired faults once ctx has ended and all of them are undone.
+func injectFaults(ctx context.Context, r *run) []result.Fault {
+	in := &injector{run: r, fired: []result.Fault{}, faulted: map[string]bool{}, wipedUntil: map[keyspace.GroupID]time.Duration{}}
+	for index, fault := range r.scenario.Faults {
+		random := r.scenario.NewRandom(purposeFaults - uint64(index))
+		in.working.Go(func() { r.repeat(ctx, fault.Period, func() { in.fire(ctx, fault, random) }) })
+	}
+	in.working.Wait()
+	return in.fired
+}
+
+// repeat calls action at each time of period. It omits a time that action overran by a whole period.
+func (r *run) repeat(ctx context.Context, period scenario.Period, action func()) {
+	for _, at := range period.ListTimes() {
+		if sleep(ctx, at-r.getElapsed()) != nil {
+			return
+		}
+		if period.Every == 0 || r.getElapsed() < at+period.Every {
+			action()
+		}
+	}
+}
+
+// fire waits until the fault has a process to affect, injects it, and undoes it in the background.
+func (in *injector) fire(ctx context.Context, fault scenario.Fault, random *rand.Rand) {
+	var processes []affectedProcess
+	for interval := targetPollInterval; ; interval = min(interval+time.Millisecond, 4*targetPollInterval) {
+		if processes = in.claimProcesses(ctx, fault, random); len(processes) > 0 {
+			break
+		}
+		if sleep(ctx, interval) != nil {
+			return
+		}
+	}
+	at := in.run.getElapsed()
+	record := result.NewFault(fault, at, processes[0].name, processes[0].group)
+	if fault.Target == scenario.AllNodes {
+		record.Process, record.Group = fmt.Sprintf("%d processes", len(processes)), 0
+	}
+	in.mutex.Lock()
+	position := len(in.fired)
+	in.fired = append(in.fired, record)
+	in.mutex.Unlock()
+	in.run.printEvent(at, record)
+	in.working.Go(func() {
+		if err := in.injectAndUndo(ctx, fault, processes, at+fault.Duration); err != nil {
+			in.mutex.Lock()
+			defer in.mutex.Unlock()
+			in.fired[position].Error = err.Error()
+			in.run.printEvent(at, in.fired[position])
+		}
+	})
+}
+
+func (in *injector) injectAndUndo(ctx context.Context, fault scenario.Fault, processes []affectedProcess, undoAt time.Duration) error {
+	defer func() {
+		in.mutex.Lock()
+		defer in.mutex.Unlock()
+		for _, v := range processes {
+			if delete(in.faulted, v.name); fault.Action == scenario.Wipe {
+				in.wipedUntil[v.group] = in.run.getElapsed() + wipeReportDelay
+			}
+		}
+	}()
+	if fault.Action == scenario.TransferLeadership {
+		if _, err := in.run.admin.TransferLeadership(ctx, processes[0].group, ""); ctx.Err() == nil {
+			return err
+		}
+		return nil
+	}
+	local := in.run.target.Local
+	steps := map[scenario.FaultAction][2]func(string) error{
+		scenario.Kill: {local.Kill, local.Restart}, scenario.Terminate: {local.Terminate, local.Restart}, scenario.Wipe: {local.Wipe, local.Restart},
+		scenario.Pause: {local.Pause, local.Resume}, scenario.Isolate: {local.Isolate, local.Heal},
+	}[fault.Action]
+	err := applyToAll(steps[0], processes)
+	_ = sleep(ctx, undoAt-in.run.getElapsed()) // The end of the run undoes the fault early.
+	return errors.Join(err, applyToAll(steps[1], processes))
+}
+
+// applyToAll runs step on all processes at once.
+func applyToAll(step func(name string) error, processes []affectedProcess) error {
+	var group errgroup.Group
+	for _, v := range processes {
+		group.Go(func() error { return step(v.name) })
+	}
+	return group.Wait()
+}
+
+// claimProcesses returns the processes for fault and marks them, or returns none if it must wait.
+func (in *injector) claimProcesses(ctx context.Context, fault scenario.Fault, random *rand.Rand) []affectedProcess {
+	callContext, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	var handoffs admin.Handoffs
+	if fault.Target.NeedsHandoff() {
+		if handoffs, _ = in.run.admin.ListHandoffs(callContext); len(handoffs.Handoffs) == 0 {
+			return nil
+		}
+	}
+	status, err := in.run.admin.GetStatus(callContext)
+	if err != nil {
+		if ctx.Err() != nil || fault.Action == scenario.Wipe || fault.Target == scenario.CatalogLeader {
+			return nil
+		}
+		status = *in.run.observer.status.Load()
+	}
+	processes := listCandidates(fault.Target, status, handoffs.Handoffs)
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	candidateCount := len(processes)
+	processes = slices.DeleteFunc(processes, func(v affectedProcess) bool {
+		return v.name == "" || in.faulted[v.name] || fault.Action == scenario.Wipe && !in.canWipe(status, v.group)
+	})
+	switch {
+	case len(processes) == 0 || fault.Target == scenario.AllNodes && len(processes) < candidateCount:
+		return nil
+	case fault.Target != scenario.AllNodes:
+		processes = []affectedProcess{processes[random.IntN(len(processes))]}
+	}
+	for _, v := range processes {
+		if in.faulted[v.name] = true; fault.Action == scenario.Wipe {
+			in.wipedUntil[v.group] = scenario.Never
+		}
+	}
+	return processes
+}
+
+func (in *injector) canWipe(status admin.Status, id keyspace.GroupID) bool {
+	group, isFound := status.FindGroup(id)
+	return isFound && in.run.getElapsed() >= in.wipedUntil[id] &&
+		!slices.ContainsFunc(group.Replicas, func(replica admin.ReplicaStatus) bool { return replica.State != admin.ReplicaVoter })
+}
+
+// listCandidates returns the processes that target can mean. A name is empty for a missing leader.
+func listCandidates(target scenario.FaultTarget, status admin.Status, handoffs []admin.Handoff) (processes []affectedProcess) {
+	addLeader := func(id keyspace.GroupID) {
+		group, _ := status.FindGroup(id)
+		processes = append(processes, affectedProcess{group.Leader, id})
+	}
+	switch target {
+	case scenario.CatalogLeader:
+		processes = append(processes, affectedProcess{name: status.Catalog.Leader})
+	case scenario.HottestGroupLeader:
+		if len(status.Groups) > 0 {
+			addLeader(slices.MaxFunc(status.Groups, func(a, b admin.GroupStatus) int { return cmp.Compare(a.Load, b.Load) }).ID)
+		}
+	case scenario.RandomGroupLeader:
+		for _, group := range status.Groups {
+			addLeader(group.ID)
+		}
+	case scenario.HandoffSourceLeader:
+		addLeader(handoffs[0].SourceGroup)
+	case scenario.HandoffTargetLeader:
+		addLeader(handoffs[0].Group)
+	default:
+		for _, group := range status.ListAllGroups() {
+			for _, replica := range group.Replicas {
+				processes = append(processes, affectedProcess{replica.Name, group.ID})
+			}
+		}
+	}
+	return processes
+}

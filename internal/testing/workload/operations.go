@@ -1,0 +1,138 @@
+package workload
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/result"
+	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
+)
+
+// maxPutCounter keeps the random integers that a put stores in a counter far from overflow.
+const maxPutCounter = 1 << 50
+
+// The first indexes of failureCauses.
+const (
+	causeError = iota
+	causeNeverSent
+	causeTimeout
+)
+
+var failureCauses = [...]struct {
+	name string
+	err  error
+}{
+	causeError:     {name: "error"},
+	causeNeverSent: {name: "never_sent"},
+	causeTimeout:   {"timeout", dispatch.ErrTimeout},
+	{"overloaded", dispatch.ErrOverloaded},
+	{"disk_full", dispatch.ErrDiskFull},
+	{"permission_denied", dispatch.ErrPermissionDenied},
+}
+
+func classifyFailure(err error) int {
+	if failure, ok := errors.AsType[*dispatch.Error](err); ok {
+		for cause := causeTimeout; cause < len(failureCauses); cause++ {
+			if errors.Is(failure.Cause, failureCauses[cause].err) {
+				return cause
+			}
+		}
+	}
+	return causeError
+}
+
+// resetOperation makes g.operation a get of the task's key.
+func (g *generator) resetOperation(t *task) {
+	g.key = t.stream.Dataset.AppendKey(g.key[:0], t.Instance, t.Index)
+	g.operation = wire.Operation{Opcode: wire.OpGet, Key: g.key}
+}
+
+func (g *generator) buildFirstCall(t *task) {
+	g.resetOperation(t)
+	t.keyIndex = -1
+	if g.history != nil && t.Operation != scenario.Scan {
+		t.keyIndex = g.history.verifier.sample.findKey(g.key)
+	}
+	switch operation := &g.operation; t.Operation {
+	case scenario.Put:
+		g.setPut(t)
+	case scenario.Delete:
+		operation.Opcode = wire.OpDelete
+	case scenario.Hold:
+		g.setPut(t)
+		operation.Condition, operation.Expiry = wire.ConditionAbsent, t.stream.TTL.Milliseconds()
+	case scenario.Increment:
+		operation.Opcode, operation.Delta = wire.OpIncrement, 1
+	case scenario.Take:
+		operation.Opcode, operation.Delta, operation.HasLowerBound = wire.OpIncrement, -1, true
+	case scenario.Scan:
+		t.scanStart, t.scanLimit = append(t.scanStart[:0], g.key...), uint32(t.stream.ScanLimit)
+		g.setScan(t)
+	}
+}
+
+func (g *generator) setPut(t *task) {
+	dataset := t.stream.Dataset
+	g.operation.Opcode, g.operation.Value = wire.OpPut, selectValue(g.values, dataset, g.random.Uint64())
+	switch {
+	case dataset.IsCounter:
+		g.value = strconv.AppendInt(g.value[:0], g.random.Int64N(maxPutCounter), 10)
+		g.operation.Value = g.value
+	case t.keyIndex >= 0:
+		// A unique value identifies its write. It is not seeded, so that a repeated run differs.
+		size := len(g.operation.Value)
+		g.value = append(binary.LittleEndian.AppendUint64(g.value[:0], rand.Uint64()), g.operation.Value...)
+		g.operation.Value = g.value[:size]
+	}
+}
+
+func (g *generator) setScan(t *task) {
+	g.operation = wire.Operation{Opcode: wire.OpScan, Key: t.scanStart, Options: wire.Options{Limit: t.scanLimit}}
+}
+
+// handleOutcome is the callback of every call.
+func (g *generator) handleOutcome(token uint64, response *wire.Result, err error) {
+	t, now := &g.tasks[token], g.run.getElapsed()
+	if g.history != nil {
+		g.history.recordCall(t, response, err, now)
+	}
+	switch {
+	case err != nil, response.Status == wire.StatusNotInteger, response.Status == wire.StatusOverflow:
+		t.stream.failureCauses[classifyFailure(err)]++
+		g.finishTask(token, now, result.Failed)
+	case t.Operation == scenario.Scan:
+		g.continueScan(token, response, now)
+	case t.Operation == scenario.CAS && !t.isWriting:
+		t.isWriting = true
+		g.resetOperation(t)
+		g.setPut(t)
+		g.operation.Condition, g.operation.ExpectedRevision = wire.ConditionRevision, response.Revision
+		g.submit(token, now)
+	case response.Status == wire.StatusOK && t.Operation.IsWrite() && (t.Operation != scenario.Delete || response.Found):
+		g.finishTask(token, now, result.Changed)
+	default:
+		g.finishTask(token, now, result.Succeeded)
+	}
+}
+
+// continueScan reads the next page if this one ended before the limit, as it does at a route's end.
+func (g *generator) continueScan(token uint64, response *wire.Result, now time.Duration) {
+	t := &g.tasks[token]
+	resumeKey, err := dispatch.VisitScanPage(response.Value, func(*wire.Record) { t.scanLimit = max(t.scanLimit, 1) - 1 })
+	switch {
+	case err != nil:
+		t.stream.failureCauses[causeError]++
+		g.finishTask(token, now, result.Failed)
+	case t.scanLimit == 0 || len(resumeKey) == 0:
+		g.finishTask(token, now, result.Succeeded)
+	default:
+		t.scanStart = append(t.scanStart[:0], resumeKey...)
+		g.setScan(t)
+		g.submit(token, now)
+	}
+}

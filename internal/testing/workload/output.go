@@ -1,0 +1,140 @@
+package workload
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/testing/checker"
+	"github.com/hollowbrook/hollowbrook/internal/testing/result"
+)
+
+const (
+	partFormatVersion = 2
+	// maxLagP99Ms is the generator lag that marks a second as limited: half the clean latency.
+	maxLagP99Ms = result.MaxCleanP99Ms / 2
+)
+
+// Output is the result of [Run] or [Merge].
+type Output struct {
+	*result.Document
+	// Part is set in the output of one shard among several.
+	Part      *Part `json:"part,omitempty"`
+	writeGaps []interval
+}
+
+// Part holds what [Merge] needs from one shard.
+type Part struct {
+	FormatVersion int              `json:"format_version"`
+	Shard         Shard            `json:"shard"`
+	Streams       []*result.Series `json:"streams"`
+	Lag           *result.Series   `json:"lag"`
+	Counters      []Counter        `json:"counters"`
+}
+
+// summarize computes the document's figures from the part, and drops the part of a whole run.
+func (o *Output) summarize() {
+	o.Streams = nil
+	for _, series := range o.Part.Streams {
+		o.Streams = append(o.Streams, series.Summarize())
+	}
+	lag := o.Part.Lag.Summarize()
+	o.Generator.LagP99Ms, o.Generator.LimitedSeconds = lag.P99Ms, []int{}
+	for _, second := range lag.Seconds {
+		if second.P99Ms > maxLagP99Ms {
+			o.Generator.LimitedSeconds = append(o.Generator.LimitedSeconds, second.Second)
+		}
+	}
+	o.Generator.Limited = len(o.Generator.LimitedSeconds) > 0
+	if o.Part.Shard.Count == 1 {
+		if o.Check != nil {
+			checkCounters(o.Part.Counters, o.Check)
+		}
+		o.Part = nil
+	}
+}
+
+// ReadPart reads the JSON output of one shard.
+func ReadPart(path string) (*Output, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	output := &Output{}
+	switch err := json.Unmarshal(content, output); {
+	case err != nil:
+		return nil, fmt.Errorf("%s: %w", path, err)
+	case output.Part != nil && output.Part.FormatVersion != partFormatVersion:
+		return nil, fmt.Errorf("%s has format version %d, expected %d", path, output.Part.FormatVersion, partFormatVersion)
+	case output.Part == nil || output.Document == nil || output.Generator == nil ||
+		slices.ContainsFunc(output.Part.listSeries(), func(series *result.Series) bool { return !series.IsValid() }):
+		return nil, fmt.Errorf("%s is not the output of \"workload run --shard I/N --json\"", path)
+	}
+	return output, nil
+}
+
+func (p *Part) listSeries() []*result.Series { return append(slices.Clone(p.Streams), p.Lag) }
+
+// Merge combines the outputs of all shards of one run, and modifies them. It is sound without a
+// common clock: it adds histograms and tallies, and compares only revisions across processes.
+func Merge(outputs []*Output) (*Output, error) {
+	if len(outputs) == 0 {
+		return nil, errors.New("there is no output to merge")
+	}
+	slices.SortFunc(outputs, func(a, b *Output) int { return a.Part.Shard.Index - b.Part.Shard.Index })
+	merged := outputs[0]
+	for index, output := range outputs {
+		if shard := output.Part.Shard; shard != (Shard{index, len(outputs)}) {
+			return nil, fmt.Errorf("got shard %d/%d among %d files, expected each shard exactly once", shard.Index, shard.Count, len(outputs))
+		}
+		if !merged.isSameRun(output) {
+			return nil, fmt.Errorf("shard %d differs from shard 0 in its scenario, streams, duration, timeout or --check", index)
+		}
+	}
+	for _, output := range outputs[1:] {
+		merged.add(output)
+	}
+	merged.Part.Shard = Shard{Count: 1}
+	merged.summarize()
+	return merged, nil
+}
+
+func (o *Output) isSameRun(other *Output) bool {
+	return o.Scenario == other.Scenario && (o.Check == nil) == (other.Check == nil) &&
+		slices.EqualFunc(o.Part.listSeries(), other.Part.listSeries(), func(a, b *result.Series) bool {
+			return a.Name == b.Name && a.Timeout == b.Timeout && len(a.Ticks) == len(b.Ticks)
+		})
+}
+
+func (o *Output) add(other *Output) {
+	otherSeries := other.Part.listSeries()
+	for index, series := range o.Part.listSeries() {
+		series.Merge(otherSeries[index])
+	}
+	o.ControlPlane.Redirects += other.ControlPlane.Redirects
+	o.Generator.Clients += other.Generator.Clients
+	o.Generator.Threads += other.Generator.Threads
+	o.Generator.Processes += other.Generator.Processes
+	o.Generator.CoresUsed += other.Generator.CoresUsed
+	if o.Check == nil {
+		return
+	}
+	o.Check.Merge(other.Check)
+	if len(o.Part.Counters) != len(other.Part.Counters) {
+		o.Check.AddViolation(checker.CheckIncomplete, "shard %d read %d counters, expected %d", other.Part.Shard.Index, len(other.Part.Counters), len(o.Part.Counters))
+		o.Part.Counters = nil
+	}
+	for index := range o.Part.Counters {
+		// The process that ended last read after every acknowledged write, and saw the highest revision.
+		counter, otherCounter := &o.Part.Counters[index], other.Part.Counters[index]
+		if counter.Add(otherCounter.CounterTally); otherCounter.Revision > counter.Revision {
+			counter.Final, counter.Revision = otherCounter.Final, otherCounter.Revision
+		}
+		// The process that started first read before every write, and saw the lowest revision.
+		if otherCounter.InitialRevision < counter.InitialRevision {
+			counter.Initial, counter.InitialRevision = otherCounter.Initial, otherCounter.InitialRevision
+		}
+	}
+}

@@ -1,0 +1,268 @@
+package workload
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/gateway"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/checker"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/result"
+	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
+)
+
+// mixedScenario has every operation. Its long timeout keeps a slow machine from failing any.
+const mixedScenario = `
+duration: 1s
+timeout: 30s
+datasets:
+  - {name: items, key: "item/{i:3}", count: 300, value_size: [8, 64], preload: true, presplit: true}
+  - {name: stock, key: "stock/{n}/{i}", instances: 2, count: 2, counter: 10}
+streams:
+  - {name: items, dataset: items, operations: {get: 1, put: 1, delete: 1, hold: 1, cas: 1, scan: 0.2}, ttl: 100ms, rate: 400}
+  - {name: stock, dataset: stock, operations: {take: 2, increment: 1, get: 1}, rate: 100}
+`
+
+func startTarget(t *testing.T, options localcluster.Options) Target {
+	t.Helper()
+	cluster := clustertest.Start(t, options)
+	return Target{Endpoints: cluster.Endpoints, Network: (*security.Credentials)(nil).NewNetwork(transport.RoleAdmin), Local: cluster}
+}
+
+func parseScenario(t *testing.T, content string, duration time.Duration) *scenario.Scenario {
+	t.Helper()
+	played, err := scenario.Parse("test.yaml", []byte(content), scenario.Scale{Duration: duration})
+	require.NoError(t, err)
+	return played
+}
+
+func runChecked(t *testing.T, target Target, played *scenario.Scenario) *Output {
+	t.Helper()
+	output, err := Run(t.Context(), target, played, Options{Check: true, Clients: 3, Threads: 2})
+	require.NoError(t, err)
+	require.NoError(t, output.Check.Err())
+	require.Positive(t, output.Check.OperationsChecked)
+	return output
+}
+
+func TestRunOnARealCluster(t *testing.T) {
+	t.Parallel()
+	target := startTarget(t, localcluster.Options{Groups: 2, NoAutoSplit: true})
+	for _, test := range []struct {
+		name string
+		run  func(*testing.T, Target)
+	}{
+		{"every operation is counted and checked", testMixedRun},
+		{"shards merge", testShards},
+		{"clients share a gateway", testGatewayRun},
+		{"an outside write fails the check", testOutsideWrite},
+		{"a lost preload fails the check", testLostPreload},
+		{"an interrupted run undoes its fault", testInterruption},
+		{"acknowledged data survives SIGKILL of every node", testFullCrash},
+	} {
+		t.Run(test.name, func(t *testing.T) { test.run(t, target) })
+	}
+}
+
+func testMixedRun(t *testing.T, target Target) {
+	output := runChecked(t, target, parseScenario(t, mixedScenario+"route_changes: [{every: 200ms, dataset: items, actions: [split]}]", 0))
+	for index, expected := range []float64{400, 200} {
+		stream := output.Streams[index]
+		require.InEpsilon(t, expected, stream.Scheduled, 0.25)
+		require.Equal(t, stream.Scheduled, stream.Succeeded)
+		// Whatever the timing, puts or increments (a fifth at least) change state, and gets do not.
+		require.Greater(t, stream.StateChangingWrites, stream.Succeeded/10)
+		require.Less(t, stream.StateChangingWrites, stream.Succeeded*9/10)
+	}
+	require.Equal(t, 2, output.ControlPlane.RoutesStart)
+	require.EqualValues(t, 4, output.Check.CountersChecked)
+	require.Positive(t, output.Check.OperationsSearched)
+
+	client := target.newAdminClient(nil)
+	defer client.Close()
+	status, err := client.GetStatus(t.Context())
+	require.NoError(t, err)
+	require.True(t, status.SchedulerPaused, "set-up leaves the switch as it found it")
+}
+
+func testGatewayRun(t *testing.T, target Target) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	target.Gateway = listener.Addr().String()
+	require.NoError(t, listener.Close())
+	server, err := gateway.Start(gateway.Config{
+		ListenAddress: "127.0.0.1:0", RelayAddress: target.Gateway, Linger: 5 * time.Millisecond, Endpoints: target.Endpoints, Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	stopped := make(chan struct{})
+	defer func() {
+		server.Shutdown(func() { close(stopped) })
+		<-stopped
+	}()
+	output := runChecked(t, target, parseScenario(t, mixedScenario+"route_changes: [{every: 200ms, dataset: items, actions: [split, move]}]", 0))
+	for _, stream := range output.Streams {
+		require.Positive(t, stream.StateChangingWrites)
+		require.Equal(t, stream.Scheduled, stream.Succeeded)
+	}
+	require.Greater(t, output.Check.VersionsChecked, int64(1))
+}
+
+func testShards(t *testing.T, target Target) {
+	played, directory := parseScenario(t, mixedScenario, 0), t.TempDir()
+	require.NoError(t, SetUp(t.Context(), target, played, func(string) {}))
+	// An earlier run has changed the counters.
+	_, err := Run(t.Context(), target, played, Options{SkipSetUp: true})
+	require.NoError(t, err)
+	startAt, outputs := time.Now().Add(4*time.Second), make([]*Output, 2)
+	var shards errgroup.Group
+	for index := range outputs {
+		shards.Go(func() (err error) {
+			// The shards' clocks disagree by 300 ms.
+			options := Options{Check: true, Shard: Shard{index, 2}, StartAt: startAt.Add(time.Duration(index) * 300 * time.Millisecond)}
+			outputs[index], err = Run(t.Context(), target, played, options)
+			return err
+		})
+	}
+	require.NoError(t, shards.Wait())
+	reread := func(index int) *Output {
+		content, err := json.Marshal(outputs[index])
+		require.NoError(t, err)
+		path := filepath.Join(directory, "shard.json")
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		output, err := ReadPart(path)
+		require.NoError(t, err)
+		return output
+	}
+	merged, err := Merge([]*Output{reread(1), reread(0)})
+	require.NoError(t, err)
+	require.NoError(t, merged.Check.Err())
+	require.Equal(t, outputs[0].Streams[0].Succeeded+outputs[1].Streams[0].Succeeded, merged.Streams[0].Succeeded)
+	require.InEpsilon(t, 400, merged.Streams[0].Succeeded, 0.25)
+
+	_, err = Merge([]*Output{reread(0), reread(0)})
+	require.ErrorContains(t, err, "each shard exactly once")
+	outputs[1].Part.Counters[0].Acknowledged++
+	merged, err = Merge([]*Output{reread(0), reread(1)})
+	require.NoError(t, err)
+	require.Equal(t, checker.CheckCounter, merged.Check.Violations[0].Check)
+}
+
+func testOutsideWrite(t *testing.T, target Target) {
+	outsider := newClientPool(target, 1, 1)
+	defer outsider.close()
+	var writeErr error
+	output, err := Run(t.Context(), target, parseScenario(t, mixedScenario, 0), Options{Check: true, handleSecond: func([]result.Second) {
+		writeErr = outsider.runBulk(t.Context(), &bulkJob{count: 1, build: func(_ int64, operation *wire.Operation) {
+			operation.Opcode, operation.Key, operation.Delta = wire.OpIncrement, []byte("stock/1/0"), 1
+		}})
+	}})
+	require.NoError(t, err)
+	require.NoError(t, writeErr)
+	require.ErrorContains(t, output.Check.Err(), `linearizable: key "stock/1/0"`)
+	require.ErrorContains(t, output.Check.Err(), `counter: counter "stock/1/0"`)
+}
+
+func testLostPreload(t *testing.T, target Target) {
+	outsider := newClientPool(target, 1, 1)
+	defer outsider.close()
+	// The first bucket has two keys.
+	played := parseScenario(t, `
+duration: 100ms
+timeout: 30s
+datasets: [{name: tickets, key: "tickets/{i:05}", count: 65537, counter: 20}]
+streams: [{name: takes, dataset: tickets, operations: {take: 1}, rate: 100}]
+`, 0)
+	var deleteErr error
+	output, err := Run(t.Context(), target, played, Options{Check: true, Progress: func(line string) {
+		if strings.HasPrefix(line, "Preloaded tickets") {
+			deleteErr = outsider.runBulk(t.Context(), &bulkJob{count: 1, build: func(_ int64, operation *wire.Operation) {
+				operation.Opcode, operation.Key = wire.OpDelete, []byte("tickets/00001")
+			}})
+		}
+	}})
+	require.NoError(t, err)
+	require.NoError(t, deleteErr)
+	require.Len(t, output.Check.Violations, 1)
+	require.ErrorContains(t, output.Check.Err(), `counter: counter "tickets/00001"`)
+}
+
+func testInterruption(t *testing.T, target Target) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	played := parseScenario(t, mixedScenario+"faults: [{at: 0s, action: kill, target: hottest_group_leader, duration: 1h}]", time.Hour)
+	_, err := Run(ctx, target, played, Options{SkipSetUp: true, Progress: func(line string) {
+		if strings.Contains(line, "kill") {
+			cancel()
+		}
+	}})
+	require.ErrorIs(t, err, context.Canceled)
+	for _, process := range target.Local.Processes {
+		isRunning, err := target.Local.IsRunning(process.Name)
+		require.NoError(t, err)
+		require.True(t, isRunning, process.Name)
+	}
+}
+
+func testFullCrash(t *testing.T, target Target) {
+	// The final reads of the check verify the writes that were acknowledged just before the crash.
+	content := strings.Replace(mixedScenario, "ttl: 100ms", "ttl: 1h", 1) + "faults: [{at: 700ms, action: kill, target: all_nodes}]"
+	output := runChecked(t, target, parseScenario(t, content, 2*time.Second))
+	require.Len(t, output.Faults, 1)
+	require.Empty(t, output.Faults[0].Error)
+
+	before, err := ComputeDigest(t.Context(), target)
+	require.NoError(t, err)
+	require.Greater(t, before.Records, int64(100))
+	for _, action := range []func(string) error{target.Local.Kill, target.Local.Restart} {
+		for _, process := range target.Local.Processes {
+			require.NoError(t, action(process.Name))
+		}
+	}
+	after, err := ComputeDigest(t.Context(), target)
+	require.NoError(t, err)
+	require.Equal(t, before, after)
+}
+
+// saleScenario offers twice the artificial limit of one group.
+const (
+	saleLimit    = 500
+	saleScenario = `
+duration: 1s
+datasets: [{name: seats, key: "seat/{i:4}", count: 5000}]
+streams: [{name: sale, dataset: seats, operations: {put: 1}, rate: 1000}]
+`
+)
+
+func TestSaleFailsWithoutTheSchedulerAndIsSpreadWithIt(t *testing.T) {
+	t.Parallel()
+	target := startTarget(t, localcluster.Options{Groups: 4, NoAutoSplit: true, CapacityLimit: saleLimit})
+	unsplit := runChecked(t, target, parseScenario(t, saleScenario, 3*time.Second))
+	require.Greater(t, unsplit.Streams[0].Failed, unsplit.Streams[0].Scheduled/5)
+	require.Zero(t, unsplit.ControlPlane.CatalogChanges)
+
+	client := target.newAdminClient(nil)
+	defer client.Close()
+	require.NoError(t, client.SetSchedulerPaused(t.Context(), false))
+	split := runChecked(t, target, parseScenario(t, saleScenario, 6*time.Second))
+	require.True(t, slices.ContainsFunc(split.Decisions, func(decision result.Decision) bool {
+		return decision.Action == "split" && len(decision.Evidence) > 0 && len(decision.TargetGroups) > 0
+	}), "decisions: %v", split.Decisions)
+	require.True(t, slices.ContainsFunc(split.Streams[0].Seconds, func(second result.Second) bool { return second.Failed == 0 }),
+		"seconds: %+v", split.Streams[0].Seconds)
+	require.Positive(t, split.ControlPlane.Redirects)
+}

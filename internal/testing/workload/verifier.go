@@ -1,0 +1,202 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/checker"
+	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
+)
+
+const (
+	// expiryTolerance is how far the cluster's expiry times may be from the generator's clock.
+	expiryTolerance = 500 * time.Millisecond
+	// queuedFlushCount is how many flushes of each generator a monitor may fall behind before the
+	// generators wait for it, which their lag then shows.
+	queuedFlushCount = 40
+	maxMonitorCount  = 4
+	searchTime       = 3 * time.Second
+)
+
+// verifier checks the histories of the sampled keys while the run proceeds. Key k belongs to monitor
+// k modulo the number of monitors. Its clock is the client pool's.
+type verifier struct {
+	run      *run
+	sample   *keySample
+	monitors []*checker.Monitor
+	queues   []chan *eventBatch
+	checking sync.WaitGroup
+	// isExact says by dataset index whether increments and takes are the only writes of a counter.
+	isExact []bool
+	buffers []*historyBuffer
+	// initialCounters holds the values before the run, which an earlier run may have changed.
+	initialCounters []Counter
+}
+
+type keyedEvent struct {
+	keyIndex int
+	event    checker.Event
+}
+
+// eventBatch holds every event of one generator with a call before watermark that was not sent yet.
+type eventBatch struct {
+	generator int
+	watermark time.Duration
+	events    []keyedEvent
+}
+
+var batchPool = sync.Pool{New: func() any { return &eventBatch{} }}
+
+func newVerifier(r *run) *verifier {
+	v := &verifier{run: r, sample: selectSample(r.scenario), isExact: findExactCounters(r.scenario)}
+	options := checker.Options{ExpiryTolerance: expiryTolerance, HasOtherWriters: r.options.Shard.Count > 1}
+	for range min(len(r.pool.threads), maxMonitorCount) {
+		v.monitors = append(v.monitors, checker.NewMonitor(v.sample.keys, options))
+		v.queues = append(v.queues, make(chan *eventBatch, queuedFlushCount*len(r.pool.threads)))
+	}
+	for index, isRemovable := range v.sample.isRemovable {
+		if isRemovable && options.HasOtherWriters {
+			v.monitors[index%len(v.monitors)].AllowRemovals(index)
+		}
+	}
+	return v
+}
+
+// readSample reads every sampled key into its history. The monitors must be idle.
+func (v *verifier) readSample(ctx context.Context, isInitial bool) error {
+	clock := v.run.pool.platform
+	events, call := make([]checker.Event, len(v.sample.keys)), clock.Monotonic()
+	err := v.run.pool.runBulk(ctx, &bulkJob{
+		count: int64(len(events)), valueSize: v.sample.maxValueSize,
+		build: func(index int64, operation *wire.Operation) {
+			operation.Opcode, operation.Key = wire.OpGet, append(operation.Key, v.sample.keys[index]...)
+		},
+		handle: func(index int64, result *wire.Result) {
+			events[index] = checker.Event{Call: call, Opcode: wire.OpGet, IsInitial: isInitial}
+			events[index].Complete(result, clock.Monotonic())
+		},
+	})
+	if err != nil {
+		return fmt.Errorf("read the checked keys: %w", err)
+	}
+	for index := range events {
+		v.monitors[index%len(v.monitors)].Add(index, &events[index])
+	}
+	return nil
+}
+
+func (v *verifier) start() {
+	for index, monitor := range v.monitors {
+		v.checking.Go(func() {
+			watermarks := make([]time.Duration, len(v.run.pool.threads))
+			var advanced time.Duration
+			for batch := range v.queues[index] {
+				for position := range batch.events {
+					monitor.Add(batch.events[position].keyIndex, &batch.events[position].event)
+				}
+				watermarks[batch.generator], batch.events = batch.watermark, batch.events[:0]
+				batchPool.Put(batch)
+				if watermark := slices.Min(watermarks); watermark >= advanced+flushInterval/2 {
+					monitor.Advance(watermark)
+					advanced = watermark
+				}
+			}
+		})
+	}
+}
+
+// stop waits for the monitors, after the generators have ended.
+func (v *verifier) stop() {
+	for _, queue := range v.queues {
+		close(queue)
+	}
+	v.checking.Wait()
+}
+
+// finish reads the final state, adds the findings on histories to report and returns the counters.
+func (v *verifier) finish(ctx context.Context, report *checker.Report) []Counter {
+	err := v.readSample(ctx, false)
+	reports := make([]*checker.Report, len(v.monitors))
+	for index, monitor := range v.monitors {
+		v.checking.Go(func() { reports[index] = monitor.Finish(searchTime) })
+	}
+	var counters []Counter
+	if err == nil {
+		counters, err = v.finishCounters(ctx)
+	}
+	if err != nil {
+		report.AddViolation(checker.CheckIncomplete, "%v", err)
+	}
+	v.checking.Wait()
+	for _, buffer := range v.buffers {
+		reports = append(reports, buffer.report)
+	}
+	for _, part := range reports {
+		report.Merge(part)
+	}
+	return counters
+}
+
+// historyBuffer collects one generator's events between flushes.
+type historyBuffer struct {
+	verifier  *verifier
+	generator int
+	batches   []*eventBatch
+	tallies   map[counterID]checker.CounterTally
+	report    *checker.Report
+}
+
+func (v *verifier) newBuffer(generator int) *historyBuffer {
+	buffer := &historyBuffer{verifier: v, generator: generator, tallies: map[counterID]checker.CounterTally{}, report: checker.NewReport()}
+	for range v.monitors {
+		buffer.batches = append(buffer.batches, &eventBatch{})
+	}
+	v.buffers = append(v.buffers, buffer)
+	return buffer
+}
+
+// addEvent takes an event whose times are offsets from the start of the run.
+func (b *historyBuffer) addEvent(keyIndex int, event checker.Event) {
+	if event.Call += b.verifier.run.start; event.Status != wire.StatusUnknown {
+		event.Return += b.verifier.run.start
+	}
+	batch := b.batches[keyIndex%len(b.batches)]
+	batch.events = append(batch.events, keyedEvent{keyIndex, event})
+}
+
+// recordCall records the outcome of the current call of t.
+func (b *historyBuffer) recordCall(t *task, result *wire.Result, err error, now time.Duration) {
+	isCounted := (t.Operation == scenario.Increment || t.Operation == scenario.Take) && b.verifier.isExact[t.stream.Dataset.Index]
+	if t.keyIndex < 0 && !isCounted && t.Operation != scenario.Scan || err != nil && !errors.Is(err, dispatch.ErrUnknownOutcome) {
+		return
+	}
+	if isCounted {
+		b.tallyCall(t, result)
+	}
+	switch {
+	case t.Operation == scenario.Scan:
+		scan := wire.Operation{Key: t.scanStart, Options: wire.Options{Limit: t.scanLimit}}
+		if err := checker.SplitScan(&scan, result, t.event.Call, now, b.verifier.sample.keys, b.addEvent); err != nil {
+			b.report.AddViolation(checker.CheckLinearizable, "%v", err)
+		}
+	case t.keyIndex >= 0:
+		if err == nil {
+			t.event.Complete(result, now)
+		}
+		b.addEvent(t.keyIndex, t.event)
+	}
+}
+
+func (b *historyBuffer) flush(watermark time.Duration) {
+	for index, batch := range b.batches {
+		batch.generator, batch.watermark = b.generator, b.verifier.run.start+watermark
+		b.verifier.queues[index] <- batch
+		b.batches[index] = batchPool.Get().(*eventBatch)
+	}
+}
