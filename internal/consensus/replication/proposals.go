@@ -163,6 +163,8 @@ func (r *Replica) advanceProposals() {
 	case r.writer.err != nil:
 		r.dropQueuedProposals(fmt.Errorf("%w: %w", ErrLogUnwritable, r.writer.err))
 		return
+	case r.pause.isActive():
+		return
 	}
 	// A leader that renews its term has proposed every earlier entry itself, so it need not wait.
 	for (r.isEstablishedLeader() || r.isLeader() && r.election.isRenewing) && r.transfer.target == 0 && q.pendingBytes+q.applyingBytes < maxUnappliedBytes {

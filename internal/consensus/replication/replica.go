@@ -57,6 +57,7 @@ type Replica struct {
 	writer          logWriter
 	applier         applier
 	proposals       proposalQueue
+	pause           proposalPause
 	reads           readQueue
 	election        election
 	transfer        transfer
