@@ -144,6 +144,8 @@ func newWorkloadCalibrateCommand() *cobra.Command {
 	hold := flags.Duration("hold", 30*time.Second, "how long a rate must stay clean")
 	flags.Int64Var(&mix.KeyCount, "keys", mix.KeyCount, "number of keys")
 	flags.IntVar(&mix.ValueSize, "value-size", mix.ValueSize, "size of a value in bytes")
+	flags.Float64Var(&mix.Theta, "zipf", 0, "draw the keys from a Zipf distribution with this `theta` (default: uniform)")
+	flags.BoolVar(&mix.IsIdempotent, "idempotent", false, "give each write a new idempotency key")
 	flags.IntVar(&mix.Clients, "clients", 0, "number of independent clients (default: by the rate)")
 	setWorkloadAction(command, func(target workload.Target, _ []string) error {
 		mix.Operations = strings.ReplaceAll(*operations, "=", ": ")

@@ -10,10 +10,7 @@ import (
 // TickInterval is the finest resolution of a result.
 const TickInterval = 100 * time.Millisecond
 
-const (
-	ticksPerSecond    = int(time.Second / TickInterval)
-	significantDigits = 2
-)
+const significantDigits = 2
 
 // Outcome is how an operation ended.
 type Outcome uint8
@@ -88,7 +85,8 @@ func (r *Recorder) RecordEnd(scheduledAt, latency time.Duration, outcome Outcome
 // Flush moves everything that was recorded to series, which has the same timeout.
 func (r *Recorder) Flush(series *Series) {
 	for _, tick := range r.open {
-		series.add(tick.index, Tick{Counts: tick.counts, Latencies: encodeBuckets(tick.latencies.Export().Counts)})
+		index := tick.index / int(series.Interval/TickInterval)
+		series.add(index, Tick{Counts: tick.counts, Latencies: encodeBuckets(tick.latencies.Export().Counts)})
 		tick.counts = Counts{}
 		tick.latencies.Reset()
 	}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
 )
 
 // Series holds the counts and latency histograms of one stream for each tick of a run, in a few
@@ -13,13 +15,14 @@ import (
 type Series struct {
 	Name          string           `json:"name"`
 	Timeout       time.Duration    `json:"timeout_ns"`
+	Interval      time.Duration    `json:"interval_ns"` // Of a tick: TickInterval or one second.
 	Ticks         []Tick           `json:"ticks"`
 	FailureCauses map[string]int64 `json:"failure_causes"`
 
 	scratch *hdrhistogram.Snapshot
 }
 
-// Tick holds the operations that were scheduled in one [TickInterval].
+// Tick holds the operations that were scheduled in one interval.
 type Tick struct {
 	Counts
 	Latencies []byte `json:"latencies"`
@@ -27,8 +30,27 @@ type Tick struct {
 
 // NewSeries returns an empty series for a run of the given duration.
 func NewSeries(name string, duration, timeout time.Duration) *Series {
-	return &Series{Name: name, Timeout: timeout, Ticks: make([]Tick, (duration+TickInterval-1)/TickInterval), FailureCauses: map[string]int64{}}
+	return newSeries(name, duration, timeout, TickInterval)
 }
+
+// NewScenarioSeries returns an empty series for a run of played. Its ticks last one second if ticks
+// of [TickInterval] for all streams would outnumber [scenario.MaxStreamSeconds].
+func NewScenarioSeries(name string, played *scenario.Scenario) *Series {
+	interval := TickInterval
+	if len(played.Streams)*int(played.Duration/TickInterval) > scenario.MaxStreamSeconds {
+		interval = time.Second
+	}
+	return newSeries(name, played.Duration, played.Timeout, interval)
+}
+
+func newSeries(name string, duration, timeout, interval time.Duration) *Series {
+	return &Series{
+		Name: name, Timeout: timeout, Interval: interval,
+		Ticks: make([]Tick, (duration+interval-1)/interval), FailureCauses: map[string]int64{},
+	}
+}
+
+func (s *Series) ticksPerSecond() int { return int(time.Second / s.Interval) }
 
 // sumTicks leaves the ticks' latencies in s.scratch.
 func (s *Series) sumTicks(ticks []Tick) (counts Counts) {
@@ -65,17 +87,19 @@ func (s *Series) computePercentile(percentile float64) float64 {
 }
 
 // SecondCount returns the number of seconds. The last may be incomplete.
-func (s *Series) SecondCount() int { return (len(s.Ticks) + ticksPerSecond - 1) / ticksPerSecond }
+func (s *Series) SecondCount() int {
+	return (len(s.Ticks) + s.ticksPerSecond() - 1) / s.ticksPerSecond()
+}
 
 // SummarizeSecond returns what has been recorded for second.
 func (s *Series) SummarizeSecond(second int) Second {
-	return s.summarizeSecondAt(second * ticksPerSecond)
+	return s.summarizeSecondAt(second * s.ticksPerSecond())
 }
 
 // summarizeSecondAt summarizes the one-second interval that begins at firstTick.
 func (s *Series) summarizeSecondAt(firstTick int) Second {
-	counts := s.sumTicks(s.Ticks[firstTick:min(firstTick+ticksPerSecond, len(s.Ticks))])
-	return Second{Second: firstTick / ticksPerSecond, Counts: counts, P99Ms: s.computePercentile(99)}
+	counts := s.sumTicks(s.Ticks[firstTick:min(firstTick+s.ticksPerSecond(), len(s.Ticks))])
+	return Second{Second: firstTick / s.ticksPerSecond(), Counts: counts, P99Ms: s.computePercentile(99)}
 }
 
 // Summarize returns the stream's part of a [Document].
@@ -90,7 +114,7 @@ func (s *Series) Summarize() Stream {
 		}
 	}
 	ticks := &stream.Ticks
-	ticks.IntervalMs = TickInterval.Milliseconds()
+	ticks.IntervalMs = s.Interval.Milliseconds()
 	for index, tick := range s.Ticks {
 		s.sumTicks(s.Ticks[index : index+1])
 		ticks.Scheduled, ticks.Succeeded = append(ticks.Scheduled, tick.Scheduled), append(ticks.Succeeded, tick.Succeeded)
@@ -119,7 +143,7 @@ func (s *Series) findEpisodes(stream *Stream) []Episode {
 			episode.TimeToReliefS = new(end - start)
 		}
 		firstTick := -1
-		for tick := start * ticksPerSecond; tick < min(end*ticksPerSecond, len(stream.Ticks.Failed)); tick++ {
+		for tick := start * s.ticksPerSecond(); tick < min(end*s.ticksPerSecond(), len(stream.Ticks.Failed)); tick++ {
 			if stream.Ticks.Failed[tick] > 0 || stream.Ticks.P99Ms[tick] > MaxCleanP99Ms {
 				if firstTick < 0 {
 					firstTick, episode.StartMs = tick, int64(tick)*stream.Ticks.IntervalMs
@@ -129,7 +153,7 @@ func (s *Series) findEpisodes(stream *Stream) []Episode {
 			}
 		}
 		if episode.TimeToReliefS != nil && firstTick >= 0 {
-			episode.TimeToReliefMs = new(int64(s.findReliefTick(firstTick, end*ticksPerSecond)-firstTick) * stream.Ticks.IntervalMs)
+			episode.TimeToReliefMs = new(int64(s.findReliefTick(firstTick, end*s.ticksPerSecond())-firstTick) * stream.Ticks.IntervalMs)
 		}
 		episodes, start = append(episodes, episode), end
 	}
@@ -141,7 +165,7 @@ func (s *Series) findEpisodes(stream *Stream) []Episode {
 func (s *Series) findReliefTick(firstTick, lastTick int) int {
 	for tick := lastTick - 1; tick > firstTick; tick-- {
 		for second := range reliefSecondCount {
-			if !s.summarizeSecondAt(tick + second*ticksPerSecond).IsClean() {
+			if !s.summarizeSecondAt(tick + second*s.ticksPerSecond()).IsClean() {
 				return tick + 1
 			}
 		}
@@ -151,5 +175,8 @@ func (s *Series) findReliefTick(firstTick, lastTick int) int {
 
 // IsValid reports whether s, which may be nil or decoded from a file, can be merged and summarized.
 func (s *Series) IsValid() bool {
-	return s != nil && s.Timeout >= time.Millisecond && len(s.Ticks) > 0 && s.FailureCauses != nil
+	if s == nil || len(s.Ticks) == 0 || s.FailureCauses == nil {
+		return false
+	}
+	return s.Timeout >= time.Millisecond && (s.Interval == TickInterval || s.Interval == time.Second)
 }

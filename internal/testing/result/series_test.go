@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
 )
 
 func record(series *Series, at, latency time.Duration, outcome Outcome, count int64) {
@@ -62,4 +64,15 @@ func TestRecordingDoesNotAllocate(t *testing.T) {
 		recorder.RecordStart(0, 1)
 		recorder.RecordEnd(0, time.Millisecond, Changed, 1)
 	}))
+}
+
+func TestLongRunsHaveTicksOfOneSecond(t *testing.T) {
+	played := &scenario.Scenario{Duration: 24 * time.Hour, Timeout: time.Second, Streams: make([]*scenario.Stream, 11)}
+	series := NewScenarioSeries("sale", played)
+	require.Len(t, series.Ticks, 24*3600)
+	record(series, 7900*time.Millisecond, 0, Failed, 3)
+	require.EqualValues(t, 3, series.SummarizeSecond(7).Failed)
+
+	played.Duration = time.Hour
+	require.Equal(t, TickInterval, NewScenarioSeries("sale", played).Interval)
 }

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"math/bits"
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -36,18 +38,21 @@ type Dataset struct {
 // templatePart is literal text followed by an optional placeholder.
 type templatePart struct {
 	text     string
-	variable byte // 'i', 'n' or 0.
+	variable byte // 'i', 'n', 'u' or 0.
 	width    int
 }
 
 const maxPlaceholderWidth = 64
 
-var placeholderPattern = regexp.MustCompile(`\{([in])(?::([^{}]*))?\}`)
+var placeholderPattern = regexp.MustCompile(`\{([inu])(?::([^{}]*))?\}`)
 
 func (d *Dataset) parseTemplate(template string) error {
 	offset := 0
 	for _, match := range placeholderPattern.FindAllStringSubmatchIndex(template, -1) {
 		part := templatePart{text: template[offset:match[0]], variable: template[match[2]], width: 1}
+		if match[4] >= 0 && part.variable == 'u' {
+			return errors.New("the placeholder {u} takes no width")
+		}
 		if match[4] >= 0 {
 			var err error
 			if part.width, err = strconv.Atoi(template[match[4]:match[5]]); err != nil || part.width < 0 || part.width > maxPlaceholderWidth {
@@ -58,9 +63,9 @@ func (d *Dataset) parseTemplate(template string) error {
 	}
 	d.template = append(d.template, templatePart{text: template[offset:]})
 	switch size := len(d.AppendKey(nil, d.Instances-1, d.Count-1)); {
-	case d.Count > 1 && d.findPlaceholder('i') < 0:
-		return errors.New("a count above 1 needs the placeholder {i:W}")
-	case d.Instances > 1 && d.findPlaceholder('n') < 0:
+	case d.Count > 1 && d.findPlaceholder("iu") < 0:
+		return errors.New("a count above 1 needs the placeholder {i:W} or {u}")
+	case d.Instances > 1 && d.findPlaceholder("n") < 0:
 		return errors.New("more than 1 instance needs the placeholder {n:W}")
 	case size > wire.MaxKeySize:
 		return fmt.Errorf("keys have up to %d bytes, the limit is %d", size, wire.MaxKeySize)
@@ -68,8 +73,17 @@ func (d *Dataset) parseTemplate(template string) error {
 	return nil
 }
 
-func (d *Dataset) findPlaceholder(variable byte) int {
-	return slices.IndexFunc(d.template, func(part templatePart) bool { return part.variable == variable })
+// findPlaceholder returns the index of the first template part with one of variables, or -1.
+func (d *Dataset) findPlaceholder(variables string) int {
+	return slices.IndexFunc(d.template, func(part templatePart) bool {
+		return strings.IndexByte(variables, part.variable) >= 0
+	})
+}
+
+// IsScattered reports whether an instance's keys are ordered by their UUIDs instead of their indexes.
+func (d *Dataset) IsScattered() bool {
+	first := d.findPlaceholder("iu")
+	return first >= 0 && d.template[first].variable == 'u'
 }
 
 // KeyCount returns the number of keys of all instances.
@@ -77,6 +91,10 @@ func (d *Dataset) KeyCount() int64 { return int64(d.Instances) * d.Count }
 
 // AppendKey appends the key with the given instance and index to buffer.
 func (d *Dataset) AppendKey(buffer []byte, instance int, index int64) []byte {
+	return d.appendKeyWithUUID(buffer, instance, index, deriveUUID(index))
+}
+
+func (d *Dataset) appendKeyWithUUID(buffer []byte, instance int, index int64, uuid UUID) []byte {
 	for _, part := range d.template {
 		buffer = append(buffer, part.text...)
 		switch part.variable {
@@ -84,6 +102,8 @@ func (d *Dataset) AppendKey(buffer []byte, instance int, index int64) []byte {
 			buffer = appendPadded(buffer, index, part.width)
 		case 'n':
 			buffer = appendPadded(buffer, int64(instance), part.width)
+		case 'u':
+			buffer = uuid.Append(buffer)
 		}
 	}
 	return buffer
@@ -99,9 +119,9 @@ func appendPadded(buffer []byte, value int64, width int) []byte {
 }
 
 // Locate returns the instance and index of the key at position in [0, KeyCount). Positions follow
-// key order unless a number has more digits than its placeholder's width.
+// key order unless the dataset is scattered or a number has more digits than its placeholder's width.
 func (d *Dataset) Locate(position int64) (instance int, index int64) {
-	if d.findPlaceholder('i') < d.findPlaceholder('n') {
+	if d.findPlaceholder("iu") < d.findPlaceholder("n") {
 		return int(position % int64(d.Instances)), position / int64(d.Instances)
 	}
 	return int(position / d.Count), position % d.Count
@@ -113,12 +133,34 @@ func (d *Dataset) AppendKeyAt(buffer []byte, position int64) []byte {
 	return d.AppendKey(buffer, instance, index)
 }
 
-// Span returns the smallest span that contains every key of the dataset.
+// AppendQuantileKey appends a key that about position of the dataset's keys precede. For a dataset
+// that is not scattered, it is the key at position.
+func (d *Dataset) AppendQuantileKey(buffer []byte, position int64) []byte {
+	if !d.IsScattered() {
+		return d.AppendKeyAt(buffer, position)
+	}
+	instance, rank := d.Locate(position)
+	high, _ := bits.Div64(uint64(rank), 0, uint64(d.Count))
+	return d.appendKeyWithUUID(buffer, instance, rank, UUID{high})
+}
+
+// EstimateRank returns about how many keys of an instance precede the key with the given index.
+func (d *Dataset) EstimateRank(index int64) int64 {
+	if !d.IsScattered() {
+		return index
+	}
+	rank, _ := bits.Mul64(deriveUUID(index)[0], uint64(d.Count))
+	return int64(rank)
+}
+
+// Span returns the smallest span that contains every key of the dataset, whatever its UUIDs are.
 func (d *Dataset) Span() keyspace.Span {
 	var keys [][]byte
 	for _, instance := range listExtremes(int64(d.Instances)) {
 		for _, index := range listExtremes(d.Count) {
-			keys = append(keys, d.AppendKey(nil, int(instance), index))
+			for _, uuid := range []UUID{{}, {math.MaxUint64, math.MaxUint64}} {
+				keys = append(keys, d.appendKeyWithUUID(nil, int(instance), index, uuid))
+			}
 		}
 	}
 	return keyspace.Span{Start: slices.MinFunc(keys, bytes.Compare), End: keyspace.NextKey(slices.MaxFunc(keys, bytes.Compare))}
@@ -143,7 +185,7 @@ func (d *Dataset) ListSliceStarts(sliceCount int) [][]byte {
 	for index := range sampleCount {
 		high, low := bits.Mul64(uint64(index), uint64(d.KeyCount()))
 		position, _ := bits.Div64(high, low, uint64(sampleCount))
-		sample[index] = d.AppendKeyAt(nil, int64(position))
+		sample[index] = d.AppendQuantileKey(nil, int64(position))
 	}
 	slices.SortFunc(sample, bytes.Compare)
 	starts := [][]byte{d.Span().Start}

@@ -62,8 +62,18 @@ func (f field) fail(format string, arguments ...any) {
 		if path == "" {
 			path = "scenario"
 		}
-		f.decoder.err = &Error{File: f.decoder.file, Line: f.line, Field: path, Message: fmt.Sprintf(format, arguments...)}
+		message := truncateMessage(fmt.Sprintf(format, arguments...))
+		f.decoder.err = &Error{File: f.decoder.file, Line: f.line, Field: path, Message: message}
 	}
+}
+
+// truncateMessage bounds a message that quotes the file.
+func truncateMessage(message string) string {
+	const maxRuneCount = 300
+	if truncated := fmt.Sprintf("%.*s", maxRuneCount, message); len(truncated) < len(message) {
+		return truncated + "..."
+	}
+	return message
 }
 
 func (f field) failExpecting(format string, arguments ...any) {
@@ -108,15 +118,15 @@ func (f field) fillMapping(fields map[string]field, names []string) {
 		name := pair[0].Value
 		key := field{decoder: f.decoder, path: f.joinPath(strings.Trim(fmt.Sprintf("%.60q", name), `"`)), line: pair[0].Line}
 		switch {
+		case slices.Contains(seen, name):
+			key.fail("the field appears twice")
+			return
 		case pair[0].Tag == "!!merge":
 			if merged = []field{f.decoder.newField(pair[1], f.path)}; merged[0].isKind(yaml.SequenceNode) {
 				merged = merged[0].readList(1, MaxListLength)
 			}
 		case !slices.Contains(names, name):
 			key.fail("unknown field, expected one of %s", strings.Join(names, ", "))
-			return
-		case slices.Contains(seen, name):
-			key.fail("the field appears twice")
 			return
 		case !fields[name].isSet():
 			fields[name] = f.decoder.newField(pair[1], key.path)
@@ -184,7 +194,8 @@ func (f field) readText() string {
 }
 
 func (f field) readBool() (value bool) {
-	if f.isSet() && f.node.Decode(&value) != nil {
+	// Decode compares every pair of a mapping's keys before it notices the wrong type.
+	if f.isSet() && (!f.isKind(yaml.ScalarNode) || f.node.Decode(&value) != nil) {
 		f.failExpecting("true or false")
 	}
 	return value

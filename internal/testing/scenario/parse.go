@@ -58,10 +58,10 @@ func Parse(fileName string, content []byte, scale Scale) (*Scenario, error) {
 	if err := documents.Decode(&document); errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("%s: the file is empty", fileName)
 	} else if err != nil {
-		return nil, fmt.Errorf("%s: %w", fileName, err)
+		return nil, fmt.Errorf("%s: %s", fileName, truncateMessage(err.Error()))
 	}
 	if err := documents.Decode(&extra); err != nil && !errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("%s: %w", fileName, err)
+		return nil, fmt.Errorf("%s: %s", fileName, truncateMessage(err.Error()))
 	} else if err == nil && extra.Content[0].Tag != "!!null" {
 		return nil, fmt.Errorf("%s:%d: a scenario file holds only one YAML document", fileName, extra.Line)
 	}
@@ -93,6 +93,10 @@ func parseScenario(root field, scale Scale) *Scenario {
 	}
 	for index, item := range fields["streams"].readList(1, MaxListLength) {
 		s.Streams = append(s.Streams, s.parseStream(item, index, streamNames, scale.Rate))
+	}
+	if count := len(s.Streams); float64(count)*s.Duration.Seconds() > MaxStreamSeconds {
+		fields["streams"].fail("%d streams for %s exceed the limit of %d stream-seconds; use at most %d streams or %ds",
+			count, s.Duration, MaxStreamSeconds, int(MaxStreamSeconds/s.Duration.Seconds()), MaxStreamSeconds/count)
 	}
 	for _, item := range fields["faults"].readList(0, MaxListLength) {
 		s.Faults = append(s.Faults, s.parseFault(item))
@@ -157,7 +161,8 @@ func (s *Scenario) readDataset(f field) *Dataset {
 }
 
 func (s *Scenario) parseStream(item field, index int, names map[string]bool, rateScale float64) *Stream {
-	fields := item.readMapping("name", "dataset", "instances", "operations", "ttl", "scan_limit", "distribution", "rate")
+	fields := item.readMapping("name", "dataset", "instances", "operations", "ttl", "scan_limit", "distribution", "rate",
+		"idempotent")
 	stream := &Stream{
 		Name:      readName(fields["name"], names),
 		Index:     index,
@@ -165,6 +170,7 @@ func (s *Scenario) parseStream(item field, index int, names map[string]bool, rat
 		TTL:       readOptional(fields["ttl"], 0, field.readDuration, time.Millisecond, 10*365*24*time.Hour),
 		ScanLimit: int(readOptional(fields["scan_limit"], defaultScanLimit, field.readInteger, 1, wire.MaxScanLimit)),
 	}
+	stream.IsIdempotent = fields["idempotent"].readBool()
 	stream.LastInstance = stream.Dataset.Instances - 1
 	if fields["instances"].isSet() {
 		stream.FirstInstance, stream.LastInstance = fields["instances"].readRange(0, int64(stream.LastInstance))

@@ -1,8 +1,11 @@
 package scenario
 
 import (
+	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -134,13 +137,59 @@ func TestParseRefusesInputPastItsLimits(t *testing.T) {
 }
 
 func TestShippedScenariosLoad(t *testing.T) {
-	paths, err := filepath.Glob("../../../scenarios/*.yaml")
-	require.NoError(t, err)
-	require.NotEmpty(t, paths)
-	for _, path := range paths {
-		_, err := Load(path, Scale{})
+	for _, pattern := range []string{"*.yaml", "*/*.yaml"} {
+		paths, err := filepath.Glob("../../../scenarios/" + pattern)
 		require.NoError(t, err)
+		require.NotEmpty(t, paths)
+		for _, path := range paths {
+			_, err := Load(path, Scale{})
+			require.NoError(t, err)
+		}
 	}
+}
+
+func TestParseRefusesLargeInputWithAShortError(t *testing.T) {
+	long := strings.Repeat("x", 300_000)
+	var streams strings.Builder
+	for index := range 100 {
+		fmt.Fprintf(&streams, "  - {name: s%d, dataset: users, operations: {get: 1}, rate: 1}\n", index)
+	}
+	for _, test := range []struct {
+		replacements []string
+		expected     string
+	}{
+		{[]string{"presplit: true", "presplit: {" + strings.Repeat("a: 1, ", 100_000) + "}"}, "expected true or false"},
+		{[]string{"name: users", "name: " + long, "name: stock", "name: " + long}, "the name"},
+		{[]string{"seed: 7", "seed: *" + long}, "unknown anchor"},
+		{[]string{"seed: 7", "<<: {}\n<<: {}"}, "appears twice"},
+		{[]string{"40s", "24h", "streams:\n", "streams:\n" + streams.String()}, "use at most 11 streams"},
+	} {
+		_, err := Parse("large.yaml", []byte(strings.NewReplacer(test.replacements...).Replace(example)), Scale{})
+		require.ErrorContains(t, err, test.expected)
+		require.Less(t, len(err.Error()), 500)
+	}
+}
+
+func TestUUIDKeysAreUniqueAndSpreadOverTheSlices(t *testing.T) {
+	parsed, err := Parse("uuid.yaml", []byte(`{duration: 1s, datasets: [{name: d, key: "hold/{u}", count: 40000}],
+  streams: [{name: s, dataset: d, operations: {hold: 1}, idempotent: true, rate: 1}]}`), Scale{})
+	require.NoError(t, err)
+	require.True(t, parsed.Streams[0].IsIdempotent)
+	dataset := parsed.Datasets[0]
+	require.Regexp(t, `^hold/[0-9a-f]{8}-[0-9a-f]{4}-4[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}$`,
+		string(dataset.AppendKey(nil, 0, 7)))
+	span, starts := dataset.Span(), dataset.ListSliceStarts(4)
+	keys, sliceSizes := map[string]bool{}, make([]float64, len(starts))
+	for index := range dataset.Count {
+		key := dataset.AppendKey(nil, 0, index)
+		require.True(t, span.Contains(key))
+		keys[string(key)] = true
+		next, _ := slices.BinarySearchFunc(starts, key, bytes.Compare)
+		sliceSizes[next-1]++
+		require.EqualValues(t, next-1, dataset.EstimateRank(index)/10_000)
+	}
+	require.Len(t, keys, 40_000)
+	require.InEpsilonSlice(t, slices.Repeat([]float64{10_000}, 4), sliceSizes, 0.05)
 }
 
 func FuzzParse(f *testing.F) {

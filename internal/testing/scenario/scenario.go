@@ -21,6 +21,8 @@ const (
 	MaxKeyCount      = 1_000_000_000_000 // Of one dataset, all instances together.
 	MaxRate          = 1e9               // Of one stream, all instances together.
 	MaxFaultCount    = 100_000           // Occurrences of one fault.
+	// MaxStreamSeconds bounds the number of streams times the duration in seconds, and so a result's size.
+	MaxStreamSeconds = 1_000_000
 )
 
 // Scenario describes a workload.
@@ -59,6 +61,8 @@ type Stream struct {
 	TTL          time.Duration
 	ScanLimit    int
 	Distribution Distribution
+	// IsIdempotent gives each write a new random idempotency key.
+	IsIdempotent bool
 	// Rate is the rate of all the stream's instances together.
 	Rate Rate
 }

@@ -22,7 +22,7 @@ type dataset struct {
 
 func newDataset(described *scenario.Dataset) *dataset {
 	d := &dataset{Dataset: described, span: described.Span(), positions: map[string]int64{}}
-	d.keySize, d.valueSize = len(d.AppendKeyAt(nil, d.KeyCount()-1)), float64(d.MinValueSize+d.MaxValueSize)/2
+	d.keySize, d.valueSize = len(d.AppendQuantileKey(nil, d.KeyCount()-1)), float64(d.MinValueSize+d.MaxValueSize)/2
 	d.recordBytes = float64(d.keySize) + d.valueSize
 	return d
 }
@@ -34,7 +34,7 @@ func (d *dataset) findPosition(key []byte) int64 {
 	}
 	var buffer []byte
 	return int64(sort.Search(int(d.KeyCount()), func(position int) bool {
-		buffer = d.AppendKeyAt(buffer[:0], int64(position))
+		buffer = d.AppendQuantileKey(buffer[:0], int64(position))
 		return bytes.Compare(buffer, key) >= 0
 	}))
 }
@@ -79,7 +79,7 @@ func (s *simulation) findMiddleKey(span keyspace.Span) (key []byte) {
 	for _, data := range s.datasets {
 		if size := data.measure(span); size > largest {
 			first, end := data.locateSpan(span)
-			largest, key = size, data.AppendKeyAt(nil, (first+end)/2)
+			largest, key = size, data.AppendQuantileKey(nil, (first+end)/2)
 		}
 	}
 	return key

@@ -194,7 +194,7 @@ func (g *group) drawKey(received *flow) []byte {
 	point := g.random.Float64() * received.getShare()
 	part := &received.segments[sort.Search(len(received.segments)-1, func(index int) bool { return received.segments[index].cumulative > point })]
 	position := received.findPosition(part.startMass+max(0, point-part.cumulative+part.share), g.random)
-	g.keyBuffer = received.data.AppendKeyAt(g.keyBuffer[:0], min(max(position, part.first), part.end-1))
+	g.keyBuffer = received.data.AppendQuantileKey(g.keyBuffer[:0], min(max(position, part.first), part.end-1))
 	return g.keyBuffer
 }
 

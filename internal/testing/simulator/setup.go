@@ -101,7 +101,7 @@ func (s *simulation) subdivide(planned []keyspace.Route) []keyspace.Route {
 		// A multiple of the group count keeps the cuts of the set-up.
 		count := min(data.KeyCount(), int64(share*float64(s.RouteCount-len(planned)+s.GroupCount))/int64(s.GroupCount)*int64(s.GroupCount))
 		for index := int64(1); index < count && table.Len() < s.RouteCount; index++ {
-			key := data.AppendKeyAt(nil, int64(float64(data.KeyCount())*float64(index)/float64(count)+0.5))
+			key := data.AppendQuantileKey(nil, int64(float64(data.KeyCount())*float64(index)/float64(count)+0.5))
 			if route, _ := table.Find(key); index%max(1, count/int64(s.GroupCount)) != 0 && !bytes.Equal(route.Start, key) {
 				route.Start = key
 				table = table.Replace(route)

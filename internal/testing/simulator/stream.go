@@ -45,7 +45,7 @@ type request struct {
 func newStream(s *simulation, described *scenario.Stream) *stream {
 	p := &stream{
 		Stream: described, data: s.datasets[described.Dataset.Index], width: float64(described.Dataset.Count),
-		recorder: result.NewRecorder(s.Scenario.Timeout), series: result.NewSeries(described.Name, s.Scenario.Duration, s.Scenario.Timeout),
+		recorder: result.NewRecorder(s.Scenario.Timeout), series: result.NewScenarioSeries(described.Name, s.Scenario),
 	}
 	if instance, _ := p.data.Locate(1); p.data.Count > 1 && instance == 1 {
 		p.isIndexMajor = true
@@ -53,7 +53,7 @@ func newStream(s *simulation, described *scenario.Stream) *stream {
 	if kind := p.Distribution.Type; kind == scenario.Zipf || kind == scenario.HotKeys {
 		chooser := p.NewChooser(0, 1)
 		for range populationSize {
-			p.population = append(p.population, chooser.Next(s.random, 0).Index)
+			p.population = append(p.population, p.data.EstimateRank(chooser.Next(s.random, 0).Index))
 		}
 		slices.Sort(p.population)
 	}
@@ -75,6 +75,9 @@ func newStream(s *simulation, described *scenario.Stream) *stream {
 
 // advance sets the distribution of the step that starts at now, and reports whether it may have moved.
 func (p *stream) advance(now time.Duration, operationCount float64) (hasMoved bool) {
+	if p.data.IsScattered() { // Adjacent indexes are spread over all positions.
+		return false
+	}
 	count := float64(p.data.Count)
 	switch described := p.Distribution; described.Type {
 	case scenario.Window:

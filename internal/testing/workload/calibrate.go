@@ -22,7 +22,7 @@ const (
 	sustainedShare = 0.65
 )
 
-// Mix describes uniform traffic on one group.
+// Mix describes the traffic on one group.
 type Mix struct {
 	// Operations holds relative weights in the scenario notation, such as "get: 9, put: 1".
 	Operations string `json:"operations"`
@@ -30,6 +30,9 @@ type Mix struct {
 	ValueSize  int    `json:"value_size"`
 	// IsCounter makes the values integers.
 	IsCounter bool `json:"counter"`
+	// Theta is the exponent of a scrambled Zipf distribution of the keys, or 0 for a uniform one.
+	Theta        float64 `json:"zipf_theta,omitempty"`
+	IsIdempotent bool    `json:"idempotent,omitempty"`
 	// Clients is 0 for the default.
 	Clients int `json:"clients"`
 }
@@ -43,10 +46,16 @@ func (m Mix) newScenario() (*scenario.Scenario, error) {
 	if m.IsCounter {
 		values = fmt.Sprintf("counter: %d", int64(maxPutCounter))
 	}
+	distribution := "uniform"
+	if m.Theta != 0 {
+		distribution = fmt.Sprintf("zipf, theta: %g, scramble: true", m.Theta)
+	}
 	played, err := scenario.Parse("calibration", fmt.Appendf(nil, `
 duration: 1s
 datasets: [{name: calibration, key: "calibration/{i:09}", count: %d, %s, preload: true}]
-streams: [{name: calibration, dataset: calibration, operations: {%s}, ttl: 5s, rate: 1}]`, m.KeyCount, values, m.Operations), scenario.Scale{})
+streams: [{name: calibration, dataset: calibration, operations: {%s}, ttl: 5s, rate: 1,
+  distribution: {type: %s}, idempotent: %t}]`,
+		m.KeyCount, values, m.Operations, distribution, m.IsIdempotent), scenario.Scale{})
 	if invalid, ok := errors.AsType[*scenario.Error](err); ok {
 		return nil, fmt.Errorf("%s: %s", invalid.Field, invalid.Message)
 	}

@@ -41,6 +41,8 @@ type generator struct {
 	operation wire.Operation
 	key       []byte
 	value     []byte
+	// idempotencyKey is the buffer of g.operation.IdempotencyKey.
+	idempotencyKey []byte
 
 	lag       *result.Recorder
 	nextFlush time.Duration
@@ -177,6 +179,11 @@ func (g *generator) startTask(stream *streamState, now time.Duration) {
 // submit sends g.operation as the next call of a task. now is not after the present.
 func (g *generator) submit(token uint64, now time.Duration) {
 	t := &g.tasks[token]
+	if t.stream.IsIdempotent && g.operation.Opcode.IsWrite() {
+		// The key is not seeded, because a repeated run would get the stored results of the first.
+		g.idempotencyKey = scenario.UUID{rand.Uint64(), rand.Uint64()}.Append(g.idempotencyKey[:0])
+		g.operation.IdempotencyKey = g.idempotencyKey
+	}
 	if t.event.Call = now; t.keyIndex >= 0 {
 		t.event = checker.NewEvent(&g.operation, now)
 	}

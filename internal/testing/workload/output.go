@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 
@@ -12,7 +13,9 @@ import (
 )
 
 const (
-	partFormatVersion = 2
+	partFormatVersion = 3
+	// maxPartSize is the size limit of one shard's output.
+	maxPartSize = 256 << 20
 	// maxLagP99Ms is the generator lag that marks a second as limited: half the clean latency.
 	maxLagP99Ms = result.MaxCleanP99Ms / 2
 )
@@ -58,12 +61,16 @@ func (o *Output) summarize() {
 
 // ReadPart reads the JSON output of one shard.
 func ReadPart(path string) (*Output, error) {
-	content, err := os.ReadFile(path)
+	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
+	limited := &io.LimitedReader{R: file, N: maxPartSize}
 	output := &Output{}
-	switch err := json.Unmarshal(content, output); {
+	err = errors.Join(json.NewDecoder(limited).Decode(output), file.Close())
+	switch {
+	case err != nil && limited.N == 0:
+		return nil, fmt.Errorf("%s exceeds the limit of %d bytes", path, maxPartSize)
 	case err != nil:
 		return nil, fmt.Errorf("%s: %w", path, err)
 	case output.Part != nil && output.Part.FormatVersion != partFormatVersion:

@@ -204,12 +204,12 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	r.totals.lag = result.NewSeries("lag", r.scenario.Duration, r.scenario.Timeout)
+	r.totals.lag = result.NewScenarioSeries("lag", r.scenario)
 	r.totals.started = make([]time.Duration, len(r.pool.threads))
 	var choosers []*scenario.Chooser
 	for _, stream := range r.scenario.Streams {
 		choosers = append(choosers, stream.NewChooser(r.options.Shard.Index, r.options.Shard.Count))
-		r.totals.streams = append(r.totals.streams, result.NewSeries(stream.Name, r.scenario.Duration, r.scenario.Timeout))
+		r.totals.streams = append(r.totals.streams, result.NewScenarioSeries(stream.Name, r.scenario))
 	}
 	for index := range r.pool.threads {
 		r.generators = append(r.generators, newGenerator(r, index, choosers))

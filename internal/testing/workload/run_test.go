@@ -35,7 +35,7 @@ datasets:
   - {name: stock, key: "stock/{n}/{i}", instances: 2, count: 2, counter: 10}
 streams:
   - {name: items, dataset: items, operations: {get: 1, put: 1, delete: 1, hold: 1, cas: 1, scan: 0.2}, ttl: 100ms, rate: 400}
-  - {name: stock, dataset: stock, operations: {take: 2, increment: 1, get: 1}, rate: 100}
+  - {name: stock, dataset: stock, operations: {take: 2, increment: 1, get: 1}, idempotent: true, rate: 100}
 `
 
 func startTarget(t *testing.T, options localcluster.Options) Target {
