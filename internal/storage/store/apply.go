@@ -3,21 +3,21 @@ package store
 import (
 	"errors"
 	"fmt"
-	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/dedup"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
 )
 
-// IdempotencyRetention is how long, in log time, a write with the same key and idempotency key
-// gets the first one's result instead of applying.
-const IdempotencyRetention = 10 * time.Minute
-
 // maxEntryReadBytes bounds the stored values that one entry reads. A short operation can copy a
 // large value into the cache or into its result, so the operations after that are left unserved. The
 // bound is part of the log format.
 const maxEntryReadBytes = 8 << 20
+
+// maxChainValueBytes bounds the stored values in the results of one chain, which cannot be left unserved in
+// part. Later results with such a value become [wire.StatusUnknown]. The bound is part of log format version 2.
+const maxChainValueBytes = 8 << 20
 
 // applier applies log entries. It runs with the store's mutex held, and keeps its buffers between
 // entries, so that an operation allocates nothing.
@@ -32,12 +32,19 @@ type applier struct {
 	evaluation     evaluation
 	current        cache.Record
 	idempotencyKey []byte
+	bucketKey      bucketKey
+	recordValue    []byte
+	// version is the format version of the entry, and fetchedGeneration is that of the batch.
+	version           byte
+	fetchedGeneration keyspace.Generation
 	// isImported is false if the key of operation is outside the imported intervals of its span.
 	isImported bool
 	// missCount is the records that the last entry needed from the disk.
 	missCount int
 	// readBytes is the size of the live values that the entry has read. All replicas agree on it.
 	readBytes int
+	// chainValueBytes is the size of the stored values in the results of the current chain.
+	chainValueBytes int
 
 	// The arguments of the entry's Completer.
 	releaseRecord []byte
@@ -48,14 +55,15 @@ type applier struct {
 func (a *applier) applyEntry(entry []byte, tag any) (err error) {
 	s := &a.store.state
 	a.releaseRecord, a.rejection, a.readBytes = nil, nil, 0
-	s.sessions.Trim(s.logTime)
+	s.trim()
 	if len(entry) == 0 {
 		return nil
 	}
-	kind, body, err := decodeEntryHeader(entry)
+	version, kind, body, err := decodeEntryHeader(entry)
 	if err != nil {
 		return err
 	}
+	a.version = version
 	switch kind {
 	case kindOperations:
 		responder, _ := tag.(Responder)
@@ -65,6 +73,8 @@ func (a *applier) applyEntry(entry []byte, tag any) (err error) {
 	case kindRaiseRevision:
 		reader := wire.NewReader(body)
 		s.revision, err = max(s.revision, min(reader.Uvarint(), MaxRaisedRevision)), reader.Err()
+	case kindSettings:
+		err = s.applySettings(body)
 	default:
 		err = fmt.Errorf("log entry has unknown kind %d", kind)
 	}
@@ -74,9 +84,9 @@ func (a *applier) applyEntry(entry []byte, tag any) (err error) {
 func (a *applier) applyBatches(body []byte, responder Responder) error {
 	for batchIndex := 0; len(body) > 0; batchIndex++ {
 		if batchIndex%windowSize == 0 {
-			a.window.prefetchBatches(body, a.store.cache, a.store.state.sessions)
+			a.window.prefetchBatches(body, a.version, a.store.cache, a.store.state.sessions)
 		}
-		batch, rest, err := decodeBatch(body)
+		batch, rest, err := decodeBatch(body, a.version)
 		if err != nil {
 			return err
 		}
@@ -91,6 +101,7 @@ func (a *applier) applyBatches(body []byte, responder Responder) error {
 func (a *applier) applyBatch(batch batch, batchIndex int, responder Responder) error {
 	s := &a.store.state
 	clientSession := s.sessions.Open(batch.session, batch.watermark, s.logTime)
+	a.fetchedGeneration = batch.fetchedGeneration
 	canApply := false
 	for rest := batch.operations; len(rest) > 0; {
 		operations, err := a.window.decode(rest, a.store.cache)
@@ -103,6 +114,7 @@ func (a *applier) applyBatch(batch batch, batchIndex int, responder Responder) e
 					return err
 				}
 				canApply = canApply && a.readBytes < maxEntryReadBytes
+				a.chainValueBytes = 0
 			}
 			rest = rest[len(a.operation.encoded):]
 			switch {
@@ -158,29 +170,16 @@ func (a *applier) applyOnce(clientSession *dedup.Session) (err error) {
 	return err
 }
 
-func (a *applier) applyIdempotent() error {
-	a.idempotencyKey = appendIdempotencyKey(a.idempotencyKey[:0], a.operation.Key, a.operation.IdempotencyKey)
-	key := cache.NewKey(a.idempotencyKey)
-	if _, err := a.loadRecord(key); err != nil {
-		return err
-	}
-	if a.current.Present {
-		result := &a.evaluation.result
-		if _, err := result.Decode(a.current.Value); err != nil {
+// appendResult appends result, whose value may be a stored one, within the bound of its chain.
+func (a *applier) appendResult(result *wire.Result) {
+	if a.version > 1 && len(result.Value) > len(a.evaluation.counter) {
+		if a.chainValueBytes >= maxChainValueBytes {
 			a.appendStatus(wire.StatusUnknown)
-			return nil //nolint:nilerr // The write applied once, and only its result is unreadable.
+			return
 		}
-		result.Sequence = a.operation.Sequence
-		a.outcome.Results = result.Append(a.outcome.Results)
-		return nil
+		a.chainValueBytes += len(result.Value)
 	}
-	start := len(a.outcome.Results)
-	if err := a.applyOperation(); err != nil {
-		return err
-	}
-	expiresAt := a.store.state.logTime + IdempotencyRetention.Milliseconds()
-	a.store.cache.Put(key, &cache.Record{Present: true, ExpiresAt: expiresAt, Value: a.outcome.Results[start:]})
-	return nil
+	a.outcome.Results = result.Append(a.outcome.Results)
 }
 
 func (a *applier) applyOperation() (err error) {
@@ -193,7 +192,7 @@ func (a *applier) applyOperation() (err error) {
 	}
 	isChanged := a.evaluation.evaluate(&operation.Operation, &a.current, s.logTime, s.revision+1)
 	// The result may alias the value that the put overwrites.
-	a.outcome.Results = a.evaluation.result.Append(a.outcome.Results)
+	a.appendResult(&a.evaluation.result)
 	if isChanged {
 		s.revision++
 		if !a.isImported && !a.evaluation.next.Present {

@@ -268,12 +268,12 @@ func TestOpenRefusesOtherGroupsAndVersions(t *testing.T) {
 	_, err := Open(config)
 	require.ErrorContains(t, err, "belongs to group 1")
 	writer := r.newTableWriter(nil, maxTableSize)
-	writer.set(metadataKey, []byte{diskVersion + 1})
+	writer.set(metadataKey, []byte{formatVersion + 1})
 	require.NoError(t, r.ingestTables(writer))
 	config.FS, config.Group = cloneCrashed(r.disk, 0), 1
 	_, err = Open(config)
-	require.ErrorContains(t, err, "format version 2")
-	require.ErrorContains(t, r.Apply(r.newEntry([]byte{entryVersion + 1})), "format version 2")
+	require.ErrorContains(t, err, "format version 3")
+	require.ErrorContains(t, r.Apply(r.newEntry([]byte{formatVersion + 1})), "format version 3")
 }
 
 // Counters only rise. A stale fill of the cache would lose an increment or make a read go backwards.

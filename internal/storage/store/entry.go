@@ -4,34 +4,37 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-// A log entry is a version byte, a kind byte and a body. An entry without bytes only advances time.
-const entryVersion = 1
-
+// A log entry is a version byte, a kind byte and a body. An entry without bytes only advances time. An
+// entry applies under the rules of its version, so an old log replays to the state that it first gave.
 type entryKind byte
 
+// The kinds are part of the log format.
 const (
-	kindOperations    entryKind = iota + 1 // A sequence of batches.
-	kindOwnership                          // An encoded ownership command.
-	kindRaiseRevision                      // A varint.
+	kindOperations    entryKind = 1 // A sequence of batches.
+	kindOwnership     entryKind = 2 // An encoded ownership command.
+	kindRaiseRevision entryKind = 3 // A varint.
+	kindSettings      entryKind = 4 // Encoded [Settings].
 )
 
 const batchSizeFieldSize = 4
 
 func appendEntryHeader(buffer []byte, kind entryKind) []byte {
-	return append(buffer, entryVersion, byte(kind))
+	return append(buffer, formatVersion, byte(kind))
 }
 
-func decodeEntryHeader(entry []byte) (kind entryKind, body []byte, err error) {
-	if body, err = checkVersion(entry, "log entry", entryVersion); err != nil {
-		return 0, nil, err
+func decodeEntryHeader(entry []byte) (version byte, kind entryKind, body []byte, err error) {
+	version, body, err = splitVersion(entry, "log entry", formatVersion)
+	if err != nil {
+		return 0, 0, nil, err
 	}
 	if len(body) == 0 {
-		return 0, nil, fmt.Errorf("log entry has no kind: %w", wire.ErrMalformed)
+		return 0, 0, nil, fmt.Errorf("log entry has no kind: %w", wire.ErrMalformed)
 	}
-	return entryKind(body[0]), body[1:], nil
+	return version, entryKind(body[0]), body[1:], nil
 }
 
 // EntryBuilder encodes a log entry of client operations. An entry is a sequence of batches, each
@@ -46,10 +49,18 @@ func (b *EntryBuilder) Reset(buffer []byte) { b.buffer = buffer[:0] }
 
 // BeginBatch starts the next batch. Batches count from 0 within an entry.
 func (b *EntryBuilder) BeginBatch(session wire.SessionID, watermark uint64) {
+	b.BeginFetchedBatch(session, watermark, 0)
+}
+
+// BeginFetchedBatch is BeginBatch for operations whose records the caller has fetched from the source of
+// the handoff at generation. Those that the source has must be imported earlier in the log. In a span
+// that imports at generation, a record that is missing then counts as absent, and needs no tombstone.
+func (b *EntryBuilder) BeginFetchedBatch(session wire.SessionID, watermark uint64, generation keyspace.Generation) {
 	if len(b.buffer) == 0 {
 		b.buffer = appendEntryHeader(b.buffer, kindOperations)
 	}
 	b.buffer = binary.AppendUvarint(session.Append(b.buffer), watermark)
+	b.buffer = binary.AppendUvarint(b.buffer, uint64(generation))
 	b.buffer = binary.LittleEndian.AppendUint32(b.buffer, 0)
 	b.batchStart = len(b.buffer)
 }
@@ -69,15 +80,21 @@ func (b *EntryBuilder) Len() int { return len(b.buffer) }
 
 // batch is the operations of one request within a log entry.
 type batch struct {
-	session    wire.SessionID
-	watermark  uint64
-	operations []byte
+	session   wire.SessionID
+	watermark uint64
+	// fetchedGeneration is the argument of [EntryBuilder.BeginFetchedBatch], or 0.
+	fetchedGeneration keyspace.Generation
+	operations        []byte
 }
 
 // decodeBatch returns the first batch of body and the bytes after it.
-func decodeBatch(body []byte) (first batch, rest []byte, err error) {
+func decodeBatch(body []byte, version byte) (first batch, rest []byte, err error) {
 	reader := wire.NewReader(body)
-	first.session, first.watermark = reader.SessionID(), reader.Uvarint()
+	first.session = reader.SessionID()
+	first.watermark = reader.Uvarint()
+	if version > 1 {
+		first.fetchedGeneration = keyspace.Generation(reader.Uvarint())
+	}
 	rest = reader.Rest()
 	if len(rest) < batchSizeFieldSize {
 		return batch{}, nil, fmt.Errorf("batch header is truncated: %w", wire.ErrMalformed)

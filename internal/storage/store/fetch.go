@@ -48,6 +48,9 @@ func (a *applier) checkOwnership(operations []byte) (canApply bool, err error) {
 	if a.isImported = segment.CanServe(operation.Key); a.isImported || segment.Phase != ownership.Importing {
 		return a.isImported, nil
 	}
+	if segment.Generation == a.fetchedGeneration {
+		return true, nil
+	}
 	if operation.IsBlindPut() && !wire.IsChained(operations[len(operation.encoded):]) {
 		return true, nil
 	}
@@ -143,7 +146,7 @@ func (s *Store) Fetch(generation keyspace.Generation, span keyspace.Span, encode
 	for index := 0; index < len(view.changes.records) && len(view.buffer) <= maxBytes; index++ {
 		found := &view.changes.records[index]
 		if !found.Present {
-			if err := view.disk.getRecord(found.key, &found.Record); err != nil {
+			if err := view.readFetch(found.key, &found.Record); err != nil {
 				return nil, s.checkCorruption(err)
 			}
 		}
@@ -172,7 +175,7 @@ func (v *view) captureKeys(s *Store, keys []cache.Key, maxBytes int) (err error)
 	var record cache.Record
 	hasMisses := false
 	for key := range s.prefetchKeys(keys) {
-		if s.cache.Get(key, &record) == cache.Miss {
+		if !v.getCachedFetch(s, key, &record) {
 			record, hasMisses = cache.Record{}, true
 		} else if !record.Present {
 			record = tombstone

@@ -34,7 +34,7 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 	switch effect.Action {
 	case ownership.ActionRelease:
 		if isProposer {
-			a.releaseRecord = s.append([]byte{releaseVersion})
+			a.releaseRecord = s.encodeReleaseRecord(s.sessions.Append(nil))
 		}
 	case ownership.ActionAcquire:
 		a.rejection = s.mergeReleaseRecord(effect.Data)
@@ -55,13 +55,9 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 }
 
 func (h *history) mergeReleaseRecord(encoded []byte) error {
-	body, err := checkVersion(encoded, "release record", releaseVersion)
+	source, err := decodeReleaseRecord(encoded)
 	if err != nil {
 		return err
-	}
-	source, err := decodeHistory(body)
-	if err != nil {
-		return fmt.Errorf("decode release record: %w", err)
 	}
 	h.merge(source)
 	return nil

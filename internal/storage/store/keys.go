@@ -14,8 +14,8 @@ import (
 const (
 	// namespaceData + user key holds a record.
 	namespaceData = 'd'
-	// namespaceIdempotency + escaped user key + 0x00 0x01 + idempotency key holds a record whose
-	// value is the first result. The escaping keeps these keys in the order of their user keys.
+	// namespaceIdempotency + escaped user key + 0x00 + terminator + suffix holds an idempotency record.
+	// The escaping keeps these keys in the order of their user keys.
 	namespaceIdempotency = 'i'
 	// namespaceMetadata alone holds the encoded [state] of the last checkpoint.
 	namespaceMetadata = 'm'
@@ -24,11 +24,12 @@ const (
 )
 
 const (
-	escapedZero         = 0xff // Follows a 0x00 that is part of the user key.
-	userKeyTerminator   = 0x01 // Follows the 0x00 that ends the user key.
-	expiryPrefixSize    = 9
-	maxStorageKeySize   = 1 + 2*wire.MaxKeySize + 2 + wire.MaxIdempotencyKeySize
-	maxStorageValueSize = wire.MaxValueSize + 64 // An idempotency record holds a result with a value.
+	escapedZero          = 0xff // Follows a 0x00 that is part of the user key.
+	requestKeyTerminator = 0x01 // Follows the 0x00 that ends the user key in a request key.
+	bucketKeyTerminator  = 0x02 // The same in a [bucketKey].
+	expiryPrefixSize     = 9
+	maxStorageKeySize    = 1 + 2*wire.MaxKeySize + 2 + wire.MaxIdempotencyKeySize
+	maxStorageValueSize  = wire.MaxValueSize + 64 // An idempotency record holds a result with a value.
 )
 
 var (
@@ -51,8 +52,9 @@ func appendIdempotencyPrefix(buffer, userKey []byte) []byte {
 	return buffer
 }
 
+// appendIdempotencyKey appends the request key of an idempotency record.
 func appendIdempotencyKey(buffer, userKey, idempotencyKey []byte) []byte {
-	return append(append(appendIdempotencyPrefix(buffer, userKey), 0, userKeyTerminator), idempotencyKey...)
+	return append(append(appendIdempotencyPrefix(buffer, userKey), 0, requestKeyTerminator), idempotencyKey...)
 }
 
 func appendExpiryKey(buffer []byte, dueTime int64, storageKey []byte) []byte {
@@ -64,11 +66,25 @@ func getUserKey(storageKey []byte) []byte {
 	if storageKey[0] == namespaceData {
 		return storageKey[1:]
 	}
-	escaped, _, _ := bytes.Cut(storageKey[1:], []byte{0, userKeyTerminator})
+	escaped := storageKey[1:findUserKeyEnd(storageKey)]
 	if bytes.IndexByte(escaped, 0) < 0 {
 		return escaped
 	}
 	return bytes.ReplaceAll(escaped, []byte{0, escapedZero}, []byte{0})
+}
+
+// findUserKeyEnd returns the offset at which the escaped user key ends in a key of the idempotency namespace.
+func findUserKeyEnd(storageKey []byte) int {
+	for offset := 1; ; offset += 2 {
+		distance := bytes.IndexByte(storageKey[offset:], 0)
+		if distance < 0 {
+			return len(storageKey)
+		}
+		offset += distance
+		if offset+1 == len(storageKey) || storageKey[offset+1] != escapedZero {
+			return offset
+		}
+	}
 }
 
 // getDataSpan returns the storage keys of the records of span, in new memory.

@@ -124,20 +124,20 @@ func (a *applier) preloadRecords(entry []byte) {
 	if a.missCount = 0; !isCold {
 		return
 	}
-	if kind, body, err := decodeEntryHeader(entry); err == nil && kind == kindOperations {
-		a.findMisses(body)
+	if version, kind, body, err := decodeEntryHeader(entry); err == nil && kind == kindOperations {
+		a.findMisses(body, version)
 		a.missCount = len(a.loader.misses)
 		_, _ = a.loader.loadMisses(func([]byte, *cache.Record) {})
 	}
 }
 
-func (a *applier) findMisses(body []byte) {
+func (a *applier) findMisses(body []byte, version byte) {
 	a.store.mutex.RLock()
 	defer a.store.mutex.RUnlock()
 	a.loader.begin()
 	for len(body) > 0 {
 		var batch batch
-		batch, body, _ = decodeBatch(body)
+		batch, body, _ = decodeBatch(body, version)
 		for rest := batch.operations; len(rest) > 0; {
 			operations, err := a.window.decode(rest, a.store.cache)
 			if err != nil {

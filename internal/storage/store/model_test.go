@@ -234,7 +234,7 @@ func (m *model) write(t *rapid.T) {
 	id := [2]string{string(operation.Key), string(operation.IdempotencyKey)}
 	first := m.firstResults[id]
 	if isIdempotent := id[1] != "" && operation.Opcode.IsWrite(); !isIdempotent || first.expiresAt <= m.now {
-		first = timedResult{m.applyToMap(t, operation, actual.Revision), m.now + IdempotencyRetention.Milliseconds()}
+		first = timedResult{m.applyToMap(t, operation, actual.Revision), getBucketExpiry(m.now, DefaultIdempotencyRetention)}
 		if isIdempotent {
 			m.firstResults[id] = first
 		}

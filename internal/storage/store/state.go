@@ -3,10 +3,12 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -16,23 +18,30 @@ import (
 
 // The versions of the formats that leave memory.
 const (
-	diskVersion     = 1 // Of the metadata record and all namespaces.
-	releaseVersion  = 1
+	// formatVersion is that of log entries, checkpoints and release records. Version 1 is still read.
+	formatVersion   = 2
 	exportVersion   = 1
 	snapshotVersion = 1
 )
 
-// checkVersion returns what follows encoded's version byte.
-//
-//nolint:unparam // The versions of the formats are independent, although equal so far.
-func checkVersion(encoded []byte, formatName string, expected byte) (body []byte, err error) {
+var errUnknownSection = errors.New("tag is unknown to this build")
+
+// splitVersion returns encoded's version byte, which must be from 1 to maxVersion, and what follows it.
+func splitVersion(encoded []byte, formatName string, maxVersion byte) (version byte, body []byte, err error) {
 	if len(encoded) == 0 {
-		return nil, fmt.Errorf("%s is empty: %w", formatName, wire.ErrMalformed)
+		return 0, nil, fmt.Errorf("%s is empty: %w", formatName, wire.ErrMalformed)
 	}
-	if encoded[0] != expected {
-		return nil, fmt.Errorf("%s has format version %d, this build reads version %d", formatName, encoded[0], expected)
+	if encoded[0] == 0 || encoded[0] > maxVersion {
+		return 0, nil, fmt.Errorf("%s has format version %d, this build reads versions 1 to %d",
+			formatName, encoded[0], maxVersion)
 	}
-	return encoded[1:], nil
+	return encoded[0], encoded[1:], nil
+}
+
+// checkVersion is [splitVersion] for a format whose versions decode alike.
+func checkVersion(encoded []byte, formatName string, maxVersion byte) (body []byte, err error) {
+	_, body, err = splitVersion(encoded, formatName, maxVersion)
+	return body, err
 }
 
 // history is the part of a group's state that a moved span must take along.
@@ -40,59 +49,166 @@ type history struct {
 	// logTime is the highest time of any applied entry or acquired span, in Unix milliseconds.
 	logTime int64
 	// revision is at least the revision of every write to any key that the group owns.
-	revision uint64
-	sessions *dedup.Table
+	revision    uint64
+	sessions    *dedup.Table
+	idempotency idempotencyDirectory
 }
 
-func (h *history) append(buffer []byte) []byte {
-	return h.sessions.Append(binary.AppendUvarint(binary.AppendVarint(buffer, h.logTime), h.revision))
+// appendSections appends the sections of h, with encodedSessions for its sessions.
+func (h *history) appendSections(buffer, encodedSessions []byte) []byte {
+	buffer = appendSection(buffer, sectionCounters, binary.AppendUvarint(binary.AppendVarint(nil, h.logTime), h.revision))
+	buffer = appendSection(buffer, sectionSessions, encodedSessions)
+	return appendSection(buffer, sectionIdempotency, h.idempotency.append(nil))
 }
 
-func decodeHistory(encoded []byte) (h history, err error) {
+func (h *history) decodeSection(tag sectionTag, body []byte) (err error) {
+	switch tag {
+	case sectionCounters:
+		reader := wire.NewReader(body)
+		h.logTime = reader.Varint()
+		h.revision = reader.Uvarint()
+		return reader.Err()
+	case sectionSessions:
+		h.sessions, err = dedup.Decode(body)
+		return err
+	case sectionIdempotency:
+		return h.idempotency.decode(body)
+	default:
+		return errUnknownSection
+	}
+}
+
+// decodeVersion1 decodes the counters and the sessions, which version 1 stores without tags.
+func (h *history) decodeVersion1(encoded []byte) (err error) {
 	reader := wire.NewReader(encoded)
-	h.logTime, h.revision = reader.Varint(), reader.Uvarint()
+	h.logTime = reader.Varint()
+	h.revision = reader.Uvarint()
 	if err := reader.Err(); err != nil {
+		return err
+	}
+	h.idempotency.requestKeyExpiry = h.logTime + version1Retention.Milliseconds()
+	h.sessions, err = dedup.Decode(reader.Rest())
+	return err
+}
+
+// encodeReleaseRecord returns the release record of a span. encodedSessions is a table, as [dedup.Decode]
+// reads it, with at least the operations on that span.
+func (h *history) encodeReleaseRecord(encodedSessions []byte) []byte {
+	return h.appendSections([]byte{formatVersion}, encodedSessions)
+}
+
+func decodeReleaseRecord(encoded []byte) (h history, err error) {
+	version, body, err := splitVersion(encoded, "release record", formatVersion)
+	if err != nil {
 		return h, err
 	}
-	h.sessions, err = dedup.Decode(reader.Rest())
-	return h, err
+	if version == 1 {
+		err = h.decodeVersion1(body)
+	} else {
+		err = visitSections(body, h.decodeSection)
+	}
+	if err == nil && h.sessions == nil {
+		err = fmt.Errorf("section %d is missing: %w", sectionSessions, wire.ErrMalformed)
+	}
+	if err != nil {
+		return h, fmt.Errorf("decode release record: %w", err)
+	}
+	return h, nil
 }
 
 func (h *history) merge(other history) {
-	h.logTime, h.revision = max(h.logTime, other.logTime), max(h.revision, other.revision)
+	h.logTime = max(h.logTime, other.logTime)
+	h.revision = max(h.revision, other.revision)
+	h.idempotency.merge(&other.idempotency)
 	h.sessions.Merge(other.sessions)
+	h.trim()
+}
+
+// trim forgets what has expired at logTime.
+func (h *history) trim() {
 	h.sessions.Trim(h.logTime)
+	h.idempotency.trim(h.logTime)
 }
 
 // state is the replicated state other than the records.
 type state struct {
 	history
-	position  replication.Position
+	position replication.Position
+	// ownership and settings are immutable, and replaced as a whole.
 	ownership *ownership.State
+	settings  *Settings
+}
+
+func newState(group keyspace.GroupID) state {
+	return state{history: history{sessions: dedup.NewTable()}, ownership: ownership.New(group), settings: &defaultSettings}
 }
 
 func (s *state) encode() []byte {
+	position := binary.AppendUvarint(binary.AppendUvarint(nil, s.position.Index), s.position.Term)
+	buffer := appendSection([]byte{formatVersion}, sectionPosition, wire.AppendBytes(position, s.position.Membership))
 	// Marshal fails only for an address that is not UTF-8, and each was decoded from a message.
 	encodedOwnership, _ := proto.Marshal(s.ownership.Encode())
-	buffer := binary.AppendUvarint(binary.AppendUvarint([]byte{diskVersion}, s.position.Index), s.position.Term)
-	return s.append(wire.AppendBytes(wire.AppendBytes(buffer, s.position.Membership), encodedOwnership))
+	buffer = appendSection(buffer, sectionOwnership, encodedOwnership)
+	buffer = appendSection(buffer, sectionSettings, s.settings.append(nil))
+	return s.appendSections(buffer, s.sessions.Append(nil))
 }
 
 // decodeState returns a state that does not alias encoded.
 func decodeState(encoded []byte) (s state, err error) {
-	body, err := checkVersion(encoded, "store", diskVersion)
+	version, body, err := splitVersion(encoded, "store", formatVersion)
 	if err != nil {
 		return s, err
 	}
-	reader := wire.NewReader(body)
-	s.position = replication.Position{Index: reader.Uvarint(), Term: reader.Uvarint(), Membership: bytes.Clone(reader.Bytes())}
-	var message pb.OwnershipState
-	if err = proto.Unmarshal(reader.Bytes(), &message); err == nil {
-		s.history, err = decodeHistory(reader.Rest())
+	s.settings = &defaultSettings
+	if version == 1 {
+		err = s.decodeVersion1(body)
+	} else {
+		err = visitSections(body, s.decodeSection)
 	}
-	if err != nil {
-		return s, fmt.Errorf("%w: decode metadata: %w", ErrCorrupt, err)
+	if err == nil && (s.ownership == nil || s.sessions == nil) {
+		err = fmt.Errorf("section %d or %d is missing: %w", sectionOwnership, sectionSessions, wire.ErrMalformed)
 	}
-	s.ownership, err = ownership.Decode(&message)
+	if err != nil && !errors.Is(err, errUnknownSection) { // A later build's data is not damaged.
+		err = fmt.Errorf("%w: decode metadata: %w", ErrCorrupt, err)
+	}
 	return s, err
+}
+
+func (s *state) decodeSection(tag sectionTag, body []byte) (err error) {
+	switch tag {
+	case sectionPosition:
+		reader := wire.NewReader(body)
+		s.position = readPosition(&reader)
+		return reader.Err()
+	case sectionOwnership:
+		s.ownership, err = decodeOwnership(body)
+		return err
+	case sectionSettings:
+		s.settings, err = decodeSettings(body)
+		return err
+	default:
+		return s.history.decodeSection(tag, body)
+	}
+}
+
+func (s *state) decodeVersion1(encoded []byte) (err error) {
+	reader := wire.NewReader(encoded)
+	s.position = readPosition(&reader)
+	s.ownership, err = decodeOwnership(reader.Bytes())
+	if err != nil {
+		return err
+	}
+	return s.history.decodeVersion1(reader.Rest())
+}
+
+func readPosition(reader *wire.Reader) replication.Position {
+	return replication.Position{Index: reader.Uvarint(), Term: reader.Uvarint(), Membership: bytes.Clone(reader.Bytes())}
+}
+
+func decodeOwnership(encoded []byte) (*ownership.State, error) {
+	var message pb.OwnershipState
+	if err := proto.Unmarshal(encoded, &message); err != nil {
+		return nil, err
+	}
+	return ownership.Decode(&message)
 }

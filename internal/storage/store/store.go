@@ -5,7 +5,7 @@
 //   - An operation runs only while the group owns its key and has imported the records that it depends
 //     on. That is checked when a write is applied and when a read is executed.
 //   - A write applies at most once per session and sequence, and once per idempotency key within
-//     [IdempotencyRetention], also after its key has moved to another group.
+//     [Settings.IdempotencyRetention], also after its key has moved to another group.
 //   - A key's revisions strictly increase, across deletes and moves.
 //   - Only log time expires a key, and log time never decreases, also across a move.
 //   - After a crash the state is exactly that of one checkpoint, and the log supplies the rest.
@@ -27,7 +27,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
-	"github.com/hollowbrook/hollowbrook/internal/storage/dedup"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
 )
@@ -141,6 +140,7 @@ type Store struct {
 
 	// Copies for the methods that never block.
 	ownership       atomic.Pointer[ownership.State]
+	settings        atomic.Pointer[Settings]
 	durablePosition atomic.Pointer[replication.Position]
 	logTime         atomic.Int64
 	sessionFloor    atomic.Int64
@@ -217,7 +217,7 @@ func (s *Store) loadState() error {
 		return err
 	}
 	if !found {
-		loaded = state{history: history{sessions: dedup.NewTable()}, ownership: ownership.New(s.config.Group)}
+		loaded = newState(s.config.Group)
 	}
 	if err := s.checkGroup(&loaded); err != nil {
 		return err
@@ -245,6 +245,7 @@ func (s *Store) checkGroup(loaded *state) error {
 
 func (s *Store) publishState() {
 	s.ownership.Store(s.state.ownership)
+	s.settings.Store(s.state.settings)
 	s.logTime.Store(s.state.logTime)
 	s.sessionFloor.Store(s.state.sessions.Floor())
 }

@@ -54,6 +54,9 @@ type view struct {
 	stored       rangeReader
 	// buffer is reusable memory for the caller's encoding of the records.
 	buffer []byte
+	// bucketKey and buckets serve the fetch of an idempotency record.
+	bucketKey bucketKey
+	buckets   []idempotencyBucket
 }
 
 func (s *Store) getView() *view { return s.views.Get().(*view) }

@@ -50,11 +50,11 @@ func (w *window) decode(encoded []byte, c *cache.Cache) ([]decodedOperation, err
 
 // prefetchBatches prefetches the session and the first record of each of the first batches of body. It
 // serves entries of many short batches, whose own windows have no lookups to overlap.
-func (w *window) prefetchBatches(body []byte, c *cache.Cache, sessions *dedup.Table) {
+func (w *window) prefetchBatches(body []byte, version byte, c *cache.Cache, sessions *dedup.Table) {
 	var ids [windowSize]wire.SessionID
 	count, operation := 0, &w.operations[0]
 	for w.keyBytes = w.keyBytes[:0]; count < windowSize && len(body) > 0; count++ {
-		batch, rest, err := decodeBatch(body)
+		batch, rest, err := decodeBatch(body, version)
 		if err == nil {
 			_, err = operation.Decode(batch.operations)
 		}

@@ -1,0 +1,88 @@
+package store
+
+import (
+	"encoding/binary"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+// encodeVersion1 is encodeNew in the format of version 1.
+func (r *testReplica) encodeVersion1(operations ...wire.Operation) []byte {
+	entry := binary.AppendUvarint(r.session.Append([]byte{1, byte(kindOperations)}), r.sequence+1)
+	for index := range operations {
+		r.sequence++
+		operations[index].Sequence = r.sequence
+	}
+	encoded := encodeOperations(operations...)
+	return append(binary.LittleEndian.AppendUint32(entry, uint32(len(encoded))), encoded...)
+}
+
+func TestChainResultsAreBoundedFromVersion2(t *testing.T) {
+	r := newTestReplica(t, 1)
+	r.write(newPut("k", strings.Repeat("v", wire.MaxValueSize)))
+	var operations []wire.Operation
+	for range 20 {
+		operations = append(operations, newGet("k"))
+	}
+	countValues := func(results []wire.Result) (count int) {
+		for _, result := range results {
+			count += len(result.Value) / wire.MaxValueSize
+		}
+		return count
+	}
+	require.Equal(t, 20, countValues(decodeResults(t, r.commit(r.encodeVersion1(newChain(operations...)...)).Results)))
+
+	operations = append(operations, newPut("k", "1"), newIncrement("k", 1))
+	results := decodeResults(t, r.commit(r.encodeNew(newChain(operations...)...)).Results)
+	require.Len(t, results, 22)
+	require.Equal(t, maxChainValueBytes/wire.MaxValueSize, countValues(results))
+	require.Equal(t, wire.StatusUnknown, results[19].Status)
+	require.Equal(t, "2", string(results[21].Value))
+}
+
+func TestSettingsAreReplicatedState(t *testing.T) {
+	r := newTestReplica(t, 1)
+	require.Equal(t, defaultSettings, r.Settings())
+	r.commit(EncodeSettings(Settings{Revision: 2, ClusterVersion: 3, IdempotencyRetention: time.Minute}))
+	r.commit(EncodeSettings(Settings{Revision: 3, ClusterVersion: 2, IdempotencyRetention: time.Hour}))
+	r.commit(EncodeSettings(Settings{Revision: 1, ClusterVersion: 9, IdempotencyRetention: time.Second}))
+	r.writeCheckpoint()
+	r.crash(0)
+	require.Equal(t, Settings{Revision: 3, ClusterVersion: 3, IdempotencyRetention: time.Hour}, r.Settings())
+}
+
+func TestUnknownSectionIsRefusedButIsNoCorruption(t *testing.T) {
+	r := newTestReplica(t, 1)
+	_, err := decodeState(appendSection(r.state.encode(), 1000, nil))
+	require.ErrorIs(t, err, errUnknownSection)
+	require.NotErrorIs(t, err, ErrCorrupt)
+	_, err = decodeReleaseRecord(appendSection(r.state.encodeReleaseRecord(r.state.sessions.Append(nil)), 1000, nil))
+	require.ErrorIs(t, err, errUnknownSection)
+}
+
+func TestFetchedBatchTakesMissingRecordsAsAbsent(t *testing.T) {
+	source, target := newTestReplica(t, 1), newTestReplica(t, 2)
+	handoff := prepareHandoff(source, target, keyspace.Span{}, 2)
+	handoff.transferOwnership()
+	increment := newIncrement("new", 1)
+	increment.IdempotencyKey = []byte("order")
+	commitFetched := func(generation keyspace.Generation) *testTag {
+		var builder EntryBuilder
+		increment.Sequence++
+		builder.BeginFetchedBatch(target.session, 0, generation)
+		builder.AppendOperations(increment.Append(nil))
+		return target.commit(builder.Bytes())
+	}
+	require.Empty(t, commitFetched(1).Results, "the fetch was for another handoff")
+	for range 2 {
+		require.Equal(t, "1", string(decodeResults(t, commitFetched(2).Results)[0].Value))
+	}
+	handoff.importAll(1 << 20)
+	require.Equal(t, "1", target.getValue("new"))
+}

@@ -1,0 +1,183 @@
+package store
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+)
+
+// An idempotency record holds the result of the first write with a user key and an idempotency key.
+// Its storage key begins with the escaped user key, so it moves with that key. There are two forms:
+//
+//   - A bucket key continues with the record's expiry and a digest of the idempotency key. The records
+//     of a busy key are thus ordered by time: old ones are never rewritten, and expire as one span.
+//   - A request key continues with the idempotency key itself. It names the record in a fetch, and
+//     holds the fetched copy. Version 1 entries store their records under it.
+//
+// The value is hashedRecordTag, a hash of the operation's arguments and the encoded result. A version 1
+// value is the result alone, whose first byte is never hashedRecordTag.
+const (
+	// digestSize makes a collision among 100 million records of one key less likely than 1e-13.
+	digestSize       = 12
+	bucketSize       = 8
+	hashedRecordTag  = 0
+	hashedHeaderSize = 9
+)
+
+// bucketKey is the storage key of an idempotency record, in memory that its methods reuse.
+type bucketKey []byte
+
+// reset makes k the key of idempotencyKey's record in an unspecified bucket. prefix is the result of
+// [appendIdempotencyPrefix], and may alias k.
+func (k *bucketKey) reset(prefix, idempotencyKey []byte) {
+	digest := sha256.Sum256(idempotencyKey)
+	key := append(append((*k)[:0], prefix...), 0, bucketKeyTerminator)
+	*k = append(binary.BigEndian.AppendUint64(key, 0), digest[:digestSize]...)
+}
+
+// resetToRequest is reset for the record that requestKey names.
+func (k *bucketKey) resetToRequest(requestKey []byte) {
+	end := findUserKeyEnd(requestKey)
+	k.reset(requestKey[:end], requestKey[end+2:])
+}
+
+// selectBucket moves k to the bucket that expires at expiresAt, and returns it.
+func (k bucketKey) selectBucket(expiresAt int64) []byte {
+	binary.BigEndian.PutUint64(k[len(k)-digestSize-bucketSize:], uint64(expiresAt))
+	return k
+}
+
+// isRequestKey reports whether storageKey is the request key of an idempotency record.
+func isRequestKey(storageKey []byte) bool {
+	if storageKey[0] != namespaceIdempotency {
+		return false
+	}
+	return bytes.HasPrefix(storageKey[findUserKeyEnd(storageKey):], []byte{0, requestKeyTerminator})
+}
+
+// hashArguments returns a hash of everything that decides the effect and the result of operation, other
+// than its key. It is stored, so it does not depend on the operation's wire encoding.
+func hashArguments(operation *wire.Operation) uint64 {
+	const semanticFlags = wire.FlagKeepExpiry | wire.FlagAbsoluteExpiry | wire.FlagReturnPrevious | wire.FlagOmitValues
+	var memory [80]byte
+	buffer := append(memory[:0], byte(operation.Opcode), byte(operation.Flags&semanticFlags))
+	buffer = append(buffer, byte(operation.Condition), byte(operation.ExpiryCondition))
+	buffer = binary.LittleEndian.AppendUint64(buffer, operation.ExpectedRevision)
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(operation.Expiry))
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(operation.Delta))
+	buffer = binary.LittleEndian.AppendUint64(buffer, xxhash.Sum64(operation.Value))
+	buffer = binary.LittleEndian.AppendUint64(buffer, xxhash.Sum64(operation.ExpectedValue))
+	if operation.HasLowerBound {
+		buffer = binary.LittleEndian.AppendUint64(append(buffer, 'l'), uint64(operation.LowerBound))
+	}
+	if operation.HasUpperBound {
+		buffer = binary.LittleEndian.AppendUint64(append(buffer, 'u'), uint64(operation.UpperBound))
+	}
+	return xxhash.Sum64(buffer)
+}
+
+// applyIdempotent applies a.operation, unless a record has the result of an earlier write with its
+// idempotency key.
+func (a *applier) applyIdempotent() error {
+	if err := a.loadIdempotencyRecord(); err != nil {
+		return err
+	}
+	if a.current.Present {
+		a.appendRecordedResult()
+		return nil
+	}
+	start := len(a.outcome.Results)
+	if err := a.applyOperation(); err != nil {
+		return err
+	}
+	a.storeIdempotencyRecord(a.outcome.Results[start:])
+	return nil
+}
+
+// loadIdempotencyRecord sets a.current to the idempotency record of a.operation, and a.bucketKey to its key.
+func (a *applier) loadIdempotencyRecord() error {
+	s := &a.store.state
+	a.current = cache.Record{}
+	a.bucketKey.reset(appendIdempotencyPrefix(a.bucketKey[:0], a.operation.Key), a.operation.IdempotencyKey)
+	if a.version == 1 || !a.isImported || s.logTime < s.idempotency.requestKeyExpiry {
+		a.idempotencyKey = appendIdempotencyKey(a.idempotencyKey[:0], a.operation.Key, a.operation.IdempotencyKey)
+		if _, err := a.loadRecord(cache.NewKey(a.idempotencyKey)); err != nil || a.current.Present {
+			return err
+		}
+	}
+	for _, bucket := range slices.Backward(s.idempotency.buckets) {
+		key := cache.NewKey(a.bucketKey.selectBucket(bucket.expiresAt))
+		if _, err := a.loadRecord(key); err != nil || a.current.Present {
+			return err
+		}
+	}
+	return nil
+}
+
+// appendRecordedResult answers a.operation from its idempotency record, a.current.
+func (a *applier) appendRecordedResult() {
+	encoded := a.current.Value
+	if len(encoded) >= hashedHeaderSize && encoded[0] == hashedRecordTag {
+		encoded = encoded[hashedHeaderSize:]
+	}
+	result := &a.evaluation.result
+	if _, err := result.Decode(encoded); err != nil {
+		a.appendStatus(wire.StatusUnknown) // The write applied once, and only its result is unreadable.
+		return
+	}
+	result.Sequence = a.operation.Sequence
+	a.appendResult(result)
+}
+
+// storeIdempotencyRecord stores the encoded result of a.operation, after loadIdempotencyRecord.
+func (a *applier) storeIdempotencyRecord(result []byte) {
+	s := &a.store.state
+	if a.version == 1 {
+		expiresAt := s.logTime + version1Retention.Milliseconds()
+		s.idempotency.requestKeyExpiry = max(s.idempotency.requestKeyExpiry, expiresAt)
+		a.store.cache.Put(cache.NewKey(a.idempotencyKey), &cache.Record{Present: true, ExpiresAt: expiresAt, Value: result})
+		return
+	}
+	expiresAt := getBucketExpiry(s.logTime, s.settings.IdempotencyRetention)
+	s.idempotency.addBucket(expiresAt, s.logTime)
+	value := binary.LittleEndian.AppendUint64(append(a.recordValue[:0], hashedRecordTag), hashArguments(&a.operation.Operation))
+	a.recordValue = append(value, result...)
+	key := cache.NewKey(a.bucketKey.selectBucket(expiresAt))
+	a.store.cache.Put(key, &cache.Record{Present: true, ExpiresAt: expiresAt, Value: a.recordValue})
+}
+
+// getCachedFetch overwrites record with the answer to a fetch of key, if the cache has it. The caller
+// holds the store's mutex. Otherwise [view.readFetch] has the answer.
+func (v *view) getCachedFetch(s *Store, key cache.Key, record *cache.Record) (found bool) {
+	if !isRequestKey(key.Bytes) {
+		return s.cache.Get(key, record) != cache.Miss
+	}
+	v.buckets = append(v.buckets[:0], s.state.idempotency.buckets...)
+	v.bucketKey.resetToRequest(key.Bytes)
+	for _, bucket := range slices.Backward(v.buckets) {
+		if s.cache.Get(cache.NewKey(v.bucketKey.selectBucket(bucket.expiresAt)), record) != cache.Miss && record.Present {
+			return true
+		}
+	}
+	return s.cache.Get(key, record) != cache.Miss && record.Present && !isExpired(record, s.state.logTime)
+}
+
+// readFetch overwrites record with the disk's answer to a fetch of key. An idempotency record never
+// changes while it lives, so the disk's copy is valid whatever the cache holds.
+func (v *view) readFetch(key []byte, record *cache.Record) error {
+	if isRequestKey(key) {
+		v.bucketKey.resetToRequest(key)
+		for _, bucket := range slices.Backward(v.buckets) {
+			if err := v.disk.getRecord(v.bucketKey.selectBucket(bucket.expiresAt), record); err != nil || record.Present {
+				return err
+			}
+		}
+	}
+	return v.disk.getRecord(key, record)
+}

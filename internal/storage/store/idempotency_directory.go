@@ -1,0 +1,121 @@
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+const (
+	// bucketsPerRetention trades the lookups of a new idempotency key against the extra lifetime of a record.
+	bucketsPerRetention = 10
+	// maxAttemptDelay is the time that a record outlives its retention. It covers the time from the
+	// measurement of an attempt's age by the client to the application of that attempt.
+	maxAttemptDelay = 30 * time.Second
+	// version1Retention is the lifetime of the records that version 1 entries write.
+	version1Retention = 10 * time.Minute
+)
+
+// idempotencyBucket stands for the idempotency records that expire at one time.
+type idempotencyBucket struct {
+	expiresAt int64
+	// lastWriteTime is at least the log time at which any of the records was written.
+	lastWriteTime int64
+}
+
+// idempotencyDirectory tells where the idempotency records of a group's keys can be, and from which
+// time on they are complete. All times are log times.
+type idempotencyDirectory struct {
+	// buckets ascends by expiresAt. Invariant: it has the bucket of every record that has not expired.
+	buckets []idempotencyBucket
+	// forgottenTime is the last time at which a record that has expired was written.
+	forgottenTime int64
+	// requestKeyExpiry is a time at which all version 1 records have expired. It depends on the
+	// checkpoint from which a replica started, so it may only save lookups.
+	requestKeyExpiry int64
+}
+
+// getBucketExpiry returns the expiry of a record that is written at logTime.
+func getBucketExpiry(logTime int64, retention time.Duration) int64 {
+	lifetime := (retention + maxAttemptDelay).Milliseconds()
+	width := lifetime / bucketsPerRetention
+	return ((logTime+lifetime)/width + 1) * width
+}
+
+// addBucket notes that a record which expires at expiresAt was written at writeTime.
+func (d *idempotencyDirectory) addBucket(expiresAt, writeTime int64) {
+	index, found := slices.BinarySearchFunc(d.buckets, expiresAt, func(bucket idempotencyBucket, expiresAt int64) int {
+		return cmp.Compare(bucket.expiresAt, expiresAt)
+	})
+	if !found {
+		d.buckets = slices.Insert(d.buckets, index, idempotencyBucket{expiresAt: expiresAt})
+	}
+	d.buckets[index].lastWriteTime = max(d.buckets[index].lastWriteTime, writeTime)
+}
+
+// noteRecord makes lookups find a record that is stored under storageKey at logTime, and that neither
+// an operation nor a handoff has brought.
+func (d *idempotencyDirectory) noteRecord(storageKey []byte, expiresAt, logTime int64) {
+	if storageKey[0] != namespaceIdempotency || expiresAt <= logTime {
+		return
+	}
+	if isRequestKey(storageKey) {
+		d.requestKeyExpiry = max(d.requestKeyExpiry, expiresAt)
+	} else {
+		d.addBucket(expiresAt, logTime)
+	}
+}
+
+// endRetention notes that the records written until logTime have only retention, although later ones
+// live longer. That includes records which no bucket describes, such as those of version 1.
+func (d *idempotencyDirectory) endRetention(retention time.Duration, logTime int64) {
+	d.forgottenTime = max(d.forgottenTime, logTime-(retention+maxAttemptDelay).Milliseconds())
+	d.addBucket(logTime+retention.Milliseconds(), logTime)
+}
+
+// isComplete reports whether the record of a first attempt that began age before logTime would still exist.
+func (d *idempotencyDirectory) isComplete(age, logTime int64, retention time.Duration) bool {
+	return age < retention.Milliseconds() && logTime-age-maxAttemptDelay.Milliseconds() > d.forgottenTime
+}
+
+// trim removes the buckets that have expired at logTime.
+func (d *idempotencyDirectory) trim(logTime int64) {
+	for len(d.buckets) > 0 && d.buckets[0].expiresAt <= logTime {
+		d.forgottenTime = max(d.forgottenTime, d.buckets[0].lastWriteTime)
+		d.buckets = d.buckets[1:]
+	}
+}
+
+func (d *idempotencyDirectory) merge(other *idempotencyDirectory) {
+	d.forgottenTime = max(d.forgottenTime, other.forgottenTime)
+	d.requestKeyExpiry = max(d.requestKeyExpiry, other.requestKeyExpiry)
+	for _, bucket := range other.buckets {
+		d.addBucket(bucket.expiresAt, bucket.lastWriteTime)
+	}
+}
+
+func (d *idempotencyDirectory) append(buffer []byte) []byte {
+	buffer = binary.AppendVarint(binary.AppendVarint(buffer, d.forgottenTime), d.requestKeyExpiry)
+	for _, bucket := range d.buckets {
+		buffer = binary.AppendVarint(binary.AppendVarint(buffer, bucket.expiresAt), bucket.lastWriteTime)
+	}
+	return buffer
+}
+
+func (d *idempotencyDirectory) decode(encoded []byte) error {
+	reader := wire.NewReader(encoded)
+	d.forgottenTime = reader.Varint()
+	d.requestKeyExpiry = reader.Varint()
+	for len(reader.Rest()) > 0 {
+		bucket := idempotencyBucket{expiresAt: reader.Varint(), lastWriteTime: reader.Varint()}
+		if count := len(d.buckets); count > 0 && bucket.expiresAt <= d.buckets[count-1].expiresAt {
+			return fmt.Errorf("idempotency bucket %d is out of order: %w", bucket.expiresAt, wire.ErrMalformed)
+		}
+		d.buckets = append(d.buckets, bucket)
+	}
+	return reader.Err()
+}

@@ -1,0 +1,44 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+// sectionTag identifies one part of a checkpoint's state or of a release record. Tags are part of the
+// format and are never reused. A reader refuses an unknown tag, so a new section is written only once
+// [Settings.ClusterVersion] permits it.
+type sectionTag uint64
+
+const (
+	sectionPosition sectionTag = iota + 1
+	sectionOwnership
+	sectionSettings
+	sectionCounters // Log time and revision.
+	sectionSessions
+	sectionIdempotency
+)
+
+// appendSection appends tag and body. The tags of one format ascend.
+func appendSection(buffer []byte, tag sectionTag, body []byte) []byte {
+	return wire.AppendBytes(binary.AppendUvarint(buffer, uint64(tag)), body)
+}
+
+// visitSections calls visit for each section of encoded, until it returns an error.
+func visitSections(encoded []byte, visit func(tag sectionTag, body []byte) error) error {
+	var previous sectionTag
+	for reader := wire.NewReader(encoded); len(reader.Rest()) > 0; {
+		tag := sectionTag(reader.Uvarint())
+		body := reader.Bytes()
+		if reader.Err() != nil || tag <= previous {
+			return fmt.Errorf("section %d after section %d is truncated or out of order: %w", tag, previous, wire.ErrMalformed)
+		}
+		if err := visit(tag, body); err != nil {
+			return fmt.Errorf("section %d: %w", tag, err)
+		}
+		previous = tag
+	}
+	return nil
+}

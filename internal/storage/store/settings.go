@@ -1,0 +1,77 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+// The default and the bounds of [Settings.IdempotencyRetention].
+const (
+	DefaultIdempotencyRetention = 10 * time.Minute
+	MinIdempotencyRetention     = time.Second
+	MaxIdempotencyRetention     = 30 * 24 * time.Hour
+)
+
+// Settings are the cluster's settings that change how entries apply. They are replicated state, so all
+// replicas of a group change them at the same log index.
+type Settings struct {
+	// Revision orders the settings. An entry with a revision that is not higher has no effect.
+	Revision uint64
+	// ClusterVersion is the highest format version that every node reads. It never decreases.
+	ClusterVersion uint32
+	// IdempotencyRetention is the least log time for which a write with the same key and idempotency
+	// key gets the first one's result instead of applying.
+	IdempotencyRetention time.Duration
+}
+
+// defaultSettings apply until a group's first settings entry.
+var defaultSettings = Settings{ClusterVersion: formatVersion, IdempotencyRetention: DefaultIdempotencyRetention}
+
+// EncodeSettings returns the log entry that sets a group's settings. It limits the retention to its bounds.
+func EncodeSettings(settings Settings) []byte {
+	settings.IdempotencyRetention = limitRetention(settings.IdempotencyRetention)
+	return settings.append(appendEntryHeader(nil, kindSettings))
+}
+
+// Settings returns the applied settings. It never blocks.
+func (s *Store) Settings() Settings { return *s.settings.Load() }
+
+func limitRetention(retention time.Duration) time.Duration {
+	return min(max(retention, MinIdempotencyRetention), MaxIdempotencyRetention)
+}
+
+func (s *Settings) append(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(buffer, s.Revision)
+	buffer = binary.AppendUvarint(buffer, uint64(s.ClusterVersion))
+	return binary.AppendVarint(buffer, int64(s.IdempotencyRetention))
+}
+
+func decodeSettings(encoded []byte) (*Settings, error) {
+	reader := wire.NewReader(encoded)
+	settings := &Settings{
+		Revision:             reader.Uvarint(),
+		ClusterVersion:       reader.Uint32(),
+		IdempotencyRetention: time.Duration(reader.Varint()),
+	}
+	if reader.Err() != nil || settings.IdempotencyRetention != limitRetention(settings.IdempotencyRetention) {
+		return nil, fmt.Errorf("settings %+v are truncated or out of range: %w", *settings, wire.ErrMalformed)
+	}
+	return settings, nil
+}
+
+// applySettings applies the body of a settings entry.
+func (s *state) applySettings(body []byte) error {
+	next, err := decodeSettings(body)
+	if err != nil || next.Revision <= s.settings.Revision {
+		return err
+	}
+	next.ClusterVersion = max(next.ClusterVersion, s.settings.ClusterVersion)
+	if next.IdempotencyRetention > s.settings.IdempotencyRetention {
+		s.idempotency.endRetention(s.settings.IdempotencyRetention, s.logTime)
+	}
+	s.settings = next
+	return nil
+}
