@@ -18,8 +18,8 @@ type acknowledgingNetwork struct{ transport.Network }
 
 type acknowledgingConn struct {
 	transport.Conn
-	handler transport.Handler
-	frame   []byte
+	handler        transport.Handler
+	frame, results []byte
 }
 
 func (acknowledgingNetwork) Dial(_ string, handler transport.Handler) transport.Conn {
@@ -32,12 +32,14 @@ func (*acknowledgingConn) Close()           {}
 func (c *acknowledgingConn) Send(kind transport.Kind, frame []byte) bool {
 	var request wire.Request
 	var operation wire.Operation
-	_ = request.Decode(frame)
-	c.frame = (&wire.Response{Session: request.Session}).Append(c.frame[:0])
+	_, _ = request.Decode(frame)
+	c.results = c.results[:0]
 	for rest := request.Operations; len(rest) > 0; {
 		size, _ := operation.Decode(rest)
-		c.frame, rest = (&wire.Result{Sequence: operation.Sequence, Status: wire.StatusOK}).Append(c.frame), rest[size:]
+		c.results = (&wire.Result{Sequence: operation.Sequence, Status: wire.StatusOK}).Append(c.results)
+		rest = rest[size:]
 	}
+	c.frame = (&wire.Response{Session: request.Session, Results: c.results}).Append(c.frame[:0])
 	return c.handler.HandleFrame(c, kind, c.frame) == nil
 }
 

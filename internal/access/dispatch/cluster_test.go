@@ -122,7 +122,8 @@ func (*fakeReplica) HandleClose(transport.Conn, error) {}
 
 func (r *fakeReplica) HandleFrame(conn transport.Conn, _ transport.Kind, frame []byte) error {
 	var request wire.Request
-	require.NoError(r.t, request.Decode(frame))
+	_, err := request.Decode(frame)
+	require.NoError(r.t, err)
 	require.LessOrEqual(r.t, len(frame), transport.MaxClientFrameSize)
 	for rest := request.HeldBack; len(rest) > 0; {
 		var heldBack wire.HeldBack

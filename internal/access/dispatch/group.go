@@ -39,6 +39,7 @@ var errUnresponsive = fmt.Errorf("no response for %s", connectionTimeout)
 // Calls go only to the leader. A hint is verified by a probe, which is a read, before any call
 // follows it: a stale hint then neither duplicates the backlog nor makes an outcome unknown.
 type group struct {
+	id        keyspace.GroupID
 	addresses []string
 	peers     []*peer
 	// leader is nil during a search. The first address is presumed to lead until it says otherwise.
@@ -110,7 +111,7 @@ func (p *peer) isUnresponsive(now, duration time.Duration) bool {
 func (e *Engine) getGroup(id keyspace.GroupID) *group {
 	g := e.groups[id]
 	if g == nil {
-		g = &group{}
+		g = &group{id: id}
 		e.groups[id], e.groupList = g, append(e.groupList, g)
 	}
 	return g
@@ -249,7 +250,9 @@ func (e *Engine) probeReplica(g *group, address string) {
 		Sequence: 1, Generation: q.route.Generation, Opcode: wire.OpGet, Flags: wire.FlagCounted | wire.FlagOmitValues,
 		Key: key[:min(len(key), wire.MaxKeySize)],
 	}
-	request := wire.Request{Session: p.probeSession, Watermark: 1, Timeout: connectionTimeout, Operations: probe.Append(nil)}
+	request := wire.Request{
+		Group: g.id, Session: p.probeSession, Watermark: 1, Timeout: connectionTimeout, Operations: probe.Append(nil),
+	}
 	p.conn.Send(transport.KindData, request.Append(nil))
 	e.counters.frames.Add(1)
 }

@@ -20,9 +20,20 @@ const (
 
 func (e *Engine) handleResponse(p *peer, frame []byte) error {
 	var response wire.Response
-	if err := response.Decode(frame); err != nil || p.closed {
-		return err
+	for len(frame) > 0 && !p.closed {
+		size, err := response.Decode(frame)
+		if err == nil {
+			err = e.handleResults(p, &response)
+		}
+		if err != nil {
+			return err
+		}
+		frame = frame[size:]
 	}
+	return nil
+}
+
+func (e *Engine) handleResults(p *peer, response *wire.Response) error {
 	if response.Time > 0 {
 		e.sessions.clockOffset = time.Duration(response.Time)*time.Millisecond - e.now
 	}
@@ -41,6 +52,9 @@ func (e *Engine) handleResponse(p *peer, frame []byte) error {
 			return err
 		}
 		rest = rest[size:]
+		if result.Status == wire.StatusWrongGroup {
+			result.Status = wire.StatusNotLeader // It comes without a hint, so the search continues elsewhere.
+		}
 		if s == nil {
 			if response.Session == p.probeSession {
 				e.handleProbeResult(p, result.Status, response.Leader)

@@ -181,7 +181,7 @@ func (e *Engine) sendRequest(g *group) {
 		builder.session = e.getCurrentSession()
 	}
 	request := wire.Request{
-		Session: builder.session.id, Watermark: builder.session.watermark,
+		Group: g.id, SendTime: e.now, Session: builder.session.id, Watermark: builder.session.watermark,
 		Timeout:  min(builder.deadline-e.now+time.Millisecond, sessionLifetime),
 		HeldBack: builder.heldBack, Operations: builder.operations,
 	}

@@ -78,6 +78,7 @@ func Start(config serverconfig.Config) (*Controller, error) {
 	if c.directory, err = identity.Open(config.FS, config.Directory, identity.KindCatalog, config.Name); err != nil {
 		return nil, err
 	}
+	config.Network.SetName(config.Name)
 	config.Network.SetClusterID(c.directory.Identity().ClusterID)
 	c.executor, c.disk = config.Platform.NewExecutor("control"), config.Platform.NewExecutor("checkpoint")
 	c.lookups = config.Platform.NewPool("lookup", max(config.Platform.CoreCount()/4, 1))

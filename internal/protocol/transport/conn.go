@@ -47,6 +47,8 @@ type tcpConn struct {
 	// stream and peerRole are set before the first frame is read or written.
 	stream   net.Conn
 	peerRole Role
+	// peer is nil until the handshake has succeeded.
+	peer atomic.Pointer[Peer]
 	// largeFrames is set on the connections that a listener has accepted from clients.
 	largeFrames *largeFrameReceiver
 	// resumed is non-nil while delivery is stopped, and is closed when it resumes.
@@ -69,10 +71,33 @@ func (c *tcpConn) cancel(cause error) {
 	c.isClosed.Store(true)
 }
 
-func (c *tcpConn) establish(socket net.Conn, dialed bool) (err error) {
+// establish runs the handshake. expectedName applies to a dialed connection, and may be empty.
+func (c *tcpConn) establish(socket net.Conn, dialed bool, expectedName string) error {
 	context.AfterFunc(c.lifetime, func() { _ = socket.Close() })
-	c.stream, c.peerRole, err = c.network.shakeHands(socket, dialed)
-	return err
+	stream, hello, err := c.network.exchangeHellos(socket, dialed)
+	if err != nil {
+		return err
+	}
+	var peer Peer
+	if dialed {
+		peer, err = c.network.CheckDialed(hello, expectedName)
+	} else {
+		peer, err = c.network.CheckAccepted(hello)
+	}
+	if err != nil {
+		return err
+	}
+	c.stream = stream
+	c.peerRole = peer.Role
+	c.peer.Store(&peer)
+	return nil
+}
+
+func (c *tcpConn) Peer() Peer {
+	if peer := c.peer.Load(); peer != nil {
+		return *peer
+	}
+	return Peer{}
 }
 
 func (c *tcpConn) serve(handler Handler) {

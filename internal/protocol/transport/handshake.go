@@ -6,24 +6,76 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"time"
 )
 
-// ProtocolVersion is the version of all wire formats. Peers must have the same one.
-const ProtocolVersion = 1
-
 var helloMagic = [4]byte{'H', 'L', 'B', 'K'}
 
-// hello is the first message in each direction, after the TLS handshake if there is one. Magic and
-// Version keep their positions in every version.
-type hello struct {
-	Magic   [4]byte
-	Version uint16
+// A hello is the first message in each direction, after the TLS handshake if there is one. It is a
+// helloHeader and, from version 2 on, a 16-bit size and that many bytes: the lowest version, the size of
+// the name, the name, and whatever later versions add. All integers are little-endian.
+type helloHeader struct {
+	Magic      [4]byte
+	MaxVersion uint16
 	// Role is 0 in the plaintext answer of a listener that requires TLS.
 	Role      Role
 	ClusterID uint64
+}
+
+const (
+	helloBodyPrefixSize = 4
+	maxHelloBodySize    = 1 << 10
+)
+
+func writeHello(stream io.Writer, hello Hello) error {
+	header := helloHeader{Magic: helloMagic, MaxVersion: hello.Versions.Max, Role: hello.Role, ClusterID: hello.ClusterID}
+	encoded, err := binary.Append(nil, binary.LittleEndian, header)
+	if err != nil {
+		return err
+	}
+	encoded = binary.LittleEndian.AppendUint16(encoded, uint16(helloBodyPrefixSize+len(hello.Name)))
+	encoded = binary.LittleEndian.AppendUint16(encoded, hello.Versions.Min)
+	encoded = binary.LittleEndian.AppendUint16(encoded, uint16(len(hello.Name)))
+	_, err = stream.Write(append(encoded, hello.Name...))
+	return err
+}
+
+var errForeignPeer = fmt.Errorf("%w: the peer is not a Hollowbrook node", ErrRejected)
+
+func readHello(stream io.Reader) (Hello, error) {
+	var header helloHeader
+	if err := binary.Read(stream, binary.LittleEndian, &header); err != nil {
+		return Hello{}, err
+	}
+	if header.Magic != helloMagic {
+		return Hello{}, errForeignPeer
+	}
+	hello := Hello{Role: header.Role, ClusterID: header.ClusterID}
+	hello.Versions = VersionRange{Min: header.MaxVersion, Max: header.MaxVersion}
+	if header.MaxVersion < 2 {
+		return hello, nil // It has no body, and negotiation reports its version.
+	}
+	var bodySize uint16
+	if err := binary.Read(stream, binary.LittleEndian, &bodySize); err != nil {
+		return Hello{}, err
+	}
+	if bodySize < helloBodyPrefixSize || bodySize > maxHelloBodySize {
+		return Hello{}, errForeignPeer
+	}
+	body := make([]byte, bodySize)
+	if _, err := io.ReadFull(stream, body); err != nil {
+		return Hello{}, err
+	}
+	nameEnd := helloBodyPrefixSize + int(binary.LittleEndian.Uint16(body[2:]))
+	if nameEnd > len(body) {
+		return Hello{}, errForeignPeer
+	}
+	hello.Versions.Min = binary.LittleEndian.Uint16(body)
+	hello.Name = string(body[helloBodyPrefixSize:nameEnd])
+	return hello, nil
 }
 
 // GetCertificateRole returns the role that certificate names as its organizational unit.
@@ -36,58 +88,44 @@ func GetCertificateRole(certificate *x509.Certificate) (Role, error) {
 	return 0, fmt.Errorf("certificate %q names no role", certificate.Subject)
 }
 
-// shakeHands authenticates the peer of socket. It returns the stream that carries the frames.
-func (t *TCP) shakeHands(socket net.Conn, dialed bool) (stream net.Conn, peerRole Role, err error) {
+// exchangeHellos authenticates the peer of socket. It returns the stream that carries the frames.
+func (t *TCP) exchangeHellos(socket net.Conn, dialed bool) (stream net.Conn, peer Hello, err error) {
 	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
-		return nil, 0, err
+		return nil, Hello{}, err
 	}
 	stream = socket
-	var secured *tls.Conn
-	if t.tls != nil {
-		if secured = tls.Server(socket, t.tls); dialed {
-			secured = tls.Client(socket, t.tls)
-		}
-		stream = secured
+	if t.tls != nil && dialed {
+		stream = tls.Client(socket, t.tls)
+	} else if t.tls != nil {
+		stream = tls.Server(socket, t.tls)
 	}
-	local := hello{Magic: helloMagic, Version: ProtocolVersion, Role: t.role, ClusterID: t.clusterID.Load()}
-	var peer hello
-	if err = binary.Write(stream, binary.LittleEndian, local); err == nil {
-		err = binary.Read(stream, binary.LittleEndian, &peer)
+	if err = writeHello(stream, t.Hello()); err == nil {
+		peer, err = readHello(stream)
 	}
 	if err != nil {
-		return nil, 0, explainHandshakeError(socket, err, dialed)
+		return nil, Hello{}, explainHandshakeError(socket, err, dialed)
 	}
-	isGateway := t.dialsGateways
-	if secured != nil {
+	mayBeGateway := t.dialsGateways
+	if secured, isSecured := stream.(*tls.Conn); isSecured {
 		certificate := secured.ConnectionState().PeerCertificates[0]
 		if peer.Role, err = GetCertificateRole(certificate); err != nil {
-			return nil, 0, fmt.Errorf("%w: %w", ErrRejected, err)
+			return nil, Hello{}, fmt.Errorf("%w: %w", ErrRejected, err)
 		}
 		// A client's certificate may have a gateway's role, but is not a server's.
-		isGateway = isGateway && slices.Contains(certificate.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+		mayBeGateway = mayBeGateway && slices.Contains(certificate.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	}
-	if err := t.checkHello(peer, dialed && !isGateway); err != nil {
-		return nil, 0, fmt.Errorf("%w: %w", ErrRejected, err)
+	if err := checkRole(peer.Role, dialed && !mayBeGateway); err != nil {
+		return nil, Hello{}, fmt.Errorf("%w: %w", ErrRejected, err)
 	}
-	return stream, peer.Role, socket.SetDeadline(time.Time{})
+	return stream, peer, socket.SetDeadline(time.Time{})
 }
 
-func (t *TCP) checkHello(peer hello, requiresNode bool) error {
+func checkRole(role Role, requiresNode bool) error {
 	switch {
-	case peer.Magic != helloMagic:
-		return errors.New("the peer is not a Hollowbrook node")
-	case peer.Version != ProtocolVersion:
-		return fmt.Errorf("the peer has protocol version %d, but this build supports version %d", peer.Version, ProtocolVersion)
-	case peer.Role == 0:
+	case role == 0:
 		return errors.New("the peer requires credentials: pass a file that \"hollowbrook cert\" created")
-	case peer.Role > RoleNode || requiresNode && peer.Role != RoleNode:
-		return fmt.Errorf("the peer has the unexpected role %s", peer.Role)
-	}
-	if t.role != RoleNode {
-		t.clusterID.CompareAndSwap(0, peer.ClusterID)
-	}
-	if local := t.clusterID.Load(); local != 0 && peer.ClusterID != 0 && local != peer.ClusterID {
-		return fmt.Errorf("the peer belongs to cluster %016x, but this process to cluster %016x", peer.ClusterID, local)
+	case role > RoleNode || requiresNode && role != RoleNode:
+		return fmt.Errorf("the peer has the unexpected role %s", role)
 	}
 	return nil
 }
@@ -96,7 +134,7 @@ func (t *TCP) checkHello(peer hello, requiresNode bool) error {
 func explainHandshakeError(socket net.Conn, err error, dialed bool) error {
 	if _, plaintext := errors.AsType[tls.RecordHeaderError](err); plaintext {
 		if !dialed {
-			_ = binary.Write(socket, binary.LittleEndian, hello{Magic: helloMagic, Version: ProtocolVersion})
+			_ = writeHello(socket, Hello{Versions: VersionRange{MinProtocolVersion, ProtocolVersion}})
 		}
 		return fmt.Errorf("%w: the peer does not use TLS, but this process has credentials", ErrRejected)
 	}

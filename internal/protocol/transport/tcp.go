@@ -27,9 +27,8 @@ const (
 
 // TCP is the [Network] of real processes.
 type TCP struct {
-	role      Role
-	tls       *tls.Config
-	clusterID atomic.Uint64
+	*Identity
+	tls *tls.Config
 	// dialsGateways makes Dial accept a gateway, besides a node.
 	dialsGateways bool
 	// healed is non-nil while the process is isolated, and is closed when that ends.
@@ -39,13 +38,14 @@ type TCP struct {
 // NewTCP returns a network for a process with role. With tlsConfig, all connections use mutual TLS
 // and a peer's role comes from its certificate; without, the role that a peer declares is trusted.
 // A client's network stays with the first cluster that it reaches.
-func NewTCP(role Role, tlsConfig *tls.Config) *TCP { return &TCP{role: role, tls: tlsConfig} }
+func NewTCP(role Role, tlsConfig *tls.Config) *TCP {
+	return &TCP{Identity: NewIdentity(role), tls: tlsConfig}
+}
 
-// NewGatewayNetwork returns a network with the same credentials whose Dial also accepts a gateway.
-func (t *TCP) NewGatewayNetwork() *TCP { return &TCP{role: t.role, tls: t.tls, dialsGateways: true} }
-
-// SetClusterID implements [Network].
-func (t *TCP) SetClusterID(id uint64) { t.clusterID.Store(id) }
+// NewGatewayNetwork returns a network with the same credentials and cluster whose Dial also accepts a gateway.
+func (t *TCP) NewGatewayNetwork() *TCP {
+	return &TCP{Identity: t.Identity, tls: t.tls, dialsGateways: true}
+}
 
 // SetIsolated holds or releases all traffic with other nodes, as a partition does. Clients are not
 // affected. It serves fault tests.
@@ -58,12 +58,15 @@ func (t *TCP) SetIsolated(isolated bool) {
 }
 
 // Dial implements [Network].
-func (t *TCP) Dial(address string, handler Handler) Conn {
+func (t *TCP) Dial(address string, handler Handler) Conn { return t.DialNode(address, "", handler) }
+
+// DialNode implements [Network].
+func (t *TCP) DialNode(address, name string, handler Handler) Conn {
 	conn := newTCPConn(t)
 	go func() {
 		socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(conn.lifetime, "tcp", address)
 		if err == nil {
-			err = conn.establish(socket, true)
+			err = conn.establish(socket, true, name)
 		}
 		if err != nil {
 			conn.cancel(err)
@@ -128,7 +131,7 @@ func (l *tcpListener) serveConnection(socket net.Conn) {
 	defer l.connectionCount.Add(-1)
 	defer conn.Close()
 	defer context.AfterFunc(l.lifetime, conn.Close)()
-	if conn.establish(socket, false) != nil {
+	if conn.establish(socket, false, "") != nil {
 		return // The handshake has told the peer why.
 	}
 	if conn.peerRole != RoleNode {

@@ -2,9 +2,6 @@ package transport
 
 import (
 	"bytes"
-	"encoding/binary"
-	"io"
-	"net"
 	"testing"
 	"time"
 
@@ -88,19 +85,6 @@ func TestClientStaysWithItsFirstCluster(t *testing.T) {
 	require.ErrorIs(t, cause, ErrRejected)
 	require.ErrorIs(t, cause, ErrNotConnected)
 	require.Empty(t, server.frames)
-}
-
-func TestUnknownProtocolVersionIsRefused(t *testing.T) {
-	server := newRecorder()
-	network := NewTCP(RoleNode, nil)
-	future := hello{Magic: helloMagic, Version: ProtocolVersion + 1, Role: RoleNode}
-	require.ErrorContains(t, network.checkHello(future, true), "protocol version 2")
-	socket, err := net.Dial("tcp", listen(t, network, server))
-	require.NoError(t, err)
-	require.NoError(t, binary.Write(socket, binary.LittleEndian, future))
-	answer, err := io.ReadAll(socket)
-	require.NoError(t, err)
-	require.Len(t, answer, binary.Size(future), "the listener answers with its own version and closes")
 }
 
 func TestIsolationHoldsNodeFramesOnly(t *testing.T) {

@@ -14,8 +14,9 @@ import (
 // MaxFrameSize is the largest payload between nodes, and from a node to a client.
 const MaxFrameSize = 64 << 20
 
-// MaxClientFrameSize is the largest payload that a node accepts from a client.
-const MaxClientFrameSize = 4 << 20
+// MaxClientFrameSize is the largest payload that a node accepts from a client: an operation or chain
+// of 4 MiB, behind the smaller ones that a frame already had.
+const MaxClientFrameSize = 5 << 20
 
 // MaxQueuedBytes is the send backlog at which a connection is closed.
 const MaxQueuedBytes = 2 * MaxFrameSize
@@ -56,6 +57,8 @@ var (
 	// ErrRejected wraps handshake failures that a retry cannot fix: another cluster, another
 	// protocol version or an invalid credential.
 	ErrRejected = errors.New("connection rejected")
+	// ErrWrongNode wraps the failure of [Network.DialNode] at an address where another process listens.
+	ErrWrongNode = errors.New("another process listens at the address")
 	// ErrClosed reports a local Close.
 	ErrClosed = errors.New("connection closed")
 )
@@ -65,10 +68,17 @@ type Network interface {
 	// Dial returns at once. Frames are queued until the connection is established; a failure is
 	// reported to handler. Nothing reconnects by itself.
 	Dial(address string, handler Handler) Conn
+	// DialNode is Dial, but fails with [ErrWrongNode] and delivers nothing unless the peer has name.
+	// An empty name matches any peer.
+	DialNode(address, name string, handler Handler) Conn
 	// Listen accepts connections until the result is closed, which also closes them.
 	Listen(address string, handler Handler) (io.Closer, error)
 	// SetClusterID makes handshakes fail with peers that have another non-zero ID.
 	SetClusterID(id uint64)
+	// ClusterID returns the ID that was set or, except on a node, that of the first peer dialed. It is 0 before.
+	ClusterID() uint64
+	// SetName sets the node name that later handshakes announce.
+	SetName(name string)
 }
 
 // Conn is one connection. Its methods are safe for concurrent use, never block, and never call
@@ -84,6 +94,8 @@ type Conn interface {
 	SetReceiving(enabled bool)
 	// PeerRole returns the peer's authenticated role. It is valid from the first frame on.
 	PeerRole() Role
+	// Peer returns the outcome of the handshake. It is the zero value until the connection is established.
+	Peer() Peer
 	// Close discards unsent frames and closes the connection.
 	Close()
 }

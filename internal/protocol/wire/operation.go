@@ -3,13 +3,21 @@
 //
 // Nothing here allocates per operation: decoded byte slices alias the input. Decoders validate
 // every length and option, so a decoded [Operation] is safe to apply. The transport's handshake
-// carries the protocol version.
+// negotiates the protocol version.
+//
+// A frame is a sequence of sections: [Request] records to a group, and [Response] records from it. Each names
+// its own group and session, so a forwarder merges and divides frames without decoding an operation.
+//
+// Log entries and stored results outlive a release, so the encodings of [Operation] and [Result] are
+// only ever extended.
 package wire
 
 import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
+	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 )
@@ -25,21 +33,8 @@ const (
 // MaxChainLength bounds the operations of one chain. See [FlagChained].
 const MaxChainLength = 1024
 
-// Opcode is the type of an operation.
-type Opcode uint8
-
-// The opcodes.
-const (
-	OpGet       Opcode = iota + 1
-	OpScan             // Reads up to Limit keys of [Key, Value).
-	OpPut              // Stores Value. Clears the expiry unless FlagKeepExpiry or Expiry is set.
-	OpDelete           // Removes the key.
-	OpIncrement        // Adds Delta. Keeps the expiry.
-	OpExpire           // Sets the expiry of an existing key, or clears it if Expiry is 0.
-)
-
-// IsWrite reports whether the operation can change state.
-func (o Opcode) IsWrite() bool { return o >= OpPut }
+// MaxChainValueCount is how many stored values of the maximum size one chain's results may hold.
+const MaxChainValueCount = 8
 
 // Flags modify an operation.
 type Flags uint8
@@ -62,6 +57,8 @@ const (
 	FlagOmitValues
 
 	allFlags = FlagOmitValues<<1 - 1
+	// flagExtended exists only in the encoding. It announces the extended mask after the other options.
+	flagExtended Flags = 1 << 7
 )
 
 // Condition is what must hold for a write to apply.
@@ -112,12 +109,24 @@ type Options struct {
 	ExpectedRevision uint64
 	ExpectedValue    []byte
 	// Expiry is in milliseconds; 0 is none. See FlagAbsoluteExpiry.
-	Expiry         int64
-	Delta          int64
-	LowerBound     int64
-	UpperBound     int64
-	Limit          uint32
+	Expiry     int64
+	Delta      int64
+	LowerBound int64
+	UpperBound int64
+	Limit      uint32
+	// AttemptAge accompanies IdempotencyKey: the milliseconds since the caller's first attempt began, or 0
+	// if the caller has not stated it. It is an age because the caller's clock may differ from log time.
+	AttemptAge     uint32
 	IdempotencyKey []byte
+}
+
+// MaxAttemptAge is the largest age that [Options.AttemptAge] represents, about 49 days.
+const MaxAttemptAge = math.MaxUint32 * time.Millisecond
+
+// SetAttemptAge sets AttemptAge to age, rounded up and limited to [1 ms, MaxAttemptAge].
+func (o *Options) SetAttemptAge(age time.Duration) {
+	age = min(max(age, time.Millisecond), MaxAttemptAge)
+	o.AttemptAge = uint32((age + time.Millisecond - 1) / time.Millisecond)
 }
 
 // The bits of the option mask. The options that it selects follow the value in this order.
@@ -132,6 +141,13 @@ const (
 	hasIdempotencyKey
 )
 
+// The bits of the extended mask, a variable-length integer. The options that it selects follow it in this order.
+const (
+	hasAttemptAge = 1 << iota
+
+	allExtendedOptions = hasAttemptAge<<1 - 1
+)
+
 // IsBlindPut reports whether the operation's effect and result are independent of the key's state.
 func (o *Operation) IsBlindPut() bool {
 	return o.Opcode == OpPut && o.Condition == ConditionNone && len(o.IdempotencyKey) == 0 &&
@@ -143,21 +159,21 @@ var ErrInvalidOperation = errors.New("invalid operation")
 
 // Validate checks the operation against the limits.
 func (o *Operation) Validate() error {
-	maxKeySize, maxValueSize := MaxKeySize, MaxValueSize
-	if o.Opcode == OpScan { // A bound may be the successor of a key of the maximum size.
-		maxKeySize, maxValueSize = MaxKeySize+1, MaxKeySize+1
-	}
+	properties := &opcodeTable[o.Opcode]
+	valueSize := max(len(o.Value), len(o.ExpectedValue))
 	switch {
-	case o.Opcode < OpGet || o.Opcode > OpExpire:
+	case !o.Opcode.IsKnown():
 		return newInvalidError("opcode %d is unknown", int64(o.Opcode))
 	case o.Flags > allFlags || o.Condition > ConditionValue || o.ExpiryCondition > allExpiryConditions:
-		return newInvalidError("flags %d, condition %d or expiry condition %d is unknown", int64(o.Flags), int64(o.Condition), int64(o.ExpiryCondition))
-	case len(o.Key) > maxKeySize:
+		return newInvalidError("flags %d, condition %d or expiry condition %d is unknown",
+			int64(o.Flags), int64(o.Condition), int64(o.ExpiryCondition))
+	case len(o.Key) > properties.maxKeySize:
 		return newInvalidError("key has %d bytes, the limit is %d", int64(len(o.Key)), MaxKeySize)
-	case max(len(o.Value), len(o.ExpectedValue)) > maxValueSize:
-		return newInvalidError("value has %d bytes, the limit is %d", int64(max(len(o.Value), len(o.ExpectedValue))), int64(maxValueSize))
+	case valueSize > properties.maxValueSize:
+		return newInvalidError("value has %d bytes, the limit is %d", int64(valueSize), int64(properties.maxValueSize))
 	case len(o.IdempotencyKey) > MaxIdempotencyKeySize:
-		return newInvalidError("idempotency key has %d bytes, the limit is %d", int64(len(o.IdempotencyKey)), MaxIdempotencyKeySize)
+		return newInvalidError("idempotency key has %d bytes, the limit is %d",
+			int64(len(o.IdempotencyKey)), MaxIdempotencyKeySize)
 	case o.Expiry < 0:
 		return newInvalidError("expiry %d ms is negative", o.Expiry)
 	case o.Opcode == OpScan && (o.Limit == 0 || o.Limit > MaxScanLimit):
@@ -176,15 +192,35 @@ func newInvalidError(format string, values ...int64) error {
 
 // Append appends the encoded operation to buffer.
 func (o *Operation) Append(buffer []byte) []byte {
-	mask := o.getMask()
-	buffer = append(buffer, byte(o.Opcode), byte(o.Flags), mask)
+	mask, extendedMask := o.getMask(), o.getExtendedMask()
+	buffer = append(buffer, byte(o.Opcode), byte(o.Flags)|bitIf(extendedMask != 0, byte(flagExtended)), mask)
 	buffer = binary.AppendUvarint(buffer, o.Sequence)
 	buffer = binary.AppendUvarint(buffer, uint64(o.Generation))
 	buffer = AppendBytes(AppendBytes(buffer, o.Key), o.Value)
 	if mask != 0 {
 		buffer = o.appendOptions(buffer, mask)
 	}
+	if extendedMask != 0 {
+		buffer = o.appendExtendedOptions(buffer, extendedMask)
+	}
 	return buffer
+}
+
+func (o *Options) getExtendedMask() uint64 { return uint64(bitIf(o.AttemptAge != 0, hasAttemptAge)) }
+
+func (o *Options) appendExtendedOptions(buffer []byte, mask uint64) []byte {
+	buffer = binary.AppendUvarint(buffer, mask)
+	if mask&hasAttemptAge != 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(o.AttemptAge))
+	}
+	return buffer
+}
+
+func (o *Options) decodeExtendedOptions(reader *Reader) {
+	mask := reader.readMask(allExtendedOptions)
+	if mask&hasAttemptAge != 0 {
+		o.AttemptAge = reader.Uint32()
+	}
 }
 
 func (o *Options) getMask() byte {
@@ -245,12 +281,21 @@ func (o *Operation) Decode(encoded []byte) (size int, err error) {
 		return 0, o.failDecode()
 	}
 	size = valueStart + int(valueSize)
-	o.Opcode, o.Flags, o.Sequence, o.Generation = Opcode(encoded[0]), Flags(encoded[1]), sequence, keyspace.Generation(generation)
-	o.Key, o.Value = encoded[keyStart:keyEnd:keyEnd], encoded[valueStart:size:size]
+	flags, mask := Flags(encoded[1]), encoded[2]
+	o.Opcode = Opcode(encoded[0])
+	o.Flags = flags &^ flagExtended
+	o.Sequence = sequence
+	o.Generation = keyspace.Generation(generation)
+	o.Key = encoded[keyStart:keyEnd:keyEnd]
+	o.Value = encoded[valueStart:size:size]
 	o.Options = Options{}
-	if mask := encoded[2]; mask != 0 {
+	if mask != 0 || flags&flagExtended != 0 {
 		reader := Reader{data: encoded, offset: size}
-		if o.decodeOptions(&reader, mask); reader.failed {
+		o.decodeOptions(&reader, mask)
+		if flags&flagExtended != 0 {
+			o.decodeExtendedOptions(&reader)
+		}
+		if reader.failed {
 			return 0, o.failDecode()
 		}
 		size = reader.offset
@@ -265,7 +310,9 @@ func (o *Operation) failDecode() error {
 
 func (o *Options) decodeOptions(reader *Reader, mask byte) {
 	if mask&hasCondition != 0 {
-		o.Condition, o.ExpectedRevision, o.ExpectedValue = Condition(reader.Byte()), reader.Uvarint(), reader.Bytes()
+		o.Condition = Condition(reader.Byte())
+		o.ExpectedRevision = reader.Uvarint()
+		o.ExpectedValue = reader.Bytes()
 	}
 	if mask&hasExpiryCondition != 0 {
 		o.ExpiryCondition = ExpiryCondition(reader.Byte())

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"time"
 )
 
 // ErrMalformed reports a truncated message or a number that is out of range.
@@ -88,6 +89,24 @@ func (r *Reader) Uint32() uint32 {
 func (r *Reader) Varint() int64 {
 	value := r.Uvarint()
 	return int64(value>>1) ^ -int64(value&1)
+}
+
+// Microseconds reads a duration written by [AppendMicroseconds].
+func (r *Reader) Microseconds() time.Duration {
+	value := r.Uvarint()
+	if value > maxMicroseconds {
+		r.fail()
+		return 0
+	}
+	return time.Duration(value) * time.Microsecond
+}
+
+// maxMicroseconds is 35 years, so that the sum of a few decoded durations does not overflow.
+const maxMicroseconds = 1 << 50
+
+// AppendMicroseconds appends duration in whole microseconds. A negative duration becomes 0.
+func AppendMicroseconds(buffer []byte, duration time.Duration) []byte {
+	return binary.AppendUvarint(buffer, uint64(min(max(duration.Microseconds(), 0), maxMicroseconds)))
 }
 
 // Fixed64 reads eight bytes as a little-endian integer.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"encoding/binary"
 	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 )
 
 // SessionID identifies a client session, the scope of sequences and of deduplication.
@@ -26,36 +28,67 @@ func (s SessionID) Append(buffer []byte) []byte {
 // SessionID reads a session ID.
 func (r *Reader) SessionID() SessionID { return SessionID{Birth: r.Varint(), Random: r.Fixed64()} }
 
-// Request is one frame from a client to a group. Each of its operations gets at most one result;
-// the results may arrive in several responses and in any order.
+// Request is some operations of one session for one group. Each operation gets at most one result; the
+// results may arrive in several responses and in any order.
 type Request struct {
+	// Channel is 0, or a forwarder's number for the connection that the request came from. Responses repeat it.
+	Channel uint16
+	// Group is the group that the sender expects. A node of another group answers StatusWrongGroup.
+	Group   keyspace.GroupID
 	Session SessionID
+	// SendTime is 0, or the sender's monotonic time in whole microseconds. Responses repeat it, which gives
+	// the round trip of this very attempt.
+	SendTime time.Duration
 	// Watermark is the session's lowest unanswered sequence. Lower sequences never apply again.
 	Watermark uint64
 	// Timeout is the longest remaining time of the operations, in whole milliseconds.
 	Timeout time.Duration
 	// HeldBack is a sequence of encoded [HeldBack] records.
 	HeldBack []byte
-	// Operations is a sequence of encoded [Operation] records. It extends to the end of the frame,
-	// so a caller may append operations to an encoded request.
+	// Operations is a sequence of encoded [Operation] records.
 	Operations []byte
 }
 
-// Append appends the encoded request to buffer.
-func (r *Request) Append(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(r.Session.Append(buffer), r.Watermark)
-	buffer = binary.AppendUvarint(buffer, uint64(max(r.Timeout.Milliseconds(), 0)))
-	return append(AppendBytes(buffer, r.HeldBack), r.Operations...)
+// The optional fields of a request, in the order of their encoding.
+const (
+	requestHasSendTime = 1 << iota
+	requestHasHeldBack
+
+	allRequestFields = requestHasHeldBack<<1 - 1
+)
+
+// Append appends the request to frame, as one section.
+func (r *Request) Append(frame []byte) []byte {
+	mask := bitIf(r.SendTime >= time.Microsecond, requestHasSendTime) | bitIf(len(r.HeldBack) != 0, requestHasHeldBack)
+	fields := binary.AppendUvarint(make([]byte, 0, maxFixedFieldsSize), uint64(r.Group))
+	fields = binary.AppendUvarint(r.Session.Append(append(fields, mask)), r.Watermark)
+	fields = binary.AppendUvarint(fields, uint64(max(r.Timeout.Milliseconds(), 0)))
+	if mask&requestHasSendTime != 0 {
+		fields = AppendMicroseconds(fields, r.SendTime)
+	}
+	if mask&requestHasHeldBack != 0 {
+		fields = AppendBytes(fields, r.HeldBack)
+	}
+	return appendSection(frame, r.Channel, fields, r.Operations)
 }
 
-// Decode overwrites r with the request in frame. It does not decode the records.
-func (r *Request) Decode(frame []byte) error {
-	reader := NewReader(frame)
-	r.Session, r.Watermark = reader.SessionID(), reader.Uvarint()
+// Decode overwrites r with the first section of frame, and returns that section's size. It does not
+// decode the records.
+func (r *Request) Decode(frame []byte) (size int, err error) {
+	channel, reader := openSection(frame)
+	*r = Request{Channel: channel, Group: keyspace.GroupID(reader.Uint32())}
+	mask := reader.readMask(allRequestFields)
+	r.Session = reader.SessionID()
+	r.Watermark = reader.Uvarint()
 	r.Timeout = time.Duration(reader.Uint32()) * time.Millisecond
-	r.HeldBack = reader.Bytes()
+	if mask&requestHasSendTime != 0 {
+		r.SendTime = reader.Microseconds()
+	}
+	if mask&requestHasHeldBack != 0 {
+		r.HeldBack = reader.Bytes()
+	}
 	r.Operations = reader.Rest()
-	return reader.Err()
+	return len(reader.data), reader.Err()
 }
 
 // HeldBack is a sample of the operations that a client has not sent because the group is
@@ -78,7 +111,7 @@ func (h *HeldBack) Append(buffer []byte) []byte {
 func (h *HeldBack) Decode(encoded []byte) (size int, err error) {
 	reader := NewReader(encoded)
 	h.Opcode, h.Key, h.Size, h.Count = Opcode(reader.Byte()), reader.Bytes(), reader.Uint32(), reader.Uint32()
-	if h.Opcode < OpGet || h.Opcode > OpExpire || len(h.Key) > MaxKeySize+1 || h.Size > MaxValueSize {
+	if !h.Opcode.IsKnown() || len(h.Key) > MaxKeySize+1 || h.Size > MaxValueSize {
 		return 0, ErrMalformed
 	}
 	return reader.Offset(), reader.Err()

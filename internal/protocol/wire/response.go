@@ -2,89 +2,119 @@ package wire
 
 import (
 	"encoding/binary"
-	"fmt"
 	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 )
 
-// Status is the outcome of one attempt of an operation.
-type Status uint8
-
-// The statuses up to StatusUnknown are final. Each later one says that this attempt did not and
-// will not apply, and says nothing about earlier attempts.
-const (
-	// StatusOK: the operation ran. A get, delete or expire of an absent key has Found false.
-	StatusOK Status = iota + 1
-	// StatusConditionFailed: nothing changed; the result describes the current record.
-	StatusConditionFailed
-	// StatusOutOfBounds: the increment would cross a bound; Value is the current value.
-	StatusOutOfBounds
-	// StatusOverflow: the increment would overflow int64; Value is the current value.
-	StatusOverflow
-	// StatusNotInteger: the value is not canonical decimal int64 text.
-	StatusNotInteger
-	// StatusUnknown: the operation may have applied, but its result is no longer stored.
-	StatusUnknown
-
-	// StatusRedirect: the route is stale; Response.Routes has newer ones.
-	StatusRedirect
-	// StatusNotLeader: send to Response.Leader, or to another replica if that is empty.
-	StatusNotLeader
-	// StatusRetry: the group cannot serve the key yet. The client keeps its route.
-	StatusRetry
-	// StatusOverloaded: the route's load was shed; hold it back for Response.RetryAfter.
-	StatusOverloaded
-	// StatusSessionExpired: the session's birth is outside the accepted interval. A new session
-	// can use Response.Time.
-	StatusSessionExpired
-	// StatusDiskFull: the group refuses writes until it has disk space.
-	StatusDiskFull
-	// StatusPermissionDenied: the credential does not permit the operation.
-	StatusPermissionDenied
-)
-
-// IsFinal reports whether s is the outcome of the operation, not only of one attempt.
-func (s Status) IsFinal() bool { return s <= StatusUnknown }
-
-func (s Status) String() string {
-	if s < StatusOK || s > StatusPermissionDenied {
-		return fmt.Sprintf("status(%d)", uint8(s))
-	}
-	return [...]string{
-		"ok", "condition_failed", "out_of_bounds", "overflow", "not_integer", "unknown", "redirect",
-		"not_leader", "retry", "overloaded", "session_expired", "disk_full", "permission_denied",
-	}[s-StatusOK]
-}
-
-// Response is one frame from a group to a client.
+// Response is some results of one [Request].
 type Response struct {
-	Session SessionID
-	// Time is the group's time in Unix milliseconds, and a valid birth for a new session.
+	// Channel, Group, Session and SendTime are those of the request.
+	Channel  uint16
+	Group    keyspace.GroupID
+	Session  SessionID
+	SendTime time.Duration
+	// Time is the group's time in Unix milliseconds, and a valid birth for a new session. It is 0 with
+	// StatusWrongGroup.
 	Time int64
+	// Stages is the time that the node took for these results.
+	Stages NodeStages
 	// RetryAfter accompanies StatusOverloaded, in whole microseconds.
 	RetryAfter time.Duration
 	// Leader accompanies StatusNotLeader: the leader's address, if known.
 	Leader []byte
 	// Routes accompanies StatusRedirect: an encoded pb.RouteSet.
 	Routes []byte
-	// Results is a sequence of encoded [Result] records. It extends to the end of the frame.
+	// Results is a sequence of encoded [Result] records.
 	Results []byte
 }
 
-// Append appends the encoded response to buffer.
-func (r *Response) Append(buffer []byte) []byte {
-	buffer = binary.AppendVarint(r.Session.Append(buffer), r.Time)
-	buffer = binary.AppendUvarint(buffer, uint64(max(r.RetryAfter.Microseconds(), 0)))
-	return append(AppendBytes(AppendBytes(buffer, r.Leader), r.Routes), r.Results...)
+// The optional fields of a response, in the order of their encoding.
+const (
+	responseHasSendTime = 1 << iota
+	responseHasStages
+	responseHasRetryAfter
+	responseHasLeader
+	responseHasRoutes
+
+	allResponseFields = responseHasRoutes<<1 - 1
+)
+
+// Append appends the response to frame, as one section.
+func (r *Response) Append(frame []byte) []byte {
+	mask := bitIf(r.SendTime >= time.Microsecond, responseHasSendTime) |
+		bitIf(r.Stages != NodeStages{}, responseHasStages) |
+		bitIf(r.RetryAfter >= time.Microsecond, responseHasRetryAfter) |
+		bitIf(len(r.Leader) != 0, responseHasLeader) | bitIf(len(r.Routes) != 0, responseHasRoutes)
+	fields := binary.AppendUvarint(make([]byte, 0, maxFixedFieldsSize), uint64(r.Group))
+	fields = binary.AppendVarint(r.Session.Append(append(fields, mask)), r.Time)
+	if mask&responseHasSendTime != 0 {
+		fields = AppendMicroseconds(fields, r.SendTime)
+	}
+	if mask&responseHasStages != 0 {
+		fields = r.Stages.Append(fields)
+	}
+	if mask&responseHasRetryAfter != 0 {
+		fields = AppendMicroseconds(fields, r.RetryAfter)
+	}
+	if mask&responseHasLeader != 0 {
+		fields = AppendBytes(fields, r.Leader)
+	}
+	if mask&responseHasRoutes != 0 {
+		fields = AppendBytes(fields, r.Routes)
+	}
+	return appendSection(frame, r.Channel, fields, r.Results)
 }
 
-// Decode overwrites r with the response in frame. It does not decode the results.
-func (r *Response) Decode(frame []byte) error {
-	reader := NewReader(frame)
-	r.Session, r.Time = reader.SessionID(), reader.Varint()
-	r.RetryAfter = time.Duration(reader.Uint32()) * time.Microsecond
-	r.Leader, r.Routes = reader.Bytes(), reader.Bytes()
+// Decode overwrites r with the first section of frame, and returns that section's size. It does not
+// decode the results.
+func (r *Response) Decode(frame []byte) (size int, err error) {
+	channel, reader := openSection(frame)
+	*r = Response{Channel: channel, Group: keyspace.GroupID(reader.Uint32())}
+	mask := reader.readMask(allResponseFields)
+	r.Session = reader.SessionID()
+	r.Time = reader.Varint()
+	if mask&responseHasSendTime != 0 {
+		r.SendTime = reader.Microseconds()
+	}
+	if mask&responseHasStages != 0 {
+		r.Stages = reader.NodeStages()
+	}
+	if mask&responseHasRetryAfter != 0 {
+		r.RetryAfter = reader.Microseconds()
+	}
+	if mask&responseHasLeader != 0 {
+		r.Leader = reader.Bytes()
+	}
+	if mask&responseHasRoutes != 0 {
+		r.Routes = reader.Bytes()
+	}
 	r.Results = reader.Rest()
-	return reader.Err()
+	return len(reader.data), reader.Err()
+}
+
+// NodeStages divides the time from a request's arrival at a node to its response, in whole microseconds.
+type NodeStages struct {
+	// Admission ends when the log takes the entry, or the quorum round of a read starts. It includes any
+	// wait for a handoff.
+	Admission time.Duration
+	// Log ends when the entry is committed, or the round has confirmed the term.
+	Log time.Duration
+	// Apply ends when the store has produced the results.
+	Apply time.Duration
+}
+
+// Sum returns the request's time at the node.
+func (s NodeStages) Sum() time.Duration { return s.Admission + s.Log + s.Apply }
+
+// Append appends the encoded stages to buffer.
+func (s NodeStages) Append(buffer []byte) []byte {
+	return AppendMicroseconds(AppendMicroseconds(AppendMicroseconds(buffer, s.Admission), s.Log), s.Apply)
+}
+
+// NodeStages reads the stages that [NodeStages.Append] wrote.
+func (r *Reader) NodeStages() NodeStages {
+	return NodeStages{Admission: r.Microseconds(), Log: r.Microseconds(), Apply: r.Microseconds()}
 }
 
 // Result is the answer to one attempt of an operation.
@@ -136,7 +166,7 @@ func (r *Result) Decode(encoded []byte) (size int, err error) {
 	if header&resultHasValue != 0 {
 		r.Value = reader.Bytes()
 	}
-	if r.Status < StatusOK || r.Status > StatusPermissionDenied {
+	if !r.Status.IsKnown() {
 		return 0, ErrMalformed
 	}
 	return reader.Offset(), reader.Err()

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"encoding/hex"
+	"math"
 	"testing"
 	"time"
 
@@ -19,7 +21,7 @@ var (
 		Options: Options{
 			Condition: ConditionValue, ExpiryCondition: ExpiryIfSet, HasLowerBound: true, HasUpperBound: true,
 			ExpectedRevision: 3, ExpectedValue: []byte("e"), Expiry: 9, Delta: -1 << 63, LowerBound: -4, UpperBound: 4,
-			Limit: 2, IdempotencyKey: []byte("i"),
+			Limit: 2, AttemptAge: 1 << 31, IdempotencyKey: []byte("i"),
 		},
 	}
 	fullResult   = Result{Sequence: 5, Status: StatusPermissionDenied, Found: true, Revision: 8, ExpiresAt: 9, Value: []byte("v")}
@@ -47,16 +49,73 @@ func TestRecordsRoundTripAndRejectTruncation(t *testing.T) {
 	checkRoundTrip(t, &fullHeldBack)
 }
 
-func TestFramesRoundTrip(t *testing.T) {
-	request := Request{SessionID{1, 2}, 3, time.Second, []byte("h"), []byte("o")}
-	var decodedRequest Request
-	require.NoError(t, decodedRequest.Decode(request.Append(nil)))
-	require.Equal(t, request, decodedRequest)
+func TestRequestsAndResponsesRoundTrip(t *testing.T) {
+	checkRoundTrip(t, &Request{
+		Group: 300, Session: SessionID{1, 2}, Channel: 700, SendTime: 1000 * time.Hour, Watermark: 3,
+		Timeout: time.Second, HeldBack: []byte("h"), Operations: []byte("o"),
+	})
+	checkRoundTrip(t, &Response{
+		Group: 300, Session: SessionID{1, 2}, Channel: 700, SendTime: 1000 * time.Hour, Time: 3,
+		Stages:     NodeStages{Admission: time.Microsecond, Log: time.Millisecond, Apply: time.Second},
+		RetryAfter: time.Millisecond, Leader: []byte("l"), Routes: []byte("r"), Results: []byte("x"),
+	})
+}
 
-	response := Response{SessionID{1, 2}, 3, time.Millisecond, []byte("l"), []byte("r"), []byte("x")}
-	var decodedResponse Response
-	require.NoError(t, decodedResponse.Decode(response.Append(nil)))
-	require.Equal(t, response, decodedResponse)
+func TestSectionsAreForwardedWithoutDecoding(t *testing.T) {
+	frame := (&Request{Group: 1, Operations: []byte("a")}).Append(nil)
+	frame = (&Request{Channel: 5, Group: 2, Operations: []byte("b")}).Append(frame)
+	_, rest, err := NextSection(frame)
+	require.NoError(t, err)
+	second, rest, err := NextSection(rest)
+	require.NoError(t, err)
+	require.Empty(t, rest)
+	require.Equal(t, uint16(5), GetChannel(second))
+	SetChannel(second, 9)
+	var request Request
+	_, err = request.Decode(second)
+	require.NoError(t, err)
+	require.Equal(t, Request{Channel: 9, Group: 2, Operations: []byte("b")}, request)
+
+	_, _, err = NextSection(second[:len(second)-1])
+	require.ErrorIs(t, err, ErrMalformed)
+	require.Zero(t, testing.AllocsPerRun(10, func() { frame = (&Response{Time: 1}).Append(request.Append(frame[:0])) }))
+}
+
+// The literals were encoded by the release with format version 1, whose logs and stores contain them.
+func TestVersion1RecordsDecode(t *testing.T) {
+	const operation = "0502ff80808080802007016b0176040301650212ffffffffffffffffff010708020169"
+	expected := fullOperation
+	expected.AttemptAge = 0
+	require.Equal(t, operation, hex.EncodeToString(expected.Append(nil)))
+	checkRoundTrip(t, &expected)
+
+	result := fullResult
+	result.Status = StatusNotInteger
+	require.Equal(t, "e50508120176", hex.EncodeToString(result.Append(nil)))
+}
+
+func TestUnknownExtendedOptionIsRefused(t *testing.T) {
+	encoded := (&Operation{Opcode: OpPut, Options: Options{AttemptAge: 1}}).Append(nil)
+	encoded[len(encoded)-2] |= allExtendedOptions + 1
+	_, err := new(Operation).Decode(encoded)
+	require.ErrorIs(t, err, ErrMalformed)
+}
+
+func TestAttemptAgeIsNeverUnderstated(t *testing.T) {
+	for age, expected := range map[time.Duration]uint32{
+		-time.Hour: 1, 0: 1, 1001 * time.Microsecond: 2, time.Second: 1000, math.MaxInt64: math.MaxUint32,
+	} {
+		var options Options
+		options.SetAttemptAge(age)
+		require.Equal(t, expected, options.AttemptAge, "age %s", age)
+	}
+}
+
+func TestEveryStatusHasARowAndFitsItsEncoding(t *testing.T) {
+	for status := StatusOK; status < StatusCount; status++ {
+		require.NotEmpty(t, status.String(), "status %d", uint8(status))
+		checkRoundTrip(t, &Result{Status: status})
+	}
 }
 
 func TestDecodeEnforcesLimits(t *testing.T) {
@@ -92,10 +151,10 @@ func FuzzDecoders(f *testing.F) {
 		checkReencoding[Result](t, input)
 		checkReencoding[Record](t, input)
 		checkReencoding[HeldBack](t, input)
-		for _, frame := range []interface{ Decode([]byte) error }{&Request{}, &Response{}, &ScanPage{}} {
-			if err := frame.Decode(input); err != nil {
-				require.ErrorIs(t, err, ErrMalformed)
-			}
+		checkReencoding[Request](t, input)
+		checkReencoding[Response](t, input)
+		if err := new(ScanPage).Decode(input); err != nil {
+			require.ErrorIs(t, err, ErrMalformed)
 		}
 	})
 }

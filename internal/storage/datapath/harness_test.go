@@ -54,7 +54,7 @@ func newLeader(t testing.TB, group keyspace.GroupID, configure ...func(*Config))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, l.store.Close()) })
 	config := Config{
-		Platform: l.process, Store: l.store, Sampler: sampler.New(sampler.Config{}), Logger: slog.New(slog.DiscardHandler), QueueBytes: 16 << 20,
+		Platform: l.process, Group: group, Store: l.store, Sampler: sampler.New(sampler.Config{}), Logger: slog.New(slog.DiscardHandler), QueueBytes: 16 << 20,
 		Pull:           func(key []byte) { l.pulled = append(l.pulled, string(key)) },
 		Fetch:          func(_, operations []byte, done func()) { l.fetches = append(l.fetches, testFetch{operations, done}) },
 		ObserveLatency: func(admission.Class, time.Duration) {},
@@ -160,7 +160,9 @@ func (c *client) HandleClose(transport.Conn, error) { c.isClosed = true }
 
 func (c *client) HandleFrame(_ transport.Conn, _ transport.Kind, payload []byte) error {
 	t := c.leader.t
-	require.NoError(t, c.lastResponse.Decode(bytes.Clone(payload)))
+	size, err := c.lastResponse.Decode(bytes.Clone(payload))
+	require.NoError(t, err)
+	require.Len(t, payload, size)
 	require.Equal(t, c.session, c.lastResponse.Session)
 	for rest := c.lastResponse.Results; len(rest) > 0; {
 		var result wire.Result
@@ -174,13 +176,13 @@ func (c *client) HandleFrame(_ transport.Conn, _ transport.Kind, payload []byte)
 
 // queue sends one request, and returns the sequence of its first operation.
 func (c *client) queue(generation keyspace.Generation, operations ...wire.Operation) (firstSequence uint64) {
-	frame := (&wire.Request{Session: c.session, Watermark: 1, Timeout: c.timeout}).Append(nil)
+	request := wire.Request{Group: c.leader.server.config.Group, Session: c.session, Watermark: 1, Timeout: c.timeout}
 	for _, operation := range operations {
 		c.lastSequence++
 		operation.Sequence, operation.Generation = c.lastSequence, generation
-		frame = operation.Append(frame)
+		request.Operations = operation.Append(request.Operations)
 	}
-	c.conn.Send(transport.KindData, frame)
+	c.conn.Send(transport.KindData, request.Append(nil))
 	return c.lastSequence - uint64(len(operations)) + 1
 }
 

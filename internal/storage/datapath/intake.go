@@ -262,7 +262,7 @@ func (in *intake) sendRefusals(to *origin) {
 		return
 	}
 	response := wire.Response{RetryAfter: admission.RetryAfter, Routes: in.redirects.Encode(), Results: in.refusals}
-	if leadership := &in.server.leadership; !leadership.IsLeader {
+	if leadership := &in.server.leadership; !leadership.IsLeader && to.group == in.server.config.Group {
 		response.Leader = []byte(leadership.LeaderAddress)
 	}
 	in.frame = in.server.sendResults(to, response, in.frame)

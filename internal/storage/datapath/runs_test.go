@@ -34,7 +34,8 @@ func (c *capturingConn) decodeStatuses(t *testing.T) map[uint64]wire.Status {
 	statuses := map[uint64]wire.Status{}
 	for _, frame := range c.frames {
 		var response wire.Response
-		require.NoError(t, response.Decode(frame))
+		_, err := response.Decode(frame)
+		require.NoError(t, err)
 		for rest := response.Results; len(rest) > 0; {
 			var result wire.Result
 			size, err := result.Decode(rest)
@@ -78,7 +79,7 @@ func TestRunsHaveTheEffectOfTheirUnits(t *testing.T) {
 			runs = newRunList(operations, l.store.Ownership())
 			require.Greater(t, len(runs.runs), 1000)
 		}
-		from := origin{conn: conn, session: wire.SessionID{Birth: l.Now(), Random: 1}, watermark: 1, deadline: time.Minute}
+		from := origin{group: 1, conn: conn, session: wire.SessionID{Birth: l.Now(), Random: 1}, watermark: 1, deadline: time.Minute}
 		require.NoError(t, l.server.intake.dispatch(&from, operations, nil, runs, l.process.Monotonic(), firstArrival))
 		l.serve()
 		stats := l.server.GetStats()
@@ -99,7 +100,7 @@ func TestRunsOfAnEarlierOwnershipStateAreIgnored(t *testing.T) {
 	runs := newRunList(operations, l.store.Ownership())
 	require.Len(t, runs.runs, 1)
 	l.applyRoutes(keyspace.Route{ID: 1, Generation: 2, Group: 1})
-	require.NoError(t, l.server.intake.dispatch(&origin{conn: conn}, operations, nil, runs, 0, firstArrival))
+	require.NoError(t, l.server.intake.dispatch(&origin{group: 1, conn: conn}, operations, nil, runs, 0, firstArrival))
 	require.Equal(t, map[uint64]wire.Status{1: wire.StatusRedirect}, conn.decodeStatuses(t))
 }
 
@@ -148,9 +149,10 @@ func TestEntryLingersBehindUnsentResponses(t *testing.T) {
 		l.server.Start(notifications)
 		sendPut := func() {
 			sequence++
-			request := wire.Request{Session: wire.SessionID{Birth: l.Now(), Random: 1}, Watermark: 1, Timeout: time.Second}
+			request := wire.Request{Group: 1, Session: wire.SessionID{Birth: l.Now(), Random: 1}, Watermark: 1, Timeout: time.Second}
 			put := wire.Operation{Opcode: wire.OpPut, Sequence: sequence, Generation: 1, Key: []byte("a")}
-			require.NoError(t, l.server.HandleFrame(conn, transport.KindData, put.Append(request.Append(nil))))
+			request.Operations = put.Append(nil)
+			require.NoError(t, l.server.HandleFrame(conn, transport.KindData, request.Append(nil)))
 		}
 		sendPut()
 		_, found := l.server.TakeProposal()

@@ -51,6 +51,7 @@ type Store interface {
 // Config is the environment of a [Server]. Its functions must not block or call the server.
 type Config struct {
 	Platform platform.Platform
+	Group    keyspace.GroupID
 	Store    Store
 	Sampler  *sampler.Sampler
 	Logger   *slog.Logger
@@ -75,7 +76,7 @@ type Config struct {
 type Stats struct {
 	// Admitted counts operations by [admission.Class], and Refused by [wire.Status].
 	Admitted [2]uint64
-	Refused  [wire.StatusPermissionDenied + 1]uint64
+	Refused  [wire.StatusCount]uint64
 	// ImportingCount is the admitted operations on spans in phase [ownership.Importing].
 	ImportingCount uint64
 	// ImportingRoute is the route of the latest of those operations.
@@ -125,16 +126,33 @@ func (s *Server) Start(log Log) { s.log = log }
 
 // HandleFrame implements [transport.Handler].
 func (s *Server) HandleFrame(conn transport.Conn, _ transport.Kind, payload []byte) error {
-	var request wire.Request
-	if err := request.Decode(payload); err != nil {
-		return err
-	}
 	now := s.config.Platform.Monotonic()
-	from := origin{conn: conn, session: request.Session, watermark: request.Watermark, deadline: now + request.Timeout}
+	var request wire.Request
+	for len(payload) > 0 {
+		size, err := request.Decode(payload)
+		if err == nil {
+			err = s.handleRequest(conn, &request, now)
+		}
+		if err != nil {
+			return err
+		}
+		payload = payload[size:]
+	}
+	return nil
+}
+
+func (s *Server) handleRequest(conn transport.Conn, request *wire.Request, now time.Duration) error {
+	from := origin{
+		conn: conn, group: request.Group, session: request.Session, channel: request.Channel,
+		sendTime: request.SendTime, watermark: request.Watermark, deadline: now + request.Timeout,
+	}
 	runs := newRunList(request.Operations, s.config.Store.Ownership())
 	defer runs.release()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if request.Group != s.config.Group {
+		return s.refuseAll(&from, request.Operations, wire.StatusWrongGroup)
+	}
 	if !s.isServing() {
 		return s.refuseAll(&from, request.Operations, wire.StatusNotLeader)
 	}
@@ -201,8 +219,12 @@ func (s *Server) Close() {
 
 // origin is the request that some operations came from.
 type origin struct {
-	conn      transport.Conn
+	conn transport.Conn
+	// The fields up to watermark are those of the [wire.Request].
+	group     keyspace.GroupID
 	session   wire.SessionID
+	channel   uint16
+	sendTime  time.Duration
 	watermark uint64
 	// deadline is the monotonic time after which the client needs no answer.
 	deadline time.Duration
@@ -248,7 +270,13 @@ func (s *Server) sendResults(to *origin, response wire.Response, buffer []byte) 
 	if len(response.Results) == 0 {
 		return buffer
 	}
-	response.Session, response.Time = to.session, s.config.Store.SessionTime(s.log.Now())
+	response.Group = to.group
+	response.Session = to.session
+	response.Channel = to.channel
+	response.SendTime = to.sendTime
+	if to.group == s.config.Group {
+		response.Time = s.config.Store.SessionTime(s.log.Now())
+	}
 	buffer = response.Append(buffer[:0])
 	s.output.Send(to.conn, transport.KindData, buffer)
 	return buffer

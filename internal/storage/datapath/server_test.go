@@ -296,9 +296,35 @@ func TestLargeReadsWaitForTheSocket(t *testing.T) {
 	require.Equal(t, []wire.Status{wire.StatusOK}, slices.Compact(c.getStatuses(1)))
 }
 
+func TestEachRequestOfAFrameIsCheckedForItsGroup(t *testing.T) {
+	l, conn := newOwner(t), &capturingConn{}
+	var frame []byte
+	for index, group := range []keyspace.GroupID{1, 2, 1} {
+		put := newPut("key", "value")
+		put.Sequence = uint64(index + 1)
+		put.Generation = 1
+		request := wire.Request{
+			Group: group, Session: wire.SessionID{Birth: l.Now(), Random: put.Sequence}, Channel: 7,
+			SendTime: time.Hour, Watermark: 1, Timeout: time.Second, Operations: put.Append(nil),
+		}
+		frame = request.Append(frame)
+	}
+	require.NoError(t, l.server.HandleFrame(conn, transport.KindData, frame))
+	l.serve()
+	expected := map[uint64]wire.Status{1: wire.StatusOK, 2: wire.StatusWrongGroup, 3: wire.StatusOK}
+	require.Equal(t, expected, conn.decodeStatuses(t))
+
+	var refusal wire.Response
+	_, err := refusal.Decode(conn.frames[0])
+	require.NoError(t, err)
+	require.Equal(t, keyspace.GroupID(2), refusal.Group)
+	require.Equal(t, uint16(7), refusal.Channel)
+	require.Equal(t, time.Hour, refusal.SendTime)
+}
+
 func FuzzRequest(f *testing.F) {
 	put, get := newPut("a", "1"), chain(newGet("a"))
-	f.Add(get.Append(put.Append((&wire.Request{Timeout: time.Second}).Append(nil))))
+	f.Add((&wire.Request{Group: 1, Timeout: time.Second, Operations: get.Append(put.Append(nil))}).Append(nil))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		l := newOwner(t)
 		process := l.world.NewProcess("fuzzer", transport.RoleWrite)

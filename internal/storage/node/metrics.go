@@ -103,7 +103,10 @@ func (r *replica) collectDataPath(out metricWriter) {
 		out.writeGauge("in_flight_cost", "Admitted and unanswered work, in 128-byte puts.", stats.InFlight[class], "class", name)
 		out.writeGauge("admission_limit_cost", "The work in flight from which hot routes are shed.", stats.Limit[class], "class", name)
 	}
-	for status := wire.StatusRedirect; status <= wire.StatusPermissionDenied; status++ {
+	for status := wire.StatusOK; status < wire.StatusCount; status++ {
+		if status.IsFinal() {
+			continue
+		}
 		if status != wire.StatusSessionExpired { // That one comes from the store.
 			out.writeCounter("refused_operations_total", "Attempts that were refused; overloaded means shed.", stats.Refused[status], "status", status.String())
 		}

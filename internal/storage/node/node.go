@@ -69,6 +69,7 @@ func Start(config Config) (*Node, error) {
 	if n.directory, err = identity.Open(config.FS, config.Directory, identity.KindStorage, config.Name); err != nil {
 		return nil, err
 	}
+	config.Network.SetName(config.Name)
 	config.Network.SetClusterID(n.directory.Identity().ClusterID)
 	n.server, n.executor = rpc.NewServer(n.mux), config.Platform.NewExecutor("node")
 	n.client = rpc.NewClient(config.Platform, config.Network, n.executor)

@@ -49,7 +49,7 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 	}
 	r.applier, r.reporter = config.Platform.NewExecutor("apply"), newReporter(r, n.getCatalogAddresses())
 	r.data = datapath.New(datapath.Config{
-		Platform: config.Platform, Store: r.store, Sampler: r.reporter.sampler, Logger: logger,
+		Platform: config.Platform, Group: r.group, Store: r.store, Sampler: r.reporter.sampler, Logger: logger,
 		Pull: func(key []byte) { r.handoff.Pull(key) }, Fetch: func(key, operations []byte, done func()) { r.handoff.Fetch(key, operations, done) },
 		ObserveLatency: n.metrics.observeLatency,
 		QueueBytes:     int(config.MemoryBudget * queueBudgetPercent / 100), CapacityLimit: float64(config.CapacityLimit),

@@ -66,9 +66,6 @@ func (l *listener) Close() error {
 	return nil
 }
 
-// SetClusterID implements [transport.Network].
-func (p *Process) SetClusterID(id uint64) { p.clusterID = id }
-
 // Listen implements [transport.Network]. Any string is an address.
 func (p *Process) Listen(address string, handler transport.Handler) (io.Closer, error) {
 	if existing := p.world.listeners[address]; existing != nil && !existing.closed && !existing.process.killed {
@@ -80,7 +77,13 @@ func (p *Process) Listen(address string, handler transport.Handler) (io.Closer, 
 
 // Dial implements [transport.Network].
 func (p *Process) Dial(address string, handler transport.Handler) transport.Conn {
+	return p.DialNode(address, "", handler)
+}
+
+// DialNode implements [transport.Network].
+func (p *Process) DialNode(address, name string, handler transport.Handler) transport.Conn {
 	dialer := p.newConn(address, handler)
+	dialer.expectedName = name
 	deadline := p.world.Now() + dialTimeout
 	p.schedule(p.world.drawLatency(), "", func() { dialer.connect(deadline) })
 	return dialer
@@ -99,6 +102,9 @@ type conn struct {
 	peer        *conn     // Set once connected.
 	peerAddress string
 	handler     transport.Handler
+	// expectedName is the argument of DialNode, and negotiated the outcome of the handshake.
+	expectedName string
+	negotiated   transport.Peer
 
 	unsent       []segment // Sent before the connection was established.
 	inbox        []segment // In flight to this end, in order.
@@ -129,16 +135,31 @@ func (c *conn) connect(deadline time.Duration) {
 		c.closeWithCause(errors.New("i/o timeout"))
 	case target == nil || target.closed || target.process.killed:
 		c.closeWithCause(errors.New("connection refused"))
-	case c.process.clusterID != 0 && target.process.clusterID != 0 && c.process.clusterID != target.process.clusterID:
-		c.closeWithCause(fmt.Errorf("%w: the peer belongs to another cluster", transport.ErrRejected))
 	default:
-		c.peer = target.process.newConn(c.process.name, target.handler)
-		c.peer.peer, c.peer.listener = c, target
-		for _, frame := range c.unsent {
-			c.Send(frame.kind, frame.payload)
-		}
-		c.unsent = nil
+		c.establish(target)
 	}
+}
+
+func (c *conn) establish(target *listener) {
+	dialerHello := c.process.Hello()
+	dialed, err := c.process.CheckDialed(target.process.Hello(), c.expectedName)
+	var accepted transport.Peer
+	if err == nil {
+		accepted, err = target.process.CheckAccepted(dialerHello)
+	}
+	if err != nil {
+		c.closeWithCause(err)
+		return
+	}
+	c.negotiated = dialed
+	c.peer = target.process.newConn(c.process.name, target.handler)
+	c.peer.negotiated = accepted
+	c.peer.peer = c
+	c.peer.listener = target
+	for _, frame := range c.unsent {
+		c.Send(frame.kind, frame.payload)
+	}
+	c.unsent = nil
 }
 
 func (c *conn) Send(kind transport.Kind, payload []byte) bool {
@@ -224,7 +245,8 @@ func (c *conn) SetReceiving(enabled bool) {
 	c.scheduleDelivery(0)
 }
 
-func (c *conn) PeerRole() transport.Role { return c.peer.process.role }
+func (c *conn) PeerRole() transport.Role { return c.negotiated.Role }
+func (c *conn) Peer() transport.Peer     { return c.negotiated }
 func (c *conn) Close()                   { c.closeWithCause(transport.ErrClosed) }
 
 func (c *conn) closeWithCause(cause error) {

@@ -11,19 +11,18 @@ import (
 // Process is one run of a simulated process: its [platform.Platform] and its [transport.Network].
 // To restart a process, create another with the same name.
 type Process struct {
+	*transport.Identity
 	// ClockOffset is added to the wall time.
 	ClockOffset time.Duration
 	// TaskDelay, if set, returns an extra delay before each task of the named executor. It models a
 	// slow disk or a slow core.
 	TaskDelay func(executorName string) time.Duration
 
-	world     *World
-	name      string
-	role      transport.Role
-	clusterID uint64
-	start     time.Duration
-	cpuTime   time.Duration
-	conns     []*conn
+	world   *World
+	name    string
+	start   time.Duration
+	cpuTime time.Duration
+	conns   []*conn
 
 	killed, poweredOff, paused bool
 	stalled                    map[string]bool // By executor name.
@@ -32,7 +31,9 @@ type Process struct {
 
 // NewProcess starts a process whose connections have role.
 func (w *World) NewProcess(name string, role transport.Role) *Process {
-	process := &Process{world: w, name: name, role: role, start: w.Now(), stalled: map[string]bool{}}
+	process := &Process{
+		Identity: transport.NewIdentity(role), world: w, name: name, start: w.Now(), stalled: map[string]bool{},
+	}
 	w.processes[name] = process
 	return process
 }

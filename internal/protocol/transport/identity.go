@@ -1,0 +1,115 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+)
+
+// The versions of the wire formats that this build speaks. A connection uses the highest version that
+// both ends speak, so a release that keeps its predecessor's version can be rolled out node by node.
+const (
+	MinProtocolVersion = 2
+	ProtocolVersion    = 2
+)
+
+// VersionRange is the protocol versions from Min to Max inclusive.
+type VersionRange struct{ Min, Max uint16 }
+
+// Hello is what each end of a connection announces.
+type Hello struct {
+	Role Role
+	// Name is empty unless the process is a node.
+	Name string
+	// ClusterID is 0 while the process belongs to no cluster.
+	ClusterID uint64
+	Versions  VersionRange
+}
+
+// Peer is the other end of an established connection.
+type Peer struct {
+	Hello
+	// Version is the protocol version that both ends use on the connection.
+	Version uint16
+}
+
+// Identity is a process's side of the handshake, for real and simulated networks alike. It is safe for
+// concurrent use.
+type Identity struct {
+	mutex sync.Mutex
+	hello Hello
+}
+
+// NewIdentity returns the identity of a process with role, which has no name or cluster yet.
+func NewIdentity(role Role) *Identity {
+	return &Identity{hello: Hello{Role: role, Versions: VersionRange{MinProtocolVersion, ProtocolVersion}}}
+}
+
+// Hello returns what the process announces now.
+func (i *Identity) Hello() Hello {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.hello
+}
+
+// ClusterID implements [Network].
+func (i *Identity) ClusterID() uint64 { return i.Hello().ClusterID }
+
+// SetClusterID implements [Network].
+func (i *Identity) SetClusterID(id uint64) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.hello.ClusterID = id
+}
+
+// SetName implements [Network].
+func (i *Identity) SetName(name string) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.hello.Name = name
+}
+
+// SetVersions replaces the announced versions, so that a test can stand in for another release.
+func (i *Identity) SetVersions(versions VersionRange) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.hello.Versions = versions
+}
+
+// CheckAccepted checks the hello of a peer that has dialed this process.
+func (i *Identity) CheckAccepted(peer Hello) (Peer, error) { return negotiate(i.Hello(), peer) }
+
+var errGatewayWithoutCluster = errors.New("the gateway has not reached its cluster yet")
+
+// CheckDialed checks the hello of a peer that this process has dialed. expectedName may be empty. A
+// process other than a node stays with the first cluster that it reaches.
+func (i *Identity) CheckDialed(peer Hello, expectedName string) (Peer, error) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	negotiated, err := negotiate(i.hello, peer)
+	switch {
+	case err != nil:
+		return Peer{}, err
+	case expectedName != "" && peer.Name != expectedName:
+		return Peer{}, fmt.Errorf("%w: expected node %q, found %q", ErrWrongNode, expectedName, peer.Name)
+	case peer.Role != RoleNode && peer.ClusterID == 0 && i.hello.ClusterID != 0:
+		// A node without a cluster has no data. A gateway without one would serve whichever it reaches later.
+		return Peer{}, errGatewayWithoutCluster
+	case i.hello.Role != RoleNode && i.hello.ClusterID == 0:
+		i.hello.ClusterID = peer.ClusterID
+	}
+	return negotiated, nil
+}
+
+func negotiate(local, peer Hello) (Peer, error) {
+	version := min(local.Versions.Max, peer.Versions.Max)
+	if version < max(local.Versions.Min, peer.Versions.Min) {
+		return Peer{}, fmt.Errorf("%w: the peer speaks protocol versions %d to %d, but this build %d to %d",
+			ErrRejected, peer.Versions.Min, peer.Versions.Max, local.Versions.Min, local.Versions.Max)
+	}
+	if local.ClusterID != 0 && peer.ClusterID != 0 && local.ClusterID != peer.ClusterID {
+		return Peer{}, fmt.Errorf("%w: the peer belongs to cluster %016x, but this process to cluster %016x",
+			ErrRejected, peer.ClusterID, local.ClusterID)
+	}
+	return Peer{Hello: peer, Version: version}, nil
+}

@@ -1,0 +1,85 @@
+package wire
+
+import "fmt"
+
+// Status is the outcome of one attempt of an operation. Its values are part of the wire and stored formats.
+//
+// A final status is the outcome of the operation. Any other says that this attempt did not and will not
+// apply, and says nothing about earlier attempts.
+type Status uint8
+
+// The statuses. Each has a row in statusTable.
+const (
+	// StatusOK: the operation ran. A get, delete or expire of an absent key has Found false.
+	StatusOK Status = iota + 1
+	// StatusConditionFailed: nothing changed; the result describes the current record.
+	StatusConditionFailed
+	// StatusOutOfBounds: the increment would cross a bound; Value is the current value.
+	StatusOutOfBounds
+	// StatusOverflow: the increment would overflow int64; Value is the current value.
+	StatusOverflow
+	// StatusNotInteger: the value is not canonical decimal int64 text.
+	StatusNotInteger
+	// StatusUnknown: the operation may have applied, but its result is no longer stored.
+	StatusUnknown
+	// StatusRedirect: the route is stale; Response.Routes has newer ones.
+	StatusRedirect
+	// StatusNotLeader: send to Response.Leader, or to another replica if that is empty.
+	StatusNotLeader
+	// StatusRetry: the group cannot serve the key yet. The client keeps its route.
+	StatusRetry
+	// StatusOverloaded: the route's load was shed; hold it back for Response.RetryAfter.
+	StatusOverloaded
+	// StatusSessionExpired: the session's birth is outside the accepted interval. A new session
+	// can use Response.Time.
+	StatusSessionExpired
+	// StatusDiskFull: the group refuses writes until it has disk space.
+	StatusDiskFull
+	// StatusPermissionDenied: the credential does not permit the operation.
+	StatusPermissionDenied
+	// StatusIdempotencyMismatch: nothing changed, because the idempotency key was used with other arguments.
+	StatusIdempotencyMismatch
+	// StatusRetentionExceeded: nothing changed. The idempotency key has no record and AttemptAge exceeds the
+	// retention, so an earlier call with that key may have applied.
+	StatusRetentionExceeded
+	// StatusWrongGroup: the node is no replica of Request.Group, so the client's address is stale.
+	StatusWrongGroup
+
+	// StatusCount exceeds every status. A result's encoding has room for 32.
+	StatusCount
+)
+
+var statusTable = [StatusCount]struct {
+	name    string
+	isFinal bool
+}{
+	StatusOK:                  {"ok", true},
+	StatusConditionFailed:     {"condition_failed", true},
+	StatusOutOfBounds:         {"out_of_bounds", true},
+	StatusOverflow:            {"overflow", true},
+	StatusNotInteger:          {"not_integer", true},
+	StatusUnknown:             {"unknown", true},
+	StatusRedirect:            {"redirect", false},
+	StatusNotLeader:           {"not_leader", false},
+	StatusRetry:               {"retry", false},
+	StatusOverloaded:          {"overloaded", false},
+	StatusSessionExpired:      {"session_expired", false},
+	StatusDiskFull:            {"disk_full", false},
+	StatusPermissionDenied:    {"permission_denied", false},
+	StatusIdempotencyMismatch: {"idempotency_mismatch", true},
+	StatusRetentionExceeded:   {"retention_exceeded", true},
+	StatusWrongGroup:          {"wrong_group", false},
+}
+
+// IsKnown reports whether this build defines the status.
+func (s Status) IsKnown() bool { return s >= StatusOK && s < StatusCount }
+
+// IsFinal reports whether s is the outcome of the operation, not only of one attempt.
+func (s Status) IsFinal() bool { return s < StatusCount && statusTable[s].isFinal }
+
+func (s Status) String() string {
+	if !s.IsKnown() {
+		return fmt.Sprintf("status(%d)", uint8(s))
+	}
+	return statusTable[s].name
+}
