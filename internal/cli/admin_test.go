@@ -87,10 +87,11 @@ func TestThreeZoneDeployment(t *testing.T) {
 		require.Equal(t, 1, exitCode, line)
 		require.Contains(t, stderr, expected)
 	}
-	requireFailure("init", "already initialized")
+	require.Contains(t, d.mustRun("init"), "exists already")
 	requireFailure("split a", "group add")
 	requireFailure("group add store-a1 store-a2 store-b1", `in zone "a"`)
 	require.Equal(t, "Created groups: 1 2\n", d.mustRun("group add --count 2"))
+	require.Equal(t, "The cluster has enough groups\n", d.mustRun("group add --total 2"))
 	status := readDocument[admin.Status](d, "status")
 	require.True(t, status.SchedulerPaused)
 	for _, group := range status.Groups {

@@ -17,7 +17,7 @@ import (
 func newInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "init", Short: "Create a cluster from running, empty catalog nodes", Args: cobra.NoArgs,
-		Long:    "Create a cluster, once. The nodes in --endpoints, 3 or 5, become the catalog. Then create storage groups with \"hollowbrook group add\".",
+		Long:    "Create a cluster, unless it exists. The nodes in --endpoints, 3 or 5, become the catalog. Then create storage groups with \"hollowbrook group add\".",
 		Example: "  hollowbrook init --endpoints catalog-1:7000,catalog-2:7000,catalog-3:7000 --credentials admin.pem",
 	}
 	var options admin.InitOptions
@@ -28,15 +28,21 @@ func newInitCommand() *cobra.Command {
 		if options.ReplacementDelay == 0 {
 			options.ReplacementDelay = -1
 		}
-		if err := call.client.Init(ctx, options); err != nil {
+		err := call.client.Init(ctx, options)
+		isCreated := err == nil
+		if !isCreated && !errors.Is(err, admin.ErrAlreadyInitialized) {
 			return err
 		}
 		status, err := call.client.GetStatus(ctx)
 		if err != nil {
 			return err
 		}
-		return call.printLine(map[string]string{"cluster_id": status.ClusterID},
-			"Created cluster %s. Start the storage nodes, then run \"hollowbrook group add --count N\"", status.ClusterID)
+		document := map[string]any{"cluster_id": status.ClusterID, "created": isCreated}
+		if !isCreated {
+			return call.printLine(document, "Cluster %s exists already; its settings are unchanged", status.ClusterID)
+		}
+		return call.printLine(document,
+			"Created cluster %s. Start the storage nodes, then run \"hollowbrook group add --total N\"", status.ClusterID)
 	})
 }
 
@@ -50,19 +56,26 @@ func newGroupAddCommand() *cobra.Command {
 		Long:    "Create a storage group from three named spares, or from spares on different hosts and zones that the catalog selects.",
 		Example: "  hollowbrook group add --count 4\n  hollowbrook group add store-a7 store-b7 store-c7",
 	}
-	count := command.Flags().Int("count", 1, "the number of groups")
+	count := command.Flags().Int("count", 1, "the number of groups to add")
+	total := command.Flags().Int("total", 0, "add groups until the cluster has `N`; a repeat adds none")
+	command.MarkFlagsMutuallyExclusive("count", "total")
 	return setAdminAction(command, func(ctx context.Context, call adminCall) (err error) {
 		var ids []keyspace.GroupID
 		switch {
+		case len(call.arguments) > 0 && (*count != 1 || command.Flags().Changed("total")):
+			err = errors.New("pass either node names or --count or --total")
+		case command.Flags().Changed("total"):
+			ids, err = call.client.EnsureGroups(ctx, *total)
 		case len(call.arguments) == 0:
 			ids, err = call.client.AddGroups(ctx, *count)
-		case *count != 1:
-			err = errors.New("pass either node names or --count")
 		default:
 			ids, err = call.client.AddGroupsOf(ctx, [][]string{call.arguments})
 		}
 		if err != nil {
 			return err
+		}
+		if len(ids) == 0 {
+			return call.printLine(map[string]any{"groups": ids}, "The cluster has enough groups")
 		}
 		return call.printLine(map[string]any{"groups": ids}, "Created groups: %s", strings.Trim(fmt.Sprint(ids), "[]"))
 	})
@@ -110,7 +123,8 @@ func newGroupLeaderCommand() *cobra.Command {
 
 // addNodeSubcommands adds the commands that manage nodes to the command that runs one.
 func addNodeSubcommands(node *cobra.Command) *cobra.Command {
-	node.AddCommand(newNodeReplaceCommand(), newAutoReplaceCommand(), newNodeRemoveCommand(), newSafeToStopCommand(), newForceRecoverCommand())
+	node.AddCommand(newNodeReplaceCommand(), newAutoReplaceCommand(), newSafeToStopCommand(), newForceRecoverCommand())
+	node.AddCommand(newNodeRemoveCommand(), newNodeAddCommand())
 	return node
 }
 
@@ -151,18 +165,6 @@ func formatReplacementDelay(delay time.Duration) string {
 		return "off"
 	}
 	return "after " + delay.String()
-}
-
-func newNodeRemoveCommand() *cobra.Command {
-	return setAdminAction(&cobra.Command{
-		Use: "remove NODE", Short: "Delete the record of a spare that has been stopped permanently", Args: cobra.ExactArgs(1),
-		Example: "  hollowbrook node remove store-b3",
-	}, func(ctx context.Context, call adminCall) error {
-		if err := call.client.RemoveNode(ctx, call.arguments[0]); err != nil {
-			return err
-		}
-		return call.printLine(map[string]string{"removed": call.arguments[0]}, "Removed %s", call.arguments[0])
-	})
 }
 
 func newSafeToStopCommand() *cobra.Command {

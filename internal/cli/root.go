@@ -86,6 +86,8 @@ func newRootCommand() *cobra.Command {
 		newCertCommand(),
 		newInitCommand(),
 		newGroupCommand(),
+		newHostCommand(),
+		newSettingsCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
 		newImportCommand(),

@@ -27,18 +27,23 @@ func newStatusCommand() *cobra.Command {
 			printStatusSummary(output, status)
 			printGroups(output, status.Groups)
 			printNodes(output, status)
+			printWarnings(output, status)
 		})
 	})
 }
 
 func printStatusSummary(output io.Writer, status admin.Status) {
-	scheduler, replacement := "running", formatReplacementDelay(time.Duration(status.ReplacementDelaySeconds*float64(time.Second)))
+	scheduler, replacement := "running", formatReplacementDelay(convertSeconds(status.ReplacementDelaySeconds))
 	if status.SchedulerPaused {
 		scheduler = "paused"
 	}
 	fmt.Fprintf(output, "cluster\t%s\ncatalog\tleader %s, term %d, version %d\n", status.ClusterID, status.Catalog.Leader, status.Catalog.Term, status.Catalog.Version)
 	fmt.Fprintf(output, "routes\t%d (%d moving, %s moved so far)\n", status.RouteCount, status.PendingHandoffs, humanize.IBytes(status.BytesMoved))
-	fmt.Fprintf(output, "scheduler\t%s\nreplacement\t%s\n\n", scheduler, replacement)
+	fmt.Fprintf(output, "scheduler\t%s\nreplacement\t%s\n", scheduler, replacement)
+	if node, found := status.FindFirstExpiry(); found {
+		fmt.Fprintf(output, "certificates\tvalid until %s (%s)\n", node.CertificateExpiresAt.Format(time.DateOnly), node.Name)
+	}
+	fmt.Fprintln(output)
 }
 
 func printGroups(output io.Writer, groups []admin.GroupStatus) {
@@ -83,6 +88,15 @@ func printNodes(output io.Writer, status admin.Status) {
 			state += ", down"
 		}
 		printNode(spare.Node, "", state, "")
+	}
+}
+
+func printWarnings(output io.Writer, status admin.Status) {
+	for index, warning := range status.ListWarnings(time.Now()) {
+		if index == 0 {
+			fmt.Fprintln(output)
+		}
+		fmt.Fprintln(output, "warning:", warning)
 	}
 }
 

@@ -3,3 +3,13 @@ package version
 
 // Number is the release that this source tree is, or leads to.
 const Number = "0.1.0"
+
+// The cluster versions that this build supports. A cluster version names a set of log entries and
+// stored formats. The catalog raises it once every member supports the next one, and only then may a
+// node write anything that the previous version lacks.
+const (
+	// MinCluster is the version of the formats that this build writes from its start. Data of
+	// version 1 opens, but version 1 has no rolling upgrade.
+	MinCluster uint32 = 2
+	MaxCluster uint32 = 2
+)

@@ -85,9 +85,14 @@ func (l *decisionLog) insert(record *pb.DecisionRecord) {
 	}
 	l.foldable[newFoldKey(record)] = record.Sequence
 	if l.skips.Set(record.Sequence, record); l.skips.Len() > RetainedSkipCount {
-		if sequence, oldest, _ := l.skips.PopMin(); l.foldable[newFoldKey(oldest)] == sequence {
-			delete(l.foldable, newFoldKey(oldest))
-		}
+		l.deleteOldestSkip()
+	}
+}
+
+func (l *decisionLog) deleteOldestSkip() {
+	sequence, oldest, _ := l.skips.PopMin()
+	if l.foldable[newFoldKey(oldest)] == sequence {
+		delete(l.foldable, newFoldKey(oldest))
 	}
 }
 

@@ -97,7 +97,9 @@ func (s *State) initialize(command *pb.InitializeCatalog) error {
 	if err != nil {
 		return err
 	}
-	s.clusterID, s.settings, s.lastReplicaID = command.ClusterId, command.Settings, uint64(len(members))
+	s.clusterID = command.ClusterId
+	s.settings = addDefaults(command.Settings)
+	s.lastReplicaID = uint64(len(members))
 	for _, node := range command.Nodes {
 		s.nodes[node.Name] = node
 	}
@@ -107,6 +109,9 @@ func (s *State) initialize(command *pb.InitializeCatalog) error {
 
 func (s *State) registerNode(node *pb.NodeRecord) error {
 	if err := CheckNode(node); err != nil {
+		return err
+	}
+	if err := s.CheckNotRemoved(node.Name); err != nil {
 		return err
 	}
 	previous := s.nodes[node.Name]
@@ -166,6 +171,10 @@ func (s *State) checkSpare(name string, forCatalog bool) error {
 	node, err := s.GetSpare(name)
 	if err == nil && node.Catalog != forCatalog {
 		return Errorf(ErrConflict, "node %q has the wrong role: catalog nodes and storage nodes cannot replace each other", name)
+	}
+	if err == nil && s.drainedHosts[node.Host] {
+		return Errorf(ErrConflict, "node %q is on the drained host %q; \"hollowbrook host drain --cancel\" ends that",
+			name, node.Host)
 	}
 	return err
 }

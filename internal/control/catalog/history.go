@@ -11,19 +11,23 @@ import (
 // RetainedVersionCount is the number of latest versions that stay readable.
 const RetainedVersionCount = 16_384
 
-// OldestVersion returns the oldest version that is still readable.
+// OldestVersion returns the oldest version whose delta is retained, or the next version if none is.
 func (v *View) OldestVersion() uint64 { return v.version + 1 - uint64(len(v.history)) }
 
 // ListDeltasFrom returns the deltas of version and of all later versions.
 func (v *View) ListDeltasFrom(version uint64) ([]*pb.VersionDelta, error) {
 	if version < v.OldestVersion() || version > v.version {
-		return nil, Errorf(ErrNotFound, "version %d is not available: the catalog holds versions %d to %d", version, v.OldestVersion(), v.version)
+		return nil, Errorf(ErrNotFound, "version %d is not available: the catalog holds versions %d to %d",
+			version, min(v.OldestVersion(), v.version), v.version)
 	}
 	return v.history[version-v.OldestVersion():], nil
 }
 
 // GetRoutesAt returns the routes of version. Its cost is proportional to the changes since then.
 func (v *View) GetRoutesAt(version uint64) (keyspace.Table, error) {
+	if version == v.version && version > 0 {
+		return v.table, nil
+	}
 	deltas, err := v.ListDeltasFrom(version)
 	if err != nil {
 		return keyspace.Table{}, err

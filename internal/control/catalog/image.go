@@ -18,6 +18,7 @@ func (s *State) Capture() func() *pb.CatalogImage {
 		LastRouteId: uint64(s.lastRouteID), LastReplicaId: s.lastReplicaID, LastGroupId: uint32(s.lastGroupID),
 		LastDecisionSequence: s.decisions.lastSequence, Decisions: slices.Collect(s.DecisionsAfter(0)),
 		Nodes: s.ListNodes(), History: slices.Clone(s.history), GroupRouteVersions: map[uint32]uint64{},
+		RemovedNodes: s.ListRemovedNodes(), DrainedHosts: s.ListDrainedHosts(),
 	}
 	for _, id := range s.groupIDs {
 		image.Groups = append(image.Groups, s.groups[id].record)
@@ -43,12 +44,27 @@ func (s *State) Capture() func() *pb.CatalogImage {
 // Restore returns the state that image describes. It retains parts of image.
 func Restore(image *pb.CatalogImage) (*State, error) {
 	s := NewState()
-	s.clusterID, s.settings, s.version = image.GetClusterId(), image.GetSettings(), image.GetVersion()
+	s.clusterID = image.GetClusterId()
+	s.version = image.GetVersion()
+	if s.clusterID != 0 {
+		s.settings = addDefaults(image.GetSettings())
+	}
 	s.bytesMoved, s.timeMs, s.history = image.GetBytesMoved(), image.GetTimeMs(), image.GetHistory()
 	s.lastRouteID, s.lastGroupID = keyspace.RouteID(image.GetLastRouteId()), keyspace.GroupID(image.GetLastGroupId())
 	s.lastReplicaID, s.decisions.lastSequence = image.GetLastReplicaId(), image.GetLastDecisionSequence()
 	if uint64(len(s.history)) > s.version {
 		return nil, fmt.Errorf("the image has %d deltas, but only %d versions", len(s.history), s.version)
+	}
+	for _, delta := range s.history {
+		if delta.TimeMs == 0 { // Format version 1 has no times, so the delta's age counts from the image.
+			delta.TimeMs = s.timeMs
+		}
+	}
+	for _, name := range image.GetRemovedNodes() {
+		s.removedNodes[name] = true
+	}
+	for _, host := range image.GetDrainedHosts() {
+		s.drainedHosts[host] = true
 	}
 	for _, node := range image.GetNodes() {
 		s.nodes[node.Name] = node

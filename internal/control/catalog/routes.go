@@ -259,7 +259,7 @@ func (s *State) commitVersion(next draft) {
 		return
 	}
 	s.version++
-	delta := &pb.VersionDelta{Version: s.version}
+	delta := &pb.VersionDelta{Version: s.version, TimeMs: s.timeMs}
 	for _, route := range next.removed {
 		s.unindexRoute(route)
 		s.markGroupsChanged(route)

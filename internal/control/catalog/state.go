@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -54,6 +52,7 @@ func NewState() *State {
 	return &State{View: View{
 		routes: map[keyspace.RouteID]*RouteInfo{}, groups: map[keyspace.GroupID]*group{},
 		nodes: map[string]*pb.NodeRecord{}, nodeGroups: map[string]keyspace.GroupID{},
+		removedNodes: map[string]bool{}, drainedHosts: map[string]bool{},
 		requests: map[uint64]*pb.CommandResult{}, decisions: decisionLog{foldable: map[foldKey]uint64{}},
 	}}
 }
@@ -103,6 +102,12 @@ func (s *State) executeCommand(command *pb.CatalogCommand, result *pb.CommandRes
 		s.setDownSince(action.UpdateLiveness.GetUpNodes(), 0)
 	case *pb.CatalogCommand_RemoveNode:
 		err = s.removeNode(action.RemoveNode)
+	case *pb.CatalogCommand_SetNodeRemoved:
+		err = s.setNodeRemoved(action.SetNodeRemoved.GetName(), action.SetNodeRemoved.GetRemoved())
+	case *pb.CatalogCommand_SetHostDrained:
+		err = s.setHostDrained(action.SetHostDrained.GetHost(), action.SetHostDrained.GetDrained())
+	case *pb.CatalogCommand_ExpireHistory:
+		s.expireHistory(action.ExpireHistory)
 	case *pb.CatalogCommand_CreateGroups:
 		result.Groups, err = s.createGroups(action.CreateGroups.GetGroups())
 	case *pb.CatalogCommand_SetGroupState:
@@ -115,18 +120,6 @@ func (s *State) executeCommand(command *pb.CatalogCommand, result *pb.CommandRes
 		err = Errorf(ErrInvalid, "the command has no known action")
 	}
 	return err
-}
-
-func (s *State) updateSettings(update *pb.SettingsUpdate) {
-	settings := &pb.ClusterSettings{}
-	proto.Merge(settings, s.settings)
-	if update.SchedulerPaused != nil {
-		settings.SchedulerPaused = *update.SchedulerPaused
-	}
-	if update.ReplacementDelayMs != nil {
-		settings.ReplacementDelayMs = *update.ReplacementDelayMs
-	}
-	s.settings = settings
 }
 
 func (s *State) rememberRequest(requestID uint64, result *pb.CommandResult) {

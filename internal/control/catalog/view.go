@@ -68,7 +68,9 @@ type View struct {
 	nodes      map[string]*pb.NodeRecord
 	// nodeGroups holds the group of every node that is a member or a departing member.
 	nodeGroups map[string]keyspace.GroupID
-	// history holds the deltas of consecutive versions, up to and including version.
+	// removedNodes holds the names that may not register, and drainedHosts the hosts that must become empty.
+	removedNodes, drainedHosts map[string]bool
+	// history holds the deltas of consecutive versions, up to and including version. It may be empty.
 	history       []*pb.VersionDelta
 	decisions     decisionLog
 	requests      map[uint64]*pb.CommandResult
@@ -77,9 +79,6 @@ type View struct {
 
 // ClusterID returns the cluster's ID, or 0 before initialization.
 func (v *View) ClusterID() uint64 { return v.clusterID }
-
-// Settings returns the cluster's settings, or nil before initialization.
-func (v *View) Settings() *pb.ClusterSettings { return v.settings }
 
 // Version returns the version of the routes. It is 0 until the first group is active.
 func (v *View) Version() uint64 { return v.version }

@@ -42,22 +42,19 @@ func (l *leader) changeManually(request *pb.ManualChangeRequest, reply func(*pb.
 	l.propose(&pb.CatalogCommand{RequestId: request.RequestId, Action: &pb.CatalogCommand_ChangeRoutes{ChangeRoutes: command}}, finish)
 }
 
-func (l *leader) planSettings(request *pb.UpdateSettingsRequest) (*pb.CatalogCommand, error) {
-	if request.GetReplacementDelayMs() < 0 {
-		return nil, catalog.Errorf(catalog.ErrInvalid, "the replacement delay of %d ms is negative", request.GetReplacementDelayMs())
-	}
-	update := &pb.SettingsUpdate{SchedulerPaused: request.SchedulerPaused, ReplacementDelayMs: request.ReplacementDelayMs}
-	return &pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateSettings{UpdateSettings: update}}, nil
-}
-
 func (l *leader) planGroups(request *pb.AddGroupsRequest) (*pb.CatalogCommand, error) {
 	groups, placement := request.Groups, l.newPlacement()
 	if len(groups) == 0 {
+		count := int(request.Count)
+		if request.IsTotal {
+			count -= len(slices.DeleteFunc(l.view.ListGroups(), isDraining))
+		}
 		spares := l.listSpares(false)
-		if groups = placement.SelectGroups(spares, int(request.Count)); len(groups) < int(request.Count) {
-			return nil, catalog.Errorf(catalog.ErrConflict,
-				"the %d running spares form %d of the %d groups; each group needs %d nodes on different hosts, and in different zones where there are three",
-				len(spares), len(groups), request.Count, catalog.GroupSize)
+		groups = placement.SelectGroups(spares, count)
+		if len(groups) < count {
+			return nil, catalog.Errorf(catalog.ErrConflict, "the %d running spares form %d of the %d groups; "+
+				"each group needs %d nodes on different hosts, and in different zones where there are three",
+				len(spares), len(groups), count, catalog.GroupSize)
 		}
 	}
 	for _, group := range groups {
@@ -75,6 +72,8 @@ func (l *leader) planGroups(request *pb.AddGroupsRequest) (*pb.CatalogCommand, e
 	}
 	return &pb.CatalogCommand{Action: &pb.CatalogCommand_CreateGroups{CreateGroups: &pb.CreateGroups{Groups: groups}}}, nil
 }
+
+func isDraining(record *pb.GroupRecord) bool { return record.State == pb.GroupRecord_DRAINING }
 
 func (l *leader) getRunningSpare(name string) (*pb.NodeRecord, error) {
 	node, err := l.view.GetSpare(name)
@@ -119,10 +118,13 @@ func (l *leader) planReplacement(request *pb.ReplaceNodeRequest) (*pb.CatalogCom
 }
 
 func (l *leader) planRemoval(request *pb.RemoveNodeRequest) (*pb.CatalogCommand, error) {
-	if _, err := l.view.GetSpare(request.Name); err == nil && l.isNodeUp(request.Name) {
-		return nil, catalog.Errorf(catalog.ErrConflict, "node %q is running and would register again; stop it and wait %s", request.Name, maxHeartbeatAge)
-	}
-	return &pb.CatalogCommand{Action: &pb.CatalogCommand_RemoveNode{RemoveNode: request.Name}}, nil
+	removal := &pb.SetNodeRemoved{Name: request.Name, Removed: !request.Cancel}
+	return &pb.CatalogCommand{Action: &pb.CatalogCommand_SetNodeRemoved{SetNodeRemoved: removal}}, nil
+}
+
+func (l *leader) planHostDrain(request *pb.DrainHostRequest) (*pb.CatalogCommand, error) {
+	drain := &pb.SetHostDrained{Host: request.Host, Drained: !request.Cancel}
+	return &pb.CatalogCommand{Action: &pb.CatalogCommand_SetHostDrained{SetHostDrained: drain}}, nil
 }
 
 func (l *leader) transferLeadership(request *pb.TransferLeadershipRequest, reply func(*pb.TransferLeadershipResponse, error)) {

@@ -50,6 +50,10 @@ type Controller struct {
 	// leader is nil unless the replica leads.
 	leader *leader
 	routes atomic.Pointer[routeSnapshot]
+	// replacementErrors holds, by node name, why a replica that should be replaced is not.
+	replacementErrors map[string]string
+	// placementViolations holds, by group ID, the placement rule that the group's members break.
+	placementViolations map[uint32]string
 	// retiredReplicaID is the last replica that this incarnation erased. Stale peers may still list it.
 	retiredReplicaID uint64
 	// isLeaving is set while a retired replica shuts down.
@@ -197,6 +201,7 @@ func (c *Controller) registerMethods(server *rpc.Server) {
 	handleCommand(c, server, api.DrainGroup, (*leader).planDrain)
 	handleCommand(c, server, api.ReplaceNode, (*leader).planReplacement)
 	handleCommand(c, server, api.RemoveNode, (*leader).planRemoval)
+	handleCommand(c, server, api.DrainHost, (*leader).planHostDrain)
 }
 
 func (c *Controller) tick() {

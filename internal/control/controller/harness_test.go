@@ -45,6 +45,8 @@ type testCluster struct {
 	logLimits replication.Limits
 	// addresses holds the storage nodes whose address is not their name.
 	addresses map[string]string
+	// configure, if set, changes the settings of each process that starts.
+	configure func(*serverconfig.Config)
 }
 
 type testProcess struct {
@@ -117,18 +119,25 @@ func (c *testCluster) startProcess(name string) (err error) {
 		process.disk = previous.disk.CrashClone(vfs.CrashCloneCfg{})
 	}
 	c.processes[name] = process
-	zone, onFailure := name[len(name)-1:], func(err error) { c.t.Errorf("%s failed: %v", name, err) }
-	if strings.HasPrefix(name, "catalog") {
-		process.controller, err = Start(serverconfig.Config{
-			Platform: process.Process, Network: process.Process, FS: process.disk, Directory: dataDirectory, Name: name, ListenAddress: name,
-			Host: name, Zone: zone, Endpoints: catalogNames, LogLimits: c.logLimits, OnFailure: onFailure,
-		})
+	zone := name[len(name)-1:]
+	isCatalog := strings.HasPrefix(name, "catalog")
+	config := serverconfig.Config{
+		Platform: process.Process, Network: process.Process, FS: process.disk, Directory: dataDirectory, Name: name,
+		ListenAddress: cmp.Or(c.addresses[name], name), Host: "host-" + zone, Zone: zone, Endpoints: catalogNames,
+		OnFailure: func(err error) { c.t.Errorf("%s failed: %v", name, err) },
+	}
+	if isCatalog {
+		config.Host = name
+		config.LogLimits = c.logLimits
+	}
+	if c.configure != nil {
+		c.configure(&config)
+	}
+	if isCatalog {
+		process.controller, err = Start(config)
 		return err
 	}
-	_, err = node.Start(node.Config{MemoryBudget: node.MinMemoryBudget, Config: serverconfig.Config{
-		Platform: process.Process, Network: process.Process, FS: process.disk, Directory: dataDirectory, Name: name, ListenAddress: cmp.Or(c.addresses[name], name),
-		Host: "host-" + zone, Zone: zone, Endpoints: catalogNames, OnFailure: onFailure,
-	}})
+	_, err = node.Start(node.Config{MemoryBudget: node.MinMemoryBudget, Config: config})
 	return err
 }
 

@@ -164,7 +164,9 @@ func (l *leader) runRound() {
 	if l.now()-l.lastMaintenance >= maintenanceInterval {
 		l.lastMaintenance = l.now()
 		l.updateLiveness()
-		l.replaceDownReplicas()
+		l.replaceReplicas()
+		l.raiseClusterVersion()
+		l.expireHistory()
 		l.balanceLeaders()
 	}
 	l.drainGroups()

@@ -1,20 +1,16 @@
 package controller
 
 import (
-	"slices"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/planning"
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
-	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 const (
-	// maxConcurrentReplacements bounds the snapshots that automatic replacement starts.
-	maxConcurrentReplacements = 8
 	// drainGracePeriod lets an empty group redirect its last clients before it is removed.
 	drainGracePeriod = 2 * time.Second
 	// A leader is moved for balance only if it has led for minLeaderAge, below maxBalanceUtilization.
@@ -24,34 +20,6 @@ const (
 
 func (l *leader) newPlacement() planning.Placement {
 	return planning.NewPlacement(l.view.Settings(), l.view.ListNodes())
-}
-
-// replaceDownReplicas starts at most one replacement, so that two never select the same spare. A
-// replica is replaced only if both the catalog and its group's leader have lost contact with it.
-func (l *leader) replaceDownReplicas() {
-	delayMs, records := l.view.Settings().GetReplacementDelayMs(), l.view.ListAllGroups()
-	copyingCount := 0
-	for _, record := range records {
-		if slices.ContainsFunc(record.Members, func(member *pb.Member) bool { return l.getReplicaState(record, member) == admin.ReplicaLearner }) {
-			copyingCount++
-		}
-	}
-	if delayMs == 0 || copyingCount >= maxConcurrentReplacements {
-		return
-	}
-	for _, record := range records {
-		for _, member := range record.Members {
-			node := l.view.GetNode(member.Name)
-			if node.DownSinceMs == 0 || l.replica.Now()-node.DownSinceMs < delayMs || !l.isNodeUnresponsive(node.Name) ||
-				l.findLeader(record) == nil || l.getReplicaState(record, member) != admin.ReplicaDown {
-				continue
-			}
-			if command, err := l.newPlacement().PlanReplacement(l.view, member.Name, l.listSpares(node.Catalog)); err == nil {
-				l.proposeOnce(proposalKey{purpose: "replace a replica that stayed down"}, command)
-				return
-			}
-		}
-	}
 }
 
 func (l *leader) drainGroups() {

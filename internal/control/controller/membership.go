@@ -50,6 +50,8 @@ func (c *Controller) sendHeartbeat() {
 	request := c.config.NewRegistration(c.directory.Identity(), replica)
 	if replica == nil {
 		c.discoverGroup()
+	} else if replica.Status().LeaderID == 0 {
+		c.discoverAddresses(replica)
 	}
 	rpc.CallGroup(c.catalog, api.RegisterNode, request, tickInterval, func(assignment *pb.NodeAssignment, err error) {
 		if err == nil && request.ReplicaId == c.directory.Identity().ReplicaID {
@@ -85,6 +87,21 @@ func (c *Controller) discoverGroup() {
 				c.fail(err)
 			}
 		})
+	}
+}
+
+// discoverAddresses asks the processes at the known addresses which replica they run. If every catalog
+// node has a new address, the stored ones are useless, and no leader can pass the new ones on.
+func (c *Controller) discoverAddresses(replica *replication.Replica) {
+	updateAddress := func(peer *pb.ProcessDescription, err error) {
+		member := findMember(c.listMembers(), peer.GetNode().GetName())
+		isMember := member != nil && member.ReplicaId == peer.GetReplicaId()
+		if err == nil && isMember && peer.ClusterId == c.directory.Identity().ClusterID {
+			replica.UpdateAddresses([]*pb.Member{{ReplicaId: member.ReplicaId, Name: member.Name, Address: peer.Node.Address}})
+		}
+	}
+	for _, address := range c.listPeerAddresses() {
+		rpc.Call(c.calls, address, api.DescribeProcess, &pb.DescribeProcessRequest{}, callTimeout, updateAddress)
 	}
 }
 

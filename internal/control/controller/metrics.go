@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -28,6 +29,7 @@ type metrics struct {
 
 	isLeader, version, routes, movedBytes                   prometheus.Gauge
 	groups, leaderlessGroups, spares, utilization, diskUsed prometheus.Gauge
+	misplacedGroups, drainedReplicas                        prometheus.Gauge
 	handoffs, handoffAge                                    prometheus.Gauge
 	replicas                                                *prometheus.GaugeVec
 }
@@ -55,6 +57,8 @@ func newMetrics(registerer prometheus.Registerer, getCommitIndex func() float64)
 		spares:           newGauge("spare_nodes", "Running storage nodes that belong to no group."),
 		utilization:      newGauge("max_group_utilization", "Highest ratio of a group's offered load to its capacity."),
 		diskUsed:         newGauge("max_disk_used_ratio", "Highest used share of a running node's disk."),
+		misplacedGroups:  newGauge("misplaced_groups", "Groups whose replicas break the host or zone rule."),
+		drainedReplicas:  newGauge("replicas_on_drained_hosts", "Replicas that have yet to leave a drained host."),
 		handoffs:         newGauge("pending_handoffs", "Unfinished handoffs."),
 		handoffAge:       newGauge("oldest_handoff_age_seconds", "Age of the oldest unfinished handoff."),
 		replicas:         factory.NewGaugeVec(prometheus.GaugeOpts{Name: metricPrefix + "replicas", Help: "Replicas of all groups, by state."}, []string{"state"}),
@@ -101,12 +105,19 @@ func (c *Controller) updateMetrics() {
 func (m *metrics) describeCluster(status admin.Status, handoffAges []time.Duration) {
 	replicaCounts := map[admin.ReplicaState]int{admin.ReplicaVoter: 0, admin.ReplicaLearner: 0, admin.ReplicaRecovering: 0, admin.ReplicaDown: 0}
 	var leaderlessCount, spareCount, utilization, diskUsed, handoffAge float64
+	var misplacedCount, drainedCount float64
 	for _, group := range status.ListAllGroups() {
 		if group.ID != keyspace.CatalogGroup && group.Leader == "" {
 			leaderlessCount++
 		}
 		utilization = max(utilization, group.Utilization)
+		if group.PlacementViolation != "" {
+			misplacedCount++
+		}
 		for _, replica := range group.Replicas {
+			if slices.Contains(status.DrainedHosts, replica.Host) {
+				drainedCount++
+			}
 			replicaCounts[replica.State]++
 			if replica.DiskTotalBytes > 0 && replica.State != admin.ReplicaDown {
 				diskUsed = max(diskUsed, 1-float64(replica.DiskFreeBytes)/float64(replica.DiskTotalBytes))
@@ -126,6 +137,8 @@ func (m *metrics) describeCluster(status admin.Status, handoffAges []time.Durati
 	}
 	m.groups.Set(float64(len(status.Groups)))
 	m.leaderlessGroups.Set(leaderlessCount)
+	m.misplacedGroups.Set(misplacedCount)
+	m.drainedReplicas.Set(drainedCount)
 	m.spares.Set(spareCount)
 	m.utilization.Set(utilization)
 	m.diskUsed.Set(diskUsed)

@@ -50,7 +50,15 @@ func (l *leader) isAwaitingHeartbeats() bool {
 }
 
 func (l *leader) registerNode(request *pb.RegisterNodeRequest, reply func(*pb.NodeAssignment, error)) {
-	if err := l.checkRegistration(request); err != nil {
+	err := l.checkRegistration(request)
+	if err == nil && l.view.CheckNotRemoved(request.Node.Name) != nil && request.ReplicaId != 0 {
+		reply(l.newAssignment(request)) // A removed node erases its replica before it is refused.
+		return
+	}
+	if err == nil {
+		err = l.view.CheckNotRemoved(request.Node.Name)
+	}
+	if err != nil {
 		reply(nil, err)
 		return
 	}
@@ -91,6 +99,10 @@ func (l *leader) checkRegistration(request *pb.RegisterNodeRequest) error {
 	if member, record := l.view.FindReplica(name); member != nil && member.Address != request.Node.Address && request.ReplicaId != member.ReplicaId {
 		return rpc.Errorf(rpc.CodeConflict, "%q is a member of %s at %s, and this node lacks its data; give this node another --name, then run \"hollowbrook node replace\"",
 			name, describeGroup(record), member.Address)
+	}
+	if current := l.view.Settings().GetClusterVersion(); request.MaxClusterVersion < current {
+		return rpc.Errorf(rpc.CodeConflict, "node %q supports cluster version %d, but the cluster has version %d; upgrade it",
+			name, request.MaxClusterVersion, current)
 	}
 	return nil
 }
@@ -134,7 +146,8 @@ func (l *leader) updateLiveness() {
 func (l *leader) listSpares(forCatalog bool) []*pb.NodeRecord {
 	return slices.DeleteFunc(l.view.ListNodes(), func(node *pb.NodeRecord) bool {
 		member, _ := l.view.FindReplica(node.Name)
-		return member != nil || node.Catalog != forCatalog || !l.isNodeUp(node.Name) || l.isShortOfDisk(node.Name)
+		isUsable := l.isNodeUp(node.Name) && !l.isShortOfDisk(node.Name) && !l.view.IsHostDrained(node.Host)
+		return member != nil || node.Catalog != forCatalog || !isUsable
 	})
 }
 

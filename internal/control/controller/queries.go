@@ -35,7 +35,10 @@ func (l *leader) getStatus(*pb.AdminQuery) admin.Status {
 		Groups: []admin.GroupStatus{}, Spares: []admin.SpareStatus{},
 		RouteCount: l.view.Routes().Len(), PendingHandoffs: len(l.view.ListHandoffs()), BytesMoved: l.view.BytesMoved(),
 		SchedulerPaused: l.view.Settings().GetSchedulerPaused(), ReplacementDelaySeconds: float64(l.view.Settings().GetReplacementDelayMs()) / 1000,
+		ClusterSettings: admin.NewClusterSettings(l.view.Settings()),
+		RemovedNodes:    l.view.ListRemovedNodes(), DrainedHosts: l.view.ListDrainedHosts(),
 	}
+	status.Catalog.PlacementViolation = l.placementViolations[uint32(keyspace.CatalogGroup)]
 	for _, record := range l.view.ListGroups() {
 		status.Groups = append(status.Groups, l.describeGroupStatus(record))
 	}
@@ -55,6 +58,7 @@ func (l *leader) describeGroupStatus(record *pb.GroupRecord) admin.GroupStatus {
 		ID: id, State: catalog.FormatGroupState(record.State), Leader: l.findLeader(record).GetName(), Term: l.getGroup(id).report.GetGroupTerm(),
 		Utilization: load.Utilization, Load: load.Load, Capacity: load.Capacity,
 		RouteCount: l.view.CountGroupRoutes(id), Replicas: l.describeReplicas(record),
+		PlacementViolation: l.placementViolations[record.Id],
 	}
 }
 
@@ -64,6 +68,7 @@ func (l *leader) describeReplicas(record *pb.GroupRecord) []admin.ReplicaStatus 
 		replicas = append(replicas, admin.ReplicaStatus{
 			Node: l.describeNodeStatus(l.view.GetNode(member.Name)), ReplicaID: member.ReplicaId, State: l.getReplicaState(record, member),
 			LagEntries: l.findReplicaReport(record, member).GetLagEntries(), Departing: index >= len(record.Members),
+			ReplacementError: l.replacementErrors[member.Name],
 		})
 	}
 	return replicas
@@ -71,8 +76,13 @@ func (l *leader) describeReplicas(record *pb.GroupRecord) []admin.ReplicaStatus 
 
 func (l *leader) describeNodeStatus(node *pb.NodeRecord) admin.Node {
 	heartbeat := l.nodes[node.Name].heartbeat
+	var certificateExpiresAt time.Time
+	if expiresAtMs := heartbeat.GetCertificateExpiresAtMs(); expiresAtMs != 0 {
+		certificateExpiresAt = time.UnixMilli(expiresAtMs).UTC()
+	}
 	return admin.Node{
-		Name: node.Name, Address: node.Address, Host: node.Host, Zone: node.Zone,
+		CertificateExpiresAt: certificateExpiresAt,
+		Name:                 node.Name, Address: node.Address, Host: node.Host, Zone: node.Zone,
 		DiskFreeBytes: heartbeat.GetDiskFreeBytes(), DiskTotalBytes: heartbeat.GetDiskTotalBytes(), BuildVersion: heartbeat.GetBuildVersion(),
 	}
 }

@@ -161,6 +161,7 @@ func (l *leader) newDirective(record *pb.GroupRecord, routeVersion uint64) *pb.G
 		Group: record.Id, SchedulerTerm: l.term, SchedulerNonce: l.scheduler.Nonce(l.readClock()), CatalogLeaderAddress: l.config.AdvertiseAddress,
 		BaseRouteVersion: update.BaseVersion, RouteVersion: update.Version, Routes: snapshot.newRouteSet(update.Routes),
 		Members: listDesiredVoters(record), MembershipVersion: record.MembershipVersion,
+		Settings: l.view.Settings(),
 	}
 	var handoffs []keyspace.Route
 	for route := range l.view.GroupHandoffs(id) {

@@ -156,6 +156,10 @@ type Status struct {
 	SchedulerPaused bool   `json:"scheduler_paused"`
 	// ReplacementDelaySeconds is 0 if automatic replacement is disabled.
 	ReplacementDelaySeconds float64 `json:"replacement_delay_seconds"`
+	ClusterSettings
+	// RemovedNodes may not register, and DrainedHosts receive no replica.
+	RemovedNodes []string `json:"removed_nodes,omitempty"`
+	DrainedHosts []string `json:"drained_hosts,omitempty"`
 }
 
 // CatalogStatus describes the catalog group.
@@ -164,6 +168,8 @@ type CatalogStatus struct {
 	Term     uint64          `json:"term"`
 	Version  uint64          `json:"version"`
 	Replicas []ReplicaStatus `json:"replicas"`
+	// PlacementViolation is as in [GroupStatus].
+	PlacementViolation string `json:"placement_violation,omitempty"`
 }
 
 // GroupStatus describes a storage group.
@@ -179,6 +185,8 @@ type GroupStatus struct {
 	Capacity    float64         `json:"capacity"`
 	RouteCount  int             `json:"route_count"`
 	Replicas    []ReplicaStatus `json:"replicas"`
+	// PlacementViolation says which host or zone rule the replicas break, if any.
+	PlacementViolation string `json:"placement_violation,omitempty"`
 }
 
 // Node describes a process.
@@ -190,6 +198,8 @@ type Node struct {
 	DiskFreeBytes  uint64 `json:"disk_free_bytes"`
 	DiskTotalBytes uint64 `json:"disk_total_bytes"`
 	BuildVersion   string `json:"build_version"`
+	// CertificateExpiresAt is zero if the node has no credentials or has not reported.
+	CertificateExpiresAt time.Time `json:"certificate_expires_at,omitzero"`
 }
 
 // ReplicaStatus describes a member of a group.
@@ -198,6 +208,8 @@ type ReplicaStatus struct {
 	ReplicaID  uint64       `json:"replica_id"`
 	State      ReplicaState `json:"state"`
 	LagEntries uint64       `json:"lag_entries"`
+	// ReplacementError says why a replica that should be replaced is not.
+	ReplacementError string `json:"replacement_error,omitempty"`
 	// Departing is set while the replica is being replaced.
 	Departing bool `json:"departing,omitempty"`
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -65,10 +66,18 @@ func (c *Client) Init(ctx context.Context, options InitOptions) error {
 // AddGroups creates count storage groups from spares that the catalog selects, and waits until
 // they serve. A new cluster's first group gets the first route.
 func (c *Client) AddGroups(ctx context.Context, count int) ([]keyspace.GroupID, error) {
-	if count < 1 {
-		return nil, fmt.Errorf("the group count is %d, but it must be at least 1", count)
+	if count < 1 || count > math.MaxUint16 {
+		return nil, fmt.Errorf("the group count is %d, but it must be at least 1 and at most %d", count, math.MaxUint16)
 	}
 	return c.addGroups(ctx, &pb.AddGroupsRequest{Count: uint32(count)})
+}
+
+// EnsureGroups adds as many groups as the cluster lacks to have total that are not draining.
+func (c *Client) EnsureGroups(ctx context.Context, total int) ([]keyspace.GroupID, error) {
+	if total < 1 || total > math.MaxUint16 {
+		return nil, fmt.Errorf("the group total %d is outside [1, %d]", total, math.MaxUint16)
+	}
+	return c.addGroups(ctx, &pb.AddGroupsRequest{Count: uint32(total), IsTotal: true})
 }
 
 // AddGroupsOf creates one storage group for each list of node names, with consecutive IDs in that
@@ -100,7 +109,7 @@ func (c *Client) addGroups(ctx context.Context, request *pb.AddGroupsRequest) ([
 	if err != nil {
 		return nil, err
 	}
-	var ids []keyspace.GroupID
+	ids := []keyspace.GroupID{}
 	for _, id := range result.Groups {
 		ids = append(ids, keyspace.GroupID(id))
 	}
@@ -164,12 +173,6 @@ func describeReplacement(name string, group GroupStatus) string {
 		}
 	}
 	return text
-}
-
-// RemoveNode deletes the record of a spare that has stopped.
-func (c *Client) RemoveNode(ctx context.Context, name string) error {
-	_, err := callCatalog(ctx, c, api.RemoveNode, &pb.RemoveNodeRequest{RequestId: c.newRequestID(), Name: name})
-	return err
 }
 
 // SetReplacementDelay sets how long a replica stays down before a spare replaces it. Zero disables

@@ -18,7 +18,10 @@ func (s Status) FindGroup(id keyspace.GroupID) (GroupStatus, bool) {
 
 // ListAllGroups returns the catalog's group followed by the storage groups.
 func (s Status) ListAllGroups() []GroupStatus {
-	catalog := GroupStatus{ID: keyspace.CatalogGroup, State: GroupActive, Leader: s.Catalog.Leader, Term: s.Catalog.Term, Replicas: s.Catalog.Replicas}
+	catalog := GroupStatus{
+		ID: keyspace.CatalogGroup, State: GroupActive, Leader: s.Catalog.Leader, Term: s.Catalog.Term,
+		Replicas: s.Catalog.Replicas, PlacementViolation: s.Catalog.PlacementViolation,
+	}
 	return append([]GroupStatus{catalog}, s.Groups...)
 }
 

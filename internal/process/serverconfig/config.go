@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
@@ -33,6 +35,10 @@ type Config struct {
 	Endpoints []string
 	// Version is the software version that the node reports.
 	Version string
+	// MaxClusterVersion is the highest cluster version that the node offers. The default is [version.MaxCluster].
+	MaxClusterVersion uint32
+	// GetCertificateExpiry returns when the node's certificate expires. It is nil without credentials.
+	GetCertificateExpiry func() time.Time
 	// Logger and Registerer may be nil.
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -46,6 +52,7 @@ type Config struct {
 // ApplyDefaults fills the optional fields, and returns an error if a required one is empty.
 func (c *Config) ApplyDefaults() error {
 	c.AdvertiseAddress = cmp.Or(c.AdvertiseAddress, c.ListenAddress)
+	c.MaxClusterVersion = cmp.Or(c.MaxClusterVersion, version.MaxCluster)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.Registerer == nil {
 		c.Registerer = prometheus.NewRegistry()

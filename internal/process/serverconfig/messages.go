@@ -14,7 +14,13 @@ func (c *Config) NewNodeRecord(kind identity.Kind) *pb.NodeRecord {
 
 // NewRegistration returns the heartbeat of the process. replica is nil if the process runs none.
 func (c *Config) NewRegistration(stored identity.Identity, replica *replication.Replica) *pb.RegisterNodeRequest {
-	request := &pb.RegisterNodeRequest{Node: c.NewNodeRecord(stored.Kind), ClusterId: stored.ClusterID, ReplicaId: stored.ReplicaID, BuildVersion: c.Version}
+	request := &pb.RegisterNodeRequest{
+		Node: c.NewNodeRecord(stored.Kind), ClusterId: stored.ClusterID, ReplicaId: stored.ReplicaID,
+		BuildVersion: c.Version, MaxClusterVersion: c.MaxClusterVersion,
+	}
+	if c.GetCertificateExpiry != nil {
+		request.CertificateExpiresAtMs = c.GetCertificateExpiry().UnixMilli()
+	}
 	if usage, err := c.FS.GetDiskUsage(c.Directory); err == nil {
 		request.DiskFreeBytes, request.DiskTotalBytes = usage.AvailBytes, usage.TotalBytes
 	}

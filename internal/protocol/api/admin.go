@@ -29,6 +29,7 @@ var (
 	AddGroups      = rpc.Method[*pb.AddGroupsRequest, *pb.CommandResult]{Name: "AddGroups", Role: transport.RoleAdmin}
 	DrainGroup     = rpc.Method[*pb.DrainGroupRequest, *pb.CommandResult]{Name: "DrainGroup", Role: transport.RoleAdmin}
 	ReplaceNode    = rpc.Method[*pb.ReplaceNodeRequest, *pb.CommandResult]{Name: "ReplaceNode", Role: transport.RoleAdmin}
+	DrainHost      = rpc.Method[*pb.DrainHostRequest, *pb.CommandResult]{Name: "DrainHost", Role: transport.RoleAdmin}
 	RemoveNode     = rpc.Method[*pb.RemoveNodeRequest, *pb.CommandResult]{Name: "RemoveNode", Role: transport.RoleAdmin}
 )
 

@@ -105,6 +105,8 @@ type groupCall struct {
 	// cursor indexes the last address tried without a hint, so that a stale hint cannot confine
 	// the attempts to two replicas.
 	cursor int
+	// lastError is the error of the latest attempt that the call's deadline did not cut short.
+	lastError error
 }
 
 func (c *groupCall) sendAttempt() {
@@ -119,9 +121,13 @@ func (c *groupCall) sendAttempt() {
 			c.complete(encoded, err)
 			return
 		}
+		isCutShort := timeout < attemptTimeout && client.platform.Monotonic() >= c.deadline
+		if c.lastError == nil || !isCutShort {
+			c.lastError = err
+		}
 		delay := c.prepareRetry(address, convertError(err).Leader)
 		if client.platform.Monotonic()+delay >= c.deadline {
-			c.complete(nil, err)
+			c.complete(nil, c.lastError)
 			return
 		}
 		client.executor.After(delay, c.sendAttempt)

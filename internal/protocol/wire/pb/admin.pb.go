@@ -818,12 +818,14 @@ func (x *ChangeProgress) GetImportedBytes() uint64 {
 }
 
 type UpdateSettingsRequest struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	RequestId          uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	SchedulerPaused    *bool                  `protobuf:"varint,2,opt,name=scheduler_paused,json=schedulerPaused,proto3,oneof" json:"scheduler_paused,omitempty"`
-	ReplacementDelayMs *int64                 `protobuf:"varint,3,opt,name=replacement_delay_ms,json=replacementDelayMs,proto3,oneof" json:"replacement_delay_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state                  protoimpl.MessageState `protogen:"open.v1"`
+	RequestId              uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	SchedulerPaused        *bool                  `protobuf:"varint,2,opt,name=scheduler_paused,json=schedulerPaused,proto3,oneof" json:"scheduler_paused,omitempty"`
+	ReplacementDelayMs     *int64                 `protobuf:"varint,3,opt,name=replacement_delay_ms,json=replacementDelayMs,proto3,oneof" json:"replacement_delay_ms,omitempty"`
+	IdempotencyRetentionMs *int64                 `protobuf:"varint,4,opt,name=idempotency_retention_ms,json=idempotencyRetentionMs,proto3,oneof" json:"idempotency_retention_ms,omitempty"`
+	HistoryRetentionMs     *int64                 `protobuf:"varint,5,opt,name=history_retention_ms,json=historyRetentionMs,proto3,oneof" json:"history_retention_ms,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *UpdateSettingsRequest) Reset() {
@@ -877,13 +879,29 @@ func (x *UpdateSettingsRequest) GetReplacementDelayMs() int64 {
 	return 0
 }
 
+func (x *UpdateSettingsRequest) GetIdempotencyRetentionMs() int64 {
+	if x != nil && x.IdempotencyRetentionMs != nil {
+		return *x.IdempotencyRetentionMs
+	}
+	return 0
+}
+
+func (x *UpdateSettingsRequest) GetHistoryRetentionMs() int64 {
+	if x != nil && x.HistoryRetentionMs != nil {
+		return *x.HistoryRetentionMs
+	}
+	return 0
+}
+
 type AddGroupsRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The number of groups whose members the catalog selects from the spares.
 	Count uint32 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
 	// Groups with the given members, instead of count.
-	Groups        []*NodeNames `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
+	Groups []*NodeNames `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
+	// count is the number of groups that the cluster must have afterwards, at least.
+	IsTotal       bool `protobuf:"varint,4,opt,name=is_total,json=isTotal,proto3" json:"is_total,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -937,6 +955,13 @@ func (x *AddGroupsRequest) GetGroups() []*NodeNames {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *AddGroupsRequest) GetIsTotal() bool {
+	if x != nil {
+		return x.IsTotal
+	}
+	return false
 }
 
 type DrainGroupRequest struct {
@@ -1062,9 +1087,11 @@ func (x *ReplaceNodeRequest) GetSpare() string {
 }
 
 type RemoveNodeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Accepts a removed node again.
+	Cancel        bool `protobuf:"varint,3,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1113,6 +1140,74 @@ func (x *RemoveNodeRequest) GetName() string {
 	return ""
 }
 
+func (x *RemoveNodeRequest) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
+}
+
+type DrainHostRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Host      string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	// Returns the host to service.
+	Cancel        bool `protobuf:"varint,3,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainHostRequest) Reset() {
+	*x = DrainHostRequest{}
+	mi := &file_admin_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainHostRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainHostRequest) ProtoMessage() {}
+
+func (x *DrainHostRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainHostRequest.ProtoReflect.Descriptor instead.
+func (*DrainHostRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *DrainHostRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *DrainHostRequest) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *DrainHostRequest) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
+}
+
 type TransferLeadershipRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1124,7 +1219,7 @@ type TransferLeadershipRequest struct {
 
 func (x *TransferLeadershipRequest) Reset() {
 	*x = TransferLeadershipRequest{}
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1231,7 @@ func (x *TransferLeadershipRequest) String() string {
 func (*TransferLeadershipRequest) ProtoMessage() {}
 
 func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1244,7 @@ func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{19}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TransferLeadershipRequest) GetGroup() uint32 {
@@ -1176,7 +1271,7 @@ type TransferLeadershipResponse struct {
 
 func (x *TransferLeadershipResponse) Reset() {
 	*x = TransferLeadershipResponse{}
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1283,7 @@ func (x *TransferLeadershipResponse) String() string {
 func (*TransferLeadershipResponse) ProtoMessage() {}
 
 func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1296,7 @@ func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{20}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TransferLeadershipResponse) GetName() string {
@@ -1264,19 +1359,24 @@ const file_admin_proto_rawDesc = "" +
 	"\rhandoff_count\x18\x01 \x01(\rR\fhandoffCount\x12#\n" +
 	"\rpending_count\x18\x02 \x01(\rR\fpendingCount\x120\n" +
 	"\tcancelled\x18\x03 \x03(\v2\x12.hollowbrook.RouteR\tcancelled\x12%\n" +
-	"\x0eimported_bytes\x18\x04 \x01(\x04R\rimportedBytes\"\xcb\x01\n" +
+	"\x0eimported_bytes\x18\x04 \x01(\x04R\rimportedBytes\"\xf7\x02\n" +
 	"\x15UpdateSettingsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12.\n" +
 	"\x10scheduler_paused\x18\x02 \x01(\bH\x00R\x0fschedulerPaused\x88\x01\x01\x125\n" +
-	"\x14replacement_delay_ms\x18\x03 \x01(\x03H\x01R\x12replacementDelayMs\x88\x01\x01B\x13\n" +
+	"\x14replacement_delay_ms\x18\x03 \x01(\x03H\x01R\x12replacementDelayMs\x88\x01\x01\x12=\n" +
+	"\x18idempotency_retention_ms\x18\x04 \x01(\x03H\x02R\x16idempotencyRetentionMs\x88\x01\x01\x125\n" +
+	"\x14history_retention_ms\x18\x05 \x01(\x03H\x03R\x12historyRetentionMs\x88\x01\x01B\x13\n" +
 	"\x11_scheduler_pausedB\x17\n" +
-	"\x15_replacement_delay_ms\"w\n" +
+	"\x15_replacement_delay_msB\x1b\n" +
+	"\x19_idempotency_retention_msB\x17\n" +
+	"\x15_history_retention_ms\"\x92\x01\n" +
 	"\x10AddGroupsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12.\n" +
-	"\x06groups\x18\x03 \x03(\v2\x16.hollowbrook.NodeNamesR\x06groups\"`\n" +
+	"\x06groups\x18\x03 \x03(\v2\x16.hollowbrook.NodeNamesR\x06groups\x12\x19\n" +
+	"\bis_total\x18\x04 \x01(\bR\aisTotal\"`\n" +
 	"\x11DrainGroupRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x14\n" +
@@ -1286,11 +1386,17 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
-	"\x05spare\x18\x03 \x01(\tR\x05spare\"F\n" +
+	"\x05spare\x18\x03 \x01(\tR\x05spare\"^\n" +
 	"\x11RemoveNodeRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"E\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
+	"\x06cancel\x18\x03 \x01(\bR\x06cancel\"]\n" +
+	"\x10DrainHostRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\x12\x16\n" +
+	"\x06cancel\x18\x03 \x01(\bR\x06cancel\"E\n" +
 	"\x19TransferLeadershipRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"0\n" +
@@ -1309,7 +1415,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_admin_proto_goTypes = []any{
 	(*AdminDocument)(nil),              // 0: hollowbrook.AdminDocument
 	(*AdminQuery)(nil),                 // 1: hollowbrook.AdminQuery
@@ -1330,22 +1436,23 @@ var file_admin_proto_goTypes = []any{
 	(*DrainGroupRequest)(nil),          // 16: hollowbrook.DrainGroupRequest
 	(*ReplaceNodeRequest)(nil),         // 17: hollowbrook.ReplaceNodeRequest
 	(*RemoveNodeRequest)(nil),          // 18: hollowbrook.RemoveNodeRequest
-	(*TransferLeadershipRequest)(nil),  // 19: hollowbrook.TransferLeadershipRequest
-	(*TransferLeadershipResponse)(nil), // 20: hollowbrook.TransferLeadershipResponse
-	(*Route)(nil),                      // 21: hollowbrook.Route
-	(*VersionDelta)(nil),               // 22: hollowbrook.VersionDelta
-	(*DecisionRecord)(nil),             // 23: hollowbrook.DecisionRecord
-	(*NodeNames)(nil),                  // 24: hollowbrook.NodeNames
+	(*DrainHostRequest)(nil),           // 19: hollowbrook.DrainHostRequest
+	(*TransferLeadershipRequest)(nil),  // 20: hollowbrook.TransferLeadershipRequest
+	(*TransferLeadershipResponse)(nil), // 21: hollowbrook.TransferLeadershipResponse
+	(*Route)(nil),                      // 22: hollowbrook.Route
+	(*VersionDelta)(nil),               // 23: hollowbrook.VersionDelta
+	(*DecisionRecord)(nil),             // 24: hollowbrook.DecisionRecord
+	(*NodeNames)(nil),                  // 25: hollowbrook.NodeNames
 }
 var file_admin_proto_depIdxs = []int32{
-	21, // 0: hollowbrook.ListRoutesResponse.routes:type_name -> hollowbrook.Route
-	22, // 1: hollowbrook.ListVersionsResponse.deltas:type_name -> hollowbrook.VersionDelta
-	23, // 2: hollowbrook.ListDecisionsResponse.decisions:type_name -> hollowbrook.DecisionRecord
+	22, // 0: hollowbrook.ListRoutesResponse.routes:type_name -> hollowbrook.Route
+	23, // 1: hollowbrook.ListVersionsResponse.deltas:type_name -> hollowbrook.VersionDelta
+	24, // 2: hollowbrook.ListDecisionsResponse.decisions:type_name -> hollowbrook.DecisionRecord
 	9,  // 3: hollowbrook.ManualChangeRequest.split:type_name -> hollowbrook.SplitRoutes
 	10, // 4: hollowbrook.ManualChangeRequest.move:type_name -> hollowbrook.RouteCut
 	10, // 5: hollowbrook.SplitRoutes.cuts:type_name -> hollowbrook.RouteCut
-	21, // 6: hollowbrook.ChangeProgress.cancelled:type_name -> hollowbrook.Route
-	24, // 7: hollowbrook.AddGroupsRequest.groups:type_name -> hollowbrook.NodeNames
+	22, // 6: hollowbrook.ChangeProgress.cancelled:type_name -> hollowbrook.Route
+	25, // 7: hollowbrook.AddGroupsRequest.groups:type_name -> hollowbrook.NodeNames
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -1373,7 +1480,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -73,7 +73,7 @@ func (x HandoffUpdate_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HandoffUpdate_Kind.Descriptor instead.
 func (HandoffUpdate_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{11, 0}
+	return file_catalog_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type GroupRecord_State int32
@@ -131,7 +131,7 @@ func (x GroupRecord_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GroupRecord_State.Descriptor instead.
 func (GroupRecord_State) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{15, 0}
+	return file_catalog_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // One entry of the catalog's log. Times in this file are Unix milliseconds.
@@ -154,6 +154,9 @@ type CatalogCommand struct {
 	//	*CatalogCommand_FinishReplacement
 	//	*CatalogCommand_RemoveNode
 	//	*CatalogCommand_UpdateLiveness
+	//	*CatalogCommand_SetNodeRemoved
+	//	*CatalogCommand_SetHostDrained
+	//	*CatalogCommand_ExpireHistory
 	Action        isCatalogCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -309,6 +312,33 @@ func (x *CatalogCommand) GetUpdateLiveness() *UpdateLiveness {
 	return nil
 }
 
+func (x *CatalogCommand) GetSetNodeRemoved() *SetNodeRemoved {
+	if x != nil {
+		if x, ok := x.Action.(*CatalogCommand_SetNodeRemoved); ok {
+			return x.SetNodeRemoved
+		}
+	}
+	return nil
+}
+
+func (x *CatalogCommand) GetSetHostDrained() *SetHostDrained {
+	if x != nil {
+		if x, ok := x.Action.(*CatalogCommand_SetHostDrained); ok {
+			return x.SetHostDrained
+		}
+	}
+	return nil
+}
+
+func (x *CatalogCommand) GetExpireHistory() *ExpireHistory {
+	if x != nil {
+		if x, ok := x.Action.(*CatalogCommand_ExpireHistory); ok {
+			return x.ExpireHistory
+		}
+	}
+	return nil
+}
+
 type isCatalogCommand_Action interface {
 	isCatalogCommand_Action()
 }
@@ -350,12 +380,24 @@ type CatalogCommand_FinishReplacement struct {
 }
 
 type CatalogCommand_RemoveNode struct {
-	// Removes the record of a node that belongs to no group.
+	// Only in logs of format version 1: deletes the record of a spare, which may register again.
 	RemoveNode string `protobuf:"bytes,13,opt,name=remove_node,json=removeNode,proto3,oneof"`
 }
 
 type CatalogCommand_UpdateLiveness struct {
 	UpdateLiveness *UpdateLiveness `protobuf:"bytes,14,opt,name=update_liveness,json=updateLiveness,proto3,oneof"`
+}
+
+type CatalogCommand_SetNodeRemoved struct {
+	SetNodeRemoved *SetNodeRemoved `protobuf:"bytes,30,opt,name=set_node_removed,json=setNodeRemoved,proto3,oneof"`
+}
+
+type CatalogCommand_SetHostDrained struct {
+	SetHostDrained *SetHostDrained `protobuf:"bytes,31,opt,name=set_host_drained,json=setHostDrained,proto3,oneof"`
+}
+
+type CatalogCommand_ExpireHistory struct {
+	ExpireHistory *ExpireHistory `protobuf:"bytes,32,opt,name=expire_history,json=expireHistory,proto3,oneof"`
 }
 
 func (*CatalogCommand_Initialize) isCatalogCommand_Action() {}
@@ -380,6 +422,173 @@ func (*CatalogCommand_RemoveNode) isCatalogCommand_Action() {}
 
 func (*CatalogCommand_UpdateLiveness) isCatalogCommand_Action() {}
 
+func (*CatalogCommand_SetNodeRemoved) isCatalogCommand_Action() {}
+
+func (*CatalogCommand_SetHostDrained) isCatalogCommand_Action() {}
+
+func (*CatalogCommand_ExpireHistory) isCatalogCommand_Action() {}
+
+// Deletes the record of a spare and refuses its name from then on, or accepts the name again.
+type SetNodeRemoved struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Removed       bool                   `protobuf:"varint,2,opt,name=removed,proto3" json:"removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetNodeRemoved) Reset() {
+	*x = SetNodeRemoved{}
+	mi := &file_catalog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetNodeRemoved) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetNodeRemoved) ProtoMessage() {}
+
+func (x *SetNodeRemoved) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetNodeRemoved.ProtoReflect.Descriptor instead.
+func (*SetNodeRemoved) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SetNodeRemoved) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SetNodeRemoved) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
+}
+
+// Marks a host whose replicas must leave and whose spares must stay unused, or clears the mark.
+type SetHostDrained struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	Drained       bool                   `protobuf:"varint,2,opt,name=drained,proto3" json:"drained,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetHostDrained) Reset() {
+	*x = SetHostDrained{}
+	mi := &file_catalog_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetHostDrained) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetHostDrained) ProtoMessage() {}
+
+func (x *SetHostDrained) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetHostDrained.ProtoReflect.Descriptor instead.
+func (*SetHostDrained) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SetHostDrained) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *SetHostDrained) GetDrained() bool {
+	if x != nil {
+		return x.Drained
+	}
+	return false
+}
+
+// Deletes old history, which contains users' keys.
+type ExpireHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last version whose delta is deleted.
+	ThroughVersion uint64 `protobuf:"varint,1,opt,name=through_version,json=throughVersion,proto3" json:"through_version,omitempty"`
+	// The decisions that last occurred before this time are deleted.
+	BeforeMs      int64 `protobuf:"varint,2,opt,name=before_ms,json=beforeMs,proto3" json:"before_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpireHistory) Reset() {
+	*x = ExpireHistory{}
+	mi := &file_catalog_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpireHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpireHistory) ProtoMessage() {}
+
+func (x *ExpireHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpireHistory.ProtoReflect.Descriptor instead.
+func (*ExpireHistory) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ExpireHistory) GetThroughVersion() uint64 {
+	if x != nil {
+		return x.ThroughVersion
+	}
+	return 0
+}
+
+func (x *ExpireHistory) GetBeforeMs() int64 {
+	if x != nil {
+		return x.BeforeMs
+	}
+	return 0
+}
+
 // Sets NodeRecord.down_since_ms of many nodes at once. Unknown names are ignored.
 type UpdateLiveness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -392,7 +601,7 @@ type UpdateLiveness struct {
 
 func (x *UpdateLiveness) Reset() {
 	*x = UpdateLiveness{}
-	mi := &file_catalog_proto_msgTypes[1]
+	mi := &file_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +613,7 @@ func (x *UpdateLiveness) String() string {
 func (*UpdateLiveness) ProtoMessage() {}
 
 func (x *UpdateLiveness) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[1]
+	mi := &file_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +626,7 @@ func (x *UpdateLiveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateLiveness.ProtoReflect.Descriptor instead.
 func (*UpdateLiveness) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{1}
+	return file_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *UpdateLiveness) GetDownNodes() []string {
@@ -453,7 +662,7 @@ type InitializeCatalog struct {
 
 func (x *InitializeCatalog) Reset() {
 	*x = InitializeCatalog{}
-	mi := &file_catalog_proto_msgTypes[2]
+	mi := &file_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +674,7 @@ func (x *InitializeCatalog) String() string {
 func (*InitializeCatalog) ProtoMessage() {}
 
 func (x *InitializeCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[2]
+	mi := &file_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +687,7 @@ func (x *InitializeCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitializeCatalog.ProtoReflect.Descriptor instead.
 func (*InitializeCatalog) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{2}
+	return file_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *InitializeCatalog) GetClusterId() uint64 {
@@ -509,13 +718,21 @@ type ClusterSettings struct {
 	AllowSharedHosts bool `protobuf:"varint,2,opt,name=allow_shared_hosts,json=allowSharedHosts,proto3" json:"allow_shared_hosts,omitempty"`
 	// How long a replica stays down before a spare replaces it. Zero disables automatic replacement.
 	ReplacementDelayMs int64 `protobuf:"varint,3,opt,name=replacement_delay_ms,json=replacementDelayMs,proto3" json:"replacement_delay_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The newest format that every node reads. It never decreases. Zero means 1.
+	ClusterVersion uint32 `protobuf:"varint,4,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// How long groups keep idempotency records. Zero selects the default.
+	IdempotencyRetentionMs int64 `protobuf:"varint,5,opt,name=idempotency_retention_ms,json=idempotencyRetentionMs,proto3" json:"idempotency_retention_ms,omitempty"`
+	// How long the catalog keeps decisions and old versions of the routes. Zero selects the default.
+	HistoryRetentionMs int64 `protobuf:"varint,6,opt,name=history_retention_ms,json=historyRetentionMs,proto3" json:"history_retention_ms,omitempty"`
+	// Increases with every update.
+	Revision      uint64 `protobuf:"varint,7,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterSettings) Reset() {
 	*x = ClusterSettings{}
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +744,7 @@ func (x *ClusterSettings) String() string {
 func (*ClusterSettings) ProtoMessage() {}
 
 func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +757,7 @@ func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
 func (*ClusterSettings) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{3}
+	return file_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ClusterSettings) GetSchedulerPaused() bool {
@@ -564,18 +781,49 @@ func (x *ClusterSettings) GetReplacementDelayMs() int64 {
 	return 0
 }
 
+func (x *ClusterSettings) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *ClusterSettings) GetIdempotencyRetentionMs() int64 {
+	if x != nil {
+		return x.IdempotencyRetentionMs
+	}
+	return 0
+}
+
+func (x *ClusterSettings) GetHistoryRetentionMs() int64 {
+	if x != nil {
+		return x.HistoryRetentionMs
+	}
+	return 0
+}
+
+func (x *ClusterSettings) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // Changes the settings that are present.
 type SettingsUpdate struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	SchedulerPaused    *bool                  `protobuf:"varint,1,opt,name=scheduler_paused,json=schedulerPaused,proto3,oneof" json:"scheduler_paused,omitempty"`
-	ReplacementDelayMs *int64                 `protobuf:"varint,2,opt,name=replacement_delay_ms,json=replacementDelayMs,proto3,oneof" json:"replacement_delay_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state                  protoimpl.MessageState `protogen:"open.v1"`
+	SchedulerPaused        *bool                  `protobuf:"varint,1,opt,name=scheduler_paused,json=schedulerPaused,proto3,oneof" json:"scheduler_paused,omitempty"`
+	ReplacementDelayMs     *int64                 `protobuf:"varint,2,opt,name=replacement_delay_ms,json=replacementDelayMs,proto3,oneof" json:"replacement_delay_ms,omitempty"`
+	ClusterVersion         *uint32                `protobuf:"varint,3,opt,name=cluster_version,json=clusterVersion,proto3,oneof" json:"cluster_version,omitempty"`
+	IdempotencyRetentionMs *int64                 `protobuf:"varint,4,opt,name=idempotency_retention_ms,json=idempotencyRetentionMs,proto3,oneof" json:"idempotency_retention_ms,omitempty"`
+	HistoryRetentionMs     *int64                 `protobuf:"varint,5,opt,name=history_retention_ms,json=historyRetentionMs,proto3,oneof" json:"history_retention_ms,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *SettingsUpdate) Reset() {
 	*x = SettingsUpdate{}
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +835,7 @@ func (x *SettingsUpdate) String() string {
 func (*SettingsUpdate) ProtoMessage() {}
 
 func (x *SettingsUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +848,7 @@ func (x *SettingsUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsUpdate.ProtoReflect.Descriptor instead.
 func (*SettingsUpdate) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{4}
+	return file_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SettingsUpdate) GetSchedulerPaused() bool {
@@ -613,6 +861,27 @@ func (x *SettingsUpdate) GetSchedulerPaused() bool {
 func (x *SettingsUpdate) GetReplacementDelayMs() int64 {
 	if x != nil && x.ReplacementDelayMs != nil {
 		return *x.ReplacementDelayMs
+	}
+	return 0
+}
+
+func (x *SettingsUpdate) GetClusterVersion() uint32 {
+	if x != nil && x.ClusterVersion != nil {
+		return *x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *SettingsUpdate) GetIdempotencyRetentionMs() int64 {
+	if x != nil && x.IdempotencyRetentionMs != nil {
+		return *x.IdempotencyRetentionMs
+	}
+	return 0
+}
+
+func (x *SettingsUpdate) GetHistoryRetentionMs() int64 {
+	if x != nil && x.HistoryRetentionMs != nil {
+		return *x.HistoryRetentionMs
 	}
 	return 0
 }
@@ -632,7 +901,7 @@ type ChangeRoutes struct {
 
 func (x *ChangeRoutes) Reset() {
 	*x = ChangeRoutes{}
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +913,7 @@ func (x *ChangeRoutes) String() string {
 func (*ChangeRoutes) ProtoMessage() {}
 
 func (x *ChangeRoutes) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +926,7 @@ func (x *ChangeRoutes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRoutes.ProtoReflect.Descriptor instead.
 func (*ChangeRoutes) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{5}
+	return file_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ChangeRoutes) GetChanges() []*RouteChange {
@@ -705,7 +974,7 @@ type RouteChange struct {
 
 func (x *RouteChange) Reset() {
 	*x = RouteChange{}
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +986,7 @@ func (x *RouteChange) String() string {
 func (*RouteChange) ProtoMessage() {}
 
 func (x *RouteChange) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +999,7 @@ func (x *RouteChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteChange.ProtoReflect.Descriptor instead.
 func (*RouteChange) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{6}
+	return file_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RouteChange) GetReplaced() []*RouteReference {
@@ -764,7 +1033,7 @@ type RouteReference struct {
 
 func (x *RouteReference) Reset() {
 	*x = RouteReference{}
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +1045,7 @@ func (x *RouteReference) String() string {
 func (*RouteReference) ProtoMessage() {}
 
 func (x *RouteReference) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +1058,7 @@ func (x *RouteReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteReference.ProtoReflect.Descriptor instead.
 func (*RouteReference) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7}
+	return file_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RouteReference) GetId() uint64 {
@@ -822,7 +1091,7 @@ type RoutePiece struct {
 
 func (x *RoutePiece) Reset() {
 	*x = RoutePiece{}
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +1103,7 @@ func (x *RoutePiece) String() string {
 func (*RoutePiece) ProtoMessage() {}
 
 func (x *RoutePiece) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +1116,7 @@ func (x *RoutePiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutePiece.ProtoReflect.Descriptor instead.
 func (*RoutePiece) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{8}
+	return file_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RoutePiece) GetStart() []byte {
@@ -889,7 +1158,7 @@ type PinSpan struct {
 
 func (x *PinSpan) Reset() {
 	*x = PinSpan{}
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +1170,7 @@ func (x *PinSpan) String() string {
 func (*PinSpan) ProtoMessage() {}
 
 func (x *PinSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1183,7 @@ func (x *PinSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinSpan.ProtoReflect.Descriptor instead.
 func (*PinSpan) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{9}
+	return file_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PinSpan) GetSpan() *Span {
@@ -941,7 +1210,7 @@ type UpdateHandoffs struct {
 
 func (x *UpdateHandoffs) Reset() {
 	*x = UpdateHandoffs{}
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1222,7 @@ func (x *UpdateHandoffs) String() string {
 func (*UpdateHandoffs) ProtoMessage() {}
 
 func (x *UpdateHandoffs) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1235,7 @@ func (x *UpdateHandoffs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateHandoffs.ProtoReflect.Descriptor instead.
 func (*UpdateHandoffs) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{10}
+	return file_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UpdateHandoffs) GetUpdates() []*HandoffUpdate {
@@ -987,7 +1256,7 @@ type HandoffUpdate struct {
 
 func (x *HandoffUpdate) Reset() {
 	*x = HandoffUpdate{}
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1268,7 @@ func (x *HandoffUpdate) String() string {
 func (*HandoffUpdate) ProtoMessage() {}
 
 func (x *HandoffUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1281,7 @@ func (x *HandoffUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoffUpdate.ProtoReflect.Descriptor instead.
 func (*HandoffUpdate) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{11}
+	return file_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HandoffUpdate) GetKind() HandoffUpdate_Kind {
@@ -1073,7 +1342,7 @@ type DecisionRecord struct {
 
 func (x *DecisionRecord) Reset() {
 	*x = DecisionRecord{}
-	mi := &file_catalog_proto_msgTypes[12]
+	mi := &file_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1354,7 @@ func (x *DecisionRecord) String() string {
 func (*DecisionRecord) ProtoMessage() {}
 
 func (x *DecisionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[12]
+	mi := &file_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1367,7 @@ func (x *DecisionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionRecord.ProtoReflect.Descriptor instead.
 func (*DecisionRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{12}
+	return file_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DecisionRecord) GetSequence() uint64 {
@@ -1234,7 +1503,7 @@ type EvidenceReference struct {
 
 func (x *EvidenceReference) Reset() {
 	*x = EvidenceReference{}
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1515,7 @@ func (x *EvidenceReference) String() string {
 func (*EvidenceReference) ProtoMessage() {}
 
 func (x *EvidenceReference) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1528,7 @@ func (x *EvidenceReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceReference.ProtoReflect.Descriptor instead.
 func (*EvidenceReference) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{13}
+	return file_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EvidenceReference) GetGroup() uint32 {
@@ -1314,7 +1583,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_catalog_proto_msgTypes[14]
+	mi := &file_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1595,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[14]
+	mi := &file_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1608,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{14}
+	return file_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeRecord) GetName() string {
@@ -1401,7 +1670,7 @@ type GroupRecord struct {
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_catalog_proto_msgTypes[15]
+	mi := &file_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1682,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[15]
+	mi := &file_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1695,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{15}
+	return file_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GroupRecord) GetId() uint32 {
@@ -1474,7 +1743,7 @@ type CreateGroups struct {
 
 func (x *CreateGroups) Reset() {
 	*x = CreateGroups{}
-	mi := &file_catalog_proto_msgTypes[16]
+	mi := &file_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1755,7 @@ func (x *CreateGroups) String() string {
 func (*CreateGroups) ProtoMessage() {}
 
 func (x *CreateGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[16]
+	mi := &file_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1768,7 @@ func (x *CreateGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateGroups.ProtoReflect.Descriptor instead.
 func (*CreateGroups) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{16}
+	return file_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CreateGroups) GetGroups() []*NodeNames {
@@ -1518,7 +1787,7 @@ type NodeNames struct {
 
 func (x *NodeNames) Reset() {
 	*x = NodeNames{}
-	mi := &file_catalog_proto_msgTypes[17]
+	mi := &file_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1799,7 @@ func (x *NodeNames) String() string {
 func (*NodeNames) ProtoMessage() {}
 
 func (x *NodeNames) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[17]
+	mi := &file_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1812,7 @@ func (x *NodeNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeNames.ProtoReflect.Descriptor instead.
 func (*NodeNames) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{17}
+	return file_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeNames) GetNames() []string {
@@ -1563,7 +1832,7 @@ type SetGroupState struct {
 
 func (x *SetGroupState) Reset() {
 	*x = SetGroupState{}
-	mi := &file_catalog_proto_msgTypes[18]
+	mi := &file_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1844,7 @@ func (x *SetGroupState) String() string {
 func (*SetGroupState) ProtoMessage() {}
 
 func (x *SetGroupState) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[18]
+	mi := &file_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1857,7 @@ func (x *SetGroupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetGroupState.ProtoReflect.Descriptor instead.
 func (*SetGroupState) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{18}
+	return file_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetGroupState) GetGroup() uint32 {
@@ -1617,7 +1886,7 @@ type ReplaceMember struct {
 
 func (x *ReplaceMember) Reset() {
 	*x = ReplaceMember{}
-	mi := &file_catalog_proto_msgTypes[19]
+	mi := &file_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1898,7 @@ func (x *ReplaceMember) String() string {
 func (*ReplaceMember) ProtoMessage() {}
 
 func (x *ReplaceMember) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[19]
+	mi := &file_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1911,7 @@ func (x *ReplaceMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceMember.ProtoReflect.Descriptor instead.
 func (*ReplaceMember) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{19}
+	return file_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplaceMember) GetName() string {
@@ -1670,7 +1939,7 @@ type FinishReplacement struct {
 
 func (x *FinishReplacement) Reset() {
 	*x = FinishReplacement{}
-	mi := &file_catalog_proto_msgTypes[20]
+	mi := &file_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1951,7 @@ func (x *FinishReplacement) String() string {
 func (*FinishReplacement) ProtoMessage() {}
 
 func (x *FinishReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[20]
+	mi := &file_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1964,7 @@ func (x *FinishReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishReplacement.ProtoReflect.Descriptor instead.
 func (*FinishReplacement) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{20}
+	return file_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FinishReplacement) GetGroup() uint32 {
@@ -1725,7 +1994,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_catalog_proto_msgTypes[21]
+	mi := &file_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +2006,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[21]
+	mi := &file_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +2019,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{21}
+	return file_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CommandResult) GetVersion() uint64 {
@@ -1773,13 +2042,14 @@ type VersionDelta struct {
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Before        []*Route               `protobuf:"bytes,2,rep,name=before,proto3" json:"before,omitempty"`
 	After         []*Route               `protobuf:"bytes,3,rep,name=after,proto3" json:"after,omitempty"`
+	TimeMs        int64                  `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VersionDelta) Reset() {
 	*x = VersionDelta{}
-	mi := &file_catalog_proto_msgTypes[22]
+	mi := &file_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +2061,7 @@ func (x *VersionDelta) String() string {
 func (*VersionDelta) ProtoMessage() {}
 
 func (x *VersionDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[22]
+	mi := &file_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +2074,7 @@ func (x *VersionDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionDelta.ProtoReflect.Descriptor instead.
 func (*VersionDelta) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{22}
+	return file_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *VersionDelta) GetVersion() uint64 {
@@ -1828,6 +2098,13 @@ func (x *VersionDelta) GetAfter() []*Route {
 	return nil
 }
 
+func (x *VersionDelta) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 type RouteRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Route         *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
@@ -1842,7 +2119,7 @@ type RouteRecord struct {
 
 func (x *RouteRecord) Reset() {
 	*x = RouteRecord{}
-	mi := &file_catalog_proto_msgTypes[23]
+	mi := &file_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1854,7 +2131,7 @@ func (x *RouteRecord) String() string {
 func (*RouteRecord) ProtoMessage() {}
 
 func (x *RouteRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[23]
+	mi := &file_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1867,7 +2144,7 @@ func (x *RouteRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteRecord.ProtoReflect.Descriptor instead.
 func (*RouteRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{23}
+	return file_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RouteRecord) GetRoute() *Route {
@@ -1922,7 +2199,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_catalog_proto_msgTypes[24]
+	mi := &file_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2211,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[24]
+	mi := &file_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2224,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{24}
+	return file_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RequestRecord) GetRequestId() uint64 {
@@ -1977,7 +2254,7 @@ type CatalogCheckpoint struct {
 
 func (x *CatalogCheckpoint) Reset() {
 	*x = CatalogCheckpoint{}
-	mi := &file_catalog_proto_msgTypes[25]
+	mi := &file_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2266,7 @@ func (x *CatalogCheckpoint) String() string {
 func (*CatalogCheckpoint) ProtoMessage() {}
 
 func (x *CatalogCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[25]
+	mi := &file_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2279,7 @@ func (x *CatalogCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogCheckpoint.ProtoReflect.Descriptor instead.
 func (*CatalogCheckpoint) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{25}
+	return file_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CatalogCheckpoint) GetIndex() uint64 {
@@ -2052,13 +2329,15 @@ type CatalogImage struct {
 	History              []*VersionDelta        `protobuf:"bytes,14,rep,name=history,proto3" json:"history,omitempty"`
 	Decisions            []*DecisionRecord      `protobuf:"bytes,15,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	Requests             []*RequestRecord       `protobuf:"bytes,16,rep,name=requests,proto3" json:"requests,omitempty"`
+	RemovedNodes         []string               `protobuf:"bytes,30,rep,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
+	DrainedHosts         []string               `protobuf:"bytes,31,rep,name=drained_hosts,json=drainedHosts,proto3" json:"drained_hosts,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
 
 func (x *CatalogImage) Reset() {
 	*x = CatalogImage{}
-	mi := &file_catalog_proto_msgTypes[26]
+	mi := &file_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2070,7 +2349,7 @@ func (x *CatalogImage) String() string {
 func (*CatalogImage) ProtoMessage() {}
 
 func (x *CatalogImage) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[26]
+	mi := &file_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2083,7 +2362,7 @@ func (x *CatalogImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogImage.ProtoReflect.Descriptor instead.
 func (*CatalogImage) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{26}
+	return file_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CatalogImage) GetClusterId() uint64 {
@@ -2198,11 +2477,25 @@ func (x *CatalogImage) GetRequests() []*RequestRecord {
 	return nil
 }
 
+func (x *CatalogImage) GetRemovedNodes() []string {
+	if x != nil {
+		return x.RemovedNodes
+	}
+	return nil
+}
+
+func (x *CatalogImage) GetDrainedHosts() []string {
+	if x != nil {
+		return x.DrainedHosts
+	}
+	return nil
+}
+
 var File_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\rcatalog.proto\x12\vhollowbrook\x1a\froutes.proto\"\xaa\x06\n" +
+	"\rcatalog.proto\x12\vhollowbrook\x1a\froutes.proto\"\x81\b\n" +
 	"\x0eCatalogCommand\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
@@ -2221,8 +2514,20 @@ const file_catalog_proto_rawDesc = "" +
 	"\x12finish_replacement\x18\f \x01(\v2\x1e.hollowbrook.FinishReplacementH\x00R\x11finishReplacement\x12!\n" +
 	"\vremove_node\x18\r \x01(\tH\x00R\n" +
 	"removeNode\x12F\n" +
-	"\x0fupdate_liveness\x18\x0e \x01(\v2\x1b.hollowbrook.UpdateLivenessH\x00R\x0eupdateLivenessB\b\n" +
-	"\x06action\"n\n" +
+	"\x0fupdate_liveness\x18\x0e \x01(\v2\x1b.hollowbrook.UpdateLivenessH\x00R\x0eupdateLiveness\x12G\n" +
+	"\x10set_node_removed\x18\x1e \x01(\v2\x1b.hollowbrook.SetNodeRemovedH\x00R\x0esetNodeRemoved\x12G\n" +
+	"\x10set_host_drained\x18\x1f \x01(\v2\x1b.hollowbrook.SetHostDrainedH\x00R\x0esetHostDrained\x12C\n" +
+	"\x0eexpire_history\x18  \x01(\v2\x1a.hollowbrook.ExpireHistoryH\x00R\rexpireHistoryB\b\n" +
+	"\x06action\">\n" +
+	"\x0eSetNodeRemoved\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aremoved\x18\x02 \x01(\bR\aremoved\">\n" +
+	"\x0eSetHostDrained\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x12\x18\n" +
+	"\adrained\x18\x02 \x01(\bR\adrained\"U\n" +
+	"\rExpireHistory\x12'\n" +
+	"\x0fthrough_version\x18\x01 \x01(\x04R\x0ethroughVersion\x12\x1b\n" +
+	"\tbefore_ms\x18\x02 \x01(\x03R\bbeforeMs\"n\n" +
 	"\x0eUpdateLiveness\x12\x1d\n" +
 	"\n" +
 	"down_nodes\x18\x01 \x03(\tR\tdownNodes\x12\"\n" +
@@ -2232,16 +2537,26 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x128\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1c.hollowbrook.ClusterSettingsR\bsettings\x12-\n" +
-	"\x05nodes\x18\x03 \x03(\v2\x17.hollowbrook.NodeRecordR\x05nodes\"\x9c\x01\n" +
+	"\x05nodes\x18\x03 \x03(\v2\x17.hollowbrook.NodeRecordR\x05nodes\"\xcd\x02\n" +
 	"\x0fClusterSettings\x12)\n" +
 	"\x10scheduler_paused\x18\x01 \x01(\bR\x0fschedulerPaused\x12,\n" +
 	"\x12allow_shared_hosts\x18\x02 \x01(\bR\x10allowSharedHosts\x120\n" +
-	"\x14replacement_delay_ms\x18\x03 \x01(\x03R\x12replacementDelayMs\"\xa5\x01\n" +
+	"\x14replacement_delay_ms\x18\x03 \x01(\x03R\x12replacementDelayMs\x12'\n" +
+	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\x128\n" +
+	"\x18idempotency_retention_ms\x18\x05 \x01(\x03R\x16idempotencyRetentionMs\x120\n" +
+	"\x14history_retention_ms\x18\x06 \x01(\x03R\x12historyRetentionMs\x12\x1a\n" +
+	"\brevision\x18\a \x01(\x04R\brevision\"\x93\x03\n" +
 	"\x0eSettingsUpdate\x12.\n" +
 	"\x10scheduler_paused\x18\x01 \x01(\bH\x00R\x0fschedulerPaused\x88\x01\x01\x125\n" +
-	"\x14replacement_delay_ms\x18\x02 \x01(\x03H\x01R\x12replacementDelayMs\x88\x01\x01B\x13\n" +
+	"\x14replacement_delay_ms\x18\x02 \x01(\x03H\x01R\x12replacementDelayMs\x88\x01\x01\x12,\n" +
+	"\x0fcluster_version\x18\x03 \x01(\rH\x02R\x0eclusterVersion\x88\x01\x01\x12=\n" +
+	"\x18idempotency_retention_ms\x18\x04 \x01(\x03H\x03R\x16idempotencyRetentionMs\x88\x01\x01\x125\n" +
+	"\x14history_retention_ms\x18\x05 \x01(\x03H\x04R\x12historyRetentionMs\x88\x01\x01B\x13\n" +
 	"\x11_scheduler_pausedB\x17\n" +
-	"\x15_replacement_delay_ms\"\xb7\x01\n" +
+	"\x15_replacement_delay_msB\x12\n" +
+	"\x10_cluster_versionB\x1b\n" +
+	"\x19_idempotency_retention_msB\x17\n" +
+	"\x15_history_retention_ms\"\xb7\x01\n" +
 	"\fChangeRoutes\x122\n" +
 	"\achanges\x18\x01 \x03(\v2\x18.hollowbrook.RouteChangeR\achanges\x121\n" +
 	"\x05skips\x18\x02 \x03(\v2\x1b.hollowbrook.DecisionRecordR\x05skips\x12\x16\n" +
@@ -2342,11 +2657,12 @@ const file_catalog_proto_rawDesc = "" +
 	"\x12membership_version\x18\x02 \x01(\x04R\x11membershipVersion\"A\n" +
 	"\rCommandResult\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06groups\x18\x02 \x03(\rR\x06groups\"~\n" +
+	"\x06groups\x18\x02 \x03(\rR\x06groups\"\x97\x01\n" +
 	"\fVersionDelta\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
 	"\x06before\x18\x02 \x03(\v2\x12.hollowbrook.RouteR\x06before\x12(\n" +
-	"\x05after\x18\x03 \x03(\v2\x12.hollowbrook.RouteR\x05after\"\xde\x01\n" +
+	"\x05after\x18\x03 \x03(\v2\x12.hollowbrook.RouteR\x05after\x12\x17\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"\xde\x01\n" +
 	"\vRouteRecord\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12&\n" +
 	"\x0fpinned_until_ms\x18\x02 \x01(\x03R\rpinnedUntilMs\x12\"\n" +
@@ -2366,7 +2682,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x03 \x01(\fR\n" +
 	"membership\x12/\n" +
-	"\x05image\x18\x04 \x01(\v2\x19.hollowbrook.CatalogImageR\x05image\"\xc8\x06\n" +
+	"\x05image\x18\x04 \x01(\v2\x19.hollowbrook.CatalogImageR\x05image\"\x92\a\n" +
 	"\fCatalogImage\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x128\n" +
@@ -2386,7 +2702,9 @@ const file_catalog_proto_rawDesc = "" +
 	"\x06routes\x18\r \x03(\v2\x18.hollowbrook.RouteRecordR\x06routes\x123\n" +
 	"\ahistory\x18\x0e \x03(\v2\x19.hollowbrook.VersionDeltaR\ahistory\x129\n" +
 	"\tdecisions\x18\x0f \x03(\v2\x1b.hollowbrook.DecisionRecordR\tdecisions\x126\n" +
-	"\brequests\x18\x10 \x03(\v2\x1a.hollowbrook.RequestRecordR\brequests\x1aE\n" +
+	"\brequests\x18\x10 \x03(\v2\x1a.hollowbrook.RequestRecordR\brequests\x12#\n" +
+	"\rremoved_nodes\x18\x1e \x03(\tR\fremovedNodes\x12#\n" +
+	"\rdrained_hosts\x18\x1f \x03(\tR\fdrainedHosts\x1aE\n" +
 	"\x17GroupRouteVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
@@ -2404,90 +2722,96 @@ func file_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_catalog_proto_goTypes = []any{
 	(HandoffUpdate_Kind)(0),   // 0: hollowbrook.HandoffUpdate.Kind
 	(GroupRecord_State)(0),    // 1: hollowbrook.GroupRecord.State
 	(*CatalogCommand)(nil),    // 2: hollowbrook.CatalogCommand
-	(*UpdateLiveness)(nil),    // 3: hollowbrook.UpdateLiveness
-	(*InitializeCatalog)(nil), // 4: hollowbrook.InitializeCatalog
-	(*ClusterSettings)(nil),   // 5: hollowbrook.ClusterSettings
-	(*SettingsUpdate)(nil),    // 6: hollowbrook.SettingsUpdate
-	(*ChangeRoutes)(nil),      // 7: hollowbrook.ChangeRoutes
-	(*RouteChange)(nil),       // 8: hollowbrook.RouteChange
-	(*RouteReference)(nil),    // 9: hollowbrook.RouteReference
-	(*RoutePiece)(nil),        // 10: hollowbrook.RoutePiece
-	(*PinSpan)(nil),           // 11: hollowbrook.PinSpan
-	(*UpdateHandoffs)(nil),    // 12: hollowbrook.UpdateHandoffs
-	(*HandoffUpdate)(nil),     // 13: hollowbrook.HandoffUpdate
-	(*DecisionRecord)(nil),    // 14: hollowbrook.DecisionRecord
-	(*EvidenceReference)(nil), // 15: hollowbrook.EvidenceReference
-	(*NodeRecord)(nil),        // 16: hollowbrook.NodeRecord
-	(*GroupRecord)(nil),       // 17: hollowbrook.GroupRecord
-	(*CreateGroups)(nil),      // 18: hollowbrook.CreateGroups
-	(*NodeNames)(nil),         // 19: hollowbrook.NodeNames
-	(*SetGroupState)(nil),     // 20: hollowbrook.SetGroupState
-	(*ReplaceMember)(nil),     // 21: hollowbrook.ReplaceMember
-	(*FinishReplacement)(nil), // 22: hollowbrook.FinishReplacement
-	(*CommandResult)(nil),     // 23: hollowbrook.CommandResult
-	(*VersionDelta)(nil),      // 24: hollowbrook.VersionDelta
-	(*RouteRecord)(nil),       // 25: hollowbrook.RouteRecord
-	(*RequestRecord)(nil),     // 26: hollowbrook.RequestRecord
-	(*CatalogCheckpoint)(nil), // 27: hollowbrook.CatalogCheckpoint
-	(*CatalogImage)(nil),      // 28: hollowbrook.CatalogImage
-	nil,                       // 29: hollowbrook.CatalogImage.GroupRouteVersionsEntry
-	(*Span)(nil),              // 30: hollowbrook.Span
-	(*Member)(nil),            // 31: hollowbrook.Member
-	(*Route)(nil),             // 32: hollowbrook.Route
+	(*SetNodeRemoved)(nil),    // 3: hollowbrook.SetNodeRemoved
+	(*SetHostDrained)(nil),    // 4: hollowbrook.SetHostDrained
+	(*ExpireHistory)(nil),     // 5: hollowbrook.ExpireHistory
+	(*UpdateLiveness)(nil),    // 6: hollowbrook.UpdateLiveness
+	(*InitializeCatalog)(nil), // 7: hollowbrook.InitializeCatalog
+	(*ClusterSettings)(nil),   // 8: hollowbrook.ClusterSettings
+	(*SettingsUpdate)(nil),    // 9: hollowbrook.SettingsUpdate
+	(*ChangeRoutes)(nil),      // 10: hollowbrook.ChangeRoutes
+	(*RouteChange)(nil),       // 11: hollowbrook.RouteChange
+	(*RouteReference)(nil),    // 12: hollowbrook.RouteReference
+	(*RoutePiece)(nil),        // 13: hollowbrook.RoutePiece
+	(*PinSpan)(nil),           // 14: hollowbrook.PinSpan
+	(*UpdateHandoffs)(nil),    // 15: hollowbrook.UpdateHandoffs
+	(*HandoffUpdate)(nil),     // 16: hollowbrook.HandoffUpdate
+	(*DecisionRecord)(nil),    // 17: hollowbrook.DecisionRecord
+	(*EvidenceReference)(nil), // 18: hollowbrook.EvidenceReference
+	(*NodeRecord)(nil),        // 19: hollowbrook.NodeRecord
+	(*GroupRecord)(nil),       // 20: hollowbrook.GroupRecord
+	(*CreateGroups)(nil),      // 21: hollowbrook.CreateGroups
+	(*NodeNames)(nil),         // 22: hollowbrook.NodeNames
+	(*SetGroupState)(nil),     // 23: hollowbrook.SetGroupState
+	(*ReplaceMember)(nil),     // 24: hollowbrook.ReplaceMember
+	(*FinishReplacement)(nil), // 25: hollowbrook.FinishReplacement
+	(*CommandResult)(nil),     // 26: hollowbrook.CommandResult
+	(*VersionDelta)(nil),      // 27: hollowbrook.VersionDelta
+	(*RouteRecord)(nil),       // 28: hollowbrook.RouteRecord
+	(*RequestRecord)(nil),     // 29: hollowbrook.RequestRecord
+	(*CatalogCheckpoint)(nil), // 30: hollowbrook.CatalogCheckpoint
+	(*CatalogImage)(nil),      // 31: hollowbrook.CatalogImage
+	nil,                       // 32: hollowbrook.CatalogImage.GroupRouteVersionsEntry
+	(*Span)(nil),              // 33: hollowbrook.Span
+	(*Member)(nil),            // 34: hollowbrook.Member
+	(*Route)(nil),             // 35: hollowbrook.Route
 }
 var file_catalog_proto_depIdxs = []int32{
-	4,  // 0: hollowbrook.CatalogCommand.initialize:type_name -> hollowbrook.InitializeCatalog
-	7,  // 1: hollowbrook.CatalogCommand.change_routes:type_name -> hollowbrook.ChangeRoutes
-	12, // 2: hollowbrook.CatalogCommand.update_handoffs:type_name -> hollowbrook.UpdateHandoffs
-	6,  // 3: hollowbrook.CatalogCommand.update_settings:type_name -> hollowbrook.SettingsUpdate
-	16, // 4: hollowbrook.CatalogCommand.register_node:type_name -> hollowbrook.NodeRecord
-	18, // 5: hollowbrook.CatalogCommand.create_groups:type_name -> hollowbrook.CreateGroups
-	20, // 6: hollowbrook.CatalogCommand.set_group_state:type_name -> hollowbrook.SetGroupState
-	21, // 7: hollowbrook.CatalogCommand.replace_member:type_name -> hollowbrook.ReplaceMember
-	22, // 8: hollowbrook.CatalogCommand.finish_replacement:type_name -> hollowbrook.FinishReplacement
-	3,  // 9: hollowbrook.CatalogCommand.update_liveness:type_name -> hollowbrook.UpdateLiveness
-	5,  // 10: hollowbrook.InitializeCatalog.settings:type_name -> hollowbrook.ClusterSettings
-	16, // 11: hollowbrook.InitializeCatalog.nodes:type_name -> hollowbrook.NodeRecord
-	8,  // 12: hollowbrook.ChangeRoutes.changes:type_name -> hollowbrook.RouteChange
-	14, // 13: hollowbrook.ChangeRoutes.skips:type_name -> hollowbrook.DecisionRecord
-	11, // 14: hollowbrook.ChangeRoutes.pins:type_name -> hollowbrook.PinSpan
-	9,  // 15: hollowbrook.RouteChange.replaced:type_name -> hollowbrook.RouteReference
-	10, // 16: hollowbrook.RouteChange.pieces:type_name -> hollowbrook.RoutePiece
-	14, // 17: hollowbrook.RouteChange.decision:type_name -> hollowbrook.DecisionRecord
-	30, // 18: hollowbrook.PinSpan.span:type_name -> hollowbrook.Span
-	13, // 19: hollowbrook.UpdateHandoffs.updates:type_name -> hollowbrook.HandoffUpdate
-	0,  // 20: hollowbrook.HandoffUpdate.kind:type_name -> hollowbrook.HandoffUpdate.Kind
-	9,  // 21: hollowbrook.HandoffUpdate.route:type_name -> hollowbrook.RouteReference
-	15, // 22: hollowbrook.DecisionRecord.evidence:type_name -> hollowbrook.EvidenceReference
-	30, // 23: hollowbrook.DecisionRecord.span:type_name -> hollowbrook.Span
-	1,  // 24: hollowbrook.GroupRecord.state:type_name -> hollowbrook.GroupRecord.State
-	31, // 25: hollowbrook.GroupRecord.members:type_name -> hollowbrook.Member
-	31, // 26: hollowbrook.GroupRecord.departing:type_name -> hollowbrook.Member
-	19, // 27: hollowbrook.CreateGroups.groups:type_name -> hollowbrook.NodeNames
-	1,  // 28: hollowbrook.SetGroupState.state:type_name -> hollowbrook.GroupRecord.State
-	32, // 29: hollowbrook.VersionDelta.before:type_name -> hollowbrook.Route
-	32, // 30: hollowbrook.VersionDelta.after:type_name -> hollowbrook.Route
-	32, // 31: hollowbrook.RouteRecord.route:type_name -> hollowbrook.Route
-	23, // 32: hollowbrook.RequestRecord.result:type_name -> hollowbrook.CommandResult
-	28, // 33: hollowbrook.CatalogCheckpoint.image:type_name -> hollowbrook.CatalogImage
-	5,  // 34: hollowbrook.CatalogImage.settings:type_name -> hollowbrook.ClusterSettings
-	16, // 35: hollowbrook.CatalogImage.nodes:type_name -> hollowbrook.NodeRecord
-	17, // 36: hollowbrook.CatalogImage.groups:type_name -> hollowbrook.GroupRecord
-	29, // 37: hollowbrook.CatalogImage.group_route_versions:type_name -> hollowbrook.CatalogImage.GroupRouteVersionsEntry
-	25, // 38: hollowbrook.CatalogImage.routes:type_name -> hollowbrook.RouteRecord
-	24, // 39: hollowbrook.CatalogImage.history:type_name -> hollowbrook.VersionDelta
-	14, // 40: hollowbrook.CatalogImage.decisions:type_name -> hollowbrook.DecisionRecord
-	26, // 41: hollowbrook.CatalogImage.requests:type_name -> hollowbrook.RequestRecord
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	7,  // 0: hollowbrook.CatalogCommand.initialize:type_name -> hollowbrook.InitializeCatalog
+	10, // 1: hollowbrook.CatalogCommand.change_routes:type_name -> hollowbrook.ChangeRoutes
+	15, // 2: hollowbrook.CatalogCommand.update_handoffs:type_name -> hollowbrook.UpdateHandoffs
+	9,  // 3: hollowbrook.CatalogCommand.update_settings:type_name -> hollowbrook.SettingsUpdate
+	19, // 4: hollowbrook.CatalogCommand.register_node:type_name -> hollowbrook.NodeRecord
+	21, // 5: hollowbrook.CatalogCommand.create_groups:type_name -> hollowbrook.CreateGroups
+	23, // 6: hollowbrook.CatalogCommand.set_group_state:type_name -> hollowbrook.SetGroupState
+	24, // 7: hollowbrook.CatalogCommand.replace_member:type_name -> hollowbrook.ReplaceMember
+	25, // 8: hollowbrook.CatalogCommand.finish_replacement:type_name -> hollowbrook.FinishReplacement
+	6,  // 9: hollowbrook.CatalogCommand.update_liveness:type_name -> hollowbrook.UpdateLiveness
+	3,  // 10: hollowbrook.CatalogCommand.set_node_removed:type_name -> hollowbrook.SetNodeRemoved
+	4,  // 11: hollowbrook.CatalogCommand.set_host_drained:type_name -> hollowbrook.SetHostDrained
+	5,  // 12: hollowbrook.CatalogCommand.expire_history:type_name -> hollowbrook.ExpireHistory
+	8,  // 13: hollowbrook.InitializeCatalog.settings:type_name -> hollowbrook.ClusterSettings
+	19, // 14: hollowbrook.InitializeCatalog.nodes:type_name -> hollowbrook.NodeRecord
+	11, // 15: hollowbrook.ChangeRoutes.changes:type_name -> hollowbrook.RouteChange
+	17, // 16: hollowbrook.ChangeRoutes.skips:type_name -> hollowbrook.DecisionRecord
+	14, // 17: hollowbrook.ChangeRoutes.pins:type_name -> hollowbrook.PinSpan
+	12, // 18: hollowbrook.RouteChange.replaced:type_name -> hollowbrook.RouteReference
+	13, // 19: hollowbrook.RouteChange.pieces:type_name -> hollowbrook.RoutePiece
+	17, // 20: hollowbrook.RouteChange.decision:type_name -> hollowbrook.DecisionRecord
+	33, // 21: hollowbrook.PinSpan.span:type_name -> hollowbrook.Span
+	16, // 22: hollowbrook.UpdateHandoffs.updates:type_name -> hollowbrook.HandoffUpdate
+	0,  // 23: hollowbrook.HandoffUpdate.kind:type_name -> hollowbrook.HandoffUpdate.Kind
+	12, // 24: hollowbrook.HandoffUpdate.route:type_name -> hollowbrook.RouteReference
+	18, // 25: hollowbrook.DecisionRecord.evidence:type_name -> hollowbrook.EvidenceReference
+	33, // 26: hollowbrook.DecisionRecord.span:type_name -> hollowbrook.Span
+	1,  // 27: hollowbrook.GroupRecord.state:type_name -> hollowbrook.GroupRecord.State
+	34, // 28: hollowbrook.GroupRecord.members:type_name -> hollowbrook.Member
+	34, // 29: hollowbrook.GroupRecord.departing:type_name -> hollowbrook.Member
+	22, // 30: hollowbrook.CreateGroups.groups:type_name -> hollowbrook.NodeNames
+	1,  // 31: hollowbrook.SetGroupState.state:type_name -> hollowbrook.GroupRecord.State
+	35, // 32: hollowbrook.VersionDelta.before:type_name -> hollowbrook.Route
+	35, // 33: hollowbrook.VersionDelta.after:type_name -> hollowbrook.Route
+	35, // 34: hollowbrook.RouteRecord.route:type_name -> hollowbrook.Route
+	26, // 35: hollowbrook.RequestRecord.result:type_name -> hollowbrook.CommandResult
+	31, // 36: hollowbrook.CatalogCheckpoint.image:type_name -> hollowbrook.CatalogImage
+	8,  // 37: hollowbrook.CatalogImage.settings:type_name -> hollowbrook.ClusterSettings
+	19, // 38: hollowbrook.CatalogImage.nodes:type_name -> hollowbrook.NodeRecord
+	20, // 39: hollowbrook.CatalogImage.groups:type_name -> hollowbrook.GroupRecord
+	32, // 40: hollowbrook.CatalogImage.group_route_versions:type_name -> hollowbrook.CatalogImage.GroupRouteVersionsEntry
+	28, // 41: hollowbrook.CatalogImage.routes:type_name -> hollowbrook.RouteRecord
+	27, // 42: hollowbrook.CatalogImage.history:type_name -> hollowbrook.VersionDelta
+	17, // 43: hollowbrook.CatalogImage.decisions:type_name -> hollowbrook.DecisionRecord
+	29, // 44: hollowbrook.CatalogImage.requests:type_name -> hollowbrook.RequestRecord
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -2508,16 +2832,19 @@ func file_catalog_proto_init() {
 		(*CatalogCommand_FinishReplacement)(nil),
 		(*CatalogCommand_RemoveNode)(nil),
 		(*CatalogCommand_UpdateLiveness)(nil),
+		(*CatalogCommand_SetNodeRemoved)(nil),
+		(*CatalogCommand_SetHostDrained)(nil),
+		(*CatalogCommand_ExpireHistory)(nil),
 	}
-	file_catalog_proto_msgTypes[4].OneofWrappers = []any{}
-	file_catalog_proto_msgTypes[12].OneofWrappers = []any{}
+	file_catalog_proto_msgTypes[7].OneofWrappers = []any{}
+	file_catalog_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -252,8 +252,12 @@ type RegisterNodeRequest struct {
 	DiskFreeBytes  uint64 `protobuf:"varint,6,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
 	DiskTotalBytes uint64 `protobuf:"varint,7,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
 	BuildVersion   string `protobuf:"bytes,8,opt,name=build_version,json=buildVersion,proto3" json:"build_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The highest cluster version that the build supports.
+	MaxClusterVersion uint32 `protobuf:"varint,30,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	// Zero without credentials.
+	CertificateExpiresAtMs int64 `protobuf:"varint,31,opt,name=certificate_expires_at_ms,json=certificateExpiresAtMs,proto3" json:"certificate_expires_at_ms,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *RegisterNodeRequest) Reset() {
@@ -340,6 +344,20 @@ func (x *RegisterNodeRequest) GetBuildVersion() string {
 		return x.BuildVersion
 	}
 	return ""
+}
+
+func (x *RegisterNodeRequest) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
+}
+
+func (x *RegisterNodeRequest) GetCertificateExpiresAtMs() int64 {
+	if x != nil {
+		return x.CertificateExpiresAtMs
+	}
+	return 0
 }
 
 // The reply to RegisterNodeRequest.
@@ -734,8 +752,10 @@ type GroupDirective struct {
 	GroupTerm       uint64 `protobuf:"varint,13,opt,name=group_term,json=groupTerm,proto3" json:"group_term,omitempty"`
 	// The sender, to which the next report should go.
 	CatalogLeaderAddress string `protobuf:"bytes,14,opt,name=catalog_leader_address,json=catalogLeaderAddress,proto3" json:"catalog_leader_address,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// With every default resolved. The group commits what it needs of them to its own log.
+	Settings      *ClusterSettings `protobuf:"bytes,30,opt,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupDirective) Reset() {
@@ -864,6 +884,13 @@ func (x *GroupDirective) GetCatalogLeaderAddress() string {
 		return x.CatalogLeaderAddress
 	}
 	return ""
+}
+
+func (x *GroupDirective) GetSettings() *ClusterSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
 }
 
 type DirectGroupResponse struct {
@@ -1306,7 +1333,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11catalog_addresses\x18\x03 \x03(\tR\x10catalogAddresses\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x125\n" +
-	"\fextra_routes\x18\x05 \x03(\v2\x12.hollowbrook.RouteR\vextraRoutes\"\xba\x02\n" +
+	"\fextra_routes\x18\x05 \x03(\v2\x12.hollowbrook.RouteR\vextraRoutes\"\xa5\x03\n" +
 	"\x13RegisterNodeRequest\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x17.hollowbrook.NodeRecordR\x04node\x12\x1d\n" +
 	"\n" +
@@ -1317,7 +1344,9 @@ const file_control_proto_rawDesc = "" +
 	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x12&\n" +
 	"\x0fdisk_free_bytes\x18\x06 \x01(\x04R\rdiskFreeBytes\x12(\n" +
 	"\x10disk_total_bytes\x18\a \x01(\x04R\x0ediskTotalBytes\x12#\n" +
-	"\rbuild_version\x18\b \x01(\tR\fbuildVersion\"\xf2\x01\n" +
+	"\rbuild_version\x18\b \x01(\tR\fbuildVersion\x12.\n" +
+	"\x13max_cluster_version\x18\x1e \x01(\rR\x11maxClusterVersion\x129\n" +
+	"\x19certificate_expires_at_ms\x18\x1f \x01(\x03R\x16certificateExpiresAtMs\"\xf2\x01\n" +
 	"\x0eNodeAssignment\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +
@@ -1361,7 +1390,7 @@ const file_control_proto_rawDesc = "" +
 	"\asuspect\x18\x04 \x01(\bR\asuspect\x12\x1f\n" +
 	"\vlag_entries\x18\x05 \x01(\x04R\n" +
 	"lagEntries\x12\x18\n" +
-	"\astalled\x18\x06 \x01(\bR\astalled\"\xe1\x04\n" +
+	"\astalled\x18\x06 \x01(\bR\astalled\"\x9b\x05\n" +
 	"\x0eGroupDirective\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12%\n" +
 	"\x0escheduler_term\x18\x02 \x01(\x04R\rschedulerTerm\x12'\n" +
@@ -1378,7 +1407,8 @@ const file_control_proto_rawDesc = "" +
 	"\x10preferred_leader\x18\f \x01(\x04R\x0fpreferredLeader\x12\x1d\n" +
 	"\n" +
 	"group_term\x18\r \x01(\x04R\tgroupTerm\x124\n" +
-	"\x16catalog_leader_address\x18\x0e \x01(\tR\x14catalogLeaderAddress\"\x15\n" +
+	"\x16catalog_leader_address\x18\x0e \x01(\tR\x14catalogLeaderAddress\x128\n" +
+	"\bsettings\x18\x1e \x01(\v2\x1c.hollowbrook.ClusterSettingsR\bsettings\"\x15\n" +
 	"\x13DirectGroupResponse\"\x18\n" +
 	"\x16DescribeProcessRequest\"\xb9\x03\n" +
 	"\x12ProcessDescription\x12+\n" +
@@ -1451,7 +1481,8 @@ var file_control_proto_goTypes = []any{
 	(*Member)(nil),                   // 19: hollowbrook.Member
 	(*LoadWindow)(nil),               // 20: hollowbrook.LoadWindow
 	(*Span)(nil),                     // 21: hollowbrook.Span
-	(*InitializeCatalog)(nil),        // 22: hollowbrook.InitializeCatalog
+	(*ClusterSettings)(nil),          // 22: hollowbrook.ClusterSettings
+	(*InitializeCatalog)(nil),        // 23: hollowbrook.InitializeCatalog
 }
 var file_control_proto_depIdxs = []int32{
 	16, // 0: hollowbrook.LookupRoutesResponse.routes:type_name -> hollowbrook.RouteSet
@@ -1467,17 +1498,18 @@ var file_control_proto_depIdxs = []int32{
 	16, // 10: hollowbrook.GroupDirective.handoffs:type_name -> hollowbrook.RouteSet
 	17, // 11: hollowbrook.GroupDirective.cancels:type_name -> hollowbrook.Route
 	19, // 12: hollowbrook.GroupDirective.members:type_name -> hollowbrook.Member
-	18, // 13: hollowbrook.ProcessDescription.node:type_name -> hollowbrook.NodeRecord
-	19, // 14: hollowbrook.ProcessDescription.members:type_name -> hollowbrook.Member
-	12, // 15: hollowbrook.ProcessDescription.bootstrap:type_name -> hollowbrook.CatalogBootstrap
-	22, // 16: hollowbrook.CatalogBootstrap.initialize:type_name -> hollowbrook.InitializeCatalog
-	19, // 17: hollowbrook.ForceReplicaResponse.kept:type_name -> hollowbrook.Member
-	19, // 18: hollowbrook.ForceReplicaResponse.removed:type_name -> hollowbrook.Member
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	22, // 13: hollowbrook.GroupDirective.settings:type_name -> hollowbrook.ClusterSettings
+	18, // 14: hollowbrook.ProcessDescription.node:type_name -> hollowbrook.NodeRecord
+	19, // 15: hollowbrook.ProcessDescription.members:type_name -> hollowbrook.Member
+	12, // 16: hollowbrook.ProcessDescription.bootstrap:type_name -> hollowbrook.CatalogBootstrap
+	23, // 17: hollowbrook.CatalogBootstrap.initialize:type_name -> hollowbrook.InitializeCatalog
+	19, // 18: hollowbrook.ForceReplicaResponse.kept:type_name -> hollowbrook.Member
+	19, // 19: hollowbrook.ForceReplicaResponse.removed:type_name -> hollowbrook.Member
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

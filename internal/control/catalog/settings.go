@@ -1,0 +1,44 @@
+package catalog
+
+import (
+	"cmp"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// The values of the settings that an operator has not set.
+const (
+	DefaultIdempotencyRetention = 10 * time.Minute
+	DefaultHistoryRetention     = 30 * 24 * time.Hour
+)
+
+// Settings returns the cluster's settings with their defaults, or nil before initialization.
+func (v *View) Settings() *pb.ClusterSettings { return v.settings }
+
+// addDefaults returns a copy of settings in which no retention and no version is zero.
+func addDefaults(settings *pb.ClusterSettings) *pb.ClusterSettings {
+	completed := &pb.ClusterSettings{}
+	proto.Merge(completed, settings)
+	completed.ClusterVersion = max(completed.ClusterVersion, 1)
+	completed.HistoryRetentionMs = cmp.Or(completed.HistoryRetentionMs, DefaultHistoryRetention.Milliseconds())
+	completed.IdempotencyRetentionMs = cmp.Or(completed.IdempotencyRetentionMs, DefaultIdempotencyRetention.Milliseconds())
+	return completed
+}
+
+func (s *State) updateSettings(update *pb.SettingsUpdate) {
+	settings := proto.CloneOf(s.settings)
+	settings.Revision++
+	if update.SchedulerPaused != nil {
+		settings.SchedulerPaused = *update.SchedulerPaused
+	}
+	if update.ReplacementDelayMs != nil {
+		settings.ReplacementDelayMs = *update.ReplacementDelayMs
+	}
+	settings.ClusterVersion = max(settings.ClusterVersion, update.GetClusterVersion())
+	settings.HistoryRetentionMs = cmp.Or(update.GetHistoryRetentionMs(), settings.HistoryRetentionMs)
+	settings.IdempotencyRetentionMs = cmp.Or(update.GetIdempotencyRetentionMs(), settings.IdempotencyRetentionMs)
+	s.settings = settings
+}

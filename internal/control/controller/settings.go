@@ -1,0 +1,68 @@
+package controller
+
+import (
+	"math"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// The range of both retentions.
+const (
+	minRetention = time.Second
+	maxRetention = 366 * 24 * time.Hour
+)
+
+// historyExpiryBatchCount is the largest number of commands that expire history in one retention period.
+const historyExpiryBatchCount = 100
+
+func newSettingsCommand(update *pb.SettingsUpdate) *pb.CatalogCommand {
+	return &pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateSettings{UpdateSettings: update}}
+}
+
+func (l *leader) planSettings(request *pb.UpdateSettingsRequest) (*pb.CatalogCommand, error) {
+	if delayMs := request.GetReplacementDelayMs(); delayMs < 0 {
+		return nil, catalog.Errorf(catalog.ErrInvalid, "the replacement delay of %d ms is negative", delayMs)
+	}
+	for _, retentionMs := range []*int64{request.IdempotencyRetentionMs, request.HistoryRetentionMs} {
+		if retentionMs != nil && (*retentionMs < minRetention.Milliseconds() || *retentionMs > maxRetention.Milliseconds()) {
+			return nil, catalog.Errorf(catalog.ErrInvalid, "the retention of %d ms is outside [%s, %s]",
+				*retentionMs, minRetention, maxRetention)
+		}
+	}
+	return newSettingsCommand(&pb.SettingsUpdate{
+		SchedulerPaused: request.SchedulerPaused, ReplacementDelayMs: request.ReplacementDelayMs,
+		IdempotencyRetentionMs: request.IdempotencyRetentionMs, HistoryRetentionMs: request.HistoryRetentionMs,
+	}), nil
+}
+
+// raiseClusterVersion commits the highest version that every member of every group supports. A member
+// that is down may return with its old build, so it delays the step until it returns or is replaced.
+func (l *leader) raiseClusterVersion() {
+	supported := uint32(math.MaxUint32)
+	for _, record := range l.view.ListAllGroups() {
+		for _, member := range catalog.ListReplicas(record) {
+			if !l.isNodeUp(member.Name) {
+				return
+			}
+			supported = min(supported, l.nodes[member.Name].heartbeat.GetMaxClusterVersion())
+		}
+	}
+	if supported > l.view.Settings().GetClusterVersion() {
+		command := newSettingsCommand(&pb.SettingsUpdate{ClusterVersion: &supported})
+		l.proposeOnce(proposalKey{purpose: "raise the cluster version"}, command)
+	}
+}
+
+// expireHistory deletes the decisions and old route versions that have outlived their retention, because
+// their bounds contain users' keys.
+func (l *leader) expireHistory() {
+	retentionMs := l.view.Settings().GetHistoryRetentionMs()
+	beforeMs := l.replica.Now() - retentionMs
+	if l.view.PlanHistoryExpiry(beforeMs-retentionMs/historyExpiryBatchCount) == nil {
+		return
+	}
+	expiry := &pb.CatalogCommand_ExpireHistory{ExpireHistory: l.view.PlanHistoryExpiry(beforeMs)}
+	l.proposeOnce(proposalKey{purpose: "expire history"}, &pb.CatalogCommand{Action: expiry})
+}

@@ -1,0 +1,53 @@
+package admin
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+// certificateWarningPeriod equals the threshold of the alert HollowbrookCertificateExpiresSoon.
+const certificateWarningPeriod = 30 * 24 * time.Hour
+
+// FindFirstExpiry returns the node whose certificate expires first, if any has one.
+func (s Status) FindFirstExpiry() (first Node, found bool) {
+	compare := func(node Node) {
+		expiry := node.CertificateExpiresAt
+		if !expiry.IsZero() && (!found || expiry.Before(first.CertificateExpiresAt)) {
+			first = node
+			found = true
+		}
+	}
+	for _, group := range s.ListAllGroups() {
+		for _, replica := range group.Replicas {
+			compare(replica.Node)
+		}
+	}
+	for _, spare := range s.Spares {
+		compare(spare.Node)
+	}
+	return first, found
+}
+
+// ListWarnings returns the conditions that last until an operator acts.
+func (s Status) ListWarnings(now time.Time) []string {
+	var warnings []string
+	if node, found := s.FindFirstExpiry(); found && node.CertificateExpiresAt.Sub(now) < certificateWarningPeriod {
+		warnings = append(warnings, fmt.Sprintf("the certificate of %s expires at %s; renew it with \"hollowbrook cert\"",
+			node.Name, node.CertificateExpiresAt.Format(time.RFC3339)))
+	}
+	for _, group := range s.ListAllGroups() {
+		if group.PlacementViolation != "" {
+			warnings = append(warnings, "a group breaks a placement rule: "+group.PlacementViolation)
+		}
+		for _, replica := range group.Replicas {
+			if replica.ReplacementError != "" {
+				warnings = append(warnings, fmt.Sprintf("%s should be replaced, but %s", replica.Name, replica.ReplacementError))
+			}
+		}
+	}
+	if len(s.DrainedHosts) > 0 {
+		warnings = append(warnings, "these hosts are drained and receive no replica: "+strings.Join(s.DrainedHosts, ", "))
+	}
+	return warnings
+}
