@@ -94,6 +94,7 @@ func (r *Replica) forceRecovery(report RecoveryReport) {
 	}
 	previous := &pb.Membership{Group: r.config.Group, Members: r.listKnownMembers(), RemovedIds: r.newestMembership.RemovedIds}
 	membership := deriveMembership(previous, report.Kept, []uint64{r.id}, nil)
+	membership.Forced = len(previous.Members) > 1 || r.newestMembership.Forced
 	term := max(r.term, r.getHighestPeerTerm()) + forcedTermGap
 	entry := newRaftEntry(r.lastIndex+1, term, uint8(raftpb.EntryConfChangeV2), encodeMembershipEntry(membership))
 	_ = r.node.Step(&raftpb.Message{

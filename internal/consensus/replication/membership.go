@@ -47,6 +47,16 @@ func listVoters(membership *pb.Membership) []uint64 {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(membership.Voters, membership.OutgoingVoters))))
 }
 
+// listWitnesses returns the members that a suspect must query before it votes. The sole voter of a
+// forced recovery is no majority of its group's disks: its disk may be a copy from before the
+// promotion of the learners.
+func listWitnesses(membership *pb.Membership) []uint64 {
+	if membership.Forced {
+		return listIDs(membership.Members)
+	}
+	return listVoters(membership)
+}
+
 func isMajority(ids []uint64, condition func(id uint64) bool) bool {
 	count := 0
 	for _, id := range ids {
@@ -66,6 +76,7 @@ func isQuorum(membership *pb.Membership, condition func(id uint64) bool) bool {
 // previous members that are not in members are removed permanently.
 func deriveMembership(previous *pb.Membership, members []*pb.Member, voters, outgoingVoters []uint64) *pb.Membership {
 	next := &pb.Membership{Group: previous.Group, Voters: voters, OutgoingVoters: outgoingVoters, RemovedIds: slices.Clone(previous.RemovedIds)}
+	next.Forced = previous.Forced && len(listVoters(next)) == 1
 	for _, member := range members {
 		copied := proto.CloneOf(member)
 		copied.Learner = !isVoter(next, copied.ReplicaId)

@@ -94,11 +94,18 @@ func (r *Replica) selectReadPeers() {
 
 // restartReadRound handles a change of term or role, at which Raft forgets its read requests.
 func (r *Replica) restartReadRound() {
-	q := &r.reads
-	if q.inFlight != nil {
-		q.waiting, q.inFlight = append(q.inFlight.callbacks, q.waiting...), nil
+	r.repeatReadRound()
+	r.reads.sentContext = 0
+}
+
+// repeatReadRound abandons the round in flight, and queues its barriers for the next one. A change of
+// configuration needs that: Raft confirms a round only on a heartbeat response, and the remaining
+// voters may have sent theirs already.
+func (r *Replica) repeatReadRound() {
+	if q := &r.reads; q.inFlight != nil {
+		q.waiting = append(q.inFlight.callbacks, q.waiting...)
+		q.inFlight = nil
 	}
-	q.sentContext = 0
 }
 
 func (r *Replica) confirmReadRound(state raft.ReadState) {

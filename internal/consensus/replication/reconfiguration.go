@@ -110,6 +110,7 @@ func (r *Replica) applyMembershipEntry(entry *raftpb.Entry) {
 		r.node.ApplyConfChange(change)
 	}
 	r.setMembership(next)
+	r.repeatReadRound()
 	r.writer.unsyncedMembership = next.Index
 	r.advanceWriter()
 }

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
 // The leader's checkpoint predates the learner, so Raft would ignore it as a snapshot.
@@ -88,4 +91,68 @@ func TestRemainingVoterLearnsCommitFromRemovedOne(t *testing.T) {
 	require.Less(t, remaining.replica.storage.log.State().Commit, remaining.replica.membership.Index)
 	remaining.restart()
 	g.waitUntilConverged()
+}
+
+func TestReadCompletesWhileTheGroupShrinksToOneVoter(t *testing.T) {
+	g := newGroup(t, 1, 3, Limits{})
+	leader, _ := g.getRoles()
+	leader.replica.SetDesiredMembers(listMembers(leader))
+	read := leader.read()
+	g.waitUntil("one voter remains", settleTimeout, func() bool {
+		if read.isDone {
+			read = leader.read()
+		}
+		return len(leader.replica.membership.Members) == 1
+	})
+	g.waitUntil("the read completes", time.Second, func() bool { return read.isDone })
+	require.NoError(t, read.err)
+}
+
+// The follower's durable log has the configuration entry that a peer reports as committed. In Raft's
+// unstable log another entry has replaced it, and the full disk keeps that entry from being written.
+func TestReportedConfigurationCommitsNoUnstableEntry(t *testing.T) {
+	g := newGroup(t, 1, 5, Limits{})
+	firstLeader, followers := g.getRoles()
+	follower, secondLeader := followers[0], followers[1]
+	var isLost func(f *frame) bool
+	g.interceptFrames(func(f *frame) simworld.Fate { return simworld.Fate{Reset: isLost(f)} })
+
+	isLost = func(f *frame) bool { return f.message.GetType() == raftpb.MsgApp && f.to != follower.id }
+	index := firstLeader.replica.lastIndex + 1
+	g.addNode()
+	firstLeader.replica.SetDesiredMembers(listMembers(g.nodes...))
+	g.waitUntil("the follower has synced the entry", time.Second, func() bool {
+		return follower.replica.storage.getLastIndex() == index
+	})
+	follower.isDiskFull = true
+
+	isLost = func(f *frame) bool {
+		switch f.message.GetType() {
+		case raftpb.MsgApp:
+			return !isBetween(f, secondLeader, follower)
+		case raftpb.MsgPreVote, raftpb.MsgVote:
+			return f.from != secondLeader.id || f.to == follower.id || f.to == firstLeader.id
+		default:
+			return f.from == firstLeader.id || f.to == firstLeader.id
+		}
+	}
+	g.waitUntil("the second leader has replaced the entry", settleTimeout, func() bool {
+		return follower.replica.lastTerm > firstLeader.replica.lastTerm
+	})
+	secondLeader.kill()
+
+	isLost = func(f *frame) bool { return isBetween(f, firstLeader, follower) }
+	g.waitUntil("the first leader has committed the entry", settleTimeout, func() bool {
+		return followers[2].replica.membership.Index == index
+	})
+	g.world.RunFor(3 * time.Second)
+	require.Equal(t, index, follower.replica.newestMembership.Index)
+	follower.isDiskFull = false
+	g.world.RunFor(time.Second)
+	g.world.Intercept = nil
+	g.waitUntilConverged()
+}
+
+func isBetween(f *frame, first, second *testNode) bool {
+	return f.from == first.id && f.to == second.id || f.from == second.id && f.to == first.id
 }

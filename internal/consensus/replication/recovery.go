@@ -111,7 +111,11 @@ func (r *Replica) handleReply(peer *peer, f *frame) {
 // Otherwise the only replica with a sufficient log might not know that it is a voter, or might wait
 // for the vote of a removed one.
 func (r *Replica) commitNewestMembership() {
-	if id := r.newestMembershipID(); r.leaderID == 0 && id.index > r.commitIndex && id.index <= r.lastIndex && r.storage.contains(id) {
+	// While a write is pending, Raft's unstable entries may have replaced those of r.storage.
+	if r.leaderID != 0 || r.writer.isBusy {
+		return
+	}
+	if id := r.newestMembershipID(); id.index > r.commitIndex && id.index <= r.lastIndex && r.storage.contains(id) {
 		_ = r.node.Step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(raft.LocalAppendThread), Term: new(r.term), Commit: &id.index})
 		_ = r.node.ForgetLeader() // Only proposals fail.
 	}
@@ -126,7 +130,9 @@ func (r *Replica) getReports(id uint64) peerReports {
 
 // listUnresponsiveVoters returns the other voters that have not replied since the start.
 func (r *Replica) listUnresponsiveVoters() []uint64 {
-	return slices.DeleteFunc(listVoters(r.newestMembership), func(id uint64) bool { return id == r.id || r.getReports(id).latest != nil })
+	return slices.DeleteFunc(listWitnesses(r.newestMembership), func(id uint64) bool {
+		return id == r.id || r.getReports(id).latest != nil
+	})
 }
 
 // tryJoin starts Raft once the replies include the term of every past majority: because all voters
@@ -169,13 +175,19 @@ func (r *Replica) hasCompleteQuorum() bool {
 	})
 }
 
+// lacksWitness reports whether this replica is all that a forced recovery has left of its group. No
+// member can then tell it whether the group has grown since its disk was written.
+func (r *Replica) lacksWitness() bool {
+	return r.newestMembership.Forced && len(r.newestMembership.Members) == 1
+}
+
 // canVoteFor applies the suspect rule to a candidate's log. Raft applies its own rule afterwards.
 func (r *Replica) canVoteFor(candidateLog entryID) bool {
 	if !r.recovery.suspect {
 		return true
 	}
-	return len(r.listUnresponsiveVoters()) == 0 && r.hasCompleteQuorum() &&
-		!slices.ContainsFunc(listVoters(r.newestMembership), func(id uint64) bool {
+	return len(r.listUnresponsiveVoters()) == 0 && r.hasCompleteQuorum() && !r.lacksWitness() &&
+		!slices.ContainsFunc(listWitnesses(r.newestMembership), func(id uint64) bool {
 			return candidateLog.isBefore(getReportedLog(r.getReports(id).floor))
 		})
 }
@@ -203,6 +215,8 @@ func (r *Replica) describeWait() string {
 		return "no reachable member has the group's data"
 	case len(unresponsive) > 0:
 		return fmt.Sprintf("waiting for replicas %v; if they are gone permanently, force a recovery", unresponsive)
+	case r.lacksWitness():
+		return "this replica restarted as the only member after a forced recovery; force the recovery again"
 	case !r.hasCompleteQuorum():
 		return "a majority of the replicas have lost their data; restore their disks or force a recovery"
 	default:

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -284,6 +285,43 @@ func TestForcedRecoveryRemovesUnresponsiveMembers(t *testing.T) {
 	spare.start()
 	g.replaceMembers(followers[0], followers[1], spare)
 	g.waitUntilConverged()
+}
+
+// The disk is copied while a forced recovery has left one voter, and restored in a partition after the
+// group has three voters again.
+func TestCopyOfTheSoleVoterOfAForcedRecoveryDoesNotLead(t *testing.T) {
+	for name, keptCount := range map[string]int{"with a learner": 2, "as the only member": 1} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t, 1, 3, Limits{})
+			survivor := g.nodes[0]
+			for index, node := range g.nodes {
+				node.kill()
+				if index < keptCount {
+					node.start()
+				}
+			}
+			_, err := survivor.forceRecovery(false)
+			require.NoError(t, err)
+			g.waitUntil("it leads", time.Second, func() bool { return survivor.leadership.IsLeader })
+			copied := survivor.clone()
+			require.Len(t, survivor.replica.membership.Voters, 1)
+			members := slices.Clone(g.nodes[:keptCount])
+			for len(members) < 3 {
+				members = append(members, g.addNode())
+				members[len(members)-1].start()
+			}
+			g.replaceMembers(members...)
+			g.waitUntilConverged()
+
+			survivor.setIsolated(true)
+			survivor.restartWith(copied)
+			g.commit()
+			require.False(t, g.world.RunUntil(survivor.replica.isLeader, 5*time.Second))
+			require.Contains(t, survivor.replica.Status().WaitReason, "force")
+			survivor.setIsolated(false)
+			g.waitUntilConverged()
+		})
+	}
 }
 
 func TestUnreadableLogStopsReplica(t *testing.T) {

@@ -96,20 +96,25 @@ func (l *Log) loadSegments() error {
 		}
 	}
 	var contents bytes.Buffer
+	var lastBatchOffset int64
 	for index, segment := range l.segments {
 		contents.Reset()
-		if _, err := contents.ReadFrom(io.NewSectionReader(segment.file, 0, 1<<62)); err != nil {
+		if _, err := contents.ReadFrom(io.NewSectionReader(damageReader{segment.file}, 0, 1<<62)); err != nil {
 			return err
 		}
-		if err := l.replaySegment(index, contents.Bytes()); err != nil {
+		lastBatchOffset, err = l.replaySegment(index, contents.Bytes())
+		if err != nil {
 			return fmt.Errorf("segment %d: %w", segment.header.sequence, err)
 		}
 	}
 	if l.index.baseIndex != l.index.state.BaseIndex {
 		return fmt.Errorf("%w: entries %d to %d are missing", ErrDamaged, l.index.state.BaseIndex+1, l.index.baseIndex)
 	}
-	// A killed process may have left its last batch in the page cache only.
-	return errors.Join(l.segments[len(l.segments)-1].file.SyncData(), l.syncDirectory())
+	// The last batch may be in the page cache only: its process was killed before the sync, or the sync
+	// failed. Linux marks the pages of a failed sync clean, so only another write makes them durable.
+	lastFile := l.segments[len(l.segments)-1].file
+	lastBatch := contents.Bytes()[lastBatchOffset:l.writeEnd]
+	return errors.Join(writeAndSync(lastFile, lastBatch, lastBatchOffset), l.syncDirectory())
 }
 
 func (l *Log) openSegment(sequence uint64) error {
@@ -120,7 +125,7 @@ func (l *Log) openSegment(sequence uint64) error {
 	opened := &segment{file: file}
 	l.segments = append(l.segments, opened)
 	encoded := make([]byte, segmentHeaderSize)
-	size, err := file.ReadAt(encoded, 0)
+	size, err := damageReader{file}.ReadAt(encoded, 0)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
@@ -138,20 +143,26 @@ func (l *Log) openSegment(sequence uint64) error {
 }
 
 // replaySegment applies the batches in data, the contents of l.segments[index], and sets writeEnd.
-func (l *Log) replaySegment(index int, data []byte) error {
-	header, isLast := l.segments[index].header, index == len(l.segments)-1
-	l.writeEnd, l.segments[index].fileSize = segmentHeaderSize, int64(len(data))
+// lastBatchOffset equals writeEnd if the segment has no batch.
+func (l *Log) replaySegment(index int, data []byte) (lastBatchOffset int64, err error) {
+	header := l.segments[index].header
+	isLast := index == len(l.segments)-1
+	l.segments[index].fileSize = int64(len(data))
+	l.writeEnd = segmentHeaderSize
+	lastBatchOffset = l.writeEnd
 	for isLast || l.writeEnd < l.segments[index+1].header.previousEnd {
 		record, end, valid := decodeBatch(data, header, l.writeEnd)
 		if !valid && isLast && !hasLaterBatch(data, header.salt, l.writeEnd) {
-			return nil
-		} else if !valid {
-			return fmt.Errorf("%w: invalid batch at offset %d", ErrDamaged, l.writeEnd)
+			break
+		}
+		if !valid {
+			return 0, fmt.Errorf("%w: invalid batch at offset %d", ErrDamaged, l.writeEnd)
 		}
 		l.index.applyBatch(record)
+		lastBatchOffset = l.writeEnd
 		l.writeEnd = end
 	}
-	return nil
+	return lastBatchOffset, nil
 }
 
 // hasLaterBatch reports whether a batch starts after offset. A batch is written only after all

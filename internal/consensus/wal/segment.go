@@ -3,6 +3,8 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"io"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -13,6 +15,8 @@ const (
 	// maxFreeSegmentCount bounds the files kept for reuse. Overwriting allocated blocks spares
 	// fdatasync a file system journal commit, and works on a full disk.
 	maxFreeSegmentCount = 20
+	// readAttemptCount is the number of consecutive EIO errors after which data counts as damaged.
+	readAttemptCount = 3
 )
 
 type segment struct {
@@ -20,6 +24,20 @@ type segment struct {
 	file   vfs.File
 	// fileSize includes padding and the previous contents of a recycled file.
 	fileSize int64
+}
+
+// damageReader reports a persistent EIO as [ErrDamaged]. The kernel returns EIO for an unreadable
+// sector, and for a checksum mismatch on btrfs, ZFS and dm-integrity.
+type damageReader struct{ file io.ReaderAt }
+
+func (r damageReader) ReadAt(buffer []byte, offset int64) (size int, err error) {
+	for range readAttemptCount {
+		size, err = r.file.ReadAt(buffer, offset)
+		if !errors.Is(err, syscall.EIO) {
+			return size, err
+		}
+	}
+	return size, fmt.Errorf("%w: read %d bytes at offset %d: %w", ErrDamaged, len(buffer), offset, err)
 }
 
 // getPaddingSize returns how many zeros to write after a batch that ends at end. Small batches that

@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// ErrDamaged reports that synced data is missing or fails its checksum.
+// ErrDamaged reports that synced data is missing, unreadable or fails its checksum.
 var ErrDamaged = errors.New("log is damaged")
 
 // maxRetainedBufferSize is the largest encoding buffer that is kept for the next Write.
@@ -165,7 +165,7 @@ func (l *Log) ReadEntry(index uint64) (Entry, error) {
 		return entry, nil
 	}
 	entry.Data = make([]byte, location.Size)
-	if size, err := file.ReadAt(entry.Data, location.offset); size < len(entry.Data) {
+	if size, err := (damageReader{file}).ReadAt(entry.Data, location.offset); size < len(entry.Data) {
 		return Entry{}, fmt.Errorf("read entry %d of %s: %w", index, l.options.Directory, err)
 	}
 	if computeChecksum(entry.Data) != location.checksum {

@@ -34,8 +34,10 @@ type Membership struct {
 	// The previous voters, while the configuration is joint.
 	OutgoingVoters []uint64 `protobuf:"varint,6,rep,packed,name=outgoing_voters,json=outgoingVoters,proto3" json:"outgoing_voters,omitempty"`
 	RemovedIds     []uint64 `protobuf:"varint,7,rep,packed,name=removed_ids,json=removedIds,proto3" json:"removed_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A forced recovery has reduced the group to one voter, and no second voter has been added since.
+	Forced        bool `protobuf:"varint,8,opt,name=forced,proto3" json:"forced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
@@ -115,6 +117,13 @@ func (x *Membership) GetRemovedIds() []uint64 {
 		return x.RemovedIds
 	}
 	return nil
+}
+
+func (x *Membership) GetForced() bool {
+	if x != nil {
+		return x.Forced
+	}
+	return false
 }
 
 // What replicas tell each other about themselves, as a query and as its reply.
@@ -321,7 +330,7 @@ var File_replication_proto protoreflect.FileDescriptor
 
 const file_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x11replication.proto\x12\vhollowbrook\x1a\froutes.proto\"\xdd\x01\n" +
+	"\x11replication.proto\x12\vhollowbrook\x1a\froutes.proto\"\xf5\x01\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
@@ -331,7 +340,8 @@ const file_replication_proto_rawDesc = "" +
 	"\x06voters\x18\x05 \x03(\x04R\x06voters\x12'\n" +
 	"\x0foutgoing_voters\x18\x06 \x03(\x04R\x0eoutgoingVoters\x12\x1f\n" +
 	"\vremoved_ids\x18\a \x03(\x04R\n" +
-	"removedIds\"\x95\x02\n" +
+	"removedIds\x12\x16\n" +
+	"\x06forced\x18\b \x01(\bR\x06forced\"\x95\x02\n" +
 	"\n" +
 	"PeerReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x18\n" +
