@@ -93,7 +93,7 @@ func encodeChange(change scheduler.Change) *pb.RouteChange {
 
 func encodeRationale(rationale scheduler.Rationale, route keyspace.Route) *pb.DecisionRecord {
 	return &pb.DecisionRecord{
-		Reason: string(rationale.Reason), Detail: rationale.Detail, Load: rationale.Load, Evidence: rationale.Evidence, Key: rationale.Key,
+		Reason: string(rationale.Reason), Detail: rationale.Detail, Load: rationale.Load, Evidence: rationale.Evidence,
 		RouteId: uint64(route.ID), Group: uint32(route.ServingGroup()), Span: pb.NewSpan(route.Span),
 	}
 }

@@ -170,10 +170,7 @@ func (r *round) addSkip(source *groupState, route routeLoad, reason Reason) {
 		Reason: reason, Load: route.load, Evidence: r.citeWindows(source.groupEvidence, source.getRecent(levelLength), route.routeEvidence),
 		Detail: fmt.Sprintf("group %d is at %.0f%% of its capacity; %s", source.id, 100*source.utilization, skipDetails[reason]),
 	}
-	switch reason {
-	case SkipSingleHotKey:
-		rationale.nameKey(route.Start)
-	case SkipNoTarget:
+	if reason == SkipNoTarget {
 		rationale.Detail += r.describeExcludedGroups(source)
 	}
 	current, _ := r.view.FindRoute(route.ID)

@@ -57,7 +57,6 @@ func (e *relief) cutRoute(route routeLoad) {
 	rationale := e.describe(route)
 	if len(keys) > 0 {
 		rationale.Reason = ReasonHotKey
-		rationale.nameKey(keys[0].Key)
 	}
 	e.outcomes[route.ID] = ""
 	e.unmovableLoad = max(e.unmovableLoad, floor)
@@ -167,7 +166,7 @@ func (e *relief) spreadLoad(route routeLoad, windows []loadWindow, keys []hotKey
 	if e.settings.Naive.MidpointCuts {
 		pooled = pooled.flatten()
 	}
-	return e.fillQuotas(pooled, scale, quotas, growth), SkipNoCutKey
+	return e.fillQuotas(route.Span, pooled, scale, quotas, growth), SkipNoCutKey
 }
 
 // separateDrift returns one piece for the span of a moving hot spot, if route has other load that
@@ -183,7 +182,9 @@ func (e *relief) separateDrift(route routeLoad, span keyspace.Span, pooled distr
 	return []Piece{piece}
 }
 
-func (e *relief) fillQuotas(pooled distribution, scale float64, quotas []quota, growth func(keyspace.Span) float64) []Piece {
+func (e *relief) fillQuotas(
+	route keyspace.Span, pooled distribution, scale float64, quotas []quota, growth func(keyspace.Span) float64,
+) []Piece {
 	var total float64
 	for _, next := range quotas {
 		total += e.toLoad(next.load) / scale
@@ -194,12 +195,10 @@ func (e *relief) fillQuotas(pooled distribution, scale float64, quotas []quota, 
 	var pieces []Piece
 	position := pooled.placeMovingPart(total, growth)
 	for _, next := range quotas {
-		span := keyspace.Span{Start: pooled.findQuantile(position)}
+		span := keyspace.Span{Start: pooled.findCut(position)}
 		position += e.toLoad(next.load) / scale
-		if span.End = pooled.findQuantile(position); position >= pooled.getTotal()*(1-1e-6) {
-			span.End = keyspace.NextKey(span.End)
-		}
-		if bytes.Compare(span.Start, span.End) < 0 {
+		span.End = pooled.findCut(position)
+		if span = span.Intersect(route); !span.IsEmpty() {
 			pieces = append(pieces, Piece{Span: span, Group: next.target.id, Load: scale * pooled.getLoad(span)})
 		}
 	}

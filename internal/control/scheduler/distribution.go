@@ -75,6 +75,23 @@ func (d distribution) findQuantile(load float64) []byte {
 	return d.keys[min(max(sort.SearchFloat64s(d.cumulative, load+1e-9)-1, 0), len(d.keys)-1)]
 }
 
+// findCut returns a short key that has about load below it. The cuts for 0 and for the total enclose
+// every sampled key; each keeps as much of the outermost key as separates it from the next one.
+func (d distribution) findCut(load float64) []byte {
+	key := d.findQuantile(load)
+	first, end := d.findIndex(key), d.findIndex(keyspace.NextKey(key))
+	isUpperBound := load >= d.getTotal()*(1-1e-6)
+	if first > 0 {
+		key = keyspace.Separate(d.keys[first-1], key)
+	} else if end < len(d.keys) {
+		key = key[:min(len(key), keyspace.MeasureCommonPrefix(key, d.keys[end])+1)]
+	}
+	if isUpperBound {
+		return keyspace.PrefixSpan(key).End
+	}
+	return key
+}
+
 // listBins divides the sampled keys into spans of about equal load.
 func (d distribution) listBins(count int) []keyspace.Span {
 	var bins []keyspace.Span

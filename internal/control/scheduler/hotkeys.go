@@ -152,7 +152,6 @@ func (r *round) isolateDominantKeys(source *groupState) {
 			Reason: ReasonHotKey, Load: route.load, Evidence: r.citeWindows(source.groupEvidence, windows, route.routeEvidence),
 			Detail: fmt.Sprintf("one key has at least %.0f%% of the route's load", 100*keys[0].Share),
 		}
-		rationale.nameKey(key)
 		r.addCut(source, route, []Piece{isolated}, rationale)
 	}
 }
@@ -164,10 +163,4 @@ func getKeySpan(key []byte) keyspace.Span {
 func isSingleKey(span keyspace.Span) bool {
 	size := len(span.Start)
 	return size <= wire.MaxKeySize && len(span.End) == size+1 && span.End[size] == 0 && bytes.HasPrefix(span.End, span.Start)
-}
-
-func (r *Rationale) nameKey(key []byte) {
-	const maxShownSize = 128
-	r.Key = append([]byte{}, key...)
-	r.Detail += fmt.Sprintf(`: key "%s"`, keyspace.FormatKey(key[:min(len(key), maxShownSize)]))
 }

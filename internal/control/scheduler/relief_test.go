@@ -85,7 +85,7 @@ func TestHotKeyIsIsolatedOnceAtAnyPosition(t *testing.T) {
 			route, _ := c.catalog.Routes().Find(formatKey(index))
 			require.Equal(t, keyspace.Span{Start: formatKey(index), End: keyspace.NextKey(formatKey(index))}, route.Span)
 			require.True(t, slices.ContainsFunc(c.skips, func(skip scheduler.Skip) bool {
-				return skip.Reason == scheduler.SkipSingleHotKey && bytes.Equal(skip.Key, formatKey(index))
+				return skip.Reason == scheduler.SkipSingleHotKey && bytes.Equal(skip.Route.Start, formatKey(index))
 			}))
 			c.traffic = c.traffic[1:]
 			require.Less(t, c.measureLoads()[route.Group-1], 0.02, "the neighbours share the key's group")
@@ -109,7 +109,8 @@ func TestEmptyAndBinaryKeysCanBeHot(t *testing.T) {
 		c.traffic = []traffic{{load: 1.2, opcode: wire.OpPut, size: 1024, drawKey: func(*rand.Rand) []byte { return key }}}
 		c.run(2 * time.Second)
 		require.Len(t, c.changes, 1)
-		require.Equal(t, key, c.changes[0].Key)
+		route, _ := c.catalog.Routes().Find(key)
+		require.True(t, route.Equal(keyspace.KeySpan(key)), route.Span)
 	}
 }
 
@@ -325,4 +326,22 @@ func TestBurstThatRisesForUnderHalfASecondChangesNothing(t *testing.T) {
 		}
 	}
 	require.Empty(t, c.changes)
+}
+
+func TestCutsAndDecisionsHoldNoWholeKey(t *testing.T) {
+	c := newCluster(t, 6)
+	c.traffic = []traffic{{load: 2, opcode: wire.OpPut, size: 128, drawKey: func(random *rand.Rand) []byte {
+		return fmt.Appendf(nil, "buyer/%08x@example.com", random.Uint32())
+	}}}
+	c.run(2 * time.Second)
+	require.Less(t, slices.Max(c.measureLoads()), 0.5)
+	for route := range c.catalog.Routes().All() {
+		require.NotContains(t, string(route.Start), "@")
+	}
+
+	c.traffic = []traffic{newUniform(2, 777, 1)}
+	c.runUntilChange(2 * time.Second)
+	for record := range c.catalog.DecisionsAfter(0) {
+		require.NotContains(t, record.String(), string(formatKey(777)))
+	}
 }

@@ -116,10 +116,8 @@ type Piece struct {
 // Rationale is what the decision log records about a change or a skip.
 type Rationale struct {
 	Reason Reason
-	// Detail is a sentence for an operator. Keys in it are escaped.
+	// Detail is a sentence for an operator. It contains no key, because the log outlives users' keys.
 	Detail string
-	// Key is the hot key that the decision concerns, or nil.
-	Key []byte
 	// Load is the route's load in cost units per second.
 	Load     float64
 	Evidence []*pb.EvidenceReference

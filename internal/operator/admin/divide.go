@@ -28,7 +28,8 @@ func divideSpan(span keyspace.Span, pieceCount int, sampleKeys [][]byte) ([][]by
 	for index := 1; index < pieceCount; index++ {
 		var start []byte
 		if len(samples) >= pieceCount {
-			start = samples[index*len(samples)/pieceCount]
+			position := index * len(samples) / pieceCount
+			start = keyspace.Separate(samples[position-1], samples[position])
 		} else {
 			start = interpolateKey(span, index, pieceCount)
 		}

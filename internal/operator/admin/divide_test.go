@@ -13,7 +13,7 @@ import (
 )
 
 func TestDivideSpan(t *testing.T) {
-	samples := [][]byte{[]byte("a"), []byte("e/9"), []byte("e/1"), []byte("e/1"), []byte("e/2"), []byte("e/3")}
+	samples := [][]byte{[]byte("a"), []byte("e/9@example.com"), []byte("e/1"), []byte("e/1"), []byte("e/2"), []byte("e/3")}
 	for _, test := range []struct {
 		start, end string
 		samples    [][]byte

@@ -113,8 +113,8 @@ func NewDecision(record *pb.DecisionRecord) Decision {
 		Span: NewSpan(record.Span.Decode()), PieceCount: record.PieceCount, TargetGroups: record.TargetGroups,
 		Detail: record.Detail, Evidence: make([]Evidence, len(record.Evidence)),
 	}
-	if record.Key != nil {
-		decision.HotKey = new(NewKey(record.Key))
+	if span := record.Span.Decode(); span.IsSingleKey() {
+		decision.HotKey = new(NewKey(span.Start))
 	}
 	for index, window := range record.Evidence {
 		decision.Evidence[index] = Evidence{

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"strings"
 	"sync"
 	"testing"
@@ -198,4 +199,15 @@ func BenchmarkLeaderSecond(b *testing.B) {
 			}
 		}
 	}
+}
+
+func TestMiddleKeyIsNoLongerThanNeeded(t *testing.T) {
+	findIndex := func(key []byte) int {
+		return sort.Search(keyCount, func(index int) bool { return string(formatKey(index)) >= string(key) })
+	}
+	l := newLeader(sampler.Config{
+		MeasureRoute:  func(span keyspace.Span) uint64 { return 2000 * uint64(findIndex(span.End)-findIndex(span.Start)) },
+		FindMiddleKey: func(keyspace.Span) []byte { return formatKey(123_456) },
+	}, 1)
+	require.Equal(t, "event/0001/seat/0012", string(l.tick().Sizes[0].MiddleKey))
 }

@@ -3,6 +3,7 @@ package sampler
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 	minFrequentShare = 0.1
 
 	sizesPerWindow = 24
+	// maxMiddleError is the share of a route's bytes that may lie between its middle key and the reported prefix.
+	maxMiddleError = 0.05
 	// LargeRouteBytes is the size from which a route's middle key is reported.
 	LargeRouteBytes = 256 << 20
 )
@@ -179,11 +182,21 @@ func (s *Sampler) addSizes(window *pb.LoadWindow, now time.Duration) {
 		window.Sizes = append(window.Sizes, size)
 		isLarge := size.Bytes >= LargeRouteBytes && s.config.FindMiddleKey != nil
 		if isLarge {
-			size.MiddleKey = s.config.FindMiddleKey(route.Span)
+			size.MiddleKey = s.shortenMiddleKey(route.Span, s.config.FindMiddleKey(route.Span), size.Bytes)
 		}
 		if isLarge || len(window.Sizes) == limit {
 			s.sizeCursor = route.End
 			return
 		}
 	}
+}
+
+// shortenMiddleKey returns the shortest prefix of key that divides the bytes of span about as evenly.
+func (s *Sampler) shortenMiddleKey(span keyspace.Span, key []byte, bytes uint64) []byte {
+	minSize := min(keyspace.MeasureCommonPrefix(span.Start, key)+1, len(key))
+	extraSize := sort.Search(len(key)-minSize, func(extraSize int) bool {
+		between := keyspace.Span{Start: key[:minSize+extraSize], End: key}
+		return float64(s.config.MeasureRoute(between)) <= maxMiddleError*float64(bytes)
+	})
+	return key[:minSize+extraSize]
 }

@@ -153,7 +153,8 @@ func (s *Series) findEpisodes(stream *Stream) []Episode {
 			}
 		}
 		if episode.TimeToReliefS != nil && firstTick >= 0 {
-			episode.TimeToReliefMs = new(int64(s.findReliefTick(firstTick, end*s.ticksPerSecond())-firstTick) * stream.Ticks.IntervalMs)
+			reliefTick := s.findReliefTick(firstTick, end*s.ticksPerSecond())
+			episode.TimeToReliefMs = new(int64(reliefTick-firstTick) * stream.Ticks.IntervalMs)
 		}
 		episodes, start = append(episodes, episode), end
 	}

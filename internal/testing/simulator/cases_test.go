@@ -108,7 +108,7 @@ func TestHotKeyIsCutOnceAndItsNeighboursStayClean(t *testing.T) {
 		require.Equal(t, "move", change.Action)
 	}
 	index := slices.IndexFunc(document.Decisions, func(d result.Decision) bool { return d.Reason == string(scheduler.SkipSingleHotKey) })
-	require.Contains(t, document.Decisions[index].Detail, "event/0001/stock/0500")
+	require.Equal(t, "event/0001/stock/0500", document.Decisions[index].HotKey.Text)
 }
 
 func TestStormIsRelievedWorstFirstWithinTheBudgets(t *testing.T) {

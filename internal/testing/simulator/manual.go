@@ -41,7 +41,8 @@ func (s *simulation) advanceRouteChangers() {
 
 // drawRequest returns nil for a merge if the dataset has no cut.
 func (s *simulation) drawRequest(changes scenario.RouteChanges) *pb.ManualChangeRequest {
-	key, group := changes.Dataset.AppendQuantileKey(nil, s.random.Int64N(changes.Dataset.KeyCount())), uint32(1+s.random.IntN(s.GroupCount))
+	key := changes.Dataset.AppendQuantileKey(nil, s.random.Int64N(changes.Dataset.KeyCount()))
+	group := uint32(1 + s.random.IntN(s.GroupCount))
 	switch changes.Actions[s.random.IntN(len(changes.Actions))] {
 	case scenario.Split:
 		return &pb.ManualChangeRequest{Action: &pb.ManualChangeRequest_Split{Split: &pb.SplitRoutes{Cuts: []*pb.RouteCut{{Key: key, Group: group}}}}}
