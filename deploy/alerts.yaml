@@ -26,6 +26,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} replicas are down and have not been replaced."
+      - alert: HollowbrookReplicasDiffer
+        expr: hollowbrook_node_scrub_mismatch == 1
+        labels: {severity: page}
+        annotations:
+          summary: "The replicas of the group that {{ $labels.instance }} leads hold different data."
+      - alert: HollowbrookReplicaDiverged
+        expr: increase(hollowbrook_node_scrub_divergences_total[1h]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} differed from the other replicas of its group, and is rebuilt."
       - alert: HollowbrookHandoffStuck
         expr: max(hollowbrook_catalog_oldest_handoff_age_seconds) > 600
         for: 1m

@@ -52,3 +52,11 @@ func (s *Session) decode(reader *wire.Reader) error {
 	}
 	return reader.Err()
 }
+
+// AppendCounters appends a summary that is equal for equal tables. It takes constant time.
+func (t *Table) AppendCounters(buffer []byte) []byte {
+	for _, counter := range [...]int64{t.floor, int64(len(t.sessions)), int64(t.pageCount), int64(t.resultBytes)} {
+		buffer = binary.AppendVarint(buffer, counter)
+	}
+	return buffer
+}

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
 )
@@ -25,6 +26,8 @@ type Config struct {
 	CapacityLimit int
 	// ReadsShareWrites is [datapath.Config.ReadsShareWrites].
 	ReadsShareWrites bool
+	// ScrubInterval is [scrub.Config.RoundInterval]. Fault tests set it, to compare the replicas often.
+	ScrubInterval time.Duration
 }
 
 // applyDefaults returns the validated configuration with its defaults.

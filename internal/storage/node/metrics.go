@@ -10,6 +10,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/admission"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/storage/scrub"
 )
 
 const metricPrefix = "hollowbrook_node_"
@@ -21,6 +22,7 @@ var classNames = [...]string{admission.Writes: "write", admission.Reads: "read"}
 type metrics struct {
 	node      *Node
 	failures  prometheus.Counter
+	scrub     *scrub.Metrics
 	latencies [len(classNames)]prometheus.Observer
 }
 
@@ -36,7 +38,9 @@ func registerMetrics(n *Node) (*metrics, error) {
 		m.latencies[class] = latency.WithLabelValues(name)
 	}
 	registerer := n.config.Registerer
-	return m, errors.Join(registerer.Register(m.failures), registerer.Register(latency), registerer.Register(m))
+	var err error
+	m.scrub, err = scrub.RegisterMetrics(registerer)
+	return m, errors.Join(err, registerer.Register(m.failures), registerer.Register(latency), registerer.Register(m))
 }
 
 func (m *metrics) observeLatency(class admission.Class, latency time.Duration) {

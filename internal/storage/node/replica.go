@@ -15,6 +15,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/storage/datapath"
 	"github.com/hollowbrook/hollowbrook/internal/storage/handoff"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/storage/scrub"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store"
 )
 
@@ -29,6 +30,7 @@ type replica struct {
 	log        *replication.Replica
 	data       *datapath.Server
 	handoff    *handoff.Service
+	scrub      *scrub.Service
 	reporter   *reporter
 	leadership atomic.Pointer[replication.Leadership]
 }
@@ -43,6 +45,7 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 		Platform: config.Platform, FS: config.FS, Directory: n.directory.Join(storeDirectory), Group: r.group,
 		MemoryBudget: getStoreBudget(config.MemoryBudget), Logger: logger,
 		OnOwnershipChange: r.handleOwnershipChange, OnCorruption: r.HandleFailure,
+		OnScrubRound: func() { r.scrub.NotifyRound() },
 	})
 	if err != nil {
 		return nil, err
@@ -74,6 +77,11 @@ func (r *replica) start() {
 		Platform: config.Platform, Network: config.Network, Server: r.node.server, Replica: r,
 		Logger: config.Logger.With("group", r.group), RequestReport: r.reporter.requestReport,
 	})
+	r.scrub = scrub.Start(scrub.Config{
+		Platform: config.Platform, Network: config.Network, Server: r.node.server, ReplicaID: r.id, Store: r.store,
+		Log: r.log, Logger: config.Logger.With("group", r.group), Metrics: r.node.metrics.scrub,
+		RoundInterval: config.ScrubInterval,
+	})
 	r.reporter.start()
 	r.node.mux.Register(transport.KindData, transport.RoleRead, r.data)
 	r.log.Start()
@@ -84,6 +92,7 @@ func (r *replica) stop(done func()) {
 	r.log.Shutdown(func() {
 		r.node.executor.Submit(func() {
 			r.handoff.Close()
+			r.scrub.Close()
 			if err := r.closeParts(); err != nil {
 				r.node.config.Logger.Warn("closing the store failed", "error", err)
 			}

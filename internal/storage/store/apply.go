@@ -70,6 +70,8 @@ func (a *applier) applyEntry(entry []byte, tag any) (err error) {
 		err = a.applyBatches(body, responder)
 	case kindOwnership:
 		err = a.applyOwnership(body, tag != nil)
+	case kindScrub:
+		err = a.applyScrubRound(body)
 	case kindRaiseRevision:
 		reader := wire.NewReader(body)
 		s.revision, err = max(s.revision, min(reader.Uvarint(), MaxRaisedRevision)), reader.Err()

@@ -18,6 +18,7 @@ const (
 	kindOwnership     entryKind = 2 // An encoded ownership command.
 	kindRaiseRevision entryKind = 3 // A varint.
 	kindSettings      entryKind = 4 // Encoded [Settings].
+	kindScrub         entryKind = 6 // See [EncodeScrubRound].
 )
 
 const batchSizeFieldSize = 4

@@ -19,6 +19,7 @@ const (
 	sectionCounters // Log time and revision.
 	sectionSessions
 	sectionIdempotency
+	sectionScrubCursor
 )
 
 // appendSection appends tag and body. The tags of one format ascend.

@@ -137,6 +137,8 @@ type state struct {
 	// ownership and settings are immutable, and replaced as a whole.
 	ownership *ownership.State
 	settings  *Settings
+	// scrubCursor is the start of the last scrub round.
+	scrubCursor []byte
 }
 
 func newState(group keyspace.GroupID) state {
@@ -150,7 +152,8 @@ func (s *state) encode() []byte {
 	encodedOwnership, _ := proto.Marshal(s.ownership.Encode())
 	buffer = appendSection(buffer, sectionOwnership, encodedOwnership)
 	buffer = appendSection(buffer, sectionSettings, s.settings.append(nil))
-	return s.appendSections(buffer, s.sessions.Append(nil))
+	buffer = s.appendSections(buffer, s.sessions.Append(nil))
+	return appendSection(buffer, sectionScrubCursor, s.scrubCursor)
 }
 
 // decodeState returns a state that does not alias encoded.
@@ -186,6 +189,9 @@ func (s *state) decodeSection(tag sectionTag, body []byte) (err error) {
 	case sectionSettings:
 		s.settings, err = decodeSettings(body)
 		return err
+	case sectionScrubCursor:
+		s.scrubCursor = bytes.Clone(body)
+		return nil
 	default:
 		return s.history.decodeSection(tag, body)
 	}

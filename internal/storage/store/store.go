@@ -63,6 +63,8 @@ type Config struct {
 	// OnCorruption, if set, runs once, on any goroutine, and must not block or call the store. The
 	// process should then restart.
 	OnCorruption func(error)
+	// OnScrubRound, if set, runs while the store is locked, once [Store.ComputeDigest] has a round to read.
+	OnScrubRound func()
 }
 
 // GetBlockCacheSize returns the part of memoryBudget that Pebble gets. In a build with cgo it lies
@@ -145,6 +147,9 @@ type Store struct {
 	logTime         atomic.Int64
 	sessionFloor    atomic.Int64
 	earliestDueTime atomic.Int64
+
+	// pendingCapture is the scrub round that awaits its digest, or nil.
+	pendingCapture atomic.Pointer[capture]
 
 	// failure, once set, is returned by every call.
 	failure             atomic.Pointer[error]
@@ -278,6 +283,7 @@ func (s *Store) Close() error {
 	for snapshot := range s.snapshots {
 		_ = snapshot.release() // Its next Read fails with ErrClosed.
 	}
+	s.releaseCapture(s.pendingCapture.Swap(nil))
 	return s.database.Close()
 }
 

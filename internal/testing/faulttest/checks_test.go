@@ -168,6 +168,8 @@ func (c *cluster) verify() {
 	require.NoError(c.t, c.history.Check().Err(), "seed %d", c.seed)
 	c.waitUntilSettled()
 	require.NoError(c.t, c.auditCatalog().Err(), "seed %d", c.seed)
+	c.runFor(5 * c.scrubInterval)
+	require.Zero(c.t, c.logs.getCount("the replicas hold different data"), "seed %d", c.seed)
 }
 
 func (c *cluster) auditCatalog() *checker.Report {

@@ -38,6 +38,8 @@ type clusterOptions struct {
 	logLimits     replication.Limits
 	// readsShareWrites is --reads-share-writes of every storage node.
 	readsShareWrites bool
+	// scrubInterval, if not 0, is the time between two comparisons of a group's replicas.
+	scrubInterval time.Duration
 }
 
 // cluster is a catalog, storage groups, an operator and clients in one simulated world. Its methods

@@ -61,7 +61,10 @@ func (m *machine) start() {
 	if m.group == keyspace.CatalogGroup {
 		m.server, err = controller.Start(config)
 	} else {
-		m.server, err = node.Start(node.Config{Config: config, MemoryBudget: node.MinMemoryBudget, CapacityLimit: c.capacityLimit, ReadsShareWrites: c.readsShareWrites})
+		m.server, err = node.Start(node.Config{
+			Config: config, MemoryBudget: node.MinMemoryBudget, CapacityLimit: c.capacityLimit,
+			ReadsShareWrites: c.readsShareWrites, ScrubInterval: c.scrubInterval,
+		})
 	}
 	require.NoError(c.t, err, "start %s", m.name)
 }

@@ -143,7 +143,9 @@ func (c *cluster) expireSessions() {
 // sessions and a catalog of five nodes.
 func TestOrdersUnderRandomFaults(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
-		c := startCluster(t, clusterOptions{seed: seed, catalogSize: 3 + 2*int(seed%2), logLimits: tinyLogLimits})
+		c := startCluster(t, clusterOptions{
+			seed: seed, catalogSize: 3 + 2*int(seed%2), logLimits: tinyLogLimits, scrubInterval: shortScrubInterval,
+		})
 		book := &orderBook{cluster: c, orderCounts: map[string]int{}, numbers: map[string]map[string]int64{}, events: map[string]int{
 			"repeated orders": 0, "reads in chains": 0, "retries in a forgotten session": 0,
 		}}

@@ -31,6 +31,8 @@ const (
 	quickSeedCount = 16
 	randomKeyCount = 24
 	faultCount     = 14
+	// shortScrubInterval compares the replicas throughout a run. Any mismatch fails it.
+	shortScrubInterval = 100 * time.Millisecond
 )
 
 // tinyLogLimits make a short run truncate its log and send snapshots.
@@ -39,6 +41,7 @@ var tinyLogLimits = replication.Limits{SegmentBytes: 64 << 10, CheckpointBytes: 
 // runRandomFaults runs one seed and returns its verified cluster.
 func runRandomFaults(t *testing.T, seed uint64) *cluster {
 	options, random := clusterOptions{seed: seed, groupCount: 2 + int(seed%2)}, newRandom(^seed)
+	options.scrubInterval = shortScrubInterval
 	if random.IntN(4) > 0 {
 		options.logLimits = tinyLogLimits
 	}

@@ -124,7 +124,9 @@ func (f *faultInjector) partitionLeader(m *machine) {
 // wait for the replies.
 func TestSharedReadsUnderRandomFaults(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
-		c := startCluster(t, clusterOptions{seed: seed, logLimits: tinyLogLimits, readsShareWrites: true})
+		c := startCluster(t, clusterOptions{
+			seed: seed, logLimits: tinyLogLimits, readsShareWrites: true, scrubInterval: shortScrubInterval,
+		})
 		counts := map[string]int{"successful gets": 0, "partitioned leaders": 0}
 		for range 3 {
 			k := c.newClient()

@@ -1,0 +1,165 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+)
+
+const (
+	// ScrubBytes is what a replica reads in a round without an end. It bounds the changes that the
+	// round's entry copies from the cache, as a page does for a scan.
+	ScrubBytes = 256 << 10
+	// digestVersion must change whenever equal states would get other hashes.
+	digestVersion = 1
+)
+
+// ErrNoCapture reports that no scrub round has been applied since the last call of [Store.ComputeDigest].
+var ErrNoCapture = errors.New("no scrub round is pending")
+
+// EncodeScrubRound returns the log entry at which every replica captures the start of span, a span
+// of storage keys. An empty span.Start begins a pass, and each later round starts at the end of a digest.
+func EncodeScrubRound(roundID uint64, span keyspace.Span) []byte {
+	entry := binary.LittleEndian.AppendUint64(appendEntryHeader(nil, kindScrub), roundID)
+	return wire.AppendBytes(wire.AppendBytes(entry, span.Start), span.End)
+}
+
+// capture is the state of a span at the entry of a scrub round.
+type capture struct {
+	roundID  uint64
+	span     keyspace.Span
+	maxBytes int
+	// view is nil for the metadata and the expiry index, which each replica writes on its own schedule.
+	view      *view
+	logTime   int64
+	ownership *ownership.State
+	// counters encodes the replicated state that takes constant time to read.
+	counters []byte
+}
+
+// applyScrubRound replaces the pending capture, so a replica that replays its log reads few of them.
+func (a *applier) applyScrubRound(body []byte) error {
+	s := a.store
+	reader := wire.NewReader(body)
+	c := &capture{roundID: reader.Fixed64(), maxBytes: ScrubBytes, logTime: s.state.logTime, ownership: s.state.ownership}
+	c.span = keyspace.Span{Start: bytes.Clone(reader.Bytes()), End: bytes.Clone(reader.Bytes())}
+	if err := reader.Err(); err != nil {
+		return fmt.Errorf("decode scrub round: %w", err)
+	}
+	s.state.scrubCursor = c.span.Start
+	if len(c.span.End) > 0 {
+		c.maxBytes *= 2 // The span was one replica's whole read, and may have grown since.
+	}
+	c.counters = binary.AppendUvarint(binary.AppendVarint(nil, c.logTime), s.state.revision)
+	c.counters = s.state.settings.append(c.counters)
+	c.counters = s.state.sessions.AppendCounters(c.counters)
+	c.span = c.span.Intersect(allStorageKeys)
+	if bytes.Compare(c.span.Start, metadataKey) < 0 {
+		c.span = c.span.Intersect(keyspace.Span{End: metadataKey})
+		c.view = s.getView()
+		if err := c.view.capture(s, c.span, c.maxBytes, c.maxBytes); err != nil {
+			s.releaseCapture(c)
+			return err
+		}
+	}
+	s.releaseCapture(s.pendingCapture.Swap(c))
+	if s.config.OnScrubRound != nil {
+		s.config.OnScrubRound()
+	}
+	return nil
+}
+
+func (s *Store) releaseCapture(c *capture) {
+	if c != nil && c.view != nil {
+		s.releaseView(c.view)
+	}
+}
+
+// GetScrubCursor returns the start of the last applied scrub round. It survives restarts.
+func (s *Store) GetScrubCursor() []byte {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.state.scrubCursor
+}
+
+// ComputeDigest reads the span of the last applied scrub round, as it was at that entry. The digest's
+// end is empty at the end of a pass. Damage that the read finds stops the store. It may block on the disk.
+func (s *Store) ComputeDigest() (*pb.Digest, error) {
+	if err := s.beginUse(); err != nil {
+		return nil, err
+	}
+	defer s.endUse()
+	c := s.pendingCapture.Swap(nil)
+	if c == nil {
+		return nil, ErrNoCapture
+	}
+	defer s.releaseCapture(c)
+	encodedOwnership, err := proto.MarshalOptions{Deterministic: true}.Marshal(c.ownership.Encode())
+	if err != nil {
+		return nil, err
+	}
+	hash := xxhash.New()
+	_, _ = hash.Write(wire.AppendBytes(c.counters, encodedOwnership)) // Never fails.
+	digest := &pb.Digest{Version: digestVersion, RoundId: c.roundID}
+	if c.view != nil {
+		err = c.hashRecords(hash, digest)
+	} else {
+		err = s.readLocalKeys(c, digest)
+	}
+	if err != nil {
+		return nil, s.checkCorruption(err)
+	}
+	if digest.End == nil && !bytes.Equal(c.span.End, allStorageKeys.End) {
+		digest.End = c.span.End
+	}
+	digest.Hash = hash.Sum64()
+	return digest, nil
+}
+
+// hashRecords leaves out the expired records, because each replica removes them at its own pace.
+func (c *capture) hashRecords(hash *xxhash.Digest, digest *pb.Digest) error {
+	var encoded []byte
+	resumeKey, err := c.view.visitRecords(func(key []byte, record *cache.Record) bool {
+		digest.ReadBytes += uint64(len(key) + len(record.Value))
+		if !isExpired(record, c.logTime) {
+			encoded = appendExportedRecord(encoded[:0], key, record)
+			_, _ = hash.Write(encoded) // Never fails.
+		}
+		return true
+	})
+	digest.End = bytes.Clone(resumeKey)
+	return err
+}
+
+// readLocalKeys reads keys that differ between replicas, only to verify the checksums of their blocks.
+func (s *Store) readLocalKeys(c *capture, digest *pb.Digest) error {
+	if c.span.IsEmpty() {
+		return nil
+	}
+	disk, err := s.database.newReader(c.span)
+	if err != nil {
+		return err
+	}
+	for isValid := disk.First(); isValid; isValid = disk.Next() {
+		if digest.ReadBytes >= uint64(c.maxBytes) {
+			digest.End = bytes.Clone(disk.Key())
+			break
+		}
+		digest.ReadBytes += uint64(len(disk.Key()))
+	}
+	return disk.close()
+}
+
+// ReportDivergence stops the store as damaged files do, because its state contradicts the other
+// replicas'. The next [Open] starts empty.
+func (s *Store) ReportDivergence(cause error) { s.reportCorruption(cause) }

@@ -1,0 +1,100 @@
+package store
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+func (r *testReplica) computeDigest() *pb.Digest {
+	digest, err := r.ComputeDigest()
+	require.NoError(r.t, err)
+	return digest
+}
+
+// follow applies the entries of leader that r lacks.
+func (r *testReplica) follow(leader *testReplica) {
+	for _, entry := range leader.log[len(r.log):] {
+		r.log = append(r.log, entry)
+		r.applyEntry(entry)
+	}
+}
+
+func TestDigestDependsOnlyOnTheStateAtItsEntry(t *testing.T) {
+	leader, follower := newTestReplica(t, 1), newTestReplica(t, 1)
+	for index := range 100 {
+		put := newPut(fmt.Sprint("key", index), "value")
+		put.Expiry = int64(index%2) * 1000
+		leader.write(put)
+	}
+	leader.write(wire.Operation{Opcode: wire.OpDelete, Key: []byte("key2")})
+	leader.advanceTime(time.Minute)
+	leader.writeCheckpoint() // Only the leader removes the expired records.
+	leader.commit(EncodeScrubRound(7, keyspace.Span{}))
+	follower.follow(leader)
+	leader.write(newPut("key4", "later"))
+	leader.writeCheckpoint()
+
+	expected, actual := follower.computeDigest(), leader.computeDigest()
+	require.Greater(t, expected.GetReadBytes(), actual.GetReadBytes())
+	require.Equal(t, expected.GetEnd(), actual.GetEnd())
+	require.Equal(t, expected.GetHash(), actual.GetHash())
+	_, err := leader.ComputeDigest()
+	require.ErrorIs(t, err, ErrNoCapture)
+}
+
+func TestDigestCoversEveryFieldOfARecord(t *testing.T) {
+	expiring := newPut("key", "value")
+	expiring.Expiry = 1000
+	idempotent := newPut("key", "value")
+	idempotent.IdempotencyKey = []byte("order")
+	other := newPut("other", "value")
+	hashes := map[uint64]bool{}
+	histories := [][]wire.Operation{
+		{newPut("key", "value"), other}, {other, newPut("key", "value")}, {newPut("key", "valuf"), other},
+		{newPut("kez", "value"), other}, {expiring, other}, {idempotent, other},
+	}
+	for _, history := range histories {
+		r := newTestReplica(t, 1)
+		r.commit(r.encodeNew(history...))
+		r.commit(EncodeScrubRound(7, keyspace.Span{}))
+		hashes[r.computeDigest().GetHash()] = true
+	}
+	require.Len(t, hashes, len(histories))
+}
+
+func TestScrubPassReadsEverythingInBoundedRounds(t *testing.T) {
+	const keyCount, valueSize = 200, 10_000
+	r := newTestReplica(t, 1)
+	for index := range keyCount {
+		r.write(newPut(fmt.Sprint("key", index), strings.Repeat("v", valueSize)))
+		if index == keyCount/2 {
+			r.writeCheckpoint()
+		}
+	}
+	var readBytes uint64
+	for cursor := []byte(nil); readBytes == 0 || len(cursor) > 0; {
+		r.commit(EncodeScrubRound(7, keyspace.Span{Start: cursor}))
+		digest := r.computeDigest()
+		require.Less(t, int(digest.GetReadBytes()), ScrubBytes+2*valueSize)
+		readBytes += digest.GetReadBytes()
+		cursor = digest.GetEnd()
+	}
+	require.InEpsilon(t, keyCount*valueSize, readBytes, 0.002)
+	r.commit(EncodeScrubRound(8, keyspace.Span{})) // Close releases a capture that nobody reads.
+}
+
+func TestScrubCursorSurvivesARestart(t *testing.T) {
+	r := newTestReplica(t, 1)
+	r.commit(EncodeScrubRound(7, keyspace.Span{Start: []byte("dkey")}))
+	r.writeCheckpoint()
+	r.crash(0)
+	require.Equal(t, "dkey", string(r.GetScrubCursor()))
+}
