@@ -31,7 +31,10 @@ func TestOverloadIsRelievedDuringAHundredCatalogTransfers(t *testing.T) {
 	c.startOverload()
 	for c.logs.getCount("catalog term ended") < 100 {
 		require.Less(t, c.world.Now(), 3*waitTimeout)
-		invoke(c, c.operator.catalog, api.TransferLeadership, &pb.TransferLeadershipRequest{Group: uint32(keyspace.CatalogGroup)})
+		// Without a name, each attempt that the caller repeats would start another transfer and lose its reply.
+		next := drawElement(c, c.getFollowers(keyspace.CatalogGroup))
+		request := &pb.TransferLeadershipRequest{Group: uint32(keyspace.CatalogGroup), Name: next.name}
+		invoke(c, c.operator.catalog, api.TransferLeadership, request)
 		c.runFor(c.drawDuration(100 * time.Millisecond))
 	}
 	c.waitForLeader(keyspace.CatalogGroup)
