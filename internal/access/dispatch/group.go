@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
@@ -15,17 +16,17 @@ const (
 	// probeDelay is how long the leader may answer nothing before the other replicas are probed.
 	// For a leader that is always slow it grows to maxProbeDelay, before which no follower campaigns.
 	probeDelay    = 100 * time.Millisecond
-	maxProbeDelay = 500 * time.Millisecond
+	maxProbeDelay = timing.MaxProbeDelay
 	// The delay between rounds of probes grows from the minimum to the maximum.
 	minProbeInterval = 10 * time.Millisecond
 	maxProbeInterval = 40 * time.Millisecond
 	// probeTimeout is how long a probe may stay unanswered before another follows it.
 	probeTimeout = 250 * time.Millisecond
 	// resendDelay is how long a call may stay unanswered before it is sent to the same leader again.
-	resendDelay = 600 * time.Millisecond
+	resendDelay = timing.ResendDelay
 	// connectionTimeout is how long a connection may answer nothing before it is replaced. After a
 	// partition a new connection works at once, whereas TCP retransmission backs off for seconds.
-	connectionTimeout = 2 * time.Second
+	connectionTimeout = timing.ConnectionTimeout
 	// refreshDelay is how long a group may have no leader before the catalog is asked for its addresses.
 	refreshDelay = 500 * time.Millisecond
 	// maxAddressCount bounds the addresses that leader hints add to a group.

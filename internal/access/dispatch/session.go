@@ -4,12 +4,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
 const (
 	// sessionLifetime is how long a session issues sequences. Groups remember one for five minutes.
-	sessionLifetime = time.Minute
+	sessionLifetime = timing.SessionLifetime
 	// maxSessionWindow bounds the sequences above the watermark, and so the results that groups store.
 	maxSessionWindow = 1 << 19
 )

@@ -8,12 +8,13 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 )
 
 const (
 	// contactTimeoutTicks is when a follower times out on its leader: after 500 to 600 ms. A leader
 	// times out on its quorum one tick later.
-	contactTimeoutTicks = 6
+	contactTimeoutTicks = timing.LeaderContactTicks
 	// rankDelay separates the first campaigns of the voters.
 	rankDelay = 15 * time.Millisecond
 	// A replica with more unapplied entries would replay before it serves as leader. It campaigns last,

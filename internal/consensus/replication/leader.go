@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 )
 
 const (
@@ -16,7 +18,7 @@ const (
 	// firstCommitTicks is how long a new leader tries to commit in its term before it renews the term.
 	firstCommitTicks = 3
 	// handoverTimeout bounds how long requests wait for a transfer or a new term.
-	handoverTimeout = 400 * time.Millisecond
+	handoverTimeout = timing.HandoverTimeout
 	// minRenewalInterval keeps a crash-looping replica from starving its group.
 	minRenewalInterval = 200 * time.Millisecond
 )

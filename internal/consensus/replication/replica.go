@@ -9,13 +9,14 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 // tickInterval is the period of heartbeats. Timeouts that detect an unresponsive peer count ticks, not
 // time: a process that was paused or starved does not report its peers as unresponsive.
-const tickInterval = 100 * time.Millisecond
+const tickInterval = timing.RaftTick
 
 // shutdownTimeout bounds the wait for another replica to take over.
 const shutdownTimeout = time.Second

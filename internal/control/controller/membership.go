@@ -11,6 +11,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/control/planning"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -18,7 +19,7 @@ const (
 	logDirectory   = "log"
 	stateDirectory = "state"
 
-	heartbeatInterval = time.Second
+	heartbeatInterval = timing.HeartbeatInterval
 	callTimeout       = 500 * time.Millisecond
 )
 

@@ -10,12 +10,13 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 const (
 	// maxHeartbeatAge is the time without a message after which a node counts as down.
-	maxHeartbeatAge = 2500 * time.Millisecond
+	maxHeartbeatAge = timing.MaxHeartbeatAge
 	// maxHealthyLag is the lag in entries above which a replica degrades its group.
 	maxHealthyLag = 5000
 	// A node is short of disk if it has less than both of these free.

@@ -5,13 +5,14 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 )
 
 const (
 	// maxHoldTime is below the time after which a client sends an unanswered operation again.
-	maxHoldTime = 400 * time.Millisecond
+	maxHoldTime = timing.MaxParkTime
 	// recheckInterval is the time between two checks of a short queue's deadlines.
 	recheckInterval = 20 * time.Millisecond
 	// recheckDelayPerUnit spaces the checks of a long queue, which would otherwise take the processor

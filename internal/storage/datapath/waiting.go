@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/admission"
@@ -14,7 +15,7 @@ const (
 	// shed. Receiving it again would take a material share of the capacity; see journal/admission.md.
 	minWaitingSize = 64 << 10
 	// maxWaitTime is below the time after which a client sends an unanswered operation again.
-	maxWaitTime = 400 * time.Millisecond
+	maxWaitTime = timing.MaxParkTime
 	// waitingInterval is the period at which the queue is checked while no entry completes.
 	waitingInterval = 5 * time.Millisecond
 )

@@ -1,17 +1,16 @@
 package dedup
 
 import (
-	"time"
-
 	"github.com/tidwall/btree"
 
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
 // The interval of births that a table accepts, relative to log time.
 const (
-	Retention    = 5 * time.Minute
-	MaxBirthLead = time.Minute
+	Retention    = timing.SessionRetention
+	MaxBirthLead = timing.MaxBirthLead
 )
 
 // limits bound a table's size. They are part of the log format: all replicas must use the same.

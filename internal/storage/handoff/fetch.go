@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -15,7 +16,7 @@ const (
 	maxFetchOperationBytes = 48 << 10
 	maxFetchBytes          = 1 << 20
 	// fetchTimeout is the age at which a request is dropped. The data path has refused its operations.
-	fetchTimeout = 500 * time.Millisecond
+	fetchTimeout = timing.FetchTimeout
 )
 
 // fetchRequest is some operations that wait for their records.

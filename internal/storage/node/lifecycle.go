@@ -10,12 +10,13 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/process/identity"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 const (
 	// A node that waits for an assignment or is recovering registers more often.
-	settledRegistrationInterval = time.Second
+	settledRegistrationInterval = timing.HeartbeatInterval
 	waitingRegistrationInterval = 100 * time.Millisecond
 	registrationTimeout         = time.Second
 	// restartDelay keeps a replica that fails at every start from disturbing its group.

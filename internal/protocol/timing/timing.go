@@ -1,0 +1,59 @@
+// Package timing holds the timeouts on which several packages must agree. Each is either a base value or
+// derived from one, and timing_test.go states the inequalities between them. No safety property depends
+// on these values: a violated inequality causes duplicate work or a false failure detection.
+//
+// A timeout that only one package uses stays in that package.
+package timing
+
+import "time"
+
+// Failure detection within a group.
+const (
+	// RaftTick is the period of a leader's heartbeats.
+	RaftTick = 100 * time.Millisecond
+	// LeaderContactTicks is the number of ticks without a heartbeat after which a follower campaigns.
+	LeaderContactTicks = 6
+	// MinLeaderTimeout is the earliest time at which it does, because the first tick may be partial.
+	MinLeaderTimeout = (LeaderContactTicks - 1) * RaftTick
+	// MaxProbeDelay is the longest time that a client waits for a silent leader before it probes the
+	// other replicas. It is therefore probing by the time that one of them can be elected.
+	MaxProbeDelay = MinLeaderTimeout
+)
+
+// The life of one attempt of an operation.
+const (
+	// MaxParkTime is how long a leader keeps an operation that it cannot run yet before it refuses it.
+	MaxParkTime = 400 * time.Millisecond
+	// HandoverTimeout bounds how long operations wait for a leadership transfer or a new term.
+	HandoverTimeout = MaxParkTime
+	// FetchTimeout is the age at which a handoff's target drops a request for records. The operations
+	// that needed them have been refused by then.
+	FetchTimeout = MaxParkTime + 100*time.Millisecond
+	// ResendDelay is how long a client waits for a result before it sends the attempt to the same leader
+	// again. The margin covers a log round and the network after the longest wait at the leader.
+	ResendDelay = MaxParkTime + 200*time.Millisecond
+	// ConnectionTimeout is how long a connection may answer nothing before it is replaced. After a
+	// partition a new connection works at once, whereas TCP retransmission backs off for seconds.
+	ConnectionTimeout = 2 * time.Second
+	// MinIdleTime is how long a client must have sent nothing before a full node closes its connection
+	// for a new one. A client that still waits for a result has sent again by then.
+	MinIdleTime = 2 * ResendDelay
+)
+
+// Sessions, the scope of deduplication.
+const (
+	// SessionLifetime is how long a client issues sequences in one session.
+	SessionLifetime = time.Minute
+	// MaxBirthLead is how far a session's birth may be ahead of a group's log time.
+	MaxBirthLead = time.Minute
+	// SessionRetention is how long after its birth a group accepts a session.
+	SessionRetention = 5 * SessionLifetime
+)
+
+// Liveness as the catalog sees it.
+const (
+	// HeartbeatInterval is the period at which a node registers with the catalog.
+	HeartbeatInterval = time.Second
+	// MaxHeartbeatAge is the time without a message after which a node counts as down.
+	MaxHeartbeatAge = 2*HeartbeatInterval + HeartbeatInterval/2
+)

@@ -1,0 +1,30 @@
+package timing
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestInequalities(t *testing.T) {
+	// slowRound is a log round and a client's round trip on a loaded cluster.
+	const slowRound = 100 * time.Millisecond
+	for _, rule := range []struct {
+		shorter, longer time.Duration
+		violation       string
+	}{
+		{MaxParkTime + slowRound, ResendDelay, "a client resends operations that the leader has parked"},
+		{HandoverTimeout + slowRound, ResendDelay, "a client resends operations that wait for a transfer"},
+		{MaxParkTime, FetchTimeout, "a fetch is dropped while operations wait for it"},
+		{MaxProbeDelay, MinLeaderTimeout, "a client probes only after a new leader may have been elected"},
+		{3 * RaftTick, MinLeaderTimeout, "two late heartbeats cause an election"},
+		{2 * ResendDelay, ConnectionTimeout, "a connection is replaced before a resend can be answered"},
+		{MinLeaderTimeout + slowRound, ConnectionTimeout, "an election makes clients replace their connections"},
+		{ResendDelay + slowRound, MinIdleTime, "a full node closes a connection that waits for a result"},
+		{SessionLifetime + 2*MaxBirthLead, SessionRetention, "a group whose time is ahead refuses a current session"},
+		{2*HeartbeatInterval + slowRound, MaxHeartbeatAge, "one lost heartbeat makes a node count as down"},
+	} {
+		assert.LessOrEqual(t, rule.shorter, rule.longer, rule.violation)
+	}
+}
