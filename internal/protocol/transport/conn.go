@@ -87,6 +87,7 @@ func (c *tcpConn) establish(socket net.Conn, dialed bool, expectedName string) e
 	if err != nil {
 		return err
 	}
+	peer.IsServer = isServer(stream)
 	c.stream = stream
 	c.peerRole = peer.Role
 	c.peer.Store(&peer)

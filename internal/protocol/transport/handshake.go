@@ -105,19 +105,24 @@ func (t *TCP) exchangeHellos(socket net.Conn, dialed bool) (stream net.Conn, pee
 	if err != nil {
 		return nil, Hello{}, explainHandshakeError(socket, err, dialed)
 	}
-	mayBeGateway := t.dialsGateways
 	if secured, isSecured := stream.(*tls.Conn); isSecured {
 		certificate := secured.ConnectionState().PeerCertificates[0]
 		if peer.Role, err = GetCertificateRole(certificate); err != nil {
 			return nil, Hello{}, fmt.Errorf("%w: %w", ErrRejected, err)
 		}
-		// A client's certificate may have a gateway's role, but is not a server's.
-		mayBeGateway = mayBeGateway && slices.Contains(certificate.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	}
+	mayBeGateway := t.dialsGateways && isServer(stream)
 	if err := checkRole(peer.Role, dialed && !mayBeGateway); err != nil {
 		return nil, Hello{}, fmt.Errorf("%w: %w", ErrRejected, err)
 	}
 	return stream, peer, socket.SetDeadline(time.Time{})
+}
+
+// isServer implements [Peer.IsServer]. A client's certificate may have a gateway's role.
+func isServer(stream net.Conn) bool {
+	secured, isSecured := stream.(*tls.Conn)
+	return !isSecured ||
+		slices.Contains(secured.ConnectionState().PeerCertificates[0].ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 }
 
 func checkRole(role Role, requiresNode bool) error {

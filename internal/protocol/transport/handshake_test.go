@@ -28,8 +28,8 @@ func TestConnectionUsesHighestCommonVersion(t *testing.T) {
 	address := listen(t, listener, peers)
 	conn := dialer.DialNode(address, "node-1", newRecorder())
 	conn.Send(KindData, nil)
-	require.Equal(t, Peer{Hello: dialer.Hello(), Version: 4}, receive(t, peers))
-	require.Equal(t, Peer{Hello: listener.Hello(), Version: 4}, conn.Peer())
+	require.Equal(t, Peer{Hello: dialer.Hello(), Version: 4, IsServer: true}, receive(t, peers))
+	require.Equal(t, Peer{Hello: listener.Hello(), Version: 4, IsServer: true}, conn.Peer())
 
 	dialer.SetVersions(VersionRange{Min: 5, Max: 7})
 	refused := newRecorder()

@@ -31,6 +31,9 @@ type Peer struct {
 	Hello
 	// Version is the protocol version that both ends use on the connection.
 	Version uint16
+	// IsServer is false if the peer's certificate is a client's, not a node's or a gateway's. Without TLS
+	// every peer is trusted, and it is true.
+	IsServer bool
 }
 
 // Identity is a process's side of the handshake, for real and simulated networks alike. It is safe for
@@ -111,5 +114,5 @@ func negotiate(local, peer Hello) (Peer, error) {
 		return Peer{}, fmt.Errorf("%w: the peer belongs to cluster %016x, but this process to cluster %016x",
 			ErrRejected, peer.ClusterID, local.ClusterID)
 	}
-	return Peer{Hello: peer, Version: version}, nil
+	return Peer{Hello: peer, Version: version, IsServer: true}, nil
 }

@@ -8,7 +8,7 @@ import (
 // Mux is a [Handler] that dispatches by frame kind and enforces each kind's minimum role.
 // The zero value is ready for use.
 type Mux struct {
-	entries [KindCall + 1]atomic.Pointer[muxEntry]
+	entries [kindCount]atomic.Pointer[muxEntry]
 }
 
 type muxEntry struct {

@@ -26,10 +26,13 @@ type Kind uint8
 
 // The frame kinds. Their values are part of the wire format.
 const (
-	KindData  Kind = 1 // Client operations and their results (package wire).
-	KindRaft  Kind = 2 // Replication messages.
-	KindCall  Kind = 3 // Calls and replies (package rpc).
-	KindRelay Kind = 4 // Operations and results between a client and a gateway (package relay).
+	KindData    Kind = 1 // Client operations and their results (package wire).
+	KindRaft    Kind = 2 // Replication messages.
+	KindCall    Kind = 3 // Calls and replies (package rpc).
+	KindRelay   Kind = 4 // Operations and results between a client and a gateway (package relay).
+	KindForward Kind = 5 // Requests and responses between two gateways.
+
+	kindCount = KindForward + 1
 )
 
 // Role is what a peer's credential permits. Each role includes the lower ones.

@@ -32,7 +32,7 @@ func (r *Reader) SessionID() SessionID { return SessionID{Birth: r.Varint(), Ran
 // results may arrive in several responses and in any order.
 type Request struct {
 	// Channel is 0, or a forwarder's number for the connection that the request came from. Responses repeat it.
-	Channel uint16
+	Channel uint32
 	// Group is the group that the sender expects. A node of another group answers StatusWrongGroup.
 	Group   keyspace.GroupID
 	Session SessionID

@@ -10,7 +10,7 @@ import (
 // Response is some results of one [Request].
 type Response struct {
 	// Channel, Group, Session and SendTime are those of the request.
-	Channel  uint16
+	Channel  uint32
 	Group    keyspace.GroupID
 	Session  SessionID
 	SendTime time.Duration

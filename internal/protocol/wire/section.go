@@ -2,9 +2,9 @@ package wire
 
 import "encoding/binary"
 
-// A section is an encoded [Request] or [Response]: the channel in two little-endian bytes, the size of the
+// A section is an encoded [Request] or [Response]: the channel in four little-endian bytes, the size of the
 // body, and the body. A body starts with the group and a mask of the optional fields that it has.
-const channelSize = 2
+const channelSize = 4
 
 // maxFixedFieldsSize is at least the encoded size of all integers in a section's body.
 const maxFixedFieldsSize = 128
@@ -19,10 +19,10 @@ func NextSection(frame []byte) (section, rest []byte, err error) {
 }
 
 // GetChannel returns the channel of a section that [NextSection] has returned.
-func GetChannel(section []byte) uint16 { return binary.LittleEndian.Uint16(section) }
+func GetChannel(section []byte) uint32 { return binary.LittleEndian.Uint32(section) }
 
 // SetChannel overwrites the channel of a section that [NextSection] has returned.
-func SetChannel(section []byte, channel uint16) { binary.LittleEndian.PutUint16(section, channel) }
+func SetChannel(section []byte, channel uint32) { binary.LittleEndian.PutUint32(section, channel) }
 
 // findBody returns the bounds of the first section's body, or zeros if frame is truncated.
 func findBody(frame []byte) (start, end int) {
@@ -35,7 +35,7 @@ func findBody(frame []byte) (start, end int) {
 
 // openSection returns the channel of the first section of frame, and a reader of its body. The reader
 // fails if frame is truncated.
-func openSection(frame []byte) (channel uint16, body Reader) {
+func openSection(frame []byte) (channel uint32, body Reader) {
 	start, end := findBody(frame)
 	if end == 0 {
 		return 0, Reader{failed: true}
@@ -44,8 +44,8 @@ func openSection(frame []byte) (channel uint16, body Reader) {
 }
 
 // appendSection appends a section whose body is fields, then records.
-func appendSection(buffer []byte, channel uint16, fields, records []byte) []byte {
-	buffer = binary.LittleEndian.AppendUint16(buffer, channel)
+func appendSection(buffer []byte, channel uint32, fields, records []byte) []byte {
+	buffer = binary.LittleEndian.AppendUint32(buffer, channel)
 	buffer = binary.AppendUvarint(buffer, uint64(len(fields)+len(records)))
 	return append(append(buffer, fields...), records...)
 }

@@ -69,7 +69,7 @@ func TestSectionsAreForwardedWithoutDecoding(t *testing.T) {
 	second, rest, err := NextSection(rest)
 	require.NoError(t, err)
 	require.Empty(t, rest)
-	require.Equal(t, uint16(5), GetChannel(second))
+	require.Equal(t, uint32(5), GetChannel(second))
 	SetChannel(second, 9)
 	var request Request
 	_, err = request.Decode(second)

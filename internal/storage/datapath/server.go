@@ -223,7 +223,7 @@ type origin struct {
 	// The fields up to watermark are those of the [wire.Request].
 	group     keyspace.GroupID
 	session   wire.SessionID
-	channel   uint16
+	channel   uint32
 	sendTime  time.Duration
 	watermark uint64
 	// deadline is the monotonic time after which the client needs no answer.

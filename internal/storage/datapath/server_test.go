@@ -318,7 +318,7 @@ func TestEachRequestOfAFrameIsCheckedForItsGroup(t *testing.T) {
 	_, err := refusal.Decode(conn.frames[0])
 	require.NoError(t, err)
 	require.Equal(t, keyspace.GroupID(2), refusal.Group)
-	require.Equal(t, uint16(7), refusal.Channel)
+	require.Equal(t, uint32(7), refusal.Channel)
 	require.Equal(t, time.Hour, refusal.SendTime)
 }
 
