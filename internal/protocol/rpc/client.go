@@ -3,6 +3,7 @@ package rpc
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -15,8 +16,9 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-// connectionTimeout is how long a connection may answer no call before a timeout replaces it. After a
-// partition a new connection works at once, whereas TCP retransmission backs off for seconds.
+// connectionTimeout is how long a connection may have no successful call before a failure replaces it.
+// After a partition a new connection works at once, whereas TCP retransmission backs off for seconds.
+// A new connection also resolves the address again, which may have named another process.
 const connectionTimeout = 2 * time.Second
 
 // Client makes calls over one connection per address. It is safe for concurrent use. Bulk
@@ -26,10 +28,12 @@ type Client struct {
 	network  transport.Network
 	executor platform.Executor
 
-	mutex      sync.Mutex
-	peers      map[string]*peer
-	lastCallID uint64
-	closed     bool
+	mutex sync.Mutex
+	peers map[string]*peer
+	// detachedPeers get no new calls, and are closed when their last call ends.
+	detachedPeers []*peer
+	lastCallID    uint64
+	closed        bool
 }
 
 // NewClient returns a client whose callbacks run on executor.
@@ -44,6 +48,9 @@ func (c *Client) Close() {
 	c.closed = true
 	for _, address := range slices.Sorted(maps.Keys(c.peers)) {
 		c.peers[address].conn.Close()
+	}
+	for _, detached := range c.detachedPeers {
+		detached.conn.Close()
 	}
 }
 
@@ -89,7 +96,7 @@ func (c *Client) send(address string, encoded []byte, timeout time.Duration, com
 	defer c.mutex.Unlock()
 	target := c.peers[address]
 	if target == nil {
-		target = &peer{client: c, address: address, calls: map[uint64]pendingCall{}, lastReply: c.platform.Monotonic()}
+		target = &peer{client: c, address: address, calls: map[uint64]pendingCall{}, lastSuccess: c.platform.Monotonic()}
 		target.conn = c.network.Dial(address, target)
 		c.peers[address] = target
 	}
@@ -101,11 +108,12 @@ func (c *Client) send(address string, encoded []byte, timeout time.Duration, com
 
 // peer is the connection to one address. client.mutex guards its fields.
 type peer struct {
-	client    *Client
-	address   string
-	conn      transport.Conn
-	calls     map[uint64]pendingCall
-	lastReply time.Duration
+	client  *Client
+	address string
+	conn    transport.Conn
+	calls   map[uint64]pendingCall
+	// lastSuccess is the time of the last successful call, or of the dial.
+	lastSuccess time.Duration
 }
 
 type pendingCall struct {
@@ -117,6 +125,14 @@ func (p *peer) finishCall(callID uint64, encoded []byte, err error) {
 	p.client.mutex.Lock()
 	call, found := p.calls[callID]
 	delete(p.calls, callID)
+	if now := p.client.platform.Monotonic(); err == nil {
+		p.lastSuccess = now
+	} else if now-p.lastSuccess > connectionTimeout {
+		p.detach()
+	}
+	if isDetached := p.client.peers[p.address] != p; isDetached && len(p.calls) == 0 {
+		p.conn.Close()
+	}
 	p.client.mutex.Unlock()
 	if found {
 		call.timer.Stop()
@@ -125,12 +141,6 @@ func (p *peer) finishCall(callID uint64, encoded []byte, err error) {
 }
 
 func (p *peer) expireCall(callID uint64, timeout time.Duration) {
-	p.client.mutex.Lock()
-	if p.client.platform.Monotonic()-p.lastReply > connectionTimeout && len(p.calls) == 1 {
-		p.detach()
-		p.conn.Close()
-	}
-	p.client.mutex.Unlock()
 	p.finishCall(callID, nil, Errorf(CodeUnavailable, "%s did not answer within %s", p.address, timeout))
 }
 
@@ -138,6 +148,7 @@ func (p *peer) expireCall(callID uint64, timeout time.Duration) {
 func (p *peer) detach() {
 	if p.client.peers[p.address] == p {
 		delete(p.client.peers, p.address)
+		p.client.detachedPeers = append(p.client.detachedPeers, p)
 	}
 }
 
@@ -151,9 +162,6 @@ func (p *peer) HandleFrame(_ transport.Conn, _ transport.Kind, payload []byte) e
 	if err := reader.Err(); err != nil {
 		return err
 	}
-	p.client.mutex.Lock()
-	p.lastReply = p.client.platform.Monotonic()
-	p.client.mutex.Unlock()
 	p.finishCall(callID, reader.Rest(), failure)
 	return nil
 }
@@ -161,13 +169,15 @@ func (p *peer) HandleFrame(_ transport.Conn, _ transport.Kind, payload []byte) e
 func (p *peer) HandleClose(_ transport.Conn, cause error) {
 	p.client.mutex.Lock()
 	p.detach()
+	p.client.detachedPeers = slices.DeleteFunc(p.client.detachedPeers, func(other *peer) bool { return other == p })
 	callIDs := slices.Sorted(maps.Keys(p.calls))
 	p.client.mutex.Unlock()
-	code := CodeUnavailable
+	failure := &Error{Code: CodeUnavailable, Message: fmt.Sprintf("%s: %v", p.address, cause)}
 	if errors.Is(cause, transport.ErrRejected) {
-		code = CodePermissionDenied
+		failure.Code = CodePermissionDenied
+		failure.isRejection = true
 	}
 	for _, callID := range callIDs {
-		p.finishCall(callID, nil, Errorf(code, "%s: %v", p.address, cause))
+		p.finishCall(callID, nil, failure)
 	}
 }

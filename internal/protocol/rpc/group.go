@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -23,6 +24,9 @@ type Group struct {
 	addresses      []string
 	preferred      string
 	attemptTimeout time.Duration
+	// cursor indexes the last address tried without a hint, so that neither a stale hint nor a call's
+	// short timeout confines the attempts to some of the replicas.
+	cursor int
 }
 
 // NewGroup returns a caller of addresses that waits attemptTimeout for each attempt.
@@ -64,7 +68,8 @@ func (g *Group) Preferred() string {
 }
 
 // CallGroup calls method until a replica answers with anything but CodeNotLeader or
-// CodeUnavailable, or until timeout has elapsed. It runs done once, on the client's executor.
+// CodeUnavailable, until every address has rejected the handshake, or until timeout has elapsed. It
+// runs done once, on the client's executor.
 func CallGroup[Request, Response proto.Message](
 	group *Group, method Method[Request, Response], request Request, timeout time.Duration, done func(Response, error),
 ) {
@@ -102,11 +107,11 @@ type groupCall struct {
 	deadline     time.Duration
 	complete     completion
 	attemptCount int
-	// cursor indexes the last address tried without a hint, so that a stale hint cannot confine
-	// the attempts to two replicas.
-	cursor int
 	// lastError is the error of the latest attempt that the call's deadline did not cut short.
 	lastError error
+	// rejectedAddresses have rejected a handshake, the last one with lastRejection.
+	rejectedAddresses []string
+	lastRejection     error
 }
 
 func (c *groupCall) sendAttempt() {
@@ -117,20 +122,49 @@ func (c *groupCall) sendAttempt() {
 	c.attemptCount++
 	timeout := max(min(attemptTimeout, c.deadline-client.platform.Monotonic()), time.Millisecond)
 	client.send(address, c.encoded, timeout, func(encoded []byte, err error) {
-		if code := GetCode(err); code != CodeNotLeader && code != CodeUnavailable {
-			c.complete(encoded, err)
-			return
+		if err == nil {
+			c.complete(encoded, nil)
+		} else {
+			isCutShort := timeout < attemptTimeout && client.platform.Monotonic() >= c.deadline
+			c.handleFailure(address, convertError(err), isCutShort)
 		}
-		isCutShort := timeout < attemptTimeout && client.platform.Monotonic() >= c.deadline
-		if c.lastError == nil || !isCutShort {
-			c.lastError = err
-		}
-		delay := c.prepareRetry(address, convertError(err).Leader)
-		if client.platform.Monotonic()+delay >= c.deadline {
-			c.complete(nil, c.lastError)
-			return
-		}
+	})
+}
+
+func (c *groupCall) handleFailure(address string, failure *Error, isCutShort bool) {
+	client := c.group.client
+	isFinal := failure.Code != CodeNotLeader && failure.Code != CodeUnavailable
+	if failure.isRejection {
+		// One replica's certificate or clock may be wrong, so only the rejection by all is final.
+		c.rejectedAddresses = append(c.rejectedAddresses, address)
+		c.lastRejection = failure
+		isFinal = c.isRejectedByAll()
+	}
+	if isFinal {
+		c.complete(nil, failure)
+		return
+	}
+	if !failure.isRejection && (c.lastError == nil || !isCutShort) {
+		c.lastError = failure
+	}
+	delay := c.prepareRetry(address, failure.Leader)
+	switch {
+	case client.platform.Monotonic()+delay < c.deadline:
 		client.executor.After(delay, c.sendAttempt)
+	case c.lastError == nil:
+		c.complete(nil, Errorf(CodeUnavailable, "%v", failure))
+	case c.lastRejection != nil:
+		c.complete(nil, fmt.Errorf("%w; %s", c.lastError, c.lastRejection.Error()))
+	default:
+		c.complete(nil, c.lastError)
+	}
+}
+
+func (c *groupCall) isRejectedByAll() bool {
+	c.group.mutex.Lock()
+	defer c.group.mutex.Unlock()
+	return !slices.ContainsFunc(c.group.addresses, func(address string) bool {
+		return !slices.Contains(c.rejectedAddresses, address)
 	})
 }
 
@@ -143,8 +177,9 @@ func (c *groupCall) prepareRetry(failedAddress, leader string) time.Duration {
 		group.preferred = leader
 	} else if group.preferred == failedAddress {
 		for range group.addresses {
-			c.cursor = (c.cursor + 1) % len(group.addresses)
-			if group.preferred = group.addresses[c.cursor]; group.preferred != failedAddress {
+			group.cursor = (group.cursor + 1) % len(group.addresses)
+			group.preferred = group.addresses[group.cursor]
+			if group.preferred != failedAddress {
 				break
 			}
 		}

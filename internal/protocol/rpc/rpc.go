@@ -46,6 +46,8 @@ type Error struct {
 	Message string
 	// Leader is the leader's address, if Code is CodeNotLeader and it is known.
 	Leader string
+	// isRejection is set if the handshake failed, which may be the fault of either side.
+	isRejection bool
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -71,7 +73,7 @@ func GetCode(err error) Code {
 // convertError returns err as an Error, keeping the text of the errors that wrap it.
 func convertError(err error) *Error {
 	if typed, ok := errors.AsType[*Error](err); ok {
-		return &Error{Code: typed.Code, Message: err.Error(), Leader: typed.Leader}
+		return &Error{Code: typed.Code, Message: err.Error(), Leader: typed.Leader, isRejection: typed.isRejection}
 	}
 	return &Error{Code: CodeFailed, Message: err.Error()}
 }

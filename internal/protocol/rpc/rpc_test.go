@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -32,6 +33,7 @@ func startServer(t testing.TB, world *simworld.World, name, leader string) *simw
 
 func callGroup(t *testing.T, world *simworld.World, role transport.Role, addresses ...string) (name string, err error) {
 	process := world.NewProcess("client", role)
+	process.SetClusterID(1)
 	group := NewGroup(NewClient(process, process, process.NewExecutor("main")), addresses, 100*time.Millisecond)
 	callbackCount := 0
 	CallGroup(group, getName, wrapperspb.String(""), time.Second, func(response text, failure error) {
@@ -57,6 +59,72 @@ func TestGroupCallEndsAtItsTimeout(t *testing.T) {
 	_, err := callGroup(t, simworld.NewWorld(1), transport.RoleAdmin, "crashed")
 	require.Equal(t, CodeUnavailable, GetCode(err))
 	require.ErrorContains(t, err, "connection refused")
+}
+
+func TestOnlyARejectionByEveryReplicaIsFinal(t *testing.T) {
+	for _, test := range []struct {
+		addresses    []string
+		expectedCode Code
+	}{
+		{[]string{"foreign", "leader"}, 0},
+		{[]string{"foreign", "crashed"}, CodeUnavailable},
+		{[]string{"foreign", "other-foreign"}, CodePermissionDenied},
+	} {
+		world := simworld.NewWorld(1)
+		startServer(t, world, "foreign", "foreign").SetClusterID(2)
+		startServer(t, world, "other-foreign", "other-foreign").SetClusterID(2)
+		startServer(t, world, "leader", "leader")
+		_, err := callGroup(t, world, transport.RoleAdmin, test.addresses...)
+		require.Equal(t, test.expectedCode, GetCode(err), "addresses %v", test.addresses)
+		if err != nil {
+			require.ErrorContains(t, err, "another cluster")
+		}
+	}
+}
+
+func TestShortCallsTogetherTryEveryReplica(t *testing.T) {
+	world := simworld.NewWorld(1)
+	addresses := []string{"a", "b", "c", "d", "leader"}
+	for _, name := range addresses[:4] {
+		startServer(t, world, name, name).Pause()
+	}
+	startServer(t, world, "leader", "leader")
+	process := world.NewProcess("client", transport.RoleAdmin)
+	const attemptTimeout = 100 * time.Millisecond
+	group := NewGroup(NewClient(process, process, process.NewExecutor("main")), addresses, attemptTimeout)
+	name := ""
+	for range 3 {
+		CallGroup(group, getName, wrapperspb.String(""), 2*attemptTimeout, func(reply text, _ error) {
+			name = reply.GetValue()
+		})
+		world.RunFor(time.Second)
+	}
+	require.Equal(t, "leader", name)
+}
+
+// staleResolver dials staleAddress instead of the given address, while it is set.
+type staleResolver struct {
+	transport.Network
+	staleAddress string
+}
+
+func (r *staleResolver) Dial(address string, handler transport.Handler) transport.Conn {
+	return r.Network.Dial(cmp.Or(r.staleAddress, address), handler)
+}
+
+func TestConnectionToTheWrongProcessIsReplaced(t *testing.T) {
+	world := simworld.NewWorld(1)
+	startServer(t, world, "leader", "leader")
+	startServer(t, world, "other", "")
+	process := world.NewProcess("client", transport.RoleAdmin)
+	network := &staleResolver{Network: process, staleAddress: "other"}
+	group := NewGroup(NewClient(process, network, process.NewExecutor("main")), []string{"leader"}, time.Second)
+	name := ""
+	CallGroup(group, getName, wrapperspb.String(""), time.Minute, func(reply text, _ error) { name = reply.GetValue() })
+	world.RunFor(100 * time.Millisecond)
+	network.staleAddress = ""
+	world.RunFor(connectionTimeout + 2*maxRetryDelay)
+	require.Equal(t, "leader", name)
 }
 
 func TestCallRequiresTheMethodsRole(t *testing.T) {
