@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
@@ -19,7 +20,7 @@ import (
 // connectionTimeout is how long a connection may have no successful call before a failure replaces it.
 // After a partition a new connection works at once, whereas TCP retransmission backs off for seconds.
 // A new connection also resolves the address again, which may have named another process.
-const connectionTimeout = 2 * time.Second
+const connectionTimeout = timing.ConnectionTimeout
 
 // Client makes calls over one connection per address. It is safe for concurrent use. Bulk
 // transfers use a Client of their own, so that they do not delay small calls.

@@ -77,7 +77,7 @@ func TestOnlyARejectionByEveryReplicaIsFinal(t *testing.T) {
 		_, err := callGroup(t, world, transport.RoleAdmin, test.addresses...)
 		require.Equal(t, test.expectedCode, GetCode(err), "addresses %v", test.addresses)
 		if err != nil {
-			require.ErrorContains(t, err, "another cluster")
+			require.ErrorContains(t, err, "the peer belongs to cluster")
 		}
 	}
 }
