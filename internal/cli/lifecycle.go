@@ -17,7 +17,8 @@ import (
 func newInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "init", Short: "Create a cluster from running, empty catalog nodes", Args: cobra.NoArgs,
-		Long:    "Create a cluster, unless it exists. The nodes in --endpoints, 3 or 5, become the catalog. Then create storage groups with \"hollowbrook group add\".",
+		Long: "Create a cluster, unless it exists. The nodes in --endpoints, 3 or 5, become the catalog. " +
+			"Then create storage groups with \"hollowbrook group add\".",
 		Example: "  hollowbrook init --endpoints catalog-1:7000,catalog-2:7000,catalog-3:7000 --credentials admin.pem",
 	}
 	var options admin.InitOptions

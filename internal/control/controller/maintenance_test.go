@@ -109,11 +109,12 @@ func TestClusterReturnsWithEveryAddressChanged(t *testing.T) {
 	}
 	c.restart(names...)
 	c.catalog = rpc.NewGroup(c.calls, endpoints, time.Second)
-	for _, group := range c.waitUntilHealthy().ListAllGroups() {
-		for _, replica := range group.Replicas {
-			require.Equal(t, "new-"+replica.Name, replica.Address)
-		}
-	}
+	hasOldAddress := func(replica admin.ReplicaStatus) bool { return replica.Address != "new-"+replica.Name }
+	c.waitForStatus(func(status admin.Status) bool {
+		return isHealthy(status) && !slices.ContainsFunc(status.ListAllGroups(), func(group admin.GroupStatus) bool {
+			return slices.ContainsFunc(group.Replicas, hasOldAddress)
+		})
+	})
 	c.split(1, "t")
 	c.waitUntilHealthy()
 }
@@ -132,7 +133,7 @@ func TestClusterVersionRisesOnceEveryMemberSupportsIt(t *testing.T) {
 	}
 	c.waitForStatus(func(status admin.Status) bool { return status.ClusterVersion == next })
 
-	old := &pb.RegisterNodeRequest{Node: &pb.NodeRecord{Name: "old", Address: "old"}, MaxClusterVersion: version.MaxCluster}
+	old := &pb.RegisterNodeRequest{Node: &pb.NodeRecord{Name: "old", Address: "old"}, MaxClusterVersion: next - 1}
 	_, err := callGroup(c, c.catalog, api.RegisterNode, old)
 	require.ErrorContains(t, err, "upgrade it")
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/planning"
@@ -235,11 +236,13 @@ func TestRegistrationRefusesAnImpostor(t *testing.T) {
 		"but this is cluster":      {Node: &pb.NodeRecord{Name: "x", Address: "x"}, ClusterId: 7},
 		"does not list replica 4 ": {Node: &pb.NodeRecord{Name: "x", Address: "x"}, ReplicaId: 4},
 	} {
+		request.MaxClusterVersion = version.MaxCluster
 		_, err := callGroup(c, c.catalog, api.RegisterNode, request)
 		require.ErrorContains(t, err, expected)
 		require.Equal(t, rpc.CodeConflict, rpc.GetCode(err))
 	}
-	assignment := mustCall(c, api.RegisterNode, &pb.RegisterNodeRequest{Node: c.describe("n1a").Node})
+	wiped := &pb.RegisterNodeRequest{Node: c.describe("n1a").Node, MaxClusterVersion: version.MaxCluster}
+	assignment := mustCall(c, api.RegisterNode, wiped)
 	require.EqualValues(t, 4, assignment.ReplicaId)
 	require.False(t, assignment.Create, "a wiped member of an active group must not create it again")
 }

@@ -8,10 +8,11 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
-// The range of both retentions.
+// The range of the retentions. The store applies the same range to the idempotency retention.
 const (
-	minRetention = time.Second
-	maxRetention = 366 * 24 * time.Hour
+	minRetention            = time.Second
+	maxIdempotencyRetention = 30 * 24 * time.Hour
+	maxHistoryRetention     = 10 * 365 * 24 * time.Hour
 )
 
 // historyExpiryBatchCount is the largest number of commands that expire history in one retention period.
@@ -25,16 +26,24 @@ func (l *leader) planSettings(request *pb.UpdateSettingsRequest) (*pb.CatalogCom
 	if delayMs := request.GetReplacementDelayMs(); delayMs < 0 {
 		return nil, catalog.Errorf(catalog.ErrInvalid, "the replacement delay of %d ms is negative", delayMs)
 	}
-	for _, retentionMs := range []*int64{request.IdempotencyRetentionMs, request.HistoryRetentionMs} {
-		if retentionMs != nil && (*retentionMs < minRetention.Milliseconds() || *retentionMs > maxRetention.Milliseconds()) {
-			return nil, catalog.Errorf(catalog.ErrInvalid, "the retention of %d ms is outside [%s, %s]",
-				*retentionMs, minRetention, maxRetention)
-		}
+	if err := checkRetention("idempotency", request.IdempotencyRetentionMs, maxIdempotencyRetention); err != nil {
+		return nil, err
+	}
+	if err := checkRetention("history", request.HistoryRetentionMs, maxHistoryRetention); err != nil {
+		return nil, err
 	}
 	return newSettingsCommand(&pb.SettingsUpdate{
 		SchedulerPaused: request.SchedulerPaused, ReplacementDelayMs: request.ReplacementDelayMs,
 		IdempotencyRetentionMs: request.IdempotencyRetentionMs, HistoryRetentionMs: request.HistoryRetentionMs,
 	}), nil
+}
+
+func checkRetention(name string, retentionMs *int64, maximum time.Duration) error {
+	if retentionMs == nil || *retentionMs >= minRetention.Milliseconds() && *retentionMs <= maximum.Milliseconds() {
+		return nil
+	}
+	return catalog.Errorf(catalog.ErrInvalid, "the %s retention of %d ms is outside [%s, %s]",
+		name, *retentionMs, minRetention, maximum)
 }
 
 // raiseClusterVersion commits the highest version that every member of every group supports. A member

@@ -198,6 +198,7 @@ func (p *reporter) sendReport() {
 func (p *reporter) applyDirective(directive *pb.GroupDirective) {
 	r := p.replica
 	r.handoff.HandleDirective(directive)
+	r.proposeSettings(directive.GetSettings())
 	term, nonce := directive.GetSchedulerTerm(), directive.GetSchedulerNonce()
 	if term > p.fence.SchedulerTerm || term == p.fence.SchedulerTerm && nonce > p.fence.Nonce {
 		// A new catalog leader knows nothing about the group until it has a report.
