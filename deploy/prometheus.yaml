@@ -9,7 +9,7 @@ scrape_configs:
       ca_file: /etc/prometheus/hollowbrook/ca.crt
     basic_auth:
       username: prometheus
-      password_file: /etc/prometheus/hollowbrook/read.password
+      password_file: /etc/prometheus/hollowbrook/metrics.password
     static_configs:
       - targets:
           - catalog-a.db.example.com:8000

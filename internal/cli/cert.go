@@ -12,7 +12,9 @@ import (
 const credentialsSummary = `node.pem	--credentials of storage and catalog nodes
 gateway.pem	--credentials of gateways
 read.pem, write.pem, admin.pem	--credentials of clients and commands
-read.password, write.password, admin.password	for Redis AUTH, the dashboard, metrics and profiles
+read.password, write.password, admin.password	for Redis AUTH, the dashboard and profiles
+metrics.password	for Prometheus; it reads nothing else
+passwords.pem	--passwords of servers whose certificates another authority issues
 ca.crt	lets Redis clients and browsers verify the servers
 ca.key	renews the certificates; keep it off the cluster's machines
 `

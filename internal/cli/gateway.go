@@ -4,6 +4,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/gateway"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
 
 func newGatewayCommand() *cobra.Command {
@@ -24,6 +26,9 @@ func newGatewayCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		prepared, err := flags.prepareProcess(command)
 		if err != nil {
+			return err
+		}
+		if err := prepared.checkRole(transport.RoleWrite, security.GatewayFile); err != nil {
 			return err
 		}
 		if config.RelayAddress != "" {

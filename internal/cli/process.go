@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,14 +16,16 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/process/httpserver"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
 
 const shutdownTimeout = 10 * time.Second
 
 // processFlags are the settings of every long-running process.
 type processFlags struct {
-	listenAddress, httpAddress, endpoints, credentialsFile, logLevel string
-	insecure                                                         bool
+	listenAddress, httpAddress, endpoints, logLevel string
+	credentialsFile, passwordsFile                  string
+	insecure                                        bool
 }
 
 // process is what a long-running process gets from processFlags.
@@ -47,6 +50,7 @@ func addProcessFlags(command *cobra.Command, defaultListenAddress string) *proce
 	flags.StringVar(&process.httpAddress, "http", "", "`address` of metrics, health checks and profiles (default none)")
 	flags.StringVar(&process.endpoints, "endpoints", "127.0.0.1:7000", "catalog nodes as `HOST:PORT,...`")
 	flags.StringVar(&process.credentialsFile, "credentials", "", "credentials `file` from \"hollowbrook cert\"")
+	flags.StringVar(&process.passwordsFile, "passwords", "", "`file` of password hashes (default --credentials)")
 	flags.BoolVar(&process.insecure, "insecure", false, "listen on other addresses than loopback without credentials")
 	flags.StringVar(&process.logLevel, "log-level", "info", "debug, info, warn or error")
 	return process
@@ -55,7 +59,7 @@ func addProcessFlags(command *cobra.Command, defaultListenAddress string) *proce
 // prepareProcess applies the environment and the settings file to all of command's flags, loads
 // the credentials and checks the listen addresses.
 func (f *processFlags) prepareProcess(command *cobra.Command) (*process, error) {
-	err := applySettings(command.Flags())
+	overridden, err := applySettings(command.Flags())
 	if err != nil {
 		return nil, err
 	}
@@ -67,14 +71,14 @@ func (f *processFlags) prepareProcess(command *cobra.Command) (*process, error) 
 		processFlags: f, registry: httpserver.NewRegistry(),
 		logger: slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level})),
 	}
+	for _, variable := range overridden {
+		prepared.logger.Warn("an environment variable overrides the settings file", "variable", variable)
+	}
 	if prepared.endpointList, err = parseEndpoints(f.endpoints); err != nil {
 		return nil, err
 	}
-	if prepared.credentials, err = security.Load(f.credentialsFile); err != nil {
+	if err := prepared.loadCredentials(); err != nil {
 		return nil, err
-	}
-	if prepared.credentials != nil && !prepared.credentials.HasPasswords() {
-		return nil, fmt.Errorf("%s is a client's credentials file: pass node.pem to a node or catalog, and %s to a gateway", f.credentialsFile, security.GatewayFile)
 	}
 	if f.httpAddress != "" {
 		if err := prepared.credentials.CheckListenAddress(f.httpAddress, f.insecure); err != nil {
@@ -82,6 +86,31 @@ func (f *processFlags) prepareProcess(command *cobra.Command) (*process, error) 
 		}
 	}
 	return prepared, prepared.credentials.CheckListenAddress(f.listenAddress, f.insecure)
+}
+
+func (p *process) loadCredentials() (err error) {
+	p.credentials, err = security.LoadServer(p.credentialsFile, p.passwordsFile, p.logger)
+	switch {
+	case p.credentials == nil:
+		return err
+	case !p.credentials.IsServer():
+		return fmt.Errorf("%s is a client's credentials file: pass node.pem to a node or catalog, and %s to a gateway",
+			p.credentialsFile, security.GatewayFile)
+	case !p.credentials.HasPasswords():
+		return fmt.Errorf("%s holds no password hashes: pass --passwords with the %s from \"hollowbrook cert\"",
+			cmp.Or(p.passwordsFile, p.credentialsFile), security.PasswordsFile)
+	}
+	return p.registry.Register(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "hollowbrook_certificate_expiry_timestamp_seconds", Help: "When the process's certificate expires.",
+	}, func() float64 { return float64(p.credentials.GetExpiry().Unix()) }))
+}
+
+// checkRole refuses credentials with another role than that of expectedFile.
+func (p *process) checkRole(expected transport.Role, expectedFile string) error {
+	if p.credentials != nil && p.credentials.Role() != expected {
+		return fmt.Errorf("%s has role %s: pass %s", p.credentialsFile, p.credentials.Role(), expectedFile)
+	}
+	return nil
 }
 
 // serveUntilDone serves HTTP until ctx ends, then shuts running down. dashboard may be nil.

@@ -22,6 +22,9 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/storage/node"
 )
 
+// otherUsersPermissions is the umask of a process that stores data.
+const otherUsersPermissions = 0o077
+
 // replicaFlags are the settings that storage and catalog nodes share.
 type replicaFlags struct {
 	*processFlags
@@ -54,8 +57,9 @@ func (f *replicaFlags) prepareReplica(command *cobra.Command) (*process, serverc
 		return nil, serverconfig.Config{}, errors.New("--data-dir is required")
 	case err != nil || host == "" || net.ParseIP(host).IsUnspecified():
 		return nil, serverconfig.Config{}, fmt.Errorf("other processes cannot reach the address %q: pass --advertise HOST:PORT", f.advertiseAddress)
-	case prepared.credentials != nil && prepared.credentials.Role() != transport.RoleNode:
-		return nil, serverconfig.Config{}, fmt.Errorf("%s has role %s: pass node.pem", f.credentialsFile, prepared.credentials.Role())
+	}
+	if err := prepared.checkRole(transport.RoleNode, "node.pem"); err != nil {
+		return nil, serverconfig.Config{}, err
 	}
 	if f.host == "" {
 		if f.host, err = os.Hostname(); err != nil {
@@ -66,11 +70,16 @@ func (f *replicaFlags) prepareReplica(command *cobra.Command) (*process, serverc
 	if f.faultSignals {
 		isolateOnSignal(network)
 	}
-	return prepared, serverconfig.Config{
+	syscall.Umask(otherUsersPermissions)
+	config := serverconfig.Config{
 		Platform: platform.New(), Network: network, FS: vfs.Default, Directory: f.directory, Name: f.name,
 		ListenAddress: f.listenAddress, AdvertiseAddress: f.advertiseAddress, Host: f.host, Zone: f.zone,
 		Endpoints: prepared.endpointList, Version: version.Number, Logger: prepared.logger, Registerer: prepared.registry,
-	}, nil
+	}
+	if prepared.credentials != nil {
+		config.GetCertificateExpiry = prepared.credentials.GetExpiry
+	}
+	return prepared, config, nil
 }
 
 func isolateOnSignal(network *transport.TCP) {

@@ -94,6 +94,7 @@ func newRootCommand() *cobra.Command {
 	)
 	root.AddCommand(newVersionCommand())
 	addUsageToArgumentErrors(root)
+	requireDecimalFlags(root)
 	return root
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/net/netutil"
+	"golang.org/x/time/rate"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
@@ -30,6 +31,8 @@ const (
 	readTimeout    = 10 * time.Second
 	// writeTimeout also bounds idle connections. A longer CPU profile extends it by itself.
 	writeTimeout = time.Minute
+	// refusalLogInterval is the shortest time between two log lines about one page's refused passwords.
+	refusalLogInterval = time.Second
 )
 
 // Config describes the listener.
@@ -79,32 +82,52 @@ func newHandler(config Config) http.Handler {
 		}
 		_, _ = io.WriteString(writer, "ok\n")
 	})
-	handle := func(pattern string, role transport.Role, handler http.Handler) {
-		mux.Handle(pattern, requireRole(config.Credentials, role, handler))
+	handle := func(pattern string, access accessRule, handler http.Handler) {
+		mux.Handle(pattern, requirePassword(config, access, handler))
 	}
-	handle("GET /metrics", transport.RoleRead, promhttp.HandlerFor(config.Gatherer, promhttp.HandlerOpts{}))
-	handle("GET /debug/pprof/", transport.RoleAdmin, http.HandlerFunc(pprof.Index))
-	handle("GET /debug/pprof/profile", transport.RoleAdmin, http.HandlerFunc(pprof.Profile))
-	handle("GET /debug/pprof/trace", transport.RoleAdmin, http.HandlerFunc(pprof.Trace))
+	handle("GET /metrics", metricsAccess, promhttp.HandlerFor(config.Gatherer, promhttp.HandlerOpts{}))
+	handle("GET /debug/pprof/", adminAccess, http.HandlerFunc(pprof.Index))
+	handle("GET /debug/pprof/profile", adminAccess, http.HandlerFunc(pprof.Profile))
+	handle("GET /debug/pprof/trace", adminAccess, http.HandlerFunc(pprof.Trace))
 	if config.Dashboard != nil {
-		handle("GET /", transport.RoleRead, config.Dashboard)
+		handle("GET /", readAccess, config.Dashboard)
 	}
 	host, _, _ := net.SplitHostPort(config.Address)
 	return refuseOtherSites(config.Credentials == nil && security.IsLoopbackHost(host), mux)
 }
 
-func requireRole(credentials *security.Credentials, required transport.Role, next http.Handler) http.Handler {
-	if credentials == nil {
+// accessRule says which passwords open a page.
+type accessRule struct {
+	minRole                transport.Role
+	acceptsMetricsPassword bool
+}
+
+var (
+	metricsAccess = accessRule{minRole: transport.RoleRead, acceptsMetricsPassword: true}
+	readAccess    = accessRule{minRole: transport.RoleRead}
+	adminAccess   = accessRule{minRole: transport.RoleAdmin}
+)
+
+func requirePassword(config Config, access accessRule, next http.Handler) http.Handler {
+	if config.Credentials == nil {
 		return next
 	}
+	refusalLog := rate.Sometimes{Interval: refusalLogInterval}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		_, password, _ := request.BasicAuth()
-		if role, _ := credentials.Authenticate([]byte(password)); role < required {
-			writer.Header().Set("WWW-Authenticate", `Basic realm="Hollowbrook"`)
-			http.Error(writer, "this page requires the password of role "+required.String(), http.StatusUnauthorized)
+		_, password, hasPassword := request.BasicAuth()
+		role, _ := config.Credentials.Authenticate([]byte(password))
+		isScraper := access.acceptsMetricsPassword && config.Credentials.IsMetricsPassword([]byte(password))
+		if role >= access.minRole || isScraper {
+			next.ServeHTTP(writer, request)
 			return
 		}
-		next.ServeHTTP(writer, request)
+		if hasPassword {
+			refusalLog.Do(func() {
+				config.Logger.Warn("refused an HTTP password", "peer", request.RemoteAddr, "pattern", request.Pattern)
+			})
+		}
+		writer.Header().Set("WWW-Authenticate", `Basic realm="Hollowbrook"`)
+		http.Error(writer, "this page requires the password of role "+access.minRole.String(), http.StatusUnauthorized)
 	})
 }
 

@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -16,7 +17,7 @@ import (
 func getStatusCode(credentials *security.Credentials, url string, prepare func(*http.Request)) int {
 	handler := newHandler(Config{
 		Address: "127.0.0.1:8000", Credentials: credentials, Gatherer: NewRegistry(), IsReady: func() bool { return false },
-		Dashboard: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}),
+		Dashboard: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), Logger: slog.New(slog.DiscardHandler),
 	})
 	request, response := httptest.NewRequest(http.MethodGet, url, nil), httptest.NewRecorder()
 	prepare(request)
@@ -29,11 +30,12 @@ func TestEachPathRequiresItsPassword(t *testing.T) {
 	require.NoError(t, security.Create(directory, nil))
 	credentials, err := security.Load(filepath.Join(directory, "node.pem"))
 	require.NoError(t, err)
-	for path, expected := range map[string][3]int{
-		"/livez": {200, 200, 200}, "/readyz": {503, 503, 503}, "/metrics": {401, 200, 200},
-		"/": {401, 200, 200}, "/api/state": {401, 200, 200}, "/debug/pprof/cmdline": {401, 401, 404}, "/debug/pprof/heap": {401, 401, 200},
+	for path, expected := range map[string][4]int{
+		"/livez": {200, 200, 200, 200}, "/readyz": {503, 503, 503, 503}, "/metrics": {401, 200, 200, 200},
+		"/": {401, 401, 200, 200}, "/api/state": {401, 401, 200, 200},
+		"/debug/pprof/cmdline": {401, 401, 401, 404}, "/debug/pprof/heap": {401, 401, 401, 200},
 	} {
-		for index, file := range []string{"ca.crt", "read.password", "admin.password"} {
+		for index, file := range []string{"ca.crt", "metrics.password", "read.password", "admin.password"} {
 			password, err := os.ReadFile(filepath.Join(directory, file))
 			require.NoError(t, err)
 			require.Equal(t, expected[index], getStatusCode(credentials, path, func(request *http.Request) {

@@ -12,7 +12,9 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"os"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -83,6 +85,9 @@ func Open(fileSystem vfs.FS, path string, kind Kind, name string) (*Directory, e
 	case err == nil && (d.identity.Kind != kind || d.identity.Name != name):
 		err = fmt.Errorf("it belongs to %s node %q, not to %s node %q", d.identity.Kind, d.identity.Name, kind, name)
 	}
+	if err == nil {
+		err = d.restrictAccess()
+	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), d.Close())
 	}
@@ -103,12 +108,37 @@ func (d *Directory) create() error {
 		return fmt.Errorf("it holds %q but no %s; use an empty directory", slices.Min(names), identityFile)
 	}
 	for path := d.path; d.fs.PathDir(path) != path; path = d.fs.PathDir(path) {
-		// An ancestor that cannot be opened existed before, so its entry is already durable.
-		if err := durable.SyncDirectory(d.fs, d.fs.PathDir(path)); err != nil && !errors.Is(err, fs.ErrPermission) {
+		// An ancestor that cannot be opened, or is on a file system without fsync such as a read-only
+		// root, existed before, so its entry is already durable.
+		err := durable.SyncDirectory(d.fs, d.fs.PathDir(path))
+		if err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EINVAL) {
 			return err
 		}
 	}
 	return nil
+}
+
+// restrictAccess closes the directory and its entries to other users. The entries matter where another
+// user owns the directory, as with a mounted volume, whose permissions the process cannot change.
+func (d *Directory) restrictAccess() error {
+	if d.fs != vfs.Default { // A simulated file system has no permissions.
+		return nil
+	}
+	names, err := d.fs.List(d.path)
+	for _, name := range append(names, ".") {
+		if restrictError := restrictFile(d.Join(name)); !errors.Is(restrictError, fs.ErrPermission) {
+			err = errors.Join(err, restrictError)
+		}
+	}
+	return err
+}
+
+func restrictFile(path string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	return os.Chmod(path, info.Mode()&^0o077)
 }
 
 func (d *Directory) load() error {

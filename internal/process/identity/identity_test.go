@@ -2,6 +2,7 @@ package identity
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -63,5 +64,22 @@ func TestForeignOrDamagedIdentityIsRefused(t *testing.T) {
 
 		_, err = Open(vfs.Default, path, test.kind, test.name)
 		require.ErrorContains(t, err, test.errorText)
+	}
+}
+
+func TestOpenClosesAnExistingDirectoryToOtherUsers(t *testing.T) {
+	path := t.TempDir()
+	store := filepath.Join(path, "store")
+	directory, err := Open(vfs.Default, path, KindStorage, "node")
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(directory.Close(), os.Mkdir(store, 0o755), os.Chmod(path, 0o755)))
+
+	directory, err = Open(vfs.Default, path, KindStorage, "node")
+	require.NoError(t, err)
+	require.NoError(t, directory.Close())
+	for _, restricted := range []string{path, store, filepath.Join(path, identityFile)} {
+		info, err := os.Stat(restricted)
+		require.NoError(t, err)
+		require.Zero(t, info.Mode()&0o077, restricted)
 	}
 }

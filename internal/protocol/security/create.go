@@ -4,7 +4,6 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
-	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
@@ -19,6 +18,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/google/renameio/v2"
+
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
 
@@ -27,9 +28,13 @@ const (
 	AuthorityCertificateFile = "ca.crt"
 	authorityKeyFile         = "ca.key"
 	GatewayFile              = "gateway.pem"
+	// PasswordsFile holds the password hashes alone, for servers whose certificates another authority issues.
+	PasswordsFile = "passwords.pem"
 )
 
 const (
+	privateFileMode = 0o600
+
 	authorityValidityYears   = 20
 	certificateValidityYears = 2
 	// clockTolerance backdates certificates for machines whose clock is behind.
@@ -55,7 +60,7 @@ func Create(directory string, hosts []string) error {
 	if err != nil {
 		return err
 	}
-	passwordHashes, err := loadOrCreatePasswords(directory)
+	hashBlocks, err := loadOrCreatePasswords(directory)
 	if err != nil {
 		return err
 	}
@@ -66,15 +71,17 @@ func Create(directory string, hosts []string) error {
 		var trailer []byte
 		if isServer {
 			addServerNames(template, hosts)
-			trailer = passwordHashes
+			trailer = hashBlocks
 		}
 		certificate, key, err := issueCertificate(template, &authority)
 		if err != nil {
 			return err
 		}
-		return os.WriteFile(filepath.Join(directory, name), slices.Concat(certificate, encodeCertificate(authority.Leaf.Raw), key, trailer), 0o600)
+		contents := slices.Concat(certificate, encodeCertificate(authority.Leaf.Raw), key, trailer)
+		return writePrivateFile(filepath.Join(directory, name), contents)
 	}
-	err = writeBundle(GatewayFile, transport.RoleWrite, true)
+	err = writePrivateFile(filepath.Join(directory, PasswordsFile), hashBlocks)
+	err = errors.Join(err, writeBundle(GatewayFile, transport.RoleWrite, true))
 	for role := transport.RoleRead; role <= transport.RoleNode; role++ {
 		err = errors.Join(err, writeBundle(GetCredentialsFile(role), role, role == transport.RoleNode))
 	}
@@ -132,32 +139,36 @@ func loadOrCreateAuthority(directory string) (tls.Certificate, error) {
 		template.IsCA, template.MaxPathLenZero, template.KeyUsage = true, true, x509.KeyUsageCertSign
 		certificate, key, err := issueCertificate(template, nil)
 		if err == nil {
-			err = errors.Join(os.WriteFile(keyPath, key, 0o600), os.WriteFile(certificatePath, certificate, 0o644))
+			err = errors.Join(writePrivateFile(keyPath, key), os.WriteFile(certificatePath, certificate, 0o644))
 		}
 		if err != nil {
 			return tls.Certificate{}, err
 		}
 	}
-	return tls.LoadX509KeyPair(certificatePath, keyPath)
+	certificate, certificateError := readText(certificatePath)
+	key, keyError := readText(keyPath)
+	if err := errors.Join(certificateError, keyError); err != nil {
+		return tls.Certificate{}, err
+	}
+	authority, err := tls.X509KeyPair([]byte(certificate), []byte(key))
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	return authority, os.Chmod(keyPath, privateFileMode)
 }
 
-// loadOrCreatePasswords returns the PEM blocks of the passwords' hashes.
-func loadOrCreatePasswords(directory string) (blocks []byte, err error) {
-	for _, role := range passwordRoles {
-		path := filepath.Join(directory, role.String()+".password")
-		password, err := readText(path)
-		if errors.Is(err, fs.ErrNotExist) || err == nil && password == "" {
-			password = rand.Text()
-			err = os.WriteFile(path, []byte(password+"\n"), 0o600)
-		}
-		if err != nil {
-			return nil, err
-		}
-		hash := sha256.Sum256([]byte(password))
-		block := &pem.Block{Type: passwordHashBlockType, Headers: map[string]string{"Role": role.String()}, Bytes: hash[:]}
-		blocks = append(blocks, pem.EncodeToMemory(block)...)
+// writePrivateFile replaces the file at path atomically, so that a running process never reloads a part
+// of it. Only its owner can read the result, whatever the permissions of the previous file.
+func writePrivateFile(path string, contents []byte) error {
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)),
+		renameio.WithStaticPermissions(privateFileMode))
+	if err != nil {
+		return err
 	}
-	return blocks, nil
+	if _, err := file.Write(contents); err != nil {
+		return errors.Join(err, file.Cleanup())
+	}
+	return errors.Join(file.CloseAtomicallyReplace(), file.Cleanup())
 }
 
 func newTemplate(name string, validityYears int) *x509.Certificate {

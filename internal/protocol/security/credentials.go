@@ -1,95 +1,128 @@
 // Package security creates and loads a cluster's credentials, and decides where a process may listen.
 //
-// Each cluster has a private certificate authority. A credentials file is a PEM bundle of one
-// certificate, its key and the authority's certificate; the certificate names the holder's role.
-// The files of nodes and gateways also hold the hashes of the passwords that HTTP and Redis clients use.
+// A credentials file is a PEM bundle of one certificate, its key, and the certificates of the
+// authorities that the holder trusts. The certificate names the holder's role. Nodes and gateways also
+// need the hashes of the passwords that HTTP and Redis clients use. A changed file takes effect for
+// new connections, without a restart.
 package security
 
 import (
-	"crypto/sha256"
-	"crypto/subtle"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
-	"net"
-	"os"
-	"strings"
+	"log/slog"
+	"slices"
+	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
 
-const passwordHashBlockType = "HOLLOWBROOK PASSWORD HASH"
-
-// passwordRoles are the roles that have a password.
-var passwordRoles = []transport.Role{transport.RoleRead, transport.RoleWrite, transport.RoleAdmin}
-
-// Credentials are the contents of a credentials file. A nil value means that security is off.
+// Credentials are a process's certificate and password hashes. A nil value means that security is off.
 type Credentials struct {
-	role           transport.Role
-	certificate    tls.Certificate
-	authority      *x509.CertPool
-	passwordHashes map[string][]byte // By role name.
+	role      transport.Role
+	bundle    *watchedFile[*bundle]
+	passwords *watchedFile[passwordHashes]
+}
+
+// bundle is the certificates and the key of a credentials file.
+type bundle struct {
+	certificate tls.Certificate
+	authorities *x509.CertPool
+	// expiresAt is when the certificate or its authority expires, whichever is first.
+	expiresAt time.Time
 }
 
 // Load reads a credentials file. It returns nil if path is empty.
 func Load(path string) (*Credentials, error) {
+	return LoadServer(path, "", slog.New(slog.DiscardHandler))
+}
+
+// LoadServer is like [Load], and reports reloads to logger. It takes the password hashes from
+// passwordsPath unless that is empty.
+func LoadServer(path, passwordsPath string, logger *slog.Logger) (*Credentials, error) {
 	if path == "" {
 		return nil, nil
 	}
-	contents, err := readText(path)
-	if err != nil {
-		return nil, fmt.Errorf("read credentials: %w", err)
+	c := &Credentials{}
+	c.bundle = &watchedFile[*bundle]{path: path, parse: c.parseBundle, logger: logger}
+	c.passwords = &watchedFile[passwordHashes]{path: cmp.Or(passwordsPath, path), parse: parsePasswords, logger: logger}
+	if err := c.bundle.load(); err != nil {
+		return nil, err
 	}
-	credentials, err := parseCredentials([]byte(contents))
-	if err != nil {
-		return nil, fmt.Errorf("%s is not a valid credentials file (\"hollowbrook cert\" creates them): %w", path, err)
+	if err := c.passwords.load(); err != nil {
+		return nil, err
 	}
-	return credentials, nil
+	return c, nil
 }
 
-// readText returns the contents of path without a byte-order mark and surrounding white space.
-func readText(path string) (string, error) {
-	contents, err := os.ReadFile(path)
-	return strings.TrimSpace(strings.TrimPrefix(string(contents), "\ufeff")), err
-}
-
-func parseCredentials(contents []byte) (*Credentials, error) {
-	certificate, err := tls.X509KeyPair(contents, contents)
+// parseBundle takes the role from the first bundle, and refuses a later one with another role.
+func (c *Credentials) parseBundle(text []byte) (*bundle, error) {
+	certificate, err := tls.X509KeyPair(text, text)
 	if err != nil {
 		return nil, err
 	}
-	if len(certificate.Certificate) != 2 {
-		return nil, fmt.Errorf("it has %d certificates, expected the holder's and the authority's", len(certificate.Certificate))
+	if len(certificate.Certificate) < 2 {
+		return nil, errors.New("it has 1 certificate, expected the holder's and the authority's")
 	}
-	authority, err := x509.ParseCertificate(certificate.Certificate[1])
-	if err != nil {
-		return nil, err
-	}
-	credentials := &Credentials{certificate: certificate, authority: x509.NewCertPool(), passwordHashes: map[string][]byte{}}
-	credentials.authority.AddCert(authority)
-	for block, rest := pem.Decode(contents); block != nil; block, rest = pem.Decode(rest) {
-		if block.Type == passwordHashBlockType {
-			credentials.passwordHashes[block.Headers["Role"]] = block.Bytes
+	parsed := &bundle{certificate: certificate, authorities: x509.NewCertPool()}
+	for _, encoded := range certificate.Certificate[1:] {
+		authority, err := x509.ParseCertificate(encoded)
+		if err != nil {
+			return nil, err
 		}
+		parsed.authorities.AddCert(authority)
 	}
-	if err := credentials.verifyCertificate(certificate.Leaf, x509.ExtKeyUsageClientAuth); err != nil {
+	chain, err := parsed.verifyChain([]*x509.Certificate{certificate.Leaf})
+	if err != nil {
 		return nil, err
 	}
-	credentials.role, err = transport.GetCertificateRole(certificate.Leaf)
-	return credentials, err
+	parsed.expiresAt = slices.MinFunc(chain, func(a, b *x509.Certificate) int {
+		return a.NotAfter.Compare(b.NotAfter)
+	}).NotAfter
+	role, err := transport.GetCertificateRole(certificate.Leaf)
+	switch {
+	case err != nil:
+		return nil, err
+	case c.role == 0:
+		c.role = role
+	case c.role != role:
+		return nil, fmt.Errorf("it has role %s, but the process started with role %s", role, c.role)
+	}
+	return parsed, nil
 }
 
-func (c *Credentials) verifyCertificate(certificate *x509.Certificate, usage x509.ExtKeyUsage) error {
-	if _, err := certificate.Verify(x509.VerifyOptions{Roots: c.authority, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
-		return &tls.CertificateVerificationError{Err: err}
+// verifyChain returns a chain from presented[0], through any others of presented, to a trusted authority.
+func (b *bundle) verifyChain(presented []*x509.Certificate) ([]*x509.Certificate, error) {
+	options := x509.VerifyOptions{
+		Roots: b.authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
-	return nil
+	for _, intermediate := range presented[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	chains, err := presented[0].Verify(options)
+	if err != nil {
+		return nil, &tls.CertificateVerificationError{Err: err}
+	}
+	return chains[0], nil
 }
 
 // Role returns the holder's role.
 func (c *Credentials) Role() transport.Role { return c.role }
+
+// GetExpiry returns when the current certificate stops being valid.
+func (c *Credentials) GetExpiry() time.Time { return c.bundle.getContents().expiresAt }
+
+// IsServer reports whether the certificate may identify a node or a gateway.
+func (c *Credentials) IsServer() bool {
+	return slices.Contains(c.bundle.getContents().certificate.Leaf.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+}
+
+// getCertificate has the signature of both certificate callbacks of [tls.Config].
+func getCertificate[Request any](c *Credentials) func(Request) (*tls.Certificate, error) {
+	return func(Request) (*tls.Certificate, error) { return &c.bundle.getContents().certificate, nil }
+}
 
 // NewNetwork returns the network of the holder of c. If c is nil, the network uses no TLS and
 // declares insecureRole.
@@ -99,16 +132,17 @@ func (c *Credentials) NewNetwork(insecureRole transport.Role) *transport.TCP {
 	}
 	return transport.NewTCP(c.role, &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		Certificates:                []tls.Certificate{c.certificate},
-		ClientAuth:                  tls.RequireAndVerifyClientCert,
-		ClientCAs:                   c.authority,
+		GetCertificate:              getCertificate[*tls.ClientHelloInfo](c),
+		GetClientCertificate:        getCertificate[*tls.CertificateRequestInfo](c),
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
-		// A node is identified by the authority and by its role, which the transport checks, and not
-		// by a host name. VerifyConnection therefore replaces the standard verification.
+		// A peer is identified by its authority and by its role, which the transport checks, and not by a
+		// host name. VerifyConnection therefore replaces the standard verification in both directions.
+		ClientAuth:         tls.RequireAnyClientCert,
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			return c.verifyCertificate(state.PeerCertificates[0], x509.ExtKeyUsageClientAuth)
+			_, err := c.bundle.getContents().verifyChain(state.PeerCertificates)
+			return err
 		},
 	})
 }
@@ -118,44 +152,5 @@ func (c *Credentials) NewServerTLS() *tls.Config {
 	if c == nil {
 		return nil
 	}
-	return &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{c.certificate}}
-}
-
-// HasPasswords reports whether the holder can authenticate HTTP and Redis clients.
-func (c *Credentials) HasPasswords() bool { return len(c.passwordHashes) > 0 }
-
-// Authenticate returns the role whose password is password.
-func (c *Credentials) Authenticate(password []byte) (transport.Role, bool) {
-	// Passwords are 128 random bits, so a fast hash suffices.
-	hash := sha256.Sum256(password)
-	for _, role := range passwordRoles {
-		if subtle.ConstantTimeCompare(hash[:], c.passwordHashes[role.String()]) == 1 {
-			return role, true
-		}
-	}
-	return 0, false
-}
-
-// errUnprotectedListener reports a listener that other machines could use without credentials.
-var errUnprotectedListener = errors.New("pass --credentials with a file from \"hollowbrook cert\", or --insecure to let anyone who reaches it read and change all data")
-
-// CheckListenAddress refuses an address other than loopback, unless c is non-nil or insecure is set.
-func (c *Credentials) CheckListenAddress(address string, insecure bool) error {
-	host, _, err := net.SplitHostPort(address)
-	if err != nil {
-		return fmt.Errorf("listen address %q is not HOST:PORT: %w", address, err)
-	}
-	if c == nil && !insecure && !IsLoopbackHost(host) {
-		return fmt.Errorf("listen address %s is not a loopback address: %w", address, errUnprotectedListener)
-	}
-	return nil
-}
-
-// IsLoopbackHost reports whether host is "localhost" or a loopback IP address.
-func IsLoopbackHost(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
-
-// IsLoopbackAddress reports whether address has the form HOST:PORT with a loopback host.
-func IsLoopbackAddress(address string) bool {
-	host, _, err := net.SplitHostPort(address)
-	return err == nil && IsLoopbackHost(host)
+	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: getCertificate[*tls.ClientHelloInfo](c)}
 }

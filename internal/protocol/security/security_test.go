@@ -81,14 +81,15 @@ func TestMismatchedCredentialsAreRejected(t *testing.T) {
 	directory := createDirectory(t)
 	node, foreignNode := loadFile(t, directory, "node.pem"), loadFile(t, createDirectory(t), "node.pem")
 	// These two trust node, so only node's verification can reject the connection.
-	trustingForeignNode, trustingNamesakeNode := *foreignNode, loadNamesakeNode(t, directory)
-	trustingForeignNode.authority, trustingNamesakeNode.authority = node.authority, node.authority
+	trustingForeignNode, trustingNamesakeNode := loadFile(t, createDirectory(t), "node.pem"), loadNamesakeNode(t, directory)
+	trustingForeignNode.bundle.contents.authorities = node.bundle.contents.authorities
+	trustingNamesakeNode.bundle.contents.authorities = node.bundle.contents.authorities
 	for name, test := range map[string]struct{ client, server *Credentials }{
 		"client without credentials":                       {nil, node},
 		"server without credentials":                       {node, nil},
 		"server of another cluster":                        {node, foreignNode},
-		"client of another cluster":                        {&trustingForeignNode, node},
-		"server of another cluster that trusts the client": {node, &trustingForeignNode},
+		"client of another cluster":                        {trustingForeignNode, node},
+		"server of another cluster that trusts the client": {node, trustingForeignNode},
 		"client of an authority with the same name":        {trustingNamesakeNode, node},
 		"gateway in place of the node":                     {loadFile(t, directory, "read.pem"), loadFile(t, directory, GatewayFile)},
 	} {
@@ -142,7 +143,7 @@ func TestLoadAcceptsCRLFAndByteOrderMark(t *testing.T) {
 	require.NoError(t, err)
 	contents = append([]byte("\ufeff"), bytes.ReplaceAll(contents, []byte("\n"), []byte("\r\n"))...)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "copy.pem"), contents, 0o600))
-	require.Equal(t, loadFile(t, directory, "node.pem").passwordHashes, loadFile(t, directory, "copy.pem").passwordHashes)
+	require.Equal(t, loadFile(t, directory, "node.pem").passwords.contents, loadFile(t, directory, "copy.pem").passwords.contents)
 }
 
 func TestOnlyLoopbackIsAllowedWithoutCredentials(t *testing.T) {

@@ -42,10 +42,10 @@ func (c *Cluster) getLockPath(process *Process) string {
 }
 
 func openFile(path string, flags int) (*os.File, error) {
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return nil, err
 	}
-	return os.OpenFile(path, flags|os.O_CREATE, 0o644)
+	return os.OpenFile(path, flags|os.O_CREATE, 0o600)
 }
 
 // getRunningPID returns the ID of process, or 0 if it has exited.

@@ -46,7 +46,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 
 // lockDirectory creates the directory at path and waits for its exclusive lock.
 func lockDirectory(ctx context.Context, path string) (unlock func(), err error) {
-	if err := os.MkdirAll(path, 0o755); err != nil {
+	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}
 	directory, err := os.Open(path)
