@@ -40,5 +40,9 @@ func (s *State) updateSettings(update *pb.SettingsUpdate) {
 	settings.ClusterVersion = max(settings.ClusterVersion, update.GetClusterVersion())
 	settings.HistoryRetentionMs = cmp.Or(update.GetHistoryRetentionMs(), settings.HistoryRetentionMs)
 	settings.IdempotencyRetentionMs = cmp.Or(update.GetIdempotencyRetentionMs(), settings.IdempotencyRetentionMs)
+	settings.RestoringBackup = cmp.Or(settings.RestoringBackup, update.GetBeginRestore())
+	if settings.RestoringBackup == update.GetFinishRestore() {
+		settings.RestoringBackup = ""
+	}
 	s.settings = settings
 }

@@ -35,6 +35,7 @@ func (l *leader) planSettings(request *pb.UpdateSettingsRequest) (*pb.CatalogCom
 	return newSettingsCommand(&pb.SettingsUpdate{
 		SchedulerPaused: request.SchedulerPaused, ReplacementDelayMs: request.ReplacementDelayMs,
 		IdempotencyRetentionMs: request.IdempotencyRetentionMs, HistoryRetentionMs: request.HistoryRetentionMs,
+		BeginRestore: request.GetBeginRestore(), FinishRestore: request.GetFinishRestore(),
 	}), nil
 }
 

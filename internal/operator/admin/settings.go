@@ -14,6 +14,8 @@ type ClusterSettings struct {
 	ClusterVersion              uint32  `json:"cluster_version"`
 	IdempotencyRetentionSeconds float64 `json:"idempotency_retention_seconds"`
 	HistoryRetentionSeconds     float64 `json:"history_retention_seconds"`
+	// RestoringBackup is the manifest hash of the backup whose restore has not finished.
+	RestoringBackup string `json:"restoring_backup,omitempty"`
 }
 
 // NewClusterSettings returns the JSON form of settings.
@@ -22,6 +24,7 @@ func NewClusterSettings(settings *pb.ClusterSettings) ClusterSettings {
 		ClusterVersion:              settings.GetClusterVersion(),
 		IdempotencyRetentionSeconds: float64(settings.GetIdempotencyRetentionMs()) / 1000,
 		HistoryRetentionSeconds:     float64(settings.GetHistoryRetentionMs()) / 1000,
+		RestoringBackup:             settings.GetRestoringBackup(),
 	}
 }
 

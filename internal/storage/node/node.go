@@ -40,6 +40,7 @@ type Node struct {
 	server   *rpc.Server
 	listener io.Closer
 	metrics  *metrics
+	backups  *backupService
 	// replica is nil while the node is a spare, and while its replica restarts.
 	replica atomic.Pointer[replica]
 	// applying is replica, and stays set until it has stopped.
@@ -87,6 +88,7 @@ func Start(config Config) (*Node, error) {
 		return nil, errors.Join(fmt.Errorf("start node %s: %w", config.Name, err), n.directory.Close())
 	}
 	n.registerMethods()
+	n.backups = startBackupService(n)
 	n.executor.Submit(n.register)
 	return n, nil
 }
@@ -129,6 +131,7 @@ func (n *Node) Shutdown(done func()) {
 				if err := errors.Join(n.listener.Close(), n.directory.Close()); err != nil {
 					n.config.Logger.Warn("shutdown was incomplete", "error", err)
 				}
+				n.backups.close()
 				n.executor.Close()
 				done()
 			})

@@ -77,6 +77,9 @@ func (a *applier) applyEntry(entry []byte, tag any) (err error) {
 		s.revision, err = max(s.revision, min(reader.Uvarint(), MaxRaisedRevision)), reader.Err()
 	case kindSettings:
 		err = s.applySettings(body)
+	case kindMarker: // See [Store.getRequestedPin].
+	case kindRestoreIdempotency:
+		err = a.restoreIdempotency(body)
 	default:
 		err = fmt.Errorf("log entry has unknown kind %d", kind)
 	}

@@ -26,6 +26,10 @@ type checkpoint struct {
 	// logBytes is the size of the entries since the previous checkpoint.
 	logBytes     int
 	previousCuts [][]byte
+	// pinID is not 0 if the checkpoint becomes a pin. isBlockingApply is set while a marker waits for
+	// its end. The store's mutex guards both.
+	pinID           PinID
+	isBlockingApply bool
 }
 
 // DurablePosition implements [replication.StateMachine].

@@ -14,11 +14,13 @@ type entryKind byte
 
 // The kinds are part of the log format.
 const (
-	kindOperations    entryKind = 1 // A sequence of batches.
-	kindOwnership     entryKind = 2 // An encoded ownership command.
-	kindRaiseRevision entryKind = 3 // A varint.
-	kindSettings      entryKind = 4 // Encoded [Settings].
-	kindScrub         entryKind = 6 // See [EncodeScrubRound].
+	kindOperations         entryKind = 1 // A sequence of batches.
+	kindOwnership          entryKind = 2 // An encoded ownership command.
+	kindRaiseRevision      entryKind = 3 // A varint.
+	kindSettings           entryKind = 4 // Encoded [Settings].
+	kindMarker             entryKind = 5 // An encoded [Marker].
+	kindScrub              entryKind = 6 // See [EncodeScrubRound].
+	kindRestoreIdempotency entryKind = 7 // Idempotency records of a backup.
 )
 
 const batchSizeFieldSize = 4

@@ -26,10 +26,12 @@ func (s *Store) startMaintenance() {
 	s.background = s.config.Platform.NewExecutor("store-background")
 	s.writeBackPool = s.config.Platform.NewPool("store-background", s.config.Platform.CoreCount())
 	s.sorter = s.config.Platform.NewExecutor("store-background")
+	s.pins.remover = s.config.Platform.NewExecutor("store-background")
 	s.checkDiskSpace()
 	platform.Repeat(s.background, checkpointInterval, s.RequestCheckpoint)
 	platform.Repeat(s.background, maintenanceInterval, func() {
 		s.checkDiskSpace()
+		s.pins.expire()
 		s.sweeper.measureSpareShare()
 		_ = s.changeDisk(func() error { // It fails only once the store is closed or has failed.
 			s.checkCompaction()

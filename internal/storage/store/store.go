@@ -140,6 +140,8 @@ type Store struct {
 	logSizeFactor float64
 	snapshots     map[*snapshotReader]struct{}
 
+	pins pinSet
+
 	// Copies for the methods that never block.
 	ownership       atomic.Pointer[ownership.State]
 	settings        atomic.Pointer[Settings]
@@ -205,7 +207,7 @@ func openStore(config Config) (*Store, error) {
 	if s.database, err = s.openDatabase(); err != nil {
 		return nil, err
 	}
-	if err := s.loadState(); err != nil {
+	if err := errors.Join(s.loadState(), s.pins.load(s)); err != nil {
 		return nil, errors.Join(err, s.database.Close())
 	}
 	return s, nil
@@ -284,6 +286,7 @@ func (s *Store) Close() error {
 		_ = snapshot.release() // Its next Read fails with ErrClosed.
 	}
 	s.releaseCapture(s.pendingCapture.Swap(nil))
+	s.pins.close()
 	return s.database.Close()
 }
 
@@ -314,6 +317,10 @@ func (s *Store) applyLocked(entry replication.Entry) error {
 	if len(entry.Data) > 0 && s.cache.ActiveSize() >= s.segmentLimit+s.segmentLimit/4 && s.checkpoint != nil {
 		return replication.ErrBusy
 	}
+	pinID, err := s.getRequestedPin(entry)
+	if err != nil {
+		return err
+	}
 	s.state.logTime = max(s.state.logTime, entry.Time)
 	if err := s.applier.applyEntry(entry.Data, entry.Tag); err != nil {
 		return s.fail(fmt.Errorf("apply entry %d: %w", entry.Index, err))
@@ -321,6 +328,7 @@ func (s *Store) applyLocked(entry replication.Entry) error {
 	s.state.position = entry.Position
 	s.logBytes += len(entry.Data)
 	s.publishState()
+	s.startPin(pinID)
 	s.maintainCache()
 	return nil
 }

@@ -127,6 +127,9 @@ func (w *writeBack) getShare(progress float64) float64 {
 	s := w.store
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
+	if w.isBlockingApply {
+		return 1
+	}
 	expectedProgress := max(
 		float64(s.config.Platform.Monotonic()-w.startTime)/float64(writeBackDuration),
 		float64(s.logBytes)/float64(min(writeBackLogBytes, w.logBytes/2+minCheckpointLogBytes)),
@@ -171,6 +174,7 @@ func (w *writeBack) ingestParts() error {
 			s.sweeper.addDebt(expiryCount)
 		}
 		s.finishCheckpoint(w.checkpoint, cuts)
+		s.pins.create(w.pinID)
 		return nil
 	})
 }

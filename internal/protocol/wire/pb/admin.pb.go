@@ -824,8 +824,11 @@ type UpdateSettingsRequest struct {
 	ReplacementDelayMs     *int64                 `protobuf:"varint,3,opt,name=replacement_delay_ms,json=replacementDelayMs,proto3,oneof" json:"replacement_delay_ms,omitempty"`
 	IdempotencyRetentionMs *int64                 `protobuf:"varint,4,opt,name=idempotency_retention_ms,json=idempotencyRetentionMs,proto3,oneof" json:"idempotency_retention_ms,omitempty"`
 	HistoryRetentionMs     *int64                 `protobuf:"varint,5,opt,name=history_retention_ms,json=historyRetentionMs,proto3,oneof" json:"history_retention_ms,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// As in SettingsUpdate.
+	BeginRestore  string `protobuf:"bytes,60,opt,name=begin_restore,json=beginRestore,proto3" json:"begin_restore,omitempty"`
+	FinishRestore string `protobuf:"bytes,61,opt,name=finish_restore,json=finishRestore,proto3" json:"finish_restore,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateSettingsRequest) Reset() {
@@ -891,6 +894,20 @@ func (x *UpdateSettingsRequest) GetHistoryRetentionMs() int64 {
 		return *x.HistoryRetentionMs
 	}
 	return 0
+}
+
+func (x *UpdateSettingsRequest) GetBeginRestore() string {
+	if x != nil {
+		return x.BeginRestore
+	}
+	return ""
+}
+
+func (x *UpdateSettingsRequest) GetFinishRestore() string {
+	if x != nil {
+		return x.FinishRestore
+	}
+	return ""
 }
 
 type AddGroupsRequest struct {
@@ -1359,14 +1376,16 @@ const file_admin_proto_rawDesc = "" +
 	"\rhandoff_count\x18\x01 \x01(\rR\fhandoffCount\x12#\n" +
 	"\rpending_count\x18\x02 \x01(\rR\fpendingCount\x120\n" +
 	"\tcancelled\x18\x03 \x03(\v2\x12.hollowbrook.RouteR\tcancelled\x12%\n" +
-	"\x0eimported_bytes\x18\x04 \x01(\x04R\rimportedBytes\"\xf7\x02\n" +
+	"\x0eimported_bytes\x18\x04 \x01(\x04R\rimportedBytes\"\xc3\x03\n" +
 	"\x15UpdateSettingsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12.\n" +
 	"\x10scheduler_paused\x18\x02 \x01(\bH\x00R\x0fschedulerPaused\x88\x01\x01\x125\n" +
 	"\x14replacement_delay_ms\x18\x03 \x01(\x03H\x01R\x12replacementDelayMs\x88\x01\x01\x12=\n" +
 	"\x18idempotency_retention_ms\x18\x04 \x01(\x03H\x02R\x16idempotencyRetentionMs\x88\x01\x01\x125\n" +
-	"\x14history_retention_ms\x18\x05 \x01(\x03H\x03R\x12historyRetentionMs\x88\x01\x01B\x13\n" +
+	"\x14history_retention_ms\x18\x05 \x01(\x03H\x03R\x12historyRetentionMs\x88\x01\x01\x12#\n" +
+	"\rbegin_restore\x18< \x01(\tR\fbeginRestore\x12%\n" +
+	"\x0efinish_restore\x18= \x01(\tR\rfinishRestoreB\x13\n" +
 	"\x11_scheduler_pausedB\x17\n" +
 	"\x15_replacement_delay_msB\x1b\n" +
 	"\x19_idempotency_retention_msB\x17\n" +

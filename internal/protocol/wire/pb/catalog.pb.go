@@ -725,9 +725,11 @@ type ClusterSettings struct {
 	// How long the catalog keeps decisions and old versions of the routes. Zero selects the default.
 	HistoryRetentionMs int64 `protobuf:"varint,6,opt,name=history_retention_ms,json=historyRetentionMs,proto3" json:"history_retention_ms,omitempty"`
 	// Increases with every update.
-	Revision      uint64 `protobuf:"varint,7,opt,name=revision,proto3" json:"revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Revision uint64 `protobuf:"varint,7,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The manifest hash of the backup whose restore has begun and not finished, or empty.
+	RestoringBackup string `protobuf:"bytes,60,opt,name=restoring_backup,json=restoringBackup,proto3" json:"restoring_backup,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterSettings) Reset() {
@@ -809,6 +811,13 @@ func (x *ClusterSettings) GetRevision() uint64 {
 	return 0
 }
 
+func (x *ClusterSettings) GetRestoringBackup() string {
+	if x != nil {
+		return x.RestoringBackup
+	}
+	return ""
+}
+
 // Changes the settings that are present.
 type SettingsUpdate struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
@@ -817,8 +826,12 @@ type SettingsUpdate struct {
 	ClusterVersion         *uint32                `protobuf:"varint,3,opt,name=cluster_version,json=clusterVersion,proto3,oneof" json:"cluster_version,omitempty"`
 	IdempotencyRetentionMs *int64                 `protobuf:"varint,4,opt,name=idempotency_retention_ms,json=idempotencyRetentionMs,proto3,oneof" json:"idempotency_retention_ms,omitempty"`
 	HistoryRetentionMs     *int64                 `protobuf:"varint,5,opt,name=history_retention_ms,json=historyRetentionMs,proto3,oneof" json:"history_retention_ms,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Sets restoring_backup if it is empty.
+	BeginRestore string `protobuf:"bytes,60,opt,name=begin_restore,json=beginRestore,proto3" json:"begin_restore,omitempty"`
+	// Clears restoring_backup if it has this value.
+	FinishRestore string `protobuf:"bytes,61,opt,name=finish_restore,json=finishRestore,proto3" json:"finish_restore,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SettingsUpdate) Reset() {
@@ -884,6 +897,20 @@ func (x *SettingsUpdate) GetHistoryRetentionMs() int64 {
 		return *x.HistoryRetentionMs
 	}
 	return 0
+}
+
+func (x *SettingsUpdate) GetBeginRestore() string {
+	if x != nil {
+		return x.BeginRestore
+	}
+	return ""
+}
+
+func (x *SettingsUpdate) GetFinishRestore() string {
+	if x != nil {
+		return x.FinishRestore
+	}
+	return ""
 }
 
 // Commits route changes as one catalog version, and logs skips. Skips alone create no version.
@@ -2537,7 +2564,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x128\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1c.hollowbrook.ClusterSettingsR\bsettings\x12-\n" +
-	"\x05nodes\x18\x03 \x03(\v2\x17.hollowbrook.NodeRecordR\x05nodes\"\xcd\x02\n" +
+	"\x05nodes\x18\x03 \x03(\v2\x17.hollowbrook.NodeRecordR\x05nodes\"\xf8\x02\n" +
 	"\x0fClusterSettings\x12)\n" +
 	"\x10scheduler_paused\x18\x01 \x01(\bR\x0fschedulerPaused\x12,\n" +
 	"\x12allow_shared_hosts\x18\x02 \x01(\bR\x10allowSharedHosts\x120\n" +
@@ -2545,13 +2572,16 @@ const file_catalog_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\x128\n" +
 	"\x18idempotency_retention_ms\x18\x05 \x01(\x03R\x16idempotencyRetentionMs\x120\n" +
 	"\x14history_retention_ms\x18\x06 \x01(\x03R\x12historyRetentionMs\x12\x1a\n" +
-	"\brevision\x18\a \x01(\x04R\brevision\"\x93\x03\n" +
+	"\brevision\x18\a \x01(\x04R\brevision\x12)\n" +
+	"\x10restoring_backup\x18< \x01(\tR\x0frestoringBackup\"\xdf\x03\n" +
 	"\x0eSettingsUpdate\x12.\n" +
 	"\x10scheduler_paused\x18\x01 \x01(\bH\x00R\x0fschedulerPaused\x88\x01\x01\x125\n" +
 	"\x14replacement_delay_ms\x18\x02 \x01(\x03H\x01R\x12replacementDelayMs\x88\x01\x01\x12,\n" +
 	"\x0fcluster_version\x18\x03 \x01(\rH\x02R\x0eclusterVersion\x88\x01\x01\x12=\n" +
 	"\x18idempotency_retention_ms\x18\x04 \x01(\x03H\x03R\x16idempotencyRetentionMs\x88\x01\x01\x125\n" +
-	"\x14history_retention_ms\x18\x05 \x01(\x03H\x04R\x12historyRetentionMs\x88\x01\x01B\x13\n" +
+	"\x14history_retention_ms\x18\x05 \x01(\x03H\x04R\x12historyRetentionMs\x88\x01\x01\x12#\n" +
+	"\rbegin_restore\x18< \x01(\tR\fbeginRestore\x12%\n" +
+	"\x0efinish_restore\x18= \x01(\tR\rfinishRestoreB\x13\n" +
 	"\x11_scheduler_pausedB\x17\n" +
 	"\x15_replacement_delay_msB\x12\n" +
 	"\x10_cluster_versionB\x1b\n" +

@@ -1,0 +1,95 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// GetConnection returns what another caller needs to reach the same cluster.
+func (c *Client) GetConnection() (network transport.Network, endpoints []string) {
+	return c.config.Network, c.config.Endpoints
+}
+
+// BeginRestore records that the backup with manifestHash is being restored. It fails if another one is.
+func (c *Client) BeginRestore(ctx context.Context, manifestHash string) error {
+	request := &pb.UpdateSettingsRequest{RequestId: c.newRequestID(), BeginRestore: manifestHash}
+	if _, err := callCatalog(ctx, c, api.UpdateSettings, request); err != nil {
+		return err
+	}
+	status, err := c.GetStatus(ctx)
+	if err == nil && status.RestoringBackup != manifestHash {
+		return errors.New("another restore into this cluster began meanwhile")
+	}
+	return err
+}
+
+// FinishRestore reverses [Client.BeginRestore].
+func (c *Client) FinishRestore(ctx context.Context, manifestHash string) error {
+	request := &pb.UpdateSettingsRequest{RequestId: c.newRequestID(), FinishRestore: manifestHash}
+	_, err := callCatalog(ctx, c, api.UpdateSettings, request)
+	return err
+}
+
+// RestoreIdempotency stores a page of a backup's idempotency records in the groups that own their keys.
+// It waits for handoffs, and for groups that are unavailable.
+func (c *Client) RestoreIdempotency(ctx context.Context, records []wire.Record) error {
+	if len(records) == 0 {
+		return nil
+	}
+	return c.waitUntil(ctx, func() (pending string, err error) {
+		recordsByGroup, addresses, err := c.groupRecords(ctx, records)
+		if err != nil {
+			return "", err
+		}
+		records = nil
+		for _, group := range slices.Sorted(maps.Keys(recordsByGroup)) {
+			request := &pb.RestoreIdempotencyRequest{Group: uint32(group)}
+			for _, record := range recordsByGroup[group] {
+				request.Records = record.Append(request.Records)
+			}
+			leader := rpc.NewGroup(c.calls, addresses[group], c.config.CallTimeout/2)
+			_, err := rpc.Invoke(ctx, leader, api.RestoreIdempotency, request, c.config.CallTimeout)
+			if isTemporary(err) || rpc.GetCode(err) == rpc.CodeConflict {
+				records = append(records, recordsByGroup[group]...)
+				pending = fmt.Sprintf("group %d has not stored its idempotency records: %v", group, err)
+			} else if err != nil {
+				return "", err
+			}
+		}
+		return pending, nil
+	})
+}
+
+// groupRecords looks up only the routes that contain keys of records, which are mostly in key order.
+func (c *Client) groupRecords(ctx context.Context, records []wire.Record) (
+	recordsByGroup map[keyspace.GroupID][]wire.Record, addresses map[keyspace.GroupID][]string, err error,
+) {
+	recordsByGroup = map[keyspace.GroupID][]wire.Record{}
+	addresses = map[keyspace.GroupID][]string{}
+	var routes keyspace.Table
+	for _, record := range records {
+		if _, found := routes.Find(record.Key); !found {
+			page, err := callCatalog(ctx, c, api.LookupRoutes, &pb.LookupRoutesRequest{Start: record.Key})
+			if err != nil {
+				return nil, nil, err
+			}
+			routes = routes.Replace(pb.DecodeRoutes(page.GetRoutes().GetRoutes())...)
+			for _, group := range page.GetRoutes().GetGroups() {
+				addresses[keyspace.GroupID(group.GetGroup())] = group.GetAddresses()
+			}
+		}
+		route, _ := routes.Find(record.Key)
+		recordsByGroup[route.Group] = append(recordsByGroup[route.Group], record)
+	}
+	return recordsByGroup, addresses, nil
+}

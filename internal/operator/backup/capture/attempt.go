@@ -1,0 +1,166 @@
+package capture
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+const (
+	// searchTimeout bounds the search for a leader, and the commit of a marker. It outlasts a failover.
+	searchTimeout = 3 * time.Second
+	// pageAttemptTimeout is how long a silent replica delays the read of a page from the next one.
+	pageAttemptTimeout = 5 * time.Second
+	// renewalInterval is a small part of the lease of a pin.
+	renewalInterval = time.Minute
+)
+
+// attempt is one barrier, and the reading of its pins if it succeeds.
+type attempt struct {
+	capture   *Capture
+	clusterID string
+	groups    []*group
+}
+
+// newAttempt leaves out the groups that store nothing, so that they may be down. If one has acquired
+// a span meanwhile, the pinned ownership shows that.
+func newAttempt(c *Capture, status admin.Status) *attempt {
+	a, pinID := &attempt{capture: c, clusterID: status.ClusterID}, c.config.Platform.Random()|1
+	for _, described := range status.Groups {
+		if described.State == admin.GroupCreating || described.RouteCount == 0 && status.PendingHandoffs == 0 {
+			continue
+		}
+		g := &group{id: described.ID, pin: &pb.PinName{Group: uint32(described.ID), Id: pinID}}
+		for _, replica := range described.Replicas {
+			if replica.Name == described.Leader {
+				g.addresses = slices.Insert(g.addresses, 0, replica.Address)
+			} else {
+				g.addresses = append(g.addresses, replica.Address)
+			}
+		}
+		g.leader = rpc.NewGroup(c.calls, g.addresses, attemptTimeout)
+		g.replicas = rpc.NewGroup(c.calls, g.addresses, pageAttemptTimeout)
+		a.groups = append(a.groups, g)
+	}
+	return a
+}
+
+func (a *attempt) isCurrent() bool { return a.capture.attempt == a }
+
+// runStep runs step for all groups at once, and then next. The first failure goes to fail instead.
+func (a *attempt) runStep(name string, step func(g *group, done func(error)), next func(), fail func(error)) {
+	if len(a.groups) == 0 {
+		fail(errors.New("the cluster has no storage group"))
+	}
+	remainingCount := len(a.groups)
+	for _, g := range a.groups {
+		step(g, func(err error) {
+			remainingCount--
+			switch {
+			case !a.isCurrent():
+			case err != nil:
+				fail(fmt.Errorf("%s of group %d: %w", name, g.id, err))
+			case remainingCount == 0:
+				next()
+			}
+		})
+	}
+}
+
+// findLeaders also opens the connections, so that no group pauses for a handshake or a dead group.
+func (a *attempt) findLeaders() {
+	a.runStep("find the leader", func(g *group, done func(error)) {
+		request := &pb.PauseLogRequest{Pin: g.pin}
+		rpc.CallGroup(g.leader, api.PauseLog, request, searchTimeout, func(_ *pb.LogPosition, err error) { done(err) })
+	}, a.pauseLogs, a.capture.retry)
+}
+
+func (a *attempt) pauseLogs() {
+	c := a.capture
+	a.runStep("pause the log", func(g *group, done func(error)) {
+		request := &pb.PauseLogRequest{Pin: g.pin, TimeoutNanos: int64(c.pauseTimeout)}
+		// The log of an idle group does not advance after its pause, so a late reply can still succeed.
+		rpc.Call(c.calls, g.leader.Preferred(), api.PauseLog, request, attemptTimeout, func(last *pb.LogPosition, err error) {
+			g.last = last
+			done(err)
+		})
+	}, a.markLogs, c.retry)
+}
+
+func (a *attempt) markLogs() {
+	c := a.capture
+	a.runStep("mark the log", func(g *group, done func(error)) {
+		request := &pb.MarkLogRequest{Pin: g.pin, Last: g.last}
+		rpc.Call(c.calls, g.leader.Preferred(), api.MarkLog, request, searchTimeout, func(_ *pb.MarkLogResponse, err error) {
+			done(err)
+		})
+	}, a.describePins, func(cause error) {
+		c.pauseTimeout = min(c.pauseTimeout+pauseTimeoutStep, api.MaxLogPause)
+		c.retry(cause)
+	})
+}
+
+// describePins waits for a checkpoint on one follower of each group.
+func (a *attempt) describePins() {
+	c := a.capture
+	a.runStep("find a pin", func(g *group, done func(error)) {
+		rpc.CallGroup(g.replicas, api.DescribePin, g.pin, c.config.Timeout/4, func(description *pb.PinDescription, err error) {
+			g.description = description
+			done(err)
+		})
+	}, a.readPins, c.retry)
+}
+
+func (a *attempt) readPins() {
+	pieces, err := selectCopies(a.groups)
+	if err != nil {
+		a.capture.retry(err)
+		return
+	}
+	result := Result{ClusterID: a.clusterID}
+	var logTime int64
+	for _, g := range a.groups {
+		logTime = max(logTime, g.description.GetLogTimeMs())
+		result.MaxRevision = max(result.MaxRevision, g.description.GetRevision())
+	}
+	result.LogTime = time.UnixMilli(logTime).UTC()
+	a.capture.executor.After(renewalInterval, a.renewPins)
+	a.readPieces(pieces, func(err error) { a.capture.finish(result, err) })
+}
+
+// renewPins keeps the pins that are not being read, so that each follower can replace the other.
+func (a *attempt) renewPins() {
+	if !a.isCurrent() {
+		return
+	}
+	for _, g := range a.groups {
+		for _, address := range g.addresses {
+			rpc.Call(a.capture.calls, address, api.DescribePin, g.pin, pageAttemptTimeout, func(*pb.PinDescription, error) {})
+		}
+	}
+	a.capture.executor.After(renewalInterval, a.renewPins)
+}
+
+// releasePins calls every replica once. The pin of one that does not answer expires.
+func (a *attempt) releasePins(done func()) {
+	remainingCount := 1
+	countReply := func(*pb.ReleasePinResponse, error) {
+		remainingCount--
+		if remainingCount == 0 {
+			done()
+		}
+	}
+	for _, g := range a.groups {
+		for _, address := range g.addresses {
+			remainingCount++
+			rpc.Call(a.capture.calls, address, api.ReleasePin, g.pin, attemptTimeout, countReply)
+		}
+	}
+	countReply(nil, nil)
+}

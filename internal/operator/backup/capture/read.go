@@ -1,0 +1,164 @@
+package capture
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// readerCount is the number of pages that are being read or written at once.
+const readerCount = 16
+
+// stream is one section of one piece.
+type stream struct {
+	piece
+	section pb.Section
+	// logTime is the owner's, and decides which records had expired.
+	logTime int64
+	// cursor is where the next page begins. It is empty at the start.
+	cursor []byte
+}
+
+// listStreams needs no merge for idempotency records: nothing changes or deletes a live one.
+func listStreams(pieces []piece) (streams []stream) {
+	for _, p := range pieces {
+		logTime := p.owner.description.GetLogTimeMs()
+		streams = append(streams, stream{piece: p, section: pb.Section_SECTION_DATA, logTime: logTime})
+		for _, holder := range []*group{p.owner, p.source} {
+			if holder != nil {
+				copied := piece{Span: p.Span, owner: holder}
+				streams = append(streams, stream{piece: copied, section: pb.Section_SECTION_IDEMPOTENCY, logTime: logTime})
+			}
+		}
+	}
+	return streams
+}
+
+// readPieces takes one page from each stream in turn, which spreads the load evenly over the groups.
+// It calls done at the first error, or after the last page.
+func (a *attempt) readPieces(pieces []piece, done func(error)) {
+	queue, activeCount := listStreams(pieces), 0
+	var startReads func()
+	startReads = func() {
+		for ; len(queue) > 0 && activeCount < readerCount; queue = queue[1:] {
+			current := queue[0]
+			activeCount++
+			a.copyPage(current, func(cursor []byte, err error) {
+				activeCount--
+				if len(cursor) > 0 {
+					current.cursor = cursor
+					queue = append(queue, current)
+				}
+				if err != nil || activeCount+len(queue) == 0 {
+					done(err)
+				} else if a.isCurrent() {
+					startReads()
+				}
+			})
+		}
+	}
+	startReads()
+}
+
+// copyPage writes the next page of s, and passes the cursor after it to done.
+func (a *attempt) copyPage(s stream, done func(cursor []byte, err error)) {
+	fail := func(err error) { done(nil, err) }
+	if s.source == nil {
+		a.readPage(s.owner, s, fail, func(page *pb.PinPage) {
+			a.writePage(s, page.GetRecords(), nil, page.GetCursor(), done)
+		})
+		return
+	}
+	a.readPage(s.source, s, fail, func(older *pb.PinPage) {
+		cursor := older.GetCursor()
+		s.Span = s.Intersect(keyspace.Span{End: cursor})
+		a.readPage(s.owner, s, fail, func(newer *pb.PinPage) {
+			if len(newer.GetCursor()) > 0 {
+				cursor = newer.GetCursor()
+			}
+			a.writePage(s, newer.GetRecords(), older.GetRecords(), cursor, done)
+		})
+	})
+}
+
+func (a *attempt) readPage(holder *group, s stream, fail func(error), done func(*pb.PinPage)) {
+	config := a.capture.config
+	request := &pb.ReadPinRequest{
+		Pin: holder.pin, Section: s.section, Span: pb.NewSpan(s.Span), Cursor: s.cursor, MaxBytes: uint32(config.PageBytes),
+	}
+	rpc.CallGroup(holder.replicas, api.ReadPin, request, config.Timeout, func(page *pb.PinPage, err error) {
+		switch {
+		case !a.isCurrent():
+		case err != nil:
+			fail(fmt.Errorf("no replica of group %d returned its pinned records within %s: %w", holder.id, config.Timeout, err))
+		default:
+			done(page)
+		}
+	})
+}
+
+func (a *attempt) writePage(s stream, newer, older, cursor []byte, done func(cursor []byte, err error)) {
+	c := a.capture
+	c.writingCount++
+	c.writers.Submit(func() {
+		records, err := mergeRecords(newer, older, cursor, s.logTime)
+		if err == nil && len(records) > 0 {
+			err = c.config.WritePage(s.section, records)
+		}
+		c.executor.Submit(func() {
+			c.writingCount--
+			done(cursor, err)
+		})
+	})
+}
+
+// mergeRecords returns the records that are live at logTime: those of newer, and those of older that
+// precede olderEnd and whose key newer lacks. Unless older is empty, both are in key order.
+func mergeRecords(newer, older, olderEnd []byte, logTime int64) ([]byte, error) {
+	merged := make([]byte, 0, len(newer)+len(older))
+	for len(newer) > 0 || len(older) > 0 {
+		var newerRecord, olderRecord wire.Record
+		newerSize, err := decodeFirstRecord(newer, &newerRecord)
+		if err != nil {
+			return nil, err
+		}
+		olderSize, err := decodeFirstRecord(older, &olderRecord)
+		if err != nil {
+			return nil, err
+		}
+		order := bytes.Compare(newerRecord.Key, olderRecord.Key)
+		switch {
+		case olderSize > 0 && !keyspace.IsBeforeEnd(olderRecord.Key, olderEnd):
+			older = nil
+		case olderSize > 0 && newerSize > 0 && order == 0:
+			older = older[olderSize:]
+		case olderSize > 0 && (newerSize == 0 || order > 0):
+			merged = appendIfLive(merged, older[:olderSize], olderRecord.ExpiresAt, logTime)
+			older = older[olderSize:]
+		default:
+			merged = appendIfLive(merged, newer[:newerSize], newerRecord.ExpiresAt, logTime)
+			newer = newer[newerSize:]
+		}
+	}
+	return merged, nil
+}
+
+// decodeFirstRecord returns a size of 0 if records is empty.
+func decodeFirstRecord(records []byte, record *wire.Record) (size int, err error) {
+	if len(records) == 0 {
+		return 0, nil
+	}
+	return record.Decode(records)
+}
+
+func appendIfLive(buffer, encoded []byte, expiresAt, logTime int64) []byte {
+	if expiresAt != 0 && expiresAt <= logTime {
+		return buffer
+	}
+	return append(buffer, encoded...)
+}

@@ -1,0 +1,34 @@
+package api
+
+import (
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// The limits of [PauseLog], which bound what any caller can cost a group's writes.
+const (
+	MaxLogPause         = 100 * time.Millisecond
+	MinLogPauseInterval = 500 * time.Millisecond
+)
+
+// The calls of a backup to storage nodes.
+var (
+	// PauseLog makes a leader stop proposing, and returns its last entry.
+	PauseLog = rpc.Method[*pb.PauseLogRequest, *pb.LogPosition]{Name: "backup.PauseLog", Role: transport.RoleRead}
+	// MarkLog ends the pause, and commits a marker directly after that entry.
+	MarkLog = rpc.Method[*pb.MarkLogRequest, *pb.MarkLogResponse]{Name: "backup.MarkLog", Role: transport.RoleRead}
+	// DescribePin is unavailable on a replica that does not have the pin, or not yet.
+	DescribePin = rpc.Method[*pb.PinName, *pb.PinDescription]{Name: "backup.DescribePin", Role: transport.RoleRead}
+	// ReadPin returns one page, and is unavailable like DescribePin.
+	ReadPin = rpc.Method[*pb.ReadPinRequest, *pb.PinPage]{Name: "backup.ReadPin", Role: transport.RoleRead}
+	// ReleasePin ends the attempt's pause and removes its pin, also one that is still being written.
+	ReleasePin = rpc.Method[*pb.PinName, *pb.ReleasePinResponse]{Name: "backup.ReleasePin", Role: transport.RoleRead}
+)
+
+// RestoreIdempotency makes a leader commit idempotency records of a backup.
+var RestoreIdempotency = rpc.Method[*pb.RestoreIdempotencyRequest, *pb.RestoreIdempotencyResponse]{
+	Name: "backup.RestoreIdempotency", Role: transport.RoleAdmin,
+}

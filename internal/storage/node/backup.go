@@ -1,0 +1,184 @@
+package node
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store"
+)
+
+// maxBackupPageBytes bounds a page of a pin, and the idempotency records of one entry. Either may
+// exceed it by one record.
+const maxBackupPageBytes = 2 << 20
+
+// backupService serves the calls of backups and restores.
+type backupService struct {
+	node *Node
+	// reader blocks on the disk.
+	reader platform.Executor
+	// barrier never blocks, because every group's writes wait for it. It owns the fields below.
+	barrier platform.Executor
+	// pausedPin is the attempt of the last pause, until its marker or release. It is 0 otherwise.
+	pausedPin store.PinID
+	// nextPauseTime is the monotonic time from which another pause may begin.
+	nextPauseTime time.Duration
+}
+
+func startBackupService(n *Node) *backupService {
+	host := n.config.Platform
+	b := &backupService{node: n, reader: host.NewExecutor("backup-read"), barrier: host.NewExecutor("backup")}
+	rpc.Handle(n.server, api.PauseLog, b.barrier, b.pauseLog)
+	rpc.Handle(n.server, api.MarkLog, b.barrier, b.markLog)
+	rpc.Handle(n.server, api.ReleasePin, b.barrier, b.releasePin)
+	rpc.Handle(n.server, api.RestoreIdempotency, b.barrier, b.restoreIdempotency)
+	rpc.Handle(n.server, api.DescribePin, b.reader, b.describePin)
+	rpc.Handle(n.server, api.ReadPin, b.reader, b.readPin)
+	return b
+}
+
+func (b *backupService) close() {
+	b.reader.Close()
+	b.barrier.Close()
+}
+
+// getReplica returns the node's replica of group. The caller's addresses may be stale.
+func (b *backupService) getReplica(group uint32) (*replica, error) {
+	r := b.node.replica.Load()
+	if r == nil || r.group != keyspace.GroupID(group) {
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "node %s runs no replica of group %d", b.node.config.Name, group)
+	}
+	return r, nil
+}
+
+func (b *backupService) getLeader(group uint32) (*replica, error) {
+	r, err := b.getReplica(group)
+	if err != nil {
+		return nil, err
+	}
+	if isLeader, address := r.GetLeader(); !isLeader {
+		return nil, rpc.NewNotLeaderError(address)
+	}
+	return r, nil
+}
+
+func (b *backupService) pauseLog(request *pb.PauseLogRequest, reply func(*pb.LogPosition, error)) {
+	r, err := b.getLeader(request.GetPin().GetGroup())
+	timeout, now := time.Duration(request.GetTimeoutNanos()), b.node.config.Platform.Monotonic()
+	switch {
+	case err != nil:
+		reply(nil, err)
+	case timeout < 0 || timeout > api.MaxLogPause || request.GetPin().GetId() == 0:
+		reply(nil, rpc.Errorf(rpc.CodeInvalidArgument, "a pause needs a pin ID, and a timeout of at most %s", api.MaxLogPause))
+	case now < b.nextPauseTime:
+		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "the last pause began less than %s ago", api.MinLogPauseInterval))
+	case timeout == 0:
+		reply(&pb.LogPosition{}, nil)
+	default:
+		b.pausedPin = store.PinID(request.GetPin().GetId())
+		b.nextPauseTime = now + api.MinLogPauseInterval
+		r.log.PauseProposals(timeout, func(last replication.Position, err error) {
+			if err != nil {
+				err = rpc.NewNotLeaderError("")
+			}
+			reply(&pb.LogPosition{Index: last.Index, Term: last.Term}, err)
+		})
+	}
+}
+
+func (b *backupService) markLog(request *pb.MarkLogRequest, reply func(*pb.MarkLogResponse, error)) {
+	id := store.PinID(request.GetPin().GetId())
+	r, err := b.getLeader(request.GetPin().GetGroup())
+	if err == nil && (id == 0 || id != b.pausedPin) {
+		err = rpc.Errorf(rpc.CodeConflict, "the log was not paused for pin %s", id)
+	}
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	b.pausedPin = 0
+	hasFollower := slices.ContainsFunc(r.log.Status().Members, func(member replication.MemberStatus) bool {
+		return member.Member.GetReplicaId() != r.id && !member.Member.GetLearner()
+	})
+	last := replication.Position{Index: request.GetLast().GetIndex(), Term: request.GetLast().GetTerm()}
+	r.log.ProposeAfter(last, replication.Proposal{
+		Data: store.Marker{PinID: id, PinsOnProposer: !hasFollower}.Encode(),
+		Tag:  completion(func(_ []byte, err error) { reply(&pb.MarkLogResponse{}, err) }),
+	})
+}
+
+func (b *backupService) releasePin(name *pb.PinName, reply func(*pb.ReleasePinResponse, error)) {
+	r, err := b.getReplica(name.GetGroup())
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	id := store.PinID(name.GetId())
+	if id == b.pausedPin {
+		b.pausedPin = 0
+		r.log.ResumeProposals()
+	}
+	r.store.ReleasePin(id)
+	reply(&pb.ReleasePinResponse{}, nil)
+}
+
+func (b *backupService) describePin(name *pb.PinName, reply func(*pb.PinDescription, error)) {
+	r, err := b.getReplica(name.GetGroup())
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	description, err := r.store.DescribePin(store.PinID(name.GetId()))
+	reply(description, b.convertStoreError(err))
+}
+
+func (b *backupService) readPin(request *pb.ReadPinRequest, reply func(*pb.PinPage, error)) {
+	r, err := b.getReplica(request.GetPin().GetGroup())
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	id, maxBytes := store.PinID(request.GetPin().GetId()), int(min(request.GetMaxBytes(), maxBackupPageBytes))
+	page, err := r.store.ReadPin(id, request.GetSection(), request.GetSpan().Decode(), request.GetCursor(), maxBytes)
+	reply(page, b.convertStoreError(err))
+}
+
+func (b *backupService) restoreIdempotency(
+	request *pb.RestoreIdempotencyRequest, reply func(*pb.RestoreIdempotencyResponse, error),
+) {
+	r, err := b.getLeader(request.GetGroup())
+	switch size := len(request.GetRecords()); {
+	case err != nil:
+		reply(nil, err)
+	case size > 2*maxBackupPageBytes:
+		reply(nil, rpc.Errorf(rpc.CodeInvalidArgument, "the records have %d bytes, the limit is %d", size, 2*maxBackupPageBytes))
+	case r.store.IsOverloaded() || r.store.IsDiskFull():
+		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "group %d is overloaded or short of disk space", r.group))
+	default:
+		r.log.Propose(replication.Proposal{
+			Data: store.EncodeRestoreIdempotency(request.GetRecords()), IsBackground: true,
+			Tag: completion(func(_ []byte, err error) { reply(&pb.RestoreIdempotencyResponse{}, b.convertStoreError(err)) }),
+		})
+	}
+}
+
+// convertStoreError makes the caller try another replica, unless that cannot help.
+func (b *backupService) convertStoreError(err error) error {
+	code := rpc.CodeUnavailable
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, store.ErrNotServed):
+		code = rpc.CodeConflict
+	case errors.Is(err, wire.ErrMalformed) && !errors.Is(err, store.ErrCorrupt):
+		code = rpc.CodeInvalidArgument
+	}
+	return rpc.Errorf(code, "node %s: %v", b.node.config.Name, err)
+}

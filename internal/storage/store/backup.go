@@ -1,0 +1,153 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+)
+
+// pinReadShare is the part of the time for reading a page of a pin. The rest belongs to the log.
+const pinReadShare = 0.5
+
+// ErrNotServed reports restored records of which one has a key that the group does not serve.
+var ErrNotServed = errors.New("the group does not serve every key of the records")
+
+// DescribePin returns the state at a marker, or [ErrNoPin]. It may block on the disk.
+func (s *Store) DescribePin(id PinID) (*pb.PinDescription, error) {
+	description := &pb.PinDescription{}
+	err := s.readPin(id, func(p *pin, _ diskReader) error {
+		description.LogTimeMs = p.state.logTime
+		description.Revision = p.state.revision
+		for _, segment := range p.state.ownership.Segments() {
+			description.Spans = append(description.Spans, describeSegment(segment)...)
+		}
+		return nil
+	})
+	return description, err
+}
+
+func describeSegment(segment *ownership.Segment) (spans []*pb.PinnedSpan) {
+	addSpan := func(span keyspace.Span, state pb.PinnedSpan_State) {
+		route := segment.Route
+		route.Span = span
+		spans = append(spans, &pb.PinnedSpan{Route: pb.NewRoute(route), State: state})
+	}
+	switch segment.Phase {
+	case ownership.Owned:
+		addSpan(segment.Span, pb.PinnedSpan_COMPLETE)
+	case ownership.Released:
+		addSpan(segment.Span, pb.PinnedSpan_RELEASED)
+	case ownership.Importing:
+		for _, interval := range segment.Imported {
+			addSpan(interval, pb.PinnedSpan_COMPLETE)
+		}
+		for _, gap := range segment.Imported.FindGaps(segment.Span) {
+			addSpan(gap, pb.PinnedSpan_PARTIAL)
+		}
+	}
+	return spans
+}
+
+// ReadPin returns about maxBytes of the records of span at a marker, or [ErrNoPin]. cursor is that of
+// the previous page, or empty. It may block on the disk.
+func (s *Store) ReadPin(id PinID, section pb.Section, span keyspace.Span, cursor []byte, maxBytes int) (*pb.PinPage, error) {
+	var storageSpan keyspace.Span
+	switch section {
+	case pb.Section_SECTION_DATA:
+		storageSpan = getDataSpan(span)
+	case pb.Section_SECTION_IDEMPOTENCY:
+		storageSpan = getIdempotencySpan(span)
+	default:
+		return nil, fmt.Errorf("section %d is unknown: %w", section, wire.ErrMalformed)
+	}
+	namespace := storageSpan.Start[0]
+	storageSpan = storageSpan.Intersect(keyspace.Span{Start: append([]byte{namespace}, cursor...)})
+	page := &pb.PinPage{}
+	if storageSpan.IsEmpty() {
+		return page, nil
+	}
+	err := s.readPin(id, func(_ *pin, disk diskReader) error {
+		pacer := s.newPacer(func() float64 { return pinReadShare })
+		var record cache.Record
+		var value []byte
+		disk.SetBounds(storageSpan.Start, storageSpan.End)
+		disk.First()
+		for index := 0; disk.Valid(); index++ {
+			if len(page.Records) >= max(maxBytes, 1) {
+				page.Cursor = bytes.Clone(disk.Key()[1:])
+				return nil
+			}
+			if err := disk.readRecord(&record); err != nil {
+				return err
+			}
+			if namespace == namespaceIdempotency {
+				suffix := disk.Key()[findUserKeyEnd(disk.Key()):]
+				value = append(wire.AppendBytes(value[:0], suffix), record.Value...)
+				record.Value = value
+			}
+			page.Records = appendExportedRecord(page.Records, getUserKey(disk.Key()), &record)
+			pacer.pauseAt(index)
+			disk.Next()
+		}
+		return nil
+	})
+	return page, err
+}
+
+// EncodeRestoreIdempotency returns a log entry that stores the idempotency records of [Store.ReadPin].
+// Its [Completer] receives [ErrNotServed] or [wire.ErrMalformed] if it stored none.
+func EncodeRestoreIdempotency(records []byte) []byte {
+	return append(appendEntryHeader(nil, kindRestoreIdempotency), records...)
+}
+
+// visitIdempotencyRecords calls visit with the storage key and the stored form of each of records. The
+// value of an exported record is the storage key after the user key, with its length, and the stored value.
+func visitIdempotencyRecords(records []byte, visit func(storageKey []byte, stored *cache.Record) error) error {
+	var storageKey []byte
+	for record, err := range wire.DecodeRecords(records) {
+		if err != nil {
+			return err
+		}
+		reader := wire.NewReader(record.Value)
+		suffix := reader.Bytes()
+		storageKey = append(appendIdempotencyPrefix(storageKey[:0], record.Key), suffix...)
+		stored := cache.Record{Present: true, Revision: record.Revision, ExpiresAt: record.ExpiresAt, Value: reader.Rest()}
+		isValid := reader.Err() == nil && len(suffix) > 2 && suffix[0] == 0 && suffix[1] != escapedZero && stored.ExpiresAt > 0
+		if !isValid || !isStorable(&wire.Record{Key: storageKey, Value: stored.Value}) {
+			return fmt.Errorf("idempotency record of key %.64q: %w", record.Key, wire.ErrMalformed)
+		}
+		if err := visit(storageKey, &stored); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// restoreIdempotency stores all of records or none. A live record stays, so a repeat has no effect.
+func (a *applier) restoreIdempotency(records []byte) error {
+	state := &a.store.state
+	a.rejection = visitIdempotencyRecords(records, func(storageKey []byte, _ *cache.Record) error {
+		if key := getUserKey(storageKey); !state.ownership.Find(key).CanServe(key) {
+			return ErrNotServed
+		}
+		return nil
+	})
+	if a.rejection != nil {
+		return nil
+	}
+	return visitIdempotencyRecords(records, func(storageKey []byte, stored *cache.Record) error {
+		key := cache.NewKey(storageKey)
+		_, err := a.loadRecord(key)
+		if err == nil && !a.current.Present && !isExpired(stored, state.logTime) {
+			a.store.cache.Put(key, stored)
+			state.idempotency.noteRecord(storageKey, stored.ExpiresAt, state.logTime)
+		}
+		return err
+	})
+}

@@ -1,0 +1,281 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/durable"
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+)
+
+const (
+	// PinLease is how long a pin stays after its last use, or after the store has opened.
+	PinLease = 10 * time.Minute
+	// maxPinCount bounds the old versions that stay on the disk. One more displaces the least recently used.
+	maxPinCount = 4
+	// maxReleasedPinCount is how many releases are remembered, for markers that apply after them.
+	maxReleasedPinCount = 64
+	// A pin is read sequentially, so it needs almost no cache.
+	pinCacheSize, maxPinOpenFiles = 1 << 20, 64
+	// temporaryPinSuffix marks a directory that is being created or removed.
+	temporaryPinSuffix = ".tmp"
+)
+
+// ErrNoPin reports that the replica has not made the pin yet, never will, or has removed it.
+var ErrNoPin = errors.New("this replica does not have the pin")
+
+// PinID identifies a [Marker] and the pins that replicas make at it.
+type PinID uint64
+
+func (id PinID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// pin is the database at a marker: a directory of hard links, which survives restarts, compactions and
+// the installation of a snapshot.
+type pin struct {
+	directory string
+	// lastUse is in monotonic time. The mutex of the pinSet guards it.
+	lastUse time.Duration
+
+	// mutex is held to use the fields below.
+	mutex    sync.Mutex
+	database *pebble.DB // Opened at the first use.
+	state    state
+	isClosed bool
+}
+
+// pinSet is the pins of a store. Its mutex is never held while another is taken.
+type pinSet struct {
+	store *Store
+	// remover is separate from the store's other executors, because removal is paced.
+	remover platform.Executor
+
+	mutex    sync.Mutex
+	byID     map[PinID]*pin
+	released []PinID // Oldest first.
+	// closing is the discarded pins that the remover has not closed yet.
+	closing []*pin
+}
+
+func (p *pinSet) getRoot() string {
+	return p.store.config.FS.PathJoin(p.store.config.Directory, "pins")
+}
+
+// load finds the pins of earlier runs, and removes the directories that they left unfinished.
+func (p *pinSet) load(s *Store) error {
+	p.store = s
+	p.byID = map[PinID]*pin{}
+	fs := s.config.FS
+	if err := errors.Join(fs.MkdirAll(p.getRoot(), 0o700), durable.SyncDirectory(fs, s.config.Directory)); err != nil {
+		return err
+	}
+	names, err := fs.List(p.getRoot())
+	for _, name := range names {
+		directory := fs.PathJoin(p.getRoot(), name)
+		if id, parseErr := strconv.ParseUint(name, 16, 64); parseErr == nil {
+			p.byID[PinID(id)] = &pin{directory: directory, lastUse: s.config.Platform.Monotonic()}
+		} else {
+			err = errors.Join(err, fs.RemoveAll(directory))
+		}
+	}
+	return err
+}
+
+// create pins the database as id, unless id is 0. The caller holds diskMutex. A failure costs only
+// this replica's copy of the pin.
+func (p *pinSet) create(id PinID) {
+	if id == 0 || p.isReleased(id) {
+		return
+	}
+	config := p.store.config
+	directory := config.FS.PathJoin(p.getRoot(), id.String())
+	if _, err := config.FS.Stat(directory); err == nil {
+		return // A replica that is rebuilt from its log applies the marker again.
+	}
+	err := p.store.database.Checkpoint(directory + temporaryPinSuffix)
+	if err == nil {
+		err = config.FS.Rename(directory+temporaryPinSuffix, directory)
+	}
+	if err == nil {
+		err = durable.SyncDirectory(config.FS, p.getRoot())
+	}
+	if err != nil {
+		config.Logger.Warn("creating a pin failed", "pin", id, "error", err)
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.byID) >= maxPinCount {
+		p.discard(slices.MinFunc(p.listIDs(), func(a, b PinID) int { return int(p.byID[a].lastUse - p.byID[b].lastUse) }))
+	}
+	p.byID[id] = &pin{directory: directory, lastUse: config.Platform.Monotonic()}
+	if slices.Contains(p.released, id) {
+		p.discard(id)
+	}
+}
+
+func (p *pinSet) listIDs() []PinID { return slices.Sorted(maps.Keys(p.byID)) }
+
+func (p *pinSet) isReleased(id PinID) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.Contains(p.released, id)
+}
+
+// ReleasePin removes the pin id, or keeps the replica from making it. It never blocks on the disk.
+func (s *Store) ReleasePin(id PinID) {
+	p := &s.pins
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !slices.Contains(p.released, id) {
+		p.released = append(p.released[max(len(p.released)+1-maxReleasedPinCount, 0):], id)
+	}
+	p.discard(id)
+}
+
+// CountPins returns the number of pins. It never blocks on the disk.
+func (s *Store) CountPins() int {
+	s.pins.mutex.Lock()
+	defer s.pins.mutex.Unlock()
+	return len(s.pins.byID)
+}
+
+// expire discards the pins whose lease has ended, or all if the disk is low: a backup must fail
+// before the group's writes do.
+func (p *pinSet) expire() {
+	config, isDiskFull := p.store.config, p.store.IsDiskFull()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, id := range p.listIDs() {
+		if isDiskFull || config.Platform.Monotonic()-p.byID[id].lastUse > PinLease {
+			config.Logger.Warn("removing a pin that was not released", "pin", id, "disk_full", isDiskFull)
+			p.discard(id)
+		}
+	}
+}
+
+// discard forgets the pin id, if it exists, and removes its files later. The caller holds the mutex.
+func (p *pinSet) discard(id PinID) {
+	discarded := p.byID[id]
+	if discarded == nil {
+		return
+	}
+	delete(p.byID, id)
+	p.closing = append(p.closing, discarded)
+	p.remover.Submit(func() {
+		if err := p.removeFiles(discarded); err != nil && !errors.Is(err, ErrClosed) {
+			p.store.config.Logger.Warn("removing a pin failed", "pin", id, "error", err)
+		}
+	})
+}
+
+func (p *pinSet) removeFiles(removed *pin) error {
+	s := p.store
+	if err := s.beginUse(); err != nil {
+		return err
+	}
+	defer s.endUse()
+	removed.close()
+	p.mutex.Lock()
+	p.closing = slices.DeleteFunc(p.closing, func(other *pin) bool { return other == removed })
+	p.mutex.Unlock()
+	fs, directory := databaseFS{s.config.FS, s}, removed.directory+temporaryPinSuffix
+	// After the rename is durable, a crash cannot leave a pin with a part of its files.
+	if err := errors.Join(fs.Rename(removed.directory, directory), durable.SyncDirectory(fs, p.getRoot())); err != nil {
+		return err
+	}
+	names, err := fs.List(directory)
+	for _, name := range names {
+		err = errors.Join(err, fs.Remove(fs.PathJoin(directory, name)))
+	}
+	return errors.Join(err, fs.Remove(directory))
+}
+
+// close closes the open pins, and keeps their files. The caller holds useMutex exclusively.
+func (p *pinSet) close() {
+	p.remover.Close()
+	p.mutex.Lock()
+	pins := slices.AppendSeq(slices.Clone(p.closing), maps.Values(p.byID))
+	p.mutex.Unlock()
+	for _, open := range pins {
+		open.close()
+	}
+}
+
+func (p *pin) close() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.database != nil {
+		_ = p.database.Close() // Nothing was written.
+	}
+	p.database = nil
+	p.isClosed = true
+}
+
+// readPin renews the lease of the pin id, and calls read with a reader of all its storage keys. Damage
+// in a pin does not stop the store, whose current version may no longer have that file.
+func (s *Store) readPin(id PinID, read func(p *pin, disk diskReader) error) error {
+	if err := s.beginUse(); err != nil {
+		return err
+	}
+	defer s.endUse()
+	s.pins.mutex.Lock()
+	p := s.pins.byID[id]
+	if p != nil {
+		p.lastUse = s.config.Platform.Monotonic()
+	}
+	s.pins.mutex.Unlock()
+	if p == nil {
+		return ErrNoPin
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isClosed {
+		return ErrNoPin
+	}
+	if p.database == nil {
+		if err := p.open(s); err != nil {
+			return fmt.Errorf("open pin %s: %w", id, err)
+		}
+	}
+	iterator, err := p.database.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	disk := diskReader{Iterator: iterator}
+	return errors.Join(read(p, disk), disk.close())
+}
+
+func (p *pin) open(s *Store) error {
+	options := s.newPebbleOptions()
+	options.ReadOnly = true
+	options.DisableTableStats = true
+	options.CacheSize = pinCacheSize
+	options.MaxOpenFiles = maxPinOpenFiles
+	options.EventListener.DataCorruption = func(pebble.DataCorruptionInfo) {} // The read returns the error.
+	database, err := pebble.Open(p.directory, options)
+	if err != nil {
+		return err
+	}
+	iterator, err := database.NewIter(nil)
+	if err != nil {
+		return errors.Join(err, database.Close())
+	}
+	disk := diskReader{Iterator: iterator}
+	pinned, found, err := disk.readState()
+	if err == nil && !found {
+		err = fmt.Errorf("%w: the pin has no metadata", ErrCorrupt)
+	}
+	if err = errors.Join(err, disk.close()); err != nil {
+		return errors.Join(err, database.Close())
+	}
+	p.database = database
+	p.state = pinned
+	return nil
+}
