@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -12,15 +13,31 @@ import (
 func (t *Table) Append(buffer []byte) []byte {
 	buffer = binary.AppendVarint(buffer, t.floor)
 	t.byBirth.Scan(func(session *Session) bool {
-		buffer = binary.AppendUvarint(session.id.Append(buffer), session.watermark)
-		buffer = binary.AppendUvarint(buffer, uint64(len(session.pages)))
+		buffer = session.appendHeader(buffer, len(session.pages))
 		for _, page := range session.pages {
-			buffer = binary.LittleEndian.AppendUint64(binary.AppendUvarint(buffer, page.number), page.applied)
-			buffer = wire.AppendBytes(buffer, page.results)
+			buffer = page.append(buffer, page.results)
 		}
 		return true
 	})
 	return buffer
+}
+
+func (s *Session) appendHeader(buffer []byte, pageCount int) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(s.id.Append(buffer), s.watermark), uint64(pageCount))
+}
+
+// append appends the page with results in the place of its own.
+func (p *page) append(buffer, results []byte) []byte {
+	return wire.AppendBytes(binary.LittleEndian.AppendUint64(binary.AppendUvarint(buffer, p.number), p.applied), results)
+}
+
+// decode overwrites p with a page that aliases the reader's data.
+func (p *page) decode(reader *wire.Reader) error {
+	*p = page{number: reader.Uvarint(), applied: reader.Fixed64(), results: reader.Bytes()}
+	if reader.Err() != nil || p.applied == 0 {
+		return fmt.Errorf("page %d is truncated or empty: %w", p.number, wire.ErrMalformed)
+	}
+	return nil
 }
 
 // Decode returns the table that [Table.Append] encoded. The table does not alias encoded.
@@ -33,22 +50,27 @@ func Decode(encoded []byte) (*Table, error) {
 			return nil, fmt.Errorf("session %v is repeated or not above floor %d: %w", id, table.floor, wire.ErrMalformed)
 		}
 		if err := table.getSession(id).decode(&reader); err != nil {
-			return nil, err
+			return nil, fmt.Errorf("session %v: %w", id, err)
 		}
 	}
 	return table, reader.Err()
 }
 
 func (s *Session) decode(reader *wire.Reader) error {
+	s.keys.add(newKeyRange(keyspace.Span{}))
 	s.watermark = reader.Uvarint()
+	var decoded page
 	for range reader.Uvarint() {
-		number, applied, results := reader.Uvarint(), reader.Fixed64(), reader.Bytes()
-		if index, _ := s.findPage(number); reader.Err() != nil || applied == 0 || index != len(s.pages) {
-			return fmt.Errorf("page %d of session %v is truncated, empty or out of order: %w", number, s.id, wire.ErrMalformed)
+		if err := decoded.decode(reader); err != nil {
+			return err
 		}
-		page := s.getPage(number)
-		page.applied, page.results = applied, append(page.results, results...)
-		s.table.resultBytes += len(results)
+		if index, _ := s.findPage(decoded.number); index != len(s.pages) {
+			return fmt.Errorf("page %d is out of order: %w", decoded.number, wire.ErrMalformed)
+		}
+		page := s.getPage(decoded.number)
+		page.applied = decoded.applied
+		page.results = s.table.buffers.append(nil, decoded.results)
+		s.table.resultBytes += len(decoded.results)
 	}
 	return reader.Err()
 }

@@ -18,6 +18,9 @@ import (
 // A page covers 64 consecutive sequences, so the order in which retries arrive has little cost.
 const pageShift = 6
 
+// minShrunkPageCount is the spare capacity from which a session's list of pages is reallocated.
+const minShrunkPageCount = 16
+
 type page struct {
 	number  uint64 // Sequence >> pageShift.
 	applied uint64 // One bit per sequence.
@@ -46,12 +49,13 @@ type Session struct {
 	watermark uint64
 	// pages is ordered by number, and has no page that lies wholly below watermark.
 	pages []*page
+	keys  keyRange
 }
 
 // Lookup reports whether the operation with sequence must not apply, because it has applied or is
 // below the watermark. result is then its encoded result, or nil if that is no longer stored.
 func (s *Session) Lookup(sequence uint64) (result []byte, isDuplicate bool) {
-	if sequence < s.watermark {
+	if s.IsAnswered(sequence) {
 		return nil, true
 	}
 	index, found := s.findPage(sequence >> pageShift)
@@ -67,8 +71,12 @@ func (s *Session) Lookup(sequence uint64) (result []byte, isDuplicate bool) {
 	return result, true
 }
 
-// Record notes that the operation with sequence applied, and copies its encoded result.
-func (s *Session) Record(sequence uint64, result []byte) {
+// IsAnswered reports whether the client no longer waits for the operation with sequence.
+func (s *Session) IsAnswered(sequence uint64) bool { return sequence < s.watermark }
+
+// Record notes that the operation with sequence applied to key, and copies its encoded result.
+func (s *Session) Record(sequence uint64, key, result []byte) {
+	s.keys.addKey(key)
 	page := s.getPage(sequence >> pageShift)
 	page.applied |= getBit(sequence)
 	s.table.appendResult(page, result)
@@ -109,6 +117,9 @@ func (s *Session) raiseWatermark(watermark uint64) {
 		obsoleteCount++
 	}
 	s.pages = slices.Delete(s.pages, 0, obsoleteCount)
+	if cap(s.pages) > minShrunkPageCount+4*len(s.pages) {
+		s.pages = append([]*page(nil), s.pages...)
+	}
 }
 
 // merge adds what other knows. Both describe the same session.
@@ -118,15 +129,7 @@ func (s *Session) merge(other *Session) {
 		target := s.getPage(source.number)
 		missing := source.applied &^ target.applied
 		target.applied |= source.applied
-		if missing == 0 {
-			continue
-		}
-		source.visitResults(func(sequence uint64, encoded []byte) bool {
-			if missing&getBit(sequence) != 0 {
-				s.table.appendResult(target, encoded)
-			}
-			return true
-		})
+		s.table.copyResults(target, source, missing)
 	}
 	s.watermark = 0 // Makes raiseWatermark release the merged pages that are obsolete.
 	s.raiseWatermark(watermark)

@@ -1,6 +1,8 @@
 package dedup
 
 import (
+	"slices"
+
 	"github.com/tidwall/btree"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
@@ -18,14 +20,11 @@ type limits struct {
 	resultBytes, pageCount, sessionCount int
 }
 
-// An encoded table has at most about 12 MiB with these limits.
+// An encoded table has at most about 16 MiB with these limits.
 var defaultLimits = limits{resultBytes: 4 << 20, pageCount: 256 << 10, sessionCount: 100_000}
 
-// Bounds of the pages that are kept for reuse.
-const (
-	maxFreePageCount    = 1024
-	maxFreePageCapacity = 4 << 10
-)
+// maxFreePageCount bounds the pages that are kept for reuse.
+const maxFreePageCount = 1024
 
 // Table is the sessions of one group.
 type Table struct {
@@ -35,9 +34,15 @@ type Table struct {
 	sessions map[wire.SessionID]*Session
 	byBirth  *btree.BTreeG[*Session]
 
+	// Invariant: each of spanFloors is above floor.
+	spanFloors []spanFloor
+
 	resultBytes int
-	pageCount   int
-	freePages   []*page
+	// importedBytes raises the limit of resultBytes by what moves have brought, until results become fewer.
+	importedBytes int
+	buffers       bufferPool
+	pageCount     int
+	freePages     []*page
 }
 
 // NewTable returns an empty table.
@@ -50,14 +55,23 @@ func NewTable() *Table {
 	}
 }
 
-// Floor returns the latest birth that the table refuses as too old.
-func (t *Table) Floor() int64 { return t.floor }
+// Floor returns the latest birth that the table refuses as too old, for any key.
+func (t *Table) Floor() int64 {
+	floor := t.floor
+	for _, acquired := range t.spanFloors {
+		floor = max(floor, acquired.floor)
+	}
+	return floor
+}
 
 // Len returns the number of sessions.
 func (t *Table) Len() int { return len(t.sessions) }
 
+// HasOperations reports whether the table knows of an operation whose result its client may wait for.
+func (t *Table) HasOperations() bool { return t.pageCount > 0 }
+
 // Open returns the session id with its watermark raised, or nil if its birth is outside the
-// accepted interval at logTime. The session is valid until the next call of Trim or Merge.
+// accepted interval at logTime. The session is valid until the next call of Trim or of a merge.
 func (t *Table) Open(id wire.SessionID, watermark uint64, logTime int64) *Session {
 	if id.Birth <= t.floor || id.Birth > logTime+MaxBirthLead.Milliseconds() {
 		return nil
@@ -103,8 +117,9 @@ func (t *Table) Trim(logTime int64) {
 		oldest, _ := t.byBirth.Min()
 		t.raiseFloor(oldest.id.Birth)
 	}
-	if t.resultBytes > t.limits.resultBytes {
-		t.dropResults(t.limits.resultBytes * 3 / 4)
+	t.importedBytes = min(t.importedBytes, t.resultBytes)
+	if t.resultBytes > t.limits.resultBytes+t.importedBytes {
+		t.dropResults(t.limits.resultBytes*3/4 + t.importedBytes)
 	}
 }
 
@@ -113,6 +128,7 @@ func (t *Table) raiseFloor(floor int64) {
 		return
 	}
 	t.floor = floor
+	t.spanFloors = slices.DeleteFunc(t.spanFloors, func(acquired spanFloor) bool { return acquired.floor <= floor })
 	for oldest, found := t.byBirth.Min(); found && oldest.id.Birth <= floor; oldest, found = t.byBirth.Min() {
 		for _, page := range oldest.pages {
 			t.releasePage(page)
@@ -125,12 +141,11 @@ func (t *Table) raiseFloor(floor int64) {
 // dropResults drops results until targetBytes remain. Pages with large values go first, so that
 // they do not displace thousands of small results; then the oldest sessions' pages.
 func (t *Table) dropResults(targetBytes int) {
-	for _, minPageBytes := range [...]int{64 << 10, maxFreePageCapacity, 1} {
+	for _, minPageBytes := range [...]int{64 << 10, 4 << 10, 1} {
 		t.byBirth.Scan(func(session *Session) bool {
 			for _, page := range session.pages {
 				if len(page.results) >= minPageBytes && t.resultBytes > targetBytes {
-					t.resultBytes -= len(page.results)
-					page.results = nil
+					t.releaseResults(page)
 				}
 			}
 			return t.resultBytes > targetBytes
@@ -138,23 +153,28 @@ func (t *Table) dropResults(targetBytes int) {
 	}
 }
 
-// Merge adds everything that other remembers, and forgets everything that other has forgotten.
-func (t *Table) Merge(other *Table) {
-	t.raiseFloor(other.floor)
-	other.byBirth.Scan(func(session *Session) bool {
-		if session.id.Birth > t.floor {
-			t.getSession(session.id).merge(session)
+// appendResult stores result in p, unless one batch has already taken the table far past its limit.
+func (t *Table) appendResult(p *page, result []byte) {
+	if t.resultBytes < 2*t.limits.resultBytes+t.importedBytes {
+		p.results = t.buffers.append(p.results, result)
+		t.resultBytes += len(result)
+	}
+}
+
+// copyResults stores in target those results of source whose bits are in selected.
+func (t *Table) copyResults(target, source *page, selected uint64) {
+	source.visitResults(func(sequence uint64, encoded []byte) bool {
+		if selected&getBit(sequence) != 0 {
+			t.appendResult(target, encoded)
 		}
-		return true
+		return selected != 0
 	})
 }
 
-// appendResult stores result in p, unless one batch has already taken the table far past its limit.
-func (t *Table) appendResult(p *page, result []byte) {
-	if t.resultBytes < 2*t.limits.resultBytes {
-		p.results = append(p.results, result...)
-		t.resultBytes += len(result)
-	}
+func (t *Table) releaseResults(p *page) {
+	t.resultBytes -= len(p.results)
+	t.buffers.release(p.results)
+	p.results = nil
 }
 
 func (t *Table) allocatePage(number uint64) *page {
@@ -165,14 +185,14 @@ func (t *Table) allocatePage(number uint64) *page {
 	}
 	p := t.freePages[last]
 	t.freePages = t.freePages[:last]
-	*p = page{number: number, results: p.results[:0]}
+	*p = page{number: number}
 	return p
 }
 
 func (t *Table) releasePage(p *page) {
 	t.pageCount--
-	t.resultBytes -= len(p.results)
-	if len(t.freePages) < maxFreePageCount && cap(p.results) <= maxFreePageCapacity {
+	t.releaseResults(p)
+	if len(t.freePages) < maxFreePageCount {
 		t.freePages = append(t.freePages, p)
 	}
 }

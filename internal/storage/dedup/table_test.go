@@ -6,10 +6,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
 const startTime = 1_900_000_000_000
+
+var testKey = []byte("key")
 
 func encodeResult(sequence uint64, valueSize int) []byte {
 	return (&wire.Result{Sequence: sequence, Status: wire.StatusOK, Value: make([]byte, valueSize)}).Append(nil)
@@ -34,19 +37,22 @@ func TestOperationAppliesAtMostOnce(t *testing.T) {
 				decoded, err := Decode(tables[0].Append(nil))
 				require.NoError(t, err)
 				require.Equal(t, tables[0].Append(nil), decoded.Append(nil))
-				tables[1].Merge(decoded)
+				moveSpan(t, tables[0], tables[1], keyspace.PrefixSpan(testKey), rapid.IntRange(1, 200).Draw(t, "chunk"))
 				tables[0], tables[1] = tables[1], tables[0]
 			}
 			table := tables[0]
 			table.Trim(startTime)
-			require.LessOrEqual(t, table.resultBytes, table.limits.resultBytes)
+			require.LessOrEqual(t, table.resultBytes, 2*table.limits.resultBytes)
 			require.LessOrEqual(t, table.pageCount, table.limits.pageCount)
 			require.LessOrEqual(t, table.Len(), table.limits.sessionCount)
 			id := operationID{wire.SessionID{Birth: startTime + rapid.Int64Range(0, 4).Draw(t, "birth")}, 13 * rapid.Uint64Range(1, 20).Draw(t, "sequence")}
 			watermark := rapid.Uint64Range(0, id.sequence/2).Draw(t, "watermark")
 			session := table.Open(id.session, watermark, startTime)
-			if session == nil {
+			if session == nil || session.IsForgotten(testKey) {
 				require.True(t, isBounded)
+				if session != nil {
+					watermarks[id.session] = max(watermarks[id.session], watermark)
+				}
 				continue
 			}
 			watermarks[id.session] = max(watermarks[id.session], watermark)
@@ -55,7 +61,7 @@ func TestOperationAppliesAtMostOnce(t *testing.T) {
 			require.Equal(t, isAnswered || results[id] != nil, isDuplicate)
 			if !isDuplicate {
 				results[id] = encodeResult(id.sequence, rapid.IntRange(0, 50).Draw(t, "size"))
-				session.Record(id.sequence, results[id])
+				session.Record(id.sequence, testKey, results[id])
 			} else if stored != nil || !isBounded && !isAnswered {
 				require.Equal(t, results[id], stored)
 			}
@@ -81,10 +87,10 @@ func TestAcceptedBirths(t *testing.T) {
 func TestLargeResultsAreDroppedFirst(t *testing.T) {
 	table := NewTable()
 	small := table.Open(wire.SessionID{Birth: startTime}, 0, startTime)
-	small.Record(1, encodeResult(1, 1))
+	small.Record(1, testKey, encodeResult(1, 1))
 	large := table.Open(wire.SessionID{Birth: startTime + 1}, 0, startTime)
 	for sequence := range uint64(20) {
-		large.Record(sequence, encodeResult(sequence, wire.MaxValueSize))
+		large.Record(sequence, testKey, encodeResult(sequence, wire.MaxValueSize))
 	}
 	table.Trim(startTime)
 	stored, _ := small.Lookup(1)
@@ -96,16 +102,19 @@ func TestLargeResultsAreDroppedFirst(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	table := NewTable()
-	table.Open(wire.SessionID{Birth: startTime}, 3, startTime).Record(70, encodeResult(70, 2))
+	table.Open(wire.SessionID{Birth: startTime}, 3, startTime).Record(70, testKey, encodeResult(70, 2))
 	f.Add(table.Append(nil))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
+		_ = NewTable().MergeResults(encoded)
+		_ = NewTable().DecodeMoveState(encoded)
 		decoded, err := Decode(encoded)
 		if err != nil {
 			require.ErrorIs(t, err, wire.ErrMalformed)
 			return
 		}
 		merged := NewTable()
-		merged.Merge(decoded)
+		merged.MergeSpan(decoded, keyspace.Span{})
+		require.NoError(t, merged.MergeResults(encoded))
 		merged.Trim(startTime)
 		_, err = Decode(merged.Append(nil))
 		require.NoError(t, err)
@@ -128,7 +137,7 @@ func BenchmarkRecord(b *testing.B) {
 				if _, isDuplicate := session.Lookup(sequence); isDuplicate {
 					b.Fatalf("sequence %d is a duplicate", sequence)
 				}
-				session.Record(sequence, result)
+				session.Record(sequence, testKey, result)
 			}
 		})
 	}

@@ -33,6 +33,11 @@ type Replica interface {
 	// Export reads about maxBytes from the start of interval, a part of the span that the replica has
 	// released at generation. It runs on a worker pool and may block on the disk.
 	Export(generation keyspace.Generation, interval keyspace.Span, cursor []byte, maxBytes int) (Chunk, error)
+	// ExportResults is like Export for the results of the operations on span. The chunk's cursor is set
+	// unless they are the last ones.
+	ExportResults(generation keyspace.Generation, span keyspace.Span, cursor []byte, maxBytes int) (Chunk, error)
+	// Now returns the group's time in Unix milliseconds, which is not below its log time.
+	Now() int64
 	// IsCached reports whether the replica has a record of key in memory.
 	IsCached(key []byte) bool
 	// ListMissingKeys returns the keys of the records that the encoded operations depend on and that

@@ -40,6 +40,7 @@ type fakeGroup struct {
 	failureRate float64
 	counts      handoff.OperationCounts
 	commitDelay time.Duration
+	timeOffset  time.Duration
 	// followerFetchDuration is the time by which a follower's fetch advances its clock.
 	followerFetchDuration time.Duration
 	leaderFetchCount      int
@@ -132,6 +133,12 @@ func (r fakeReplica) Export(_ keyspace.Generation, interval keyspace.Span, curso
 	}
 	return chunk, nil
 }
+
+func (fakeReplica) ExportResults(_ keyspace.Generation, span keyspace.Span, _ []byte, _ int) (handoff.Chunk, error) {
+	return handoff.Chunk{Covered: span}, nil
+}
+
+func (r fakeReplica) Now() int64 { return (r.world.Now() + r.timeOffset).Milliseconds() }
 
 func (r fakeReplica) IsCached(key []byte) bool { return r.parts[string(key)] != nil }
 
@@ -368,4 +375,16 @@ func TestCancelBeforeReleaseAbortsTheTarget(t *testing.T) {
 	require.Equal(t, ownership.Owned, m.source.state.Find(nil).Phase)
 	require.Equal(t, ownership.Absent, m.target.state.Find(nil).Phase)
 	require.Equal(t, keyspace.Generation(2), m.target.state.Find(nil).Generation)
+}
+
+func TestSourceReleasesNothingWhileTheTimesDisagree(t *testing.T) {
+	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
+		m := newMove(t, 1, 10)
+		m.source.timeOffset = offset
+		m.sendDirective()
+		m.world.RunFor(time.Second)
+		require.Equal(t, ownership.Owned, m.source.state.Find(nil).Phase)
+		m.source.timeOffset = 0
+		m.waitForSourceReport(t, pb.HandoffReport_DELETED)
+	}
 }

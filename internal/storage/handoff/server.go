@@ -12,6 +12,8 @@ import (
 const (
 	// maxExportBytes limits the size that an export may ask for.
 	maxExportBytes = 4 << 20
+	// maxTimeDifference is how far the times of the two groups of a handoff may be apart.
+	maxTimeDifference = time.Minute
 	// slowFetchDuration is about six times what the largest fetch takes from the page cache.
 	slowFetchDuration = 40 * time.Millisecond
 )
@@ -42,8 +44,26 @@ func (s *Service) proposeAsSource(route keyspace.Route, command *pb.OwnershipCom
 	})
 }
 
+// checkTargetTime refuses a new release between groups whose times disagree. The target would take over
+// the later time, and expire keys early or refuse the sessions of its clients.
+func (s *Service) checkTargetTime(route keyspace.Route, targetTime int64) error {
+	replica := s.config.Replica
+	isLeader, _ := replica.GetLeader()
+	state := replica.Ownership()
+	isNew := isLeader && state.Group() == route.SourceGroup && !state.IsReleased(route) && !state.HasRefused(route)
+	if now := replica.Now(); isNew && max(now-targetTime, targetTime-now) > maxTimeDifference.Milliseconds() {
+		return rpc.Errorf(rpc.CodeConflict, "the source's time %s and the target's time %s differ by over %s",
+			time.UnixMilli(now).UTC(), time.UnixMilli(targetTime).UTC(), maxTimeDifference)
+	}
+	return nil
+}
+
 func (s *Service) handleRelease(request *pb.ReleaseRequest, reply func(*pb.ReleaseResponse, error)) {
 	route := request.GetRoute().Decode()
+	if err := s.checkTargetTime(route, request.GetTargetTimeMs()); err != nil {
+		reply(nil, err)
+		return
+	}
 	s.proposeAsSource(route, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Release{Release: request}}, func(releaseRecord []byte, err error) {
 		switch {
 		case err != nil:
@@ -86,9 +106,12 @@ func (s *Service) exportInterval(request *pb.ExportRequest) (*pb.ImportCommand, 
 	chunk, isSparse := Chunk{Covered: interval}, len(request.GetKeys()) > 0
 	startTime := s.config.Platform.Monotonic()
 	var err error
-	if isSparse {
+	switch {
+	case isSparse:
 		chunk.Data, err = s.config.Replica.Fetch(route.Generation, interval, request.GetKeys(), maxBytes)
-	} else {
+	case request.GetIsResults():
+		chunk, err = s.config.Replica.ExportResults(route.Generation, interval, request.GetCursor(), maxBytes)
+	default:
 		chunk, err = s.config.Replica.Export(route.Generation, interval, request.GetCursor(), maxBytes)
 	}
 	if err != nil {
@@ -99,6 +122,7 @@ func (s *Service) exportInterval(request *pb.ExportRequest) (*pb.ImportCommand, 
 	}
 	return &pb.ImportCommand{
 		Generation: uint64(route.Generation), Interval: pb.NewSpan(chunk.Covered), Data: chunk.Data, Cursor: chunk.Cursor, IsSparse: isSparse,
-		IsSlow: isSparse && s.config.Platform.Monotonic()-startTime >= slowFetchDuration,
+		IsResults: request.GetIsResults(),
+		IsSlow:    isSparse && s.config.Platform.Monotonic()-startTime >= slowFetchDuration,
 	}, nil
 }

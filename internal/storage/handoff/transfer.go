@@ -22,6 +22,7 @@ type transfer struct {
 	load          spanLoad
 	importState
 	fetchState
+	resultState
 }
 
 // updateSegment finds the transfer's segment in state. It returns false if the group has nothing left
@@ -39,6 +40,7 @@ func (t *transfer) advance(state *ownership.State) {
 	case ownership.Importing:
 		t.startFetches(source)
 		t.startExports(source)
+		t.startResultImport(source)
 	case ownership.Prepared:
 		t.requestRelease(state, source)
 	default:
@@ -50,7 +52,8 @@ func (t *transfer) requestRelease(state *ownership.State, source *source) {
 	t.isStepPending = true
 	route := pb.NewRoute(t.route)
 	target := &pb.GroupAddresses{Group: uint32(t.route.Group), Addresses: state.GetAddresses(t.route.Group)}
-	source.release(&pb.ReleaseRequest{Route: route, Target: target}, func(response *pb.ReleaseResponse, err error) {
+	request := &pb.ReleaseRequest{Route: route, Target: target, TargetTimeMs: t.service.config.Replica.Now()}
+	source.release(request, func(response *pb.ReleaseResponse, err error) {
 		command := &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Abort{Abort: route}}
 		event := "handoff aborted"
 		if response.GetReleased() {

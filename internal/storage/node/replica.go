@@ -188,3 +188,14 @@ func (r *replica) Export(generation keyspace.Generation, interval keyspace.Span,
 	chunk, err := r.store.Export(generation, interval, cursor, maxBytes)
 	return handoff.Chunk(chunk), err
 }
+
+// ExportResults implements [handoff.Replica].
+func (r *replica) ExportResults(
+	generation keyspace.Generation, span keyspace.Span, cursor []byte, maxBytes int,
+) (handoff.Chunk, error) {
+	chunk, err := r.store.ExportResults(generation, span, cursor, maxBytes)
+	return handoff.Chunk(chunk), err
+}
+
+// Now implements [handoff.Replica].
+func (r *replica) Now() int64 { return max(r.log.Now(), r.store.LogTime()) }

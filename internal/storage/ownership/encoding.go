@@ -19,6 +19,7 @@ func (s *State) Encode() *pb.OwnershipState {
 	}
 	for _, segment := range s.segments {
 		message := &pb.OwnershipSegment{Route: pb.NewRoute(segment.Route), Phase: uint32(segment.Phase), Cancelled: segment.Cancelled}
+		message.LacksResults = segment.LacksResults
 		for _, interval := range segment.Imported {
 			message.Imported = append(message.Imported, pb.NewSpan(interval))
 		}
@@ -46,6 +47,7 @@ func Decode(encoded *pb.OwnershipState) (*State, error) {
 	var routes []keyspace.Route
 	for _, message := range encoded.GetSegments() {
 		segment := &Segment{Route: message.GetRoute().Decode(), Phase: Phase(message.GetPhase()), Cancelled: message.GetCancelled()}
+		segment.LacksResults = message.GetLacksResults()
 		if message.GetPhase() > uint32(Released) {
 			return nil, fmt.Errorf("ownership state: %s has unknown phase %d", segment.Route, message.GetPhase())
 		}

@@ -38,8 +38,10 @@ type Segment struct {
 	Phase Phase
 	// Cancelled is set in phase Owned if the group has refused to release the route.
 	Cancelled bool
-	// Imported is the part that the group serves in phase Importing. It is never the whole span.
+	// Imported is the part that the group serves in phase Importing. It is the whole span only if LacksResults.
 	Imported keyspace.Intervals
+	// LacksResults is set in phase Importing until the results of the source's operations have been imported.
+	LacksResults bool
 }
 
 // IsAcquired reports whether the group owns the segment's keys, imported or not.

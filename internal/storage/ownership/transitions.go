@@ -21,6 +21,8 @@ const (
 	ActionAcquire
 	// ActionImport: store those records of Data whose keys are in Missing.
 	ActionImport
+	// ActionImportResults: merge Data, results of the operations that the release record lists.
+	ActionImportResults
 	// ActionDelete: remove everything in Span.
 	ActionDelete
 )
@@ -117,12 +119,36 @@ func (s *State) applyAcquire(command *pb.AcquireCommand) (*State, Effect) {
 	return next, Effect{Action: ActionAcquire, Span: segment.Span, Data: command.GetReleaseRecord()}
 }
 
-// applyImport also completes the handoff, with the import that covers the last key.
+// WithMissingResults returns the state in which span, which has just been acquired, also needs an
+// import of results.
+func (s *State) WithMissingResults(span keyspace.Span) *State {
+	segment := *s.Find(span.Start)
+	segment.LacksResults = true
+	return s.withReplacement(segment)
+}
+
+// withImport returns the state with segment, which is owned once nothing of it remains to be imported.
+func (s *State) withImport(segment Segment) *State {
+	if !segment.LacksResults && len(segment.Imported) > 0 && segment.Imported[0].Covers(segment.Span) {
+		segment.Phase = Owned
+		segment.Imported = nil
+	}
+	return s.withReplacement(segment)
+}
+
 func (s *State) applyImport(command *pb.ImportCommand) (*State, Effect) {
 	interval := command.GetInterval().Decode()
 	segment := *s.Find(interval.Start)
 	if segment.Phase != Importing || uint64(segment.Generation) != command.GetGeneration() || !segment.Covers(interval) {
 		return s, Effect{}
+	}
+	if command.GetIsResults() {
+		effect := Effect{Action: ActionImportResults, Span: segment.Span, Data: command.GetData()}
+		if len(command.GetCursor()) > 0 {
+			return s, effect
+		}
+		segment.LacksResults = false
+		return s.withImport(segment), effect
 	}
 	missing := segment.Imported.FindGaps(interval)
 	if len(missing) == 0 {
@@ -133,10 +159,7 @@ func (s *State) applyImport(command *pb.ImportCommand) (*State, Effect) {
 		return s, effect
 	}
 	segment.Imported = segment.Imported.Add(interval)
-	if segment.Imported[0].Covers(segment.Span) {
-		segment.Phase, segment.Imported = Owned, nil
-	}
-	return s.withReplacement(segment), effect
+	return s.withImport(segment), effect
 }
 
 func (s *State) applyDelete(route keyspace.Route) (*State, Effect) {

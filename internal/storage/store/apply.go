@@ -161,6 +161,13 @@ func (a *applier) applyOnce(clientSession *dedup.Session) (err error) {
 	case stored != nil:
 		a.outcome.Results = append(a.outcome.Results, stored...)
 		return nil
+	case isDuplicate && !clientSession.IsAnswered(operation.Sequence) &&
+		a.store.state.ownership.Find(operation.Key).LacksResults:
+		a.appendStatus(wire.StatusRetry) // The result is on its way from the source of a handoff.
+		return nil
+	case !isDuplicate && clientSession.IsForgotten(operation.Key):
+		a.appendStatus(wire.StatusSessionExpired)
+		return nil
 	case isDuplicate || operation.Opcode == wire.OpScan: // A scan has no meaning in the log.
 		a.appendStatus(wire.StatusUnknown)
 		return nil
@@ -170,7 +177,7 @@ func (a *applier) applyOnce(clientSession *dedup.Session) (err error) {
 		err = a.applyOperation()
 	}
 	if err == nil {
-		clientSession.Record(operation.Sequence, a.outcome.Results[start:])
+		clientSession.Record(operation.Sequence, operation.Key, a.outcome.Results[start:])
 	}
 	return err
 }

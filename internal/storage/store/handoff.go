@@ -34,10 +34,17 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 	switch effect.Action {
 	case ownership.ActionRelease:
 		if isProposer {
-			a.releaseRecord = s.encodeReleaseRecord(s.sessions.Append(nil))
+			a.releaseRecord = s.encodeReleaseRecord(s.sessions.AppendSpan(nil, effect.Span))
 		}
 	case ownership.ActionAcquire:
-		a.rejection = s.mergeReleaseRecord(effect.Data)
+		var lacksResults bool
+		lacksResults, a.rejection = s.mergeReleaseRecord(effect.Data, effect.Span)
+		if lacksResults {
+			next = next.WithMissingResults(effect.Span)
+		}
+	case ownership.ActionImportResults:
+		a.rejection = s.sessions.MergeResults(effect.Data)
+		s.sessions.Trim(s.logTime)
 	case ownership.ActionImport:
 		if a.rejection = visitExport(effect.Data, func(*wire.Record) error { return nil }); a.rejection == nil {
 			if err := a.importRecords(&effect); err != nil {
@@ -54,13 +61,24 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 	return nil
 }
 
-func (h *history) mergeReleaseRecord(encoded []byte) error {
+// mergeReleaseRecord reports whether the record lists operations without their results. One of format
+// version 1 has all results, and its floor applies to every key.
+func (h *history) mergeReleaseRecord(encoded []byte, span keyspace.Span) (lacksResults bool, err error) {
 	source, err := decodeReleaseRecord(encoded)
 	if err != nil {
-		return err
+		return false, err
 	}
-	h.merge(source)
-	return nil
+	h.logTime = max(h.logTime, source.logTime)
+	h.revision = max(h.revision, source.revision)
+	h.idempotency.merge(&source.idempotency)
+	if version := encoded[0]; version == 1 {
+		h.sessions.Merge(source.sessions)
+	} else {
+		h.sessions.MergeSpan(source.sessions, span)
+		lacksResults = source.sessions.HasOperations()
+	}
+	h.trim()
+	return lacksResults, nil
 }
 
 // visitExport calls visit for each record of exported data: a version byte, then encoded
@@ -179,6 +197,21 @@ func (s *Store) Export(generation keyspace.Generation, interval keyspace.Span, c
 		// The import ignores the records that now lie outside covered.
 	}
 	return Chunk{Covered: covered, Data: append(data, idempotencyData[1:]...)}, nil
+}
+
+// ExportResults returns about maxBytes of the results of the sessions that wrote to span, which the replica
+// must have released at generation. The chunk's cursor is set unless they are the last ones.
+func (s *Store) ExportResults(
+	generation keyspace.Generation, span keyspace.Span, cursor []byte, maxBytes int,
+) (Chunk, error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if err := s.checkReleased(generation, span); err != nil {
+		return Chunk{}, err
+	}
+	chunk := Chunk{Covered: span}
+	chunk.Data, chunk.Cursor = s.state.sessions.AppendResults(nil, span, cursor, maxBytes)
+	return chunk, nil
 }
 
 // exportRecords encodes the first records of storageSpan, which belongs to interval. It includes

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 )
 
 func TestRetryAcrossMovesAppliesOnce(t *testing.T) {
@@ -206,4 +208,31 @@ func TestMalformedHandoffDataHasNoEffect(t *testing.T) {
 	before = target.Ownership()
 	require.ErrorIs(t, handoff.importChunk(nil, Chunk{Data: (&wire.Record{Key: metadataKey}).Append([]byte{exportVersion})}), wire.ErrMalformed)
 	require.Same(t, before, target.Ownership())
+}
+
+func TestFailedConditionKeepsItsValueOutsideTheReleaseRecord(t *testing.T) {
+	source, target := newTestReplica(t, 1), newTestReplica(t, 2)
+	value := strings.Repeat("v", 10_000)
+	source.write(newPut("seat", value))
+	hold := newPut("seat", "other")
+	hold.Condition = wire.ConditionAbsent
+	entry := source.encodeNew(hold)
+	expected := decodeResults(t, source.commit(entry).Results)
+	require.Equal(t, value, string(expected[0].Value))
+	source.session.Random++
+	source.write(wire.Operation{Opcode: wire.OpDelete, Key: []byte("seat")})
+
+	handoff := prepareHandoff(source, target, newSpan("s", "t"), 2)
+	releaseRecord := handoff.release()
+	require.Less(t, len(releaseRecord), 200)
+	require.NoError(t, handoff.acquire(releaseRecord))
+	handoff.importFrom(handoff.route.Start, 1<<20)
+	target.writeCheckpoint()
+	target.crash(0)
+	require.Equal(t, wire.StatusRetry, decodeResults(t, target.commit(entry).Results)[0].Status)
+	require.Equal(t, ownership.Importing, target.Ownership().Find(hold.Key).Phase, "the source must keep the results")
+
+	handoff.importResults(1)
+	require.Equal(t, expected, decodeResults(t, target.commit(entry).Results))
+	require.Equal(t, ownership.Owned, target.Ownership().Find(hold.Key).Phase)
 }

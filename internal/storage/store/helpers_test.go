@@ -322,7 +322,22 @@ func (h *testHandoff) fetch(maxBytes int, operations ...wire.Operation) {
 	require.NoError(h.target.t, h.target.commitOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: command}}).rejection)
 }
 
+func (h *testHandoff) importResults(maxBytes int) {
+	for cursor := []byte(nil); h.target.Ownership().Find(h.route.Start).LacksResults; {
+		chunk, err := h.source.ExportResults(h.route.Generation, h.route.Span, cursor, maxBytes)
+		require.NoError(h.target.t, err)
+		cursor = chunk.Cursor
+		command := &pb.ImportCommand{
+			Generation: uint64(h.route.Generation), Interval: pb.NewSpan(h.route.Span), Data: chunk.Data, Cursor: cursor,
+			IsResults: true,
+		}
+		tag := h.target.commitOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: command}})
+		require.NoError(h.target.t, tag.rejection)
+	}
+}
+
 func (h *testHandoff) importAll(maxBytes int) {
+	h.importResults(maxBytes)
 	for covered, _ := h.importFrom(h.route.Start, maxBytes); !bytes.Equal(covered.End, h.route.End); {
 		covered, _ = h.importFrom(covered.End, maxBytes)
 	}

@@ -20,6 +20,7 @@ const (
 	sectionSessions
 	sectionIdempotency
 	sectionScrubCursor
+	sectionSessionMoves
 )
 
 // appendSection appends tag and body. The tags of one format ascend.

@@ -116,14 +116,6 @@ func decodeReleaseRecord(encoded []byte) (h history, err error) {
 	return h, nil
 }
 
-func (h *history) merge(other history) {
-	h.logTime = max(h.logTime, other.logTime)
-	h.revision = max(h.revision, other.revision)
-	h.idempotency.merge(&other.idempotency)
-	h.sessions.Merge(other.sessions)
-	h.trim()
-}
-
 // trim forgets what has expired at logTime.
 func (h *history) trim() {
 	h.sessions.Trim(h.logTime)
@@ -153,7 +145,8 @@ func (s *state) encode() []byte {
 	buffer = appendSection(buffer, sectionOwnership, encodedOwnership)
 	buffer = appendSection(buffer, sectionSettings, s.settings.append(nil))
 	buffer = s.appendSections(buffer, s.sessions.Append(nil))
-	return appendSection(buffer, sectionScrubCursor, s.scrubCursor)
+	buffer = appendSection(buffer, sectionScrubCursor, s.scrubCursor)
+	return appendSection(buffer, sectionSessionMoves, s.sessions.AppendMoveState(nil))
 }
 
 // decodeState returns a state that does not alias encoded.
@@ -189,6 +182,11 @@ func (s *state) decodeSection(tag sectionTag, body []byte) (err error) {
 	case sectionSettings:
 		s.settings, err = decodeSettings(body)
 		return err
+	case sectionSessionMoves:
+		if s.sessions == nil {
+			return fmt.Errorf("section %d is missing: %w", sectionSessions, wire.ErrMalformed)
+		}
+		return s.sessions.DecodeMoveState(body)
 	case sectionScrubCursor:
 		s.scrubCursor = bytes.Clone(body)
 		return nil

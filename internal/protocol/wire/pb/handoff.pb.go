@@ -276,7 +276,10 @@ type ReleaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Route *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
 	// For the source's redirects.
-	Target        *GroupAddresses `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
+	Target *GroupAddresses `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
+	// The target's time in Unix milliseconds. The source's leader refuses a new release if its own is far
+	// from it. It has no effect in the log.
+	TargetTimeMs  int64 `protobuf:"varint,3,opt,name=target_time_ms,json=targetTimeMs,proto3" json:"target_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +326,13 @@ func (x *ReleaseRequest) GetTarget() *GroupAddresses {
 		return x.Target
 	}
 	return nil
+}
+
+func (x *ReleaseRequest) GetTargetTimeMs() int64 {
+	if x != nil {
+		return x.TargetTimeMs
+	}
+	return 0
 }
 
 type ReleaseResponse struct {
@@ -443,7 +453,10 @@ type ImportCommand struct {
 	// If set, data holds some keys of interval, absent ones included, and nothing becomes covered.
 	IsSparse bool `protobuf:"varint,5,opt,name=is_sparse,json=isSparse,proto3" json:"is_sparse,omitempty"`
 	// Set on a sparse import whose replica waited for its disk. It has no effect in the log.
-	IsSlow        bool `protobuf:"varint,6,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	IsSlow bool `protobuf:"varint,6,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	// If set, data holds results of the sessions that wrote to interval, and nothing becomes covered. They are
+	// the last ones unless cursor is set.
+	IsResults     bool `protobuf:"varint,7,opt,name=is_results,json=isResults,proto3" json:"is_results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -520,6 +533,13 @@ func (x *ImportCommand) GetIsSlow() bool {
 	return false
 }
 
+func (x *ImportCommand) GetIsResults() bool {
+	if x != nil {
+		return x.IsResults
+	}
+	return false
+}
+
 type ExportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Route *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
@@ -529,7 +549,9 @@ type ExportRequest struct {
 	// The cursor of the previous response for the first key of interval, if it had one.
 	Cursor []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// If set, the response is sparse and holds these keys of interval. They are in the store's encoding.
-	Keys          []byte `protobuf:"bytes,5,opt,name=keys,proto3" json:"keys,omitempty"`
+	Keys []byte `protobuf:"bytes,5,opt,name=keys,proto3" json:"keys,omitempty"`
+	// If set, the response holds results instead of records, from cursor on.
+	IsResults     bool `protobuf:"varint,6,opt,name=is_results,json=isResults,proto3" json:"is_results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -597,6 +619,13 @@ func (x *ExportRequest) GetKeys() []byte {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *ExportRequest) GetIsResults() bool {
+	if x != nil {
+		return x.IsResults
+	}
+	return false
 }
 
 type DeleteResponse struct {
@@ -718,6 +747,7 @@ type OwnershipSegment struct {
 	Phase         uint32                 `protobuf:"varint,2,opt,name=phase,proto3" json:"phase,omitempty"`
 	Cancelled     bool                   `protobuf:"varint,3,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
 	Imported      []*Span                `protobuf:"bytes,4,rep,name=imported,proto3" json:"imported,omitempty"`
+	LacksResults  bool                   `protobuf:"varint,5,opt,name=lacks_results,json=lacksResults,proto3" json:"lacks_results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -780,6 +810,13 @@ func (x *OwnershipSegment) GetImported() []*Span {
 	return nil
 }
 
+func (x *OwnershipSegment) GetLacksResults() bool {
+	if x != nil {
+		return x.LacksResults
+	}
+	return false
+}
+
 var File_handoff_proto protoreflect.FileDescriptor
 
 const file_handoff_proto_rawDesc = "" +
@@ -799,16 +836,17 @@ const file_handoff_proto_rawDesc = "" +
 	"\x06delete\x18\x06 \x01(\v2\x12.hollowbrook.RouteH\x00R\x06delete\x12,\n" +
 	"\x06finish\x18\a \x01(\v2\x12.hollowbrook.RouteH\x00R\x06finish\x12*\n" +
 	"\x05abort\x18\b \x01(\v2\x12.hollowbrook.RouteH\x00R\x05abortB\x06\n" +
-	"\x04step\"o\n" +
+	"\x04step\"\x95\x01\n" +
 	"\x0eReleaseRequest\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x123\n" +
-	"\x06target\x18\x02 \x01(\v2\x1b.hollowbrook.GroupAddressesR\x06target\"T\n" +
+	"\x06target\x18\x02 \x01(\v2\x1b.hollowbrook.GroupAddressesR\x06target\x12$\n" +
+	"\x0etarget_time_ms\x18\x03 \x01(\x03R\ftargetTimeMs\"T\n" +
 	"\x0fReleaseResponse\x12\x1a\n" +
 	"\breleased\x18\x01 \x01(\bR\breleased\x12%\n" +
 	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\"a\n" +
 	"\x0eAcquireCommand\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12%\n" +
-	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\"\xc0\x01\n" +
+	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\"\xdf\x01\n" +
 	"\rImportCommand\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -817,25 +855,30 @@ const file_handoff_proto_rawDesc = "" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12\x1b\n" +
 	"\tis_sparse\x18\x05 \x01(\bR\bisSparse\x12\x17\n" +
-	"\ais_slow\x18\x06 \x01(\bR\x06isSlow\"\xb1\x01\n" +
+	"\ais_slow\x18\x06 \x01(\bR\x06isSlow\x12\x1d\n" +
+	"\n" +
+	"is_results\x18\a \x01(\bR\tisResults\"\xd0\x01\n" +
 	"\rExportRequest\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12-\n" +
 	"\binterval\x18\x02 \x01(\v2\x11.hollowbrook.SpanR\binterval\x12\x1b\n" +
 	"\tmax_bytes\x18\x03 \x01(\rR\bmaxBytes\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12\x12\n" +
-	"\x04keys\x18\x05 \x01(\fR\x04keys\"\x10\n" +
+	"\x04keys\x18\x05 \x01(\fR\x04keys\x12\x1d\n" +
+	"\n" +
+	"is_results\x18\x06 \x01(\bR\tisResults\"\x10\n" +
 	"\x0eDeleteResponse\"\xe2\x01\n" +
 	"\x0eOwnershipState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12#\n" +
 	"\rroute_version\x18\x03 \x01(\x04R\frouteVersion\x129\n" +
 	"\bsegments\x18\x04 \x03(\v2\x1d.hollowbrook.OwnershipSegmentR\bsegments\x123\n" +
-	"\x06groups\x18\x05 \x03(\v2\x1b.hollowbrook.GroupAddressesR\x06groups\"\x9f\x01\n" +
+	"\x06groups\x18\x05 \x03(\v2\x1b.hollowbrook.GroupAddressesR\x06groups\"\xc4\x01\n" +
 	"\x10OwnershipSegment\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\rR\x05phase\x12\x1c\n" +
 	"\tcancelled\x18\x03 \x01(\bR\tcancelled\x12-\n" +
-	"\bimported\x18\x04 \x03(\v2\x11.hollowbrook.SpanR\bimportedB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
+	"\bimported\x18\x04 \x03(\v2\x11.hollowbrook.SpanR\bimported\x12#\n" +
+	"\rlacks_results\x18\x05 \x01(\bR\flacksResultsB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
 
 var (
 	file_handoff_proto_rawDescOnce sync.Once

@@ -1,0 +1,124 @@
+package dedup
+
+import (
+	"fmt"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+// moveSpan gives target what a handoff of span takes from source.
+func moveSpan(t require.TestingT, source, target *Table, span keyspace.Span, chunkBytes int) {
+	released, err := Decode(source.AppendSpan(nil, span))
+	require.NoError(t, err)
+	target.MergeSpan(released, span)
+	target.Trim(startTime)
+	for cursor := []byte{}; cursor != nil; {
+		var encoded []byte
+		encoded, cursor = source.AppendResults(nil, span, cursor, chunkBytes)
+		require.NoError(t, target.MergeResults(encoded))
+		target.Trim(startTime)
+	}
+}
+
+// addShortSessions adds sessions that each wrote one key under prefix and never acknowledged it.
+func addShortSessions(table *Table, prefix string, count int) {
+	for index := range count {
+		session := table.Open(wire.SessionID{Birth: startTime, Random: uint64(index)}, 0, startTime)
+		session.Record(1, fmt.Appendf(nil, "%s%06d", prefix, index), encodeResult(1, 0))
+	}
+}
+
+func TestSpanTakesOnlyItsOwnSessionsAndNoValues(t *testing.T) {
+	table := NewTable()
+	addShortSessions(table, "user/", 10_000)
+	busy := table.Open(wire.SessionID{Birth: startTime + 1}, 0, startTime)
+	for sequence := range uint64(640) {
+		busy.Record(sequence, []byte("seat/1"), encodeResult(sequence, 1000))
+	}
+	for prefix, expectedCount := range map[string]int{"empty/": 0, "seat/": 1, "user/0001": 100, "": 10_001} {
+		encoded := table.AppendSpan(nil, keyspace.Span{Start: []byte(prefix), End: []byte(prefix + "~")})
+		decoded, err := Decode(encoded)
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, decoded.Len(), prefix)
+		require.Less(t, len(encoded), 128+32*expectedCount, prefix)
+	}
+}
+
+func TestMoveKeepsTheResultsOfTwoFullTables(t *testing.T) {
+	const resultCount = 3500 // Of 1,000 bytes each, which is most of the limit.
+	tables := [2]*Table{NewTable(), NewTable()}
+	for index, table := range tables {
+		session := table.Open(wire.SessionID{Birth: startTime, Random: uint64(index)}, 0, startTime)
+		for sequence := range uint64(resultCount) {
+			session.Record(sequence, testKey, encodeResult(sequence, 1000))
+		}
+	}
+	moveSpan(t, tables[0], tables[1], keyspace.Span{}, 100_000)
+	for index := range tables {
+		session := tables[1].Open(wire.SessionID{Birth: startTime, Random: uint64(index)}, 0, startTime)
+		for sequence := range uint64(resultCount) {
+			stored, _ := session.Lookup(sequence)
+			require.Equal(t, encodeResult(sequence, 1000), stored)
+		}
+	}
+}
+
+func TestFloorMovesWithItsSpanAlone(t *testing.T) {
+	first, second, third := NewTable(), NewTable(), NewTable()
+	first.raiseFloor(startTime)
+	id, span := wire.SessionID{Birth: startTime}, keyspace.PrefixSpan([]byte("moved"))
+	moveSpan(t, first, second, span, 1)
+	restarted, err := Decode(second.Append(nil))
+	require.NoError(t, err)
+	require.NoError(t, restarted.DecodeMoveState(second.AppendMoveState(nil)))
+	moveSpan(t, restarted, third, keyspace.PrefixSpan([]byte("other")), 1)
+	moveSpan(t, restarted, third, span, 1)
+	for _, table := range []*Table{second, restarted, third} {
+		require.EqualValues(t, startTime, table.Floor())
+		require.True(t, table.Open(id, 0, startTime).IsForgotten([]byte("moved")))
+		require.False(t, table.Open(id, 0, startTime).IsForgotten([]byte("other")))
+	}
+}
+
+func measureHeap() int {
+	runtime.GC()
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+func TestShortSessionsDoNotKeepTheBuffersOfABusyOne(t *testing.T) {
+	const sessionCount = 20_000
+	table, heapBefore := NewTable(), measureHeap()
+	for index := range uint64(sessionCount) {
+		busy := table.Open(wire.SessionID{Birth: startTime + 1}, index*64, startTime)
+		short := table.Open(wire.SessionID{Birth: startTime, Random: index}, 0, startTime)
+		short.Record(1, testKey, encodeResult(1, 0))
+		busy.Record(index*64, testKey, encodeResult(index*64, 3000))
+	}
+	require.Less(t, measureHeap()-heapBefore, 512*sessionCount)
+	runtime.KeepAlive(table)
+}
+
+// BenchmarkMoveSpan releases and merges a span beside 100,000 sessions, of which none or a sixth wrote to it.
+func BenchmarkMoveSpan(b *testing.B) {
+	table := NewTable()
+	addShortSessions(table, "user/", 100_000)
+	spans := map[string]keyspace.Span{
+		"none": keyspace.PrefixSpan([]byte("seat/")), "sixth": {Start: []byte("user/"), End: []byte("user/016666")},
+	}
+	for name, span := range spans {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				released, err := Decode(table.AppendSpan(nil, span))
+				require.NoError(b, err)
+				NewTable().MergeSpan(released, span)
+			}
+		})
+	}
+}
