@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -31,48 +30,55 @@ func (p *page) append(buffer, results []byte) []byte {
 	return wire.AppendBytes(binary.LittleEndian.AppendUint64(binary.AppendUvarint(buffer, p.number), p.applied), results)
 }
 
-// decode overwrites p with a page that aliases the reader's data.
-func (p *page) decode(reader *wire.Reader) error {
-	*p = page{number: reader.Uvarint(), applied: reader.Fixed64(), results: reader.Bytes()}
-	if reader.Err() != nil || p.applied == 0 {
-		return fmt.Errorf("page %d is truncated or empty: %w", p.number, wire.ErrMalformed)
+// visitTable calls visit for each session of an encoded table. pages is valid only during the call.
+func visitTable(encoded []byte, visit func(id wire.SessionID, watermark uint64, pages []page)) (floor int64, err error) {
+	reader := wire.NewReader(encoded)
+	floor = reader.Varint()
+	var pages []page
+	for len(reader.Rest()) > 0 {
+		id := reader.SessionID()
+		watermark := reader.Uvarint()
+		pages = pages[:0]
+		for range reader.Uvarint() {
+			decoded := page{number: reader.Uvarint(), applied: reader.Fixed64(), results: reader.Bytes()}
+			isInOrder := len(pages) == 0 || pages[len(pages)-1].number < decoded.number
+			if reader.Err() != nil || decoded.applied == 0 || !isInOrder {
+				return 0, fmt.Errorf("page %d of session %v is truncated, empty or out of order: %w",
+					decoded.number, id, wire.ErrMalformed)
+			}
+			pages = append(pages, decoded)
+		}
+		if reader.Err() != nil || id.Birth <= floor {
+			return 0, fmt.Errorf("session %v is truncated or not above floor %d: %w", id, floor, wire.ErrMalformed)
+		}
+		visit(id, watermark, pages)
 	}
-	return nil
+	return floor, reader.Err()
+}
+
+func validateTable(encoded []byte) (floor int64, pageCount int, err error) {
+	floor, err = visitTable(encoded, func(_ wire.SessionID, _ uint64, pages []page) { pageCount += len(pages) })
+	return floor, pageCount, err
 }
 
 // Decode returns the table that [Table.Append] encoded. The table does not alias encoded.
-func Decode(encoded []byte) (*Table, error) {
-	table, reader := NewTable(), wire.NewReader(encoded)
-	table.floor = reader.Varint()
-	for len(reader.Rest()) > 0 {
-		id := reader.SessionID()
-		if id.Birth <= table.floor || table.sessions[id] != nil {
-			return nil, fmt.Errorf("session %v is repeated or not above floor %d: %w", id, table.floor, wire.ErrMalformed)
+func Decode(encoded []byte) (table *Table, err error) {
+	table = NewTable()
+	table.floor, err = visitTable(encoded, func(id wire.SessionID, watermark uint64, pages []page) {
+		session := table.getSession(id)
+		table.byPrefix.addKey(session, nil)
+		session.watermark = watermark
+		for _, decoded := range pages {
+			page := session.getPage(decoded.number)
+			page.applied = decoded.applied
+			page.results = table.buffers.append(page.results, decoded.results)
+			table.resultBytes += len(decoded.results)
 		}
-		if err := table.getSession(id).decode(&reader); err != nil {
-			return nil, fmt.Errorf("session %v: %w", id, err)
-		}
+	})
+	if err != nil {
+		return nil, err
 	}
-	return table, reader.Err()
-}
-
-func (s *Session) decode(reader *wire.Reader) error {
-	s.keys.add(newKeyRange(keyspace.Span{}))
-	s.watermark = reader.Uvarint()
-	var decoded page
-	for range reader.Uvarint() {
-		if err := decoded.decode(reader); err != nil {
-			return err
-		}
-		if index, _ := s.findPage(decoded.number); index != len(s.pages) {
-			return fmt.Errorf("page %d is out of order: %w", decoded.number, wire.ErrMalformed)
-		}
-		page := s.getPage(decoded.number)
-		page.applied = decoded.applied
-		page.results = s.table.buffers.append(nil, decoded.results)
-		s.table.resultBytes += len(decoded.results)
-	}
-	return reader.Err()
+	return table, nil
 }
 
 // AppendCounters appends a summary that is equal for equal tables. It takes constant time.

@@ -2,8 +2,8 @@ package dedup
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
-	"fmt"
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -30,22 +30,16 @@ func (t *Table) AppendSpan(buffer []byte, span keyspace.Span) []byte {
 		}
 	}
 	buffer = binary.AppendVarint(buffer, floor)
-	t.visitSessions(span, wire.SessionID{Birth: floor + 1}, func(session *Session) bool {
+	for _, session := range t.byPrefix.listSessions(span) {
+		if session.id.Birth <= floor {
+			continue
+		}
 		buffer = session.appendHeader(buffer, len(session.pages))
 		for _, page := range session.pages {
 			buffer = page.append(buffer, nil)
 		}
-		return true
-	})
+	}
 	return buffer
-}
-
-// visitSessions calls visit for the sessions from first on that may have written to span, until it returns false.
-func (t *Table) visitSessions(span keyspace.Span, first wire.SessionID, visit func(*Session) bool) {
-	keys := newKeyRange(span)
-	t.byBirth.Ascend(&Session{id: first}, func(session *Session) bool {
-		return !session.keys.overlaps(keys) || visit(session)
-	})
 }
 
 // AppendResults appends about maxBytes of the results that [Table.AppendSpan] left out. cursor
@@ -58,100 +52,90 @@ func (t *Table) AppendResults(
 	firstPage := reader.Uvarint()
 	buffer = binary.AppendVarint(buffer, 0)
 	limit := len(buffer) + max(maxBytes, 1)
-	t.visitSessions(span, firstSession, func(session *Session) bool {
+	for _, session := range t.byPrefix.listSessions(span) {
 		for _, page := range session.pages {
-			if len(page.results) == 0 || session.id == firstSession && page.number < firstPage {
+			isBeforeCursor := cmp.Or(session.id.Compare(firstSession), cmp.Compare(page.number, firstPage)) < 0
+			if isBeforeCursor || len(page.results) == 0 {
 				continue
 			}
 			if len(buffer) >= limit {
-				nextCursor = binary.AppendUvarint(session.id.Append(nil), page.number)
-				return false
+				return buffer, binary.AppendUvarint(session.id.Append(nil), page.number)
 			}
 			buffer = page.append(session.appendHeader(buffer, 1), page.results)
 		}
-		return true
-	})
-	return buffer, nextCursor
+	}
+	return buffer, nil
 }
 
-// MergeSpan adds other, a decoded result of [Table.AppendSpan] for span. Its floor applies to span alone,
-// so the move does not end the sessions that use this table's other keys.
-func (t *Table) MergeSpan(other *Table, span keyspace.Span) {
-	if other.floor > t.floor {
+// MergeSpan adds encoded, a result of [Table.AppendSpan] for span, and reports whether it lists an operation.
+// Its floor applies to span alone, so the move does not end the sessions that use this table's other keys.
+// After an error it has changed nothing.
+func (t *Table) MergeSpan(encoded []byte, span keyspace.Span) (hasOperations bool, err error) {
+	floor, pageCount, err := validateTable(encoded)
+	if err != nil {
+		return false, err
+	}
+	if floor > t.floor {
 		span = keyspace.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)}
-		t.spanFloors = append(t.spanFloors, spanFloor{span: span, floor: other.floor})
+		t.spanFloors = append(t.spanFloors, spanFloor{span: span, floor: floor})
 	}
 	if len(t.spanFloors) > maxSpanFloorCount {
-		lowest := t.spanFloors[0].floor
-		for _, acquired := range t.spanFloors {
-			lowest = min(lowest, acquired.floor)
-		}
-		t.raiseFloor(lowest)
+		t.raiseFloor(slices.MinFunc(t.spanFloors, func(a, b spanFloor) int { return cmp.Compare(a.floor, b.floor) }).floor)
 	}
-	t.mergeSessions(other, newKeyRange(span))
+	t.mergeSessions(encoded, getSpanPrefix(span))
+	return pageCount > 0, nil
 }
 
 // Merge adds everything that other remembers, and forgets everything that other has forgotten. Release
 // records of format version 1 are merged in this way.
 func (t *Table) Merge(other *Table) {
 	t.raiseFloor(other.floor)
-	t.mergeSessions(other, newKeyRange(keyspace.Span{}))
+	t.mergeSessions(other.Append(nil), nil)
 }
 
-func (t *Table) mergeSessions(other *Table, keys keyRange) {
-	other.byBirth.Scan(func(source *Session) bool {
-		if source.id.Birth > t.floor {
-			session := t.getSession(source.id)
-			session.keys.add(keys)
-			session.merge(source)
+// mergeSessions adds a validated table whose sessions wrote keys with keyPrefix.
+func (t *Table) mergeSessions(encoded, keyPrefix []byte) {
+	_, _ = visitTable(encoded, func(id wire.SessionID, watermark uint64, pages []page) {
+		if id.Birth <= t.floor {
+			return
 		}
-		return true
+		session := t.getSession(id)
+		t.byPrefix.addKey(session, keyPrefix)
+		for index := range pages {
+			session.mergePage(&pages[index])
+		}
+		session.raiseWatermark(watermark)
 	})
 }
 
 // MergeResults adds the results that encoded, from [Table.AppendResults], has for the operations that this
 // table knows. They do not displace its own results. After an error it has changed nothing.
 func (t *Table) MergeResults(encoded []byte) error {
-	if err := visitEncodedPages(encoded, func(wire.SessionID, *page) {}); err != nil {
+	if _, _, err := validateTable(encoded); err != nil {
 		return err
 	}
-	return visitEncodedPages(encoded, func(id wire.SessionID, source *page) {
-		session := t.sessions[id]
-		if session == nil {
-			return
+	previousBytes := t.resultBytes
+	_, err := visitTable(encoded, func(id wire.SessionID, _ uint64, pages []page) {
+		for index := 0; index < len(pages) && t.sessions[id] != nil; index++ {
+			t.sessions[id].mergeResults(&pages[index])
 		}
-		index, found := session.findPage(source.number)
-		if !found {
-			return
-		}
-		target := session.pages[index]
-		missing := target.applied
-		target.visitResults(func(sequence uint64, _ []byte) bool {
-			missing &^= getBit(sequence)
-			return true
-		})
-		previousBytes := t.resultBytes
-		t.copyResults(target, source, missing)
-		t.importedBytes = min(t.importedBytes+t.resultBytes-previousBytes, t.limits.resultBytes)
 	})
+	t.importedBytes = min(t.importedBytes+t.resultBytes-previousBytes, t.limits.resultBytes)
+	return err
 }
 
-// visitEncodedPages calls visit for each page of an encoded table. The page aliases encoded.
-func visitEncodedPages(encoded []byte, visit func(wire.SessionID, *page)) error {
-	reader := wire.NewReader(encoded)
-	reader.Varint()
-	var decoded page
-	for len(reader.Rest()) > 0 {
-		id := reader.SessionID()
-		reader.Uvarint()
-		for range reader.Uvarint() {
-			if err := decoded.decode(&reader); err != nil {
-				return fmt.Errorf("session %v: %w", id, err)
-			}
-			visit(id, &decoded)
-		}
+func (s *Session) mergeResults(source *page) {
+	index, found := s.findPage(source.number)
+	if !found {
+		return
 	}
-	return reader.Err()
+	target := s.pages[index]
+	missing := target.applied
+	target.visitResults(func(sequence uint64, _ []byte) bool {
+		missing &^= getBit(sequence)
+		return true
+	})
+	s.table.copyResults(target, source, missing)
 }
 
 // IsForgotten reports whether the session is too old for the span that key was acquired with. Its

@@ -1,11 +1,14 @@
 package dedup
 
 import (
+	"bytes"
 	"fmt"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -13,9 +16,8 @@ import (
 
 // moveSpan gives target what a handoff of span takes from source.
 func moveSpan(t require.TestingT, source, target *Table, span keyspace.Span, chunkBytes int) {
-	released, err := Decode(source.AppendSpan(nil, span))
+	_, err := target.MergeSpan(source.AppendSpan(nil, span), span)
 	require.NoError(t, err)
-	target.MergeSpan(released, span)
 	target.Trim(startTime)
 	for cursor := []byte{}; cursor != nil; {
 		var encoded []byte
@@ -47,6 +49,31 @@ func TestSpanTakesOnlyItsOwnSessionsAndNoValues(t *testing.T) {
 		require.Equal(t, expectedCount, decoded.Len(), prefix)
 		require.Less(t, len(encoded), 128+32*expectedCount, prefix)
 	}
+}
+
+func TestEverySessionThatWroteToASpanIsListedOnce(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		commonPrefix := bytes.Repeat([]byte("p"), rapid.SampledFrom([]int{0, maxPrefixSize - 2}).Draw(t, "prefix"))
+		drawKey := func() []byte {
+			return slices.Concat(commonPrefix, rapid.SliceOfN(rapid.ByteRange(0, 2), 0, 4).Draw(t, "key"))
+		}
+		span := keyspace.Span{Start: drawKey(), End: drawKey()}
+		table := NewTable()
+		var expected []*Session
+		for sequence := range uint64(20) {
+			session := table.Open(wire.SessionID{Birth: startTime, Random: sequence % 10}, 0, startTime)
+			key := drawKey()
+			session.Record(sequence, key, nil)
+			if span.Contains(key) {
+				expected = append(expected, session)
+			}
+		}
+		listed := table.byPrefix.listSessions(span)
+		require.Len(t, slices.Compact(slices.Clone(listed)), len(listed))
+		for _, session := range expected {
+			require.True(t, slices.Contains(listed, session), "session with prefix %q", session.keyPrefix)
+		}
+	})
 }
 
 func TestMoveKeepsTheResultsOfTwoFullTables(t *testing.T) {
@@ -115,9 +142,8 @@ func BenchmarkMoveSpan(b *testing.B) {
 	for name, span := range spans {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				released, err := Decode(table.AppendSpan(nil, span))
+				_, err := NewTable().MergeSpan(table.AppendSpan(nil, span), span)
 				require.NoError(b, err)
-				NewTable().MergeSpan(released, span)
 			}
 		})
 	}

@@ -30,6 +30,10 @@ type page struct {
 
 func getBit(sequence uint64) uint64 { return 1 << (sequence & (1<<pageShift - 1)) }
 
+func (p *page) getLastSequence() uint64 {
+	return p.number<<pageShift + uint64(bits.Len64(p.applied)) - 1
+}
+
 // visitResults calls visit for each stored result until it returns false.
 func (p *page) visitResults(visit func(sequence uint64, encoded []byte) bool) {
 	var result wire.Result
@@ -49,7 +53,9 @@ type Session struct {
 	watermark uint64
 	// pages is ordered by number, and has no page that lies wholly below watermark.
 	pages []*page
-	keys  keyRange
+	// keyPrefix is valid if isIndexed: see [prefixIndex].
+	keyPrefix string
+	isIndexed bool
 }
 
 // Lookup reports whether the operation with sequence must not apply, because it has applied or is
@@ -76,7 +82,7 @@ func (s *Session) IsAnswered(sequence uint64) bool { return sequence < s.waterma
 
 // Record notes that the operation with sequence applied to key, and copies its encoded result.
 func (s *Session) Record(sequence uint64, key, result []byte) {
-	s.keys.addKey(key)
+	s.table.byPrefix.addKey(s, key)
 	page := s.getPage(sequence >> pageShift)
 	page.applied |= getBit(sequence)
 	s.table.appendResult(page, result)
@@ -109,8 +115,7 @@ func (s *Session) raiseWatermark(watermark uint64) {
 	s.watermark = watermark
 	obsoleteCount := 0
 	for _, page := range s.pages {
-		lastSequence := page.number<<pageShift + uint64(bits.Len64(page.applied)) - 1
-		if lastSequence >= watermark {
+		if page.getLastSequence() >= watermark {
 			break
 		}
 		s.table.releasePage(page)
@@ -122,15 +127,13 @@ func (s *Session) raiseWatermark(watermark uint64) {
 	}
 }
 
-// merge adds what other knows. Both describe the same session.
-func (s *Session) merge(other *Session) {
-	watermark := max(s.watermark, other.watermark)
-	for _, source := range other.pages {
-		target := s.getPage(source.number)
-		missing := source.applied &^ target.applied
-		target.applied |= source.applied
-		s.table.copyResults(target, source, missing)
+// mergePage adds what source, a page of the same session in another table, knows.
+func (s *Session) mergePage(source *page) {
+	if source.getLastSequence() < s.watermark {
+		return
 	}
-	s.watermark = 0 // Makes raiseWatermark release the merged pages that are obsolete.
-	s.raiseWatermark(watermark)
+	target := s.getPage(source.number)
+	missing := source.applied &^ target.applied
+	target.applied |= source.applied
+	s.table.copyResults(target, source, missing)
 }

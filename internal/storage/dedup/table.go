@@ -33,6 +33,7 @@ type Table struct {
 	floor    int64
 	sessions map[wire.SessionID]*Session
 	byBirth  *btree.BTreeG[*Session]
+	byPrefix prefixIndex
 
 	// Invariant: each of spanFloors is above floor.
 	spanFloors []spanFloor
@@ -52,6 +53,7 @@ func NewTable() *Table {
 		limits:   defaultLimits,
 		sessions: map[wire.SessionID]*Session{},
 		byBirth:  btree.NewBTreeGOptions(isOlder, btree.Options{NoLocks: true}),
+		byPrefix: newPrefixIndex(),
 	}
 }
 
@@ -66,9 +68,6 @@ func (t *Table) Floor() int64 {
 
 // Len returns the number of sessions.
 func (t *Table) Len() int { return len(t.sessions) }
-
-// HasOperations reports whether the table knows of an operation whose result its client may wait for.
-func (t *Table) HasOperations() bool { return t.pageCount > 0 }
 
 // Open returns the session id with its watermark raised, or nil if its birth is outside the
 // accepted interval at logTime. The session is valid until the next call of Trim or of a merge.
@@ -134,6 +133,7 @@ func (t *Table) raiseFloor(floor int64) {
 			t.releasePage(page)
 		}
 		t.byBirth.Delete(oldest)
+		t.byPrefix.sessions.Delete(oldest)
 		delete(t.sessions, oldest.id)
 	}
 }

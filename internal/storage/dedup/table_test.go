@@ -113,7 +113,9 @@ func FuzzDecode(f *testing.F) {
 			return
 		}
 		merged := NewTable()
-		merged.MergeSpan(decoded, keyspace.Span{})
+		merged.Merge(decoded)
+		_, err = merged.MergeSpan(encoded, keyspace.Span{})
+		require.NoError(t, err)
 		require.NoError(t, merged.MergeResults(encoded))
 		merged.Trim(startTime)
 		_, err = Decode(merged.Append(nil))

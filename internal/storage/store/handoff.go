@@ -64,19 +64,21 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 // mergeReleaseRecord reports whether the record lists operations without their results. One of format
 // version 1 has all results, and its floor applies to every key.
 func (h *history) mergeReleaseRecord(encoded []byte, span keyspace.Span) (lacksResults bool, err error) {
-	source, err := decodeReleaseRecord(encoded)
+	source, encodedSessions, err := decodeReleaseRecord(encoded)
 	if err != nil {
 		return false, err
+	}
+	if source.sessions != nil {
+		h.sessions.Merge(source.sessions)
+	} else {
+		lacksResults, err = h.sessions.MergeSpan(encodedSessions, span)
+	}
+	if err != nil {
+		return false, fmt.Errorf("decode the sessions of a release record: %w", err)
 	}
 	h.logTime = max(h.logTime, source.logTime)
 	h.revision = max(h.revision, source.revision)
 	h.idempotency.merge(&source.idempotency)
-	if version := encoded[0]; version == 1 {
-		h.sessions.Merge(source.sessions)
-	} else {
-		h.sessions.MergeSpan(source.sessions, span)
-		lacksResults = source.sessions.HasOperations()
-	}
 	h.trim()
 	return lacksResults, nil
 }

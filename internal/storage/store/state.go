@@ -97,23 +97,27 @@ func (h *history) encodeReleaseRecord(encodedSessions []byte) []byte {
 	return h.appendSections([]byte{formatVersion}, encodedSessions)
 }
 
-func decodeReleaseRecord(encoded []byte) (h history, err error) {
+// decodeReleaseRecord leaves the sessions of format version 2 encoded, and h.sessions nil.
+func decodeReleaseRecord(encoded []byte) (h history, encodedSessions []byte, err error) {
 	version, body, err := splitVersion(encoded, "release record", formatVersion)
 	if err != nil {
-		return h, err
+		return h, nil, err
 	}
 	if version == 1 {
 		err = h.decodeVersion1(body)
 	} else {
-		err = visitSections(body, h.decodeSection)
-	}
-	if err == nil && h.sessions == nil {
-		err = fmt.Errorf("section %d is missing: %w", sectionSessions, wire.ErrMalformed)
+		err = visitSections(body, func(tag sectionTag, body []byte) error {
+			if tag != sectionSessions {
+				return h.decodeSection(tag, body)
+			}
+			encodedSessions = body
+			return nil
+		})
 	}
 	if err != nil {
-		return h, fmt.Errorf("decode release record: %w", err)
+		return h, nil, fmt.Errorf("decode release record: %w", err)
 	}
-	return h, nil
+	return h, encodedSessions, nil
 }
 
 // trim forgets what has expired at logTime.
