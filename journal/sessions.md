@@ -38,12 +38,39 @@ could stay in the table, or raise the floor above everybody else.
 
 Reads inside a chain are recorded like writes. Otherwise a retried "get, then put" would read its own put.
 
+## Memory
+
+Pages first kept their buffers when they were reused. A short-lived session then inherited 4 KiB from a busy one for a
+result of 20 bytes, and only the length was counted: 96,000 such sessions held 187 MiB. Buffers now come in powers of two and
+grow with their contents, so one is at most twice its results.
+
 ## Moves
 
-A session is not divided by key, so a release record carries the group's whole table, and the target takes
-the union with the higher floor and watermarks. Knowing of operations on other keys is harmless, because
-a sequence names one operation. For the same reason a record made at any index after the fence is valid,
-and the source need not store it.
+The first release record carried the group's whole table. That made the pause depend on the number of clients (250 ms at
+100,000 sessions, for every piece), and in a sale it was 676 kB, because a failed hold stores the current value.
+
+| Sessions of a span | Beside 100,000 sessions: none wrote to it; a sixth did | |
+| --- | --- | --- |
+| The whole table | about 250 ms (from a review) | |
+| Those whose lowest and highest key enclose a part of it, found by a scan | 6 ms; 45 ms | Still a scan for each piece |
+| **Those found in an index of each session's common key prefix**, merged without decoding a table first | 0.005 ms; 25 ms | Chosen |
+
+The last two rows are `BenchmarkMoveSpan`, release and merge together, one run each on a busy machine. The prefixes are not
+stored: for five minutes after a restart, a replica sends the sessions that it loaded with every span. A session that wrote to
+the span must move even if all its operations are answered, because its watermark stops a late duplicate.
+
+| Results | |
+| --- | --- |
+| Leave out those with values | Tried in an experiment: 676 to 35 kB, and 22 to 7 ms from Release to Acquire. But a lost reply to a failed hold becomes "outcome unknown" |
+| Evaluate a failed condition again | Wrong if it now holds: the client may yet receive the first reply |
+| **Send only bitmaps, and import the results right after Acquire** | Chosen. A duplicate whose result is on its way gets "retry", and the handoff cannot end before they have arrived |
+
+Two more ways in which a move made a known outcome unknown: the source's floor ended the target's other sessions, and two
+tables of 3 MiB exceeded the limit of results together. The floor now applies to the moved span alone, and imported results
+raise the limit by up to 4 MiB. The limit of 100,000 sessions still counts both groups' together.
+
+Knowing of operations on other keys is harmless, because a sequence names one operation. For the same reason a record made at any
+index after the fence is valid, and the source need not store it.
 
 ## Idempotency keys
 

@@ -56,8 +56,7 @@ func TestOperationsWaitForAcquireAndImport(t *testing.T) {
 	target.serve()
 	require.Empty(t, c.results)
 
-	acquire := &pb.AcquireCommand{Route: pb.NewRoute(movingRoute), ReleaseRecord: source.release(movingRoute)}
-	target.applyOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Acquire{Acquire: acquire}})
+	target.acquire(source)
 	target.serve()
 	require.Zero(t, c.results[1].Status)
 	require.Equal(t, wire.StatusOK, c.results[2].Status)
@@ -85,9 +84,18 @@ func startImport(t *testing.T) (source, target *leader) {
 	source, target = newOwner(t), newLeader(t, 2)
 	source.connect("writer", transport.RoleWrite).run(newPut("a", "old"))
 	target.applyRoutes(movingRoute)
-	acquire := &pb.AcquireCommand{Route: pb.NewRoute(movingRoute), ReleaseRecord: source.release(movingRoute)}
-	target.applyOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Acquire{Acquire: acquire}})
+	target.acquire(source)
 	return source, target
+}
+
+// acquire takes movingRoute over from source, with the results of its sessions.
+func (l *leader) acquire(source *leader) {
+	acquire := &pb.AcquireCommand{Route: pb.NewRoute(movingRoute), ReleaseRecord: source.release(movingRoute)}
+	l.applyOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Acquire{Acquire: acquire}})
+	chunk, err := source.store.ExportResults(2, keyspace.Span{}, nil, 1<<20)
+	require.NoError(l.t, err)
+	imported := &pb.ImportCommand{Generation: 2, Data: chunk.Data, IsResults: true}
+	l.applyOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: imported}})
 }
 
 func TestFetchedOperationsPrecedeTheImportOfTheirInterval(t *testing.T) {

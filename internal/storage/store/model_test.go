@@ -253,6 +253,9 @@ func (m *model) resend(t *rapid.T) {
 		return
 	}
 	actual := decodeResults(t, owner.commit(encodeEntry(sent.session, 0, sent.operation)).Results)[0]
+	if actual.Status == wire.StatusRetry && owner.Ownership().Find(sent.operation.Key).LacksResults {
+		return
+	}
 	if sent.session.Birth <= m.now-dedup.Retention.Milliseconds() {
 		sent.result = wire.Result{Status: wire.StatusSessionExpired}
 	}
@@ -316,8 +319,12 @@ func (m *model) advanceHandoff(t *rapid.T) {
 		m.handoff = nil
 		return
 	}
+	gap, hasGap := segment.Imported.FindFirstGap(segment.Span)
+	if segment.LacksResults && (!hasGap || rapid.Bool().Draw(t, "results")) {
+		m.handoff.importResults(rapid.SampledFrom([]int{1 << 20, 1}).Draw(t, "result chunk size"))
+		return
+	}
 	if !segment.Contains(start) || rapid.Bool().Draw(t, "sweep") {
-		gap, _ := segment.Imported.FindFirstGap(segment.Span)
 		start = gap.Start
 	}
 	m.handoff.importFrom(start, rapid.SampledFrom([]int{1 << 20, 1, 100}).Draw(t, "chunk size"))
