@@ -21,7 +21,7 @@ func newCatalogCommand() *cobra.Command {
 	}
 	flags := addReplicaFlags(command, "127.0.0.1:7000")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		prepared, config, err := flags.prepareReplica(command)
+		prepared, config, err := flags.prepareReplica(command, func() int { return transport.MaxClientCount })
 		if err != nil {
 			return err
 		}

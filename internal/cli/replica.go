@@ -43,8 +43,11 @@ func addReplicaFlags(command *cobra.Command, defaultListenAddress string) *repli
 	return replica
 }
 
-// prepareReplica completes the settings and creates the process's network.
-func (f *replicaFlags) prepareReplica(command *cobra.Command) (*process, serverconfig.Config, error) {
+// prepareReplica completes the settings and creates the process's network. It calls getMaxClientCount
+// once the flags have their values from the configuration file.
+func (f *replicaFlags) prepareReplica(
+	command *cobra.Command, getMaxClientCount func() int,
+) (*process, serverconfig.Config, error) {
 	prepared, err := f.prepareProcess(command)
 	if err != nil {
 		return nil, serverconfig.Config{}, err
@@ -67,6 +70,7 @@ func (f *replicaFlags) prepareReplica(command *cobra.Command) (*process, serverc
 		}
 	}
 	network := prepared.credentials.NewNetwork(transport.RoleNode)
+	limitClients(network, getMaxClientCount(), prepared.registry)
 	if f.faultSignals {
 		isolateOnSignal(network)
 	}
@@ -103,7 +107,9 @@ func newNodeCommand() *cobra.Command {
 	readsShareWrites := command.Flags().Bool("reads-share-writes", false, "confirm reads by the next write's log entry: fewer packets, but such reads wait for a log sync")
 	capacityLimit := command.Flags().Int("capacity-limit", 0, "artificial limit in operations per second, for tests and demonstrations")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		prepared, config, err := flags.prepareReplica(command)
+		prepared, config, err := flags.prepareReplica(command, func() int {
+			return node.GetMaxClientCount(*memoryMiB << 20)
+		})
 		if err != nil {
 			return err
 		}

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/connlimit"
 )
 
 // A frame is a little-endian 32-bit payload size, the kind and the payload.
@@ -49,7 +51,8 @@ type tcpConn struct {
 	peerRole Role
 	// peer is nil until the handshake has succeeded.
 	peer atomic.Pointer[Peer]
-	// largeFrames is set on the connections that a listener has accepted from clients.
+	// largeFrames and slot are set on the connections that a listener has accepted from clients.
+	slot        *connlimit.Slot
 	largeFrames *largeFrameReceiver
 	// resumed is non-nil while delivery is stopped, and is closed when it resumes.
 	resumed atomic.Pointer[chan struct{}]
@@ -71,27 +74,16 @@ func (c *tcpConn) cancel(cause error) {
 	c.isClosed.Store(true)
 }
 
-// establish runs the handshake. expectedName applies to a dialed connection, and may be empty.
-func (c *tcpConn) establish(socket net.Conn, dialed bool, expectedName string) error {
+// closeWithLifetime closes socket when the connection ends, which interrupts its blocked calls.
+func (c *tcpConn) closeWithLifetime(socket net.Conn) {
 	context.AfterFunc(c.lifetime, func() { _ = socket.Close() })
-	stream, hello, err := c.network.exchangeHellos(socket, dialed)
-	if err != nil {
-		return err
-	}
-	var peer Peer
-	if dialed {
-		peer, err = c.network.CheckDialed(hello, expectedName)
-	} else {
-		peer, err = c.network.CheckAccepted(hello)
-	}
-	if err != nil {
-		return err
-	}
-	peer.IsServer = isServer(stream)
+}
+
+// establish records the outcome of the handshake.
+func (c *tcpConn) establish(stream net.Conn, peer Peer) {
 	c.stream = stream
 	c.peerRole = peer.Role
 	c.peer.Store(&peer)
-	return nil
 }
 
 func (c *tcpConn) Peer() Peer {
@@ -192,9 +184,6 @@ func (c *tcpConn) writeFrames(socket deadlineWriter) {
 func (c *tcpConn) readFrames(handler Handler) error {
 	buffer := make([]byte, 0, minReadBufferSize)
 	for {
-		if c.peerRole != RoleNode {
-			_ = c.stream.SetReadDeadline(time.Now().Add(idleTimeout)) // Read reports a closed socket.
-		}
 		readSize, readError := c.stream.Read(buffer[len(buffer):cap(buffer)])
 		buffer = buffer[:len(buffer)+readSize]
 		rest, err := c.deliverFrames(handler, buffer, c.waitUntilDeliverable)
@@ -225,6 +214,9 @@ func (c *tcpConn) readFrames(handler Handler) error {
 // deliverFrames passes the complete frames in data to handler, and returns the remaining bytes. It
 // stops early if canDeliver returns false.
 func (c *tcpConn) deliverFrames(handler Handler, data []byte, canDeliver func() bool) ([]byte, error) {
+	if c.slot != nil {
+		c.slot.MarkActive()
+	}
 	limit := uint32(MaxClientFrameSize)
 	if c.peerRole == RoleNode {
 		limit = MaxFrameSize

@@ -14,9 +14,10 @@ import (
 
 var helloMagic = [4]byte{'H', 'L', 'B', 'K'}
 
-// A hello is the first message in each direction, after the TLS handshake if there is one. It is a
-// helloHeader and, from version 2 on, a 16-bit size and that many bytes: the lowest version, the size of
-// the name, the name, and whatever later versions add. All integers are little-endian.
+// A hello is the first message in each direction, after the TLS handshake if there is one; the dialer's
+// comes first. It is a helloHeader and, from version 2 on, a 16-bit size and that many bytes: the lowest
+// version, the size of the name, the flags, the name, and whatever later versions add. All integers are
+// little-endian.
 type helloHeader struct {
 	Magic      [4]byte
 	MaxVersion uint16
@@ -26,11 +27,13 @@ type helloHeader struct {
 }
 
 const (
-	helloBodyPrefixSize = 4
+	helloBodyPrefixSize = 5
 	maxHelloBodySize    = 1 << 10
+	// helloIsFull is the flag of a listener that closes the connection for lack of a slot.
+	helloIsFull = 1
 )
 
-func writeHello(stream io.Writer, hello Hello) error {
+func writeHello(stream io.Writer, hello Hello, flags byte) error {
 	header := helloHeader{Magic: helloMagic, MaxVersion: hello.Versions.Max, Role: hello.Role, ClusterID: hello.ClusterID}
 	encoded, err := binary.Append(nil, binary.LittleEndian, header)
 	if err != nil {
@@ -39,7 +42,7 @@ func writeHello(stream io.Writer, hello Hello) error {
 	encoded = binary.LittleEndian.AppendUint16(encoded, uint16(helloBodyPrefixSize+len(hello.Name)))
 	encoded = binary.LittleEndian.AppendUint16(encoded, hello.Versions.Min)
 	encoded = binary.LittleEndian.AppendUint16(encoded, uint16(len(hello.Name)))
-	_, err = stream.Write(append(encoded, hello.Name...))
+	_, err = stream.Write(append(append(encoded, flags), hello.Name...))
 	return err
 }
 
@@ -73,6 +76,9 @@ func readHello(stream io.Reader) (Hello, error) {
 	if nameEnd > len(body) {
 		return Hello{}, errForeignPeer
 	}
+	if body[helloBodyPrefixSize-1]&helloIsFull != 0 {
+		return Hello{}, ErrTooManyConnections
+	}
 	hello.Versions.Min = binary.LittleEndian.Uint16(body)
 	hello.Name = string(body[helloBodyPrefixSize:nameEnd])
 	return hello, nil
@@ -88,34 +94,81 @@ func GetCertificateRole(certificate *x509.Certificate) (Role, error) {
 	return 0, fmt.Errorf("certificate %q names no role", certificate.Subject)
 }
 
-// exchangeHellos authenticates the peer of socket. It returns the stream that carries the frames.
-func (t *TCP) exchangeHellos(socket net.Conn, dialed bool) (stream net.Conn, peer Hello, err error) {
-	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
-		return nil, Hello{}, err
-	}
-	stream = socket
-	if t.tls != nil && dialed {
+// performDialerHandshake authenticates the listener. It returns the stream that carries the frames.
+func (t *TCP) performDialerHandshake(socket net.Conn, expectedName string) (net.Conn, Peer, error) {
+	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout)) // The next call reports a closed socket.
+	stream := socket
+	if t.tls != nil {
 		stream = tls.Client(socket, t.tls)
-	} else if t.tls != nil {
-		stream = tls.Server(socket, t.tls)
 	}
-	if err = writeHello(stream, t.Hello()); err == nil {
-		peer, err = readHello(stream)
+	if err := writeHello(stream, t.Hello(), 0); err != nil {
+		return nil, Peer{}, explainHandshakeError(err)
 	}
+	hello, err := receiveHello(stream)
 	if err != nil {
-		return nil, Hello{}, explainHandshakeError(socket, err, dialed)
-	}
-	if secured, isSecured := stream.(*tls.Conn); isSecured {
-		certificate := secured.ConnectionState().PeerCertificates[0]
-		if peer.Role, err = GetCertificateRole(certificate); err != nil {
-			return nil, Hello{}, fmt.Errorf("%w: %w", ErrRejected, err)
-		}
+		return nil, Peer{}, err
 	}
 	mayBeGateway := t.dialsGateways && isServer(stream)
-	if err := checkRole(peer.Role, dialed && !mayBeGateway); err != nil {
-		return nil, Hello{}, fmt.Errorf("%w: %w", ErrRejected, err)
+	if err := checkRole(hello.Role, !mayBeGateway); err != nil {
+		return nil, Peer{}, fmt.Errorf("%w: %w", ErrRejected, err)
+	}
+	peer, err := t.CheckDialed(hello, expectedName)
+	if err != nil {
+		return nil, Peer{}, err
+	}
+	peer.IsServer = isServer(stream)
+	return stream, peer, socket.SetDeadline(time.Time{})
+}
+
+// performListenerHandshake authenticates the dialer, and asks admit for a slot. It always answers with a
+// hello, from which the dialer derives the reason of a refusal before it has sent any frame.
+func (t *TCP) performListenerHandshake(socket net.Conn, admit func(Peer) bool) (net.Conn, Peer, error) {
+	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout)) // The next call reports a closed socket.
+	stream := socket
+	if t.tls != nil {
+		stream = tls.Server(socket, t.tls)
+	}
+	peer, err := t.authenticateDialer(stream)
+	answerStream, answer, flags := stream, t.Hello(), byte(0)
+	switch {
+	case errors.Is(err, errPlaintextPeer):
+		answerStream = socket
+		answer = Hello{Versions: answer.Versions}
+	case err == nil && !admit(peer):
+		err = ErrTooManyConnections
+		flags = helloIsFull
+	}
+	if err := errors.Join(err, writeHello(answerStream, answer, flags)); err != nil {
+		return nil, Peer{}, err
 	}
 	return stream, peer, socket.SetDeadline(time.Time{})
+}
+
+func (t *TCP) authenticateDialer(stream net.Conn) (Peer, error) {
+	hello, err := receiveHello(stream)
+	if err != nil {
+		return Peer{}, err
+	}
+	if err := checkRole(hello.Role, false); err != nil {
+		return Peer{}, fmt.Errorf("%w: %w", ErrRejected, err)
+	}
+	peer, err := t.CheckAccepted(hello)
+	peer.IsServer = isServer(stream)
+	return peer, err
+}
+
+// receiveHello reads the peer's hello. With TLS, the certificate's role replaces the declared one.
+func receiveHello(stream net.Conn) (Hello, error) {
+	hello, err := readHello(stream)
+	if err != nil {
+		return Hello{}, explainHandshakeError(err)
+	}
+	if secured, isSecured := stream.(*tls.Conn); isSecured {
+		if hello.Role, err = GetCertificateRole(secured.ConnectionState().PeerCertificates[0]); err != nil {
+			return Hello{}, fmt.Errorf("%w: %w", ErrRejected, err)
+		}
+	}
+	return hello, nil
 }
 
 // isServer implements [Peer.IsServer]. A client's certificate may have a gateway's role.
@@ -135,13 +188,12 @@ func checkRole(role Role, requiresNode bool) error {
 	return nil
 }
 
+var errPlaintextPeer = fmt.Errorf("%w: the peer does not use TLS, but this process has credentials", ErrRejected)
+
 // explainHandshakeError wraps the errors that credentials cause in ErrRejected.
-func explainHandshakeError(socket net.Conn, err error, dialed bool) error {
-	if _, plaintext := errors.AsType[tls.RecordHeaderError](err); plaintext {
-		if !dialed {
-			_ = writeHello(socket, Hello{Versions: VersionRange{MinProtocolVersion, ProtocolVersion}})
-		}
-		return fmt.Errorf("%w: the peer does not use TLS, but this process has credentials", ErrRejected)
+func explainHandshakeError(err error) error {
+	if _, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext {
+		return errPlaintextPeer
 	}
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	alert, isOperationError := errors.AsType[*net.OpError](err)

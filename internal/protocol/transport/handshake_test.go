@@ -76,7 +76,7 @@ func TestGatewayWithoutClusterAdoptsNoneFromItsClients(t *testing.T) {
 
 func FuzzReadHello(f *testing.F) {
 	var seed bytes.Buffer
-	require.NoError(f, writeHello(&seed, Hello{Role: RoleNode, Name: "node-1", Versions: VersionRange{2, 3}}))
+	require.NoError(f, writeHello(&seed, Hello{Role: RoleNode, Name: "node-1", Versions: VersionRange{2, 3}}, 0))
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, input []byte) {
 		first, err := readHello(bytes.NewReader(input))
@@ -84,7 +84,7 @@ func FuzzReadHello(f *testing.F) {
 			return
 		}
 		var encoded bytes.Buffer
-		require.NoError(t, writeHello(&encoded, first))
+		require.NoError(t, writeHello(&encoded, first, 0))
 		second, err := readHello(&encoded)
 		require.NoError(t, err)
 		require.Equal(t, first, second)

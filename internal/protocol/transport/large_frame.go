@@ -61,6 +61,7 @@ func (c *tcpConn) receiveLargeFrame(handler Handler, socket deadlineReader, star
 	if _, err := io.ReadFull(socket, (*buffer)[copy(*buffer, start):]); err != nil {
 		return err
 	}
+	_ = socket.SetReadDeadline(time.Time{})
 	_, err := c.deliverFrames(handler, *buffer, func() bool { return true })
 	return err
 }

@@ -7,7 +7,6 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -33,7 +32,6 @@ type polledConn struct {
 	// descriptor is open until isReleased, which is set under both readMutex and tcpConn.mutex.
 	descriptor int
 	isReleased bool
-	wasActive  atomic.Bool
 	// readTime is poller.now at the last read. It belongs to the poller's goroutine.
 	readTime time.Duration
 	// stopped tells serve that the poller has left undelivered frames in partial.
@@ -55,8 +53,6 @@ func newPolledConn(conn *tcpConn, owner *poller, handler Handler, descriptor int
 
 // serve returns after the handler's HandleClose.
 func (c *polledConn) serve() {
-	idleCheck := time.NewTicker(idleTimeout)
-	defer idleCheck.Stop()
 	for err := c.poller.watch(c, true); c.lifetime.Err() == nil; {
 		if err != nil {
 			c.cancel(err)
@@ -65,10 +61,6 @@ func (c *polledConn) serve() {
 		case <-c.lifetime.Done():
 		case <-c.stopped:
 			err = c.resumeDelivery()
-		case <-idleCheck.C:
-			if !c.wasActive.Swap(false) {
-				err = os.ErrDeadlineExceeded
-			}
 		}
 	}
 	c.readMutex.Lock()
@@ -109,7 +101,6 @@ func (c *polledConn) readAvailable(buffer []byte) {
 	}
 	size, wouldBlock, err := transfer(unix.SYS_RECVFROM, c.descriptor, buffer, 0)
 	if size > 0 {
-		c.wasActive.Store(true)
 		c.readTime = c.poller.now
 		err = c.deliverReceived(buffer[:size])
 	} else if err == nil && !wouldBlock {

@@ -3,26 +3,19 @@ package transport
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
-	"io"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/connlimit"
 )
 
 const (
 	dialTimeout      = 2 * time.Second
 	handshakeTimeout = 5 * time.Second
-	// idleTimeout closes a client's connection that has sent nothing. TCP keepalive covers nodes.
-	idleTimeout = 5 * time.Minute
 	// writeTimeout closes a connection whose peer does not read.
 	writeTimeout = 30 * time.Second
-	// maxClientConnections is below maxConnections, so that clients cannot lock nodes out.
-	maxClientConnections = 12_000
-	maxConnections       = 16_000
-	acceptRetryDelay     = 50 * time.Millisecond
 )
 
 // TCP is the [Network] of real processes.
@@ -31,6 +24,8 @@ type TCP struct {
 	tls *tls.Config
 	// dialsGateways makes Dial accept a gateway, besides a node.
 	dialsGateways bool
+	// clients bounds the connections that listeners accept from peers other than nodes.
+	clients *connlimit.Limiter
 	// healed is non-nil while the process is isolated, and is closed when that ends.
 	healed atomic.Pointer[chan struct{}]
 }
@@ -39,13 +34,16 @@ type TCP struct {
 // and a peer's role comes from its certificate; without, the role that a peer declares is trusted.
 // A client's network stays with the first cluster that it reaches.
 func NewTCP(role Role, tlsConfig *tls.Config) *TCP {
-	return &TCP{Identity: NewIdentity(role), tls: tlsConfig}
+	return &TCP{Identity: NewIdentity(role), tls: tlsConfig, clients: NewClientLimiter(MaxClientCount)}
 }
 
 // NewGatewayNetwork returns a network with the same credentials and cluster whose Dial also accepts a gateway.
 func (t *TCP) NewGatewayNetwork() *TCP {
-	return &TCP{Identity: t.Identity, tls: t.tls, dialsGateways: true}
+	return &TCP{Identity: t.Identity, tls: t.tls, clients: t.clients, dialsGateways: true}
 }
+
+// SetClientLimiter replaces the bound on the connections of clients. It must precede Listen.
+func (t *TCP) SetClientLimiter(limiter *connlimit.Limiter) { t.clients = limiter }
 
 // SetIsolated holds or releases all traffic with other nodes, as a partition does. Clients are not
 // affected. It serves fault tests.
@@ -64,11 +62,7 @@ func (t *TCP) Dial(address string, handler Handler) Conn { return t.DialNode(add
 func (t *TCP) DialNode(address, name string, handler Handler) Conn {
 	conn := newTCPConn(t)
 	go func() {
-		socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(conn.lifetime, "tcp", address)
-		if err == nil {
-			err = conn.establish(socket, true, name)
-		}
-		if err != nil {
+		if err := t.connect(conn, address, name); err != nil {
 			conn.cancel(err)
 			handler.HandleClose(conn, fmt.Errorf("%w: %w", ErrNotConnected, context.Cause(conn.lifetime)))
 			return
@@ -78,68 +72,15 @@ func (t *TCP) DialNode(address, name string, handler Handler) Conn {
 	return conn
 }
 
-// Listen implements [Network].
-func (t *TCP) Listen(address string, handler Handler) (io.Closer, error) {
-	socket, err := net.Listen("tcp", address)
+func (t *TCP) connect(conn *tcpConn, address, name string) error {
+	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(conn.lifetime, "tcp", address)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	listener := &tcpListener{network: t, socket: socket, handler: handler, largeFrames: newLargeFrameReceiver()}
-	listener.lifetime, listener.cancel = context.WithCancel(context.Background())
-	listener.accepting.Go(listener.acceptConnections)
-	return listener, nil
-}
-
-type tcpListener struct {
-	network   *TCP
-	socket    net.Listener
-	handler   Handler
-	lifetime  context.Context
-	cancel    context.CancelFunc
-	accepting sync.WaitGroup
-	// connectionCount includes the connections whose handshake has not ended.
-	connectionCount, clientCount atomic.Int32
-	pollers                      pollerSet
-	largeFrames                  *largeFrameReceiver
-}
-
-func (l *tcpListener) Close() error {
-	l.cancel()
-	defer l.accepting.Wait()
-	return l.socket.Close()
-}
-
-func (l *tcpListener) acceptConnections() {
-	for {
-		socket, err := l.socket.Accept()
-		switch {
-		case err == nil && l.connectionCount.Load() >= maxConnections:
-			_ = socket.Close()
-		case err == nil:
-			l.connectionCount.Add(1)
-			go l.serveConnection(socket)
-		case errors.Is(err, net.ErrClosed):
-			return
-		default: // Out of file descriptors, for example.
-			time.Sleep(acceptRetryDelay)
-		}
+	conn.closeWithLifetime(socket)
+	stream, peer, err := t.performDialerHandshake(socket, name)
+	if err == nil {
+		conn.establish(stream, peer)
 	}
-}
-
-func (l *tcpListener) serveConnection(socket net.Conn) {
-	conn := newTCPConn(l.network)
-	defer l.connectionCount.Add(-1)
-	defer conn.Close()
-	defer context.AfterFunc(l.lifetime, conn.Close)()
-	if conn.establish(socket, false, "") != nil {
-		return // The handshake has told the peer why.
-	}
-	if conn.peerRole != RoleNode {
-		conn.largeFrames = l.largeFrames
-		defer l.clientCount.Add(-1)
-		if l.clientCount.Add(1) > maxClientConnections || l.pollers.serve(l.lifetime, conn, l.handler) {
-			return
-		}
-	}
-	conn.serve(l.handler)
+	return err
 }

@@ -3,6 +3,8 @@
 // A connection delivers a prefix of the frames sent on it, in order and at most once. A silent peer
 // is not detected here: each protocol has its own timeouts. Frames on different connections are
 // independent, so latency-sensitive traffic gets a connection of its own.
+//
+// An idle connection stays open until a listener needs its slot. TCP keepalive removes those of dead peers.
 package transport
 
 import (
@@ -62,6 +64,8 @@ var (
 	ErrRejected = errors.New("connection rejected")
 	// ErrWrongNode wraps the failure of [Network.DialNode] at an address where another process listens.
 	ErrWrongNode = errors.New("another process listens at the address")
+	// ErrTooManyConnections reports a peer that is at its connection limit and has no idle connection.
+	ErrTooManyConnections = errors.New("the peer is at its limit of client connections")
 	// ErrClosed reports a local Close.
 	ErrClosed = errors.New("connection closed")
 )

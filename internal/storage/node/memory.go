@@ -18,6 +18,12 @@ const (
 	minRuntimeLimitSlack = 112 << 20
 )
 
+// budgetPerClient is eight times the memory of an idle TLS connection, so clients take an eighth of the budget.
+const budgetPerClient = 128 << 10
+
+// GetMaxClientCount returns the number of client connections that fit in memoryBudget.
+func GetMaxClientCount(memoryBudget int64) int { return int(memoryBudget / budgetPerClient) }
+
 func getStoreBudget(memoryBudget int64) int64 {
 	return min(memoryBudget*storeBudgetPercent/100, (memoryBudget-fixedBytes)*2/3)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/lookup"
 )
@@ -59,7 +60,7 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 		// Memtables are charged to the block cache, and nothing is written to them.
 		MemTableSize:          64 << 10,
 		MaxManifestFileSize:   maxManifestSize,
-		MaxOpenFiles:          4096,
+		MaxOpenFiles:          platform.TableDescriptors.Limit(4096),
 		L0CompactionThreshold: 2 * compactionSublevels, // Pebble counts a sublevel twice.
 		L0StopWritesThreshold: 1 << 20,                 // Ingestion ignores it; see Store.IsOverloaded.
 		LBaseMaxBytes:         1 << 30,

@@ -1,0 +1,121 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/connlimit"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+)
+
+const (
+	// MaxClientCount is the default bound on a process's connections from clients.
+	MaxClientCount = 12_000
+	// maxHandshakeCount bounds the accepted connections whose peers are not authenticated yet, and the
+	// memory of their TLS handshakes. Further connections wait in the kernel's accept queue.
+	maxHandshakeCount = 512
+	// handshakeEvictionAge is the age at which such a connection yields to a waiting one. It exceeds the
+	// time that one core needs for maxHandshakeCount handshakes.
+	handshakeEvictionAge = time.Second
+	acceptRetryDelay     = 10 * time.Millisecond
+)
+
+// NewClientLimiter returns a limiter of maxCount connections, or fewer if the descriptor limit requires it.
+func NewClientLimiter(maxCount int) *connlimit.Limiter {
+	return connlimit.New(platform.ClientDescriptors.Limit(maxCount), timing.MinIdleTime)
+}
+
+// Listen implements [Network].
+func (t *TCP) Listen(address string, handler Handler) (io.Closer, error) {
+	socket, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	listener := &tcpListener{
+		network: t, socket: socket, handler: handler, largeFrames: newLargeFrameReceiver(),
+		handshakes: connlimit.New(platform.HandshakeDescriptors.Limit(maxHandshakeCount), handshakeEvictionAge),
+	}
+	listener.lifetime, listener.cancel = context.WithCancel(context.Background())
+	listener.accepting.Go(listener.acceptConnections)
+	return listener, nil
+}
+
+// tcpListener bounds handshakes and clients separately, and nodes not at all, so that clients cannot lock
+// a node out.
+type tcpListener struct {
+	network     *TCP
+	socket      net.Listener
+	handler     Handler
+	lifetime    context.Context
+	cancel      context.CancelFunc
+	accepting   sync.WaitGroup
+	handshakes  *connlimit.Limiter
+	pollers     pollerSet
+	largeFrames *largeFrameReceiver
+}
+
+func (l *tcpListener) Close() error {
+	l.cancel()
+	defer l.accepting.Wait()
+	return l.socket.Close()
+}
+
+func (l *tcpListener) acceptConnections() {
+	for {
+		socket, err := l.socket.Accept()
+		switch {
+		case err == nil:
+			l.startConnection(socket)
+		case errors.Is(err, net.ErrClosed):
+			return
+		default: // Out of file descriptors, for example.
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+// startConnection waits for a handshake slot, and serves socket on a new goroutine.
+func (l *tcpListener) startConnection(socket net.Conn) {
+	conn := newTCPConn(l.network)
+	conn.closeWithLifetime(socket)
+	for l.lifetime.Err() == nil {
+		if handshake := l.handshakes.Admit(conn.Close); handshake != nil {
+			go l.serveConnection(conn, socket, handshake)
+			return
+		}
+		time.Sleep(acceptRetryDelay)
+	}
+	conn.Close()
+}
+
+func (l *tcpListener) serveConnection(conn *tcpConn, socket net.Conn, handshake *connlimit.Slot) {
+	defer conn.Close()
+	defer context.AfterFunc(l.lifetime, conn.Close)()
+	stream, peer, err := l.network.performListenerHandshake(socket, func(peer Peer) bool {
+		if peer.Role == RoleNode {
+			return true
+		}
+		conn.slot = l.network.clients.Admit(conn.Close)
+		return conn.slot != nil
+	})
+	handshake.Release()
+	if conn.slot != nil {
+		defer conn.slot.Release()
+	}
+	if err != nil {
+		return // The handshake has told the peer why.
+	}
+	conn.establish(stream, peer)
+	if peer.Role != RoleNode {
+		conn.largeFrames = l.largeFrames
+		if l.pollers.serve(l.lifetime, conn, l.handler) {
+			return
+		}
+	}
+	conn.serve(l.handler)
+}
