@@ -36,6 +36,13 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} differed from the other replicas of its group, and is rebuilt."
+      - alert: HollowbrookClockSkew
+        expr: abs(hollowbrook_node_log_time_skew_seconds) > 10 or abs(hollowbrook_catalog_log_time_skew_seconds) > 10
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The time that expires keys is {{ $value }} s from the wall clock of {{ $labels.instance }}."
+          description: Correct that clock. If the wall clocks are right, run "hollowbrook clock accept".
       - alert: HollowbrookHandoffStuck
         expr: max(hollowbrook_catalog_oldest_handoff_age_seconds) > 600
         for: 1m

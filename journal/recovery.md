@@ -63,13 +63,19 @@ stored, which breaks the bound of point 1.
 | State within the log | replay; raise the stored commit index to the applied one |
 | State newer than the log (old log, or a crash while installing a snapshot) | restart the log at the state's position |
 | State older than the log's first entry | discard the log; `Incomplete` |
-| Checksum failure before the last batch | erase the log; `Incomplete` |
+| Checksum failure before the last batch, or `EIO` three times | erase the log; `Incomplete` |
+| Otherwise | write the last batch again: after a failed `fdatasync`, Linux serves it from pages that it will never write |
 
 ## Forced recovery
 
 The chosen replica commits its whole log and a configuration in which only it votes, 65,536 terms
 ahead. Members that answered become learners and then voters again. Members that did not are removed
 for good, because they may hold different committed entries. It refuses if a reachable member has a newer log.
+
+That sole voter is a majority of its configuration, but not of its group's disks. A copy of its disk, restored in a
+partition after the group had grown again, led alone and served stale data (simulated). The configuration is now marked
+until it has a second voter, and a restart under that mark needs the replies of all learners. Without a learner, it
+needs another forced recovery.
 
 ## What the tests found
 

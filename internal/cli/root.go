@@ -86,6 +86,7 @@ func newRootCommand() *cobra.Command {
 		newCertCommand(),
 		newInitCommand(),
 		newGroupCommand(),
+		newClockCommand(),
 		newHostCommand(),
 		newSettingsCommand(),
 		newBackupCommand(),

@@ -3,45 +3,50 @@ package replication
 import (
 	"slices"
 	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
 )
 
-// A reading that is over maxClockDecrease below the accepted one must persist for clockDecreaseTicks.
-const (
-	maxClockDecrease   = 20 * time.Millisecond
-	clockDecreaseTicks = 2
-)
+// Now returns the cluster time in Unix milliseconds.
+func (r *Replica) Now() int64 { return r.config.Clock.Now() }
 
-// peerClock estimates a peer's wall clock. Frames that waited out a pause or a partition arrive in
-// a burst and read low by their delay, which would stamp entries with a past time and shorten TTLs.
-type peerClock struct {
-	offset                time.Duration // The peer's wall clock minus Platform.Monotonic.
-	isKnown, isDecreasing bool
-	decreaseStartTick     int64
-}
-
-func (c *peerClock) addReading(offset time.Duration, tick int64) {
-	switch {
-	case !c.isKnown || offset >= c.offset-maxClockDecrease || c.isDecreasing && tick-c.decreaseStartTick >= clockDecreaseTicks:
-		*c = peerClock{offset: offset, isKnown: true}
-	case !c.isDecreasing:
-		c.isDecreasing, c.decreaseStartTick = true, tick
+// observeClock takes the clocks in a peer's frame.
+func (r *Replica) observeClock(peer *peer, state *senderState) {
+	peer.wallOffset = time.Duration(state.wallTime)*time.Millisecond - r.now()
+	if peer.id == r.leaderID {
+		r.config.Clock.Follow(state.clock)
+	} else {
+		r.config.Clock.Observe(state.clock)
 	}
 }
 
-// Now returns the quorum clock in Unix milliseconds: the median of the voters' wall clocks.
-func (r *Replica) Now() int64 {
-	return (r.now() + time.Duration(r.clockOffset.Load())).Milliseconds()
-}
-
-// updateClock takes the median of the voters' clocks. Of an even number it takes the
-// lower one, and transit time only lowers a reading, so one wrong clock never moves time forward.
-func (r *Replica) updateClock() {
-	offsets := []time.Duration{time.Duration(r.config.Platform.WallTime().UnixNano()) - r.now()}
+// getMedianWallTime returns the median of the reachable voters' wall clocks in Unix milliseconds. Of
+// an even number it takes the lower one, and transit time only lowers a reading, so one wrong clock
+// never moves the result forward.
+func (r *Replica) getMedianWallTime() int64 {
+	now := r.now()
+	times := []int64{r.config.Platform.WallTime().UnixMilli()}
 	for _, peer := range r.peers {
-		if peer.wasHeard && isVoter(r.membership, peer.id) {
-			offsets = append(offsets, peer.clock.offset)
+		if r.isReachable(peer.id) && isVoter(r.membership, peer.id) {
+			times = append(times, (now + peer.wallOffset).Milliseconds())
 		}
 	}
-	slices.Sort(offsets)
-	r.clockOffset.Store(int64(offsets[(len(offsets)-1)/2]))
+	slices.Sort(times)
+	return min(max(times[(len(times)-1)/2], 1), clusterclock.MaxTime)
+}
+
+// awaitsClock reports whether a running process may yet tell this replica the cluster time. It does
+// not campaign meanwhile, because a leader without that time takes it from the wall clocks.
+func (r *Replica) awaitsClock() bool {
+	clock := r.config.Clock
+	isNewCluster := clock.IsRoot() && r.lastIndex <= 1
+	return !clock.IsSet() && !isNewCluster && time.Duration(r.tickCount)*tickInterval < clock.GetSourceTimeout()
+}
+
+// startClock runs before a leader's first proposal.
+func (r *Replica) startClock() {
+	if clock := r.config.Clock; !clock.IsSet() {
+		clock.Start(r.getMedianWallTime())
+		r.logger.Info("took the cluster time from the voters' wall clocks", "skew", clock.GetSkew())
+	}
 }

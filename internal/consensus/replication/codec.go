@@ -10,23 +10,30 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 const (
-	frameVersion = 1
+	frameVersion = 2
 	// maxCounter bounds terms, indexes and times, so that arithmetic on them cannot overflow.
 	maxCounter = 1 << 62
-	// maxWallTime is the year 2248 in Unix milliseconds, which a time.Duration still holds.
-	maxWallTime = 1 << 43
 	// entryTimeSize is the size of the time that precedes a proposal's data in its entry.
 	entryTimeSize   = 8
 	readContextSize = 8
 	transferContext = "CampaignTransfer" // Raft's mark on a vote request that ignores the current leader.
+)
 
-	flagSuspect = 1 << 0
-	flagStalled = 1 << 1
+// The flags of a frame. They describe its sender.
+const (
+	flagSuspect = 1 << iota
+	flagStalled
+	flagImpaired
+	// flagReceiverRedundant is set by a leader whose healthy voters are a quorum without the receiver.
+	flagReceiverRedundant
+	// flagSenderState announces a [senderState]. It occurs only in the encoding.
+	flagSenderState = 1 << 7
 )
 
 // frameType values are part of the wire format.
@@ -46,13 +53,41 @@ type frame struct {
 	flags     uint8
 	group     uint32
 	from, to  uint64
-	wallTime  int64 // Unix milliseconds.
 	// appliedIndex only guides the choice of a leader. Safety does not depend on it.
 	appliedIndex uint64
+	sender       senderState // Only if hasSenderState.
 
 	message *raftpb.Message   // frameMessage.
 	report  *pb.PeerReport    // frameQuery and frameReply.
 	chunk   *pb.SnapshotChunk // frameSnapshotChunk.
+}
+
+// senderState is the part of a frame's header that changes slowly.
+type senderState struct {
+	clock    clusterclock.Reading
+	wallTime int64 // Unix milliseconds.
+	// heardIDs holds the other voters of a group of three from which the sender has had a frame within
+	// demotionTicks, and zeros.
+	heardIDs [2]uint64
+}
+
+// hasSenderState is false for the frames that replicate entries, which are most frames under load.
+func (f *frame) hasSenderState() bool {
+	return f.frameType != frameMessage || getLane(f.message) != laneAppend
+}
+
+func appendSenderState(buffer []byte, state *senderState) []byte {
+	clock := state.clock
+	buffer = appendUvarints(buffer, clock.Rank, uint64(clock.Origin), uint64(clock.Time), uint64(max(state.wallTime, 0)))
+	return appendUvarints(buffer, state.heardIDs[:]...)
+}
+
+func decodeSenderState(reader *wire.Reader) senderState {
+	return senderState{
+		clock:    clusterclock.NewReading(reader.Uvarint(), reader.Uvarint(), reader.Uvarint()),
+		wallTime: int64(min(reader.Uvarint(), clusterclock.MaxTime)),
+		heardIDs: [...]uint64{reader.Uvarint(), reader.Uvarint()},
+	}
 }
 
 func isValidReplicaID(id uint64) bool { return id != raft.None && !raft.IsLocalMsgTarget(id) }
@@ -74,8 +109,15 @@ func appendProto(buffer []byte, message proto.Message) []byte {
 }
 
 func appendFrame(buffer []byte, f *frame) []byte {
-	buffer = append(buffer, frameVersion, byte(f.frameType), f.flags)
-	buffer = appendUvarints(buffer, uint64(f.group), f.from, f.to, uint64(min(max(f.wallTime, 0), maxWallTime)), f.appliedIndex)
+	flags := f.flags
+	if f.hasSenderState() {
+		flags |= flagSenderState
+	}
+	buffer = append(buffer, frameVersion, byte(f.frameType), flags)
+	buffer = appendUvarints(buffer, uint64(f.group), f.from, f.to, f.appliedIndex)
+	if f.hasSenderState() {
+		buffer = appendSenderState(buffer, &f.sender)
+	}
 	switch f.frameType {
 	case frameMessage:
 		return appendMessage(buffer, f.message)
@@ -112,8 +154,12 @@ func decodeFrame(payload []byte) (*frame, error) {
 	}
 	f := &frame{
 		frameType: frameType(reader.Byte()), flags: reader.Byte(), group: reader.Uint32(),
-		from: reader.Uvarint(), to: reader.Uvarint(), wallTime: int64(min(reader.Uvarint(), maxWallTime)),
-		appliedIndex: min(reader.Uvarint(), maxCounter),
+		from: reader.Uvarint(), to: reader.Uvarint(), appliedIndex: min(reader.Uvarint(), maxCounter),
+	}
+	hasSenderState := f.flags&flagSenderState != 0
+	if hasSenderState {
+		f.sender = decodeSenderState(&reader)
+		f.flags &^= flagSenderState
 	}
 	if reader.Err() != nil || !isValidReplicaID(f.from) || f.from == f.to {
 		return nil, fmt.Errorf("replication frame header: %w", wire.ErrMalformed)
@@ -130,6 +176,9 @@ func decodeFrame(payload []byte) (*frame, error) {
 	case frameSnapshotAcknowledgement:
 	default:
 		err = errors.New("unknown type")
+	}
+	if err == nil && hasSenderState != f.hasSenderState() {
+		err = errors.New("the header does not match the type")
 	}
 	if err != nil {
 		return nil, fmt.Errorf("replication frame of type %d from replica %d: %w", f.frameType, f.from, err)

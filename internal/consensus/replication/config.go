@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -33,6 +34,8 @@ var (
 type Config struct {
 	Platform platform.Platform
 	Network  transport.Network
+	// Clock is the process's cluster time. The default is one that only this group sets.
+	Clock *clusterclock.Clock
 	// Mux is the process's listener. Start registers transport.KindRaft on it.
 	Mux *transport.Mux
 	FS  vfs.FS
@@ -50,6 +53,9 @@ type Config struct {
 	// GetStateSize returns the approximate bytes of a snapshot, which bound the log that a leader
 	// keeps for a follower. It may block on disk. The default reports 0.
 	GetStateSize func() int64
+	// IsDiskImpaired reports whether the state machine's disk is full or failing, so that another
+	// replica should lead. It must not block. The default reports false.
+	IsDiskImpaired func() bool
 	// ApplyExecutor is the serial executor of StateMachine, Observer and all callbacks. The caller
 	// may run its own tasks on it, and closes it after Shutdown.
 	ApplyExecutor platform.Executor

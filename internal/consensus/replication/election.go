@@ -58,12 +58,11 @@ func isFarBehind(index, otherIndex uint64) bool { return otherIndex > index+maxC
 func (r *Replica) handleRoleChange() {
 	e := &r.election
 	r.restartReadRound()
-	r.updateClock()
 	if r.leaderID == 0 {
 		if e.timer == nil {
 			others := slices.DeleteFunc(listVoters(r.membership), func(id uint64) bool { return id == e.lastLeaderID })
 			rank := slices.Index(others, r.id)
-			if rank < 0 || isFarBehind(r.applied.Index, r.commitIndex) {
+			if rank < 0 || isFarBehind(r.applied.Index, r.commitIndex) || r.impairment != ImpairmentNone {
 				rank = len(others)
 			}
 			r.postponeCampaign(time.Duration(rank)*rankDelay + r.addJitter(2*time.Millisecond))
@@ -78,8 +77,11 @@ func (r *Replica) handleRoleChange() {
 	r.transfer, r.reconfiguration.proposedIndex, r.proposals.lastLeaderTick = transfer{}, 0, r.tickCount
 	if r.isLeader() {
 		r.counters.ElectionCount++
+		r.startClock()
 		for _, peer := range r.peers {
-			peer.isLagging = false // It was measured in an earlier term.
+			// These were measured in an earlier term.
+			peer.isLagging = false
+			peer.isRedundant = false
 		}
 		return
 	}
@@ -133,7 +135,7 @@ func (r *Replica) awaitElectionResult() {
 
 func (r *Replica) canCampaign() bool {
 	return isVoter(r.membership, r.id) && !r.isRemoved(r.id) && !r.shuttingDown && !r.isStalled() &&
-		r.canVoteFor(entryID{r.lastIndex, r.lastTerm})
+		!r.awaitsClock() && r.canVoteFor(entryID{r.lastIndex, r.lastTerm})
 }
 
 func (r *Replica) admitVoteRequest(candidate *peer, request *raftpb.Message) bool {

@@ -45,11 +45,13 @@ func (d disk) clone() disk { return disk{d.fs.CrashClone(vfs.CrashCloneCfg{}), d
 // testNode is one replica across its restarts.
 type testNode struct {
 	disk
-	group      *testGroup
-	id         uint64
-	address    string
-	isDiskFull bool
-	readCount  int // Of the log files.
+	group          *testGroup
+	id             uint64
+	address        string
+	isDiskFull     bool
+	readCount      int // Of the log files.
+	isDiskImpaired bool
+	clockOffset    time.Duration
 	// The values that the replica measures. The default of freeBytes is unlimited.
 	stateBytes  int64
 	freeBytes   uint64
@@ -122,6 +124,7 @@ func (n *testNode) isRunning() bool { return n.process != nil && n.process.IsAli
 
 func (n *testNode) newConfig() Config {
 	n.process = n.group.world.NewProcess(n.getName(), transport.RoleNode)
+	n.process.ClockOffset = n.clockOffset
 	n.process.TaskDelay = func(executorName string) time.Duration {
 		if executorName == "log" {
 			return n.syncLatency
@@ -143,7 +146,7 @@ func (n *testNode) newConfig() Config {
 		Group: testGroupID, ReplicaID: n.id, Address: n.address, Members: listMembers(n.group.nodes...),
 		StateMachine: n.machine, Observer: n.machine, ApplyExecutor: n.process.NewExecutor("apply"),
 		Source: n.source, Limits: n.group.limits, Logger: n.group.newLogger(),
-		GetStateSize: func() int64 { return n.stateBytes },
+		GetStateSize: func() int64 { return n.stateBytes }, IsDiskImpaired: func() bool { return n.isDiskImpaired },
 	}
 }
 

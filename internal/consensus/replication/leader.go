@@ -36,7 +36,7 @@ func (r *Replica) isLogStalled() bool {
 }
 
 func (r *Replica) isStalled() bool {
-	return r.isLogStalled() || r.applier.isBusyFor(applyStallTicks, r.tickCount)
+	return r.isDisqualified || r.isLogStalled() || r.applier.isBusyFor(applyStallTicks, r.tickCount)
 }
 
 func (r *Replica) tickLeader() {
@@ -50,9 +50,20 @@ func (r *Replica) tickLeader() {
 		r.stepDown()
 		return
 	}
+	if r.isDisqualified && r.transfer.target == 0 {
+		r.stepDown()
+		return
+	}
+	if clock := r.config.Clock; clock.IsRoot() {
+		clock.FollowWallTime(r.getMedianWallTime())
+	}
 	r.stepLocal(raftpb.MsgBeat, 0)
 	r.markLaggingReplicas()
-	if r.isStalled() || r.hasApplyBacklog() || r.election.slowDiskTickCount == slowDiskTicks {
+	for _, peer := range r.peers {
+		peer.isRedundant = r.isRedundant(peer.id)
+	}
+	isSlow := r.hasApplyBacklog() || r.election.slowDiskTickCount == slowDiskTicks
+	if r.isStalled() || isSlow || r.impairment != ImpairmentNone {
 		r.startTransfer(0)
 	}
 	r.reconcileMembers()
@@ -96,6 +107,13 @@ func (r *Replica) startTransfer(requestedID uint64) {
 		return !r.isHealthy(id) || requestedID != 0 && (id != requestedID || r.getPeer(id).isLagging) ||
 			isAsSlow || r.storage.getBytesAfter(match) > maxInflightBytes
 	})
+	// An impaired voter leads only if this replica cannot.
+	isImpaired := func(id uint64) bool { return r.getPeer(id).flags&flagImpaired != 0 }
+	unimpaired := slices.DeleteFunc(slices.Clone(candidates), isImpaired)
+	mustLeave := r.shuttingDown || r.isStalled() || r.hasApplyBacklog() || !slices.Contains(r.membership.Voters, r.id)
+	if len(unimpaired) > 0 || !mustLeave && r.isEstablishedLeader() {
+		candidates = unimpaired
+	}
 	if len(candidates) == 0 {
 		return
 	}
@@ -110,7 +128,8 @@ func (r *Replica) startTransfer(requestedID uint64) {
 			target = id
 		}
 	}
-	r.logger.Info("transferring leadership", "target", target, "term", r.term, "stalled", r.isStalled())
+	r.logger.Info("transferring leadership", "target", target, "term", r.term, "stalled", r.isStalled(),
+		"impairment", r.impairment)
 	r.transfer = transfer{target: target, deadline: r.now() + handoverTimeout}
 	r.node.TransferLeader(target)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/wal"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -49,6 +50,9 @@ func Open(config Config) (*Replica, error) {
 		return nil, fmt.Errorf("replica ID %d is not valid", config.ReplicaID)
 	}
 	config.Limits = config.Limits.withDefaults()
+	if config.Clock == nil {
+		config.Clock = clusterclock.New(config.Platform, clusterclock.Standalone)
+	}
 	r := &Replica{
 		config: config, id: config.ReplicaID, applied: config.StateMachine.DurablePosition(),
 		logger:     cmp.Or(config.Logger, slog.New(slog.DiscardHandler)).With("group", config.Group, "replica", config.ReplicaID),
@@ -72,7 +76,6 @@ func Open(config Config) (*Replica, error) {
 	r.executor = config.Platform.NewExecutor("raft")
 	r.writer.executor = config.Platform.NewExecutor("log")
 	r.snapshotExecutor = config.Platform.NewExecutor("snapshot")
-	r.updateClock()
 	r.publishStatus()
 	return r, nil
 }

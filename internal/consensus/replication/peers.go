@@ -64,11 +64,13 @@ type peer struct {
 	lastResponseTick int64 // Of a response to this replica as leader.
 	flags            uint8
 	appliedIndex     uint64
-	clock            peerClock
+	wallOffset       time.Duration // The peer's wall clock minus Platform.Monotonic.
 
 	// isLagging is true if, at the leader's last tick, the peer lacked the tickCommitIndex of the tick before.
 	isLagging       bool
 	tickCommitIndex uint64
+	// isRedundant is the result of Replica.isRedundant at the leader's last tick.
+	isRedundant bool
 
 	// sentEnd is the last index of the last append message, and that message's term.
 	sentEnd         entryID
@@ -156,15 +158,27 @@ func (r *Replica) isReachable(id uint64) bool {
 
 // isHealthy reports whether a peer could lead, as far as its last frame shows.
 func (r *Replica) isHealthy(id uint64) bool {
-	return r.isReachable(id) && r.getPeer(id).flags == 0 && r.getPeer(id).links[laneControl].wasAnswered
+	return r.isReachable(id) && r.getPeer(id).flags&(flagSuspect|flagStalled) == 0 &&
+		r.getPeer(id).links[laneControl].wasAnswered
 }
 
 func (r *Replica) sendFrame(conn transport.Conn, to uint64, f frame) bool {
 	if conn == nil {
 		return false
 	}
-	f.group, f.from, f.to, f.wallTime = r.config.Group, r.id, to, r.config.Platform.WallTime().UnixMilli()
+	f.group = r.config.Group
+	f.from = r.id
+	f.to = to
 	f.appliedIndex = r.applied.Index
+	if f.hasSenderState() {
+		f.sender = senderState{clock: r.config.Clock.Read(), wallTime: r.config.Platform.WallTime().UnixMilli()}
+	}
+	if r.impairment != ImpairmentNone {
+		f.flags |= flagImpaired
+	}
+	if peer := r.getPeer(to); peer != nil && peer.isRedundant && r.isLeader() {
+		f.flags |= flagReceiverRedundant
+	}
 	if r.isCatchingUp() {
 		f.flags |= flagSuspect
 	}
@@ -249,7 +263,9 @@ func (r *Replica) handleFrame(conn transport.Conn, f *frame) {
 		return
 	}
 	peer.wasHeard, peer.lastHeardTick, peer.flags, peer.appliedIndex = true, r.tickCount, f.flags, f.appliedIndex
-	peer.clock.addReading(time.Duration(f.wallTime)*time.Millisecond-r.now(), r.tickCount)
+	if f.hasSenderState() {
+		r.observeClock(peer, &f.sender)
+	}
 	for lane := range peer.links {
 		link := &peer.links[lane]
 		link.nextDialTime = 0
@@ -301,6 +317,9 @@ func (r *Replica) handleClose(conn transport.Conn) {
 func (r *Replica) handleDialedClose(peer *peer, lane lane) {
 	if lane == laneControl && !peer.links[lane].wasAnswered {
 		peer.addressSource = (peer.addressSource + 1) % addressSourceCount
+	}
+	if lane == laneControl && peer.links[lane].wasAnswered {
+		r.repeatReadRound() // The round may have left out the voter that is needed now.
 	}
 	peer.links[lane] = link{accepted: peer.links[lane].accepted, nextDialTime: r.now() + redialInterval}
 	if lane == laneAppend && r.node != nil {

@@ -82,7 +82,8 @@ func (r *Replica) advanceReads() {
 func (r *Replica) selectReadPeers() {
 	replicating := make([]uint64, 0, maxMemberCount)
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if progress.State == tracker.StateReplicate && !progress.IsLearner && (id == r.id || r.isReachable(id)) {
+		isConnected := id == r.id || r.isReachable(id) && r.getPeer(id).links[laneControl].wasAnswered
+		if progress.State == tracker.StateReplicate && !progress.IsLearner && isConnected {
 			replicating = append(replicating, id)
 		}
 	})

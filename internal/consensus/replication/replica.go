@@ -30,10 +30,9 @@ type Replica struct {
 	executor         platform.Executor
 	snapshotExecutor platform.Executor
 
-	inbox       inbox
-	status      atomic.Pointer[Status]
-	clockOffset atomic.Int64 // The quorum clock minus Platform.Monotonic.
-	stopped     atomic.Bool
+	inbox   inbox
+	status  atomic.Pointer[Status]
+	stopped atomic.Bool
 
 	// The remaining fields belong to executor.
 
@@ -73,6 +72,8 @@ type Replica struct {
 	statusChanged       bool
 	counters            Counters
 	shuttingDown        bool
+	impairment          Impairment
+	isDisqualified      bool
 }
 
 // Start joins the group. No callback runs before it.
@@ -127,7 +128,7 @@ func (r *Replica) runTask(task func()) {
 func (r *Replica) tick() {
 	r.tickCount++
 	r.statusChanged = true
-	r.updateClock()
+	r.updateImpairment()
 	r.closeUnresponsiveConnections()
 	r.expireSnapshots()
 	r.expireProposals()

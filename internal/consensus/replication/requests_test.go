@@ -209,18 +209,6 @@ func TestReadWaitsForStateMachine(t *testing.T) {
 	g.waitUntil("the read completes", 10*time.Millisecond, func() bool { return read.isDone })
 }
 
-func TestOneWrongClockDoesNotAffectEntryTime(t *testing.T) {
-	for _, offset := range []time.Duration{time.Hour, -time.Hour} {
-		g := newGroup(t, 1, 3, Limits{})
-		for _, node := range g.nodes {
-			node.process.ClockOffset = offset
-			g.world.RunFor(3 * tickInterval)
-			require.InDelta(t, simworld.Epoch.Add(g.world.Now()).UnixMilli(), g.commit().entry.Time, 10)
-			node.process.ClockOffset = 0
-		}
-	}
-}
-
 func TestMemoryIsBoundedWithoutQuorum(t *testing.T) {
 	g := newGroup(t, 1, 3, Limits{})
 	leader, _ := g.getRoles()
@@ -232,17 +220,18 @@ func TestMemoryIsBoundedWithoutQuorum(t *testing.T) {
 	require.Len(t, leader.replica.proposals.pending, maxUnappliedBytes>>20)
 }
 
-func TestFramesDelayedByAPauseDoNotSetTheClockBack(t *testing.T) {
+// The round leaves out the follower that is being probed, and the other one stops before it answers.
+func TestReadDoesNotWaitForATickWhenItsFollowerStops(t *testing.T) {
 	g := newGroup(t, 1, 3, Limits{})
 	leader, followers := g.getRoles()
-	leader.process.Pause()
-	g.world.RunFor(2 * tickInterval)
-	for _, follower := range followers {
-		follower.replica.sendQuery(follower.replica.getPeer(leader.id))
-		follower.process.Pause()
-	}
-	g.world.RunFor(1500 * time.Millisecond)
-	leader.process.Resume()
-	g.world.RunFor(3 * tickInterval / 2)
-	require.InDelta(t, simworld.Epoch.Add(g.world.Now()).UnixMilli(), leader.replica.Now(), 10)
+	r := leader.replica
+	g.world.RunFor(tickInterval)
+	tickCount := r.tickCount
+	g.waitUntil("a tick", time.Second, func() bool { return r.tickCount > tickCount })
+	g.world.RunFor(5 * time.Millisecond)
+	r.submit(func() { r.node.ReportUnreachable(followers[0].id) })
+	followers[1].kill()
+	read := leader.read()
+	g.waitUntil("the read completes", tickInterval/10, func() bool { return read.isDone })
+	require.NoError(t, read.err)
 }

@@ -21,7 +21,7 @@ type Position struct {
 // Entry is one committed log entry.
 type Entry struct {
 	Position
-	// Time is the leader's quorum clock at the proposal, in Unix milliseconds. It may be lower than
+	// Time is the leader's cluster time at the proposal, in Unix milliseconds. It may be lower than
 	// that of an earlier entry, and is 0 for the entries that the replica adds by itself.
 	Time int64
 	// Data is the proposal's data, and empty for the entries that the replica adds by itself. It is

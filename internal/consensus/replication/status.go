@@ -28,6 +28,13 @@ type Status struct {
 	Suspect bool
 	// WaitReason says what a suspect replica is waiting for.
 	WaitReason string
+	// Impairment says why the replica should not lead.
+	Impairment Impairment
+	// CanRebuild is true if the other voters are healthy and a quorum, so that erasing this replica
+	// neither stops its group nor loses the only copy of an entry.
+	CanRebuild bool
+	// WallOffset is the median of the reachable voters' wall clocks minus Platform.Monotonic.
+	WallOffset time.Duration
 	// Members is ordered by replica ID. It is empty until an empty replica has a message from a member.
 	Members []MemberStatus
 	// ChangingMembers is true while the voters are being swapped.
@@ -80,7 +87,7 @@ func (r *Replica) Status() *Status { return r.status.Load() }
 
 // publishChanges updates the status, and then tells the observer of a change of leadership.
 func (r *Replica) publishChanges() {
-	next := Leadership{Term: r.term, IsLeader: r.isEstablishedLeader(), Removed: r.isRemoved(r.id)}
+	next := Leadership{Term: r.term, IsLeader: r.isEstablishedLeader() && !r.isDisqualified, Removed: r.isRemoved(r.id)}
 	if next.IsLeader {
 		next.LeaderID, next.LeaderAddress, r.election.isRenewing = r.id, r.config.Address, false
 	} else if peer := r.getPeer(r.leaderID); peer != nil {
@@ -88,7 +95,7 @@ func (r *Replica) publishChanges() {
 	}
 	// Requests wait through a renewal or a transfer, so callers are notified only of its result.
 	isHandingOver := r.election.isRenewing || r.transfer.target != 0 && !r.isLeader()
-	isChanged := next != r.leadership && !isHandingOver
+	isChanged := next != r.leadership && (!isHandingOver || r.isDisqualified)
 	if isChanged {
 		r.leadership = next
 	}
@@ -111,7 +118,8 @@ func (r *Replica) publishStatus() {
 		ChangingMembers: isJoint(r.newestMembership),
 		FirstIndex:      r.storage.base.index + 1, LastIndex: r.lastIndex, CommitIndex: r.commitIndex, AppliedIndex: r.applied.Index,
 		LogBytes: r.storage.getBytesAfter(0), AppendLatency: r.writer.getLatency(now), ApplyLatency: r.applier.getLatency(now),
-		LogError: r.writer.err, Counters: r.counters,
+		LogError: r.writer.err, Counters: r.counters, Impairment: r.impairment, CanRebuild: r.canRebuild(),
+		WallOffset: time.Duration(r.getMedianWallTime())*time.Millisecond - now,
 	}
 	if r.writer.unsyncedMembership == 0 {
 		status.RemovedIDs = r.newestMembership.RemovedIds

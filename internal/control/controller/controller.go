@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/process/identity"
@@ -40,6 +41,7 @@ type Controller struct {
 	calls     *rpc.Client
 	catalog   *rpc.Group
 	metrics   *metrics
+	clock     *clusterclock.Clock
 
 	incarnation uint64
 	// bootstrap is set if this incarnation created the catalog group.
@@ -75,6 +77,7 @@ func Start(config serverconfig.Config) (*Controller, error) {
 		return nil, err
 	}
 	c := &Controller{config: config, incarnation: config.Platform.Random() | 1}
+	c.clock = newClock(config)
 	c.metrics = newMetrics(config.Registerer, c.getCommitIndex)
 	if err := catalog.CheckNode(config.NewNodeRecord(identity.KindCatalog)); err != nil {
 		return nil, err
@@ -177,6 +180,7 @@ func (c *Controller) release() error {
 
 func (c *Controller) registerMethods(server *rpc.Server) {
 	rpc.Handle(server, api.LookupRoutes, c.lookups, c.lookupRoutes)
+	rpc.Handle(server, api.ExchangeClock, c.lookups, c.exchangeClock)
 	rpc.Handle(server, api.DescribeProcess, c.executor, c.describeProcess)
 	rpc.Handle(server, api.BootstrapCatalog, c.executor, c.bootstrapCatalog)
 	rpc.Handle(server, api.ForceReplica, c.executor, c.forceReplica)
@@ -189,6 +193,7 @@ func (c *Controller) registerMethods(server *rpc.Server) {
 	handleDocument(c, server, api.ExplainKey, (*leader).explainKey)
 	handleDocument(c, server, api.ListHandoffs, (*leader).listHandoffs)
 	handleConfirmed(c, server, api.CheckSafeToStop, (*leader).checkSafeToStop)
+	handleQuery(c, server, api.AcceptClock, (*leader).acceptClock)
 	handleQuery(c, server, api.ListRoutes, (*leader).listRoutes)
 	handleQuery(c, server, api.ListVersions, (*leader).listVersions)
 	handleQuery(c, server, api.ListDecisions, (*leader).listDecisions)

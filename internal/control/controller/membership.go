@@ -203,6 +203,7 @@ func (c *Controller) openReplica() (*replication.Replica, error) {
 		Platform: c.config.Platform, Network: c.config.Network, Mux: &c.mux, FS: c.config.FS, Directory: c.directory.Join(logDirectory),
 		Group: uint32(keyspace.CatalogGroup), ReplicaID: stored.ReplicaID, Address: c.config.AdvertiseAddress, Members: stored.Members,
 		StateMachine: machine, ApplyExecutor: c.executor, Observer: observer{c}, Logger: c.config.Logger, Limits: c.config.LogLimits,
+		Clock: c.clock,
 	})
 	if err != nil {
 		return nil, err

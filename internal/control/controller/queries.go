@@ -38,6 +38,7 @@ func (l *leader) getStatus(*pb.AdminQuery) admin.Status {
 		ClusterSettings: admin.NewClusterSettings(l.view.Settings()),
 		RemovedNodes:    l.view.ListRemovedNodes(), DrainedHosts: l.view.ListDrainedHosts(),
 	}
+	status.ClockSkewSeconds = float64(l.clock.Now()-l.getWallTime()) / 1000
 	status.Catalog.PlacementViolation = l.placementViolations[uint32(keyspace.CatalogGroup)]
 	for _, record := range l.view.ListGroups() {
 		status.Groups = append(status.Groups, l.describeGroupStatus(record))

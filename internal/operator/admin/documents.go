@@ -156,6 +156,8 @@ type Status struct {
 	SchedulerPaused bool   `json:"scheduler_paused"`
 	// ReplacementDelaySeconds is 0 if automatic replacement is disabled.
 	ReplacementDelaySeconds float64 `json:"replacement_delay_seconds"`
+	// ClockSkewSeconds is the time that expires keys minus the catalog nodes' median wall time.
+	ClockSkewSeconds float64 `json:"clock_skew_seconds"`
 	ClusterSettings
 	// RemovedNodes may not register, and DrainedHosts receive no replica.
 	RemovedNodes []string `json:"removed_nodes,omitempty"`

@@ -49,6 +49,7 @@ func (s Status) ListWarnings(now time.Time) []string {
 	if s.RestoringBackup != "" {
 		warnings = append(warnings, `a restore has not finished; if it was interrupted, run it again with --resume`)
 	}
+	warnings = append(warnings, s.listClockWarnings()...)
 	if len(s.DrainedHosts) > 0 {
 		warnings = append(warnings, "these hosts are drained and receive no replica: "+strings.Join(s.DrainedHosts, ", "))
 	}

@@ -22,6 +22,7 @@ var classNames = [...]string{admission.Writes: "write", admission.Reads: "read"}
 type metrics struct {
 	node      *Node
 	failures  prometheus.Counter
+	rebuilds  prometheus.Counter
 	scrub     *scrub.Metrics
 	latencies [len(classNames)]prometheus.Observer
 }
@@ -30,6 +31,9 @@ func registerMetrics(n *Node) (*metrics, error) {
 	m := &metrics{node: n, failures: prometheus.NewCounter(prometheus.CounterOpts{
 		Name: metricPrefix + "replica_failures_total", Help: "Errors after which the replica was restarted.",
 	})}
+	m.rebuilds = prometheus.NewCounter(prometheus.CounterOpts{
+		Name: metricPrefix + "replica_rebuilds_total", Help: "Times that the replica's data was discarded as wrong.",
+	})
 	latency := prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name: metricPrefix + "batch_latency_seconds", Help: "Time from the admission of a batch's first operation to its answer.",
 		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
@@ -40,7 +44,8 @@ func registerMetrics(n *Node) (*metrics, error) {
 	registerer := n.config.Registerer
 	var err error
 	m.scrub, err = scrub.RegisterMetrics(registerer)
-	return m, errors.Join(err, registerer.Register(m.failures), registerer.Register(latency), registerer.Register(m))
+	return m, errors.Join(err, registerer.Register(m.failures), registerer.Register(m.rebuilds),
+		registerer.Register(latency), registerer.Register(m))
 }
 
 func (m *metrics) observeLatency(class admission.Class, latency time.Duration) {
@@ -86,6 +91,10 @@ func (r *replica) collectReplication(out metricWriter) {
 	out.writeFlag("has_leader", "The replica knows its group's leader.", status.LeaderID != 0)
 	out.writeFlag("is_suspect", "The replica has not caught up since its start.", status.Suspect)
 	out.writeFlag("writes_refused_for_disk", "The disk is full or the log cannot be written.", r.store.IsDiskFull() || status.LogError != nil)
+	out.writeFlag("is_impaired", "The replica avoids leading because of its disk, clock or network.",
+		status.Impairment != "")
+	out.writeGauge("log_time_skew_seconds", "The time that expires keys minus this machine's wall time.",
+		r.getLogTimeSkew().Seconds())
 	out.writeGauge("term", "The Raft term.", float64(status.Term))
 	out.writeGauge("unhealthy_replicas", "On a leader, the members that are unreachable, suspect or stalled.", float64(unhealthyCount))
 	out.writeGauge("follower_lag_entries", "On a leader, the committed entries that the slowest member lacks.", float64(maxLag))

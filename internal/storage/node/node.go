@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
 	"github.com/hollowbrook/hollowbrook/internal/process/identity"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
@@ -41,6 +42,7 @@ type Node struct {
 	listener io.Closer
 	metrics  *metrics
 	backups  *backupService
+	clock    *clusterclock.Clock
 	// replica is nil while the node is a spare, and while its replica restarts.
 	replica atomic.Pointer[replica]
 	// applying is replica, and stays set until it has stopped.
@@ -66,7 +68,7 @@ func Start(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, mux: &transport.Mux{}}
+	n := &Node{config: config, mux: &transport.Mux{}, clock: clusterclock.New(config.Platform, clusterclock.Storage)}
 	if n.directory, err = identity.Open(config.FS, config.Directory, identity.KindStorage, config.Name); err != nil {
 		return nil, err
 	}
@@ -90,6 +92,7 @@ func Start(config Config) (*Node, error) {
 	n.registerMethods()
 	n.backups = startBackupService(n)
 	n.executor.Submit(n.register)
+	n.executor.Submit(n.exchangeClock)
 	return n, nil
 }
 

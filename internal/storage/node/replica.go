@@ -33,6 +33,8 @@ type replica struct {
 	scrub      *scrub.Service
 	reporter   *reporter
 	leadership atomic.Pointer[replication.Leadership]
+	// awaitsRebuild is true once the replica is known to hold wrong data.
+	awaitsRebuild atomic.Bool
 }
 
 // openReplica opens the files. Nothing runs until start.
@@ -62,6 +64,7 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 		Platform: config.Platform, Network: config.Network, Mux: n.mux, FS: config.FS, Directory: n.directory.Join(logDirectory),
 		Group: uint32(r.group), ReplicaID: r.id, Address: config.AdvertiseAddress, Members: stored.Members,
 		StateMachine: r.store, ApplyExecutor: r.applier, Observer: r, Source: r.data, Logger: config.Logger, Limits: config.LogLimits,
+		Clock: n.clock, IsDiskImpaired: r.store.IsDiskFull,
 		GetStateSize: func() int64 { return int64(r.store.GetStats().DiskBytes) },
 	})
 	if err != nil {
@@ -180,11 +183,17 @@ func (r *replica) ListMissingKeys(operations []byte) []byte {
 
 // Fetch implements [handoff.Replica].
 func (r *replica) Fetch(generation keyspace.Generation, span keyspace.Span, encodedKeys []byte, maxBytes int) ([]byte, error) {
+	if r.awaitsRebuild.Load() {
+		return nil, errAwaitsRebuild
+	}
 	return r.store.Fetch(generation, span, encodedKeys, maxBytes)
 }
 
 // Export implements [handoff.Replica].
 func (r *replica) Export(generation keyspace.Generation, interval keyspace.Span, cursor []byte, maxBytes int) (handoff.Chunk, error) {
+	if r.awaitsRebuild.Load() {
+		return handoff.Chunk{}, errAwaitsRebuild
+	}
 	chunk, err := r.store.Export(generation, interval, cursor, maxBytes)
 	return handoff.Chunk(chunk), err
 }

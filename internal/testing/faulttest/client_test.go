@@ -36,9 +36,12 @@ type outcome struct {
 	err    error
 }
 
-func (c *cluster) newClient() *client {
+func (c *cluster) newClient() *client { return c.newClientWithClockOffset(0) }
+
+func (c *cluster) newClientWithClockOffset(offset time.Duration) *client {
 	name := fmt.Sprintf("client-%d", len(c.clients))
 	process := c.world.NewProcess(name, transport.RoleWrite)
+	process.ClockOffset = offset
 	created := &client{cluster: c, name: name, process: process}
 	created.engine = dispatch.New(dispatch.Config{Platform: process, Network: process, Endpoints: c.endpoints})
 	c.clients = append(c.clients, created)

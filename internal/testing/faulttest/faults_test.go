@@ -63,6 +63,8 @@ var faults = map[string]fault{
 		forEach(f.groups[m.group], func(member *machine) { member.setClockOffset(f.drawDuration(time.Second)) })
 		m.setClockOffset(f.drawDuration(2*time.Hour) - time.Hour)
 	},
+	"clock jump":         func(f *faultInjector, m *machine) { f.jumpClocks(f.groups[m.group]) },
+	"cluster clock jump": func(f *faultInjector, _ *machine) { f.jumpClocks(f.machines) },
 	"slow tasks": func(f *faultInjector, m *machine) {
 		m.process.TaskDelay = func(string) time.Duration { return f.drawDuration(5 * time.Millisecond) }
 	},

@@ -8,12 +8,15 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/dedup"
@@ -130,12 +133,15 @@ func (b *orderBook) verify() {
 // expireSessions loses one client's replies, and then moves every clock past the retention of
 // sessions, so that the client retries applied writes in a forgotten session.
 func (c *cluster) expireSessions() {
+	c.setClockOffsets(c.machines, dedup.Retention+time.Minute)
+	c.runFor(2 * timing.RaftTick) // The catalog's leader hears the other wall clocks.
 	receiver := drawElement(c, c.clients).name
 	c.world.Intercept = func(frame simworld.Frame) simworld.Fate {
 		return simworld.Fate{Drop: frame.Kind == transport.KindData && frame.To == receiver}
 	}
 	c.runFor(100 * time.Millisecond)
-	forEach(c.machines, func(m *machine) { m.setClockOffset(dedup.Retention + time.Minute) })
+	c.operator.acceptClock()
+	c.runFor(clusterclock.ExchangeInterval)
 	c.world.Intercept = nil
 }
 
@@ -160,7 +166,7 @@ func TestOrdersUnderRandomFaults(t *testing.T) {
 		c.runFor(100 * time.Millisecond)
 		// A wrong clock may advance log time past the retention of idempotency keys.
 		available := maps.Clone(faults)
-		delete(available, "skew clock")
+		maps.DeleteFunc(available, func(name string, _ fault) bool { return strings.Contains(name, "clock") })
 		c.expireSessions()
 		c.injectRandomFaults(newRandom(^seed), available)
 		book.verify()

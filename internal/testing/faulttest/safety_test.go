@@ -108,7 +108,7 @@ func TestWriteBehindTheFenceIsRedirected(t *testing.T) {
 
 func TestExpiredKeyStaysExpiredUnderTheTargetsSlowerClock(t *testing.T) {
 	c, client := startWithValue(t, "")
-	forEach(c.groups[targetGroup], func(m *machine) { m.setClockOffset(-20 * time.Second) })
+	c.restartOnOwnClocks(targetGroup, -20*time.Second)
 	put := newPut(movedKey, "expiring")
 	put.Expiry = 200
 	client.execute(put)

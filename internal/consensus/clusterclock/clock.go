@@ -1,0 +1,234 @@
+// Package clusterclock keeps the time that expires keys: a process's monotonic clock plus an offset.
+//
+// The wall clocks matter only when a timeline starts, which happens if no running process has one.
+// Every other process takes its offset from a reading of that timeline, so a wall clock that jumps
+// changes nothing. Afterwards each process slews towards its source: a follower towards its leader, a
+// group's leader towards the catalog, and the catalog's leader towards its voters' median wall clock.
+// See journal/clocks.md.
+package clusterclock
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+)
+
+// MaxSkew is the difference between two clocks from which one of them counts as wrong.
+const MaxSkew = time.Minute
+
+// ExchangeInterval is how often a storage node that has no leader to follow asks the catalog.
+const ExchangeInterval = 500 * time.Millisecond
+
+const (
+	// A restarted catalog waits for the next exchange of the running storage nodes, and a restarted
+	// group for that catalog.
+	catalogSourceTimeout = ExchangeInterval + 200*time.Millisecond
+	storageSourceTimeout = catalogSourceTimeout + ExchangeInterval
+
+	// A clock slews by at most 1/sourceSlewDivisor of the elapsed time. The catalog's leader slews
+	// more slowly, so that every other clock can follow it.
+	sourceSlewDivisor = 1000
+	wallSlewDivisor   = 2 * sourceSlewDivisor
+	// maxSlewInterval bounds the effect of one reading after a time without readings.
+	maxSlewInterval = 2 * ExchangeInterval
+
+	// A reading is never ahead of its sender, but it may be late. So a clock that is more than maxLag
+	// behind a reading was set from a late one, or its machine was suspended.
+	maxLag = 20 * time.Millisecond
+	// settlingPeriod is how long after it was set a clock accepts that correction from any process.
+	settlingPeriod = 3 * time.Second
+)
+
+// The ranks of a timeline. Each jump that an operator accepts raises the rank by one.
+const (
+	rankUnset = iota
+	// rankGroup is the rank of a timeline that a storage group started while it reached no catalog.
+	rankGroup
+	rankCatalog
+)
+
+// Bounds of a [Reading], so that arithmetic on it cannot overflow.
+const (
+	// MaxTime is the year 2109 in Unix milliseconds. A time.Duration holds twice as much.
+	MaxTime = 1 << 42
+	MaxRank = 1 << 32
+)
+
+// Reading is a clock's state. The zero value is that of a clock that is not set.
+type Reading struct {
+	// Rank and Origin identify the timeline. Origin is its first time.
+	Rank uint64
+	// Origin and Time are in Unix milliseconds.
+	Origin, Time int64
+}
+
+// NewReading returns a reading of values from another process, clamped to their bounds.
+func NewReading(rank, origin, now uint64) Reading {
+	return Reading{Rank: min(rank, MaxRank), Origin: int64(min(origin, MaxTime)), Time: int64(min(now, MaxTime))}
+}
+
+func (r Reading) hasTimelineOf(other Reading) bool {
+	return r.Rank == other.Rank && r.Origin == other.Origin
+}
+
+// supersedes reports whether a clock that reads other must move to the timeline of r. Of two timelines
+// of one rank the older one remains: the younger one began while its processes could not reach it.
+func (r Reading) supersedes(other Reading) bool {
+	if r.Rank != other.Rank {
+		return r.Rank > other.Rank
+	}
+	return r.Origin != other.Origin && r.Time-r.Origin > other.Time-other.Origin
+}
+
+// Role is the position of a process in the cluster.
+type Role int
+
+const (
+	// Standalone is the role in a group that belongs to no cluster.
+	Standalone Role = iota
+	// Catalog is the role of a catalog node.
+	Catalog
+	// Storage is the role of a storage node.
+	Storage
+)
+
+// Clock is one process's cluster time. It is safe for concurrent use.
+type Clock struct {
+	platform platform.Platform
+	role     Role
+	// offset is the cluster time minus Platform.Monotonic, or 0 while the clock is not set. It changes
+	// only under mutex.
+	offset atomic.Int64
+
+	mutex    sync.Mutex
+	rank     uint64
+	origin   int64
+	setTime  time.Duration
+	slewTime time.Duration
+}
+
+// New returns a clock that is not set.
+func New(host platform.Platform, role Role) *Clock { return &Clock{platform: host, role: role} }
+
+// IsSet reports whether the clock is on a timeline.
+func (c *Clock) IsSet() bool { return c.offset.Load() != 0 }
+
+// Now returns the cluster time in Unix milliseconds, or the wall time while the clock is not set. It
+// takes no lock.
+func (c *Clock) Now() int64 {
+	offset := time.Duration(c.offset.Load())
+	if offset == 0 {
+		return c.platform.WallTime().UnixMilli()
+	}
+	return (c.platform.Monotonic() + offset).Milliseconds()
+}
+
+// GetSkew returns the cluster time minus this machine's wall time.
+func (c *Clock) GetSkew() time.Duration {
+	return time.UnixMilli(c.Now()).Sub(c.platform.WallTime())
+}
+
+// GetSourceTimeout returns how long a restarted group waits for a reading before it calls Start.
+func (c *Clock) GetSourceTimeout() time.Duration {
+	return [...]time.Duration{Standalone: 0, Catalog: catalogSourceTimeout, Storage: storageSourceTimeout}[c.role]
+}
+
+// IsRoot reports whether the process follows the wall clocks while it leads.
+func (c *Clock) IsRoot() bool { return c.role != Storage }
+
+// Read returns the reading to send to another process.
+func (c *Clock) Read() Reading {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.readLocked()
+}
+
+func (c *Clock) readLocked() Reading {
+	if c.rank == rankUnset {
+		return Reading{}
+	}
+	return Reading{Rank: c.rank, Origin: c.origin, Time: c.Now()}
+}
+
+// Start begins a timeline at wallTime, in Unix milliseconds, unless the clock is set.
+func (c *Clock) Start(wallTime int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.rank == rankUnset {
+		c.setLocked(Reading{Rank: c.getLowestRank(), Origin: wallTime, Time: wallTime})
+	}
+}
+
+// Accept begins a timeline at wallTime that supersedes the current one in the whole cluster.
+func (c *Clock) Accept(wallTime int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.setLocked(Reading{Rank: max(c.rank, rankCatalog) + 1, Origin: wallTime, Time: wallTime})
+}
+
+// getLowestRank keeps the wrong wall clocks of one group from reaching the others through the catalog.
+func (c *Clock) getLowestRank() uint64 {
+	if c.IsRoot() {
+		return rankCatalog
+	}
+	return rankGroup
+}
+
+// Observe takes the reading of any process of the cluster.
+func (c *Clock) Observe(reading Reading) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.observeLocked(reading, c.platform.Monotonic()-c.setTime < settlingPeriod)
+}
+
+// Follow takes the reading of this process's source.
+func (c *Clock) Follow(reading Reading) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.observeLocked(reading, true)
+	if c.rank != rankUnset && reading.hasTimelineOf(c.readLocked()) {
+		c.slewLocked(reading.Time, sourceSlewDivisor)
+	}
+}
+
+// FollowWallTime slews a clock that is set towards wallTime, in Unix milliseconds.
+func (c *Clock) FollowWallTime(wallTime int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.rank != rankUnset {
+		c.slewLocked(wallTime, wallSlewDivisor)
+	}
+}
+
+func (c *Clock) observeLocked(reading Reading, correctsLag bool) {
+	own := c.readLocked()
+	switch {
+	case reading.Rank < c.getLowestRank():
+	case reading.supersedes(own):
+		c.setLocked(reading)
+	case correctsLag && reading.hasTimelineOf(own) && reading.Time-own.Time > maxLag.Milliseconds():
+		c.offset.Store(int64(c.getOffset(reading.Time)))
+	}
+}
+
+func (c *Clock) getOffset(now int64) time.Duration {
+	return time.Duration(now)*time.Millisecond - c.platform.Monotonic()
+}
+
+func (c *Clock) setLocked(reading Reading) {
+	c.rank = reading.Rank
+	c.origin = reading.Origin
+	c.setTime = c.platform.Monotonic()
+	c.slewTime = c.setTime
+	c.offset.Store(int64(c.getOffset(reading.Time)))
+}
+
+func (c *Clock) slewLocked(targetTime int64, divisor time.Duration) {
+	now := c.platform.Monotonic()
+	limit := min(now-c.slewTime, maxSlewInterval) / divisor
+	difference := c.getOffset(targetTime) - time.Duration(c.offset.Load())
+	c.offset.Add(int64(min(max(difference, -limit), limit)))
+	c.slewTime = now
+}

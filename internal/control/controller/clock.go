@@ -1,0 +1,46 @@
+package controller
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
+	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// newClock returns the process's cluster clock, and registers its metric.
+func newClock(config serverconfig.Config) *clusterclock.Clock {
+	clock := clusterclock.New(config.Platform, clusterclock.Catalog)
+	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: metricPrefix + "log_time_skew_seconds", Help: "The cluster time minus this machine's wall time.",
+	}, func() float64 { return clock.GetSkew().Seconds() })
+	return clock
+}
+
+// exchangeClock runs on the lookup executor, so that a reading never waits for the scheduler.
+func (c *Controller) exchangeClock(request *pb.ClockReading, reply func(*pb.ClockReading, error)) {
+	isMember := c.replica.Load() != nil
+	if isMember {
+		c.clock.Observe(serverconfig.DecodeClockReading(request))
+	}
+	if !isMember || !c.clock.IsSet() {
+		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "%s does not know the cluster time", c.config.Name))
+		return
+	}
+	reply(serverconfig.EncodeClockReading(c.clock.Read()), nil)
+}
+
+// getWallTime returns the median wall time of the catalog's voters in Unix milliseconds.
+func (l *leader) getWallTime() int64 { return (l.now() + l.replica.Status().WallOffset).Milliseconds() }
+
+func (l *leader) acceptClock(request *pb.AcceptClockRequest) (*pb.AcceptClockResponse, error) {
+	now := l.clock.Now()
+	wallTime := l.getWallTime()
+	if !request.DryRun {
+		l.config.Logger.Warn("setting the cluster time to the wall time", "step_ms", wallTime-now)
+		l.clock.Accept(wallTime)
+	}
+	return &pb.AcceptClockResponse{ClusterTimeMs: now, WallTimeMs: wallTime}, nil
+}
