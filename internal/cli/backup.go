@@ -14,9 +14,9 @@ const defaultBackupMiBPerSecond = 64
 
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "backup DIRECTORY", Short: "Copy all keys of a running cluster to a directory",
-		Long: "Copy all keys of a running cluster to a directory.\n\nA backup is not a snapshot: " +
-			"each key has a value that it had at some instant while the backup ran.",
+		Use: "backup DIRECTORY", Short: "Copy one instant of a running cluster to a directory",
+		Long: "Copy one instant of a running cluster to a directory.\n\nIf the backup holds a write, " +
+			"it holds every write that was acknowledged or read before that one began.",
 		Example: "  hollowbrook backup /backups/monday --rate-mib 200",
 	}
 	return completeCopyCommand(command, "Backed up", defaultBackupMiBPerSecond, (*backup.Cluster).CreateBackup)
@@ -27,7 +27,7 @@ func newRestoreCommand() *cobra.Command {
 		Use: "restore DIRECTORY", Short: "Verify a backup and write it to a new, empty cluster",
 		Example: "  hollowbrook restore /backups/monday --credentials admin.pem",
 	}
-	resume := command.Flags().Bool("resume", false, "continue an interrupted restore: write only the keys that are absent")
+	resume := command.Flags().Bool("resume", false, "continue this cluster's interrupted restore of the same backup")
 	return completeCopyCommand(command, "Restored", 0, func(cluster *backup.Cluster, ctx context.Context, directory string) (backup.Totals, error) {
 		return cluster.Restore(ctx, directory, *resume)
 	})

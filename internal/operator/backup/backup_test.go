@@ -15,6 +15,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/client"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 )
@@ -23,12 +25,15 @@ const keyCount = 40_000
 
 func startCluster(t *testing.T, executable string, groups int) *Cluster {
 	local := clustertest.Start(t, localcluster.Options{Executable: executable, Groups: groups, NoAutoSplit: true})
-	cluster := &Cluster{Limiter: NewLimiter(0), Progress: func(string) {}}
+	return connectCluster(t, local, client.Config{})
+}
+
+func connectCluster(t *testing.T, local *localcluster.Cluster, config client.Config) *Cluster {
+	cluster := &Cluster{Admin: clustertest.NewAdmin(t, local), Limiter: NewLimiter(0), Progress: func(string) {}}
+	config.Endpoints = local.Endpoints
+	config.Timeout = OperationTimeout
 	var err error
-	cluster.Admin, err = local.NewAdminClient()
-	require.NoError(t, err)
-	t.Cleanup(cluster.Admin.Close)
-	cluster.Data, err = client.New(client.Config{Endpoints: local.Endpoints, Timeout: OperationTimeout})
+	cluster.Data, err = client.New(config)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.Data.Close()) })
 	return cluster
@@ -105,14 +110,22 @@ func TestImportBackupAndRestore(t *testing.T) {
 		})
 		source.Limiter = NewLimiter(0.3)
 		source.Limiter.SetBurst(10_000)
+		_, err := source.Data.Increment(t.Context(), "stock", 5, client.WithIdempotencyKey("order"))
+		require.NoError(t, err)
+		expected["stock"] = "5"
 		totals, err := source.CreateBackup(t.Context(), directory)
 		require.NoError(t, err)
 		require.NoError(t, moves.Wait())
 		require.EqualValues(t, len(expected), totals.KeyCount)
+		for _, path := range []string{getDataPath(directory, 0), filepath.Join(directory, manifestFile)} {
+			info, err := os.Stat(path)
+			require.NoError(t, err)
+			require.EqualValues(t, 0o600, info.Mode().Perm())
+		}
 	})
 
 	t.Run("a damaged backup is refused", func(t *testing.T) {
-		for _, damagedPath := range []string{getDataPath(directory, 1), filepath.Join(directory, manifestFile)} {
+		for _, damagedPath := range []string{getDataPath(directory, 0), filepath.Join(directory, manifestFile)} {
 			contents, err := os.ReadFile(damagedPath)
 			require.NoError(t, err)
 			contents[len(contents)/2] ^= 1
@@ -125,18 +138,105 @@ func TestImportBackupAndRestore(t *testing.T) {
 		require.Empty(t, readAll(t, target))
 	})
 
-	t.Run("a restore has the data and new revisions", func(t *testing.T) {
-		_, err := target.Restore(t.Context(), directory, false)
+	t.Run("only the interrupted restore resumes", func(t *testing.T) {
+		otherDirectory := t.TempDir()
+		source.Limiter = NewLimiter(0)
+		_, err := source.CreateBackup(t.Context(), otherDirectory)
+		require.NoError(t, err)
+		ctx, interrupt := context.WithCancel(t.Context())
+		defer interrupt()
+		go func() {
+			for isEmpty := true; isEmpty; time.Sleep(time.Millisecond) {
+				isEmpty, _ = target.isEmpty(ctx, keyspace.Span{})
+			}
+			interrupt()
+		}()
+		target.Limiter = NewLimiter(0.001)
+		target.Limiter.SetBurst(100)
+		_, err = target.Restore(ctx, directory, false)
+		require.ErrorContains(t, err, "run it again with --resume")
+
+		target.Limiter = NewLimiter(0)
+		_, err = target.Restore(t.Context(), directory, false)
+		require.ErrorContains(t, err, "pass --resume")
+		_, err = target.Restore(t.Context(), otherDirectory, true)
+		require.ErrorContains(t, err, "an unfinished restore of another backup")
+		require.ErrorContains(t, target.Admin.BeginRestore(t.Context(), "other"), "another restore")
+		_, err = target.Restore(t.Context(), directory, true)
+		require.NoError(t, err)
+	})
+
+	t.Run("a restore has the data, the idempotency records and new revisions", func(t *testing.T) {
+		_, err := target.Data.Increment(t.Context(), "stock", 5, client.WithIdempotencyKey("order"))
 		require.NoError(t, err)
 		require.Equal(t, expected, readAll(t, target))
 		restored, err := target.Data.Get(t.Context(), "\xff")
 		require.NoError(t, err)
 		require.Equal(t, 2100, restored.ExpiresAt.UTC().Year())
 		require.Greater(t, restored.Revision, uint64(revisionGap))
+	})
 
-		_, err = target.Restore(t.Context(), directory, false)
-		require.ErrorContains(t, err, "not empty")
+	t.Run("a finished restore does not resume", func(t *testing.T) {
+		_, err := target.Data.Delete(t.Context(), "stock")
+		require.NoError(t, err)
+		for _, resume := range []bool{false, true} {
+			_, err = target.Restore(t.Context(), directory, resume)
+			require.ErrorContains(t, err, "not empty")
+			require.NotContains(t, err.Error(), "--resume")
+		}
+		require.NotContains(t, readAll(t, target), "stock")
 		_, err = source.Restore(t.Context(), directory, true)
 		require.ErrorContains(t, err, "the backup is of this cluster")
+	})
+}
+
+// writeBackup returns the directory of a backup whose only data file has contents.
+func writeBackup(t *testing.T, contents []byte, keyCount int64) string {
+	directory := t.TempDir()
+	written := manifest{FormatVersion: formatVersion, FileHashes: []string{computeHash(contents)}}
+	written.KeyCount = keyCount
+	written.Hash = written.computeHash()
+	require.NoError(t, writePrivateFile(getDataPath(directory, 0), contents))
+	require.NoError(t, writeJSON(filepath.Join(directory, manifestFile), written))
+	return directory
+}
+
+// The client's memory holds a small part of the records, so it refuses the others as a slow cluster would.
+func TestRestoreWaitsForASlowCluster(t *testing.T) {
+	local := clustertest.Start(t, localcluster.Options{NoAutoSplit: true})
+	target := connectCluster(t, local, client.Config{MaxPendingBytes: 256 << 10})
+	var records []byte
+	for index := range keyCount {
+		records = (&wire.Record{Key: []byte(formatKey(index)), Value: []byte("free")}).Append(records)
+	}
+	directory := writeBackup(t, section{pb.Section_SECTION_DATA, records}.append(nil), keyCount)
+	_, err := target.Restore(t.Context(), directory, false)
+	require.NoError(t, err)
+	require.Len(t, readAll(t, target), keyCount)
+}
+
+func TestBackupFilesHaveLimits(t *testing.T) {
+	directory := writeBackup(t, section{tag: 99}.append(nil), 0)
+	contents, err := readManifest(directory)
+	require.NoError(t, err)
+	_, err = contents.readDataFile(directory, 0)
+	require.ErrorContains(t, err, "unknown tag 99")
+
+	require.NoError(t, os.Truncate(getDataPath(directory, 0), 1<<40))
+	_, err = contents.readDataFile(directory, 0)
+	require.ErrorContains(t, err, "limit")
+	require.NoError(t, os.Truncate(filepath.Join(directory, manifestFile), 1<<40))
+	_, err = readManifest(directory)
+	require.ErrorContains(t, err, "limit")
+}
+
+func FuzzDecodeSections(f *testing.F) {
+	f.Add(section{pb.Section_SECTION_DATA, (&wire.Record{Key: []byte("key")}).Append(nil)}.append(nil))
+	f.Fuzz(func(t *testing.T, contents []byte) {
+		sections, _ := decodeSections(contents, formatVersion)
+		for _, decoded := range sections {
+			totals, _ := decoded.count()
+			require.LessOrEqual(t, totals.ByteCount, int64(len(contents)))
+		}
 	})
 }

@@ -3,7 +3,6 @@ package backup
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -19,9 +18,8 @@ import (
 
 const (
 	// OperationTimeout is the timeout that [Cluster.Data] should have: it outlasts any failover.
-	OperationTimeout = 30 * time.Second
-	// parallelism is the number of spans that a backup reads, or files that a restore writes, at once.
-	parallelism = 8
+	OperationTimeout  = 30 * time.Second
+	limiterBurstBytes = 1 << 20
 	// Pre-splitting aims at half of the size at which the scheduler splits a route.
 	targetPieceSize = 128 << 20
 	minKeysPerPiece = 1000
@@ -45,7 +43,7 @@ func NewLimiter(mibPerSecond float64) *rate.Limiter {
 	if mibPerSecond == 0 {
 		return rate.NewLimiter(rate.Inf, 0)
 	}
-	return rate.NewLimiter(rate.Limit(mibPerSecond*(1<<20)), wire.MaxKeySize+wire.MaxValueSize)
+	return rate.NewLimiter(rate.Limit(mibPerSecond*(1<<20)), limiterBurstBytes)
 }
 
 func (c *Cluster) reportProgress(format string, arguments ...any) {
@@ -55,29 +53,13 @@ func (c *Cluster) reportProgress(format string, arguments ...any) {
 	})
 }
 
-func (c *Cluster) waitForLimiter(ctx context.Context, record *wire.Record) error {
-	return c.Limiter.WaitN(ctx, len(record.Key)+len(record.Value))
-}
-
-// writeRecords puts records, whose keys are distinct, and waits for all of them.
-func (c *Cluster) writeRecords(ctx context.Context, records []wire.Record, onlyIfAbsent bool) error {
-	futures := make([]*client.Future, len(records))
-	for index, record := range records {
-		if err := c.waitForLimiter(ctx, &record); err != nil {
-			return err
-		}
-		var options []client.Option
-		if onlyIfAbsent {
-			options = append(options, client.IfAbsent())
-		}
-		if record.ExpiresAt != 0 {
-			options = append(options, client.WithExpiry(time.UnixMilli(record.ExpiresAt)))
-		}
-		futures[index] = c.Data.PutAsync(ctx, string(record.Key), record.Value, options...)
+func (c *Cluster) waitForLimiter(ctx context.Context, byteCount int) error {
+	if c.Limiter.Limit() == rate.Inf {
+		return nil
 	}
-	for index, future := range futures {
-		if _, err := future.Wait(); err != nil && !errors.Is(err, client.ErrConditionFailed) {
-			return fmt.Errorf("put %q: %w", records[index].Key, err)
+	for ; byteCount > 0; byteCount -= c.Limiter.Burst() {
+		if err := c.Limiter.WaitN(ctx, min(byteCount, c.Limiter.Burst())); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -11,11 +11,16 @@ import (
 	"io/fs"
 	"os"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/inputfile"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-// maxBatchKeys bounds a batch of small records.
-const maxBatchKeys = 32 << 10
+const (
+	// A batch ends at either of these.
+	maxBatchKeys, maxBatchBytes = 32 << 10, 4 << 20
+	progressVersion             = 1
+	maxProgressSize             = 4 << 10
+)
 
 // importProgress is the contents of an import's progress file.
 type importProgress struct {
@@ -53,7 +58,7 @@ func (c *Cluster) Import(ctx context.Context, path, progressPath string) (Totals
 		return Totals{}, fmt.Errorf("an import reads its input twice, so it must be a regular file: %w", err)
 	}
 	writer := &importWriter{cluster: c, progressPath: progressPath, indexByKey: map[string]int{}}
-	writer.progress = importProgress{FormatVersion: formatVersion, ClusterID: status.ClusterID, FileHash: hex.EncodeToString(hash.Sum(nil))}
+	writer.progress = importProgress{FormatVersion: progressVersion, ClusterID: status.ClusterID, FileHash: hex.EncodeToString(hash.Sum(nil))}
 	if err := writer.loadProgress(); err != nil {
 		return Totals{}, err
 	}
@@ -77,7 +82,7 @@ type importWriter struct {
 }
 
 func (w *importWriter) loadProgress() error {
-	contents, err := os.ReadFile(w.progressPath)
+	contents, err := inputfile.Read(w.progressPath, maxProgressSize)
 	if errors.Is(err, fs.ErrNotExist) {
 		return writeJSON(w.progressPath, w.progress)
 	}
@@ -102,7 +107,7 @@ func (w *importWriter) writeLines(ctx context.Context, input io.Reader, path str
 			w.indexByKey[string(record.Key)], w.batch = len(w.batch), append(w.batch, record)
 		}
 		lastLine, w.batchBytes = lineNumber, w.batchBytes+len(record.Key)+len(record.Value)
-		if w.batchBytes < batchSize && len(w.batch) < maxBatchKeys {
+		if w.batchBytes < maxBatchBytes && len(w.batch) < maxBatchKeys {
 			return nil
 		}
 		return w.writeBatch(ctx, lastLine)
@@ -114,7 +119,13 @@ func (w *importWriter) writeLines(ctx context.Context, input io.Reader, path str
 }
 
 func (w *importWriter) writeBatch(ctx context.Context, lastLine int64) error {
-	if err := w.cluster.writeRecords(ctx, w.batch, false); err != nil {
+	writer := w.cluster.newRecordWriter(false)
+	for _, record := range w.batch {
+		if err := writer.put(ctx, record); err != nil {
+			return err
+		}
+	}
+	if err := writer.flush(ctx); err != nil {
 		return err
 	}
 	w.batch, w.batchBytes, w.progress.LineCount = w.batch[:0], 0, lastLine

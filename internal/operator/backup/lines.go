@@ -41,7 +41,8 @@ func readLines(input io.Reader, path string, skippedLines int64, visit func(line
 		}
 		record, err := parseLine(line)
 		if err != nil {
-			return fmt.Errorf(`%s:%d: %w; each line must be a JSON object such as {"key": "a", "value": "1"}`, path, lineNumber, err)
+			return fmt.Errorf(`%s:%d: %w; each line must be a JSON object such as {"key": "a", "value": "1"}`,
+				path, lineNumber, err)
 		}
 		if err := visit(lineNumber, record); err != nil {
 			return err

@@ -10,15 +10,22 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
-// revisionGap separates a restored cluster's revisions from those that the original cluster issued
-// after the backup: it lasts 9 years at a million writes a second. A random part of the same size
-// separates two restores of one backup.
-const revisionGap = 1 << 48
+const (
+	// revisionGap separates a restored cluster's revisions from those that the original cluster issued
+	// after the backup: it lasts 9 years at a million writes a second. A random part of the same size
+	// separates two restores of one backup.
+	revisionGap = 1 << 48
+	// restoredFileCount is the number of files that a restore holds in memory and writes at once.
+	restoredFileCount = 8
+)
 
-// Restore writes the backup in directory to an empty cluster, after verifying all of it. With
-// resume the cluster may hold data, and only absent keys are written.
+// Restore writes the backup in directory to an empty cluster, after verifying all of it. The catalog
+// records an unfinished restore. With resume, one of the same backup continues with the absent keys.
 func (c *Cluster) Restore(ctx context.Context, directory string, resume bool) (Totals, error) {
 	contents, err := readManifest(directory)
 	if err != nil {
@@ -28,59 +35,132 @@ func (c *Cluster) Restore(ctx context.Context, directory string, resume bool) (T
 	if err != nil {
 		return Totals{}, err
 	}
-	empty, err := c.isEmpty(ctx, keyspace.Span{})
-	switch {
-	case err != nil:
+	if err := c.checkRestorable(ctx, contents, status, resume); err != nil {
 		return Totals{}, err
-	case status.ClusterID == contents.ClusterID:
-		return Totals{}, errors.New("the backup is of this cluster, whose clients would not notice the restore; restore into a new cluster")
-	case !empty && !resume:
-		return Totals{}, errors.New("the cluster is not empty; restore into a new cluster, or pass --resume to continue an interrupted restore")
 	}
 	sample, err := c.verifyBackup(ctx, directory, contents)
 	if err != nil {
 		return Totals{}, err
 	}
-	if err := c.Admin.RaiseRevisions(ctx, contents.MaxRevision+revisionGap+rand.Uint64N(revisionGap)); err != nil {
+	// The verification may have taken hours.
+	status, err = c.Admin.GetStatus(ctx)
+	if err != nil {
 		return Totals{}, err
 	}
-	if err := c.presplit(ctx, sample, status); err != nil {
+	if err := c.checkRestorable(ctx, contents, status, resume); err != nil {
 		return Totals{}, err
 	}
-	writes, ctx := errgroup.WithContext(ctx)
-	writes.SetLimit(parallelism)
-	var writtenCount atomic.Int64
-	// Neighbouring files go to one group, so a random order keeps all groups busy.
-	for _, index := range rand.Perm(len(contents.FileHashes)) {
-		if ctx.Err() != nil {
-			break
-		}
-		writes.Go(func() error {
-			records, err := contents.readDataFile(directory, index)
-			if err == nil {
-				err = c.writeRecords(ctx, records, resume)
-				c.reportProgress("Restored %d of %d keys", writtenCount.Add(int64(len(records))), contents.KeyCount)
-			}
-			return err
-		})
+	if err := c.Admin.BeginRestore(ctx, contents.Hash); err != nil {
+		return Totals{}, err
 	}
-	if err := writes.Wait(); err != nil || writtenCount.Load() != contents.KeyCount {
-		return Totals{}, fmt.Errorf("the restore is incomplete; run it again with --resume: %w", context.Cause(ctx))
+	err = c.Admin.RaiseRevisions(ctx, contents.MaxRevision+revisionGap+rand.Uint64N(revisionGap))
+	if err == nil {
+		err = c.presplit(ctx, sample, status)
+	}
+	if err == nil {
+		err = c.restoreFiles(ctx, directory, contents, resume)
+	}
+	if err == nil {
+		err = c.Admin.FinishRestore(ctx, contents.Hash)
+	}
+	if err != nil {
+		return Totals{}, fmt.Errorf("the restore is incomplete; run it again with --resume: %w", err)
 	}
 	return contents.Totals, nil
+}
+
+func (c *Cluster) checkRestorable(ctx context.Context, contents manifest, status admin.Status, resume bool) error {
+	switch {
+	case status.ClusterID == contents.ClusterID:
+		return errors.New("the backup is of this cluster, whose clients would not notice the restore; " +
+			"restore into a new cluster")
+	case status.RestoringBackup == contents.Hash && resume:
+		return nil
+	case status.RestoringBackup == contents.Hash:
+		return errors.New("a restore of this backup has not finished; if it was interrupted, pass --resume")
+	case status.RestoringBackup != "":
+		return fmt.Errorf("the cluster holds an unfinished restore of another backup, whose manifest has the sha256 %s; "+
+			"resume that one, or restore into a new cluster", status.RestoringBackup)
+	}
+	isEmpty, err := c.isEmpty(ctx, keyspace.Span{})
+	if err == nil && !isEmpty {
+		return errors.New("the cluster is not empty, and has no interrupted restore; restore into a new cluster")
+	}
+	return err
 }
 
 func (c *Cluster) verifyBackup(ctx context.Context, directory string, contents manifest) (*keySample, error) {
 	sample := &keySample{}
 	for index := range contents.FileHashes {
-		records, err := contents.readDataFile(directory, index)
+		sections, err := contents.readDataFile(directory, index)
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return nil, err
 		}
-		for _, record := range records {
-			sample.addRecord(&record)
+		for _, verified := range sections {
+			for record, err := range wire.DecodeRecords(verified.records) {
+				if err != nil {
+					return nil, fmt.Errorf("%s is damaged: %w", getDataPath(directory, index), err)
+				}
+				if verified.tag == pb.Section_SECTION_DATA {
+					sample.addRecord(&record)
+				}
+			}
 		}
 		c.reportProgress("Verified %d of %d files", index+1, len(contents.FileHashes))
 	}
+	if sample.KeyCount != contents.KeyCount {
+		return nil, fmt.Errorf("the backup is damaged: it has %d keys, and its manifest states %d",
+			sample.KeyCount, contents.KeyCount)
+	}
 	return sample, nil
+}
+
+func (c *Cluster) restoreFiles(ctx context.Context, directory string, contents manifest, onlyIfAbsent bool) error {
+	writes, writeContext := errgroup.WithContext(ctx)
+	writes.SetLimit(restoredFileCount)
+	var writtenCount atomic.Int64
+	// Neighbouring files may go to one group, so a random order keeps all groups busy.
+	for _, index := range rand.Perm(len(contents.FileHashes)) {
+		if writeContext.Err() != nil {
+			break
+		}
+		writes.Go(func() error {
+			sections, err := contents.readDataFile(directory, index)
+			if err != nil {
+				return err
+			}
+			writer := c.newRecordWriter(onlyIfAbsent)
+			for _, restored := range sections {
+				keyCount, err := c.restoreSection(writeContext, writer, restored)
+				if err != nil {
+					return err
+				}
+				c.reportProgress("Restored %d of %d keys", writtenCount.Add(keyCount), contents.KeyCount)
+			}
+			return writer.flush(writeContext)
+		})
+	}
+	if err := writes.Wait(); err != nil {
+		return err
+	}
+	return context.Cause(ctx)
+}
+
+func (c *Cluster) restoreSection(ctx context.Context, writer *recordWriter, restored section) (int64, error) {
+	var keyCount int64
+	var idempotencyRecords []wire.Record
+	for record, err := range wire.DecodeRecords(restored.records) {
+		if err != nil {
+			return 0, err
+		}
+		if restored.tag == pb.Section_SECTION_IDEMPOTENCY {
+			idempotencyRecords = append(idempotencyRecords, record)
+			continue
+		}
+		if err := writer.put(ctx, record); err != nil {
+			return 0, err
+		}
+		keyCount++
+	}
+	return keyCount, c.Admin.RestoreIdempotency(ctx, idempotencyRecords)
 }

@@ -76,7 +76,7 @@ func (b *backupService) pauseLog(request *pb.PauseLogRequest, reply func(*pb.Log
 	case err != nil:
 		reply(nil, err)
 	case timeout < 0 || timeout > api.MaxLogPause || request.GetPin().GetId() == 0:
-		reply(nil, rpc.Errorf(rpc.CodeInvalidArgument, "a pause needs a pin ID, and a timeout of at most %s", api.MaxLogPause))
+		reply(nil, rpc.Errorf(rpc.CodeInvalidArgument, "a pause needs a pin ID and at most %s", api.MaxLogPause))
 	case now < b.nextPauseTime:
 		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "the last pause began less than %s ago", api.MinLogPauseInterval))
 	case timeout == 0:
@@ -154,11 +154,11 @@ func (b *backupService) restoreIdempotency(
 	request *pb.RestoreIdempotencyRequest, reply func(*pb.RestoreIdempotencyResponse, error),
 ) {
 	r, err := b.getLeader(request.GetGroup())
-	switch size := len(request.GetRecords()); {
+	switch {
 	case err != nil:
 		reply(nil, err)
-	case size > 2*maxBackupPageBytes:
-		reply(nil, rpc.Errorf(rpc.CodeInvalidArgument, "the records have %d bytes, the limit is %d", size, 2*maxBackupPageBytes))
+	case len(request.GetRecords()) > 2*maxBackupPageBytes:
+		reply(nil, rpc.Errorf(rpc.CodeInvalidArgument, "the records exceed %d bytes", 2*maxBackupPageBytes))
 	case r.store.IsOverloaded() || r.store.IsDiskFull():
 		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "group %d is overloaded or short of disk space", r.group))
 	default:

@@ -56,7 +56,9 @@ func describeSegment(segment *ownership.Segment) (spans []*pb.PinnedSpan) {
 
 // ReadPin returns about maxBytes of the records of span at a marker, or [ErrNoPin]. cursor is that of
 // the previous page, or empty. It may block on the disk.
-func (s *Store) ReadPin(id PinID, section pb.Section, span keyspace.Span, cursor []byte, maxBytes int) (*pb.PinPage, error) {
+func (s *Store) ReadPin(
+	id PinID, section pb.Section, span keyspace.Span, cursor []byte, maxBytes int,
+) (*pb.PinPage, error) {
 	var storageSpan keyspace.Span
 	switch section {
 	case pb.Section_SECTION_DATA:
@@ -118,7 +120,8 @@ func visitIdempotencyRecords(records []byte, visit func(storageKey []byte, store
 		suffix := reader.Bytes()
 		storageKey = append(appendIdempotencyPrefix(storageKey[:0], record.Key), suffix...)
 		stored := cache.Record{Present: true, Revision: record.Revision, ExpiresAt: record.ExpiresAt, Value: reader.Rest()}
-		isValid := reader.Err() == nil && len(suffix) > 2 && suffix[0] == 0 && suffix[1] != escapedZero && stored.ExpiresAt > 0
+		isTerminated := len(suffix) > 2 && suffix[0] == 0 && suffix[1] != escapedZero
+		isValid := reader.Err() == nil && isTerminated && stored.ExpiresAt > 0
 		if !isValid || !isStorable(&wire.Record{Key: storageKey, Value: stored.Value}) {
 			return fmt.Errorf("idempotency record of key %.64q: %w", record.Key, wire.ErrMalformed)
 		}

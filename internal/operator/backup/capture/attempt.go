@@ -110,7 +110,8 @@ func (a *attempt) markLogs() {
 func (a *attempt) describePins() {
 	c := a.capture
 	a.runStep("find a pin", func(g *group, done func(error)) {
-		rpc.CallGroup(g.replicas, api.DescribePin, g.pin, c.config.Timeout/4, func(description *pb.PinDescription, err error) {
+		timeout := c.config.Timeout / 4
+		rpc.CallGroup(g.replicas, api.DescribePin, g.pin, timeout, func(description *pb.PinDescription, err error) {
 			g.description = description
 			done(err)
 		})
