@@ -31,7 +31,9 @@ func (p *page) append(buffer, results []byte) []byte {
 }
 
 // visitTable calls visit for each session of an encoded table. pages is valid only during the call.
-func visitTable(encoded []byte, visit func(id wire.SessionID, watermark uint64, pages []page)) (floor int64, err error) {
+func visitTable(
+	encoded []byte, visit func(id wire.SessionID, watermark uint64, pages []page),
+) (floor int64, err error) {
 	reader := wire.NewReader(encoded)
 	floor = reader.Varint()
 	var pages []page

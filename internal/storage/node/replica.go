@@ -83,7 +83,7 @@ func (r *replica) start() {
 	r.scrub = scrub.Start(scrub.Config{
 		Platform: config.Platform, Network: config.Network, Server: r.node.server, ReplicaID: r.id, Store: r.store,
 		Log: r.log, Logger: config.Logger.With("group", r.group), Metrics: r.node.metrics.scrub,
-		RoundInterval: config.ScrubInterval,
+		RequestRebuild: r.requestRebuild, RoundInterval: config.ScrubInterval,
 	})
 	r.reporter.start()
 	r.node.mux.Register(transport.KindData, transport.RoleRead, r.data)
@@ -202,6 +202,9 @@ func (r *replica) Export(generation keyspace.Generation, interval keyspace.Span,
 func (r *replica) ExportResults(
 	generation keyspace.Generation, span keyspace.Span, cursor []byte, maxBytes int,
 ) (handoff.Chunk, error) {
+	if r.awaitsRebuild.Load() {
+		return handoff.Chunk{}, errAwaitsRebuild
+	}
 	chunk, err := r.store.ExportResults(generation, span, cursor, maxBytes)
 	return handoff.Chunk(chunk), err
 }

@@ -34,6 +34,8 @@ type Config struct {
 	Log       *replication.Replica
 	Logger    *slog.Logger
 	Metrics   *Metrics
+	// RequestRebuild takes the replica out of service, and discards its data once its peers are healthy.
+	RequestRebuild func(cause error)
 	// RoundInterval is the time between rounds. If it is 0, it follows the size of the store.
 	RoundInterval time.Duration
 }
@@ -101,7 +103,7 @@ func (s *Service) handleRejectDigest(request *pb.RejectDigestRequest, reply func
 	if request.GetReplicaId() == s.config.ReplicaID && s.digest != nil && proto.Equal(s.digest, digest) {
 		s.digest = nil
 		s.config.Metrics.divergences.Inc()
-		s.config.Store.ReportDivergence(
+		s.config.RequestRebuild(
 			fmt.Errorf("the other replicas contradict hash %016x of scrub round %016x", digest.GetHash(), digest.GetRoundId()))
 	}
 	reply(&pb.RejectDigestResponse{}, nil)

@@ -159,7 +159,3 @@ func (s *Store) readLocalKeys(c *capture, digest *pb.Digest) error {
 	}
 	return disk.close()
 }
-
-// ReportDivergence stops the store as damaged files do, because its state contradicts the other
-// replicas'. The next [Open] starts empty.
-func (s *Store) ReportDivergence(cause error) { s.reportCorruption(cause) }
