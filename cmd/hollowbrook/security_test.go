@@ -67,6 +67,23 @@ func TestSecureClusterRefusesUnauthorizedRequests(t *testing.T) {
 
 	checkNodeMessagesAreRefused(t, cluster)
 	checkLogsHoldNoPassword(t, cluster)
+	checkLogsNameCallers(t, cluster)
+}
+
+func checkLogsNameCallers(t *testing.T, cluster *localcluster.Cluster) {
+	var logs []byte
+	for _, process := range cluster.Processes {
+		log, err := os.ReadFile(process.LogFile)
+		require.NoError(t, err)
+		logs = append(logs, log...)
+	}
+	for _, expected := range []string{
+		`"operator call".*"method":"ChangeManually".*"caller":"127.0.0.1:\d+ \(admin.pem, serial \w+\)","succeeded":true`,
+		`"refused a call".*"role":"write","caller":"127.0.0.1:\d+ \(write.pem`,
+		`"refused a connection".*"peer":"127.0.0.1:\d+"`,
+	} {
+		require.Regexp(t, expected, string(logs))
+	}
 }
 
 func checkNodeMessagesAreRefused(t *testing.T, cluster *localcluster.Cluster) {

@@ -71,6 +71,7 @@ func (f *replicaFlags) prepareReplica(
 	}
 	network := prepared.credentials.NewNetwork(transport.RoleNode)
 	limitClients(network, getMaxClientCount(), prepared.registry)
+	network.SetLogger(prepared.logger)
 	if f.faultSignals {
 		isolateOnSignal(network)
 	}

@@ -104,7 +104,7 @@ func Start(config serverconfig.Config) (*Controller, error) {
 		if replica != nil {
 			replica.Start()
 		}
-		c.registerMethods(rpc.NewServer(&c.mux))
+		c.registerMethods(rpc.NewAuditedServer(&c.mux, config.Logger))
 		c.sendHeartbeat()
 		platform.Repeat(c.executor, tickInterval, c.tick)
 	})

@@ -13,9 +13,8 @@ import (
 const (
 	// drainGracePeriod lets an empty group redirect its last clients before it is removed.
 	drainGracePeriod = 2 * time.Second
-	// A leader is moved for balance only if it has led for minLeaderAge, below maxBalanceUtilization.
-	minLeaderAge          = 10 * time.Second
-	maxBalanceUtilization = 0.3
+	// minLeaderAge is how long a leader keeps its role before it is moved for balance.
+	minLeaderAge = 10 * time.Second
 )
 
 func (l *leader) newPlacement() planning.Placement {
@@ -61,7 +60,7 @@ func (l *leader) moveDrainingRoutes(id keyspace.GroupID) {
 	}
 }
 
-// balanceLeaders moves one leader of a quiet group to a host that leads fewer groups.
+// balanceLeaders moves one leader to a host or zone that leads fewer groups.
 func (l *leader) balanceLeaders() {
 	if l.view.Settings().GetSchedulerPaused() {
 		return
@@ -75,11 +74,9 @@ func (l *leader) balanceLeaders() {
 		if current == nil {
 			continue
 		}
-		location := planning.LeaderLocation{Group: id, Host: l.view.GetNode(current.Name).Host}
+		location := planning.LeaderLocation{Group: id, Leader: l.view.GetNode(current.Name)}
 		if l.isLeaderMovable(record) {
-			for _, member := range record.Members {
-				location.Alternatives = append(location.Alternatives, l.view.GetNode(member.Name))
-			}
+			location.Alternatives = l.listMemberNodes(record)
 		}
 		locations = append(locations, location)
 	}
@@ -92,8 +89,7 @@ func (l *leader) balanceLeaders() {
 func (l *leader) isLeaderMovable(record *pb.GroupRecord) bool {
 	id := keyspace.GroupID(record.Id)
 	group := l.getGroup(id)
-	load, isKnown := l.scheduler.GetGroupLoad(id, l.readClock())
 	isDegraded, _ := l.checkHealth(record)
-	return isKnown && load.Utilization < maxBalanceUtilization && !isDegraded && l.view.CountGroupHandoffs(id) == 0 &&
+	return !isDegraded && l.view.CountGroupHandoffs(id) == 0 &&
 		l.now() >= max(group.ledSince+minLeaderAge, group.leaderFixedUntil)
 }

@@ -139,32 +139,6 @@ func NewGroupStateCommand(id keyspace.GroupID, state pb.GroupRecord_State) *pb.C
 	return &pb.CatalogCommand{Action: &pb.CatalogCommand_SetGroupState{SetGroupState: &pb.SetGroupState{Group: uint32(id), State: state}}}
 }
 
-// LeaderLocation is where a group is led, and where it could be.
-type LeaderLocation struct {
-	Group keyspace.GroupID
-	Host  string
-	// Alternatives holds the followers that may take over now. It is empty for a busy group.
-	Alternatives []*pb.NodeRecord
-}
-
-// SelectLeaderTransfer returns the transfer that best evens out the leaders per host, or a nil node.
-// Each transfer lowers the sum of the squared counts, so a sequence of them ends.
-func SelectLeaderTransfer(locations []LeaderLocation) (group keyspace.GroupID, target *pb.NodeRecord) {
-	leaderCounts := map[string]int{}
-	for _, location := range locations {
-		leaderCounts[location.Host]++
-	}
-	bestGap := 1
-	for _, location := range locations {
-		for _, node := range location.Alternatives {
-			if gap := leaderCounts[location.Host] - leaderCounts[node.Host]; gap > bestGap {
-				group, target, bestGap = location.Group, node, gap
-			}
-		}
-	}
-	return group, target
-}
-
 // The limits of a drain's concurrent handoffs.
 const (
 	maxDrainHandoffs     = 8

@@ -56,7 +56,7 @@ func TestLeaderTransfersConverge(t *testing.T) {
 	hosts := newNodes("a1x", "b1x", "c1x")
 	locations := make([]LeaderLocation, 9)
 	for index := range locations {
-		locations[index] = LeaderLocation{Group: keyspace.GroupID(index), Host: "a1"}
+		locations[index] = LeaderLocation{Group: keyspace.GroupID(index), Leader: hosts[0]}
 		if index >= 2 { // The first two groups are busy.
 			locations[index].Alternatives = hosts
 		}
@@ -64,12 +64,12 @@ func TestLeaderTransfersConverge(t *testing.T) {
 	transferCount := 0
 	for group, target := SelectLeaderTransfer(locations); target != nil; group, target = SelectLeaderTransfer(locations) {
 		require.GreaterOrEqual(t, int(group), 2)
-		locations[group].Host = target.Host
+		locations[group].Leader = target
 		transferCount++
 	}
 	counts := map[string]int{}
 	for _, location := range locations {
-		counts[location.Host]++
+		counts[location.Leader.Host]++
 	}
 	require.Equal(t, map[string]int{"a1": 3, "b1": 3, "c1": 3}, counts)
 	require.Equal(t, 6, transferCount)

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -24,14 +26,19 @@ var (
 
 // Changes that the catalog's leader commits. A repeat with the same request ID has no effect.
 var (
-	ChangeManually = rpc.Method[*pb.ManualChangeRequest, *pb.ManualChangeResponse]{Name: "ChangeManually", Role: transport.RoleAdmin}
-	UpdateSettings = rpc.Method[*pb.UpdateSettingsRequest, *pb.CommandResult]{Name: "UpdateSettings", Role: transport.RoleAdmin}
-	AddGroups      = rpc.Method[*pb.AddGroupsRequest, *pb.CommandResult]{Name: "AddGroups", Role: transport.RoleAdmin}
-	DrainGroup     = rpc.Method[*pb.DrainGroupRequest, *pb.CommandResult]{Name: "DrainGroup", Role: transport.RoleAdmin}
-	ReplaceNode    = rpc.Method[*pb.ReplaceNodeRequest, *pb.CommandResult]{Name: "ReplaceNode", Role: transport.RoleAdmin}
-	DrainHost      = rpc.Method[*pb.DrainHostRequest, *pb.CommandResult]{Name: "DrainHost", Role: transport.RoleAdmin}
-	RemoveNode     = rpc.Method[*pb.RemoveNodeRequest, *pb.CommandResult]{Name: "RemoveNode", Role: transport.RoleAdmin}
+	ChangeManually = newOperatorMethod[*pb.ManualChangeRequest, *pb.ManualChangeResponse]("ChangeManually")
+	UpdateSettings = newOperatorMethod[*pb.UpdateSettingsRequest, *pb.CommandResult]("UpdateSettings")
+	AddGroups      = newOperatorMethod[*pb.AddGroupsRequest, *pb.CommandResult]("AddGroups")
+	DrainGroup     = newOperatorMethod[*pb.DrainGroupRequest, *pb.CommandResult]("DrainGroup")
+	ReplaceNode    = newOperatorMethod[*pb.ReplaceNodeRequest, *pb.CommandResult]("ReplaceNode")
+	DrainHost      = newOperatorMethod[*pb.DrainHostRequest, *pb.CommandResult]("DrainHost")
+	RemoveNode     = newOperatorMethod[*pb.RemoveNodeRequest, *pb.CommandResult]("RemoveNode")
 )
 
 // TransferLeadership asks the leader of a group, which may be the catalog, to hand over.
-var TransferLeadership = rpc.Method[*pb.TransferLeadershipRequest, *pb.TransferLeadershipResponse]{Name: "TransferLeadership", Role: transport.RoleAdmin}
+var TransferLeadership = newOperatorMethod[*pb.TransferLeadershipRequest, *pb.TransferLeadershipResponse]("TransferLeadership")
+
+// newOperatorMethod returns a method that needs the admin role, and whose calls are logged.
+func newOperatorMethod[Request, Response proto.Message](name string) rpc.Method[Request, Response] {
+	return rpc.Method[Request, Response]{Name: name, Role: transport.RoleAdmin, IsAudited: true}
+}

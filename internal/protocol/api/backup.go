@@ -19,7 +19,9 @@ var (
 	// PauseLog makes a leader stop proposing, and returns its last entry.
 	PauseLog = rpc.Method[*pb.PauseLogRequest, *pb.LogPosition]{Name: "backup.PauseLog", Role: transport.RoleRead}
 	// MarkLog ends the pause, and commits a marker directly after that entry.
-	MarkLog = rpc.Method[*pb.MarkLogRequest, *pb.MarkLogResponse]{Name: "backup.MarkLog", Role: transport.RoleRead}
+	MarkLog = rpc.Method[*pb.MarkLogRequest, *pb.MarkLogResponse]{
+		Name: "backup.MarkLog", Role: transport.RoleRead, IsAudited: true,
+	}
 	// DescribePin is unavailable on a replica that does not have the pin, or not yet.
 	DescribePin = rpc.Method[*pb.PinName, *pb.PinDescription]{Name: "backup.DescribePin", Role: transport.RoleRead}
 	// ReadPin returns one page, and is unavailable like DescribePin.

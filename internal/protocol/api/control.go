@@ -16,7 +16,7 @@ var (
 	// ReportGroup delivers a group leader's report. The leader serves it.
 	ReportGroup = rpc.Method[*pb.GroupReport, *pb.GroupDirective]{Name: "ReportGroup", Role: transport.RoleNode}
 	// BootstrapCatalog creates the catalog group on an empty catalog node.
-	BootstrapCatalog = rpc.Method[*pb.CatalogBootstrap, *pb.BootstrapCatalogResponse]{Name: "BootstrapCatalog", Role: transport.RoleAdmin}
+	BootstrapCatalog = newOperatorMethod[*pb.CatalogBootstrap, *pb.BootstrapCatalogResponse]("BootstrapCatalog")
 )
 
 // Methods of storage nodes.
@@ -30,5 +30,5 @@ var (
 	// DescribeProcess returns the process's local state.
 	DescribeProcess = rpc.Method[*pb.DescribeProcessRequest, *pb.ProcessDescription]{Name: "DescribeProcess", Role: transport.RoleAdmin}
 	// ForceReplica is the operator's override for a group that cannot recover by itself.
-	ForceReplica = rpc.Method[*pb.ForceReplicaRequest, *pb.ForceReplicaResponse]{Name: "ForceReplica", Role: transport.RoleAdmin}
+	ForceReplica = newOperatorMethod[*pb.ForceReplicaRequest, *pb.ForceReplicaResponse]("ForceReplica")
 )

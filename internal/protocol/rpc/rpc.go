@@ -19,6 +19,8 @@ type Method[Request, Response proto.Message] struct {
 	Name string
 	// Role is the lowest role that may call the method.
 	Role transport.Role
+	// IsAudited makes the server log each call with its caller. An operator's changes have it.
+	IsAudited bool
 }
 
 // Code classifies an [Error].

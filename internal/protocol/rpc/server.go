@@ -2,9 +2,11 @@ package rpc
 
 import (
 	"encoding/binary"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
@@ -23,13 +25,19 @@ const maxPendingCalls = 8192
 type Server struct {
 	methods      sync.Map // Method name to serveFunc.
 	pendingCalls [transport.RoleNode + 1]atomic.Int32
+	audit        auditLog
 }
 
-type serveFunc func(role transport.Role, encoded []byte, reply func(proto.Message, error))
+type serveFunc func(peer transport.Peer, encoded []byte, reply func(proto.Message, error))
 
 // NewServer returns a server that receives the calls of mux.
 func NewServer(mux *transport.Mux) *Server {
-	server := &Server{}
+	return NewAuditedServer(mux, slog.New(slog.DiscardHandler))
+}
+
+// NewAuditedServer is like [NewServer], and logs refused calls and those with [Method.IsAudited].
+func NewAuditedServer(mux *transport.Mux, logger *slog.Logger) *Server {
+	server := &Server{audit: auditLog{logger: logger, refusals: rate.Sometimes{Interval: refusalLogInterval}}}
 	mux.Register(transport.KindCall, transport.RoleRead, server)
 	return server
 }
@@ -40,9 +48,11 @@ func Handle[Request, Response proto.Message](
 	server *Server, method Method[Request, Response], executor platform.Executor,
 	handler func(request Request, reply func(Response, error)),
 ) {
-	server.methods.Store(method.Name, serveFunc(func(role transport.Role, encoded []byte, reply func(proto.Message, error)) {
-		if role < method.Role {
-			reply(nil, Errorf(CodePermissionDenied, "%s requires role %s, but the credential has role %s", method.Name, method.Role, role))
+	serve := func(peer transport.Peer, encoded []byte, reply func(proto.Message, error)) {
+		if peer.Role < method.Role {
+			server.audit.logRefusal(peer, method.Name)
+			reply(nil, Errorf(CodePermissionDenied, "%s requires role %s, but the credential has role %s",
+				method.Name, method.Role, peer.Role))
 			return
 		}
 		request, err := decodeMessage[Request](encoded)
@@ -50,8 +60,16 @@ func Handle[Request, Response proto.Message](
 			reply(nil, Errorf(CodeInvalidArgument, "decode %s request: %v", method.Name, err))
 			return
 		}
-		executor.Submit(func() { handler(request, func(response Response, err error) { reply(response, err) }) })
-	}))
+		executor.Submit(func() {
+			handler(request, func(response Response, err error) {
+				if method.IsAudited {
+					server.audit.logCall(peer, method.Name, request, err)
+				}
+				reply(response, err)
+			})
+		})
+	}
+	server.methods.Store(method.Name, serveFunc(serve))
 }
 
 // Unregister makes later calls of the methods with these names fail with [CodeUnavailable].
@@ -82,7 +100,7 @@ func (s *Server) HandleFrame(conn transport.Conn, _ transport.Kind, payload []by
 		// Temporary, because a process registers most methods only once it has joined a group.
 		reply(nil, Errorf(CodeUnavailable, "this process does not serve method %.64q", name))
 	default:
-		serve(conn.PeerRole(), reader.Rest(), reply)
+		serve(conn.Peer(), reader.Rest(), reply)
 	}
 	return nil
 }

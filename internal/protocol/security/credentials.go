@@ -39,8 +39,8 @@ func Load(path string) (*Credentials, error) {
 	return LoadServer(path, "", slog.New(slog.DiscardHandler))
 }
 
-// LoadServer is like [Load], and reports reloads to logger. It takes the password hashes from
-// passwordsPath unless that is empty.
+// LoadServer is like [Load], and reports reloads and refused handshakes to logger. It takes the
+// password hashes from passwordsPath unless that is empty.
 func LoadServer(path, passwordsPath string, logger *slog.Logger) (*Credentials, error) {
 	if path == "" {
 		return nil, nil
@@ -130,7 +130,7 @@ func (c *Credentials) NewNetwork(insecureRole transport.Role) *transport.TCP {
 	if c == nil {
 		return transport.NewTCP(insecureRole, nil)
 	}
-	return transport.NewTCP(c.role, &tls.Config{
+	network := transport.NewTCP(c.role, &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		GetCertificate:              getCertificate[*tls.ClientHelloInfo](c),
 		GetClientCertificate:        getCertificate[*tls.CertificateRequestInfo](c),
@@ -145,6 +145,8 @@ func (c *Credentials) NewNetwork(insecureRole transport.Role) *transport.TCP {
 			return err
 		},
 	})
+	network.SetLogger(c.bundle.logger)
+	return network
 }
 
 // NewServerTLS returns the TLS configuration of an HTTP or Redis listener, or nil if c is nil.

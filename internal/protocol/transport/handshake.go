@@ -154,7 +154,17 @@ func (t *TCP) authenticateDialer(stream net.Conn) (Peer, error) {
 	}
 	peer, err := t.CheckAccepted(hello)
 	peer.IsServer = isServer(stream)
+	peer.Origin = describeOrigin(stream)
 	return peer, err
+}
+
+func describeOrigin(stream net.Conn) string {
+	secured, isSecured := stream.(*tls.Conn)
+	if !isSecured {
+		return stream.RemoteAddr().String()
+	}
+	leaf := secured.ConnectionState().PeerCertificates[0]
+	return fmt.Sprintf("%s (%s, serial %x)", stream.RemoteAddr(), leaf.Subject.CommonName, leaf.SerialNumber)
 }
 
 // receiveHello reads the peer's hello. With TLS, the certificate's role replaces the declared one.

@@ -34,6 +34,8 @@ type Peer struct {
 	// IsServer is false if the peer's certificate is a client's, not a node's or a gateway's. Without TLS
 	// every peer is trusted, and it is true.
 	IsServer bool
+	// Origin describes an accepted peer for logs: its address, and its certificate's name and serial number.
+	Origin string
 }
 
 // Identity is a process's side of the handshake, for real and simulated networks alike. It is safe for

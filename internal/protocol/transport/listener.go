@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/connlimit"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
@@ -23,6 +25,8 @@ const (
 	// time that one core needs for maxHandshakeCount handshakes.
 	handshakeEvictionAge = time.Second
 	acceptRetryDelay     = 10 * time.Millisecond
+	// refusalLogInterval is the shortest time between two log lines about refused handshakes.
+	refusalLogInterval = time.Second
 )
 
 // NewClientLimiter returns a limiter of maxCount connections, or fewer if the descriptor limit requires it.
@@ -39,6 +43,7 @@ func (t *TCP) Listen(address string, handler Handler) (io.Closer, error) {
 	listener := &tcpListener{
 		network: t, socket: socket, handler: handler, largeFrames: newLargeFrameReceiver(),
 		handshakes: connlimit.New(platform.HandshakeDescriptors.Limit(maxHandshakeCount), handshakeEvictionAge),
+		refusals:   rate.Sometimes{Interval: refusalLogInterval},
 	}
 	listener.lifetime, listener.cancel = context.WithCancel(context.Background())
 	listener.accepting.Go(listener.acceptConnections)
@@ -57,6 +62,7 @@ type tcpListener struct {
 	handshakes  *connlimit.Limiter
 	pollers     pollerSet
 	largeFrames *largeFrameReceiver
+	refusals    rate.Sometimes
 }
 
 func (l *tcpListener) Close() error {
@@ -106,6 +112,11 @@ func (l *tcpListener) serveConnection(conn *tcpConn, socket net.Conn, handshake 
 	handshake.Release()
 	if conn.slot != nil {
 		defer conn.slot.Release()
+	}
+	if errors.Is(err, ErrRejected) {
+		l.refusals.Do(func() {
+			l.network.logger.Warn("refused a connection", "peer", socket.RemoteAddr().String(), "error", err)
+		})
 	}
 	if err != nil {
 		return // The handshake has told the peer why.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"log/slog"
 	"net"
 	"sync/atomic"
 	"time"
@@ -21,7 +22,8 @@ const (
 // TCP is the [Network] of real processes.
 type TCP struct {
 	*Identity
-	tls *tls.Config
+	tls    *tls.Config
+	logger *slog.Logger
 	// dialsGateways makes Dial accept a gateway, besides a node.
 	dialsGateways bool
 	// clients bounds the connections that listeners accept from peers other than nodes.
@@ -34,16 +36,22 @@ type TCP struct {
 // and a peer's role comes from its certificate; without, the role that a peer declares is trusted.
 // A client's network stays with the first cluster that it reaches.
 func NewTCP(role Role, tlsConfig *tls.Config) *TCP {
-	return &TCP{Identity: NewIdentity(role), tls: tlsConfig, clients: NewClientLimiter(MaxClientCount)}
+	return &TCP{
+		Identity: NewIdentity(role), tls: tlsConfig, clients: NewClientLimiter(MaxClientCount),
+		logger: slog.New(slog.DiscardHandler),
+	}
 }
 
 // NewGatewayNetwork returns a network with the same credentials and cluster whose Dial also accepts a gateway.
 func (t *TCP) NewGatewayNetwork() *TCP {
-	return &TCP{Identity: t.Identity, tls: t.tls, clients: t.clients, dialsGateways: true}
+	return &TCP{Identity: t.Identity, tls: t.tls, clients: t.clients, logger: t.logger, dialsGateways: true}
 }
 
 // SetClientLimiter replaces the bound on the connections of clients. It must precede Listen.
 func (t *TCP) SetClientLimiter(limiter *connlimit.Limiter) { t.clients = limiter }
+
+// SetLogger makes listeners log refused handshakes. It must precede Listen.
+func (t *TCP) SetLogger(logger *slog.Logger) { t.logger = logger }
 
 // SetIsolated holds or releases all traffic with other nodes, as a partition does. Clients are not
 // affected. It serves fault tests.

@@ -74,7 +74,8 @@ func Start(config Config) (*Node, error) {
 	}
 	config.Network.SetName(config.Name)
 	config.Network.SetClusterID(n.directory.Identity().ClusterID)
-	n.server, n.executor = rpc.NewServer(n.mux), config.Platform.NewExecutor("node")
+	n.server = rpc.NewAuditedServer(n.mux, config.Logger)
+	n.executor = config.Platform.NewExecutor("node")
 	n.client = rpc.NewClient(config.Platform, config.Network, n.executor)
 	n.catalog = rpc.NewGroup(n.client, n.getCatalogAddresses(), catalogAttemptTimeout)
 	if n.metrics, err = registerMetrics(n); err == nil {
