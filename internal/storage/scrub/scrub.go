@@ -51,6 +51,8 @@ type Service struct {
 	client   *rpc.Client
 	// digest is that of the last round that the replica has read, or nil.
 	digest *pb.Digest
+	// isRejected is set while the replica waits for its rebuild, which may take several rounds.
+	isRejected bool
 }
 
 // Start serves the replica's digests, and runs rounds whenever the replica leads.
@@ -100,8 +102,9 @@ func (s *Service) handleGetDigest(request *pb.GetDigestRequest, reply func(*pb.D
 // handleRejectDigest is harmless when it is late: a replica that was rebuilt has another digest.
 func (s *Service) handleRejectDigest(request *pb.RejectDigestRequest, reply func(*pb.RejectDigestResponse, error)) {
 	digest := request.GetDigest()
-	if request.GetReplicaId() == s.config.ReplicaID && s.digest != nil && proto.Equal(s.digest, digest) {
-		s.digest = nil
+	isOwnDigest := request.GetReplicaId() == s.config.ReplicaID && s.digest != nil && proto.Equal(s.digest, digest)
+	if isOwnDigest && !s.isRejected {
+		s.isRejected = true
 		s.config.Metrics.divergences.Inc()
 		s.config.RequestRebuild(
 			fmt.Errorf("the other replicas contradict hash %016x of scrub round %016x", digest.GetHash(), digest.GetRoundId()))
