@@ -252,7 +252,7 @@ func BenchmarkSnapshot(b *testing.B) {
 func BenchmarkWithoutCache(b *testing.B) {
 	for _, keyCount := range []int{1, hotKeyCount, coldKeyCount} {
 		b.Run(fmt.Sprintf("keys=%d", keyCount), func(b *testing.B) {
-			options := newBenchmarkReplica(b, 1).newPebbleOptions()
+			options := newBenchmarkReplica(b, 1).newPebbleOptions(func(error) {})
 			options.MemTableSize = 64 << 20
 			db, err := pebble.Open(b.TempDir(), options)
 			require.NoError(b, err)

@@ -104,7 +104,9 @@ func (s *Store) changeDisk(change func() error) error {
 func (s *Store) finishCheckpoint(c *checkpoint, cuts [][]byte) {
 	position := c.position // A pointer into c would keep its segment in memory.
 	s.durableRule = c.rule
-	s.checkpointCount.Add(1)
+	if s.checkpointCount.Add(1) == 1 {
+		s.removeQuarantine()
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.durablePosition.Store(&position)

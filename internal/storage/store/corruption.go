@@ -52,7 +52,7 @@ func checkCorruptionMarker(config Config) error {
 }
 
 // quarantineDatabase renames the database's directory. The files may be the last copy of some data,
-// so they stay until a snapshot has replaced them.
+// so they stay until a snapshot, or a checkpoint of the replayed log, has replaced them.
 func quarantineDatabase(config Config, cause error) error {
 	quarantine := getQuarantineDirectory(config)
 	config.Logger.Error("store starts empty", "error", cause, "damaged_files", quarantine)
@@ -63,4 +63,11 @@ func quarantineDatabase(config Config, cause error) error {
 		return errors.Join(cause, err)
 	}
 	return durable.SyncDirectory(config.FS, config.Directory)
+}
+
+// removeQuarantine removes the damaged files of an earlier run, once the database holds the group's state.
+func (s *Store) removeQuarantine() {
+	if err := s.config.FS.RemoveAll(getQuarantineDirectory(s.config)); err != nil {
+		s.config.Logger.Warn("damaged files were not removed", "error", err)
+	}
 }

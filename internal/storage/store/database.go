@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -39,6 +40,9 @@ type database struct {
 	fs           vfs.FS
 	lookupIndex  *lookup.Index
 	tableOptions sstable.WriterOptions
+	// ingestionMutex keeps new snapshots out of an ingestion. Pebble starts compactions before it publishes
+	// the ingested tables, and those would replace the records of a snapshot that began in between.
+	ingestionMutex sync.Mutex
 	// stagingDirectory holds sstables until they are ingested.
 	stagingDirectory string
 	// skipsLastFilters is true if the last level's bloom filters do not fit the block cache. A filter
@@ -48,11 +52,13 @@ type database struct {
 	overlappedRangeCount atomic.Uint64
 }
 
-func (s *Store) newPebbleOptions() *pebble.Options {
+// newPebbleOptions returns the options of a database whose damage goes to reportCorruption.
+func (s *Store) newPebbleOptions(reportCorruption func(error)) *pebble.Options {
 	config := s.config
 	coreCount := config.Platform.CoreCount()
+	readFS := verifiedFS{FS: config.FS, reportCorruption: reportCorruption, readsBlocks: true}
 	options := &pebble.Options{
-		FS:                 vfs.OnDiskFull(databaseFS{config.FS, s}, func() { time.Sleep(diskFullBackoff) }),
+		FS:                 vfs.OnDiskFull(databaseFS{readFS, s}, func() { time.Sleep(diskFullBackoff) }),
 		Logger:             pebbleLogger{config.Logger},
 		FormatMajorVersion: pebble.FormatFlushableIngestExcises,
 		DisableWAL:         true,
@@ -69,7 +75,7 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 			return max(1, coreCount/2), max(1, coreCount-1)
 		},
 		EventListener: &pebble.EventListener{
-			DataCorruption: func(info pebble.DataCorruptionInfo) { s.reportCorruption(info.Details) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) { reportCorruption(info.Details) },
 		},
 	}
 	options.TargetFileSizes[0] = maxTableSize
@@ -95,14 +101,18 @@ func (s *Store) openDatabase() (*database, error) {
 		return nil, fmt.Errorf("the disk has %d bytes free, and a start needs %d", usage.AvailBytes, manifestReservation)
 	}
 	d := &database{fs: config.FS, stagingDirectory: config.FS.PathJoin(config.Directory, "staging")}
-	options := s.newPebbleOptions()
+	options := s.newPebbleOptions(s.reportCorruption)
 	options.Cache = pebble.NewCache(options.CacheSize)
 	defer options.Cache.Unref()
 	d.lookupIndex = lookup.New(lookup.Config{
-		FS: config.FS, Directory: config.getDatabaseDirectory(), Budget: options.CacheSize * 3 / 4, BlockCache: options.Cache,
+		FS:        verifiedFS{FS: config.FS, reportCorruption: s.reportCorruption},
+		Directory: config.getDatabaseDirectory(), Budget: options.CacheSize * 3 / 4, BlockCache: options.Cache,
 	})
 	options.EventListener.TableDeleted = func(pebble.TableDeleteInfo) { d.lookupIndex.Invalidate() }
-	var err error
+	err := removeOptionsFiles(config)
+	if err != nil {
+		return nil, err
+	}
 	if d.DB, err = pebble.Open(config.getDatabaseDirectory(), options); err != nil {
 		return nil, classifyError(err)
 	}
@@ -113,6 +123,21 @@ func (s *Store) openDatabase() (*database, error) {
 	return d, nil
 }
 
+// removeOptionsFiles removes Pebble's record of its previous options. The file has no checksum, Pebble refuses
+// to open if it cannot parse it, and the options are the same at each start.
+func removeOptionsFiles(config Config) error {
+	names, err := config.FS.List(config.getDatabaseDirectory())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		if strings.HasPrefix(name, "OPTIONS-") {
+			err = errors.Join(err, config.FS.Remove(config.FS.PathJoin(config.getDatabaseDirectory(), name)))
+		}
+	}
+	return err
+}
+
 // Close closes the files.
 func (d *database) Close() error {
 	d.lookupIndex.Close()
@@ -121,12 +146,23 @@ func (d *database) Close() error {
 
 // ingest adds the tables at paths atomically and durably. If isReplacement, they replace all contents.
 func (d *database) ingest(paths []string, isReplacement bool) error {
+	d.ingestionMutex.Lock()
+	defer d.ingestionMutex.Unlock()
 	defer d.lookupIndex.Invalidate()
 	if !isReplacement {
 		return d.Ingest(context.Background(), paths)
 	}
 	_, err := d.IngestAndExcise(context.Background(), paths, nil, nil, pebble.KeyRange{Start: allStorageKeys.Start, End: allStorageKeys.End})
 	return err
+}
+
+// tryNewSnapshot returns a view of the current contents, or nil during an ingestion.
+func (d *database) tryNewSnapshot() *pebble.Snapshot {
+	if !d.ingestionMutex.TryLock() {
+		return nil
+	}
+	defer d.ingestionMutex.Unlock()
+	return d.NewSnapshot()
 }
 
 // classifyError wraps [ErrCorrupt] around the errors that mean damaged or missing files.

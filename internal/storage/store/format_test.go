@@ -2,13 +2,16 @@ package store
 
 import (
 	"encoding/binary"
+	"os"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -85,4 +88,45 @@ func TestFetchedBatchTakesMissingRecordsAsAbsent(t *testing.T) {
 	}
 	handoff.importAll(1 << 20)
 	require.Equal(t, "1", target.getValue("new"))
+}
+
+// applyRecordedEntries commits the length-prefixed entries of a file.
+func (r *testReplica) applyRecordedEntries(path string) {
+	entries, err := os.ReadFile(path)
+	require.NoError(r.t, err)
+	for reader := wire.NewReader(entries); len(reader.Rest()) > 0; {
+		require.NoError(r.t, r.commit(reader.Bytes()).rejection)
+	}
+}
+
+// openVersion1Replica returns a replica in format version 1. It holds "plain", "hold", which expires
+// after a minute, and "stock", which was incremented with the idempotency key "checkpointed".
+func openVersion1Replica(t *testing.T) *testReplica {
+	r := newTestReplica(t, 1)
+	disk := vfs.NewCrashableMem()
+	_, err := vfs.Clone(vfs.Default, disk, "testdata/version1/store", r.config.Directory, vfs.CloneSync)
+	require.NoError(t, err)
+	r.restartOn(cloneCrashed(disk, 2)) // Everything is synced in the copy.
+	r.log = make([]replication.Entry, r.DurablePosition().Index)
+	r.session.Random++
+	return r
+}
+
+// The entries increment "stock" with the idempotency key "logged", and move the keys from "plain" on.
+func TestVersion1CheckpointAndLogOpenWhole(t *testing.T) {
+	source, target := openVersion1Replica(t), newTestReplica(t, 2)
+	source.applyRecordedEntries("testdata/version1/source_entries")
+	target.applyRecordedEntries("testdata/version1/target_entries")
+	target.session.Random += 100
+	for range 2 {
+		require.EqualValues(t, startTime+60_000, source.read(newGet("hold")).ExpiresAt)
+		require.Equal(t, "v", target.getValue("plain"))
+		require.Equal(t, "1", string(target.write(newIdempotentIncrement(1, "checkpointed", 0)).Value))
+		require.Equal(t, "2", string(target.write(newIdempotentIncrement(1, "logged", 0)).Value))
+		require.Equal(t, "2", target.getValue("stock"))
+		for _, r := range []*testReplica{source, target} {
+			r.writeCheckpoint()
+			r.crash(0)
+		}
+	}
 }

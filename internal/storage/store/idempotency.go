@@ -83,13 +83,18 @@ func hashArguments(operation *wire.Operation) uint64 {
 }
 
 // applyIdempotent applies a.operation, unless a record has the result of an earlier write with its
-// idempotency key.
+// idempotency key, or such a record may have expired.
 func (a *applier) applyIdempotent() error {
 	if err := a.loadIdempotencyRecord(); err != nil {
 		return err
 	}
 	if a.current.Present {
 		a.appendRecordedResult()
+		return nil
+	}
+	s, age := &a.store.state, int64(a.operation.AttemptAge)
+	if age > 0 && !s.idempotency.isComplete(age, s.logTime, s.settings.IdempotencyRetention) {
+		a.appendStatus(wire.StatusRetentionExceeded)
 		return nil
 	}
 	start := len(a.outcome.Results)
@@ -124,6 +129,10 @@ func (a *applier) loadIdempotencyRecord() error {
 func (a *applier) appendRecordedResult() {
 	encoded := a.current.Value
 	if len(encoded) >= hashedHeaderSize && encoded[0] == hashedRecordTag {
+		if binary.LittleEndian.Uint64(encoded[1:]) != hashArguments(&a.operation.Operation) {
+			a.appendStatus(wire.StatusIdempotencyMismatch)
+			return
+		}
 		encoded = encoded[hashedHeaderSize:]
 	}
 	result := &a.evaluation.result
@@ -146,7 +155,8 @@ func (a *applier) storeIdempotencyRecord(result []byte) {
 	}
 	expiresAt := getBucketExpiry(s.logTime, s.settings.IdempotencyRetention)
 	s.idempotency.addBucket(expiresAt, s.logTime)
-	value := binary.LittleEndian.AppendUint64(append(a.recordValue[:0], hashedRecordTag), hashArguments(&a.operation.Operation))
+	value := append(a.recordValue[:0], hashedRecordTag)
+	value = binary.LittleEndian.AppendUint64(value, hashArguments(&a.operation.Operation))
 	a.recordValue = append(value, result...)
 	key := cache.NewKey(a.bucketKey.selectBucket(expiresAt))
 	a.store.cache.Put(key, &cache.Record{Present: true, ExpiresAt: expiresAt, Value: a.recordValue})

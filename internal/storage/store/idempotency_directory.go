@@ -39,11 +39,15 @@ type idempotencyDirectory struct {
 	requestKeyExpiry int64
 }
 
+// getBucketWidth returns the milliseconds between two buckets.
+func getBucketWidth(retention time.Duration) int64 {
+	return (retention + maxAttemptDelay).Milliseconds() / bucketsPerRetention
+}
+
 // getBucketExpiry returns the expiry of a record that is written at logTime.
 func getBucketExpiry(logTime int64, retention time.Duration) int64 {
-	lifetime := (retention + maxAttemptDelay).Milliseconds()
-	width := lifetime / bucketsPerRetention
-	return ((logTime+lifetime)/width + 1) * width
+	width := getBucketWidth(retention)
+	return ((logTime+(retention+maxAttemptDelay).Milliseconds())/width + 1) * width
 }
 
 // addBucket notes that a record which expires at expiresAt was written at writeTime.
@@ -73,8 +77,14 @@ func (d *idempotencyDirectory) noteRecord(storageKey []byte, expiresAt, logTime 
 // endRetention notes that the records written until logTime have only retention, although later ones
 // live longer. That includes records which no bucket describes, such as those of version 1.
 func (d *idempotencyDirectory) endRetention(retention time.Duration, logTime int64) {
-	d.forgottenTime = max(d.forgottenTime, logTime-(retention+maxAttemptDelay).Milliseconds())
-	d.addBucket(logTime+retention.Milliseconds(), logTime)
+	width := getBucketWidth(retention)
+	lifetime := (retention + maxAttemptDelay).Milliseconds()
+	// Version 1 records expire between the buckets. A margin of the whole retention would refuse new writes.
+	margin := min(width, retention.Milliseconds()/2)
+	for expiresAt := logTime / width * width; expiresAt <= logTime+lifetime; expiresAt += width {
+		d.addBucket(expiresAt, min(expiresAt+margin-lifetime, logTime))
+	}
+	d.trim(logTime)
 }
 
 // isComplete reports whether the record of a first attempt that began age before logTime would still exist.

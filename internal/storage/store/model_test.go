@@ -32,6 +32,7 @@ type modelRecord struct {
 type timedResult struct {
 	result    wire.Result
 	expiresAt int64
+	arguments string
 }
 
 type sentWrite struct {
@@ -110,6 +111,9 @@ func drawKey(t *rapid.T) []byte { return []byte(rapid.SampledFrom(modelKeys).Dra
 
 func (m *model) drawOperation(t *rapid.T) wire.Operation {
 	values := rapid.SampledFrom([]string{"", "0", "5", "-3", "007", "text", "9223372036854775806", strings.Repeat("v", 300), strings.Repeat("w", 30_000)})
+	if len(m.sent) > 0 && rapid.IntRange(0, 4).Draw(t, "repeat") == 0 {
+		return rapid.SampledFrom(m.sent).Draw(t, "repeated write").operation
+	}
 	operation := wire.Operation{Key: drawKey(t), Opcode: rapid.SampledFrom([]wire.Opcode{wire.OpPut, wire.OpPut, wire.OpDelete, wire.OpIncrement, wire.OpExpire, wire.OpGet}).Draw(t, "opcode")}
 	if operation.Opcode == wire.OpPut {
 		operation.Value = []byte(values.Draw(t, "value"))
@@ -234,13 +238,21 @@ func (m *model) write(t *rapid.T) {
 	id := [2]string{string(operation.Key), string(operation.IdempotencyKey)}
 	first := m.firstResults[id]
 	if isIdempotent := id[1] != "" && operation.Opcode.IsWrite(); !isIdempotent || first.expiresAt <= m.now {
-		first = timedResult{m.applyToMap(t, operation, actual.Revision), getBucketExpiry(m.now, DefaultIdempotencyRetention)}
+		expiresAt := getBucketExpiry(m.now, DefaultIdempotencyRetention)
+		first = timedResult{m.applyToMap(t, operation, actual.Revision), expiresAt, describeArguments(operation)}
 		if isIdempotent {
 			m.firstResults[id] = first
 		}
+	} else if first.arguments != describeArguments(operation) {
+		first.result = wire.Result{Status: wire.StatusIdempotencyMismatch}
 	}
 	requireEqualResults(t, first.result, actual)
 	m.sent = append(m.sent, sentWrite{clientSession, operation, actual})
+}
+
+func describeArguments(operation wire.Operation) string {
+	operation.Sequence = 0
+	return string(operation.Append(nil))
 }
 
 func (m *model) resend(t *rapid.T) {

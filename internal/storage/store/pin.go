@@ -253,12 +253,11 @@ func (s *Store) readPin(id PinID, read func(p *pin, disk diskReader) error) erro
 }
 
 func (p *pin) open(s *Store) error {
-	options := s.newPebbleOptions()
+	options := s.newPebbleOptions(func(error) {}) // The read returns the error.
 	options.ReadOnly = true
 	options.DisableTableStats = true
 	options.CacheSize = pinCacheSize
 	options.MaxOpenFiles = maxPinOpenFiles
-	options.EventListener.DataCorruption = func(pebble.DataCorruptionInfo) {} // The read returns the error.
 	database, err := pebble.Open(p.directory, options)
 	if err != nil {
 		return err

@@ -49,7 +49,11 @@ func (s *Store) OpenSnapshot() (replication.SnapshotReader, error) {
 		return nil, err
 	}
 	defer s.endUse()
-	snapshot := &snapshotReader{store: s, view: s.database.NewSnapshot(), checksum: xxhash.New()}
+	view := s.database.tryNewSnapshot()
+	if view == nil {
+		return nil, replication.ErrBusy
+	}
+	snapshot := &snapshotReader{store: s, view: view, checksum: xxhash.New()}
 	if err := snapshot.readPosition(); err != nil {
 		return nil, s.checkCorruption(errors.Join(err, snapshot.release()))
 	}
@@ -257,9 +261,7 @@ func (w *snapshotWriter) Install() error {
 		return err
 	}
 	w.tables.removeTables()
-	if err := w.store.config.FS.RemoveAll(getQuarantineDirectory(w.store.config)); err != nil {
-		w.store.config.Logger.Warn("damaged files were not removed", "error", err)
-	}
+	w.store.removeQuarantine()
 	w.store.notifyOwnership()
 	return nil
 }

@@ -207,7 +207,11 @@ func openStore(config Config) (*Store, error) {
 	if s.database, err = s.openDatabase(); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(s.loadState(), s.pins.load(s)); err != nil {
+	err = errors.Join(s.loadState(), s.pins.load(s))
+	if failure := s.failure.Load(); failure != nil { // Pebble reads tables in the background.
+		err = *failure
+	}
+	if err != nil {
 		return nil, errors.Join(err, s.database.Close())
 	}
 	return s, nil

@@ -37,6 +37,7 @@ type machine struct {
 	nodeName    string
 	group       keyspace.GroupID
 	disk        *vfs.MemFS
+	readFaults  readFaults
 	clockOffset time.Duration
 	process     *simworld.Process
 	server      service // nil while the machine is down.
@@ -54,7 +55,8 @@ func (m *machine) start() {
 	m.process, m.isPaused = c.world.NewProcess(m.name, transport.RoleNode), false
 	m.process.ClockOffset = m.clockOffset
 	config := serverconfig.Config{
-		Platform: m.process, Network: m.process, FS: m.disk, Directory: "/data", Name: cmp.Or(m.nodeName, m.name), ListenAddress: m.name,
+		Platform: m.process, Network: m.process, FS: m.readFaults.wrap(m.disk), Directory: "/data",
+		Name: cmp.Or(m.nodeName, m.name), ListenAddress: m.name,
 		Host: m.name, Endpoints: c.endpoints, Logger: m.newLogger(), LogLimits: c.logLimits, OnFailure: m.reportFailure,
 	}
 	var err error
@@ -198,7 +200,10 @@ func (m *machine) getOwnership() *ownership.State {
 	return nil
 }
 
-// reportFailure fails the test, because no injected fault may stop a replica.
+// reportFailure fails the test, because no injected fault but an unreadable table may stop a replica.
 func (m *machine) reportFailure(err error) {
+	if m.readFaults.isExpectedFailure(err) {
+		return
+	}
 	m.cluster.t.Errorf("seed %d: the replica on %s failed: %v", m.cluster.seed, m.name, err)
 }

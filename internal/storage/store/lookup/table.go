@@ -3,9 +3,12 @@ package lookup
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math"
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,7 +25,11 @@ import (
 // tableOverhead is charged for each loaded table, so that the budget also bounds the open files.
 const tableOverhead = 32 << 10
 
-var errUnsupported = errors.New("table has a feature that only Pebble reads")
+var (
+	errUnsupported  = errors.New("table has a feature that only Pebble reads")
+	errChecksum     = errors.New("block fails its checksum")
+	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+)
 
 // table is one sstable. It is loaded by the first lookup within its bounds.
 type table struct {
@@ -110,7 +117,19 @@ func verifyBlock(data []byte, handle block.Handle) ([]byte, error) {
 	if block.CompressionIndicator(data[handle.Length]) != block.NoCompressionIndicator {
 		return nil, errUnsupported
 	}
-	return data[:handle.Length], block.ValidateChecksum(block.ChecksumTypeCRC32c, data, handle)
+	if !HasValidChecksum(data[:handle.Length+block.TrailerLen]) {
+		return nil, errChecksum
+	}
+	return data[:handle.Length], nil
+}
+
+// HasValidChecksum reports whether data is an intact block with its trailer. Unlike Pebble's function, it is
+// as fast for a damaged block.
+func HasValidChecksum(data []byte) bool {
+	const checksumSize, maskDelta = 4, 0xa282ead8
+	size := len(data) - checksumSize
+	checksum := crc32.Checksum(data[:size], castagnoliTable)
+	return bits.RotateLeft32(checksum, -15)+maskDelta == binary.LittleEndian.Uint32(data[size:])
 }
 
 // readBlock returns the verified contents of a block, in the memory of buffer.
