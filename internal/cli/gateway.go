@@ -1,6 +1,10 @@
 package cli
 
 import (
+	"fmt"
+	"math"
+	"runtime/debug"
+
 	"github.com/spf13/cobra"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/gateway"
@@ -20,7 +24,9 @@ func newGatewayCommand() *cobra.Command {
 	var config gateway.Config
 	command.Flags().IntVar(&config.MaxConnections, "max-connections", gateway.DefaultMaxConnections, "refuse connections beyond this number")
 	command.Flags().DurationVar(&config.IdleTimeout, "idle-timeout", gateway.DefaultIdleTimeout, "close a connection that sends nothing for this long")
-	command.Flags().DurationVar(&config.Timeout, "timeout", gateway.DefaultTimeout, "how long to retry a command before replying TRYAGAIN or UNKNOWN")
+	command.Flags().DurationVar(&config.Timeout, "timeout", gateway.DefaultTimeout,
+		"time from a Redis command's arrival to its reply; keep it below the clients' timeouts")
+	memoryMiB := command.Flags().Int("memory-mib", gateway.DefaultMemoryBytes>>20, "memory budget in MiB")
 	command.Flags().StringVar(&config.RelayAddress, "relay", "", "also serve Go clients and workloads on this `address` (default none)")
 	command.Flags().DurationVar(&config.Linger, "linger", 0, "least time between two frames to one group, unless a batch is full; saves packets")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -36,6 +42,11 @@ func newGatewayCommand() *cobra.Command {
 				return err
 			}
 		}
+		if minimum := gateway.MinMemoryBytes >> 20; *memoryMiB < minimum || *memoryMiB > math.MaxInt32 {
+			return fmt.Errorf("--memory-mib %d is outside [%d, %d]", *memoryMiB, minimum, math.MaxInt32)
+		}
+		config.MemoryBytes = *memoryMiB << 20
+		debug.SetMemoryLimit(gateway.GetRuntimeMemoryLimit(config.MemoryBytes))
 		config.ListenAddress, config.Endpoints, config.Credentials = prepared.listenAddress, prepared.endpointList, prepared.credentials
 		config.Logger, config.Registerer = prepared.logger, prepared.registry
 		server, err := gateway.Start(config)

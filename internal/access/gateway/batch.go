@@ -2,26 +2,39 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
 	"hash/maphash"
-	"math/bits"
-	"slices"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-// The sizes of values are unknown until they arrive. So the number of operations in a batch that
-// return a value adapts: it aims at targetValueBytes, and at most doubles from batch to batch.
 const (
-	initialValueLimit = 32
-	maxValueLimit     = 256
-	targetValueBytes  = 4 << 20
+	// largeValueSize is the size from which a value has its own buffer, and is written without a copy.
+	largeValueSize = 16 << 10
+	// smallValueSize is the size up to which a value is kept whatever the budget says.
+	smallValueSize = 1 << 10
+	// maxValueBufferSize bounds a buffer that the smaller values share.
+	maxValueBufferSize = 64 << 10
+	// maxBatchValueBytes is the size of a batch's values beyond which it defers its gets.
+	maxBatchValueBytes = 32 << 20
+	minKeyTableSize    = 16
 )
 
-var keySeed = maphash.MakeSeed()
+var (
+	keySeed = maphash.MakeSeed()
+
+	errNoMemory = fmt.Errorf("%w: the gateway has no memory for this command; see --memory-mib", dispatch.ErrOverloaded)
+	// errValueLost is the cause of an unknown outcome, because no reply may look like a refusal of the write.
+	errValueLost = errors.New("the write ran, but the gateway has no memory for the value that it returned")
+)
 
 // replyFunc writes the reply to one operation.
 type replyFunc func(c *connection, s *step)
@@ -29,175 +42,265 @@ type replyFunc func(c *connection, s *step)
 // step is one operation of a batch, and its result.
 type step struct {
 	operation wire.Operation
+	keyHash   uint64
 	reply     replyFunc
 	// literalEnd is the end of the literal replies that precede this step's reply.
 	literalEnd int
 	// next is the index of the next step on the same key, or 0.
 	next int
 	// source is the index of the step that has this step's result. Repeated gets share one.
-	source       int
-	isChainStart bool
+	source int
+	// chainValueCount counts the steps on this key, up to this one, that return a stored value.
+	chainValueCount int
+	isChainStart    bool
+	isWrite         bool
+	// isArrayElement is set if MGET needs the result.
+	isArrayElement bool
+	// isDeferrable is set for a get that may run again later, because nothing is ordered after it.
+	isDeferrable bool
+	// isValueMoved is set once the output has taken over the memory of the value.
+	isValueMoved bool
 
+	// isFinished publishes the result, after which a later batch may use the key.
+	isFinished  atomic.Bool
 	result      wire.Result
 	err         error
 	clusterTime int64
+	// deferredSize, unless 0, is the size of a value that was dropped for lack of memory.
+	deferredSize int
 }
 
 // batch is the commands of a connection that run together. Its bounds are those of one chain.
 type batch struct {
-	engine *dispatch.Engine
-	steps  []step
+	connection *connection
+	steps      []step
 	// literals has the replies that depend on no operation.
-	literals               resp.Writer
-	payloadSize            int
-	valueCount, valueLimit int
-	// tally is the state of the multi-key command whose reply is being written.
-	tally tally
-
+	literals    resp.Writer
+	payloadSize int
+	valueCount  int
 	// lastByKey is an open-addressing table of 1 + the index of each key's last step.
 	lastByKey []int32
-	chain     []wire.Operation
 	// stepByToken maps the tokens of the engine to indexes of steps.
-	stepByToken []int
+	stepByToken []int32
+	submitTime  time.Duration
+	// replyIndex and literalStart are the first step and the first literal that are not in the output.
+	replyIndex, literalStart int
+	// isDetached is set once no step refers to the connection's input.
+	isDetached bool
 
-	// While pendingCount is positive, the engine's executor owns values and the steps' results.
+	// While pendingCount is positive, the engine's executor owns the results and the fields below.
 	callback     dispatch.Callback
 	pendingCount atomic.Int32
-	done         chan struct{}
 	values       []byte
+	// valueBytes is what the budget counts for values. reservedBytes is its unused part.
+	valueBytes    atomic.Int64
+	reservedBytes int
 }
 
-func (b *batch) initialize(engine *dispatch.Engine) {
-	b.engine, b.valueLimit, b.callback, b.done = engine, initialValueLimit, b.storeResult, make(chan struct{}, 1)
+func newBatch(c *connection) *batch {
+	b := &batch{connection: c}
+	b.callback = b.storeResult
+	return b
 }
 
-// reply returns the writer of replies that depend on no operation.
-func (c *connection) reply() *resp.Writer { return &c.batch.literals }
-
-func (c *connection) replyError(message string) { c.batch.literals.WriteError(message) }
-
-// queueOperation adds operation to the batch, after running the batch if it is full. The byte slices
-// of operation must stay valid until the batch has run.
-func (c *connection) queueOperation(operation *wire.Operation, reply replyFunc) {
-	if err := operation.Validate(); err != nil {
-		c.replyError("ERR " + err.Error())
-		return
-	}
-	b, size := &c.batch, dispatch.GetPayloadSize(operation)
-	if len(b.steps) == dispatch.MaxChainLength || b.payloadSize+size > dispatch.MaxChainBytes || b.valueCount >= b.valueLimit {
-		c.runBatch()
-	}
-	if c.broken {
-		return
-	}
-	if operation.Flags&wire.FlagOmitValues == 0 {
-		b.valueCount++
-	}
-	b.payloadSize += size
-	b.steps = append(b.steps, step{operation: *operation, reply: reply, literalEnd: len(b.literals.Buffer), source: len(b.steps)})
+// getRetainedBytes returns the memory of the batch, without valueBytes.
+func (b *batch) getRetainedBytes() int {
+	const tableBytesPerStep = 24
+	return cap(b.steps)*(int(unsafe.Sizeof(step{}))+tableBytesPerStep) + cap(b.literals.Buffer)
 }
 
-// runBatch runs the queued operations, and moves all pending replies to the output.
-func (c *connection) runBatch() {
-	b := &c.batch
-	if len(b.steps) > 0 {
-		startTime := c.server.platform.Monotonic()
-		b.linkSteps()
-		b.runSteps(startTime + c.server.config.Timeout)
-		c.server.metrics.batchSeconds.Observe((c.server.platform.Monotonic() - startTime).Seconds())
-	}
-	literalStart, largestValue := 0, 1
-	for index := range b.steps {
-		s := &b.steps[index]
-		c.output.Buffer = append(c.output.Buffer, b.literals.Buffer[literalStart:s.literalEnd]...)
-		literalStart = s.literalEnd
-		s.reply(c, &b.steps[s.source])
-		largestValue = max(largestValue, len(s.result.Value))
-	}
-	c.output.Buffer = append(c.output.Buffer, b.literals.Buffer[literalStart:]...)
-	if b.valueCount > 0 {
-		b.valueLimit = min(2*b.valueLimit, maxValueLimit, max(targetValueBytes/largestValue, 1))
-	}
+// reset prepares a finished batch for reuse.
+func (b *batch) reset() {
+	b.connection.server.budget.Add(-int(b.valueBytes.Load()))
 	clear(b.steps)
-	b.steps, b.payloadSize, b.valueCount = b.steps[:0], 0, 0
-	b.values, b.literals.Buffer = resetBuffer(b.values), resetBuffer(b.literals.Buffer)
-	if len(c.output.Buffer) >= outputFlushSize {
-		c.writeOutput()
+	values := b.values[:0]
+	if cap(values) > smallValueSize {
+		values = nil
+	}
+	*b = batch{
+		connection: b.connection, callback: b.callback, steps: b.steps[:0], lastByKey: b.lastByKey[:0],
+		stepByToken: b.stepByToken[:0], literals: resp.Writer{Buffer: b.literals.Buffer[:0]}, values: values,
 	}
 }
 
-func resetBuffer(buffer []byte) []byte {
-	if cap(buffer) > maxRetainedBuffer {
-		return nil
-	}
-	return buffer[:0]
-}
-
-// linkSteps links the steps on each key into a list. A get that directly follows another get shares
-// its result, which keeps a pipeline of reads out of the log.
-func (b *batch) linkSteps() {
-	tableSize := 2 << bits.Len(uint(len(b.steps)))
-	b.lastByKey = append(b.lastByKey[:0], make([]int32, tableSize)...)
-	for index := range b.steps {
-		s := &b.steps[index]
-		slot := int(maphash.Bytes(keySeed, s.operation.Key) & uint64(tableSize-1))
-		for b.lastByKey[slot] != 0 && !bytes.Equal(b.steps[b.lastByKey[slot]-1].operation.Key, s.operation.Key) {
-			slot = (slot + 1) & (tableSize - 1)
+// findSlot returns the element of lastByKey that belongs to key.
+func (b *batch) findSlot(key []byte, keyHash uint64) *int32 {
+	mask := uint64(len(b.lastByKey) - 1)
+	for position := keyHash; ; position++ {
+		slot := &b.lastByKey[position&mask]
+		if *slot == 0 || b.steps[*slot-1].keyHash == keyHash && bytes.Equal(b.steps[*slot-1].operation.Key, key) {
+			return slot
 		}
-		if lastIndex := int(b.lastByKey[slot]) - 1; lastIndex < 0 {
-			s.isChainStart = true
-		} else if last := &b.steps[lastIndex]; last.operation.Opcode == wire.OpGet && s.operation.Opcode == wire.OpGet {
-			last.operation.Flags &= s.operation.Flags // Omits the value only if no step needs it.
-			s.source = lastIndex
-			continue
-		} else {
+	}
+}
+
+func (b *batch) growKeyTable() {
+	size := max(4*len(b.lastByKey), minKeyTableSize)
+	b.lastByKey = append(b.lastByKey[:0], make([]int32, size)...)
+	for index := range b.steps {
+		if s := &b.steps[index]; s.source == index {
+			*b.findSlot(s.operation.Key, s.keyHash) = int32(index + 1)
+		}
+	}
+}
+
+func returnsValue(operation *wire.Operation) bool { return operation.Flags&wire.FlagOmitValues == 0 }
+
+// addStep appends operation to the chain of its key, and returns the step that will have its result.
+// It returns nil if the chain is full. A get that directly follows another get shares its result,
+// which keeps a pipeline of reads out of the log.
+func (b *batch) addStep(operation *wire.Operation, reply replyFunc) *step {
+	if 2*len(b.steps) >= len(b.lastByKey) {
+		b.growKeyTable()
+	}
+	index := len(b.steps)
+	keyHash := maphash.Bytes(keySeed, operation.Key)
+	slot := b.findSlot(operation.Key, keyHash)
+	isChainStart := *slot == 0
+	source := index
+	chainValueCount := int(countIf(returnsValue(operation)))
+	if !isChainStart {
+		last := &b.steps[*slot-1]
+		isShared := last.operation.Opcode == wire.OpGet && operation.Opcode == wire.OpGet
+		if isShared && returnsValue(&last.operation) {
+			chainValueCount = 0
+		}
+		chainValueCount += last.chainValueCount
+		switch {
+		case chainValueCount > wire.MaxChainValueCount:
+			return nil
+		case isShared:
+			last.operation.Flags &= operation.Flags // Omits the value only if no step needs it.
+			last.chainValueCount = chainValueCount
+			source = last.source
+		default:
 			last.next = index
 		}
-		b.lastByKey[slot] = int32(index + 1)
 	}
+	*slot = int32(source + 1)
+	b.valueCount += int(countIf(returnsValue(operation)))
+	b.payloadSize += dispatch.GetPayloadSize(operation)
+	b.steps = append(b.steps, step{
+		operation: *operation, keyHash: keyHash, reply: reply, literalEnd: len(b.literals.Buffer), source: source,
+		chainValueCount: chainValueCount, isChainStart: isChainStart, isWrite: operation.Opcode.IsWrite(),
+	})
+	return &b.steps[source]
 }
 
-// runSteps submits each key's steps as one chain, and waits for all results.
-func (b *batch) runSteps(deadline time.Duration) {
-	b.stepByToken = slices.Grow(b.stepByToken[:0], len(b.steps))[:len(b.steps)]
-	b.pendingCount.Store(int32(len(b.steps)) + 1)
-	token, submittedCount := 0, 0
-	for first := range b.steps {
-		if !b.steps[first].isChainStart {
-			continue
-		}
-		firstToken := token
-		b.chain = b.chain[:0]
-		for index := first; index != 0 || token == firstToken; index = b.steps[index].next {
-			b.chain, b.stepByToken[token] = append(b.chain, b.steps[index].operation), index
-			token++
-		}
-		if err := b.engine.SubmitChain(b.chain, deadline, b.callback, uint64(firstToken)); err != nil {
-			for _, index := range b.stepByToken[firstToken:token] {
-				b.steps[index].err = err
-			}
-		} else {
-			submittedCount += len(b.chain)
-		}
-		clear(b.chain)
+// submitChain submits the chain that starts at step first. Unless it is nil, refusal fails it instead.
+func (b *batch) submitChain(first int, deadline time.Duration, refusal error, token int) (nextToken int) {
+	c := b.connection
+	c.chain = c.chain[:0]
+	for index := first; index != 0 || len(c.chain) == 0; index = b.steps[index].next {
+		b.stepByToken[token+len(c.chain)] = int32(index)
+		c.chain = append(c.chain, b.steps[index].operation)
 	}
-	if b.pendingCount.Add(int32(submittedCount-len(b.steps)-1)) > 0 {
-		<-b.done
+	nextToken = token + len(c.chain)
+	b.pendingCount.Add(int32(len(c.chain)))
+	if refusal == nil {
+		refusal = c.engine.SubmitChain(c.chain, deadline, b.callback, uint64(token))
 	}
+	if refusal != nil {
+		for ; token < nextToken; token++ {
+			b.storeResult(uint64(token), nil, refusal)
+		}
+	}
+	clear(c.chain)
+	return nextToken
 }
 
+// storeResult is the engine's callback.
 func (b *batch) storeResult(token uint64, result *wire.Result, err error) {
 	s := &b.steps[b.stepByToken[token]]
-	if s.err = err; err == nil {
-		s.result, s.clusterTime = *result, b.engine.GetClusterTime()
-		if size := len(result.Value); size > cap(b.values)-len(b.values) {
-			// Earlier results keep the previous buffer, so nothing is copied twice.
-			b.values = make([]byte, 0, max(size, min(2*cap(b.values), maxRetainedBuffer)))
+	s.err = err
+	isDeferred := false
+	if err == nil {
+		s.result = *result
+		s.clusterTime = b.connection.engine.GetClusterTime()
+		var isStored bool
+		s.result.Value, isStored = b.storeValue(s, result.Value)
+		switch {
+		case isStored:
+		case s.isDeferrable:
+			s.deferredSize = len(result.Value)
+			isDeferred = true
+		case s.isWrite:
+			s.err = &dispatch.Error{Cause: errValueLost, Unknown: true}
+		default:
+			s.err = &dispatch.Error{Cause: errNoMemory}
 		}
-		b.values = append(b.values, result.Value...)
-		s.result.Value = b.values[len(b.values)-len(result.Value):]
 	}
+	s.isFinished.Store(!isDeferred)
+	b.finishOperation()
+}
+
+func (b *batch) finishOperation() {
+	c := b.connection // The batch may be reused once the count is 0.
 	if b.pendingCount.Add(-1) == 0 {
-		b.done <- struct{}{}
+		c.signalProgress()
+	}
+}
+
+// storeValue returns a copy of value, the result of s, unless the budget has no room for it.
+func (b *batch) storeValue(s *step, value []byte) (stored []byte, isStored bool) {
+	if len(value) >= largeValueSize {
+		if !b.reserveValueBytes(s, len(value), len(value)) {
+			return nil, false
+		}
+		return bytes.Clone(value), true
+	}
+	if len(value) > cap(b.values)-len(b.values) {
+		size := max(len(value), min(cmp.Or(4*cap(b.values), 256), maxValueBufferSize))
+		if !b.reserveValueBytes(s, len(value), size) {
+			return nil, false
+		}
+		b.values = make([]byte, 0, size) // Earlier results keep the previous buffer.
+	}
+	b.values = append(b.values, value...)
+	return b.values[len(b.values)-len(value):], true
+}
+
+// reserveValueBytes charges the budget for a buffer of size bytes, which a value of valueSize needs.
+func (b *batch) reserveValueBytes(s *step, valueSize, size int) bool {
+	memory := b.connection.server.budget
+	isReserved := true
+	switch {
+	case b.reservedBytes >= valueSize:
+		b.reservedBytes -= valueSize
+		size -= valueSize
+		memory.Add(size)
+	case valueSize <= smallValueSize:
+		memory.Add(size)
+	case s.isDeferrable:
+		isReserved = b.valueBytes.Load() < maxBatchValueBytes && memory.Reserve(size, budget.Optional)
+	case s.isWrite:
+		isReserved = memory.Reserve(size, budget.Essential)
+	default:
+		isReserved = memory.Reserve(size, getLevel(valueSize))
+	}
+	if isReserved {
+		b.valueBytes.Add(int64(size))
+	}
+	return isReserved
+}
+
+// getLevel returns how much of the budget a command or value of size bytes may use.
+func getLevel(size int) budget.Level {
+	if size < largeValueSize {
+		return budget.Essential
+	}
+	return budget.Large
+}
+
+// detachInput makes the steps independent of the connection's input, which is about to be reused.
+func (b *batch) detachInput() {
+	b.isDetached = true
+	for index := range b.steps {
+		s := &b.steps[index]
+		key := s.operation.Key
+		s.operation.Key, s.operation.Value, s.operation.ExpectedValue = nil, nil, nil
+		if s.isDeferrable {
+			s.operation.Key = bytes.Clone(key)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,14 +12,25 @@ import (
 // A chain goes through the log, which a connection with the read role must not write to.
 func TestReadsOfOneKeyFormNoChain(t *testing.T) {
 	var b batch
-	for index, operation := range []wire.Operation{getMetadata, {Opcode: wire.OpGet}, getMetadata} {
+	for _, operation := range []wire.Operation{getMetadata, {Opcode: wire.OpGet}, getMetadata} {
 		operation.Key = []byte("key")
-		b.steps = append(b.steps, step{operation: operation, source: index})
+		b.addStep(&operation, replyValue)
 	}
-	b.linkSteps()
-	for _, s := range b.steps {
-		require.Zero(t, s.next)
-		require.Zero(t, s.source)
+	for index := range b.steps {
+		require.Zero(t, b.steps[index].next)
+		require.Zero(t, b.steps[index].source)
 	}
 	require.Zero(t, b.steps[0].operation.Flags, "the shared get must return the value")
+}
+
+func TestArrivalClockCountsOnlyStalls(t *testing.T) {
+	const timeout = time.Second
+	var clock arrivalClock
+	require.Equal(t, time.Minute+timeout, clock.getDeadline(time.Minute, timeout), "a healthy backlog does not expire")
+	clock.advance(time.Minute+timeout, true)
+	require.Equal(t, time.Minute+timeout, clock.getDeadline(time.Minute+timeout, timeout))
+	clock.restart(time.Minute+timeout, time.Minute+timeout)
+	require.Equal(t, time.Minute+2*timeout, clock.getDeadline(time.Minute+timeout, timeout))
+	clock.hasPipelineTimeout = true
+	require.Equal(t, clock.backlogStart+maxPipelineTime, clock.getDeadline(time.Hour, timeout))
 }

@@ -25,8 +25,8 @@ func TestWhileRangesMove(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, string){
 		"differential": testDifferential, "commands beyond Valkey": testOwnCommands, "same-key order": testSameKeyOrder,
 		"large values": testLargeValues, "go-redis": testGoRedis, "command-line clients": testCommandLineClients,
-		"redis-py":               newScriptTest("testdata/clients.py", "-c", "import redis", "python3", "/usr/bin/python3"),
-		"ioredis and node-redis": newScriptTest("testdata/clients.js", "-e", `require("ioredis"), require("redis")`, "node"),
+		"redis-py":               newScriptTest("testdata/clients.py", pythonRuntime),
+		"ioredis and node-redis": newScriptTest("testdata/clients.js", nodeRuntime),
 	} {
 		t.Run(name, func(t *testing.T) { test(t, cluster.RedisAddress) })
 	}
@@ -41,7 +41,7 @@ func TestWhileRangesMove(t *testing.T) {
 				require.NoError(t, cluster.Pause(process.Name))
 			}
 		}
-		c.requireReplies("INCR unknown", "-UNKNOWN .*", "GET unknown", "-TRYAGAIN .*")
+		c.requireReplies("INCR unknown", "-UNKNOWN .*", "GET unknown", notApplied)
 	})
 }
 
@@ -81,6 +81,11 @@ func testLargeValues(t *testing.T, address string) {
 		require.True(t, c.readReply() == "$1048576\r\n"+value+"\r\n")
 	}
 	require.Regexp(t, "^-ERR .*limit is 1048576", c.runCommand("SET", "big", value+"v"))
+	// The results of one chain have a size limit, which this pipeline exceeds.
+	c.writeText(strings.Repeat("GET big\r\nEXPIRE big 3600\r\n", 2*wire.MaxChainValueCount))
+	for range 2 * wire.MaxChainValueCount {
+		require.True(t, c.readReply()+c.readReply() == "$1048576\r\n"+value+"\r\n:1\r\n")
+	}
 	c.requireReplies("STRLEN big", ":1048576", "DEL big", ":1")
 }
 
@@ -133,18 +138,31 @@ func testCommandLineClients(t *testing.T, address string) {
 	require.Equal(t, "key:__rand_int__\n", runProgram("cli", "--scan", "--pattern", "key:*"))
 }
 
-// newScriptTest returns a test that runs script with the first of interpreters that can run imports.
-func newScriptTest(script, evaluateFlag, imports string, interpreters ...string) func(*testing.T, string) {
-	return func(t *testing.T, address string) {
+// scriptRuntime is a list of interpreters, and the arguments with which one shows that it has the clients.
+type scriptRuntime struct{ interpreters, probe []string }
+
+var (
+	pythonRuntime = scriptRuntime{[]string{"python3", "/usr/bin/python3"}, []string{"-c", "import redis"}}
+	nodeRuntime   = scriptRuntime{[]string{"node"}, []string{"-e", `require("ioredis"), require("redis")`}}
+)
+
+// newScriptRunner returns a function that runs script with the gateway's port and further arguments.
+func newScriptRunner(script string, runtime scriptRuntime) func(*testing.T, string, ...string) {
+	return func(t *testing.T, address string, arguments ...string) {
 		_, port, err := net.SplitHostPort(address)
 		require.NoError(t, err)
-		for _, interpreter := range interpreters {
-			if exec.Command(interpreter, evaluateFlag, imports).Run() == nil {
-				output, err := exec.CommandContext(t.Context(), interpreter, script, port).CombinedOutput()
+		for _, interpreter := range runtime.interpreters {
+			if exec.Command(interpreter, runtime.probe...).Run() == nil {
+				command := exec.CommandContext(t.Context(), interpreter, append([]string{script, port}, arguments...)...)
+				output, err := command.CombinedOutput()
 				require.NoError(t, err, "%s", output)
 				return
 			}
 		}
-		t.Skipf("none of %q can run %s", interpreters, imports)
+		t.Skipf("none of %q can run %q", runtime.interpreters, runtime.probe)
 	}
+}
+
+func newScriptTest(script string, runtime scriptRuntime) func(*testing.T, string) {
+	return func(t *testing.T, address string) { newScriptRunner(script, runtime)(t, address) }
 }

@@ -37,14 +37,14 @@ func init() {
 		"strlen": {2, read, 1, newKeyHandler(wire.Operation{Opcode: wire.OpGet}, replyLength)},
 		"type":   {2, read, 1, newKeyHandler(getMetadata, replyType)},
 		"mget":   {-2, read, -1, runMultiGet},
-		"exists": {-2, read, -1, newTallyHandler(wire.OpGet)},
+		"exists": {-2, read, -1, newKeyCountHandler(wire.OpGet)},
 		"scan":   {-2, read, 0, runScan},
 
 		"set": {-3, write, 1, runSet}, "setnx": {3, write, 1, runSetIfAbsent}, "getset": {3, write, 1, runGetSet},
 		"setex": {4, write, 1, newSetExpiringHandler(seconds)}, "psetex": {4, write, 1, newSetExpiringHandler(milliseconds)},
 		"getex": {-2, write, 1, runGetExpiring},
 
-		"del": {-2, write, -1, newTallyHandler(wire.OpDelete)}, "unlink": {-2, write, -1, newTallyHandler(wire.OpDelete)},
+		"del": {-2, write, -1, newKeyCountHandler(wire.OpDelete)}, "unlink": {-2, write, -1, newKeyCountHandler(wire.OpDelete)},
 		"getdel": {2, write, 1, newKeyHandler(wire.Operation{Opcode: wire.OpDelete, Flags: wire.FlagReturnPrevious}, replyValue)},
 		"delex":  {-2, write, 1, runDeleteExtended}, "delifeq": {3, write, 1, runDeleteIfEqual},
 

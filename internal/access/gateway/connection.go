@@ -2,57 +2,63 @@ package gateway
 
 import (
 	"crypto/tls"
-	"errors"
 	"io"
 	"net"
-	"os"
-	"slices"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/connlimit"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
 const (
-	initialInputSize = 4 << 10
-	// pipelineInputSize is the size to which the input buffer grows while reads fill it.
-	pipelineInputSize = 256 << 10
-	// maxRetainedBuffer is the largest buffer that an idle connection keeps.
-	maxRetainedBuffer = 512 << 10
-	// outputFlushSize is the size at which replies are written although more commands have arrived.
-	outputFlushSize = 128 << 10
+	// connectionBytes is what the budget counts for a connection's goroutine and TLS state, and for
+	// includedBufferBytes of buffers.
+	connectionBytes     = 16 << 10
+	includedBufferBytes = 6 << 10
 
 	// Before AUTH, a connection gets this much time and this much input per command.
 	authenticationTimeout = time.Minute
 	maxUnauthenticated    = 16 << 10
 
-	// stallDelay is how long a write may block before the connection counts as stalled.
-	stallDelay = 20 * time.Millisecond
-	// writeTimeout is how long the write of writeChunkSize bytes may take.
-	writeTimeout   = 30 * time.Second
-	writeChunkSize = 256 << 10
-	// maxReadAhead bounds the commands that a client can send before it reads any reply.
-	maxReadAhead = 64 << 20
 	// lingerTimeout is how long input is discarded before a close, so that no reset overtakes the replies.
 	lingerTimeout = 250 * time.Millisecond
 )
 
-// connection is one client. Its fields belong to its goroutine unless stated otherwise.
+// connection is one client. Its fields belong to its goroutine unless they are atomic or channels.
 type connection struct {
 	server *Server
 	engine *dispatch.Engine
-	socket net.Conn
-	id     int64
+	// socket is rawSocket, or TLS on top of it.
+	socket, rawSocket net.Conn
+	id                int64
 
-	parser resp.Parser
-	// input has the bytes received and not yet parsed, from inputOffset on.
-	input       []byte
-	inputOffset int
-	// output has the replies that are ready to be written.
-	output resp.Writer
-	batch  batch
+	parser   resp.Parser
+	input    input
+	arrivals arrivalClock
+	output   output
+
+	// batch collects commands. queue has the submitted batches whose replies are not in the output.
+	batch, spareBatch *batch
+	queue             []*batch
+	// busyKeys has the last step on each key that was unfinished when its batch stalled, by key hash.
+	busyKeys   map[uint64]*step
+	valueLimit int
+	chain      []wire.Operation
+	keyCounter keyCounter
+	// progress is signalled when a batch finishes.
+	progress chan struct{}
+	timer    *time.Timer
+	// isReadInterruptible is set while a finished batch must end a blocked read.
+	isReadInterruptible atomic.Bool
+	slot                *connlimit.Slot
+	// chargedBytes is what the budget counts for the connection's buffers.
+	chargedBytes int
 
 	// role is 0 until the client has authenticated.
 	role                transport.Role
@@ -64,43 +70,46 @@ type connection struct {
 	closeReason string
 	// broken is set once a write has failed.
 	broken bool
-
-	// While a write blocks, stallTimer runs readAhead, which owns overflow until it signals stallDone.
-	stallTimer *time.Timer
-	stallDone  chan struct{}
-	writeEnded atomic.Bool
-	// overflow is input that follows input.
-	overflow []byte
-	// stalledSize is the size of the buffers that a blocked write pins.
-	stalledSize int
 }
 
-func newConnection(s *Server, socket net.Conn, id int64) *connection {
+func newConnection(s *Server, socket net.Conn, slot *connlimit.Slot, id int64) *connection {
 	c := &connection{
-		server: s, engine: s.engines[id%int64(len(s.engines))], socket: socket, id: id, role: transport.RoleAdmin,
-		input: make([]byte, 0, initialInputSize), stallDone: make(chan struct{}, 1),
+		server: s, engine: s.engines[id%int64(len(s.engines))], socket: socket, rawSocket: socket, id: id,
+		role: transport.RoleAdmin, valueLimit: initialValueLimit, slot: slot,
+		input:    input{buffer: make([]byte, 0, initialInputSize), isCaughtUp: true},
+		progress: make(chan struct{}, 1), timer: time.NewTimer(time.Hour),
 	}
+	c.timer.Stop()
+	c.batch = newBatch(c)
 	if s.tlsConfig != nil {
-		c.socket, c.role = tls.Server(socket, s.tlsConfig), 0
+		c.socket = tls.Server(socket, s.tlsConfig)
+		c.role = 0
 		c.authenticationLimit = time.Now().Add(min(authenticationTimeout, s.config.IdleTimeout))
 		_ = socket.SetWriteDeadline(c.authenticationLimit) // It bounds the handshake.
 	}
-	c.batch.initialize(c.engine)
-	c.stallTimer = time.AfterFunc(time.Hour, c.readAhead)
-	c.stallTimer.Stop()
 	return c
 }
 
 func (c *connection) serve() {
+	c.server.budget.Add(connectionBytes)
 	for c.closeReason == "" && !c.broken && c.readInput() {
 		c.runCommands()
 		c.runBatch()
+		c.collectReplies()
+		c.checkBacklog()
 		c.writeOutput()
+		if len(c.queue) == 0 && (c.isBetweenCommands() || c.role == 0) {
+			c.slot.MarkIdle()
+		}
 	}
+	c.finishBatches()
+	c.writeOutput()
+	c.server.budget.Add(-connectionBytes - c.chargedBytes)
 	if c.closeReason != "" {
 		c.server.metrics.disconnects.WithLabelValues(c.closeReason).Inc()
 	}
-	if socket, canHalfClose := c.socket.(interface{ CloseWrite() error }); canHalfClose && !c.broken && socket.CloseWrite() == nil {
+	socket, canHalfClose := c.socket.(interface{ CloseWrite() error })
+	if canHalfClose && !c.broken && socket.CloseWrite() == nil {
 		_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
 		_, _ = io.Copy(io.Discard, c.socket)
 	}
@@ -111,19 +120,25 @@ func (c *connection) serve() {
 func (c *connection) runCommands() {
 	commandCount := 0
 	for c.closeReason == "" && !c.broken {
-		arguments, size, err := c.parser.Parse(c.input[c.inputOffset:])
-		if err == nil && size == 0 && c.role == 0 && len(c.input)-c.inputOffset > maxUnauthenticated {
-			err = resp.ProtocolError("unauthenticated bulk length")
-		}
-		if err != nil {
-			c.replyError("ERR " + err.Error())
-			c.closeReason = reasonProtocolError
+		rest := c.input.getRest()
+		arguments, size, err := c.parser.Parse(rest)
+		isDiscarded := c.parser.IsDiscarding() || err != nil && size > 0
+		if c.role == 0 && (isDiscarded || err == nil && size == 0 && len(rest) > maxUnauthenticated) {
+			size, err = 0, resp.ProtocolError("unauthenticated bulk length")
 		}
 		if size == 0 {
+			if err != nil {
+				c.replyError("ERR " + err.Error())
+				c.closeReason = reasonProtocolError
+			}
 			break
 		}
-		c.inputOffset += size
-		if len(arguments) > 0 {
+		c.input.offset += size
+		c.input.commandStart = 0
+		if err != nil {
+			commandCount++
+			c.replyNotApplied(err)
+		} else if len(arguments) > 0 {
 			commandCount++
 			c.runCommand(arguments)
 		}
@@ -134,93 +149,51 @@ func (c *connection) runCommands() {
 	c.server.metrics.commands.Add(float64(commandCount))
 }
 
-// readInput adds to the input, which no pending operation may alias. It returns false at the end.
-func (c *connection) readInput() bool {
-	wasFull, rest := len(c.input) == cap(c.input), c.input[c.inputOffset:]
-	switch {
-	case len(rest) == cap(c.input), wasFull && cap(c.input) < pipelineInputSize:
-		c.input = append(make([]byte, 0, 2*cap(c.input)), rest...)
-	case len(rest) == 0 && cap(c.input) > maxRetainedBuffer:
-		c.input, c.parser = make([]byte, 0, pipelineInputSize), resp.Parser{}
-	case c.inputOffset > 0:
-		c.input = append(c.input[:0], rest...)
+// settleMemory makes the budget count the connection's buffers as they are now.
+func (c *connection) settleMemory() {
+	size := c.input.getRetainedBytes() + c.parser.GetRetainedBytes() + c.output.getRetainedBytes()
+	size += cap(c.chain)*int(unsafe.Sizeof(wire.Operation{})) + c.batch.getRetainedBytes()
+	if c.spareBatch != nil {
+		size += c.spareBatch.getRetainedBytes()
 	}
-	c.inputOffset = 0
-	free := c.input[len(c.input):cap(c.input)]
-	if len(c.overflow) > 0 {
-		size := copy(free, c.overflow)
-		if c.input, c.overflow = c.input[:len(c.input)+size], c.overflow[size:]; len(c.overflow) == 0 {
-			c.overflow = nil
-		}
-		return true
+	for _, b := range c.queue {
+		size += b.getRetainedBytes()
 	}
-	deadline := c.authenticationLimit
-	if c.role != 0 {
-		deadline = time.Now().Add(c.server.config.IdleTimeout)
-	}
-	// Shutdown sets draining and then the deadline, so in this order one of them is noticed.
-	if c.socket.SetReadDeadline(deadline) != nil || c.server.draining.Load() {
-		return false
-	}
-	size, err := c.socket.Read(free)
-	c.input = c.input[:len(c.input)+size]
-	if errors.Is(err, os.ErrDeadlineExceeded) && !c.server.draining.Load() {
-		c.closeReason = reasonIdle
-	}
-	return size > 0
+	size = max(size-includedBufferBytes, 0)
+	c.server.budget.Add(size - c.chargedBytes)
+	c.chargedBytes = size
 }
 
-// writeOutput writes the replies that are ready.
-func (c *connection) writeOutput() {
-	output := c.output.Buffer
-	c.output.Buffer = resetBuffer(output)
-	if len(output) == 0 || c.broken {
-		return
+// releaseBuffers frees what the connection keeps for its next commands. The batch and the output must
+// be empty.
+func (c *connection) releaseBuffers() {
+	c.batch = newBatch(c)
+	c.spareBatch = nil
+	c.chain = nil
+	c.valueLimit = min(c.valueLimit, initialValueLimit)
+	if c.output.array.remainingCount == 0 {
+		c.output.Buffer = nil
 	}
-	c.stalledSize = cap(output) + cap(c.input) + cap(c.overflow)
-	c.writeEnded.Store(false)
-	c.stallTimer.Reset(stallDelay)
-	for chunk := range slices.Chunk(output, writeChunkSize) {
-		_ = c.socket.SetWriteDeadline(time.Now().Add(writeTimeout))
-		if _, err := c.socket.Write(chunk); err != nil {
-			if c.broken = true; errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, net.ErrClosed) {
-				c.closeReason = reasonStalled
-			}
-			break
-		}
+	if c.parser.IsBetweenCommands() {
+		c.parser = resp.Parser{}
 	}
-	if !c.stallTimer.Stop() {
-		c.writeEnded.Store(true)
-		_ = c.socket.SetReadDeadline(time.Now())
-		<-c.stallDone
-		c.server.stalledBytes.Add(-int64(c.stalledSize))
+	if len(c.input.getRest()) < initialInputSize {
+		c.input.resize(initialInputSize)
 	}
+	c.settleMemory()
 }
 
-// readAhead buffers input while a write blocks. Most clients write a whole pipeline before they read,
-// and would otherwise deadlock. It closes the socket if a memory limit is exceeded.
-func (c *connection) readAhead() {
-	defer func() { c.stallDone <- struct{}{} }()
-	total := c.server.stalledBytes.Add(int64(c.stalledSize))
-	_ = c.socket.SetReadDeadline(time.Time{})
-	for !c.writeEnded.Load() {
-		// A write with small buffers may look stalled on a busy machine, and frees little if closed.
-		if total > c.server.config.MaxStalledBytes && c.stalledSize > outputFlushSize {
-			_ = c.socket.Close()
-			return
+// waitForMemory reserves size bytes within level, and reports whether it could before the deadline of
+// the commands that are waiting.
+func (c *connection) waitForMemory(size int, level budget.Level) bool {
+	clock := c.server.platform
+	deadline := c.arrivals.getDeadline(clock.Monotonic(), c.server.config.Timeout)
+	for !c.server.budget.Reserve(size, level) {
+		if c.broken || clock.Monotonic() >= deadline {
+			return false
 		}
-		if len(c.overflow) >= maxReadAhead || c.role == 0 {
-			return
-		}
-		previousCapacity := cap(c.overflow)
-		c.overflow = slices.Grow(c.overflow, initialInputSize)
-		growth := cap(c.overflow) - previousCapacity
-		c.stalledSize += growth
-		total = c.server.stalledBytes.Add(int64(growth))
-		size, err := c.socket.Read(c.overflow[len(c.overflow):cap(c.overflow)])
-		c.overflow = c.overflow[:len(c.overflow)+size]
-		if err != nil {
-			return
-		}
+		time.Sleep(pollInterval)
+		c.arrivals.advance(clock.Monotonic(), true)
 	}
+	return true
 }

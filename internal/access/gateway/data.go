@@ -23,7 +23,7 @@ func newKeyHandler(template wire.Operation, reply replyFunc) handler {
 func (c *connection) checkKeys(keys [][]byte) bool {
 	for _, key := range keys {
 		if err := (&wire.Operation{Opcode: wire.OpGet, Key: key}).Validate(); err != nil {
-			c.replyError("ERR " + err.Error())
+			c.replyNotApplied(err)
 			return false
 		}
 	}
@@ -31,25 +31,30 @@ func (c *connection) checkKeys(keys [][]byte) bool {
 }
 
 func runMultiGet(c *connection, arguments [][]byte) {
-	if keys := arguments[1:]; c.checkKeys(keys) {
-		c.reply().WriteArrayHeader(len(keys))
-		for _, key := range keys {
-			c.queueOperation(&wire.Operation{Opcode: wire.OpGet, Key: key}, replyValue)
+	keys := arguments[1:]
+	if !c.checkKeys(keys) {
+		return
+	}
+	keyCount := len(keys)
+	reply := func(c *connection, s *step) { c.replyArrayElement(s, keyCount) }
+	for _, key := range keys {
+		if s := c.queueOperation(&wire.Operation{Opcode: wire.OpGet, Key: key}, reply); s != nil {
+			s.isArrayElement = true
 		}
 	}
 }
 
-// newTallyHandler returns the handler of a command that counts the keys that opcode finds.
-func newTallyHandler(opcode wire.Opcode) handler {
+// newKeyCountHandler returns the handler of a command that counts the keys that opcode finds.
+func newKeyCountHandler(opcode wire.Opcode) handler {
 	return func(c *connection, arguments [][]byte) {
 		keys := arguments[1:]
 		if !c.checkKeys(keys) {
 			return
 		}
 		for index, key := range keys {
-			reply := addToTally
+			reply := addToKeyCount
 			if index == len(keys)-1 {
-				reply = replyTally
+				reply = replyKeyCount
 			}
 			c.queueOperation(&wire.Operation{Opcode: opcode, Flags: wire.FlagOmitValues, Key: key}, reply)
 		}

@@ -14,6 +14,11 @@ import (
 )
 
 func runInfo(c *connection, arguments [][]byte) {
+	// Tools take a reply without a line for db0, or with a count of 0, for an empty database.
+	if slices.ContainsFunc(arguments[1:], func(word []byte) bool { return getName(word) == "keyspace" }) {
+		c.replyError("ERR INFO keyspace is not supported, because the cluster does not count its keys: use SCAN")
+		return
+	}
 	s := c.server
 	sections := [][2]string{
 		{"Server", fmt.Sprintf("redis_version:%s server_name:hollowbrook hollowbrook_version:%s redis_mode:standalone uptime_in_seconds:%.0f",
@@ -23,6 +28,7 @@ func runInfo(c *connection, arguments [][]byte) {
 		{"Persistence", "loading:0"},
 		{"Replication", "role:master"},
 		{"Cluster", "cluster_enabled:0"},
+		{"Keyspace", "db0:keys=unknown,expires=unknown"},
 	}
 	var selected []string
 	for _, section := range sections {

@@ -10,6 +10,7 @@ import (
 // The reasons for which the gateway closes a connection.
 const (
 	reasonConnectionLimit = "connection_limit"
+	reasonEvicted         = "evicted"
 	reasonIdle            = "idle"
 	reasonStalled         = "stalled"
 	reasonProtocolError   = "protocol_error"
@@ -31,6 +32,8 @@ func newMetrics(s *Server, registerer prometheus.Registerer) *metrics {
 		func() float64 { return float64(s.getConnectionCount()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "stalled_bytes", Help: "Buffers of connections that do not read their replies."},
 		func() float64 { return float64(s.stalledBytes.Load()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "memory_bytes", Help: "Memory held for clients."},
+		func() float64 { return float64(s.budget.Used()) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: prefix + "relayed_total", Help: "Operations received from Go clients."},
 		func() float64 { return float64(s.relay.CountOperations()) })
 	addEngineCounter := func(name, help string, selectCounter func(dispatch.Counters) uint64) {

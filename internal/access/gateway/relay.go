@@ -11,13 +11,13 @@ import (
 const drainPollInterval = 20 * time.Millisecond
 
 // startRelay serves Go clients on the engines, if the configuration has an address for them.
-func (s *Server) startRelay() (err error) {
+func (s *Server) startRelay(network transport.Network) (err error) {
 	var engines []dispatch.Submitter
 	for _, engine := range s.engines {
 		engines = append(engines, engine)
 	}
 	if s.relay = relay.NewServer(s.platform, engines); s.config.RelayAddress != "" {
-		s.relayListener, err = s.config.Credentials.NewNetwork(transport.RoleWrite).Listen(s.config.RelayAddress, s.relay)
+		s.relayListener, err = network.Listen(s.config.RelayAddress, s.relay)
 	}
 	return err
 }

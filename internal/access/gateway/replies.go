@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -13,19 +14,29 @@ const (
 	errorNotInteger = "ERR value is not an integer or out of range"
 )
 
+// The codes of the replies without a result. Clients resend by themselves after TRYAGAIN, LOADING and
+// their relatives, go-redis even the whole pipeline, so the gateway uses none of those.
+const (
+	codeNotApplied = "ERR"
+	codeUnknown    = "UNKNOWN"
+)
+
 // writeFailure writes the error reply for an operation that has no result.
-func (c *connection) writeFailure(err error) {
-	code := "ERR"
-	switch {
-	case errors.Is(err, dispatch.ErrUnknownOutcome):
-		code = "UNKNOWN"
-	case errors.Is(err, dispatch.ErrTimeout), errors.Is(err, dispatch.ErrOverloaded):
-		code = "TRYAGAIN"
-	case errors.Is(err, dispatch.ErrPermissionDenied):
-		code = "NOPERM"
+func (c *connection) writeFailure(err error) { c.output.WriteError(c.recordFailure(err)) }
+
+// replyNotApplied answers a command that the gateway refuses for cause.
+func (c *connection) replyNotApplied(cause error) {
+	c.replyError(c.recordFailure(&dispatch.Error{Cause: cause}))
+}
+
+// recordFailure counts err, a [dispatch.Error], and returns its reply.
+func (c *connection) recordFailure(err error) string {
+	code := codeNotApplied
+	if errors.Is(err, dispatch.ErrUnknownOutcome) {
+		code = codeUnknown
 	}
 	c.server.metrics.failures.WithLabelValues(code).Inc()
-	c.output.WriteError(code + " " + err.Error())
+	return code + " " + err.Error()
 }
 
 // newReply returns a replyFunc that calls writeResult unless the operation failed.
@@ -34,7 +45,7 @@ func newReply(writeResult func(output *resp.Writer, s *step)) replyFunc {
 		if s.err != nil {
 			c.writeFailure(s.err)
 		} else {
-			writeResult(&c.output, s)
+			writeResult(&c.output.Writer, s)
 		}
 	}
 }
@@ -49,14 +60,37 @@ func countIf(condition bool) int64 {
 // wasApplied reports whether the operation ran on an existing key.
 func (s *step) wasApplied() bool { return s.result.Status == wire.StatusOK && s.result.Found }
 
+func replyValue(c *connection, s *step) {
+	switch {
+	case s.err != nil:
+		c.writeFailure(s.err)
+	case !s.result.Found:
+		c.output.WriteNull()
+	default:
+		c.writeValue(s)
+	}
+}
+
+// replyArrayElement adds a value to the reply of MGET, whose keys may be in several batches. If one
+// key fails, the whole reply is its error: clients read an error within an array as a value.
+func (c *connection) replyArrayElement(s *step, elementCount int) {
+	array := &c.output.array
+	if array.remainingCount == 0 {
+		c.beginArray(elementCount)
+	}
+	array.remainingCount--
+	switch {
+	case array.hasFailed:
+	case s.err != nil:
+		c.failArray(s.err)
+	case len(c.output.segments) > 0 && !c.server.budget.HasRoom(0, budget.Large):
+		c.failArray(&dispatch.Error{Cause: errNoMemory})
+	default:
+		replyValue(c, s)
+	}
+}
+
 var (
-	replyValue = newReply(func(output *resp.Writer, s *step) {
-		if s.result.Found {
-			output.WriteBulk(s.result.Value)
-		} else {
-			output.WriteNull()
-		}
-	})
 	replySet = newReply(func(output *resp.Writer, s *step) {
 		if s.result.Status == wire.StatusOK {
 			output.WriteStatus("OK")
@@ -111,14 +145,14 @@ func newExpiryReply(format expiryFormat) replyFunc {
 	})
 }
 
-// tally combines the results of DEL or EXISTS, whose keys may be in several batches.
-type tally struct {
+// keyCounter combines the results of DEL or EXISTS, whose keys may be in several batches.
+type keyCounter struct {
 	foundCount int64
 	err        error
 }
 
-func addToTally(c *connection, s *step) {
-	total := &c.batch.tally
+func addToKeyCount(c *connection, s *step) {
+	total := &c.keyCounter
 	if s.err == nil {
 		total.foundCount += countIf(s.result.Found)
 	} else if total.err == nil || errors.Is(s.err, dispatch.ErrUnknownOutcome) {
@@ -128,10 +162,10 @@ func addToTally(c *connection, s *step) {
 
 var errPartialDelete = errors.New("some keys were deleted, and the others may remain")
 
-// replyTally is the reply of the command's last key.
-func replyTally(c *connection, s *step) {
-	addToTally(c, s)
-	switch total := c.batch.tally; {
+// replyKeyCount is the reply of the command's last key.
+func replyKeyCount(c *connection, s *step) {
+	addToKeyCount(c, s)
+	switch total := c.keyCounter; {
 	case total.err == nil:
 		c.output.WriteInteger(total.foundCount)
 	case total.foundCount > 0 && s.operation.Opcode.IsWrite():
@@ -139,5 +173,5 @@ func replyTally(c *connection, s *step) {
 	default:
 		c.writeFailure(total.err)
 	}
-	c.batch.tally = tally{}
+	c.keyCounter = keyCounter{}
 }

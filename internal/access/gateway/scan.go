@@ -79,7 +79,11 @@ func parseScanOptions(words [][]byte) (options scanOptions, problem string) {
 				return options, errorSyntax
 			}
 		case name == "type":
-			options.isOtherType = getName(pair[1]) != "string"
+			typeName := getName(pair[1])
+			if !slices.Contains([]string{"string", "list", "set", "zset", "hash", "stream"}, typeName) {
+				return options, "ERR unknown type name '" + truncateArgument(pair[1]) + "'"
+			}
+			options.isOtherType = typeName != "string"
 		default:
 			return options, errorSyntax
 		}
@@ -109,11 +113,11 @@ func runScan(c *connection, arguments [][]byte) {
 	}
 	limit := min(options.count, wire.MaxScanLimit, int64(maxMatchCost/(len(options.pattern)+1)))
 	// A batch of its own orders the scan with the connection's commands on every key.
-	c.runBatch()
+	c.finishBatches()
 	c.queueOperation(&wire.Operation{
 		Opcode: wire.OpScan, Flags: wire.FlagOmitValues, Key: span.Start, Value: span.End, Options: wire.Options{Limit: uint32(limit)},
 	}, func(c *connection, s *step) { c.writeScanPage(s, options.pattern) })
-	c.runBatch()
+	c.finishBatches()
 }
 
 func (c *connection) writeScanPage(s *step, pattern []byte) {
@@ -131,9 +135,9 @@ func (c *connection) writeScanPage(s *step, pattern []byte) {
 	case err != nil:
 		c.writeFailure(err)
 	case len(resumeKey) == 0:
-		writeScanReply(&c.output, 0, keys)
+		writeScanReply(&c.output.Writer, 0, keys)
 	default:
-		writeScanReply(&c.output, c.server.cursors.addCursor(resumeKey), keys)
+		writeScanReply(&c.output.Writer, c.server.cursors.addCursor(resumeKey), keys)
 	}
 }
 

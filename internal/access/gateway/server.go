@@ -5,14 +5,17 @@
 // chain, so they take effect in order; commands on different keys are concurrent. Many connections
 // share an engine, which merges their batches into few frames per group.
 //
-// Engine callbacks never touch a socket, so a stalled connection delays no other. The gateway's own
-// retries are exactly once. It replies TRYAGAIN only if a command certainly did not apply.
+// While a batch waits for a stalled group, later batches run beside it, except on the same keys. Engine
+// callbacks never write to a socket, so a connection that does not read delays no other.
+//
+// The gateway's own retries apply a write at most once. Redis clients also resend by themselves: after
+// certain error codes, after their own timeout and after a closed connection. The gateway causes none
+// of these. It answers within its timeout, and at a limit it stops reading or replies with an error.
 package gateway
 
 import (
 	"cmp"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -23,27 +26,43 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/relay"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/connlimit"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
 
 // The defaults of [Config].
 const (
-	DefaultMaxConnections  = 10_000
-	DefaultIdleTimeout     = time.Hour
-	DefaultTimeout         = 5 * time.Second
-	defaultMaxStalledBytes = 512 << 20
+	DefaultMaxConnections = 10_000
+	DefaultIdleTimeout    = time.Hour
+	// DefaultTimeout is below the shortest default timeout of the common clients, the 2 s of Jedis.
+	DefaultTimeout     = 1500 * time.Millisecond
+	DefaultMemoryBytes = 512 << 20
 )
+
+// MinMemoryBytes is the least [Config.MemoryBytes].
+const MinMemoryBytes = 64 << 20
+
+// GetRuntimeMemoryLimit returns the value for [runtime/debug.SetMemoryLimit] that keeps the resident
+// size, which includes the program's code, within memoryBytes.
+func GetRuntimeMemoryLimit(memoryBytes int) int64 {
+	return int64(memoryBytes - max(memoryBytes/10, 16<<20))
+}
+
+// getBudgetBytes returns the part of memoryBytes that clients may occupy. The rest is for the route
+// caches and for garbage.
+func getBudgetBytes(memoryBytes int) int { return memoryBytes / 8 * 5 }
 
 const (
 	// coresPerEngine keeps engines few, because each one's frames are smaller when there are more.
-	coresPerEngine   = 8
-	acceptRetryDelay = 50 * time.Millisecond
-	// drainTimeout is how long Shutdown waits for the replies in progress.
-	drainTimeout = 7 * time.Second
+	coresPerEngine = 8
+	// Shutdown reads the rest of a pipeline for drainReadTimeout, and waits for replies until drainTimeout.
+	drainReadTimeout = 4 * time.Second
+	drainTimeout     = 7 * time.Second
 )
 
 // Config configures a [Server]. A zero limit selects its default.
@@ -56,16 +75,17 @@ type Config struct {
 	// Endpoints are addresses of catalog nodes.
 	Endpoints []string
 	// Credentials, unless nil, turn on TLS and AUTH, and identify the gateway to the cluster.
-	Credentials    *security.Credentials
+	Credentials *security.Credentials
+	// MaxConnections bounds the connections of both protocols. The descriptor limit and MemoryBytes may lower it.
 	MaxConnections int
 	// IdleTimeout closes a connection that sends nothing.
 	IdleTimeout time.Duration
-	// Timeout is how long a command is retried.
+	// Timeout is the time from a command's arrival to its reply.
 	Timeout time.Duration
-	// MaxStalledBytes bounds the buffers of all connections that do not read their replies.
-	MaxStalledBytes int64
-	Logger          *slog.Logger
-	Registerer      prometheus.Registerer
+	// MemoryBytes is the memory budget of the process, for any mix of clients.
+	MemoryBytes int
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
 }
 
 // Server is a running gateway.
@@ -73,20 +93,24 @@ type Server struct {
 	config    Config
 	platform  platform.Platform
 	listener  net.Listener
+	limiter   *connlimit.Limiter
 	tlsConfig *tls.Config
 	engines   []*dispatch.Engine
+	budget    *budget.Budget
 	cursors   cursorTable
 	metrics   *metrics
 	relay     *relay.Server
 	// relayListener is nil without Config.RelayAddress.
 	relayListener io.Closer
 
-	draining     atomic.Bool
+	draining atomic.Bool
+	// drainLimit is the monotonic time at which a shutdown stops reading.
+	drainLimit   atomic.Int64
 	stalledBytes atomic.Int64
 	// goroutines counts the accept loop and the connections.
-	goroutines sync.WaitGroup
-	mutex      sync.Mutex
-	sockets    map[net.Conn]struct{}
+	goroutines  sync.WaitGroup
+	mutex       sync.Mutex
+	connections map[*connection]struct{}
 }
 
 // Start listens and serves until [Server.Shutdown].
@@ -96,20 +120,32 @@ func Start(config Config) (*Server, error) {
 	}
 	config.MaxConnections = cmp.Or(config.MaxConnections, DefaultMaxConnections)
 	config.IdleTimeout, config.Timeout = cmp.Or(config.IdleTimeout, DefaultIdleTimeout), cmp.Or(config.Timeout, DefaultTimeout)
-	config.MaxStalledBytes = cmp.Or(config.MaxStalledBytes, defaultMaxStalledBytes)
+	config.MemoryBytes = cmp.Or(config.MemoryBytes, DefaultMemoryBytes)
+	if config.MemoryBytes < MinMemoryBytes {
+		return nil, fmt.Errorf("the memory budget has %d bytes, the minimum is %d", config.MemoryBytes, MinMemoryBytes)
+	}
+	budgetBytes := getBudgetBytes(config.MemoryBytes)
+	// Half of the budget is left for the work itself.
+	limiter := transport.NewClientLimiter(min(config.MaxConnections, budgetBytes/2/connectionBytes))
+	if limit := limiter.GetStats().MaxCount; limit < config.MaxConnections {
+		config.Logger.Warn("the descriptor limit or the memory budget lowers the connection limit", "connections", limit)
+		config.MaxConnections = limit
+	}
 	listener, err := net.Listen("tcp", config.ListenAddress)
 	if err != nil {
 		return nil, err
 	}
 	s := &Server{
-		config: config, platform: platform.New(), listener: listener,
-		tlsConfig: config.Credentials.NewServerTLS(), sockets: map[net.Conn]struct{}{},
+		config: config, platform: platform.New(), listener: listener, limiter: limiter,
+		tlsConfig: config.Credentials.NewServerTLS(), connections: map[*connection]struct{}{},
 	}
+	s.budget = budget.New(budgetBytes, func() int { return 0 })
 	network := config.Credentials.NewNetwork(transport.RoleWrite)
+	network.SetClientLimiter(limiter)
 	for range max(s.platform.CoreCount()/coresPerEngine, 1) {
 		s.engines = append(s.engines, dispatch.New(dispatch.Config{Platform: s.platform, Network: network, Endpoints: config.Endpoints, Linger: config.Linger}))
 	}
-	if err := s.startRelay(); err != nil {
+	if err := s.startRelay(network); err != nil {
 		_ = listener.Close()
 		s.closeEngines()
 		return nil, err
@@ -125,13 +161,17 @@ func (s *Server) Address() string { return s.listener.Addr().String() }
 // Ready reports whether the server accepts connections.
 func (s *Server) Ready() bool { return !s.draining.Load() }
 
-// Shutdown stops accepting connections, answers the commands that were read, closes the connections
+// Shutdown stops accepting connections, answers the pipelines that have begun, closes the connections
 // and then calls done.
 func (s *Server) Shutdown(done func()) {
+	s.drainLimit.Store(int64(s.platform.Monotonic() + drainReadTimeout))
 	s.draining.Store(true)
+	// These calls fail only for a socket that is closed already.
 	_ = s.listener.Close()
-	s.visitSockets(func(socket net.Conn) error { return socket.SetReadDeadline(time.Now()) })
-	timer := time.AfterFunc(drainTimeout, func() { s.visitSockets(net.Conn.Close) })
+	s.visitConnections(func(c *connection) { _ = c.rawSocket.SetReadDeadline(time.Now()) })
+	timer := time.AfterFunc(drainTimeout, func() {
+		s.visitConnections(func(c *connection) { _ = c.rawSocket.Close() })
+	})
 	go func() {
 		s.stopRelay()
 		s.goroutines.Wait()
@@ -145,48 +185,5 @@ func (s *Server) closeEngines() {
 	s.relay.Close()
 	for _, engine := range s.engines {
 		engine.Close(nil)
-	}
-}
-
-func (s *Server) visitSockets(visit func(net.Conn) error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for socket := range s.sockets {
-		_ = visit(socket) // It fails only for a socket that is closed already.
-	}
-}
-
-func (s *Server) getConnectionCount() int {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return len(s.sockets)
-}
-
-func (s *Server) acceptConnections() {
-	for id := int64(1); ; id++ {
-		socket, err := s.listener.Accept()
-		switch {
-		case errors.Is(err, net.ErrClosed):
-			return
-		case err != nil:
-			s.config.Logger.Warn("accept failed", "error", err)
-			time.Sleep(acceptRetryDelay)
-		case s.getConnectionCount() >= s.config.MaxConnections:
-			s.metrics.disconnects.WithLabelValues(reasonConnectionLimit).Inc()
-			if s.tlsConfig == nil { // The send buffer of a new socket is empty, so this does not block.
-				_, _ = socket.Write([]byte("-ERR max number of clients reached\r\n"))
-			}
-			_ = socket.Close()
-		default:
-			s.mutex.Lock()
-			s.sockets[socket] = struct{}{}
-			s.mutex.Unlock()
-			s.goroutines.Go(func() {
-				newConnection(s, socket, id).serve()
-				s.mutex.Lock()
-				defer s.mutex.Unlock()
-				delete(s.sockets, socket)
-			})
-		}
 	}
 }

@@ -19,6 +19,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
+const notApplied = "-ERR not applied: .*"
+
 // startWithoutCluster starts a gateway whose catalog never answers.
 func startWithoutCluster(t testing.TB, config Config) (*Server, func()) {
 	catalog, err := net.Listen("tcp", "127.0.0.1:0")
@@ -42,21 +44,43 @@ func TestConnectionCommands(t *testing.T) {
 	c.requireClosed()
 }
 
-func TestUnreachableClusterGivesTryAgain(t *testing.T) {
+func TestUnreachableClusterGivesNotApplied(t *testing.T) {
 	server, _ := startWithoutCluster(t, Config{Timeout: 30 * time.Millisecond})
-	dial(t, server.Address()).requireReplies("SET a 1", "-TRYAGAIN not applied: timed out.*", "DEL a b", "-TRYAGAIN .*", "SCAN 0", "-TRYAGAIN .*")
-	require.EqualValues(t, 3, testutil.ToFloat64(server.metrics.failures.WithLabelValues("TRYAGAIN")))
+	dial(t, server.Address()).requireReplies(
+		"SET a 1", "-ERR not applied: timed out.*", "DEL a b", notApplied, "SCAN 0", notApplied,
+		"MGET a b", notApplied, "MGET"+strings.Repeat(" a b", 1000), notApplied, "PING", `\+PONG`,
+	)
+	require.EqualValues(t, 5, testutil.ToFloat64(server.metrics.failures.WithLabelValues(codeNotApplied)))
 }
 
-func TestPartialDeleteIsNeverTryAgain(t *testing.T) {
+func TestInfoNeverDescribesAnEmptyDatabase(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{})
+	const listsDatabase = `.* db0:keys=unknown.*`
+	dial(t, server.Address()).requireReplies(
+		"INFO keyspace", "-ERR INFO keyspace is not supported.*", "INFO server KEYSPACE", "-ERR .*",
+		"INFO", listsDatabase, "INFO all", listsDatabase, "DBSIZE", "-ERR .*", "KEYS *", "-ERR .*", "RANDOMKEY", "-ERR .*",
+		"SCAN 0 TYPE strings", "-ERR unknown type name 'strings'",
+	)
+}
+
+func TestOversizedCommandKeepsTheConnection(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{})
+	c := dial(t, server.Address())
+	c.writeText(encodeCommands([]string{"SET", "a", strings.Repeat("x", 5<<20), "NX"}, make([]string, 70_000)))
+	require.Regexp(t, "^-ERR not applied: the command is too large", c.readReply())
+	require.Regexp(t, "^-ERR not applied: the command has too many arguments", c.readReply())
+	c.requireReplies("PING", `\+PONG`)
+}
+
+func TestPartialDeleteHasAnUnknownOutcome(t *testing.T) {
 	server, _ := startWithoutCluster(t, Config{})
 	deleted := step{operation: wire.Operation{Opcode: wire.OpDelete}, result: wire.Result{Status: wire.StatusOK, Found: true}}
 	refused := step{operation: deleted.operation, err: &dispatch.Error{Cause: dispatch.ErrTimeout}}
 	unknown := step{operation: deleted.operation, err: &dispatch.Error{Cause: dispatch.ErrTimeout, Unknown: true}}
 	for _, steps := range [][2]*step{{&deleted, &refused}, {&refused, &deleted}, {&refused, &unknown}, {&unknown, &refused}} {
 		c := &connection{server: server}
-		addToTally(c, steps[0])
-		replyTally(c, steps[1])
+		addToKeyCount(c, steps[0])
+		replyKeyCount(c, steps[1])
 		require.Regexp(t, "^-UNKNOWN ", string(c.output.Buffer))
 	}
 }
@@ -76,8 +100,20 @@ func TestProtocolErrorAndHTTPRequestCloseTheConnection(t *testing.T) {
 }
 
 func TestConnectionAndIdleLimits(t *testing.T) {
-	server, _ := startWithoutCluster(t, Config{MaxConnections: 1})
-	dial(t, server.Address()).requireReplies("PING", `\+PONG`)
+	t.Parallel()
+	server, _ := startWithoutCluster(t, Config{MaxConnections: 2, Timeout: 6 * time.Second})
+	busy, idle := dial(t, server.Address()), dial(t, server.Address())
+	busy.writeText("GET a\r\n")
+	idle.requireReplies("PING", `\+PONG`)
+	var added *rawClient
+	require.Eventually(t, func() bool {
+		added = dial(t, server.Address())
+		added.writeText("PING\r\n")
+		return added.readReply() == "+PONG\r\n"
+	}, testTimeout, 100*time.Millisecond)
+	idle.requireClosed()
+	added.writeText("GET a\r\n")
+	require.Eventually(t, func() bool { return testutil.ToFloat64(server.metrics.commands) == 4 }, testTimeout, time.Millisecond)
 	require.Equal(t, "-ERR max number of clients reached\r\n", dial(t, server.Address()).readReply())
 
 	server, _ = startWithoutCluster(t, Config{IdleTimeout: 20 * time.Millisecond})
@@ -96,19 +132,74 @@ func TestPipelineLargerThanTheSocketBuffersDoesNotDeadlock(t *testing.T) {
 	require.Zero(t, server.stalledBytes.Load())
 }
 
-func TestStalledConnectionIsClosedAtTheMemoryLimit(t *testing.T) {
-	server, _ := startWithoutCluster(t, Config{MaxStalledBytes: 4 << 20})
-	stalled, other := dial(t, server.Address()), dial(t, server.Address())
-	command := encodeCommands([]string{"ECHO", strings.Repeat("x", 100_000)})
-	var err error
-	for sentSize := 0; err == nil; sentSize += len(command) {
-		require.Less(t, sentSize, maxReadAhead)
-		_, err = io.WriteString(stalled.socket, command)
-		other.requireReplies("PING", `\+PONG`)
+func TestStalledConnectionsAreClosedAtTheMemoryLimit(t *testing.T) {
+	t.Parallel()
+	server, _ := startWithoutCluster(t, Config{MemoryBytes: MinMemoryBytes})
+	// Without readers, the replies and the commands behind them fill the budget.
+	command := encodeCommands([]string{"ECHO", strings.Repeat("x", 1<<20)})
+	failures := make(chan error, 30)
+	for range cap(failures) {
+		stalled := dial(t, server.Address())
+		go func() {
+			var err error
+			for err == nil {
+				_, err = io.WriteString(stalled.socket, command)
+			}
+			failures <- err
+		}()
 	}
-	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
-	require.Eventually(t, func() bool { return server.getConnectionCount() == 1 }, testTimeout, time.Millisecond)
-	require.Zero(t, server.stalledBytes.Load())
+	other := dial(t, server.Address())
+	for len(failures) == 0 {
+		other.requireReplies("PING", `\+PONG`)
+		require.LessOrEqual(t, server.budget.Used(), MinMemoryBytes)
+		time.Sleep(time.Millisecond)
+	}
+	require.NotErrorIs(t, <-failures, os.ErrDeadlineExceeded)
+	require.Positive(t, testutil.ToFloat64(server.metrics.disconnects.WithLabelValues(reasonStalled)))
+}
+
+func TestIdleConnectionsReleaseTheirBuffers(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{})
+	const connectionCount = 20
+	for range connectionCount {
+		dial(t, server.Address()).runCommand("ECHO", strings.Repeat("x", 320_000))
+	}
+	isReleased := func() bool { return server.budget.Used() == connectionCount*connectionBytes }
+	require.Eventually(t, isReleased, testTimeout, time.Millisecond)
+}
+
+func TestIncompleteCommandsAreDiscardedAtTheMemoryLimit(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{MemoryBytes: MinMemoryBytes, Timeout: 100 * time.Millisecond})
+	command := encodeCommands([]string{"ECHO", strings.Repeat("x", 1<<20)})
+	clients := make([]*rawClient, 100)
+	for index := range clients {
+		clients[index] = dial(t, server.Address())
+		clients[index].writeText(command[:len(command)-10])
+		require.LessOrEqual(t, server.budget.Used(), server.budget.Limit())
+	}
+	discardedCount := 0
+	for _, c := range clients {
+		c.writeText(command[len(command)-10:])
+		if reply := c.readReply(); reply[0] == '-' {
+			require.Regexp(t, "^-ERR not applied: overloaded", reply)
+			discardedCount++
+		}
+		c.requireReplies("PING", `\+PONG`)
+	}
+	require.Greater(t, discardedCount, len(clients)/2)
+}
+
+// A client resends a pipeline whose connection closes, although its first commands have applied.
+func TestShutdownFinishesAPipeline(t *testing.T) {
+	server, shutDown := startWithoutCluster(t, Config{})
+	c := dial(t, server.Address())
+	c.writeText("PING\r\nPI")
+	require.Equal(t, "+PONG\r\n", c.readReply())
+	go shutDown()
+	require.Eventually(t, server.draining.Load, testTimeout, time.Millisecond)
+	time.Sleep(2 * retentionTime)
+	c.requireReplies("NG", `\+PONG`)
+	c.requireClosed()
 }
 
 func TestShutdownAnswersCommandsInProgress(t *testing.T) {
@@ -118,7 +209,7 @@ func TestShutdownAnswersCommandsInProgress(t *testing.T) {
 	require.Eventually(t, func() bool { return testutil.ToFloat64(server.metrics.commands) == 1 }, testTimeout, time.Millisecond)
 	shutDown()
 	require.False(t, server.Ready())
-	require.Contains(t, busy.readReply(), "TRYAGAIN")
+	require.Contains(t, busy.readReply(), "ERR not applied")
 	busy.requireClosed()
 	idle.requireClosed()
 }
@@ -141,7 +232,7 @@ func TestAuthentication(t *testing.T) {
 		require.NoError(t, err)
 		return newRawClient(t, socket)
 	}
-	const reachesCluster = "-TRYAGAIN .*"
+	const reachesCluster = notApplied
 	dialTLS().requireReplies(
 		"GET a", "-NOAUTH .*", "INFO", "-NOAUTH .*", "HELLO 3", "-NOAUTH .*", "AUTH wrong", "-WRONGPASS .*",
 		"AUTH admin "+readFile("read.password"), "-WRONGPASS .*", "GET a", "-NOAUTH .*",

@@ -92,9 +92,9 @@ func runHello(c *connection, arguments [][]byte) {
 	if !c.applyHelloOptions(arguments[min(len(arguments), 2):]) {
 		return
 	}
-	c.runBatch() // Earlier commands reply in the earlier protocol.
+	c.finishBatches() // Earlier commands reply in the earlier protocol.
+	c.output.IsRESP3 = protocol == 3
 	output := c.reply()
-	output.IsRESP3, c.output.IsRESP3 = protocol == 3, protocol == 3
 	output.WriteMapHeader(7)
 	output.WriteStrings("server", "redis", "version", compatibleVersion, "proto")
 	output.WriteInteger(protocol)
@@ -163,9 +163,23 @@ func runClient(c *connection, arguments [][]byte) {
 	case name == "info" || name == "list":
 		output.WriteText(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 user=%s resp=%d\n",
 			c.id, c.socket.RemoteAddr(), c.socket.LocalAddr(), c.name, c.role, c.getProtocol()))
-	case name == "setinfo" || c.setName(arguments[2]):
+	case name == "setinfo":
+		c.setClientInfo(arguments[2], arguments[3])
+	case c.setName(arguments[2]):
 		output.WriteStatus("OK")
 	}
+}
+
+func (c *connection) setClientInfo(attribute, value []byte) {
+	switch getName(attribute) {
+	case "lib-name":
+		c.arrivals.hasPipelineTimeout = bytes.HasPrefix(value, []byte("go-redis"))
+	case "lib-ver":
+	default:
+		c.replyError("ERR Unrecognized option '" + truncateArgument(attribute) + "'")
+		return
+	}
+	c.reply().WriteStatus("OK")
 }
 
 func (c *connection) replyUnknownSubcommand(arguments [][]byte) {

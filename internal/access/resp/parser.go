@@ -1,12 +1,14 @@
 // Package resp parses commands and encodes replies of the Redis protocol, versions 2 and 3.
 //
 // Parsing takes time linear in the input, however it is divided into reads, and memory proportional
-// to the bytes received, whatever lengths they announce.
+// to the bytes received, whatever lengths they announce. A command that exceeds a limit is discarded
+// as it arrives, so the connection stays usable: a client that loses it would resend its pipeline.
 package resp
 
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"strconv"
 )
 
@@ -16,6 +18,13 @@ const (
 	maxArgumentCount = 64 << 10
 	maxInlineSize    = 64 << 10
 	maxLengthLine    = len("$-9223372036854775808\r\n")
+	// maxBulkSize is the limit of Redis, beyond which it too closes the connection.
+	maxBulkSize = 512 << 20
+)
+
+var (
+	errCommandSize   = fmt.Errorf("the command is too large, the limit is %d bytes", maxCommandSize)
+	errArgumentCount = fmt.Errorf("the command has too many arguments, the limit is %d", maxArgumentCount)
 )
 
 // ProtocolError reports input after which the start of the next command is unknown.
@@ -31,32 +40,100 @@ type Parser struct {
 	argumentCount int
 	bounds        [][2]int32
 	arguments     [][]byte
+	// requiredSize is the end of the last argument whose length is known.
+	requiredSize int
+
+	// discardCause is set while a command is discarded. Then argumentCount is the number of arguments
+	// that have not begun, and discardSize the rest of the current one.
+	discardCause error
+	discardSize  int
+}
+
+// GetRequiredSize returns a lower bound of the incomplete command's size.
+func (p *Parser) GetRequiredSize() int { return p.requiredSize }
+
+// GetRetainedBytes returns the memory that the parser keeps between commands.
+func (p *Parser) GetRetainedBytes() int { return 8*cap(p.bounds) + 24*cap(p.arguments) }
+
+// IsBetweenCommands reports whether the parser has seen no part of the next command.
+func (p *Parser) IsBetweenCommands() bool { return p.offset == 0 && p.discardCause == nil }
+
+// IsDiscarding reports whether a command is being discarded.
+func (p *Parser) IsDiscarding() bool { return p.discardCause != nil }
+
+// Discard makes Parse consume the incomplete command without keeping it, and then return cause. It
+// returns false, and has no effect, unless the header of an array has been parsed.
+func (p *Parser) Discard(cause error) bool {
+	if p.argumentCount == 0 || p.discardCause != nil {
+		return false
+	}
+	*p = Parser{discardCause: cause, discardSize: p.offset, argumentCount: p.argumentCount - len(p.bounds)}
+	return true
+}
+
+func (p *Parser) discardInput(input []byte) (arguments [][]byte, size int, err error) {
+	for {
+		skippedSize := min(p.discardSize, len(input)-size)
+		size += skippedSize
+		p.discardSize -= skippedSize
+		if p.discardSize > 0 {
+			return nil, size, nil
+		}
+		if p.argumentCount == 0 {
+			err = p.discardCause
+			p.discardCause = nil
+			return nil, size, err
+		}
+		length, lineSize, err := parseBulkHeader(input[size:])
+		if err != nil {
+			return nil, 0, err
+		}
+		if lineSize == 0 {
+			return nil, size, nil
+		}
+		p.discardSize = lineSize + length + 2
+		p.argumentCount--
+	}
 }
 
 // Parse parses the command at the start of input, and returns its size. Size 0 means that the
 // command is incomplete: the next input must start with the same bytes. An empty command has no
 // arguments. The arguments alias input, which Parse may modify, and the next call reuses their slice.
+//
+// A discarded command looks like several empty ones, of which the last has the cause as its error.
+// An error with size 0 is a [ProtocolError].
 func (p *Parser) Parse(input []byte) (arguments [][]byte, size int, err error) {
 	switch {
 	case len(input) == 0:
 		return nil, 0, nil
+	case p.discardCause != nil:
+		return p.discardInput(input)
 	case input[0] != '*':
 		return p.parseInline(input)
 	case p.argumentCount == 0:
 		count, lineSize, isValid := parseLength(input)
-		if !isValid || count > maxArgumentCount {
+		if !isValid || count > math.MaxInt32 {
 			return nil, 0, ProtocolError("invalid multibulk length")
 		}
 		if lineSize == 0 || count <= 0 {
 			return nil, lineSize, nil
 		}
 		p.argumentCount, p.offset, p.bounds = int(count), lineSize, p.bounds[:0]
+		if count > maxArgumentCount {
+			p.Discard(errArgumentCount)
+			return p.discardInput(input)
+		}
 	}
 	for len(p.bounds) < p.argumentCount {
-		if isComplete, err := p.parseBulk(input); !isComplete {
+		isComplete, err := p.parseBulk(input)
+		if p.discardCause != nil {
+			return p.discardInput(input)
+		}
+		if !isComplete {
 			return nil, 0, err
 		}
 	}
+	p.requiredSize = 0
 	p.arguments = p.arguments[:0]
 	for _, bounds := range p.bounds {
 		p.arguments = append(p.arguments, input[bounds[0]:bounds[1]:bounds[1]])
@@ -65,25 +142,36 @@ func (p *Parser) Parse(input []byte) (arguments [][]byte, size int, err error) {
 	return p.arguments, size, nil
 }
 
+// parseBulkHeader parses the line before an argument. lineSize is 0 if the line is incomplete.
+func parseBulkHeader(input []byte) (length, lineSize int, err error) {
+	if len(input) == 0 {
+		return 0, 0, nil
+	}
+	if input[0] != '$' {
+		return 0, 0, ProtocolError(fmt.Sprintf("expected '$', got '%c'", input[0]))
+	}
+	number, lineSize, isValid := parseLength(input)
+	if !isValid || number < 0 || number > maxBulkSize {
+		return 0, 0, ProtocolError("invalid bulk length")
+	}
+	return int(number), lineSize, nil
+}
+
 func (p *Parser) parseBulk(input []byte) (isComplete bool, err error) {
-	rest := input[p.offset:]
-	if len(rest) == 0 {
-		return false, nil
+	length, lineSize, err := parseBulkHeader(input[p.offset:])
+	if lineSize == 0 {
+		return false, err
 	}
-	if rest[0] != '$' {
-		return false, ProtocolError(fmt.Sprintf("expected '$', got '%c'", rest[0]))
-	}
-	length, lineSize, isValid := parseLength(rest)
 	start := p.offset + lineSize
-	switch {
-	case !isValid || length < 0:
-		return false, ProtocolError("invalid bulk length")
-	case length > int64(maxCommandSize-start-2):
-		return false, ProtocolError(fmt.Sprintf("invalid bulk length: a command has at most %d bytes", maxCommandSize))
-	case lineSize == 0 || len(input) < start+int(length)+2:
+	end := start + length
+	p.requiredSize = end + 2
+	if p.requiredSize > maxCommandSize {
+		p.Discard(errCommandSize)
 		return false, nil
 	}
-	end := start + int(length)
+	if len(input) < p.requiredSize {
+		return false, nil
+	}
 	if input[end] != '\r' || input[end+1] != '\n' {
 		return false, ProtocolError("invalid CRLF in request")
 	}

@@ -14,8 +14,11 @@ func parseStream(stream string, readSize int) (commands [][]string, err error) {
 	input := []byte(stream)
 	for start, end := 0, 0; ; {
 		arguments, size, err := parser.Parse(input[start:end])
-		if err != nil || size == 0 && end == len(input) {
+		if size == 0 && (err != nil || end == len(input)) {
 			return commands, err
+		}
+		if err != nil {
+			commands = append(commands, []string{err.Error()})
 		}
 		if start += size; size == 0 {
 			end = min(end+readSize, len(input))
@@ -50,12 +53,12 @@ func TestInvalidStreamsAreRefusedBeforeTheirPayload(t *testing.T) {
 	for stream, expected := range map[string]string{
 		"*x\r\n":                           "invalid multibulk length",
 		"*1\n":                             "invalid multibulk length",
-		"*65537\r\n":                       "invalid multibulk length",
+		"*2147483648\r\n":                  "invalid multibulk length",
 		"*" + strings.Repeat("1", 30):      "invalid multibulk length",
 		"*1\r\n:1\r\n":                     "expected '$', got ':'",
 		"*1\r\n$-1\r\n":                    "invalid bulk length",
 		"*1\r\n$9223372036854775807\r\n":   "invalid bulk length",
-		"*1\r\n$4194304\r\n":               "a command has at most 4194304 bytes",
+		"*1\r\n$536870913\r\n":             "invalid bulk length",
 		"*1\r\n$1\r\nabc":                  "invalid CRLF",
 		"GET \"a\r\n":                      "unbalanced quotes",
 		"GET \"a\\\n":                      "unbalanced quotes",
@@ -64,6 +67,22 @@ func TestInvalidStreamsAreRefusedBeforeTheirPayload(t *testing.T) {
 	} {
 		_, err := parseStream(stream, 7)
 		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestOversizedCommandsAreDiscarded(t *testing.T) {
+	var stream Writer
+	for _, command := range [][]string{
+		{"SET", "a", strings.Repeat("*", maxCommandSize), "NX"}, {"PING"}, make([]string, maxArgumentCount+1), {"PING"},
+	} {
+		stream.WriteArrayHeader(len(command))
+		stream.WriteStrings(command...)
+	}
+	expected := [][]string{{errCommandSize.Error()}, {"PING"}, {errArgumentCount.Error()}, {"PING"}}
+	for _, readSize := range []int{1, 5, 4096, len(stream.Buffer)} {
+		commands, err := parseStream(string(stream.Buffer), readSize)
+		require.NoError(t, err)
+		require.Equal(t, expected, commands)
 	}
 }
 

@@ -39,6 +39,9 @@ func (w *Writer) WriteBulk(value []byte) {
 	w.Buffer = append(append(w.Buffer, value...), '\r', '\n')
 }
 
+// WriteBulkHeader announces a bulk string of size bytes. The caller supplies them, and then CRLF.
+func (w *Writer) WriteBulkHeader(size int) { w.writeHeader('$', int64(size)) }
+
 // WriteStrings writes each value as a bulk string, without a header.
 func (w *Writer) WriteStrings(values ...string) {
 	for _, value := range values {

@@ -1,0 +1,63 @@
+// Package budget counts the memory that a gateway holds for its clients, whatever protocol they speak.
+//
+// Each use of memory may fill the budget up to a [Level]. So the uses that a client can do without
+// stop first, then the large requests, and small requests work while others hoard.
+package budget
+
+import "sync/atomic"
+
+// Level is the part of the limit that a kind of use may fill, in eighths.
+type Level int64
+
+const (
+	// Optional memory makes the gateway faster: large batches, retained buffers and reading ahead.
+	Optional Level = 6
+	// Large memory holds a large command or value.
+	Large Level = 7
+	// Essential memory holds what cannot be obtained again, such as the value that a write returns.
+	Essential Level = 8
+)
+
+// Budget is safe for concurrent use.
+type Budget struct {
+	limit int64
+	used  atomic.Int64
+	// getExternalBytes returns the memory that is counted elsewhere.
+	getExternalBytes func() int
+}
+
+// New returns a budget of limit bytes, which the result of getExternalBytes also occupies.
+func New(limit int, getExternalBytes func() int) *Budget {
+	return &Budget{limit: int64(limit), getExternalBytes: getExternalBytes}
+}
+
+// Limit returns the size of the budget in bytes.
+func (b *Budget) Limit() int { return int(b.limit) }
+
+// Used returns the bytes in use.
+func (b *Budget) Used() int { return int(b.used.Load()) + b.getExternalBytes() }
+
+// HasRoom reports whether size more bytes fit within level.
+func (b *Budget) HasRoom(size int, level Level) bool {
+	return int64(b.Used()+size) <= b.limit/8*int64(level)
+}
+
+// IsShort reports whether [Optional] memory is exhausted.
+func (b *Budget) IsShort() bool { return !b.HasRoom(0, Optional) }
+
+// Reserve adds size bytes if they fit within level, and reports whether they did.
+func (b *Budget) Reserve(size int, level Level) bool {
+	b.Add(size)
+	if b.HasRoom(0, level) {
+		return true
+	}
+	b.Add(-size)
+	return false
+}
+
+// Add counts size bytes that are allocated already. A negative size releases memory.
+func (b *Budget) Add(size int) {
+	if size != 0 {
+		b.used.Add(int64(size))
+	}
+}

@@ -1,0 +1,49 @@
+package gateway
+
+import "time"
+
+// maxPipelineTime is how long after its arrival a pipeline of go-redis is answered. By default that
+// client sends the whole pipeline again unless it has read all replies within 5 s.
+const maxPipelineTime = 4 * time.Second
+
+// arrivalClock estimates when the commands that a connection is parsing arrived. A pipeline waits in
+// the buffers of both sockets, where nothing records a time. So a backlog counts as having arrived at
+// its start, except that the time in which the cluster serves the connection promptly is not counted:
+// otherwise a bulk load, which always has a backlog, would expire on a healthy cluster.
+type arrivalClock struct {
+	// backlogStart is the last time at which no command was waiting.
+	backlogStart time.Duration
+	// delay is the part of the timeout that the backlog has used, as of updateTime.
+	delay, updateTime time.Duration
+	// hasPipelineTimeout is set for a client that maxPipelineTime applies to.
+	hasPipelineTimeout bool
+}
+
+// restart records that the next commands arrived at arrivalTime or later.
+func (a *arrivalClock) restart(arrivalTime, now time.Duration) {
+	a.backlogStart = arrivalTime
+	a.advance(now, false)
+	a.delay = min(a.delay, now-arrivalTime)
+}
+
+// advance accounts for the time since the last call. Time without a stall also reduces the delay, so
+// that rare stalls do not add up in a long stream.
+func (a *arrivalClock) advance(now time.Duration, wasStalled bool) {
+	elapsed := now - a.updateTime
+	a.updateTime = now
+	if wasStalled {
+		a.delay += elapsed
+	} else {
+		a.delay = max(a.delay-elapsed/2, 0)
+	}
+}
+
+// getDeadline returns the deadline of the commands that are parsed at now.
+func (a *arrivalClock) getDeadline(now, timeout time.Duration) time.Duration {
+	a.advance(now, false)
+	deadline := now + timeout - a.delay
+	if a.hasPipelineTimeout && timeout <= maxPipelineTime {
+		return min(deadline, a.backlogStart+maxPipelineTime)
+	}
+	return deadline
+}

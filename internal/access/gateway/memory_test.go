@@ -1,0 +1,54 @@
+package gateway
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+)
+
+// The values are larger in total than the budget, and follow small ones, which lengthen the batches.
+func TestLargeValuesStayWithinTheBudget(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{Groups: 1})
+	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints, MemoryBytes: MinMemoryBytes, Timeout: testTimeout})
+	c := dial(t, server.Address())
+	const keyCount = 96
+	getValue := func(index int) string { return strings.Repeat(fmt.Sprintf("%04d", index), wire.MaxValueSize/4) }
+	var keys []string
+	for index := range keyCount {
+		keys = append(keys, fmt.Sprint("key:", index))
+		require.Equal(t, "+OK\r\n", c.runCommand("SET", keys[index], getValue(index)))
+	}
+	var peakBytes atomic.Int64
+	go func() {
+		for ; t.Context().Err() == nil; time.Sleep(time.Millisecond) {
+			peakBytes.Store(max(peakBytes.Load(), int64(server.budget.Used())))
+		}
+	}()
+	lengthenBatches := func() {
+		for range 4 {
+			c.requireReplies("GET absent", `\$-1`)
+		}
+	}
+
+	lengthenBatches()
+	c.writeText("GET " + strings.Join(keys, "\r\nGET ") + "\r\n")
+	time.Sleep(2 * retentionTime) // The replies are not read yet.
+	for index := range keys {
+		require.True(t, c.readReply() == "$1048576\r\n"+getValue(index)+"\r\n", "key %d", index)
+	}
+	lengthenBatches()
+	c.requireReplies("PING", `\+PONG`, "MGET "+strings.Join(keys, " "), "-ERR not applied: overloaded.*", "PING", `\+PONG`)
+	expected := "*3\r\n$1048576\r\n" + getValue(1) + "\r\n$-1\r\n$1048576\r\n" + getValue(1) + "\r\n"
+	require.True(t, c.runCommand("MGET", keys[1], "absent", keys[1]) == expected)
+
+	require.LessOrEqual(t, peakBytes.Load(), int64(MinMemoryBytes))
+	require.Eventually(t, func() bool { return server.budget.Used() == connectionBytes }, testTimeout, time.Millisecond)
+}

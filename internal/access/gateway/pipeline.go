@@ -1,0 +1,329 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/budget"
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/access/resp"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+// The sizes of values are unknown until they arrive. So the number of operations in a batch that
+// return a value adapts: it aims at targetValueBytes, and at most doubles from batch to batch.
+const (
+	initialValueLimit = 32
+	maxValueLimit     = 256
+	targetValueBytes  = 4 << 20
+)
+
+const (
+	// minBatchLength is the length at which a batch ends while memory is short.
+	minBatchLength = 8
+	// A connection runs one batch at a time, unless no result arrives for firstPollInterval. A batch is
+	// stalled from stallAge on, and then pollInterval is enough.
+	firstPollInterval = 50 * time.Millisecond
+	pollInterval      = 10 * time.Millisecond
+	stallAge          = 100 * time.Millisecond
+	// maxQueuedBytes bounds the batches that wait behind a stalled one.
+	maxQueuedBytes = 32 << 20
+)
+
+var (
+	errExpired = &dispatch.Error{
+		Cause: fmt.Errorf("%w: the command waited behind earlier ones of its connection", dispatch.ErrTimeout),
+	}
+	errKeyBusy = &dispatch.Error{
+		Cause: fmt.Errorf("%w: an earlier command on the key is still waiting for its group", dispatch.ErrTimeout),
+	}
+)
+
+// reply returns the writer of replies that depend on no operation.
+func (c *connection) reply() *resp.Writer {
+	c.batch.literals.IsRESP3 = c.output.IsRESP3
+	return &c.batch.literals
+}
+
+func (c *connection) replyError(message string) { c.reply().WriteError(message) }
+
+// queueOperation adds operation to the batch, after running the batch if it is full. The byte slices
+// of operation must stay valid until runBatch returns. The result, unless nil, is the step that will
+// have the operation's result, and is valid until the next call.
+func (c *connection) queueOperation(operation *wire.Operation, reply replyFunc) *step {
+	if err := operation.Validate(); err != nil {
+		c.replyNotApplied(err)
+		return nil
+	}
+	if c.isBatchFull(operation) {
+		c.runBatch()
+	}
+	for !c.broken {
+		if s := c.batch.addStep(operation, reply); s != nil {
+			return s
+		}
+		c.runBatch()
+	}
+	return nil
+}
+
+func (c *connection) isBatchFull(next *wire.Operation) bool {
+	b := c.batch
+	if len(b.steps) == dispatch.MaxChainLength || b.valueCount >= c.valueLimit {
+		return true
+	}
+	if b.payloadSize+dispatch.GetPayloadSize(next) > dispatch.MaxChainBytes {
+		return true
+	}
+	return len(b.steps) > 0 && len(b.steps)%minBatchLength == 0 && c.server.budget.IsShort()
+}
+
+// runBatch submits the queued operations, and moves their replies to the output. If some of them
+// stall, it returns early, so that later commands on healthy groups run within their own timeouts.
+func (c *connection) runBatch() {
+	b := c.batch
+	if len(b.steps) == 0 && len(b.literals.Buffer) == 0 {
+		return
+	}
+	c.waitForKeys(b)
+	c.submitBatch(b)
+	c.queue = append(c.queue, b)
+	c.batch, c.spareBatch = c.spareBatch, nil
+	if c.batch == nil {
+		c.batch = newBatch(c)
+	}
+	c.settleMemory()
+	c.waitUntilStalled(b)
+	if len(c.queue) > 0 {
+		b.detachInput()
+		c.recordBusyKeys(b)
+	}
+}
+
+// finishBatches runs the queued operations, and moves all pending replies to the output.
+func (c *connection) finishBatches() {
+	c.runBatch()
+	for c.collectReplies(); len(c.queue) > 0; {
+		c.waitForProgress(c.server.config.Timeout)
+	}
+}
+
+func (c *connection) submitBatch(b *batch) {
+	if len(b.steps) == 0 {
+		return
+	}
+	b.submitTime = c.server.platform.Monotonic()
+	deadline := c.arrivals.getDeadline(b.submitTime, c.server.config.Timeout)
+	// A write with so little time would probably end with an unknown outcome.
+	isExpired := deadline-b.submitTime < c.server.config.Timeout/16
+	b.stepByToken = slices.Grow(b.stepByToken[:0], len(b.steps))[:len(b.steps)]
+	b.pendingCount.Store(1)
+	token := 0
+	for index := range b.steps {
+		s := &b.steps[index]
+		if !s.isChainStart {
+			continue
+		}
+		s.isDeferrable = s.operation.Opcode == wire.OpGet && s.next == 0 && !s.isArrayElement
+		var refusal error
+		if c.isKeyBusy(s) {
+			refusal = errKeyBusy
+		} else if isExpired {
+			refusal = errExpired
+		}
+		token = b.submitChain(index, deadline, refusal, token)
+	}
+	b.pendingCount.Add(-1)
+}
+
+// isKeyBusy reports whether an earlier batch has an unfinished operation on the key of s.
+func (c *connection) isKeyBusy(s *step) bool {
+	earlier := c.busyKeys[s.keyHash]
+	return earlier != nil && !earlier.isFinished.Load()
+}
+
+func (c *connection) recordBusyKeys(b *batch) {
+	if c.busyKeys == nil {
+		c.busyKeys = map[uint64]*step{}
+	}
+	for index := range b.steps {
+		if s := &b.steps[index]; s.source == index && !s.isFinished.Load() {
+			c.busyKeys[s.keyHash] = s
+		}
+	}
+}
+
+// waitForKeys waits for the earlier operations on the keys of b, until the oldest batch has used half
+// of its timeout. The other half is left to the operations of b on other keys.
+func (c *connection) waitForKeys(b *batch) {
+	for index := 0; index < len(b.steps) && len(c.queue) > 0; {
+		switch {
+		case !c.isKeyBusy(&b.steps[index]):
+			index++
+		case c.getAge(c.queue[0]) >= c.server.config.Timeout/2:
+			return
+		default:
+			c.waitForProgress(pollInterval)
+		}
+	}
+}
+
+func (c *connection) getAge(b *batch) time.Duration {
+	return c.server.platform.Monotonic() - b.submitTime
+}
+
+// waitUntilStalled waits until all batches have finished, or until another batch may start because
+// the results that will come soon have come. newest is the last batch of the queue.
+func (c *connection) waitUntilStalled(newest *batch) {
+	isStalled := newest.pendingCount.Load() == 0
+	for c.collectReplies(); len(c.queue) > 0; {
+		pendingCount, queuedBytes := c.measureQueue()
+		if isStalled && queuedBytes < maxQueuedBytes && !c.server.budget.IsShort() {
+			return
+		}
+		interval := firstPollInterval
+		if c.getAge(c.queue[0]) >= stallAge {
+			interval = pollInterval
+		}
+		if isSignalled := c.waitForProgress(interval); !isSignalled && len(c.queue) > 0 {
+			remainingCount, _ := c.measureQueue()
+			isStalled = remainingCount == pendingCount || c.getAge(newest) >= c.server.config.Timeout/4
+		}
+	}
+}
+
+func (c *connection) measureQueue() (pendingCount, size int) {
+	for _, b := range c.queue {
+		pendingCount += int(b.pendingCount.Load())
+		size += b.getRetainedBytes() + b.payloadSize + int(b.valueBytes.Load())
+	}
+	return pendingCount, size
+}
+
+// waitForProgress waits until a batch finishes or timeout elapses, and then collects replies. The queue
+// must not be empty.
+func (c *connection) waitForProgress(timeout time.Duration) (isSignalled bool) {
+	c.arrivals.advance(c.server.platform.Monotonic(), false)
+	c.timer.Reset(timeout)
+	select {
+	case <-c.progress:
+		isSignalled = true
+	case <-c.timer.C:
+	}
+	c.timer.Stop()
+	now := c.server.platform.Monotonic()
+	c.arrivals.advance(now, now-c.queue[0].submitTime >= stallAge)
+	c.collectReplies()
+	return isSignalled
+}
+
+// signalProgress wakes the connection's goroutine. Any goroutine may call it.
+func (c *connection) signalProgress() {
+	select {
+	case c.progress <- struct{}{}:
+	default:
+	}
+	if c.isReadInterruptible.Load() {
+		_ = c.socket.SetReadDeadline(time.Now()) // It fails only for a closed socket.
+	}
+}
+
+func (c *connection) hasFinishedBatch() bool {
+	return len(c.queue) > 0 && c.queue[0].pendingCount.Load() == 0
+}
+
+// collectReplies moves the replies of the finished batches at the front of the queue to the output.
+func (c *connection) collectReplies() {
+	for c.hasFinishedBatch() {
+		b := c.queue[0]
+		if !c.writeReplies(b) {
+			c.repeatDeferredGets(b)
+			continue
+		}
+		c.queue = slices.Delete(c.queue, 0, 1)
+		c.retireBatch(b)
+	}
+}
+
+// writeReplies moves the replies of b to the output. It returns false at a deferred get.
+func (c *connection) writeReplies(b *batch) (isComplete bool) {
+	for ; b.replyIndex < len(b.steps) && !c.broken; b.replyIndex++ {
+		s := &b.steps[b.replyIndex]
+		source := &b.steps[s.source]
+		if source.deferredSize > 0 {
+			return false
+		}
+		c.limitOutput()
+		c.output.Buffer = append(c.output.Buffer, b.literals.Buffer[b.literalStart:s.literalEnd]...)
+		b.literalStart = s.literalEnd
+		s.reply(c, source)
+	}
+	if literals := b.literals.Buffer[b.literalStart:]; len(literals) > 0 {
+		c.limitOutput()
+		c.output.Buffer = append(c.output.Buffer, literals...)
+	}
+	return true
+}
+
+// repeatDeferredGets frees the output, and submits the next deferred gets of b with memory reserved
+// for their values. They have a new timeout, because it was the client that they waited for.
+func (c *connection) repeatDeferredGets(b *batch) {
+	c.writeOutput()
+	size := b.steps[b.replyIndex].deferredSize
+	var refusal error
+	if !c.waitForMemory(size, getLevel(size)) {
+		refusal = &dispatch.Error{Cause: errNoMemory}
+		size = 0
+	}
+	indexes := []int{b.replyIndex}
+	for index := b.replyIndex + 1; index < len(b.steps) && size < targetValueBytes; index++ {
+		deferredSize := b.steps[index].deferredSize
+		if deferredSize == 0 {
+			continue
+		}
+		if refusal == nil {
+			if !c.server.budget.Reserve(deferredSize, budget.Optional) {
+				break
+			}
+			size += deferredSize
+		}
+		indexes = append(indexes, index)
+	}
+	b.valueBytes.Add(int64(size))
+	b.reservedBytes += size
+	b.submitTime = c.server.platform.Monotonic()
+	b.pendingCount.Store(1)
+	for token, index := range indexes {
+		b.steps[index].deferredSize = 0
+		b.steps[index].isDeferrable = false
+		b.submitChain(index, b.submitTime+c.server.config.Timeout, refusal, token)
+	}
+	b.pendingCount.Add(-1)
+}
+
+func (c *connection) retireBatch(b *batch) {
+	largestSize := 1
+	for index := range b.steps {
+		s := &b.steps[index]
+		largestSize = max(largestSize, len(s.result.Value))
+		if b.isDetached && c.busyKeys[s.keyHash] == s {
+			delete(c.busyKeys, s.keyHash)
+		}
+	}
+	if len(c.queue) == 0 {
+		c.busyKeys = nil
+	}
+	if b.valueCount > 0 {
+		c.valueLimit = min(2*c.valueLimit, maxValueLimit, max(targetValueBytes/largestSize, 1))
+	}
+	if len(b.steps) > 0 {
+		c.server.metrics.batchSeconds.Observe(c.getAge(b).Seconds())
+	}
+	b.reset()
+	// b is the next batch if possible, so that a connection without stalls grows only one.
+	c.spareBatch = b
+	if len(c.batch.steps) == 0 && len(c.batch.literals.Buffer) == 0 {
+		c.batch, c.spareBatch = c.spareBatch, c.batch
+	}
+}

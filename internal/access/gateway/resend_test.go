@@ -1,0 +1,150 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/client"
+	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+)
+
+// resendClients increment the keys "a:" + suffix and "z:" + suffix once each, with default settings.
+var resendClients = map[string]func(t *testing.T, address string, suffix ...string){
+	"go-redis":   sendWithGoRedis,
+	"redis-py":   newScriptRunner("testdata/resend.py", pythonRuntime),
+	"ioredis":    newScriptRunner("testdata/resend.js", nodeRuntime),
+	"node-redis": newScriptRunner("testdata/resend.js", nodeRuntime),
+}
+
+func sendWithGoRedis(t *testing.T, address string, suffix ...string) {
+	ctx := t.Context()
+	store := redis.NewClient(&redis.Options{Addr: address})
+	defer func() { require.NoError(t, store.Close()) }()
+	pipeline := store.Pipeline()
+	pipeline.Get(ctx, "z:one")
+	increment := pipeline.Incr(ctx, "a:"+suffix[0])
+	pipeline.Incr(ctx, "z:"+suffix[0])
+	values := pipeline.MGet(ctx, "a:one", "z:one")
+	_, _ = pipeline.Exec(ctx) // Each command has its own error.
+	require.EqualValues(t, 1, increment.Val())
+	if values.Err() == nil {
+		require.Equal(t, []any{"1", "1"}, values.Val())
+	}
+}
+
+// applyToGroup calls action for each process of group 2, which has the keys from "z" on.
+func applyToGroup(t *testing.T, cluster *localcluster.Cluster, action func(name string) error) {
+	for _, process := range cluster.Processes {
+		if process.Role == localcluster.RoleStorage && process.Group == 2 {
+			require.NoError(t, action(process.Name))
+		}
+	}
+}
+
+// overloadGroup offers group 2 more than its capacity limit until stop is called.
+func overloadGroup(t *testing.T, cluster *localcluster.Cluster) (stop func()) {
+	store, err := client.New(client.Config{Endpoints: cluster.Endpoints, Timeout: 300 * time.Millisecond})
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	for index := range 10_000 {
+		writers.Go(func() {
+			for ctx.Err() == nil {
+				_, _ = store.Put(ctx, fmt.Sprint("z:load:", index), nil) // Most fail.
+			}
+		})
+	}
+	require.Eventually(t, func() bool { return store.Stats().Shed > 0 }, testTimeout, time.Millisecond)
+	return func() {
+		cancel()
+		writers.Wait()
+		require.NoError(t, store.Close())
+	}
+}
+
+func TestFaultyGroup(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{Groups: 2, NoAutoSplit: true, CapacityLimit: 5000})
+	_, err := clustertest.NewAdmin(t, cluster).Split(t.Context(), []admin.Cut{{Key: []byte("z"), Group: 2}})
+	require.NoError(t, err)
+	store, err := client.New(client.Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, store.Close()) }()
+	dial(t, cluster.RedisAddress).requireReplies("SET a:one 1", `\+OK`, "SET z:one 1", `\+OK`)
+
+	runClients := func(t *testing.T, fault string) {
+		t.Run(fault, func(t *testing.T) {
+			var clients sync.WaitGroup
+			for name, send := range resendClients {
+				clients.Go(func() { t.Run(name, func(t *testing.T) { send(t, cluster.RedisAddress, fault+":"+name) }) })
+			}
+			clients.Wait()
+		})
+	}
+	stop := overloadGroup(t, cluster)
+	runClients(t, "overloaded")
+	stop()
+	applyToGroup(t, cluster, cluster.Pause)
+	runClients(t, "stalled")
+	t.Run("timeout from arrival", func(t *testing.T) { testTimeoutFromArrival(t, cluster.RedisAddress) })
+	t.Run("healthy keys", func(t *testing.T) { testHealthyKeysBehindAStall(t, cluster.Endpoints) })
+	applyToGroup(t, cluster, cluster.Resume)
+	applyToGroup(t, cluster, cluster.Kill)
+	runClients(t, "dead")
+	applyToGroup(t, cluster, cluster.Restart)
+
+	for entry, err := range store.Scan(t.Context(), "a:", "") {
+		require.NoError(t, err)
+		if !strings.HasPrefix(entry.Key, "z:load:") && !strings.HasPrefix(entry.Key, "a:order") {
+			require.Equal(t, "1", string(entry.Value), "key %s", entry.Key)
+		}
+	}
+}
+
+// The pipeline has about 200 batches. With a timeout for each, go-redis would send it four times.
+func testTimeoutFromArrival(t *testing.T, address string) {
+	ctx := t.Context()
+	store := redis.NewClient(&redis.Options{Addr: address})
+	defer func() { require.NoError(t, store.Close()) }()
+	pipeline := store.Pipeline()
+	increment := pipeline.Incr(ctx, "a:long")
+	var keys []string
+	for index := range 25_000 {
+		keys = append(keys, fmt.Sprint("z:", index/100))
+		pipeline.Get(ctx, keys[index])
+	}
+	pipeline.MGet(ctx, keys...)
+	commands, _ := pipeline.Exec(ctx)
+	require.EqualValues(t, 1, increment.Val())
+	for _, command := range commands[1:] {
+		require.ErrorContains(t, command.Err(), "ERR not applied")
+	}
+}
+
+func testHealthyKeysBehindAStall(t *testing.T, endpoints []string) {
+	server, _ := startServer(t, Config{Endpoints: endpoints, Timeout: 3 * time.Second})
+	c := dial(t, server.Address())
+	const roundCount = 10
+	for round := range roundCount {
+		c.writeText(fmt.Sprintf("GET z:%d\r\nINCR a:order\r\nGET a:order\r\n", round))
+		time.Sleep(2 * pollInterval)
+	}
+	c.writeText("GET z:0\r\nINCR a:order\r\n")
+	for round := 1; round <= roundCount; round++ {
+		require.Regexp(t, "^-ERR not applied", c.readReply())
+		require.Equal(t, fmt.Sprintf(":%d\r\n", round), c.readReply())
+		require.Regexp(t, fmt.Sprintf("\n%d\r\n$", round), c.readReply())
+	}
+	require.Regexp(t, "^-ERR not applied", c.readReply())
+	require.Equal(t, fmt.Sprintf(":%d\r\n", roundCount+1), c.readReply())
+	c.requireReplies("GET a:one", `\$1 1`)
+}
