@@ -36,7 +36,8 @@ var (
 )
 
 // TransferLeadership asks the leader of a group, which may be the catalog, to hand over.
-var TransferLeadership = newOperatorMethod[*pb.TransferLeadershipRequest, *pb.TransferLeadershipResponse]("TransferLeadership")
+var TransferLeadership = newOperatorMethod[*pb.TransferLeadershipRequest, *pb.TransferLeadershipResponse](
+	"TransferLeadership")
 
 // newOperatorMethod returns a method that needs the admin role, and whose calls are logged.
 func newOperatorMethod[Request, Response proto.Message](name string) rpc.Method[Request, Response] {

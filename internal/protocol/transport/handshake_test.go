@@ -28,7 +28,9 @@ func TestConnectionUsesHighestCommonVersion(t *testing.T) {
 	address := listen(t, listener, peers)
 	conn := dialer.DialNode(address, "node-1", newRecorder())
 	conn.Send(KindData, nil)
-	require.Equal(t, Peer{Hello: dialer.Hello(), Version: 4, IsServer: true}, receive(t, peers))
+	accepted := receive(t, peers)
+	require.Regexp(t, `^127\.0\.0\.1:\d+$`, accepted.Origin)
+	require.Equal(t, Peer{Hello: dialer.Hello(), Version: 4, IsServer: true, Origin: accepted.Origin}, accepted)
 	require.Equal(t, Peer{Hello: listener.Hello(), Version: 4, IsServer: true}, conn.Peer())
 
 	dialer.SetVersions(VersionRange{Min: 5, Max: 7})
