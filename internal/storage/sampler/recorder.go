@@ -100,12 +100,16 @@ func (r *Recorder) add(cost float64) bool {
 // takeSample stores a sample whose weight is one stride plus the operation's cost beyond the
 // sampling point. The expected weight of every operation then equals its cost.
 func (r *Recorder) takeSample(opcode wire.Opcode, key []byte, size int) {
-	taken := sample{key: string(key), weight: r.stride - r.gap}
+	r.stride = r.sampler.addSample(newSample(opcode, key, size, r.stride-r.gap))
+	r.gap = r.stride * r.sampler.drawExponential()
+}
+
+func newSample(opcode wire.Opcode, key []byte, size int, weight float64) sample {
+	taken := sample{key: string(key), weight: weight}
 	if opcode == wire.OpScan {
 		taken.scanLimit = uint32(size)
 	}
-	r.stride = r.sampler.addSample(taken)
-	r.gap = r.stride * r.sampler.drawExponential()
+	return taken
 }
 
 // Finish adds the frame's totals to the open window.
@@ -126,6 +130,25 @@ func (s *Sampler) RecordServed(cost float64, latency time.Duration) {
 	s.counters.served += cost
 	s.counters.latencySum += cost * latency.Seconds()
 	s.counters.batchCount++
+	s.mutex.Unlock()
+}
+
+// RecordRead counts what a get or scan has cost beyond its estimate, as offered and as served load.
+// visitedCount is the number of records that a scan has passed, including deleted and expired ones.
+// The caller may omit reads that returned a few hundred bytes and passed no dead record.
+func (s *Sampler) RecordRead(operation *wire.Operation, returnedBytes, visitedCount int) {
+	// A returned byte crosses one link and no disk, so it costs half as much as a written one.
+	measured := max(costPerByte/2*float64(returnedBytes), scannedKeyCost*float64(visitedCount))
+	surcharge := measured - EstimateOperationCost(operation)
+	if surcharge <= 0 {
+		return
+	}
+	if stride := s.Stride(); surcharge >= stride*s.drawUniform() {
+		s.addSample(newSample(operation.Opcode, operation.Key, getSize(operation), max(surcharge, stride)))
+	}
+	s.mutex.Lock()
+	s.counters.offered += surcharge
+	s.counters.served += surcharge
 	s.mutex.Unlock()
 }
 

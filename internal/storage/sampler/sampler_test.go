@@ -211,3 +211,19 @@ func TestMiddleKeyIsNoLongerThanNeeded(t *testing.T) {
 	}, 1)
 	require.Equal(t, "event/0001/seat/0012", string(l.tick().Sizes[0].MiddleKey))
 }
+
+func TestReturnedBytesAndDeadRecordsAreLoadOfTheirRoute(t *testing.T) {
+	l := newLeader(sampler.Config{CapacityLimit: 10_000}, 3)
+	for range 100 {
+		l.RecordRead(&wire.Operation{Opcode: wire.OpGet, Key: formatKey(0)}, 150, 1)
+		l.RecordRead(&wire.Operation{Opcode: wire.OpGet, Key: formatKey(keyCount / 2)}, 32<<10, 1)
+		l.RecordRead(&wire.Operation{Opcode: wire.OpScan, Key: formatKey(keyCount - 1)}, 0, 1000)
+	}
+	loads := map[uint64]float32{}
+	for _, route := range l.tick().Routes {
+		loads[route.RouteId] = route.Load
+	}
+	require.Zero(t, loads[1])
+	require.InEpsilon(t, 27_000, loads[2], 0.1)
+	require.InEpsilon(t, 100_000, loads[3], 0.1)
+}
