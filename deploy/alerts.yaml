@@ -9,11 +9,17 @@ groups:
         annotations:
           summary: The catalog has no leader. Routes cannot change, and hot ranges are not split.
       - alert: HollowbrookGroupHasNoLeader
-        expr: max(hollowbrook_catalog_groups_without_leader) > 0
+        expr: max by (group) (hollowbrook_catalog_group_has_leader) == 0
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "{{ $value }} storage groups report no leader, so their keys may be unavailable."
+          summary: "Group {{ $labels.group }} reports no leader, so its keys may be unavailable."
+      - alert: HollowbrookProcessDown
+        expr: up{job="hollowbrook"} == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
       - alert: HollowbrookReplicaSuspect
         expr: max(hollowbrook_catalog_replicas{state="recovering"}) > 0 or hollowbrook_node_is_suspect == 1
         for: 10m
@@ -61,6 +67,40 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The scheduler keeps skipping a route, with the reason {{ $labels.reason }}."
+      - alert: HollowbrookSlowOperations
+        expr: histogram_quantile(0.99, rate(hollowbrook_node_batch_latency_seconds_bucket[1m])) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} needs over 100 ms for 1% of its batches."
+      - alert: HollowbrookReplicaRestarting
+        expr: increase(hollowbrook_node_replica_failures_total[10m]) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: "The replica on {{ $labels.instance }} keeps failing."
+      - alert: HollowbrookWritesRefused
+        expr: hollowbrook_node_writes_refused_for_disk == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to its disk."
+      - alert: HollowbrookNoSpares
+        expr: max(hollowbrook_catalog_spare_nodes) == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: No spare runs, so a replica that fails is not replaced.
+      - alert: HollowbrookMisplacedGroup
+        expr: max(hollowbrook_catalog_misplaced_groups) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} groups have replicas that share a host or a zone."
+      - alert: HollowbrookCertificateExpiresSoon
+        expr: hollowbrook_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days."
       - alert: HollowbrookDiskLow
         expr: hollowbrook_node_disk_free_bytes / hollowbrook_node_disk_total_bytes < 0.15 or max(hollowbrook_catalog_max_disk_used_ratio) > 0.85
         for: 5m

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net/http"
 	"syscall"
 	"time"
@@ -80,6 +81,10 @@ func (f *processFlags) prepareProcess(command *cobra.Command) (*process, error) 
 	if err := prepared.loadCredentials(); err != nil {
 		return nil, err
 	}
+	prepared.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "hollowbrook_certificate_expiry_timestamp_seconds",
+		Help: "When the process's certificate expires; infinite without credentials.",
+	}, prepared.getCertificateExpirySeconds))
 	if f.httpAddress != "" {
 		if err := prepared.credentials.CheckListenAddress(f.httpAddress, f.insecure); err != nil {
 			return nil, err
@@ -100,9 +105,14 @@ func (p *process) loadCredentials() (err error) {
 		return fmt.Errorf("%s holds no password hashes: pass --passwords with the %s from \"hollowbrook cert\"",
 			cmp.Or(p.passwordsFile, p.credentialsFile), security.PasswordsFile)
 	}
-	return p.registry.Register(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "hollowbrook_certificate_expiry_timestamp_seconds", Help: "When the process's certificate expires.",
-	}, func() float64 { return float64(p.credentials.GetExpiry().Unix()) }))
+	return nil
+}
+
+func (p *process) getCertificateExpirySeconds() float64 {
+	if p.credentials == nil {
+		return math.Inf(1)
+	}
+	return float64(p.credentials.GetExpiry().Unix())
 }
 
 // checkRole refuses credentials with another role than that of expectedFile.

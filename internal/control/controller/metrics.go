@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -18,7 +19,7 @@ const (
 	metricsInterval = 500 * time.Millisecond
 )
 
-// metrics has no label that grows with the cluster. Gauges about the cluster are 0 on a follower,
+// metrics has one series for each group, and none for routes or nodes. Gauges about the cluster are 0 on a follower,
 // so the maximum over the catalog nodes is the leader's value.
 type metrics struct {
 	updatedAt time.Duration
@@ -32,6 +33,9 @@ type metrics struct {
 	misplacedGroups, drainedReplicas                        prometheus.Gauge
 	handoffs, handoffAge                                    prometheus.Gauge
 	replicas                                                *prometheus.GaugeVec
+	groupHasLeader                                          *prometheus.GaugeVec
+	// groupLabels holds the label of each series of groupHasLeader.
+	groupLabels map[string]bool
 }
 
 func newMetrics(registerer prometheus.Registerer, getCommitIndex func() float64) *metrics {
@@ -63,6 +67,9 @@ func newMetrics(registerer prometheus.Registerer, getCommitIndex func() float64)
 		handoffAge:       newGauge("oldest_handoff_age_seconds", "Age of the oldest unfinished handoff."),
 		replicas:         factory.NewGaugeVec(prometheus.GaugeOpts{Name: metricPrefix + "replicas", Help: "Replicas of all groups, by state."}, []string{"state"}),
 	}
+	m.groupHasLeader = factory.NewGaugeVec(prometheus.GaugeOpts{
+		Name: metricPrefix + "group_has_leader", Help: "1 if the storage group's leader reports. Only on the leader.",
+	}, []string{"group"})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: metricPrefix + "commit_index", Help: "Index of the last committed log entry, which may hold many changes.",
 	}, getCommitIndex)
@@ -135,6 +142,7 @@ func (m *metrics) describeCluster(status admin.Status, handoffAges []time.Durati
 	for state, count := range replicaCounts {
 		m.replicas.WithLabelValues(string(state)).Set(float64(count))
 	}
+	m.describeLeaders(status.Groups)
 	m.groups.Set(float64(len(status.Groups)))
 	m.leaderlessGroups.Set(leaderlessCount)
 	m.misplacedGroups.Set(misplacedCount)
@@ -144,6 +152,26 @@ func (m *metrics) describeCluster(status admin.Status, handoffAges []time.Durati
 	m.diskUsed.Set(diskUsed)
 	m.handoffs.Set(float64(len(handoffAges)))
 	m.handoffAge.Set(handoffAge)
+}
+
+// describeLeaders updates the series in place, because an alert's duration restarts at a scrape without it.
+func (m *metrics) describeLeaders(groups []admin.GroupStatus) {
+	labels := map[string]bool{}
+	for _, group := range groups {
+		label := fmt.Sprint(group.ID)
+		labels[label] = true
+		hasLeader := 0.0
+		if group.Leader != "" {
+			hasLeader = 1
+		}
+		m.groupHasLeader.WithLabelValues(label).Set(hasLeader)
+	}
+	for label := range m.groupLabels {
+		if !labels[label] {
+			m.groupHasLeader.DeleteLabelValues(label)
+		}
+	}
+	m.groupLabels = labels
 }
 
 // recordDecisions counts the decisions that follow sequence, and logs the changes among them.
