@@ -63,7 +63,7 @@ func TestDialNodeDeliversNothingToAnotherNode(t *testing.T) {
 	require.ErrorIs(t, cause, ErrWrongNode)
 	require.ErrorIs(t, cause, ErrNotConnected)
 	require.NotErrorIs(t, cause, ErrRejected, "the address may lead to the node again")
-	receive(t, server.closed)
+	require.Error(t, receive(t, server.closed))
 	require.Empty(t, server.frames)
 }
 
@@ -72,7 +72,7 @@ func TestGatewayWithoutClusterAdoptsNoneFromItsClients(t *testing.T) {
 	network.SetClusterID(1)
 	network.NewGatewayNetwork().Dial(listen(t, gateway, server), client).Send(KindRelay, nil)
 	require.ErrorIs(t, receive(t, client.closed), errGatewayWithoutCluster)
-	receive(t, server.closed)
+	require.Error(t, receive(t, server.closed))
 	require.Zero(t, gateway.ClusterID())
 }
 

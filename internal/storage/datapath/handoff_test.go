@@ -9,6 +9,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -71,7 +72,7 @@ func TestOperationsWaitForAcquireAndImport(t *testing.T) {
 	c.send(2, newGet("b"))
 	target.serve()
 	require.Equal(t, "new", string(c.results[3].Value))
-	require.Zero(t, target.server.GetStats().HeldBytes)
+	require.Zero(t, target.server.GetStats().ParkedBytes)
 }
 
 type testFetch struct {
@@ -149,7 +150,7 @@ func TestHoldingEnds(t *testing.T) {
 		event    func(*leader)
 		expected wire.Status
 	}{
-		"timeout":  {func(l *leader) { l.world.RunFor(maxHoldTime + recheckInterval) }, wire.StatusRetry},
+		"timeout":  {func(l *leader) { l.world.RunFor(timing.MaxParkTime + handoffCheckInterval) }, wire.StatusRetry},
 		"deposed":  {func(l *leader) { l.server.SetLeadership(replication.Leadership{Term: 2}) }, wire.StatusNotLeader},
 		"shutdown": {func(l *leader) { l.server.Close() }, wire.StatusNotLeader},
 		"cancelled": {func(l *leader) {
@@ -163,7 +164,7 @@ func TestHoldingEnds(t *testing.T) {
 		test.event(l)
 		l.world.RunFor(settleTime)
 		require.Equal(t, test.expected, c.results[1].Status, name)
-		require.Zero(t, l.server.GetStats().HeldBytes, name)
+		require.Zero(t, l.server.GetStats().ParkedBytes, name)
 	}
 }
 
@@ -174,7 +175,7 @@ func TestHeldOperationsAreBounded(t *testing.T) {
 	c := l.connect("client", transport.RoleWrite)
 	c.send(2, slices.Repeat([]wire.Operation{newGet("a")}, 1000)...)
 	require.Equal(t, []wire.Status{0, wire.StatusOverloaded}, slices.Compact(c.getStatuses(1)))
-	require.LessOrEqual(t, l.server.GetStats().HeldBytes, queueBytes)
+	require.LessOrEqual(t, l.server.GetStats().ParkedBytes, queueBytes)
 }
 
 func TestCloseRefusesQueuedWrites(t *testing.T) {

@@ -54,7 +54,8 @@ func newLeader(t testing.TB, group keyspace.GroupID, configure ...func(*Config))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, l.store.Close()) })
 	config := Config{
-		Platform: l.process, Group: group, Store: l.store, Sampler: sampler.New(sampler.Config{}), Logger: slog.New(slog.DiscardHandler), QueueBytes: 16 << 20,
+		Platform: l.process, Group: group, Store: l.store, Sampler: sampler.New(sampler.Config{}),
+		Logger: slog.New(slog.DiscardHandler), QueueBytes: 16 << 20,
 		Pull:           func(key []byte) { l.pulled = append(l.pulled, string(key)) },
 		Fetch:          func(_, operations []byte, done func()) { l.fetches = append(l.fetches, testFetch{operations, done}) },
 		ObserveLatency: func(admission.Class, time.Duration) {},
@@ -84,6 +85,9 @@ func (l *leader) Status() *replication.Status          { return &l.status }
 
 func (l *leader) apply(proposal replication.Proposal) {
 	l.index++
+	if entry, isClientEntry := proposal.Tag.(*Entry); isClientEntry {
+		entry.MarkCommitted()
+	}
 	require.NoError(l.t, l.store.Apply(replication.Entry{
 		Position: replication.Position{Index: l.index, Term: 1}, Time: l.Now(), Data: bytes.Clone(proposal.Data), Tag: proposal.Tag,
 	}))
@@ -160,18 +164,49 @@ func (c *client) HandleClose(transport.Conn, error) { c.isClosed = true }
 
 func (c *client) HandleFrame(_ transport.Conn, _ transport.Kind, payload []byte) error {
 	t := c.leader.t
-	size, err := c.lastResponse.Decode(bytes.Clone(payload))
-	require.NoError(t, err)
-	require.Len(t, payload, size)
-	require.Equal(t, c.session, c.lastResponse.Session)
-	for rest := c.lastResponse.Results; len(rest) > 0; {
-		var result wire.Result
-		size, err := result.Decode(rest)
-		require.NoError(t, err)
-		require.Zero(t, c.results[result.Sequence].Status, "an attempt has at most one result")
-		c.results[result.Sequence], rest = result, rest[size:]
+	for _, response := range decodeResponses(t, bytes.Clone(payload)) {
+		c.lastResponse = response
+		require.Equal(t, c.session, response.Session)
+		for _, result := range decodeResults(t, response.Results) {
+			require.Zero(t, c.results[result.Sequence].Status, "an attempt has at most one result")
+			c.results[result.Sequence] = result
+		}
 	}
 	return nil
+}
+
+func decodeResponses(t testing.TB, frame []byte) (responses []wire.Response) {
+	for len(frame) > 0 {
+		var response wire.Response
+		size, err := response.Decode(frame)
+		require.NoError(t, err)
+		responses = append(responses, response)
+		frame = frame[size:]
+	}
+	return responses
+}
+
+func decodeResults(t testing.TB, encoded []byte) (results []wire.Result) {
+	for len(encoded) > 0 {
+		var result wire.Result
+		size, err := result.Decode(encoded)
+		require.NoError(t, err)
+		results = append(results, result)
+		encoded = encoded[size:]
+	}
+	return results
+}
+
+// newRequest returns a request of group 1 from the session with random, whose operations count from firstSequence.
+func (l *leader) newRequest(random, firstSequence uint64, operations ...wire.Operation) *wire.Request {
+	session := wire.SessionID{Birth: simworld.Epoch.UnixMilli(), Random: random}
+	request := &wire.Request{Group: 1, Session: session, Watermark: 1, Timeout: time.Minute}
+	for index, operation := range operations {
+		operation.Sequence = firstSequence + uint64(index)
+		operation.Generation = 1
+		request.Operations = operation.Append(request.Operations)
+	}
+	return request
 }
 
 // queue sends one request, and returns the sequence of its first operation.

@@ -20,27 +20,20 @@ const (
 	// Reads share no entry that is larger or has waited longer than these, so slow writes do not delay them.
 	maxSharedEntrySize = 128 << 10
 	maxSharedEntryAge  = 30 * time.Millisecond
-	// maxRetainedFrameSize lets reads of the largest values reuse their buffers.
-	maxRetainedFrameSize = 2 * wire.MaxValueSize
 )
 
 // readTask is the reads that one worker runs in sequence.
 type readTask struct {
 	operations []byte
 	batches    []batch
-	admitted
-}
-
-// readBuffers is the memory of a running task. A worker takes it from the pool itself, so that it stays
-// in one core's cache.
-type readBuffers struct {
-	outcome store.Outcome
-	frame   []byte
+	admissionRecord
+	logTimes
 }
 
 var (
-	readTaskPool   = sync.Pool{New: func() any { return &readTask{} }}
-	readBufferPool = sync.Pool{New: func() any { return &readBuffers{} }}
+	readTaskPool = sync.Pool{New: func() any { return &readTask{} }}
+	// A worker takes its outcome from the pool itself, so that the memory stays in one core's cache.
+	outcomePool = sync.Pool{New: func() any { return &store.Outcome{} }}
 )
 
 // readQueue is the reads whose quorum round has not started.
@@ -63,40 +56,50 @@ func (s *Server) appendReads(from *origin, operations []byte, cost admission.Cos
 		q.open.batches = append(q.open.batches, batch{origin: *from, start: len(q.open.operations)})
 	}
 	q.open.operations = append(q.open.operations, operations...)
-	if q.openCost += cost; q.openCost >= maxTaskCost {
+	q.openCost += cost
+	if q.openCost >= maxTaskCost {
 		s.closeReadBatch(now)
 	}
 }
 
 func (s *Server) closeReadBatch(now time.Duration) {
 	q := &s.reads
+	if q.open == nil {
+		return
+	}
 	q.open.batches[len(q.open.batches)-1].end = len(q.open.operations)
-	q.open.add(q.openCost, s.admission.InFlight(admission.Reads), now)
-	q.open, q.openCost = nil, 0
+	q.open.addBatch(q.openCost, s.admission.InFlight(admission.Reads), now)
+	q.open = nil
+	q.openCost = 0
 }
 
-func (s *Server) finishReadBatch(now time.Duration) {
-	if s.reads.open != nil {
-		s.closeReadBatch(now)
+// takeTasks removes all queued tasks, whose confirmation starts at now.
+func (q *readQueue) takeTasks(now time.Duration) []*readTask {
+	tasks := q.tasks
+	q.tasks = nil
+	for _, task := range tasks {
+		task.startTime = now
 	}
-	s.startReadRound()
+	return tasks
 }
 
 // startReadRound starts a quorum round for all queued reads. The caller holds the mutex.
 func (s *Server) startReadRound() {
 	q := &s.reads
-	if len(q.tasks) == 0 || q.pendingRounds >= maxPendingRounds && q.tasks[0].cost < maxTaskCost || s.canShareEntry() {
+	if len(q.tasks) == 0 || s.canShareEntry() {
 		return
 	}
-	tasks := q.tasks
-	q.tasks = nil
+	if q.pendingRounds >= maxPendingRounds && q.tasks[0].cost < maxTaskCost {
+		return
+	}
+	tasks := q.takeTasks(s.config.Platform.Monotonic())
 	q.pendingRounds++
 	s.log.ReadBarrier(func(_ uint64, err error) { s.finishReadRound(tasks, err) })
 }
 
 func (s *Server) finishReadRound(tasks []*readTask, err error) {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	defer s.unlockAndSend()
 	s.reads.pendingRounds--
 	s.startReadRound()
 	s.runOrRefuseReads(tasks, err)
@@ -114,6 +117,7 @@ func (s *Server) canShareEntry() bool {
 func (s *Server) runOrRefuseReads(tasks []*readTask, err error) {
 	for _, task := range tasks {
 		if err == nil && !s.closed {
+			task.confirmTime = s.config.Platform.Monotonic()
 			s.readers.Submit(func() { s.runReadTask(task) })
 			continue
 		}
@@ -128,32 +132,36 @@ func (s *Server) runOrRefuseReads(tasks []*readTask, err error) {
 
 func (s *Server) runReadTask(task *readTask) {
 	now, groupTime := s.config.Platform.Monotonic(), s.log.Now()
-	buffers, _ := readBufferPool.Get().(*readBuffers)
+	outcome, _ := outcomePool.Get().(*store.Outcome)
+	responses := s.newOutbox()
 	for index := range task.batches {
 		batch := &task.batches[index]
 		if now > batch.deadline {
 			s.refuseReads(&batch.origin, task.operations[batch.start:batch.end], wire.StatusRetry)
 		} else {
-			s.runReadBatch(&batch.origin, task.operations[batch.start:batch.end], groupTime, buffers)
+			s.runReadBatch(task, batch, groupTime, outcome, responses)
 		}
 	}
-	if cap(buffers.frame) <= maxRetainedFrameSize {
-		readBufferPool.Put(buffers)
+	responses.flush()
+	if cap(outcome.Results) <= maxRetainedFrameSize {
+		outcomePool.Put(outcome)
 	}
 	s.mutex.Lock()
-	s.complete(admission.Reads, &task.admitted)
+	s.recordCompletion(admission.Reads, &task.admissionRecord)
 	s.mutex.Unlock()
 	task.recycle()
 }
 
-func (s *Server) runReadBatch(from *origin, operations []byte, groupTime int64, buffers *readBuffers) {
-	outcome := &buffers.outcome
+func (s *Server) runReadBatch(task *readTask, batch *batch, groupTime int64, outcome *store.Outcome, responses *outbox) {
+	from := &batch.origin
 	if from.wasDeferred {
 		groupTime = 0
 	}
-	for len(operations) > 0 {
+	for operations := task.operations[batch.start:batch.end]; len(operations) > 0; {
 		if s.output.IsCongested(from.conn) {
-			s.postponeReads(*from, operations)
+			s.mutex.Lock()
+			s.parkCongestedReads(from, operations)
+			s.unlockAndSend()
 			return
 		}
 		remaining, err := s.config.Store.Read(operations, groupTime, outcome)
@@ -163,7 +171,8 @@ func (s *Server) runReadBatch(from *origin, operations []byte, groupTime int64, 
 			return
 		}
 		operations = remaining
-		buffers.frame = s.sendResults(from, wire.Response{Results: outcome.Results}, buffers.frame)
+		stages := task.getStages(from, s.config.Platform.Monotonic())
+		responses.addResponse(from, &wire.Response{Stages: stages, Results: outcome.Results})
 		if len(outcome.Unserved)+len(outcome.Deferred) > 0 {
 			s.requeueReads(from, outcome)
 		}
@@ -172,23 +181,23 @@ func (s *Server) runReadBatch(from *origin, operations []byte, groupTime int64, 
 
 func (s *Server) requeueReads(from *origin, outcome *store.Outcome) {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	defer s.unlockAndSend()
 	if len(outcome.Unserved) > 0 {
-		s.redispatch(from, outcome.Unserved)
+		s.redispatch(from, outcome.Unserved, nil)
 	}
 	if len(outcome.Deferred) > 0 {
-		s.deferReads(from, outcome.Deferred)
+		s.parkDueReads(from, outcome.Deferred)
 	}
 }
 
 func (s *Server) refuseReads(to *origin, operations []byte, status wire.Status) {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	defer s.unlockAndSend()
 	_ = s.refuseAll(to, operations, status)
 }
 
 func (t *readTask) recycle() {
 	clear(t.batches)
-	t.operations, t.batches, t.admitted = t.operations[:0], t.batches[:0], admitted{}
+	*t = readTask{operations: t.operations[:0], batches: t.batches[:0]}
 	readTaskPool.Put(t)
 }

@@ -1,14 +1,15 @@
 // Package datapath serves client requests on one replica of a storage group.
 //
-// A connection's goroutine decodes a request, checks each operation's role, route and admission,
+// A connection's goroutine decodes a frame, checks each operation's role, route and admission,
 // and copies its bytes into the open log entry or the open read round. Locks, clocks and
-// allocations are per frame, entry or round, never per operation. The package guarantees:
+// allocations are per frame, entry or round, never per operation, and the responses of an entry or round
+// leave in one frame for each connection. What cannot run yet is parked. The package guarantees:
 //
 //   - A status that is not final is sent only if that attempt never applies. If the outcome of an
 //     entry is unknown, the connections that it came from are closed.
 //   - A read runs after a quorum round or an entry that started after it arrived, and the store checks
 //     ownership again when it runs.
-//   - Admitted operations, held operations and unsent responses are each bounded.
+//   - Admitted operations, parked operations and unsent responses are each bounded.
 package datapath
 
 import (
@@ -62,7 +63,7 @@ type Config struct {
 	Fetch func(key, operations []byte, done func())
 	// ObserveLatency receives the time from admission to answer of each entry and read task.
 	ObserveLatency func(class admission.Class, latency time.Duration)
-	// QueueBytes bounds each of: admitted writes, admitted reads, held operations, unsent responses.
+	// QueueBytes bounds each of: admitted writes, admitted reads, parked operations, unsent responses.
 	QueueBytes int
 	// CapacityLimit is an artificial limit in cost per second; 0 is none.
 	CapacityLimit float64
@@ -83,7 +84,7 @@ type Stats struct {
 	ImportingRoute keyspace.RouteID
 	// InFlight and Limit are costs by [admission.Class].
 	InFlight, Limit [2]admission.Cost
-	HeldBytes       int
+	ParkedBytes     int
 }
 
 // Server is the [transport.Handler] of [transport.KindData] and the [replication.ProposalSource] of
@@ -95,17 +96,19 @@ type Server struct {
 	readers platform.Executor
 	output  *sendlimit.Limiter
 
-	// mutex guards the fields below. It is taken while the store is locked, never the reverse.
+	// mutex guards the fields below. It may be taken while the store is locked, never the reverse. A caller
+	// that may have refused operations releases it with unlockAndSend.
 	mutex      sync.Mutex
 	leadership replication.Leadership
 	closed     bool
 	admission  *admission.Controller
 	stats      Stats
-	intake     intake
+	dispatcher dispatcher
 	writes     writeQueue
 	reads      readQueue
-	held       heldQueue
-	waiting    waitingQueue
+	parked     parkedQueue
+	// refusals is nil, or the responses of the current critical section.
+	refusals *outbox
 }
 
 // New returns a server that refuses every operation until it is told that its replica leads.
@@ -113,11 +116,13 @@ type Server struct {
 func New(config Config) *Server {
 	server := &Server{
 		config: config, timers: config.Platform.NewExecutor("datapath"),
-		readers:   config.Platform.NewPool("read", config.Platform.CoreCount()+diskReadCount),
-		admission: admission.New(admission.Config{MaxCost: float64(config.QueueBytes) / bytesPerCost, CapacityLimit: config.CapacityLimit}),
+		readers: config.Platform.NewPool("read", config.Platform.CoreCount()+diskReadCount),
+		admission: admission.New(admission.Config{
+			MaxCost: float64(config.QueueBytes) / bytesPerCost, CapacityLimit: config.CapacityLimit,
+		}),
 	}
 	server.output = sendlimit.NewLimiter(server.timers, config.QueueBytes)
-	server.intake.server = server
+	server.dispatcher.server = server
 	return server
 }
 
@@ -127,36 +132,33 @@ func (s *Server) Start(log Log) { s.log = log }
 // HandleFrame implements [transport.Handler].
 func (s *Server) HandleFrame(conn transport.Conn, _ transport.Kind, payload []byte) error {
 	now := s.config.Platform.Monotonic()
-	var request wire.Request
+	frame, _ := framePool.Get().(*decodedFrame)
+	defer framePool.Put(frame)
+	defer frame.reset()
 	for len(payload) > 0 {
-		size, err := request.Decode(payload)
-		if err == nil {
-			err = s.handleRequest(conn, &request, now)
-		}
+		remaining, err := frame.decode(conn, payload, s.config.Store.Ownership(), now)
 		if err != nil {
 			return err
 		}
-		payload = payload[size:]
+		s.mutex.Lock()
+		err = s.dispatcher.dispatchFrame(frame, now)
+		s.unlockAndSend()
+		if err != nil {
+			return err
+		}
+		payload = remaining
 	}
 	return nil
 }
 
-func (s *Server) handleRequest(conn transport.Conn, request *wire.Request, now time.Duration) error {
-	from := origin{
-		conn: conn, group: request.Group, session: request.Session, channel: request.Channel,
-		sendTime: request.SendTime, watermark: request.Watermark, deadline: now + request.Timeout,
+// unlockAndSend releases the mutex, and then sends the refusals that were produced under it.
+func (s *Server) unlockAndSend() {
+	refusals := s.refusals
+	s.refusals = nil
+	s.mutex.Unlock()
+	if refusals != nil {
+		refusals.flush()
 	}
-	runs := newRunList(request.Operations, s.config.Store.Ownership())
-	defer runs.release()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if request.Group != s.config.Group {
-		return s.refuseAll(&from, request.Operations, wire.StatusWrongGroup)
-	}
-	if !s.isServing() {
-		return s.refuseAll(&from, request.Operations, wire.StatusNotLeader)
-	}
-	return s.intake.dispatch(&from, request.Operations, request.HeldBack, runs, now, firstArrival)
 }
 
 // HandleClose implements [transport.Handler]. Admitted operations still run.
@@ -164,29 +166,36 @@ func (s *Server) HandleClose(conn transport.Conn, _ error) { s.output.Forget(con
 
 func (s *Server) isServing() bool { return s.leadership.IsLeader && !s.closed }
 
-// advanceAdmission updates the controller's view of the time, the log and the store, for operations with
-// deadline. The caller holds the mutex.
-func (s *Server) advanceAdmission(now, deadline time.Duration) {
+// advanceAdmission updates the controller's view of the time, the log and the store. The caller holds the mutex.
+func (s *Server) advanceAdmission(now time.Duration) {
 	s.admission.SetSyncLatency(s.log.Status().AppendLatency)
 	s.admission.Advance(now)
-	s.admission.SetTimeLeft(deadline - now)
 	s.admission.SetBackpressure(admission.Writes, s.config.Store.IsOverloaded())
 }
 
 // SetLeadership records the replica's view of its leader. A replica that does not lead refuses the
-// operations that it holds; the log refuses the queued ones.
+// operations that it has parked; the log refuses the queued ones.
 func (s *Server) SetLeadership(leadership replication.Leadership) {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	defer s.unlockAndSend()
 	s.leadership = leadership
-	s.scheduleRecheck()
+	if !s.isServing() {
+		s.refuseParked()
+	}
+}
+
+// refuseParked empties the parked queue of a server that does not serve. The caller holds the mutex.
+func (s *Server) refuseParked() {
+	for reason := range parkReasonCount {
+		s.checkParked(reason)
+	}
 }
 
 // NotifyOwnership reports that the store's ownership state has changed.
 func (s *Server) NotifyOwnership() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.scheduleRecheck()
+	s.queueHandoffCheck()
 }
 
 // GetStats returns the current counters.
@@ -195,19 +204,19 @@ func (s *Server) GetStats() Stats {
 	defer s.mutex.Unlock()
 	stats := s.stats
 	for _, class := range [...]admission.Class{admission.Writes, admission.Reads} {
-		stats.InFlight[class], stats.Limit[class] = s.admission.InFlight(class), s.admission.Limit(class)
+		stats.InFlight[class] = s.admission.InFlight(class)
+		stats.Limit[class] = s.admission.Limit(class)
 	}
-	stats.HeldBytes = s.held.size
+	stats.ParkedBytes = s.parked.size
 	return stats
 }
 
 // Close refuses all queued and future operations. The log must have stopped.
 func (s *Server) Close() {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	defer s.unlockAndSend()
 	s.closed = true
-	s.recheckHeld()
-	s.advanceWaitingWrites()
+	s.refuseParked()
 	for entry := s.writes.take(); entry != nil; entry = s.writes.take() {
 		s.refuseEntry(entry, wire.StatusNotLeader)
 	}
@@ -217,45 +226,31 @@ func (s *Server) Close() {
 	s.timers.Close()
 }
 
-// origin is the request that some operations came from.
-type origin struct {
-	conn transport.Conn
-	// The fields up to watermark are those of the [wire.Request].
-	group     keyspace.GroupID
-	session   wire.SessionID
-	channel   uint32
-	sendTime  time.Duration
-	watermark uint64
-	// deadline is the monotonic time after which the client needs no answer.
-	deadline time.Duration
-	// wasDeferred is set once log time has passed the request's arrival, so it alone expires keys.
-	// Otherwise a scan of keys that become due faster than entries commit would never finish.
-	wasDeferred bool
-}
-
 // batch is the operations of one request within a buffer.
 type batch struct {
 	origin
 	start, end int
 }
 
-// admitted is the accounting of the batches of one entry or read task.
-type admitted struct {
+// admissionRecord is the accounting of the batches of one entry or read task.
+type admissionRecord struct {
 	cost admission.Cost
 	// backlog is the cost in flight after the last admission, and firstArrival the time of the first.
 	backlog                   admission.Cost
 	firstArrival, lastArrival time.Duration
 }
 
-func (a *admitted) add(cost, backlog admission.Cost, now time.Duration) {
+func (a *admissionRecord) addBatch(cost, backlog admission.Cost, now time.Duration) {
 	if a.cost == 0 {
 		a.firstArrival = now
 	}
-	a.cost, a.backlog, a.lastArrival = a.cost+cost, backlog, now
+	a.cost += cost
+	a.backlog = backlog
+	a.lastArrival = now
 }
 
-// complete releases the cost of answered work. The caller holds the mutex.
-func (s *Server) complete(class admission.Class, work *admitted) {
+// recordCompletion releases the cost of answered work. The caller holds the mutex.
+func (s *Server) recordCompletion(class admission.Class, work *admissionRecord) {
 	if work.cost == 0 {
 		return
 	}
@@ -265,19 +260,12 @@ func (s *Server) complete(class admission.Class, work *admitted) {
 	s.config.ObserveLatency(class, now-work.firstArrival)
 }
 
-// sendResults sends one response, which it encodes in buffer. It returns the buffer for reuse.
-func (s *Server) sendResults(to *origin, response wire.Response, buffer []byte) []byte {
-	if len(response.Results) == 0 {
-		return buffer
+// logTimes are the monotonic times at which the log took an entry or a quorum round, and confirmed it.
+type logTimes struct{ startTime, confirmTime time.Duration }
+
+// getStages returns the stages of a request from origin whose results were ready at now.
+func (t logTimes) getStages(from *origin, now time.Duration) wire.NodeStages {
+	return wire.NodeStages{
+		Admission: t.startTime - from.arrivalTime, Log: t.confirmTime - t.startTime, Apply: now - t.confirmTime,
 	}
-	response.Group = to.group
-	response.Session = to.session
-	response.Channel = to.channel
-	response.SendTime = to.sendTime
-	if to.group == s.config.Group {
-		response.Time = s.config.Store.SessionTime(s.log.Now())
-	}
-	buffer = response.Append(buffer[:0])
-	s.output.Send(to.conn, transport.KindData, buffer)
-	return buffer
 }

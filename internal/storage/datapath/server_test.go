@@ -13,6 +13,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/sendlimit"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/admission"
@@ -202,7 +203,7 @@ func TestReadOfDueKeyAdvancesLogTime(t *testing.T) {
 	result := c.run(newGet("a"))
 	require.Equal(t, wire.Result{Sequence: 3, Status: wire.StatusOK}, result)
 	require.GreaterOrEqual(t, l.store.LogTime(), expiresAt)
-	require.Zero(t, l.server.GetStats().HeldBytes)
+	require.Zero(t, l.server.GetStats().ParkedBytes)
 }
 
 func TestFullDiskRefusesWritesUntilSpaceReturns(t *testing.T) {
@@ -266,7 +267,7 @@ func TestSlowClientsHaveBoundedOutput(t *testing.T) {
 		require.LessOrEqual(t, l.server.output.TotalSize(), l.server.config.QueueBytes+2*wire.MaxValueSize)
 	}
 	l.serve()
-	l.world.RunFor(maxHoldTime)
+	l.world.RunFor(timing.MaxParkTime)
 	l.serve()
 	require.Equal(t, wire.StatusOK, l.connect("prompt", transport.RoleRead).run(newGet("a")).Status)
 	for _, c := range clients {

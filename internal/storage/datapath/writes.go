@@ -1,7 +1,6 @@
 package datapath
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -24,19 +23,23 @@ const (
 	minLingerBacklog  = 64
 	lingerPerResponse = 4 * time.Microsecond
 	maxEntryLinger    = 15 * time.Millisecond
-	// prefetchCount is the connections that are loaded together before their responses are queued.
-	prefetchCount = 32
 )
 
-// Entry is the tag of a proposal of client operations. Either the store applies it and calls
-// Complete, or the caller calls Fail.
+// Entry is the tag of a proposal of client operations. Either the caller calls MarkCommitted, and the store
+// applies it and calls Complete, or the caller calls Fail.
 type Entry struct {
-	server  *Server
+	server *Server
+	// number counts the server's entries from 1.
+	number  uint64
 	builder store.EntryBuilder
 	batches []batch
-	admitted
-	// deferredReads run again once this entry has advanced log time.
-	deferredReads []heldBatch
+	admissionRecord
+	logTimes
+	// responses is nil until the first result, which was ready at applyTime. Both belong to the apply executor.
+	responses *outbox
+	applyTime time.Duration
+	// advancesLogTime is true if parked reads wait for this entry, so it is proposed even without operations.
+	advancesLogTime bool
 	// sharingReads arrived before the log took this entry, and run once it is applied.
 	sharingReads []*readTask
 }
@@ -50,8 +53,8 @@ type writeQueue struct {
 	openCost admission.Cost
 	// isTimerActive is true while a timer will notify the log of a lingering entry.
 	isTimerActive bool
-	// frame belongs to the apply executor.
-	frame []byte
+	// lastNumber is the number of the newest entry, and appliedNumber that of the last one applied.
+	lastNumber, appliedNumber uint64
 }
 
 func (q *writeQueue) take() *Entry {
@@ -70,37 +73,45 @@ func (s *Server) getOpenEntry() *Entry {
 	}
 	var entry *Entry
 	if last := len(q.free) - 1; last >= 0 {
-		entry, q.free = q.free[last], q.free[:last]
+		entry = q.free[last]
+		q.free = q.free[:last]
 	} else {
 		entry = &Entry{server: s}
 	}
+	q.lastNumber++
+	entry.number = q.lastNumber
 	q.entries = append(q.entries, entry)
 	return entry
 }
 
-func (s *Server) appendWrites(from *origin, operations []byte, cost admission.Cost, now time.Duration) {
+func (s *Server) appendWrites(from *dispatchContext, operations []byte, cost admission.Cost, now time.Duration) {
 	q := &s.writes
 	if q.open == nil {
 		q.open = s.getOpenEntry()
 		q.open.builder.BeginBatch(from.session, from.watermark)
-		q.open.batches = append(q.open.batches, batch{origin: *from, start: q.open.builder.Len()})
+		q.open.batches = append(q.open.batches, batch{origin: from.origin, start: q.open.builder.Len()})
 	}
 	q.open.builder.AppendOperations(operations)
 	q.openCost += cost
 	if q.open.builder.Len() >= maxEntrySize {
-		s.finishWriteBatch(now)
+		s.closeWriteBatch(now)
 	}
 }
 
-func (s *Server) finishWriteBatch(now time.Duration) {
+func (s *Server) closeWriteBatch(now time.Duration) {
 	q := &s.writes
 	if q.open == nil {
 		return
 	}
 	q.open.batches[len(q.open.batches)-1].end = q.open.builder.Len()
-	q.open.add(q.openCost, s.admission.InFlight(admission.Writes), now)
-	q.open, q.openCost = nil, 0
-	if !s.lingerEntry(now) {
+	q.open.addBatch(q.openCost, s.admission.InFlight(admission.Writes), now)
+	q.open = nil
+	q.openCost = 0
+}
+
+// notifyLog tells the log of the queued entries. The caller holds the mutex.
+func (s *Server) notifyLog(now time.Duration) {
+	if len(s.writes.entries) > 0 && !s.lingerEntry(now) {
 		s.log.NotifyProposal()
 	}
 }
@@ -131,24 +142,10 @@ func (s *Server) lingerEntry(now time.Duration) bool {
 	return true
 }
 
-// deferReads runs operations again after the next entry, which may be empty. The caller holds the mutex.
-func (s *Server) deferReads(from *origin, operations []byte) {
-	if !s.isServing() || s.held.size+len(operations) > s.config.QueueBytes {
-		_ = s.refuseAll(from, operations, wire.StatusRetry)
-		return
-	}
-	entry := s.getOpenEntry()
-	deferred := heldBatch{origin: *from, operations: bytes.Clone(operations)}
-	deferred.wasDeferred = true
-	entry.deferredReads = append(entry.deferredReads, deferred)
-	s.held.size += len(operations)
-	s.log.NotifyProposal()
-}
-
 // TakeProposal implements [replication.ProposalSource]. It drops the entries that no client waits for.
 func (s *Server) TakeProposal() (replication.Proposal, bool) {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	defer s.unlockAndSend()
 	now := s.config.Platform.Monotonic()
 	if s.lingerEntry(now) {
 		return replication.Proposal{}, false
@@ -157,49 +154,57 @@ func (s *Server) TakeProposal() (replication.Proposal, bool) {
 		isShared := s.canShareEntry()
 		entry := s.writes.take()
 		if isShared {
-			entry.sharingReads, s.reads.tasks = s.reads.tasks, nil
+			entry.sharingReads = s.reads.takeTasks(now)
 		} else {
 			s.startReadRound() // The reads may have waited for an entry that has since grown too large or too old.
 		}
 		if entry == nil {
 			return replication.Proposal{}, false
 		}
-		if len(entry.deferredReads) > 0 || slices.ContainsFunc(entry.batches, func(b batch) bool { return now <= b.deadline }) {
+		if entry.advancesLogTime || slices.ContainsFunc(entry.batches, func(b batch) bool { return now <= b.deadline }) {
+			entry.startTime = now
 			return replication.Proposal{Data: entry.builder.Bytes(), Tag: entry}, true
 		}
 		s.refuseEntry(entry, wire.StatusRetry)
 	}
 }
 
+// MarkCommitted ends the entry's log stage. Only the first call has an effect.
+func (e *Entry) MarkCommitted() {
+	if e.confirmTime == 0 {
+		e.confirmTime = e.server.config.Platform.Monotonic()
+	}
+}
+
 // Respond implements [store.Responder].
 func (e *Entry) Respond(batchIndex int, outcome *store.Outcome) {
 	s, to := e.server, &e.batches[batchIndex].origin
-	if batchIndex%prefetchCount == 0 {
-		for index := batchIndex; index < min(batchIndex+prefetchCount, len(e.batches)); index++ {
-			conn := e.batches[index].conn
-			_ = conn.QueuedBytes() + conn.GetFlushBacklog() // Prefetches, so that the cache misses overlap.
-		}
+	if e.responses == nil {
+		e.responses = s.newOutbox()
+		e.applyTime = s.config.Platform.Monotonic()
 	}
-	s.writes.frame = s.sendResults(to, wire.Response{Results: outcome.Results}, s.writes.frame)
+	e.responses.addResponse(to, &wire.Response{Stages: e.getStages(to, e.applyTime), Results: outcome.Results})
 	if len(outcome.Unserved) > 0 {
 		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.redispatch(to, outcome.Unserved)
+		defer s.unlockAndSend()
+		s.redispatch(to, outcome.Unserved, nil)
 	}
 }
 
 // Complete implements [store.Completer].
 func (e *Entry) Complete([]byte, error) {
 	s := e.server
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.complete(admission.Writes, &e.admitted)
-	s.runOrRefuseReads(e.sharingReads, nil)
-	for index := range e.deferredReads {
-		s.redispatch(&e.deferredReads[index].origin, e.deferredReads[index].operations)
+	if e.responses != nil {
+		e.responses.flush()
 	}
+	s.mutex.Lock()
+	defer s.unlockAndSend()
+	s.recordCompletion(admission.Writes, &e.admissionRecord)
+	s.runOrRefuseReads(e.sharingReads, nil)
+	s.writes.appliedNumber = e.number
 	s.recycleEntry(e)
-	s.advanceWaitingWrites()
+	s.checkParked(waitsForLogTime)
+	s.checkParked(waitsForAdmission)
 }
 
 // Fail reports that the entry will not reach the store with this tag, as
@@ -207,7 +212,7 @@ func (e *Entry) Complete([]byte, error) {
 func (e *Entry) Fail(err error) {
 	s := e.server
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	defer s.unlockAndSend()
 	switch {
 	case !errors.Is(err, replication.ErrDropped):
 		// No status means "not known yet". The clients send again, and deduplication answers them.
@@ -242,16 +247,10 @@ func (s *Server) refuseEntry(entry *Entry, status wire.Status) {
 		batch := &entry.batches[index]
 		_ = s.refuseAll(&batch.origin, entry.builder.Bytes()[batch.start:batch.end], status)
 	}
-	for index := range entry.deferredReads {
-		_ = s.refuseAll(&entry.deferredReads[index].origin, entry.deferredReads[index].operations, wire.StatusRetry)
-	}
 	s.recycleEntry(entry)
 }
 
 func (s *Server) recycleEntry(entry *Entry) {
-	for _, deferred := range entry.deferredReads {
-		s.held.size -= len(deferred.operations)
-	}
 	if buffer := entry.builder.Bytes(); len(s.writes.free) < maxFreeEntries && cap(buffer) <= maxRetainedSize {
 		clear(entry.batches)
 		*entry = Entry{server: s, batches: entry.batches[:0]}

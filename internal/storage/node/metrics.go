@@ -124,7 +124,7 @@ func (r *replica) collectDataPath(out metricWriter) {
 			out.writeCounter("refused_operations_total", "Attempts that were refused; overloaded means shed.", stats.Refused[status], "status", status.String())
 		}
 	}
-	out.writeGauge("held_bytes", "Operations that wait for a handoff or for a slow client.", float64(stats.HeldBytes))
+	out.writeGauge("held_bytes", "Parked operations, such as those that wait for a handoff.", float64(stats.ParkedBytes))
 	out.writeGauge("capacity_cost_per_second", "The estimated capacity, in 128-byte puts per second.", math.Float64frombits(r.reporter.capacityBits.Load()))
 	out.writeGauge("oldest_handoff_seconds", "How long this replica has seen its oldest unfinished handoff.", time.Duration(r.reporter.oldestHandoffAge.Load()).Seconds())
 }

@@ -63,7 +63,8 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 	r.log, err = replication.Open(replication.Config{
 		Platform: config.Platform, Network: config.Network, Mux: n.mux, FS: config.FS, Directory: n.directory.Join(logDirectory),
 		Group: uint32(r.group), ReplicaID: r.id, Address: config.AdvertiseAddress, Members: stored.Members,
-		StateMachine: r.store, ApplyExecutor: r.applier, Observer: r, Source: r.data, Logger: config.Logger, Limits: config.LogLimits,
+		StateMachine: timedStore{r.store}, ApplyExecutor: r.applier, Observer: r, Source: r.data,
+		Logger: config.Logger, Limits: config.LogLimits,
 		Clock: n.clock, IsDiskImpaired: r.store.IsDiskFull,
 		GetStateSize: func() int64 { return int64(r.store.GetStats().DiskBytes) },
 	})
@@ -122,6 +123,17 @@ func (r *replica) HandleLeadership(leadership replication.Leadership) {
 	r.data.SetLeadership(leadership)
 	r.handoff.Notify()
 	r.reporter.setLeadership(leadership)
+}
+
+// timedStore tells an entry of client operations when its application begins.
+type timedStore struct{ *store.Store }
+
+// Apply implements [replication.StateMachine].
+func (s timedStore) Apply(entry replication.Entry) error {
+	if clientEntry, isClientEntry := entry.Tag.(*datapath.Entry); isClientEntry {
+		clientEntry.MarkCommitted()
+	}
+	return s.Store.Apply(entry)
 }
 
 // failable is what the tags of all proposals have in common.

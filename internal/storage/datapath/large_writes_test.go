@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
@@ -26,7 +27,7 @@ func TestLargeWritesWaitForAdmission(t *testing.T) {
 	first, second := l.connect("first", transport.RoleWrite), l.connect("second", transport.RoleWrite)
 	first.sendLargePuts(16, wire.FlagCounted)
 	require.Equal(t, []wire.Status{0, wire.StatusOverloaded}, slices.Compact(first.getStatuses(1)))
-	require.Greater(t, l.server.GetStats().HeldBytes, 6*wire.MaxValueSize)
+	require.Greater(t, l.server.GetStats().ParkedBytes, 6*wire.MaxValueSize)
 
 	second.sendLargePuts(1, 0)
 	second.sendLargePuts(3, wire.FlagCounted)
@@ -34,12 +35,12 @@ func TestLargeWritesWaitForAdmission(t *testing.T) {
 	require.Equal(t, []wire.Status{wire.StatusOK, wire.StatusOverloaded}, slices.Compact(first.getStatuses(1)))
 	expected := []wire.Status{wire.StatusOverloaded, wire.StatusOK, wire.StatusOK, wire.StatusOverloaded}
 	require.Equal(t, expected, second.getStatuses(1), "the reserve takes two retries of a connection")
-	require.Zero(t, l.server.GetStats().HeldBytes)
+	require.Zero(t, l.server.GetStats().ParkedBytes)
 }
 
 func TestWaitingWritesAreAlwaysAnswered(t *testing.T) {
 	for expected, change := range map[wire.Status]func(*leader){
-		wire.StatusOverloaded: func(l *leader) { l.world.RunFor(maxWaitTime) },
+		wire.StatusOverloaded: func(l *leader) { l.world.RunFor(timing.MaxParkTime) },
 		wire.StatusNotLeader:  func(l *leader) { l.server.SetLeadership(replication.Leadership{Term: 2}) },
 	} {
 		l := newOwner(t)
@@ -47,8 +48,8 @@ func TestWaitingWritesAreAlwaysAnswered(t *testing.T) {
 		c.sendLargePuts(8, 0)
 		require.Empty(t, c.results)
 		change(l)
-		l.world.RunFor(waitingInterval + settleTime)
+		l.world.RunFor(parkTick + settleTime)
 		require.Equal(t, []wire.Status{0, expected}, slices.Compact(c.getStatuses(1)))
-		require.Zero(t, l.server.GetStats().HeldBytes)
+		require.Zero(t, l.server.GetStats().ParkedBytes)
 	}
 }

@@ -33,14 +33,10 @@ func (c *capturingConn) Send(_ transport.Kind, frame []byte) bool {
 func (c *capturingConn) decodeStatuses(t *testing.T) map[uint64]wire.Status {
 	statuses := map[uint64]wire.Status{}
 	for _, frame := range c.frames {
-		var response wire.Response
-		_, err := response.Decode(frame)
-		require.NoError(t, err)
-		for rest := response.Results; len(rest) > 0; {
-			var result wire.Result
-			size, err := result.Decode(rest)
-			require.NoError(t, err)
-			statuses[result.Sequence], rest = result.Status, rest[size:]
+		for _, response := range decodeResponses(t, frame) {
+			for _, result := range decodeResults(t, response.Results) {
+				statuses[result.Sequence] = result.Status
+			}
 		}
 	}
 	return statuses
@@ -69,18 +65,79 @@ func encodeMixedOperations(count int) (encoded []byte) {
 	return encoded
 }
 
-func TestRunsHaveTheEffectOfTheirUnits(t *testing.T) {
+func (l *leader) decodeFrame(conn transport.Conn, request *wire.Request) *decodedFrame {
+	frame := &decodedFrame{}
+	_, err := frame.decode(conn, request.Append(nil), l.store.Ownership(), l.process.Monotonic())
+	require.NoError(l.t, err)
+	return frame
+}
+
+func (l *leader) dispatchFrame(frame *decodedFrame) {
+	l.server.mutex.Lock()
+	defer l.server.unlockAndSend()
+	require.NoError(l.t, l.server.dispatcher.dispatchFrame(frame, l.process.Monotonic()))
+}
+
+func TestSessionsOfAFrameShareAnEntryARoundAndTheirResponseFrames(t *testing.T) {
+	const sessionCount = 100
+	l, conn := newOwner(t), &capturingConn{}
+	var frame []byte
+	for index := range uint64(sessionCount) {
+		frame = l.newRequest(index, 2*index+1, newPut("a", "1"), newGet("b")).Append(frame)
+	}
+	require.NoError(t, l.server.HandleFrame(conn, transport.KindData, frame))
+	require.Len(t, l.barriers, 1)
+	indexBefore := l.index
+	l.serve()
+	require.Equal(t, indexBefore+1, l.index)
+	require.Len(t, conn.decodeStatuses(t), 2*sessionCount)
+	require.Len(t, conn.frames, 2, "one frame for the entry, and one for the round")
+}
+
+func TestFrameWithMoreThanTheMostRequestsIsAnsweredWhole(t *testing.T) {
+	l, conn := newOwner(t), &capturingConn{}
+	var frame []byte
+	for index := range uint64(maxRequestCount + 1) {
+		frame = l.newRequest(index, index+1, newGet("a")).Append(frame)
+	}
+	require.NoError(t, l.server.HandleFrame(conn, transport.KindData, frame))
+	l.serve()
+	require.Len(t, conn.decodeStatuses(t), maxRequestCount+1)
+}
+
+func TestResponsesDivideTheirTimeAtTheNodeIntoStages(t *testing.T) {
+	l, conn := newOwner(t), &capturingConn{}
+	require.NoError(t, l.server.HandleFrame(conn, transport.KindData, l.newRequest(1, 1, newPut("a", "1")).Append(nil)))
+	l.world.RunFor(time.Millisecond)
+	proposal, _ := l.server.TakeProposal()
+	l.world.RunFor(2 * time.Millisecond)
+	proposal.Tag.(*Entry).MarkCommitted()
+	l.world.RunFor(3 * time.Millisecond)
+	l.apply(proposal)
+	expected := wire.NodeStages{Admission: time.Millisecond, Log: 2 * time.Millisecond, Apply: 3 * time.Millisecond}
+	require.Equal(t, expected, decodeResponses(t, conn.frames[0])[0].Stages)
+
+	require.NoError(t, l.server.HandleFrame(conn, transport.KindData, l.newRequest(1, 2, newGet("a")).Append(nil)))
+	l.world.RunFor(4 * time.Millisecond)
+	l.serve()
+	stages := decodeResponses(t, conn.frames[1])[0].Stages
+	require.Zero(t, stages.Admission)
+	require.Equal(t, 4*time.Millisecond+settleTime, stages.Log)
+}
+
+func TestRunsHaveTheEffectOfTheirChains(t *testing.T) {
 	const operationCount = 30_000
 	operations := encodeMixedOperations(operationCount)
 	dispatch := func(usesRuns bool) (map[uint64]wire.Status, [2]uint64) {
 		l, conn := newOwner(t), &capturingConn{}
-		var runs *runList
-		if usesRuns {
-			runs = newRunList(operations, l.store.Ownership())
-			require.Greater(t, len(runs.runs), 1000)
+		request := l.newRequest(1, 1)
+		request.Operations = operations
+		frame := l.decodeFrame(conn, request)
+		require.Greater(t, len(frame.runs), 1000)
+		if !usesRuns {
+			frame.requests[0].runs = nil
 		}
-		from := origin{group: 1, conn: conn, session: wire.SessionID{Birth: l.Now(), Random: 1}, watermark: 1, deadline: time.Minute}
-		require.NoError(t, l.server.intake.dispatch(&from, operations, nil, runs, l.process.Monotonic(), firstArrival))
+		l.dispatchFrame(frame)
 		l.serve()
 		stats := l.server.GetStats()
 		require.Positive(t, stats.Refused[wire.StatusOverloaded])
@@ -96,11 +153,10 @@ func TestRunsHaveTheEffectOfTheirUnits(t *testing.T) {
 
 func TestRunsOfAnEarlierOwnershipStateAreIgnored(t *testing.T) {
 	l, conn := newOwner(t), &capturingConn{}
-	operations := (&wire.Operation{Opcode: wire.OpGet, Sequence: 1, Generation: 1, Key: []byte("a")}).Append(nil)
-	runs := newRunList(operations, l.store.Ownership())
-	require.Len(t, runs.runs, 1)
+	frame := l.decodeFrame(conn, l.newRequest(1, 1, newGet("a")))
+	require.Len(t, frame.runs, 1)
 	l.applyRoutes(keyspace.Route{ID: 1, Generation: 2, Group: 1})
-	require.NoError(t, l.server.intake.dispatch(&origin{group: 1, conn: conn}, operations, nil, runs, 0, firstArrival))
+	l.dispatchFrame(frame)
 	require.Equal(t, map[uint64]wire.Status{1: wire.StatusRedirect}, conn.decodeStatuses(t))
 }
 
@@ -149,9 +205,7 @@ func TestEntryLingersBehindUnsentResponses(t *testing.T) {
 		l.server.Start(notifications)
 		sendPut := func() {
 			sequence++
-			request := wire.Request{Group: 1, Session: wire.SessionID{Birth: l.Now(), Random: 1}, Watermark: 1, Timeout: time.Second}
-			put := wire.Operation{Opcode: wire.OpPut, Sequence: sequence, Generation: 1, Key: []byte("a")}
-			request.Operations = put.Append(nil)
+			request := l.newRequest(1, sequence, newPut("a", "1"))
 			require.NoError(t, l.server.HandleFrame(conn, transport.KindData, request.Append(nil)))
 		}
 		sendPut()

@@ -1,0 +1,311 @@
+package datapath
+
+import (
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/admission"
+	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
+)
+
+// dispatchContext is the request whose operations are being dispatched, and their history on this node.
+type dispatchContext struct {
+	origin
+	// isRepeated operations were counted and have waited in a bounded queue, so they are not shed.
+	isRepeated bool
+	// completedFetch is set if the operations have waited for it.
+	completedFetch *fetch
+}
+
+// dispatcher admits, parks or refuses operations. Its caller holds Server.mutex, and brackets the requests
+// of a frame, or the batches that resume together, with begin and finish.
+type dispatcher struct {
+	server *Server
+
+	// These hold from begin to finish.
+	now        time.Duration
+	state      *ownership.State
+	recorder   sampler.Recorder
+	isDiskFull bool
+	// segment is the last one used, and route is its admission state.
+	segment *ownership.Segment
+	route   *admission.Route
+
+	// These hold for one request.
+	context  dispatchContext
+	canWrite bool
+	// importBatch is the open batch of operations that wait for a handoff in importSegment, or nil.
+	importBatch   *parkedBatch
+	importSegment *ownership.Segment
+	refusals      []byte
+	redirects     ownership.RedirectSet
+
+	chain operationChain
+}
+
+func (d *dispatcher) begin(now time.Duration) {
+	s := d.server
+	d.now = now
+	d.state = s.config.Store.Ownership()
+	d.recorder = s.config.Sampler.StartFrame()
+	d.isDiskFull = s.config.Store.IsDiskFull() || s.log.Status().LogError != nil
+	d.segment = nil
+	s.advanceAdmission(now)
+}
+
+// finish passes the admitted operations to the log. They share its next entry and its next quorum round.
+func (d *dispatcher) finish() {
+	d.recorder.Finish()
+	d.server.notifyLog(d.now)
+	d.server.startReadRound()
+}
+
+// dispatchFrame dispatches all requests of frame, up to an invalid one.
+func (d *dispatcher) dispatchFrame(frame *decodedFrame, now time.Duration) error {
+	s := d.server
+	if s.isServing() {
+		d.begin(now)
+		defer d.finish()
+		d.recorder.SetSender(frame.requests[0].session.Random)
+	}
+	for index := range frame.requests {
+		var err error
+		switch request := &frame.requests[index]; {
+		case request.group != s.config.Group:
+			err = s.refuseAll(&request.origin, request.operations, wire.StatusWrongGroup)
+		case !s.isServing():
+			err = s.refuseAll(&request.origin, request.operations, wire.StatusNotLeader)
+		default:
+			err = d.dispatchRequest(request, frame.state == d.state)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *dispatcher) dispatchRequest(request *decodedRequest, areRunsCurrent bool) error {
+	d.beginRequest(dispatchContext{origin: request.origin})
+	defer d.finishRequest()
+	if err := d.countHeldBack(request.heldBack); err != nil {
+		return err
+	}
+	operations := request.operations
+	for index := 0; areRunsCurrent && index < len(request.runs); index++ {
+		run := &request.runs[index]
+		if !d.admitRun(run, operations[:run.size]) {
+			_ = d.dispatchChains(operations[:run.size]) // appendRuns has validated them.
+		}
+		operations = operations[run.size:]
+	}
+	return d.dispatchChains(operations)
+}
+
+// redispatch treats validated operations that did not run as if they arrived now. completedFetch may be
+// nil. The caller holds the mutex, and has no dispatch in progress.
+func (s *Server) redispatch(from *origin, operations []byte, completedFetch *fetch) {
+	d := &s.dispatcher
+	switch now := s.config.Platform.Monotonic(); {
+	case !s.isServing():
+		_ = s.refuseAll(from, operations, wire.StatusNotLeader)
+	case now > from.deadline:
+		_ = s.refuseAll(from, operations, wire.StatusRetry)
+	default:
+		d.begin(now)
+		d.recorder.SetSender(from.session.Random)
+		d.beginRequest(dispatchContext{origin: *from, isRepeated: true, completedFetch: completedFetch})
+		_ = d.dispatchChains(operations)
+		d.finishRequest()
+		d.finish()
+	}
+}
+
+func (d *dispatcher) beginRequest(context dispatchContext) {
+	d.context = context
+	d.canWrite = context.conn.PeerRole() >= transport.RoleWrite
+	d.server.admission.SetTimeLeft(context.deadline - d.now)
+}
+
+func (d *dispatcher) finishRequest() {
+	d.server.closeWriteBatch(d.now)
+	d.server.closeReadBatch(d.now)
+	d.closeImportBatch()
+	d.sendRefusals(&d.context.origin)
+}
+
+func (d *dispatcher) countHeldBack(encoded []byte) error {
+	for len(encoded) > 0 {
+		var held wire.HeldBack
+		size, err := held.Decode(encoded)
+		if err != nil {
+			return err
+		}
+		encoded = encoded[size:]
+		if segment := d.state.Find(held.Key); segment.IsAcquired() {
+			d.recorder.RecordHeldBack(&held)
+			d.getRoute(segment).Offer(sampler.EstimateCost(held.Opcode, len(held.Key), int(held.Size)) * float64(held.Count))
+		}
+	}
+	return nil
+}
+
+func (d *dispatcher) getRoute(segment *ownership.Segment) *admission.Route {
+	if segment != d.segment {
+		d.segment = segment
+		d.route = d.server.admission.GetRoute(segment.ID)
+	}
+	return d.route
+}
+
+// admitRun has the effect of admitting each chain of run. It returns false, and has no effect, if one
+// might be sampled, parked or refused.
+func (d *dispatcher) admitRun(run *operationRun, encoded []byte) bool {
+	mayRefuseWrites := !d.canWrite || d.isDiskFull
+	if run.segment == nil || run.class == admission.Writes && mayRefuseWrites {
+		return false
+	}
+	controller, route := d.server.admission, d.getRoute(run.segment)
+	if !controller.HasRoomAfter(route, run.class, run.cost) {
+		return false
+	}
+	isRecorded := d.recorder.RecordUnlessSampled(run.sampledCost)
+	if isRecorded {
+		controller.Admit(route, run.class, run.cost)
+		d.enqueueRun(run, encoded)
+	}
+	return isRecorded
+}
+
+func (d *dispatcher) dispatchChains(operations []byte) error {
+	for len(operations) > 0 {
+		if err := d.chain.decode(operations); err != nil {
+			return err
+		}
+		operations = operations[len(d.chain.encoded):]
+		d.dispatchChain(&d.chain)
+	}
+	return nil
+}
+
+func (d *dispatcher) dispatchChain(chain *operationChain) {
+	if chain.needsLog() && !d.canWrite {
+		d.refuseChain(chain, wire.StatusPermissionDenied)
+		return
+	}
+	first := &chain.first
+	segment := d.state.Find(first.Key)
+	switch segment.CheckArrival(first.Key, first.Generation) {
+	case ownership.Serve:
+		d.admitChain(chain, segment)
+	case ownership.Wait:
+		d.dispatchMovingChain(chain, segment)
+	case ownership.Redirect:
+		d.redirects.Add(d.state, first.Key, first.Generation)
+		d.refuseChain(chain, wire.StatusRedirect)
+	case ownership.Retry:
+		d.refuseChain(chain, wire.StatusRetry)
+	}
+}
+
+// countOffered samples chain and sets its cost, which also bounds its memory.
+func (d *dispatcher) countOffered(chain *operationChain) {
+	if chain.count == 1 {
+		chain.cost = d.countOperation(&chain.first)
+	} else {
+		chain.cost = 0
+		chain.visitOperations(func(operation *wire.Operation) { chain.cost += d.countOperation(operation) })
+	}
+	chain.cost = chain.addMemoryCost(chain.cost)
+}
+
+func (d *dispatcher) countOperation(operation *wire.Operation) admission.Cost {
+	if d.context.isRepeated {
+		operation.Flags |= wire.FlagCounted
+	}
+	return d.recorder.Record(operation)
+}
+
+func (d *dispatcher) admitChain(chain *operationChain, segment *ownership.Segment) {
+	controller, class := d.server.admission, chain.getClass()
+	d.countOffered(chain)
+	// A delete is admitted on a full disk, because it is how users free space.
+	needsSpace := chain.count > 1 || chain.hasWrite && chain.first.Opcode != wire.OpDelete
+	switch {
+	case d.isDiskFull && needsSpace:
+		d.refuseChain(chain, wire.StatusDiskFull)
+		return
+	case d.context.isRepeated:
+		controller.Readmit(class, chain.cost)
+	case !controller.Admit(d.getRoute(segment), class, chain.cost):
+		if isParked := d.parkLargeWrite(chain); !isParked {
+			d.shedChain(chain)
+		}
+		return
+	}
+	d.enqueueRun(&operationRun{segment: segment, class: class, count: chain.count, cost: chain.cost}, chain.encoded)
+}
+
+// enqueueRun copies the admitted operations of run into the open entry or read task.
+func (d *dispatcher) enqueueRun(run *operationRun, encoded []byte) {
+	s := d.server
+	s.stats.Admitted[run.class] += uint64(run.count)
+	if run.segment.Phase == ownership.Importing {
+		s.stats.ImportingCount += uint64(run.count)
+		s.stats.ImportingRoute = run.segment.ID
+	}
+	if run.class == admission.Writes {
+		s.appendWrites(&d.context, encoded, run.cost, d.now)
+	} else {
+		s.appendReads(&d.context.origin, encoded, run.cost, d.now)
+	}
+}
+
+// shedChain refuses a chain that countOffered has counted, and reports the overload to the sampler.
+func (d *dispatcher) shedChain(chain *operationChain) {
+	d.recorder.RecordShed(chain.cost)
+	d.refuseChain(chain, wire.StatusOverloaded)
+}
+
+func (d *dispatcher) refuseChain(chain *operationChain, status wire.Status) {
+	d.server.stats.Refused[status] += uint64(chain.count)
+	chain.visitOperations(func(operation *wire.Operation) {
+		result := wire.Result{Sequence: operation.Sequence, Status: status}
+		d.refusals = result.Append(d.refusals)
+	})
+}
+
+// sendRefusals queues the refusals of one request. They leave when the mutex is released.
+func (d *dispatcher) sendRefusals(to *origin) {
+	if len(d.refusals) == 0 {
+		return
+	}
+	s := d.server
+	response := wire.Response{RetryAfter: admission.RetryAfter, Routes: d.redirects.Encode(), Results: d.refusals}
+	response.Stages.Admission = s.config.Platform.Monotonic() - to.arrivalTime
+	if !s.leadership.IsLeader && to.group == s.config.Group {
+		response.Leader = []byte(s.leadership.LeaderAddress)
+	}
+	if s.refusals == nil {
+		s.refusals = s.newOutbox()
+	}
+	s.refusals.addResponse(to, &response)
+	d.refusals = d.refusals[:0]
+	d.redirects.Reset()
+}
+
+// refuseAll answers each of operations with status. The caller holds the mutex, and has no request in progress.
+func (s *Server) refuseAll(to *origin, operations []byte, status wire.Status) error {
+	d := &s.dispatcher
+	defer d.sendRefusals(to)
+	for len(operations) > 0 {
+		if err := d.chain.decode(operations); err != nil {
+			return err
+		}
+		operations = operations[len(d.chain.encoded):]
+		d.refuseChain(&d.chain, status)
+	}
+	return nil
+}

@@ -1,0 +1,130 @@
+package datapath
+
+import (
+	"sync"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/admission"
+	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
+)
+
+const (
+	// maxRunCost keeps a run short enough that few have a sampled operation or cross an admission limit.
+	maxRunCost = 8
+	// These bound the memory of a decodedFrame. Further operations are dispatched one by one, and further
+	// requests as another frame.
+	maxRunCount     = 4096
+	maxRequestCount = 1024
+)
+
+// origin is the request that some operations came from.
+type origin struct {
+	conn transport.Conn
+	// The fields up to watermark are those of the [wire.Request].
+	channel   uint32
+	group     keyspace.GroupID
+	session   wire.SessionID
+	sendTime  time.Duration
+	watermark uint64
+	// arrivalTime is monotonic, and so is deadline, after which the client needs no answer.
+	arrivalTime, deadline time.Duration
+	// wasDeferred is set once log time has passed the request's arrival, so it alone expires keys.
+	// Otherwise a scan of keys that become due faster than entries commit would never finish.
+	wasDeferred bool
+}
+
+// operationRun is consecutive chains of a request. If segment is set, they have one class, segment serves
+// all of them, and each is a single operation that was not counted before, so the dispatcher may admit
+// them without decoding them.
+type operationRun struct {
+	segment     *ownership.Segment
+	class       admission.Class
+	size, count int
+	// cost is the sum of the chains' costs for admission, and sampledCost that for the sampler.
+	cost, sampledCost admission.Cost
+}
+
+// decodedRequest is one request of a frame. runs cover a prefix of operations.
+type decodedRequest struct {
+	origin
+	heldBack, operations []byte
+	runs                 []operationRun
+}
+
+// decodedFrame is the requests of a frame, divided into runs. That is most of the work of a dispatch and
+// has no effect, so it happens on all cores, before Server.mutex is taken.
+type decodedFrame struct {
+	// state is the one that the segments of runs belong to.
+	state    *ownership.State
+	requests []decodedRequest
+	runs     []operationRun
+	chain    operationChain
+}
+
+var framePool = sync.Pool{New: func() any { return &decodedFrame{} }}
+
+// decode overwrites f with the first requests of payload, which arrived at now, and returns the others.
+func (f *decodedFrame) decode(
+	conn transport.Conn, payload []byte, state *ownership.State, now time.Duration,
+) (remaining []byte, err error) {
+	f.reset()
+	f.state = state
+	var request wire.Request
+	for len(payload) > 0 && len(f.requests) < maxRequestCount {
+		size, err := request.Decode(payload)
+		if err != nil {
+			return nil, err
+		}
+		payload = payload[size:]
+		from := origin{
+			conn: conn, channel: request.Channel, group: request.Group, session: request.Session,
+			sendTime: request.SendTime, watermark: request.Watermark, arrivalTime: now, deadline: now + request.Timeout,
+		}
+		f.requests = append(f.requests, decodedRequest{
+			origin: from, heldBack: request.HeldBack, operations: request.Operations, runs: f.appendRuns(request.Operations),
+		})
+	}
+	return payload, nil
+}
+
+// appendRuns returns the runs of operations. It stops before an invalid one, which the dispatcher reports.
+func (f *decodedFrame) appendRuns(operations []byte) []operationRun {
+	startIndex := len(f.runs)
+	chain, first := &f.chain, &f.chain.first
+	var last *operationRun
+	for len(operations) > 0 && len(f.runs) < maxRunCount {
+		if chain.decode(operations) != nil {
+			break
+		}
+		operations = operations[len(chain.encoded):]
+		class, segment := chain.getClass(), f.state.Find(first.Key)
+		isSimple := chain.count == 1 && first.Flags&wire.FlagCounted == 0
+		if !isSimple || segment.CheckArrival(first.Key, first.Generation) != ownership.Serve {
+			if last == nil || last.segment == nil {
+				break // A request of retries or redirects would be decoded twice for no gain.
+			}
+			segment = nil
+		}
+		if last == nil || last.segment != segment || last.class != class || last.cost >= maxRunCost {
+			f.runs = append(f.runs, operationRun{segment: segment, class: class})
+			last = &f.runs[len(f.runs)-1]
+		}
+		cost := sampler.EstimateOperationCost(first)
+		last.size += len(chain.encoded)
+		last.count++
+		last.cost += chain.addMemoryCost(cost)
+		last.sampledCost += cost
+	}
+	return f.runs[startIndex:]
+}
+
+// reset drops the references to the payload and the connection.
+func (f *decodedFrame) reset() {
+	clear(f.requests)
+	clear(f.runs)
+	*f = decodedFrame{requests: f.requests[:0], runs: f.runs[:0]}
+}

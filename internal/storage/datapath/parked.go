@@ -1,0 +1,233 @@
+package datapath
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/admission"
+	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+)
+
+const (
+	// parkTick is the period of the timer while operations are parked. It is about the time in which a
+	// socket takes a congested backlog, for which no event exists.
+	parkTick = 2 * time.Millisecond
+	// handoffCheckInterval spaces the timer's checks of waitsForHandoff. That list can be long, and events
+	// resume its batches, so the timer only expires them.
+	handoffCheckInterval = 20 * time.Millisecond
+	// parkedBatchOverhead is the memory of a parkedBatch apart from its operations.
+	parkedBatchOverhead = 256
+	// minParkedWriteSize is the encoded size from which a write waits for admission instead of being
+	// shed, because receiving it again would take a material share of the capacity.
+	minParkedWriteSize = 64 << 10
+)
+
+// parkReason is the condition that a parked batch waits for. See Server.isResumable.
+type parkReason uint8
+
+const (
+	waitsForHandoff   parkReason = iota // A span's Acquire, a fetch or the import of an interval.
+	waitsForSocket                      // Reads whose connection has too many unsent responses.
+	waitsForAdmission                   // A large write that admission had no room for.
+	waitsForLogTime                     // Reads of a key that is due, but not yet by log time.
+	parkReasonCount
+)
+
+// parkedBatch is operations of one request that have been counted as offered load, but cannot run yet.
+type parkedBatch struct {
+	origin
+	operations []byte
+	// handoff is the state of waitsForHandoff.
+	handoff handoffWait
+	// key and cost are those of the write, for waitsForAdmission.
+	key  []byte
+	cost admission.Cost
+	// entryNumber is the entry that advances log time, for waitsForLogTime.
+	entryNumber uint64
+}
+
+// parkedQueue is all operations that wait outside the log and the read rounds. They share one memory
+// budget, one time limit and one timer.
+type parkedQueue struct {
+	// lists are in the order of parking. They are separate so that an event visits only its own waiters.
+	lists [parkReasonCount][]*parkedBatch
+	// size is the memory of all batches. Invariant: size <= Config.QueueBytes.
+	size             int
+	isTimerActive    bool
+	isCheckQueued    bool
+	handoffCheckTime time.Duration
+}
+
+// hasRoomToPark reports whether a batch of size bytes leaves the parked queue within maxSize.
+func (s *Server) hasRoomToPark(size, maxSize int) bool {
+	return !s.closed && s.parked.size+parkedBatchOverhead+size <= maxSize
+}
+
+// parkBatch parks a copy of operations. The caller holds the mutex and has checked hasRoomToPark.
+func (s *Server) parkBatch(reason parkReason, from *origin, operations []byte) *parkedBatch {
+	q := &s.parked
+	batch := &parkedBatch{origin: *from, operations: bytes.Clone(operations)}
+	q.lists[reason] = append(q.lists[reason], batch)
+	q.size += parkedBatchOverhead + len(operations)
+	s.startParkTimer()
+	return batch
+}
+
+func (q *parkedQueue) extendBatch(batch *parkedBatch, operations []byte) {
+	batch.operations = append(batch.operations, operations...)
+	q.size += len(operations)
+}
+
+func (s *Server) startParkTimer() {
+	q := &s.parked
+	if q.isTimerActive || q.size == 0 {
+		return
+	}
+	q.isTimerActive = true
+	s.timers.After(parkTick, func() {
+		s.mutex.Lock()
+		defer s.unlockAndSend()
+		q.isTimerActive = false
+		isHandoffCheckDue := s.config.Platform.Monotonic()-q.handoffCheckTime >= handoffCheckInterval
+		for reason := range parkReasonCount {
+			if reason != waitsForHandoff || isHandoffCheckDue {
+				s.checkParked(reason)
+			}
+		}
+		s.startParkTimer()
+	})
+}
+
+// queueHandoffCheck checks the batches of waitsForHandoff soon. Events until then share that check. The
+// caller holds the mutex.
+func (s *Server) queueHandoffCheck() {
+	q := &s.parked
+	if q.isCheckQueued || len(q.lists[waitsForHandoff]) == 0 {
+		return
+	}
+	q.isCheckQueued = true
+	s.timers.Submit(func() {
+		s.mutex.Lock()
+		defer s.unlockAndSend()
+		q.isCheckQueued = false
+		s.checkParked(waitsForHandoff)
+	})
+}
+
+// checkParked resumes or refuses the batches of one list whose wait has ended. The caller holds the mutex.
+func (s *Server) checkParked(reason parkReason) {
+	q := &s.parked
+	batches := q.lists[reason]
+	if len(batches) == 0 {
+		return
+	}
+	now, state := s.config.Platform.Monotonic(), s.config.Store.Ownership()
+	if reason == waitsForHandoff {
+		q.handoffCheckTime = now
+	}
+	q.lists[reason] = nil // A dispatch may park operations again.
+	waiting := batches[:0]
+	for _, batch := range batches {
+		isExpired := now > min(batch.deadline, batch.arrivalTime+timing.MaxParkTime)
+		canResume := !s.isServing() || s.isResumable(reason, batch, state, now)
+		if !canResume && !isExpired {
+			waiting = append(waiting, batch)
+			continue
+		}
+		q.size -= parkedBatchOverhead + len(batch.operations)
+		if canResume {
+			s.redispatch(&batch.origin, batch.operations, batch.handoff.getCompletedFetch())
+		} else {
+			s.expireBatch(reason, batch)
+		}
+	}
+	clear(batches[len(waiting):])
+	q.lists[reason] = append(waiting, q.lists[reason]...)
+}
+
+func (s *Server) isResumable(reason parkReason, batch *parkedBatch, state *ownership.State, now time.Duration) bool {
+	switch reason {
+	case waitsForHandoff:
+		return s.hasHandoffAdvanced(&batch.handoff, state)
+	case waitsForSocket:
+		return !s.output.IsCongested(batch.conn)
+	case waitsForAdmission:
+		s.advanceAdmission(now)
+		s.admission.SetTimeLeft(batch.deadline - now)
+		return s.admission.HasRoom(s.admission.GetRoute(state.Find(batch.key).ID), admission.Writes)
+	default:
+		return s.writes.appliedNumber >= batch.entryNumber
+	}
+}
+
+func (s *Server) expireBatch(reason parkReason, batch *parkedBatch) {
+	status := wire.StatusRetry
+	if reason == waitsForAdmission {
+		status = wire.StatusOverloaded
+		recorder := s.config.Sampler.StartFrame()
+		recorder.RecordShed(batch.cost)
+		recorder.Finish()
+	}
+	_ = s.refuseAll(&batch.origin, batch.operations, status) // The dispatcher has validated them.
+}
+
+// parkLargeWrite parks a chain that admission has no room for, or returns false if it must be shed.
+func (d *dispatcher) parkLargeWrite(chain *operationChain) bool {
+	if len(chain.encoded) < minParkedWriteSize || !chain.needsLog() {
+		return false
+	}
+	// Half of the queue is reserved for retries from connections that have little in it. Otherwise a
+	// client would refill each slot that it frees, and starve those that were shed.
+	s := d.server
+	maxSize := s.config.QueueBytes
+	isRetry := chain.first.Flags&wire.FlagCounted != 0
+	if !isRetry || s.parked.countWriteBytes(d.context.conn) > wire.MaxValueSize*3/2 {
+		maxSize /= 2
+	}
+	if !s.hasRoomToPark(len(chain.encoded), maxSize) {
+		return false
+	}
+	batch := s.parkBatch(waitsForAdmission, &d.context.origin, chain.encoded)
+	batch.key = bytes.Clone(chain.first.Key)
+	batch.cost = chain.cost
+	return true
+}
+
+func (q *parkedQueue) countWriteBytes(conn transport.Conn) (size int) {
+	for _, batch := range q.lists[waitsForAdmission] {
+		if batch.conn == conn {
+			size += len(batch.operations)
+		}
+	}
+	return size
+}
+
+// parkCongestedReads parks reads whose results cannot be sent yet. A refusal would make the client back
+// off, although a client that reads many large values only needs its socket to drain. The caller holds
+// the mutex.
+func (s *Server) parkCongestedReads(from *origin, operations []byte) {
+	if !s.hasRoomToPark(len(operations), s.config.QueueBytes) {
+		_ = s.refuseAll(from, operations, wire.StatusOverloaded)
+		return
+	}
+	batch := s.parkBatch(waitsForSocket, from, operations)
+	// The limit also holds once the reads are admitted again, because their client may have stopped reading.
+	batch.deadline = min(batch.deadline, batch.arrivalTime+timing.MaxParkTime)
+}
+
+// parkDueReads runs operations again after the next entry, which may be empty. The caller holds the mutex.
+func (s *Server) parkDueReads(from *origin, operations []byte) {
+	if !s.isServing() || !s.hasRoomToPark(len(operations), s.config.QueueBytes) {
+		_ = s.refuseAll(from, operations, wire.StatusRetry)
+		return
+	}
+	entry := s.getOpenEntry()
+	entry.advancesLogTime = true
+	batch := s.parkBatch(waitsForLogTime, from, operations)
+	batch.entryNumber = entry.number
+	batch.wasDeferred = true
+	s.log.NotifyProposal()
+}
