@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -90,6 +91,20 @@ func TestWithoutCluster(t *testing.T) {
 	require.NoError(t, store.Close())
 	newChecker(t, client.ErrClosed)(future.Wait())
 	newChecker(t, client.ErrClosed)(store.Get(ctx, "k"))
+}
+
+// expiringContext stands for a context whose deadline passes between the calls of Deadline and Err.
+type expiringContext struct{ context.Context }
+
+func (expiringContext) Deadline() (time.Time, bool) { return time.Now().Add(time.Hour), true }
+func (expiringContext) Err() error                  { return context.DeadlineExceeded }
+
+func TestDeadlineDuringSubmissionIsATimeout(t *testing.T) {
+	store := newClient(t, client.Config{Endpoints: strings.Split(os.Getenv("HOLLOWBROOK_ENDPOINTS"), ",")})
+	_, err := store.Put(expiringContext{t.Context()}, "key", nil)
+	for _, expected := range []error{client.ErrNotApplied, client.ErrTimeout, context.DeadlineExceeded} {
+		require.ErrorIs(t, err, expected)
+	}
 }
 
 func TestWithCluster(t *testing.T) {

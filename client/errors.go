@@ -28,9 +28,16 @@ var (
 	ErrOverflow = errors.New("the increment would overflow int64")
 	// ErrNotInteger reports that the value of an increment's key is not a decimal int64.
 	ErrNotInteger = errors.New("the value is not a decimal int64")
+	// ErrIdempotencyMismatch reports that the idempotency key was used for a write with other arguments.
+	ErrIdempotencyMismatch = errors.New("the idempotency key was used with other arguments")
 	// ErrInvalidArgument reports an exceeded limit or an option that does not suit the operation.
 	ErrInvalidArgument = wire.ErrInvalidOperation
 )
+
+// ErrRetentionExceeded reports that the time given to [WithFirstAttempt] is so long ago that the cluster
+// may have forgotten that attempt. This call changed nothing, but the outcome is [ErrUnknownOutcome],
+// because an earlier one may have applied.
+var ErrRetentionExceeded = errors.New("the first attempt is older than the retention of idempotency keys")
 
 // These causes come with either outcome, as does context.Canceled. If the context's deadline has
 // passed, the error also matches context.DeadlineExceeded.
@@ -46,8 +53,8 @@ var (
 	ErrPermissionDenied = dispatch.ErrPermissionDenied
 	// ErrDisconnected reports that the connection to Config.Gateway failed.
 	ErrDisconnected = relay.ErrDisconnected
-	// ErrResultExpired reports that a write was retried for longer than the five minutes for which
-	// a group remembers its result.
+	// ErrResultExpired reports that a retried write's group no longer has its result. A group keeps
+	// results for at most five minutes, and at most 4 MiB of them.
 	ErrResultExpired = dispatch.ErrResultExpired
 	// ErrClosed reports a call of [Client.Close].
 	ErrClosed = dispatch.ErrClosed
@@ -64,6 +71,10 @@ func getFailureCause(opcode wire.Opcode, result *wire.Result) error {
 		return ErrOverflow
 	case wire.StatusNotInteger:
 		return ErrNotInteger
+	case wire.StatusIdempotencyMismatch:
+		return ErrIdempotencyMismatch
+	case wire.StatusRetentionExceeded:
+		return ErrRetentionExceeded
 	}
 	if !result.Found && (opcode == wire.OpGet || opcode == wire.OpExpire) {
 		return ErrNotFound

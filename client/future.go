@@ -103,13 +103,13 @@ func (c *Client) startOperation(ctx context.Context, operation wire.Operation, o
 	if len(options) > 0 {
 		operation, err = applyOptions(operation, options)
 	}
-	switch {
+	switch contextError := ctx.Err(); {
 	case err != nil:
 		err = &dispatch.Error{Cause: err}
-	case timeout <= 0:
+	case timeout <= 0 || errors.Is(contextError, context.DeadlineExceeded):
 		err = &dispatch.Error{Cause: ErrTimeout}
-	case ctx.Err() != nil:
-		err = &dispatch.Error{Cause: ctx.Err()}
+	case contextError != nil:
+		err = &dispatch.Error{Cause: contextError}
 	default:
 		err = c.engine.Submit(&operation, c.platform.Monotonic()+timeout, future.complete, 0)
 	}
@@ -126,7 +126,8 @@ func (f *Future) complete(_ uint64, result *wire.Result, err error) {
 	defer close(f.done)
 	if err != nil {
 		f.err = err
-		if deadline, hasDeadline := f.ctx.Deadline(); hasDeadline && !time.Now().Before(deadline) {
+		deadline, hasDeadline := f.ctx.Deadline()
+		if hasDeadline && !time.Now().Before(deadline) || errors.Is(f.ctx.Err(), context.DeadlineExceeded) {
 			f.err = fmt.Errorf("%w (%w)", err, context.DeadlineExceeded)
 		}
 		return
@@ -136,7 +137,7 @@ func (f *Future) complete(_ uint64, result *wire.Result, err error) {
 		f.result.Counter, _ = strconv.ParseInt(string(result.Value), 10, 64) // Absent is 0.
 	}
 	if cause := getFailureCause(f.opcode, result); cause != nil {
-		f.err = &dispatch.Error{Cause: cause}
+		f.err = &dispatch.Error{Cause: cause, Unknown: result.Status == wire.StatusRetentionExceeded}
 	}
 }
 

@@ -26,6 +26,7 @@ const (
 	deleteOnly    opcodeSet = 1 << wire.OpDelete
 	incrementOnly opcodeSet = 1 << wire.OpIncrement
 	expireOnly    opcodeSet = 1 << wire.OpExpire
+	anyWrite                = putOnly | deleteOnly | incrementOnly | expireOnly
 )
 
 type optionKind uint8
@@ -53,6 +54,9 @@ func applyOptions(operation wire.Operation, options []Option) (wire.Operation, e
 	}
 	if operation.HasLowerBound && operation.HasUpperBound && operation.LowerBound > operation.UpperBound {
 		return operation, fmt.Errorf("%w: lower bound %d exceeds upper bound %d", ErrInvalidArgument, operation.LowerBound, operation.UpperBound)
+	}
+	if operation.AttemptAge != 0 && len(operation.IdempotencyKey) == 0 {
+		return operation, fmt.Errorf("%w: option WithFirstAttempt needs WithIdempotencyKey", ErrInvalidArgument)
 	}
 	return operation, nil
 }
@@ -122,14 +126,29 @@ func WithUpperBound(bound int64) Option {
 	return Option{name: "WithUpperBound", opcodes: incrementOnly, apply: func(o *wire.Operation) { o.HasUpperBound, o.UpperBound = true, bound }}
 }
 
-// WithIdempotencyKey makes a write safe to repeat. For 10 minutes, a write to the same key with the
-// same idempotencyKey, from any client, has no effect and returns the first write's result.
+// WithIdempotencyKey makes a write safe to repeat. For the cluster's idempotency retention, 10 minutes
+// by default, a write to the same key with the same idempotencyKey, from any client, has no effect. It
+// returns the first write's result, or [ErrIdempotencyMismatch] if its arguments differ. Add
+// [WithFirstAttempt], or a later repeat applies again.
 func WithIdempotencyKey(idempotencyKey string) Option {
-	option := Option{name: "WithIdempotencyKey", opcodes: putOnly | deleteOnly | incrementOnly | expireOnly, apply: func(o *wire.Operation) {
+	option := Option{name: "WithIdempotencyKey", opcodes: anyWrite, apply: func(o *wire.Operation) {
 		o.IdempotencyKey = []byte(idempotencyKey)
 	}}
 	if idempotencyKey == "" {
 		option.problem = "idempotencyKey is empty"
+	}
+	return option
+}
+
+// WithFirstAttempt states when the first write with this idempotency key began, by this machine's clock.
+// A repeat that comes after the retention then fails with [ErrRetentionExceeded] instead of applying
+// again. Store startTime with the idempotency key, and pass it to every attempt.
+func WithFirstAttempt(startTime time.Time) Option {
+	option := Option{name: "WithFirstAttempt", opcodes: anyWrite, apply: func(o *wire.Operation) {
+		o.SetAttemptAge(time.Since(startTime))
+	}}
+	if startTime.IsZero() {
+		option.problem = "startTime is the zero time"
 	}
 	return option
 }

@@ -62,7 +62,8 @@ func TestRestoreFromTheMiddleOfASale(t *testing.T) {
 	admissionCount := 0
 	for _, b := range buyers {
 		admissionCount += b.admissionCount
-		repeats.Go(func() error { return auditor.buyAdmission(t.Context(), b.order.ID, uint16(b.admissionCount)) })
+		repeated := admission{orderID: b.order.ID, ticketCount: uint16(b.admissionCount), createdAt: time.Now()}
+		repeats.Go(func() error { return auditor.buyAdmission(t.Context(), repeated) })
 	}
 	require.NoError(t, repeats.Wait())
 	require.Equal(t, strconv.Itoa(largeStockCount-admissionCount), readValues(t, auditor, auditor.getStockKey())[""])

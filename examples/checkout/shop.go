@@ -221,11 +221,21 @@ func (s *shop) openStock(ctx context.Context, ticketCount int64) error {
 	return err
 }
 
-// buyAdmission takes ticketCount tickets from the stock, or fails with errSoldOut. A repetition with
-// the same orderID within the idempotency key's retention gets the first result.
-func (s *shop) buyAdmission(ctx context.Context, orderID string, ticketCount uint16) error {
+// admission is a purchase of general-admission tickets. Whoever repeats it passes the same values.
+type admission struct {
+	orderID     string
+	ticketCount uint16
+	// createdAt is when the buyer first submitted the order.
+	createdAt time.Time
+}
+
+// buyAdmission takes the tickets of a from the stock, or fails with errSoldOut. A repetition gets the
+// first result. It never takes tickets again: with another ticketCount it fails with
+// client.ErrIdempotencyMismatch, and after the retention with client.ErrRetentionExceeded.
+func (s *shop) buyAdmission(ctx context.Context, a admission) error {
 	_, err := repeatWrite(ctx, func() (client.Result, error) {
-		return s.store.Increment(ctx, s.getStockKey(), -int64(ticketCount), client.WithLowerBound(0), client.WithIdempotencyKey(orderID))
+		return s.store.Increment(ctx, s.getStockKey(), -int64(a.ticketCount), client.WithLowerBound(0),
+			client.WithIdempotencyKey(a.orderID), client.WithFirstAttempt(a.createdAt))
 	})
 	if errors.Is(err, client.ErrOutOfBounds) {
 		return errSoldOut

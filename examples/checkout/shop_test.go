@@ -98,11 +98,18 @@ func testUnknownOutcome(t *testing.T, cluster *localcluster.Cluster, s *shop) {
 	signalStorage(cluster.Pause)
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
-	err := s.buyAdmission(ctx, "order", 3)
+	purchase := admission{orderID: "order", ticketCount: 3, createdAt: time.Now()}
+	err := s.buyAdmission(ctx, purchase)
 	signalStorage(cluster.Resume)
 	require.ErrorIs(t, err, client.ErrUnknownOutcome)
 
-	require.NoError(t, newShop(t, cluster, s.prefix, time.Minute).buyAdmission(t.Context(), "order", 3))
+	other := newShop(t, cluster, s.prefix, time.Minute)
+	require.NoError(t, other.buyAdmission(t.Context(), purchase))
+	purchase.ticketCount = 4
+	require.ErrorIs(t, other.buyAdmission(t.Context(), purchase), client.ErrIdempotencyMismatch)
+	err = other.buyAdmission(t.Context(), admission{orderID: "old", ticketCount: 1, createdAt: time.Now().Add(-time.Hour)})
+	require.ErrorIs(t, err, client.ErrRetentionExceeded)
+	require.ErrorIs(t, err, client.ErrUnknownOutcome)
 	require.Equal(t, "7", readValues(t, s, s.getStockKey())[""])
 }
 
@@ -144,7 +151,8 @@ func runBuyer(ctx context.Context, s *shop, index int, b *buyer) error {
 		return err
 	}
 	ticketCount := 1 + random.IntN(3)
-	if err = s.buyAdmission(ctx, b.order.ID, uint16(ticketCount)); errors.Is(err, errSoldOut) {
+	err = s.buyAdmission(ctx, admission{orderID: b.order.ID, ticketCount: uint16(ticketCount), createdAt: time.Now()})
+	if errors.Is(err, errSoldOut) {
 		return nil
 	}
 	b.admissionCount = ticketCount

@@ -82,6 +82,7 @@ func (d *dataCommand) setAction(byteArgumentCount int, action func(context.Conte
 func (d *dataCommand) printOutcome(key []byte, result client.Result, err error, text string) error {
 	document := newRecordDocument(key, result.Revision, result.ExpiresAt)
 	var detail string
+	hasCounter := d.Name() == "increment"
 	switch {
 	case err == nil:
 		document.Status = "ok"
@@ -100,8 +101,12 @@ func (d *dataCommand) printOutcome(key []byte, result client.Result, err error, 
 		document.Status, detail = "out_of_bounds", fmt.Sprintf("; the counter is %d", result.Counter)
 	case errors.Is(err, client.ErrOverflow):
 		document.Status, detail = "overflow", fmt.Sprintf("; the counter is %d", result.Counter)
+	case errors.Is(err, client.ErrIdempotencyMismatch):
+		document.Status, hasCounter = "idempotency_mismatch", false
+	case errors.Is(err, client.ErrRetentionExceeded):
+		document.Status, hasCounter = "retention_exceeded", false
 	}
-	if d.Name() == "increment" {
+	if hasCounter {
 		document.Counter = &result.Counter
 	} else if d.Name() == "get" && err == nil {
 		document.setValue(result.Value)

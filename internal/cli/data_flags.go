@@ -3,8 +3,10 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"regexp"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -25,6 +27,8 @@ func (d *dataCommand) setWriteAction(
 	byteArgumentCount int, action func(context.Context, *client.Client, [][]byte, []client.Option) error,
 ) *cobra.Command {
 	d.Flags().String("idempotency-key", "", "a repeat with the same `TEXT` returns the first result and changes nothing")
+	d.Flags().String("first-attempt", "",
+		"when the first write with --idempotency-key began, as an RFC 3339 `TIME`; a repeat after the retention then fails")
 	return d.setAction(byteArgumentCount, func(ctx context.Context, store *client.Client, arguments [][]byte) error {
 		options, err := d.getWriteOptions()
 		if err != nil {
@@ -47,12 +51,20 @@ func (d *dataCommand) getWriteOptions() ([]client.Option, error) {
 	if err != nil {
 		return nil, err
 	}
+	firstAttemptText, _ := flags.GetString("first-attempt")
+	firstAttempt, err := time.Parse(time.RFC3339, firstAttemptText)
+	if flags.Changed("first-attempt") && err != nil {
+		return nil, fmt.Errorf("--first-attempt %.64q is not a time such as 2030-05-01T09:30:00Z", firstAttemptText)
+	}
+	if flags.Changed("first-attempt") && !flags.Changed("idempotency-key") {
+		return nil, errors.New("--first-attempt needs --idempotency-key")
+	}
 	optionsByFlag := map[string]client.Option{
 		"if-absent": client.IfAbsent(), "if-present": client.IfPresent(),
 		"if-revision": client.IfRevision(revision), "if-value": client.IfValue(values[0]),
 		"ttl": client.WithTTL(ttl), "keep-ttl": client.KeepTTL(),
 		"min": client.WithLowerBound(lowerBound), "max": client.WithUpperBound(upperBound),
-		"idempotency-key": client.WithIdempotencyKey(idempotencyKey),
+		"idempotency-key": client.WithIdempotencyKey(idempotencyKey), "first-attempt": client.WithFirstAttempt(firstAttempt),
 	}
 	var options []client.Option
 	flags.Visit(func(flag *pflag.Flag) {
