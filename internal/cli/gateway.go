@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"math"
+	"net"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
@@ -27,7 +28,10 @@ func newGatewayCommand() *cobra.Command {
 	command.Flags().DurationVar(&config.Timeout, "timeout", gateway.DefaultTimeout,
 		"time from a Redis command's arrival to its reply; keep it below the clients' timeouts")
 	memoryMiB := command.Flags().Int("memory-mib", gateway.DefaultMemoryBytes>>20, "memory budget in MiB")
-	command.Flags().StringVar(&config.RelayAddress, "relay", "", "also serve Go clients and workloads on this `address` (default none)")
+	command.Flags().StringVar(&config.RelayAddress, "relay", "",
+		"`address` for Go clients and other gateways, or \"none\" (default a free port on the host of --listen)")
+	command.Flags().StringVar(&config.Advertise, "advertise", "",
+		"`host`[:port] at which others reach --relay (default its address, or the one that reaches the catalog)")
 	command.Flags().DurationVar(&config.Linger, "linger", 0, "least time between two frames to one group, unless a batch is full; saves packets")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		prepared, err := flags.prepareProcess(command)
@@ -37,7 +41,13 @@ func newGatewayCommand() *cobra.Command {
 		if err := prepared.checkRole(transport.RoleWrite, security.GatewayFile); err != nil {
 			return err
 		}
-		if config.RelayAddress != "" {
+		switch config.RelayAddress {
+		case "none":
+			config.RelayAddress = ""
+		case "":
+			host, _, _ := net.SplitHostPort(prepared.listenAddress) // Start reports a malformed address.
+			config.RelayAddress = net.JoinHostPort(host, "0")
+		default:
 			if err := prepared.credentials.CheckListenAddress(config.RelayAddress, prepared.insecure); err != nil {
 				return err
 			}

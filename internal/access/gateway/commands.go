@@ -44,7 +44,8 @@ func init() {
 		"setex": {4, write, 1, newSetExpiringHandler(seconds)}, "psetex": {4, write, 1, newSetExpiringHandler(milliseconds)},
 		"getex": {-2, write, 1, runGetExpiring},
 
-		"del": {-2, write, -1, newKeyCountHandler(wire.OpDelete)}, "unlink": {-2, write, -1, newKeyCountHandler(wire.OpDelete)},
+		"del":    {-2, write, -1, newKeyCountHandler(wire.OpDelete)},
+		"unlink": {-2, write, -1, newKeyCountHandler(wire.OpDelete)},
 		"getdel": {2, write, 1, newKeyHandler(wire.Operation{Opcode: wire.OpDelete, Flags: wire.FlagReturnPrevious}, replyValue)},
 		"delex":  {-2, write, 1, runDeleteExtended}, "delifeq": {3, write, 1, runDeleteIfEqual},
 

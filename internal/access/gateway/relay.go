@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"net"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
@@ -16,10 +17,31 @@ func (s *Server) startRelay(network transport.Network) (err error) {
 	for _, engine := range s.engines {
 		engines = append(engines, engine)
 	}
-	if s.relay = relay.NewServer(s.platform, engines); s.config.RelayAddress != "" {
-		s.relayListener, err = network.Listen(s.config.RelayAddress, s.relay)
+	s.relay = relay.NewServer(s.platform, engines)
+	if s.config.RelayAddress == "" {
+		return nil
+	}
+	if s.relayListener, err = network.Listen(s.config.RelayAddress, s.relay); err != nil {
+		return err
+	}
+	bound := s.relayListener.(interface{ Addr() net.Addr }).Addr().(*net.TCPAddr)
+	s.advertisedAddress, err = selectAdvertisedAddress(s.config.Advertise, bound, s.config.Endpoints)
+	if err != nil {
+		_ = s.relayListener.Close()
 	}
 	return err
+}
+
+// RelayAddress returns the address that the gateway registers with the catalog, or "" if there is none.
+func (s *Server) RelayAddress() string { return s.advertisedAddress }
+
+// ListGateways returns the relay addresses of the live gateways in ascending order, as the catalog last
+// reported them. The caller must not modify the result.
+func (s *Server) ListGateways() []string {
+	if view := s.registration.latest.Load(); view != nil {
+		return view.addresses
+	}
+	return nil
 }
 
 // stopRelay closes the relay's connections once their operations are answered, or after drainTimeout.

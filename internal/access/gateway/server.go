@@ -20,6 +20,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/connlimit"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
 
@@ -70,6 +72,9 @@ type Config struct {
 	ListenAddress string
 	// RelayAddress, unless empty, is where Go clients connect; see package relay.
 	RelayAddress string
+	// Advertise is the host, with or without a port, at which others reach RelayAddress. The default is
+	// the listener's own address or, if that is unspecified, the one that reaches the catalog.
+	Advertise string
 	// Linger is [dispatch.Config.Linger].
 	Linger time.Duration
 	// Endpoints are addresses of catalog nodes.
@@ -101,7 +106,9 @@ type Server struct {
 	metrics   *metrics
 	relay     *relay.Server
 	// relayListener is nil without Config.RelayAddress.
-	relayListener io.Closer
+	relayListener     io.Closer
+	advertisedAddress string
+	registration      *registration
 
 	draining atomic.Bool
 	// drainLimit is the monotonic time at which a shutdown stops reading.
@@ -150,6 +157,7 @@ func Start(config Config) (*Server, error) {
 		s.closeEngines()
 		return nil, err
 	}
+	s.registration = startRegistration(s.platform, network, config.Endpoints, s.advertisedAddress)
 	s.metrics = newMetrics(s, config.Registerer)
 	s.goroutines.Go(s.acceptConnections)
 	return s, nil
@@ -158,14 +166,23 @@ func Start(config Config) (*Server, error) {
 // Address returns the address that the server listens on.
 func (s *Server) Address() string { return s.listener.Addr().String() }
 
-// Ready reports whether the server accepts connections.
-func (s *Server) Ready() bool { return !s.draining.Load() }
+// Ready reports whether the server accepts connections and can route their commands: the catalog
+// answers, or the engines have routes from it. A catalog outage alone thus takes no gateway out of service.
+func (s *Server) Ready() bool {
+	view := s.registration.latest.Load()
+	if view == nil || s.draining.Load() {
+		return false
+	}
+	hasRoutes := slices.ContainsFunc(s.engines, func(e *dispatch.Engine) bool { return e.Counters().Frames > 0 })
+	return hasRoutes || s.platform.Monotonic()-view.time < timing.MaxHeartbeatAge
+}
 
 // Shutdown stops accepting connections, answers the pipelines that have begun, closes the connections
 // and then calls done.
 func (s *Server) Shutdown(done func()) {
 	s.drainLimit.Store(int64(s.platform.Monotonic() + drainReadTimeout))
 	s.draining.Store(true)
+	s.registration.withdraw()
 	// These calls fail only for a socket that is closed already.
 	_ = s.listener.Close()
 	s.visitConnections(func(c *connection) { _ = c.rawSocket.SetReadDeadline(time.Now()) })
@@ -176,6 +193,7 @@ func (s *Server) Shutdown(done func()) {
 		s.stopRelay()
 		s.goroutines.Wait()
 		timer.Stop()
+		s.registration.close()
 		s.closeEngines()
 		done()
 	}()

@@ -113,7 +113,8 @@ func TestConnectionAndIdleLimits(t *testing.T) {
 	}, testTimeout, 100*time.Millisecond)
 	idle.requireClosed()
 	added.writeText("GET a\r\n")
-	require.Eventually(t, func() bool { return testutil.ToFloat64(server.metrics.commands) == 4 }, testTimeout, time.Millisecond)
+	areBothBusy := func() bool { return testutil.ToFloat64(server.metrics.commands) == 4 }
+	require.Eventually(t, areBothBusy, testTimeout, time.Millisecond)
 	require.Equal(t, "-ERR max number of clients reached\r\n", dial(t, server.Address()).readReply())
 
 	server, _ = startWithoutCluster(t, Config{IdleTimeout: 20 * time.Millisecond})

@@ -50,8 +50,9 @@ type Controller struct {
 	replica atomic.Pointer[replication.Replica]
 	machine *stateMachine
 	// leader is nil unless the replica leads.
-	leader *leader
-	routes atomic.Pointer[routeSnapshot]
+	leader   *leader
+	routes   atomic.Pointer[routeSnapshot]
+	gateways gatewayDirectory
 	// replacementErrors holds, by node name, why a replica that should be replaced is not.
 	replacementErrors map[string]string
 	// placementViolations holds, by group ID, the placement rule that the group's members break.
@@ -181,6 +182,7 @@ func (c *Controller) release() error {
 func (c *Controller) registerMethods(server *rpc.Server) {
 	rpc.Handle(server, api.LookupRoutes, c.lookups, c.lookupRoutes)
 	rpc.Handle(server, api.ExchangeClock, c.lookups, c.exchangeClock)
+	c.registerGatewayMethods(server)
 	rpc.Handle(server, api.DescribeProcess, c.executor, c.describeProcess)
 	rpc.Handle(server, api.BootstrapCatalog, c.executor, c.bootstrapCatalog)
 	rpc.Handle(server, api.ForceReplica, c.executor, c.forceReplica)

@@ -93,7 +93,9 @@ func (c *Controller) lookupRoutes(request *pb.LookupRoutesRequest, reply func(*p
 	case snapshot.version == 0:
 		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "the cluster has no storage group yet; see \"hollowbrook group add\""))
 	default:
-		reply(snapshot.lookUp(request), nil)
+		response := snapshot.lookUp(request)
+		response.GatewayAddresses = c.gateways.listAddresses(c.config.Platform.Monotonic())
+		reply(response, nil)
 	}
 }
 

@@ -56,4 +56,8 @@ const (
 	HeartbeatInterval = time.Second
 	// MaxHeartbeatAge is the time without a message after which a node counts as down.
 	MaxHeartbeatAge = 2*HeartbeatInterval + HeartbeatInterval/2
+	// GatewayHeartbeatInterval is the period at which a gateway registers with every catalog node.
+	GatewayHeartbeatInterval = HeartbeatInterval / 2
+	// MaxGatewayListInterval is the longest time between a busy Go client's requests for the gateways.
+	MaxGatewayListInterval = 16 * time.Second
 )

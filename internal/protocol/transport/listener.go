@@ -65,6 +65,9 @@ type tcpListener struct {
 	refusals    rate.Sometimes
 }
 
+// Addr returns the bound address, which has the port that the system chose for port 0.
+func (l *tcpListener) Addr() net.Addr { return l.socket.Addr() }
+
 func (l *tcpListener) Close() error {
 	l.cancel()
 	defer l.accepting.Wait()

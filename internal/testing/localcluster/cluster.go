@@ -35,12 +35,14 @@ const (
 
 // Process describes one process. Only PID changes while the cluster is open.
 type Process struct {
-	Name          string `json:"name"`
-	Role          Role   `json:"role"`
-	Group         int    `json:"group"`
-	PID           int    `json:"pid"`
-	Address       string `json:"address"`
-	HTTPAddress   string `json:"http_address"`
+	Name        string `json:"name"`
+	Role        Role   `json:"role"`
+	Group       int    `json:"group"`
+	PID         int    `json:"pid"`
+	Address     string `json:"address"`
+	HTTPAddress string `json:"http_address"`
+	// RelayAddress is where Go clients reach a gateway.
+	RelayAddress  string `json:"relay_address,omitempty"`
 	DataDirectory string `json:"data_directory"`
 	LogFile       string `json:"log_file"`
 }

@@ -29,7 +29,7 @@ func createCluster(directory string, options Options, registry portRegistry) (*C
 		cluster.CredentialsFile = security.GetCredentialsFile(transport.RoleAdmin)
 	}
 	cluster.assignPaths()
-	portCount := 2 * len(cluster.Processes)
+	portCount := 2*len(cluster.Processes) + 1 // The last port is the gateway's relay.
 	if options.BasePort == 0 {
 		return cluster, registry.reservePorts(directory, portCount, cluster.saveLayout)
 	}
@@ -48,6 +48,7 @@ func (c *Cluster) saveLayout(basePort int) error {
 		}
 		if process.Role == RoleGateway {
 			c.RedisAddress = process.Address
+			process.RelayAddress = formatAddress(basePort + 2*len(c.Processes))
 		}
 	}
 	scheme := "http"

@@ -90,7 +90,7 @@ func listReservedPorts(directories []string) (existing []string, reserved map[in
 		}
 		existing = append(existing, directory)
 		for _, process := range cluster.Processes {
-			for _, address := range []string{process.Address, process.HTTPAddress} {
+			for _, address := range []string{process.Address, process.HTTPAddress, process.RelayAddress} {
 				if parsed, err := netip.ParseAddrPort(address); err == nil {
 					reserved[int(parsed.Port())] = true
 				}

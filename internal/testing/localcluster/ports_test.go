@@ -11,7 +11,7 @@ import (
 )
 
 // clusterPortCount is the number of ports of a cluster with one group.
-const clusterPortCount = 14
+const clusterPortCount = 15
 
 // newTestRegistry returns an empty registry whose candidates are reserved in the user's registry.
 func newTestRegistry(t *testing.T, groupCount int) portRegistry {
@@ -19,13 +19,13 @@ func newTestRegistry(t *testing.T, groupCount int) portRegistry {
 	require.NoError(t, err)
 	first, err := net.ResolveTCPAddr("tcp", owner.Processes[0].Address)
 	require.NoError(t, err)
-	return portRegistry{filepath.Join(t.TempDir(), "ports"), portRange{first.Port, first.Port + 2*len(owner.Processes) - 1}}
+	return portRegistry{filepath.Join(t.TempDir(), "ports"), portRange{first.Port, first.Port + 2*len(owner.Processes)}}
 }
 
 // No process runs, so only the registry separates the clusters.
 func TestConcurrentClustersGetDistinctPorts(t *testing.T) {
 	const clusterCount = 16
-	registry := newTestRegistry(t, 80) // 488 ports, which hold 16 clusters however they are fragmented.
+	registry := newTestRegistry(t, 80) // 489 ports, which hold 16 clusters however they are fragmented.
 	clusters := make([]*Cluster, clusterCount)
 	var creating errgroup.Group
 	for index := range clusters {
@@ -40,6 +40,9 @@ func TestConcurrentClustersGetDistinctPorts(t *testing.T) {
 	for _, cluster := range clusters {
 		for _, process := range cluster.Processes {
 			addresses[process.Address], addresses[process.HTTPAddress] = true, true
+			if process.Role == RoleGateway {
+				addresses[process.RelayAddress] = true
+			}
 		}
 	}
 	require.Len(t, addresses, clusterCount*clusterPortCount)
@@ -50,7 +53,7 @@ func TestPortsAreReservedUntilTheClusterIsDeleted(t *testing.T) {
 	first, err := createCluster(t.TempDir(), Options{Groups: 1}, registry)
 	require.NoError(t, err)
 	_, err = createCluster(t.TempDir(), Options{Groups: 1}, registry)
-	require.ErrorContains(t, err, "found no 14 consecutive free ports")
+	require.ErrorContains(t, err, "found no 15 consecutive free ports")
 
 	require.NoError(t, os.RemoveAll(first.Directory()))
 	second, err := createCluster(t.TempDir(), Options{Groups: 1}, registry)

@@ -122,7 +122,7 @@ func (c *Cluster) getArguments(process *Process) []string {
 	var arguments []string
 	switch process.Role {
 	case RoleGateway:
-		arguments, credentialsFile = []string{"gateway"}, security.GatewayFile
+		arguments, credentialsFile = []string{"gateway", "--relay", process.RelayAddress}, security.GatewayFile
 	case RoleCatalog:
 		arguments = append([]string{"catalog"}, replica...)
 	default:

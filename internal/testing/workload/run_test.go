@@ -109,6 +109,7 @@ func testGatewayRun(t *testing.T, target Target) {
 		ListenAddress: "127.0.0.1:0", RelayAddress: target.Gateway, Linger: 5 * time.Millisecond, Endpoints: target.Endpoints, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
+	require.Eventually(t, server.Ready, time.Minute, time.Millisecond)
 	stopped := make(chan struct{})
 	defer func() {
 		server.Shutdown(func() { close(stopped) })

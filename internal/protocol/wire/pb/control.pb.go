@@ -169,9 +169,11 @@ type LookupRoutesResponse struct {
 	CatalogAddresses []string `protobuf:"bytes,3,rep,name=catalog_addresses,json=catalogAddresses,proto3" json:"catalog_addresses,omitempty"`
 	ClusterId        uint64   `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The addresses of their groups are in routes.
-	ExtraRoutes   []*Route `protobuf:"bytes,5,rep,name=extra_routes,json=extraRoutes,proto3" json:"extra_routes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExtraRoutes []*Route `protobuf:"bytes,5,rep,name=extra_routes,json=extraRoutes,proto3" json:"extra_routes,omitempty"`
+	// The relay addresses of the live gateways, in ascending order.
+	GatewayAddresses []string `protobuf:"bytes,50,rep,name=gateway_addresses,json=gatewayAddresses,proto3" json:"gateway_addresses,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LookupRoutesResponse) Reset() {
@@ -235,6 +237,13 @@ func (x *LookupRoutesResponse) GetClusterId() uint64 {
 func (x *LookupRoutesResponse) GetExtraRoutes() []*Route {
 	if x != nil {
 		return x.ExtraRoutes
+	}
+	return nil
+}
+
+func (x *LookupRoutesResponse) GetGatewayAddresses() []string {
+	if x != nil {
+		return x.GatewayAddresses
 	}
 	return nil
 }
@@ -1326,14 +1335,15 @@ const file_control_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"extra_keys\x18\x04 \x03(\fR\textraKeys\"\xe2\x01\n" +
+	"extra_keys\x18\x04 \x03(\fR\textraKeys\"\x8f\x02\n" +
 	"\x14LookupRoutesResponse\x12-\n" +
 	"\x06routes\x18\x01 \x01(\v2\x15.hollowbrook.RouteSetR\x06routes\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12+\n" +
 	"\x11catalog_addresses\x18\x03 \x03(\tR\x10catalogAddresses\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x125\n" +
-	"\fextra_routes\x18\x05 \x03(\v2\x12.hollowbrook.RouteR\vextraRoutes\"\xa5\x03\n" +
+	"\fextra_routes\x18\x05 \x03(\v2\x12.hollowbrook.RouteR\vextraRoutes\x12+\n" +
+	"\x11gateway_addresses\x182 \x03(\tR\x10gatewayAddresses\"\xa5\x03\n" +
 	"\x13RegisterNodeRequest\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x17.hollowbrook.NodeRecordR\x04node\x12\x1d\n" +
 	"\n" +

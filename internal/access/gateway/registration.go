@@ -1,0 +1,149 @@
+package gateway
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// firstHeartbeatInterval applies until a catalog node has answered.
+const firstHeartbeatInterval = 50 * time.Millisecond
+
+// registration announces the gateway to every catalog node, and learns the other gateways from them.
+type registration struct {
+	platform  platform.Platform
+	network   transport.Network
+	executor  platform.Executor
+	calls     *rpc.Client
+	endpoints []string
+	// latest is nil until a catalog node has answered.
+	latest atomic.Pointer[gatewayView]
+
+	// The executor owns these fields.
+	request *pb.RegisterGatewayRequest
+	// replies has the recent answers, by the catalog node's address.
+	replies          map[string]gatewayView
+	catalogAddresses []string
+}
+
+// gatewayView is a list of live gateways, and the monotonic time at which it arrived.
+type gatewayView struct {
+	addresses []string
+	time      time.Duration
+}
+
+// startRegistration registers address, which may be empty, until close.
+func startRegistration(
+	host platform.Platform, network transport.Network, endpoints []string, address string,
+) *registration {
+	executor := host.NewExecutor("registration")
+	r := &registration{
+		platform: host, network: network, executor: executor, calls: rpc.NewClient(host, network, executor),
+		endpoints: endpoints, request: &pb.RegisterGatewayRequest{Address: address}, replies: map[string]gatewayView{},
+	}
+	executor.Submit(r.repeatHeartbeats)
+	return r
+}
+
+func (r *registration) repeatHeartbeats() {
+	r.sendHeartbeats()
+	interval := timing.GatewayHeartbeatInterval
+	if r.latest.Load() == nil {
+		interval = firstHeartbeatInterval
+	}
+	r.executor.After(interval, r.repeatHeartbeats)
+}
+
+func (r *registration) sendHeartbeats() {
+	for _, address := range mergeAddresses(r.endpoints, r.catalogAddresses) {
+		rpc.Call(r.calls, address, api.RegisterGateway, r.request, timing.MaxHeartbeatAge,
+			func(list *pb.GatewayList, err error) {
+				if err == nil { // The next heartbeat is the retry.
+					r.recordReply(address, list)
+				}
+			})
+	}
+}
+
+func mergeAddresses(first, second []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
+}
+
+func (r *registration) recordReply(catalogAddress string, list *pb.GatewayList) {
+	// A connection from before "hollowbrook init" has taught the network no cluster.
+	r.network.SetClusterID(cmp.Or(r.network.ClusterID(), list.ClusterId))
+	if list.ClusterId != r.network.ClusterID() {
+		return
+	}
+	now := r.platform.Monotonic()
+	r.catalogAddresses = list.CatalogAddresses
+	r.replies[catalogAddress] = gatewayView{list.Addresses, now}
+	// A catalog node that has just restarted knows only some gateways, so the view is the union.
+	view := &gatewayView{time: now}
+	for address, reply := range r.replies {
+		if now-reply.time > 2*timing.GatewayHeartbeatInterval {
+			delete(r.replies, address)
+		} else {
+			view.addresses = mergeAddresses(view.addresses, reply.addresses)
+		}
+	}
+	r.latest.Store(view)
+}
+
+// withdraw removes the gateway from the catalog's lists.
+func (r *registration) withdraw() {
+	r.executor.Submit(func() {
+		r.request.IsDraining = true
+		r.sendHeartbeats()
+	})
+}
+
+func (r *registration) close() {
+	var closed sync.WaitGroup
+	closed.Add(1)
+	r.executor.Submit(func() {
+		r.calls.Close()
+		r.executor.Close()
+		closed.Done()
+	})
+	closed.Wait()
+}
+
+// selectAdvertisedAddress returns where others reach a relay that listens on bound, or "" if only this
+// machine does and the cluster is elsewhere. advertise is empty, a host, or a host and a port.
+func selectAdvertisedAddress(advertise string, bound *net.TCPAddr, endpoints []string) (string, error) {
+	port := fmt.Sprint(bound.Port)
+	if _, _, err := net.SplitHostPort(advertise); err == nil {
+		return advertise, nil
+	}
+	switch {
+	case advertise != "":
+		return net.JoinHostPort(advertise, port), nil
+	case bound.IP.IsLoopback() && !slices.ContainsFunc(endpoints, security.IsLoopbackAddress):
+		return "", nil
+	case !bound.IP.IsUnspecified():
+		return bound.String(), nil
+	}
+	var err error
+	for _, endpoint := range endpoints {
+		var socket net.Conn
+		// Connecting a UDP socket sends nothing, and selects the local address that reaches endpoint.
+		if socket, err = net.Dial("udp", endpoint); err == nil {
+			host, _, _ := net.SplitHostPort(socket.LocalAddr().String())
+			return net.JoinHostPort(host, port), socket.Close()
+		}
+	}
+	return "", fmt.Errorf("find the address that clients reach this gateway at; pass --advertise: %w", err)
+}

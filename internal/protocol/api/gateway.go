@@ -1,0 +1,17 @@
+package api
+
+import (
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// Methods of catalog nodes for gateways. Like [LookupRoutes], each node answers from its local state.
+var (
+	// RegisterGateway records that a gateway is alive, on the node that receives the call.
+	RegisterGateway = rpc.Method[*pb.RegisterGatewayRequest, *pb.GatewayList]{
+		Name: "RegisterGateway", Role: transport.RoleWrite,
+	}
+	// ListGateways returns the live gateways, and what a client needs to decide whether to use one.
+	ListGateways = rpc.Method[*pb.ListGatewaysRequest, *pb.GatewayList]{Name: "ListGateways", Role: transport.RoleRead}
+)
