@@ -152,7 +152,9 @@ func (s *Server) runReadTask(task *readTask) {
 	task.recycle()
 }
 
-func (s *Server) runReadBatch(task *readTask, batch *batch, groupTime int64, outcome *store.Outcome, responses *outbox) {
+func (s *Server) runReadBatch(
+	task *readTask, batch *batch, groupTime int64, outcome *store.Outcome, responses *outbox,
+) {
 	from := &batch.origin
 	if from.wasDeferred {
 		groupTime = 0

@@ -25,6 +25,8 @@ type Document struct {
 	ControlPlane ControlPlane `json:"control_plane"`
 	Decisions    []Decision   `json:"decisions"`
 	Faults       []Fault      `json:"faults"`
+	// Stages divides the latency of all streams together. A simulated run has none.
+	Stages []StageLatency `json:"stages,omitempty"`
 	// GroupLoad holds samples of the groups' load in time order.
 	GroupLoad []LoadSample    `json:"group_load"`
 	Generator *Generator      `json:"generator,omitempty"`

@@ -18,6 +18,7 @@ func (d *Document) WriteText(output io.Writer) {
 			stream.Failed, stream.StateChangingWrites, stream.P50Ms, stream.P99Ms, stream.P999Ms, stream.CleanSeconds, len(stream.Seconds))
 	}
 	fmt.Fprintln(output)
+	writeStages(output, d.Stages)
 	for _, line := range d.Describe() {
 		fmt.Fprintln(output, line)
 	}

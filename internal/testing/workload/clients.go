@@ -12,6 +12,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/relay"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/stages"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -26,6 +27,8 @@ const (
 type clientPool struct {
 	platform platform.Platform
 	threads  []*thread
+	// stageTimes receives the sampled operations of all clients.
+	stageTimes stages.Recorder
 }
 
 // thread is one executor with the clients that run on it.

@@ -8,12 +8,13 @@ import (
 	"os"
 	"slices"
 
+	"github.com/hollowbrook/hollowbrook/internal/protocol/stages"
 	"github.com/hollowbrook/hollowbrook/internal/testing/checker"
 	"github.com/hollowbrook/hollowbrook/internal/testing/result"
 )
 
 const (
-	partFormatVersion = 3
+	partFormatVersion = 4
 	// maxPartSize is the size limit of one shard's output.
 	maxPartSize = 256 << 20
 	// maxLagP99Ms is the generator lag that marks a second as limited: half the clean latency.
@@ -30,11 +31,12 @@ type Output struct {
 
 // Part holds what [Merge] needs from one shard.
 type Part struct {
-	FormatVersion int              `json:"format_version"`
-	Shard         Shard            `json:"shard"`
-	Streams       []*result.Series `json:"streams"`
-	Lag           *result.Series   `json:"lag"`
-	Counters      []Counter        `json:"counters"`
+	FormatVersion int               `json:"format_version"`
+	Shard         Shard             `json:"shard"`
+	Streams       []*result.Series  `json:"streams"`
+	Lag           *result.Series    `json:"lag"`
+	Stages        stages.Histograms `json:"stages"`
+	Counters      []Counter         `json:"counters"`
 }
 
 // summarize computes the document's figures from the part, and drops the part of a whole run.
@@ -43,6 +45,7 @@ func (o *Output) summarize() {
 	for _, series := range o.Part.Streams {
 		o.Streams = append(o.Streams, series.Summarize())
 	}
+	o.Stages = result.SummarizeStages(&o.Part.Stages)
 	lag := o.Part.Lag.Summarize()
 	o.Generator.LagP99Ms, o.Generator.LimitedSeconds = lag.P99Ms, []int{}
 	for _, second := range lag.Seconds {
@@ -120,6 +123,7 @@ func (o *Output) add(other *Output) {
 	for index, series := range o.Part.listSeries() {
 		series.Merge(otherSeries[index])
 	}
+	o.Part.Stages.Merge(&other.Part.Stages)
 	o.ControlPlane.Redirects += other.ControlPlane.Redirects
 	o.Generator.Clients += other.Generator.Clients
 	o.Generator.Threads += other.Generator.Threads

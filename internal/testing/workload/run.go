@@ -134,7 +134,9 @@ func Run(ctx context.Context, target Target, played *scenario.Scenario, options 
 	if err := r.prepare(ctx); err != nil {
 		return nil, err
 	}
+	r.pool.stageTimes.Reset()
 	output := r.play(ctx)
+	output.Part.Stages = *r.pool.stageTimes.GetHistograms()
 	if options.Check && ctx.Err() == nil {
 		r.check(ctx, output)
 	}
