@@ -142,7 +142,7 @@ func (a *applier) restoreIdempotency(records []byte) error {
 		return nil
 	})
 	if a.rejection != nil {
-		return nil
+		return nil //nolint:nilerr // The proposer receives the rejection, and the entry has no effect.
 	}
 	return visitIdempotencyRecords(records, func(storageKey []byte, stored *cache.Record) error {
 		key := cache.NewKey(storageKey)

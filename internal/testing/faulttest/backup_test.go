@@ -108,6 +108,10 @@ func (c *cluster) startCutWorkload() *cutChecker {
 func TestBackupsUnderRandomFaults(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
 		c := startCluster(t, clusterOptions{seed: seed, groupCount: 2 + int(seed%2), logLimits: tinyLogLimits})
+		// A restart of everything under wrong clocks may advance the time by a day, which must expire no record.
+		settings := &pb.UpdateSettingsRequest{RequestId: 1, IdempotencyRetentionMs: new((30 * day).Milliseconds())}
+		invoke(c, c.operator.catalog, api.UpdateSettings, settings)
+		c.runFor(time.Second)
 		c.loadBulkData(randomKeyCount, 1<<(8+seed%8))
 		checker := c.startCutWorkload()
 		events := map[string]int{"finished backups": 0, "repeated attempts": 0, "idempotency records": 0}

@@ -6,7 +6,7 @@
 // is linearizable, no two groups ever served one key, every handoff has ended, and the groups agree
 // with the catalog. A seed reproduces a run:
 //
-//	go test ./internal/testing/faulttest -run TestRandomFaults -first-seed 1234 -seeds 1 -trace
+//	go test ./internal/testing/faulttest -run TestRandomFaults -v -args -first-seed 1234 -seeds 1 -trace
 //
 // The tests are excluded from builds with the race detector: a world runs in one goroutine, and the
 // detector makes it ten times slower.
