@@ -1,0 +1,97 @@
+package upgradetest
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+)
+
+// These are the documents of the commands, reduced to the fields that version 1 has.
+type (
+	scanDocument struct {
+		Records []struct {
+			KeyHex    string `json:"key_hex"`
+			ValueHex  string `json:"value_hex"`
+			Revision  uint64 `json:"revision"`
+			ExpiresAt string `json:"expires_at"`
+		}
+	}
+	routesDocument struct {
+		Version uint64
+		Routes  []struct {
+			ID, Group, Generation uint64
+			StartHex              string `json:"start_hex"`
+			EndHex                string `json:"end_hex"`
+		}
+	}
+)
+
+func runCommand(t *testing.T, cluster *localcluster.Cluster, arguments ...string) []byte {
+	t.Helper()
+	var diagnostics bytes.Buffer
+	command := exec.Command(cluster.Executable, append(arguments, "--dir", cluster.Directory())...)
+	command.Stderr = &diagnostics
+	output, err := command.Output()
+	require.NoError(t, err, "%v: %s", arguments, &diagnostics)
+	return output
+}
+
+func scanAll(t *testing.T, cluster *localcluster.Cluster) scanDocument {
+	return decodeJSON[scanDocument](t, runCommand(t, cluster, "scan", "--json", "--timeout", "1m"))
+}
+
+func (d scanDocument) withoutRevisions() scanDocument {
+	for index := range d.Records {
+		d.Records[index].Revision = 0
+	}
+	return d
+}
+
+// lockArchivedPorts excludes other runs of the test, because the archive fixes the cluster's addresses.
+func lockArchivedPorts(t *testing.T) {
+	path := filepath.Join(os.TempDir(), "hollowbrook-upgradetest-"+strconv.Itoa(os.Getuid()))
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, file.Close()) })
+	require.NoError(t, syscall.Flock(int(file.Fd()), syscall.LOCK_EX))
+}
+
+func TestVersion1(t *testing.T) {
+	executable, archive := clustertest.BuildExecutable(t), extractArchive(t)
+
+	t.Run("data directories", func(t *testing.T) {
+		lockArchivedPorts(t)
+		options := localcluster.Options{Executable: executable, Directory: filepath.Join(archive, "cluster")}
+		options.NoAutoSplit = true
+		cluster, expected := clustertest.Start(t, options), readJSON[scanDocument](t, archive, "scan.json")
+		require.Greater(t, len(expected.Records), 3000)
+		require.Equal(t, expected, scanAll(t, cluster))
+		routes := decodeJSON[routesDocument](t, runCommand(t, cluster, "routes", "--json"))
+		require.Equal(t, readJSON[routesDocument](t, archive, "routes.json"), routes)
+
+		// The old records move, and the new formats take their place on the disks.
+		runCommand(t, cluster, "move", "z/stock", "--to-group", "2")
+		runCommand(t, cluster, "move", "a/stock", "--to-group", "1")
+		runCommand(t, cluster, "backup", t.TempDir())
+		require.NoError(t, cluster.Stop())
+		cluster = clustertest.Start(t, options)
+		require.Equal(t, expected, scanAll(t, cluster))
+		require.Equal(t, "-4\n", string(runCommand(t, cluster, "increment", "z/stock", "-1")))
+	})
+
+	t.Run("backup", func(t *testing.T) {
+		cluster := clustertest.Start(t, localcluster.Options{Executable: executable})
+		runCommand(t, cluster, "restore", filepath.Join(archive, "backup"))
+		expected := readJSON[scanDocument](t, archive, "scan.json").withoutRevisions()
+		require.Equal(t, expected, scanAll(t, cluster).withoutRevisions())
+	})
+}

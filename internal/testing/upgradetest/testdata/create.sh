@@ -1,0 +1,67 @@
+#!/bin/bash
+# Writes ARCHIVE with the directories of a killed cluster, a backup of it, and what both must hold.
+# Usage: create.sh BINARY SOURCE_DIRECTORY ARCHIVE, with the release whose formats the archive preserves.
+set -euo pipefail
+binary=$(realpath "$1") source=$(realpath "$2") archive=$(realpath "$3")
+cd "$(mktemp -d)"
+trap '"$binary" cluster stop --dir cluster; rm -r "$PWD"' EXIT
+run() { "$binary" "$@" --dir cluster; }
+
+# write_keys PHASE writes each kind of record to both groups.
+write_keys() {
+  for prefix in a z; do
+    run put "$prefix/$1/plain" "$1"
+    run put "$prefix/overwritten" "$1"
+    run put "$prefix/$1/expired" "$1" --ttl 1s
+    run put "$prefix/$1/expiring" "$1" --ttl 876000h
+    run increment "$prefix/stock" -1 --idempotency-key "$1"
+  done
+}
+
+restart_catalog() {
+  jq '.processes[] | select(.role == "catalog").pid' cluster/cluster.json | xargs kill -KILL
+  sleep 1
+  "$1" cluster start --dir cluster --no-auto-split
+}
+
+# The release writes a checkpoint of the catalog only after 8 MiB of log, so a variant writes that one file.
+cp -r "$source" source
+grep -rl 'CheckpointBytes, 8<<20' source | xargs sed -i 's/CheckpointBytes, 8<<20/CheckpointBytes, 1/'
+go build -C source -buildvcs=false -o ../checkpointing ./cmd/hollowbrook
+
+# The ports are outside the range from which other local clusters select theirs.
+run cluster start --groups 2 --base-port 19400 --no-auto-split
+seq -w 1 3000 | sed 's|.*|{"key": "m/&", "value": "seat &"}|' > seats.jsonl
+run import seats.jsonl
+run split z --to-group 2
+run put --hex 00ff00 ff00
+run delete m/0001
+write_keys checkpointed
+restart_catalog ./checkpointing
+sleep 2
+restart_catalog "$binary"
+sleep 27 # A storage node writes a checkpoint every 30 s.
+write_keys logged
+run delete m/0002
+run split m/0500 --to-group 2
+run split m/2500
+run merge m/2500
+run move a/stock --to-group 2
+run move z/stock --to-group 1
+run increment z/stock -1 --idempotency-key moved
+sleep 2
+run scan --json > scan.json
+run routes --json > routes.json
+run decisions --json > decisions.json
+run backup backup
+date +%s > time.txt
+jq '.processes[].pid' cluster/cluster.json | xargs kill -KILL
+sleep 1
+
+ls cluster/data/catalog-{1,2,3}/state/checkpoint
+grep -rq --include='*.sst' checkpointed cluster/data || { echo "no table has the first keys" >&2; exit 1; }
+! grep -rq --include='*.sst' logged cluster/data || { echo "a table has the keys of the log's tail" >&2; exit 1; }
+find cluster/logs cluster/locks -type f -delete
+jq '.executable = "" | .processes[] |= (.pid = 0 | .data_directory = "" | .log_file = "")' cluster/cluster.json > edited.json
+mv edited.json cluster/cluster.json
+tar --create --gzip --owner=0 --group=0 --file "$archive" cluster backup scan.json routes.json decisions.json time.txt
