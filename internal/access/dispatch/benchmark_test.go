@@ -32,14 +32,18 @@ func (*acknowledgingConn) Close()           {}
 func (c *acknowledgingConn) Send(kind transport.Kind, frame []byte) bool {
 	var request wire.Request
 	var operation wire.Operation
-	_, _ = request.Decode(frame)
-	c.results = c.results[:0]
-	for rest := request.Operations; len(rest) > 0; {
-		size, _ := operation.Decode(rest)
-		c.results = (&wire.Result{Sequence: operation.Sequence, Status: wire.StatusOK}).Append(c.results)
-		rest = rest[size:]
+	c.frame = c.frame[:0]
+	for len(frame) > 0 {
+		requestSize, _ := request.Decode(frame)
+		frame = frame[requestSize:]
+		c.results = c.results[:0]
+		for rest := request.Operations; len(rest) > 0; {
+			size, _ := operation.Decode(rest)
+			c.results = (&wire.Result{Sequence: operation.Sequence, Status: wire.StatusOK}).Append(c.results)
+			rest = rest[size:]
+		}
+		c.frame = (&wire.Response{Session: request.Session, Results: c.results}).Append(c.frame)
 	}
-	c.frame = (&wire.Response{Session: request.Session, Results: c.results}).Append(c.frame[:0])
 	return c.handler.HandleFrame(c, kind, c.frame) == nil
 }
 

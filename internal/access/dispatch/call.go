@@ -2,81 +2,108 @@ package dispatch
 
 import (
 	"slices"
+	"sync"
 	"time"
 	"unsafe"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-// call is one operation or chain, from submission until its last callback.
+const (
+	maxRecycledCallSize = 2 << 10
+	// operationOverhead is at least the encoded size of an operation without its byte strings.
+	operationOverhead = 96
+)
+
+// call is one operation or chain, from submission until its last outcome.
 type call struct {
 	callState
-	operations []wire.Operation
-	answered   []bool
-	// payload holds the byte strings of operations.
-	payload []byte
-	// The initial storage of operations and answered, which saves two allocations and cache misses.
-	firstAnswered  [1]bool
-	firstOperation [1]wire.Operation
+	// encoded holds the operations in their wire encoding.
+	encoded    []byte
+	operations []operationState
+	// firstOperation is the initial storage of operations, which saves an allocation and a cache miss.
+	firstOperation [1]operationState
+}
+
+type operationState struct {
+	// end is the offset in call.encoded after the operation.
+	end                 int32
+	isWrite, isAnswered bool
 }
 
 // callState is the part of a call that is zeroed for reuse.
 type callState struct {
+	caller *Caller
+	// callback is nil if the call is forwarded. Its outcome then goes to the caller's receiver.
 	callback Callback
 	token    uint64
-	// size estimates the call's memory in bytes.
-	size            int
-	unansweredCount int
 	// sendTime is the start of the current attempt.
 	startTime, sendTime, deadline time.Duration
 
-	// session is nil unless the call has sequences: sequence, sequence+1, and so on.
-	session  *session
-	sequence uint64
+	// The operations have sequence, sequence+1, and so on. A forwarded call has its client's sequence,
+	// sessionID and watermark throughout. Any other has sequences only while session is not nil.
+	sequence  uint64
+	session   *session
+	sessionID wire.SessionID
+	watermark uint64
+
+	unansweredCount int32
 	// openAttempts counts the attempts that were sent and not refused. While it is positive, a write
 	// may have applied, and the call keeps its sequences.
-	openAttempts int
-	wasSent      bool
-	// counted is set once a group has counted the call as offered load.
-	counted bool
+	openAttempts int32
+	// size estimates the call's memory in bytes.
+	size    int32
+	wasSent bool
+	// isCounted is set once a group has counted the call as offered load.
+	isCounted bool
+	// isDenied is set on a forwarded write whose client may only read.
+	isDenied bool
 
-	queue *routeQueue
-	// peer is the connection of the current attempt, or nil if the call waits in queue.
+	route *cachedRoute
+	// peer is the connection of the current attempt, or nil if the call waits to be sent.
 	peer *peer
 
 	list                     *callList
 	previous, next           *call
 	wheelPrevious, wheelNext *call
+	bucketNext               *call
 }
 
-func newCall() *call {
+var callPool = sync.Pool{New: func() any {
 	c := &call{}
-	c.operations, c.answered = c.firstOperation[:], c.firstAnswered[:]
+	c.operations = c.firstOperation[:0]
+	return c
+}}
+
+// newCall returns a call without operations that has room for encodedSize bytes of them.
+func newCall(caller *Caller, deadline time.Duration, encodedSize int) *call {
+	c, _ := callPool.Get().(*call)
+	c.caller = caller
+	c.deadline = deadline
+	c.encoded = slices.Grow(c.encoded, encodedSize)
 	return c
 }
 
-// setOperations makes a deep copy of operations, whose byte strings have payloadSize bytes.
-func (c *call) setOperations(operations []wire.Operation, payloadSize int) {
-	c.operations = append(c.operations[:0], operations...)
-	c.answered = append(c.answered[:0], make([]bool, len(operations))...)
-	c.payload = slices.Grow(c.payload[:0], payloadSize)
-	for index := range c.operations {
-		o := &c.operations[index]
-		o.Key, o.Value = c.copyBytes(o.Key), c.copyBytes(o.Value)
-		o.ExpectedValue, o.IdempotencyKey = c.copyBytes(o.ExpectedValue), c.copyBytes(o.IdempotencyKey)
-		o.Flags &^= wire.FlagChained | wire.FlagCounted
-		if index > 0 {
-			o.Flags |= wire.FlagChained
-		}
-	}
-	c.unansweredCount = len(operations)
-	c.size = int(unsafe.Sizeof(*c)) + cap(c.payload) + (cap(c.operations)-1)*int(unsafe.Sizeof(wire.Operation{}))
+// endOperation records that encoded has been extended by one operation.
+func (c *call) endOperation(opcode wire.Opcode) {
+	c.operations = append(c.operations, operationState{end: int32(len(c.encoded)), isWrite: opcode.IsWrite()})
+	c.unansweredCount++
+	c.size = int32(int(unsafe.Sizeof(*c)) + cap(c.encoded) + cap(c.operations)*int(unsafe.Sizeof(c.operations[0])))
 }
 
-func (c *call) copyBytes(value []byte) []byte {
-	c.payload = append(c.payload, value...)
-	return c.payload[len(c.payload)-len(value):]
+// recycle makes c available to newCall. Nothing may refer to c afterwards.
+func (c *call) recycle() {
+	if c.size <= maxRecycledCallSize {
+		c.callState = callState{}
+		c.encoded = c.encoded[:0]
+		c.operations = c.operations[:0]
+		callPool.Put(c)
+	}
 }
+
+func (c *call) isForwarded() bool { return c.callback == nil }
+
+func (c *call) getKey() []byte { return wire.GetKey(c.encoded) }
 
 // isNearDeadline reports whether c has at most margin, and at most a quarter of its timeout, left.
 func (c *call) isNearDeadline(now, margin time.Duration) bool {
@@ -86,17 +113,21 @@ func (c *call) isNearDeadline(now, margin time.Duration) bool {
 func (c *call) isPastHalfTimeout(now time.Duration) bool { return now-c.startTime >= c.deadline-now }
 
 func (c *call) hasWrite() bool {
-	return slices.ContainsFunc(c.operations, func(o wire.Operation) bool { return o.Opcode.IsWrite() })
+	return slices.ContainsFunc(c.operations, func(operation operationState) bool { return operation.isWrite })
 }
 
 // callList is an intrusive doubly linked list. A call is in at most one.
 type callList struct {
 	first, last *call
 	count       int
+	// flow is set on the lists of a flow, whose queue counts their calls.
+	flow *flow
 }
 
 func (l *callList) pushBack(c *call) {
-	c.list, c.previous, c.next = l, l.last, nil
+	c.list = l
+	c.previous = l.last
+	c.next = nil
 	if l.last == nil {
 		l.first = c
 	} else {
@@ -104,6 +135,9 @@ func (l *callList) pushBack(c *call) {
 	}
 	l.last = c
 	l.count++
+	if l.flow != nil {
+		l.flow.queue.backlog++
+	}
 }
 
 func (l *callList) remove(c *call) {
@@ -119,4 +153,7 @@ func (l *callList) remove(c *call) {
 	}
 	c.list = nil
 	l.count--
+	if l.flow != nil {
+		l.flow.queue.backlog--
+	}
 }

@@ -78,7 +78,7 @@ func newFakeCluster(t *testing.T, seed uint64, routes ...keyspace.Route) *fakeCl
 		func(request *pb.LookupRoutesRequest, reply func(*pb.LookupRoutesResponse, error)) {
 			keys := [][]byte{request.GetStart()}
 			for route := range f.catalogRoutes.Overlapping(keyspace.Span{Start: request.GetStart()}) {
-				if len(keys) < int(request.GetLimit()) && request.GetLimit() == sweepPageSize && len(route.End) > 0 {
+				if len(keys) < int(request.GetLimit()) && request.GetLimit() == prefetchPageSize && len(route.End) > 0 {
 					keys = append(keys, route.End)
 				}
 			}
@@ -121,10 +121,18 @@ func newRouteSet(table keyspace.Table, keys [][]byte) *pb.RouteSet {
 func (*fakeReplica) HandleClose(transport.Conn, error) {}
 
 func (r *fakeReplica) HandleFrame(conn transport.Conn, _ transport.Kind, frame []byte) error {
-	var request wire.Request
-	_, err := request.Decode(frame)
-	require.NoError(r.t, err)
 	require.LessOrEqual(r.t, len(frame), transport.MaxClientFrameSize)
+	for len(frame) > 0 {
+		var request wire.Request
+		size, err := request.Decode(frame)
+		require.NoError(r.t, err)
+		r.handleRequest(conn, request)
+		frame = frame[size:]
+	}
+	return nil
+}
+
+func (r *fakeReplica) handleRequest(conn transport.Conn, request wire.Request) {
 	for rest := request.HeldBack; len(rest) > 0; {
 		var heldBack wire.HeldBack
 		size, err := heldBack.Decode(rest)
@@ -164,12 +172,13 @@ func (r *fakeReplica) HandleFrame(conn transport.Conn, _ transport.Kind, frame [
 	if len(response.Results) > 0 && !r.dropResponses {
 		conn.Send(transport.KindData, response.Append(nil))
 	}
-	return nil
 }
 
 func (r *fakeReplica) getRefusal(request *wire.Request, operation *wire.Operation, now int64) wire.Status {
 	route, _ := r.routes.Find(operation.Key)
 	switch birth := request.Session.Birth; {
+	case request.Group != r.group:
+		return wire.StatusWrongGroup
 	case r.leaders[r.group] != r.address:
 		return wire.StatusNotLeader
 	case route.ServingGroup() != r.group || operation.Generation < route.Generation:

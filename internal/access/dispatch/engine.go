@@ -7,16 +7,19 @@
 //   - [ErrNotApplied] holds for every attempt. A read never fails with [ErrUnknownOutcome].
 //   - A cached route is never replaced by an older one.
 //   - An operation finishes within 10 ms of its deadline.
-//   - An overloaded route delays no other route, and memory is bounded by Config.MaxPendingBytes.
+//   - An overloaded route delays no other route, and one [Caller]'s backlog starves no other caller.
+//   - Work that the engine cannot start in time is refused at submission, so goodput survives any overload.
+//   - Memory is bounded by Config.MaxPendingBytes.
 //
 // Separate submissions are concurrent; only a chain is ordered. In the steady state nothing is
-// allocated per operation, and an engine that has been idle for 100 ms has no timer.
+// allocated per operation, and an idle engine only refreshes the catalog's addresses.
 //
 // All state except the inbox belongs to the engine's executor.
 package dispatch
 
 import (
 	"cmp"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -39,7 +42,7 @@ type Config struct {
 	// is nil, the engine creates its own.
 	Executor platform.Executor
 	// MaxPendingBytes bounds the memory of unfinished operations. The default is 256 MiB. At the
-	// bound, the oldest operations of the route with the longest backlog fail with ErrOverloaded.
+	// bound, the oldest operations of the longest backlog fail with ErrOverloaded.
 	MaxPendingBytes int
 	// Linger is the least time between two frames to one group, unless a batch is full. It trades
 	// latency for fewer packets, which pays on a network that limits packets (journal/fleet.md). The
@@ -77,32 +80,42 @@ type Engine struct {
 	maxPendingBytes int
 	linger          time.Duration
 	inbox           inbox
+	defaultCaller   *Caller
 	counters        struct{ redirects, retries, shed, frames, lookups atomic.Uint64 }
+	// published holds copies for other goroutines, as of the end of the last task.
+	published struct{ pendingBytes, latency, clockOffset atomic.Int64 }
 
 	// now is the monotonic time at which the current task started.
-	now      time.Duration
-	closed   bool
-	routes   routeCache
-	resolver resolver
-	sessions sessionSet
-	groups   map[keyspace.GroupID]*group
+	now       time.Duration
+	isClosed  bool
+	routes    routeCache
+	resolver  resolver
+	sessions  sessionSet
+	forwarded forwardedCalls
+	groups    map[keyspace.GroupID]*group
 	// groupList has the values of groups in a deterministic order.
 	groupList []*group
 	// dirtyGroups may have something to send at the end of the current task.
 	dirtyGroups []*group
+	// answeredCallers have received an outcome in the current task.
+	answeredCallers []*Caller
+	// latency is the moving average of the time from a send to its final result, over all groups.
+	latency time.Duration
 
 	deadlines    deadlineWheel
 	pendingBytes int
-	// evictionQueue is the longest queue as of the last search, or nil.
-	evictionQueue *routeQueue
+	// evictionFlow is the longest flow as of the last search, or nil.
+	evictionFlow  *flow
 	finishedCalls []*call
+	spareCalls    []*call
 	spareEvents   events
 
 	timer     platform.Timer
 	timerTime time.Duration
 	// wakeTime is the earliest time that the current task has passed to scheduleTimer.
 	wakeTime time.Duration
-	request  requestBuilder
+	builder  frameBuilder
+	response wire.Response
 	result   wire.Result
 }
 
@@ -112,14 +125,32 @@ func New(config Config) *Engine {
 		platform: config.Platform, network: config.Network, executor: config.Executor, linger: config.Linger,
 		maxPendingBytes: cmp.Or(config.MaxPendingBytes, defaultMaxPendingBytes),
 		groups:          map[keyspace.GroupID]*group{},
+		forwarded:       newForwardedCalls(config.Platform.Random()),
 	}
 	if e.executor == nil {
-		e.executor, e.ownsExecutor = e.platform.NewExecutor("dispatch"), true
+		e.executor = e.platform.NewExecutor("dispatch")
+		e.ownsExecutor = true
 	}
-	e.inbox.process = e.processEvents
+	e.inbox = inbox{engine: e, process: e.processInbox, workTime: initialWorkTime}
+	e.defaultCaller = e.NewCaller(nil)
 	e.sessions.clockOffset = time.Duration(e.platform.WallTime().UnixNano()) - e.platform.Monotonic()
-	e.resolver = newResolver(e, config.Endpoints)
+	e.published.clockOffset.Store(int64(e.sessions.clockOffset))
+	e.resolver.initialize(e, config.Endpoints)
 	return e
+}
+
+// GetClusterTime returns the time in Unix milliseconds by the clock that expires keys, as the last
+// response showed it.
+func (e *Engine) GetClusterTime() int64 {
+	return (e.platform.Monotonic() + time.Duration(e.published.clockOffset.Load())).Milliseconds()
+}
+
+// GetLatency returns the recent mean time from the sending of an operation to its result.
+func (e *Engine) GetLatency() time.Duration { return time.Duration(e.published.latency.Load()) }
+
+// GetPendingBytes returns the memory of unfinished operations and of unprocessed responses.
+func (e *Engine) GetPendingBytes() int {
+	return int(e.published.pendingBytes.Load() + e.inbox.byteCount.Load())
 }
 
 // Counters returns the current totals.
@@ -135,17 +166,24 @@ func (e *Engine) Counters() Counters {
 // unless it is nil. It must be called at most once.
 func (e *Engine) Close(done func()) {
 	e.inbox.mutex.Lock()
-	e.inbox.closed = true
+	e.inbox.isClosed = true
 	e.inbox.mutex.Unlock()
 	e.executor.Submit(func() {
-		e.closed = true
+		e.isClosed = true
+		e.inbox.mutex.Lock()
+		submitted, _ := e.inbox.takeCalls(nil, math.MaxInt32)
+		e.inbox.mutex.Unlock()
+		for _, c := range submitted {
+			e.trackCall(c)
+		}
 		e.deadlines.visitAll(func(c *call) { e.failCall(c, ErrClosed) })
+		e.flushReceivers()
 		for _, g := range e.groupList {
 			for _, p := range g.peers {
 				p.close()
 			}
 		}
-		e.resolver.client.Close()
+		e.resolver.close()
 		if e.timer != nil {
 			e.timer.Stop()
 		}
@@ -160,29 +198,35 @@ func (e *Engine) Close(done func()) {
 
 // runTask runs action as one task of the engine, and then sends what it made ready.
 func (e *Engine) runTask(action func()) {
-	if e.closed {
+	if e.isClosed {
 		return
 	}
-	e.now, e.wakeTime = e.platform.Monotonic(), noWakeTime
+	e.now = e.platform.Monotonic()
+	e.wakeTime = noWakeTime
 	action()
 	for len(e.dirtyGroups) > 0 {
 		last := len(e.dirtyGroups) - 1
 		g := e.dirtyGroups[last]
-		e.dirtyGroups, g.dirty = e.dirtyGroups[:last], false
+		e.dirtyGroups = e.dirtyGroups[:last]
+		g.isDirty = false
 		e.flushGroup(g)
 		e.scheduleTimer(g.getCheckTime(e.now))
 	}
-	e.startLookup()
-	if e.resolver.unrouted.getBacklog() > 0 || e.deadlines.count > 0 && len(e.resolver.staleKeys) > 0 {
-		e.scheduleTimer(e.now + tickInterval)
-	}
+	e.published.pendingBytes.Store(int64(e.pendingBytes))
+	e.published.latency.Store(int64(e.latency))
+	e.flushReceivers()
+	e.resolver.startLookup()
 	e.startTimer()
-	e.recycleCalls()
+	for _, c := range e.finishedCalls {
+		c.recycle()
+	}
+	clear(e.finishedCalls)
+	e.finishedCalls = e.finishedCalls[:0]
 }
 
 func (e *Engine) markDirty(g *group) {
-	if !g.dirty {
-		g.dirty = true
+	if !g.isDirty {
+		g.isDirty = true
 		e.dirtyGroups = append(e.dirtyGroups, g)
 	}
 }
@@ -202,132 +246,14 @@ func (e *Engine) startTimer() {
 }
 
 func (e *Engine) handleTimer() {
-	e.timer, e.evictionQueue = nil, nil
+	e.timer = nil
+	e.evictionFlow = nil
 	e.deadlines.visitExpired(e.now, e.expireCall)
 	e.scheduleTimer(e.deadlines.getNextDueTime(probeDelay))
 	for _, g := range e.groupList {
-		if len(g.queues) > 0 || g.inFlight.count > 0 {
+		if g.hasWaitingCalls() || g.inFlight.count > 0 {
 			e.checkLeader(g)
 			e.markDirty(g)
 		}
 	}
-}
-
-// admitCall takes over a submitted call.
-func (e *Engine) admitCall(c *call) {
-	e.deadlines.add(c)
-	e.pendingBytes += c.size
-	if c.deadline <= e.now {
-		e.failCall(c, ErrTimeout)
-		return
-	}
-	c.startTime = e.now
-	e.scheduleTimer(getDueTime(c.deadline))
-	e.routeCall(c)
-	for e.pendingBytes > e.maxPendingBytes {
-		evicted := e.selectEviction()
-		if evicted == nil {
-			return
-		}
-		e.failOverloadedCall(evicted)
-	}
-}
-
-// selectEviction returns the oldest call of the longest backlog, or nil if all calls are in flight.
-func (e *Engine) selectEviction() *call {
-	if e.evictionQueue == nil || e.evictionQueue.getBacklog() == 0 {
-		e.evictionQueue = &e.resolver.unrouted
-		for _, g := range e.groupList {
-			for _, q := range g.queues {
-				if q.getBacklog() > e.evictionQueue.getBacklog() {
-					e.evictionQueue = q
-				}
-			}
-		}
-	}
-	return e.evictionQueue.getOldest()
-}
-
-// routeCall queues c, which is in no list, on the route of its key.
-func (e *Engine) routeCall(c *call) {
-	q := e.routes.find(c.operations[0].Key)
-	if q == nil {
-		c.queue = &e.resolver.unrouted
-		c.queue.push(c)
-		return
-	}
-	if q.group == nil {
-		q.group = e.getGroup(q.route.ServingGroup())
-	}
-	c.queue = q
-	q.push(c)
-	if !q.active {
-		q.active = true
-		q.group.queues = append(q.group.queues, q)
-	}
-	e.markDirty(q.group)
-}
-
-// expireCall fails c with the best explanation of why it missed its deadline.
-func (e *Engine) expireCall(c *call) {
-	cause := ErrTimeout
-	switch q := c.queue; {
-	case q.group == nil:
-		cause = describeTimeout(e.resolver.timeoutMessage, e.resolver.lastError)
-	case q.group.leader == nil:
-		cause = describeTimeout("the key's group has no reachable leader", q.group.lastError)
-	case c.peer == nil && q.isOverloaded(e.now):
-		e.failOverloadedCall(c)
-		return
-	}
-	e.failCall(c, cause)
-}
-
-// failOverloadedCall fails c, which waits in the backlog of an overloaded route.
-func (e *Engine) failOverloadedCall(c *call) {
-	c.queue.isLIFO = true
-	e.failCall(c, ErrOverloaded)
-}
-
-// failCall reports cause for each unanswered operation of c.
-func (e *Engine) failCall(c *call, cause error) {
-	for index := range c.operations {
-		if !c.answered[index] {
-			unknown := c.openAttempts > 0 && c.operations[index].Opcode.IsWrite()
-			c.callback(c.token+uint64(index), nil, &Error{Cause: cause, Unknown: unknown})
-		}
-	}
-	e.finishCall(c)
-}
-
-func (e *Engine) finishCall(c *call) {
-	e.detachCall(c)
-	c.releaseSequence()
-	e.deadlines.remove(c)
-	e.pendingBytes -= c.size
-	e.finishedCalls = append(e.finishedCalls, c)
-}
-
-// detachCall removes c from its list, and from the in-flight totals if it was sent.
-func (e *Engine) detachCall(c *call) {
-	if c.list != nil {
-		c.list.remove(c)
-	}
-	if c.peer != nil {
-		c.queue.inFlightCount--
-		c.queue.inFlightBytes -= c.size
-		c.queue.group.inFlightBytes -= c.size
-		e.markDirty(c.queue.group)
-		c.peer = nil
-	}
-}
-
-// requeueCall queues c, which is in flight, for another attempt.
-func (e *Engine) requeueCall(c *call) {
-	e.detachCall(c)
-	if c.openAttempts == 0 {
-		// No attempt can apply, so c need not keep the session's watermark from advancing.
-		c.releaseSequence()
-	}
-	e.routeCall(c)
 }

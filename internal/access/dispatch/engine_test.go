@@ -218,11 +218,11 @@ func TestLookupTimeoutFollowsSlowCatalog(t *testing.T) {
 	require.NoError(t, c.runIncrement("a").err)
 }
 
-func TestSweepCachesEveryRoute(t *testing.T) {
+func TestPrefetchCachesEveryRoute(t *testing.T) {
 	routes := newAdjacentRoutes(9000)
 	f := newFakeCluster(t, 1, routes...)
 	c := f.newClient(0)
-	for _, route := range routes[:sweepThreshold+1] {
+	for _, route := range routes[:prefetchThreshold+1] {
 		c.submitIncrement(string(route.Start))
 	}
 	f.world.RunFor(time.Second)
@@ -483,7 +483,7 @@ func TestRouteCacheKeepsTheNewestRouteOfEachKey(t *testing.T) {
 				}
 				var actual keyspace.Route
 				if q := cache.find([]byte(strconv.Itoa(key))); q != nil {
-					actual = q.route
+					actual = q.Route
 				}
 				require.Equal(t, expected[key].Generation, actual.Generation)
 				require.Equal(t, expected[key].SourceGroup, actual.SourceGroup)

@@ -20,7 +20,9 @@ var (
 	ErrDiskFull         = errors.New("the group refuses writes until it has disk space")
 	ErrPermissionDenied = errors.New("permission denied")
 	ErrResultExpired    = errors.New("the group no longer stores the result of the write")
-	ErrClosed           = errors.New("the client is closed")
+	// ErrSessionExpired fails only forwarded operations, whose client must start a new session.
+	ErrSessionExpired = errors.New("the group does not accept the session")
+	ErrClosed         = errors.New("the client is closed")
 )
 
 // Error is the failure of an operation.

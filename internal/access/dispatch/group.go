@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,11 +30,16 @@ const (
 	connectionTimeout = timing.ConnectionTimeout
 	// refreshDelay is how long a group may have no leader before the catalog is asked for its addresses.
 	refreshDelay = 500 * time.Millisecond
+	// redialDelay is how long a connection to the wrong node is kept.
+	redialDelay = 250 * time.Millisecond
 	// maxAddressCount bounds the addresses that leader hints add to a group.
 	maxAddressCount = 8
 )
 
-var errUnresponsive = fmt.Errorf("no response for %s", connectionTimeout)
+var (
+	errUnresponsive = fmt.Errorf("no response for %s", connectionTimeout)
+	errWrongNode    = errors.New("another node answers at this address")
+)
 
 // group is the state of one storage group.
 //
@@ -51,6 +57,8 @@ type group struct {
 	searchTime    time.Duration
 	nextProbeTime time.Duration
 
+	// ready has the calls of routes without a queue, until the next frame.
+	ready callList
 	// queues has every queue of this group with a backlog, and possibly some without.
 	queues []*routeQueue
 	// inFlight has the calls whose current attempt went to leader, oldest first.
@@ -58,25 +66,28 @@ type group struct {
 	inFlightBytes  int
 	lastSendTime   time.Duration
 	nextReportTime time.Duration
-	dirty          bool
+	isDirty        bool
 	// latency is the moving average of the time from a send to its final result.
 	latency time.Duration
 	// responseGap is the moving average of how long a response of the leader was due.
 	responseGap time.Duration
 }
 
-// getProbeDelay keeps probes from adding load to a slow group; see journal/fleet.md.
+func (g *group) hasWaitingCalls() bool { return g.ready.count > 0 || len(g.queues) > 0 }
+
+// getProbeDelay grows with the leader's usual response time, because probes would add load to a slow group.
 func (g *group) getProbeDelay() time.Duration {
 	return min(max(probeDelay, 3*g.responseGap), maxProbeDelay)
 }
 
 // peer is one connection to a replica.
 type peer struct {
-	engine  *Engine
-	group   *group
-	address string
-	conn    transport.Conn
-	closed  bool
+	engine   *Engine
+	group    *group
+	address  string
+	conn     transport.Conn
+	closed   bool
+	dialTime time.Duration
 	// awaited is set if a response has been due since awaitedSince and none has arrived.
 	awaited      bool
 	awaitedSince time.Duration
@@ -86,13 +97,15 @@ type peer struct {
 }
 
 // HandleFrame implements [transport.Handler].
-func (p *peer) HandleFrame(_ transport.Conn, _ transport.Kind, payload []byte) error {
-	p.engine.postPeerEvent(p, payload, nil)
+func (p *peer) HandleFrame(conn transport.Conn, _ transport.Kind, payload []byte) error {
+	p.engine.inbox.addPeerEvent(p, conn, payload, nil)
 	return nil
 }
 
 // HandleClose implements [transport.Handler].
-func (p *peer) HandleClose(_ transport.Conn, cause error) { p.engine.postPeerEvent(p, nil, cause) }
+func (p *peer) HandleClose(conn transport.Conn, cause error) {
+	p.engine.inbox.addPeerEvent(p, conn, nil, cause)
+}
 
 func (p *peer) close() {
 	p.closed = true
@@ -131,7 +144,7 @@ func (e *Engine) getPeer(g *group, address string) *peer {
 			return p
 		}
 	}
-	p := &peer{engine: e, group: g, address: address}
+	p := &peer{engine: e, group: g, address: address, dialTime: e.now}
 	p.conn = e.network.Dial(address, p)
 	g.peers = append(g.peers, p)
 	return p
@@ -151,7 +164,7 @@ func (e *Engine) dropPeer(p *peer, cause error) {
 	}
 	if errors.Is(cause, transport.ErrNotConnected) {
 		for c := g.inFlight.first; c != nil; c = c.next {
-			c.openAttempts--
+			c.openAttempts = max(c.openAttempts-1, 0)
 		}
 	}
 	e.setLeader(g, nil)
@@ -170,12 +183,12 @@ func (e *Engine) setLeader(g *group, leader *peer) {
 // needs no periodic check, which would cost a client with one call in flight more than the call.
 func (g *group) getCheckTime(now time.Duration) time.Duration {
 	switch {
-	case slices.ContainsFunc(g.queues, func(q *routeQueue) bool { return q.getBacklog() > 0 }):
+	case slices.ContainsFunc(g.queues, func(q *routeQueue) bool { return q.backlog > 0 }):
 		return now + tickInterval
 	case g.inFlight.count == 0:
 		return noWakeTime
 	default:
-		return max(now+tickInterval, min(g.leader.awaitedSince+g.getProbeDelay(), g.inFlight.first.sendTime+resendDelay))
+		return max(now+tickInterval, g.leader.awaitedSince+g.getProbeDelay())
 	}
 }
 
@@ -194,25 +207,25 @@ func (e *Engine) checkLeader(g *group) {
 		for c := g.inFlight.first; c != nil && e.now-c.sendTime >= resendDelay; c = g.inFlight.first {
 			e.requeueCall(c)
 		}
+		if oldest := g.inFlight.first; oldest != nil {
+			e.scheduleTimer(max(oldest.sendTime+resendDelay, e.now+tickInterval))
+		}
 	}
 }
 
-// getPendingKey returns the key of one unfinished call of g.
-func (g *group) getPendingKey() (key []byte, q *routeQueue) {
-	c := g.inFlight.first
+// getPendingCall returns one unfinished call of g, or nil.
+func (g *group) getPendingCall() *call {
+	c := cmp.Or(g.inFlight.first, g.ready.first)
 	for index := 0; c == nil && index < len(g.queues); index++ {
 		c = g.queues[index].getOldest()
 	}
-	if c == nil {
-		return nil, nil
-	}
-	return c.operations[0].Key, c.queue
+	return c
 }
 
 // probeReplicas sends a round of probes to every replica but the leader, if one is due.
 func (e *Engine) probeReplicas(g *group) {
-	key, q := g.getPendingKey()
-	if q == nil || e.now < g.nextProbeTime {
+	c := g.getPendingCall()
+	if c == nil || e.now < g.nextProbeTime {
 		return
 	}
 	searchDuration := e.now - g.searchTime
@@ -225,13 +238,13 @@ func (e *Engine) probeReplicas(g *group) {
 		e.probeReplica(g, address)
 	}
 	if g.leader == nil && (searchDuration >= refreshDelay || len(g.addresses) == 0) {
-		e.requestRefresh(key)
+		e.resolver.requestRefresh(c.route, c.getKey())
 	}
 }
 
 func (e *Engine) probeReplica(g *group, address string) {
-	key, q := g.getPendingKey()
-	if q == nil {
+	c := g.getPendingCall()
+	if c == nil {
 		return
 	}
 	p := e.getPeer(g, address)
@@ -247,8 +260,9 @@ func (e *Engine) probeReplica(g *group, address string) {
 	}
 	p.probeTime = e.now
 	p.awaitResponse(e.now)
+	key := c.getKey()
 	probe := wire.Operation{
-		Sequence: 1, Generation: q.route.Generation, Opcode: wire.OpGet, Flags: wire.FlagCounted | wire.FlagOmitValues,
+		Sequence: 1, Generation: c.route.Generation, Opcode: wire.OpGet, Flags: wire.FlagCounted | wire.FlagOmitValues,
 		Key: key[:min(len(key), wire.MaxKeySize)],
 	}
 	request := wire.Request{
@@ -275,6 +289,8 @@ func (e *Engine) handleProbeResult(p *peer, status wire.Status, hint []byte) {
 	g := p.group
 	p.probeSession = wire.SessionID{}
 	switch {
+	case status == wire.StatusWrongGroup, status == wire.StatusNotLeader && string(hint) == p.address:
+		e.handleWrongNode(p)
 	case status == wire.StatusNotLeader:
 		// Known addresses are probed in the next round anyway, so stale hints cannot form a loop.
 		if address := string(hint); !slices.Contains(g.addresses, address) {
@@ -282,5 +298,18 @@ func (e *Engine) handleProbeResult(p *peer, status wire.Status, hint []byte) {
 		}
 	case g.leader == nil, g.leader != p && g.leader.isUnresponsive(e.now, probeDelay):
 		e.setLeader(g, p)
+	}
+}
+
+// handleWrongNode reacts to a node that is not the one that the address of p stood for. Either the address
+// is stale, which the catalog corrects, or its name was resolved to a stale host, which a new connection does.
+func (e *Engine) handleWrongNode(p *peer) {
+	g := p.group
+	g.lastError = fmt.Errorf("%s: %w", p.address, errWrongNode)
+	if c := g.getPendingCall(); c != nil && g.leader == nil {
+		e.resolver.requestRefresh(c.route, c.getKey())
+	}
+	if e.now-p.dialTime >= redialDelay {
+		e.dropPeer(p, errWrongNode)
 	}
 }

@@ -1,43 +1,94 @@
 package dispatch
 
 import (
-	"bytes"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
-	"unsafe"
 
-	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
-)
-
-// Limits of one chain.
-const (
-	MaxChainLength = wire.MaxChainLength
-	// MaxChainBytes bounds the sum of [GetPayloadSize]. Any single operation is within it.
-	MaxChainBytes = 3 << 20
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
 
 const (
-	maxFreeCalls        = 32 << 10
-	maxRecycledCallSize = 2 << 10
-	maxRecycledFrames   = 4 << 20
+	// A call's work is its number of operations, plus one for each bytesPerWork of their size.
+	bytesPerWork = 1 << 10
+	// maxTaskWork bounds the submissions that one task takes, so that responses and sends are never far apart.
+	maxTaskWork = 2 << 10
+	// minTurnWork is the least work that a task takes from one caller.
+	minTurnWork = 32
+
+	// A submission is refused if it would wait in the inbox for more than 1/burstWaitDivisor of its timeout.
+	// For overloadPeriod after a refusal, overloadWaitDivisor applies instead. So a burst or a stall fails
+	// nothing, and a lasting overload keeps a short queue.
+	burstWaitDivisor    = 4
+	overloadWaitDivisor = 50
+	overloadPeriod      = 100 * time.Millisecond
+
+	initialWorkTime = time.Microsecond
+	// Each measurement contributes 1/workTimeSmoothing of the time per work. It counts as at most
+	// maxWorkTimeGrowth times the average, because a stall of the process says nothing about its speed.
+	workTimeSmoothing = 16
+	maxWorkTimeGrowth = 8
+
+	// maxInboxBytes keeps the totals of a load within int32.
+	maxInboxBytes = 1 << 30
+	// maxUnprocessedFrameBytes is the size of received frames at which their connections stop receiving.
+	maxUnprocessedFrameBytes = 4 << 20
 )
 
-// inbox passes submissions and network events from any goroutine to the engine's executor, which
-// takes all of them at once. Operations that arrive together therefore leave in one frame.
+// Refusals are frequent and all alike, so they are not allocated.
+var (
+	errClosedRefusal     error = &Error{Cause: ErrClosed}
+	errOverloadedRefusal error = &Error{Cause: ErrOverloaded}
+)
+
+// inbox passes submissions and network events from any goroutine to the engine's executor. A task takes
+// all events, and submissions from each caller in turn.
 type inbox struct {
-	mutex  sync.Mutex
-	events events
-	// callBytes is the size of events.calls.
-	callBytes int
-	freeCalls []*call
-	scheduled bool
-	closed    bool
-	process   func()
+	engine  *Engine
+	process func()
+	// byteCount is queued.bytes plus the size of the frames that are not processed yet.
+	byteCount atomic.Int64
+
+	mutex sync.Mutex
+	// callers have submissions, whose total is queued.
+	callers fifo[*Caller]
+	queued  load
+	events  events
+	// pausedConns do not receive until the next task.
+	pausedConns           []transport.Conn
+	isScheduled, isClosed bool
+
+	// workTime is the moving average of the elapsed time per work while submissions wait. It includes the
+	// responses, and whatever else shares the engine's core.
+	workTime time.Duration
+	// backlogTime is when the last task took backlogWork and left more. backlogWork is 0 if it left nothing.
+	backlogTime time.Duration
+	backlogWork int
+	// overloadEndTime is overloadPeriod after the last refusal.
+	overloadEndTime time.Duration
+}
+
+// load is the work and memory of some calls.
+type load struct{ work, bytes int32 }
+
+func (l *load) add(other load) {
+	l.work += other.work
+	l.bytes += other.bytes
+}
+
+func (l *load) subtract(other load) {
+	l.work -= other.work
+	l.bytes -= other.bytes
+}
+
+// submission repeats a call's load, so that a task takes calls without reading them under the mutex.
+type submission struct {
+	call *call
+	load load
 }
 
 type events struct {
-	calls      []*call
 	peerEvents []peerEvent
 	// frames holds the payloads of peerEvents, in order.
 	frames []byte
@@ -50,134 +101,164 @@ type peerEvent struct {
 	closeCause error
 }
 
-// GetPayloadSize returns the total size of the byte strings of operation.
-func GetPayloadSize(operation *wire.Operation) int {
-	return len(operation.Key) + len(operation.Value) + len(operation.ExpectedValue) + len(operation.IdempotencyKey)
+// checkAdmission returns the error that refuses a submission of caller, or nil. It needs the mutex.
+func (b *inbox) checkAdmission(caller *Caller, deadline time.Duration) error {
+	if b.isClosed {
+		return errClosedRefusal
+	}
+	// Callers take turns, so a caller with little in the inbox waits for little of the others'.
+	callerCount := b.callers.getLength()
+	workAhead := min(int(b.queued.work), int(caller.queued.work)*callerCount)
+	bytesAhead := min(int(b.queued.bytes), int(caller.queued.bytes)*callerCount)
+	maxBytes := min(b.engine.maxPendingBytes/2, maxInboxBytes)
+	if bytesAhead > maxBytes/2 || int(b.queued.bytes) > maxBytes {
+		return errOverloadedRefusal
+	}
+	if workAhead <= 2*maxTaskWork {
+		return nil
+	}
+	now := b.engine.platform.Monotonic()
+	maxWait := (deadline - now) / burstWaitDivisor
+	if now < b.overloadEndTime {
+		maxWait = (deadline - now) / overloadWaitDivisor
+	}
+	if time.Duration(workAhead)*b.workTime <= maxWait {
+		return nil
+	}
+	b.overloadEndTime = now + overloadPeriod
+	return errOverloadedRefusal
 }
 
-// Submit copies and queues operation, whose Sequence and Generation it ignores. deadline is on the
-// platform's monotonic clock. It runs callback exactly once, with token, unless it returns an [*Error].
-func (e *Engine) Submit(operation *wire.Operation, deadline time.Duration, callback Callback, token uint64) error {
-	return e.SubmitChain(unsafe.Slice(operation, 1), deadline, callback, token)
-}
-
-// SubmitChain is like Submit for operations on one key that take effect in order. The callback of
-// operations[i] receives firstToken+i.
-func (e *Engine) SubmitChain(operations []wire.Operation, deadline time.Duration, callback Callback, firstToken uint64) error {
-	payloadSize, err := validateChain(operations)
-	if err != nil {
-		return &Error{Cause: err}
-	}
-	box := &e.inbox
-	box.mutex.Lock()
-	switch {
-	case box.closed:
-		box.mutex.Unlock()
-		return &Error{Cause: ErrClosed}
-	case box.callBytes > e.maxPendingBytes/2:
-		box.mutex.Unlock()
-		return &Error{Cause: ErrOverloaded}
-	}
-	var c *call
-	if last := len(box.freeCalls) - 1; last >= 0 {
-		c, box.freeCalls = box.freeCalls[last], box.freeCalls[:last]
-	} else {
-		c = newCall()
-	}
-	c.setOperations(operations, payloadSize)
-	c.deadline, c.callback, c.token = deadline, callback, firstToken
-	box.events.calls = append(box.events.calls, c)
-	box.callBytes += c.size
-	e.unlockInbox()
-	return nil
-}
-
-func validateChain(operations []wire.Operation) (payloadSize int, err error) {
-	for index := range operations {
-		operation := &operations[index]
-		if err := operation.Validate(); err != nil {
-			return 0, err
-		}
-		if len(operations) > 1 && (operation.Opcode == wire.OpScan || !bytes.Equal(operation.Key, operations[0].Key)) {
-			return 0, fmt.Errorf("%w: operation %d of the chain is a scan or has another key", wire.ErrInvalidOperation, index)
-		}
-		payloadSize += GetPayloadSize(operation)
-	}
-	if len(operations) == 0 || len(operations) > MaxChainLength || payloadSize > MaxChainBytes {
-		return 0, fmt.Errorf("%w: the chain has %d operations and %d bytes, the limits are 1 to %d and %d",
-			wire.ErrInvalidOperation, len(operations), payloadSize, MaxChainLength, MaxChainBytes)
-	}
-	return payloadSize, nil
-}
-
-func (e *Engine) postPeerEvent(p *peer, frame []byte, closeCause error) {
-	box := &e.inbox
-	box.mutex.Lock()
-	if box.closed {
-		box.mutex.Unlock()
+// addCalls needs the mutex.
+func (b *inbox) addCalls(caller *Caller, calls ...*call) {
+	if len(calls) == 0 {
 		return
 	}
-	box.events.peerEvents = append(box.events.peerEvents, peerEvent{p, len(frame), closeCause})
-	box.events.frames = append(box.events.frames, frame...)
-	e.unlockInbox()
-}
-
-// unlockInbox schedules processEvents and releases the mutex. In this order, the task precedes
-// that of a concurrent Close.
-func (e *Engine) unlockInbox() {
-	if !e.inbox.scheduled {
-		e.inbox.scheduled = true
-		e.executor.Submit(e.inbox.process)
+	if caller.submissions.getLength() == 0 {
+		b.callers.pushBack(caller)
 	}
-	e.inbox.mutex.Unlock()
+	var total load
+	for _, c := range calls {
+		callLoad := load{work: int32(len(c.operations) + len(c.encoded)/bytesPerWork), bytes: c.size}
+		caller.submissions.pushBack(submission{c, callLoad})
+		total.add(callLoad)
+	}
+	caller.queued.add(total)
+	b.queued.add(total)
+	b.byteCount.Add(int64(total.bytes))
+	b.scheduleTask()
 }
 
-func (e *Engine) processEvents() {
+// scheduleTask needs the mutex, so that the task precedes that of a concurrent Close.
+func (b *inbox) scheduleTask() {
+	if !b.isScheduled {
+		b.isScheduled = true
+		b.engine.executor.Submit(b.process)
+	}
+}
+
+func (b *inbox) addPeerEvent(p *peer, conn transport.Conn, frame []byte, closeCause error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.isClosed {
+		return
+	}
+	b.events.peerEvents = append(b.events.peerEvents, peerEvent{p, len(frame), closeCause})
+	b.events.frames = append(b.events.frames, frame...)
+	b.byteCount.Add(int64(len(frame)))
+	if len(b.events.frames) > maxUnprocessedFrameBytes {
+		b.pausedConns = append(b.pausedConns, conn)
+		conn.SetReceiving(false)
+	}
+	b.scheduleTask()
+}
+
+// takeCalls appends about maxWork of submissions to calls. It needs the mutex.
+func (b *inbox) takeCalls(calls []*call, maxWork int) (_ []*call, taken load) {
+	for b.callers.getLength() > 0 && int(taken.work) < maxWork {
+		turnWork := max(maxTaskWork/b.callers.getLength(), minTurnWork)
+		caller := b.callers.popFront()
+		var turn load
+		callCount := 0
+		for _, submitted := range caller.submissions.getItems() {
+			if int(turn.work) >= turnWork {
+				break
+			}
+			calls = append(calls, submitted.call)
+			turn.add(submitted.load)
+			callCount++
+		}
+		caller.submissions.dropFront(callCount)
+		caller.queued.subtract(turn)
+		taken.add(turn)
+		if caller.submissions.getLength() > 0 {
+			b.callers.pushBack(caller)
+		}
+	}
+	b.queued.subtract(taken)
+	return calls, taken
+}
+
+// measureWorkTime updates workTime after a task has taken takenWork. It needs the mutex.
+func (b *inbox) measureWorkTime(takenWork int) {
+	if b.backlogWork == 0 && b.queued.work == 0 {
+		return
+	}
+	now := b.engine.platform.Monotonic()
+	if b.backlogWork > 0 {
+		sample := min((now-b.backlogTime)/time.Duration(b.backlogWork), maxWorkTimeGrowth*b.workTime)
+		b.workTime = max(b.workTime+(sample-b.workTime)/workTimeSmoothing, workTimeSmoothing)
+	}
+	b.backlogTime = now
+	b.backlogWork = 0
+	if b.queued.work > 0 {
+		b.backlogWork = takenWork
+	}
+}
+
+// processInbox is the task that takes from the inbox.
+func (e *Engine) processInbox() {
 	box := &e.inbox
 	box.mutex.Lock()
 	batch := box.events
-	box.events, box.callBytes, box.scheduled = e.spareEvents, 0, false
+	box.events = e.spareEvents
+	calls, taken := box.takeCalls(e.spareCalls, maxTaskWork)
+	box.measureWorkTime(int(taken.work))
+	for _, conn := range box.pausedConns {
+		conn.SetReceiving(true)
+	}
+	box.pausedConns = nil
+	box.isScheduled = false
+	if box.queued.work > 0 && !box.isClosed {
+		box.scheduleTask()
+	}
 	box.mutex.Unlock()
 
 	e.runTask(func() {
-		frames := batch.frames
-		for _, event := range batch.peerEvents {
-			if event.closeCause != nil {
-				e.dropPeer(event.peer, event.closeCause)
-			} else if err := e.handleResponse(event.peer, frames[:event.frameSize]); err != nil {
-				e.dropPeer(event.peer, fmt.Errorf("decode response: %w", err))
-			}
-			frames = frames[event.frameSize:]
-		}
-		for _, c := range batch.calls {
+		e.handleEvents(batch)
+		for _, c := range calls {
 			e.admitCall(c)
 		}
 	})
+	box.byteCount.Add(-int64(taken.bytes) - int64(len(batch.frames)))
 
-	clear(batch.calls)
+	clear(calls)
 	clear(batch.peerEvents)
-	if cap(batch.frames) > maxRecycledFrames {
+	if cap(batch.frames) > maxUnprocessedFrameBytes {
 		batch.frames = nil
 	}
-	e.spareEvents = events{batch.calls[:0], batch.peerEvents[:0], batch.frames[:0]}
+	e.spareCalls = calls[:0]
+	e.spareEvents = events{batch.peerEvents[:0], batch.frames[:0]}
 }
 
-// recycleCalls makes the finished calls available to submitters.
-func (e *Engine) recycleCalls() {
-	if len(e.finishedCalls) == 0 {
-		return
-	}
-	reusable := e.finishedCalls[:0]
-	for _, c := range e.finishedCalls {
-		if c.size <= maxRecycledCallSize {
-			c.callState = callState{}
-			reusable = append(reusable, c)
+func (e *Engine) handleEvents(batch events) {
+	frames := batch.frames
+	for _, event := range batch.peerEvents {
+		if event.closeCause != nil {
+			e.dropPeer(event.peer, event.closeCause)
+		} else if err := e.handleFrame(event.peer, frames[:event.frameSize]); err != nil {
+			e.dropPeer(event.peer, fmt.Errorf("decode response: %w", err))
 		}
+		frames = frames[event.frameSize:]
 	}
-	box := &e.inbox
-	box.mutex.Lock()
-	box.freeCalls = append(box.freeCalls, reusable[:min(len(reusable), maxFreeCalls-len(box.freeCalls))]...)
-	box.mutex.Unlock()
-	clear(e.finishedCalls)
-	e.finishedCalls = e.finishedCalls[:0]
 }

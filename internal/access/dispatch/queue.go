@@ -1,11 +1,6 @@
 package dispatch
 
-import (
-	"cmp"
-	"time"
-
-	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
-)
+import "time"
 
 const (
 	maxWindow = 16 << 10
@@ -32,24 +27,21 @@ const (
 	maxRetryDelay = 40 * time.Millisecond
 )
 
-// routeQueue is a cached route with its backlog and congestion window. A newer route gets a new
-// queue, so a redirect ends the retry delay at once.
+// routeQueue is the backlog and the congestion window of a route. A route has one only from the first call
+// that cannot be sent until its window is fully open again. A newer route gets a new queue, so a redirect
+// ends the retry delay at once.
 type routeQueue struct {
-	route keyspace.Route
-	// group is set when the first call is queued.
-	group *group
-	// active is set while the queue is in group.queues.
-	active bool
-	// The waiting calls, in the order in which they are sent: those that were sent before, the others
-	// that the group has counted as offered load, and the rest.
-	retried, counted, uncounted callList
+	route *cachedRoute
+	// isActive is set while the queue is in its group's queues.
+	isActive bool
+	// turns has each value of flows once, in the order in which they send. Some may be empty.
+	turns fifo[*flow]
+	flows map[*Caller]*flow
+	// backlog is the number of calls in flows.
+	backlog int
 
-	// window bounds inFlightCount+refusedCount.
-	window                       int
-	inFlightCount, inFlightBytes int
-	// usedWindow is the part of window in use after the last send. Unlike inFlightCount, it does not
-	// fall with the successes that precede a refusal in one response.
-	usedWindow int
+	// window bounds route.inFlightCount+refusedCount.
+	window int
 	// refusedCount is the number of refusals that occupy the window until retryTime.
 	refusedCount int
 	retryTime    time.Duration
@@ -60,59 +52,89 @@ type routeQueue struct {
 	lastShedTime time.Duration
 	// fastGrowthTime is when the window starts to double each round trip.
 	fastGrowthTime time.Duration
-	// isLIFO is set when a call of an overloaded route fails, until the backlog is recent again.
-	isLIFO bool
 }
 
-// newRouteQueue returns the queue of route, which inherits the windows of the queues that it replaces.
-// With a full window, a cut would send the whole backlog to the overloaded source, whose refusals then
-// delay the handoffs.
-func newRouteQueue(route keyspace.Route, replaced []*routeQueue) *routeQueue {
-	q := &routeQueue{route: route, window: maxWindow}
+// getQueue returns the queue of r, which it creates if necessary.
+func (r *cachedRoute) getQueue() *routeQueue {
+	if r.queue == nil {
+		r.queue = &routeQueue{route: r, window: maxWindow, flows: map[*Caller]*flow{}}
+	}
+	return r.queue
+}
+
+// inheritWindow limits the window of r by those of the routes that it replaces. With a full window, a cut
+// would send the whole backlog to the overloaded source, whose refusals then delay the handoffs.
+func (r *cachedRoute) inheritWindow(replaced []*cachedRoute) {
 	for _, previous := range replaced {
-		switch {
-		case !previous.route.Overlaps(route.Span):
-		case previous.route.ServingGroup() == route.ServingGroup():
-			q.window = min(q.window, previous.window)
-		default:
-			q.window = min(q.window, max(previous.window, minMovedWindow))
+		if previous.queue == nil || !previous.Overlaps(r.Span) {
+			continue
 		}
-	}
-	return q
-}
-
-func (q *routeQueue) push(c *call) {
-	switch {
-	case c.wasSent:
-		q.retried.pushBack(c)
-	case c.counted:
-		q.counted.pushBack(c)
-	default:
-		q.uncounted.pushBack(c)
+		window := previous.queue.window
+		if previous.ServingGroup() != r.ServingGroup() {
+			window = max(window, minMovedWindow)
+		}
+		q := r.getQueue()
+		q.window = min(q.window, window)
 	}
 }
 
-func (q *routeQueue) getBacklog() int { return q.retried.count + q.counted.count + q.uncounted.count }
-
-// selectNext returns the next call to send, or nil. The order is FIFO, so no call fails while the
-// group can serve the backlog in time. Once an overload has failed a call, some fail in any order, and
-// LIFO keeps the others fast, also as soon as the overload ends.
-func (q *routeQueue) selectNext(now time.Duration) *call {
-	oldest := q.getOldest()
-	if q.isLIFO {
-		// A retried call may be recent although the calls that LIFO has skipped are not.
-		skipped := cmp.Or(q.counted.first, oldest)
-		q.isLIFO = oldest != nil && q.isOverloaded(now) && (oldest.isPastHalfTimeout(now) || skipped.isPastHalfTimeout(now))
-	}
-	if !q.isLIFO {
-		return oldest
-	}
-	return cmp.Or(q.uncounted.last, q.counted.last, q.retried.last)
+// hasCapacity reports whether another call of r may be in flight, by the limits that apply without a queue.
+func (r *cachedRoute) hasCapacity() bool {
+	return r.inFlightCount < maxWindow && r.inFlightBytes < maxRouteInFlightBytes
 }
 
-// getOldest returns the call at the front of the backlog, or nil.
+func (q *routeQueue) pushCall(c *call) {
+	if turns := q.turns.getItems(); len(turns) == 1 && turns[0].caller == c.caller {
+		turns[0].pushCall(c)
+		return
+	}
+	f := q.flows[c.caller]
+	if f == nil {
+		f = newFlow(q, c.caller)
+		q.flows[c.caller] = f
+		q.turns.pushBack(f)
+	}
+	f.pushCall(c)
+}
+
+// getNextFlow returns the flow whose turn it is, or nil if there is no backlog.
+func (q *routeQueue) getNextFlow() *flow {
+	for q.turns.getLength() > 0 {
+		if f := q.turns.getItems()[0]; f.getBacklog() > 0 {
+			return f
+		}
+		delete(q.flows, q.turns.popFront().caller)
+	}
+	return nil
+}
+
+// endTurn moves the result of getNextFlow behind the other flows.
+func (q *routeQueue) endTurn() {
+	if q.turns.getLength() > 1 {
+		q.turns.pushBack(q.turns.popFront())
+	}
+}
+
+// getOldest returns the oldest call of the next flow, or nil if there is no backlog.
 func (q *routeQueue) getOldest() *call {
-	return cmp.Or(q.retried.first, q.counted.first, q.uncounted.first)
+	if f := q.getNextFlow(); f != nil {
+		return f.getOldest()
+	}
+	return nil
+}
+
+// takeBacklog removes all calls, and appends them to calls.
+func (q *routeQueue) takeBacklog(calls []*call) []*call {
+	for c := q.getOldest(); c != nil; c = q.getOldest() {
+		c.list.remove(c)
+		calls = append(calls, c)
+	}
+	return calls
+}
+
+// isUnused reports whether the route would behave the same without its queue.
+func (q *routeQueue) isUnused(now time.Duration) bool {
+	return q.backlog == 0 && q.window == maxWindow && q.refusedCount == 0 && !q.isOverloaded(now)
 }
 
 func (q *routeQueue) isOverloaded(now time.Duration) bool {
@@ -125,20 +147,25 @@ func (q *routeQueue) hasCapacity(now time.Duration) bool {
 		q.window = max(q.window-q.refusedCount, q.window/2, 1)
 		q.refusedCount = 0
 	}
-	return q.inFlightCount+q.refusedCount < q.window && q.inFlightBytes < maxRouteInFlightBytes
+	return q.getFreeWindow() > 0 && q.route.hasCapacity()
+}
+
+func (q *routeQueue) getFreeWindow() int {
+	return q.window - int(q.route.inFlightCount) - q.refusedCount
 }
 
 // recordShed notes that a call of size bytes was shed, and returns the delay that its size adds.
 func (q *routeQueue) recordShed(now time.Duration, size int) time.Duration {
 	delay := time.Duration(size) * resendTimePerByte
-	q.lastShedTime, q.fastGrowthTime = now, max(q.fastGrowthTime, now+fastGrowthDelay+4*delay)
+	q.lastShedTime = now
+	q.fastGrowthTime = max(q.fastGrowthTime, now+fastGrowthDelay+4*delay)
 	return delay
 }
 
 // recordRefusal accounts for a call in flight that the group asked to send again after delay.
 func (q *routeQueue) recordRefusal(now, delay time.Duration) {
 	if q.refusedCount == 0 {
-		q.window = min(q.window, q.usedWindow)
+		q.window = min(q.window, int(q.route.usedWindow))
 		q.retryTime = now + max(delay, min(max(delay, minRetryDelay)<<min(q.stallCount/2, 8), maxRetryDelay))
 		q.stallCount++
 	}
@@ -150,7 +177,8 @@ func (q *routeQueue) recordSuccess(now time.Duration) {
 	if q.window < maxWindow {
 		q.successCount++
 		if q.successCount >= successesPerGrowth || now >= q.fastGrowthTime {
-			q.window, q.successCount = q.window+1, 0
+			q.window++
+			q.successCount = 0
 		}
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -25,110 +27,189 @@ const (
 	maxLookupKeys           = 256
 	// lookupPageSize is the number of consecutive routes requested with the first key.
 	lookupPageSize = 64
-	// An engine with more than sweepThreshold cached routes reads the whole route table once, in key
+	// An engine with more than prefetchThreshold cached routes reads the whole route table once, in key
 	// order. That takes far fewer lookups than one for each miss.
-	sweepThreshold = 256
-	sweepPageSize  = 1024
+	prefetchThreshold = 256
+	prefetchPageSize  = 1024
+	// catalogRefreshInterval is the longest time between two lookups. Each returns the catalog's addresses,
+	// which an engine with a warm cache would otherwise lose when the catalog's nodes are replaced.
+	catalogRefreshInterval = 10 * time.Second
 )
 
 // resolver asks the catalog for routes, one lookup at a time.
 type resolver struct {
+	engine    *Engine
 	client    *rpc.Client
 	catalog   *rpc.Group
 	endpoints []string
 	// timeoutMessage explains the timeout of an unrouted call.
 	timeoutMessage string
-	// unrouted holds the calls whose keys have no cached route. Its group is nil.
-	unrouted routeQueue
+	// unrouted holds the calls whose keys have no cached route. Its route has no group.
+	unrouted *routeQueue
 	// staleKeys have cached routes or group addresses that do not work.
-	staleKeys       [][]byte
+	staleKeys       []staleKey
 	nextRefreshTime time.Duration
+	// catalogTimer sets isCatalogRefreshDue. It is nil until a lookup has succeeded.
+	catalogTimer        platform.Timer
+	isCatalogRefreshDue bool
 	// nextLookupTime is the theoretical arrival time of the generic cell rate algorithm.
 	nextLookupTime time.Duration
 	inProgress     bool
 	lastError      error
 	attemptTimeout time.Duration
 	clusterID      uint64
-	// sweepKey is the start of the sweep's next page.
-	sweepKey    []byte
-	isSweepDone bool
+	// prefetchKey is the start of the next page of the route table.
+	prefetchKey    []byte
+	isPrefetchDone bool
 }
 
-func newResolver(e *Engine, endpoints []string) resolver {
+type staleKey struct {
+	route *cachedRoute
+	key   []byte
+}
+
+func (r *resolver) initialize(e *Engine, endpoints []string) {
 	client := rpc.NewClient(e.platform, e.network, e.executor)
-	catalog := rpc.NewGroup(client, endpoints, minLookupAttemptTimeout)
-	if len(endpoints) > 0 { // Any catalog node answers, so engines spread over them.
-		catalog.Prefer(endpoints[e.platform.Random()%uint64(len(endpoints))])
-	}
-	return resolver{
-		client: client, catalog: catalog, endpoints: slices.Clone(endpoints),
+	*r = resolver{
+		engine: e, client: client, catalog: rpc.NewGroup(client, endpoints, minLookupAttemptTimeout),
+		endpoints: slices.Clone(endpoints), unrouted: (&cachedRoute{}).getQueue(),
 		timeoutMessage: "no route from the catalog at " + strings.Join(endpoints, ","),
 		attemptTimeout: minLookupAttemptTimeout,
 	}
+	r.preferAnyOf(endpoints) // Any catalog node answers, so engines spread over them.
 }
 
-// requestRefresh adds key to a later lookup.
-func (e *Engine) requestRefresh(key []byte) {
-	r := &e.resolver
-	q := e.routes.find(key)
-	if len(r.staleKeys) < maxLookupKeys && !slices.ContainsFunc(r.staleKeys, func(other []byte) bool { return e.routes.find(other) == q }) {
-		r.staleKeys = append(r.staleKeys, bytes.Clone(key))
+func (r *resolver) close() {
+	r.client.Close()
+	if r.catalogTimer != nil {
+		r.catalogTimer.Stop()
+	}
+}
+
+func (r *resolver) preferAnyOf(addresses []string) {
+	if len(addresses) > 0 {
+		r.catalog.Prefer(addresses[r.engine.platform.Random()%uint64(len(addresses))])
+	}
+}
+
+// requestRefresh adds key, which is in route, to a later lookup.
+func (r *resolver) requestRefresh(route *cachedRoute, key []byte) {
+	if !route.isStale {
+		route.isStale = true
+		r.staleKeys = append(r.staleKeys, staleKey{route, bytes.Clone(key)})
 	}
 }
 
 // startLookup starts a lookup if one is needed and the rate limit permits it.
-func (e *Engine) startLookup() {
-	r := &e.resolver
+func (r *resolver) startLookup() {
+	e := r.engine
+	if r.unrouted.backlog > 0 || len(r.staleKeys) > 0 {
+		e.scheduleTimer(e.now + tickInterval)
+	}
 	isRefreshDue := len(r.staleKeys) > 0 && e.now >= r.nextRefreshTime
-	isSweeping := !r.isSweepDone && len(e.routes.queues) > sweepThreshold
-	// After a failure, only a call's lookup resumes the sweep, so an idle engine sends nothing.
-	isSweepDue := isSweeping && r.lastError == nil
-	if r.inProgress || r.unrouted.getBacklog() == 0 && !isRefreshDue && !isSweepDue {
+	isPrefetching := !r.isPrefetchDone && len(e.routes.routes) > prefetchThreshold
+	// After a failure, only another lookup resumes the prefetch, so an idle engine sends little.
+	isPrefetchDue := isPrefetching && r.lastError == nil
+	isNeeded := r.unrouted.backlog > 0 || isRefreshDue || isPrefetchDue || r.isCatalogRefreshDue
+	if r.inProgress || !isNeeded {
 		return
 	}
 	if allowedTime := r.nextLookupTime - lookupBurst*lookupInterval; e.now < allowedTime {
-		if isSweepDue {
-			e.scheduleTimer(allowedTime)
-		}
+		e.scheduleTimer(allowedTime)
 		return
 	}
 	var keys [][]byte
 	if isRefreshDue {
-		keys, r.staleKeys, r.nextRefreshTime = r.staleKeys, nil, e.now+refreshInterval
+		keys = r.takeStaleKeys()
 	}
+	keys = r.appendUnroutedKeys(keys)
+	request := &pb.LookupRoutesRequest{Limit: 1}
+	switch {
+	case isPrefetching:
+		request = &pb.LookupRoutesRequest{Start: r.prefetchKey, Limit: prefetchPageSize, ExtraKeys: keys}
+	case len(keys) > 0:
+		request = &pb.LookupRoutesRequest{Start: keys[0], Limit: lookupPageSize, ExtraKeys: keys[1:]}
+	}
+	if r.lastError != nil {
+		r.preferStorageNode()
+	} else if isPrefetchDue { // Otherwise the prefetches of many engines stay on the nodes that were fast once.
+		r.preferAnyOf(r.endpoints)
+	}
+	r.sendLookup(request, isPrefetching)
+}
+
+// takeStaleKeys removes and returns as many stale keys as one lookup takes.
+func (r *resolver) takeStaleKeys() (keys [][]byte) {
+	for len(r.staleKeys) > 0 && len(keys) < maxLookupKeys {
+		stale := r.staleKeys[0]
+		r.staleKeys = r.staleKeys[1:]
+		stale.route.isStale = false
+		keys = append(keys, stale.key)
+	}
+	if len(r.staleKeys) == 0 {
+		r.staleKeys = nil
+		r.nextRefreshTime = r.engine.now + refreshInterval
+	}
+	return keys
+}
+
+func (r *resolver) appendUnroutedKeys(keys [][]byte) [][]byte {
 	// The cache has no gaps where it had routes, so a call that was counted is never unrouted.
-	for c := r.unrouted.uncounted.first; c != nil && len(keys) < maxLookupKeys; c = c.next {
-		keys = append(keys, c.operations[0].Key)
+	for _, f := range r.unrouted.turns.getItems() {
+		for c := f.uncounted.first; c != nil && len(keys) < maxLookupKeys; c = c.next {
+			keys = append(keys, c.getKey())
+		}
 	}
-	r.inProgress, r.nextLookupTime = true, max(r.nextLookupTime, e.now)+lookupInterval
+	return keys
+}
+
+// preferStorageNode sends the next lookup to a storage node first, which answers with the address of the
+// catalog's leader. That finds a catalog whose nodes have all been replaced.
+func (r *resolver) preferStorageNode() {
+	var leaders, replicas []string
+	for _, g := range r.engine.groupList {
+		replicas = append(replicas, g.addresses...)
+		if g.leader != nil {
+			leaders = append(leaders, g.leader.address)
+		}
+	}
+	if len(leaders) > 0 && r.engine.platform.Random()%2 == 0 {
+		replicas = leaders
+	}
+	r.preferAnyOf(replicas)
+}
+
+func (r *resolver) sendLookup(request *pb.LookupRoutesRequest, isPrefetch bool) {
+	e := r.engine
+	r.inProgress = true
+	r.isCatalogRefreshDue = false
+	r.nextLookupTime = max(r.nextLookupTime, e.now) + lookupInterval
 	e.counters.lookups.Add(1)
-	request := &pb.LookupRoutesRequest{Start: r.sweepKey, Limit: sweepPageSize, ExtraKeys: keys}
-	if !isSweeping {
-		request.Start, request.Limit, request.ExtraKeys = keys[0], lookupPageSize, keys[1:]
-	}
-	if isSweepDue && len(r.endpoints) > 0 { // Otherwise the sweeps of many engines stay on the nodes that were fast once.
-		r.catalog.Prefer(r.endpoints[e.platform.Random()%uint64(len(r.endpoints))])
-	}
 	startTime := e.now
-	// The timeout covers two attempts and the start of a third.
-	rpc.CallGroup(r.catalog, api.LookupRoutes, request, r.attemptTimeout*12/5, func(response *pb.LookupRoutesResponse, err error) {
+	timeout := r.attemptTimeout * 12 / 5 // Two attempts and the start of a third.
+	rpc.CallGroup(r.catalog, api.LookupRoutes, request, timeout, func(response *pb.LookupRoutesResponse, err error) {
 		e.runTask(func() {
-			r.attemptTimeout = min(max(3*(e.now-startTime), r.attemptTimeout*3/4, minLookupAttemptTimeout), maxLookupAttemptTimeout)
+			r.attemptTimeout = max(3*(e.now-startTime), r.attemptTimeout*3/4, minLookupAttemptTimeout)
+			r.attemptTimeout = min(r.attemptTimeout, maxLookupAttemptTimeout)
 			r.catalog.SetAttemptTimeout(r.attemptTimeout)
-			if page := response.GetRoutes().GetRoutes(); isSweeping && len(page) > 0 {
-				r.sweepKey = page[len(page)-1].GetEnd()
-				r.isSweepDone = len(r.sweepKey) == 0
+			if page := response.GetRoutes().GetRoutes(); isPrefetch && len(page) > 0 {
+				r.prefetchKey = page[len(page)-1].GetEnd()
+				r.isPrefetchDone = len(r.prefetchKey) == 0
 			}
-			e.finishLookup(response, err)
+			r.finishLookup(response, err)
 		})
 	})
 }
 
-func (e *Engine) finishLookup(response *pb.LookupRoutesResponse, err error) {
-	r := &e.resolver
-	r.inProgress, r.lastError = false, err
+func (r *resolver) finishLookup(response *pb.LookupRoutesResponse, err error) {
+	e := r.engine
+	r.inProgress = false
+	r.lastError = err
+	if err == nil || r.catalogTimer != nil {
+		r.restartCatalogTimer()
+	}
 	if rpc.GetCode(err) == rpc.CodePermissionDenied {
-		for c := r.unrouted.getOldest(); c != nil; c = r.unrouted.getOldest() {
+		for _, c := range r.unrouted.takeBacklog(nil) {
 			e.failCall(c, fmt.Errorf("%w: %w", ErrPermissionDenied, err))
 		}
 	}
@@ -139,9 +220,41 @@ func (e *Engine) finishLookup(response *pb.LookupRoutesResponse, err error) {
 		r.clusterID = id
 		e.network.SetClusterID(id)
 	}
-	r.catalog.SetAddresses(slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.endpoints, response.GetCatalogAddresses())))))
-	e.learnRoutes(&pb.RouteSet{
+	addresses := slices.Concat(r.endpoints, response.GetCatalogAddresses())
+	slices.Sort(addresses)
+	r.catalog.SetAddresses(slices.Compact(addresses))
+	r.refreshVanishedGroups(e.learnRoutes(&pb.RouteSet{
 		Routes: slices.Concat(response.GetRoutes().GetRoutes(), response.GetExtraRoutes()),
 		Groups: response.GetRoutes().GetGroups(),
+	}))
+}
+
+func (r *resolver) restartCatalogTimer() {
+	if r.catalogTimer != nil {
+		r.catalogTimer.Stop()
+	}
+	r.catalogTimer = r.engine.executor.After(catalogRefreshInterval, func() {
+		r.engine.runTask(func() { r.isCatalogRefreshDue = true })
 	})
+}
+
+// refreshVanishedGroups refreshes every route of each group that has no leader and has lost one of the
+// replaced routes. Such a group has probably been drained, so that no redirect corrects the others.
+func (r *resolver) refreshVanishedGroups(replaced []*cachedRoute) {
+	vanished := map[keyspace.GroupID]bool{}
+	for _, route := range replaced {
+		g := route.group
+		if g != nil && g.leader == nil && r.engine.routes.find(route.Start).ServingGroup() != g.id {
+			vanished[g.id] = true
+		}
+	}
+	if len(vanished) == 0 {
+		return
+	}
+	for _, route := range r.engine.routes.routes {
+		if vanished[route.ServingGroup()] {
+			r.requestRefresh(route, route.Start)
+		}
+	}
+	r.nextRefreshTime = r.engine.now
 }

@@ -12,30 +12,53 @@ import (
 const (
 	// refreshStallCount is the number of retry delays in a row after which the catalog is asked for a route.
 	refreshStallCount = 8
-	// Each response contributes 1/latencySmoothing of a group's latency. maxLatencySample keeps one
-	// stall from lengthening the linger for long.
-	latencySmoothing = 4
-	maxLatencySample = 2 * framesInFlight * maxLinger
+	// Each frame contributes 1/latencySmoothing of a group's latency, and 1/engineLatencySmoothing of the
+	// engine's. maxLatencySample keeps one stall from lengthening a linger for long.
+	latencySmoothing       = 4
+	engineLatencySmoothing = 32
+	maxLatencySample       = 2 * framesInFlight * maxLinger
 )
 
-func (e *Engine) handleResponse(p *peer, frame []byte) error {
-	var response wire.Response
+// frameSummary is what the responses of one frame say about their connection.
+type frameSummary struct {
+	hasLatencySample, hasLostLeadership bool
+	// leaderHint accompanies hasLostLeadership.
+	leaderHint []byte
+}
+
+// handleFrame processes the responses that p has sent.
+func (e *Engine) handleFrame(p *peer, frame []byte) error {
+	var summary frameSummary
 	for len(frame) > 0 && !p.closed {
-		size, err := response.Decode(frame)
+		size, err := e.response.Decode(frame)
 		if err == nil {
-			err = e.handleResults(p, &response)
+			err = e.handleResponse(p, &e.response, &summary)
 		}
 		if err != nil {
 			return err
 		}
 		frame = frame[size:]
 	}
+	g := p.group
+	if p.awaited && p == g.leader {
+		g.responseGap += (min(e.now-p.awaitedSince, maxProbeDelay) - g.responseGap) / latencySmoothing
+	}
+	p.awaited = p == g.leader && g.inFlight.count > 0
+	p.awaitedSince = e.now
+	if summary.hasLostLeadership && p == g.leader {
+		e.setLeader(g, nil)
+		if len(summary.leaderHint) > 0 {
+			g.nextProbeTime = e.now + minProbeInterval
+			e.followHint(p, string(summary.leaderHint))
+		}
+	}
 	return nil
 }
 
-func (e *Engine) handleResults(p *peer, response *wire.Response) error {
-	if response.Time > 0 {
-		e.sessions.clockOffset = time.Duration(response.Time)*time.Millisecond - e.now
+func (e *Engine) handleResponse(p *peer, response *wire.Response, summary *frameSummary) error {
+	if offset := time.Duration(response.Time)*time.Millisecond - e.now; response.Time > 0 && !summary.hasLatencySample {
+		e.sessions.clockOffset = offset
+		e.published.clockOffset.Store(int64(offset))
 	}
 	if len(response.Routes) > 0 {
 		var routes pb.RouteSet
@@ -44,66 +67,73 @@ func (e *Engine) handleResults(p *peer, response *wire.Response) error {
 		}
 		e.learnRoutes(&routes)
 	}
-	g, s, result := p.group, e.sessions.find(response.Session), &e.result
-	lostLeadership, hasLatencySample := false, false
+	ownSession, result := e.sessions.find(response.Session), &e.result
 	for rest := response.Results; len(rest) > 0; {
 		size, err := result.Decode(rest)
 		if err != nil {
 			return err
 		}
 		rest = rest[size:]
-		if result.Status == wire.StatusWrongGroup {
-			result.Status = wire.StatusNotLeader // It comes without a hint, so the search continues elsewhere.
+		var c *call
+		switch {
+		case ownSession != nil:
+			c = ownSession.findCall(result.Sequence)
+		case response.Session == p.probeSession:
+			e.handleProbeResult(p, result.Status, response.Leader)
+		default:
+			c = e.forwarded.find(response.Session, result.Sequence, p)
 		}
-		if s == nil {
-			if response.Session == p.probeSession {
-				e.handleProbeResult(p, result.Status, response.Leader)
-			}
-			continue
-		}
-		switch c := s.findCall(result.Sequence); {
+		switch {
 		case c == nil:
 		case result.Status.IsFinal():
-			if !hasLatencySample && c.peer == p {
-				hasLatencySample = true
-				g.latency += (min(e.now-c.sendTime, maxLatencySample) - g.latency) / latencySmoothing
+			if !summary.hasLatencySample && c.peer == p {
+				summary.hasLatencySample = true
+				e.recordLatency(p.group, e.now-c.sendTime)
 			}
 			e.handleOutcome(c, result)
 		case result.Sequence == c.sequence: // A chain is refused as a whole.
-			lostLeadership = lostLeadership || result.Status == wire.StatusNotLeader && c.peer == p
+			if isLeaderRefusal(result.Status) && c.peer == p {
+				summary.hasLostLeadership = true
+				summary.leaderHint = response.Leader
+			}
 			e.handleRefusal(p, c, result.Status, response.RetryAfter)
-		}
-	}
-	if p.awaited && p == g.leader {
-		g.responseGap += (min(e.now-p.awaitedSince, maxProbeDelay) - g.responseGap) / latencySmoothing
-	}
-	p.awaited, p.awaitedSince = p == g.leader && g.inFlight.count > 0, e.now
-	if lostLeadership {
-		e.setLeader(g, nil)
-		if len(response.Leader) > 0 {
-			g.nextProbeTime = e.now + minProbeInterval
-			e.followHint(p, string(response.Leader))
 		}
 	}
 	return nil
 }
 
+// isLeaderRefusal reports whether status says that the node does not lead the request's group.
+func isLeaderRefusal(status wire.Status) bool {
+	return status == wire.StatusNotLeader || status == wire.StatusWrongGroup
+}
+
+func (e *Engine) recordLatency(g *group, latency time.Duration) {
+	latency = min(latency, maxLatencySample)
+	g.latency += (latency - g.latency) / latencySmoothing
+	e.latency += (latency - e.latency) / engineLatencySmoothing
+}
+
 // handleOutcome reports the final result of one operation of c, from any of its attempts.
 func (e *Engine) handleOutcome(c *call, result *wire.Result) {
 	index := result.Sequence - c.sequence
-	if c.answered[index] {
+	operation := &c.operations[index]
+	if operation.isAnswered {
 		return
 	}
-	c.answered[index] = true
+	operation.isAnswered = true
 	if result.Status == wire.StatusUnknown {
-		c.callback(c.token+index, nil, &Error{Cause: ErrResultExpired, Unknown: c.operations[index].Opcode.IsWrite()})
+		e.reportOutcome(c, index, nil, &Error{Cause: ErrResultExpired, Unknown: operation.isWrite})
 	} else {
-		c.callback(c.token+index, result, nil)
+		e.reportOutcome(c, index, result, nil)
 	}
-	if c.unansweredCount--; c.unansweredCount == 0 {
-		c.queue.recordSuccess(e.now)
-		e.finishCall(c)
+	c.unansweredCount--
+	if c.unansweredCount > 0 {
+		return
 	}
+	if q := c.route.queue; q != nil {
+		q.recordSuccess(e.now)
+	}
+	e.finishCall(c)
 }
 
 // handleRefusal processes the answer of p that one attempt of c did not and will not apply.
@@ -115,36 +145,45 @@ func (e *Engine) handleRefusal(p *peer, c *call, status wire.Status, retryAfter 
 		}
 		return
 	}
-	q, key := c.queue, c.operations[0].Key
-	switch status {
-	case wire.StatusDiskFull:
-		e.failCall(c, ErrDiskFull)
+	if cause := e.applyFinalRefusal(c, status); cause != nil {
+		e.failCall(c, cause)
 		return
-	case wire.StatusPermissionDenied:
-		e.failCall(c, ErrPermissionDenied)
-		return
-	case wire.StatusSessionExpired:
-		c.session.rotationTime = e.now
-		if c.openAttempts > 0 && c.hasWrite() {
-			e.failCall(c, ErrResultExpired)
-			return
-		}
-		c.openAttempts = 0
-	case wire.StatusRedirect:
-		e.counters.redirects.Add(uint64(len(c.operations)))
-	case wire.StatusOverloaded:
-		e.counters.shed.Add(uint64(len(c.operations)))
-		retryAfter += q.recordShed(e.now, len(c.payload))
 	}
-	// After a redirect to a newer route, q is no longer in the cache and its delay has no effect.
-	if status != wire.StatusNotLeader {
-		if status != wire.StatusOverloaded {
-			retryAfter = 0
-			if q.stallCount >= refreshStallCount || status == wire.StatusRedirect && e.routes.find(key) == q {
-				e.requestRefresh(key)
-			}
+	if status == wire.StatusRedirect {
+		e.counters.redirects.Add(uint64(len(c.operations)))
+	}
+	// After a redirect to a newer route, the old one is no longer in the cache and needs no delay.
+	if route := c.route; status == wire.StatusOverloaded {
+		e.counters.shed.Add(uint64(len(c.operations)))
+		q := route.getQueue()
+		q.recordRefusal(e.now, retryAfter+q.recordShed(e.now, len(c.encoded)))
+	} else if !isLeaderRefusal(status) && !route.isReplaced {
+		q := route.getQueue()
+		if q.stallCount >= refreshStallCount || status == wire.StatusRedirect {
+			e.resolver.requestRefresh(route, c.getKey())
 		}
-		q.recordRefusal(e.now, retryAfter)
+		q.recordRefusal(e.now, 0)
 	}
 	e.requeueCall(c)
+}
+
+// applyFinalRefusal returns the error with which status ends c, or nil if c gets another attempt. It also
+// ends a session that the group does not accept.
+func (e *Engine) applyFinalRefusal(c *call, status wire.Status) error {
+	switch {
+	case status == wire.StatusDiskFull:
+		return ErrDiskFull
+	case status == wire.StatusPermissionDenied:
+		return ErrPermissionDenied
+	case status != wire.StatusSessionExpired:
+		return nil
+	case c.isForwarded():
+		return ErrSessionExpired
+	}
+	c.session.rotationTime = e.now
+	if c.openAttempts > 0 && c.hasWrite() {
+		return ErrResultExpired
+	}
+	c.openAttempts = 0
+	return nil
 }

@@ -9,75 +9,95 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
+// cachedRoute is a route with the engine's state for it. The fields that every call reads come first.
+type cachedRoute struct {
+	// group is the serving group. It is set when the first call is routed.
+	group *group
+	// queue is nil unless calls have had to wait.
+	queue                        *routeQueue
+	inFlightCount, inFlightBytes int32
+	// usedWindow is the part of the queue's window in use after the last send. Unlike inFlightCount, it
+	// does not fall with the successes that precede a refusal in one response.
+	usedWindow int32
+	// isReplaced is set once the route has left the cache, and isStale while it waits for a lookup.
+	isReplaced, isStale bool
+	keyspace.Route
+}
+
 // routeCache holds the newest route seen for each key.
 type routeCache struct {
 	// Invariant: disjoint, not empty, in key order. There may be gaps.
-	queues []*routeQueue
+	routes []*cachedRoute
 }
 
 // search returns the index of the first route that ends after key.
 func (r *routeCache) search(key []byte) int {
-	return sort.Search(len(r.queues), func(index int) bool { return keyspace.IsBeforeEnd(key, r.queues[index].route.End) })
+	return sort.Search(len(r.routes), func(index int) bool { return keyspace.IsBeforeEnd(key, r.routes[index].End) })
 }
 
-// find returns the queue of the route that contains key, or nil.
-func (r *routeCache) find(key []byte) *routeQueue {
-	if index := r.search(key); index < len(r.queues) && bytes.Compare(r.queues[index].route.Start, key) <= 0 {
-		return r.queues[index]
+// find returns the route that contains key, or nil.
+func (r *routeCache) find(key []byte) *cachedRoute {
+	if index := r.search(key); index < len(r.routes) && bytes.Compare(r.routes[index].Start, key) <= 0 {
+		return r.routes[index]
 	}
 	return nil
 }
 
 // merge stores route for those of its keys that have no route or an older one. It returns the
-// queues that it removed.
-func (r *routeCache) merge(route keyspace.Route) (removed []*routeQueue) {
+// routes that it replaced.
+func (r *routeCache) merge(route keyspace.Route) (replaced []*cachedRoute) {
 	first := r.search(route.Start)
 	end := first
 	var older, current []keyspace.Route
-	kept := map[string]*routeQueue{} // By start key.
-	for ; end < len(r.queues) && r.queues[end].route.Overlaps(route.Span); end++ {
-		q := r.queues[end]
+	kept := map[string]*cachedRoute{} // By start key.
+	for ; end < len(r.routes) && r.routes[end].Overlaps(route.Span); end++ {
+		cached := r.routes[end]
 		switch {
-		case route.IsNewerThan(q.route):
-			older, removed = append(older, q.route), append(removed, q)
-		case q.route.Covers(route.Span):
+		case route.IsNewerThan(cached.Route):
+			older = append(older, cached.Route)
+			replaced = append(replaced, cached)
+		case cached.Covers(route.Span):
 			return nil
 		default:
-			current, kept[string(q.route.Start)] = append(current, q.route), q
+			current = append(current, cached.Route)
+			kept[string(cached.Start)] = cached
 		}
 	}
-	var merged []*routeQueue
+	var merged []*cachedRoute
 	for piece := range keyspace.NewTable(slices.Concat(older, []keyspace.Route{route}, current)...).All() {
-		q := kept[string(piece.Start)]
-		if q == nil {
-			q = newRouteQueue(piece, removed)
+		cached := kept[string(piece.Start)]
+		if cached == nil {
+			cached = &cachedRoute{Route: piece}
+			cached.inheritWindow(replaced)
 		}
-		merged = append(merged, q)
+		merged = append(merged, cached)
 	}
-	r.queues = slices.Replace(r.queues, first, end, merged...)
-	return removed
+	r.routes = slices.Replace(r.routes, first, end, merged...)
+	return replaced
 }
 
-// learnRoutes merges set into the cache, and moves the waiting calls to their new routes.
-func (e *Engine) learnRoutes(set *pb.RouteSet) {
+// learnRoutes merges set into the cache, and moves the waiting calls to their new routes. It returns the
+// routes that it replaced.
+func (e *Engine) learnRoutes(set *pb.RouteSet) (replaced []*cachedRoute) {
 	for _, addresses := range set.GetGroups() {
 		if len(addresses.GetAddresses()) > 0 {
 			e.getGroup(keyspace.GroupID(addresses.GetGroup())).setAddresses(addresses.GetAddresses())
 		}
 	}
-	var removed []*routeQueue
 	for _, route := range pb.DecodeRoutes(set.GetRoutes()) {
 		if !route.IsEmpty() {
-			removed = append(removed, e.routes.merge(route)...)
+			replaced = append(replaced, e.routes.merge(route)...)
 		}
 	}
-	for _, q := range append(removed, &e.resolver.unrouted) {
-		for _, list := range []*callList{&q.retried, &q.counted, &q.uncounted} {
-			for range list.count {
-				c := list.first
-				list.remove(c)
-				e.routeCall(c)
-			}
+	var waiting []*call
+	for _, route := range replaced {
+		route.isReplaced = true
+		if route.queue != nil {
+			waiting = route.queue.takeBacklog(waiting)
 		}
 	}
+	for _, c := range e.resolver.unrouted.takeBacklog(waiting) {
+		e.routeCall(c)
+	}
+	return replaced
 }

@@ -28,34 +28,74 @@ const (
 	samplesPerReport = 64
 )
 
-// requestBuilder is the frame under construction. Its operations belong to one session.
-type requestBuilder struct {
-	session              *session
+// frameBuilder holds the frame under construction, and the parts of its last request.
+type frameBuilder struct {
+	frame                []byte
+	session              wire.SessionID
+	watermark            uint64
 	deadline             time.Duration
 	heldBack, operations []byte
-	frame                []byte
+	hasOperations        bool
 }
 
 // flushGroup sends the calls of g that the windows admit, and reports those that they do not.
 func (e *Engine) flushGroup(g *group) {
-	g.queues = slices.DeleteFunc(g.queues, func(q *routeQueue) bool {
-		q.active = q.getBacklog() > 0
-		return !q.active
-	})
-	if len(g.queues) == 0 {
+	if len(g.queues) > 0 {
+		e.deactivateEmptyQueues(g)
+	}
+	if !g.hasWaitingCalls() {
 		return
 	}
 	if !g.wasContacted && len(g.addresses) > 0 {
-		g.wasContacted, g.leader = true, e.getPeer(g, g.addresses[0])
+		g.wasContacted = true
+		g.leader = e.getPeer(g, g.addresses[0])
 	}
+	if g.leader != nil && e.shouldLinger(g) {
+		e.scheduleTimer(e.getLingerEnd(g))
+		return
+	}
+	e.sendReadyCalls(g)
 	if g.leader == nil {
 		e.probeReplicas(g)
 		return
 	}
-	if e.shouldLinger(g) {
-		e.scheduleTimer(e.getLingerEnd(g))
-		return
+	if len(g.queues) > 0 {
+		e.sendBacklogs(g)
 	}
+	e.sendFrame(g)
+}
+
+func (e *Engine) deactivateEmptyQueues(g *group) {
+	g.queues = slices.DeleteFunc(g.queues, func(q *routeQueue) bool {
+		q.isActive = q.getNextFlow() != nil
+		if q.isUnused(e.now) {
+			q.route.queue = nil
+		}
+		return !q.isActive
+	})
+}
+
+// sendReadyCalls empties g.ready. A call that cannot be sent joins the backlog of its route.
+func (e *Engine) sendReadyCalls(g *group) {
+	for c := g.ready.first; c != nil; c = g.ready.first {
+		route := c.route
+		canSend := g.leader != nil && g.inFlightBytes < maxGroupInFlightBytes && route.queue == nil && route.hasCapacity()
+		switch {
+		case route.isReplaced:
+			g.ready.remove(c)
+			e.routeCall(c)
+		case !canSend:
+			g.ready.remove(c)
+			route.queueCall(c)
+		case c.isNearDeadline(e.now, sendMargin):
+			e.failCall(c, ErrTimeout)
+		default:
+			e.sendCall(c)
+		}
+	}
+}
+
+func (e *Engine) sendBacklogs(g *group) {
 	for hasMore := true; hasMore; {
 		hasMore = false
 		for _, q := range g.queues {
@@ -63,7 +103,7 @@ func (e *Engine) flushGroup(g *group) {
 		}
 	}
 	for _, q := range g.queues {
-		if q.refusedCount > 0 && q.getBacklog() > 0 {
+		if q.refusedCount > 0 && q.backlog > 0 {
 			e.scheduleTimer(q.retryTime)
 		}
 	}
@@ -73,7 +113,6 @@ func (e *Engine) flushGroup(g *group) {
 			e.reportHeldBack(q)
 		}
 	}
-	e.sendRequest(g)
 }
 
 // getLingerEnd returns the time until which a small frame may wait. The linger grows with the
@@ -87,10 +126,10 @@ func (e *Engine) shouldLinger(g *group) bool {
 	if e.now >= e.getLingerEnd(g) {
 		return false
 	}
-	readyCount := 0
+	readyCount := g.ready.count
 	for _, q := range g.queues {
 		if q.hasCapacity(e.now) {
-			readyCount += min(q.getBacklog(), q.window-q.inFlightCount-q.refusedCount)
+			readyCount += min(q.backlog, q.getFreeWindow())
 		}
 	}
 	return readyCount < fullBatchSize && (readyCount*framesInFlight < g.inFlight.count || e.now < g.lastSendTime+e.linger)
@@ -99,94 +138,151 @@ func (e *Engine) shouldLinger(g *group) bool {
 // sendQuantum sends up to roundRobinQuantum calls of q, and reports whether it could send more.
 func (e *Engine) sendQuantum(q *routeQueue) bool {
 	for range roundRobinQuantum {
-		c := q.selectNext(e.now)
-		switch {
-		case !q.hasCapacity(e.now) || c == nil || q.group.inFlightBytes >= maxGroupInFlightBytes:
+		f := q.getNextFlow()
+		if !q.hasCapacity(e.now) || f == nil || q.route.group.inFlightBytes >= maxGroupInFlightBytes {
 			return false
+		}
+		switch c := f.selectNext(e.now); {
 		case q.isOverloaded(e.now) && c.isNearDeadline(e.now, overloadedSendMargin):
 			e.failOverloadedCall(c)
 		case c.isNearDeadline(e.now, sendMargin):
 			e.failCall(c, ErrTimeout)
 		default:
 			e.sendCall(c)
+			q.route.usedWindow += int32(q.refusedCount)
+			q.endTurn()
 		}
 	}
 	return true
 }
 
+// sendCall adds an attempt of c to the frame under construction.
 func (e *Engine) sendCall(c *call) {
-	q, g, request := c.queue, c.queue.group, &e.request
-	if c.session == nil {
-		e.getCurrentSession().assignSequence(c)
-	}
-	if request.session != c.session || len(request.operations) >= targetFrameSize {
-		e.sendRequest(g)
-	}
-	request.session, request.deadline = c.session, max(request.deadline, c.deadline)
-	for index := range c.operations {
-		operation := &c.operations[index]
-		operation.Sequence, operation.Generation = c.sequence+uint64(index), q.route.Generation
-		if c.counted {
-			operation.Flags |= wire.FlagCounted
+	route, g := c.route, c.route.group
+	if !c.isForwarded() {
+		if c.session == nil {
+			e.getCurrentSession().assignSequence(c)
 		}
-		request.operations = operation.Append(request.operations)
+		c.watermark = c.session.watermark
 	}
+	e.appendAttempt(g, c)
 	if c.wasSent {
 		e.counters.retries.Add(uint64(len(c.operations)))
 	}
 	c.list.remove(c)
 	g.inFlight.pushBack(c)
-	c.peer, c.sendTime, c.wasSent, c.counted = g.leader, e.now, true, true
+	c.peer = g.leader
+	c.sendTime = e.now
+	c.wasSent = true
+	c.isCounted = true
 	c.openAttempts++
-	q.inFlightCount++
-	q.usedWindow = q.inFlightCount + q.refusedCount
-	q.inFlightBytes += c.size
-	g.inFlightBytes += c.size
+	route.inFlightCount++
+	route.usedWindow = route.inFlightCount
+	route.inFlightBytes += c.size
+	g.inFlightBytes += int(c.size)
 }
 
-// reportHeldBack adds a systematic sample of the uncounted backlog of q to the request.
+func (e *Engine) appendAttempt(g *group, c *call) {
+	builder := &e.builder
+	if len(builder.frame)+len(builder.operations) >= targetFrameSize {
+		e.sendFrame(g)
+	} else if builder.session != c.sessionID {
+		e.endRequest(g)
+	}
+	builder.session = c.sessionID
+	builder.watermark = max(builder.watermark, c.watermark)
+	builder.deadline = max(builder.deadline, c.deadline)
+	builder.hasOperations = true
+	var flags wire.Flags
+	if c.isCounted {
+		flags = wire.FlagCounted
+	}
+	start := int32(0)
+	for index, operation := range c.operations {
+		encoded := c.encoded[start:operation.end]
+		sequence := c.sequence + uint64(index)
+		builder.operations = wire.AppendAttempt(builder.operations, encoded, flags, sequence, c.route.Generation)
+		flags |= wire.FlagChained
+		start = operation.end
+	}
+}
+
+// reportHeldBack adds a systematic sample of the uncounted backlog of q to the frame.
 func (e *Engine) reportHeldBack(q *routeQueue) {
-	stride := q.uncounted.count/samplesPerReport + 1
-	for q.uncounted.count > 0 && len(e.request.heldBack) < targetFrameSize {
-		callCount := min(stride, q.uncounted.count)
+	remainingCount := 0
+	for _, f := range q.turns.getItems() {
+		remainingCount += f.uncounted.count
+	}
+	stride := remainingCount/samplesPerReport + 1
+	flows := q.turns.getItems()
+	for remainingCount > 0 && len(e.builder.heldBack) < targetFrameSize {
+		callCount := min(stride, remainingCount)
+		remainingCount -= callCount
 		sampleIndex := int(e.platform.Random() % uint64(callCount))
 		var sample wire.HeldBack
 		for index := range callCount {
-			c := q.uncounted.first
-			if operation := &c.operations[0]; index == sampleIndex {
-				sample.Opcode, sample.Key, sample.Size = operation.Opcode, operation.Key, uint32(len(operation.Value))
-				if operation.Opcode == wire.OpScan {
-					sample.Size = operation.Limit
-				}
+			for flows[0].uncounted.count == 0 {
+				flows = flows[1:]
+			}
+			c := flows[0].uncounted.first
+			if index == sampleIndex {
+				describeHeldBack(c, &sample)
 			}
 			sample.Count += uint32(len(c.operations))
-			q.uncounted.remove(c)
-			c.counted = true
-			q.push(c)
+			c.list.remove(c)
+			c.isCounted = true
+			flows[0].pushCall(c)
 		}
-		e.request.heldBack = sample.Append(e.request.heldBack)
+		e.builder.heldBack = sample.Append(e.builder.heldBack)
 	}
 }
 
-// sendRequest sends the frame under construction to the leader of g, unless it is empty.
-func (e *Engine) sendRequest(g *group) {
-	builder := &e.request
-	if len(builder.operations) > 0 {
-		g.lastSendTime = e.now
-		g.leader.awaitResponse(e.now)
-	} else if len(builder.heldBack) == 0 {
-		return
+// describeHeldBack sets all fields of sample but its count.
+func describeHeldBack(c *call, sample *wire.HeldBack) {
+	var operation wire.Operation
+	_, _ = operation.Decode(c.encoded) // It was validated at submission.
+	sample.Opcode = operation.Opcode
+	sample.Key = operation.Key
+	sample.Size = uint32(len(operation.Value))
+	if operation.Opcode == wire.OpScan {
+		sample.Size = operation.Limit
 	}
-	if builder.session == nil {
-		builder.session = e.getCurrentSession()
+}
+
+// endRequest adds the request under construction to the frame, unless it is empty.
+func (e *Engine) endRequest(g *group) {
+	builder := &e.builder
+	if len(builder.operations) == 0 {
+		if len(builder.heldBack) == 0 {
+			return
+		}
+		builder.session = e.getCurrentSession().id
 	}
 	request := wire.Request{
-		Group: g.id, SendTime: e.now, Session: builder.session.id, Watermark: builder.session.watermark,
+		Group: g.id, Session: builder.session, Watermark: builder.watermark,
 		Timeout:  min(builder.deadline-e.now+time.Millisecond, sessionLifetime),
 		HeldBack: builder.heldBack, Operations: builder.operations,
 	}
-	builder.frame = request.Append(builder.frame[:0])
+	builder.frame = request.Append(builder.frame)
+	builder.watermark = 0
+	builder.deadline = 0
+	builder.heldBack = builder.heldBack[:0]
+	builder.operations = builder.operations[:0]
+}
+
+// sendFrame sends the frame under construction to the leader of g, unless it is empty.
+func (e *Engine) sendFrame(g *group) {
+	e.endRequest(g)
+	builder := &e.builder
+	if len(builder.frame) == 0 {
+		return
+	}
+	if builder.hasOperations {
+		g.lastSendTime = e.now
+		g.leader.awaitResponse(e.now)
+	}
 	g.leader.conn.Send(transport.KindData, builder.frame) // On failure, HandleClose follows.
 	e.counters.frames.Add(1)
-	*builder = requestBuilder{heldBack: builder.heldBack[:0], operations: builder.operations[:0], frame: builder.frame}
+	builder.frame = builder.frame[:0]
+	builder.hasOperations = false
 }

@@ -35,7 +35,9 @@ func (s *session) findCall(sequence uint64) *call {
 }
 
 func (s *session) assignSequence(c *call) {
-	c.session, c.sequence = s, s.next
+	c.session = s
+	c.sessionID = s.id
+	c.sequence = s.next
 	for range c.operations {
 		if s.next-s.watermark == uint64(len(s.ring)) {
 			previous := *s
@@ -82,7 +84,7 @@ func (s *sessionSet) find(id wire.SessionID) *session {
 }
 
 func (e *Engine) newSessionID() wire.SessionID {
-	return wire.SessionID{Birth: e.GetClusterTime(), Random: e.platform.Random()}
+	return wire.SessionID{Birth: e.getSessionTime(), Random: e.platform.Random()}
 }
 
 // getCurrentSession returns the session for new sequences, after a rotation if one is due.
@@ -93,11 +95,12 @@ func (e *Engine) getCurrentSession() *session {
 			return s
 		}
 	}
-	s := &session{id: e.newSessionID(), rotationTime: e.now + sessionLifetime, ring: make([]*call, 16), watermark: 1, next: 1}
-	set.sessions = append(slices.DeleteFunc(set.sessions, func(old *session) bool { return old.watermark == old.next }), s)
+	s := &session{
+		id: e.newSessionID(), rotationTime: e.now + sessionLifetime, ring: make([]*call, 16), watermark: 1, next: 1,
+	}
+	set.sessions = slices.DeleteFunc(set.sessions, func(old *session) bool { return old.watermark == old.next })
+	set.sessions = append(set.sessions, s)
 	return s
 }
 
-// GetClusterTime returns the time of the last response in Unix milliseconds, by the clock that
-// expires keys. Only a [Callback] may call it.
-func (e *Engine) GetClusterTime() int64 { return (e.now + e.sessions.clockOffset).Milliseconds() }
+func (e *Engine) getSessionTime() int64 { return (e.now + e.sessions.clockOffset).Milliseconds() }

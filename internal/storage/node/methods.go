@@ -15,6 +15,12 @@ func (n *Node) registerMethods() {
 	rpc.Handle(n.server, api.ForceReplica, n.executor, n.forceReplica)
 	rpc.Handle(n.server, api.DirectGroup, n.executor, n.directGroup)
 	rpc.Handle(n.server, api.RaiseRevision, n.executor, n.raiseRevision)
+	rpc.Handle(n.server, api.LookupRoutes, n.executor, n.referToCatalog)
+}
+
+// referToCatalog names the catalog node that answers this node, for a client that has lost the catalog.
+func (n *Node) referToCatalog(_ *pb.LookupRoutesRequest, reply func(*pb.LookupRoutesResponse, error)) {
+	reply(nil, rpc.NewNotLeaderError(n.catalog.Preferred()))
 }
 
 // getLeadingReplica returns the node's replica, or the error for a caller that needs the leader.

@@ -1,0 +1,174 @@
+package dispatch
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+	"unsafe"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+// Limits of one chain.
+const (
+	MaxChainLength = wire.MaxChainLength
+	// MaxChainBytes bounds the sum of [GetPayloadSize]. Any single operation is within it.
+	MaxChainBytes = 3 << 20
+)
+
+// Receiver gets the outcomes of forwarded operations, on the engine's executor. It must not block.
+type Receiver interface {
+	// HandleOutcome is like a [Callback]. An [Error] describes only the attempts of this engine.
+	HandleOutcome(session wire.SessionID, sequence uint64, result *wire.Result, err error)
+	// Flush ends each task of the engine that called HandleOutcome.
+	Flush()
+}
+
+// Caller is one source of operations, such as a gateway's connection. Callers get equal shares of an
+// overloaded engine and of an overloaded route. A Caller is safe for concurrent use, and needs no closing.
+type Caller struct {
+	engine   *Engine
+	receiver Receiver
+
+	// The calls in the inbox and their totals. inbox.mutex guards these.
+	submissions fifo[submission]
+	queued      load
+
+	// needsFlush belongs to the engine's executor.
+	needsFlush bool
+}
+
+// NewCaller returns a caller. receiver may be nil unless [Caller.Forward] is used.
+func (e *Engine) NewCaller(receiver Receiver) *Caller { return &Caller{engine: e, receiver: receiver} }
+
+// GetPayloadSize returns the total size of the byte strings of operation.
+func GetPayloadSize(operation *wire.Operation) int {
+	return len(operation.Key) + len(operation.Value) + len(operation.ExpectedValue) + len(operation.IdempotencyKey)
+}
+
+// Submit copies and queues operation, whose Sequence and Generation it ignores. deadline is on the
+// platform's monotonic clock. It runs callback exactly once, with token, unless it returns an [*Error].
+func (e *Engine) Submit(operation *wire.Operation, deadline time.Duration, callback Callback, token uint64) error {
+	return e.defaultCaller.SubmitChain(unsafe.Slice(operation, 1), deadline, callback, token)
+}
+
+// SubmitChain is [Caller.SubmitChain] of the caller that [Engine.Submit] uses.
+func (e *Engine) SubmitChain(
+	operations []wire.Operation, deadline time.Duration, callback Callback, firstToken uint64,
+) error {
+	return e.defaultCaller.SubmitChain(operations, deadline, callback, firstToken)
+}
+
+// SubmitChain is like [Engine.Submit] for operations on one key that take effect in order. The callback
+// of operations[i] receives firstToken+i.
+func (c *Caller) SubmitChain(
+	operations []wire.Operation, deadline time.Duration, callback Callback, firstToken uint64,
+) error {
+	payloadSize, err := validateChain(operations)
+	if err != nil {
+		return &Error{Cause: err}
+	}
+	submitted := newCall(c, deadline, payloadSize+len(operations)*operationOverhead)
+	submitted.callback = callback
+	submitted.token = firstToken
+	for index := range operations {
+		submitted.encoded = operations[index].Append(submitted.encoded)
+		submitted.endOperation(operations[index].Opcode)
+	}
+	box := &c.engine.inbox
+	box.mutex.Lock()
+	defer box.mutex.Unlock()
+	if err := box.checkAdmission(c, deadline); err != nil {
+		submitted.recycle()
+		return err
+	}
+	box.addCalls(c, submitted)
+	return nil
+}
+
+func validateChain(operations []wire.Operation) (payloadSize int, err error) {
+	for index := range operations {
+		operation := &operations[index]
+		if err := operation.Validate(); err != nil {
+			return 0, err
+		}
+		if len(operations) > 1 && (operation.Opcode == wire.OpScan || !bytes.Equal(operation.Key, operations[0].Key)) {
+			return 0, fmt.Errorf("%w: operation %d of the chain is a scan or has another key", wire.ErrInvalidOperation, index)
+		}
+		payloadSize += GetPayloadSize(operation)
+	}
+	if len(operations) == 0 || len(operations) > MaxChainLength || payloadSize > MaxChainBytes {
+		return 0, fmt.Errorf("%w: the chain has %d operations and %d bytes, the limits are 1 to %d and %d",
+			wire.ErrInvalidOperation, len(operations), payloadSize, MaxChainLength, MaxChainBytes)
+	}
+	return payloadSize, nil
+}
+
+// Forward copies and queues the operations of a client's request. They reach their groups with the
+// request's session and watermark and their own sequences, so the client may send them again anywhere.
+// Without canWrite, writes fail with ErrPermissionDenied.
+//
+// The receiver gets one outcome for each operation, unless Forward returns an error. That error matches
+// ErrOverloaded or ErrClosed if the request was refused before it was decoded. Otherwise it is malformed.
+func (c *Caller) Forward(request *wire.Request, canWrite bool) (operationCount int, err error) {
+	box := &c.engine.inbox
+	deadline := c.engine.platform.Monotonic() + request.Timeout
+	box.mutex.Lock()
+	err = box.checkAdmission(c, deadline)
+	box.mutex.Unlock()
+	if err != nil {
+		return 0, err
+	}
+
+	var storage [128]*call
+	calls := storage[:0]
+	var operation wire.Operation
+	for rest := request.Operations; len(rest) > 0; {
+		size, err := operation.Decode(rest)
+		if err != nil {
+			return 0, err
+		}
+		if operation.Flags&wire.FlagChained != 0 {
+			return 0, fmt.Errorf("%w: forwarded operation %d is chained", wire.ErrInvalidOperation, operation.Sequence)
+		}
+		forwarded := newCall(c, deadline, size)
+		forwarded.sessionID = request.Session
+		forwarded.watermark = request.Watermark
+		forwarded.sequence = operation.Sequence
+		forwarded.isDenied = operation.Opcode.IsWrite() && !canWrite
+		forwarded.encoded = append(forwarded.encoded, rest[:size]...)
+		forwarded.endOperation(operation.Opcode)
+		calls = append(calls, forwarded)
+		rest = rest[size:]
+	}
+
+	box.mutex.Lock()
+	defer box.mutex.Unlock()
+	if box.isClosed {
+		return 0, errClosedRefusal
+	}
+	box.addCalls(c, calls...)
+	return len(calls), nil
+}
+
+// reportOutcome passes the outcome of operation index of c to its callback or its caller's receiver.
+func (e *Engine) reportOutcome(c *call, index uint64, result *wire.Result, err error) {
+	if !c.isForwarded() {
+		c.callback(c.token+index, result, err)
+		return
+	}
+	c.caller.receiver.HandleOutcome(c.sessionID, c.sequence, result, err)
+	if !c.caller.needsFlush {
+		c.caller.needsFlush = true
+		e.answeredCallers = append(e.answeredCallers, c.caller)
+	}
+}
+
+func (e *Engine) flushReceivers() {
+	for _, caller := range e.answeredCallers {
+		caller.needsFlush = false
+		caller.receiver.Flush()
+	}
+	clear(e.answeredCallers)
+	e.answeredCallers = e.answeredCallers[:0]
+}

@@ -1,0 +1,60 @@
+package dispatch
+
+import (
+	"cmp"
+	"time"
+)
+
+// flow is one caller's part of a route's backlog.
+type flow struct {
+	queue  *routeQueue
+	caller *Caller
+	// The waiting calls, in the order in which they are sent: those that were sent before, the others
+	// that the group has counted as offered load, and the rest.
+	retried, counted, uncounted callList
+	// isLIFO is set when a call fails on an overloaded route, until the backlog is recent again.
+	isLIFO bool
+}
+
+func newFlow(queue *routeQueue, caller *Caller) *flow {
+	f := &flow{queue: queue, caller: caller}
+	for _, list := range f.getLists() {
+		list.flow = f
+	}
+	return f
+}
+
+func (f *flow) getLists() [3]*callList { return [...]*callList{&f.retried, &f.counted, &f.uncounted} }
+
+func (f *flow) pushCall(c *call) {
+	switch {
+	case c.wasSent:
+		f.retried.pushBack(c)
+	case c.isCounted:
+		f.counted.pushBack(c)
+	default:
+		f.uncounted.pushBack(c)
+	}
+}
+
+func (f *flow) getBacklog() int { return f.retried.count + f.counted.count + f.uncounted.count }
+
+// getOldest returns the call at the front of the backlog, or nil.
+func (f *flow) getOldest() *call { return cmp.Or(f.retried.first, f.counted.first, f.uncounted.first) }
+
+// selectNext returns the next call of a flow that is not empty. The order is FIFO, so no call fails while
+// the group can serve the backlog in time. Once an overload has failed a call, some fail in any order, and
+// LIFO keeps the others fast, also as soon as the overload ends.
+func (f *flow) selectNext(now time.Duration) *call {
+	oldest := f.getOldest()
+	if f.isLIFO {
+		// A retried call may be recent although the calls that LIFO has skipped are not.
+		skipped := cmp.Or(f.counted.first, oldest)
+		isBacklogOld := oldest.isPastHalfTimeout(now) || skipped.isPastHalfTimeout(now)
+		f.isLIFO = isBacklogOld && f.queue.isOverloaded(now)
+	}
+	if !f.isLIFO {
+		return oldest
+	}
+	return cmp.Or(f.uncounted.last, f.counted.last, f.retried.last)
+}

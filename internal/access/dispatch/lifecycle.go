@@ -1,0 +1,158 @@
+package dispatch
+
+// trackCall makes c, which comes from the inbox, one of the engine's unfinished calls.
+func (e *Engine) trackCall(c *call) {
+	e.deadlines.add(c)
+	e.pendingBytes += int(c.size)
+	if c.isForwarded() {
+		e.forwarded.add(c)
+	}
+}
+
+// admitCall takes over a submitted call.
+func (e *Engine) admitCall(c *call) {
+	e.trackCall(c)
+	switch {
+	case c.isDenied:
+		e.failCall(c, ErrPermissionDenied)
+		return
+	case c.deadline <= e.now:
+		e.failCall(c, ErrTimeout)
+		return
+	}
+	for e.pendingBytes > e.maxPendingBytes {
+		longest := e.findLongestFlow()
+		if longest == nil {
+			e.failCall(c, ErrOverloaded)
+			return
+		}
+		e.failOverloadedCall(longest.getOldest())
+	}
+	c.startTime = e.now
+	e.scheduleTimer(getDueTime(c.deadline))
+	e.routeCall(c)
+}
+
+// findLongestFlow returns the flow to evict from, or nil if no route has a backlog.
+func (e *Engine) findLongestFlow() *flow {
+	if e.evictionFlow != nil && e.evictionFlow.getBacklog() > 0 {
+		return e.evictionFlow
+	}
+	e.evictionFlow = nil
+	longestBacklog := 0
+	visitQueue := func(q *routeQueue) {
+		for _, f := range q.turns.getItems() {
+			if f.getBacklog() > longestBacklog {
+				e.evictionFlow = f
+				longestBacklog = f.getBacklog()
+			}
+		}
+	}
+	visitQueue(e.resolver.unrouted)
+	for _, g := range e.groupList {
+		for _, q := range g.queues {
+			visitQueue(q)
+		}
+	}
+	return e.evictionFlow
+}
+
+// routeCall makes c, which is in no list, wait for the next send on the route of its key.
+func (e *Engine) routeCall(c *call) {
+	route := e.routes.find(c.getKey())
+	if route == nil {
+		c.route = e.resolver.unrouted.route
+		e.resolver.unrouted.pushCall(c)
+		return
+	}
+	if route.group == nil {
+		route.group = e.getGroup(route.ServingGroup())
+	}
+	c.route = route
+	if route.queue == nil {
+		route.group.ready.pushBack(c)
+	} else {
+		route.queueCall(c)
+	}
+	e.markDirty(route.group)
+}
+
+// queueCall adds c, which is in no list, to the backlog of r.
+func (r *cachedRoute) queueCall(c *call) {
+	q := r.getQueue()
+	q.pushCall(c)
+	if !q.isActive {
+		q.isActive = true
+		r.group.queues = append(r.group.queues, q)
+	}
+}
+
+// expireCall fails c with the best explanation of why it missed its deadline.
+func (e *Engine) expireCall(c *call) {
+	cause := ErrTimeout
+	switch g := c.route.group; {
+	case g == nil:
+		cause = describeTimeout(e.resolver.timeoutMessage, e.resolver.lastError)
+	case g.leader == nil:
+		cause = describeTimeout("the key's group has no reachable leader", g.lastError)
+	case c.list.flow != nil && c.list.flow.queue.isOverloaded(e.now):
+		e.failOverloadedCall(c)
+		return
+	}
+	e.failCall(c, cause)
+}
+
+// failOverloadedCall fails c, which waits in the backlog of an overloaded route.
+func (e *Engine) failOverloadedCall(c *call) {
+	c.list.flow.isLIFO = true
+	e.failCall(c, ErrOverloaded)
+}
+
+// failCall reports cause for each unanswered operation of c.
+func (e *Engine) failCall(c *call, cause error) {
+	for index, operation := range c.operations {
+		if !operation.isAnswered {
+			e.reportOutcome(c, uint64(index), nil, &Error{Cause: cause, Unknown: c.openAttempts > 0 && operation.isWrite})
+		}
+	}
+	e.finishCall(c)
+}
+
+func (e *Engine) finishCall(c *call) {
+	e.detachCall(c)
+	if c.isForwarded() {
+		e.forwarded.remove(c)
+	}
+	c.releaseSequence()
+	e.deadlines.remove(c)
+	e.pendingBytes -= int(c.size)
+	e.finishedCalls = append(e.finishedCalls, c)
+}
+
+// detachCall removes c from its list, and from the in-flight totals if it was sent.
+func (e *Engine) detachCall(c *call) {
+	if c.list != nil {
+		c.list.remove(c)
+	}
+	if c.peer == nil {
+		return
+	}
+	g := c.peer.group
+	c.peer = nil
+	c.route.inFlightCount--
+	c.route.inFlightBytes -= c.size
+	g.inFlightBytes -= int(c.size)
+	if g.hasWaitingCalls() {
+		e.markDirty(g)
+	}
+}
+
+// requeueCall queues c, which is in flight, for another attempt.
+func (e *Engine) requeueCall(c *call) {
+	e.detachCall(c)
+	if c.openAttempts == 0 {
+		// No attempt can apply, so c need not keep the session's watermark from advancing.
+		c.releaseSequence()
+	}
+	e.routeCall(c)
+}

@@ -1,0 +1,35 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+)
+
+// operationHeaderSize covers the opcode, the flags and the option mask.
+const operationHeaderSize = 3
+
+// findKeyField returns the offset of the key's size in a valid encoded operation.
+func findKeyField(operation []byte) int {
+	_, offset := decodeUvarint(operation, operationHeaderSize)
+	_, offset = decodeUvarint(operation, offset)
+	return offset
+}
+
+// GetKey returns the key of a valid encoded operation.
+func GetKey(operation []byte) []byte {
+	size, start := decodeUvarint(operation, findKeyField(operation))
+	return operation[start : start+int(size)]
+}
+
+// AppendAttempt appends a copy of a valid encoded operation with the fields that differ between attempts
+// replaced. attemptFlags holds only FlagCounted and FlagChained.
+func AppendAttempt(
+	buffer, operation []byte, attemptFlags Flags, sequence uint64, generation keyspace.Generation,
+) []byte {
+	flags := Flags(operation[1])&^(FlagCounted|FlagChained) | attemptFlags
+	buffer = append(buffer, operation[0], byte(flags), operation[2])
+	buffer = binary.AppendUvarint(buffer, sequence)
+	buffer = binary.AppendUvarint(buffer, uint64(generation))
+	return append(buffer, operation[findKeyField(operation):]...)
+}
