@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
 	"github.com/hollowbrook/hollowbrook/internal/testing/workload"
 )
@@ -50,7 +51,8 @@ func newWorkloadRunCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "run FILE", Short: "Play a scenario", Args: cobra.ExactArgs(1),
 		Example: `  hollowbrook workload run scenarios/flash-sale.yaml --dir /tmp/cluster --rate-scale 3 --report sale.html
-  hollowbrook workload run scenarios/chaos.yaml --dir /tmp/cluster --duration 1h --check`,
+  hollowbrook workload run scenarios/chaos.yaml --dir /tmp/cluster --duration 1h --check
+  hollowbrook workload run scenarios/sales/step.yaml --groups 6 --cpus 0-17 --rate-scale 300000 --check`,
 	}
 	options, flags := workload.Options{Progress: newLinePrinter(command)}, command.Flags()
 	files := addScenarioFlags(command)
@@ -59,6 +61,7 @@ func newWorkloadRunCommand() *cobra.Command {
 	flags.BoolVar(&options.Check, "check", false, "verify histories, counters and the catalog, and fail on a violation")
 	flags.BoolVar(&options.SkipSetUp, "skip-setup", false, `do not place or preload the datasets, because "workload setup" has`)
 	gateway := flags.String("gateway", "", "send the operations through the gateway with this relay `address`")
+	isCold := flags.Bool("cold", false, "after the set-up, restart the local cluster and drop its page cache")
 	flags.Func("shard", "play part `I/N` of every stream, with I from 0; implies --skip-setup", func(text string) error {
 		if _, err := fmt.Sscanf(text+"\n", "%d/%d\n", &options.Shard.Index, &options.Shard.Count); err != nil || options.Shard.Count < 1 {
 			return fmt.Errorf("expected a shard such as 0/4")
@@ -72,19 +75,48 @@ func newWorkloadRunCommand() *cobra.Command {
 		}
 		return err
 	})
-	setWorkloadAction(command, func(target workload.Target, arguments []string) error {
+	setMeasurementAction(command, func(target workload.Target, arguments []string) error {
 		played, err := files.loadScenario(arguments[0])
 		if err != nil {
 			return err
 		}
 		target.Gateway = *gateway
-		output, err := workload.Run(command.Context(), target, played, options)
+		if *isCold {
+			options.SkipSetUp = true
+			if err := setUpCold(command, target, played); err != nil {
+				return err
+			}
+		}
+		output, err := runAndMeasureUsage(command, target, played, options)
 		if err != nil {
 			return err
 		}
 		return files.printDocumentAs(command, output.Document, output)
 	})
+	command.MarkFlagsMutuallyExclusive("cold", "skip-setup")
 	return command
+}
+
+// measuredOutput is the result of a run. Usage, which includes the set-up, is empty unless the cluster is local.
+type measuredOutput struct {
+	*workload.Output
+	Usage []localcluster.Usage `json:"usage,omitempty"`
+}
+
+func runAndMeasureUsage(
+	command *cobra.Command, target workload.Target, played *scenario.Scenario, options workload.Options,
+) (measured measuredOutput, err error) {
+	if target.Local != nil {
+		stopSampling := sampleUsage(target.Local, played.Duration)
+		defer func() {
+			measured.Usage = stopSampling()
+			if measured.Output != nil {
+				measured.Notes = append(measured.Notes, describeUsage(measured.Usage))
+			}
+		}()
+	}
+	measured.Output, err = workload.Run(command.Context(), target, played, options)
+	return measured, err
 }
 
 func newWorkloadSetupCommand() *cobra.Command {
@@ -147,7 +179,7 @@ func newWorkloadCalibrateCommand() *cobra.Command {
 	flags.Float64Var(&mix.Theta, "zipf", 0, "draw the keys from a Zipf distribution with this `theta` (default: uniform)")
 	flags.BoolVar(&mix.IsIdempotent, "idempotent", false, "give each write a new idempotency key")
 	flags.IntVar(&mix.Clients, "clients", 0, "number of independent clients (default: by the rate)")
-	setWorkloadAction(command, func(target workload.Target, _ []string) error {
+	setMeasurementAction(command, func(target workload.Target, _ []string) error {
 		mix.Operations = strings.ReplaceAll(*operations, "=", ": ")
 		mix.IsCounter = strings.Contains(*operations, scenario.Increment.String()) || strings.Contains(*operations, scenario.Take.String())
 		calibration, err := workload.Calibrate(command.Context(), target, mix, *hold, newLinePrinter(command))
@@ -173,7 +205,7 @@ func newWorkloadFailoverCommand() *cobra.Command {
 	trialCount := command.Flags().Int("trials", 50, "number of trials of each action")
 	names := command.Flags().StringSlice("actions", []string{"kill", "pause", "terminate"}, "faults to measure: kill, pause, terminate or isolate")
 	cobra.CheckErr(command.MarkFlagRequired("rate"))
-	setWorkloadAction(command, func(target workload.Target, _ []string) error {
+	setMeasurementAction(command, func(target workload.Target, _ []string) error {
 		var actions []scenario.FaultAction
 		for _, name := range *names {
 			actions = append(actions, scenario.FaultAction(name))

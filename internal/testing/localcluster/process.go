@@ -68,10 +68,8 @@ func (c *Cluster) getRunningPID(process *Process) (int, error) {
 
 // hasPendingKill reports whether process pid has received SIGKILL. It is false on systems without /proc.
 func hasPendingKill(pid int) bool {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	_, field, _ := strings.Cut(string(status), "\nShdPnd:")
 	var pendingSignals uint64
-	_, err := fmt.Sscanf(field, "%x", &pendingSignals)
+	_, err := fmt.Sscanf(readStatusField(pid, "ShdPnd"), "%x", &pendingSignals)
 	return err == nil && pendingSignals&(1<<(syscall.SIGKILL-1)) != 0
 }
 

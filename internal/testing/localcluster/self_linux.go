@@ -1,6 +1,8 @@
 package localcluster
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"runtime"
 	"slices"
@@ -42,4 +44,16 @@ func (c *Cluster) AvoidPinnedCPUs() {
 		}
 	}
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), remaining.Count()))
+}
+
+// dropCachedPages evicts the synced pages of the file at path, if it still exists.
+func dropCachedPages(path string) error {
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close())
 }

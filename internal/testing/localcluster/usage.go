@@ -1,0 +1,69 @@
+package localcluster
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// Usage is the resources of the storage node that uses most of each.
+type Usage struct {
+	// PeakMemoryMiB is the highest resident size since the process started. It is 0 without /proc.
+	PeakMemoryMiB int64 `json:"peak_memory_mib"`
+	// StoreMiB is the size of the store's files, without the Raft log.
+	StoreMiB int64 `json:"store_mib"`
+}
+
+// MeasureUsage skips the processes and files that disappear meanwhile.
+func (c *Cluster) MeasureUsage() Usage {
+	var usage Usage
+	for _, process := range c.Processes {
+		pid, err := c.getRunningPID(process)
+		if err != nil || pid == 0 || !process.isNode() {
+			continue
+		}
+		var peakKiB, storeBytes int64
+		_, _ = fmt.Sscan(readStatusField(pid, "VmHWM"), &peakKiB) // The field is empty without /proc.
+		visitFiles(filepath.Join(process.DataDirectory, "store"), func(_ string, size int64) { storeBytes += size })
+		usage.PeakMemoryMiB = max(usage.PeakMemoryMiB, peakKiB>>10)
+		usage.StoreMiB = max(usage.StoreMiB, storeBytes>>20)
+	}
+	return usage
+}
+
+// readStatusField returns the text of /proc/PID/status from the value of the named field on, or "".
+func readStatusField(pid int, name string) string {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	_, value, _ := strings.Cut(string(status), "\n"+name+":")
+	return value
+}
+
+func visitFiles(directory string, visit func(path string, size int64)) {
+	_ = filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().IsRegular() {
+			visit(path, info.Size())
+		}
+		return nil
+	})
+}
+
+// RestartCold restarts every process, and drops the storage nodes' stores from the page cache.
+func (c *Cluster) RestartCold(ctx context.Context) (err error) {
+	if err := c.Stop(); err != nil {
+		return err
+	}
+	if _, err := Start(ctx, Options{Directory: c.directory, Executable: c.Executable}); err != nil {
+		return err
+	}
+	for _, process := range c.Processes {
+		visitFiles(filepath.Join(process.DataDirectory, "store"), func(path string, _ int64) {
+			if err == nil {
+				err = dropCachedPages(path)
+			}
+		})
+	}
+	return err
+}
