@@ -18,6 +18,7 @@ race:
 lint:
 	go vet ./...
 	$(GOLANGCI_LINT) run
+	shellcheck .ci/run $$(find benchmarks -name '*.sh')
 	cd benchmarks/etcd && go vet ./... && $(GOLANGCI_LINT) run
 
 generate:

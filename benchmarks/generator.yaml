@@ -1,5 +1,5 @@
-# Offers 2.5 million operations/s that are cheap for six groups, so that the generator is the limit.
-# Read "generator" in the output of: RUN_FLAGS=--json benchmarks/sale.sh benchmarks/generator.yaml 1
+# Offers operations that are cheap for six groups, so that the generator is the limit at a rate scale of
+# about 2,500,000. Read "generator" in the result.
 name: generator
 duration: 10s
 datasets:
@@ -9,4 +9,4 @@ streams:
     dataset: users
     operations: {get: 9, put: 1}
     distribution: {type: zipf, theta: 0.99, scramble: true}
-    rate: 2500000
+    rate: 1

@@ -1,4 +1,4 @@
-# A light load that benchmarks/overload.sh plays beside overload.yaml, from a process of its own.
+# A light load to play beside overload.yaml from a process of its own, with the same --dir and --start-at.
 name: overload-other-client
 seed: 2
 duration: 16s

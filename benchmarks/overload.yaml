@@ -1,5 +1,5 @@
 # Five times one group's capacity on one route for 10 s, beside a light load on another route.
-# Rates are in units of C. benchmarks/overload.sh plays it.
+# Rates are multiples of C. For one group, after "hollowbrook split user/ visitor/".
 name: overload
 seed: 1
 duration: 16s
