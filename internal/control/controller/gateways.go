@@ -2,8 +2,8 @@ package controller
 
 import (
 	"maps"
-	"net"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -95,7 +95,7 @@ func (c *Controller) registerGatewayMethods(server *rpc.Server) {
 
 func (c *Controller) registerGateway(request *pb.RegisterGatewayRequest, reply func(*pb.GatewayList, error)) {
 	if address := request.Address; address != "" {
-		if _, _, err := net.SplitHostPort(address); err != nil || len(address) > maxGatewayAddressSize {
+		if !strings.Contains(address, ":") || len(address) > maxGatewayAddressSize {
 			reply(nil, rpc.Errorf(rpc.CodeInvalidArgument, "gateway address %.64q is not HOST:PORT", address))
 			return
 		}
