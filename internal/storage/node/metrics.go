@@ -140,6 +140,11 @@ func (r *replica) collectStore(out metricWriter) {
 	stats := r.store.GetStats()
 	out.writeGauge("cache_bytes", "Size of the write-back cache.", float64(stats.CacheBytes))
 	out.writeGauge("store_bytes", "Size of the store on disk.", float64(stats.DiskBytes))
+	out.writeGauge("garbage_bytes", "Estimated size of the dead records that await removal.", float64(stats.GarbageBytes))
+	out.writeGauge("tables", "Tables of the store.", float64(stats.Tables.TableCount))
+	out.writeGauge("table_index_bytes", "Memory of the tables' filters and indexes.", float64(stats.Tables.MemoryBytes))
+	out.writeCounter("table_index_misses_total", "Reads that were slow because a table's index did not fit in memory.",
+		stats.Tables.UnloadedCount)
 	out.writeGauge("sessions", "Client sessions that the group remembers.", float64(stats.SessionCount))
 	out.writeCounter("checkpoints_total", "Checkpoints written.", stats.CheckpointCount)
 	out.writeCounter("expired_keys_total", "Expired keys that were removed.", stats.RemovedExpiredCount)

@@ -83,6 +83,9 @@ func (a *applier) applyEntry(entry []byte, tag any) (err error) {
 	default:
 		err = fmt.Errorf("log entry has unknown kind %d", kind)
 	}
+	if kind == kindOperations {
+		a.store.lookupCount.Add(uint64(a.disk.lookups.SearchCount()))
+	}
 	return errors.Join(err, a.disk.close())
 }
 

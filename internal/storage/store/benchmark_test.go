@@ -227,7 +227,7 @@ func BenchmarkRemoveExpired(b *testing.B) {
 	r.advanceTime(2 * time.Minute)
 	start := r.config.Platform.CPUTime()
 	r.waitForCheckpoint()
-	for r.GetStats().RemovedExpiredCount < uint64(b.N) {
+	for r.GetStats().DiskBytes > uint64(b.N)+manifestReservation {
 		time.Sleep(50 * time.Millisecond)
 	}
 	b.ReportMetric(float64(r.config.Platform.CPUTime()-start)/float64(b.N), "ns/op")
@@ -284,4 +284,26 @@ func BenchmarkExpiringHolds(b *testing.B) {
 		return rand.IntN(100_000_000)
 	})
 	b.ReportMetric(float64(maxDiskBytes>>20), "max-disk-MiB")
+}
+
+// BenchmarkAgedReplica writes b.N checkpoints of time-ordered keys on a disk in memory, and then reports
+// what one more checkpoint and a get cost. A year is -benchtime 1051200x.
+func BenchmarkAgedReplica(b *testing.B) {
+	const measuredCount = 1000
+	r := newTestReplica(b, 1, func(config *Config) { config.MemoryBudget = DefaultMemoryBudget })
+	r.ageReplica(0, b.N)
+	start := time.Now()
+	r.ageReplica(b.N, measuredCount)
+	b.ReportMetric(float64(time.Since(start).Microseconds())/measuredCount, "µs/checkpoint")
+	for range 2 { // The first round loads the tables.
+		start = time.Now()
+		for range 100 * measuredCount {
+			require.True(b, r.read(newGet(formatOrderedKey(rand.IntN(keysPerCheckpoint*b.N)))).Found)
+		}
+	}
+	b.ReportMetric(float64(time.Since(start).Microseconds())/measuredCount/100, "µs/get")
+	count, size := r.measureTables()
+	b.ReportMetric(float64(count), "tables")
+	b.ReportMetric(float64(size>>20), "MiB")
+	b.ReportMetric(float64(r.database.Metrics().Total().TableBytesIngested)/float64(size), "writes/byte")
 }

@@ -9,6 +9,8 @@ import (
 )
 
 const (
+	// maxIdleLogTimeLag is how far the log time of an idle group may lag. Only log time expires a record.
+	maxIdleLogTimeLag = 10 * time.Second
 	// checkpointInterval bounds what a lightly loaded replica replays after a restart.
 	checkpointInterval = 30 * time.Second
 	// A small hot set is written back once its log is logSizeRatio times its size. The log then stays
@@ -24,8 +26,9 @@ type checkpoint struct {
 	encodedState []byte
 	rule         removalRule
 	// logBytes is the size of the entries since the previous checkpoint.
-	logBytes     int
-	previousCuts [][]byte
+	logBytes      int
+	previousCuts  [][]byte
+	isSegmentFull bool
 	// pinID is not 0 if the checkpoint becomes a pin. isBlockingApply is set while a marker waits for
 	// its end. The store's mutex guards both.
 	pinID           PinID
@@ -44,10 +47,17 @@ func (s *Store) RequestCheckpoint() {
 	}
 }
 
+// NeedsEntry reports whether log time is so old that expired records may await their removal. An idle
+// leader polls it every few seconds and commits an empty entry.
+func (s *Store) NeedsEntry(now int64) bool {
+	return now-s.logTime.Load() >= maxIdleLogTimeLag.Milliseconds()
+}
+
 // maintainCache enforces the cache's budget after a change. The caller holds the mutex.
 func (s *Store) maintainCache() {
 	size := s.cache.ActiveSize()
-	if size >= s.segmentLimit || float64(s.logBytes) >= s.logSizeFactor*float64(max(minCheckpointLogBytes, logSizeRatio*size)) {
+	isLogLong := float64(s.logBytes) >= s.logSizeFactor*float64(max(minCheckpointLogBytes, logSizeRatio*size))
+	if size >= s.segmentLimit || isLogLong {
 		s.startCheckpoint()
 	}
 	s.cache.Trim()
@@ -67,6 +77,7 @@ func (s *Store) startCheckpoint() {
 	started := &checkpoint{
 		position: s.state.position, segment: segment, encodedState: s.state.encode(),
 		rule: removalRule{s.state.logTime, s.state.ownership}, logBytes: logBytes, previousCuts: s.tableCuts,
+		isSegmentFull: segment.Size() >= s.segmentLimit,
 	}
 	s.checkpoint = started
 	s.startWriteBack(started)
@@ -96,14 +107,31 @@ func (s *Store) changeDisk(change func() error) error {
 		return err
 	}
 	defer s.endUse()
-	s.diskMutex.Lock()
+	s.lockDisk()
 	defer s.diskMutex.Unlock()
 	return s.checkCorruption(change())
 }
 
+// lockDisk takes diskMutex. The reclaimer, which holds it for long, ends its step early for a waiter.
+func (s *Store) lockDisk() {
+	s.diskWaiterCount.Add(1)
+	defer s.diskWaiterCount.Add(-1)
+	s.diskMutex.Lock()
+}
+
+// ingestTables adds writer's tables to the database, atomically and durably. The caller holds diskMutex.
+func (s *Store) ingestTables(writer *tableWriter) error {
+	paths, err := writer.finish()
+	if err != nil {
+		return err
+	}
+	return s.database.ingest(paths)
+}
+
 func (s *Store) finishCheckpoint(c *checkpoint, cuts [][]byte) {
 	position := c.position // A pointer into c would keep its segment in memory.
-	s.durableRule = c.rule
+	s.durableRule.Store(new(c.rule))
+	s.reclaimer.request()
 	if s.checkpointCount.Add(1) == 1 {
 		s.removeQuarantine()
 	}
@@ -111,6 +139,8 @@ func (s *Store) finishCheckpoint(c *checkpoint, cuts [][]byte) {
 	defer s.mutex.Unlock()
 	s.durablePosition.Store(&position)
 	s.cache.MarkClean(c.segment)
-	s.checkpoint, s.tableCuts = nil, cuts
+	s.checkpoint = nil
+	s.tableCuts = cuts
+	s.resizeCache()
 	s.maintainCache()
 }

@@ -43,13 +43,15 @@ type database struct {
 	// ingestionMutex keeps new snapshots out of an ingestion. Pebble starts compactions before it publishes
 	// the ingested tables, and those would replace the records of a snapshot that began in between.
 	ingestionMutex sync.Mutex
+	// excisionCount counts the calls of replaceSpan, each of which removes data from Pebble's open snapshots.
+	// ingestionMutex guards it.
+	excisionCount uint64
+	snapshotCount atomic.Int32
 	// stagingDirectory holds sstables until they are ingested.
 	stagingDirectory string
 	// skipsLastFilters is true if the last level's bloom filters do not fit the block cache. A filter
 	// that misses the cache costs far more to load than the two blocks that it may save.
 	skipsLastFilters atomic.Bool
-	// overlappedRangeCount is the range readers that began in several tables.
-	overlappedRangeCount atomic.Uint64
 }
 
 // newPebbleOptions returns the options of a database whose damage goes to reportCorruption.
@@ -87,9 +89,6 @@ func (s *Store) newPebbleOptions(reportCorruption func(error)) *pebble.Options {
 	}
 	// An ingestion that is queued behind a memtable is lost in a crash when the WAL is off.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
-	// A scan seeks in every level, so a table that overlaps others is compacted once Pebble's iterators
-	// have read about 4 times its size in its span. See sampledRangeInterval.
-	options.Experimental.ReadSamplingMultiplier = 1
 	options.EnsureDefaults()
 	return options
 }
@@ -102,13 +101,13 @@ func (s *Store) openDatabase() (*database, error) {
 	}
 	d := &database{fs: config.FS, stagingDirectory: config.FS.PathJoin(config.Directory, "staging")}
 	options := s.newPebbleOptions(s.reportCorruption)
-	options.Cache = pebble.NewCache(options.CacheSize)
-	defer options.Cache.Unref()
 	d.lookupIndex = lookup.New(lookup.Config{
-		FS:        verifiedFS{FS: config.FS, reportCorruption: s.reportCorruption},
-		Directory: config.getDatabaseDirectory(), Budget: options.CacheSize * 3 / 4, BlockCache: options.Cache,
+		FS:             verifiedFS{FS: config.FS, reportCorruption: s.reportCorruption},
+		Directory:      config.getDatabaseDirectory(),
+		Budget:         getMaxIndexSize(config.MemoryBudget),
+		RetainedBudget: getRetainedIndexSize(config.MemoryBudget),
 	})
-	options.EventListener.TableDeleted = func(pebble.TableDeleteInfo) { d.lookupIndex.Invalidate() }
+	options.EventListener.CompactionEnd = func(pebble.CompactionInfo) { d.lookupIndex.NoteCompaction() }
 	err := removeOptionsFiles(config)
 	if err != nil {
 		return nil, err
@@ -116,6 +115,7 @@ func (s *Store) openDatabase() (*database, error) {
 	if d.DB, err = pebble.Open(config.getDatabaseDirectory(), options); err != nil {
 		return nil, classifyError(err)
 	}
+	d.lookupIndex.Refresh(d.DB)
 	d.tableOptions = options.MakeWriterOptions(0, d.TableFormat())
 	if err := errors.Join(d.fs.RemoveAll(d.stagingDirectory), d.fs.MkdirAll(d.stagingDirectory, 0o700)); err != nil {
 		return nil, errors.Join(err, d.Close())
@@ -144,25 +144,22 @@ func (d *database) Close() error {
 	return d.DB.Close()
 }
 
-// ingest adds the tables at paths atomically and durably. If isReplacement, they replace all contents.
-func (d *database) ingest(paths []string, isReplacement bool) error {
+// ingest adds the tables at paths atomically and durably.
+func (d *database) ingest(paths []string) error {
 	d.ingestionMutex.Lock()
 	defer d.ingestionMutex.Unlock()
-	defer d.lookupIndex.Invalidate()
-	if !isReplacement {
-		return d.Ingest(context.Background(), paths)
-	}
-	_, err := d.IngestAndExcise(context.Background(), paths, nil, nil, pebble.KeyRange{Start: allStorageKeys.Start, End: allStorageKeys.End})
-	return err
+	defer d.lookupIndex.Refresh(d.DB)
+	return d.Ingest(context.Background(), paths)
 }
 
-// tryNewSnapshot returns a view of the current contents, or nil during an ingestion.
-func (d *database) tryNewSnapshot() *pebble.Snapshot {
-	if !d.ingestionMutex.TryLock() {
-		return nil
-	}
+// replaceSpan replaces the contents of span with the tables at paths, atomically and durably.
+func (d *database) replaceSpan(span keyspace.Span, paths []string) error {
+	d.ingestionMutex.Lock()
 	defer d.ingestionMutex.Unlock()
-	return d.NewSnapshot()
+	defer d.lookupIndex.Refresh(d.DB)
+	d.excisionCount++
+	_, err := d.IngestAndExcise(context.Background(), paths, nil, nil, pebble.KeyRange{Start: span.Start, End: span.End})
+	return err
 }
 
 // classifyError wraps [ErrCorrupt] around the errors that mean damaged or missing files.
@@ -197,7 +194,7 @@ func (d *database) newReader(span keyspace.Span) (diskReader, error) {
 func (d *database) newPointReader() (diskReader, error) {
 	reader, err := d.newReader(allStorageKeys)
 	if err == nil {
-		reader.lookups = d.lookupIndex.NewReader(d.DB)
+		reader.lookups = d.lookupIndex.NewReader()
 	}
 	return reader, err
 }

@@ -34,6 +34,20 @@ func injectBeforeWrites(inject func(operation errorfs.Op) error) func(*Config) {
 	}
 }
 
+// readLivePairs returns the contents of the disk without the expired records, which go at any later time.
+func (r *testReplica) readLivePairs() map[string]string {
+	disk, err := r.database.newReader(allStorageKeys)
+	require.NoError(r.t, err)
+	pairs := map[string]string{}
+	for isValid := disk.First(); isValid; isValid = disk.Next() {
+		if expiresAt := getStoredExpiry(disk.Key(), disk.Value()); expiresAt == 0 || expiresAt > r.LogTime() {
+			pairs[string(disk.Key())] = string(disk.Value())
+		}
+	}
+	require.NoError(r.t, disk.close())
+	return pairs
+}
+
 // requireAtomicChange runs change, cuts the power before each of its writes and after the last, and
 // requires that each disk opens with the whole state from before or from after.
 func requireAtomicChange(t *testing.T, change func(r *testReplica)) {
@@ -50,10 +64,9 @@ func requireAtomicChange(t *testing.T, change func(r *testReplica)) {
 	}))
 	r.putKeys(300, withExpiry(newPut("", "old"), time.Hour))
 	r.writeCheckpoint()
-	states := map[uint64][]byte{}
+	states := map[uint64]map[string]string{}
 	recordState := func(disk *vfs.MemFS) {
-		position, data := r.readSnapshot()
-		states[position.Index] = data
+		states[r.DurablePosition().Index] = r.readLivePairs()
 		mutex.Lock()
 		defer mutex.Unlock()
 		recorded = disk
@@ -66,8 +79,7 @@ func requireAtomicChange(t *testing.T, change func(r *testReplica)) {
 	require.Greater(t, len(crashedDisks), 20)
 	for _, disk := range append(crashedDisks, cloneCrashed(r.disk, 0)) {
 		r.restartOn(disk)
-		position, data := r.readSnapshot()
-		require.Equal(t, states[position.Index], data)
+		require.Equal(t, states[r.DurablePosition().Index], r.readLivePairs())
 	}
 	require.Equal(t, finalIndex, r.DurablePosition().Index, "a reported position must survive a power loss")
 }
@@ -165,7 +177,7 @@ func TestFullDiskLosesNothingAndBoundsMemory(t *testing.T) {
 			break
 		}
 		r.log = append(r.log, entry)
-		require.LessOrEqual(t, r.cache.Size(), r.cacheBudget)
+		require.LessOrEqual(t, r.cache.Size(), int(getMaxCacheSize(r.config.MemoryBudget)))
 	}
 	r.runBackground()
 	require.True(t, r.IsDiskFull())

@@ -69,7 +69,7 @@ func TestImportSkipsBlindPutsEvenAfterTheyExpire(t *testing.T) {
 	for key, expected := range map[string]string{"cached": "new", "chained": "old", "expired": "", "stored": "new"} {
 		require.Equal(t, expected, target.getValue(key), key)
 	}
-	target.advanceTime(2 * sweepRetryDelay)
+	target.advanceTime(2 * time.Minute)
 	target.writeCheckpoint()
 	target.runBackground()
 	require.Equal(t, 3, target.countStoredKeys(namespaceData))
@@ -104,7 +104,7 @@ func TestFetchedKeysAreServedAndNeverImportedAgain(t *testing.T) {
 		}
 		handoff.importAll(1 << 20)
 	}
-	target.advanceTime(2 * sweepRetryDelay)
+	target.advanceTime(2 * time.Minute)
 	target.writeCheckpoint()
 	target.runBackground()
 	require.Equal(t, 2, target.countStoredKeys(namespaceData))

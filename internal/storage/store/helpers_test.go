@@ -211,7 +211,9 @@ func (r *testReplica) readAt(now int64, operations ...wire.Operation) (total Out
 		var err error
 		remaining, err = r.Read(remaining, now, &outcome)
 		require.NoError(r.t, err)
-		total = Outcome{append(total.Results, outcome.Results...), append(total.Unserved, outcome.Unserved...), append(total.Deferred, outcome.Deferred...)}
+		total.Results = append(total.Results, outcome.Results...)
+		total.Unserved = append(total.Unserved, outcome.Unserved...)
+		total.Deferred = append(total.Deferred, outcome.Deferred...)
 	}
 	return total
 }

@@ -61,6 +61,13 @@ func isRequestKey(storageKey []byte) bool {
 	return bytes.HasPrefix(storageKey[findUserKeyEnd(storageKey):], []byte{0, requestKeyTerminator})
 }
 
+// isBucketKey reports whether storageKey, a key of the idempotency namespace, is in the bucket of expiresAt.
+func isBucketKey(storageKey []byte, expiresAt int64) bool {
+	suffix := storageKey[findUserKeyEnd(storageKey):]
+	return len(suffix) == 2+bucketSize+digestSize && suffix[1] == bucketKeyTerminator &&
+		binary.BigEndian.Uint64(suffix[2:]) == uint64(expiresAt)
+}
+
 // hashArguments returns a hash of everything that decides the effect and the result of operation, other
 // than its key. It is stored, so it does not depend on the operation's wire encoding.
 func hashArguments(operation *wire.Operation) uint64 {
@@ -155,9 +162,9 @@ func (a *applier) storeIdempotencyRecord(result []byte) {
 	}
 	expiresAt := getBucketExpiry(s.logTime, s.settings.IdempotencyRetention)
 	s.idempotency.addBucket(expiresAt, s.logTime)
-	value := append(a.recordValue[:0], hashedRecordTag)
-	value = binary.LittleEndian.AppendUint64(value, hashArguments(&a.operation.Operation))
-	a.recordValue = append(value, result...)
+	a.recordValue = append(a.recordValue[:0], hashedRecordTag)
+	a.recordValue = binary.LittleEndian.AppendUint64(a.recordValue, hashArguments(&a.operation.Operation))
+	a.recordValue = append(a.recordValue, result...)
 	key := cache.NewKey(a.bucketKey.selectBucket(expiresAt))
 	a.store.cache.Put(key, &cache.Record{Present: true, ExpiresAt: expiresAt, Value: a.recordValue})
 }

@@ -19,7 +19,7 @@ const (
 	namespaceIdempotency = 'i'
 	// namespaceMetadata alone holds the encoded [state] of the last checkpoint.
 	namespaceMetadata = 'm'
-	// namespaceExpiry + big-endian time + storage key says that the key may have expired by then.
+	// namespaceExpiry holds an index that only format version 1 wrote. It is garbage.
 	namespaceExpiry = 'x'
 )
 
@@ -27,7 +27,6 @@ const (
 	escapedZero          = 0xff // Follows a 0x00 that is part of the user key.
 	requestKeyTerminator = 0x01 // Follows the 0x00 that ends the user key in a request key.
 	bucketKeyTerminator  = 0x02 // The same in a [bucketKey].
-	expiryPrefixSize     = 9
 	maxStorageKeySize    = 1 + 2*wire.MaxKeySize + 2 + wire.MaxIdempotencyKeySize
 	maxStorageValueSize  = wire.MaxValueSize + 64 // An idempotency record holds a result with a value.
 )
@@ -55,10 +54,6 @@ func appendIdempotencyPrefix(buffer, userKey []byte) []byte {
 // appendIdempotencyKey appends the request key of an idempotency record.
 func appendIdempotencyKey(buffer, userKey, idempotencyKey []byte) []byte {
 	return append(append(appendIdempotencyPrefix(buffer, userKey), 0, requestKeyTerminator), idempotencyKey...)
-}
-
-func appendExpiryKey(buffer []byte, dueTime int64, storageKey []byte) []byte {
-	return append(binary.BigEndian.AppendUint64(append(buffer, namespaceExpiry), uint64(dueTime)), storageKey...)
 }
 
 // getUserKey returns the user key of a key in the data or idempotency namespace.

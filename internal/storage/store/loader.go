@@ -80,6 +80,7 @@ func (l *loader) loadMisses(visit func(encoded []byte, record *cache.Record)) (u
 			visit(miss.encoded, &l.record)
 		}
 	}
+	l.store.lookupCount.Add(uint64(l.disk.lookups.SearchCount()))
 	if err = errors.Join(err, l.disk.close()); err == nil && len(l.fills.records) > 0 {
 		l.fillCache()
 	}

@@ -17,9 +17,6 @@ const (
 	// Compaction is behind when level 0 exceeds both of these.
 	maxLevel0Sublevels = 24
 	maxLevel0Bytes     = 512 << 20
-	// Compaction also stops pausing once Pebble estimates that deleted records take half of the tables,
-	// plus minUrgentGarbageBytes.
-	minUrgentGarbageBytes = 128 << 20
 )
 
 func (s *Store) startMaintenance() {
@@ -27,32 +24,39 @@ func (s *Store) startMaintenance() {
 	s.writeBackPool = s.config.Platform.NewPool("store-background", s.config.Platform.CoreCount())
 	s.sorter = s.config.Platform.NewExecutor("store-background")
 	s.pins.remover = s.config.Platform.NewExecutor("store-background")
+	s.reclaimer.executor = s.config.Platform.NewExecutor("store-background")
+	s.reclaimer.request()
 	s.checkDiskSpace()
 	platform.Repeat(s.background, checkpointInterval, s.RequestCheckpoint)
 	platform.Repeat(s.background, maintenanceInterval, func() {
 		s.checkDiskSpace()
 		s.pins.expire()
-		s.sweeper.measureSpareShare()
-		_ = s.changeDisk(func() error { // It fails only once the store is closed or has failed.
-			s.checkCompaction()
-			return nil
-		})
-		s.sweeper.start()
+		s.maintainTables()
+		if s.reclaimer.scanWaste.hasNewKeys.Load() {
+			s.reclaimer.request()
+		}
 	})
 }
 
 func (s *Store) checkDiskSpace() {
 	// A file system that reports no usage is found full only by a failed checkpoint.
 	if usage, err := s.config.FS.GetDiskUsage(s.config.Directory); err == nil {
-		s.isDiskLow.Store(usage.AvailBytes < min(minFreeDiskBytes+uint64(s.cacheBudget), usage.TotalBytes/10))
+		s.isDiskLow.Store(usage.AvailBytes < min(minFreeDiskBytes+uint64(getMaxCacheSize(s.config.MemoryBudget)), usage.TotalBytes/10))
 	}
 }
 
-func (s *Store) checkCompaction() {
+func (s *Store) maintainTables() {
+	if s.beginUse() != nil {
+		return
+	}
+	defer s.endUse()
+	s.database.lookupIndex.Maintain(s.database.DB)
+	s.mutex.Lock()
+	s.resizeCache()
+	s.mutex.Unlock()
 	metrics := s.database.Metrics()
-	s.database.lookupIndex.Maintain(s.database.DB, metrics.Table.Local.LiveSize)
-	s.database.skipsLastFilters.Store(metrics.Levels[len(metrics.Levels)-1].TablesSize > maxFilteredSizeRatio*GetBlockCacheSize(s.config.MemoryBudget))
-	s.garbagePercent.Store(int32(100 * metrics.Table.Garbage.PointDeletionsBytesEstimate / (metrics.Table.Local.LiveSize/2 + minUrgentGarbageBytes)))
+	lastLevelSize := metrics.Levels[len(metrics.Levels)-1].TablesSize
+	s.database.skipsLastFilters.Store(lastLevelSize > maxFilteredSizeRatio*GetBlockCacheSize(s.config.MemoryBudget))
 	level := metrics.Levels[0]
 	s.level0Sublevels.Store(level.Sublevels)
 	s.isCompactionBehind.Store(level.Sublevels > maxLevel0Sublevels && level.TablesSize > maxLevel0Bytes)
@@ -61,5 +65,5 @@ func (s *Store) checkCompaction() {
 // getCompactionShare returns the part of the time that a compaction needs.
 func (s *Store) getCompactionShare() float64 {
 	urgency := float64(s.level0Sublevels.Load()-compactionSublevels) / (urgentSublevels - compactionSublevels)
-	return max(2*minShare, urgency, float64(s.garbagePercent.Load())/100) * float64(s.config.Platform.CoreCount())
+	return max(2*minShare, urgency) * float64(s.config.Platform.CoreCount())
 }

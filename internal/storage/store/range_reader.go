@@ -8,23 +8,22 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/lookup"
 )
 
-// sampledRangeInterval is how many reads of overlapping tables there are for each one that goes
-// through Pebble, whose read sampling then compacts the tables that are scanned often.
-const sampledRangeInterval = 16
-
 // rangeReader reads a span of a [diskReader] in key order. It uses the lookup index until that
 // cannot answer, and Pebble's iterator from then on. Closing the diskReader returns its error.
+//
+// It may yield deleted keys, so that its caller can bound the work.
 type rangeReader struct {
 	disk diskReader
 	span keyspace.Span
 	// indexed is nil while Pebble's iterator is in use.
-	indexed *lookup.Iterator
+	indexed   *lookup.Iterator
+	isDeleted bool
 }
 
 // newRangeReader returns a reader of span, of which the caller expects to read extent.
-func (d *database) newRangeReader(disk diskReader, span keyspace.Span, extent lookup.Extent) rangeReader {
+func newRangeReader(disk diskReader, span keyspace.Span, extent lookup.Extent) rangeReader {
 	r := rangeReader{disk: disk, span: span}
-	if disk.lookups == nil || disk.lookups.CountTables(span.Start) > 1 && d.overlappedRangeCount.Add(1)%sampledRangeInterval == 0 {
+	if disk.lookups == nil {
 		disk.SetBounds(span.Start, span.End)
 	} else {
 		r.indexed = disk.lookups.NewIterator(span.End, extent)
@@ -49,8 +48,9 @@ func (r *rangeReader) next() []byte {
 }
 
 func (r *rangeReader) resolveResult(result lookup.Result) []byte {
+	r.isDeleted = result == lookup.Deleted
 	switch result {
-	case lookup.Found:
+	case lookup.Found, lookup.Deleted:
 		return r.indexed.Key()
 	case lookup.Absent:
 		return nil
@@ -69,10 +69,29 @@ func (r *rangeReader) getPebbleKey(isValid bool) []byte {
 	return r.disk.Key()
 }
 
-// readRecord overwrites record with the one at the reader's position.
-func (r *rangeReader) readRecord(record *cache.Record) error {
+// getValue returns the value at the reader's position, unless its key is deleted.
+func (r *rangeReader) getValue() (value []byte, isPresent bool, err error) {
 	if r.indexed != nil {
-		return decodeRecordValue(r.indexed.Value(), record)
+		return r.indexed.Value(), !r.isDeleted, nil
 	}
-	return r.disk.readRecord(record)
+	value, err = r.disk.ValueAndErr()
+	return value, err == nil, classifyError(err)
+}
+
+// readRecord overwrites record with the one at the reader's position, which is absent if it is deleted.
+func (r *rangeReader) readRecord(record *cache.Record) error {
+	value, isPresent, err := r.getValue()
+	if !isPresent {
+		*record = cache.Record{}
+		return err
+	}
+	return decodeRecordValue(value, record)
+}
+
+// countTables returns the number of tables that the reader is known to have read.
+func (r *rangeReader) countTables() int {
+	if r.indexed == nil {
+		return 0
+	}
+	return r.indexed.OpenedCount()
 }

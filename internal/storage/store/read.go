@@ -14,7 +14,7 @@ const (
 	// maxResultBytes is the size at which results are handed to the caller. The last result may
 	// exceed it by a value, or by a scan page.
 	maxResultBytes = 256 << 10
-	// maxScanBytes bounds the records that one scan examines.
+	// maxScanBytes bounds the records that one scan examines, including deleted and expired ones.
 	maxScanBytes = 512 << 10
 	// maxGetsPerLock bounds the time for which a read delays the log.
 	maxGetsPerLock = 512
@@ -33,6 +33,8 @@ type reader struct {
 	window       window
 	operation    wire.Operation
 	page         []byte
+	// visitedCount is the records that the attempts of the current scan have passed.
+	visitedCount int
 }
 
 // Read runs encoded gets and scans and overwrites outcome. now is the quorum clock in Unix
@@ -127,7 +129,9 @@ func (r *reader) runScan(operations []byte) (remaining []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = r.attemptScan(operations[:size], true); errors.Is(err, errShortEstimate) {
+	r.visitedCount = 0
+	err = r.attemptScan(operations[:size], true)
+	if errors.Is(err, errShortEstimate) {
 		err = r.attemptScan(operations[:size], false)
 	}
 	return operations[size:], err
@@ -139,6 +143,7 @@ func (r *reader) attemptScan(encoded []byte, usesEstimate bool) (err error) {
 	view := s.getView()
 	defer s.releaseView(view)
 	view.usesEstimate = usesEstimate
+	view.countsDeletions = true
 	requested := keyspace.Span{Start: operation.Key, End: operation.Value}
 	s.mutex.RLock()
 	r.logTime = s.state.logTime
@@ -177,6 +182,8 @@ func (r *reader) answerScan(encoded []byte, view *view, servedEnd []byte) error 
 		return remainingCount > 0 && !isDeferred
 	})
 	view.buffer = page.Records
+	r.visitedCount += view.work.visitedCount
+	r.store.reclaimer.scanWaste.addScan(view.span.Start, view.work.tableCount, view.work.storedDeadCount)
 	if err != nil {
 		return err
 	}
@@ -190,6 +197,7 @@ func (r *reader) answerScan(encoded []byte, view *view, servedEnd []byte) error 
 	if resumeKey != nil {
 		page.ResumeKey = getUserKey(resumeKey)
 	}
+	r.outcome.Scans = append(r.outcome.Scans, ScanWork{Sequence: r.operation.Sequence, VisitedCount: r.visitedCount})
 	r.page = page.Append(r.page[:0])
 	r.outcome.Results = (&wire.Result{Sequence: r.operation.Sequence, Status: wire.StatusOK, Value: r.page}).Append(r.outcome.Results)
 	return nil

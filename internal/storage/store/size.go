@@ -112,7 +112,7 @@ func findMedianSample(samples []keySample, totalSize uint64) (median []byte) {
 // findMiddleTable returns the first key of a table that divides a large span about evenly, or nil.
 // It reads no records: an iterator could have to pass millions of deletions of expired keys.
 func (s *Store) findMiddleTable(storageSpan keyspace.Span, totalSize uint64) (midpoint []byte, err error) {
-	if totalSize < uint64(s.segmentLimit) {
+	if totalSize < uint64(s.config.MemoryBudget/4) {
 		return nil, nil
 	}
 	levels, err := s.database.SSTables()

@@ -35,9 +35,8 @@ type snapshotReader struct {
 	disk     diskReader
 	// iteratedBytes is what disk has returned.
 	iteratedBytes int
-	// isViewExcised is true once an installation has removed the data of view, which only disk still
-	// reads. The store's mutex guards it.
-	isViewExcised bool
+	// excisionCount is the database's when view began. After an excision, only disk still has all its data.
+	excisionCount uint64
 	checksum      *xxhash.Digest
 	buffer        bytes.Buffer
 	isAtEnd       bool
@@ -49,12 +48,12 @@ func (s *Store) OpenSnapshot() (replication.SnapshotReader, error) {
 		return nil, err
 	}
 	defer s.endUse()
-	view := s.database.tryNewSnapshot()
-	if view == nil {
-		return nil, replication.ErrBusy
+	snapshot := &snapshotReader{store: s, checksum: xxhash.New()}
+	err := snapshot.openView()
+	if err == nil {
+		err = snapshot.readPosition()
 	}
-	snapshot := &snapshotReader{store: s, view: view, checksum: xxhash.New()}
-	if err := snapshot.readPosition(); err != nil {
+	if err != nil {
 		return nil, s.checkCorruption(errors.Join(err, snapshot.release()))
 	}
 	snapshot.buffer.WriteByte(snapshotVersion)
@@ -64,11 +63,21 @@ func (s *Store) OpenSnapshot() (replication.SnapshotReader, error) {
 	return snapshot, nil
 }
 
+// openView opens view and disk, or returns [replication.ErrBusy] during an ingestion.
+func (r *snapshotReader) openView() error {
+	d := r.store.database
+	if !d.ingestionMutex.TryLock() {
+		return replication.ErrBusy
+	}
+	defer d.ingestionMutex.Unlock()
+	r.view = d.NewSnapshot()
+	r.excisionCount = d.excisionCount
+	d.snapshotCount.Add(1)
+	return r.replaceIterator()
+}
+
 // readPosition sets position, and leaves disk at the first key.
 func (r *snapshotReader) readPosition() error {
-	if err := r.replaceIterator(); err != nil {
-		return err
-	}
 	stored, found, err := r.disk.readState()
 	if err == nil && !found {
 		r.store.RequestCheckpoint()
@@ -90,14 +99,15 @@ func (r *snapshotReader) replaceIterator() error {
 
 // releaseObsoleteTables continues at the same key with a new iterator.
 func (r *snapshotReader) releaseObsoleteTables() error {
-	key := bytes.Clone(r.disk.Key())
-	r.store.mutex.RLock()
-	if r.isViewExcised {
-		r.store.mutex.RUnlock()
+	d := r.store.database
+	d.ingestionMutex.Lock()
+	if d.excisionCount != r.excisionCount {
+		d.ingestionMutex.Unlock()
 		return nil
 	}
+	key := bytes.Clone(r.disk.Key())
 	err := r.replaceIterator()
-	r.store.mutex.RUnlock()
+	d.ingestionMutex.Unlock()
 	if err == nil {
 		r.disk.SeekGE(key)
 	}
@@ -162,6 +172,7 @@ func (r *snapshotReader) release() error {
 	}
 	err := errors.Join(r.disk.close(), r.view.Close())
 	r.view = nil
+	r.store.database.snapshotCount.Add(-1)
 	return err
 }
 
@@ -262,6 +273,7 @@ func (w *snapshotWriter) Install() error {
 	}
 	w.tables.removeTables()
 	w.store.removeQuarantine()
+	w.store.reclaimer.request()
 	w.store.notifyOwnership()
 	return nil
 }
@@ -274,16 +286,11 @@ func (s *Store) installTables(paths []string) error {
 		return err
 	}
 	defer s.endUse()
-	if !s.diskMutex.TryLock() {
-		return replication.ErrBusy
-	}
+	s.lockDisk()
 	defer s.diskMutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for snapshot := range s.snapshots {
-		snapshot.isViewExcised = true
-	}
-	err := s.database.ingest(paths, true)
+	err := s.database.replaceSpan(allStorageKeys, paths)
 	if err == nil {
 		err = s.loadState()
 	}

@@ -29,14 +29,13 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/lookup"
 )
 
 // Bounds of [Config.MemoryBudget].
 const (
 	DefaultMemoryBudget = 300 << 20
 	MinMemoryBudget     = 1 << 20
-	// maxCacheBudget keeps a segment addressable. The block cache gets the rest of a larger budget.
-	maxCacheBudget = cache.MaxSegmentSize / 2
 )
 
 var (
@@ -67,12 +66,6 @@ type Config struct {
 	OnScrubRound func()
 }
 
-// GetBlockCacheSize returns the part of memoryBudget that Pebble gets. In a build with cgo it lies
-// outside the Go heap, so the runtime's memory limit does not count it.
-func GetBlockCacheSize(memoryBudget int64) int64 {
-	return max(memoryBudget/4, memoryBudget-maxCacheBudget)
-}
-
 func (c Config) getDatabaseDirectory() string { return c.FS.PathJoin(c.Directory, "pebble") }
 
 // Outcome is what became of some operations. Its slices are reused by the next call.
@@ -86,10 +79,19 @@ type Outcome struct {
 	// Deferred is the encoded reads that met a key which is due by the caller's clock but not by
 	// log time. The caller commits an entry, which may be empty, and reads them again.
 	Deferred []byte
+	// Scans has one element for each scan among Results, in their order.
+	Scans []ScanWork
+}
+
+// ScanWork is what one scan has cost.
+type ScanWork struct {
+	Sequence uint64
+	// VisitedCount is the records that the scan has passed, including deleted and expired ones.
+	VisitedCount int
 }
 
 func (o *Outcome) reset() {
-	o.Results, o.Unserved, o.Deferred = o.Results[:0], o.Unserved[:0], o.Deferred[:0]
+	*o = Outcome{Results: o.Results[:0], Unserved: o.Unserved[:0], Deferred: o.Deferred[:0], Scans: o.Scans[:0]}
 }
 
 // Responder is a proposal's tag that receives the outcomes of the entry's operations.
@@ -113,23 +115,26 @@ type Store struct {
 	config                            Config
 	database                          *database
 	background, writeBackPool, sorter platform.Executor
-	// cacheBudget holds two segments that exceed segmentLimit by a quarter.
-	cacheBudget, segmentLimit int
-	readers, views            sync.Pool
+	readers, views                    sync.Pool
 
 	// useMutex is shared by everything that uses the database, and held exclusively by Close.
 	useMutex sync.RWMutex
 
 	// diskMutex is held to change the database.
-	diskMutex   sync.Mutex
-	durableRule removalRule
-	sweeper     sweeper
+	diskMutex sync.Mutex
+	// diskWaiterCount is the callers that wait for diskMutex.
+	diskWaiterCount atomic.Int32
+	// durableRule is that of the last checkpoint. It changes under diskMutex.
+	durableRule atomic.Pointer[removalRule]
+	reclaimer   reclaimer
 
 	// mutex is held exclusively for a whole entry, so readers see the state between entries.
 	mutex   sync.RWMutex
 	state   state
 	cache   *cache.Cache
 	applier applier
+	// segmentLimit is the size of the active segment at which a checkpoint starts.
+	segmentLimit int
 	// checkpoint is the one that is being written, or nil.
 	checkpoint *checkpoint
 	// tableCuts is where the full tables of the last checkpoint end, in ascending order.
@@ -148,26 +153,23 @@ type Store struct {
 	durablePosition atomic.Pointer[replication.Position]
 	logTime         atomic.Int64
 	sessionFloor    atomic.Int64
-	earliestDueTime atomic.Int64
 
 	// pendingCapture is the scrub round that awaits its digest, or nil.
 	pendingCapture atomic.Pointer[capture]
 
 	// failure, once set, is returned by every call.
-	failure             atomic.Pointer[error]
-	isOpen              atomic.Bool // Open has succeeded.
-	isClosed            atomic.Bool
-	isIngestionWaiting  atomic.Bool // A checkpoint waits for diskMutex.
-	isCacheFull         atomic.Bool
-	isCompactionBehind  atomic.Bool
-	isSweepBehind       atomic.Bool
-	isDiskLow           atomic.Bool
-	isWriteBackFailing  atomic.Bool
-	garbagePercent      atomic.Int32 // The bytes of deleted records, relative to those that make compaction urgent.
-	level0Sublevels     atomic.Int32
-	stagedTableCount    atomic.Uint64
-	checkpointCount     atomic.Uint64
-	removedExpiredCount atomic.Uint64
+	failure                   atomic.Pointer[error]
+	isOpen                    atomic.Bool // Open has succeeded.
+	isClosed                  atomic.Bool
+	isCacheFull               atomic.Bool
+	isCompactionBehind        atomic.Bool
+	isDiskLow                 atomic.Bool
+	isWriteBackFailing        atomic.Bool
+	level0Sublevels           atomic.Int32
+	stagedTableCount          atomic.Uint64
+	checkpointCount           atomic.Uint64
+	removedExpiredCount       atomic.Uint64
+	lookupCount, writtenCount atomic.Uint64 // See [Store.CountWork].
 }
 
 var _ replication.StateMachine = (*Store)(nil)
@@ -198,9 +200,9 @@ func openStore(config Config) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{config: config, snapshots: map[*snapshotReader]struct{}{}}
-	s.cacheBudget = int(config.MemoryBudget - GetBlockCacheSize(config.MemoryBudget))
-	s.segmentLimit = s.cacheBudget * 2 / 5
-	s.applier.store, s.applier.loader.store, s.sweeper.store = s, s, s
+	s.applier.store = s
+	s.applier.loader.store = s
+	s.reclaimer.store = s
 	s.readers.New = func() any { return &reader{loader: loader{store: s}} }
 	s.views.New = func() any { return &view{} }
 	var err error
@@ -233,18 +235,20 @@ func (s *Store) loadState() error {
 	if err := s.checkGroup(&loaded); err != nil {
 		return err
 	}
-	s.state, s.cache, s.checkpoint = loaded, cache.New(s.cacheBudget), nil
+	s.state = loaded
+	s.cache = cache.New(0)
+	s.checkpoint = nil
+	s.resizeCache()
 	if s.config.Platform.CoreCount() > 1 {
 		s.cache.SortConcurrently(func(task func()) { s.sorter.Submit(task) })
 	}
 	s.resetLogBytes()
-	s.durableRule = removalRule{loaded.logTime, loaded.ownership}
+	s.durableRule.Store(&removalRule{loaded.logTime, loaded.ownership})
 	s.durablePosition.Store(&loaded.position)
-	s.sweeper.addDebt(-s.sweeper.debt)
 	s.isCacheFull.Store(false)
 	s.isWriteBackFailing.Store(false)
 	s.publishState()
-	return s.loadEarliestDueTime()
+	return nil
 }
 
 func (s *Store) checkGroup(loaded *state) error {
@@ -284,6 +288,7 @@ func (s *Store) Close() error {
 	s.background.Close()
 	s.writeBackPool.Close()
 	s.sorter.Close()
+	s.reclaimer.executor.Close()
 	s.useMutex.Lock()
 	defer s.useMutex.Unlock()
 	for snapshot := range s.snapshots {
@@ -362,18 +367,27 @@ func (s *Store) SessionTime(now int64) int64 {
 	return max(now, s.logTime.Load(), s.sessionFloor.Load()+1)
 }
 
-// IsOverloaded reports whether write-back, compaction or the removal of expired records is behind.
+// IsOverloaded reports whether write-back, compaction or the reclamation of disk space is behind.
 // The caller then sheds writes. It never blocks.
 func (s *Store) IsOverloaded() bool {
-	return s.isCacheFull.Load() || s.isCompactionBehind.Load() || s.isSweepBehind.Load()
+	return s.isCacheFull.Load() || s.isCompactionBehind.Load() || s.reclaimer.isBehind.Load()
 }
 
 // IsDiskFull reports whether the disk is nearly full or write-back is failing. It never blocks.
 func (s *Store) IsDiskFull() bool { return s.isDiskLow.Load() || s.isWriteBackFailing.Load() }
 
+// CountWork returns the records that client operations have read from tables, and those that checkpoints
+// have written because the cache was full. It never blocks.
+func (s *Store) CountWork() (lookupCount, writtenCount uint64) {
+	return s.lookupCount.Load(), s.writtenCount.Load()
+}
+
 // Stats describes a store, for metrics.
 type Stats struct {
-	CacheBytes, DiskBytes                uint64
+	CacheBytes, DiskBytes uint64
+	// GarbageBytes estimates the expired and deleted records that await removal.
+	GarbageBytes                         uint64
+	Tables                               lookup.Stats
 	SessionCount                         int
 	CheckpointCount, RemovedExpiredCount uint64
 }
@@ -386,6 +400,8 @@ func (s *Store) GetStats() Stats {
 	defer s.endUse()
 	stats := Stats{
 		DiskBytes:       s.database.Metrics().DiskSpaceUsage(),
+		GarbageBytes:    s.reclaimer.garbageBytes.Load(),
+		Tables:          s.database.lookupIndex.GetStats(),
 		CheckpointCount: s.checkpointCount.Load(), RemovedExpiredCount: s.removedExpiredCount.Load(),
 	}
 	s.mutex.RLock()

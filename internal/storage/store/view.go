@@ -40,10 +40,15 @@ func (b *recordBuffer) add(key []byte, record *cache.Record) {
 type view struct {
 	span     keyspace.Span
 	maxBytes int
+	logTime  int64
 	// usesEstimate lets capture stop where the disk alone is likely to hold twice the requested
 	// records. Sparse changes would otherwise be copied far beyond the end of the page.
 	usesEstimate bool
 	estimatedEnd []byte
+	// countsDeletions makes deleted keys count toward maxBytes. How many there are differs between replicas.
+	countsDeletions bool
+	// work is what visitRecords has passed.
+	work viewWork
 	// changes is the records of the dirty segments in key order, including deletions.
 	changes recordBuffer
 	// changesEnd is the first key for which changes is incomplete, or nil.
@@ -57,6 +62,13 @@ type view struct {
 	// bucketKey and buckets serve the fetch of an idempotency record.
 	bucketKey bucketKey
 	buckets   []idempotencyBucket
+}
+
+// viewWork counts the records that a read of a view has passed.
+type viewWork struct {
+	// visitedCount includes deleted and expired records. storedDeadCount is those of them that the disk holds.
+	visitedCount, storedDeadCount int
+	tableCount                    int
 }
 
 func (s *Store) getView() *view { return s.views.Get().(*view) }
@@ -73,7 +85,9 @@ func (v *view) capture(s *Store, span keyspace.Span, maxCount, maxBytes int) (er
 	if err := s.failure.Load(); err != nil {
 		return *err
 	}
-	v.span, v.maxBytes = span, max(maxBytes, 1)
+	v.span = span
+	v.maxBytes = max(maxBytes, 1)
+	v.logTime = s.state.logTime
 	if span.IsEmpty() {
 		return nil
 	}
@@ -89,7 +103,7 @@ func (v *view) capture(s *Store, span keyspace.Span, maxCount, maxBytes int) (er
 		}
 		v.copyChanges(segments, maxCount, s.state.logTime)
 	}
-	v.stored = s.database.newRangeReader(v.disk, v.getCapturedSpan(), lookup.Extent{RecordCount: maxCount, ByteCount: maxBytes})
+	v.stored = newRangeReader(v.disk, v.getCapturedSpan(), lookup.Extent{RecordCount: maxCount, ByteCount: maxBytes})
 	return nil
 }
 
@@ -141,6 +155,15 @@ func (v *view) visitRecords(visit func(key []byte, record *cache.Record) bool) (
 	if v.span.IsEmpty() {
 		return nil, nil
 	}
+	resumeKey, err = v.mergeRecords(visit)
+	v.work.tableCount = v.stored.countTables()
+	if err != nil {
+		return nil, err
+	}
+	return resumeKey, v.disk.close()
+}
+
+func (v *view) mergeRecords(visit func(key []byte, record *cache.Record) bool) (resumeKey []byte, err error) {
 	changes, remainingBytes := v.changes.records, v.maxBytes
 	var stored keyedRecord
 	for stored.key = v.skipDeletedSpans(v.stored.seek(v.span.Start)); len(changes) > 0 || stored.key != nil; {
@@ -149,24 +172,29 @@ func (v *view) visitRecords(visit func(key []byte, record *cache.Record) bool) (
 			order = keyspace.CompareEnds(changes[0].key, stored.key)
 		}
 		if order <= 0 {
-			next, changes = &changes[0], changes[1:]
+			next = &changes[0]
+			changes = changes[1:]
 		} else if err := v.stored.readRecord(&stored.Record); err != nil {
 			return nil, err
 		}
-		if next.Present {
+		if next.Present || v.countsDeletions {
 			if remainingBytes <= 0 {
-				return bytes.Clone(next.key), v.disk.close()
+				return bytes.Clone(next.key), nil
 			}
 			remainingBytes -= len(next.key) + len(next.Value) + recordOverhead
-			if !visit(next.key, &next.Record) {
-				remainingBytes = 0
-			}
+		}
+		v.work.visitedCount++
+		if order > 0 && (!next.Present || isExpired(&next.Record, v.logTime)) {
+			v.work.storedDeadCount++
+		}
+		if next.Present && !visit(next.key, &next.Record) {
+			remainingBytes = 0
 		}
 		if order >= 0 {
 			stored.key = v.skipDeletedSpans(v.stored.next())
 		}
 	}
-	return v.changesEnd, v.disk.close()
+	return v.changesEnd, nil
 }
 
 // skipDeletedSpans returns the first key on the disk from key, the reader's position, that no deleted

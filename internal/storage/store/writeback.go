@@ -19,9 +19,6 @@ const (
 	writeBackSegmentShare = 0.8
 )
 
-// minIndexShare is the least part of the time for writing the expiry index of a checkpoint.
-const minIndexShare = 0.2
-
 // writeBack is one attempt to write a checkpoint. Its parts are written in parallel, and the last
 // one to end ingests all tables in one step.
 type writeBack struct {
@@ -34,17 +31,16 @@ type writeBack struct {
 
 // writeBackPart is the records of one span of storage keys.
 type writeBackPart struct {
-	span     keyspace.Span
-	tables   *tableWriter
-	expiries expiryIndexBuilder
-	// removedCount is the records that expired before they were written.
-	removedCount uint64
+	span   keyspace.Span
+	tables *tableWriter
+	// removedCount is the keys that expired before they were written.
+	removedCount, writtenCount uint64
 }
 
 // startWriteBack divides c at the previous checkpoint's cuts, into up to one part per core.
 func (s *Store) startWriteBack(c *checkpoint) {
 	w := &writeBack{checkpoint: c, store: s, startTime: s.config.Platform.Monotonic()}
-	tableSize := min(maxTableSize, s.segmentLimit/8)
+	tableSize := min(maxTableSize, int(s.config.MemoryBudget/32))
 	if coreCount := s.config.Platform.CoreCount(); len(c.previousCuts)+1 < coreCount {
 		c.previousCuts = c.selectCuts(coreCount, tableSize)
 	}
@@ -55,11 +51,12 @@ func (s *Store) startWriteBack(c *checkpoint) {
 	for index := range w.parts {
 		first, last := index*columnCount/len(w.parts), (index+1)*columnCount/len(w.parts)
 		part := &w.parts[index]
-		part.span, part.expiries = keyspace.Span{Start: bounds[first], End: bounds[last]}, expiryIndexBuilder{}
+		part.span = keyspace.Span{Start: bounds[first], End: bounds[last]}
 		part.tables = s.newTableWriter(c.segment.DeletedSpans(), tableSize)
 		part.tables.span, part.tables.previousCuts = part.span, c.previousCuts[first:min(last, len(c.previousCuts))]
 		s.writeBackPool.Submit(func() {
-			if w.writePart(part); w.remainingCount.Add(-1) == 0 {
+			w.writePart(part)
+			if w.remainingCount.Add(-1) == 0 {
 				s.endWriteBack(c, w.ingestParts())
 			}
 		})
@@ -104,17 +101,16 @@ func (w *writeBack) writePart(part *writeBackPart) {
 	var record cache.Record
 	var value []byte
 	for key := iterator.NextDirty(&record); key != nil && tables.err == nil; key = iterator.NextDirty(&record) {
+		part.writtenCount++
 		if !record.Present || w.rule.canRemove(key, &record) {
-			if tables.delete(key); record.Present {
+			tables.delete(key)
+			if record.Present && key[0] == namespaceData {
 				part.removedCount++
 			}
 			continue
 		}
 		value = appendRecordValue(value[:0], &record)
 		tables.set(key, value)
-		if record.ExpiresAt != 0 {
-			part.expiries.add(key, record.ExpiresAt, w.rule.logTime)
-		}
 	}
 	if _, err := tables.finish(); err != nil {
 		tables.removeTables()
@@ -137,21 +133,17 @@ func (w *writeBack) getShare(progress float64) float64 {
 	return gain * (expectedProgress - progress)
 }
 
-// ingestParts adds the metadata and the expiry index, and makes the checkpoint durable.
+// ingestParts adds the metadata, and makes the checkpoint durable.
 func (w *writeBack) ingestParts() error {
 	s := w.store
-	s.isIngestionWaiting.Store(true)
 	return s.changeDisk(func() (err error) {
-		s.isIngestionWaiting.Store(false)
-		last, expiries := s.newTableWriter(nil, maxTableSize), expiryIndexBuilder{}
+		last := s.newTableWriter(nil, maxTableSize)
 		defer last.removeTables()
 		var cuts [][]byte
 		for _, part := range w.parts {
-			last.paths, err = append(last.paths, part.tables.paths...), errors.Join(err, part.tables.err)
+			last.paths = append(last.paths, part.tables.paths...)
+			err = errors.Join(err, part.tables.err)
 			cuts = append(cuts, part.tables.cuts...)
-			for dueTime, keys := range part.expiries {
-				expiries[dueTime] = append(expiries[dueTime], keys...)
-			}
 		}
 		s.mutex.RLock()
 		isCurrent := s.checkpoint == w.checkpoint // A snapshot may have replaced the state.
@@ -161,17 +153,15 @@ func (w *writeBack) ingestParts() error {
 		} else if err != nil {
 			return err
 		}
-		last.pacer = s.newPacer(func() float64 { return max(minIndexShare, w.getShare(1)) })
 		last.set(metadataKey, w.encodedState)
-		expiryCount, isSweepBehind := expiries.writeTo(last), s.hasDueEntries()
 		if err := s.ingestTables(last); err != nil {
 			return err
 		}
 		for _, part := range w.parts {
 			s.removedExpiredCount.Add(part.removedCount)
-		}
-		if isSweepBehind {
-			s.sweeper.addDebt(expiryCount)
+			if w.isSegmentFull {
+				s.writtenCount.Add(part.writtenCount)
+			}
 		}
 		s.finishCheckpoint(w.checkpoint, cuts)
 		s.pins.create(w.pinID)

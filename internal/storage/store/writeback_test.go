@@ -40,7 +40,6 @@ func TestParallelWriteBackKeepsRecordsDeletionsAndExpiries(t *testing.T) {
 	r.writeCheckpoint()
 	r.crash(0)
 	require.Equal(t, 2000, r.countStoredKeys(namespaceData))
-	require.Equal(t, 400, r.countStoredKeys(namespaceExpiry))
 	r.advanceTime(2 * time.Minute)
 	r.writeCheckpoint()
 	require.Equal(t, 1600, r.countStoredKeys(namespaceData))

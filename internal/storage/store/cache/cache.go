@@ -68,6 +68,9 @@ func New(budget int) *Cache {
 	return c
 }
 
+// SetBudget changes the budget. The next Trim enforces it.
+func (c *Cache) SetBudget(budget int) { c.budget = budget }
+
 // SortConcurrently passes the sorting of new keys to submit, which runs a task later or never. Writes
 // then do not wait for it. Without this call, it happens while the keys are in the processor's cache.
 func (c *Cache) SortConcurrently(submit func(task func())) { c.active.order.submitSort = submit }

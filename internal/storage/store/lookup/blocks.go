@@ -13,9 +13,8 @@ import (
 
 // blockIndex finds the data block of a key. Its search reads one array, unless abbreviations tie.
 type blockIndex struct {
-	// largest is the table's last key. All its keys share the first prefixSize bytes.
-	largest    []byte
-	prefixSize int
+	// prefix begins all separators but the last, which stands for every key after the others.
+	prefix []byte
 	// pairCount is the point keys of all blocks, including deletions and older versions.
 	pairCount int
 	entries   []blockEntry
@@ -31,28 +30,32 @@ type blockEntry struct {
 	offset, length           uint32
 }
 
-func newBlockIndex(smallest, largest []byte, blockCount, pairCount int) *blockIndex {
-	return &blockIndex{
-		largest: largest, prefixSize: keyspace.MeasureCommonPrefix(smallest, largest),
-		pairCount: pairCount, entries: make([]blockEntry, 0, blockCount),
+// newBlockIndex returns an index to which the caller adds the blocks of separators, which is not empty.
+func newBlockIndex(separators [][]byte, pairCount int) *blockIndex {
+	x := &blockIndex{pairCount: pairCount, entries: make([]blockEntry, 0, len(separators))}
+	if count := len(separators); count > 1 {
+		x.prefix = bytes.Clone(separators[0][:keyspace.MeasureCommonPrefix(separators[0], separators[count-2])])
 	}
+	return x
 }
 
 // splitKey divides what follows the prefix of key. Abbreviations, then suffixes, then lengths
 // compare as the keys do.
 func (x *blockIndex) splitKey(key []byte) (abbreviation uint64, suffix []byte) {
-	rest := key[x.prefixSize:]
+	rest := key[len(x.prefix):]
 	return keyspace.Abbreviate(rest), rest[min(len(rest), keyspace.AbbreviationSize):]
 }
 
 func (x *blockIndex) addBlock(separator []byte, handle block.Handle) {
-	// Only the last separator can lack the prefix. It is empty in a table with only range deletions.
-	if !bytes.HasPrefix(separator, x.largest[:x.prefixSize]) {
-		separator = x.largest
+	if len(x.entries) == cap(x.entries)-1 {
+		separator = x.prefix // It is never compared.
 	}
 	abbreviation, suffix := x.splitKey(separator)
 	x.suffixes = append(x.suffixes, suffix...)
-	x.entries = append(x.entries, blockEntry{abbreviation, uint32(len(x.suffixes)), uint32(len(separator)), uint32(handle.Offset), uint32(handle.Length)})
+	x.entries = append(x.entries, blockEntry{
+		abbreviation: abbreviation, suffixEnd: uint32(len(x.suffixes)), separatorSize: uint32(len(separator)),
+		offset: uint32(handle.Offset), length: uint32(handle.Length),
+	})
 }
 
 func (x *blockIndex) getSuffix(index int) []byte {
@@ -67,13 +70,14 @@ func (x *blockIndex) getHandle(index int) block.Handle {
 	return block.Handle{Offset: uint64(x.entries[index].offset), Length: uint64(x.entries[index].length)}
 }
 
-// findBlock returns the index of the first block whose separator is not below key, or the number of blocks.
+// findBlock returns the index of the first block whose separator is not below key, or that of the last block.
 func (x *blockIndex) findBlock(key []byte) int {
-	if prefix := x.largest[:x.prefixSize]; !bytes.HasPrefix(key, prefix) {
-		return max(bytes.Compare(key, prefix), 0) * len(x.entries)
+	lastIndex := len(x.entries) - 1
+	if !bytes.HasPrefix(key, x.prefix) {
+		return max(bytes.Compare(key, x.prefix), 0) * lastIndex
 	}
 	abbreviation, suffix := x.splitKey(key)
-	return sort.Search(len(x.entries), func(index int) bool {
+	return sort.Search(lastIndex, func(index int) bool {
 		entry := &x.entries[index]
 		if entry.abbreviation != abbreviation {
 			return entry.abbreviation > abbreviation
@@ -87,7 +91,7 @@ func (x *blockIndex) findBlock(key []byte) int {
 // start. It appends nothing if the table ends before that.
 func (x *blockIndex) estimateEnd(buffer, start []byte, extent Extent) []byte {
 	blockCount := len(x.entries)
-	if blockCount == 0 || x.pairCount == 0 {
+	if x.pairCount == 0 {
 		return buffer
 	}
 	byteCount := int(x.entries[blockCount-1].offset+x.entries[blockCount-1].length) + 1
@@ -95,11 +99,11 @@ func (x *blockIndex) estimateEnd(buffer, start []byte, extent Extent) []byte {
 	index := x.findBlock(start) + 1 + min(
 		min(extent.RecordCount, x.pairCount)*blockCount/x.pairCount,
 		min(extent.ByteCount, byteCount)*blockCount/byteCount)
-	if index >= blockCount {
+	if index >= blockCount-1 {
 		return buffer
 	}
 	size := len(buffer) + int(x.entries[index].separatorSize)
-	buffer = binary.BigEndian.AppendUint64(append(buffer, x.largest[:x.prefixSize]...), x.entries[index].abbreviation)
+	buffer = binary.BigEndian.AppendUint64(append(buffer, x.prefix...), x.entries[index].abbreviation)
 	return append(buffer, x.getSuffix(index)...)[:size]
 }
 

@@ -16,7 +16,10 @@ type filter struct {
 	probeCount int
 }
 
-func decodeFilter(data []byte) (filter, error) {
+func decodeFilter(name string, data []byte) (filter, error) {
+	if name != filterBlockName {
+		return filter{}, errUnsupported
+	}
 	size := len(data) - filterTrailerSize
 	if size <= 0 { // The table has no point keys.
 		return filter{lines: make([]byte, filterLineSize), lineCount: 1, probeCount: 1}, nil

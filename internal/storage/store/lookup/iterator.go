@@ -26,12 +26,12 @@ func (r *Reader) EstimateEnd(buffer, start []byte, extent Extent) []byte {
 	}
 	offset := len(buffer)
 	for _, run := range r.runs {
-		index := searchRun(run, start)
+		index := run.search(start)
 		if index == len(run) {
 			continue
 		}
-		if loaded := run[index].metadata.Load(); loaded != nil {
-			r.candidate = loaded.blocks.estimateEnd(r.candidate[:0], start, extent)
+		if loaded := run[index].file.metadata.Load(); loaded != nil {
+			r.candidate = loaded.blocks.estimateEnd(r.candidate[:0], maxKey(start, run[index].start), extent)
 			if keyspace.CompareEnds(r.candidate, buffer[offset:]) < 0 {
 				buffer = append(buffer[:offset], r.candidate...)
 			}
@@ -40,18 +40,15 @@ func (r *Reader) EstimateEnd(buffer, start []byte, extent Extent) []byte {
 	return buffer
 }
 
-// CountTables returns the number of tables whose bounds contain key.
-func (r *Reader) CountTables(key []byte) (count int) {
-	for _, run := range r.runs {
-		if findTable(run, key) != nil {
-			count++
-		}
+func maxKey(a, b []byte) []byte {
+	if bytes.Compare(a, b) < 0 {
+		return b
 	}
-	return count
+	return a
 }
 
-// Iterator yields the keys of one version of the database in ascending order. It reads the adjacent
-// blocks of a table with one system call.
+// Iterator yields the keys of one version of the database in ascending order, deleted ones included, so
+// that each step takes a bounded time. It reads the adjacent blocks of a table with one system call.
 type Iterator struct {
 	reader *Reader
 	end    []byte
@@ -65,6 +62,8 @@ type Iterator struct {
 	cursors      []cursor // By run.
 	// order is the cursors that are not exhausted, by key and then newest first.
 	order []*cursor
+	// openedCount is the tables that the iterator has read.
+	openedCount int
 }
 
 // cursor is a position in one run.
@@ -77,16 +76,21 @@ type cursor struct {
 	kind       pebble.InternalKeyKind
 	// buffer holds the blocks from blockIndex up to bufferedEnd. It starts at bufferOffset of the file.
 	blockIndex, bufferedEnd int
-	buffer                  []byte
-	bufferOffset            uint64
-	pairs                   rowblk.Iter
+	// lastBlockIndex is the block in which tables[0] ends.
+	lastBlockIndex int
+	buffer         []byte
+	bufferOffset   uint64
+	pairs          rowblk.Iter
 }
 
 // NewIterator returns the reader's only iterator, for the keys before end. The caller expects to
 // read extent. The iterator keeps end, and is valid until the reader is closed.
 func (r *Reader) NewIterator(end []byte, extent Extent) *Iterator {
 	i := &r.iterator
-	i.reader, i.end, i.extent = r, end, extent
+	i.reader = r
+	i.end = end
+	i.extent = extent
+	i.openedCount = 0
 	if len(i.cursors) < len(r.runs) {
 		i.cursors = make([]cursor, len(r.runs))
 	}
@@ -115,7 +119,7 @@ func (i *Iterator) SeekGE(key []byte) Result {
 	for age, run := range i.reader.runs {
 		c := &i.cursors[age]
 		c.age = age
-		c.setTables(run[searchRun(run, i.position):])
+		c.setTables(run[run.search(i.position):])
 		i.order = append(i.order, nil)
 		copy(i.order[1:], i.order)
 		i.order[0] = c
@@ -143,9 +147,8 @@ func (i *Iterator) Next() Result {
 			return Unknown
 		}
 		// The older versions of the key now precede position.
-		if i.position = append(append(i.position[:0], c.key...), 0); result == Found {
-			return Found
-		}
+		i.position = append(append(i.position[:0], c.key...), 0)
+		return result
 	}
 	return Absent
 }
@@ -155,6 +158,9 @@ func (i *Iterator) Key() []byte { return i.order[0].key }
 
 // Value returns the current value, which is valid until the iterator moves.
 func (i *Iterator) Value() []byte { return i.order[0].value }
+
+// OpenedCount returns the number of tables that the iterator has read.
+func (i *Iterator) OpenedCount() int { return i.openedCount }
 
 // Position returns the least key that the iterator has not passed.
 func (i *Iterator) Position() []byte { return i.position }
@@ -179,8 +185,19 @@ func (i *Iterator) restoreOrder() {
 
 func (c *cursor) setTables(tables []*table) {
 	if c.tables, c.blocks = tables, nil; len(tables) > 0 {
-		c.key = tables[0].smallest
+		c.key = tables[0].start
 	}
+}
+
+// setPair moves c to a pair of its file, or to the next table if the pair lies beyond the current one.
+func (c *cursor) setPair(key pebble.InternalKey, value []byte) {
+	if c.blockIndex >= c.lastBlockIndex && bytes.Compare(key.UserKey, c.tables[0].end) >= 0 {
+		c.setTables(c.tables[1:])
+		return
+	}
+	c.key = key.UserKey
+	c.kind = key.Kind()
+	c.value = value
 }
 
 // advanceCursor moves c towards position. It returns false if only Pebble can read c's table.
@@ -190,12 +207,12 @@ func (i *Iterator) advanceCursor(c *cursor) bool {
 			return false
 		}
 	} else if pair := c.pairs.Next(); pair != nil {
-		c.key, c.kind, c.value = pair.K.UserKey, pair.Kind(), pair.InPlaceValue()
+		c.setPair(pair.K, pair.InPlaceValue())
 		return true
 	} else {
 		c.blockIndex++
 	}
-	for ; c.blockIndex < len(c.blocks.entries); c.blockIndex++ {
+	for ; c.blockIndex <= c.lastBlockIndex; c.blockIndex++ {
 		if c.blockIndex >= c.bufferedEnd && !i.readAhead(c) {
 			return false
 		}
@@ -203,8 +220,8 @@ func (i *Iterator) advanceCursor(c *cursor) bool {
 		if initPairs(&c.pairs, c.buffer[handle.Offset-c.bufferOffset:], handle) != nil {
 			return false
 		}
-		if pair := c.pairs.SeekGE(i.position, 0); pair != nil {
-			c.key, c.kind, c.value = pair.K.UserKey, pair.Kind(), pair.InPlaceValue()
+		if pair := c.pairs.SeekGE(maxKey(i.position, c.tables[0].start), 0); pair != nil {
+			c.setPair(pair.K, pair.InPlaceValue())
 			return true
 		}
 	}
@@ -214,16 +231,23 @@ func (i *Iterator) advanceCursor(c *cursor) bool {
 
 // openTable selects the block of position in c's table, and notes the table's range deletions.
 func (i *Iterator) openTable(c *cursor) bool {
-	loaded := c.tables[0].getMetadata()
+	t := c.tables[0]
+	loaded := t.file.getMetadata()
 	if loaded == nil {
 		return false
 	}
-	spans := loaded.deletedSpans
-	index := sort.Search(len(spans), func(index int) bool { return bytes.Compare(i.position, spans[index].End) < 0 })
-	if index < len(spans) && keyspace.IsBeforeEnd(spans[index].Start, i.unknownStart) {
-		i.unknownStart = spans[index].Start
+	spans, start := loaded.deletedSpans, maxKey(i.position, t.start)
+	index := sort.Search(len(spans), func(index int) bool { return bytes.Compare(start, spans[index].End) < 0 })
+	if index < len(spans) && bytes.Compare(spans[index].Start, t.end) < 0 {
+		if deletedStart := maxKey(spans[index].Start, t.start); keyspace.IsBeforeEnd(deletedStart, i.unknownStart) {
+			i.unknownStart = deletedStart
+		}
 	}
-	c.blocks, c.blockIndex, c.bufferedEnd = loaded.blocks, loaded.blocks.findBlock(i.position), 0
+	c.blocks = loaded.blocks
+	c.blockIndex = loaded.blocks.findBlock(start)
+	c.lastBlockIndex = loaded.blocks.findBlock(t.end)
+	c.bufferedEnd = 0
+	i.openedCount++
 	return true
 }
 
@@ -232,7 +256,7 @@ func (i *Iterator) readAhead(c *cursor) bool {
 	if !keyspace.IsBeforeEnd(i.position, i.readAheadEnd) {
 		i.readAheadEnd = i.reader.EstimateEnd(i.readAheadEnd[:0], i.position, i.extent)
 	}
-	end, lastIndex := i.end, len(c.blocks.entries)-1
+	end, lastIndex := i.end, c.lastBlockIndex
 	if keyspace.CompareEnds(i.readAheadEnd, end) < 0 {
 		end = i.readAheadEnd
 	}
@@ -248,5 +272,5 @@ func (i *Iterator) readAhead(c *cursor) bool {
 		extent.Length += block.TrailerLen + next.Length
 	}
 	c.bufferOffset = extent.Offset
-	return c.tables[0].read(extent, &c.buffer)
+	return c.tables[0].file.read(extent, &c.buffer)
 }

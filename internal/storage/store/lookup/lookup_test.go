@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -40,7 +41,7 @@ func newTestDatabase(t *testing.T, seed uint64, budget int64) *testDatabase {
 	options.EnsureDefaults()
 	db, err := pebble.Open("db", options)
 	require.NoError(t, err)
-	index := New(Config{FS: options.FS, Directory: "db", Budget: budget, BlockCache: options.Cache})
+	index := New(Config{FS: options.FS, Directory: "db", Budget: budget, RetainedBudget: budget / 4})
 	t.Cleanup(func() {
 		index.Close()
 		require.Zero(t, index.usedBytes.Load())
@@ -66,7 +67,7 @@ func (d *testDatabase) ingestTable(write func(*sstable.Writer)) {
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), d.options.MakeWriterOptions(0, d.TableFormat()))
 	write(writer)
 	require.NoError(d.t, errors.Join(writer.Close(), d.Ingest(d.t.Context(), []string{"staged.sst"})))
-	d.index.Invalidate()
+	d.index.Refresh(d.DB)
 }
 
 func (d *testDatabase) deleteRange(writer *sstable.Writer, start, end string) {
@@ -131,9 +132,14 @@ func (d *testDatabase) checkRanges(reader *Reader) (unknownCount int) {
 		iterator := reader.NewIterator([]byte(end), extent)
 		index, _ := slices.BinarySearch(keys, start)
 		result := iterator.SeekGE([]byte(start))
-		for count := 0; result == Found && count < 60; index, count, result = index+1, count+1, iterator.Next() {
+		for count := 0; (result == Found || result == Deleted) && count < 90; count, result = count+1, iterator.Next() {
+			if result == Deleted {
+				require.NotContains(d.t, d.expected, string(iterator.Key()))
+				continue
+			}
 			require.True(d.t, index < len(keys) && (end == "" || keys[index] < end), "key %q follows the end", iterator.Key())
 			require.Equal(d.t, [2]string{keys[index], d.expected[keys[index]]}, [2]string{string(iterator.Key()), string(iterator.Value())})
+			index++
 		}
 		switch result {
 		case Absent:
@@ -149,7 +155,15 @@ func (d *testDatabase) checkRanges(reader *Reader) (unknownCount int) {
 
 func (d *testDatabase) compactBetween(start, end string) {
 	require.NoError(d.t, d.Compact(d.t.Context(), []byte(min(start, end)), []byte(max(start, end)+"\x00"), false))
-	d.index.Invalidate()
+	d.index.Refresh(d.DB)
+}
+
+// exciseBetween cuts the tables at two keys, and removes what lies between them.
+func (d *testDatabase) exciseBetween(a, b string) {
+	start, end := min(a, b), max(a, b)+"\x00"
+	require.NoError(d.t, d.Excise(d.t.Context(), pebble.KeyRange{Start: []byte(start), End: []byte(end)}))
+	maps.DeleteFunc(d.expected, func(key, _ string) bool { return start <= key && key < end })
+	d.index.Refresh(d.DB)
 }
 
 func TestLookupsMatchAMap(t *testing.T) {
@@ -165,12 +179,16 @@ func TestLookupsMatchAMap(t *testing.T) {
 				snapshot := d.NewSnapshot()
 				t.Cleanup(func() { require.NoError(t, snapshot.Close()) })
 			}
+			if seed >= 4 && step%3 == 0 {
+				start := d.generateKey()
+				d.exciseBetween(start, start[:len(start)/2]+d.generateKey())
+			}
 			if step%9 == 8 {
 				d.compactBetween(d.generateKey(), d.generateKey())
 			}
-			counts := d.checkLookups(d.index.NewReader(d.DB))
+			counts := d.checkLookups(d.index.NewReader())
 			require.True(t, deletesRanges || counts[Unknown] == 0, "seed %d, step %d: results %v", seed, step, counts)
-			unknownCount := d.checkRanges(d.index.NewReader(d.DB))
+			unknownCount := d.checkRanges(d.index.NewReader())
 			require.True(t, deletesRanges || unknownCount == 0, "seed %d, step %d: %d ranges were left to Pebble", seed, step, unknownCount)
 		}
 	}
@@ -181,36 +199,87 @@ func TestReaderOfClosedTablesKnowsNoKey(t *testing.T) {
 	for range 20 {
 		d.ingestChanges(false)
 	}
-	reader, rangeReader := d.index.NewReader(d.DB), d.index.NewReader(d.DB)
-	require.Positive(t, d.checkLookups(d.index.NewReader(d.DB))[Found])
+	reader, rangeReader := d.index.NewReader(), d.index.NewReader()
+	require.Positive(t, d.checkLookups(d.index.NewReader())[Found])
 	d.compactBetween("", "\xff\xff\xff\xff\xff\xff")
-	d.index.Maintain(d.DB, 0)
+	d.index.Maintain(d.DB)
 	require.Greater(t, d.checkLookups(reader)[Unknown], 400)
 	require.Greater(t, d.checkRanges(rangeReader), 10)
 }
 
-func TestIndexKeepsItsBudget(t *testing.T) {
-	const budget = 3 * tableOverhead
+func TestIndexKeepsItsBudgetForTheTablesInUse(t *testing.T) {
+	const budget, tableCount = 3 * fileOverhead, 20
 	d := newTestDatabase(t, 1, budget)
-	for range 20 {
-		d.ingestChanges(false)
+	formatKey := func(number int) []byte { return fmt.Appendf(nil, "key%02d", number) }
+	for number := range tableCount {
+		d.ingestTable(func(writer *sstable.Writer) { require.NoError(t, writer.Set(formatKey(number), nil)) })
 	}
-	require.Positive(t, d.checkLookups(d.index.NewReader(d.DB))[Unknown])
-	require.Less(t, d.index.usedBytes.Load(), int64(budget+tableOverhead))
-	d.index.Maintain(d.DB, budget*maxDiskRatio+1)
-	require.Zero(t, d.index.usedBytes.Load())
-	require.Equal(t, 500, d.checkLookups(d.index.NewReader(d.DB))[Unknown])
+	getResult := func(number int) Result {
+		reader := d.index.NewReader()
+		defer reader.Close()
+		_, result := reader.Get(formatKey(number))
+		return result
+	}
+	require.Equal(t, Found, getResult(0))
+	for number := 1; number < tableCount; number++ {
+		if number >= 3 {
+			require.Equal(t, Unknown, getResult(number))
+		}
+		require.Equal(t, Found, getResult(0), "the table that is always in use stays")
+		d.index.Maintain(d.DB)
+		require.Equal(t, Found, getResult(number))
+		require.Less(t, d.index.GetStats().MemoryBytes, int64(budget+fileOverhead))
+		d.index.Maintain(d.DB)
+	}
+	for range maxIdleTicks + 1 {
+		d.index.Maintain(d.DB)
+	}
+	require.LessOrEqual(t, d.index.GetStats().MemoryBytes, int64(budget/4))
+}
+
+func TestSurveyEstimatesWhatTheTablesHold(t *testing.T) {
+	const keyCount, valueSize = 4000, 50
+	d := newTestDatabase(t, 1, 32<<20)
+	formatKey := func(number int) []byte { return fmt.Appendf(nil, "key%05d", number) }
+	d.ingestTable(func(writer *sstable.Writer) {
+		for number := range keyCount {
+			require.NoError(t, writer.Set(formatKey(number), bytes.Repeat([]byte{byte(number / 1000)}, valueSize)))
+		}
+	})
+	d.ingestTable(func(writer *sstable.Writer) { d.deleteRange(writer, "key03000", "z") })
+	d.ingestTable(func(writer *sstable.Writer) {
+		for number := range 10 {
+			require.NoError(t, writer.Delete(formatKey(number)))
+		}
+	})
+	countPairs := func(matches func(Sample) bool) (count float32) {
+		getExpiry := func(_, value []byte) int64 { return int64(value[0]) }
+		for _, sample := range d.index.Survey(nil, getExpiry, func() bool { return true }) {
+			if matches(sample) {
+				count += sample.PairCount
+			}
+		}
+		return count
+	}
+	require.InEpsilon(t, 10, countPairs(func(s Sample) bool { return s.IsDeletion }), 0.01)
+	require.InEpsilon(t, 1000, countPairs(func(s Sample) bool { return s.ExpiresAt == 1 }), 0.1)
+	require.InEpsilon(t, 1000, countPairs(func(s Sample) bool { return s.IsHidden }), 0.1)
+	require.Zero(t, d.index.GetStats().MemoryBytes, "a survey must not load a table")
+	d.exciseBetween("key00100", "key00200")
+	require.Zero(t, countPairs(func(s Sample) bool { return s.ExcisedSize > 0 && !s.IsDeletion }))
+	d.exciseBetween("key01000", "z")
+	require.InEpsilon(t, 900, countPairs(func(s Sample) bool { return s.ExcisedSize > 0 && !s.IsDeletion }), 0.1)
 }
 
 func TestDamagedBlockIsLeftToPebble(t *testing.T) {
 	d := newTestDatabase(t, 1, 32<<20)
 	d.ingestChanges(false)
-	reader := d.index.NewReader(d.DB)
-	file, err := d.options.FS.OpenReadWrite("db/"+reader.runs[0][0].name, vfs.WriteCategoryUnspecified)
+	reader := d.index.NewReader()
+	file, err := d.options.FS.OpenReadWrite("db/"+reader.runs[0][0].file.name, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	_, err = file.WriteAt([]byte("damage"), 20)
 	require.NoError(t, errors.Join(err, file.Close()))
-	_, result := reader.Get(reader.runs[0][0].smallest)
+	_, result := reader.Get(reader.runs[0][0].start)
 	require.Equal(t, Unknown, result)
 	require.Equal(t, Unknown, reader.NewIterator(nil, Extent{}).SeekGE(nil))
 }
@@ -224,7 +293,7 @@ func TestTableWithOnlyRangeDeletions(t *testing.T) {
 		d.deleteRange(writer, "a\x00", "aa")
 		d.deleteRange(writer, "al", "a\xff")
 	})
-	require.Positive(t, d.checkLookups(d.index.NewReader(d.DB))[Found])
+	require.Positive(t, d.checkLookups(d.index.NewReader())[Found])
 }
 
 func TestEstimatedEndFollowsTheExtent(t *testing.T) {
@@ -235,7 +304,7 @@ func TestEstimatedEndFollowsTheExtent(t *testing.T) {
 			require.NoError(t, writer.Set(formatKey(number), make([]byte, 20)))
 		}
 	})
-	reader, extent := d.index.NewReader(d.DB), Extent{RecordCount: 50, ByteCount: 1 << 20}
+	reader, extent := d.index.NewReader(), Extent{RecordCount: 50, ByteCount: 1 << 20}
 	defer reader.Close()
 	require.Empty(t, reader.EstimateEnd(nil, formatKey(0), extent), "an estimate must not load a table")
 	reader.Get(formatKey(0))
@@ -259,7 +328,7 @@ func TestFilterAgreesWithPebble(t *testing.T) {
 			}
 		}
 		data := writer.Finish(nil)
-		decoded, err := decodeFilter(data)
+		decoded, err := decodeFilter(filterBlockName, data)
 		require.NoError(t, err)
 		for _, key := range keys {
 			hash := hashKey(key)

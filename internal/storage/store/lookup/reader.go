@@ -3,7 +3,6 @@ package lookup
 import (
 	"bytes"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -12,9 +11,9 @@ import (
 // maxRetainedBlockSize is the largest block that a reader keeps for each run.
 const maxRetainedBlockSize = 16 << 10
 
-// loadedBlock is the verified block at index of table, unless table is nil.
+// loadedBlock is the verified block at index of file, unless file is nil.
 type loadedBlock struct {
-	table  *table
+	file   *file
 	index  int
 	buffer []byte
 	pairs  rowblk.Iter
@@ -22,7 +21,7 @@ type loadedBlock struct {
 
 // probe is a table whose bounds contain the key of a lookup.
 type probe struct {
-	table    *table
+	file     *file
 	metadata *metadata
 	runIndex int
 	// line is the key's part of the filter, or nil if only Pebble can decide.
@@ -32,7 +31,7 @@ type probe struct {
 // Reader reads one version of the database. It is not safe for concurrent use.
 type Reader struct {
 	index *Index
-	runs  [][]*table
+	runs  []run
 	// lastBlocks is the block that Get last read in each run, so ascending keys share reads.
 	lastBlocks []loadedBlock
 	largeBlock loadedBlock
@@ -40,22 +39,25 @@ type Reader struct {
 	probes                 []probe
 	probedStart, probedEnd []byte
 	iterator               Iterator
+	// searchCount is the blocks that Get has searched.
+	searchCount int
 	// candidate is a buffer of EstimateEnd.
 	candidate []byte
 }
 
-// NewReader returns a reader of db's current contents. It returns nil while the index is off, which
-// is a valid reader that knows no key.
-func (x *Index) NewReader(db *pebble.DB) *Reader {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	if x.listTables(db); !x.isListed {
+// NewReader returns a reader of the contents at the last Refresh. It never blocks. Without such a
+// listing it returns nil, which is a valid reader that knows no key.
+func (x *Index) NewReader() *Reader {
+	runs := x.runs.Load()
+	if runs == nil {
 		return nil
 	}
 	reader := x.readers.Get().(*Reader)
-	reader.index, reader.runs = x, x.runs
-	if len(reader.lastBlocks) < len(x.runs) {
-		reader.lastBlocks = make([]loadedBlock, len(x.runs))
+	reader.index = x
+	reader.runs = *runs
+	reader.searchCount = 0
+	if len(reader.lastBlocks) < len(*runs) {
+		reader.lastBlocks = make([]loadedBlock, len(*runs))
 	}
 	return reader
 }
@@ -78,6 +80,7 @@ func (r *Reader) Get(key []byte) ([]byte, Result) {
 	prefetchLines(probes)
 	for index := range probes {
 		if p := &probes[index]; p.line == nil {
+			r.searchCount++ // Pebble searches at least one.
 			return nil, Unknown
 		} else if p.metadata.filter.mayContain(p.line, hash) {
 			if value, result, isFinal := r.searchTable(p, key); isFinal {
@@ -92,14 +95,15 @@ func (r *Reader) Get(key []byte) ([]byte, Result) {
 func (r *Reader) selectTables(key []byte) {
 	r.probes, r.probedStart, r.probedEnd = r.probes[:0], append(r.probedStart[:0], key...), nil
 	for runIndex, run := range r.runs {
-		index := searchRun(run, key)
+		index := run.search(key)
 		if index == len(run) {
 			continue
 		}
 		t := run[index]
-		bound := t.smallest
-		if bytes.Compare(t.smallest, key) <= 0 {
-			bound, r.probes = t.largest, append(r.probes, probe{table: t, metadata: t.getMetadata(), runIndex: runIndex})
+		bound := t.start
+		if bytes.Compare(t.start, key) <= 0 {
+			bound = t.end
+			r.probes = append(r.probes, probe{file: t.file, metadata: t.file.getMetadata(), runIndex: runIndex})
 		}
 		if keyspace.IsBeforeEnd(bound, r.probedEnd) {
 			r.probedEnd = bound
@@ -122,29 +126,41 @@ func prefetchLines(probes []probe) (sum byte) {
 
 // searchTable looks for key in the block of p's table. Unless isFinal, older tables decide.
 func (r *Reader) searchTable(p *probe, key []byte) (value []byte, result Result, isFinal bool) {
+	r.searchCount++
 	blocks := p.metadata.blocks
 	index := blocks.findBlock(key)
-	if index == len(blocks.entries) {
-		return nil, Absent, false
-	}
 	handle, last := blocks.getHandle(index), &r.lastBlocks[p.runIndex]
 	if handle.Length > maxRetainedBlockSize {
 		last = &r.largeBlock
 	}
-	if last.table != p.table || last.index != index {
-		if last.table = nil; !p.table.read(handle, &last.buffer) || initPairs(&last.pairs, last.buffer, handle) != nil {
+	if last.file != p.file || last.index != index {
+		last.file = nil
+		if !p.file.read(handle, &last.buffer) || initPairs(&last.pairs, last.buffer, handle) != nil {
 			return nil, Unknown, true
 		}
-		last.table, last.index = p.table, index
+		last.file = p.file
+		last.index = index
 	}
 	pair := last.pairs.SeekGE(key, 0) // The newest version of a key comes first.
 	if pair == nil || !bytes.Equal(pair.K.UserKey, key) {
 		return nil, Absent, false
 	}
-	if result = classifyKind(pair.Kind()); result == Found {
-		value = pair.InPlaceValue()
+	switch result = classifyKind(pair.Kind()); result {
+	case Found:
+		return pair.InPlaceValue(), Found, true
+	case Deleted:
+		return nil, Absent, true
+	default:
+		return nil, Unknown, true
 	}
-	return value, result, true
+}
+
+// SearchCount returns the number of blocks that Get has searched.
+func (r *Reader) SearchCount() int {
+	if r == nil {
+		return 0
+	}
+	return r.searchCount
 }
 
 // Close releases the reader.
@@ -152,10 +168,12 @@ func (r *Reader) Close() {
 	if r != nil {
 		r.iterator.release()
 		for index := range r.runs {
-			r.lastBlocks[index].table = nil
+			r.lastBlocks[index].file = nil
 		}
 		clear(r.probes[:cap(r.probes)])
-		r.runs, r.largeBlock.table, r.probedStart = nil, nil, r.probedStart[:0]
+		r.runs = nil
+		r.largeBlock.file = nil
+		r.probedStart = r.probedStart[:0]
 		r.index.readers.Put(r)
 	}
 }

@@ -1,0 +1,151 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/lookup"
+)
+
+const (
+	// regionBytes and maxRegionTableCount bound what one rewrite reads.
+	regionBytes         = 2 * maxTableSize
+	maxRegionTableCount = 256
+	// minGarbageShare is the part of a region that must be garbage. It bounds the wasted disk space, and its
+	// inverse bounds the bytes that are rewritten for each byte of garbage.
+	minGarbageShare = 1.0 / 8
+	// Each table of a region beyond freeTableCount counts as tableGarbageBytes, so small tables are merged.
+	freeTableCount    = 4
+	tableGarbageBytes = 512 << 10
+	// A table that is tableSizeRatio times smaller than its predecessor starts a region. The small tables of
+	// time-ordered keys thus merge with each other before they merge with a large one.
+	tableSizeRatio = 16
+)
+
+// removalRule decides, from the state at a checkpoint, which records that checkpoint can omit.
+type removalRule struct {
+	logTime   int64
+	ownership *ownership.State
+}
+
+// canRemove is false in a span that moves: an expired record there may have to hide an import.
+func (r removalRule) canRemove(key []byte, record *cache.Record) bool {
+	return isExpired(record, r.logTime) && r.ownership.Find(getUserKey(key)).Phase == ownership.Owned
+}
+
+func holdsRecords(namespace byte) bool {
+	return namespace == namespaceData || namespace == namespaceIdempotency
+}
+
+// getStoredExpiry returns the expiry of a stored pair, or 0.
+func getStoredExpiry(key, value []byte) int64 {
+	var record cache.Record
+	if !holdsRecords(key[0]) || decodeRecordValue(value, &record) != nil {
+		return 0
+	}
+	return record.ExpiresAt
+}
+
+// region is a span of one namespace, with an estimate of what its tables hold. Sizes are in bytes.
+type region struct {
+	span keyspace.Span
+	// size is that of all pairs, of which deadSize is expired, hidden by a range deletion or a deletion itself.
+	size, deadSize float64
+	// recordSize and recordCount describe the pairs that are not deletions.
+	recordSize, recordCount   float64
+	deletionCount, tableCount float64
+	excisedSize               float64
+	// scanWaste is the cost that scans have paid for the region's garbage and overlapping tables, in the
+	// bytes that could have been rewritten for it.
+	scanWaste float64
+}
+
+func (r *region) addSample(sample *lookup.Sample, rule removalRule) {
+	size := float64(sample.Size)
+	r.size += size
+	r.tableCount += float64(sample.TableShare)
+	r.excisedSize += float64(sample.ExcisedSize)
+	if sample.IsDeletion {
+		r.deletionCount += float64(sample.PairCount)
+	} else {
+		r.recordSize += size
+		r.recordCount += float64(sample.PairCount)
+	}
+	isObsolete := sample.IsDeletion || sample.IsHidden || sample.Key[0] == namespaceExpiry
+	if isObsolete || rule.canRemove(sample.Key, &cache.Record{ExpiresAt: sample.ExpiresAt}) {
+		r.deadSize += size
+	}
+}
+
+// getGarbageSize assumes that each deletion hides one record of the average size.
+func (r *region) getGarbageSize() float64 {
+	return min(r.deadSize+r.deletionCount*r.recordSize/max(r.recordCount, 1), r.size) + r.excisedSize
+}
+
+// isSlowToScan reports whether scans have wasted as much time as a rewrite takes.
+func (r *region) isSlowToScan() bool { return r.scanWaste > 0 && r.scanWaste >= r.size }
+
+// getPriority returns the gain of a rewrite relative to its cost.
+func (r *region) getPriority() float64 {
+	gain := r.getGarbageSize() + max(r.tableCount-freeTableCount, 0)*tableGarbageBytes
+	if r.isSlowToScan() {
+		gain += r.scanWaste
+	}
+	return gain / max(r.size, 1)
+}
+
+// endsBetween reports whether the region, whose last sample is previous, ends before next.
+func (r *region) endsBetween(previous, next *lookup.Sample) bool {
+	isFull := r.size >= regionBytes || r.tableCount >= maxRegionTableCount
+	isMuchSmaller := next.IsFirst && tableSizeRatio*next.Size/next.TableShare < previous.Size/previous.TableShare
+	return (isFull || isMuchSmaller) && !bytes.Equal(previous.Key, next.Key)
+}
+
+// divideIntoRegions returns regions that contain all samples, which are in key order.
+func divideIntoRegions(samples []lookup.Sample, rule removalRule) (regions []region) {
+	for index := range samples {
+		key := samples[index].Key
+		if index == 0 || key[0] != samples[index-1].Key[0] {
+			regions = append(regions, region{span: keyspace.PrefixSpan(key[:1])})
+		} else if last := &regions[len(regions)-1]; last.endsBetween(&samples[index-1], &samples[index]) {
+			next := region{span: keyspace.Span{Start: key, End: last.span.End}}
+			last.span.End = key
+			regions = append(regions, next)
+		}
+		regions[len(regions)-1].addSample(&samples[index], rule)
+	}
+	return regions
+}
+
+// reclamationPlan is the regions that are worth a rewrite, best first.
+type reclamationPlan struct {
+	regions []region
+	// garbageSize is that of regions, and liveSize is the rest of the database.
+	garbageSize, liveSize float64
+}
+
+// planReclamation selects among regions, which are in key order. Each of wastedKeys stands for scanWasteUnit.
+func planReclamation(regions []region, wastedKeys [][]byte) (plan reclamationPlan) {
+	for _, key := range wastedKeys {
+		index, _ := slices.BinarySearchFunc(regions, key, func(r region, key []byte) int {
+			return cmp.Or(bytes.Compare(r.span.End, key), -1)
+		})
+		if index < len(regions) && regions[index].span.Contains(key) {
+			regions[index].scanWaste += scanWasteUnit
+		}
+	}
+	for _, r := range regions {
+		plan.liveSize += r.size + r.excisedSize
+		if r.getPriority() >= minGarbageShare {
+			plan.regions = append(plan.regions, r)
+			plan.garbageSize += r.getGarbageSize()
+		}
+	}
+	plan.liveSize -= plan.garbageSize
+	slices.SortStableFunc(plan.regions, func(a, b region) int { return cmp.Compare(b.getPriority(), a.getPriority()) })
+	return plan
+}

@@ -1,0 +1,279 @@
+package lookup
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"math"
+	"math/bits"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+)
+
+// fileOverhead is charged for each loaded file, so that the budget also bounds the open descriptors.
+const fileOverhead = 16 << 10
+
+var (
+	errUnsupported  = errors.New("table has a feature that only Pebble reads")
+	errChecksum     = errors.New("block fails its checksum")
+	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// file is one sstable. It is loaded by the first lookup in one of its tables.
+type file struct {
+	index *Index
+	name  string
+	// metadata is nil unless the file is loaded.
+	metadata atomic.Pointer[metadata]
+	// lastUse is the index's tick at the last lookup.
+	lastUse atomic.Uint32
+	// isUnusable is set once the file is closed, or has failed to load.
+	isUnusable atomic.Bool
+
+	// mutex is shared by reads of handle, and held exclusively to load and to unload.
+	mutex  sync.RWMutex
+	handle vfs.File // Nil unless the file is loaded.
+}
+
+// metadata is the part of a file that stays in memory. It is immutable.
+type metadata struct {
+	filter filter
+	// deletedSpans is the range deletions. Pebble decides which versions they hide.
+	deletedSpans keyspace.Intervals
+	blocks       *blockIndex
+	fileSize     uint64
+}
+
+func (m *metadata) getSize() int64 {
+	return int64(cap(m.filter.lines) + m.blocks.getSize() + fileOverhead)
+}
+
+// getMetadata loads the file. It returns nil if only Pebble can read it now.
+func (f *file) getMetadata() *metadata {
+	if tick := f.index.tick.Load(); f.lastUse.Load() != tick {
+		f.lastUse.Store(tick)
+	}
+	if m := f.metadata.Load(); m != nil || f.isUnusable.Load() {
+		return m
+	}
+	if f.index.usedBytes.Load() >= f.index.config.Budget {
+		f.index.unloadedCount.Add(1)
+		return nil
+	}
+	return f.load()
+}
+
+// read is [readExtent] for a file that may have been unloaded. It reports whether it succeeded.
+func (f *file) read(extent block.Handle, buffer *[]byte) bool {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	return f.handle != nil && readExtent(f.handle, extent, buffer) == nil
+}
+
+// initPairs verifies the data block of handle, with which data begins, and makes pairs its iterator.
+func initPairs(pairs *rowblk.Iter, data []byte, handle block.Handle) error {
+	data, err := verifyBlock(data, handle)
+	if err != nil {
+		return err
+	}
+	comparer := pebble.DefaultComparer
+	err = pairs.Init(comparer.Compare, comparer.ComparePointSuffixes, comparer.Split, data, block.NoTransforms)
+	pairs.SetHasValuePrefix(true)
+	return err
+}
+
+// classifyKind returns the result for a key whose newest version is of kind.
+func classifyKind(kind pebble.InternalKeyKind) Result {
+	switch kind {
+	case pebble.InternalKeyKindSet, pebble.InternalKeyKindSetWithDelete:
+		return Found
+	case pebble.InternalKeyKindDelete:
+		return Deleted
+	default:
+		return Unknown
+	}
+}
+
+// readExtent overwrites buffer with the bytes of extent and the block trailer that follows them.
+func readExtent(handle vfs.File, extent block.Handle, buffer *[]byte) error {
+	size := int(extent.Length) + block.TrailerLen
+	*buffer = slices.Grow((*buffer)[:0], size)[:size]
+	if count, err := handle.ReadAt(*buffer, int64(extent.Offset)); count < size {
+		return fmt.Errorf("read %d of %d bytes at offset %d: %w", count, size, extent.Offset, err)
+	}
+	return nil
+}
+
+// verifyBlock returns the contents of the block of handle, with which data begins.
+func verifyBlock(data []byte, handle block.Handle) ([]byte, error) {
+	if block.CompressionIndicator(data[handle.Length]) != block.NoCompressionIndicator {
+		return nil, errUnsupported
+	}
+	if !HasValidChecksum(data[:handle.Length+block.TrailerLen]) {
+		return nil, errChecksum
+	}
+	return data[:handle.Length], nil
+}
+
+// HasValidChecksum reports whether data is an intact block with its trailer. Unlike Pebble's function, it is
+// as fast for a damaged block.
+func HasValidChecksum(data []byte) bool {
+	const checksumSize, maskDelta = 4, 0xa282ead8
+	size := len(data) - checksumSize
+	checksum := crc32.Checksum(data[:size], castagnoliTable)
+	return bits.RotateLeft32(checksum, -15)+maskDelta == binary.LittleEndian.Uint32(data[size:])
+}
+
+// readBlock returns the verified contents of a block, in the memory of buffer.
+func readBlock(handle vfs.File, extent block.Handle, buffer *[]byte) ([]byte, error) {
+	if err := readExtent(handle, extent, buffer); err != nil {
+		return nil, err
+	}
+	return verifyBlock(*buffer, extent)
+}
+
+func (f *file) open() (vfs.File, error) {
+	config := &f.index.config
+	return config.FS.Open(config.FS.PathJoin(config.Directory, f.name), vfs.RandomReadsOption)
+}
+
+// load leaves the file unloaded after any error. Pebble then reads it, and reports damage.
+func (f *file) load() *metadata {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.handle != nil || f.isUnusable.Load() {
+		return f.metadata.Load()
+	}
+	handle, err := f.open()
+	if err != nil {
+		f.isUnusable.Store(errors.Is(err, fs.ErrNotExist)) // A lack of descriptors passes.
+		return nil
+	}
+	loaded, err := readMetadata(handle, true)
+	if err != nil {
+		f.isUnusable.Store(true)
+		_ = handle.Close() // It was only read.
+		return nil
+	}
+	f.handle = handle
+	f.metadata.Store(loaded)
+	f.index.usedBytes.Add(loaded.getSize())
+	return loaded
+}
+
+func (f *file) unload() {
+	f.mutex.Lock()
+	handle := f.handle
+	f.handle = nil
+	loaded := f.metadata.Swap(nil)
+	f.mutex.Unlock()
+	if handle != nil {
+		f.index.usedBytes.Add(-loaded.getSize())
+		_ = handle.Close() // It was only read.
+	}
+}
+
+func (f *file) close() {
+	f.isUnusable.Store(true)
+	f.unload()
+}
+
+// readMetadata leaves out the filter, unless includesFilter.
+func readMetadata(handle vfs.File, includesFilter bool) (*metadata, error) {
+	m := &metadata{}
+	layout, pairCount, err := m.readLayout(handle)
+	if err != nil {
+		return nil, err
+	}
+	if layout.Format != sstable.TableFormatPebblev4 || len(layout.Filter) != 1 || m.fileSize > math.MaxUint32 {
+		return nil, errUnsupported
+	}
+	if includesFilter {
+		var buffer []byte
+		data, err := readBlock(handle, layout.Filter[0].Handle, &buffer)
+		if err != nil {
+			return nil, err
+		}
+		if m.filter, err = decodeFilter(layout.Filter[0].Name, data); err != nil {
+			return nil, err
+		}
+	}
+	m.blocks, err = readBlockIndex(handle, layout, pairCount)
+	return m, err
+}
+
+func readBlockIndex(handle vfs.File, layout *sstable.Layout, pairCount int) (*blockIndex, error) {
+	var buffer, separatorBytes []byte
+	var iterator rowblk.IndexIter
+	separators := make([][]byte, 0, len(layout.Data))
+	for _, indexHandle := range layout.Index {
+		data, err := readBlock(handle, indexHandle, &buffer)
+		if err == nil {
+			err = iterator.Init(pebble.DefaultComparer, data, block.NoTransforms)
+		}
+		if err != nil {
+			return nil, err
+		}
+		for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+			start := len(separatorBytes)
+			separatorBytes = append(separatorBytes, iterator.Separator()...)
+			separators = append(separators, separatorBytes[start:])
+		}
+	}
+	if len(separators) != len(layout.Data) || len(separators) == 0 {
+		return nil, errUnsupported
+	}
+	blocks := newBlockIndex(separators, pairCount)
+	for index, separator := range separators {
+		blocks.addBlock(separator, layout.Data[index].Handle)
+	}
+	return blocks, nil
+}
+
+// borrowedFile is a file that its user cannot close.
+type borrowedFile struct{ vfs.File }
+
+func (borrowedFile) Close() error { return nil }
+
+// readLayout also sets deletedSpans and fileSize.
+func (m *metadata) readLayout(handle vfs.File) (layout *sstable.Layout, pairCount int, err error) {
+	readable, err := sstable.NewSimpleReadable(borrowedFile{handle})
+	if err != nil {
+		return nil, 0, err
+	}
+	m.fileSize = uint64(readable.Size())
+	reader, err := sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{})
+	if err != nil {
+		return nil, 0, err
+	}
+	layout, err = reader.Layout()
+	properties, propertiesErr := reader.ReadPropertiesBlock(context.Background(), nil)
+	err = errors.Join(err, propertiesErr, m.readDeletedSpans(reader), reader.Close())
+	return layout, int(properties.NumEntries - properties.NumRangeDeletions), err
+}
+
+func (m *metadata) readDeletedSpans(reader *sstable.Reader) error {
+	iterator, err := reader.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
+	if iterator == nil {
+		return err
+	}
+	defer iterator.Close()
+	span, err := iterator.First()
+	for ; span != nil; span, err = iterator.Next() {
+		m.deletedSpans = m.deletedSpans.Add(keyspace.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)})
+	}
+	return err
+}

@@ -1,0 +1,172 @@
+package lookup
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+)
+
+const (
+	samplesPerTable = 16
+	// maxSampledBytes bounds the blocks that are read of one table, apart from the first.
+	maxSampledBytes = 128 << 10
+	// pairOverhead is what a pair occupies beyond its key and value.
+	pairOverhead = 8
+)
+
+// Sample stands for a part of a table that lies around Key.
+type Sample struct {
+	Key []byte
+	// Size is the bytes of the part's keys and values, and PairCount the number of its pairs.
+	Size, PairCount float32
+	// TableShare is the part's fraction of its table.
+	TableShare float32
+	// ExcisedSize is the bytes of the table's file that no table uses, in proportion to the part. It is 0
+	// while most of the file is in use.
+	ExcisedSize float32
+	// ExpiresAt is the result of the survey's getExpiry for the sampled pair.
+	ExpiresAt  int64
+	IsDeletion bool
+	// IsFirst is set for the first sample of a table.
+	IsFirst bool
+	// IsHidden is set if a range deletion of a newer table contains Key.
+	IsHidden bool
+}
+
+type tableSurvey struct {
+	samples      []Sample
+	deletedSpans keyspace.Intervals
+	fileSize     uint64
+}
+
+// Survey appends samples of all tables to samples, in no particular order. It reads each table only once,
+// and calls pause in between, until that returns false. Calls must not overlap.
+func (x *Index) Survey(samples []Sample, getExpiry func(key, value []byte) int64, pause func() bool) []Sample {
+	runs := x.runs.Load()
+	if runs == nil {
+		return samples
+	}
+	usedSizes := map[*file]uint64{}
+	for _, t := range slices.Concat(*runs...) {
+		usedSizes[t.file] += t.size
+	}
+	var deletedSpans keyspace.Intervals
+	for _, tables := range *runs {
+		for _, t := range tables {
+			if !pause() {
+				return nil
+			}
+			if t.survey == nil {
+				t.survey, _ = t.takeSamples(getExpiry) // Damage is found by other reads, and a deleted table needs none.
+			}
+			if t.survey != nil {
+				samples = t.appendSamples(samples, usedSizes[t.file], deletedSpans)
+				for _, span := range t.survey.deletedSpans {
+					deletedSpans = deletedSpans.Add(span)
+				}
+			}
+		}
+	}
+	return samples
+}
+
+// appendSamples completes the stored samples. usedSize is the size of all tables of t's file.
+func (t *table) appendSamples(samples []Sample, usedSize uint64, deletedSpans keyspace.Intervals) []Sample {
+	var excisedSize float32
+	// A rewrite of the table cuts its neighbors' files. Counting each cut would rewrite the whole database.
+	if fileSize := t.survey.fileSize; 2*usedSize < fileSize {
+		excisedSize = float32(fileSize-usedSize) * float32(t.size+1) / float32(usedSize+1)
+	}
+	for index, sample := range t.survey.samples {
+		sample.IsFirst = index == 0
+		sample.TableShare = 1 / float32(len(t.survey.samples))
+		sample.ExcisedSize = excisedSize * sample.TableShare
+		sample.IsHidden = sample.IsHidden || deletedSpans.Contains(sample.Key)
+		samples = append(samples, sample)
+	}
+	return samples
+}
+
+// takeSamples reads evenly spaced blocks of t. It does not load t's file.
+func (t *table) takeSamples(getExpiry func(key, value []byte) int64) (_ *tableSurvey, err error) {
+	handle, err := t.file.open()
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, handle.Close()) }()
+	m := t.file.metadata.Load()
+	if m == nil {
+		if m, err = readMetadata(handle, false); err != nil {
+			return nil, err
+		}
+	}
+	survey := &tableSurvey{fileSize: m.fileSize}
+	for _, span := range m.deletedSpans {
+		if span = span.Intersect(keyspace.Span{Start: t.start, End: t.end}); !span.IsEmpty() {
+			survey.deletedSpans = append(survey.deletedSpans, span)
+		}
+	}
+	if survey.samples, err = t.sampleBlocks(handle, m.blocks, getExpiry); err != nil {
+		return nil, err
+	}
+	if len(survey.samples) == 0 { // The table has only range deletions, which a rewrite removes.
+		survey.samples = []Sample{{Key: t.start, Size: float32(t.size), IsHidden: true}}
+	}
+	return survey, nil
+}
+
+func (t *table) sampleBlocks(handle vfs.File, blocks *blockIndex, getExpiry func(key, value []byte) int64) ([]Sample, error) {
+	first := blocks.findBlock(t.start)
+	blockCount := blocks.findBlock(t.end) + 1 - first
+	readCount := min(blockCount, samplesPerTable, int(1+maxSampledBytes*uint64(blockCount)/(t.size+1)))
+	var samples []Sample
+	var buffer []byte
+	var pairs rowblk.Iter
+	for index := range readCount {
+		extent := blocks.getHandle(first + (2*index+1)*blockCount/(2*readCount))
+		if err := readExtent(handle, extent, &buffer); err != nil {
+			return nil, err
+		}
+		if err := initPairs(&pairs, buffer, extent); err != nil {
+			return nil, err
+		}
+		scale := float32(blockCount) / float32(readCount)
+		samples = t.samplePairs(samples, &pairs, samplesPerTable/readCount, scale, getExpiry)
+	}
+	return samples, nil
+}
+
+// samplePairs appends up to count samples at even byte offsets of a block, which stands for scale blocks.
+func (t *table) samplePairs(
+	samples []Sample, pairs *rowblk.Iter, count int, scale float32, getExpiry func(key, value []byte) int64,
+) []Sample {
+	isInTable := func(key []byte) bool { return bytes.Compare(key, t.end) < 0 }
+	totalSize := 0
+	for pair := pairs.SeekGE(t.start, 0); pair != nil && isInTable(pair.K.UserKey); pair = pairs.Next() {
+		totalSize += len(pair.K.UserKey) + len(pair.InPlaceValue()) + pairOverhead
+	}
+	offset, takenCount := 0, 0
+	for pair := pairs.SeekGE(t.start, 0); offset < totalSize; pair = pairs.Next() {
+		pairSize := len(pair.K.UserKey) + len(pair.InPlaceValue()) + pairOverhead
+		offset += pairSize
+		dueCount := (2*offset*count + totalSize) / (2 * totalSize)
+		if dueCount == takenCount {
+			continue
+		}
+		size := scale * float32(totalSize) * float32(dueCount-takenCount) / float32(count)
+		sample := Sample{Key: bytes.Clone(pair.K.UserKey), Size: size, PairCount: size / float32(pairSize)}
+		if classifyKind(pair.Kind()) == Found {
+			sample.ExpiresAt = getExpiry(sample.Key, pair.InPlaceValue())
+		} else {
+			sample.IsDeletion = true
+		}
+		samples = append(samples, sample)
+		takenCount = dueCount
+	}
+	return samples
+}
