@@ -16,6 +16,8 @@ type Platform interface {
 	CPUTime() time.Duration
 	// CoreCount returns the number of cores that the process may run on.
 	CoreCount() int
+	// MachineCoreCount returns the number of cores that the machine's processes share, or 0 if it is unknown.
+	MachineCoreCount() int
 	// Random returns a uniformly distributed value.
 	Random() uint64
 	// NewExecutor returns an executor that runs its tasks one at a time, in submission order.

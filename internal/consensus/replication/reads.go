@@ -12,7 +12,11 @@ import (
 // maxReadCount bounds the read barriers that wait.
 const maxReadCount = 1 << 18
 
-type readCallback func(term uint64, err error)
+type readCallback struct {
+	done func(term uint64, err error)
+	// skipsApply is true if done needs only the term, and so does not wait for the state machine.
+	skipsApply bool
+}
 
 // readRound is one ReadIndex request and the barriers that arrived before it started.
 type readRound struct {
@@ -33,7 +37,15 @@ type readQueue struct {
 // ReadBarrier calls done once a quorum round that started after this call has confirmed that this
 // replica led in term, and the state machine has applied all that was committed before the call.
 // Concurrent calls share a round. err matches ErrNotLeader or ErrOverloaded.
-func (r *Replica) ReadBarrier(done func(term uint64, err error)) {
+func (r *Replica) ReadBarrier(done func(term uint64, err error)) { r.addRead(readCallback{done: done}) }
+
+// ConfirmTerm is ReadBarrier without the wait for the state machine. done must not block. Successful calls
+// complete in order.
+func (r *Replica) ConfirmTerm(done func(term uint64, err error)) {
+	r.addRead(readCallback{done: done, skipsApply: true})
+}
+
+func (r *Replica) addRead(done readCallback) {
 	cause := ErrNotLeader
 	if r.inbox.readCount.Add(1) > maxReadCount {
 		cause = ErrOverloaded
@@ -50,7 +62,7 @@ func (r *Replica) completeReads(callbacks []readCallback, term uint64, err error
 	r.inbox.readCount.Add(-int64(len(callbacks)))
 	r.config.ApplyExecutor.Submit(func() {
 		for _, callback := range callbacks {
-			callback(term, err)
+			callback.done(term, err)
 		}
 	})
 }
@@ -112,6 +124,13 @@ func (r *Replica) repeatReadRound() {
 func (r *Replica) confirmReadRound(state raft.ReadState) {
 	if q := &r.reads; q.inFlight != nil && bytes.Equal(q.inFlight.context, state.RequestCtx) {
 		q.inFlight.index = state.Index
+		q.inFlight.callbacks = slices.DeleteFunc(q.inFlight.callbacks, func(callback readCallback) bool {
+			if callback.skipsApply {
+				r.inbox.readCount.Add(-1)
+				callback.done(q.inFlight.term, nil)
+			}
+			return callback.skipsApply
+		})
 		q.confirmed, q.inFlight = append(q.confirmed, q.inFlight), nil
 		r.releaseReads()
 	}

@@ -172,6 +172,7 @@ func (s *Server) runReadBatch(
 			s.refuseReads(from, operations, wire.StatusRetry)
 			return
 		}
+		s.priceReads(operations[:len(operations)-len(remaining)], outcome)
 		operations = remaining
 		stages := task.getStages(from, s.config.Platform.Monotonic())
 		responses.addResponse(from, &wire.Response{Stages: stages, Results: outcome.Results})

@@ -106,6 +106,9 @@ func (p *Process) CPUTime() time.Duration { return p.cpuTime }
 // CoreCount implements [platform.Platform].
 func (*Process) CoreCount() int { return 1 }
 
+// MachineCoreCount implements [platform.Platform].
+func (*Process) MachineCoreCount() int { return 0 }
+
 // Random implements [platform.Platform].
 func (p *Process) Random() uint64 { return p.world.random.Uint64() }
 

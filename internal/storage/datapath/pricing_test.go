@@ -1,0 +1,28 @@
+package datapath
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
+)
+
+func TestReadsArePricedByTheirResults(t *testing.T) {
+	l := newOwner(t)
+	c, loadSampler := l.connect("client", transport.RoleWrite), l.server.config.Sampler
+	c.run(newPut("large", strings.Repeat("x", 32<<10)))
+	c.run(newPut("small", "x"))
+	measureCost := func(term uint64, operation wire.Operation) float64 {
+		loadSampler.SetFence(sampler.Fence{SchedulerTerm: term, GroupTerm: 1}, 0)
+		c.run(operation)
+		return loadSampler.Tick(sampler.TickInterval, 0).OfferedLoad * sampler.TickInterval.Seconds()
+	}
+	require.Less(t, measureCost(1, newGet("small")), 1.0)
+	require.Greater(t, measureCost(2, newGet("large")), 20.0)
+	scan := wire.Operation{Opcode: wire.OpScan, Key: []byte("a"), Options: wire.Options{Limit: 1}}
+	require.Greater(t, measureCost(3, scan), 20.0)
+}
