@@ -1,6 +1,8 @@
 package store
 
 import (
+	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -42,7 +44,10 @@ type benchmarkReplica struct {
 
 func newBenchmarkReplica(b *testing.B, group keyspace.GroupID) *benchmarkReplica {
 	return &benchmarkReplica{testReplica: newTestReplica(b, group, func(config *Config) {
-		config.Platform, config.FS, config.Directory, config.MemoryBudget = platform.New(), vfs.Default, b.TempDir(), 0
+		config.Platform = platform.New()
+		config.FS = vfs.Default
+		config.Directory = b.TempDir()
+		config.MemoryBudget = 256 << 20 // That of a node with the default memory.
 	})}
 }
 
@@ -269,23 +274,6 @@ func BenchmarkWithoutCache(b *testing.B) {
 	}
 }
 
-// BenchmarkExpiringHolds writes new random keys as fast as the store admits them. A million are live
-// at a time. Run with -benchtime 10000000x.
-func BenchmarkExpiringHolds(b *testing.B) {
-	const holdsPerSecond = 100_000
-	r := newBenchmarkReplica(b, 1)
-	hold := wire.Operation{Opcode: wire.OpPut, Value: benchmarkValue, Options: wire.Options{Condition: wire.ConditionAbsent, Expiry: 10_000}}
-	var maxDiskBytes uint64
-	r.measureWrites(b, hold, func(index int) int {
-		if index%holdsPerSecond == 0 {
-			r.advanceTime(time.Second)
-			maxDiskBytes = max(maxDiskBytes, r.GetStats().DiskBytes)
-		}
-		return rand.IntN(100_000_000)
-	})
-	b.ReportMetric(float64(maxDiskBytes>>20), "max-disk-MiB")
-}
-
 // BenchmarkAgedReplica writes b.N checkpoints of time-ordered keys on a disk in memory, and then reports
 // what one more checkpoint and a get cost. A year is -benchtime 1051200x.
 func BenchmarkAgedReplica(b *testing.B) {
@@ -306,4 +294,131 @@ func BenchmarkAgedReplica(b *testing.B) {
 	b.ReportMetric(float64(count), "tables")
 	b.ReportMetric(float64(size>>20), "MiB")
 	b.ReportMetric(float64(r.database.Metrics().Total().TableBytesIngested)/float64(size), "writes/byte")
+}
+
+// measureAtRate applies b.N operations as fast as the store admits them, and advances log time as if they
+// came at operationsPerSecond. It reports the CPU time of the whole process.
+func (r *benchmarkReplica) measureAtRate(b *testing.B, operationsPerSecond int, setOperation func(*wire.Operation)) {
+	var operation wire.Operation
+	var maxDiskBytes, maxIndexBytes uint64
+	b.ResetTimer()
+	startTime, startCPUTime := r.now, r.config.Platform.CPUTime()
+	for count := 0; count < b.N; count += batchSize {
+		if elapsed := int64(count / operationsPerSecond); r.now < startTime+1000*elapsed {
+			r.advanceTime(time.Second)
+			stats := r.GetStats()
+			maxDiskBytes = max(maxDiskBytes, stats.DiskBytes)
+			maxIndexBytes = max(maxIndexBytes, uint64(stats.Tables.MemoryBytes))
+		}
+		r.applyBatch(batchSize, &operation, setOperation)
+	}
+	b.ReportMetric(float64(r.config.Platform.CPUTime()-startCPUTime)/float64(b.N), "cpu-ns/op")
+	total := r.database.Metrics().Total()
+	b.ReportMetric(float64(total.TableBytesIngested)/float64(b.N), "ingested-bytes/op")
+	b.ReportMetric(float64(total.TableBytesCompacted)/float64(b.N), "compacted-bytes/op")
+	b.ReportMetric(float64(r.lookupCount.Load())/float64(b.N), "block-reads/op")
+	b.ReportMetric(float64(maxDiskBytes>>20), "max-disk-MiB")
+	b.ReportMetric(float64(maxIndexBytes>>20), "max-index-MiB")
+}
+
+// applyBatch applies count operations, each after setOperation has changed it.
+func (r *benchmarkReplica) applyBatch(count int, operation *wire.Operation, setOperation func(*wire.Operation)) {
+	r.builder.Reset(r.builder.Bytes())
+	r.builder.BeginBatch(r.session, r.sequence)
+	r.encoded = r.encoded[:0]
+	for range count {
+		r.sequence++
+		setOperation(operation)
+		operation.Sequence = r.sequence
+		r.encoded = operation.Append(r.encoded)
+	}
+	r.builder.AppendOperations(r.encoded)
+	r.applyWithBackpressure(r.newEntry(r.builder.Bytes()))
+}
+
+// appendRandomID appends 36 characters, as many as a UUID has.
+func appendRandomID(buffer []byte) []byte {
+	var random [24]byte
+	for offset := 0; offset < len(random); offset += 8 {
+		binary.LittleEndian.PutUint64(random[offset:], rand.Uint64())
+	}
+	return hex.AppendEncode(buffer, random[:18])
+}
+
+// BenchmarkHoldsOfNewKeys holds random new keys. Five minutes are -benchtime 52500000x.
+func BenchmarkHoldsOfNewKeys(b *testing.B) {
+	for _, lifetime := range []time.Duration{10 * time.Second, time.Minute, 10 * time.Minute} {
+		b.Run(fmt.Sprint("ttl=", lifetime), func(b *testing.B) {
+			newBenchmarkReplica(b, 1).measureAtRate(b, 175_000, func(hold *wire.Operation) {
+				hold.Opcode = wire.OpPut
+				hold.Key = appendRandomID(append(hold.Key[:0], "hold/"...))
+				hold.Value = benchmarkValue
+				hold.Condition = wire.ConditionAbsent
+				hold.Expiry = lifetime.Milliseconds()
+			})
+		})
+	}
+}
+
+// BenchmarkIdempotentWrites gives each write a new idempotency key. Twelve minutes are -benchtime 144000000x.
+func BenchmarkIdempotentWrites(b *testing.B) {
+	for _, keyCount := range []int{1, hotKeyCount} {
+		b.Run(fmt.Sprint("keys=", keyCount), func(b *testing.B) {
+			newBenchmarkReplica(b, 1).measureAtRate(b, 200_000, func(increment *wire.Operation) {
+				increment.Opcode = wire.OpIncrement
+				setKey(increment, rand.IntN(keyCount))
+				increment.Delta = 1
+				increment.IdempotencyKey = appendRandomID(increment.IdempotencyKey[:0])
+			})
+		})
+	}
+}
+
+// BenchmarkScanAmongHolds scans 60 of 50,000 seats, at 60,000 scans/s of log time. For every second scan, a
+// hold with a new key is written between the seats. Half of the holds are deleted, and half expire after 5 s.
+func BenchmarkScanAmongHolds(b *testing.B) {
+	const seatCount, scansPerSecond, scansPerRound = 50_000, 60_000, 120
+	r := newBenchmarkReplica(b, 1)
+	r.load(seatCount, 1)
+	var write wire.Operation
+	var recentKeys [1000][]byte
+	holdCount := 0
+	setWrite := func(write *wire.Operation) {
+		key := &recentKeys[holdCount%len(recentKeys)]
+		if len(*key) > 0 && holdCount%2 == 0 {
+			*write = wire.Operation{Opcode: wire.OpDelete, Key: *key}
+			*key = nil
+			return
+		}
+		*write = wire.Operation{Opcode: wire.OpPut, Value: benchmarkValue[:32]}
+		setKey(write, rand.IntN(seatCount))
+		write.Key = fmt.Appendf(write.Key, "/hold/%d", holdCount)
+		write.Condition = wire.ConditionAbsent
+		write.Expiry = 5000
+		*key = write.Key
+		holdCount++
+	}
+	scan := wire.Operation{Opcode: wire.OpScan, Options: wire.Options{Limit: 60}}
+	var outcome Outcome
+	var scans []byte
+	visitedCount := 0
+	b.ResetTimer()
+	startCPUTime := r.config.Platform.CPUTime()
+	for count := 0; count < b.N; count += scansPerRound {
+		r.now += 1000 * scansPerRound / scansPerSecond
+		r.session.Birth = r.now / 60_000 * 60_000
+		r.applyBatch(scansPerRound*3/4, &write, setWrite)
+		if count%(scansPerSecond*int(checkpointInterval/time.Second)) == 0 {
+			r.RequestCheckpoint()
+		}
+		for range scansPerRound {
+			setKey(&scan, rand.IntN(seatCount))
+			scans = scan.Append(scans[:0])
+			_, err := r.Read(scans, 0, &outcome)
+			require.NoError(b, err)
+			visitedCount += outcome.Scans[0].VisitedCount
+		}
+	}
+	b.ReportMetric(float64(r.config.Platform.CPUTime()-startCPUTime)/float64(b.N), "cpu-ns/op")
+	b.ReportMetric(float64(visitedCount)/float64(b.N), "visited/op")
 }

@@ -41,7 +41,8 @@ func (s *Store) startMaintenance() {
 func (s *Store) checkDiskSpace() {
 	// A file system that reports no usage is found full only by a failed checkpoint.
 	if usage, err := s.config.FS.GetDiskUsage(s.config.Directory); err == nil {
-		s.isDiskLow.Store(usage.AvailBytes < min(minFreeDiskBytes+uint64(getMaxCacheSize(s.config.MemoryBudget)), usage.TotalBytes/10))
+		reservedBytes := minFreeDiskBytes + uint64(getMaxCacheSize(s.config.MemoryBudget))
+		s.isDiskLow.Store(usage.AvailBytes < min(reservedBytes, usage.TotalBytes/10))
 	}
 }
 

@@ -200,7 +200,9 @@ func (r *reclaimer) rewriteSpan(span keyspace.Span) (end []byte, err error) {
 }
 
 // copyLiveRecords copies from the start of span, until its end or until another change of the disk waits.
-func (r *reclaimer) copyLiveRecords(span keyspace.Span, writer *tableWriter) (end []byte, expiredCount uint64, err error) {
+func (r *reclaimer) copyLiveRecords(
+	span keyspace.Span, writer *tableWriter,
+) (end []byte, expiredCount uint64, err error) {
 	s := r.store
 	disk, err := s.database.newPointReader()
 	if err != nil {

@@ -100,7 +100,8 @@ func TestSizeFollowsTheLiveDataWhileAscendingKeysExpire(t *testing.T) {
 	const keysPerStep, valueSize, liveStepCount = 1000, 2000, 4
 	r := newTestReplica(t, 1, withLargeBudget)
 	for step := range 30 {
-		r.putInOrder(step*keysPerStep, keysPerStep, withExpiry(newPut("", strings.Repeat("v", valueSize)), liveStepCount*time.Minute))
+		put := withExpiry(newPut("", strings.Repeat("v", valueSize)), liveStepCount*time.Minute)
+		r.putInOrder(step*keysPerStep, keysPerStep, put)
 		r.writeCheckpoint()
 		_, size := r.measureTables()
 		require.Less(t, int(size), (liveStepCount+1)*keysPerStep*valueSize, "step %d", step)

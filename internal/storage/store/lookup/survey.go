@@ -38,6 +38,9 @@ type Sample struct {
 	IsHidden bool
 }
 
+// ExpiryDecoder returns the time at which a pair expires, or 0.
+type ExpiryDecoder func(key, value []byte) int64
+
 type tableSurvey struct {
 	samples      []Sample
 	deletedSpans keyspace.Intervals
@@ -46,7 +49,7 @@ type tableSurvey struct {
 
 // Survey appends samples of all tables to samples, in no particular order. It reads each table only once,
 // and calls pause in between, until that returns false. Calls must not overlap.
-func (x *Index) Survey(samples []Sample, getExpiry func(key, value []byte) int64, pause func() bool) []Sample {
+func (x *Index) Survey(samples []Sample, getExpiry ExpiryDecoder, pause func() bool) []Sample {
 	runs := x.runs.Load()
 	if runs == nil {
 		return samples
@@ -93,7 +96,7 @@ func (t *table) appendSamples(samples []Sample, usedSize uint64, deletedSpans ke
 }
 
 // takeSamples reads evenly spaced blocks of t. It does not load t's file.
-func (t *table) takeSamples(getExpiry func(key, value []byte) int64) (_ *tableSurvey, err error) {
+func (t *table) takeSamples(getExpiry ExpiryDecoder) (_ *tableSurvey, err error) {
 	handle, err := t.file.open()
 	if err != nil {
 		return nil, err
@@ -120,7 +123,7 @@ func (t *table) takeSamples(getExpiry func(key, value []byte) int64) (_ *tableSu
 	return survey, nil
 }
 
-func (t *table) sampleBlocks(handle vfs.File, blocks *blockIndex, getExpiry func(key, value []byte) int64) ([]Sample, error) {
+func (t *table) sampleBlocks(handle vfs.File, blocks *blockIndex, getExpiry ExpiryDecoder) ([]Sample, error) {
 	first := blocks.findBlock(t.start)
 	blockCount := blocks.findBlock(t.end) + 1 - first
 	readCount := min(blockCount, samplesPerTable, int(1+maxSampledBytes*uint64(blockCount)/(t.size+1)))
@@ -143,7 +146,7 @@ func (t *table) sampleBlocks(handle vfs.File, blocks *blockIndex, getExpiry func
 
 // samplePairs appends up to count samples at even byte offsets of a block, which stands for scale blocks.
 func (t *table) samplePairs(
-	samples []Sample, pairs *rowblk.Iter, count int, scale float32, getExpiry func(key, value []byte) int64,
+	samples []Sample, pairs *rowblk.Iter, count int, scale float32, getExpiry ExpiryDecoder,
 ) []Sample {
 	isInTable := func(key []byte) bool { return bytes.Compare(key, t.end) < 0 }
 	totalSize := 0
