@@ -21,6 +21,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -42,12 +43,12 @@ const (
 // DefaultTimeout is the default of [Config.Timeout].
 const DefaultTimeout = 5 * time.Second
 
-// Config configures a [Client]. Either Endpoints or Gateway is required.
+// Config configures a [Client]. It needs Endpoints, Gateway or both.
 type Config struct {
 	// Endpoints are addresses of catalog nodes, as HOST:PORT. One that is reachable is enough.
 	Endpoints []string
-	// Gateway is the relay address of a gateway, which then batches the operations of many clients and
-	// does all retries. If the connection to it fails, the unanswered writes end with [ErrUnknownOutcome].
+	// Gateway is the relay address of a gateway to use whenever it is reachable. Without Endpoints, the
+	// client connects to nothing else, and operations wait for that gateway until their deadlines.
 	Gateway string
 	// CredentialsFile is read.pem, write.pem or admin.pem from "hollowbrook cert". If it is empty,
 	// connections use no TLS.
@@ -55,8 +56,7 @@ type Config struct {
 	// Timeout applies to each operation, and each page of a scan, whose context has no deadline.
 	Timeout time.Duration
 	// MaxPendingBytes bounds the memory of unfinished operations. Beyond it, operations on the
-	// range with the longest backlog fail with [ErrOverloaded]. The default is 256 MiB. With
-	// Gateway it is ignored: the limits are 262,144 unfinished operations and 64 MiB of unsent ones.
+	// range with the longest backlog fail with [ErrOverloaded]. The default is 256 MiB.
 	MaxPendingBytes int
 }
 
@@ -71,12 +71,10 @@ type Client struct {
 // New returns a client. It connects on first use, and from then on refuses any other cluster.
 func New(config Config) (*Client, error) {
 	addresses := config.Endpoints
-	switch {
-	case config.Gateway != "" && len(addresses) > 0:
-		return nil, errors.New("client.Config has both Endpoints and Gateway")
-	case config.Gateway != "":
-		addresses = []string{config.Gateway}
-	case len(addresses) == 0:
+	if config.Gateway != "" {
+		addresses = slices.Concat(addresses, []string{config.Gateway})
+	}
+	if len(addresses) == 0 {
 		return nil, errors.New("client.Config.Endpoints is empty")
 	}
 	for _, endpoint := range addresses {
@@ -93,7 +91,11 @@ func New(config Config) (*Client, error) {
 	}
 	c, network := &Client{platform: platform.New(), timeout: cmp.Or(config.Timeout, DefaultTimeout)}, credentials.NewNetwork(transport.RoleWrite)
 	if config.Gateway != "" {
-		c.engine = relay.NewClient(relay.ClientConfig{Platform: c.platform, Network: network.NewGatewayNetwork(), Address: config.Gateway})
+		relayConfig := relay.ClientConfig{
+			Platform: c.platform, Endpoints: config.Endpoints, Gateway: config.Gateway, MaxPendingBytes: config.MaxPendingBytes,
+		}
+		relayConfig.SetNetwork(network)
+		c.engine = relay.NewClient(relayConfig)
 	} else {
 		c.engine = dispatch.New(dispatch.Config{Platform: c.platform, Network: network, Endpoints: config.Endpoints, MaxPendingBytes: config.MaxPendingBytes})
 	}
@@ -111,7 +113,7 @@ func (c *Client) Close() error {
 	return nil
 }
 
-// Stats are a client's totals since [New].
+// Stats are a client's totals since [New]. They omit what a gateway does for the client.
 type Stats struct {
 	// Redirects counts attempts that used a stale route.
 	Redirects uint64

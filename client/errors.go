@@ -51,7 +51,7 @@ var (
 	ErrDiskFull = dispatch.ErrDiskFull
 	// ErrPermissionDenied reports an insufficient or rejected credential, or another cluster.
 	ErrPermissionDenied = dispatch.ErrPermissionDenied
-	// ErrDisconnected reports that the connection to Config.Gateway failed.
+	// ErrDisconnected accompanies ErrTimeout if Config.Gateway was unreachable.
 	ErrDisconnected = relay.ErrDisconnected
 	// ErrResultExpired reports that a retried write's group no longer has its result. A group keeps
 	// results for at most five minutes, and at most 4 MiB of them.

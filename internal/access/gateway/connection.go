@@ -34,6 +34,7 @@ const (
 type connection struct {
 	server *Server
 	engine *dispatch.Engine
+	caller *dispatch.Caller
 	// socket is rawSocket, or TLS on top of it.
 	socket, rawSocket net.Conn
 	id                int64
@@ -73,8 +74,10 @@ type connection struct {
 }
 
 func newConnection(s *Server, socket net.Conn, slot *connlimit.Slot, id int64) *connection {
+	engine := s.backends[id%int64(len(s.backends))].Engine
 	c := &connection{
-		server: s, engine: s.engines[id%int64(len(s.engines))], socket: socket, rawSocket: socket, id: id,
+		server: s, engine: engine, caller: engine.NewCaller(nil),
+		socket: socket, rawSocket: socket, id: id,
 		role: transport.RoleAdmin, valueLimit: initialValueLimit, slot: slot,
 		input:    input{buffer: make([]byte, 0, initialInputSize), isCaughtUp: true},
 		progress: make(chan struct{}, 1), timer: time.NewTimer(time.Hour),

@@ -28,27 +28,37 @@ type metrics struct {
 func newMetrics(s *Server, registerer prometheus.Registerer) *metrics {
 	const prefix = "hollowbrook_gateway_"
 	factory := promauto.With(registerer)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "connections", Help: "Open connections."},
-		func() float64 { return float64(s.getConnectionCount()) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "stalled_bytes", Help: "Buffers of connections that do not read their replies."},
-		func() float64 { return float64(s.stalledBytes.Load()) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "memory_bytes", Help: "Memory held for clients."},
-		func() float64 { return float64(s.budget.Used()) })
-	factory.NewCounterFunc(prometheus.CounterOpts{Name: prefix + "relayed_total", Help: "Operations received from Go clients."},
-		func() float64 { return float64(s.relay.CountOperations()) })
-	addEngineCounter := func(name, help string, selectCounter func(dispatch.Counters) uint64) {
-		factory.NewCounterFunc(prometheus.CounterOpts{Name: prefix + name, Help: help}, func() (total float64) {
-			for _, engine := range s.engines {
-				total += float64(selectCounter(engine.Counters()))
-			}
-			return total
-		})
+	addGauge := func(name, help string, getValue func() int) {
+		options := prometheus.GaugeOpts{Name: prefix + name, Help: help}
+		factory.NewGaugeFunc(options, func() float64 { return float64(getValue()) })
 	}
-	addEngineCounter("redirects_total", "Attempts with a stale route.", func(c dispatch.Counters) uint64 { return c.Redirects })
-	addEngineCounter("retries_total", "Attempts after an operation's first.", func(c dispatch.Counters) uint64 { return c.Retries })
-	addEngineCounter("shed_total", "Attempts that an overloaded group refused.", func(c dispatch.Counters) uint64 { return c.Shed })
-	addEngineCounter("frames_total", "Frames sent to storage groups.", func(c dispatch.Counters) uint64 { return c.Frames })
-	return &metrics{
+	addGauge("connections", "Open Redis connections.", s.getConnectionCount)
+	addGauge("relay_connections", "Open connections of Go clients.", s.relay.CountConnections)
+	addGauge("max_connections", "Limit of the connections of both kinds.", func() int { return s.config.MaxConnections })
+	addGauge("memory_bytes", "Memory that clients occupy.", s.budget.Used)
+	addGauge("memory_limit_bytes", "Memory that clients may occupy.", s.budget.Limit)
+	addGauge("stalled_bytes", "Buffers of connections that do not read their replies.",
+		func() int { return int(s.stalledBytes.Load()) })
+
+	addCounter := func(name, help string, getValue func() uint64) {
+		options := prometheus.CounterOpts{Name: prefix + name, Help: help}
+		factory.NewCounterFunc(options, func() float64 { return float64(getValue()) })
+	}
+	addCounter("relayed_total", "Operations accepted from Go clients.", s.relay.CountOperations)
+	addCounter("relay_refusals_total", "Requests of Go clients that were refused as a whole.", s.relay.CountRefusals)
+	addEngineCounter := func(name, help string, selectCounter func(dispatch.Counters) uint64) {
+		addCounter(name, help, func() uint64 { return s.sumCounters(selectCounter) })
+	}
+	addEngineCounter("redirects_total", "Attempts with a stale route.",
+		func(c dispatch.Counters) uint64 { return c.Redirects })
+	addEngineCounter("retries_total", "Attempts after an operation's first.",
+		func(c dispatch.Counters) uint64 { return c.Retries })
+	addEngineCounter("shed_total", "Attempts that an overloaded group refused.",
+		func(c dispatch.Counters) uint64 { return c.Shed })
+	addEngineCounter("frames_total", "Frames sent to storage groups.",
+		func(c dispatch.Counters) uint64 { return c.Frames })
+
+	m := &metrics{
 		commands: factory.NewCounter(prometheus.CounterOpts{Name: prefix + "commands_total", Help: "Commands received."}),
 		failures: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: prefix + "failures_total", Help: "Replies without a result from the cluster, by error code.",
@@ -61,4 +71,9 @@ func newMetrics(s *Server, registerer prometheus.Registerer) *metrics {
 			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 16),
 		}),
 	}
+	// An alert on an increase needs the series before its first event.
+	m.failures.WithLabelValues(codeNotApplied)
+	m.failures.WithLabelValues(codeUnknown)
+	m.disconnects.WithLabelValues(reasonConnectionLimit)
+	return m
 }

@@ -4,7 +4,6 @@ import (
 	"net"
 	"time"
 
-	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/relay"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
@@ -13,11 +12,9 @@ const drainPollInterval = 20 * time.Millisecond
 
 // startRelay serves Go clients on the engines, if the configuration has an address for them.
 func (s *Server) startRelay(network transport.Network) (err error) {
-	var engines []dispatch.Submitter
-	for _, engine := range s.engines {
-		engines = append(engines, engine)
-	}
-	s.relay = relay.NewServer(s.platform, engines)
+	s.relay = relay.NewServer(relay.ServerConfig{
+		Platform: s.platform, Network: network, Backends: s.backends, Budget: s.budget,
+	})
 	if s.config.RelayAddress == "" {
 		return nil
 	}

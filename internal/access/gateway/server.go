@@ -20,7 +20,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -100,7 +99,7 @@ type Server struct {
 	listener  net.Listener
 	limiter   *connlimit.Limiter
 	tlsConfig *tls.Config
-	engines   []*dispatch.Engine
+	backends  []relay.Backend
 	budget    *budget.Budget
 	cursors   cursorTable
 	metrics   *metrics
@@ -146,12 +145,10 @@ func Start(config Config) (*Server, error) {
 		config: config, platform: platform.New(), listener: listener, limiter: limiter,
 		tlsConfig: config.Credentials.NewServerTLS(), connections: map[*connection]struct{}{},
 	}
-	s.budget = budget.New(budgetBytes, func() int { return 0 })
 	network := config.Credentials.NewNetwork(transport.RoleWrite)
 	network.SetClientLimiter(limiter)
-	for range max(s.platform.CoreCount()/coresPerEngine, 1) {
-		s.engines = append(s.engines, dispatch.New(dispatch.Config{Platform: s.platform, Network: network, Endpoints: config.Endpoints, Linger: config.Linger}))
-	}
+	s.budget = budget.New(budgetBytes, s.getExternalBytes)
+	s.startEngines(network)
 	if err := s.startRelay(network); err != nil {
 		_ = listener.Close()
 		s.closeEngines()
@@ -161,6 +158,37 @@ func Start(config Config) (*Server, error) {
 	s.metrics = newMetrics(s, config.Registerer)
 	s.goroutines.Go(s.acceptConnections)
 	return s, nil
+}
+
+func (s *Server) startEngines(network transport.Network) {
+	engineCount := max(s.platform.CoreCount()/coresPerEngine, 1)
+	for range engineCount {
+		executor := s.platform.NewExecutor("dispatch")
+		engine := dispatch.New(dispatch.Config{
+			Platform: s.platform, Network: network, Endpoints: s.config.Endpoints, Executor: executor,
+			Linger: s.config.Linger,
+			// An engine at its bound fails the longest backlog, which is fairer than a refusal by the budget.
+			MaxPendingBytes: s.budget.Limit() / min(2*engineCount, 8),
+		})
+		s.backends = append(s.backends, relay.Backend{Engine: engine, Executor: executor})
+	}
+}
+
+// getExternalBytes returns the memory of the engines' operations and of the relay's unsent results.
+func (s *Server) getExternalBytes() int {
+	size := s.relay.GetUnsentBytes()
+	for _, backend := range s.backends {
+		size += backend.Engine.GetPendingBytes()
+	}
+	return size
+}
+
+// sumCounters returns the sum of one counter over all engines.
+func (s *Server) sumCounters(selectCounter func(dispatch.Counters) uint64) (total uint64) {
+	for _, backend := range s.backends {
+		total += selectCounter(backend.Engine.Counters())
+	}
+	return total
 }
 
 // Address returns the address that the server listens on.
@@ -173,7 +201,7 @@ func (s *Server) Ready() bool {
 	if view == nil || s.draining.Load() {
 		return false
 	}
-	hasRoutes := slices.ContainsFunc(s.engines, func(e *dispatch.Engine) bool { return e.Counters().Frames > 0 })
+	hasRoutes := s.sumCounters(func(c dispatch.Counters) uint64 { return c.Frames }) > 0
 	return hasRoutes || s.platform.Monotonic()-view.time < timing.MaxHeartbeatAge
 }
 
@@ -200,8 +228,7 @@ func (s *Server) Shutdown(done func()) {
 }
 
 func (s *Server) closeEngines() {
-	s.relay.Close()
-	for _, engine := range s.engines {
-		engine.Close(nil)
+	for _, backend := range s.backends {
+		backend.Engine.Close(backend.Executor.Close)
 	}
 }

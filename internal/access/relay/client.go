@@ -1,269 +1,335 @@
 package relay
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/stages"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
 const (
-	// replyMargin shortens the gateway's timeout, so that its exact outcome precedes the client's deadline.
-	replyMargin = 20 * time.Millisecond
-	// sweepInterval is the resolution of deadlines.
-	sweepInterval = 10 * time.Millisecond
-	// connectionTimeout is how long a connection may leave an overdue operation unanswered, and send
-	// nothing else, before it is replaced.
-	connectionTimeout = 2 * time.Second
-	// The bounds of unanswered operations, and of those that have not reached the socket.
-	maxCallCount   = 1 << 18
-	maxUnsentBytes = 64 << 20
-	never          = time.Duration(math.MaxInt64)
+	defaultMaxPendingBytes = 256 << 20
+	// deadlineResolution is how late a call may expire, and how far the deadlines of one section may differ.
+	deadlineResolution = 10 * time.Millisecond
+	noDeadline         = time.Duration(math.MaxInt64)
 )
 
-var errUnresponsive = fmt.Errorf("no response for %s", connectionTimeout)
-
-// ClientConfig configures a [Client].
+// ClientConfig configures a [Client]. It needs Endpoints, Gateway or both.
 type ClientConfig struct {
 	Platform platform.Platform
-	// Network must accept gateways as peers; see [transport.TCP.NewGatewayNetwork].
-	Network transport.Network
-	Address string
-	// Executor is the serial executor of the callbacks. If it is nil, the client creates its own.
+	// Network reaches nodes, and GatewayNetwork gateways; see [transport.TCP.NewGatewayNetwork].
+	Network, GatewayNetwork transport.Network
+	// Endpoints are addresses of catalog nodes. With them, the client finds gateways and can do without one.
+	Endpoints []string
+	// Gateway is the relay address of a gateway that the client uses whenever it is reachable.
+	Gateway string
+	// IsLocalAddress, unless nil, reports whether a gateway is on this machine, which makes it the first choice.
+	IsLocalAddress func(address string) bool
+	// Executor is the serial executor of the callbacks. If it is nil, they run on several goroutines.
 	Executor platform.Executor
+	// MaxPendingBytes bounds the memory of unfinished operations. The default is 256 MiB.
+	MaxPendingBytes int
+	// Stages, unless nil, records the sampled operations.
+	Stages *stages.Recorder
 }
 
-// Client is a [dispatch.Submitter] with one connection to a gateway. It is safe for concurrent use.
+// SetNetwork makes config use real connections with the credentials of network.
+func (config *ClientConfig) SetNetwork(network *transport.TCP) {
+	config.Network = network
+	config.GatewayNetwork = network.NewGatewayNetwork()
+	config.IsLocalAddress = transport.IsLocalAddress
+}
+
+// Client is a [dispatch.Submitter] that sends its operations through a gateway or directly, whichever is
+// better and works; see [pathSelector]. It is safe for concurrent use.
 type Client struct {
-	config       ClientConfig
-	ownsExecutor bool
-	// result belongs to the executor.
+	config   ClientConfig
+	executor platform.Executor
+	// engine and caller are the direct path. They are nil without Endpoints.
+	engine *dispatch.Engine
+	caller *dispatch.Caller
+	// isDirect is set while new operations go to engine.
+	isDirect atomic.Bool
+	// submittedCount counts the operations since the selector last took it.
+	submittedCount atomic.Uint64
+	retryCount     atomic.Uint64
+
+	// mutex guards the other fields, and those of the calls and links. No callback runs under it.
+	mutex    sync.Mutex
+	isClosed bool
+	calls    callTable
+	sender   sender
+	selector pathSelector
+	// clockOffset is the cluster's time minus monotonic time.
+	clockOffset time.Duration
+	// completions has the outcomes whose callbacks are due when the mutex is released.
+	completions []completion
+	// expiryTime is when expireCalls runs next.
+	expiryTime  time.Duration
+	expiryTimer platform.Timer
+}
+
+// completion is a finished call, with its error or else its result.
+type completion struct {
+	call   *call
 	result wire.Result
-
-	mutex sync.Mutex
-	// link is nil until the next operation dials.
-	link         *link
-	closed       bool
-	lastSequence uint64
+	err    error
 }
 
-// link is one connection and its unanswered operations. Client.mutex guards its fields.
-type link struct {
-	client *Client
-	conn   transport.Conn
-	calls  map[uint64]call
-	// frame holds the unsent operations. A flush is scheduled while it is not empty.
-	frame               []byte
-	sendTime, nextSweep time.Duration
-	sweepTimer          platform.Timer
-	// overdueSince is the first expiry since the last result, or never.
-	overdueSince time.Duration
-}
-
-type call struct {
-	callback dispatch.Callback
-	token    uint64
-	deadline time.Duration
-	isWrite  bool
-}
-
-// NewClient returns a client. It connects on first use, and again after a failure.
+// NewClient returns a client. It connects on first use.
 func NewClient(config ClientConfig) *Client {
-	c := &Client{config: config, ownsExecutor: config.Executor == nil}
-	if c.ownsExecutor {
-		c.config.Executor = config.Platform.NewExecutor("relay")
+	config.MaxPendingBytes = cmp.Or(config.MaxPendingBytes, defaultMaxPendingBytes)
+	c := &Client{
+		config: config, executor: config.Executor, calls: callTable{bySequence: map[uint64]*call{}},
+		clockOffset: time.Duration(config.Platform.WallTime().UnixNano()) - config.Platform.Monotonic(),
+		expiryTime:  noDeadline,
 	}
+	if c.executor == nil {
+		c.executor = config.Platform.NewExecutor("client")
+	}
+	if len(config.Endpoints) > 0 {
+		c.engine = dispatch.New(dispatch.Config{
+			Platform: config.Platform, Network: config.Network, Endpoints: config.Endpoints, Executor: c.executor,
+			MaxPendingBytes: config.MaxPendingBytes,
+		})
+		c.caller = c.engine.NewCaller(directReceiver{c})
+	}
+	c.sender.initialize(c)
+	c.selector.initialize(c)
 	return c
 }
 
 // Submit implements [dispatch.Submitter].
-func (c *Client) Submit(operation *wire.Operation, deadline time.Duration, callback dispatch.Callback, token uint64) error {
+func (c *Client) Submit(
+	operation *wire.Operation, deadline time.Duration, callback dispatch.Callback, token uint64,
+) error {
+	if c.submittedCount.Add(1) == 1 {
+		c.executor.Submit(func() { c.runTask(c.selector.resume) })
+	}
+	if c.isDirect.Load() {
+		return c.engine.Submit(operation, deadline, callback, token)
+	}
 	if err := operation.Validate(); err != nil {
 		return &dispatch.Error{Cause: err}
 	}
 	now := c.config.Platform.Monotonic()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.closed {
+	if c.isClosed {
 		return &dispatch.Error{Cause: dispatch.ErrClosed}
 	}
-	if c.link == nil {
-		c.link = &link{client: c, calls: map[uint64]call{}, nextSweep: never, overdueSince: never}
-		c.link.conn = c.config.Network.Dial(c.config.Address, c.link)
-	}
-	l := c.link
-	if len(l.calls) >= maxCallCount || l.conn.QueuedBytes() >= maxUnsentBytes {
+	if c.calls.byteCount >= c.config.MaxPendingBytes {
 		return &dispatch.Error{Cause: dispatch.ErrOverloaded}
 	}
-	switch wait := l.sendTime + linger - now; {
-	case len(l.frame) > 0:
-	case len(l.calls) == 0 || wait <= 0:
-		c.config.Executor.Submit(l.flush)
-	default:
-		c.config.Executor.After(wait, l.flush)
+	submitted := callPool.Get().(*call)
+	*submitted = call{
+		callback: callback, token: token, encoded: submitted.encoded, isWrite: operation.Opcode.IsWrite(),
+		attemptAge: operation.AttemptAge, submitTime: now, deadline: deadline,
 	}
-	c.lastSequence++
-	numbered, timeout := *operation, deadline-now
-	numbered.Sequence = c.lastSequence
-	l.calls[c.lastSequence] = call{callback, token, deadline, operation.Opcode.IsWrite()}
-	if l.frame = appendRequest(l.frame, &numbered, timeout-min(replyMargin, timeout/4)); len(l.frame) >= targetFrameSize {
-		l.sendFrame()
-	}
-	l.scheduleSweep(deadline, now)
+	c.calls.addCall(submitted, c.getSession(now), *operation)
+	c.scheduleExpiry(deadline, now)
+	c.sender.addCall(submitted, now)
 	return nil
 }
 
-// Counters implements [dispatch.Submitter]. They are zero, because the gateway does all retries.
-func (c *Client) Counters() dispatch.Counters { return dispatch.Counters{} }
+// IsDirect reports whether new operations bypass the gateways.
+func (c *Client) IsDirect() bool { return c.isDirect.Load() }
+
+// Counters implements [dispatch.Submitter]. They omit what gateways do for the client.
+func (c *Client) Counters() (counters dispatch.Counters) {
+	if c.engine != nil {
+		counters = c.engine.Counters()
+	}
+	counters.Retries += c.retryCount.Load()
+	return counters
+}
 
 // Close implements [dispatch.Submitter].
 func (c *Client) Close(done func()) {
 	c.mutex.Lock()
-	c.closed = true
-	l := c.link
+	c.isClosed = true
 	c.mutex.Unlock()
-	c.config.Executor.Submit(func() {
-		if l != nil {
-			l.failCalls(dispatch.ErrClosed)
+	finish := func() {
+		c.mutex.Lock()
+		c.calls.visitCalls(func(pending *call) { c.failCall(pending, dispatch.ErrClosed) })
+		c.selector.close()
+		if c.expiryTimer != nil {
+			c.expiryTimer.Stop()
 		}
-		if c.ownsExecutor {
-			c.config.Executor.Close()
+		c.unlock()
+		if c.config.Executor == nil {
+			c.executor.Close()
 		}
 		if done != nil {
 			done()
 		}
-	})
-}
-
-func (l *link) flush() {
-	l.client.mutex.Lock()
-	defer l.client.mutex.Unlock()
-	l.sendFrame()
-}
-
-// sendFrame needs Client.mutex.
-func (l *link) sendFrame() {
-	if len(l.frame) > 0 {
-		l.conn.Send(transport.KindRelay, l.frame) // On failure, HandleClose follows.
-		l.frame, l.sendTime = l.frame[:0], l.client.config.Platform.Monotonic()
+	}
+	if c.engine != nil {
+		c.engine.Close(finish)
+	} else {
+		c.executor.Submit(finish)
 	}
 }
 
-// scheduleSweep makes expireCalls run at about deadline, at the latest. It needs Client.mutex.
-func (l *link) scheduleSweep(deadline, now time.Duration) {
-	if deadline >= l.nextSweep-sweepInterval {
+// runTask runs action under the mutex, unless the client is closed, and then the callbacks that are due.
+func (c *Client) runTask(action func(now time.Duration)) {
+	c.mutex.Lock()
+	defer c.unlock()
+	if !c.isClosed {
+		action(c.config.Platform.Monotonic())
+	}
+}
+
+var completionPool = sync.Pool{New: func() any { return new([]completion) }}
+
+// unlock releases the mutex, and runs the callbacks that are due.
+func (c *Client) unlock() {
+	if len(c.completions) == 0 {
+		c.mutex.Unlock()
 		return
 	}
-	if l.sweepTimer != nil {
-		l.sweepTimer.Stop()
-	}
-	l.nextSweep, l.sweepTimer = deadline, l.client.config.Executor.After(deadline-now, l.expireCalls)
-}
-
-// takeCalls removes the calls whose deadline is at most limit, and returns them in submission order.
-// It needs Client.mutex.
-func (l *link) takeCalls(limit time.Duration) (taken []call, nextDeadline time.Duration) {
-	nextDeadline = never
-	due := map[uint64]call{}
-	for sequence, pending := range l.calls {
-		if pending.deadline <= limit {
-			due[sequence] = pending
-			delete(l.calls, sequence)
-		} else {
-			nextDeadline = min(nextDeadline, pending.deadline)
-		}
-	}
-	for _, sequence := range slices.Sorted(maps.Keys(due)) {
-		taken = append(taken, due[sequence])
-	}
-	return taken, nextDeadline
-}
-
-func (l *link) expireCalls() {
-	now := l.client.config.Platform.Monotonic()
-	l.client.mutex.Lock()
-	expired, nextDeadline := l.takeCalls(now)
-	l.nextSweep = never
-	l.scheduleSweep(max(nextDeadline, now+sweepInterval), now)
-	if len(expired) > 0 {
-		l.overdueSince = min(l.overdueSince, now)
-	}
-	isUnresponsive := now-l.overdueSince >= connectionTimeout
-	l.client.mutex.Unlock()
-	for _, pending := range expired {
-		pending.callback(pending.token, nil, &dispatch.Error{Cause: dispatch.ErrTimeout, Unknown: pending.isWrite})
-	}
-	if isUnresponsive {
-		l.failCalls(fmt.Errorf("%w at %s: %w", ErrDisconnected, l.client.config.Address, errUnresponsive))
-	}
-}
-
-// failCalls ends the connection, and fails its calls with cause.
-func (l *link) failCalls(cause error) {
-	c := l.client
-	c.mutex.Lock()
-	if c.link == l {
-		c.link = nil
-	}
-	l.conn.Close()
-	if l.sweepTimer != nil {
-		l.sweepTimer.Stop()
-	}
-	failed, _ := l.takeCalls(never)
+	due := completionPool.Get().(*[]completion)
+	*due, c.completions = c.completions, *due
 	c.mutex.Unlock()
-	wasSent := !errors.Is(cause, transport.ErrNotConnected)
-	for _, pending := range failed {
-		pending.callback(pending.token, nil, &dispatch.Error{Cause: cause, Unknown: wasSent && pending.isWrite})
+	for index := range *due {
+		finished := &(*due)[index]
+		result := &finished.result
+		if finished.err != nil {
+			result = nil
+		}
+		finished.call.callback(finished.call.token, result, finished.err)
+		finished.call.recycle()
 	}
+	clear(*due)
+	*due = (*due)[:0]
+	completionPool.Put(due)
 }
 
-// HandleFrame implements [transport.Handler].
-func (l *link) HandleFrame(_ transport.Conn, _ transport.Kind, payload []byte) error {
-	frame := slices.Clone(payload)
-	l.client.config.Executor.Submit(func() {
-		if err := l.handleResults(frame); err != nil {
-			l.failCalls(fmt.Errorf("%w at %s: decode results: %w", ErrDisconnected, l.client.config.Address, err))
+func (c *Client) getSession(now time.Duration) *session {
+	if s := c.calls.getCurrentSession(now); s != nil {
+		return s
+	}
+	id := wire.SessionID{Birth: (now + c.clockOffset).Milliseconds(), Random: c.config.Platform.Random()}
+	return c.calls.startSession(id, now)
+}
+
+// finishCall ends pending with result, whose value must stay valid until the mutex is released.
+func (c *Client) finishCall(pending *call, result *wire.Result) {
+	c.removeCall(pending)
+	c.completions = append(c.completions, completion{call: pending, result: *result})
+}
+
+// failCall ends pending with cause. An attempt in progress may still apply.
+func (c *Client) failCall(pending *call, cause error) {
+	isUnknown := pending.isWrite && (pending.mayHaveApplied || pending.link != nil)
+	c.removeCall(pending)
+	c.completions = append(c.completions, completion{call: pending, err: &dispatch.Error{Cause: cause, Unknown: isUnknown}})
+}
+
+func (c *Client) removeCall(pending *call) {
+	c.sender.endAttempt(pending)
+	c.calls.removeCall(pending)
+}
+
+// handleFailure processes the failure of the attempt of pending, which has ended.
+func (c *Client) handleFailure(pending *call, cause error, now time.Duration) {
+	if !errors.Is(cause, dispatch.ErrSessionExpired) {
+		c.failCall(pending, cause)
+		return
+	}
+	pending.session.rotationTime = min(pending.session.rotationTime, now)
+	if pending.mayHaveApplied {
+		c.failCall(pending, dispatch.ErrResultExpired)
+		return
+	}
+	operation := pending.decodeOperation(now)
+	c.calls.removeCall(pending)
+	pending.encoded = nil // operation aliases it.
+	c.calls.addCall(pending, c.getSession(now), operation)
+	c.sender.requeueCall(pending)
+}
+
+// scheduleExpiry makes expireCalls run within deadlineResolution of deadline.
+func (c *Client) scheduleExpiry(deadline, now time.Duration) {
+	if deadline >= c.expiryTime-deadlineResolution {
+		return
+	}
+	if c.expiryTimer != nil {
+		c.expiryTimer.Stop()
+	}
+	c.expiryTime = deadline
+	c.expiryTimer = c.executor.After(deadline-now, func() { c.runTask(c.expireCalls) })
+}
+
+// expireCalls visits every call. That is rare, because a gateway answers before a call's deadline.
+func (c *Client) expireCalls(now time.Duration) {
+	nextDeadline := noDeadline
+	c.calls.visitCalls(func(pending *call) {
+		switch {
+		case pending.deadline > now:
+			nextDeadline = min(nextDeadline, pending.deadline)
+		case pending.isWaiting && c.selector.current == nil:
+			c.failCall(pending, fmt.Errorf("%w: %w", dispatch.ErrTimeout, c.selector.describeMissingPath()))
+		case pending.isWaiting && c.sender.isOverloaded(now):
+			c.failCall(pending, dispatch.ErrOverloaded)
+		default:
+			c.failCall(pending, dispatch.ErrTimeout)
 		}
 	})
-	return nil
+	c.sender.pruneQueue()
+	c.expiryTime = noDeadline
+	c.scheduleExpiry(max(nextDeadline, now+deadlineResolution), now)
 }
 
-// HandleClose implements [transport.Handler].
-func (l *link) HandleClose(_ transport.Conn, cause error) {
-	if errors.Is(cause, transport.ErrRejected) {
-		cause = fmt.Errorf("%w: %w", dispatch.ErrPermissionDenied, cause)
+// sendDirectly passes a waiting call to the client's own engine.
+func (c *Client) sendDirectly(pending *call, now time.Duration) {
+	operation := pending.decodeOperation(now)
+	var err error
+	if pending.mayHaveApplied {
+		// Only the same session and sequence make the group drop a duplicate.
+		_, err = c.caller.Forward(&wire.Request{
+			Session: pending.session.id, Watermark: pending.session.first.sequence,
+			Timeout: pending.deadline - now, Operations: operation.Append(nil),
+		}, true)
+	} else if err = c.engine.Submit(&operation, pending.deadline, pending.callback, pending.token); err == nil {
+		c.calls.removeCall(pending)
+		pending.recycle()
 	}
-	l.client.config.Executor.Submit(func() {
-		l.failCalls(fmt.Errorf("%w at %s: %w", ErrDisconnected, l.client.config.Address, cause))
+	if err != nil {
+		c.failCall(pending, getCause(err))
+	}
+}
+
+func getCause(err error) error {
+	if failure, isFailure := errors.AsType[*dispatch.Error](err); isFailure {
+		return failure.Cause
+	}
+	return err
+}
+
+// directReceiver gets the outcomes of the writes that sendDirectly has forwarded.
+type directReceiver struct{ client *Client }
+
+func (r directReceiver) HandleOutcome(_ wire.SessionID, sequence uint64, result *wire.Result, err error) {
+	c := r.client
+	c.runTask(func(now time.Duration) {
+		switch pending := c.calls.bySequence[sequence]; {
+		case pending == nil:
+		case err == nil:
+			c.finishCall(pending, result)
+		default:
+			c.handleFailure(pending, getCause(err), now)
+		}
 	})
 }
 
-func (l *link) handleResults(frame []byte) error {
-	c := l.client
-	for result := &c.result; len(frame) > 0; {
-		size, err := result.Decode(frame)
-		if err != nil {
-			return err
-		}
-		frame = frame[size:]
-		c.mutex.Lock()
-		pending, found := l.calls[result.Sequence]
-		delete(l.calls, result.Sequence)
-		l.overdueSince = never
-		c.mutex.Unlock()
-		if failure := decodeFailure(result); found && failure != nil {
-			pending.callback(pending.token, nil, failure)
-		} else if found {
-			pending.callback(pending.token, result, nil)
-		}
-	}
-	return nil
-}
+func (directReceiver) Flush() {}

@@ -1,83 +1,148 @@
 package relay
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/sendlimit"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/stages"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-// maxBacklogBytes is the limit of the unsent results of all connections; see [sendlimit.Limiter].
-const maxBacklogBytes = 256 << 20
+const (
+	// smallResultSize is the size up to which a read's result is never dropped.
+	smallResultSize = 1 << 10
+	// maxRetainedSize is the largest buffer that a connection keeps while it has no operations.
+	maxRetainedSize = 4 << 10
+)
 
-// Server is the [transport.Handler] of a gateway's relay listener. The engines bound the unfinished
-// operations, and output bounds the unsent results.
+// Backend is an engine and the executor that it runs on.
+type Backend struct {
+	Engine   *dispatch.Engine
+	Executor platform.Executor
+}
+
+// ServerConfig configures a [Server].
+type ServerConfig struct {
+	Platform platform.Platform
+	// Network is that of the engines, and so has the cluster's ID.
+	Network  transport.Network
+	Backends []Backend
+	// Budget must count the engines' pending bytes and [Server.GetUnsentBytes].
+	Budget *budget.Budget
+	// Stages, unless nil, records the sampled operations.
+	Stages *stages.Recorder
+}
+
+// Server is the [transport.Handler] of a gateway's relay listener. It decodes requests on their
+// connections' goroutines, and encodes results on the engines' executors.
 type Server struct {
-	platform platform.Platform
-	engines  []dispatch.Submitter
-	timers   platform.Executor
-	output   *sendlimit.Limiter
+	config  ServerConfig
+	workers []*worker
+	output  *sendlimit.Limiter
 
-	operationCount  atomic.Uint64
-	unansweredCount atomic.Int64
-	isDraining      atomic.Bool
+	operationCount, refusalCount atomic.Uint64
+	isDraining                   atomic.Bool
 
-	mutex       sync.Mutex
+	mutex       sync.RWMutex
 	connections map[transport.Conn]*connection
-	nextEngine  int
+	// connectionList has the values of connections in a deterministic order.
+	connectionList []*connection
+}
+
+// worker is the state that one engine's executor owns.
+type worker struct {
+	Backend
 	// lingering holds the connections that the scheduled flush sends to.
 	lingering []*connection
+	frame     []byte
+	// connectionCount belongs to Server.mutex.
+	connectionCount int
 }
 
-// connection collects the results of one client.
+// connection is one client, and the [dispatch.Receiver] of its operations.
 type connection struct {
-	server *Server
-	conn   transport.Conn
-	engine dispatch.Submitter
-	// The callbacks are addOutcome and addReadOutcome, bound once.
-	writeCallback, readCallback dispatch.Callback
+	server   *Server
+	worker   *worker
+	conn     transport.Conn
+	caller   *dispatch.Caller
+	canWrite bool
+	// unansweredCount is briefly too low, because Forward may return after the first outcomes.
+	unansweredCount atomic.Int64
 
-	mutex           sync.Mutex
-	unansweredCount int
-	frame           []byte
-	isLingering     bool
+	// The worker's executor owns these fields.
+	pending       reply
+	sendTime      time.Duration
+	isLingering   bool
+	sentClusterID bool
 }
 
-// NewServer returns a server that spreads its connections over engines.
-func NewServer(host platform.Platform, engines []dispatch.Submitter) *Server {
-	timers := host.NewExecutor("relay")
-	return &Server{
-		platform: host, engines: engines, timers: timers, output: sendlimit.NewLimiter(timers, maxBacklogBytes),
-		connections: map[transport.Conn]*connection{},
+// NewServer returns a server that spreads its connections over the backends.
+func NewServer(config ServerConfig) *Server {
+	// The transport's buffers may take twice the size of the frames in them.
+	output := sendlimit.NewLimiter(config.Backends[0].Executor, config.Budget.Limit()/4)
+	s := &Server{config: config, output: output, connections: map[transport.Conn]*connection{}}
+	for _, backend := range config.Backends {
+		s.workers = append(s.workers, &worker{Backend: backend})
 	}
+	return s
 }
 
-// CountOperations returns the number of operations received.
+// CountOperations returns the number of operations accepted.
 func (s *Server) CountOperations() uint64 { return s.operationCount.Load() }
 
-// Drain refuses all later operations, and reports whether all earlier ones are answered.
-func (s *Server) Drain() bool {
-	s.isDraining.Store(true)
-	return s.unansweredCount.Load() == 0
+// CountRefusals returns the number of requests refused as a whole.
+func (s *Server) CountRefusals() uint64 { return s.refusalCount.Load() }
+
+// CountConnections returns the number of clients.
+func (s *Server) CountConnections() int {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return len(s.connectionList)
 }
 
-// Close releases the server's executor.
-func (s *Server) Close() { s.timers.Close() }
+// GetUnsentBytes returns the size of the results that clients have not read.
+func (s *Server) GetUnsentBytes() int { return s.output.TotalSize() }
+
+// Drain tells the clients to continue elsewhere, and refuses all later requests. It reports whether all
+// earlier ones are answered, so the caller repeats it until they are.
+func (s *Server) Drain() (isDrained bool) {
+	wasDraining := s.isDraining.Swap(true)
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	isDrained = true
+	for _, c := range s.connectionList {
+		if !wasDraining {
+			c.sendNotices(nil)
+		}
+		isDrained = isDrained && c.unansweredCount.Load() == 0 && c.conn.QueuedBytes() == 0
+	}
+	return isDrained
+}
 
 func (s *Server) getConnection(conn transport.Conn) *connection {
+	s.mutex.RLock()
+	c := s.connections[conn]
+	s.mutex.RUnlock()
+	if c != nil {
+		return c
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	c := s.connections[conn]
-	if c == nil {
-		c = &connection{server: s, conn: conn, engine: s.engines[s.nextEngine%len(s.engines)]}
-		c.writeCallback, c.readCallback, s.connections[conn] = c.addOutcome, c.addReadOutcome, c
-		s.nextEngine++
-	}
+	w := slices.MinFunc(s.workers, func(a, b *worker) int { return a.connectionCount - b.connectionCount })
+	w.connectionCount++
+	c = &connection{server: s, worker: w, conn: conn, canWrite: conn.PeerRole() >= transport.RoleWrite}
+	c.caller = w.Engine.NewCaller(c)
+	s.connections[conn] = c
+	s.connectionList = append(s.connectionList, c)
 	return c
 }
 
@@ -86,34 +151,64 @@ func (s *Server) HandleFrame(conn transport.Conn, kind transport.Kind, frame []b
 	if kind != transport.KindRelay {
 		return fmt.Errorf("a gateway does not serve frame kind %d", kind)
 	}
-	c, now := s.getConnection(conn), s.platform.Monotonic()
-	var operation wire.Operation
+	if conn.PeerRole() < transport.RoleRead {
+		return fmt.Errorf("the relay requires role %s, but the peer has role %s", transport.RoleRead, conn.PeerRole())
+	}
+	c := s.getConnection(conn)
+	isPing := len(frame) == 0
+	var refusals []byte
 	for len(frame) > 0 {
-		timeout, rest, err := decodeRequest(frame, &operation)
+		var request wire.Request
+		size, err := request.Decode(frame)
 		if err != nil {
 			return err
 		}
-		frame = rest
-		s.operationCount.Add(1)
-		s.unansweredCount.Add(1)
-		c.mutex.Lock()
-		c.unansweredCount++
-		c.mutex.Unlock()
-		switch {
-		case s.isDraining.Load():
-			err = &dispatch.Error{Cause: ErrDisconnected}
-		case !operation.Opcode.IsWrite():
-			err = c.engine.Submit(&operation, now+timeout, c.readCallback, operation.Sequence)
-		case conn.PeerRole() < transport.RoleWrite:
-			err = &dispatch.Error{Cause: dispatch.ErrPermissionDenied}
-		default:
-			err = c.engine.Submit(&operation, now+timeout, c.writeCallback, operation.Sequence)
-		}
+		frame = frame[size:]
+		isAccepted, err := c.forwardRequest(&request)
 		if err != nil {
-			c.addOutcome(operation.Sequence, nil, err)
+			return err
+		}
+		if !isAccepted {
+			var first wire.Operation
+			if _, err := first.Decode(request.Operations); err != nil {
+				return err
+			}
+			s.refusalCount.Add(1)
+			refusals = notice{kind: noticeRefusal, number: first.Sequence}.appendTo(refusals)
 		}
 	}
+	if isPing || len(refusals) > 0 {
+		c.sendNotices(refusals)
+	}
 	return nil
+}
+
+func (c *connection) forwardRequest(request *wire.Request) (isAccepted bool, err error) {
+	s := c.server
+	// A client that has nothing in progress is served while others exhaust the budget.
+	level := budget.Large
+	if c.unansweredCount.Load() <= 0 && len(request.Operations) < targetFrameSize {
+		level = budget.Essential
+	}
+	if s.isDraining.Load() || !s.config.Budget.HasRoom(len(request.Operations), level) {
+		return false, nil
+	}
+	operationCount, err := c.caller.Forward(request, c.canWrite)
+	if errors.Is(err, dispatch.ErrOverloaded) || errors.Is(err, dispatch.ErrClosed) {
+		return false, nil
+	}
+	c.unansweredCount.Add(int64(operationCount))
+	s.operationCount.Add(uint64(operationCount))
+	return true, err
+}
+
+// sendNotices sends a reply without results at once. Any goroutine may call it.
+func (c *connection) sendNotices(notices []byte) {
+	if c.server.isDraining.Load() {
+		notices = append(notice{kind: noticeDrain}.appendTo(nil), notices...)
+	}
+	immediate := reply{clusterTime: c.worker.Engine.GetClusterTime(), notices: notices}
+	c.server.output.Send(c.conn, transport.KindRelay, immediate.appendTo(nil))
 }
 
 // HandleClose implements [transport.Handler]. The connection's operations still run.
@@ -121,65 +216,90 @@ func (s *Server) HandleClose(conn transport.Conn, _ error) {
 	s.output.Forget(conn)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delete(s.connections, conn)
-}
-
-// addReadOutcome discards a result that the backlog has no room for. The connection thus stays open,
-// and the outcomes of its writes stay known.
-func (c *connection) addReadOutcome(sequence uint64, result *wire.Result, err error) {
-	if err == nil && (c.server.output.IsMemoryShort(c.conn) || c.conn.QueuedBytes() >= transport.MaxQueuedBytes/2) {
-		err = &dispatch.Error{Cause: dispatch.ErrOverloaded}
-	}
-	c.addOutcome(sequence, result, err)
-}
-
-func (c *connection) addOutcome(sequence uint64, result *wire.Result, err error) {
-	var record wire.Result
-	if err == nil {
-		record = *result
-	} else {
-		record = encodeFailure(err)
-	}
-	record.Sequence = sequence
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.frame = record.Append(c.frame)
-	if c.unansweredCount--; c.unansweredCount == 0 || len(c.frame) >= targetFrameSize {
-		c.sendFrame()
-	} else if !c.isLingering {
-		c.isLingering = true
-		c.server.scheduleFlush(c)
-	}
-	c.server.unansweredCount.Add(-1)
-}
-
-// sendFrame needs c.mutex.
-func (c *connection) sendFrame() {
-	if len(c.frame) > 0 {
-		c.server.output.Send(c.conn, transport.KindRelay, c.frame) // On failure, the client sees the connection end.
-	}
-	if c.frame = c.frame[:0]; cap(c.frame) > 2*targetFrameSize {
-		c.frame = nil
+	if c := s.connections[conn]; c != nil {
+		c.worker.connectionCount--
+		delete(s.connections, conn)
+		s.connectionList = slices.DeleteFunc(s.connectionList, func(other *connection) bool { return other == c })
 	}
 }
 
-func (s *Server) scheduleFlush(c *connection) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.lingering = append(s.lingering, c); len(s.lingering) == 1 {
-		s.timers.After(linger, s.flushConnections)
+// HandleOutcome implements [dispatch.Receiver].
+func (c *connection) HandleOutcome(_ wire.SessionID, sequence uint64, result *wire.Result, err error) {
+	pending := &c.pending
+	switch {
+	case err != nil:
+		pending.notices = newFailureNotice(sequence, err).appendTo(pending.notices)
+	case len(result.Value) > smallResultSize && !c.hasRoom(len(result.Value)):
+		pending.notices = notice{kind: noticeDropped, number: sequence}.appendTo(pending.notices)
+	default:
+		numbered := *result
+		numbered.Sequence = sequence
+		pending.results = numbered.Append(pending.results)
+	}
+	c.unansweredCount.Add(-1)
+	if len(pending.notices)+len(pending.results) >= targetFrameSize {
+		c.sendPending()
 	}
 }
 
-func (s *Server) flushConnections() {
-	s.mutex.Lock()
-	lingering := s.lingering
-	s.lingering = make([]*connection, 0, len(lingering))
-	s.mutex.Unlock()
-	for _, c := range lingering {
-		c.mutex.Lock()
+// hasRoom reports whether a result of size bytes may wait for the client to read it.
+func (c *connection) hasRoom(size int) bool {
+	s := c.server
+	queuedBytes := c.conn.QueuedBytes()
+	level := budget.Optional
+	if queuedBytes == 0 {
+		level = budget.Essential
+	}
+	isCongested := s.output.IsMemoryShort(c.conn) || queuedBytes >= transport.MaxQueuedBytes/4
+	return !isCongested && s.config.Budget.HasRoom(size, level)
+}
+
+// Flush implements [dispatch.Receiver].
+func (c *connection) Flush() {
+	w := c.worker
+	linger := getLinger(w.Engine.GetLatency())
+	if c.unansweredCount.Load() <= 0 || c.server.config.Platform.Monotonic() >= c.sendTime+linger {
+		c.sendPending()
+		return
+	}
+	if c.isLingering {
+		return
+	}
+	c.isLingering = true
+	w.lingering = append(w.lingering, c)
+	if len(w.lingering) == 1 {
+		w.Executor.After(linger, w.flushLingering)
+	}
+}
+
+func (w *worker) flushLingering() {
+	for _, c := range w.lingering {
 		c.isLingering = false
-		c.sendFrame()
-		c.mutex.Unlock()
+		c.sendPending()
+	}
+	clear(w.lingering)
+	w.lingering = w.lingering[:0]
+}
+
+func (c *connection) sendPending() {
+	s, w, pending := c.server, c.worker, &c.pending
+	if len(pending.notices)+len(pending.results) > 0 {
+		if !c.sentClusterID {
+			clusterID := s.config.Network.ClusterID()
+			pending.notices = notice{kind: noticeCluster, number: clusterID}.appendTo(pending.notices)
+			c.sentClusterID = clusterID != 0
+		}
+		pending.clusterTime = w.Engine.GetClusterTime()
+		w.frame = pending.appendTo(w.frame[:0])
+		s.output.Send(c.conn, transport.KindRelay, w.frame) // On failure, the client sees the connection end.
+		c.sendTime = s.config.Platform.Monotonic()
+	}
+	retainedSize := 2 * targetFrameSize
+	if c.unansweredCount.Load() <= 0 {
+		retainedSize = maxRetainedSize
+	}
+	*pending = reply{notices: pending.notices[:0], results: pending.results[:0]}
+	if cap(pending.notices)+cap(pending.results) > retainedSize {
+		*pending = reply{}
 	}
 }

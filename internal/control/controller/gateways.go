@@ -3,7 +3,6 @@ package controller
 import (
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -95,8 +94,9 @@ func (c *Controller) registerGatewayMethods(server *rpc.Server) {
 
 func (c *Controller) registerGateway(request *pb.RegisterGatewayRequest, reply func(*pb.GatewayList, error)) {
 	if address := request.Address; address != "" {
-		if !strings.Contains(address, ":") || len(address) > maxGatewayAddressSize {
-			reply(nil, rpc.Errorf(rpc.CodeInvalidArgument, "gateway address %.64q is not HOST:PORT", address))
+		if len(address) > maxGatewayAddressSize {
+			reply(nil, rpc.Errorf(rpc.CodeInvalidArgument, "the gateway's address has %d bytes, the limit is %d",
+				len(address), maxGatewayAddressSize))
 			return
 		}
 		c.gateways.recordHeartbeat(request, c.config.Platform.Monotonic())

@@ -21,6 +21,8 @@ type client struct {
 	name    string
 	process *simworld.Process
 	engine  *dispatch.Engine
+	// submitter is engine, unless the client uses gateways.
+	submitter dispatch.Submitter
 	// failures holds the errors of all operations so far.
 	failures       []error
 	pendingCount   int
@@ -44,6 +46,7 @@ func (c *cluster) newClientWithClockOffset(offset time.Duration) *client {
 	process.ClockOffset = offset
 	created := &client{cluster: c, name: name, process: process}
 	created.engine = dispatch.New(dispatch.Config{Platform: process, Network: process, Endpoints: c.endpoints})
+	created.submitter = created.engine
 	c.clients = append(c.clients, created)
 	return created
 }
@@ -56,7 +59,7 @@ func (k *client) submit(operation wire.Operation, timeout time.Duration, done fu
 		c.keys[string(operation.Key)] += 0
 	}
 	k.pendingCount++
-	err := k.engine.Submit(&operation, k.process.Monotonic()+timeout, func(_ uint64, result *wire.Result, err error) {
+	err := k.submitter.Submit(&operation, k.process.Monotonic()+timeout, func(_ uint64, result *wire.Result, err error) {
 		k.pendingCount--
 		c.history.Add(&operation, callTime, c.world.Now(), result, err)
 		submitted.isDone, submitted.err = true, err

@@ -51,7 +51,9 @@ func newClientPool(target Target, threadCount, clientCount int) *clientPool {
 
 func (t Target) newClient(host platform.Platform, executor platform.Executor) dispatch.Submitter {
 	if t.Gateway != "" {
-		return relay.NewClient(relay.ClientConfig{Platform: host, Network: t.Network.NewGatewayNetwork(), Address: t.Gateway, Executor: executor})
+		config := relay.ClientConfig{Platform: host, Gateway: t.Gateway, Executor: executor}
+		config.SetNetwork(t.Network)
+		return relay.NewClient(config)
 	}
 	return dispatch.New(dispatch.Config{Platform: host, Network: t.Network, Endpoints: t.Endpoints, Executor: executor})
 }

@@ -1,0 +1,156 @@
+package relay
+
+import (
+	"sync"
+	"time"
+	"unsafe"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+const (
+	// maxSessionWindow bounds the sequences above a watermark, and so the results that groups store.
+	maxSessionWindow = 1 << 19
+	// maxRecycledSize is the largest encoded operation whose buffer is reused.
+	maxRecycledSize = 2 << 10
+	// callOverhead is the memory of a call besides its operation, with its entries in the table and the queue.
+	callOverhead = int(unsafe.Sizeof(call{})) + 48
+)
+
+// call is one operation of a [Client], from its submission to its callback.
+type call struct {
+	callback dispatch.Callback
+	token    uint64
+	encoded  []byte
+	isWrite  bool
+	// attemptAge is the operation's AttemptAge at submitTime, or 0.
+	attemptAge                     uint32
+	submitTime, sendTime, deadline time.Duration
+
+	session  *session
+	sequence uint64
+	// previous and next link the calls of session in the order of their sequences.
+	previous, next *call
+
+	// isWaiting is set while the call is in the client's queue.
+	isWaiting bool
+	// link, unless nil, has the attempt in progress. sectionNext is then the next sequence of its section, or 0.
+	link        *link
+	sectionNext uint64
+	// mayHaveApplied is set once an attempt of a write has ended without a refusal.
+	mayHaveApplied bool
+}
+
+var callPool = sync.Pool{New: func() any { return new(call) }}
+
+func (c *call) recycle() {
+	if cap(c.encoded) <= maxRecycledSize {
+		*c = call{encoded: c.encoded[:0]}
+		callPool.Put(c)
+	}
+}
+
+// decodeOperation returns the operation with its current attempt age. It aliases c.encoded.
+func (c *call) decodeOperation(now time.Duration) (operation wire.Operation) {
+	_, _ = operation.Decode(c.encoded) // Submit has validated it.
+	if c.attemptAge != 0 {
+		operation.SetAttemptAge(time.Duration(c.attemptAge)*time.Millisecond + now - c.submitTime)
+	}
+	return operation
+}
+
+// appendOperation appends the operation as an attempt at now needs it.
+func (c *call) appendOperation(buffer []byte, now time.Duration) []byte {
+	if c.attemptAge == 0 {
+		return append(buffer, c.encoded...)
+	}
+	operation := c.decodeOperation(now)
+	return operation.Append(buffer)
+}
+
+// session is the unfinished calls of one session ID.
+type session struct {
+	id           wire.SessionID
+	rotationTime time.Duration
+	first, last  *call
+}
+
+// callTable numbers a client's unfinished calls, and finds them by sequence.
+type callTable struct {
+	bySequence   map[uint64]*call
+	lastSequence uint64
+	// sessions has the current session last, and the earlier ones that may have calls.
+	sessions  []*session
+	byteCount int
+}
+
+// getCurrentSession returns the session for a call at now, or nil if a new one is due.
+func (t *callTable) getCurrentSession(now time.Duration) *session {
+	if len(t.sessions) == 0 {
+		return nil
+	}
+	s := t.sessions[len(t.sessions)-1]
+	if now >= s.rotationTime || s.first != nil && t.lastSequence-s.first.sequence >= maxSessionWindow {
+		return nil
+	}
+	return s
+}
+
+func (t *callTable) startSession(id wire.SessionID, now time.Duration) *session {
+	var remaining []*session
+	for _, earlier := range t.sessions {
+		if earlier.first != nil {
+			remaining = append(remaining, earlier)
+		}
+	}
+	s := &session{id: id, rotationTime: now + timing.SessionLifetime}
+	remaining = append(remaining, s)
+	t.sessions = remaining
+	return s
+}
+
+// addCall gives c the next sequence of s, and encodes operation with it.
+func (t *callTable) addCall(c *call, s *session, operation wire.Operation) {
+	t.lastSequence++
+	operation.Sequence = t.lastSequence
+	operation.Flags &^= wire.FlagChained | wire.FlagCounted
+	c.encoded = operation.Append(c.encoded)
+	c.session, c.sequence = s, t.lastSequence
+	c.previous, c.next = s.last, nil
+	if s.last == nil {
+		s.first = c
+	} else {
+		s.last.next = c
+	}
+	s.last = c
+	t.bySequence[c.sequence] = c
+	t.byteCount += callOverhead + cap(c.encoded)
+}
+
+func (t *callTable) removeCall(c *call) {
+	if c.previous == nil {
+		c.session.first = c.next
+	} else {
+		c.previous.next = c.next
+	}
+	if c.next == nil {
+		c.session.last = c.previous
+	} else {
+		c.next.previous = c.previous
+	}
+	delete(t.bySequence, c.sequence)
+	t.byteCount -= callOverhead + cap(c.encoded)
+}
+
+// visitCalls calls visit, which may remove its argument, for each call in the order of submission.
+func (t *callTable) visitCalls(visit func(*call)) {
+	for _, s := range t.sessions {
+		for c := s.first; c != nil; {
+			next := c.next
+			visit(c)
+			c = next
+		}
+	}
+}

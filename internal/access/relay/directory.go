@@ -1,0 +1,185 @@
+package relay
+
+import (
+	"cmp"
+	"hash/fnv"
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+const (
+	// The time between two requests for the gateways doubles from minListInterval, and again from
+	// failureListInterval after a gateway has failed.
+	failureListInterval = time.Second
+	minListInterval     = 250 * time.Millisecond
+	listAttemptTimeout  = 500 * time.Millisecond
+
+	// A leader's cost grows with its senders, so gateways pay from minClientCount clients on. From
+	// minGroupCount groups on they also spare each client many connections and a large route cache.
+	minClientCount = 128
+	minGroupCount  = 32
+	// A client that sends each group maxGroupRate operations a second fills its frames by itself, and a
+	// gateway would only add a hop.
+	maxGroupRate = 1000
+	// hysteresisFactor is how far a figure must be on the other side of its limit to make a client leave.
+	hysteresisFactor = 2
+)
+
+// directory asks the catalog for the gateways while the client has operations, and decides whether one
+// is better than the direct path. Client.mutex guards it.
+type directory struct {
+	client *Client
+	// calls and catalog are nil without Endpoints.
+	calls    *rpc.Client
+	catalog  *rpc.Group
+	clientID uint64
+
+	// hasAnswered is set once the first request has ended, also with an error.
+	hasAnswered bool
+	// addresses has the live gateways, best first.
+	addresses      []string
+	prefersGateway bool
+
+	isActive bool
+	// generation invalidates a scheduled request.
+	generation            int
+	interval              time.Duration
+	nextTime, requestTime time.Duration
+	isRequesting          bool
+}
+
+func (d *directory) initialize(c *Client) {
+	*d = directory{client: c, clientID: c.config.Platform.Random() | 1, interval: minListInterval}
+	if endpoints := c.config.Endpoints; len(endpoints) > 0 {
+		d.calls = rpc.NewClient(c.config.Platform, c.config.Network, c.executor)
+		d.catalog = rpc.NewGroup(d.calls, endpoints, listAttemptTimeout)
+		d.catalog.Prefer(endpoints[c.config.Platform.Random()%uint64(len(endpoints))])
+	}
+}
+
+// listGateways returns the gateways to use, best first.
+func (d *directory) listGateways() []string {
+	if gateway := d.client.config.Gateway; gateway != "" {
+		return slices.Concat([]string{gateway}, d.addresses)
+	}
+	if d.prefersGateway {
+		return d.addresses
+	}
+	return nil
+}
+
+// isBypassBetter reports whether the client should leave a gateway that works. An empty list does not say
+// so, because a catalog node that has just started knows no gateway.
+func (d *directory) isBypassBetter() bool { return d.client.config.Gateway == "" && !d.prefersGateway }
+
+// isPreferred reports whether the gateway at address is better than a random one.
+func (d *directory) isPreferred(address string) bool {
+	if gateway := d.client.config.Gateway; gateway != "" {
+		return address == gateway
+	}
+	isLocal := d.client.config.IsLocalAddress
+	return isLocal != nil && isLocal(address)
+}
+
+func (d *directory) resume(now time.Duration) {
+	if d.catalog != nil && !d.isActive {
+		d.isActive = true
+		d.requestTime = now
+		d.requestList(0)
+	}
+}
+
+// refreshSoon shortens the wait for the next list, because a gateway has failed.
+func (d *directory) refreshSoon(now time.Duration) {
+	if d.isActive && !d.isRequesting && d.nextTime > now+2*failureListInterval {
+		d.interval = failureListInterval
+		d.scheduleRequest(now)
+	}
+}
+
+func (d *directory) scheduleRequest(now time.Duration) {
+	c := d.client
+	d.generation++
+	generation := d.generation
+	// The jitter separates clients that have started together.
+	delay := d.interval - time.Duration(c.config.Platform.Random()%uint64(d.interval/4))
+	d.nextTime = now + delay
+	d.interval = min(2*d.interval, timing.MaxGatewayListInterval)
+	c.executor.After(delay, func() {
+		c.runTask(func(now time.Duration) {
+			if generation != d.generation {
+				return
+			}
+			operationCount := c.submittedCount.Swap(0)
+			d.isActive = operationCount > 0
+			if d.isActive {
+				rate := float64(operationCount) / (now - d.requestTime).Seconds()
+				d.requestTime = now
+				d.requestList(rate)
+			}
+		})
+	})
+}
+
+// requestList asks for the gateways. rate is the client's operations a second, or 0 if it has just begun.
+func (d *directory) requestList(rate float64) {
+	c := d.client
+	request := &pb.ListGatewaysRequest{}
+	if rate > 0 { // A program that runs one operation is not counted.
+		request.ClientId = d.clientID
+	}
+	d.isRequesting = true
+	rpc.CallGroup(d.catalog, api.ListGateways, request, 4*listAttemptTimeout, func(list *pb.GatewayList, err error) {
+		c.runTask(func(now time.Duration) {
+			d.isRequesting = false
+			d.hasAnswered = true
+			if err == nil {
+				d.recordList(list, rate)
+			}
+			d.scheduleRequest(now)
+			c.selector.selectPath(now)
+		})
+	})
+}
+
+func (d *directory) recordList(list *pb.GatewayList, rate float64) {
+	known := slices.Concat(d.client.config.Endpoints, list.CatalogAddresses)
+	d.catalog.SetAddresses(slices.Compact(slices.Sorted(slices.Values(known))))
+	// Each client has its own stable order, so the clients of a failed gateway spread over the others.
+	getRank := func(address string) uint64 {
+		if d.isPreferred(address) {
+			return d.hashAddress(address) >> 1
+		}
+		return d.hashAddress(address) | 1<<63
+	}
+	d.addresses = list.Addresses
+	slices.SortFunc(d.addresses, func(a, b string) int { return cmp.Compare(getRank(a), getRank(b)) })
+	d.prefersGateway = isGatewayBetter(list, rate, d.prefersGateway)
+}
+
+func (d *directory) hashAddress(address string) uint64 {
+	hash := fnv.New64a()
+	_, _ = hash.Write([]byte(address)) // It never fails.
+	return hash.Sum64() * d.clientID
+}
+
+// isGatewayBetter decides for a client with rate operations a second. wasBetter is the last decision.
+func isGatewayBetter(list *pb.GatewayList, rate float64, wasBetter bool) bool {
+	margin := uint32(1)
+	if wasBetter {
+		margin = hysteresisFactor
+	}
+	isLarge := list.ClientCount*margin >= minClientCount || list.GroupCount >= minGroupCount
+	return isLarge && rate < float64(maxGroupRate*margin*list.GroupCount)
+}
+
+func (d *directory) close() {
+	if d.calls != nil {
+		d.calls.Close()
+	}
+}

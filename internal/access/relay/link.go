@@ -1,0 +1,142 @@
+package relay
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/stages"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+// link is a client's connection to a gateway. Client.mutex guards the fields that are not atomic.
+type link struct {
+	client  *Client
+	address string
+	conn    transport.Conn
+	// hasReceived is set by each frame, before it waits for the executor.
+	hasReceived atomic.Bool
+	// silentCheckCount is the number of checks in a row at which a frame was due and none had come.
+	silentCheckCount int
+	inFlightCount    int
+	isClosed         bool
+}
+
+// HandleFrame implements [transport.Handler].
+func (l *link) HandleFrame(_ transport.Conn, _ transport.Kind, payload []byte) error {
+	c := l.client
+	l.hasReceived.Store(true)
+	receiveTime := c.config.Platform.Monotonic()
+	if c.config.Executor == nil {
+		l.processFrame(payload, receiveTime)
+		return nil
+	}
+	frame := slices.Clone(payload)
+	c.executor.Submit(func() { l.processFrame(frame, receiveTime) })
+	return nil
+}
+
+// HandleClose implements [transport.Handler].
+func (l *link) HandleClose(_ transport.Conn, cause error) {
+	c := l.client
+	c.executor.Submit(func() {
+		c.runTask(func(now time.Duration) { c.selector.dropLink(l, cause, now) })
+	})
+}
+
+func (l *link) processFrame(frame []byte, receiveTime time.Duration) {
+	c := l.client
+	c.runTask(func(now time.Duration) {
+		if l.isClosed {
+			return
+		}
+		if err := l.handleReply(frame, receiveTime, now); err != nil {
+			c.selector.dropLink(l, fmt.Errorf("decode reply: %w", err), now)
+			return
+		}
+		c.selector.recordReply(l)
+		c.sender.resume(now)
+	})
+}
+
+func (l *link) handleReply(frame []byte, receiveTime, now time.Duration) error {
+	c := l.client
+	decoded, err := decodeReply(frame)
+	if err != nil {
+		return err
+	}
+	c.clockOffset = time.Duration(decoded.clusterTime)*time.Millisecond - receiveTime
+	for reader := wire.NewReader(decoded.notices); len(reader.Rest()) > 0; {
+		received := readNotice(&reader)
+		if err := reader.Err(); err != nil {
+			return err
+		}
+		l.handleNotice(received, receiveTime, now)
+	}
+	var result wire.Result
+	var latency time.Duration
+	resultCount := 0
+	for rest := decoded.results; len(rest) > 0; {
+		size, err := result.Decode(rest)
+		if err != nil {
+			return err
+		}
+		if !result.Status.IsFinal() || result.Status == wire.StatusUnknown {
+			return fmt.Errorf("operation %d has a result with status %s", result.Sequence, result.Status)
+		}
+		rest = rest[size:]
+		if pending := l.findCall(result.Sequence); pending != nil {
+			resultCount++
+			latency = now - pending.sendTime
+			c.finishCall(pending, &result)
+		}
+	}
+	if resultCount > 0 {
+		c.sender.recordResults(resultCount, latency)
+	}
+	return nil
+}
+
+// findCall returns the call whose attempt on l has sequence, or nil.
+func (l *link) findCall(sequence uint64) *call {
+	if pending := l.client.calls.bySequence[sequence]; pending != nil && pending.link == l {
+		return pending
+	}
+	return nil
+}
+
+func (l *link) handleNotice(received notice, receiveTime, now time.Duration) {
+	c := l.client
+	switch pending := l.findCall(received.number); {
+	case received.kind == noticeDrain:
+		c.selector.retireLink(l, errDraining, now)
+	case received.kind == noticeCluster:
+		if network := c.config.GatewayNetwork; network.ClusterID() == 0 {
+			network.SetClusterID(received.number)
+		}
+	case pending == nil:
+	case received.kind == noticeRefusal:
+		if l == c.selector.current {
+			c.sender.recordRefusal(pending.sendTime, now)
+		}
+		for ; pending != nil; pending = l.findCall(pending.sectionNext) {
+			c.sender.requeueCall(pending)
+		}
+	case received.kind == noticeDropped:
+		pending.mayHaveApplied = pending.isWrite
+		c.sender.recordRefusal(pending.sendTime, now)
+		c.sender.requeueCall(pending)
+	case received.kind == noticeNotApplied, received.kind == noticeUnknown:
+		pending.mayHaveApplied = pending.mayHaveApplied || pending.isWrite && received.kind == noticeUnknown
+		c.sender.endAttempt(pending)
+		c.handleFailure(pending, received.getCause(), now)
+	case received.kind == noticeStages:
+		times := received.getStageTimes()
+		times.AddHop(stages.Client, stages.Hop{
+			SubmitTime: pending.submitTime, SendTime: pending.sendTime, ReceiveTime: receiveTime, FinishTime: now,
+		})
+		c.config.Stages.RecordTimes(pending.isWrite, &times)
+	}
+}

@@ -1,0 +1,271 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+const (
+	// replyMargin shortens the gateway's timeout, so that its exact outcome precedes the client's deadline.
+	replyMargin = 20 * time.Millisecond
+	maxTimeout  = 24 * time.Hour
+	// maxSectionLength bounds what a gateway accepts or refuses as a whole.
+	maxSectionLength = 256
+	// maxUnsentBytes is how much may wait for the socket. The rest waits in the queue, where it can still fail
+	// as not applied.
+	maxUnsentBytes = 4 << 20
+
+	// A refusal cuts the window to 3/4 of the calls in flight, and each successesPerGrowth results add one.
+	minWindow          = 4
+	maxWindow          = 64 << 10
+	successesPerGrowth = 8
+	// refusalDelay is the pause after a refusal, and overloadMemory how long the gateway counts as overloaded.
+	refusalDelay   = 2 * time.Millisecond
+	overloadMemory = 200 * time.Millisecond
+	// Under overload a call fails after waiting for 1/burstWaitDivisor of its timeout. From then until the
+	// queue is empty, sheddingWaitDivisor applies. So a burst fails nothing, and a lasting overload leaves
+	// no backlog.
+	burstWaitDivisor    = 2
+	sheddingWaitDivisor = 16
+
+	// Each reply contributes 1/latencySmoothing of the latency.
+	latencySmoothing = 8
+)
+
+// sender moves a client's waiting calls to its current path. Client.mutex guards it.
+type sender struct {
+	client *Client
+	// queue has the sequences of the waiting calls, and of some that have ended.
+	queue         []uint64
+	inFlightCount int
+
+	window, successCount int
+	// refusalTime is when a refusal last cut the window, or 0.
+	refusalTime time.Duration
+	isShedding  bool
+
+	sendTime, latency time.Duration
+	isFlushScheduled  bool
+	runFlush          func()
+
+	// The section under construction, whose last call is lastCall, and the frame of the earlier ones.
+	section       wire.Request
+	sectionLength int
+	deadline      time.Duration
+	lastCall      *call
+	frame         []byte
+}
+
+func (s *sender) initialize(c *Client) {
+	*s = sender{client: c, window: maxWindow}
+	flush := func(now time.Duration) {
+		s.isFlushScheduled = false
+		s.flush(now)
+	}
+	s.runFlush = func() { c.runTask(flush) }
+}
+
+// addCall sends a new call. A lone one leaves on the caller's goroutine.
+func (s *sender) addCall(submitted *call, now time.Duration) {
+	c := s.client
+	current := c.selector.current
+	switch {
+	case len(c.calls.bySequence) > 1:
+	case current != nil:
+		s.appendCall(current, submitted, now)
+		s.sendFrame(current, now)
+		return
+	default:
+		c.executor.Submit(func() { c.runTask(c.selector.resume) })
+	}
+	s.queueCall(submitted)
+	s.scheduleFlush(now)
+}
+
+func (s *sender) queueCall(pending *call) {
+	pending.isWaiting = true
+	s.queue = append(s.queue, pending.sequence)
+}
+
+// requeueCall queues pending for another attempt. The caller runs scheduleFlush afterwards.
+func (s *sender) requeueCall(pending *call) {
+	s.endAttempt(pending)
+	s.queueCall(pending)
+	s.client.retryCount.Add(1)
+}
+
+// endAttempt stops waiting for the attempt of pending, if it has one.
+func (s *sender) endAttempt(pending *call) {
+	if pending.link != nil {
+		pending.link.inFlightCount--
+		pending.link = nil
+		s.inFlightCount--
+	}
+}
+
+// pruneQueue removes the calls that have ended from the front of the queue.
+func (s *sender) pruneQueue() {
+	index := slices.IndexFunc(s.queue, func(sequence uint64) bool { return s.client.calls.bySequence[sequence] != nil })
+	if index < 0 {
+		s.queue = s.queue[:0]
+	} else {
+		s.queue = s.queue[index:]
+	}
+}
+
+func (s *sender) isOverloaded(now time.Duration) bool {
+	return s.refusalTime != 0 && now-s.refusalTime < overloadMemory
+}
+
+// recordRefusal notes that the gateway had no capacity for an attempt that was sent at sendTime.
+func (s *sender) recordRefusal(sendTime, now time.Duration) {
+	if sendTime > s.refusalTime {
+		s.window = max(min(s.window, s.inFlightCount)*3/4, minWindow)
+		s.refusalTime = now
+	}
+}
+
+// recordResults notes resultCount results, of which one has taken latency.
+func (s *sender) recordResults(resultCount int, latency time.Duration) {
+	s.latency += (latency - s.latency) / latencySmoothing
+	s.successCount += resultCount
+	s.window = min(s.window+s.successCount/successesPerGrowth, maxWindow)
+	s.successCount %= successesPerGrowth
+}
+
+// checkProgress runs periodically. It reopens a window that calls on a stalled group have filled, and
+// resumes after a full socket.
+func (s *sender) checkProgress(now time.Duration) {
+	if !s.isOverloaded(now) {
+		s.window = min(2*s.window, maxWindow)
+	}
+	s.scheduleFlush(now)
+}
+
+// getSendTime returns the earliest time for the next frame.
+func (s *sender) getSendTime() time.Duration {
+	if s.inFlightCount == 0 || len(s.queue) >= maxSectionLength {
+		return s.refusalTime + refusalDelay
+	}
+	return max(s.sendTime+getLinger(s.latency), s.refusalTime+refusalDelay)
+}
+
+func (s *sender) scheduleFlush(now time.Duration) {
+	c := s.client
+	hasPath := c.selector.current != nil && s.inFlightCount < s.window || c.isDirect.Load()
+	if len(s.queue) == 0 || s.isFlushScheduled || !hasPath {
+		return
+	}
+	s.isFlushScheduled = true
+	if delay := s.getSendTime() - now; delay > 0 {
+		c.executor.After(delay, s.runFlush)
+	} else {
+		c.executor.Submit(s.runFlush)
+	}
+}
+
+// resume sends the waiting calls, now if they need not wait longer.
+func (s *sender) resume(now time.Duration) {
+	if len(s.queue) > 0 && now >= s.getSendTime() {
+		s.flush(now)
+	} else {
+		s.scheduleFlush(now)
+	}
+}
+
+// flush sends the waiting calls that the window admits.
+func (s *sender) flush(now time.Duration) {
+	c := s.client
+	current := c.selector.current
+	if current == nil && !c.isDirect.Load() {
+		return
+	}
+	takenCount := 0
+	for _, sequence := range s.queue {
+		pending := c.calls.bySequence[sequence]
+		switch {
+		case pending == nil:
+		case current == nil:
+			pending.isWaiting = false
+			c.sendDirectly(pending, now)
+		case s.hasWaitedTooLong(pending, now):
+			s.isShedding = true
+			c.failCall(pending, dispatch.ErrOverloaded)
+		case s.inFlightCount >= s.window || s.sectionLength == 0 && current.conn.QueuedBytes() >= maxUnsentBytes:
+			s.queue = s.queue[takenCount:]
+			s.sendFrame(current, now)
+			return
+		case pending.deadline <= now:
+			c.failCall(pending, dispatch.ErrTimeout)
+		default:
+			s.appendCall(current, pending, now)
+		}
+		takenCount++
+	}
+	s.queue = s.queue[:0]
+	s.isShedding = s.isShedding && s.isOverloaded(now)
+	s.sendFrame(current, now)
+}
+
+func (s *sender) hasWaitedTooLong(pending *call, now time.Duration) bool {
+	divisor := time.Duration(burstWaitDivisor)
+	if s.isShedding {
+		divisor = sheddingWaitDivisor
+	}
+	return s.isOverloaded(now) && now-pending.submitTime > (pending.deadline-pending.submitTime)/divisor
+}
+
+// appendCall starts an attempt of pending on l.
+func (s *sender) appendCall(l *link, pending *call, now time.Duration) {
+	if s.lastCall != nil {
+		hasOtherDeadline := (pending.deadline - s.deadline).Abs() > deadlineResolution
+		if pending.session != s.lastCall.session || hasOtherDeadline || s.sectionLength == maxSectionLength {
+			s.endSection(now)
+		}
+	}
+	if s.lastCall == nil {
+		s.deadline = pending.deadline
+		s.section.Session = pending.session.id
+		s.section.Watermark = pending.session.first.sequence
+	} else {
+		s.lastCall.sectionNext = pending.sequence
+	}
+	s.section.Operations = pending.appendOperation(s.section.Operations, now)
+	s.sectionLength++
+	s.lastCall = pending
+	pending.isWaiting = false
+	pending.link = l
+	pending.sectionNext = 0
+	pending.sendTime = now
+	l.inFlightCount++
+	s.inFlightCount++
+	if len(s.frame)+len(s.section.Operations) >= targetFrameSize {
+		s.sendFrame(l, now)
+	}
+}
+
+func (s *sender) endSection(now time.Duration) {
+	if s.lastCall == nil {
+		return
+	}
+	timeout := min(s.deadline-now, maxTimeout)
+	s.section.Timeout = timeout - min(replyMargin, timeout/4)
+	s.frame = s.section.Append(s.frame)
+	s.section.Operations = s.section.Operations[:0]
+	s.sectionLength = 0
+	s.lastCall = nil
+}
+
+func (s *sender) sendFrame(l *link, now time.Duration) {
+	s.endSection(now)
+	if len(s.frame) > 0 {
+		l.conn.Send(transport.KindRelay, s.frame) // On failure, HandleClose follows.
+		s.frame = s.frame[:0]
+		s.sendTime = now
+		s.client.selector.scheduleCheck()
+	}
+}
