@@ -1,6 +1,7 @@
 # Every operation type, continuous splits, moves and merges, and overlapping faults. Operations fail
 # in this scenario; with --check, none may return a wrong result. It needs a local cluster of at
-# least two groups. For a longer run, pass --duration.
+# least two groups, and a spare for the replacements.
+# For a longer run, pass --duration.
 name: chaos
 seed: 1
 duration: 60s
@@ -70,3 +71,5 @@ faults:
   - {at: 20s, every: 31s, action: isolate, target: catalog_leader, duration: 2s}
   - {at: 25s, every: 37s, action: pause, target: handoff_target_leader, duration: 3s}
   - {at: 45s, every: 127s, action: kill, target: all_nodes, duration: 500ms}
+  - {at: 16s, every: 41s, action: replace, target: random_node}
+  - {at: 30s, every: 53s, action: kill, target: random_node, duration: 20s}

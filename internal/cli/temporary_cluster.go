@@ -28,6 +28,7 @@ func setMeasurementAction(command *cobra.Command, action func(target workload.Ta
 	runOnExisting := command.RunE
 	options, flags := localcluster.Options{Secure: true}, command.Flags()
 	flags.IntVar(&options.Groups, "groups", 0, "use a temporary local cluster of `N` groups, with TLS")
+	flags.IntVar(&options.Spares, "spares", 0, "with --groups: the number of spare nodes")
 	cpuList := flags.String("cpus", "", "with --groups: pin each storage node to one of these CPUs in turn, as in 0-17")
 	flags.IntVar(&options.CoresPerNode, "cores-per-node", 1, "with --groups: how many of --cpus each storage node gets")
 	flags.IntVar(&options.MemoryMiB, "memory-mib", 0, "with --groups: memory budget of each storage node (default 512)")
@@ -35,7 +36,7 @@ func setMeasurementAction(command *cobra.Command, action func(target workload.Ta
 	command.MarkFlagsMutuallyExclusive("groups", "endpoints", "dir")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if !flags.Changed("groups") {
-			for _, name := range []string{"cpus", "cores-per-node", "memory-mib", "no-auto-split"} {
+			for _, name := range []string{"spares", "cpus", "cores-per-node", "memory-mib", "no-auto-split"} {
 				if flags.Changed(name) {
 					return fmt.Errorf("--%s describes a temporary cluster, so it needs --groups", name)
 				}

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -57,10 +58,11 @@ func (r portRegistry) reservePorts(directory string, portCount int, saveManifest
 	if err != nil {
 		return fmt.Errorf("open the port registry, or pass --base-port: %w", err)
 	}
-	defer func() { _ = releaseLock(file) }()
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX); err != nil {
-		return fmt.Errorf("lock %s: %w", r.path, err)
+	unlock, err := WaitForLock(context.Background(), file)
+	if err != nil {
+		return err
 	}
+	defer unlock()
 	contents, err := io.ReadAll(file)
 	if err != nil {
 		return err

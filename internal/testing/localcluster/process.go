@@ -22,19 +22,11 @@ func (c *Cluster) lockProcess(process *Process, mode int) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = syscall.Flock(int(lock.Fd()), mode|syscall.LOCK_NB); err == nil {
-		return lock, nil
+	isLocked, err := tryLock(lock, mode)
+	if !isLocked {
+		return nil, errors.Join(err, lock.Close())
 	}
-	if errors.Is(err, syscall.EWOULDBLOCK) {
-		err = nil
-	}
-	return nil, errors.Join(err, lock.Close())
-}
-
-// releaseLock unlocks and closes file. Close alone would leave the lock with a child that is forked
-// meanwhile, until its exec.
-func releaseLock(file *os.File) error {
-	return errors.Join(syscall.Flock(int(file.Fd()), syscall.LOCK_UN), file.Close())
+	return lock, nil
 }
 
 func (c *Cluster) getLockPath(process *Process) string {

@@ -3,11 +3,8 @@ package localcluster
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
-	"syscall"
-	"time"
 )
 
 // Options describe a cluster to [Start]. An existing cluster uses only Directory, Executable, CPUs,
@@ -53,17 +50,7 @@ func lockDirectory(ctx context.Context, path string) (unlock func(), err error) 
 	if err != nil {
 		return nil, err
 	}
-	unlock = func() { _ = releaseLock(directory) }
-	for ; ctx.Err() == nil; time.Sleep(pollInterval) {
-		err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
-		if err == nil {
-			return unlock, nil
-		}
-		if !errors.Is(err, syscall.EWOULDBLOCK) {
-			return nil, errors.Join(fmt.Errorf("lock %s: %w", path, err), directory.Close())
-		}
-	}
-	return nil, errors.Join(ctx.Err(), directory.Close())
+	return WaitForLock(ctx, directory)
 }
 
 func startLocked(ctx context.Context, options Options) (*Cluster, error) {

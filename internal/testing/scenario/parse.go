@@ -267,11 +267,11 @@ func (s *Scenario) parseFault(item field) Fault {
 	fields := item.readMapping("at", "every", "until", "action", "target", "duration")
 	fault := Fault{
 		Period:   s.parsePeriod(fields),
-		Action:   readChoice(fields["action"], Kill, Terminate, Wipe, Pause, Isolate, TransferLeadership),
+		Action:   readChoice(fields["action"], Kill, Terminate, Wipe, Pause, Isolate, TransferLeadership, Replace),
 		Target:   readChoice(fields["target"], CatalogLeader, HottestGroupLeader, RandomGroupLeader, RandomNode, HandoffSourceLeader, HandoffTargetLeader, AllNodes),
 		Duration: readOptional(fields["duration"], 0, field.readDuration, 0, MaxDuration),
 	}
-	if fault.Target == AllNodes && (fault.Action == Wipe || fault.Action == TransferLeadership) {
+	if fault.Target == AllNodes && (fault.Action.ErasesReplica() || fault.Action.IsOperatorCommand()) {
 		fields["target"].fail("%s cannot be the target of %s", fault.Target, fault.Action)
 	}
 	return fault

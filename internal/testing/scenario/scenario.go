@@ -105,7 +105,14 @@ const (
 	Pause              FaultAction = "pause"     // SIGSTOP, then SIGCONT.
 	Isolate            FaultAction = "isolate"   // Cut off from other nodes, not from clients.
 	TransferLeadership FaultAction = "transfer_leadership"
+	Replace            FaultAction = "replace" // A spare takes the replica's role, and the node becomes a spare.
 )
+
+// IsOperatorCommand reports whether the catalog performs the action. The others signal local processes.
+func (a FaultAction) IsOperatorCommand() bool { return a == TransferLeadership || a == Replace }
+
+// ErasesReplica reports whether the action leaves a group with a replica that must copy its data.
+func (a FaultAction) ErasesReplica() bool { return a == Wipe || a == Replace }
 
 // FaultTarget selects the process that a fault affects.
 type FaultTarget string
@@ -118,7 +125,7 @@ const (
 	RandomNode          FaultTarget = "random_node"
 	HandoffSourceLeader FaultTarget = "handoff_source_leader"
 	HandoffTargetLeader FaultTarget = "handoff_target_leader"
-	AllNodes            FaultTarget = "all_nodes" // Every catalog and storage node at once; not for wipe or transfer.
+	AllNodes            FaultTarget = "all_nodes" // Every catalog and storage node at once; only for signals.
 )
 
 // NeedsHandoff reports whether a fault on the target waits for the first handoff after its time.

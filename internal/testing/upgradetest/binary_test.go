@@ -61,8 +61,9 @@ func lockArchivedPorts(t *testing.T) {
 	path := filepath.Join(os.TempDir(), "hollowbrook-upgradetest-"+strconv.Itoa(os.Getuid()))
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, file.Close()) })
-	require.NoError(t, syscall.Flock(int(file.Fd()), syscall.LOCK_EX))
+	unlock, err := localcluster.WaitForLock(t.Context(), file)
+	require.NoError(t, err)
+	t.Cleanup(unlock)
 }
 
 func TestVersion1(t *testing.T) {

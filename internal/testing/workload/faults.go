@@ -104,13 +104,13 @@ func (in *injector) injectAndUndo(ctx context.Context, fault scenario.Fault, pro
 		in.mutex.Lock()
 		defer in.mutex.Unlock()
 		for _, v := range processes {
-			if delete(in.faulted, v.name); fault.Action == scenario.Wipe {
+			if delete(in.faulted, v.name); fault.Action.ErasesReplica() {
 				in.wipedUntil[v.group] = in.run.getElapsed() + wipeReportDelay
 			}
 		}
 	}()
-	if fault.Action == scenario.TransferLeadership {
-		if _, err := in.run.admin.TransferLeadership(ctx, processes[0].group, ""); ctx.Err() == nil {
+	if fault.Action.IsOperatorCommand() {
+		if err := in.runOperatorCommand(ctx, fault.Action, processes[0]); ctx.Err() == nil {
 			return err
 		}
 		return nil
@@ -123,6 +123,14 @@ func (in *injector) injectAndUndo(ctx context.Context, fault scenario.Fault, pro
 	err := applyToAll(steps[0], processes)
 	_ = sleep(ctx, undoAt-in.run.getElapsed()) // The end of the run undoes the fault early.
 	return errors.Join(err, applyToAll(steps[1], processes))
+}
+
+func (in *injector) runOperatorCommand(ctx context.Context, action scenario.FaultAction, target affectedProcess) error {
+	if action == scenario.Replace {
+		return in.run.admin.ReplaceNode(ctx, target.name, "")
+	}
+	_, err := in.run.admin.TransferLeadership(ctx, target.group, "")
+	return err
 }
 
 // applyToAll runs step on all processes at once.
@@ -146,7 +154,7 @@ func (in *injector) claimProcesses(ctx context.Context, fault scenario.Fault, ra
 	}
 	status, err := in.run.admin.GetStatus(callContext)
 	if err != nil {
-		if ctx.Err() != nil || fault.Action == scenario.Wipe || fault.Target == scenario.CatalogLeader {
+		if ctx.Err() != nil || fault.Action.ErasesReplica() || fault.Target == scenario.CatalogLeader {
 			return nil
 		}
 		status = *in.run.observer.status.Load()
@@ -156,7 +164,9 @@ func (in *injector) claimProcesses(ctx context.Context, fault scenario.Fault, ra
 	defer in.mutex.Unlock()
 	candidateCount := len(processes)
 	processes = slices.DeleteFunc(processes, func(v affectedProcess) bool {
-		return v.name == "" || in.faulted[v.name] || fault.Action == scenario.Wipe && !in.canWipe(status, v.group)
+		isUnsafe := fault.Action.ErasesReplica() && !in.canWipe(status, v.group)
+		lacksSpare := fault.Action == scenario.Replace && !hasSpare(status, v.group)
+		return v.name == "" || in.faulted[v.name] || isUnsafe || lacksSpare
 	})
 	switch {
 	case len(processes) == 0 || fault.Target == scenario.AllNodes && len(processes) < candidateCount:
@@ -165,7 +175,7 @@ func (in *injector) claimProcesses(ctx context.Context, fault scenario.Fault, ra
 		processes = []affectedProcess{processes[random.IntN(len(processes))]}
 	}
 	for _, v := range processes {
-		if in.faulted[v.name] = true; fault.Action == scenario.Wipe {
+		if in.faulted[v.name] = true; fault.Action.ErasesReplica() {
 			in.wipedUntil[v.group] = scenario.Never
 		}
 	}
@@ -176,6 +186,12 @@ func (in *injector) canWipe(status admin.Status, id keyspace.GroupID) bool {
 	group, isFound := status.FindGroup(id)
 	return isFound && in.run.getElapsed() >= in.wipedUntil[id] &&
 		!slices.ContainsFunc(group.Replicas, func(replica admin.ReplicaStatus) bool { return replica.State != admin.ReplicaVoter })
+}
+
+func hasSpare(status admin.Status, id keyspace.GroupID) bool {
+	return slices.ContainsFunc(status.Spares, func(spare admin.SpareStatus) bool {
+		return spare.Up && spare.Catalog == (id == keyspace.CatalogGroup)
+	})
 }
 
 // listCandidates returns the processes that target can mean. A name is empty for a missing leader.

@@ -156,7 +156,7 @@ func (o *Options) normalize(target Target, played *scenario.Scenario) error {
 		return fmt.Errorf("shard %d of %d does not exist; shards count from 0", o.Shard.Index, o.Shard.Count)
 	case o.Shard.Count > 1 && o.StartAt.IsZero():
 		return errors.New("shards need a common start time (--start-at)")
-	case target.Local == nil && o.Shard.Index == 0 && slices.ContainsFunc(played.Faults, func(fault scenario.Fault) bool { return fault.Action != scenario.TransferLeadership }):
+	case target.Local == nil && o.Shard.Index == 0 && slices.ContainsFunc(played.Faults, func(fault scenario.Fault) bool { return !fault.Action.IsOperatorCommand() }):
 		return errors.New("the scenario's faults need a local cluster (--dir)")
 	}
 	o.SkipSetUp = o.SkipSetUp || o.Shard.Count > 1

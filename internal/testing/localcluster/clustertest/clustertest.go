@@ -30,12 +30,13 @@ func BuildExecutable(t testing.TB) string {
 }
 
 // BuildExecutableIn is [BuildExecutable] for TestMain. It writes the binary to directory.
-func BuildExecutableIn(directory string) (path string, err error) {
+func BuildExecutableIn(directory string, buildFlags ...string) (path string, err error) {
 	info, _ := debug.ReadBuildInfo()
 	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 	path = filepath.Join(directory, "hollowbrook")
-	output, err := exec.Command("go", "build", "-race="+strconv.FormatBool(race), "-ldflags=-w", "-o", path,
-		"github.com/hollowbrook/hollowbrook/cmd/hollowbrook").CombinedOutput()
+	arguments := append([]string{"build", "-race=" + strconv.FormatBool(race), "-ldflags=-w", "-o", path}, buildFlags...)
+	arguments = append(arguments, "github.com/hollowbrook/hollowbrook/cmd/hollowbrook")
+	output, err := exec.Command("go", arguments...).CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("go build: %w: %s", err, output)
 	}
