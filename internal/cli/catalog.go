@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"context"
-	"errors"
 	"net/http"
 
 	"github.com/spf13/cobra"
@@ -25,9 +23,7 @@ func newCatalogCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		ctx, stop := context.WithCancelCause(command.Context())
-		defer stop(nil)
-		config.OnFailure = stop
+		ctx := command.Context()
 		running, err := controller.Start(config)
 		if err != nil {
 			return explainStartError(err)
@@ -36,11 +32,7 @@ func newCatalogCommand() *cobra.Command {
 		if flags.httpAddress != "" {
 			page = dashboard.Start(ctx, admin.New(admin.Config{Endpoints: prepared.endpointList, Network: prepared.credentials.NewNetwork(transport.RoleRead)}))
 		}
-		err = prepared.serveUntilDone(ctx, running, page)
-		if command.Context().Err() == nil {
-			return errors.Join(context.Cause(ctx), err) // The replica has failed.
-		}
-		return err
+		return prepared.serveUntilDone(ctx, running, page)
 	}
 	return command
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/durable"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -145,7 +146,7 @@ func (m *stateMachine) RequestCheckpoint() {
 			return
 		}
 		m.controller.config.Logger.Error("cannot write the checkpoint", "error", err)
-		m.controller.disk.After(heartbeatInterval, func() { m.isCheckpointing.Store(false) })
+		m.controller.disk.After(timing.HeartbeatInterval, func() { m.isCheckpointing.Store(false) })
 	})
 }
 

@@ -21,7 +21,7 @@ func newClock(config serverconfig.Config) *clusterclock.Clock {
 
 // exchangeClock runs on the lookup executor, so that a reading never waits for the scheduler.
 func (c *Controller) exchangeClock(request *pb.ClockReading, reply func(*pb.ClockReading, error)) {
-	isMember := c.replica.Load() != nil
+	isMember := c.process.GetOpenedReplica() != nil
 	if isMember {
 		c.clock.Observe(serverconfig.DecodeClockReading(request))
 	}

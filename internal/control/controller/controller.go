@@ -10,7 +10,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
@@ -20,34 +19,30 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/process/identity"
+	"github.com/hollowbrook/hollowbrook/internal/process/lifecycle"
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 // Controller is a running catalog process.
 type Controller struct {
-	config serverconfig.Config
-	// executor owns every field that is not atomic.
+	config  serverconfig.Config
+	process *lifecycle.Process[replication.Replica]
+	// executor is that of process. It owns every field that is not atomic.
 	executor platform.Executor
 	// lookups serves clients, so that their number cannot delay the scheduler.
-	lookups   platform.Executor
-	disk      platform.Executor
-	directory *identity.Directory
-	mux       transport.Mux
-	listener  io.Closer
-	calls     *rpc.Client
-	catalog   *rpc.Group
-	metrics   *metrics
-	clock     *clusterclock.Clock
+	lookups platform.Executor
+	disk    platform.Executor
+	calls   *rpc.Client
+	metrics *metrics
+	clock   *clusterclock.Clock
 
 	incarnation uint64
 	// bootstrap is set if this incarnation created the catalog group.
 	bootstrap *pb.CatalogBootstrap
-	// replica and machine are nil unless the node is a member of the catalog group.
-	replica atomic.Pointer[replication.Replica]
+	// machine is nil unless the node has an open replica.
 	machine *stateMachine
 	// leader is nil unless the replica leads.
 	leader   *leader
@@ -57,12 +52,6 @@ type Controller struct {
 	replacementErrors map[string]string
 	// placementViolations holds, by group ID, the placement rule that the group's members break.
 	placementViolations map[uint32]string
-	// retiredReplicaID is the last replica that this incarnation erased. Stale peers may still list it.
-	retiredReplicaID uint64
-	// isLeaving is set while a retired replica shuts down.
-	isLeaving    bool
-	isStopping   atomic.Bool
-	isRegistered atomic.Bool
 }
 
 // Start opens the directory and listens. A node without a replica waits until it is initialized, or
@@ -83,30 +72,26 @@ func Start(config serverconfig.Config) (*Controller, error) {
 	if err := catalog.CheckNode(config.NewNodeRecord(identity.KindCatalog)); err != nil {
 		return nil, err
 	}
-	if c.directory, err = identity.Open(config.FS, config.Directory, identity.KindCatalog, config.Name); err != nil {
+	c.process, err = lifecycle.Open(config, lifecycle.Role[replication.Replica]{
+		Kind: identity.KindCatalog, StateDirectory: stateDirectory,
+		OpenReplica: c.openReplica, StartReplica: c.startReplica, StopReplica: c.stopReplica,
+		GetLog: func(replica *replication.Replica) *replication.Replica { return replica },
+	})
+	if err != nil {
 		return nil, err
 	}
-	config.Network.SetName(config.Name)
-	config.Network.SetClusterID(c.directory.Identity().ClusterID)
-	c.executor, c.disk = config.Platform.NewExecutor("control"), config.Platform.NewExecutor("checkpoint")
+	c.executor = c.process.Executor
+	c.calls = c.process.Client
+	c.disk = config.Platform.NewExecutor("checkpoint")
 	c.lookups = config.Platform.NewPool("lookup", max(config.Platform.CoreCount()/4, 1))
-	c.calls = rpc.NewClient(config.Platform, config.Network, c.executor)
-	c.catalog = rpc.NewGroup(c.calls, c.listPeerAddresses(), callTimeout)
-	if c.listener, err = config.Network.Listen(config.ListenAddress, &c.mux); err != nil {
-		return nil, errors.Join(err, c.release())
-	}
-	var replica *replication.Replica
-	if c.directory.Identity().ReplicaID != 0 {
-		if replica, err = c.openReplica(); err != nil {
-			return nil, errors.Join(err, c.listener.Close(), c.release())
-		}
+	if err := c.process.Start(); err != nil {
+		c.closeExecutors()
+		return nil, err
 	}
 	c.executor.Submit(func() {
-		if replica != nil {
-			replica.Start()
-		}
-		c.registerMethods(rpc.NewAuditedServer(&c.mux, config.Logger))
-		c.sendHeartbeat()
+		c.registerMethods(c.process.Server)
+		c.discoverPeers()
+		platform.Repeat(c.executor, lifecycle.WaitingInterval, c.discoverPeers)
 		platform.Repeat(c.executor, tickInterval, c.tick)
 	})
 	return c, nil
@@ -114,18 +99,11 @@ func Start(config serverconfig.Config) (*Controller, error) {
 
 // Ready reports whether the node's replica has recovered and knows a leader, or the node is a
 // registered spare.
-func (c *Controller) Ready() bool {
-	replica := c.replica.Load()
-	if replica == nil || c.isStopping.Load() {
-		return c.isRegistered.Load() && !c.isStopping.Load()
-	}
-	status := replica.Status()
-	return !status.Suspect && status.LeaderID != 0
-}
+func (c *Controller) Ready() bool { return c.process.Ready() }
 
 // IsLeader reports whether the node leads the catalog, as far as it knows.
 func (c *Controller) IsLeader() bool {
-	replica := c.replica.Load()
+	replica := c.process.GetOpenedReplica()
 	return replica != nil && replica.Status().IsLeader
 }
 
@@ -140,43 +118,15 @@ func (c *Controller) View() *catalog.View {
 
 // Shutdown hands over leadership, closes the directory and calls done. Call it once.
 func (c *Controller) Shutdown(done func()) {
-	c.isStopping.Store(true)
-	c.executor.Submit(func() {
-		if c.isLeaving {
-			c.executor.After(tickInterval, func() { c.Shutdown(done) })
-			return
-		}
-		c.stopReplica(func() {
-			if err := errors.Join(c.listener.Close(), c.release()); err != nil {
-				c.config.Logger.Warn("shutdown was not clean", "error", err)
-			}
-			done()
-		})
+	c.process.Shutdown(func() {
+		c.closeExecutors()
+		done()
 	})
 }
 
-// stopReplica runs done on the executor once nothing writes to the replica's files.
-func (c *Controller) stopReplica(done func()) {
-	replica := c.replica.Load()
-	if replica == nil {
-		done()
-		return
-	}
-	finish := func() {
-		c.leader, c.machine = nil, nil
-		c.replica.Store(nil)
-		c.routes.Store(nil)
-		done()
-	}
-	replica.Shutdown(func() { c.disk.Submit(func() { c.executor.Submit(finish) }) })
-}
-
-func (c *Controller) release() error {
-	c.calls.Close()
+func (c *Controller) closeExecutors() {
 	c.lookups.Close()
 	c.disk.Close()
-	c.executor.Close()
-	return c.directory.Close()
 }
 
 func (c *Controller) registerMethods(server *rpc.Server) {
@@ -185,7 +135,6 @@ func (c *Controller) registerMethods(server *rpc.Server) {
 	c.registerGatewayMethods(server)
 	rpc.Handle(server, api.DescribeProcess, c.executor, c.describeProcess)
 	rpc.Handle(server, api.BootstrapCatalog, c.executor, c.bootstrapCatalog)
-	rpc.Handle(server, api.ForceReplica, c.executor, c.forceReplica)
 
 	handleOnLeader(c, server, api.RegisterNode, (*leader).registerNode)
 	handleOnLeader(c, server, api.ReportGroup, (*leader).reportGroup)
@@ -229,7 +178,7 @@ func (o observer) HandleLeadership(leadership replication.Leadership) {
 		o.leader = nil
 	}
 	if leadership.LeaderAddress != "" {
-		o.catalog.Prefer(leadership.LeaderAddress)
+		o.process.Catalog.Prefer(leadership.LeaderAddress)
 	}
 	if leadership.IsLeader && o.leader == nil {
 		o.config.Logger.Info("leading the catalog", "term", leadership.Term, "version", o.View().Version())
@@ -243,16 +192,10 @@ func (o observer) HandleProposalFailure(tag any, err error) {
 	}
 }
 
-func (o observer) HandleFailure(err error) { o.fail(err) }
-
-func (c *Controller) fail(err error) {
-	c.config.Logger.Error("the catalog replica has stopped", "error", err)
-	c.isStopping.Store(true)
-	c.leader = nil
-	c.routes.Store(nil)
-	if c.config.OnFailure != nil {
-		c.config.OnFailure(err)
-	}
+func (o observer) HandleFailure(err error) {
+	o.leader = nil
+	o.routes.Store(nil)
+	o.process.HandleFailure(o.process.GetOpenedReplica(), err)
 }
 
 // resultFunc receives the outcome of a proposed command. It is the proposal's tag.

@@ -52,7 +52,7 @@ func handleOnLeader[Request, Response proto.Message](
 }
 
 func (c *Controller) describeMissingLeader() error {
-	replica := c.replica.Load()
+	replica := c.process.GetOpenedReplica()
 	if replica == nil {
 		return rpc.Errorf(rpc.CodeUnavailable, "%s is no member of a catalog; a new cluster needs \"hollowbrook init\"", c.config.Name)
 	}

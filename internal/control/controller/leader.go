@@ -65,7 +65,7 @@ type proposalKey struct {
 // startTerm tells every group the new term at once, so that its next window is evidence.
 func (c *Controller) startTerm(term uint64) {
 	l := &leader{
-		Controller: c, replica: c.replica.Load(), view: c.View(), term: term, startedAt: c.config.Platform.Monotonic(),
+		Controller: c, replica: c.process.GetOpenedReplica(), view: c.View(), term: term, startedAt: c.config.Platform.Monotonic(),
 		groups: map[keyspace.GroupID]*groupState{}, nodes: map[string]nodeState{}, pendingProposals: map[proposalKey]bool{},
 		handoffs: handoffTracker{progress: map[keyspace.RouteID]*handoffProgress{}},
 	}
@@ -90,7 +90,7 @@ func (l *leader) initializeCatalog() {
 	}
 	command := l.bootstrap.GetInitialize()
 	if command == nil {
-		stored := l.directory.Identity()
+		stored := l.process.Directory.Identity()
 		command = &pb.InitializeCatalog{ClusterId: stored.ClusterID, Settings: &pb.ClusterSettings{ReplacementDelayMs: admin.DefaultReplacementDelay.Milliseconds()}}
 		for _, member := range stored.Members {
 			command.Nodes = append(command.Nodes, &pb.NodeRecord{Name: member.Name, Address: member.Address, Catalog: true})

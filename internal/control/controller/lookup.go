@@ -84,7 +84,7 @@ func (p *routePage) add(route keyspace.Route) bool {
 
 func (c *Controller) lookupRoutes(request *pb.LookupRoutesRequest, reply func(*pb.LookupRoutesResponse, error)) {
 	c.metrics.lookups.Inc()
-	snapshot, replica := c.routes.Load(), c.replica.Load()
+	snapshot, replica := c.routes.Load(), c.process.GetOpenedReplica()
 	switch {
 	case len(request.ExtraKeys) > maxLookupKeyCount:
 		reply(nil, rpc.Errorf(rpc.CodeInvalidArgument, "the lookup has %d extra keys, the limit is %d", len(request.ExtraKeys), maxLookupKeyCount))

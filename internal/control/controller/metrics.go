@@ -80,7 +80,7 @@ func newMetrics(registerer prometheus.Registerer, getCommitIndex func() float64)
 
 // getCommitIndex may be called from any goroutine. It returns 0 without a replica.
 func (c *Controller) getCommitIndex() float64 {
-	if replica := c.replica.Load(); replica != nil {
+	if replica := c.process.GetOpenedReplica(); replica != nil {
 		return float64(replica.Status().CommitIndex)
 	}
 	return 0

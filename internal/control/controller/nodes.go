@@ -110,6 +110,7 @@ func (l *leader) checkRegistration(request *pb.RegisterNodeRequest) error {
 
 func (l *leader) newAssignment(request *pb.RegisterNodeRequest) (*pb.NodeAssignment, error) {
 	assignment := &pb.NodeAssignment{ClusterId: l.view.ClusterID(), CatalogAddresses: listAddresses(catalog.ListReplicas(l.view.GetGroup(keyspace.CatalogGroup)))}
+	assignment.ClusterVersion = l.view.Settings().GetClusterVersion()
 	member, record := l.view.FindReplica(request.Node.Name)
 	switch {
 	case request.ReplicaId != 0 && request.ReplicaId != member.GetReplicaId():

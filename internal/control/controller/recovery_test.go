@@ -60,7 +60,7 @@ func newCheckpointedCluster(t *testing.T) (c *testCluster, version uint64) {
 		version = c.split(0, keys...)
 	}
 	c.RunFor(3 * time.Second)
-	require.Greater(t, c.processes["catalog-a"].controller.replica.Load().Status().FirstIndex, uint64(2))
+	require.Greater(t, c.processes["catalog-a"].controller.process.GetOpenedReplica().Status().FirstIndex, uint64(2))
 	return c, version
 }
 
@@ -94,7 +94,7 @@ func TestCatalogNodeRecoversFromDiskLoss(t *testing.T) {
 			require.Equal(t, version, c.waitUntilHealthy().Catalog.Version)
 			recovered := c.processes["catalog-a"].controller
 			require.Equal(t, 3001, recovered.View().Routes().Len())
-			require.Positive(t, recovered.replica.Load().Status().InstalledSnapshotCount)
+			require.Positive(t, recovered.process.GetOpenedReplica().Status().InstalledSnapshotCount)
 			require.True(t, recovered.Ready())
 		})
 	}
@@ -154,13 +154,13 @@ func TestLossAndReturnOfAZoneTakeFewCommits(t *testing.T) {
 		names = append(names, fmt.Sprint("n", group, "b"))
 	}
 	for index, change := range []func(...string){c.kill, c.start} {
-		commitIndex := leader.replica.Load().Status().CommitIndex
+		commitIndex := leader.process.GetOpenedReplica().Status().CommitIndex
 		change(names...)
 		c.RunFor(5 * time.Second)
 		for _, name := range names {
 			require.Equal(t, index == 0, leader.View().GetNode(name).DownSinceMs != 0, name)
 		}
-		require.LessOrEqual(t, leader.replica.Load().Status().CommitIndex-commitIndex, uint64(3))
+		require.LessOrEqual(t, leader.process.GetOpenedReplica().Status().CommitIndex-commitIndex, uint64(3))
 	}
 }
 

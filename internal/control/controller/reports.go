@@ -98,7 +98,7 @@ func (l *leader) reportGroup(report *pb.GroupReport, reply func(*pb.GroupDirecti
 func (l *leader) reportCatalogGroup() {
 	status, record := l.replica.Status(), l.view.GetGroup(keyspace.CatalogGroup)
 	l.storeReport(record, &pb.GroupReport{
-		GroupTerm: l.term, LeaderReplicaId: l.directory.Identity().ReplicaID, Replicas: serverconfig.NewReplicaReports(status), RemovedReplicaIds: status.RemovedIDs,
+		GroupTerm: l.term, LeaderReplicaId: l.process.Directory.Identity().ReplicaID, Replicas: serverconfig.NewReplicaReports(status), RemovedReplicaIds: status.RemovedIDs,
 	})
 	l.replica.SetDesiredMembers(listDesiredVoters(record))
 }

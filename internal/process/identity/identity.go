@@ -24,7 +24,8 @@ import (
 )
 
 const (
-	formatVersion = 1
+	// Version 2 has the fields of version 1. It keeps a build of version 1 from opening newer files.
+	formatVersion = 2
 	maxFileSize   = 1 << 20
 
 	identityFile  = "identity.json"
@@ -47,6 +48,8 @@ type Identity struct {
 	Name string `json:"name"`
 	// ClusterID is 0 until the process has joined a cluster.
 	ClusterID uint64 `json:"cluster_id,string"`
+	// ClusterVersion is the highest version that the catalog has named. The directory may hold its formats.
+	ClusterVersion uint32 `json:"cluster_version,omitempty"`
 	// ReplicaID is 0 unless the directory holds a replica of Group, which Members help it to find.
 	ReplicaID        uint64           `json:"replica_id"`
 	Group            keyspace.GroupID `json:"group"`
@@ -82,7 +85,9 @@ func Open(fileSystem vfs.FS, path string, kind Kind, name string) (*Directory, e
 	switch err = d.load(); {
 	case errors.Is(err, fs.ErrNotExist):
 		err = d.Save(Identity{Kind: kind, Name: name})
-	case err == nil && (d.identity.Kind != kind || d.identity.Name != name):
+	case err == nil && d.identity.Kind == kind && d.identity.Name == name:
+		err = d.Save(d.identity) // Rewrites an older format.
+	case err == nil:
 		err = fmt.Errorf("it belongs to %s node %q, not to %s node %q", d.identity.Kind, d.identity.Name, kind, name)
 	}
 	if err == nil {
@@ -152,13 +157,15 @@ func (d *Directory) load() error {
 	}
 	var stored envelope
 	err = json.Unmarshal(contents, &stored)
-	if err == nil && stored.FormatVersion != formatVersion {
-		return fmt.Errorf("%s has format version %d, this build reads version %d", identityFile, stored.FormatVersion, formatVersion)
+	if err == nil && (stored.FormatVersion < 1 || stored.FormatVersion > formatVersion) {
+		return fmt.Errorf("%s has format version %d, this build reads versions up to %d", identityFile, stored.FormatVersion, formatVersion)
 	}
 	if err != nil || crc32.ChecksumIEEE(stored.Identity) != stored.Checksum || json.Unmarshal(stored.Identity, &d.identity) != nil {
 		return fmt.Errorf("%s is damaged; empty the directory, and the node recovers from its group", identityFile)
 	}
-	d.encoded = stored.Identity
+	if stored.FormatVersion == formatVersion {
+		d.encoded = stored.Identity
+	}
 	return nil
 }
 

@@ -49,7 +49,7 @@ func TestForeignOrDamagedIdentityIsRefused(t *testing.T) {
 	}{
 		{KindStorage, "node-2", "", "", `belongs to storage node "node-1"`},
 		{KindCatalog, "node-1", "", "", "not to catalog node"},
-		{KindStorage, "node-1", `"format_version":1`, `"format_version":2`, "format version 2"},
+		{KindStorage, "node-1", `"format_version":2`, `"format_version":3`, "format version 3"},
 		{KindStorage, "node-1", `"replica_id":0`, `"replica_id":1`, "damaged"},
 		{KindStorage, "node-1", "}}", "", "damaged"},
 	} {

@@ -44,8 +44,7 @@ type Config struct {
 	Registerer prometheus.Registerer
 	// LogLimits bounds the Raft log. Its zero fields select defaults.
 	LogLimits replication.Limits
-	// OnFailure, if set, receives each error that stops the replica. A storage node then restarts
-	// its replica; a catalog process should exit.
+	// OnFailure, if set, receives each error that stops the replica, which is then restarted.
 	OnFailure func(error)
 }
 

@@ -35,12 +35,12 @@ type backupService struct {
 func startBackupService(n *Node) *backupService {
 	host := n.config.Platform
 	b := &backupService{node: n, reader: host.NewExecutor("backup-read"), barrier: host.NewExecutor("backup")}
-	rpc.Handle(n.server, api.PauseLog, b.barrier, b.pauseLog)
-	rpc.Handle(n.server, api.MarkLog, b.barrier, b.markLog)
-	rpc.Handle(n.server, api.ReleasePin, b.barrier, b.releasePin)
-	rpc.Handle(n.server, api.RestoreIdempotency, b.barrier, b.restoreIdempotency)
-	rpc.Handle(n.server, api.DescribePin, b.reader, b.describePin)
-	rpc.Handle(n.server, api.ReadPin, b.reader, b.readPin)
+	rpc.Handle(n.process.Server, api.PauseLog, b.barrier, b.pauseLog)
+	rpc.Handle(n.process.Server, api.MarkLog, b.barrier, b.markLog)
+	rpc.Handle(n.process.Server, api.ReleasePin, b.barrier, b.releasePin)
+	rpc.Handle(n.process.Server, api.RestoreIdempotency, b.barrier, b.restoreIdempotency)
+	rpc.Handle(n.process.Server, api.DescribePin, b.reader, b.describePin)
+	rpc.Handle(n.process.Server, api.ReadPin, b.reader, b.readPin)
 	return b
 }
 
@@ -51,7 +51,7 @@ func (b *backupService) close() {
 
 // getReplica returns the node's replica of group. The caller's addresses may be stale.
 func (b *backupService) getReplica(group uint32) (*replica, error) {
-	r := b.node.replica.Load()
+	r := b.node.process.GetRunningReplica()
 	if r == nil || r.group != keyspace.GroupID(group) {
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "node %s runs no replica of group %d", b.node.config.Name, group)
 	}

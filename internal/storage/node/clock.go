@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
+	"github.com/hollowbrook/hollowbrook/internal/process/lifecycle"
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
@@ -13,22 +14,22 @@ import (
 // exchangeClock follows the catalog's time, and repeats. A replica that has a leader follows that
 // leader instead, so the catalog answers about one node of each group.
 func (n *Node) exchangeClock() {
-	if log := n.getLog(); log != nil && !log.Status().IsLeader && log.Status().LeaderID != 0 {
-		n.executor.After(clusterclock.ExchangeInterval, n.exchangeClock)
+	if log := n.process.GetLog(); log != nil && !log.Status().IsLeader && log.Status().LeaderID != 0 {
+		n.process.Executor.After(clusterclock.ExchangeInterval, n.exchangeClock)
 		return
 	}
 	request := serverconfig.EncodeClockReading(n.clock.Read())
 	handleReply := func(reading *pb.ClockReading, err error) {
-		delay := waitingRegistrationInterval
+		delay := lifecycle.WaitingInterval
 		if err == nil {
 			n.clock.Follow(serverconfig.DecodeClockReading(reading))
 			delay = clusterclock.ExchangeInterval
 		}
-		if !n.isShuttingDown.Load() {
-			n.executor.After(delay, n.exchangeClock)
+		if !n.process.IsShuttingDown() {
+			n.process.Executor.After(delay, n.exchangeClock)
 		}
 	}
-	rpc.CallGroup(n.catalog, api.ExchangeClock, request, clusterclock.ExchangeInterval, handleReply)
+	rpc.CallGroup(n.process.Catalog, api.ExchangeClock, request, clusterclock.ExchangeInterval, handleReply)
 }
 
 // getLogTime returns the log time that the group's next entry would have, in Unix milliseconds.

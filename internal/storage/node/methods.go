@@ -11,21 +11,20 @@ import (
 
 // registerMethods serves the calls that outlive a replica.
 func (n *Node) registerMethods() {
-	rpc.Handle(n.server, api.DescribeProcess, n.executor, n.describeProcess)
-	rpc.Handle(n.server, api.ForceReplica, n.executor, n.forceReplica)
-	rpc.Handle(n.server, api.DirectGroup, n.executor, n.directGroup)
-	rpc.Handle(n.server, api.RaiseRevision, n.executor, n.raiseRevision)
-	rpc.Handle(n.server, api.LookupRoutes, n.executor, n.referToCatalog)
+	rpc.Handle(n.process.Server, api.DescribeProcess, n.process.Executor, n.describeProcess)
+	rpc.Handle(n.process.Server, api.DirectGroup, n.process.Executor, n.directGroup)
+	rpc.Handle(n.process.Server, api.RaiseRevision, n.process.Executor, n.raiseRevision)
+	rpc.Handle(n.process.Server, api.LookupRoutes, n.process.Executor, n.referToCatalog)
 }
 
 // referToCatalog names the catalog node that answers this node, for a client that has lost the catalog.
 func (n *Node) referToCatalog(_ *pb.LookupRoutesRequest, reply func(*pb.LookupRoutesResponse, error)) {
-	reply(nil, rpc.NewNotLeaderError(n.catalog.Preferred()))
+	reply(nil, rpc.NewNotLeaderError(n.process.Catalog.Preferred()))
 }
 
 // getLeadingReplica returns the node's replica, or the error for a caller that needs the leader.
 func (n *Node) getLeadingReplica() (*replica, error) {
-	r := n.replica.Load()
+	r := n.process.GetRunningReplica()
 	if r == nil {
 		return nil, rpc.NewNotLeaderError("")
 	}
@@ -36,23 +35,7 @@ func (n *Node) getLeadingReplica() (*replica, error) {
 }
 
 func (n *Node) describeProcess(_ *pb.DescribeProcessRequest, reply func(*pb.ProcessDescription, error)) {
-	stored := n.directory.Identity()
-	description := &pb.ProcessDescription{
-		Node: n.config.NewNodeRecord(stored.Kind), ClusterId: stored.ClusterID, ReplicaId: stored.ReplicaID, Group: uint32(stored.Group), Suspect: stored.ReplicaID != 0,
-	}
-	if r := n.replica.Load(); r != nil {
-		status := r.log.Status()
-		description.Term, description.LastIndex = status.Term, status.LastIndex
-		description.Suspect, description.LeaderReplicaId = status.Suspect, status.LeaderID
-		for _, member := range status.Members {
-			description.Members = append(description.Members, member.Member)
-		}
-	}
-	reply(description, nil)
-}
-
-func (n *Node) forceReplica(request *pb.ForceReplicaRequest, reply func(*pb.ForceReplicaResponse, error)) {
-	n.config.ForceReplica(n.getLog(), request, reply)
+	reply(n.process.Describe(), nil)
 }
 
 func (n *Node) directGroup(directive *pb.GroupDirective, reply func(*pb.DirectGroupResponse, error)) {

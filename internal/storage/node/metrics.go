@@ -21,16 +21,16 @@ var classNames = [...]string{admission.Writes: "write", admission.Reads: "read"}
 // counters of a replica restart with it.
 type metrics struct {
 	node      *Node
-	failures  prometheus.Counter
 	rebuilds  prometheus.Counter
 	scrub     *scrub.Metrics
 	latencies [len(classNames)]prometheus.Observer
 }
 
 func registerMetrics(n *Node) (*metrics, error) {
-	m := &metrics{node: n, failures: prometheus.NewCounter(prometheus.CounterOpts{
+	m := &metrics{node: n}
+	failures := prometheus.NewCounterFunc(prometheus.CounterOpts{
 		Name: metricPrefix + "replica_failures_total", Help: "Errors after which the replica was restarted.",
-	})}
+	}, func() float64 { return float64(n.process.GetFailureCount()) })
 	m.rebuilds = prometheus.NewCounter(prometheus.CounterOpts{
 		Name: metricPrefix + "replica_rebuilds_total", Help: "Times that the replica's data was discarded as wrong.",
 	})
@@ -44,7 +44,7 @@ func registerMetrics(n *Node) (*metrics, error) {
 	registerer := n.config.Registerer
 	var err error
 	m.scrub, err = scrub.RegisterMetrics(registerer)
-	return m, errors.Join(err, registerer.Register(m.failures), registerer.Register(m.rebuilds),
+	return m, errors.Join(err, registerer.Register(failures), registerer.Register(m.rebuilds),
 		registerer.Register(latency), registerer.Register(m))
 }
 
@@ -64,7 +64,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		out.writeGauge("disk_free_bytes", "Free space on the data directory's file system.", float64(usage.AvailBytes))
 		out.writeGauge("disk_total_bytes", "Size of the data directory's file system.", float64(usage.TotalBytes))
 	}
-	r := n.replica.Load()
+	r := n.process.GetRunningReplica()
 	if r == nil {
 		out.writeGauge("group", groupHelp, 0)
 		return

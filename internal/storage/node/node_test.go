@@ -79,10 +79,10 @@ func TestFailedReplicaRestarts(t *testing.T) {
 	c := startCluster(t, func(config *Config) { config.OnFailure = func(err error) { failures = append(failures, err) } })
 	c.increment(5)
 	m := c.getLeader()
-	failed, injected := m.node.replica.Load(), errors.New("injected")
+	failed, injected := m.node.process.GetRunningReplica(), errors.New("injected")
 	failed.HandleFailure(injected)
 	failed.HandleFailure(injected)
-	c.waitUntil(func() bool { return m.node.replica.Load() != failed && m.node.Ready() })
+	c.waitUntil(func() bool { return m.node.process.GetRunningReplica() != failed && m.node.Ready() })
 	require.Equal(t, []error{injected}, failures)
 	require.Equal(t, 6, c.increment(1))
 }

@@ -19,16 +19,16 @@ func (r *replica) requestRebuild(cause error) {
 	}
 	r.node.config.Logger.Error("the replica stops serving, and is rebuilt once its peers are healthy", "error", cause)
 	r.log.Disqualify()
-	r.node.executor.After(rebuildPollInterval, func() { r.advanceRebuild(cause) })
+	r.node.process.Executor.After(rebuildPollInterval, func() { r.advanceRebuild(cause) })
 }
 
 func (r *replica) advanceRebuild(cause error) {
 	switch {
-	case r.node.replica.Load() != r:
+	case r.node.process.GetRunningReplica() != r:
 	case r.log.Status().CanRebuild:
 		r.node.metrics.rebuilds.Inc()
 		r.store.Discard(cause)
 	default:
-		r.node.executor.After(rebuildPollInterval, func() { r.advanceRebuild(cause) })
+		r.node.process.Executor.After(rebuildPollInterval, func() { r.advanceRebuild(cause) })
 	}
 }

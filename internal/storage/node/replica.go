@@ -8,6 +8,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/process/identity"
+	"github.com/hollowbrook/hollowbrook/internal/process/lifecycle"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -44,7 +45,7 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 	r.leadership.Store(&replication.Leadership{})
 	var err error
 	r.store, err = store.Open(store.Config{
-		Platform: config.Platform, FS: config.FS, Directory: n.directory.Join(storeDirectory), Group: r.group,
+		Platform: config.Platform, FS: config.FS, Directory: n.process.Directory.Join(storeDirectory), Group: r.group,
 		MemoryBudget: getStoreBudget(config.MemoryBudget), Logger: logger,
 		OnOwnershipChange: r.handleOwnershipChange, OnCorruption: r.HandleFailure,
 		OnScrubRound: func() { r.scrub.NotifyRound() },
@@ -52,7 +53,7 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.applier, r.reporter = config.Platform.NewExecutor("apply"), newReporter(r, n.getCatalogAddresses())
+	r.applier, r.reporter = config.Platform.NewExecutor("apply"), newReporter(r, n.process.ListCatalogAddresses())
 	r.data = datapath.New(datapath.Config{
 		Platform: config.Platform, Group: r.group, Store: r.store, Sampler: r.reporter.sampler, Logger: logger,
 		Pull: func(key []byte) { r.handoff.Pull(key) }, Fetch: func(key, operations []byte, done func()) { r.handoff.Fetch(key, operations, done) },
@@ -61,7 +62,7 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 		ReadsShareWrites: config.ReadsShareWrites,
 	})
 	r.log, err = replication.Open(replication.Config{
-		Platform: config.Platform, Network: config.Network, Mux: n.mux, FS: config.FS, Directory: n.directory.Join(logDirectory),
+		Platform: config.Platform, Network: config.Network, Mux: n.process.Mux, FS: config.FS, Directory: n.process.Directory.Join(lifecycle.LogDirectory),
 		Group: uint32(r.group), ReplicaID: r.id, Address: config.AdvertiseAddress, Members: stored.Members,
 		StateMachine: timedStore{r.store}, ApplyExecutor: r.applier, Observer: r, Source: r.data,
 		Logger: config.Logger, Limits: config.LogLimits,
@@ -78,23 +79,23 @@ func (r *replica) start() {
 	config := r.node.config
 	r.data.Start(r.log)
 	r.handoff = handoff.Start(handoff.Config{
-		Platform: config.Platform, Network: config.Network, Server: r.node.server, Replica: r,
+		Platform: config.Platform, Network: config.Network, Server: r.node.process.Server, Replica: r,
 		Logger: config.Logger.With("group", r.group), RequestReport: r.reporter.requestReport,
 	})
 	r.scrub = scrub.Start(scrub.Config{
-		Platform: config.Platform, Network: config.Network, Server: r.node.server, ReplicaID: r.id, Store: r.store,
+		Platform: config.Platform, Network: config.Network, Server: r.node.process.Server, ReplicaID: r.id, Store: r.store,
 		Log: r.log, Logger: config.Logger.With("group", r.group), Metrics: r.node.metrics.scrub,
 		RequestRebuild: r.requestRebuild, RoundInterval: config.ScrubInterval,
 	})
 	r.reporter.start()
-	r.node.mux.Register(transport.KindData, transport.RoleRead, r.data)
+	r.node.process.Mux.Register(transport.KindData, transport.RoleRead, r.data)
 	r.log.Start()
 }
 
 // stop hands over leadership, closes the files and runs done on the node's executor.
 func (r *replica) stop(done func()) {
 	r.log.Shutdown(func() {
-		r.node.executor.Submit(func() {
+		r.node.process.Executor.Submit(func() {
 			r.handoff.Close()
 			r.scrub.Close()
 			if err := r.closeParts(); err != nil {
@@ -110,6 +111,10 @@ func (r *replica) closeParts() error {
 	r.reporter.close()
 	r.applier.Close()
 	return r.store.Close()
+}
+
+func (r *replica) handleAssignment(*pb.NodeAssignment) {
+	r.reporter.catalog.SetAddresses(r.node.process.ListCatalogAddresses())
 }
 
 func (r *replica) handleOwnershipChange(*ownership.State) {
@@ -143,7 +148,7 @@ type failable interface{ Fail(err error) }
 func (*replica) HandleProposalFailure(tag any, err error) { tag.(failable).Fail(err) }
 
 // HandleFailure implements [replication.Observer].
-func (r *replica) HandleFailure(err error) { r.node.handleFailure(r, err) }
+func (r *replica) HandleFailure(err error) { r.node.process.HandleFailure(r, err) }
 
 // completion is the tag of a proposal that holds no client operations.
 type completion func(releaseRecord []byte, err error)

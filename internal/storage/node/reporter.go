@@ -9,6 +9,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/process/lifecycle"
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
@@ -57,7 +58,7 @@ func newReporter(r *replica, catalogAddresses []string) *reporter {
 	config := r.node.config
 	p := &reporter{replica: r, platform: config.Platform, executor: config.Platform.NewExecutor("report")}
 	p.client = rpc.NewClient(config.Platform, config.Network, p.executor)
-	p.catalog = rpc.NewGroup(p.client, catalogAddresses, catalogAttemptTimeout)
+	p.catalog = rpc.NewGroup(p.client, catalogAddresses, lifecycle.CatalogAttemptTimeout)
 	// A size that cannot be measured only delays a split by size; the store reports its own failures.
 	p.sampler = sampler.New(sampler.Config{
 		Group: r.group, Seed: config.Platform.Random(), CoreCount: config.Platform.CoreCount(), CapacityLimit: float64(config.CapacityLimit),

@@ -61,13 +61,13 @@ func (c *scrubCluster) plantDivergence(valueByMachine map[*machine]string) {
 	c.world.RunFor(time.Second)
 	var position replication.Position
 	c.waitUntil(func() bool {
-		status := c.getLeader().node.getLog().Status()
+		status := c.getLeader().node.process.GetLog().Status()
 		position = replication.Position{Index: status.AppliedIndex, Term: status.Term}
 		return !slices.ContainsFunc(c.machines[:3], func(m *machine) bool {
-			return m.process.IsAlive() && m.node.getLog().Status().AppliedIndex != status.LastIndex
+			return m.process.IsAlive() && m.node.process.GetLog().Status().AppliedIndex != status.LastIndex
 		})
 	})
-	session := wire.SessionID{Birth: c.getLeader().node.replica.Load().store.LogTime(), Random: 1}
+	session := wire.SessionID{Birth: c.getLeader().node.process.GetRunningReplica().store.LogTime(), Random: 1}
 	for _, m := range c.machines[:3] {
 		if !m.process.IsAlive() {
 			continue
@@ -81,7 +81,7 @@ func (c *scrubCluster) plantDivergence(valueByMachine map[*machine]string) {
 		put := wire.Operation{Opcode: wire.OpPut, Sequence: 1, Key: []byte("key050+"), Value: []byte(value)}
 		builder.AppendOperations(put.Append(nil))
 		entry := replication.Entry{Position: position, Data: builder.Bytes()}
-		require.NoError(c.t, m.node.replica.Load().store.Apply(entry))
+		require.NoError(c.t, m.node.process.GetRunningReplica().store.Apply(entry))
 	}
 }
 
@@ -108,7 +108,7 @@ func TestDivergedReplicaIsRebuilt(t *testing.T) {
 		c.plantDivergence(map[*machine]string{diverged: "wrong"})
 		c.increment(1)
 		for _, m := range c.machines[:3] { // The log lacks the planted record, so the rebuild needs a later snapshot.
-			m.node.replica.Load().store.RequestCheckpoint()
+			m.node.process.GetRunningReplica().store.RequestCheckpoint()
 		}
 		c.waitUntil(func() bool { return len(c.failures) > 0 })
 		require.ErrorContains(t, c.failures[0], "the other replicas contradict")
@@ -138,7 +138,7 @@ func TestMismatchWithoutAMajorityErasesNothing(t *testing.T) {
 func TestScrubFindsDamageThatNoClientReads(t *testing.T) {
 	c := startScrubCluster(t, replication.Limits{})
 	damaged := c.getFollower()
-	damaged.node.replica.Load().store.RequestCheckpoint()
+	damaged.node.process.GetRunningReplica().store.RequestCheckpoint()
 	c.world.RunFor(time.Second)
 	c.kill(damaged)
 	flipValueByte(t, damaged.disk)

@@ -386,6 +386,7 @@ type NodeAssignment struct {
 	// registers again. The other fields except cluster_id are unset.
 	Discard          bool     `protobuf:"varint,6,opt,name=discard,proto3" json:"discard,omitempty"`
 	CatalogAddresses []string `protobuf:"bytes,7,rep,name=catalog_addresses,json=catalogAddresses,proto3" json:"catalog_addresses,omitempty"`
+	ClusterVersion   uint32   `protobuf:"varint,30,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -467,6 +468,13 @@ func (x *NodeAssignment) GetCatalogAddresses() []string {
 		return x.CatalogAddresses
 	}
 	return nil
+}
+
+func (x *NodeAssignment) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // Sent by a group's leader to the catalog's leader. The reply is a GroupDirective.
@@ -1356,7 +1364,7 @@ const file_control_proto_rawDesc = "" +
 	"\x10disk_total_bytes\x18\a \x01(\x04R\x0ediskTotalBytes\x12#\n" +
 	"\rbuild_version\x18\b \x01(\tR\fbuildVersion\x12.\n" +
 	"\x13max_cluster_version\x18\x1e \x01(\rR\x11maxClusterVersion\x129\n" +
-	"\x19certificate_expires_at_ms\x18\x1f \x01(\x03R\x16certificateExpiresAtMs\"\xf2\x01\n" +
+	"\x19certificate_expires_at_ms\x18\x1f \x01(\x03R\x16certificateExpiresAtMs\"\x9b\x02\n" +
 	"\x0eNodeAssignment\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +
@@ -1366,7 +1374,8 @@ const file_control_proto_rawDesc = "" +
 	"\amembers\x18\x04 \x03(\v2\x13.hollowbrook.MemberR\amembers\x12\x16\n" +
 	"\x06create\x18\x05 \x01(\bR\x06create\x12\x18\n" +
 	"\adiscard\x18\x06 \x01(\bR\adiscard\x12+\n" +
-	"\x11catalog_addresses\x18\a \x03(\tR\x10catalogAddresses\"\xe6\x02\n" +
+	"\x11catalog_addresses\x18\a \x03(\tR\x10catalogAddresses\x12'\n" +
+	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\"\xe6\x02\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +

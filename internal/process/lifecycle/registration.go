@@ -1,0 +1,167 @@
+package lifecycle
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/process/identity"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+const (
+	// WaitingInterval is the time between the registrations of a process that waits for an assignment or
+	// is recovering. Other processes register every [timing.HeartbeatInterval].
+	WaitingInterval     = 100 * time.Millisecond
+	registrationTimeout = time.Second
+)
+
+// ListCatalogAddresses returns the configured addresses and those that the catalog last named.
+func (p *Process[Replica]) ListCatalogAddresses() []string {
+	stored := p.Directory.Identity()
+	addresses := slices.Concat(p.config.Endpoints, stored.CatalogAddresses)
+	if stored.Kind == identity.KindCatalog {
+		for _, member := range stored.Members {
+			addresses = append(addresses, member.Address)
+		}
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}
+
+// register reports the process's health, applies the reply, and repeats.
+func (p *Process[Replica]) register() {
+	request := p.config.NewRegistration(p.Directory.Identity(), p.GetLog())
+	handleReply := func(assignment *pb.NodeAssignment, err error) {
+		if p.isShuttingDown.Load() {
+			return
+		}
+		isCurrent := !p.isStopping() && p.Directory.Identity().ReplicaID == request.GetReplicaId()
+		if err == nil && isCurrent {
+			err = p.applyAssignment(assignment)
+		}
+		p.logRegistration(err)
+		interval := WaitingInterval
+		if request.GetRecovered() {
+			interval = timing.HeartbeatInterval
+		}
+		p.Executor.After(interval, p.register)
+	}
+	rpc.CallGroup(p.Catalog, api.RegisterNode, request, registrationTimeout, handleReply)
+}
+
+// logRegistration logs the start and the end of a run of failures.
+func (p *Process[Replica]) logRegistration(err error) {
+	text := ""
+	if code := rpc.GetCode(err); code == rpc.CodeUnavailable || code == rpc.CodeNotLeader {
+		text = "the catalog is unavailable"
+	} else if err != nil {
+		text = err.Error()
+	}
+	switch {
+	case text == p.lastRegistrationError:
+	case err == nil:
+		p.config.Logger.Info("registered with the catalog")
+	default:
+		p.config.Logger.Warn("registration failed, retrying", "error", err)
+	}
+	p.lastRegistrationError = text
+}
+
+func (p *Process[Replica]) applyAssignment(assignment *pb.NodeAssignment) error {
+	stored := p.Directory.Identity()
+	if stored.ClusterID != 0 && stored.ClusterID != assignment.GetClusterId() {
+		return fmt.Errorf("the directory belongs to cluster %016x, the catalog to cluster %016x",
+			stored.ClusterID, assignment.GetClusterId())
+	}
+	if assignment.GetDiscard() {
+		p.config.Logger.Info("the replica has left its group, erasing its data",
+			"group", stored.Group, "replica_id", stored.ReplicaID)
+		p.stopReplica(p.discardReplica)
+		return nil
+	}
+	stored.ClusterID = assignment.GetClusterId()
+	stored.ClusterVersion = max(stored.ClusterVersion, assignment.GetClusterVersion())
+	stored.CatalogAddresses = slices.Sorted(slices.Values(assignment.GetCatalogAddresses()))
+	if stored.ReplicaID == assignment.GetReplicaId() {
+		stored.Members = assignment.GetMembers()
+	}
+	if err := p.saveIdentity(stored); err != nil {
+		return err
+	}
+	p.isSpare.Store(stored.ReplicaID == 0 && assignment.GetReplicaId() == 0)
+	if stored.ReplicaID == 0 && assignment.GetReplicaId() != 0 {
+		return p.JoinGroup(assignment)
+	}
+	if replica := p.running.Load(); replica != nil {
+		p.role.GetLog(replica).UpdateAddresses(stored.Members)
+		if p.role.HandleAssignment != nil {
+			p.role.HandleAssignment(replica, assignment)
+		}
+	}
+	return nil
+}
+
+func (p *Process[Replica]) saveIdentity(stored identity.Identity) error {
+	if err := p.Directory.Save(stored); err != nil {
+		return err
+	}
+	p.config.Network.SetClusterID(stored.ClusterID)
+	p.Catalog.SetAddresses(p.ListCatalogAddresses())
+	return nil
+}
+
+// JoinGroup starts the assigned replica, unless the process has one or has erased that one. It saves the
+// identity last, so the files that it erases never belonged to a replica that the identity names, and a
+// crash leaves a process without a replica.
+func (p *Process[Replica]) JoinGroup(assignment *pb.NodeAssignment) error {
+	stored := p.Directory.Identity()
+	if stored.ReplicaID != 0 || assignment.GetReplicaId() <= p.retiredReplicaID || p.isShuttingDown.Load() {
+		return nil
+	}
+	stored.ClusterID = assignment.GetClusterId()
+	stored.ReplicaID = assignment.GetReplicaId()
+	stored.Group = keyspace.GroupID(assignment.GetGroup())
+	stored.Members = assignment.GetMembers()
+	p.config.Logger.Info("joining a group", "cluster", fmt.Sprintf("%016x", stored.ClusterID),
+		"group", stored.Group, "replica_id", stored.ReplicaID, "create", assignment.GetCreate())
+	err := p.Directory.Erase(LogDirectory, p.role.StateDirectory)
+	if err == nil && assignment.GetCreate() {
+		logDirectory := p.Directory.Join(LogDirectory)
+		err = replication.Bootstrap(p.config.FS, logDirectory, assignment.GetGroup(), stored.ReplicaID, stored.Members)
+	}
+	if err == nil {
+		err = p.saveIdentity(stored)
+	}
+	if err != nil {
+		return err
+	}
+	p.isSpare.Store(false)
+	p.restartReplica()
+	return nil
+}
+
+// HasErasedReplica reports whether the process has left a group since it started.
+func (p *Process[Replica]) HasErasedReplica() bool { return p.retiredReplicaID != 0 }
+
+// discardReplica makes the process a spare. The identity changes first, so a crash cannot leave a
+// replica with a part of its files.
+func (p *Process[Replica]) discardReplica() {
+	stored := p.Directory.Identity()
+	p.retiredReplicaID = stored.ReplicaID
+	stored.ReplicaID = 0
+	stored.Group = 0
+	stored.Members = nil
+	err := p.Directory.Save(stored)
+	if err == nil {
+		err = p.Directory.Erase(LogDirectory, p.role.StateDirectory)
+	}
+	if err != nil {
+		p.config.Logger.Error("erasing the replica failed", "error", err)
+	}
+}
