@@ -37,8 +37,10 @@ type callState struct {
 	// callback is nil if the call is forwarded. Its outcome then goes to the caller's receiver.
 	callback Callback
 	token    uint64
+	// submitTime is exact if the call is sampled or forwarded. Otherwise it is when a task took the call.
+	submitTime time.Duration
 	// sendTime is the start of the current attempt.
-	startTime, sendTime, deadline time.Duration
+	sendTime, deadline time.Duration
 
 	// The operations have sequence, sequence+1, and so on. A forwarded call has its client's sequence,
 	// sessionID and watermark throughout. Any other has sequences only while session is not nil.
@@ -58,6 +60,8 @@ type callState struct {
 	isCounted bool
 	// isDenied is set on a forwarded write whose client may only read.
 	isDenied bool
+	// isSampled is set if the stages of the call are recorded.
+	isSampled bool
 
 	route *cachedRoute
 	// peer is the connection of the current attempt, or nil if the call waits to be sent.
@@ -107,10 +111,10 @@ func (c *call) getKey() []byte { return wire.GetKey(c.encoded) }
 
 // isNearDeadline reports whether c has at most margin, and at most a quarter of its timeout, left.
 func (c *call) isNearDeadline(now, margin time.Duration) bool {
-	return c.deadline-now <= min(margin, (c.deadline-c.startTime)/4)
+	return c.deadline-now <= min(margin, (c.deadline-c.submitTime)/4)
 }
 
-func (c *call) isPastHalfTimeout(now time.Duration) bool { return now-c.startTime >= c.deadline-now }
+func (c *call) isPastHalfTimeout(now time.Duration) bool { return now-c.submitTime >= c.deadline-now }
 
 func (c *call) hasWrite() bool {
 	return slices.ContainsFunc(c.operations, func(operation operationState) bool { return operation.isWrite })

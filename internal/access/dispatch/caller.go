@@ -112,7 +112,8 @@ func validateChain(operations []wire.Operation) (payloadSize int, err error) {
 // ErrOverloaded or ErrClosed if the request was refused before it was decoded. Otherwise it is malformed.
 func (c *Caller) Forward(request *wire.Request, canWrite bool) (operationCount int, err error) {
 	box := &c.engine.inbox
-	deadline := c.engine.platform.Monotonic() + request.Timeout
+	now := c.engine.platform.Monotonic()
+	deadline := now + request.Timeout
 	box.mutex.Lock()
 	err = box.checkAdmission(c, deadline)
 	box.mutex.Unlock()
@@ -132,6 +133,7 @@ func (c *Caller) Forward(request *wire.Request, canWrite bool) (operationCount i
 			return 0, fmt.Errorf("%w: forwarded operation %d is chained", wire.ErrInvalidOperation, operation.Sequence)
 		}
 		forwarded := newCall(c, deadline, size)
+		forwarded.submitTime = now
 		forwarded.sessionID = request.Session
 		forwarded.watermark = request.Watermark
 		forwarded.sequence = operation.Sequence

@@ -18,7 +18,11 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
-const fakeGroupCount = 3
+const (
+	fakeGroupCount = 3
+	// fakeLogTime is what responses report, although they take no time.
+	fakeLogTime = 30 * time.Microsecond
+)
 
 // fakeCluster is a model of the servers' contract: counters that deduplicate by session and
 // sequence, with one leader per group.
@@ -28,6 +32,7 @@ type fakeCluster struct {
 	// routes is what the groups enforce, and catalogRoutes what lookups return.
 	routes, catalogRoutes keyspace.Table
 	catalog               *simworld.Process
+	catalogAddresses      []string
 	replicas              map[string]*simworld.Process
 	leaders               map[keyspace.GroupID]string
 
@@ -72,9 +77,21 @@ func newFakeCluster(t *testing.T, seed uint64, routes ...keyspace.Route) *fakeCl
 		counters: map[string]int64{}, results: map[attemptID]wire.Result{}, watermarks: map[wire.SessionID]uint64{},
 	}
 	f.world.MinLatency, f.world.MaxLatency = 500*time.Microsecond, time.Millisecond
-	f.catalogRoutes, f.catalog = f.routes, f.world.NewProcess("catalog", transport.RoleNode)
-	mux := &transport.Mux{}
-	rpc.Handle(rpc.NewServer(mux), api.LookupRoutes, f.catalog.NewExecutor("catalog"),
+	f.catalogRoutes = f.routes
+	f.catalog = f.startCatalog("catalog")
+	for group := keyspace.GroupID(1); group <= fakeGroupCount; group++ {
+		f.leaders[group] = getAddress(group, 0)
+		for replica := range 3 {
+			f.startReplica(group, getAddress(group, replica))
+		}
+	}
+	return f
+}
+
+func (f *fakeCluster) startCatalog(address string) *simworld.Process {
+	f.catalogAddresses = append(f.catalogAddresses, address)
+	process, mux := f.world.NewProcess(address, transport.RoleNode), &transport.Mux{}
+	rpc.Handle(rpc.NewServer(mux), api.LookupRoutes, process.NewExecutor("catalog"),
 		func(request *pb.LookupRoutesRequest, reply func(*pb.LookupRoutesResponse, error)) {
 			keys := [][]byte{request.GetStart()}
 			for route := range f.catalogRoutes.Overlapping(keyspace.Span{Start: request.GetStart()}) {
@@ -83,20 +100,15 @@ func newFakeCluster(t *testing.T, seed uint64, routes ...keyspace.Route) *fakeCl
 				}
 			}
 			response := &pb.LookupRoutesResponse{
-				Routes:      newRouteSet(f.catalogRoutes, keys),
-				ExtraRoutes: newRouteSet(f.catalogRoutes, request.GetExtraKeys()).GetRoutes(),
+				Routes:           newRouteSet(f.catalogRoutes, keys),
+				CatalogAddresses: f.catalogAddresses,
+				ExtraRoutes:      newRouteSet(f.catalogRoutes, request.GetExtraKeys()).GetRoutes(),
 			}
 			f.world.After(f.lookupDelay, func() { reply(response, nil) })
 		})
-	_, err := f.catalog.Listen("catalog", mux)
-	require.NoError(t, err)
-	for group := keyspace.GroupID(1); group <= fakeGroupCount; group++ {
-		f.leaders[group] = getAddress(group, 0)
-		for replica := range 3 {
-			f.startReplica(group, getAddress(group, replica))
-		}
-	}
-	return f
+	_, err := process.Listen(address, mux)
+	require.NoError(f.t, err)
+	return process
 }
 
 func (f *fakeCluster) startReplica(group keyspace.GroupID, address string) {
@@ -141,7 +153,7 @@ func (r *fakeReplica) handleRequest(conn transport.Conn, request wire.Request) {
 	}
 	response := wire.Response{
 		Session: request.Session, Time: simworld.Epoch.Add(r.world.Now()).UnixMilli(),
-		RetryAfter: 5 * time.Millisecond, Leader: []byte(r.leaders[r.group]),
+		Stages: wire.NodeStages{Log: fakeLogTime}, RetryAfter: 5 * time.Millisecond, Leader: []byte(r.leaders[r.group]),
 	}
 	r.watermarks[request.Session] = max(r.watermarks[request.Session], request.Watermark)
 	var redirectedKeys [][]byte

@@ -25,6 +25,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/stages"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
@@ -48,6 +49,10 @@ type Config struct {
 	// latency for fewer packets, which pays on a network that limits packets (journal/fleet.md). The
 	// default, 0, never delays a lone operation.
 	Linger time.Duration
+	// Stages, unless it is nil, receives the stages of a sample of the operations.
+	Stages *stages.Recorder
+	// Stage is what the time before a send counts as: stages.Client, the default, or stages.Gateway.
+	Stage stages.Stage
 }
 
 // Submitter runs operations, as an [Engine] does itself and a relay client through a gateway.
@@ -79,6 +84,8 @@ type Engine struct {
 	ownsExecutor    bool
 	maxPendingBytes int
 	linger          time.Duration
+	stageRecorder   *stages.Recorder
+	stage           stages.Stage
 	inbox           inbox
 	defaultCaller   *Caller
 	counters        struct{ redirects, retries, shed, frames, lookups atomic.Uint64 }
@@ -115,8 +122,11 @@ type Engine struct {
 	// wakeTime is the earliest time that the current task has passed to scheduleTimer.
 	wakeTime time.Duration
 	builder  frameBuilder
-	response wire.Response
-	result   wire.Result
+	// The response that is being handled was read at receiveTime. Its current result answers answeredCall.
+	response     wire.Response
+	receiveTime  time.Duration
+	result       wire.Result
+	answeredCall *call
 }
 
 // New returns an engine. It connects on first use.
@@ -125,7 +135,8 @@ func New(config Config) *Engine {
 		platform: config.Platform, network: config.Network, executor: config.Executor, linger: config.Linger,
 		maxPendingBytes: cmp.Or(config.MaxPendingBytes, defaultMaxPendingBytes),
 		groups:          map[keyspace.GroupID]*group{},
-		forwarded:       newForwardedCalls(config.Platform.Random()),
+		stageRecorder:   config.Stages, stage: config.Stage,
+		forwarded: newForwardedCalls(config.Platform.Random()),
 	}
 	if e.executor == nil {
 		e.executor = e.platform.NewExecutor("dispatch")

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/protocol/stages"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
 
@@ -52,9 +53,10 @@ type inbox struct {
 
 	mutex sync.Mutex
 	// callers have submissions, whose total is queued.
-	callers fifo[*Caller]
-	queued  load
-	events  events
+	callers  fifo[*Caller]
+	queued   load
+	events   events
+	selector stages.Selector
 	// pausedConns do not receive until the next task.
 	pausedConns           []transport.Conn
 	isScheduled, isClosed bool
@@ -96,9 +98,10 @@ type events struct {
 
 // peerEvent is a received frame, or the end of a connection if closeCause is set.
 type peerEvent struct {
-	peer       *peer
-	frameSize  int
-	closeCause error
+	peer        *peer
+	frameSize   int
+	receiveTime time.Duration
+	closeCause  error
 }
 
 // checkAdmission returns the error that refuses a submission of caller, or nil. It needs the mutex.
@@ -139,6 +142,10 @@ func (b *inbox) addCalls(caller *Caller, calls ...*call) {
 	}
 	var total load
 	for _, c := range calls {
+		c.isSampled = b.engine.stageRecorder != nil && b.selector.SelectNext()
+		if c.isSampled && c.submitTime == 0 {
+			c.submitTime = b.engine.platform.Monotonic()
+		}
 		callLoad := load{work: int32(len(c.operations) + len(c.encoded)/bytesPerWork), bytes: c.size}
 		caller.submissions.pushBack(submission{c, callLoad})
 		total.add(callLoad)
@@ -158,12 +165,13 @@ func (b *inbox) scheduleTask() {
 }
 
 func (b *inbox) addPeerEvent(p *peer, conn transport.Conn, frame []byte, closeCause error) {
+	now := b.engine.platform.Monotonic()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.isClosed {
 		return
 	}
-	b.events.peerEvents = append(b.events.peerEvents, peerEvent{p, len(frame), closeCause})
+	b.events.peerEvents = append(b.events.peerEvents, peerEvent{p, len(frame), now, closeCause})
 	b.events.frames = append(b.events.frames, frame...)
 	b.byteCount.Add(int64(len(frame)))
 	if len(b.events.frames) > maxUnprocessedFrameBytes {
@@ -254,6 +262,7 @@ func (e *Engine) processInbox() {
 func (e *Engine) handleEvents(batch events) {
 	frames := batch.frames
 	for _, event := range batch.peerEvents {
+		e.receiveTime = event.receiveTime
 		if event.closeCause != nil {
 			e.dropPeer(event.peer, event.closeCause)
 		} else if err := e.handleFrame(event.peer, frames[:event.frameSize]); err != nil {

@@ -28,7 +28,9 @@ func (e *Engine) admitCall(c *call) {
 		}
 		e.failOverloadedCall(longest.getOldest())
 	}
-	c.startTime = e.now
+	if c.submitTime == 0 {
+		c.submitTime = e.now
+	}
 	e.scheduleTimer(getDueTime(c.deadline))
 	e.routeCall(c)
 }

@@ -121,6 +121,7 @@ func (e *Engine) handleOutcome(c *call, result *wire.Result) {
 		return
 	}
 	operation.isAnswered = true
+	e.answeredCall = c
 	if result.Status == wire.StatusUnknown {
 		e.reportOutcome(c, index, nil, &Error{Cause: ErrResultExpired, Unknown: operation.isWrite})
 	} else {
@@ -129,6 +130,9 @@ func (e *Engine) handleOutcome(c *call, result *wire.Result) {
 	c.unansweredCount--
 	if c.unansweredCount > 0 {
 		return
+	}
+	if c.isSampled {
+		e.recordStages()
 	}
 	if q := c.route.queue; q != nil {
 		q.recordSuccess(e.now)

@@ -165,6 +165,7 @@ func (c *cluster) verify() {
 	}
 	reader.stopWorkers()
 	require.Empty(c.t, reader.failures, "seed %d: final reads", c.seed)
+	c.requireRunningClientsWork()
 	require.NoError(c.t, c.history.Check().Err(), "seed %d", c.seed)
 	c.waitUntilSettled()
 	require.NoError(c.t, c.auditCatalog().Err(), "seed %d", c.seed)

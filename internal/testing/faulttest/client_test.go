@@ -29,6 +29,7 @@ type client struct {
 	successCount   int
 	highestLatency time.Duration
 	isStopped      bool
+	hasRunWorkers  bool
 }
 
 // outcome is the state of one submitted operation.
@@ -110,6 +111,7 @@ func (k *client) requireValue(key, expected string) {
 // startWorkers runs workerCount loops, each of which sends one operation at a time.
 func (k *client) startWorkers(workerCount int, maxInterval, timeout time.Duration, drawOperation func() wire.Operation) {
 	c := k.cluster
+	k.hasRunWorkers = true
 	var scheduleNext func(*outcome)
 	scheduleNext = func(*outcome) {
 		c.world.After(c.drawDuration(maxInterval), func() {

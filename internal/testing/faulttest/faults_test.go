@@ -50,7 +50,9 @@ var faults = map[string]fault{
 	"lose replies": func(f *faultInjector, m *machine) {
 		f.block(getNames(f.groups[m.group]), []string{drawElement(f.cluster, f.clients).name})
 	},
-	"replace": (*faultInjector).replaceNode,
+	"replace":         (*faultInjector).replaceNode,
+	"replace catalog": (*faultInjector).replaceCatalog,
+	"reuse node":      (*faultInjector).reuseNodeElsewhere,
 	"slow disk": func(f *faultInjector, m *machine) {
 		m.process.TaskDelay = func(executorName string) time.Duration {
 			if executorName == "log" || executorName == "store-background" {

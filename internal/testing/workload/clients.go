@@ -44,18 +44,21 @@ func newClientPool(target Target, threadCount, clientCount int) *clientPool {
 	}
 	for client := range clientCount {
 		owner := pool.threads[client%threadCount]
-		owner.engines = append(owner.engines, target.newClient(pool.platform, owner.executor))
+		owner.engines = append(owner.engines, target.newClient(pool, owner.executor))
 	}
 	return pool
 }
 
-func (t Target) newClient(host platform.Platform, executor platform.Executor) dispatch.Submitter {
+func (t Target) newClient(pool *clientPool, executor platform.Executor) dispatch.Submitter {
+	host := pool.platform
 	if t.Gateway != "" {
 		config := relay.ClientConfig{Platform: host, Gateway: t.Gateway, Executor: executor}
 		config.SetNetwork(t.Network)
 		return relay.NewClient(config)
 	}
-	return dispatch.New(dispatch.Config{Platform: host, Network: t.Network, Endpoints: t.Endpoints, Executor: executor})
+	return dispatch.New(dispatch.Config{
+		Platform: host, Network: t.Network, Endpoints: t.Endpoints, Executor: executor, Stages: &pool.stageTimes,
+	})
 }
 
 func (p *clientPool) close() {
