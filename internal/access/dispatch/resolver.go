@@ -34,6 +34,8 @@ const (
 	// catalogRefreshInterval is the longest time between two lookups. Each returns the catalog's addresses,
 	// which an engine with a warm cache would otherwise lose when the catalog's nodes are replaced.
 	catalogRefreshInterval = 10 * time.Second
+	// referringGroupCount is the number of groups that are asked for the catalog after a failed lookup.
+	referringGroupCount = 2
 )
 
 // resolver asks the catalog for routes, one lookup at a time.
@@ -42,6 +44,8 @@ type resolver struct {
 	client    *rpc.Client
 	catalog   *rpc.Group
 	endpoints []string
+	// catalogAddresses come from the last lookup that succeeded.
+	catalogAddresses []string
 	// timeoutMessage explains the timeout of an unrouted call.
 	timeoutMessage string
 	// unrouted holds the calls whose keys have no cached route. Its route has no group.
@@ -130,9 +134,7 @@ func (r *resolver) startLookup() {
 	case len(keys) > 0:
 		request = &pb.LookupRoutesRequest{Start: keys[0], Limit: lookupPageSize, ExtraKeys: keys[1:]}
 	}
-	if r.lastError != nil {
-		r.preferStorageNode()
-	} else if isPrefetchDue { // Otherwise the prefetches of many engines stay on the nodes that were fast once.
+	if isPrefetchDue { // Otherwise the prefetches of many engines stay on the nodes that were fast once.
 		r.preferAnyOf(r.endpoints)
 	}
 	r.sendLookup(request, isPrefetching)
@@ -163,20 +165,27 @@ func (r *resolver) appendUnroutedKeys(keys [][]byte) [][]byte {
 	return keys
 }
 
-// preferStorageNode sends the next lookup to a storage node first, which answers with the address of the
+// setCatalogAddresses makes lookups use the endpoints, the catalog's last known addresses and others.
+func (r *resolver) setCatalogAddresses(others []string) {
+	addresses := slices.Concat(r.endpoints, r.catalogAddresses, others)
+	slices.Sort(addresses)
+	r.catalog.SetAddresses(slices.Compact(addresses))
+}
+
+// addStorageNodes makes the next lookup try some storage nodes too, which answer with the address of the
 // catalog's leader. That finds a catalog whose nodes have all been replaced.
-func (r *resolver) preferStorageNode() {
-	var leaders, replicas []string
-	for _, g := range r.engine.groupList {
-		replicas = append(replicas, g.addresses...)
+func (r *resolver) addStorageNodes() {
+	groups, random := r.engine.groupList, r.engine.platform.Random()
+	var addresses, leaders []string
+	for index := range min(len(groups), referringGroupCount) {
+		g := groups[(random+uint64(index))%uint64(len(groups))]
+		addresses = append(addresses, g.addresses...)
 		if g.leader != nil {
 			leaders = append(leaders, g.leader.address)
 		}
 	}
-	if len(leaders) > 0 && r.engine.platform.Random()%2 == 0 {
-		replicas = leaders
-	}
-	r.preferAnyOf(replicas)
+	r.setCatalogAddresses(addresses)
+	r.preferAnyOf(leaders)
 }
 
 func (r *resolver) sendLookup(request *pb.LookupRoutesRequest, isPrefetch bool) {
@@ -214,15 +223,15 @@ func (r *resolver) finishLookup(response *pb.LookupRoutesResponse, err error) {
 		}
 	}
 	if err != nil {
+		r.addStorageNodes()
 		return
 	}
 	if id := response.GetClusterId(); id != 0 && r.clusterID == 0 {
 		r.clusterID = id
 		e.network.SetClusterID(id)
 	}
-	addresses := slices.Concat(r.endpoints, response.GetCatalogAddresses())
-	slices.Sort(addresses)
-	r.catalog.SetAddresses(slices.Compact(addresses))
+	r.catalogAddresses = response.GetCatalogAddresses()
+	r.setCatalogAddresses(nil)
 	r.refreshVanishedGroups(e.learnRoutes(&pb.RouteSet{
 		Routes: slices.Concat(response.GetRoutes().GetRoutes(), response.GetExtraRoutes()),
 		Groups: response.GetRoutes().GetGroups(),
