@@ -165,6 +165,15 @@ func (r *resolver) appendUnroutedKeys(keys [][]byte) [][]byte {
 	return keys
 }
 
+// SetCatalogAddresses tells the engine of the catalog's current nodes, which the caller has learned elsewhere.
+// It retains addresses.
+func (e *Engine) SetCatalogAddresses(addresses []string) {
+	e.executor.Submit(func() {
+		e.resolver.catalogAddresses = addresses
+		e.resolver.setCatalogAddresses(nil)
+	})
+}
+
 // setCatalogAddresses makes lookups use the endpoints, the catalog's last known addresses and others.
 func (r *resolver) setCatalogAddresses(others []string) {
 	addresses := slices.Concat(r.endpoints, r.catalogAddresses, others)

@@ -150,6 +150,7 @@ func (d *directory) requestList(rate float64) {
 func (d *directory) recordList(list *pb.GatewayList, rate float64) {
 	known := slices.Concat(d.client.config.Endpoints, list.CatalogAddresses)
 	d.catalog.SetAddresses(slices.Compact(slices.Sorted(slices.Values(known))))
+	d.client.engine.SetCatalogAddresses(list.CatalogAddresses) // It makes no lookups while a gateway is used.
 	// Each client has its own stable order, so the clients of a failed gateway spread over the others.
 	getRank := func(address string) uint64 {
 		if d.isPreferred(address) {
