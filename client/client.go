@@ -50,6 +50,9 @@ type Config struct {
 	// Gateway is the relay address of a gateway to use whenever it is reachable. Without Endpoints, the
 	// client connects to nothing else, and operations wait for that gateway until their deadlines.
 	Gateway string
+	// Direct keeps the client from using gateways. Without it, a client with Endpoints uses one whenever
+	// the cluster has too many clients or groups for direct connections.
+	Direct bool
 	// CredentialsFile is read.pem, write.pem or admin.pem from "hollowbrook cert". If it is empty,
 	// connections use no TLS.
 	CredentialsFile string
@@ -70,6 +73,9 @@ type Client struct {
 
 // New returns a client. It connects on first use, and from then on refuses any other cluster.
 func New(config Config) (*Client, error) {
+	if config.Direct && config.Gateway != "" {
+		return nil, errors.New("client.Config has both Direct and Gateway")
+	}
 	addresses := config.Endpoints
 	if config.Gateway != "" {
 		addresses = slices.Concat(addresses, []string{config.Gateway})
@@ -89,16 +95,20 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c, network := &Client{platform: platform.New(), timeout: cmp.Or(config.Timeout, DefaultTimeout)}, credentials.NewNetwork(transport.RoleWrite)
-	if config.Gateway != "" {
-		relayConfig := relay.ClientConfig{
-			Platform: c.platform, Endpoints: config.Endpoints, Gateway: config.Gateway, MaxPendingBytes: config.MaxPendingBytes,
-		}
-		relayConfig.SetNetwork(network)
-		c.engine = relay.NewClient(relayConfig)
-	} else {
-		c.engine = dispatch.New(dispatch.Config{Platform: c.platform, Network: network, Endpoints: config.Endpoints, MaxPendingBytes: config.MaxPendingBytes})
+	host := platform.New()
+	c := &Client{platform: host, timeout: cmp.Or(config.Timeout, DefaultTimeout)}
+	network := credentials.NewNetwork(transport.RoleWrite)
+	if config.Direct {
+		c.engine = dispatch.New(dispatch.Config{
+			Platform: host, Network: network, Endpoints: config.Endpoints, MaxPendingBytes: config.MaxPendingBytes,
+		})
+		return c, nil
 	}
+	relayConfig := relay.ClientConfig{
+		Platform: host, Endpoints: config.Endpoints, Gateway: config.Gateway, MaxPendingBytes: config.MaxPendingBytes,
+	}
+	relayConfig.SetNetwork(network)
+	c.engine = relay.NewClient(relayConfig)
 	return c, nil
 }
 

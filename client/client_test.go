@@ -24,7 +24,8 @@ import (
 func TestLinksNoServerCode(t *testing.T) {
 	output, err := exec.Command("go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", ".").Output()
 	require.NoError(t, err)
-	const allowed = `^(github.com/hollowbrook/hollowbrook/(client|internal/(access/(budget|dispatch|relay)|base/.*|protocol/.*))` +
+	const allowed = `^(github.com/hollowbrook/hollowbrook/` +
+		`(client|internal/(access/(budget|dispatch|relay)|base/.*|protocol/.*))` +
 		`|google.golang.org/protobuf/.*|github.com/google/renameio/v2|github.com/tidwall/btree|golang.org/x/.*)$`
 	require.Contains(t, string(output), "internal/access/dispatch")
 	for path := range strings.FieldsSeq(string(output)) {

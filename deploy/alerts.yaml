@@ -96,6 +96,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} groups have replicas that share a host or a zone."
+      - alert: HollowbrookGatewayFull
+        expr: >-
+          hollowbrook_gateway_memory_bytes > 0.75 * hollowbrook_gateway_memory_limit_bytes
+          or rate(hollowbrook_gateway_disconnects_total{reason="connection_limit"}[1m]) > 0
+          or rate(hollowbrook_gateway_relay_refusals_total[1m]) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is at its limit of memory, connections or CPU."
+      - alert: HollowbrookGatewayCommandsFail
+        expr: >-
+          sum by (instance) (rate(hollowbrook_gateway_failures_total[1m]))
+          > 0.01 * sum by (instance) (rate(hollowbrook_gateway_commands_total[1m]))
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Over 1% of the Redis commands on {{ $labels.instance }} fail."
       - alert: HollowbrookCertificateExpiresSoon
         expr: hollowbrook_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

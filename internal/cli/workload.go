@@ -60,7 +60,8 @@ func newWorkloadRunCommand() *cobra.Command {
 	flags.IntVar(&options.Threads, "threads", 0, "number of generator threads (default: by the peak rate)")
 	flags.BoolVar(&options.Check, "check", false, "verify histories, counters and the catalog, and fail on a violation")
 	flags.BoolVar(&options.SkipSetUp, "skip-setup", false, `do not place or preload the datasets, because "workload setup" has`)
-	gateway := flags.String("gateway", "", "send the operations through the gateway with this relay `address`")
+	gateway := flags.String("gateway", "",
+		"use only the gateway with this relay `address`, or \"none\" (default as the Go client chooses)")
 	isCold := flags.Bool("cold", false, "after the set-up, restart the local cluster and drop its page cache")
 	flags.Func("shard", "play part `I/N` of every stream, with I from 0; implies --skip-setup", func(text string) error {
 		if _, err := fmt.Sscanf(text+"\n", "%d/%d\n", &options.Shard.Index, &options.Shard.Count); err != nil || options.Shard.Count < 1 {

@@ -18,3 +18,7 @@ func (e *Engine) recordStages() {
 	times := e.GetOutcomeTimes()
 	e.stageRecorder.RecordTimes(e.answeredCall.hasWrite(), &times)
 }
+
+// IsOutcomeOfWrite reports whether the result that a [Receiver] is handling is that of a write. Only
+// HandleOutcome may call it, and only for a result.
+func (e *Engine) IsOutcomeOfWrite() bool { return e.answeredCall.hasWrite() }

@@ -5,6 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/stages/stagemetrics"
 )
 
 // The reasons for which the gateway closes a connection.
@@ -58,6 +59,9 @@ func newMetrics(s *Server, registerer prometheus.Registerer) *metrics {
 	addEngineCounter("frames_total", "Frames sent to storage groups.",
 		func(c dispatch.Counters) uint64 { return c.Frames })
 
+	if registerer != nil {
+		registerer.MustRegister(stagemetrics.NewCollector(prefix+"stage_seconds", &s.stageTimes))
+	}
 	m := &metrics{
 		commands: factory.NewCounter(prometheus.CounterOpts{Name: prefix + "commands_total", Help: "Commands received."}),
 		failures: factory.NewCounterVec(prometheus.CounterOpts{

@@ -5,20 +5,28 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/relay"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
 
 const drainPollInterval = 20 * time.Millisecond
 
 // startRelay serves Go clients on the engines, if the configuration has an address for them.
-func (s *Server) startRelay(network transport.Network) (err error) {
+func (s *Server) startRelay(network *transport.TCP) (err error) {
 	s.relay = relay.NewServer(relay.ServerConfig{
 		Platform: s.platform, Network: network, Backends: s.backends, Budget: s.budget,
 	})
+	executor := s.backends[0].Executor
+	s.peerCalls = rpc.NewClient(s.platform, network.NewGatewayNetwork(), executor)
 	if s.config.RelayAddress == "" {
 		return nil
 	}
-	if s.relayListener, err = network.Listen(s.config.RelayAddress, s.relay); err != nil {
+	mux := &transport.Mux{}
+	mux.Register(transport.KindRelay, transport.RoleRead, s.relay)
+	rpc.Handle(rpc.NewServer(mux), api.FindCursor, executor, s.cursors.serveCursor)
+	s.relayListener, err = network.Listen(s.config.RelayAddress, mux)
+	if err != nil {
 		return err
 	}
 	bound := s.relayListener.(interface{ Addr() net.Addr }).Addr().(*net.TCPAddr)

@@ -2,11 +2,8 @@ package gateway
 
 import (
 	"bytes"
-	"cmp"
-	"math/rand/v2"
 	"slices"
 	"strconv"
-	"sync"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
@@ -18,40 +15,9 @@ const (
 	defaultScanCount = 10
 	// maxMatchCost bounds the pattern's size times the page's keys, and so the time spent matching.
 	maxMatchCost = 256 << 10
-	// maxCursor keeps cursors exact in clients that hold them in a float64.
-	maxCursor = 1<<53 - 1
-	// cursorGenerationBytes is the size of each of the table's two generations.
-	cursorGenerationBytes = 16 << 20
-	cursorOverheadBytes   = 48
+	// COUNT is a hint. Each page costs a quorum round, so the pages of a scan double up to maxGrownScanCount.
+	maxGrownScanCount = 1024
 )
-
-// cursorTable maps cursors to the keys at which scans continue, because a key does not fit in 64
-// bits. It forgets the oldest cursors first. It is safe for concurrent use.
-type cursorTable struct {
-	mutex             sync.Mutex
-	current, previous map[uint64]string
-	currentBytes      int
-}
-
-func (t *cursorTable) addCursor(resumeKey []byte) uint64 {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.current == nil || t.currentBytes > cursorGenerationBytes {
-		t.previous, t.current, t.currentBytes = t.current, map[uint64]string{}, 0
-	}
-	// Cursors are random, so that another gateway's cursor is refused instead of misread.
-	cursor := 1 + rand.Uint64N(maxCursor)
-	t.current[cursor] = string(resumeKey)
-	t.currentBytes += len(resumeKey) + cursorOverheadBytes
-	return cursor
-}
-
-// findResumeKey returns the key of cursor, which is empty if the cursor is unknown.
-func (t *cursorTable) findResumeKey(cursor uint64) []byte {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return []byte(cmp.Or(t.current[cursor], t.previous[cursor]))
-}
 
 type scanOptions struct {
 	pattern []byte
@@ -98,29 +64,30 @@ func runScan(c *connection, arguments [][]byte) {
 		return
 	}
 	options, problem := parseScanOptions(arguments[2:])
-	resumeKey := c.server.cursors.findResumeKey(cursor)
-	if problem == "" && cursor != 0 && len(resumeKey) == 0 {
-		problem = "ERR invalid cursor: it has expired or is from another gateway; restart the scan"
+	position := scanPosition{}
+	if problem == "" && cursor != 0 {
+		position, problem = c.findScanPosition(cursor)
 	}
 	if problem != "" {
 		c.replyError(problem)
 		return
 	}
-	span := keyspace.PrefixSpan(getLiteralPrefix(options.pattern)).Intersect(keyspace.Span{Start: resumeKey})
+	span := keyspace.PrefixSpan(getLiteralPrefix(options.pattern)).Intersect(keyspace.Span{Start: []byte(position.resumeKey)})
 	if span.IsEmpty() || options.isOtherType {
 		writeScanReply(c.reply(), 0, nil)
 		return
 	}
-	limit := min(options.count, wire.MaxScanLimit, int64(maxMatchCost/(len(options.pattern)+1)))
+	count := max(options.count, min(2*int64(position.pageLimit), maxGrownScanCount))
+	limit := min(count, wire.MaxScanLimit, int64(maxMatchCost/(len(options.pattern)+1)))
 	// A batch of its own orders the scan with the connection's commands on every key.
 	c.finishBatches()
 	c.queueOperation(&wire.Operation{
 		Opcode: wire.OpScan, Flags: wire.FlagOmitValues, Key: span.Start, Value: span.End, Options: wire.Options{Limit: uint32(limit)},
-	}, func(c *connection, s *step) { c.writeScanPage(s, options.pattern) })
+	}, func(c *connection, s *step) { c.writeScanPage(s, options.pattern, uint32(limit)) })
 	c.finishBatches()
 }
 
-func (c *connection) writeScanPage(s *step, pattern []byte) {
+func (c *connection) writeScanPage(s *step, pattern []byte, limit uint32) {
 	var keys [][]byte
 	var resumeKey []byte
 	err := s.err
@@ -137,7 +104,8 @@ func (c *connection) writeScanPage(s *step, pattern []byte) {
 	case len(resumeKey) == 0:
 		writeScanReply(&c.output.Writer, 0, keys)
 	default:
-		writeScanReply(&c.output.Writer, c.server.cursors.addCursor(resumeKey), keys)
+		cursor := c.server.cursors.addCursor(scanPosition{resumeKey: string(resumeKey), pageLimit: limit})
+		writeScanReply(&c.output.Writer, cursor, keys)
 	}
 }
 

@@ -31,7 +31,9 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/relay"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/connlimit"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/stages"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
@@ -94,20 +96,23 @@ type Config struct {
 
 // Server is a running gateway.
 type Server struct {
-	config    Config
-	platform  platform.Platform
-	listener  net.Listener
-	limiter   *connlimit.Limiter
-	tlsConfig *tls.Config
-	backends  []relay.Backend
-	budget    *budget.Budget
-	cursors   cursorTable
-	metrics   *metrics
-	relay     *relay.Server
+	config     Config
+	platform   platform.Platform
+	listener   net.Listener
+	limiter    *connlimit.Limiter
+	tlsConfig  *tls.Config
+	backends   []relay.Backend
+	budget     *budget.Budget
+	cursors    cursorTable
+	metrics    *metrics
+	stageTimes stages.Recorder
+	relay      *relay.Server
 	// relayListener is nil without Config.RelayAddress.
 	relayListener     io.Closer
 	advertisedAddress string
 	registration      *registration
+	// peerCalls reaches other gateways.
+	peerCalls *rpc.Client
 
 	draining atomic.Bool
 	// drainLimit is the monotonic time at which a shutdown stops reading.
@@ -154,6 +159,8 @@ func Start(config Config) (*Server, error) {
 		s.closeEngines()
 		return nil, err
 	}
+	s.cursors.issuerHash = getIssuerHash(s.advertisedAddress)
+	s.cursors.generationBytes = config.MemoryBytes / cursorGenerationDivisor
 	s.registration = startRegistration(s.platform, network, config.Endpoints, s.advertisedAddress)
 	s.metrics = newMetrics(s, config.Registerer)
 	s.goroutines.Go(s.acceptConnections)
@@ -166,7 +173,7 @@ func (s *Server) startEngines(network transport.Network) {
 		executor := s.platform.NewExecutor("dispatch")
 		engine := dispatch.New(dispatch.Config{
 			Platform: s.platform, Network: network, Endpoints: s.config.Endpoints, Executor: executor,
-			Linger: s.config.Linger,
+			Linger: s.config.Linger, Stages: &s.stageTimes, Stage: stages.Gateway,
 			// An engine at its bound fails the longest backlog, which is fairer than a refusal by the budget.
 			MaxPendingBytes: s.budget.Limit() / min(2*engineCount, 8),
 		})
@@ -228,6 +235,7 @@ func (s *Server) Shutdown(done func()) {
 }
 
 func (s *Server) closeEngines() {
+	s.peerCalls.Close()
 	for _, backend := range s.backends {
 		backend.Engine.Close(backend.Executor.Close)
 	}

@@ -99,7 +99,7 @@ func NewClient(config ClientConfig) *Client {
 	if len(config.Endpoints) > 0 {
 		c.engine = dispatch.New(dispatch.Config{
 			Platform: config.Platform, Network: config.Network, Endpoints: config.Endpoints, Executor: c.executor,
-			MaxPendingBytes: config.MaxPendingBytes,
+			MaxPendingBytes: config.MaxPendingBytes, Stages: config.Stages,
 		})
 		c.caller = c.engine.NewCaller(directReceiver{c})
 	}
@@ -232,7 +232,8 @@ func (c *Client) finishCall(pending *call, result *wire.Result) {
 func (c *Client) failCall(pending *call, cause error) {
 	isUnknown := pending.isWrite && (pending.mayHaveApplied || pending.link != nil)
 	c.removeCall(pending)
-	c.completions = append(c.completions, completion{call: pending, err: &dispatch.Error{Cause: cause, Unknown: isUnknown}})
+	failure := &dispatch.Error{Cause: cause, Unknown: isUnknown}
+	c.completions = append(c.completions, completion{call: pending, err: failure})
 }
 
 func (c *Client) removeCall(pending *call) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
@@ -13,10 +14,10 @@ import (
 )
 
 const (
-	// The time between two requests for the gateways doubles from minListInterval, and again from
-	// failureListInterval after a gateway has failed.
+	// reviewInterval is the time between two decisions on the path. The time between two requests for the
+	// gateways doubles from it, and again from failureListInterval after a gateway has failed.
+	reviewInterval      = 250 * time.Millisecond
 	failureListInterval = time.Second
-	minListInterval     = 250 * time.Millisecond
 	listAttemptTimeout  = 500 * time.Millisecond
 
 	// A leader's cost grows with its senders, so gateways pay from minClientCount clients on. From
@@ -28,6 +29,9 @@ const (
 	maxGroupRate = 1000
 	// hysteresisFactor is how far a figure must be on the other side of its limit to make a client leave.
 	hysteresisFactor = 2
+	// At each review, one in leaveDivisor clients of an overloaded gateway leaves it. If all did, it would
+	// idle while they overload the next path.
+	leaveDivisor = 4
 )
 
 // directory asks the catalog for the gateways while the client has operations, and decides whether one
@@ -41,20 +45,21 @@ type directory struct {
 
 	// hasAnswered is set once the first request has ended, also with an error.
 	hasAnswered bool
-	// addresses has the live gateways, best first.
-	addresses      []string
+	// list is the last answer, with its addresses ordered best first. It may be nil.
+	list           *pb.GatewayList
 	prefersGateway bool
 
-	isActive bool
-	// generation invalidates a scheduled request.
-	generation            int
-	interval              time.Duration
-	nextTime, requestTime time.Duration
+	// isActive is set while reviews are scheduled. rate is the operations a second before reviewTime.
+	isActive   bool
+	rate       float64
+	reviewTime time.Duration
+
 	isRequesting          bool
+	requestTime, interval time.Duration
 }
 
 func (d *directory) initialize(c *Client) {
-	*d = directory{client: c, clientID: c.config.Platform.Random() | 1, interval: minListInterval}
+	*d = directory{client: c, clientID: c.config.Platform.Random() | 1, interval: reviewInterval}
 	if endpoints := c.config.Endpoints; len(endpoints) > 0 {
 		d.calls = rpc.NewClient(c.config.Platform, c.config.Network, c.executor)
 		d.catalog = rpc.NewGroup(d.calls, endpoints, listAttemptTimeout)
@@ -65,10 +70,10 @@ func (d *directory) initialize(c *Client) {
 // listGateways returns the gateways to use, best first.
 func (d *directory) listGateways() []string {
 	if gateway := d.client.config.Gateway; gateway != "" {
-		return slices.Concat([]string{gateway}, d.addresses)
+		return slices.Concat([]string{gateway}, d.list.GetAddresses())
 	}
 	if d.prefersGateway {
-		return d.addresses
+		return d.list.GetAddresses()
 	}
 	return nil
 }
@@ -89,65 +94,76 @@ func (d *directory) isPreferred(address string) bool {
 func (d *directory) resume(now time.Duration) {
 	if d.catalog != nil && !d.isActive {
 		d.isActive = true
-		d.requestTime = now
-		d.requestList(0)
+		d.requestListIfDue(now)
+		d.scheduleReview(now)
 	}
 }
 
 // refreshSoon shortens the wait for the next list, because a gateway has failed.
 func (d *directory) refreshSoon(now time.Duration) {
-	if d.isActive && !d.isRequesting && d.nextTime > now+2*failureListInterval {
+	if d.requestTime > now+2*failureListInterval {
 		d.interval = failureListInterval
 		d.scheduleRequest(now)
 	}
 }
 
 func (d *directory) scheduleRequest(now time.Duration) {
-	c := d.client
-	d.generation++
-	generation := d.generation
 	// The jitter separates clients that have started together.
-	delay := d.interval - time.Duration(c.config.Platform.Random()%uint64(d.interval/4))
-	d.nextTime = now + delay
-	d.interval = min(2*d.interval, timing.MaxGatewayListInterval)
-	c.executor.After(delay, func() {
-		c.runTask(func(now time.Duration) {
-			if generation != d.generation {
-				return
-			}
-			operationCount := c.submittedCount.Swap(0)
-			d.isActive = operationCount > 0
-			if d.isActive {
-				rate := float64(operationCount) / (now - d.requestTime).Seconds()
-				d.requestTime = now
-				d.requestList(rate)
-			}
-		})
-	})
+	d.requestTime = now + d.interval - time.Duration(d.client.config.Platform.Random()%uint64(d.interval/4))
+	d.interval = min(2*d.interval, timing.MaxGatewayListInterval-reviewInterval)
 }
 
-// requestList asks for the gateways. rate is the client's operations a second, or 0 if it has just begun.
-func (d *directory) requestList(rate float64) {
+func (d *directory) scheduleReview(now time.Duration) {
 	c := d.client
+	d.reviewTime = now
+	c.executor.After(reviewInterval, func() { c.runTask(d.reviewPath) })
+}
+
+func (d *directory) reviewPath(now time.Duration) {
+	c := d.client
+	operationCount := c.submittedCount.Swap(0)
+	d.rate = float64(operationCount) / (now - d.reviewTime).Seconds()
+	d.isActive = operationCount > 0
+	if !d.isActive {
+		return
+	}
+	d.requestListIfDue(now)
+	d.scheduleReview(now)
+	d.prefersGateway = isGatewayBetter(d.list, d.rate, d.prefersGateway)
+	// In a large cluster, the connections of the leaving clients would overload every leader.
+	canLeave := c.config.Gateway == "" && d.list.GetGroupCount() < minGroupCount
+	if current := c.selector.current; current != nil && canLeave && c.sender.isOverloaded(now) {
+		if c.config.Platform.Random()%leaveDivisor == 0 {
+			c.selector.retireLink(current, dispatch.ErrOverloaded, now)
+		}
+	}
+	c.selector.selectPath(now)
+}
+
+func (d *directory) requestListIfDue(now time.Duration) {
+	c := d.client
+	if d.isRequesting || now < d.requestTime {
+		return
+	}
 	request := &pb.ListGatewaysRequest{}
-	if rate > 0 { // A program that runs one operation is not counted.
+	if d.hasAnswered { // A program that ends after one operation is not counted.
 		request.ClientId = d.clientID
 	}
 	d.isRequesting = true
+	d.scheduleRequest(now)
 	rpc.CallGroup(d.catalog, api.ListGateways, request, 4*listAttemptTimeout, func(list *pb.GatewayList, err error) {
 		c.runTask(func(now time.Duration) {
 			d.isRequesting = false
 			d.hasAnswered = true
 			if err == nil {
-				d.recordList(list, rate)
+				d.recordList(list)
 			}
-			d.scheduleRequest(now)
 			c.selector.selectPath(now)
 		})
 	})
 }
 
-func (d *directory) recordList(list *pb.GatewayList, rate float64) {
+func (d *directory) recordList(list *pb.GatewayList) {
 	known := slices.Concat(d.client.config.Endpoints, list.CatalogAddresses)
 	d.catalog.SetAddresses(slices.Compact(slices.Sorted(slices.Values(known))))
 	d.client.engine.SetCatalogAddresses(list.CatalogAddresses) // It makes no lookups while a gateway is used.
@@ -158,9 +174,9 @@ func (d *directory) recordList(list *pb.GatewayList, rate float64) {
 		}
 		return d.hashAddress(address) | 1<<63
 	}
-	d.addresses = list.Addresses
-	slices.SortFunc(d.addresses, func(a, b string) int { return cmp.Compare(getRank(a), getRank(b)) })
-	d.prefersGateway = isGatewayBetter(list, rate, d.prefersGateway)
+	slices.SortFunc(list.Addresses, func(a, b string) int { return cmp.Compare(getRank(a), getRank(b)) })
+	d.list = list
+	d.prefersGateway = isGatewayBetter(list, d.rate, d.prefersGateway)
 }
 
 func (d *directory) hashAddress(address string) uint64 {
@@ -175,8 +191,8 @@ func isGatewayBetter(list *pb.GatewayList, rate float64, wasBetter bool) bool {
 	if wasBetter {
 		margin = hysteresisFactor
 	}
-	isLarge := list.ClientCount*margin >= minClientCount || list.GroupCount >= minGroupCount
-	return isLarge && rate < float64(maxGroupRate*margin*list.GroupCount)
+	isLarge := list.GetClientCount()*margin >= minClientCount || list.GetGroupCount() >= minGroupCount
+	return isLarge && rate < float64(maxGroupRate*margin*list.GetGroupCount())
 }
 
 func (d *directory) close() {

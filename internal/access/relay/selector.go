@@ -54,7 +54,7 @@ type pathSelector struct {
 	current *link
 	// candidates have been dialed and have not answered. retired links only deliver their last results.
 	candidates, retired []*link
-	// failures has the gateways that have failed recently, and not answered since.
+	// failures has the gateways that have failed recently.
 	failures  map[string]failure
 	lastError error
 	// waitStart is when calls began to wait for a path, or noDeadline.
@@ -81,7 +81,7 @@ func (s *pathSelector) selectPath(now time.Duration) {
 	c := s.client
 	addresses := s.directory.listGateways()
 	switch {
-	case len(addresses) == 0 && s.directory.isBypassBetter():
+	case s.directory.isBypassBetter():
 		for _, l := range s.listActiveLinks() {
 			s.retireLink(l, nil, now)
 		}
@@ -143,7 +143,6 @@ func (s *pathSelector) recordReply(l *link) {
 		}
 		s.current = l
 		s.candidates = nil
-		delete(s.failures, l.address)
 		s.waitStart = noDeadline
 		s.client.isDirect.Store(false)
 	case l.inFlightCount == 0:

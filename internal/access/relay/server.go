@@ -2,7 +2,6 @@ package relay
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,11 +37,9 @@ type ServerConfig struct {
 	Backends []Backend
 	// Budget must count the engines' pending bytes and [Server.GetUnsentBytes].
 	Budget *budget.Budget
-	// Stages, unless nil, records the sampled operations.
-	Stages *stages.Recorder
 }
 
-// Server is the [transport.Handler] of a gateway's relay listener. It decodes requests on their
+// Server handles a gateway's frames of [transport.KindRelay]. It decodes requests on their
 // connections' goroutines, and encodes results on the engines' executors.
 type Server struct {
 	config  ServerConfig
@@ -64,6 +61,7 @@ type worker struct {
 	// lingering holds the connections that the scheduled flush sends to.
 	lingering []*connection
 	frame     []byte
+	selector  stages.Selector
 	// connectionCount belongs to Server.mutex.
 	connectionCount int
 }
@@ -80,9 +78,17 @@ type connection struct {
 
 	// The worker's executor owns these fields.
 	pending       reply
+	samples       []sample
 	sendTime      time.Duration
 	isLingering   bool
 	sentClusterID bool
+}
+
+// sample is the stages of one operation whose result has waited for its frame since finishTime.
+type sample struct {
+	sequence   uint64
+	times      stages.Times
+	finishTime time.Duration
 }
 
 // NewServer returns a server that spreads its connections over the backends.
@@ -147,13 +153,7 @@ func (s *Server) getConnection(conn transport.Conn) *connection {
 }
 
 // HandleFrame implements [transport.Handler].
-func (s *Server) HandleFrame(conn transport.Conn, kind transport.Kind, frame []byte) error {
-	if kind != transport.KindRelay {
-		return fmt.Errorf("a gateway does not serve frame kind %d", kind)
-	}
-	if conn.PeerRole() < transport.RoleRead {
-		return fmt.Errorf("the relay requires role %s, but the peer has role %s", transport.RoleRead, conn.PeerRole())
-	}
+func (s *Server) HandleFrame(conn transport.Conn, _ transport.Kind, frame []byte) error {
 	c := s.getConnection(conn)
 	isPing := len(frame) == 0
 	var refusals []byte
@@ -229,9 +229,13 @@ func (c *connection) HandleOutcome(_ wire.SessionID, sequence uint64, result *wi
 	switch {
 	case err != nil:
 		pending.notices = newFailureNotice(sequence, err).appendTo(pending.notices)
-	case len(result.Value) > smallResultSize && !c.hasRoom(len(result.Value)):
+	case len(result.Value) > smallResultSize && !c.hasRoom(len(result.Value), c.worker.Engine.IsOutcomeOfWrite()):
 		pending.notices = notice{kind: noticeDropped, number: sequence}.appendTo(pending.notices)
 	default:
+		if c.worker.selector.SelectNext() {
+			times := c.worker.Engine.GetOutcomeTimes()
+			c.samples = append(c.samples, sample{sequence, times, c.server.config.Platform.Monotonic()})
+		}
 		numbered := *result
 		numbered.Sequence = sequence
 		pending.results = numbered.Append(pending.results)
@@ -242,9 +246,13 @@ func (c *connection) HandleOutcome(_ wire.SessionID, sequence uint64, result *wi
 	}
 }
 
-// hasRoom reports whether a result of size bytes may wait for the client to read it.
-func (c *connection) hasRoom(size int) bool {
+// hasRoom reports whether a result of size bytes may wait for the client to read it. Otherwise the client
+// sends the operation again, which makes a write's outcome unknown if its group has dropped the result.
+func (c *connection) hasRoom(size int, isWrite bool) bool {
 	s := c.server
+	if isWrite {
+		return s.config.Budget.HasRoom(size, budget.Essential)
+	}
 	queuedBytes := c.conn.QueuedBytes()
 	level := budget.Optional
 	if queuedBytes == 0 {
@@ -289,10 +297,17 @@ func (c *connection) sendPending() {
 			pending.notices = notice{kind: noticeCluster, number: clusterID}.appendTo(pending.notices)
 			c.sentClusterID = clusterID != 0
 		}
+		c.sendTime = s.config.Platform.Monotonic()
+		for index := range c.samples {
+			sampled := &c.samples[index]
+			sampled.times[stages.Return] += c.sendTime - sampled.finishTime
+			encoded := notice{kind: noticeStages, number: sampled.sequence, detail: sampled.times.Append(nil)}
+			pending.notices = encoded.appendTo(pending.notices)
+		}
+		c.samples = c.samples[:0]
 		pending.clusterTime = w.Engine.GetClusterTime()
 		w.frame = pending.appendTo(w.frame[:0])
 		s.output.Send(c.conn, transport.KindRelay, w.frame) // On failure, the client sees the connection end.
-		c.sendTime = s.config.Platform.Monotonic()
 	}
 	retainedSize := 2 * targetFrameSize
 	if c.unansweredCount.Load() <= 0 {

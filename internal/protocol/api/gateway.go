@@ -15,3 +15,6 @@ var (
 	// ListGateways returns the live gateways, and what a client needs to decide whether to use one.
 	ListGateways = rpc.Method[*pb.ListGatewaysRequest, *pb.GatewayList]{Name: "ListGateways", Role: transport.RoleRead}
 )
+
+// FindCursor returns the position of a SCAN cursor that the called gateway has issued.
+var FindCursor = rpc.Method[*pb.FindCursorRequest, *pb.ScanPosition]{Name: "FindCursor", Role: transport.RoleWrite}

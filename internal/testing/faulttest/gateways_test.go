@@ -4,7 +4,6 @@ package faulttest
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -48,7 +47,9 @@ func (g *gateway) start() {
 	c := g.cluster
 	process := c.world.NewProcess(g.name, transport.RoleWrite)
 	executor := process.NewExecutor("dispatch")
-	engine := dispatch.New(dispatch.Config{Platform: process, Network: process, Endpoints: c.endpoints, Executor: executor})
+	engine := dispatch.New(dispatch.Config{
+		Platform: process, Network: process, Endpoints: c.endpoints, Executor: executor,
+	})
 	g.process = process
 	g.budget = budget.New(64<<20, engine.GetPendingBytes)
 	g.server = relay.NewServer(relay.ServerConfig{
@@ -213,6 +214,42 @@ func TestLargeResultsWaitForTheGatewaysMemory(t *testing.T) {
 	require.Len(t, user.wait(read).Value, len(value))
 }
 
+// stalledClient sends requests and reads no reply.
+type stalledClient struct{}
+
+func (stalledClient) HandleFrame(transport.Conn, transport.Kind, []byte) error { return nil }
+func (stalledClient) HandleClose(transport.Conn, error)                        {}
+
+func TestUnreadResultsStayWithinTheBudget(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{seed: 1})
+	only := c.startGateways(1)[0]
+	user := c.newRelayClient(relay.ClientConfig{Gateway: only.name}, 0)
+	value := strings.Repeat("v", wire.MaxValueSize)
+	user.execute(newPut("large", value))
+	process := c.world.NewProcess("stalled", transport.RoleWrite)
+	var conns []transport.Conn
+	for index := range uint64(100) {
+		read := newGet("large")
+		read.Sequence = 1
+		session := wire.SessionID{Birth: process.WallTime().UnixMilli(), Random: index}
+		request := wire.Request{Session: session, Watermark: 1, Timeout: time.Second, Operations: read.Append(nil)}
+		conn := process.Dial(only.name, stalledClient{})
+		conn.SetReceiving(false)
+		conn.Send(transport.KindRelay, request.Append(nil))
+		conns = append(conns, conn)
+	}
+	peakBytes := 0
+	c.runUntil(func() bool {
+		peakBytes = max(peakBytes, only.server.GetUnsentBytes())
+		return false
+	}, time.Second)
+	require.Greater(t, peakBytes, only.budget.Limit()/8)
+	require.Less(t, peakBytes, only.budget.Limit()/2)
+	require.Less(t, only.server.CountConnections(), len(conns), "stalled connections are closed")
+	require.Len(t, user.execute(newGet("large")).Value, len(value))
+}
+
 func TestClientsUseGatewaysOnlyWhenTheyAreMany(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterOptions{seed: 1})
@@ -236,8 +273,17 @@ func TestClientsUseGatewaysOnlyWhenTheyAreMany(t *testing.T) {
 	c.runFor(200 * time.Millisecond)
 	require.False(t, slices.ContainsFunc(users, (*relay.Client).IsDirect))
 	require.InDelta(t, len(users)/2, gateways[0].server.CountConnections(), float64(len(users))/6)
+
+	// Both gateways refuse everything, and the cluster is small enough to be reached directly.
 	for _, user := range c.clients {
 		require.Empty(t, user.failures)
+	}
+	for _, g := range gateways {
+		g.budget.Add(g.budget.Limit())
+	}
+	c.waitUntil("a direct client", func() bool { return slices.ContainsFunc(users, (*relay.Client).IsDirect) })
+	for _, g := range gateways {
+		g.budget.Add(-g.budget.Limit())
 	}
 	c.verify()
 }
@@ -258,7 +304,7 @@ func TestRandomFaultsWithGateways(t *testing.T) {
 		}
 		counts := map[string]int{"gateway faults": 0, "resent operations": 0}
 		var disturbGateway func()
-		names := slices.DeleteFunc(slices.Sorted(maps.Keys(gatewayFaults)), func(name string) bool { return name == "terminate" })
+		names := []string{"kill", "pause", "power off"}
 		disturbGateway = func() {
 			g := drawElement(c, gateways)
 			if c.random.IntN(4) == 0 {

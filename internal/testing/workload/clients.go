@@ -50,15 +50,34 @@ func newClientPool(target Target, threadCount, clientCount int) *clientPool {
 }
 
 func (t Target) newClient(pool *clientPool, executor platform.Executor) dispatch.Submitter {
-	host := pool.platform
-	if t.Gateway != "" {
-		config := relay.ClientConfig{Platform: host, Gateway: t.Gateway, Executor: executor}
-		config.SetNetwork(t.Network)
-		return relay.NewClient(config)
+	if t.Gateway == NoGateway {
+		return dispatch.New(dispatch.Config{
+			Platform: pool.platform, Network: t.Network, Endpoints: t.Endpoints, Executor: executor, Stages: &pool.stageTimes,
+		})
 	}
-	return dispatch.New(dispatch.Config{
-		Platform: host, Network: t.Network, Endpoints: t.Endpoints, Executor: executor, Stages: &pool.stageTimes,
-	})
+	config := relay.ClientConfig{Platform: pool.platform, Gateway: t.Gateway, Executor: executor, Stages: &pool.stageTimes}
+	if t.Gateway == "" {
+		config.Endpoints = t.Endpoints
+	}
+	config.SetNetwork(t.Network)
+	return relay.NewClient(config)
+}
+
+func usesGateway(engine dispatch.Submitter) bool {
+	client, isRelayClient := engine.(*relay.Client)
+	return isRelayClient && !client.IsDirect()
+}
+
+// countGatewayClients returns the number of clients that use a gateway now.
+func (p *clientPool) countGatewayClients() (count int) {
+	for _, thread := range p.threads {
+		for _, engine := range thread.engines {
+			if usesGateway(engine) {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 func (p *clientPool) close() {
@@ -180,12 +199,19 @@ func (p *clientPool) warmUp(ctx context.Context, keys [][]byte) error {
 	const concurrentClients = 64
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentClients)
+	build := func(index int64, operation *wire.Operation) {
+		operation.Opcode = wire.OpGet
+		operation.Flags = wire.FlagOmitValues
+		operation.Key = append(operation.Key, keys[index]...)
+	}
 	for _, thread := range p.threads {
 		for _, engine := range thread.engines {
 			group.Go(func() error {
-				return p.runBulkOn(ctx, thread, engine, &bulkJob{count: int64(len(keys)), build: func(index int64, operation *wire.Operation) {
-					operation.Opcode, operation.Flags, operation.Key = wire.OpGet, wire.FlagOmitValues, append(operation.Key, keys[index]...)
-				}})
+				err := p.runBulkOn(ctx, thread, engine, &bulkJob{count: int64(min(len(keys), 1)), build: build})
+				if err != nil || usesGateway(engine) { // Then it has only that connection to set up.
+					return err
+				}
+				return p.runBulkOn(ctx, thread, engine, &bulkJob{count: int64(len(keys)), build: build})
 			})
 		}
 	}

@@ -46,11 +46,15 @@ const (
 	purposeRouteChanges
 )
 
+// NoGateway is the [Target.Gateway] of clients that always reach the groups directly.
+const NoGateway = "none"
+
 // Target is a cluster.
 type Target struct {
 	Endpoints []string
 	Network   *transport.TCP
-	// Gateway, unless empty, is the relay address through which the clients send their operations.
+	// Gateway is the only relay address that the clients use, or NoGateway. If it is empty, each client
+	// chooses its path as the Go client does.
 	Gateway string
 	// Local is nil unless the cluster's processes run on this machine. Faults need it.
 	Local *localcluster.Cluster
@@ -180,9 +184,6 @@ func (o *Options) getPeakRate(played *scenario.Scenario) (peak float64) {
 // connect warms the clients up and, for a check, reads the pre-existing data.
 func (r *run) connect(ctx context.Context) (err error) {
 	keys := listWarmUpKeys(r.scenario)
-	if r.target.Gateway != "" { // The clients have only their connection to set up.
-		keys = keys[:min(len(keys), 1)]
-	}
 	if err := r.pool.warmUp(ctx, keys); err != nil {
 		return fmt.Errorf("connect %d clients: %w", r.options.Clients, err)
 	}
@@ -270,8 +271,9 @@ func (r *run) play(ctx context.Context) *Output {
 		output.writeGaps = append(output.writeGaps, generator.writeGaps...)
 		output.writeGaps = append(output.writeGaps, interval{generator.lastWrite, r.scenario.Duration})
 	}
-	if r.target.Gateway != "" {
-		output.Notes = append(output.Notes, "The clients used a gateway, so redirects are in its metrics and not counted here.")
+	if count := r.pool.countGatewayClients(); count > 0 {
+		const note = "%d of %d clients used a gateway at the end. Its redirects are in its metrics, and not counted here."
+		output.Notes = append(output.Notes, fmt.Sprintf(note, count, r.options.Clients))
 	}
 	if local := r.target.Local; local != nil && local.CapacityLimit > 0 {
 		output.Notes = append(output.Notes, fmt.Sprintf("Each group has an artificial capacity limit of %d operations/s, so these figures are not a benchmark.", local.CapacityLimit))

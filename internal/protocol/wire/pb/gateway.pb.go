@@ -200,6 +200,104 @@ func (x *GatewayList) GetClientCount() uint32 {
 	return 0
 }
 
+type FindCursorRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cursor        uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindCursorRequest) Reset() {
+	*x = FindCursorRequest{}
+	mi := &file_gateway_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindCursorRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindCursorRequest) ProtoMessage() {}
+
+func (x *FindCursorRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindCursorRequest.ProtoReflect.Descriptor instead.
+func (*FindCursorRequest) Descriptor() ([]byte, []int) {
+	return file_gateway_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FindCursorRequest) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
+// Where a Redis SCAN continues. resume_key is empty if the gateway does not know the cursor.
+type ScanPosition struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ResumeKey []byte                 `protobuf:"bytes,1,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	// The limit of the page that ended there.
+	PageLimit     uint32 `protobuf:"varint,2,opt,name=page_limit,json=pageLimit,proto3" json:"page_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanPosition) Reset() {
+	*x = ScanPosition{}
+	mi := &file_gateway_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanPosition) ProtoMessage() {}
+
+func (x *ScanPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanPosition.ProtoReflect.Descriptor instead.
+func (*ScanPosition) Descriptor() ([]byte, []int) {
+	return file_gateway_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ScanPosition) GetResumeKey() []byte {
+	if x != nil {
+		return x.ResumeKey
+	}
+	return nil
+}
+
+func (x *ScanPosition) GetPageLimit() uint32 {
+	if x != nil {
+		return x.PageLimit
+	}
+	return 0
+}
+
 var File_gateway_proto protoreflect.FileDescriptor
 
 const file_gateway_proto_rawDesc = "" +
@@ -218,7 +316,14 @@ const file_gateway_proto_rawDesc = "" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x12\x1f\n" +
 	"\vgroup_count\x18\x04 \x01(\rR\n" +
 	"groupCount\x12!\n" +
-	"\fclient_count\x18\x05 \x01(\rR\vclientCountB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
+	"\fclient_count\x18\x05 \x01(\rR\vclientCount\"+\n" +
+	"\x11FindCursorRequest\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\"L\n" +
+	"\fScanPosition\x12\x1d\n" +
+	"\n" +
+	"resume_key\x18\x01 \x01(\fR\tresumeKey\x12\x1d\n" +
+	"\n" +
+	"page_limit\x18\x02 \x01(\rR\tpageLimitB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
 
 var (
 	file_gateway_proto_rawDescOnce sync.Once
@@ -232,11 +337,13 @@ func file_gateway_proto_rawDescGZIP() []byte {
 	return file_gateway_proto_rawDescData
 }
 
-var file_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_gateway_proto_goTypes = []any{
 	(*RegisterGatewayRequest)(nil), // 0: hollowbrook.RegisterGatewayRequest
 	(*ListGatewaysRequest)(nil),    // 1: hollowbrook.ListGatewaysRequest
 	(*GatewayList)(nil),            // 2: hollowbrook.GatewayList
+	(*FindCursorRequest)(nil),      // 3: hollowbrook.FindCursorRequest
+	(*ScanPosition)(nil),           // 4: hollowbrook.ScanPosition
 }
 var file_gateway_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -257,7 +364,7 @@ func file_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gateway_proto_rawDesc), len(file_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
