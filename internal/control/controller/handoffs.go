@@ -27,9 +27,11 @@ type handoffTracker struct {
 
 // handoffProgress is the furthest step that either group has reported.
 type handoffProgress struct {
-	generation    keyspace.Generation
-	phase         pb.HandoffReport_Phase
-	phaseSince    time.Duration
+	generation keyspace.Generation
+	phase      pb.HandoffReport_Phase
+	phaseSince time.Duration
+	// firstSeen is when this leader learned of the handoff.
+	firstSeen     time.Duration
 	importedBytes uint64
 	isCountFinal  bool
 }
@@ -37,7 +39,7 @@ type handoffProgress struct {
 func (l *leader) getProgress(route keyspace.Route) *handoffProgress {
 	progress := l.handoffs.progress[route.ID]
 	if progress == nil || progress.generation != route.Generation {
-		progress = &handoffProgress{generation: route.Generation}
+		progress = &handoffProgress{generation: route.Generation, firstSeen: l.now()}
 		l.handoffs.progress[route.ID] = progress
 	}
 	return progress
@@ -117,6 +119,9 @@ func (l *leader) isStalled(route catalog.RouteInfo) bool {
 	return l.getHandoffAge(route) >= planning.StallTimeout && (progressAt == 0 || l.now()-progressAt >= planning.StallTimeout)
 }
 
+// getHandoffAge also counts this leader's own observation, because the catalog's time stands still while it is
+// ahead of the cluster time.
 func (l *leader) getHandoffAge(route catalog.RouteInfo) time.Duration {
-	return max(time.Duration(l.replica.Now()-route.ChangedAtMs)*time.Millisecond, 0)
+	observed := l.now() - l.getProgress(route.Route).firstSeen
+	return max(time.Duration(l.replica.Now()-route.ChangedAtMs)*time.Millisecond, observed)
 }
