@@ -95,16 +95,31 @@ func (c *Client) send(address string, encoded []byte, timeout time.Duration, com
 		return
 	}
 	defer c.mutex.Unlock()
+	target := c.getPeer(address)
+	c.lastCallID++
+	callID := c.lastCallID
+	target.calls[callID] = pendingCall{complete, c.executor.After(timeout, func() { target.expireCall(callID, timeout) })}
+	target.conn.Send(transport.KindCall, append(binary.AppendUvarint(nil, callID), encoded...))
+}
+
+// Connect opens the connection to address, unless it is open, so that a later call waits for no handshake.
+func (c *Client) Connect(address string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.closed {
+		c.getPeer(address)
+	}
+}
+
+// getPeer dials address if necessary. The caller holds the mutex.
+func (c *Client) getPeer(address string) *peer {
 	target := c.peers[address]
 	if target == nil {
 		target = &peer{client: c, address: address, calls: map[uint64]pendingCall{}, lastSuccess: c.platform.Monotonic()}
 		target.conn = c.network.Dial(address, target)
 		c.peers[address] = target
 	}
-	c.lastCallID++
-	callID := c.lastCallID
-	target.calls[callID] = pendingCall{complete, c.executor.After(timeout, func() { target.expireCall(callID, timeout) })}
-	target.conn.Send(transport.KindCall, append(binary.AppendUvarint(nil, callID), encoded...))
+	return target
 }
 
 // peer is the connection to one address. client.mutex guards its fields.

@@ -61,7 +61,7 @@ func TestOperationsWaitForAcquireAndImport(t *testing.T) {
 	target.serve()
 	require.Zero(t, c.results[1].Status)
 	require.Equal(t, wire.StatusOK, c.results[2].Status)
-	require.Contains(t, string(target.store.ListMissingKeys(target.fetches[0].operations)), "da")
+	require.Contains(t, string(target.store.ListMissingKeys(target.fetches[0].Operations)), "da")
 
 	chunk, err := source.store.Export(2, keyspace.Span{}, nil, 1<<20)
 	require.NoError(t, err)
@@ -73,11 +73,6 @@ func TestOperationsWaitForAcquireAndImport(t *testing.T) {
 	target.serve()
 	require.Equal(t, "new", string(c.results[3].Value))
 	require.Zero(t, target.server.GetStats().ParkedBytes)
-}
-
-type testFetch struct {
-	operations []byte
-	done       func()
 }
 
 // startImport returns a source that has released movingRoute with the key "a", and a target that has acquired it.
@@ -99,6 +94,57 @@ func (l *leader) acquire(source *leader) {
 	l.applyOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: imported}})
 }
 
+// completeFetches imports the records of the requested fetches, and returns the number of those.
+func (l *leader) completeFetches(source *leader) (fetchCount int) {
+	fetches := l.fetches
+	l.fetches = nil
+	for _, fetch := range fetches {
+		data, _, err := source.store.Fetch(2, keyspace.Span{}, l.store.ListMissingKeys(fetch.Operations), 1<<20)
+		require.NoError(l.t, err)
+		if data != nil {
+			imported := &pb.ImportCommand{Generation: 2, Data: data, IsSparse: true}
+			l.applyOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: imported}})
+		}
+		fetch.Done(2)
+	}
+	l.serve()
+	return len(fetches)
+}
+
+func TestKeyIsFetchedOnceUnlessItsWriteIsIdempotent(t *testing.T) {
+	source, target := startImport(t)
+	c := target.connect("client", transport.RoleWrite)
+	idempotent := newPut("a", "new")
+	idempotent.IdempotencyKey = []byte("order")
+	deletion := wire.Operation{Opcode: wire.OpDelete, Key: []byte("absent")}
+	for index, test := range []struct {
+		operation          wire.Operation
+		expectedFetchCount int
+	}{
+		{newGet("a"), 1}, {newGet("a"), 0}, {idempotent, 1},
+		{deletion, 1}, {deletion, 1}, // The first leaves no record, so the store returns the second.
+	} {
+		sequence := c.send(2, test.operation)
+		target.serve()
+		require.Equal(t, test.expectedFetchCount, target.completeFetches(source), index)
+		require.Equal(t, wire.StatusOK, c.results[sequence].Status, index)
+	}
+}
+
+func TestOperationsAreShedWhileFetchesLag(t *testing.T) {
+	source, target := startImport(t)
+	c := target.connect("client", transport.RoleWrite)
+	c.send(2, newGet("a"))
+	target.world.RunFor(maxFetchDelay + settleTime)
+	shed := c.send(2, newGet("b"))
+	require.Equal(t, wire.StatusOverloaded, c.results[shed].Status)
+
+	require.Equal(t, 1, target.completeFetches(source))
+	require.Equal(t, "old", string(c.results[1].Value))
+	c.send(2, newGet("b"))
+	require.Equal(t, 1, target.completeFetches(source))
+}
+
 func TestFetchedOperationsPrecedeTheImportOfTheirInterval(t *testing.T) {
 	source, target := startImport(t)
 	c := target.connect("client", transport.RoleWrite)
@@ -108,17 +154,12 @@ func TestFetchedOperationsPrecedeTheImportOfTheirInterval(t *testing.T) {
 	require.Len(t, target.fetches, 1)
 	require.Equal(t, []string{"b"}, slices.Compact(target.pulled))
 
-	target.fetches[0].done()
+	target.fetches[0].Done(0)
 	target.serve()
 	require.Empty(t, c.results, "the store must refuse operations whose fetch has imported nothing")
 
-	for _, fetch := range target.fetches[1:] {
-		data, err := source.store.Fetch(2, keyspace.Span{}, target.store.ListMissingKeys(fetch.operations), 1<<20)
-		require.NoError(t, err)
-		imported := &pb.ImportCommand{Generation: 2, Data: data, IsSparse: true}
-		target.applyOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: imported}})
-		fetch.done()
-	}
+	target.fetches = target.fetches[1:]
+	target.completeFetches(source)
 	target.serve()
 	require.Equal(t, []wire.Status{wire.StatusOK, wire.StatusOK, 0}, c.getStatuses(1))
 	require.Equal(t, "old", string(c.results[1].Value))

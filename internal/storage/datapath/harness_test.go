@@ -15,6 +15,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/admission"
+	"github.com/hollowbrook/hollowbrook/internal/storage/handoff"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store"
@@ -39,7 +40,7 @@ type leader struct {
 	index    uint64
 	barriers []func(uint64, error)
 	pulled   []string
-	fetches  []testFetch
+	fetches  []handoff.FetchRequest
 }
 
 // newLeader returns the leader of group, which owns nothing.
@@ -57,7 +58,7 @@ func newLeader(t testing.TB, group keyspace.GroupID, configure ...func(*Config))
 		Platform: l.process, Group: group, Store: l.store, Sampler: sampler.New(sampler.Config{}),
 		Logger: slog.New(slog.DiscardHandler), QueueBytes: 16 << 20,
 		Pull:           func(key []byte) { l.pulled = append(l.pulled, string(key)) },
-		Fetch:          func(_, operations []byte, done func()) { l.fetches = append(l.fetches, testFetch{operations, done}) },
+		Fetch:          func(request handoff.FetchRequest) { l.fetches = append(l.fetches, request) },
 		ObserveLatency: func(admission.Class, time.Duration) {},
 	}
 	for _, change := range configure {

@@ -2,14 +2,23 @@ package datapath
 
 import (
 	"bytes"
+	"slices"
+	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/handoff"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 )
 
-// maxImportBatchSize is the size at which a parked batch is closed. It bounds the work of one fetch.
-const maxImportBatchSize = 16 << 10
+const (
+	// maxImportBatchSize is the size at which a parked batch is closed. It bounds the work of one fetch.
+	maxImportBatchSize = 16 << 10
+	// maxFetchDelay is the wait for a fetch from which a route's further operations are shed. They would
+	// otherwise expire in the queue, and the fetches would serve no one.
+	maxFetchDelay = timing.MaxParkTime / 3
+)
 
 // handoffWait is what a batch of waitsForHandoff waits for. Its operations are in one segment.
 type handoffWait struct {
@@ -20,13 +29,28 @@ type handoffWait struct {
 	state *ownership.State
 	phase ownership.Phase
 	// isScan is true for a scan in an importing segment. It is alone in its batch, and waits for a pull.
-	isScan bool
+	isScan     bool
+	route      keyspace.RouteID
+	chainCount int
 	// fetch is set for other operations in such a segment.
 	fetch *fetch
 }
 
 // fetch is one call of Config.Fetch. Server.mutex guards it.
-type fetch struct{ isDone bool }
+type fetch struct {
+	startTime time.Duration
+	isDone    bool
+	// generation is the argument of [handoff.FetchRequest.Done].
+	generation keyspace.Generation
+}
+
+// getGeneration returns 0 if f is nil.
+func (f *fetch) getGeneration() keyspace.Generation {
+	if f == nil {
+		return 0
+	}
+	return f.generation
+}
 
 func (w *handoffWait) getCompletedFetch() *fetch {
 	if w.fetch != nil && w.fetch.isDone {
@@ -61,22 +85,65 @@ func (s *Server) hasHandoffAdvanced(wait *handoffWait, state *ownership.State) b
 
 // dispatchMovingChain admits or parks a chain whose segment is not acquired, or whose key is not imported.
 func (d *dispatcher) dispatchMovingChain(chain *operationChain, segment *ownership.Segment) {
-	isBlindPut := chain.count == 1 && chain.first.IsBlindPut()
-	needsNoImport := isBlindPut || d.context.completedFetch != nil
-	if segment.Phase == ownership.Importing && needsNoImport {
+	s, first := d.server, &chain.first
+	isImporting, isScan := segment.Phase == ownership.Importing, first.Opcode == wire.OpScan
+	if isImporting && !isScan && d.canPrecedeImport(chain) {
 		d.admitChain(chain, segment)
 		return
 	}
-	s := d.server
 	d.countOffered(chain)
-	if chain.first.Opcode == wire.OpScan {
-		s.config.Pull(chain.first.Key)
+	if isScan {
+		s.config.Pull(first.Key)
 	}
-	if !s.hasRoomToPark(len(chain.encoded), s.config.QueueBytes) {
-		d.refuseChain(chain, wire.StatusOverloaded)
+	needsAdmission := isImporting && !isScan && !d.context.isRepeated
+	if needsAdmission && !d.hasRoomToFetch(chain, segment) || !s.hasRoomToPark(len(chain.encoded), s.config.QueueBytes) {
+		d.shedChain(chain)
 		return
 	}
 	d.parkMovingChain(chain, segment)
+}
+
+// canPrecedeImport reports whether the store can probably run chain although its interval is not imported.
+func (d *dispatcher) canPrecedeImport(chain *operationChain) bool {
+	first, filter := &chain.first, &d.server.fetchedKeys
+	switch {
+	case chain.count == 1 && first.IsBlindPut():
+		return true
+	case d.context.completedFetch != nil:
+		filter.add(first.Key)
+		return true
+	case d.context.isRepeated: // The store may just have returned it.
+		return false
+	default: // A new idempotency key needs a fetch, whatever its key.
+		return len(first.IdempotencyKey) == 0 && filter.mayContain(first.Key)
+	}
+}
+
+// hasRoomToFetch is the admission of a chain that needs a fetch, because nothing sheds it after that.
+func (d *dispatcher) hasRoomToFetch(chain *operationChain, segment *ownership.Segment) bool {
+	s, route := d.server, d.getRoute(segment)
+	route.Offer(chain.cost)
+	if d.importBatch != nil && d.importSegment == segment {
+		return true // The first chain of the batch has been admitted.
+	}
+	for _, batch := range s.parked.lists[waitsForHandoff] {
+		pending := batch.handoff.fetch
+		if pending != nil && d.now-pending.startTime < maxFetchDelay {
+			break
+		}
+		if pending != nil && !pending.isDone && batch.handoff.route == segment.ID {
+			return false
+		}
+	}
+	return s.admission.HasRoom(route, chain.getClass())
+}
+
+// forgetFetchedKeys frees the filter once no segment imports. The caller holds the mutex.
+func (s *Server) forgetFetchedKeys() {
+	isImporting := func(segment *ownership.Segment) bool { return segment.Phase == ownership.Importing }
+	if s.fetchedKeys.keyCount > 0 && !slices.ContainsFunc(s.config.Store.Ownership().Segments(), isImporting) {
+		s.fetchedKeys = keyFilter{}
+	}
 }
 
 func (d *dispatcher) parkMovingChain(chain *operationChain, segment *ownership.Segment) {
@@ -86,11 +153,13 @@ func (d *dispatcher) parkMovingChain(chain *operationChain, segment *ownership.S
 	hasRoom := open != nil && len(open.operations) < maxImportBatchSize
 	if hasRoom && !isScan && d.importSegment == segment {
 		s.parked.extendBatch(open, chain.encoded)
+		open.handoff.chainCount++
 		return
 	}
 	batch := s.parkBatch(waitsForHandoff, &d.context.origin, chain.encoded)
 	batch.handoff = handoffWait{
 		key: bytes.Clone(first.Key), generation: first.Generation, state: d.state, phase: segment.Phase, isScan: isScan,
+		route: segment.ID, chainCount: 1,
 	}
 	if !isScan {
 		d.closeImportBatch()
@@ -106,12 +175,16 @@ func (d *dispatcher) closeImportBatch() {
 	if batch == nil || batch.handoff.phase != ownership.Importing {
 		return
 	}
-	started := &fetch{}
+	started := &fetch{startTime: d.now}
 	batch.handoff.fetch = started
-	s.config.Fetch(batch.handoff.key, batch.operations, func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		started.isDone = true
-		s.queueHandoffCheck()
+	s.config.Fetch(handoff.FetchRequest{
+		Key: batch.handoff.key, Operations: batch.operations, OperationCount: batch.handoff.chainCount,
+		Done: func(generation keyspace.Generation) {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			started.isDone = true
+			started.generation = generation
+			s.queueHandoffCheck()
+		},
 	})
 }

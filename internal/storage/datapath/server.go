@@ -24,6 +24,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/admission"
+	"github.com/hollowbrook/hollowbrook/internal/storage/handoff"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store"
@@ -58,9 +59,8 @@ type Config struct {
 	Logger   *slog.Logger
 	// Pull requests the import of an interval that starts at key.
 	Pull func(key []byte)
-	// Fetch requests the import of the records of operations, which are in one segment. key is the first
-	// one's. It may retain its arguments. It calls done later, or never.
-	Fetch func(key, operations []byte, done func())
+	// Fetch requests the import of the records that some operations depend on.
+	Fetch func(handoff.FetchRequest)
 	// ObserveLatency receives the time from admission to answer of each entry and read task.
 	ObserveLatency func(class admission.Class, latency time.Duration)
 	// QueueBytes bounds each of: admitted writes, admitted reads, parked operations, unsent responses.
@@ -98,15 +98,16 @@ type Server struct {
 
 	// mutex guards the fields below. It may be taken while the store is locked, never the reverse. A caller
 	// that may have refused operations releases it with unlockAndSend.
-	mutex      sync.Mutex
-	leadership replication.Leadership
-	closed     bool
-	admission  *admission.Controller
-	stats      Stats
-	dispatcher dispatcher
-	writes     writeQueue
-	reads      readQueue
-	parked     parkedQueue
+	mutex       sync.Mutex
+	leadership  replication.Leadership
+	closed      bool
+	admission   *admission.Controller
+	stats       Stats
+	dispatcher  dispatcher
+	writes      writeQueue
+	reads       readQueue
+	parked      parkedQueue
+	fetchedKeys keyFilter
 	// refusals is nil, or the responses of the current critical section.
 	refusals *outbox
 }
@@ -196,6 +197,7 @@ func (s *Server) NotifyOwnership() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.queueHandoffCheck()
+	s.forgetFetchedKeys()
 }
 
 // GetStats returns the current counters.

@@ -88,7 +88,7 @@ func (s *Server) appendWrites(from *dispatchContext, operations []byte, cost adm
 	q := &s.writes
 	if q.open == nil {
 		q.open = s.getOpenEntry()
-		q.open.builder.BeginBatch(from.session, from.watermark)
+		q.open.builder.BeginFetchedBatch(from.session, from.watermark, from.completedFetch.getGeneration())
 		q.open.batches = append(q.open.batches, batch{origin: from.origin, start: q.open.builder.Len()})
 	}
 	q.open.builder.AppendOperations(operations)

@@ -16,6 +16,7 @@ func (s *Service) HandleDirective(directive *pb.GroupDirective) {
 			s.directive.Store(directive)
 			s.unfinished = pb.DecodeRoutes(directive.GetHandoffs().GetRoutes())
 			s.forgetImportedBytes()
+			s.connectToSources(directive)
 			s.reconcile()
 		}
 	})

@@ -4,111 +4,116 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 const (
-	// maxFetchCount bounds, per handoff, the fetches between request and commit. Operations that
-	// arrive meanwhile share the next one.
-	maxFetchCount = 3
-	// maxFetchOperationBytes is about 1,500 gets, and maxFetchBytes bounds their records.
-	maxFetchOperationBytes = 48 << 10
-	maxFetchBytes          = 1 << 20
+	// A handoff has up to maxFetchCount fetches between request and commit, and up to maxFullFetchCount
+	// if the later ones are full. Operations that arrive meanwhile share the next one.
+	maxFetchCount     = 3
+	maxFullFetchCount = 8
+	// fullFetchOperationCount takes the source a few milliseconds, and maxFetchBytes bounds the records.
+	fullFetchOperationCount = 1024
+	maxFetchBytes           = 1 << 20
 	// fetchTimeout is the age at which a request is dropped. The data path has refused its operations.
 	fetchTimeout = timing.FetchTimeout
 )
 
-// fetchRequest is some operations that wait for their records.
-type fetchRequest struct {
-	key, operations []byte
-	arrivalTime     time.Duration
-	done            func()
+// FetchRequest is some operations that wait for their records.
+type FetchRequest struct {
+	// Operations is OperationCount encoded operations or chains, which are no scans and are in one segment.
+	Operations     []byte
+	OperationCount int
+	// Key is that of the first operation.
+	Key []byte
+	// Done runs on the service's executor once the operations are worth another attempt. After a failure,
+	// it may never run. Unless generation is 0, every record that the operations depend on and that the
+	// source of the handoff at generation has is in the applied state.
+	Done func(generation keyspace.Generation)
+
+	arrivalTime time.Duration
 }
 
 // fetchState schedules the fetches of one handoff.
 type fetchState struct {
 	// fetchRequests is oldest first. Only the data path's queue and fetchTimeout bound it.
-	fetchRequests []fetchRequest
+	fetchRequests []FetchRequest
 	fetchCount    int
-	// fetchedBytes is the size of the records fetched since the latest chunk of the sweep began.
-	fetchedBytes int
 }
 
-// Fetch imports the records that the encoded operations depend on, ahead of the sweep. The operations
-// are no scans and are in one segment; key is the first one's. It retains both arguments. done runs on
-// the service's executor once the operations are worth another attempt; after a failure, it may never run.
-func (s *Service) Fetch(key, operations []byte, done func()) {
-	request := fetchRequest{key: key, operations: operations, arrivalTime: s.config.Platform.Monotonic(), done: done}
+// Fetch imports the records of request ahead of the sweep. It retains the request's slices.
+func (s *Service) Fetch(request FetchRequest) {
+	request.arrivalTime = s.config.Platform.Monotonic()
 	s.mutex.Lock()
 	s.fetchRequests = append(s.fetchRequests, request)
 	s.mutex.Unlock()
 	s.Notify()
 }
 
-// getFetchDelay returns how long the oldest request has waited for its fetch to start.
-func (t *transfer) getFetchDelay() time.Duration {
-	if len(t.fetchRequests) == 0 {
-		return 0
-	}
-	return t.service.config.Platform.Monotonic() - t.fetchRequests[0].arrivalTime
-}
+// hasFetchBacklog reports whether operations arrive faster than the usual fetches take them.
+func (t *transfer) hasFetchBacklog() bool { return t.fetchCount > maxFetchCount }
 
 func (t *transfer) startFetches(source *source) {
-	for t.getFetchDelay() > fetchTimeout {
+	now := t.service.config.Platform.Monotonic()
+	for len(t.fetchRequests) > 0 && now-t.fetchRequests[0].arrivalTime > fetchTimeout {
 		t.fetchRequests = t.fetchRequests[1:]
 	}
-	for len(t.fetchRequests) > 0 && t.fetchCount < maxFetchCount {
-		replica := source.selectReplica(sparseExport)
-		if replica == nil {
-			t.service.scheduleRetry(retryDelay)
+	for len(t.fetchRequests) > 0 && t.fetchCount < maxFullFetchCount {
+		requestCount, operationCount := 0, 0
+		for ; requestCount < len(t.fetchRequests) && operationCount < fullFetchOperationCount; requestCount++ {
+			operationCount += t.fetchRequests[requestCount].OperationCount
+		}
+		if operationCount < fullFetchOperationCount && t.fetchCount >= maxFetchCount {
 			return
 		}
-		var operations []byte
-		count := 0
-		for ; count < len(t.fetchRequests) && len(operations) < maxFetchOperationBytes; count++ {
-			operations = append(operations, t.fetchRequests[count].operations...)
-		}
-		requests := slices.Clone(t.fetchRequests[:count])
-		t.fetchRequests = slices.Delete(t.fetchRequests, 0, count)
-		// A key that is used again is probably hot. Once its interval is imported, it needs no holding.
-		if sample := requests[0].key; t.pullCount == 0 && len(t.waitingKeys) == 0 && t.service.config.Replica.IsCached(sample) {
-			t.addWaitingKey(sample)
-		}
-		if keys := t.service.config.Replica.ListMissingKeys(operations); len(keys) > 0 {
-			t.fetchKeys(source, replica, keys, requests)
-		} else {
-			completeFetchRequests(requests)
-		}
+		requests := slices.Clone(t.fetchRequests[:requestCount])
+		t.fetchRequests = slices.Delete(t.fetchRequests, 0, requestCount)
+		t.fetchRecords(source, requests)
 	}
 }
 
-func (t *transfer) fetchKeys(source *source, replica *sourceReplica, keys []byte, requests []fetchRequest) {
-	finish := func(err error) {
-		t.fetchCount--
-		if err == nil {
-			completeFetchRequests(requests)
-		} else {
-			t.fetchRequests = slices.Insert(t.fetchRequests, 0, requests...)
-		}
-		t.service.resume(err)
+func (t *transfer) fetchRecords(source *source, requests []FetchRequest) {
+	operations := make([][]byte, len(requests))
+	for index := range requests {
+		operations[index] = requests[index].Operations
+	}
+	keys := t.service.config.Replica.ListMissingKeys(operations...)
+	if len(keys) == 0 {
+		completeFetchRequests(requests, t.route.Generation)
+		return
 	}
 	t.fetchCount++
-	message := &pb.ExportRequest{Route: pb.NewRoute(t.route), Interval: pb.NewSpan(t.route.Span), MaxBytes: maxFetchBytes, Keys: keys}
-	source.export(t.service.priorityClient, replica, message, func(command *pb.ImportCommand, err error) {
-		if err != nil || t.isRemoved {
+	message := t.newExportRequest(t.route.Span, maxFetchBytes)
+	message.Keys = keys
+	source.export(t.service.priorityClient, message, func(command *pb.ImportCommand, err error) {
+		finish := func(err error) { t.endFetch(requests, command.GetIsTruncated(), err) }
+		switch {
+		case t.isRemoved:
+		case err != nil || len(command.GetData()) == 0: // Writes of absent keys need no import.
 			finish(err)
-			t.service.Notify() // Another replica may answer at once.
-			return
+		default:
+			t.proposeImport(command, finish)
 		}
-		t.fetchedBytes += len(command.GetData())
-		t.service.budget.refund(float64(sweepBytesPerFetchedByte * len(command.GetData())))
-		t.proposeImport(command, finish)
 	})
 }
 
-func completeFetchRequests(requests []fetchRequest) {
+func (t *transfer) endFetch(requests []FetchRequest, isTruncated bool, err error) {
+	t.fetchCount--
+	switch {
+	case err != nil:
+		t.fetchRequests = slices.Insert(t.fetchRequests, 0, requests...)
+	case isTruncated:
+		completeFetchRequests(requests, 0)
+	default:
+		completeFetchRequests(requests, t.route.Generation)
+	}
+	t.service.resume(err)
+}
+
+func completeFetchRequests(requests []FetchRequest, generation keyspace.Generation) {
 	for index := range requests {
-		requests[index].done()
+		requests[index].Done(generation)
 	}
 }

@@ -23,7 +23,7 @@ type Replica interface {
 	Ownership() *ownership.State
 	// GetLeader reports whether this replica leads its group, or else the leader's address if known.
 	GetLeader() (isLeader bool, address string)
-	// IsOverloaded reports whether storage is behind with its writes. Paced sweeps then pause.
+	// IsOverloaded reports whether storage is behind with its writes. Sweeps then pause.
 	IsOverloaded() bool
 	CountOperations() OperationCounts
 	// Propose appends command to the log, ahead of queued client operations or, for an import, with
@@ -38,13 +38,14 @@ type Replica interface {
 	ExportResults(generation keyspace.Generation, span keyspace.Span, cursor []byte, maxBytes int) (Chunk, error)
 	// Now returns the group's time in Unix milliseconds, which is not below its log time.
 	Now() int64
-	// IsCached reports whether the replica has a record of key in memory.
-	IsCached(key []byte) bool
 	// ListMissingKeys returns the keys of the records that the encoded operations depend on and that
 	// the replica may lack, or nothing.
-	ListMissingKeys(operations []byte) (encodedKeys []byte)
-	// Fetch is like Export for a result of ListMissingKeys. It returns the data of a sparse import.
-	Fetch(generation keyspace.Generation, span keyspace.Span, encodedKeys []byte, maxBytes int) ([]byte, error)
+	ListMissingKeys(operations ...[]byte) (encodedKeys []byte)
+	// Fetch is like Export for a result of ListMissingKeys. It returns the data of a sparse import, which is empty
+	// if there is nothing to import. isTruncated is set if maxBytes has excluded some keys.
+	Fetch(
+		generation keyspace.Generation, span keyspace.Span, encodedKeys []byte, maxBytes int,
+	) (data []byte, isTruncated bool, err error)
 }
 
 // OperationCounts counts a replica's client operations since its start.

@@ -41,24 +41,15 @@ type fakeGroup struct {
 	counts      handoff.OperationCounts
 	commitDelay time.Duration
 	timeOffset  time.Duration
-	// followerFetchDuration is the time by which a follower's fetch advances its clock.
-	followerFetchDuration time.Duration
-	leaderFetchCount      int
+	// commitDelayPerMiB adds to commitDelay, and importedSizes holds the size of each import.
+	commitDelayPerMiB time.Duration
+	importedSizes     []int
 }
 
 type fakeReplica struct {
 	*fakeGroup
 	isLeader bool
-	clock    *skewedPlatform
 }
-
-// skewedPlatform lets a task take time, which stands still in a simulation.
-type skewedPlatform struct {
-	*simworld.Process
-	offset time.Duration
-}
-
-func (p *skewedPlatform) Monotonic() time.Duration { return p.Process.Monotonic() + p.offset }
 
 func newFakeGroup(t *testing.T, world *simworld.World, id keyspace.GroupID) *fakeGroup {
 	group := &fakeGroup{world: world, state: ownership.New(id), parts: map[string][]byte{}, commitDelay: 2 * time.Millisecond}
@@ -68,9 +59,8 @@ func newFakeGroup(t *testing.T, world *simworld.World, id keyspace.GroupID) *fak
 		_, err := process.Listen(address, mux)
 		require.NoError(t, err)
 		group.processes, group.addresses = append(group.processes, process), append(group.addresses, address)
-		clock := &skewedPlatform{Process: process}
 		group.services = append(group.services, handoff.Start(handoff.Config{
-			Platform: clock, Network: process, Server: rpc.NewServer(mux), Replica: fakeReplica{group, index == 0, clock},
+			Platform: process, Network: process, Server: rpc.NewServer(mux), Replica: fakeReplica{group, index == 0},
 			Logger: slog.New(slog.DiscardHandler), RequestReport: func() {},
 		}))
 	}
@@ -83,7 +73,11 @@ func (r fakeReplica) CountOperations() handoff.OperationCounts { return r.counts
 func (r fakeReplica) GetLeader() (bool, string)                { return r.isLeader, r.addresses[0] }
 
 func (r fakeReplica) Propose(command *pb.OwnershipCommand, done func([]byte, error)) {
-	r.world.After(r.commitDelay, func() {
+	size := len(command.GetImport().GetData())
+	if command.GetImport() != nil {
+		r.importedSizes = append(r.importedSizes, size)
+	}
+	r.world.After(r.commitDelay+r.commitDelayPerMiB*time.Duration(size)>>20, func() {
 		if r.world.Rand().Float64() < r.failureRate {
 			done(nil, errors.New("proposal lost"))
 			return
@@ -140,23 +134,25 @@ func (fakeReplica) ExportResults(_ keyspace.Generation, span keyspace.Span, _ []
 
 func (r fakeReplica) Now() int64 { return (r.world.Now() + r.timeOffset).Milliseconds() }
 
-func (r fakeReplica) IsCached(key []byte) bool { return r.parts[string(key)] != nil }
-
-// ListMissingKeys treats operations as one key.
-func (r fakeReplica) ListMissingKeys(operations []byte) []byte {
-	if r.parts[string(operations)] != nil {
-		return nil
+// ListMissingKeys treats each element of operations as one key.
+func (r fakeReplica) ListMissingKeys(operations ...[]byte) (encodedKeys []byte) {
+	for _, key := range operations {
+		if r.parts[string(key)] == nil {
+			encodedKeys = wire.AppendBytes(encodedKeys, key)
+		}
 	}
-	return operations
+	return encodedKeys
 }
 
-func (r fakeReplica) Fetch(_ keyspace.Generation, _ keyspace.Span, key []byte, _ int) ([]byte, error) {
-	if r.isLeader {
-		r.leaderFetchCount++
-	} else {
-		r.clock.offset += r.followerFetchDuration
+func (r fakeReplica) Fetch(_ keyspace.Generation, _ keyspace.Span, keys []byte, maxBytes int) ([]byte, bool, error) {
+	var data []byte
+	reader := wire.NewReader(keys)
+	for len(reader.Rest()) > 0 && len(data) < maxBytes {
+		if key := reader.Bytes(); r.parts[string(key)] != nil {
+			data = (&wire.Record{Key: key, Value: make([]byte, valueSize)}).Append(data)
+		}
 	}
-	return (&wire.Record{Key: key, Value: make([]byte, valueSize)}).Append(nil), nil
+	return data, len(reader.Rest()) > 0, nil
 }
 
 // move is a handoff of the whole key space from group 1 to group 2.
@@ -195,75 +191,6 @@ func (m *move) waitForSourceReport(t *testing.T, expected pb.HandoffReport_Phase
 	}, time.Minute), "the source did not report %s", expected)
 }
 
-func TestColdSweepIsPacedAndUrgentSweepIsNot(t *testing.T) {
-	const keyCount = 2048 // 32 MiB.
-	measureMove := func(urgentRouteIDs ...uint64) time.Duration {
-		m := newMove(t, 1, keyCount)
-		m.directive.UrgentRouteIds = urgentRouteIDs
-		m.sendDirective()
-		m.waitForSourceReport(t, pb.HandoffReport_DELETED)
-		require.Len(t, m.target.parts, keyCount)
-		return m.world.Now()
-	}
-	require.InDelta(t, 2, measureMove().Seconds(), 0.3)
-	require.Less(t, measureMove(7), 500*time.Millisecond)
-}
-
-func TestSweepAdaptsToTheLoadOfTheTarget(t *testing.T) {
-	const queueDelay = 30 * time.Millisecond
-	for name, test := range map[string]struct {
-		isUrgent    bool
-		commitDelay time.Duration
-		// The target's counts grow by load each millisecond, for loadMilliseconds.
-		load             handoff.OperationCounts
-		loadMilliseconds int
-		expectedSeconds  float64
-	}{
-		"clients of other spans":       {false, time.Millisecond, handoff.OperationCounts{Admitted: 50}, 5000, 4},
-		"clients of the span":          {false, time.Millisecond, handoff.OperationCounts{Admitted: 50, Importing: 50}, 5000, 1},
-		"overload by other spans":      {false, queueDelay, handoff.OperationCounts{Admitted: 50, Shed: 1}, 5000, 4},
-		"lasting overload by the span": {false, queueDelay, handoff.OperationCounts{Admitted: 50, Importing: 50, Shed: 1}, 5000, 1.1},
-		"urgent, short overload":       {true, queueDelay, handoff.OperationCounts{Admitted: 50, Importing: 50, Shed: 1}, 500, 2},
-		"urgent, lasting overload":     {true, queueDelay, handoff.OperationCounts{Admitted: 50, Importing: 50, Shed: 1}, 5000, 1.1},
-	} {
-		m := newMove(t, 1, 512) // 8 MiB.
-		if m.target.commitDelay = test.commitDelay; test.isUrgent {
-			m.directive.UrgentRouteIds = []uint64{7}
-		}
-		for index := range test.loadMilliseconds {
-			m.world.After(time.Duration(index)*time.Millisecond, func() {
-				counts := &m.target.counts
-				counts.Admitted, counts.Importing, counts.Shed = counts.Admitted+test.load.Admitted, counts.Importing+test.load.Importing, counts.Shed+test.load.Shed
-			})
-		}
-		m.sendDirective()
-		m.waitForSourceReport(t, pb.HandoffReport_DELETED)
-		require.InDelta(t, test.expectedSeconds, m.world.Now().Seconds(), 0.3, name)
-	}
-}
-
-func TestPacingEndsOnlyIfItsOwnSpanIsHot(t *testing.T) {
-	// measureRest returns the time for the last 16 MiB of 48.
-	measureRest := func(route keyspace.RouteID, operationsPerMillisecond uint64) time.Duration {
-		m := newMove(t, 1, 3072)
-		m.sendDirective()
-		require.True(t, m.world.RunUntil(func() bool { return len(m.target.parts) >= 2048 }, time.Minute))
-		startTime := m.world.Now()
-		m.target.commitDelay = 20 * time.Millisecond
-		for index := range 10_000 {
-			m.world.After(time.Duration(index)*time.Millisecond, func() {
-				counts := &m.target.counts
-				counts.Admitted, counts.Importing, counts.ImportingRoute = counts.Admitted+operationsPerMillisecond, counts.Importing+operationsPerMillisecond, route
-			})
-		}
-		m.waitForSourceReport(t, pb.HandoffReport_DELETED)
-		return m.world.Now() - startTime
-	}
-	require.Less(t, measureRest(7, 30), 1500*time.Millisecond)
-	require.Greater(t, measureRest(7, 10), 3*time.Second)
-	require.Greater(t, measureRest(8, 30), 3*time.Second)
-}
-
 func TestPullOvertakesTheSweep(t *testing.T) {
 	m := newMove(t, 1, 2048)
 	m.sendDirective()
@@ -274,77 +201,6 @@ func TestPullOvertakesTheSweep(t *testing.T) {
 	m.world.RunFor(10 * time.Millisecond)
 	require.True(t, m.target.state.Find(key).CanServe(key))
 	require.Less(t, len(m.target.parts), 500)
-}
-
-func TestFetchOvertakesTheSweepDespiteFailedReplicas(t *testing.T) {
-	m := newMove(t, 1, 2048)
-	m.sendDirective()
-	m.world.RunFor(100 * time.Millisecond)
-	m.source.processes[1].Kill()
-	m.source.processes[2].Kill()
-	key, isDone := formatKey(2000), false
-	m.target.services[0].Fetch(key, key, func() { isDone = true })
-	require.True(t, m.world.RunUntil(func() bool { return isDone }, 50*time.Millisecond))
-	require.Contains(t, m.target.parts, string(key))
-	require.False(t, m.target.state.Find(key).CanServe(key))
-
-	m.target.services[0].Fetch(key, key, func() {})
-	m.world.RunFor(50 * time.Millisecond)
-	require.True(t, m.target.state.Find(key).CanServe(key), "the second use of a key imports its interval")
-}
-
-func TestSweepProceedsWhileFetchesWaitForTheDisk(t *testing.T) {
-	m := newMove(t, 1, 256)
-	for _, process := range m.source.processes {
-		process.SetStalled("fetch", true)
-	}
-	m.sendDirective()
-	m.world.RunFor(50 * time.Millisecond)
-	key, isDone := formatKey(255), false
-	m.target.services[0].Fetch(key, key, func() { isDone = true })
-	m.world.RunFor(200 * time.Millisecond)
-	require.False(t, isDone)
-	require.Greater(t, len(m.target.parts), 200)
-}
-
-func TestSlowFollowersMoveFetchesToTheLeaderAndEndThePacing(t *testing.T) {
-	const keyCount, fetchCount = 2048, 10
-	for _, isSlow := range []bool{false, true} {
-		m := newMove(t, 1, keyCount)
-		if isSlow {
-			m.source.followerFetchDuration = 50 * time.Millisecond
-		}
-		m.sendDirective()
-		m.world.RunFor(50 * time.Millisecond)
-		for index := range fetchCount {
-			key, isDone := formatKey(keyCount-1-index), false
-			m.target.services[0].Fetch(key, key, func() { isDone = true })
-			require.True(t, m.world.RunUntil(func() bool { return isDone }, time.Second))
-		}
-		m.waitForSourceReport(t, pb.HandoffReport_DELETED)
-		require.Equal(t, isSlow, m.world.Now() < time.Second, "the move took %s", m.world.Now())
-		if isSlow {
-			require.Equal(t, fetchCount-2, m.source.leaderFetchCount)
-		} else {
-			require.Zero(t, m.source.leaderFetchCount)
-		}
-	}
-}
-
-func TestUrgentSweepGrowsWithTheFetches(t *testing.T) {
-	const keyCount = 2048
-	measureMove := func(fetchCount int) time.Duration {
-		m := newMove(t, 1, keyCount)
-		m.directive.UrgentRouteIds, m.target.commitDelay = []uint64{7}, 10*time.Millisecond
-		for index := range fetchCount {
-			key := formatKey(keyCount - 1 - index)
-			m.world.After(time.Duration(index)*3500*time.Microsecond, func() { m.target.services[0].Fetch(key, key, func() {}) })
-		}
-		m.sendDirective()
-		m.waitForSourceReport(t, pb.HandoffReport_DELETED)
-		return m.world.Now()
-	}
-	require.Less(t, measureMove(keyCount/2), measureMove(0)*4/5)
 }
 
 func TestMoveSurvivesLostProposalsAndFailedReplicas(t *testing.T) {

@@ -1,96 +1,101 @@
 package handoff
 
-import "time"
+import (
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+)
 
 const (
 	// The pace of all cold sweeps of one target together, in bytes per second. The busy pace takes about
 	// a twentieth of the leader's core. See journal/handoff.md.
 	idlePace = 16 << 20
 	busyPace = 2 << 20
+	// burstBytes lets a small span move without pauses.
+	burstBytes = 128 << 10
 	// idleDelay is the time without client operations after which a target is idle.
 	idleDelay = 10 * time.Millisecond
-	// A target that has shed at least every maxShedInterval for lastingOverloadDuration has more than
-	// the backlog of a split. Its route needs another cut, which has to wait for the import.
-	maxShedInterval         = 200 * time.Millisecond
+	// Each operation on a span adds earnedBytesPerOperation to the pace of its sweep, so a hot span is
+	// unpaced. It cannot be cut until its import ends.
+	earnedBytesPerOperation = 1 << 10
+	// drainTime is the time from Prepare in which a hot span keeps the cold pace, so that the backlog which caused
+	// its move gets all capacity.
+	drainTime = 300 * time.Millisecond
+
+	// minChunkBytes takes about a fifth of a millisecond to export or apply.
+	minChunkBytes = 32 << 10
+	maxChunkBytes = 1 << 20
+	// maxAddedDelay is how much longer than the fastest one a chunk may take. Clients wait as long behind it.
+	maxAddedDelay = 10 * time.Millisecond
+	// Clients that have had to wait at least every maxOverloadGap for lastingOverloadDuration have more than the
+	// backlog of a split, and more than the sweep has caused.
+	maxOverloadGap          = 200 * time.Millisecond
 	lastingOverloadDuration = time.Second
-	// The sweep of a span that is in use is faster, because the span cannot be cut until it ends, and
-	// because a fetch costs more.
-	sweepBytesPerOperation   = 128
-	sweepBytesPerFetchedByte = 4
-	sweepBurstBytes          = 4 * pacedSweepBytes
-	paceInterval             = time.Second * pacedSweepBytes / idlePace
-	// A span is hot while it has hotOperationCount operations per hotWindow. It may soon need a cut, so its
-	// sweep is unpaced. One that has not imported minHotSweepBytes may be small, and then ends soon anyway.
-	hotOperationCount = 5000
-	hotWindow         = 250 * time.Millisecond
-	minHotSweepBytes  = 32 << 20
 )
 
-// clientLoad follows the target's counters of client operations.
-type clientLoad struct {
+// targetPace is what the sweeps of one target share.
+type targetPace struct {
 	counts OperationCounts
 	// admitTime and shedTime are when the counts last changed.
 	admitTime, shedTime time.Duration
-	overloadStart       time.Duration
-	overloadStartCounts OperationCounts
+	// nextChunkTime is when a sweep that has earned nothing may continue.
+	nextChunkTime time.Duration
 }
 
-// update returns the number of operations on importing spans since the previous call.
-func (l *clientLoad) update(now time.Duration, counts OperationCounts) (importingCount uint64) {
-	if counts.Admitted != l.counts.Admitted {
-		l.admitTime = now
+// update returns the operations on importing spans since the previous call, and the route of the latest.
+func (p *targetPace) update(now time.Duration, counts OperationCounts) (operationCount int, route keyspace.RouteID) {
+	if counts.Admitted != p.counts.Admitted {
+		p.admitTime = now
 	}
-	if now-l.shedTime > maxShedInterval {
-		l.overloadStart, l.overloadStartCounts = now, counts
+	if counts.Shed != p.counts.Shed {
+		p.shedTime = now
 	}
-	if counts.Shed != l.counts.Shed {
-		l.shedTime = now
-	}
-	importingCount, l.counts = counts.Importing-l.counts.Importing, counts
-	return importingCount
+	operationCount = int(counts.Importing - p.counts.Importing)
+	p.counts = counts
+	return operationCount, counts.ImportingRoute
 }
 
-func (l *clientLoad) isIdle(now time.Duration) bool { return now-l.admitTime >= idleDelay }
-
-// isOverloadedByImportingSpans reports whether the overload lasts, and importing spans have at least a
-// quarter of its operations.
-func (l *clientLoad) isOverloadedByImportingSpans() bool {
-	start := &l.overloadStartCounts
-	return l.shedTime-l.overloadStart >= lastingOverloadDuration && 4*(l.counts.Importing-start.Importing) >= l.counts.Admitted-start.Admitted
-}
-
-// spanLoad estimates the operations on one importing span.
-type spanLoad struct {
-	windowStart    time.Duration
-	operationCount uint64
-	// isHot describes the previous window.
-	isHot bool
-}
-
-func (l *spanLoad) update(now time.Duration) {
-	if elapsed := now - l.windowStart; elapsed >= hotWindow {
-		*l = spanLoad{windowStart: now, isHot: float64(l.operationCount) >= hotOperationCount*float64(elapsed)/float64(hotWindow)}
-	}
-}
-
-// sweepBudget is a token bucket of bytes. It is charged before an export and refunded after it.
-type sweepBudget struct {
-	// deficit is 0 when the bucket is full.
-	deficit    float64
-	refillTime time.Duration
-}
-
-// refill reports whether the budget then allows an export.
-func (b *sweepBudget) refill(now time.Duration, isIdle bool) bool {
-	pace := float64(busyPace)
-	if isIdle {
+// charge delays the next chunks for byteCount bytes that were requested at startTime.
+func (p *targetPace) charge(startTime time.Duration, byteCount int) {
+	pace := time.Duration(busyPace)
+	if startTime-p.admitTime >= idleDelay {
 		pace = idlePace
 	}
-	b.refund((now - b.refillTime).Seconds() * pace)
-	b.refillTime = now
-	return b.deficit < sweepBurstBytes
+	earliest := startTime - burstBytes*time.Second/pace
+	p.nextChunkTime = max(p.nextChunkTime, earliest) + time.Duration(byteCount)*time.Second/pace
 }
 
-func (b *sweepBudget) charge(byteCount float64) { b.deficit += byteCount }
+// chunkSizer gives a sweep the capacity that clients leave: chunks grow while nobody waits, and halve when
+// somebody does. If clients keep waiting all the same, only a cut can help them, and the sweep stops yielding.
+type chunkSizer struct {
+	size int
+	// fastestTime is the shortest time from a chunk's request to its commit, or 0.
+	fastestTime time.Duration
+	// overloadStart and overloadEnd bound the latest period in which clients waited beside the smallest chunks.
+	overloadStart, overloadEnd time.Duration
+}
 
-func (b *sweepBudget) refund(byteCount float64) { b.deficit = max(b.deficit-byteCount, 0) }
+// recordChunk adjusts the size after a chunk of size that took elapsed. hasWaitingClients says that the
+// target shed operations meanwhile, or has a backlog of fetches.
+func (z *chunkSizer) recordChunk(size int, elapsed time.Duration, hasWaitingClients bool) {
+	if z.fastestTime == 0 || elapsed < z.fastestTime {
+		z.fastestTime = elapsed
+	}
+	if hasWaitingClients || elapsed > z.fastestTime+maxAddedDelay {
+		z.size = max(min(z.size, size)/2, minChunkBytes)
+	} else {
+		z.size = min(max(z.size, size+size/4), maxChunkBytes)
+	}
+}
+
+// recordOverload notes that clients waited at waitTime.
+func (z *chunkSizer) recordOverload(waitTime time.Duration) {
+	if waitTime > z.overloadEnd+maxOverloadGap || z.size > 2*minChunkBytes && !z.isOverloadLasting(waitTime) {
+		z.overloadStart = waitTime
+	}
+	z.overloadEnd = max(z.overloadEnd, waitTime)
+}
+
+func (z *chunkSizer) isOverloadLasting(now time.Duration) bool {
+	return z.overloadEnd-z.overloadStart >= lastingOverloadDuration && now <= z.overloadEnd+maxOverloadGap
+}

@@ -17,17 +17,11 @@ func (t *transfer) startResultImport(source *source) {
 	if !t.segment.LacksResults || t.isImportingResults {
 		return
 	}
-	replica := source.selectReplica(intervalExport)
-	if replica == nil {
-		t.service.scheduleRetry(retryDelay)
-		return
-	}
 	t.isImportingResults = true
-	request := &pb.ExportRequest{
-		Route: pb.NewRoute(t.route), Interval: pb.NewSpan(t.route.Span), MaxBytes: resultChunkBytes,
-		Cursor: t.resultCursor, IsResults: true,
-	}
-	source.export(t.service.sweepClient, replica, request, func(command *pb.ImportCommand, err error) {
+	request := t.newExportRequest(t.route.Span, resultChunkBytes)
+	request.Cursor = t.resultCursor
+	request.IsResults = true
+	source.export(t.service.sweepClient, request, func(command *pb.ImportCommand, err error) {
 		finish := func(err error) {
 			t.isImportingResults = false
 			if err == nil {

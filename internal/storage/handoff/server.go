@@ -14,8 +14,6 @@ const (
 	maxExportBytes = 4 << 20
 	// maxTimeDifference is how far the times of the two groups of a handoff may be apart.
 	maxTimeDifference = time.Minute
-	// slowFetchDuration is about six times what the largest fetch takes from the page cache.
-	slowFetchDuration = 40 * time.Millisecond
 )
 
 func (s *Service) registerMethods() {
@@ -104,11 +102,11 @@ func (s *Service) exportInterval(request *pb.ExportRequest) (*pb.ImportCommand, 
 	}
 	maxBytes := int(min(max(request.GetMaxBytes(), 1), maxExportBytes))
 	chunk, isSparse := Chunk{Covered: interval}, len(request.GetKeys()) > 0
-	startTime := s.config.Platform.Monotonic()
+	var isTruncated bool
 	var err error
 	switch {
 	case isSparse:
-		chunk.Data, err = s.config.Replica.Fetch(route.Generation, interval, request.GetKeys(), maxBytes)
+		chunk.Data, isTruncated, err = s.config.Replica.Fetch(route.Generation, interval, request.GetKeys(), maxBytes)
 	case request.GetIsResults():
 		chunk, err = s.config.Replica.ExportResults(route.Generation, interval, request.GetCursor(), maxBytes)
 	default:
@@ -122,7 +120,7 @@ func (s *Service) exportInterval(request *pb.ExportRequest) (*pb.ImportCommand, 
 	}
 	return &pb.ImportCommand{
 		Generation: uint64(route.Generation), Interval: pb.NewSpan(chunk.Covered), Data: chunk.Data, Cursor: chunk.Cursor, IsSparse: isSparse,
-		IsResults: request.GetIsResults(),
-		IsSlow:    isSparse && s.config.Platform.Monotonic()-startTime >= slowFetchDuration,
+		IsResults:   request.GetIsResults(),
+		IsTruncated: isTruncated,
 	}, nil
 }

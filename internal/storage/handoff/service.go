@@ -1,7 +1,6 @@
 package handoff
 
 import (
-	"bytes"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,9 +16,7 @@ import (
 
 const (
 	// retryDelay is the delay before a step that has failed is tried again.
-	retryDelay = 10 * time.Millisecond
-	// maxWaitingKeys bounds each queue of keys for priority pulls. The sweep covers the rest.
-	maxWaitingKeys    = 4096
+	retryDelay        = 10 * time.Millisecond
 	exportWorkerCount = 2
 	// fetchWorkerCount keeps several random reads in flight on the disk.
 	fetchWorkerCount = 8
@@ -39,7 +36,7 @@ type Service struct {
 
 	mutex         sync.Mutex
 	waitingKeys   [][]byte
-	fetchRequests []fetchRequest // Bounded by the data path, which holds their operations.
+	fetchRequests []FetchRequest // Bounded by the data path, which holds their operations.
 	importedBytes map[keyspace.RouteID]uint64
 
 	// The remaining fields belong to executor.
@@ -47,8 +44,7 @@ type Service struct {
 	// transferByStart indexes transfers by the first key of their spans.
 	transferByStart map[string]*transfer
 	sources         map[keyspace.GroupID]*source
-	budget          sweepBudget
-	load            clientLoad
+	pace            targetPace
 	// directiveProposalCount is the number of unfinished proposals for directives.
 	directiveProposalCount int
 	// appliedDirective needs no further proposal.
@@ -96,16 +92,6 @@ func (s *Service) Notify() {
 	}
 }
 
-// Pull requests the import of an interval from key ahead of the sweep, because a scan waits for it. It copies key.
-func (s *Service) Pull(key []byte) {
-	s.mutex.Lock()
-	if count := len(s.waitingKeys); count == 0 || count < maxWaitingKeys && !bytes.Equal(s.waitingKeys[count-1], key) {
-		s.waitingKeys = append(s.waitingKeys, bytes.Clone(key))
-	}
-	s.mutex.Unlock()
-	s.Notify()
-}
-
 // reconcile starts every step that the applied state calls for and that is not under way.
 func (s *Service) reconcile() {
 	s.mutex.Lock()
@@ -128,7 +114,7 @@ func (s *Service) reconcile() {
 		}
 	}
 	for _, request := range fetchRequests {
-		if transfer := s.transferByStart[string(state.Find(request.key).Start)]; transfer != nil {
+		if transfer := s.transferByStart[string(state.Find(request.Key).Start)]; transfer != nil {
 			transfer.fetchRequests = append(transfer.fetchRequests, request)
 		}
 	}
@@ -141,14 +127,11 @@ func (s *Service) reconcile() {
 
 // updateLoad attributes the operations since its previous call to the route of the latest one.
 func (s *Service) updateLoad() {
-	now, counts := s.config.Platform.Monotonic(), s.config.Replica.CountOperations()
-	importingCount := s.load.update(now, counts)
-	s.budget.refund(float64(sweepBytesPerOperation * importingCount))
+	operationCount, route := s.pace.update(s.config.Platform.Monotonic(), s.config.Replica.CountOperations())
 	for _, transfer := range s.transfers {
-		if transfer.route.ID == counts.ImportingRoute {
-			transfer.load.operationCount += importingCount
+		if transfer.route.ID == route {
+			transfer.earnedBytes = min(transfer.earnedBytes+earnedBytesPerOperation*operationCount, maxChunkBytes)
 		}
-		transfer.load.update(now)
 	}
 }
 
@@ -166,7 +149,7 @@ func (s *Service) addTransfers(state *ownership.State) {
 		if isIncoming(state, segment) && s.transferByStart[string(segment.Start)] == nil {
 			added := &transfer{
 				service: s, route: segment.Route, segment: segment, startTime: s.config.Platform.Monotonic(),
-				importState: importState{claimed: segment.Imported, isQueueing: true},
+				sweepState: sweepState{claimed: segment.Imported, sizer: chunkSizer{size: minChunkBytes}},
 			}
 			s.transfers, s.transferByStart[string(segment.Start)] = append(s.transfers, added), added
 		}

@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -8,136 +9,211 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
-	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 )
 
 const (
-	// The timeouts adapt between these bounds: short enough to pass a paused replica within a
-	// client's deadline, and long enough for a slow disk or link.
-	minCallTimeout = 250 * time.Millisecond
-	maxCallTimeout = 16 * time.Second
-	// timeoutBackoff is how long a replica gets no exports after a timeout, unless all have timed out.
-	timeoutBackoff = 2 * time.Second
-	// slowBackoff is the same for fetches, after one that waited for the disk.
-	slowBackoff = time.Second
-	// leaderCallTimeout is the time for one Release or Delete, with all its attempts.
-	leaderCallTimeout = 2 * time.Second
+	// leaderAttemptTimeout passes a paused leader within a client's deadline. It doubles after each
+	// call that fails, up to callTimeout, which is long enough for a slow disk or link.
+	leaderAttemptTimeout = 500 * time.Millisecond
+	callTimeout          = 8 * time.Second
+	// An export is also sent to another replica after hedgeFactor times that replica's expected
+	// delay, and at least minHedgeDelay.
+	minHedgeDelay = 20 * time.Millisecond
+	hedgeFactor   = 3
+	// latencyHalfLife is how fast a replica's slow answer is forgotten, so that it is tried again.
+	latencyHalfLife = 500 * time.Millisecond
+	// minLatency keeps the pending exports of a replica from counting as nothing.
+	minLatency = time.Millisecond
+	// leaderWeight multiplies the expected delay of the source's leader, which also serves clients.
+	leaderWeight = 2
 )
 
 // source is the target's view of a source group.
 type source struct {
-	service  *Service
-	replicas []*sourceReplica
-	// lastIndex is the replica of the latest export. Exports rotate, to spread their cost.
-	lastIndex     int
-	exportTimeout time.Duration
+	service       *Service
+	replicas      []*sourceReplica
 	leader        *rpc.Group
 	leaderTimeout time.Duration
 }
 
+// sourceReplica predicts how long a replica takes for an export.
 type sourceReplica struct {
 	address string
-	// The replica gets no exports before refusedUntil, and none before backoffUntil if another can.
-	refusedUntil, backoffUntil time.Duration
-	// slowUntil is backoffUntil for fetches alone.
-	slowUntil time.Duration
+	// latency rises at once with a slow answer and falls gradually. It was set at answerTime.
+	latency, answerTime time.Duration
+	// pendingStarts holds the start time of each unanswered export, oldest first.
+	pendingStarts []time.Duration
+	// refusedUntil is set if the replica is down, or has not applied the Release.
+	refusedUntil time.Duration
 }
 
-// exportKind says whether an export reads an interval in sequence, or single keys.
-type exportKind bool
+func (r *sourceReplica) getLatency(now time.Duration) time.Duration {
+	return time.Duration(float64(r.latency) * math.Exp2(-float64(now-r.answerTime)/float64(latencyHalfLife)))
+}
 
-const (
-	intervalExport exportKind = false
-	sparseExport   exportKind = true
-)
-
-func (r *sourceReplica) getBackoffEnd(kind exportKind) time.Duration {
-	if kind == sparseExport {
-		return max(r.backoffUntil, r.slowUntil)
+func (r *sourceReplica) estimateDelay(now time.Duration) time.Duration {
+	latency := max(r.getLatency(now), minLatency)
+	if len(r.pendingStarts) > 0 {
+		latency = max(latency, now-r.pendingStarts[0])
 	}
-	return r.backoffUntil
+	return latency * time.Duration(1+len(r.pendingStarts))
 }
 
-// getSource returns the source for group, with the addresses in state.
-func (s *Service) getSource(state *ownership.State, group keyspace.GroupID) *source {
-	addresses, known := state.GetAddresses(group), s.sources[group]
-	if known != nil && slices.EqualFunc(known.replicas, addresses, func(r *sourceReplica, address string) bool { return r.address == address }) {
+func (r *sourceReplica) recordAnswer(startTime, now time.Duration, err error) {
+	index := slices.Index(r.pendingStarts, startTime)
+	r.pendingStarts = slices.Delete(r.pendingStarts, index, index+1)
+	elapsed := now - startTime
+	r.latency = max(elapsed, (r.getLatency(now)+elapsed)/2)
+	r.answerTime = now
+	if err != nil {
+		r.refusedUntil = now + retryDelay
+	}
+}
+
+// connectToSources starts the handshakes with the sources of new handoffs while Prepare commits. A directive
+// lists a group's leader first.
+func (s *Service) connectToSources(directive *pb.GroupDirective) {
+	state := s.config.Replica.Ownership()
+	for _, group := range directive.GetHandoffs().GetGroups() {
+		id, addresses := keyspace.GroupID(group.GetGroup()), group.GetAddresses()
+		isNewSource := func(route keyspace.Route) bool {
+			return route.SourceGroup == id && route.Group == state.Group() && route.Generation > state.RouteVersion()
+		}
+		if len(addresses) == 0 || !slices.ContainsFunc(s.unfinished, isNewSource) {
+			continue
+		}
+		s.getSource(id, addresses).leader.Prefer(addresses[0])
+		for _, address := range addresses {
+			s.priorityClient.Connect(address)
+		}
+	}
+}
+
+// getSource returns the source for group. It starts a new one if addresses has other members.
+func (s *Service) getSource(group keyspace.GroupID, addresses []string) *source {
+	known := s.sources[group]
+	isUnlisted := func(replica *sourceReplica) bool { return !slices.Contains(addresses, replica.address) }
+	if known != nil && len(known.replicas) == len(addresses) && !slices.ContainsFunc(known.replicas, isUnlisted) {
 		return known
 	}
-	created := &source{service: s, exportTimeout: minCallTimeout}
+	created := &source{service: s}
 	for _, address := range addresses {
 		created.replicas = append(created.replicas, &sourceReplica{address: address})
 	}
-	created.resetLeader(2 * minCallTimeout)
+	created.resetLeader(leaderAttemptTimeout)
 	s.sources[group] = created
 	return created
 }
 
-func (s *source) resetLeader(attemptTimeout time.Duration) {
+func (s *source) listAddresses() []string {
 	addresses := make([]string, len(s.replicas))
 	for index, replica := range s.replicas {
 		addresses[index] = replica.address
 	}
-	s.leader, s.leaderTimeout = rpc.NewGroup(s.service.priorityClient, addresses, attemptTimeout), attemptTimeout
+	return addresses
 }
 
-// release calls Release. A release record can be large, so a failure raises the next timeout.
+func (s *source) resetLeader(attemptTimeout time.Duration) {
+	s.leader = rpc.NewGroup(s.service.priorityClient, s.listAddresses(), attemptTimeout)
+	s.leaderTimeout = attemptTimeout
+}
+
 func (s *source) release(request *pb.ReleaseRequest, done func(*pb.ReleaseResponse, error)) {
 	timeout := s.leaderTimeout
 	rpc.CallGroup(s.leader, api.ReleaseSpan, request, 4*timeout, func(response *pb.ReleaseResponse, err error) {
 		switch {
 		case rpc.GetCode(err) == rpc.CodeUnavailable:
-			s.resetLeader(min(timeout+minCallTimeout, maxCallTimeout))
-		case err == nil && timeout > 2*minCallTimeout:
-			s.resetLeader(2 * minCallTimeout)
+			s.resetLeader(min(2*timeout, callTimeout))
+		case err == nil && timeout > leaderAttemptTimeout:
+			s.resetLeader(leaderAttemptTimeout)
 		}
 		done(response, err)
 	})
 }
 
-// selectReplica returns the replica for the next export, or nil if all have just refused one. It
-// spares the leader, which has the load that the handoff relieves, while a follower answers. But only
-// the leader has cached the records that clients read, so it gets the fetches that followers are slow at.
-func (s *source) selectReplica(kind exportKind) *sourceReplica {
-	now := s.service.config.Platform.Monotonic()
-	var fallback *sourceReplica
+func (s *source) deleteSpan(route *pb.Route, done func(*pb.DeleteResponse, error)) {
+	rpc.CallGroup(s.leader, api.DeleteSpan, route, 4*s.leaderTimeout, done)
+}
+
+// selectReplica returns the replica with the lowest expected delay that is not in excluded, or nil.
+func (s *source) selectReplica(
+	now time.Duration, excluded []*sourceReplica,
+) (best *sourceReplica, delay time.Duration) {
 	leader := s.leader.Preferred()
-	for range s.replicas {
-		s.lastIndex = (s.lastIndex + 1) % len(s.replicas)
-		switch replica := s.replicas[s.lastIndex]; {
-		case replica.refusedUntil > now:
-		case replica.getBackoffEnd(kind) <= now && replica.address != leader:
-			return replica
-		case fallback == nil || replica.getBackoffEnd(kind) < fallback.getBackoffEnd(kind):
-			fallback = replica
+	for _, replica := range s.replicas {
+		if replica.refusedUntil > now || slices.Contains(excluded, replica) {
+			continue
+		}
+		estimate := replica.estimateDelay(now)
+		if replica.address == leader {
+			estimate *= leaderWeight
+		}
+		if best == nil || estimate < delay {
+			best, delay = replica, estimate
 		}
 	}
-	return fallback
+	return best, delay
 }
 
-// isDiskBound reports whether a recent fetch has waited for a replica's disk.
-func (s *source) isDiskBound() bool {
-	now := s.service.config.Platform.Monotonic()
-	return slices.ContainsFunc(s.replicas, func(replica *sourceReplica) bool { return replica.slowUntil > now })
+// exportCall is one export, of which several replicas may have an attempt. The first result counts.
+type exportCall struct {
+	source       *source
+	client       *rpc.Client
+	request      *pb.ExportRequest
+	done         func(*pb.ImportCommand, error) // Nil once it has run.
+	tried        []*sourceReplica
+	pendingCount int
 }
 
-func (s *source) export(client *rpc.Client, replica *sourceReplica, request *pb.ExportRequest, done func(*pb.ImportCommand, error)) {
-	clock := s.service.config.Platform
-	startTime, timeout := clock.Monotonic(), s.exportTimeout
-	rpc.Call(client, replica.address, api.ExportSpan, request, timeout, func(command *pb.ImportCommand, err error) {
-		now := clock.Monotonic()
-		switch elapsed := now - startTime; {
-		case err == nil:
-			if replica.backoffUntil = 0; command.GetIsSlow() {
-				replica.slowUntil = now + slowBackoff
-			}
-			s.exportTimeout = min(max(minCallTimeout, 4*elapsed, s.exportTimeout*7/8), maxCallTimeout)
-		case elapsed >= timeout:
-			replica.backoffUntil = now + timeoutBackoff
-			s.exportTimeout = min(max(s.exportTimeout, 2*timeout), maxCallTimeout)
-		default:
-			replica.refusedUntil = now + retryDelay
+// export runs done once and later, on the service's executor. It waits for no replica that is slow or
+// refuses while another can answer.
+func (s *source) export(client *rpc.Client, request *pb.ExportRequest, done func(*pb.ImportCommand, error)) {
+	call := &exportCall{source: s, client: client, request: request, done: done}
+	if !call.startAttempt() {
+		err := rpc.Errorf(rpc.CodeUnavailable, "every replica of the source has just refused an export")
+		s.service.executor.After(retryDelay, func() { done(nil, err) })
+	}
+}
+
+// startAttempt returns false if no replica is left to try.
+func (c *exportCall) startAttempt() bool {
+	service := c.source.service
+	startTime := service.config.Platform.Monotonic()
+	replica, _ := c.source.selectReplica(startTime, c.tried)
+	if replica == nil {
+		return false
+	}
+	c.tried = append(c.tried, replica)
+	c.pendingCount++
+	replica.pendingStarts = append(replica.pendingStarts, startTime)
+	attemptCount := len(c.tried)
+	hedgeTimer := service.executor.After(minHedgeDelay, func() { c.hedge(startTime, attemptCount) })
+	handleAnswer := func(command *pb.ImportCommand, err error) {
+		hedgeTimer.Stop()
+		replica.recordAnswer(startTime, service.config.Platform.Monotonic(), err)
+		c.pendingCount--
+		if c.done == nil || err != nil && (c.startAttempt() || c.pendingCount > 0) {
+			return
 		}
+		done := c.done
+		c.done = nil
 		done(command, err)
-	})
+	}
+	rpc.Call(c.client, replica.address, api.ExportSpan, c.request, callTimeout, handleAnswer)
+	return true
+}
+
+// hedge starts another attempt once the latest, number attemptCount from startTime, has taken far longer than
+// another replica is expected to. While all replicas are slow, a second attempt would only add load.
+func (c *exportCall) hedge(startTime time.Duration, attemptCount int) {
+	if c.done == nil || len(c.tried) != attemptCount {
+		return
+	}
+	service := c.source.service
+	now := service.config.Platform.Monotonic()
+	if replica, delay := c.source.selectReplica(now, c.tried); replica != nil && now-startTime >= hedgeFactor*delay {
+		c.startAttempt()
+	} else if len(c.tried) < len(c.source.replicas) {
+		service.executor.After(minHedgeDelay/2, func() { c.hedge(startTime, attemptCount) })
+	}
 }

@@ -4,8 +4,6 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 )
@@ -19,8 +17,8 @@ type transfer struct {
 	isRemoved bool
 	// isStepPending is set during Release with Acquire or Abort, and during Delete with Finish.
 	isStepPending bool
-	load          spanLoad
-	importState
+	sweepState
+	pullState
 	fetchState
 	resultState
 }
@@ -36,10 +34,12 @@ func (t *transfer) advance(state *ownership.State) {
 	if t.isStepPending && t.segment.Phase != ownership.Importing {
 		return
 	}
-	switch source := t.service.getSource(state, t.route.SourceGroup); t.segment.Phase {
+	source := t.service.getSource(t.route.SourceGroup, state.GetAddresses(t.route.SourceGroup))
+	switch t.segment.Phase {
 	case ownership.Importing:
 		t.startFetches(source)
-		t.startExports(source)
+		t.startPulls(source)
+		t.startSweep(source)
 		t.startResultImport(source)
 	case ownership.Prepared:
 		t.requestRelease(state, source)
@@ -67,7 +67,7 @@ func (t *transfer) requestRelease(state *ownership.State, source *source) {
 func (t *transfer) requestDelete(source *source) {
 	t.isStepPending = true
 	route := pb.NewRoute(t.route)
-	rpc.CallGroup(source.leader, api.DeleteSpan, route, leaderCallTimeout, func(_ *pb.DeleteResponse, err error) {
+	source.deleteSpan(route, func(_ *pb.DeleteResponse, err error) {
 		t.commitStep(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Finish{Finish: route}}, "handoff finished", err)
 	})
 }
@@ -96,4 +96,16 @@ func (t *transfer) endStep(err error) {
 	}
 	t.isStepPending = false
 	t.service.Notify()
+}
+
+func (t *transfer) newExportRequest(interval keyspace.Span, maxBytes int) *pb.ExportRequest {
+	return &pb.ExportRequest{Route: pb.NewRoute(t.route), Interval: pb.NewSpan(interval), MaxBytes: uint32(maxBytes)}
+}
+
+func (t *transfer) proposeImport(command *pb.ImportCommand, done func(error)) {
+	service := t.service
+	service.mutex.Lock()
+	service.importedBytes[t.route.ID] += uint64(len(command.GetData()))
+	service.mutex.Unlock()
+	service.propose(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: command}}, done)
 }

@@ -56,7 +56,8 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 	r.applier, r.reporter = config.Platform.NewExecutor("apply"), newReporter(r, n.process.ListCatalogAddresses())
 	r.data = datapath.New(datapath.Config{
 		Platform: config.Platform, Group: r.group, Store: r.store, Sampler: r.reporter.sampler, Logger: logger,
-		Pull: func(key []byte) { r.handoff.Pull(key) }, Fetch: func(key, operations []byte, done func()) { r.handoff.Fetch(key, operations, done) },
+		Pull:           func(key []byte) { r.handoff.Pull(key) },
+		Fetch:          func(request handoff.FetchRequest) { r.handoff.Fetch(request) },
 		ObserveLatency: n.metrics.observeLatency,
 		QueueBytes:     int(config.MemoryBudget * queueBudgetPercent / 100), CapacityLimit: float64(config.CapacityLimit),
 		ReadsShareWrites: config.ReadsShareWrites,
@@ -190,18 +191,17 @@ func (r *replica) Propose(command *pb.OwnershipCommand, done func(releaseRecord 
 	r.log.Propose(replication.Proposal{Data: data, Tag: completion(done), IsBackground: command.GetImport() != nil})
 }
 
-// IsCached implements [handoff.Replica].
-func (r *replica) IsCached(key []byte) bool { return r.store.IsCached(key) }
-
 // ListMissingKeys implements [handoff.Replica].
-func (r *replica) ListMissingKeys(operations []byte) []byte {
-	return r.store.ListMissingKeys(operations)
+func (r *replica) ListMissingKeys(operations ...[]byte) []byte {
+	return r.store.ListMissingKeys(operations...)
 }
 
 // Fetch implements [handoff.Replica].
-func (r *replica) Fetch(generation keyspace.Generation, span keyspace.Span, encodedKeys []byte, maxBytes int) ([]byte, error) {
+func (r *replica) Fetch(
+	generation keyspace.Generation, span keyspace.Span, encodedKeys []byte, maxBytes int,
+) (data []byte, isTruncated bool, err error) {
 	if r.awaitsRebuild.Load() {
-		return nil, errAwaitsRebuild
+		return nil, false, errAwaitsRebuild
 	}
 	return r.store.Fetch(generation, span, encodedKeys, maxBytes)
 }

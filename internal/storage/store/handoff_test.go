@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -87,11 +88,15 @@ func TestFetchedKeysAreServedAndNeverImportedAgain(t *testing.T) {
 
 	chain := newChain(newIncrement("counter", 1), newIncrement("counter", 1))
 	chain[1].IdempotencyKey = []byte("second")
-	handoff.fetch(1, chain...)
+	_, isTruncated := handoff.fetch(1, chain...)
+	require.True(t, isTruncated)
 	require.Equal(t, "1", target.getValue("counter"))
 	require.Empty(t, target.commit(target.encodeNew(chain...)).Results, "the chain lacks its idempotency record")
-	handoff.fetch(1<<20, append(chain, newGet("absent"), newGet("deleted"), newGet("stored"))...)
-	require.Len(t, decodeResults(t, target.commit(target.encodeNew(chain...)).Results), 2)
+	operations := append(slices.Clone(chain), newGet("absent"), newGet("deleted"), newGet("stored"), newIncrement("new", 1))
+	recordCount, isTruncated := handoff.fetch(1<<20, operations...)
+	require.False(t, isTruncated)
+	require.Equal(t, 3, recordCount, "only the get needs a tombstone")
+	require.Len(t, decodeResults(t, target.commit(encodeFetchedEntry(target.session, 2, chain...)).Results), 2)
 	deletion := wire.Operation{Opcode: wire.OpDelete, Key: []byte("deleted")}
 	require.True(t, target.write(deletion).Found)
 	target.writeCheckpoint()
@@ -110,11 +115,11 @@ func TestFetchedKeysAreServedAndNeverImportedAgain(t *testing.T) {
 	require.Equal(t, 2, target.countStoredKeys(namespaceData))
 
 	for _, key := range []string{"", "m"} {
-		_, err := source.Fetch(2, keyspace.Span{}, wire.AppendBytes(nil, []byte(key)), 100)
+		_, _, err := source.Fetch(2, keyspace.Span{}, append(wire.AppendBytes(nil, []byte(key)), 0), 100)
 		require.ErrorIs(t, err, wire.ErrMalformed)
 	}
 	handoff.finish()
-	_, err := source.Fetch(2, keyspace.Span{}, nil, 100)
+	_, _, err := source.Fetch(2, keyspace.Span{}, nil, 100)
 	require.ErrorIs(t, err, ErrNotReleased)
 }
 

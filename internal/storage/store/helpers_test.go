@@ -316,12 +316,32 @@ func (h *testHandoff) importFrom(start []byte, maxBytes int) (covered keyspace.S
 	}
 }
 
-// fetch imports the records that operations depend on, up to maxBytes.
-func (h *testHandoff) fetch(maxBytes int, operations ...wire.Operation) {
-	data, err := h.source.Fetch(h.route.Generation, h.route.Span, h.target.ListMissingKeys(encodeOperations(operations...)), maxBytes)
+// fetch imports the records that operations depend on, up to maxBytes, and returns the number of those.
+func (h *testHandoff) fetch(maxBytes int, operations ...wire.Operation) (recordCount int, isTruncated bool) {
+	keys := h.target.ListMissingKeys(encodeOperations(operations...))
+	data, isTruncated, err := h.source.Fetch(h.route.Generation, h.route.Span, keys, maxBytes)
 	require.NoError(h.target.t, err)
-	command := &pb.ImportCommand{Generation: uint64(h.route.Generation), Interval: pb.NewSpan(h.route.Span), Data: data, IsSparse: true}
-	require.NoError(h.target.t, h.target.commitOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: command}}).rejection)
+	if data == nil {
+		return 0, isTruncated
+	}
+	command := &pb.ImportCommand{
+		Generation: uint64(h.route.Generation), Interval: pb.NewSpan(h.route.Span), Data: data, IsSparse: true,
+	}
+	tag := h.target.commitOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: command}})
+	require.NoError(h.target.t, tag.rejection)
+	require.NoError(h.target.t, visitExport(data, func(*wire.Record) error {
+		recordCount++
+		return nil
+	}))
+	return recordCount, isTruncated
+}
+
+// encodeFetchedEntry is encodeEntry for operations whose records were fetched at generation.
+func encodeFetchedEntry(session wire.SessionID, generation keyspace.Generation, operations ...wire.Operation) []byte {
+	var builder EntryBuilder
+	builder.BeginFetchedBatch(session, 0, generation)
+	builder.AppendOperations(encodeOperations(operations...))
+	return builder.Bytes()
 }
 
 func (h *testHandoff) importResults(maxBytes int) {

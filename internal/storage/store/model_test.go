@@ -82,11 +82,14 @@ func (m *model) findOwner(t *rapid.T, key []byte) (owner *testReplica, canServe 
 	return owner, canServe
 }
 
-// prepareOperation may fetch the records of operation. It returns the owner, and whether that must run it.
-func (m *model) prepareOperation(t *rapid.T, operation wire.Operation) (owner *testReplica, canRun bool) {
+// prepareOperation may fetch the records of operation. It returns the owner, and whether that must run it in a
+// batch that is fetched at generation.
+func (m *model) prepareOperation(
+	t *rapid.T, operation wire.Operation,
+) (owner *testReplica, generation keyspace.Generation, canRun bool) {
 	owner, canServe := m.findOwner(t, operation.Key)
 	if canServe {
-		return owner, true
+		return owner, 0, true
 	}
 	dataID, idempotencyID := [2]string{string(operation.Key)}, [2]string{string(operation.Key)}
 	if operation.Opcode.IsWrite() {
@@ -95,8 +98,15 @@ func (m *model) prepareOperation(t *rapid.T, operation wire.Operation) (owner *t
 	if rapid.Bool().Draw(t, "fetch") {
 		m.handoff.fetch(1<<20, operation)
 		m.localRecords[dataID], m.localRecords[idempotencyID] = true, true
+		return owner, m.generation, true
 	}
-	return owner, operation.IsBlindPut() || m.localRecords[dataID] && m.localRecords[idempotencyID]
+	if !m.localRecords[dataID] || !m.localRecords[idempotencyID] {
+		return owner, 0, operation.IsBlindPut()
+	}
+	if !operation.Opcode.IsWrite() && len(owner.ListMissingKeys(encodeOperations(operation))) > 0 {
+		m.handoff.fetch(1<<20, operation) // The fetch for a write leaves no tombstone.
+	}
+	return owner, m.generation, true
 }
 
 func (m *model) getRecord(key string) (modelRecord, bool) {
@@ -224,8 +234,8 @@ func (m *model) write(t *rapid.T) {
 	operation, clientSession := m.drawOperation(t), wire.SessionID{Birth: m.now}
 	m.sequence += rapid.SampledFrom([]uint64{1, 50}).Draw(t, "gap")
 	operation.Sequence = m.sequence
-	owner, canRun := m.prepareOperation(t, operation)
-	outcome := owner.commit(encodeEntry(clientSession, 0, operation))
+	owner, generation, canRun := m.prepareOperation(t, operation)
+	outcome := owner.commit(encodeFetchedEntry(clientSession, generation, operation))
 	if !canRun {
 		require.Equal(t, Outcome{Unserved: encodeOperations(operation)}, outcome.Outcome)
 		return
@@ -260,11 +270,11 @@ func (m *model) resend(t *rapid.T) {
 		return
 	}
 	sent := m.sent[len(m.sent)-1-rapid.IntRange(0, len(m.sent)-1).Draw(t, "age")]
-	owner, canRun := m.prepareOperation(t, sent.operation)
+	owner, generation, canRun := m.prepareOperation(t, sent.operation)
 	if !canRun {
 		return
 	}
-	actual := decodeResults(t, owner.commit(encodeEntry(sent.session, 0, sent.operation)).Results)[0]
+	actual := decodeResults(t, owner.commit(encodeFetchedEntry(sent.session, generation, sent.operation)).Results)[0]
 	if actual.Status == wire.StatusRetry && owner.Ownership().Find(sent.operation.Key).LacksResults {
 		return
 	}
@@ -276,7 +286,7 @@ func (m *model) resend(t *rapid.T) {
 
 func (m *model) get(t *rapid.T) {
 	get := newGet(string(drawKey(t)))
-	if owner, canRun := m.prepareOperation(t, get); canRun {
+	if owner, _, canRun := m.prepareOperation(t, get); canRun {
 		requireEqualResults(t, m.applyToMap(t, get, 0), owner.read(get))
 	}
 }

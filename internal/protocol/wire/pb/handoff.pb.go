@@ -450,13 +450,13 @@ type ImportCommand struct {
 	// If set, interval is one key and data is only a part of what belongs to it. The key stays
 	// uncovered, and the next export of it continues at cursor.
 	Cursor []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// If set, data holds some keys of interval, absent ones included, and nothing becomes covered.
+	// If set, data holds some keys of interval, absent ones too if a get waits for them, and nothing becomes covered.
 	IsSparse bool `protobuf:"varint,5,opt,name=is_sparse,json=isSparse,proto3" json:"is_sparse,omitempty"`
-	// Set on a sparse import whose replica waited for its disk. It has no effect in the log.
-	IsSlow bool `protobuf:"varint,6,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
 	// If set, data holds results of the sessions that wrote to interval, and nothing becomes covered. They are
 	// the last ones unless cursor is set.
-	IsResults     bool `protobuf:"varint,7,opt,name=is_results,json=isResults,proto3" json:"is_results,omitempty"`
+	IsResults bool `protobuf:"varint,7,opt,name=is_results,json=isResults,proto3" json:"is_results,omitempty"`
+	// Set on a sparse import that lacks some of the requested keys. It has no effect in the log.
+	IsTruncated   bool `protobuf:"varint,8,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -526,16 +526,16 @@ func (x *ImportCommand) GetIsSparse() bool {
 	return false
 }
 
-func (x *ImportCommand) GetIsSlow() bool {
+func (x *ImportCommand) GetIsResults() bool {
 	if x != nil {
-		return x.IsSlow
+		return x.IsResults
 	}
 	return false
 }
 
-func (x *ImportCommand) GetIsResults() bool {
+func (x *ImportCommand) GetIsTruncated() bool {
 	if x != nil {
-		return x.IsResults
+		return x.IsTruncated
 	}
 	return false
 }
@@ -846,7 +846,7 @@ const file_handoff_proto_rawDesc = "" +
 	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\"a\n" +
 	"\x0eAcquireCommand\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12%\n" +
-	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\"\xdf\x01\n" +
+	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\"\xef\x01\n" +
 	"\rImportCommand\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -854,10 +854,10 @@ const file_handoff_proto_rawDesc = "" +
 	"\binterval\x18\x02 \x01(\v2\x11.hollowbrook.SpanR\binterval\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12\x1b\n" +
-	"\tis_sparse\x18\x05 \x01(\bR\bisSparse\x12\x17\n" +
-	"\ais_slow\x18\x06 \x01(\bR\x06isSlow\x12\x1d\n" +
+	"\tis_sparse\x18\x05 \x01(\bR\bisSparse\x12\x1d\n" +
 	"\n" +
-	"is_results\x18\a \x01(\bR\tisResults\"\xd0\x01\n" +
+	"is_results\x18\a \x01(\bR\tisResults\x12!\n" +
+	"\fis_truncated\x18\b \x01(\bR\visTruncatedJ\x04\b\x06\x10\a\"\xd0\x01\n" +
 	"\rExportRequest\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12-\n" +
 	"\binterval\x18\x02 \x01(\v2\x11.hollowbrook.SpanR\binterval\x12\x1b\n" +

@@ -1,0 +1,100 @@
+package handoff_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/storage/handoff"
+)
+
+// startPacedMove returns a move whose sweep is far from its last keys.
+func startPacedMove(t *testing.T) *move {
+	m := newMove(t, 1, 2048)
+	m.offerLoad(handoff.OperationCounts{Admitted: 1}, 5*time.Second)
+	m.sendDirective()
+	m.world.RunFor(100 * time.Millisecond)
+	return m
+}
+
+// fetch waits for the records of keys, and returns the argument of the last request's Done.
+func (m *move) fetch(t *testing.T, keys ...[]byte) (generation keyspace.Generation, elapsed time.Duration) {
+	startTime, doneCount := m.world.Now(), 0
+	for _, key := range keys {
+		m.target.services[0].Fetch(handoff.FetchRequest{
+			Key: key, Operations: key, OperationCount: 1, Done: func(fetched keyspace.Generation) {
+				generation = fetched
+				doneCount++
+			},
+		})
+	}
+	require.True(t, m.world.RunUntil(func() bool { return doneCount == len(keys) }, time.Second))
+	return generation, m.world.Now() - startTime
+}
+
+func TestFetchOvertakesTheSweepDespiteFailedReplicas(t *testing.T) {
+	m := startPacedMove(t)
+	m.source.processes[1].Kill()
+	m.source.processes[2].Kill()
+	key := formatKey(2000)
+	generation, elapsed := m.fetch(t, key)
+	require.EqualValues(t, 2, generation)
+	require.Less(t, elapsed, 50*time.Millisecond)
+	require.Contains(t, m.target.parts, string(key))
+	require.False(t, m.target.state.Find(key).CanServe(key))
+}
+
+func TestFetchOfAnAbsentKeyNeedsNoCommit(t *testing.T) {
+	m := startPacedMove(t)
+	m.target.commitDelay = time.Minute
+	generation, _ := m.fetch(t, []byte("unused"))
+	require.EqualValues(t, 2, generation)
+}
+
+func TestTruncatedFetchProvesNoAbsence(t *testing.T) {
+	m := startPacedMove(t)
+	var keys [][]byte
+	for index := range 100 { // 1.6 MiB.
+		keys = append(keys, formatKey(1900+index))
+	}
+	generation, _ := m.fetch(t, keys...)
+	require.Zero(t, generation)
+}
+
+func TestFetchWaitsForNoSlowReplica(t *testing.T) {
+	for slowIndex := range 3 {
+		m := startPacedMove(t)
+		slow := m.source.processes[slowIndex]
+		for cycle := range time.Duration(15) {
+			m.world.After(cycle*220*time.Millisecond, slow.Pause)
+			m.world.After((cycle*220+200)*time.Millisecond, slow.Resume)
+		}
+		delayedCount := 0
+		for index := range 300 {
+			_, elapsed := m.fetch(t, formatKey(2047-index))
+			require.Less(t, elapsed, 40*time.Millisecond)
+			if elapsed > 15*time.Millisecond {
+				delayedCount++
+			}
+			m.world.RunFor(5 * time.Millisecond)
+		}
+		require.LessOrEqual(t, delayedCount, 3)
+	}
+}
+
+func TestSweepProceedsWhileFetchesWaitForTheDisk(t *testing.T) {
+	m := newMove(t, 1, 256)
+	for _, process := range m.source.processes {
+		process.SetStalled("fetch", true)
+	}
+	m.sendDirective()
+	m.world.RunFor(50 * time.Millisecond)
+	key := formatKey(255)
+	m.target.services[0].Fetch(handoff.FetchRequest{Key: key, Operations: key, Done: func(keyspace.Generation) {
+		require.Fail(t, "the fetch has ended")
+	}})
+	m.world.RunFor(200 * time.Millisecond)
+	require.Greater(t, len(m.target.parts), 200)
+}

@@ -1,0 +1,168 @@
+package handoff
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// maxSweepCount bounds, per handoff, the chunks between request and commit. The source exports one while
+// the target commits the other.
+const maxSweepCount = 2
+
+// sweepState schedules the import of everything that no operation waits for.
+type sweepState struct {
+	// claimed is the keys that are imported or whose import has been proposed.
+	claimed keyspace.Intervals
+	// parts is the keys that need several chunks each, because of their idempotency records. The last is next.
+	parts []*keyPart
+	sizer chunkSizer
+	// earnedBytes is what the sweep may import beyond the target's pace.
+	earnedBytes int
+	sweepCount  int
+	// isSweepBlocked is set while the start of the next chunk is unknown.
+	isSweepBlocked bool
+}
+
+// keyPart is where the export of one key continues.
+type keyPart struct {
+	key, cursor []byte
+	// isAwaited is set if a scan waits for the key.
+	isAwaited bool
+}
+
+// sweepChunk is one export of the sweep and the import of its result.
+type sweepChunk struct {
+	interval  keyspace.Span
+	part      *keyPart // Nil unless the chunk continues one.
+	size      int
+	startTime time.Duration
+}
+
+func (t *transfer) startSweep(source *source) {
+	now := t.service.config.Platform.Monotonic()
+	t.sizer.recordOverload(t.getLastWaitTime(now))
+	gap, found := t.claimed.FindFirstGap(t.route.Span)
+	if !found || t.isSweepBlocked || t.sweepCount == maxSweepCount {
+		return
+	}
+	// The sweep reads across the intervals that pulls have covered. Limited to the gaps between them,
+	// its chunks shrink until round trips bound the import (journal/handoff.md).
+	chunk := sweepChunk{interval: keyspace.Span{Start: gap.Start, End: t.route.End}, startTime: now}
+	if len(t.parts) > 0 {
+		chunk.part = t.parts[len(t.parts)-1]
+		chunk.interval.Start = chunk.part.key
+	}
+	chunk.size = t.selectChunkSize(chunk)
+	if chunk.size == 0 {
+		return
+	}
+	t.sweepCount++
+	t.isSweepBlocked = true
+	request := t.newExportRequest(chunk.interval, chunk.size)
+	if chunk.part != nil {
+		request.Cursor = chunk.part.cursor
+	}
+	source.export(t.service.sweepClient, request, func(command *pb.ImportCommand, err error) {
+		switch {
+		case t.isRemoved:
+		case err != nil:
+			t.isSweepBlocked = false
+			t.endChunk(chunk, err)
+		default:
+			t.importChunk(chunk, command)
+		}
+	})
+}
+
+// getLastWaitTime returns when the target's clients last had to wait.
+func (t *transfer) getLastWaitTime(now time.Duration) time.Duration {
+	if t.hasFetchBacklog() || t.hasPullBacklog() || t.service.config.Replica.IsOverloaded() {
+		return now
+	}
+	return t.service.pace.shedTime
+}
+
+// selectChunkSize returns 0 if chunk has to wait, and then arranges for another call.
+func (t *transfer) selectChunkSize(chunk sweepChunk) int {
+	service, now := t.service, chunk.startTime
+	size := t.sizer.size
+	switch {
+	case t.sizer.isOverloadLasting(now) && chunk.part == nil: // No cut can divide the key of a part.
+		size = maxChunkBytes
+	case service.config.Replica.IsOverloaded():
+		service.scheduleRetry(retryDelay)
+		return 0
+	case size == minChunkBytes && t.sweepCount > 0:
+		return 0
+	}
+	isUrgent := slices.Contains(service.directive.Load().GetUrgentRouteIds(), uint64(t.route.ID))
+	isDraining := now-t.startTime < drainTime
+	if isDraining {
+		t.earnedBytes = 0
+	}
+	switch {
+	case isUrgent && !isDraining || t.hasPullBacklog() || chunk.part != nil && chunk.part.isAwaited:
+		return size
+	case t.earnedBytes >= minChunkBytes || now >= service.pace.nextChunkTime:
+		return min(size, max(t.earnedBytes, minChunkBytes))
+	default:
+		service.scheduleRetry(min(service.pace.nextChunkTime-now, retryDelay))
+		return 0
+	}
+}
+
+// importChunk lets the next export start while command commits. After a part of a key it waits, because
+// the last part marks the key as imported.
+func (t *transfer) importChunk(chunk sweepChunk, command *pb.ImportCommand) {
+	earned := min(t.earnedBytes, len(command.GetData()))
+	t.earnedBytes -= earned
+	// An unpaced chunk would otherwise delay the other sweeps long after its end.
+	t.service.pace.charge(chunk.startTime, min(len(command.GetData())-earned, 2*minChunkBytes))
+	if len(command.GetCursor()) == 0 {
+		t.isSweepBlocked = false
+		t.importInterval(command, func(err error) { t.endChunk(chunk, err) })
+		return
+	}
+	t.proposeImport(command, func(err error) {
+		t.isSweepBlocked = false
+		if err == nil {
+			t.getPart(chunk.interval.Start).cursor = command.GetCursor()
+		}
+		t.endChunk(chunk, err)
+	})
+}
+
+// importInterval claims the interval of command, and imports it.
+func (t *transfer) importInterval(command *pb.ImportCommand, done func(error)) {
+	t.claimed = t.claimed.Add(command.GetInterval().Decode())
+	t.parts = slices.DeleteFunc(t.parts, func(part *keyPart) bool { return t.claimed.Contains(part.key) })
+	t.proposeImport(command, func(err error) {
+		if err != nil {
+			t.claimed = t.service.config.Replica.Ownership().Find(t.route.Start).Imported
+		}
+		done(err)
+	})
+	t.service.Notify()
+}
+
+// getPart returns the part of key, which it adds if necessary.
+func (t *transfer) getPart(key []byte) *keyPart {
+	index := slices.IndexFunc(t.parts, func(part *keyPart) bool { return bytes.Equal(part.key, key) })
+	if index >= 0 {
+		return t.parts[index]
+	}
+	t.parts = append(t.parts, &keyPart{key: key})
+	return t.parts[len(t.parts)-1]
+}
+
+func (t *transfer) endChunk(chunk sweepChunk, err error) {
+	t.sweepCount--
+	if now := t.service.config.Platform.Monotonic(); err == nil {
+		t.sizer.recordChunk(chunk.size, now-chunk.startTime, t.getLastWaitTime(now) > chunk.startTime)
+	}
+	t.service.resume(err)
+}

@@ -1,0 +1,92 @@
+package handoff_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/handoff"
+)
+
+func TestColdSweepIsPacedAndUrgentSweepIsNot(t *testing.T) {
+	const keyCount = 2048 // 32 MiB.
+	measureMove := func(urgentRouteIDs ...uint64) time.Duration {
+		m := newMove(t, 1, keyCount)
+		m.directive.UrgentRouteIds = urgentRouteIDs
+		m.sendDirective()
+		m.waitForSourceReport(t, pb.HandoffReport_DELETED)
+		require.Len(t, m.target.parts, keyCount)
+		return m.world.Now()
+	}
+	require.InDelta(t, 2, measureMove().Seconds(), 0.3)
+	require.Less(t, measureMove(7), 700*time.Millisecond)
+}
+
+// offerLoad makes the target's counts grow by load each millisecond, for duration.
+func (m *move) offerLoad(load handoff.OperationCounts, duration time.Duration) {
+	for delay := time.Duration(0); delay < duration; delay += time.Millisecond {
+		m.world.After(delay, func() {
+			counts := &m.target.counts
+			counts.Admitted += load.Admitted
+			counts.Importing += load.Importing
+			counts.Shed += load.Shed
+			counts.ImportingRoute = load.ImportingRoute
+		})
+	}
+}
+
+func TestSweepAdaptsToTheLoadOfTheTarget(t *testing.T) {
+	const always = 5 * time.Second
+	neighbours := handoff.OperationCounts{Admitted: 50}
+	otherMove := handoff.OperationCounts{Admitted: 50, Importing: 50, ImportingRoute: 8}
+	warm := handoff.OperationCounts{Admitted: 50, Importing: 2, ImportingRoute: 7}
+	hot := handoff.OperationCounts{Admitted: 100, Importing: 100, ImportingRoute: 7}
+	shedding := func(load handoff.OperationCounts) handoff.OperationCounts {
+		load.Shed = 1
+		return load
+	}
+	for name, test := range map[string]struct {
+		load                   handoff.OperationCounts
+		duration               time.Duration
+		minSeconds, maxSeconds float64
+	}{
+		"clients of other spans":       {neighbours, always, 3.7, 4.3},
+		"clients of another move":      {otherMove, always, 3.7, 4.3},
+		"overload by other spans":      {shedding(neighbours), always, 3.7, 4.3},
+		"few clients of the span":      {warm, always, 1.8, 2.6},
+		"hot span":                     {hot, always, 0.3, 0.7},
+		"lasting overload by the span": {shedding(hot), always, 1, 1.3},
+	} {
+		m := newMove(t, 1, 512) // 8 MiB.
+		m.target.commitDelay = 8 * time.Millisecond
+		m.offerLoad(test.load, test.duration)
+		m.sendDirective()
+		m.waitForSourceReport(t, pb.HandoffReport_DELETED)
+		require.Greater(t, m.world.Now().Seconds(), test.minSeconds, name)
+		require.Less(t, m.world.Now().Seconds(), test.maxSeconds, name)
+	}
+}
+
+func TestUrgentSweepYieldsUntilTheBacklogHasDrained(t *testing.T) {
+	const drainTime = 600 * time.Millisecond
+	m := newMove(t, 1, 2048)
+	m.directive.UrgentRouteIds = []uint64{7}
+	m.offerLoad(handoff.OperationCounts{Admitted: 100, Importing: 100, Shed: 1, ImportingRoute: 7}, drainTime)
+	m.sendDirective()
+	m.world.RunFor(drainTime)
+	require.Less(t, slices.Max(m.target.importedSizes), 64<<10)
+	m.waitForSourceReport(t, pb.HandoffReport_DELETED)
+	require.Greater(t, slices.Max(m.target.importedSizes), 512<<10)
+}
+
+func TestChunksStayShortOnASlowTarget(t *testing.T) {
+	m := newMove(t, 1, 1024)
+	m.directive.UrgentRouteIds = []uint64{7}
+	m.target.commitDelayPerMiB = 100 * time.Millisecond
+	m.sendDirective()
+	m.waitForSourceReport(t, pb.HandoffReport_DELETED)
+	require.Less(t, slices.Max(m.target.importedSizes), 256<<10)
+}
