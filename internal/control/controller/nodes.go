@@ -121,6 +121,7 @@ func (l *leader) newAssignment(request *pb.RegisterNodeRequest) (*pb.NodeAssignm
 	case member != nil:
 		assignment.ReplicaId, assignment.Group, assignment.Members = member.ReplicaId, record.Id, catalog.ListReplicas(record)
 		assignment.Create = record.State == pb.GroupRecord_CREATING
+		assignment.WarmSpans = l.listWarmSpans(keyspace.GroupID(record.Id))
 	}
 	return assignment, nil
 }

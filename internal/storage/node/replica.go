@@ -114,7 +114,12 @@ func (r *replica) closeParts() error {
 	return r.store.Close()
 }
 
-func (r *replica) handleAssignment(*pb.NodeAssignment) {
+func (r *replica) handleAssignment(assignment *pb.NodeAssignment) {
+	var warmSpans []keyspace.Span
+	for _, span := range assignment.GetWarmSpans() {
+		warmSpans = append(warmSpans, span.Decode())
+	}
+	r.store.KeepWarm(warmSpans)
 	r.reporter.catalog.SetAddresses(r.node.process.ListCatalogAddresses())
 }
 

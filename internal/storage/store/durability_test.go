@@ -20,6 +20,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -204,6 +205,7 @@ func TestOpenRefusesADiskWithoutSpaceForTheManifest(t *testing.T) {
 	r := newTestReplica(t, 1)
 	require.NoError(t, r.Close())
 	r.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 4096, TotalBytes: 100 << 30})
+	r.config.Platform = r.world.NewProcess("restarted", transport.RoleNode)
 	_, err := Open(r.config)
 	require.ErrorContains(t, err, "the disk has 4096 bytes free")
 }

@@ -116,6 +116,8 @@ type Store struct {
 	database                          *database
 	background, writeBackPool, sorter platform.Executor
 	readers, views                    sync.Pool
+	readAhead                         *readAheadFS
+	warmer                            warmer
 
 	// useMutex is shared by everything that uses the database, and held exclusively by Close.
 	useMutex sync.RWMutex
@@ -181,6 +183,8 @@ func Open(config Config) (*Store, error) {
 	if config.MemoryBudget < MinMemoryBudget {
 		return nil, fmt.Errorf("store memory budget of %d bytes is below the minimum of %d", config.MemoryBudget, MinMemoryBudget)
 	}
+	readAhead := newReadAheadFS(config.FS, config.Platform)
+	config.FS = readAhead
 	s, err := openStore(config)
 	if errors.Is(err, ErrCorrupt) {
 		if err = quarantineDatabase(config, err); err == nil {
@@ -188,8 +192,10 @@ func Open(config Config) (*Store, error) {
 		}
 	}
 	if err != nil {
+		readAhead.workers.Close()
 		return nil, fmt.Errorf("open store in %s: %w", config.Directory, err)
 	}
+	s.readAhead = readAhead
 	s.isOpen.Store(true)
 	s.startMaintenance()
 	return s, nil
@@ -289,6 +295,7 @@ func (s *Store) Close() error {
 	s.writeBackPool.Close()
 	s.sorter.Close()
 	s.reclaimer.executor.Close()
+	s.readAhead.workers.Close()
 	s.useMutex.Lock()
 	defer s.useMutex.Unlock()
 	for snapshot := range s.snapshots {

@@ -387,8 +387,10 @@ type NodeAssignment struct {
 	Discard          bool     `protobuf:"varint,6,opt,name=discard,proto3" json:"discard,omitempty"`
 	CatalogAddresses []string `protobuf:"bytes,7,rep,name=catalog_addresses,json=catalogAddresses,proto3" json:"catalog_addresses,omitempty"`
 	ClusterVersion   uint32   `protobuf:"varint,30,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The routes of the group that are prepared for a sale. The replica keeps them in the page cache.
+	WarmSpans     []*Span `protobuf:"bytes,70,rep,name=warm_spans,json=warmSpans,proto3" json:"warm_spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeAssignment) Reset() {
@@ -475,6 +477,13 @@ func (x *NodeAssignment) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *NodeAssignment) GetWarmSpans() []*Span {
+	if x != nil {
+		return x.WarmSpans
+	}
+	return nil
 }
 
 // Sent by a group's leader to the catalog's leader. The reply is a GroupDirective.
@@ -1364,7 +1373,7 @@ const file_control_proto_rawDesc = "" +
 	"\x10disk_total_bytes\x18\a \x01(\x04R\x0ediskTotalBytes\x12#\n" +
 	"\rbuild_version\x18\b \x01(\tR\fbuildVersion\x12.\n" +
 	"\x13max_cluster_version\x18\x1e \x01(\rR\x11maxClusterVersion\x129\n" +
-	"\x19certificate_expires_at_ms\x18\x1f \x01(\x03R\x16certificateExpiresAtMs\"\x9b\x02\n" +
+	"\x19certificate_expires_at_ms\x18\x1f \x01(\x03R\x16certificateExpiresAtMs\"\xcd\x02\n" +
 	"\x0eNodeAssignment\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +
@@ -1375,7 +1384,9 @@ const file_control_proto_rawDesc = "" +
 	"\x06create\x18\x05 \x01(\bR\x06create\x12\x18\n" +
 	"\adiscard\x18\x06 \x01(\bR\adiscard\x12+\n" +
 	"\x11catalog_addresses\x18\a \x03(\tR\x10catalogAddresses\x12'\n" +
-	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\"\xe6\x02\n" +
+	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x120\n" +
+	"\n" +
+	"warm_spans\x18F \x03(\v2\x11.hollowbrook.SpanR\twarmSpans\"\xe6\x02\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1498,8 +1509,8 @@ var file_control_proto_goTypes = []any{
 	(*Route)(nil),                    // 17: hollowbrook.Route
 	(*NodeRecord)(nil),               // 18: hollowbrook.NodeRecord
 	(*Member)(nil),                   // 19: hollowbrook.Member
-	(*LoadWindow)(nil),               // 20: hollowbrook.LoadWindow
-	(*Span)(nil),                     // 21: hollowbrook.Span
+	(*Span)(nil),                     // 20: hollowbrook.Span
+	(*LoadWindow)(nil),               // 21: hollowbrook.LoadWindow
 	(*ClusterSettings)(nil),          // 22: hollowbrook.ClusterSettings
 	(*InitializeCatalog)(nil),        // 23: hollowbrook.InitializeCatalog
 }
@@ -1508,27 +1519,28 @@ var file_control_proto_depIdxs = []int32{
 	17, // 1: hollowbrook.LookupRoutesResponse.extra_routes:type_name -> hollowbrook.Route
 	18, // 2: hollowbrook.RegisterNodeRequest.node:type_name -> hollowbrook.NodeRecord
 	19, // 3: hollowbrook.NodeAssignment.members:type_name -> hollowbrook.Member
-	6,  // 4: hollowbrook.GroupReport.handoffs:type_name -> hollowbrook.HandoffReport
-	7,  // 5: hollowbrook.GroupReport.replicas:type_name -> hollowbrook.ReplicaReport
-	20, // 6: hollowbrook.GroupReport.windows:type_name -> hollowbrook.LoadWindow
-	21, // 7: hollowbrook.HandoffReport.span:type_name -> hollowbrook.Span
-	0,  // 8: hollowbrook.HandoffReport.phase:type_name -> hollowbrook.HandoffReport.Phase
-	16, // 9: hollowbrook.GroupDirective.routes:type_name -> hollowbrook.RouteSet
-	16, // 10: hollowbrook.GroupDirective.handoffs:type_name -> hollowbrook.RouteSet
-	17, // 11: hollowbrook.GroupDirective.cancels:type_name -> hollowbrook.Route
-	19, // 12: hollowbrook.GroupDirective.members:type_name -> hollowbrook.Member
-	22, // 13: hollowbrook.GroupDirective.settings:type_name -> hollowbrook.ClusterSettings
-	18, // 14: hollowbrook.ProcessDescription.node:type_name -> hollowbrook.NodeRecord
-	19, // 15: hollowbrook.ProcessDescription.members:type_name -> hollowbrook.Member
-	12, // 16: hollowbrook.ProcessDescription.bootstrap:type_name -> hollowbrook.CatalogBootstrap
-	23, // 17: hollowbrook.CatalogBootstrap.initialize:type_name -> hollowbrook.InitializeCatalog
-	19, // 18: hollowbrook.ForceReplicaResponse.kept:type_name -> hollowbrook.Member
-	19, // 19: hollowbrook.ForceReplicaResponse.removed:type_name -> hollowbrook.Member
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	20, // 4: hollowbrook.NodeAssignment.warm_spans:type_name -> hollowbrook.Span
+	6,  // 5: hollowbrook.GroupReport.handoffs:type_name -> hollowbrook.HandoffReport
+	7,  // 6: hollowbrook.GroupReport.replicas:type_name -> hollowbrook.ReplicaReport
+	21, // 7: hollowbrook.GroupReport.windows:type_name -> hollowbrook.LoadWindow
+	20, // 8: hollowbrook.HandoffReport.span:type_name -> hollowbrook.Span
+	0,  // 9: hollowbrook.HandoffReport.phase:type_name -> hollowbrook.HandoffReport.Phase
+	16, // 10: hollowbrook.GroupDirective.routes:type_name -> hollowbrook.RouteSet
+	16, // 11: hollowbrook.GroupDirective.handoffs:type_name -> hollowbrook.RouteSet
+	17, // 12: hollowbrook.GroupDirective.cancels:type_name -> hollowbrook.Route
+	19, // 13: hollowbrook.GroupDirective.members:type_name -> hollowbrook.Member
+	22, // 14: hollowbrook.GroupDirective.settings:type_name -> hollowbrook.ClusterSettings
+	18, // 15: hollowbrook.ProcessDescription.node:type_name -> hollowbrook.NodeRecord
+	19, // 16: hollowbrook.ProcessDescription.members:type_name -> hollowbrook.Member
+	12, // 17: hollowbrook.ProcessDescription.bootstrap:type_name -> hollowbrook.CatalogBootstrap
+	23, // 18: hollowbrook.CatalogBootstrap.initialize:type_name -> hollowbrook.InitializeCatalog
+	19, // 19: hollowbrook.ForceReplicaResponse.kept:type_name -> hollowbrook.Member
+	19, // 20: hollowbrook.ForceReplicaResponse.removed:type_name -> hollowbrook.Member
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
