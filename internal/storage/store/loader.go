@@ -101,7 +101,9 @@ func (l *loader) fillCache() {
 		key := cache.NewKey(fill.key)
 		switch s.cache.Get(key, &l.record) {
 		case cache.Miss:
-			s.cache.Fill(key, &fill.Record)
+			if userKey := getUserKey(fill.key); fill.Present || s.state.ownership.Find(userKey).CanServe(userKey) {
+				s.cache.Fill(key, &fill.Record)
+			}
 		case cache.OlderSegment:
 			s.cache.Fill(key, &l.record)
 		}
