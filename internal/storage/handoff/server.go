@@ -20,7 +20,6 @@ func (s *Service) registerMethods() {
 	rpc.Handle(s.config.Server, api.ReleaseSpan, s.executor, s.handleRelease)
 	rpc.Handle(s.config.Server, api.DeleteSpan, s.executor, s.handleDelete)
 	rpc.Handle(s.config.Server, api.ExportSpan, s.executor, s.handleExport)
-	rpc.Handle(s.config.Server, ingestChunk, s.exportPool, s.handleIngest)
 }
 
 // proposeAsSource proposes command if this replica leads the source of route. An address can

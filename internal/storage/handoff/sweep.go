@@ -91,11 +91,6 @@ func (t *transfer) selectChunkSize(chunk sweepChunk) int {
 	service, now := t.service, chunk.startTime
 	size := t.sizer.size
 	switch {
-	case ShipsTables && !t.sizer.isOverloadLasting(now) && now-t.getLastWaitTime(now) < retryDelay:
-		service.scheduleRetry(retryDelay)
-		return 0
-	case ShipsTables:
-		size = shippedChunkBytes
 	case t.sizer.isOverloadLasting(now) && chunk.part == nil: // No cut can divide the key of a part.
 		size = maxChunkBytes
 	case service.config.Replica.IsOverloaded():
@@ -145,11 +140,7 @@ func (t *transfer) importChunk(chunk sweepChunk, command *pb.ImportCommand) {
 func (t *transfer) importInterval(command *pb.ImportCommand, done func(error)) {
 	t.claimed = t.claimed.Add(command.GetInterval().Decode())
 	t.parts = slices.DeleteFunc(t.parts, func(part *keyPart) bool { return t.claimed.Contains(part.key) })
-	commit := t.proposeImport
-	if ShipsTables {
-		commit = t.shipChunk
-	}
-	commit(command, func(err error) {
+	t.proposeImport(command, func(err error) {
 		if err != nil {
 			t.claimed = t.service.config.Replica.Ownership().Find(t.route.Start).Imported
 		}

@@ -233,6 +233,3 @@ func (r *replica) ExportResults(
 
 // Now implements [handoff.Replica].
 func (r *replica) Now() int64 { return max(r.log.Now(), r.store.LogTime()) }
-
-// IngestExport is for [handoff.ShipsTables].
-func (r *replica) IngestExport(data []byte) error { return r.store.IngestExport(data) }

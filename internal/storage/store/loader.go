@@ -101,9 +101,7 @@ func (l *loader) fillCache() {
 		key := cache.NewKey(fill.key)
 		switch s.cache.Get(key, &l.record) {
 		case cache.Miss:
-			if userKey := getUserKey(fill.key); fill.Present || s.state.ownership.Find(userKey).CanServe(userKey) {
-				s.cache.Fill(key, &fill.Record)
-			}
+			s.cache.Fill(key, &fill.Record)
 		case cache.OlderSegment:
 			s.cache.Fill(key, &l.record)
 		}
