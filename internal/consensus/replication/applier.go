@@ -1,13 +1,12 @@
 package replication
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 )
 
 const (
@@ -16,98 +15,77 @@ const (
 	applyYieldBytes = 256 << 10
 )
 
-// applier runs one job at a time on the apply executor. Raft bounds its queue by maxApplyingBytes.
+// applier runs one job at a time on the apply executor. Raft bounds the entries in its queue.
 type applier struct {
+	*core
 	latencyMeter
-	queue                  []*applyJob
-	current                *applyJob
-	isRequestingCheckpoint bool
+	proposals *proposalQueue
+	// handleJobEnd runs after each job and before the next one starts.
+	handleJobEnd func()
+
+	queue   []*applyJob
+	current *applyJob
 }
 
 // applyJob is a run of entries, or the installation of a snapshot.
 type applyJob struct {
-	entries []Entry // Not yet applied. They belong to the apply executor while the job runs.
+	entries []statemachine.Entry // Not yet applied. They belong to the apply executor while the job runs.
 	install func() error
 	// done runs on the Raft executor.
 	done func()
 }
 
-func (r *Replica) enqueueApply(message *raftpb.Message) {
-	job := &applyJob{entries: make([]Entry, len(message.GetEntries()))}
-	for index, source := range message.GetEntries() {
-		entry := &job.entries[index]
-		if data := source.GetData(); source.GetType() == raftpb.EntryConfChangeV2 {
-			r.applyMembershipEntry(source)
-		} else if len(data) > 0 {
-			entry.Time, entry.Data = int64(binary.LittleEndian.Uint64(data)), data[entryTimeSize:]
-		}
-		entry.Position = Position{Index: source.GetIndex(), Term: source.GetTerm(), Membership: r.encodedMembership}
-	}
-	last := job.entries[len(job.entries)-1].Position
-	job.done = func() {
-		for _, response := range message.GetResponses() {
-			_ = r.node.Step(response) // Only proposals fail.
-		}
-		r.setApplied(last)
-	}
-	r.applier.queue = append(r.applier.queue, job)
-	r.advanceApplier()
+func (a *applier) enqueue(job *applyJob) {
+	a.queue = append(a.queue, job)
+	a.advance()
 }
 
-// enqueueInstall installs the incoming snapshot after the entries that are already queued.
-func (r *Replica) enqueueInstall(done func()) {
-	r.applier.queue = append(r.applier.queue, &applyJob{install: r.incoming.install, done: done})
-	r.advanceApplier()
-}
-
-func (r *Replica) setApplied(position Position) {
-	r.applied = position
-	r.storage.evictEntries(position.Index, r.config.Limits.CacheBytes)
-	r.completeRecovery()
-}
-
-func (r *Replica) advanceApplier() {
-	a := &r.applier
-	if a.current != nil || len(a.queue) == 0 || a.queue[0].install == nil && r.postponesReplay() {
+func (a *applier) advance() {
+	if a.current != nil || len(a.queue) == 0 {
 		return
 	}
 	job := a.queue[0]
-	a.current, a.queue = job, slices.Delete(a.queue, 0, 1)
-	a.start(r.now(), r.tickCount)
-	if job.install != nil {
-		r.abandonProposals()
+	if job.install == nil && a.postponesReplay() {
+		return
 	}
-	r.resolveProposals(job.entries)
-	r.config.ApplyExecutor.Submit(func() { r.runJob(job) })
+	a.current = job
+	a.queue = slices.Delete(a.queue, 0, 1)
+	a.start(a.now(), a.tickCount)
+	if job.install != nil {
+		a.proposals.abandonPending()
+	}
+	a.proposals.resolvePending(job.entries)
+	a.config.ApplyExecutor.Submit(func() { a.runJob(job) })
 }
 
 // runJob runs on the apply executor.
-func (r *Replica) runJob(job *applyJob) {
-	if r.stopped.Load() {
+func (a *applier) runJob(job *applyJob) {
+	if a.stopped.Load() {
 		return
 	}
-	err := job.advance(r.config.StateMachine)
+	err := job.advance(a.config.StateMachine)
 	switch {
-	case errors.Is(err, ErrBusy):
-		r.config.ApplyExecutor.After(busyRetryInterval, func() { r.runJob(job) })
+	case errors.Is(err, statemachine.ErrBusy):
+		a.config.ApplyExecutor.After(busyRetryInterval, func() { a.runJob(job) })
 	case err != nil:
-		r.submit(func() { r.fail(err) })
+		a.submit(func() { panic(fatalError{err}) })
 	case len(job.entries) > 0:
-		r.config.ApplyExecutor.Submit(func() { r.runJob(job) })
+		a.config.ApplyExecutor.Submit(func() { a.runJob(job) })
 	default:
-		r.submit(func() {
-			r.applier.current, r.proposals.applyingBytes = nil, 0
-			r.applier.finish(r.now())
-			job.done()
-			// The observer and the readers are notified of this job before the next one starts.
-			r.publishChanges()
-			r.releaseReads()
-			r.advanceApplier()
-		})
+		a.submit(func() { a.finishJob(job) })
 	}
 }
 
-func (j *applyJob) advance(machine StateMachine) error {
+func (a *applier) finishJob(job *applyJob) {
+	a.current = nil
+	a.proposals.applyingBytes = 0
+	a.finish(a.now())
+	job.done()
+	a.handleJobEnd()
+	a.advance()
+}
+
+func (j *applyJob) advance(machine statemachine.StateMachine) error {
 	if j.install != nil {
 		return j.install()
 	}

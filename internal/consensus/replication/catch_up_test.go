@@ -31,7 +31,7 @@ func TestCatchUpKeepsASmallWindowAndSurvivesItsLoss(t *testing.T) {
 			return simworld.Fate{}
 		}
 		storage := &leader.replica.storage
-		size := storage.getEndBytes(f.message.GetIndex()) - storage.getEndBytes(followers[0].replica.lastIndex)
+		size := storage.EndBytes(f.message.GetIndex()) - storage.EndBytes(followers[0].replica.raft.Last.Index)
 		if size < 5*catchUpWindowBytes { // The first probe starts at the end of the log.
 			peakBytes = max(peakBytes, size)
 		}
@@ -50,13 +50,13 @@ func TestResponseToAnEarlierTermStartsNoSnapshot(t *testing.T) {
 	g.commitMany(100)
 	g.world.RunFor(time.Second)
 	leader, followers := g.getRoles()
-	r, term := leader.replica, leader.replica.term
-	r.submit(func() { r.renewTerm(term + 1) })
-	g.waitUntil("it leads a new term", time.Second, func() bool { return r.isLeader() && r.term > term })
+	r, term := leader.replica, leader.replica.raft.Term
+	r.submit(func() { r.leader.renewTerm(term + 1) })
+	g.waitUntil("it leads a new term", time.Second, func() bool { return r.isLeader() && r.raft.Term > term })
 	r.submit(func() {
-		peer := r.getPeer(followers[0].id)
-		require.Zero(t, r.collectProgress()[peer.id].Match)
-		r.stepPeerMessage(peer, &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &peer.id, To: &r.id, Term: new(r.term)})
+		peer := r.peers.find(followers[0].id)
+		require.Zero(t, r.raft.CollectProgress()[peer.id].Match)
+		r.handleMessage(peer, &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &peer.id, To: &r.id, Term: new(r.raft.Term)})
 		r.processReady()
 		require.Nil(t, peer.snapshot)
 	})
@@ -73,13 +73,13 @@ func TestRebuiltReplicaIsSuspectUntilItHasTheRecentLog(t *testing.T) {
 	g.world.RunFor(time.Second)
 	followers[0].restartWith(newDisk())
 	r := followers[0].replica
-	g.waitUntil("the copy starts", time.Second, func() bool { return r.incoming != nil })
+	g.waitUntil("the copy starts", time.Second, func() bool { return r.receiver.incoming != nil })
 	g.commitMany(3 * maxMissingEntryCount)
-	require.NotNil(t, r.incoming)
+	require.NotNil(t, r.receiver.incoming)
 	g.interceptFrames(func(f *frame) simworld.Fate {
 		return simworld.Fate{Reset: f.to == r.id && len(f.message.GetEntries()) > 0 && f.message.GetIndex() > maxMissingEntryCount/2}
 	})
-	g.waitUntil("it has an entry of its term", settleTimeout, func() bool { return !r.recovery.suspect })
+	g.waitUntil("it has an entry of its term", settleTimeout, func() bool { return !r.recovery.IsSuspect() })
 	g.world.RunFor(2 * tickInterval)
 	require.True(t, r.Status().Suspect)
 	g.world.Intercept = nil
@@ -118,7 +118,7 @@ func TestSlowSnapshotReadsYieldUnlessTheLogGrowsFaster(t *testing.T) {
 		}
 		followers[0].restartWith(newDisk())
 		r := followers[0].replica
-		g.waitUntil("the copy starts", time.Second, func() bool { return r.incoming != nil })
+		g.waitUntil("the copy starts", time.Second, func() bool { return r.receiver.incoming != nil })
 		start := g.world.Now()
 		leader.propose(logBytes)
 		g.waitUntil("the copy ends", time.Second, func() bool { return r.counters.InstalledSnapshotCount == 1 })

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -23,6 +24,11 @@ type chaos struct {
 	backups  map[uint64]disk
 	hasLoss  map[uint64]bool
 	isLoaded bool
+	// outageEnd is the time until which a node stays down or isolated for long.
+	outageEnd time.Duration
+	// declared is the node that an operator has declared lost, until the group has recovered from that.
+	declared *testNode
+	events   map[string]int
 }
 
 func (c *chaos) drawDelay(limit time.Duration) time.Duration {
@@ -46,6 +52,9 @@ func (c *chaos) runLoad() {
 
 // permitLoss records that node loses data, unless too many others have.
 func (c *chaos) permitLoss(node *testNode) bool {
+	if c.isDeclarationOpen() {
+		return false
+	}
 	lossCount := 0
 	for _, other := range c.nodes {
 		if other.isRunning() && !other.replica.Status().Suspect || c.previous == nil && !slices.Contains(c.members, other) {
@@ -85,8 +94,8 @@ func (c *chaos) injectTemporarily(set func(bool)) {
 }
 
 func (c *chaos) replaceMember(node *testNode) {
-	if leader := c.findLeader(); leader != nil && c.previous != nil && !isJoint(leader.replica.membership) &&
-		slices.Equal(leader.replica.membership.Voters, listIDs(listMembers(c.members...))) {
+	if leader := c.findLeader(); leader != nil && c.previous != nil && !membership.IsJoint(leader.replica.membership) &&
+		slices.Equal(leader.replica.membership.Voters, membership.ListIDs(listMembers(c.members...))) {
 		c.previous = nil
 	}
 	if index := slices.Index(c.members, node); c.previous == nil && index >= 0 {
@@ -131,8 +140,15 @@ func (c *chaos) listFaults(node, other *testNode) []func() {
 }
 
 func runChaos(t *testing.T, seed uint64) *chaos {
-	size := []int{3, 5, 3, 1}[seed%4]
-	c := &chaos{testGroup: newGroup(t, seed, size, smallLimits), backups: map[uint64]disk{}, hasLoss: map[uint64]bool{}, isLoaded: true}
+	return runChaosWith(t, seed, []int{3, 5, 3, 1}[seed%4], func(*chaos) {})
+}
+
+// runChaosWith calls injectMore before each fault.
+func runChaosWith(t *testing.T, seed uint64, size int, injectMore func(*chaos)) *chaos {
+	c := &chaos{
+		testGroup: newGroup(t, seed, size, smallLimits), backups: map[uint64]disk{}, hasLoss: map[uint64]bool{},
+		isLoaded: true, events: map[string]int{},
+	}
 	c.members = slices.Clone(c.nodes)
 	random := c.world.Rand()
 	c.world.Intercept = func(simworld.Frame) simworld.Fate {
@@ -144,6 +160,7 @@ func runChaos(t *testing.T, seed uint64) *chaos {
 	c.runLoad()
 	for range 40 {
 		c.world.RunFor(c.drawDelay(3 * time.Second))
+		injectMore(c)
 		targets := slices.Concat(c.members, c.previous)
 		if leader := c.findLeader(); leader != nil {
 			targets = append(targets, leader)
@@ -153,7 +170,7 @@ func runChaos(t *testing.T, seed uint64) *chaos {
 			faults[random.IntN(len(faults))]()
 		}
 	}
-	c.world.RunFor(8 * time.Second) // Every fault ends.
+	c.world.RunFor(max(c.outageEnd-c.world.Now(), 0) + 8*time.Second) // Every fault ends.
 	c.world.Intercept, c.isLoaded = nil, false
 	c.replaceMembers(c.members...)
 	c.waitUntilConverged()

@@ -5,29 +5,32 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 )
 
-// Now returns the cluster time in Unix milliseconds.
-func (r *Replica) Now() int64 { return r.config.Clock.Now() }
+// groupClock connects the process's cluster clock to those of its peers.
+type groupClock struct {
+	*core
+	peers *peerSet
+}
 
-// observeClock takes the clocks in a peer's frame.
-func (r *Replica) observeClock(peer *peer, state *senderState) {
-	peer.wallOffset = time.Duration(state.wallTime)*time.Millisecond - r.now()
-	if peer.id == r.leaderID {
-		r.config.Clock.Follow(state.clock)
+// observePeer takes the reading in a peer's last frame.
+func (c groupClock) observePeer(peer *peer) {
+	if peer.id == c.raft.LeaderID {
+		c.config.Clock.Follow(peer.state.clock)
 	} else {
-		r.config.Clock.Observe(state.clock)
+		c.config.Clock.Observe(peer.state.clock)
 	}
 }
 
 // getMedianWallTime returns the median of the reachable voters' wall clocks in Unix milliseconds. Of
 // an even number it takes the lower one, and transit time only lowers a reading, so one wrong clock
 // never moves the result forward.
-func (r *Replica) getMedianWallTime() int64 {
-	now := r.now()
-	times := []int64{r.config.Platform.WallTime().UnixMilli()}
-	for _, peer := range r.peers {
-		if r.isReachable(peer.id) && isVoter(r.membership, peer.id) {
+func (c groupClock) getMedianWallTime() int64 {
+	now := c.now()
+	times := []int64{c.config.Platform.WallTime().UnixMilli()}
+	for _, peer := range c.peers.all {
+		if c.peers.isReachable(peer.id) && membership.IsVoter(c.membership, peer.id) {
 			times = append(times, (now + peer.wallOffset).Milliseconds())
 		}
 	}
@@ -35,18 +38,24 @@ func (r *Replica) getMedianWallTime() int64 {
 	return min(max(times[(len(times)-1)/2], 1), clusterclock.MaxTime)
 }
 
-// awaitsClock reports whether a running process may yet tell this replica the cluster time. It does
+// awaitsSource reports whether a running process may yet tell this replica the cluster time. It does
 // not campaign meanwhile, because a leader without that time takes it from the wall clocks.
-func (r *Replica) awaitsClock() bool {
-	clock := r.config.Clock
-	isNewCluster := clock.IsRoot() && r.lastIndex <= 1
-	return !clock.IsSet() && !isNewCluster && time.Duration(r.tickCount)*tickInterval < clock.GetSourceTimeout()
+func (c groupClock) awaitsSource() bool {
+	clock := c.config.Clock
+	isNewCluster := clock.IsRoot() && c.raft.Last.Index <= 1
+	return !clock.IsSet() && !isNewCluster && time.Duration(c.tickCount)*tickInterval < clock.GetSourceTimeout()
 }
 
-// startClock runs before a leader's first proposal.
-func (r *Replica) startClock() {
-	if clock := r.config.Clock; !clock.IsSet() {
-		clock.Start(r.getMedianWallTime())
-		r.logger.Info("took the cluster time from the voters' wall clocks", "skew", clock.GetSkew())
+// startLeading runs before a leader's first proposal.
+func (c groupClock) startLeading() {
+	if clock := c.config.Clock; !clock.IsSet() {
+		clock.Start(c.getMedianWallTime())
+		c.logger.Info("took the cluster time from the voters' wall clocks", "skew", clock.GetSkew())
+	}
+}
+
+func (c groupClock) tickLeader() {
+	if clock := c.config.Clock; clock.IsRoot() {
+		clock.FollowWallTime(c.getMedianWallTime())
 	}
 }

@@ -69,7 +69,7 @@ func TestFramesDelayedByAPauseDoNotSetTheClockBack(t *testing.T) {
 	leader.process.Pause()
 	g.world.RunFor(2 * tickInterval)
 	for _, follower := range followers {
-		follower.replica.sendQuery(follower.replica.getPeer(leader.id))
+		follower.replica.recoverer.sendQuery(follower.replica.peers.find(leader.id))
 		follower.process.Pause()
 	}
 	g.world.RunFor(1500 * time.Millisecond)

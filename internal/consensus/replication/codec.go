@@ -6,11 +6,12 @@ import (
 	"errors"
 	"fmt"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/raftadapter"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -20,9 +21,7 @@ const (
 	// maxCounter bounds terms, indexes and times, so that arithmetic on them cannot overflow.
 	maxCounter = 1 << 62
 	// entryTimeSize is the size of the time that precedes a proposal's data in its entry.
-	entryTimeSize   = 8
-	readContextSize = 8
-	transferContext = "CampaignTransfer" // Raft's mark on a vote request that ignores the current leader.
+	entryTimeSize = 8
 )
 
 // The flags of a frame. They describe its sender.
@@ -66,9 +65,9 @@ type frame struct {
 type senderState struct {
 	clock    clusterclock.Reading
 	wallTime int64 // Unix milliseconds.
-	// heardIDs holds the other voters of a group of three from which the sender has had a frame within
+	// heardIDs holds the other members of a group of three from which the sender has had a frame within
 	// demotionTicks, and zeros.
-	heardIDs [2]uint64
+	heardIDs [membership.DemotingVoterCount - 1]uint64
 }
 
 // hasSenderState is false for the frames that replicate entries, which are most frames under load.
@@ -89,8 +88,6 @@ func decodeSenderState(reader *wire.Reader) senderState {
 		heardIDs: [...]uint64{reader.Uvarint(), reader.Uvarint()},
 	}
 }
-
-func isValidReplicaID(id uint64) bool { return id != raft.None && !raft.IsLocalMsgTarget(id) }
 
 func appendUvarints(buffer []byte, values ...uint64) []byte {
 	for _, value := range values {
@@ -136,7 +133,8 @@ func appendMessage(buffer []byte, message *raftpb.Message) []byte {
 		reject = 1
 	}
 	buffer = append(buffer, byte(message.GetType()), reject)
-	buffer = appendUvarints(buffer, message.GetTerm(), message.GetLogTerm(), message.GetIndex(), message.GetCommit(), message.GetRejectHint())
+	buffer = appendUvarints(buffer,
+		message.GetTerm(), message.GetLogTerm(), message.GetIndex(), message.GetCommit(), message.GetRejectHint())
 	buffer = wire.AppendBytes(buffer, message.GetContext())
 	for _, entry := range message.GetEntries() {
 		buffer = append(binary.AppendUvarint(buffer, entry.GetTerm()), byte(entry.GetType()))
@@ -150,7 +148,8 @@ func appendMessage(buffer []byte, message *raftpb.Message) []byte {
 func decodeFrame(payload []byte) (*frame, error) {
 	reader := wire.NewReader(payload)
 	if version := reader.Byte(); version != frameVersion {
-		return nil, fmt.Errorf("replication frame has version %d, but this program reads only version %d", version, frameVersion)
+		return nil, fmt.Errorf("replication frame has version %d, but this program reads only version %d",
+			version, frameVersion)
 	}
 	f := &frame{
 		frameType: frameType(reader.Byte()), flags: reader.Byte(), group: reader.Uint32(),
@@ -161,7 +160,7 @@ func decodeFrame(payload []byte) (*frame, error) {
 		f.sender = decodeSenderState(&reader)
 		f.flags &^= flagSenderState
 	}
-	if reader.Err() != nil || !isValidReplicaID(f.from) || f.from == f.to {
+	if reader.Err() != nil || !membership.IsValidID(f.from) || f.from == f.to {
 		return nil, fmt.Errorf("replication frame header: %w", wire.ErrMalformed)
 	}
 	var err error
@@ -197,7 +196,7 @@ func decodeReport(encoded []byte) (*pb.PeerReport, error) {
 	if report.Membership == nil {
 		return report, nil
 	}
-	return report, validateMembership(report.Membership)
+	return report, membership.Validate(report.Membership)
 }
 
 // decodeMessage returns a message that aliases encoded.
@@ -214,57 +213,43 @@ func decodeMessage(encoded []byte, from, to uint64) (*raftpb.Message, error) {
 		logTerm: reader.Uvarint(), index: reader.Uvarint(), commit: reader.Uvarint(), rejectHint: reader.Uvarint(),
 		from: from, to: to,
 	}
+	fields.message = raftpb.Message{
+		Type: &fields.messageType, Reject: &fields.reject, From: &fields.from, To: &fields.to, Term: &fields.term,
+		LogTerm: &fields.logTerm, Index: &fields.index, Commit: &fields.commit, RejectHint: &fields.rejectHint,
+		Context: reader.Bytes(),
+	}
 	message := &fields.message
-	message.Type, message.Reject, message.From, message.To = &fields.messageType, &fields.reject, &fields.from, &fields.to
-	message.Term, message.LogTerm, message.Index = &fields.term, &fields.logTerm, &fields.index
-	message.Commit, message.RejectHint, message.Context = &fields.commit, &fields.rejectHint, reader.Bytes()
-	if fields.term == 0 || max(fields.term, fields.index, fields.commit, fields.rejectHint) > maxCounter || fields.logTerm > fields.term {
+	highestCounter := max(fields.term, fields.index, fields.commit, fields.rejectHint)
+	if fields.term == 0 || highestCounter > maxCounter || fields.logTerm > fields.term {
 		return nil, errors.New("a term or index is out of range")
 	}
-	if !isValidPeerMessage(fields.messageType, message.Context) {
-		return nil, fmt.Errorf("message type %s with %d bytes of context is not valid between peers", fields.messageType, len(message.Context))
+	if !raftadapter.IsValidPeerMessage(fields.messageType, message.Context) {
+		return nil, fmt.Errorf("message type %s with %d bytes of context is not valid between peers",
+			fields.messageType, len(message.Context))
 	}
 	for previousTerm := max(fields.logTerm, 1); len(reader.Rest()) > 0; {
-		term, entryType, data := reader.Uvarint(), reader.Byte(), reader.Bytes()
+		index := fields.index + uint64(len(message.Entries)) + 1
+		entry := raftadapter.NewEntry(index, reader.Uvarint(), raftpb.EntryType(reader.Byte()), reader.Bytes())
+		term := entry.GetTerm()
 		if fields.messageType != raftpb.MsgApp || term < previousTerm || term > fields.term {
 			return nil, fmt.Errorf("unexpected entry of term %d", term)
 		}
-		entry := newRaftEntry(fields.index+uint64(len(message.Entries))+1, term, entryType, data)
 		if err := validateEntry(entry); err != nil {
 			return nil, err
 		}
-		message.Entries, previousTerm = append(message.Entries, entry), term
+		message.Entries = append(message.Entries, entry)
+		previousTerm = term
 	}
 	return message, reader.Err()
-}
-
-func isValidPeerMessage(messageType raftpb.MessageType, context []byte) bool {
-	switch messageType {
-	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
-		return len(context) == 0 || len(context) == readContextSize
-	case raftpb.MsgVote:
-		return len(context) == 0 || string(context) == transferContext
-	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgVoteResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow:
-		return len(context) == 0
-	default:
-		return false
-	}
-}
-
-func newRaftEntry(index, term uint64, entryType uint8, data []byte) *raftpb.Entry {
-	if len(data) == 0 {
-		data = nil
-	}
-	return &raftpb.Entry{Index: &index, Term: &term, Type: raftpb.EntryType(entryType).Enum(), Data: data}
 }
 
 func validateEntry(entry *raftpb.Entry) error {
 	size := len(entry.GetData())
 	switch {
 	case entry.GetType() == raftpb.EntryConfChangeV2:
-		_, err := decodeMembershipEntry(entry)
+		_, err := membership.DecodeEntry(entry)
 		return err
-	case entry.GetType() != raftpb.EntryNormal || size > 0 && size < entryTimeSize:
+	case entry.GetType() != raftpb.EntryNormal || (size > 0 && size < entryTimeSize):
 		return fmt.Errorf("entry %d has type %d and %d bytes", entry.GetIndex(), entry.GetType(), size)
 	default:
 		return nil

@@ -10,6 +10,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"pgregory.net/rapid"
 
+	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/raftadapter"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
@@ -29,9 +31,9 @@ func TestDecodeFrameRefusesInvalidInput(t *testing.T) {
 		"out of range":                  encodeMessageFrame(1, 2, &raftpb.Message{Type: raftpb.MsgVote.Enum()}),
 		"MsgHeartbeatResp with 3 bytes": newMessage(raftpb.MsgHeartbeatResp, []byte{1, 2, 3}),
 		"MsgProp":                       newMessage(raftpb.MsgProp, nil),
-		"entry of term 6":               newMessage(raftpb.MsgApp, nil, newRaftEntry(1, 6, 0, nil)),
-		"type 0 and 2 bytes":            newMessage(raftpb.MsgApp, nil, newRaftEntry(1, 5, 0, []byte{1, 2})),
-		"needs a voter":                 newMessage(raftpb.MsgApp, nil, newRaftEntry(1, 5, uint8(raftpb.EntryConfChangeV2), nil)),
+		"entry of term 6":               newMessage(raftpb.MsgApp, nil, raftadapter.NewEntry(1, 6, 0, nil)),
+		"type 0 and 2 bytes":            newMessage(raftpb.MsgApp, nil, raftadapter.NewEntry(1, 5, 0, []byte{1, 2})),
+		"needs a voter":                 newMessage(raftpb.MsgApp, nil, raftadapter.NewEntry(1, 5, raftpb.EntryConfChangeV2, nil)),
 	} {
 		_, err := decodeFrame(payload)
 		require.ErrorContains(t, err, expected)
@@ -77,27 +79,31 @@ func drawFrame(t *rapid.T, receiver *Replica) []byte {
 	for id := range uint64(5) {
 		members = append(members, &pb.Member{ReplicaId: id + 1})
 	}
-	toSorted := func(ids []uint64) []uint64 { return listVoters(&pb.Membership{Voters: ids}) }
-	membership := deriveMembership(&pb.Membership{Group: testGroupID}, members[:rapid.IntRange(3, 5).Draw(t, "member count")],
-		toSorted(ids.Draw(t, "voters")), toSorted(ids.Draw(t, "outgoing voters")))
+	toSorted := func(ids []uint64) []uint64 { return membership.ListVoters(&pb.Membership{Voters: ids}) }
+	members = members[:rapid.IntRange(3, 5).Draw(t, "member count")]
+	drawn := membership.Derive(&pb.Membership{Group: testGroupID}, members, membership.Roles{
+		Voters: toSorted(ids.Draw(t, "voters")), OutgoingVoters: toSorted(ids.Draw(t, "outgoing voters")),
+		DemotedID: rapid.Uint64Range(0, 3).Draw(t, "demoted"),
+	})
 	message := &raftpb.Message{
 		Type: raftpb.MessageType(rapid.SampledFrom([]int32{3, 3, 3, 4, 4, 5, 6, 7, 8, 9, 9, 14, 17, 18}).Draw(t, "type")).Enum(),
-		Term: drawNear(receiver.term), LogTerm: drawNear(receiver.lastTerm), Index: drawNear(receiver.lastIndex),
-		Commit: drawNear(receiver.lastIndex), RejectHint: drawNear(receiver.lastIndex), Reject: new(rapid.Bool().Draw(t, "reject")),
+		Term: drawNear(receiver.raft.Term), LogTerm: drawNear(receiver.raft.Last.Term), Index: drawNear(receiver.raft.Last.Index),
+		Commit: drawNear(receiver.raft.Last.Index), RejectHint: drawNear(receiver.raft.Last.Index), Reject: new(rapid.Bool().Draw(t, "reject")),
 	}
 	switch message.GetType() {
 	case raftpb.MsgApp:
-		message.Entries = []*raftpb.Entry{newRaftEntry(0, *drawNear(receiver.term), uint8(raftpb.EntryConfChangeV2), encodeMembershipEntry(membership))}
+		message.Entries = []*raftpb.Entry{raftadapter.NewEntry(0, *drawNear(receiver.raft.Term), raftpb.EntryConfChangeV2, membership.EncodeEntry(drawn))}
 	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
-		message.Context = binary.LittleEndian.AppendUint64(nil, *drawNear(receiver.reads.sentContext))
+		message.Context = binary.LittleEndian.AppendUint64(nil, *drawNear(receiver.reads.roundCount))
 	}
-	membership.Index, membership.Term = message.GetIndex(), message.GetLogTerm()
+	drawn.Index = message.GetIndex()
+	drawn.Term = message.GetLogTerm()
 	return appendFrame(nil, &frame{
 		frameType: rapid.SampledFrom([]frameType{1, 1, 1, 1, 1, 1, 2, 3, 4, 5}).Draw(t, "frame type"),
 		group:     testGroupID, from: rapid.Uint64Range(1, 4).Draw(t, "from"), to: receiver.id, message: message,
-		report: &pb.PeerReport{Nonce: receiver.recovery.nonce, Term: message.GetTerm(), Joined: true, Membership: membership},
+		report: &pb.PeerReport{Nonce: receiver.recoverer.nonce, Term: message.GetTerm(), Joined: true, Membership: drawn},
 		chunk: &pb.SnapshotChunk{
-			Index: message.GetIndex(), Term: message.GetLogTerm(), Membership: appendProto(nil, membership), Last: message.GetReject(),
+			Index: message.GetIndex(), Term: message.GetLogTerm(), Membership: membership.Encode(drawn), Last: message.GetReject(),
 		},
 	})
 }

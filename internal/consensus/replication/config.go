@@ -9,6 +9,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -49,7 +50,7 @@ type Config struct {
 	// Members tells the replica where to find its group. It is required if the directories may be
 	// empty; otherwise it only supplies addresses.
 	Members      []*pb.Member
-	StateMachine StateMachine
+	StateMachine statemachine.StateMachine
 	// GetStateSize returns the approximate bytes of a snapshot, which bound the log that a leader
 	// keeps for a follower. It may block on disk. The default reports 0.
 	GetStateSize func() int64
@@ -75,7 +76,7 @@ type Limits struct {
 	// next one. The default is 256 MiB.
 	CheckpointBytes int64
 	// RetainedBytes is the log size that truncation always leaves. It also scales what a leader keeps
-	// for a follower; see selectRetainedIndex. The default is 64 MiB.
+	// for a follower; see logRetention. The default is 64 MiB.
 	RetainedBytes int64
 	// CacheBytes is the size of the applied entries kept in memory. The default is 8 MiB.
 	CacheBytes int64

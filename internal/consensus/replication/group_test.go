@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
@@ -317,10 +318,10 @@ func (g *testGroup) waitUntilConverged() {
 			return false
 		}
 		members = slices.DeleteFunc(slices.Clone(g.nodes), func(node *testNode) bool {
-			return !node.isRunning() || findMember(leader.replica.membership.Members, node.id) == nil
+			return !node.isRunning() || membership.FindMember(leader.replica.membership.Members, node.id) == nil
 		})
 		return !slices.ContainsFunc(members, func(node *testNode) bool {
-			return node.replica.Status().Suspect || node.machine.state.Position.Index != leader.replica.lastIndex
+			return node.replica.Status().Suspect || node.machine.state.Position.Index != leader.replica.raft.Last.Index
 		})
 	})
 	for _, node := range members {

@@ -4,6 +4,12 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
 )
 
+// A replica is stalled once one log write or one batch of entries has taken this many ticks.
+const (
+	writeStallTicks = 10
+	applyStallTicks = 50
+)
+
 // Impairment is why a replica that works should leave the leadership to another.
 type Impairment string
 
@@ -14,38 +20,54 @@ const (
 	ImpairmentClock Impairment = "its wall clock differs from the cluster time by over a minute"
 )
 
-// updateImpairment runs at each tick. A wrong wall clock is an impairment because it fails the
-// certificate check of new connections, while the established ones keep the leader's quorum.
-func (r *Replica) updateImpairment() {
+// health judges whether this replica can lead, and whether it should.
+type health struct {
+	*core
+	writer  *logWriter
+	applier *applier
+
+	impairment Impairment
+	// isDisqualified is true once the state machine is known to be wrong.
+	isDisqualified bool
+}
+
+// tick updates the impairment. A wrong wall clock is one because it fails the certificate check of new
+// connections, while the established ones keep the leader's quorum.
+func (h *health) tick() {
 	impairment := ImpairmentNone
 	switch {
-	case r.config.IsDiskImpaired != nil && r.config.IsDiskImpaired():
+	case h.config.IsDiskImpaired != nil && h.config.IsDiskImpaired():
 		impairment = ImpairmentDisk
-	case r.config.Clock.GetSkew().Abs() > clusterclock.MaxSkew:
+	case h.config.Clock.GetSkew().Abs() > clusterclock.MaxSkew:
 		impairment = ImpairmentClock
 	}
-	if impairment != r.impairment {
-		r.logger.Warn("the impairment of this replica changed", "impairment", impairment, "previous", r.impairment)
+	if impairment != h.impairment {
+		h.logger.Warn("the impairment of this replica changed", "impairment", impairment, "previous", h.impairment)
 	}
-	r.impairment = impairment
+	h.impairment = impairment
 }
 
-// Disqualify makes the replica give up its leadership and never campaign again, because its state
-// machine is wrong. It still stores entries and votes. [Status.CanRebuild] says when it may be erased.
-func (r *Replica) Disqualify() {
-	r.submit(func() {
-		r.isDisqualified = true
-		r.startTransfer(0)
-	})
+func (h *health) isImpaired() bool { return h.impairment != ImpairmentNone }
+
+func (h *health) isLogStalled() bool {
+	return h.writer.err != nil || h.writer.isBusyFor(writeStallTicks, h.tickCount)
 }
 
-// isRedundant reports whether the healthy voters other than id are a quorum. Only a leader knows.
-func (r *Replica) isRedundant(id uint64) bool {
-	return r.isEstablishedLeader() && isQuorum(r.membership, func(voter uint64) bool {
-		return voter != id && (r.isHealthy(voter) || voter == r.id && !r.isStalled())
-	})
+// isStalled reports whether this replica cannot lead.
+func (h *health) isStalled() bool {
+	return h.isDisqualified || h.isLogStalled() || h.applier.isBusyFor(applyStallTicks, h.tickCount)
 }
 
-func (r *Replica) canRebuild() bool {
-	return r.isReachable(r.leaderID) && r.getPeer(r.leaderID).flags&flagReceiverRedundant != 0
+// getFlags returns the flags that tell a peer about this replica.
+func (h *health) getFlags() (flags uint8) {
+	if h.isCatchingUp() {
+		flags |= flagSuspect
+	}
+	if h.shuttingDown || h.isStalled() {
+		flags |= flagStalled
+	}
+	if h.isImpaired() {
+		flags |= flagImpaired
+	}
+	return flags
 }

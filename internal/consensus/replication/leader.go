@@ -4,17 +4,17 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
+	"github.com/hollowbrook/hollowbrook/internal/consensus/election"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/raftadapter"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 )
 
 const (
-	// A replica is stalled once one log write or one batch of entries has taken this many ticks.
-	writeStallTicks, applyStallTicks = 10, 50
 	// A leader hands over once its syncs have taken slowSyncLatency, and a follower's log has been
 	// ahead of its own, in slowDiskTicks more ticks than not.
-	slowSyncLatency, slowDiskTicks = 40 * time.Millisecond, 10
+	slowSyncLatency = 40 * time.Millisecond
+	slowDiskTicks   = 10
 	// firstCommitTicks is how long a new leader tries to commit in its term before it renews the term.
 	firstCommitTicks = 3
 	// handoverTimeout bounds how long requests wait for a transfer or a new term.
@@ -31,150 +31,219 @@ type transfer struct {
 	retryTime time.Duration
 }
 
-func (r *Replica) isLogStalled() bool {
-	return r.writer.err != nil || r.writer.isBusyFor(writeStallTicks, r.tickCount)
+// leader keeps a leadership, renews its term and hands it over.
+type leader struct {
+	*core
+	peers        *peerSet
+	health       *health
+	writer       *logWriter
+	clock        groupClock
+	campaigner   *campaigner
+	reconfigurer *reconfigurer
+
+	transfer transfer
+	// isRenewing is true while a leader moves to a new term. Requests wait meanwhile.
+	isRenewing                       bool
+	renewalDeadline, nextRenewalTime time.Duration
+	// slowDiskTickCount rises to slowDiskTicks while this leader's disk is slower than a follower's.
+	slowDiskTickCount int
 }
 
-func (r *Replica) isStalled() bool {
-	return r.isDisqualified || r.isLogStalled() || r.applier.isBusyFor(applyStallTicks, r.tickCount)
+func (l *leader) isTransferring() bool { return l.transfer.target != 0 }
+
+// holdsRequests reports whether this replica leads, or will soon know who does. Otherwise requests fail.
+func (l *leader) holdsRequests() bool { return l.isLeader() || l.isRenewing || l.isTransferring() }
+
+// canPropose reports whether proposals may enter the log. A leader that renews its term has proposed
+// every earlier entry itself, so it need not wait for an entry of the new term.
+func (l *leader) canPropose() bool {
+	knowsEarlierEntries := l.isEstablishedLeader() || (l.isLeader() && l.isRenewing)
+	return knowsEarlierEntries && !l.isTransferring()
 }
 
-func (r *Replica) tickLeader() {
-	r.expireHandover()
-	isResponsive := func(id uint64) bool {
-		peer := r.getPeer(id)
-		return id == r.id || peer != nil && r.tickCount-max(peer.lastResponseTick, r.election.lastContactTick) <= contactTimeoutTicks
-	}
-	if !isQuorum(r.membership, isResponsive) {
-		r.logger.Warn("stepping down: no quorum responds", "term", r.term)
-		r.stepDown()
+// handleNewLeader follows the election of any replica.
+func (l *leader) handleNewLeader() {
+	l.isRenewing = l.isRenewing && l.isLeader()
+	l.transfer = transfer{}
+	l.slowDiskTickCount = 0
+	if !l.isLeader() {
 		return
 	}
-	if r.isDisqualified && r.transfer.target == 0 {
-		r.stepDown()
-		return
+	l.counters.ElectionCount++
+	l.clock.startLeading()
+	for _, peer := range l.peers.all {
+		// These were measured in an earlier term.
+		peer.isLagging = false
+		peer.isRedundant = false
 	}
-	if clock := r.config.Clock; clock.IsRoot() {
-		clock.FollowWallTime(r.getMedianWallTime())
-	}
-	r.stepLocal(raftpb.MsgBeat, 0)
-	r.markLaggingReplicas()
-	for _, peer := range r.peers {
-		peer.isRedundant = r.isRedundant(peer.id)
-	}
-	isSlow := r.hasApplyBacklog() || r.election.slowDiskTickCount == slowDiskTicks
-	if r.isStalled() || isSlow || r.impairment != ImpairmentNone {
-		r.startTransfer(0)
-	}
-	r.reconcileMembers()
 }
 
-// markLaggingReplicas measures lag in time, which shows a slow disk at any write rate.
-func (r *Replica) markLaggingReplicas() {
-	progress, step := r.collectProgress(), -1
-	for _, peer := range r.peers {
-		peer.isLagging, peer.tickCommitIndex = progress[peer.id].Match < peer.tickCommitIndex, r.commitIndex
-		if r.writer.average >= slowSyncLatency && progress[peer.id].Match > r.storage.getLastIndex() {
+// tick runs only on a leader.
+func (l *leader) tick() {
+	if !membership.IsQuorum(l.membership, l.isResponsive) {
+		l.logger.Warn("stepping down: no quorum responds", "term", l.raft.Term)
+		l.stepDown()
+		return
+	}
+	if l.health.isDisqualified && !l.isTransferring() {
+		l.stepDown()
+		return
+	}
+	l.clock.tickLeader()
+	l.raft.SendHeartbeats()
+	l.measureFollowers()
+	isSlow := l.hasApplyBacklog() || l.slowDiskTickCount == slowDiskTicks
+	if l.health.isStalled() || l.health.isImpaired() || isSlow {
+		l.startTransfer(0)
+	}
+	if l.isEstablishedLeader() && !l.isTransferring() {
+		if l.isOutgoingVoter() {
+			l.startTransfer(0) // The next leader leaves the joint configuration.
+		} else {
+			l.reconfigurer.proposeNext()
+		}
+	}
+	l.reconfigurer.caughtUpIndex = l.raft.CommitIndex
+}
+
+func (l *leader) isOutgoingVoter() bool { return !slices.Contains(l.membership.Voters, l.id) }
+
+func (l *leader) isResponsive(id uint64) bool {
+	if peer := l.peers.find(id); peer != nil {
+		return l.tickCount-max(peer.lastResponseTick, l.leaderChangeTick) <= contactTimeoutTicks
+	}
+	return id == l.id
+}
+
+// measureFollowers measures lag in time, which shows a slow disk at any write rate.
+func (l *leader) measureFollowers() {
+	progress := l.raft.CollectProgress()
+	step := -1
+	for _, peer := range l.peers.all {
+		matchIndex := progress[peer.id].Match
+		peer.isLagging = matchIndex < peer.tickCommitIndex
+		peer.tickCommitIndex = l.raft.CommitIndex
+		peer.isRedundant = l.isRedundant(peer.id)
+		if l.writer.average >= slowSyncLatency && matchIndex > l.storage.LastIndex() {
 			step = 1
 		}
 	}
-	r.election.slowDiskTickCount = min(max(r.election.slowDiskTickCount+step, 0), slowDiskTicks)
+	l.slowDiskTickCount = min(max(l.slowDiskTickCount+step, 0), slowDiskTicks)
 }
 
-// stepDown ends this leadership without a new term, unless this replica is the only voter. Raft's
-// first quorum check marks every peer inactive, and the second one fails.
-func (r *Replica) stepDown() {
-	r.stepLocal(raftpb.MsgCheckQuorum, 0)
-	r.stepLocal(raftpb.MsgCheckQuorum, 0)
-	r.processReady()
-}
-
-// TransferLeadership asks a leader to hand over to the voter replicaID, or to the best one if
-// replicaID is 0. It does nothing unless that voter is healthy and, if it is named, does not lag.
-func (r *Replica) TransferLeadership(replicaID uint64) {
-	r.submit(func() { r.startTransfer(replicaID) })
-}
-
-func (r *Replica) startTransfer(requestedID uint64) {
-	if !r.isLeader() || r.transfer.target != 0 || r.now() < r.transfer.retryTime {
-		return
-	}
-	progress := r.collectProgress()
-	candidates := slices.DeleteFunc(slices.Clone(r.membership.Voters), func(id uint64) bool {
-		match := progress[id].Match
-		// When all disks are slow alike, a transfer would gain nothing.
-		isAsSlow := r.writer.err == nil && r.isLogStalled() && match <= r.storage.getLastIndex() && r.lastIndex > r.storage.getLastIndex()
-		return !r.isHealthy(id) || requestedID != 0 && (id != requestedID || r.getPeer(id).isLagging) ||
-			isAsSlow || r.storage.getBytesAfter(match) > maxInflightBytes
+// isRedundant reports whether the healthy voters other than id are a quorum.
+func (l *leader) isRedundant(id uint64) bool {
+	return l.isEstablishedLeader() && membership.IsQuorum(l.membership, func(voter uint64) bool {
+		if voter == l.id {
+			return !l.health.isStalled()
+		}
+		return voter != id && l.peers.isHealthy(voter)
 	})
-	// An impaired voter leads only if this replica cannot.
-	isImpaired := func(id uint64) bool { return r.getPeer(id).flags&flagImpaired != 0 }
-	unimpaired := slices.DeleteFunc(slices.Clone(candidates), isImpaired)
-	mustLeave := r.shuttingDown || r.isStalled() || r.hasApplyBacklog() || !slices.Contains(r.membership.Voters, r.id)
-	if len(unimpaired) > 0 || !mustLeave && r.isEstablishedLeader() {
-		candidates = unimpaired
-	}
-	if len(candidates) == 0 {
+}
+
+func (l *leader) stepDown() {
+	l.raft.StepDown()
+	l.processReady()
+}
+
+// startTransfer hands over to the voter requestedID, or to the best one if that is 0.
+func (l *leader) startTransfer(requestedID uint64) {
+	if !l.isLeader() || l.isTransferring() || l.now() < l.transfer.retryTime {
 		return
 	}
-	highestAppliedIndex := uint64(0)
-	for _, id := range candidates {
-		highestAppliedIndex = max(highestAppliedIndex, r.getPeer(id).appliedIndex)
+	target := l.selectSuccessor(requestedID)
+	if target == nil {
+		return
 	}
-	candidates = slices.DeleteFunc(candidates, func(id uint64) bool { return isFarBehind(r.getPeer(id).appliedIndex, highestAppliedIndex) })
-	target := candidates[0]
-	for _, id := range candidates {
-		if progress[id].Match > progress[target].Match {
-			target = id
+	l.logger.Info("transferring leadership", "target", target.id, "term", l.raft.Term,
+		"stalled", l.health.isStalled(), "impairment", l.health.impairment)
+	l.transfer = transfer{target: target.id, deadline: l.now() + handoverTimeout}
+	l.raft.TransferLeadership(target.id)
+}
+
+// selectSuccessor returns the voter that could serve soonest, or nil if none should lead.
+func (l *leader) selectSuccessor(requestedID uint64) (best *peer) {
+	progress := l.raft.CollectProgress()
+	var candidates []*peer
+	for _, id := range l.membership.Voters {
+		peer := l.peers.find(id)
+		isPermitted := requestedID == 0 || (id == requestedID && peer != nil && !peer.isLagging)
+		if isPermitted && l.peers.isHealthy(id) && l.canTakeOver(progress[id].Match) {
+			candidates = append(candidates, peer)
 		}
 	}
-	r.logger.Info("transferring leadership", "target", target, "term", r.term, "stalled", r.isStalled(),
-		"impairment", r.impairment)
-	r.transfer = transfer{target: target, deadline: r.now() + handoverTimeout}
-	r.node.TransferLeader(target)
+	// An impaired voter leads only if no other can.
+	unimpaired := slices.DeleteFunc(slices.Clone(candidates), func(p *peer) bool { return p.flags&flagImpaired != 0 })
+	canServe := l.isEstablishedLeader() && !l.health.isStalled() && !l.hasApplyBacklog()
+	if len(unimpaired) > 0 || (canServe && !l.shuttingDown && !l.isOutgoingVoter()) {
+		candidates = unimpaired
+	}
+	highestAppliedIndex := uint64(0)
+	for _, peer := range candidates {
+		highestAppliedIndex = max(highestAppliedIndex, peer.appliedIndex)
+	}
+	for _, peer := range candidates {
+		hasLongerLog := best == nil || progress[peer.id].Match > progress[best.id].Match
+		if hasLongerLog && !election.IsFarBehind(peer.appliedIndex, highestAppliedIndex) {
+			best = peer
+		}
+	}
+	return best
+}
+
+// canTakeOver reports whether a follower that has acknowledged matchIndex can complete its log in time.
+func (l *leader) canTakeOver(matchIndex uint64) bool {
+	durableIndex := l.storage.LastIndex()
+	isWaitingForDisk := l.writer.err == nil && l.health.isLogStalled() && l.raft.Last.Index > durableIndex
+	// When all disks are slow alike, a transfer would gain nothing.
+	isAsSlow := isWaitingForDisk && matchIndex <= durableIndex
+	return !isAsSlow && l.storage.getBytesAfter(matchIndex) <= raftadapter.MaxInflightBytes
 }
 
 // handOverReplay starts a transfer if this replica was elected while it replays its log, and peer can
-// serve sooner. Raft elects it whenever its log is one entry longer. See journal/failover.md.
-func (r *Replica) handOverReplay(peer *peer) {
-	if r.isLeader() && !r.isEstablishedLeader() && isFarBehind(r.applied.Index, peer.appliedIndex) {
-		r.processReady() // The peer's message may have ended this leadership.
-		r.startTransfer(peer.id)
+// serve sooner. Raft elects it whenever its log is one entry longer.
+func (l *leader) handOverReplay(peer *peer) {
+	if l.isLeader() && !l.isEstablishedLeader() && election.IsFarBehind(l.applied.Index, peer.appliedIndex) {
+		l.processReady() // The peer's message may have ended this leadership.
+		l.startTransfer(peer.id)
 	}
 }
 
-func (r *Replica) expireHandover() {
-	now := r.now()
-	if r.election.isRenewing && now >= r.election.renewalDeadline {
-		r.election.isRenewing = false
+func (l *leader) expireHandover() {
+	now := l.now()
+	if l.isRenewing && now >= l.renewalDeadline {
+		l.isRenewing = false
 	}
-	if r.transfer.target != 0 && now >= r.transfer.deadline {
-		r.logger.Warn("leadership transfer timed out", "target", r.transfer.target)
-		r.transfer = transfer{retryTime: now + 2*handoverTimeout}
-		if r.isLeader() {
-			r.node.TransferLeader(r.id) // A transfer to the leader itself aborts the current one.
+	if l.isTransferring() && now >= l.transfer.deadline {
+		l.logger.Warn("leadership transfer timed out", "target", l.transfer.target)
+		l.transfer = transfer{retryTime: now + 2*handoverTimeout}
+		if l.isLeader() {
+			l.raft.AbortTransfer()
 		}
 	}
 }
 
 // renewTerm makes a leader win requiredTerm or a later one, for a restarted replica that has voided
 // its acknowledgements of earlier terms.
-func (r *Replica) renewTerm(requiredTerm uint64) {
-	e, now := &r.election, r.now()
+func (l *leader) renewTerm(requiredTerm uint64) {
+	now := l.now()
 	// A leader whose other follower is being rebuilt can commit nothing until this replica returns.
-	isReady := r.isEstablishedLeader() || r.isLeader() && r.tickCount-e.lastContactTick > firstCommitTicks
-	if !isReady || requiredTerm <= r.term || r.transfer.target != 0 || r.isStalled() || now < e.nextRenewalTime {
+	isReady := l.isEstablishedLeader() || (l.isLeader() && l.tickCount-l.leaderChangeTick > firstCommitTicks)
+	isBusy := l.isTransferring() || l.health.isStalled() || now < l.nextRenewalTime
+	if !isReady || isBusy || requiredTerm <= l.raft.Term {
 		return
 	}
-	r.logger.Info("moving to a new term for a restarted replica", "term", r.term, "required_term", requiredTerm)
-	syncLatency := r.getSyncLatency()
-	e.isRenewing, e.renewalDeadline, e.nextRenewalTime = true, now+handoverTimeout+4*syncLatency, now+minRenewalInterval+40*syncLatency
-	r.stepDown()
-	if !r.isLeader() && requiredTerm == r.term+1 {
-		r.stepLocal(raftpb.MsgTimeoutNow, 0) // A majority has this term on disk, so no pre-vote is needed.
+	l.logger.Info("moving to a new term for a restarted replica", "term", l.raft.Term, "required_term", requiredTerm)
+	syncLatency := l.campaigner.getTiming().SyncLatency
+	l.isRenewing = true
+	l.renewalDeadline = now + handoverTimeout + 4*syncLatency
+	l.nextRenewalTime = now + minRenewalInterval + 40*syncLatency
+	l.stepDown()
+	if !l.isLeader() && requiredTerm == l.raft.Term+1 {
+		l.raft.CampaignWithoutPreVote() // A majority has this term on disk, so no pre-vote is needed.
 		return
 	}
-	r.adoptTerm(max(requiredTerm-1, r.term+1))
-	r.processReady()
-	r.campaign()
+	l.raft.AdoptTerm(max(requiredTerm-1, l.raft.Term+1))
+	l.processReady()
+	l.campaigner.campaign()
 }

@@ -11,6 +11,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/election"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/raftadapter"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/recovery"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/wal"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -19,12 +24,12 @@ import (
 // with the same members, before Open, and only when the group is created. It does nothing if
 // directory already holds entries. The first election needs all members running.
 func Bootstrap(fs vfs.FS, directory string, group uint32, replicaID uint64, members []*pb.Member) error {
-	membership := deriveMembership(&pb.Membership{Group: group}, members, listIDs(members), nil)
-	if err := validateMembership(membership); err != nil {
+	first := membership.New(group, members)
+	if err := membership.Validate(first); err != nil {
 		return fmt.Errorf("create group %d: %w", group, err)
 	}
-	if !isVoter(membership, replicaID) {
-		return fmt.Errorf("create group %d: replica %d is not among the members %v", group, replicaID, membership.Voters)
+	if !membership.IsVoter(first, replicaID) {
+		return fmt.Errorf("create group %d: replica %d is not among the members %v", group, replicaID, first.Voters)
 	}
 	log, err := wal.Open(wal.Options{
 		FS: fs, Directory: directory, Owner: wal.Owner{Group: group, ReplicaID: replicaID},
@@ -36,9 +41,9 @@ func Bootstrap(fs vfs.FS, directory string, group uint32, replicaID uint64, memb
 		return err
 	}
 	if state := log.State(); state.BaseIndex == 0 && len(log.ListEntries()) == 0 {
+		entry := wal.Entry{Index: 1, Term: 1, Type: uint8(raftpb.EntryConfChangeV2), Data: membership.EncodeEntry(first)}
 		err = log.Write(wal.Batch{
-			State:   wal.State{Term: max(state.Term, 1), Vote: state.Vote, Commit: 1},
-			Entries: []wal.Entry{{Index: 1, Term: 1, Type: uint8(raftpb.EntryConfChangeV2), Data: encodeMembershipEntry(membership)}},
+			State: wal.State{Term: max(state.Term, 1), Vote: state.Vote, Commit: 1}, Entries: []wal.Entry{entry},
 		})
 	}
 	return errors.Join(err, log.Close())
@@ -46,87 +51,144 @@ func Bootstrap(fs vfs.FS, directory string, group uint32, replicaID uint64, memb
 
 // Open reads the log, which blocks on disk. A missing or damaged log is restored from the group.
 func Open(config Config) (*Replica, error) {
-	if !isValidReplicaID(config.ReplicaID) {
+	if !membership.IsValidID(config.ReplicaID) {
 		return nil, fmt.Errorf("replica ID %d is not valid", config.ReplicaID)
 	}
 	config.Limits = config.Limits.withDefaults()
 	if config.Clock == nil {
 		config.Clock = clusterclock.New(config.Platform, clusterclock.Standalone)
 	}
-	r := &Replica{
-		config: config, id: config.ReplicaID, applied: config.StateMachine.DurablePosition(),
-		logger:     cmp.Or(config.Logger, slog.New(slog.DiscardHandler)).With("group", config.Group, "replica", config.ReplicaID),
-		membership: &pb.Membership{Group: config.Group}, newestMembership: &pb.Membership{Group: config.Group},
-		recovery: recovery{suspect: true, nonce: config.Platform.Random()},
-	}
-	if r.applied.Index > 0 {
-		membership, err := decodeMembership(r.applied.Membership)
-		if err != nil {
-			return nil, fmt.Errorf("state machine at index %d: %w", r.applied.Index, err)
-		}
-		if membership.Group != config.Group {
-			return nil, fmt.Errorf("the state machine belongs to group %d, not to group %d", membership.Group, config.Group)
-		}
-		r.setMembership(membership)
-	}
-	if err := r.openLog(); err != nil {
+	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler)).With("group", config.Group, "replica", config.ReplicaID)
+	c := &core{config: config, id: config.ReplicaID, logger: logger, applied: config.StateMachine.DurablePosition()}
+	c.newestMembership = &pb.Membership{Group: config.Group}
+	stored, err := c.decodeStoredMembership()
+	if err != nil {
 		return nil, err
 	}
-	r.addAddressHints(config.Members)
-	r.executor = config.Platform.NewExecutor("raft")
-	r.writer.executor = config.Platform.NewExecutor("log")
-	r.snapshotExecutor = config.Platform.NewExecutor("snapshot")
-	r.publishStatus()
+	nonce := config.Platform.Random()
+	state, err := c.openLog()
+	if err != nil {
+		return nil, err
+	}
+	c.executor = config.Platform.NewExecutor("raft")
+	c.snapshotExecutor = config.Platform.NewExecutor("snapshot")
+	c.recovery = recovery.New(c.id, state.Incomplete)
+	r := newReplica(c, state, nonce)
+	r.reconfigurer.activate(stored)
+	r.peers.addAddressHints(config.Members)
+	r.reporter.publishStatus()
 	return r, nil
 }
 
-func (r *Replica) openLog() error {
+// newReplica connects the parts of a replica whose log has state.
+func newReplica(c *core, state wal.State, nonce uint64) *Replica {
+	r := &Replica{core: c}
+	c.runTask = r.executeTask
+	c.processReady = r.dispatchReady
+	r.peers = &peerSet{core: c}
+	r.network = &network{
+		core: c, peers: r.peers, handler: connectionHandler{r}, getHealthFlags: func() uint8 { return r.health.getFlags() },
+	}
+	r.clock = groupClock{core: c, peers: r.peers}
+	r.catchUp = &catchUpLimiter{core: c}
+	r.sender = &snapshotSender{core: c, peers: r.peers, network: r.network}
+	r.receiver = &snapshotReceiver{core: c, network: r.network}
+	r.proposals = &proposalQueue{core: c}
+	r.reads = &readQueue{core: c, peers: r.peers}
+	r.inbox = &inbox{core: c, proposalQueue: r.proposals, readQueue: r.reads}
+	r.applier = &applier{core: c, proposals: r.proposals, handleJobEnd: r.handleJobEnd}
+	r.writer = &logWriter{
+		core: c, logExecutor: c.config.Platform.NewExecutor("log"), applier: r.applier, receiver: r.receiver,
+		sendMessage: r.sendMessage, setApplied: r.setApplied, durable: state,
+	}
+	r.retention = &logRetention{core: c, peers: r.peers, writer: r.writer}
+	r.health = &health{core: c, writer: r.writer, applier: r.applier}
+	r.reconfigurer = &reconfigurer{core: c, peers: r.peers, reads: r.reads, writer: r.writer, sender: r.sender}
+	r.campaigner = &campaigner{
+		core: c, election: election.New(c.id, c.config.Platform.Random), health: r.health, writer: r.writer, clock: r.clock,
+	}
+	r.leader = &leader{
+		core: c, peers: r.peers, health: r.health, writer: r.writer, clock: r.clock, campaigner: r.campaigner,
+		reconfigurer: r.reconfigurer,
+	}
+	r.recoverer = &recoverer{
+		core: c, peers: r.peers, network: r.network, health: r.health, writer: r.writer, reconfigurer: r.reconfigurer,
+		campaigner: r.campaigner, leader: r.leader, nonce: nonce,
+	}
+	r.reporter = &statusReporter{
+		core: c, peers: r.peers, clock: r.clock, applier: r.applier, writer: r.writer, health: r.health, leader: r.leader,
+		waits: &waitReporter{core: c, peers: r.peers, clock: r.clock},
+	}
+	c.raft = raftadapter.New(raftadapter.Config{
+		ID: c.id, Log: &c.storage, Logger: c.logger, LimitEntries: r.catchUp.limitEntries,
+		GetSnapshotID: func() statemachine.EntryID { return c.applied.ID() },
+	}, state.Term, state.Commit)
+	return r
+}
+
+// decodeStoredMembership returns the configuration at the state machine's position.
+func (c *core) decodeStoredMembership() (*pb.Membership, error) {
+	if c.applied.Index == 0 {
+		return &pb.Membership{Group: c.config.Group}, nil
+	}
+	stored, err := membership.Decode(c.applied.Membership)
+	if err != nil {
+		return nil, fmt.Errorf("state machine at index %d: %w", c.applied.Index, err)
+	}
+	if stored.Group != c.config.Group {
+		return nil, fmt.Errorf("the state machine belongs to group %d, not to group %d", stored.Group, c.config.Group)
+	}
+	return stored, nil
+}
+
+// openLog fills storage, and returns the log's state.
+func (c *core) openLog() (wal.State, error) {
 	options := wal.Options{
-		FS: r.config.FS, Directory: r.config.Directory, Owner: wal.Owner{Group: r.config.Group, ReplicaID: r.id},
-		SegmentBytes: r.config.Limits.SegmentBytes, Random: r.config.Platform.Random,
+		FS: c.config.FS, Directory: c.config.Directory, Owner: wal.Owner{Group: c.config.Group, ReplicaID: c.id},
+		SegmentBytes: c.config.Limits.SegmentBytes, Random: c.config.Platform.Random,
 	}
 	log, err := wal.Open(options)
 	if errors.Is(err, wal.ErrDamaged) {
-		r.logger.Error("discarding the damaged log", "error", err)
-		if err = wal.Erase(options.FS, options.Directory); err == nil {
-			log, err = wal.Open(options)
+		c.logger.Error("discarding the damaged log", "error", err)
+		if err := wal.Erase(options.FS, options.Directory); err != nil {
+			return wal.State{}, err
 		}
+		log, err = wal.Open(options)
 	}
 	if err != nil {
-		return err
+		return wal.State{}, err
 	}
 	state := log.State()
-	r.storage = logStorage{log: log, base: entryID{state.BaseIndex, state.BaseTerm}}
-	r.storage.getSnapshotID = func() entryID { return entryID{r.applied.Index, r.applied.Term} }
-	r.storage.limitEntries = r.limitCatchUp
+	c.storage = logStorage{log: log, base: statemachine.EntryID{Index: state.BaseIndex, Term: state.BaseTerm}}
 	for _, info := range log.ListEntries() {
-		r.storage.appendSlot(info)
+		c.storage.appendInfo(info)
 	}
-	if state, err = r.alignLog(state); err != nil {
-		return errors.Join(err, log.Close())
+	state, err = c.alignLog(state)
+	if err != nil {
+		return wal.State{}, errors.Join(err, log.Close())
 	}
-	r.lastIndex = r.storage.getLastIndex()
-	r.lastTerm, _ = r.storage.Term(r.lastIndex)
 	// The commit index is stored only along with entries, so the state machine may be ahead of it.
-	state.Commit = max(min(state.Commit, r.lastIndex), r.applied.Index)
-	r.term, r.commitIndex, r.recovery.incomplete, r.writer.durable = state.Term, state.Commit, state.Incomplete, state
-	return nil
+	state.Commit = max(min(state.Commit, c.storage.LastIndex()), c.applied.Index)
+	return state, nil
 }
 
 // alignLog makes the log continue the state machine, and returns the resulting state.
-func (r *Replica) alignLog(state wal.State) (wal.State, error) {
-	applied := entryID{r.applied.Index, r.applied.Term}
+func (c *core) alignLog(state wal.State) (wal.State, error) {
+	applied := c.applied.ID()
 	// Entries that the state machine lacks and the log no longer has are lost like a whole disk.
-	state.Incomplete = state.Incomplete || r.storage.getLastIndex() == 0 || applied.index < state.BaseIndex
-	if r.storage.contains(applied) {
+	state.Incomplete = state.Incomplete || c.storage.LastIndex() == 0 || applied.Index < state.BaseIndex
+	if c.storage.contains(applied) {
 		return state, nil
 	}
-	r.logger.Warn("discarding the log, which does not continue the state machine",
-		"applied_index", applied.index, "first_index", state.BaseIndex+1, "last_index", r.storage.getLastIndex())
-	state.BaseIndex, state.BaseTerm, state.Commit = applied.index, applied.term, applied.index
-	if state.Term < applied.term {
-		state.Term, state.Vote = applied.term, r.id
+	c.logger.Warn("discarding the log, which does not continue the state machine",
+		"applied_index", applied.Index, "first_index", state.BaseIndex+1, "last_index", c.storage.LastIndex())
+	state.BaseIndex = applied.Index
+	state.BaseTerm = applied.Term
+	state.Commit = applied.Index
+	if state.Term < applied.Term {
+		state.Term = applied.Term
+		state.Vote = c.id
 	}
-	r.storage.reset(applied)
-	return state, r.storage.log.Write(wal.Batch{State: state, Reset: true})
+	c.storage.reset(applied)
+	return state, c.storage.log.Write(wal.Batch{State: state, Reset: true})
 }

@@ -23,7 +23,7 @@ func TestQueuedEntriesAreOverwrittenBeforeTheyAreWritten(t *testing.T) {
 	require.NotEmpty(t, deposed.replica.writer.queue)
 	g.commitMany(3)
 	deposed.setIsolated(false)
-	g.waitUntil("the new entries are queued", settleTimeout, func() bool { return deposed.replica.lastTerm == g.findLeader().replica.term })
+	g.waitUntil("the new entries are queued", settleTimeout, func() bool { return deposed.replica.raft.Last.Term == g.findLeader().replica.raft.Term })
 
 	deposed.process.SetStalled("log", false)
 	g.waitUntilConverged()
@@ -49,7 +49,7 @@ func TestSnapshotIsInstalledAfterQueuedEntries(t *testing.T) {
 	g.world.RunFor(2 * tickInterval)
 	g.world.Intercept = nil
 	g.waitUntil("Raft accepts the snapshot", settleTimeout, func() bool {
-		return receiver.replica.incoming != nil && receiver.replica.incoming.isInstalling
+		return receiver.replica.receiver.incoming != nil && receiver.replica.receiver.incoming.isInstalling
 	})
 	g.world.RunFor(10 * time.Millisecond)
 

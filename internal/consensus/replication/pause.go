@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 )
 
 // ErrLogAdvanced reports that another entry follows the one that [Replica.ProposeAfter] named.
@@ -29,34 +30,34 @@ func (p *proposalPause) end() {
 // timeout. A call during a pause does not extend it. Reads continue. done receives the index and term
 // of the last entry, or [ErrNotLeader]. It runs on the Raft executor, so that it does not wait for
 // the state machine, and must not block. It is not called if the replica has stopped.
-func (r *Replica) PauseProposals(timeout time.Duration, done func(last Position, err error)) {
+func (r *Replica) PauseProposals(timeout time.Duration, done func(last statemachine.Position, err error)) {
 	r.submit(func() {
-		if !r.isEstablishedLeader() || r.transfer.target != 0 {
-			done(Position{}, ErrNotLeader)
+		if !r.isEstablishedLeader() || r.leader.isTransferring() {
+			done(statemachine.Position{}, ErrNotLeader)
 			return
 		}
-		if !r.pause.isActive() {
-			r.pause.timer = r.schedule(timeout, r.pause.end)
+		if !r.proposals.pause.isActive() {
+			r.proposals.pause.timer = r.schedule(timeout, r.proposals.pause.end)
 		}
-		done(Position{Index: r.lastIndex, Term: r.lastTerm}, nil)
+		done(statemachine.Position{Index: r.raft.Last.Index, Term: r.raft.Last.Term}, nil)
 	})
 }
 
 // ResumeProposals ends a pause.
-func (r *Replica) ResumeProposals() { r.submit(r.pause.end) }
+func (r *Replica) ResumeProposals() { r.submit(r.proposals.pause.end) }
 
 // ProposeAfter ends a pause, and appends proposal directly after the entry last and in its term. If
 // that is no longer possible, it drops proposal. A stopped replica reports no outcome.
-func (r *Replica) ProposeAfter(last Position, proposal Proposal) {
+func (r *Replica) ProposeAfter(last statemachine.Position, proposal Proposal) {
 	r.submit(func() {
-		r.pause.end()
+		r.proposals.pause.end()
 		switch {
-		case !r.isEstablishedLeader() || r.term != last.Term:
-			r.dropProposal(proposal.Tag, ErrNotLeader)
-		case r.lastIndex != last.Index:
-			r.dropProposal(proposal.Tag, ErrLogAdvanced)
+		case !r.isEstablishedLeader() || r.raft.Term != last.Term:
+			r.proposals.dropProposal(proposal.Tag, ErrNotLeader)
+		case r.raft.Last.Index != last.Index:
+			r.proposals.dropProposal(proposal.Tag, ErrLogAdvanced)
 		default:
-			r.appendProposals(append(r.proposals.round[:0], proposal))
+			r.proposals.appendRound(append(r.proposals.round[:0], proposal))
 		}
 	})
 }

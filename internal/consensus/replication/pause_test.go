@@ -35,7 +35,7 @@ func TestProposeAfterPrecedesPausedProposals(t *testing.T) {
 	require.NoError(t, err)
 	held, read := leader.propose(1), leader.read()
 	g.world.RunFor(testPauseTimeout / 2)
-	require.Equal(t, last.Index, leader.replica.lastIndex)
+	require.Equal(t, last.Index, leader.replica.raft.Last.Index)
 	require.True(t, read.isDone, "a pause delays no read")
 
 	marker := leader.proposeAfter(last)

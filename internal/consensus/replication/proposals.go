@@ -4,10 +4,11 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 )
 
 const (
@@ -15,62 +16,28 @@ const (
 	maxQueuedProposalBytes = 2 * MaxProposalSize
 	// maxUnappliedBytes bounds the leader's proposals that are in the log but not applied.
 	maxUnappliedBytes = 16 << 20
-	// The source's open entry keeps filling while pipelineDepth entries are uncommitted, unless the
-	// previous one had fullEntryBytes, and while maxUnappliedSourceBytes are unapplied. Excess load
-	// thus waits in the source, which knows its deadlines. See journal/tail-latency.md for the depth.
-	pipelineDepth           = 1
+	// The source's open entry keeps filling while an entry is uncommitted, unless the previous one had
+	// fullEntryBytes, and while maxUnappliedSourceBytes are unapplied. Excess load thus waits in the source,
+	// which knows its deadlines. A second round in flight costs more than it saves (journal/tail-latency.md).
 	fullEntryBytes          = 256 << 10
 	maxUnappliedSourceBytes = 4 << 20
 	// outcomeTimeoutTicks is how long a former leader waits for the outcome of its proposals.
 	outcomeTimeoutTicks = 30
 )
 
-// inbox passes requests from any goroutine to the Raft executor.
-type inbox struct {
-	sourceNotified atomic.Bool
-	// proposalBytes and readCount cover the requests here and in the queues behind.
-	proposalBytes, readCount atomic.Int64
-
-	mutex     sync.Mutex
-	proposals []Proposal
-	reads     []readCallback
-	closed    bool
-}
-
-func (i *inbox) close() {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	i.closed = true
-}
-
-// addRequest runs add under the inbox's mutex, and returns false if the replica has stopped.
-func (r *Replica) addRequest(add func()) bool {
-	r.inbox.mutex.Lock()
-	defer r.inbox.mutex.Unlock()
-	if r.inbox.closed {
-		return false
-	}
-	if len(r.inbox.proposals)+len(r.inbox.reads) == 0 {
-		r.submit(r.drainInbox)
-	}
-	add()
-	return true
-}
-
-func (r *Replica) drainInbox() {
-	r.inbox.mutex.Lock()
-	defer r.inbox.mutex.Unlock()
-	r.proposals.queued, r.inbox.proposals = append(r.proposals.queued, r.inbox.proposals...), nil
-	r.reads.waiting, r.inbox.reads = append(r.reads.waiting, r.inbox.reads...), nil
-}
-
 type pendingProposal struct {
-	entryID
+	statemachine.EntryID
 	size int
 	tag  any
 }
 
+// proposalQueue takes proposals into the log, and gives each exactly one outcome.
 type proposalQueue struct {
+	*core
+	// Any goroutine may use these. queuedBytes covers the inbox too.
+	queuedBytes      atomic.Int64
+	isSourceNotified atomic.Bool
+
 	queued        []Proposal
 	pending       []pendingProposal // In the log, oldest first.
 	pendingBytes  int
@@ -78,6 +45,7 @@ type proposalQueue struct {
 	// isSourceBacklogged is true if the source's last entry was full.
 	isSourceBacklogged bool
 	lastLeaderTick     int64
+	pause              proposalPause
 	// round and buffer are reusable memory.
 	round  []Proposal
 	buffer []byte
@@ -85,178 +53,175 @@ type proposalQueue struct {
 
 func getQueuedSize(proposal Proposal) int64 { return int64(len(proposal.Data)) + entryOverheadBytes }
 
-// Propose queues one entry, ahead of those of Config.Source unless it is background work. Proposals are appended in call order,
-// and wait during a leadership transfer.
-func (r *Replica) Propose(proposal Proposal) {
-	cause := ErrNotLeader
-	if r.inbox.proposalBytes.Add(getQueuedSize(proposal)) > maxQueuedProposalBytes {
-		cause = ErrOverloaded
-	} else if r.addRequest(func() { r.inbox.proposals = append(r.inbox.proposals, proposal) }) {
+// notifySource may be called from any goroutine.
+func (q *proposalQueue) notifySource() {
+	if q.stopped.Load() {
+		q.config.ApplyExecutor.Submit(func() { q.dropSourceProposals(ErrNotLeader) })
 		return
 	}
-	r.inbox.proposalBytes.Add(-getQueuedSize(proposal))
-	r.dropProposal(proposal.Tag, cause)
-}
-
-// NotifyProposal reports that Config.Source has a proposal. Repeated calls are cheap.
-func (r *Replica) NotifyProposal() {
-	if r.stopped.Load() {
-		r.config.ApplyExecutor.Submit(func() { r.dropSourceProposals(ErrNotLeader) })
-	} else if !r.inbox.sourceNotified.Load() && !r.inbox.sourceNotified.Swap(true) {
-		r.submit(func() {})
+	wasNotified := q.isSourceNotified.Load() || q.isSourceNotified.Swap(true)
+	if !wasNotified {
+		q.submit(func() {})
 	}
 }
 
-func (r *Replica) reportFailure(tag any, err error) {
+func (q *proposalQueue) reportFailure(tag any, err error) {
 	if tag != nil {
-		r.config.ApplyExecutor.Submit(func() { r.config.Observer.HandleProposalFailure(tag, err) })
+		q.config.ApplyExecutor.Submit(func() { q.config.Observer.HandleProposalFailure(tag, err) })
 	}
 }
 
-func (r *Replica) dropProposal(tag any, cause error) {
-	r.reportFailure(tag, fmt.Errorf("%w: %w", ErrDropped, cause))
+func (q *proposalQueue) dropProposal(tag any, cause error) {
+	q.reportFailure(tag, fmt.Errorf("%w: %w", ErrDropped, cause))
 }
 
-func (r *Replica) takeQueuedProposal() Proposal {
-	q := &r.proposals
+func (q *proposalQueue) takeQueuedProposal() Proposal {
 	proposal := q.queued[0]
-	q.queued[0], q.queued = Proposal{}, q.queued[1:]
-	r.inbox.proposalBytes.Add(-getQueuedSize(proposal))
+	q.queued[0] = Proposal{}
+	q.queued = q.queued[1:]
+	q.queuedBytes.Add(-getQueuedSize(proposal))
 	return proposal
 }
 
-// takeSourceProposal leaves sourceNotified set for as long as the source may have more.
-func (r *Replica) takeSourceProposal() (Proposal, bool) {
-	r.inbox.sourceNotified.Store(false)
-	if r.config.Source == nil {
+// takeSourceProposal leaves isSourceNotified set for as long as the source may have more.
+func (q *proposalQueue) takeSourceProposal() (Proposal, bool) {
+	q.isSourceNotified.Store(false)
+	if q.config.Source == nil {
 		return Proposal{}, false
 	}
-	proposal, found := r.config.Source.TakeProposal()
+	proposal, found := q.config.Source.TakeProposal()
 	if found {
-		r.inbox.sourceNotified.Store(true)
+		q.isSourceNotified.Store(true)
 	}
 	return proposal, found
 }
 
-func (r *Replica) dropSourceProposals(cause error) {
-	for proposal, found := r.takeSourceProposal(); found; proposal, found = r.takeSourceProposal() {
-		r.dropProposal(proposal.Tag, cause)
+func (q *proposalQueue) dropSourceProposals(cause error) {
+	for proposal, found := q.takeSourceProposal(); found; proposal, found = q.takeSourceProposal() {
+		q.dropProposal(proposal.Tag, cause)
 	}
 }
 
-func (r *Replica) dropQueuedProposals(cause error) {
-	for len(r.proposals.queued) > 0 {
-		r.dropProposal(r.takeQueuedProposal().Tag, cause)
+// dropWaiting drops the proposals that are not yet in the log.
+func (q *proposalQueue) dropWaiting(cause error) {
+	for len(q.queued) > 0 {
+		q.dropProposal(q.takeQueuedProposal().Tag, cause)
 	}
-	if r.inbox.sourceNotified.Load() {
-		r.dropSourceProposals(cause)
+	if q.isSourceNotified.Load() {
+		q.dropSourceProposals(cause)
 	}
 }
 
-// advanceProposals appends, holds or drops the waiting proposals.
-func (r *Replica) advanceProposals() {
-	q := &r.proposals
-	switch {
-	case !r.isLeader() && !r.election.isRenewing && r.transfer.target == 0:
-		r.dropQueuedProposals(ErrNotLeader)
-		return
-	case r.writer.err != nil:
-		r.dropQueuedProposals(fmt.Errorf("%w: %w", ErrLogUnwritable, r.writer.err))
-		return
-	case r.pause.isActive():
-		return
-	}
-	// A leader that renews its term has proposed every earlier entry itself, so it need not wait.
-	for (r.isEstablishedLeader() || r.isLeader() && r.election.isRenewing) && r.transfer.target == 0 && q.pendingBytes+q.applyingBytes < maxUnappliedBytes {
-		if slices.ContainsFunc(q.queued, func(proposal Proposal) bool { return !proposal.IsBackground }) {
-			r.appendProposals(append(q.round[:0], r.takeQueuedProposal()))
-			continue
-		}
-		if isPipelineFull := len(q.pending) >= pipelineDepth && q.pending[len(q.pending)-pipelineDepth].index > r.commitIndex; isPipelineFull && !q.isSourceBacklogged {
-			return
-		}
-		round := q.round[:0]
-		if r.inbox.sourceNotified.Load() && q.pendingBytes+q.applyingBytes < maxUnappliedSourceBytes {
-			proposal, found := r.takeSourceProposal()
-			if q.isSourceBacklogged = len(proposal.Data) >= fullEntryBytes; found {
-				round = append(round, proposal)
-			}
-		}
-		for size := 0; len(q.queued) > 0 && size < fullEntryBytes; size += len(round[len(round)-1].Data) {
-			round = append(round, r.takeQueuedProposal())
-		}
+func (q *proposalQueue) getUnappliedBytes() int { return q.pendingBytes + q.applyingBytes }
+
+// appendWaiting appends as many waiting proposals as the pipeline and a pause permit.
+func (q *proposalQueue) appendWaiting() {
+	for !q.pause.isActive() && q.isLeader() && q.getUnappliedBytes() < maxUnappliedBytes {
+		round := q.takeRound()
 		if len(round) == 0 {
 			return
 		}
-		r.appendProposals(round)
+		q.appendRound(round)
 	}
 }
 
-// appendProposals appends the entries of round in one step, so that they share messages and a sync.
-func (r *Replica) appendProposals(round []Proposal) {
-	q := &r.proposals
-	accepted, buffer := round[:0], q.buffer[:0]
+// takeRound returns the proposals of the next step, which may be none.
+func (q *proposalQueue) takeRound() []Proposal {
+	round := q.round[:0]
+	if slices.ContainsFunc(q.queued, func(proposal Proposal) bool { return !proposal.IsBackground }) {
+		return append(round, q.takeQueuedProposal())
+	}
+	hasUncommittedEntry := len(q.pending) > 0 && q.pending[len(q.pending)-1].Index > q.raft.CommitIndex
+	if hasUncommittedEntry && !q.isSourceBacklogged {
+		return nil
+	}
+	if q.isSourceNotified.Load() && q.getUnappliedBytes() < maxUnappliedSourceBytes {
+		proposal, found := q.takeSourceProposal()
+		q.isSourceBacklogged = len(proposal.Data) >= fullEntryBytes
+		if found {
+			round = append(round, proposal)
+		}
+	}
+	for size := 0; len(q.queued) > 0 && size < fullEntryBytes; size += len(round[len(round)-1].Data) {
+		round = append(round, q.takeQueuedProposal())
+	}
+	return round
+}
+
+// appendRound appends the entries of round in one step, so that they share messages and a sync.
+func (q *proposalQueue) appendRound(round []Proposal) {
+	accepted := round[:0]
+	buffer := q.buffer[:0]
 	var entries []*raftpb.Entry
 	for _, proposal := range round {
-		switch start := len(buffer); {
-		case len(proposal.Data) > MaxProposalSize:
-			r.dropProposal(proposal.Tag, fmt.Errorf("its size is %d bytes, and the limit is %d", len(proposal.Data), MaxProposalSize))
-		case proposal.Term != 0 && proposal.Term != r.term:
-			r.dropProposal(proposal.Tag, ErrNotLeader)
+		switch size := len(proposal.Data); {
+		case size > MaxProposalSize:
+			q.dropProposal(proposal.Tag, fmt.Errorf("its size is %d bytes, and the limit is %d", size, MaxProposalSize))
+		case proposal.Term != 0 && proposal.Term != q.raft.Term:
+			q.dropProposal(proposal.Tag, ErrNotLeader)
 		default:
-			buffer = append(binary.LittleEndian.AppendUint64(buffer, uint64(r.Now())), proposal.Data...)
-			accepted, entries = append(accepted, proposal), append(entries, &raftpb.Entry{Data: buffer[start:]})
+			start := len(buffer)
+			buffer = binary.LittleEndian.AppendUint64(buffer, uint64(q.config.Clock.Now()))
+			buffer = append(buffer, proposal.Data...)
+			accepted = append(accepted, proposal)
+			entries = append(entries, &raftpb.Entry{Data: buffer[start:]})
 		}
 	}
 	if cap(buffer) <= maxRetainedBufferSize {
-		q.buffer = buffer // Raft copies what it appends.
+		q.buffer = buffer
 	}
-	isDropped := len(entries) == 0 || r.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(r.config.ReplicaID), Entries: entries}) != nil
-	for index, proposal := range accepted {
-		if isDropped {
-			r.dropProposal(proposal.Tag, ErrNotLeader)
+	isAppended := len(entries) > 0 && q.raft.Propose(entries...)
+	for offset, proposal := range accepted {
+		if !isAppended {
+			q.dropProposal(proposal.Tag, ErrNotLeader)
 			continue
 		}
+		id := statemachine.EntryID{Index: q.raft.Last.Index + 1 + uint64(offset), Term: q.raft.Term}
 		size := int(getQueuedSize(proposal))
-		q.pending = append(q.pending, pendingProposal{entryID{r.lastIndex + 1 + uint64(index), r.term}, size, proposal.Tag})
+		q.pending = append(q.pending, pendingProposal{id, size, proposal.Tag})
 		q.pendingBytes += size
 	}
 	clear(round)
 	q.round = round
-	r.processReady()
+	q.processReady()
 }
 
-// resolveProposals gives committed entries their tags. A proposal is certainly dropped once another
+// resolvePending gives committed entries their tags. A proposal is certainly dropped once another
 // entry has its index, or an earlier index has a later term: terms never decrease along a log.
-func (r *Replica) resolveProposals(entries []Entry) {
-	q, count := &r.proposals, 0
+func (q *proposalQueue) resolvePending(entries []statemachine.Entry) {
+	count := 0
 	for index := range entries {
 		entry := &entries[index]
-		for ; count < len(q.pending) && (q.pending[count].index <= entry.Index || q.pending[count].term < entry.Term); count++ {
+		for ; count < len(q.pending); count++ {
 			proposal := q.pending[count]
+			if proposal.Index > entry.Index && proposal.Term >= entry.Term {
+				break
+			}
 			q.pendingBytes -= proposal.size
-			if proposal.entryID == (entryID{entry.Index, entry.Term}) {
-				entry.Tag, q.applyingBytes = proposal.tag, q.applyingBytes+proposal.size
+			if proposal.EntryID == entry.ID() {
+				entry.Tag = proposal.tag
+				q.applyingBytes += proposal.size
 			} else {
-				r.dropProposal(proposal.tag, ErrNotLeader)
+				q.dropProposal(proposal.tag, ErrNotLeader)
 			}
 		}
 	}
 	q.pending = slices.Delete(q.pending, 0, count)
 }
 
-// abandonProposals reports an unknown outcome for every proposal in the log.
-func (r *Replica) abandonProposals() {
-	for _, proposal := range r.proposals.pending {
-		r.reportFailure(proposal.tag, ErrUnknownOutcome)
+// abandonPending reports an unknown outcome for every proposal in the log.
+func (q *proposalQueue) abandonPending() {
+	for _, proposal := range q.pending {
+		q.reportFailure(proposal.tag, ErrUnknownOutcome)
 	}
-	r.proposals.pending, r.proposals.pendingBytes = nil, 0
+	q.pending = nil
+	q.pendingBytes = 0
 }
 
-func (r *Replica) expireProposals() {
-	if r.isLeader() {
-		r.proposals.lastLeaderTick = r.tickCount
-	} else if r.tickCount-r.proposals.lastLeaderTick > outcomeTimeoutTicks {
-		r.abandonProposals()
+func (q *proposalQueue) tick() {
+	if q.isLeader() {
+		q.lastLeaderTick = q.tickCount
+	} else if q.tickCount-q.lastLeaderTick > outcomeTimeoutTicks {
+		q.abandonPending()
 	}
 }

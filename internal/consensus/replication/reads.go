@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 )
 
 // maxReadCount bounds the read barriers that wait.
@@ -25,130 +28,108 @@ type readRound struct {
 	callbacks   []readCallback
 }
 
+// readQueue confirms read barriers, with one quorum round at a time.
 type readQueue struct {
+	*core
+	peers *peerSet
+	// count covers the inbox too. Any goroutine may use it.
+	count atomic.Int64
+
 	waiting    []readCallback
 	inFlight   *readRound
 	confirmed  []*readRound // Waiting for the state machine, in index order.
 	roundCount uint64
-	// sentContext is the highest heartbeat context of this term. Raft panics on a higher response.
-	sentContext uint64
 }
 
-// ReadBarrier calls done once a quorum round that started after this call has confirmed that this
-// replica led in term, and the state machine has applied all that was committed before the call.
-// Concurrent calls share a round. err matches ErrNotLeader or ErrOverloaded.
-func (r *Replica) ReadBarrier(done func(term uint64, err error)) { r.addRead(readCallback{done: done}) }
-
-// ConfirmTerm is ReadBarrier without the wait for the state machine. done must not block. Successful calls
-// complete in order.
-func (r *Replica) ConfirmTerm(done func(term uint64, err error)) {
-	r.addRead(readCallback{done: done, skipsApply: true})
-}
-
-func (r *Replica) addRead(done readCallback) {
-	cause := ErrNotLeader
-	if r.inbox.readCount.Add(1) > maxReadCount {
-		cause = ErrOverloaded
-	} else if r.addRequest(func() { r.inbox.reads = append(r.inbox.reads, done) }) {
-		return
-	}
-	r.completeReads([]readCallback{done}, 0, cause)
-}
-
-func (r *Replica) completeReads(callbacks []readCallback, term uint64, err error) {
+func (q *readQueue) completeReads(callbacks []readCallback, term uint64, err error) {
 	if len(callbacks) == 0 {
 		return
 	}
-	r.inbox.readCount.Add(-int64(len(callbacks)))
-	r.config.ApplyExecutor.Submit(func() {
+	q.count.Add(-int64(len(callbacks)))
+	q.config.ApplyExecutor.Submit(func() {
 		for _, callback := range callbacks {
 			callback.done(term, err)
 		}
 	})
 }
 
-// advanceReads starts the next round once the previous one has been confirmed.
-func (r *Replica) advanceReads() {
-	q := &r.reads
-	if !r.isLeader() && !r.election.isRenewing && r.transfer.target == 0 {
-		r.failReads()
-		return
-	}
+// startRound starts the next round once the previous one has been confirmed.
+func (q *readQueue) startRound() {
 	// A new leader's commit index is current only once an entry of its term is committed.
-	if q.inFlight != nil || len(q.waiting) == 0 || !r.isEstablishedLeader() {
+	if q.inFlight != nil || len(q.waiting) == 0 || !q.isEstablishedLeader() {
 		return
 	}
 	q.roundCount++
-	q.inFlight = &readRound{context: binary.LittleEndian.AppendUint64(nil, q.roundCount), term: r.term, callbacks: q.waiting}
+	context := binary.LittleEndian.AppendUint64(nil, q.roundCount)
+	q.inFlight = &readRound{context: context, term: q.raft.Term, callbacks: q.waiting}
 	q.waiting = nil
-	r.selectReadPeers()
-	r.node.ReadIndex(q.inFlight.context)
-	r.processReady()
-	for _, peer := range r.peers {
+	q.selectPeers()
+	q.raft.ReadIndex(context)
+	q.processReady()
+	for _, peer := range q.peers.all {
 		peer.skipsReadRounds = false
 	}
 }
 
-// selectReadPeers leaves out learners, and lagging voters if a quorum remains: each heartbeat
-// response from a lagging follower makes Raft read and send its next entries again.
-func (r *Replica) selectReadPeers() {
-	replicating := make([]uint64, 0, maxMemberCount)
-	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		isConnected := id == r.id || r.isReachable(id) && r.getPeer(id).links[laneControl].wasAnswered
+// selectPeers leaves out learners, and lagging voters if a quorum remains: each heartbeat response
+// from a lagging follower makes Raft read and send its next entries again.
+func (q *readQueue) selectPeers() {
+	replicating := make([]uint64, 0, membership.MaxMemberCount)
+	q.raft.VisitProgress(func(id uint64, progress tracker.Progress) {
+		isConnected := id == q.id || q.peers.isConnected(id)
 		if progress.State == tracker.StateReplicate && !progress.IsLearner && isConnected {
 			replicating = append(replicating, id)
 		}
 	})
-	hasQuorum := isQuorum(r.membership, func(id uint64) bool { return slices.Contains(replicating, id) })
-	for _, peer := range r.peers {
+	hasQuorum := membership.IsQuorum(q.membership, func(id uint64) bool { return slices.Contains(replicating, id) })
+	for _, peer := range q.peers.all {
 		peer.skipsReadRounds = hasQuorum && !slices.Contains(replicating, peer.id)
 	}
 }
 
-// restartReadRound handles a change of term or role, at which Raft forgets its read requests.
-func (r *Replica) restartReadRound() {
-	r.repeatReadRound()
-	r.reads.sentContext = 0
-}
-
-// repeatReadRound abandons the round in flight, and queues its barriers for the next one. A change of
-// configuration needs that: Raft confirms a round only on a heartbeat response, and the remaining
-// voters may have sent theirs already.
-func (r *Replica) repeatReadRound() {
-	if q := &r.reads; q.inFlight != nil {
+// repeatRound abandons the round in flight, and queues its barriers for the next one. That is needed
+// whenever the round may never be confirmed, or only by the next tick's heartbeats: Raft forgets it at a
+// change of term or role, and confirms it only on a heartbeat response, not on a change of configuration.
+func (q *readQueue) repeatRound() {
+	if q.inFlight != nil {
 		q.waiting = append(q.inFlight.callbacks, q.waiting...)
 		q.inFlight = nil
 	}
 }
 
-func (r *Replica) confirmReadRound(state raft.ReadState) {
-	if q := &r.reads; q.inFlight != nil && bytes.Equal(q.inFlight.context, state.RequestCtx) {
-		q.inFlight.index = state.Index
-		q.inFlight.callbacks = slices.DeleteFunc(q.inFlight.callbacks, func(callback readCallback) bool {
-			if callback.skipsApply {
-				r.inbox.readCount.Add(-1)
-				callback.done(q.inFlight.term, nil)
-			}
-			return callback.skipsApply
-		})
-		q.confirmed, q.inFlight = append(q.confirmed, q.inFlight), nil
-		r.releaseReads()
+func (q *readQueue) confirmRound(state raft.ReadState) {
+	if q.inFlight == nil || !bytes.Equal(q.inFlight.context, state.RequestCtx) {
+		return
 	}
+	round := q.inFlight
+	q.inFlight = nil
+	round.index = state.Index
+	for _, callback := range round.callbacks {
+		if callback.skipsApply {
+			q.count.Add(-1)
+			callback.done(round.term, nil)
+		}
+	}
+	round.callbacks = slices.DeleteFunc(round.callbacks, func(callback readCallback) bool { return callback.skipsApply })
+	q.confirmed = append(q.confirmed, round)
+	q.releaseApplied()
 }
 
-func (r *Replica) releaseReads() {
-	q, count := &r.reads, 0
-	for ; count < len(q.confirmed) && q.confirmed[count].index <= r.applied.Index; count++ {
-		r.completeReads(q.confirmed[count].callbacks, q.confirmed[count].term, nil)
+// releaseApplied completes the confirmed rounds whose index the state machine has reached.
+func (q *readQueue) releaseApplied() {
+	count := 0
+	for ; count < len(q.confirmed) && q.confirmed[count].index <= q.applied.Index; count++ {
+		q.completeReads(q.confirmed[count].callbacks, q.confirmed[count].term, nil)
 	}
 	q.confirmed = slices.Delete(q.confirmed, 0, count)
 }
 
-func (r *Replica) failReads() {
-	r.restartReadRound()
-	for _, round := range r.reads.confirmed {
-		r.completeReads(round.callbacks, 0, ErrNotLeader)
+func (q *readQueue) failAll() {
+	q.repeatRound()
+	for _, round := range q.confirmed {
+		q.completeReads(round.callbacks, 0, ErrNotLeader)
 	}
-	r.completeReads(r.reads.waiting, 0, ErrNotLeader)
-	r.reads.confirmed, r.reads.waiting = nil, nil
+	q.completeReads(q.waiting, 0, ErrNotLeader)
+	q.confirmed = nil
+	q.waiting = nil
 }

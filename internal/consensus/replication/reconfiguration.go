@@ -4,156 +4,154 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
+	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
-// reconfiguration is a leader's progress towards the desired members.
-type reconfiguration struct {
+// reconfigurer activates the configurations in the log, and on a leader proposes the next one.
+type reconfigurer struct {
+	*core
+	peers  *peerSet
+	reads  *readQueue
+	writer *logWriter
+	sender *snapshotSender
+
+	// logged is the last configuration that was handed to the state machine, and encoded is its stored form.
+	// It equals core.membership, except while the survivors of a declaration act as the voters.
+	logged  *pb.Membership
+	encoded []byte
+
 	// desired is cleared when another replica leads: a stale list would undo that leader's changes.
 	desired []*pb.Member
 	// proposedIndex is the index of the last configuration entry of this term.
 	proposedIndex uint64
-	// caughtUpIndex is the commit index of the previous tick. A learner that has it is caught up.
+	// caughtUpIndex is the commit index of the previous tick. A member that has it is caught up.
 	caughtUpIndex uint64
 }
 
-// SetDesiredMembers makes a leader move the group towards the voters members: it updates addresses,
-// adds learners, waits until they have caught up, and swaps the voters atomically. Other replicas
-// only use the addresses, so repeat the call on each new leader until Status shows the result.
-// A list that names a removed replica is stale, and removes nobody.
-func (r *Replica) SetDesiredMembers(members []*pb.Member) {
-	desired := deriveMembership(&pb.Membership{}, members, listIDs(members), nil)
-	if err := validateMembership(desired); err != nil {
-		r.logger.Warn("ignoring desired members", "error", err)
+func (r *reconfigurer) handleNewLeader() {
+	r.proposedIndex = 0
+	if !r.isLeader() {
+		r.desired = nil
+	}
+}
+
+// proposeNext proposes the next configuration, if one is due and the last one is applied.
+func (r *reconfigurer) proposeNext() {
+	if r.proposedIndex > r.applied.Index {
 		return
 	}
-	r.submit(func() {
-		r.addAddressHints(desired.Members)
-		if r.leaderID == 0 || r.isLeader() {
-			r.reconfiguration.desired = desired.Members
+	next := r.describeSituation().PlanNext()
+	if next == nil || membership.Validate(next) != nil {
+		return
+	}
+	if r.raft.Propose(&raftpb.Entry{Type: raftpb.EntryConfChangeV2.Enum(), Data: membership.EncodeEntry(next)}) {
+		r.proposedIndex = r.raft.Last.Index + 1
+	}
+}
+
+func (r *reconfigurer) describeSituation() membership.Situation {
+	situation := membership.Situation{
+		Current: r.logged, Desired: r.desired, ReadyIDs: []uint64{r.id}, HeardIDs: []uint64{r.id},
+		HasDeclaration: r.recovery.HasDeclaration(),
+	}
+	progress := r.raft.CollectProgress()
+	for _, peer := range r.peers.all {
+		if r.peers.isHealthy(peer.id) && progress[peer.id].Match >= r.caughtUpIndex {
+			situation.ReadyIDs = append(situation.ReadyIDs, peer.id)
 		}
+		switch {
+		case r.isHeard(peer.id):
+			situation.HeardIDs = append(situation.HeardIDs, peer.id)
+		case r.tickCount > demotionTicks:
+			situation.SilentIDs = append(situation.SilentIDs, peer.id)
+		}
+	}
+	return situation
+}
+
+// isHeard reports whether this leader or a voter has had a frame from id within demotionTicks. A member
+// that only the other voter hears keeps its vote: those two would serve if this leader failed.
+func (r *reconfigurer) isHeard(id uint64) bool {
+	return r.peers.wasHeardWithin(id, demotionTicks) || slices.ContainsFunc(r.membership.Voters, func(voter uint64) bool {
+		return r.peers.isReachable(voter) && slices.Contains(r.peers.find(voter).state.heardIDs[:], id)
 	})
 }
 
-// reconcileMembers proposes the next configuration, if one is due.
-func (r *Replica) reconcileMembers() {
-	state := &r.reconfiguration
-	defer func() { state.caughtUpIndex = r.commitIndex }()
-	if !r.isEstablishedLeader() || r.transfer.target != 0 || state.proposedIndex > r.applied.Index {
-		return
-	}
-	if isJoint(r.membership) && !slices.Contains(r.membership.Voters, r.id) {
-		r.startTransfer(0) // The next leader leaves the joint configuration.
-		return
-	}
-	next := r.planMembership()
-	if next == nil || validateMembership(next) != nil {
-		return
-	}
-	entry := &raftpb.Entry{Type: raftpb.EntryConfChangeV2.Enum(), Data: encodeMembershipEntry(next)}
-	if r.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &r.id, Entries: []*raftpb.Entry{entry}}) == nil {
-		state.proposedIndex = r.lastIndex + 1
-	}
-}
-
-// planMembership returns the next configuration, or nil.
-func (r *Replica) planMembership() *pb.Membership {
-	current := r.membership
-	if isJoint(current) {
-		remaining := slices.DeleteFunc(slices.Clone(current.Members), func(member *pb.Member) bool {
-			return isVoter(current, member.ReplicaId) && !slices.Contains(current.Voters, member.ReplicaId)
-		})
-		return deriveMembership(current, remaining, current.Voters, nil)
-	}
-	desired := slices.DeleteFunc(slices.Clone(r.reconfiguration.desired), func(member *pb.Member) bool { return r.isRemoved(member.ReplicaId) })
-	if len(desired) == 0 {
-		return nil
-	}
-	isStale := len(desired) < len(r.reconfiguration.desired)
-	members, voters := slices.Clone(desired), listIDs(desired)
-	for _, member := range current.Members {
-		if findMember(desired, member.ReplicaId) == nil && (isStale || !member.Learner) {
-			members = append(members, member)
-		}
-	}
-	if isStale {
-		voters = listVoters(&pb.Membership{Voters: voters, OutgoingVoters: current.Voters})
-	}
-	next := deriveMembership(current, members, current.Voters, nil)
-	if !slices.EqualFunc(next.Members, current.Members, func(a, b *pb.Member) bool { return proto.Equal(a, b) }) {
-		return next
-	}
-	if slices.Equal(voters, current.Voters) || !r.areVotersReady(voters) {
-		return nil
-	}
-	return deriveMembership(current, members, voters, current.Voters)
-}
-
-// areVotersReady reports whether each learner among voters, and a majority of voters, is caught up.
-func (r *Replica) areVotersReady(voters []uint64) bool {
-	progress := r.collectProgress()
-	isReady := func(id uint64) bool {
-		return id == r.id || r.isHealthy(id) && progress[id].Match >= r.reconfiguration.caughtUpIndex
-	}
-	return isMajority(voters, isReady) && !slices.ContainsFunc(voters, func(id uint64) bool { return !isVoter(r.membership, id) && !isReady(id) })
-}
-
-// applyMembershipEntry activates a configuration that is committed and durable.
-func (r *Replica) applyMembershipEntry(entry *raftpb.Entry) {
-	next, err := decodeMembershipEntry(entry)
+func mustDecodeMembership(entry *raftpb.Entry) *pb.Membership {
+	decoded, err := membership.DecodeEntry(entry)
 	if err != nil {
 		panic(fatalError{err})
 	}
-	for _, change := range listConfChanges(r.membership, next) {
-		r.node.ApplyConfChange(change)
-	}
-	r.setMembership(next)
-	r.repeatReadRound()
+	return decoded
+}
+
+// applyEntry activates a configuration that is committed and durable.
+func (r *reconfigurer) applyEntry(entry *raftpb.Entry) {
+	next := mustDecodeMembership(entry)
+	r.activate(next)
 	r.writer.unsyncedMembership = next.Index
-	r.advanceWriter()
+	r.writer.advance()
 }
 
-func (r *Replica) setMembership(membership *pb.Membership) {
-	r.membership, r.encodedMembership, r.statusChanged = membership, appendProto(nil, membership), true
-	r.logger.Info("activated a configuration", "index", membership.Index, "members", listIDs(membership.Members),
-		"voters", membership.Voters, "outgoing_voters", membership.OutgoingVoters)
-	r.learnMembership(membership)
+// activate makes logged the last configuration before the next entry of the state machine.
+func (r *reconfigurer) activate(logged *pb.Membership) {
+	r.logged = logged
+	r.encoded = membership.Encode(logged)
+	r.updateActingMembership()
+	r.logger.Info("activated a configuration", "index", logged.Index, "members", membership.ListIDs(logged.Members),
+		"voters", logged.Voters, "outgoing_voters", logged.OutgoingVoters, "demoted", logged.DemotedId)
+	r.learn(logged)
 }
 
-// learnMembership records a committed configuration, which may be ahead of this replica's log.
-func (r *Replica) learnMembership(membership *pb.Membership) {
-	if membership.GetIndex() == 0 || !r.newestMembershipID().isBefore(entryID{membership.Index, membership.Term}) {
+// updateActingMembership follows each change of logged or of a declaration.
+func (r *reconfigurer) updateActingMembership() {
+	r.membership = r.recovery.GetActingMembership(r.logged)
+	r.statusChanged = true
+	if r.raft.IsStarted() {
+		r.raft.SetConfiguration(r.membership)
+		r.reads.repeatRound()
+	}
+}
+
+// learn records a committed configuration, which may be ahead of this replica's log.
+func (r *reconfigurer) learn(committed *pb.Membership) {
+	isNewer := membership.GetEntryID(r.newestMembership).IsBefore(membership.GetEntryID(committed))
+	if committed.GetIndex() == 0 || !isNewer {
 		return
 	}
-	r.newestMembership, r.statusChanged = membership, true
-	for _, member := range membership.Members {
-		if peer := r.getOrAddPeer(member.ReplicaId); peer != nil {
+	r.newestMembership = committed
+	r.statusChanged = true
+	for _, member := range committed.Members {
+		if peer := r.peers.findOrAdd(member.ReplicaId); peer != nil {
 			peer.addresses[addressReplicated] = member.Address
 		}
 	}
-	r.forgetRemovedPeers()
-}
-
-func (r *Replica) newestMembershipID() entryID {
-	return entryID{r.newestMembership.Index, r.newestMembership.Term}
-}
-
-func (r *Replica) isRemoved(id uint64) bool {
-	return slices.Contains(r.newestMembership.RemovedIds, id)
-}
-
-// learnLoggedMembership finds a committed configuration that is still waiting to be applied.
-func (r *Replica) learnLoggedMembership() {
-	for index := r.writer.durable.Commit; index > max(r.applied.Index, r.storage.base.index, r.newestMembership.Index); index-- {
-		if raftpb.EntryType(r.storage.kinds.Get(index).entryType) != raftpb.EntryConfChangeV2 {
-			continue
-		}
-		membership, err := decodeMembershipEntry(r.storage.readEntry(index))
-		if err != nil {
-			panic(fatalError{err})
-		}
-		r.learnMembership(membership)
+	// A removed peer notices the disconnection, queries a member and learns the reason.
+	for _, peer := range r.peers.takeRemoved() {
+		r.sender.close(peer)
+		peer.closeLinks()
 	}
+}
+
+// learnFromLog finds a committed configuration that is still waiting to be applied.
+func (r *reconfigurer) learnFromLog() {
+	knownIndex := max(r.applied.Index, r.storage.base.Index, r.newestMembership.Index)
+	for index := r.writer.durable.Commit; index > knownIndex; index-- {
+		if r.storage.isConfiguration(index) {
+			r.learn(mustDecodeMembership(r.storage.ReadEntry(index)))
+			return
+		}
+	}
+}
+
+// hasPendingEntry reports whether the log has a configuration after the active one.
+func (r *reconfigurer) hasPendingEntry() bool {
+	for index := r.storage.LastIndex(); index > max(r.applied.Index, r.storage.base.Index); index-- {
+		if r.storage.isConfiguration(index) {
+			return true
+		}
+	}
+	return r.proposedIndex > r.applied.Index
 }

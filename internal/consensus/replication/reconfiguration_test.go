@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -59,7 +60,7 @@ func TestStaleDesiredMembersRemoveNobody(t *testing.T) {
 	leader.replica.SetDesiredMembers(stale)
 	leader.replica.SetDesiredMembers(nil)
 	g.world.RunFor(2 * time.Second)
-	require.Equal(t, []uint64{2, 3, 4}, listIDs(leader.replica.membership.Members))
+	require.Equal(t, []uint64{2, 3, 4}, membership.ListIDs(leader.replica.membership.Members))
 }
 
 func TestAllAddressesChange(t *testing.T) {
@@ -118,11 +119,11 @@ func TestReportedConfigurationCommitsNoUnstableEntry(t *testing.T) {
 	g.interceptFrames(func(f *frame) simworld.Fate { return simworld.Fate{Reset: isLost(f)} })
 
 	isLost = func(f *frame) bool { return f.message.GetType() == raftpb.MsgApp && f.to != follower.id }
-	index := firstLeader.replica.lastIndex + 1
+	index := firstLeader.replica.raft.Last.Index + 1
 	g.addNode()
 	firstLeader.replica.SetDesiredMembers(listMembers(g.nodes...))
 	g.waitUntil("the follower has synced the entry", time.Second, func() bool {
-		return follower.replica.storage.getLastIndex() == index
+		return follower.replica.storage.LastIndex() == index
 	})
 	follower.isDiskFull = true
 
@@ -137,7 +138,7 @@ func TestReportedConfigurationCommitsNoUnstableEntry(t *testing.T) {
 		}
 	}
 	g.waitUntil("the second leader has replaced the entry", settleTimeout, func() bool {
-		return follower.replica.lastTerm > firstLeader.replica.lastTerm
+		return follower.replica.raft.Last.Term > firstLeader.replica.raft.Last.Term
 	})
 	secondLeader.kill()
 

@@ -9,6 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/hollowbrook/hollowbrook/internal/consensus/election"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -33,7 +36,7 @@ func TestEmptyDirectoriesNeverCreateGroup(t *testing.T) {
 		node.start()
 	}
 	g.requireNoLeader()
-	require.Contains(t, g.nodes[0].replica.Status().WaitReason, "no reachable member has the group's data")
+	require.Contains(t, g.nodes[0].replica.Status().Wait.Reason, "no reachable member has the group's data")
 }
 
 func TestBootstrapKeepsExistingLogAndChecksMembers(t *testing.T) {
@@ -141,7 +144,7 @@ func TestRolledBackReplicasDoNotElectReplicaThatLacksWrite(t *testing.T) {
 			node.restartWith(backups[index])
 		}
 		g.requireNoLeader()
-		require.Contains(t, rolledBack[0].replica.Status().WaitReason, "force a recovery")
+		require.Contains(t, rolledBack[0].replica.Status().Wait.Reason, "declare-lost "+leader.getName())
 		leader.start()
 		g.waitUntilConverged()
 	}
@@ -154,7 +157,7 @@ func TestSuspectVotesOnlyForNewestReportedLog(t *testing.T) {
 	backup := followers[0].clone()
 	commitWithout(g, followers[1])
 	followers[0].restartWith(backup)
-	g.waitUntil("the suspect has joined", time.Second, func() bool { return followers[0].replica.node != nil })
+	g.waitUntil("the suspect has joined", time.Second, func() bool { return followers[0].replica.raft.IsStarted() })
 	leader.kill()
 	g.world.Intercept = nil
 	g.requireNoLeader()
@@ -169,8 +172,9 @@ func TestSuspectAmongFiveJoinsWithOneReplicaDown(t *testing.T) {
 	_, followers := g.getRoles()
 	followers[0].kill()
 	followers[1].restartWith(newDisk())
-	g.waitUntil("the suspect has joined", time.Second, func() bool { return followers[1].replica.node != nil })
-	require.False(t, followers[1].replica.canVoteFor(entryID{maxCounter, maxCounter}))
+	g.waitUntil("the suspect has joined", time.Second, func() bool { return followers[1].replica.raft.IsStarted() })
+	r := followers[1].replica
+	require.False(t, r.recovery.CanVoteFor(r.newestMembership, statemachine.EntryID{Index: maxCounter, Term: maxCounter}))
 	g.waitUntilConverged()
 }
 
@@ -187,7 +191,7 @@ func TestPreVoteIsGrantedOnlyWithPreviousTermOnDisk(t *testing.T) {
 	g := newGroup(t, 1, 3, Limits{})
 	leader, followers := g.getRoles()
 	leader.kill()
-	followers[0].replica.submit(func() { followers[0].replica.adoptTerm(50) })
+	followers[0].replica.submit(func() { followers[0].replica.raft.AdoptTerm(50) })
 	grantCount := 0
 	g.interceptFrames(func(f *frame) simworld.Fate {
 		if f.message.GetType() == raftpb.MsgPreVoteResp && !f.message.GetReject() {
@@ -249,7 +253,7 @@ func TestMajorityOfEmptyDisksWaitsForForcedRecovery(t *testing.T) {
 	g.requireNoLeader()
 	followers[0].restart() // The loss is remembered.
 	g.requireNoLeader()
-	require.Contains(t, followers[0].replica.Status().WaitReason, "lost their data")
+	require.Contains(t, followers[0].replica.Status().Wait.Reason, "lost their data")
 
 	_, err = followers[0].forceRecovery(false)
 	require.ErrorContains(t, err, survivor.getName()+" has a newer log")
@@ -262,7 +266,7 @@ func TestMajorityOfEmptyDisksWaitsForForcedRecovery(t *testing.T) {
 	require.NoError(t, err)
 	g.waitUntilConverged()
 	g.waitUntil("all vote again", time.Second, func() bool {
-		return len(survivor.replica.membership.Voters) == 3 && !isJoint(survivor.replica.membership)
+		return len(survivor.replica.membership.Voters) == 3 && !membership.IsJoint(survivor.replica.membership)
 	})
 }
 
@@ -275,7 +279,7 @@ func TestForcedRecoveryRemovesUnresponsiveMembers(t *testing.T) {
 
 	report, err := followers[0].forceRecovery(false)
 	require.NoError(t, err)
-	require.Equal(t, []uint64{gone.id}, listIDs(report.Removed))
+	require.Equal(t, []uint64{gone.id}, membership.ListIDs(report.Removed))
 	require.Contains(t, report.Warning, "any later write is lost")
 	g.waitUntilConverged()
 
@@ -317,7 +321,7 @@ func TestCopyOfTheSoleVoterOfAForcedRecoveryDoesNotLead(t *testing.T) {
 			survivor.restartWith(copied)
 			g.commit()
 			require.False(t, g.world.RunUntil(survivor.replica.isLeader, 5*time.Second))
-			require.Contains(t, survivor.replica.Status().WaitReason, "force")
+			require.Contains(t, survivor.replica.Status().Wait.Reason, "force")
 			survivor.setIsolated(false)
 			g.waitUntilConverged()
 		})
@@ -349,7 +353,7 @@ func TestReplayingReplicaDoesNotDelayFailover(t *testing.T) {
 		_, followers := g.getRoles()
 		replaying := followers[seed%2]
 		replaying.process.SetStalled("apply", true)
-		g.commitMany(2 * maxCandidateApplyLag)
+		g.commitMany(2 * election.MaxApplyLag)
 		g.world.RunFor(200 * time.Millisecond)
 		require.Less(t, g.measureOutage(g.findLeader().kill), 250*time.Millisecond, "seed %d", seed)
 	}

@@ -8,19 +8,20 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/hollowbrook/hollowbrook/internal/consensus/election"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
 // startReplay leaves follower with a complete log, of which it applies nothing for the rest of the test.
 func (g *testGroup) startReplay(follower *testNode) {
 	follower.machine.isBusy = true
-	g.commitMany(2 * maxCandidateApplyLag)
+	g.commitMany(2 * election.MaxApplyLag)
 	g.world.RunFor(tickInterval)
 }
 
 // delayPreVotes makes the pre-vote requests of two voters cross.
 func (g *testGroup) delayPreVotes() {
-	arrivalTime := g.world.Now() + 4*rankDelay
+	arrivalTime := g.world.Now() + 4*election.RankDelay
 	g.interceptFrames(func(f *frame) simworld.Fate {
 		if f.message.GetType() == raftpb.MsgPreVote {
 			return simworld.Fate{Delay: max(arrivalTime-g.world.Now(), 0)}
@@ -57,7 +58,7 @@ func TestReplayingReplicaThatCampaignsFirstIsNotElected(t *testing.T) {
 		electionCount := replaying.replica.counters.ElectionCount
 		current.process.Pause()
 		leader.kill()
-		g.waitUntil("the replaying follower campaigns", time.Second, func() bool { return replaying.replica.election.preVoteCount > 0 })
+		g.waitUntil("the replaying follower campaigns", time.Second, func() bool { return replaying.replica.campaigner.election.RoundCount() > 0 })
 
 		g.measureOutage(current.process.Resume)
 		require.Equal(t, electionCount, replaying.replica.counters.ElectionCount, "seed %d", seed)
@@ -78,7 +79,7 @@ func TestCampaignDoesNotReadTheUnappliedLog(t *testing.T) {
 			followers[1].process.Pause()
 			readCount := followers[0].readCount
 			startCampaign(leader, followers[0])
-			g.waitUntil("the replaying follower campaigns", time.Second, func() bool { return r.role != raft.StateFollower })
+			g.waitUntil("the replaying follower campaigns", time.Second, func() bool { return r.raft.Role != raft.StateFollower })
 			require.Equal(t, readCount, followers[0].readCount)
 		})
 	}
@@ -88,15 +89,15 @@ func TestFollowerCompletesItsLogBeforeItReplays(t *testing.T) {
 	g := newGroup(t, 1, 3, Limits{})
 	leader, followers := g.getRoles()
 	followers[0].kill()
-	for range 16 * maxCandidateApplyLag {
+	for range 16 * election.MaxApplyLag {
 		leader.propose(16 << 10)
 		g.commit()
 	}
 	followers[0].start()
-	r, missingIndex := followers[0].replica, leader.replica.lastIndex-2*maxCandidateApplyLag
+	r, missingIndex := followers[0].replica, leader.replica.raft.Last.Index-2*election.MaxApplyLag
 	g.waitUntil("it receives entries", time.Second, func() bool { return r.leaderCommitIndex > 0 })
-	storedIndex := r.lastIndex
-	g.waitUntil("its log is almost complete", time.Second, func() bool { return r.lastIndex > missingIndex })
+	storedIndex := r.raft.Last.Index
+	g.waitUntil("its log is almost complete", time.Second, func() bool { return r.raft.Last.Index > missingIndex })
 	require.LessOrEqual(t, r.applied.Index, storedIndex)
 	g.waitUntilConverged()
 }
@@ -110,7 +111,7 @@ func TestFollowerThatCommitsWaitForGetsTheFullWindow(t *testing.T) {
 	followers[0].syncLatency = 50 * time.Millisecond
 	followers[0].start()
 	r := followers[0].replica
-	g.waitUntil("it receives entries", settleTimeout, func() bool { return r.lastIndex > r.storage.getLastIndex() })
+	g.waitUntil("it receives entries", settleTimeout, func() bool { return r.raft.Last.Index > r.storage.LastIndex() })
 	require.Less(t, g.measureOutage(followers[1].kill), 4*followers[0].syncLatency)
 }
 
@@ -119,7 +120,7 @@ func TestSimultaneousCampaignsDoNotSplitTheVote(t *testing.T) {
 		g := newGroup(t, seed, 3, Limits{})
 		leader, _ := g.getRoles()
 		g.world.RunFor(tickInterval)
-		term := leader.replica.term
+		term := leader.replica.raft.Term
 		g.delayPreVotes()
 		g.measureOutage(leader.kill)
 		require.Equal(t, term+1, g.findLeader().leadership.Term, "seed %d", seed)

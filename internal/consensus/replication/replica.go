@@ -2,152 +2,116 @@ package replication
 
 import (
 	"fmt"
-	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
-// tickInterval is the period of heartbeats. Timeouts that detect an unresponsive peer count ticks, not
-// time: a process that was paused or starved does not report its peers as unresponsive.
-const tickInterval = timing.RaftTick
-
-// shutdownTimeout bounds the wait for another replica to take over.
-const shutdownTimeout = time.Second
+const (
+	// shutdownTimeout bounds the wait for another replica to take over.
+	shutdownTimeout      = time.Second
+	shutdownPollInterval = 2 * time.Millisecond
+)
 
 // Replica is one member of a group. Its methods are safe for concurrent use and never block.
 // Callbacks run on Config.ApplyExecutor.
 type Replica struct {
-	config           Config
-	id               uint64
-	logger           *slog.Logger
-	executor         platform.Executor
-	snapshotExecutor platform.Executor
+	*core
 
-	inbox   inbox
-	status  atomic.Pointer[Status]
-	stopped atomic.Bool
-
-	// The remaining fields belong to executor.
-
-	node    *raft.RawNode // Nil until the replica has chosen its start term.
-	storage logStorage
-	// Raft's state as of the last Ready, which is current at the start of each task.
-	role                             raft.StateType
-	term, vote, leaderID             uint64
-	lastIndex, lastTerm, commitIndex uint64
-	applied                          Position
-
-	// leaderCommitIndex is from the last append message. Unlike commitIndex, it may exceed lastIndex.
-	leaderCommitIndex uint64
-
-	// membership is active in Raft. newestMembership is the newest known to be committed.
-	membership, newestMembership *pb.Membership
-	encodedMembership            []byte
-
-	peers           []*peer // Ordered by ID.
-	sendBuffer      []byte
-	tickCount       int64
-	writer          logWriter
-	applier         applier
-	proposals       proposalQueue
-	pause           proposalPause
-	reads           readQueue
-	election        election
-	transfer        transfer
-	recovery        recovery
-	reconfiguration reconfiguration
-	incoming        *incomingSnapshot
-	disk            diskState
-	growth          logGrowth
-
-	deferredAppendTimer platform.Timer
-	leadership          Leadership // As last reported to the observer.
-	statusChanged       bool
-	counters            Counters
-	shuttingDown        bool
-	impairment          Impairment
-	isDisqualified      bool
+	// The parts. Each refers only to earlier ones.
+	peers        *peerSet
+	network      *network
+	clock        groupClock
+	catchUp      *catchUpLimiter
+	sender       *snapshotSender
+	receiver     *snapshotReceiver
+	proposals    *proposalQueue
+	reads        *readQueue
+	inbox        *inbox
+	applier      *applier
+	writer       *logWriter
+	retention    *logRetention
+	health       *health
+	reconfigurer *reconfigurer
+	campaigner   *campaigner
+	leader       *leader
+	recoverer    *recoverer
+	reporter     *statusReporter
 }
 
 // Start joins the group. No callback runs before it.
 func (r *Replica) Start() {
 	r.config.Mux.Register(transport.KindRaft, transport.RoleNode, connectionHandler{r})
-	r.submit(r.advanceRecovery)
+	r.submit(r.recoverer.advance)
 	platform.Repeat(r.executor, tickInterval, func() { r.runTask(r.tick) })
 }
 
-// submit runs task on the Raft executor, unless the replica stops first.
-func (r *Replica) submit(task func()) { r.executor.Submit(func() { r.runTask(task) }) }
+// Status returns the latest status without locking or allocating.
+func (r *Replica) Status() *Status { return r.reporter.status.Load() }
 
-func (r *Replica) schedule(delay time.Duration, task func()) platform.Timer {
-	return r.executor.After(delay, func() { r.runTask(task) })
+// Now returns the cluster time in Unix milliseconds.
+func (r *Replica) Now() int64 { return r.config.Clock.Now() }
+
+// Propose queues one entry, ahead of those of Config.Source unless it is background work. Proposals are
+// appended in call order, and wait during a leadership transfer.
+func (r *Replica) Propose(proposal Proposal) { r.inbox.addProposal(proposal) }
+
+// NotifyProposal reports that Config.Source has a proposal. Repeated calls are cheap.
+func (r *Replica) NotifyProposal() { r.proposals.notifySource() }
+
+// ReadBarrier calls done once a quorum round that started after this call has confirmed that this
+// replica led in term, and the state machine has applied all that was committed before the call.
+// Concurrent calls share a round. err matches ErrNotLeader or ErrOverloaded.
+func (r *Replica) ReadBarrier(done func(term uint64, err error)) { r.inbox.addRead(readCallback{done: done}) }
+
+// ConfirmTerm is ReadBarrier without the wait for the state machine. done must not block. Successful calls
+// complete in order.
+func (r *Replica) ConfirmTerm(done func(term uint64, err error)) {
+	r.inbox.addRead(readCallback{done: done, skipsApply: true})
 }
 
-// offload runs work on executor, and then done on the Raft executor.
-func (r *Replica) offload(executor platform.Executor, work func() error, done func(error)) {
-	executor.Submit(func() {
-		if !r.stopped.Load() {
-			err := work()
-			r.submit(func() { done(err) })
-		}
+// TransferLeadership asks a leader to hand over to the voter replicaID, or to the best one if replicaID
+// is 0. It does nothing unless that voter is healthy and unimpaired and, if it is named, does not lag.
+func (r *Replica) TransferLeadership(replicaID uint64) {
+	r.submit(func() { r.leader.startTransfer(replicaID) })
+}
+
+// Disqualify makes the replica give up its leadership and never campaign again, because its state
+// machine is wrong. It still stores entries and votes. [Status.CanRebuild] says when it may be erased.
+func (r *Replica) Disqualify() {
+	r.submit(func() {
+		r.health.isDisqualified = true
+		r.leader.startTransfer(0)
 	})
 }
 
-// runTask runs task and then all the work that it has enabled.
-func (r *Replica) runTask(task func()) {
-	if r.stopped.Load() {
+// UpdateAddresses tells the replica where else to look for members. It changes no configuration.
+func (r *Replica) UpdateAddresses(members []*pb.Member) {
+	r.submit(func() { r.peers.addAddressHints(members) })
+}
+
+// SetDesiredMembers makes a leader move the group towards the voters members: it updates addresses,
+// adds learners, waits until they have caught up, and swaps the voters atomically. Other replicas
+// only use the addresses, so repeat the call on each new leader until Status shows the result.
+// A list that names a removed replica is stale, and removes nobody.
+func (r *Replica) SetDesiredMembers(members []*pb.Member) {
+	desired := membership.New(r.config.Group, members)
+	if err := membership.Validate(desired); err != nil {
+		r.logger.Warn("ignoring desired members", "error", err)
 		return
 	}
-	defer func() {
-		switch cause := recover().(type) {
-		case nil:
-		case fatalError:
-			r.fail(cause.err)
-		default:
-			panic(cause)
+	r.submit(func() {
+		r.peers.addAddressHints(desired.Members)
+		if r.raft.LeaderID == 0 || r.isLeader() {
+			r.reconfigurer.desired = desired.Members
 		}
-	}()
-	task()
-	if r.stopped.Load() {
-		return
-	}
-	r.processReady()
-	r.advanceApplier() // A postponed replay resumes.
-	r.publishChanges() // First, so that a caller whose request is dropped knows the new leader.
-	r.advanceProposals()
-	r.advanceReads()
+	})
 }
-
-func (r *Replica) tick() {
-	r.tickCount++
-	r.statusChanged = true
-	r.updateImpairment()
-	r.closeUnresponsiveConnections()
-	r.expireSnapshots()
-	r.expireProposals()
-	if r.recovery.suspect || r.leaderID == 0 && r.tickCount%leaderlessQueryTicks == 0 {
-		r.advanceRecovery()
-	}
-	if r.node == nil {
-		return
-	}
-	r.measureLogGrowth()
-	r.truncateLog()
-	if r.isLeader() {
-		r.tickLeader()
-	} else {
-		r.tickFollower()
-	}
-}
-
-func (r *Replica) now() time.Duration { return r.config.Platform.Monotonic() }
 
 // Shutdown hands over leadership, reports the outcome of every proposal, closes the log and calls
 // done. The state machine is not called afterwards. Call it once, also after a failure.
@@ -159,12 +123,9 @@ func (r *Replica) Shutdown(done func()) {
 }
 
 func (r *Replica) continueShutdown(deadline time.Duration, done func()) {
-	const pollInterval = 2 * time.Millisecond
-	r.runTask(func() { r.startTransfer(0) })
-	isHandingOver := r.transfer.target != 0 || r.election.isRenewing || r.isLeader() && !r.isEstablishedLeader() ||
-		r.leaderID == 0 && r.election.lastLeaderID == r.id || len(r.proposals.pending) > 0 || r.applier.current != nil
-	if isHandingOver && !r.stopped.Load() && r.now() < deadline {
-		r.executor.After(pollInterval, func() { r.continueShutdown(deadline, done) })
+	r.runTask(func() { r.leader.startTransfer(0) })
+	if !r.canStop() && !r.stopped.Load() && r.now() < deadline {
+		r.executor.After(shutdownPollInterval, func() { r.continueShutdown(deadline, done) })
 		return
 	}
 	r.stop()
@@ -173,8 +134,8 @@ func (r *Replica) continueShutdown(deadline time.Duration, done func()) {
 	r.config.ApplyExecutor.Submit(func() {
 		r.snapshotExecutor.Submit(func() {
 			r.snapshotExecutor.Close()
-			r.writer.executor.Submit(func() {
-				r.writer.executor.Close()
+			r.writer.logExecutor.Submit(func() {
+				r.writer.logExecutor.Close()
 				if err := r.storage.log.Close(); err != nil {
 					r.logger.Warn("closing the log failed", "error", err)
 				}
@@ -182,6 +143,14 @@ func (r *Replica) continueShutdown(deadline time.Duration, done func()) {
 			})
 		})
 	})
+}
+
+// canStop reports whether stopping now would cost the group no election, and no proposal its outcome.
+func (r *Replica) canStop() bool {
+	isNewLeader := r.isLeader() && !r.isEstablishedLeader()
+	awaitsSuccessor := r.raft.LeaderID == 0 && r.campaigner.election.LastLeaderID() == r.id
+	isHandingOver := r.leader.isTransferring() || r.leader.isRenewing || isNewLeader || awaitsSuccessor
+	return !isHandingOver && len(r.proposals.pending) == 0 && r.applier.current == nil
 }
 
 // fail stops the replica after an error that it cannot recover from.
@@ -194,17 +163,21 @@ func (r *Replica) fail(err error) {
 
 // stop leaves the group and completes every outstanding request.
 func (r *Replica) stop() {
-	if r.stopped.Swap(true) {
+	wasStopped := r.stopped.Swap(true)
+	if wasStopped {
 		return
 	}
-	r.role, r.leaderID, r.election.isRenewing, r.transfer, r.statusChanged = raft.StateFollower, 0, false, transfer{}, true
-	r.publishChanges()
+	r.raft.Role = raft.StateFollower
+	r.raft.LeaderID = 0
+	r.leader.isRenewing = false
+	r.leader.transfer = transfer{}
+	r.statusChanged = true
+	r.reporter.publishChanges()
 	r.inbox.close()
-	r.drainInbox()
-	r.dropQueuedProposals(ErrNotLeader)
-	r.abandonProposals()
-	r.failReads()
-	job, incoming := r.applier.current, r.incoming
+	r.proposals.dropWaiting(ErrNotLeader)
+	r.proposals.abandonPending()
+	r.reads.failAll()
+	job, incoming := r.applier.current, r.receiver.incoming
 	r.config.ApplyExecutor.Submit(func() {
 		if job != nil {
 			job.abandon(r.config.Observer)
@@ -216,7 +189,8 @@ func (r *Replica) stop() {
 	if incoming != nil {
 		incoming.conn.Close()
 	}
-	for _, peer := range r.peers {
-		r.disconnectPeer(peer)
+	for _, peer := range r.peers.all {
+		r.sender.close(peer)
+		peer.closeLinks()
 	}
 }

@@ -229,7 +229,7 @@ func TestReadDoesNotWaitForATickWhenItsFollowerStops(t *testing.T) {
 	tickCount := r.tickCount
 	g.waitUntil("a tick", time.Second, func() bool { return r.tickCount > tickCount })
 	g.world.RunFor(5 * time.Millisecond)
-	r.submit(func() { r.node.ReportUnreachable(followers[0].id) })
+	r.submit(func() { r.raft.ReportUnreachable(followers[0].id) })
 	followers[1].kill()
 	read := leader.read()
 	g.waitUntil("the read completes", tickInterval/10, func() bool { return read.isDone })

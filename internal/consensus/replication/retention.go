@@ -13,7 +13,8 @@ const (
 	// maxRebuildLogRatio is how many times the state's size the log may grow during a rebuild.
 	maxRebuildLogRatio = 4
 	// Each retained entry takes about 20 bytes of memory.
-	maxLaggingEntryCount, maxRebuildEntryCount = 1 << 20, 16 << 20
+	maxLaggingEntryCount = 1 << 20
+	maxRebuildEntryCount = 16 << 20
 	// retentionTicks is the time without a message after which a follower counts as absent.
 	retentionTicks       = 300
 	diskMeasurementTicks = 10
@@ -25,84 +26,102 @@ type diskState struct {
 	isLow, isMeasuring bool
 }
 
-func (r *Replica) measureDisk() {
-	if r.disk.isMeasuring {
-		return
-	}
-	r.disk.isMeasuring = true
-	var measured diskState
-	r.offload(r.snapshotExecutor, func() error {
-		if r.config.GetStateSize != nil {
-			measured.stateBytes = r.config.GetStateSize()
-		}
-		// A file system that reports no usage is found full only by a failed write.
-		if usage, err := r.config.FS.GetDiskUsage(r.config.Directory); err == nil {
-			measured.isLow = usage.AvailBytes < uint64(diskReserveFactor*r.config.Limits.RetainedBytes)
-		}
-		return nil
-	}, func(error) { r.disk = measured })
+// logRetention decides how much of the log is kept.
+type logRetention struct {
+	*core
+	peers  *peerSet
+	writer *logWriter
+	disk   diskState
 }
 
-// truncateLog drops the entries that the state machine has checkpointed and no follower needs, and
-// requests a checkpoint if the log is too long.
-func (r *Replica) truncateLog() {
-	limits, storage := r.config.Limits, &r.storage
-	target := min(r.config.StateMachine.DurablePosition().Index, r.applied.Index)
-	if storage.getEndBytes(r.applied.Index)-storage.getEndBytes(target) > limits.CheckpointBytes {
-		r.requestCheckpoint()
+func (l *logRetention) measureDisk() {
+	if l.disk.isMeasuring {
+		return
 	}
-	if r.tickCount%diskMeasurementTicks == 0 {
-		r.measureDisk()
+	l.disk.isMeasuring = true
+	var measured diskState
+	l.offload(l.snapshotExecutor, func() error {
+		if l.config.GetStateSize != nil {
+			measured.stateBytes = l.config.GetStateSize()
+		}
+		// A file system that reports no usage is found full only by a failed write.
+		if usage, err := l.config.FS.GetDiskUsage(l.config.Directory); err == nil {
+			measured.isLow = usage.AvailBytes < uint64(diskReserveFactor*l.config.Limits.RetainedBytes)
+		}
+		return nil
+	}, func(error) { l.disk = measured })
+}
+
+// tick drops the entries that the state machine has checkpointed and no follower needs, and requests a
+// checkpoint if the log is too long. isRenewing is true while a leader moves to a new term.
+func (l *logRetention) tick(isRenewing bool) {
+	limits, storage := l.config.Limits, &l.storage
+	target := min(l.config.StateMachine.DurablePosition().Index, l.applied.Index)
+	if storage.EndBytes(l.applied.Index)-storage.EndBytes(target) > limits.CheckpointBytes {
+		l.requestCheckpoint()
 	}
-	if r.election.isRenewing && !r.isLeader() {
+	if l.tickCount%diskMeasurementTicks == 0 {
+		l.measureDisk()
+	}
+	if isRenewing && !l.isLeader() {
 		return // The followers' progress is unknown until this replica leads again.
 	}
-	progress := r.collectProgress()
-	for _, peer := range r.peers {
+	progress := l.raft.CollectProgress()
+	for _, peer := range l.peers.all {
 		if member, isFollower := progress[peer.id]; isFollower {
-			target = min(target, r.selectRetainedIndex(peer, member.Match))
+			target = min(target, l.selectRetainedIndex(peer, member.Match))
 		}
 	}
-	count := sort.Search(len(storage.slots), func(offset int) bool {
-		index := storage.base.index + uint64(offset) + 1
+	count := sort.Search(len(storage.endBytes), func(offset int) bool {
+		index := storage.base.Index + uint64(offset) + 1
 		return index > target || storage.getBytesAfter(index) < limits.RetainedBytes
 	})
 	if count > 0 {
-		storage.truncate(storage.base.index + uint64(count))
-		r.advanceWriter()
+		storage.truncate(storage.base.Index + uint64(count))
+		l.writer.advance()
 	}
 }
 
 // selectRetainedIndex returns the index after which the log is kept for a follower that has
-// acknowledged matchIndex. See journal/data-size.md.
-func (r *Replica) selectRetainedIndex(peer *peer, matchIndex uint64) uint64 {
-	storage, retainedBytes := &r.storage, r.config.Limits.RetainedBytes
-	if storage.getBytesAfter(matchIndex) <= retainedBytes && matchIndex >= storage.base.index {
+// acknowledged matchIndex.
+func (l *logRetention) selectRetainedIndex(peer *peer, matchIndex uint64) uint64 {
+	storage := &l.storage
+	if storage.getBytesAfter(matchIndex) <= l.config.Limits.RetainedBytes && matchIndex >= storage.base.Index {
 		peer.catchUpIndex = 0
 	}
 	neededIndex := max(matchIndex, peer.catchUpIndex)
 	if peer.snapshot != nil {
 		neededIndex = peer.snapshot.index
 	}
-	isResponsive := r.tickCount-peer.lastHeardTick < retentionTicks
+	isResponsive := l.tickCount-peer.lastHeardTick < retentionTicks
 	// matchIndex is 0 after each election, until the follower has answered.
 	if neededIndex == 0 && (isResponsive || !peer.needsSnapshot) {
-		neededIndex = storage.base.index
+		neededIndex = storage.base.Index
 	}
-	size, count := storage.getBytesAfter(neededIndex), storage.getLastIndex()-min(neededIndex, storage.getLastIndex())
-	var isRetained bool
+	isRebuilding := peer.snapshot != nil || peer.catchUpIndex != 0
+	peer.needsSnapshot = !l.canRetain(neededIndex, isResponsive, isRebuilding)
+	if peer.needsSnapshot {
+		return storage.LastIndex()
+	}
+	return neededIndex
+}
+
+// canRetain reports whether the log after index is worth keeping for a follower.
+func (l *logRetention) canRetain(index uint64, isResponsive, isRebuilding bool) bool {
+	retainedBytes := l.config.Limits.RetainedBytes
+	size := l.storage.getBytesAfter(index)
+	count := l.storage.LastIndex() - min(index, l.storage.LastIndex())
 	switch {
-	case neededIndex < storage.base.index:
+	case index < l.storage.base.Index:
+		return false
 	case isResponsive && size <= laggingRetentionFactor*retainedBytes:
-		isRetained = true
-	case r.disk.isLow:
-	case isResponsive && (peer.snapshot != nil || peer.catchUpIndex != 0):
-		isRetained = count <= maxRebuildEntryCount && size <= max(rebuildRetentionFactor*retainedBytes, maxRebuildLogRatio*r.disk.stateBytes)
+		return true
+	case l.disk.isLow:
+		return false
+	case isResponsive && isRebuilding:
+		maxBytes := max(rebuildRetentionFactor*retainedBytes, maxRebuildLogRatio*l.disk.stateBytes)
+		return count <= maxRebuildEntryCount && size <= maxBytes
 	default: // A longer log would take about as long to replay as a snapshot to copy.
-		isRetained = count <= maxLaggingEntryCount && size <= r.disk.stateBytes/2
+		return count <= maxLaggingEntryCount && size <= l.disk.stateBytes/2
 	}
-	if peer.needsSnapshot = !isRetained; isRetained {
-		return neededIndex
-	}
-	return storage.getLastIndex()
 }

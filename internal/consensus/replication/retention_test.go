@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 // commitBytes commits about size bytes of log, over several ticks.
@@ -27,10 +26,10 @@ func startLargeSnapshot(t *testing.T, freeBytes uint64) (g *testGroup, leader, r
 
 func TestRebuildFinishesWhileTheLogGrowsBeyondTheState(t *testing.T) {
 	g, leader, receiver := startLargeSnapshot(t, 0)
-	stream := receiver.replica.incoming
+	stream := receiver.replica.receiver.incoming
 	g.commitBytes(2 * leader.stateBytes)
 	require.Greater(t, leader.replica.Status().LogBytes, rebuildRetentionFactor*smallLimits.RetainedBytes)
-	require.Same(t, stream, receiver.replica.incoming)
+	require.Same(t, stream, receiver.replica.receiver.incoming)
 	g.waitUntil("the receiver has caught up", settleTimeout, func() bool { return !receiver.replica.Status().Suspect })
 	g.waitUntilConverged()
 	require.Equal(t, uint64(1), receiver.replica.counters.InstalledSnapshotCount)
@@ -40,10 +39,10 @@ func TestRebuildFinishesWhileTheLogGrowsBeyondTheState(t *testing.T) {
 
 func TestRebuildDoesNotFillTheLeadersDisk(t *testing.T) {
 	g, leader, receiver := startLargeSnapshot(t, uint64(diskReserveFactor*smallLimits.RetainedBytes-1))
-	stream := receiver.replica.incoming
+	stream := receiver.replica.receiver.incoming
 	g.commitBytes(2 * laggingRetentionFactor * smallLimits.RetainedBytes)
 	require.Less(t, leader.replica.Status().LogBytes, 3*smallLimits.CheckpointBytes)
-	require.NotSame(t, stream, receiver.replica.incoming)
+	require.NotSame(t, stream, receiver.replica.receiver.incoming)
 	g.waitUntilConverged()
 }
 
@@ -80,20 +79,20 @@ func TestReplicaWithApplyBacklogIsNotHealthy(t *testing.T) {
 	g.commit()
 	g.world.RunFor(tickInterval)
 	storage := &followers[0].replica.storage
-	storage.getSlot(storage.getLastIndex()).endBytes += maxApplyBacklogBytes
+	storage.endBytes[len(storage.endBytes)-1] += maxApplyBacklogBytes
 	g.world.RunFor(2 * tickInterval)
 	require.True(t, followers[0].replica.Status().Suspect)
-	require.False(t, leader.replica.isHealthy(followers[0].id))
-	require.True(t, leader.replica.isHealthy(followers[1].id))
+	require.False(t, leader.replica.peers.isHealthy(followers[0].id))
+	require.True(t, leader.replica.peers.isHealthy(followers[1].id))
 
-	followers[0].replica.submit(func() { followers[0].replica.stepLocal(raftpb.MsgTimeoutNow, 0) })
+	followers[0].replica.submit(func() { followers[0].replica.raft.CampaignWithoutPreVote() })
 	g.waitUntil("it is elected", time.Second, followers[0].replica.isLeader)
 	require.Less(t, g.measureOutage(func() {}), time.Second, "it must hand over")
 
 	followers[0].machine.isBusy = false
 	g.waitUntilConverged()
 	g.world.RunFor(2 * tickInterval)
-	require.True(t, g.findLeader().replica.isHealthy(followers[0].id))
+	require.True(t, g.findLeader().replica.peers.isHealthy(followers[0].id))
 }
 
 func TestRenewalOfTheTermKeepsTheLogOfAnAbsentFollower(t *testing.T) {
@@ -105,7 +104,7 @@ func TestRenewalOfTheTermKeepsTheLogOfAnAbsentFollower(t *testing.T) {
 	g.commitBytes(100_000)
 	r, firstIndex := leader.replica, leader.replica.Status().FirstIndex
 	r.submit(func() {
-		r.renewTerm(r.term + 1)
+		r.leader.renewTerm(r.raft.Term + 1)
 		require.False(t, r.isLeader())
 		r.tick()
 	})

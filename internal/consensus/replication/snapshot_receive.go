@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"hash/crc32"
 
-	"go.etcd.io/raft/v3/raftpb"
-
+	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -15,7 +15,7 @@ import (
 type incomingSnapshot struct {
 	conn             transport.Conn
 	senderID         uint64
-	position         Position
+	position         statemachine.Position
 	membership       *pb.Membership
 	queuedCount      int
 	receivedLast     bool
@@ -24,13 +24,20 @@ type incomingSnapshot struct {
 	isInstalling bool
 
 	// These belong to the snapshot executor, and to the apply executor during the installation.
-	writer   SnapshotWriter
+	writer   statemachine.SnapshotWriter
 	checksum uint32
 }
 
-func (r *Replica) handleSnapshotChunk(conn transport.Conn, senderID uint64, chunk *pb.SnapshotChunk) {
+// snapshotReceiver stages one snapshot at a time.
+type snapshotReceiver struct {
+	*core
+	network  *network
+	incoming *incomingSnapshot
+}
+
+func (r *snapshotReceiver) handleChunk(conn transport.Conn, senderID uint64, chunk *pb.SnapshotChunk) {
 	if chunk.Index != 0 {
-		r.startIncomingSnapshot(conn, senderID, Position{Index: chunk.Index, Term: chunk.Term, Membership: chunk.Membership})
+		r.start(conn, senderID, statemachine.Position{Index: chunk.Index, Term: chunk.Term, Membership: chunk.Membership})
 		return
 	}
 	s := r.incoming
@@ -39,21 +46,23 @@ func (r *Replica) handleSnapshotChunk(conn transport.Conn, senderID uint64, chun
 		return
 	}
 	s.receivedLast = chunk.Last
-	r.stageSnapshot(s, chunk.Last, func() error { return s.writeChunk(chunk) })
+	r.stage(s, chunk.Last, func() error { return s.writeChunk(chunk) })
 }
 
-func (r *Replica) startIncomingSnapshot(conn transport.Conn, senderID uint64, position Position) {
-	membership, err := decodeMembership(position.Membership)
-	if err != nil || membership.Group != r.config.Group || senderID != r.leaderID || position.Index > maxCounter ||
-		position.Term == 0 || position.Term > r.term || r.incoming != nil && r.incoming.isInstalling {
+func (r *snapshotReceiver) start(conn transport.Conn, senderID uint64, position statemachine.Position) {
+	decoded, err := membership.Decode(position.Membership)
+	isFromLeader := err == nil && decoded.Group == r.config.Group && senderID == r.raft.LeaderID
+	isValid := position.Index <= maxCounter && position.Term > 0 && position.Term <= r.raft.Term
+	isInstalling := r.incoming != nil && r.incoming.isInstalling
+	if !isFromLeader || !isValid || isInstalling {
 		conn.Close()
 		return
 	}
-	r.abortIncomingSnapshot()
+	r.abort()
 	r.logger.Info("receiving a snapshot", "peer", senderID, "index", position.Index)
-	s := &incomingSnapshot{conn: conn, senderID: senderID, position: position, membership: membership}
+	s := &incomingSnapshot{conn: conn, senderID: senderID, position: position, membership: decoded}
 	r.incoming = s
-	r.stageSnapshot(s, false, func() error {
+	r.stage(s, false, func() error {
 		writer, err := r.config.StateMachine.BeginRestore(position)
 		if err == nil {
 			s.writer = writer
@@ -62,53 +71,85 @@ func (r *Replica) startIncomingSnapshot(conn transport.Conn, senderID uint64, po
 	})
 }
 
-// stageSnapshot runs work for one frame, and acknowledges the frame.
-func (r *Replica) stageSnapshot(s *incomingSnapshot, isLast bool, work func() error) {
-	s.queuedCount, s.lastProgressTick = s.queuedCount+1, r.tickCount
+// stage runs work for one frame, and acknowledges the frame.
+func (r *snapshotReceiver) stage(s *incomingSnapshot, isLast bool, work func() error) {
+	s.queuedCount++
+	s.lastProgressTick = r.tickCount
 	r.offload(r.snapshotExecutor, work, func(err error) {
 		s.queuedCount--
-		switch {
-		case r.incoming != s:
-		case err != nil:
-			r.logger.Warn("receiving a snapshot failed", "error", err)
-			r.abortIncomingSnapshot()
-		case isLast && !r.offerSnapshot(s):
-			r.abortIncomingSnapshot()
-		default:
-			r.sendFrame(s.conn, s.senderID, frame{frameType: frameSnapshotAcknowledgement})
+		if r.incoming != s {
+			return
 		}
+		if err != nil {
+			r.logger.Warn("receiving a snapshot failed", "error", err)
+			r.abort()
+			return
+		}
+		if isLast && r.raft.LeaderID == s.senderID {
+			r.raft.OfferSnapshot(s.position.ID(), s.membership)
+			r.processReady()
+		}
+		if isLast && !s.isInstalling {
+			r.abort()
+			return
+		}
+		r.network.sendFrame(s.conn, s.senderID, frame{frameType: frameSnapshotAcknowledgement})
 	})
 }
 
-// offerSnapshot reports whether Raft accepted the staged snapshot.
-func (r *Replica) offerSnapshot(s *incomingSnapshot) bool {
-	if r.leaderID == s.senderID {
-		_ = r.node.Step(&raftpb.Message{ // Only proposals fail.
-			Type: raftpb.MsgSnap.Enum(), From: &s.senderID, Term: new(r.term),
-			Snapshot: &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
-				Index: &s.position.Index, Term: &s.position.Term, ConfState: newConfState(s.membership),
-			}},
-		})
-		r.processReady()
+// startInstallation records that Raft has accepted the snapshot, and returns its configuration.
+func (r *snapshotReceiver) startInstallation() *pb.Membership {
+	r.incoming.isInstalling = true
+	return r.incoming.membership
+}
+
+// finishInstallation returns the position of the snapshot.
+func (r *snapshotReceiver) finishInstallation() statemachine.Position {
+	position := r.incoming.position
+	r.logger.Info("installed a snapshot", "index", position.Index, "term", position.Term)
+	r.incoming = nil
+	r.counters.InstalledSnapshotCount++
+	return position
+}
+
+func (r *snapshotReceiver) abort() {
+	if s := r.incoming; s != nil && !s.isInstalling {
+		r.incoming = nil
+		s.conn.Close()
+		r.snapshotExecutor.Submit(s.abortWriter)
 	}
-	return s.isInstalling
+}
+
+func (r *snapshotReceiver) handleClose(conn transport.Conn) {
+	if r.incoming != nil && r.incoming.conn == conn {
+		r.abort()
+	}
+}
+
+func (r *snapshotReceiver) tick() {
+	if r.incoming != nil && r.tickCount-r.incoming.lastProgressTick > snapshotTimeoutTicks {
+		r.abort()
+	}
 }
 
 // writeChunk runs on the snapshot executor.
-func (s *incomingSnapshot) writeChunk(chunk *pb.SnapshotChunk) error {
+func (s *incomingSnapshot) writeChunk(chunk *pb.SnapshotChunk) (err error) {
 	if s.writer == nil {
 		return errors.New("an earlier chunk failed")
 	}
-	var err error
-	if s.checksum = crc32.Update(s.checksum, castagnoli, chunk.Data); s.checksum != chunk.Checksum {
-		err = errors.New("a chunk fails its checksum")
-	} else if _, err = s.writer.Write(chunk.Data); err == nil && chunk.Last {
-		err = s.writer.Finish()
+	defer func() {
+		if err != nil {
+			s.abortWriter()
+		}
+	}()
+	s.checksum = crc32.Update(s.checksum, castagnoli, chunk.Data)
+	if s.checksum != chunk.Checksum {
+		return errors.New("a chunk fails its checksum")
 	}
-	if err != nil {
-		s.abortWriter()
+	if _, err := s.writer.Write(chunk.Data); err != nil || !chunk.Last {
+		return err
 	}
-	return err
+	return s.writer.Finish()
 }
 
 func (s *incomingSnapshot) abortWriter() {
@@ -126,20 +167,4 @@ func (s *incomingSnapshot) install() error {
 	}
 	s.writer = nil
 	return nil
-}
-
-func (r *Replica) abortIncomingSnapshot() {
-	if s := r.incoming; s != nil && !s.isInstalling {
-		r.incoming = nil
-		s.conn.Close()
-		r.snapshotExecutor.Submit(s.abortWriter)
-	}
-}
-
-func (r *Replica) completeIncomingSnapshot() {
-	position := r.incoming.position
-	r.logger.Info("installed a snapshot", "index", position.Index, "term", position.Term)
-	r.incoming = nil
-	r.counters.InstalledSnapshotCount++
-	r.setApplied(position)
 }

@@ -10,6 +10,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -21,8 +23,9 @@ const (
 	// After a chunk, the sender pauses snapshotPauseFactor times as long as the chunk took to read,
 	// which on a busy leader includes the wait for the processor. It pauses only while it has sent
 	// minSnapshotToLogRatio times what the log has grown, so the log stays smaller than the state.
-	snapshotPauseFactor, minSnapshotToLogRatio = 4, 2
-	maxSnapshotPause                           = 100 * time.Millisecond
+	snapshotPauseFactor   = 4
+	minSnapshotToLogRatio = 2
+	maxSnapshotPause      = 100 * time.Millisecond
 	// snapshotTimeoutTicks is when either side aborts a snapshot that makes no progress.
 	snapshotTimeoutTicks = 600
 )
@@ -43,22 +46,30 @@ type outgoingSnapshot struct {
 	lastProgressTick      int64
 
 	// These belong to the snapshot executor once the snapshot is open.
-	reader   SnapshotReader
+	reader   statemachine.SnapshotReader
 	buffer   []byte
 	checksum uint32
 }
 
-func (r *Replica) startOutgoingSnapshot(peer *peer) {
+// snapshotSender streams snapshots to the followers that the log cannot serve.
+type snapshotSender struct {
+	*core
+	peers   *peerSet
+	network *network
+}
+
+func (n *snapshotSender) start(peer *peer) {
 	if peer.snapshot != nil {
 		return
 	}
-	s := &outgoingSnapshot{index: r.storage.base.index, announcedIndex: r.applied.Index, lastProgressTick: r.tickCount}
+	s := &outgoingSnapshot{index: n.storage.base.Index, announcedIndex: n.applied.Index, lastProgressTick: n.tickCount}
 	peer.snapshot = s
-	var position Position
-	r.offload(r.config.ApplyExecutor, func() error {
-		reader, err := r.config.StateMachine.OpenSnapshot()
+	var position statemachine.Position
+	n.offload(n.config.ApplyExecutor, func() error {
+		reader, err := n.config.StateMachine.OpenSnapshot()
 		if err == nil {
-			s.reader, position = reader, reader.Position()
+			s.reader = reader
+			position = reader.Position()
 		}
 		return err
 	}, func(err error) {
@@ -66,75 +77,88 @@ func (r *Replica) startOutgoingSnapshot(peer *peer) {
 			return
 		}
 		if err == nil {
-			err = r.sendSnapshotPosition(peer, position)
+			err = n.sendPosition(peer, position)
 		}
 		if err != nil {
-			r.finishOutgoingSnapshot(peer, err)
+			n.finish(peer, err)
 		}
 	})
 }
 
-func (r *Replica) sendSnapshotPosition(peer *peer, position Position) error {
+func (n *snapshotSender) sendPosition(peer *peer, position statemachine.Position) error {
 	// Raft ignores a snapshot from before the receiver became a member.
-	if membership, err := decodeMembership(position.Membership); err != nil || findMember(membership.Members, peer.id) == nil {
-		r.requestCheckpoint()
-		return ErrBusy
+	decoded, err := membership.Decode(position.Membership)
+	if err != nil || membership.FindMember(decoded.Members, peer.id) == nil {
+		n.requestCheckpoint()
+		return statemachine.ErrBusy
 	}
-	r.logger.Info("sending a snapshot", "peer", peer.id, "index", position.Index)
+	n.logger.Info("sending a snapshot", "peer", peer.id, "index", position.Index)
 	s := peer.snapshot
-	s.index, s.conn = min(position.Index, s.announcedIndex), r.config.Network.Dial(peer.getAddress(), connectionHandler{r})
-	r.sendSnapshotChunk(peer, &pb.SnapshotChunk{Index: position.Index, Term: position.Term, Membership: position.Membership})
+	s.index = min(position.Index, s.announcedIndex)
+	s.conn = n.network.dial(peer)
+	n.sendChunk(peer, &pb.SnapshotChunk{Index: position.Index, Term: position.Term, Membership: position.Membership})
 	return nil
 }
 
-func (r *Replica) sendSnapshotChunk(peer *peer, chunk *pb.SnapshotChunk) {
+func (n *snapshotSender) sendChunk(peer *peer, chunk *pb.SnapshotChunk) {
 	s := peer.snapshot
-	s.unacknowledgedCount, s.sentLast = s.unacknowledgedCount+1, chunk.Last
-	r.sendFrame(s.conn, peer.id, frame{frameType: frameSnapshotChunk, chunk: chunk})
+	s.unacknowledgedCount++
+	s.sentLast = chunk.Last
+	n.network.sendFrame(s.conn, peer.id, frame{frameType: frameSnapshotChunk, chunk: chunk})
 }
 
-func (r *Replica) handleSnapshotAcknowledgement(conn transport.Conn, peer *peer) {
+func (n *snapshotSender) handleAcknowledgement(conn transport.Conn, peer *peer) {
 	s := peer.snapshot
 	if s == nil || s.conn != conn {
 		return
 	}
-	s.unacknowledgedCount, s.lastProgressTick = s.unacknowledgedCount-1, r.tickCount
+	s.unacknowledgedCount--
+	s.lastProgressTick = n.tickCount
 	if s.sentLast && s.unacknowledgedCount == 0 {
-		r.finishOutgoingSnapshot(peer, nil)
+		n.finish(peer, nil)
 	} else {
-		r.advanceOutgoingSnapshot(peer, s)
+		n.advance(peer, s)
 	}
 }
 
-// advanceOutgoingSnapshot reads the next chunk when the window and the rate limit permit.
-func (r *Replica) advanceOutgoingSnapshot(peer *peer, s *outgoingSnapshot) {
+func (n *snapshotSender) handleClose(peer *peer, conn transport.Conn) {
+	if peer.snapshot != nil && peer.snapshot.conn == conn {
+		n.finish(peer, errors.New("the connection closed"))
+	}
+}
+
+// advance reads the next chunk when the window and the rate limit permit.
+func (n *snapshotSender) advance(peer *peer, s *outgoingSnapshot) {
 	if peer.snapshot != s || s.isReading || s.sentLast || s.unacknowledgedCount >= snapshotWindow {
 		return
 	}
 	s.isReading = true
-	now, bytesPerSecond := r.now(), r.config.Limits.SnapshotBytesPerSecond
-	if now < s.nextReadTime {
-		r.schedule(s.nextReadTime-now, func() {
+	startTime := n.now()
+	if startTime < s.nextReadTime {
+		n.schedule(s.nextReadTime-startTime, func() {
 			s.isReading = false
-			r.advanceOutgoingSnapshot(peer, s)
+			n.advance(peer, s)
 		})
 		return
 	}
+	bytesPerSecond := n.config.Limits.SnapshotBytesPerSecond
 	size := min(snapshotChunkBytes, bytesPerSecond)
-	s.nextReadTime = now + time.Duration(size*int64(time.Second)/bytesPerSecond)
+	s.nextReadTime = startTime + time.Duration(size*int64(time.Second)/bytesPerSecond)
 	chunk := &pb.SnapshotChunk{}
-	r.offload(r.snapshotExecutor, func() error { return s.readChunk(chunk, size) }, func(err error) {
+	n.offload(n.snapshotExecutor, func() error { return s.readChunk(chunk, size) }, func(err error) {
 		s.isReading = false
 		switch {
 		case peer.snapshot != s:
 		case err != nil:
-			r.finishOutgoingSnapshot(peer, err)
+			n.finish(peer, err)
 		default:
-			if s.sentBytes += size; s.sentBytes > minSnapshotToLogRatio*r.storage.getBytesAfter(s.announcedIndex) {
-				s.nextReadTime = max(s.nextReadTime, r.now()+min(snapshotPauseFactor*(r.now()-now), maxSnapshotPause))
+			s.sentBytes += size
+			if s.sentBytes > minSnapshotToLogRatio*n.storage.getBytesAfter(s.announcedIndex) {
+				pause := min(snapshotPauseFactor*(n.now()-startTime), maxSnapshotPause)
+				s.nextReadTime = max(s.nextReadTime, n.now()+pause)
 			}
-			r.sendSnapshotChunk(peer, chunk)
-			r.advanceOutgoingSnapshot(peer, s)
+			n.sendChunk(peer, chunk)
+			n.advance(peer, s)
 		}
 	})
 }
@@ -147,7 +171,8 @@ func (s *outgoingSnapshot) readChunk(chunk *pb.SnapshotChunk, size int64) error 
 	// Not io.ReadFull, which would report a reader's own io.ErrUnexpectedEOF as the end.
 	for len(chunk.Data) < len(s.buffer) && !chunk.Last {
 		count, err := s.reader.Read(s.buffer[len(chunk.Data):])
-		chunk.Data, chunk.Last = s.buffer[:len(chunk.Data)+count], errors.Is(err, io.EOF)
+		chunk.Data = s.buffer[:len(chunk.Data)+count]
+		chunk.Last = errors.Is(err, io.EOF)
 		if err != nil && !chunk.Last {
 			return fmt.Errorf("read the snapshot: %w", err)
 		}
@@ -157,24 +182,25 @@ func (s *outgoingSnapshot) readChunk(chunk *pb.SnapshotChunk, size int64) error 
 	return nil
 }
 
-// finishOutgoingSnapshot tells Raft the result, without which it would never resume the peer.
-func (r *Replica) finishOutgoingSnapshot(peer *peer, err error) {
+// finish tells Raft the result, without which it would never resume the peer.
+func (n *snapshotSender) finish(peer *peer, err error) {
 	result := raft.SnapshotFailure
 	if err == nil {
-		result, peer.catchUpIndex = raft.SnapshotFinish, peer.snapshot.index
-	} else if !errors.Is(err, ErrBusy) {
-		r.logger.Warn("sending a snapshot failed", "peer", peer.id, "error", err)
+		result = raft.SnapshotFinish
+		peer.catchUpIndex = peer.snapshot.index
+	} else if !errors.Is(err, statemachine.ErrBusy) {
+		n.logger.Warn("sending a snapshot failed", "peer", peer.id, "error", err)
 	}
-	r.closeOutgoingSnapshot(peer)
+	n.close(peer)
 	// Raft retries after the next heartbeat response, and read rounds make those frequent.
-	r.schedule(tickInterval, func() {
+	n.schedule(tickInterval, func() {
 		if peer.snapshot == nil {
-			r.node.ReportSnapshot(peer.id, result)
+			n.raft.ReportSnapshot(peer.id, result)
 		}
 	})
 }
 
-func (r *Replica) closeOutgoingSnapshot(peer *peer) {
+func (n *snapshotSender) close(peer *peer) {
 	s := peer.snapshot
 	if s == nil {
 		return
@@ -183,8 +209,8 @@ func (r *Replica) closeOutgoingSnapshot(peer *peer) {
 	if s.conn != nil {
 		s.conn.Close()
 	}
-	r.config.ApplyExecutor.Submit(func() { // After a pending OpenSnapshot.
-		r.snapshotExecutor.Submit(func() {
+	n.config.ApplyExecutor.Submit(func() { // After a pending OpenSnapshot.
+		n.snapshotExecutor.Submit(func() {
 			if s.reader != nil {
 				_ = s.reader.Close() // Nothing was written.
 			}
@@ -192,20 +218,20 @@ func (r *Replica) closeOutgoingSnapshot(peer *peer) {
 	})
 }
 
-func (r *Replica) expireSnapshots() {
-	progress := r.collectProgress()
-	for _, peer := range r.peers {
+// tick ends the snapshots that are no longer needed, or cannot succeed.
+func (n *snapshotSender) tick() {
+	progress := n.raft.CollectProgress()
+	for _, peer := range n.peers.all {
+		isSilent := n.tickCount-peer.lastHeardTick > responseTimeoutTicks[laneAppend]
 		switch s := peer.snapshot; {
 		case s == nil:
 		case progress[peer.id].State == tracker.StateReplicate:
-			r.closeOutgoingSnapshot(peer) // The peer has caught up by other means.
-		case r.tickCount-s.lastProgressTick > snapshotTimeoutTicks || r.tickCount-peer.lastHeardTick > responseTimeoutTicks[laneAppend]:
-			r.finishOutgoingSnapshot(peer, errors.New("timed out"))
-		case s.index < r.storage.base.index:
-			r.finishOutgoingSnapshot(peer, fmt.Errorf("the log after index %d was truncated: it outgrew the free disk space or the state", s.index))
+			n.close(peer) // The peer has caught up by other means.
+		case isSilent || n.tickCount-s.lastProgressTick > snapshotTimeoutTicks:
+			n.finish(peer, errors.New("timed out"))
+		case s.index < n.storage.base.Index:
+			n.finish(peer, fmt.Errorf("the log after index %d was truncated: it outgrew the free disk space or the state",
+				s.index))
 		}
-	}
-	if r.incoming != nil && r.tickCount-r.incoming.lastProgressTick > snapshotTimeoutTicks {
-		r.abortIncomingSnapshot()
 	}
 }

@@ -47,19 +47,19 @@ func startSlowSnapshot(t *testing.T) (g *testGroup, leader *testNode, followers 
 	g.world.RunFor(time.Second)
 	followers[0].restartWith(newDisk())
 	g.world.RunFor(2 * time.Second)
-	require.NotNil(t, followers[0].replica.incoming)
+	require.NotNil(t, followers[0].replica.receiver.incoming)
 	require.Zero(t, followers[0].machine.state.Position.Index)
 	return g, leader, followers
 }
 
 func TestSnapshotContinuesAcrossTermsAndWrites(t *testing.T) {
 	g, leader, followers := startSlowSnapshot(t)
-	stream, term := followers[0].replica.incoming, leader.leadership.Term
+	stream, term := followers[0].replica.receiver.incoming, leader.leadership.Term
 	followers[1].restart()
 	g.commitMany(100)
 	g.world.RunFor(time.Second)
 	require.Greater(t, leader.leadership.Term, term)
-	require.Same(t, stream, followers[0].replica.incoming)
+	require.Same(t, stream, followers[0].replica.receiver.incoming)
 	g.waitUntilConverged()
 	require.Equal(t, uint64(1), followers[0].replica.counters.InstalledSnapshotCount)
 }
@@ -77,7 +77,7 @@ func TestInterruptedSnapshotIsRepeated(t *testing.T) {
 				return simworld.Fate{Reset: f.chunk != nil}
 			})
 		},
-		"checksum mismatch": func(_, receiver *testNode) { receiver.replica.incoming.checksum++ },
+		"checksum mismatch": func(_, receiver *testNode) { receiver.replica.receiver.incoming.checksum++ },
 		"crash between the installation and the log reset": func(_, receiver *testNode) {
 			receiver.process.SetStalled("log", true)
 			receiver.group.waitUntil("it is installed", settleTimeout, func() bool { return receiver.checkpoint.Position.Index > 0 })

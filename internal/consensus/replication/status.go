@@ -1,8 +1,10 @@
 package replication
 
 import (
+	"sync/atomic"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -26,8 +28,7 @@ type Status struct {
 	// Suspect is true from the start until the replica has caught up in a new term, and while it
 	// is far behind its leader.
 	Suspect bool
-	// WaitReason says what a suspect replica is waiting for.
-	WaitReason string
+	Wait    Wait
 	// Impairment says why the replica should not lead.
 	Impairment Impairment
 	// CanRebuild is true if the other voters are healthy and a quorum, so that erasing this replica
@@ -65,76 +66,109 @@ type MemberStatus struct {
 	Member *pb.Member
 	// Reachable is true if the member sent a message within the last second.
 	Reachable bool
-	Suspect   bool
+	// Suspect is true while the member is catching up, or is demoted because it was silent.
+	Suspect bool
 	// Stalled is true if the member's log or state machine makes no progress.
 	Stalled bool
 	// Lag is the number of committed entries that the member has not acknowledged.
 	Lag uint64
 }
 
-// RecoveryReport describes the effect of [Replica.ForceRecover].
-type RecoveryReport struct {
-	// LastIndex and LastTerm identify the last entry that is kept. Later entries are lost.
-	LastIndex, LastTerm uint64
-	// Kept holds the members that answered. Removed holds those that did not.
-	Kept, Removed []*pb.Member
-	// Warning states what may be lost, for the operator.
-	Warning string
+// statusReporter publishes the status, and tells the observer of each change of leadership.
+type statusReporter struct {
+	*core
+	peers   *peerSet
+	clock   groupClock
+	applier *applier
+	writer  *logWriter
+	health  *health
+	leader  *leader
+	waits   *waitReporter
+
+	status     atomic.Pointer[Status]
+	leadership Leadership // As last reported to the observer.
 }
 
-// Status returns the latest status without locking or allocating.
-func (r *Replica) Status() *Status { return r.status.Load() }
+func (s *statusReporter) describeLeadership() Leadership {
+	leadership := Leadership{Term: s.raft.Term, Removed: s.isRemoved(s.id)}
+	if s.isEstablishedLeader() && !s.health.isDisqualified {
+		leadership.IsLeader = true
+		leadership.LeaderID = s.id
+		leadership.LeaderAddress = s.config.Address
+	} else if peer := s.peers.find(s.raft.LeaderID); peer != nil {
+		leadership.LeaderID = peer.id
+		leadership.LeaderAddress = peer.getAddress()
+	}
+	return leadership
+}
 
 // publishChanges updates the status, and then tells the observer of a change of leadership.
-func (r *Replica) publishChanges() {
-	next := Leadership{Term: r.term, IsLeader: r.isEstablishedLeader() && !r.isDisqualified, Removed: r.isRemoved(r.id)}
-	if next.IsLeader {
-		next.LeaderID, next.LeaderAddress, r.election.isRenewing = r.id, r.config.Address, false
-	} else if peer := r.getPeer(r.leaderID); peer != nil {
-		next.LeaderID, next.LeaderAddress = peer.id, peer.getAddress()
-	}
+func (s *statusReporter) publishChanges() {
+	next := s.describeLeadership()
 	// Requests wait through a renewal or a transfer, so callers are notified only of its result.
-	isHandingOver := r.election.isRenewing || r.transfer.target != 0 && !r.isLeader()
-	isChanged := next != r.leadership && (!isHandingOver || r.isDisqualified)
+	awaitsResult := s.leader.isRenewing || (s.leader.isTransferring() && !s.isLeader())
+	isChanged := next != s.leadership && (!awaitsResult || s.health.isDisqualified)
 	if isChanged {
-		r.leadership = next
+		s.leadership = next
 	}
-	if isChanged || r.statusChanged {
-		r.publishStatus()
+	if isChanged || s.statusChanged {
+		s.publishStatus()
 	}
 	if isChanged {
-		if next.LeaderID != 0 {
-			r.logger.Info("leader changed", "leader", next.LeaderID, "term", next.Term)
-		}
-		reported := next
-		r.config.ApplyExecutor.Submit(func() { r.config.Observer.HandleLeadership(reported) })
+		s.notifyObserver(next)
 	}
 }
 
-func (r *Replica) publishStatus() {
-	now, progress := r.now(), r.collectProgress()
+func (s *statusReporter) notifyObserver(leadership Leadership) {
+	if leadership.LeaderID != 0 {
+		s.logger.Info("leader changed", "leader", leadership.LeaderID, "term", leadership.Term)
+	}
+	s.config.ApplyExecutor.Submit(func() { s.config.Observer.HandleLeadership(leadership) })
+}
+
+func (s *statusReporter) publishStatus() {
+	now := s.now()
+	leaderID := s.raft.LeaderID
 	status := &Status{
-		Leadership: r.leadership, Suspect: r.isCatchingUp(), WaitReason: r.describeWait(),
-		ChangingMembers: isJoint(r.newestMembership),
-		FirstIndex:      r.storage.base.index + 1, LastIndex: r.lastIndex, CommitIndex: r.commitIndex, AppliedIndex: r.applied.Index,
-		LogBytes: r.storage.getBytesAfter(0), AppendLatency: r.writer.getLatency(now), ApplyLatency: r.applier.getLatency(now),
-		LogError: r.writer.err, Counters: r.counters, Impairment: r.impairment, CanRebuild: r.canRebuild(),
-		WallOffset: time.Duration(r.getMedianWallTime())*time.Millisecond - now,
+		Leadership:      s.leadership,
+		Suspect:         s.isCatchingUp(),
+		Wait:            s.waits.describeWait(),
+		Impairment:      s.health.impairment,
+		CanRebuild:      s.peers.isReachable(leaderID) && s.peers.find(leaderID).flags&flagReceiverRedundant != 0,
+		WallOffset:      time.Duration(s.clock.getMedianWallTime())*time.Millisecond - now,
+		Members:         s.describeMembers(),
+		ChangingMembers: membership.IsJoint(s.newestMembership),
+		FirstIndex:      s.storage.base.Index + 1,
+		LastIndex:       s.raft.Last.Index,
+		CommitIndex:     s.raft.CommitIndex,
+		AppliedIndex:    s.applied.Index,
+		LogBytes:        s.storage.getBytesAfter(0),
+		AppendLatency:   s.writer.getLatency(now),
+		ApplyLatency:    s.applier.getLatency(now),
+		LogError:        s.writer.err,
+		Counters:        s.counters,
 	}
-	if r.writer.unsyncedMembership == 0 {
-		status.RemovedIDs = r.newestMembership.RemovedIds
+	if s.writer.unsyncedMembership == 0 {
+		status.RemovedIDs = s.newestMembership.RemovedIds
 	}
-	for _, member := range r.newestMembership.Members {
-		described := MemberStatus{Member: member, Reachable: true, Suspect: r.isCatchingUp(), Stalled: r.isStalled()}
-		if peer := r.getPeer(member.ReplicaId); peer != nil {
-			described.Reachable = r.isReachable(peer.id)
-			described.Suspect, described.Stalled = peer.flags&flagSuspect != 0, peer.flags&flagStalled != 0
-			if r.isLeader() {
-				described.Lag = r.commitIndex - min(progress[peer.id].Match, r.commitIndex)
+	s.status.Store(status)
+	s.statusChanged = false
+}
+
+func (s *statusReporter) describeMembers() (members []MemberStatus) {
+	progress := s.raft.CollectProgress()
+	for _, member := range s.newestMembership.Members {
+		described := MemberStatus{Member: member, Reachable: true, Suspect: s.isCatchingUp(), Stalled: s.health.isStalled()}
+		if peer := s.peers.find(member.ReplicaId); peer != nil {
+			described.Reachable = s.peers.isReachable(peer.id)
+			described.Suspect = peer.flags&flagSuspect != 0
+			described.Stalled = peer.flags&flagStalled != 0
+			if s.isLeader() {
+				described.Lag = s.raft.CommitIndex - min(progress[peer.id].Match, s.raft.CommitIndex)
 			}
 		}
-		status.Members = append(status.Members, described)
+		described.Suspect = described.Suspect || member.ReplicaId == s.newestMembership.DemotedId
+		members = append(members, described)
 	}
-	r.status.Store(status)
-	r.statusChanged = false
+	return members
 }

@@ -7,48 +7,31 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/raftadapter"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/wal"
 )
 
 const (
 	maxWriteBytes = 8 << 20
 	// A follower ignores append messages while its write queue exceeds either of these.
-	maxQueuedWriteCount = 4 * maxInflightCount
-	maxQueuedWriteBytes = 4 * maxInflightBytes
+	maxQueuedWriteCount = 4 * raftadapter.MaxInflightCount
+	maxQueuedWriteBytes = 4 * raftadapter.MaxInflightBytes
 	writeRetryInterval  = 100 * time.Millisecond
 )
 
-// latencyMeter measures a stage that handles one batch at a time.
-type latencyMeter struct {
-	isBusy    bool
-	startTime time.Duration
-	startTick int64
-	average   time.Duration
-}
-
-func (m *latencyMeter) start(now time.Duration, tick int64) {
-	m.isBusy, m.startTime, m.startTick = true, now, tick
-}
-
-func (m *latencyMeter) finish(now time.Duration) {
-	m.isBusy, m.average = false, m.average+(now-m.startTime-m.average)/8
-}
-
-func (m *latencyMeter) getLatency(now time.Duration) time.Duration {
-	if m.isBusy {
-		return max(m.average, now-m.startTime)
-	}
-	return m.average
-}
-
-func (m *latencyMeter) isBusyFor(tickCount, currentTick int64) bool {
-	return m.isBusy && currentTick-m.startTick > tickCount
-}
-
 // logWriter orders Raft's storage messages. All that queue during one sync share the next.
 type logWriter struct {
+	*core
 	latencyMeter
-	executor    platform.Executor
+	logExecutor platform.Executor
+	applier     *applier
+	receiver    *snapshotReceiver
+	// sendMessage sends a response that has waited for the disk.
+	sendMessage func(*raftpb.Message)
+	// setApplied reports the position of a snapshot once it is installed and the log continues it.
+	setApplied func(statemachine.Position)
+
 	queue       []*raftpb.Message
 	queuedBytes int
 	// durable is the state after the last completed batch. Its commit index may not be on disk.
@@ -56,8 +39,15 @@ type logWriter struct {
 	err     error
 	// unsyncedMembership is the index of the active configuration, until the commit index on disk
 	// has reached it, and otherwise 0. A group that restarted without that knowledge would wait for
-	// the replicas that the configuration removed.
+	// the replicas that the configuration removed or demoted.
 	unsyncedMembership uint64
+}
+
+// writeGroup is a run of storage messages that is written as one batch.
+type writeGroup struct {
+	batch     wal.Batch
+	entries   []*raftpb.Entry
+	responses []*raftpb.Message
 }
 
 // commitsMembership reports whether writing group clears unsyncedMembership.
@@ -69,41 +59,31 @@ func (w *logWriter) isFull() bool {
 	return len(w.queue) >= maxQueuedWriteCount || w.queuedBytes >= maxQueuedWriteBytes
 }
 
-// writeGroup is a run of storage messages that is written as one batch.
-type writeGroup struct {
-	batch     wal.Batch
-	entries   []*raftpb.Entry
-	responses []*raftpb.Message
-}
-
-func countBytes(entries []*raftpb.Entry) (size int) {
-	for _, entry := range entries {
-		size += len(entry.GetData())
+func (w *logWriter) enqueue(message *raftpb.Message) {
+	w.queue = append(w.queue, message)
+	for _, entry := range message.GetEntries() {
+		w.queuedBytes += len(entry.GetData())
 	}
-	return size
+	w.advance()
 }
 
-func (r *Replica) enqueueWrite(message *raftpb.Message) {
-	r.writer.queue = append(r.writer.queue, message)
-	r.writer.queuedBytes += countBytes(message.GetEntries())
-	r.advanceWriter()
-}
-
-// advanceWriter starts the next write, if the writer is idle and something has changed.
-func (r *Replica) advanceWriter() {
-	for w := &r.writer; !w.isBusy; {
-		group := r.takeWriteGroup()
+// advance starts the next write, if the writer is idle and something has changed. Afterwards the writer
+// is busy or its queue is empty.
+func (w *logWriter) advance() {
+	for !w.isBusy {
+		group := w.takeGroup()
 		unchanged := w.durable
 		unchanged.Commit = group.batch.State.Commit
 		switch {
 		case group.batch.Reset:
-			w.start(r.now(), r.tickCount)
-			r.enqueueInstall(func() { r.writeGroup(group) })
+			// The snapshot is installed after the entries that are already queued.
+			w.start(w.now(), w.tickCount)
+			w.applier.enqueue(&applyJob{install: w.receiver.incoming.install, done: func() { w.write(group) }})
 		case len(group.entries) > 0 || group.batch.State != unchanged || w.commitsMembership(group):
-			w.start(r.now(), r.tickCount)
-			r.writeGroup(group)
+			w.start(w.now(), w.tickCount)
+			w.write(group)
 		default:
-			r.completeWrite(group)
+			w.completeWrite(group)
 			if len(w.queue) == 0 {
 				return
 			}
@@ -111,92 +91,105 @@ func (r *Replica) advanceWriter() {
 	}
 }
 
-// takeWriteGroup merges the first messages of the queue. A snapshot starts a group of its own.
-func (r *Replica) takeWriteGroup() *writeGroup {
-	w, group := &r.writer, &writeGroup{}
-	state := w.durable
-	state.BaseIndex, state.BaseTerm, state.Incomplete = r.storage.base.index, r.storage.base.term, r.recovery.incomplete
+// takeGroup merges the first messages of the queue. A snapshot starts a group of its own.
+func (w *logWriter) takeGroup() *writeGroup {
+	group := &writeGroup{batch: wal.Batch{State: w.durable}}
+	state := &group.batch.State
+	state.BaseIndex = w.storage.base.Index
+	state.BaseTerm = w.storage.base.Term
+	state.Incomplete = w.recovery.IsIncomplete()
 	count, size := 0, 0
-	for ; count < len(w.queue) && size < maxWriteBytes && (count == 0 || w.queue[count].GetSnapshot() == nil); count++ {
-		message := w.queue[count]
-		if metadata := message.GetSnapshot().GetMetadata(); metadata != nil {
-			group.batch.Reset, state.BaseIndex, state.BaseTerm = true, metadata.GetIndex(), metadata.GetTerm()
+	for _, message := range w.queue {
+		if size >= maxWriteBytes || (count > 0 && message.GetSnapshot() != nil) {
+			break
 		}
-		if message.GetTerm() != 0 {
-			state.Term, state.Vote, state.Commit = message.GetTerm(), message.GetVote(), message.GetCommit()
-		}
-		for _, entry := range message.GetEntries() {
-			for len(group.entries) > 0 && group.entries[len(group.entries)-1].GetIndex() >= entry.GetIndex() {
-				group.entries = group.entries[:len(group.entries)-1]
-			}
-			group.entries, size = append(group.entries, entry), size+len(entry.GetData())
-		}
-		group.responses = append(group.responses, message.GetResponses()...)
+		size += group.addMessage(message)
+		count++
 	}
-	w.queue, w.queuedBytes = slices.Delete(w.queue, 0, count), w.queuedBytes-size
-	group.batch.State = state
+	w.queue = slices.Delete(w.queue, 0, count)
+	w.queuedBytes -= size
 	for _, entry := range group.entries {
 		group.batch.Entries = append(group.batch.Entries, newLogEntry(entry))
 	}
 	return group
 }
 
-// writeGroup repeats the write until it succeeds, so a full disk recovers when space returns.
-func (r *Replica) writeGroup(group *writeGroup) {
-	w := &r.writer
-	r.offload(w.executor, func() error { return r.storage.log.Write(group.batch) }, func(err error) {
-		if (err == nil) != (w.err == nil) {
-			r.logger.Warn("log writes changed state", "failing", err != nil, "error", err)
-			r.statusChanged = true
+// addMessage returns the size of the entries in message. They may replace earlier ones of the group.
+func (g *writeGroup) addMessage(message *raftpb.Message) (size int) {
+	state := &g.batch.State
+	if metadata := message.GetSnapshot().GetMetadata(); metadata != nil {
+		g.batch.Reset = true
+		state.BaseIndex = metadata.GetIndex()
+		state.BaseTerm = metadata.GetTerm()
+	}
+	if message.GetTerm() != 0 {
+		state.Term = message.GetTerm()
+		state.Vote = message.GetVote()
+		state.Commit = message.GetCommit()
+	}
+	for _, entry := range message.GetEntries() {
+		for len(g.entries) > 0 && g.entries[len(g.entries)-1].GetIndex() >= entry.GetIndex() {
+			g.entries = g.entries[:len(g.entries)-1]
 		}
-		if w.err = err; err != nil {
-			r.schedule(writeRetryInterval, func() { r.writeGroup(group) })
+		g.entries = append(g.entries, entry)
+		size += len(entry.GetData())
+	}
+	g.responses = append(g.responses, message.GetResponses()...)
+	return size
+}
+
+// write repeats the write until it succeeds, so a full disk recovers when space returns.
+func (w *logWriter) write(group *writeGroup) {
+	log := w.storage.log
+	w.offload(w.logExecutor, func() error { return log.Write(group.batch) }, func(err error) {
+		if (err == nil) != (w.err == nil) {
+			w.logger.Warn("log writes changed state", "failing", err != nil, "error", err)
+			w.statusChanged = true
+		}
+		w.err = err
+		if err != nil {
+			w.schedule(writeRetryInterval, func() { w.write(group) })
 			return
 		}
-		w.finish(r.now())
-		r.counters.SyncCount++
+		w.finish(w.now())
+		w.counters.SyncCount++
 		if w.commitsMembership(group) {
-			w.unsyncedMembership, r.statusChanged = 0, true
+			w.unsyncedMembership = 0
+			w.statusChanged = true
 		}
-		r.completeWrite(group)
-		r.advanceWriter()
+		w.completeWrite(group)
+		w.advance()
 	})
 }
 
-func (r *Replica) completeWrite(group *writeGroup) {
-	r.writer.durable = group.batch.State
+func (w *logWriter) completeWrite(group *writeGroup) {
+	state := group.batch.State
+	w.durable = state
 	if group.batch.Reset {
-		r.storage.reset(entryID{group.batch.State.BaseIndex, group.batch.State.BaseTerm})
-		defer r.completeIncomingSnapshot() // It may start the next write.
+		w.storage.reset(statemachine.EntryID{Index: state.BaseIndex, Term: state.BaseTerm})
 	}
-	r.storage.appendEntries(group.entries)
-	r.storage.evictEntries(r.applied.Index, r.config.Limits.CacheBytes)
+	w.storage.appendEntries(group.entries)
+	w.storage.evictEntries(w.applied.Index, w.config.Limits.CacheBytes)
 	for index, response := range group.responses {
 		switch {
-		case response.GetTo() == r.id:
-			_ = r.node.Step(response) // Fails only if this replica is no longer a member.
+		case response.GetTo() == w.id:
+			w.raft.StepResponse(response)
 		case !isSuperseded(response, group.responses[index+1:]):
-			r.sendMessage(response)
+			w.sendMessage(response)
 		}
+	}
+	if group.batch.Reset {
+		w.setApplied(w.receiver.finishInstallation()) // This comes last, because it may start the next write.
 	}
 }
 
 // isSuperseded reports whether one of later acknowledges all that response does.
 func isSuperseded(response *raftpb.Message, later []*raftpb.Message) bool {
 	isAcknowledgement := func(message *raftpb.Message) bool {
-		return message.GetType() == raftpb.MsgAppResp && !message.GetReject() && message.GetTerm() == response.GetTerm() && message.GetTo() == response.GetTo()
+		hasSameReceiver := message.GetTerm() == response.GetTerm() && message.GetTo() == response.GetTo()
+		return message.GetType() == raftpb.MsgAppResp && !message.GetReject() && hasSameReceiver
 	}
 	return isAcknowledgement(response) && slices.ContainsFunc(later, func(other *raftpb.Message) bool {
 		return isAcknowledgement(other) && other.GetIndex() >= response.GetIndex()
 	})
-}
-
-func (r *Replica) requestCheckpoint() {
-	if !r.applier.isRequestingCheckpoint {
-		r.applier.isRequestingCheckpoint = true
-		r.offload(r.config.ApplyExecutor, func() error {
-			r.config.StateMachine.RequestCheckpoint()
-			return nil
-		}, func(error) { r.applier.isRequestingCheckpoint = false })
-	}
 }

@@ -28,14 +28,17 @@ type Membership struct {
 	// The log entry that holds this configuration. Both are 0 inside the entry itself.
 	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Term  uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	// Ordered by replica ID. A member that is in neither list of voters is a learner.
+	// Ordered by replica ID. A member that is in neither list of voters is a learner, unless it is demoted.
 	Members []*Member `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
 	Voters  []uint64  `protobuf:"varint,5,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	// The previous voters, while the configuration is joint.
 	OutgoingVoters []uint64 `protobuf:"varint,6,rep,packed,name=outgoing_voters,json=outgoingVoters,proto3" json:"outgoing_voters,omitempty"`
 	RemovedIds     []uint64 `protobuf:"varint,7,rep,packed,name=removed_ids,json=removedIds,proto3" json:"removed_ids,omitempty"`
 	// A forced recovery has reduced the group to one voter, and no second voter has been added since.
-	Forced        bool `protobuf:"varint,8,opt,name=forced,proto3" json:"forced,omitempty"`
+	Forced bool `protobuf:"varint,8,opt,name=forced,proto3" json:"forced,omitempty"`
+	// The member of a group of three that lost its vote because it was silent, or zero. Unlike a
+	// learner that joins, it votes again as soon as it answers.
+	DemotedId     uint64 `protobuf:"varint,9,opt,name=demoted_id,json=demotedId,proto3" json:"demoted_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -124,6 +127,13 @@ func (x *Membership) GetForced() bool {
 		return x.Forced
 	}
 	return false
+}
+
+func (x *Membership) GetDemotedId() uint64 {
+	if x != nil {
+		return x.DemotedId
+	}
+	return 0
 }
 
 // What replicas tell each other about themselves, as a query and as its reply.
@@ -330,7 +340,7 @@ var File_replication_proto protoreflect.FileDescriptor
 
 const file_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x11replication.proto\x12\vhollowbrook\x1a\froutes.proto\"\xf5\x01\n" +
+	"\x11replication.proto\x12\vhollowbrook\x1a\froutes.proto\"\x94\x02\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
@@ -341,7 +351,9 @@ const file_replication_proto_rawDesc = "" +
 	"\x0foutgoing_voters\x18\x06 \x03(\x04R\x0eoutgoingVoters\x12\x1f\n" +
 	"\vremoved_ids\x18\a \x03(\x04R\n" +
 	"removedIds\x12\x16\n" +
-	"\x06forced\x18\b \x01(\bR\x06forced\"\x95\x02\n" +
+	"\x06forced\x18\b \x01(\bR\x06forced\x12\x1d\n" +
+	"\n" +
+	"demoted_id\x18\t \x01(\x04R\tdemotedId\"\x95\x02\n" +
 	"\n" +
 	"PeerReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x18\n" +

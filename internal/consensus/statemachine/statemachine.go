@@ -1,4 +1,5 @@
-package replication
+// Package statemachine is the contract between a replicated log and the state that its entries build.
+package statemachine
 
 import (
 	"errors"
@@ -9,6 +10,17 @@ import (
 // The call must have had no effect. The replica repeats it a little later.
 var ErrBusy = errors.New("state machine is busy")
 
+// EntryID identifies an entry, and the log that ends with it.
+type EntryID struct{ Index, Term uint64 }
+
+// IsBefore reports whether the log that ends with e is less up to date than the one of other.
+func (e EntryID) IsBefore(other EntryID) bool {
+	if e.Term != other.Term {
+		return e.Term < other.Term
+	}
+	return e.Index < other.Index
+}
+
 // Position identifies the last entry that a state includes. A state machine stores it atomically
 // with each checkpoint. The zero value is the position of an empty state.
 type Position struct {
@@ -17,6 +29,9 @@ type Position struct {
 	// Membership is the encoded configuration at Index. It is opaque and immutable.
 	Membership []byte
 }
+
+// ID returns the ID of the entry at p.
+func (p Position) ID() EntryID { return EntryID{Index: p.Index, Term: p.Term} }
 
 // Entry is one committed log entry.
 type Entry struct {
@@ -31,7 +46,7 @@ type Entry struct {
 	Tag any
 }
 
-// StateMachine is the replicated state. Methods run on Config.ApplyExecutor unless stated otherwise.
+// StateMachine is the replicated state. Methods run on the replica's apply executor unless stated otherwise.
 //
 // The state may be older or newer than the log. A state machine that finds its files corrupt
 // deletes them and starts empty; the replica then restores it from the log or from a peer.
@@ -68,7 +83,7 @@ type SnapshotWriter interface {
 	// Finish is called after the last Write. It validates and syncs the staged data.
 	Finish() error
 	// Install replaces the whole state with the staged one, atomically and durably, so that
-	// DurablePosition returns the snapshot's position. It runs on Config.ApplyExecutor. Any error
+	// DurablePosition returns the snapshot's position. It runs on the apply executor. Any error
 	// but ErrBusy stops the replica.
 	Install() error
 	// Abort discards the staged data. It is called unless Install succeeded.

@@ -1,0 +1,64 @@
+package recovery
+
+import (
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// DeclareLost records an operator's statement that the disk of the member id is gone. The member may in
+// fact still run. The declaration is never stored: after a restart this replica's own disk may be an old
+// one, and the lost member may have been rebuilt and hold the only other copy of a write.
+func (s *State) DeclareLost(id uint64) {
+	if id != s.id && !s.IsLost(id) {
+		s.lostIDs = append(s.lostIDs, id)
+	}
+}
+
+// IsLost reports whether a declaration names the member id.
+func (s *State) IsLost(id uint64) bool { return slices.Contains(s.lostIDs, id) }
+
+// HasDeclaration reports whether a declaration is in effect.
+func (s *State) HasDeclaration() bool { return len(s.lostIDs) > 0 }
+
+// listSurvivors returns the two other members if m is a group of three that has lost one, or nil.
+func (s *State) listSurvivors(m *pb.Membership) []uint64 {
+	// The sole voter of a forced recovery has committed entries that no other member has.
+	hasSoleVoter := len(m.Voters) == 1 || len(m.OutgoingVoters) == 1
+	if !s.HasDeclaration() || hasSoleVoter {
+		return nil
+	}
+	members := membership.ListFullMembers(m)
+	memberCount := len(members)
+	survivors := slices.DeleteFunc(members, s.IsLost)
+	if memberCount != membership.DemotingVoterCount || len(survivors) != memberCount-1 {
+		return nil
+	}
+	return survivors
+}
+
+// GetActingMembership returns the configuration that Raft must use while applied is the last one that
+// the replica has applied. The two survivors of a declaration act as the voters, also if one of them is
+// demoted: they include a member of every quorum of every configuration of the three.
+func (s *State) GetActingMembership(applied *pb.Membership) *pb.Membership {
+	survivors := s.listSurvivors(applied)
+	if survivors == nil {
+		return applied
+	}
+	acting := membership.Derive(applied, applied.Members, membership.Roles{Voters: survivors})
+	acting.Index = applied.Index
+	acting.Term = applied.Term
+	return acting
+}
+
+// EndDeclaration ends the declaration if the group no longer needs it, and reports whether it did. The
+// caller must have applied an entry of its leader's term, and every configuration in its log.
+func (s *State) EndDeclaration(applied *pb.Membership) bool {
+	isSurvivor := func(id uint64) bool { return !s.IsLost(id) }
+	if !s.HasDeclaration() || s.isSuspect || membership.IsJoint(applied) || !membership.IsQuorum(applied, isSurvivor) {
+		return false
+	}
+	s.lostIDs = nil
+	return true
+}

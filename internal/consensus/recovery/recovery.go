@@ -1,0 +1,184 @@
+// Package recovery is the rule that every start is suspect, as a pure state machine.
+//
+// A disk may have forgotten votes and acknowledgements, so a starting replica replaces them with upper
+// bounds from its peers' replies:
+//
+//   - It joins in a term above every term in which it can have acknowledged an entry, and counts that
+//     term as voted in. Earlier votes and acknowledgements are then void.
+//   - It votes only for a log at least as new as those that all other voters have reported since the
+//     start. Every entry that it can have helped to commit is in one of those.
+//
+// Once it has applied an entry of its start term or later, its own log is such a bound again.
+//
+// The caller queries its peers with a nonce, passes each reply to [State.RecordReply], starts Raft in
+// the term of [State.Join] once [State.CanJoin], asks [State.CanVoteFor] before each vote and campaign,
+// and reports applied entries to [State.RecordApplied]. The parameter newest is always the newest
+// configuration that it knows to be committed, from its log or from a reply. See journal/recovery.md.
+package recovery
+
+import (
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// Reply is what a peer has said about itself since this replica started.
+type Reply struct {
+	Term uint64
+	Log  statemachine.EntryID
+	// IsIncomplete is true if the peer knows that it has lost data, and IsSuspect if it has not recovered.
+	IsIncomplete, IsSuspect bool
+}
+
+// peerReplies is what remains of one peer's replies.
+type peerReplies struct {
+	latest Reply
+	// floor is the reply with the oldest log, preferring complete ones. Any reply is a valid bound,
+	// and the oldest excludes the fewest candidates.
+	floor Reply
+}
+
+// State is one replica's recovery since its start. None of it is stored, except IsIncomplete.
+type State struct {
+	id           uint64
+	isSuspect    bool
+	isIncomplete bool
+	startTerm    uint64 // 0 until the replica has joined.
+	replies      map[uint64]peerReplies
+	// lostIDs holds the members whose disks an operator has declared lost.
+	lostIDs []uint64
+}
+
+// New returns the state of the replica id at its start. isIncomplete is true if it knows of a loss of data.
+func New(id uint64, isIncomplete bool) *State {
+	return &State{id: id, isSuspect: true, isIncomplete: isIncomplete, replies: map[uint64]peerReplies{}}
+}
+
+// IsSuspect reports whether the replica has not yet applied an entry of its start term or later.
+func (s *State) IsSuspect() bool { return s.isSuspect }
+
+// IsIncomplete reports whether the replica is known to have lost data. The caller stores this with its log.
+func (s *State) IsIncomplete() bool { return s.isIncomplete }
+
+// RecordReply records the reply of the peer id to a query of this start.
+func (s *State) RecordReply(id uint64, reply Reply) {
+	replies, isKnown := s.replies[id]
+	isMoreComplete := replies.floor.IsIncomplete && !reply.IsIncomplete
+	if !isKnown || isMoreComplete || reply.Log.IsBefore(replies.floor.Log) {
+		replies.floor = reply
+	}
+	replies.latest = reply
+	s.replies[id] = replies
+}
+
+// getReplies returns what counts as the replies of the member id. A lost member counts as an empty
+// disk that has answered. Its real replies are void, because they may name entries that no survivor has.
+func (s *State) getReplies(id uint64) (replies peerReplies, hasAnswered bool) {
+	isLost := slices.Contains(s.lostIDs, id)
+	if id == s.id || isLost {
+		reply := Reply{IsIncomplete: isLost || s.isIncomplete, IsSuspect: true}
+		return peerReplies{latest: reply, floor: reply}, true
+	}
+	replies, hasAnswered = s.replies[id]
+	return replies, hasAnswered
+}
+
+// getWitnesses returns a configuration whose voters are the members that a suspect must hear from.
+func (s *State) getWitnesses(newest *pb.Membership) *pb.Membership {
+	if s.listSurvivors(newest) != nil {
+		return &pb.Membership{Voters: membership.ListFullMembers(newest)}
+	}
+	return newest
+}
+
+// listWitnesses adds the learners of a forced recovery's sole voter. That voter is no majority of its
+// group's disks: its disk may be a copy from before their promotion.
+func (s *State) listWitnesses(newest *pb.Membership) []uint64 {
+	if newest.Forced {
+		return membership.ListIDs(newest.Members)
+	}
+	return membership.ListVoters(s.getWitnesses(newest))
+}
+
+// ListUnanswered returns the members whose reply a suspect still needs before it votes.
+func (s *State) ListUnanswered(newest *pb.Membership) []uint64 {
+	return slices.DeleteFunc(s.listWitnesses(newest), func(id uint64) bool {
+		_, hasAnswered := s.getReplies(id)
+		return hasAnswered
+	})
+}
+
+// CanJoin reports whether the replies include the term of every past majority: because all voters have
+// replied, or because those that have not, or are suspect themselves, are no majority.
+func (s *State) CanJoin(newest *pb.Membership) bool {
+	if newest.Index == 0 || slices.Contains(newest.RemovedIds, s.id) {
+		return false
+	}
+	isUnknown := func(id uint64) bool {
+		replies, hasAnswered := s.getReplies(id)
+		return !hasAnswered || replies.latest.IsSuspect
+	}
+	return len(s.ListUnanswered(newest)) == 0 || !membership.IsAnyMajority(s.getWitnesses(newest), isUnknown)
+}
+
+// GetHighestTerm returns the highest term that the replies show. The term of newest counts too: two
+// empty voters know no other, and must not confirm the leader that preceded it.
+func (s *State) GetHighestTerm(newest *pb.Membership) uint64 {
+	term := newest.Term
+	for _, id := range s.listWitnesses(newest) {
+		replies, _ := s.getReplies(id)
+		term = max(term, replies.latest.Term)
+	}
+	return term
+}
+
+// Join returns the start term of a replica with storedTerm and log. Counting the last entry's term
+// covers a sole voter, and a leader whose peers lost their terms.
+func (s *State) Join(newest *pb.Membership, storedTerm uint64, log statemachine.EntryID) uint64 {
+	s.startTerm = max(s.GetHighestTerm(newest)+1, log.Term+1, storedTerm)
+	return s.startTerm
+}
+
+// HasLostQuorum reports whether a quorum could consist of members that have lost their data. Of two
+// voters one may have, because every commit needed the other too.
+func (s *State) HasLostQuorum(newest *pb.Membership) bool {
+	return membership.IsAnyMajority(s.getWitnesses(newest), func(id uint64) bool {
+		replies, _ := s.getReplies(id)
+		return replies.floor.IsIncomplete
+	})
+}
+
+// LacksWitness reports whether one replica is all that a forced recovery has left of its group. No
+// member can then tell it whether the group has grown since its disk was written.
+func LacksWitness(newest *pb.Membership) bool { return newest.Forced && len(newest.Members) == 1 }
+
+// CanVoteFor reports whether the replica may vote for a candidate with log, which may be its own. Raft
+// applies its own rule afterwards.
+func (s *State) CanVoteFor(newest *pb.Membership, log statemachine.EntryID) bool {
+	if !s.isSuspect {
+		return true
+	}
+	if s.HasLostQuorum(newest) || LacksWitness(newest) {
+		return false
+	}
+	for _, id := range s.listWitnesses(newest) {
+		replies, hasAnswered := s.getReplies(id)
+		if !hasAnswered || log.IsBefore(replies.floor.Log) {
+			return false
+		}
+	}
+	return true
+}
+
+// RecordApplied records that the replica has applied an entry of term, and reports whether that has
+// ended its recovery.
+func (s *State) RecordApplied(term uint64) (hasRecovered bool) {
+	if !s.isSuspect || s.startTerm == 0 || term < s.startTerm {
+		return false
+	}
+	s.isSuspect = false
+	s.isIncomplete = false
+	return true
+}

@@ -1,0 +1,136 @@
+package replication
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/election"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+)
+
+// contactTimeoutTicks is when a follower times out on its leader: after 500 to 600 ms. A leader
+// times out on its quorum one tick later.
+const contactTimeoutTicks = timing.LeaderContactTicks
+
+// campaigner runs the decisions of package election.
+type campaigner struct {
+	*core
+	election *election.State
+	health   *health
+	writer   *logWriter
+	clock    groupClock
+
+	lastContactTick int64 // Of the last message from a leader.
+	// timer starts the campaign that is due at timerDeadline.
+	timer         platform.Timer
+	timerDeadline time.Duration
+}
+
+func (c *campaigner) getTiming() election.Timing {
+	return election.Timing{Now: c.now(), SyncLatency: min(c.writer.average, election.MaxSyncLatency)}
+}
+
+// updateTimer follows each call that may change the election's deadline.
+func (c *campaigner) updateTimer() {
+	deadline := c.election.Deadline()
+	if deadline == c.timerDeadline {
+		return
+	}
+	if c.timer != nil {
+		c.timer.Stop()
+	}
+	c.timerDeadline = deadline
+	if deadline != 0 {
+		c.timer = c.schedule(deadline-c.now(), c.campaign)
+	}
+}
+
+func (c *campaigner) handleRoleChange() {
+	if c.raft.LeaderID != 0 {
+		c.election.RecordLeader(c.raft.LeaderID)
+		c.lastContactTick = c.tickCount
+	} else {
+		isPoorCandidate := election.IsFarBehind(c.applied.Index, c.raft.CommitIndex) || c.health.isImpaired()
+		c.election.RecordNoLeader(c.now(), membership.ListVoters(c.membership), isPoorCandidate)
+	}
+	c.updateTimer()
+}
+
+func (c *campaigner) handleVote() {
+	c.election.RecordVote(c.getTiming())
+	c.updateTimer()
+}
+
+func (c *campaigner) campaign() {
+	c.election.RecordCampaign(c.getTiming())
+	c.updateTimer()
+	c.commitNewestMembership()
+	if c.canCampaign() {
+		c.raft.Campaign()
+	}
+}
+
+// commitNewestMembership tells Raft that a peer has reported a configuration entry as committed.
+// Otherwise the only replica with a sufficient log might not know that it is a voter, or might wait
+// for the vote of a removed one.
+func (c *campaigner) commitNewestMembership() {
+	// While a write is pending, Raft's unstable entries may have replaced those of the storage.
+	if c.raft.LeaderID != 0 || c.writer.isBusy {
+		return
+	}
+	if id := membership.GetEntryID(c.newestMembership); id.Index > c.raft.CommitIndex && c.storage.contains(id) {
+		c.raft.CommitTo(id.Index)
+	}
+}
+
+func (c *campaigner) canCampaign() bool {
+	isEligible := membership.IsVoter(c.membership, c.id) && !c.isRemoved(c.id)
+	canLead := !c.shuttingDown && !c.health.isStalled() && !c.clock.awaitsSource()
+	return isEligible && canLead && c.recovery.CanVoteFor(c.newestMembership, c.raft.Last)
+}
+
+// admitVoteRequest reports whether Raft may see request, which it then judges by its own rule.
+func (c *campaigner) admitVoteRequest(candidate *peer, request *raftpb.Message) bool {
+	isPreVote := request.GetType() == raftpb.MsgPreVote
+	if isPreVote && request.GetTerm() <= c.raft.Term {
+		return true // The rejection tells the candidate this replica's term.
+	}
+	if request.GetFrom() == c.raft.LeaderID && request.GetTerm() > c.raft.Term {
+		c.forgetLeader("it has stepped down")
+		c.processReady()
+	}
+	log := statemachine.EntryID{Index: request.GetIndex(), Term: request.GetLogTerm()}
+	if !c.recovery.CanVoteFor(c.newestMembership, log) {
+		return false
+	}
+	if !isPreVote || c.raft.LeaderID != 0 {
+		return true
+	}
+	// A pre-vote for term t is granted only with t-1 on disk. No candidate can then be more than
+	// one term ahead of a majority, which the choice of a start term relies on.
+	if request.GetTerm()-1 > c.raft.Term {
+		c.raft.AdoptTerm(request.GetTerm() - 1)
+	}
+	voter := election.Voter{
+		Contender:   election.Contender{ID: c.id, Log: c.raft.Last, AppliedIndex: c.applied.Index},
+		CanCampaign: c.canCampaign(), IsPreCandidate: c.raft.Role == raft.StatePreCandidate,
+	}
+	contender := election.Contender{ID: candidate.id, Log: log, AppliedIndex: candidate.appliedIndex}
+	verdict := c.election.JudgePreVote(c.getTiming(), voter, contender)
+	c.updateTimer()
+	if verdict == election.IgnoreAndCampaign {
+		c.campaign()
+	}
+	return verdict == election.Admit
+}
+
+func (c *campaigner) tickFollower() {
+	if c.raft.LeaderID != 0 && c.tickCount-c.lastContactTick >= contactTimeoutTicks {
+		c.forgetLeader("it is unresponsive")
+	}
+}

@@ -1,0 +1,69 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
+)
+
+// DeclareLost states that the disks of the members called names are gone for good, so that this replica
+// does not wait for them. It loses no write, unless another disk of the group has lost data too. Each
+// surviving member must be told, and again after a restart. Repeat the call until done reports that the
+// group has a leader and no longer depends on the declaration.
+//
+// It fails if one of those members answers. done is not called if the replica stops first.
+func (r *Replica) DeclareLost(names []string, done func(isSettled bool, err error)) {
+	r.submit(func() {
+		isSettled, err := r.recoverer.declareLost(names)
+		r.config.ApplyExecutor.Submit(func() { done(isSettled, err) })
+	})
+}
+
+func (r *recoverer) declareLost(names []string) (isSettled bool, err error) {
+	var lostIDs []uint64
+	for _, member := range r.newestMembership.Members {
+		if !slices.Contains(names, member.Name) || member.Learner {
+			continue
+		}
+		if member.ReplicaId == r.id || r.peers.isReachable(member.ReplicaId) {
+			return false, fmt.Errorf("%s is running", member.Name)
+		}
+		lostIDs = append(lostIDs, member.ReplicaId)
+	}
+	// A member that is no voter blocks nothing, and neither does any while there is a leader.
+	lostIDs = slices.DeleteFunc(lostIDs, func(id uint64) bool {
+		return !membership.IsVoter(r.newestMembership, id) && !membership.IsVoter(r.reconfigurer.logged, id)
+	})
+	if r.raft.LeaderID != 0 {
+		// Until the lost voter is demoted, a restart would need the declaration again.
+		awaitsDemotion := len(lostIDs) > 0 && len(membership.ListVoters(r.newestMembership)) == membership.DemotingVoterCount
+		return !r.recovery.HasDeclaration() && !r.recovery.IsSuspect() && !awaitsDemotion, nil
+	}
+	lostIDs = slices.DeleteFunc(lostIDs, r.recovery.IsLost)
+	if len(lostIDs) == 0 {
+		return false, nil
+	}
+	r.logger.Warn("an operator has declared replicas lost", "replicas", lostIDs)
+	for _, id := range lostIDs {
+		r.recovery.DeclareLost(id)
+	}
+	r.reconfigurer.updateActingMembership()
+	r.advance()
+	if r.raft.IsStarted() {
+		r.campaigner.election.ResetBackoff()
+		r.campaigner.campaign()
+	}
+	return false, nil
+}
+
+func (r *recoverer) tryEndDeclaration() {
+	hasCurrentEntry := r.raft.LeaderID != 0 && r.applied.Term == r.raft.Term
+	if !r.recovery.HasDeclaration() || !hasCurrentEntry || r.reconfigurer.hasPendingEntry() {
+		return
+	}
+	if r.recovery.EndDeclaration(r.reconfigurer.logged) {
+		r.logger.Info("the group no longer depends on the declaration")
+		r.reconfigurer.updateActingMembership()
+	}
+}

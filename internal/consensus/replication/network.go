@@ -1,0 +1,228 @@
+package replication
+
+import (
+	"cmp"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+)
+
+const (
+	redialInterval = 40 * time.Millisecond
+	// maxRetainedBufferSize is the largest encoding buffer that is kept for reuse.
+	maxRetainedBufferSize = 4 << 20
+	// commitDelay is how long a new commit index waits for an append message that can carry it.
+	commitDelay = 10 * time.Millisecond
+)
+
+// lane selects one of a peer's connections, so that heartbeats never wait behind entries.
+type lane int
+
+const (
+	laneControl lane = iota
+	laneAppend
+	laneCount
+)
+
+func getLane(message *raftpb.Message) lane {
+	if message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgAppResp {
+		return laneAppend
+	}
+	return laneControl
+}
+
+// responseTimeoutTicks is when an unanswered connection is replaced: after a partition, TCP's
+// retransmission backoff would keep it unresponsive for much longer.
+var responseTimeoutTicks = [laneCount]int64{laneControl: 20, laneAppend: 50}
+
+// link is the pair of connections of one lane. Requests use the connection that this replica
+// dialed, and responses the one that the peer dialed.
+type link struct {
+	dialed, accepted transport.Conn
+	wasAnswered      bool  // A frame has arrived on dialed.
+	waitingSinceTick int64 // The tick after the oldest unanswered request, or 0.
+	nextDialTime     time.Duration
+}
+
+// network sends frames to peers, and keeps their connections.
+type network struct {
+	*core
+	peers   *peerSet
+	handler transport.Handler
+	// getHealthFlags returns the flags that describe this replica.
+	getHealthFlags func() uint8
+
+	buffer              []byte
+	deferredAppendTimer platform.Timer
+}
+
+func (n *network) dial(peer *peer) transport.Conn {
+	return n.config.Network.Dial(peer.getAddress(), n.handler)
+}
+
+// sendFrame completes the header of f, and sends it unless conn is nil.
+func (n *network) sendFrame(conn transport.Conn, to uint64, f frame) bool {
+	if conn == nil {
+		return false
+	}
+	f.group = n.config.Group
+	f.from = n.id
+	f.to = to
+	f.appliedIndex = n.applied.Index
+	f.flags = n.getHealthFlags()
+	if peer := n.peers.find(to); peer != nil && peer.isRedundant && n.isLeader() {
+		f.flags |= flagReceiverRedundant
+	}
+	if f.hasSenderState() {
+		f.sender = senderState{
+			clock: n.config.Clock.Read(), wallTime: n.config.Platform.WallTime().UnixMilli(), heardIDs: n.peers.listHeardIDs(),
+		}
+	}
+	encoded := appendFrame(n.buffer[:0], &f)
+	if cap(encoded) <= maxRetainedBufferSize {
+		n.buffer = encoded
+	}
+	n.counters.SentFrameCount++
+	return conn.Send(transport.KindRaft, encoded)
+}
+
+func (n *network) sendRequest(peer *peer, lane lane, f frame) bool {
+	link := &peer.links[lane]
+	if link.dialed == nil && peer.getAddress() != "" && n.now() >= link.nextDialTime {
+		link.dialed = n.dial(peer)
+	}
+	if link.dialed != nil && link.waitingSinceTick == 0 {
+		link.waitingSinceTick = n.tickCount + 1
+	}
+	return n.sendFrame(link.dialed, peer.id, f)
+}
+
+// sendMessage sends a message of Raft, unless a later one is likely to make it unnecessary.
+func (n *network) sendMessage(peer *peer, message *raftpb.Message) {
+	switch message.GetType() {
+	case raftpb.MsgHeartbeat:
+		if peer.skipsReadRounds {
+			return
+		}
+	case raftpb.MsgApp:
+		entryCount := uint64(len(message.GetEntries()))
+		end := statemachine.EntryID{Index: message.GetIndex() + entryCount, Term: message.GetTerm()}
+		if entryCount == 0 && end == peer.sentEnd {
+			n.deferAppend(peer, message)
+			return
+		}
+		peer.sentEnd = end
+		peer.deferredAppend = nil
+	}
+	n.transmitMessage(peer, message)
+}
+
+// deferAppend holds a message that carries only a commit index. Under load the next entry replaces
+// it, which halves the frames per commit.
+func (n *network) deferAppend(peer *peer, message *raftpb.Message) {
+	peer.deferredAppend = message
+	if n.deferredAppendTimer == nil {
+		n.deferredAppendTimer = n.schedule(commitDelay, n.sendDeferredAppends)
+	}
+}
+
+func (n *network) sendDeferredAppends() {
+	n.deferredAppendTimer = nil
+	for _, peer := range n.peers.all {
+		if message := peer.deferredAppend; message != nil && n.isLeader() && message.GetTerm() == n.raft.Term {
+			n.transmitMessage(peer, message)
+		}
+		peer.deferredAppend = nil
+	}
+}
+
+func (n *network) transmitMessage(peer *peer, message *raftpb.Message) {
+	lane := getLane(message)
+	f := frame{frameType: frameMessage, message: message}
+	if raft.IsResponseMsg(message.GetType()) {
+		n.sendFrame(cmp.Or(peer.links[lane].accepted, peer.links[laneControl].accepted), peer.id, f)
+		return
+	}
+	isSent := n.sendRequest(peer, lane, f)
+	if !isSent && lane == laneAppend {
+		n.raft.ReportUnreachable(peer.id)
+	}
+}
+
+// recordFrame takes what the header of f says about peer, and what its arrival on conn says about the links.
+func (n *network) recordFrame(conn transport.Conn, peer *peer, f *frame) {
+	peer.wasHeard = true
+	peer.lastHeardTick = n.tickCount
+	peer.flags = f.flags
+	peer.appliedIndex = f.appliedIndex
+	if f.hasSenderState() {
+		peer.state = f.sender
+		peer.wallOffset = time.Duration(f.sender.wallTime)*time.Millisecond - n.now()
+	}
+	for lane := range peer.links {
+		link := &peer.links[lane]
+		link.nextDialTime = 0
+		if link.dialed == conn {
+			link.wasAnswered = true
+			link.waitingSinceTick = 0
+		}
+	}
+	if f.frameType == frameMessage && !raft.IsResponseMsg(f.message.GetType()) {
+		peer.links[getLane(f.message)].accepted = conn
+	}
+}
+
+// handleClose forgets conn if it belongs to peer. It reports whether a control request may have been lost.
+func (n *network) handleClose(peer *peer, conn transport.Conn) (hasLostRequest bool) {
+	for lane := range laneCount {
+		link := &peer.links[lane]
+		switch conn {
+		case link.dialed:
+			hasLostRequest = lane == laneControl && link.wasAnswered
+			n.handleDialedClose(peer, lane)
+		case link.accepted:
+			link.accepted = nil
+			// An append that arrives after the control connection closed restores the leader, so
+			// the close of the append connection counts again.
+			if peer.id == n.raft.LeaderID && peer.links[laneControl].accepted == nil {
+				n.forgetLeader("its connection closed")
+			}
+		}
+	}
+	return hasLostRequest
+}
+
+func (n *network) handleDialedClose(peer *peer, lane lane) {
+	if lane == laneControl && !peer.links[lane].wasAnswered {
+		peer.addressSource = (peer.addressSource + 1) % addressSourceCount
+	}
+	peer.links[lane] = link{accepted: peer.links[lane].accepted, nextDialTime: n.now() + redialInterval}
+	if lane == laneAppend && n.raft.IsStarted() {
+		n.raft.ReportUnreachable(peer.id)
+	}
+}
+
+func (n *network) closeUnresponsiveConnections() {
+	for _, peer := range n.peers.all {
+		for lane, link := range peer.links {
+			if link.waitingSinceTick != 0 && n.tickCount-link.waitingSinceTick >= responseTimeoutTicks[lane] {
+				link.dialed.Close()
+			}
+		}
+	}
+}
+
+func (p *peer) closeLinks() {
+	for _, link := range p.links {
+		for _, conn := range []transport.Conn{link.dialed, link.accepted} {
+			if conn != nil {
+				conn.Close()
+			}
+		}
+	}
+}

@@ -1,0 +1,137 @@
+package replication
+
+import (
+	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/recovery"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// leaderlessQueryTicks is how often a replica without a leader asks for the newest membership.
+const leaderlessQueryTicks = 5
+
+// recoverer exchanges the queries and replies of package recovery, and starts Raft.
+type recoverer struct {
+	*core
+	peers        *peerSet
+	network      *network
+	health       *health
+	writer       *logWriter
+	reconfigurer *reconfigurer
+	campaigner   *campaigner
+	leader       *leader
+
+	// nonce distinguishes the replies to this start from those to an earlier one.
+	nonce uint64
+}
+
+func getReportedLog(report *pb.PeerReport) statemachine.EntryID {
+	return statemachine.EntryID{Index: report.GetLastIndex(), Term: report.GetLastTerm()}
+}
+
+func (r *recoverer) newReport(nonce uint64) *pb.PeerReport {
+	return &pb.PeerReport{
+		Nonce: nonce, Address: r.config.Address, Term: r.raft.Term, LastIndex: r.raft.Last.Index, LastTerm: r.raft.Last.Term,
+		Incomplete: r.recovery.IsIncomplete(), Joined: r.raft.IsStarted(), Leader: r.isLeader(),
+	}
+}
+
+func (r *recoverer) sendQuery(peer *peer) {
+	r.network.sendRequest(peer, laneControl, frame{frameType: frameQuery, report: r.newReport(r.nonce)})
+}
+
+// sendReply includes the newest configuration. Without it, a replica that was restored to a disk from
+// before a promotion would not ask the promoted voter, which may hold the only copy of a write.
+func (r *recoverer) sendReply(conn transport.Conn, to, nonce uint64) {
+	r.reconfigurer.learnFromLog()
+	report := r.newReport(nonce)
+	if r.newestMembership.Index > 0 {
+		report.Membership = r.newestMembership
+	}
+	r.network.sendFrame(conn, to, frame{frameType: frameReply, report: report})
+}
+
+func (r *recoverer) tick() {
+	isLeaderless := r.raft.LeaderID == 0
+	if r.recovery.IsSuspect() || (isLeaderless && r.tickCount%leaderlessQueryTicks == 0) {
+		r.advance()
+	}
+	r.tryEndDeclaration()
+}
+
+// advance joins if possible, and queries every peer.
+func (r *recoverer) advance() {
+	r.reconfigurer.learnFromLog()
+	r.tryJoin()
+	if !r.isRemoved(r.id) {
+		for _, peer := range r.peers.all {
+			r.sendQuery(peer)
+		}
+	}
+}
+
+func (r *recoverer) handleQuery(conn transport.Conn, peer *peer, query *pb.PeerReport) {
+	if query.Address != "" && query.Address != peer.getAddress() {
+		peer.preferAddress(addressAnnounced, query.Address)
+	}
+	r.sendReply(conn, peer.id, query.Nonce)
+	if r.recovery.IsSuspect() && peer.lastReply == nil && peer.links[laneControl].dialed == nil {
+		r.sendQuery(peer) // The peer has just started.
+	}
+	if query.Joined && membership.FindMember(r.membership.Members, peer.id) != nil {
+		r.leader.renewTerm(query.Term)
+	}
+}
+
+func (r *recoverer) handleReply(peer *peer, report *pb.PeerReport) {
+	knownMembership := r.newestMembership
+	if report.GetMembership().GetGroup() == r.config.Group {
+		r.reconfigurer.learn(report.Membership)
+	}
+	if report.Nonce != r.nonce {
+		return
+	}
+	peer.lastReply = report
+	r.recovery.RecordReply(peer.id, recovery.Reply{
+		Term: report.Term, Log: getReportedLog(report), IsIncomplete: report.Incomplete, IsSuspect: peer.flags&flagSuspect != 0,
+	})
+	if r.raft.IsStarted() {
+		return
+	}
+	r.tryJoin()
+	if r.raft.IsStarted() || r.newestMembership != knownMembership {
+		r.advance()
+	}
+}
+
+func (r *recoverer) tryJoin() {
+	if !r.raft.IsStarted() && r.recovery.CanJoin(r.newestMembership) {
+		r.join()
+	}
+}
+
+func (r *recoverer) join() {
+	term := r.recovery.Join(r.newestMembership, r.raft.Term, r.raft.Last)
+	r.logger.Info("joining as a suspect", "start_term", term, "last_index", r.raft.Last.Index,
+		"incomplete", r.recovery.IsIncomplete())
+	write, err := r.raft.Start(term, r.applied.Index, r.membership)
+	if err != nil {
+		panic(fatalError{err})
+	}
+	r.writer.enqueue(write)
+	r.campaigner.handleRoleChange()
+}
+
+// handleApplied follows each advance of the state machine.
+func (r *recoverer) handleApplied() {
+	if !r.recovery.RecordApplied(r.applied.Term) {
+		return
+	}
+	r.logger.Info("caught up", "term", r.applied.Term, "applied_index", r.applied.Index)
+	r.statusChanged = true
+	r.writer.advance() // It stores that the replica is complete.
+	if leader := r.peers.find(r.raft.LeaderID); leader != nil {
+		r.sendQuery(leader) // Its header tells the leader at once.
+	}
+}

@@ -1,0 +1,123 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/recovery"
+)
+
+// A replica logs a wait that needs an operator once it has lasted firstWaitLogTicks, and then repeatedly.
+const (
+	firstWaitLogTicks = 20
+	waitLogTicks      = 300
+)
+
+// Wait says why a replica does not serve. It is the zero value for one that has caught up with a leader.
+type Wait struct {
+	// Reason is for operators. If NeedsOperator, it names the command that ends the wait.
+	Reason string
+	// NeedsOperator is true if the wait lasts until a member returns or an operator acts.
+	NeedsOperator bool
+	// Names holds the members that the replica waits for.
+	Names []string
+}
+
+// waitReporter describes what a replica waits for.
+type waitReporter struct {
+	*core
+	peers *peerSet
+	clock groupClock
+	// blockedTickCount is the number of consecutive ticks at which the wait needed an operator.
+	blockedTickCount int64
+}
+
+func (w *waitReporter) tick() {
+	wait := w.describeWait()
+	if !wait.NeedsOperator {
+		w.blockedTickCount = 0
+		return
+	}
+	w.blockedTickCount++
+	if w.blockedTickCount%waitLogTicks == firstWaitLogTicks {
+		w.logger.Warn("the group has no leader", "reason", wait.Reason)
+	}
+}
+
+func (w *waitReporter) describeWait() Wait {
+	newest := w.newestMembership
+	isSuspect := w.recovery.IsSuspect()
+	switch {
+	case w.isRemoved(w.id):
+		return Wait{Reason: "the group has removed this replica"}
+	case w.raft.LeaderID != 0 && w.isCatchingUp():
+		return Wait{Reason: "catching up with the leader"}
+	case w.raft.LeaderID != 0:
+		return Wait{}
+	case newest.Index == 0:
+		return w.requireForce("no reachable member has the group's data; start one that has")
+	case isSuspect && w.recovery.HasLostQuorum(newest):
+		return w.requireForce("a majority of the replicas have lost their data; restore their disks")
+	case isSuspect && recovery.LacksWitness(newest):
+		return w.requireForce("the only member after a forced recovery has restarted; connect it to any later members")
+	}
+	if missingIDs := w.listMissingIDs(); len(missingIDs) > 0 {
+		return w.describeMissing(missingIDs)
+	}
+	if w.clock.awaitsSource() {
+		return Wait{Reason: "waiting for the cluster time"}
+	}
+	return Wait{Reason: "waiting for a leader"}
+}
+
+func (w *waitReporter) requireForce(reason string) Wait {
+	group := "catalog"
+	if w.config.Group != 0 {
+		group = fmt.Sprint(w.config.Group)
+	}
+	reason = fmt.Sprintf(`%s, or force a recovery, which may lose writes: "hollowbrook node force-recover %s"`, reason, group)
+	return Wait{Reason: reason, NeedsOperator: true}
+}
+
+// listMissingIDs returns the members whose absence keeps this replica from electing a leader.
+func (w *waitReporter) listMissingIDs() []uint64 {
+	acting := w.recovery.GetActingMembership(w.newestMembership)
+	isPresent := func(id uint64) bool { return id == w.id || w.peers.isReachable(id) }
+	var ids []uint64
+	if !membership.IsQuorum(acting, isPresent) {
+		ids = slices.DeleteFunc(membership.ListVoters(acting), isPresent)
+	}
+	if w.recovery.IsSuspect() {
+		ids = append(ids, w.recovery.ListUnanswered(w.newestMembership)...)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+func (w *waitReporter) describeMissing(ids []uint64) Wait {
+	newest := w.newestMembership
+	var names []string
+	for _, id := range ids {
+		names = append(names, membership.FindMember(newest.Members, id).GetName())
+	}
+	reason := fmt.Sprintf("waiting for %s, which may hold acknowledged writes; start it", strings.Join(names, " and "))
+	if len(names) > 1 {
+		reason = strings.TrimSuffix(reason, "it") + "them"
+	}
+	// A declaration needs a majority of the members to be present with their data.
+	isIntact := func(id uint64) bool {
+		if id == w.id {
+			return !w.recovery.IsIncomplete()
+		}
+		return w.peers.isReachable(id) && !w.peers.find(id).lastReply.GetIncomplete()
+	}
+	wait := w.requireForce(reason)
+	if !newest.Forced && membership.IsMajority(membership.ListFullMembers(newest), isIntact) {
+		wait.Reason = fmt.Sprintf(`%s, or if the data there is gone for good, run "hollowbrook node declare-lost %s"`,
+			reason, strings.Join(names, " "))
+	}
+	wait.Names = names
+	return wait
+}
