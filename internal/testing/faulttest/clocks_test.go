@@ -4,6 +4,7 @@ package faulttest
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,9 +26,14 @@ func (c *cluster) setClockOffsets(machines []*machine, offset time.Duration) {
 	forEach(machines, func(m *machine) { m.setClockOffset(offset) })
 }
 
-// jumpClocks moves the wall clocks of machines by a day. They are right again at the next restart of
-// any process: a restart of everything under wrong clocks is outside the promises.
+// jumpClocks moves the wall clocks of machines by a day, for up to two seconds. A group that starts under
+// wrong clocks may take them for an outage, so each group must have a leader, and with it the time.
 func (f *faultInjector) jumpClocks(machines []*machine) {
+	for group := range keyspace.GroupID(len(f.groups)) {
+		if f.findLeader(group) == nil {
+			return
+		}
+	}
 	offset := drawElement(f.cluster, []time.Duration{day, -day})
 	f.trace("clock jump of %s on %v", offset, getNames(machines))
 	forEach(machines, func(m *machine) { m.process.ClockOffset += offset })
@@ -108,6 +114,14 @@ func TestWrongClocksExpireNothingEarlyAndDoNotStopExpiry(t *testing.T) {
 		"a group restarts": func(c *cluster, offset time.Duration) {
 			c.restartUnderClockOffset(c.groups[sourceGroup], offset)
 		},
+		"a group restarts and hears late from the catalog": func(c *cluster, offset time.Duration) {
+			c.block(c.endpoints, getNames(c.groups[sourceGroup]))
+			c.world.After(500*time.Millisecond, c.world.Heal)
+			forEach(c.groups[sourceGroup], (*machine).kill)
+			c.setClockOffsets(c.groups[sourceGroup], offset)
+			forEach(c.groups[sourceGroup], (*machine).start)
+			c.clients[0].isFound(heldKeys[0])
+		},
 		"the catalog and a group restart": func(c *cluster, offset time.Duration) {
 			c.restartUnderClockOffset(c.machines[:6], offset)
 		},
@@ -162,12 +176,21 @@ func TestWrongTimeOfOneGroupReachesNoOther(t *testing.T) {
 	c.restartOnOwnClocks(sourceGroup, day)
 	require.False(t, client.isFound(heldKeys[0]))
 	c.world.Intercept = nil
-	c.restartUnderClockOffset(c.groups[keyspace.CatalogGroup], 0)
+	c.restartUnderClockOffset(slices.Concat(c.groups[keyspace.CatalogGroup], c.groups[targetGroup]), 0)
 	require.True(t, client.isFound(heldKeys[1]))
 
 	c.operator.commitChange(newSplit(newCut("m", targetGroup)))
 	c.waitForPhase(pb.HandoffReport_CANCELLED)
 	require.True(t, client.isFound(heldKeys[1]))
+	c.verify()
+}
+
+// The source's log time is then a day ahead of the target's, which has no entry with a time.
+func TestRefusedMoveIsCancelledAfterTheTimeStepsBack(t *testing.T) {
+	c, _ := startWithValue(t, "")
+	c.restartUnderClockOffset(c.machines, -day)
+	c.operator.commitChange(newSplit(newCut(movedKey, targetGroup)))
+	c.waitForPhase(pb.HandoffReport_CANCELLED)
 	c.verify()
 }
 
