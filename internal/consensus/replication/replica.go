@@ -67,7 +67,9 @@ func (r *Replica) NotifyProposal() { r.proposals.notifySource() }
 // ReadBarrier calls done once a quorum round that started after this call has confirmed that this
 // replica led in term, and the state machine has applied all that was committed before the call.
 // Concurrent calls share a round. err matches ErrNotLeader or ErrOverloaded.
-func (r *Replica) ReadBarrier(done func(term uint64, err error)) { r.inbox.addRead(readCallback{done: done}) }
+func (r *Replica) ReadBarrier(done func(term uint64, err error)) {
+	r.inbox.addRead(readCallback{done: done})
+}
 
 // ConfirmTerm is ReadBarrier without the wait for the state machine. done must not block. Successful calls
 // complete in order.
