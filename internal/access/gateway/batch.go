@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/maphash"
@@ -23,8 +24,6 @@ const (
 	smallValueSize = 1 << 10
 	// maxValueBufferSize bounds a buffer that the smaller values share.
 	maxValueBufferSize = 64 << 10
-	// maxBatchValueBytes is the size of a batch's values beyond which it defers its gets.
-	maxBatchValueBytes = 32 << 20
 	minKeyTableSize    = 16
 )
 
@@ -54,19 +53,17 @@ type step struct {
 	chainValueCount int
 	isChainStart    bool
 	isWrite         bool
-	// isArrayElement is set if MGET needs the result.
-	isArrayElement bool
 	// isDeferrable is set for a get that may run again later, because nothing is ordered after it.
 	isDeferrable bool
-	// isValueMoved is set once the output has taken over the memory of the value.
-	isValueMoved bool
+	// sharedCount is the number of other steps that still need this step's result for their replies.
+	sharedCount int
 
 	// isFinished publishes the result, after which a later batch may use the key.
 	isFinished  atomic.Bool
 	result      wire.Result
 	err         error
 	clusterTime int64
-	// deferredSize, unless 0, is the size of a value that was dropped for lack of memory.
+	// deferredSize, unless 0, is the size of a value that the get must fetch again, with memory reserved.
 	deferredSize int
 }
 
@@ -85,6 +82,7 @@ type batch struct {
 	submitTime  time.Duration
 	// replyIndex and literalStart are the first step and the first literal that are not in the output.
 	replyIndex, literalStart int
+	largestValueSize         int
 	// isDetached is set once no step refers to the connection's input.
 	isDetached bool
 
@@ -146,10 +144,9 @@ func (b *batch) growKeyTable() {
 
 func returnsValue(operation *wire.Operation) bool { return operation.Flags&wire.FlagOmitValues == 0 }
 
-// addStep appends operation to the chain of its key, and returns the step that will have its result.
-// It returns nil if the chain is full. A get that directly follows another get shares its result,
-// which keeps a pipeline of reads out of the log.
-func (b *batch) addStep(operation *wire.Operation, reply replyFunc) *step {
+// addStep appends operation to the chain of its key, unless that is full. A get that directly follows
+// another get shares its result, which keeps a pipeline of reads out of the log.
+func (b *batch) addStep(operation *wire.Operation, reply replyFunc) (isAdded bool) {
 	if 2*len(b.steps) >= len(b.lastByKey) {
 		b.growKeyTable()
 	}
@@ -168,10 +165,11 @@ func (b *batch) addStep(operation *wire.Operation, reply replyFunc) *step {
 		chainValueCount += last.chainValueCount
 		switch {
 		case chainValueCount > wire.MaxChainValueCount:
-			return nil
+			return false
 		case isShared:
 			last.operation.Flags &= operation.Flags // Omits the value only if no step needs it.
 			last.chainValueCount = chainValueCount
+			last.sharedCount++
 			source = last.source
 		default:
 			last.next = index
@@ -184,7 +182,7 @@ func (b *batch) addStep(operation *wire.Operation, reply replyFunc) *step {
 		operation: *operation, keyHash: keyHash, reply: reply, literalEnd: len(b.literals.Buffer), source: source,
 		chainValueCount: chainValueCount, isChainStart: isChainStart, isWrite: operation.Opcode.IsWrite(),
 	})
-	return &b.steps[source]
+	return true
 }
 
 // submitChain submits the chain that starts at step first. Unless it is nil, refusal fails it instead.
@@ -214,7 +212,11 @@ func (b *batch) storeResult(token uint64, result *wire.Result, err error) {
 	s := &b.steps[b.stepByToken[token]]
 	s.err = err
 	isDeferred := false
-	if err == nil {
+	if err == nil && result.Status == wire.StatusValueTooLarge {
+		size, _ := binary.Uvarint(result.Value)
+		s.deferredSize = max(int(size), 1)
+		isDeferred = true
+	} else if err == nil {
 		s.result = *result
 		s.clusterTime = b.connection.engine.GetClusterTime()
 		var isStored bool
@@ -272,7 +274,7 @@ func (b *batch) reserveValueBytes(s *step, valueSize, size int) bool {
 	case valueSize <= smallValueSize:
 		memory.Add(size)
 	case s.isDeferrable:
-		isReserved = b.valueBytes.Load() < maxBatchValueBytes && memory.Reserve(size, budget.Optional)
+		isReserved = memory.Reserve(size, budget.Optional)
 	case s.isWrite:
 		isReserved = memory.Reserve(size, budget.Essential)
 	default:

@@ -50,8 +50,10 @@ type connection struct {
 	// busyKeys has the last step on each key that was unfinished when its batch stalled, by key hash.
 	busyKeys   map[uint64]*step
 	valueLimit int
-	chain      []wire.Operation
-	keyCounter keyCounter
+	// largestValueSize is that of the last batch that returned values.
+	largestValueSize int
+	chain            []wire.Operation
+	keyCounter       keyCounter
 	// progress is signalled when a batch finishes.
 	progress chan struct{}
 	timer    *time.Timer

@@ -38,9 +38,7 @@ func runMultiGet(c *connection, arguments [][]byte) {
 	keyCount := len(keys)
 	reply := func(c *connection, s *step) { c.replyArrayElement(s, keyCount) }
 	for _, key := range keys {
-		if s := c.queueOperation(&wire.Operation{Opcode: wire.OpGet, Key: key}, reply); s != nil {
-			s.isArrayElement = true
-		}
+		c.queueOperation(&wire.Operation{Opcode: wire.OpGet, Key: key}, reply)
 	}
 }
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,13 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 )
+
+func measureLiveHeap() uint64 {
+	runtime.GC()
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return stats.HeapAlloc
+}
 
 // The values are larger in total than the budget, and follow small ones, which lengthen the batches.
 func TestLargeValuesStayWithinTheBudget(t *testing.T) {
@@ -43,6 +51,9 @@ func TestLargeValuesStayWithinTheBudget(t *testing.T) {
 	time.Sleep(2 * retentionTime) // The replies are not read yet.
 	for index := range keys {
 		require.True(t, c.readReply() == "$1048576\r\n"+getValue(index)+"\r\n", "key %d", index)
+		if index == keyCount*3/4 {
+			require.Less(t, measureLiveHeap(), uint64(MinMemoryBytes), "values that were written are freed")
+		}
 	}
 	lengthenBatches()
 	c.requireReplies("PING", `\+PONG`, "MGET "+strings.Join(keys, " "), "-ERR not applied: overloaded.*", "PING", `\+PONG`)

@@ -30,7 +30,7 @@ const (
 type output struct {
 	resp.Writer
 	segments [][]byte
-	// segmentBytes is the memory of the segments. A value that appears twice counts once.
+	// segmentBytes is the memory of the segments, without the values that a batch still holds.
 	segmentBytes int
 	array        openArray
 
@@ -60,10 +60,8 @@ func (o *output) endSegment() {
 	o.Buffer = nil
 }
 
-// writeValue writes the value of s, a step of the first batch in the queue.
-func (c *connection) writeValue(s *step) {
-	o := &c.output
-	value := s.result.Value
+// writeValue writes a bulk string. A large value must stay unchanged until the output is written.
+func (o *output) writeValue(value []byte) {
 	if len(value) < largeValueSize {
 		o.WriteBulk(value)
 		return
@@ -72,12 +70,6 @@ func (c *connection) writeValue(s *step) {
 	o.endSegment()
 	o.segments = append(o.segments, value)
 	o.Buffer = append(o.Buffer, "\r\n"...)
-	if !s.isValueMoved {
-		s.isValueMoved = true
-		c.queue[0].valueBytes.Add(-int64(len(value)))
-		c.chargedBytes += len(value)
-		o.segmentBytes += len(value)
-	}
 }
 
 func (c *connection) beginArray(elementCount int) {
@@ -118,7 +110,7 @@ func (c *connection) limitOutput() {
 // writeOutput writes the replies that are ready.
 func (c *connection) writeOutput() {
 	o := &c.output
-	if len(o.Buffer) == 0 || o.array.remainingCount > 0 && !c.broken {
+	if len(o.Buffer)+o.segmentBytes == 0 || o.array.remainingCount > 0 && !c.broken {
 		return
 	}
 	c.settleMemory()

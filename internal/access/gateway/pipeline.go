@@ -13,6 +13,7 @@ import (
 
 // The sizes of values are unknown until they arrive. So the number of operations in a batch that
 // return a value adapts: it aims at targetValueBytes, and at most doubles from batch to batch.
+// getValueSizeLimit bounds the error of that estimate.
 const (
 	initialValueLimit = 32
 	maxValueLimit     = 256
@@ -49,23 +50,18 @@ func (c *connection) reply() *resp.Writer {
 func (c *connection) replyError(message string) { c.reply().WriteError(message) }
 
 // queueOperation adds operation to the batch, after running the batch if it is full. The byte slices
-// of operation must stay valid until runBatch returns. The result, unless nil, is the step that will
-// have the operation's result, and is valid until the next call.
-func (c *connection) queueOperation(operation *wire.Operation, reply replyFunc) *step {
+// of operation must stay valid until runBatch returns.
+func (c *connection) queueOperation(operation *wire.Operation, reply replyFunc) {
 	if err := operation.Validate(); err != nil {
 		c.replyNotApplied(err)
-		return nil
+		return
 	}
 	if c.isBatchFull(operation) {
 		c.runBatch()
 	}
-	for !c.broken {
-		if s := c.batch.addStep(operation, reply); s != nil {
-			return s
-		}
+	for !c.broken && !c.batch.addStep(operation, reply) {
 		c.runBatch()
 	}
-	return nil
 }
 
 func (c *connection) isBatchFull(next *wire.Operation) bool {
@@ -119,13 +115,17 @@ func (c *connection) submitBatch(b *batch) {
 	isExpired := deadline-b.submitTime < c.server.config.Timeout/16
 	b.stepByToken = slices.Grow(b.stepByToken[:0], len(b.steps))[:len(b.steps)]
 	b.pendingCount.Store(1)
+	valueSizeLimit := c.getValueSizeLimit(b)
 	token := 0
 	for index := range b.steps {
 		s := &b.steps[index]
 		if !s.isChainStart {
 			continue
 		}
-		s.isDeferrable = s.operation.Opcode == wire.OpGet && s.next == 0 && !s.isArrayElement
+		s.isDeferrable = s.operation.Opcode == wire.OpGet && s.next == 0
+		if s.isDeferrable {
+			s.operation.Limit = valueSizeLimit
+		}
 		var refusal error
 		if c.isKeyBusy(s) {
 			refusal = errKeyBusy
@@ -135,6 +135,15 @@ func (c *connection) submitBatch(b *batch) {
 		token = b.submitChain(index, deadline, refusal, token)
 	}
 	b.pendingCount.Add(-1)
+}
+
+// getValueSizeLimit returns the size above which the groups withhold the values that b reads. The gateway
+// then knows their sizes, and fetches them as memory and the client's reading allow.
+func (c *connection) getValueSizeLimit(b *batch) uint32 {
+	if c.server.budget.IsShort() {
+		return smallValueSize
+	}
+	return uint32(max(wire.MaxValueSize/max(b.valueCount, 1), 2*c.largestValueSize))
 }
 
 // isKeyBusy reports whether an earlier batch has an unfinished operation on the key of s.
@@ -258,6 +267,7 @@ func (c *connection) writeReplies(b *batch) (isComplete bool) {
 		c.output.Buffer = append(c.output.Buffer, b.literals.Buffer[b.literalStart:s.literalEnd]...)
 		b.literalStart = s.literalEnd
 		s.reply(c, source)
+		c.releaseValue(b, source)
 	}
 	if literals := b.literals.Buffer[b.literalStart:]; len(literals) > 0 {
 		c.limitOutput()
@@ -266,48 +276,73 @@ func (c *connection) writeReplies(b *batch) (isComplete bool) {
 	return true
 }
 
+// releaseValue follows each reply from the result of s. After the last, the output owns a large value.
+func (c *connection) releaseValue(b *batch, s *step) {
+	size := len(s.result.Value)
+	b.largestValueSize = max(b.largestValueSize, size)
+	s.sharedCount--
+	if s.sharedCount < 0 && size >= largeValueSize {
+		s.result.Value = nil
+		b.valueBytes.Add(-int64(size))
+		c.chargedBytes += size
+		c.output.segmentBytes += size
+	}
+}
+
 // repeatDeferredGets frees the output, and submits the next deferred gets of b with memory reserved
-// for their values. They have a new timeout, because it was the client that they waited for.
+// for their values.
 func (c *connection) repeatDeferredGets(b *batch) {
 	c.writeOutput()
-	size := b.steps[b.replyIndex].deferredSize
+	first := b.steps[b.replyIndex].source
+	indexes := []int{first}
 	var refusal error
-	if !c.waitForMemory(size, getLevel(size)) {
-		refusal = &dispatch.Error{Cause: errNoMemory}
-		size = 0
-	}
-	indexes := []int{b.replyIndex}
-	for index := b.replyIndex + 1; index < len(b.steps) && size < targetValueBytes; index++ {
-		deferredSize := b.steps[index].deferredSize
-		if deferredSize == 0 {
-			continue
-		}
-		if refusal == nil {
+	if size := b.steps[first].deferredSize; c.reserveDeferredValue(size) {
+		for index := first + 1; index < len(b.steps) && size < targetValueBytes; index++ {
+			deferredSize := b.steps[index].deferredSize
+			if deferredSize == 0 {
+				continue
+			}
 			if !c.server.budget.Reserve(deferredSize, budget.Optional) {
 				break
 			}
 			size += deferredSize
+			indexes = append(indexes, index)
 		}
-		indexes = append(indexes, index)
+		b.valueBytes.Add(int64(size))
+		b.reservedBytes += size
+	} else {
+		refusal = &dispatch.Error{Cause: errNoMemory}
 	}
-	b.valueBytes.Add(int64(size))
-	b.reservedBytes += size
 	b.submitTime = c.server.platform.Monotonic()
+	deadline := c.arrivals.getDeadline(b.submitTime, c.server.config.Timeout)
 	b.pendingCount.Store(1)
 	for token, index := range indexes {
-		b.steps[index].deferredSize = 0
-		b.steps[index].isDeferrable = false
-		b.submitChain(index, b.submitTime+c.server.config.Timeout, refusal, token)
+		s := &b.steps[index]
+		s.deferredSize = 0
+		s.isDeferrable = false
+		s.operation.Limit = 0
+		b.submitChain(index, deadline, refusal, token)
 	}
 	b.pendingCount.Add(-1)
 }
 
+func (c *connection) reserveDeferredValue(size int) bool {
+	switch array := &c.output.array; {
+	case array.remainingCount == 0:
+		return c.waitForMemory(size, getLevel(size))
+	case array.hasFailed:
+		return false
+	case c.output.segmentBytes < targetValueBytes:
+		return c.waitForMemory(size, getLevel(size))
+	default:
+		// Several large replies of MGET would wait for each other. One that fails frees its memory.
+		return c.server.budget.Reserve(size, getLevel(size))
+	}
+}
+
 func (c *connection) retireBatch(b *batch) {
-	largestSize := 1
-	for index := range b.steps {
-		s := &b.steps[index]
-		largestSize = max(largestSize, len(s.result.Value))
-		if b.isDetached && c.busyKeys[s.keyHash] == s {
+	for index := 0; b.isDetached && index < len(b.steps); index++ {
+		if s := &b.steps[index]; c.busyKeys[s.keyHash] == s {
 			delete(c.busyKeys, s.keyHash)
 		}
 	}
@@ -315,7 +350,8 @@ func (c *connection) retireBatch(b *batch) {
 		c.busyKeys = nil
 	}
 	if b.valueCount > 0 {
-		c.valueLimit = min(2*c.valueLimit, maxValueLimit, max(targetValueBytes/largestSize, 1))
+		c.largestValueSize = b.largestValueSize
+		c.valueLimit = min(2*c.valueLimit, maxValueLimit, max(targetValueBytes/max(b.largestValueSize, 1), 1))
 	}
 	if len(b.steps) > 0 {
 		c.server.metrics.batchSeconds.Observe(c.getAge(b).Seconds())

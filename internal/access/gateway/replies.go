@@ -67,7 +67,7 @@ func replyValue(c *connection, s *step) {
 	case !s.result.Found:
 		c.output.WriteNull()
 	default:
-		c.writeValue(s)
+		c.output.writeValue(s.result.Value)
 	}
 }
 

@@ -72,7 +72,8 @@ func runScan(c *connection, arguments [][]byte) {
 		c.replyError(problem)
 		return
 	}
-	span := keyspace.PrefixSpan(getLiteralPrefix(options.pattern)).Intersect(keyspace.Span{Start: []byte(position.resumeKey)})
+	span := keyspace.PrefixSpan(getLiteralPrefix(options.pattern))
+	span = span.Intersect(keyspace.Span{Start: []byte(position.resumeKey)})
 	if span.IsEmpty() || options.isOtherType {
 		writeScanReply(c.reply(), 0, nil)
 		return

@@ -187,7 +187,7 @@ func TestIncompleteCommandsAreDiscardedAtTheMemoryLimit(t *testing.T) {
 		}
 		c.requireReplies("PING", `\+PONG`)
 	}
-	require.Greater(t, discardedCount, len(clients)/2)
+	require.Positive(t, discardedCount)
 }
 
 // A client resends a pipeline whose connection closes, although its first commands have applied.

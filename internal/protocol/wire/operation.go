@@ -113,7 +113,8 @@ type Options struct {
 	Delta      int64
 	LowerBound int64
 	UpperBound int64
-	Limit      uint32
+	// Limit bounds the keys of a scan. For a get it is 0, or a size beyond which the group may withhold the value.
+	Limit uint32
 	// AttemptAge accompanies IdempotencyKey: the milliseconds since the caller's first attempt began, or 0
 	// if the caller has not stated it. It is an age because the caller's clock may differ from log time.
 	AttemptAge     uint32

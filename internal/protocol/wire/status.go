@@ -44,6 +44,8 @@ const (
 	StatusRetentionExceeded
 	// StatusWrongGroup: the node is no replica of Request.Group, so the client's address is stale.
 	StatusWrongGroup
+	// StatusValueTooLarge: the value exceeds the get's Limit. Value is its size, as an unsigned varint.
+	StatusValueTooLarge
 
 	// StatusCount exceeds every status. A result's encoding has room for 32.
 	StatusCount
@@ -69,6 +71,7 @@ var statusTable = [StatusCount]struct {
 	StatusIdempotencyMismatch: {"idempotency_mismatch", true},
 	StatusRetentionExceeded:   {"retention_exceeded", true},
 	StatusWrongGroup:          {"wrong_group", false},
+	StatusValueTooLarge:       {"value_too_large", true},
 }
 
 // IsKnown reports whether this build defines the status.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -119,6 +120,10 @@ func (r *reader) answerGet(get *wire.Operation, encoded []byte, record *cache.Re
 			return
 		}
 		describeRecord(&result, record, get.Flags)
+	}
+	if size := len(result.Value); get.Limit != 0 && size > int(get.Limit) {
+		result.Status = wire.StatusValueTooLarge
+		result.Value = binary.AppendUvarint(nil, uint64(size))
 	}
 	r.outcome.Results = result.Append(r.outcome.Results)
 }
