@@ -74,7 +74,7 @@ start_all() {
     local replica=(--name "$name" --host "$host" --insecure --data-dir "$FLEET_DATA/$name" --listen "$listen_host:$port" --advertise "$host:$port")
     case $role in
     catalog) set -- catalog "${replica[@]}" ;;
-    storage) set -- node "${replica[@]}" --reads-share-writes --capacity-limit "$(scale_rate "$capacity_limit")" ;;
+    storage) set -- node "${replica[@]}" --capacity-limit "$(scale_rate "$capacity_limit")" ;;
     generator) set -- gateway --listen "$local_host:6379" --relay "$local_host:$port" --linger "$linger" ;;
     esac
     spawn_process "$name" "$hollowbrook" "$@" --http "$local_host:$((port + 1000))"

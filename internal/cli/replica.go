@@ -105,7 +105,6 @@ func newNodeCommand() *cobra.Command {
 	}
 	flags := addReplicaFlags(command, "127.0.0.1:7200")
 	memoryMiB := command.Flags().Int64("memory-mib", node.DefaultMemoryBudget>>20, "memory budget in MiB")
-	readsShareWrites := command.Flags().Bool("reads-share-writes", false, "confirm reads by the next write's log entry: fewer packets, but such reads wait for a log sync")
 	capacityLimit := command.Flags().Int("capacity-limit", 0, "artificial limit in operations per second, for tests and demonstrations")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		prepared, config, err := flags.prepareReplica(command, func() int {
@@ -118,7 +117,7 @@ func newNodeCommand() *cobra.Command {
 			return fmt.Errorf("--memory-mib %d is outside [%d, %d]", *memoryMiB, node.MinMemoryBudget>>20, math.MaxInt32)
 		}
 		tuneNodeRuntime(*memoryMiB << 20)
-		running, err := node.Start(node.Config{Config: config, MemoryBudget: *memoryMiB << 20, CapacityLimit: *capacityLimit, ReadsShareWrites: *readsShareWrites})
+		running, err := node.Start(node.Config{Config: config, MemoryBudget: *memoryMiB << 20, CapacityLimit: *capacityLimit})
 		if err != nil {
 			return explainStartError(err)
 		}

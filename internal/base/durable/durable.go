@@ -26,3 +26,10 @@ func SyncDirectory(fs vfs.FS, path string) error {
 	}
 	return errors.Join(directory.Sync(), directory.Close())
 }
+
+func writeAndSyncFile(file vfs.File, data []byte, offset int64) error {
+	if _, err := file.WriteAt(data, offset); err != nil {
+		return err
+	}
+	return file.SyncData()
+}

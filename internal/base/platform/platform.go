@@ -1,7 +1,7 @@
 // Package platform is the clock, random source and task scheduler that protocol code runs on.
 //
 // Protocol code starts no goroutines, and no task waits for another task. The same code therefore
-// runs on goroutines ([New]) and in the seeded, single-threaded simulation of package virtual.
+// runs on goroutines ([New]) and in the seeded, single-threaded simulation of package simworld.
 package platform
 
 import "time"
@@ -30,6 +30,9 @@ type Platform interface {
 type Executor interface {
 	// Submit queues task. It never blocks and never runs task before it returns.
 	Submit(task func())
+	// Run is Submit, except that an idle serial executor may run task on the caller's goroutine. That saves
+	// waking another thread. The caller must hold no lock, and must be able to wait for task.
+	Run(task func())
 	// After submits task once delay has elapsed.
 	After(delay time.Duration, task func()) Timer
 	// Close discards queued and future tasks. It does not wait for a running task, so a task that

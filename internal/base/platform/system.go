@@ -30,47 +30,69 @@ func (system) CPUTime() time.Duration {
 func (s system) NewExecutor(name string) Executor { return s.NewPool(name, 1) }
 
 func (system) NewPool(name string, workerCount int) Executor {
-	pool := &workerPool{}
+	pool := &workerPool{workerCount: workerCount}
 	pool.taskAvailable.L = &pool.mutex
 	for range workerCount {
-		go pprof.Do(context.Background(), pprof.Labels("executor", name), func(context.Context) {
-			for task := pool.takeTask(); task != nil; task = pool.takeTask() {
-				task()
-				if workerCount > 1 {
-					runtime.Gosched() // Workers that occupy every processor would delay the goroutines that feed them.
-				}
-			}
-		})
+		go pprof.Do(context.Background(), pprof.Labels("executor", name), func(context.Context) { pool.runWorker() })
 	}
 	return pool
 }
 
 type workerPool struct {
+	workerCount int
+
 	mutex         sync.Mutex
 	taskAvailable sync.Cond
 	tasks         []func() // The queue is tasks[head:].
 	head          int
-	closed        bool
+	// runningCount includes a task that runs on the goroutine of Run. Invariant: runningCount <= workerCount.
+	runningCount int
+	closed       bool
 }
 
-// takeTask blocks until a task is queued. It returns nil once the pool is closed.
-func (p *workerPool) takeTask() func() {
+func (p *workerPool) runWorker() {
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for p.head == len(p.tasks) && !p.closed {
-		p.taskAvailable.Wait()
+	for !p.closed {
+		if !p.canStartTask() {
+			p.taskAvailable.Wait()
+			continue
+		}
+		task := p.takeTask()
+		p.runningCount++
+		p.mutex.Unlock()
+		task()
+		if p.workerCount > 1 {
+			runtime.Gosched() // Workers that occupy every processor would delay the goroutines that feed them.
+		}
+		p.mutex.Lock()
+		p.runningCount--
 	}
-	if p.closed {
-		return nil
-	}
+	p.mutex.Unlock()
+}
+
+func (p *workerPool) canStartTask() bool {
+	return p.head < len(p.tasks) && p.runningCount < p.workerCount
+}
+
+func (p *workerPool) takeTask() func() {
 	task := p.tasks[p.head]
 	p.head++
 	if 2*p.head >= len(p.tasks) {
 		remaining := copy(p.tasks, p.tasks[p.head:])
 		clear(p.tasks[remaining:])
-		p.tasks, p.head = p.tasks[:remaining], 0
+		p.tasks = p.tasks[:remaining]
+		p.head = 0
 	}
 	return task
+}
+
+// unlockAndWake releases the mutex, and wakes a worker if it could start a task.
+func (p *workerPool) unlockAndWake() {
+	canStart := p.canStartTask()
+	p.mutex.Unlock()
+	if canStart {
+		p.taskAvailable.Signal()
+	}
 }
 
 func (p *workerPool) Submit(task func()) {
@@ -78,14 +100,30 @@ func (p *workerPool) Submit(task func()) {
 	if !p.closed {
 		p.tasks = append(p.tasks, task)
 	}
-	p.mutex.Unlock()
-	p.taskAvailable.Signal()
+	p.unlockAndWake()
+}
+
+func (p *workerPool) Run(task func()) {
+	p.mutex.Lock()
+	isIdle := p.runningCount == 0 && p.head == len(p.tasks)
+	switch {
+	case p.closed:
+	case isIdle && p.workerCount == 1:
+		p.runningCount++
+		p.mutex.Unlock()
+		task()
+		p.mutex.Lock()
+		p.runningCount--
+	default:
+		p.tasks = append(p.tasks, task)
+	}
+	p.unlockAndWake()
 }
 
 func (p *workerPool) After(delay time.Duration, task func()) Timer {
 	timer := &systemTimer{}
 	timer.timer = time.AfterFunc(delay, func() {
-		p.Submit(func() {
+		p.Run(func() {
 			if !timer.stopped.Load() {
 				task()
 			}
@@ -96,7 +134,9 @@ func (p *workerPool) After(delay time.Duration, task func()) Timer {
 
 func (p *workerPool) Close() {
 	p.mutex.Lock()
-	p.closed, p.tasks, p.head = true, nil, 0
+	p.closed = true
+	p.tasks = nil
+	p.head = 0
 	p.mutex.Unlock()
 	p.taskAvailable.Broadcast()
 }

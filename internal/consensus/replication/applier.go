@@ -72,7 +72,7 @@ func (a *applier) runJob(job *applyJob) {
 	case len(job.entries) > 0:
 		a.config.ApplyExecutor.Submit(func() { a.runJob(job) })
 	default:
-		a.submit(func() { a.finishJob(job) })
+		a.runOrSubmit(func() { a.finishJob(job) })
 	}
 }
 

@@ -64,6 +64,9 @@ func (c *core) now() time.Duration { return c.config.Platform.Monotonic() }
 // submit runs task on the Raft executor, unless the replica stops first.
 func (c *core) submit(task func()) { c.executor.Submit(func() { c.runTask(task) }) }
 
+// runOrSubmit is submit for a caller that holds no lock. See [platform.Executor.Run].
+func (c *core) runOrSubmit(task func()) { c.executor.Run(func() { c.runTask(task) }) }
+
 func (c *core) schedule(delay time.Duration, task func()) platform.Timer {
 	return c.executor.After(delay, func() { c.runTask(task) })
 }
@@ -73,7 +76,7 @@ func (c *core) offload(executor platform.Executor, work func() error, done func(
 	executor.Submit(func() {
 		if !c.stopped.Load() {
 			err := work()
-			c.submit(func() { done(err) })
+			c.runOrSubmit(func() { done(err) })
 		}
 	})
 }

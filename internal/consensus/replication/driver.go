@@ -89,7 +89,7 @@ func (h connectionHandler) HandleFrame(conn transport.Conn, kind transport.Kind,
 		return fmt.Errorf("frame for replica %d of group %d reached replica %d of group %d",
 			f.to, f.group, r.id, r.config.Group)
 	}
-	r.submit(func() { r.handleFrame(conn, f) })
+	r.runOrSubmit(func() { r.handleFrame(conn, f) })
 	return nil
 }
 

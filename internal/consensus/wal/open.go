@@ -114,7 +114,7 @@ func (l *Log) loadSegments() error {
 	// failed. Linux marks the pages of a failed sync clean, so only another write makes them durable.
 	lastFile := l.segments[len(l.segments)-1].file
 	lastBatch := contents.Bytes()[lastBatchOffset:l.writeEnd]
-	return errors.Join(writeAndSync(lastFile, lastBatch, lastBatchOffset), l.syncDirectory())
+	return errors.Join(durable.WriteAndSync(lastFile, lastBatch, lastBatchOffset), l.syncDirectory())
 }
 
 func (l *Log) openSegment(sequence uint64) error {

@@ -7,6 +7,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/durable"
 )
 
 const (
@@ -56,13 +58,6 @@ func formatFileName(sequence uint64, suffix string) string {
 
 func (l *Log) getPath(name string) string { return l.options.FS.PathJoin(l.options.Directory, name) }
 
-func writeAndSync(file vfs.File, data []byte, offset int64) error {
-	if _, err := file.WriteAt(data, offset); err != nil {
-		return err
-	}
-	return file.SyncData()
-}
-
 // addSegment syncs the new header before the file gets its segment name, so that an invalid header
 // under that name is always damage.
 func (l *Log) addSegment() error {
@@ -81,7 +76,7 @@ func (l *Log) addSegment() error {
 	_ = file.Preallocate(0, l.options.SegmentBytes) // An optimization; a write reports a lack of space.
 	info, err := file.Stat()
 	if err == nil {
-		err = writeAndSync(file, header.encode(), 0)
+		err = durable.WriteAndSync(file, header.encode(), 0)
 	}
 	if err == nil {
 		err = l.options.FS.Rename(freePath, l.getPath(formatFileName(header.sequence, segmentSuffix)))

@@ -12,6 +12,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/durable"
 )
 
 // ErrDamaged reports that synced data is missing, unreadable or fails its checksum.
@@ -127,7 +129,7 @@ func (l *Log) Write(batch Batch) error {
 	if cap(encoded) <= maxRetainedBufferSize {
 		l.buffer = encoded
 	}
-	if err := writeAndSync(current.file, encoded, l.writeEnd); err != nil {
+	if err := durable.WriteAndSync(current.file, encoded, l.writeEnd); err != nil {
 		return fmt.Errorf("write segment %d of %s: %w", current.header.sequence, l.options.Directory, err)
 	}
 	current.fileSize, l.writeEnd = max(current.fileSize, l.writeEnd+int64(len(encoded))), end

@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/durable"
 )
 
 const testDirectory = "parent/log"
@@ -141,7 +143,7 @@ func readSegment(t testing.TB, fs vfs.FS, sequence uint64) []byte {
 func replaceSegment(t testing.TB, fs vfs.FS, sequence uint64, data []byte) {
 	file, err := fs.Create(getSegmentPath(sequence), vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
-	require.NoError(t, writeAndSync(file, data, 0))
+	require.NoError(t, durable.WriteAndSync(file, data, 0))
 }
 
 // findEnd returns the offset after the last batch.

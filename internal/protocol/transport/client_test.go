@@ -28,12 +28,12 @@ func (s echoServer) HandleFrame(conn Conn, kind Kind, payload []byte) error {
 
 func TestManyClientsGetTheirOwnFrames(t *testing.T) {
 	server := newEchoServer()
-	address := listen(t, NewTCP(RoleNode, nil), server)
-	sizes := []int{1, maxReadAheadSize - frameHeaderSize, 2, maxReadAheadSize + 1, 3}
+	address := listen(t, newSecureTCP(RoleNode), server)
+	sizes := []int{1, minLargeFrameSize - frameHeaderSize, 2, minLargeFrameSize + 1, 3}
 	clients := make([]*recorder, 40)
 	for index := range clients {
 		clients[index] = newRecorder()
-		conn := NewTCP(RoleWrite, nil).Dial(address, clients[index])
+		conn := newSecureTCP(RoleWrite).Dial(address, clients[index])
 		defer conn.Close()
 		for _, size := range sizes {
 			conn.Send(KindData, bytes.Repeat([]byte{byte(index)}, size))
@@ -49,8 +49,8 @@ func TestManyClientsGetTheirOwnFrames(t *testing.T) {
 func TestSlowClientDelaysNoOtherClient(t *testing.T) {
 	const frameCount, frameSize = 32, 1 << 20
 	server, slow, prompt := newEchoServer(), newRecorder(), newRecorder()
-	address := listen(t, NewTCP(RoleNode, nil), server)
-	slowConn := NewTCP(RoleWrite, nil).Dial(address, slow)
+	address := listen(t, newSecureTCP(RoleNode), server)
+	slowConn := newSecureTCP(RoleWrite).Dial(address, slow)
 	slowConn.SetReceiving(false)
 	for index := range frameCount {
 		slowConn.Send(KindData, bytes.Repeat([]byte{byte(index)}, frameSize))
@@ -59,8 +59,8 @@ func TestSlowClientDelaysNoOtherClient(t *testing.T) {
 	slowConn.Send(KindData, []byte("after"))
 	stopped := receive(t, server.stopped)
 	require.Positive(t, stopped.QueuedBytes())
-	for range 16 { // Some share a poller with the slow client.
-		NewTCP(RoleWrite, nil).Dial(address, prompt).Send(KindData, []byte("prompt"))
+	for range 16 {
+		newSecureTCP(RoleWrite).Dial(address, prompt).Send(KindData, []byte("prompt"))
 		require.Equal(t, "prompt", string(receive(t, prompt.frames)))
 	}
 
@@ -84,7 +84,7 @@ type blockingServer struct {
 }
 
 func (s blockingServer) HandleFrame(_ Conn, _ Kind, payload []byte) error {
-	if s.sizes <- len(payload); len(payload) > maxReadAheadSize {
+	if s.sizes <- len(payload); len(payload) > minLargeFrameSize {
 		<-s.permits
 	}
 	return nil
@@ -93,15 +93,15 @@ func (s blockingServer) HandleFrame(_ Conn, _ Kind, payload []byte) error {
 func TestLargeFramesShareABudget(t *testing.T) {
 	const clientCount, budgetCount = 12, largeFrameBudget / MaxClientFrameSize
 	server := blockingServer{newRecorder(), make(chan int, clientCount), make(chan struct{})}
-	address := listen(t, NewTCP(RoleNode, nil), server)
+	address := listen(t, newSecureTCP(RoleNode), server)
 	for range clientCount {
-		NewTCP(RoleWrite, nil).Dial(address, newRecorder()).Send(KindData, make([]byte, MaxClientFrameSize))
+		newSecureTCP(RoleWrite).Dial(address, newRecorder()).Send(KindData, make([]byte, MaxClientFrameSize))
 	}
 	for range budgetCount {
 		require.Equal(t, MaxClientFrameSize, receive(t, server.sizes))
 	}
 	time.Sleep(50 * time.Millisecond)
-	NewTCP(RoleWrite, nil).Dial(address, newRecorder()).Send(KindData, []byte("x"))
+	newSecureTCP(RoleWrite).Dial(address, newRecorder()).Send(KindData, []byte("x"))
 	require.Equal(t, 1, receive(t, server.sizes), "only a small frame passes a full budget")
 	close(server.permits)
 	for range clientCount - budgetCount {
@@ -111,14 +111,14 @@ func TestLargeFramesShareABudget(t *testing.T) {
 
 func TestEitherSideClosesClientConnection(t *testing.T) {
 	server, client := newEchoServer(), newRecorder()
-	address := listen(t, NewTCP(RoleNode, nil), server)
-	NewTCP(RoleWrite, nil).Dial(address, client).Send(KindData, nil)
+	address := listen(t, newSecureTCP(RoleNode), server)
+	newSecureTCP(RoleWrite).Dial(address, client).Send(KindData, nil)
 	receive(t, server.stopped).Close()
 	require.ErrorIs(t, receive(t, server.closed), ErrClosed)
 	require.Error(t, receive(t, client.closed))
 
 	client = newRecorder()
-	conn := NewTCP(RoleWrite, nil).Dial(address, client)
+	conn := newSecureTCP(RoleWrite).Dial(address, client)
 	conn.Send(KindData, []byte("hello"))
 	receive(t, client.frames)
 	conn.Close()

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"io"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
@@ -41,8 +43,9 @@ func (t *TCP) Listen(address string, handler Handler) (io.Closer, error) {
 		return nil, err
 	}
 	listener := &tcpListener{
-		network: t, socket: socket, handler: handler, largeFrames: newLargeFrameReceiver(),
+		network: t, socket: socket, handler: handler, largeFrames: semaphore.NewWeighted(largeFrameBudget),
 		handshakes: connlimit.New(platform.HandshakeDescriptors.Limit(maxHandshakeCount), handshakeEvictionAge),
+		readSlots:  make(chan struct{}, max(runtime.GOMAXPROCS(0)-1, 1)),
 		refusals:   rate.Sometimes{Interval: refusalLogInterval},
 	}
 	listener.lifetime, listener.cancel = context.WithCancel(context.Background())
@@ -60,9 +63,11 @@ type tcpListener struct {
 	cancel      context.CancelFunc
 	accepting   sync.WaitGroup
 	handshakes  *connlimit.Limiter
-	pollers     pollerSet
-	largeFrames *largeFrameReceiver
-	refusals    rate.Sometimes
+	largeFrames *semaphore.Weighted
+	// readSlots is a semaphore of the clients that are being read, one fewer than the processors. Otherwise
+	// thousands of them would be runnable at once, and each step of Raft would wait behind all of those.
+	readSlots chan struct{}
+	refusals  rate.Sometimes
 }
 
 // Addr returns the bound address, which has the port that the system chose for port 0.
@@ -91,10 +96,10 @@ func (l *tcpListener) acceptConnections() {
 // startConnection waits for a handshake slot, and serves socket on a new goroutine.
 func (l *tcpListener) startConnection(socket net.Conn) {
 	conn := newTCPConn(l.network)
-	conn.closeWithLifetime(socket)
-	for l.lifetime.Err() == nil {
+	err := conn.attachSocket(socket)
+	for err == nil && l.lifetime.Err() == nil {
 		if handshake := l.handshakes.Admit(conn.Close); handshake != nil {
-			go l.serveConnection(conn, socket, handshake)
+			go l.serveConnection(conn, handshake)
 			return
 		}
 		time.Sleep(acceptRetryDelay)
@@ -102,10 +107,10 @@ func (l *tcpListener) startConnection(socket net.Conn) {
 	conn.Close()
 }
 
-func (l *tcpListener) serveConnection(conn *tcpConn, socket net.Conn, handshake *connlimit.Slot) {
+func (l *tcpListener) serveConnection(conn *tcpConn, handshake *connlimit.Slot) {
 	defer conn.Close()
 	defer context.AfterFunc(l.lifetime, conn.Close)()
-	stream, peer, err := l.network.performListenerHandshake(socket, func(peer Peer) bool {
+	stream, peer, err := l.network.performListenerHandshake(conn.socket, func(peer Peer) bool {
 		if peer.Role == RoleNode {
 			return true
 		}
@@ -118,18 +123,15 @@ func (l *tcpListener) serveConnection(conn *tcpConn, socket net.Conn, handshake 
 	}
 	if errors.Is(err, ErrRejected) {
 		l.refusals.Do(func() {
-			l.network.logger.Warn("refused a connection", "peer", socket.RemoteAddr().String(), "error", err)
+			l.network.logger.Warn("refused a connection", "peer", conn.socket.RemoteAddr().String(), "error", err)
 		})
 	}
 	if err != nil {
 		return // The handshake has told the peer why.
 	}
-	conn.establish(stream, peer)
 	if peer.Role != RoleNode {
 		conn.largeFrames = l.largeFrames
-		if l.pollers.serve(l.lifetime, conn, l.handler) {
-			return
-		}
+		conn.readSlots = l.readSlots
 	}
-	conn.serve(l.handler)
+	conn.serve(stream, peer, l.handler)
 }

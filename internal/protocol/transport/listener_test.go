@@ -14,7 +14,7 @@ import (
 // connectAndEcho returns the events of a new connection that has made one round trip.
 func connectAndEcho(t *testing.T, role Role, address string) *recorder {
 	client := newRecorder()
-	conn := NewTCP(role, nil).Dial(address, client)
+	conn := newSecureTCP(role).Dial(address, client)
 	t.Cleanup(conn.Close)
 	conn.Send(KindData, []byte("echo"))
 	require.Equal(t, "echo", string(receive(t, client.frames)))
@@ -22,12 +22,12 @@ func connectAndEcho(t *testing.T, role Role, address string) *recorder {
 }
 
 func TestSurplusClientIsRefusedBeforeItSendsAndANodeIsNot(t *testing.T) {
-	network := NewTCP(RoleNode, nil)
+	network := newSecureTCP(RoleNode)
 	network.SetClientLimiter(connlimit.New(1, time.Hour))
 	address := listen(t, network, newEchoServer())
 	connectAndEcho(t, RoleWrite, address)
 	surplus := newRecorder()
-	NewTCP(RoleWrite, nil).Dial(address, surplus).Send(KindData, []byte("echo"))
+	newSecureTCP(RoleWrite).Dial(address, surplus).Send(KindData, []byte("echo"))
 	cause := receive(t, surplus.closed)
 	require.ErrorIs(t, cause, ErrTooManyConnections)
 	require.ErrorIs(t, cause, ErrNotConnected)
@@ -36,11 +36,11 @@ func TestSurplusClientIsRefusedBeforeItSendsAndANodeIsNot(t *testing.T) {
 }
 
 func TestIdleClientYieldsToANewOne(t *testing.T) {
-	network := NewTCP(RoleNode, nil)
+	network := newSecureTCP(RoleNode)
 	network.SetClientLimiter(connlimit.New(2, 0))
 	address := listen(t, network, newEchoServer())
 	active := newRecorder()
-	conn := NewTCP(RoleWrite, nil).Dial(address, active)
+	conn := newSecureTCP(RoleWrite).Dial(address, active)
 	defer conn.Close()
 	conn.Send(KindData, []byte("first"))
 	receive(t, active.frames)
@@ -57,7 +57,7 @@ func TestLimitsFollowTheDescriptorLimit(t *testing.T) {
 	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &original))
 	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 1024, Max: original.Max}))
 	defer func() { require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &original)) }()
-	network := NewTCP(RoleNode, nil)
+	network := newSecureTCP(RoleNode)
 	require.Equal(t, 384, network.clients.GetStats().MaxCount)
 
 	// Sockets that never start a handshake fill its 128 slots, and then yield to a real client.

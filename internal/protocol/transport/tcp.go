@@ -28,8 +28,8 @@ type TCP struct {
 	dialsGateways bool
 	// clients bounds the connections that listeners accept from peers other than nodes.
 	clients *connlimit.Limiter
-	// healed is non-nil while the process is isolated, and is closed when that ends.
-	healed atomic.Pointer[chan struct{}]
+	// isolationEnded is non-nil while the process is isolated, and is closed when that ends.
+	isolationEnded atomic.Pointer[chan struct{}]
 }
 
 // NewTCP returns a network for a process with role. With tlsConfig, all connections use mutual TLS
@@ -57,9 +57,9 @@ func (t *TCP) SetLogger(logger *slog.Logger) { t.logger = logger }
 // affected. It serves fault tests.
 func (t *TCP) SetIsolated(isolated bool) {
 	if isolated {
-		t.healed.CompareAndSwap(nil, new(make(chan struct{})))
-	} else if healed := t.healed.Swap(nil); healed != nil {
-		close(*healed)
+		t.isolationEnded.CompareAndSwap(nil, new(make(chan struct{})))
+	} else if ended := t.isolationEnded.Swap(nil); ended != nil {
+		close(*ended)
 	}
 }
 
@@ -70,25 +70,24 @@ func (t *TCP) Dial(address string, handler Handler) Conn { return t.DialNode(add
 func (t *TCP) DialNode(address, name string, handler Handler) Conn {
 	conn := newTCPConn(t)
 	go func() {
-		if err := t.connect(conn, address, name); err != nil {
+		stream, peer, err := t.connect(conn, address, name)
+		if err != nil {
 			conn.cancel(err)
 			handler.HandleClose(conn, fmt.Errorf("%w: %w", ErrNotConnected, context.Cause(conn.lifetime)))
 			return
 		}
-		conn.serve(handler)
+		conn.serve(stream, peer, handler)
 	}()
 	return conn
 }
 
-func (t *TCP) connect(conn *tcpConn, address, name string) error {
+func (t *TCP) connect(conn *tcpConn, address, name string) (net.Conn, Peer, error) {
 	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(conn.lifetime, "tcp", address)
-	if err != nil {
-		return err
-	}
-	conn.closeWithLifetime(socket)
-	stream, peer, err := t.performDialerHandshake(socket, name)
 	if err == nil {
-		conn.establish(stream, peer)
+		err = conn.attachSocket(socket)
 	}
-	return err
+	if err != nil {
+		return nil, Peer{}, err
+	}
+	return t.performDialerHandshake(conn.socket, name)
 }

@@ -16,7 +16,9 @@ type recorder struct {
 	closed chan error
 }
 
-func newRecorder() *recorder { return &recorder{make(chan []byte, 4096), make(chan error, 16)} }
+func newRecorder() *recorder {
+	return &recorder{make(chan []byte, 4096), make(chan error, 1024)}
+}
 
 func (r *recorder) HandleFrame(_ Conn, _ Kind, payload []byte) error {
 	r.frames <- bytes.Clone(payload)
@@ -44,8 +46,8 @@ func listen(t *testing.T, network *TCP, handler Handler) string {
 
 func TestFramesOfAllSizesArriveInOrder(t *testing.T) {
 	server := newRecorder()
-	conn := NewTCP(RoleNode, nil).Dial(listen(t, NewTCP(RoleNode, nil), server), newRecorder())
-	sizes := []int{0, 1, minReadBufferSize - frameHeaderSize, minReadBufferSize, 9 << 20, 3, maxReadAheadSize, 0}
+	conn := newSecureTCP(RoleNode).Dial(listen(t, newSecureTCP(RoleNode), server), newRecorder())
+	sizes := []int{0, 1, minBufferSize - frameHeaderSize, minBufferSize, 9 << 20, 3, maxReadAheadSize, 0}
 	for index, size := range sizes {
 		require.True(t, conn.Send(KindData, bytes.Repeat([]byte{byte(index)}, size)))
 	}
@@ -59,7 +61,7 @@ func TestFramesOfAllSizesArriveInOrder(t *testing.T) {
 
 func TestClientFrameAboveLimitClosesConnection(t *testing.T) {
 	server := newRecorder()
-	NewTCP(RoleWrite, nil).Dial(listen(t, NewTCP(RoleNode, nil), server), newRecorder()).Send(KindData, make([]byte, MaxClientFrameSize+1))
+	newSecureTCP(RoleWrite).Dial(listen(t, newSecureTCP(RoleNode), server), newRecorder()).Send(KindData, make([]byte, MaxClientFrameSize+1))
 	require.ErrorContains(t, receive(t, server.closed), "the limit is")
 	require.Empty(t, server.frames)
 }
@@ -68,16 +70,16 @@ func TestMuxRefusesNodeFramesFromClients(t *testing.T) {
 	var mux Mux
 	server := newRecorder()
 	mux.Register(KindRaft, RoleNode, server)
-	NewTCP(RoleAdmin, nil).Dial(listen(t, NewTCP(RoleNode, nil), &mux), newRecorder()).Send(KindRaft, []byte("vote"))
+	newSecureTCP(RoleAdmin).Dial(listen(t, newSecureTCP(RoleNode), &mux), newRecorder()).Send(KindRaft, []byte("vote"))
 	require.ErrorContains(t, receive(t, server.closed), "requires role node")
 	require.Empty(t, server.frames)
 }
 
 func TestClientStaysWithItsFirstCluster(t *testing.T) {
-	first, second := NewTCP(RoleNode, nil), NewTCP(RoleNode, nil)
+	first, second := newSecureTCP(RoleNode), newSecureTCP(RoleNode)
 	first.SetClusterID(1)
 	second.SetClusterID(2)
-	network, server, client := NewTCP(RoleWrite, nil), newRecorder(), newRecorder()
+	network, server, client := newSecureTCP(RoleWrite), newRecorder(), newRecorder()
 	network.Dial(listen(t, first, server), newRecorder()).Send(KindData, nil)
 	receive(t, server.frames)
 	network.Dial(listen(t, second, server), client).Send(KindData, nil)
@@ -88,12 +90,12 @@ func TestClientStaysWithItsFirstCluster(t *testing.T) {
 }
 
 func TestIsolationHoldsNodeFramesOnly(t *testing.T) {
-	network, server := NewTCP(RoleNode, nil), newRecorder()
+	network, server := newSecureTCP(RoleNode), newRecorder()
 	address := listen(t, network, server)
 	network.SetIsolated(true)
-	NewTCP(RoleNode, nil).Dial(address, newRecorder()).Send(KindRaft, []byte("node"))
+	newSecureTCP(RoleNode).Dial(address, newRecorder()).Send(KindRaft, []byte("node"))
 	time.Sleep(50 * time.Millisecond)
-	NewTCP(RoleWrite, nil).Dial(address, newRecorder()).Send(KindData, []byte("client"))
+	newSecureTCP(RoleWrite).Dial(address, newRecorder()).Send(KindData, []byte("client"))
 	require.Equal(t, "client", string(receive(t, server.frames)))
 	network.SetIsolated(false)
 	require.Equal(t, "node", string(receive(t, server.frames)))
@@ -103,7 +105,8 @@ func FuzzDeliverFrames(f *testing.F) {
 	f.Add([]byte{1, 0, 0, 0, 1, 'x', 0xff, 0xff, 0xff, 0xff, 1})
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		handler := &recorder{frames: make(chan []byte, len(stream))}
-		rest, err := newTCPConn(NewTCP(RoleNode, nil)).deliverFrames(handler, stream, func() bool { return true })
+		reader := frameReader{conn: newTCPConn(newSecureTCP(RoleNode)), handler: handler}
+		rest, err := reader.deliverFrames(stream)
 		close(handler.frames)
 		consumed := 0
 		for frame := range handler.frames {

@@ -88,15 +88,14 @@ type Network interface {
 	SetName(name string)
 }
 
-// Conn is one connection. Its methods are safe for concurrent use, never block, and never call
-// the handler before they return. Conn values are comparable.
+// Conn is one connection. Its methods are safe for concurrent use, never wait for the peer, and never
+// call the handler before they return. Conn values are comparable.
 type Conn interface {
-	// Send copies and queues one frame. It returns false if the connection is closed.
+	// Send writes one frame, and queues a copy of what the socket does not take at once. Each call costs a
+	// system call, so the caller batches within the frame. It returns false if the connection is closed.
 	Send(kind Kind, payload []byte) bool
 	// QueuedBytes returns the size of the frames not yet passed to the operating system.
 	QueuedBytes() int
-	// GetFlushBacklog returns the number of connections that would be written before a frame sent now.
-	GetFlushBacklog() int
 	// SetReceiving stops or resumes the delivery of frames, as backpressure on the peer.
 	SetReceiving(enabled bool)
 	// PeerRole returns the peer's authenticated role. It is valid from the first frame on.
@@ -111,6 +110,7 @@ type Conn interface {
 // different connections are concurrent.
 type Handler interface {
 	// HandleFrame processes one frame. payload is valid only until it returns. An error closes conn.
+	// It must not wait for an event, because a listener reads only a few of its clients at a time.
 	HandleFrame(conn Conn, kind Kind, payload []byte) error
 	// HandleClose is called exactly once per connection, after its last HandleFrame.
 	HandleClose(conn Conn, cause error)

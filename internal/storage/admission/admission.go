@@ -1,7 +1,7 @@
 // Package admission decides which operations a group leader accepts.
 //
 // It bounds the work in flight by delay: to what the leader has recently completed within
-// [TargetDelay]. The excess is shed from the routes with the highest offered load first, so that
+// 10 to 25 ms. The excess is shed from the routes with the highest offered load first, so that
 // the other routes of an overloaded group keep their latency. Among the clients of a hot route, those
 // that have waited longest are shed last.
 //
@@ -18,15 +18,12 @@ import (
 )
 
 const (
-	// TargetDelay is the queueing delay of admitted work under overload.
-	TargetDelay = 25 * time.Millisecond
-	// A shorter delay applies once an overload has lasted for sustainedOverload while a protected route
-	// has load, which waits behind the admitted work. A pause of overloadGap ends an overload. The delay
-	// covers sharedSyncCount log syncs, so that a slow disk does not leave the processor idle.
-	minSharedDelay    = 8 * time.Millisecond
-	sharedSyncCount   = 4
-	sustainedOverload = 100 * time.Millisecond
-	overloadGap       = 60 * time.Millisecond
+	// The queueing delay of admitted work under overload is syncsPerDelay log syncs, so that a slow disk does
+	// not leave the processor idle, within these bounds. Protected routes, load reports and the steps of a
+	// handoff all wait behind that work.
+	minDelay      = 10 * time.Millisecond
+	maxDelay      = 25 * time.Millisecond
+	syncsPerDelay = 4
 	// RetryAfter is how long a client holds back a shed operation.
 	RetryAfter = 5 * time.Millisecond
 
@@ -123,10 +120,6 @@ func (c *Controller) Advance(now time.Duration) {
 	if elapsed := now - c.rankTime; elapsed >= rankInterval {
 		c.rankTime = now
 		c.rankRoutes(math.Exp2(-float64(elapsed) / float64(rankInterval)))
-		hasProtectedRoute := len(c.ranking) > 1 && !c.ranking[0].hot
-		for class := range c.queues {
-			c.queues[class].selectDelay(now, hasProtectedRoute, c.syncLatency)
-		}
 	}
 }
 
@@ -181,7 +174,6 @@ func (c *Controller) SetSyncLatency(latency time.Duration) { c.syncLatency = lat
 func (c *Controller) Admit(route *Route, class Class, cost Cost) bool {
 	route.offered += cost
 	if !c.HasRoom(route, class) {
-		c.queues[class].recordShed(c.rankTime)
 		return false
 	}
 	c.Readmit(class, cost)
@@ -220,7 +212,7 @@ func (c *Controller) Limit(class Class) Cost { return c.queues[class].limit }
 // value of InFlight after that admission.
 func (c *Controller) Complete(class Class, cost, backlog Cost, latency time.Duration) {
 	c.queues[class].inFlight -= cost
-	c.queues[class].adaptLimit(cost, backlog, latency)
+	c.queues[class].adaptLimit(cost, backlog, latency, min(max(syncsPerDelay*c.syncLatency, minDelay), maxDelay))
 }
 
 // Cancel releases cost that was not executed.

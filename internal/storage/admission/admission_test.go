@@ -103,7 +103,7 @@ func TestHottestRouteIsShedFirst(t *testing.T) {
 	}
 }
 
-func TestSustainedOverloadShortensTheQueueForOtherRoutes(t *testing.T) {
+func TestQueueIsShortUnlessSyncsAreSlow(t *testing.T) {
 	server := newServer(400, 2*time.Millisecond, Config{})
 	server.run(2000, 20)
 	result := server.run(2000, 20)
@@ -113,10 +113,17 @@ func TestSustainedOverloadShortensTheQueueForOtherRoutes(t *testing.T) {
 
 	server.controller.SetSyncLatency(5 * time.Millisecond)
 	server.run(2000, 20)
-	require.Equal(t, 20*time.Millisecond, server.controller.queues[Writes].delay)
+	require.InDelta(t, 22*time.Millisecond, server.run(2000, 20).maxLatency, float64(3*time.Millisecond))
+}
 
-	server.run(200, 20)
-	require.Equal(t, TargetDelay, server.controller.queues[Writes].delay)
+func TestTwoHotRoutesAreBothShedBeforeTheirNeighbors(t *testing.T) {
+	for _, config := range []Config{{}, {CapacityLimit: 50_000}} {
+		server := newServer(100, 2*time.Millisecond, config)
+		server.run(150, 60, 20, 5)
+		result := server.run(150, 60, 20, 5)
+		require.Positive(t, result.shed[0])
+		require.Zero(t, result.shed[2]+result.shed[3])
+	}
 }
 
 func TestBackpressureSparesOnlyMinorRoutes(t *testing.T) {

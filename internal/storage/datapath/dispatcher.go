@@ -58,7 +58,7 @@ func (d *dispatcher) begin(now time.Duration) {
 // finish passes the admitted operations to the log. They share its next entry and its next quorum round.
 func (d *dispatcher) finish() {
 	d.recorder.Finish()
-	d.server.notifyLog(d.now)
+	d.server.notifyLog()
 	d.server.startReadRound()
 }
 
@@ -245,7 +245,9 @@ func (d *dispatcher) admitChain(chain *operationChain, segment *ownership.Segmen
 		}
 		return
 	}
-	d.enqueueRun(&operationRun{segment: segment, class: class, count: chain.count, cost: chain.cost}, chain.encoded)
+	run := operationRun{segment: segment, class: class, count: chain.count, cost: chain.cost}
+	run.hasScan = chain.first.Opcode == wire.OpScan
+	d.enqueueRun(&run, chain.encoded)
 }
 
 // enqueueRun copies the admitted operations of run into the open entry or read task.
@@ -259,7 +261,7 @@ func (d *dispatcher) enqueueRun(run *operationRun, encoded []byte) {
 	if run.class == admission.Writes {
 		s.appendWrites(&d.context, encoded, run.cost, d.now)
 	} else {
-		s.appendReads(&d.context.origin, encoded, run.cost, d.now)
+		s.appendReads(&d.context.origin, encoded, run, d.now)
 	}
 }
 

@@ -44,6 +44,7 @@ type operationRun struct {
 	segment     *ownership.Segment
 	class       admission.Class
 	size, count int
+	hasScan     bool
 	// cost is the sum of the chains' costs for admission, and sampledCost that for the sampler.
 	cost, sampledCost admission.Cost
 }
@@ -116,6 +117,7 @@ func (f *decodedFrame) appendRuns(operations []byte) []operationRun {
 		cost := sampler.EstimateOperationCost(first)
 		last.size += len(chain.encoded)
 		last.count++
+		last.hasScan = last.hasScan || first.Opcode == wire.OpScan
 		last.cost += chain.addMemoryCost(cost)
 		last.sampledCost += cost
 	}

@@ -17,13 +17,11 @@ import (
 // capturingConn is a writer's connection that keeps the frames sent on it.
 type capturingConn struct {
 	transport.Conn
-	frames       [][]byte
-	flushBacklog int
+	frames [][]byte
 }
 
 func (*capturingConn) PeerRole() transport.Role { return transport.RoleWrite }
 func (*capturingConn) QueuedBytes() int         { return 0 }
-func (c *capturingConn) GetFlushBacklog() int   { return c.flushBacklog }
 
 func (c *capturingConn) Send(_ transport.Kind, frame []byte) bool {
 	c.frames = append(c.frames, append([]byte(nil), frame...))
@@ -176,46 +174,4 @@ func TestFullReadTaskStartsARoundAtOnce(t *testing.T) {
 	require.Empty(t, c.results)
 	l.serve()
 	require.Len(t, c.results, len(gets)+maxPendingRounds+1)
-}
-
-// notificationCounter counts the calls of NotifyProposal.
-type notificationCounter struct {
-	*leader
-	count int
-}
-
-func (n *notificationCounter) NotifyProposal() { n.count++ }
-
-func TestEntryLingersBehindUnsentResponses(t *testing.T) {
-	const flushBacklog = minLingerBacklog + 100
-	for name, endLinger := range map[string]func(l *leader, conn *capturingConn, sendPut func()){
-		"enough requests": func(_ *leader, _ *capturingConn, sendPut func()) {
-			for range 100 {
-				sendPut()
-			}
-		},
-		"responses sent": func(l *leader, conn *capturingConn, _ func()) {
-			conn.flushBacklog = 0
-			l.world.RunFor(flushBacklog * lingerPerResponse)
-		},
-		"timeout": func(l *leader, _ *capturingConn, _ func()) { l.world.RunFor(maxEntryLinger) },
-	} {
-		l, conn, sequence := newOwner(t), &capturingConn{flushBacklog: flushBacklog}, uint64(0)
-		notifications := &notificationCounter{leader: l}
-		l.server.Start(notifications)
-		sendPut := func() {
-			sequence++
-			request := l.newRequest(1, sequence, newPut("a", "1"))
-			require.NoError(t, l.server.HandleFrame(conn, transport.KindData, request.Append(nil)))
-		}
-		sendPut()
-		_, found := l.server.TakeProposal()
-		require.False(t, found, name)
-		require.Zero(t, notifications.count, name)
-
-		endLinger(l, conn, sendPut)
-		require.Positive(t, notifications.count, name)
-		l.applyEntries()
-		require.Len(t, conn.decodeStatuses(t), int(sequence), name)
-	}
 }

@@ -17,15 +17,19 @@ const (
 	// While maxPendingRounds wait for a quorum, later reads wait until they fill a task. The log merges
 	// the rounds that it has not started, so a full task gains nothing by waiting here.
 	maxPendingRounds = 2
-	// Reads share no entry that is larger or has waited longer than these, so slow writes do not delay them.
-	maxSharedEntrySize = 128 << 10
-	maxSharedEntryAge  = 30 * time.Millisecond
+	// maxInlineReadTime is the longest expected duration of reads that run on the apply executor. A worker
+	// would cost a wake-up, and its results a frame of their own.
+	maxInlineReadTime = 200 * time.Microsecond
+	// initialReadTime is the assumed time for one unit of cost, which keeps the first reads on the workers.
+	initialReadTime = maxInlineReadTime * 4
 )
 
 // readTask is the reads that one worker runs in sequence.
 type readTask struct {
 	operations []byte
 	batches    []batch
+	// hasScan is true if one of operations is a scan, whose duration its cost does not predict.
+	hasScan bool
 	admissionRecord
 	logTimes
 }
@@ -40,12 +44,13 @@ var (
 type readQueue struct {
 	tasks         []*readTask
 	pendingRounds int
+	sharing       sharingPolicy
 	// open has a batch for the request that is being dispatched, with openCost so far.
 	open     *readTask
 	openCost admission.Cost
 }
 
-func (s *Server) appendReads(from *origin, operations []byte, cost admission.Cost, now time.Duration) {
+func (s *Server) appendReads(from *origin, operations []byte, run *operationRun, now time.Duration) {
 	q := &s.reads
 	if q.open == nil {
 		if count := len(q.tasks); count == 0 || q.tasks[count-1].cost >= maxTaskCost {
@@ -56,7 +61,8 @@ func (s *Server) appendReads(from *origin, operations []byte, cost admission.Cos
 		q.open.batches = append(q.open.batches, batch{origin: *from, start: len(q.open.operations)})
 	}
 	q.open.operations = append(q.open.operations, operations...)
-	q.openCost += cost
+	q.open.hasScan = q.open.hasScan || run.hasScan
+	q.openCost += run.cost
 	if q.openCost >= maxTaskCost {
 		s.closeReadBatch(now)
 	}
@@ -97,69 +103,97 @@ func (s *Server) startReadRound() {
 	s.log.ReadBarrier(func(_ uint64, err error) { s.finishReadRound(tasks, err) })
 }
 
+// finishReadRound runs on the apply executor.
 func (s *Server) finishReadRound(tasks []*readTask, err error) {
+	now := s.config.Platform.Monotonic()
 	s.mutex.Lock()
-	defer s.unlockAndSend()
 	s.reads.pendingRounds--
+	isConfirmed := err == nil && !s.closed
+	if isConfirmed {
+		s.reads.sharing.recordRound(tasks[0].startTime, now)
+	} else {
+		s.refuseReadTasks(tasks, getRefusal(err))
+	}
 	s.startReadRound()
-	s.runOrRefuseReads(tasks, err)
+	s.unlockAndSend()
+	if isConfirmed {
+		responses := s.newOutbox()
+		s.runConfirmedReads(tasks, now, responses)
+		responses.flush()
+	}
 }
 
-// canShareEntry reports whether the queued reads should wait for the only queued entry. That entry is
-// proposed after they arrived, so its application confirms them as a quorum round does.
-func (s *Server) canShareEntry() bool {
-	entries := s.writes.entries
-	return s.config.ReadsShareWrites && len(s.reads.tasks) == 1 && len(entries) == 1 && entries[0].builder.Len() <= maxSharedEntrySize &&
-		s.config.Platform.Monotonic()-entries[0].firstArrival <= maxSharedEntryAge
-}
-
-// runOrRefuseReads ends the wait of tasks, whose confirmation failed unless err is nil. The caller holds the mutex.
-func (s *Server) runOrRefuseReads(tasks []*readTask, err error) {
+// refuseReadTasks answers tasks that will not run. The caller holds the mutex.
+func (s *Server) refuseReadTasks(tasks []*readTask, status wire.Status) {
 	for _, task := range tasks {
-		if err == nil && !s.closed {
-			task.confirmTime = s.config.Platform.Monotonic()
-			s.readers.Submit(func() { s.runReadTask(task) })
-			continue
-		}
 		s.admission.Cancel(admission.Reads, task.cost)
 		for index := range task.batches {
 			batch := &task.batches[index]
-			_ = s.refuseAll(&batch.origin, task.operations[batch.start:batch.end], getRefusal(err))
+			_ = s.refuseAll(&batch.origin, task.operations[batch.start:batch.end], status)
 		}
 		task.recycle()
 	}
 }
 
-func (s *Server) runReadTask(task *readTask) {
-	now, groupTime := s.config.Platform.Monotonic(), s.log.Now()
+// runConfirmedReads runs a few quick reads at once and adds their results to responses. It passes any
+// others to the workers. It runs on the apply executor, without the mutex.
+func (s *Server) runConfirmedReads(tasks []*readTask, now time.Duration, responses *outbox) {
+	for _, task := range tasks {
+		task.confirmTime = now
+		expectedTime := time.Duration(task.cost * float64(s.readTime.Load()))
+		if len(tasks) == 1 && !task.hasScan && expectedTime <= maxInlineReadTime {
+			s.runReadTask(task, responses)
+			continue
+		}
+		s.readers.Submit(func() {
+			responses := s.newOutbox()
+			s.runReadTask(task, responses)
+			responses.flush()
+		})
+	}
+}
+
+func (s *Server) runReadTask(task *readTask, responses *outbox) {
 	outcome, _ := outcomePool.Get().(*store.Outcome)
-	responses := s.newOutbox()
+	runner := readRunner{server: s, task: task, outcome: outcome, responses: responses, groupTime: s.log.Now()}
+	startTime := s.config.Platform.Monotonic()
 	for index := range task.batches {
 		batch := &task.batches[index]
-		if now > batch.deadline {
-			s.refuseReads(&batch.origin, task.operations[batch.start:batch.end], wire.StatusRetry)
+		operations := task.operations[batch.start:batch.end]
+		if startTime > batch.deadline {
+			s.refuseReads(&batch.origin, operations, wire.StatusRetry)
 		} else {
-			s.runReadBatch(task, batch, groupTime, outcome, responses)
+			runner.runBatch(&batch.origin, operations)
 		}
 	}
-	responses.flush()
 	if cap(outcome.Results) <= maxRetainedFrameSize {
 		outcomePool.Put(outcome)
 	}
 	s.mutex.Lock()
+	if !task.hasScan {
+		readTime := float64(s.config.Platform.Monotonic()-startTime) / task.cost
+		s.readTime.Add((int64(readTime) - s.readTime.Load()) / 8)
+	}
 	s.recordCompletion(admission.Reads, &task.admissionRecord)
 	s.mutex.Unlock()
 	task.recycle()
 }
 
-func (s *Server) runReadBatch(
-	task *readTask, batch *batch, groupTime int64, outcome *store.Outcome, responses *outbox,
-) {
-	from := &batch.origin
+// readRunner is the state of one running task.
+type readRunner struct {
+	server    *Server
+	task      *readTask
+	outcome   *store.Outcome
+	responses *outbox
+	groupTime int64
+}
+
+func (r *readRunner) runBatch(from *origin, operations []byte) {
+	s, outcome, groupTime := r.server, r.outcome, r.groupTime
 	if from.wasDeferred {
 		groupTime = 0
 	}
-	for operations := task.operations[batch.start:batch.end]; len(operations) > 0; {
+	for len(operations) > 0 {
 		if s.output.IsCongested(from.conn) {
 			s.mutex.Lock()
 			s.parkCongestedReads(from, operations)
@@ -174,8 +208,8 @@ func (s *Server) runReadBatch(
 		}
 		s.priceReads(operations[:len(operations)-len(remaining)], outcome)
 		operations = remaining
-		stages := task.getStages(from, s.config.Platform.Monotonic())
-		responses.addResponse(from, &wire.Response{Stages: stages, Results: outcome.Results})
+		stages := r.task.getStages(from, s.config.Platform.Monotonic())
+		r.responses.addResponse(from, &wire.Response{Stages: stages, Results: outcome.Results})
 		if len(outcome.Unserved)+len(outcome.Deferred) > 0 {
 			s.requeueReads(from, outcome)
 		}

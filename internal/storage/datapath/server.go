@@ -15,6 +15,7 @@ package datapath
 import (
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -67,9 +68,7 @@ type Config struct {
 	QueueBytes int
 	// CapacityLimit is an artificial limit in cost per second; 0 is none.
 	CapacityLimit float64
-	// ReadsShareWrites confirms a few reads by the next log entry instead of a quorum round of their own.
-	// That saves over half of the Raft frames under a mixed load. It is off because such reads wait for
-	// a log sync; turn it on where packets are the limit. See journal/fleet.md.
+	// ReadsShareWrites makes reads share entries whatever the measured latencies, so that tests reach that path.
 	ReadsShareWrites bool
 }
 
@@ -95,6 +94,8 @@ type Server struct {
 	timers  platform.Executor
 	readers platform.Executor
 	output  *sendlimit.Limiter
+	// readTime is the moving average of the nanoseconds that gets take for one unit of cost.
+	readTime atomic.Int64
 
 	// mutex guards the fields below. It may be taken while the store is locked, never the reverse. A caller
 	// that may have refused operations releases it with unlockAndSend.
@@ -124,6 +125,7 @@ func New(config Config) *Server {
 	}
 	server.output = sendlimit.NewLimiter(server.timers, config.QueueBytes)
 	server.dispatcher.server = server
+	server.readTime.Store(int64(initialReadTime))
 	return server
 }
 
@@ -182,6 +184,7 @@ func (s *Server) SetLeadership(leadership replication.Leadership) {
 	s.leadership = leadership
 	if !s.isServing() {
 		s.refuseParked()
+		s.notifyLog()
 	}
 }
 
@@ -222,7 +225,7 @@ func (s *Server) Close() {
 	for entry := s.writes.take(); entry != nil; entry = s.writes.take() {
 		s.refuseEntry(entry, wire.StatusNotLeader)
 	}
-	s.runOrRefuseReads(s.reads.tasks, replication.ErrNotLeader)
+	s.refuseReadTasks(s.reads.tasks, wire.StatusNotLeader)
 	s.reads.tasks = nil
 	s.readers.Close()
 	s.timers.Close()

@@ -15,14 +15,11 @@ const (
 	// maxEntrySize is the size at which an entry is closed although the log has not asked for it. A
 	// larger entry saves nothing, and delays the answers to its first operations.
 	maxEntrySize = 256 << 10
+	// maxUnfinishedEntries is the number of entries in the log from which the open one keeps filling.
+	maxUnfinishedEntries = 2
 	// maxFreeEntries and maxRetainedSize bound the buffers that are kept for reuse.
 	maxFreeEntries  = 16
 	maxRetainedSize = 2 * maxEntrySize
-	// An entry lingers while the connections that wait for a flush exceed minLingerBacklog plus its
-	// requests. lingerPerResponse is about the time of one flush. See journal/client-connections.md.
-	minLingerBacklog  = 64
-	lingerPerResponse = 4 * time.Microsecond
-	maxEntryLinger    = 15 * time.Millisecond
 )
 
 // Entry is the tag of a proposal of client operations. Either the caller calls MarkCommitted, and the store
@@ -51,8 +48,8 @@ type writeQueue struct {
 	// open has a batch for the request that is being dispatched, with openCost so far.
 	open     *Entry
 	openCost admission.Cost
-	// isTimerActive is true while a timer will notify the log of a lingering entry.
-	isTimerActive bool
+	// unfinishedCount is the entries that the log has taken, and that have neither completed nor failed.
+	unfinishedCount int
 	// lastNumber is the number of the newest entry, and appliedNumber that of the last one applied.
 	lastNumber, appliedNumber uint64
 }
@@ -110,36 +107,18 @@ func (s *Server) closeWriteBatch(now time.Duration) {
 }
 
 // notifyLog tells the log of the queued entries. The caller holds the mutex.
-func (s *Server) notifyLog(now time.Duration) {
-	if len(s.writes.entries) > 0 && !s.lingerEntry(now) {
+func (s *Server) notifyLog() {
+	if len(s.writes.entries) > 0 && !s.isEntryWithheld() {
 		s.log.NotifyProposal()
 	}
 }
 
-// lingerEntry reports whether the only queued entry should keep filling, and if so starts a timer that
-// notifies the log. An entry costs as much processor time as dozens of requests. While its responses
-// would wait behind many others, proposing it sooner only takes that time from them.
-func (s *Server) lingerEntry(now time.Duration) bool {
+// isEntryWithheld reports whether the open entry should keep filling. With one entry being answered and
+// the next being replicated, a third would only wait for the apply executor, and each entry costs as much
+// as dozens of requests. So entries grow exactly when answering is the bottleneck, without a timer.
+func (s *Server) isEntryWithheld() bool {
 	q := &s.writes
-	if len(q.entries) != 1 || len(q.entries[0].batches) == 0 || !s.isServing() {
-		return false
-	}
-	entry := q.entries[0]
-	excessCount := entry.batches[len(entry.batches)-1].conn.GetFlushBacklog() - minLingerBacklog - len(entry.batches)
-	delay := min(time.Duration(excessCount)*lingerPerResponse, entry.firstArrival+maxEntryLinger-now)
-	if delay <= 0 || entry.builder.Len() >= maxEntrySize {
-		return false
-	}
-	if !q.isTimerActive {
-		q.isTimerActive = true
-		s.timers.After(delay, func() {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			q.isTimerActive = false
-			s.log.NotifyProposal()
-		})
-	}
-	return true
+	return q.unfinishedCount >= maxUnfinishedEntries && len(q.entries) == 1 && s.isServing()
 }
 
 // TakeProposal implements [replication.ProposalSource]. It drops the entries that no client waits for.
@@ -147,10 +126,7 @@ func (s *Server) TakeProposal() (replication.Proposal, bool) {
 	s.mutex.Lock()
 	defer s.unlockAndSend()
 	now := s.config.Platform.Monotonic()
-	if s.lingerEntry(now) {
-		return replication.Proposal{}, false
-	}
-	for {
+	for !s.isEntryWithheld() {
 		isShared := s.canShareEntry()
 		entry := s.writes.take()
 		if isShared {
@@ -163,10 +139,13 @@ func (s *Server) TakeProposal() (replication.Proposal, bool) {
 		}
 		if entry.advancesLogTime || slices.ContainsFunc(entry.batches, func(b batch) bool { return now <= b.deadline }) {
 			entry.startTime = now
+			s.reads.sharing.lastEntryTime = now
+			s.writes.unfinishedCount++
 			return replication.Proposal{Data: entry.builder.Bytes(), Tag: entry}, true
 		}
 		s.refuseEntry(entry, wire.StatusRetry)
 	}
+	return replication.Proposal{}, false
 }
 
 // MarkCommitted ends the entry's log stage. Only the first call has an effect.
@@ -194,17 +173,20 @@ func (e *Entry) Respond(batchIndex int, outcome *store.Outcome) {
 // Complete implements [store.Completer].
 func (e *Entry) Complete([]byte, error) {
 	s := e.server
-	if e.responses != nil {
-		e.responses.flush()
+	if e.responses == nil {
+		e.responses = s.newOutbox()
 	}
+	s.runConfirmedReads(e.sharingReads, s.config.Platform.Monotonic(), e.responses)
+	e.responses.flush()
 	s.mutex.Lock()
 	defer s.unlockAndSend()
 	s.recordCompletion(admission.Writes, &e.admissionRecord)
-	s.runOrRefuseReads(e.sharingReads, nil)
+	s.writes.unfinishedCount--
 	s.writes.appliedNumber = e.number
 	s.recycleEntry(e)
 	s.checkParked(waitsForLogTime)
 	s.checkParked(waitsForAdmission)
+	s.notifyLog()
 }
 
 // Fail reports that the entry will not reach the store with this tag, as
@@ -213,6 +195,8 @@ func (e *Entry) Fail(err error) {
 	s := e.server
 	s.mutex.Lock()
 	defer s.unlockAndSend()
+	s.writes.unfinishedCount--
+	defer s.notifyLog()
 	switch {
 	case !errors.Is(err, replication.ErrDropped):
 		// No status means "not known yet". The clients send again, and deduplication answers them.

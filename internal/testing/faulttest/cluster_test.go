@@ -36,7 +36,7 @@ type clusterOptions struct {
 	// capacityLimit, if not 0, turns the scheduler on and limits each group's operations per second.
 	capacityLimit int
 	logLimits     replication.Limits
-	// readsShareWrites is --reads-share-writes of every storage node.
+	// readsShareWrites makes every leader share entries with reads, whatever it measures.
 	readsShareWrites bool
 	// scrubInterval, if not 0, is the time between two comparisons of a group's replicas.
 	scrubInterval time.Duration

@@ -15,7 +15,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
-// runSharedReadSeeds runs test on clusters with --reads-share-writes, in which reader has written
+// runSharedReadSeeds runs test on clusters that always share entries, in which reader has written
 // "old" to movedKey on leader.
 func runSharedReadSeeds(t *testing.T, test func(c *cluster, reader *client, leader *machine)) {
 	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {

@@ -238,8 +238,6 @@ func (c *conn) QueuedBytes() int {
 	return 0
 }
 
-func (*conn) GetFlushBacklog() int { return 0 }
-
 func (c *conn) SetReceiving(enabled bool) {
 	c.notReceiving = !enabled
 	c.scheduleDelivery(0)

@@ -136,6 +136,9 @@ func (e *executor) Submit(task func()) {
 	}
 }
 
+// Run queues task, which is one of the two behaviours that the interface permits.
+func (e *executor) Run(task func()) { e.Submit(task) }
+
 func (e *executor) startWorker() {
 	if e.busyCount == e.workerCount || len(e.tasks) == 0 {
 		return
