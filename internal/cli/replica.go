@@ -130,6 +130,8 @@ func newNodeCommand() *cobra.Command {
 func tuneNodeRuntime(memoryBudget int64) {
 	// A goroutine in fdatasync keeps its processor until the runtime retakes it, so one is too few.
 	// See journal/client-connections.md.
-	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), 2))
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), 2))
+	}
 	debug.SetMemoryLimit(node.GetRuntimeMemoryLimit(memoryBudget))
 }

@@ -1,13 +1,13 @@
 package platform
 
-import "github.com/prometheus/procfs"
+import (
+	"bytes"
+	"os"
+)
 
 // MachineCoreCount differs from runtime.NumCPU, which counts only the cores of the process's affinity.
 func (system) MachineCoreCount() int {
-	files, err := procfs.NewDefaultFS()
-	if err != nil {
-		return 0
-	}
-	statistics, _ := files.Stat() // After an error it lists no core.
-	return len(statistics.CPU)
+	statistics, _ := os.ReadFile("/proc/stat") // After an error it lists no core.
+	// The first line is the total, and each core has a further line with that prefix.
+	return bytes.Count(statistics, []byte("\ncpu"))
 }

@@ -61,7 +61,8 @@ func TestFramesOfAllSizesArriveInOrder(t *testing.T) {
 
 func TestClientFrameAboveLimitClosesConnection(t *testing.T) {
 	server := newRecorder()
-	newSecureTCP(RoleWrite).Dial(listen(t, newSecureTCP(RoleNode), server), newRecorder()).Send(KindData, make([]byte, MaxClientFrameSize+1))
+	address := listen(t, newSecureTCP(RoleNode), server)
+	newSecureTCP(RoleWrite).Dial(address, newRecorder()).Send(KindData, make([]byte, MaxClientFrameSize+1))
 	require.ErrorContains(t, receive(t, server.closed), "the limit is")
 	require.Empty(t, server.frames)
 }
