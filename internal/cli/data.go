@@ -177,7 +177,14 @@ func newDeleteCommand() *cobra.Command {
 		Example: "  hollowbrook delete seat/A12 --if-value alice --dir /tmp/cluster",
 	})
 	data.addConditionFlags()
+	isPrefix := data.Flags().Bool("prefix", false, "remove every key that begins with KEY, one at a time")
 	return data.setWriteAction(1, func(ctx context.Context, store *client.Client, arguments [][]byte, options []client.Option) error {
+		if *isPrefix && len(options) > 0 {
+			return errors.New("--prefix takes no condition and no idempotency key")
+		}
+		if *isPrefix {
+			return data.deletePrefix(ctx, store, arguments[0])
+		}
 		result, err := store.Delete(ctx, string(arguments[0]), options...)
 		text := "the key was absent"
 		if result.Found {

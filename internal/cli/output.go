@@ -70,9 +70,11 @@ func (f *keyFlags) parseArguments(arguments ...string) (decoded [][]byte, err er
 }
 
 // formatBytes returns a key or value as text that is safe for a terminal.
-func (f *keyFlags) formatBytes(value []byte) string {
+func (f *keyFlags) formatBytes(value []byte) string { return string(f.appendBytes(nil, value)) }
+
+func (f *keyFlags) appendBytes(text, value []byte) []byte {
 	if f.hex {
-		return hex.EncodeToString(value)
+		return hex.AppendEncode(text, value)
 	}
-	return keyspace.FormatKey(value)
+	return keyspace.AppendFormattedKey(text, value)
 }

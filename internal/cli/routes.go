@@ -60,6 +60,10 @@ func formatOwner(route admin.Route) string {
 	return fmt.Sprint(route.Group)
 }
 
+var decisionActions = []string{
+	catalog.ActionSplit, catalog.ActionMove, catalog.ActionMerge, catalog.ActionCancel, catalog.ActionSkip,
+}
+
 func newDecisionsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "decisions", Short: "List splits, moves, merges, cancellations and skips, with their reasons", Args: cobra.NoArgs,
@@ -71,7 +75,18 @@ func newDecisionsCommand() *cobra.Command {
 	keys := addKeyFlags(command)
 	key := command.Flags().String("key", "", "only the decisions about a route that contained this key")
 	since := command.Flags().String("since", "", "only the decisions since a `time` (RFC 3339), or of the last duration, such as 10m")
-	return setAdminAction(command, func(ctx context.Context, call adminCall) (err error) {
+	untilText := command.Flags().String("until", "", "only the decisions that began before a `time`, given as for --since")
+	actions := command.Flags().StringSlice("action", nil, "only these actions: "+strings.Join(decisionActions, ", "))
+	return setAdminAction(command, func(ctx context.Context, call adminCall) error {
+		for _, action := range *actions {
+			if !slices.Contains(decisionActions, action) {
+				return fmt.Errorf("--action %q is none of %s", action, strings.Join(decisionActions, ", "))
+			}
+		}
+		until, err := parseInstant("until", *untilText, -1)
+		if err != nil {
+			return err
+		}
 		var filter admin.DecisionFilter
 		if filter.Since, err = parseInstant("since", *since, -1); err != nil {
 			return err
@@ -87,6 +102,10 @@ func newDecisionsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		document.Decisions = slices.DeleteFunc(document.Decisions, func(decision admin.Decision) bool {
+			isTooLate := !until.IsZero() && decision.FirstTime.After(until)
+			return isTooLate || len(*actions) > 0 && !slices.Contains(*actions, decision.Action)
+		})
 		return printResult(command, document, func(output io.Writer) { printDecisions(output, keys, document.Decisions) })
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 
 	"github.com/spf13/cobra"
@@ -13,6 +14,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/client"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 )
+
+const scanBufferSize = 256 << 10
 
 func newScanCommand() *cobra.Command {
 	data := newDataCommand(&cobra.Command{
@@ -24,6 +27,7 @@ func newScanCommand() *cobra.Command {
 	limit := data.Flags().Uint32("limit", 0, "stop after `N` keys (default no limit)")
 	isPrefix := data.Flags().Bool("prefix", false, "list the keys that begin with START")
 	keysOnly := data.Flags().Bool("keys-only", false, "omit the values")
+	isCount := data.Flags().Bool("count", false, "print only the number of keys; it is not a snapshot")
 	return data.setAction(2, func(ctx context.Context, store *client.Client, arguments [][]byte) error {
 		if *isPrefix && len(arguments) != 1 {
 			return errors.New("--prefix takes START and no END")
@@ -37,16 +41,31 @@ func newScanCommand() *cobra.Command {
 		if *limit > 0 {
 			options = append(options, client.WithLimit(int(*limit)))
 		}
-		if *keysOnly {
+		if *keysOnly || *isCount {
 			options = append(options, client.KeysOnly())
 		}
-		return data.printEntries(store.Scan(ctx, string(span.Start), string(span.End), options...), *keysOnly)
+		entries := store.Scan(ctx, string(span.Start), string(span.End), options...)
+		if *isCount {
+			return data.printCount(entries)
+		}
+		return data.printEntries(entries, *keysOnly)
 	})
+}
+
+func (d *dataCommand) printCount(entries iter.Seq2[client.Entry, error]) error {
+	count := 0
+	for _, err := range entries {
+		if err != nil {
+			return fmt.Errorf("scan: %w", err)
+		}
+		count++
+	}
+	return printResult(d.Command, map[string]int{"count": count}, func(output io.Writer) { fmt.Fprintln(output, count) })
 }
 
 // printEntries streams entries, so that its memory does not depend on their number.
 func (d *dataCommand) printEntries(entries iter.Seq2[client.Entry, error], keysOnly bool) error {
-	output, useJSON := bufio.NewWriter(d.OutOrStdout()), isJSON(d.Command)
+	output, useJSON := bufio.NewWriterSize(d.OutOrStdout(), scanBufferSize), isJSON(d.Command)
 	encoder := json.NewEncoder(output)
 	encoder.SetEscapeHTML(false)
 	const opening = "{\"records\": [\n  "
@@ -61,10 +80,12 @@ func (d *dataCommand) printEntries(entries iter.Seq2[client.Entry, error], keysO
 			}
 			fmt.Fprint(output, separator)
 			separator, err = ", ", encoder.Encode(document)
-		case keysOnly:
-			_, err = fmt.Fprintln(output, d.formatBytes([]byte(entry.Key)))
 		default:
-			_, err = fmt.Fprintf(output, "%s\t%s\n", d.formatBytes([]byte(entry.Key)), d.formatBytes(entry.Value))
+			line := d.appendBytes(output.AvailableBuffer(), []byte(entry.Key))
+			if !keysOnly {
+				line = d.appendBytes(append(line, '\t'), entry.Value)
+			}
+			_, err = output.Write(append(line, '\n'))
 		}
 		if err != nil {
 			return errors.Join(fmt.Errorf("scan: %w", err), output.Flush())

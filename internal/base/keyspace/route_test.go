@@ -2,6 +2,8 @@ package keyspace
 
 import (
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -61,6 +63,8 @@ func TestFormatKeyIsPrintableAndReversible(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		key := rapid.SliceOf(rapid.Byte()).Draw(t, "key")
 		require.NotRegexp(t, `[\x00-\x1f\x7f]`, FormatKey(key))
+		quoted := strconv.Quote(string(key))
+		require.Equal(t, strings.ReplaceAll(quoted[1:len(quoted)-1], `\"`, `"`), FormatKey(key))
 		parsed, err := ParseKey(FormatKey(key))
 		require.NoError(t, err)
 		require.Equal(t, string(key), string(parsed))

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"fmt"
 	"strconv"
-	"strings"
 	"unicode/utf8"
 )
 
@@ -82,9 +81,28 @@ func PrefixSpan(prefix []byte) Span {
 
 // FormatKey returns key as printable text, with Go escapes for control characters, backslashes
 // and invalid UTF-8. [ParseKey] reverses it.
-func FormatKey(key []byte) string {
-	quoted := strconv.Quote(string(key))
-	return strings.ReplaceAll(quoted[1:len(quoted)-1], `\"`, `"`)
+func FormatKey(key []byte) string { return string(AppendFormattedKey(make([]byte, 0, len(key)), key)) }
+
+// AppendFormattedKey appends the result of [FormatKey] to text.
+func AppendFormattedKey(text, key []byte) []byte {
+	const hexDigits = "0123456789abcdef"
+	for len(key) > 0 {
+		character, size := utf8.DecodeRune(key)
+		isInvalid := character == utf8.RuneError && size == 1
+		hasShortEscape := character >= '\a' && character <= '\r'
+		switch {
+		case character >= ' ' && character <= '~' && character != '\\':
+			text = append(text, key[0])
+		case isInvalid || character < ' ' && !hasShortEscape:
+			text = append(text, '\\', 'x', hexDigits[key[0]>>4], hexDigits[key[0]&0xf])
+		default:
+			var memory [16]byte
+			quoted := strconv.AppendQuoteRune(memory[:0], character)
+			text = append(text, quoted[1:len(quoted)-1]...)
+		}
+		key = key[size:]
+	}
+	return text
 }
 
 // ParseKey decodes the escapes that [FormatKey] writes.
