@@ -28,7 +28,14 @@ type cachedRoute struct {
 type routeCache struct {
 	// Invariant: disjoint, not empty, in key order. There may be gaps.
 	routes []*cachedRoute
+	// index has the starts of routes. It is nil from a change until slowFindCount pays for a new one.
+	index         *keyIndex
+	hasGaps       bool
+	slowFindCount int
 }
+
+// routesPerSlowFind is about the number of routes that are indexed in the time of one search without an index.
+const routesPerSlowFind = 8
 
 // search returns the index of the first route that ends after key.
 func (r *routeCache) search(key []byte) int {
@@ -37,10 +44,35 @@ func (r *routeCache) search(key []byte) int {
 
 // find returns the route that contains key, or nil.
 func (r *routeCache) find(key []byte) *cachedRoute {
+	if r.index == nil {
+		return r.findWithoutIndex(key)
+	}
+	count := r.index.countUpTo(key)
+	if count == 0 || r.hasGaps && !keyspace.IsBeforeEnd(key, r.routes[count-1].End) {
+		return nil
+	}
+	return r.routes[count-1]
+}
+
+func (r *routeCache) findWithoutIndex(key []byte) *cachedRoute {
+	r.slowFindCount++
+	if len(r.routes) > 0 && r.slowFindCount*routesPerSlowFind > len(r.routes) {
+		r.buildIndex()
+	}
 	if index := r.search(key); index < len(r.routes) && bytes.Compare(r.routes[index].Start, key) <= 0 {
 		return r.routes[index]
 	}
 	return nil
+}
+
+func (r *routeCache) buildIndex() {
+	starts := make([][]byte, len(r.routes))
+	r.hasGaps = len(r.routes[len(r.routes)-1].End) > 0
+	for index, route := range r.routes {
+		starts[index] = route.Start
+		r.hasGaps = r.hasGaps || index > 0 && !bytes.Equal(r.routes[index-1].End, route.Start)
+	}
+	r.index = newKeyIndex(starts, 0)
 }
 
 // merge stores route for those of its keys that have no route or an older one. It returns the
@@ -73,6 +105,8 @@ func (r *routeCache) merge(route keyspace.Route) (replaced []*cachedRoute) {
 		merged = append(merged, cached)
 	}
 	r.routes = slices.Replace(r.routes, first, end, merged...)
+	r.index = nil
+	r.slowFindCount = 0
 	return replaced
 }
 
