@@ -5,19 +5,20 @@
 #   fleet.sh start               on every host: start its processes that are not running, and record metrics
 #   fleet.sh init                on one host: create the groups, data and routes
 #   fleet.sh play START PHASE... on every host: play the phases of scenario.sh, with their faults, from Unix time START
+#   fleet.sh profile SECONDS     on any host: write a CPU profile of each of its processes
 #   fleet.sh stop                on every host: kill its processes
 #   fleet.sh COMMAND ...         any other hollowbrook command, against the fleet
 #
-# The hosts must be on a private network: the processes run without credentials. Their clocks must agree
-# within about 0.1 s. Hosts named 127.x.y.z rehearse a fleet on one machine.
+# All connections use TLS, and no process gets a tuning flag. The hosts' clocks must agree within about 0.1 s.
+# Hosts named 127.x.y.z rehearse a fleet on one machine.
 set -euo pipefail
 : "${FLEET_INVENTORY:?a file with one line per host: catalog, storage or generator, then its name}"
 : "${FLEET_DATA:?the directory of the data}" "${FLEET_OUTPUT:?the directory of the logs and results}"
+: "${FLEET_SECRETS:?the directory that \"hollowbrook cert --hosts 127.0.0.1\" has written}"
 host=${FLEET_HOST:-$(hostname)}
 nodes_per_host=${FLEET_NODES_PER_HOST:-6}
 clients_per_host=${FLEET_CLIENTS_PER_HOST:-100}
-linger=${FLEET_LINGER:-12ms}
-storage_sample_seconds=${FLEET_STORAGE_SAMPLE_SECONDS:-5} # 0 records no metrics of storage hosts.
+storage_sample_seconds=${FLEET_STORAGE_SAMPLE_SECONDS:-10} # 0 records no metrics of storage hosts.
 # For a functional test on small machines: a factor for the load, and an artificial capacity of each
 # group before that factor (0 is none).
 rate_scale=${FLEET_RATE_SCALE:-1} capacity_limit=${FLEET_CAPACITY_LIMIT:-0}
@@ -38,7 +39,7 @@ role=$(awk -v host="$host" '$2 == host { print $1 }' "$FLEET_INVENTORY")
 index=$(list_hosts "$role" | awk -v host="$host" '$0 == host { print NR - 1 }')
 group_count=$(($(list_hosts storage | wc -l) * nodes_per_host / 3))
 HOLLOWBROOK_ENDPOINTS=$(list_hosts catalog | sed 's/$/:7000/' | paste -sd,)
-export HOLLOWBROOK_ENDPOINTS
+export HOLLOWBROOK_ENDPOINTS HOLLOWBROOK_CREDENTIALS=$FLEET_SECRETS/admin.pem
 case $role in
 catalog) ports=7000 ;;
 # Several processes share a host, so each gets only some of its cores.
@@ -71,24 +72,35 @@ start_all() {
   local port
   for port in $ports; do
     local name=$host-$port
-    local replica=(--name "$name" --host "$host" --insecure --data-dir "$FLEET_DATA/$name" --listen "$listen_host:$port" --advertise "$host:$port")
+    local replica=(--name "$name" --host "$host" --credentials "$FLEET_SECRETS/node.pem" --data-dir "$FLEET_DATA/$name"
+      --listen "$listen_host:$port" --advertise "$host:$port")
     case $role in
     catalog) set -- catalog "${replica[@]}" ;;
     storage) set -- node "${replica[@]}" --capacity-limit "$(scale_rate "$capacity_limit")" ;;
-    generator) set -- gateway --listen "$local_host:6379" --relay "$local_host:$port" --linger "$linger" ;;
+    generator) set -- gateway --credentials "$FLEET_SECRETS/gateway.pem" --listen "$local_host:6379" \
+      --relay "$listen_host:$port" --advertise "$host" ;;
     esac
     spawn_process "$name" "$hollowbrook" "$@" --http "$local_host:$((port + 1000))"
   done
 }
 
+# fetch_page PORT PATH: prints a page of the process on PORT. Its certificate names 127.0.0.1.
+fetch_page() {
+  curl -s --cacert "$FLEET_SECRETS/ca.crt" --user "admin:$(<"$FLEET_SECRETS/admin.password")" \
+    --connect-to "127.0.0.1::$local_host:" "https://127.0.0.1:$(($1 + 1000))/$2" "${@:3}"
+}
+
 # Prints lines of a time, a source and NAME=VALUE pairs: one for the host and one for each process.
 record_metrics() {
-  local text interval=1 pattern='^(process_(cpu_seconds_total|resident_memory_bytes)|hollowbrook_(gateway_(relayed|redirects|frames|shed)_total|'
-  pattern+='catalog_(is_leader|commit_index|version|route_lookups_total|groups_without_leader)|[a-z]+_(raft_frames_total|log_syncs_total|elections_total|capacity_cost_per_second|admitted_operations_total.*)))$'
-  [[ $role != storage ]] || interval=$storage_sample_seconds
+  local text interval=1 pattern='^(process_(cpu_seconds_total|resident_memory_bytes)|hollowbrook_('
+  pattern+='gateway_((relayed|redirects|frames|forward_frames|shed)_total|(round_trip|linger)_seconds|forwarded_groups|slow_homes)|'
+  pattern+='catalog_(is_leader|commit_index|version|route_lookups_total|groups_without_leader)|'
+  pattern+='[a-z]+_(raft_frames_total|log_syncs_total|elections_total|admitted_operations_total.*)))$'
+  [[ $role != storage ]] || interval=2
   while sleep_until $((EPOCHSECONDS / interval * interval + interval)); do
     for port in $ports; do
-      text=$(curl -s --max-time 0.5 "http://$local_host:$((port + 1000))/metrics") || continue
+      [[ $role != storage ]] || ((EPOCHSECONDS % storage_sample_seconds < interval)) || break
+      text=$(fetch_page "$port" metrics --max-time 0.5) || continue
       awk -v prefix="$EPOCHREALTIME $port" -v pattern="$pattern" \
         '$1 ~ pattern { gsub(/^hollowbrook_[a-z]+_|class=|["{}]/, "", $1); line = line " " $1 "=" $2 } END { if (line) print prefix line }' <<<"$text"
     done
@@ -113,7 +125,7 @@ log_fault() { echo "$EPOCHREALTIME $*" >>"$FLEET_OUTPUT/$host.faults"; }
 
 get_catalog_leader() { "$hollowbrook" status --json | jq -r .catalog.leader; }
 
-get_event_leader() { "$hollowbrook" explain "$(print_scenario "$1" event)" --json | jq -r .group.leader; }
+get_event_leader() { nice "$hollowbrook" explain "$(print_scenario "$1" event)" --json | jq -r .group.leader; }
 
 # inject_faults PHASE START END: this host's faults in one phase.
 inject_faults() {
@@ -194,14 +206,20 @@ probe)
 start)
   ulimit -n "$(ulimit -Hn)"
   start_all
-  [[ -z $role || $role == storage && $storage_sample_seconds == 0 ]] || spawn_process "$host-metrics" "$0" record
+  [[ -z $role || $role == storage && $storage_sample_seconds == 0 ]] || spawn_process "$host-metrics" nice "$0" record
   ;;
 # Its children must not inherit the lock of spawn_process.
 record) record_metrics 9>&- ;;
+profile)
+  for port in $ports; do
+    fetch_page "$port" "debug/pprof/profile?seconds=$2" >"$FLEET_OUTPUT/$EPOCHSECONDS-$host-$port.prof" &
+  done
+  wait
+  ;;
 stop) signal_all KILL && signal_process TERM "$host-metrics" ;;
 init)
   "$hollowbrook" init
-  until "$hollowbrook" group add --count "$group_count"; do sleep 1; done
+  until "$hollowbrook" group add --total "$group_count"; do sleep 1; done
   print_scenario background unchecked >"$FLEET_DATA/setup.yaml"
   "$hollowbrook" workload setup "$FLEET_DATA/setup.yaml"
   # 250 routes a group. They are far smaller than a full cluster's, so they are pinned against merging.

@@ -11,7 +11,7 @@ set -euo pipefail
 fleet=$(dirname "$0")/fleet.sh directory=$(realpath "$1")
 export FLEET_INVENTORY=$directory/inventory FLEET_DATA=$directory/data FLEET_OUTPUT=$directory/output
 export FLEET_RATE_SCALE=${FLEET_RATE_SCALE:-0.03} FLEET_HISTORY_RATE_SCALE=0.1 FLEET_CAPACITY_LIMIT=${FLEET_CAPACITY_LIMIT:-60000}
-export FLEET_LINGER=${FLEET_LINGER:-20ms} FLEET_STORAGE_SAMPLE_SECONDS=${FLEET_STORAGE_SAMPLE_SECONDS:-0}
+export FLEET_SECRETS=$directory/secrets FLEET_STORAGE_SAMPLE_SECONDS=${FLEET_STORAGE_SAMPLE_SECONDS:-0}
 export FLEET_GAP_SECONDS=${FLEET_GAP_SECONDS:-18} FLEET_BACKGROUND_PER_GROUP=${FLEET_BACKGROUND_PER_GROUP:-400}
 min_available_memory_gib=20 min_free_disk_gib=10
 
@@ -48,6 +48,7 @@ watch_resources() {
 
 start_cluster() {
   mkdir -p "$FLEET_DATA" "$FLEET_OUTPUT" && touch "$directory/running"
+  "$(dirname "$0")/../../bin/hollowbrook" cert "$FLEET_SECRETS" --hosts 127.0.0.1 >/dev/null
   { seq -f 'catalog 127.1.0.%.0f' 5 && seq -f 'storage 127.1.1.%.0f' $(($1 / 2)); } >"$FLEET_INVENTORY"
   watch_resources </dev/null >"$FLEET_OUTPUT/watchdog.errors" 2>&1 &
   for host in $(list_hosts .); do

@@ -53,6 +53,24 @@ def compute_rates(metrics, sources, name, start, end):
     return rates
 
 
+def print_gateway_settings(metrics, start, end):
+    samples = [values for (_, source), series in metrics.items() if source == "7400" for time, values in series if start <= time < end]
+
+    def describe(name, factor):
+        values = sorted(sample.get(name, 0) * factor for sample in samples) or [0]
+        return f"{statistics.median(values):.1f} ({values[0]:.1f} to {values[-1]:.1f})"
+
+    print(f"  gateways: round trip {describe('round_trip_seconds', 1000)} ms, linger {describe('linger_seconds', 1000)} ms,"
+          f" {describe('forwarded_groups', 1)} groups through a home, {describe('slow_homes', 1)} slow homes,"
+          f" {describe('process_resident_memory_bytes', 2 ** -20)} MiB")
+
+
+def print_stages(document):
+    for operation_class, stages in itertools.groupby(document.get("stages", []), lambda stage: stage["class"]):
+        print(f"  mean and p99 of a {operation_class}, ms: " + ", ".join(
+            f"{stage['stage']} {stage['mean_ms']:.1f} {stage['p99_ms']:.0f}" for stage in stages))
+
+
 def print_metrics(metrics, start, end):
     def get_rates(sources, name):
         return compute_rates(metrics, sources, name, start + 2, end)
@@ -75,8 +93,10 @@ def print_metrics(metrics, start, end):
     commit_rate = max((max(second.values()) for second in compute_rates(leader_metrics, "7000", "commit_index", start, end).values()), default=0)
     print(f"  worst second: {redirect_share:.2%} redirects, {commit_rate:.0f} catalog commits,"
           f" {get_peak('7000', 'process_cpu_seconds_total'):.2f} cores of a catalog process (mean of the busiest: {catalog_cores:.2f})")
-    print(f"  frames/s: {get_mean_total('7400', 'frames_total'):.0f} from gateways, {get_mean_total('72', 'raft_frames_total'):.0f} of Raft;"
+    print(f"  frames/s: {get_mean_total('7400', 'frames_total'):.0f} from gateways to leaders, {get_mean_total('7400', 'forward_frames_total'):.0f} between gateways,"
+          f" {get_mean_total('72', 'raft_frames_total'):.0f} of Raft;"
           f" cores: {get_mean_total('7400', 'process_cpu_seconds_total'):.1f} in gateways, {get_mean_total('72', 'process_cpu_seconds_total'):.1f} in nodes")
+    print_gateway_settings(metrics, start + 2, end)
     for role in sorted({source for _, source in metrics} & {"storage", "generator"}):
         print(f"  {role} hosts: {get_mean_total(role, 'busy') / 100:.1f} cores busy, {get_mean_total(role, 'idle') / 100:.1f} idle,"
               f" {get_mean_total(role, 'steal') / 100:.1f} stolen; worst host: {get_peak(role, 'busy') / 100:.1f} busy,"
@@ -115,8 +135,9 @@ def print_result(document):
     print(f"  {len(seconds) - len(unclean)} of {len(seconds)} seconds clean; not clean: {format_ranges(unclean)}; with failures: {format_ranges(failing)};"
           f" generator late: {format_ranges(document['generator']['limited_seconds'])}")
     for stream in document["streams"]:
-        print(f"  {stream['name']}: {stream['failed']} of {stream['scheduled']} failed, p50 {stream['p50_ms']:.0f} ms, p99 {stream['p99_ms']:.0f} ms,"
+        print(f"  {stream['name']}: {stream['failed']} of {stream['scheduled']} failed, p50 {stream['p50_ms']:.1f} ms, p99 {stream['p99_ms']:.0f} ms,"
               f" worst second {max(second['p99_ms'] for second in stream['seconds']):.0f} ms, {stream['clean_seconds']} clean")
+    print_stages(document)
     changes = [decision for decision in document["decisions"] if decision["action"] != "skip"]
     counts = collections.Counter(f"{change['action']}/{change['reason']}" for change in changes)
     print(f"  changes: {dict(counts)}, first at {[change['at_s'] for change in changes[:4]]}; skips: {document['control_plane']['skips']};"

@@ -43,6 +43,23 @@ throughput)
   duration=32
   background_rate="[[0s, 0], [2s, $background], [32s, $((background * 4))]]"
   ;;
+peak) # Four times the load for 30 s.
+  duration=36
+  background_rate="[[0s, 0], [2s, $background], [6s, $((background * 4))]]"
+  ;;
+overload) # Eight times the load for 6 s, and then the usual load.
+  duration=16
+  background_rate="[[0s, 0], [4s, $((background * 8))], [10s, $((background * 8))], [10s, $background]]"
+  ;;
+step)
+  duration=20
+  add_stream sale "key: \"$(get_event_prefix 0)/{i:06}\", count: 200000" "operations: {put: 1}, rate: [[5s, 0], [5s, $peak]]"
+  ;;
+conditional)
+  duration=28
+  add_stream sale "key: \"$(get_event_prefix 0)/{i:06}\", count: 200000" \
+    "operations: {cas: 1}, distribution: {type: zipf, theta: 0.6, scramble: true}, rate: [[3s, 0], [13s, $peak]]"
+  ;;
 sale) duration=73 && add_sale 0 3 73 ;;
 sale-paused) duration=25 && add_sale 0 3 25 ;;
 sale-faults)
