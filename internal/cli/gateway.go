@@ -32,7 +32,6 @@ func newGatewayCommand() *cobra.Command {
 		"`address` for Go clients and other gateways, or \"none\" (default a free port on the host of --listen)")
 	command.Flags().StringVar(&config.Advertise, "advertise", "",
 		"`host`[:port] at which others reach --relay (default its address, or the one that reaches the catalog)")
-	command.Flags().DurationVar(&config.Linger, "linger", 0, "least time between two frames to one group, unless a batch is full; saves packets")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		prepared, err := flags.prepareProcess(command)
 		if err != nil {

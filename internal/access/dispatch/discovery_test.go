@@ -75,7 +75,7 @@ func TestConnectionThatAStaleNameMisdirectedIsReplaced(t *testing.T) {
 		f := newFakeCluster(t, 1)
 		c := f.newClient(0)
 		staleAddresses := map[string]string{f.leaders[1]: wrongAddress}
-		c.network = staleNetwork{c.network, staleAddresses}
+		c.replicas = directDialer{staleNetwork{c.network, staleAddresses}}
 		f.world.After(100*time.Millisecond, func() { clear(staleAddresses) })
 		require.NoError(t, c.runIncrement("a").err, "the leader's name resolved to %s", wrongAddress)
 	}

@@ -45,10 +45,8 @@ type Config struct {
 	// MaxPendingBytes bounds the memory of unfinished operations. The default is 256 MiB. At the
 	// bound, the oldest operations of the longest backlog fail with ErrOverloaded.
 	MaxPendingBytes int
-	// Linger is the least time between two frames to one group, unless a batch is full. It trades
-	// latency for fewer packets, which pays on a network that limits packets (journal/fleet.md). The
-	// default, 0, never delays a lone operation.
-	Linger time.Duration
+	// Replicas opens the connections to storage nodes. If it is nil, the engine dials them on Network.
+	Replicas ReplicaDialer
 	// Stages, unless it is nil, receives the stages of a sample of the operations.
 	Stages *stages.Recorder
 	// Stage is what the time before a send counts as: stages.Client, the default, or stages.Gateway.
@@ -83,7 +81,7 @@ type Engine struct {
 	executor        platform.Executor
 	ownsExecutor    bool
 	maxPendingBytes int
-	linger          time.Duration
+	replicas        ReplicaDialer
 	stageRecorder   *stages.Recorder
 	stage           stages.Stage
 	inbox           inbox
@@ -132,7 +130,7 @@ type Engine struct {
 // New returns an engine. It connects on first use.
 func New(config Config) *Engine {
 	e := &Engine{
-		platform: config.Platform, network: config.Network, executor: config.Executor, linger: config.Linger,
+		platform: config.Platform, network: config.Network, executor: config.Executor, replicas: config.Replicas,
 		maxPendingBytes: cmp.Or(config.MaxPendingBytes, defaultMaxPendingBytes),
 		groups:          map[keyspace.GroupID]*group{},
 		stageRecorder:   config.Stages, stage: config.Stage,
@@ -141,6 +139,9 @@ func New(config Config) *Engine {
 	if e.executor == nil {
 		e.executor = e.platform.NewExecutor("dispatch")
 		e.ownsExecutor = true
+	}
+	if e.replicas == nil {
+		e.replicas = directDialer{e.network}
 	}
 	e.inbox = inbox{engine: e, process: e.processInbox, workTime: initialWorkTime}
 	e.defaultCaller = e.NewCaller(nil)

@@ -73,23 +73,6 @@ func TestSlowGroupReceivesFewFramesPerRoundTrip(t *testing.T) {
 	}
 }
 
-func TestLingerBoundsTheFrameRateAndTheDelay(t *testing.T) {
-	f := newFakeCluster(t, 1)
-	f.world.MinLatency, f.world.MaxLatency = 100*time.Microsecond, 100*time.Microsecond
-	c := f.newConnectedClient()
-	c.linger = 10 * time.Millisecond
-	for index := range 1000 {
-		c.submitIncrement(strconv.Itoa(index))
-		f.world.RunFor(time.Millisecond)
-	}
-	c.waitForOutcomes()
-	require.Less(t, c.Counters().Frames, uint64(115))
-	for _, o := range c.outcomes[1:] {
-		require.NoError(t, o.err)
-		require.Less(t, o.latency, 12*time.Millisecond)
-	}
-}
-
 func TestLostResponseIsResentWithoutSecondEffect(t *testing.T) {
 	f := newFakeCluster(t, 1)
 	c := f.newConnectedClient()

@@ -85,7 +85,7 @@ type peer struct {
 	engine   *Engine
 	group    *group
 	address  string
-	conn     transport.Conn
+	conn     ReplicaConn
 	closed   bool
 	dialTime time.Duration
 	// awaited is set if a response has been due since awaitedSince and none has arrived.
@@ -145,7 +145,7 @@ func (e *Engine) getPeer(g *group, address string) *peer {
 		}
 	}
 	p := &peer{engine: e, group: g, address: address, dialTime: e.now}
-	p.conn = e.network.Dial(address, p)
+	p.conn = e.replicas.DialReplica(g.id, address, p)
 	g.peers = append(g.peers, p)
 	return p
 }

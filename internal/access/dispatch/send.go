@@ -51,7 +51,7 @@ func (e *Engine) flushGroup(g *group) {
 		g.leader = e.getPeer(g, g.addresses[0])
 	}
 	if g.leader != nil && e.shouldLinger(g) {
-		e.scheduleTimer(e.getLingerEnd(g))
+		e.scheduleTimer(g.getLingerEnd())
 		return
 	}
 	e.sendReadyCalls(g)
@@ -117,13 +117,12 @@ func (e *Engine) sendBacklogs(g *group) {
 
 // getLingerEnd returns the time until which a small frame may wait. The linger grows with the
 // latency, so a group that is slow because it receives too many frames receives fewer.
-func (e *Engine) getLingerEnd(g *group) time.Duration {
-	// The configured linger ends at a whole millisecond, so that one timer serves many groups.
-	return max(g.lastSendTime+min(max(g.latency/framesInFlight, minLinger), maxLinger), (g.lastSendTime + e.linger).Truncate(time.Millisecond))
+func (g *group) getLingerEnd() time.Duration {
+	return g.lastSendTime + min(max(g.latency/framesInFlight, minLinger), maxLinger)
 }
 
 func (e *Engine) shouldLinger(g *group) bool {
-	if e.now >= e.getLingerEnd(g) {
+	if e.now >= g.getLingerEnd() || g.leader.conn.IsLingering() {
 		return false
 	}
 	readyCount := g.ready.count
@@ -132,7 +131,7 @@ func (e *Engine) shouldLinger(g *group) bool {
 			readyCount += min(q.backlog, q.getFreeWindow())
 		}
 	}
-	return readyCount < fullBatchSize && (readyCount*framesInFlight < g.inFlight.count || e.now < g.lastSendTime+e.linger)
+	return readyCount < fullBatchSize && readyCount*framesInFlight < g.inFlight.count
 }
 
 // sendQuantum sends up to roundRobinQuantum calls of q, and reports whether it could send more.

@@ -56,8 +56,6 @@ func newMetrics(s *Server, registerer prometheus.Registerer) *metrics {
 		func(c dispatch.Counters) uint64 { return c.Retries })
 	addEngineCounter("shed_total", "Attempts that an overloaded group refused.",
 		func(c dispatch.Counters) uint64 { return c.Shed })
-	addEngineCounter("frames_total", "Frames sent to storage groups.",
-		func(c dispatch.Counters) uint64 { return c.Frames })
 
 	if registerer != nil {
 		registerer.MustRegister(stagemetrics.NewCollector(prefix+"stage_seconds", &s.stageTimes))

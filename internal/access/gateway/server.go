@@ -28,6 +28,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/access/fanin"
 	"github.com/hollowbrook/hollowbrook/internal/access/relay"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/connlimit"
@@ -61,8 +62,6 @@ func GetRuntimeMemoryLimit(memoryBytes int) int64 {
 func getBudgetBytes(memoryBytes int) int { return memoryBytes / 8 * 5 }
 
 const (
-	// coresPerEngine keeps engines few, because each one's frames are smaller when there are more.
-	coresPerEngine = 8
 	// Shutdown reads the rest of a pipeline for drainReadTimeout, and waits for replies until drainTimeout.
 	drainReadTimeout = 4 * time.Second
 	drainTimeout     = 7 * time.Second
@@ -76,8 +75,6 @@ type Config struct {
 	// Advertise is the host, with or without a port, at which others reach RelayAddress. The default is
 	// the listener's own address or, if that is unspecified, the one that reaches the catalog.
 	Advertise string
-	// Linger is [dispatch.Config.Linger].
-	Linger time.Duration
 	// Endpoints are addresses of catalog nodes.
 	Endpoints []string
 	// Credentials, unless nil, turn on TLS and AUTH, and identify the gateway to the cluster.
@@ -102,6 +99,7 @@ type Server struct {
 	limiter    *connlimit.Limiter
 	tlsConfig  *tls.Config
 	backends   []relay.Backend
+	hub        *fanin.Hub
 	budget     *budget.Budget
 	cursors    cursorTable
 	metrics    *metrics
@@ -126,8 +124,9 @@ type Server struct {
 
 // Start listens and serves until [Server.Shutdown].
 func Start(config Config) (*Server, error) {
-	if config.MaxConnections < 0 || config.IdleTimeout < 0 || config.Timeout < 0 || config.Linger < 0 {
-		return nil, fmt.Errorf("connection limit %d, idle timeout %s, timeout %s or linger %s is negative", config.MaxConnections, config.IdleTimeout, config.Timeout, config.Linger)
+	if config.MaxConnections < 0 || config.IdleTimeout < 0 || config.Timeout < 0 {
+		return nil, fmt.Errorf("connection limit %d, idle timeout %s or timeout %s is negative",
+			config.MaxConnections, config.IdleTimeout, config.Timeout)
 	}
 	config.MaxConnections = cmp.Or(config.MaxConnections, DefaultMaxConnections)
 	config.IdleTimeout, config.Timeout = cmp.Or(config.IdleTimeout, DefaultIdleTimeout), cmp.Or(config.Timeout, DefaultTimeout)
@@ -162,18 +161,23 @@ func Start(config Config) (*Server, error) {
 	s.cursors.issuerHash = getIssuerHash(s.advertisedAddress)
 	s.cursors.generationBytes = config.MemoryBytes / cursorGenerationDivisor
 	s.registration = startRegistration(s.platform, network, config.Endpoints, s.advertisedAddress)
+	s.hub.Start(s)
 	s.metrics = newMetrics(s, config.Registerer)
+	registerHubMetrics(s.hub, config.Registerer)
 	s.goroutines.Go(s.acceptConnections)
 	return s, nil
 }
 
-func (s *Server) startEngines(network transport.Network) {
-	engineCount := max(s.platform.CoreCount()/coresPerEngine, 1)
-	for range engineCount {
+func (s *Server) startEngines(network *transport.TCP) {
+	engineCount := getEngineCount(s.platform.CoreCount(), s.config.MemoryBytes)
+	s.hub = fanin.New(fanin.Config{
+		Platform: s.platform, Network: network, GatewayNetwork: network.NewGatewayNetwork(), PortCount: engineCount,
+	})
+	for index := range engineCount {
 		executor := s.platform.NewExecutor("dispatch")
 		engine := dispatch.New(dispatch.Config{
 			Platform: s.platform, Network: network, Endpoints: s.config.Endpoints, Executor: executor,
-			Linger: s.config.Linger, Stages: &s.stageTimes, Stage: stages.Gateway,
+			Replicas: s.hub.GetPort(index), Stages: &s.stageTimes, Stage: stages.Gateway,
 			// An engine at its bound fails the longest backlog, which is fairer than a refusal by the budget.
 			MaxPendingBytes: s.budget.Limit() / min(2*engineCount, 8),
 		})

@@ -52,7 +52,9 @@ func (o *operator) replaceCatalogNode(replaced *machine) (spare *machine) {
 func (o *operator) reuseNode(reused, replaced *machine) (spare *machine) {
 	c := o.cluster
 	spare = o.startReplacement(reused)
-	c.waitUntil("the erasure of "+reused.name, func() bool { return reused.getOwnership() == nil && reused.server.Ready() })
+	c.waitUntil("the erasure of "+reused.name, func() bool {
+		return reused.getOwnership() == nil && reused.server.Ready()
+	})
 	c.groups[reused.group] = slices.DeleteFunc(c.groups[reused.group], func(m *machine) bool { return m == reused })
 	reused.group = replaced.group
 	c.groups[reused.group] = append(c.groups[reused.group], reused)

@@ -1,0 +1,32 @@
+package dispatch
+
+import (
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+)
+
+// ReplicaDialer opens an engine's connections to storage nodes.
+type ReplicaDialer interface {
+	// DialReplica is like [transport.Network.Dial]. The engine has one open connection for a group and
+	// address. Responses may arrive in any order, on any [transport.Conn] and from several goroutines.
+	DialReplica(group keyspace.GroupID, address string, handler transport.Handler) ReplicaConn
+}
+
+// ReplicaConn is the part of a [transport.Conn] that an engine uses.
+type ReplicaConn interface {
+	Send(kind transport.Kind, payload []byte) bool
+	QueuedBytes() int
+	Close()
+	// IsLingering reports whether the connection delays frames to merge them, so that the engine need not.
+	IsLingering() bool
+}
+
+type directDialer struct{ network transport.Network }
+
+func (d directDialer) DialReplica(_ keyspace.GroupID, address string, handler transport.Handler) ReplicaConn {
+	return directConn{d.network.Dial(address, handler)}
+}
+
+type directConn struct{ transport.Conn }
+
+func (directConn) IsLingering() bool { return false }

@@ -1,0 +1,221 @@
+package fanin
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+)
+
+// maxQueuedBytes is the unsent data of one connection at which a home stops forwarding to it.
+const maxQueuedBytes = 8 << 20
+
+var errHomeLost = errors.New("the gateway that forwarded to this node has lost its connection")
+
+// destination is one replica's address, with the engines' channels to it and the path that they take.
+type destination struct {
+	hub     *Hub
+	id      uint64
+	group   keyspace.GroupID
+	address string
+
+	mutex sync.Mutex
+	// channels is indexed by port.
+	channels []*channel
+	// link is the direct connection. It is dialed on demand.
+	link *nodeLink
+	// home forwards the channels' requests. If it is nil, they use link.
+	home *gatewayLink
+	// lastHome has received a request at lastForwardTime, and link at lastDirectTime.
+	lastHome                        *gatewayLink
+	lastForwardTime, lastDirectTime time.Duration
+	// awaitedSince is the time of the first request after the last response, or 0.
+	awaitedSince time.Duration
+	// directUntil is when a home may be used again after a failure.
+	directUntil time.Duration
+	traffic     traffic
+}
+
+// channel is one engine's connection to a destination.
+type channel struct {
+	destination *destination
+	port        uint32
+	handler     transport.Handler
+	// wasForwarded is set once a request may have reached the node by another path than the current link.
+	wasForwarded bool
+}
+
+func (d *destination) openChannel(port uint32, handler transport.Handler) *channel {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.channels[port] = &channel{destination: d, port: port, handler: handler}
+	return d.channels[port]
+}
+
+// Send implements [dispatch.ReplicaConn].
+func (c *channel) Send(_ transport.Kind, requests []byte) bool {
+	d := c.destination
+	now := d.hub.config.Platform.Monotonic()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.channels[c.port] != c {
+		return false
+	}
+	d.traffic.sendCount++
+	d.traffic.byteCount += len(requests)
+	if d.awaitedSince == 0 {
+		d.awaitedSince = now
+	}
+	if d.home == nil || len(requests) >= fullFrameSize {
+		d.lastDirectTime = now
+		return d.getLink().addRequests(requests, 0, c.port, now) == nil
+	}
+	c.wasForwarded = true
+	d.lastHome = d.home
+	d.lastForwardTime = now
+	return d.home.addRequests(d.id, requests, c.port, now) == nil
+}
+
+// QueuedBytes implements [dispatch.ReplicaConn].
+func (c *channel) QueuedBytes() int {
+	d := c.destination
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.link == nil || d.home != nil {
+		return 0
+	}
+	return d.link.conn.QueuedBytes()
+}
+
+// IsLingering implements [dispatch.ReplicaConn].
+func (c *channel) IsLingering() bool { return c.destination.hub.nodeLinger.Load() > 0 }
+
+// Close implements [dispatch.ReplicaConn]. An engine closes a connection that does not work, so the
+// shared one is replaced.
+func (c *channel) Close() {
+	d := c.destination
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.channels[c.port] == c {
+		d.dropLink()
+		d.closeChannels(transport.ErrClosed)
+	}
+}
+
+func (d *destination) close() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.dropLink()
+}
+
+// getLink needs the mutex.
+func (d *destination) getLink() *nodeLink {
+	if d.link == nil {
+		d.link = dialNode(d)
+	}
+	return d.link
+}
+
+// dropLink closes the direct connection, and tells the gateways that used it. It needs the mutex.
+func (d *destination) dropLink() {
+	if d.link == nil {
+		return
+	}
+	d.link.conn.Close()
+	for _, origin := range d.link.origins {
+		origin.addFailure(d.id)
+	}
+	d.link = nil
+}
+
+// closeChannels makes the engines resend what is unanswered. It needs the mutex.
+func (d *destination) closeChannels(cause error) {
+	for _, c := range d.channels {
+		switch {
+		case c == nil:
+		case c.wasForwarded && errors.Is(cause, transport.ErrNotConnected):
+			// That error would tell the engine that none of the channel's requests was sent.
+			c.handler.HandleClose(nil, errors.New(cause.Error()))
+		default:
+			c.handler.HandleClose(nil, cause)
+		}
+	}
+	clear(d.channels)
+	d.home = nil
+	d.awaitedSince = 0
+}
+
+// handleLinkClose reacts to the end of the direct connection link.
+func (d *destination) handleLinkClose(link *nodeLink, cause error) {
+	now := d.hub.config.Platform.Monotonic()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.link != link {
+		return
+	}
+	d.dropLink()
+	if d.home == nil || now-d.lastDirectTime < timing.ConnectionTimeout {
+		d.closeChannels(cause)
+		return
+	}
+	// A node closes a connection that has been idle because its requests went through a home.
+	for _, c := range d.channels {
+		if c != nil {
+			c.wasForwarded = true
+		}
+	}
+}
+
+// handleHomeFailure reacts to home having lost requests or responses of this destination.
+func (d *destination) handleHomeFailure(home *gatewayLink) {
+	now := d.hub.config.Platform.Monotonic()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.home == home {
+		d.home = nil
+	}
+	if d.lastHome == home && now-d.lastForwardTime < timing.ResendDelay {
+		d.lastHome = nil
+		d.directUntil = now + homeRetryDelay
+		d.closeChannels(fmt.Errorf("%w: %s", errHomeLost, home.address))
+	}
+}
+
+// deliverResponses passes responses, which came from conn, to the engines. It needs the mutex.
+func (d *destination) deliverResponses(conn transport.Conn, responses []byte) error {
+	d.awaitedSince = 0
+	d.traffic.byteCount += len(responses)
+	for len(responses) > 0 {
+		tag, run, rest, err := cutRun(responses, portMask)
+		if err != nil {
+			return err
+		}
+		if port := int(tag & portMask); port < len(d.channels) && d.channels[port] != nil {
+			if err := d.channels[port].handler.HandleFrame(conn, transport.KindData, run); err != nil {
+				return err
+			}
+		}
+		responses = rest
+	}
+	return nil
+}
+
+// forwardRequests sends the requests of origin to the node.
+func (d *destination) forwardRequests(origin *gatewayLink, requests []byte, now time.Duration) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	link := d.getLink()
+	if link.conn.QueuedBytes() > maxQueuedBytes {
+		origin.addFailure(d.id)
+		return nil
+	}
+	if !slices.Contains(link.origins, origin) {
+		link.origins = append(slices.DeleteFunc(link.origins, (*gatewayLink).isClosed), origin)
+	}
+	return link.addRequests(requests, portMask, origin.origin<<portBits, now)
+}

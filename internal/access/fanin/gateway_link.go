@@ -1,0 +1,172 @@
+package fanin
+
+import (
+	"encoding/binary"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+// A frame between two gateways is a sequence of records, each of which starts with its type. The values
+// are part of the wire format.
+const (
+	// recordHello is the dialer's first record, and has its address.
+	recordHello = iota + 1
+	// recordRequests and recordResponses have a destination's ID and sections.
+	recordRequests
+	recordResponses
+	// recordFailure has the ID of a destination for which the home may have lost requests or responses.
+	recordFailure
+	// recordStatus ends each frame. It has whether the sender offers to be a home, the sender's time, and
+	// the receiver's time from its last frame plus how long ago that arrived, or 0.
+	recordStatus
+)
+
+// maxForwardedSize bounds the sections of one record, so that a frame is within the limit of a listener.
+const maxForwardedSize = transport.MaxClientFrameSize - 2*fullFrameSize
+
+// gatewayLink is the connection between two gateways. Each is a home for the other, and requests share
+// frames with responses.
+type gatewayLink struct {
+	outbox
+	hub     *Hub
+	address string
+	// origin is this link's number in tags.
+	origin uint32
+	// isHome is set while the other gateway offers to forward.
+	isHome   atomic.Bool
+	hasEnded atomic.Bool
+
+	// peerTime is the time in the frame that arrived at receiveTime, which starts as the link's
+	// creation time. outbox.mutex guards both.
+	peerTime, receiveTime time.Duration
+
+	// Hub.mutex guards health.
+	health homeHealth
+}
+
+func (l *gatewayLink) isClosed() bool { return l.hasEnded.Load() }
+
+func (l *gatewayLink) appendStatus(now time.Duration) {
+	var isHome byte
+	if l.hub.isForwarding.Load() {
+		isHome = 1
+	}
+	var echo time.Duration
+	if l.peerTime != 0 {
+		echo = l.peerTime + max(now-l.receiveTime, 0)
+	}
+	l.frame = append(l.frame, recordStatus, isHome)
+	l.frame = binary.AppendVarint(l.frame, int64(now))
+	l.frame = binary.AppendVarint(l.frame, int64(echo))
+	l.hub.gatewayFrames.Add(1)
+}
+
+func appendRecordHeader(frame []byte, recordType byte, destinationID uint64, size int) []byte {
+	frame = binary.LittleEndian.AppendUint64(append(frame, recordType), destinationID)
+	return binary.AppendUvarint(frame, uint64(size))
+}
+
+// addRequests sends an engine's requests, which are smaller than fullFrameSize.
+func (l *gatewayLink) addRequests(destinationID uint64, requests []byte, port uint32, now time.Duration) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	frame := appendRecordHeader(l.frame, recordRequests, destinationID, len(requests))
+	frame, err := appendTagged(frame, requests, 0, port)
+	if err != nil {
+		return err
+	}
+	l.frame = frame
+	l.commit(now)
+	return nil
+}
+
+// addResponses returns responses to the gateway that sent their requests. If they do not fit, that gateway
+// sends the requests again directly.
+func (l *gatewayLink) addResponses(destinationID uint64, responses []byte, now time.Duration) {
+	if len(responses) > maxForwardedSize || l.conn.QueuedBytes() > maxQueuedBytes {
+		l.addFailure(destinationID)
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.frame = append(appendRecordHeader(l.frame, recordResponses, destinationID, len(responses)), responses...)
+	l.commit(now)
+}
+
+func (l *gatewayLink) addFailure(destinationID uint64) {
+	now := l.hub.config.Platform.Monotonic()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.frame = appendRecordHeader(l.frame, recordFailure, destinationID, 0)
+	l.commit(now)
+}
+
+// keepAlive sends a frame unless one has left recently, and returns how long nothing has arrived.
+func (l *gatewayLink) keepAlive(now time.Duration) (silence time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if now-l.lastSendTime >= adaptInterval/2 {
+		l.sendFrame(now)
+	}
+	return now - l.receiveTime
+}
+
+// HandleFrame implements [transport.Handler].
+func (l *gatewayLink) HandleFrame(conn transport.Conn, _ transport.Kind, frame []byte) error {
+	now := l.hub.config.Platform.Monotonic()
+	reader := wire.NewReader(frame)
+	for reader.Offset() < len(frame) && reader.Err() == nil {
+		var err error
+		switch recordType := reader.Byte(); recordType {
+		case recordStatus:
+			l.handleStatus(reader.Byte() != 0, time.Duration(reader.Varint()), time.Duration(reader.Varint()), now)
+		case recordRequests, recordResponses, recordFailure:
+			err = l.handleSections(conn, recordType, reader.Fixed64(), reader.Bytes(), now)
+		default:
+			err = fmt.Errorf("%w: gateway %s sent record type %d", wire.ErrMalformed, l.address, recordType)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return reader.Err()
+}
+
+func (l *gatewayLink) handleStatus(isHome bool, peerTime, echo, now time.Duration) {
+	l.isHome.Store(isHome)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.peerTime = peerTime
+	l.receiveTime = now
+	if echo != 0 {
+		l.addRoundTrip(now - echo)
+	}
+}
+
+func (l *gatewayLink) handleSections(
+	conn transport.Conn, recordType byte, destinationID uint64, sections []byte, now time.Duration,
+) error {
+	// A home connects only to the nodes that its own engines have used, so no peer can choose an address.
+	d := l.hub.findDestination(destinationID)
+	switch {
+	case d == nil && recordType == recordRequests:
+		l.addFailure(destinationID)
+	case d == nil:
+	case recordType == recordRequests:
+		return d.forwardRequests(l, sections, now)
+	case recordType == recordFailure:
+		d.handleHomeFailure(l)
+	default:
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		return d.deliverResponses(conn, sections)
+	}
+	return nil
+}
+
+// HandleClose implements [transport.Handler].
+func (l *gatewayLink) HandleClose(transport.Conn, error) { l.hub.removeGateway(l) }
