@@ -71,11 +71,33 @@ type Client struct {
 	selector pathSelector
 	// clockOffset is the cluster's time minus monotonic time.
 	clockOffset time.Duration
-	// completions has the outcomes whose callbacks are due when the mutex is released.
-	completions []completion
+	due         dueWork
 	// expiryTime is when expireCalls runs next.
 	expiryTime  time.Duration
 	expiryTimer platform.Timer
+}
+
+// dueWork is what a [Client] does once it has released its mutex, because a send is a system call and a
+// callback may submit.
+type dueWork struct {
+	frames []outgoingFrame
+	// frameBytes has the frames in order, and then the one under construction.
+	frameBytes  []byte
+	completions []completion
+}
+
+// getFrameStart returns the offset of the frame under construction.
+func (w *dueWork) getFrameStart() int {
+	if len(w.frames) == 0 {
+		return 0
+	}
+	return w.frames[len(w.frames)-1].end
+}
+
+type outgoingFrame struct {
+	conn transport.Conn
+	// end is an offset in frameBytes.
+	end int
 }
 
 // completion is a finished call, with its error or else its result.
@@ -123,7 +145,7 @@ func (c *Client) Submit(
 	}
 	now := c.config.Platform.Monotonic()
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	defer c.unlock()
 	if c.isClosed {
 		return &dispatch.Error{Cause: dispatch.ErrClosed}
 	}
@@ -189,19 +211,24 @@ func (c *Client) runTask(action func(now time.Duration)) {
 	}
 }
 
-var completionPool = sync.Pool{New: func() any { return new([]completion) }}
+var dueWorkPool = sync.Pool{New: func() any { return new(dueWork) }}
 
-// unlock releases the mutex, and runs the callbacks that are due.
+// unlock releases the mutex, and then does the work that is due.
 func (c *Client) unlock() {
-	if len(c.completions) == 0 {
+	if len(c.due.completions) == 0 && len(c.due.frames) == 0 {
 		c.mutex.Unlock()
 		return
 	}
-	due := completionPool.Get().(*[]completion)
-	*due, c.completions = c.completions, *due
+	due := dueWorkPool.Get().(*dueWork)
+	*due, c.due = c.due, *due
 	c.mutex.Unlock()
-	for index := range *due {
-		finished := &(*due)[index]
+	start := 0
+	for _, frame := range due.frames {
+		frame.conn.Send(transport.KindRelay, due.frameBytes[start:frame.end]) // On failure, HandleClose follows.
+		start = frame.end
+	}
+	for index := range due.completions {
+		finished := &due.completions[index]
 		result := &finished.result
 		if finished.err != nil {
 			result = nil
@@ -209,9 +236,12 @@ func (c *Client) unlock() {
 		finished.call.callback(finished.call.token, result, finished.err)
 		finished.call.recycle()
 	}
-	clear(*due)
-	*due = (*due)[:0]
-	completionPool.Put(due)
+	clear(due.frames)
+	clear(due.completions)
+	if cap(due.frameBytes) <= 4*targetFrameSize {
+		*due = dueWork{frames: due.frames[:0], frameBytes: due.frameBytes[:0], completions: due.completions[:0]}
+		dueWorkPool.Put(due)
+	}
 }
 
 func (c *Client) getSession(now time.Duration) *session {
@@ -225,7 +255,7 @@ func (c *Client) getSession(now time.Duration) *session {
 // finishCall ends pending with result, whose value must stay valid until the mutex is released.
 func (c *Client) finishCall(pending *call, result *wire.Result) {
 	c.removeCall(pending)
-	c.completions = append(c.completions, completion{call: pending, result: *result})
+	c.due.completions = append(c.due.completions, completion{call: pending, result: *result})
 }
 
 // failCall ends pending with cause. An attempt in progress may still apply.
@@ -233,7 +263,7 @@ func (c *Client) failCall(pending *call, cause error) {
 	isUnknown := pending.isWrite && (pending.mayHaveApplied || pending.link != nil)
 	c.removeCall(pending)
 	failure := &dispatch.Error{Cause: cause, Unknown: isUnknown}
-	c.completions = append(c.completions, completion{call: pending, err: failure})
+	c.due.completions = append(c.due.completions, completion{call: pending, err: failure})
 }
 
 func (c *Client) removeCall(pending *call) {

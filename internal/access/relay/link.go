@@ -34,7 +34,7 @@ func (l *link) HandleFrame(_ transport.Conn, _ transport.Kind, payload []byte) e
 		return nil
 	}
 	frame := slices.Clone(payload)
-	c.executor.Submit(func() { l.processFrame(frame, receiveTime) })
+	c.executor.Run(func() { l.processFrame(frame, receiveTime) })
 	return nil
 }
 

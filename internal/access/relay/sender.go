@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -52,12 +51,11 @@ type sender struct {
 	isFlushScheduled  bool
 	runFlush          func()
 
-	// The section under construction, whose last call is lastCall, and the frame of the earlier ones.
+	// The section under construction, whose last call is lastCall.
 	section       wire.Request
 	sectionLength int
 	deadline      time.Duration
 	lastCall      *call
-	frame         []byte
 }
 
 func (s *sender) initialize(c *Client) {
@@ -77,7 +75,7 @@ func (s *sender) addCall(submitted *call, now time.Duration) {
 	case len(c.calls.bySequence) > 1:
 	case current != nil:
 		s.appendCall(current, submitted, now)
-		s.sendFrame(current, now)
+		s.endFrame(current, now)
 		return
 	default:
 		c.executor.Submit(func() { c.runTask(c.selector.resume) })
@@ -195,9 +193,12 @@ func (s *sender) flush(now time.Duration) {
 		case s.hasWaitedTooLong(pending, now):
 			s.isShedding = true
 			c.failCall(pending, dispatch.ErrOverloaded)
-		case s.inFlightCount >= s.window || s.sectionLength == 0 && current.conn.QueuedBytes() >= maxUnsentBytes:
+		case s.inFlightCount >= s.window || s.sectionLength == 0 && s.isSocketFull(current):
 			s.queue = s.queue[takenCount:]
-			s.sendFrame(current, now)
+			s.endFrame(current, now)
+			if current.conn.QueuedBytes() < maxUnsentBytes {
+				s.scheduleFlush(now)
+			}
 			return
 		case pending.deadline <= now:
 			c.failCall(pending, dispatch.ErrTimeout)
@@ -208,7 +209,11 @@ func (s *sender) flush(now time.Duration) {
 	}
 	s.queue = s.queue[:0]
 	s.isShedding = s.isShedding && s.isOverloaded(now)
-	s.sendFrame(current, now)
+	s.endFrame(current, now)
+}
+
+func (s *sender) isSocketFull(l *link) bool {
+	return l.conn.QueuedBytes()+len(s.client.due.frameBytes) >= maxUnsentBytes
 }
 
 func (s *sender) hasWaitedTooLong(pending *call, now time.Duration) bool {
@@ -243,8 +248,9 @@ func (s *sender) appendCall(l *link, pending *call, now time.Duration) {
 	pending.sendTime = now
 	l.inFlightCount++
 	s.inFlightCount++
-	if len(s.frame)+len(s.section.Operations) >= targetFrameSize {
-		s.sendFrame(l, now)
+	due := &s.client.due
+	if len(due.frameBytes)-due.getFrameStart()+len(s.section.Operations) >= targetFrameSize {
+		s.endFrame(l, now)
 	}
 }
 
@@ -254,17 +260,19 @@ func (s *sender) endSection(now time.Duration) {
 	}
 	timeout := min(s.deadline-now, maxTimeout)
 	s.section.Timeout = timeout - min(replyMargin, timeout/4)
-	s.frame = s.section.Append(s.frame)
+	due := &s.client.due
+	due.frameBytes = s.section.Append(due.frameBytes)
 	s.section.Operations = s.section.Operations[:0]
 	s.sectionLength = 0
 	s.lastCall = nil
 }
 
-func (s *sender) sendFrame(l *link, now time.Duration) {
+// endFrame makes the sections so far one frame on l.
+func (s *sender) endFrame(l *link, now time.Duration) {
 	s.endSection(now)
-	if len(s.frame) > 0 {
-		l.conn.Send(transport.KindRelay, s.frame) // On failure, HandleClose follows.
-		s.frame = s.frame[:0]
+	due := &s.client.due
+	if end := len(due.frameBytes); end > due.getFrameStart() {
+		due.frames = append(due.frames, outgoingFrame{l.conn, end})
 		s.sendTime = now
 		s.client.selector.scheduleCheck()
 	}
