@@ -24,23 +24,25 @@ const maxChainValueBytes = 8 << 20
 type applier struct {
 	store *Store
 	// disk is opened at an entry's first cache miss, and closed at its end.
-	disk           diskReader
-	outcome        Outcome
-	window         window
-	loader         loader
-	operation      *decodedOperation
-	evaluation     evaluation
-	current        cache.Record
-	idempotencyKey []byte
-	bucketKey      bucketKey
-	recordValue    []byte
+	disk diskReader
+	responses
+	window          window
+	loader          loader
+	operation       *decodedOperation
+	evaluation      evaluation
+	current         cache.Record
+	idempotencyKey  []byte
+	selectedBuckets []int64
+	recordValue     []byte
 	// version is the format version of the entry, and fetchedGeneration is that of the batch.
 	version           byte
 	fetchedGeneration keyspace.Generation
 	// isImported is false if the key of operation is outside the imported intervals of its span.
 	isImported bool
-	// missCount is the records that the last entry needed from the disk.
+	// missCount is the blocks that the last entry read for the records of keys.
 	missCount int
+	// operationCount is the operations of the last entry.
+	operationCount int
 	// readBytes is the size of the live values that the entry has read. All replicas agree on it.
 	readBytes int
 	// chainValueBytes is the size of the stored values in the results of the current chain.
@@ -55,6 +57,7 @@ type applier struct {
 func (a *applier) applyEntry(entry []byte, tag any) (err error) {
 	s := &a.store.state
 	a.releaseRecord, a.rejection, a.readBytes = nil, nil, 0
+	a.responses.reset()
 	s.trim()
 	if len(entry) == 0 {
 		return nil
@@ -66,8 +69,7 @@ func (a *applier) applyEntry(entry []byte, tag any) (err error) {
 	a.version = version
 	switch kind {
 	case kindOperations:
-		responder, _ := tag.(Responder)
-		err = a.applyBatches(body, responder)
+		err = a.applyBatches(body)
 	case kindOwnership:
 		err = a.applyOwnership(body, tag != nil)
 	case kindScrub:
@@ -89,7 +91,7 @@ func (a *applier) applyEntry(entry []byte, tag any) (err error) {
 	return errors.Join(err, a.disk.close())
 }
 
-func (a *applier) applyBatches(body []byte, responder Responder) error {
+func (a *applier) applyBatches(body []byte) error {
 	for batchIndex := 0; len(body) > 0; batchIndex++ {
 		if batchIndex%windowSize == 0 {
 			a.window.prefetchBatches(body, a.version, a.store.cache, a.store.state.sessions)
@@ -98,7 +100,7 @@ func (a *applier) applyBatches(body []byte, responder Responder) error {
 		if err != nil {
 			return err
 		}
-		if err := a.applyBatch(batch, batchIndex, responder); err != nil {
+		if err := a.applyBatch(batch, batchIndex); err != nil {
 			return fmt.Errorf("batch %d: %w", batchIndex, err)
 		}
 		body = rest
@@ -106,7 +108,7 @@ func (a *applier) applyBatches(body []byte, responder Responder) error {
 	return nil
 }
 
-func (a *applier) applyBatch(batch batch, batchIndex int, responder Responder) error {
+func (a *applier) applyBatch(batch batch, batchIndex int) error {
 	s := &a.store.state
 	clientSession := s.sessions.Open(batch.session, batch.watermark, s.logTime)
 	a.fetchedGeneration = batch.fetchedGeneration
@@ -116,6 +118,7 @@ func (a *applier) applyBatch(batch batch, batchIndex int, responder Responder) e
 		if err != nil {
 			return err
 		}
+		a.operationCount += len(operations)
 		for index := range operations {
 			if a.operation = &operations[index]; a.operation.Flags&wire.FlagChained == 0 {
 				if canApply, err = a.checkOwnership(rest); err != nil {
@@ -135,21 +138,14 @@ func (a *applier) applyBatch(batch batch, batchIndex int, responder Responder) e
 					return err
 				}
 			}
-			if len(a.outcome.Results) >= maxResultBytes && len(rest) > 0 {
-				a.respond(batchIndex, responder)
+			if a.isPartFull() && len(rest) > 0 {
+				a.endPart(batchIndex)
 			}
 		}
 	}
-	a.respond(batchIndex, responder)
+	a.endPart(batchIndex)
 	s.sessions.Trim(s.logTime)
 	return nil
-}
-
-func (a *applier) respond(batchIndex int, responder Responder) {
-	if responder != nil {
-		responder.Respond(batchIndex, &a.outcome)
-	}
-	a.outcome.reset()
 }
 
 func (a *applier) appendStatus(status wire.Status) {
@@ -202,8 +198,12 @@ func (a *applier) applyOperation() (err error) {
 	source := cache.ActiveSegment
 	if operation.IsBlindPut() {
 		a.current = cache.Record{}
-	} else if source, err = a.loadRecord(operation.dataKey); err != nil {
-		return err
+	} else {
+		a.missCount -= a.disk.lookups.SearchCount()
+		if source, err = a.loadRecord(operation.dataKey); err != nil {
+			return err
+		}
+		a.missCount += a.disk.lookups.SearchCount()
 	}
 	isChanged := a.evaluation.evaluate(&operation.Operation, &a.current, s.logTime, s.revision+1)
 	// The result may alias the value that the put overwrites.
@@ -214,6 +214,7 @@ func (a *applier) applyOperation() (err error) {
 			a.evaluation.next = tombstone
 		}
 		a.store.cache.Put(operation.dataKey, &a.evaluation.next)
+		a.store.updateScanCache(operation.Key, &a.evaluation.next)
 	} else if source != cache.ActiveSegment && a.isImported && a.store.canFillCache() {
 		a.store.cache.Fill(operation.dataKey, &a.current)
 	}
@@ -231,7 +232,6 @@ func (a *applier) loadRecord(key cache.Key) (source cache.Source, err error) {
 
 func (a *applier) loadStoredRecord(key cache.Key) (source cache.Source, err error) {
 	if source = a.store.cache.Get(key, &a.current); source == cache.Miss {
-		a.missCount++
 		if err = a.openDisk(); err == nil {
 			err = a.disk.getRecord(key.Bytes, &a.current)
 		}

@@ -347,7 +347,7 @@ func appendRandomID(buffer []byte) []byte {
 
 // BenchmarkHoldsOfNewKeys holds random new keys. Five minutes are -benchtime 52500000x.
 func BenchmarkHoldsOfNewKeys(b *testing.B) {
-	for _, lifetime := range []time.Duration{10 * time.Second, time.Minute, 10 * time.Minute} {
+	for _, lifetime := range []time.Duration{30 * time.Second, 10 * time.Minute} {
 		b.Run(fmt.Sprint("ttl=", lifetime), func(b *testing.B) {
 			newBenchmarkReplica(b, 1).measureAtRate(b, 175_000, func(hold *wire.Operation) {
 				hold.Opcode = wire.OpPut

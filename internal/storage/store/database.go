@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -28,6 +27,10 @@ const (
 	// maxFilteredSizeRatio is the size of the last level, in block caches, up to which its filters are
 	// used. Those of 150-byte records then take a quarter of the cache.
 	maxFilteredSizeRatio = 32
+	// A lookup of an absent key probes the filter of each recent checkpoint, so those have more bits for
+	// each key than the merged tables, which hold most keys.
+	checkpointFilterBits = 14
+	mergedFilterBits     = 10
 	// diskFullBackoff delays a write that found the disk full. Pebble retries a failed compaction
 	// at once, which would otherwise occupy a core.
 	diskFullBackoff = 100 * time.Millisecond
@@ -84,7 +87,7 @@ func (s *Store) newPebbleOptions(reportCorruption func(error)) *pebble.Options {
 	options.Levels[0] = pebble.LevelOptions{
 		BlockSize:      4 << 10,
 		IndexBlockSize: 4 << 10, // A cold read of a large store misses its index block too.
-		FilterPolicy:   bloom.FilterPolicy(10),
+		FilterPolicy:   lookup.FilterPolicy(mergedFilterBits),
 		Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
 	}
 	// An ingestion that is queued behind a memtable is lost in a crash when the WAL is off.

@@ -59,6 +59,8 @@ type region struct {
 	recordSize, recordCount   float64
 	deletionCount, tableCount float64
 	excisedSize               float64
+	// foreignSize is that of the pairs in tables whose filters the lookup index cannot use.
+	foreignSize float64
 	// scanWaste is the cost that scans have paid for the region's garbage and overlapping tables, in the
 	// bytes that could have been rewritten for it.
 	scanWaste float64
@@ -69,6 +71,9 @@ func (r *region) addSample(sample *lookup.Sample, rule removalRule) {
 	r.size += size
 	r.tableCount += float64(sample.TableShare)
 	r.excisedSize += float64(sample.ExcisedSize)
+	if sample.HasForeignFilter {
+		r.foreignSize += size
+	}
 	if sample.IsDeletion {
 		r.deletionCount += float64(sample.PairCount)
 	} else {
@@ -91,7 +96,7 @@ func (r *region) isSlowToScan() bool { return r.scanWaste > 0 && r.scanWaste >= 
 
 // getPriority returns the gain of a rewrite relative to its cost.
 func (r *region) getPriority() float64 {
-	gain := r.getGarbageSize() + max(r.tableCount-freeTableCount, 0)*tableGarbageBytes
+	gain := r.getGarbageSize() + max(r.tableCount-freeTableCount, 0)*tableGarbageBytes + 2*minGarbageShare*r.foreignSize
 	if r.isSlowToScan() {
 		gain += r.scanWaste
 	}

@@ -52,6 +52,7 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 			}
 		}
 	case ownership.ActionDelete:
+		a.store.scans.DeleteSpan(effect.Span)
 		a.store.cache.DeleteSpan(getDataSpan(effect.Span))
 		a.store.cache.DeleteSpan(getIdempotencySpan(effect.Span))
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 // An idempotency record holds the result of the first write with a user key and an idempotency key.
@@ -23,9 +24,8 @@ import (
 // The value is hashedRecordTag, a hash of the operation's arguments and the encoded result. A version 1
 // value is the result alone, whose first byte is never hashedRecordTag.
 const (
-	// digestSize makes a collision among 100 million records of one key less likely than 1e-13.
-	digestSize       = 12
-	bucketSize       = 8
+	digestSize       = layout.DigestSize
+	bucketSize       = layout.BucketSize
 	hashedRecordTag  = 0
 	hashedHeaderSize = 9
 )
@@ -33,18 +33,18 @@ const (
 // bucketKey is the storage key of an idempotency record, in memory that its methods reuse.
 type bucketKey []byte
 
-// reset makes k the key of idempotencyKey's record in an unspecified bucket. prefix is the result of
-// [appendIdempotencyPrefix], and may alias k.
-func (k *bucketKey) reset(prefix, idempotencyKey []byte) {
+// appendBucketSuffix appends what follows the escaped user key in the key of idempotencyKey's record. The
+// bucket is unspecified.
+func appendBucketSuffix(buffer, idempotencyKey []byte) []byte {
 	digest := sha256.Sum256(idempotencyKey)
-	key := append(append((*k)[:0], prefix...), 0, bucketKeyTerminator)
-	*k = append(binary.BigEndian.AppendUint64(key, 0), digest[:digestSize]...)
+	buffer = binary.BigEndian.AppendUint64(append(buffer, 0, bucketKeyTerminator), 0)
+	return append(buffer, digest[:digestSize]...)
 }
 
-// resetToRequest is reset for the record that requestKey names.
+// resetToRequest makes k the key of the record that requestKey names, in an unspecified bucket.
 func (k *bucketKey) resetToRequest(requestKey []byte) {
 	end := findUserKeyEnd(requestKey)
-	k.reset(requestKey[:end], requestKey[end+2:])
+	*k = appendBucketSuffix(append((*k)[:0], requestKey[:end]...), requestKey[end+2:])
 }
 
 // selectBucket moves k to the bucket that expires at expiresAt, and returns it.
@@ -112,19 +112,30 @@ func (a *applier) applyIdempotent() error {
 	return nil
 }
 
-// loadIdempotencyRecord sets a.current to the idempotency record of a.operation, and a.bucketKey to its key.
+// loadIdempotencyRecord sets a.current to the idempotency record of a.operation.
 func (a *applier) loadIdempotencyRecord() error {
 	s := &a.store.state
 	a.current = cache.Record{}
-	a.bucketKey.reset(appendIdempotencyPrefix(a.bucketKey[:0], a.operation.Key), a.operation.IdempotencyKey)
+	if a.operation.bucketKey.Bytes == nil {
+		a.window.prepareBucketKeys(a.store.cache)
+	}
 	if a.version == 1 || !a.isImported || s.logTime < s.idempotency.requestKeyExpiry {
 		a.idempotencyKey = appendIdempotencyKey(a.idempotencyKey[:0], a.operation.Key, a.operation.IdempotencyKey)
 		if _, err := a.loadRecord(cache.NewKey(a.idempotencyKey)); err != nil || a.current.Present {
 			return err
 		}
 	}
-	for _, bucket := range slices.Backward(s.idempotency.buckets) {
-		key := cache.NewKey(a.bucketKey.selectBucket(bucket.expiresAt))
+	key := a.operation.bucketKey
+	expiries := s.idempotency.expiries
+	if !a.store.cache.MayHaveChanged(key) {
+		if err := a.openDisk(); err != nil {
+			return err
+		}
+		a.selectedBuckets = a.disk.lookups.SelectBuckets(a.selectedBuckets[:0], key.Bytes, expiries)
+		expiries = a.selectedBuckets
+	}
+	for _, expiresAt := range slices.Backward(expiries) {
+		bucketKey(key.Bytes).selectBucket(expiresAt)
 		if _, err := a.loadRecord(key); err != nil || a.current.Present {
 			return err
 		}
@@ -165,8 +176,8 @@ func (a *applier) storeIdempotencyRecord(result []byte) {
 	a.recordValue = append(a.recordValue[:0], hashedRecordTag)
 	a.recordValue = binary.LittleEndian.AppendUint64(a.recordValue, hashArguments(&a.operation.Operation))
 	a.recordValue = append(a.recordValue, result...)
-	key := cache.NewKey(a.bucketKey.selectBucket(expiresAt))
-	a.store.cache.Put(key, &cache.Record{Present: true, ExpiresAt: expiresAt, Value: a.recordValue})
+	bucketKey(a.operation.bucketKey.Bytes).selectBucket(expiresAt)
+	a.store.cache.Put(a.operation.bucketKey, &cache.Record{Present: true, ExpiresAt: expiresAt, Value: a.recordValue})
 }
 
 // getCachedFetch overwrites record with the answer to a fetch of key, if the cache has it. The caller
@@ -175,11 +186,14 @@ func (v *view) getCachedFetch(s *Store, key cache.Key, record *cache.Record) (fo
 	if !isRequestKey(key.Bytes) {
 		return s.cache.Get(key, record) != cache.Miss
 	}
-	v.buckets = append(v.buckets[:0], s.state.idempotency.buckets...)
+	v.buckets = append(v.buckets[:0], s.state.idempotency.expiries...)
 	v.bucketKey.resetToRequest(key.Bytes)
-	for _, bucket := range slices.Backward(v.buckets) {
-		if s.cache.Get(cache.NewKey(v.bucketKey.selectBucket(bucket.expiresAt)), record) != cache.Miss && record.Present {
-			return true
+	if inBucket := cache.NewKey(v.bucketKey); s.cache.MayHaveChanged(inBucket) {
+		for _, expiresAt := range slices.Backward(v.buckets) {
+			v.bucketKey.selectBucket(expiresAt)
+			if s.cache.Get(inBucket, record) != cache.Miss && record.Present {
+				return true
+			}
 		}
 	}
 	return s.cache.Get(key, record) != cache.Miss && record.Present && !isExpired(record, s.state.logTime)
@@ -190,8 +204,9 @@ func (v *view) getCachedFetch(s *Store, key cache.Key, record *cache.Record) (fo
 func (v *view) readFetch(key []byte, record *cache.Record) error {
 	if isRequestKey(key) {
 		v.bucketKey.resetToRequest(key)
-		for _, bucket := range slices.Backward(v.buckets) {
-			if err := v.disk.getRecord(v.bucketKey.selectBucket(bucket.expiresAt), record); err != nil || record.Present {
+		var memory [4]int64
+		for _, expiresAt := range slices.Backward(v.disk.lookups.SelectBuckets(memory[:0], v.bucketKey, v.buckets)) {
+			if err := v.disk.getRecord(v.bucketKey.selectBucket(expiresAt), record); err != nil || record.Present {
 				return err
 			}
 		}

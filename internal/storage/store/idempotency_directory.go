@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -20,18 +19,14 @@ const (
 	version1Retention = 10 * time.Minute
 )
 
-// idempotencyBucket stands for the idempotency records that expire at one time.
-type idempotencyBucket struct {
-	expiresAt int64
-	// lastWriteTime is at least the log time at which any of the records was written.
-	lastWriteTime int64
-}
-
 // idempotencyDirectory tells where the idempotency records of a group's keys can be, and from which
 // time on they are complete. All times are log times.
 type idempotencyDirectory struct {
-	// buckets ascends by expiresAt. Invariant: it has the bucket of every record that has not expired.
-	buckets []idempotencyBucket
+	// A bucket is the records that expire at one time. expiries has those times in ascending order.
+	// Invariant: it has the bucket of every record that has not expired.
+	expiries []int64
+	// lastWriteTimes has, for each bucket, at least the time at which any of its records was written.
+	lastWriteTimes []int64
 	// forgottenTime is the last time at which a record that has expired was written.
 	forgottenTime int64
 	// requestKeyExpiry is a time at which all version 1 records have expired. It depends on the
@@ -52,13 +47,12 @@ func getBucketExpiry(logTime int64, retention time.Duration) int64 {
 
 // addBucket notes that a record which expires at expiresAt was written at writeTime.
 func (d *idempotencyDirectory) addBucket(expiresAt, writeTime int64) {
-	index, found := slices.BinarySearchFunc(d.buckets, expiresAt, func(bucket idempotencyBucket, expiresAt int64) int {
-		return cmp.Compare(bucket.expiresAt, expiresAt)
-	})
+	index, found := slices.BinarySearch(d.expiries, expiresAt)
 	if !found {
-		d.buckets = slices.Insert(d.buckets, index, idempotencyBucket{expiresAt: expiresAt})
+		d.expiries = slices.Insert(d.expiries, index, expiresAt)
+		d.lastWriteTimes = slices.Insert(d.lastWriteTimes, index, writeTime)
 	}
-	d.buckets[index].lastWriteTime = max(d.buckets[index].lastWriteTime, writeTime)
+	d.lastWriteTimes[index] = max(d.lastWriteTimes[index], writeTime)
 }
 
 // noteRecord makes lookups find a record that is stored under storageKey at logTime, and that neither
@@ -94,24 +88,25 @@ func (d *idempotencyDirectory) isComplete(age, logTime int64, retention time.Dur
 
 // trim removes the buckets that have expired at logTime.
 func (d *idempotencyDirectory) trim(logTime int64) {
-	for len(d.buckets) > 0 && d.buckets[0].expiresAt <= logTime {
-		d.forgottenTime = max(d.forgottenTime, d.buckets[0].lastWriteTime)
-		d.buckets = d.buckets[1:]
+	for len(d.expiries) > 0 && d.expiries[0] <= logTime {
+		d.forgottenTime = max(d.forgottenTime, d.lastWriteTimes[0])
+		d.expiries = d.expiries[1:]
+		d.lastWriteTimes = d.lastWriteTimes[1:]
 	}
 }
 
 func (d *idempotencyDirectory) merge(other *idempotencyDirectory) {
 	d.forgottenTime = max(d.forgottenTime, other.forgottenTime)
 	d.requestKeyExpiry = max(d.requestKeyExpiry, other.requestKeyExpiry)
-	for _, bucket := range other.buckets {
-		d.addBucket(bucket.expiresAt, bucket.lastWriteTime)
+	for index, expiresAt := range other.expiries {
+		d.addBucket(expiresAt, other.lastWriteTimes[index])
 	}
 }
 
 func (d *idempotencyDirectory) append(buffer []byte) []byte {
 	buffer = binary.AppendVarint(binary.AppendVarint(buffer, d.forgottenTime), d.requestKeyExpiry)
-	for _, bucket := range d.buckets {
-		buffer = binary.AppendVarint(binary.AppendVarint(buffer, bucket.expiresAt), bucket.lastWriteTime)
+	for index, expiresAt := range d.expiries {
+		buffer = binary.AppendVarint(binary.AppendVarint(buffer, expiresAt), d.lastWriteTimes[index])
 	}
 	return buffer
 }
@@ -121,11 +116,11 @@ func (d *idempotencyDirectory) decode(encoded []byte) error {
 	d.forgottenTime = reader.Varint()
 	d.requestKeyExpiry = reader.Varint()
 	for len(reader.Rest()) > 0 {
-		bucket := idempotencyBucket{expiresAt: reader.Varint(), lastWriteTime: reader.Varint()}
-		if count := len(d.buckets); count > 0 && bucket.expiresAt <= d.buckets[count-1].expiresAt {
-			return fmt.Errorf("idempotency bucket %d is out of order: %w", bucket.expiresAt, wire.ErrMalformed)
+		expiresAt := reader.Varint()
+		if count := len(d.expiries); count > 0 && expiresAt <= d.expiries[count-1] {
+			return fmt.Errorf("idempotency bucket %d is out of order: %w", expiresAt, wire.ErrMalformed)
 		}
-		d.buckets = append(d.buckets, bucket)
+		d.addBucket(expiresAt, reader.Varint())
 	}
 	return reader.Err()
 }

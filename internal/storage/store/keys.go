@@ -8,6 +8,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 // The first byte of a storage key is its namespace.
@@ -16,7 +17,7 @@ const (
 	namespaceData = 'd'
 	// namespaceIdempotency + escaped user key + 0x00 + terminator + suffix holds an idempotency record.
 	// The escaping keeps these keys in the order of their user keys.
-	namespaceIdempotency = 'i'
+	namespaceIdempotency = layout.IdempotencyNamespace
 	// namespaceMetadata alone holds the encoded [state] of the last checkpoint.
 	namespaceMetadata = 'm'
 	// namespaceExpiry holds an index that only format version 1 wrote. It is garbage.
@@ -24,9 +25,9 @@ const (
 )
 
 const (
-	escapedZero          = 0xff // Follows a 0x00 that is part of the user key.
-	requestKeyTerminator = 0x01 // Follows the 0x00 that ends the user key in a request key.
-	bucketKeyTerminator  = 0x02 // The same in a [bucketKey].
+	escapedZero          = 0xff                    // Follows a 0x00 that is part of the user key.
+	requestKeyTerminator = 0x01                    // Follows the 0x00 that ends the user key in a request key.
+	bucketKeyTerminator  = layout.BucketTerminator // The same in a [bucketKey].
 	maxStorageKeySize    = 1 + 2*wire.MaxKeySize + 2 + wire.MaxIdempotencyKeySize
 	maxStorageValueSize  = wire.MaxValueSize + 64 // An idempotency record holds a result with a value.
 )

@@ -11,8 +11,9 @@ import (
 const (
 	// maxLoadBytes bounds the records that one round reads from the disk, apart from the last.
 	maxLoadBytes = 1 << 20
-	// minPreloadMissCount is the misses of one entry from which the next entry is preloaded.
-	minPreloadMissCount = 8
+	// minPreloadMissCount is the blocks read for one entry from which the next entry is preloaded.
+	minPreloadMissCount  = 8
+	maxOperationsPerMiss = 16
 )
 
 type miss struct {
@@ -36,6 +37,8 @@ type loader struct {
 	missKeys []byte
 	// fills is the records that were not in the cache's active segment.
 	fills recordBuffer
+	// searchCount is the blocks that the last round read.
+	searchCount int
 }
 
 func (l *loader) begin() {
@@ -80,7 +83,8 @@ func (l *loader) loadMisses(visit func(encoded []byte, record *cache.Record)) (u
 			visit(miss.encoded, &l.record)
 		}
 	}
-	l.store.lookupCount.Add(uint64(l.disk.lookups.SearchCount()))
+	l.searchCount = l.disk.lookups.SearchCount()
+	l.store.lookupCount.Add(uint64(l.searchCount))
 	if err = errors.Join(err, l.disk.close()); err == nil && len(l.fills.records) > 0 {
 		l.fillCache()
 	}
@@ -118,17 +122,20 @@ func (s *Store) canFillCache() bool {
 	return s.cache.ActiveSize() < s.segmentLimit
 }
 
-// preloadRecords caches the records that entry will read, if the previous entry missed the cache.
+// preloadRecords caches the records that entry will read, if the previous entry read the disk.
 // It only saves time, so it leaves every error for the application of the entry to find.
 func (a *applier) preloadRecords(entry []byte) {
-	isCold := a.missCount >= minPreloadMissCount
-	if a.missCount = 0; !isCold {
+	// Filters answer for new keys, apart from false positives in proportion to the entry's size.
+	isCold := a.missCount >= minPreloadMissCount && a.missCount*maxOperationsPerMiss >= a.operationCount
+	a.missCount = 0
+	a.operationCount = 0
+	if !isCold {
 		return
 	}
 	if version, kind, body, err := decodeEntryHeader(entry); err == nil && kind == kindOperations {
 		a.findMisses(body, version)
-		a.missCount = len(a.loader.misses)
 		_, _ = a.loader.loadMisses(func([]byte, *cache.Record) {})
+		a.missCount = a.loader.searchCount
 	}
 }
 

@@ -12,10 +12,10 @@ const (
 	// disk, so that the cache can still be written back.
 	minFreeDiskBytes = 256 << 20
 	// Compaction starts at compactionSublevels, and stops pausing at urgentSublevels.
-	compactionSublevels = 8
-	urgentSublevels     = 20
+	compactionSublevels = 20
+	urgentSublevels     = 32
 	// Compaction is behind when level 0 exceeds both of these.
-	maxLevel0Sublevels = 24
+	maxLevel0Sublevels = 40
 	maxLevel0Bytes     = 512 << 20
 )
 
@@ -53,6 +53,7 @@ func (s *Store) maintainTables() {
 	defer s.endUse()
 	s.database.lookupIndex.Maintain(s.database.DB)
 	s.mutex.Lock()
+	s.scans.Maintain(s.getScanCacheBudget())
 	s.resizeCache()
 	s.mutex.Unlock()
 	metrics := s.database.Metrics()

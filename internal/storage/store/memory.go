@@ -2,9 +2,9 @@ package store
 
 import "github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
 
-// The memory budget has three parts. Pebble's block cache serves only what the lookup index cannot. The
-// index needs about 1.5% of the data that is read, and takes what exceeds its retained size from the
-// write-back cache.
+// The memory budget has four parts. Pebble's block cache serves only what the lookup index cannot. The
+// index needs about 1.5% of the data that is read. It and the scan cache take what exceeds the
+// index's retained size from the write-back cache.
 
 // GetBlockCacheSize returns the part of memoryBudget that Pebble gets. In a build with cgo it lies
 // outside the Go heap, so the runtime's memory limit does not count it.
@@ -22,15 +22,29 @@ func getMaxIndexSize(memoryBudget int64) int64 {
 	return max(memoryBudget*5/8, getRetainedIndexSize(memoryBudget))
 }
 
-// resizeCache gives the write-back cache the memory that the index leaves. It holds two segments that
-// exceed segmentLimit by a quarter. The caller holds the mutex.
+// maxScanCacheSize keeps the scan cache's array of pages quick to change.
+const maxScanCacheSize = 128 << 20
+
+// getIndexSize returns the memory of the lookup index.
+func (s *Store) getIndexSize() int64 {
+	return min(s.database.lookupIndex.GetStats().MemoryBytes, getMaxIndexSize(s.config.MemoryBudget))
+}
+
+// getScanCacheBudget returns the part of the index's largest size that the scan cache may use.
+func (s *Store) getScanCacheBudget() int {
+	budget := s.config.MemoryBudget
+	return int(min(budget/4, maxScanCacheSize, getMaxIndexSize(budget)-s.getIndexSize()))
+}
+
+// resizeCache gives the write-back cache the memory that the others leave. It holds two segments
+// that exceed segmentLimit by a quarter. The caller holds the mutex.
 func (s *Store) resizeCache() {
 	if s.checkpoint != nil {
 		return // The active segment cannot be replaced, so a lower limit would shed writes.
 	}
 	budget := s.config.MemoryBudget
-	indexSize := min(s.database.lookupIndex.GetStats().MemoryBytes, getMaxIndexSize(budget))
-	cacheSize := int(min(budget-GetBlockCacheSize(budget)-indexSize, getMaxCacheSize(budget)))
+	remaining := budget - GetBlockCacheSize(budget) - s.getIndexSize() - int64(s.scans.Size())
+	cacheSize := int(min(max(remaining, budget/4), getMaxCacheSize(budget)))
 	s.segmentLimit = cacheSize * 2 / 5
 	s.cache.SetBudget(cacheSize)
 	s.cache.Trim()

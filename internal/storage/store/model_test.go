@@ -312,6 +312,11 @@ func (m *model) checkScan(t *rapid.T, span keyspace.Span, limit uint32) {
 }
 
 func (m *model) scan(t *rapid.T) {
+	if rapid.Bool().Draw(t, "cache") {
+		for _, replica := range m.replicas {
+			replica.activateScanCache()
+		}
+	}
 	m.checkScan(t, keyspace.Span{Start: drawKey(t), End: drawKey(t)}, rapid.Uint32Range(1, 12).Draw(t, "limit"))
 }
 

@@ -272,6 +272,7 @@ func TestOverlappingTablesThatAreScannedOftenAreMerged(t *testing.T) {
 	count, _ := r.measureTables()
 	for range scanWasteUnit / extraTableWaste {
 		r.read(newScan(keyspace.Span{}, 1))
+		r.world.RunFor(10 * time.Millisecond) // More frequent scans would be cached.
 	}
 	r.runBackground()
 	mergedCount, _ := r.measureTables()

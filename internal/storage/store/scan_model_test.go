@@ -123,7 +123,7 @@ func (m *scanModel) applyRandomChange() {
 
 // The keys of [TestStoreMatchesMap] fit one block, so they reach neither read-ahead nor an estimated end.
 func TestScansOfManyBlocksMatchArray(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range uint64(9) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			m := &scanModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), generation: 1}
@@ -132,6 +132,9 @@ func TestScansOfManyBlocksMatchArray(t *testing.T) {
 			}
 			for range 120 {
 				m.applyRandomChange()
+				if seed >= 6 {
+					m.replicas[0].activateScanCache()
+				}
 				for range 10 {
 					m.checkScan()
 				}
@@ -141,7 +144,8 @@ func TestScansOfManyBlocksMatchArray(t *testing.T) {
 			}
 			r := m.replicas[0]
 			r.world.RunFor(2 * checkpointInterval)
-			require.Len(t, r.scanAll(), r.countStoredKeys(namespaceData), "expired records remain on the disk")
+			maxStoredCount := int(float64(len(r.scanAll())) / (1 - 2*minGarbageShare))
+			require.LessOrEqual(t, r.countStoredKeys(namespaceData), maxStoredCount, "expired records remain on the disk")
 			for range 100 {
 				m.checkScan()
 			}

@@ -30,6 +30,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/lookup"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/scancache"
 )
 
 // Bounds of [Config.MemoryBudget].
@@ -96,8 +97,8 @@ func (o *Outcome) reset() {
 
 // Responder is a proposal's tag that receives the outcomes of the entry's operations.
 type Responder interface {
-	// Respond runs on the apply executor, at least once per batch and in batch order, while the
-	// store is locked: it must copy what it keeps, and may call only the methods that never block.
+	// Respond runs on the apply executor, at least once per batch and in batch order, after the
+	// store is unlocked. It must copy what it keeps.
 	Respond(batchIndex int, outcome *Outcome)
 }
 
@@ -134,6 +135,7 @@ type Store struct {
 	mutex   sync.RWMutex
 	state   state
 	cache   *cache.Cache
+	scans   *scancache.Cache
 	applier applier
 	// segmentLimit is the size of the active segment at which a checkpoint starts.
 	segmentLimit int
@@ -243,6 +245,7 @@ func (s *Store) loadState() error {
 	}
 	s.state = loaded
 	s.cache = cache.New(0)
+	s.scans = &scancache.Cache{}
 	s.checkpoint = nil
 	s.resizeCache()
 	if s.config.Platform.CoreCount() > 1 {
@@ -312,6 +315,9 @@ func (s *Store) Apply(entry replication.Entry) error {
 	previous := s.Ownership()
 	if err := s.applyLocked(entry); err != nil {
 		return err
+	}
+	if responder, isResponder := entry.Tag.(Responder); isResponder {
+		s.applier.responses.deliver(responder)
 	}
 	if s.Ownership() != previous {
 		s.notifyOwnership()
@@ -413,6 +419,6 @@ func (s *Store) GetStats() Stats {
 	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	stats.CacheBytes, stats.SessionCount = uint64(s.cache.Size()), s.state.sessions.Len()
+	stats.CacheBytes, stats.SessionCount = uint64(s.cache.Size()+s.scans.Size()), s.state.sessions.Len()
 	return stats
 }

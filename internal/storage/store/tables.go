@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/lookup"
 )
 
 const maxTableSize = 8 << 20
@@ -26,6 +27,7 @@ type tableWriter struct {
 	// this writer's. Tables with equal bounds form columns in level 0, which compact separately.
 	previousCuts, cuts [][]byte
 	pacer              *pacer
+	filterBits         lookup.FilterPolicy
 	paths              []string
 	err                error
 
@@ -36,7 +38,10 @@ type tableWriter struct {
 
 // newTableWriter returns a writer that does not pause until its pacer is replaced.
 func (s *Store) newTableWriter(deletedSpans []keyspace.Span, maxSize int) *tableWriter {
-	return &tableWriter{store: s, deletedSpans: deletedSpans, maxSize: maxSize, pacer: s.newPacer(func() float64 { return 1 })}
+	return &tableWriter{
+		store: s, deletedSpans: deletedSpans, maxSize: maxSize, filterBits: mergedFilterBits,
+		pacer: s.newPacer(func() float64 { return 1 }),
+	}
 }
 
 func (w *tableWriter) set(key, value []byte) {
@@ -93,7 +98,9 @@ func (w *tableWriter) openTable() error {
 		return err
 	}
 	w.paths, w.size = append(w.paths, path), 0
-	w.writer = sstable.NewWriter(tableWritable{newTableFile(file, w.pacer)}, d.tableOptions)
+	options := d.tableOptions
+	options.FilterPolicy = w.filterBits
+	w.writer = sstable.NewWriter(tableWritable{newTableFile(file, w.pacer)}, options)
 	return nil
 }
 

@@ -61,7 +61,7 @@ type view struct {
 	buffer []byte
 	// bucketKey and buckets serve the fetch of an idempotency record.
 	bucketKey bucketKey
-	buckets   []idempotencyBucket
+	buckets   []int64
 }
 
 // viewWork counts the records that a read of a view has passed.

@@ -14,6 +14,8 @@ type decodedOperation struct {
 	wire.Operation
 	encoded []byte
 	dataKey cache.Key
+	// bucketKey is the key of the idempotency record, once prepareBucketKeys has run.
+	bucketKey cache.Key
 }
 
 // window decodes operations ahead of their execution. A lookup in a large cache waits for memory
@@ -22,6 +24,9 @@ type window struct {
 	operations [windowSize]decodedOperation
 	keys       [windowSize]cache.Key
 	keyBytes   []byte
+	// count is the operations of the last call of decode.
+	count          int
+	bucketKeyBytes []byte
 }
 
 // decode returns the first operations of encoded, and prefetches their records from c. They are
@@ -38,14 +43,33 @@ func (w *window) decode(encoded []byte, c *cache.Cache) ([]decodedOperation, err
 		keyBytes = appendDataKey(keyBytes, operation.Key)
 	}
 	w.keyBytes = keyBytes
+	w.count = count
 	for index := range count {
 		operation := &w.operations[index]
 		size := 1 + len(operation.Key)
 		w.keys[index], keyBytes = cache.NewKey(keyBytes[:size]), keyBytes[size:]
 		operation.dataKey = w.keys[index]
+		operation.bucketKey.Bytes = nil
 	}
 	c.Prefetch(w.keys[:count])
 	return w.operations[:count], nil
+}
+
+// prepareBucketKeys sets bucketKey of the decoded operations that have an idempotency key, and prefetches
+// those records from c.
+func (w *window) prepareBucketKeys(c *cache.Cache) {
+	keys := w.keys[:0]
+	w.bucketKeyBytes = w.bucketKeyBytes[:0]
+	for index := range w.count {
+		if operation := &w.operations[index]; len(operation.IdempotencyKey) > 0 {
+			start := len(w.bucketKeyBytes)
+			w.bucketKeyBytes = appendIdempotencyPrefix(w.bucketKeyBytes, operation.Key)
+			w.bucketKeyBytes = appendBucketSuffix(w.bucketKeyBytes, operation.IdempotencyKey)
+			operation.bucketKey = cache.NewKey(w.bucketKeyBytes[start:])
+			keys = append(keys, operation.bucketKey)
+		}
+	}
+	c.Prefetch(keys)
 }
 
 // prefetchBatches prefetches the session and the first record of each of the first batches of body. It

@@ -54,6 +54,7 @@ func (s *Store) startWriteBack(c *checkpoint) {
 		part.span = keyspace.Span{Start: bounds[first], End: bounds[last]}
 		part.tables = s.newTableWriter(c.segment.DeletedSpans(), tableSize)
 		part.tables.span, part.tables.previousCuts = part.span, c.previousCuts[first:min(last, len(c.previousCuts))]
+		part.tables.filterBits = checkpointFilterBits
 		s.writeBackPool.Submit(func() {
 			w.writePart(part)
 			if w.remainingCount.Add(-1) == 0 {
@@ -100,10 +101,14 @@ func (w *writeBack) writePart(part *writeBackPart) {
 	tables.pacer = s.newPacer(func() float64 { return w.getShare(float64(iterator.VisitedCount()) / float64(nodeCount+1)) })
 	var record cache.Record
 	var value []byte
+	stored := s.database.lookupIndex.NewReader()
+	defer stored.Close()
 	for key := iterator.NextDirty(&record); key != nil && tables.err == nil; key = iterator.NextDirty(&record) {
 		part.writtenCount++
 		if !record.Present || w.rule.canRemove(key, &record) {
-			tables.delete(key)
+			if stored.MayContain(key) { // A key that lived only in the cache leaves no trace.
+				tables.delete(key)
+			}
 			if record.Present && key[0] == namespaceData {
 				part.removedCount++
 			}

@@ -14,6 +14,7 @@ import (
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 // maxSegmentCount bounds the hash tables that a miss probes.
@@ -36,8 +37,15 @@ type Key struct {
 	hash  uint32 // Never 0.
 }
 
-// NewKey returns the Key of key, which it aliases.
-func NewKey(key []byte) Key { return Key{key, uint32(maphash.Bytes(hashSeed, key)) | 1<<31} }
+// NewKey returns the Key of key, which it aliases. The buckets of an idempotency record share one hash.
+func NewKey(key []byte) Key {
+	prefix, digest := layout.SplitBucketKey(key)
+	hash := maphash.Bytes(hashSeed, prefix)
+	if digest != nil {
+		hash += maphash.Bytes(hashSeed, digest)
+	}
+	return Key{key, uint32(hash) | 1<<31}
+}
 
 // Source says where a lookup found its answer.
 type Source uint8
@@ -104,6 +112,12 @@ func (c *Cache) Get(key Key, record *Record) Source {
 		}
 		segment, source = c.older[index], OlderSegment
 	}
+}
+
+// MayHaveChanged is false if the disk has the current record, if there is one, of every key with key's hash.
+// A span deletion may still hide that record.
+func (c *Cache) MayHaveChanged(key Key) bool {
+	return c.active.hasHash(key.hash) || len(c.older) > 0 && c.older[0].isDirty && c.older[0].hasHash(key.hash)
 }
 
 // Put stores a copy of record as dirty.

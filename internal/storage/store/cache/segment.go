@@ -59,6 +59,16 @@ func (s *Segment) findNode(key Key) (n node, slotIndex uint32) {
 	}
 }
 
+func (s *Segment) hasHash(hash uint32) bool {
+	mask := uint32(len(s.slots) - 1)
+	for index := hash & mask; s.slots[index] != 0; index = (index + 1) & mask {
+		if uint32(s.slots[index]>>32) == hash {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *Segment) prefetchSlots(keys []Key) (sum uint64) {
 	mask := uint32(len(s.slots) - 1)
 	for index := range keys {

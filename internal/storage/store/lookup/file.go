@@ -52,13 +52,14 @@ type file struct {
 type metadata struct {
 	filter filter
 	// deletedSpans is the range deletions. Pebble decides which versions they hide.
-	deletedSpans keyspace.Intervals
-	blocks       *blockIndex
-	fileSize     uint64
+	deletedSpans     keyspace.Intervals
+	blocks           *blockIndex
+	fileSize         uint64
+	hasForeignFilter bool
 }
 
 func (m *metadata) getSize() int64 {
-	return int64(cap(m.filter.lines) + m.blocks.getSize() + fileOverhead)
+	return int64(cap(m.filter) + m.blocks.getSize() + fileOverhead)
 }
 
 // getMetadata loads the file. It returns nil if only Pebble can read it now.
@@ -198,16 +199,13 @@ func readMetadata(handle vfs.File, includesFilter bool) (*metadata, error) {
 	if err != nil {
 		return nil, err
 	}
-	if layout.Format != sstable.TableFormatPebblev4 || len(layout.Filter) != 1 || m.fileSize > math.MaxUint32 {
+	if layout.Format != sstable.TableFormatPebblev4 || m.fileSize > math.MaxUint32 {
 		return nil, errUnsupported
 	}
-	if includesFilter {
+	m.hasForeignFilter = len(layout.Filter) != 1 || layout.Filter[0].Name != filterBlockName
+	if includesFilter && !m.hasForeignFilter {
 		var buffer []byte
-		data, err := readBlock(handle, layout.Filter[0].Handle, &buffer)
-		if err != nil {
-			return nil, err
-		}
-		if m.filter, err = decodeFilter(layout.Filter[0].Name, data); err != nil {
+		if m.filter, err = readBlock(handle, layout.Filter[0].Handle, &buffer); err != nil {
 			return nil, err
 		}
 	}

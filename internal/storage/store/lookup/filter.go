@@ -1,65 +1,131 @@
 package lookup
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math/bits"
 
-const (
-	filterBlockName   = "fullfilter.rocksdb.BuiltinBloomFilter"
-	filterLineSize    = 64
-	filterTrailerSize = 5
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
-// filter is a table's bloom filter, in the format that Pebble shares with RocksDB. Pebble's own
-// reader hashes the key and decodes the trailer for each table, and cannot load a line in advance.
-type filter struct {
-	lines      []byte
-	lineCount  uint32
-	probeCount int
+const (
+	filterPolicyName = "hollowbrook.SplitBlockBloom"
+	filterBlockName  = "fullfilter." + filterPolicyName
+	// A line is one cache line. A key sets one bit in each of its words.
+	filterLineSize = 64
+	filterWordSize = 8
+)
+
+// FilterPolicy is the split block Bloom filter of tables, with this many bits for each key. 10 bits give 1%
+// false positives, and 14 give 0.2%.
+//
+// Unlike Pebble's own filter, it lets a lookup hash its key once for all tables and load their lines
+// together, and it has one answer for all buckets of an idempotency record.
+type FilterPolicy int
+
+// Name implements [pebble.FilterPolicy]. The name is stored in each table.
+func (FilterPolicy) Name() string { return filterPolicyName }
+
+// MayContain implements [pebble.FilterPolicy].
+func (FilterPolicy) MayContain(_ pebble.FilterType, data, key []byte) bool {
+	probe := newFilterProbe(hashKey(key))
+	return probe.matches(filter(data).getLine(probe.hash))
 }
 
-func decodeFilter(name string, data []byte) (filter, error) {
-	if name != filterBlockName {
-		return filter{}, errUnsupported
-	}
-	size := len(data) - filterTrailerSize
-	if size <= 0 { // The table has no point keys.
-		return filter{lines: make([]byte, filterLineSize), lineCount: 1, probeCount: 1}, nil
-	}
-	f := filter{lines: data[:size], lineCount: binary.LittleEndian.Uint32(data[size+1:]), probeCount: int(data[size])}
-	if int(f.lineCount)*filterLineSize != size {
-		return filter{}, errUnsupported
-	}
-	return f, nil
+// NewWriter implements [pebble.FilterPolicy].
+func (p FilterPolicy) NewWriter(pebble.FilterType) pebble.FilterWriter {
+	return &filterWriter{bitsPerKey: int(p)}
 }
 
-// hashKey is the hash function of the filter format.
-func hashKey(key []byte) uint32 {
-	const seed, multiplier = 0xbc9f1d34, 0xc6a4a793
-	hash := seed ^ uint32(len(key))*multiplier
-	for ; len(key) >= 4; key = key[4:] {
-		hash = (hash + binary.LittleEndian.Uint32(key)) * multiplier
-		hash ^= hash >> 16
-	}
-	if len(key) == 0 {
-		return hash
-	}
-	for index, character := range key {
-		hash += uint32(int8(character)) << (8 * index) // The format extends the sign.
-	}
-	hash *= multiplier
-	return hash ^ hash>>24
+type filterWriter struct {
+	bitsPerKey int
+	// hashes is in chunks, so that it is not copied as it grows.
+	hashes [][]uint64
 }
+
+func (w *filterWriter) AddKey(key []byte) {
+	const chunkSize = 2 << 10
+	if len(w.hashes) == 0 || len(w.hashes[len(w.hashes)-1]) == chunkSize {
+		w.hashes = append(w.hashes, make([]uint64, 0, chunkSize))
+	}
+	last := &w.hashes[len(w.hashes)-1]
+	*last = append(*last, hashKey(key))
+}
+
+func (w *filterWriter) Finish(buffer []byte) []byte {
+	keyCount := 0
+	for _, chunk := range w.hashes {
+		keyCount += len(chunk)
+	}
+	lines := make(filter, (keyCount*w.bitsPerKey/8/filterLineSize+1)*filterLineSize)
+	for _, chunk := range w.hashes {
+		for _, hash := range chunk {
+			probe, line := newFilterProbe(hash), lines.getLine(hash)
+			for index, mask := range &probe.masks {
+				word := line[index*filterWordSize:]
+				binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|mask)
+			}
+		}
+	}
+	w.hashes = nil
+	return append(buffer, lines...)
+}
+
+// hashKey is part of the table format.
+func hashKey(key []byte) uint64 {
+	prefix, digest := layout.SplitBucketKey(key)
+	if digest == nil {
+		return xxhash.Sum64(key)
+	}
+	return xxhash.Sum64(prefix) ^ binary.LittleEndian.Uint64(digest)
+}
+
+// filter is a whole number of lines. It is empty for a table with another kind of filter.
+type filter []byte
+
+type filterLine [filterLineSize]byte
+
+// fullLine matches every key.
+var fullLine = func() (line filterLine) {
+	for index := range line {
+		line[index] = 0xff
+	}
+	return line
+}()
 
 // getLine returns the only bits that decide about the key with hash.
-func (f *filter) getLine(hash uint32) *[filterLineSize]byte {
-	return (*[filterLineSize]byte)(f.lines[hash%f.lineCount*filterLineSize:])
+func (f filter) getLine(hash uint64) *filterLine {
+	if len(f) < filterLineSize {
+		return &fullLine
+	}
+	index, _ := bits.Mul64(hash, uint64(len(f)/filterLineSize))
+	return (*filterLine)(f[index*filterLineSize:])
 }
 
-// mayContain reports whether line, a result of getLine, has all bits of hash.
-func (f *filter) mayContain(line *[filterLineSize]byte, hash uint32) bool {
-	isSet, delta := byte(1), hash>>17|hash<<15
-	for range f.probeCount {
-		isSet &= line[hash/8%filterLineSize] >> (hash % 8)
-		hash += delta
+// filterProbe is the bits that a key sets in its line of any filter.
+type filterProbe struct {
+	hash  uint64
+	masks [filterLineSize / filterWordSize]uint64
+}
+
+func newFilterProbe(hash uint64) (probe filterProbe) {
+	probe.hash = hash
+	// The line depends on the high bits of hash, and the masks on the low ones. They overlap only in a filter
+	// of over 4 MiB.
+	for index := range probe.masks {
+		probe.masks[index] = 1 << (hash % 64)
+		hash /= 64
 	}
-	return isSet != 0
+	return probe
+}
+
+func (p *filterProbe) matches(line *filterLine) bool {
+	word := binary.LittleEndian.Uint64
+	missing := p.masks[0]&^word(line[0:]) | p.masks[1]&^word(line[8:]) |
+		p.masks[2]&^word(line[16:]) | p.masks[3]&^word(line[24:]) |
+		p.masks[4]&^word(line[32:]) | p.masks[5]&^word(line[40:]) |
+		p.masks[6]&^word(line[48:]) | p.masks[7]&^word(line[56:])
+	return missing == 0
 }

@@ -25,15 +25,15 @@ func (r *Reader) EstimateEnd(buffer, start []byte, extent Extent) []byte {
 		return buffer
 	}
 	offset := len(buffer)
-	for _, run := range r.runs {
+	for _, run := range r.version.runs {
 		index := run.search(start)
 		if index == len(run) {
 			continue
 		}
 		if loaded := run[index].file.metadata.Load(); loaded != nil {
-			r.candidate = loaded.blocks.estimateEnd(r.candidate[:0], maxKey(start, run[index].start), extent)
-			if keyspace.CompareEnds(r.candidate, buffer[offset:]) < 0 {
-				buffer = append(buffer[:offset], r.candidate...)
+			r.estimate = loaded.blocks.estimateEnd(r.estimate[:0], maxKey(start, run[index].start), extent)
+			if keyspace.CompareEnds(r.estimate, buffer[offset:]) < 0 {
+				buffer = append(buffer[:offset], r.estimate...)
 			}
 		}
 	}
@@ -91,8 +91,8 @@ func (r *Reader) NewIterator(end []byte, extent Extent) *Iterator {
 	i.end = end
 	i.extent = extent
 	i.openedCount = 0
-	if len(i.cursors) < len(r.runs) {
-		i.cursors = make([]cursor, len(r.runs))
+	if len(i.cursors) < len(r.version.runs) {
+		i.cursors = make([]cursor, len(r.version.runs))
 	}
 	return i
 }
@@ -102,7 +102,7 @@ func (i *Iterator) release() {
 	if i.reader == nil {
 		return
 	}
-	for index := range i.reader.runs {
+	for index := range i.reader.version.runs {
 		c := &i.cursors[index]
 		if c.tables, c.blocks = nil, nil; cap(c.buffer) > 2*maxReadAheadSize {
 			*c = cursor{}
@@ -116,7 +116,7 @@ func (i *Iterator) release() {
 func (i *Iterator) SeekGE(key []byte) Result {
 	i.position, i.unknownStart, i.order = append(i.position[:0], key...), nil, i.order[:0]
 	i.readAheadEnd = i.reader.EstimateEnd(i.readAheadEnd[:0], i.position, i.extent)
-	for age, run := range i.reader.runs {
+	for age, run := range i.reader.version.runs {
 		c := &i.cursors[age]
 		c.age = age
 		c.setTables(run[run.search(i.position):])

@@ -59,8 +59,8 @@ type Stats struct {
 type Index struct {
 	config  Config
 	readers sync.Pool
-	// runs is nil if the database could not be listed.
-	runs          atomic.Pointer[[]run]
+	// version is nil if the database could not be listed.
+	version       atomic.Pointer[version]
 	isStale       atomic.Bool
 	usedBytes     atomic.Int64
 	tableCount    atomic.Int64
@@ -69,9 +69,10 @@ type Index struct {
 	tick atomic.Uint32
 
 	// mutex is held to list the tables. No reader takes it.
-	mutex  sync.Mutex
-	tables map[uint64]*table // By table number.
-	files  map[uint64]*file  // By file number.
+	mutex        sync.Mutex
+	versionCount uint64
+	tables       map[uint64]*table // By table number.
+	files        map[uint64]*file  // By file number.
 	// obsolete is closed by Maintain, because closing a deleted file takes milliseconds.
 	obsolete []*file
 	// maintainedUnloadedCount is unloadedCount at the last call of Maintain.
@@ -90,7 +91,7 @@ func (x *Index) Refresh(db *pebble.DB) {
 	x.isStale.Store(false)
 	levels, err := db.SSTables()
 	if err != nil {
-		x.runs.Store(nil)
+		x.version.Store(nil)
 		return
 	}
 	slices.Reverse(levels[0]) // Pebble lists the oldest first.
@@ -121,7 +122,8 @@ func (x *Index) Refresh(db *pebble.DB) {
 	x.tables = tables
 	x.files = files
 	x.tableCount.Store(int64(len(tables)))
-	x.runs.Store(&runs)
+	x.versionCount++
+	x.version.Store(newVersion(x.versionCount, runs))
 }
 
 // NoteCompaction makes the next Maintain list the tables. It never blocks.

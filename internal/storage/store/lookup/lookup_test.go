@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -11,11 +12,12 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 // testDatabase is Pebble, its index, and a map with the expected contents.
@@ -35,7 +37,7 @@ func newTestDatabase(t *testing.T, seed uint64, budget int64) *testDatabase {
 	}
 	options.TargetFileSizes[0] = 4 << 10
 	options.Levels[0] = pebble.LevelOptions{
-		BlockSize: 128, IndexBlockSize: 256, FilterPolicy: bloom.FilterPolicy(2),
+		BlockSize: 128, IndexBlockSize: 256, FilterPolicy: FilterPolicy(4),
 		Compression: func() *sstable.CompressionProfile { return sstable.NoCompression },
 	}
 	options.EnsureDefaults()
@@ -275,11 +277,11 @@ func TestDamagedBlockIsLeftToPebble(t *testing.T) {
 	d := newTestDatabase(t, 1, 32<<20)
 	d.ingestChanges(false)
 	reader := d.index.NewReader()
-	file, err := d.options.FS.OpenReadWrite("db/"+reader.runs[0][0].file.name, vfs.WriteCategoryUnspecified)
+	file, err := d.options.FS.OpenReadWrite("db/"+reader.version.runs[0][0].file.name, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	_, err = file.WriteAt([]byte("damage"), 20)
 	require.NoError(t, errors.Join(err, file.Close()))
-	_, result := reader.Get(reader.runs[0][0].start)
+	_, result := reader.Get(reader.version.runs[0][0].start)
 	require.Equal(t, Unknown, result)
 	require.Equal(t, Unknown, reader.NewIterator(nil, Extent{}).SeekGE(nil))
 }
@@ -315,24 +317,63 @@ func TestEstimatedEndFollowsTheExtent(t *testing.T) {
 	require.Empty(t, reader.EstimateEnd(nil, formatKey(960), extent))
 }
 
-func TestFilterAgreesWithPebble(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 0))
-	for _, keyCount := range []int{0, 1, 100, 5000} {
-		keys, writer := make([][]byte, 2*keyCount+100), bloom.FilterPolicy(10).NewWriter(pebble.TableFilter)
-		for index := range keys {
-			for range random.IntN(12) {
-				keys[index] = append(keys[index], byte(random.Uint32()))
-			}
-			if index < keyCount {
-				writer.AddKey(keys[index])
-			}
+func TestFilterHasEveryKeyAndFewOthers(t *testing.T) {
+	const keyCount = 50_000
+	for policy, maxFalseShare := range map[FilterPolicy]float64{10: 0.013, 14: 0.003} {
+		writer := policy.NewWriter(pebble.TableFilter)
+		for number := range keyCount {
+			writer.AddKey(fmt.Append(nil, number))
 		}
 		data := writer.Finish(nil)
-		decoded, err := decodeFilter(filterBlockName, data)
-		require.NoError(t, err)
-		for _, key := range keys {
-			hash := hashKey(key)
-			require.Equal(t, bloom.FilterPolicy(10).MayContain(pebble.TableFilter, data, key), decoded.mayContain(decoded.getLine(hash), hash), "key %q", key)
+		falseCount := 0
+		for number := range keyCount {
+			require.True(t, policy.MayContain(pebble.TableFilter, data, fmt.Append(nil, number)))
+			if policy.MayContain(pebble.TableFilter, data, fmt.Append(nil, keyCount+number)) {
+				falseCount++
+			}
 		}
+		require.Less(t, float64(falseCount), maxFalseShare*keyCount)
+	}
+}
+
+func TestSelectedBucketsIncludeTheStoredOne(t *testing.T) {
+	d := newTestDatabase(t, 1, 32<<20)
+	buckets := []int64{10, 20, 30, 40}
+	formatKey := func(userKey string, bucket int64, digest []byte) []byte {
+		key := append([]byte("i"+userKey+"\x00"), layout.BucketTerminator)
+		return append(binary.BigEndian.AppendUint64(key, uint64(bucket)), digest...)
+	}
+	type record struct {
+		userKey string
+		bucket  int64
+		digest  []byte
+	}
+	var records []record
+	for range 12 {
+		var keys [][]byte
+		for range 100 {
+			digest := binary.BigEndian.AppendUint64(nil, d.random.Uint64()>>d.random.IntN(64))
+			digest = binary.BigEndian.AppendUint32(digest, d.random.Uint32())
+			userKey := []string{"busy", "busy", "other", fmt.Sprint("rare", d.random.IntN(1000))}[d.random.IntN(4)]
+			added := record{userKey, buckets[d.random.IntN(len(buckets))], digest}
+			records = append(records, added)
+			keys = append(keys, formatKey(added.userKey, added.bucket, digest))
+		}
+		slices.SortFunc(keys, bytes.Compare)
+		for tableKeys := range slices.Chunk(keys, 7) {
+			d.ingestTable(func(writer *sstable.Writer) {
+				for _, key := range tableKeys {
+					require.NoError(t, writer.Set(key, nil))
+				}
+			})
+		}
+		reader := d.index.NewReader()
+		selectedCount := 0
+		for _, r := range records {
+			require.Contains(t, reader.SelectBuckets(nil, formatKey(r.userKey, 0, r.digest), buckets), r.bucket)
+			selectedCount += len(reader.SelectBuckets(nil, formatKey(r.userKey+"s", 0, r.digest), buckets))
+		}
+		require.Less(t, selectedCount, len(records)/10)
+		reader.Close()
 	}
 }

@@ -32,6 +32,8 @@ type Sample struct {
 	// ExpiresAt is the result of the survey's getExpiry for the sampled pair.
 	ExpiresAt  int64
 	IsDeletion bool
+	// HasForeignFilter is set for a table of format version 1, in which each lookup reads a block.
+	HasForeignFilter bool
 	// IsFirst is set for the first sample of a table.
 	IsFirst bool
 	// IsHidden is set if a range deletion of a newer table contains Key.
@@ -42,24 +44,25 @@ type Sample struct {
 type ExpiryDecoder func(key, value []byte) int64
 
 type tableSurvey struct {
-	samples      []Sample
-	deletedSpans keyspace.Intervals
-	fileSize     uint64
+	samples          []Sample
+	deletedSpans     keyspace.Intervals
+	fileSize         uint64
+	hasForeignFilter bool
 }
 
 // Survey appends samples of all tables to samples, in no particular order. It reads each table only once,
 // and calls pause in between, until that returns false. Calls must not overlap.
 func (x *Index) Survey(samples []Sample, getExpiry ExpiryDecoder, pause func() bool) []Sample {
-	runs := x.runs.Load()
-	if runs == nil {
+	v := x.version.Load()
+	if v == nil {
 		return samples
 	}
 	usedSizes := map[*file]uint64{}
-	for _, t := range slices.Concat(*runs...) {
+	for _, t := range slices.Concat(v.runs...) {
 		usedSizes[t.file] += t.size
 	}
 	var deletedSpans keyspace.Intervals
-	for _, tables := range *runs {
+	for _, tables := range v.runs {
 		for _, t := range tables {
 			if !pause() {
 				return nil
@@ -86,6 +89,7 @@ func (t *table) appendSamples(samples []Sample, usedSize uint64, deletedSpans ke
 		excisedSize = float32(fileSize-usedSize) * float32(t.size+1) / float32(usedSize+1)
 	}
 	for index, sample := range t.survey.samples {
+		sample.HasForeignFilter = t.survey.hasForeignFilter
 		sample.IsFirst = index == 0
 		sample.TableShare = 1 / float32(len(t.survey.samples))
 		sample.ExcisedSize = excisedSize * sample.TableShare
@@ -108,7 +112,7 @@ func (t *table) takeSamples(getExpiry ExpiryDecoder) (_ *tableSurvey, err error)
 			return nil, err
 		}
 	}
-	survey := &tableSurvey{fileSize: m.fileSize}
+	survey := &tableSurvey{fileSize: m.fileSize, hasForeignFilter: m.hasForeignFilter}
 	for _, span := range m.deletedSpans {
 		if span = span.Intersect(keyspace.Span{Start: t.start, End: t.end}); !span.IsEmpty() {
 			survey.deletedSpans = append(survey.deletedSpans, span)

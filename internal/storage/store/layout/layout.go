@@ -1,0 +1,25 @@
+// Package layout is what the cache and the tables' filters know about storage keys.
+//
+// The key of an idempotency record ends with a bucket and a digest. A lookup knows the digest but not the
+// bucket, so hashes leave the bucket out: one hash then answers for all buckets.
+package layout
+
+// The parts of a bucket key: IdempotencyNamespace, an escaped user key, 0x00, BucketTerminator, the
+// bucket and the digest.
+const (
+	IdempotencyNamespace = 'i'
+	BucketTerminator     = 0x02
+	BucketSize           = 8
+	// DigestSize makes a collision among 100 million records of one key less likely than 1e-13.
+	DigestSize = 12
+)
+
+// SplitBucketKey returns the parts of key before and after its bucket. digest is nil if key has no bucket.
+// It looks at fixed offsets, so a few other keys are split too, which only gives them another hash.
+func SplitBucketKey(key []byte) (prefix, digest []byte) {
+	bucketStart := len(key) - DigestSize - BucketSize
+	if bucketStart < 3 || key[0] != IdempotencyNamespace || key[bucketStart-1] != BucketTerminator {
+		return key, nil
+	}
+	return key[:bucketStart], key[bucketStart+BucketSize:]
+}

@@ -1,0 +1,256 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/scancache"
+)
+
+const (
+	// maxScanBytes bounds the records that one scan examines, including deleted and expired ones.
+	maxScanBytes = 512 << 10
+	// scanFillBytes is what a scan reads for the scan cache at a gap. Most of a short scan's cost is its
+	// seeks, so this fills a hot span several times sooner than the scans' own pages would.
+	scanFillBytes = 64 << 10
+	// maxScanFillCount is the gaps that one scan fills before it reads the store itself.
+	maxScanFillCount = 2
+)
+
+// errShortEstimate reports that deleted or expired records left a page short at its estimated end.
+var errShortEstimate = errors.New("scan reached its estimated end before its limit")
+
+// runScan runs the first operation of operations, which is a scan.
+func (r *reader) runScan(operations []byte) (remaining []byte, err error) {
+	size, err := r.operation.Decode(operations)
+	if err != nil {
+		return nil, err
+	}
+	encoded, remaining := operations[:size], operations[size:]
+	r.visitedCount = 0
+	for fillCount := 0; ; fillCount++ {
+		isAnswered, gap := r.attemptCachedScan(encoded)
+		if isAnswered {
+			return remaining, nil
+		}
+		if gap == nil || fillCount == maxScanFillCount {
+			break
+		}
+		if err := r.fillScanCache(*gap); err != nil {
+			return nil, err
+		}
+	}
+	err = r.attemptScan(encoded, true)
+	if errors.Is(err, errShortEstimate) {
+		err = r.attemptScan(encoded, false)
+	}
+	return remaining, err
+}
+
+// limitScan returns the part of r.operation's span that the group serves, and where the scan continues after
+// it. The caller holds the mutex.
+func (r *reader) limitScan() (served keyspace.Span, servedEnd []byte, canServe bool) {
+	requested := keyspace.Span{Start: r.operation.Key, End: r.operation.Value}
+	served, canServe = r.store.state.ownership.Find(requested.Start).LimitScan(requested)
+	if !served.Equal(requested) {
+		servedEnd = served.End
+	}
+	return served, servedEnd, canServe
+}
+
+// attemptCachedScan answers r.operation from the scan cache. Otherwise gap, if it is not nil, is worth caching.
+func (r *reader) attemptCachedScan(encoded []byte) (isAnswered bool, gap *keyspace.Span) {
+	s := r.store
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	served, servedEnd, canServe := r.limitScan()
+	if !canServe || s.failure.Load() != nil {
+		return false, nil
+	}
+	result := s.scans.Scan(&scancache.Request{
+		Span: served, Limit: int(r.operation.Limit), MaxBytes: maxScanBytes, LogTime: s.state.logTime, Now: r.now,
+		OmitsValues: r.operation.Flags&wire.FlagOmitValues != 0,
+	}, r.records[:0])
+	r.records = result.Records
+	switch {
+	case result.Status == scancache.Complete:
+		r.visitedCount += result.VisitedCount
+		r.appendPage(result.Records, result.ResumeKey, servedEnd)
+	case result.Status == scancache.Due:
+		r.outcome.Deferred = append(r.outcome.Deferred, encoded...)
+	case s.scans.CanAdd():
+		return false, &keyspace.Span{Start: bytes.Clone(result.Gap.Start), End: bytes.Clone(result.Gap.End)}
+	default:
+		return false, nil
+	}
+	return true, nil
+}
+
+// scanFill is the start of a span as it was at one log index, on its way to the scan cache.
+type scanFill struct {
+	span    keyspace.Span
+	records []byte
+	origin  fillOrigin
+	index   uint64
+}
+
+// fillOrigin stays equal while the dirty segments hold every later change of a span that the group serves.
+type fillOrigin struct {
+	cache           *cache.Cache
+	ownership       *ownership.State
+	checkpointCount uint64
+}
+
+// getFillOrigin is called with the mutex held.
+func (s *Store) getFillOrigin() fillOrigin {
+	return fillOrigin{s.cache, s.state.ownership, s.checkpointCount.Load()}
+}
+
+// fillScanCache adds the start of gap to the scan cache.
+func (r *reader) fillScanCache(gap keyspace.Span) error {
+	fill, err := r.readScanFill(gap)
+	if fill != nil {
+		r.store.addScanFill(fill)
+	}
+	return err
+}
+
+// readScanFill returns nil if the group does not serve the start of gap.
+func (r *reader) readScanFill(gap keyspace.Span) (fill *scanFill, err error) {
+	s := r.store
+	view := s.getView()
+	defer s.releaseView(view)
+	view.usesEstimate = true
+	view.countsDeletions = true
+	s.mutex.RLock()
+	fill = &scanFill{records: r.records[:0], origin: s.getFillOrigin(), index: s.state.position.Index}
+	served, canServe := s.state.ownership.Find(gap.Start).LimitScan(gap)
+	if canServe {
+		err = view.capture(s, getDataSpan(served), scanFillBytes, scanFillBytes)
+	}
+	s.mutex.RUnlock()
+	if !canServe || err != nil {
+		return nil, err
+	}
+	resumeKey, err := view.visitRecords(func(key []byte, record *cache.Record) bool {
+		if !isExpired(record, view.logTime) {
+			fill.records = appendExportedRecord(fill.records, getUserKey(key), record)
+		}
+		return true
+	})
+	r.records = fill.records
+	r.countWork(view)
+	if resumeKey != nil {
+		served.End = getUserKey(resumeKey)
+	}
+	if err != nil || resumeKey != nil && bytes.Compare(served.End, served.Start) <= 0 {
+		return nil, err
+	}
+	fill.span = keyspace.Span{Start: gap.Start, End: bytes.Clone(served.End)}
+	return fill, nil
+}
+
+// addScanFill caches fill, with the changes of the entries that were applied while it was read.
+func (s *Store) addScanFill(fill *scanFill) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.getFillOrigin() != fill.origin {
+		return
+	}
+	s.scans.Add(fill.span, fill.records)
+	if s.state.position.Index == fill.index {
+		return
+	}
+	var record cache.Record
+	for _, segment := range slices.Backward(s.cache.GetDirtySegments()) {
+		iterator := segment.NewIterator(getDataSpan(fill.span))
+		for key := iterator.Next(&record); key != nil; key = iterator.Next(&record) {
+			s.updateScanCache(getUserKey(key), &record)
+		}
+	}
+}
+
+// updateScanCache must follow each change of a key that scans can reach. The caller holds the mutex.
+func (s *Store) updateScanCache(key []byte, record *cache.Record) {
+	var changed *wire.Record
+	if record.Present {
+		changed = &wire.Record{Key: key, Value: record.Value, Revision: record.Revision, ExpiresAt: record.ExpiresAt}
+	}
+	s.scans.Put(key, changed, s.state.logTime)
+}
+
+// attemptScan answers r.operation from one view. If usesEstimate, it may return errShortEstimate instead.
+func (r *reader) attemptScan(encoded []byte, usesEstimate bool) (err error) {
+	s := r.store
+	view := s.getView()
+	defer s.releaseView(view)
+	view.usesEstimate = usesEstimate
+	view.countsDeletions = true
+	s.mutex.RLock()
+	served, servedEnd, canServe := r.limitScan()
+	if canServe {
+		err = view.capture(s, getDataSpan(served), int(r.operation.Limit), maxScanBytes)
+	}
+	s.mutex.RUnlock()
+	if !canServe {
+		r.outcome.Unserved = append(r.outcome.Unserved, encoded...)
+	} else if err == nil {
+		err = r.answerScan(encoded, view, servedEnd)
+	}
+	return err
+}
+
+// answerScan encodes a page of view. servedEnd is where the scan continues after the view's span.
+func (r *reader) answerScan(encoded []byte, view *view, servedEnd []byte) error {
+	r.records = r.records[:0]
+	remainingCount, isDeferred := r.operation.Limit, false
+	resumeKey, err := view.visitRecords(func(key []byte, record *cache.Record) bool {
+		if isExpired(record, view.logTime) {
+			return true
+		}
+		isDeferred = isExpired(record, r.now)
+		found := wire.Record{Key: getUserKey(key), Revision: record.Revision, ExpiresAt: record.ExpiresAt}
+		if r.operation.Flags&wire.FlagOmitValues == 0 {
+			found.Value = record.Value
+		}
+		r.records = found.Append(r.records)
+		remainingCount--
+		return remainingCount > 0 && !isDeferred
+	})
+	r.countWork(view)
+	switch {
+	case err != nil:
+		return err
+	case isDeferred:
+		r.outcome.Deferred = append(r.outcome.Deferred, encoded...)
+	case remainingCount > 0 && view.isAtEstimate(resumeKey):
+		return errShortEstimate
+	case resumeKey != nil:
+		r.appendPage(r.records, getUserKey(resumeKey), servedEnd)
+	default:
+		r.appendPage(r.records, nil, servedEnd)
+	}
+	return nil
+}
+
+func (r *reader) countWork(view *view) {
+	r.visitedCount += view.work.visitedCount
+	r.store.reclaimer.scanWaste.addScan(view.span.Start, view.work.tableCount, view.work.storedDeadCount)
+}
+
+// appendPage answers r.operation with records. The scan continues at resumeKey, or at servedEnd if that is nil.
+func (r *reader) appendPage(records, resumeKey, servedEnd []byte) {
+	page := wire.ScanPage{ResumeKey: resumeKey, Records: records}
+	if resumeKey == nil {
+		page.ResumeKey = servedEnd
+	}
+	r.page = page.Append(r.page[:0])
+	result := wire.Result{Sequence: r.operation.Sequence, Status: wire.StatusOK, Value: r.page}
+	r.outcome.Results = result.Append(r.outcome.Results)
+	r.outcome.Scans = append(r.outcome.Scans, ScanWork{Sequence: r.operation.Sequence, VisitedCount: r.visitedCount})
+}
