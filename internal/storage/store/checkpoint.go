@@ -11,8 +11,9 @@ import (
 const (
 	// maxIdleLogTimeLag is how far the log time of an idle group may lag. Only log time expires a record.
 	maxIdleLogTimeLag = 10 * time.Second
-	// checkpointInterval bounds what a lightly loaded replica replays after a restart.
-	checkpointInterval = 30 * time.Second
+	// checkpointInterval bounds the log that a replica replays after a restart, and so the time for that. A
+	// replay can be slower than the first application, because its records are not cached.
+	checkpointInterval = 10 * time.Second
 	// A small hot set is written back once its log is logSizeRatio times its size. The log then stays
 	// short and soon overwrites its own files, which costs the disk half as much as new blocks.
 	logSizeRatio          = 8

@@ -42,6 +42,7 @@ type database struct {
 	*pebble.DB
 	fs           vfs.FS
 	lookupIndex  *lookup.Index
+	compactions  compactionGate
 	tableOptions sstable.WriterOptions
 	// ingestionMutex keeps new snapshots out of an ingestion. Pebble starts compactions before it publishes
 	// the ingested tables, and those would replace the records of a snapshot that began in between.
@@ -80,6 +81,11 @@ func (s *Store) newPebbleOptions(reportCorruption func(error)) *pebble.Options {
 			return max(1, coreCount/2), max(1, coreCount-1)
 		},
 		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) {
+				if !errors.Is(err, ErrClosed) { // Close cancels the running compactions.
+					config.Logger.Warn("background work of the database failed", "error", err)
+				}
+			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) { reportCorruption(info.Details) },
 		},
 	}
@@ -110,6 +116,8 @@ func (s *Store) openDatabase() (*database, error) {
 		Budget:         getMaxIndexSize(config.MemoryBudget),
 		RetainedBudget: getRetainedIndexSize(config.MemoryBudget),
 	})
+	d.compactions.isRunning = func() bool { return s.isOpen.Load() && !s.isClosed.Load() && s.failure.Load() == nil }
+	options.Experimental.CompactionScheduler = &d.compactions
 	options.EventListener.CompactionEnd = func(pebble.CompactionInfo) { d.lookupIndex.NoteCompaction() }
 	err := removeOptionsFiles(config)
 	if err != nil {

@@ -38,7 +38,7 @@ func (f databaseFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 // Remove paces the deletion of tables. A file system that discards freed blocks keeps the disk busy
 // for milliseconds per table, and a compaction ends with dozens.
 func (f databaseFS) Remove(name string) error {
-	if strings.HasSuffix(name, ".sst") {
+	if strings.HasSuffix(name, ".sst") && f.store.isOpen.Load() {
 		defer f.store.newPacer(func() float64 { return minShare }).pause()
 	}
 	return f.FS.Remove(name)
@@ -59,6 +59,9 @@ func newTableFile(file vfs.File, pacer *pacer) *tableFile {
 }
 
 func (f *tableFile) Write(data []byte) (int, error) {
+	if f.pacer.isCancelled() {
+		return 0, ErrClosed
+	}
 	f.pacer.pause()
 	if f.size-f.submittedSize >= tableSyncBytes {
 		if _, err := f.SyncTo(f.size); err != nil {

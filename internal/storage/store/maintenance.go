@@ -51,6 +51,7 @@ func (s *Store) maintainTables() {
 		return
 	}
 	defer s.endUse()
+	s.database.compactions.startWaitingCompactions()
 	s.database.lookupIndex.Maintain(s.database.DB)
 	s.mutex.Lock()
 	s.scans.Maintain(s.getScanCacheBudget())

@@ -24,21 +24,19 @@ type pacer struct {
 	// getShare returns the part of the time, from 0 to 1, that the job needs to keep its schedule.
 	getShare  func() float64
 	workStart time.Duration
+	// isCancelled reports that the store is closing, which waits for the job.
+	isCancelled func() bool
 }
 
 func (s *Store) newPacer(getShare func() float64) *pacer {
-	return &pacer{platform: s.config.Platform, workStart: s.config.Platform.Monotonic(), getShare: func() float64 {
-		if !s.isOpen.Load() || s.isClosed.Load() { // Pebble waits for its compactions to open and to close.
-			return 1
-		}
-		return getShare()
-	}}
+	host := s.config.Platform
+	return &pacer{platform: host, workStart: host.Monotonic(), getShare: getShare, isCancelled: s.isClosed.Load}
 }
 
 // pause sleeps in proportion to the work since the previous pause.
 func (p *pacer) pause() {
 	workTime := p.platform.Monotonic() - p.workStart
-	if workTime < minWorkTime {
+	if workTime < minWorkTime || p.isCancelled() {
 		return
 	}
 	if share := max(p.getShare(), minShare); share < 1 {
