@@ -24,8 +24,8 @@ const maxChainValueBytes = 8 << 20
 type applier struct {
 	store *Store
 	// disk is opened at an entry's first cache miss, and closed at its end.
-	disk diskReader
-	responses
+	disk            diskReader
+	responses       responses
 	window          window
 	loader          loader
 	operation       *decodedOperation
@@ -132,33 +132,33 @@ func (a *applier) applyBatch(batch batch, batchIndex int) error {
 			case clientSession == nil:
 				a.appendStatus(wire.StatusSessionExpired)
 			case !canApply:
-				a.outcome.Unserved = append(a.outcome.Unserved, a.operation.encoded...)
+				a.responses.outcome.Unserved = append(a.responses.outcome.Unserved, a.operation.encoded...)
 			default:
 				if err := a.applyOnce(clientSession); err != nil {
 					return err
 				}
 			}
-			if a.isPartFull() && len(rest) > 0 {
-				a.endPart(batchIndex)
+			if a.responses.isPartFull() && len(rest) > 0 {
+				a.responses.endPart(batchIndex)
 			}
 		}
 	}
-	a.endPart(batchIndex)
+	a.responses.endPart(batchIndex)
 	s.sessions.Trim(s.logTime)
 	return nil
 }
 
 func (a *applier) appendStatus(status wire.Status) {
-	a.outcome.Results = (&wire.Result{Sequence: a.operation.Sequence, Status: status}).Append(a.outcome.Results)
+	a.responses.outcome.Results = (&wire.Result{Sequence: a.operation.Sequence, Status: status}).Append(a.responses.outcome.Results)
 }
 
 // applyOnce applies a.operation, unless its session has, and appends its result.
 func (a *applier) applyOnce(clientSession *dedup.Session) (err error) {
-	operation, start := a.operation, len(a.outcome.Results)
+	operation, start := a.operation, len(a.responses.outcome.Results)
 	stored, isDuplicate := clientSession.Lookup(operation.Sequence)
 	switch {
 	case stored != nil:
-		a.outcome.Results = append(a.outcome.Results, stored...)
+		a.responses.outcome.Results = append(a.responses.outcome.Results, stored...)
 		return nil
 	case isDuplicate && !clientSession.IsAnswered(operation.Sequence) &&
 		a.store.state.ownership.Find(operation.Key).LacksResults:
@@ -176,7 +176,7 @@ func (a *applier) applyOnce(clientSession *dedup.Session) (err error) {
 		err = a.applyOperation()
 	}
 	if err == nil {
-		clientSession.Record(operation.Sequence, operation.Key, a.outcome.Results[start:])
+		clientSession.Record(operation.Sequence, operation.Key, a.responses.outcome.Results[start:])
 	}
 	return err
 }
@@ -190,7 +190,7 @@ func (a *applier) appendResult(result *wire.Result) {
 		}
 		a.chainValueBytes += len(result.Value)
 	}
-	a.outcome.Results = result.Append(a.outcome.Results)
+	a.responses.outcome.Results = result.Append(a.responses.outcome.Results)
 }
 
 func (a *applier) applyOperation() (err error) {

@@ -104,11 +104,11 @@ func (a *applier) applyIdempotent() error {
 		a.appendStatus(wire.StatusRetentionExceeded)
 		return nil
 	}
-	start := len(a.outcome.Results)
+	start := len(a.responses.outcome.Results)
 	if err := a.applyOperation(); err != nil {
 		return err
 	}
-	a.storeIdempotencyRecord(a.outcome.Results[start:])
+	a.storeIdempotencyRecord(a.responses.outcome.Results[start:])
 	return nil
 }
 

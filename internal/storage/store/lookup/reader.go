@@ -135,6 +135,7 @@ func (r *Reader) addCandidates(interval int, hash uint64, bucketIndex int) {
 // removing the loads.
 //
 //go:noinline
+//nolint:unparam // See above.
 func prefetchLines(candidates []candidate) (sum byte) {
 	for index := range candidates {
 		sum += candidates[index].line[0]

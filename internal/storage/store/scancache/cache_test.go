@@ -82,7 +82,8 @@ func (m *model) scan(t *testing.T) Status {
 		require.LessOrEqual(t, count, request.Limit)
 		require.False(t, covered.IsEmpty())
 		require.True(t, result.ResumeKey == nil || count == request.Limit || request.MaxBytes < 1<<19)
-		for record := range wire.DecodeRecords(result.Records) {
+		for record, err := range wire.DecodeRecords(result.Records) {
+			require.NoError(t, err)
 			require.True(t, record.ExpiresAt == 0 || record.ExpiresAt > request.Now)
 		}
 	case Due:
