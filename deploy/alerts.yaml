@@ -14,6 +14,13 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Group {{ $labels.group }} reports no leader, so its keys may be unavailable."
+      - alert: HollowbrookGroupWaitsForOperator
+        expr: max by (group, members, command) (hollowbrook_replica_waits_for_operator) == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Group {{ $labels.group }} (0 is the catalog) waits for {{ or $labels.members \"its data\" }}."
+          description: Start what is missing. If it is gone for good, run "{{ $labels.command }}".
       - alert: HollowbrookProcessDown
         expr: up{job="hollowbrook"} == 0
         for: 2m

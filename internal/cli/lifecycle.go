@@ -125,7 +125,7 @@ func newGroupLeaderCommand() *cobra.Command {
 // addNodeSubcommands adds the commands that manage nodes to the command that runs one.
 func addNodeSubcommands(node *cobra.Command) *cobra.Command {
 	node.AddCommand(newNodeReplaceCommand(), newAutoReplaceCommand(), newSafeToStopCommand(), newForceRecoverCommand())
-	node.AddCommand(newNodeRemoveCommand(), newNodeAddCommand())
+	node.AddCommand(newDeclareLostCommand(), newNodeRemoveCommand(), newNodeAddCommand())
 	return node
 }
 

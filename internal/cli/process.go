@@ -126,10 +126,14 @@ func (p *process) checkRole(expected transport.Role, expectedFile string) error 
 // serveUntilDone serves HTTP until ctx ends, then shuts running down. dashboard may be nil.
 func (p *process) serveUntilDone(ctx context.Context, running service, dashboard http.Handler) error {
 	if p.httpAddress != "" {
-		server, err := httpserver.Start(httpserver.Config{
+		config := httpserver.Config{
 			Address: p.httpAddress, Credentials: p.credentials, Gatherer: p.registry,
 			IsReady: running.Ready, Dashboard: dashboard, Logger: p.logger,
-		})
+		}
+		if replica, hasWaits := running.(interface{ DescribeWait() string }); hasWaits {
+			config.DescribeWait = replica.DescribeWait
+		}
+		server, err := httpserver.Start(config)
 		if err != nil {
 			return errors.Join(explainStartError(err), shutDown(running))
 		}

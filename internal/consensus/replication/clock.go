@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -49,9 +50,20 @@ func (c groupClock) awaitsSource() bool {
 // startLeading runs before a leader's first proposal.
 func (c groupClock) startLeading() {
 	if clock := c.config.Clock; !clock.IsSet() {
-		clock.Start(c.getMedianWallTime())
+		// Wall clocks that are behind the log are certainly wrong, and would stop expiry until they reach it.
+		clock.Start(max(c.getMedianWallTime(), c.findLastEntryTime()))
 		c.logger.Info("took the cluster time from the voters' wall clocks", "skew", clock.GetSkew())
 	}
+}
+
+// findLastEntryTime returns the time of the last durable entry that has one, or 0.
+func (c groupClock) findLastEntryTime() int64 {
+	for index := c.storage.LastIndex(); index > c.storage.base.Index; index-- {
+		if data := c.storage.ReadEntry(index).GetData(); len(data) > 0 && !c.storage.isConfiguration(index) {
+			return min(int64(binary.LittleEndian.Uint64(data)), clusterclock.MaxTime)
+		}
+	}
+	return 0
 }
 
 func (c groupClock) tickLeader() {

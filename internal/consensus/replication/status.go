@@ -25,6 +25,7 @@ type Leadership struct {
 // Status is an immutable description of a replica, at most 100 ms old.
 type Status struct {
 	Leadership
+	Group uint32
 	// Suspect is true from the start until the replica has caught up in a new term, and while it
 	// is far behind its leader.
 	Suspect bool
@@ -131,6 +132,7 @@ func (s *statusReporter) publishStatus() {
 	leaderID := s.raft.LeaderID
 	status := &Status{
 		Leadership:      s.leadership,
+		Group:           s.config.Group,
 		Suspect:         s.isCatchingUp(),
 		Wait:            s.waits.describeWait(),
 		Impairment:      s.health.impairment,

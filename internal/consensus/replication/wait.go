@@ -17,13 +17,16 @@ const (
 
 // Wait says why a replica does not serve. It is the zero value for one that has caught up with a leader.
 type Wait struct {
-	// Reason is for operators. If NeedsOperator, it names the command that ends the wait.
+	// Reason is for operators. It includes Names and Command.
 	Reason string
-	// NeedsOperator is true if the wait lasts until a member returns or an operator acts.
-	NeedsOperator bool
 	// Names holds the members that the replica waits for.
 	Names []string
+	// Command ends the wait if no member returns. It is empty if the wait ends by itself.
+	Command string
 }
+
+// NeedsOperator reports whether the wait lasts until a member returns or an operator acts.
+func (w Wait) NeedsOperator() bool { return w.Command != "" }
 
 // waitReporter describes what a replica waits for.
 type waitReporter struct {
@@ -36,7 +39,7 @@ type waitReporter struct {
 
 func (w *waitReporter) tick() {
 	wait := w.describeWait()
-	if !wait.NeedsOperator {
+	if !wait.NeedsOperator() {
 		w.blockedTickCount = 0
 		return
 	}
@@ -77,8 +80,9 @@ func (w *waitReporter) requireForce(reason string) Wait {
 	if w.config.Group != 0 {
 		group = fmt.Sprint(w.config.Group)
 	}
-	reason = fmt.Sprintf(`%s, or force a recovery, which may lose writes: "hollowbrook node force-recover %s"`, reason, group)
-	return Wait{Reason: reason, NeedsOperator: true}
+	command := "hollowbrook node force-recover " + group
+	reason = fmt.Sprintf(`%s, or force a recovery, which may lose writes: "%s"`, reason, command)
+	return Wait{Reason: reason, Command: command}
 }
 
 // listMissingIDs returns the members whose absence keeps this replica from electing a leader.
@@ -115,8 +119,8 @@ func (w *waitReporter) describeMissing(ids []uint64) Wait {
 	}
 	wait := w.requireForce(reason)
 	if !newest.Forced && membership.IsMajority(membership.ListFullMembers(newest), isIntact) {
-		wait.Reason = fmt.Sprintf(`%s, or if the data there is gone for good, run "hollowbrook node declare-lost %s"`,
-			reason, strings.Join(names, " "))
+		wait.Command = "hollowbrook node declare-lost " + strings.Join(names, " ")
+		wait.Reason = fmt.Sprintf(`%s, or if the data there is gone for good, run "%s"`, reason, wait.Command)
 	}
 	wait.Names = names
 	return wait

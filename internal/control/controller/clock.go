@@ -5,10 +5,22 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
+
+// timeRecordInterval is how often the catalog's leader appends an entry for its time alone. A cluster that
+// restarts under slow wall clocks continues from the last one, which is this close to every group's log time.
+const timeRecordInterval = clusterclock.MaxSkew / 3
+
+func (l *leader) recordTime() {
+	if now := l.now(); now-max(l.timeRecordedAt, l.startedAt) >= timeRecordInterval {
+		l.timeRecordedAt = now
+		l.replica.Propose(replication.Proposal{Term: l.term})
+	}
+}
 
 // newClock returns the process's cluster clock, and registers its metric.
 func newClock(config serverconfig.Config) *clusterclock.Clock {

@@ -101,6 +101,9 @@ func Start(config serverconfig.Config) (*Controller, error) {
 // registered spare.
 func (c *Controller) Ready() bool { return c.process.Ready() }
 
+// DescribeWait says why the node is not ready.
+func (c *Controller) DescribeWait() string { return c.process.DescribeWait() }
+
 // IsLeader reports whether the node leads the catalog, as far as it knows.
 func (c *Controller) IsLeader() bool {
 	replica := c.process.GetOpenedReplica()

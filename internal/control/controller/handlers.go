@@ -57,7 +57,7 @@ func (c *Controller) describeMissingLeader() error {
 		return rpc.Errorf(rpc.CodeUnavailable, "%s is no member of a catalog; a new cluster needs \"hollowbrook init\"", c.config.Name)
 	}
 	status := replica.Status()
-	if status.LeaderID == 0 && (status.Suspect || status.Wait.NeedsOperator) {
+	if status.LeaderID == 0 && (status.Suspect || status.Wait.NeedsOperator()) {
 		return rpc.Errorf(rpc.CodeUnavailable, "%s is recovering: %s", c.config.Name, status.Wait.Reason)
 	}
 	return rpc.NewNotLeaderError(status.LeaderAddress)

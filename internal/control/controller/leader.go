@@ -44,6 +44,7 @@ type leader struct {
 	// nextCommitAt is the theoretical arrival time of the generic cell rate algorithm.
 	nextCommitAt    time.Duration
 	lastMaintenance time.Duration
+	timeRecordedAt  time.Duration
 
 	groups   map[keyspace.GroupID]*groupState
 	nodes    map[string]nodeState
@@ -163,6 +164,7 @@ func (l *leader) runRound() {
 	l.updateHandoffs()
 	if l.now()-l.lastMaintenance >= maintenanceInterval {
 		l.lastMaintenance = l.now()
+		l.recordTime()
 		l.updateLiveness()
 		l.replaceReplicas()
 		l.raiseClusterVersion()

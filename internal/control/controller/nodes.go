@@ -28,6 +28,8 @@ const (
 type nodeState struct {
 	heartbeat  *pb.RegisterNodeRequest
 	receivedAt time.Duration
+	// failedStartCount counts the consecutive starts of the replica that ended before it had recovered.
+	failedStartCount int
 }
 
 func (l *leader) isNodeUp(name string) bool {
@@ -68,7 +70,7 @@ func (l *leader) registerNode(request *pb.RegisterNodeRequest, reply func(*pb.No
 			reply(nil, err)
 			return
 		}
-		l.nodes[request.Node.Name] = nodeState{request, l.now()}
+		l.recordHeartbeat(request)
 		reply(l.newAssignment(request))
 	}
 	request.Node.DownSinceMs = l.view.GetNode(request.Node.Name).GetDownSinceMs() // updateLiveness clears it.
@@ -120,6 +122,9 @@ func (l *leader) newAssignment(request *pb.RegisterNodeRequest) (*pb.NodeAssignm
 		assignment.Discard = true
 	case member != nil:
 		assignment.ReplicaId, assignment.Group, assignment.Members = member.ReplicaId, record.Id, catalog.ListReplicas(record)
+		if request.Node.Catalog {
+			assignment.MemberHosts = l.listMemberHosts(record)
+		}
 		assignment.Create = record.State == pb.GroupRecord_CREATING
 		assignment.WarmSpans = l.listWarmSpans(keyspace.GroupID(record.Id))
 	}
@@ -131,9 +136,9 @@ func (l *leader) newAssignment(request *pb.RegisterNodeRequest) (*pb.NodeAssignm
 func (l *leader) updateLiveness() {
 	update := &pb.UpdateLiveness{DownSinceMs: l.replica.Now() - maxHeartbeatAge.Milliseconds()}
 	for _, node := range l.view.ListNodes() {
-		if node.DownSinceMs == 0 && l.isNodeUnresponsive(node.Name) {
+		if node.DownSinceMs == 0 && l.isNodeDown(node.Name) {
 			update.DownNodes = append(update.DownNodes, node.Name)
-		} else if node.DownSinceMs != 0 && l.isNodeUp(node.Name) {
+		} else if node.DownSinceMs != 0 && l.isNodeUp(node.Name) && !l.isRestarting(node.Name) {
 			update.UpNodes = append(update.UpNodes, node.Name)
 		}
 	}
@@ -176,7 +181,7 @@ func (l *leader) getReplicaState(record *pb.GroupRecord, member *pb.Member) admi
 		isUp, isLearner, isSuspect = report.Reachable, report.Learner, report.Suspect
 	}
 	switch {
-	case !isUp:
+	case !isUp || l.isRestarting(member.Name):
 		return admin.ReplicaDown
 	case isLearner:
 		return admin.ReplicaLearner

@@ -59,7 +59,7 @@ func (l *leader) describeGroupStatus(record *pb.GroupRecord) admin.GroupStatus {
 		ID: id, State: catalog.FormatGroupState(record.State), Leader: l.findLeader(record).GetName(), Term: l.getGroup(id).report.GetGroupTerm(),
 		Utilization: load.Utilization, Load: load.Load, Capacity: load.Capacity,
 		RouteCount: l.view.CountGroupRoutes(id), Replicas: l.describeReplicas(record),
-		PlacementViolation: l.placementViolations[record.Id],
+		PlacementViolation: l.placementViolations[record.Id], WaitReason: l.findWaitReason(record),
 	}
 }
 

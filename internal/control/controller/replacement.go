@@ -64,8 +64,8 @@ func (l *leader) findReplacementPurpose(record *pb.GroupRecord, member *pb.Membe
 	node := l.view.GetNode(member.Name)
 	delayMs := l.view.Settings().GetReplacementDelayMs()
 	isAutomatic := delayMs > 0
-	// Both the catalog and the group's leader must have lost contact with the replica.
-	isDown := l.isNodeUnresponsive(node.Name) && l.getReplicaState(record, member) == admin.ReplicaDown
+	// Both the catalog and the group's leader must have lost contact with the replica, unless it keeps restarting.
+	isDown := l.isNodeDown(node.Name) && l.getReplicaState(record, member) == admin.ReplicaDown
 	isOverdue := node.DownSinceMs != 0 && l.replica.Now()-node.DownSinceMs >= delayMs
 	// A replica that works keeps its role while the group needs it to tolerate another fault.
 	isNeeded := isReplacing(record) || slices.ContainsFunc(record.Members, func(other *pb.Member) bool {

@@ -157,6 +157,7 @@ func TestRealCluster(t *testing.T) {
 		"add and drain":     {localcluster.Options{Spares: 3}, testAddAndDrain},
 		"replace":           {localcluster.Options{Spares: 1}, testReplace},
 		"force and monitor": {localcluster.Options{}, testForceRecover},
+		"declare lost":      {localcluster.Options{Groups: 2}, testDeclareLost},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -180,7 +180,9 @@ type GroupStatus struct {
 	State string           `json:"state"`
 	// Leader is empty unless a leader has reported recently.
 	Leader string `json:"leader"`
-	Term   uint64 `json:"term"`
+	// WaitReason says what a group without a leader waits for, and names the command that ends the wait.
+	WaitReason string `json:"wait_reason,omitempty"`
+	Term       uint64 `json:"term"`
 	// Utilization is Load divided by Capacity. Both are in cost units per second, and 0 if unknown.
 	Utilization float64         `json:"utilization"`
 	Load        float64         `json:"load"`

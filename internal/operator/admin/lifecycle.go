@@ -166,6 +166,9 @@ func (c *Client) ReplaceNode(ctx context.Context, name, spare string) error {
 // describeReplacement says what the replacement of name waits for. New voters join together, so
 // after a forced recovery it also waits for every other missing replica.
 func describeReplacement(name string, group GroupStatus) string {
+	if group.WaitReason != "" {
+		return fmt.Sprintf("the replacement of %s needs a leader of group %d: %s", name, group.ID, group.WaitReason)
+	}
 	text := fmt.Sprintf("the replacement of %s is catching up with group %d", name, group.ID)
 	for _, replica := range group.Replicas {
 		if replica.State == ReplicaDown && !replica.Departing {

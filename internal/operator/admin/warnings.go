@@ -31,7 +31,7 @@ func (s Status) FindFirstExpiry() (first Node, found bool) {
 
 // ListWarnings returns the conditions that last until an operator acts.
 func (s Status) ListWarnings(now time.Time) []string {
-	var warnings []string
+	warnings := s.listWaitWarnings()
 	if node, found := s.FindFirstExpiry(); found && node.CertificateExpiresAt.Sub(now) < certificateWarningPeriod {
 		warnings = append(warnings, fmt.Sprintf("the certificate of %s expires at %s; renew it with \"hollowbrook cert\"",
 			node.Name, node.CertificateExpiresAt.Format(time.RFC3339)))

@@ -42,6 +42,8 @@ type Config struct {
 	Credentials *security.Credentials
 	Gatherer    prometheus.Gatherer
 	IsReady     func() bool
+	// DescribeWait, if set, says why the process is not ready.
+	DescribeWait func() string
 	// Dashboard, if set, serves all other paths.
 	Dashboard http.Handler
 	Logger    *slog.Logger
@@ -78,7 +80,11 @@ func newHandler(config Config) http.Handler {
 	mux.HandleFunc("GET /livez", func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "ok\n") })
 	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
 		if !config.IsReady() {
-			http.Error(writer, "not ready", http.StatusServiceUnavailable)
+			text := "not ready"
+			if config.DescribeWait != nil {
+				text += ": " + config.DescribeWait()
+			}
+			http.Error(writer, text, http.StatusServiceUnavailable)
 			return
 		}
 		_, _ = io.WriteString(writer, "ok\n")

@@ -55,6 +55,8 @@ type Identity struct {
 	Group            keyspace.GroupID `json:"group"`
 	Members          []*pb.Member     `json:"members"`
 	CatalogAddresses []string         `json:"catalog_addresses"`
+	// MemberHosts holds the host of each of a catalog node's Members by name.
+	MemberHosts map[string]string `json:"member_hosts,omitempty"`
 }
 
 type envelope struct {

@@ -74,6 +74,7 @@ type Process[Replica any] struct {
 	isSpare, isShuttingDown atomic.Bool
 	failureCount            atomic.Uint64
 	retiredReplicaID        uint64
+	firstStartID            uint64
 	// lastRegistrationError is the text of the last logged failure, or empty.
 	lastRegistrationError string
 }
@@ -94,11 +95,14 @@ func Open[Replica any](config serverconfig.Config, role Role[Replica]) (*Process
 	config.Network.SetClusterID(stored.ClusterID)
 	p := &Process[Replica]{
 		config: config, role: role, Directory: directory, Mux: &transport.Mux{},
-		Executor: config.Platform.NewExecutor("lifecycle"),
+		Executor: config.Platform.NewExecutor("lifecycle"), firstStartID: config.Platform.Random(),
 	}
 	p.Server = rpc.NewAuditedServer(p.Mux, config.Logger)
 	p.Client = rpc.NewClient(config.Platform, config.Network, p.Executor)
 	p.Catalog = rpc.NewGroup(p.Client, p.ListCatalogAddresses(), CatalogAttemptTimeout)
+	if err := config.Registerer.Register(waitCollector{p.GetLog}); err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
 	return p, nil
 }
 
@@ -117,6 +121,7 @@ func (p *Process[Replica]) Start() (err error) {
 			p.startOpenedReplica(replica)
 		}
 		rpc.Handle(p.Server, api.ForceReplica, p.Executor, p.forceReplica)
+		rpc.Handle(p.Server, api.DeclareLost, p.Executor, p.declareLost)
 		p.register()
 	})
 	return nil

@@ -37,6 +37,7 @@ func (p *Process[Replica]) ListCatalogAddresses() []string {
 // register reports the process's health, applies the reply, and repeats.
 func (p *Process[Replica]) register() {
 	request := p.config.NewRegistration(p.Directory.Identity(), p.GetLog())
+	request.StartId = p.firstStartID + p.failureCount.Load()
 	handleReply := func(assignment *pb.NodeAssignment, err error) {
 		if p.isShuttingDown.Load() {
 			return
@@ -90,6 +91,7 @@ func (p *Process[Replica]) applyAssignment(assignment *pb.NodeAssignment) error 
 	stored.CatalogAddresses = slices.Sorted(slices.Values(assignment.GetCatalogAddresses()))
 	if stored.ReplicaID == assignment.GetReplicaId() {
 		stored.Members = assignment.GetMembers()
+		stored.MemberHosts = assignment.GetMemberHosts()
 	}
 	if err := p.saveIdentity(stored); err != nil {
 		return err

@@ -27,6 +27,9 @@ func (c *Config) NewRegistration(stored identity.Identity, replica *replication.
 	if replica != nil {
 		status := replica.Status()
 		request.Recovered, request.AppliedIndex = !status.Suspect, status.AppliedIndex
+		if status.Wait.NeedsOperator() {
+			request.WaitReason = status.Wait.Reason
+		}
 	}
 	return request
 }

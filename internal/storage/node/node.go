@@ -58,6 +58,9 @@ func Start(config Config) (*Node, error) {
 // Ready reports whether the node is a registered spare, or a caught-up replica that knows its leader.
 func (n *Node) Ready() bool { return n.process.Ready() }
 
+// DescribeWait says why the node is not ready.
+func (n *Node) DescribeWait() string { return n.process.DescribeWait() }
+
 // IsLeader reports whether the node's replica believes that it leads its group.
 func (n *Node) IsLeader() bool {
 	r := n.process.GetRunningReplica()

@@ -151,6 +151,19 @@ func TestOutageOfADayExpiresKeys(t *testing.T) {
 	c.verify()
 }
 
+// The catalog has been idle, while the groups' log times have advanced.
+func TestRestartOfEverythingUnderSlowClocksDoesNotStopExpiry(t *testing.T) {
+	c, client := startWithHolds(t)
+	c.runFor(70 * time.Second)
+	client.requireTimelyExpiry()
+	c.restartUnderClockOffset(c.machines, -day)
+	c.operator.finishChange(newSplit(newCut("m", targetGroup)))
+	c.operator.requireOwner("m", targetGroup)
+	c.runFor(20 * time.Second)
+	client.requireTimelyExpiry()
+	c.verify()
+}
+
 // Processes cannot tell a suspension of everything from a jump of every wall clock.
 func TestAcceptedJumpExpiresKeysInEveryGroup(t *testing.T) {
 	c, client := startWithHolds(t)
@@ -188,7 +201,10 @@ func TestWrongTimeOfOneGroupReachesNoOther(t *testing.T) {
 // The source's log time is then a day ahead of the target's, which has no entry with a time.
 func TestRefusedMoveIsCancelledAfterTheTimeStepsBack(t *testing.T) {
 	c, _ := startWithValue(t, "")
-	c.restartUnderClockOffset(c.machines, -day)
+	c.setClockOffsets(c.machines, -day)
+	c.runFor(time.Second)
+	c.operator.acceptClock()
+	c.runFor(time.Second)
 	c.operator.commitChange(newSplit(newCut(movedKey, targetGroup)))
 	c.waitForPhase(pb.HandoffReport_CANCELLED)
 	c.verify()

@@ -50,6 +50,8 @@ var faults = map[string]fault{
 	"lose replies": func(f *faultInjector, m *machine) {
 		f.block(getNames(f.groups[m.group]), []string{drawElement(f.cluster, f.clients).name})
 	},
+	"lasting outage":  (*faultInjector).stopUntilDemoted,
+	"lost machine":    (*faultInjector).loseMachine,
 	"replace":         (*faultInjector).replaceNode,
 	"replace catalog": (*faultInjector).replaceCatalog,
 	"reuse node":      (*faultInjector).reuseNodeElsewhere,

@@ -34,14 +34,15 @@ type machine struct {
 	cluster *cluster
 	name    string
 	// nodeName, if set, is the name under which a storage node registers.
-	nodeName    string
-	group       keyspace.GroupID
-	disk        *vfs.MemFS
-	readFaults  readFaults
-	clockOffset time.Duration
-	process     *simworld.Process
-	server      service // nil while the machine is down.
-	isPaused    bool
+	nodeName       string
+	group          keyspace.GroupID
+	disk           *vfs.MemFS
+	readFaults     readFaults
+	clockOffset    time.Duration
+	process        *simworld.Process
+	server         service // nil while the machine is down.
+	isPaused       bool
+	isShortOfSpace bool
 	// observedState is the last state that the observer has checked.
 	observedState *ownership.State
 }
@@ -55,7 +56,8 @@ func (m *machine) start() {
 	m.process, m.isPaused = c.world.NewProcess(m.name, transport.RoleNode), false
 	m.process.ClockOffset = m.clockOffset
 	config := serverconfig.Config{
-		Platform: m.process, Network: m.process, FS: m.readFaults.wrap(m.disk), Directory: "/data",
+		Platform: m.process, Network: m.process, Directory: "/data",
+		FS:   lowSpaceFS{m.readFaults.wrap(m.disk), &m.isShortOfSpace},
 		Name: cmp.Or(m.nodeName, m.name), ListenAddress: m.name,
 		Host: m.name, Endpoints: c.endpoints, Logger: m.newLogger(), LogLimits: c.logLimits, OnFailure: m.reportFailure,
 	}

@@ -265,8 +265,12 @@ type RegisterNodeRequest struct {
 	MaxClusterVersion uint32 `protobuf:"varint,30,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	// Zero without credentials.
 	CertificateExpiresAtMs int64 `protobuf:"varint,31,opt,name=certificate_expires_at_ms,json=certificateExpiresAtMs,proto3" json:"certificate_expires_at_ms,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Changes with each start of the process, and each failure of its replica.
+	StartId uint64 `protobuf:"fixed64,40,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
+	// Set while the replica's group has no leader until a member returns or an operator acts.
+	WaitReason    string `protobuf:"bytes,41,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegisterNodeRequest) Reset() {
@@ -369,6 +373,20 @@ func (x *RegisterNodeRequest) GetCertificateExpiresAtMs() int64 {
 	return 0
 }
 
+func (x *RegisterNodeRequest) GetStartId() uint64 {
+	if x != nil {
+		return x.StartId
+	}
+	return 0
+}
+
+func (x *RegisterNodeRequest) GetWaitReason() string {
+	if x != nil {
+		return x.WaitReason
+	}
+	return ""
+}
+
 // The reply to RegisterNodeRequest.
 type NodeAssignment struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -388,7 +406,10 @@ type NodeAssignment struct {
 	CatalogAddresses []string `protobuf:"bytes,7,rep,name=catalog_addresses,json=catalogAddresses,proto3" json:"catalog_addresses,omitempty"`
 	ClusterVersion   uint32   `protobuf:"varint,30,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The routes of the group that are prepared for a sale. The replica keeps them in the page cache.
-	WarmSpans     []*Span `protobuf:"bytes,70,rep,name=warm_spans,json=warmSpans,proto3" json:"warm_spans,omitempty"`
+	WarmSpans []*Span `protobuf:"bytes,70,rep,name=warm_spans,json=warmSpans,proto3" json:"warm_spans,omitempty"`
+	// For a catalog node, the host of each of members by name. The catalog may have no leader when an
+	// operator declares a host lost.
+	MemberHosts   map[string]string `protobuf:"bytes,40,rep,name=member_hosts,json=memberHosts,proto3" json:"member_hosts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -482,6 +503,13 @@ func (x *NodeAssignment) GetClusterVersion() uint32 {
 func (x *NodeAssignment) GetWarmSpans() []*Span {
 	if x != nil {
 		return x.WarmSpans
+	}
+	return nil
+}
+
+func (x *NodeAssignment) GetMemberHosts() map[string]string {
+	if x != nil {
+		return x.MemberHosts
 	}
 	return nil
 }
@@ -1360,7 +1388,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x125\n" +
 	"\fextra_routes\x18\x05 \x03(\v2\x12.hollowbrook.RouteR\vextraRoutes\x12+\n" +
-	"\x11gateway_addresses\x182 \x03(\tR\x10gatewayAddresses\"\xa5\x03\n" +
+	"\x11gateway_addresses\x182 \x03(\tR\x10gatewayAddresses\"\xe1\x03\n" +
 	"\x13RegisterNodeRequest\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x17.hollowbrook.NodeRecordR\x04node\x12\x1d\n" +
 	"\n" +
@@ -1373,7 +1401,10 @@ const file_control_proto_rawDesc = "" +
 	"\x10disk_total_bytes\x18\a \x01(\x04R\x0ediskTotalBytes\x12#\n" +
 	"\rbuild_version\x18\b \x01(\tR\fbuildVersion\x12.\n" +
 	"\x13max_cluster_version\x18\x1e \x01(\rR\x11maxClusterVersion\x129\n" +
-	"\x19certificate_expires_at_ms\x18\x1f \x01(\x03R\x16certificateExpiresAtMs\"\xcd\x02\n" +
+	"\x19certificate_expires_at_ms\x18\x1f \x01(\x03R\x16certificateExpiresAtMs\x12\x19\n" +
+	"\bstart_id\x18( \x01(\x06R\astartId\x12\x1f\n" +
+	"\vwait_reason\x18) \x01(\tR\n" +
+	"waitReason\"\xde\x03\n" +
 	"\x0eNodeAssignment\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +
@@ -1386,7 +1417,11 @@ const file_control_proto_rawDesc = "" +
 	"\x11catalog_addresses\x18\a \x03(\tR\x10catalogAddresses\x12'\n" +
 	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x120\n" +
 	"\n" +
-	"warm_spans\x18F \x03(\v2\x11.hollowbrook.SpanR\twarmSpans\"\xe6\x02\n" +
+	"warm_spans\x18F \x03(\v2\x11.hollowbrook.SpanR\twarmSpans\x12O\n" +
+	"\fmember_hosts\x18( \x03(\v2,.hollowbrook.NodeAssignment.MemberHostsEntryR\vmemberHosts\x1a>\n" +
+	"\x10MemberHostsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe6\x02\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1487,7 +1522,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_control_proto_goTypes = []any{
 	(HandoffReport_Phase)(0),         // 0: hollowbrook.HandoffReport.Phase
 	(*LookupRoutesRequest)(nil),      // 1: hollowbrook.LookupRoutesRequest
@@ -1505,42 +1540,44 @@ var file_control_proto_goTypes = []any{
 	(*BootstrapCatalogResponse)(nil), // 13: hollowbrook.BootstrapCatalogResponse
 	(*ForceReplicaRequest)(nil),      // 14: hollowbrook.ForceReplicaRequest
 	(*ForceReplicaResponse)(nil),     // 15: hollowbrook.ForceReplicaResponse
-	(*RouteSet)(nil),                 // 16: hollowbrook.RouteSet
-	(*Route)(nil),                    // 17: hollowbrook.Route
-	(*NodeRecord)(nil),               // 18: hollowbrook.NodeRecord
-	(*Member)(nil),                   // 19: hollowbrook.Member
-	(*Span)(nil),                     // 20: hollowbrook.Span
-	(*LoadWindow)(nil),               // 21: hollowbrook.LoadWindow
-	(*ClusterSettings)(nil),          // 22: hollowbrook.ClusterSettings
-	(*InitializeCatalog)(nil),        // 23: hollowbrook.InitializeCatalog
+	nil,                              // 16: hollowbrook.NodeAssignment.MemberHostsEntry
+	(*RouteSet)(nil),                 // 17: hollowbrook.RouteSet
+	(*Route)(nil),                    // 18: hollowbrook.Route
+	(*NodeRecord)(nil),               // 19: hollowbrook.NodeRecord
+	(*Member)(nil),                   // 20: hollowbrook.Member
+	(*Span)(nil),                     // 21: hollowbrook.Span
+	(*LoadWindow)(nil),               // 22: hollowbrook.LoadWindow
+	(*ClusterSettings)(nil),          // 23: hollowbrook.ClusterSettings
+	(*InitializeCatalog)(nil),        // 24: hollowbrook.InitializeCatalog
 }
 var file_control_proto_depIdxs = []int32{
-	16, // 0: hollowbrook.LookupRoutesResponse.routes:type_name -> hollowbrook.RouteSet
-	17, // 1: hollowbrook.LookupRoutesResponse.extra_routes:type_name -> hollowbrook.Route
-	18, // 2: hollowbrook.RegisterNodeRequest.node:type_name -> hollowbrook.NodeRecord
-	19, // 3: hollowbrook.NodeAssignment.members:type_name -> hollowbrook.Member
-	20, // 4: hollowbrook.NodeAssignment.warm_spans:type_name -> hollowbrook.Span
-	6,  // 5: hollowbrook.GroupReport.handoffs:type_name -> hollowbrook.HandoffReport
-	7,  // 6: hollowbrook.GroupReport.replicas:type_name -> hollowbrook.ReplicaReport
-	21, // 7: hollowbrook.GroupReport.windows:type_name -> hollowbrook.LoadWindow
-	20, // 8: hollowbrook.HandoffReport.span:type_name -> hollowbrook.Span
-	0,  // 9: hollowbrook.HandoffReport.phase:type_name -> hollowbrook.HandoffReport.Phase
-	16, // 10: hollowbrook.GroupDirective.routes:type_name -> hollowbrook.RouteSet
-	16, // 11: hollowbrook.GroupDirective.handoffs:type_name -> hollowbrook.RouteSet
-	17, // 12: hollowbrook.GroupDirective.cancels:type_name -> hollowbrook.Route
-	19, // 13: hollowbrook.GroupDirective.members:type_name -> hollowbrook.Member
-	22, // 14: hollowbrook.GroupDirective.settings:type_name -> hollowbrook.ClusterSettings
-	18, // 15: hollowbrook.ProcessDescription.node:type_name -> hollowbrook.NodeRecord
-	19, // 16: hollowbrook.ProcessDescription.members:type_name -> hollowbrook.Member
-	12, // 17: hollowbrook.ProcessDescription.bootstrap:type_name -> hollowbrook.CatalogBootstrap
-	23, // 18: hollowbrook.CatalogBootstrap.initialize:type_name -> hollowbrook.InitializeCatalog
-	19, // 19: hollowbrook.ForceReplicaResponse.kept:type_name -> hollowbrook.Member
-	19, // 20: hollowbrook.ForceReplicaResponse.removed:type_name -> hollowbrook.Member
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	17, // 0: hollowbrook.LookupRoutesResponse.routes:type_name -> hollowbrook.RouteSet
+	18, // 1: hollowbrook.LookupRoutesResponse.extra_routes:type_name -> hollowbrook.Route
+	19, // 2: hollowbrook.RegisterNodeRequest.node:type_name -> hollowbrook.NodeRecord
+	20, // 3: hollowbrook.NodeAssignment.members:type_name -> hollowbrook.Member
+	21, // 4: hollowbrook.NodeAssignment.warm_spans:type_name -> hollowbrook.Span
+	16, // 5: hollowbrook.NodeAssignment.member_hosts:type_name -> hollowbrook.NodeAssignment.MemberHostsEntry
+	6,  // 6: hollowbrook.GroupReport.handoffs:type_name -> hollowbrook.HandoffReport
+	7,  // 7: hollowbrook.GroupReport.replicas:type_name -> hollowbrook.ReplicaReport
+	22, // 8: hollowbrook.GroupReport.windows:type_name -> hollowbrook.LoadWindow
+	21, // 9: hollowbrook.HandoffReport.span:type_name -> hollowbrook.Span
+	0,  // 10: hollowbrook.HandoffReport.phase:type_name -> hollowbrook.HandoffReport.Phase
+	17, // 11: hollowbrook.GroupDirective.routes:type_name -> hollowbrook.RouteSet
+	17, // 12: hollowbrook.GroupDirective.handoffs:type_name -> hollowbrook.RouteSet
+	18, // 13: hollowbrook.GroupDirective.cancels:type_name -> hollowbrook.Route
+	20, // 14: hollowbrook.GroupDirective.members:type_name -> hollowbrook.Member
+	23, // 15: hollowbrook.GroupDirective.settings:type_name -> hollowbrook.ClusterSettings
+	19, // 16: hollowbrook.ProcessDescription.node:type_name -> hollowbrook.NodeRecord
+	20, // 17: hollowbrook.ProcessDescription.members:type_name -> hollowbrook.Member
+	12, // 18: hollowbrook.ProcessDescription.bootstrap:type_name -> hollowbrook.CatalogBootstrap
+	24, // 19: hollowbrook.CatalogBootstrap.initialize:type_name -> hollowbrook.InitializeCatalog
+	20, // 20: hollowbrook.ForceReplicaResponse.kept:type_name -> hollowbrook.Member
+	20, // 21: hollowbrook.ForceReplicaResponse.removed:type_name -> hollowbrook.Member
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -1557,7 +1594,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,218 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// probeTimeout bounds each call to a process that may be down.
+const probeTimeout = 500 * time.Millisecond
+
+// Declaration is the document of the declare-lost command.
+type Declaration struct {
+	// Nodes holds the lost nodes that had a replica, and Groups their groups. The catalog is group 0.
+	Nodes  []string           `json:"nodes"`
+	Groups []keyspace.GroupID `json:"groups"`
+}
+
+// DeclareLost states that the disks of the named nodes, and of all nodes on host unless that is empty, are
+// gone for good. It returns once the catalog and their groups serve without them. No acknowledged write is
+// lost, unless another disk of the same group has lost data too. It needs no catalog leader.
+func (c *Client) DeclareLost(ctx context.Context, names []string, host string) (Declaration, error) {
+	if err := c.restoreCatalog(ctx, &pb.DeclareLostRequest{Names: names, Host: host}); err != nil {
+		return Declaration{}, err
+	}
+	status, err := c.GetStatus(ctx)
+	if err != nil {
+		return Declaration{}, err
+	}
+	isLost := func(node Node) bool { return slices.Contains(names, node.Name) || (host != "" && node.Host == host) }
+	if err := c.checkLostNodes(ctx, status, names, host, isLost); err != nil {
+		return Declaration{}, err
+	}
+
+	declaration := Declaration{Nodes: []string{}, Groups: []keyspace.GroupID{}}
+	var survivors [][]string
+	var refusals []error
+	for _, group := range status.ListAllGroups() {
+		lostNames, addresses := divideReplicas(group, isLost)
+		switch {
+		case len(lostNames) == 0:
+		case group.Leader == "" && len(addresses) <= len(lostNames):
+			refusals = append(refusals, fmt.Errorf(
+				"group %d has lost %s, which is not a minority; \"hollowbrook node force-recover %d\" says what remains",
+				group.ID, strings.Join(lostNames, " and "), group.ID))
+		default:
+			declaration.Nodes = append(declaration.Nodes, lostNames...)
+			declaration.Groups = append(declaration.Groups, group.ID)
+			survivors = append(survivors, addresses)
+		}
+	}
+	err = c.waitUntilSettled(ctx, &pb.DeclareLostRequest{Names: declaration.Nodes}, declaration.Groups, survivors)
+	return declaration, errors.Join(append(refusals, err)...)
+}
+
+// divideReplicas returns the names of a group's lost replicas, and the addresses of the others that may vote.
+func divideReplicas(group GroupStatus, isLost func(Node) bool) (lostNames, addresses []string) {
+	for _, replica := range group.Replicas {
+		switch {
+		case isLost(replica.Node):
+			lostNames = append(lostNames, replica.Name)
+		case replica.State != ReplicaLearner:
+			addresses = append(addresses, replica.Address)
+		}
+	}
+	return lostNames, addresses
+}
+
+// checkLostNodes refuses an unknown name or host, and a node that answers.
+func (c *Client) checkLostNodes(
+	ctx context.Context, status Status, names []string, host string, isLost func(Node) bool,
+) error {
+	for _, name := range names {
+		if !status.hasNode(name) {
+			return fmt.Errorf("no node is named %q; \"hollowbrook status\" lists the nodes", name)
+		}
+	}
+	var lost []Node
+	for _, group := range status.ListAllGroups() {
+		for _, replica := range group.Replicas {
+			lost = append(lost, replica.Node)
+		}
+	}
+	for _, spare := range status.Spares {
+		lost = append(lost, spare.Node)
+	}
+	lost = slices.DeleteFunc(lost, func(node Node) bool { return !isLost(node) })
+	if host != "" && !slices.ContainsFunc(lost, func(node Node) bool { return node.Host == host }) {
+		return fmt.Errorf("no node has the host %q; \"hollowbrook status\" lists the nodes", host)
+	}
+	return errors.Join(mapConcurrently(lost, func(node Node) error {
+		process, _ := callProcess(ctx, c, node.Address, api.DescribeProcess, &pb.DescribeProcessRequest{}, probeTimeout)
+		if process.GetNode().GetName() == node.Name {
+			return fmt.Errorf("%s is running; \"hollowbrook node replace\" replaces a node that runs", node.Name)
+		}
+		return nil
+	})...)
+}
+
+func mapConcurrently[Input, Output any](inputs []Input, convert func(Input) Output) []Output {
+	outputs := make([]Output, len(inputs))
+	var calls sync.WaitGroup
+	for index, input := range inputs {
+		calls.Go(func() { outputs[index] = convert(input) })
+	}
+	calls.Wait()
+	return outputs
+}
+
+// declarationRound is the result of one request to each survivor of a group.
+type declarationRound struct {
+	responses []*pb.DeclareLostResponse
+	err       error
+}
+
+// sendDeclaration leaves out the replicas that do not answer.
+func (c *Client) sendDeclaration(
+	ctx context.Context, addresses []string, request *pb.DeclareLostRequest,
+) (round declarationRound) {
+	for _, result := range mapConcurrently(addresses, func(address string) declarationRound {
+		response, err := callProcess(ctx, c, address, api.DeclareLost, request, probeTimeout)
+		if err == nil {
+			return declarationRound{responses: []*pb.DeclareLostResponse{response}}
+		}
+		if isTemporary(err) {
+			return declarationRound{}
+		}
+		return declarationRound{err: err}
+	}) {
+		round.responses = append(round.responses, result.responses...)
+		round.err = cmp.Or(round.err, result.err)
+	}
+	return round
+}
+
+// describeWait returns "" once every replica that has answered is settled.
+func (r declarationRound) describeWait() string {
+	if len(r.responses) == 0 {
+		return "no surviving replica answers"
+	}
+	for _, response := range r.responses {
+		if !response.Settled {
+			return cmp.Or(response.WaitReason, "changing its voters")
+		}
+	}
+	return ""
+}
+
+// restoreCatalog returns once the catalog has a leader. It fails if the catalog waits for a member that
+// request does not name.
+func (c *Client) restoreCatalog(ctx context.Context, request *pb.DeclareLostRequest) error {
+	addresses := slices.Clone(c.config.Endpoints)
+	descriptions := mapConcurrently(c.config.Endpoints, func(address string) *pb.ProcessDescription {
+		process, _ := callProcess(ctx, c, address, api.DescribeProcess, &pb.DescribeProcessRequest{}, probeTimeout)
+		return process
+	})
+	for _, process := range descriptions {
+		if process.GetLeaderReplicaId() != 0 {
+			return nil
+		}
+		for _, member := range process.GetMembers() {
+			addresses = append(addresses, member.Address)
+		}
+	}
+	if !slices.ContainsFunc(descriptions, func(process *pb.ProcessDescription) bool { return process != nil }) {
+		return nil // The next call to the catalog reports the cause.
+	}
+	slices.Sort(addresses)
+	addresses = slices.Compact(addresses)
+	deadline := time.Now().Add(c.config.CallTimeout)
+	return c.waitUntil(ctx, func() (string, error) {
+		round := c.sendDeclaration(ctx, addresses, request)
+		if round.err != nil || slices.ContainsFunc(round.responses, (*pb.DeclareLostResponse).GetHasLeader) {
+			return "", round.err
+		}
+		pending := "the catalog has no leader: " + round.describeWait()
+		lacksOthers := func(response *pb.DeclareLostResponse) bool { return len(response.MissingNames) > 0 }
+		if time.Now().After(deadline) && slices.ContainsFunc(round.responses, lacksOthers) {
+			return "", errors.New(pending)
+		}
+		return pending, nil
+	})
+}
+
+// waitUntilSettled repeats request to the survivors of each of groups. A survivor forgets it at a restart.
+func (c *Client) waitUntilSettled(
+	ctx context.Context, request *pb.DeclareLostRequest, groups []keyspace.GroupID, survivors [][]string,
+) error {
+	return c.waitUntil(ctx, func() (string, error) {
+		rounds := mapConcurrently(survivors, func(addresses []string) declarationRound {
+			return c.sendDeclaration(ctx, addresses, request)
+		})
+		for index, round := range rounds {
+			if reason := round.describeWait(); round.err != nil || reason != "" {
+				return fmt.Sprintf("group %d: %s", groups[index], reason), round.err
+			}
+		}
+		return "", nil
+	})
+}
+
+func (s Status) listWaitWarnings() (warnings []string) {
+	for _, group := range s.Groups {
+		if group.WaitReason != "" {
+			warnings = append(warnings, fmt.Sprintf("group %d has no leader: %s", group.ID, group.WaitReason))
+		}
+	}
+	return warnings
+}
