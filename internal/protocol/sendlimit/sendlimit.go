@@ -15,9 +15,12 @@ import (
 const (
 	// trackedSize is the unsent size from which a connection counts towards the total bound.
 	trackedSize = 32 << 10
-	// CongestedSize is the unsent size from which a connection's requests are not read. It exceeds what
-	// scans produce in one 10 ms time slice, during which the socket's writer may not run.
-	CongestedSize = 8 << 20
+	// CongestedSize is the unsent size from which a connection's reads wait. The kernel's buffer is full by
+	// then, so more results would only age in the queue, and count as served although the link is the limit.
+	CongestedSize = 1 << 20
+	// StopSize is the unsent size from which a connection's requests are not read. Until then they are, so
+	// that the load on a congested link is measured.
+	StopSize = 8 << 20
 	// CheckInterval is the time between two measurements of the backlogs.
 	CheckInterval = 10 * time.Millisecond
 	// maxStalledChecks is how many checks a backlog may fail to shrink while memory is short.
@@ -73,7 +76,7 @@ func (l *Limiter) Send(conn transport.Conn, kind transport.Kind, frame []byte) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.totalSize.Add(int64(len(frame)))
-	if conn.QueuedBytes() >= CongestedSize {
+	if conn.QueuedBytes() >= StopSize {
 		conn.SetReceiving(false)
 	}
 	if !l.isChecking {
@@ -103,7 +106,7 @@ func (l *Limiter) checkBacklogs() {
 		if isExcess {
 			tracked.conn.Close()
 		}
-		tracked.conn.SetReceiving(tracked.size < CongestedSize)
+		tracked.conn.SetReceiving(tracked.size < StopSize)
 		if isExcess || tracked.size < trackedSize {
 			delete(l.isTracked, tracked.conn)
 			return true

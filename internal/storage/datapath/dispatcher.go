@@ -115,7 +115,6 @@ func (s *Server) redispatch(from *origin, operations []byte, completedFetch *fet
 		_ = s.refuseAll(from, operations, wire.StatusRetry)
 	default:
 		d.begin(now)
-		d.recorder.SetSender(from.session.Random)
 		d.beginRequest(dispatchContext{origin: *from, isRepeated: true, completedFetch: completedFetch})
 		_ = d.dispatchChains(operations)
 		d.finishRequest()

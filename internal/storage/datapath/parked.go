@@ -42,8 +42,9 @@ type parkedBatch struct {
 	operations []byte
 	// handoff is the state of waitsForHandoff.
 	handoff handoffWait
-	// key and cost are those of the write, for waitsForAdmission.
-	key  []byte
+	// key is that of the write, for waitsForAdmission.
+	key []byte
+	// cost is set for waitsForAdmission and waitsForSocket, whose expiry shows an overload.
 	cost admission.Cost
 	// entryNumber is the entry that advances log time, for waitsForLogTime.
 	entryNumber uint64
@@ -167,11 +168,17 @@ func (s *Server) expireBatch(reason parkReason, batch *parkedBatch) {
 	status := wire.StatusRetry
 	if reason == waitsForAdmission {
 		status = wire.StatusOverloaded
+	}
+	s.recordShed(batch.cost)
+	_ = s.refuseAll(&batch.origin, batch.operations, status) // The dispatcher has validated them.
+}
+
+func (s *Server) recordShed(cost admission.Cost) {
+	if cost > 0 {
 		recorder := s.config.Sampler.StartFrame()
-		recorder.RecordShed(batch.cost)
+		recorder.RecordShed(cost)
 		recorder.Finish()
 	}
-	_ = s.refuseAll(&batch.origin, batch.operations, status) // The dispatcher has validated them.
 }
 
 // parkLargeWrite parks a chain that admission has no room for, or returns false if it must be shed.
@@ -208,12 +215,14 @@ func (q *parkedQueue) countWriteBytes(conn transport.Conn) (size int) {
 // parkCongestedReads parks reads whose results cannot be sent yet. A refusal would make the client back
 // off, although a client that reads many large values only needs its socket to drain. The caller holds
 // the mutex.
-func (s *Server) parkCongestedReads(from *origin, operations []byte) {
+func (s *Server) parkCongestedReads(from *origin, operations []byte, cost admission.Cost) {
 	if !s.hasRoomToPark(len(operations), s.config.QueueBytes) {
+		s.recordShed(cost)
 		_ = s.refuseAll(from, operations, wire.StatusOverloaded)
 		return
 	}
 	batch := s.parkBatch(waitsForSocket, from, operations)
+	batch.cost = cost
 	// The limit also holds once the reads are admitted again, because their client may have stopped reading.
 	batch.deadline = min(batch.deadline, batch.arrivalTime+timing.MaxParkTime)
 }

@@ -9,30 +9,44 @@ import (
 // their estimate: about 400 bytes for a get of a 24-byte key.
 const maxUnpricedRatio = 12
 
-// priceReads tells the sampler what the reads in operations have cost, given their outcome.
-func (s *Server) priceReads(operations []byte, outcome *store.Outcome) {
+// priceReads tells the sampler what operations have cost, given the outcome of runSize bytes of them.
+func (s *Server) priceReads(operations []byte, runSize int, outcome *store.Outcome) {
 	results, scans := outcome.Results, outcome.Scans
-	if len(scans) == 0 && len(results) <= maxUnpricedRatio*len(operations) {
+	if len(scans) == 0 && len(results) <= maxUnpricedRatio*runSize {
 		return
 	}
-	var operation wire.Operation
+	finder := operationFinder{operations: operations}
 	var result wire.Result
 	for len(results) > 0 {
 		resultSize, _ := result.Decode(results) // The store has encoded it.
 		results = results[resultSize:]
-		// Results are in the order of their operations, some of which have none.
-		for isFound := false; !isFound; isFound = operation.Sequence == result.Sequence {
-			size, err := operation.Decode(operations)
-			if err != nil {
-				return
-			}
-			operations = operations[size:]
-		}
 		visitedCount := 0
 		if len(scans) > 0 && scans[0].Sequence == result.Sequence {
 			visitedCount = scans[0].VisitedCount
 			scans = scans[1:]
 		}
-		s.config.Sampler.RecordRead(&operation, resultSize, visitedCount)
+		s.config.Sampler.RecordRead(finder.findOperation(result.Sequence), resultSize, visitedCount)
 	}
+}
+
+// operationFinder finds the operations of results. Those are in the order of their operations, except that
+// reads from the disk follow reads from the cache.
+type operationFinder struct {
+	operations []byte
+	offset     int
+	operation  wire.Operation
+}
+
+// findOperation continues after the previous match, and wraps around. It returns the last operation that it
+// has visited if none has sequence.
+func (f *operationFinder) findOperation(sequence uint64) *wire.Operation {
+	for visitedSize := 0; visitedSize < len(f.operations); {
+		size, _ := f.operation.Decode(f.operations[f.offset:]) // The dispatcher has validated them.
+		visitedSize += size
+		f.offset = (f.offset + size) % len(f.operations)
+		if f.operation.Sequence == sequence {
+			break
+		}
+	}
+	return &f.operation
 }

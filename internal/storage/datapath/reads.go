@@ -73,7 +73,9 @@ func (s *Server) closeReadBatch(now time.Duration) {
 	if q.open == nil {
 		return
 	}
-	q.open.batches[len(q.open.batches)-1].end = len(q.open.operations)
+	last := &q.open.batches[len(q.open.batches)-1]
+	last.end = len(q.open.operations)
+	last.cost = q.openCost
 	q.open.addBatch(q.openCost, s.admission.InFlight(admission.Reads), now)
 	q.open = nil
 	q.openCost = 0
@@ -161,9 +163,10 @@ func (s *Server) runReadTask(task *readTask, responses *outbox) {
 		batch := &task.batches[index]
 		operations := task.operations[batch.start:batch.end]
 		if startTime > batch.deadline {
+			task.unservedCost += batch.cost
 			s.refuseReads(&batch.origin, operations, wire.StatusRetry)
 		} else {
-			runner.runBatch(&batch.origin, operations)
+			runner.runBatch(batch, operations)
 		}
 	}
 	if cap(outcome.Results) <= maxRetainedFrameSize {
@@ -188,15 +191,18 @@ type readRunner struct {
 	groupTime int64
 }
 
-func (r *readRunner) runBatch(from *origin, operations []byte) {
+func (r *readRunner) runBatch(batch *batch, operations []byte) {
+	from := &batch.origin
 	s, outcome, groupTime := r.server, r.outcome, r.groupTime
 	if from.wasDeferred {
 		groupTime = 0
 	}
 	for len(operations) > 0 {
 		if s.output.IsCongested(from.conn) {
+			cost := batch.getCostOf(operations)
+			r.task.unservedCost += cost
 			s.mutex.Lock()
-			s.parkCongestedReads(from, operations)
+			s.parkCongestedReads(from, operations, cost)
 			s.unlockAndSend()
 			return
 		}
@@ -206,11 +212,12 @@ func (r *readRunner) runBatch(from *origin, operations []byte) {
 			s.refuseReads(from, operations, wire.StatusRetry)
 			return
 		}
-		s.priceReads(operations[:len(operations)-len(remaining)], outcome)
+		s.priceReads(operations, len(operations)-len(remaining), outcome)
 		operations = remaining
 		stages := r.task.getStages(from, s.config.Platform.Monotonic())
 		r.responses.addResponse(from, &wire.Response{Stages: stages, Results: outcome.Results})
 		if len(outcome.Unserved)+len(outcome.Deferred) > 0 {
+			r.task.unservedCost += batch.getCostOf(outcome.Unserved) + batch.getCostOf(outcome.Deferred)
 			s.requeueReads(from, outcome)
 		}
 	}

@@ -235,11 +235,19 @@ func (s *Server) Close() {
 type batch struct {
 	origin
 	start, end int
+	cost       admission.Cost
+}
+
+// getCostOf returns the part of the batch's cost that some of its operations stand for.
+func (b *batch) getCostOf(operations []byte) admission.Cost {
+	return b.cost * float64(len(operations)) / float64(b.end-b.start)
 }
 
 // admissionRecord is the accounting of the batches of one entry or read task.
 type admissionRecord struct {
 	cost admission.Cost
+	// unservedCost is the part of cost that was parked, dispatched again or refused instead of being run.
+	unservedCost admission.Cost
 	// backlog is the cost in flight after the last admission, and firstArrival the time of the first.
 	backlog                   admission.Cost
 	firstArrival, lastArrival time.Duration
@@ -261,7 +269,7 @@ func (s *Server) recordCompletion(class admission.Class, work *admissionRecord) 
 	}
 	now := s.config.Platform.Monotonic()
 	s.admission.Complete(class, work.cost, work.backlog, now-(work.firstArrival+work.lastArrival)/2)
-	s.config.Sampler.RecordServed(work.cost, now-work.firstArrival)
+	s.config.Sampler.RecordServed(max(work.cost-work.unservedCost, 0), now-work.firstArrival)
 	s.config.ObserveLatency(class, now-work.firstArrival)
 }
 

@@ -100,7 +100,9 @@ func (s *Server) closeWriteBatch(now time.Duration) {
 	if q.open == nil {
 		return
 	}
-	q.open.batches[len(q.open.batches)-1].end = q.open.builder.Len()
+	last := &q.open.batches[len(q.open.batches)-1]
+	last.end = q.open.builder.Len()
+	last.cost = q.openCost
 	q.open.addBatch(q.openCost, s.admission.InFlight(admission.Writes), now)
 	q.open = nil
 	q.openCost = 0
@@ -164,6 +166,7 @@ func (e *Entry) Respond(batchIndex int, outcome *store.Outcome) {
 	}
 	e.responses.addResponse(to, &wire.Response{Stages: e.getStages(to, e.applyTime), Results: outcome.Results})
 	if len(outcome.Unserved) > 0 {
+		e.unservedCost += e.batches[batchIndex].getCostOf(outcome.Unserved)
 		s.mutex.Lock()
 		defer s.unlockAndSend()
 		s.redispatch(to, outcome.Unserved, nil)
