@@ -1,4 +1,4 @@
-# Gets of 32 KiB values ramp to 0.25 C, so that the returned bytes saturate the group.
+# Gets of 32 KiB values ramp to 0.1 C, so that the returned bytes saturate the group.
 #
 # For six groups. Rates are multiples of C: pass --rate-scale C.
 # C is one group's clean rate of puts, from "hollowbrook workload calibrate".
@@ -12,4 +12,4 @@ datasets:
 
 streams:
   - {name: browse, dataset: users, operations: {get: 1, put: 1}, rate: 0.1}
-  - {name: sale, dataset: posters, operations: {get: 1}, rate: [[2s, 0], [12s, 0.25]]}
+  - {name: sale, dataset: posters, operations: {get: 1}, rate: [[2s, 0], [12s, 0.1]]}

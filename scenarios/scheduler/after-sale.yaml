@@ -1,8 +1,8 @@
-# A sale ends. After the quiet period its routes merge back.
+# A sale ends. After five quiet minutes its routes merge back.
 # For 6 groups. Rates are in units of one group's capacity: pass --rate-scale C.
 name: after-sale
 seed: 1
-duration: 70s
+duration: 6m
 timeout: 1s
 
 datasets:

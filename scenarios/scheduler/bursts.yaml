@@ -1,4 +1,4 @@
-# Bursts of less than half a second change nothing.
+# Short bursts far above the capacity cause one split, which serves all the later ones.
 # For 6 groups. Rates are in units of one group's capacity: pass --rate-scale C.
 name: bursts
 seed: 1

@@ -1,5 +1,5 @@
 # A step to 2 C while the catalog's and the groups' leaders keep changing.
-# Relief slips by at most an election and a second, and no decision uses another term's window.
+# Relief slips by at most an election and half a second, and no decision uses another term's window.
 # For 6 groups. Rates are in units of one group's capacity: pass --rate-scale C.
 name: leader-churn
 seed: 1
@@ -31,6 +31,6 @@ streams:
     rate: [[3s, 0], [3s, 2]]
 
 faults:
-  - {at: 3300ms, every: 7s, action: pause, target: catalog_leader, duration: 2s}
-  - {at: 4200ms, every: 5s, action: transfer_leadership, target: hottest_group_leader}
+  - {at: 3010ms, every: 7s, action: pause, target: catalog_leader, duration: 2s}
+  - {at: 3900ms, every: 5s, action: transfer_leadership, target: hottest_group_leader}
   - {at: 15s, action: pause, target: hottest_group_leader, duration: 2s}

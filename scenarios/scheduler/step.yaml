@@ -1,4 +1,4 @@
-# A step to 2 C. One round of decisions relieves it within a second.
+# A step to 2 C. One round of decisions relieves it within 100 ms.
 # For 6 groups. Rates are in units of one group's capacity: pass --rate-scale C.
 name: step
 seed: 1

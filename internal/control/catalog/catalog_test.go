@@ -12,6 +12,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
+	"github.com/hollowbrook/hollowbrook/internal/control/catalog/catalogtest"
 	"github.com/hollowbrook/hollowbrook/internal/control/planning"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -25,7 +26,7 @@ type fixture struct {
 }
 
 func newFixture(t require.TestingT, groupCount int) *fixture {
-	state, err := planning.NewSimulatedCatalog(groupCount, time.UnixMilli(1))
+	state, err := catalogtest.NewState(groupCount, time.UnixMilli(1))
 	require.NoError(t, err)
 	return &fixture{State: state, t: t, term: 5, timeMs: 1}
 }

@@ -17,11 +17,7 @@ import (
 const (
 	tickInterval = scheduler.RoundInterval
 	// minRoundInterval bounds the cost of the rounds that evidence triggers between ticks.
-	minRoundInterval = 20 * time.Millisecond
-	// Plans, the ends of handoffs and changes of liveness take commitBurst commits at once, and then one
-	// per commitInterval: at most 20 in any second. Only plans wait: the others have lower rates of their own.
-	commitBurst    = 4
-	commitInterval = 72 * time.Millisecond
+	minRoundInterval = 5 * time.Millisecond
 	// maxStartupWait is how long a new leader holds operators' calls for the first reports.
 	maxStartupWait      = 700 * time.Millisecond
 	startupPollInterval = 5 * time.Millisecond
@@ -41,14 +37,15 @@ type leader struct {
 	schedulerView    planning.SchedulerView
 	lastRoundAt      time.Duration
 	isRoundScheduled bool
-	// nextCommitAt is the theoretical arrival time of the generic cell rate algorithm.
-	nextCommitAt    time.Duration
-	lastMaintenance time.Duration
-	timeRecordedAt  time.Duration
+	commits          planning.CommitLimiter
+	lastMaintenance  time.Duration
+	timeRecordedAt   time.Duration
 
 	groups   map[keyspace.GroupID]*groupState
 	nodes    map[string]nodeState
 	handoffs handoffTracker
+	// hostLeaderCounts holds the number of storage leaders on each host.
+	hostLeaderCounts map[string]uint32
 	// pendingProposals holds the keys of the proposeOnce calls that have no outcome yet.
 	pendingProposals map[proposalKey]bool
 	// listedRoutes caches the version that an operator is paging through.
@@ -70,6 +67,7 @@ func (c *Controller) startTerm(term uint64) {
 		groups: map[keyspace.GroupID]*groupState{}, nodes: map[string]nodeState{}, pendingProposals: map[proposalKey]bool{},
 		handoffs: handoffTracker{progress: map[keyspace.RouteID]*handoffProgress{}},
 	}
+	l.commits = planning.NewCommitLimiter()
 	l.scheduler = scheduler.New(scheduler.DefaultSettings(), term, l.readClock())
 	l.schedulerView = planning.SchedulerView{Catalog: l.view, CheckHealth: l.checkHealth}
 	c.leader = l
@@ -170,6 +168,7 @@ func (l *leader) runRound() {
 		l.raiseClusterVersion()
 		l.expireHistory()
 		l.balanceLeaders()
+		l.countHostLeaders()
 	}
 	l.drainGroups()
 }
@@ -187,17 +186,18 @@ func (l *leader) requestSchedulerRound() {
 	})
 }
 
-func (l *leader) countCommit() { l.nextCommitAt = max(l.nextCommitAt, l.now()) + commitInterval }
+func (l *leader) countCommit() { l.commits.Count(l.now()) }
 
 // runScheduler decides, then confirms the term, then proposes. In the other order a deposed leader
 // could append a decision and commit it after winning a later term.
 func (l *leader) runScheduler() {
-	if l.view.Version() == 0 || l.now() < l.nextCommitAt-(commitBurst-1)*commitInterval {
+	if l.view.Version() == 0 || !l.commits.IsAvailable(l.now()) {
 		return
 	}
-	l.lastRoundAt = l.now()
+	startedAt := l.now()
 	plan := l.scheduler.Plan(l.schedulerView, l.readClock())
-	l.metrics.roundSeconds.Observe((l.now() - l.lastRoundAt).Seconds())
+	l.lastRoundAt = l.now()
+	l.metrics.roundSeconds.Observe((l.lastRoundAt - startedAt).Seconds())
 	if len(plan.Changes)+len(plan.Skips) == 0 {
 		return
 	}

@@ -43,14 +43,15 @@ func (l *leader) moveDrainingRoutes(id keyspace.GroupID) {
 	if l.getRecentReport(id) == nil {
 		return
 	}
-	targets := l.scheduler.RankGroups(l.schedulerView, l.readClock())
-	command := &pb.ChangeRoutes{Changes: planning.PlanDrain(l.view, id, targets)}
-	if group := l.getGroup(id); len(targets) == 0 && l.now()-max(group.lastDrainSkip, l.startedAt) >= maxReportAge {
+	placement := l.scheduler.NewPlacement(nil, l.schedulerView, l.readClock())
+	command := &pb.ChangeRoutes{Changes: planning.PlanDrain(l.view, id, placement.PlaceDrained)}
+	isStuck := len(command.Changes) == 0 && l.view.CountGroupHandoffs(id) == 0
+	if group := l.getGroup(id); isStuck && l.now()-max(group.lastDrainSkip, l.startedAt) >= maxReportAge {
 		group.lastDrainSkip = l.now()
 		for route := range l.view.GroupRoutes(id) {
 			command.Skips = append(command.Skips, &pb.DecisionRecord{
 				Reason: string(scheduler.SkipNoTarget), Group: uint32(id), RouteId: uint64(route.ID), Span: pb.NewSpan(route.Span),
-				Detail: "the drain waits for an active group that is healthy and has free disk",
+				Detail: "the drain waits for an active group that is healthy, and has room for the load and free disk",
 			})
 			break
 		}

@@ -16,7 +16,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
-	"github.com/hollowbrook/hollowbrook/internal/control/planning"
+	"github.com/hollowbrook/hollowbrook/internal/control/catalog/catalogtest"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
@@ -111,7 +111,7 @@ func TestCheckpointOfAnotherFormatIsRefused(t *testing.T) {
 }
 
 func FuzzDecodeCheckpoint(f *testing.F) {
-	state, err := planning.NewSimulatedCatalog(1, time.Time{})
+	state, err := catalogtest.NewState(1, time.Time{})
 	require.NoError(f, err)
 	for _, seed := range []*catalog.State{catalog.NewState(), state} {
 		encoded, err := encodeCheckpoint(replication.Position{Index: 1}, seed.Capture()())

@@ -153,6 +153,16 @@ func listDesiredVoters(record *pb.GroupRecord) []*pb.Member {
 	return voters
 }
 
+// countHostLeaders updates the counts by which the leaders on one machine divide its capacity.
+func (l *leader) countHostLeaders() {
+	l.hostLeaderCounts = map[string]uint32{}
+	for _, record := range l.view.ListGroups() {
+		if member := l.findLeader(record); member != nil {
+			l.hostLeaderCounts[l.view.GetNode(member.Name).GetHost()]++
+		}
+	}
+}
+
 // newDirective returns the directive for a group that has applied the routes up to routeVersion.
 func (l *leader) newDirective(record *pb.GroupRecord, routeVersion uint64) *pb.GroupDirective {
 	id, snapshot := keyspace.GroupID(record.Id), l.routes.Load()
@@ -162,6 +172,9 @@ func (l *leader) newDirective(record *pb.GroupRecord, routeVersion uint64) *pb.G
 		BaseRouteVersion: update.BaseVersion, RouteVersion: update.Version, Routes: snapshot.newRouteSet(update.Routes),
 		Members: listDesiredVoters(record), MembershipVersion: record.MembershipVersion,
 		Settings: l.view.Settings(),
+	}
+	if member := l.findLeader(record); member != nil {
+		directive.HostLeaderCount = l.hostLeaderCounts[l.view.GetNode(member.Name).GetHost()]
 	}
 	var handoffs []keyspace.Route
 	for route := range l.view.GroupHandoffs(id) {

@@ -1,7 +1,6 @@
 package planning
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -137,35 +136,4 @@ func NewReplaceCommand(name, spare string) *pb.CatalogCommand {
 // NewGroupStateCommand returns the command that changes a group's state.
 func NewGroupStateCommand(id keyspace.GroupID, state pb.GroupRecord_State) *pb.CatalogCommand {
 	return &pb.CatalogCommand{Action: &pb.CatalogCommand_SetGroupState{SetGroupState: &pb.SetGroupState{Group: uint32(id), State: state}}}
-}
-
-// The limits of a drain's concurrent handoffs.
-const (
-	maxDrainHandoffs     = 8
-	maxHandoffsPerTarget = 2
-)
-
-// PlanDrain returns the next moves of a draining group to targets, which are ordered by preference.
-func PlanDrain(view *catalog.View, id keyspace.GroupID, targets []keyspace.GroupID) []*pb.RouteChange {
-	handoffCounts := map[keyspace.GroupID]int{}
-	for _, route := range view.ListHandoffs() {
-		handoffCounts[route.Group]++
-		handoffCounts[route.SourceGroup]++
-	}
-	var changes []*pb.RouteChange
-	for route := range view.GroupRoutes(id) {
-		if len(targets) == 0 || handoffCounts[id] >= maxDrainHandoffs {
-			break
-		}
-		target := slices.MinFunc(targets, func(a, b keyspace.GroupID) int { return cmp.Compare(handoffCounts[a], handoffCounts[b]) })
-		if handoffCounts[target] >= maxHandoffsPerTarget {
-			break
-		}
-		if !route.IsMoving() {
-			changes = append(changes, newMove(catalog.ReasonDrain, route, target))
-			handoffCounts[id]++
-			handoffCounts[target]++
-		}
-	}
-	return changes
 }

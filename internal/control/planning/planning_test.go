@@ -10,6 +10,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
+	"github.com/hollowbrook/hollowbrook/internal/control/catalog/catalogtest"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -82,7 +83,7 @@ func applyChanges(t *testing.T, state *catalog.State, changes *pb.ChangeRoutes) 
 }
 
 func newSplitCatalog(t *testing.T, groupCount int, cuts ...*pb.RouteCut) *catalog.State {
-	state, err := NewSimulatedCatalog(groupCount, time.Time{})
+	state, err := catalogtest.NewState(groupCount, time.Time{})
 	require.NoError(t, err)
 	changes, err := planSplit(&state.View, cuts)
 	require.NoError(t, err)
@@ -96,12 +97,13 @@ func TestDrainBoundsItsHandoffs(t *testing.T) {
 		cuts = append(cuts, &pb.RouteCut{Key: fmt.Append(nil, index)})
 	}
 	state := newSplitCatalog(t, 7, cuts...)
-	require.Empty(t, PlanDrain(&state.View, 1, nil))
-	require.Len(t, PlanDrain(&state.View, 1, []keyspace.GroupID{2}), maxHandoffsPerTarget)
-	targets := []keyspace.GroupID{2, 3, 4, 5, 6, 7}
-	applyChanges(t, state, &pb.ChangeRoutes{Atomic: true, Changes: PlanDrain(&state.View, 1, targets)})
+	planDrain := func(isFull bool) []*pb.RouteChange {
+		return PlanDrain(&state.View, 1, func(keyspace.Route, int) (keyspace.GroupID, bool) { return 2, !isFull })
+	}
+	require.Empty(t, planDrain(true))
+	applyChanges(t, state, &pb.ChangeRoutes{Atomic: true, Changes: planDrain(false)})
 	require.Len(t, state.ListHandoffs(), maxDrainHandoffs)
-	require.Empty(t, PlanDrain(&state.View, 1, targets))
+	require.Empty(t, planDrain(false))
 }
 
 func TestMergeMovesTheSmallerSide(t *testing.T) {

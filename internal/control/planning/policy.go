@@ -46,7 +46,10 @@ func (v SchedulerView) Groups() []scheduler.Group {
 		if record.State == pb.GroupRecord_CREATING {
 			continue
 		}
-		group := scheduler.Group{ID: keyspace.GroupID(record.Id), IsDraining: record.State == pb.GroupRecord_DRAINING}
+		id := keyspace.GroupID(record.Id)
+		group := scheduler.Group{
+			ID: id, IsDraining: record.State == pb.GroupRecord_DRAINING, RouteCount: v.Catalog.CountGroupRoutes(id),
+		}
 		if v.CheckHealth != nil {
 			group.IsDegraded, group.IsShortOfDisk = v.CheckHealth(record)
 		}
@@ -60,6 +63,19 @@ func (v SchedulerView) MovingRoutes() []keyspace.Route {
 	var routes []keyspace.Route
 	for _, route := range v.Catalog.ListHandoffs() {
 		routes = append(routes, route.Route)
+	}
+	return routes
+}
+
+// ListPinnedRoutes implements [scheduler.View].
+func (v SchedulerView) ListPinnedRoutes(now time.Time) (routes []keyspace.Route) {
+	nowMs := now.UnixMilli()
+	for _, record := range v.Catalog.ListGroups() {
+		for route := range v.Catalog.GroupRoutes(keyspace.GroupID(record.Id)) {
+			if route.PinnedUntilMs > nowMs {
+				routes = append(routes, route.Route)
+			}
+		}
 	}
 	return routes
 }

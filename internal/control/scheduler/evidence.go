@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -9,15 +10,12 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
-const (
-	// historyLength is how much of a group's past is kept.
-	historyLength = 1500 * time.Millisecond
-	// maxWindowAge bounds the time from a window's nonce to its arrival, and the silence after
-	// which a group is unknown. A longer window spans a pause of its leader.
-	maxWindowAge = 1500 * time.Millisecond
-	// A group's baseline is its lowest steady load in the last one to two baselinePeriods.
-	baselinePeriod = 2500 * time.Millisecond
-)
+// maxWindowAge bounds the time from a window's nonce to its arrival, and the silence after which a group is
+// unknown. A longer window spans a pause of its leader. So it also bounds the time until a change shows.
+const maxWindowAge = 1500 * time.Millisecond
+
+// longAgo precedes every monotonic time.
+const longAgo = math.MinInt64 / 2
 
 // routeEvidence is what one group has reported about one generation of a route.
 type routeEvidence struct {
@@ -27,10 +25,11 @@ type routeEvidence struct {
 	checkedEpoch uint64
 	// firstSequence is the first window that could have listed the route.
 	firstSequence uint64
-	quietSince    time.Duration
-	hasSize       bool
-	bytes         uint64
-	middleKey     []byte
+	// quietSince is when the route last had load or, if this term has seen none, when it was made.
+	quietSince time.Duration
+	hasSize    bool
+	bytes      uint64
+	middleKey  []byte
 	// listIndex is the route's index in the latest list of listRouteLoads, which saves a map.
 	listIndex int
 }
@@ -46,47 +45,81 @@ type loadWindow struct {
 	duration time.Duration
 	// load excludes the routes that have been replaced or are leaving. leavingLoad is the latter's.
 	load, leavingLoad float64
-	// unservedCost is the offered cost that the group did not serve during the window.
-	unservedCost float64
-	parts        []routePart
+	capacity          float64
+	// servedLoad includes the routes that load excludes, so they are the first to account for unserved work.
+	servedLoad float64
+	parts      []routePart
+}
+
+// findPart returns route's part of the window, which is zero if the route had no load.
+func (w *loadWindow) findPart(route *routeEvidence) routePart {
+	for _, part := range w.parts {
+		if part.route == route {
+			return part
+		}
+	}
+	return routePart{}
+}
+
+// reservation is load that a group is about to report.
+type reservation struct {
+	span      keyspace.Span
+	load      float64
+	expiresAt time.Duration
 }
 
 // groupEvidence is what a group has reported in this scheduler term.
 type groupEvidence struct {
 	id        keyspace.GroupID
 	groupTerm uint64
-	// Invariant: windows are consecutive, oldest first, and all of groupTerm.
-	windows []loadWindow
+	// Invariant: windows are all of groupTerm, and forecast is computed from them.
+	windows  history
+	forecast forecast
 	// followsTermChange is true while windows begins with the first window of a term.
 	followsTermChange bool
-	receivedAt        time.Duration
-	// observedSince starts the gapless history. The group has been below LowWatermark since underloadedSince.
-	observedSince, underloadedSince time.Duration
-	capacity                        float64
-	isCapacityObserved              bool
-	// shedAt is when the group last refused a material share of its load. It has done so at least once
-	// in each shedPenalty since shedSince.
-	shedAt, shedSince time.Duration
-	// Rounds have found that the group needs relief from reliefSince to reliefAt, without a long gap.
-	reliefSince, reliefAt time.Duration
-	// balanceAt is the earliest time at which the group may receive a route for its bytes.
-	balanceAt time.Duration
-	// majorLoadAt is when a round last found the group's overload to come from major routes.
-	majorLoadAt time.Duration
-	// minima holds the lowest steady load of the previous and the current baselinePeriod.
-	minima      [2]float64
-	periodStart time.Duration
-	routes      map[keyspace.RouteID]*routeEvidence
-	bytes       uint64 // The sum over routes.
+	// observedSince starts the gapless history.
+	receivedAt, observedSince time.Duration
+	capacity, nominalCapacity float64
+	// congestedAt is when the group last had a backlog or refused a material share of its load.
+	congestedAt time.Duration
+	// Rounds have found that the group needs relief from overloadedSince to overloadedAt, without a long gap.
+	overloadedSince, overloadedAt time.Duration
+	routes                        map[keyspace.RouteID]*routeEvidence
+	bytes                         uint64 // The sum over routes.
 	// epoch increases whenever one of routes may have been replaced. windows were checked at checkedEpoch.
 	epoch, checkedEpoch, viewVersion uint64
 	reservations                     []reservation
 }
 
-func (g *groupEvidence) getLatest() *loadWindow { return &g.windows[len(g.windows)-1] }
-
 func (g *groupEvidence) isKnown(now time.Duration) bool {
 	return g != nil && len(g.windows) > 0 && now-g.receivedAt <= maxWindowAge
+}
+
+func (g *groupEvidence) reserve(span keyspace.Span, load float64, now time.Duration) {
+	g.release(span)
+	g.reservations = append(g.reservations, reservation{span: span, load: load, expiresAt: now + maxWindowAge})
+}
+
+func (g *groupEvidence) release(span keyspace.Span) {
+	g.reservations = slices.DeleteFunc(g.reservations, func(r reservation) bool { return r.span.Overlaps(span) })
+}
+
+// getProjectedLoad returns the load that the group will have once the handoffs in flight have ended.
+func (g *groupEvidence) getProjectedLoad(now time.Duration) float64 {
+	g.reservations = slices.DeleteFunc(g.reservations, func(r reservation) bool { return r.expiresAt <= now })
+	load := g.forecast.level
+	for _, reserved := range g.reservations {
+		reported := g.forecast.current.average(func(window *loadWindow) (sum float64) {
+			for _, part := range window.parts {
+				if part.route.Overlaps(reserved.span) {
+					sum += part.load
+				}
+			}
+			return sum
+		})
+		load += max(0, reserved.load-reported)
+	}
+	return load
 }
 
 // Nonce returns the value that group leaders must echo in their windows.
@@ -99,48 +132,33 @@ func (s *Scheduler) Observe(window *pb.LoadWindow, view View, now Clock) (planNo
 		return false
 	}
 	group := s.getEvidence(keyspace.GroupID(window.Group))
-	group.followView(view)
 	isNewTerm := window.GroupTerm != group.groupTerm
-	if isNewTerm || !group.isKnown(now.Monotonic) || window.Sequence != group.getLatest().sequence+1 {
+	if isNewTerm || !group.isKnown(now.Monotonic) || window.Sequence != group.windows.getLatest().sequence+1 {
 		group.restart(window, isNewTerm, now.Monotonic)
 	}
+	s.dropStaleParts(group, view)
+	wasTriggered := len(group.windows) > 0 && s.findTrigger(group) != ""
 	group.receivedAt = now.Monotonic
-	group.capacity, group.isCapacityObserved = window.Capacity, window.CapacityObserved
-	if window.ShedLoad > materialShare*window.OfferedLoad {
-		if now.Monotonic-group.shedAt > shedPenalty {
-			group.shedSince = now.Monotonic
-		}
-		group.shedAt = now.Monotonic
+	group.capacity = window.Capacity
+	group.nominalCapacity = cmp.Or(window.NominalCapacity, window.Capacity)
+	group.append(s.decodeWindow(group, window, view, now), 2*s.TrendLength)
+	group.forecast = s.computeForecast(group.windows)
+	s.recordSizes(group, window, view, now)
+	isShedding := window.ShedLoad > s.MinUtilization*window.OfferedLoad
+	if isShedding || group.forecast.backlog >= s.MaxExcess.Seconds() {
+		group.congestedAt = now.Monotonic
 	}
-	wasTriggered := s.isTriggered(group)
-	group.append(s.decodeWindow(group, window, view, now.Monotonic))
-	s.recordSizes(group, window, view, now.Monotonic)
-
-	group.updateBaseline(now.Monotonic)
-	if window.OfferedLoad >= s.settings.LowWatermark*window.Capacity {
-		group.underloadedSince = now.Monotonic
-	}
-	return !wasTriggered && s.isTriggered(group)
-}
-
-// updateBaseline counts the recent load only if it is steady. The start of a ramp is no baseline: it
-// grows with the rest, so a source that kept it as well as its share would get too much.
-func (g *groupEvidence) updateBaseline(now time.Duration) {
-	if now-g.periodStart >= baselinePeriod {
-		g.minima, g.periodStart = [2]float64{g.minima[1], math.Inf(1)}, now
-	}
-	if load := g.getMeanLoad(0, levelLength); sumDurations(g.windows) > trendBlockCount*trendBlock && g.getRise() <= minTrend/4*g.capacity {
-		g.minima[1] = min(g.minima[1], load)
-	}
+	// In a surge, each window may complete the evidence for a route.
+	isSurge := time.Duration(window.DurationNanos) < RoundInterval/2
+	return (isSurge || !wasTriggered) && s.findTrigger(group) != ""
 }
 
 func (s *Scheduler) isAcceptable(window *pb.LoadWindow, now Clock) bool {
-	sum := window.GetOfferedLoad() + window.GetUnlistedLoad() + window.GetServedLoad() + window.GetCapacity()
-	if window.GetDurationNanos() <= 0 || window.Capacity <= 0 || math.IsNaN(sum) || math.IsInf(sum, 0) {
+	sum := window.GetOfferedLoad() + window.GetUnlistedLoad() + window.GetServedLoad() + window.GetCapacity() +
+		window.GetNominalCapacity()
+	isFinite := !math.IsNaN(sum) && !math.IsInf(sum, 0)
+	if !isFinite || window.GetDurationNanos() <= 0 || window.Capacity <= 0 || window.NominalCapacity < 0 {
 		return false
-	}
-	if s.settings.Naive.UnfencedEvidence {
-		return true
 	}
 	nonce := s.Nonce(now)
 	if window.SchedulerTerm != s.term || window.Nonce == 0 || window.Nonce > nonce ||
@@ -151,14 +169,15 @@ func (s *Scheduler) isAcceptable(window *pb.LoadWindow, now Clock) bool {
 	if group == nil || len(group.windows) == 0 || window.GroupTerm > group.groupTerm {
 		return true
 	}
-	return window.GroupTerm == group.groupTerm && window.Sequence > group.getLatest().sequence
+	return window.GroupTerm == group.groupTerm && window.Sequence > group.windows.getLatest().sequence
 }
 
 func (s *Scheduler) getEvidence(id keyspace.GroupID) *groupEvidence {
 	group := s.groups[id]
 	if group == nil {
-		group = &groupEvidence{id: id, routes: map[keyspace.RouteID]*routeEvidence{}, shedAt: math.MinInt64 / 2, reliefAt: math.MinInt64 / 2}
-		group.minima = [2]float64{math.Inf(1), math.Inf(1)}
+		group = &groupEvidence{
+			id: id, routes: map[keyspace.RouteID]*routeEvidence{}, congestedAt: longAgo, overloadedAt: longAgo,
+		}
 		s.groups[id] = group
 	}
 	return group
@@ -166,40 +185,42 @@ func (s *Scheduler) getEvidence(id keyspace.GroupID) *groupEvidence {
 
 // restart discards the history, because window does not continue it.
 func (g *groupEvidence) restart(window *pb.LoadWindow, isNewTerm bool, now time.Duration) {
-	g.windows, g.groupTerm, g.followsTermChange = nil, window.GroupTerm, isNewTerm
-	g.observedSince, g.underloadedSince = now, now
+	g.windows = nil
+	g.groupTerm = window.GroupTerm
+	g.followsTermChange = isNewTerm
+	g.observedSince = now
 	for _, route := range g.routes {
 		route.firstSequence = 0
 	}
 }
 
-func (g *groupEvidence) append(window loadWindow) {
+// append adds window, and forgets what is older than length.
+func (g *groupEvidence) append(window loadWindow, length time.Duration) {
 	g.windows = append(g.windows, window)
-	if recent := g.getRecent(historyLength); len(recent) < len(g.windows) {
-		g.windows, g.followsTermChange = slices.Delete(g.windows, 0, len(g.windows)-len(recent)), false
+	if oldCount := len(g.windows) - len(g.windows.getRecent(length)); oldCount > 0 {
+		g.windows = slices.Delete(g.windows, 0, oldCount)
+		g.followsTermChange = false
 	}
 }
 
-func (s *Scheduler) decodeWindow(group *groupEvidence, window *pb.LoadWindow, view View, now time.Duration) loadWindow {
-	decoded := loadWindow{sequence: window.Sequence, duration: time.Duration(window.DurationNanos), load: window.UnlistedLoad}
-	decoded.unservedCost = (window.OfferedLoad - window.ServedLoad) * decoded.duration.Seconds()
-	decoded.parts = make([]routePart, 0, len(window.Routes))
+func (s *Scheduler) decodeWindow(group *groupEvidence, window *pb.LoadWindow, view View, now Clock) loadWindow {
+	decoded := loadWindow{
+		sequence: window.Sequence, duration: time.Duration(window.DurationNanos), load: window.UnlistedLoad,
+		capacity: window.Capacity, servedLoad: window.ServedLoad, parts: make([]routePart, 0, len(window.Routes)),
+	}
 	for _, listed := range window.Routes {
 		load := float64(listed.GetLoad())
 		route := s.trackRoute(group, listed.GetRouteId(), listed.GetGeneration(), window.Sequence, view, now)
 		if route == nil {
-			if s.settings.Naive.UnfencedEvidence {
-				decoded.load += load
-			}
 			// The source of a handoff serves the route until Release, but the load is the target's.
 			if moving, found := view.FindRoute(keyspace.RouteID(listed.GetRouteId())); found && moving.SourceGroup == group.id {
 				decoded.leavingLoad += load
-				s.getEvidence(moving.Group).reserve(moving.Span, load, now)
+				s.getEvidence(moving.Group).reserve(moving.Span, load, now.Monotonic)
 			}
 			continue
 		}
-		if load >= s.settings.QuietUtilization*window.Capacity {
-			route.quietSince = now
+		if load >= s.MinUtilization*window.Capacity {
+			route.quietSince = now.Monotonic
 		}
 		decoded.load += load
 		decoded.parts = append(decoded.parts, routePart{route: route, load: load, detail: listed.Detail})
@@ -208,7 +229,9 @@ func (s *Scheduler) decodeWindow(group *groupEvidence, window *pb.LoadWindow, vi
 }
 
 // trackRoute returns group's evidence of a route, or nil unless the route is the group's at generation.
-func (s *Scheduler) trackRoute(group *groupEvidence, id, generation, sequence uint64, view View, now time.Duration) *routeEvidence {
+func (s *Scheduler) trackRoute(
+	group *groupEvidence, id, generation, sequence uint64, view View, now Clock,
+) *routeEvidence {
 	tracked := group.routes[keyspace.RouteID(id)]
 	if tracked != nil && uint64(tracked.Generation) == generation && s.isCurrent(group, tracked, view) {
 		return tracked
@@ -220,15 +243,18 @@ func (s *Scheduler) trackRoute(group *groupEvidence, id, generation, sequence ui
 	if tracked != nil {
 		group.bytes -= tracked.bytes
 	}
-	tracked = &routeEvidence{Route: route.Route, checkedEpoch: group.epoch, firstSequence: sequence, quietSince: now}
-	if inherited, found := s.quietHistories[string(route.Start)]; found && inherited.span.Equal(route.Span) {
+	tracked = &routeEvidence{
+		Route: route.Route, checkedEpoch: group.epoch, firstSequence: sequence,
+		quietSince: now.Monotonic - s.getAge(route, now),
+	}
+	if inherited, found := s.maintenance.histories[string(route.Start)]; found && inherited.span.Equal(route.Span) {
 		tracked.quietSince = inherited.quietSince
 	}
 	group.routes[route.ID] = tracked
 	return tracked
 }
 
-func (s *Scheduler) recordSizes(group *groupEvidence, window *pb.LoadWindow, view View, now time.Duration) {
+func (s *Scheduler) recordSizes(group *groupEvidence, window *pb.LoadWindow, view View, now Clock) {
 	for _, size := range window.Sizes {
 		route := s.trackRoute(group, size.GetRouteId(), size.GetGeneration(), window.Sequence+1, view, now)
 		if route == nil {
@@ -260,22 +286,30 @@ func (s *Scheduler) isCurrent(group *groupEvidence, route *routeEvidence, view V
 	return !route.isStale
 }
 
-// dropStaleParts removes the load of replaced routes from group's history.
+// dropStaleParts removes the load of replaced routes, and so their part of the backlog, from group's history.
 func (s *Scheduler) dropStaleParts(group *groupEvidence, view View) {
-	if group.checkedEpoch == group.epoch {
+	group.followView(view)
+	if group.checkedEpoch == group.epoch || len(group.windows) == 0 {
 		return
 	}
 	group.checkedEpoch = group.epoch
+	previousLoad := group.windows.getLatest().load
 	for index := range group.windows {
 		window := &group.windows[index]
 		window.parts = slices.DeleteFunc(window.parts, func(part routePart) bool {
 			isStale := !s.isCurrent(group, part.route, view)
-			if isStale && !s.settings.Naive.UnfencedEvidence {
+			if isStale {
 				window.load = max(0, window.load-part.load)
 			}
 			return isStale
 		})
 	}
+	// The new routes have no past, so their load would look like a rise. The history starts again instead.
+	if load := group.windows.getLatest().load; previousLoad-load > max(load, s.MinUtilization*group.capacity) {
+		group.windows = slices.Delete(group.windows, 0, len(group.windows)-1)
+		group.followsTermChange = false
+	}
+	group.forecast = s.computeForecast(group.windows)
 }
 
 // forgetStaleRoutes frees the evidence of group's replaced routes.
@@ -289,10 +323,10 @@ func (s *Scheduler) forgetStaleRoutes(group *groupEvidence, view View) {
 }
 
 // citeWindows returns the references of windows, which a decision about route used.
-func (s *Scheduler) citeWindows(group *groupEvidence, windows []loadWindow, route *routeEvidence) []*pb.EvidenceReference {
+func (s *Scheduler) citeWindows(group *groupEvidence, windows history, route *routeEvidence) []*pb.EvidenceReference {
 	references := make([]*pb.EvidenceReference, 0, len(windows))
 	for _, window := range windows {
-		if window.sequence >= route.firstSequence || window.sequence == group.getLatest().sequence {
+		if window.sequence >= route.firstSequence || window.sequence == group.windows.getLatest().sequence {
 			references = append(references, &pb.EvidenceReference{
 				Group: uint32(group.id), GroupTerm: group.groupTerm, SchedulerTerm: s.term,
 				RouteGeneration: uint64(route.Generation), WindowSequence: window.sequence,

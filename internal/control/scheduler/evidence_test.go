@@ -18,6 +18,7 @@ import (
 )
 
 func TestOnlyFencedWindowsAreEvidence(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		corrupt    func(window *pb.LoadWindow)
 		isAccepted bool
@@ -35,9 +36,9 @@ func TestOnlyFencedWindowsAreEvidence(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 2)
-			c.run(2400 * time.Millisecond)
+			c.run(2100 * time.Millisecond)
 			c.groups[0].isUnreported, c.traffic = true, []traffic{newUniform(2, 0, 1000)}
-			c.run(sampler.TickInterval)
+			c.run(sampler.SurgeWindow)
 			test.corrupt(c.groups[0].withheld[0])
 			c.scheduler.Observe(c.groups[0].withheld[0], c.getView(), c.getClock())
 			load, _ := c.scheduler.GetGroupLoad(1, c.getClock())
@@ -46,32 +47,57 @@ func TestOnlyFencedWindowsAreEvidence(t *testing.T) {
 	}
 }
 
+// At this load the excess takes a second to trigger relief.
+const slightOverload = 0.825
+
 func TestLostWindowRestartsTheCount(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 2)
-	c.traffic = []traffic{newUniform(1.2, 0, 1000)}
-	c.run(400 * time.Millisecond)
+	c.traffic = []traffic{newUniform(slightOverload, 0, 1000)}
+	c.run(700 * time.Millisecond)
 	c.groups[0].isUnreported = true
 	c.run(sampler.TickInterval)
 	c.groups[0].isUnreported = false
-	require.Equal(t, 600*time.Millisecond, c.runUntilChange(time.Second))
+	require.GreaterOrEqual(t, c.runUntilChange(2*time.Second), 900*time.Millisecond)
+	lost := c.groups[0].withheld[0].Sequence
+	for _, reference := range c.changes[0].Evidence {
+		require.Greater(t, reference.WindowSequence, lost)
+	}
 }
 
 func TestManualSplitVoidsTheOpenWindow(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3)
-	c.traffic = []traffic{newUniform(2, 0, 1000)}
-	c.run(400 * time.Millisecond)
+	c.traffic = []traffic{newUniform(slightOverload, 0, 1000)}
+	c.run(700 * time.Millisecond)
 	c.offer(50 * time.Millisecond)
 	c.splitManually(&pb.RouteCut{Key: formatKey(900)})
 	c.offer(50 * time.Millisecond)
 	c.endTick()
 	generation := c.catalog.Version()
-	require.GreaterOrEqual(t, c.runUntilChange(time.Second), 500*time.Millisecond)
+	require.GreaterOrEqual(t, c.runUntilChange(2*time.Second), 900*time.Millisecond)
 	for _, reference := range c.changes[0].Evidence {
 		require.Equal(t, generation, reference.RouteGeneration)
 	}
 }
 
+func TestBacklogOfAReplacedRouteIsNoEvidence(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.setPaused(true)
+	c.groups[0].limit = 0.2 * capacity
+	c.traffic = []traffic{newUniform(0.5, 0, 1000)}
+	c.run(200 * time.Millisecond)
+	require.Contains(t, c.listSkipReasons(), scheduler.SkipPaused)
+	c.splitManually(&pb.RouteCut{Key: formatKey(900)})
+	c.groups[0].limit = 0.5 * capacity // The backlog stays as it is.
+	c.setPaused(false)
+	c.run(2 * time.Second)
+	require.Empty(t, c.changes)
+}
+
 func TestPartialWindowsAreNotReadAsLowLoad(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 2)
 	c.traffic = []traffic{newUniform(0.6, 0, 1000)}
 	c.run(time.Second)
@@ -87,6 +113,7 @@ func TestPartialWindowsAreNotReadAsLowLoad(t *testing.T) {
 }
 
 func TestLateAndReorderedWindowsMoveNothingBack(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 2)
 	c.splitManually(&pb.RouteCut{Key: formatKey(1000)})
 	c.groups[0].isUnreported, c.traffic = true, []traffic{newUniform(1.2, 0, 2000)}
@@ -104,11 +131,12 @@ func TestLateAndReorderedWindowsMoveNothingBack(t *testing.T) {
 }
 
 func TestNewTermStartsWithoutEvidenceAndSaysSo(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	c.groups[3].isUnreported, c.traffic = true, []traffic{newUniform(2, 0, 100_000)}
-	c.run(400 * time.Millisecond)
+	c.run(sampler.SurgeWindow)
 	c.electScheduler()
-	require.Equal(t, 600*time.Millisecond, c.runUntilChange(time.Second))
+	require.InDelta(t, 350*time.Millisecond, c.runUntilChange(time.Second), float64(50*time.Millisecond))
 	require.Contains(t, c.listSkipReasons(), scheduler.SkipTermChange)
 	require.Zero(t, c.measureLoads()[3])
 	for _, reference := range c.changes[0].Evidence {
@@ -117,6 +145,7 @@ func TestNewTermStartsWithoutEvidenceAndSaysSo(t *testing.T) {
 }
 
 func TestReliefSurvivesAHundredElections(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 6)
 	c.traffic = []traffic{newUniform(2, 0, 100_000)}
 	for range 100 {
@@ -131,11 +160,13 @@ func TestReliefSurvivesAHundredElections(t *testing.T) {
 }
 
 func TestAbandonedChangeIsPlannedAgain(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3)
 	c.traffic = []traffic{newUniform(2, 0, 100_000)}
-	c.run(500 * time.Millisecond)
-	c.offer(sampler.TickInterval)
-	require.True(t, c.scheduler.Observe(c.groups[0].sampler.Tick(c.now, 0), c.getView(), c.getClock()))
+	for planNow := false; !planNow; {
+		c.offer(sampler.SurgeWindow)
+		planNow = c.scheduler.Observe(c.groups[0].sampler.Tick(c.now), c.getView(), c.getClock())
+	}
 	changes := c.scheduler.Plan(c.getView(), c.getClock()).Changes
 	require.Len(t, changes, 1)
 	require.Empty(t, c.scheduler.Plan(c.getView(), c.getClock()).Changes)
@@ -154,7 +185,7 @@ func listHotKeys(c *cluster, indexes []int, keys [][]byte) []scheduler.HotKey {
 	}
 	recorder.Finish()
 	c.now += sampler.TickInterval
-	c.scheduler.Observe(c.groups[0].sampler.Tick(c.now, 0), c.getView(), c.getClock())
+	c.scheduler.Observe(c.groups[0].sampler.Tick(c.now), c.getView(), c.getClock())
 	return c.scheduler.Explain(nil, c.getView(), c.getClock()).HotKeys
 }
 
@@ -183,6 +214,7 @@ func countFalseHotKeys(c *cluster, trialCount int, keys [][]byte) (count int) {
 }
 
 func TestSketchErrorNeverMakesAColdKeyHot(t *testing.T) {
+	t.Parallel()
 	keys := make([][]byte, 4001)
 	for index := range keys {
 		keys[index] = formatKey(index)
@@ -194,13 +226,10 @@ func TestSketchErrorNeverMakesAColdKeyHot(t *testing.T) {
 		require.Len(t, hot, 1, "trial %d", trial)
 		require.Equal(t, keys[0], hot[0].Key)
 	}
-	c.settings.Naive.RawSketchCount = true
-	falseCount := countFalseHotKeys(c, 1000, keys)
-	require.Positive(t, falseCount)
-	t.Logf("the raw count calls a cold key hot %d times in 1,000 trials", falseCount)
 }
 
 func TestExplainReportsASilentGroupAsUnknown(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 2)
 	c.groups[0].isUnreported = true
 	c.run(2 * time.Second)
@@ -210,39 +239,21 @@ func TestExplainReportsASilentGroupAsUnknown(t *testing.T) {
 }
 
 func TestWindowsOfALeaderThatWakesChangeNothing(t *testing.T) {
-	for _, isFenced := range []bool{true, false} {
+	t.Parallel()
+	for _, isLate := range []bool{true, false} { // Delivered at once, the same windows cause a change.
 		c := newCluster(t, 6)
-		c.settings.Naive.UnfencedEvidence = !isFenced
-		c.electScheduler()
 		paused := c.groups[0]
 		paused.isUnreported, c.traffic = true, []traffic{newUniform(2, 0, 100_000)}
-		c.run(time.Second)
-		paused.isUnreported, paused.term, c.traffic = false, paused.term+1, nil
-		c.run(5 * time.Second)
+		c.run(500 * time.Millisecond)
+		if isLate {
+			paused.isUnreported, paused.term, c.traffic = false, paused.term+1, nil
+			c.run(5 * time.Second)
+		}
 		var changes []scheduler.Change
 		for _, window := range paused.withheld {
 			c.scheduler.Observe(window, c.getView(), c.getClock())
 			changes = append(changes, c.scheduler.Plan(c.getView(), c.getClock()).Changes...)
 		}
-		require.Equal(t, isFenced, len(changes) == 0)
-		for _, change := range changes {
-			t.Logf("unfenced: an idle route is cut into %d pieces", len(change.Pieces))
-		}
-	}
-}
-
-func TestOnlyAnObservedFallOfCapacityCausesRelief(t *testing.T) {
-	for _, isObserved := range []bool{false, true} {
-		c := newCluster(t, 2)
-		c.traffic = []traffic{newUniform(0.4, 0, 100_000)}
-		c.run(2 * time.Second)
-		c.groups[0].isUnreported = true
-		for range 10 {
-			c.run(sampler.TickInterval)
-			window := c.groups[0].withheld[len(c.groups[0].withheld)-1]
-			window.Capacity, window.CapacityObserved = 0.4*capacity, isObserved
-			c.scheduler.Observe(window, c.getView(), c.getClock())
-		}
-		require.Equal(t, isObserved, len(c.changes) > 0)
+		require.Equal(t, isLate, len(changes) == 0)
 	}
 }

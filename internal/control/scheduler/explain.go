@@ -2,8 +2,6 @@ package scheduler
 
 import (
 	"fmt"
-	"slices"
-	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 )
@@ -15,20 +13,7 @@ func (s *Scheduler) GetGroupLoad(id keyspace.GroupID, now Clock) (GroupLoad, boo
 		return GroupLoad{}, false
 	}
 	load := group.getProjectedLoad(now.Monotonic)
-	return GroupLoad{Load: load, Capacity: group.capacity, Utilization: load / group.capacity}, true
-}
-
-// RankGroups returns the groups that may receive routes, least loaded first. Silent groups are omitted.
-func (s *Scheduler) RankGroups(view View, now Clock) []keyspace.GroupID {
-	states := s.startRound(view, now).states
-	slices.SortStableFunc(states, compareOccupancy)
-	var ids []keyspace.GroupID
-	for _, state := range states {
-		if state.isEligible {
-			ids = append(ids, state.id)
-		}
-	}
-	return ids
+	return GroupLoad{Load: load, Capacity: group.capacity, Utilization: load / group.capacity, Bytes: group.bytes}, true
 }
 
 // Explain describes the route that contains key. It returns the zero value if there is none.
@@ -40,8 +25,8 @@ func (s *Scheduler) Explain(key []byte, view View, now Clock) Explanation {
 	r := s.startRound(view, now)
 	route, _ := view.FindRoute(found.ID)
 	explanation := Explanation{
-		Route: route, HighWatermark: s.settings.HighWatermark, TargetUtilization: s.settings.TargetUtilization,
-		QuietUtilization: s.settings.QuietUtilization, MaxRouteBytes: s.settings.MaxRouteBytes, Cooldown: r.getCooldown(route),
+		Route: route, HighWatermark: s.HighWatermark, TargetUtilization: s.TargetUtilization,
+		QuietUtilization: s.MinUtilization, MaxRouteBytes: s.MaxRouteBytes, Cooldown: r.getCooldown(route.ID),
 		Summary: fmt.Sprintf("group %d has sent no recent load window, so its load is unknown", route.Group),
 	}
 	owner := r.stateByID[route.Group]
@@ -49,33 +34,31 @@ func (s *Scheduler) Explain(key []byte, view View, now Clock) Explanation {
 		return explanation
 	}
 	explanation.Group, explanation.HasEvidence = s.GetGroupLoad(route.Group, now)
-	for _, listed := range owner.listRouteLoads(0) {
+	for _, listed := range owner.listRouteLoads() {
 		if listed.ID == route.ID {
 			explanation.Load = listed.load
 		}
 	}
 	if evidence := owner.routes[route.ID]; evidence != nil && evidence.Generation == route.Generation {
 		explanation.Bytes = evidence.bytes
-		for _, hot := range s.findHotKeys(owner.getRecent(time.Second), evidence) {
-			explanation.HotKeys = append(explanation.HotKeys, hot.HotKey)
-		}
+		explanation.HotKeys = s.findHotKeys(owner.windows.getRecent(s.TrendLength), evidence)
 	}
 	explanation.Summary = r.summarize(owner, explanation)
 	return explanation
 }
 
 func (r *round) summarize(owner *groupState, explanation Explanation) string {
-	load := fmt.Sprintf("group %d is at %.0f%% of its capacity", owner.id, 100*owner.utilization)
-	reason, _ := r.findTrigger(owner.groupEvidence, owner.effectiveCapacity)
+	load := fmt.Sprintf("group %d is at %.0f%% of its capacity", owner.id, 100*owner.getUtilization())
+	reason := owner.trigger
 	switch {
-	case explanation.Bytes >= r.settings.MaxRouteBytes:
+	case explanation.Bytes >= r.MaxRouteBytes:
 		return "a candidate: the route is over the size limit"
-	case reason == "" && owner.utilization >= r.settings.HighWatermark:
-		return fmt.Sprintf("not a candidate yet: %s, but for less than %s", load, r.settings.MinOverload)
+	case reason == "" && owner.getUtilization() >= r.HighWatermark:
+		return fmt.Sprintf("not a candidate yet: %s, but has had little excess so far", load)
 	case reason == "":
 		return fmt.Sprintf("not a candidate: %s, below the high watermark", load)
-	case explanation.Load < materialShare*explanation.Group.Load:
-		return fmt.Sprintf("not a candidate: %s, but the route has less than %.0f%% of that load", load, 100*materialShare)
+	case explanation.Load < r.MinUtilization*explanation.Group.Load:
+		return fmt.Sprintf("not a candidate: %s, but the route has less than %.0f%% of that load", load, 100*r.MinUtilization)
 	default:
 		return fmt.Sprintf("a candidate (%s): %s", reason, load)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
+	"github.com/hollowbrook/hollowbrook/internal/control/catalog/catalogtest"
 	"github.com/hollowbrook/hollowbrook/internal/control/planning"
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -41,6 +42,9 @@ type testGroup struct {
 	sampler                  *sampler.Sampler
 	term                     uint64
 	isUnreported, isDegraded bool
+	isTickRequested          bool
+	// The group serves limit per second, and queues the rest in backlog.
+	limit, backlog float64
 	// withheld collects the windows of a silent group.
 	withheld []*pb.LoadWindow
 }
@@ -67,11 +71,11 @@ type cluster struct {
 func newCluster(t testing.TB, groupCount int) *cluster {
 	c := &cluster{TB: t, settings: scheduler.DefaultSettings(), random: rand.New(rand.NewPCG(1, 2)), measure: func(keyspace.Span) uint64 { return 1 << 20 }}
 	var err error
-	c.catalog, err = planning.NewSimulatedCatalog(groupCount, c.getClock().Wall)
+	c.catalog, err = catalogtest.NewState(groupCount, c.getClock().Wall)
 	require.NoError(t, err)
 	var cuts []*pb.RouteCut
 	for index := range groupCount {
-		c.groups = append(c.groups, &testGroup{term: 1, sampler: c.newSampler(index+1, capacity)})
+		c.groups = append(c.groups, &testGroup{term: 1, limit: capacity, sampler: c.newSampler(index+1, capacity)})
 		if index > 0 {
 			cuts = append(cuts, &pb.RouteCut{Key: formatKey(index * keysPerGroup), Group: uint32(index + 1)})
 		}
@@ -79,13 +83,14 @@ func newCluster(t testing.TB, groupCount int) *cluster {
 	c.splitManually(cuts...)
 	c.now += time.Hour
 	c.electScheduler()
-	c.run(600 * time.Millisecond)
+	c.run(3 * time.Second)
 	return c
 }
 
 func (c *cluster) newSampler(id int, limit float64) *sampler.Sampler {
 	return sampler.New(sampler.Config{
 		Group: keyspace.GroupID(id), Seed: c.random.Uint64(), CapacityLimit: limit,
+		RequestTick:   func() { c.groups[id-1].isTickRequested = true },
 		MeasureRoute:  func(span keyspace.Span) uint64 { return c.measure(span) },
 		FindMiddleKey: func(span keyspace.Span) []byte { return append(slices.Clone(span.Start), '5') },
 	})
@@ -152,23 +157,40 @@ func (c *cluster) offer(duration time.Duration) {
 		for range int(sent.load*capacity*duration.Seconds()/cost + c.random.Float64()) {
 			key := sent.drawKey(c.random)
 			route, _ := c.catalog.Routes().Find(key)
-			recorder := c.groups[route.ServingGroup()-1].sampler.StartFrame()
+			group := c.groups[route.ServingGroup()-1]
+			group.backlog += cost
+			recorder := group.sampler.StartFrame()
 			recorder.RecordHeldBack(&wire.HeldBack{Opcode: sent.opcode, Key: key, Size: sent.size, Count: 1})
 			recorder.Finish()
 		}
+	}
+	for _, group := range c.groups {
+		served := min(group.backlog, group.limit*duration.Seconds())
+		group.backlog -= served
+		group.sampler.RecordServed(served)
 	}
 	c.now += duration
 }
 
 // endTick closes the windows, and commits one round's plan.
-func (c *cluster) endTick() {
+func (c *cluster) endTick() { c.tick(true) }
+
+// tick is like endTick, but unless isPeriodic it involves only the samplers and the round that are requested.
+func (c *cluster) tick(isPeriodic bool) {
+	planNow := isPeriodic
 	for _, group := range c.groups {
-		if window := group.sampler.Tick(c.now, 0); window != nil && group.isUnreported {
+		if !isPeriodic && !group.isTickRequested {
+			continue
+		}
+		group.isTickRequested = false
+		if window := group.sampler.Tick(c.now); window != nil && group.isUnreported {
 			group.withheld = append(group.withheld, window)
 		} else if window != nil {
-			window.ServedLoad = min(window.OfferedLoad, window.Capacity)
-			c.scheduler.Observe(window, c.getView(), c.getClock())
+			planNow = c.scheduler.Observe(window, c.getView(), c.getClock()) || planNow
 		}
+	}
+	if !planNow {
+		return
 	}
 	c.sendFences()
 	plan := c.scheduler.Plan(c.getView(), c.getClock())
@@ -178,12 +200,15 @@ func (c *cluster) endTick() {
 		command.GetChangeRoutes().Atomic = true
 		c.apply(command)
 		c.publishRoutes()
+		for _, group := range c.groups { // Redirects are not modelled.
+			group.backlog = 0
+		}
 	}
 }
 
 func (c *cluster) run(duration time.Duration) {
-	for end := c.now + duration; c.now < end; c.endTick() {
-		c.offer(sampler.TickInterval)
+	for end := c.now + duration; c.now < end; c.tick(c.now%sampler.TickInterval == 0) {
+		c.offer(sampler.SurgeWindow)
 	}
 }
 
@@ -192,7 +217,7 @@ func (c *cluster) runUntilChange(timeout time.Duration) time.Duration {
 	start, count := c.now, len(c.changes)
 	for len(c.changes) == count {
 		require.Less(c, c.now-start, timeout, "no change; skips: %v", c.listSkipReasons())
-		c.run(sampler.TickInterval)
+		c.run(sampler.SurgeWindow)
 	}
 	return c.now - start
 }
@@ -217,4 +242,9 @@ func (c *cluster) measureLoads() []float64 {
 		}
 	}
 	return loads
+}
+
+func (c *cluster) setPaused(isPaused bool) {
+	update := &pb.SettingsUpdate{SchedulerPaused: &isPaused}
+	c.apply(&pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateSettings{UpdateSettings: update}})
 }

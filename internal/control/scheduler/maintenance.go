@@ -3,22 +3,28 @@ package scheduler
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 )
 
 const (
-	// routesPerRound bounds the routes that one round examines for size, merges and byte balance.
-	routesPerRound = 500
+	// A pass examines routesPerPass routes for size, merges and byte balance, and ends at its first change.
+	// passInterval leaves most of the catalog's commits to relief.
+	routesPerPass = 1000
+	passInterval  = 2 * RoundInterval
 	// maxMergedShare of MaxRouteBytes bounds a merge's result, so that it is not split again. Routes
 	// of at most half of that move for a merge, and larger ones for balance, so neither undoes the other.
 	maxMergedShare = 0.75
-	// balanceTolerance is the share by which a group's bytes may exceed the mean.
-	balanceTolerance = 0.05
-	// balanceDelay is how long a group that has taken part in a relief receives no route for its bytes.
-	balanceDelay = 5 * time.Minute
 )
+
+type maintenanceState struct {
+	// The next pass starts at cursor, at dueAt.
+	cursor    []byte
+	dueAt     time.Duration
+	histories map[string]quietHistory // By start key.
+}
 
 // quietHistory carries a quiet period over to the route that a merge, or a move for one, creates.
 type quietHistory struct {
@@ -32,67 +38,80 @@ type placedRoute struct {
 	owner *groupState
 }
 
-// maintainRoutes examines the next routes in key order, at the lowest priority.
+// maintainRoutes examines the next routes in key order.
 func (r *round) maintainRoutes() {
-	var meanBytes float64
-	var emptiest *groupState
-	for _, state := range r.states {
-		meanBytes += float64(state.bytes) / float64(len(r.states))
-		if state.isEligible && state.incomingCount == 0 && r.isFullyObserved(state) && state.utilization < r.settings.TargetUtilization &&
-			r.now.Monotonic >= state.balanceAt && r.now.Monotonic-state.shedAt >= r.settings.QuietPeriod &&
-			(emptiest == nil || state.bytes < emptiest.bytes) {
-			emptiest = state
-		}
+	state := &r.maintenance
+	// Rounds jitter, so one that is nearly due runs the pass.
+	if r.now.Monotonic < state.dueAt-RoundInterval/2 {
+		return
 	}
+	state.dueAt = r.now.Monotonic + passInterval
+	maps.DeleteFunc(state.histories, func(_ string, history quietHistory) bool {
+		return r.now.Monotonic >= history.expiresAt
+	})
+	emptiest, meanBytes := r.findEmptiest()
 	var previous placedRoute
-	start, count := r.maintenanceCursor, 0
-	r.maintenanceCursor = nil
+	start, count, changeCount := state.cursor, 0, len(r.changes)
+	state.cursor = nil
 	for route := range r.view.Table().Overlapping(keyspace.Span{Start: start}) {
 		current := r.findPlaced(route)
-		if current.routeEvidence != nil {
-			changeCount := len(r.plan.Changes)
-			switch {
-			case current.bytes >= r.settings.MaxRouteBytes:
-				r.splitBySize(current)
-			case previous.routeEvidence != nil && r.tryMerge(previous, current):
-			case emptiest != nil:
-				r.balanceBytes(current, emptiest, meanBytes)
-			}
-			if len(r.plan.Changes) > changeCount {
-				current = placedRoute{}
-			}
+		switch {
+		case current.routeEvidence == nil:
+		case current.bytes >= r.MaxRouteBytes:
+			r.splitBySize(current)
+		case previous.routeEvidence != nil && r.tryMerge(previous, current):
+		case emptiest != nil:
+			r.balanceBytes(current, emptiest, meanBytes)
 		}
 		previous = current
-		if count++; count == routesPerRound {
-			r.maintenanceCursor = route.Start
+		count++
+		if count == routesPerPass || len(r.changes) > changeCount {
+			state.cursor = route.Start
 			return
 		}
 	}
 }
 
+// findEmptiest returns the best group for a cold route, if it has been calm for long, and the groups' mean bytes.
+func (r *round) findEmptiest() (emptiest *groupState, meanBytes float64) {
+	for _, state := range r.states {
+		meanBytes += float64(state.bytes) / float64(len(r.states))
+		isCalm := r.now.Monotonic-max(state.overloadedAt, state.congestedAt) >= r.QuietPeriod
+		if !isCalm || !r.isFullyObserved(state) || !r.canReceiveQuietRoute(state) || state.incomingCount > 0 {
+			continue
+		}
+		if emptiest == nil || r.compareGroups(state, emptiest, false) < 0 {
+			emptiest = state
+		}
+	}
+	return emptiest, meanBytes
+}
+
+// canReceiveQuietRoute leaves most of a group's handoffs to relief.
+func (r *round) canReceiveQuietRoute(group *groupState) bool {
+	return r.findExclusion(group) == "" && !group.IsDegraded && group.getUtilization() < r.goal &&
+		group.incomingCount <= r.MaxHandoffs/4
+}
+
 // findPlaced returns route with its evidence, or the zero value if its size is unknown or it is changing.
 func (r *round) findPlaced(route keyspace.Route) placedRoute {
 	owner := r.stateByID[route.Group]
-	if owner == nil || route.IsMoving() {
+	if owner == nil || route.IsMoving() || r.isPending(route.ID) {
 		return placedRoute{}
 	}
 	evidence := owner.routes[route.ID]
-	if evidence == nil || !evidence.hasSize || evidence.isStale || evidence.Generation != route.Generation || r.isPending(route.ID) {
+	if evidence == nil || !evidence.hasSize || evidence.isStale || evidence.Generation != route.Generation {
 		return placedRoute{}
 	}
 	return placedRoute{routeEvidence: evidence, owner: owner}
 }
 
 func (r *round) isFullyObserved(group *groupState) bool {
-	return r.now.Monotonic-group.observedSince >= r.settings.QuietPeriod
+	return r.now.Monotonic-group.observedSince >= r.QuietPeriod
 }
 
-func (r *round) isQuiet(route placedRoute) bool {
-	return r.isFullyObserved(route.owner) && r.now.Monotonic-route.quietSince >= r.settings.QuietPeriod
-}
-
-func (r *round) isUnderloaded(group *groupState) bool {
-	return r.now.Monotonic-group.underloadedSince >= r.settings.QuietPeriod
+func (r *round) isQuietFor(route placedRoute, duration time.Duration) bool {
+	return r.isFullyObserved(route.owner) && r.now.Monotonic-route.quietSince >= duration
 }
 
 func (r *round) isPinned(route placedRoute) bool {
@@ -101,66 +120,72 @@ func (r *round) isPinned(route placedRoute) bool {
 }
 
 func (r *round) describeMaintenance(route placedRoute, reason Reason, detail string) Rationale {
-	return Rationale{Reason: reason, Detail: detail, Evidence: r.citeWindows(route.owner.groupEvidence, route.owner.getRecent(1), route.routeEvidence)}
+	evidence := r.citeWindows(route.owner.groupEvidence, route.owner.windows.getRecent(1), route.routeEvidence)
+	return Rationale{Reason: reason, Detail: detail, Evidence: evidence}
+}
+
+func (route placedRoute) getLoad() float64 {
+	return route.owner.windows.getLatest().findPart(route.routeEvidence).load
 }
 
 func (r *round) splitBySize(route placedRoute) {
-	obstacle := r.findObstacle(route.owner, route.routeEvidence, priorityMaintenance)
-	if obstacle == "" && (!route.Contains(route.middleKey) || bytes.Equal(route.middleKey, route.Start)) {
+	obstacle := r.findObstacle(route.owner, route.routeEvidence)
+	switch {
+	case obstacle != "":
+	case route.IsSingleKey():
+		obstacle = SkipSingleHotKey
+	case !route.Contains(route.middleKey) || bytes.Equal(route.middleKey, route.Start):
 		obstacle = SkipNoCutKey
-	}
-	// The cut would void the evidence of a load that has just risen, and so delay its relief.
-	if obstacle == "" && route.owner.getRise() >= minTrend*route.owner.effectiveCapacity {
+	case route.owner.forecast.isRising: // The cut would void the evidence for a relief.
 		obstacle = SkipIncompleteEvidence
 	}
 	if obstacle != "" {
 		r.addSkip(route.owner, routeLoad{routeEvidence: route.routeEvidence}, obstacle)
 		return
 	}
-	half := route.owner.getLatest().findPart(route.routeEvidence).load / 2
+	detail := fmt.Sprintf("the route has %d MiB, the limit is %d", route.bytes>>20, r.MaxRouteBytes>>20)
 	r.addChange(route.owner, Change{
 		Action: ActionSplit, Replaced: []keyspace.Route{r.getCurrent(route.ID)},
 		Pieces: []Piece{
-			{Span: keyspace.Span{Start: route.Start, End: route.middleKey}, Group: route.Group, Load: half},
-			{Span: keyspace.Span{Start: route.middleKey, End: route.End}, Group: route.Group, Load: half},
+			{Span: keyspace.Span{Start: route.Start, End: route.middleKey}, Group: route.Group, Load: route.getLoad() / 2},
+			{Span: keyspace.Span{Start: route.middleKey, End: route.End}, Group: route.Group, Load: route.getLoad() / 2},
 		},
-		Rationale: r.describeMaintenance(route, ReasonSize, fmt.Sprintf("the route has %d MiB, the limit is %d", route.bytes>>20, r.settings.MaxRouteBytes>>20)),
+		Rationale: r.describeMaintenance(route, ReasonSize, detail),
 	})
 }
 
-func (r *round) getMaxMergedBytes() uint64 {
-	return uint64(maxMergedShare * float64(r.settings.MaxRouteBytes))
-}
+func (r *round) getMaxMergedBytes() uint64 { return uint64(maxMergedShare * float64(r.MaxRouteBytes)) }
 
-// tryMerge merges adjacent routes, or moves one to the other's group, and reports whether it did.
+// tryMerge merges adjacent routes, or moves one to the other's group, and reports whether it did. Two
+// routes that both have load never merge, so no merge undoes a spread that is in use.
 func (r *round) tryMerge(left, right placedRoute) bool {
-	if left.bytes+right.bytes > r.getMaxMergedBytes() || !r.isFullyObserved(left.owner) || !r.isFullyObserved(right.owner) {
+	if left.bytes+right.bytes > r.getMaxMergedBytes() || r.isPinned(left) || r.isPinned(right) {
 		return false
 	}
-	// The source is the quiet side, or the smaller of two equally quiet ones.
+	// The source is the quiet side, or the smaller of two quiet ones.
 	source, target := right, left
-	if r.isQuiet(left) && !r.isQuiet(right) || r.isQuiet(left) == r.isQuiet(right) && left.bytes < right.bytes {
+	if r.isQuietFor(left, r.CutRetention) && (left.bytes < right.bytes || !r.isQuietFor(right, r.CutRetention)) {
 		source, target = left, right
 	}
-	if !r.isWorthMerging(source, target) || r.isPinned(left) || r.isPinned(right) ||
-		r.findObstacle(source.owner, source.routeEvidence, priorityMaintenance) != "" {
+	if !r.isQuietFor(source, r.CutRetention) || !r.isFullyObserved(target.owner) || r.findLimit(source.owner) != "" {
 		return false
 	}
-	// On an underloaded group routes merge without being quiet, which would undo an operator's cut at once.
-	current, _ := r.view.FindRoute(right.ID)
-	if current.HasManualStart && !r.isQuiet(right) && r.now.Wall.Sub(current.ChangedAt) < r.settings.QuietPeriod {
+	if !r.isQuietFor(target, r.CutRetention) && !r.canAbsorb(target, right) {
 		return false
 	}
-	detail := fmt.Sprintf("the load has been low for %s", r.settings.QuietPeriod)
+	detail := fmt.Sprintf("the load has been low for %s", r.CutRetention)
 	if left.owner != right.owner {
-		if current.HasManualStart || !r.canReceive(target.owner, priorityMaintenance) {
+		cut, _ := r.view.FindRoute(right.ID)
+		if cut.HasManualStart || source.bytes > r.getMaxMergedBytes()/2 || !r.canReceiveQuietRoute(target.owner) {
 			return false
 		}
-		r.moveQuietRoute(source, target.owner, r.describeMaintenance(source, ReasonQuiet, detail+"; the route joins its neighbour's group"))
+		detail += "; the route joins its neighbour's group"
+		r.moveQuietRoute(source, target.owner, r.describeMaintenance(source, ReasonQuiet, detail))
 		return true
 	}
-	merged := Piece{Span: keyspace.Span{Start: left.Start, End: right.End}, Group: left.Group}
-	merged.Load = left.owner.getLatest().findPart(left.routeEvidence).load + left.owner.getLatest().findPart(right.routeEvidence).load
+	merged := Piece{
+		Span: keyspace.Span{Start: left.Start, End: right.End}, Group: left.Group, Load: left.getLoad() + right.getLoad(),
+	}
 	r.keepQuietHistory(merged.Span, max(left.quietSince, right.quietSince))
 	r.addChange(left.owner, Change{
 		Action: ActionMerge, Replaced: []keyspace.Route{r.getCurrent(left.ID), r.getCurrent(right.ID)},
@@ -169,24 +194,19 @@ func (r *round) tryMerge(left, right placedRoute) bool {
 	return true
 }
 
-// isWorthMerging reports whether joining source to target neither undoes a spread that is still needed
-// nor moves cold bytes to the heat.
-func (r *round) isWorthMerging(source, target placedRoute) bool {
-	switch {
-	case r.isQuiet(source) && r.isQuiet(target):
-		return source.owner == target.owner || target.owner.utilization < r.settings.HighWatermark-imbalanceTolerance
-	case isSingleKey(target.Span) || isSingleKey(source.Span) && !r.isQuiet(source):
-		return false
-	case source.owner == target.owner:
-		return r.isUnderloaded(target.owner) || r.isQuiet(source) && target.owner.utilization < r.settings.HighWatermark-imbalanceTolerance
-	default:
-		return r.isQuiet(source) && (r.isUnderloaded(target.owner) && source.bytes <= r.getMaxMergedBytes()/2 ||
-			source.bytes <= target.bytes/2 && target.owner.utilization < r.settings.TargetUtilization)
-	}
+// canAbsorb reports whether target, which is not quiet, may take a quiet neighbour. right starts at their cut. Only
+// a route whose load is steady may: in a lull, a sale's pieces stay apart from the cold keys around them.
+func (r *round) canAbsorb(target, right placedRoute) bool {
+	cut, _ := r.view.FindRoute(right.ID)
+	isCutOld := r.getAge(cut, r.now) >= r.CutRetention || r.isQuietFor(right, r.CutRetention)
+	isSteady := r.now.Monotonic-target.quietSince < r.TrendLength && !target.owner.forecast.isRising
+	return isCutOld && isSteady && !target.IsSingleKey() && target.owner.getUtilization() < r.TargetUtilization
 }
 
 func (r *round) keepQuietHistory(span keyspace.Span, quietSince time.Duration) {
-	r.quietHistories[string(span.Start)] = quietHistory{span: span, quietSince: quietSince, expiresAt: r.now.Monotonic + r.settings.QuietPeriod}
+	r.maintenance.histories[string(span.Start)] = quietHistory{
+		span: span, quietSince: quietSince, expiresAt: r.now.Monotonic + r.QuietPeriod,
+	}
 }
 
 func (r *round) moveQuietRoute(route placedRoute, target *groupState, rationale Rationale) {
@@ -200,12 +220,15 @@ func (r *round) moveQuietRoute(route placedRoute, target *groupState, rationale 
 // balanceBytes moves route to target if that brings two uneven groups closer.
 func (r *round) balanceBytes(route placedRoute, target *groupState, meanBytes float64) {
 	source := route.owner
-	if source.bytes < target.bytes+3*r.settings.MaxRouteBytes || route.bytes <= r.getMaxMergedBytes()/2 ||
-		float64(source.bytes) < meanBytes || float64(source.bytes-target.bytes) < 2*balanceTolerance*meanBytes ||
-		source.outgoingCount > 0 || target.incomingCount > 0 || source.utilization >= r.settings.HighWatermark ||
-		!r.isQuiet(route) || r.isPinned(route) || r.findObstacle(source, route.routeEvidence, priorityMaintenance) != "" {
+	// A smaller difference could be the error of the sizes, or be reversed by the move.
+	minDifference := max(3*float64(r.MaxRouteBytes), r.getTolerance()*meanBytes)
+	isUneven := float64(source.bytes) >= max(meanBytes, float64(target.bytes)+minDifference)
+	isSourceFree := source.outgoingCount == 0 && source.getUtilization() < r.HighWatermark && r.findLimit(source) == ""
+	isMovable := route.bytes > r.getMaxMergedBytes()/2 && r.isQuietFor(route, r.QuietPeriod) && !r.isPinned(route)
+	if !isUneven || !isSourceFree || !isMovable {
 		return
 	}
-	detail := fmt.Sprintf("group %d has %d MiB and group %d has %d MiB", source.id, source.bytes>>20, target.id, target.bytes>>20)
+	detail := fmt.Sprintf("group %d has %d MiB and group %d has %d MiB",
+		source.id, source.bytes>>20, target.id, target.bytes>>20)
 	r.moveQuietRoute(route, target, r.describeMaintenance(route, ReasonByteBalance, detail))
 }

@@ -21,60 +21,94 @@ func newClusterAfterSale(t *testing.T) *cluster {
 	return c
 }
 
-func TestRoutesMergeOnlyAfterAFullyObservedQuietPeriod(t *testing.T) {
+func TestCutsOutlastALull(t *testing.T) {
+	t.Parallel()
 	c := newClusterAfterSale(t)
 	c.traffic = nil
-	c.run(20 * time.Second)
-	c.electScheduler()
-	require.GreaterOrEqual(t, c.runUntilChange(time.Minute), c.settings.QuietPeriod)
+	require.GreaterOrEqual(t, c.runUntilChange(time.Hour), c.settings.CutRetention)
 	c.run(20 * time.Second)
 	require.InDelta(t, 4, c.catalog.Routes().Len(), 1)
 }
 
+func TestCutsOutlastALullThatFollowsALongSale(t *testing.T) {
+	t.Parallel()
+	c := newClusterAfterSale(t)
+	c.settings.CutRetention = time.Minute
+	c.electScheduler()
+	c.traffic[0].load = 0.6
+	c.run(70 * time.Second)
+	c.traffic = nil
+	c.run(50 * time.Second)
+	c.traffic = []traffic{newUniform(1.8, 1000, 100_000)}
+	require.Less(t, slices.Max(c.measureLoads()), 0.6)
+}
+
+func TestRoutesMergeUnderLeaderChurnButOnlyAfterAFullyObservedQuietPeriod(t *testing.T) {
+	t.Parallel()
+	c := newClusterAfterSale(t)
+	c.traffic = nil
+	for range 20 {
+		c.electScheduler()
+		c.run(20 * time.Second)
+	}
+	require.Len(t, c.changes, 1)
+	c.electScheduler()
+	require.GreaterOrEqual(t, c.runUntilChange(time.Minute), c.settings.QuietPeriod)
+}
+
 func TestRoutesOfASilentGroupDoNotMerge(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1)
 	c.splitManually(&pb.RouteCut{Key: formatKey(10)})
-	c.run(20 * time.Second)
+	c.run(c.settings.CutRetention - 10*time.Second)
 	c.groups[0].isUnreported = true
 	c.run(time.Minute)
 	require.Empty(t, c.changes)
 }
 
 func TestSlowDisksCauseNoMerge(t *testing.T) {
+	t.Parallel()
 	c := newClusterAfterSale(t)
 	for index, group := range c.groups {
 		group.sampler, group.term = c.newSampler(index+1, capacity/4), 2
 	}
 	c.publishRoutes()
+	c.settings.CutRetention = c.settings.QuietPeriod
+	c.electScheduler()
 	c.run(time.Minute)
-	require.Len(t, c.changes, 1)
+	require.Less(t, slices.Max(c.measureLoads()), 0.6)
 }
 
 func TestPinnedPiecesStayUntilThePinExpires(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3)
-	until := c.getClock().Wall.Add(90 * time.Second).UnixMilli()
+	until := c.getClock().Wall.Add(10 * time.Minute).UnixMilli()
 	c.splitManually(&pb.RouteCut{Key: formatKey(1000), Group: 2, PinnedUntilMs: until},
 		&pb.RouteCut{Key: formatKey(2000), Group: 3, PinnedUntilMs: until}, &pb.RouteCut{Key: formatKey(3000), Group: 1, PinnedUntilMs: until})
-	c.run(80 * time.Second)
+	c.run(9 * time.Minute)
 	c.traffic = []traffic{newUniform(1.8, 1000, 3000)}
 	c.run(5 * time.Second)
 	require.Empty(t, c.changes)
 	c.traffic = nil
-	c.run(time.Minute)
+	c.run(c.settings.CutRetention + time.Minute)
 	require.LessOrEqual(t, c.catalog.Routes().Len(), 3)
 }
 
 func TestIsolatedKeyIsNotMergedWhileItIsHot(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 2)
+	c.settings.CutRetention = c.settings.QuietPeriod
+	c.electScheduler()
 	c.traffic = []traffic{newUniform(0.2, 500, 1), newUniform(0.02, 0, 1000)}
 	c.run(70 * time.Second)
 	require.Len(t, c.changes, 1)
 	c.traffic = nil
-	c.run(45 * time.Second)
+	c.run(c.settings.CutRetention + time.Minute)
 	require.Equal(t, 2, c.catalog.Routes().Len())
 }
 
 func TestLargeRouteIsSplitOnceAndStaysSplit(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1)
 	c.measure = func(span keyspace.Span) uint64 {
 		if span.Equal(keyspace.Span{}) {
@@ -82,12 +116,13 @@ func TestLargeRouteIsSplitOnceAndStaysSplit(t *testing.T) {
 		}
 		return 130 << 20
 	}
-	c.run(time.Minute)
+	c.run(10 * time.Minute)
 	require.Len(t, c.changes, 1)
 	require.Equal(t, scheduler.ReasonSize, c.changes[0].Reason)
 }
 
 func TestBytesAreBalancedWithoutReversal(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3)
 	c.measure = func(keyspace.Span) uint64 { return 200 << 20 }
 	var cuts []*pb.RouteCut
@@ -107,11 +142,12 @@ func TestBytesAreBalancedWithoutReversal(t *testing.T) {
 	}
 }
 
-func TestManualCutOnAnUnderloadedGroupLastsForTheQuietPeriod(t *testing.T) {
+func TestManualCutLastsForTheRetention(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1)
 	c.run(time.Minute)
 	c.splitManually(&pb.RouteCut{Key: formatKey(1000)})
-	c.run(c.settings.QuietPeriod - time.Second)
+	c.run(c.settings.CutRetention - time.Second)
 	require.Empty(t, c.changes)
 	c.runUntilChange(5 * time.Second)
 }

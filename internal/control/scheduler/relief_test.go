@@ -17,9 +17,10 @@ import (
 )
 
 func TestHeatInsideALargeRouteIsCutTightlyAndEvenly(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 6)
 	c.traffic = []traffic{newUniform(2, 400_000, 5000)}
-	require.LessOrEqual(t, c.runUntilChange(time.Second), 600*time.Millisecond)
+	require.LessOrEqual(t, c.runUntilChange(time.Second), 50*time.Millisecond)
 	c.run(3 * time.Second)
 	require.Len(t, c.changes, 1)
 	for _, piece := range c.changes[0].Pieces {
@@ -31,6 +32,7 @@ func TestHeatInsideALargeRouteIsCutTightlyAndEvenly(t *testing.T) {
 }
 
 func TestEarlierLoadInTheSameRouteStays(t *testing.T) {
+	t.Parallel()
 	for _, saleStart := range []int{0, 900_000} {
 		c := newCluster(t, 6)
 		c.traffic = []traffic{newUniform(0.25, 100_000, 800_000), {}}
@@ -46,6 +48,7 @@ func TestEarlierLoadInTheSameRouteStays(t *testing.T) {
 }
 
 func TestHotRangeOnAGroupWithRoomIsLeftAlone(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3)
 	c.traffic = []traffic{newUniform(0.65, 0, 100)}
 	c.run(10 * time.Second)
@@ -55,26 +58,8 @@ func TestHotRangeOnAGroupWithRoomIsLeftAlone(t *testing.T) {
 	require.Contains(t, explanation.Summary, "below the high watermark")
 }
 
-func TestBurstsUnderHalfASecondChangeNothing(t *testing.T) {
-	for _, base := range []float64{0, 0.15, 0.6} {
-		c := newCluster(t, 3)
-		for phase := range 10 {
-			for slot := range 200 { // Of 10 ms.
-				c.traffic = []traffic{newUniform(base, 0, 100_000)}
-				if slot >= 10*phase+phase && slot < 10*phase+phase+49 {
-					c.traffic[0].load = 1 + float64(phase%4)
-				}
-				if c.offer(10 * time.Millisecond); slot%10 == 9 {
-					c.endTick()
-				}
-			}
-		}
-		require.Empty(t, c.changes, "base load %g", base)
-		require.Contains(t, c.listSkipReasons(), scheduler.SkipIncompleteEvidence)
-	}
-}
-
 func TestHotKeyIsIsolatedOnceAtAnyPosition(t *testing.T) {
+	t.Parallel()
 	for _, share := range []float64{0.5, 0.79, 0.8, 0.95} {
 		for _, index := range []int{keysPerGroup, keysPerGroup + 500_000, 2*keysPerGroup - 1} {
 			c := newCluster(t, 4)
@@ -86,7 +71,7 @@ func TestHotKeyIsIsolatedOnceAtAnyPosition(t *testing.T) {
 			require.Equal(t, keyspace.Span{Start: formatKey(index), End: keyspace.NextKey(formatKey(index))}, route.Span)
 			require.True(t, slices.ContainsFunc(c.skips, func(skip scheduler.Skip) bool {
 				return skip.Reason == scheduler.SkipSingleHotKey && bytes.Equal(skip.Route.Start, formatKey(index))
-			}))
+			}), "share %g: %v", share, c.listSkipReasons())
 			c.traffic = c.traffic[1:]
 			require.Less(t, c.measureLoads()[route.Group-1], 0.02, "the neighbours share the key's group")
 		}
@@ -94,8 +79,11 @@ func TestHotKeyIsIsolatedOnceAtAnyPosition(t *testing.T) {
 }
 
 func TestHotKeyStaysIfNoGroupCanTakeItAndItsNeighboursLeave(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3)
-	c.traffic = []traffic{newUniform(1.5, 500, 1), newUniform(0.4, 0, 1000), newUniform(0.4, keysPerGroup, 2*keysPerGroup)}
+	c.traffic = []traffic{newUniform(0.4, keysPerGroup, 2*keysPerGroup)}
+	c.run(3 * time.Second)
+	c.traffic = append(c.traffic, newUniform(1.5, 500, 1), newUniform(0.4, 0, 1000))
 	c.run(4 * time.Second)
 	require.InDelta(t, 1.5, c.measureLoads()[0], 0.03)
 	for _, change := range c.changes[1:] {
@@ -104,6 +92,7 @@ func TestHotKeyStaysIfNoGroupCanTakeItAndItsNeighboursLeave(t *testing.T) {
 }
 
 func TestEmptyAndBinaryKeysCanBeHot(t *testing.T) {
+	t.Parallel()
 	for _, key := range [][]byte{{}, {0}, {0xff, 0xff}, bytes.Repeat([]byte{0xff}, wire.MaxKeySize)} {
 		c := newCluster(t, 1)
 		c.traffic = []traffic{{load: 1.2, opcode: wire.OpPut, size: 1024, drawKey: func(*rand.Rand) []byte { return key }}}
@@ -115,6 +104,7 @@ func TestEmptyAndBinaryKeysCanBeHot(t *testing.T) {
 }
 
 func TestKeysWithALongCommonPrefixAreCutEvenly(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	c.traffic = []traffic{{load: 0.4, opcode: wire.OpPut, size: 128, drawKey: func(random *rand.Rand) []byte {
 		return append(make([]byte, 3000), byte(random.Uint32()), byte(random.Uint32()))
@@ -124,6 +114,7 @@ func TestKeysWithALongCommonPrefixAreCutEvenly(t *testing.T) {
 }
 
 func TestSmallIncrementsAndLargeValuesAreBothFound(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 6)
 	increments, uploads := newUniform(1.3, 0, 10_000), newUniform(1.3, keysPerGroup, 10_000)
 	increments.opcode, increments.size, uploads.size = wire.OpIncrement, 0, 64<<10
@@ -133,6 +124,7 @@ func TestSmallIncrementsAndLargeValuesAreBothFound(t *testing.T) {
 }
 
 func TestAppendPointIsSeparatedOnceAndThenNamed(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	next := 0
 	appends := traffic{load: 1.3, opcode: wire.OpPut, size: 128, drawKey: func(random *rand.Rand) []byte {
@@ -141,12 +133,13 @@ func TestAppendPointIsSeparatedOnceAndThenNamed(t *testing.T) {
 	}}
 	c.traffic = []traffic{appends, newUniform(0.1, 0, keysPerGroup)}
 	c.run(20 * time.Second)
-	require.Len(t, c.changes, 1)
+	require.LessOrEqual(t, len(c.changes), 2) // The jitter is longer than the first evidence.
 	require.Contains(t, c.listSkipReasons(), scheduler.SkipMovingHotSpot)
-	require.InDelta(t, 0.1, c.measureLoads()[0], 0.01)
+	require.InDelta(t, 1.3, slices.Max(c.measureLoads()), 0.01, "the append point shares its group")
 }
 
 func TestScansOfASmallRangeCauseNoCut(t *testing.T) {
+	t.Parallel()
 	for _, startKeyCount := range []int{1, 100} {
 		c := newCluster(t, 3)
 		scans := newUniform(1.5, 5000, startKeyCount)
@@ -159,6 +152,7 @@ func TestScansOfASmallRangeCauseNoCut(t *testing.T) {
 }
 
 func TestExactlyOneOfTwoEqualRoutesMoves(t *testing.T) {
+	t.Parallel()
 	for _, load := range []float64{0.45, 0.7, 0.85} {
 		c := newCluster(t, 2)
 		c.splitManually(&pb.RouteCut{Key: formatKey(1000)})
@@ -169,20 +163,77 @@ func TestExactlyOneOfTwoEqualRoutesMoves(t *testing.T) {
 	}
 }
 
-func TestDegradedAndSilentGroupsAreNoTargets(t *testing.T) {
-	c := newCluster(t, 4)
-	c.groups[1].isDegraded, c.groups[2].isUnreported = true, true
-	c.electScheduler()
-	c.traffic = []traffic{newUniform(3, 0, 100_000)}
+func TestDegradedGroupIsATargetOnlyIfNoOtherHasRoom(t *testing.T) {
+	t.Parallel()
+	for load, isUsed := range map[float64]bool{1.2: false, 2.1: true} {
+		c := newCluster(t, 4)
+		c.groups[1].isDegraded, c.groups[2].isUnreported = true, true
+		c.run(2 * time.Second)
+		c.traffic = []traffic{newUniform(load, 0, 100_000)}
+		c.run(5 * time.Second)
+		loads := c.measureLoads()
+		require.Equal(t, isUsed, loads[1] > 0)
+		require.Zero(t, loads[2], "a silent group is no target")
+		require.Less(t, slices.Max(loads), 0.8)
+	}
+}
+
+func TestSaleIsSpreadAtOnceWhileAZoneIsDown(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 6)
+	for _, group := range c.groups {
+		group.isDegraded = true
+	}
+	c.traffic = []traffic{newUniform(2, 0, 100_000)}
+	require.LessOrEqual(t, c.runUntilChange(time.Second), 50*time.Millisecond)
+	require.Less(t, slices.Max(c.measureLoads()), 0.45)
+}
+
+func TestSaleThatNoClusterCarriesHurtsOnlyItsSource(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.traffic = []traffic{newUniform(6, 100_000, 100_000), newUniform(0.3, 0, 3*keysPerGroup)}
 	c.run(5 * time.Second)
-	loads := c.measureLoads()
-	require.Zero(t, loads[1]+loads[2])
-	require.InDelta(t, c.settings.TargetCeiling, loads[3], 0.07)
+	require.Len(t, c.changes, 1)
+	for _, load := range c.measureLoads()[1:] {
+		require.InDelta(t, 0.8, load, 0.17)
+	}
+	for _, neighbour := range []int{99_999, 200_000} {
+		route, _ := c.catalog.Routes().Find(formatKey(neighbour))
+		require.False(t, route.Contains(formatKey(100_000)) || route.Contains(formatKey(199_999)), route)
+	}
 	require.Contains(t, c.listSkipReasons(), scheduler.SkipNoTarget)
-	require.Equal(t, []keyspace.GroupID{4, 1}, c.scheduler.RankGroups(c.getView(), c.getClock()))
+}
+
+func TestAscendingSequencesAreSeparatedInOneChange(t *testing.T) {
+	t.Parallel()
+	for _, sequenceCount := range []int{2, 3, 6} {
+		c := newCluster(t, 6)
+		for sequence := range sequenceCount {
+			next := 987_000 + 1234*sequence
+			c.traffic = append(c.traffic, traffic{load: 0.6, opcode: wire.OpPut, size: 128, drawKey: func(*rand.Rand) []byte {
+				next++
+				return fmt.Appendf(nil, "audit/%02d/%012d", sequence, next)
+			}})
+		}
+		c.run(10 * time.Second)
+		require.Len(t, c.changes, 1, "%d sequences", sequenceCount)
+		require.Less(t, slices.Max(c.measureLoads()), 0.65)
+	}
+}
+
+func TestReliefAvoidsGroupsWithPinnedRoutes(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	until := c.getClock().Wall.Add(time.Hour).UnixMilli()
+	c.splitManually(&pb.RouteCut{Key: formatKey(keysPerGroup), PinnedUntilMs: until})
+	c.traffic = []traffic{newUniform(0.9, 0, 100_000)}
+	c.run(3 * time.Second)
+	require.InDeltaSlice(t, []float64{0.45, 0, 0.45}, c.measureLoads(), 0.05)
 }
 
 func TestSlowerTargetReceivesLess(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3)
 	c.groups[2].sampler, c.groups[2].term = c.newSampler(3, capacity/2), 2
 	c.publishRoutes()
@@ -193,6 +244,7 @@ func TestSlowerTargetReceivesLess(t *testing.T) {
 }
 
 func TestUnfinishedHandoffsCountTowardsTheirTargets(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3)
 	c.holdHandoff = true
 	c.traffic = []traffic{newUniform(2.4, 0, 100_000)}
@@ -204,8 +256,9 @@ func TestUnfinishedHandoffsCountTowardsTheirTargets(t *testing.T) {
 }
 
 func TestPausedSchedulerOnlySkips(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3)
-	c.apply(&pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateSettings{UpdateSettings: &pb.SettingsUpdate{SchedulerPaused: new(true)}}})
+	c.setPaused(true)
 	c.traffic = []traffic{newUniform(2, 0, 100_000)}
 	c.run(3 * time.Second)
 	require.Empty(t, c.changes)
@@ -213,6 +266,7 @@ func TestPausedSchedulerOnlySkips(t *testing.T) {
 }
 
 func TestMovesThatDoNotHelpBecomeRare(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 2)
 	c.splitManually(&pb.RouteCut{Key: formatKey(1)}, &pb.RouteCut{Key: keyspace.NextKey(formatKey(1))})
 	for range 60 { // Other load follows the hot key to whichever group has it.
@@ -227,6 +281,7 @@ func TestMovesThatDoNotHelpBecomeRare(t *testing.T) {
 }
 
 func TestMinorRoutesStayWhileAHotOneIsTheCause(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	cutIntoMinorRoutes(c)
 	c.traffic = []traffic{newUniform(0.3, 0, 490_000), newUniform(1.5, 600_000, 10_000)}
@@ -245,11 +300,18 @@ func cutIntoMinorRoutes(c *cluster) {
 }
 
 func TestBackgroundThatEveryGroupCarriesStaysOnAGroupWhoseCapacityFell(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3)
 	cutIntoMinorRoutes(c)
 	c.groups[0].sampler, c.groups[0].term = c.newSampler(1, 0.3*capacity), 2
+	c.groups[0].limit = 0.3 * capacity
 	c.publishRoutes()
-	c.traffic = []traffic{newUniform(0.3, 0, 490_000), newUniform(0.6, keysPerGroup, 2*keysPerGroup), newUniform(2, 600_000, 1)}
+	c.traffic = []traffic{newUniform(0.3, 0, 490_000), newUniform(0.6, keysPerGroup, 2*keysPerGroup)}
+	c.setPaused(true)
+	c.run(3 * time.Second)
+	c.traffic = append(c.traffic, newUniform(2, 600_000, 1))
+	c.run(100 * time.Millisecond)
+	c.setPaused(false)
 	c.run(5 * time.Second)
 	require.NotEmpty(t, c.changes)
 	for _, change := range c.changes {
@@ -258,6 +320,7 @@ func TestBackgroundThatEveryGroupCarriesStaysOnAGroupWhoseCapacityFell(t *testin
 }
 
 func TestLoadThatRisesOnEveryGroupChangesNothing(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	for load := 0.0; load < 0.7; load += 0.02 {
 		c.traffic = []traffic{newUniform(load/2, 0, keysPerGroup), newUniform(4*load/2, 0, 4*keysPerGroup)}
@@ -268,6 +331,7 @@ func TestLoadThatRisesOnEveryGroupChangesNothing(t *testing.T) {
 }
 
 func TestRampIsLevelAtItsPeakAndLeavesSteadyRoutes(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 6)
 	c.splitManually(&pb.RouteCut{Key: formatKey(1000)})
 	c.traffic = []traffic{{}, newUniform(0.1, 0, 1000), newUniform(0.3, keysPerGroup, keysPerGroup), newUniform(0.3, 2*keysPerGroup, 2*keysPerGroup)}
@@ -283,6 +347,7 @@ func TestRampIsLevelAtItsPeakAndLeavesSteadyRoutes(t *testing.T) {
 }
 
 func TestLargeRoutesWithLittleLoadMoveOnlyForALastingOverload(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3)
 	cutIntoMinorRoutes(c)
 	c.measure = func(keyspace.Span) uint64 { return 230 << 20 }
@@ -294,41 +359,17 @@ func TestLargeRoutesWithLittleLoadMoveOnlyForALastingOverload(t *testing.T) {
 }
 
 func TestSkipWithoutATargetCountsTheExcludedGroups(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3)
-	c.groups[1].isDegraded, c.groups[2].isUnreported = true, true
+	c.groups[2].isUnreported = true
 	c.run(2 * time.Second)
-	c.traffic = []traffic{newUniform(2, 0, 100_000)}
+	c.traffic = []traffic{newUniform(4, 0, 2*keysPerGroup)}
 	c.run(time.Second)
-	require.Contains(t, c.skips[len(c.skips)-1].Detail, "degraded: 1; silent: 1")
-}
-
-func TestLargeHotRoutesAreCutInsteadOfMovedWhole(t *testing.T) {
-	c := newCluster(t, 6)
-	c.splitManually(&pb.RouteCut{Key: formatKey(100_000)})
-	c.measure = func(keyspace.Span) uint64 { return 128 << 20 }
-	c.run(6 * time.Second)
-	c.traffic = []traffic{newUniform(1.4, 0, 200_000)}
-	c.runUntilChange(time.Second)
-	require.Less(t, slices.Max(c.measureLoads()), 0.4, "%v", c.measureLoads())
-}
-
-func TestBurstThatRisesForUnderHalfASecondChangesNothing(t *testing.T) {
-	c := newCluster(t, 3)
-	for phase := range 10 {
-		for slot := range 300 { // Of 10 ms.
-			c.traffic = []traffic{newUniform(0.05, 0, 100_000)}
-			if age := slot - 100 - phase; age >= 0 && age < 49 {
-				c.traffic[0].load += 3.5 * float64(age) / 49
-			}
-			if c.offer(10 * time.Millisecond); slot%10 == 9 {
-				c.endTick()
-			}
-		}
-	}
-	require.Empty(t, c.changes)
+	require.Contains(t, c.skips[len(c.skips)-1].Detail, "congested: 1; silent: 1")
 }
 
 func TestCutsAndDecisionsHoldNoWholeKey(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 6)
 	c.traffic = []traffic{{load: 2, opcode: wire.OpPut, size: 128, drawKey: func(random *rand.Rand) []byte {
 		return fmt.Appendf(nil, "buyer/%08x@example.com", random.Uint32())

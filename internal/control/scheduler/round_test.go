@@ -37,7 +37,7 @@ func BenchmarkRound(b *testing.B) {
 				c.offer(sampler.TickInterval)
 				var windows []*pb.LoadWindow
 				for _, group := range c.groups {
-					if window := group.sampler.Tick(c.now, 0); window != nil {
+					if window := group.sampler.Tick(c.now); window != nil {
 						windows = append(windows, window)
 					}
 				}

@@ -3,42 +3,31 @@ package scheduler
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 )
 
-const (
-	// proposalTimeout is how long a change that the view does not show counts as made.
-	proposalTimeout = 3 * time.Second
-	// capacityTolerance is the factor within which extrapolated capacities count as equal. Equal
-	// machines have reported capacities 3 times apart; see journal/capacity.md.
-	capacityTolerance    = 4
-	typicalCapacityDecay = 2 * time.Minute
-	// A round is a storm if more groups than this are at their capacity.
-	stormGroupCount = 3
-)
-
 // Scheduler is the policy's state during one term.
 type Scheduler struct {
-	settings  Settings
+	Settings
 	term      uint64
 	startedAt time.Duration
 	groups    map[keyspace.GroupID]*groupEvidence
 	// pending holds the changes that the view does not show yet, by replaced route.
-	pending        map[keyspace.RouteID]pendingChange
-	quietHistories map[string]quietHistory // By start key.
-	moveBackoffs   map[keyspace.RouteID]moveBackoff
-	budget         budget
-	skips          map[skipKey]*skipCount
-	roundCount     int
-	// typicalCapacity is a decaying maximum of the warm groups' upper quartile, as of typicalAt.
-	typicalCapacity float64
-	typicalAt       time.Duration
-	// maintenanceCursor is the key at which the next round's maintenance starts.
-	maintenanceCursor []byte
+	pending map[keyspace.RouteID]pendingChange
+	// routeDebt is the number of routes added for load, less RoutesPerSecond for each second up to plannedAt.
+	routeDebt float64
+	plannedAt time.Duration
+	// movedAt holds the time of each recent move of a whole route for its load.
+	movedAt map[keyspace.RouteID]time.Duration
+	// pinned holds the routes that were pinned at pinnedAt, or is nil.
+	pinned      []keyspace.Route
+	pinnedAt    time.Duration
+	skips       skipLog
+	maintenance maintenanceState
+	roundCount  int
 }
 
 type pendingChange struct {
@@ -50,27 +39,27 @@ type pendingChange struct {
 
 // New returns the scheduler of term, without evidence.
 func New(settings Settings, term uint64, now Clock) *Scheduler {
-	if settings.Naive.NoHysteresis {
-		settings.Cooldown, settings.QuietPeriod = 0, time.Second
-		settings.QuietUtilization, settings.LowWatermark = settings.TargetUtilization, settings.HighWatermark
-	}
 	return &Scheduler{
-		settings: settings, term: term, startedAt: now.Monotonic, groups: map[keyspace.GroupID]*groupEvidence{},
-		pending: map[keyspace.RouteID]pendingChange{}, quietHistories: map[string]quietHistory{},
-		skips: map[skipKey]*skipCount{}, moveBackoffs: map[keyspace.RouteID]moveBackoff{}, budget: budget{refilledAt: now.Monotonic},
+		Settings: settings, term: term, startedAt: now.Monotonic, plannedAt: now.Monotonic,
+		groups: map[keyspace.GroupID]*groupEvidence{}, pending: map[keyspace.RouteID]pendingChange{},
+		movedAt: map[keyspace.RouteID]time.Duration{},
+		skips:   skipLog{indexes: map[skipKey]int{}}, maintenance: maintenanceState{histories: map[string]quietHistory{}},
 	}
 }
 
 // groupState is a group that has recent evidence, as one round sees it.
 type groupState struct {
 	*groupEvidence
-	isEligible bool // As a target.
-	// effectiveCapacity is the reported capacity, or the cluster's typical one if that is close.
-	effectiveCapacity float64
-	// utilization is projected: it includes handoffs in flight and this round's decisions.
-	utilization                  float64
-	outgoingCount, incomingCount int
+	Group
+	// load, expectedBytes and the counts include handoffs in flight and this round's decisions.
+	load                                   float64
+	expectedBytes                          uint64
+	outgoingCount, incomingCount, pinCount int
+	// trigger is why the group needs relief, or "".
+	trigger Reason
 }
+
+func (g *groupState) getUtilization() float64 { return g.load / g.capacity }
 
 // round is the state of one call of Plan.
 type round struct {
@@ -80,52 +69,65 @@ type round struct {
 	states     []*groupState // In ID order.
 	stateByID  map[keyspace.GroupID]*groupState
 	viewGroups []Group
-	isStorm    bool
-	// rises caches listRises.
-	rises []float64
-	// isBudgetHeld keeps the change budget for a worse group whose next window completes its evidence.
-	isBudgetHeld bool
-	plan         Plan
+	// goal is the utilization that relief aims for: TargetUtilization, or more on a busy cluster.
+	goal float64
+	// overloadedCount is the number of groups that need relief or are about to, and at least 1.
+	overloadedCount int
+	changes         []Change
 }
 
-// Plan returns the changes to make now, and the skips to record.
+// Plan returns the changes to make now, and the skips to record. For each group that triggers, worst first,
+// it sizes the demand and places it.
 func (s *Scheduler) Plan(view View, now Clock) Plan {
 	r := s.startRound(view, now)
-	s.budget.refill(s.settings, now.Monotonic)
-	var warm []*groupState
-	for _, state := range r.states {
-		if state.getLatest().load >= minHotKeyUtilization*state.effectiveCapacity {
-			warm = append(warm, state)
-		}
-	}
-	slices.SortStableFunc(warm, func(a, b *groupState) int { return cmp.Compare(b.utilization, a.utilization) })
-	for _, state := range warm {
+	s.routeDebt = max(0, s.routeDebt-s.RoutesPerSecond*(now.Monotonic-s.plannedAt).Seconds())
+	s.plannedAt = now.Monotonic
+	worstFirst := slices.Clone(r.states)
+	slices.SortStableFunc(worstFirst, func(a, b *groupState) int {
+		return cmp.Compare(b.getUtilization(), a.getUtilization())
+	})
+	for _, state := range worstFirst {
 		r.evaluateGroup(state)
 	}
 	r.maintainRoutes()
 	r.forgetOldState()
-	return r.plan
+	return Plan{Changes: r.changes, Skips: s.skips.takeDue(now.Monotonic)}
 }
 
 func (s *Scheduler) startRound(view View, now Clock) *round {
-	for id, change := range s.pending {
-		if route, found := view.FindRoute(id); !found || route.Generation != change.generation || now.Monotonic >= change.expiresAt {
-			delete(s.pending, id)
-		}
-	}
+	maps.DeleteFunc(s.pending, func(id keyspace.RouteID, change pendingChange) bool {
+		route, found := view.FindRoute(id)
+		return !found || route.Generation != change.generation || now.Monotonic >= change.expiresAt
+	})
+	maps.DeleteFunc(s.movedAt, func(_ keyspace.RouteID, at time.Duration) bool { return now.Monotonic-at >= s.Cooldown })
 	groups := view.Groups()
-	r := &round{Scheduler: s, view: view, now: now, viewGroups: groups, stateByID: make(map[keyspace.GroupID]*groupState, len(groups))}
+	r := &round{
+		Scheduler: s, view: view, now: now, viewGroups: groups,
+		stateByID: make(map[keyspace.GroupID]*groupState, len(groups)),
+	}
 	states := make([]groupState, 0, len(groups))
+	var totalUtilization float64
 	for _, group := range groups {
-		if evidence := s.groups[group.ID]; evidence.isKnown(now.Monotonic) {
-			evidence.followView(view)
-			s.dropStaleParts(evidence, view)
-			states = append(states, groupState{groupEvidence: evidence, isEligible: !group.IsDegraded && !group.IsShortOfDisk && !group.IsDraining})
-			r.stateByID[group.ID] = &states[len(states)-1]
-			r.states = append(r.states, &states[len(states)-1])
+		evidence := s.groups[group.ID]
+		if !evidence.isKnown(now.Monotonic) {
+			continue
+		}
+		s.dropStaleParts(evidence, view)
+		states = append(states, groupState{
+			groupEvidence: evidence, Group: group, load: evidence.getProjectedLoad(now.Monotonic),
+			expectedBytes: evidence.bytes, trigger: s.findTrigger(evidence),
+		})
+		state := &states[len(states)-1]
+		r.stateByID[group.ID] = state
+		r.states = append(r.states, state)
+		totalUtilization += state.getUtilization()
+		if state.trigger != "" || state.forecast.level >= state.capacity {
+			r.overloadedCount++
 		}
 	}
-	r.projectUtilizations()
+	r.overloadedCount = max(r.overloadedCount, 1)
+	meanUtilization := totalUtilization / float64(max(len(states), 1))
+	r.goal = max(s.TargetUtilization, min(meanUtilization+s.getTolerance(), s.HighWatermark-s.getTolerance()))
 	for _, route := range view.MovingRoutes() {
 		r.countHandoff(route.SourceGroup, route.Group)
 	}
@@ -137,45 +139,32 @@ func (s *Scheduler) startRound(view View, now Clock) *round {
 	return r
 }
 
-// projectUtilizations sets each group's capacity and utilization. Extrapolated capacities of equal
-// machines differ by noise, which would make pieces uneven, so those near the upper quartile become it.
-// Congestion corrects a capacity that is too high, whereas one that is too low causes futile moves.
-func (r *round) projectUtilizations() {
-	var capacities []float64
-	for _, state := range r.states {
-		if state.getLatest().load >= r.settings.LowWatermark*state.capacity {
-			capacities = append(capacities, state.capacity)
+// evaluateGroup relieves source if it needs it, or records why it has to wait.
+func (r *round) evaluateGroup(source *groupState) {
+	f := &source.forecast
+	if source.trigger != "" {
+		if r.now.Monotonic-source.overloadedAt > r.TrendLength {
+			source.overloadedSince = r.now.Monotonic - f.episode.getDuration()
+		}
+		source.overloadedAt = r.now.Monotonic
+		r.newRelief(source, source.trigger).run()
+		return
+	}
+	if f.level < r.HighWatermark*source.capacity {
+		r.isolateDominantKeys(source)
+		return
+	}
+	reason := SkipIncompleteEvidence
+	if source.followsTermChange && source.windows.getDuration() < r.TrendLength {
+		reason = SkipTermChange
+	}
+	for _, route := range source.listRouteLoads() {
+		if route.IsSingleKey() {
+			r.addSkip(source, route, SkipSingleHotKey)
+		} else if route.load >= r.MinUtilization*f.level {
+			r.addSkip(source, route, reason)
 		}
 	}
-	r.typicalCapacity *= math.Exp(-(r.now.Monotonic - r.typicalAt).Seconds() / typicalCapacityDecay.Seconds())
-	r.typicalAt = r.now.Monotonic
-	if slices.Sort(capacities); len(capacities) > 0 {
-		r.typicalCapacity = max(r.typicalCapacity, capacities[len(capacities)*3/4])
-	}
-	saturatedCount := 0
-	for _, state := range r.states {
-		state.effectiveCapacity = state.capacity
-		if ratio := r.typicalCapacity / state.capacity; !state.isCapacityObserved && ratio <= capacityTolerance &&
-			(ratio >= 1 || len(capacities) > 0 && ratio >= 1.0/capacityTolerance) {
-			state.effectiveCapacity = r.typicalCapacity
-		}
-		state.utilization = state.getProjectedLoad(r.now.Monotonic) / state.effectiveCapacity
-		if state.utilization >= 1 {
-			saturatedCount++
-		}
-	}
-	r.isStorm = saturatedCount > stormGroupCount
-}
-
-// listRises returns each group's rise of the load per second, in ascending order.
-func (r *round) listRises() []float64 {
-	if r.rises == nil {
-		for _, state := range r.states {
-			r.rises = append(r.rises, state.getRise())
-		}
-		slices.Sort(r.rises)
-	}
-	return r.rises
 }
 
 func (r *round) countHandoff(source, target keyspace.GroupID) {
@@ -187,12 +176,16 @@ func (r *round) countHandoff(source, target keyspace.GroupID) {
 	}
 }
 
+func (r *round) getCurrent(id keyspace.RouteID) keyspace.Route {
+	route, _ := r.view.FindRoute(id)
+	return route.Route
+}
+
 // addChange adds change, whose routes source owns, to the plan and counts it as made.
 func (r *round) addChange(source *groupState, change Change) {
-	r.plan.Changes = append(r.plan.Changes, change)
-	r.budget.changeTimes = append(r.budget.changeTimes, r.now.Monotonic)
+	r.changes = append(r.changes, change)
 	source.epoch++
-	pending := pendingChange{source: source.id, expiresAt: r.now.Monotonic + proposalTimeout}
+	pending := pendingChange{source: source.id, expiresAt: r.now.Monotonic + 2*maxWindowAge}
 	for _, route := range change.Replaced {
 		source.release(route.Span)
 	}
@@ -204,12 +197,6 @@ func (r *round) addChange(source *groupState, change Change) {
 		if owner != source {
 			pending.targets = append(pending.targets, piece.Group)
 			r.countHandoff(source.id, piece.Group)
-			if piece.Load > 0 {
-				source.balanceAt, owner.balanceAt = r.now.Monotonic+balanceDelay, r.now.Monotonic+balanceDelay
-			}
-			utilization := piece.Load / source.effectiveCapacity
-			source.utilization -= utilization
-			owner.utilization += utilization * r.getSlowdown(source, owner)
 		}
 	}
 	for _, route := range change.Replaced {
@@ -227,7 +214,7 @@ func (s *Scheduler) isPending(id keyspace.RouteID) bool {
 func (s *Scheduler) Abandon(change Change) {
 	for _, route := range change.Replaced {
 		delete(s.pending, route.ID)
-		delete(s.moveBackoffs, route.ID)
+		delete(s.movedAt, route.ID)
 	}
 	for _, piece := range change.Pieces {
 		s.getEvidence(piece.Group).release(piece.Span)
@@ -239,11 +226,5 @@ func (r *round) forgetOldState() {
 	r.roundCount++
 	if len(r.states) > 0 {
 		r.forgetStaleRoutes(r.states[r.roundCount%len(r.states)].groupEvidence, r.view)
-	}
-	if r.roundCount%50 == 0 {
-		now := r.now.Monotonic
-		maps.DeleteFunc(r.skips, func(_ skipKey, count *skipCount) bool { return now-count.emittedAt > 5*skipInterval })
-		maps.DeleteFunc(r.moveBackoffs, func(_ keyspace.RouteID, backoff moveBackoff) bool { return now >= backoff.endsAt+maxMoveBackoff })
-		maps.DeleteFunc(r.quietHistories, func(_ string, history quietHistory) bool { return now >= history.expiresAt })
 	}
 }

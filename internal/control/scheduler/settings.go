@@ -2,54 +2,61 @@ package scheduler
 
 import "time"
 
-// Settings are the constants of the policy. None is an absolute load: a utilization is a share of
-// the capacity that a group has measured. docs/scheduler.md explains each.
+// Settings are the constants of the policy. None is an absolute load: a utilization is a share of the
+// capacity that a group has reported. docs/scheduler.md explains each, and the simulator's
+// TestEverySettingIsNeeded has a scenario that fails without it.
 type Settings struct {
-	// HighWatermark is the utilization from which a group is a candidate for relief.
+	// HighWatermark is the utilization above which load is excess.
 	HighWatermark float64
+	// MaxExcess is the excess or unserved work that triggers relief, as the time that serving it would take.
+	MaxExcess time.Duration
+	// TrendLength is the interval that a forecast compares with the one before it.
+	TrendLength time.Duration
+	// MinTrendFit is the least ratio of a trend's rise to its error. No step reaches 8.
+	MinTrendFit float64
+	// ReactionHorizon is how early a trend is met. SizingHorizon is how long it is assumed to last.
+	ReactionHorizon, SizingHorizon time.Duration
+
 	// TargetUtilization is what relief aims for, if enough groups have room.
 	TargetUtilization float64
-	// TargetCeiling is the utilization beyond which no target is filled. A group above it is really
-	// overloaded: it overrides cooldowns and may use the reserved part of each budget.
-	TargetCeiling float64
-	// LowWatermark is the utilization below which a group's busy routes may take part in a merge.
-	LowWatermark float64
-	// QuietUtilization is the utilization below which a route is quiet.
-	QuietUtilization float64
-	// MinOverload is how long a load must last to cause a change.
-	MinOverload time.Duration
-	// ReactionHorizon is how early a rising load is met; SizingHorizon is how long it is assumed to rise.
-	ReactionHorizon, SizingHorizon time.Duration
-	Cooldown, QuietPeriod          time.Duration
+	// BacklogMargin multiplies a load that has left a backlog, which the targets must serve too.
+	BacklogMargin float64
+	// MinUtilization is the least load that is worth a change. A route below it is quiet.
+	MinUtilization float64
 	// HotKeyShare is the share of its route's load that a hot key certainly has.
-	HotKeyShare   float64
-	MaxRouteBytes uint64
-	// MaxChangesPerSecond bounds the changes in any one second.
-	MaxChangesPerSecond int
+	HotKeyShare float64
+	// MaxDrift is the share of a span's load that may leave its keys during the evidence for a cut.
+	MaxDrift float64
+
+	// RiseContrast is the factor by which a rise exceeds those of the routes and groups that have no part in it.
+	RiseContrast float64
+	// MoveBytesPerCost is how many bytes may move for each cost unit that their route was offered in the overload.
+	MoveBytesPerCost float64
+	// Cooldown is the time after a change in which a route changes only for overload, and the time after a
+	// whole move in which it does not move again.
+	Cooldown time.Duration
 	// Cuts for load may add RouteBurst routes and one per group at once, then RoutesPerSecond.
 	RouteBurst, RoutesPerSecond float64
-	// No change starts while its source or target has this many unfinished handoffs.
-	MaxSourceHandoffs, MaxTargetHandoffs int
-	Naive                                NaivePolicy
-}
+	// No change starts while its target has MaxHandoffs unfinished handoffs, or its source four times as many.
+	MaxHandoffs int
 
-// NaivePolicy replaces parts of the policy with simpler ones. Each is off because it gains nothing;
-// turn one on in the simulator to measure what the replaced part is worth. See journal/policy.md.
-type NaivePolicy struct {
-	MidpointCuts     bool // Cut evenly between the route's sampled extremes, not at load quantiles.
-	HalveOnce        bool // Use one target per change.
-	UnfencedEvidence bool // Keep windows of other terms, late windows and replaced routes' load.
-	RawSketchCount   bool // Ignore the sketch's error and the sampling margin.
-	NoCaps           bool // Ignore the budgets for changes, routes and handoffs.
-	NoHysteresis     bool // Act on one window, without cooldown, and merge whatever fits.
+	// A route merges once it has been quiet for CutRetention, of which this term has observed QuietPeriod.
+	CutRetention, QuietPeriod time.Duration
+	MaxRouteBytes             uint64
 }
 
 // DefaultSettings returns the settings that a cluster runs with.
 func DefaultSettings() Settings {
 	return Settings{
-		HighWatermark: 0.8, TargetUtilization: 0.5, TargetCeiling: 0.9, LowWatermark: 0.3, QuietUtilization: 0.05,
-		MinOverload: 520 * time.Millisecond, ReactionHorizon: 2 * time.Second, SizingHorizon: 10 * time.Second,
-		Cooldown: 5 * time.Second, QuietPeriod: 30 * time.Second, HotKeyShare: 0.2, MaxRouteBytes: 256 << 20,
-		MaxChangesPerSecond: 20, RouteBurst: 48, RoutesPerSecond: 2, MaxSourceHandoffs: 32, MaxTargetHandoffs: 8,
+		HighWatermark: 0.8, MaxExcess: 25 * time.Millisecond, TrendLength: 1200 * time.Millisecond, MinTrendFit: 9,
+		ReactionHorizon: 2 * time.Second, SizingHorizon: 10 * time.Second,
+		TargetUtilization: 0.5, BacklogMargin: 2, MinUtilization: 0.05, HotKeyShare: 0.2, MaxDrift: 0.2,
+		RiseContrast: 4, MoveBytesPerCost: 256 << 10, Cooldown: 5 * time.Second,
+		RouteBurst: 48, RoutesPerSecond: 2, MaxHandoffs: 8,
+		CutRetention: 5 * time.Minute, QuietPeriod: 30 * time.Second, MaxRouteBytes: 256 << 20,
 	}
 }
+
+// getTolerance returns the difference within which two utilizations, or two loads relative to each other,
+// count as equal.
+func (s *Settings) getTolerance() float64 { return 2 * s.MinUtilization }

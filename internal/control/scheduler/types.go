@@ -1,5 +1,11 @@
 // Package scheduler decides which routes to split, move and merge. It performs no I/O, reads no
-// clock and is not safe for concurrent use. The caller's obligations:
+// clock and is not safe for concurrent use.
+//
+// Each group's windows (evidence.go) give one forecast (forecast.go). Relief then has three stages: trigger.go
+// decides whether a group needs it, size.go for how much load and from which routes, and relief.go places that
+// load, by whole moves or by cuts.go, on the targets that targets.go selects.
+//
+// The caller's obligations:
 //
 //  1. Call New for each term in which it leads the catalog, so that a term starts without evidence.
 //  2. Send Nonce to the group leaders with the term, and pass each of their windows to Observe.
@@ -39,6 +45,8 @@ type View interface {
 	Groups() []Group
 	// MovingRoutes returns the routes that have an unfinished handoff, in a deterministic order.
 	MovingRoutes() []keyspace.Route
+	// ListPinnedRoutes returns the routes whose pin outlasts now.
+	ListPinnedRoutes(now time.Time) []keyspace.Route
 	// IsPaused reports whether an operator has paused automatic changes.
 	IsPaused() bool
 }
@@ -62,6 +70,7 @@ type Group struct {
 	IsDegraded    bool
 	IsShortOfDisk bool
 	IsDraining    bool
+	RouteCount    int
 }
 
 // Action is the kind of a change.
@@ -99,7 +108,8 @@ const (
 	SkipScansSpanCut       Reason = "scans_span_cut"
 	SkipNoCutKey           Reason = "no_cut_key"
 	SkipNoTarget           Reason = "no_target"
-	SkipChangeBudget       Reason = "change_budget"
+	SkipNoGain             Reason = "no_gain"
+	SkipMoveCost           Reason = "move_cost"
 	SkipRouteBudget        Reason = "route_budget"
 	SkipHandoffLimit       Reason = "handoff_limit"
 	SkipRelievedByOthers   Reason = "relieved_by_other_routes"
@@ -123,7 +133,7 @@ type Rationale struct {
 	Evidence []*pb.EvidenceReference
 }
 
-// Change is one catalog commit. It applies only if every replaced route still has its generation
+// Change replaces adjacent routes. It applies only if every replaced route still has its generation
 // and is not moving.
 type Change struct {
 	Action Action
@@ -136,13 +146,14 @@ type Change struct {
 // Skip records that a candidate route got no action.
 type Skip struct {
 	Route keyspace.Route
-	// Count is the number of rounds that the record stands for. A repeated skip is returned about
-	// once a second.
+	// Count is the number of rounds that the record stands for. Skips are returned at most
+	// twice a second.
 	Count uint64
 	Rationale
 }
 
-// Plan is the result of a round. Changes are independent of each other, the most urgent first.
+// Plan is the result of a round. It is one catalog commit. Changes are independent of each other, the most
+// urgent first.
 type Plan struct {
 	Changes []Change
 	Skips   []Skip
@@ -151,6 +162,8 @@ type Plan struct {
 // GroupLoad is a group's recent load in cost units per second.
 type GroupLoad struct {
 	Load, Capacity, Utilization float64
+	// Bytes is the size of the routes that the group has reported in this term.
+	Bytes uint64
 }
 
 // HotKey is a key that certainly carries a large share of its route's load.

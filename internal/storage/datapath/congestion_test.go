@@ -22,7 +22,7 @@ func TestReadsBehindAFullSocketCountAsUnservedAndThenAsShed(t *testing.T) {
 	c.process.Pause()
 	l.serve()
 	l.world.RunFor(timing.MaxParkTime)
-	window := loadSampler.Tick(sampler.ColdWindow, 0)
+	window := loadSampler.Tick(sampler.ColdWindow)
 	require.Less(t, window.ServedLoad, 0.8*window.OfferedLoad)
 	require.Positive(t, window.ShedLoad)
 }

@@ -19,7 +19,7 @@ func TestReadsArePricedByTheirResults(t *testing.T) {
 	measureCost := func(term uint64, operation wire.Operation) float64 {
 		loadSampler.SetFence(sampler.Fence{SchedulerTerm: term, GroupTerm: 1}, 0)
 		c.run(operation)
-		return loadSampler.Tick(sampler.TickInterval, 0).OfferedLoad * sampler.TickInterval.Seconds()
+		return loadSampler.Tick(sampler.TickInterval).OfferedLoad * sampler.TickInterval.Seconds()
 	}
 	require.Less(t, measureCost(1, newGet("small")), 1.0)
 	require.Greater(t, measureCost(2, newGet("large")), 20.0)

@@ -269,7 +269,7 @@ func (s *Server) recordCompletion(class admission.Class, work *admissionRecord) 
 	}
 	now := s.config.Platform.Monotonic()
 	s.admission.Complete(class, work.cost, work.backlog, now-(work.firstArrival+work.lastArrival)/2)
-	s.config.Sampler.RecordServed(max(work.cost-work.unservedCost, 0), now-work.firstArrival)
+	s.config.Sampler.RecordServed(max(work.cost-work.unservedCost, 0))
 	s.config.ObserveLatency(class, now-work.firstArrival)
 }
 

@@ -23,7 +23,8 @@ const (
 	reportTimeout = time.Second
 	// maxReportInterval is the longest time between a leader's reports, with or without windows.
 	maxReportInterval = sampler.ColdWindow + sampler.TickInterval
-	maxQueuedWindows  = 16
+	// maxQueuedWindows holds the windows of two surges.
+	maxQueuedWindows = 64
 	// timeAdvanceInterval is how often a leader checks whether expired keys need a log entry.
 	timeAdvanceInterval = 2 * time.Second
 )
@@ -43,6 +44,9 @@ type reporter struct {
 	// executor owns the fields below.
 	executor platform.Executor
 	fence    sampler.Fence
+	// requestedTick is the pending tick that the sampler has asked for, or nil.
+	requestedTick platform.Timer
+	lastTick      time.Duration
 	// sampledState is the ownership state whose routes the sampler has.
 	sampledState *ownership.State
 	// handoffStarts holds the time at which each unfinished handoff was first seen.
@@ -62,7 +66,9 @@ func newReporter(r *replica, catalogAddresses []string) *reporter {
 	// A size that cannot be measured only delays a split by size; the store reports its own failures.
 	p.sampler = sampler.New(sampler.Config{
 		Group: r.group, Seed: config.Platform.Random(), CoreCount: config.Platform.CoreCount(), CapacityLimit: float64(config.CapacityLimit),
-		UsesNetworkLink: !security.IsLoopbackAddress(config.AdvertiseAddress),
+		MachineCoreCount: config.Platform.MachineCoreCount(), RequestTick: p.requestTick,
+		CountStorageWork: func() (uint64, uint64) { return r.store.CountWork() },
+		UsesNetworkLink:  !security.IsLoopbackAddress(config.AdvertiseAddress),
 		MeasureRoute: func(span keyspace.Span) uint64 {
 			size, _ := r.store.EstimateSize(span)
 			return size
@@ -115,10 +121,24 @@ func (p *reporter) requestReport() {
 	})
 }
 
+// requestTick may be called from any executor.
+func (p *reporter) requestTick() {
+	p.executor.Submit(func() {
+		if p.requestedTick == nil {
+			p.requestedTick = p.executor.After(max(0, p.lastTick+sampler.SurgeWindow-p.platform.Monotonic()), p.tick)
+		}
+	})
+}
+
 func (p *reporter) tick() {
+	if p.requestedTick != nil {
+		p.requestedTick.Stop()
+		p.requestedTick = nil
+	}
 	p.updateRoutes()
 	now := p.platform.Monotonic()
-	window := p.sampler.Tick(now, p.platform.CPUTime())
+	p.lastTick = now
+	window := p.sampler.Tick(now)
 	p.capacityBits.Store(math.Float64bits(p.sampler.Capacity()))
 	oldestStart := now
 	for _, start := range p.handoffStarts {
@@ -126,7 +146,7 @@ func (p *reporter) tick() {
 	}
 	p.oldestHandoffAge.Store(int64(now - oldestStart))
 	if window != nil {
-		p.replica.log.ReadBarrier(func(term uint64, err error) {
+		p.replica.log.ConfirmTerm(func(term uint64, err error) {
 			if err == nil && term == window.GetGroupTerm() {
 				p.executor.Submit(func() { p.queueWindow(window) })
 			}
@@ -200,6 +220,7 @@ func (p *reporter) applyDirective(directive *pb.GroupDirective) {
 	r := p.replica
 	r.handoff.HandleDirective(directive)
 	r.proposeSettings(directive.GetSettings())
+	p.sampler.SetHostLeaderCount(int(directive.GetHostLeaderCount()))
 	term, nonce := directive.GetSchedulerTerm(), directive.GetSchedulerNonce()
 	if term > p.fence.SchedulerTerm || term == p.fence.SchedulerTerm && nonce > p.fence.Nonce {
 		// A new catalog leader knows nothing about the group until it has a report.

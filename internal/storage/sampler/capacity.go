@@ -2,188 +2,165 @@ package sampler
 
 import (
 	"math"
-	"slices"
+	"math/bits"
 	"time"
 )
 
 const (
-	// assumedLinkCapacity is what a leader serves on 55% of a link of 1 Gbit/s that it shares with a second leader:
-	// each put crosses it three times. Nothing shows a link's speed before it is full, and a spread that comes early costs little.
-	assumedLinkCapacity = 60_000
-	// A link is assumed to carry linkHeadroom times the load that it has carried for steadyPeriod.
+	// DefaultCoreCapacity is the work per second that a leader serves at a low latency on one core.
+	DefaultCoreCapacity = 500_000
+	// maxParallelism bounds the cores that count, because a log is applied serially.
+	maxParallelism = 2
+	// linkCapacity is the load that the leaders of a machine serve on half of 1 Gbit/s. Nothing shows a link's
+	// speed before it is full, so it is assumed until a group has carried more than 1/linkHeadroom of its share.
+	linkCapacity = 120_000
 	linkHeadroom = 2.5
-	steadyPeriod = 3 * time.Second
 
-	// A group that answers within promptLatency is at most at promptUtilization.
-	promptLatency     = 20 * time.Millisecond
-	promptUtilization = 0.85
-	// Congestion bounds the capacity after minCongestion if the load is surgeFactor times what the
-	// group has served, and otherwise after stallTolerance. Only after lastingCongestion can the
-	// bound be below what the group has served, or be set while a route is being copied.
-	minCongestion     = 400 * time.Millisecond
-	stallTolerance    = time.Second
-	lastingCongestion = 2500 * time.Millisecond
-	surgeFactor       = 1.25
-	// provenDecay is short, because the load of a minute ago may have been cheaper than its cost says.
-	provenDecay = time.Second
-	// boundDecay is the time constant with which an observed bound gives way to the model.
-	boundDecay = 60 * time.Second
-	// minCapacityShare of the model's estimate is the least that congestion can show.
-	minCapacityShare = 0.002
+	// FrameWork is the work of receiving and answering one request frame.
+	FrameWork = 12
+	// MaxSenderFrameRate is how many frames a second a client sends to a busy group. It batches the rest.
+	MaxSenderFrameRate = 100
+
+	// A throughput bounds the capacity once it has lasted for boundPeriodCount periods of ColdWindow, and then
+	// for boundLifetime. A shorter congestion is a stall, and a shorter peak is more than a group sustains.
+	boundPeriodCount = 4
+	boundLifetime    = 30 * time.Second
+	// A period is congested if more than congestedShare of its load was shed or remained unserved.
+	congestedShare = 0.05
+	// provenUtilization is the highest utilization that a group has while it serves all its load.
+	provenUtilization = 0.85
 )
 
-// capacityEstimator estimates the load that a group can serve at a low latency. What the group has
-// served and refused bounds the extrapolation from both sides, which covers bottlenecks other than
-// the leader's processor. See journal/capacity.md.
-type capacityEstimator struct {
-	config    Config
-	processor processorModel
-	// floor was shown by prompt service, and ceiling (0 if none) by congestion.
-	floor, ceiling float64
-	// provenLoad is the highest recent throughput without congestion, and congestedLoad the offered load
-	// that set ceiling.
-	provenLoad, congestedLoad float64
-	// refutedLoad is the provenLoad that the current congestion has lowered, or 0.
-	refutedLoad float64
-	// steadyLoad is the highest throughput that lasted for a whole steadyPeriod. periodLoad is the
-	// lowest of the current period.
-	steadyLoad, periodLoad float64
-	periodLength           time.Duration
-	// recentThroughputs has one element for each tick. A shorter peak raises no floor, because a group
-	// serves far more for a moment than it sustains.
-	recentThroughputs [9]float64
-	// isCeilingTemporary is true if the ceiling was observed while the group copied a route.
-	isCeilingTemporary bool
-	// The current run of intervals that were all congested, or all not.
+// period is what a leader has served during one ColdWindow.
+type period struct {
+	throughput  float64
 	isCongested bool
-	run         counters
-	runSeconds  float64
-	runLength   time.Duration
 }
 
-// observation is what a leader has measured between two ticks.
-type observation struct {
-	counters
-	senderCount      int
-	elapsed, cpuTime time.Duration
-	// isMoving is true during a handoff, and isCopying also for copyTail after it.
-	isMoving, isCopying bool
-	// followsChange is true for copyTail after any change of the routes.
-	followsChange bool
+// bound is a throughput that the group has shown. The zero value is none.
+type bound struct {
+	load      float64
+	expiresAt time.Duration
 }
 
-func newCapacityEstimator(config Config) capacityEstimator {
-	return capacityEstimator{config: config, processor: processorModel{parallelism: float64(min(max(config.CoreCount, 1), maxParallelism))}}
+// capacityEstimator estimates the load that a group can serve at a low latency. A prior for the machine is
+// divided by the work that the current operations cause. What the group has served, and failed to serve,
+// bounds the result, which covers every other bottleneck. See journal/capacity.md.
+type capacityEstimator struct {
+	config Config
+	// hostLeaderCount is the number of leaders that share the machine, including this one.
+	hostLeaderCount float64
+	// Exponentially weighted sums of the recent traffic, and a decaying maximum of its senders.
+	offered, served, frameCount, storageWork, senderCount float64
+
+	open     counters // Since openedAt.
+	openedAt time.Duration
+	periods  [boundPeriodCount]period // Newest first.
+	// proven was served without congestion, and ceiling was the most that was served with it.
+	proven, ceiling bound
 }
 
-func (e *capacityEstimator) observe(interval observation) {
-	if interval.elapsed > 10*TickInterval { // The process was paused.
-		e.restartRun()
+// observeTraffic counts an interval that ends at now. keep is the weight that earlier intervals retain.
+func (e *capacityEstimator) observeTraffic(interval counters, senderCount int, keep float64) {
+	e.offered = keep*e.offered + max(interval.offered, interval.served) + interval.surcharge
+	e.served = keep*e.served + interval.served + interval.surcharge
+	e.frameCount = keep*e.frameCount + interval.frameCount
+	e.storageWork = keep*e.storageWork + interval.storageWork
+	e.senderCount = max(keep*e.senderCount, float64(senderCount))
+	e.open.add(interval)
+}
+
+// updateBounds ends the open period if it is complete. An import takes capacity only while it lasts, so
+// congestion during one sets no ceiling.
+func (e *capacityEstimator) updateBounds(now time.Duration, isImporting bool) {
+	elapsed := now - e.openedAt
+	if elapsed < ColdWindow {
 		return
 	}
-	if e.isCeilingTemporary && !interval.isMoving {
-		e.ceiling, e.isCeilingTemporary = 0, false
-		e.restartRun()
+	copy(e.periods[1:], e.periods[:])
+	e.periods[0] = period{
+		throughput:  min(e.open.getOffered(), e.open.getServed()) / elapsed.Seconds(),
+		isCongested: max(e.open.shed, e.open.offered-e.open.served) > congestedShare*e.open.offered,
 	}
-	e.processor.observeTraffic(interval.counters, interval.senderCount, interval.elapsed)
-	e.updateBounds(interval)
-	if !interval.isCopying && !interval.followsChange {
-		e.processor.observeTime(interval.counters, interval.elapsed, interval.cpuTime)
+	e.open = counters{}
+	e.openedAt = now
+
+	congestedCount, lowest, highest := 0, math.Inf(1), 0.0
+	for _, past := range e.periods {
+		if past.isCongested {
+			congestedCount++
+		}
+		lowest = min(lowest, past.throughput)
+		highest = max(highest, past.throughput)
+	}
+	if now >= e.proven.expiresAt {
+		e.proven = bound{}
+	}
+	if now >= e.ceiling.expiresAt || !e.periods[0].isCongested && e.periods[0].throughput > e.ceiling.load {
+		e.ceiling = bound{}
+	}
+	switch {
+	case congestedCount == 0 && lowest >= e.proven.load:
+		e.proven = bound{load: lowest, expiresAt: now + boundLifetime}
+	case congestedCount == boundPeriodCount && !isImporting:
+		e.proven = bound{}
+		e.ceiling = bound{load: highest, expiresAt: now + boundLifetime}
 	}
 }
 
-func (e *capacityEstimator) restartRun() { e.run, e.runSeconds, e.runLength = counters{}, 0, 0 }
-
-func (e *capacityEstimator) updateBounds(interval observation) {
-	elapsed := interval.elapsed
-	keep := math.Exp(-elapsed.Seconds() / boundDecay.Seconds())
-	e.floor, e.steadyLoad = keep*e.floor, keep*e.steadyLoad
-	if e.ceiling /= keep; e.ceiling > 2*max(e.extrapolate(), e.floor) {
-		e.ceiling = 0
+// getCoreCapacity returns the work per second that the leader's share of the machine's cores serves.
+func (e *capacityEstimator) getCoreCapacity() float64 {
+	coreCount := float64(min(max(e.config.CoreCount, 1), maxParallelism))
+	if e.config.MachineCoreCount > 0 {
+		coreCount = min(coreCount, float64(e.config.MachineCoreCount)/e.hostLeaderCount)
 	}
-	// Congestion starts with shedding, and lasts while clients hold load back. Latency alone is no
-	// congestion: a slow link delays a group that has room.
-	isCongested := interval.shed > 0.01*interval.offered || e.isCongested && interval.served < 0.9*interval.offered
-	if isCongested != e.isCongested {
-		e.isCongested, e.periodLoad, e.refutedLoad = isCongested, 0, 0
-		e.restartRun()
-	}
-	if e.runSeconds > 2*minCongestion.Seconds() {
-		e.run, e.runSeconds = counters{offered: e.run.offered / 2, served: e.run.served / 2, latencySum: e.run.latencySum / 2}, e.runSeconds/2
-	}
-	e.run.add(interval.counters)
-	copy(e.recentThroughputs[1:], e.recentThroughputs[:])
-	e.recentThroughputs[0] = interval.served / elapsed.Seconds()
-	e.runSeconds += elapsed.Seconds()
-	e.runLength += elapsed
-	if isCongested {
-		e.lowerCeiling(interval)
-	} else if e.runLength >= minCongestion/2 {
-		e.raiseFloor(elapsed)
-	}
+	return coreCount * e.config.CoreCapacity
 }
 
-func (e *capacityEstimator) lowerCeiling(interval observation) {
-	throughput, offered := e.run.served/e.runSeconds, e.run.offered/e.runSeconds
-	requiredLength, isSurge := stallTolerance, offered > surgeFactor*max(e.provenLoad, e.refutedLoad)
-	if interval.isCopying {
-		requiredLength = lastingCongestion
-	} else if isSurge {
-		requiredLength = minCongestion
-	}
-	if e.runLength < requiredLength || throughput == 0 || throughput >= 0.97*offered {
-		return
-	}
-	// Refusals take time too, so the throughput under a surge does not refute what was served before it.
-	if e.runLength >= lastingCongestion && !isSurge && !interval.isMoving {
-		e.refutedLoad = max(e.refutedLoad, e.provenLoad)
-		e.provenLoad = min(e.provenLoad, throughput)
-	}
-	e.ceiling, e.congestedLoad = max(throughput, e.provenLoad, minCapacityShare*e.extrapolate()), offered
-	e.floor, e.isCeilingTemporary = e.provenLoad, interval.isMoving
-}
-
-func (e *capacityEstimator) raiseFloor(elapsed time.Duration) {
-	throughput := min(e.run.served, e.run.offered) / e.runSeconds // Without the drain of a backlog.
-	e.provenLoad *= math.Exp(-elapsed.Seconds() / provenDecay.Seconds())
-	e.provenLoad, e.periodLoad = max(e.provenLoad, throughput), min(e.periodLoad, throughput)
-	if e.periodLength += elapsed; e.periodLength >= steadyPeriod {
-		e.steadyLoad, e.periodLoad, e.periodLength = max(e.steadyLoad, e.periodLoad), throughput, 0
-	}
-	if e.runLength >= minCongestion && throughput >= 0.9*e.congestedLoad { // It was a stall, not overload.
-		e.ceiling = 0
-	}
-	sustained := min(throughput, slices.Min(e.recentThroughputs[:]))
-	if e.run.getMeanLatency() < promptLatency {
-		sustained /= promptUtilization
-	}
-	e.floor = max(e.floor, sustained)
-}
-
-// extrapolate returns the capacity of the leader's processor or of its link, whichever is lower.
-func (e *capacityEstimator) extrapolate() float64 {
+// applyLimits lowers capacity to the link's, to the ceiling and to the artificial limit.
+func (e *capacityEstimator) applyLimits(capacity, provenLoad float64) float64 {
 	if e.config.UsesNetworkLink {
-		return min(e.processor.extrapolate(), max(assumedLinkCapacity, linkHeadroom*e.steadyLoad))
+		capacity = min(capacity, max(linkCapacity/e.hostLeaderCount, linkHeadroom*provenLoad))
 	}
-	return e.processor.extrapolate()
-}
-
-func (e *capacityEstimator) estimate() float64 {
-	if e.config.GetExactCapacity != nil {
-		return e.config.GetExactCapacity()
-	}
-	capacity := e.extrapolate()
-	if e.ceiling > 0 {
-		capacity = min(capacity, e.ceiling)
-	}
-	capacity = max(capacity, e.floor)
-	if e.config.CapacityLimit > 0 {
-		capacity = min(capacity, e.config.CapacityLimit)
+	capacity = max(capacity, provenLoad/provenUtilization)
+	for _, limit := range [...]float64{e.ceiling.load, e.config.CapacityLimit} {
+		if limit > 0 {
+			capacity = min(capacity, limit)
+		}
 	}
 	return capacity
 }
 
-func (e *capacityEstimator) isObserved() bool {
-	capacity := e.estimate()
-	return e.config.GetExactCapacity != nil || capacity == e.config.CapacityLimit || capacity == e.ceiling
+// estimate returns the capacity for the current operations.
+func (e *capacityEstimator) estimate() float64 {
+	// Work that an idle group does by itself says nothing about the cost of a load.
+	served := max(e.served, minDetailUtilization*e.getCoreCapacity()*TickInterval.Seconds())
+	workPerCost := 1 + min(e.storageWork/served, 2*LookupWork/readCost)
+	capacity := ConvertWorkToLoad(e.getCoreCapacity(), e.frameCount/max(e.offered, 1), e.senderCount) / workPerCost
+	return e.applyLimits(capacity, e.proven.load)
+}
+
+// getNominal returns the capacity without the effects of the current operations, so that it is equal on
+// equal machines.
+func (e *capacityEstimator) getNominal() float64 { return e.applyLimits(e.getCoreCapacity(), 0) }
+
+// ConvertWorkToLoad returns the cost per second that amounts to work per second together with its
+// frames. The senders keep framesPerCost until each is at MaxSenderFrameRate.
+func ConvertWorkToLoad(work, framesPerCost, senderCount float64) float64 {
+	return max(work/(1+FrameWork*min(framesPerCost, 1/readCost)), work-FrameWork*MaxSenderFrameRate*senderCount)
+}
+
+// senderSet counts distinct clients approximately, by their hashes.
+type senderSet [128]uint64
+
+func (s *senderSet) add(id uint64) {
+	index := id * 0x9e3779b97f4a7c15 >> 51
+	s[index/64] |= 1 << (index % 64)
+}
+
+func (s *senderSet) count() (count int) {
+	for _, word := range s {
+		count += bits.OnesCount64(word)
+	}
+	return count
 }

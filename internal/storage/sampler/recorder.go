@@ -2,7 +2,6 @@ package sampler
 
 import (
 	"math"
-	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
@@ -14,6 +13,11 @@ const (
 	scanCost       = 1.5
 	scannedKeyCost = 0.1
 	costPerByte    = 0.25 / 152
+
+	// LookupWork and WriteBackWork are what a record adds when the store reads it from its tables, and when
+	// it writes it to them. They lower the capacity, because no request shows whether it will cause them.
+	LookupWork    = 4
+	WriteBackWork = 2
 )
 
 // EstimateCost returns the cost of an operation. size is the value size of a write, or the limit of a scan.
@@ -26,6 +30,12 @@ func EstimateCost(opcode wire.Opcode, keySize, size int) float64 {
 	default:
 		return writeCost + costPerByte*float64(keySize+size)
 	}
+}
+
+// MeasureReadCost returns the least cost of a read with the given result. A returned byte crosses one link and
+// no disk, so it costs half as much as a written one.
+func MeasureReadCost(returnedBytes, visitedCount int) float64 {
+	return max(costPerByte/2*float64(returnedBytes), scannedKeyCost*float64(visitedCount))
 }
 
 // EstimateOperationCost returns the cost of operation.
@@ -61,6 +71,7 @@ func (s *Sampler) StartFrame() Recorder {
 }
 
 // SetSender identifies the frame's client. Few clients batch a high load, whereas many cannot.
+// A recorder without a sender counts no frame.
 func (r *Recorder) SetSender(id uint64) { r.sender = id }
 
 // Record counts operation as offered load, unless it has FlagCounted, and returns its cost in
@@ -118,18 +129,17 @@ func (r *Recorder) Finish() {
 	s.mutex.Lock()
 	s.counters.offered += r.offered
 	s.counters.shed += r.shed
-	s.counters.frameCount++
-	s.senders.add(r.sender)
-	s.mutex.Unlock()
+	if r.sender != 0 {
+		s.counters.frameCount++
+		s.senders.add(r.sender)
+	}
+	s.unlockAndRequestTick()
 }
 
-// RecordServed counts a batch (a log entry's writes, or a frame's reads) that was answered. cost
-// is the sum of Record's results, and latency the time since its first operation arrived.
-func (s *Sampler) RecordServed(cost float64, latency time.Duration) {
+// RecordServed counts operations that were answered. cost is the sum of Record's results.
+func (s *Sampler) RecordServed(cost float64) {
 	s.mutex.Lock()
 	s.counters.served += cost
-	s.counters.latencySum += cost * latency.Seconds()
-	s.counters.batchCount++
 	s.mutex.Unlock()
 }
 
@@ -137,19 +147,18 @@ func (s *Sampler) RecordServed(cost float64, latency time.Duration) {
 // visitedCount is the number of records that a scan has passed, including deleted and expired ones.
 // The caller may omit reads that returned a few hundred bytes and passed no dead record.
 func (s *Sampler) RecordRead(operation *wire.Operation, returnedBytes, visitedCount int) {
-	// A returned byte crosses one link and no disk, so it costs half as much as a written one.
-	measured := max(costPerByte/2*float64(returnedBytes), scannedKeyCost*float64(visitedCount))
-	surcharge := measured - EstimateOperationCost(operation)
+	surcharge := MeasureReadCost(returnedBytes, visitedCount) - EstimateOperationCost(operation)
 	if surcharge <= 0 {
 		return
 	}
 	if stride := s.Stride(); surcharge >= stride*s.drawUniform() {
-		s.addSample(newSample(operation.Opcode, operation.Key, getSize(operation), max(surcharge, stride)))
+		taken := newSample(operation.Opcode, operation.Key, getSize(operation), max(surcharge, stride))
+		taken.isSurcharge = true
+		s.addSample(taken)
 	}
 	s.mutex.Lock()
-	s.counters.offered += surcharge
-	s.counters.served += surcharge
-	s.mutex.Unlock()
+	s.counters.surcharge += surcharge
+	s.unlockAndRequestTick()
 }
 
 // drawUniform returns a value in (0, 1) from a lock-free SplitMix64 sequence.

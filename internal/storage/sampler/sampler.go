@@ -7,11 +7,13 @@
 //  1. Call SetFence whenever a term or the nonce is learned, and SetRoutes when the served routes change.
 //  2. For each request frame call StartFrame, Record for each operation, then Finish. Call RecordServed
 //     for each answered batch. These are safe for concurrent use; the other methods need one executor.
-//  3. Call Tick every TickInterval. Send each returned window, in order, after a quorum round that
+//  3. Call Tick every TickInterval, and after each call of Config.RequestTick, though no sooner than
+//     SurgeWindow after the previous Tick. Send each returned window, in order, after a quorum round that
 //     started after Tick has confirmed the group term. A lost window delays the scheduler.
 package sampler
 
 import (
+	"cmp"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -22,39 +24,42 @@ import (
 )
 
 const (
-	// TickInterval is the period of Tick, and the length of a warm group's windows.
+	// SurgeWindow is the length of a window in a surge.
+	SurgeWindow = 10 * time.Millisecond
+	// TickInterval is the longest period of Tick, and the length of a warm group's windows.
 	TickInterval = 100 * time.Millisecond
 	// ColdWindow is the length of a cold group's windows.
 	ColdWindow = 500 * time.Millisecond
 
-	// A group is warm from warmUtilization on, and from minChangingUtilization on while its load
-	// changes. A long window would hide the gap between two bursts.
-	minChangingUtilization = 0.04
-	warmUtilization        = 0.5
-	highUtilization        = 0.7
-	// Samples per window. Precise cuts are needed only when the load is high or rising.
-	coldSampleCount, warmSampleCount, hotSampleCount = 64, 256, 2048
+	// A group is warm from warmUtilization on, and after a surge.
+	warmUtilization = 0.3
 
-	// copyTail is how long exports, imports and deletes are assumed to follow a change of routes.
-	copyTail = time.Second
-
-	maxSampleCount = 2 * hotSampleCount
-	maxSampleBytes = 1 << 20
-	minStride      = 0.05
+	// samplesPerTick is the number of samples that a warm group takes in TickInterval at its capacity. A
+	// cold group takes coldSampleShare as many.
+	samplesPerTick  = 2048
+	coldSampleShare = 1.0 / 8
+	maxSampleBytes  = 1 << 20
 )
 
 // Config configures a Sampler.
 type Config struct {
 	Group keyspace.GroupID
 	Seed  uint64
-	// CoreCount is the number of cores that the process may use.
-	CoreCount int
+	// CoreCount is the number of cores that the process may use, and MachineCoreCount the number that the
+	// machine has, or 0 if that is unknown.
+	CoreCount, MachineCoreCount int
+	// CoreCapacity is the work per second that one core serves. The default is DefaultCoreCapacity.
+	CoreCapacity float64
 	// UsesNetworkLink is false if the node is reachable on the loopback interface only.
 	UsesNetworkLink bool
 	// CapacityLimit is the node's artificial limit in cost units per second, or 0.
 	CapacityLimit float64
-	// GetExactCapacity, unless it is nil, replaces the measurement. It is for a simulated group.
-	GetExactCapacity func() float64
+	// RequestTick, unless it is nil, is called at most once between two ticks, from any goroutine, when
+	// enough load has arrived for a surge.
+	RequestTick func()
+	// CountStorageWork, unless it is nil, returns the store's cumulative lookups outside its cache, and the
+	// records that it has written back for lack of cache.
+	CountStorageWork func() (lookupCount, writtenCount uint64)
 	// MeasureRoute returns the approximate stored size of span. Tick calls it a few times per window.
 	MeasureRoute func(span keyspace.Span) (bytes uint64)
 	// FindMiddleKey returns a key that divides the bytes of span about evenly, or nil. Tick calls it
@@ -71,33 +76,40 @@ type Fence struct {
 }
 
 type sample struct {
-	key       string
-	weight    float64
-	scanLimit uint32 // 0 unless the operation is a scan.
+	key         string
+	weight      float64
+	scanLimit   uint32 // 0 unless the operation is a scan.
+	isSurcharge bool
 }
 
 // counters are the totals of an interval, in cost units.
 type counters struct {
-	offered, served, shed  float64
-	latencySum             float64 // Seconds, weighted by cost.
-	frameCount, batchCount float64
+	// offered, served and shed hold the operations' estimated costs. surcharge is what the served reads have
+	// cost beyond that.
+	offered, served, shed, surcharge float64
+	frameCount, storageWork          float64
 }
 
 func (c *counters) add(other counters) {
 	c.offered += other.offered
 	c.served += other.served
 	c.shed += other.shed
-	c.latencySum += other.latencySum
+	c.surcharge += other.surcharge
 	c.frameCount += other.frameCount
-	c.batchCount += other.batchCount
+	c.storageWork += other.storageWork
 }
 
-func (c *counters) getMeanLatency() time.Duration {
+// getSurchargeScale returns the factor that extends the surcharge from the served reads to all offered ones.
+func (c *counters) getSurchargeScale() float64 {
 	if c.served == 0 {
-		return 0
+		return 1
 	}
-	return time.Duration(c.latencySum / c.served * float64(time.Second))
+	return c.offered / c.served
 }
+
+func (c *counters) getOffered() float64 { return c.offered + c.surcharge*c.getSurchargeScale() }
+
+func (c *counters) getServed() float64 { return c.served + c.surcharge }
 
 // Sampler measures one group's load on its leader.
 type Sampler struct {
@@ -105,9 +117,11 @@ type Sampler struct {
 	strideBits  atomic.Uint64 // The mean cost between samples, as float64 bits.
 	randomState atomic.Uint64
 
-	mutex       sync.Mutex
-	counters    counters  // Since the last Tick.
-	senders     senderSet // Since the last Tick.
+	mutex    sync.Mutex
+	counters counters // Since the last Tick.
+	// requestCost is the cost in counters that causes Config.RequestTick. It is infinite after that.
+	requestCost float64
+	senders     senderSet // Since the open window began.
 	samples     []sample  // Of the open window, in arrival order.
 	sampleBytes int
 
@@ -115,38 +129,41 @@ type Sampler struct {
 	sequence uint64
 	routes   keyspace.Table
 	// changedRoutes are the routes that were not served at their generation when the window opened.
-	changedRoutes     map[keyspace.RouteID]bool
-	window            counters // From the window's start to the last Tick.
-	openedAt          time.Duration
-	lastTick, lastCPU time.Duration
-	hasTicked         bool
-	// Until copyEndsAt and changeEndsAt, processor time may also go to handoffs, so it says nothing about the load's cost.
-	hasMovingRoute           bool
-	copyEndsAt, changeEndsAt time.Duration
-	averageLoad              float64
-	capacity                 capacityEstimator
-	sizeCursor               []byte
+	changedRoutes      map[keyspace.RouteID]bool
+	isImporting        bool
+	window             counters // From the window's start to the last Tick.
+	openedAt, lastTick time.Duration
+	// hasReported is false until a window of the current terms has closed.
+	hasReported bool
+	storageWork float64 // Cumulative, as of the last Tick.
+	surge       surgeDetector
+	capacity    capacityEstimator
+	sizeCursor  []byte
 	// nextSizePassAt is 0 while the scheduler may lack the size of a route.
 	nextSizePassAt time.Duration
 }
 
 // New returns a sampler that produces no windows until SetFence gives it both terms.
 func New(config Config) *Sampler {
-	s := &Sampler{config: config, changedRoutes: map[keyspace.RouteID]bool{}, capacity: newCapacityEstimator(config)}
+	config.CoreCapacity = cmp.Or(config.CoreCapacity, DefaultCoreCapacity)
+	s := &Sampler{
+		config: config, changedRoutes: map[keyspace.RouteID]bool{},
+		capacity: capacityEstimator{config: config, hostLeaderCount: 1},
+	}
 	s.randomState.Store(config.Seed)
-	s.strideBits.Store(math.Float64bits(1))
+	s.setStride(1)
 	return s
 }
 
 // SetFence sets the terms and the nonce. A changed term discards the open window. now is monotonic.
 func (s *Sampler) SetFence(fence Fence, now time.Duration) {
 	if fence.SchedulerTerm != s.fence.SchedulerTerm || fence.GroupTerm != s.fence.GroupTerm {
-		s.mutex.Lock()
-		s.counters = counters{}
-		s.mutex.Unlock()
-		s.hasTicked, s.lastTick, s.nextSizePassAt = false, now, 0
+		s.takeCounters()
 		s.takeSamples()
 		s.openWindow(now)
+		s.hasReported = false
+		s.lastTick = now
+		s.nextSizePassAt = 0
 	}
 	s.fence = fence
 }
@@ -154,65 +171,89 @@ func (s *Sampler) SetFence(fence Fence, now time.Duration) {
 // SetRoutes sets the routes that the group serves: including a moving route until Release on its
 // source, and from Acquire on its target.
 func (s *Sampler) SetRoutes(routes keyspace.Table) {
-	s.hasMovingRoute = false
+	s.isImporting = false
 	for route := range routes.All() {
-		s.hasMovingRoute = s.hasMovingRoute || route.IsMoving()
+		s.isImporting = s.isImporting || route.IsMoving()
 		previous, found := s.routes.Find(route.Start)
 		if !found || previous.ID != route.ID || previous.Generation != route.Generation {
-			s.changedRoutes[route.ID], s.nextSizePassAt = true, 0
+			s.changedRoutes[route.ID] = true
+			s.nextSizePassAt = 0
 		}
 	}
 	s.routes = routes
 }
 
+// SetHostLeaderCount sets the number of group leaders on this machine, which share its cores and its link.
+func (s *Sampler) SetHostLeaderCount(count int) { s.capacity.hostLeaderCount = float64(max(count, 1)) }
+
+// RequestCost returns the cost that, recorded since the last Tick, causes Config.RequestTick.
+func (s *Sampler) RequestCost() float64 { return s.surge.getRequestCost(s.Capacity()) }
+
 // Capacity returns the current estimate in cost units per second.
 func (s *Sampler) Capacity() float64 { return s.capacity.estimate() }
 
-// Tick returns the window that it closes, or nil. now is monotonic, and cpuTime is the process's
-// cumulative processor time.
-func (s *Sampler) Tick(now, cpuTime time.Duration) *pb.LoadWindow {
+// Tick returns the window that it closes, or nil. now is monotonic.
+func (s *Sampler) Tick(now time.Duration) *pb.LoadWindow {
 	elapsed := now - s.lastTick
-	if elapsed < TickInterval/4 {
-		return nil
+	s.lastTick = now
+	interval, senderCount := s.takeCounters()
+	s.window.add(interval)
+	s.capacity.observeTraffic(interval, senderCount, math.Exp(-elapsed.Seconds()/ColdWindow.Seconds()))
+	s.capacity.updateBounds(now, s.isImporting)
+	capacity := s.Capacity()
+	// The load that a new route brings has had its decision, and short windows would delay its backlog.
+	s.surge.observe(now, elapsed, interval.offered+interval.surcharge, capacity, len(s.changedRoutes) > 0 && s.hasReported)
+
+	length, sampleShare := ColdWindow, coldSampleShare
+	switch {
+	case s.surge.isActive:
+		length, sampleShare = SurgeWindow, 1
+	// A new scheduler needs to know the idle groups at once: they are its targets.
+	case !s.hasReported || len(s.changedRoutes) > 0,
+		s.surge.average >= warmUtilization*capacity || now < s.surge.warmUntil:
+		length, sampleShare = TickInterval, 1
 	}
 	s.mutex.Lock()
-	interval, senderCount := s.counters, s.senders.count()
-	s.counters, s.senders = counters{}, senderSet{}
+	s.requestCost = s.surge.getRequestCost(capacity)
 	s.mutex.Unlock()
-	isFirstOfTerm := !s.hasTicked // A new scheduler needs to know the idle groups at once: they are its targets.
-	if s.hasTicked && s.fence.GroupTerm != 0 {
-		if s.hasMovingRoute {
-			s.copyEndsAt = now + copyTail
-		}
-		if len(s.changedRoutes) > 0 {
-			s.changeEndsAt = now + copyTail
-		}
-		s.capacity.observe(observation{
-			counters: interval, senderCount: senderCount, elapsed: elapsed, cpuTime: cpuTime - s.lastCPU,
-			isMoving: s.hasMovingRoute, isCopying: now < s.copyEndsAt, followsChange: now < s.changeEndsAt,
-		})
-	}
-	s.hasTicked, s.lastTick, s.lastCPU = true, now, cpuTime
-	s.window.add(interval)
-
-	load, capacity := interval.offered/elapsed.Seconds(), s.Capacity()
-	noise := 4 * math.Sqrt(s.averageLoad/elapsed.Seconds()) // Four standard deviations of Poisson arrivals.
-	isChanging := math.Abs(load-s.averageLoad) > max(0.15*s.averageLoad, noise) && max(load, s.averageLoad) > minChangingUtilization*capacity
-	isRising := isChanging && load > s.averageLoad
-	isWarm := isChanging || max(load, s.averageLoad) >= warmUtilization*capacity
-	s.averageLoad += (load - s.averageLoad) * min(1, elapsed.Seconds()/2)
-	if !isWarm && !isFirstOfTerm && now-s.openedAt < ColdWindow-TickInterval/2 {
+	// Ticks jitter, so a window that is nearly complete closes too.
+	if now-s.openedAt < length-min(length, TickInterval)/4 {
 		return nil
 	}
-	stride := load * ColdWindow.Seconds() / coldSampleCount
-	switch {
-	case isRising || load >= highUtilization*capacity:
-		stride = load * TickInterval.Seconds() / hotSampleCount
-	case isWarm:
-		stride = load * TickInterval.Seconds() / warmSampleCount
+	s.setStride(sampleShare)
+	return s.closeWindow(now, length)
+}
+
+func (s *Sampler) setStride(sampleShare float64) {
+	s.strideBits.Store(math.Float64bits(s.Capacity() * TickInterval.Seconds() / samplesPerTick / sampleShare))
+}
+
+// takeCounters returns the counters since the previous call, and the open window's number of senders.
+func (s *Sampler) takeCounters() (interval counters, senderCount int) {
+	s.mutex.Lock()
+	interval = s.counters
+	senderCount = s.senders.count()
+	s.counters = counters{}
+	s.mutex.Unlock()
+	if s.config.CountStorageWork != nil {
+		lookupCount, writtenCount := s.config.CountStorageWork()
+		total := LookupWork*float64(lookupCount) + WriteBackWork*float64(writtenCount)
+		interval.storageWork = max(total-s.storageWork, 0)
+		s.storageWork = total
 	}
-	s.strideBits.Store(math.Float64bits(max(stride, minStride)))
-	return s.closeWindow(now, isWarm)
+	return interval, senderCount
+}
+
+// unlockAndRequestTick releases the mutex, and calls Config.RequestTick if that is due.
+func (s *Sampler) unlockAndRequestTick() {
+	isDue := s.counters.offered+s.counters.surcharge > s.requestCost
+	if isDue {
+		s.requestCost = math.Inf(1)
+	}
+	s.mutex.Unlock()
+	if isDue && s.config.RequestTick != nil {
+		s.config.RequestTick()
+	}
 }
 
 // addSample stores taken and returns the current stride. A full buffer is thinned to about half,
@@ -223,7 +264,7 @@ func (s *Sampler) addSample(taken sample) (stride float64) {
 	stride = s.Stride()
 	s.samples = append(s.samples, taken)
 	s.sampleBytes += len(taken.key)
-	for len(s.samples) >= maxSampleCount || s.sampleBytes >= maxSampleBytes {
+	for len(s.samples) >= 2*samplesPerTick || s.sampleBytes >= maxSampleBytes {
 		stride = 2 * max(stride, sumWeights(s.samples)/float64(len(s.samples)))
 		kept := s.samples[:0]
 		s.sampleBytes = 0
@@ -241,7 +282,8 @@ func (s *Sampler) addSample(taken sample) (stride float64) {
 }
 
 func (s *Sampler) openWindow(now time.Duration) {
-	s.window, s.openedAt = counters{}, now
+	s.window = counters{}
+	s.openedAt = now
 	clear(s.changedRoutes)
 }
 
@@ -249,7 +291,9 @@ func (s *Sampler) takeSamples() []sample {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	samples := s.samples
-	s.samples, s.sampleBytes = make([]sample, 0, len(samples)+len(samples)/4), 0
+	s.samples = make([]sample, 0, len(samples)+len(samples)/4)
+	s.sampleBytes = 0
+	s.senders = senderSet{}
 	return samples
 }
 

@@ -36,12 +36,16 @@ func newRoutes(count int) []keyspace.Route {
 
 type leader struct {
 	*sampler.Sampler
-	now    time.Duration
-	random *rand.Rand
+	now             time.Duration
+	random          *rand.Rand
+	isTickRequested bool
+	tickCount       int
 }
 
 func newLeader(config sampler.Config, routeCount int) *leader {
-	l := &leader{Sampler: sampler.New(config), random: rand.New(rand.NewPCG(1, 2))}
+	l := &leader{random: rand.New(rand.NewPCG(1, 2))}
+	config.RequestTick = func() { l.isTickRequested = true }
+	l.Sampler = sampler.New(config)
 	l.SetRoutes(keyspace.NewTable(newRoutes(routeCount)...))
 	l.SetFence(sampler.Fence{SchedulerTerm: 3, GroupTerm: 5, Nonce: 1}, 0)
 	return l
@@ -57,7 +61,7 @@ func (l *leader) put(count int, flags wire.Flags) {
 
 func (l *leader) tick() *pb.LoadWindow {
 	l.now += sampler.TickInterval
-	return l.Tick(l.now, 0)
+	return l.Tick(l.now)
 }
 
 func TestOfferedLoadCountsHeldBackOperationsAndRetriesOnce(t *testing.T) {
@@ -117,6 +121,75 @@ func TestColdWindowIsLongAndEndsWhenLoadArrives(t *testing.T) {
 	require.Nil(t, l.tick())
 	l.put(2000, 0)
 	require.EqualValues(t, 2*sampler.TickInterval, l.tick().DurationNanos)
+}
+
+// listWindows offers load(now) puts per second for duration, and ticks as a reporter does.
+func (l *leader) listWindows(duration time.Duration, load func(now time.Duration) float64) (windows []*pb.LoadWindow) {
+	lastTick := l.now
+	for end := l.now + duration; l.now < end; {
+		if count := int(load(l.now) / 1000); count > 0 {
+			l.put(count, 0)
+		}
+		l.now += time.Millisecond
+		if l.now%sampler.TickInterval != 0 && (!l.isTickRequested || l.now < lastTick+sampler.SurgeWindow) {
+			continue
+		}
+		lastTick = l.now
+		l.isTickRequested = false
+		l.tickCount++
+		if window := l.Tick(l.now); window != nil {
+			windows = append(windows, window)
+		}
+	}
+	return windows
+}
+
+func TestWindowsAreShortOnlyDuringASurge(t *testing.T) {
+	l := newLeader(sampler.Config{CapacityLimit: 20_000}, 1)
+	l.listWindows(time.Second, func(time.Duration) float64 { return 0 })
+	require.Equal(t, 10, l.tickCount, "an idle leader is not woken")
+
+	windows := l.listWindows(3*time.Second, func(time.Duration) float64 { return 40_000 })
+	for _, window := range windows[1:4] {
+		require.EqualValues(t, sampler.SurgeWindow, window.DurationNanos)
+		require.InEpsilon(t, 40_000, window.OfferedLoad, 0.01)
+		require.Empty(t, window.Sizes)
+	}
+	require.Less(t, len(windows), 30+30)
+}
+
+func TestSteadyLoadInBurstsIsNoSurge(t *testing.T) {
+	l := newLeader(sampler.Config{CapacityLimit: 20_000}, 1)
+	load := func(now time.Duration) float64 { // Half of the capacity, from a gateway that lingers for 12 ms.
+		if now%(12*time.Millisecond) == 0 {
+			return 120_000
+		}
+		return 0
+	}
+	l.listWindows(time.Second, load)
+	require.Less(t, len(l.listWindows(3*time.Second, load)), 40)
+}
+
+func TestLoadOfANewRouteIsNoSurge(t *testing.T) {
+	l := newLeader(sampler.Config{CapacityLimit: 20_000}, 1)
+	l.listWindows(time.Second, func(time.Duration) float64 { return 0 })
+	l.SetRoutes(keyspace.NewTable(newRoutes(2)...))
+	require.Less(t, len(l.listWindows(time.Second, func(time.Duration) float64 { return 10_000 })), 15)
+}
+
+func TestUnservedReadsArePricedLikeTheServedOnes(t *testing.T) {
+	l := newLeader(sampler.Config{CapacityLimit: 10_000}, 1)
+	get, recorder := &wire.Operation{Opcode: wire.OpGet, Key: formatKey(0)}, l.StartFrame()
+	for index := range 300 {
+		if cost := recorder.Record(get); index%3 == 0 {
+			l.RecordRead(get, 32<<10, 1)
+			l.RecordServed(cost)
+		}
+	}
+	recorder.Finish()
+	window := l.tick()
+	require.InEpsilon(t, 27_000, window.ServedLoad, 0.01)
+	require.InEpsilon(t, 3*27_000, window.OfferedLoad, 0.01)
 }
 
 func TestQuantilesStayUnbiasedWhenTheBufferIsThinned(t *testing.T) {
@@ -193,7 +266,7 @@ func BenchmarkLeaderSecond(b *testing.B) {
 				recorder.Record(&operation)
 			}
 			recorder.Finish()
-			l.RecordServed(100, time.Millisecond)
+			l.RecordServed(100)
 			if frame%500 == 499 {
 				l.tick()
 			}

@@ -16,15 +16,16 @@ const (
 	// minDetailUtilization is the share of the capacity from which a route has detail. A cold group
 	// lists no route below it.
 	minDetailUtilization = 0.02
-	maxDetailCount       = 16
-	// quantileCount is the number of quantiles of a route that has all of the group's load.
+	// quantileCount is the number of quantiles of a route that has all of a warm group's load. A report has
+	// details for at most minQuantileCount routes, so it has at most three times as many.
 	quantileCount    = 128
-	minQuantileCount = 16
+	minQuantileCount = quantileCount / 8
 	maxQuantileBytes = 16 << 10
+	// sketchCapacity bounds a sketch's error. A key is reported if it has three times that share of its route.
 	sketchCapacity   = 32
-	// minFrequentShare is the share of its route's load from which a key is reported.
-	minFrequentShare = 0.1
+	minFrequentShare = 3.0 / sketchCapacity
 
+	// sizesPerWindow is the number of routes whose size is measured per ColdWindow.
 	sizesPerWindow = 24
 	// maxMiddleError is the share of a route's bytes that may lie between its middle key and the reported prefix.
 	maxMiddleError = 0.05
@@ -39,41 +40,55 @@ type routeSamples struct {
 	weight  float64
 }
 
-func (s *Sampler) closeWindow(now time.Duration, isWarm bool) *pb.LoadWindow {
+// closeWindow returns the open window, which was meant to have length, or nil if a term is unknown.
+func (s *Sampler) closeWindow(now, length time.Duration) *pb.LoadWindow {
 	defer s.openWindow(now)
 	samples := s.takeSamples()
 	if s.fence.SchedulerTerm == 0 || s.fence.GroupTerm == 0 {
 		return nil
 	}
 	s.sequence++
+	s.hasReported = true
 	seconds := (now - s.openedAt).Seconds()
 	window := &pb.LoadWindow{
 		Group: uint32(s.config.Group), SchedulerTerm: s.fence.SchedulerTerm, GroupTerm: s.fence.GroupTerm,
 		Sequence: s.sequence, Nonce: s.fence.Nonce, DurationNanos: int64(now - s.openedAt),
-		OfferedLoad: s.window.offered / seconds, ServedLoad: s.window.served / seconds, ShedLoad: s.window.shed / seconds,
-		Capacity: s.Capacity(), CapacityObserved: s.capacity.isObserved(),
+		OfferedLoad: s.window.getOffered() / seconds, ServedLoad: s.window.getServed() / seconds,
+		ShedLoad: s.window.shed / seconds, Capacity: s.Capacity(), NominalCapacity: s.capacity.getNominal(),
 	}
+	for index := range samples {
+		if samples[index].isSurcharge {
+			samples[index].weight *= s.window.getSurchargeScale()
+		}
+	}
+	samples = slices.DeleteFunc(samples, func(taken sample) bool { return taken.weight == 0 })
 	if len(samples) == 0 {
 		window.UnlistedLoad = window.OfferedLoad
 	}
 	totalWeight := sumWeights(samples)
 	for rank, part := range s.groupByRoute(samples) {
-		load := window.OfferedLoad * part.weight / totalWeight
+		share := part.weight / totalWeight
+		load := share * window.OfferedLoad
 		isMaterial := load >= minDetailUtilization*window.Capacity
-		if !isWarm && !isMaterial {
+		if length == ColdWindow && !isMaterial {
 			window.UnlistedLoad += load
 			continue
 		}
-		listed := &pb.RouteLoad{RouteId: uint64(part.route.ID), Generation: uint64(part.route.Generation), Load: float32(load)}
-		if isMaterial && rank < maxDetailCount {
+		listed := &pb.RouteLoad{
+			RouteId: uint64(part.route.ID), Generation: uint64(part.route.Generation), Load: float32(load),
+		}
+		if isMaterial && rank < minQuantileCount {
 			listed.Detail = describeRoute(part, load)
-			if isWarm {
-				s.addQuantiles(listed.Detail, part, max(minQuantileCount, int(quantileCount*part.weight/totalWeight)))
+			if length == ColdWindow { // Its quantiles only show where the load was before a rise.
+				share = 0
 			}
+			s.addQuantiles(listed.Detail, part, max(minQuantileCount, int(quantileCount*share)))
 		}
 		window.Routes = append(window.Routes, listed)
 	}
-	s.addSizes(window, now)
+	if length != SurgeWindow {
+		s.addSizes(window, now)
+	}
 	return window
 }
 

@@ -46,17 +46,17 @@ func TestOverloadIsRelievedDuringAHundredCatalogTransfers(t *testing.T) {
 	c.verify()
 }
 
-func TestGroupWithAStalledDiskIsNoTarget(t *testing.T) {
+func TestGroupWithAStalledDiskIsNoTargetWhileOthersHaveRoom(t *testing.T) {
 	t.Parallel()
 	const healthyGroup = 3
-	c := startCluster(t, clusterOptions{seed: 1, groupCount: 3, capacityLimit: 200})
+	c := startCluster(t, clusterOptions{seed: 1, groupCount: 8, capacityLimit: 200})
 	c.operator.finishChange(newSplit(newCut(formatKey(1000), targetGroup)))
 	stalled := c.getFollowers(targetGroup)[0].process
 	stalled.SetStalled("log", true)
 	c.newClient().startWorkers(1, 100*time.Millisecond, clientTimeout, func() wire.Operation { return newIncrement(formatKey(1000)) })
 	c.runFor(2 * time.Second)
 	c.startOverload()
-	c.startOverload() // One more group is not enough.
+	c.startOverload() // The sizing asks for every group, and the healthy ones are just enough.
 	c.runFor(3 * time.Second)
 	require.Positive(t, c.findView().CountGroupRoutes(healthyGroup))
 	require.Equal(t, 1, c.findView().CountGroupRoutes(targetGroup), "the group with the stalled replica received a route")

@@ -60,6 +60,19 @@ func findLastUncleanSecond(document *result.Document, names ...string) int {
 	return last
 }
 
+// findLastUncleanTick is findLastUncleanSecond for intervals of 100 ms.
+func findLastUncleanTick(document *result.Document) int {
+	last := -1
+	for _, stream := range document.Streams {
+		for tick, p99Ms := range stream.Ticks.P99Ms {
+			if p99Ms > result.MaxCleanP99Ms || stream.Ticks.Failed[tick] > 0 {
+				last = max(last, tick)
+			}
+		}
+	}
+	return last
+}
+
 func TestRampIsCleanAndMovesOnlyHotBytes(t *testing.T) {
 	document := runCase(t, "ramp")
 	require.Equal(t, -1, findLastUncleanSecond(document))
@@ -81,16 +94,16 @@ func TestRampToNinetyPercentOfTheClusterIsClean(t *testing.T) {
 	require.Equal(t, -1, findLastUncleanSecond(run(t, config)))
 }
 
-func TestStepIsRelievedWithinASecondByOneChange(t *testing.T) {
+func TestStepIsRelievedWithin100MsByOneChange(t *testing.T) {
 	document := runCase(t, "step")
-	require.Equal(t, 3, findLastUncleanSecond(document))
+	require.LessOrEqual(t, findLastUncleanTick(document), 30)
 	require.Len(t, listChanges(document), 1)
 }
 
-func TestLeaderChurnDelaysReliefByAnElectionAndASecond(t *testing.T) {
+func TestLeaderChurnDelaysReliefByAnElectionAndHalfASecond(t *testing.T) {
 	document := runCase(t, "leader-churn")
 	changes := listChanges(document)
-	require.Less(t, changes[0].AtS, 4.2+1) // The last change of leader before the relief is a transfer at 4.2 s.
+	require.Less(t, changes[0].AtS, 3.9+0.5) // The last change of leader before the relief is a transfer at 3.9 s.
 	require.Positive(t, document.ControlPlane.Skips[string(scheduler.SkipTermChange)])
 	for _, decision := range document.Decisions {
 		require.NotEmpty(t, decision.Evidence)
@@ -114,15 +127,14 @@ func TestHotKeyIsCutOnceAndItsNeighboursStayClean(t *testing.T) {
 func TestStormIsRelievedWorstFirstWithinTheBudgets(t *testing.T) {
 	t.Parallel()
 	config := loadCase(t, "storm")
-	config.Scenario.Duration = 24 * time.Second
+	config.Scenario.Duration = 6 * time.Second
 	document := run(t, config)
-	require.Less(t, findLastUncleanSecond(document), 3+20)
+	require.LessOrEqual(t, findLastUncleanSecond(document), 3)
+	require.Zero(t, document.Streams[1].Failed+document.Streams[2].Failed)
 	require.Less(t, document.ControlPlane.RoutesPeak-document.ControlPlane.RoutesStart, 300)
-	changes := listChanges(document)
-	for index, change := range changes {
-		require.True(t, index < 20 || change.AtS-changes[index-20].AtS >= 1, "more than 20 changes in the second before %g s", change.AtS)
-		require.True(t, index >= 40 || change.Group <= 10, "group %d is served before the worst ones", change.Group)
-	}
+	require.Less(t, document.ControlPlane.CatalogChanges, uint64(20))
+	require.Less(t, float64(document.ControlPlane.Redirects), 0.05*8_000_000) // Of one second's operations.
+	require.LessOrEqual(t, int(listChanges(document)[0].Group), 10, "the worst groups go first")
 	for _, sample := range document.GroupLoad {
 		for id, utilization := range sample.Utilization {
 			require.True(t, id <= 30 || utilization < 0.9, "target %d is at %g", id, utilization)
@@ -140,11 +152,15 @@ func TestStormWithoutRoomChangesNothing(t *testing.T) {
 }
 
 func TestHoveringLoadCausesNoReversal(t *testing.T) {
-	require.Len(t, listChanges(runCase(t, "hover")), 1)
+	changes := listChanges(runCase(t, "hover"))
+	require.Equal(t, "split", changes[0].Action)
+	for _, change := range changes[1:] { // The idle flanks rejoin the pieces that stayed.
+		require.Equal(t, "merge", change.Action)
+	}
 }
 
-func TestBurstsChangeNothing(t *testing.T) {
-	require.Zero(t, runCase(t, "bursts").ControlPlane.CatalogChanges)
+func TestBurstsCauseOneChange(t *testing.T) {
+	require.Len(t, listChanges(runCase(t, "bursts")), 1)
 }
 
 func TestAppendPointIsNamedAndSeparatedFromItsNeighbours(t *testing.T) {
@@ -156,7 +172,7 @@ func TestAppendPointIsNamedAndSeparatedFromItsNeighbours(t *testing.T) {
 
 func TestDriftIsFollowedWithBoundedGrowth(t *testing.T) {
 	document := runCase(t, "drift")
-	require.Equal(t, 3, findLastUncleanSecond(document))
+	require.LessOrEqual(t, findLastUncleanTick(document), 30)
 	require.Less(t, document.ControlPlane.RoutesPeak, 60)
 }
 

@@ -30,6 +30,7 @@ type controlPlane struct {
 	catalog *catalog.State
 	// scheduler is nil while the catalog has no leader, which lasts until electedAt.
 	scheduler *scheduler.Scheduler
+	commits   planning.CommitLimiter
 	term      uint64
 	electedAt time.Duration
 	// proposal commits in the next step, unless the leader changes first.
@@ -54,31 +55,42 @@ func (s *simulation) getView() scheduler.View {
 	}}
 }
 
-// runRound delivers windows to the scheduler, answers the leaders, and lets the scheduler plan.
-func (s *simulation) runRound(windows []*pb.LoadWindow) {
+// runRound delivers windows to the scheduler, answers the leaders, and lets the scheduler plan if
+// the round is periodic or a window asks for it.
+func (s *simulation) runRound(windows []*pb.LoadWindow, isPeriodic bool) {
+	isRequested := isPeriodic
 	control, clock, view := &s.control, s.getClock(), s.getView()
 	if s.now < control.electedAt {
 		return
 	}
 	if control.scheduler == nil {
 		control.term++
+		control.commits = planning.NewCommitLimiter()
 		control.scheduler = scheduler.New(s.Settings, control.term, clock)
 	}
 	for index, member := range s.groups {
 		if windows[index] != nil {
-			control.scheduler.Observe(windows[index], view, clock)
+			isRequested = control.scheduler.Observe(windows[index], view, clock) || isRequested
 		}
 		if member.isAvailable() && (windows[index] != nil || member.fence.SchedulerTerm != control.term) {
 			member.fence.SchedulerTerm, member.fence.Nonce = control.term, control.scheduler.Nonce(clock)
 			member.sampler.SetFence(member.fence, s.now)
 		}
 	}
-	if len(control.finishes) > 0 {
+	if !isRequested {
+		return
+	}
+	if isPeriodic && len(control.finishes) > 0 {
+		control.commits.Count(s.now)
 		s.apply(newFinishCommand(control.finishes, control.term))
 		control.finishes = nil
 	}
 	s.cancelStalledHandoffs()
+	if !control.commits.IsAvailable(s.now) {
+		return
+	}
 	if plan := control.scheduler.Plan(view, clock); len(plan.Changes)+len(plan.Skips) > 0 {
+		control.commits.Count(s.now)
 		control.proposal = &plan
 	}
 }

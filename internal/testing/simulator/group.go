@@ -69,7 +69,9 @@ type group struct {
 	// The group has no leader before electedAt, and a replica is down before healthyAt.
 	electedAt, healthyAt time.Duration
 	unsampled            []unsampledLoad
-	keyBuffer            []byte
+	// untickedCost is the load since the sampler's last tick, and requestCost the load at which it wants the next.
+	untickedCost, requestCost float64
+	keyBuffer                 []byte
 	queueState
 	offeredWork             float64 // The cost of operations and frames since the document's last sample.
 	recentCost, recentCount float64 // Decaying sums over the operations.
@@ -86,7 +88,7 @@ func (g *group) electLeader(at time.Duration) {
 	g.electedAt, g.unsampled = at, nil
 	g.fence = sampler.Fence{GroupTerm: g.fence.GroupTerm + 1}
 	g.sampler = sampler.New(sampler.Config{
-		Group: g.id, Seed: g.random.Uint64(), GetExactCapacity: g.getCapacity,
+		Group: g.id, Seed: g.random.Uint64(), CoreCapacity: g.EstimateFactor * g.GroupCapacity,
 		MeasureRoute:  func(span keyspace.Span) uint64 { return uint64(g.measureBytes(span)) },
 		FindMiddleKey: g.findMiddleKey,
 	})
@@ -94,9 +96,10 @@ func (g *group) electLeader(at time.Duration) {
 	g.sampler.SetFence(g.fence, g.now)
 }
 
-// getCapacity returns the load that the group can serve, with the frames that its operations need.
-func (g *group) getCapacity() float64 {
-	return sampler.ConvertWorkToLoad(g.GroupCapacity, g.recentCount/max(g.recentCost, 1), float64(g.ClientCount))
+// getFrameFactor returns the share of the group's capacity that the frames of its operations leave.
+func (g *group) getFrameFactor() float64 {
+	framesPerCost := g.recentCount / max(g.recentCost, 1)
+	return sampler.ConvertWorkToLoad(g.GroupCapacity, framesPerCost, float64(g.ClientCount)) / g.GroupCapacity
 }
 
 func (g *group) isAvailable() bool { return g.now >= g.electedAt }
@@ -162,6 +165,7 @@ func (g *group) offer(received *flow, count int64) {
 	if !g.isAvailable() {
 		return
 	}
+	g.untickedCost += float64(count) * received.cost
 	for index := range g.unsampled {
 		if g.unsampled[index].flow == received {
 			g.unsampled[index].count += count
@@ -217,15 +221,32 @@ func (s *simulation) forEachGroup(visit func(member *group)) {
 
 func (s *simulation) feedSamplers() { s.forEachGroup((*group).feedSampler) }
 
-// closeWindows ticks every leader's sampler, and returns each group's window or nil.
-func (s *simulation) closeWindows() []*pb.LoadWindow {
+// closeWindows ticks the sampler of every leader, or only those that would request it, and returns each group's
+// window or nil.
+func (s *simulation) closeWindows(isPeriodic bool) []*pb.LoadWindow {
 	windows := make([]*pb.LoadWindow, len(s.groups))
+	isDue := func(member *group) bool {
+		return member.isAvailable() && (isPeriodic || member.untickedCost > member.requestCost)
+	}
+	if !slices.ContainsFunc(s.groups, isDue) {
+		return windows
+	}
 	s.forEachGroup(func(member *group) {
-		member.recentCost, member.recentCount = member.recentCost/2, member.recentCount/2
-		if member.isAvailable() {
-			member.feedSampler()
-			windows[member.id-1] = member.sampler.Tick(s.now, 0)
+		if isPeriodic {
+			member.recentCost /= 2
+			member.recentCount /= 2
 		}
+		if !isDue(member) {
+			return
+		}
+		member.feedSampler()
+		window := member.sampler.Tick(s.now)
+		member.untickedCost = 0
+		member.requestCost = member.sampler.RequestCost()
+		if window != nil && s.ClientCount > 0 { // The sampler sees no frames here.
+			window.Capacity = min(window.Capacity, member.getFrameFactor()*s.EstimateFactor*s.GroupCapacity)
+		}
+		windows[member.id-1] = window
 	})
 	return windows
 }

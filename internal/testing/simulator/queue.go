@@ -58,7 +58,7 @@ func (g *group) serveStep() {
 		arrivedCost, arrivedCount = arrivedCost+float64(load.count)*load.flow.cost, arrivedCount+float64(load.count)
 	}
 	// A frame costs the same whether it is served or refused, so many clients lower an overloaded group's goodput.
-	frameWork := sampler.FrameCost * min(arrivedCount, float64(g.ClientCount)*sampler.MaxSenderFrameRate*step.Seconds())
+	frameWork := sampler.FrameWork * min(arrivedCount, float64(g.ClientCount)*sampler.MaxSenderFrameRate*step.Seconds())
 	g.offeredWork += arrivedCost + frameWork
 	if g.isAvailable() {
 		g.budget = min(g.budget, 0) + max(g.getStepCapacity()-frameWork, minServingShare*g.getStepCapacity())
@@ -68,7 +68,7 @@ func (g *group) serveStep() {
 		for _, load := range g.arrivals {
 			load.flow.recordEnd(g.now, latency, load.count)
 		}
-		g.sampler.RecordServed(arrivedCost, latency)
+		g.sampler.RecordServed(arrivedCost)
 	} else {
 		for _, load := range g.arrivals {
 			g.enqueue(load.flow, load.flow.segments, operationBatch{stream: load.flow.stream, scheduledAt: g.now, count: load.count})
@@ -162,7 +162,7 @@ func (g *group) drainQueues() {
 			allowance, g.budget, served = allowance-cost, g.budget-cost, served+cost
 		}
 	}
-	g.sampler.RecordServed(served, latency)
+	g.sampler.RecordServed(served)
 	g.queues = slices.DeleteFunc(g.queues, func(queue *routeQueue) bool { return len(queue.batches) == 0 })
 }
 

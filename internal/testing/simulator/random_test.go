@@ -92,7 +92,7 @@ func generateBursts(seed uint64) string {
   streams: [{name: sale, dataset: seats, operations: {put: 1}, distribution: {type: %s}, rate: [%s]}]}`, seed, distribution, &points)
 }
 
-func TestRandomBurstsChangeNothing(t *testing.T) {
+func TestRandomBurstsCauseFewChangesAndNoReversal(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -100,7 +100,8 @@ func TestRandomBurstsChangeNothing(t *testing.T) {
 			played, err := scenario.Parse("bursts.yaml", []byte(text), scenario.Scale{Rate: capacity})
 			require.NoError(t, err, text)
 			document := run(t, simulator.Config{Scenario: played, GroupCount: 3, GroupCapacity: capacity, Settings: scheduler.DefaultSettings()})
-			require.Empty(t, listChanges(document), text)
+			require.LessOrEqual(t, len(listChanges(document)), 4, text)
+			require.Equal(t, document.ControlPlane.RoutesPeak, document.ControlPlane.RoutesEnd, text)
 		})
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
-	"github.com/hollowbrook/hollowbrook/internal/control/planning"
+	"github.com/hollowbrook/hollowbrook/internal/control/catalog/catalogtest"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -34,7 +34,7 @@ func (c *coldBytes) measure(span keyspace.Span) float64 {
 // setUp creates the groups, the streams and the initial routes, a day before the run.
 func (s *simulation) setUp() error {
 	setUpTime := startTime.Add(-24 * time.Hour)
-	state, err := planning.NewSimulatedCatalog(s.GroupCount, setUpTime)
+	state, err := catalogtest.NewState(s.GroupCount, setUpTime)
 	if err != nil {
 		return err
 	}

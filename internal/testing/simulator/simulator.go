@@ -2,11 +2,11 @@
 // on virtual time. The data path is a queueing model, which charges for overload, request frames,
 // copying, elections and redirects. A run is a function of its configuration.
 //
-// The model knows each group's capacity, so it does not test the capacity estimate, and it stores
-// no values, so every write counts as state-changing.
+// The model stores no values, so every write counts as state-changing and no key is cold.
 package simulator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -31,7 +31,7 @@ const (
 
 const (
 	// step is the resolution of virtual time, and the delay of each stage of a change.
-	step         = 20 * time.Millisecond
+	step         = sampler.SurgeWindow
 	stepsPerTick = int(sampler.TickInterval / step)
 	// maxLoadSampleCount bounds the document's samples of utilization, all groups together.
 	maxLoadSampleCount = 20_000
@@ -51,6 +51,8 @@ type Config struct {
 	RouteCount int
 	// GroupCapacity is one group's C, in puts of 128 bytes per second.
 	GroupCapacity float64
+	// EstimateFactor is the ratio of the capacity that the groups assume at first to GroupCapacity. The default is 1.
+	EstimateFactor float64
 	// ClientCount is the number of client processes, whose request frames the groups pay for.
 	ClientCount int
 	// NoAutoSplit pauses the scheduler.
@@ -64,6 +66,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("the group count %d is outside [1, %d]", c.GroupCount, MaxGroupCount)
 	case c.RouteCount < 0 || c.RouteCount > MaxRouteCount:
 		return fmt.Errorf("the route count %d is outside [0, %d]", c.RouteCount, MaxRouteCount)
+	case !(c.EstimateFactor >= 0.01 && c.EstimateFactor <= 100):
+		return fmt.Errorf("the estimate factor %g is outside [0.01, 100]", c.EstimateFactor)
 	case c.ClientCount < 0:
 		return fmt.Errorf("the client count %d is negative", c.ClientCount)
 	case !(c.GroupCapacity >= 1 && c.GroupCapacity <= MaxGroupCapacity):
@@ -92,6 +96,7 @@ type simulation struct {
 
 // Run plays the scenario and returns its result.
 func Run(ctx context.Context, config Config) (*result.Document, error) {
+	config.EstimateFactor = cmp.Or(config.EstimateFactor, 1)
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
@@ -112,8 +117,9 @@ func Run(ctx context.Context, config Config) (*result.Document, error) {
 		s.offerLoad()
 		s.serveQueues()
 		s.now += step
-		if index%stepsPerTick == tickPhase && s.now <= config.Scenario.Duration {
-			s.runRound(s.closeWindows())
+		if s.now <= config.Scenario.Duration {
+			isPeriodic := index%stepsPerTick == tickPhase
+			s.runRound(s.closeWindows(isPeriodic), isPeriodic)
 		}
 		if s.now%time.Second == 0 {
 			if s.recordSecond(); ctx.Err() != nil {

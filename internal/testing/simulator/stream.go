@@ -67,6 +67,9 @@ func newStream(s *simulation, described *scenario.Stream) *stream {
 	} {
 		if next.weight > 0 {
 			next.cost = sampler.EstimateCost(next.opcode, p.data.keySize, int(next.size))
+			if next.opcode == wire.OpGet { // A large result counts as several gets.
+				next.weight *= max(1, sampler.MeasureReadCost(int(valueSize), 1)/next.cost)
+			}
 			p.requests, p.cost = append(p.requests, next), p.cost+next.weight*next.cost
 		}
 	}

@@ -807,9 +807,11 @@ type GroupDirective struct {
 	// The sender, to which the next report should go.
 	CatalogLeaderAddress string `protobuf:"bytes,14,opt,name=catalog_leader_address,json=catalogLeaderAddress,proto3" json:"catalog_leader_address,omitempty"`
 	// With every default resolved. The group commits what it needs of them to its own log.
-	Settings      *ClusterSettings `protobuf:"bytes,30,opt,name=settings,proto3" json:"settings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Settings *ClusterSettings `protobuf:"bytes,30,opt,name=settings,proto3" json:"settings,omitempty"`
+	// The number of storage leaders on the host of the group's leader, or 0 if it is unknown.
+	HostLeaderCount uint32 `protobuf:"varint,80,opt,name=host_leader_count,json=hostLeaderCount,proto3" json:"host_leader_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GroupDirective) Reset() {
@@ -945,6 +947,13 @@ func (x *GroupDirective) GetSettings() *ClusterSettings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *GroupDirective) GetHostLeaderCount() uint32 {
+	if x != nil {
+		return x.HostLeaderCount
+	}
+	return 0
 }
 
 type DirectGroupResponse struct {
@@ -1455,7 +1464,7 @@ const file_control_proto_rawDesc = "" +
 	"\asuspect\x18\x04 \x01(\bR\asuspect\x12\x1f\n" +
 	"\vlag_entries\x18\x05 \x01(\x04R\n" +
 	"lagEntries\x12\x18\n" +
-	"\astalled\x18\x06 \x01(\bR\astalled\"\x9b\x05\n" +
+	"\astalled\x18\x06 \x01(\bR\astalled\"\xc7\x05\n" +
 	"\x0eGroupDirective\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12%\n" +
 	"\x0escheduler_term\x18\x02 \x01(\x04R\rschedulerTerm\x12'\n" +
@@ -1473,7 +1482,8 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"group_term\x18\r \x01(\x04R\tgroupTerm\x124\n" +
 	"\x16catalog_leader_address\x18\x0e \x01(\tR\x14catalogLeaderAddress\x128\n" +
-	"\bsettings\x18\x1e \x01(\v2\x1c.hollowbrook.ClusterSettingsR\bsettings\"\x15\n" +
+	"\bsettings\x18\x1e \x01(\v2\x1c.hollowbrook.ClusterSettingsR\bsettings\x12*\n" +
+	"\x11host_leader_count\x18P \x01(\rR\x0fhostLeaderCount\"\x15\n" +
 	"\x13DirectGroupResponse\"\x18\n" +
 	"\x16DescribeProcessRequest\"\xb9\x03\n" +
 	"\x12ProcessDescription\x12+\n" +

@@ -36,18 +36,19 @@ type LoadWindow struct {
 	// Includes shed and held-back operations, and excludes retries.
 	OfferedLoad float64 `protobuf:"fixed64,7,opt,name=offered_load,json=offeredLoad,proto3" json:"offered_load,omitempty"`
 	ServedLoad  float64 `protobuf:"fixed64,8,opt,name=served_load,json=servedLoad,proto3" json:"served_load,omitempty"`
-	Capacity    float64 `protobuf:"fixed64,9,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	// Whether capacity is a throughput observed under congestion or a limit, not an extrapolation.
-	CapacityObserved bool `protobuf:"varint,10,opt,name=capacity_observed,json=capacityObserved,proto3" json:"capacity_observed,omitempty"`
+	// The load that the group can serve at a low latency, for its current operations.
+	Capacity float64 `protobuf:"fixed64,9,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	// The load of the routes that are too cold to list.
 	UnlistedLoad float64 `protobuf:"fixed64,12,opt,name=unlisted_load,json=unlistedLoad,proto3" json:"unlisted_load,omitempty"`
 	// Routes that the group served at one generation throughout the window.
 	Routes []*RouteLoad `protobuf:"bytes,13,rep,name=routes,proto3" json:"routes,omitempty"`
 	// The sizes of some routes. Successive windows cover all.
-	Sizes         []*RouteSize `protobuf:"bytes,14,rep,name=sizes,proto3" json:"sizes,omitempty"`
-	ShedLoad      float64      `protobuf:"fixed64,15,opt,name=shed_load,json=shedLoad,proto3" json:"shed_load,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sizes    []*RouteSize `protobuf:"bytes,14,rep,name=sizes,proto3" json:"sizes,omitempty"`
+	ShedLoad float64      `protobuf:"fixed64,15,opt,name=shed_load,json=shedLoad,proto3" json:"shed_load,omitempty"`
+	// The capacity whatever the operations are. It is equal on equal machines, and so compares their speeds.
+	NominalCapacity float64 `protobuf:"fixed64,16,opt,name=nominal_capacity,json=nominalCapacity,proto3" json:"nominal_capacity,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LoadWindow) Reset() {
@@ -143,13 +144,6 @@ func (x *LoadWindow) GetCapacity() float64 {
 	return 0
 }
 
-func (x *LoadWindow) GetCapacityObserved() bool {
-	if x != nil {
-		return x.CapacityObserved
-	}
-	return false
-}
-
 func (x *LoadWindow) GetUnlistedLoad() float64 {
 	if x != nil {
 		return x.UnlistedLoad
@@ -174,6 +168,13 @@ func (x *LoadWindow) GetSizes() []*RouteSize {
 func (x *LoadWindow) GetShedLoad() float64 {
 	if x != nil {
 		return x.ShedLoad
+	}
+	return 0
+}
+
+func (x *LoadWindow) GetNominalCapacity() float64 {
+	if x != nil {
+		return x.NominalCapacity
 	}
 	return 0
 }
@@ -480,7 +481,7 @@ var File_evidence_proto protoreflect.FileDescriptor
 
 const file_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x0eevidence.proto\x12\vhollowbrook\"\xf4\x03\n" +
+	"\x0eevidence.proto\x12\vhollowbrook\"\xf8\x03\n" +
 	"\n" +
 	"LoadWindow\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12%\n" +
@@ -493,13 +494,13 @@ const file_evidence_proto_rawDesc = "" +
 	"\foffered_load\x18\a \x01(\x01R\vofferedLoad\x12\x1f\n" +
 	"\vserved_load\x18\b \x01(\x01R\n" +
 	"servedLoad\x12\x1a\n" +
-	"\bcapacity\x18\t \x01(\x01R\bcapacity\x12+\n" +
-	"\x11capacity_observed\x18\n" +
-	" \x01(\bR\x10capacityObserved\x12#\n" +
+	"\bcapacity\x18\t \x01(\x01R\bcapacity\x12#\n" +
 	"\runlisted_load\x18\f \x01(\x01R\funlistedLoad\x12.\n" +
 	"\x06routes\x18\r \x03(\v2\x16.hollowbrook.RouteLoadR\x06routes\x12,\n" +
 	"\x05sizes\x18\x0e \x03(\v2\x16.hollowbrook.RouteSizeR\x05sizes\x12\x1b\n" +
-	"\tshed_load\x18\x0f \x01(\x01R\bshedLoadJ\x04\b\v\x10\f\"\x8c\x01\n" +
+	"\tshed_load\x18\x0f \x01(\x01R\bshedLoad\x12)\n" +
+	"\x10nominal_capacity\x18\x10 \x01(\x01R\x0fnominalCapacityJ\x04\b\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\x8c\x01\n" +
 	"\tRouteLoad\x12\x19\n" +
 	"\broute_id\x18\x01 \x01(\x04R\arouteId\x12\x1e\n" +
 	"\n" +

@@ -1,0 +1,166 @@
+package scheduler
+
+import (
+	"math"
+	"time"
+)
+
+// trendBinCount is the number of equal intervals whose mean loads a trend is fitted to.
+const trendBinCount = 8
+
+// history is consecutive windows of one group, oldest first.
+type history []loadWindow
+
+func (h history) getLatest() *loadWindow { return &h[len(h)-1] }
+
+func (h history) getDuration() (sum time.Duration) {
+	for index := range h {
+		sum += h[index].duration
+	}
+	return sum
+}
+
+// getRecent returns the fewest latest windows that cover length, or all.
+func (h history) getRecent(length time.Duration) history {
+	index := len(h)
+	for covered := time.Duration(0); index > 0 && covered < length; covered += h[index].duration {
+		index--
+	}
+	return h[index:]
+}
+
+// getSince returns the windows from sequence on, and at least the latest.
+func (h history) getSince(sequence uint64) history {
+	for len(h) > 1 && h[0].sequence < sequence {
+		h = h[1:]
+	}
+	return h
+}
+
+// averageBetween returns the mean of value over the observed part of the ages [newest, oldest), or 0.
+func (h history) averageBetween(newest, oldest time.Duration, value func(*loadWindow) float64) float64 {
+	var sum float64
+	var age, observed time.Duration
+	for index := len(h) - 1; index >= 0 && age < oldest; index-- {
+		if overlap := min(age+h[index].duration, oldest) - max(age, newest); overlap > 0 {
+			sum += value(&h[index]) * float64(overlap)
+			observed += overlap
+		}
+		age += h[index].duration
+	}
+	return sum / float64(max(observed, 1))
+}
+
+func (h history) average(value func(*loadWindow) float64) float64 {
+	return h.averageBetween(0, math.MaxInt64, value)
+}
+
+func (h history) averageRouteLoad(route *routeEvidence) float64 {
+	return h.average(func(window *loadWindow) float64 { return window.findPart(route).load })
+}
+
+// accumulate returns the content of a queue that is empty before h and that rate fills, in seconds.
+func (h history) accumulate(rate func(*loadWindow) float64) (seconds float64) {
+	for index := range h {
+		seconds = max(0, seconds+rate(&h[index])*h[index].duration.Seconds())
+	}
+	return seconds
+}
+
+// findEpisode returns the latest windows since the load's last step up. That is the suffix which a step
+// from nothing explains best: each earlier window joins it if it has half of the suffix's mean.
+func (h history) findEpisode() history {
+	first := len(h) - 1
+	var cost, seconds, bestScore float64
+	for index := len(h) - 1; index >= 0; index-- {
+		cost += h[index].load * h[index].duration.Seconds()
+		seconds += h[index].duration.Seconds()
+		if score := cost * cost / seconds; score > bestScore {
+			first, bestScore = index, score
+		}
+	}
+	return h[first:]
+}
+
+func getLoad(window *loadWindow) float64 { return window.load }
+
+func getUnservedLoad(window *loadWindow) float64 { return window.load - window.servedLoad }
+
+// forecast is all that the policy derives from a group's history. Loads are in cost units per second, and
+// leave out the routes that have been replaced since.
+type forecast struct {
+	// earlier is the older half of the history. episode is the rest, from its last step up on, and
+	// current is the end of episode.
+	earlier, episode, current history
+	// level, throughput and baseline are the offered and the served load of current, and the offered of earlier.
+	level, throughput, baseline float64
+	// slope is the rise of the load per second during the last trendLength. Both are 0 without a trend.
+	slope       float64
+	trendLength time.Duration
+	// excess is the recent work above the high watermark, and backlog the work that remains unserved, both
+	// in seconds of the capacity.
+	excess, backlog float64
+	// isRising is true if the load is above the baseline. The burst that follows a stall only makes up for
+	// the gap before it, so it is no rise.
+	isRising bool
+	// isSustained is true if the load has stayed above the high watermark for a quarter of TrendLength, and
+	// isStarved if its backlog has kept growing as long.
+	isSustained, isStarved bool
+}
+
+func (f *forecast) getRise() float64 { return max(0, f.level-f.baseline) }
+
+func (s *Settings) computeForecast(windows history) (f forecast) {
+	length, capacity := windows.getDuration(), windows.getLatest().capacity
+	recent := windows.getRecent(length / 2)
+	f.earlier = windows[:len(windows)-len(recent)]
+	f.episode = recent.findEpisode()
+	f.current = f.episode.getRecent(s.TrendLength / 4)
+	f.baseline = f.earlier.average(getLoad)
+	f.level = f.current.average(getLoad)
+	f.throughput = f.level - f.current.average(getUnservedLoad)
+
+	getExcess := func(window *loadWindow) float64 { return window.load/window.capacity - s.HighWatermark }
+	f.excess = windows.accumulate(getExcess)
+	f.backlog = recent.accumulate(getUnservedLoad) / capacity
+	surplus := (recent.average(getLoad) - f.baseline) * recent.getDuration().Seconds() / capacity
+	// A new leader first receives what the clients held back for it, so its short history shows no rise.
+	f.isRising = length >= s.TrendLength/2 && surplus >= s.MaxExcess.Seconds() &&
+		f.level >= (1+s.getTolerance())*f.baseline
+
+	f.isSustained = length >= s.TrendLength/4
+	f.isStarved = f.isSustained
+	binLength := s.TrendLength / 4 / 3 // A short burst can touch two bins, but not three.
+	for age := time.Duration(0); age < s.TrendLength/4; age += binLength {
+		f.isSustained = f.isSustained && windows.averageBetween(age, age+binLength, getExcess) > 0
+		f.isStarved = f.isStarved && windows.averageBetween(age, age+binLength, getUnservedLoad) > 0
+	}
+	// A steep ramp is an overload before it has lasted for TrendLength, so shorter fits serve for its sizing.
+	for fitted := s.TrendLength; f.isRising && fitted >= s.TrendLength/4; fitted /= 2 {
+		if slope := s.fitTrend(windows, fitted); slope > 0 && fitted <= length {
+			f.slope, f.trendLength = slope, fitted
+			break
+		}
+	}
+	return f
+}
+
+// fitTrend returns the least-squares slope of the load over length, or 0 unless the load is close to that line.
+func (s *Settings) fitTrend(windows history, length time.Duration) float64 {
+	var sum, squares, moment, spread float64
+	binLength := length / trendBinCount
+	for bin := range time.Duration(trendBinCount) {
+		load := windows.averageBetween(bin*binLength, (bin+1)*binLength, getLoad)
+		offset := (length/2 - bin*binLength - binLength/2).Seconds()
+		sum += load
+		squares += load * load
+		moment += load * offset
+		spread += offset * offset
+	}
+	slope := moment / spread
+	meanError := math.Sqrt(max(0, squares-sum*sum/trendBinCount-slope*moment) / trendBinCount)
+	if slope*length.Seconds() < s.MinTrendFit*meanError {
+		return 0
+	}
+	return slope
+}

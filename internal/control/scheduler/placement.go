@@ -1,0 +1,170 @@
+package scheduler
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+)
+
+// findExclusion returns why group may receive no route, or "".
+func (r *round) findExclusion(group *groupState) string {
+	switch {
+	case group.IsShortOfDisk:
+		return "short of disk"
+	case group.IsDraining:
+		return "draining"
+	case r.isCongested(group):
+		// Where groups share the bottleneck, moving load among them only adds to it.
+		return "congested"
+	}
+	return ""
+}
+
+func (r *round) isCongested(group *groupState) bool {
+	return r.now.Monotonic-group.congestedAt < r.TrendLength
+}
+
+// compareGroups orders groups from the best place for a piece to the worst. It is the only ranking of targets.
+// A pinned route is load that is about to come. Bytes count in full only for a piece that is not hot.
+func (r *round) compareGroups(a, b *groupState, isHot bool) int {
+	score := func(group *groupState) float64 {
+		sum := group.getUtilization() + r.TargetUtilization*float64(group.pinCount)
+		if group.IsDegraded {
+			sum++
+		}
+		if !isHot { // A new route counts for something before its size is known.
+			sum += float64(group.expectedBytes)/float64(r.MaxRouteBytes) + r.MinUtilization*float64(group.RouteCount)
+		}
+		return sum
+	}
+	return cmp.Or(cmp.Compare(score(a), score(b)), cmp.Compare(a.expectedBytes, b.expectedBytes))
+}
+
+// countPins sets each group's pinCount. That reads every route, so the counts are kept for a while.
+func (r *round) countPins() {
+	if r.pinned == nil || r.now.Monotonic-r.pinnedAt >= r.TrendLength {
+		r.pinned = append([]keyspace.Route{}, r.view.ListPinnedRoutes(r.now.Wall)...)
+		r.pinnedAt = r.now.Monotonic
+	}
+	r.setPinCounts(r.pinned)
+}
+
+func (r *round) setPinCounts(pinned []keyspace.Route) {
+	for _, state := range r.states {
+		state.pinCount = 0
+	}
+	for _, route := range pinned {
+		if state := r.stateByID[route.Group]; state != nil {
+			state.pinCount++
+		}
+	}
+}
+
+// Placement selects the groups for an operator's pieces, as relief does for its own. Each selection counts
+// for the later ones. It is valid until the next call of its scheduler.
+type Placement struct{ round *round }
+
+// NewPlacement returns a placement for pieces of span. They replace the pins there, so those do not count.
+// span may be nil.
+func (s *Scheduler) NewPlacement(span *keyspace.Span, view View, now Clock) Placement {
+	r := s.startRound(view, now)
+	r.setPinCounts(slices.DeleteFunc(view.ListPinnedRoutes(now.Wall), func(route keyspace.Route) bool {
+		return span != nil && span.Overlaps(route.Span)
+	}))
+	return Placement{round: r}
+}
+
+// listEligible returns the groups that may receive an operator's pieces. Those bring no load yet, so a
+// congested group may too.
+func (p Placement) listEligible() []*groupState {
+	return slices.DeleteFunc(slices.Clone(p.round.states), func(state *groupState) bool {
+		return state.IsShortOfDisk || state.IsDraining
+	})
+}
+
+// PlaceHot returns the count best groups for pieces that are about to be hot, or an error that says why there
+// are fewer.
+func (p Placement) PlaceHot(count int) ([]keyspace.GroupID, error) {
+	eligible := p.listEligible()
+	if count > len(eligible) {
+		return nil, p.newShortageError(count, len(eligible))
+	}
+	slices.SortStableFunc(eligible, func(a, b *groupState) int { return p.round.compareGroups(a, b, true) })
+	groups := make([]keyspace.GroupID, count)
+	for index := range groups {
+		groups[index] = eligible[index].id
+	}
+	return groups, nil
+}
+
+// PlaceData returns a group for each of count pieces that are about to be loaded with the given bytes each.
+func (p Placement) PlaceData(count int, bytes uint64) ([]keyspace.GroupID, error) {
+	eligible := p.listEligible()
+	if len(eligible) == 0 {
+		return nil, p.newShortageError(1, 0)
+	}
+	groups := make([]keyspace.GroupID, count)
+	for index := range groups {
+		best := slices.MinFunc(eligible, func(a, b *groupState) int { return p.round.compareGroups(a, b, false) })
+		// Small pieces count as half a route, so that they spread too.
+		best.expectedBytes += max(bytes, p.round.MaxRouteBytes/2)
+		groups[index] = best.id
+	}
+	return groups, nil
+}
+
+func (p Placement) newShortageError(required, eligible int) error {
+	return fmt.Errorf("%d groups are required, but %d of the %d can receive routes%s",
+		required, eligible, len(p.round.viewGroups), p.round.describeExclusions(keyspace.CatalogGroup))
+}
+
+// PlaceDrained returns the group for route, whose own is draining. It returns false while each group has
+// maxHandoffs unfinished handoffs, or would be brought above the high watermark.
+func (p Placement) PlaceDrained(route keyspace.Route, maxHandoffs int) (keyspace.GroupID, bool) {
+	r := p.round
+	var load float64
+	var bytes uint64
+	if source := r.stateByID[route.Group]; source != nil && source.routes[route.ID] != nil {
+		evidence := source.routes[route.ID]
+		load = source.forecast.current.averageRouteLoad(evidence)
+		bytes = evidence.bytes
+	}
+	var best *groupState
+	for _, state := range r.states {
+		isIdle := state.getUtilization() < r.MinUtilization
+		hasRoom := load == 0 || isIdle || state.load+load < r.HighWatermark*state.capacity
+		// A drain is not urgent, so its data never goes to fewer replicas.
+		if r.findExclusion(state) != "" || state.IsDegraded || !hasRoom || state.incomingCount >= maxHandoffs {
+			continue
+		}
+		if best == nil || r.compareGroups(state, best, load >= r.MinUtilization*state.capacity) < 0 {
+			best = state
+		}
+	}
+	if best == nil {
+		return 0, false
+	}
+	best.load += load
+	best.expectedBytes += bytes
+	best.incomingCount++
+	best.reserve(route.Span, load, r.now.Monotonic)
+	return best.id, true
+}
+
+// CheckDrain returns an error if the other groups could not carry the load of group id below the high watermark.
+func (p Placement) CheckDrain(id keyspace.GroupID) error {
+	var load, capacity float64
+	for _, state := range p.round.states {
+		load += state.load
+		if state.id != id && !state.IsShortOfDisk && !state.IsDraining {
+			capacity += state.capacity
+		}
+	}
+	if limit := p.round.HighWatermark; capacity > 0 && load > limit*capacity {
+		return fmt.Errorf("without group %d the others would be at %.0f%% of their capacity, and the limit is %.0f%%",
+			id, 100*load/capacity, 100*limit)
+	}
+	return nil
+}

@@ -1,0 +1,115 @@
+package scheduler
+
+import (
+	"cmp"
+	"slices"
+)
+
+// demand is the load that a relief is sized for, in cost units per second.
+type demand struct {
+	// capacity is the load that a group is expected to serve of these operations. With a backlog it is the
+	// throughput, if that is below the estimate.
+	capacity float64
+	// optimism is the factor by which the throughput has shown the estimates to be too low, or 1. A cold
+	// source is slow at first, so the limits on targets do not rely on a low throughput.
+	optimism float64
+	// extra is the load that is expected beyond the current one.
+	extra float64
+}
+
+// sizeDemand returns the demand of source, which needs relief.
+func (r *round) sizeDemand(source *groupState) demand {
+	f := &source.forecast
+	sized := demand{capacity: source.capacity, optimism: 1}
+	// A trend is trusted in proportion to how long it has lasted.
+	sized.extra = f.slope * r.SizingHorizon.Seconds() * f.trendLength.Seconds() / r.TrendLength.Seconds()
+	if f.backlog >= r.MaxExcess.Seconds()/2 {
+		// A stall within the evidence must not make the demand infinite.
+		sized.capacity = min(source.capacity, max(f.throughput, f.level/(2*r.BacklogMargin)))
+		sized.optimism = max(1, f.throughput/source.capacity)
+		// Many overloaded groups share the margin, because room and routes are scarce then.
+		sized.extra += f.level * (r.BacklogMargin - 1) / float64(r.overloadedCount)
+	}
+	return sized
+}
+
+// routeLoad is a route's part of its group's forecast.
+type routeLoad struct {
+	*routeEvidence
+	load, baseline float64
+	// extra is the route's part of demand.extra.
+	extra float64
+}
+
+func (r routeLoad) getRise() float64 { return max(0, r.load-r.baseline) }
+
+// listRouteLoads returns the routes that have load, heaviest first.
+func (g *groupEvidence) listRouteLoads() []routeLoad {
+	current, earlier := g.forecast.current, g.forecast.earlier
+	loads := make([]routeLoad, 0, len(current.getLatest().parts))
+	isListed := func(route *routeEvidence) bool {
+		return route.listIndex < len(loads) && loads[route.listIndex].routeEvidence == route
+	}
+	for _, window := range current {
+		for _, part := range window.parts {
+			if !isListed(part.route) {
+				part.route.listIndex = len(loads)
+				loads = append(loads, routeLoad{routeEvidence: part.route})
+			}
+			loads[part.route.listIndex].load += part.load * window.duration.Seconds()
+		}
+	}
+	earlierSeconds := earlier.getDuration().Seconds()
+	for _, window := range earlier {
+		for _, part := range window.parts {
+			if isListed(part.route) {
+				loads[part.route.listIndex].baseline += part.load * window.duration.Seconds() / earlierSeconds
+			}
+		}
+	}
+	for index := range loads {
+		loads[index].load /= current.getSince(loads[index].firstSequence).getDuration().Seconds()
+	}
+	slices.SortFunc(loads, func(a, b routeLoad) int {
+		return cmp.Or(cmp.Compare(b.load, a.load), cmp.Compare(a.ID, b.ID))
+	})
+	return loads
+}
+
+// selectCauses divides the routes that are worth a change into those whose load has risen and the others, and
+// gives each its part of the extra demand. Minor routes are worth one only if they are most of the load:
+// otherwise each move would copy a whole route for next to nothing.
+func (e *relief) selectCauses(routes []routeLoad) (rising, steady []routeLoad) {
+	f := &e.source.forecast
+	minorLoad, maxRise := 0.0, 0.0
+	for _, route := range routes {
+		if e.isMinor(route) {
+			minorLoad += route.load
+		}
+		maxRise = max(maxRise, route.getRise())
+	}
+	var totalRise float64
+	for _, route := range routes {
+		switch {
+		case e.isMinor(route) && minorLoad < f.level/2:
+		case f.isRising && route.getRise()*e.RiseContrast > maxRise:
+			rising = append(rising, route)
+			totalRise += route.getRise()
+		default:
+			steady = append(steady, route)
+		}
+	}
+	for index := range rising {
+		rising[index].extra = e.extra * rising[index].getRise() / totalRise
+	}
+	if !f.isRising {
+		for index := range steady {
+			steady[index].extra = e.extra * steady[index].load / f.level
+		}
+	}
+	return rising, steady
+}
+
+func (e *relief) isMinor(route routeLoad) bool {
+	return route.load < e.MinUtilization*max(e.source.capacity, e.source.forecast.level)
+}

@@ -1,0 +1,139 @@
+package scheduler_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
+)
+
+func TestWaitIsInProportionToTheHarm(t *testing.T) {
+	t.Parallel()
+	for load, expected := range map[float64]time.Duration{
+		2: 30 * time.Millisecond, 1: 130 * time.Millisecond, 0.85: 550 * time.Millisecond,
+	} {
+		c := newCluster(t, 6)
+		c.traffic = []traffic{newUniform(load, 0, 100_000)}
+		require.InEpsilon(t, expected, c.runUntilChange(time.Second), 0.35, "load %g", load)
+	}
+}
+
+func TestUnservedWorkTriggersWhateverTheEstimate(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 6)
+	for _, group := range c.groups {
+		group.limit = 0.15 * capacity
+	}
+	c.traffic = []traffic{newUniform(0.3, 0, 100_000)}
+	require.Less(t, c.runUntilChange(time.Second), 250*time.Millisecond)
+	require.Less(t, slices.Max(c.measureLoads()), 0.1)
+}
+
+func TestStallIsNoEvidence(t *testing.T) {
+	t.Parallel()
+	for name, stall := range map[string]func(c *cluster){
+		"of the disk": func(c *cluster) {
+			c.groups[0].limit = 0
+			c.run(500 * time.Millisecond)
+			c.groups[0].limit = capacity
+		},
+		"of the clients": func(c *cluster) { c.delayTraffic(500*time.Millisecond, func() {}) },
+		"in a failover": func(c *cluster) {
+			c.groups[0].isUnreported = true
+			c.delayTraffic(500*time.Millisecond, func() {
+				c.groups[0].isUnreported = false
+				c.groups[0].term++
+				c.sendFences()
+				c.run(100 * time.Millisecond)
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3)
+			c.traffic = []traffic{newUniform(0.5, 0, 100_000)}
+			c.run(3 * time.Second)
+			stall(c)
+			c.run(3 * time.Second)
+			require.Empty(t, c.changes)
+		})
+	}
+}
+
+// delayTraffic withholds the first traffic for delay, calls resume, and then sends all of it within 50 ms.
+func (c *cluster) delayTraffic(delay time.Duration, resume func()) {
+	const burstDuration = 50 * time.Millisecond
+	load := c.traffic[0].load
+	c.traffic[0].load = 0
+	c.run(delay)
+	resume()
+	c.traffic[0].load = load * (1 + float64(delay)/float64(burstDuration))
+	c.run(burstDuration)
+	c.traffic[0].load = load
+}
+
+func TestStepBelowTheWatermarkIsNoTrend(t *testing.T) {
+	t.Parallel()
+	for phase := range 15 {
+		c := newCluster(t, 3)
+		c.run(time.Duration(phase) * sampler.SurgeWindow)
+		c.traffic = []traffic{newUniform(0.7, 0, 100_000)}
+		c.run(3 * time.Second)
+		require.Empty(t, c.changes, "phase %d", phase)
+	}
+}
+
+func TestBurstsCauseAtMostOneChange(t *testing.T) {
+	t.Parallel()
+	for peak, expectedCount := range map[float64]int{0.9: 0, 3: 1} {
+		c := newCluster(t, 6)
+		for range 10 {
+			c.traffic = []traffic{newUniform(peak, 0, 100_000)}
+			c.run(200 * time.Millisecond)
+			c.traffic[0].load = 0.15
+			c.run(1730 * time.Millisecond)
+		}
+		require.Len(t, c.changes, expectedCount, "peak %g", peak)
+		require.True(t, expectedCount > 0 || slices.Contains(c.listSkipReasons(), scheduler.SkipIncompleteEvidence))
+	}
+}
+
+func TestNewTermRelievesABacklogWithoutARise(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 6)
+	c.setPaused(true)
+	c.groups[0].limit = 0.2 * capacity
+	c.traffic = []traffic{newUniform(0.4, 0, 100_000)}
+	c.run(500 * time.Millisecond)
+	c.setPaused(false)
+	c.electScheduler()
+	require.LessOrEqual(t, c.runUntilChange(time.Second), 400*time.Millisecond)
+}
+
+// Two of three groups find that they serve far less than the estimate, which the third still reports.
+func TestEvenOverloadChangesNothingWhateverTheEstimates(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.splitManually(&pb.RouteCut{Key: formatKey(keysPerGroup / 2)})
+	for index, group := range c.groups {
+		group.limit = []float64{0.25, 0.25, 0.3}[index] * capacity
+	}
+	c.run(10 * time.Second)
+	c.traffic = []traffic{newUniform(3*0.29, 0, 3*keysPerGroup)}
+	c.run(20 * time.Second)
+	require.Empty(t, c.changes)
+}
+
+func TestGroupThatBecomesSlowLosesItsLoad(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.traffic = []traffic{newUniform(3*0.3, 0, 3*keysPerGroup)}
+	c.run(5 * time.Second)
+	c.groups[0].limit = 0.1 * capacity
+	c.run(8 * time.Second)
+	require.Less(t, c.measureLoads()[0], 0.1)
+}
