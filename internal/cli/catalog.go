@@ -2,6 +2,7 @@ package cli
 
 import (
 	"net/http"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -10,6 +11,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/operator/dashboard"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
+
+const dashboardHistoryFile = "load-history"
 
 func newCatalogCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -30,7 +33,11 @@ func newCatalogCommand() *cobra.Command {
 		}
 		var page http.Handler
 		if flags.httpAddress != "" {
-			page = dashboard.Start(ctx, admin.New(admin.Config{Endpoints: prepared.endpointList, Network: prepared.credentials.NewNetwork(transport.RoleRead)}))
+			network := prepared.credentials.NewNetwork(transport.RoleRead)
+			page = dashboard.Start(ctx, dashboard.Config{
+				Source:      admin.New(admin.Config{Endpoints: prepared.endpointList, Network: network}),
+				HistoryFile: filepath.Join(config.Directory, dashboardHistoryFile), Logger: config.Logger,
+			})
 		}
 		return prepared.serveUntilDone(ctx, running, page)
 	}

@@ -70,7 +70,7 @@ func newDecisionsCommand() *cobra.Command {
 		Long: fmt.Sprintf("List splits, moves, merges, cancellations and skips, oldest first.\n\n"+
 			"The catalog keeps the last %d changes and %d skips. Repeats of a skip fold into its count. --json adds the evidence.",
 			catalog.RetainedChangeCount, catalog.RetainedSkipCount),
-		Example: "  hollowbrook decisions --since 10m\n  hollowbrook decisions --key event/42/seat/1",
+		Example: "  hollowbrook decisions --since 10m --action split,move\n  hollowbrook decisions --key event/42/seat/1",
 	}
 	keys := addKeyFlags(command)
 	key := command.Flags().String("key", "", "only the decisions about a route that contained this key")
@@ -87,7 +87,7 @@ func newDecisionsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		var filter admin.DecisionFilter
+		filter := admin.DecisionFilter{Until: until, Actions: *actions}
 		if filter.Since, err = parseInstant("since", *since, -1); err != nil {
 			return err
 		}
@@ -102,10 +102,6 @@ func newDecisionsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		document.Decisions = slices.DeleteFunc(document.Decisions, func(decision admin.Decision) bool {
-			isTooLate := !until.IsZero() && decision.FirstTime.After(until)
-			return isTooLate || len(*actions) > 0 && !slices.Contains(*actions, decision.Action)
-		})
 		return printResult(command, document, func(output io.Writer) { printDecisions(output, keys, document.Decisions) })
 	})
 }
@@ -126,6 +122,11 @@ func printDecisions(output io.Writer, keys *keyFlags, decisions []admin.Decision
 		}
 		printRow(output, formatTime(decision.Time), decision.Term, decision.CatalogVersion, decision.Action, decision.Reason,
 			decision.Count, decision.RouteID, keys.formatBounds(decision.Span), group, load, decision.Detail)
+		if len(decision.Pieces) > 1 {
+			for _, piece := range decision.Pieces {
+				printRow(output, "", "", "", "  piece", "", "", piece.ID, keys.formatBounds(piece.Span), piece.Group, "", "")
+			}
+		}
 	}
 }
 

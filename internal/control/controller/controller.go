@@ -143,11 +143,11 @@ func (c *Controller) registerMethods(server *rpc.Server) {
 	handleOnLeader(c, server, api.ReportGroup, (*leader).reportGroup)
 
 	handleDocument(c, server, api.GetStatus, (*leader).getStatus)
-	handleDocument(c, server, api.GetOverview, (*leader).getOverview)
 	handleDocument(c, server, api.ExplainKey, (*leader).explainKey)
 	handleDocument(c, server, api.ListHandoffs, (*leader).listHandoffs)
 	handleConfirmed(c, server, api.CheckSafeToStop, (*leader).checkSafeToStop)
 	handleQuery(c, server, api.AcceptClock, (*leader).acceptClock)
+	handleQuery(c, server, api.ListLoadSamples, (*leader).listLoadSamples)
 	handleQuery(c, server, api.ListRoutes, (*leader).listRoutes)
 	handleQuery(c, server, api.ListVersions, (*leader).listVersions)
 	handleQuery(c, server, api.ListDecisions, (*leader).listDecisions)

@@ -46,6 +46,7 @@ type leader struct {
 	handoffs handoffTracker
 	// hostLeaderCounts holds the number of storage leaders on each host.
 	hostLeaderCounts map[string]uint32
+	timeline         loadTimeline
 	// pendingProposals holds the keys of the proposeOnce calls that have no outcome yet.
 	pendingProposals map[proposalKey]bool
 	// listedRoutes caches the version that an operator is paging through.
@@ -160,6 +161,7 @@ func (l *leader) runRound() {
 	l.runScheduler()
 	l.reportCatalogGroup()
 	l.updateHandoffs()
+	l.advanceTimeline()
 	if l.now()-l.lastMaintenance >= maintenanceInterval {
 		l.lastMaintenance = l.now()
 		l.recordTime()

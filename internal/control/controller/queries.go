@@ -20,8 +20,6 @@ import (
 const (
 	// maxPageBytes bounds the time for which one page of a listing occupies the executor.
 	maxPageBytes           = 512 << 10
-	maxOverviewRouteCount  = 4096
-	maxExplainedRouteCount = 16
 	explainedDecisionCount = 10
 )
 
@@ -105,49 +103,6 @@ func (l *leader) listHandoffs(*pb.AdminQuery) admin.Handoffs {
 	return document
 }
 
-func (l *leader) getOverview(query *pb.AdminQuery) admin.Overview {
-	overview := admin.Overview{Status: l.getStatus(query), Handoffs: l.listHandoffs(query).Handoffs, Routes: []admin.RouteLoad{}}
-	limit := int(min(query.Limit, maxOverviewRouteCount))
-	loads := l.listRouteLoads()
-	listed := map[keyspace.RouteID]bool{}
-	add := func(route keyspace.Route, load float64) {
-		if listed[route.ID] || len(listed) == limit {
-			return
-		}
-		listed[route.ID] = true
-		described := admin.RouteLoad{Route: admin.NewRoute(route), Load: load, HotKeys: []admin.HotKey{}}
-		if len(listed) <= maxExplainedRouteCount {
-			described = describeRouteLoad(l.scheduler.Explain(route.Start, l.schedulerView, l.readClock()))
-			described.Load = cmp.Or(described.Load, load)
-		}
-		overview.Routes = append(overview.Routes, described)
-	}
-	for _, load := range loads {
-		if route, found := l.view.GetRoute(keyspace.RouteID(load.RouteId)); found {
-			add(route.Route, float64(load.Load))
-		}
-	}
-	for route := range l.view.Routes().All() {
-		if add(route, 0); len(listed) == limit {
-			break
-		}
-	}
-	slices.SortFunc(overview.Routes, func(a, b admin.RouteLoad) int { return cmp.Compare(a.StartHex, b.StartHex) })
-	return overview
-}
-
-// listRouteLoads returns the routes in each group's latest window, highest load first.
-func (l *leader) listRouteLoads() []*pb.RouteLoad {
-	var loads []*pb.RouteLoad
-	for _, record := range l.view.ListGroups() {
-		if id := keyspace.GroupID(record.Id); l.getRecentReport(id) != nil {
-			loads = append(loads, l.getGroup(id).window.GetRoutes()...)
-		}
-	}
-	slices.SortStableFunc(loads, func(a, b *pb.RouteLoad) int { return cmp.Compare(b.Load, a.Load) })
-	return loads
-}
-
 func describeRouteLoad(explanation scheduler.Explanation) admin.RouteLoad {
 	described := admin.RouteLoad{Route: admin.NewRoute(explanation.Route.Route), Load: explanation.Load, SizeBytes: explanation.Bytes, HotKeys: []admin.HotKey{}}
 	for _, hot := range explanation.HotKeys {
@@ -182,7 +137,7 @@ func (l *leader) explainKey(query *pb.AdminQuery) admin.Explanation {
 		}
 	}
 	for _, record := range records[max(len(records)-explainedDecisionCount, 0):] {
-		document.Decisions = append(document.Decisions, admin.NewDecision(record))
+		document.Decisions = append(document.Decisions, admin.NewDecision(l.view.AddPieces(record)))
 	}
 	return document
 }
@@ -226,6 +181,7 @@ func (l *leader) listDecisions(request *pb.ListDecisionsRequest) (*pb.ListDecisi
 		if response.More = size >= maxPageBytes; response.More {
 			break
 		}
+		record = l.view.AddPieces(record)
 		response.Decisions = append(response.Decisions, record)
 		size += proto.Size(record)
 	}

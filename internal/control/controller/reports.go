@@ -27,7 +27,6 @@ const (
 type groupState struct {
 	report     *pb.GroupReport // The latest one, or nil.
 	reportedAt time.Duration
-	window     *pb.LoadWindow // The latest one, or nil.
 	// ledSince is when the present leader's uninterrupted reports began.
 	ledSince time.Duration
 	// handoffProgressAt is when a handoff to this group last advanced.
@@ -81,11 +80,11 @@ func (l *leader) reportGroup(report *pb.GroupReport, reply func(*pb.GroupDirecti
 	if report.GroupTerm >= l.getGroup(id).report.GetGroupTerm() {
 		l.storeReport(record, report)
 	}
+	l.recordLoad(report)
 	for _, window := range report.Windows {
 		if window.GetGroup() != report.Group {
 			continue
 		}
-		l.getGroup(id).window = window
 		if l.scheduler.Observe(window, l.schedulerView, l.readClock()) {
 			l.requestSchedulerRound()
 		}

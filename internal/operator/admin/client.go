@@ -11,6 +11,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -75,9 +76,9 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	return queryDocument[Status](ctx, c, api.GetStatus, &pb.AdminQuery{})
 }
 
-// GetOverview returns the status, the handoffs and up to routeLimit routes with the highest load.
-func (c *Client) GetOverview(ctx context.Context, routeLimit int) (Overview, error) {
-	return queryDocument[Overview](ctx, c, api.GetOverview, &pb.AdminQuery{Limit: uint32(routeLimit)})
+// ListLoadSamples returns a page of the recent seconds that began after afterStartMs.
+func (c *Client) ListLoadSamples(ctx context.Context, afterStartMs int64) (*pb.ListLoadSamplesResponse, error) {
+	return callCatalog(ctx, c, api.ListLoadSamples, &pb.ListLoadSamplesRequest{AfterStartMs: afterStartMs})
 }
 
 // Explain returns what the scheduler knows about the route that contains key.
@@ -125,10 +126,21 @@ func (c *Client) ListVersions(ctx context.Context, afterVersion uint64) (deltas 
 // DecisionFilter selects decisions. The zero value selects all.
 type DecisionFilter struct {
 	// Key, if not nil, selects the decisions whose span contains it.
-	Key   []byte
-	Since time.Time
+	Key []byte
+	// Since and Until, unless they are zero, select the decisions with an occurrence between them.
+	Since, Until time.Time
+	// Actions, if not empty, selects the decisions with one of them.
+	Actions []string
 	// AfterSequence selects what was logged, or folded again, after the decision with this Sequence.
 	AfterSequence uint64
+}
+
+// Matches reports whether f selects decision.
+func (f DecisionFilter) Matches(decision Decision) bool {
+	isInPeriod := !decision.Time.Before(f.Since.Truncate(time.Millisecond)) &&
+		(f.Until.IsZero() || !decision.FirstTime.After(f.Until))
+	hasAction := len(f.Actions) == 0 || slices.Contains(f.Actions, decision.Action)
+	return isInPeriod && hasAction && decision.Sequence > f.AfterSequence && (f.Key == nil || decision.Contains(f.Key))
 }
 
 // ListDecisions returns the retained decisions in Sequence order.
@@ -141,7 +153,10 @@ func (c *Client) ListDecisions(ctx context.Context, filter DecisionFilter) (Deci
 			return Decisions{}, err
 		}
 		for _, record := range page.Decisions {
-			document.Decisions = append(document.Decisions, NewDecision(record))
+			decision := NewDecision(record)
+			if filter.Matches(decision) {
+				document.Decisions = append(document.Decisions, decision)
+			}
 			request.AfterSequence = record.Sequence
 		}
 		if !page.More {

@@ -25,6 +25,19 @@ func NewSpan(span keyspace.Span) Span {
 	}
 }
 
+// Decode reverses [NewSpan].
+func (s Span) Decode() keyspace.Span {
+	start, _ := hex.DecodeString(s.StartHex) // NewSpan has encoded both.
+	end, _ := hex.DecodeString(s.EndHex)
+	return keyspace.Span{Start: start, End: end}
+}
+
+// Contains reports whether key is in s. Hexadecimal text sorts as its bytes do.
+func (s Span) Contains(key []byte) bool {
+	keyHex := hex.EncodeToString(key)
+	return s.StartHex <= keyHex && (s.EndHex == "" || keyHex < s.EndHex)
+}
+
 // Key is the JSON form of a key.
 type Key struct {
 	KeyHex string `json:"key_hex"`
@@ -87,6 +100,7 @@ type Decision struct {
 	Span
 	PieceCount   uint32     `json:"piece_count,omitempty"`
 	TargetGroups []uint32   `json:"target_groups,omitempty"`
+	Pieces       []Route    `json:"pieces,omitempty"`
 	HotKey       *Key       `json:"hot_key,omitempty"`
 	Detail       string     `json:"detail,omitempty"`
 	Evidence     []Evidence `json:"evidence"`
@@ -115,6 +129,9 @@ func NewDecision(record *pb.DecisionRecord) Decision {
 	}
 	if span := record.Span.Decode(); span.IsSingleKey() {
 		decision.HotKey = new(NewKey(span.Start))
+	}
+	for _, piece := range record.Pieces {
+		decision.Pieces = append(decision.Pieces, NewRoute(piece.Decode()))
 	}
 	for index, window := range record.Evidence {
 		decision.Evidence[index] = Evidence{
@@ -254,15 +271,6 @@ type RouteLoad struct {
 type HotKey struct {
 	Key
 	Share float64 `json:"share"`
-}
-
-// Overview is the load of the cluster, for a dashboard.
-type Overview struct {
-	Status Status `json:"status"`
-	// Routes holds the routes with the highest load, in key order. Only the 16 hottest have their size
-	// and hot keys.
-	Routes   []RouteLoad `json:"routes"`
-	Handoffs []Handoff   `json:"handoffs"`
 }
 
 // Explanation is the document of the explain command.

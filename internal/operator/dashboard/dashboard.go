@@ -1,7 +1,8 @@
 // Package dashboard serves the read-only web page that shows a cluster's load and decisions.
 //
-// It polls the catalog once a second, whether or not a page is open, so that a page opened during
-// a sale shows how the sale began. The cost of a page does not grow with the number of routes.
+// It polls the catalog's leader every second, whether or not a page is open, and keeps a day of load in
+// a file. Every figure is a peak, so that a short overload shows at any zoom, and what was not measured
+// is marked as such. The cost of a page does not grow with the number of routes.
 package dashboard
 
 import (
@@ -9,23 +10,21 @@ import (
 	"embed"
 	"encoding/json"
 	"io/fs"
+	"log/slog"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/operator/webassets"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 const (
 	pollInterval = time.Second
 	pollTimeout  = 3 * time.Second
-	// historySeconds is the width of the heat map.
-	historySeconds = 180
-	// maxRoutes is how many routes a sample holds: those with the highest load.
-	maxRoutes    = 200
-	maxDecisions = 200
+	// maxRetention is shortened by the cluster's history retention, because samples hold users' keys.
+	maxRetention = 24 * time.Hour
 )
 
 //go:embed static
@@ -33,44 +32,69 @@ var staticFiles embed.FS
 
 // Source is the part of [admin.Client] that the dashboard reads.
 type Source interface {
-	GetOverview(ctx context.Context, routeLimit int) (admin.Overview, error)
+	GetStatus(ctx context.Context) (admin.Status, error)
+	ListHandoffs(ctx context.Context) (admin.Handoffs, error)
+	ListLoadSamples(ctx context.Context, afterStartMs int64) (*pb.ListLoadSamplesResponse, error)
 	ListDecisions(ctx context.Context, filter admin.DecisionFilter) (admin.Decisions, error)
+	Explain(ctx context.Context, key []byte) (admin.Explanation, error)
 }
 
-// state is the document that the page polls.
-type state struct {
-	admin.Overview
-	// Error is why the latest poll failed. The other fields are then from an earlier one.
-	Error     string           `json:"error"`
-	Heat      heatMap          `json:"heat"`
-	Decisions []admin.Decision `json:"decisions"`
+// Config describes a dashboard. All fields are required.
+type Config struct {
+	Source Source
+	// HistoryFile keeps the load across restarts. Its directory must exist.
+	HistoryFile string
+	Logger      *slog.Logger
 }
 
 type dashboard struct {
 	source Source
+	// readClock returns the local time.
+	readClock func() time.Time
+	// file belongs to the goroutine that polls.
+	file *historyFile
 
 	mutex     sync.Mutex
-	overview  admin.Overview
-	samples   []sample         // Oldest first.
-	decisions []admin.Decision // In Sequence order.
-	failure   string
+	history   history
+	decisions decisionLog
+	latest    snapshot
+	// failure is the error of the latest poll, or nil.
+	failure error
 }
 
-// Start polls source until ctx ends, and returns the handler of the page.
-func Start(ctx context.Context, source Source) http.Handler {
-	board := &dashboard{source: source}
+// snapshot is the cluster at the latest poll that succeeded.
+type snapshot struct {
+	// polledAt is in local time, and zero before that poll. clusterTime is the same instant.
+	polledAt, clusterTime time.Time
+	status                admin.Status
+	handoffs              []admin.Handoff
+	utilizations          map[uint32]float32
+}
+
+// Start polls the source until ctx ends, and returns the handler of the page.
+func Start(ctx context.Context, config Config) http.Handler {
+	d := newDashboard(config, time.Now)
 	go func() {
-		// Polls fall in the middle of a second, so that jitter leaves no column of the heat map empty.
-		for {
-			board.poll(ctx, time.Now())
+		ticker := time.NewTicker(pollInterval)
+		defer ticker.Stop()
+		for ctx.Err() == nil {
+			d.poll(ctx)
 			select {
-			case <-time.After(time.Until(time.Now().Round(pollInterval).Add(pollInterval / 2))):
+			case <-ticker.C:
 			case <-ctx.Done():
-				return
 			}
 		}
 	}()
-	return board.newHandler()
+	return d.newHandler()
+}
+
+func newDashboard(config Config, readClock func() time.Time) *dashboard {
+	d := &dashboard{source: config.Source, readClock: readClock}
+	d.file = &historyFile{path: config.HistoryFile, logger: config.Logger}
+	for _, sample := range d.file.load() {
+		d.history.add(sample)
+	}
+	return d
 }
 
 func (d *dashboard) newHandler() http.Handler {
@@ -78,46 +102,91 @@ func (d *dashboard) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", http.FileServerFS(static))
 	mux.Handle("/vendor/", http.StripPrefix("/vendor", http.FileServerFS(webassets.Files)))
-	mux.HandleFunc("/api/state", func(writer http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc("/api/state", func(writer http.ResponseWriter, request *http.Request) {
+		parsed, err := parseQuery(request.URL.Query())
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusBadRequest)
+			return
+		}
 		writer.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(writer).Encode(d.getState()) // Fails only if the browser has gone.
+		_ = json.NewEncoder(writer).Encode(d.getState(request.Context(), parsed)) // Fails only if the browser has gone.
 	})
 	return mux
 }
 
-func (d *dashboard) getState() state {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return state{Overview: d.overview, Error: d.failure, Heat: newHeatMap(d.samples, d.decisions), Decisions: slices.Clone(d.decisions)}
+// getClusterTime extrapolates from the latest poll. The caller holds the mutex.
+func (d *dashboard) getClusterTime() time.Time {
+	if d.latest.polledAt.IsZero() {
+		return d.readClock()
+	}
+	return d.latest.clusterTime.Add(d.readClock().Sub(d.latest.polledAt))
 }
 
-func (d *dashboard) poll(ctx context.Context, now time.Time) {
+func (d *dashboard) poll(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	var filter admin.DecisionFilter
-	if len(d.decisions) > 0 {
-		filter.AfterSequence = d.decisions[len(d.decisions)-1].Sequence
-	}
-	var decisions admin.Decisions
-	overview, err := d.source.GetOverview(ctx, maxRoutes)
+	latest, err := d.pollLoad(ctx)
 	if err == nil {
-		decisions, err = d.source.ListDecisions(ctx, filter)
+		latest.status, err = d.source.GetStatus(ctx)
+	}
+	if err == nil {
+		var document admin.Handoffs
+		document, err = d.source.ListHandoffs(ctx)
+		latest.handoffs = document.Handoffs
+	}
+	if err == nil {
+		err = d.pollDecisions(ctx, latest.clusterTime.Add(-maxRetention))
 	}
 	d.mutex.Lock()
+	d.failure = err
+	if err == nil {
+		d.latest = latest
+	}
+	d.mutex.Unlock()
+	if err == nil {
+		retention := time.Duration(latest.status.HistoryRetentionSeconds * float64(time.Second))
+		d.expireHistory(latest.clusterTime, min(retention, maxRetention))
+	}
+}
+
+func (d *dashboard) pollLoad(ctx context.Context) (snapshot, error) {
+	for {
+		page, err := d.source.ListLoadSamples(ctx, d.history.getEndMs()-1)
+		if err != nil {
+			return snapshot{}, err
+		}
+		polledAt := d.readClock()
+		d.mutex.Lock()
+		previousCount := len(d.history.entries)
+		for _, sample := range page.GetSamples() {
+			d.history.add(sample)
+		}
+		d.mutex.Unlock()
+		d.file.append(d.history.entries[previousCount:])
+		if !page.GetMore() {
+			return snapshot{polledAt: polledAt, clusterTime: time.UnixMilli(page.GetNowMs()), utilizations: page.GetUtilizations()}, nil
+		}
+	}
+}
+
+func (d *dashboard) pollDecisions(ctx context.Context, since time.Time) error {
+	document, err := d.source.ListDecisions(ctx, admin.DecisionFilter{Since: since, AfterSequence: d.decisions.lastSequence})
+	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if err != nil {
-		d.failure = "The catalog does not answer: " + err.Error()
+	d.decisions.add(document.Decisions)
+	return err
+}
+
+// expireHistory works at intervals of a small part of retention, because it rewrites the file.
+func (d *dashboard) expireHistory(now time.Time, retention time.Duration) {
+	const rewritesPerRetention = 144
+	if now.Sub(d.file.rewrittenAt) < retention/rewritesPerRetention {
 		return
 	}
-	d.overview, d.failure = overview, ""
-	d.samples = slices.DeleteFunc(append(d.samples, newSample(now, overview)), func(old sample) bool {
-		return old.second <= now.Unix()-historySeconds
-	})
-	for _, decision := range decisions.Decisions[max(len(decisions.Decisions)-maxDecisions, 0):] {
-		// A skip that repeats returns with a higher count and replaces its earlier record.
-		d.decisions = append(slices.DeleteFunc(d.decisions, func(old admin.Decision) bool {
-			return decision.Count > 1 && old.FirstTime.Equal(decision.FirstTime) && old.RouteID == decision.RouteID && old.Reason == decision.Reason
-		}), decision)
-	}
-	d.decisions = slices.Delete(d.decisions, 0, max(len(d.decisions)-maxDecisions, 0))
+	compacted := d.history.compact(now, retention)
+	d.mutex.Lock()
+	d.history = compacted
+	d.decisions.removeBefore(now.Add(-retention))
+	d.mutex.Unlock()
+	d.file.rewrite(compacted.entries, now)
 }

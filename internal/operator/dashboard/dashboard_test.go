@@ -2,107 +2,172 @@ package dashboard
 
 import (
 	"context"
-	"fmt"
-	"net/http/httptest"
+	"errors"
+	"net/url"
 	"os"
-	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
-const markupKey = "<img src=x onerror=\"document.title='injected'\">\xff"
-
-var saleStart = time.Unix(1_900_000_000, 0)
-
-// largeCluster has 200 groups and 50,000 routes. One route heats up, and is split at second 60.
-type largeCluster struct{ second int }
-
-func newRouteLoad(start, end string, group int, load float64) admin.RouteLoad {
-	route := keyspace.Route{Span: keyspace.Span{Start: []byte(start), End: []byte(end)}, Group: keyspace.GroupID(group)}
-	return admin.RouteLoad{Route: admin.NewRoute(route), Load: load}
-}
-
-func (c *largeCluster) GetOverview(context.Context, int) (admin.Overview, error) {
-	overview := admin.Overview{Status: admin.Status{RouteCount: 50_000, Catalog: admin.CatalogStatus{Leader: "catalog-1"}}}
-	for group := 1; group <= 200; group++ {
-		overview.Status.Groups = append(overview.Status.Groups, admin.GroupStatus{
-			ID: keyspace.GroupID(group), Leader: "node", Capacity: 100, Load: float64(group % 70), Utilization: float64(group%70) / 100,
-		})
-		overview.Routes = append(overview.Routes, newRouteLoad(fmt.Sprintf("user/%03d", group), fmt.Sprintf("user/%03d", group+1), group, float64(group%17)))
-	}
-	overview.Status.Groups[6].Replicas = []admin.ReplicaStatus{{Node: admin.Node{Name: "node-7-2"}, State: admin.ReplicaDown}}
-	hot := newRouteLoad(markupKey, "event/9", 1, float64(2*c.second))
-	hot.HotKeys = []admin.HotKey{{Key: admin.NewKey([]byte(markupKey)), Share: 0.5}}
-	if c.second >= 60 {
-		hot.End, hot.EndHex, hot.Load = "event/5", admin.NewKey([]byte("event/5")).KeyHex, 60
-		overview.Routes = append(overview.Routes, newRouteLoad("event/5", "event/9", 2, 55))
-	}
-	overview.Routes = append(overview.Routes, hot)
-	return overview, nil
-}
-
-func (c *largeCluster) ListDecisions(context.Context, admin.DecisionFilter) (admin.Decisions, error) {
-	decision := admin.Decision{
-		Sequence: uint64(c.second), Action: "skip", Reason: "single_hot_key", Count: uint64(c.second + 1), FirstTime: saleStart,
-		Time: saleStart.Add(time.Duration(c.second) * time.Second), Span: newRouteLoad(markupKey, "event/9", 1, 0).Span,
-	}
-	if c.second == 60 {
-		decision.Action, decision.Reason, decision.Count = "split", "overload", 1
-	}
-	return admin.Decisions{Decisions: []admin.Decision{decision}}, nil
-}
-
-func playSale(t *testing.T, seconds int) *dashboard {
-	cluster := &largeCluster{}
-	board := &dashboard{source: cluster}
-	for ; cluster.second < seconds; cluster.second++ {
-		board.poll(t.Context(), saleStart.Add(time.Duration(cluster.second)*time.Second))
-	}
-	return board
-}
-
-func TestStateIsBoundedAndResolvesTheHotRange(t *testing.T) {
-	current := playSale(t, historySeconds+20).getState()
-	require.Len(t, current.Heat.Seconds, historySeconds)
-	require.Len(t, current.Heat.Rows, maxRows)
-	require.Equal(t, []string{"", keyspace.FormatKey([]byte(markupKey)), "event/5", "event/9"}, current.Heat.Rows[:4])
-	require.Equal(t, []float64{0, 0.4, 0.4}, current.Heat.Cells[0][:3])
-	require.Equal(t, []float64{0, 0.6, 0.55}, current.Heat.Cells[historySeconds-1][:3])
-	require.Equal(t, []mark{{float64(saleStart.Unix() + 60), "split", 1, 3}}, current.Heat.Marks)
-	require.Len(t, current.Decisions, 2, "repeated skips fold into one")
-}
-
-// Set HOLLOWBROOK_SCREENSHOT to a .png path to see the page.
-func TestBrowserShowsKeysAsText(t *testing.T) {
-	browser, err := exec.LookPath("chromium")
-	if err != nil {
-		t.Skip("chromium is not installed")
-	}
-	server := httptest.NewServer(playSale(t, 90).newHandler())
-	defer server.Close()
-	arguments := []string{
-		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
-		"--disable-sync", "--user-data-dir=" + t.TempDir(), "--window-size=1400,1300", "--virtual-time-budget=1500", "--dump-dom",
-	}
-	if os.Geteuid() == 0 {
-		arguments = append(arguments, "--no-sandbox")
-	}
-	if path := os.Getenv("HOLLOWBROOK_SCREENSHOT"); path != "" {
-		arguments = append(arguments, "--screenshot="+path)
-	}
-	output, err := exec.CommandContext(t.Context(), browser, append(arguments, server.URL)...).Output()
+func (c *largeCluster) getState(t *testing.T, rawQuery string) state {
+	values, err := url.ParseQuery(rawQuery)
 	require.NoError(t, err)
-	page := string(output)
-	require.Contains(t, page, "<title>Hollowbrook</title>")
-	require.Contains(t, page, `<p id="error" role="alert" hidden=""></p>`)
-	require.Contains(t, page, `>&lt;img src=x onerror="document.title='injected'"&gt;\xff</td>`)
-	require.Contains(t, page, ">single_hot_key</td>")
-	require.Contains(t, page, "node-7-2: down")
-	require.Equal(t, 2, strings.Count(page, "<canvas"))
+	parsed, err := parseQuery(values)
+	require.NoError(t, err)
+	return c.dashboard.getState(t.Context(), parsed)
+}
+
+func TestCurrentOverloadOfManyRoutesHasItsOwnRow(t *testing.T) {
+	c := newLargeCluster(t)
+	c.playSales()
+	current := c.getState(t, "key=event/04100")
+	heat, last := current.Heat, len(current.Heat.Cells)-1
+	require.LessOrEqual(t, len(heat.Rows), maxRowCount)
+	require.Equal(t, "event/04000", heat.Rows[heat.KeyRow].Key)
+	require.Equal(t, "event/04250", heat.Rows[heat.KeyRow+1].Key)
+	require.InDelta(t, 1.8, heat.Cells[last][heat.KeyRow], 0.01)
+
+	saleRow := c.getState(t, "key=event/19759").Heat.KeyRow
+	for column := 10; column < 20; column++ {
+		require.GreaterOrEqual(t, heat.Cells[column][saleRow], 3.0, "a long hot key must displace no overloaded group")
+	}
+
+	silentRow := c.getState(t, "key=event/29800").Heat.KeyRow
+	require.Equal(t, []int{silentRow}, heat.Unmeasured[last])
+	require.Nil(t, current.Series.Load[last], "the sum lacks a group")
+	require.NotNil(t, current.Series.Load[0])
+	require.NotContains(t, current.Utilizations, uint32(silentGroup))
+}
+
+func newSample(utilization float32, key string) *pb.LoadSample {
+	hot := &pb.RangePeak{Span: pb.NewSpan(keyspace.PrefixSpan([]byte(key))), Utilization: utilization}
+	group := &pb.GroupPeak{Group: 1, Utilization: utilization, Ranges: []*pb.RangePeak{hot}}
+	group.Keys = []*pb.KeyPeak{{Key: []byte(key), Utilization: utilization / 2}}
+	return &pb.LoadSample{DurationMs: 1000, MaxLatencyMs: 100 * utilization, Groups: []*pb.GroupPeak{group}}
+}
+
+// passTime adds quiet seconds, and polls once an hour.
+func (c *largeCluster) passTime(duration time.Duration) {
+	for second := 1; second <= int(duration.Seconds()); second++ {
+		sample := newSample(0.1, "user/")
+		sample.StartMs = c.now.UnixMilli()
+		c.now = c.now.Add(time.Second)
+		c.samples = append(c.samples, sample)
+		if second%3600 == 0 || second == int(duration.Seconds()) {
+			c.dashboard.poll(context.Background())
+			c.samples = nil
+		}
+	}
+}
+
+func TestOverloadOfASecondStaysForADayAndARestart(t *testing.T) {
+	c := newLargeCluster(t)
+	c.passTime(time.Minute)
+	saleStart := c.now
+	c.addSample(newSample(2, "sale/"), nil)
+	c.passTime(23 * time.Hour)
+	path := c.dashboard.file.path
+	contents, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, contents[:len(contents)-3], 0o600)) // A torn append.
+	c.restartDashboard(path)
+	c.passTime(time.Second)
+	require.Less(t, len(c.dashboard.history.entries), 12_000)
+
+	day := c.getState(t, "duration_ms=86400000&key=sale/1")
+	require.LessOrEqual(t, len(day.Heat.Cells), maxColumnCount+1)
+	require.InDelta(t, 2, day.Heat.Cells[0][day.Heat.KeyRow]+day.Heat.Cells[1][day.Heat.KeyRow], 0.001)
+	require.Equal(t, "sale/", day.HotKeys.Items[0].Key)
+	expected := overload{StartMs: saleStart.UnixMilli(), EndMs: saleStart.UnixMilli() + 1000, Peak: 2, Group: 1}
+	expected.MaxLatencyMs = 200
+	require.Equal(t, []overload{expected}, day.Overloads.Items)
+
+	c.passTime(2 * time.Hour)
+	require.Empty(t, c.getState(t, "").Overloads.Items)
+	contents, err = os.ReadFile(path)
+	require.NoError(t, err)
+	require.NotContains(t, string(contents), "sale/")
+}
+
+func TestShorterHistoryRetentionRemovesKeys(t *testing.T) {
+	c := newLargeCluster(t)
+	c.retention = time.Minute
+	c.addDecisions()
+	c.addSample(newSample(2, "alice@example.com"), nil)
+	require.Positive(t, c.getState(t, "").Decisions.Count)
+	c.passTime(2 * time.Minute)
+	require.Empty(t, c.dashboard.decisions.decisions)
+	contents, err := os.ReadFile(c.dashboard.file.path)
+	require.NoError(t, err)
+	require.NotContains(t, string(contents), "alice")
+}
+
+func TestOutageIsAGrowingGap(t *testing.T) {
+	c := newLargeCluster(t)
+	c.passTime(time.Minute)
+	c.setFailure(errors.New("no leader"))
+	c.now = c.now.Add(10*time.Second + maxSampleDelay)
+	c.dashboard.poll(t.Context())
+	current := c.getState(t, "key=a")
+	require.InDelta(t, 13, *current.AgeSeconds, 0.001)
+	require.NotEmpty(t, current.ExplanationError)
+	require.Equal(t, 60, slices.Index(current.Series.Utilization, nil))
+	require.Len(t, current.Series.Utilization, 70)
+	require.Len(t, current.Heat.Unmeasured[69], len(current.Heat.Rows))
+}
+
+func TestRepeatedSkipReplacesItsRecord(t *testing.T) {
+	var log decisionLog
+	log.add([]admin.Decision{{Sequence: 1, Action: "skip", Count: 1}, {Sequence: 2, Action: "split"}})
+	log.add([]admin.Decision{{Sequence: 3, Action: "skip", Count: 2}})
+	expected := []admin.Decision{{Sequence: 3, Action: "skip", Count: 2}, {Sequence: 2, Action: "split"}}
+	require.Equal(t, expected, log.find(admin.DecisionFilter{}))
+}
+
+func TestLabelsShowWhereKeysDiffer(t *testing.T) {
+	labels := labelKeys(hotKeys, rowLabelWidth)
+	require.Contains(t, labels[hotKeys[1]], "floor")
+	require.Contains(t, labels[hotKeys[2]], "balco")
+	require.True(t, strings.HasPrefix(labels[hotKeys[3]], "🎫🎸/é"))
+	require.Contains(t, labels[hotKeys[4]], "xleft")
+	require.Contains(t, labels[hotKeys[5]], "xright")
+	require.Equal(t, `a\xff`, labelKeys([]string{"a\xff"}, rowLabelWidth)["a\xff"])
+}
+
+func FuzzLabelKeys(f *testing.F) {
+	f.Add(hotKeys[1], hotKeys[2], markupKey)
+	f.Fuzz(func(t *testing.T, first, second, third string) {
+		for _, label := range labelKeys([]string{first, second, third}, rowLabelWidth) {
+			require.True(t, utf8.ValidString(label))
+			require.LessOrEqual(t, utf8.RuneCountInString(label), rowLabelWidth+3)
+			_, err := keyspace.ParseKey(label)
+			require.NoError(t, err, "no escape is divided")
+		}
+	})
+}
+
+func FuzzHistoryFile(f *testing.F) {
+	f.Add(encodeRecords([]entry{newEntry(newSample(1, "key"))}))
+	f.Fuzz(func(t *testing.T, contents []byte) {
+		require.LessOrEqual(t, len(decodeRecords(contents)), len(contents))
+	})
+}
+
+func TestBadQueryIsRefused(t *testing.T) {
+	for _, values := range []url.Values{
+		{"duration_ms": {"0"}}, {"duration_ms": {"86400001"}}, {"end_ms": {"-1"}}, {"offset": {"x"}}, {"key": {`\q`}},
+		{"key": {strings.Repeat("k", 5000)}},
+	} {
+		_, err := parseQuery(values)
+		require.Error(t, err)
+	}
 }

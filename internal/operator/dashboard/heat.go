@@ -5,121 +5,142 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
-// maxRows is the height of the heat map.
-const maxRows = 32
+const (
+	maxRowCount = 24
+	// Up to half of the rows go to the ranges of the last recentColumnCount columns that have
+	// minRecentUtilization, however hot an earlier sale was.
+	recentColumnCount, minRecentUtilization = 3, 0.1
+	rowLabelWidth                           = 26
+)
 
-// sample is one second's load.
-type sample struct {
-	second         int64
-	routes         []routeHeat
-	load           float64
-	maxUtilization float64
-}
-
-type routeHeat struct {
-	span admin.Span
-	// heat is the route's load as a fraction of its group's capacity.
-	heat float64
-}
-
-func newSample(now time.Time, overview admin.Overview) sample {
-	current := sample{second: now.Unix()}
-	capacities := map[keyspace.GroupID]float64{}
-	for _, group := range overview.Status.Groups {
-		capacities[group.ID] = group.Capacity
-		current.load += group.Load
-		current.maxUtilization = max(current.maxUtilization, group.Utilization)
-	}
-	for _, route := range overview.Routes {
-		if capacity := capacities[route.Group]; capacity > 0 {
-			current.routes = append(current.routes, routeHeat{route.Span, route.Load / capacity})
-		}
-	}
-	return current
-}
-
-// heatMap is load by key range and second. Its rows begin at the bounds of the hottest routes, so
-// the resolution goes where the load is, however many routes the cluster has.
+// heatMap is load by key range and time. Its rows begin at the bounds of the hottest ranges, so the
+// resolution goes where the load is, however many routes the cluster has.
 type heatMap struct {
-	// Rows holds each row's first key, escaped, in key order.
-	Rows    []string `json:"rows"`
-	Seconds []int64  `json:"seconds"`
-	// Cells holds, by second and row, the heat of the hottest route that overlaps the row.
-	Cells          [][]float64 `json:"cells"`
-	Marks          []mark      `json:"marks"`
-	Load           []float64   `json:"load"`
-	MaxUtilization []float64   `json:"max_utilization"`
+	// Rows holds each row's first key, in key order.
+	Rows []labelledKey `json:"rows"`
+	// Cells holds, by column and row, the largest share of one group's capacity that the ranges which
+	// overlap the row took. A range counts whole in each of its rows.
+	Cells [][]float64 `json:"cells"`
+	// Unmeasured holds, by column, the rows with a route whose load is unknown for a part of the column.
+	Unmeasured [][]int `json:"unmeasured"`
+	Marks      []mark  `json:"marks"`
+	// KeyRow is the row of the query's key, or -1.
+	KeyRow int `json:"key_row"`
+}
+
+// labelledKey is a key with a short form that distinguishes it from the others in its list.
+type labelledKey struct {
+	Key   string `json:"key"`
+	Label string `json:"label"`
+}
+
+func newLabelledKey(key string, labels map[string]string) labelledKey {
+	return labelledKey{keyspace.FormatKey([]byte(key)), labels[key]}
 }
 
 // mark is a change to the routes of the rows in [FirstRow, EndRow).
 type mark struct {
-	Second   float64 `json:"second"`
-	Action   string  `json:"action"`
-	FirstRow int     `json:"first_row"`
-	EndRow   int     `json:"end_row"`
+	Column   int64 `json:"column"`
+	FirstRow int   `json:"first_row"`
+	EndRow   int   `json:"end_row"`
 }
 
-// rowStarts holds the rows' first keys in hexadecimal, which sorts as the keys do.
+// rowStarts holds the rows' first keys in ascending order. The first is empty.
 type rowStarts []string
 
 // findRows returns the rows in [first, end) that span overlaps.
-func (starts rowStarts) findRows(span admin.Span) (first, end int) {
-	first, found := slices.BinarySearch(starts, span.StartHex)
+func (starts rowStarts) findRows(span keyspace.Span) (first, end int) {
+	first, found := slices.BinarySearch(starts, string(span.Start))
 	if !found {
 		first--
 	}
-	if span.EndHex == "" {
+	if len(span.End) == 0 {
 		return first, len(starts)
 	}
-	end, _ = slices.BinarySearch(starts, span.EndHex)
+	end, _ = slices.BinarySearch(starts, string(span.End))
 	return first, end
 }
 
-func selectRows(samples []sample) (starts rowStarts, labels []string) {
-	peakHeat, labelByBound := map[string]float64{"": math.Inf(1)}, map[string]string{}
-	for _, current := range samples {
-		for _, route := range current.routes {
-			span := route.span
-			peakHeat[span.StartHex], labelByBound[span.StartHex] = max(peakHeat[span.StartHex], route.heat), span.Start
-			peakHeat[span.EndHex], labelByBound[span.EndHex] = max(peakHeat[span.EndHex], route.heat), span.End
+// listRanges returns the ranges of columns, hottest first.
+func listRanges(columns []*pb.LoadSample) (ranges []*pb.RangePeak) {
+	for _, column := range columns {
+		for _, group := range column.GetGroups() {
+			ranges = append(ranges, group.GetRanges()...)
 		}
 	}
-	starts = slices.SortedFunc(maps.Keys(peakHeat), func(a, b string) int {
-		return cmp.Or(cmp.Compare(peakHeat[b], peakHeat[a]), cmp.Compare(a, b))
-	})
-	starts = starts[:min(len(starts), maxRows)]
-	slices.Sort(starts)
-	for _, start := range starts {
-		labels = append(labels, labelByBound[start])
-	}
-	return starts, labels
+	slices.SortStableFunc(ranges, func(a, b *pb.RangePeak) int { return cmp.Compare(b.Utilization, a.Utilization) })
+	return ranges
 }
 
-func newHeatMap(samples []sample, decisions []admin.Decision) heatMap {
-	starts, labels := selectRows(samples)
-	heat := heatMap{Rows: labels}
-	for _, current := range samples {
-		column := make([]float64, len(starts))
-		for _, route := range current.routes {
-			first, end := starts.findRows(route.span)
+func selectRows(columns []*pb.LoadSample) rowStarts {
+	bounds := map[string]bool{"": true}
+	addBounds := func(ranges []*pb.RangePeak, minUtilization float32, maxCount int) {
+		for _, hot := range ranges {
+			if hot.GetUtilization() < minUtilization || len(bounds)+2 > maxCount {
+				return
+			}
+			bounds[string(hot.GetSpan().GetStart())] = true
+			bounds[string(hot.GetSpan().GetEnd())] = true
+		}
+	}
+	addBounds(listRanges(columns[max(len(columns)-recentColumnCount, 0):]), minRecentUtilization, maxRowCount/2)
+	addBounds(listRanges(columns), 0, maxRowCount)
+	return slices.Sorted(maps.Keys(bounds))
+}
+
+// newHeatMap marks the changes among decisions. key may be nil.
+func newHeatMap(period period, columns []*pb.LoadSample, decisions []admin.Decision, key []byte) heatMap {
+	starts := selectRows(columns)
+	labels, heat := labelKeys(starts, rowLabelWidth), heatMap{KeyRow: -1, Marks: []mark{}}
+	for _, start := range starts {
+		heat.Rows = append(heat.Rows, newLabelledKey(start, labels))
+	}
+	for _, column := range columns {
+		heat.Cells = append(heat.Cells, starts.computeCells(column))
+		rows := []int{}
+		for _, span := range column.GetUnmeasuredSpans() {
+			first, end := starts.findRows(span.Decode())
 			for row := first; row < end; row++ {
-				column[row] = max(column[row], math.Round(route.heat*1000)/1000)
+				rows = append(rows, row)
 			}
 		}
-		heat.Seconds, heat.Cells = append(heat.Seconds, current.second), append(heat.Cells, column)
-		heat.Load, heat.MaxUtilization = append(heat.Load, current.load), append(heat.MaxUtilization, current.maxUtilization)
+		heat.Unmeasured = append(heat.Unmeasured, slices.Compact(rows))
 	}
+	isMarked := map[mark]bool{}
 	for _, decision := range decisions {
-		if !decision.IsSkip() {
-			first, end := starts.findRows(decision.Span)
-			heat.Marks = append(heat.Marks, mark{float64(decision.Time.UnixMilli()) / 1000, decision.Action, first, end})
+		changed := mark{Column: (decision.Time.UnixMilli() - period.StartMs) / period.StepMs}
+		changed.FirstRow, changed.EndRow = starts.findRows(decision.Decode())
+		if !decision.IsSkip() && !isMarked[changed] {
+			isMarked[changed] = true
+			heat.Marks = append(heat.Marks, changed)
 		}
+	}
+	if key != nil {
+		heat.KeyRow, _ = starts.findRows(keyspace.Span{Start: key})
 	}
 	return heat
 }
+
+func (starts rowStarts) computeCells(column *pb.LoadSample) []float64 {
+	cells, sums := make([]float64, len(starts)), make([]float32, len(starts))
+	for _, group := range column.GetGroups() {
+		clear(sums)
+		for _, hot := range group.GetRanges() {
+			first, end := starts.findRows(hot.GetSpan().Decode())
+			for row := first; row < end; row++ {
+				sums[row] += hot.GetUtilization()
+				cells[row] = max(cells[row], roundFigure(sums[row]))
+			}
+		}
+	}
+	return cells
+}
+
+// roundFigure keeps the document short.
+func roundFigure(value float32) float64 { return math.Round(float64(value)*1000) / 1000 }

@@ -14,7 +14,6 @@ type DocumentMethod = rpc.Method[*pb.AdminQuery, *pb.AdminDocument]
 // Queries that the catalog's leader answers after a quorum has confirmed its term.
 var (
 	GetStatus         = DocumentMethod{Name: "GetStatus", Role: transport.RoleRead}
-	GetOverview       = DocumentMethod{Name: "GetOverview", Role: transport.RoleRead}
 	ExplainKey        = DocumentMethod{Name: "ExplainKey", Role: transport.RoleRead}
 	ListHandoffs      = DocumentMethod{Name: "ListHandoffs", Role: transport.RoleRead}
 	CheckSafeToStop   = DocumentMethod{Name: "CheckSafeToStop", Role: transport.RoleRead}

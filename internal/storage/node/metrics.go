@@ -24,6 +24,8 @@ type metrics struct {
 	rebuilds  prometheus.Counter
 	scrub     *scrub.Metrics
 	latencies [len(classNames)]prometheus.Observer
+	// maxLatency goes to the catalog, for the dashboard.
+	maxLatency maxLatency
 }
 
 func registerMetrics(n *Node) (*metrics, error) {
@@ -50,6 +52,7 @@ func registerMetrics(n *Node) (*metrics, error) {
 
 func (m *metrics) observeLatency(class admission.Class, latency time.Duration) {
 	m.latencies[class].Observe(latency.Seconds())
+	m.maxLatency.record(latency)
 }
 
 // Describe implements [prometheus.Collector]. It lists nothing, because a spare has fewer metrics.

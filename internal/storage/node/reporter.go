@@ -202,6 +202,7 @@ func (p *reporter) sendReport() {
 		Group: uint32(r.group), GroupTerm: p.fence.GroupTerm, LeaderReplicaId: r.id, Windows: p.windows,
 		Replicas: serverconfig.NewReplicaReports(status), RemovedReplicaIds: status.RemovedIDs,
 	}
+	report.MaxLatencyNanos = r.node.metrics.maxLatency.takeNanos()
 	r.handoff.FillReport(report)
 	p.windows, p.isRequested, p.isSending, p.lastReport = nil, false, true, p.platform.Monotonic()
 	rpc.CallGroup(p.catalog, api.ReportGroup, report, reportTimeout, func(directive *pb.GroupDirective, err error) {

@@ -169,7 +169,7 @@ func (s *simulation) finishDocument() *result.Document {
 		if record.Action == catalog.ActionSkip {
 			at = record.FirstTimeMs
 		}
-		document.AddDecision(admin.NewDecision(record), time.UnixMilli(at).Sub(startTime))
+		document.AddDecision(admin.NewDecision(state.AddPieces(record)), time.UnixMilli(at).Sub(startTime))
 	}
 	document.ControlPlane.CatalogChanges = state.Version() - s.control.setUpVersion
 	document.ControlPlane.RoutesEnd = state.Routes().Len()

@@ -1,164 +1,116 @@
-// Keys reach the page only through textContent, title and canvas text, never as markup.
-"use strict";
+// Polls the state of the view that the address describes, so that a view can be shared as a link.
+import { createCharts } from "./charts.js";
+import { createElement, getElement } from "./elements.js";
+import { formatDateAndTime, formatDuration, heatGradient } from "./format.js";
+import { renderPanels } from "./panels.js";
 
-const HISTORY_SECONDS = 180;
-const MIN_VISIBLE_SECONDS = 60;
-const MAX_LABEL_LENGTH = 30;
-const COLOR_STOPS = [[243, 244, 246], [158, 202, 225], [254, 217, 118], [240, 108, 50], [150, 10, 40]];
+const MINUTE_MS = 60_000;
+const PERIODS = { "3 min": 3 * MINUTE_MS, "15 min": 15 * MINUTE_MS, "1 h": 60 * MINUTE_MS, "24 h": 1440 * MINUTE_MS };
+const DEFAULT_VIEW = { duration_ms: PERIODS["15 min"], actions: getElement("actions").value };
+const MIN_ZOOM_MS = 10_000;
+const POLL_INTERVAL_MS = 1000;
+const POLL_TIMEOUT_MS = 5000;
+const STALE_SECONDS = 4;
+const DECISIONS_PER_PAGE = 50;
 
-const getElement = (id) => document.getElementById(id);
-const formatCount = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
-const formatPercent = (fraction) => `${Math.round(fraction * 100)}%`;
-const formatSpan = (span) => `${span.start || "(start)"} … ${span.end || "(end)"}`;
-const formatTime = (time) => new Date(time).toLocaleTimeString("en-GB");
-const shortenKey = (key) => (key.length > MAX_LABEL_LENGTH ? `${key.slice(0, 10)}…${key.slice(11 - MAX_LABEL_LENGTH)}` : key);
+// state is the last response, and problem why the requests since then have failed.
+let state = null;
+let receivedAt = 0;
+let problem = "";
+let pollTimer = 0;
+let pollCount = 0;
 
-function getColor(heat) {
-  const position = Math.min(heat, 1) * (COLOR_STOPS.length - 1);
-  const index = Math.min(Math.floor(position), COLOR_STOPS.length - 2);
-  const channels = COLOR_STOPS[index].map((low, channel) => low + (COLOR_STOPS[index + 1][channel] - low) * (position - index));
-  return `rgb(${channels.join(" ")})`;
+const getView = () => ({ ...DEFAULT_VIEW, ...Object.fromEntries(new URLSearchParams(location.hash.slice(1))) });
+
+// getAddress removes the parameters that changes sets to null, and returns to the first page of decisions.
+function getAddress(changes) {
+  const view = Object.entries({ ...getView(), offset: null, ...changes }).filter(([, value]) => value !== null);
+  return `#${new URLSearchParams(view)}`;
 }
 
-function createElement(tag, text, title = text) {
-  return Object.assign(document.createElement(tag), { textContent: text, title });
+const changeView = (changes) => location.assign(getAddress(changes));
+
+const renderCharts = createCharts((startMs, endMs) => {
+  changeView({ end_ms: Math.round(endMs), duration_ms: Math.max(Math.round(endMs - startMs), MIN_ZOOM_MS) });
+});
+
+// renderAge has its own timer, so that the age keeps growing while no request returns.
+function renderAge() {
+  const hasFigures = state !== null && state.age_seconds !== null;
+  const age = hasFigures ? state.age_seconds + (performance.now() - receivedAt) / 1000 : Infinity;
+  const cause = problem || (state?.error ? `The catalog has no leader that answers: ${state.error}` : "");
+  const isStale = cause !== "" || (hasFigures && age > STALE_SECONDS);
+  const ageText = hasFigures ? `These figures are ${formatDuration(age)} old.` : "There are no current figures.";
+  getElement("age").textContent = hasFigures && !isStale ? "up to date" : "";
+  Object.assign(getElement("error"), { textContent: isStale ? `${ageText} ${cause}` : "", hidden: !isStale });
+  document.body.classList.toggle("stale", isStale);
 }
 
-function renderTable(id, headings, rows) {
-  const createRow = (tag, cells) => {
-    const row = document.createElement("tr");
-    row.append(...cells.map((cell) => createElement(tag, cell)));
-    return row;
-  };
-  getElement(id).replaceChildren(createRow("th", headings), ...(rows.length ? rows : [["none"]]).map((cells) => createRow("td", cells)));
-}
-
-let heat = { rows: [""], seconds: [], cells: [], marks: [] };
-
-function drawHeat(chart) {
-  const { ctx: canvas, bbox: bounds } = chart;
-  const getX = (second) => Math.round(chart.valToPos(second, "x", true));
-  const getY = (row) => Math.round(chart.valToPos(row, "y", true));
-  const fill = (color, left, right, firstRow, endRow) => {
-    canvas.fillStyle = color;
-    canvas.fillRect(left, getY(firstRow), right - left, getY(endRow) - getY(firstRow));
-  };
-  canvas.save();
-  canvas.beginPath();
-  canvas.rect(bounds.left, bounds.top, bounds.width, bounds.height);
-  canvas.clip();
-  heat.seconds.forEach((second, column) =>
-    heat.cells[column].forEach((value, row) => fill(getColor(value), getX(second), getX(second + 1), row, row + 1)));
-  for (const mark of heat.marks ?? []) {
-    fill("#1f2430", getX(mark.second) - 1, getX(mark.second) + 1, mark.first_row, mark.end_row);
+function renderControls() {
+  const view = getView();
+  for (const button of getElement("periods").children) {
+    button.ariaPressed = !view.end_ms && Number(view.duration_ms) === PERIODS[button.textContent];
   }
-  canvas.restore();
+  getElement("key").value = view.key ?? "";
+  getElement("actions").value = view.actions;
 }
 
-function describeCell(chart) {
-  const column = heat.seconds.indexOf(Math.floor(chart.posToVal(chart.cursor.left, "x")));
-  const row = Math.floor(chart.posToVal(chart.cursor.top, "y"));
-  const value = heat.cells[column]?.[row];
-  getElement("cell").textContent = value === undefined ? "" :
-    `${formatTime(heat.seconds[column] * 1000)}  ${formatPercent(value)}  ${formatSpan({ start: heat.rows[row], end: heat.rows[row + 1] })}`;
+function render() {
+  const { period, decisions } = state;
+  const end = getView().end_ms ? formatDateAndTime(period.end_ms) : "now";
+  getElement("period").textContent = `${formatDateAndTime(period.start_ms)} to ${end}, ${formatDuration(period.step_ms / 1000)} a column`;
+  getElement("newer").disabled = decisions.offset === 0;
+  getElement("older").disabled = decisions.offset + decisions.items.length >= decisions.count;
+  renderCharts(state);
+  renderPanels(state, getAddress);
 }
 
-function getTimeRange() {
-  const end = (heat.seconds.at(-1) ?? 0) + 1;
-  return [Math.max(end - HISTORY_SECONDS, Math.min(heat.seconds[0] ?? 0, end - MIN_VISIBLE_SECONDS)), end];
-}
-
-const timeAxis = { grid: { show: false }, size: 30, space: 90, values: (_, seconds) => seconds.map((second) => formatTime(second * 1000)) };
-const heatChart = new uPlot({
-  width: 800, height: 420, legend: { show: false }, cursor: { points: { show: false }, drag: { x: false } },
-  scales: { x: { range: getTimeRange }, y: { dir: -1, range: () => [0, heat.rows.length] } },
-  series: [{}, { paths: () => null, points: { show: false } }],
-  axes: [timeAxis, {
-    size: 220, font: "11px ui-monospace, monospace", grid: { show: false },
-    splits: () => heat.rows.map((_, row) => row), values: () => heat.rows.map((key) => shortenKey(key) || "(start)"),
-  }],
-  hooks: { draw: [drawHeat], setCursor: [describeCell] },
-}, [[], []], getElement("heat"));
-
-const loadChart = new uPlot({
-  width: 400, height: 170, cursor: { drag: { x: false } },
-  scales: { x: { range: getTimeRange }, y: { range: (_, __, high) => [0, high * 1.1 || 1] }, share: { range: (_, __, high) => [0, Math.max(high, 1)] } },
-  series: [{},
-    { label: "cluster", stroke: "#2563eb", width: 2, points: { show: false }, value: (_, value) => (value === null ? "" : formatCount(value)) },
-    { label: "busiest group", scale: "share", stroke: "#c2410c", points: { show: false }, value: (_, value) => (value === null ? "" : formatPercent(value)) }],
-  axes: [timeAxis, { values: (_, values) => values.map(formatCount) },
-    { scale: "share", side: 1, grid: { show: false }, values: (_, values) => values.map(formatPercent) }],
-}, [[], [], []], getElement("load"));
-
-function renderCharts() {
-  heatChart.setSize({ width: getElement("heat").clientWidth, height: heatChart.height });
-  heatChart.setData([heat.seconds, heat.load]);
-  loadChart.setSize({ width: getElement("load").clientWidth, height: loadChart.height });
-  loadChart.setData([heat.seconds, heat.load, heat.max_utilization]);
-}
-
-function renderSummary(status) {
-  const summary = {
-    "catalog leader": `${status.catalog.leader}, term ${status.catalog.term}`, version: status.catalog.version, groups: status.groups?.length ?? 0,
-    routes: status.route_count, handoffs: status.pending_handoffs, moved: `${formatCount(status.bytes_moved / 2 ** 20)} MiB`,
-    scheduler: status.scheduler_paused ? "paused" : "running",
-  };
-  getElement("summary").replaceChildren(...Object.entries(summary).flatMap(([name, value]) => [createElement("dt", name), createElement("dd", value)]));
-}
-
-function listProblems(group) {
-  const replicas = (group.replicas ?? []).filter((replica) => replica.state !== "voter");
-  return [...(group.leader ? [] : [`group ${group.id} has no leader`]), ...replicas.map((replica) => `${replica.name}: ${replica.state}`)];
-}
-
-function renderGroups(status) {
-  const groups = status.groups ?? [];
-  const hasFewGroups = groups.length <= 18;
-  getElement("groups").classList.toggle("few", hasFewGroups);
-  getElement("groups").replaceChildren(...groups.map((group) => {
-    const description = `group ${group.id}\n${formatPercent(group.utilization)}\n${group.route_count} routes`;
-    const tile = createElement("div", hasFewGroups ? description : group.id, [description, `leader ${group.leader}`, ...listProblems(group)].join("\n"));
-    tile.classList.toggle("unhealthy", listProblems(group).length > 0);
-    Object.assign(tile.style, { background: getColor(group.utilization), color: group.utilization > 0.75 ? "#fff" : "" });
-    return tile;
-  }));
-  const problems = [status.catalog, ...groups].flatMap(listProblems);
-  getElement("unhealthy").textContent = problems.slice(0, 8).join(", ") + (problems.length > 8 ? `, and ${problems.length - 8} more` : "");
-}
-
-function renderTables(state) {
-  const hotKeys = (state.routes ?? []).flatMap((route) => (route.hot_keys ?? []).map((key) => ({ ...key, route, load: key.share * route.load })));
-  renderTable("hot-keys", ["key", "load", "share of route", "route", "group"], hotKeys.sort((a, b) => b.load - a.load).slice(0, 20)
-    .map((key) => [key.key, formatCount(key.load), formatPercent(key.share), key.route.id, key.route.group]));
-  renderTable("handoffs", ["keys", "groups", "phase", "age", "copied"], (state.handoffs ?? []).map((handoff) => [
-    formatSpan(handoff), `${handoff.source_group} → ${handoff.group}`, handoff.phase, `${handoff.age_seconds.toFixed(1)} s`,
-    `${formatCount(handoff.imported_bytes / 2 ** 20)} MiB`]));
-  renderTable("decisions", ["time", "action", "reason", "count", "group", "keys", "load", "detail"], (state.decisions ?? []).toReversed().map((decision) => [
-    formatTime(decision.time), decision.action, decision.reason, decision.count, decision.group, formatSpan(decision), formatCount(decision.load),
-    [decision.piece_count && `${decision.piece_count} pieces`, decision.target_groups && `to groups ${decision.target_groups.join(", ")}`,
-      decision.hot_key && `key ${decision.hot_key.key}`, decision.detail].filter(Boolean).join("; ")]));
-}
-
-function showError(message) {
-  Object.assign(getElement("error"), { textContent: message, hidden: !message });
-}
-
-async function refresh() {
+async function fetchState() {
+  const { actions, ...view } = getView();
+  const parameters = new URLSearchParams([...Object.entries(view), ...actions.split(",").filter(Boolean).map((action) => ["action", action])]);
   try {
-    const state = await (await fetch(new URL("api/state", location.origin), { signal: AbortSignal.timeout(5000) })).json();
-    showError(state.error);
-    if (state.heat.seconds) {
-      heat = state.heat;
-      renderCharts();
-      renderSummary(state.status);
-      renderGroups(state.status);
-      renderTables(state);
-    }
-  } catch (error) {
-    showError(`This catalog node does not answer; every catalog node serves the dashboard. ${error}`);
+    const response = await fetch(new URL(`api/state?${parameters}`, location.origin), { signal: AbortSignal.timeout(POLL_TIMEOUT_MS) });
+    return response.ok ? { received: await response.json() } : { failure: `The request was refused: ${await response.text()}` };
+  } catch {
+    return { failure: "This catalog node does not answer. Every other one serves this page too." };
   }
-  setTimeout(refresh, 1000);
 }
 
-getElement("scale").style.background = `linear-gradient(to right, ${COLOR_STOPS.map((stop) => `rgb(${stop.join(" ")})`).join(", ")})`;
-refresh();
+async function poll() {
+  clearTimeout(pollTimer);
+  const number = ++pollCount;
+  const { received, failure = "" } = await fetchState();
+  if (number !== pollCount) return; // The view has changed meanwhile.
+  pollTimer = setTimeout(poll, POLL_INTERVAL_MS);
+  problem = failure;
+  if (received) {
+    state = received;
+    receivedAt = performance.now();
+    render();
+  }
+  renderAge();
+}
+
+getElement("scale").style.background = heatGradient;
+getElement("periods").append(...Object.entries(PERIODS).map(([name, durationMs]) =>
+  createElement("button", { onclick: () => changeView({ duration_ms: durationMs, end_ms: null }) }, name)));
+getElement("search").onsubmit = (event) => {
+  event.preventDefault();
+  changeView({ key: getElement("key").value || null });
+  scrollTo(0, 0);
+};
+getElement("key").onsearch = (event) => event.target.value || changeView({ key: null });
+getElement("actions").onchange = (event) => changeView({ actions: event.target.value });
+getElement("newer").onclick = () => changeView({ offset: Math.max(state.decisions.offset - DECISIONS_PER_PAGE, 0) });
+getElement("older").onclick = () => changeView({ offset: state.decisions.offset + DECISIONS_PER_PAGE });
+addEventListener("hashchange", () => {
+  // The reader has asked for other contents, so nothing may keep the old ones.
+  getSelection().removeAllRanges();
+  document.querySelectorAll("details[open]").forEach((details) => details.removeAttribute("open"));
+  renderControls();
+  poll();
+});
+addEventListener("resize", () => state && renderCharts(state));
+setInterval(renderAge, POLL_INTERVAL_MS);
+renderControls();
+poll();

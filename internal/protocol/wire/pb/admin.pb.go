@@ -70,8 +70,6 @@ type AdminQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// ExplainKey: the key.
 	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// GetOverview: the largest number of routes.
-	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// CheckSafeToStop: the nodes that would stop together.
 	Names         []string `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -113,13 +111,6 @@ func (x *AdminQuery) GetKey() []byte {
 		return x.Key
 	}
 	return nil
-}
-
-func (x *AdminQuery) GetLimit() uint32 {
-	if x != nil {
-		return x.Limit
-	}
-	return 0
 }
 
 func (x *AdminQuery) GetNames() []string {
@@ -1329,12 +1320,11 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\vhollowbrook\x1a\rcatalog.proto\x1a\froutes.proto\"#\n" +
 	"\rAdminDocument\x12\x12\n" +
-	"\x04json\x18\x01 \x01(\fR\x04json\"J\n" +
+	"\x04json\x18\x01 \x01(\fR\x04json\":\n" +
 	"\n" +
 	"AdminQuery\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x14\n" +
-	"\x05names\x18\x03 \x03(\tR\x05names\"C\n" +
+	"\x05names\x18\x03 \x03(\tR\x05namesJ\x04\b\x02\x10\x03\"C\n" +
 	"\x11ListRoutesRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\"Z\n" +

@@ -1361,8 +1361,10 @@ type DecisionRecord struct {
 	Key         []byte `protobuf:"bytes,14,opt,name=key,proto3,oneof" json:"key,omitempty"`
 	FirstTimeMs int64  `protobuf:"varint,15,opt,name=first_time_ms,json=firstTimeMs,proto3" json:"first_time_ms,omitempty"`
 	// The number of routes that the change created, and the groups that received some of them.
-	PieceCount    uint32   `protobuf:"varint,16,opt,name=piece_count,json=pieceCount,proto3" json:"piece_count,omitempty"`
-	TargetGroups  []uint32 `protobuf:"varint,17,rep,packed,name=target_groups,json=targetGroups,proto3" json:"target_groups,omitempty"`
+	PieceCount   uint32   `protobuf:"varint,16,opt,name=piece_count,json=pieceCount,proto3" json:"piece_count,omitempty"`
+	TargetGroups []uint32 `protobuf:"varint,17,rep,packed,name=target_groups,json=targetGroups,proto3" json:"target_groups,omitempty"`
+	// Those routes, in key order. They are not stored, but added from the history when a record is listed.
+	Pieces        []*Route `protobuf:"bytes,60,rep,name=pieces,proto3" json:"pieces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1512,6 +1514,13 @@ func (x *DecisionRecord) GetPieceCount() uint32 {
 func (x *DecisionRecord) GetTargetGroups() []uint32 {
 	if x != nil {
 		return x.TargetGroups
+	}
+	return nil
+}
+
+func (x *DecisionRecord) GetPieces() []*Route {
+	if x != nil {
+		return x.Pieces
 	}
 	return nil
 }
@@ -2622,7 +2631,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\x06FINISH\x10\x01\x12\x12\n" +
 	"\x0eREQUEST_CANCEL\x10\x02\x12\r\n" +
-	"\tGIVE_BACK\x10\x03\"\x91\x04\n" +
+	"\tGIVE_BACK\x10\x03\"\xbd\x04\n" +
 	"\x0eDecisionRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x12\n" +
@@ -2642,7 +2651,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\rfirst_time_ms\x18\x0f \x01(\x03R\vfirstTimeMs\x12\x1f\n" +
 	"\vpiece_count\x18\x10 \x01(\rR\n" +
 	"pieceCount\x12#\n" +
-	"\rtarget_groups\x18\x11 \x03(\rR\ftargetGroupsB\x06\n" +
+	"\rtarget_groups\x18\x11 \x03(\rR\ftargetGroups\x12*\n" +
+	"\x06pieces\x18< \x03(\v2\x12.hollowbrook.RouteR\x06piecesB\x06\n" +
 	"\x04_key\"\xc3\x01\n" +
 	"\x11EvidenceReference\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
@@ -2788,8 +2798,8 @@ var file_catalog_proto_goTypes = []any{
 	(*CatalogImage)(nil),      // 31: hollowbrook.CatalogImage
 	nil,                       // 32: hollowbrook.CatalogImage.GroupRouteVersionsEntry
 	(*Span)(nil),              // 33: hollowbrook.Span
-	(*Member)(nil),            // 34: hollowbrook.Member
-	(*Route)(nil),             // 35: hollowbrook.Route
+	(*Route)(nil),             // 34: hollowbrook.Route
+	(*Member)(nil),            // 35: hollowbrook.Member
 }
 var file_catalog_proto_depIdxs = []int32{
 	7,  // 0: hollowbrook.CatalogCommand.initialize:type_name -> hollowbrook.InitializeCatalog
@@ -2819,29 +2829,30 @@ var file_catalog_proto_depIdxs = []int32{
 	12, // 24: hollowbrook.HandoffUpdate.route:type_name -> hollowbrook.RouteReference
 	18, // 25: hollowbrook.DecisionRecord.evidence:type_name -> hollowbrook.EvidenceReference
 	33, // 26: hollowbrook.DecisionRecord.span:type_name -> hollowbrook.Span
-	1,  // 27: hollowbrook.GroupRecord.state:type_name -> hollowbrook.GroupRecord.State
-	34, // 28: hollowbrook.GroupRecord.members:type_name -> hollowbrook.Member
-	34, // 29: hollowbrook.GroupRecord.departing:type_name -> hollowbrook.Member
-	22, // 30: hollowbrook.CreateGroups.groups:type_name -> hollowbrook.NodeNames
-	1,  // 31: hollowbrook.SetGroupState.state:type_name -> hollowbrook.GroupRecord.State
-	35, // 32: hollowbrook.VersionDelta.before:type_name -> hollowbrook.Route
-	35, // 33: hollowbrook.VersionDelta.after:type_name -> hollowbrook.Route
-	35, // 34: hollowbrook.RouteRecord.route:type_name -> hollowbrook.Route
-	26, // 35: hollowbrook.RequestRecord.result:type_name -> hollowbrook.CommandResult
-	31, // 36: hollowbrook.CatalogCheckpoint.image:type_name -> hollowbrook.CatalogImage
-	8,  // 37: hollowbrook.CatalogImage.settings:type_name -> hollowbrook.ClusterSettings
-	19, // 38: hollowbrook.CatalogImage.nodes:type_name -> hollowbrook.NodeRecord
-	20, // 39: hollowbrook.CatalogImage.groups:type_name -> hollowbrook.GroupRecord
-	32, // 40: hollowbrook.CatalogImage.group_route_versions:type_name -> hollowbrook.CatalogImage.GroupRouteVersionsEntry
-	28, // 41: hollowbrook.CatalogImage.routes:type_name -> hollowbrook.RouteRecord
-	27, // 42: hollowbrook.CatalogImage.history:type_name -> hollowbrook.VersionDelta
-	17, // 43: hollowbrook.CatalogImage.decisions:type_name -> hollowbrook.DecisionRecord
-	29, // 44: hollowbrook.CatalogImage.requests:type_name -> hollowbrook.RequestRecord
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	34, // 27: hollowbrook.DecisionRecord.pieces:type_name -> hollowbrook.Route
+	1,  // 28: hollowbrook.GroupRecord.state:type_name -> hollowbrook.GroupRecord.State
+	35, // 29: hollowbrook.GroupRecord.members:type_name -> hollowbrook.Member
+	35, // 30: hollowbrook.GroupRecord.departing:type_name -> hollowbrook.Member
+	22, // 31: hollowbrook.CreateGroups.groups:type_name -> hollowbrook.NodeNames
+	1,  // 32: hollowbrook.SetGroupState.state:type_name -> hollowbrook.GroupRecord.State
+	34, // 33: hollowbrook.VersionDelta.before:type_name -> hollowbrook.Route
+	34, // 34: hollowbrook.VersionDelta.after:type_name -> hollowbrook.Route
+	34, // 35: hollowbrook.RouteRecord.route:type_name -> hollowbrook.Route
+	26, // 36: hollowbrook.RequestRecord.result:type_name -> hollowbrook.CommandResult
+	31, // 37: hollowbrook.CatalogCheckpoint.image:type_name -> hollowbrook.CatalogImage
+	8,  // 38: hollowbrook.CatalogImage.settings:type_name -> hollowbrook.ClusterSettings
+	19, // 39: hollowbrook.CatalogImage.nodes:type_name -> hollowbrook.NodeRecord
+	20, // 40: hollowbrook.CatalogImage.groups:type_name -> hollowbrook.GroupRecord
+	32, // 41: hollowbrook.CatalogImage.group_route_versions:type_name -> hollowbrook.CatalogImage.GroupRouteVersionsEntry
+	28, // 42: hollowbrook.CatalogImage.routes:type_name -> hollowbrook.RouteRecord
+	27, // 43: hollowbrook.CatalogImage.history:type_name -> hollowbrook.VersionDelta
+	17, // 44: hollowbrook.CatalogImage.decisions:type_name -> hollowbrook.DecisionRecord
+	29, // 45: hollowbrook.CatalogImage.requests:type_name -> hollowbrook.RequestRecord
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }

@@ -531,8 +531,10 @@ type GroupReport struct {
 	Windows []*LoadWindow `protobuf:"bytes,7,rep,name=windows,proto3" json:"windows,omitempty"`
 	// The replica IDs that can never be members again.
 	RemovedReplicaIds []uint64 `protobuf:"varint,8,rep,packed,name=removed_replica_ids,json=removedReplicaIds,proto3" json:"removed_replica_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The longest time that an operation took since the last report.
+	MaxLatencyNanos int64 `protobuf:"varint,60,opt,name=max_latency_nanos,json=maxLatencyNanos,proto3" json:"max_latency_nanos,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GroupReport) Reset() {
@@ -619,6 +621,13 @@ func (x *GroupReport) GetRemovedReplicaIds() []uint64 {
 		return x.RemovedReplicaIds
 	}
 	return nil
+}
+
+func (x *GroupReport) GetMaxLatencyNanos() int64 {
+	if x != nil {
+		return x.MaxLatencyNanos
+	}
+	return 0
 }
 
 type HandoffReport struct {
@@ -1430,7 +1439,7 @@ const file_control_proto_rawDesc = "" +
 	"\fmember_hosts\x18( \x03(\v2,.hollowbrook.NodeAssignment.MemberHostsEntryR\vmemberHosts\x1a>\n" +
 	"\x10MemberHostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe6\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x92\x03\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1440,7 +1449,8 @@ const file_control_proto_rawDesc = "" +
 	"\bhandoffs\x18\x05 \x03(\v2\x1a.hollowbrook.HandoffReportR\bhandoffs\x126\n" +
 	"\breplicas\x18\x06 \x03(\v2\x1a.hollowbrook.ReplicaReportR\breplicas\x121\n" +
 	"\awindows\x18\a \x03(\v2\x17.hollowbrook.LoadWindowR\awindows\x12.\n" +
-	"\x13removed_replica_ids\x18\b \x03(\x04R\x11removedReplicaIds\"\xa9\x02\n" +
+	"\x13removed_replica_ids\x18\b \x03(\x04R\x11removedReplicaIds\x12*\n" +
+	"\x11max_latency_nanos\x18< \x01(\x03R\x0fmaxLatencyNanos\"\xa9\x02\n" +
 	"\rHandoffReport\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

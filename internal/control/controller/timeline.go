@@ -1,0 +1,72 @@
+package controller
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/control/timeline"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// retainedSampleCount lets the dashboard of a catalog node that restarts fill its gap from the leader.
+const retainedSampleCount = 300
+
+// loadTimeline is the recent seconds of one term.
+type loadTimeline struct {
+	recorder timeline.Recorder
+	// openSecond is the recorder's second in Unix time, and 0 before the first round.
+	openSecond   int64
+	samples      []*pb.LoadSample // Oldest first.
+	utilizations map[uint32]float32
+}
+
+func (l *leader) recordLoad(report *pb.GroupReport) {
+	l.advanceTimeline()
+	l.timeline.recorder.AddLatency(time.Duration(report.GetMaxLatencyNanos()))
+	for _, window := range report.GetWindows() {
+		if window.GetGroup() != report.GetGroup() {
+			continue
+		}
+		l.timeline.recorder.AddWindow(window, func(id keyspace.RouteID) (keyspace.Route, bool) {
+			route, found := l.view.GetRoute(id)
+			return route.Route, found
+		})
+	}
+}
+
+// advanceTimeline ends the open second once it has passed. Its sample is built on another executor,
+// because that visits every route.
+func (l *leader) advanceTimeline() {
+	t, now := &l.timeline, time.UnixMilli(l.replica.Now()).Unix()
+	if now <= t.openSecond {
+		return
+	}
+	startMs, second, routes := time.Unix(t.openSecond, 0).UnixMilli(), t.recorder.EndSecond(), l.view.Routes()
+	t.openSecond = now
+	if startMs == 0 {
+		return
+	}
+	t.utilizations = second.GetUtilizations()
+	l.disk.Submit(func() {
+		sample := second.NewSample(startMs, routes)
+		l.executor.Submit(func() { t.samples = append(t.samples[max(len(t.samples)+1-retainedSampleCount, 0):], sample) })
+	})
+}
+
+func (l *leader) listLoadSamples(request *pb.ListLoadSamplesRequest) (*pb.ListLoadSamplesResponse, error) {
+	response, size := &pb.ListLoadSamplesResponse{NowMs: l.replica.Now(), Utilizations: l.timeline.utilizations}, 0
+	for _, sample := range l.timeline.samples {
+		if sample.StartMs <= request.GetAfterStartMs() {
+			continue
+		}
+		if size >= maxPageBytes {
+			response.More = true
+			break
+		}
+		response.Samples = append(response.Samples, sample)
+		size += proto.Size(sample)
+	}
+	return response, nil
+}
