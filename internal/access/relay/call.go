@@ -13,6 +13,7 @@ import (
 const (
 	// maxSessionWindow bounds the sequences above a watermark, and so the results that groups store.
 	maxSessionWindow = 1 << 19
+	minRingSize      = 16
 	// maxRecycledSize is the largest encoded operation whose buffer is reused.
 	maxRecycledSize = 2 << 10
 	// callOverhead is the memory of a call besides its operation, with its entries in the table and the queue.
@@ -79,11 +80,43 @@ type session struct {
 
 // callTable numbers a client's unfinished calls, and finds them by sequence.
 type callTable struct {
-	bySequence   map[uint64]*call
+	// A call is in ring at its sequence modulo len(ring), a power of two, until a later call needs that slot.
+	// Then it is in displaced. So consecutive sequences are adjacent in memory, and one slow call costs little.
+	ring      []*call
+	displaced map[uint64]*call
+	count     int
+
 	lastSequence uint64
 	// sessions has the current session last, and the earlier ones that may have calls.
 	sessions  []*session
 	byteCount int
+}
+
+func (t *callTable) getSlot(sequence uint64) **call { return &t.ring[sequence&uint64(len(t.ring)-1)] }
+
+// findCall returns the unfinished call with sequence, or nil.
+func (t *callTable) findCall(sequence uint64) *call {
+	if t.count == 0 {
+		return nil
+	}
+	if c := *t.getSlot(sequence); c != nil && c.sequence == sequence {
+		return c
+	}
+	return t.displaced[sequence]
+}
+
+func (t *callTable) insertCall(c *call) {
+	slot := t.getSlot(c.sequence)
+	if earlier := *slot; earlier != nil {
+		t.displaced[earlier.sequence] = earlier
+	}
+	*slot = c
+}
+
+func (t *callTable) growRing() {
+	t.ring = make([]*call, max(4*len(t.ring), minRingSize))
+	t.displaced = map[uint64]*call{}
+	t.visitCalls(t.insertCall)
 }
 
 // getCurrentSession returns the session for a call at now, or nil if a new one is due.
@@ -113,6 +146,9 @@ func (t *callTable) startSession(id wire.SessionID, now time.Duration) *session 
 
 // addCall gives c the next sequence of s, and encodes operation with it.
 func (t *callTable) addCall(c *call, s *session, operation wire.Operation) {
+	if 2*t.count >= len(t.ring) {
+		t.growRing()
+	}
 	t.lastSequence++
 	operation.Sequence = t.lastSequence
 	operation.Flags &^= wire.FlagChained | wire.FlagCounted
@@ -125,7 +161,8 @@ func (t *callTable) addCall(c *call, s *session, operation wire.Operation) {
 		s.last.next = c
 	}
 	s.last = c
-	t.bySequence[c.sequence] = c
+	t.insertCall(c)
+	t.count++
 	t.byteCount += callOverhead + cap(c.encoded)
 }
 
@@ -140,7 +177,12 @@ func (t *callTable) removeCall(c *call) {
 	} else {
 		c.next.previous = c.previous
 	}
-	delete(t.bySequence, c.sequence)
+	if slot := t.getSlot(c.sequence); *slot == c {
+		*slot = nil
+	} else {
+		delete(t.displaced, c.sequence)
+	}
+	t.count--
 	t.byteCount -= callOverhead + cap(c.encoded)
 }
 

@@ -23,6 +23,9 @@ const (
 	noDeadline         = time.Duration(math.MaxInt64)
 )
 
+// errOverloaded is shared, because refusals come in large numbers.
+var errOverloaded error = &dispatch.Error{Cause: dispatch.ErrOverloaded}
+
 // ClientConfig configures a [Client]. It needs Endpoints, Gateway or both.
 type ClientConfig struct {
 	Platform platform.Platform
@@ -111,7 +114,7 @@ type completion struct {
 func NewClient(config ClientConfig) *Client {
 	config.MaxPendingBytes = cmp.Or(config.MaxPendingBytes, defaultMaxPendingBytes)
 	c := &Client{
-		config: config, executor: config.Executor, calls: callTable{bySequence: map[uint64]*call{}},
+		config: config, executor: config.Executor,
 		clockOffset: time.Duration(config.Platform.WallTime().UnixNano()) - config.Platform.Monotonic(),
 		expiryTime:  noDeadline,
 	}
@@ -149,8 +152,8 @@ func (c *Client) Submit(
 	if c.isClosed {
 		return &dispatch.Error{Cause: dispatch.ErrClosed}
 	}
-	if c.calls.byteCount >= c.config.MaxPendingBytes {
-		return &dispatch.Error{Cause: dispatch.ErrOverloaded}
+	if c.calls.byteCount >= c.config.MaxPendingBytes || c.sender.isQueueFull(deadline-now, now) {
+		return errOverloaded
 	}
 	submitted := callPool.Get().(*call)
 	*submitted = call{
@@ -353,7 +356,7 @@ type directReceiver struct{ client *Client }
 func (r directReceiver) HandleOutcome(_ wire.SessionID, sequence uint64, result *wire.Result, err error) {
 	c := r.client
 	c.runTask(func(now time.Duration) {
-		switch pending := c.calls.bySequence[sequence]; {
+		switch pending := c.calls.findCall(sequence); {
 		case pending == nil:
 		case err == nil:
 			c.finishCall(pending, result)

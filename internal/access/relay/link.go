@@ -101,7 +101,7 @@ func (l *link) handleReply(frame []byte, receiveTime, now time.Duration) error {
 
 // findCall returns the call whose attempt on l has sequence, or nil.
 func (l *link) findCall(sequence uint64) *call {
-	if pending := l.client.calls.bySequence[sequence]; pending != nil && pending.link == l {
+	if pending := l.client.calls.findCall(sequence); pending != nil && pending.link == l {
 		return pending
 	}
 	return nil

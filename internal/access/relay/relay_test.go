@@ -105,8 +105,13 @@ func TestAnUnansweredOperationDelaysNoOther(t *testing.T) {
 	g.sendReply(reply{results: result.Append(nil)})
 	require.Equal(t, &outcome{callCount: 1, revision: 2}, fast)
 	require.Zero(t, slow.callCount)
-	g.submit(t, testPut)
-	require.Equal(t, g.operations[0].Sequence, g.requests[2].Watermark)
+	// The later calls take every slot of the table, also that of the slow one.
+	for range 2 * minRingSize {
+		g.submit(t, testPut)
+		g.failLast(errOverloaded)
+	}
+	require.Equal(t, g.operations[0].Sequence, g.requests[len(g.requests)-1].Watermark)
+	require.NotNil(t, g.client.calls.findCall(g.operations[0].Sequence))
 
 	g.world.RunFor(testTimeout)
 	require.ErrorIs(t, slow.err, dispatch.ErrUnknownOutcome)

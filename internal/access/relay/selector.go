@@ -185,7 +185,7 @@ func (s *pathSelector) retireLink(l *link, cause error, now time.Duration) {
 	}
 	s.lastError = fmt.Errorf("%w at %s: %w", ErrDisconnected, l.address, cause)
 	s.directory.refreshSoon(now)
-	if s.directory.isActive || len(s.client.calls.bySequence) > 0 {
+	if s.directory.isActive || s.client.calls.count > 0 {
 		s.selectPath(now)
 	}
 }
@@ -227,7 +227,7 @@ func (s *pathSelector) describeMissingPath() error {
 // scheduleCheck makes checkLinks run if anything is awaited. An idle client has no timer.
 func (s *pathSelector) scheduleCheck() {
 	c := s.client
-	if s.isCheckScheduled || len(c.calls.bySequence) == 0 && len(s.candidates) == 0 && len(s.retired) == 0 {
+	if s.isCheckScheduled || c.calls.count == 0 && len(s.candidates) == 0 && len(s.retired) == 0 {
 		return
 	}
 	s.isCheckScheduled = true
@@ -256,7 +256,7 @@ func (s *pathSelector) checkLinks(now time.Duration) {
 			s.closeLink(l)
 		}
 	}
-	if s.current == nil && len(c.calls.bySequence) > 0 {
+	if s.current == nil && c.calls.count > 0 {
 		s.selectPath(now)
 	}
 	c.sender.checkProgress(now)

@@ -26,7 +26,7 @@ const (
 	refusalDelay   = 2 * time.Millisecond
 	overloadMemory = 200 * time.Millisecond
 	// Under overload a call fails after waiting for 1/burstWaitDivisor of its timeout. From then until the
-	// queue is empty, sheddingWaitDivisor applies. So a burst fails nothing, and a lasting overload leaves
+	// overload ends, sheddingWaitDivisor applies. So a burst fails nothing, and a lasting overload leaves
 	// no backlog.
 	burstWaitDivisor    = 2
 	sheddingWaitDivisor = 16
@@ -45,7 +45,9 @@ type sender struct {
 	window, successCount int
 	// refusalTime is when a refusal last cut the window, or 0.
 	refusalTime time.Duration
-	isShedding  bool
+	// overloadTime is the last refusal, or the last time that a window which one has cut held calls back.
+	overloadTime time.Duration
+	isShedding   bool
 
 	sendTime, latency time.Duration
 	isFlushScheduled  bool
@@ -72,7 +74,7 @@ func (s *sender) addCall(submitted *call, now time.Duration) {
 	c := s.client
 	current := c.selector.current
 	switch {
-	case len(c.calls.bySequence) > 1:
+	case c.calls.count > 1:
 	case current != nil:
 		s.appendCall(current, submitted, now)
 		s.endFrame(current, now)
@@ -107,7 +109,7 @@ func (s *sender) endAttempt(pending *call) {
 
 // pruneQueue removes the calls that have ended from the front of the queue.
 func (s *sender) pruneQueue() {
-	index := slices.IndexFunc(s.queue, func(sequence uint64) bool { return s.client.calls.bySequence[sequence] != nil })
+	index := slices.IndexFunc(s.queue, func(sequence uint64) bool { return s.client.calls.findCall(sequence) != nil })
 	if index < 0 {
 		s.queue = s.queue[:0]
 	} else {
@@ -116,11 +118,21 @@ func (s *sender) pruneQueue() {
 }
 
 func (s *sender) isOverloaded(now time.Duration) bool {
-	return s.refusalTime != 0 && now-s.refusalTime < overloadMemory
+	return s.overloadTime != 0 && now-s.overloadTime < overloadMemory
+}
+
+// isQueueFull reports whether a new call with timeout would only wait and then fail.
+func (s *sender) isQueueFull(timeout, now time.Duration) bool {
+	if !s.isShedding || len(s.queue) == 0 || !s.isOverloaded(now) {
+		return false
+	}
+	oldest := s.client.calls.findCall(s.queue[0])
+	return oldest != nil && now-oldest.submitTime > timeout/sheddingWaitDivisor/2
 }
 
 // recordRefusal notes that the gateway had no capacity for an attempt that was sent at sendTime.
 func (s *sender) recordRefusal(sendTime, now time.Duration) {
+	s.overloadTime = now
 	if sendTime > s.refusalTime {
 		s.window = max(min(s.window, s.inFlightCount)*3/4, minWindow)
 		s.refusalTime = now
@@ -138,7 +150,7 @@ func (s *sender) recordResults(resultCount int, latency time.Duration) {
 // checkProgress runs periodically. It reopens a window that calls on a stalled group have filled, and
 // resumes after a full socket.
 func (s *sender) checkProgress(now time.Duration) {
-	if !s.isOverloaded(now) {
+	if now-s.refusalTime >= overloadMemory {
 		s.window = min(2*s.window, maxWindow)
 	}
 	s.scheduleFlush(now)
@@ -182,9 +194,10 @@ func (s *sender) flush(now time.Duration) {
 	if current == nil && !c.isDirect.Load() {
 		return
 	}
+	s.isShedding = s.isShedding && s.isOverloaded(now)
 	takenCount := 0
 	for _, sequence := range s.queue {
-		pending := c.calls.bySequence[sequence]
+		pending := c.calls.findCall(sequence)
 		switch {
 		case pending == nil:
 		case current == nil:
@@ -194,6 +207,9 @@ func (s *sender) flush(now time.Duration) {
 			s.isShedding = true
 			c.failCall(pending, dispatch.ErrOverloaded)
 		case s.inFlightCount >= s.window || s.sectionLength == 0 && s.isSocketFull(current):
+			if s.window < maxWindow {
+				s.overloadTime = now
+			}
 			s.queue = s.queue[takenCount:]
 			s.endFrame(current, now)
 			if current.conn.QueuedBytes() < maxUnsentBytes {
@@ -208,7 +224,6 @@ func (s *sender) flush(now time.Duration) {
 		takenCount++
 	}
 	s.queue = s.queue[:0]
-	s.isShedding = s.isShedding && s.isOverloaded(now)
 	s.endFrame(current, now)
 }
 
