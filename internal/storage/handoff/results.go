@@ -17,6 +17,9 @@ func (t *transfer) startResultImport(source *source) {
 	if !t.segment.LacksResults || t.isImportingResults {
 		return
 	}
+	if _, hasGap := t.claimed.FindFirstGap(t.route.Span); hasGap && t.isUrgent() && t.isDraining() {
+		return // The clients have yet to acknowledge most of the results. The sweep calls again.
+	}
 	t.isImportingResults = true
 	request := t.newExportRequest(t.route.Span, resultChunkBytes)
 	request.Cursor = t.resultCursor

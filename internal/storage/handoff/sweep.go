@@ -99,13 +99,11 @@ func (t *transfer) selectChunkSize(chunk sweepChunk) int {
 	case size == minChunkBytes && t.sweepCount > 0:
 		return 0
 	}
-	isUrgent := slices.Contains(service.directive.Load().GetUrgentRouteIds(), uint64(t.route.ID))
-	isDraining := now-t.startTime < drainTime
-	if isDraining {
+	if t.isDraining() {
 		t.earnedBytes = 0
 	}
 	switch {
-	case isUrgent && !isDraining || t.hasPullBacklog() || chunk.part != nil && chunk.part.isAwaited:
+	case t.isUrgent() && !t.isDraining() || t.hasPullBacklog() || chunk.part != nil && chunk.part.isAwaited:
 		return size
 	case t.earnedBytes >= minChunkBytes || now >= service.pace.nextChunkTime:
 		return min(size, max(t.earnedBytes, minChunkBytes))

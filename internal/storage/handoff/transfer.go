@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -108,4 +109,13 @@ func (t *transfer) proposeImport(command *pb.ImportCommand, done func(error)) {
 	service.importedBytes[t.route.ID] += uint64(len(command.GetData()))
 	service.mutex.Unlock()
 	service.propose(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: command}}, done)
+}
+
+// isUrgent reports whether the handoff relieves an overload.
+func (t *transfer) isUrgent() bool {
+	return slices.Contains(t.service.directive.Load().GetUrgentRouteIds(), uint64(t.route.ID))
+}
+
+func (t *transfer) isDraining() bool {
+	return t.service.config.Platform.Monotonic()-t.startTime < drainTime
 }

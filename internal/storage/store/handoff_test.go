@@ -2,7 +2,6 @@ package store
 
 import (
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -92,7 +91,8 @@ func TestFetchedKeysAreServedAndNeverImportedAgain(t *testing.T) {
 	require.True(t, isTruncated)
 	require.Equal(t, "1", target.getValue("counter"))
 	require.Empty(t, target.commit(target.encodeNew(chain...)).Results, "the chain lacks its idempotency record")
-	operations := append(slices.Clone(chain), newGet("absent"), newGet("deleted"), newGet("stored"), newIncrement("new", 1))
+	operations := []wire.Operation{newGet("absent"), newGet("deleted"), newGet("stored"), newIncrement("new", 1)}
+	operations = append(operations, chain...)
 	recordCount, isTruncated := handoff.fetch(1<<20, operations...)
 	require.False(t, isTruncated)
 	require.Equal(t, 3, recordCount, "only the get needs a tombstone")
