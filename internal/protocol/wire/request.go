@@ -43,6 +43,9 @@ type Request struct {
 	Watermark uint64
 	// Timeout is the longest remaining time of the operations, in whole milliseconds.
 	Timeout time.Duration
+	// MaxLatency is 0, or the longest time that an operation on this group took its caller since the
+	// previous request, in whole microseconds. It only informs the dashboard.
+	MaxLatency time.Duration
 	// HeldBack is a sequence of encoded [HeldBack] records.
 	HeldBack []byte
 	// Operations is a sequence of encoded [Operation] records.
@@ -53,13 +56,15 @@ type Request struct {
 const (
 	requestHasSendTime = 1 << iota
 	requestHasHeldBack
+	requestHasMaxLatency
 
-	allRequestFields = requestHasHeldBack<<1 - 1
+	allRequestFields = requestHasMaxLatency<<1 - 1
 )
 
 // Append appends the request to frame, as one section.
 func (r *Request) Append(frame []byte) []byte {
 	mask := bitIf(r.SendTime >= time.Microsecond, requestHasSendTime) | bitIf(len(r.HeldBack) != 0, requestHasHeldBack)
+	mask |= bitIf(r.MaxLatency >= time.Microsecond, requestHasMaxLatency)
 	fields := binary.AppendUvarint(make([]byte, 0, maxFixedFieldsSize), uint64(r.Group))
 	fields = binary.AppendUvarint(r.Session.Append(append(fields, mask)), r.Watermark)
 	fields = binary.AppendUvarint(fields, uint64(max(r.Timeout.Milliseconds(), 0)))
@@ -68,6 +73,9 @@ func (r *Request) Append(frame []byte) []byte {
 	}
 	if mask&requestHasHeldBack != 0 {
 		fields = AppendBytes(fields, r.HeldBack)
+	}
+	if mask&requestHasMaxLatency != 0 {
+		fields = AppendMicroseconds(fields, r.MaxLatency)
 	}
 	return appendSection(frame, r.Channel, fields, r.Operations)
 }
@@ -86,6 +94,9 @@ func (r *Request) Decode(frame []byte) (size int, err error) {
 	}
 	if mask&requestHasHeldBack != 0 {
 		r.HeldBack = reader.Bytes()
+	}
+	if mask&requestHasMaxLatency != 0 {
+		r.MaxLatency = reader.Microseconds()
 	}
 	r.Operations = reader.Rest()
 	return len(reader.data), reader.Err()

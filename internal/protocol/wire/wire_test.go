@@ -52,7 +52,8 @@ func TestRecordsRoundTripAndRejectTruncation(t *testing.T) {
 func TestRequestsAndResponsesRoundTrip(t *testing.T) {
 	checkRoundTrip(t, &Request{
 		Group: 300, Session: SessionID{1, 2}, Channel: 700, SendTime: 1000 * time.Hour, Watermark: 3,
-		Timeout: time.Second, HeldBack: []byte("h"), Operations: []byte("o"),
+		MaxLatency: time.Second,
+		Timeout:    time.Second, HeldBack: []byte("h"), Operations: []byte("o"),
 	})
 	checkRoundTrip(t, &Response{
 		Group: 300, Session: SessionID{1, 2}, Channel: 700, SendTime: 1000 * time.Hour, Time: 3,

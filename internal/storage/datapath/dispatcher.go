@@ -90,6 +90,9 @@ func (d *dispatcher) dispatchFrame(frame *decodedFrame, now time.Duration) error
 func (d *dispatcher) dispatchRequest(request *decodedRequest, areRunsCurrent bool) error {
 	d.beginRequest(dispatchContext{origin: request.origin})
 	defer d.finishRequest()
+	if request.clientLatency > 0 {
+		d.server.config.ObserveClientLatency(request.clientLatency)
+	}
 	if err := d.countHeldBack(request.heldBack); err != nil {
 		return err
 	}

@@ -53,6 +53,7 @@ type operationRun struct {
 type decodedRequest struct {
 	origin
 	heldBack, operations []byte
+	clientLatency        time.Duration
 	runs                 []operationRun
 }
 
@@ -87,6 +88,7 @@ func (f *decodedFrame) decode(
 		}
 		f.requests = append(f.requests, decodedRequest{
 			origin: from, heldBack: request.HeldBack, operations: request.Operations, runs: f.appendRuns(request.Operations),
+			clientLatency: request.MaxLatency,
 		})
 	}
 	return payload, nil

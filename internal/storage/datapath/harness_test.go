@@ -59,7 +59,7 @@ func newLeader(t testing.TB, group keyspace.GroupID, configure ...func(*Config))
 		Logger: slog.New(slog.DiscardHandler), QueueBytes: 16 << 20,
 		Pull:           func(key []byte) { l.pulled = append(l.pulled, string(key)) },
 		Fetch:          func(request handoff.FetchRequest) { l.fetches = append(l.fetches, request) },
-		ObserveLatency: func(admission.Class, time.Duration) {},
+		ObserveLatency: func(admission.Class, time.Duration) {}, ObserveClientLatency: func(time.Duration) {},
 	}
 	for _, change := range configure {
 		change(&config)

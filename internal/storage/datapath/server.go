@@ -64,6 +64,8 @@ type Config struct {
 	Fetch func(handoff.FetchRequest)
 	// ObserveLatency receives the time from admission to answer of each entry and read task.
 	ObserveLatency func(class admission.Class, latency time.Duration)
+	// ObserveClientLatency receives each [wire.Request.MaxLatency] that is not 0.
+	ObserveClientLatency func(latency time.Duration)
 	// QueueBytes bounds each of: admitted writes, admitted reads, parked operations, unsent responses.
 	QueueBytes int
 	// CapacityLimit is an artificial limit in cost per second; 0 is none.

@@ -58,8 +58,8 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 		Platform: config.Platform, Group: r.group, Store: r.store, Sampler: r.reporter.sampler, Logger: logger,
 		Pull:           func(key []byte) { r.handoff.Pull(key) },
 		Fetch:          func(request handoff.FetchRequest) { r.handoff.Fetch(request) },
-		ObserveLatency: n.metrics.observeLatency,
-		QueueBytes:     int(config.MemoryBudget * queueBudgetPercent / 100), CapacityLimit: float64(config.CapacityLimit),
+		ObserveLatency: n.metrics.observeLatency, ObserveClientLatency: n.metrics.maxLatency.record,
+		QueueBytes: int(config.MemoryBudget * queueBudgetPercent / 100), CapacityLimit: float64(config.CapacityLimit),
 		ReadsShareWrites: config.ReadsShareWrites,
 	})
 	r.log, err = replication.Open(replication.Config{
