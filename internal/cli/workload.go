@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -89,10 +90,10 @@ func newWorkloadRunCommand() *cobra.Command {
 			}
 		}
 		output, err := runAndMeasureUsage(command, target, played, options)
-		if err != nil {
+		if output.Output == nil {
 			return err
 		}
-		return files.printDocumentAs(command, output.Document, output)
+		return errors.Join(err, files.printDocumentAs(command, output.Document, output))
 	})
 	command.MarkFlagsMutuallyExclusive("cold", "skip-setup")
 	return command

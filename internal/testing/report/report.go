@@ -3,12 +3,17 @@ package report
 
 import (
 	"bytes"
+	"cmp"
 	_ "embed" // For the page's sources.
 	"errors"
 	"fmt"
 	"html/template"
 	"io"
 	"os"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 
 	"github.com/hollowbrook/hollowbrook/internal/operator/webassets"
 	"github.com/hollowbrook/hollowbrook/internal/testing/result"
@@ -23,16 +28,49 @@ var (
 	pageTemplate = template.Must(template.New("report").Parse(pageSource))
 )
 
-// maxListedEvents bounds the rows of each table. The charts mark all events.
-const maxListedEvents = 1000
-
 // page is the input of the template. Text from the document is escaped; only our own sources are not.
 type page struct {
 	*result.Document
-	ListedDecisions []result.Decision
-	ListedFaults    []result.Fault
-	Style           template.CSS
-	Script          template.JS
+	Verdict verdict
+	// Date is the start of the run, or the time of the report if the run was simulated.
+	Date string
+	// Findings is Describe without the check, which has its own section.
+	Findings []string
+	Style    template.CSS
+	Script   template.JS
+}
+
+// verdict is the first line of a report. Class is failed, degraded or clean.
+type verdict struct{ Class, Text string }
+
+func newVerdict(document *result.Document) verdict {
+	var total result.Counts
+	uncleanSeconds := map[int]bool{}
+	for _, stream := range document.Streams {
+		total.Add(stream.Counts)
+		for _, second := range stream.Seconds {
+			if !second.IsClean() {
+				uncleanSeconds[second.Second] = true
+			}
+		}
+	}
+	judged := verdict{"clean", "Every second was clean."}
+	if len(uncleanSeconds) > 0 {
+		judged = verdict{"degraded", fmt.Sprintf("Not clean in %s: %s of %s operations failed.",
+			english.Plural(len(uncleanSeconds), "second", ""), humanize.Comma(total.Failed), humanize.Comma(total.Scheduled))}
+	}
+	switch check := document.Check; {
+	case check != nil && !check.Passed:
+		violations := english.Plural(int(check.ViolationCount), "violation", "")
+		return verdict{"failed", fmt.Sprintf("The check FAILED with %s. %s", violations, judged.Text)}
+	case check != nil:
+		judged.Text += " The check passed."
+	case document.Interrupted:
+		return verdict{"degraded", "The run was interrupted, and its answers were not checked. " + judged.Text}
+	case !document.Simulated:
+		judged.Text += " Answers were not checked."
+	}
+	return judged
 }
 
 // Write writes the page of document.
@@ -42,10 +80,12 @@ func Write(output io.Writer, document *result.Document) error {
 	if err := errors.Join(libraryErr, styleErr); err != nil {
 		return err
 	}
+	unchecked := *document
+	unchecked.Check = nil
 	return pageTemplate.Execute(output, page{
-		Document: document, Style: template.CSS(style), Script: template.JS(string(library) + ";\n" + chartScript),
-		ListedDecisions: document.Decisions[:min(len(document.Decisions), maxListedEvents)],
-		ListedFaults:    document.Faults[:min(len(document.Faults), maxListedEvents)],
+		Document: document, Verdict: newVerdict(document), Findings: unchecked.Describe(),
+		Date:  cmp.Or(document.StartedAt, time.Now()).UTC().Format("2006-01-02 15:04 UTC"),
+		Style: template.CSS(style), Script: template.JS(string(library) + ";\n" + chartScript),
 	})
 }
 

@@ -1,6 +1,6 @@
 // Draws the charts of the global `result`, which is the JSON document of a run.
 const colors = ["#2563c9", "#d9730d", "#7b4bc9", "#0d8f8f", "#c2388c", "#7a7f16", "#5b6675", "#8a5a2b"];
-const maxLegendLength = 12;
+const decisionsPerPage = 100;
 const maxTickSeconds = 180; // A longer run is drawn at one-second resolution.
 const cleanP99Ms = 50;
 const charts = [];
@@ -52,7 +52,6 @@ function addChart(id, times, lines, {height = 180, threshold = 0, logarithmic = 
   const chart = new uPlot({
     width: container.clientWidth, height,
     cursor: {sync: {key: "time"}},
-    legend: {show: lines.length <= maxLegendLength},
     scales: {x: {time: false, min: 0, max: result.duration_s}, y: {distr: logarithmic ? 3 : 1, range: getRange}},
     axes: [
       {size: 30, values: (_, ticks) => ticks.map(tick => `${tick} s`)},
@@ -79,10 +78,46 @@ addChart("latency", times, streams.map(stream => ({label: stream.label, values: 
   {threshold: cleanP99Ms, logarithmic: true});
 addChart("failures", times, streams.map(stream => ({label: stream.label, values: stream.failed.map(count => count / interval)})), {height: 130});
 
-const groups = [...new Set(result.group_load.flatMap(sample => Object.keys(sample.utilization)))];
-addChart("groups", result.group_load.map(sample => sample.at_s), groups.map(group => ({
-  label: `group ${group}`,
-  values: result.group_load.map(sample => group in sample.utilization ? 100 * sample.utilization[group] : null),
-})), {height: 200, threshold: 100});
+// Each line has a colour and a legend. With more groups than colours, the less busy ones share the last line.
+const getPercent = (sample, groups) => {
+  const known = groups.filter(group => group in sample.utilization);
+  return known.length > 0 ? 100 * Math.max(...known.map(group => sample.utilization[group])) : null;
+};
+const peaks = new Map();
+for (const [group, utilization] of result.group_load.flatMap(sample => Object.entries(sample.utilization))) {
+  peaks.set(group, Math.max(peaks.get(group) ?? 0, utilization));
+}
+const groups = [...peaks.keys()].sort((a, b) => peaks.get(b) - peaks.get(a));
+const others = groups.length > colors.length ? groups.splice(colors.length - 1) : [];
+const groupLines = groups.sort((a, b) => a - b).map(group => ({label: `group ${group}`, members: [group]}));
+if (others.length > 0) groupLines.push({label: `busiest of the other ${others.length}`, members: others});
+addChart("groups", result.group_load.map(sample => sample.at_s), groupLines.map(({label, members}) => (
+  {label, values: result.group_load.map(sample => getPercent(sample, members))})), {height: 200, threshold: 100});
 
+// Keys reach the page only through textContent.
+function createDecisionRow(decision) {
+  const formatSpan = span => `[${span.start}, ${span.end || "+inf"})`;
+  const spans = decision.pieces?.map(piece => `${formatSpan(piece)} on group ${piece.group}`) ?? [formatSpan(decision)];
+  const row = document.createElement("tr");
+  for (const [className, textContent] of [
+    ["", decision.at_s.toFixed(1)], ["name", decision.action], ["name", decision.reason], ["", decision.group],
+    ["", decision.count], ["keys", [...spans, decision.detail ?? ""].join("\n").trimEnd()],
+  ]) {
+    row.append(Object.assign(document.createElement("td"), {className, textContent}));
+  }
+  return row;
+}
+
+function showDecisions(offset) {
+  const getElement = id => document.getElementById(id);
+  const selected = result.decisions.filter(({action}) => getElement("actions").value.includes(action === "skip" ? "skips" : "changes"));
+  const shown = selected.slice(offset, offset + decisionsPerPage);
+  getElement("decisions").replaceChildren(...shown.map(createDecisionRow));
+  getElement("decision-count").textContent = shown.length > 0 ? `${offset + 1} to ${offset + shown.length} of ${selected.length}` : "none";
+  Object.assign(getElement("earlier"), {disabled: offset === 0, onclick: () => showDecisions(offset - decisionsPerPage)});
+  Object.assign(getElement("later"), {disabled: offset + shown.length === selected.length, onclick: () => showDecisions(offset + decisionsPerPage)});
+  getElement("actions").onchange = () => showDecisions(0);
+}
+
+showDecisions(0);
 addEventListener("resize", () => charts.forEach(resize => resize()));

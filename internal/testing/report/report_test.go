@@ -1,6 +1,7 @@
 package report
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/testing/browsertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/checker"
 	"github.com/hollowbrook/hollowbrook/internal/testing/result"
 	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
 )
@@ -21,7 +24,56 @@ func TestPageIsSelfContainedAndKeepsMarkupInert(t *testing.T) {
 	var page strings.Builder
 	require.NoError(t, Write(&page, document))
 	require.NotContains(t, page.String(), "<img")
-	require.Contains(t, page.String(), `&lt;/script&gt;&lt;img src=x&gt;\xff`)
+	require.Contains(t, page.String(), `\u003c/script\u003e\u003cimg src=x\u003e\\xff`)
 	require.Contains(t, page.String(), "var uPlot=")
 	require.NotRegexp(t, `<(script|link)[^>]*(src|href)=`, page.String())
+}
+
+func TestVerdict(t *testing.T) {
+	document := &result.Document{Streams: []result.Stream{{Seconds: []result.Second{{}, {Second: 1}}}}}
+	require.Equal(t, verdict{"clean", "Every second was clean. Answers were not checked."}, newVerdict(document))
+	document.Interrupted = true
+	require.Equal(t, "degraded", newVerdict(document).Class)
+	document.Check = checker.NewReport()
+	document.Streams[0].Counts = result.Counts{Scheduled: 2000, Failed: 3}
+	document.Streams[0].Seconds[1].Failed = 3
+	expected := verdict{"degraded", "Not clean in 1 second: 3 of 2,000 operations failed. The check passed."}
+	require.Equal(t, expected, newVerdict(document))
+}
+
+func TestLongRunInABrowser(t *testing.T) {
+	page := browsertest.Open(t)
+	document := result.NewDocument(&scenario.Scenario{Name: "chaos", Duration: time.Minute})
+	document.StartedAt = time.Date(2030, time.June, 1, 18, 0, 0, 0, time.UTC)
+	document.Streams = append(document.Streams, result.NewSeries("sale", time.Minute, time.Second).Summarize())
+	document.Check = checker.NewReport()
+	document.Check.AddViolation(checker.CheckIncomplete, "an example")
+	document.Faults = append(document.Faults, result.Fault{AtS: 20, DurationS: 3, Action: "kill", Process: "node-1-1"})
+	for second := range 60 {
+		sample := result.LoadSample{AtS: float64(second), Utilization: map[keyspace.GroupID]float64{}}
+		for group := range 20 {
+			sample.Utilization[keyspace.GroupID(group+1)] = float64(group*second) / 1000
+		}
+		document.GroupLoad = append(document.GroupLoad, sample)
+	}
+	piece := admin.NewRoute(keyspace.Route{Span: keyspace.Span{Start: []byte("<b>a"), End: []byte("b")}, Group: 7})
+	for index := range 1050 {
+		decision := admin.Decision{Action: "split", Reason: "overload", Count: 1, Pieces: []admin.Route{piece, piece}}
+		document.AddDecision(decision, time.Duration(index)*50*time.Millisecond)
+	}
+	path := filepath.Join(t.TempDir(), "report.html")
+	require.NoError(t, WriteFile(path, document))
+
+	page.Navigate("file://"+path, 1200)
+	page.WaitForText("h1", "2030-06-01 18:00 UTC")
+	page.WaitForText("#verdict.failed", "The check FAILED with 1 violation.")
+	page.WaitForText("#groups", "group 20")
+	page.WaitForText("#groups", "busiest of the other 13")
+	page.WaitForText("#decisions", "[<b>a, b) on group 7")
+	page.WaitUntil("faults.getBoundingClientRect().top < decisions.getBoundingClientRect().top")
+	for range 10 {
+		page.Click("#later")
+	}
+	page.WaitForText("#decision-count", "1001 to 1050 of 1050")
+	page.SaveScreenshot("report")
 }

@@ -19,6 +19,10 @@ type Document struct {
 	Scenario  string  `json:"scenario"`
 	DurationS float64 `json:"duration_s"`
 	Simulated bool    `json:"simulated"`
+	// StartedAt is zero in a simulation.
+	StartedAt time.Time `json:"started_at,omitzero"`
+	// Interrupted is set if the run ended before its scenario did. DurationS is then the part that was played.
+	Interrupted bool `json:"interrupted,omitempty"`
 	// Notes qualifies the figures, for example if the cluster had an artificial capacity limit.
 	Notes        []string     `json:"notes,omitempty"`
 	Streams      []Stream     `json:"streams"`
@@ -171,7 +175,7 @@ func RoundSeconds(duration time.Duration) float64 { return float64(duration.Mill
 type LoadSample struct {
 	AtS    float64 `json:"at_s"`
 	Routes int     `json:"routes"`
-	// Utilization is the offered load divided by the capacity.
+	// Utilization is the offered load divided by the capacity. It lacks the groups that have not reported.
 	Utilization map[keyspace.GroupID]float64 `json:"utilization"`
 }
 

@@ -71,6 +71,11 @@ func (s *Series) add(index int, tick Tick) {
 	s.Ticks[index].Latencies = slices.Clone(encodeBuckets(s.scratch.Counts))
 }
 
+// Truncate drops the ticks from duration on, except the first.
+func (s *Series) Truncate(duration time.Duration) {
+	s.Ticks = s.Ticks[:min(max(int(duration/s.Interval), 1), len(s.Ticks))]
+}
+
 // Merge adds other, which has the same duration and timeout, to s.
 func (s *Series) Merge(other *Series) {
 	for index, tick := range other.Ticks {

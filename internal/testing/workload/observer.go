@@ -92,7 +92,9 @@ func (o *observer) follow(ctx context.Context) {
 		if elapsed := o.run.getElapsed(); err == nil && elapsed >= nextSample {
 			sample := result.LoadSample{AtS: result.RoundSeconds(elapsed), Routes: status.RouteCount, Utilization: map[keyspace.GroupID]float64{}}
 			for _, group := range status.Groups {
-				sample.Utilization[group.ID] = float64(int(group.Utilization*1000)) / 1000
+				if group.Capacity > 0 {
+					sample.Utilization[group.ID] = float64(int(group.Utilization*1000)) / 1000
+				}
 			}
 			o.samples, nextSample = append(o.samples, sample), elapsed+sampleInterval
 		}
@@ -154,7 +156,7 @@ func (o *observer) getTime(decision admin.Decision) time.Duration {
 
 // summarize adds the control plane's part to document, at the end of the run.
 func (o *observer) summarize(ctx context.Context, document *result.Document) {
-	if _, err := o.poll(ctx); err != nil {
+	if _, err := o.poll(ctx); err != nil && ctx.Err() == nil {
 		document.Notes = append(document.Notes, "The catalog did not answer at the end of the run, so its figures are incomplete: "+err.Error())
 	}
 	final, control := o.status.Load(), &document.ControlPlane

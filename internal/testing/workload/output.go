@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/stages"
 	"github.com/hollowbrook/hollowbrook/internal/testing/checker"
@@ -60,6 +61,19 @@ func (o *Output) summarize() {
 		}
 		o.Part = nil
 	}
+}
+
+// summarizeInterrupted is summarize for the first duration of a run, which cannot be checked or merged.
+func (o *Output) summarizeInterrupted(duration time.Duration) {
+	for _, series := range o.Part.listSeries() {
+		series.Truncate(duration)
+	}
+	o.Check = nil
+	o.summarize()
+	o.Part = nil
+	o.Interrupted = true
+	o.Notes = append(o.Notes, fmt.Sprintf("The run was interrupted after %.1f of %g s.", duration.Seconds(), o.DurationS))
+	o.DurationS = result.RoundSeconds(duration)
 }
 
 // ReadPart reads the JSON output of one shard.

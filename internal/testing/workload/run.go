@@ -108,7 +108,9 @@ type run struct {
 	generators []*generator
 	generating sync.WaitGroup
 	isStopping atomic.Bool
-	totals     totals
+	// stopTime is the elapsed time at which the run was interrupted, or else its duration.
+	stopTime atomic.Int64
+	totals   totals
 }
 
 // totals is what the generators have flushed.
@@ -122,7 +124,8 @@ type totals struct {
 
 func (r *run) getElapsed() time.Duration { return r.pool.platform.Monotonic() - r.start }
 
-// Run sets up and plays a scenario. Failed operations and violations are in the output, not errors.
+// Run sets up and plays a scenario. Failed operations and violations are in the output, not errors. If
+// ctx ends during the run, the error comes with the output so far, which is not checked.
 func Run(ctx context.Context, target Target, played *scenario.Scenario, options Options) (*Output, error) {
 	if err := options.normalize(target, played); err != nil {
 		return nil, err
@@ -145,7 +148,8 @@ func Run(ctx context.Context, target Target, played *scenario.Scenario, options 
 		r.check(ctx, output)
 	}
 	if ctx.Err() != nil {
-		return nil, context.Cause(ctx)
+		output.summarizeInterrupted(min(time.Duration(r.stopTime.Load()), played.Duration))
+		return output, context.Cause(ctx)
 	}
 	output.summarize()
 	return output, nil
@@ -236,8 +240,13 @@ func (r *run) prepare(ctx context.Context) (err error) {
 func (r *run) play(ctx context.Context) *Output {
 	output := &Output{Document: result.NewDocument(r.scenario)}
 	redirectsBefore, cpuBefore := r.pool.countRedirects(), r.pool.platform.CPUTime()
+	r.stopTime.Store(int64(r.scenario.Duration))
 	r.start, r.startTime = r.pool.platform.Monotonic(), time.Now()
-	defer context.AfterFunc(ctx, func() { r.isStopping.Store(true) })()
+	output.StartedAt = r.startTime.UTC()
+	defer context.AfterFunc(ctx, func() {
+		r.stopTime.Store(int64(r.getElapsed()))
+		r.isStopping.Store(true)
+	})()
 	if r.verifier != nil {
 		r.verifier.start()
 		defer r.verifier.stop()
@@ -261,7 +270,7 @@ func (r *run) play(ctx context.Context) *Output {
 	coresUsed := float64(r.pool.platform.CPUTime()-cpuBefore) / float64(r.getElapsed())
 	stop()
 	background.Wait()
-	if r.observer != nil && ctx.Err() == nil {
+	if r.observer != nil {
 		r.observer.summarize(ctx, output.Document)
 	}
 	output.ControlPlane.Redirects = r.pool.countRedirects() - redirectsBefore

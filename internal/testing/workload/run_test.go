@@ -206,12 +206,15 @@ func testInterruption(t *testing.T, target Target) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	played := parseScenario(t, mixedScenario+"faults: [{at: 0s, action: kill, target: hottest_group_leader, duration: 1h}]", time.Hour)
-	_, err := Run(ctx, target, played, Options{SkipSetUp: true, Progress: func(line string) {
+	output, err := Run(ctx, target, played, Options{SkipSetUp: true, Progress: func(line string) {
 		if strings.Contains(line, "kill") {
 			cancel()
 		}
 	}})
 	require.ErrorIs(t, err, context.Canceled)
+	require.True(t, output.Interrupted)
+	require.Len(t, output.Faults, 1)
+	require.Less(t, len(output.Streams[0].Seconds), 600, "only the played seconds")
 	for _, process := range target.Local.Processes {
 		isRunning, err := target.Local.IsRunning(process.Name)
 		require.NoError(t, err)
