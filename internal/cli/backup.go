@@ -40,9 +40,12 @@ func newImportCommand() *cobra.Command {
 			"Each line has key or key_hex, value or value_hex, and optionally expires_at (RFC 3339).",
 		Example: "  echo '{\"key\": \"seat/1\", \"value\": \"free\"}' > seats.jsonl\n  hollowbrook import seats.jsonl",
 	}
+	ifAbsent := command.Flags().Bool("if-absent", false, "leave existing keys as they are")
 	progressPath := command.Flags().String("progress-file", "", "where the import records its position (default FILE.progress)")
 	return completeCopyCommand(command, "Imported", 0, func(cluster *backup.Cluster, ctx context.Context, path string) (backup.Totals, error) {
-		return cluster.Import(ctx, path, cmp.Or(*progressPath, path+".progress"))
+		return cluster.Import(ctx, path, backup.ImportOptions{
+			ProgressFile: cmp.Or(*progressPath, path+".progress"), IfAbsent: *ifAbsent,
+		})
 	})
 }
 

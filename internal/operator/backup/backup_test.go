@@ -68,6 +68,7 @@ func TestImportBackupAndRestore(t *testing.T) {
 	executable, directory := clustertest.BuildExecutable(t), t.TempDir()
 	source, target := startCluster(t, executable, 2), startCluster(t, executable, 1)
 	path, expected := writeImportFile(t)
+	options := ImportOptions{ProgressFile: path + ".progress"}
 
 	t.Run("an interrupted import resumes", func(t *testing.T) {
 		ctx, interrupt := context.WithCancel(t.Context())
@@ -82,19 +83,30 @@ func TestImportBackupAndRestore(t *testing.T) {
 			}
 		}()
 		source.Limiter.SetBurst(100)
-		_, err := source.Import(ctx, path, path+".progress")
+		_, err := source.Import(ctx, path, options)
 		require.ErrorContains(t, err, fmt.Sprint("stopped after line ", maxBatchKeys))
-		_, err = target.Import(t.Context(), path, path+".progress")
+		_, err = target.Import(t.Context(), path, options)
 		require.ErrorContains(t, err, "is not the progress of this file and cluster")
 
 		source.Limiter = NewLimiter(0)
-		_, err = source.Import(t.Context(), path, path+".progress")
+		_, err = source.Import(t.Context(), path, options)
 		require.NoError(t, err)
 		require.NoFileExists(t, path+".progress")
 		require.Equal(t, expected, readAll(t, source))
 		status, err := source.Admin.GetStatus(t.Context())
 		require.NoError(t, err)
 		require.Positive(t, status.Groups[1].RouteCount, "the import pre-splits")
+	})
+
+	t.Run("an import may leave existing keys", func(t *testing.T) {
+		lines := `{"key": "key/000001", "value": "x"}` + "\n" + `{"key": "new", "value": "first"}` + "\n" +
+			`{"key": "new", "value": "second"}`
+		require.NoError(t, os.WriteFile(path, []byte(lines), 0o600))
+		totals, err := source.Import(t.Context(), path, ImportOptions{ProgressFile: options.ProgressFile, IfAbsent: true})
+		require.NoError(t, err)
+		require.Equal(t, "3 keys, 28 B; skipped 2 that existed", totals.String())
+		expected["new"] = "first"
+		require.Equal(t, expected, readAll(t, source))
 	})
 
 	t.Run("a backup misses no key while ranges move", func(t *testing.T) {

@@ -20,6 +20,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/google/renameio/v2"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/durable"
@@ -43,6 +45,8 @@ type Totals struct {
 	ByteCount int64 `json:"byte_count"`
 	// IdempotencyRecordCount is not part of the other two.
 	IdempotencyRecordCount int64 `json:"idempotency_record_count,omitempty"`
+	// SkippedCount is the part of KeyCount that an import left as it was.
+	SkippedCount int64 `json:"skipped_count,omitempty"`
 }
 
 func (t *Totals) addRecord(record *wire.Record) {
@@ -57,9 +61,12 @@ func (t *Totals) add(other Totals) {
 }
 
 func (t Totals) String() string {
-	text := fmt.Sprintf("%d keys, %.1f MiB", t.KeyCount, float64(t.ByteCount)/(1<<20))
+	text := english.Plural(int(t.KeyCount), "key", "") + ", " + humanize.IBytes(uint64(t.ByteCount))
 	if t.IdempotencyRecordCount > 0 {
-		text += fmt.Sprintf(", %d idempotency records", t.IdempotencyRecordCount)
+		text += ", " + english.Plural(int(t.IdempotencyRecordCount), "idempotency record", "")
+	}
+	if t.SkippedCount > 0 {
+		text += fmt.Sprintf("; skipped %s that existed", humanize.Comma(t.SkippedCount))
 	}
 	return text
 }

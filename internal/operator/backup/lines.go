@@ -4,14 +4,12 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
-	"slices"
 	"time"
-	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
@@ -19,19 +17,14 @@ import (
 // maxLineSize holds the largest key and value with every byte escaped.
 const maxLineSize = 7 << 20
 
-// importLine is one line of an import file.
-type importLine struct {
-	Key       *string   `json:"key"`
-	KeyHex    *string   `json:"key_hex"`
-	Value     *string   `json:"value"`
-	ValueHex  *string   `json:"value_hex"`
-	ExpiresAt time.Time `json:"expires_at"`
-}
-
-// readLines calls visit for each record after line number skippedLines. An error names the line.
-func readLines(input io.Reader, path string, skippedLines int64, visit func(lineNumber int64, record wire.Record) error) error {
+// readLines calls visit for each record after line number skippedLines. The record is valid only during
+// the call. An error names the line.
+func readLines(
+	input io.Reader, path string, skippedLines int64, visit func(lineNumber int64, record wire.Record) error,
+) error {
 	scanner := bufio.NewScanner(input)
-	scanner.Buffer(make([]byte, 64<<10), maxLineSize)
+	scanner.Buffer(make([]byte, 1<<20), maxLineSize)
+	var parser lineParser
 	var lineNumber int64
 	for scanner.Scan() {
 		lineNumber++
@@ -39,7 +32,7 @@ func readLines(input io.Reader, path string, skippedLines int64, visit func(line
 		if lineNumber <= skippedLines || len(line) == 0 {
 			continue
 		}
-		record, err := parseLine(line)
+		record, err := parser.parseLine(line)
 		if err != nil {
 			return fmt.Errorf(`%s:%d: %w; each line must be a JSON object such as {"key": "a", "value": "1"}`,
 				path, lineNumber, err)
@@ -54,52 +47,120 @@ func readLines(input io.Reader, path string, skippedLines int64, visit func(line
 	return scanner.Err()
 }
 
-func parseLine(text []byte) (record wire.Record, err error) {
-	if !utf8.Valid(text) {
-		return record, errors.New("the line is not UTF-8 (binary data goes in key_hex and value_hex)")
+// lineParser keeps its memory between lines. Unlike encoding/json, its decoder refuses invalid UTF-8 and
+// unpaired surrogates, whose replacement would make distinct keys overwrite each other.
+type lineParser struct {
+	input      bytes.Buffer
+	decoder    jsontext.Decoder
+	name, text []byte
+	key, value bytesField
+}
+
+// bytesField is a field that a line gives as text or in hexadecimal.
+type bytesField struct {
+	contents []byte
+	count    int
+}
+
+// parseLine returns a record that is valid until the next call.
+func (p *lineParser) parseLine(line []byte) (record wire.Record, err error) {
+	p.input = *bytes.NewBuffer(line)
+	p.decoder.Reset(&p.input, jsontext.AllowDuplicateNames(true)) // The counts below are cheaper.
+	p.key.count = 0
+	p.value.count = 0
+	if token, err := p.decoder.ReadToken(); err != nil || token.Kind() != '{' {
+		return record, errors.New("the line is not an object")
 	}
-	if hasUnpairedSurrogate(text) {
-		return record, errors.New(`the line has an unpaired surrogate escape, \ud800 to \udfff (binary data goes in key_hex and value_hex)`)
+	for p.decoder.PeekKind() != '}' {
+		if err := p.readField(&record); err != nil {
+			return record, err
+		}
 	}
-	var line importLine
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&line); err != nil {
-		return record, err
-	}
-	if decoder.InputOffset() != int64(len(text)) {
+	_, err = p.decoder.ReadToken()
+	switch {
+	case err != nil:
+		return record, describeSyntaxError(err)
+	case p.decoder.InputOffset() != int64(len(line)):
 		return record, errors.New("text follows the object")
+	case p.key.count != 1:
+		return record, errors.New("exactly one of key and key_hex is required")
+	case p.value.count != 1:
+		return record, errors.New("exactly one of value and value_hex is required")
 	}
-	if record.Key, err = selectBytes("key", line.Key, line.KeyHex); err != nil {
-		return record, err
-	}
-	if record.Value, err = selectBytes("value", line.Value, line.ValueHex); err != nil {
-		return record, err
-	}
-	if !line.ExpiresAt.IsZero() {
-		record.ExpiresAt = max(line.ExpiresAt.UnixMilli(), 1)
-	}
+	record.Key = p.key.contents
+	record.Value = p.value.contents
 	return record, (&wire.Operation{Opcode: wire.OpPut, Key: record.Key, Value: record.Value}).Validate()
 }
 
-// jsonEscape matches one escape or surrogate pair. Its group matches an unpaired surrogate.
-var jsonEscape = regexp.MustCompile(`(?i)\\(?:ud[89ab]..\\ud[c-f]..|(ud[89a-f]..)|.)`)
-
-// hasUnpairedSurrogate reports whether text has an escape that encoding/json would silently replace
-// with U+FFFD, so that distinct keys would overwrite each other.
-func hasUnpairedSurrogate(text []byte) bool {
-	if !bytes.Contains(text, []byte(`\ud`)) && !bytes.Contains(text, []byte(`\uD`)) {
-		return false
+// readField reads one name and its value. A null value counts as absent.
+func (p *lineParser) readField(record *wire.Record) error {
+	raw, err := p.decoder.ReadValue()
+	if err != nil {
+		return describeSyntaxError(err)
 	}
-	return slices.ContainsFunc(jsonEscape.FindAllSubmatch(text, -1), func(match [][]byte) bool { return match[1] != nil })
+	p.name = unquote(p.name[:0], raw)
+	raw, err = p.decoder.ReadValue()
+	if err != nil {
+		return fmt.Errorf("field %.40q: %w", p.name, describeSyntaxError(err))
+	}
+	var field *bytesField
+	switch string(p.name) {
+	case "key", "key_hex":
+		field = &p.key
+	case "value", "value_hex":
+		field = &p.value
+	case "expires_at":
+	default:
+		return fmt.Errorf("unknown field %.40q; the fields are key, key_hex, value, value_hex and expires_at", p.name)
+	}
+	if raw.Kind() == 'n' {
+		return nil
+	}
+	if raw.Kind() != '"' {
+		return fmt.Errorf("%s must be a string in quotes, not %.40s", p.name, raw)
+	}
+	p.text = unquote(p.text[:0], raw)
+	if field == nil {
+		record.ExpiresAt, err = parseExpiry(p.text)
+		return err
+	}
+	field.count++
+	if !bytes.HasSuffix(p.name, []byte("_hex")) {
+		field.contents = append(field.contents[:0], p.text...)
+		return nil
+	}
+	field.contents, err = hex.AppendDecode(field.contents[:0], p.text)
+	if err != nil {
+		return fmt.Errorf("%s must be pairs of hexadecimal digits, not %.40q", p.name, p.text)
+	}
+	return nil
 }
 
-func selectBytes(field string, text, hexadecimal *string) ([]byte, error) {
-	switch {
-	case (text == nil) == (hexadecimal == nil):
-		return nil, fmt.Errorf("exactly one of %s and %s_hex is required", field, field)
-	case text != nil:
-		return []byte(*text), nil
+// unquote appends the text of a string that the decoder has validated.
+func unquote(buffer []byte, quoted jsontext.Value) []byte {
+	if bytes.IndexByte(quoted, '\\') < 0 {
+		return append(buffer, quoted[1:len(quoted)-1]...)
 	}
-	return hex.DecodeString(*hexadecimal)
+	buffer, _ = jsontext.AppendUnquote(buffer, quoted)
+	return buffer
+}
+
+func parseExpiry(text []byte) (expiresAt int64, err error) {
+	var expiry time.Time
+	if expiry.UnmarshalText(text) != nil {
+		return 0, fmt.Errorf("expires_at must be a time such as 2030-06-01T18:00:00Z, not %.40q", text)
+	}
+	if expiry.IsZero() { // Go programs write this for "no expiry".
+		return 0, nil
+	}
+	return max(expiry.UnixMilli(), 1), nil
+}
+
+// describeSyntaxError omits the path of the error, which holds names of any length.
+func describeSyntaxError(err error) error {
+	syntax, isSyntax := errors.AsType[*jsontext.SyntacticError](err)
+	if !isSyntax {
+		return err
+	}
+	return fmt.Errorf("at byte %d: %w (binary data goes in key_hex and value_hex)", syntax.ByteOffset+1, syntax.Err)
 }

@@ -11,6 +11,8 @@ import (
 
 func parseFile(contents string) (records []wire.Record, err error) {
 	err = readLines(strings.NewReader(contents), "data.jsonl", 0, func(_ int64, record wire.Record) error {
+		record.Key = append([]byte{}, record.Key...)
+		record.Value = append([]byte{}, record.Value...)
 		records = append(records, record)
 		return nil
 	})
@@ -25,24 +27,32 @@ func TestReadLinesAcceptsFilesAsEditorsSaveThem(t *testing.T) {
 
 func TestReadLinesNamesTheBadLine(t *testing.T) {
 	for message, line := range map[string]string{
-		"exactly one of value":    `{"key": "a"}`,
-		"exactly one of key":      `{"key": "a", "key_hex": "61", "value": ""}`,
-		"unknown field":           `{"key": "a", "value": "", "ttl": 1}`,
-		"text follows the object": `{"key": "a", "value": ""}}`,
-		"not UTF-8":               "{\"key\": \"\xff\", \"value\": \"\"}",
-		"key has 4097 bytes":      `{"value": "", "key": "` + strings.Repeat("k", wire.MaxKeySize+1) + `"}`,
-		"the line exceeds":        strings.Repeat("x", maxLineSize+1),
+		"exactly one of value":                    `{"key": "a"}`,
+		"exactly one of key":                      `{"key": "a", "key_hex": "61", "value": ""}`,
+		"unknown field":                           `{"key": "a", "value": "", "ttl": 1}`,
+		"text follows the object":                 `{"key": "a", "value": ""}}`,
+		"invalid UTF-8":                           "{\"key\": \"\xff\", \"value\": \"\"}",
+		"key has 4097 bytes":                      `{"value": "", "key": "` + strings.Repeat("k", wire.MaxKeySize+1) + `"}`,
+		"value must be a string in quotes, not 1": `{"key": "a", "value": 1}`,
+		"expires_at must be a time":               `{"key": "a", "value": "", "expires_at": "tomorrow"}`,
+		"key_hex must be pairs":                   `{"key_hex": "f", "value": ""}`,
+		`unknown field "nnnn`:                     `{"` + strings.Repeat("n", 5<<20) + `": 1}`,
+		`field "nnnn`:                             `{"` + strings.Repeat("n", 5<<20) + `": [[{"a": ]`,
+		"unexpected EOF":                          `{"key": "a", `,
+		"not an object":                           `["a", "1"]`,
+		"the line exceeds":                        strings.Repeat("x", maxLineSize+1),
 	} {
 		_, err := parseFile("\n" + line)
 		require.ErrorContains(t, err, "data.jsonl:2: ")
 		require.ErrorContains(t, err, message)
+		require.Less(t, len(err.Error()), 300)
 	}
 }
 
 func TestReadLinesRefusesUnpairedSurrogates(t *testing.T) {
 	for _, key := range []string{`\udcff`, `\uD800a`, `\ud83d\ude00\ud83d`, `\\\ud800`} {
 		_, err := parseFile(`{"value": "", "key": "` + key + `"}`)
-		require.ErrorContains(t, err, "unpaired surrogate", key)
+		require.ErrorContains(t, err, "invalid surrogate", key)
 	}
 	records, err := parseFile(`{"value": "", "key": "\ud83d\uDE00 \\ud800 \ud7ff"}`)
 	require.NoError(t, err)
@@ -52,7 +62,7 @@ func TestReadLinesRefusesUnpairedSurrogates(t *testing.T) {
 func FuzzParseLine(f *testing.F) {
 	f.Add([]byte(`{"key": "a", "value_hex": "00", "expires_at": "2030-01-01T00:00:00Z"}`))
 	f.Fuzz(func(t *testing.T, line []byte) {
-		if record, err := parseLine(line); err == nil {
+		if record, err := new(lineParser).parseLine(line); err == nil {
 			require.LessOrEqual(t, len(record.Key), wire.MaxKeySize)
 			require.GreaterOrEqual(t, record.ExpiresAt, int64(0))
 		}
