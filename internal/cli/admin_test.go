@@ -133,6 +133,16 @@ func TestThreeZoneDeployment(t *testing.T) {
 	requireFailure("merge nowhere", "there is no cut")
 	requireFailure("split "+strings.Repeat("k", 5000), "the limit is 4097")
 	requireFailure("prepare b a --groups 2 --until 1h", "is empty")
+	d.mustRun("prepare row/ row0 --groups 2 --until 1h --like seat/")
+	d.mustRun("prepare hold/ hold0 --groups 2 --until 1h --pattern hold/{u}")
+	d.mustRun("prepare box/ box0 --groups 2 --until 1h --pattern box/{i:03} --count 500")
+	for _, cut := range []string{"row/2", "hold/8", "box/25"} {
+		require.Contains(t, d.mustRun("routes"), cut)
+	}
+	requireFailure("prepare event/43/ event/430 --groups 2 --until 1h", "--pattern or --like")
+	requireFailure("prepare a b --groups 2 --until 1h --pattern c{u}", "is outside")
+	requireFailure("prepare a b --groups 2 --until 1h --pattern a{i:3}", "the count must be")
+	requireFailure("prepare a b --groups 2 --until 1h --like none/", "no key has this prefix")
 	requireFailure("prepare a b --groups 3 --until 1h", "from 1 to 2")
 	requireFailure("decisions --since yesterday", "neither a duration")
 

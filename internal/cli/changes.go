@@ -3,18 +3,12 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/hollowbrook/hollowbrook/client"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 )
-
-// maxSampleCount bounds the stored keys that prepare holds in memory.
-const maxSampleCount = 8192
 
 // setChangeAction makes command decode its arguments as keys, run change and print its result.
 func setChangeAction(command *cobra.Command, change func(context.Context, adminCall, [][]byte) (admin.Change, error)) *cobra.Command {
@@ -78,58 +72,4 @@ func newMergeCommand() *cobra.Command {
 	}, func(ctx context.Context, call adminCall, keys [][]byte) (admin.Change, error) {
 		return call.client.Merge(ctx, keys[0])
 	})
-}
-
-func newPrepareCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use: "prepare START END", Short: "Spread a key range over groups ahead of a sale, and pin it", Args: cobra.ExactArgs(2),
-		Long: "Spread the keys from START up to END over the least loaded groups, and keep the pieces from merging.\n\n" +
-			"Each piece gets an equal share of the stored keys. If the range is empty, the cuts divide START and END evenly, " +
-			"so give bounds that look like the future keys.",
-		Example: "  hollowbrook prepare event/42/seat/00000 event/42/seat/50000 --groups 6 --until 2030-06-01T20:00:00Z",
-	}
-	groupCount := command.Flags().Int("groups", 0, "the number of groups, and of pieces (required)")
-	until := command.Flags().String("until", "", "the end of the pin: a `time` (RFC 3339) or a duration such as 3h (required)")
-	cobra.CheckErr(errors.Join(command.MarkFlagRequired("groups"), command.MarkFlagRequired("until")))
-	return setChangeAction(command, func(ctx context.Context, call adminCall, keys [][]byte) (change admin.Change, err error) {
-		preparation := admin.Preparation{Span: keyspace.Span{Start: keys[0], End: keys[1]}, GroupCount: *groupCount}
-		if preparation.Until, err = parseInstant("until", *until, 1); err != nil {
-			return change, err
-		}
-		if !preparation.Until.After(time.Now()) {
-			return change, fmt.Errorf("--until %q is not in the future", *until)
-		}
-		if preparation.SampleKeys, err = sampleStoredKeys(ctx, call, preparation.Span); err != nil {
-			return change, fmt.Errorf("read the keys of %s: %w", preparation.Span, err)
-		}
-		return call.client.Prepare(ctx, preparation)
-	})
-}
-
-// sampleStoredKeys returns evenly spaced keys of span.
-func sampleStoredKeys(ctx context.Context, call adminCall, span keyspace.Span) (samples [][]byte, err error) {
-	reader, err := call.target.newDataClient(10 * time.Second)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = reader.Close() }()
-	keyCount, stride := 0, 1
-	for entry, err := range reader.Scan(ctx, string(span.Start), string(span.End), client.KeysOnly()) {
-		if err != nil {
-			return nil, err
-		}
-		if keyCount%stride == 0 {
-			samples = append(samples, []byte(entry.Key))
-		}
-		if len(samples) == maxSampleCount {
-			for index := range maxSampleCount / 2 {
-				samples[index] = samples[2*index]
-			}
-			samples, stride = samples[:maxSampleCount/2], 2*stride
-		}
-		if keyCount++; keyCount%1_000_000 == 0 {
-			printProgress(call.command, "read %d keys to select the cuts", keyCount)
-		}
-	}
-	return samples, nil
 }

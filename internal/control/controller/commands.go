@@ -94,7 +94,7 @@ func (l *leader) planDrain(request *pb.DrainGroupRequest) (*pb.CatalogCommand, e
 	case isCreating:
 		return planning.NewGroupStateCommand(id, pb.GroupRecord_REMOVED), nil
 	}
-	return planning.NewGroupStateCommand(id, pb.GroupRecord_DRAINING), nil
+	return planning.NewGroupStateCommand(id, pb.GroupRecord_DRAINING), l.checkDrainHeadroom(id)
 }
 
 func (l *leader) planReplacement(request *pb.ReplaceNodeRequest) (*pb.CatalogCommand, error) {

@@ -153,6 +153,7 @@ func (c *Controller) registerMethods(server *rpc.Server) {
 	handleQuery(c, server, api.ListDecisions, (*leader).listDecisions)
 	handleQuery(c, server, api.GetChangeProgress, (*leader).getChangeProgress)
 
+	handleQuery(c, server, api.PlacePieces, (*leader).placePieces)
 	handleConfirmed(c, server, api.ChangeManually, (*leader).changeManually)
 	handleConfirmed(c, server, api.TransferLeadership, (*leader).transferLeadership)
 	handleCommand(c, server, api.UpdateSettings, (*leader).planSettings)

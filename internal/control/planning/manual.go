@@ -80,8 +80,8 @@ func cutRoute(command *pb.ChangeRoutes, route catalog.RouteInfo, cuts []*pb.Rout
 		pieces = append(pieces, &pb.RoutePiece{Start: route.Start})
 	}
 	for index, cut := range cuts {
-		isNewCut := !bytes.Equal(cut.Key, route.Start)
-		pieces = append(pieces, &pb.RoutePiece{Start: cut.Key, Group: cut.Group, ManualStart: isNewCut && cut.PinnedUntilMs == 0})
+		isManual := !bytes.Equal(cut.Key, route.Start) && cut.PinnedUntilMs == 0 && !cut.Temporary
+		pieces = append(pieces, &pb.RoutePiece{Start: cut.Key, Group: cut.Group, ManualStart: isManual})
 		if cut.PinnedUntilMs != 0 {
 			span := keyspace.Span{Start: cut.Key, End: route.End}
 			if index+1 < len(cuts) {

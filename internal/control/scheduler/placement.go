@@ -133,6 +133,9 @@ func (p Placement) PlaceDrained(route keyspace.Route, maxHandoffs int) (keyspace
 	}
 	var best *groupState
 	for _, state := range r.states {
+		if state.id == route.Group {
+			continue
+		}
 		isIdle := state.getUtilization() < r.MinUtilization
 		hasRoom := load == 0 || isIdle || state.load+load < r.HighWatermark*state.capacity
 		// A drain is not urgent, so its data never goes to fewer replicas.

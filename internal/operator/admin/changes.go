@@ -2,7 +2,6 @@ package admin
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -24,6 +23,8 @@ type Cut struct {
 	Group keyspace.GroupID
 	// PinnedUntil, if set, keeps the scheduler from merging the piece before that time.
 	PinnedUntil time.Time
+	// IsTemporary lets the scheduler move data to remove the cut, as it does for its own and for pinned ones.
+	IsTemporary bool
 }
 
 // Split makes each key a route boundary, moves the pieces that name a group, and waits for the
@@ -37,7 +38,10 @@ func (c *Client) Split(ctx context.Context, cuts []Cut) (Change, error) {
 	for batch := range slices.Chunk(cuts, cutsPerRequest) {
 		split := &pb.SplitRoutes{}
 		for _, cut := range batch {
-			split.Cuts = append(split.Cuts, &pb.RouteCut{Key: cut.Key, Group: uint32(cut.Group), PinnedUntilMs: max(cut.PinnedUntil.UnixMilli(), 0)})
+			split.Cuts = append(split.Cuts, &pb.RouteCut{
+				Key: cut.Key, Group: uint32(cut.Group), PinnedUntilMs: max(cut.PinnedUntil.UnixMilli(), 0),
+				Temporary: cut.IsTemporary,
+			})
 		}
 		step, err := c.applyChange(ctx, &pb.ManualChangeRequest{Action: &pb.ManualChangeRequest_Split{Split: split}})
 		total.Version, total.HandoffCount = max(total.Version, step.Version), total.HandoffCount+step.HandoffCount
@@ -66,67 +70,6 @@ func (c *Client) Merge(ctx context.Context, key []byte) (Change, error) {
 			return Change{Version: step.Version, HandoffCount: handoffCount}, err
 		}
 	}
-}
-
-// Preparation describes a span that is about to become hot.
-type Preparation struct {
-	Span       keyspace.Span
-	GroupCount int
-	Until      time.Time
-	// SampleKeys holds keys that represent the expected load, such as the span's stored keys. The cuts
-	// are their quantiles. With fewer than GroupCount, the cuts divide the span's bounds evenly.
-	SampleKeys [][]byte
-}
-
-// Prepare cuts a span into GroupCount pieces, puts each on another of the least loaded groups, and
-// pins them against merging. It waits for the handoffs.
-func (c *Client) Prepare(ctx context.Context, preparation Preparation) (Change, error) {
-	span := preparation.Span
-	status, err := c.GetStatus(ctx)
-	if err != nil {
-		return Change{}, err
-	}
-	groups := slices.DeleteFunc(status.Groups, func(group GroupStatus) bool { return group.State != GroupActive || group.Leader == "" })
-	if preparation.GroupCount < 1 || preparation.GroupCount > len(groups) {
-		return Change{}, fmt.Errorf("the group count is %d, but it must be from 1 to %d, the number of active groups with a leader", preparation.GroupCount, len(groups))
-	}
-	starts, err := divideSpan(span, preparation.GroupCount, preparation.SampleKeys)
-	if err != nil {
-		return Change{}, err
-	}
-	slices.SortStableFunc(groups, func(a, b GroupStatus) int {
-		return cmp.Or(cmp.Compare(int(a.Utilization*10), int(b.Utilization*10)), cmp.Compare(a.RouteCount, b.RouteCount))
-	})
-	cuts, err := c.assignPieces(ctx, span, starts, groups)
-	if err != nil {
-		return Change{}, err
-	}
-	for index := range cuts {
-		cuts[index].PinnedUntil = preparation.Until
-	}
-	if len(span.End) > 0 {
-		cuts = append(cuts, Cut{Key: span.End})
-	}
-	return c.Split(ctx, cuts)
-}
-
-// assignPieces returns a cut at each of starts, and at each existing boundary in span so that the
-// route after it follows the piece that contains it.
-func (c *Client) assignPieces(ctx context.Context, span keyspace.Span, starts [][]byte, groups []GroupStatus) ([]Cut, error) {
-	routes, _, err := c.ListRoutes(ctx, 0)
-	if err != nil {
-		return nil, err
-	}
-	var cuts []Cut
-	for index, start := range starts {
-		cuts = append(cuts, Cut{Key: start, Group: groups[index].ID})
-	}
-	for _, route := range routes {
-		if index, found := slices.BinarySearchFunc(starts, route.Start, bytes.Compare); !found && span.Contains(route.Start) {
-			cuts = append(cuts, Cut{Key: route.Start, Group: groups[index-1].ID})
-		}
-	}
-	return cuts, nil
 }
 
 // applyChange repeats request while an earlier handoff blocks it, and waits for its own handoffs.

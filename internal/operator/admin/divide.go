@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/big"
 	"slices"
@@ -9,6 +10,9 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 )
+
+// ErrUnknownKeys reports a span that has too few keys to divide, and bounds that do not show the future ones.
+var ErrUnknownKeys = errors.New("its keys are unknown")
 
 // interpolationDigits is the number of positions after the bounds' common prefix that a cut uses.
 const interpolationDigits = 12
@@ -24,6 +28,9 @@ func divideSpan(span keyspace.Span, pieceCount int, sampleKeys [][]byte) ([][]by
 	samples := slices.DeleteFunc(slices.Clone(sampleKeys), func(key []byte) bool { return !span.Contains(key) })
 	slices.SortFunc(samples, bytes.Compare)
 	samples = slices.CompactFunc(samples, bytes.Equal)
+	if pieceCount > max(1, len(samples)) && !areBoundsKeys(span, pieceCount) {
+		return nil, fmt.Errorf("%s has %d keys for %d pieces, so %w", span, len(samples), pieceCount, ErrUnknownKeys)
+	}
 	starts := [][]byte{span.Start}
 	for index := 1; index < pieceCount; index++ {
 		var start []byte
@@ -41,6 +48,21 @@ func divideSpan(span keyspace.Span, pieceCount int, sampleKeys [][]byte) ([][]by
 	return starts, nil
 }
 
+// areBoundsKeys reports whether the bounds of span look like keys with at least pieceCount others of their
+// length between them. The bounds of a prefix do not: cuts between those would be at bytes that no key has.
+func areBoundsKeys(span keyspace.Span, pieceCount int) bool {
+	prefixLength := keyspace.MeasureCommonPrefix(span.Start, span.End)
+	low, high := span.Start[prefixLength:], span.End[prefixLength:]
+	if len(low) == 0 || len(high) == 0 {
+		return false
+	}
+	alphabet := selectAlphabet(low, high)
+	unusedDigits := int64(max(0, interpolationDigits-min(len(low), len(high))))
+	distance := new(big.Int).Sub(parseFraction(high, alphabet), parseFraction(low, alphabet))
+	distance.Div(distance, new(big.Int).Exp(big.NewInt(int64(len(alphabet))), big.NewInt(unusedDigits), nil))
+	return distance.Cmp(big.NewInt(int64(pieceCount))) >= 0
+}
+
 // interpolateKey returns the key at numerator/denominator of span. It reads the bounds as fractions
 // in the smallest alphabet that holds them, so decimal bounds give decimal cuts.
 func interpolateKey(span keyspace.Span, numerator, denominator int) []byte {
@@ -49,9 +71,6 @@ func interpolateKey(span keyspace.Span, numerator, denominator int) []byte {
 	alphabet := selectAlphabet(low, high)
 	base := big.NewInt(int64(len(alphabet)))
 	lowValue, value := parseFraction(low, alphabet), parseFraction(high, alphabet)
-	if len(span.End) == 0 {
-		value.Exp(base, big.NewInt(interpolationDigits), nil)
-	}
 	value.Sub(value, lowValue).Mul(value, big.NewInt(int64(numerator))).Div(value, big.NewInt(int64(denominator))).Add(value, lowValue)
 	digits := make([]byte, interpolationDigits)
 	for index, digit := interpolationDigits-1, new(big.Int); index >= 0; index-- {
@@ -66,7 +85,7 @@ func interpolateKey(span keyspace.Span, numerator, denominator int) []byte {
 
 func selectAlphabet(low, high []byte) string {
 	for _, alphabet := range textAlphabets {
-		if len(high) > 0 && strings.Trim(string(low)+string(high), alphabet) == "" {
+		if strings.Trim(string(low)+string(high), alphabet) == "" {
 			return alphabet
 		}
 	}

@@ -21,16 +21,20 @@ func TestDivideSpan(t *testing.T) {
 	}{
 		{"seat/0000", "seat/8000", nil, "[seat/0000 seat/2000 seat/4000 seat/6000]"},
 		{"id/00", "id/c0", nil, "[id/00 id/30 id/60 id/90]"},
-		{"", "", nil, "[ @ \x80 \xc0]"},
+		{"\x00", "\x80", nil, "[\x00   @ `]"},
 		{"e/", "e0", samples, "[e/ e/2 e/3 e/9]"},
 	} {
 		starts, err := divideSpan(keyspace.Span{Start: []byte(test.start), End: []byte(test.end)}, 4, test.samples)
 		require.NoError(t, err)
 		require.Equal(t, test.expected, fmt.Sprintf("%s", starts))
 	}
-	_, err := divideSpan(keyspace.Span{Start: []byte("k"), End: []byte("k\x00")}, 2, nil)
-	require.ErrorContains(t, err, "too narrow")
-	_, err = divideSpan(keyspace.Span{Start: []byte("b"), End: []byte("a")}, 2, nil)
+	for start, end := range map[string]string{
+		"k": "k\x00", "": "", "event/43/": "event/430", "event/43": "event/44", "e/": "e/\xff", "e/1": "",
+	} {
+		_, err := divideSpan(keyspace.Span{Start: []byte(start), End: []byte(end)}, 3, nil)
+		require.ErrorIs(t, err, ErrUnknownKeys, start)
+	}
+	_, err := divideSpan(keyspace.Span{Start: []byte("b"), End: []byte("a")}, 2, nil)
 	require.ErrorContains(t, err, "is empty")
 }
 
@@ -41,7 +45,7 @@ func TestDivideSpanReturnsIncreasingKeysInsideTheSpan(t *testing.T) {
 		pieceCount := rapid.IntRange(1, 20).Draw(t, "pieces")
 		starts, err := divideSpan(span, pieceCount, nil)
 		if err != nil {
-			t.Skip()
+			return
 		}
 		require.True(t, slices.IsSortedFunc(starts, bytes.Compare))
 		require.Len(t, slices.CompactFunc(starts, bytes.Equal), pieceCount)

@@ -23,6 +23,11 @@ var (
 	GetChangeProgress = rpc.Method[*pb.GetChangeProgressRequest, *pb.ChangeProgress]{Name: "GetChangeProgress", Role: transport.RoleRead}
 )
 
+// PlacePieces selects groups for the pieces of a later ChangeManually.
+var PlacePieces = rpc.Method[*pb.PlacePiecesRequest, *pb.PlacePiecesResponse]{
+	Name: "PlacePieces", Role: transport.RoleAdmin,
+}
+
 // Changes that the catalog's leader commits. A repeat with the same request ID has no effect.
 var (
 	ChangeManually = newOperatorMethod[*pb.ManualChangeRequest, *pb.ManualChangeResponse]("ChangeManually")

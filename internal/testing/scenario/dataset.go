@@ -232,3 +232,22 @@ func (s *Scenario) PlanRoutes(groups []keyspace.GroupID, current ...keyspace.Rou
 	}
 	return routes
 }
+
+// SampleTemplate returns up to limit evenly spaced keys among the keyCount of a key template. A template that
+// begins its variable part with {u} needs no keyCount.
+func SampleTemplate(template string, keyCount int64, limit int) (keys [][]byte, err error) {
+	d := &Dataset{Instances: 1, Count: max(keyCount, 2)}
+	if err := d.parseTemplate(template); err != nil {
+		return nil, err
+	}
+	if d.IsScattered() {
+		d.Count = int64(limit)
+	} else if keyCount < 1 || keyCount > MaxKeyCount {
+		return nil, fmt.Errorf("the count must be from 1 to %d", int64(MaxKeyCount))
+	}
+	sampleCount := min(d.Count, int64(limit))
+	for index := range sampleCount {
+		keys = append(keys, d.AppendQuantileKey(nil, index*d.Count/sampleCount))
+	}
+	return keys, nil
+}

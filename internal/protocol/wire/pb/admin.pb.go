@@ -585,6 +585,8 @@ type RouteCut struct {
 	// The group of the piece that starts at key. Zero keeps the current group.
 	Group         uint32 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
 	PinnedUntilMs int64  `protobuf:"varint,3,opt,name=pinned_until_ms,json=pinnedUntilMs,proto3" json:"pinned_until_ms,omitempty"`
+	// The scheduler may move data to remove the cut, although it has no pin.
+	Temporary     bool `protobuf:"varint,80,opt,name=temporary,proto3" json:"temporary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -640,6 +642,127 @@ func (x *RouteCut) GetPinnedUntilMs() int64 {
 	return 0
 }
 
+func (x *RouteCut) GetTemporary() bool {
+	if x != nil {
+		return x.Temporary
+	}
+	return false
+}
+
+// Asks where count pieces of span should go.
+type PlacePiecesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Span  *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	Count uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// Hot pieces go to distinct groups, by load. Others go by bytes too, and bring piece_bytes each.
+	Hot           bool   `protobuf:"varint,3,opt,name=hot,proto3" json:"hot,omitempty"`
+	PieceBytes    uint64 `protobuf:"varint,4,opt,name=piece_bytes,json=pieceBytes,proto3" json:"piece_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlacePiecesRequest) Reset() {
+	*x = PlacePiecesRequest{}
+	mi := &file_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlacePiecesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlacePiecesRequest) ProtoMessage() {}
+
+func (x *PlacePiecesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlacePiecesRequest.ProtoReflect.Descriptor instead.
+func (*PlacePiecesRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *PlacePiecesRequest) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *PlacePiecesRequest) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *PlacePiecesRequest) GetHot() bool {
+	if x != nil {
+		return x.Hot
+	}
+	return false
+}
+
+func (x *PlacePiecesRequest) GetPieceBytes() uint64 {
+	if x != nil {
+		return x.PieceBytes
+	}
+	return 0
+}
+
+type PlacePiecesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Groups        []uint32               `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlacePiecesResponse) Reset() {
+	*x = PlacePiecesResponse{}
+	mi := &file_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlacePiecesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlacePiecesResponse) ProtoMessage() {}
+
+func (x *PlacePiecesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlacePiecesResponse.ProtoReflect.Descriptor instead.
+func (*PlacePiecesResponse) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *PlacePiecesResponse) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 type ManualChangeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version that the request created, or zero if there was nothing to change.
@@ -652,7 +775,7 @@ type ManualChangeResponse struct {
 
 func (x *ManualChangeResponse) Reset() {
 	*x = ManualChangeResponse{}
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +787,7 @@ func (x *ManualChangeResponse) String() string {
 func (*ManualChangeResponse) ProtoMessage() {}
 
 func (x *ManualChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +800,7 @@ func (x *ManualChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManualChangeResponse.ProtoReflect.Descriptor instead.
 func (*ManualChangeResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{11}
+	return file_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ManualChangeResponse) GetVersion() uint64 {
@@ -703,7 +826,7 @@ type GetChangeProgressRequest struct {
 
 func (x *GetChangeProgressRequest) Reset() {
 	*x = GetChangeProgressRequest{}
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +838,7 @@ func (x *GetChangeProgressRequest) String() string {
 func (*GetChangeProgressRequest) ProtoMessage() {}
 
 func (x *GetChangeProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +851,7 @@ func (x *GetChangeProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChangeProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetChangeProgressRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{12}
+	return file_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetChangeProgressRequest) GetVersion() uint64 {
@@ -752,7 +875,7 @@ type ChangeProgress struct {
 
 func (x *ChangeProgress) Reset() {
 	*x = ChangeProgress{}
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +887,7 @@ func (x *ChangeProgress) String() string {
 func (*ChangeProgress) ProtoMessage() {}
 
 func (x *ChangeProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +900,7 @@ func (x *ChangeProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeProgress.ProtoReflect.Descriptor instead.
 func (*ChangeProgress) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{13}
+	return file_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChangeProgress) GetHandoffCount() uint32 {
@@ -824,7 +947,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +959,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +972,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{14}
+	return file_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UpdateSettingsRequest) GetRequestId() uint64 {
@@ -916,7 +1039,7 @@ type AddGroupsRequest struct {
 
 func (x *AddGroupsRequest) Reset() {
 	*x = AddGroupsRequest{}
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1051,7 @@ func (x *AddGroupsRequest) String() string {
 func (*AddGroupsRequest) ProtoMessage() {}
 
 func (x *AddGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1064,7 @@ func (x *AddGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddGroupsRequest.ProtoReflect.Descriptor instead.
 func (*AddGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{15}
+	return file_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AddGroupsRequest) GetRequestId() uint64 {
@@ -984,7 +1107,7 @@ type DrainGroupRequest struct {
 
 func (x *DrainGroupRequest) Reset() {
 	*x = DrainGroupRequest{}
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1119,7 @@ func (x *DrainGroupRequest) String() string {
 func (*DrainGroupRequest) ProtoMessage() {}
 
 func (x *DrainGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1132,7 @@ func (x *DrainGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainGroupRequest.ProtoReflect.Descriptor instead.
 func (*DrainGroupRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{16}
+	return file_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DrainGroupRequest) GetRequestId() uint64 {
@@ -1045,7 +1168,7 @@ type ReplaceNodeRequest struct {
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1180,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1193,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{17}
+	return file_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReplaceNodeRequest) GetRequestId() uint64 {
@@ -1106,7 +1229,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1241,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1254,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{18}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RemoveNodeRequest) GetRequestId() uint64 {
@@ -1167,7 +1290,7 @@ type DrainHostRequest struct {
 
 func (x *DrainHostRequest) Reset() {
 	*x = DrainHostRequest{}
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1302,7 @@ func (x *DrainHostRequest) String() string {
 func (*DrainHostRequest) ProtoMessage() {}
 
 func (x *DrainHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1315,7 @@ func (x *DrainHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainHostRequest.ProtoReflect.Descriptor instead.
 func (*DrainHostRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{19}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DrainHostRequest) GetRequestId() uint64 {
@@ -1227,7 +1350,7 @@ type TransferLeadershipRequest struct {
 
 func (x *TransferLeadershipRequest) Reset() {
 	*x = TransferLeadershipRequest{}
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1362,7 @@ func (x *TransferLeadershipRequest) String() string {
 func (*TransferLeadershipRequest) ProtoMessage() {}
 
 func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1375,7 @@ func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{20}
+	return file_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TransferLeadershipRequest) GetGroup() uint32 {
@@ -1279,7 +1402,7 @@ type TransferLeadershipResponse struct {
 
 func (x *TransferLeadershipResponse) Reset() {
 	*x = TransferLeadershipResponse{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1414,7 @@ func (x *TransferLeadershipResponse) String() string {
 func (*TransferLeadershipResponse) ProtoMessage() {}
 
 func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1427,7 @@ func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TransferLeadershipResponse) GetName() string {
@@ -1351,11 +1474,20 @@ const file_admin_proto_rawDesc = "" +
 	"\x05merge\x18\x04 \x01(\fH\x00R\x05mergeB\b\n" +
 	"\x06action\"8\n" +
 	"\vSplitRoutes\x12)\n" +
-	"\x04cuts\x18\x01 \x03(\v2\x15.hollowbrook.RouteCutR\x04cuts\"Z\n" +
+	"\x04cuts\x18\x01 \x03(\v2\x15.hollowbrook.RouteCutR\x04cuts\"x\n" +
 	"\bRouteCut\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12&\n" +
-	"\x0fpinned_until_ms\x18\x03 \x01(\x03R\rpinnedUntilMs\"O\n" +
+	"\x0fpinned_until_ms\x18\x03 \x01(\x03R\rpinnedUntilMs\x12\x1c\n" +
+	"\ttemporary\x18P \x01(\bR\ttemporary\"\x84\x01\n" +
+	"\x12PlacePiecesRequest\x12%\n" +
+	"\x04span\x18\x01 \x01(\v2\x11.hollowbrook.SpanR\x04span\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\x12\x10\n" +
+	"\x03hot\x18\x03 \x01(\bR\x03hot\x12\x1f\n" +
+	"\vpiece_bytes\x18\x04 \x01(\x04R\n" +
+	"pieceBytes\"-\n" +
+	"\x13PlacePiecesResponse\x12\x16\n" +
+	"\x06groups\x18\x01 \x03(\rR\x06groups\"O\n" +
 	"\x14ManualChangeResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -1424,7 +1556,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_admin_proto_goTypes = []any{
 	(*AdminDocument)(nil),              // 0: hollowbrook.AdminDocument
 	(*AdminQuery)(nil),                 // 1: hollowbrook.AdminQuery
@@ -1437,36 +1569,40 @@ var file_admin_proto_goTypes = []any{
 	(*ManualChangeRequest)(nil),        // 8: hollowbrook.ManualChangeRequest
 	(*SplitRoutes)(nil),                // 9: hollowbrook.SplitRoutes
 	(*RouteCut)(nil),                   // 10: hollowbrook.RouteCut
-	(*ManualChangeResponse)(nil),       // 11: hollowbrook.ManualChangeResponse
-	(*GetChangeProgressRequest)(nil),   // 12: hollowbrook.GetChangeProgressRequest
-	(*ChangeProgress)(nil),             // 13: hollowbrook.ChangeProgress
-	(*UpdateSettingsRequest)(nil),      // 14: hollowbrook.UpdateSettingsRequest
-	(*AddGroupsRequest)(nil),           // 15: hollowbrook.AddGroupsRequest
-	(*DrainGroupRequest)(nil),          // 16: hollowbrook.DrainGroupRequest
-	(*ReplaceNodeRequest)(nil),         // 17: hollowbrook.ReplaceNodeRequest
-	(*RemoveNodeRequest)(nil),          // 18: hollowbrook.RemoveNodeRequest
-	(*DrainHostRequest)(nil),           // 19: hollowbrook.DrainHostRequest
-	(*TransferLeadershipRequest)(nil),  // 20: hollowbrook.TransferLeadershipRequest
-	(*TransferLeadershipResponse)(nil), // 21: hollowbrook.TransferLeadershipResponse
-	(*Route)(nil),                      // 22: hollowbrook.Route
-	(*VersionDelta)(nil),               // 23: hollowbrook.VersionDelta
-	(*DecisionRecord)(nil),             // 24: hollowbrook.DecisionRecord
-	(*NodeNames)(nil),                  // 25: hollowbrook.NodeNames
+	(*PlacePiecesRequest)(nil),         // 11: hollowbrook.PlacePiecesRequest
+	(*PlacePiecesResponse)(nil),        // 12: hollowbrook.PlacePiecesResponse
+	(*ManualChangeResponse)(nil),       // 13: hollowbrook.ManualChangeResponse
+	(*GetChangeProgressRequest)(nil),   // 14: hollowbrook.GetChangeProgressRequest
+	(*ChangeProgress)(nil),             // 15: hollowbrook.ChangeProgress
+	(*UpdateSettingsRequest)(nil),      // 16: hollowbrook.UpdateSettingsRequest
+	(*AddGroupsRequest)(nil),           // 17: hollowbrook.AddGroupsRequest
+	(*DrainGroupRequest)(nil),          // 18: hollowbrook.DrainGroupRequest
+	(*ReplaceNodeRequest)(nil),         // 19: hollowbrook.ReplaceNodeRequest
+	(*RemoveNodeRequest)(nil),          // 20: hollowbrook.RemoveNodeRequest
+	(*DrainHostRequest)(nil),           // 21: hollowbrook.DrainHostRequest
+	(*TransferLeadershipRequest)(nil),  // 22: hollowbrook.TransferLeadershipRequest
+	(*TransferLeadershipResponse)(nil), // 23: hollowbrook.TransferLeadershipResponse
+	(*Route)(nil),                      // 24: hollowbrook.Route
+	(*VersionDelta)(nil),               // 25: hollowbrook.VersionDelta
+	(*DecisionRecord)(nil),             // 26: hollowbrook.DecisionRecord
+	(*Span)(nil),                       // 27: hollowbrook.Span
+	(*NodeNames)(nil),                  // 28: hollowbrook.NodeNames
 }
 var file_admin_proto_depIdxs = []int32{
-	22, // 0: hollowbrook.ListRoutesResponse.routes:type_name -> hollowbrook.Route
-	23, // 1: hollowbrook.ListVersionsResponse.deltas:type_name -> hollowbrook.VersionDelta
-	24, // 2: hollowbrook.ListDecisionsResponse.decisions:type_name -> hollowbrook.DecisionRecord
+	24, // 0: hollowbrook.ListRoutesResponse.routes:type_name -> hollowbrook.Route
+	25, // 1: hollowbrook.ListVersionsResponse.deltas:type_name -> hollowbrook.VersionDelta
+	26, // 2: hollowbrook.ListDecisionsResponse.decisions:type_name -> hollowbrook.DecisionRecord
 	9,  // 3: hollowbrook.ManualChangeRequest.split:type_name -> hollowbrook.SplitRoutes
 	10, // 4: hollowbrook.ManualChangeRequest.move:type_name -> hollowbrook.RouteCut
 	10, // 5: hollowbrook.SplitRoutes.cuts:type_name -> hollowbrook.RouteCut
-	22, // 6: hollowbrook.ChangeProgress.cancelled:type_name -> hollowbrook.Route
-	25, // 7: hollowbrook.AddGroupsRequest.groups:type_name -> hollowbrook.NodeNames
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	27, // 6: hollowbrook.PlacePiecesRequest.span:type_name -> hollowbrook.Span
+	24, // 7: hollowbrook.ChangeProgress.cancelled:type_name -> hollowbrook.Route
+	28, // 8: hollowbrook.AddGroupsRequest.groups:type_name -> hollowbrook.NodeNames
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -1482,14 +1618,14 @@ func file_admin_proto_init() {
 		(*ManualChangeRequest_Move)(nil),
 		(*ManualChangeRequest_Merge)(nil),
 	}
-	file_admin_proto_msgTypes[14].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

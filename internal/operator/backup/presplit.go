@@ -1,0 +1,116 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+const (
+	// Pre-splitting aims at half of the size at which the scheduler splits a route.
+	targetPieceSize = 128 << 20
+	// A record weighs its bytes plus recordWeight, so that pieces of small values have even key counts.
+	recordWeight   = 128
+	minPieceWeight = 1000 * recordWeight
+	maxSampledKeys = 1 << 17
+)
+
+// keySample is a sample of the keys to be written, with their bounds and totals. Each sampled key stands for
+// stride of weight, so a heavy record may appear several times.
+type keySample struct {
+	Totals
+	keys            [][]byte
+	lowest, highest []byte
+	// gap is the weight until the next sample.
+	stride, gap int64
+}
+
+func (s *keySample) addRecord(record *wire.Record) {
+	s.Totals.addRecord(record)
+	if s.KeyCount == 1 || bytes.Compare(record.Key, s.lowest) < 0 {
+		s.lowest = append(s.lowest[:0], record.Key...)
+	}
+	if bytes.Compare(record.Key, s.highest) > 0 {
+		s.highest = append(s.highest[:0], record.Key...)
+	}
+	s.stride = max(s.stride, recordWeight)
+	s.gap -= int64(recordWeight + len(record.Key) + len(record.Value))
+	var key []byte
+	// Random gaps keep a periodic input from aliasing.
+	for ; s.gap < 0; s.gap += s.stride/2 + rand.Int64N(s.stride+1) {
+		if key == nil {
+			key = bytes.Clone(record.Key)
+		}
+		s.keys = append(s.keys, key)
+	}
+	if len(s.keys) >= maxSampledKeys {
+		s.keys = slices.DeleteFunc(s.keys, func([]byte) bool { return rand.IntN(2) == 0 })
+		s.stride *= 2
+	}
+}
+
+// listCuts returns the short starts of up to count pieces of equal weight. The first is start.
+func (s *keySample) listCuts(start []byte, count int) []admin.Cut {
+	slices.SortFunc(s.keys, bytes.Compare)
+	cuts := []admin.Cut{{Key: start}}
+	for piece := 1; piece < count; piece++ {
+		key := s.keys[piece*len(s.keys)/count]
+		first, _ := slices.BinarySearchFunc(s.keys, key, bytes.Compare)
+		if first > 0 && bytes.Compare(s.keys[first-1], cuts[len(cuts)-1].Key) >= 0 {
+			cuts = append(cuts, admin.Cut{Key: keyspace.Separate(s.keys[first-1], key)})
+		}
+	}
+	return cuts
+}
+
+// listSpans returns two spans around the keys: one with short bounds, and the narrowest. The last key stays
+// outside the latter, because its successor may exceed the key size limit.
+func (s *keySample) listSpans() []keyspace.Span {
+	size := keyspace.MeasureCommonPrefix(s.lowest, s.highest) + 1
+	short := keyspace.Span{
+		Start: s.lowest[:min(size, len(s.lowest))], End: keyspace.PrefixSpan(s.highest[:min(size, len(s.highest))]).End,
+	}
+	return []keyspace.Span{short, {Start: s.lowest, End: s.highest}}
+}
+
+// presplit spreads the span of sample over the groups. It leaves a span that holds data as it is.
+func (c *Cluster) presplit(ctx context.Context, sample *keySample, status admin.Status) error {
+	count := max(int64(status.CountServingGroups()), sample.ByteCount/targetPieceSize)
+	count = min(count, (sample.ByteCount+recordWeight*sample.KeyCount)/minPieceWeight)
+	if count < 2 || bytes.Equal(sample.lowest, sample.highest) {
+		return nil
+	}
+	for _, span := range sample.listSpans() {
+		isEmpty, err := c.isEmpty(ctx, span)
+		if err != nil {
+			return err
+		}
+		if isEmpty {
+			return c.split(ctx, span, sample.listCuts(span.Start, int(count)), sample.ByteCount)
+		}
+	}
+	return nil
+}
+
+// split makes the pieces of span that start at cuts, on the groups that the catalog selects for their bytes.
+func (c *Cluster) split(ctx context.Context, span keyspace.Span, cuts []admin.Cut, byteCount int64) error {
+	groups, err := c.Admin.PlaceData(ctx, span, len(cuts), byteCount/int64(len(cuts)))
+	if err != nil {
+		return fmt.Errorf("select the groups for %d pieces: %w", len(cuts), err)
+	}
+	for index := range cuts {
+		cuts[index].Group = groups[index]
+	}
+	c.Progress(fmt.Sprintf("Splitting into %d pieces", len(cuts)))
+	if len(span.End) > 0 {
+		cuts = append(cuts, admin.Cut{Key: span.End})
+	}
+	_, err = c.Admin.Split(ctx, cuts)
+	return err
+}
