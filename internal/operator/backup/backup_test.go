@@ -77,7 +77,8 @@ func TestImportBackupAndRestore(t *testing.T) {
 		source.Limiter = NewLimiter(0.5)
 		go func() {
 			for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
-				if progress, _ := os.ReadFile(path + ".progress"); strings.Contains(string(progress), fmt.Sprint(`"line_count": `, maxBatchKeys)) {
+				progress, _ := os.ReadFile(options.ProgressFile)
+				if strings.Contains(string(progress), fmt.Sprint(`"line_count": `, maxBatchKeys)) {
 					interrupt()
 				}
 			}

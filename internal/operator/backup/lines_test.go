@@ -20,9 +20,12 @@ func parseFile(contents string) (records []wire.Record, err error) {
 }
 
 func TestReadLinesAcceptsFilesAsEditorsSaveThem(t *testing.T) {
-	records, err := parseFile("\ufeff{\"key\": \"é\", \"value\": \"\"}\r\n\r\n" + `{"key_hex": "ff", "value_hex": "00", "expires_at": "1970-01-01T00:00:01Z"}`)
+	records, err := parseFile("\ufeff{\"key\": \"é\", \"value\": \"\"}\r\n\r\n" +
+		`{"key_hex": "ff", "value_hex": "00", "expires_at": "1970-01-01T00:00:01Z"}`)
 	require.NoError(t, err)
-	require.Equal(t, []wire.Record{{Key: []byte("é"), Value: []byte{}}, {Key: []byte{0xff}, Value: []byte{0}, ExpiresAt: 1000}}, records)
+	require.Equal(t, []wire.Record{
+		{Key: []byte("é"), Value: []byte{}}, {Key: []byte{0xff}, Value: []byte{0}, ExpiresAt: 1000},
+	}, records)
 }
 
 func TestReadLinesNamesTheBadLine(t *testing.T) {

@@ -164,13 +164,15 @@ func (d *dashboard) pollLoad(ctx context.Context) (snapshot, error) {
 		d.mutex.Unlock()
 		d.file.append(d.history.entries[previousCount:])
 		if !page.GetMore() {
-			return snapshot{polledAt: polledAt, clusterTime: time.UnixMilli(page.GetNowMs()), utilizations: page.GetUtilizations()}, nil
+			clusterTime := time.UnixMilli(page.GetNowMs())
+			return snapshot{polledAt: polledAt, clusterTime: clusterTime, utilizations: page.GetUtilizations()}, nil
 		}
 	}
 }
 
 func (d *dashboard) pollDecisions(ctx context.Context, since time.Time) error {
-	document, err := d.source.ListDecisions(ctx, admin.DecisionFilter{Since: since, AfterSequence: d.decisions.lastSequence})
+	filter := admin.DecisionFilter{Since: since, AfterSequence: d.decisions.lastSequence}
+	document, err := d.source.ListDecisions(ctx, filter)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.decisions.add(document.Decisions)

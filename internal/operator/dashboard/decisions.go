@@ -40,7 +40,9 @@ func (l *decisionLog) add(added []admin.Decision) {
 			folded[newSkipID(decision)] = true
 		}
 	}
-	l.decisions = slices.DeleteFunc(l.decisions, func(old admin.Decision) bool { return old.IsSkip() && folded[newSkipID(old)] })
+	l.decisions = slices.DeleteFunc(l.decisions, func(old admin.Decision) bool {
+		return old.IsSkip() && folded[newSkipID(old)]
+	})
 	l.decisions = append(l.decisions, added...)
 	l.decisions = slices.Delete(l.decisions, 0, max(len(l.decisions)-maxDecisionCount, 0))
 	l.lastSequence = added[len(added)-1].Sequence

@@ -13,6 +13,8 @@ package checker
 import (
 	"fmt"
 	"strings"
+
+	"github.com/dustin/go-humanize/english"
 )
 
 // Check names a property.
@@ -85,7 +87,7 @@ func (r *Report) Merge(other *Report) {
 func (r *Report) Describe() []string {
 	verdict := "passed"
 	if !r.Passed {
-		verdict = fmt.Sprintf("FAILED with %d violations", r.ViolationCount)
+		verdict = "FAILED with " + english.Plural(int(r.ViolationCount), "violation", "")
 	}
 	lines := []string{fmt.Sprintf("Check %s: %d operations on %d keys, %d counters, %d catalog versions, %d decisions",
 		verdict, r.OperationsChecked, r.KeysChecked, r.CountersChecked, r.VersionsChecked, r.DecisionsChecked)}

@@ -20,7 +20,8 @@ func TestPageIsSelfContainedAndKeepsMarkupInert(t *testing.T) {
 	const markup = "</script><img src=x>"
 	document := result.NewDocument(&scenario.Scenario{Name: markup, Duration: time.Second})
 	document.Streams = append(document.Streams, result.NewSeries(markup, time.Second, time.Second).Summarize())
-	document.AddDecision(admin.Decision{Action: "split", Detail: markup, Span: admin.NewSpan(keyspace.Span{Start: []byte(markup + "\xff")})}, 0)
+	span := admin.NewSpan(keyspace.Span{Start: []byte(markup + "\xff")})
+	document.AddDecision(admin.Decision{Action: "split", Detail: markup, Span: span}, 0)
 	var page strings.Builder
 	require.NoError(t, Write(&page, document))
 	require.NotContains(t, page.String(), "<img")

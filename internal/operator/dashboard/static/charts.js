@@ -9,9 +9,13 @@ const MIN_HEAT_HEIGHT = 160;
 // The heat map's first row is the busiest group, which shows an overload even if no range accounts for it.
 const SUMMARY_ROW_COUNT = 1;
 
-let state = { period: { start_ms: 0, end_ms: 1000, step_ms: 1000 }, heat: { rows: [], cells: [], unmeasured: [], marks: [] } };
+let state = {
+  period: { start_ms: 0, end_ms: 1000, step_ms: 1000 },
+  heat: { rows: [], cells: [], unmeasured: [], marks: [] },
+};
 
-const getColumnTime = (column) => Math.min(state.period.start_ms + column * state.period.step_ms, state.period.end_ms) / 1000;
+const getColumnTime = (column) =>
+  Math.min(state.period.start_ms + column * state.period.step_ms, state.period.end_ms) / 1000;
 
 function createHatch(canvas) {
   const tile = new OffscreenCanvas(6, 6);
@@ -50,7 +54,8 @@ function drawHeat(chart) {
       values.forEach((value, row) => fill(getHeatColor(value), left, right, row, row + 1));
       unmeasured[column].forEach((row) => fill(hatch, left, right, row, row + 1));
     });
-    for (const mark of marks) { // At the column's end, so that it does not hide the overload that caused it.
+    for (const mark of marks) {
+      // At the column's end, so that it does not hide the overload that caused it.
       const left = getX(mark.column + 1);
       fill("#1f2430", left, left + devicePixelRatio, mark.first_row, mark.end_row);
     }
@@ -65,13 +70,16 @@ function drawUnmeasured(chart) {
   drawOnPlot(chart, (canvas, getX) => {
     Object.assign(canvas, { fillStyle: createHatch(canvas), globalAlpha: 0.4 });
     state.heat.unmeasured.forEach((rows, column) => {
-      if (rows.length > 0) canvas.fillRect(getX(column), chart.bbox.top, getX(column + 1) - getX(column), chart.bbox.height);
+      if (rows.length > 0)
+        canvas.fillRect(getX(column), chart.bbox.top, getX(column + 1) - getX(column), chart.bbox.height);
     });
   });
 }
 
 function describeCell(chart) {
-  const column = Math.floor((chart.posToVal(chart.cursor.left, "x") * 1000 - state.period.start_ms) / state.period.step_ms);
+  const column = Math.floor(
+    (chart.posToVal(chart.cursor.left, "x") * 1000 - state.period.start_ms) / state.period.step_ms,
+  );
   const row = Math.floor(chart.posToVal(chart.cursor.top, "y"));
   const { rows, cells, unmeasured } = state.heat;
   const value = chart.cursor.left < 0 ? undefined : cells[column]?.[row];
@@ -92,16 +100,27 @@ function createChart(id, onZoom, { axes, scales, series, hooks, ...options }) {
     if (width > 0) onZoom(chart.posToVal(left, "x") * 1000, chart.posToVal(left + width, "x") * 1000);
     chart.setSelect({ left: 0, width: 0 }, false);
   };
-  const timeAxis = { grid: { show: false }, size: 30, space: 90, values: (_, times) => times.map((time) => formatTime(time * 1000)) };
-  return new uPlot({
-    width: 600, height: 160, padding: [8, axes.length > 1 ? 0 : RIGHT_MARGIN, 0, 0],
-    cursor: { points: { show: false }, drag: { setScale: false }, y: false },
-    scales: { x: { range: () => [state.period.start_ms / 1000, state.period.end_ms / 1000] }, ...scales },
-    axes: [timeAxis, ...axes],
-    series: [{ label: "time", value: (_, time) => (time === null ? "" : formatDateAndTime(time * 1000)) }, ...series],
-    hooks: { setSelect: [zoom], ...hooks },
-    ...options,
-  }, [[], ...series.map(() => [])], getElement(id));
+  const timeAxis = {
+    grid: { show: false },
+    size: 30,
+    space: 90,
+    values: (_, times) => times.map((time) => formatTime(time * 1000)),
+  };
+  return new uPlot(
+    {
+      width: 600,
+      height: 160,
+      padding: [8, axes.length > 1 ? 0 : RIGHT_MARGIN, 0, 0],
+      cursor: { points: { show: false }, drag: { setScale: false }, y: false },
+      scales: { x: { range: () => [state.period.start_ms / 1000, state.period.end_ms / 1000] }, ...scales },
+      axes: [timeAxis, ...axes],
+      series: [{ label: "time", value: (_, time) => (time === null ? "" : formatDateAndTime(time * 1000)) }, ...series],
+      hooks: { setSelect: [zoom], ...hooks },
+      ...options,
+    },
+    [[], ...series.map(() => [])],
+    getElement(id),
+  );
 }
 
 // A value holds for its whole column, so lines are steps. One between two gaps is then visible too.
@@ -117,15 +136,22 @@ export function createCharts(onZoom) {
     legend: { show: false },
     scales: { y: { dir: -1, range: () => [-SUMMARY_ROW_COUNT, state.heat.rows.length] } },
     series: [{ paths: () => null, points: { show: false } }],
-    axes: [{
-      size: AXIS_WIDTH, font: "11px ui-monospace, monospace", grid: { show: false },
-      splits: () => [-0.7, ...state.heat.rows.keys()],
-      values: () => ["busiest group", ...state.heat.rows.map((row) => row.label || "(start)")],
-    }],
+    axes: [
+      {
+        size: AXIS_WIDTH,
+        font: "11px ui-monospace, monospace",
+        grid: { show: false },
+        splits: () => [-0.8, ...state.heat.rows.keys()],
+        values: () => ["busiest group", ...state.heat.rows.map((row) => row.label || "(start)")],
+      },
+    ],
     hooks: { draw: [drawHeat], setCursor: [describeCell] },
   });
   const load = createChart("load", onZoom, {
-    scales: { y: { range: (_, __, high) => [0, Math.max(high * 1.1, 1)] }, cost: { range: (_, __, high) => [0, high * 1.1 || 1] } },
+    scales: {
+      y: { range: (_, __, high) => [0, Math.max(high * 1.1, 1)] },
+      cost: { range: (_, __, high) => [0, high * 1.1 || 1] },
+    },
     series: [
       describeLine("busiest group", "#c2410c", formatPercent, { fill: "#c2410c18" }),
       describeLine("offered", "#2563eb", formatCount, { scale: "cost" }),
@@ -133,7 +159,14 @@ export function createCharts(onZoom) {
     ],
     axes: [
       { size: AXIS_WIDTH, stroke: "#c2410c", values: (_, values) => values.map(formatPercent) },
-      { size: RIGHT_MARGIN, stroke: "#2563eb", scale: "cost", side: 1, grid: { show: false }, values: (_, values) => values.map(formatCount) },
+      {
+        size: RIGHT_MARGIN,
+        stroke: "#2563eb",
+        scale: "cost",
+        side: 1,
+        grid: { show: false },
+        values: (_, values) => values.map(formatCount),
+      },
     ],
     hooks: { drawAxes: [drawUnmeasured] },
   });
@@ -152,7 +185,11 @@ export function createCharts(onZoom) {
       chart.setSize({ width: chart.root.parentElement.clientWidth, height });
       chart.setData([times, ...lines.map((values) => [...values, values.at(-1)])]);
     };
-    update(heat, 40 + Math.max(MIN_HEAT_HEIGHT, MIN_ROW_HEIGHT * (state.heat.rows.length + SUMMARY_ROW_COUNT)), utilization);
+    update(
+      heat,
+      40 + Math.max(MIN_HEAT_HEIGHT, MIN_ROW_HEIGHT * (state.heat.rows.length + SUMMARY_ROW_COUNT)),
+      utilization,
+    );
     update(load, load.height, utilization, offered, refused);
     update(latency, latency.height, slowest);
   };

@@ -58,7 +58,8 @@ function renderControls() {
 function render() {
   const { period, decisions } = state;
   const end = getView().end_ms ? formatDateAndTime(period.end_ms) : "now";
-  getElement("period").textContent = `${formatDateAndTime(period.start_ms)} to ${end}, ${formatDuration(period.step_ms / 1000)} a column`;
+  getElement("period").textContent =
+    `${formatDateAndTime(period.start_ms)} to ${end}, ${formatDuration(period.step_ms / 1000)} a column`;
   getElement("newer").disabled = decisions.offset === 0;
   getElement("older").disabled = decisions.offset + decisions.items.length >= decisions.count;
   renderCharts(state);
@@ -67,10 +68,20 @@ function render() {
 
 async function fetchState() {
   const { actions, ...view } = getView();
-  const parameters = new URLSearchParams([...Object.entries(view), ...actions.split(",").filter(Boolean).map((action) => ["action", action])]);
+  const parameters = new URLSearchParams([
+    ...Object.entries(view),
+    ...actions
+      .split(",")
+      .filter(Boolean)
+      .map((action) => ["action", action]),
+  ]);
   try {
-    const response = await fetch(new URL(`api/state?${parameters}`, location.origin), { signal: AbortSignal.timeout(POLL_TIMEOUT_MS) });
-    return response.ok ? { received: await response.json() } : { failure: `The request was refused: ${await response.text()}` };
+    const response = await fetch(new URL(`api/state?${parameters}`, location.origin), {
+      signal: AbortSignal.timeout(POLL_TIMEOUT_MS),
+    });
+    return response.ok
+      ? { received: await response.json() }
+      : { failure: `The request was refused: ${await response.text()}` };
   } catch {
     return { failure: "This catalog node does not answer. Every other one serves this page too." };
   }
@@ -92,8 +103,11 @@ async function poll() {
 }
 
 getElement("scale").style.background = heatGradient;
-getElement("periods").append(...Object.entries(PERIODS).map(([name, durationMs]) =>
-  createElement("button", { onclick: () => changeView({ duration_ms: durationMs, end_ms: null }) }, name)));
+getElement("periods").append(
+  ...Object.entries(PERIODS).map(([name, durationMs]) =>
+    createElement("button", { onclick: () => changeView({ duration_ms: durationMs, end_ms: null }) }, name),
+  ),
+);
 getElement("search").onsubmit = (event) => {
   event.preventDefault();
   changeView({ key: getElement("key").value || null });

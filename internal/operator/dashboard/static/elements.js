@@ -15,14 +15,23 @@ export function createKey(key, label) {
   if (label === undefined) {
     const characters = key.match(/\\(?:x..|u.{4}|U.{8}|.)|./gsu) ?? [];
     const half = MAX_KEY_LENGTH / 2;
-    label = characters.length > MAX_KEY_LENGTH ? [...characters.slice(0, half), "…", ...characters.slice(-half)].join("") : key;
+    label =
+      characters.length > MAX_KEY_LENGTH
+        ? [...characters.slice(0, half), "…", ...characters.slice(-half)].join("")
+        : key;
   }
   if (label === key) return createElement("span", { className: "key" }, key);
   return createElement("details", { className: "key" }, createElement("summary", {}, label), key);
 }
 
 export function createSpan(span) {
-  return createElement("span", {}, span.start ? createKey(span.start) : "(start)", " to ", span.end ? createKey(span.end) : "(end)");
+  return createElement(
+    "span",
+    {},
+    span.start ? createKey(span.start) : "(start)",
+    " to ",
+    span.end ? createKey(span.end) : "(end)",
+  );
 }
 
 // isInUse reports whether replacing the contents of container would take a selection, an opened key or the
@@ -44,16 +53,23 @@ export function replaceContents(container, children) {
 
 // renderTable shows a listing of the state. describeItem returns the cells of an item.
 export function renderTable(id, listing, headings, describeItem) {
-  const createRow = (tag, cells) => createElement("tr", {}, cells.map((cell) => createElement(tag, {}, cell)));
+  const createRow = (tag, cells) =>
+    createElement(
+      "tr",
+      {},
+      cells.map((cell) => createElement(tag, {}, cell)),
+    );
   const rows = listing.items.map((item) => createRow("td", describeItem(item)));
   const isCurrent = replaceContents(getElement(id), rows.length > 0 ? [createRow("th", headings), rows] : []);
   const total = listing.count.toLocaleString("en");
-  const range = rows.length < listing.count ? `${listing.offset + 1} to ${listing.offset + rows.length} of ${total}` : total;
+  const range =
+    rows.length < listing.count ? `${listing.offset + 1} to ${listing.offset + rows.length} of ${total}` : total;
   const count = listing.count === 0 ? "none" : range;
   getElement(`${id}-count`).textContent = isCurrent ? count : "not updated while you select or open a key";
 }
 
 export function renderFacts(id, facts) {
-  const createFact = ([name, value]) => createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value));
+  const createFact = ([name, value]) =>
+    createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value));
   replaceContents(getElement(id), Object.entries(facts).map(createFact));
 }

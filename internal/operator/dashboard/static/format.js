@@ -1,5 +1,11 @@
 // Figures as text and as colours.
-const COLOR_STOPS = [[243, 244, 246], [158, 202, 225], [254, 217, 118], [240, 108, 50], [150, 10, 40]];
+const COLOR_STOPS = [
+  [243, 244, 246],
+  [158, 202, 225],
+  [254, 217, 118],
+  [240, 108, 50],
+  [150, 10, 40],
+];
 
 export const formatCount = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
 export const formatPercent = (fraction) => `${Math.round(fraction * 100)}%`;

@@ -1,7 +1,22 @@
 // The parts of the page other than the charts.
-import { createElement, createKey, createSpan, getElement, renderFacts, renderTable, replaceContents } from "./elements.js";
 import {
-  formatAmount, formatBytes, formatCount, formatDateAndTime, formatDuration, formatLatency, formatPercent, getHeatColor,
+  createElement,
+  createKey,
+  createSpan,
+  getElement,
+  renderFacts,
+  renderTable,
+  replaceContents,
+} from "./elements.js";
+import {
+  formatAmount,
+  formatBytes,
+  formatCount,
+  formatDateAndTime,
+  formatDuration,
+  formatLatency,
+  formatPercent,
+  getHeatColor,
 } from "./format.js";
 
 const MAX_LISTED_PROBLEMS = 8;
@@ -11,11 +26,17 @@ const OVERLOAD_MARGIN_MS = 30_000;
 
 function renderSummary({ status, warnings }) {
   renderFacts("summary", {
-    "catalog leader": status.catalog.leader, "catalog version": status.catalog.version,
-    groups: status.groups.length, routes: status.route_count.toLocaleString("en"),
-    scheduler: status.scheduler_paused ? "paused" : "running", moved: formatBytes(status.bytes_moved),
+    "catalog leader": status.catalog.leader,
+    "catalog version": status.catalog.version,
+    groups: status.groups.length,
+    routes: status.route_count.toLocaleString("en"),
+    scheduler: status.scheduler_paused ? "paused" : "running",
+    moved: formatBytes(status.bytes_moved),
   });
-  replaceContents(getElement("warnings"), (warnings ?? []).map((warning) => createElement("li", {}, warning)));
+  replaceContents(
+    getElement("warnings"),
+    (warnings ?? []).map((warning) => createElement("li", {}, warning)),
+  );
 }
 
 function listProblems(group) {
@@ -27,7 +48,9 @@ function listProblems(group) {
 function createTile(group, utilization, isLarge) {
   const problems = listProblems(group);
   const routes = formatAmount(group.route_count, "route");
-  const title = [`group ${group.id}`, routes, ...(group.leader ? [`leader ${group.leader}`] : []), ...problems].join("\n");
+  const title = [`group ${group.id}`, routes, ...(group.leader ? [`leader ${group.leader}`] : []), ...problems].join(
+    "\n",
+  );
   const figure = createElement("b", {}, utilization === undefined ? "?" : formatPercent(utilization));
   const tile = createElement("div", { title }, isLarge ? [`group ${group.id}`, figure, routes] : [group.id, figure]);
   tile.classList.toggle("unhealthy", problems.length > 0);
@@ -41,10 +64,15 @@ function createTile(group, utilization, isLarge) {
 function renderGroups({ status, utilizations }) {
   const isLarge = status.groups.length <= MAX_LARGE_TILES;
   getElement("groups").classList.toggle("few", isLarge);
-  getElement("groups").replaceChildren(...status.groups.map((group) => createTile(group, utilizations?.[group.id], isLarge)));
+  getElement("groups").replaceChildren(
+    ...status.groups.map((group) => createTile(group, utilizations?.[group.id], isLarge)),
+  );
   const problems = [status.catalog, ...status.groups].flatMap(listProblems);
   const rest = problems.length > MAX_LISTED_PROBLEMS ? `, and ${problems.length - MAX_LISTED_PROBLEMS} more` : "";
-  replaceContents(getElement("unhealthy"), problems.length > 0 ? problems.slice(0, MAX_LISTED_PROBLEMS).join(", ") + rest : []);
+  replaceContents(
+    getElement("unhealthy"),
+    problems.length > 0 ? problems.slice(0, MAX_LISTED_PROBLEMS).join(", ") + rest : [],
+  );
 }
 
 function renderExplanation({ explanation, explanation_error: error, utilizations }) {
@@ -57,28 +85,44 @@ function renderExplanation({ explanation, explanation_error: error, utilizations
   const utilization = utilizations?.[group.id];
   const isMeasured = utilization !== undefined && group.capacity > 0;
   renderFacts("explanation", {
-    key: createKey(explanation.key), [`route ${route.id}`]: createSpan(route),
+    key: createKey(explanation.key),
+    [`route ${route.id}`]: createSpan(route),
     group: route.source_group ? `${route.source_group}, moving to ${route.group}` : route.group,
     leader: group.leader || "none",
-    "route's load": isMeasured ? `${formatPercent(route.load / group.capacity)} of the group's capacity` : "not measured",
+    "route's load": isMeasured
+      ? `${formatPercent(route.load / group.capacity)} of the group's capacity`
+      : "not measured",
     "group's load": isMeasured ? formatPercent(utilization) : "not measured",
-    size: route.size_bytes > 0 ? formatBytes(route.size_bytes) : "empty or not measured", scheduler: explanation.verdict,
+    size: route.size_bytes > 0 ? formatBytes(route.size_bytes) : "empty or not measured",
+    scheduler: explanation.verdict,
   });
 }
 
 function createPieces({ pieces, target_groups: targets, ...decision }) {
   if (!pieces) return [createSpan(decision), targets ? ` → group ${targets.join(", ")}` : ""];
   const describePiece = (piece) => [
-    createElement("span", {}, piece.group === decision.group ? `stays on ${piece.group}` : `to group ${piece.group}`), createSpan(piece),
+    createElement("span", {}, piece.group === decision.group ? `stays on ${piece.group}` : `to group ${piece.group}`),
+    createSpan(piece),
   ];
   const list = createElement("div", { className: "pieces" }, pieces.map(describePiece));
   if (pieces.length <= MAX_OPEN_PIECES) return list;
-  return [createSpan(decision), " ", createElement("details", {}, createElement("summary", {}, `${pieces.length} pieces`), list)];
+  return [
+    createSpan(decision),
+    " ",
+    createElement("details", {}, createElement("summary", {}, `${pieces.length} pieces`), list),
+  ];
 }
 
 function describeDecision(decision) {
-  const facts = [decision.load > 0 && `load ${formatCount(decision.load)}`, decision.count > 1 && `${decision.count} times`];
-  const note = createElement("div", { className: "note" }, [decision.reason, ...facts, decision.detail].filter(Boolean).join("; "));
+  const facts = [
+    decision.load > 0 && `load ${formatCount(decision.load)}`,
+    decision.count > 1 && `${decision.count} times`,
+  ];
+  const note = createElement(
+    "div",
+    { className: "note" },
+    [decision.reason, ...facts, decision.detail].filter(Boolean).join("; "),
+  );
   return [formatDateAndTime(decision.time), decision.action, decision.group, [createPieces(decision), note]];
 }
 
@@ -86,17 +130,29 @@ function describeDecision(decision) {
 export function renderPanels(state, getAddress) {
   renderTable("overloads", state.overloads, ["start", "duration", "peak", "group", "slowest operation"], (overload) => {
     const durationMs = overload.end_ms - overload.start_ms;
-    const href = getAddress({ end_ms: overload.end_ms + OVERLOAD_MARGIN_MS, duration_ms: durationMs + 2 * OVERLOAD_MARGIN_MS });
+    const href = getAddress({
+      end_ms: overload.end_ms + OVERLOAD_MARGIN_MS,
+      duration_ms: durationMs + 2 * OVERLOAD_MARGIN_MS,
+    });
     return [
-      createElement("a", { href }, formatDateAndTime(overload.start_ms)), formatDuration(durationMs / 1000),
-      formatPercent(overload.peak), overload.group, formatLatency(overload.max_latency_ms),
+      createElement("a", { href }, formatDateAndTime(overload.start_ms)),
+      formatDuration(durationMs / 1000),
+      formatPercent(overload.peak),
+      overload.group,
+      formatLatency(overload.max_latency_ms),
     ];
   });
   renderTable("hot-keys", state.hot_keys, ["key", "peak", "group", "time"], (hot) => [
-    createKey(hot.key, hot.label), formatPercent(hot.utilization), hot.group, formatDateAndTime(hot.time_ms),
+    createKey(hot.key, hot.label),
+    formatPercent(hot.utilization),
+    hot.group,
+    formatDateAndTime(hot.time_ms),
   ]);
   renderTable("handoffs", state.handoffs, ["keys", "groups", "phase", "age", "copied"], (handoff) => [
-    createSpan(handoff), `${handoff.source_group} → ${handoff.group}`, handoff.phase, formatDuration(handoff.age_seconds),
+    createSpan(handoff),
+    `${handoff.source_group} → ${handoff.group}`,
+    handoff.phase,
+    formatDuration(handoff.age_seconds),
     formatBytes(handoff.imported_bytes),
   ]);
   renderTable("decisions", state.decisions, ["time", "action", "group", "keys and reason"], describeDecision);
