@@ -28,9 +28,10 @@ const (
 	maxPreVoteInterval = 300 * time.Millisecond
 	maxPreVoteCount    = 100
 	// A vote waits twice as long for its result each time that it has had none.
-	minVoteTimeout = 60 * time.Millisecond
-	maxVoteTimeout = 2 * time.Second
-	maxVoteCount   = 10
+	minVoteTimeout  = 60 * time.Millisecond
+	maxVoteTimeout  = 2 * time.Second
+	maxVoteCount    = 10
+	transferTimeout = 4 * minVoteTimeout
 )
 
 // MaxSyncLatency bounds the time of a log write that timeouts allow for.
@@ -90,10 +91,19 @@ func (s *State) LastLeaderID() uint64 { return s.lastLeaderID }
 // RoundCount returns the number of campaigns since a leader was last known.
 func (s *State) RoundCount() int { return s.preVoteCount }
 
-// RecordLeader ends the election.
+// RecordLeader ends the election. A replica that has won keeps its vote timeout until [State.RecordCommit].
+// Otherwise voters that each time out before a winner's first message would depose each other forever.
 func (s *State) RecordLeader(leaderID uint64) {
-	*s = State{id: s.id, drawRandom: s.drawRandom, lastLeaderID: leaderID}
+	s.lastLeaderID = leaderID
+	s.deadline = 0
+	s.preVoteCount = 0
+	if leaderID != s.id {
+		s.voteCount = 0
+	}
 }
+
+// RecordCommit records that this replica leads, and has committed an entry of its term.
+func (s *State) RecordCommit() { s.voteCount = 0 }
 
 // RecordNoLeader begins an election, unless one is in progress. The voters campaign in the order of
 // their IDs. The last leader follows them, and so does this replica if isPoorCandidate.
@@ -106,7 +116,11 @@ func (s *State) RecordNoLeader(now time.Duration, voters []uint64, isPoorCandida
 	if rank < 0 || isPoorCandidate {
 		rank = len(others)
 	}
-	s.postponeCampaign(now+time.Duration(rank)*RankDelay, firstCampaignDelay)
+	delay := firstCampaignDelay
+	if s.voteCount > 0 { // Another replica has probably won, and its first message is on the way.
+		delay = s.getVoteTimeout()
+	}
+	s.postponeCampaign(now+time.Duration(rank)*RankDelay, delay)
 }
 
 // RecordCampaign schedules the round after the one that starts now.
@@ -122,8 +136,16 @@ func (s *State) ResetBackoff() { s.preVoteCount = 0 }
 
 // RecordVote waits for the result of a vote for this replica or another.
 func (s *State) RecordVote(timing Timing) {
-	s.postponeCampaign(timing.Now, min(minVoteTimeout<<s.voteCount, maxVoteTimeout)+4*timing.SyncLatency)
+	s.postponeCampaign(timing.Now, s.getVoteTimeout()+4*timing.SyncLatency)
 	s.voteCount = min(s.voteCount+1, maxVoteCount)
+}
+
+// RecordTransfer waits for the successor that a leader has chosen, and that now requests this replica's vote.
+// No other candidate splits that vote, so an early campaign could only depose the successor.
+func (s *State) RecordTransfer(now time.Duration) { s.postponeCampaign(now, transferTimeout) }
+
+func (s *State) getVoteTimeout() time.Duration {
+	return min(minVoteTimeout<<s.voteCount, maxVoteTimeout)
 }
 
 // JudgePreVote answers a request that arrives while no leader is known.

@@ -17,6 +17,7 @@ import (
 //	no-leader [poor]
 //	campaign [sync=DURATION]
 //	vote
+//	commit
 //	pre-vote id=ID log=INDEX applied=INDEX [pre-candidate] [ineligible]
 func TestScripts(t *testing.T) {
 	const now = time.Second
@@ -36,6 +37,8 @@ func TestScripts(t *testing.T) {
 				state.RecordNoLeader(now, []uint64{1, 2, 3}, data.HasArg("poor"))
 			case "campaign":
 				state.RecordCampaign(timing)
+			case "commit":
+				state.RecordCommit()
 			case "vote":
 				state.RecordVote(timing)
 			case "pre-vote":

@@ -199,6 +199,11 @@ func IsValidPeerMessage(messageType raftpb.MessageType, context []byte) bool {
 	}
 }
 
+// IsTransferRequest reports whether message requests a vote for the successor that a leader has chosen.
+func IsTransferRequest(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgVote && string(message.GetContext()) == transferContext
+}
+
 // StepPeerMessage steps a message that has passed [IsValidPeerMessage], unless Raft would misread it.
 // It reports whether it did.
 func (n *Node) StepPeerMessage(message *raftpb.Message) bool {

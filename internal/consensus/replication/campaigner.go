@@ -9,6 +9,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/election"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/raftadapter"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 )
@@ -107,6 +108,10 @@ func (c *campaigner) admitVoteRequest(candidate *peer, request *raftpb.Message) 
 	log := statemachine.EntryID{Index: request.GetIndex(), Term: request.GetLogTerm()}
 	if !c.recovery.CanVoteFor(c.newestMembership, log) {
 		return false
+	}
+	if raftadapter.IsTransferRequest(request) && request.GetTerm() > c.raft.Term {
+		c.election.RecordTransfer(c.now())
+		c.updateTimer()
 	}
 	if !isPreVote || c.raft.LeaderID != 0 {
 		return true

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -28,7 +29,6 @@ const (
 const (
 	flagSuspect = 1 << iota
 	flagStalled
-	flagImpaired
 	// flagReceiverRedundant is set by a leader whose healthy voters are a quorum without the receiver.
 	flagReceiverRedundant
 	// flagSenderState announces a [senderState]. It occurs only in the encoding.
@@ -63,8 +63,15 @@ type frame struct {
 
 // senderState is the part of a frame's header that changes slowly.
 type senderState struct {
-	clock    clusterclock.Reading
-	wallTime int64 // Unix milliseconds.
+	clock      clusterclock.Reading
+	wallTime   int64 // Unix milliseconds.
+	impairment Impairment
+	// hasSlowLinks is set by a leader that asks its followers to measure their links, and hasClients by a
+	// follower that clients keep turning to.
+	hasSlowLinks, hasClients bool
+	// sendTime is the sender's monotonic time, and echoTime the last one that it has had from the receiver.
+	// The encoding truncates these and quorumRoundTrip to milliseconds.
+	sendTime, echoTime, quorumRoundTrip time.Duration
 	// heardIDs holds the other members of a group of three from which the sender has had a frame within
 	// demotionTicks, and zeros.
 	heardIDs [membership.DemotingVoterCount - 1]uint64
@@ -76,17 +83,34 @@ func (f *frame) hasSenderState() bool {
 }
 
 func appendSenderState(buffer []byte, state *senderState) []byte {
+	buffer = append(buffer, byte(state.impairment), encodeBool(state.hasSlowLinks), encodeBool(state.hasClients))
 	clock := state.clock
 	buffer = appendUvarints(buffer, clock.Rank, uint64(clock.Origin), uint64(clock.Time), uint64(max(state.wallTime, 0)))
+	for _, duration := range [...]time.Duration{state.sendTime, state.echoTime, state.quorumRoundTrip} {
+		buffer = binary.AppendUvarint(buffer, uint64(duration.Milliseconds()))
+	}
 	return appendUvarints(buffer, state.heardIDs[:]...)
 }
 
 func decodeSenderState(reader *wire.Reader) senderState {
+	readDuration := func() time.Duration {
+		return time.Duration(min(reader.Uvarint(), clusterclock.MaxTime)) * time.Millisecond
+	}
 	return senderState{
+		impairment:   min(Impairment(reader.Byte()), ImpairmentDisk),
+		hasSlowLinks: reader.Byte() != 0, hasClients: reader.Byte() != 0,
 		clock:    clusterclock.NewReading(reader.Uvarint(), reader.Uvarint(), reader.Uvarint()),
 		wallTime: int64(min(reader.Uvarint(), clusterclock.MaxTime)),
+		sendTime: readDuration(), echoTime: readDuration(), quorumRoundTrip: readDuration(),
 		heardIDs: [...]uint64{reader.Uvarint(), reader.Uvarint()},
 	}
+}
+
+func encodeBool(value bool) byte {
+	if value {
+		return 1
+	}
+	return 0
 }
 
 func appendUvarints(buffer []byte, values ...uint64) []byte {
@@ -128,11 +152,7 @@ func appendFrame(buffer []byte, f *frame) []byte {
 }
 
 func appendMessage(buffer []byte, message *raftpb.Message) []byte {
-	var reject byte
-	if message.GetReject() {
-		reject = 1
-	}
-	buffer = append(buffer, byte(message.GetType()), reject)
+	buffer = append(buffer, byte(message.GetType()), encodeBool(message.GetReject()))
 	buffer = appendUvarints(buffer,
 		message.GetTerm(), message.GetLogTerm(), message.GetIndex(), message.GetCommit(), message.GetRejectHint())
 	buffer = wire.AppendBytes(buffer, message.GetContext())

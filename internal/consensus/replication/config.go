@@ -57,6 +57,9 @@ type Config struct {
 	// IsDiskImpaired reports whether the state machine's disk is full or failing, so that another
 	// replica should lead. It must not block. The default reports false.
 	IsDiskImpaired func() bool
+	// CountClientFrames returns the number of frames that the process has had from clients, which shows a
+	// leader that is cut off from them. It must not block. The default reports none.
+	CountClientFrames func() uint64
 	// ApplyExecutor is the serial executor of StateMachine, Observer and all callbacks. The caller
 	// may run its own tasks on it, and closes it after Shutdown.
 	ApplyExecutor platform.Executor

@@ -260,6 +260,7 @@ func (r *Replica) setApplied(position statemachine.Position) {
 	r.applied = position
 	if r.isEstablishedLeader() {
 		r.leader.isRenewing = false
+		r.campaigner.election.RecordCommit()
 	}
 	r.storage.evictEntries(position.Index, r.config.Limits.CacheBytes)
 	r.recoverer.handleApplied()

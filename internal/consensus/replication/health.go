@@ -10,23 +10,43 @@ const (
 	applyStallTicks = 50
 )
 
-// Impairment is why a replica that works should leave the leadership to another.
-type Impairment string
-
-// The impairments. Their text is for operators.
+// A replica that has handed over because of its network avoids leading for minAvoidanceTicks, and for twice
+// as long after each repeat. It cannot tell from a follower's position whether the cause is gone.
 const (
-	ImpairmentNone  Impairment = ""
-	ImpairmentDisk  Impairment = "its disk is full or failing"
-	ImpairmentClock Impairment = "its wall clock differs from the cluster time by over a minute"
+	minAvoidanceTicks = 600
+	maxAvoidanceTicks = 16 * minAvoidanceTicks
 )
+
+// Impairment is why a replica that works should leave the leadership to another. A higher value is worse.
+type Impairment uint8
+
+// The impairments. Their values are part of the wire format.
+const (
+	ImpairmentNone Impairment = iota
+	ImpairmentNetwork
+	ImpairmentClock
+	ImpairmentDisk
+)
+
+func (i Impairment) String() string {
+	return [...]string{
+		ImpairmentNone:    "none",
+		ImpairmentNetwork: "another voter reached its peers or clients much better",
+		ImpairmentClock:   "its wall clock differs from the cluster time by over a minute",
+		ImpairmentDisk:    "its disk is full or failing",
+	}[i]
+}
 
 // health judges whether this replica can lead, and whether it should.
 type health struct {
 	*core
 	writer  *logWriter
 	applier *applier
+	reach   *reachMonitor
 
 	impairment Impairment
+	// The replica has ImpairmentNetwork until avoidanceEndTick, which was avoidanceTicks after its cause.
+	avoidanceEndTick, avoidanceTicks int64
 	// isDisqualified is true once the state machine is known to be wrong.
 	isDisqualified bool
 }
@@ -34,15 +54,23 @@ type health struct {
 // tick updates the impairment. A wrong wall clock is one because it fails the certificate check of new
 // connections, while the established ones keep the leader's quorum.
 func (h *health) tick() {
+	h.reach.tick()
+	if h.tickCount >= h.avoidanceEndTick && h.reach.isPoorlyConnected() {
+		h.avoidanceTicks = min(max(2*h.avoidanceTicks, minAvoidanceTicks), maxAvoidanceTicks)
+		h.avoidanceEndTick = h.tickCount + h.avoidanceTicks
+	}
 	impairment := ImpairmentNone
 	switch {
 	case h.config.IsDiskImpaired != nil && h.config.IsDiskImpaired():
 		impairment = ImpairmentDisk
 	case h.config.Clock.GetSkew().Abs() > clusterclock.MaxSkew:
 		impairment = ImpairmentClock
+	case h.tickCount < h.avoidanceEndTick:
+		impairment = ImpairmentNetwork
 	}
 	if impairment != h.impairment {
-		h.logger.Warn("the impairment of this replica changed", "impairment", impairment, "previous", h.impairment)
+		h.logger.Warn("the impairment of this replica changed", "impairment", impairment.String(),
+			"previous", h.impairment.String(), "quorum_round_trip", h.reach.quorumRoundTrip)
 	}
 	h.impairment = impairment
 }
@@ -58,16 +86,16 @@ func (h *health) isStalled() bool {
 	return h.isDisqualified || h.isLogStalled() || h.applier.isBusyFor(applyStallTicks, h.tickCount)
 }
 
-// getFlags returns the flags that tell a peer about this replica.
-func (h *health) getFlags() (flags uint8) {
+// describeSender fills the parts of a frame's header that tell a peer about this replica.
+func (h *health) describeSender(f *frame) {
 	if h.isCatchingUp() {
-		flags |= flagSuspect
+		f.flags |= flagSuspect
 	}
 	if h.shuttingDown || h.isStalled() {
-		flags |= flagStalled
+		f.flags |= flagStalled
 	}
-	if h.isImpaired() {
-		flags |= flagImpaired
-	}
-	return flags
+	f.sender.impairment = h.impairment
+	f.sender.quorumRoundTrip = h.reach.quorumRoundTrip
+	f.sender.hasSlowLinks = h.isLeader() && h.reach.quorumRoundTrip >= slowRoundTrip
+	f.sender.hasClients = h.reach.clientTickCount == cutOffTicks
 }

@@ -21,12 +21,23 @@ func TestImpairedLeaderHandsOverOnlyToAnUnimpairedVoter(t *testing.T) {
 		g.waitUntil("the healthy voter leads", 3*tickInterval, func() bool { return g.findLeader() == followers[1] })
 		require.Equal(t, expected, leader.replica.Status().Impairment)
 		followers[1].replica.TransferLeadership(leader.id)
+		g.world.RunFor(tickInterval)
 		impair(followers[1])
 		g.world.RunFor(5 * time.Second)
 		require.Equal(t, term+1, g.commit().entry.Term, "a group of impaired voters keeps its leader")
 
 		g.measureOutage(followers[1].kill)
 	}
+}
+
+func TestFullDiskIsWorseThanAWrongClock(t *testing.T) {
+	g := newGroup(t, 1, 3, Limits{})
+	leader, _ := g.getRoles()
+	for _, node := range g.nodes {
+		node.setClockOffset(day)
+	}
+	leader.isDiskImpaired = true
+	g.waitUntil("it hands over", time.Second, func() bool { return !leader.leadership.IsLeader })
 }
 
 func TestDisqualifiedReplicaNeverLeadsAndIsRebuiltOnlyBesideHealthyVoters(t *testing.T) {

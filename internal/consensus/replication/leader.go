@@ -93,8 +93,13 @@ func (l *leader) tick() {
 	l.raft.SendHeartbeats()
 	l.measureFollowers()
 	isSlow := l.hasApplyBacklog() || l.slowDiskTickCount == slowDiskTicks
-	if l.health.isStalled() || l.health.isImpaired() || isSlow {
+	switch {
+	case l.health.isStalled() || isSlow:
 		l.startTransfer(0)
+	case l.health.isImpaired():
+		if successor := l.selectSuccessor(0); successor != nil && successor.state.impairment < l.health.impairment {
+			l.startTransfer(0)
+		}
 	}
 	if l.isEstablishedLeader() && !l.isTransferring() {
 		if l.isOutgoingVoter() {
@@ -118,17 +123,17 @@ func (l *leader) isResponsive(id uint64) bool {
 // measureFollowers measures lag in time, which shows a slow disk at any write rate.
 func (l *leader) measureFollowers() {
 	progress := l.raft.CollectProgress()
-	step := -1
+	hasFasterFollower := false
 	for _, peer := range l.peers.all {
 		matchIndex := progress[peer.id].Match
 		peer.isLagging = matchIndex < peer.tickCommitIndex
 		peer.tickCommitIndex = l.raft.CommitIndex
 		peer.isRedundant = l.isRedundant(peer.id)
 		if l.writer.average >= slowSyncLatency && matchIndex > l.storage.LastIndex() {
-			step = 1
+			hasFasterFollower = true
 		}
 	}
-	l.slowDiskTickCount = min(max(l.slowDiskTickCount+step, 0), slowDiskTicks)
+	l.slowDiskTickCount = stepCounter(l.slowDiskTickCount, hasFasterFollower, slowDiskTicks)
 }
 
 // isRedundant reports whether the healthy voters other than id are a quorum.
@@ -156,7 +161,7 @@ func (l *leader) startTransfer(requestedID uint64) {
 		return
 	}
 	l.logger.Info("transferring leadership", "target", target.id, "term", l.raft.Term,
-		"stalled", l.health.isStalled(), "impairment", l.health.impairment)
+		"stalled", l.health.isStalled(), "impairment", l.health.impairment.String())
 	l.transfer = transfer{target: target.id, deadline: l.now() + handoverTimeout}
 	l.raft.TransferLeadership(target.id)
 }
@@ -172,12 +177,19 @@ func (l *leader) selectSuccessor(requestedID uint64) (best *peer) {
 			candidates = append(candidates, peer)
 		}
 	}
-	// An impaired voter leads only if no other can.
-	unimpaired := slices.DeleteFunc(slices.Clone(candidates), func(p *peer) bool { return p.flags&flagImpaired != 0 })
-	canServe := l.isEstablishedLeader() && !l.health.isStalled() && !l.hasApplyBacklog()
-	if len(unimpaired) > 0 || (canServe && !l.shuttingDown && !l.isOutgoingVoter()) {
-		candidates = unimpaired
+	if len(candidates) == 0 {
+		return nil
 	}
+	leastImpairment := ImpairmentDisk
+	for _, peer := range candidates {
+		leastImpairment = min(leastImpairment, peer.state.impairment)
+	}
+	canServe := l.isEstablishedLeader() && !l.health.isStalled() && !l.hasApplyBacklog()
+	mayStay := canServe && !l.shuttingDown && !l.isOutgoingVoter()
+	if mayStay && leastImpairment > l.health.impairment {
+		return nil
+	}
+	candidates = slices.DeleteFunc(candidates, func(p *peer) bool { return p.state.impairment > leastImpairment })
 	highestAppliedIndex := uint64(0)
 	for _, peer := range candidates {
 		highestAppliedIndex = max(highestAppliedIndex, peer.appliedIndex)

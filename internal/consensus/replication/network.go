@@ -54,9 +54,11 @@ type network struct {
 	*core
 	peers   *peerSet
 	handler transport.Handler
-	// getHealthFlags returns the flags that describe this replica.
-	getHealthFlags func() uint8
+	// describeSender fills the fields that depend on this replica's health.
+	describeSender func(*frame)
 
+	// outgoing is the frame that is being sent, and buffer its encoding.
+	outgoing            frame
 	buffer              []byte
 	deferredAppendTimer platform.Timer
 }
@@ -65,25 +67,32 @@ func (n *network) dial(peer *peer) transport.Conn {
 	return n.config.Network.Dial(peer.getAddress(), n.handler)
 }
 
-// sendFrame completes the header of f, and sends it unless conn is nil.
-func (n *network) sendFrame(conn transport.Conn, to uint64, f frame) bool {
+// sendFrame completes the header of body, and sends it unless conn is nil.
+func (n *network) sendFrame(conn transport.Conn, to uint64, body frame) bool {
 	if conn == nil {
 		return false
 	}
+	n.outgoing = body
+	f := &n.outgoing
 	f.group = n.config.Group
 	f.from = n.id
 	f.to = to
 	f.appliedIndex = n.applied.Index
-	f.flags = n.getHealthFlags()
-	if peer := n.peers.find(to); peer != nil && peer.isRedundant && n.isLeader() {
-		f.flags |= flagReceiverRedundant
-	}
-	if f.hasSenderState() {
-		f.sender = senderState{
-			clock: n.config.Clock.Read(), wallTime: n.config.Platform.WallTime().UnixMilli(), heardIDs: n.peers.listHeardIDs(),
+	n.describeSender(f)
+	if peer := n.peers.find(to); peer != nil {
+		f.sender.echoTime = peer.state.sendTime
+		if peer.isRedundant && n.isLeader() {
+			f.flags |= flagReceiverRedundant
 		}
 	}
-	encoded := appendFrame(n.buffer[:0], &f)
+	if f.hasSenderState() {
+		f.sender.clock = n.config.Clock.Read()
+		f.sender.wallTime = n.config.Platform.WallTime().UnixMilli()
+		f.sender.sendTime = n.now()
+		f.sender.heardIDs = n.peers.listHeardIDs()
+	}
+	encoded := appendFrame(n.buffer[:0], f)
+	n.outgoing = frame{}
 	if cap(encoded) <= maxRetainedBufferSize {
 		n.buffer = encoded
 	}
@@ -163,6 +172,10 @@ func (n *network) recordFrame(conn transport.Conn, peer *peer, f *frame) {
 	if f.hasSenderState() {
 		peer.state = f.sender
 		peer.wallOffset = time.Duration(f.sender.wallTime)*time.Millisecond - n.now()
+	}
+	// Only these responses are sent in the task that handles their request.
+	if f.frameType == frameReply || f.message.GetType() == raftpb.MsgHeartbeatResp {
+		peer.roundTrip.addSample(n.now() - f.sender.echoTime)
 	}
 	for lane := range peer.links {
 		link := &peer.links[lane]

@@ -86,8 +86,9 @@ func newReplica(c *core, state wal.State, nonce uint64) *Replica {
 	c.runTask = r.executeTask
 	c.processReady = r.dispatchReady
 	r.peers = &peerSet{core: c}
+	r.reach = &reachMonitor{core: c, peers: r.peers}
 	r.network = &network{
-		core: c, peers: r.peers, handler: connectionHandler{r}, getHealthFlags: func() uint8 { return r.health.getFlags() },
+		core: c, peers: r.peers, handler: connectionHandler{r}, describeSender: func(f *frame) { r.health.describeSender(f) },
 	}
 	r.clock = groupClock{core: c, peers: r.peers}
 	r.catchUp = &catchUpLimiter{core: c}
@@ -102,7 +103,7 @@ func newReplica(c *core, state wal.State, nonce uint64) *Replica {
 		sendMessage: r.sendMessage, setApplied: r.setApplied, durable: state,
 	}
 	r.retention = &logRetention{core: c, peers: r.peers, writer: r.writer}
-	r.health = &health{core: c, writer: r.writer, applier: r.applier}
+	r.health = &health{core: c, writer: r.writer, applier: r.applier, reach: r.reach}
 	r.reconfigurer = &reconfigurer{core: c, peers: r.peers, reads: r.reads, writer: r.writer, sender: r.sender}
 	r.campaigner = &campaigner{
 		core: c, election: election.New(c.id, c.config.Platform.Random), health: r.health, writer: r.writer, clock: r.clock,

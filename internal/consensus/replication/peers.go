@@ -43,6 +43,7 @@ type peer struct {
 	appliedIndex uint64
 	state        senderState
 	wallOffset   time.Duration // The peer's wall clock minus Platform.Monotonic.
+	roundTrip    roundTripMeter
 	// sentEnd is the last index of the last append message, and that message's term.
 	sentEnd        statemachine.EntryID
 	deferredAppend *raftpb.Message

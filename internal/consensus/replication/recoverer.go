@@ -53,8 +53,8 @@ func (r *recoverer) sendReply(conn transport.Conn, to, nonce uint64) {
 }
 
 func (r *recoverer) tick() {
-	isLeaderless := r.raft.LeaderID == 0
-	if r.recovery.IsSuspect() || (isLeaderless && r.tickCount%leaderlessQueryTicks == 0) {
+	seeksMembership := r.raft.LeaderID == 0 && r.tickCount%leaderlessQueryTicks == 0
+	if r.recovery.IsSuspect() || seeksMembership || r.health.reach.isProbing() {
 		r.advance()
 	}
 	r.tryEndDeclaration()

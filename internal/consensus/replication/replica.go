@@ -25,6 +25,7 @@ type Replica struct {
 
 	// The parts. Each refers only to earlier ones.
 	peers        *peerSet
+	reach        *reachMonitor
 	network      *network
 	clock        groupClock
 	catchUp      *catchUpLimiter
@@ -78,7 +79,8 @@ func (r *Replica) ConfirmTerm(done func(term uint64, err error)) {
 }
 
 // TransferLeadership asks a leader to hand over to the voter replicaID, or to the best one if replicaID
-// is 0. It does nothing unless that voter is healthy and unimpaired and, if it is named, does not lag.
+// is 0. It does nothing unless that voter is healthy, no more impaired than this replica and, if it
+// is named, does not lag.
 func (r *Replica) TransferLeadership(replicaID uint64) {
 	r.submit(func() { r.leader.startTransfer(replicaID) })
 }

@@ -91,6 +91,8 @@ type Stats struct {
 // Server is the [transport.Handler] of [transport.KindData] and the [replication.ProposalSource] of
 // one replica. Its methods are safe for concurrent use.
 type Server struct {
+	frameCount atomic.Uint64
+
 	config  Config
 	log     Log
 	timers  platform.Executor
@@ -146,6 +148,7 @@ func (s *Server) HandleFrame(conn transport.Conn, _ transport.Kind, payload []by
 			return err
 		}
 		s.mutex.Lock()
+		s.frameCount.Add(1)
 		err = s.dispatcher.dispatchFrame(frame, now)
 		s.unlockAndSend()
 		if err != nil {
@@ -155,6 +158,9 @@ func (s *Server) HandleFrame(conn transport.Conn, _ transport.Kind, payload []by
 	}
 	return nil
 }
+
+// CountFrames returns the number of frames that clients have sent. It never blocks.
+func (s *Server) CountFrames() uint64 { return s.frameCount.Load() }
 
 // unlockAndSend releases the mutex, and then sends the refusals that were produced under it.
 func (s *Server) unlockAndSend() {

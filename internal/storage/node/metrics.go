@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/admission"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
@@ -95,7 +96,7 @@ func (r *replica) collectReplication(out metricWriter) {
 	out.writeFlag("is_suspect", "The replica has not caught up since its start.", status.Suspect)
 	out.writeFlag("writes_refused_for_disk", "The disk is full or the log cannot be written.", r.store.IsDiskFull() || status.LogError != nil)
 	out.writeFlag("is_impaired", "The replica avoids leading because of its disk, clock or network.",
-		status.Impairment != "")
+		status.Impairment != replication.ImpairmentNone)
 	out.writeGauge("log_time_skew_seconds", "The time that expires keys minus this machine's wall time.",
 		r.getLogTimeSkew().Seconds())
 	out.writeGauge("term", "The Raft term.", float64(status.Term))

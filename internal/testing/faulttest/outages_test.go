@@ -159,3 +159,19 @@ func TestLeaderThatIsShortOfSpaceHandsOver(t *testing.T) {
 	require.False(t, leader.server.IsLeader(), "balancing must not move the leadership back")
 	c.verify()
 }
+
+func TestLeaderThatIsCutOffFromClientsHandsOver(t *testing.T) {
+	c, client := startWithValue(t, "0")
+	leader := c.waitForLeader(sourceGroup)
+	client.startWorkers(2, 50*time.Millisecond, clientTimeout, func() wire.Operation { return newIncrement(movedKey) })
+	c.runFor(3 * time.Second)
+	require.True(t, leader.server.IsLeader())
+
+	c.disconnect([]string{leader.name}, []string{client.name})
+	c.runFor(4 * time.Second)
+	failureCount, transferCount := len(client.failures), c.logs.getCount("transferring leadership")
+	c.runFor(15 * time.Second)
+	require.Len(t, client.failures, failureCount)
+	require.Equal(t, transferCount, c.logs.getCount("transferring leadership"))
+	c.verify()
+}
