@@ -34,14 +34,19 @@ Two timelines can meet, after a partition. The higher rank remains, and of one r
   Now only a source does that, or anyone in the first 3 s.
 - **Each group slews to its own wall clocks.** At 0.1%, a group with wrong clocks is a minute from the others after 17 hours. Only the catalog follows
   wall clocks, at 0.05%, so that the others can keep up at 0.1%.
-- **Never start below the last log time,** so that expiry cannot stop. A directory whose log time a former jump had damaged would then have spread that
-  damage at the upgrade. A late expiry is the lesser harm.
+
+## Wrong guess
+
+I first let a new timeline start below the log time. A floor of the highest log time would have spread the damage of a former jump, and a late
+expiry seemed the lesser harm. A seeded run then restarted everything under clocks a day behind: no key expired, and every move off a group that had been
+written was refused. The floor is now the time of the *last* entry, which a passing jump does not damage, and the catalog appends an empty entry every
+20 s, so that its own is close to every group's.
 
 ## What remains
 
 | Case | Effect |
 | --- | --- |
-| Everything restarts under wrong clocks; or a group does, while it reaches no catalog | It looks like an outage: keys expire early. Once the time is right again, none expires until log time is reached. A move between groups whose times differ by over a minute is refused |
+| Everything restarts under clocks that are ahead; or a group does, while it reaches no catalog | It looks like an outage: keys expire early. Once the time is right again, none expires until log time is reached. A move between groups whose times differ by over a minute is refused |
 | Everything is suspended | It looks like a jump: keys expire late, until `clock accept` |
 | A client uses two groups whose times differ by over a minute | No session is valid in both, so it keeps changing sessions. With a day's difference none of its operations failed, and the slowest took 148 ms (simulated, one run) |
 

@@ -114,6 +114,32 @@ Lowering both constants makes leadership follow short bursts, and is worse than 
 this model, by 0.3 to 0.7 s once, or for a disk between 10 and 40 ms. The model has no jitter, though, and each transfer discards the
 scheduler's evidence for the group. Neither variant has run on real disks under load, so the conservative pair stays.
 
+## A slow network, and a leader that clients cannot reach
+
+A leader whose machine lost 20% of its packets or delayed them by 150 ms kept leading, at a p99 of 1.4 s or a p50 of 420 ms, and so did one
+that no client reached. Its own round trips do not show whether another replica would do better: all links may be slow.
+
+Heartbeats now echo a timestamp. Once a quorum's round trips average 50 ms, the leader asks its followers to query each other, and hands over
+if one reaches a quorum three times faster for 1.5 s. Clients ask followers only to find the leader, so a leader without
+clients beside a follower with a steady stream of them is cut off. Either way it then avoids leading for a minute, twice as long after each repeat, so that
+balancing does not undo the move. Simulated, ten seeds each (`go test ./internal/consensus/replication -run WorseLinks -v`):
+
+| Fault | Moves in 20 s | Slowest |
+| --- | --- | --- |
+| The leader delays by 150 ms | 1 | 3.1 s |
+| It loses 20%, as TCP's retransmission delays; or each of its tasks waits 12 ms | 1 | 7 s |
+| It delays by 20 ms; a follower by 150 ms; all by 60 ms; all lose 1% | 0 | |
+
+Not built: followers that always probe each other, which would add frames to every healthy group; and trying a handover without a comparison, which would rotate
+the leader of a group with slow links forever.
+
+**Three things went wrong on the way,** all under a delay that follows the leadership, as an overload would.
+
+- Elections did not converge: a hundred terms in ten seconds. Each winner's first message arrived after the voters' 60 ms timeout, and each victory reset the winner's backoff.
+  It now resets at the first commit. Without that, five voters whose leader delays by 250 ms elected nobody in 20 s.
+- A chosen successor was deposed in the same way, and the impaired winner handed over again. Voters now wait 240 ms for a successor.
+- The impairment was a flag of every frame, so a delayed append overwrote it, and the new leader handed back. It now travels only on the control connection.
+
 ## A rebuild starts again after a change of leader
 
 A snapshot is a stream of the sender's own checkpoint, and replicas checkpoint at different indexes, so a new leader cannot continue

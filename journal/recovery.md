@@ -12,12 +12,12 @@ lacks an acknowledged write. A restored disk looks exactly like a current one.
 | --- | --- | --- |
 | Trust any disk that passes its checksums; give an empty one a new replica ID | empty and damaged disks | a restored disk loses writes silently |
 | Abstain until caught up to the leader's commit index | little more | the forgotten acknowledgement may belong to an entry that commits later; a full power loss never ends |
-| Treat every start as suspect (chosen) | any loss on a minority of the disks | one new term per restart; a group with one replica gone and another restarted waits |
+| Treat every start as suspect (chosen) | any loss on a minority of the disks | one new term per restart; a group with one replica gone and another restarted waits, unless it has [demoted](demotion.md) the first |
 
 ## The rule
 
 A starting replica queries its peers, with a nonce, and replaces what it may have forgotten with two
-upper bounds (`internal/consensus/replication/recovery.go`).
+upper bounds ([`recovery`](../internal/consensus/recovery)).
 
 **Term.** It joins in term T+1, where T is the highest reported term, and counts T+1 as voted in. It
 needs replies from all voters, or from so many non-suspect voters that the rest, itself included, are
@@ -31,7 +31,7 @@ the time of the vote would halt the group.
 
 It stops being suspect when it applies an entry of term T+1 or later. A replica that knows of its loss
 (empty or damaged log, or a state machine older than the log's first entry) stores an `Incomplete`
-mark until then. No suspect votes while a majority has that mark.
+mark until then. No suspect votes while a majority has that mark; one of two voters is none.
 
 ## Five replicas: two things that three hide
 

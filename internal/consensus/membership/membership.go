@@ -74,6 +74,13 @@ func ListFullMembers(m *pb.Membership) []uint64 {
 	return mergeIDs(m.Voters, m.OutgoingVoters, []uint64{m.DemotedId})
 }
 
+// AwaitsVote reports whether id is demoted, or is becoming a voter. Until then, the group cannot do without
+// any other voter in its place.
+func AwaitsVote(m *pb.Membership, id uint64) bool {
+	isIncoming := IsJoint(m) && slices.Contains(m.Voters, id) && !slices.Contains(m.OutgoingVoters, id)
+	return isIncoming || id == m.DemotedId
+}
+
 // IsMajority reports whether more than half of ids meet condition.
 func IsMajority(ids []uint64, condition func(id uint64) bool) bool {
 	count := 0

@@ -210,3 +210,13 @@ func TestRollbackToBeforeAPromotionLosesNoWrite(t *testing.T) {
 	commitWithout(g, follower)
 	g.rollBackBeside(leader, demoted, backup)
 }
+
+// A rolling restart stops the next node as soon as the previous one is ready.
+func TestReturnedReplicaIsSuspectUntilItsGroupCanLoseAnother(t *testing.T) {
+	for seed := range uint64(6) {
+		g, leader, follower, demoted := startDemotedGroup(t, seed)
+		demoted.start()
+		g.waitUntil("it has recovered", time.Second, func() bool { return !demoted.replica.Status().Suspect })
+		require.Less(t, g.measureOutage([]*testNode{leader, follower}[seed%2].kill), time.Second)
+	}
+}

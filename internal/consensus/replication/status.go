@@ -26,8 +26,8 @@ type Leadership struct {
 type Status struct {
 	Leadership
 	Group uint32
-	// Suspect is true from the start until the replica has caught up in a new term, and while it
-	// is far behind its leader.
+	// Suspect is true from the start until the replica has caught up in a new term, while it is far
+	// behind its leader, and from its demotion until it votes again.
 	Suspect bool
 	Wait    Wait
 	// Impairment says why the replica should not lead.
@@ -67,7 +67,7 @@ type MemberStatus struct {
 	Member *pb.Member
 	// Reachable is true if the member sent a message within the last second.
 	Reachable bool
-	// Suspect is true while the member is catching up, or is demoted because it was silent.
+	// Suspect is true while the member is catching up, or is demoted and does not vote again yet.
 	Suspect bool
 	// Stalled is true if the member's log or state machine makes no progress.
 	Stalled bool
@@ -133,7 +133,7 @@ func (s *statusReporter) publishStatus() {
 	status := &Status{
 		Leadership:      s.leadership,
 		Group:           s.config.Group,
-		Suspect:         s.isCatchingUp(),
+		Suspect:         s.isCatchingUp() || membership.AwaitsVote(s.newestMembership, s.id),
 		Wait:            s.waits.describeWait(),
 		Impairment:      s.health.impairment,
 		CanRebuild:      s.peers.isReachable(leaderID) && s.peers.find(leaderID).flags&flagReceiverRedundant != 0,
@@ -169,7 +169,7 @@ func (s *statusReporter) describeMembers() (members []MemberStatus) {
 				described.Lag = s.raft.CommitIndex - min(progress[peer.id].Match, s.raft.CommitIndex)
 			}
 		}
-		described.Suspect = described.Suspect || member.ReplicaId == s.newestMembership.DemotedId
+		described.Suspect = described.Suspect || membership.AwaitsVote(s.newestMembership, member.ReplicaId)
 		members = append(members, described)
 	}
 	return members

@@ -57,6 +57,8 @@ func (w *waitReporter) describeWait() Wait {
 		return Wait{Reason: "the group has removed this replica"}
 	case w.raft.LeaderID != 0 && w.isCatchingUp():
 		return Wait{Reason: "catching up with the leader"}
+	case w.raft.LeaderID != 0 && membership.AwaitsVote(newest, w.id):
+		return Wait{Reason: "waiting to become a voter"}
 	case w.raft.LeaderID != 0:
 		return Wait{}
 	case newest.Index == 0:

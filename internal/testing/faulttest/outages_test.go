@@ -3,7 +3,6 @@
 package faulttest
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -142,11 +141,11 @@ type lowSpaceFS struct {
 	isLow *bool
 }
 
-func (f lowSpaceFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+func (f lowSpaceFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	if *f.isLow {
 		return vfs.DiskUsage{AvailBytes: 1 << 20, TotalBytes: 100 << 30}, nil
 	}
-	return vfs.DiskUsage{}, errors.ErrUnsupported
+	return f.FS.GetDiskUsage(path)
 }
 
 func TestLeaderThatIsShortOfSpaceHandsOver(t *testing.T) {
