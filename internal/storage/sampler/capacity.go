@@ -51,7 +51,9 @@ type capacityEstimator struct {
 	// hostLeaderCount is the number of leaders that share the machine, including this one.
 	hostLeaderCount float64
 	// Exponentially weighted sums of the recent traffic, and a decaying maximum of its senders.
-	offered, served, frameCount, storageWork, senderCount float64
+	offered, served, frameCount, lookupCount, senderCount float64
+	// The same for the written-back records, over a time that holds several checkpoints.
+	writtenCount, longServed float64
 
 	open     counters // Since openedAt.
 	openedAt time.Duration
@@ -60,12 +62,16 @@ type capacityEstimator struct {
 	proven, ceiling bound
 }
 
-// observeTraffic counts an interval that ends at now. keep is the weight that earlier intervals retain.
-func (e *capacityEstimator) observeTraffic(interval counters, senderCount int, keep float64) {
+// observeTraffic counts an interval that has lasted for elapsed.
+func (e *capacityEstimator) observeTraffic(interval counters, senderCount int, elapsed time.Duration) {
+	keep := math.Exp(-elapsed.Seconds() / (boundLifetime / 3).Seconds())
+	e.writtenCount = keep*e.writtenCount + interval.writtenCount
+	e.longServed = keep*e.longServed + interval.getServed()
+	keep = math.Exp(-elapsed.Seconds() / ColdWindow.Seconds())
 	e.offered = keep*e.offered + max(interval.offered, interval.served) + interval.surcharge
 	e.served = keep*e.served + interval.served + interval.surcharge
 	e.frameCount = keep*e.frameCount + interval.frameCount
-	e.storageWork = keep*e.storageWork + interval.storageWork
+	e.lookupCount = keep*e.lookupCount + interval.lookupCount
 	e.senderCount = max(keep*e.senderCount, float64(senderCount))
 	e.open.add(interval)
 }
@@ -134,8 +140,9 @@ func (e *capacityEstimator) applyLimits(capacity, provenLoad float64) float64 {
 // estimate returns the capacity for the current operations.
 func (e *capacityEstimator) estimate() float64 {
 	// Work that an idle group does by itself says nothing about the cost of a load.
-	served := max(e.served, minDetailUtilization*e.getCoreCapacity()*TickInterval.Seconds())
-	workPerCost := 1 + min(e.storageWork/served, 2*LookupWork/readCost)
+	minServed := minDetailUtilization * e.getCoreCapacity() * TickInterval.Seconds()
+	workPerCost := 1 + lookupWork*e.lookupCount/max(e.served, minServed) +
+		writeBackWork*min(1, e.writtenCount/max(e.longServed, minServed))
 	capacity := ConvertWorkToLoad(e.getCoreCapacity(), e.frameCount/max(e.offered, 1), e.senderCount) / workPerCost
 	return e.applyLimits(capacity, e.proven.load)
 }

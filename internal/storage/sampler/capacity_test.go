@@ -1,6 +1,7 @@
 package sampler_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -17,11 +18,12 @@ type server struct {
 	limit float64
 	// Each served put causes lookupsPerPut lookups.
 	lookupsPerPut, lookupCount float64
+	writtenCount               uint64
 }
 
 func newServer(config sampler.Config) *server {
 	s := &server{limit: 1e9}
-	config.CountStorageWork = func() (uint64, uint64) { return uint64(s.lookupCount), 0 }
+	config.CountStorageWork = func() (uint64, uint64) { return uint64(s.lookupCount), s.writtenCount }
 	s.leader = newLeader(config, 1)
 	return s
 }
@@ -43,12 +45,26 @@ func TestLookupsLowerTheCapacityButNotTheNominalOne(t *testing.T) {
 	s := newServer(sampler.Config{})
 	s.lookupsPerPut = 1
 	s.serve(40_000, 500*time.Millisecond)
-	require.InEpsilon(t, sampler.DefaultCoreCapacity/(1+sampler.LookupWork), s.Capacity(), 0.01)
+	require.InEpsilon(t, sampler.DefaultCoreCapacity/5, s.Capacity(), 0.01)
 	s.now += sampler.ColdWindow
 	require.EqualValues(t, sampler.DefaultCoreCapacity, s.tick().NominalCapacity)
 	s.lookupsPerPut = 0
 	s.serve(40_000, 3*time.Second)
 	require.InEpsilon(t, sampler.DefaultCoreCapacity, s.Capacity(), 0.01)
+}
+
+func TestCheckpointsLowerTheCapacityEvenly(t *testing.T) {
+	s := newServer(sampler.Config{})
+	var estimates []float64
+	for second := range 30 {
+		if second%3 == 2 {
+			s.writtenCount += 300_000
+		}
+		s.serve(100_000, time.Second)
+		estimates = append(estimates, s.Capacity())
+	}
+	require.InEpsilon(t, 200_000, slices.Min(estimates), 0.1)
+	require.InEpsilon(t, 200_000, slices.Max(estimates[10:]), 0.2)
 }
 
 func TestCongestionRevealsABottleneckForAWhile(t *testing.T) {

@@ -14,10 +14,10 @@ const (
 	scannedKeyCost = 0.1
 	costPerByte    = 0.25 / 152
 
-	// LookupWork and WriteBackWork are what a record adds when the store reads it from its tables, and when
+	// lookupWork and writeBackWork are what a record adds when the store reads it from its tables, and when
 	// it writes it to them. They lower the capacity, because no request shows whether it will cause them.
-	LookupWork    = 4
-	WriteBackWork = 2
+	lookupWork    = 4
+	writeBackWork = 1.5
 )
 
 // EstimateCost returns the cost of an operation. size is the value size of a write, or the limit of a scan.

@@ -86,8 +86,8 @@ type sample struct {
 type counters struct {
 	// offered, served and shed hold the operations' estimated costs. surcharge is what the served reads have
 	// cost beyond that.
-	offered, served, shed, surcharge float64
-	frameCount, storageWork          float64
+	offered, served, shed, surcharge      float64
+	frameCount, lookupCount, writtenCount float64
 }
 
 func (c *counters) add(other counters) {
@@ -96,7 +96,6 @@ func (c *counters) add(other counters) {
 	c.shed += other.shed
 	c.surcharge += other.surcharge
 	c.frameCount += other.frameCount
-	c.storageWork += other.storageWork
 }
 
 // getSurchargeScale returns the factor that extends the surcharge from the served reads to all offered ones.
@@ -135,10 +134,11 @@ type Sampler struct {
 	openedAt, lastTick time.Duration
 	// hasReported is false until a window of the current terms has closed.
 	hasReported bool
-	storageWork float64 // Cumulative, as of the last Tick.
-	surge       surgeDetector
-	capacity    capacityEstimator
-	sizeCursor  []byte
+	// The store's counts at the last Tick.
+	lookupCount, writtenCount uint64
+	surge                     surgeDetector
+	capacity                  capacityEstimator
+	sizeCursor                []byte
 	// nextSizePassAt is 0 while the scheduler may lack the size of a route.
 	nextSizePassAt time.Duration
 }
@@ -198,7 +198,7 @@ func (s *Sampler) Tick(now time.Duration) *pb.LoadWindow {
 	s.lastTick = now
 	interval, senderCount := s.takeCounters()
 	s.window.add(interval)
-	s.capacity.observeTraffic(interval, senderCount, math.Exp(-elapsed.Seconds()/ColdWindow.Seconds()))
+	s.capacity.observeTraffic(interval, senderCount, elapsed)
 	s.capacity.updateBounds(now, s.isImporting)
 	capacity := s.Capacity()
 	// The load that a new route brings has had its decision, and short windows would delay its backlog.
@@ -237,9 +237,9 @@ func (s *Sampler) takeCounters() (interval counters, senderCount int) {
 	s.mutex.Unlock()
 	if s.config.CountStorageWork != nil {
 		lookupCount, writtenCount := s.config.CountStorageWork()
-		total := LookupWork*float64(lookupCount) + WriteBackWork*float64(writtenCount)
-		interval.storageWork = max(total-s.storageWork, 0)
-		s.storageWork = total
+		interval.lookupCount = float64(lookupCount - s.lookupCount)
+		interval.writtenCount = float64(writtenCount - s.writtenCount)
+		s.lookupCount, s.writtenCount = lookupCount, writtenCount
 	}
 	return interval, senderCount
 }
