@@ -1,11 +1,12 @@
-# A sale opens on one event, whose keys start on one group. Within ten seconds it reaches twice what
-# that group can carry, while other users keep browsing on all groups.
+# A sale opens on one event, whose keys start on one group. Buyers read seats, hold them, confirm with
+# a conditional put or release them, and take a ticket from one counter with an idempotency key. Within
+# ten seconds that is twice what the group can carry, while other users keep browsing on all groups.
 #
 # Rates assume a group capacity of 100,000 puts/s. For a capacity C from "workload calibrate", pass
 # --rate-scale C/100000.
 name: flash-sale
 seed: 1
-duration: 35s
+duration: 25s
 timeout: 1s
 
 datasets:
@@ -22,7 +23,7 @@ datasets:
   - name: stock
     key: "event/{n:04}/stock/{i:02}"
     count: 1
-    counter: 200000
+    counter: 1000000
 
 streams:
   - name: browse
@@ -32,17 +33,13 @@ streams:
     rate: [[0s, 20000]]
   - name: sale
     dataset: seats
-    operations: {put: 1}
-    distribution: {type: uniform}
-    rate: [[5s, 0], [15s, 200000]]
-  - name: checkout
-    dataset: seats
-    operations: {get: 2, cas: 1, hold: 1}
+    operations: {hold: 4, cas: 2, delete: 1, get: 3}
     ttl: 5s
-    distribution: {type: uniform}
-    rate: [[5s, 0], [15s, 4000]]
-  - name: admission
+    distribution: {type: zipf, theta: 0.8, scramble: true}
+    rate: [[3s, 0], [13s, 200000]]
+  - name: tickets
     dataset: stock
     operations: {take: 1}
+    idempotent: true
     distribution: {type: uniform}
-    rate: [[5s, 0], [15s, 4000]]
+    rate: [[3s, 0], [13s, 4000]]
