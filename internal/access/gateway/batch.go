@@ -196,7 +196,7 @@ func (b *batch) submitChain(first int, deadline time.Duration, refusal error, to
 	nextToken = token + len(c.chain)
 	b.pendingCount.Add(int32(len(c.chain)))
 	if refusal == nil {
-		refusal = c.caller.SubmitChain(c.chain, deadline, b.callback, uint64(token))
+		refusal = c.submitWithBackpressure(deadline, b.callback, uint64(token))
 	}
 	if refusal != nil {
 		for ; token < nextToken; token++ {

@@ -32,6 +32,7 @@ func TestWhileRangesMove(t *testing.T) {
 	}
 	require.Positive(t, stopMoving())
 
+	t.Run("shutdown under Go clients", func(t *testing.T) { testShutdownUnderGoClients(t, cluster) })
 	t.Run("cursors", func(t *testing.T) { testCursorsOnOtherGateways(t, cluster) })
 	t.Run("registration", func(t *testing.T) { testRegistration(t, cluster) })
 	t.Run("unknown outcome", func(t *testing.T) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -135,6 +136,21 @@ func (c *connection) submitBatch(b *batch) {
 		token = b.submitChain(index, deadline, refusal, token)
 	}
 	b.pendingCount.Add(-1)
+}
+
+// submitWithBackpressure submits c.chain. While the engine refuses it, the connection waits and reads
+// nothing, which slows its client down. An error reply would only make the client send more.
+func (c *connection) submitWithBackpressure(deadline time.Duration, callback dispatch.Callback, token uint64) error {
+	clock := c.server.platform
+	for {
+		err := c.caller.SubmitChain(c.chain, deadline, callback, token)
+		if err == nil || !errors.Is(err, dispatch.ErrOverloaded) || deadline-clock.Monotonic() < c.server.config.Timeout/4 {
+			return err
+		}
+		c.arrivals.advance(clock.Monotonic(), false)
+		time.Sleep(pollInterval)
+		c.arrivals.advance(clock.Monotonic(), true)
+	}
 }
 
 // getValueSizeLimit returns the size above which the groups withhold the values that b reads. The gateway

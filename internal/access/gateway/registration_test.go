@@ -3,11 +3,14 @@ package gateway
 import (
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/hollowbrook/hollowbrook/client"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 )
 
@@ -25,6 +28,33 @@ func testRegistration(t *testing.T, cluster *localcluster.Cluster) {
 	waitForGateways(process.RelayAddress, added.RelayAddress())
 	shutDown()
 	waitForGateways(process.RelayAddress)
+}
+
+func testShutdownUnderGoClients(t *testing.T, cluster *localcluster.Cluster) {
+	server, shutDown := startServer(t, Config{Endpoints: cluster.Endpoints, RelayAddress: "127.0.0.1:0"})
+	require.Eventually(t, server.Ready, testTimeout, time.Millisecond)
+	config := client.Config{Endpoints: cluster.Endpoints, Gateway: server.RelayAddress(), Timeout: testTimeout}
+	store, err := client.New(config)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, store.Close()) }()
+	var incrementCount atomic.Int64
+	var isStopped atomic.Bool
+	var writers errgroup.Group
+	for range 64 {
+		writers.Go(func() (err error) {
+			for ; err == nil && !isStopped.Load(); incrementCount.Add(1) {
+				_, err = store.Increment(t.Context(), "shutdown", 1)
+			}
+			return err
+		})
+	}
+	require.Eventually(t, func() bool { return server.relay.CountOperations() > 500 }, testTimeout, time.Millisecond)
+	shutDown()
+	isStopped.Store(true)
+	require.NoError(t, writers.Wait())
+	result, err := store.Increment(t.Context(), "shutdown", 0)
+	require.NoError(t, err)
+	require.Equal(t, incrementCount.Load(), result.Counter)
 }
 
 func TestGatewayWithoutACatalogIsNotReady(t *testing.T) {
