@@ -52,11 +52,11 @@ func applyToGroup(t *testing.T, cluster *localcluster.Cluster, action func(name 
 
 // overloadGroup offers group 2 more than its capacity limit until stop is called.
 func overloadGroup(t *testing.T, cluster *localcluster.Cluster) (stop func()) {
-	store, err := client.New(client.Config{Endpoints: cluster.Endpoints, Timeout: 300 * time.Millisecond})
+	store, err := client.New(client.Config{Endpoints: cluster.Endpoints, Timeout: 2 * time.Second})
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	var writers sync.WaitGroup
-	for index := range 10_000 {
+	for index := range 3000 {
 		writers.Go(func() {
 			for ctx.Err() == nil {
 				_, _ = store.Put(ctx, fmt.Sprint("z:load:", index), nil) // Most fail.
@@ -73,7 +73,7 @@ func overloadGroup(t *testing.T, cluster *localcluster.Cluster) (stop func()) {
 
 func TestFaultyGroup(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, localcluster.Options{Groups: 2, NoAutoSplit: true, CapacityLimit: 5000})
+	cluster := clustertest.Start(t, localcluster.Options{Groups: 2, NoAutoSplit: true, CapacityLimit: 500})
 	_, err := clustertest.NewAdmin(t, cluster).Split(t.Context(), []admin.Cut{{Key: []byte("z"), Group: 2}})
 	require.NoError(t, err)
 	store, err := client.New(client.Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})
