@@ -4,22 +4,29 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
+	"slices"
 )
 
-// headSize is the number of key bytes in a head.
-const headSize = 7
+const (
+	// headSize is the number of key bytes in a head.
+	headSize = 7
+	// blockSize is the number of heads in a cache line.
+	blockSize = 8
+)
 
 // keyIndex searches a fixed list of distinct keys in ascending order. It is a trie whose nodes are flat
 // arrays of integers, so a search follows few pointers, whatever prefixes the keys share.
 type keyIndex struct {
 	// prefix is common to all keys of this node, after the bytes that its ancestors have consumed.
 	prefix []byte
-	// heads has the distinct heads that follow prefix, in ascending order. ends[i] is the number of keys in
-	// the whole list up to the last one with heads[i], and start the number before this node.
-	heads []uint64
-	ends  []int32
-	start int32
-	// children[i] searches the keys with heads[i], if they continue after it. It is nil if no key does.
+	// levels ends with the distinct heads that follow prefix, in ascending order. Each earlier level has
+	// every blockSize-th value of the next, so a search reads one cache line of each.
+	levels [][]uint64
+	// The node covers the keys from index start to end of the whole list. ends[i] is the index after the last
+	// key with head i. It is nil if each head has one key.
+	start, end int32
+	ends       []int32
+	// children[i] searches the keys with head i, if they continue after it.
 	children []*keyIndex
 }
 
@@ -41,7 +48,8 @@ func newKeyIndex(keys [][]byte, start int) *keyIndex {
 	for prefixSize < min(len(first), len(last)) && first[prefixSize] == last[prefixSize] {
 		prefixSize++
 	}
-	node := &keyIndex{prefix: bytes.Clone(first[:prefixSize]), start: int32(start)}
+	node := &keyIndex{prefix: bytes.Clone(first[:prefixSize]), start: int32(start), end: int32(start + len(keys))}
+	var heads []uint64
 	for runStart := 0; runStart < len(keys); {
 		head, runEnd := getHead(keys[runStart][prefixSize:]), runStart+1
 		for runEnd < len(keys) && getHead(keys[runEnd][prefixSize:]) == head {
@@ -54,10 +62,21 @@ func newKeyIndex(keys [][]byte, start int) *keyIndex {
 			}
 			child = newKeyIndex(run, start+runStart)
 		}
-		node.heads = append(node.heads, head)
+		heads = append(heads, head)
 		node.ends = append(node.ends, int32(start+runEnd))
 		node.children = append(node.children, child)
 		runStart = runEnd
+	}
+	if len(heads) == len(keys) {
+		node.ends = nil
+	}
+	node.levels = [][]uint64{heads}
+	for len(node.levels[0]) > blockSize {
+		var level []uint64
+		for block := range slices.Chunk(node.levels[0], blockSize) {
+			level = append(level, block[0])
+		}
+		node.levels = slices.Insert(node.levels, 0, level)
 	}
 	return node
 }
@@ -70,32 +89,39 @@ func (x *keyIndex) countUpTo(key []byte) int {
 			case -1:
 				return int(x.start)
 			case 1:
-				return int(x.ends[len(x.ends)-1])
+				return int(x.end)
 			}
 			key = key[len(x.prefix):]
 		}
 		head := getHead(key)
-		if head < x.heads[0] {
+		if head < x.levels[0][0] {
 			return int(x.start)
 		}
-		index := findFloor(x.heads, head)
-		if x.heads[index] != head || byte(head) <= headSize {
+		index, floor := x.findFloor(head)
+		switch {
+		case floor == head && byte(head) > headSize:
+			x = x.children[index]
+			key = key[headSize:]
+		case x.ends == nil:
+			return int(x.start) + index + 1
+		default:
 			return int(x.ends[index])
 		}
-		x = x.children[index]
-		key = key[headSize:]
 	}
 }
 
-// findFloor returns the last index of heads whose value is at most head, which heads[0] is. Its steps do not
+// findFloor returns the last of the node's heads that is at most head, which the first one is. It does not
 // branch on the values, because half of such branches would be mispredicted.
-func findFloor(heads []uint64, head uint64) int {
-	index := 0
-	for length := len(heads); length > 1; {
-		half := length / 2
-		_, isGreater := bits.Sub64(head, heads[index+half], 0)
-		index += half & int(isGreater-1)
-		length -= half
+func (x *keyIndex) findFloor(head uint64) (index int, floor uint64) {
+	for _, level := range x.levels {
+		block := level[index*blockSize : min((index+1)*blockSize, len(level))]
+		offset := len(block) - 1
+		for _, value := range block {
+			_, isGreater := bits.Sub64(head, value, 0)
+			offset -= int(isGreater)
+		}
+		index = index*blockSize + offset
+		floor = block[offset]
 	}
-	return index
+	return index, floor
 }

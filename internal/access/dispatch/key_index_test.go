@@ -20,7 +20,7 @@ func drawKey(t *rapid.T) []byte {
 
 func TestKeyIndexAgreesWithBinarySearch(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		keys := rapid.SliceOfN(rapid.Custom(drawKey), 1, 60).Draw(t, "keys")
+		keys := rapid.SliceOfN(rapid.Custom(drawKey), 1, 200).Draw(t, "keys")
 		slices.SortFunc(keys, bytes.Compare)
 		keys = slices.CompactFunc(keys, bytes.Equal)
 		index := newKeyIndex(slices.Clone(keys), 0)
