@@ -2,7 +2,6 @@ package fanin
 
 import (
 	"fmt"
-	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -218,7 +217,10 @@ func (c *cluster) countSenders() (count int) {
 // getMaxLatency requires that operations have succeeded, except those of skipped.
 func (c *cluster) getMaxLatency(operations []*operation, skipped *gateway) (latency time.Duration) {
 	c.offerLoad(100 * time.Millisecond)
-	for _, o := range slices.DeleteFunc(slices.Clone(operations), func(o *operation) bool { return o.gateway == skipped }) {
+	for _, o := range operations {
+		if o.gateway == skipped {
+			continue
+		}
 		if !o.isDone || o.err != nil {
 			c.t.Fatalf("the operation from %s has not succeeded: %v", o.startTime, o.err)
 		}

@@ -37,7 +37,7 @@ const (
 	homeRetryDelay = 3 * time.Second
 	// A home is slow if its round trip exceeds slowHomePercent of the median by slowHomeMargin. It is avoided
 	// for slowHomeDelay, because it looks faster without the load.
-	slowHomePercent = 150
+	slowHomePercent = 250
 	slowHomeMargin  = time.Millisecond
 	slowHomeDelay   = 10 * time.Second
 )

@@ -106,7 +106,8 @@ func testGatewayRun(t *testing.T, target Target) {
 	target.Gateway = listener.Addr().String()
 	require.NoError(t, listener.Close())
 	server, err := gateway.Start(gateway.Config{
-		ListenAddress: "127.0.0.1:0", RelayAddress: target.Gateway, Endpoints: target.Endpoints, Logger: slog.New(slog.DiscardHandler),
+		ListenAddress: "127.0.0.1:0", RelayAddress: target.Gateway, Endpoints: target.Endpoints,
+		Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
 	require.Eventually(t, server.Ready, time.Minute, time.Millisecond)
