@@ -47,6 +47,7 @@ type fakeCluster struct {
 	// dropResponses loses the responses to operations, which still apply.
 	dropResponses bool
 	offeredCount  int
+	maxLatency    time.Duration
 	// lookupDelay delays the catalog's replies.
 	lookupDelay time.Duration
 }
@@ -145,6 +146,7 @@ func (r *fakeReplica) HandleFrame(conn transport.Conn, _ transport.Kind, frame [
 }
 
 func (r *fakeReplica) handleRequest(conn transport.Conn, request wire.Request) {
+	r.maxLatency = max(r.maxLatency, request.MaxLatency)
 	for rest := request.HeldBack; len(rest) > 0; {
 		var heldBack wire.HeldBack
 		size, err := heldBack.Decode(rest)

@@ -73,6 +73,22 @@ func TestSlowGroupReceivesFewFramesPerRoundTrip(t *testing.T) {
 	}
 }
 
+func TestRequestsReportTheLongestRecentLatency(t *testing.T) {
+	f := newFakeCluster(t, 1)
+	c := f.newConnectedClient()
+	f.refuse = refuseAll(wire.StatusOverloaded)
+	f.world.After(300*time.Millisecond, func() { f.refuse = nil })
+	latency := c.runIncrement("a").latency
+	f.world.RunFor(reportInterval)
+	c.runIncrement("a")
+	require.InDelta(t, latency, f.maxLatency, float64(time.Millisecond))
+
+	f.world.RunFor(2 * maxLatencyAge)
+	f.maxLatency = 0
+	c.runIncrement("a")
+	require.Zero(t, f.maxLatency)
+}
+
 func TestLostResponseIsResentWithoutSecondEffect(t *testing.T) {
 	f := newFakeCluster(t, 1)
 	c := f.newConnectedClient()

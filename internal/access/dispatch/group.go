@@ -68,7 +68,8 @@ type group struct {
 	nextReportTime time.Duration
 	isDirty        bool
 	// latency is the moving average of the time from a send to its final result.
-	latency time.Duration
+	latency       time.Duration
+	latencyReport latencyReport
 	// responseGap is the moving average of how long a response of the leader was due.
 	responseGap time.Duration
 }

@@ -121,6 +121,9 @@ func (e *Engine) failCall(c *call, cause error) {
 }
 
 func (e *Engine) finishCall(c *call) {
+	if c.route != nil && c.route.group != nil {
+		c.route.group.latencyReport.add(e.now-c.submitTime, e.now)
+	}
 	e.detachCall(c)
 	if c.isForwarded() {
 		e.forwarded.remove(c)

@@ -259,8 +259,9 @@ func (e *Engine) endRequest(g *group) {
 	}
 	request := wire.Request{
 		Group: g.id, Session: builder.session, Watermark: builder.watermark,
-		Timeout:  min(builder.deadline-e.now+time.Millisecond, sessionLifetime),
-		HeldBack: builder.heldBack, Operations: builder.operations,
+		Timeout:    min(builder.deadline-e.now+time.Millisecond, sessionLifetime),
+		MaxLatency: g.latencyReport.take(e.now),
+		HeldBack:   builder.heldBack, Operations: builder.operations,
 	}
 	builder.frame = request.Append(builder.frame)
 	builder.watermark = 0

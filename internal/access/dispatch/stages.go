@@ -1,6 +1,39 @@
 package dispatch
 
-import "github.com/hollowbrook/hollowbrook/internal/protocol/stages"
+import (
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/stages"
+)
+
+// maxLatencyAge is how long after an operation its latency is still worth reporting.
+const maxLatencyAge = time.Second
+
+// latencyReport collects the value of [wire.Request.MaxLatency] for one group.
+type latencyReport struct {
+	// maxLatency is that of the operation that finished at finishTime.
+	maxLatency, finishTime time.Duration
+	nextSendTime           time.Duration
+}
+
+func (r *latencyReport) add(latency, now time.Duration) {
+	if latency > r.maxLatency {
+		r.maxLatency = latency
+		r.finishTime = now
+	}
+}
+
+// take returns the longest latency since its last result other than 0, at most once in reportInterval.
+func (r *latencyReport) take(now time.Duration) (latency time.Duration) {
+	if now < r.nextSendTime || r.maxLatency == 0 {
+		return 0
+	}
+	if now-r.finishTime <= maxLatencyAge {
+		latency = r.maxLatency
+	}
+	*r = latencyReport{nextSendTime: now + reportInterval}
+	return latency
+}
 
 // GetOutcomeTimes returns the stages of the operation whose result a [Receiver] is handling. Only
 // HandleOutcome may call it, and only for a result.
