@@ -47,14 +47,16 @@ func printStatusSummary(output io.Writer, status admin.Status) {
 }
 
 func printGroups(output io.Writer, groups []admin.GroupStatus) {
-	printRow(output, "GROUP", "STATE", "LEADER", "TERM", "VOTERS", "ROUTES", "LOAD", "UTILIZATION")
+	printRow(output, "GROUP", "STATE", "LEADER", "TERM", "VOTERS", "ROUTES", "SIZE", "LOAD", "UTILIZATION")
 	for _, group := range groups {
 		voters := slices.DeleteFunc(slices.Clone(group.Replicas), func(replica admin.ReplicaStatus) bool { return replica.State != admin.ReplicaVoter })
-		load, utilization := "", ""
+		size, load, utilization := "", "", ""
 		if group.Capacity > 0 {
 			load, utilization = formatLoad(group.Load), formatPercent(group.Utilization)
+			size = humanize.IBytes(group.SizeBytes)
 		}
-		printRow(output, group.ID, group.State, group.Leader, group.Term, fmt.Sprintf("%d/%d", len(voters), len(group.Replicas)), group.RouteCount, load, utilization)
+		printRow(output, group.ID, group.State, group.Leader, group.Term, fmt.Sprintf("%d/%d", len(voters), len(group.Replicas)),
+			group.RouteCount, size, load, utilization)
 	}
 	fmt.Fprintln(output)
 }

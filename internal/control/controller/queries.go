@@ -55,7 +55,7 @@ func (l *leader) describeGroupStatus(record *pb.GroupRecord) admin.GroupStatus {
 	load, _ := l.scheduler.GetGroupLoad(id, l.readClock())
 	return admin.GroupStatus{
 		ID: id, State: catalog.FormatGroupState(record.State), Leader: l.findLeader(record).GetName(), Term: l.getGroup(id).report.GetGroupTerm(),
-		Utilization: load.Utilization, Load: load.Load, Capacity: load.Capacity,
+		Utilization: load.Utilization, Load: load.Load, Capacity: load.Capacity, SizeBytes: load.Bytes,
 		RouteCount: l.view.CountGroupRoutes(id), Replicas: l.describeReplicas(record),
 		PlacementViolation: l.placementViolations[record.Id], WaitReason: l.findWaitReason(record),
 	}

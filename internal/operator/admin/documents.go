@@ -206,6 +206,8 @@ type GroupStatus struct {
 	Capacity    float64         `json:"capacity"`
 	RouteCount  int             `json:"route_count"`
 	Replicas    []ReplicaStatus `json:"replicas"`
+	// SizeBytes is the size of the group's routes, as far as it has reported them to this catalog leader.
+	SizeBytes uint64 `json:"size_bytes"`
 	// PlacementViolation says which host or zone rule the replicas break, if any.
 	PlacementViolation string `json:"placement_violation,omitempty"`
 }
