@@ -39,8 +39,10 @@ type dispatcher struct {
 	// importBatch is the open batch of operations that wait for a handoff in importSegment, or nil.
 	importBatch   *parkedBatch
 	importSegment *ownership.Segment
-	refusals      []byte
-	redirects     ownership.RedirectSet
+	// importBuffer is the memory in which importBatch grows until it is closed.
+	importBuffer []byte
+	refusals     []byte
+	redirects    ownership.RedirectSet
 
 	chain operationChain
 }

@@ -163,6 +163,7 @@ func (d *dispatcher) parkMovingChain(chain *operationChain, segment *ownership.S
 	}
 	if !isScan {
 		d.closeImportBatch()
+		batch.operations = append(d.importBuffer[:0], batch.operations...)
 		d.importBatch = batch
 		d.importSegment = segment
 	}
@@ -172,7 +173,14 @@ func (d *dispatcher) parkMovingChain(chain *operationChain, segment *ownership.S
 func (d *dispatcher) closeImportBatch() {
 	s, batch := d.server, d.importBatch
 	d.importBatch = nil
-	if batch == nil || batch.handoff.phase != ownership.Importing {
+	if batch == nil {
+		return
+	}
+	if cap(batch.operations) <= 4*maxImportBatchSize {
+		d.importBuffer = batch.operations
+	}
+	batch.operations = bytes.Clone(batch.operations)
+	if batch.handoff.phase != ownership.Importing {
 		return
 	}
 	started := &fetch{startTime: d.now}

@@ -81,12 +81,40 @@ type fetchedKey struct {
 	needsTombstone bool
 }
 
+func (k fetchedKey) append(buffer []byte) []byte {
+	if k.needsTombstone {
+		return append(wire.AppendBytes(buffer, k.key), 1)
+	}
+	return append(wire.AppendBytes(buffer, k.key), 0)
+}
+
+// sortFetchedKeys orders keys, and merges equal ones.
+func sortFetchedKeys(keys []fetchedKey) []fetchedKey {
+	slices.SortFunc(keys, func(a, b fetchedKey) int { return bytes.Compare(a.key, b.key) })
+	merged := keys[:0]
+	for _, fetched := range keys {
+		if last := len(merged) - 1; last >= 0 && bytes.Equal(merged[last].key, fetched.key) {
+			merged[last].needsTombstone = merged[last].needsTombstone || fetched.needsTombstone
+		} else {
+			merged = append(merged, fetched)
+		}
+	}
+	return merged
+}
+
 // ListMissingKeys returns an argument for [Store.Fetch]: the records that the encoded operations,
 // which are not scans, depend on and that are not cached. It is empty if there are none.
+//
+// Each write of a counter that moves has a new idempotency key, and the target is then the limit. So it
+// neither sorts those keys, nor looks them up unless it has imported one.
 func (s *Store) ListMissingKeys(operations ...[]byte) (encodedKeys []byte) {
 	list := keyListPool.Get().(*keyList)
 	defer keyListPool.Put(list)
-	list.collect(operations)
+	s.mutex.RLock()
+	hasRequestKeys := s.state.logTime < s.state.idempotency.requestKeyExpiry
+	s.mutex.RUnlock()
+	list.collect(operations, hasRequestKeys)
+	list.hashKeys()
 	missing, index := list.required[:0], 0
 	s.mutex.RLock()
 	for key := range s.prefetchKeys(list.keys) {
@@ -96,65 +124,71 @@ func (s *Store) ListMissingKeys(operations ...[]byte) (encodedKeys []byte) {
 		index++
 	}
 	s.mutex.RUnlock()
-	slices.SortFunc(missing, func(a, b fetchedKey) int { return bytes.Compare(a.key, b.key) })
-	if len(missing) > 0 {
-		encodedKeys = make([]byte, 0, len(missing)*(len(missing[0].key)+2))
+	encodedKeys = make([]byte, 0, len(list.keyBytes)+2*len(missing)+len(list.newRequestKeys))
+	for _, fetched := range sortFetchedKeys(missing) {
+		encodedKeys = fetched.append(encodedKeys)
 	}
-	for index, fetched := range missing {
-		if index == 0 || !bytes.Equal(fetched.key, missing[index-1].key) {
-			encodedKeys = append(wire.AppendBytes(encodedKeys, fetched.key), 0)
-		}
-		if fetched.needsTombstone {
-			encodedKeys[len(encodedKeys)-1] = 1
-		}
-	}
-	return encodedKeys
+	return append(encodedKeys, list.newRequestKeys...)
 }
 
-// keyList is the reusable memory of one fetch's keys. keys and required have the same order.
+// keyList is the reusable memory of one fetch's keys.
 type keyList struct {
-	keys             []cache.Key
-	required         []fetchedKey
+	required []fetchedKey
+	// keys holds the keys of required with their hashes.
+	keys []cache.Key
+	// newRequestKeys is encoded keys that are not in required, because they are certainly missing.
+	newRequestKeys   []byte
 	keyBytes, buffer []byte
 }
 
 var keyListPool = sync.Pool{New: func() any { return &keyList{} }}
 
-func (l *keyList) reset() {
+func (l *keyList) hashKeys() {
 	l.keys = l.keys[:0]
-	l.required = l.required[:0]
-	l.keyBytes = l.keyBytes[:0]
-}
-
-func (l *keyList) add(key []byte, needsTombstone bool) {
-	l.keyBytes = append(l.keyBytes, key...)
-	key = l.keyBytes[len(l.keyBytes)-len(key):]
-	l.keys = append(l.keys, cache.NewKey(key))
-	l.required = append(l.required, fetchedKey{key: key, needsTombstone: needsTombstone})
+	for _, fetched := range l.required {
+		l.keys = append(l.keys, cache.NewKey(fetched.key))
+	}
 }
 
 // collect overwrites l with the keys that validated operations depend on.
-func (l *keyList) collect(operations [][]byte) {
-	l.reset()
+func (l *keyList) collect(operations [][]byte, hasRequestKeys bool) {
+	l.required = l.required[:0]
+	l.keyBytes = l.keyBytes[:0]
+	l.newRequestKeys = l.newRequestKeys[:0]
+	isGet := false
+	addKey := func(key []byte) {
+		isData, last := key[0] == namespaceData, len(l.required)-1
+		switch {
+		case !isData && !hasRequestKeys:
+			l.newRequestKeys = fetchedKey{key: key}.append(l.newRequestKeys)
+		case isGet || last < 0 || !bytes.Equal(l.required[last].key, key):
+			l.keyBytes = append(l.keyBytes, key...)
+			key = l.keyBytes[len(l.keyBytes)-len(key):]
+			l.required = append(l.required, fetchedKey{key: key, needsTombstone: isGet && isData})
+		}
+	}
 	for _, rest := range operations {
 		for len(rest) > 0 {
-			isGet := wire.Opcode(rest[0]) == wire.OpGet
-			rest, _ = visitRequiredKeys(rest, &l.buffer, func(key []byte) { l.add(key, isGet && key[0] == namespaceData) })
+			isGet = wire.Opcode(rest[0]) == wire.OpGet
+			rest, _ = visitRequiredKeys(rest, &l.buffer, addKey)
 		}
 	}
 }
 
-// decode overwrites l with a result of [Store.ListMissingKeys], whose keys must be storage keys of span.
+// decode overwrites l with a result of [Store.ListMissingKeys], in key order. The keys must be storage keys
+// of span, and l aliases them.
 func (l *keyList) decode(encodedKeys []byte, span keyspace.Span) error {
-	l.reset()
+	l.required = l.required[:0]
 	for reader := wire.NewReader(encodedKeys); len(reader.Rest()) > 0; {
 		key := reader.Bytes()
 		needsTombstone := reader.Byte() != 0
 		if reader.Err() != nil || len(key) == 0 || !isStorable(&wire.Record{Key: key}) || !span.Contains(getUserKey(key)) {
 			return fmt.Errorf("fetched key %q is not a storage key of %s: %w", key, span, wire.ErrMalformed)
 		}
-		l.add(key, needsTombstone)
+		l.required = append(l.required, fetchedKey{key: key, needsTombstone: needsTombstone})
 	}
+	l.required = sortFetchedKeys(l.required)
+	l.hashKeys()
 	return nil
 }
 

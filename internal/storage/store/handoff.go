@@ -117,6 +117,9 @@ func (a *applier) importRecords(effect *ownership.Effect) error {
 		if !effect.Missing.Contains(getUserKey(imported.Key)) || !effect.IsSparse && isExpired(&record, a.store.state.logTime) {
 			return nil
 		}
+		if isRequestKey(imported.Key) {
+			a.store.state.idempotency.noteRecord(imported.Key, imported.ExpiresAt, a.store.state.logTime)
+		}
 		w.keys[w.count], w.records[w.count] = cache.NewKey(imported.Key), record
 		if w.count++; w.count < windowSize {
 			return nil

@@ -119,7 +119,7 @@ func (a *applier) loadIdempotencyRecord() error {
 	if a.operation.bucketKey.Bytes == nil {
 		a.window.prepareBucketKeys(a.store.cache)
 	}
-	if a.version == 1 || !a.isImported || s.logTime < s.idempotency.requestKeyExpiry {
+	if a.version == 1 || s.logTime < s.idempotency.requestKeyExpiry {
 		a.idempotencyKey = appendIdempotencyKey(a.idempotencyKey[:0], a.operation.Key, a.operation.IdempotencyKey)
 		if _, err := a.loadRecord(cache.NewKey(a.idempotencyKey)); err != nil || a.current.Present {
 			return err

@@ -29,8 +29,9 @@ type idempotencyDirectory struct {
 	lastWriteTimes []int64
 	// forgottenTime is the last time at which a record that has expired was written.
 	forgottenTime int64
-	// requestKeyExpiry is a time at which all version 1 records have expired. It depends on the
-	// checkpoint from which a replica started, so it may only save lookups.
+	// requestKeyExpiry is a time at which all records under request keys have expired: those of version 1,
+	// and fetched ones. It depends on the checkpoint from which a replica started, so it may only
+	// save lookups.
 	requestKeyExpiry int64
 }
 
@@ -56,7 +57,7 @@ func (d *idempotencyDirectory) addBucket(expiresAt, writeTime int64) {
 }
 
 // noteRecord makes lookups find a record that is stored under storageKey at logTime, and that neither
-// an operation nor a handoff has brought.
+// an operation nor a release record has announced.
 func (d *idempotencyDirectory) noteRecord(storageKey []byte, expiresAt, logTime int64) {
 	if storageKey[0] != namespaceIdempotency || expiresAt <= logTime {
 		return
