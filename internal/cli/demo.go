@@ -52,7 +52,7 @@ writes its report and removes the cluster.`,
 	}
 	files := &scenarioFlags{}
 	command.Flags().StringVar(&files.reportFile, "report", defaultDemoReportFile, "write the HTML report to this `file`; empty for none")
-	noAutoSplit := command.Flags().Bool("no-auto-split", false, "play, check and report only the run with the splitter off")
+	noAutoSplit := command.Flags().Bool("no-auto-split", false, "play only the run with the splitter off")
 	basePort := command.Flags().Int("base-port", 0, "first port of the cluster (default: free ports)")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if err := files.checkReportDirectory(); err != nil {

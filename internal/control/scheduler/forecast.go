@@ -68,14 +68,14 @@ func (h history) accumulate(rate func(*loadWindow) float64) (seconds float64) {
 }
 
 // findEpisode returns the latest windows since the load's last step up. That is the suffix which a step
-// from nothing explains best: each earlier window joins it if it has half of the suffix's mean.
-func (h history) findEpisode() history {
+// from base explains best: each earlier window joins it if it has half of the suffix's mean rise.
+func (h history) findEpisode(base float64) history {
 	first := len(h) - 1
 	var cost, seconds, bestScore float64
 	for index := len(h) - 1; index >= 0; index-- {
-		cost += h[index].load * h[index].duration.Seconds()
+		cost += (h[index].load - base) * h[index].duration.Seconds()
 		seconds += h[index].duration.Seconds()
-		if score := cost * cost / seconds; score > bestScore {
+		if score := cost * math.Abs(cost) / seconds; score > bestScore {
 			first, bestScore = index, score
 		}
 	}
@@ -114,9 +114,15 @@ func (s *Settings) computeForecast(windows history) (f forecast) {
 	length, capacity := windows.getDuration(), windows.getLatest().capacity
 	recent := windows.getRecent(length / 2)
 	f.earlier = windows[:len(windows)-len(recent)]
-	f.episode = recent.findEpisode()
-	f.current = f.episode.getRecent(s.TrendLength / 4)
 	f.baseline = f.earlier.average(getLoad)
+	// Without a rise, a step from the baseline would fit the noise.
+	base := 0.0
+	rise := recent.accumulate(func(window *loadWindow) float64 { return window.load - f.baseline }) / capacity
+	if rise >= s.MaxExcess.Seconds()/2 {
+		base = f.baseline
+	}
+	f.episode = recent.findEpisode(base)
+	f.current = f.episode.getRecent(s.TrendLength / 4)
 	f.level = f.current.average(getLoad)
 	f.throughput = f.level - f.current.average(getUnservedLoad)
 

@@ -386,3 +386,14 @@ func TestCutsAndDecisionsHoldNoWholeKey(t *testing.T) {
 		require.NotContains(t, record.String(), string(formatKey(777)))
 	}
 }
+
+func TestStepOnTopOfASteadyLoadIsSizedInFull(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 6)
+	c.traffic = []traffic{newUniform(6*0.4, 0, 6*keysPerGroup)}
+	c.run(4 * time.Second)
+	c.traffic = append(c.traffic, newUniform(1.2, 500_000, 1000))
+	require.LessOrEqual(t, c.runUntilChange(time.Second), 60*time.Millisecond)
+	require.InEpsilon(t, 1.6*capacity, c.changes[0].Load, 0.15)
+	require.Less(t, slices.Max(c.measureLoads()), 0.7)
+}
