@@ -66,3 +66,20 @@ write until after the last.
 
 A restore started a put for every record of eight files at once. With 4-byte values that exceeded the client's memory, and the restore failed
 as overloaded, also when resumed. Each file now has at most 8,192 puts in progress, and a put that was shed is repeated.
+
+Three million 4-byte values then restored into a group with an artificial limit of 50,000 puts/s, in 47 s (one run).
+
+## Import
+
+An import was five to six times slower than puts. It parses its file twice, and each line got a new `encoding/json` decoder with reflection. That
+decoder's errors also quoted Go types, or a whole 5 MiB field name. Measured on a shared machine: two million records of 128 bytes in random order,
+two groups with TLS and one core a node.
+
+| Variant | Time | Of that, validation |
+| --- | --- | --- |
+| Before (one run) | 25.7 s | 10 s |
+| **A reused token decoder (`jsontext`), and the next batch is parsed during a write** (five runs) | 6.3 to 10.1 s | 1.5 s |
+| The same, with four goroutines that start a batch's puts (three runs) | 7.4 to 9.0 s | |
+
+**Wrong guess.** I took the one goroutine that starts puts for the next limit. Four gained nothing and used more CPU, so that variant was dropped.
+The decoder and the overlap were not measured separately, other than by the validation, which has only the decoder.

@@ -15,7 +15,7 @@ The faster the scheduler, the less a poll sees. So the leader now condenses ever
 
 ## What a cell means
 
-The options were compared by hand on three cases: the 250 routes, a relieved sale, and the normal load of 200 groups.
+Only the last option was built. The others were reasoned through on three cases: the 250 routes, a relieved sale, and the normal load of 200 groups.
 
 | Option | Fails for |
 | --- | --- |

@@ -139,13 +139,6 @@ func (s *Store) ReleasePin(id PinID) {
 	p.discard(id)
 }
 
-// CountPins returns the number of pins. It never blocks on the disk.
-func (s *Store) CountPins() int {
-	s.pins.mutex.Lock()
-	defer s.pins.mutex.Unlock()
-	return len(s.pins.byID)
-}
-
 // expire discards the pins whose lease has ended, or all if the disk is low: a backup must fail
 // before the group's writes do.
 func (p *pinSet) expire() {
