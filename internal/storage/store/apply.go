@@ -149,7 +149,8 @@ func (a *applier) applyBatch(batch batch, batchIndex int) error {
 }
 
 func (a *applier) appendStatus(status wire.Status) {
-	a.responses.outcome.Results = (&wire.Result{Sequence: a.operation.Sequence, Status: status}).Append(a.responses.outcome.Results)
+	result := wire.Result{Sequence: a.operation.Sequence, Status: status}
+	a.responses.outcome.Results = result.Append(a.responses.outcome.Results)
 }
 
 // applyOnce applies a.operation, unless its session has, and appends its result.

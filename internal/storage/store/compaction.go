@@ -7,10 +7,16 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// compactionGate is Pebble's own concurrency limit, with the condition that the store is running. Pebble
-// waits for its compactions when it opens and closes, and one of level 0 can take many seconds.
+// canStartCompaction is false while the store opens and closes, because Pebble then waits for its compactions,
+// and one of level 0 can take many seconds.
+func (s *Store) canStartCompaction() bool {
+	isRunning := s.isOpen.Load() && !s.isClosed.Load() && s.failure.Load() == nil
+	return isRunning && (!s.reclaimer.replacesCompaction.Load() || s.level0Sublevels.Load() >= urgentSublevels)
+}
+
+// compactionGate is Pebble's own concurrency limit, with a condition of the store's.
 type compactionGate struct {
-	isRunning    func() bool
+	canStart     func() bool
 	database     pebble.DBForCompaction
 	runningCount atomic.Int32
 
@@ -31,7 +37,7 @@ func (g *compactionGate) Unregister() {
 
 // TrySchedule implements [pebble.CompactionScheduler].
 func (g *compactionGate) TrySchedule() (bool, pebble.CompactionGrantHandle) {
-	if !g.isRunning() {
+	if !g.canStart() {
 		return false, nil
 	}
 	if int(g.runningCount.Add(1)) > g.database.GetAllowedWithoutPermission() {

@@ -116,7 +116,7 @@ func (s *Store) openDatabase() (*database, error) {
 		Budget:         getMaxIndexSize(config.MemoryBudget),
 		RetainedBudget: getRetainedIndexSize(config.MemoryBudget),
 	})
-	d.compactions.isRunning = func() bool { return s.isOpen.Load() && !s.isClosed.Load() && s.failure.Load() == nil }
+	d.compactions.canStart = s.canStartCompaction
 	options.Experimental.CompactionScheduler = &d.compactions
 	options.EventListener.CompactionEnd = func(pebble.CompactionInfo) { d.lookupIndex.NoteCompaction() }
 	err := removeOptionsFiles(config)

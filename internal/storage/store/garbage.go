@@ -12,18 +12,18 @@ import (
 )
 
 const (
-	// regionBytes and maxRegionTableCount bound what one rewrite reads.
-	regionBytes         = 2 * maxTableSize
-	maxRegionTableCount = 256
+	// regionBytes and maxRegionFileCount bound what one rewrite reads.
+	regionBytes        = 2 * maxTableSize
+	maxRegionFileCount = 256
 	// minGarbageShare is the part of a region that must be garbage. It bounds the wasted disk space, and its
 	// inverse bounds the bytes that are rewritten for each byte of garbage.
 	minGarbageShare = 1.0 / 8
-	// Each table of a region beyond freeTableCount counts as tableGarbageBytes, so small tables are merged.
-	freeTableCount    = 4
-	tableGarbageBytes = 512 << 10
-	// A table that is tableSizeRatio times smaller than its predecessor starts a region. The small tables of
+	// Each file of a region beyond freeFileCount counts as fileGarbageBytes, so small tables are merged.
+	freeFileCount    = 4
+	fileGarbageBytes = 512 << 10
+	// A table that is fileSizeRatio times smaller than its predecessor starts a region. The small tables of
 	// time-ordered keys thus merge with each other before they merge with a large one.
-	tableSizeRatio = 16
+	fileSizeRatio = 16
 )
 
 // removalRule decides, from the state at a checkpoint, which records that checkpoint can omit.
@@ -56,9 +56,9 @@ type region struct {
 	// size is that of all pairs, of which deadSize is expired, hidden by a range deletion or a deletion itself.
 	size, deadSize float64
 	// recordSize and recordCount describe the pairs that are not deletions.
-	recordSize, recordCount   float64
-	deletionCount, tableCount float64
-	excisedSize               float64
+	recordSize, recordCount  float64
+	deletionCount, fileCount float64
+	excisedSize              float64
 	// foreignSize is that of the pairs in tables whose filters the lookup index cannot use.
 	foreignSize float64
 	// scanWaste is the cost that scans have paid for the region's garbage and overlapping tables, in the
@@ -69,7 +69,7 @@ type region struct {
 func (r *region) addSample(sample *lookup.Sample, rule removalRule) {
 	size := float64(sample.Size)
 	r.size += size
-	r.tableCount += float64(sample.TableShare)
+	r.fileCount += float64(sample.FileShare)
 	r.excisedSize += float64(sample.ExcisedSize)
 	if sample.HasForeignFilter {
 		r.foreignSize += size
@@ -96,7 +96,7 @@ func (r *region) isSlowToScan() bool { return r.scanWaste > 0 && r.scanWaste >= 
 
 // getPriority returns the gain of a rewrite relative to its cost.
 func (r *region) getPriority() float64 {
-	gain := r.getGarbageSize() + max(r.tableCount-freeTableCount, 0)*tableGarbageBytes + 2*minGarbageShare*r.foreignSize
+	gain := r.getGarbageSize() + max(r.fileCount-freeFileCount, 0)*fileGarbageBytes + 2*minGarbageShare*r.foreignSize
 	if r.isSlowToScan() {
 		gain += r.scanWaste
 	}
@@ -105,28 +105,37 @@ func (r *region) getPriority() float64 {
 
 // endsBetween reports whether the region, whose last sample is previous, ends before next.
 func (r *region) endsBetween(previous, next *lookup.Sample) bool {
-	isFull := r.size >= regionBytes || r.tableCount >= maxRegionTableCount
-	isMuchSmaller := next.IsFirst && tableSizeRatio*next.Size/next.TableShare < previous.Size/previous.TableShare
+	isFull := r.size >= regionBytes || r.fileCount >= maxRegionFileCount
+	isMuchSmaller := next.IsFirst && fileSizeRatio*next.Size/next.FileShare < previous.Size/previous.FileShare
 	return (isFull || isMuchSmaller) && !bytes.Equal(previous.Key, next.Key)
 }
 
-// divideIntoRegions returns regions that contain all samples, which are in key order.
-func divideIntoRegions(samples []lookup.Sample, rule removalRule) (regions []region) {
+// startRegion divides the last of regions at start.
+func startRegion(regions []region, start []byte) []region {
+	last := &regions[len(regions)-1]
+	next := region{span: keyspace.Span{Start: start, End: last.span.End}}
+	last.span.End = start
+	return append(regions, next)
+}
+
+// divideIntoRegions returns regions that contain all samples, which are in key order. cursor is a bound.
+func divideIntoRegions(samples []lookup.Sample, rule removalRule, cursor []byte) (regions []region) {
 	for index := range samples {
 		key := samples[index].Key
-		if index == 0 || key[0] != samples[index-1].Key[0] {
+		switch {
+		case index == 0 || key[0] != samples[index-1].Key[0]:
 			regions = append(regions, region{span: keyspace.PrefixSpan(key[:1])})
-		} else if last := &regions[len(regions)-1]; last.endsBetween(&samples[index-1], &samples[index]) {
-			next := region{span: keyspace.Span{Start: key, End: last.span.End}}
-			last.span.End = key
-			regions = append(regions, next)
+		case bytes.Compare(samples[index-1].Key, cursor) < 0 && bytes.Compare(cursor, key) <= 0:
+			regions = startRegion(regions, cursor)
+		case regions[len(regions)-1].endsBetween(&samples[index-1], &samples[index]):
+			regions = startRegion(regions, key)
 		}
 		regions[len(regions)-1].addSample(&samples[index], rule)
 	}
 	return regions
 }
 
-// reclamationPlan is the regions that are worth a rewrite, best first.
+// reclamationPlan is the regions that are worth a rewrite, in the order of their rewrites.
 type reclamationPlan struct {
 	regions []region
 	// garbageSize is that of regions, and liveSize is the rest of the database.
@@ -134,7 +143,8 @@ type reclamationPlan struct {
 }
 
 // planReclamation selects among regions, which are in key order. Each of wastedKeys stands for scanWasteUnit.
-func planReclamation(regions []region, wastedKeys [][]byte) (plan reclamationPlan) {
+// cursor is where the last rewrite has ended.
+func planReclamation(regions []region, wastedKeys [][]byte, cursor []byte) (plan reclamationPlan) {
 	for _, key := range wastedKeys {
 		index, _ := slices.BinarySearchFunc(regions, key, func(r region, key []byte) int {
 			return cmp.Or(bytes.Compare(r.span.End, key), -1)
@@ -151,6 +161,29 @@ func planReclamation(regions []region, wastedKeys [][]byte) (plan reclamationPla
 		}
 	}
 	plan.liveSize -= plan.garbageSize
-	slices.SortStableFunc(plan.regions, func(a, b region) int { return cmp.Compare(b.getPriority(), a.getPriority()) })
+	orderRegions(plan.regions, cursor)
 	return plan
+}
+
+// orderRegions puts first the regions that are slow to scan, then those with at least half of the highest
+// priority. Equals continue in key order from cursor: a strict order by priority would follow the noise of the
+// samples, and leave slivers between the rewritten regions that keep whole files on the disk.
+func orderRegions(regions []region, cursor []byte) {
+	var maxPriority float64
+	for _, r := range regions {
+		maxPriority = max(maxPriority, min(r.getPriority(), 1))
+	}
+	getRank := func(r *region) (rank int) {
+		switch {
+		case r.isSlowToScan():
+			return 0
+		case r.getPriority() < maxPriority/2:
+			return 3
+		case bytes.Compare(r.span.End, cursor) > 0:
+			return 1
+		default:
+			return 2
+		}
+	}
+	slices.SortStableFunc(regions, func(a, b region) int { return cmp.Compare(getRank(&a), getRank(&b)) })
 }

@@ -48,9 +48,14 @@ type reclaimer struct {
 	// isBehind is true while garbage is a threat.
 	isBehind     atomic.Bool
 	garbageBytes atomic.Uint64
+	// replacesCompaction is true while so much is garbage that rewrites reach most of level 0. A compaction
+	// would copy the expired records, and the next rewrite would cancel it.
+	replacesCompaction atomic.Bool
 
 	// The remaining fields belong to the executor.
 	plan reclamationPlan
+	// cursor is where the last rewrite of records has ended.
+	cursor []byte
 	// previousGarbageSize is that of the previous plan when it was made, and growthCount is the plans in a
 	// row that exceeded their predecessors.
 	previousGarbageSize float64
@@ -73,7 +78,7 @@ func (r *reclaimer) run() {
 		err := r.makePlan()
 		rewriteCount := 0
 		for err == nil && r.hasWork() && (rewriteCount < minRewritesPerPlan || !r.isRequested.Load()) {
-			err = r.rewriteBestRegion()
+			err = r.rewriteNextRegion()
 			rewriteCount++
 		}
 		if err != nil && !errors.Is(err, ErrClosed) && s.failure.Load() == nil {
@@ -112,7 +117,11 @@ func (r *reclaimer) getShare() float64 {
 		return maxReclamationShare
 	default:
 		coreCount := float64(r.store.config.Platform.CoreCount())
-		return coreCount * min(math.Pow(r.getPressure(), 2), maxReclamationShare)
+		share := coreCount * min(2*math.Pow(r.getPressure(), 2), maxReclamationShare)
+		if r.replacesCompaction.Load() {
+			return max(share, r.store.getCompactionShare())
+		}
+		return share
 	}
 }
 
@@ -134,7 +143,7 @@ func (r *reclaimer) makePlan() error {
 		pacer.pauseAt(comparisonCount)
 		return bytes.Compare(a.Key, b.Key)
 	})
-	r.plan = planReclamation(divideIntoRegions(samples, rule), r.scanWaste.listKeys())
+	r.plan = planReclamation(divideIntoRegions(samples, rule, r.cursor), r.scanWaste.listKeys(), r.cursor)
 	r.growthCount++
 	if r.plan.garbageSize <= r.previousGarbageSize {
 		r.growthCount = 0
@@ -146,28 +155,33 @@ func (r *reclaimer) makePlan() error {
 
 func (r *reclaimer) publishPlan() {
 	r.garbageBytes.Store(uint64(max(r.plan.garbageSize, 0)))
+	r.replacesCompaction.Store(r.getPressure() >= minGarbageShare)
 	isGrowing := r.growthCount >= minGrowthCount || r.isBehind.Load()
 	r.isBehind.Store(isGrowing && r.getPressure() > maxGarbageRatio)
 }
 
-func (r *reclaimer) rewriteBestRegion() error {
-	best := r.plan.regions[0]
+func (r *reclaimer) rewriteNextRegion() error {
+	next := r.plan.regions[0]
 	for r.store.diskWaiterCount.Load() > 0 {
 		time.Sleep(minWorkTime) // A mutex lets its last holder overtake a waiter.
 	}
 	var end []byte
 	err := r.store.changeDisk(func() (err error) {
-		end, err = r.rewriteSpan(best.span)
+		end, err = r.rewriteSpan(next.span)
 		return err
 	})
 	if err != nil {
+		r.replacesCompaction.Store(false)
 		r.isBehind.Store(false) // Shedding would also stop the deletions that free a full disk.
 		return err
 	}
-	r.scanWaste.forgetSpan(keyspace.Span{Start: best.span.Start, End: end})
-	if bytes.Equal(end, best.span.End) {
+	if holdsRecords(next.span.Start[0]) {
+		r.cursor = end
+	}
+	r.scanWaste.forgetSpan(keyspace.Span{Start: next.span.Start, End: end})
+	if bytes.Equal(end, next.span.End) {
 		r.plan.regions = r.plan.regions[1:]
-		r.plan.garbageSize -= best.getGarbageSize()
+		r.plan.garbageSize -= next.getGarbageSize()
 		r.publishPlan()
 	} else {
 		r.plan.regions[0].span.Start = end

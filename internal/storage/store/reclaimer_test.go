@@ -58,13 +58,13 @@ func TestTablesOfTimeOrderedKeysAreMerged(t *testing.T) {
 	r := newTestReplica(t, 1)
 	r.ageReplica(0, checkpointCount)
 	count, _ := r.measureTables()
-	require.LessOrEqual(t, count, 4*(freeTableCount+1))
+	require.LessOrEqual(t, count, 4*(freeFileCount+1))
 	require.Len(t, r.scanAll(), keysPerCheckpoint*checkpointCount)
 }
 
 func TestManySmallTablesOfAnEarlierRunAreMerged(t *testing.T) {
 	t.Parallel()
-	const tableCount = 2 * maxRegionTableCount
+	const tableCount = 2 * maxRegionFileCount
 	r := newTestReplica(t, 1)
 	r.writeCheckpoint()
 	for number := range tableCount {
@@ -75,7 +75,7 @@ func TestManySmallTablesOfAnEarlierRunAreMerged(t *testing.T) {
 	r.crash(0)
 	r.runBackground()
 	count, _ := r.measureTables()
-	require.LessOrEqual(t, count, freeTableCount+1)
+	require.LessOrEqual(t, count, freeFileCount+1)
 	require.Len(t, r.scanAll(), tableCount)
 }
 

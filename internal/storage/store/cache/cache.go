@@ -89,8 +89,8 @@ func (c *Cache) SortConcurrently(submit func(task func())) { c.active.order.subm
 //go:noinline
 func (c *Cache) Prefetch(keys []Key) (sum uint64) {
 	sum = c.active.prefetchSlots(keys)
-	if len(c.older) > 0 {
-		sum += c.older[0].prefetchSlots(keys)
+	for _, segment := range c.older {
+		sum += segment.prefetchSlots(keys)
 	}
 	return sum + c.active.prefetchNodes(keys)
 }

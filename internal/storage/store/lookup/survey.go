@@ -24,8 +24,8 @@ type Sample struct {
 	Key []byte
 	// Size is the bytes of the part's keys and values, and PairCount the number of its pairs.
 	Size, PairCount float32
-	// TableShare is the part's fraction of its table.
-	TableShare float32
+	// FileShare is the part's fraction of its file.
+	FileShare float32
 	// ExcisedSize is the bytes of the table's file that no table uses, in proportion to the part. It is 0
 	// while most of the file is in use.
 	ExcisedSize float32
@@ -88,11 +88,13 @@ func (t *table) appendSamples(samples []Sample, usedSize uint64, deletedSpans ke
 	if fileSize := t.survey.fileSize; 2*usedSize < fileSize {
 		excisedSize = float32(fileSize-usedSize) * float32(t.size+1) / float32(usedSize+1)
 	}
+	sampleShare := 1 / float32(len(t.survey.samples))
+	tableShare := min(float32(t.size+1)/float32(t.survey.fileSize), 1)
 	for index, sample := range t.survey.samples {
 		sample.HasForeignFilter = t.survey.hasForeignFilter
 		sample.IsFirst = index == 0
-		sample.TableShare = 1 / float32(len(t.survey.samples))
-		sample.ExcisedSize = excisedSize * sample.TableShare
+		sample.FileShare = tableShare * sampleShare
+		sample.ExcisedSize = excisedSize * sampleShare
 		sample.IsHidden = sample.IsHidden || deletedSpans.Contains(sample.Key)
 		samples = append(samples, sample)
 	}
