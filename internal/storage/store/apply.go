@@ -58,6 +58,7 @@ func (a *applier) applyEntry(entry []byte, tag any) (err error) {
 	s := &a.store.state
 	a.releaseRecord, a.rejection, a.readBytes = nil, nil, 0
 	a.responses.reset()
+	a.window.count = 0
 	s.trim()
 	if len(entry) == 0 {
 		return nil
@@ -234,6 +235,7 @@ func (a *applier) loadRecord(key cache.Key) (source cache.Source, err error) {
 func (a *applier) loadStoredRecord(key cache.Key) (source cache.Source, err error) {
 	if source = a.store.cache.Get(key, &a.current); source == cache.Miss {
 		if err = a.openDisk(); err == nil {
+			a.window.prefetchDisk(a.disk.lookups)
 			err = a.disk.getRecord(key.Bytes, &a.current)
 		}
 	}

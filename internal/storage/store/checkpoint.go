@@ -126,7 +126,7 @@ func (s *Store) ingestTables(writer *tableWriter) error {
 	if err != nil {
 		return err
 	}
-	return s.database.ingest(paths)
+	return s.database.ingest(paths, writer.summary)
 }
 
 func (s *Store) finishCheckpoint(c *checkpoint, cuts [][]byte) {

@@ -11,7 +11,7 @@ import (
 // and one of level 0 can take many seconds.
 func (s *Store) canStartCompaction() bool {
 	isRunning := s.isOpen.Load() && !s.isClosed.Load() && s.failure.Load() == nil
-	return isRunning && (!s.reclaimer.replacesCompaction.Load() || s.level0Sublevels.Load() >= urgentSublevels)
+	return isRunning && (!s.reclaimer.replacesCompaction.Load() || s.level0Sublevels.Load() >= maxLevel0Sublevels)
 }
 
 // compactionGate is Pebble's own concurrency limit, with a condition of the store's.

@@ -155,22 +155,22 @@ func (d *database) Close() error {
 	return d.DB.Close()
 }
 
-// ingest adds the tables at paths atomically and durably.
-func (d *database) ingest(paths []string) error {
+// ingest adds the tables at paths atomically and durably. summary may be nil, or has all their keys.
+func (d *database) ingest(paths []string, summary *lookup.Summary) error {
 	d.ingestionMutex.Lock()
 	defer d.ingestionMutex.Unlock()
-	defer d.lookupIndex.Refresh(d.DB)
-	return d.Ingest(context.Background(), paths)
+	return d.lookupIndex.Change(d.DB, summary, func() error { return d.Ingest(context.Background(), paths) })
 }
 
 // replaceSpan replaces the contents of span with the tables at paths, atomically and durably.
 func (d *database) replaceSpan(span keyspace.Span, paths []string) error {
 	d.ingestionMutex.Lock()
 	defer d.ingestionMutex.Unlock()
-	defer d.lookupIndex.Refresh(d.DB)
 	d.excisionCount++
-	_, err := d.IngestAndExcise(context.Background(), paths, nil, nil, pebble.KeyRange{Start: span.Start, End: span.End})
-	return err
+	return d.lookupIndex.Change(d.DB, nil, func() error {
+		_, err := d.IngestAndExcise(context.Background(), paths, nil, nil, pebble.KeyRange{Start: span.Start, End: span.End})
+		return err
+	})
 }
 
 // classifyError wraps [ErrCorrupt] around the errors that mean damaged or missing files.

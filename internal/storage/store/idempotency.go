@@ -131,6 +131,7 @@ func (a *applier) loadIdempotencyRecord() error {
 		if err := a.openDisk(); err != nil {
 			return err
 		}
+		a.window.prefetchDisk(a.disk.lookups)
 		a.selectedBuckets = a.disk.lookups.SelectBuckets(a.selectedBuckets[:0], key.Bytes, expiries)
 		expiries = a.selectedBuckets
 	}

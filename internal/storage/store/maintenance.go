@@ -15,7 +15,7 @@ const (
 	compactionSublevels = 20
 	urgentSublevels     = 32
 	// Compaction is behind when level 0 exceeds both of these.
-	maxLevel0Sublevels = 40
+	maxLevel0Sublevels = 48
 	maxLevel0Bytes     = 512 << 20
 )
 

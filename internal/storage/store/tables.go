@@ -27,9 +27,11 @@ type tableWriter struct {
 	// this writer's. Tables with equal bounds form columns in level 0, which compact separately.
 	previousCuts, cuts [][]byte
 	pacer              *pacer
-	filterBits         lookup.FilterPolicy
-	paths              []string
-	err                error
+	// summary may be nil. It receives the keys.
+	summary    *lookup.Summary
+	filterBits lookup.FilterPolicy
+	paths      []string
+	err        error
 
 	writer  *sstable.Writer // Nil between tables.
 	size    int
@@ -99,7 +101,7 @@ func (w *tableWriter) openTable() error {
 	}
 	w.paths, w.size = append(w.paths, path), 0
 	options := d.tableOptions
-	options.FilterPolicy = w.filterBits
+	options.FilterPolicy = w.summary.WrapPolicy(w.filterBits)
 	w.writer = sstable.NewWriter(tableWritable{newTableFile(file, w.pacer)}, options)
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/dedup"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/lookup"
 )
 
 // windowSize is about the number of loads from memory that a core can have in flight.
@@ -27,6 +28,9 @@ type window struct {
 	// count is the operations of the last call of decode.
 	count          int
 	bucketKeyBytes []byte
+	// isDiskPrefetched is set by prefetchDisk, which uses diskKeys.
+	isDiskPrefetched bool
+	diskKeys         [][]byte
 }
 
 // decode returns the first operations of encoded, and prefetches their records from c. They are
@@ -44,6 +48,7 @@ func (w *window) decode(encoded []byte, c *cache.Cache) ([]decodedOperation, err
 	}
 	w.keyBytes = keyBytes
 	w.count = count
+	w.isDiskPrefetched = false
 	for index := range count {
 		operation := &w.operations[index]
 		size := 1 + len(operation.Key)
@@ -72,11 +77,30 @@ func (w *window) prepareBucketKeys(c *cache.Cache) {
 	c.Prefetch(keys)
 }
 
+// prefetchDisk prefetches the filters for the decoded operations, once the first of them has missed the cache.
+func (w *window) prefetchDisk(lookups *lookup.Reader) {
+	if w.isDiskPrefetched {
+		return
+	}
+	w.isDiskPrefetched = true
+	w.diskKeys = w.diskKeys[:0]
+	for index := range w.count {
+		switch operation := &w.operations[index]; {
+		case operation.bucketKey.Bytes != nil:
+			w.diskKeys = append(w.diskKeys, operation.bucketKey.Bytes)
+		case !operation.IsBlindPut():
+			w.diskKeys = append(w.diskKeys, operation.dataKey.Bytes)
+		}
+	}
+	lookups.Prefetch(w.diskKeys)
+}
+
 // prefetchBatches prefetches the session and the first record of each of the first batches of body. It
 // serves entries of many short batches, whose own windows have no lookups to overlap.
 func (w *window) prefetchBatches(body []byte, version byte, c *cache.Cache, sessions *dedup.Table) {
 	var ids [windowSize]wire.SessionID
 	count, operation := 0, &w.operations[0]
+	w.count = 0
 	for w.keyBytes = w.keyBytes[:0]; count < windowSize && len(body) > 0; count++ {
 		batch, rest, err := decodeBatch(body, version)
 		if err == nil {

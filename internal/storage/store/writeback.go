@@ -9,6 +9,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/lookup"
 )
 
 // A write-back is paced to end before any of these: the time, the further log, and the part of the
@@ -27,6 +28,7 @@ type writeBack struct {
 	startTime      time.Duration
 	parts          []writeBackPart
 	remainingCount atomic.Int32
+	summary        *lookup.Summary
 }
 
 // writeBackPart is the records of one span of storage keys.
@@ -40,6 +42,9 @@ type writeBackPart struct {
 // startWriteBack divides c at the previous checkpoint's cuts, into up to one part per core.
 func (s *Store) startWriteBack(c *checkpoint) {
 	w := &writeBack{checkpoint: c, store: s, startTime: s.config.Platform.Monotonic()}
+	if len(c.segment.DeletedSpans()) == 0 {
+		w.summary = s.database.lookupIndex.ReserveSummary(c.segment.NodeCount())
+	}
 	tableSize := min(maxTableSize, int(s.config.MemoryBudget/32))
 	if coreCount := s.config.Platform.CoreCount(); len(c.previousCuts)+1 < coreCount {
 		c.previousCuts = c.selectCuts(coreCount, tableSize)
@@ -55,6 +60,7 @@ func (s *Store) startWriteBack(c *checkpoint) {
 		part.tables = s.newTableWriter(c.segment.DeletedSpans(), tableSize)
 		part.tables.span, part.tables.previousCuts = part.span, c.previousCuts[first:min(last, len(c.previousCuts))]
 		part.tables.filterBits = checkpointFilterBits
+		part.tables.summary = w.summary
 		s.writeBackPool.Submit(func() {
 			w.writePart(part)
 			if w.remainingCount.Add(-1) == 0 {
@@ -143,6 +149,7 @@ func (w *writeBack) ingestParts() error {
 	s := w.store
 	return s.changeDisk(func() (err error) {
 		last := s.newTableWriter(nil, maxTableSize)
+		last.summary = w.summary
 		defer last.removeTables()
 		var cuts [][]byte
 		for _, part := range w.parts {

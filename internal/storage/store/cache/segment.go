@@ -38,6 +38,9 @@ func newSegment(pool *chunkPool, expectedNodeCount int) *Segment {
 // records were written.
 func (s *Segment) DeletedSpans() keyspace.Intervals { return s.deletedSpans }
 
+// NodeCount returns the number of records, clean or dirty.
+func (s *Segment) NodeCount() int { return s.nodeCount }
+
 // Size returns the bytes of memory that the segment uses.
 func (s *Segment) Size() int {
 	return s.arena.size + len(s.slots)*slotSize + s.nodeCount*orderSize

@@ -38,6 +38,8 @@ type file struct {
 	name  string
 	// metadata is nil unless the file is loaded.
 	metadata atomic.Pointer[metadata]
+	// summary has all keys of the file, unless it is nil. The index's mutex guards it.
+	summary *Summary
 	// lastUse is the index's tick at the last lookup.
 	lastUse atomic.Uint32
 	// isUnusable is set once the file is closed, or has failed to load.

@@ -41,6 +41,7 @@ func (p FilterPolicy) NewWriter(pebble.FilterType) pebble.FilterWriter {
 
 type filterWriter struct {
 	bitsPerKey int
+	summary    *Summary
 	// hashes is in chunks, so that it is not copied as it grows.
 	hashes [][]uint64
 }
@@ -61,6 +62,9 @@ func (w *filterWriter) Finish(buffer []byte) []byte {
 	}
 	lines := make(filter, (keyCount*w.bitsPerKey/8/filterLineSize+1)*filterLineSize)
 	for _, chunk := range w.hashes {
+		if w.summary != nil {
+			w.summary.addHashes(chunk)
+		}
 		for _, hash := range chunk {
 			probe, line := newFilterProbe(hash), lines.getLine(hash)
 			for index, mask := range &probe.masks {

@@ -77,6 +77,13 @@ type Index struct {
 	obsolete []*file
 	// maintainedUnloadedCount is unloadedCount at the last call of Maintain.
 	maintainedUnloadedCount uint64
+	// maxSequence is the highest sequence number of any listed table. Each ingestion gets higher ones.
+	maxSequence  pebble.SeqNum
+	summaryBytes int64
+
+	// summaryMutex guards openSummary, to which the next ingestion adds its keys.
+	summaryMutex sync.Mutex
+	openSummary  *Summary
 }
 
 // New returns an index that knows no key until Refresh.
@@ -84,10 +91,28 @@ func New(config Config) *Index {
 	return &Index{config: config, readers: sync.Pool{New: func() any { return &Reader{} }}}
 }
 
-// Refresh lists the tables of db. It must be called after each change of db's contents.
+// Change runs change, which must be every call that changes the contents of db, and lists the tables again.
+// summary, unless it is nil, has all keys of the tables that change ingests. Those have no range deletion.
+func (x *Index) Change(db *pebble.DB, summary *Summary, change func() error) error {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.version.Load() == nil {
+		summary = nil // maxSequence is not current.
+	}
+	err := change()
+	x.listTables(db, summary)
+	return err
+}
+
+// Refresh lists the tables of db.
 func (x *Index) Refresh(db *pebble.DB) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
+	x.listTables(db, nil)
+}
+
+// listTables publishes a new version. summary covers the keys that were ingested since the last call.
+func (x *Index) listTables(db *pebble.DB, summary *Summary) {
 	x.isStale.Store(false)
 	levels, err := db.SSTables()
 	if err != nil {
@@ -95,35 +120,65 @@ func (x *Index) Refresh(db *pebble.DB) {
 		return
 	}
 	slices.Reverse(levels[0]) // Pebble lists the oldest first.
-	tables := make(map[uint64]*table, len(x.tables))
-	files := make(map[uint64]*file, len(x.files))
+	previousTables, previousFiles, previousSequence := x.tables, x.files, x.maxSequence
+	x.tables = make(map[uint64]*table, len(previousTables))
+	x.files = make(map[uint64]*file, len(previousFiles))
 	var runs []run
-	for _, infos := range levels {
+	var summaries []*Summary
+	for level, infos := range levels {
 		for index := range infos {
 			info := &infos[index]
-			f := cmp.Or(files[uint64(info.BackingSSTNum)], x.files[uint64(info.BackingSSTNum)])
-			if f == nil {
-				f = &file{index: x, name: info.BackingSSTNum.String() + ".sst"}
-			}
-			files[uint64(info.BackingSSTNum)] = f
-			t := x.tables[uint64(info.FileNum)]
-			if t == nil {
-				t = newTable(f, info)
-			}
-			tables[uint64(info.FileNum)] = t
+			t := x.addTable(info, previousTables, previousFiles)
 			runs = addToRuns(runs, t)
+			x.maxSequence = max(x.maxSequence, info.LargestSeqNum)
+			f := t.file
+			if info.SmallestSeqNum > previousSequence {
+				f.summary = summary
+			}
+			isKept := slices.Contains(summaries, f.summary)
+			if level > 0 || !isKept && len(summaries) == maxSummaryCount {
+				f.summary = nil
+			} else if !isKept && f.summary != nil {
+				summaries = append(summaries, f.summary)
+			}
 		}
 	}
-	for number, f := range x.files {
-		if files[number] == nil {
+	for number, f := range previousFiles {
+		if x.files[number] == nil {
 			x.obsolete = append(x.obsolete, f)
 		}
 	}
-	x.tables = tables
-	x.files = files
-	x.tableCount.Store(int64(len(tables)))
+	x.tableCount.Store(int64(len(x.tables)))
+	x.setSummaryBytes(summaries)
 	x.versionCount++
-	x.version.Store(newVersion(x.versionCount, runs))
+	x.version.Store(newVersion(x.versionCount, runs, summaries))
+}
+
+// addTable adds the table of info and its file, and keeps those that were listed before.
+func (x *Index) addTable(
+	info *pebble.SSTableInfo, previousTables map[uint64]*table, previousFiles map[uint64]*file,
+) *table {
+	fileNumber, tableNumber := uint64(info.BackingSSTNum), uint64(info.FileNum)
+	f := cmp.Or(x.files[fileNumber], previousFiles[fileNumber])
+	if f == nil {
+		f = &file{index: x, name: info.BackingSSTNum.String() + ".sst"}
+	}
+	t := previousTables[tableNumber]
+	if t == nil {
+		t = newTable(f, info)
+	}
+	x.files[fileNumber] = f
+	x.tables[tableNumber] = t
+	return t
+}
+
+func (x *Index) setSummaryBytes(summaries []*Summary) {
+	var size int64
+	for _, summary := range summaries {
+		size += int64(8 * len(summary.words))
+	}
+	x.usedBytes.Add(size - x.summaryBytes)
+	x.summaryBytes = size
 }
 
 // NoteCompaction makes the next Maintain list the tables. It never blocks.
@@ -185,6 +240,7 @@ func (x *Index) GetStats() Stats {
 
 // Close closes the files. The index must not be in use.
 func (x *Index) Close() {
+	x.setSummaryBytes(nil)
 	for _, f := range slices.AppendSeq(x.obsolete, maps.Values(x.files)) {
 		f.close()
 	}

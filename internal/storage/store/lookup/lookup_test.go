@@ -28,6 +28,8 @@ type testDatabase struct {
 	index    *Index
 	expected map[string]string
 	random   *rand.Rand
+	// summary receives the keys of the next table.
+	summary *Summary
 }
 
 func newTestDatabase(t *testing.T, seed uint64, budget int64) *testDatabase {
@@ -50,7 +52,7 @@ func newTestDatabase(t *testing.T, seed uint64, budget int64) *testDatabase {
 		require.NoError(t, db.Close())
 		options.Cache.Unref()
 	})
-	return &testDatabase{db, t, options, index, map[string]string{}, rand.New(rand.NewPCG(seed, 0))}
+	return &testDatabase{db, t, options, index, map[string]string{}, rand.New(rand.NewPCG(seed, 0)), nil}
 }
 
 // generateKey returns keys that are prefixes of each other, end in zeros and tie in their abbreviations.
@@ -66,10 +68,14 @@ func (d *testDatabase) generateKey() string {
 func (d *testDatabase) ingestTable(write func(*sstable.Writer)) {
 	file, err := d.options.FS.Create("staged.sst", vfs.WriteCategoryUnspecified)
 	require.NoError(d.t, err)
-	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), d.options.MakeWriterOptions(0, d.TableFormat()))
+	options := d.options.MakeWriterOptions(0, d.TableFormat())
+	options.FilterPolicy = d.summary.WrapPolicy(options.FilterPolicy.(FilterPolicy))
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 	write(writer)
-	require.NoError(d.t, errors.Join(writer.Close(), d.Ingest(d.t.Context(), []string{"staged.sst"})))
-	d.index.Refresh(d.DB)
+	require.NoError(d.t, writer.Close())
+	ingest := func() error { return d.Ingest(d.t.Context(), []string{"staged.sst"}) }
+	require.NoError(d.t, d.index.Change(d.DB, d.summary, ingest))
+	d.summary = nil
 }
 
 func (d *testDatabase) deleteRange(writer *sstable.Writer, start, end string) {
@@ -85,6 +91,9 @@ func (d *testDatabase) ingestChanges(deletesRange bool) {
 	}
 	slices.Sort(keys)
 	keys = slices.Compact(keys[d.random.IntN(300):][:100])
+	if !deletesRange && d.random.IntN(4) > 0 {
+		d.summary = d.index.ReserveSummary(minSummaryKeyCount << d.random.IntN(6))
+	}
 	d.ingestTable(func(writer *sstable.Writer) {
 		if deletesRange {
 			d.deleteRange(writer, keys[0], keys[len(keys)-1])
@@ -205,7 +214,7 @@ func TestReaderOfClosedTablesKnowsNoKey(t *testing.T) {
 	require.Positive(t, d.checkLookups(d.index.NewReader())[Found])
 	d.compactBetween("", "\xff\xff\xff\xff\xff\xff")
 	d.index.Maintain(d.DB)
-	require.Greater(t, d.checkLookups(reader)[Unknown], 400)
+	require.Greater(t, d.checkLookups(reader)[Unknown], 100)
 	require.Greater(t, d.checkRanges(rangeReader), 10)
 }
 
@@ -271,6 +280,29 @@ func TestSurveyEstimatesWhatTheTablesHold(t *testing.T) {
 	require.Zero(t, countPairs(func(s Sample) bool { return s.ExcisedSize > 0 && !s.IsDeletion }))
 	d.exciseBetween("key01000", "z")
 	require.InEpsilon(t, 900, countPairs(func(s Sample) bool { return s.ExcisedSize > 0 && !s.IsDeletion }), 0.1)
+}
+
+func TestSummariesSpareTheFiltersOfLevel0(t *testing.T) {
+	const tableCount, keyCount = 30, minSummaryKeyCount
+	d := newTestDatabase(t, 1, 32<<20)
+	for table := range tableCount {
+		d.summary = d.index.ReserveSummary(keyCount)
+		d.ingestTable(func(writer *sstable.Writer) {
+			for number := range keyCount {
+				require.NoError(t, writer.Set(fmt.Appendf(nil, "%05d/%02d", number, table), nil))
+			}
+		})
+	}
+	reader := d.index.NewReader()
+	defer reader.Close()
+	candidateCount := 0
+	for number := 1; number < keyCount; number++ {
+		_, result := reader.Get(fmt.Appendf(nil, "%05d/%02d", number, number%tableCount))
+		require.Equal(t, Found, result)
+		reader.Get(fmt.Appendf(nil, "%05d", number))
+		candidateCount += len(reader.candidates)
+	}
+	require.Less(t, candidateCount, 8*keyCount, "only the six tables below level 0 have no summary")
 }
 
 func TestDamagedBlockIsLeftToPebble(t *testing.T) {

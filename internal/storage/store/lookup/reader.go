@@ -39,7 +39,9 @@ type Reader struct {
 	lastBlocks []loadedBlock
 	largeBlock loadedBlock
 	// interval is that of the last key.
-	interval   int
+	interval int
+	// absence is the result of findAbsence for the last key.
+	absence    uint8
 	candidates []candidate
 	// bucketIndexes describes the last buckets that had their own tables, in indexedVersion.
 	bucketIndexes  []prefixIndex
@@ -47,7 +49,8 @@ type Reader struct {
 	iterator       Iterator
 	// searchCount is the blocks that Get has searched.
 	searchCount int
-	// estimate is a buffer of EstimateEnd.
+	// hashes is a buffer of Prefetch, and estimate one of EstimateEnd.
+	hashes   []uint64
 	estimate []byte
 }
 
@@ -116,6 +119,7 @@ func (r *Reader) loadCandidates(key []byte) filterProbe {
 	}
 	hash := hashKey(key)
 	r.candidates = r.candidates[:0]
+	r.absence = r.version.findAbsence(hash)
 	r.addCandidates(r.interval, hash, 0)
 	prefetchLines(r.candidates)
 	return newFilterProbe(hash)
@@ -123,6 +127,9 @@ func (r *Reader) loadCandidates(key []byte) filterProbe {
 
 func (r *Reader) addCandidates(interval int, hash uint64, bucketIndex int) {
 	for _, m := range r.version.getMembers(interval) {
+		if m.summaryBit&r.absence != 0 {
+			continue
+		}
 		c := candidate{member: m, metadata: m.file.getMetadata(), line: &fullLine, bucketIndex: bucketIndex}
 		if c.metadata != nil {
 			c.line = c.metadata.filter.getLine(hash)
@@ -155,6 +162,7 @@ func (r *Reader) SelectBuckets(selected []int64, key []byte, buckets []int64) []
 	setBucket := func(index int) { binary.BigEndian.PutUint64(bucketBytes, uint64(buckets[index])) }
 	hash := hashKey(key)
 	r.candidates = r.candidates[:0]
+	r.absence = v.findAbsence(hash)
 	// A key with few records has all its buckets in one interval.
 	isInOneInterval := false
 	setBucket(0)

@@ -19,17 +19,20 @@ type version struct {
 	runs   []run // Newest first.
 	bounds [][]byte
 	// members[offsets[i]:offsets[i+1]] is the tables that contain interval i, newest first.
-	members []member
-	offsets []int32
+	members   []member
+	offsets   []int32
+	summaries []*Summary
 }
 
 type member struct {
 	file     *file
-	runIndex int
+	runIndex int32
+	// summaryBit is the bit of the file's summary in the result of findAbsence, or 0.
+	summaryBit uint8
 }
 
-func newVersion(number uint64, runs []run) *version {
-	v := &version{number: number, runs: runs}
+func newVersion(number uint64, runs []run, summaries []*Summary) *version {
+	v := &version{number: number, runs: runs, summaries: summaries}
 	for _, t := range slices.Concat(runs...) {
 		v.bounds = append(v.bounds, t.start, t.end)
 	}
@@ -48,7 +51,11 @@ func newVersion(number uint64, runs []run) *version {
 				remaining[runIndex] = remaining[runIndex][1:]
 			}
 			if tables := remaining[runIndex]; len(tables) > 0 && bytes.Compare(tables[0].start, start) <= 0 {
-				v.members = append(v.members, member{tables[0].file, runIndex})
+				m := member{file: tables[0].file, runIndex: int32(runIndex)}
+				if index := slices.Index(summaries, m.file.summary); index >= 0 {
+					m.summaryBit = 1 << index
+				}
+				v.members = append(v.members, m)
 			}
 		}
 		v.offsets = append(v.offsets, int32(len(v.members)))

@@ -1,0 +1,116 @@
+package lookup
+
+import (
+	"math/bits"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// maxSummaryCount bounds the summaries that a lookup probes.
+	maxSummaryCount = 4
+	// summaryBudgetDivisor is the inverse of the part of the budget that one summary may take.
+	summaryBudgetDivisor = 24
+	// A summary is sized for summaryIngestionCount ingestions like its first.
+	summaryIngestionCount = 10
+	// summaryKeysPerWord gives 0.4% false positives.
+	summaryKeysPerWord = 4
+	// minSummaryKeyCount is the keys of an ingestion below which its own filters stay in the CPU's cache.
+	minSummaryKeyCount = 1 << 10
+)
+
+// Summary is one filter of all keys of several ingestions. Random new keys leave a table of each ingestion
+// in level 0, and each table's filter would cost a lookup one miss of the CPU's cache.
+//
+// A key sets bits in one word, so that tables can be added while lookups run. A nil Summary covers nothing.
+type Summary struct {
+	words []atomic.Uint64
+	// freeKeyCount is guarded by the index's summaryMutex.
+	freeKeyCount int
+}
+
+// ReserveSummary returns the summary for the tables of an ingestion with about keyCount keys.
+func (x *Index) ReserveSummary(keyCount int) *Summary {
+	maxKeyCount := int(x.config.Budget/summaryBudgetDivisor) / 8 * summaryKeysPerWord
+	if keyCount < minSummaryKeyCount || 2*keyCount > maxKeyCount {
+		return nil
+	}
+	x.summaryMutex.Lock()
+	defer x.summaryMutex.Unlock()
+	if x.openSummary == nil || x.openSummary.freeKeyCount < keyCount {
+		capacity := min(summaryIngestionCount*keyCount, maxKeyCount)
+		x.openSummary = &Summary{words: make([]atomic.Uint64, capacity/summaryKeysPerWord), freeKeyCount: capacity}
+	}
+	x.openSummary.freeKeyCount -= keyCount
+	return x.openSummary
+}
+
+// WrapPolicy returns a policy that also adds the keys of each table to s.
+func (s *Summary) WrapPolicy(policy FilterPolicy) pebble.FilterPolicy {
+	return summarizingPolicy{policy, s}
+}
+
+type summarizingPolicy struct {
+	FilterPolicy
+	summary *Summary
+}
+
+func (p summarizingPolicy) NewWriter(pebble.FilterType) pebble.FilterWriter {
+	return &filterWriter{bitsPerKey: int(p.FilterPolicy), summary: p.summary}
+}
+
+func (s *Summary) getWord(hash uint64) *atomic.Uint64 {
+	index, _ := bits.Mul64(hash, uint64(len(s.words)))
+	return &s.words[index]
+}
+
+func getSummaryMask(hash uint64) uint64 {
+	return 1<<(hash%64) | 1<<(hash>>6%64) | 1<<(hash>>12%64) | 1<<(hash>>18%64) | 1<<(hash>>24%64) | 1<<(hash>>30%64)
+}
+
+func (s *Summary) addHashes(hashes []uint64) {
+	const batchSize = 32
+	var words [batchSize]uint64
+	for batch := range slices.Chunk(hashes, batchSize) {
+		for index, hash := range batch { // The misses of plain loads overlap, and those of locked ones would not.
+			words[index] = s.getWord(hash).Load()
+		}
+		for index, hash := range batch {
+			if mask := getSummaryMask(hash); words[index]&mask != mask {
+				s.getWord(hash).Or(mask)
+			}
+		}
+	}
+}
+
+// findAbsence returns one bit for each summary of v that does not have the key with hash.
+func (v *version) findAbsence(hash uint64) (summaryBits uint8) {
+	mask := getSummaryMask(hash)
+	for index, summary := range v.summaries {
+		_, isAbsent := bits.Sub64(0, mask&^summary.getWord(hash).Load(), 0)
+		summaryBits |= uint8(isAbsent) << index
+	}
+	return summaryBits
+}
+
+// Prefetch loads the summaries' words of keys into the CPU's cache, with all misses overlapping. The result
+// has no meaning: it keeps the compiler from removing the loads.
+//
+//go:noinline
+func (r *Reader) Prefetch(keys [][]byte) (sum uint64) {
+	if r == nil || len(r.version.summaries) == 0 {
+		return 0
+	}
+	r.hashes = r.hashes[:0]
+	for _, key := range keys {
+		r.hashes = append(r.hashes, hashKey(key))
+	}
+	for _, summary := range r.version.summaries {
+		for _, hash := range r.hashes {
+			sum += summary.getWord(hash).Load()
+		}
+	}
+	return sum
+}
