@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -64,7 +65,9 @@ type resolver struct {
 	clusterID      uint64
 	// prefetchKey is the start of the next page of the route table.
 	prefetchKey    []byte
-	isPrefetchDone bool
+	isPrefetchDone atomic.Bool
+	// isPrefetchRequested is set by LoadRoutes.
+	isPrefetchRequested bool
 }
 
 type staleKey struct {
@@ -111,7 +114,7 @@ func (r *resolver) startLookup() {
 		e.scheduleTimer(e.now + tickInterval)
 	}
 	isRefreshDue := len(r.staleKeys) > 0 && e.now >= r.nextRefreshTime
-	isPrefetching := !r.isPrefetchDone && len(e.routes.routes) > prefetchThreshold
+	isPrefetching := !r.isPrefetchDone.Load() && (r.isPrefetchRequested || len(e.routes.routes) > prefetchThreshold)
 	// After a failure, only another lookup resumes the prefetch, so an idle engine sends little.
 	isPrefetchDue := isPrefetching && r.lastError == nil
 	isNeeded := r.unrouted.backlog > 0 || isRefreshDue || isPrefetchDue || r.isCatalogRefreshDue
@@ -165,6 +168,22 @@ func (r *resolver) appendUnroutedKeys(keys [][]byte) [][]byte {
 	return keys
 }
 
+// LoadRoutes makes the engine read the whole route table, and reports whether it has. The caller repeats
+// it until then, which also resumes the reading after a failure.
+func (e *Engine) LoadRoutes() (isLoaded bool) {
+	r := &e.resolver
+	if r.isPrefetchDone.Load() {
+		return true
+	}
+	e.executor.Submit(func() {
+		e.runTask(func() {
+			r.isPrefetchRequested = true
+			r.isCatalogRefreshDue = r.isCatalogRefreshDue || r.lastError != nil
+		})
+	})
+	return false
+}
+
 // SetCatalogAddresses tells the engine of the catalog's current nodes, which the caller has learned elsewhere.
 // It retains addresses.
 func (e *Engine) SetCatalogAddresses(addresses []string) {
@@ -212,7 +231,7 @@ func (r *resolver) sendLookup(request *pb.LookupRoutesRequest, isPrefetch bool) 
 			r.catalog.SetAttemptTimeout(r.attemptTimeout)
 			if page := response.GetRoutes().GetRoutes(); isPrefetch && len(page) > 0 {
 				r.prefetchKey = page[len(page)-1].GetEnd()
-				r.isPrefetchDone = len(r.prefetchKey) == 0
+				r.isPrefetchDone.Store(len(r.prefetchKey) == 0)
 			}
 			r.finishLookup(response, err)
 		})

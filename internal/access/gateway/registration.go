@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"fmt"
 	"net"
 	"slices"
@@ -18,8 +17,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
-// firstHeartbeatInterval applies until a catalog node has answered.
-const firstHeartbeatInterval = 50 * time.Millisecond
+// loadPollInterval is the time between two checks of whether the engines have their routes.
+const loadPollInterval = 20 * time.Millisecond
 
 // registration announces the gateway to every catalog node, and learns the other gateways from them.
 type registration struct {
@@ -28,8 +27,11 @@ type registration struct {
 	executor  platform.Executor
 	calls     *rpc.Client
 	endpoints []string
+	// loadRoutes reports whether the gateway can route every key. isLoaded is set once it has.
+	loadRoutes func() bool
+	isLoaded   atomic.Bool
 	// latest is nil until a catalog node has answered.
-	latest atomic.Pointer[gatewayView]
+	latest atomic.Pointer[[]string]
 
 	// The executor owns these fields.
 	request *pb.RegisterGatewayRequest
@@ -44,26 +46,29 @@ type gatewayView struct {
 	time      time.Duration
 }
 
-// startRegistration registers address, which may be empty, until close.
+// startRegistration registers address, which may be empty, from the time that loadRoutes succeeds until
+// close. A gateway that took clients earlier would delay their operations while it looks up routes.
 func startRegistration(
-	host platform.Platform, network transport.Network, endpoints []string, address string,
+	host platform.Platform, network transport.Network, endpoints []string, address string, loadRoutes func() bool,
 ) *registration {
 	executor := host.NewExecutor("registration")
 	r := &registration{
 		platform: host, network: network, executor: executor, calls: rpc.NewClient(host, network, executor),
-		endpoints: endpoints, request: &pb.RegisterGatewayRequest{Address: address}, replies: map[string]gatewayView{},
+		loadRoutes: loadRoutes,
+		endpoints:  endpoints, request: &pb.RegisterGatewayRequest{Address: address}, replies: map[string]gatewayView{},
 	}
 	executor.Submit(r.repeatHeartbeats)
 	return r
 }
 
 func (r *registration) repeatHeartbeats() {
-	r.sendHeartbeats()
-	interval := timing.GatewayHeartbeatInterval
-	if r.latest.Load() == nil {
-		interval = firstHeartbeatInterval
+	if !r.isLoaded.Load() && !r.loadRoutes() {
+		r.executor.After(loadPollInterval, r.repeatHeartbeats)
+		return
 	}
-	r.executor.After(interval, r.repeatHeartbeats)
+	r.isLoaded.Store(true)
+	r.sendHeartbeats()
+	r.executor.After(timing.GatewayHeartbeatInterval, r.repeatHeartbeats)
 }
 
 func (r *registration) sendHeartbeats() {
@@ -82,24 +87,22 @@ func mergeAddresses(first, second []string) []string {
 }
 
 func (r *registration) recordReply(catalogAddress string, list *pb.GatewayList) {
-	// A connection from before "hollowbrook init" has taught the network no cluster.
-	r.network.SetClusterID(cmp.Or(r.network.ClusterID(), list.ClusterId))
 	if list.ClusterId != r.network.ClusterID() {
 		return
 	}
 	now := r.platform.Monotonic()
 	r.catalogAddresses = list.CatalogAddresses
 	r.replies[catalogAddress] = gatewayView{list.Addresses, now}
-	// A catalog node that has just restarted knows only some gateways, so the view is the union.
-	view := &gatewayView{time: now}
+	// A catalog node that has just restarted knows only some gateways, so the result is the union.
+	var union []string
 	for address, reply := range r.replies {
 		if now-reply.time > 2*timing.GatewayHeartbeatInterval {
 			delete(r.replies, address)
 		} else {
-			view.addresses = mergeAddresses(view.addresses, reply.addresses)
+			union = mergeAddresses(union, reply.addresses)
 		}
 	}
-	r.latest.Store(view)
+	r.latest.Store(&union)
 }
 
 // withdraw removes the gateway from the catalog's lists.

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hollowbrook/hollowbrook/client"
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 )
 
@@ -18,6 +19,8 @@ func testRegistration(t *testing.T, cluster *localcluster.Cluster) {
 	observer, _ := startServer(t, Config{Endpoints: cluster.Endpoints[:1]})
 	added, shutDown := startServer(t, Config{Endpoints: cluster.Endpoints[1:2], RelayAddress: "127.0.0.1:0"})
 	require.Eventually(t, added.Ready, testTimeout, time.Millisecond)
+	lookupCount := added.sumCounters(func(c dispatch.Counters) uint64 { return c.Lookups })
+	require.GreaterOrEqual(t, lookupCount, uint64(len(added.backends)), "each engine has routes before any command")
 	process, err := cluster.FindProcess("gateway")
 	require.NoError(t, err)
 	waitForGateways := func(expected ...string) {
@@ -59,7 +62,7 @@ func testShutdownUnderGoClients(t *testing.T, cluster *localcluster.Cluster) {
 
 func TestGatewayWithoutACatalogIsNotReady(t *testing.T) {
 	server, _ := startWithoutCluster(t, Config{})
-	require.Never(t, server.Ready, 4*firstHeartbeatInterval, time.Millisecond)
+	require.Never(t, server.Ready, 10*loadPollInterval, time.Millisecond)
 }
 
 func TestSelectAdvertisedAddress(t *testing.T) {

@@ -44,8 +44,8 @@ func (s *Server) RelayAddress() string { return s.advertisedAddress }
 // ListGateways returns the relay addresses of the live gateways in ascending order, as the catalog last
 // reported them. The caller must not modify the result.
 func (s *Server) ListGateways() []string {
-	if view := s.registration.latest.Load(); view != nil {
-		return view.addresses
+	if addresses := s.registration.latest.Load(); addresses != nil {
+		return *addresses
 	}
 	return nil
 }

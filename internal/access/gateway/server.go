@@ -35,7 +35,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/stages"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
 
@@ -160,7 +159,7 @@ func Start(config Config) (*Server, error) {
 	}
 	s.cursors.issuerHash = getIssuerHash(s.advertisedAddress)
 	s.cursors.generationBytes = config.MemoryBytes / cursorGenerationDivisor
-	s.registration = startRegistration(s.platform, network, config.Endpoints, s.advertisedAddress)
+	s.registration = startRegistration(s.platform, network, config.Endpoints, s.advertisedAddress, s.loadRoutes)
 	s.hub.Start(s)
 	s.metrics = newMetrics(s, config.Registerer)
 	registerHubMetrics(s.hub, config.Registerer)
@@ -205,15 +204,17 @@ func (s *Server) sumCounters(selectCounter func(dispatch.Counters) uint64) (tota
 // Address returns the address that the server listens on.
 func (s *Server) Address() string { return s.listener.Addr().String() }
 
-// Ready reports whether the server accepts connections and can route their commands: the catalog
-// answers, or the engines have routes from it. A catalog outage alone thus takes no gateway out of service.
-func (s *Server) Ready() bool {
-	view := s.registration.latest.Load()
-	if view == nil || s.draining.Load() {
-		return false
+// Ready reports whether the server accepts connections and has the routes of all keys. From then on it
+// serves without the catalog too.
+func (s *Server) Ready() bool { return s.registration.isLoaded.Load() && !s.draining.Load() }
+
+// loadRoutes makes the engines read the route table, and reports whether all have.
+func (s *Server) loadRoutes() bool {
+	isLoaded := true
+	for _, backend := range s.backends {
+		isLoaded = backend.Engine.LoadRoutes() && isLoaded
 	}
-	hasRoutes := s.sumCounters(func(c dispatch.Counters) uint64 { return c.Frames }) > 0
-	return hasRoutes || s.platform.Monotonic()-view.time < timing.MaxHeartbeatAge
+	return isLoaded
 }
 
 // Shutdown stops accepting connections, answers the pipelines that have begun, closes the connections
