@@ -1,6 +1,9 @@
 package dispatch
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -81,5 +84,103 @@ func BenchmarkPut(b *testing.B) {
 	})
 	for range concurrency {
 		require.NoError(b, <-done)
+	}
+}
+
+// delayedHandler keeps responses until the benchmark delivers them.
+type delayedHandler struct {
+	transport.Handler
+	responses *fifo[delayedResponse]
+}
+
+type delayedResponse struct {
+	handler transport.Handler
+	frame   []byte
+}
+
+func (h delayedHandler) HandleFrame(_ transport.Conn, _ transport.Kind, frame []byte) error {
+	h.responses.pushBack(delayedResponse{h.Handler, slices.Clone(frame)})
+	return nil
+}
+
+// delayingDialer stands for a gateway's hub, so the engine does not linger.
+type delayingDialer struct{ responses fifo[delayedResponse] }
+
+type lingeringConn struct{ *acknowledgingConn }
+
+func (lingeringConn) IsLingering() bool { return true }
+
+func (d *delayingDialer) DialReplica(_ keyspace.GroupID, _ string, handler transport.Handler) ReplicaConn {
+	return lingeringConn{&acknowledgingConn{handler: delayedHandler{handler, &d.responses}}}
+}
+
+// manualExecutor runs its tasks when the benchmark says so, and has no timers.
+type manualExecutor struct {
+	platform.Executor
+	tasks fifo[func()]
+}
+
+func (m *manualExecutor) Submit(task func())                         { m.tasks.pushBack(task) }
+func (m *manualExecutor) After(time.Duration, func()) platform.Timer { return m }
+func (*manualExecutor) Stop()                                        {}
+
+func (m *manualExecutor) runTasks() {
+	for m.tasks.getLength() > 0 {
+		m.tasks.popFront()()
+	}
+}
+
+type countingReceiver struct{ successCount int }
+
+func (*countingReceiver) Flush() {}
+
+func (r *countingReceiver) HandleOutcome(_ wire.SessionID, _ uint64, _ *wire.Result, err error) {
+	if err == nil {
+		r.successCount++
+	}
+}
+
+// BenchmarkForward measures a gateway's cost of one operation of 100 clients, over 50,000 routes and 200
+// groups, with as many operations in flight as 400,000 a second leave in 40 ms. It includes the mock groups.
+func BenchmarkForward(b *testing.B) {
+	const clientCount, routeCount, groupCount, requestLength, inFlightCount = 100, 50_000, 200, 12, 16_000
+	executor, dialer, receiver := &manualExecutor{}, &delayingDialer{}, &countingReceiver{}
+	engine := New(Config{Platform: platform.New(), Executor: executor, Replicas: dialer})
+	engine.resolver.isPrefetchDone = true
+	formatKey := func(index int) string { return fmt.Sprintf("user/%09d", index) }
+	for index := range routeCount {
+		group := keyspace.GroupID(1 + index*groupCount/routeCount)
+		engine.getGroup(group).setAddresses([]string{"leader"})
+		engine.routes.merge(newRoute(formatKey(40*index), "", keyspace.Generation(index+1), group))
+	}
+	var callers []*Caller
+	for range clientCount {
+		callers = append(callers, engine.NewCaller(receiver))
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	request := wire.Request{Watermark: 1, Timeout: time.Hour}
+	operation := wire.Operation{Key: []byte(formatKey(0))}
+	value := make([]byte, 128)
+	b.ResetTimer()
+	for requestCount := 0; receiver.successCount < b.N; requestCount++ {
+		request.Session.Random = uint64(1 + requestCount%clientCount)
+		request.Operations = request.Operations[:0]
+		for index := range requestLength {
+			operation.Sequence++
+			operation.Opcode = []wire.Opcode{wire.OpGet, wire.OpPut}[index%2]
+			operation.Value = value[:index%2*len(value)]
+			operation.Key = strconv.AppendInt(operation.Key[:len("user/00")], 1e6+random.Int64N(1e6), 10)
+			operation.Key[len("user/00")] -= byte(random.IntN(2))
+			request.Operations = operation.Append(request.Operations)
+		}
+		if _, err := callers[requestCount%clientCount].Forward(&request, true); err != nil {
+			b.Fatal(err)
+		}
+		executor.runTasks()
+		for dialer.responses.getLength() > inFlightCount {
+			response := dialer.responses.popFront()
+			_ = response.handler.HandleFrame(nil, transport.KindData, response.frame)
+		}
+		executor.runTasks()
 	}
 }

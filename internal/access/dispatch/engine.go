@@ -112,6 +112,7 @@ type Engine struct {
 	// evictionFlow is the longest flow as of the last search, or nil.
 	evictionFlow  *flow
 	finishedCalls []*call
+	prefetchSum   int
 	spareCalls    []*call
 	spareEvents   events
 

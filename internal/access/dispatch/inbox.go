@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -244,8 +245,11 @@ func (e *Engine) processInbox() {
 
 	e.runTask(func() {
 		e.handleEvents(batch)
-		for _, c := range calls {
-			e.admitCall(c)
+		for chunk := range slices.Chunk(calls, prefetchSize) {
+			e.prefetchRoutes(chunk)
+			for _, c := range chunk {
+				e.admitCall(c)
+			}
 		}
 	})
 	box.byteCount.Add(-int64(taken.bytes) - int64(len(batch.frames)))
@@ -261,6 +265,9 @@ func (e *Engine) processInbox() {
 
 func (e *Engine) handleEvents(batch events) {
 	frames := batch.frames
+	if e.forwarded.count > 0 {
+		e.prefetchAnsweredCalls(frames)
+	}
 	for _, event := range batch.peerEvents {
 		e.receiveTime = event.receiveTime
 		if event.closeCause != nil {

@@ -9,8 +9,11 @@ func (e *Engine) trackCall(c *call) {
 	}
 }
 
-// admitCall takes over a submitted call.
+// admitCall takes over a submitted call, whose route prefetchRoutes has set.
 func (e *Engine) admitCall(c *call) {
+	if c.submitTime == 0 {
+		c.submitTime = e.now
+	}
 	e.trackCall(c)
 	switch {
 	case c.isDenied:
@@ -28,11 +31,8 @@ func (e *Engine) admitCall(c *call) {
 		}
 		e.failOverloadedCall(longest.getOldest())
 	}
-	if c.submitTime == 0 {
-		c.submitTime = e.now
-	}
 	e.scheduleTimer(getDueTime(c.deadline))
-	e.routeCall(c)
+	e.queueOnRoute(c, c.route)
 }
 
 // findLongestFlow returns the flow to evict from, or nil if no route has a backlog.
@@ -60,8 +60,10 @@ func (e *Engine) findLongestFlow() *flow {
 }
 
 // routeCall makes c, which is in no list, wait for the next send on the route of its key.
-func (e *Engine) routeCall(c *call) {
-	route := e.routes.find(c.getKey())
+func (e *Engine) routeCall(c *call) { e.queueOnRoute(c, e.routes.find(c.getKey())) }
+
+// queueOnRoute is routeCall for a known route, which is nil if the key has none.
+func (e *Engine) queueOnRoute(c *call, route *cachedRoute) {
 	if route == nil {
 		c.route = e.resolver.unrouted.route
 		e.resolver.unrouted.pushCall(c)
