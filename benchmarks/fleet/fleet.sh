@@ -44,7 +44,7 @@ case $role in
 catalog) ports=7000 ;;
 # Several processes share a host, so each gets only some of its cores.
 storage) ports=$(seq 7201 $((7200 + nodes_per_host))) && export GOMAXPROCS=${GOMAXPROCS:-2} ;;
-generator) ports=7400 && export GOMAXPROCS=${GOMAXPROCS:-3} ;;
+generator) ports=7400 && export GOMAXPROCS=${GOMAXPROCS:-4} ;; # For the gateway, and for its clients.
 *) ports= ;;
 esac
 
@@ -185,7 +185,7 @@ play_phase() {
   count=$(list_hosts generator | wc -l)
   if [[ $role == generator ]]; then
     sleep_until $(($2 - lead_seconds))
-    run_workload "$1" "$2" load "shard-$index" --shard "$index/$count" --clients "$clients_per_host" --threads "${FLEET_THREADS:-2}" --rate-scale "$rate_scale" &
+    run_workload "$1" "$2" load "shard-$index" --shard "$index/$count" --clients "$clients_per_host" --threads "${FLEET_THREADS:-3}" --rate-scale "$rate_scale" &
     [[ $index != $((count - 1)) ]] || run_workload "$1" "$2" history history --rate-scale "$history_rate_scale" &
     # The check's initial reads exceed an artificial capacity, and would split the event before its sale.
     [[ $index != 0 || $capacity_limit == 0 || $1 == sale-paused* ]] || pause_scheduler_until $(($2 - 1))
