@@ -146,7 +146,7 @@ func BenchmarkForward(b *testing.B) {
 	const clientCount, routeCount, groupCount, requestLength, inFlightCount = 100, 50_000, 200, 12, 16_000
 	executor, dialer, receiver := &manualExecutor{}, &delayingDialer{}, &countingReceiver{}
 	engine := New(Config{Platform: platform.New(), Executor: executor, Replicas: dialer})
-	engine.resolver.isPrefetchDone = true
+	engine.resolver.isPrefetchDone.Store(true)
 	formatKey := func(index int) string { return fmt.Sprintf("user/%09d", index) }
 	for index := range routeCount {
 		group := keyspace.GroupID(1 + index*groupCount/routeCount)
