@@ -17,7 +17,7 @@ const (
 	trackedSize = 32 << 10
 	// CongestedSize is the unsent size from which a connection's reads wait. The kernel's buffer is full by
 	// then, so more results would only age in the queue, and count as served although the link is the limit.
-	CongestedSize = 1 << 20
+	CongestedSize = 512 << 10
 	// StopSize is the unsent size from which a connection's requests are not read. Until then they are, so
 	// that the load on a congested link is measured.
 	StopSize = 8 << 20

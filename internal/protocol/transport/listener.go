@@ -132,6 +132,7 @@ func (l *tcpListener) serveConnection(conn *tcpConn, handshake *connlimit.Slot) 
 	if peer.Role != RoleNode {
 		conn.largeFrames = l.largeFrames
 		conn.readSlots = l.readSlots
+		_ = conn.socket.raw.Control(limitUnsentBytes) // The first read reports a closed socket.
 	}
 	conn.serve(stream, peer, l.handler)
 }

@@ -41,6 +41,15 @@ func (r *receiver) receive(descriptor int, buffer []byte) (size int, isEmpty boo
 	return int(result), r.control.unreadSize == 0, nil
 }
 
+// maxUnsentKernelBytes is what a client's socket takes beyond the bytes in flight. By default that is several
+// megabytes, which hide a saturated link from QueuedBytes for longer than a client waits.
+const maxUnsentKernelBytes = 256 << 10
+
+func limitUnsentBytes(descriptor uintptr) {
+	// A failure only delays the detection of congestion.
+	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentKernelBytes)
+}
+
 // sendWithoutBlocking returns how much of data the socket has taken.
 func sendWithoutBlocking(descriptor int, data []byte) (size int) {
 	result, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(descriptor),

@@ -14,6 +14,8 @@ func (*receiver) receive(descriptor int, buffer []byte) (size int, isEmpty bool,
 	return size, false, err
 }
 
+func limitUnsentBytes(uintptr) {}
+
 // sendWithoutBlocking returns how much of data the socket has taken.
 func sendWithoutBlocking(descriptor int, data []byte) (size int) {
 	size, _ = syscall.Write(descriptor, data) // The blocking write that follows reports an error that lasts.

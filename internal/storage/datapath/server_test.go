@@ -279,7 +279,7 @@ func TestSlowClientsHaveBoundedOutput(t *testing.T) {
 	survivors := slices.DeleteFunc(clients, func(c *client) bool { return c.isClosed })
 	require.NotEmpty(t, survivors)
 	for _, c := range survivors {
-		require.Equal(t, wire.StatusRetry, c.results[sendlimit.CongestedSize/wire.MaxValueSize+1].Status)
+		require.Equal(t, wire.StatusRetry, c.results[2].Status)
 		require.Equal(t, wire.StatusOK, c.run(newGet("a")).Status, "the connection resumes")
 	}
 }
@@ -291,7 +291,7 @@ func TestLargeReadsWaitForTheSocket(t *testing.T) {
 	c.queue(1, slices.Repeat([]wire.Operation{newGet("a")}, 10)...)
 	c.process.Pause()
 	l.serve()
-	require.Equal(t, sendlimit.CongestedSize/wire.MaxValueSize, l.server.output.TotalSize()/wire.MaxValueSize)
+	require.Equal(t, 1, l.server.output.TotalSize()/wire.MaxValueSize)
 	c.process.Resume()
 	l.serve()
 	require.Equal(t, []wire.Status{wire.StatusOK}, slices.Compact(c.getStatuses(1)))
