@@ -128,10 +128,9 @@ func newNodeCommand() *cobra.Command {
 
 // tuneNodeRuntime configures the Go runtime of a storage node.
 func tuneNodeRuntime(memoryBudget int64) {
-	// A goroutine in fdatasync keeps its processor until the runtime retakes it, so one is too few.
-	// See journal/client-connections.md.
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), 2))
+		// Even one busy core needs two processors, or a compaction would delay Raft for a whole time slice.
+		platform.ScaleProcessors(max(runtime.GOMAXPROCS(0), 2))
 	}
 	debug.SetMemoryLimit(node.GetRuntimeMemoryLimit(memoryBudget))
 }

@@ -19,7 +19,7 @@ type system struct{ start time.Time }
 func (s system) Monotonic() time.Duration { return time.Since(s.start) }
 func (system) WallTime() time.Time        { return time.Now() }
 func (system) Random() uint64             { return rand.Uint64() }
-func (system) CoreCount() int             { return min(runtime.NumCPU(), runtime.GOMAXPROCS(0)) }
+func (system) CoreCount() int             { return min(runtime.NumCPU(), GetMaxProcessorCount()) }
 
 func (system) CPUTime() time.Duration {
 	var usage syscall.Rusage
@@ -60,6 +60,7 @@ func (p *workerPool) runWorker() {
 		task := p.takeTask()
 		p.runningCount++
 		p.mutex.Unlock()
+		sampleProcessorLoad()
 		task()
 		if p.workerCount > 1 {
 			runtime.Gosched() // Workers that occupy every processor would delay the goroutines that feed them.
@@ -111,6 +112,7 @@ func (p *workerPool) Run(task func()) {
 	case isIdle && p.workerCount == 1:
 		p.runningCount++
 		p.mutex.Unlock()
+		sampleProcessorLoad()
 		task()
 		p.mutex.Lock()
 		p.runningCount--

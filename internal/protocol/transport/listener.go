@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"runtime"
 	"sync"
 	"time"
 
@@ -45,7 +44,7 @@ func (t *TCP) Listen(address string, handler Handler) (io.Closer, error) {
 	listener := &tcpListener{
 		network: t, socket: socket, handler: handler, largeFrames: semaphore.NewWeighted(largeFrameBudget),
 		handshakes: connlimit.New(platform.HandshakeDescriptors.Limit(maxHandshakeCount), handshakeEvictionAge),
-		readSlots:  make(chan struct{}, max(runtime.GOMAXPROCS(0)-1, 1)),
+		readSlots:  make(chan struct{}, max(platform.GetMaxProcessorCount()-1, 1)),
 		refusals:   rate.Sometimes{Interval: refusalLogInterval},
 	}
 	listener.lifetime, listener.cancel = context.WithCancel(context.Background())
