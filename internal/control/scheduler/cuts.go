@@ -22,7 +22,7 @@ func (p *cutPlan) countRoutes() int { return 4 + 2*len(p.placed) }
 // cutRoutes separates the indivisible spans of the heaviest routes, and spreads their other load. Each route
 // is one change.
 func (e *relief) cutRoutes(routes []routeLoad) {
-	allowance := e.countAvailableRoutes() / e.overloadedCount
+	allowance := e.countAllowedRoutes()
 	var plans []*cutPlan
 	var movable, extra float64
 	limit := maxTargetCount
@@ -55,6 +55,16 @@ func (e *relief) cutRoutes(routes []routeLoad) {
 		quotas = e.spread(plan, quotas, min(movedShare, 1))
 		e.finishCut(plan)
 	}
+}
+
+// countAllowedRoutes returns the source's share of the routes that may be added. Half of RouteBurst is reserved
+// for saturated groups, each of which gets enough for one cut while they last.
+func (e *relief) countAllowedRoutes() int {
+	available := e.countAvailableRoutes()
+	if !e.isSaturated() {
+		return (available - int(e.RouteBurst)/2) / e.overloadedCount
+	}
+	return max(available/e.overloadedCount, min(available, new(cutPlan).countRoutes()+1))
 }
 
 // startCut returns a plan in which route's indivisible spans have their groups, or why route cannot be cut.
@@ -109,7 +119,7 @@ func (e *relief) selectGroup(load float64) keyspace.GroupID {
 // leaveOrMove handles a route that obstacle keeps from being cut.
 func (e *relief) leaveOrMove(route routeLoad, obstacle Reason) {
 	e.outcomes[route.ID] = obstacle
-	if obstacle == SkipIncompleteEvidence || !e.canMoveWhole(route) {
+	if obstacle == SkipIncompleteEvidence || obstacle == SkipRouteBudget && !e.isSaturated() || !e.canMoveWhole(route) {
 		return
 	}
 	if group := e.selectGroup(route.load); group != e.source.id {

@@ -141,6 +141,10 @@ func (s *Settings) computeForecast(windows history) (f forecast) {
 		f.isSustained = f.isSustained && windows.averageBetween(age, age+binLength, getExcess) > 0
 		f.isStarved = f.isStarved && windows.averageBetween(age, age+binLength, getUnservedLoad) > 0
 	}
+	// A backlog that keeps growing shows that the group serves no more than this load, whatever its estimate.
+	if f.isStarved && f.level > 0 {
+		f.backlog *= max(1, capacity/f.level)
+	}
 	// A steep ramp is an overload before it has lasted for TrendLength, so shorter fits serve for its sizing.
 	for fitted := s.TrendLength; f.isRising && fitted >= s.TrendLength/4; fitted /= 2 {
 		if slope := s.fitTrend(windows, fitted); slope > 0 && fitted <= length {

@@ -80,7 +80,9 @@ func (e *relief) relieve(routes []routeLoad, isRising bool) {
 	goal := max(e.goal, e.findLevel(e.targets, movable.load, movable.extra))
 	expected := e.source.load + movable.extra
 	routes = slices.DeleteFunc(routes, func(route routeLoad) bool {
-		if expected <= goal*e.capacity || !e.moveIfFitting(route, expected, goal*(1+2*e.getTolerance())) {
+		// A move that overshoots the goal by more than it gains would take the room that other groups need.
+		isNeeded := expected-(route.load+route.extra)/2 > goal*e.capacity
+		if !isNeeded || !e.moveIfFitting(route, expected, goal*(1+2*e.getTolerance())) {
 			return false
 		}
 		expected -= route.load + route.extra
@@ -136,6 +138,9 @@ func (e *relief) canMoveWhole(route routeLoad) bool {
 	_, hasMoved := e.movedAt[route.ID]
 	return !hasMoved && e.findLimit(e.source) == ""
 }
+
+// isSaturated reports whether the source is, or is about to be, unable to serve its load.
+func (e *relief) isSaturated() bool { return e.source.load+e.extra >= (1-e.getTolerance())*e.capacity }
 
 // commit adds the change that replaces route with pieces.
 func (e *relief) commit(route routeLoad, pieces []Piece, reason Reason) {

@@ -397,3 +397,11 @@ func TestStepOnTopOfASteadyLoadIsSizedInFull(t *testing.T) {
 	require.InEpsilon(t, 1.6*capacity, c.changes[0].Load, 0.15)
 	require.Less(t, slices.Max(c.measureLoads()), 0.7)
 }
+
+func TestLastingEvenLoadIsNoMovingHotSpot(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.traffic = []traffic{newUniform(3.5, 0, 200_000)}
+	c.run(30 * time.Second)
+	require.Empty(t, c.changes)
+}

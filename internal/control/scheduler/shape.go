@@ -114,11 +114,14 @@ func (e *relief) selectRisenPoints(points []point) []point {
 // findDrifts returns the runs of points, in key order, whose load leaves its keys: append points and hot spots
 // that move fast. It descends by common prefix while both sides keep their load, which separates sequences.
 func (s *Settings) findDrifts(points []point, windowCount int) [][]point {
-	var earlier, later, earlierCount, laterCount float64
+	var earlier, later, earlierCount, laterCount, pointCount float64
 	split, shortestPrefix := 0, math.MaxInt
 	for index, next := range points {
 		earlier += next.earlier
 		later += next.later
+		if next.baseline == 0 {
+			pointCount++
+		}
 		if next.earlier > 0 {
 			earlierCount += next.sampleCount
 		} else if next.later > 0 {
@@ -133,7 +136,7 @@ func (s *Settings) findDrifts(points []point, windowCount int) [][]point {
 		}
 	}
 	// Besides the sampling error, each window's quantiles misplace up to one point.
-	deviation := 1/math.Sqrt(min(earlierCount, laterCount)) + math.Sqrt(float64(windowCount))/float64(len(points))
+	deviation := 1/math.Sqrt(min(earlierCount, laterCount)) + math.Sqrt(float64(windowCount))/pointCount
 	threshold := s.MaxDrift + marginDeviations*deviation
 	if threshold >= 1 || split == 0 {
 		return nil

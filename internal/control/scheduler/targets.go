@@ -88,9 +88,12 @@ func (e *relief) explainLackOfTargets() Reason {
 	return reason
 }
 
-// getOccupancy returns the target's utilization, with the load that has not left it yet.
+// getOccupancy returns the target's utilization, with the load that has not left it yet and its own trend.
 func (e *relief) getOccupancy(next target) float64 {
 	load := next.load + next.windows.getLatest().leavingLoad
+	if next.forecast.trendLength == e.TrendLength {
+		load += next.forecast.slope * e.ReactionHorizon.Seconds()
+	}
 	occupancy := load / max(next.capacity, min(e.optimism*next.capacity, e.getFullLoad(next.groupState)))
 	if next.hasSimilarLoad {
 		occupancy = max(occupancy, load/e.capacity/e.optimism)

@@ -172,6 +172,9 @@ func (s *simulation) advanceHandoffs() {
 			return false
 		}
 		allowedSize := sweepShare * target.getStepCapacity() / importCostPerByte
+		if len(target.queues) > 0 { // A sweep backs off while operations wait.
+			allowedSize /= 4
+		}
 		if !moving.route.Urgent && !target.isInUse(moving.route.ID) {
 			allowedSize = min(allowedSize, pacedBytesPerSecond*step.Seconds())
 		}
