@@ -1,5 +1,7 @@
 # Serving many small clients on one core
 
+[io-path.md](io-path.md) has since replaced the poller and the entry linger that this entry chose.
+
 **Problem.** With 2,000 clients that each keep one put in flight, a leader on one pinned core served
 35,000 to 41,000 puts/s, against 700,000 for batching clients. A profile showed 57% in socket calls
 (two reads per request, the second only to get `EAGAIN`) and most of the rest in starting a writer

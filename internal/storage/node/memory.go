@@ -18,7 +18,8 @@ const (
 	minRuntimeLimitSlack = 112 << 20
 )
 
-// budgetPerClient is eight times the memory of an idle TLS connection, so clients take an eighth of the budget.
+// budgetPerClient keeps clients within about a quarter of the budget. A TLS connection adds 34 KiB of
+// resident memory, including the garbage collector's slack.
 const budgetPerClient = 128 << 10
 
 // GetMaxClientCount returns the number of client connections that fit in memoryBudget.
