@@ -150,6 +150,14 @@ leader, which every restart of a follower causes, does not interrupt the stream.
 ## Frames per commit
 
 Raft sends each follower a second, empty append when the commit index advances, and gets a second
-response: 8 frames a commit among three. The replica holds that message for up to 10 ms, and under load
-the next entry replaces it: 4 frames (`TestFramesAndSyncsPerCommit`). An idle group sends 40 frames/s and
-never syncs.
+response: 8 frames a commit among three. Followers serve no reads, so they can learn of a commit late.
+
+| The commit index travels | Frames for 50 commits about 19 ms apart, with heartbeats (simulated) |
+| --- | --- |
+| With the next entry, or alone after at most 10 ms | 436 |
+| **With the next entry or heartbeat** | **236** |
+
+The first commit of a term and a configuration are still announced at once, because restarted and demoted
+replicas wait for them. An empty append to a follower that has not acknowledged everything is Raft's check
+for lost entries, and goes out with the next tick. An idle group sends 40 frames/s and never syncs
+(`TestFramesAndSyncsPerCommit`).

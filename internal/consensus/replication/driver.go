@@ -67,6 +67,8 @@ func (r *Replica) tick() {
 	r.retention.tick(r.leader.isRenewing)
 	r.leader.expireHandover()
 	if r.isLeader() {
+		r.network.dropAcknowledgedAppends()
+		r.network.sendDeferredAppends()
 		r.leader.tick()
 	} else {
 		r.campaigner.tickFollower()
@@ -239,6 +241,7 @@ func (r *Replica) enqueueEntries(message *raftpb.Message) {
 		entry := &entries[index]
 		if source.GetType() == raftpb.EntryConfChangeV2 {
 			r.reconfigurer.applyEntry(source)
+			r.network.sendDeferredAppends() // A configuration takes effect on a follower when it learns of the commit.
 		} else if data := source.GetData(); len(data) > 0 {
 			entry.Time = int64(binary.LittleEndian.Uint64(data))
 			entry.Data = data[entryTimeSize:]

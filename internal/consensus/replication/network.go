@@ -6,8 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
@@ -16,8 +16,6 @@ const (
 	redialInterval = 40 * time.Millisecond
 	// maxRetainedBufferSize is the largest encoding buffer that is kept for reuse.
 	maxRetainedBufferSize = 4 << 20
-	// commitDelay is how long a new commit index waits for an append message that can carry it.
-	commitDelay = 10 * time.Millisecond
 )
 
 // lane selects one of a peer's connections, so that heartbeats never wait behind entries.
@@ -58,9 +56,8 @@ type network struct {
 	describeSender func(*frame)
 
 	// outgoing is the frame that is being sent, and buffer its encoding.
-	outgoing            frame
-	buffer              []byte
-	deferredAppendTimer platform.Timer
+	outgoing frame
+	buffer   []byte
 }
 
 func (n *network) dial(peer *peer) transport.Conn {
@@ -121,8 +118,10 @@ func (n *network) sendMessage(peer *peer, message *raftpb.Message) {
 	case raftpb.MsgApp:
 		entryCount := uint64(len(message.GetEntries()))
 		end := statemachine.EntryID{Index: message.GetIndex() + entryCount, Term: message.GetTerm()}
-		if entryCount == 0 && end == peer.sentEnd {
-			n.deferAppend(peer, message)
+		// A new commit index waits for the next entry or tick, except the first one of a term, for which
+		// restarted replicas wait.
+		if entryCount == 0 && end == peer.sentEnd && n.isEstablishedLeader() {
+			peer.deferredAppend = message
 			return
 		}
 		peer.sentEnd = end
@@ -131,23 +130,24 @@ func (n *network) sendMessage(peer *peer, message *raftpb.Message) {
 	n.transmitMessage(peer, message)
 }
 
-// deferAppend holds a message that carries only a commit index. Under load the next entry replaces
-// it, which halves the frames per commit.
-func (n *network) deferAppend(peer *peer, message *raftpb.Message) {
-	peer.deferredAppend = message
-	if n.deferredAppendTimer == nil {
-		n.deferredAppendTimer = n.schedule(commitDelay, n.sendDeferredAppends)
-	}
-}
-
+// sendDeferredAppends sends the appends without entries that no later append has replaced.
 func (n *network) sendDeferredAppends() {
-	n.deferredAppendTimer = nil
 	for _, peer := range n.peers.all {
 		if message := peer.deferredAppend; message != nil && n.isLeader() && message.GetTerm() == n.raft.Term {
 			n.transmitMessage(peer, message)
 		}
 		peer.deferredAppend = nil
 	}
+}
+
+// dropAcknowledgedAppends leaves a commit index to the tick's heartbeat. That suffices if the peer has
+// acknowledged every entry. Otherwise the append is Raft's check for lost entries.
+func (n *network) dropAcknowledgedAppends() {
+	n.raft.VisitProgress(func(id uint64, progress tracker.Progress) {
+		if peer := n.peers.find(id); peer != nil && progress.Match >= peer.deferredAppend.GetIndex() {
+			peer.deferredAppend = nil
+		}
+	})
 }
 
 func (n *network) transmitMessage(peer *peer, message *raftpb.Message) {

@@ -140,7 +140,7 @@ func TestBackgroundProposalsShareTheRoundsOfTheSource(t *testing.T) {
 func TestFramesAndSyncsPerCommit(t *testing.T) {
 	g := newGroup(t, 1, 3, Limits{})
 	g.world.MinLatency, g.world.MaxLatency, g.world.MaxTaskDelay = time.Millisecond, time.Millisecond, time.Microsecond
-	leader, _ := g.getRoles()
+	leader, followers := g.getRoles()
 	g.world.RunFor(time.Second)
 	frameCount, syncCount := 0, leader.replica.counters.SyncCount
 	g.interceptFrames(func(*frame) simworld.Fate { frameCount++; return simworld.Fate{} })
@@ -154,6 +154,17 @@ func TestFramesAndSyncsPerCommit(t *testing.T) {
 	}
 	require.LessOrEqual(t, frameCount, 420)
 	require.Equal(t, syncCount+100, leader.replica.counters.SyncCount)
+
+	frameCount = 0
+	for range 50 {
+		g.measureOutage(func() {})
+		g.world.RunFor(16 * time.Millisecond)
+	}
+	require.LessOrEqual(t, frameCount, 50*4+44, "spaced commits need no frames for the commit index")
+	g.world.RunFor(tickInterval + 10*time.Millisecond)
+	for _, follower := range followers {
+		require.Equal(t, leader.replica.applied.Index, follower.replica.applied.Index)
+	}
 }
 
 func TestReadBarriersShareRounds(t *testing.T) {
