@@ -120,7 +120,11 @@ func (o *operator) finishChange(request *pb.ManualChangeRequest) {
 // startReplacement starts a new machine, and tells the catalog to swap replaced for it.
 func (o *operator) startReplacement(replaced *machine) (spare *machine) {
 	c := o.cluster
-	spare = c.addMachine(fmt.Sprintf("%s+%d", replaced.name, replaced.group), replaced.group)
+	name := fmt.Sprintf("%s+%d", replaced.name, replaced.group)
+	for slices.Contains(getNames(c.machines), name) { // A reused node can leave the same group twice.
+		name += "+"
+	}
+	spare = c.addMachine(name, replaced.group)
 	spare.start()
 	c.waitUntil("the spare", func() bool { return c.findView() != nil && c.findView().GetNode(spare.name) != nil })
 	invoke(c, o.catalog, api.ReplaceNode, &pb.ReplaceNodeRequest{RequestId: c.random.Uint64(), Name: replaced.name, Spare: spare.name})
