@@ -143,7 +143,7 @@ func TestBacklogOfOneCallerDoesNotStarveAnother(t *testing.T) {
 	const batchPendingCount = 5000 // Half a second of the route's capacity.
 	f := newFakeCluster(t, 1)
 	c := f.newConnectedClient()
-	refillTokens := f.limitCapacity("hot")
+	refillTokens := f.limitHotKey()
 	batch, checkout := c.NewCaller(nil), c.NewCaller(nil)
 	var checkouts []*outcome
 	for range 1500 {
@@ -211,9 +211,12 @@ func TestOverloadedEngineKeepsItsGoodputAndServesALightCaller(t *testing.T) {
 
 func TestBurstAboveTheEnginesCapacityFailsNothing(t *testing.T) {
 	c := newFakeCluster(t, 1).newSlowClient()
-	burst := c.offerLoad(c.NewCaller(nil), 3*slowEngineRate, 100)
-	c.waitForOutcomes()
-	require.Zero(t, countFailures(burst))
+	for range 6 { // The first bursts teach the engine its speed.
+		burst := c.offerLoad(c.NewCaller(nil), 3*slowEngineRate, 80)
+		c.waitForOutcomes()
+		require.Zero(t, countFailures(burst))
+	}
+	require.Greater(t, c.inbox.workTime, time.Millisecond/slowEngineRate/2)
 }
 
 func TestUnprocessedResponsesAreBounded(t *testing.T) {

@@ -246,12 +246,12 @@ func TestLookupRateIsBounded(t *testing.T) {
 
 const capacityPerMillisecond = 10
 
-// limitCapacity makes group 1 shed the operations on key that exceed a token bucket. The result adds
+// limitHotKey makes group 1 shed the operations on the key "hot" that exceed a token bucket. The result adds
 // the tokens of one millisecond.
-func (f *fakeCluster) limitCapacity(key string) (refillTokens func()) {
+func (f *fakeCluster) limitHotKey() (refillTokens func()) {
 	tokenCount := 0
 	f.refuse = func(group keyspace.GroupID, operation *wire.Operation) wire.Status {
-		if group == 1 && string(operation.Key) == key {
+		if group == 1 && string(operation.Key) == "hot" {
 			if tokenCount == 0 {
 				return wire.StatusOverloaded
 			}
@@ -268,7 +268,7 @@ func TestOverloadedRoute(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFakeCluster(t, 1, newRoute("hot", "hou", 2, 1))
 			c := f.newClient(maxPendingBytes)
-			refillTokens := f.limitCapacity("hot")
+			refillTokens := f.limitHotKey()
 			var neighbours []*outcome
 			for range durationMilliseconds {
 				refillTokens()
@@ -341,7 +341,7 @@ func TestDeadlinesAreMetWithoutPeriodicTimer(t *testing.T) {
 func TestLatencyRecoversAsSoonAsAnOverloadEnds(t *testing.T) {
 	f := newFakeCluster(t, 1)
 	c := f.newConnectedClient()
-	refillTokens := f.limitCapacity("hot")
+	refillTokens := f.limitHotKey()
 	for millisecond := range 2000 {
 		refillTokens()
 		operationCount := 5 * capacityPerMillisecond
@@ -494,7 +494,7 @@ func TestRouteCacheKeepsTheNewestRouteOfEachKey(t *testing.T) {
 func TestCutDoesNotSendTheBacklogToTheOverloadedGroup(t *testing.T) {
 	f := newFakeCluster(t, 1, newRoute("hot", "hou", 2, 1))
 	c := f.newClient(0)
-	refillTokens := f.limitCapacity("hot")
+	refillTokens := f.limitHotKey()
 	runOverload := func(milliseconds int) (shedCount uint64) {
 		before := c.Counters().Shed
 		for range milliseconds {

@@ -1,6 +1,7 @@
 package fanin
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -125,17 +126,12 @@ func (f *flusher) addOutbox(o *outbox) {
 
 func (f *flusher) flushOutboxes() {
 	f.mutex.Lock()
-	outboxes := append(f.waiting, f.added...)
+	f.waiting = append(f.waiting, f.added...)
 	f.added = f.added[:0]
 	f.mutex.Unlock()
 
 	startTime := f.platform.Monotonic()
-	f.waiting = outboxes[:0]
-	for _, o := range outboxes {
-		if o.flush(startTime) {
-			f.waiting = append(f.waiting, o)
-		}
-	}
+	f.waiting = slices.DeleteFunc(f.waiting, func(o *outbox) bool { return !o.flush(startTime) })
 
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

@@ -79,7 +79,8 @@ func CallGroup[Request, Response proto.Message](
 		complete(nil, err)
 		return
 	}
-	call := &groupCall{group: group, encoded: encoded, deadline: group.client.platform.Monotonic() + timeout, complete: complete}
+	deadline := group.client.platform.Monotonic() + timeout
+	call := &groupCall{group: group, encoded: encoded, deadline: deadline, complete: complete}
 	call.sendAttempt()
 }
 

@@ -121,5 +121,6 @@ func encodeReply(callID uint64, response proto.Message, err error) []byte {
 		}
 	}
 	failure := convertError(err)
-	return wire.AppendBytes(wire.AppendBytes(append(header, byte(failure.Code)), []byte(failure.Message)), []byte(failure.Leader))
+	frame := wire.AppendBytes(append(header, byte(failure.Code)), []byte(failure.Message))
+	return wire.AppendBytes(frame, []byte(failure.Leader))
 }
