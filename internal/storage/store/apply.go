@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/dedup"
@@ -22,7 +23,8 @@ const maxChainValueBytes = 8 << 20
 // applier applies log entries. It runs with the store's mutex held, and keeps its buffers between
 // entries, so that an operation allocates nothing.
 type applier struct {
-	store *Store
+	store  *Store
+	engine *engine
 	// disk is opened at an entry's first cache miss, and closed at its end.
 	disk            diskReader
 	responses       responses
@@ -87,7 +89,7 @@ func (a *applier) applyEntry(entry []byte, tag any) (err error) {
 		err = fmt.Errorf("log entry has unknown kind %d", kind)
 	}
 	if kind == kindOperations {
-		a.store.lookupCount.Add(uint64(a.disk.lookups.SearchCount()))
+		a.engine.lookupCount.Add(uint64(a.disk.lookups.SearchCount()))
 	}
 	return errors.Join(err, a.disk.close())
 }
@@ -95,7 +97,7 @@ func (a *applier) applyEntry(entry []byte, tag any) (err error) {
 func (a *applier) applyBatches(body []byte) error {
 	for batchIndex := 0; len(body) > 0; batchIndex++ {
 		if batchIndex%windowSize == 0 {
-			a.window.prefetchBatches(body, a.version, a.store.cache, a.store.state.sessions)
+			a.window.prefetchBatches(body, a.version, a.engine.cache, a.store.state.sessions)
 		}
 		batch, rest, err := decodeBatch(body, a.version)
 		if err != nil {
@@ -115,7 +117,7 @@ func (a *applier) applyBatch(batch batch, batchIndex int) error {
 	a.fetchedGeneration = batch.fetchedGeneration
 	canApply := false
 	for rest := batch.operations; len(rest) > 0; {
-		operations, err := a.window.decode(rest, a.store.cache)
+		operations, err := a.window.decode(rest, a.engine.cache)
 		if err != nil {
 			return err
 		}
@@ -212,13 +214,16 @@ func (a *applier) applyOperation() (err error) {
 	a.appendResult(&a.evaluation.result)
 	if isChanged {
 		s.revision++
+		if invariants.Enabled && a.current.Revision >= s.revision {
+			invariants.Fail("key %q has revision %d, and gets revision %d", operation.Key, a.current.Revision, s.revision)
+		}
 		if !a.isImported && !a.evaluation.next.Present {
 			a.evaluation.next = tombstone
 		}
-		a.store.cache.Put(operation.dataKey, &a.evaluation.next)
+		a.engine.cache.Put(operation.dataKey, &a.evaluation.next)
 		a.store.updateScanCache(operation.Key, &a.evaluation.next)
-	} else if source != cache.ActiveSegment && a.isImported && a.store.canFillCache() {
-		a.store.cache.Fill(operation.dataKey, &a.current)
+	} else if source != cache.ActiveSegment && a.isImported && a.engine.canFillCache() {
+		a.engine.cache.Fill(operation.dataKey, &a.current)
 	}
 	return nil
 }
@@ -233,7 +238,7 @@ func (a *applier) loadRecord(key cache.Key) (source cache.Source, err error) {
 }
 
 func (a *applier) loadStoredRecord(key cache.Key) (source cache.Source, err error) {
-	if source = a.store.cache.Get(key, &a.current); source == cache.Miss {
+	if source = a.engine.cache.Get(key, &a.current); source == cache.Miss {
 		if err = a.openDisk(); err == nil {
 			a.window.prefetchDisk(a.disk.lookups)
 			err = a.disk.getRecord(key.Bytes, &a.current)
@@ -246,7 +251,7 @@ func (a *applier) loadStoredRecord(key cache.Key) (source cache.Source, err erro
 // segment is evicted before the entry ends.
 func (a *applier) openDisk() (err error) {
 	if a.disk.Iterator == nil {
-		a.disk, err = a.store.database.newPointReader()
+		a.disk, err = a.engine.database.newPointReader()
 	}
 	return err
 }

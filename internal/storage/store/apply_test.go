@@ -197,11 +197,12 @@ func TestSlowDiskReadDoesNotCacheAnOverwrittenRecord(t *testing.T) {
 	r.write(newPut("k", "old"))
 	r.writeCheckpoint()
 	r.crash(0)
-	slowReader := &reader{loader: loader{store: r.Store}, outcome: &Outcome{}}
+	slowReader := r.newReader()
+	slowReader.outcome = &Outcome{}
 	_, err := slowReader.readCache(encodeOperations(newGet("k")))
 	require.NoError(t, err)
 	r.write(newPut("k", "new"))
-	for r.cache.EvictionCount() == 0 {
+	for r.engine.cache.EvictionCount() == 0 {
 		r.writeCheckpoint()
 		r.write(newPut("other", ""))
 	}

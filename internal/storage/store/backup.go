@@ -21,10 +21,18 @@ var ErrNotServed = errors.New("the group does not serve every key of the records
 // DescribePin returns the state at a marker, or [ErrNoPin]. It may block on the disk.
 func (s *Store) DescribePin(id PinID) (*pb.PinDescription, error) {
 	description := &pb.PinDescription{}
-	err := s.readPin(id, func(p *pin, _ diskReader) error {
-		description.LogTimeMs = p.state.logTime
-		description.Revision = p.state.revision
-		for _, segment := range p.state.ownership.Segments() {
+	err := s.engine.readPin(id, func(disk diskReader) error {
+		metadata, err := disk.readMetadata()
+		if err != nil {
+			return err
+		}
+		pinned, err := decodeState(metadata)
+		if err != nil {
+			return err
+		}
+		description.LogTimeMs = pinned.logTime
+		description.Revision = pinned.revision
+		for _, segment := range pinned.ownership.Segments() {
 			description.Spans = append(description.Spans, describeSegment(segment)...)
 		}
 		return nil
@@ -74,8 +82,8 @@ func (s *Store) ReadPin(
 	if storageSpan.IsEmpty() {
 		return page, nil
 	}
-	err := s.readPin(id, func(_ *pin, disk diskReader) error {
-		pacer := s.newPacer(func() float64 { return pinReadShare })
+	err := s.engine.readPin(id, func(disk diskReader) error {
+		pacer := s.engine.newPacer(func() float64 { return pinReadShare })
 		var record cache.Record
 		var value []byte
 		disk.SetBounds(storageSpan.Start, storageSpan.End)
@@ -148,7 +156,7 @@ func (a *applier) restoreIdempotency(records []byte) error {
 		key := cache.NewKey(storageKey)
 		_, err := a.loadRecord(key)
 		if err == nil && !a.current.Present && !isExpired(stored, state.logTime) {
-			a.store.cache.Put(key, stored)
+			a.engine.cache.Put(key, stored)
 			state.idempotency.noteRecord(storageKey, stored.ExpiresAt, state.logTime)
 		}
 		return err

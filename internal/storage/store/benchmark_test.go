@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
@@ -42,7 +43,15 @@ type benchmarkReplica struct {
 	applyTimes []time.Duration
 }
 
+func disableInvariants(b *testing.B) {
+	if invariants.Enabled {
+		invariants.Enabled = false
+		b.Cleanup(func() { invariants.Enabled = true })
+	}
+}
+
 func newBenchmarkReplica(b *testing.B, group keyspace.GroupID) *benchmarkReplica {
+	disableInvariants(b)
 	return &benchmarkReplica{testReplica: newTestReplica(b, group, func(config *Config) {
 		config.Platform = platform.New()
 		config.FS = vfs.Default
@@ -127,11 +136,11 @@ func BenchmarkIncrementOneKey(b *testing.B) {
 func BenchmarkColdPut(b *testing.B) {
 	r := newBenchmarkReplica(b, 1)
 	r.load(min(coldKeyCount, b.N), 1)
-	before := r.database.Metrics().Total()
+	before := r.engine.database.Metrics().Total()
 	r.measureWrites(b, wire.Operation{Opcode: wire.OpPut, Value: benchmarkValue}, selectUniformly(coldKeyCount))
-	after := r.database.Metrics().Total()
+	after := r.engine.database.Metrics().Total()
 	b.ReportMetric(float64(after.TableBytesCompacted-before.TableBytesCompacted)/float64(b.N), "compacted-bytes/op")
-	b.ReportMetric(float64(r.database.Metrics().Levels[0].Sublevels), "level0-sublevels")
+	b.ReportMetric(float64(r.engine.database.Metrics().Levels[0].Sublevels), "level0-sublevels")
 }
 
 func BenchmarkColdPutIfAbsent(b *testing.B) {
@@ -257,7 +266,7 @@ func BenchmarkSnapshot(b *testing.B) {
 func BenchmarkWithoutCache(b *testing.B) {
 	for _, keyCount := range []int{1, hotKeyCount, coldKeyCount} {
 		b.Run(fmt.Sprintf("keys=%d", keyCount), func(b *testing.B) {
-			options := newBenchmarkReplica(b, 1).newPebbleOptions(func(error) {})
+			options := newBenchmarkReplica(b, 1).engine.newPebbleOptions(func(error) {})
 			options.MemTableSize = 64 << 20
 			db, err := pebble.Open(b.TempDir(), options)
 			require.NoError(b, err)
@@ -278,6 +287,7 @@ func BenchmarkWithoutCache(b *testing.B) {
 // what one more checkpoint and a get cost. A year is -benchtime 1051200x.
 func BenchmarkAgedReplica(b *testing.B) {
 	const measuredCount = 1000
+	disableInvariants(b)
 	r := newTestReplica(b, 1, func(config *Config) { config.MemoryBudget = DefaultMemoryBudget })
 	r.ageReplica(0, b.N)
 	start := time.Now()
@@ -293,7 +303,7 @@ func BenchmarkAgedReplica(b *testing.B) {
 	count, size := r.measureTables()
 	b.ReportMetric(float64(count), "tables")
 	b.ReportMetric(float64(size>>20), "MiB")
-	b.ReportMetric(float64(r.database.Metrics().Total().TableBytesIngested)/float64(size), "writes/byte")
+	b.ReportMetric(float64(r.engine.database.Metrics().Total().TableBytesIngested)/float64(size), "writes/byte")
 }
 
 // measureAtRate applies b.N operations as fast as the store admits them, and advances log time as if they
@@ -313,10 +323,10 @@ func (r *benchmarkReplica) measureAtRate(b *testing.B, operationsPerSecond int, 
 		r.applyBatch(batchSize, &operation, setOperation)
 	}
 	b.ReportMetric(float64(r.config.Platform.CPUTime()-startCPUTime)/float64(b.N), "cpu-ns/op")
-	total := r.database.Metrics().Total()
+	total := r.engine.database.Metrics().Total()
 	b.ReportMetric(float64(total.TableBytesIngested)/float64(b.N), "ingested-bytes/op")
 	b.ReportMetric(float64(total.TableBytesCompacted)/float64(b.N), "compacted-bytes/op")
-	b.ReportMetric(float64(r.lookupCount.Load())/float64(b.N), "block-reads/op")
+	b.ReportMetric(float64(r.engine.lookupCount.Load())/float64(b.N), "block-reads/op")
 	b.ReportMetric(float64(maxDiskBytes>>20), "max-disk-MiB")
 	b.ReportMetric(float64(maxIndexBytes>>20), "max-index-MiB")
 }

@@ -4,13 +4,12 @@ import (
 	"errors"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
 )
 
 const (
-	// maxIdleLogTimeLag is how far the log time of an idle group may lag. Only log time expires a record.
-	maxIdleLogTimeLag = 10 * time.Second
 	// checkpointInterval bounds the log that a replica replays after a restart, and so the time for that. A
 	// replay can be slower than the first application, because its records are not cached.
 	checkpointInterval = 10 * time.Second
@@ -31,117 +30,114 @@ type checkpoint struct {
 	previousCuts  [][]byte
 	isSegmentFull bool
 	// pinID is not 0 if the checkpoint becomes a pin. isBlockingApply is set while a marker waits for
-	// its end. The store's mutex guards both.
+	// its end. The engine's mutex guards both.
 	pinID           PinID
 	isBlockingApply bool
 }
 
-// DurablePosition implements [replication.StateMachine].
-func (s *Store) DurablePosition() replication.Position { return *s.durablePosition.Load() }
+// getDurablePosition is [Store.DurablePosition].
+func (e *engine) getDurablePosition() replication.Position { return *e.durablePosition.Load() }
 
-// RequestCheckpoint implements [replication.StateMachine]. It may be called from any executor.
-func (s *Store) RequestCheckpoint() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.state.position.Index > s.DurablePosition().Index {
-		s.startCheckpoint()
+// requestCheckpoint is [Store.RequestCheckpoint].
+func (e *engine) requestCheckpoint() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.owner.getPosition().Index > e.getDurablePosition().Index {
+		e.startCheckpoint()
 	}
-}
-
-// NeedsEntry reports whether log time is so old that expired records may await their removal. An idle
-// leader polls it every few seconds and commits an empty entry.
-func (s *Store) NeedsEntry(now int64) bool {
-	return now-s.logTime.Load() >= maxIdleLogTimeLag.Milliseconds()
 }
 
 // maintainCache enforces the cache's budget after a change. The caller holds the mutex.
-func (s *Store) maintainCache() {
-	size := s.cache.ActiveSize()
-	isLogLong := float64(s.logBytes) >= s.logSizeFactor*float64(max(minCheckpointLogBytes, logSizeRatio*size))
-	if size >= s.segmentLimit || isLogLong {
-		s.startCheckpoint()
+func (e *engine) maintainCache() {
+	size := e.cache.ActiveSize()
+	isLogLong := float64(e.logBytes) >= e.logSizeFactor*float64(max(minCheckpointLogBytes, logSizeRatio*size))
+	if size >= e.segmentLimit || isLogLong {
+		e.startCheckpoint()
 	}
-	s.cache.Trim()
-	s.isCacheFull.Store(s.cache.ActiveSize() >= s.segmentLimit)
+	e.cache.Trim()
+	e.isCacheFull.Store(e.cache.ActiveSize() >= e.segmentLimit)
 }
 
 // startCheckpoint freezes the cache, unless a checkpoint is in progress. The caller holds the mutex.
-func (s *Store) startCheckpoint() {
-	if s.checkpoint != nil || s.failure.Load() != nil {
+func (e *engine) startCheckpoint() {
+	if e.checkpoint != nil || e.failure.Load() != nil {
 		return
 	}
-	segment, logBytes := s.cache.Freeze(), s.logBytes
-	s.resetLogBytes()
-	if s.state.position.Index == s.DurablePosition().Index {
+	segment, logBytes := e.cache.Freeze(), e.logBytes
+	e.resetLogBytes()
+	if e.owner.getPosition().Index == e.getDurablePosition().Index {
 		return // Only reads have filled the segment.
 	}
 	started := &checkpoint{
-		position: s.state.position, segment: segment, encodedState: s.state.encode(),
-		rule: removalRule{s.state.logTime, s.state.ownership}, logBytes: logBytes, previousCuts: s.tableCuts,
-		isSegmentFull: segment.Size() >= s.segmentLimit,
+		position: e.owner.getPosition(), segment: segment, encodedState: e.owner.encodeMetadata(),
+		rule: e.owner.getRemovalRule(), logBytes: logBytes, previousCuts: e.tableCuts,
+		isSegmentFull: segment.Size() >= e.segmentLimit,
 	}
-	s.checkpoint = started
-	s.startWriteBack(started)
+	e.checkpoint = started
+	e.startWriteBack(started)
 }
 
-func (s *Store) resetLogBytes() {
-	s.logBytes, s.logSizeFactor = 0, 0.75+float64(s.config.Platform.Random()%1024)/2048
+func (e *engine) resetLogBytes() {
+	e.logBytes, e.logSizeFactor = 0, 0.75+float64(e.config.Platform.Random()%1024)/2048
 }
 
 // endWriteBack repeats the write-back of c after a failure. Until it succeeds, the cache keeps the
 // records and the log keeps their entries.
-func (s *Store) endWriteBack(c *checkpoint, err error) {
-	if errors.Is(err, ErrClosed) || s.failure.Load() != nil {
+func (e *engine) endWriteBack(c *checkpoint, err error) {
+	if errors.Is(err, ErrClosed) || e.failure.Load() != nil {
 		return
 	}
-	if wasFailing := s.isWriteBackFailing.Swap(err != nil); err != nil {
+	if wasFailing := e.isWriteBackFailing.Swap(err != nil); err != nil {
 		if !wasFailing {
-			s.config.Logger.Error("checkpoint failed; writes are refused until it succeeds", "index", c.position.Index, "error", err)
+			e.config.Logger.Error("checkpoint failed; writes are refused until it succeeds", "index", c.position.Index, "error", err)
 		}
-		s.background.After(maintenanceInterval, func() { s.startWriteBack(c) })
+		e.background.After(maintenanceInterval, func() { e.startWriteBack(c) })
 	}
 }
 
 // changeDisk runs change as the only writer of the database.
-func (s *Store) changeDisk(change func() error) error {
-	if err := s.beginUse(); err != nil {
+func (e *engine) changeDisk(change func() error) error {
+	if err := e.beginUse(); err != nil {
 		return err
 	}
-	defer s.endUse()
-	s.lockDisk()
-	defer s.diskMutex.Unlock()
-	return s.checkCorruption(change())
+	defer e.endUse()
+	e.lockDisk()
+	defer e.diskMutex.Unlock()
+	return e.checkCorruption(change())
 }
 
 // lockDisk takes diskMutex. The reclaimer, which holds it for long, ends its step early for a waiter.
-func (s *Store) lockDisk() {
-	s.diskWaiterCount.Add(1)
-	defer s.diskWaiterCount.Add(-1)
-	s.diskMutex.Lock()
+func (e *engine) lockDisk() {
+	e.diskWaiterCount.Add(1)
+	defer e.diskWaiterCount.Add(-1)
+	e.diskMutex.Lock()
 }
 
 // ingestTables adds writer's tables to the database, atomically and durably. The caller holds diskMutex.
-func (s *Store) ingestTables(writer *tableWriter) error {
+func (e *engine) ingestTables(writer *tableWriter) error {
 	paths, err := writer.finish()
 	if err != nil {
 		return err
 	}
-	return s.database.ingest(paths, writer.summary)
+	return e.database.ingest(paths, writer.summary)
 }
 
-func (s *Store) finishCheckpoint(c *checkpoint, cuts [][]byte) {
+func (e *engine) finishCheckpoint(c *checkpoint, cuts [][]byte) {
 	position := c.position // A pointer into c would keep its segment in memory.
-	s.durableRule.Store(new(c.rule))
-	s.reclaimer.request()
-	if s.checkpointCount.Add(1) == 1 {
-		s.removeQuarantine()
+	if durable := e.getDurablePosition(); invariants.Enabled && position.Index <= durable.Index {
+		invariants.Fail("checkpoint at index %d follows one at index %d", position.Index, durable.Index)
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.durablePosition.Store(&position)
-	s.cache.MarkClean(c.segment)
-	s.checkpoint = nil
-	s.tableCuts = cuts
-	s.resizeCache()
-	s.maintainCache()
+	e.durableRule.Store(new(c.rule))
+	e.reclaimer.request()
+	if e.checkpointCount.Add(1) == 1 {
+		e.removeQuarantine()
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.durablePosition.Store(&position)
+	e.cache.MarkClean(c.segment)
+	e.checkpoint = nil
+	e.tableCuts = cuts
+	e.resizeCache()
+	e.maintainCache()
 }

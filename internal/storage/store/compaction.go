@@ -9,9 +9,9 @@ import (
 
 // canStartCompaction is false while the store opens and closes, because Pebble then waits for its compactions,
 // and one of level 0 can take many seconds.
-func (s *Store) canStartCompaction() bool {
-	isRunning := s.isOpen.Load() && !s.isClosed.Load() && s.failure.Load() == nil
-	return isRunning && (!s.reclaimer.replacesCompaction.Load() || s.level0Sublevels.Load() >= maxLevel0Sublevels)
+func (e *engine) canStartCompaction() bool {
+	isRunning := e.isOpen.Load() && !e.isClosed.Load() && e.failure.Load() == nil
+	return isRunning && (!e.reclaimer.replacesCompaction.Load() || e.level0Sublevels.Load() >= maxLevel0Sublevels)
 }
 
 // compactionGate is Pebble's own concurrency limit, with a condition of the store's.

@@ -24,14 +24,14 @@ func TestRestartWaitsForNoCompaction(t *testing.T) {
 		case operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(name, ".sst") && name != operation.Path:
 			if writeCount.Add(1) == 1 {
 				started <- struct{}{}
-				for !r.isClosed.Load() {
+				for !r.engine.isClosed.Load() {
 					time.Sleep(time.Millisecond)
 				}
 			}
 		}
 		return nil
 	}))
-	r.reclaimer.executor.Close()
+	r.engine.reclaimer.executor.Close()
 	const keyCount = 2000
 	r.putInOrder(0, keyCount, newPut("", strings.Repeat("v", 1000)))
 	for len(started) == 0 {

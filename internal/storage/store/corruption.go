@@ -18,29 +18,29 @@ func getQuarantineDirectory(config Config) string {
 }
 
 // checkCorruption reports err if it means corruption, and returns it.
-func (s *Store) checkCorruption(err error) error {
+func (e *engine) checkCorruption(err error) error {
 	if errors.Is(err, ErrCorrupt) {
-		s.reportCorruption(err)
+		e.reportCorruption(err)
 	}
 	return err
 }
 
 // reportCorruption stops the store and leaves a marker for the next Open. If the marker is lost,
 // the damage is found again when it is next read.
-func (s *Store) reportCorruption(err error) {
+func (e *engine) reportCorruption(err error) {
 	if !errors.Is(err, ErrCorrupt) {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
-	if !s.failure.CompareAndSwap(nil, &err) {
+	if !e.failure.CompareAndSwap(nil, &err) {
 		return
 	}
-	marker, markerErr := s.config.FS.Create(getMarkerPath(s.config), vfs.WriteCategoryUnspecified)
+	marker, markerErr := e.config.FS.Create(getMarkerPath(e.config), vfs.WriteCategoryUnspecified)
 	if markerErr == nil {
-		markerErr = errors.Join(marker.Close(), durable.SyncDirectory(s.config.FS, s.config.getDatabaseDirectory()))
+		markerErr = errors.Join(marker.Close(), durable.SyncDirectory(e.config.FS, e.config.getDatabaseDirectory()))
 	}
-	s.config.Logger.Error("store is corrupt and is rebuilt at the next start", "error", errors.Join(err, markerErr))
-	if s.config.OnCorruption != nil && s.isOpen.Load() {
-		s.config.OnCorruption(err)
+	e.config.Logger.Error("store is corrupt and is rebuilt at the next start", "error", errors.Join(err, markerErr))
+	if e.config.OnCorruption != nil && e.isOpen.Load() {
+		e.config.OnCorruption(err)
 	}
 }
 
@@ -66,8 +66,8 @@ func quarantineDatabase(config Config, cause error) error {
 }
 
 // removeQuarantine removes the damaged files of an earlier run, once the database holds the group's state.
-func (s *Store) removeQuarantine() {
-	if err := s.config.FS.RemoveAll(getQuarantineDirectory(s.config)); err != nil {
-		s.config.Logger.Warn("damaged files were not removed", "error", err)
+func (e *engine) removeQuarantine() {
+	if err := e.config.FS.RemoveAll(getQuarantineDirectory(e.config)); err != nil {
+		e.config.Logger.Warn("damaged files were not removed", "error", err)
 	}
 }

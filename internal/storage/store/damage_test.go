@@ -111,7 +111,7 @@ func TestRepeatedReadErrorIsCorruption(t *testing.T) {
 		"get":   func(r *testReplica) { _, _ = r.Read(encodeOperations(newGet("k")), 0, &Outcome{}) },
 		"write": func(r *testReplica) { _ = r.Apply(r.newEntry(r.encodeNew(newIncrement("k", 1)))) },
 		"compaction": func(r *testReplica) {
-			for r.failure.Load() == nil && r.Apply(r.newEntry(r.encodeNew(newPut("k", "precious")))) == nil {
+			for r.engine.failure.Load() == nil && r.Apply(r.newEntry(r.encodeNew(newPut("k", "precious")))) == nil {
 				r.log = append(r.log, r.newEntry(nil))
 				r.RequestCheckpoint()
 				r.runBackground()

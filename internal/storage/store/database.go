@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
@@ -51,6 +53,11 @@ type database struct {
 	// ingestionMutex guards it.
 	excisionCount uint64
 	snapshotCount atomic.Int32
+	// beforeExcision is not nil during replaceSpan, and new readers are its clones. Pebble removes the span's
+	// tables before it makes the new ones visible, so an iterator that began in between would see neither.
+	beforeExcision *pebble.Iterator
+	// readerMutex is shared to open a reader, and held exclusively to change beforeExcision.
+	readerMutex sync.RWMutex
 	// stagingDirectory holds sstables until they are ingested.
 	stagingDirectory string
 	// skipsLastFilters is true if the last level's bloom filters do not fit the block cache. A filter
@@ -59,12 +66,12 @@ type database struct {
 }
 
 // newPebbleOptions returns the options of a database whose damage goes to reportCorruption.
-func (s *Store) newPebbleOptions(reportCorruption func(error)) *pebble.Options {
-	config := s.config
+func (e *engine) newPebbleOptions(reportCorruption func(error)) *pebble.Options {
+	config := e.config
 	coreCount := config.Platform.CoreCount()
 	readFS := verifiedFS{FS: config.FS, reportCorruption: reportCorruption, readsBlocks: true}
 	options := &pebble.Options{
-		FS:                 vfs.OnDiskFull(databaseFS{readFS, s}, func() { time.Sleep(diskFullBackoff) }),
+		FS:                 vfs.OnDiskFull(databaseFS{readFS, e}, func() { time.Sleep(diskFullBackoff) }),
 		Logger:             pebbleLogger{config.Logger},
 		FormatMajorVersion: pebble.FormatFlushableIngestExcises,
 		DisableWAL:         true,
@@ -102,21 +109,21 @@ func (s *Store) newPebbleOptions(reportCorruption func(error)) *pebble.Options {
 	return options
 }
 
-func (s *Store) openDatabase() (*database, error) {
-	config := s.config
+func (e *engine) openDatabase() (*database, error) {
+	config := e.config
 	// Pebble starts a new manifest when it opens, and ends the process if that does not fit.
 	if usage, err := config.FS.GetDiskUsage(config.Directory); err == nil && usage.AvailBytes < manifestReservation {
 		return nil, fmt.Errorf("the disk has %d bytes free, and a start needs %d", usage.AvailBytes, manifestReservation)
 	}
 	d := &database{fs: config.FS, stagingDirectory: config.FS.PathJoin(config.Directory, "staging")}
-	options := s.newPebbleOptions(s.reportCorruption)
+	options := e.newPebbleOptions(e.reportCorruption)
 	d.lookupIndex = lookup.New(lookup.Config{
-		FS:             verifiedFS{FS: config.FS, reportCorruption: s.reportCorruption},
+		FS:             verifiedFS{FS: config.FS, reportCorruption: e.reportCorruption},
 		Directory:      config.getDatabaseDirectory(),
 		Budget:         getMaxIndexSize(config.MemoryBudget),
 		RetainedBudget: getRetainedIndexSize(config.MemoryBudget),
 	})
-	d.compactions.canStart = s.canStartCompaction
+	d.compactions.canStart = e.canStartCompaction
 	options.Experimental.CompactionScheduler = &d.compactions
 	options.EventListener.CompactionEnd = func(pebble.CompactionInfo) { d.lookupIndex.NoteCompaction() }
 	err := removeOptionsFiles(config)
@@ -167,10 +174,25 @@ func (d *database) replaceSpan(span keyspace.Span, paths []string) error {
 	d.ingestionMutex.Lock()
 	defer d.ingestionMutex.Unlock()
 	d.excisionCount++
+	previous, err := d.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	d.setBeforeExcision(previous)
+	defer func() {
+		d.setBeforeExcision(nil)
+		_ = previous.Close() // It has read nothing.
+	}()
 	return d.lookupIndex.Change(d.DB, nil, func() error {
 		_, err := d.IngestAndExcise(context.Background(), paths, nil, nil, pebble.KeyRange{Start: span.Start, End: span.End})
 		return err
 	})
+}
+
+func (d *database) setBeforeExcision(iterator *pebble.Iterator) {
+	d.readerMutex.Lock()
+	defer d.readerMutex.Unlock()
+	d.beforeExcision = iterator
 }
 
 // classifyError wraps [ErrCorrupt] around the errors that mean damaged or missing files.
@@ -196,9 +218,16 @@ type diskReader struct {
 
 // newReader returns a reader of span, whose slices it keeps. Unlike DB.Get, it may use the bloom
 // filters of the last level, where a new key would otherwise cost a block read.
-func (d *database) newReader(span keyspace.Span) (diskReader, error) {
-	iterator, err := d.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End, UseL6Filters: !d.skipsLastFilters.Load()})
-	return diskReader{Iterator: iterator}, classifyError(err)
+func (d *database) newReader(span keyspace.Span) (reader diskReader, err error) {
+	options := pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End, UseL6Filters: !d.skipsLastFilters.Load()}
+	d.readerMutex.RLock()
+	defer d.readerMutex.RUnlock()
+	if d.beforeExcision != nil {
+		reader.Iterator, err = d.beforeExcision.Clone(pebble.CloneOptions{IterOptions: new(options)})
+	} else {
+		reader.Iterator, err = d.NewIter(&options)
+	}
+	return reader, classifyError(err)
 }
 
 // newPointReader returns a reader of all keys whose getRecord is faster.
@@ -214,7 +243,11 @@ func (d *database) newPointReader() (diskReader, error) {
 // the iterator's position is undefined.
 func (r diskReader) getRecord(key []byte, record *cache.Record) error {
 	*record = cache.Record{}
-	switch value, result := r.lookups.Get(key); {
+	value, result := r.lookups.Get(key)
+	if invariants.Enabled && result != lookup.Unknown {
+		r.checkLookup(key, value)
+	}
+	switch {
 	case result == lookup.Found:
 		return decodeRecordValue(value, record)
 	case result == lookup.Absent:
@@ -223,6 +256,19 @@ func (r diskReader) getRecord(key []byte, record *cache.Record) error {
 		return r.readRecord(record)
 	default:
 		return classifyError(r.Error())
+	}
+}
+
+// checkLookup compares the lookup index's value of key, which is nil if it is absent, with Pebble's. The
+// reclaimer may have removed an expired record between their two versions.
+func (r diskReader) checkLookup(key, value []byte) {
+	var expected []byte
+	if r.SeekPrefixGE(key) {
+		expected = r.Value()
+	}
+	canExpire := value == nil && getStoredExpiry(key, expected) != 0 || expected == nil && getStoredExpiry(key, value) != 0
+	if r.Error() == nil && !canExpire && !bytes.Equal(value, expected) {
+		invariants.Fail("key %q has value %.64q in the lookup index, and %.64q in Pebble", key, value, expected)
 	}
 }
 
@@ -246,17 +292,13 @@ func (r *diskReader) close() error {
 	return classifyError(err)
 }
 
-// readState returns the state of the checkpoint that r reads.
-func (r diskReader) readState() (s state, found bool, err error) {
+// readMetadata returns the metadata of the checkpoint that r reads, or nil. It is valid until r is used again.
+func (r diskReader) readMetadata() ([]byte, error) {
 	if !r.SeekPrefixGE(metadataKey) {
-		return s, false, classifyError(r.Error())
+		return nil, classifyError(r.Error())
 	}
 	value, err := r.ValueAndErr()
-	if err != nil {
-		return s, false, classifyError(err)
-	}
-	s, err = decodeState(value)
-	return s, true, err
+	return value, classifyError(err)
 }
 
 type pebbleLogger struct{ logger *slog.Logger }

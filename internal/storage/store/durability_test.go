@@ -37,7 +37,7 @@ func injectBeforeWrites(inject func(operation errorfs.Op) error) func(*Config) {
 
 // readLivePairs returns the contents of the disk without the expired records, which go at any later time.
 func (r *testReplica) readLivePairs() map[string]string {
-	disk, err := r.database.newReader(allStorageKeys)
+	disk, err := r.engine.database.newReader(allStorageKeys)
 	require.NoError(r.t, err)
 	pairs := map[string]string{}
 	for isValid := disk.First(); isValid; isValid = disk.Next() {
@@ -155,7 +155,7 @@ func TestDamagedSnapshotIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "expected index 1")
 	_, err = newTestReplica(t, 2).stageSnapshot(position, data, 100)
 	require.ErrorContains(t, err, "belongs to group 1")
-	staged, err := r.disk.List(r.database.stagingDirectory)
+	staged, err := r.disk.List(r.engine.database.stagingDirectory)
 	require.NoError(t, err)
 	require.Empty(t, staged)
 }
@@ -178,7 +178,7 @@ func TestFullDiskLosesNothingAndBoundsMemory(t *testing.T) {
 			break
 		}
 		r.log = append(r.log, entry)
-		require.LessOrEqual(t, r.cache.Size(), int(getMaxCacheSize(r.config.MemoryBudget)))
+		require.LessOrEqual(t, r.engine.cache.Size(), int(getMaxCacheSize(r.config.MemoryBudget)))
 	}
 	r.runBackground()
 	require.True(t, r.IsDiskFull())
@@ -281,9 +281,9 @@ func TestOpenRefusesOtherGroupsAndVersions(t *testing.T) {
 	config.FS, config.Group = cloneCrashed(r.disk, 0), 2
 	_, err := Open(config)
 	require.ErrorContains(t, err, "belongs to group 1")
-	writer := r.newTableWriter(nil, maxTableSize)
+	writer := r.engine.newTableWriter(nil, maxTableSize)
 	writer.set(metadataKey, []byte{formatVersion + 1})
-	require.NoError(t, r.ingestTables(writer))
+	require.NoError(t, r.engine.ingestTables(writer))
 	config.FS, config.Group = cloneCrashed(r.disk, 0), 1
 	_, err = Open(config)
 	require.ErrorContains(t, err, "format version 3")
@@ -322,5 +322,5 @@ func TestReadsBesideApplyAndWriteBack(t *testing.T) {
 	for _, record := range records {
 		require.Equal(t, strconv.Itoa(roundCount), string(record.Value))
 	}
-	require.NotZero(t, r.cache.EvictionCount())
+	require.NotZero(t, r.engine.cache.EvictionCount())
 }

@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"fmt"
-	"iter"
 	"slices"
 	"sync"
 
@@ -68,11 +67,6 @@ func (a *applier) checkOwnership(operations []byte) (canApply bool, err error) {
 	return canApply, err
 }
 
-func (s *Store) isCached(key cache.Key) bool {
-	var record cache.Record
-	return s.cache.Get(key, &record) != cache.Miss && record.Present
-}
-
 // fetchedKey is a storage key that some operations depend on.
 type fetchedKey struct {
 	key []byte
@@ -110,20 +104,20 @@ func sortFetchedKeys(keys []fetchedKey) []fetchedKey {
 func (s *Store) ListMissingKeys(operations ...[]byte) (encodedKeys []byte) {
 	list := keyListPool.Get().(*keyList)
 	defer keyListPool.Put(list)
-	s.mutex.RLock()
+	s.engine.mutex.RLock()
 	hasRequestKeys := s.state.logTime < s.state.idempotency.requestKeyExpiry
-	s.mutex.RUnlock()
+	s.engine.mutex.RUnlock()
 	list.collect(operations, hasRequestKeys)
 	list.hashKeys()
 	missing, index := list.required[:0], 0
-	s.mutex.RLock()
-	for key := range s.prefetchKeys(list.keys) {
-		if !s.isCached(key) {
+	s.engine.mutex.RLock()
+	for key := range s.engine.prefetchKeys(list.keys) {
+		if !s.engine.isCached(key) {
 			missing = append(missing, list.required[index])
 		}
 		index++
 	}
-	s.mutex.RUnlock()
+	s.engine.mutex.RUnlock()
 	encodedKeys = make([]byte, 0, len(list.keyBytes)+2*len(missing)+len(list.newRequestKeys))
 	for _, fetched := range sortFetchedKeys(missing) {
 		encodedKeys = fetched.append(encodedKeys)
@@ -192,42 +186,28 @@ func (l *keyList) decode(encodedKeys []byte, span keyspace.Span) error {
 	return nil
 }
 
-// prefetchKeys yields keys, each after the prefetch of its [window]. The caller holds the mutex.
-func (s *Store) prefetchKeys(keys []cache.Key) iter.Seq[cache.Key] {
-	return func(yield func(cache.Key) bool) {
-		for index, key := range keys {
-			if index%windowSize == 0 {
-				s.cache.Prefetch(keys[index:min(index+windowSize, len(keys))])
-			}
-			if !yield(key) {
-				return
-			}
-		}
-	}
-}
-
 // Fetch returns the data of a sparse import with the records of encodedKeys, or nil if it would have none.
 // isTruncated is set if it stopped at maxBytes. The keys must be in span, which the replica must have
 // released at generation. Fetch is safe for concurrent use and may block on the disk.
 func (s *Store) Fetch(
 	generation keyspace.Generation, span keyspace.Span, encodedKeys []byte, maxBytes int,
 ) (data []byte, isTruncated bool, err error) {
-	if err := s.beginUse(); err != nil {
+	if err := s.engine.beginUse(); err != nil {
 		return nil, false, err
 	}
-	defer s.endUse()
+	defer s.engine.endUse()
 	list := keyListPool.Get().(*keyList)
 	defer keyListPool.Put(list)
 	if err := list.decode(encodedKeys, span); err != nil {
 		return nil, false, err
 	}
-	view := s.getView()
-	defer s.releaseView(view)
-	s.mutex.RLock()
+	view := s.engine.getView()
+	defer s.engine.releaseView(view)
+	s.engine.mutex.RLock()
 	if err = s.checkReleased(generation, span); err == nil {
 		err = view.captureKeys(s, list.keys, maxBytes)
 	}
-	s.mutex.RUnlock()
+	s.engine.mutex.RUnlock()
 	if err != nil {
 		return nil, false, err
 	}
@@ -237,7 +217,7 @@ func (s *Store) Fetch(
 		found := &view.changes.records[count]
 		if !found.Present {
 			if err := view.readFetch(found.key, &found.Record); err != nil {
-				return nil, false, s.checkCorruption(err)
+				return nil, false, s.engine.checkCorruption(err)
 			}
 		}
 		if !found.Present {
@@ -257,7 +237,7 @@ func (s *Store) Fetch(
 func (v *view) captureKeys(s *Store, keys []cache.Key, maxBytes int) (err error) {
 	var record cache.Record
 	hasMisses, valueBytes := false, 0
-	for key := range s.prefetchKeys(keys) {
+	for key := range s.engine.prefetchKeys(keys) {
 		if !v.getCachedFetch(s, key, &record) {
 			record, hasMisses = cache.Record{}, true
 		} else if !record.Present {
@@ -270,7 +250,7 @@ func (v *view) captureKeys(s *Store, keys []cache.Key, maxBytes int) (err error)
 		}
 	}
 	if hasMisses {
-		v.disk, err = s.database.newPointReader()
+		v.disk, err = s.engine.database.newPointReader()
 	}
 	return err
 }

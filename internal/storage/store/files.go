@@ -18,7 +18,7 @@ const (
 // databaseFS is the file system that Pebble writes through.
 type databaseFS struct {
 	vfs.FS
-	store *Store
+	engine *engine
 }
 
 func (f databaseFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -27,7 +27,7 @@ func (f databaseFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	case err != nil:
 		return nil, err
 	case strings.HasSuffix(name, ".sst"):
-		return newTableFile(file, f.store.newPacer(f.store.getCompactionShare)), nil
+		return newTableFile(file, f.engine.newPacer(f.engine.getCompactionShare)), nil
 	case strings.HasPrefix(f.PathBase(name), "MANIFEST-"):
 		// Pebble ends the process if it cannot append to its manifest.
 		_ = file.Preallocate(0, manifestReservation) // Without the reservation, the file still works.
@@ -38,8 +38,8 @@ func (f databaseFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 // Remove paces the deletion of tables. A file system that discards freed blocks keeps the disk busy
 // for milliseconds per table, and a compaction ends with dozens.
 func (f databaseFS) Remove(name string) error {
-	if strings.HasSuffix(name, ".sst") && f.store.isOpen.Load() {
-		defer f.store.newPacer(func() float64 { return minShare }).pause()
+	if strings.HasSuffix(name, ".sst") && f.engine.isOpen.Load() {
+		defer f.engine.newPacer(func() float64 { return minShare }).pause()
 	}
 	return f.FS.Remove(name)
 }

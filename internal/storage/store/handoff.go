@@ -52,9 +52,9 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 			}
 		}
 	case ownership.ActionDelete:
-		a.store.scans.DeleteSpan(effect.Span)
-		a.store.cache.DeleteSpan(getDataSpan(effect.Span))
-		a.store.cache.DeleteSpan(getIdempotencySpan(effect.Span))
+		a.engine.scans.DeleteSpan(effect.Span)
+		a.engine.cache.DeleteSpan(getDataSpan(effect.Span))
+		a.engine.cache.DeleteSpan(getIdempotencySpan(effect.Span))
 	}
 	if a.rejection == nil {
 		s.ownership = next
@@ -146,9 +146,9 @@ type importWindow struct {
 func (w *importWindow) flush() error {
 	keys := w.keys[:w.count]
 	w.count = 0
-	w.store.cache.Prefetch(keys)
+	w.engine.cache.Prefetch(keys)
 	for index, key := range keys {
-		if w.store.cache.Get(key, &w.current) == cache.Miss {
+		if w.engine.cache.Get(key, &w.current) == cache.Miss {
 			// The disk rarely has keys in the interval, so one seek serves most imports.
 			if !w.isPositioned || w.disk.Valid() && bytes.Compare(w.disk.Key(), key.Bytes) < 0 {
 				w.disk.SeekGE(key.Bytes)
@@ -160,7 +160,7 @@ func (w *importWindow) flush() error {
 			w.current.Present = w.disk.Valid() && bytes.Equal(w.disk.Key(), key.Bytes)
 		}
 		if !w.current.Present {
-			w.store.cache.Put(key, &w.records[index])
+			w.engine.cache.Put(key, &w.records[index])
 		}
 	}
 	return nil
@@ -179,10 +179,10 @@ type Chunk struct {
 // generation. cursor is that of the previous chunk, if it had one. Export is safe for concurrent
 // use and may block on the disk.
 func (s *Store) Export(generation keyspace.Generation, interval keyspace.Span, cursor []byte, maxBytes int) (Chunk, error) {
-	if err := s.beginUse(); err != nil {
+	if err := s.engine.beginUse(); err != nil {
 		return Chunk{}, err
 	}
-	defer s.endUse()
+	defer s.engine.endUse()
 	covered := interval
 	data, resumeKey, err := s.exportRecords(generation, covered, getDataSpan(covered), maxBytes)
 	if err != nil {
@@ -210,8 +210,8 @@ func (s *Store) Export(generation keyspace.Generation, interval keyspace.Span, c
 func (s *Store) ExportResults(
 	generation keyspace.Generation, span keyspace.Span, cursor []byte, maxBytes int,
 ) (Chunk, error) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	s.engine.mutex.RLock()
+	defer s.engine.mutex.RUnlock()
 	if err := s.checkReleased(generation, span); err != nil {
 		return Chunk{}, err
 	}
@@ -223,15 +223,15 @@ func (s *Store) ExportResults(
 // exportRecords encodes the first records of storageSpan, which belongs to interval. It includes
 // expired records, because this replica's log time may be ahead of the target's.
 func (s *Store) exportRecords(generation keyspace.Generation, interval, storageSpan keyspace.Span, maxBytes int) (data, resumeKey []byte, err error) {
-	view := s.getView()
-	defer s.releaseView(view)
+	view := s.engine.getView()
+	defer s.engine.releaseView(view)
 	// An estimated end lies within the span but need not be a stored key. Only a data key is valid as such.
 	view.usesEstimate = storageSpan.Start[0] == namespaceData
-	s.mutex.RLock()
+	s.engine.mutex.RLock()
 	if err = s.checkReleased(generation, interval); err == nil {
-		err = view.capture(s, storageSpan, maxBytes, maxBytes)
+		err = view.capture(storageSpan, maxBytes, maxBytes, s.state.logTime)
 	}
-	s.mutex.RUnlock()
+	s.engine.mutex.RUnlock()
 	if err != nil {
 		return nil, nil, err
 	}
@@ -240,12 +240,12 @@ func (s *Store) exportRecords(generation keyspace.Generation, interval, storageS
 		view.buffer = appendExportedRecord(view.buffer, key, record)
 		return true
 	})
-	return bytes.Clone(view.buffer), bytes.Clone(resumeKey), s.checkCorruption(err) // Both may alias the view.
+	return bytes.Clone(view.buffer), bytes.Clone(resumeKey), s.engine.checkCorruption(err) // Both may alias the view.
 }
 
 // checkReleased returns nil if the replica may export interval. The caller holds the mutex.
 func (s *Store) checkReleased(generation keyspace.Generation, interval keyspace.Span) error {
-	if err := s.failure.Load(); err != nil {
+	if err := s.engine.failure.Load(); err != nil {
 		return *err
 	}
 	segment := s.state.ownership.Find(interval.Start)

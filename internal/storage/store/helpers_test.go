@@ -251,7 +251,7 @@ func (r *testReplica) scanAll() (all []wire.Record) {
 
 // countStoredKeys returns the number of keys of a namespace on the disk.
 func (r *testReplica) countStoredKeys(namespace byte) (count int) {
-	disk, err := r.database.newReader(keyspace.PrefixSpan([]byte{namespace}))
+	disk, err := r.engine.database.newReader(keyspace.PrefixSpan([]byte{namespace}))
 	require.NoError(r.t, err)
 	for isValid := disk.First(); isValid; isValid = disk.Next() {
 		count++

@@ -117,7 +117,7 @@ func (a *applier) loadIdempotencyRecord() error {
 	s := &a.store.state
 	a.current = cache.Record{}
 	if a.operation.bucketKey.Bytes == nil {
-		a.window.prepareBucketKeys(a.store.cache)
+		a.window.prepareBucketKeys(a.engine.cache)
 	}
 	if a.version == 1 || s.logTime < s.idempotency.requestKeyExpiry {
 		a.idempotencyKey = appendIdempotencyKey(a.idempotencyKey[:0], a.operation.Key, a.operation.IdempotencyKey)
@@ -127,7 +127,7 @@ func (a *applier) loadIdempotencyRecord() error {
 	}
 	key := a.operation.bucketKey
 	expiries := s.idempotency.expiries
-	if !a.store.cache.MayHaveChanged(key) {
+	if !a.engine.cache.MayHaveChanged(key) {
 		if err := a.openDisk(); err != nil {
 			return err
 		}
@@ -169,7 +169,7 @@ func (a *applier) storeIdempotencyRecord(result []byte) {
 	if a.version == 1 {
 		expiresAt := s.logTime + version1Retention.Milliseconds()
 		s.idempotency.requestKeyExpiry = max(s.idempotency.requestKeyExpiry, expiresAt)
-		a.store.cache.Put(cache.NewKey(a.idempotencyKey), &cache.Record{Present: true, ExpiresAt: expiresAt, Value: result})
+		a.engine.cache.Put(cache.NewKey(a.idempotencyKey), &cache.Record{Present: true, ExpiresAt: expiresAt, Value: result})
 		return
 	}
 	expiresAt := getBucketExpiry(s.logTime, s.settings.IdempotencyRetention)
@@ -178,26 +178,26 @@ func (a *applier) storeIdempotencyRecord(result []byte) {
 	a.recordValue = binary.LittleEndian.AppendUint64(a.recordValue, hashArguments(&a.operation.Operation))
 	a.recordValue = append(a.recordValue, result...)
 	bucketKey(a.operation.bucketKey.Bytes).selectBucket(expiresAt)
-	a.store.cache.Put(a.operation.bucketKey, &cache.Record{Present: true, ExpiresAt: expiresAt, Value: a.recordValue})
+	a.engine.cache.Put(a.operation.bucketKey, &cache.Record{Present: true, ExpiresAt: expiresAt, Value: a.recordValue})
 }
 
 // getCachedFetch overwrites record with the answer to a fetch of key, if the cache has it. The caller
 // holds the store's mutex. Otherwise [view.readFetch] has the answer.
 func (v *view) getCachedFetch(s *Store, key cache.Key, record *cache.Record) (found bool) {
 	if !isRequestKey(key.Bytes) {
-		return s.cache.Get(key, record) != cache.Miss
+		return s.engine.cache.Get(key, record) != cache.Miss
 	}
 	v.buckets = append(v.buckets[:0], s.state.idempotency.expiries...)
 	v.bucketKey.resetToRequest(key.Bytes)
-	if inBucket := cache.NewKey(v.bucketKey); s.cache.MayHaveChanged(inBucket) {
+	if inBucket := cache.NewKey(v.bucketKey); s.engine.cache.MayHaveChanged(inBucket) {
 		for _, expiresAt := range slices.Backward(v.buckets) {
 			v.bucketKey.selectBucket(expiresAt)
-			if s.cache.Get(inBucket, record) != cache.Miss && record.Present {
+			if s.engine.cache.Get(inBucket, record) != cache.Miss && record.Present {
 				return true
 			}
 		}
 	}
-	return s.cache.Get(key, record) != cache.Miss && record.Present && !isExpired(record, s.state.logTime)
+	return s.engine.cache.Get(key, record) != cache.Miss && record.Present && !isExpired(record, s.state.logTime)
 }
 
 // readFetch overwrites record with the disk's answer to a fetch of key. An idempotency record never

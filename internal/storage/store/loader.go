@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"iter"
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
@@ -11,9 +12,6 @@ import (
 const (
 	// maxLoadBytes bounds the records that one round reads from the disk, apart from the last.
 	maxLoadBytes = 1 << 20
-	// minPreloadMissCount is the blocks read for one entry from which the next entry is preloaded.
-	minPreloadMissCount  = 8
-	maxOperationsPerMiss = 16
 )
 
 type miss struct {
@@ -21,12 +19,12 @@ type miss struct {
 	encoded []byte // The operation that needs key.
 }
 
-// loader reads the records that the cache lacks without holding the store's mutex, and then caches
+// loader reads the records that the cache lacks without holding the engine's mutex, and then caches
 // them. It reads in key order, because Pebble reopens a table whenever a seek leaves it.
 //
 // A round is begin, lookUp and openDisk under one shared lock of the mutex, and then loadMisses.
 type loader struct {
-	store  *Store
+	engine *engine
 	record cache.Record
 
 	cache         *cache.Cache
@@ -42,7 +40,7 @@ type loader struct {
 }
 
 func (l *loader) begin() {
-	l.cache, l.evictionCount = l.store.cache, l.store.cache.EvictionCount()
+	l.cache, l.evictionCount = l.engine.cache, l.engine.cache.EvictionCount()
 	l.misses, l.missKeys = l.misses[:0], l.missKeys[:0]
 	l.fills.reset()
 }
@@ -64,7 +62,7 @@ func (l *loader) lookUp(operation *decodedOperation) bool {
 // openDisk fixes the version of the database that has the state of the misses.
 func (l *loader) openDisk() (err error) {
 	if len(l.misses) > 0 {
-		l.disk, err = l.store.database.newPointReader()
+		l.disk, err = l.engine.database.newPointReader()
 	}
 	return err
 }
@@ -84,7 +82,7 @@ func (l *loader) loadMisses(visit func(encoded []byte, record *cache.Record)) (u
 		}
 	}
 	l.searchCount = l.disk.lookups.SearchCount()
-	l.store.lookupCount.Add(uint64(l.searchCount))
+	l.engine.lookupCount.Add(uint64(l.searchCount))
 	if err = errors.Join(err, l.disk.close()); err == nil && len(l.fills.records) > 0 {
 		l.fillCache()
 	}
@@ -94,70 +92,50 @@ func (l *loader) loadMisses(visit func(encoded []byte, record *cache.Record)) (u
 // fillCache puts l.fills into the active segment. Without an eviction since begin, a key that
 // misses also missed then, and has not been written in between.
 func (l *loader) fillCache() {
-	s := l.store
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.cache != l.cache || s.cache.EvictionCount() != l.evictionCount {
+	e := l.engine
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.cache != l.cache || e.cache.EvictionCount() != l.evictionCount {
 		return
 	}
-	for index := 0; index < len(l.fills.records) && s.canFillCache(); index++ {
+	for index := 0; index < len(l.fills.records) && e.canFillCache(); index++ {
 		fill := &l.fills.records[index]
 		key := cache.NewKey(fill.key)
-		switch s.cache.Get(key, &l.record) {
+		switch e.cache.Get(key, &l.record) {
 		case cache.Miss:
-			s.cache.Fill(key, &fill.Record)
+			e.cache.Fill(key, &fill.Record)
 		case cache.OlderSegment:
-			s.cache.Fill(key, &l.record)
+			e.cache.Fill(key, &l.record)
 		}
 	}
-	s.maintainCache()
+	e.maintainCache()
 }
 
 // canFillCache reports whether there is room for a clean record. During a checkpoint the active
 // segment cannot be replaced, and a full one makes the node shed writes.
-func (s *Store) canFillCache() bool {
-	if s.checkpoint != nil {
-		return s.cache.ActiveSize() < s.segmentLimit/2
+func (e *engine) canFillCache() bool {
+	if e.checkpoint != nil {
+		return e.cache.ActiveSize() < e.segmentLimit/2
 	}
-	return s.cache.ActiveSize() < s.segmentLimit
+	return e.cache.ActiveSize() < e.segmentLimit
 }
 
-// preloadRecords caches the records that entry will read, if the previous entry read the disk.
-// It only saves time, so it leaves every error for the application of the entry to find.
-func (a *applier) preloadRecords(entry []byte) {
-	// Filters answer for new keys, apart from false positives in proportion to the entry's size.
-	isCold := a.missCount >= minPreloadMissCount && a.missCount*maxOperationsPerMiss >= a.operationCount
-	a.missCount = 0
-	a.operationCount = 0
-	if !isCold {
-		return
-	}
-	if version, kind, body, err := decodeEntryHeader(entry); err == nil && kind == kindOperations {
-		a.findMisses(body, version)
-		_, _ = a.loader.loadMisses(func([]byte, *cache.Record) {})
-		a.missCount = a.loader.searchCount
-	}
+// isCached reports whether the cache has a record of key, even an expired one. The caller holds the mutex.
+func (e *engine) isCached(key cache.Key) bool {
+	var record cache.Record
+	return e.cache.Get(key, &record) != cache.Miss && record.Present
 }
 
-func (a *applier) findMisses(body []byte, version byte) {
-	a.store.mutex.RLock()
-	defer a.store.mutex.RUnlock()
-	a.loader.begin()
-	for len(body) > 0 {
-		var batch batch
-		batch, body, _ = decodeBatch(body, version)
-		for rest := batch.operations; len(rest) > 0; {
-			operations, err := a.window.decode(rest, a.store.cache)
-			if err != nil {
-				return
+// prefetchKeys yields keys, each after the prefetch of its [window]. The caller holds the mutex.
+func (e *engine) prefetchKeys(keys []cache.Key) iter.Seq[cache.Key] {
+	return func(yield func(cache.Key) bool) {
+		for index, key := range keys {
+			if index%windowSize == 0 {
+				e.cache.Prefetch(keys[index:min(index+windowSize, len(keys))])
 			}
-			for index := range operations {
-				operation := &operations[index]
-				if rest = rest[len(operation.encoded):]; !operation.IsBlindPut() {
-					a.loader.lookUp(operation)
-				}
+			if !yield(key) {
+				return
 			}
 		}
 	}
-	_ = a.loader.openDisk()
 }

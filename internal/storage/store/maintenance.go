@@ -19,54 +19,54 @@ const (
 	maxLevel0Bytes     = 512 << 20
 )
 
-func (s *Store) startMaintenance() {
-	s.background = s.config.Platform.NewExecutor("store-background")
-	s.writeBackPool = s.config.Platform.NewPool("store-background", s.config.Platform.CoreCount())
-	s.sorter = s.config.Platform.NewExecutor("store-background")
-	s.pins.remover = s.config.Platform.NewExecutor("store-background")
-	s.reclaimer.executor = s.config.Platform.NewExecutor("store-background")
-	s.reclaimer.request()
-	s.checkDiskSpace()
-	platform.Repeat(s.background, checkpointInterval, s.RequestCheckpoint)
-	platform.Repeat(s.background, maintenanceInterval, func() {
-		s.checkDiskSpace()
-		s.pins.expire()
-		s.maintainTables()
-		if s.reclaimer.scanWaste.hasNewKeys.Load() {
-			s.reclaimer.request()
+func (e *engine) startMaintenance() {
+	e.background = e.config.Platform.NewExecutor("store-background")
+	e.writeBackPool = e.config.Platform.NewPool("store-background", e.config.Platform.CoreCount())
+	e.sorter = e.config.Platform.NewExecutor("store-background")
+	e.pins.remover = e.config.Platform.NewExecutor("store-background")
+	e.reclaimer.executor = e.config.Platform.NewExecutor("store-background")
+	e.reclaimer.request()
+	e.checkDiskSpace()
+	platform.Repeat(e.background, checkpointInterval, e.requestCheckpoint)
+	platform.Repeat(e.background, maintenanceInterval, func() {
+		e.checkDiskSpace()
+		e.pins.expire()
+		e.maintainTables()
+		if e.reclaimer.scanWaste.hasNewKeys.Load() {
+			e.reclaimer.request()
 		}
 	})
 }
 
-func (s *Store) checkDiskSpace() {
+func (e *engine) checkDiskSpace() {
 	// A file system that reports no usage is found full only by a failed checkpoint.
-	if usage, err := s.config.FS.GetDiskUsage(s.config.Directory); err == nil {
-		reservedBytes := minFreeDiskBytes + uint64(getMaxCacheSize(s.config.MemoryBudget))
-		s.isDiskLow.Store(usage.AvailBytes < min(reservedBytes, usage.TotalBytes/10))
+	if usage, err := e.config.FS.GetDiskUsage(e.config.Directory); err == nil {
+		reservedBytes := minFreeDiskBytes + uint64(getMaxCacheSize(e.config.MemoryBudget))
+		e.isDiskLow.Store(usage.AvailBytes < min(reservedBytes, usage.TotalBytes/10))
 	}
 }
 
-func (s *Store) maintainTables() {
-	if s.beginUse() != nil {
+func (e *engine) maintainTables() {
+	if e.beginUse() != nil {
 		return
 	}
-	defer s.endUse()
-	s.database.compactions.startWaitingCompactions()
-	s.database.lookupIndex.Maintain(s.database.DB)
-	s.mutex.Lock()
-	s.scans.Maintain(s.getScanCacheBudget())
-	s.resizeCache()
-	s.mutex.Unlock()
-	metrics := s.database.Metrics()
+	defer e.endUse()
+	e.database.compactions.startWaitingCompactions()
+	e.database.lookupIndex.Maintain(e.database.DB)
+	e.mutex.Lock()
+	e.scans.Maintain(e.getScanCacheBudget())
+	e.resizeCache()
+	e.mutex.Unlock()
+	metrics := e.database.Metrics()
 	lastLevelSize := metrics.Levels[len(metrics.Levels)-1].TablesSize
-	s.database.skipsLastFilters.Store(lastLevelSize > maxFilteredSizeRatio*GetBlockCacheSize(s.config.MemoryBudget))
+	e.database.skipsLastFilters.Store(lastLevelSize > maxFilteredSizeRatio*GetBlockCacheSize(e.config.MemoryBudget))
 	level := metrics.Levels[0]
-	s.level0Sublevels.Store(level.Sublevels)
-	s.isCompactionBehind.Store(level.Sublevels > maxLevel0Sublevels && level.TablesSize > maxLevel0Bytes)
+	e.level0Sublevels.Store(level.Sublevels)
+	e.isCompactionBehind.Store(level.Sublevels > maxLevel0Sublevels && level.TablesSize > maxLevel0Bytes)
 }
 
 // getCompactionShare returns the part of the time that a compaction needs.
-func (s *Store) getCompactionShare() float64 {
-	urgency := float64(s.level0Sublevels.Load()-compactionSublevels) / (urgentSublevels - compactionSublevels)
-	return max(2*minShare, urgency) * float64(s.config.Platform.CoreCount())
+func (e *engine) getCompactionShare() float64 {
+	urgency := float64(e.level0Sublevels.Load()-compactionSublevels) / (urgentSublevels - compactionSublevels)
+	return max(2*minShare, urgency) * float64(e.config.Platform.CoreCount())
 }

@@ -51,23 +51,12 @@ func (s *Store) getRequestedPin(entry replication.Entry) (PinID, error) {
 		return 0, err
 	}
 	isProposer := entry.Tag != nil
-	if isProposer && !marker.PinsOnProposer || s.IsDiskFull() || s.pins.isReleased(marker.PinID) {
+	if isProposer && !marker.PinsOnProposer || s.IsDiskFull() || s.engine.pins.isReleased(marker.PinID) {
 		return 0, nil
 	}
-	if s.checkpoint != nil {
-		s.checkpoint.isBlockingApply = true
+	if s.engine.checkpoint != nil {
+		s.engine.checkpoint.isBlockingApply = true
 		return 0, replication.ErrBusy
 	}
 	return marker.PinID, nil
-}
-
-// startPin starts the checkpoint that becomes the pin id, unless id is 0. The caller holds the mutex.
-func (s *Store) startPin(id PinID) {
-	if id == 0 {
-		return
-	}
-	s.startCheckpoint()
-	if s.checkpoint != nil {
-		s.checkpoint.pinID = id
-	}
 }

@@ -26,26 +26,26 @@ func getMaxIndexSize(memoryBudget int64) int64 {
 const maxScanCacheSize = 128 << 20
 
 // getIndexSize returns the memory of the lookup index.
-func (s *Store) getIndexSize() int64 {
-	return min(s.database.lookupIndex.GetStats().MemoryBytes, getMaxIndexSize(s.config.MemoryBudget))
+func (e *engine) getIndexSize() int64 {
+	return min(e.database.lookupIndex.GetStats().MemoryBytes, getMaxIndexSize(e.config.MemoryBudget))
 }
 
 // getScanCacheBudget returns the part of the index's largest size that the scan cache may use.
-func (s *Store) getScanCacheBudget() int {
-	budget := s.config.MemoryBudget
-	return int(min(budget/4, maxScanCacheSize, getMaxIndexSize(budget)-s.getIndexSize()))
+func (e *engine) getScanCacheBudget() int {
+	budget := e.config.MemoryBudget
+	return int(min(budget/4, maxScanCacheSize, getMaxIndexSize(budget)-e.getIndexSize()))
 }
 
 // resizeCache gives the write-back cache the memory that the others leave. It holds two segments
 // that exceed segmentLimit by a quarter. The caller holds the mutex.
-func (s *Store) resizeCache() {
-	if s.checkpoint != nil {
+func (e *engine) resizeCache() {
+	if e.checkpoint != nil {
 		return // The active segment cannot be replaced, so a lower limit would shed writes.
 	}
-	budget := s.config.MemoryBudget
-	remaining := budget - GetBlockCacheSize(budget) - s.getIndexSize() - int64(s.scans.Size())
+	budget := e.config.MemoryBudget
+	remaining := budget - GetBlockCacheSize(budget) - e.getIndexSize() - int64(e.scans.Size())
 	cacheSize := int(min(max(remaining, budget/4), getMaxCacheSize(budget)))
-	s.segmentLimit = cacheSize * 2 / 5
-	s.cache.SetBudget(cacheSize)
-	s.cache.Trim()
+	e.segmentLimit = cacheSize * 2 / 5
+	e.cache.SetBudget(cacheSize)
+	e.cache.Trim()
 }

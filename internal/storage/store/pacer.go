@@ -28,9 +28,9 @@ type pacer struct {
 	isCancelled func() bool
 }
 
-func (s *Store) newPacer(getShare func() float64) *pacer {
-	host := s.config.Platform
-	return &pacer{platform: host, workStart: host.Monotonic(), getShare: getShare, isCancelled: s.isClosed.Load}
+func (e *engine) newPacer(getShare func() float64) *pacer {
+	host := e.config.Platform
+	return &pacer{platform: host, workStart: host.Monotonic(), getShare: getShare, isCancelled: e.isClosed.Load}
 }
 
 // pause sleeps in proportion to the work since the previous pause.

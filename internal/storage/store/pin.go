@@ -46,13 +46,12 @@ type pin struct {
 	// mutex is held to use the fields below.
 	mutex    sync.Mutex
 	database *pebble.DB // Opened at the first use.
-	state    state
 	isClosed bool
 }
 
 // pinSet is the pins of a store. Its mutex is never held while another is taken.
 type pinSet struct {
-	store *Store
+	engine *engine
 	// remover is separate from the store's other executors, because removal is paced.
 	remover platform.Executor
 
@@ -64,22 +63,22 @@ type pinSet struct {
 }
 
 func (p *pinSet) getRoot() string {
-	return p.store.config.FS.PathJoin(p.store.config.Directory, "pins")
+	return p.engine.config.FS.PathJoin(p.engine.config.Directory, "pins")
 }
 
 // load finds the pins of earlier runs, and removes the directories that they left unfinished.
-func (p *pinSet) load(s *Store) error {
-	p.store = s
+func (p *pinSet) load(e *engine) error {
+	p.engine = e
 	p.byID = map[PinID]*pin{}
-	fs := s.config.FS
-	if err := errors.Join(fs.MkdirAll(p.getRoot(), 0o700), durable.SyncDirectory(fs, s.config.Directory)); err != nil {
+	fs := e.config.FS
+	if err := errors.Join(fs.MkdirAll(p.getRoot(), 0o700), durable.SyncDirectory(fs, e.config.Directory)); err != nil {
 		return err
 	}
 	names, err := fs.List(p.getRoot())
 	for _, name := range names {
 		directory := fs.PathJoin(p.getRoot(), name)
 		if id, parseErr := strconv.ParseUint(name, 16, 64); parseErr == nil {
-			p.byID[PinID(id)] = &pin{directory: directory, lastUse: s.config.Platform.Monotonic()}
+			p.byID[PinID(id)] = &pin{directory: directory, lastUse: e.config.Platform.Monotonic()}
 		} else {
 			err = errors.Join(err, fs.RemoveAll(directory))
 		}
@@ -93,12 +92,12 @@ func (p *pinSet) create(id PinID) {
 	if id == 0 || p.isReleased(id) {
 		return
 	}
-	config := p.store.config
+	config := p.engine.config
 	directory := config.FS.PathJoin(p.getRoot(), id.String())
 	if _, err := config.FS.Stat(directory); err == nil {
 		return // A replica that is rebuilt from its log applies the marker again.
 	}
-	err := p.store.database.Checkpoint(directory + temporaryPinSuffix)
+	err := p.engine.database.Checkpoint(directory + temporaryPinSuffix)
 	if err == nil {
 		err = config.FS.Rename(directory+temporaryPinSuffix, directory)
 	}
@@ -128,9 +127,9 @@ func (p *pinSet) isReleased(id PinID) bool {
 	return slices.Contains(p.released, id)
 }
 
-// ReleasePin removes the pin id, or keeps the replica from making it. It never blocks on the disk.
-func (s *Store) ReleasePin(id PinID) {
-	p := &s.pins
+// releasePin is [Store.ReleasePin].
+func (e *engine) releasePin(id PinID) {
+	p := &e.pins
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if !slices.Contains(p.released, id) {
@@ -142,7 +141,7 @@ func (s *Store) ReleasePin(id PinID) {
 // expire discards the pins whose lease has ended, or all if the disk is low: a backup must fail
 // before the group's writes do.
 func (p *pinSet) expire() {
-	config, isDiskFull := p.store.config, p.store.IsDiskFull()
+	config, isDiskFull := p.engine.config, p.engine.isDiskFull()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, id := range p.listIDs() {
@@ -163,22 +162,22 @@ func (p *pinSet) discard(id PinID) {
 	p.closing = append(p.closing, discarded)
 	p.remover.Submit(func() {
 		if err := p.removeFiles(discarded); err != nil && !errors.Is(err, ErrClosed) {
-			p.store.config.Logger.Warn("removing a pin failed", "pin", id, "error", err)
+			p.engine.config.Logger.Warn("removing a pin failed", "pin", id, "error", err)
 		}
 	})
 }
 
 func (p *pinSet) removeFiles(removed *pin) error {
-	s := p.store
-	if err := s.beginUse(); err != nil {
+	e := p.engine
+	if err := e.beginUse(); err != nil {
 		return err
 	}
-	defer s.endUse()
+	defer e.endUse()
 	removed.close()
 	p.mutex.Lock()
 	p.closing = slices.DeleteFunc(p.closing, func(other *pin) bool { return other == removed })
 	p.mutex.Unlock()
-	fs, directory := databaseFS{s.config.FS, s}, removed.directory+temporaryPinSuffix
+	fs, directory := databaseFS{e.config.FS, e}, removed.directory+temporaryPinSuffix
 	// After the rename is durable, a crash cannot leave a pin with a part of its files.
 	if err := errors.Join(fs.Rename(removed.directory, directory), durable.SyncDirectory(fs, p.getRoot())); err != nil {
 		return err
@@ -213,17 +212,17 @@ func (p *pin) close() {
 
 // readPin renews the lease of the pin id, and calls read with a reader of all its storage keys. Damage
 // in a pin does not stop the store, whose current version may no longer have that file.
-func (s *Store) readPin(id PinID, read func(p *pin, disk diskReader) error) error {
-	if err := s.beginUse(); err != nil {
+func (e *engine) readPin(id PinID, read func(disk diskReader) error) error {
+	if err := e.beginUse(); err != nil {
 		return err
 	}
-	defer s.endUse()
-	s.pins.mutex.Lock()
-	p := s.pins.byID[id]
+	defer e.endUse()
+	e.pins.mutex.Lock()
+	p := e.pins.byID[id]
 	if p != nil {
-		p.lastUse = s.config.Platform.Monotonic()
+		p.lastUse = e.config.Platform.Monotonic()
 	}
-	s.pins.mutex.Unlock()
+	e.pins.mutex.Unlock()
 	if p == nil {
 		return ErrNoPin
 	}
@@ -233,7 +232,7 @@ func (s *Store) readPin(id PinID, read func(p *pin, disk diskReader) error) erro
 		return ErrNoPin
 	}
 	if p.database == nil {
-		if err := p.open(s); err != nil {
+		if err := p.open(e); err != nil {
 			return fmt.Errorf("open pin %s: %w", id, err)
 		}
 	}
@@ -242,11 +241,11 @@ func (s *Store) readPin(id PinID, read func(p *pin, disk diskReader) error) erro
 		return err
 	}
 	disk := diskReader{Iterator: iterator}
-	return errors.Join(read(p, disk), disk.close())
+	return errors.Join(read(disk), disk.close())
 }
 
-func (p *pin) open(s *Store) error {
-	options := s.newPebbleOptions(func(error) {}) // The read returns the error.
+func (p *pin) open(e *engine) error {
+	options := e.newPebbleOptions(func(error) {}) // The read returns the error.
 	options.ReadOnly = true
 	options.DisableTableStats = true
 	options.CacheSize = pinCacheSize
@@ -255,19 +254,17 @@ func (p *pin) open(s *Store) error {
 	if err != nil {
 		return err
 	}
-	iterator, err := database.NewIter(nil)
-	if err != nil {
-		return errors.Join(err, database.Close())
-	}
-	disk := diskReader{Iterator: iterator}
-	pinned, found, err := disk.readState()
-	if err == nil && !found {
-		err = fmt.Errorf("%w: the pin has no metadata", ErrCorrupt)
-	}
-	if err = errors.Join(err, disk.close()); err != nil {
-		return errors.Join(err, database.Close())
-	}
 	p.database = database
-	p.state = pinned
 	return nil
+}
+
+// startPin starts the checkpoint that becomes the pin id, unless id is 0. The caller holds the mutex.
+func (e *engine) startPin(id PinID) {
+	if id == 0 {
+		return
+	}
+	e.startCheckpoint()
+	if e.checkpoint != nil {
+		e.checkpoint.pinID = id
+	}
 }

@@ -44,7 +44,7 @@ func (r *testReplica) readPinnedValues(id PinID) map[string]string {
 }
 
 func (r *testReplica) listPinDirectories() []string {
-	names, err := r.disk.List(r.pins.getRoot())
+	names, err := r.disk.List(r.engine.pins.getRoot())
 	require.NoError(r.t, err)
 	return names
 }
@@ -66,7 +66,7 @@ func TestPinHoldsTheStateAtItsMarker(t *testing.T) {
 	expected := map[string]string{"": "empty key", "a": "pinned"}
 	require.Equal(t, expected, r.readPinnedValues(7))
 	r.crash(0)
-	require.NoError(t, r.database.Compact(t.Context(), allStorageKeys.Start, allStorageKeys.End, false))
+	require.NoError(t, r.engine.database.Compact(t.Context(), allStorageKeys.Start, allStorageKeys.End, false))
 	require.Equal(t, expected, r.readPinnedValues(7), "after a power loss and a compaction")
 	require.Equal(t, "later", r.getValue("a"))
 
@@ -110,8 +110,8 @@ func TestPinsAreBoundedInNumberAndTime(t *testing.T) {
 	r.world.RunFor(2 * time.Minute)
 	require.Equal(t, []string{PinID(3).String()}, r.listPinDirectories())
 
-	r.isDiskLow.Store(true)
-	r.pins.expire()
+	r.engine.isDiskLow.Store(true)
+	r.engine.pins.expire()
 	r.runBackground()
 	require.Empty(t, r.listPinDirectories())
 }

@@ -21,6 +21,7 @@ const (
 // reader is the reusable state of one call of Read.
 type reader struct {
 	loader
+	store   *Store
 	outcome *Outcome
 	// now is the caller's clock, and logTime the log time at which the operations run.
 	now, logTime int64
@@ -33,15 +34,17 @@ type reader struct {
 	visitedCount int
 }
 
+func (s *Store) newReader() *reader { return &reader{loader: loader{engine: s.engine}, store: s} }
+
 // Read runs encoded gets and scans and overwrites outcome. now is the quorum clock in Unix
 // milliseconds. It stops once the results are large, and returns the operations that remain.
 // It is safe for concurrent use and may block on the disk.
 func (s *Store) Read(operations []byte, now int64, outcome *Outcome) (remaining []byte, err error) {
 	outcome.reset()
-	if err := s.beginUse(); err != nil {
+	if err := s.engine.beginUse(); err != nil {
 		return nil, err
 	}
-	defer s.endUse()
+	defer s.engine.endUse()
 	r := s.readers.Get().(*reader)
 	defer s.readers.Put(r)
 	r.outcome, r.now = outcome, now
@@ -52,7 +55,7 @@ func (s *Store) Read(operations []byte, now int64, outcome *Outcome) (remaining 
 			operations, err = r.runGets(operations)
 		}
 	}
-	return operations, s.checkCorruption(err)
+	return operations, s.engine.checkCorruption(err)
 }
 
 func (r *reader) isFull() bool { return len(r.outcome.Results) >= maxResultBytes }
@@ -73,15 +76,15 @@ func (r *reader) runGets(operations []byte) (remaining []byte, err error) {
 // readCache answers the gets that hit the cache, and passes the others to the loader.
 func (r *reader) readCache(operations []byte) (remaining []byte, err error) {
 	s := r.store
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	s.engine.mutex.RLock()
+	defer s.engine.mutex.RUnlock()
 	r.begin()
-	if err := s.failure.Load(); err != nil {
+	if err := s.engine.failure.Load(); err != nil {
 		return nil, *err
 	}
 	r.logTime, r.ownership = s.state.logTime, s.state.ownership
 	for count := 0; count < maxGetsPerLock && len(operations) > 0; count += windowSize {
-		gets, err := r.window.decode(operations, s.cache)
+		gets, err := r.window.decode(operations, s.engine.cache)
 		if err != nil {
 			return nil, err
 		}

@@ -90,7 +90,7 @@ func TestKeepWarmReadsTheTablesOfItsSpansEachMinute(t *testing.T) {
 		r.writeCheckpoint()
 	}
 	disk := &slowDisk{FS: r.disk, prefetchCounts: map[string]int{}}
-	r.readAhead.FS = disk
+	r.engine.readAhead.FS = disk
 	for _, expectedCount := range []int{1, 1, 2} {
 		r.KeepWarm([]keyspace.Span{newSpan("e", "f")})
 		r.world.RunFor(readAheadInterval * 2 / 3)

@@ -40,7 +40,7 @@ const (
 // Pebble's compactions cannot do this: they do not know expiry, they start only when a level grows, and they
 // never merge the tables of the last level.
 type reclaimer struct {
-	store     *Store
+	engine    *engine
 	executor  platform.Executor
 	scanWaste scanWasteSample
 
@@ -72,7 +72,7 @@ func (r *reclaimer) request() {
 // run is one task however much it finds, because that depends on Pebble's goroutines, and the tasks of a
 // simulation must not.
 func (r *reclaimer) run() {
-	s := r.store
+	e := r.engine
 	r.isRequested.Store(false)
 	for range maxPlansPerRequest {
 		err := r.makePlan()
@@ -81,8 +81,8 @@ func (r *reclaimer) run() {
 			err = r.rewriteNextRegion()
 			rewriteCount++
 		}
-		if err != nil && !errors.Is(err, ErrClosed) && s.failure.Load() == nil {
-			s.config.Logger.Warn("reclaiming disk space failed", "error", err)
+		if err != nil && !errors.Is(err, ErrClosed) && e.failure.Load() == nil {
+			e.config.Logger.Warn("reclaiming disk space failed", "error", err)
 		}
 		if err != nil || rewriteCount == 0 || r.isRequested.Load() {
 			return
@@ -92,10 +92,10 @@ func (r *reclaimer) run() {
 
 // getPressure returns the size of the garbage relative to the live data.
 func (r *reclaimer) getPressure() float64 {
-	return r.plan.garbageSize / (r.plan.liveSize + float64(r.store.config.MemoryBudget))
+	return r.plan.garbageSize / (r.plan.liveSize + float64(r.engine.config.MemoryBudget))
 }
 
-func (r *reclaimer) isUrgent() bool { return r.isBehind.Load() || r.store.isDiskLow.Load() }
+func (r *reclaimer) isUrgent() bool { return r.isBehind.Load() || r.engine.isDiskLow.Load() }
 
 // hasWork is false for little garbage while a snapshot is open. A rewrite would keep that snapshot from
 // releasing any obsolete table.
@@ -104,38 +104,38 @@ func (r *reclaimer) hasWork() bool {
 		return false
 	}
 	isNeeded := r.getPressure() >= minGarbageShare || r.isUrgent() || r.plan.regions[0].isSlowToScan()
-	return isNeeded || r.store.database.snapshotCount.Load() == 0
+	return isNeeded || r.engine.database.snapshotCount.Load() == 0
 }
 
 // getShare returns the part of the time that the reclaimer needs. Waiting lets the regions fill with
 // garbage, which makes their rewrites cheaper.
 func (r *reclaimer) getShare() float64 {
 	switch {
-	case r.isUrgent() || r.store.diskWaiterCount.Load() > 0:
+	case r.isUrgent() || r.engine.diskWaiterCount.Load() > 0:
 		return 1
 	case len(r.plan.regions) > 0 && r.plan.regions[0].isSlowToScan():
 		return maxReclamationShare
 	default:
-		coreCount := float64(r.store.config.Platform.CoreCount())
+		coreCount := float64(r.engine.config.Platform.CoreCount())
 		share := coreCount * min(2*math.Pow(r.getPressure(), 2), maxReclamationShare)
 		if r.replacesCompaction.Load() {
-			return max(share, r.store.getCompactionShare())
+			return max(share, r.engine.getCompactionShare())
 		}
 		return share
 	}
 }
 
 func (r *reclaimer) makePlan() error {
-	s := r.store
-	if err := s.beginUse(); err != nil {
+	e := r.engine
+	if err := e.beginUse(); err != nil {
 		return err
 	}
-	defer s.endUse()
-	rule := *s.durableRule.Load()
-	pacer := s.newPacer(func() float64 { return max(r.getShare(), maxReclamationShare) })
-	samples := s.database.lookupIndex.Survey(nil, getStoredExpiry, func() bool {
+	defer e.endUse()
+	rule := *e.durableRule.Load()
+	pacer := e.newPacer(func() float64 { return max(r.getShare(), maxReclamationShare) })
+	samples := e.database.lookupIndex.Survey(nil, getStoredExpiry, func() bool {
 		pacer.pause()
-		return !s.isClosed.Load()
+		return !e.isClosed.Load()
 	})
 	comparisonCount := 0
 	slices.SortFunc(samples, func(a, b lookup.Sample) int {
@@ -162,11 +162,11 @@ func (r *reclaimer) publishPlan() {
 
 func (r *reclaimer) rewriteNextRegion() error {
 	next := r.plan.regions[0]
-	for r.store.diskWaiterCount.Load() > 0 {
+	for r.engine.diskWaiterCount.Load() > 0 {
 		time.Sleep(minWorkTime) // A mutex lets its last holder overtake a waiter.
 	}
 	var end []byte
-	err := r.store.changeDisk(func() (err error) {
+	err := r.engine.changeDisk(func() (err error) {
 		end, err = r.rewriteSpan(next.span)
 		return err
 	})
@@ -192,10 +192,10 @@ func (r *reclaimer) rewriteNextRegion() error {
 // rewriteSpan replaces the start of span by its live records, and returns the end of that part. The caller
 // holds diskMutex, so no key of the span changes on the disk meanwhile.
 func (r *reclaimer) rewriteSpan(span keyspace.Span) (end []byte, err error) {
-	s := r.store
-	writer := s.newTableWriter(nil, maxTableSize)
+	e := r.engine
+	writer := e.newTableWriter(nil, maxTableSize)
 	defer writer.removeTables()
-	writer.pacer = s.newPacer(r.getShare)
+	writer.pacer = e.newPacer(r.getShare)
 	var expiredCount uint64
 	if span.Start[0] != namespaceExpiry {
 		if span.End, expiredCount, err = r.copyLiveRecords(span, writer); err != nil {
@@ -206,10 +206,10 @@ func (r *reclaimer) rewriteSpan(span keyspace.Span) (end []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := s.database.replaceSpan(span, paths); err != nil {
+	if err := e.database.replaceSpan(span, paths); err != nil {
 		return nil, classifyError(err)
 	}
-	s.removedExpiredCount.Add(expiredCount)
+	e.removedExpiredCount.Add(expiredCount)
 	return span.End, nil
 }
 
@@ -217,18 +217,18 @@ func (r *reclaimer) rewriteSpan(span keyspace.Span) (end []byte, err error) {
 func (r *reclaimer) copyLiveRecords(
 	span keyspace.Span, writer *tableWriter,
 ) (end []byte, expiredCount uint64, err error) {
-	s := r.store
-	disk, err := s.database.newPointReader()
+	e := r.engine
+	disk, err := e.database.newPointReader()
 	if err != nil {
 		return nil, 0, err
 	}
 	defer func() { err = errors.Join(err, disk.close()) }()
-	rule := *s.durableRule.Load()
+	rule := *e.durableRule.Load()
 	stored := newRangeReader(disk, span, lookup.Extent{RecordCount: math.MaxInt32, ByteCount: regionBytes})
 	readBytes := 0
 	for index, key := 0, stored.seek(span.Start); key != nil && writer.err == nil; index++ {
 		writer.pacer.pauseAt(index)
-		if readBytes >= minRewriteBytes && (s.diskWaiterCount.Load() > 0 || s.isClosed.Load()) {
+		if readBytes >= minRewriteBytes && (e.diskWaiterCount.Load() > 0 || e.isClosed.Load()) {
 			return bytes.Clone(key), expiredCount, nil
 		}
 		value, isPresent, err := stored.getValue()

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -33,7 +35,7 @@ func formatOrderedKey(number int) string { return fmt.Sprintf("order/%09d", numb
 
 // measureTables returns the number and the total size of the files of the database's current version.
 func (r *testReplica) measureTables() (count int, size uint64) {
-	table := r.database.Metrics().Table.Local
+	table := r.engine.database.Metrics().Table.Local
 	return int(table.LiveCount), table.LiveSize
 }
 
@@ -68,9 +70,9 @@ func TestManySmallTablesOfAnEarlierRunAreMerged(t *testing.T) {
 	r := newTestReplica(t, 1)
 	r.writeCheckpoint()
 	for number := range tableCount {
-		writer := r.newTableWriter(nil, maxTableSize)
+		writer := r.engine.newTableWriter(nil, maxTableSize)
 		writer.set(appendDataKey(nil, []byte(formatOrderedKey(number))), appendRecordValue(nil, &cache.Record{Revision: 1}))
-		require.NoError(t, r.ingestTables(writer))
+		require.NoError(t, r.engine.ingestTables(writer))
 	}
 	r.crash(0)
 	r.runBackground()
@@ -118,7 +120,7 @@ func TestLiveDataIsNotRewritten(t *testing.T) {
 	r.writeCheckpoint()
 	r.putInOrder(0, keyCount/10, wire.Operation{Opcode: wire.OpDelete})
 	r.writeCheckpoint()
-	ingestedBytes := func() uint64 { return r.database.Metrics().Total().TableBytesIngested }
+	ingestedBytes := func() uint64 { return r.engine.database.Metrics().Total().TableBytesIngested }
 	require.Less(t, int(ingestedBytes()), keyCount*valueSize*17/10)
 	settledBytes := ingestedBytes()
 	for range 20 {
@@ -177,10 +179,10 @@ func TestRewriteEndsEarlyForAWaitingCheckpointAndLosesNothing(t *testing.T) {
 	r := newTestReplica(t, 1, withLargeBudget)
 	r.putInOrder(0, keyCount, newPut("", strings.Repeat("v", 1000)))
 	r.writeCheckpoint()
-	r.diskWaiterCount.Add(1)
+	r.engine.diskWaiterCount.Add(1)
 	span := getDataSpan(keyspace.Span{})
-	end, err := r.reclaimer.rewriteSpan(span)
-	r.diskWaiterCount.Add(-1)
+	end, err := r.engine.reclaimer.rewriteSpan(span)
+	r.engine.diskWaiterCount.Add(-1)
 	require.NoError(t, err)
 	require.True(t, span.Contains(end))
 	for range 2 {
@@ -208,17 +210,17 @@ func TestSnapshotStaysWholeWhileGarbageIsRemoved(t *testing.T) {
 
 func TestWritesAreShedOnlyWhileMuchGarbageKeepsGrowing(t *testing.T) {
 	r := newTestReplica(t, 1, func(config *Config) { config.MemoryBudget = MinMemoryBudget })
-	r.reclaimer.executor.Close() // The test makes the plans, and nothing carries them out.
+	r.engine.reclaimer.executor.Close() // The test makes the plans, and nothing carries them out.
 	addGarbage := func(step int) {
 		r.putInOrder(step*3000, 3000, withExpiry(newPut("", strings.Repeat("v", 1000)), time.Second))
 		r.writeCheckpoint()
 		r.advanceTime(time.Minute)
 		r.writeCheckpoint()
-		require.NoError(t, r.reclaimer.makePlan())
+		require.NoError(t, r.engine.reclaimer.makePlan())
 	}
 	addGarbage(0)
 	for range minGrowthCount {
-		require.NoError(t, r.reclaimer.makePlan())
+		require.NoError(t, r.engine.reclaimer.makePlan())
 		require.False(t, r.IsOverloaded(), "records that expire together shed no writes")
 	}
 	for step := range minGrowthCount {
@@ -226,7 +228,7 @@ func TestWritesAreShedOnlyWhileMuchGarbageKeepsGrowing(t *testing.T) {
 		addGarbage(1 + step)
 	}
 	require.True(t, r.IsOverloaded())
-	r.reclaimer.run()
+	r.engine.reclaimer.run()
 	require.False(t, r.IsOverloaded())
 	require.Zero(t, r.countStoredKeys(namespaceData))
 }
@@ -236,7 +238,7 @@ func TestScanCountsDeletedRecordsAndMakesThemGo(t *testing.T) {
 	const deletedCount = 3 * maxScanBytes / 24
 	r := newTestReplica(t, 1, withLargeBudget)
 	r.runBackground()
-	r.reclaimer.isRequested.Store(true) // No request starts it.
+	r.engine.reclaimer.isRequested.Store(true) // No request starts it.
 	r.putInOrder(0, deletedCount+1, newPut("", "v"))
 	r.writeCheckpoint()
 	r.putInOrder(0, deletedCount, wire.Operation{Opcode: wire.OpDelete})
@@ -257,7 +259,7 @@ func TestScanCountsDeletedRecordsAndMakesThemGo(t *testing.T) {
 		require.Greater(t, visitedCount, deletedCount)
 		r.writeCheckpoint()
 	}
-	r.reclaimer.isRequested.Store(false)
+	r.engine.reclaimer.isRequested.Store(false)
 	r.runBackground() // No checkpoint is needed.
 	pageCount, visitedCount := scan()
 	require.Equal(t, [2]int{1, 1}, [2]int{pageCount, visitedCount})
@@ -291,7 +293,7 @@ func TestRecordsThatExpireBeforeTheirCheckpointAreCounted(t *testing.T) {
 func TestMidpointOfManyTablesIsATableStart(t *testing.T) {
 	const keyCount = 8000
 	r := newTestReplica(t, 1, func(config *Config) { config.MemoryBudget = MinMemoryBudget })
-	r.reclaimer.executor.Close() // It would merge the small tables.
+	r.engine.reclaimer.executor.Close() // It would merge the small tables.
 	for number := 0; number < keyCount; number += 100 {
 		puts := make([]wire.Operation, 100)
 		for index := range puts {
@@ -303,11 +305,44 @@ func TestMidpointOfManyTablesIsATableStart(t *testing.T) {
 	span := newSpan(formatModelKey(2000), "")
 	size, err := r.EstimateSize(span)
 	require.NoError(t, err)
-	expected, err := r.findMiddleTable(getDataSpan(span), size)
+	expected, err := r.engine.findMiddleTable(getDataSpan(span), size)
 	require.NoError(t, err)
 	require.NotNil(t, expected)
 	midpoint, err := r.FindMidpoint(span)
 	require.NoError(t, err)
 	require.Equal(t, getUserKey(expected), midpoint)
 	require.True(t, newSpan(formatModelKey(4500), formatModelKey(5500)).Contains(midpoint), "midpoint %q", midpoint)
+}
+
+// Pebble removes the old tables of a span a moment before the new ones become visible.
+func TestReaderThatOpensDuringARewriteSeesTheRecords(t *testing.T) {
+	t.Parallel()
+	r := newTestReplica(t, 1)
+	r.write(newPut("k", "v"))
+	r.writeCheckpoint()
+	var isDone atomic.Bool
+	var readers errgroup.Group
+	for range 2 {
+		readers.Go(func() error {
+			for !isDone.Load() {
+				disk, err := r.engine.database.newReader(allStorageKeys)
+				if err != nil {
+					return err
+				}
+				if !disk.SeekPrefixGE([]byte("dk")) {
+					err = errors.New("the record is missing")
+				}
+				if err = errors.Join(err, disk.close()); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	for range 500 {
+		_, err := r.engine.reclaimer.rewriteSpan(getDataSpan(keyspace.Span{}))
+		require.NoError(t, err)
+	}
+	isDone.Store(true)
+	require.NoError(t, readers.Wait())
 }

@@ -66,13 +66,13 @@ func (r *reader) limitScan() (served keyspace.Span, servedEnd []byte, canServe b
 // attemptCachedScan answers r.operation from the scan cache. Otherwise gap, if it is not nil, is worth caching.
 func (r *reader) attemptCachedScan(encoded []byte) (isAnswered bool, gap *keyspace.Span) {
 	s := r.store
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	s.engine.mutex.RLock()
+	defer s.engine.mutex.RUnlock()
 	served, servedEnd, canServe := r.limitScan()
-	if !canServe || s.failure.Load() != nil {
+	if !canServe || s.engine.failure.Load() != nil {
 		return false, nil
 	}
-	result := s.scans.Scan(&scancache.Request{
+	result := s.engine.scans.Scan(&scancache.Request{
 		Span: served, Limit: int(r.operation.Limit), MaxBytes: maxScanBytes, LogTime: s.state.logTime, Now: r.now,
 		OmitsValues: r.operation.Flags&wire.FlagOmitValues != 0,
 	}, r.records[:0])
@@ -83,7 +83,7 @@ func (r *reader) attemptCachedScan(encoded []byte) (isAnswered bool, gap *keyspa
 		r.appendPage(result.Records, result.ResumeKey, servedEnd)
 	case result.Status == scancache.Due:
 		r.outcome.Deferred = append(r.outcome.Deferred, encoded...)
-	case s.scans.CanAdd():
+	case s.engine.scans.CanAdd():
 		return false, &keyspace.Span{Start: bytes.Clone(result.Gap.Start), End: bytes.Clone(result.Gap.End)}
 	default:
 		return false, nil
@@ -108,7 +108,7 @@ type fillOrigin struct {
 
 // getFillOrigin is called with the mutex held.
 func (s *Store) getFillOrigin() fillOrigin {
-	return fillOrigin{s.cache, s.state.ownership, s.checkpointCount.Load()}
+	return fillOrigin{s.engine.cache, s.state.ownership, s.engine.checkpointCount.Load()}
 }
 
 // fillScanCache adds the start of gap to the scan cache.
@@ -123,17 +123,17 @@ func (r *reader) fillScanCache(gap keyspace.Span) error {
 // readScanFill returns nil if the group does not serve the start of gap.
 func (r *reader) readScanFill(gap keyspace.Span) (fill *scanFill, err error) {
 	s := r.store
-	view := s.getView()
-	defer s.releaseView(view)
+	view := s.engine.getView()
+	defer s.engine.releaseView(view)
 	view.usesEstimate = true
 	view.countsDeletions = true
-	s.mutex.RLock()
+	s.engine.mutex.RLock()
 	fill = &scanFill{records: r.records[:0], origin: s.getFillOrigin(), index: s.state.position.Index}
 	served, canServe := s.state.ownership.Find(gap.Start).LimitScan(gap)
 	if canServe {
-		err = view.capture(s, getDataSpan(served), scanFillBytes, scanFillBytes)
+		err = view.capture(getDataSpan(served), scanFillBytes, scanFillBytes, s.state.logTime)
 	}
-	s.mutex.RUnlock()
+	s.engine.mutex.RUnlock()
 	if !canServe || err != nil {
 		return nil, err
 	}
@@ -157,17 +157,17 @@ func (r *reader) readScanFill(gap keyspace.Span) (fill *scanFill, err error) {
 
 // addScanFill caches fill, with the changes of the entries that were applied while it was read.
 func (s *Store) addScanFill(fill *scanFill) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.engine.mutex.Lock()
+	defer s.engine.mutex.Unlock()
 	if s.getFillOrigin() != fill.origin {
 		return
 	}
-	s.scans.Add(fill.span, fill.records)
+	s.engine.scans.Add(fill.span, fill.records)
 	if s.state.position.Index == fill.index {
 		return
 	}
 	var record cache.Record
-	for _, segment := range slices.Backward(s.cache.GetDirtySegments()) {
+	for _, segment := range slices.Backward(s.engine.cache.GetDirtySegments()) {
 		iterator := segment.NewIterator(getDataSpan(fill.span))
 		for key := iterator.Next(&record); key != nil; key = iterator.Next(&record) {
 			s.updateScanCache(getUserKey(key), &record)
@@ -181,22 +181,22 @@ func (s *Store) updateScanCache(key []byte, record *cache.Record) {
 	if record.Present {
 		changed = &wire.Record{Key: key, Value: record.Value, Revision: record.Revision, ExpiresAt: record.ExpiresAt}
 	}
-	s.scans.Put(key, changed, s.state.logTime)
+	s.engine.scans.Put(key, changed, s.state.logTime)
 }
 
 // attemptScan answers r.operation from one view. If usesEstimate, it may return errShortEstimate instead.
 func (r *reader) attemptScan(encoded []byte, usesEstimate bool) (err error) {
 	s := r.store
-	view := s.getView()
-	defer s.releaseView(view)
+	view := s.engine.getView()
+	defer s.engine.releaseView(view)
 	view.usesEstimate = usesEstimate
 	view.countsDeletions = true
-	s.mutex.RLock()
+	s.engine.mutex.RLock()
 	served, servedEnd, canServe := r.limitScan()
 	if canServe {
-		err = view.capture(s, getDataSpan(served), int(r.operation.Limit), maxScanBytes)
+		err = view.capture(getDataSpan(served), int(r.operation.Limit), maxScanBytes, s.state.logTime)
 	}
-	s.mutex.RUnlock()
+	s.engine.mutex.RUnlock()
 	if !canServe {
 		r.outcome.Unserved = append(r.outcome.Unserved, encoded...)
 	} else if err == nil {
@@ -240,7 +240,7 @@ func (r *reader) answerScan(encoded []byte, view *view, servedEnd []byte) error 
 
 func (r *reader) countWork(view *view) {
 	r.visitedCount += view.work.visitedCount
-	r.store.reclaimer.scanWaste.addScan(view.span.Start, view.work.tableCount, view.work.storedDeadCount)
+	r.engine.reclaimer.scanWaste.addScan(view.span.Start, view.work.tableCount, view.work.storedDeadCount)
 }
 
 // appendPage answers r.operation with records. The scan continues at resumeKey, or at servedEnd if that is nil.

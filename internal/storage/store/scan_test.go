@@ -12,9 +12,9 @@ import (
 
 // activateScanCache makes scans frequent, so that the next ones fill the scan cache.
 func (r *testReplica) activateScanCache() {
-	r.scans.Maintain(r.getScanCacheBudget())
+	r.engine.scans.Maintain(r.engine.getScanCacheBudget())
 	for range scancache.MinScanCount {
-		r.scans.Scan(&scancache.Request{}, nil)
+		r.engine.scans.Scan(&scancache.Request{}, nil)
 	}
 }
 
@@ -30,14 +30,14 @@ func TestScanFillIncludesTheWritesDuringItsRead(t *testing.T) {
 		}
 		r.writeCheckpoint()
 		r.activateScanCache()
-		fill, err := (&reader{loader: loader{store: r.Store}}).readScanFill(keyspace.Span{})
+		fill, err := r.newReader().readScanFill(keyspace.Span{})
 		require.NoError(t, err)
 		r.write(wire.Operation{Opcode: wire.OpDelete, Key: []byte("deleted")})
 		r.write(newPut("overwritten", "intermediate"))
 		interleave(r)
 		r.write(newPut("overwritten", "new"))
 		r.addScanFill(fill)
-		require.Equal(t, name != "whole checkpoint", r.scans.Size() > 0)
+		require.Equal(t, name != "whole checkpoint", r.engine.scans.Size() > 0)
 		records := r.scanAll()
 		require.Len(t, records, 2, name)
 		require.Equal(t, "new", string(records[1].Value), name)
@@ -49,7 +49,7 @@ func TestCachedSpanThatLeavesAndReturnsHasItsNewRecords(t *testing.T) {
 	first.write(newPut("k", "old"))
 	first.activateScanCache()
 	first.scanAll()
-	require.Positive(t, first.scans.Size())
+	require.Positive(t, first.engine.scans.Size())
 	moveSpan(first, second, keyspace.Span{}, 2)
 	second.write(newPut("k", "new"))
 	moveSpan(second, first, keyspace.Span{}, 3)

@@ -66,8 +66,8 @@ func (a *applier) applyScrubRound(body []byte) error {
 	c.span = c.span.Intersect(allStorageKeys)
 	if bytes.Compare(c.span.Start, metadataKey) < 0 {
 		c.span = c.span.Intersect(keyspace.Span{End: metadataKey})
-		c.view = s.getView()
-		if err := c.view.capture(s, c.span, c.maxBytes, c.maxBytes); err != nil {
+		c.view = s.engine.getView()
+		if err := c.view.capture(c.span, c.maxBytes, c.maxBytes, s.state.logTime); err != nil {
 			s.releaseCapture(c)
 			return err
 		}
@@ -81,24 +81,24 @@ func (a *applier) applyScrubRound(body []byte) error {
 
 func (s *Store) releaseCapture(c *capture) {
 	if c != nil && c.view != nil {
-		s.releaseView(c.view)
+		s.engine.releaseView(c.view)
 	}
 }
 
 // GetScrubCursor returns the start of the last applied scrub round. It survives restarts.
 func (s *Store) GetScrubCursor() []byte {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	s.engine.mutex.RLock()
+	defer s.engine.mutex.RUnlock()
 	return s.state.scrubCursor
 }
 
 // ComputeDigest reads the span of the last applied scrub round, as it was at that entry. The digest's
 // end is empty at the end of a pass. Damage that the read finds stops the store. It may block on the disk.
 func (s *Store) ComputeDigest() (*pb.Digest, error) {
-	if err := s.beginUse(); err != nil {
+	if err := s.engine.beginUse(); err != nil {
 		return nil, err
 	}
-	defer s.endUse()
+	defer s.engine.endUse()
 	c := s.pendingCapture.Swap(nil)
 	if c == nil {
 		return nil, ErrNoCapture
@@ -117,7 +117,7 @@ func (s *Store) ComputeDigest() (*pb.Digest, error) {
 		err = s.readLocalKeys(c, digest)
 	}
 	if err != nil {
-		return nil, s.checkCorruption(err)
+		return nil, s.engine.checkCorruption(err)
 	}
 	if digest.End == nil && !bytes.Equal(c.span.End, allStorageKeys.End) {
 		digest.End = c.span.End
@@ -146,7 +146,7 @@ func (s *Store) readLocalKeys(c *capture, digest *pb.Digest) error {
 	if c.span.IsEmpty() {
 		return nil
 	}
-	disk, err := s.database.newReader(c.span)
+	disk, err := s.engine.database.newReader(c.span)
 	if err != nil {
 		return err
 	}

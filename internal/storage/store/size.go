@@ -18,29 +18,28 @@ const (
 	tableMidpointPrecision = 5
 )
 
-// EstimateSize returns the approximate bytes of span. It differs between replicas, so it must not
-// decide replicated state. It may block on the disk.
-func (s *Store) EstimateSize(span keyspace.Span) (size uint64, err error) {
-	if err := s.beginUse(); err != nil {
+// estimateSize is [Store.EstimateSize].
+func (e *engine) estimateSize(span keyspace.Span) (size uint64, err error) {
+	if err := e.beginUse(); err != nil {
 		return 0, err
 	}
-	defer s.endUse()
+	defer e.endUse()
 	for _, storageSpan := range [...]keyspace.Span{getDataSpan(span), getIdempotencySpan(span)} {
-		diskSize, err := s.estimateDiskSize(storageSpan)
+		diskSize, err := e.estimateDiskSize(storageSpan)
 		if err != nil {
-			return 0, s.checkCorruption(err)
+			return 0, e.checkCorruption(err)
 		}
 		// A sum would count a hot set twice. The maximum misses new keys until the next checkpoint.
-		size += max(diskSize, s.sampleCache(storageSpan, diskSize, nil))
+		size += max(diskSize, e.sampleCache(storageSpan, diskSize, nil))
 	}
 	return size, nil
 }
 
-func (s *Store) estimateDiskSize(storageSpan keyspace.Span) (uint64, error) {
+func (e *engine) estimateDiskSize(storageSpan keyspace.Span) (uint64, error) {
 	if storageSpan.IsEmpty() {
 		return 0, nil
 	}
-	size, err := s.database.EstimateDiskUsage(storageSpan.Start, storageSpan.End)
+	size, err := e.database.EstimateDiskUsage(storageSpan.Start, storageSpan.End)
 	return size, classifyError(err)
 }
 
@@ -51,10 +50,10 @@ type keySample struct {
 
 // sampleCache returns the bytes in storageSpan of the dirty segment that has the most. If samples
 // is not nil, it receives a sample of that segment's keys. It skips segments smaller than minSize.
-func (s *Store) sampleCache(storageSpan keyspace.Span, minSize uint64, samples *[]keySample) (largestSize uint64) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	for _, segment := range s.cache.GetDirtySegments() {
+func (e *engine) sampleCache(storageSpan keyspace.Span, minSize uint64, samples *[]keySample) (largestSize uint64) {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	for _, segment := range e.cache.GetDirtySegments() {
 		if uint64(segment.Size()) < minSize {
 			continue
 		}
@@ -74,27 +73,26 @@ func (s *Store) sampleCache(storageSpan keyspace.Span, minSize uint64, samples *
 	return largestSize
 }
 
-// FindMidpoint returns a key inside span, other than its start, that divides its bytes about
-// evenly, or nil if there is none. It may block on the disk.
-func (s *Store) FindMidpoint(span keyspace.Span) ([]byte, error) {
-	if err := s.beginUse(); err != nil {
+// findMidpoint is [Store.FindMidpoint].
+func (e *engine) findMidpoint(span keyspace.Span) ([]byte, error) {
+	if err := e.beginUse(); err != nil {
 		return nil, err
 	}
-	defer s.endUse()
+	defer e.endUse()
 	storageSpan := getDataSpan(span)
 	var samples []keySample
-	diskSize, err := s.estimateDiskSize(storageSpan)
-	cacheSize := s.sampleCache(storageSpan, diskSize, &samples)
+	diskSize, err := e.estimateDiskSize(storageSpan)
+	cacheSize := e.sampleCache(storageSpan, diskSize, &samples)
 	var midpoint []byte
 	if cacheSize > diskSize {
 		midpoint = findMedianSample(samples, cacheSize)
 	} else if diskSize > 0 {
-		if midpoint, err = s.findMiddleTable(storageSpan, diskSize); midpoint == nil && err == nil {
-			midpoint, err = s.bisectDisk(storageSpan, diskSize)
+		if midpoint, err = e.findMiddleTable(storageSpan, diskSize); midpoint == nil && err == nil {
+			midpoint, err = e.bisectDisk(storageSpan, diskSize)
 		}
 	}
 	if err != nil || midpoint == nil {
-		return nil, s.checkCorruption(err)
+		return nil, e.checkCorruption(err)
 	}
 	return getUserKey(midpoint), nil
 }
@@ -111,11 +109,11 @@ func findMedianSample(samples []keySample, totalSize uint64) (median []byte) {
 
 // findMiddleTable returns the first key of a table that divides a large span about evenly, or nil.
 // It reads no records: an iterator could have to pass millions of deletions of expired keys.
-func (s *Store) findMiddleTable(storageSpan keyspace.Span, totalSize uint64) (midpoint []byte, err error) {
-	if totalSize < uint64(s.config.MemoryBudget/4) {
+func (e *engine) findMiddleTable(storageSpan keyspace.Span, totalSize uint64) (midpoint []byte, err error) {
+	if totalSize < uint64(e.config.MemoryBudget/4) {
 		return nil, nil
 	}
-	levels, err := s.database.SSTables()
+	levels, err := e.database.SSTables()
 	err = classifyError(err)
 	var starts [][]byte
 	for _, table := range slices.Concat(levels...) {
@@ -127,7 +125,7 @@ func (s *Store) findMiddleTable(storageSpan keyspace.Span, totalSize uint64) (mi
 	for leastImbalance := totalSize / tableMidpointPrecision; len(starts) > 0 && err == nil; {
 		var sizeBefore uint64
 		index := len(starts) / 2
-		sizeBefore, err = s.estimateDiskSize(keyspace.Span{Start: storageSpan.Start, End: starts[index]})
+		sizeBefore, err = e.estimateDiskSize(keyspace.Span{Start: storageSpan.Start, End: starts[index]})
 		if imbalance := getImbalance(sizeBefore, totalSize); imbalance < leastImbalance {
 			leastImbalance, midpoint = imbalance, bytes.Clone(starts[index])
 		}
@@ -147,8 +145,8 @@ func getImbalance(sizeBefore, totalSize uint64) uint64 {
 
 // bisectDisk narrows an interval of stored keys around the midpoint. Both ends move to stored keys
 // at each step, so a long common prefix costs no steps.
-func (s *Store) bisectDisk(storageSpan keyspace.Span, totalSize uint64) (midpoint []byte, err error) {
-	disk, err := s.database.newReader(storageSpan)
+func (e *engine) bisectDisk(storageSpan keyspace.Span, totalSize uint64) (midpoint []byte, err error) {
+	disk, err := e.database.newReader(storageSpan)
 	if err != nil {
 		return nil, err
 	}
@@ -163,7 +161,7 @@ func (s *Store) bisectDisk(storageSpan keyspace.Span, totalSize uint64) (midpoin
 	high = bytes.Clone(disk.Key())
 	for step := 0; step < maxBisectionSteps && bytes.Compare(low, high) < 0; step++ {
 		probe := averageKeys(low, high)
-		sizeBefore, err := s.estimateDiskSize(keyspace.Span{Start: storageSpan.Start, End: probe})
+		sizeBefore, err := e.estimateDiskSize(keyspace.Span{Start: storageSpan.Start, End: probe})
 		switch {
 		case err != nil:
 			return nil, err

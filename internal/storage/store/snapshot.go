@@ -29,7 +29,7 @@ const (
 // which compactions may rewrite several times during a long copy. So the reader replaces its iterator
 // regularly, and view keeps only the records that have been overwritten since.
 type snapshotReader struct {
-	store    *Store
+	engine   *engine
 	position replication.Position
 	view     *pebble.Snapshot // Nil after release.
 	disk     diskReader
@@ -42,30 +42,30 @@ type snapshotReader struct {
 	isAtEnd       bool
 }
 
-// OpenSnapshot implements [replication.StateMachine]. The snapshot is the last checkpoint.
-func (s *Store) OpenSnapshot() (replication.SnapshotReader, error) {
-	if err := s.beginUse(); err != nil {
+// openSnapshot is [Store.OpenSnapshot].
+func (e *engine) openSnapshot() (replication.SnapshotReader, error) {
+	if err := e.beginUse(); err != nil {
 		return nil, err
 	}
-	defer s.endUse()
-	snapshot := &snapshotReader{store: s, checksum: xxhash.New()}
+	defer e.endUse()
+	snapshot := &snapshotReader{engine: e, checksum: xxhash.New()}
 	err := snapshot.openView()
 	if err == nil {
 		err = snapshot.readPosition()
 	}
 	if err != nil {
-		return nil, s.checkCorruption(errors.Join(err, snapshot.release()))
+		return nil, e.checkCorruption(errors.Join(err, snapshot.release()))
 	}
 	snapshot.buffer.WriteByte(snapshotVersion)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.snapshots[snapshot] = struct{}{}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.snapshots[snapshot] = struct{}{}
 	return snapshot, nil
 }
 
 // openView opens view and disk, or returns [replication.ErrBusy] during an ingestion.
 func (r *snapshotReader) openView() error {
-	d := r.store.database
+	d := r.engine.database
 	if !d.ingestionMutex.TryLock() {
 		return replication.ErrBusy
 	}
@@ -78,12 +78,15 @@ func (r *snapshotReader) openView() error {
 
 // readPosition sets position, and leaves disk at the first key.
 func (r *snapshotReader) readPosition() error {
-	stored, found, err := r.disk.readState()
-	if err == nil && !found {
-		r.store.RequestCheckpoint()
+	metadata, err := r.disk.readMetadata()
+	if err != nil {
+		return err
+	}
+	if metadata == nil {
+		r.engine.requestCheckpoint()
 		return replication.ErrBusy
 	}
-	r.position = stored.position
+	r.position, err = r.engine.owner.decodePosition(metadata)
 	r.disk.First()
 	return err
 }
@@ -99,7 +102,7 @@ func (r *snapshotReader) replaceIterator() error {
 
 // releaseObsoleteTables continues at the same key with a new iterator.
 func (r *snapshotReader) releaseObsoleteTables() error {
-	d := r.store.database
+	d := r.engine.database
 	d.ingestionMutex.Lock()
 	if d.excisionCount != r.excisionCount {
 		d.ingestionMutex.Unlock()
@@ -117,18 +120,18 @@ func (r *snapshotReader) releaseObsoleteTables() error {
 func (r *snapshotReader) Position() replication.Position { return r.position }
 
 func (r *snapshotReader) Read(output []byte) (int, error) {
-	if err := r.store.beginUse(); err != nil {
+	if err := r.engine.beginUse(); err != nil {
 		return 0, err
 	}
-	defer r.store.endUse()
+	defer r.engine.endUse()
 	if r.iteratedBytes >= snapshotIteratorBytes && r.disk.Valid() {
 		if err := r.releaseObsoleteTables(); err != nil {
-			return 0, r.store.checkCorruption(err)
+			return 0, r.engine.checkCorruption(err)
 		}
 	}
 	for !r.isAtEnd && r.buffer.Len() < len(output) {
 		if err := r.bufferPair(); err != nil {
-			return 0, r.store.checkCorruption(classifyError(err))
+			return 0, r.engine.checkCorruption(classifyError(err))
 		}
 	}
 	if r.buffer.Len() == 0 && r.isAtEnd {
@@ -157,12 +160,12 @@ func (r *snapshotReader) bufferPair() (err error) {
 }
 
 func (r *snapshotReader) Close() error {
-	s := r.store
-	s.useMutex.RLock()
-	defer s.useMutex.RUnlock()
-	s.mutex.Lock()
-	delete(s.snapshots, r)
-	s.mutex.Unlock()
+	e := r.engine
+	e.useMutex.RLock()
+	defer e.useMutex.RUnlock()
+	e.mutex.Lock()
+	delete(e.snapshots, r)
+	e.mutex.Unlock()
 	return r.release()
 }
 
@@ -172,13 +175,13 @@ func (r *snapshotReader) release() error {
 	}
 	err := errors.Join(r.disk.close(), r.view.Close())
 	r.view = nil
-	r.store.database.snapshotCount.Add(-1)
+	r.engine.database.snapshotCount.Add(-1)
 	return err
 }
 
 // snapshotWriter stages a snapshot as sstables.
 type snapshotWriter struct {
-	store    *Store
+	engine   *engine
 	position replication.Position
 	tables   *tableWriter
 	checksum *xxhash.Digest
@@ -188,9 +191,9 @@ type snapshotWriter struct {
 	hasVersion, hasState, hasChecksum, isFinished bool
 }
 
-// BeginRestore implements [replication.StateMachine].
-func (s *Store) BeginRestore(position replication.Position) (replication.SnapshotWriter, error) {
-	return &snapshotWriter{store: s, position: position, tables: s.newTableWriter(nil, snapshotTableSize), checksum: xxhash.New()}, nil
+// beginRestore is [Store.BeginRestore].
+func (e *engine) beginRestore(position replication.Position) (replication.SnapshotWriter, error) {
+	return &snapshotWriter{engine: e, position: position, tables: e.newTableWriter(nil, snapshotTableSize), checksum: xxhash.New()}, nil
 }
 
 func (w *snapshotWriter) Write(data []byte) (size int, err error) {
@@ -243,16 +246,16 @@ func (w *snapshotWriter) writePair(key, value []byte) error {
 }
 
 func (w *snapshotWriter) checkState(encoded []byte) error {
-	decoded, err := decodeState(encoded)
+	position, err := w.engine.owner.decodePosition(encoded)
 	if err != nil {
 		return fmt.Errorf("snapshot metadata: %w", err)
 	}
-	if decoded.position.Index != w.position.Index || decoded.position.Term != w.position.Term {
+	if position.Index != w.position.Index || position.Term != w.position.Term {
 		return fmt.Errorf("snapshot is at index %d of term %d, expected index %d of term %d",
-			decoded.position.Index, decoded.position.Term, w.position.Index, w.position.Term)
+			position.Index, position.Term, w.position.Index, w.position.Term)
 	}
 	w.hasState = true
-	return w.store.checkGroup(&decoded)
+	return nil
 }
 
 func (w *snapshotWriter) Finish() error {
@@ -268,34 +271,34 @@ func (w *snapshotWriter) Install() error {
 	if !w.isFinished {
 		return errors.New("snapshot was not finished before its installation")
 	}
-	if err := w.store.installTables(w.tables.paths); err != nil {
+	if err := w.engine.installTables(w.tables.paths); err != nil {
 		return err
 	}
 	w.tables.removeTables()
-	w.store.removeQuarantine()
-	w.store.reclaimer.request()
-	w.store.notifyOwnership()
+	w.engine.removeQuarantine()
+	w.engine.reclaimer.request()
+	w.engine.owner.notifyOwnership()
 	return nil
 }
 
 func (w *snapshotWriter) Abort() { w.tables.removeTables() }
 
 // installTables replaces the database's contents in one change of its manifest.
-func (s *Store) installTables(paths []string) error {
-	if err := s.beginUse(); err != nil {
+func (e *engine) installTables(paths []string) error {
+	if err := e.beginUse(); err != nil {
 		return err
 	}
-	defer s.endUse()
-	s.lockDisk()
-	defer s.diskMutex.Unlock()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	err := s.database.replaceSpan(allStorageKeys, paths)
+	defer e.endUse()
+	e.lockDisk()
+	defer e.diskMutex.Unlock()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	err := e.database.replaceSpan(allStorageKeys, paths)
 	if err == nil {
-		err = s.loadState()
+		err = e.loadCheckpoint()
 	}
 	if err != nil {
-		return s.fail(fmt.Errorf("install snapshot: %w", classifyError(err)))
+		return e.fail(fmt.Errorf("install snapshot: %w", classifyError(err)))
 	}
 	return nil
 }

@@ -29,15 +29,15 @@ func TestLongSnapshotReleasesObsoleteTablesAndStaysStable(t *testing.T) {
 			require.NoError(t, writer.Install())
 		} else {
 			writeAll("b")
-			require.NoError(t, r.database.Compact(context.Background(), allStorageKeys.Start, allStorageKeys.End, false))
+			require.NoError(t, r.engine.database.Compact(context.Background(), allStorageKeys.Start, allStorageKeys.End, false))
 		}
-		require.Positive(t, r.database.Metrics().Table.ZombieCount)
+		require.Positive(t, r.engine.database.Metrics().Table.ZombieCount)
 
 		var actual bytes.Buffer
 		_, err = io.Copy(struct{ io.Writer }{&actual}, snapshot) // In reads of 32 KiB.
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(expected, actual.Bytes()), "the snapshot has changed")
-		require.Equal(t, installsSnapshot, r.database.Metrics().Table.ZombieCount > 0)
+		require.Equal(t, installsSnapshot, r.engine.database.Metrics().Table.ZombieCount > 0)
 		require.NoError(t, snapshot.Close())
 	}
 }

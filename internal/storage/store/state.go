@@ -5,9 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -139,6 +141,14 @@ type state struct {
 
 func newState(group keyspace.GroupID) state {
 	return state{history: history{sessions: dedup.NewTable()}, ownership: ownership.New(group), settings: &defaultSettings}
+}
+
+// checkInvariants runs between entries.
+func (s *state) checkInvariants() {
+	d := &s.idempotency
+	if !slices.IsSorted(d.expiries) || len(d.expiries) != len(d.lastWriteTimes) {
+		invariants.Fail("idempotency directory %+v is inconsistent at log time %d", *d, s.logTime)
+	}
 }
 
 func (s *state) encode() []byte {

@@ -10,8 +10,10 @@
 //   - Only log time expires a key, and log time never decreases, also across a move.
 //   - After a crash the state is exactly that of one checkpoint, and the log supplies the rest.
 //
-// Writes go to a write-back cache. A checkpoint freezes the cache at one log index, and a background
-// executor ingests it into Pebble together with the metadata. See journal/cache-and-checkpoints.md.
+// The package has two parts. The state machine ([Store], applier and reader) decides what entries and reads
+// mean. The engine keeps the records: writes go to a write-back cache, and a checkpoint freezes that at one
+// log index and ingests it into Pebble together with the state machine's metadata. The engine reaches the
+// state machine only through stateOwner.
 package store
 
 import (
@@ -21,16 +23,15 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
-	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
-	"github.com/hollowbrook/hollowbrook/internal/storage/store/lookup"
-	"github.com/hollowbrook/hollowbrook/internal/storage/store/scancache"
 )
 
 // Bounds of [Config.MemoryBudget].
@@ -38,6 +39,9 @@ const (
 	DefaultMemoryBudget = 300 << 20
 	MinMemoryBudget     = 1 << 20
 )
+
+// maxIdleLogTimeLag is how far the log time of an idle group may lag. Only log time expires a record.
+const maxIdleLogTimeLag = 10 * time.Second
 
 var (
 	// ErrCorrupt reports damaged files. The store then refuses all work, and the next [Open] starts
@@ -110,70 +114,25 @@ type Completer interface {
 	Complete(releaseRecord []byte, err error)
 }
 
-// Store is one replica's data. It implements [replication.StateMachine]; all other methods are safe
-// for concurrent use. Locks are taken in the order useMutex, diskMutex, mutex.
+// Store is one replica's data: the state machine, and the engine that keeps its records. It implements
+// [replication.StateMachine]; all other methods are safe for concurrent use.
 type Store struct {
-	config                            Config
-	database                          *database
-	background, writeBackPool, sorter platform.Executor
-	readers, views                    sync.Pool
-	readAhead                         *readAheadFS
-	warmer                            warmer
+	config  Config
+	engine  *engine
+	readers sync.Pool
 
-	// useMutex is shared by everything that uses the database, and held exclusively by Close.
-	useMutex sync.RWMutex
-
-	// diskMutex is held to change the database.
-	diskMutex sync.Mutex
-	// diskWaiterCount is the callers that wait for diskMutex.
-	diskWaiterCount atomic.Int32
-	// durableRule is that of the last checkpoint. It changes under diskMutex.
-	durableRule atomic.Pointer[removalRule]
-	reclaimer   reclaimer
-
-	// mutex is held exclusively for a whole entry, so readers see the state between entries.
-	mutex   sync.RWMutex
+	// The engine's mutex guards state and applier, so that they change together with the records.
 	state   state
-	cache   *cache.Cache
-	scans   *scancache.Cache
 	applier applier
-	// segmentLimit is the size of the active segment at which a checkpoint starts.
-	segmentLimit int
-	// checkpoint is the one that is being written, or nil.
-	checkpoint *checkpoint
-	// tableCuts is where the full tables of the last checkpoint end, in ascending order.
-	tableCuts [][]byte
-	// logBytes is the size of the entries applied since the last checkpoint began.
-	logBytes int
-	// logSizeFactor is random, so that nodes which share a disk write their checkpoints at different times.
-	logSizeFactor float64
-	snapshots     map[*snapshotReader]struct{}
 
-	pins pinSet
-
-	// Copies for the methods that never block.
-	ownership       atomic.Pointer[ownership.State]
-	settings        atomic.Pointer[Settings]
-	durablePosition atomic.Pointer[replication.Position]
-	logTime         atomic.Int64
-	sessionFloor    atomic.Int64
+	// Copies of the state for the methods that never block.
+	ownership    atomic.Pointer[ownership.State]
+	settings     atomic.Pointer[Settings]
+	logTime      atomic.Int64
+	sessionFloor atomic.Int64
 
 	// pendingCapture is the scrub round that awaits its digest, or nil.
 	pendingCapture atomic.Pointer[capture]
-
-	// failure, once set, is returned by every call.
-	failure                   atomic.Pointer[error]
-	isOpen                    atomic.Bool // Open has succeeded.
-	isClosed                  atomic.Bool
-	isCacheFull               atomic.Bool
-	isCompactionBehind        atomic.Bool
-	isDiskLow                 atomic.Bool
-	isWriteBackFailing        atomic.Bool
-	level0Sublevels           atomic.Int32
-	stagedTableCount          atomic.Uint64
-	checkpointCount           atomic.Uint64
-	removedExpiredCount       atomic.Uint64
-	lookupCount, writtenCount atomic.Uint64 // See [Store.CountWork].
 }
 
 var _ replication.StateMachine = (*Store)(nil)
@@ -183,130 +142,24 @@ func Open(config Config) (*Store, error) {
 	config.MemoryBudget = cmp.Or(config.MemoryBudget, DefaultMemoryBudget)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.MemoryBudget < MinMemoryBudget {
-		return nil, fmt.Errorf("store memory budget of %d bytes is below the minimum of %d", config.MemoryBudget, MinMemoryBudget)
+		return nil, fmt.Errorf("store memory budget of %d bytes is below the minimum of %d",
+			config.MemoryBudget, MinMemoryBudget)
 	}
-	readAhead := newReadAheadFS(config.FS, config.Platform)
-	config.FS = readAhead
-	s, err := openStore(config)
-	if errors.Is(err, ErrCorrupt) {
-		if err = quarantineDatabase(config, err); err == nil {
-			s, err = openStore(config)
-		}
-	}
+	s := &Store{config: config}
+	opened, err := openEngine(config, s)
 	if err != nil {
-		readAhead.workers.Close()
 		return nil, fmt.Errorf("open store in %s: %w", config.Directory, err)
 	}
-	s.readAhead = readAhead
-	s.isOpen.Store(true)
-	s.startMaintenance()
+	s.engine = opened
+	s.applier = applier{store: s, engine: opened, loader: loader{engine: opened}}
+	s.readers.New = func() any { return s.newReader() }
+	opened.start()
 	return s, nil
 }
-
-func openStore(config Config) (*Store, error) {
-	if err := checkCorruptionMarker(config); err != nil {
-		return nil, err
-	}
-	s := &Store{config: config, snapshots: map[*snapshotReader]struct{}{}}
-	s.applier.store = s
-	s.applier.loader.store = s
-	s.reclaimer.store = s
-	s.readers.New = func() any { return &reader{loader: loader{store: s}} }
-	s.views.New = func() any { return &view{} }
-	var err error
-	if s.database, err = s.openDatabase(); err != nil {
-		return nil, err
-	}
-	err = errors.Join(s.loadState(), s.pins.load(s))
-	if failure := s.failure.Load(); failure != nil { // Pebble reads tables in the background.
-		err = *failure
-	}
-	if err != nil {
-		return nil, errors.Join(err, s.database.Close())
-	}
-	return s, nil
-}
-
-// loadState replaces everything in memory with the database's checkpoint.
-func (s *Store) loadState() error {
-	disk, err := s.database.newReader(allStorageKeys)
-	if err != nil {
-		return err
-	}
-	loaded, found, err := disk.readState()
-	if err = errors.Join(err, disk.close()); err != nil {
-		return err
-	}
-	if !found {
-		loaded = newState(s.config.Group)
-	}
-	if err := s.checkGroup(&loaded); err != nil {
-		return err
-	}
-	s.state = loaded
-	s.cache = cache.New(0)
-	s.scans = &scancache.Cache{}
-	s.checkpoint = nil
-	s.resizeCache()
-	if s.config.Platform.CoreCount() > 1 {
-		s.cache.SortConcurrently(func(task func()) { s.sorter.Submit(task) })
-	}
-	s.resetLogBytes()
-	s.durableRule.Store(&removalRule{loaded.logTime, loaded.ownership})
-	s.durablePosition.Store(&loaded.position)
-	s.isCacheFull.Store(false)
-	s.isWriteBackFailing.Store(false)
-	s.publishState()
-	return nil
-}
-
-func (s *Store) checkGroup(loaded *state) error {
-	if group := loaded.ownership.Group(); group != s.config.Group {
-		return fmt.Errorf("data belongs to group %d, expected group %d", group, s.config.Group)
-	}
-	return nil
-}
-
-func (s *Store) publishState() {
-	s.ownership.Store(s.state.ownership)
-	s.settings.Store(s.state.settings)
-	s.logTime.Store(s.state.logTime)
-	s.sessionFloor.Store(s.state.sessions.Floor())
-}
-
-// beginUse keeps the database open until endUse, unless it returns an error.
-func (s *Store) beginUse() error {
-	if err := s.failure.Load(); err != nil {
-		return *err
-	}
-	s.useMutex.RLock()
-	if s.isClosed.Load() {
-		s.useMutex.RUnlock()
-		return ErrClosed
-	}
-	return nil
-}
-
-func (s *Store) endUse() { s.useMutex.RUnlock() }
 
 // Close waits for the calls in progress and closes the files. It writes no checkpoint.
 func (s *Store) Close() error {
-	if s.isClosed.Swap(true) {
-		return nil
-	}
-	s.background.Close()
-	s.writeBackPool.Close()
-	s.sorter.Close()
-	s.reclaimer.executor.Close()
-	s.readAhead.workers.Close()
-	s.useMutex.Lock()
-	defer s.useMutex.Unlock()
-	for snapshot := range s.snapshots {
-		_ = snapshot.release() // Its next Read fails with ErrClosed.
-	}
-	s.releaseCapture(s.pendingCapture.Swap(nil))
-	s.pins.close()
-	return s.database.Close()
+	return s.engine.close(func() { s.releaseCapture(s.pendingCapture.Swap(nil)) })
 }
 
 // Apply implements [replication.StateMachine]. The entry's tag may be a [Responder], a [Completer]
@@ -329,14 +182,15 @@ func (s *Store) Apply(entry replication.Entry) error {
 }
 
 func (s *Store) applyLocked(entry replication.Entry) error {
-	if err := s.beginUse(); err != nil {
+	e := s.engine
+	if err := e.beginUse(); err != nil {
 		return err
 	}
-	defer s.endUse()
+	defer e.endUse()
 	s.applier.preloadRecords(entry.Data)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if len(entry.Data) > 0 && s.cache.ActiveSize() >= s.segmentLimit+s.segmentLimit/4 && s.checkpoint != nil {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if len(entry.Data) > 0 && !e.hasRoom() {
 		return replication.ErrBusy
 	}
 	pinID, err := s.getRequestedPin(entry)
@@ -345,23 +199,61 @@ func (s *Store) applyLocked(entry replication.Entry) error {
 	}
 	s.state.logTime = max(s.state.logTime, entry.Time)
 	if err := s.applier.applyEntry(entry.Data, entry.Tag); err != nil {
-		return s.fail(fmt.Errorf("apply entry %d: %w", entry.Index, err))
+		return e.fail(fmt.Errorf("apply entry %d: %w", entry.Index, err))
 	}
 	s.state.position = entry.Position
-	s.logBytes += len(entry.Data)
 	s.publishState()
-	s.startPin(pinID)
-	s.maintainCache()
+	e.finishEntry(len(entry.Data), pinID)
 	return nil
 }
 
-// fail stops the store after a change that may have happened in part. That state must be neither
-// read nor written back. The caller holds the mutex.
-func (s *Store) fail(err error) error {
-	s.failure.CompareAndSwap(nil, new(s.checkCorruption(err)))
-	return err
+func (s *Store) publishState() {
+	if invariants.Enabled {
+		s.state.checkInvariants()
+	}
+	s.ownership.Store(s.state.ownership)
+	s.settings.Store(s.state.settings)
+	s.logTime.Store(s.state.logTime)
+	s.sessionFloor.Store(s.state.sessions.Floor())
 }
 
+// getPosition implements [stateOwner].
+func (s *Store) getPosition() replication.Position { return s.state.position }
+
+// getRemovalRule implements [stateOwner].
+func (s *Store) getRemovalRule() removalRule { return removalRule{s.state.logTime, s.state.ownership} }
+
+// encodeMetadata implements [stateOwner].
+func (s *Store) encodeMetadata() []byte { return s.state.encode() }
+
+// loadMetadata implements [stateOwner].
+func (s *Store) loadMetadata(encoded []byte) (err error) {
+	loaded := newState(s.config.Group)
+	if encoded != nil {
+		if loaded, err = s.decodeOwnState(encoded); err != nil {
+			return err
+		}
+	}
+	s.state = loaded
+	s.publishState()
+	return nil
+}
+
+// decodePosition implements [stateOwner].
+func (s *Store) decodePosition(encoded []byte) (replication.Position, error) {
+	decoded, err := s.decodeOwnState(encoded)
+	return decoded.position, err
+}
+
+func (s *Store) decodeOwnState(encoded []byte) (state, error) {
+	decoded, err := decodeState(encoded)
+	if err == nil && decoded.ownership.Group() != s.config.Group {
+		err = fmt.Errorf("data belongs to group %d, expected group %d", decoded.ownership.Group(), s.config.Group)
+	}
+	return decoded, err
+}
+
+// notifyOwnership implements [stateOwner].
 func (s *Store) notifyOwnership() {
 	if s.config.OnOwnershipChange != nil {
 		s.config.OnOwnershipChange(s.Ownership())
@@ -380,45 +272,8 @@ func (s *Store) SessionTime(now int64) int64 {
 	return max(now, s.logTime.Load(), s.sessionFloor.Load()+1)
 }
 
-// IsOverloaded reports whether write-back, compaction or the reclamation of disk space is behind.
-// The caller then sheds writes. It never blocks.
-func (s *Store) IsOverloaded() bool {
-	return s.isCacheFull.Load() || s.isCompactionBehind.Load() || s.reclaimer.isBehind.Load()
-}
-
-// IsDiskFull reports whether the disk is nearly full or write-back is failing. It never blocks.
-func (s *Store) IsDiskFull() bool { return s.isDiskLow.Load() || s.isWriteBackFailing.Load() }
-
-// CountWork returns the records that client operations have read from tables, and those that checkpoints
-// have written because the cache was full. It never blocks.
-func (s *Store) CountWork() (lookupCount, writtenCount uint64) {
-	return s.lookupCount.Load(), s.writtenCount.Load()
-}
-
-// Stats describes a store, for metrics.
-type Stats struct {
-	CacheBytes, DiskBytes uint64
-	// GarbageBytes estimates the expired and deleted records that await removal.
-	GarbageBytes                         uint64
-	Tables                               lookup.Stats
-	SessionCount                         int
-	CheckpointCount, RemovedExpiredCount uint64
-}
-
-// GetStats returns the store's statistics, or zeros once it is closed or has failed.
-func (s *Store) GetStats() Stats {
-	if s.beginUse() != nil {
-		return Stats{}
-	}
-	defer s.endUse()
-	stats := Stats{
-		DiskBytes:       s.database.Metrics().DiskSpaceUsage(),
-		GarbageBytes:    s.reclaimer.garbageBytes.Load(),
-		Tables:          s.database.lookupIndex.GetStats(),
-		CheckpointCount: s.checkpointCount.Load(), RemovedExpiredCount: s.removedExpiredCount.Load(),
-	}
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	stats.CacheBytes, stats.SessionCount = uint64(s.cache.Size()+s.scans.Size()), s.state.sessions.Len()
-	return stats
+// NeedsEntry reports whether log time is so old that expired records may await their removal. An idle
+// leader polls it every few seconds and commits an empty entry.
+func (s *Store) NeedsEntry(now int64) bool {
+	return now-s.logTime.Load() >= maxIdleLogTimeLag.Milliseconds()
 }

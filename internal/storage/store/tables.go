@@ -17,7 +17,7 @@ const maxTableSize = 8 << 20
 // tableWriter writes ascending storage keys into staged sstables that do not overlap. After an
 // error it ignores further keys, and finish returns the error.
 type tableWriter struct {
-	store *Store
+	engine *engine
 	// span bounds the deletions that remain to be written.
 	span keyspace.Span
 	// deletedSpans is ordered and disjoint. It deletes older keys, not the ones written here.
@@ -39,10 +39,10 @@ type tableWriter struct {
 }
 
 // newTableWriter returns a writer that does not pause until its pacer is replaced.
-func (s *Store) newTableWriter(deletedSpans []keyspace.Span, maxSize int) *tableWriter {
+func (e *engine) newTableWriter(deletedSpans []keyspace.Span, maxSize int) *tableWriter {
 	return &tableWriter{
-		store: s, deletedSpans: deletedSpans, maxSize: maxSize, filterBits: mergedFilterBits,
-		pacer: s.newPacer(func() float64 { return 1 }),
+		engine: e, deletedSpans: deletedSpans, maxSize: maxSize, filterBits: mergedFilterBits,
+		pacer: e.newPacer(func() float64 { return 1 }),
 	}
 }
 
@@ -61,7 +61,7 @@ func (w *tableWriter) delete(key []byte) {
 // prepareKey opens the table that key belongs in. Namespaces get separate tables, so that the
 // metadata does not make a table overlap all the data after its first key.
 func (w *tableWriter) prepareKey(key []byte, valueSize int) bool {
-	if w.store.isClosed.Load() {
+	if w.engine.isClosed.Load() {
 		w.err = ErrClosed
 	}
 	if w.err == nil && w.writer != nil && w.shouldEndTable(key) {
@@ -93,8 +93,8 @@ func (w *tableWriter) shouldEndTable(key []byte) bool {
 }
 
 func (w *tableWriter) openTable() error {
-	d := w.store.database
-	path := d.fs.PathJoin(d.stagingDirectory, fmt.Sprintf("%d.sst", w.store.stagedTableCount.Add(1)))
+	d := w.engine.database
+	path := d.fs.PathJoin(d.stagingDirectory, fmt.Sprintf("%d.sst", w.engine.stagedTableCount.Add(1)))
 	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -139,7 +139,7 @@ func (w *tableWriter) removeTables() {
 		w.writer = nil
 	}
 	for _, path := range w.paths {
-		_ = w.store.database.fs.Remove(path) // The next start removes what remains.
+		_ = w.engine.database.fs.Remove(path) // The next start removes what remains.
 	}
 	w.paths = nil
 }

@@ -36,8 +36,9 @@ func (b *recordBuffer) add(key []byte, record *cache.Record) {
 }
 
 // view is the first records of a span of storage keys at one log index. It is captured under the
-// store's mutex and read without it, so that reading the disk never delays the log.
+// engine's mutex and read without it, so that reading the disk never delays the log.
 type view struct {
+	engine   *engine
 	span     keyspace.Span
 	maxBytes int
 	logTime  int64
@@ -71,37 +72,38 @@ type viewWork struct {
 	tableCount                    int
 }
 
-func (s *Store) getView() *view { return s.views.Get().(*view) }
+func (e *engine) getView() *view { return e.views.Get().(*view) }
 
-func (s *Store) releaseView(v *view) {
+func (e *engine) releaseView(v *view) {
 	_ = v.disk.close() // visitRecords returned the error, if it mattered.
 	v.changes.reset()
-	*v = view{changes: v.changes, buffer: v.buffer, estimatedEnd: v.estimatedEnd[:0], iterators: v.iterators}
-	s.views.Put(v)
+	*v = view{engine: e, changes: v.changes, buffer: v.buffer, estimatedEnd: v.estimatedEnd[:0], iterators: v.iterators}
+	e.views.Put(v)
 }
 
-// capture copies enough of span's changes for maxCount records or maxBytes.
-func (v *view) capture(s *Store, span keyspace.Span, maxCount, maxBytes int) (err error) {
-	if err := s.failure.Load(); err != nil {
+// capture copies enough of span's changes for maxCount records or maxBytes. The caller holds the mutex.
+func (v *view) capture(span keyspace.Span, maxCount, maxBytes int, logTime int64) (err error) {
+	e := v.engine
+	if err := e.failure.Load(); err != nil {
 		return *err
 	}
 	v.span = span
 	v.maxBytes = max(maxBytes, 1)
-	v.logTime = s.state.logTime
+	v.logTime = logTime
 	if span.IsEmpty() {
 		return nil
 	}
-	if v.disk, err = s.database.newPointReader(); err != nil {
+	if v.disk, err = e.database.newPointReader(); err != nil {
 		return err
 	}
-	if segments := s.cache.GetDirtySegments(); len(segments) > 0 {
+	if segments := e.cache.GetDirtySegments(); len(segments) > 0 {
 		if v.usesEstimate {
 			v.estimatedEnd = v.disk.lookups.EstimateEnd(v.estimatedEnd, span.Start, lookup.Extent{RecordCount: 2 * maxCount, ByteCount: 2 * maxBytes})
 			if keyspace.CompareEnds(v.estimatedEnd, span.End) < 0 {
 				v.changesEnd = v.estimatedEnd
 			}
 		}
-		v.copyChanges(segments, maxCount, s.state.logTime)
+		v.copyChanges(segments, maxCount, logTime)
 	}
 	v.stored = newRangeReader(v.disk, v.getCapturedSpan(), lookup.Extent{RecordCount: maxCount, ByteCount: maxBytes})
 	return nil

@@ -22,10 +22,9 @@ type warmer struct {
 	roundTime time.Duration
 }
 
-// KeepWarm reads the tables of spans into the page cache, the first spans first, unless it has recently read
-// the same ones. The caller repeats it for as long as the spans expect a sale. It retains spans and does not block.
-func (s *Store) KeepWarm(spans []keyspace.Span) {
-	w, now := &s.warmer, s.config.Platform.Monotonic()
+// keepWarm is [Store.KeepWarm].
+func (e *engine) keepWarm(spans []keyspace.Span) {
+	w, now := &e.warmer, e.config.Platform.Monotonic()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if slices.EqualFunc(spans, w.spans, keyspace.Span.Equal) && now-w.roundTime < readAheadInterval {
@@ -33,26 +32,26 @@ func (s *Store) KeepWarm(spans []keyspace.Span) {
 	}
 	w.spans = spans
 	w.roundTime = now
-	s.readAhead.workers.Submit(func() {
-		for _, name := range s.listTables(spans) {
-			s.readAhead.loadTable(name)
+	e.readAhead.workers.Submit(func() {
+		for _, name := range e.listTables(spans) {
+			e.readAhead.loadTable(name)
 		}
 	})
 }
 
 // listTables returns the paths of up to about maxWarmBytes of the tables with records of spans.
-func (s *Store) listTables(spans []keyspace.Span) (paths []string) {
-	if s.beginUse() != nil {
+func (e *engine) listTables(spans []keyspace.Span) (paths []string) {
+	if e.beginUse() != nil {
 		return nil
 	}
-	defer s.endUse()
+	defer e.endUse()
 	var size uint64
 	for _, span := range spans {
 		storageSpan := getDataSpan(span)
 		// After an error there are no levels, and the span only stays cold.
-		levels, _ := s.database.SSTables(pebble.WithKeyRangeFilter(storageSpan.Start, storageSpan.End))
+		levels, _ := e.database.SSTables(pebble.WithKeyRangeFilter(storageSpan.Start, storageSpan.End))
 		for _, table := range slices.Concat(levels...) {
-			path := s.config.FS.PathJoin(s.config.getDatabaseDirectory(), fmt.Sprintf("%s.sst", table.BackingSSTNum))
+			path := e.config.FS.PathJoin(e.config.getDatabaseDirectory(), fmt.Sprintf("%s.sst", table.BackingSSTNum))
 			if size < maxWarmBytes && !slices.Contains(paths, path) {
 				paths = append(paths, path)
 				size += table.Size

@@ -24,7 +24,7 @@ const (
 // one to end ingests all tables in one step.
 type writeBack struct {
 	*checkpoint
-	store          *Store
+	engine         *engine
 	startTime      time.Duration
 	parts          []writeBackPart
 	remainingCount atomic.Int32
@@ -40,31 +40,31 @@ type writeBackPart struct {
 }
 
 // startWriteBack divides c at the previous checkpoint's cuts, into up to one part per core.
-func (s *Store) startWriteBack(c *checkpoint) {
-	w := &writeBack{checkpoint: c, store: s, startTime: s.config.Platform.Monotonic()}
+func (e *engine) startWriteBack(c *checkpoint) {
+	w := &writeBack{checkpoint: c, engine: e, startTime: e.config.Platform.Monotonic()}
 	if len(c.segment.DeletedSpans()) == 0 {
-		w.summary = s.database.lookupIndex.ReserveSummary(c.segment.NodeCount())
+		w.summary = e.database.lookupIndex.ReserveSummary(c.segment.NodeCount())
 	}
-	tableSize := min(maxTableSize, int(s.config.MemoryBudget/32))
-	if coreCount := s.config.Platform.CoreCount(); len(c.previousCuts)+1 < coreCount {
+	tableSize := min(maxTableSize, int(e.config.MemoryBudget/32))
+	if coreCount := e.config.Platform.CoreCount(); len(c.previousCuts)+1 < coreCount {
 		c.previousCuts = c.selectCuts(coreCount, tableSize)
 	}
 	columnCount := len(c.previousCuts) + 1
-	w.parts = make([]writeBackPart, min(s.config.Platform.CoreCount(), columnCount))
+	w.parts = make([]writeBackPart, min(e.config.Platform.CoreCount(), columnCount))
 	w.remainingCount.Store(int32(len(w.parts)))
 	bounds := slices.Concat([][]byte{allStorageKeys.Start}, c.previousCuts, [][]byte{metadataKey})
 	for index := range w.parts {
 		first, last := index*columnCount/len(w.parts), (index+1)*columnCount/len(w.parts)
 		part := &w.parts[index]
 		part.span = keyspace.Span{Start: bounds[first], End: bounds[last]}
-		part.tables = s.newTableWriter(c.segment.DeletedSpans(), tableSize)
+		part.tables = e.newTableWriter(c.segment.DeletedSpans(), tableSize)
 		part.tables.span, part.tables.previousCuts = part.span, c.previousCuts[first:min(last, len(c.previousCuts))]
 		part.tables.filterBits = checkpointFilterBits
 		part.tables.summary = w.summary
-		s.writeBackPool.Submit(func() {
+		e.writeBackPool.Submit(func() {
 			w.writePart(part)
 			if w.remainingCount.Add(-1) == 0 {
-				s.endWriteBack(c, w.ingestParts())
+				e.endWriteBack(c, w.ingestParts())
 			}
 		})
 	}
@@ -98,16 +98,16 @@ func (c *checkpoint) selectCuts(partCount, tableSize int) (cuts [][]byte) {
 
 // writePart leaves any error in part.tables.
 func (w *writeBack) writePart(part *writeBackPart) {
-	s, tables := w.store, part.tables
-	if tables.err = s.beginUse(); tables.err != nil {
+	e, tables := w.engine, part.tables
+	if tables.err = e.beginUse(); tables.err != nil {
 		return
 	}
-	defer s.endUse()
+	defer e.endUse()
 	iterator, nodeCount := w.segment.NewIterator(part.span), w.segment.CountNodes(part.span)
-	tables.pacer = s.newPacer(func() float64 { return w.getShare(float64(iterator.VisitedCount()) / float64(nodeCount+1)) })
+	tables.pacer = e.newPacer(func() float64 { return w.getShare(float64(iterator.VisitedCount()) / float64(nodeCount+1)) })
 	var record cache.Record
 	var value []byte
-	stored := s.database.lookupIndex.NewReader()
+	stored := e.database.lookupIndex.NewReader()
 	defer stored.Close()
 	for key := iterator.NextDirty(&record); key != nil && tables.err == nil; key = iterator.NextDirty(&record) {
 		part.writtenCount++
@@ -131,24 +131,24 @@ func (w *writeBack) writePart(part *writeBackPart) {
 // getShare returns the part of the time that a part needs, given how much of it is written.
 func (w *writeBack) getShare(progress float64) float64 {
 	const gain = 8 // A part that is an eighth behind its schedule does not pause.
-	s := w.store
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	e := w.engine
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
 	if w.isBlockingApply {
 		return 1
 	}
 	expectedProgress := max(
-		float64(s.config.Platform.Monotonic()-w.startTime)/float64(writeBackDuration),
-		float64(s.logBytes)/float64(min(writeBackLogBytes, w.logBytes/2+minCheckpointLogBytes)),
-		float64(s.cache.ActiveSize())/(writeBackSegmentShare*float64(s.segmentLimit)))
+		float64(e.config.Platform.Monotonic()-w.startTime)/float64(writeBackDuration),
+		float64(e.logBytes)/float64(min(writeBackLogBytes, w.logBytes/2+minCheckpointLogBytes)),
+		float64(e.cache.ActiveSize())/(writeBackSegmentShare*float64(e.segmentLimit)))
 	return gain * (expectedProgress - progress)
 }
 
 // ingestParts adds the metadata, and makes the checkpoint durable.
 func (w *writeBack) ingestParts() error {
-	s := w.store
-	return s.changeDisk(func() (err error) {
-		last := s.newTableWriter(nil, maxTableSize)
+	e := w.engine
+	return e.changeDisk(func() (err error) {
+		last := e.newTableWriter(nil, maxTableSize)
 		last.summary = w.summary
 		defer last.removeTables()
 		var cuts [][]byte
@@ -157,26 +157,26 @@ func (w *writeBack) ingestParts() error {
 			err = errors.Join(err, part.tables.err)
 			cuts = append(cuts, part.tables.cuts...)
 		}
-		s.mutex.RLock()
-		isCurrent := s.checkpoint == w.checkpoint // A snapshot may have replaced the state.
-		s.mutex.RUnlock()
+		e.mutex.RLock()
+		isCurrent := e.checkpoint == w.checkpoint // A snapshot may have replaced the state.
+		e.mutex.RUnlock()
 		if !isCurrent {
 			return nil
 		} else if err != nil {
 			return err
 		}
 		last.set(metadataKey, w.encodedState)
-		if err := s.ingestTables(last); err != nil {
+		if err := e.ingestTables(last); err != nil {
 			return err
 		}
 		for _, part := range w.parts {
-			s.removedExpiredCount.Add(part.removedCount)
+			e.removedExpiredCount.Add(part.removedCount)
 			if w.isSegmentFull {
-				s.writtenCount.Add(part.writtenCount)
+				e.writtenCount.Add(part.writtenCount)
 			}
 		}
-		s.finishCheckpoint(w.checkpoint, cuts)
-		s.pins.create(w.pinID)
+		e.finishCheckpoint(w.checkpoint, cuts)
+		e.pins.create(w.pinID)
 		return nil
 	})
 }

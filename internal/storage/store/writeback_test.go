@@ -28,11 +28,11 @@ func TestParallelWriteBackKeepsRecordsDeletionsAndExpiries(t *testing.T) {
 	moveSpan(other, r, keyspace.Span{}, 2)
 	r.putWithStride(1, 0)
 	r.writeCheckpoint()
-	cuts := r.tableCuts
+	cuts := r.engine.tableCuts
 	require.Greater(t, len(cuts), 4)
 	r.putWithStride(2, 0)
 	r.writeCheckpoint()
-	require.Equal(t, cuts[:4], r.tableCuts[:4], "tables must end where the previous ones did")
+	require.Equal(t, cuts[:4], r.engine.tableCuts[:4], "tables must end where the previous ones did")
 
 	moveSpan(r, other, newSpan("key/0500", "key/4500"), 3)
 	moveSpan(other, r, newSpan("key/2000", "key/3000"), 4)
@@ -64,7 +64,7 @@ func TestFirstCheckpointIsDividedEvenly(t *testing.T) {
 	const partCount = 4
 	r := newTestReplica(t, 1)
 	r.putWithStride(1, 0)
-	first := checkpoint{segment: r.cache.GetDirtySegments()[0]}
+	first := checkpoint{segment: r.engine.cache.GetDirtySegments()[0]}
 	nodeCount := first.segment.CountNodes(keyspace.Span{})
 	require.Empty(t, first.selectCuts(partCount, 1000*nodeCount), "a small checkpoint stays whole")
 

@@ -13,6 +13,7 @@ import (
 	"hash/maphash"
 	"slices"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
@@ -138,6 +139,9 @@ func (c *Cache) DeleteSpan(span keyspace.Span) { c.active.deleteSpan(span) }
 // reads it, Freeze returns an empty segment.
 func (c *Cache) Freeze() *Segment {
 	frozen := c.active
+	if invariants.Enabled && len(c.older) > 0 && c.older[0].isDirty {
+		invariants.Fail("a segment is frozen while the previous one, with %d records, is dirty", c.older[0].nodeCount)
+	}
 	if frozen.nodeCount == 0 && !frozen.isDirty {
 		return newSegment(&c.pool, 0) // An idle group keeps its read cache.
 	}

@@ -14,6 +14,7 @@ import (
 	"sort"
 	"sync/atomic"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
@@ -62,6 +63,11 @@ func (c *Cache) replacePages(first, last int, added ...*page) {
 	}
 	c.pages = slices.Replace(c.pages, first, last, added...)
 	c.starts = slices.Replace(c.starts, first, last, starts...)
+	for index := max(first, 1); invariants.Enabled && index <= min(first+len(added), len(c.pages)-1); index++ {
+		if previous := c.pages[index-1].span; keyspace.IsBeforeEnd(c.starts[index], previous.End) {
+			invariants.Fail("page %s does not precede page %s", previous, c.pages[index].span)
+		}
+	}
 }
 
 func (c *Cache) isUseful() bool {

@@ -1,0 +1,49 @@
+package store
+
+import "github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+
+const (
+	// minPreloadMissCount is the blocks read for one entry from which the next entry is preloaded.
+	minPreloadMissCount  = 8
+	maxOperationsPerMiss = 16
+)
+
+// preloadRecords caches the records that entry will read, if the previous entry read the disk.
+// It only saves time, so it leaves every error for the application of the entry to find.
+func (a *applier) preloadRecords(entry []byte) {
+	// Filters answer for new keys, apart from false positives in proportion to the entry's size.
+	isCold := a.missCount >= minPreloadMissCount && a.missCount*maxOperationsPerMiss >= a.operationCount
+	a.missCount = 0
+	a.operationCount = 0
+	if !isCold {
+		return
+	}
+	if version, kind, body, err := decodeEntryHeader(entry); err == nil && kind == kindOperations {
+		a.findMisses(body, version)
+		_, _ = a.loader.loadMisses(func([]byte, *cache.Record) {})
+		a.missCount = a.loader.searchCount
+	}
+}
+
+func (a *applier) findMisses(body []byte, version byte) {
+	a.engine.mutex.RLock()
+	defer a.engine.mutex.RUnlock()
+	a.loader.begin()
+	for len(body) > 0 {
+		var batch batch
+		batch, body, _ = decodeBatch(body, version)
+		for rest := batch.operations; len(rest) > 0; {
+			operations, err := a.window.decode(rest, a.engine.cache)
+			if err != nil {
+				return
+			}
+			for index := range operations {
+				operation := &operations[index]
+				if rest = rest[len(operation.encoded):]; !operation.IsBlindPut() {
+					a.loader.lookUp(operation)
+				}
+			}
+		}
+	}
+	_ = a.loader.openDisk()
+}
