@@ -15,6 +15,10 @@ Clients, unfinished handshakes, HTTP and table files each have a fixed share of 
 reads the dialer's hello before it sends its own, so that hello can say that it is full. With TLS 1.3 that adds no round trip. A waiting
 client resends after 600 ms, so one that has been silent for 1.2 s waits for nothing. TCP keepalive removes the connections of dead peers.
 
+**Wrong guess:** that a refusal is cheap. With 1,024 descriptors and 1,200 clients, the log stayed writable, but the 816 refused clients repeated their
+TLS handshakes every 40 ms, and 27% of the writes succeeded instead of the admitted clients' 32%; with 20 kB values, 7%. A refused dialer now fails
+its own dials to that address for 2 s, and 36% succeeded (measured, one run each on a busy machine, with all clients in one process).
+
 The idlest connection is found by a scan of all of them. A list in order of use would cost a lock for every frame, to speed up a case that
 also has a TLS handshake.
 

@@ -35,6 +35,22 @@ func TestSurplusClientIsRefusedBeforeItSendsAndANodeIsNot(t *testing.T) {
 	connectAndEcho(t, RoleNode, address)
 }
 
+func TestRefusedClientDoesNotRepeatItsHandshakeAtOnce(t *testing.T) {
+	network, dialer, limiter := newSecureTCP(RoleNode), newSecureTCP(RoleWrite), connlimit.New(0, 0)
+	network.SetClientLimiter(limiter)
+	address := listen(t, network, newEchoServer())
+	dialCount := 0
+	for limiter.GetStats().RefusedCount < 2 {
+		client := newRecorder()
+		dialer.Dial(address, client)
+		require.ErrorIs(t, receive(t, client.closed), ErrTooManyConnections)
+		dialCount++
+		require.Less(t, dialCount, 10_000, "the dialer must try again after fullPeerDelay")
+		time.Sleep(time.Millisecond)
+	}
+	require.Greater(t, dialCount, 2)
+}
+
 func TestIdleClientYieldsToANewOne(t *testing.T) {
 	network := newSecureTCP(RoleNode)
 	network.SetClientLimiter(connlimit.New(2, 0))

@@ -3,9 +3,11 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +17,9 @@ import (
 const (
 	dialTimeout      = 2 * time.Second
 	handshakeTimeout = 5 * time.Second
+	// fullPeerDelay is how long dials fail at once after a peer has had no slot. Each refusal costs that peer
+	// a TLS handshake, so prompt retries would take its CPU from the clients that it has admitted.
+	fullPeerDelay = 2 * time.Second
 	// writeTimeout closes a connection whose peer does not read.
 	writeTimeout = 30 * time.Second
 )
@@ -28,6 +33,8 @@ type TCP struct {
 	dialsGateways bool
 	// clients bounds the connections that listeners accept from peers other than nodes.
 	clients *connlimit.Limiter
+	// fullAddresses has the addresses that are within fullPeerDelay as its keys.
+	fullAddresses sync.Map
 	// isolationEnded is non-nil while the process is isolated, and is closed when that ends.
 	isolationEnded atomic.Pointer[chan struct{}]
 }
@@ -82,6 +89,9 @@ func (t *TCP) DialNode(address, name string, handler Handler) Conn {
 }
 
 func (t *TCP) connect(conn *tcpConn, address, name string) (net.Conn, Peer, error) {
+	if _, isFull := t.fullAddresses.Load(address); isFull {
+		return nil, Peer{}, ErrTooManyConnections
+	}
 	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(conn.lifetime, "tcp", address)
 	if err == nil {
 		err = conn.attachSocket(socket)
@@ -89,5 +99,10 @@ func (t *TCP) connect(conn *tcpConn, address, name string) (net.Conn, Peer, erro
 	if err != nil {
 		return nil, Peer{}, err
 	}
-	return t.performDialerHandshake(conn.socket, name)
+	stream, peer, err := t.performDialerHandshake(conn.socket, name)
+	if errors.Is(err, ErrTooManyConnections) {
+		t.fullAddresses.Store(address, nil)
+		time.AfterFunc(fullPeerDelay, func() { t.fullAddresses.Delete(address) })
+	}
+	return stream, peer, err
 }
