@@ -1,4 +1,4 @@
-// Package replication runs one replica of a Raft group for any [StateMachine].
+// Package replication runs one replica of a Raft group for any [statemachine.StateMachine].
 //
 // A process calls [Bootstrap] once when its group is created, then [Open] and [Replica.Start] on
 // every start. The package guarantees:
@@ -10,8 +10,11 @@
 //     votes only for a log that is at least as new as every member's, until it has applied an entry
 //     of a later term. No acknowledged entry is lost unless a majority of the disks lose data.
 //   - An empty directory never creates a group.
+//   - A group of three demotes a voter that stays silent, so that either other one can restart.
 //
 // A replica runs on four serial executors: one steps Raft and never writes to disk, one syncs the
-// log, one streams snapshots, and the caller's applies entries. See journal/recovery.md and
-// journal/failover.md for the reasoning.
+// log, one streams snapshots, and the caller's applies entries. [Replica] only connects its parts: open.go
+// builds them, and driver.go passes each event to them. The rules without I/O are in the packages
+// election, membership and recovery, and only raftadapter steps Raft. See journal/recovery.md,
+// journal/demotion.md and journal/failover.md for the reasoning.
 package replication
