@@ -73,7 +73,7 @@ The last column lists some of the tests that failed; a test without a package is
 | The workload counts every write as a state change | a loosened bound included that share | `workload.TestOnlyWritesThatChangeStateAreCounted` |
 | A snapshot is installed before queued entries | no receiver had any | `replication.TestSnapshotIsInstalledAfterQueuedEntries` |
 | A log batch keeps overwritten entries | no batch had both versions | `replication.TestQueuedEntriesAreOverwrittenBeforeTheyAreWritten` |
-| Raft's storage errors are wrapped | no test made Raft read a compacted index | `replication.TestStorageReturnsRaftErrorsUnwrapped` |
+| Raft's storage errors are wrapped | no test made Raft read a compacted index | `raftadapter.TestStorageReturnsRaftErrorsUnwrapped` |
 
 **Bug found** by `TestReplicaWithAThrottledDiskDoesNotLead`: lag was measured only in entries, so a follower whose syncs
 took 150 ms accepted a leadership transfer and stayed leader, and writes took up to 750 ms (simulated). A transfer to a

@@ -7,13 +7,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 )
 
 // testWrite is a proposal and its outcome.
 type testWrite struct {
 	value  string
 	isDone bool
-	entry  Entry
+	entry  statemachine.Entry
 	err    error
 }
 
@@ -21,7 +23,7 @@ func (w *testWrite) isApplied() bool { return w.isDone && w.err == nil }
 
 // checker verifies the guarantees of the package against the events of all replicas.
 type checker struct {
-	entries map[uint64]Entry // The first entry applied at each index, by any replica.
+	entries map[uint64]statemachine.Entry // The first entry applied at each index, by any replica.
 	indexes map[string]uint64
 	dropped map[string]bool
 	leaders map[uint64]uint64 // By term.
@@ -31,7 +33,7 @@ type checker struct {
 }
 
 func newChecker() *checker {
-	return &checker{entries: map[uint64]Entry{}, indexes: map[string]uint64{}, dropped: map[string]bool{}, leaders: map[uint64]uint64{}}
+	return &checker{entries: map[uint64]statemachine.Entry{}, indexes: map[string]uint64{}, dropped: map[string]bool{}, leaders: map[uint64]uint64{}}
 }
 
 func (c *checker) check(condition bool, format string, arguments ...any) {
@@ -40,7 +42,7 @@ func (c *checker) check(condition bool, format string, arguments ...any) {
 	}
 }
 
-func (c *checker) recordApplied(state ledger, entry Entry) {
+func (c *checker) recordApplied(state ledger, entry statemachine.Entry) {
 	c.check(entry.Index == state.Position.Index+1, "entry %d follows entry %d", entry.Index, state.Position.Index)
 	if first, found := c.entries[entry.Index]; found {
 		c.check(first.Term == entry.Term && first.Time == entry.Time && string(first.Data) == string(entry.Data) && string(first.Membership) == string(entry.Membership),
@@ -55,7 +57,7 @@ func (c *checker) recordApplied(state ledger, entry Entry) {
 	}
 }
 
-func (c *checker) recordOutcome(write *testWrite, entry Entry, err error) {
+func (c *checker) recordOutcome(write *testWrite, entry statemachine.Entry, err error) {
 	c.check(!write.isDone, "%.20q has two outcomes", write.value)
 	write.isDone, write.entry, write.err = true, entry, err
 	switch {
@@ -94,14 +96,20 @@ func (c *checker) checkState(state ledger) {
 }
 
 func TestCheckerReportsEachViolation(t *testing.T) {
-	first := Entry{Position: Position{Index: 1, Term: 1}, Data: []byte("a"), Time: time.Second.Milliseconds()}
+	first := statemachine.Entry{Position: statemachine.Position{Index: 1, Term: 1}, Data: []byte("a"), Time: time.Second.Milliseconds()}
 	applied := ledger{Position: first.Position, Values: []string{"a"}}
 	for expected, violate := range map[string]func(*checker){
-		"follows entry":    func(c *checker) { c.recordApplied(ledger{}, Entry{Position: Position{Index: 2}}) },
-		"index 1 holds":    func(c *checker) { c.recordApplied(ledger{}, Entry{Position: first.Position, Data: []byte("b")}) },
-		"applied twice":    func(c *checker) { c.recordApplied(applied, Entry{Position: Position{Index: 2}, Data: first.Data}) },
-		"and then dropped": func(c *checker) { c.recordOutcome(&testWrite{value: "a"}, Entry{}, ErrDropped) },
-		"two outcomes":     func(c *checker) { c.recordOutcome(&testWrite{isDone: true}, Entry{}, ErrUnknownOutcome) },
+		"follows entry": func(c *checker) {
+			c.recordApplied(ledger{}, statemachine.Entry{Position: statemachine.Position{Index: 2}})
+		},
+		"index 1 holds": func(c *checker) {
+			c.recordApplied(ledger{}, statemachine.Entry{Position: first.Position, Data: []byte("b")})
+		},
+		"applied twice": func(c *checker) {
+			c.recordApplied(applied, statemachine.Entry{Position: statemachine.Position{Index: 2}, Data: first.Data})
+		},
+		"and then dropped": func(c *checker) { c.recordOutcome(&testWrite{value: "a"}, statemachine.Entry{}, ErrDropped) },
+		"two outcomes":     func(c *checker) { c.recordOutcome(&testWrite{isDone: true}, statemachine.Entry{}, ErrUnknownOutcome) },
 		"two leaders":      func(c *checker) { c.recordLeadership(2, Leadership{Term: 1, IsLeader: true}) },
 		"misses the":       func(c *checker) { c.recordRead(1, 0) },
 		"differs from":     func(c *checker) { c.checkState(ledger{Position: first.Position}) },

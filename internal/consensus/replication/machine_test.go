@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"encoding/json"
 	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 )
 
 // ledger is the state of testMachine: the data of every proposal, in order.
 type ledger struct {
-	Position Position
-	Values   []string
+	statemachine.Position
+	Values []string
 }
 
 func (l ledger) clone() ledger { return ledger{l.Position, slices.Clone(l.Values)} }
@@ -22,12 +24,12 @@ type testMachine struct {
 	openCount int // Of snapshot readers and writers.
 }
 
-func (m *testMachine) DurablePosition() Position { return m.node.checkpoint.Position }
-func (m *testMachine) RequestCheckpoint()        { m.node.checkpoint = m.state.clone() }
+func (m *testMachine) DurablePosition() statemachine.Position { return m.node.checkpoint.Position }
+func (m *testMachine) RequestCheckpoint()                     { m.node.checkpoint = m.state.clone() }
 
-func (m *testMachine) Apply(entry Entry) error {
+func (m *testMachine) Apply(entry statemachine.Entry) error {
 	if m.isBusy {
-		return ErrBusy
+		return statemachine.ErrBusy
 	}
 	m.node.group.checker.recordApplied(m.state, entry)
 	m.state.Position = entry.Position
@@ -46,7 +48,7 @@ func (m *testMachine) HandleLeadership(leadership Leadership) {
 }
 
 func (m *testMachine) HandleProposalFailure(tag any, err error) {
-	m.node.group.checker.recordOutcome(tag.(*testWrite), Entry{}, err)
+	m.node.group.checker.recordOutcome(tag.(*testWrite), statemachine.Entry{}, err)
 }
 
 func (m *testMachine) HandleFailure(err error) { m.node.failure = err }
@@ -54,17 +56,17 @@ func (m *testMachine) HandleFailure(err error) { m.node.failure = err }
 type testSnapshotReader struct {
 	*bytes.Reader
 	machine  *testMachine
-	position Position
+	position statemachine.Position
 }
 
-func (s testSnapshotReader) Position() Position { return s.position }
+func (s testSnapshotReader) Position() statemachine.Position { return s.position }
 
 func (s testSnapshotReader) Close() error {
 	s.machine.openCount--
 	return nil
 }
 
-func (m *testMachine) OpenSnapshot() (SnapshotReader, error) {
+func (m *testMachine) OpenSnapshot() (statemachine.SnapshotReader, error) {
 	encoded, err := json.Marshal(m.node.checkpoint)
 	m.openCount++
 	return testSnapshotReader{bytes.NewReader(encoded), m, m.node.checkpoint.Position}, err
@@ -76,7 +78,7 @@ type testSnapshotWriter struct {
 	staged  ledger
 }
 
-func (m *testMachine) BeginRestore(Position) (SnapshotWriter, error) {
+func (m *testMachine) BeginRestore(statemachine.Position) (statemachine.SnapshotWriter, error) {
 	m.openCount++
 	return &testSnapshotWriter{machine: m}, nil
 }
@@ -86,7 +88,7 @@ func (s *testSnapshotWriter) Abort()        { s.machine.openCount-- }
 
 func (s *testSnapshotWriter) Install() error {
 	if s.machine.isBusy {
-		return ErrBusy
+		return statemachine.ErrBusy
 	}
 	s.machine.openCount--
 	s.machine.state, s.machine.node.checkpoint = s.staged, s.staged.clone()

@@ -5,20 +5,22 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 )
 
 const testPauseTimeout = 50 * time.Millisecond
 
-func (n *testNode) pauseProposals() (last Position, err error) {
+func (n *testNode) pauseProposals() (last statemachine.Position, err error) {
 	isDone := false
-	n.replica.PauseProposals(testPauseTimeout, func(position Position, pauseErr error) {
+	n.replica.PauseProposals(testPauseTimeout, func(position statemachine.Position, pauseErr error) {
 		last, err, isDone = position, pauseErr, true
 	})
 	n.group.waitUntil("the pause", time.Second, func() bool { return isDone })
 	return last, err
 }
 
-func (n *testNode) proposeAfter(last Position) *testWrite {
+func (n *testNode) proposeAfter(last statemachine.Position) *testWrite {
 	write := n.group.newWrite(1)
 	n.replica.ProposeAfter(last, Proposal{Data: []byte(write.value), Tag: write})
 	n.group.waitUntil("the outcome", time.Second, func() bool { return write.isDone })

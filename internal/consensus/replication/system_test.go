@@ -13,16 +13,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 // discardMachine keeps no state, so every applied entry counts as checkpointed. Tags are channels.
-type discardMachine struct{ position atomic.Pointer[Position] }
+type discardMachine struct {
+	position atomic.Pointer[statemachine.Position]
+}
 
-func (m *discardMachine) DurablePosition() Position { return *m.position.Load() }
+func (m *discardMachine) DurablePosition() statemachine.Position { return *m.position.Load() }
 
-func (m *discardMachine) Apply(entry Entry) error {
+func (m *discardMachine) Apply(entry statemachine.Entry) error {
 	m.position.Store(&entry.Position)
 	if entry.Tag != nil {
 		m.HandleProposalFailure(entry.Tag, nil)
@@ -30,9 +33,11 @@ func (m *discardMachine) Apply(entry Entry) error {
 	return nil
 }
 
-func (*discardMachine) RequestCheckpoint()                    {}
-func (*discardMachine) OpenSnapshot() (SnapshotReader, error) { return nil, errors.ErrUnsupported }
-func (*discardMachine) BeginRestore(Position) (SnapshotWriter, error) {
+func (*discardMachine) RequestCheckpoint() {}
+func (*discardMachine) OpenSnapshot() (statemachine.SnapshotReader, error) {
+	return nil, errors.ErrUnsupported
+}
+func (*discardMachine) BeginRestore(statemachine.Position) (statemachine.SnapshotWriter, error) {
 	return nil, errors.ErrUnsupported
 }
 func (*discardMachine) HandleLeadership(Leadership)              {}
@@ -63,7 +68,7 @@ func startSystemGroup(t testing.TB) []*Replica {
 	var replicas []*Replica
 	for index, member := range members {
 		system, machine, directory := platform.New(), &discardMachine{}, t.TempDir()
-		machine.position.Store(&Position{})
+		machine.position.Store(&statemachine.Position{})
 		require.NoError(t, Bootstrap(vfs.Default, directory, testGroupID, member.ReplicaId, members))
 		replica, err := Open(Config{
 			Platform: system, Network: network, Mux: &muxes[index], FS: vfs.Default, Directory: directory, Group: testGroupID,

@@ -11,6 +11,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -89,8 +90,8 @@ func (l *leader) apply(proposal replication.Proposal) {
 	if entry, isClientEntry := proposal.Tag.(*Entry); isClientEntry {
 		entry.MarkCommitted()
 	}
-	require.NoError(l.t, l.store.Apply(replication.Entry{
-		Position: replication.Position{Index: l.index, Term: 1}, Time: l.Now(), Data: bytes.Clone(proposal.Data), Tag: proposal.Tag,
+	require.NoError(l.t, l.store.Apply(statemachine.Entry{
+		Position: statemachine.Position{Index: l.index, Term: 1}, Time: l.Now(), Data: bytes.Clone(proposal.Data), Tag: proposal.Tag,
 	}))
 }
 

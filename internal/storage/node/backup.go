@@ -8,6 +8,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -84,7 +85,7 @@ func (b *backupService) pauseLog(request *pb.PauseLogRequest, reply func(*pb.Log
 	default:
 		b.pausedPin = store.PinID(request.GetPin().GetId())
 		b.nextPauseTime = now + api.MinLogPauseInterval
-		r.log.PauseProposals(timeout, func(last replication.Position, err error) {
+		r.log.PauseProposals(timeout, func(last statemachine.Position, err error) {
 			if err != nil {
 				err = rpc.NewNotLeaderError("")
 			}
@@ -107,7 +108,7 @@ func (b *backupService) markLog(request *pb.MarkLogRequest, reply func(*pb.MarkL
 	hasFollower := slices.ContainsFunc(r.log.Status().Members, func(member replication.MemberStatus) bool {
 		return member.Member.GetReplicaId() != r.id && !member.Member.GetLearner()
 	})
-	last := replication.Position{Index: request.GetLast().GetIndex(), Term: request.GetLast().GetTerm()}
+	last := statemachine.Position{Index: request.GetLast().GetIndex(), Term: request.GetLast().GetTerm()}
 	r.log.ProposeAfter(last, replication.Proposal{
 		Data: store.Marker{PinID: id, PinsOnProposer: !hasFollower}.Encode(),
 		Tag:  completion(func(_ []byte, err error) { reply(&pb.MarkLogResponse{}, err) }),

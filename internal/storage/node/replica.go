@@ -7,6 +7,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/process/identity"
 	"github.com/hollowbrook/hollowbrook/internal/process/lifecycle"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
@@ -140,8 +141,8 @@ func (r *replica) HandleLeadership(leadership replication.Leadership) {
 // timedStore tells an entry of client operations when its application begins.
 type timedStore struct{ *store.Store }
 
-// Apply implements [replication.StateMachine].
-func (s timedStore) Apply(entry replication.Entry) error {
+// Apply implements [statemachine.StateMachine].
+func (s timedStore) Apply(entry statemachine.Entry) error {
 	if clientEntry, isClientEntry := entry.Tag.(*datapath.Entry); isClientEntry {
 		clientEntry.MarkCommitted()
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store"
 )
@@ -59,10 +60,10 @@ func (c *scrubCluster) execute(operation *wire.Operation) (value string) {
 // valueByMachine omits put "right", so that only the record differs.
 func (c *scrubCluster) plantDivergence(valueByMachine map[*machine]string) {
 	c.world.RunFor(time.Second)
-	var position replication.Position
+	var position statemachine.Position
 	c.waitUntil(func() bool {
 		status := c.getLeader().node.process.GetLog().Status()
-		position = replication.Position{Index: status.AppliedIndex, Term: status.Term}
+		position = statemachine.Position{Index: status.AppliedIndex, Term: status.Term}
 		return !slices.ContainsFunc(c.machines[:3], func(m *machine) bool {
 			return m.process.IsAlive() && m.node.process.GetLog().Status().AppliedIndex != status.LastIndex
 		})
@@ -80,7 +81,7 @@ func (c *scrubCluster) plantDivergence(valueByMachine map[*machine]string) {
 		builder.BeginBatch(session, 0)
 		put := wire.Operation{Opcode: wire.OpPut, Sequence: 1, Key: []byte("key050+"), Value: []byte(value)}
 		builder.AppendOperations(put.Append(nil))
-		entry := replication.Entry{Position: position, Data: builder.Bytes()}
+		entry := statemachine.Entry{Position: position, Data: builder.Bytes()}
 		require.NoError(c.t, m.node.process.GetRunningReplica().store.Apply(entry))
 	}
 }

@@ -19,7 +19,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
-	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -84,13 +84,13 @@ func (r *benchmarkReplica) applyOperations(operation wire.Operation, count int, 
 	}
 }
 
-func (r *benchmarkReplica) applyWithBackpressure(entry replication.Entry) {
+func (r *benchmarkReplica) applyWithBackpressure(entry statemachine.Entry) {
 	for r.IsOverloaded() {
 		time.Sleep(time.Millisecond)
 	}
 	start := time.Now()
 	require.NoError(r.t, r.Apply(entry))
-	r.applyTimes, r.log = append(r.applyTimes, time.Since(start)), append(r.log, replication.Entry{})
+	r.applyTimes, r.log = append(r.applyTimes, time.Since(start)), append(r.log, statemachine.Entry{})
 	if r.logBytes += len(entry.Data); r.logBytes >= checkpointLogBytes {
 		r.logBytes = 0
 		r.RequestCheckpoint()

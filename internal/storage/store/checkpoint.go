@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
-	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
 )
 
@@ -21,7 +21,7 @@ const (
 
 // checkpoint is the state at one log index, on its way to the disk.
 type checkpoint struct {
-	position     replication.Position
+	position     statemachine.Position
 	segment      *cache.Segment
 	encodedState []byte
 	rule         removalRule
@@ -36,7 +36,7 @@ type checkpoint struct {
 }
 
 // getDurablePosition is [Store.DurablePosition].
-func (e *engine) getDurablePosition() replication.Position { return *e.durablePosition.Load() }
+func (e *engine) getDurablePosition() statemachine.Position { return *e.durablePosition.Load() }
 
 // requestCheckpoint is [Store.RequestCheckpoint].
 func (e *engine) requestCheckpoint() {

@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -182,7 +182,7 @@ func TestNoSnapshotBeginsDuringAnIngestion(t *testing.T) {
 	r.advanceTime(time.Second)
 	isArmed.Store(true)
 	r.writeCheckpoint()
-	require.ErrorIs(t, <-outcomes, replication.ErrBusy)
+	require.ErrorIs(t, <-outcomes, statemachine.ErrBusy)
 	position, _ := r.readSnapshot()
 	require.Equal(t, r.DurablePosition(), position)
 }

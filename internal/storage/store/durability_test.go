@@ -19,7 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
-	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
@@ -121,7 +121,7 @@ func TestSnapshotInstallationIsAtomic(t *testing.T) {
 func TestOpenSnapshotSurvivesLaterChanges(t *testing.T) {
 	r := newTestReplica(t, 1)
 	_, err := r.OpenSnapshot()
-	require.ErrorIs(t, err, replication.ErrBusy)
+	require.ErrorIs(t, err, statemachine.ErrBusy)
 	r.putKeys(1000, newPut("", "old"))
 	r.writeCheckpoint()
 	_, expected := r.readSnapshot()
@@ -151,7 +151,7 @@ func TestDamagedSnapshotIsRefused(t *testing.T) {
 		_, err := r.stageSnapshot(position, damaged, 100)
 		require.ErrorContains(t, err, expected)
 	}
-	_, err := r.stageSnapshot(replication.Position{Index: 1}, data, 100)
+	_, err := r.stageSnapshot(statemachine.Position{Index: 1}, data, 100)
 	require.ErrorContains(t, err, "expected index 1")
 	_, err = newTestReplica(t, 2).stageSnapshot(position, data, 100)
 	require.ErrorContains(t, err, "belongs to group 1")
@@ -174,7 +174,7 @@ func TestFullDiskLosesNothingAndBoundsMemory(t *testing.T) {
 	for ; ; keyCount++ {
 		entry := r.newEntry(r.encodeNew(newPut(strconv.Itoa(keyCount), string(make([]byte, 50<<10)))))
 		if err := r.Apply(entry); err != nil {
-			require.ErrorIs(t, err, replication.ErrBusy)
+			require.ErrorIs(t, err, statemachine.ErrBusy)
 			break
 		}
 		r.log = append(r.log, entry)

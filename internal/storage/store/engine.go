@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
-	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/scancache"
 )
@@ -14,14 +14,14 @@ import (
 // stateOwner is the state machine, as the engine sees it. Its metadata is stored with each checkpoint.
 type stateOwner interface {
 	// The engine holds its mutex for these four calls.
-	getPosition() replication.Position
+	getPosition() statemachine.Position
 	getRemovalRule() removalRule
 	encodeMetadata() []byte
 	// loadMetadata replaces the state. encoded is nil for an empty database.
 	loadMetadata(encoded []byte) error
 
 	// decodePosition validates encoded metadata.
-	decodePosition(encoded []byte) (replication.Position, error)
+	decodePosition(encoded []byte) (statemachine.Position, error)
 	// notifyOwnership follows the installation of a snapshot, with no lock held.
 	notifyOwnership()
 }
@@ -50,7 +50,7 @@ type engine struct {
 	diskWaiterCount atomic.Int32
 	// durableRule and durablePosition are those of the last checkpoint. They change under diskMutex.
 	durableRule     atomic.Pointer[removalRule]
-	durablePosition atomic.Pointer[replication.Position]
+	durablePosition atomic.Pointer[statemachine.Position]
 
 	// mutex is held exclusively for a whole entry, so readers see the state between entries.
 	mutex sync.RWMutex

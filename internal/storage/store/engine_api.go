@@ -2,18 +2,18 @@ package store
 
 import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
-	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/lookup"
 )
 
 // The methods of this file are the engine's part of the store's interface.
 
-// DurablePosition implements [replication.StateMachine].
-func (s *Store) DurablePosition() replication.Position {
+// DurablePosition implements [statemachine.StateMachine].
+func (s *Store) DurablePosition() statemachine.Position {
 	return s.engine.getDurablePosition()
 }
 
-// RequestCheckpoint implements [replication.StateMachine]. It may be called from any executor.
+// RequestCheckpoint implements [statemachine.StateMachine]. It may be called from any executor.
 func (s *Store) RequestCheckpoint() {
 	s.engine.requestCheckpoint()
 }
@@ -35,13 +35,13 @@ func (s *Store) FindMidpoint(span keyspace.Span) ([]byte, error) {
 	return s.engine.findMidpoint(span)
 }
 
-// OpenSnapshot implements [replication.StateMachine]. The snapshot is the last checkpoint.
-func (s *Store) OpenSnapshot() (replication.SnapshotReader, error) {
+// OpenSnapshot implements [statemachine.StateMachine]. The snapshot is the last checkpoint.
+func (s *Store) OpenSnapshot() (statemachine.SnapshotReader, error) {
 	return s.engine.openSnapshot()
 }
 
-// BeginRestore implements [replication.StateMachine].
-func (s *Store) BeginRestore(position replication.Position) (replication.SnapshotWriter, error) {
+// BeginRestore implements [statemachine.StateMachine].
+func (s *Store) BeginRestore(position statemachine.Position) (statemachine.SnapshotWriter, error) {
 	return s.engine.beginRestore(position)
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
-	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -107,7 +107,7 @@ func openVersion1Replica(t *testing.T) *testReplica {
 	_, err := vfs.Clone(vfs.Default, disk, "testdata/version1/store", r.config.Directory, vfs.CloneSync)
 	require.NoError(t, err)
 	r.restartOn(cloneCrashed(disk, 2)) // Everything is synced in the copy.
-	r.log = make([]replication.Entry, r.DurablePosition().Index)
+	r.log = make([]statemachine.Entry, r.DurablePosition().Index)
 	r.session.Random++
 	return r
 }

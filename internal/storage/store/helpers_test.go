@@ -12,7 +12,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
-	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -35,7 +35,7 @@ type testReplica struct {
 	config Config
 	disk   *vfs.MemFS
 	world  *simworld.World
-	log    []replication.Entry
+	log    []statemachine.Entry
 	// now is the time of the next entry.
 	now      int64
 	session  wire.SessionID
@@ -102,9 +102,9 @@ func (r *testReplica) replayLog() {
 	}
 }
 
-func (r *testReplica) applyEntry(entry replication.Entry) {
+func (r *testReplica) applyEntry(entry statemachine.Entry) {
 	err := r.Apply(entry)
-	for deadline := time.Now().Add(time.Minute); errors.Is(err, replication.ErrBusy) && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(time.Minute); errors.Is(err, statemachine.ErrBusy) && time.Now().Before(deadline); {
 		r.runBackground()
 		err = r.Apply(entry)
 	}
@@ -126,9 +126,9 @@ func (g *testTag) Complete(releaseRecord []byte, err error) {
 	g.releaseRecord, g.rejection = releaseRecord, err
 }
 
-func (r *testReplica) newEntry(data []byte) replication.Entry {
-	position := replication.Position{Index: uint64(len(r.log) + 1), Term: 1, Membership: []byte("members")}
-	return replication.Entry{Position: position, Time: r.now, Data: data}
+func (r *testReplica) newEntry(data []byte) statemachine.Entry {
+	position := statemachine.Position{Index: uint64(len(r.log) + 1), Term: 1, Membership: []byte("members")}
+	return statemachine.Entry{Position: position, Time: r.now, Data: data}
 }
 
 func (r *testReplica) commit(data []byte) *testTag {
@@ -377,7 +377,7 @@ func moveSpan(source, target *testReplica, span keyspace.Span, generation keyspa
 	handoff.finish()
 }
 
-func (r *testReplica) readSnapshot() (replication.Position, []byte) {
+func (r *testReplica) readSnapshot() (statemachine.Position, []byte) {
 	snapshot, err := r.OpenSnapshot()
 	require.NoError(r.t, err)
 	data, err := io.ReadAll(snapshot)
@@ -386,7 +386,7 @@ func (r *testReplica) readSnapshot() (replication.Position, []byte) {
 }
 
 // stageSnapshot writes data in pieces of pieceSize bytes.
-func (r *testReplica) stageSnapshot(position replication.Position, data []byte, pieceSize int) (replication.SnapshotWriter, error) {
+func (r *testReplica) stageSnapshot(position statemachine.Position, data []byte, pieceSize int) (statemachine.SnapshotWriter, error) {
 	writer, err := r.BeginRestore(position)
 	require.NoError(r.t, err)
 	if _, err = io.CopyBuffer(writer, io.LimitReader(bytes.NewReader(data), int64(len(data))), make([]byte, pieceSize)); err == nil {

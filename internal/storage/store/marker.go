@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -36,9 +36,9 @@ func decodeMarker(body []byte) (Marker, error) {
 }
 
 // getRequestedPin returns the pin that this replica makes at entry, or 0. A pin needs a checkpoint at
-// exactly that index, so the error is [replication.ErrBusy] while another one is being written. The
+// exactly that index, so the error is [statemachine.ErrBusy] while another one is being written. The
 // caller holds the mutex.
-func (s *Store) getRequestedPin(entry replication.Entry) (PinID, error) {
+func (s *Store) getRequestedPin(entry statemachine.Entry) (PinID, error) {
 	if len(entry.Data) == 0 {
 		return 0, nil
 	}
@@ -56,7 +56,7 @@ func (s *Store) getRequestedPin(entry replication.Entry) (PinID, error) {
 	}
 	if s.engine.checkpoint != nil {
 		s.engine.checkpoint.isBlockingApply = true
-		return 0, replication.ErrBusy
+		return 0, statemachine.ErrBusy
 	}
 	return marker.PinID, nil
 }

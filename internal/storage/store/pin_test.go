@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
-	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -55,7 +55,7 @@ func TestPinHoldsTheStateAtItsMarker(t *testing.T) {
 	r.write(newPut("a", "old"))
 	r.RequestCheckpoint()
 	r.write(newPut("a", "pinned"))
-	require.ErrorIs(t, r.Apply(r.newEntry(Marker{PinID: 7}.Encode())), replication.ErrBusy)
+	require.ErrorIs(t, r.Apply(r.newEntry(Marker{PinID: 7}.Encode())), statemachine.ErrBusy)
 	r.commitMarker(7)
 	r.write(newPut("a", "later"))
 	r.write(newPut("b", "later"))

@@ -10,7 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -30,7 +30,7 @@ const (
 // regularly, and view keeps only the records that have been overwritten since.
 type snapshotReader struct {
 	engine   *engine
-	position replication.Position
+	position statemachine.Position
 	view     *pebble.Snapshot // Nil after release.
 	disk     diskReader
 	// iteratedBytes is what disk has returned.
@@ -43,7 +43,7 @@ type snapshotReader struct {
 }
 
 // openSnapshot is [Store.OpenSnapshot].
-func (e *engine) openSnapshot() (replication.SnapshotReader, error) {
+func (e *engine) openSnapshot() (statemachine.SnapshotReader, error) {
 	if err := e.beginUse(); err != nil {
 		return nil, err
 	}
@@ -63,11 +63,11 @@ func (e *engine) openSnapshot() (replication.SnapshotReader, error) {
 	return snapshot, nil
 }
 
-// openView opens view and disk, or returns [replication.ErrBusy] during an ingestion.
+// openView opens view and disk, or returns [statemachine.ErrBusy] during an ingestion.
 func (r *snapshotReader) openView() error {
 	d := r.engine.database
 	if !d.ingestionMutex.TryLock() {
-		return replication.ErrBusy
+		return statemachine.ErrBusy
 	}
 	defer d.ingestionMutex.Unlock()
 	r.view = d.NewSnapshot()
@@ -84,7 +84,7 @@ func (r *snapshotReader) readPosition() error {
 	}
 	if metadata == nil {
 		r.engine.requestCheckpoint()
-		return replication.ErrBusy
+		return statemachine.ErrBusy
 	}
 	r.position, err = r.engine.owner.decodePosition(metadata)
 	r.disk.First()
@@ -117,7 +117,7 @@ func (r *snapshotReader) releaseObsoleteTables() error {
 	return err
 }
 
-func (r *snapshotReader) Position() replication.Position { return r.position }
+func (r *snapshotReader) Position() statemachine.Position { return r.position }
 
 func (r *snapshotReader) Read(output []byte) (int, error) {
 	if err := r.engine.beginUse(); err != nil {
@@ -182,7 +182,7 @@ func (r *snapshotReader) release() error {
 // snapshotWriter stages a snapshot as sstables.
 type snapshotWriter struct {
 	engine   *engine
-	position replication.Position
+	position statemachine.Position
 	tables   *tableWriter
 	checksum *xxhash.Digest
 	// pending is the bytes that do not yet form a pair.
@@ -192,7 +192,7 @@ type snapshotWriter struct {
 }
 
 // beginRestore is [Store.BeginRestore].
-func (e *engine) beginRestore(position replication.Position) (replication.SnapshotWriter, error) {
+func (e *engine) beginRestore(position statemachine.Position) (statemachine.SnapshotWriter, error) {
 	return &snapshotWriter{engine: e, position: position, tables: e.newTableWriter(nil, snapshotTableSize), checksum: xxhash.New()}, nil
 }
 

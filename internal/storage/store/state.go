@@ -11,7 +11,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
-	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/dedup"
@@ -131,7 +131,7 @@ func (h *history) trim() {
 // state is the replicated state other than the records.
 type state struct {
 	history
-	position replication.Position
+	position statemachine.Position
 	// ownership and settings are immutable, and replaced as a whole.
 	ownership *ownership.State
 	settings  *Settings
@@ -219,8 +219,8 @@ func (s *state) decodeVersion1(encoded []byte) (err error) {
 	return s.history.decodeVersion1(reader.Rest())
 }
 
-func readPosition(reader *wire.Reader) replication.Position {
-	return replication.Position{Index: reader.Uvarint(), Term: reader.Uvarint(), Membership: bytes.Clone(reader.Bytes())}
+func readPosition(reader *wire.Reader) statemachine.Position {
+	return statemachine.Position{Index: reader.Uvarint(), Term: reader.Uvarint(), Membership: bytes.Clone(reader.Bytes())}
 }
 
 func decodeOwnership(encoded []byte) (*ownership.State, error) {

@@ -30,7 +30,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
-	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 )
 
@@ -115,7 +115,7 @@ type Completer interface {
 }
 
 // Store is one replica's data: the state machine, and the engine that keeps its records. It implements
-// [replication.StateMachine]; all other methods are safe for concurrent use.
+// [statemachine.StateMachine]; all other methods are safe for concurrent use.
 type Store struct {
 	config  Config
 	engine  *engine
@@ -135,7 +135,7 @@ type Store struct {
 	pendingCapture atomic.Pointer[capture]
 }
 
-var _ replication.StateMachine = (*Store)(nil)
+var _ statemachine.StateMachine = (*Store)(nil)
 
 // Open opens the store at its last checkpoint. If the files are corrupt, it starts empty.
 func Open(config Config) (*Store, error) {
@@ -162,9 +162,9 @@ func (s *Store) Close() error {
 	return s.engine.close(func() { s.releaseCapture(s.pendingCapture.Swap(nil)) })
 }
 
-// Apply implements [replication.StateMachine]. The entry's tag may be a [Responder], a [Completer]
-// or both. Apply returns [replication.ErrBusy] while the cache is at its limit.
-func (s *Store) Apply(entry replication.Entry) error {
+// Apply implements [statemachine.StateMachine]. The entry's tag may be a [Responder], a [Completer]
+// or both. Apply returns [statemachine.ErrBusy] while the cache is at its limit.
+func (s *Store) Apply(entry statemachine.Entry) error {
 	previous := s.Ownership()
 	if err := s.applyLocked(entry); err != nil {
 		return err
@@ -181,7 +181,7 @@ func (s *Store) Apply(entry replication.Entry) error {
 	return nil
 }
 
-func (s *Store) applyLocked(entry replication.Entry) error {
+func (s *Store) applyLocked(entry statemachine.Entry) error {
 	e := s.engine
 	if err := e.beginUse(); err != nil {
 		return err
@@ -191,7 +191,7 @@ func (s *Store) applyLocked(entry replication.Entry) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if len(entry.Data) > 0 && !e.hasRoom() {
-		return replication.ErrBusy
+		return statemachine.ErrBusy
 	}
 	pinID, err := s.getRequestedPin(entry)
 	if err != nil {
@@ -218,7 +218,7 @@ func (s *Store) publishState() {
 }
 
 // getPosition implements [stateOwner].
-func (s *Store) getPosition() replication.Position { return s.state.position }
+func (s *Store) getPosition() statemachine.Position { return s.state.position }
 
 // getRemovalRule implements [stateOwner].
 func (s *Store) getRemovalRule() removalRule { return removalRule{s.state.logTime, s.state.ownership} }
@@ -240,7 +240,7 @@ func (s *Store) loadMetadata(encoded []byte) (err error) {
 }
 
 // decodePosition implements [stateOwner].
-func (s *Store) decodePosition(encoded []byte) (replication.Position, error) {
+func (s *Store) decodePosition(encoded []byte) (statemachine.Position, error) {
 	decoded, err := s.decodeOwnState(encoded)
 	return decoded.position, err
 }

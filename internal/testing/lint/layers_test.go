@@ -52,12 +52,14 @@ func TestImportsAreAllowed(t *testing.T) {
 // State machines and the policy are functions of their input, so they must not reach the network.
 func TestStateMachinesImportNoNetworkPackage(t *testing.T) {
 	packages := listPackages(t, "internal")
+	networkPackages := []string{"consensus/replication", "protocol/api", "protocol/rpc", "protocol/transport"}
 	for _, name := range []string{
+		"consensus/election", "consensus/membership", "consensus/recovery", "consensus/statemachine",
 		"control/catalog", "control/planning", "control/scheduler", "protocol/wire",
 		"storage/dedup", "storage/ownership", "storage/store",
 	} {
-		for _, forbidden := range []string{"api", "rpc", "transport"} {
-			importPath := path.Join(modulePrefix, "internal/protocol", forbidden)
+		for _, forbidden := range networkPackages {
+			importPath := path.Join(modulePrefix, "internal", forbidden)
 			require.NotContains(t, packages["internal/"+name].Imports, importPath, "imports of %s", name)
 		}
 	}
