@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -59,4 +60,36 @@ func BenchmarkRound(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkSurge measures the decoding and Observe of every window in the first 400 ms of a step on all of 200
+// groups at once, which is the most that short windows can cost the catalog's leader.
+func BenchmarkSurge(b *testing.B) {
+	const groupCount = 200
+	var windowCount, byteCount int
+	for range b.N {
+		b.StopTimer()
+		c := newCluster(b, groupCount)
+		c.traffic = []traffic{newUniform(2*groupCount, 0, groupCount*keysPerGroup)}
+		for range 40 {
+			c.offer(sampler.SurgeWindow)
+			for _, group := range c.groups {
+				window := group.sampler.Tick(c.now)
+				if window == nil {
+					continue
+				}
+				encoded, err := proto.Marshal(window)
+				require.NoError(b, err)
+				windowCount++
+				byteCount += len(encoded)
+				b.StartTimer()
+				decoded := &pb.LoadWindow{}
+				require.NoError(b, proto.Unmarshal(encoded, decoded))
+				c.scheduler.Observe(decoded, c.getView(), c.getClock())
+				b.StopTimer()
+			}
+		}
+	}
+	b.ReportMetric(float64(windowCount)/float64(b.N*groupCount), "windows/group")
+	b.ReportMetric(float64(byteCount)/float64(windowCount), "bytes/window")
 }

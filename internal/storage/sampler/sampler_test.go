@@ -300,3 +300,16 @@ func TestReturnedBytesAndDeadRecordsAreLoadOfTheirRoute(t *testing.T) {
 	require.InEpsilon(t, 27_000, loads[2], 0.1)
 	require.InEpsilon(t, 100_000, loads[3], 0.1)
 }
+
+// BenchmarkSurgeWindow measures the closing of one short window at twice the capacity.
+func BenchmarkSurgeWindow(b *testing.B) {
+	for range b.N {
+		b.StopTimer()
+		l := newLeader(sampler.Config{CapacityLimit: 100_000}, 1)
+		l.listWindows(30*time.Millisecond, func(time.Duration) float64 { return 200_000 })
+		l.put(2000, 0)
+		l.now += sampler.SurgeWindow
+		b.StartTimer()
+		require.NotNil(b, l.Tick(l.now))
+	}
+}

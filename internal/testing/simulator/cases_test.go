@@ -265,3 +265,26 @@ func TestHandoffToAGroupWithoutAQuorumIsCancelled(t *testing.T) {
 	require.True(t, slices.ContainsFunc(document.Decisions, func(decision result.Decision) bool { return decision.Action == "cancel" }))
 	require.LessOrEqual(t, findLastUncleanSecond(document, "sale"), 4)
 }
+
+// Half of the groups have three hot routes each and are slightly overloaded. Each other group has room for one.
+func TestStormSharesScarceRoom(t *testing.T) {
+	t.Parallel()
+	played, err := scenario.Parse("tight.yaml", []byte(`{duration: 6s,
+  datasets: [{name: users, key: "user/{i:09}", count: 40000, presplit: true},
+    {name: seats, key: "event/{n:04}/{i:04}", instances: 120, count: 1000, presplit: true}],
+  streams: [{name: browse, dataset: users, operations: {put: 1}, rate: 10.8},
+    {name: sales, dataset: seats, instances: [0, 59], operations: {put: 1}, rate: [[3s, 0], [3s, 0.285]]}]}`),
+		scenario.Scale{Rate: capacity})
+	require.NoError(t, err)
+	config := simulator.Config{
+		Scenario: played, GroupCount: 40, RouteCount: 160, GroupCapacity: capacity, Settings: scheduler.DefaultSettings(),
+	}
+	require.Equal(t, -1, findLastUncleanSecond(run(t, config)))
+}
+
+func TestRampIsMetWhenTheEstimateIsThreeTimesTooHigh(t *testing.T) {
+	t.Parallel()
+	config := loadCase(t, "ramp")
+	config.EstimateFactor = 3
+	require.LessOrEqual(t, slices.Max(run(t, config).Streams[0].Ticks.P99Ms), 70.0)
+}
