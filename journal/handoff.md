@@ -5,6 +5,9 @@
 A hot span must move to another group while its source is saturated. The pause must not depend on the span's size, and
 every message may arrive late or twice, also after the span has moved back.
 
+The sections from "What an operation waits for" to "The pace of a cold move" led to the first rules for fetches and the sweep.
+[relief.md](relief.md) has today's, and [cold-sale.md](cold-sale.md) those for data that no cache holds.
+
 ## State
 
 `ownership.State` is a sorted list of segments that cover the key space. A lookup among 257 segments takes 29 ns

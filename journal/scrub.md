@@ -19,7 +19,7 @@ Only the last was built. A round holds nothing for longer than its read, and the
 ## What is compared
 
 The records that are live at the entry's log time, the ownership state, the settings, the revision and the session table's
-counters. Replicas remove expired records and write the expiry index on their own schedules, so those are read but not hashed.
+counters. Replicas remove expired records and write checkpoints on their own schedules, so those are read but not hashed.
 The sessions themselves are not hashed, because that would take time in proportion to them while the store is locked.
 
 The first plan let every replica read "256 KiB of live records". That has no bound on the dead records in between, so each

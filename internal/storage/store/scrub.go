@@ -39,7 +39,7 @@ type capture struct {
 	roundID  uint64
 	span     keyspace.Span
 	maxBytes int
-	// view is nil for the metadata and the expiry index, which each replica writes on its own schedule.
+	// view is nil from the metadata on. Those keys are not records, and differ between replicas.
 	view      *view
 	logTime   int64
 	ownership *ownership.State

@@ -1,0 +1,64 @@
+# A shorter handoff
+
+## Problem
+
+A step to twice a group's capacity cost buyers 1.2 s or more. A trial showed that the scheduler can decide within 100 ms, and that this alone
+makes a sale of conditional writes worse: 77,000 failures instead of none. The targets took the whole backlog at once, and then every
+operation waited for a fetch behind the sweep. So the import had to become cheaper first. [policy.md](policy.md) covers the trigger.
+
+## What the trial found, and what was built
+
+The trial removed one change at a time from all of them (medians of five runs, four groups, no TLS).
+
+| Trial | Its gain | Built |
+| --- | --- | --- |
+| A bitmap lets fetched keys pass the hold queue | relief 350 to 240 ms | A Bloom filter of 1 MiB in the data path. It is only a hint: the store returns an operation whose record is missing. It replaces the pull of a key's interval at its second use |
+| The release record omits values | Release to Acquire 22 to 7 ms | No results at all; they follow ([sessions.md](sessions.md#moves)) |
+| The source's leader answers fetches for 400 ms | relief 290 to 240 ms | No timer. Each export goes to the replica with the lowest expected delay, and a refusal moves it on at once |
+| The sweep starts after 500 ms | within the noise | A hot span keeps the cold pace for 300 ms |
+| Larger fetches, four in flight | within the noise | Three in flight, and up to eight if they have 1,024 operations each |
+| 64 MiB of heap touched at start | relief 330 to 240 ms | Not built: see below |
+
+Three more changes had no trial:
+
+- **A write of an absent key imports nothing.** Its batch in the log says that its records were fetched, so a missing one is absent. New UUID keys and
+  new idempotency keys cost one call and no extra commit. A get still needs a tombstone.
+- **Shedding.** An operation that needs a fetch passes admission first, and is shed while an older fetch of its route has waited for a third of the hold time.
+- **A slow follower.** Exports used to rotate, so a follower that was paused for 200 ms of every 220 delayed half of them. An export that stays unanswered for
+  20 ms, and for three times another replica's expected delay, now goes to that one too. In a simulation of that follower, at most 3 of 300 fetches took over 15 ms, and none 40 ms.
+
+Together, without the new trigger (an operator's split 55 ms after a step to 560,000 operations/s of `scenarios/sales/step.yaml`; six groups, TLS, three
+alternating runs on an idle machine):
+
+| | Highest p99 of 100 ms | First 100 ms with a p99 under 50 ms | Failed |
+| --- | --- | --- | --- |
+| Before (7719359) | 1,000; 324; 293 ms | over 2 s; 0.6 s; 0.7 s | 189,000; 0; 0 |
+| After, still without the 300 ms at the cold pace | 161; 138; 219 ms | 0.5 s; 0.7 s; 0.6 s | 0 |
+
+In the second row the p99 stayed at 55 to 100 ms until the import ended, which showed that the sweep did not yield by itself: see below. The changes were not measured one by one.
+
+## One rule for the sweep
+
+There were four chunk sizes and six conditions. Now a chunk grows by a quarter while no client waits, and halves when the target sheds, fetches queue, the
+store is behind, or the chunk took 10 ms longer than the fastest. The pace is separate: 2 MiB/s, plus 1 KiB for each operation on the span.
+
+**Wrong guess:** that this rule would keep the sweep out of a backlog's way by itself. The backlog waits at the clients, so the target sheds little, and its first
+chunks are slow, so the fastest is no baseline. Hence the 300 ms. The import of results had the same fault: the values of failed holds came to about 10 MB/s a
+target during the drain. It now waits as long, by when clients have acknowledged most.
+
+A second fault was found by a test: the size grew while the pace kept the real chunks small, so the first unpaced chunk had 1 MiB.
+
+If clients keep waiting for a second beside the smallest chunks, the sweep is not the cause. Only a cut helps, and that needs the end of the import, so chunks
+then have the largest size. A single key's idempotency records are exempt, because no cut divides a key.
+
+A ramp of puts to 1.8 C that starts 2 s into a move of its 220 MB (two groups, no second split, data in tmpfs, one run each on a shared machine):
+
+| Permitted added delay; factor after a wait | Import ended after | The target while it imported |
+| --- | --- | --- |
+| **10 ms; 0.5** | 5.4 s | up to 83 MB/s; never shed; p99 at most 27 ms |
+| 30 ms; 0.75 | 7.9 s | shed from 3 s on |
+| 200 ms; 1 | 6.1 s | shed from 3 s on; p99 264 to 631 ms |
+
+The guess was that a more aggressive sweep ends sooner. It fills the cache, and the target then spends its core on refusals and on an unpaced write-back.
+On a disk that other processes kept at 5 to 17 ms a sync, the same rule imported only 8 MB/s, and the ramp failed. A moving span still cannot be cut: that needs
+guards for a key with three copies, which no model covers.
