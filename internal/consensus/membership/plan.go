@@ -69,7 +69,9 @@ func (s Situation) planDemotion() *pb.Membership {
 	for index, id := range current.Voters {
 		others := slices.Delete(slices.Clone(current.Voters), index, index+1)
 		if slices.Contains(s.SilentIDs, id) && s.isReady(others[0]) && s.isReady(others[1]) {
-			return Derive(current, current.Members, Roles{Voters: others, OutgoingVoters: current.Voters, DemotedID: id})
+			return Derive(current, current.Members, Roles{
+				Voters: others, OutgoingVoters: current.Voters, DemotedID: id,
+			})
 		}
 	}
 	return nil
@@ -103,7 +105,8 @@ func (s Situation) planReplacement() *pb.Membership {
 		voters = mergeIDs(voters, fullMembers)
 	}
 	isCatchingUp := func(id uint64) bool { return !slices.Contains(fullMembers, id) && !s.isReady(id) }
-	if slices.Equal(voters, fullMembers) || !IsMajority(voters, s.isReady) || slices.ContainsFunc(voters, isCatchingUp) {
+	areReady := IsMajority(voters, s.isReady) && !slices.ContainsFunc(voters, isCatchingUp)
+	if slices.Equal(voters, fullMembers) || !areReady {
 		return nil
 	}
 	members = slices.DeleteFunc(members, func(member *pb.Member) bool {

@@ -65,7 +65,8 @@ func (n *Node) ForceConfiguration(term uint64, data []byte) {
 func (n *Node) OfferSnapshot(id statemachine.EntryID, configuration *pb.Membership) {
 	metadata := &raftpb.SnapshotMetadata{Index: &id.Index, Term: &id.Term, ConfState: newConfState(configuration)}
 	n.step(&raftpb.Message{
-		Type: raftpb.MsgSnap.Enum(), From: new(n.LeaderID), Term: new(n.Term), Snapshot: &raftpb.Snapshot{Metadata: metadata},
+		Type: raftpb.MsgSnap.Enum(), From: new(n.LeaderID), Term: new(n.Term),
+		Snapshot: &raftpb.Snapshot{Metadata: metadata},
 	})
 	n.offeredConfiguration = configuration
 }

@@ -64,7 +64,8 @@ func (s *script) runCommand(t *testing.T, data *datadriven.TestData) string {
 		s.newest = a.getMembership()
 	case "reply":
 		s.state.RecordReply(a.getNumber("id"), Reply{
-			Term: a.getNumber("term"), Log: a.getLog(), IsIncomplete: a.HasArg("incomplete"), IsSuspect: a.HasArg("suspect"),
+			Term: a.getNumber("term"), Log: a.getLog(), IsIncomplete: a.HasArg("incomplete"),
+			IsSuspect: a.HasArg("suspect"),
 		})
 	case "declare-lost":
 		s.state.DeclareLost(a.getNumber("id"))

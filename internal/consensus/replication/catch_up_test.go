@@ -56,7 +56,9 @@ func TestResponseToAnEarlierTermStartsNoSnapshot(t *testing.T) {
 	r.submit(func() {
 		peer := r.peers.find(followers[0].id)
 		require.Zero(t, r.raft.CollectProgress()[peer.id].Match)
-		r.handleMessage(peer, &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &peer.id, To: &r.id, Term: new(r.raft.Term)})
+		r.handleMessage(peer, &raftpb.Message{
+			Type: raftpb.MsgAppResp.Enum(), From: &peer.id, To: &r.id, Term: new(r.raft.Term),
+		})
 		r.processReady()
 		require.Nil(t, peer.snapshot)
 	})
@@ -77,7 +79,9 @@ func TestRebuiltReplicaIsSuspectUntilItHasTheRecentLog(t *testing.T) {
 	g.commitMany(3 * maxMissingEntryCount)
 	require.NotNil(t, r.receiver.incoming)
 	g.interceptFrames(func(f *frame) simworld.Fate {
-		return simworld.Fate{Reset: f.to == r.id && len(f.message.GetEntries()) > 0 && f.message.GetIndex() > maxMissingEntryCount/2}
+		return simworld.Fate{
+			Reset: f.to == r.id && len(f.message.GetEntries()) > 0 && f.message.GetIndex() > maxMissingEntryCount/2,
+		}
 	})
 	g.waitUntil("it has an entry of its term", settleTimeout, func() bool { return !r.recovery.IsSuspect() })
 	g.world.RunFor(2 * tickInterval)

@@ -57,7 +57,9 @@ func (c *chaos) permitLoss(node *testNode) bool {
 	}
 	lossCount := 0
 	for _, other := range c.nodes {
-		if other.isRunning() && !other.replica.Status().Suspect || c.previous == nil && !slices.Contains(c.members, other) {
+		hasRecovered := other.isRunning() && !other.replica.Status().Suspect
+		isRemoved := c.previous == nil && !slices.Contains(c.members, other)
+		if hasRecovered || isRemoved {
 			delete(c.hasLoss, other.id)
 		}
 		if other == node || c.hasLoss[other.id] {

@@ -33,7 +33,10 @@ type checker struct {
 }
 
 func newChecker() *checker {
-	return &checker{entries: map[uint64]statemachine.Entry{}, indexes: map[string]uint64{}, dropped: map[string]bool{}, leaders: map[uint64]uint64{}}
+	return &checker{
+		entries: map[uint64]statemachine.Entry{}, indexes: map[string]uint64{}, dropped: map[string]bool{},
+		leaders: map[uint64]uint64{},
+	}
 }
 
 func (c *checker) check(condition bool, format string, arguments ...any) {
@@ -45,8 +48,10 @@ func (c *checker) check(condition bool, format string, arguments ...any) {
 func (c *checker) recordApplied(state ledger, entry statemachine.Entry) {
 	c.check(entry.Index == state.Position.Index+1, "entry %d follows entry %d", entry.Index, state.Position.Index)
 	if first, found := c.entries[entry.Index]; found {
-		c.check(first.Term == entry.Term && first.Time == entry.Time && string(first.Data) == string(entry.Data) && string(first.Membership) == string(entry.Membership),
-			"index %d holds %.20q of term %d and %.20q of term %d", entry.Index, first.Data, first.Term, entry.Data, entry.Term)
+		c.check(first.Term == entry.Term && first.Time == entry.Time && string(first.Data) == string(entry.Data) &&
+			string(first.Membership) == string(entry.Membership),
+			"index %d holds %.20q of term %d and %.20q of term %d", entry.Index, first.Data, first.Term, entry.Data,
+			entry.Term)
 		return
 	}
 	c.entries[entry.Index] = entry
@@ -74,13 +79,15 @@ func (c *checker) recordOutcome(write *testWrite, entry statemachine.Entry, err 
 
 func (c *checker) recordLeadership(id uint64, leadership Leadership) {
 	if leadership.IsLeader {
-		c.check(c.leaders[leadership.Term] == 0 || c.leaders[leadership.Term] == id, "term %d has two leaders", leadership.Term)
+		c.check(c.leaders[leadership.Term] == 0 || c.leaders[leadership.Term] == id, "term %d has two leaders",
+			leadership.Term)
 		c.leaders[leadership.Term] = id
 	}
 }
 
 func (c *checker) recordRead(requiredIndex, appliedIndex uint64) {
-	c.check(appliedIndex >= requiredIndex, "a read at index %d misses the acknowledged index %d", appliedIndex, requiredIndex)
+	c.check(appliedIndex >= requiredIndex, "a read at index %d misses the acknowledged index %d", appliedIndex,
+		requiredIndex)
 }
 
 // checkState verifies that state is the result of the entries up to its position.
@@ -91,12 +98,16 @@ func (c *checker) checkState(state ledger) {
 			expected = append(expected, string(data))
 		}
 	}
-	c.check(fmt.Sprint(expected) == fmt.Sprint(state.Values), "the state at index %d differs from the log", state.Position.Index)
-	c.check(state.Position.Index >= c.acknowledgedIndex, "the state at index %d lacks the acknowledged index %d", state.Position.Index, c.acknowledgedIndex)
+	c.check(fmt.Sprint(expected) == fmt.Sprint(state.Values), "the state at index %d differs from the log",
+		state.Position.Index)
+	c.check(state.Position.Index >= c.acknowledgedIndex, "the state at index %d lacks the acknowledged index %d",
+		state.Position.Index, c.acknowledgedIndex)
 }
 
 func TestCheckerReportsEachViolation(t *testing.T) {
-	first := statemachine.Entry{Position: statemachine.Position{Index: 1, Term: 1}, Data: []byte("a"), Time: time.Second.Milliseconds()}
+	first := statemachine.Entry{
+		Position: statemachine.Position{Index: 1, Term: 1}, Data: []byte("a"), Time: time.Second.Milliseconds(),
+	}
 	applied := ledger{Position: first.Position, Values: []string{"a"}}
 	for expected, violate := range map[string]func(*checker){
 		"follows entry": func(c *checker) {
@@ -108,12 +119,16 @@ func TestCheckerReportsEachViolation(t *testing.T) {
 		"applied twice": func(c *checker) {
 			c.recordApplied(applied, statemachine.Entry{Position: statemachine.Position{Index: 2}, Data: first.Data})
 		},
-		"and then dropped": func(c *checker) { c.recordOutcome(&testWrite{value: "a"}, statemachine.Entry{}, ErrDropped) },
-		"two outcomes":     func(c *checker) { c.recordOutcome(&testWrite{isDone: true}, statemachine.Entry{}, ErrUnknownOutcome) },
-		"two leaders":      func(c *checker) { c.recordLeadership(2, Leadership{Term: 1, IsLeader: true}) },
-		"misses the":       func(c *checker) { c.recordRead(1, 0) },
-		"differs from":     func(c *checker) { c.checkState(ledger{Position: first.Position}) },
-		"lacks the":        func(c *checker) { c.checkState(ledger{}) },
+		"and then dropped": func(c *checker) {
+			c.recordOutcome(&testWrite{value: "a"}, statemachine.Entry{}, ErrDropped)
+		},
+		"two outcomes": func(c *checker) {
+			c.recordOutcome(&testWrite{isDone: true}, statemachine.Entry{}, ErrUnknownOutcome)
+		},
+		"two leaders":  func(c *checker) { c.recordLeadership(2, Leadership{Term: 1, IsLeader: true}) },
+		"misses the":   func(c *checker) { c.recordRead(1, 0) },
+		"differs from": func(c *checker) { c.checkState(ledger{Position: first.Position}) },
+		"lacks the":    func(c *checker) { c.checkState(ledger{}) },
 	} {
 		c := newChecker()
 		c.recordApplied(ledger{}, first)

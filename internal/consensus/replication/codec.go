@@ -85,7 +85,8 @@ func (f *frame) hasSenderState() bool {
 func appendSenderState(buffer []byte, state *senderState) []byte {
 	buffer = append(buffer, byte(state.impairment), encodeBool(state.hasSlowLinks), encodeBool(state.hasClients))
 	clock := state.clock
-	buffer = appendUvarints(buffer, clock.Rank, uint64(clock.Origin), uint64(clock.Time), uint64(max(state.wallTime, 0)))
+	buffer = appendUvarints(buffer, clock.Rank, uint64(clock.Origin), uint64(clock.Time),
+		uint64(max(state.wallTime, 0)))
 	for _, duration := range [...]time.Duration{state.sendTime, state.echoTime, state.quorumRoundTrip} {
 		buffer = binary.AppendUvarint(buffer, uint64(duration.Milliseconds()))
 	}

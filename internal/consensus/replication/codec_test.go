@@ -23,7 +23,9 @@ func encodeMessageFrame(from, to uint64, message *raftpb.Message) []byte {
 
 func TestDecodeFrameRefusesInvalidInput(t *testing.T) {
 	newMessage := func(messageType raftpb.MessageType, context []byte, entries ...*raftpb.Entry) []byte {
-		return encodeMessageFrame(1, 2, &raftpb.Message{Type: &messageType, Term: new(uint64(5)), Context: context, Entries: entries})
+		return encodeMessageFrame(1, 2, &raftpb.Message{
+			Type: &messageType, Term: new(uint64(5)), Context: context, Entries: entries,
+		})
 	}
 	for expected, payload := range map[string][]byte{
 		"has version 9":                 {9},
@@ -33,7 +35,8 @@ func TestDecodeFrameRefusesInvalidInput(t *testing.T) {
 		"MsgProp":                       newMessage(raftpb.MsgProp, nil),
 		"entry of term 6":               newMessage(raftpb.MsgApp, nil, raftadapter.NewEntry(1, 6, 0, nil)),
 		"type 0 and 2 bytes":            newMessage(raftpb.MsgApp, nil, raftadapter.NewEntry(1, 5, 0, []byte{1, 2})),
-		"needs a voter":                 newMessage(raftpb.MsgApp, nil, raftadapter.NewEntry(1, 5, raftpb.EntryConfChangeV2, nil)),
+		"needs a voter": newMessage(raftpb.MsgApp, nil,
+			raftadapter.NewEntry(1, 5, raftpb.EntryConfChangeV2, nil)),
 	} {
 		_, err := decodeFrame(payload)
 		require.ErrorContains(t, err, expected)
@@ -72,7 +75,9 @@ func FuzzDecodeFrame(f *testing.F) {
 // drawFrame returns a frame whose numbers are close to those of the receiver, or extreme.
 func drawFrame(t *rapid.T, receiver *Replica) []byte {
 	drawNear := func(value uint64) *uint64 {
-		return new(rapid.SampledFrom([]uint64{value, value, value, value + 1, value - 1, value + 9, 0, 1, maxCounter, math.MaxUint64}).Draw(t, "number"))
+		return new(rapid.SampledFrom([]uint64{
+			value, value, value, value + 1, value - 1, value + 9, 0, 1, maxCounter, math.MaxUint64,
+		}).Draw(t, "number"))
 	}
 	ids := rapid.SliceOfNDistinct(rapid.Uint64Range(1, 5), 0, 4, rapid.ID)
 	var members []*pb.Member
@@ -86,13 +91,19 @@ func drawFrame(t *rapid.T, receiver *Replica) []byte {
 		DemotedID: rapid.Uint64Range(0, 3).Draw(t, "demoted"),
 	})
 	message := &raftpb.Message{
-		Type: raftpb.MessageType(rapid.SampledFrom([]int32{3, 3, 3, 4, 4, 5, 6, 7, 8, 9, 9, 14, 17, 18}).Draw(t, "type")).Enum(),
-		Term: drawNear(receiver.raft.Term), LogTerm: drawNear(receiver.raft.Last.Term), Index: drawNear(receiver.raft.Last.Index),
-		Commit: drawNear(receiver.raft.Last.Index), RejectHint: drawNear(receiver.raft.Last.Index), Reject: new(rapid.Bool().Draw(t, "reject")),
+		Type: rapid.SampledFrom([]raftpb.MessageType{3, 3, 3, 4, 4, 5, 6, 7, 8, 9, 9, 14, 17, 18}).
+			Draw(t, "type").Enum(),
+		Term: drawNear(receiver.raft.Term), LogTerm: drawNear(receiver.raft.Last.Term),
+		Index:  drawNear(receiver.raft.Last.Index),
+		Commit: drawNear(receiver.raft.Last.Index), RejectHint: drawNear(receiver.raft.Last.Index),
+		Reject: new(rapid.Bool().Draw(t, "reject")),
 	}
 	switch message.GetType() {
 	case raftpb.MsgApp:
-		message.Entries = []*raftpb.Entry{raftadapter.NewEntry(0, *drawNear(receiver.raft.Term), raftpb.EntryConfChangeV2, membership.EncodeEntry(drawn))}
+		message.Entries = []*raftpb.Entry{
+			raftadapter.NewEntry(0, *drawNear(receiver.raft.Term), raftpb.EntryConfChangeV2,
+				membership.EncodeEntry(drawn)),
+		}
 	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
 		message.Context = binary.LittleEndian.AppendUint64(nil, *drawNear(receiver.reads.roundCount))
 	}
@@ -101,9 +112,12 @@ func drawFrame(t *rapid.T, receiver *Replica) []byte {
 	return appendFrame(nil, &frame{
 		frameType: rapid.SampledFrom([]frameType{1, 1, 1, 1, 1, 1, 2, 3, 4, 5}).Draw(t, "frame type"),
 		group:     testGroupID, from: rapid.Uint64Range(1, 4).Draw(t, "from"), to: receiver.id, message: message,
-		report: &pb.PeerReport{Nonce: receiver.recoverer.nonce, Term: message.GetTerm(), Joined: true, Membership: drawn},
+		report: &pb.PeerReport{
+			Nonce: receiver.recoverer.nonce, Term: message.GetTerm(), Joined: true, Membership: drawn,
+		},
 		chunk: &pb.SnapshotChunk{
-			Index: message.GetIndex(), Term: message.GetLogTerm(), Membership: membership.Encode(drawn), Last: message.GetReject(),
+			Index: message.GetIndex(), Term: message.GetLogTerm(), Membership: membership.Encode(drawn),
+			Last: message.GetReject(),
 		},
 	})
 }

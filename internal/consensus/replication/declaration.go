@@ -37,7 +37,8 @@ func (r *recoverer) declareLost(names []string) (isSettled bool, err error) {
 	})
 	if r.raft.LeaderID != 0 {
 		// Until the lost voter is demoted, a restart would need the declaration again.
-		awaitsDemotion := len(lostIDs) > 0 && len(membership.ListVoters(r.newestMembership)) == membership.DemotingVoterCount
+		awaitsDemotion := len(lostIDs) > 0 &&
+			len(membership.ListVoters(r.newestMembership)) == membership.DemotingVoterCount
 		return !r.recovery.HasDeclaration() && !r.recovery.IsSuspect() && !awaitsDemotion, nil
 	}
 	lostIDs = slices.DeleteFunc(lostIDs, r.recovery.IsLost)

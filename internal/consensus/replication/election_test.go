@@ -26,7 +26,9 @@ func TestFailoverTime(t *testing.T) {
 				leader.group.world.SetBlocked(node.getName(), leader.getName(), true)
 			}
 		}, time.Second},
-		"stalled disk":          {func(leader *testNode) { leader.process.SetStalled("log", true) }, 1500 * time.Millisecond},
+		"stalled disk": {func(leader *testNode) {
+			leader.process.SetStalled("log", true)
+		}, 1500 * time.Millisecond},
 		"full disk":             {func(leader *testNode) { leader.isDiskFull = true }, 250 * time.Millisecond},
 		"stalled state machine": {func(leader *testNode) { leader.machine.isBusy = true }, 6 * time.Second},
 	} {

@@ -77,7 +77,10 @@ type testGroup struct {
 }
 
 // smallLimits makes a few dozen writes roll segments, checkpoint and truncate.
-var smallLimits = Limits{SegmentBytes: 2 << 10, CheckpointBytes: 8 << 10, RetainedBytes: 1 << 10, CacheBytes: 1 << 10, SnapshotBytesPerSecond: 1 << 20}
+var smallLimits = Limits{
+	SegmentBytes: 2 << 10, CheckpointBytes: 8 << 10, RetainedBytes: 1 << 10, CacheBytes: 1 << 10,
+	SnapshotBytesPerSecond: 1 << 20,
+}
 
 // newStoppedGroup returns a bootstrapped group.
 func newStoppedGroup(t testing.TB, seed uint64, size int, limits Limits) *testGroup {
@@ -108,7 +111,9 @@ func newGroup(t testing.TB, seed uint64, size int, limits Limits) *testGroup {
 
 func (g *testGroup) addNode() *testNode {
 	id := uint64(len(g.nodes) + 1)
-	node := &testNode{disk: newDisk(), group: g, id: id, address: fmt.Sprintf("address-%d", id), syncLatency: 500 * time.Microsecond}
+	node := &testNode{
+		disk: newDisk(), group: g, id: id, address: fmt.Sprintf("address-%d", id), syncLatency: 500 * time.Microsecond,
+	}
 	g.nodes = append(g.nodes, node)
 	return node
 }
@@ -143,8 +148,9 @@ func (n *testNode) newConfig() Config {
 		return nil
 	}))
 	return Config{
-		Platform: n.process, Network: n.process, Mux: &transport.Mux{}, FS: usageReportingFS{fs, n}, Directory: logDirectory,
-		Group: testGroupID, ReplicaID: n.id, Address: n.address, Members: listMembers(n.group.nodes...),
+		Platform: n.process, Network: n.process, Mux: &transport.Mux{}, FS: usageReportingFS{fs, n},
+		Directory: logDirectory,
+		Group:     testGroupID, ReplicaID: n.id, Address: n.address, Members: listMembers(n.group.nodes...),
 		StateMachine: n.machine, Observer: n.machine, ApplyExecutor: n.process.NewExecutor("apply"),
 		Source: n.source, Limits: n.group.limits, Logger: n.group.newLogger(),
 		GetStateSize: func() int64 { return n.stateBytes }, IsDiskImpaired: func() bool { return n.isDiskImpaired },
@@ -164,12 +170,14 @@ func (g *testGroup) newLogger() *slog.Logger {
 	if !*isLogging {
 		return nil
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+	replaceTime := func(_ []string, attribute slog.Attr) slog.Attr {
 		if attribute.Key == slog.TimeKey {
 			return slog.Duration(slog.TimeKey, g.world.Now())
 		}
 		return attribute
-	}}))
+	}
+	options := &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: replaceTime}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
 }
 
 func (n *testNode) start() {
@@ -259,7 +267,8 @@ func (g *testGroup) waitUntil(description string, timeout time.Duration, conditi
 // findLeader returns the running leader of the highest term, or nil.
 func (g *testGroup) findLeader() (leader *testNode) {
 	for _, node := range g.nodes {
-		if node.isRunning() && node.leadership.IsLeader && (leader == nil || node.leadership.Term > leader.leadership.Term) {
+		hasLaterTerm := leader == nil || node.leadership.Term > leader.leadership.Term
+		if node.isRunning() && node.leadership.IsLeader && hasLaterTerm {
 			leader = node
 		}
 	}
@@ -334,7 +343,8 @@ func (g *testGroup) waitUntilConverged() {
 func (g *testGroup) requireNoLeader() {
 	g.t.Helper()
 	g.world.RunFor(2 * time.Second)
-	require.False(g.t, g.world.RunUntil(func() bool { return g.findLeader() != nil }, 5*time.Second), "a leader was elected")
+	hasLeader := func() bool { return g.findLeader() != nil }
+	require.False(g.t, g.world.RunUntil(hasLeader, 5*time.Second), "a leader was elected")
 }
 
 // interceptFrames decides the fate of each replication frame.
@@ -352,9 +362,10 @@ func (g *testGroup) replaceMembers(nodes ...*testNode) {
 	for range 200 {
 		leader, _ := g.getRoles()
 		status := leader.replica.Status()
-		if !status.ChangingMembers && slices.EqualFunc(status.Members, nodes, func(member MemberStatus, node *testNode) bool {
+		hasMembers := slices.EqualFunc(status.Members, nodes, func(member MemberStatus, node *testNode) bool {
 			return member.Member.ReplicaId == node.id && member.Member.Address == node.address && !member.Member.Learner
-		}) {
+		})
+		if hasMembers && !status.ChangingMembers {
 			return
 		}
 		leader.replica.SetDesiredMembers(listMembers(nodes...))

@@ -41,7 +41,9 @@ func Bootstrap(fs vfs.FS, directory string, group uint32, replicaID uint64, memb
 		return err
 	}
 	if state := log.State(); state.BaseIndex == 0 && len(log.ListEntries()) == 0 {
-		entry := wal.Entry{Index: 1, Term: 1, Type: uint8(raftpb.EntryConfChangeV2), Data: membership.EncodeEntry(first)}
+		entry := wal.Entry{
+			Index: 1, Term: 1, Type: uint8(raftpb.EntryConfChangeV2), Data: membership.EncodeEntry(first),
+		}
 		err = log.Write(wal.Batch{
 			State: wal.State{Term: max(state.Term, 1), Vote: state.Vote, Commit: 1}, Entries: []wal.Entry{entry},
 		})
@@ -58,7 +60,8 @@ func Open(config Config) (*Replica, error) {
 	if config.Clock == nil {
 		config.Clock = clusterclock.New(config.Platform, clusterclock.Standalone)
 	}
-	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler)).With("group", config.Group, "replica", config.ReplicaID)
+	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler)).
+		With("group", config.Group, "replica", config.ReplicaID)
 	c := &core{config: config, id: config.ReplicaID, logger: logger, applied: config.StateMachine.DurablePosition()}
 	c.newestMembership = &pb.Membership{Group: config.Group}
 	stored, err := c.decodeStoredMembership()
@@ -88,7 +91,8 @@ func newReplica(c *core, state wal.State, nonce uint64) *Replica {
 	r.peers = &peerSet{core: c}
 	r.reach = &reachMonitor{core: c, peers: r.peers}
 	r.network = &network{
-		core: c, peers: r.peers, handler: connectionHandler{r}, describeSender: func(f *frame) { r.health.describeSender(f) },
+		core: c, peers: r.peers, handler: connectionHandler{r},
+		describeSender: func(f *frame) { r.health.describeSender(f) },
 	}
 	r.clock = groupClock{core: c, peers: r.peers}
 	r.catchUp = &catchUpLimiter{core: c}
@@ -106,7 +110,8 @@ func newReplica(c *core, state wal.State, nonce uint64) *Replica {
 	r.health = &health{core: c, writer: r.writer, applier: r.applier, reach: r.reach}
 	r.reconfigurer = &reconfigurer{core: c, peers: r.peers, reads: r.reads, writer: r.writer, sender: r.sender}
 	r.campaigner = &campaigner{
-		core: c, election: election.New(c.id, c.config.Platform.Random), health: r.health, writer: r.writer, clock: r.clock,
+		core: c, election: election.New(c.id, c.config.Platform.Random), health: r.health, writer: r.writer,
+		clock: r.clock,
 	}
 	r.leader = &leader{
 		core: c, peers: r.peers, health: r.health, writer: r.writer, clock: r.clock, campaigner: r.campaigner,
@@ -117,8 +122,9 @@ func newReplica(c *core, state wal.State, nonce uint64) *Replica {
 		campaigner: r.campaigner, leader: r.leader, nonce: nonce,
 	}
 	r.reporter = &statusReporter{
-		core: c, peers: r.peers, clock: r.clock, applier: r.applier, writer: r.writer, health: r.health, leader: r.leader,
-		waits: &waitReporter{core: c, peers: r.peers, clock: r.clock},
+		core: c, peers: r.peers, clock: r.clock, applier: r.applier, writer: r.writer, health: r.health,
+		leader: r.leader,
+		waits:  &waitReporter{core: c, peers: r.peers, clock: r.clock},
 	}
 	c.raft = raftadapter.New(raftadapter.Config{
 		ID: c.id, Log: &c.storage, Logger: c.logger, LimitEntries: r.catchUp.limitEntries,

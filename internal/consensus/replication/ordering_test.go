@@ -23,7 +23,9 @@ func TestQueuedEntriesAreOverwrittenBeforeTheyAreWritten(t *testing.T) {
 	require.NotEmpty(t, deposed.replica.writer.queue)
 	g.commitMany(3)
 	deposed.setIsolated(false)
-	g.waitUntil("the new entries are queued", settleTimeout, func() bool { return deposed.replica.raft.Last.Term == g.findLeader().replica.raft.Term })
+	g.waitUntil("the new entries are queued", settleTimeout, func() bool {
+		return deposed.replica.raft.Last.Term == g.findLeader().replica.raft.Term
+	})
 
 	deposed.process.SetStalled("log", false)
 	g.waitUntilConverged()

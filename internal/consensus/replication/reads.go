@@ -110,7 +110,9 @@ func (q *readQueue) confirmRound(state raft.ReadState) {
 			callback.done(round.term, nil)
 		}
 	}
-	round.callbacks = slices.DeleteFunc(round.callbacks, func(callback readCallback) bool { return callback.skipsApply })
+	round.callbacks = slices.DeleteFunc(round.callbacks, func(callback readCallback) bool {
+		return callback.skipsApply
+	})
 	q.confirmed = append(q.confirmed, round)
 	q.releaseApplied()
 }

@@ -74,9 +74,10 @@ func (r *reconfigurer) describeSituation() membership.Situation {
 // isHeard reports whether this leader or a voter has had a frame from id within demotionTicks. A member
 // that only the other voter hears keeps its vote: those two would serve if this leader failed.
 func (r *reconfigurer) isHeard(id uint64) bool {
-	return r.peers.wasHeardWithin(id, demotionTicks) || slices.ContainsFunc(r.membership.Voters, func(voter uint64) bool {
+	isListedBy := func(voter uint64) bool {
 		return r.peers.isReachable(voter) && slices.Contains(r.peers.find(voter).state.heardIDs[:], id)
-	})
+	}
+	return r.peers.wasHeardWithin(id, demotionTicks) || slices.ContainsFunc(r.membership.Voters, isListedBy)
 }
 
 func mustDecodeMembership(entry *raftpb.Entry) *pb.Membership {

@@ -32,7 +32,9 @@ func TestDeadMemberIsReplacedThroughLearner(t *testing.T) {
 	g.waitUntilConverged()
 	require.Equal(t, uint64(1), spare.replica.counters.InstalledSnapshotCount)
 	crashed.start()
-	g.waitUntil("the removed replica detects its removal", time.Second, func() bool { return crashed.leadership.Removed })
+	g.waitUntil("the removed replica detects its removal", time.Second, func() bool {
+		return crashed.leadership.Removed
+	})
 	g.measureOutage(leader.kill)
 }
 

@@ -32,7 +32,8 @@ func getReportedLog(report *pb.PeerReport) statemachine.EntryID {
 
 func (r *recoverer) newReport(nonce uint64) *pb.PeerReport {
 	return &pb.PeerReport{
-		Nonce: nonce, Address: r.config.Address, Term: r.raft.Term, LastIndex: r.raft.Last.Index, LastTerm: r.raft.Last.Term,
+		Nonce: nonce, Address: r.config.Address, Term: r.raft.Term, LastIndex: r.raft.Last.Index,
+		LastTerm:   r.raft.Last.Term,
 		Incomplete: r.recovery.IsIncomplete(), Joined: r.raft.IsStarted(), Leader: r.isLeader(),
 	}
 }
@@ -94,7 +95,8 @@ func (r *recoverer) handleReply(peer *peer, report *pb.PeerReport) {
 	}
 	peer.lastReply = report
 	r.recovery.RecordReply(peer.id, recovery.Reply{
-		Term: report.Term, Log: getReportedLog(report), IsIncomplete: report.Incomplete, IsSuspect: peer.flags&flagSuspect != 0,
+		Term: report.Term, Log: getReportedLog(report), IsIncomplete: report.Incomplete,
+		IsSuspect: peer.flags&flagSuspect != 0,
 	})
 	if r.raft.IsStarted() {
 		return

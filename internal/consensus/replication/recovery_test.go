@@ -174,7 +174,8 @@ func TestSuspectAmongFiveJoinsWithOneReplicaDown(t *testing.T) {
 	followers[1].restartWith(newDisk())
 	g.waitUntil("the suspect has joined", time.Second, func() bool { return followers[1].replica.raft.IsStarted() })
 	r := followers[1].replica
-	require.False(t, r.recovery.CanVoteFor(r.newestMembership, statemachine.EntryID{Index: maxCounter, Term: maxCounter}))
+	require.False(t,
+		r.recovery.CanVoteFor(r.newestMembership, statemachine.EntryID{Index: maxCounter, Term: maxCounter}))
 	g.waitUntilConverged()
 }
 
@@ -215,7 +216,9 @@ func TestFollowerRestartKeepsLeaderAndFailsNoRequest(t *testing.T) {
 		require.NoError(t, write.err)
 		require.NoError(t, read.err)
 	}
-	require.Equal(t, Leadership{Term: term + 1, IsLeader: true, LeaderID: leader.id, LeaderAddress: leader.address}, leader.leadership)
+	require.Equal(t, Leadership{
+		Term: term + 1, IsLeader: true, LeaderID: leader.id, LeaderAddress: leader.address,
+	}, leader.leadership)
 	require.False(t, followers[0].replica.Status().Suspect)
 }
 
@@ -236,7 +239,9 @@ func TestCrashLoopDoesNotStarveGroup(t *testing.T) {
 
 func (n *testNode) forceRecovery(dryRun bool) (report RecoveryReport, err error) {
 	isDone := false
-	n.replica.ForceRecover(dryRun, func(result RecoveryReport, failure error) { report, err, isDone = result, failure, true })
+	n.replica.ForceRecover(dryRun, func(result RecoveryReport, failure error) {
+		report, err, isDone = result, failure, true
+	})
 	n.group.waitUntil("the forced recovery ends", settleTimeout, func() bool { return isDone })
 	return report, err
 }
@@ -332,7 +337,8 @@ func TestUnreadableLogStopsReplica(t *testing.T) {
 	g := newGroup(t, 1, 3, Limits{CacheBytes: 1})
 	leader, followers := g.getRoles()
 	corruptLog(t, leader.fs)
-	file, err := leader.fs.OpenReadWrite(leader.fs.PathJoin(logDirectory, "0000000000000001.log"), vfs.WriteCategoryUnspecified)
+	path := leader.fs.PathJoin(logDirectory, "0000000000000001.log")
+	file, err := leader.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	_, err = file.WriteAt(make([]byte, 100), 100) // The data of the first entry.
 	require.NoError(t, err)

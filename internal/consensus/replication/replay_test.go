@@ -36,7 +36,9 @@ func TestReplayingReplicaWithTheLongestLogHandsOver(t *testing.T) {
 		leader, followers := g.getRoles()
 		replaying, current := followers[seed%2], followers[1-seed%2]
 		g.startReplay(replaying)
-		g.interceptFrames(func(f *frame) simworld.Fate { return simworld.Fate{Drop: f.from == leader.id && f.to == current.id} })
+		g.interceptFrames(func(f *frame) simworld.Fate {
+			return simworld.Fate{Drop: f.from == leader.id && f.to == current.id}
+		})
 		write := leader.propose(1)
 		g.waitUntil("only the replaying follower has the last entry", time.Second, write.isApplied)
 		electionCount := replaying.replica.counters.ElectionCount
@@ -58,7 +60,9 @@ func TestReplayingReplicaThatCampaignsFirstIsNotElected(t *testing.T) {
 		electionCount := replaying.replica.counters.ElectionCount
 		current.process.Pause()
 		leader.kill()
-		g.waitUntil("the replaying follower campaigns", time.Second, func() bool { return replaying.replica.campaigner.election.RoundCount() > 0 })
+		g.waitUntil("the replaying follower campaigns", time.Second, func() bool {
+			return replaying.replica.campaigner.election.RoundCount() > 0
+		})
 
 		g.measureOutage(current.process.Resume)
 		require.Equal(t, electionCount, replaying.replica.counters.ElectionCount, "seed %d", seed)
@@ -79,7 +83,9 @@ func TestCampaignDoesNotReadTheUnappliedLog(t *testing.T) {
 			followers[1].process.Pause()
 			readCount := followers[0].readCount
 			startCampaign(leader, followers[0])
-			g.waitUntil("the replaying follower campaigns", time.Second, func() bool { return r.raft.Role != raft.StateFollower })
+			g.waitUntil("the replaying follower campaigns", time.Second, func() bool {
+				return r.raft.Role != raft.StateFollower
+			})
 			require.Equal(t, readCount, followers[0].readCount)
 		})
 	}

@@ -150,7 +150,8 @@ func TestFramesAndSyncsPerCommit(t *testing.T) {
 
 	frameCount = 0
 	for range 100 {
-		require.Less(t, g.measureOutage(func() {}), 2*time.Millisecond+leader.syncLatency*5/4, "one round trip and one sync")
+		require.Less(t, g.measureOutage(func() {}), 2*time.Millisecond+leader.syncLatency*5/4,
+			"one round trip and one sync")
 	}
 	require.LessOrEqual(t, frameCount, 420)
 	require.Equal(t, syncCount+100, leader.replica.counters.SyncCount)

@@ -9,7 +9,9 @@ import (
 
 // measureSlowWrites proposes a write every 10 ms for 10 s, and returns how many were refused or took
 // over 30 ms. Before each, it sets every node's sync latency to the result of getSyncLatency.
-func (g *testGroup) measureSlowWrites(getSyncLatency func(node *testNode, elapsed time.Duration) time.Duration) (slowCount int) {
+func (g *testGroup) measureSlowWrites(
+	getSyncLatency func(node *testNode, elapsed time.Duration) time.Duration,
+) (slowCount int) {
 	const interval, latencyLimit, duration = 10 * time.Millisecond, 30 * time.Millisecond, 10 * time.Second
 	for elapsed := time.Duration(0); elapsed < duration; elapsed += interval {
 		for _, node := range g.nodes {
@@ -33,14 +35,15 @@ func (g *testGroup) measureSlowWrites(getSyncLatency func(node *testNode, elapse
 // The log of this test has the figures of journal/failover.md.
 func TestOnlyAPersistentlySlowDiskCausesATransfer(t *testing.T) {
 	const slowSync = 150 * time.Millisecond
+	selectLeader := func(isFirstLeader bool, _ uint64, _ time.Duration) bool { return isFirstLeader }
 	for name, test := range map[string]struct {
 		isSlow                func(isFirstLeader bool, nodeID uint64, elapsed time.Duration) bool
 		syncLatency           time.Duration
 		expectedTransferCount uint64
 	}{
-		"leader at 30 ms":  {func(isFirstLeader bool, _ uint64, _ time.Duration) bool { return isFirstLeader }, 30 * time.Millisecond, 0},
-		"leader at 60 ms":  {func(isFirstLeader bool, _ uint64, _ time.Duration) bool { return isFirstLeader }, 60 * time.Millisecond, 1},
-		"leader at 150 ms": {func(isFirstLeader bool, _ uint64, _ time.Duration) bool { return isFirstLeader }, slowSync, 1},
+		"leader at 30 ms":  {selectLeader, 30 * time.Millisecond, 0},
+		"leader at 60 ms":  {selectLeader, 60 * time.Millisecond, 1},
+		"leader at 150 ms": {selectLeader, slowSync, 1},
 		"all at 150 ms":    {func(bool, uint64, time.Duration) bool { return true }, slowSync, 0},
 		"each in turn at 150 ms for 600 ms": {func(_ bool, nodeID uint64, elapsed time.Duration) bool {
 			return uint64(elapsed/(600*time.Millisecond))%4 == nodeID
@@ -58,7 +61,8 @@ func TestOnlyAPersistentlySlowDiskCausesATransfer(t *testing.T) {
 					return 0
 				})
 				lastLeader, _ := g.getRoles()
-				t.Logf("seed %d: %d of 1000 writes were slow, %d transfers", seed, slowCount, lastLeader.leadership.Term-term)
+				t.Logf("seed %d: %d of 1000 writes were slow, %d transfers", seed, slowCount,
+					lastLeader.leadership.Term-term)
 				require.Equal(t, test.expectedTransferCount, lastLeader.leadership.Term-term, "seed %d", seed)
 			}
 		})

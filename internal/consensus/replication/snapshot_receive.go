@@ -37,7 +37,9 @@ type snapshotReceiver struct {
 
 func (r *snapshotReceiver) handleChunk(conn transport.Conn, senderID uint64, chunk *pb.SnapshotChunk) {
 	if chunk.Index != 0 {
-		r.start(conn, senderID, statemachine.Position{Index: chunk.Index, Term: chunk.Term, Membership: chunk.Membership})
+		r.start(conn, senderID, statemachine.Position{
+			Index: chunk.Index, Term: chunk.Term, Membership: chunk.Membership,
+		})
 		return
 	}
 	s := r.incoming

@@ -230,8 +230,9 @@ func (n *snapshotSender) tick() {
 		case isSilent || n.tickCount-s.lastProgressTick > snapshotTimeoutTicks:
 			n.finish(peer, errors.New("timed out"))
 		case s.index < n.storage.base.Index:
-			n.finish(peer, fmt.Errorf("the log after index %d was truncated: it outgrew the free disk space or the state",
-				s.index))
+			n.finish(peer,
+				fmt.Errorf("the log after index %d was truncated: it outgrew the free disk space or the state",
+					s.index))
 		}
 	}
 }

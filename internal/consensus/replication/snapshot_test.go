@@ -80,7 +80,9 @@ func TestInterruptedSnapshotIsRepeated(t *testing.T) {
 		"checksum mismatch": func(_, receiver *testNode) { receiver.replica.receiver.incoming.checksum++ },
 		"crash between the installation and the log reset": func(_, receiver *testNode) {
 			receiver.process.SetStalled("log", true)
-			receiver.group.waitUntil("it is installed", settleTimeout, func() bool { return receiver.checkpoint.Position.Index > 0 })
+			receiver.group.waitUntil("it is installed", settleTimeout, func() bool {
+				return receiver.checkpoint.Position.Index > 0
+			})
 			receiver.restart()
 		},
 	} {

@@ -160,7 +160,9 @@ func (s *statusReporter) publishStatus() {
 func (s *statusReporter) describeMembers() (members []MemberStatus) {
 	progress := s.raft.CollectProgress()
 	for _, member := range s.newestMembership.Members {
-		described := MemberStatus{Member: member, Reachable: true, Suspect: s.isCatchingUp(), Stalled: s.health.isStalled()}
+		described := MemberStatus{
+			Member: member, Reachable: true, Suspect: s.isCatchingUp(), Stalled: s.health.isStalled(),
+		}
 		if peer := s.peers.find(member.ReplicaId); peer != nil {
 			described.Reachable = s.peers.isReachable(peer.id)
 			described.Suspect = peer.flags&flagSuspect != 0

@@ -137,5 +137,7 @@ func (s *logStorage) ReadEntry(index uint64) *raftpb.Entry {
 }
 
 func newLogEntry(entry *raftpb.Entry) wal.Entry {
-	return wal.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Type: uint8(entry.GetType()), Data: entry.GetData()}
+	return wal.Entry{
+		Index: entry.GetIndex(), Term: entry.GetTerm(), Type: uint8(entry.GetType()), Data: entry.GetData(),
+	}
 }

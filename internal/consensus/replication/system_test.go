@@ -71,8 +71,10 @@ func startSystemGroup(t testing.TB) []*Replica {
 		machine.position.Store(&statemachine.Position{})
 		require.NoError(t, Bootstrap(vfs.Default, directory, testGroupID, member.ReplicaId, members))
 		replica, err := Open(Config{
-			Platform: system, Network: network, Mux: &muxes[index], FS: vfs.Default, Directory: directory, Group: testGroupID,
-			ReplicaID: member.ReplicaId, Address: member.Address, StateMachine: machine, Observer: machine, ApplyExecutor: system.NewExecutor("apply"),
+			Platform: system, Network: network, Mux: &muxes[index], FS: vfs.Default, Directory: directory,
+			Group:     testGroupID,
+			ReplicaID: member.ReplicaId, Address: member.Address, StateMachine: machine, Observer: machine,
+			ApplyExecutor: system.NewExecutor("apply"),
 		})
 		require.NoError(t, err)
 		replica.Start()

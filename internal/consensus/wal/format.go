@@ -41,7 +41,8 @@ type segmentHeader struct {
 func (h segmentHeader) encode() []byte {
 	var buffer []byte
 	for _, field := range []uint64{
-		segmentMagic, formatVersion, uint64(h.owner.Group), h.owner.ReplicaID, h.sequence, h.salt, uint64(h.previousEnd),
+		segmentMagic, formatVersion, uint64(h.owner.Group), h.owner.ReplicaID, h.sequence, h.salt,
+		uint64(h.previousEnd),
 	} {
 		buffer = binary.LittleEndian.AppendUint64(buffer, field)
 	}
@@ -56,7 +57,8 @@ func decodeSegmentHeader(data []byte) (segmentHeader, error) {
 		return segmentHeader{}, fmt.Errorf("%w: invalid segment header", ErrDamaged)
 	}
 	if version := reader.Fixed64(); version != formatVersion {
-		return segmentHeader{}, fmt.Errorf("log format version is %d, but this program reads only version %d", version, formatVersion)
+		return segmentHeader{},
+			fmt.Errorf("log format version is %d, but this program reads only version %d", version, formatVersion)
 	}
 	return segmentHeader{
 		owner:    Owner{Group: uint32(reader.Fixed64()), ReplicaID: reader.Fixed64()},
@@ -103,7 +105,9 @@ func encodeBatch(buffer []byte, batch Batch, header segmentHeader, offset int64)
 		buffer = binary.AppendUvarint(buffer, field)
 	}
 	for index, entry := range batch.Entries {
-		record.locations[index] = location{EntryInfo: entry.Info(), checksum: computeChecksum(entry.Data), sequence: header.sequence}
+		record.locations[index] = location{
+			EntryInfo: entry.Info(), checksum: computeChecksum(entry.Data), sequence: header.sequence,
+		}
 		buffer = append(binary.AppendUvarint(buffer, entry.Term), entry.Type)
 		buffer = binary.AppendUvarint(buffer, uint64(len(entry.Data)))
 		buffer = binary.AppendUvarint(buffer, uint64(record.locations[index].checksum))

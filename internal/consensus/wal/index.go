@@ -44,7 +44,9 @@ func (x *entryIndex) applyBatch(record batchRecord) {
 	}
 	for _, entry := range record.locations {
 		x.extents = append(x.extents, extent{entry.Size, entry.checksum, uint32(entry.offset)})
-		x.shared.SetFrom(x.getLastIndex(), sharedLocation{entry.Term, entry.sequence, entry.offset &^ math.MaxUint32, entry.Type})
+		x.shared.SetFrom(x.getLastIndex(), sharedLocation{
+			entry.Term, entry.sequence, entry.offset &^ math.MaxUint32, entry.Type,
+		})
 	}
 	if record.state.BaseIndex > x.baseIndex {
 		x.extents = x.extents[min(record.state.BaseIndex-x.baseIndex, uint64(len(x.extents))):]

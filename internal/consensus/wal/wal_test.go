@@ -21,7 +21,10 @@ import (
 const testDirectory = "parent/log"
 
 func newOptions(fs vfs.FS) Options {
-	return Options{FS: fs, Directory: testDirectory, Owner: Owner{Group: 1, ReplicaID: 2}, SegmentBytes: 16 << 10, Random: rand.Uint64}
+	return Options{
+		FS: fs, Directory: testDirectory, Owner: Owner{Group: 1, ReplicaID: 2}, SegmentBytes: 16 << 10,
+		Random: rand.Uint64,
+	}
 }
 
 // contents is the model of a log.
@@ -34,7 +37,8 @@ func (c contents) getLastIndex() uint64 { return c.state.BaseIndex + uint64(len(
 
 func (c contents) applyBatch(batch Batch) contents {
 	kept := slices.DeleteFunc(slices.Clone(c.entries), func(entry Entry) bool {
-		return batch.Reset || entry.Index <= batch.State.BaseIndex || len(batch.Entries) > 0 && entry.Index >= batch.Entries[0].Index
+		isOverwritten := len(batch.Entries) > 0 && entry.Index >= batch.Entries[0].Index
+		return batch.Reset || entry.Index <= batch.State.BaseIndex || isOverwritten
 	})
 	return contents{batch.State, append(kept, batch.Entries...)}
 }
@@ -70,7 +74,8 @@ func drawBatch(t *rapid.T, current contents) Batch {
 	firstIndex := lastIndex + 1 - rapid.Uint64Range(0, lastIndex-batch.State.BaseIndex).Draw(t, "overwritten count")
 	for offset, size := range rapid.SliceOfN(rapid.SampledFrom([]int{0, 10, 3000, 9000}), 0, 4).Draw(t, "sizes") {
 		batch.Entries = append(batch.Entries, Entry{
-			Index: firstIndex + uint64(offset), Term: batch.State.Term, Type: uint8(offset), Data: bytes.Repeat([]byte{byte(batch.State.Term)}, size),
+			Index: firstIndex + uint64(offset), Term: batch.State.Term, Type: uint8(offset),
+			Data: bytes.Repeat([]byte{byte(batch.State.Term)}, size),
 		})
 	}
 	return batch
@@ -99,7 +104,8 @@ func TestLogMatchesModelUnderCrashesAndErrors(t *testing.T) {
 			remainingOperationCount = -1
 			previous := expected
 			expected = expected.applyBatch(batch)
-			if unsyncedPercent := rapid.SampledFrom([]int{-1, -1, -1, 0, 50, 100}).Draw(t, "crash"); unsyncedPercent >= 0 {
+			unsyncedPercent := rapid.SampledFrom([]int{-1, -1, -1, 0, 50, 100}).Draw(t, "crash")
+			if unsyncedPercent >= 0 {
 				random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 				fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: random})
 				log = open()
@@ -122,7 +128,9 @@ func writeLog(t testing.TB, batchCount uint64, entrySize int) vfs.FS {
 	log, err := Open(newOptions(fs))
 	require.NoError(t, err)
 	for index := range batchCount {
-		require.NoError(t, log.Write(Batch{State: State{Term: 1}, Entries: []Entry{{Index: index + 1, Term: 1, Data: make([]byte, entrySize)}}}))
+		require.NoError(t, log.Write(Batch{
+			State: State{Term: 1}, Entries: []Entry{{Index: index + 1, Term: 1, Data: make([]byte, entrySize)}},
+		}))
 	}
 	require.NoError(t, log.Close())
 	return fs
@@ -223,7 +231,10 @@ func TestSegmentsAreRecycledOnRealDisk(t *testing.T) {
 	require.NoError(t, err)
 	var expected contents
 	for index := range uint64(60) {
-		batch := Batch{State: State{BaseIndex: max(index, 4) - 4}, Entries: []Entry{{Index: index + 1, Data: bytes.Repeat([]byte{byte(index)}, 5000)}}}
+		batch := Batch{
+			State:   State{BaseIndex: max(index, 4) - 4},
+			Entries: []Entry{{Index: index + 1, Data: bytes.Repeat([]byte{byte(index)}, 5000)}},
+		}
 		require.NoError(t, log.Write(batch))
 		expected = expected.applyBatch(batch)
 	}

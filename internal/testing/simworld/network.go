@@ -126,7 +126,8 @@ func (c *conn) connect(deadline time.Duration) {
 	target := world.listeners[c.peerAddress]
 	unresponsive := target != nil && (target.process.poweredOff && world.processes[target.process.name].killed ||
 		target.process.paused && !target.process.killed ||
-		world.blocked[link{c.process.name, target.process.name}] || world.blocked[link{target.process.name, c.process.name}])
+		world.blocked[link{c.process.name, target.process.name}] ||
+		world.blocked[link{target.process.name, c.process.name}])
 	switch {
 	case c.closed:
 	case unresponsive && world.Now() < deadline:
