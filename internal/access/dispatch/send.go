@@ -26,6 +26,10 @@ const (
 	reportInterval = 20 * time.Millisecond
 	// samplesPerReport is the number of samples that stand for one route's held-back calls.
 	samplesPerReport = 64
+
+	// attemptAgeResolution is the wait from which an attempt adds it to its operation's AttemptAge. A group
+	// allows for 30 s, but a call may wait through a longer outage, in which its idempotency record expires.
+	attemptAgeResolution = time.Second
 )
 
 // frameBuilder holds the frame under construction, and the parts of its last request.
@@ -199,6 +203,9 @@ func (e *Engine) appendAttempt(g *group, c *call) {
 	start := int32(0)
 	for index, operation := range c.operations {
 		encoded := c.encoded[start:operation.end]
+		if waitTime := e.now - c.submitTime; waitTime >= attemptAgeResolution {
+			encoded = wire.AddAttemptAge(encoded, waitTime)
+		}
 		sequence := c.sequence + uint64(index)
 		builder.operations = wire.AppendAttempt(builder.operations, encoded, flags, sequence, c.route.Generation)
 		flags |= wire.FlagChained

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 )
@@ -32,4 +33,15 @@ func AppendAttempt(
 	buffer = binary.AppendUvarint(buffer, sequence)
 	buffer = binary.AppendUvarint(buffer, uint64(generation))
 	return append(buffer, operation[findKeyField(operation):]...)
+}
+
+// AddAttemptAge returns a copy of a valid encoded operation whose AttemptAge is larger by waitTime, or the
+// operation itself if it has no AttemptAge.
+func AddAttemptAge(operation []byte, waitTime time.Duration) []byte {
+	var decoded Operation
+	if _, err := decoded.Decode(operation); err != nil || decoded.AttemptAge == 0 {
+		return operation
+	}
+	decoded.SetAttemptAge(time.Duration(decoded.AttemptAge)*time.Millisecond + waitTime)
+	return decoded.Append(nil)
 }
