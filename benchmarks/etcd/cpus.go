@@ -24,7 +24,8 @@ type cpuLayout struct {
 func divideCPUs(allowed []int, coresPerNode int) (cpuLayout, error) {
 	nodeCPUCount := nodeCount * coresPerNode
 	if coresPerNode < 1 || len(allowed) < nodeCPUCount+2 {
-		return cpuLayout{}, fmt.Errorf("%d CPUs are too few for %d nodes of %d cores and 2 cores of clients", len(allowed), nodeCount, coresPerNode)
+		return cpuLayout{}, fmt.Errorf("%d CPUs are too few for %d nodes of %d cores and 2 cores of clients", len(allowed),
+			nodeCount, coresPerNode)
 	}
 	return cpuLayout{slices.Collect(slices.Chunk(allowed[:nodeCPUCount], coresPerNode)), allowed[nodeCPUCount:]}, nil
 }
@@ -79,17 +80,22 @@ func (u usage) String() string {
 
 // startUsageMeter returns a function that returns the usage since this call.
 func (l cpuLayout) startUsageMeter() func() usage {
-	start, before, writtenBytes := time.Now(), readCPUTimes(), readWrittenBytes()
+	start := time.Now()
+	before := readCPUTimes()
+	writtenBytes := readWrittenBytes()
 	return func() usage {
 		after := readCPUTimes()
 		getMean := func(cpus []int) float64 {
 			var busy, total float64
 			for _, cpu := range cpus {
-				busy, total = busy+after[cpu].busy-before[cpu].busy, total+after[cpu].total-before[cpu].total
+				busy = busy + after[cpu].busy - before[cpu].busy
+				total = total + after[cpu].total - before[cpu].total
 			}
 			return busy / max(total, 1)
 		}
-		result := usage{clients: getMean(l.clients), diskBytesPerSecond: (readWrittenBytes() - writtenBytes) / time.Since(start).Seconds()}
+		result := usage{
+			clients: getMean(l.clients), diskBytesPerSecond: (readWrittenBytes() - writtenBytes) / time.Since(start).Seconds(),
+		}
 		for _, cpus := range l.nodes {
 			result.node = max(result.node, getMean(cpus))
 		}

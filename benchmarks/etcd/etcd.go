@@ -32,14 +32,18 @@ func formatURL(port int) string { return fmt.Sprintf("http://127.0.0.1:%d", port
 // its fsync, and clients that talk to the leader directly.
 func startEtcd(ctx context.Context, config settings) (system, error) {
 	cluster := &etcdCluster{}
-	peers := fmt.Sprintf("m0=%s,m1=%s,m2=%s", formatURL(etcdPeerPort), formatURL(etcdPeerPort+1), formatURL(etcdPeerPort+2))
+	peers := fmt.Sprintf("m0=%s,m1=%s,m2=%s", formatURL(etcdPeerPort), formatURL(etcdPeerPort+1),
+		formatURL(etcdPeerPort+2))
 	for index := range nodeCount {
-		name, clientURL, peerURL := fmt.Sprint("m", index), formatURL(etcdClientPort+index), formatURL(etcdPeerPort+index)
+		name := fmt.Sprint("m", index)
+		clientURL := formatURL(etcdClientPort + index)
+		peerURL := formatURL(etcdPeerPort + index)
 		member := exec.Command("taskset", "-c", config.cpus.formatNodeCPUs(index), config.etcdPath, "--name", name,
 			"--data-dir", filepath.Join(config.directory, name), "--initial-cluster", peers, "--log-level", "fatal",
 			"--listen-client-urls", clientURL, "--advertise-client-urls", clientURL,
 			"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--quota-backend-bytes", fmt.Sprint(8<<30))
-		member.Env, member.Stderr = append(os.Environ(), "GOGC=800", fmt.Sprint("GOMAXPROCS=", max(4, config.coresPerNode))), os.Stderr
+		member.Env = append(os.Environ(), "GOGC=800", fmt.Sprint("GOMAXPROCS=", max(4, config.coresPerNode)))
+		member.Stderr = os.Stderr
 		if err := member.Start(); err != nil {
 			return nil, errors.Join(err, cluster.stop())
 		}

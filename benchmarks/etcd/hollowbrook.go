@@ -31,8 +31,9 @@ func startHollowbrook(ctx context.Context, config settings) (system, error) {
 		return nil, err
 	}
 	cluster, err := localcluster.Start(ctx, localcluster.Options{
-		Directory: config.directory, Executable: path, Groups: 1, CPUs: slices.Concat(config.cpus.nodes...), CoresPerNode: config.coresPerNode,
-		NoAutoSplit: true, Secure: config.secure,
+		Directory: config.directory, Executable: path, Groups: 1, CPUs: slices.Concat(config.cpus.nodes...),
+		CoresPerNode: config.coresPerNode,
+		NoAutoSplit:  true, Secure: config.secure,
 	})
 	return &hollowbrookCluster{Cluster: cluster, coresPerNode: config.coresPerNode}, err
 }
@@ -49,9 +50,11 @@ func (h *hollowbrookCluster) connect(count int) (connections []connection, err e
 			executors[index] = host.NewExecutor("client")
 		}
 		engine := dispatch.New(dispatch.Config{
-			Platform: host, Network: credentials.NewNetwork(transport.RoleWrite), Endpoints: h.Endpoints, Executor: executors[index%len(executors)],
+			Platform: host, Network: credentials.NewNetwork(transport.RoleWrite), Endpoints: h.Endpoints,
+			Executor: executors[index%len(executors)],
 		})
-		h.engines, connections = append(h.engines, engine), append(connections, newHollowbrookConnection(host, engine))
+		h.engines = append(h.engines, engine)
+		connections = append(connections, newHollowbrookConnection(host, engine))
 	}
 	return connections, err
 }
@@ -61,9 +64,11 @@ func newHollowbrookConnection(host platform.Platform, engine *dispatch.Engine) c
 		operation := wire.Operation{Opcode: wire.OpGet, Key: key}
 		switch kind {
 		case operationPut:
-			operation.Opcode, operation.Value = wire.OpPut, value
+			operation.Opcode = wire.OpPut
+			operation.Value = value
 		case operationIncrement:
-			operation.Opcode, operation.Options = wire.OpIncrement, wire.Options{Delta: 1, HasUpperBound: true, UpperBound: math.MaxInt32}
+			operation.Opcode = wire.OpIncrement
+			operation.Options = wire.Options{Delta: 1, HasUpperBound: true, UpperBound: math.MaxInt32}
 		}
 		err := engine.Submit(&operation, host.Monotonic()+operationTimeout, func(_ uint64, result *wire.Result, err error) {
 			switch {

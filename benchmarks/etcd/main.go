@@ -38,7 +38,9 @@ type settings struct {
 	clientCount                          int
 }
 
-var systems = map[string]func(context.Context, settings) (system, error){"hollowbrook": startHollowbrook, "etcd": startEtcd}
+var systems = map[string]func(context.Context, settings) (system, error){
+	"hollowbrook": startHollowbrook, "etcd": startEtcd,
+}
 
 func main() {
 	var config settings
@@ -48,14 +50,16 @@ func main() {
 	flag.IntVar(&config.coresPerNode, "cores", 1, "cores of each node")
 	flag.BoolVar(&config.secure, "secure", false, "run Hollowbrook with TLS")
 	flag.DurationVar(&config.duration, "duration", 3*time.Second, "length of each measurement")
-	flag.Func("in-flight", "operations in flight; repeat it to try several levels (default: search)", func(text string) error {
-		level, err := strconv.ParseUint(text, 10, 24)
-		config.inFlightLevels = append(config.inFlightLevels, max(int(level), 1))
-		return err
-	})
+	flag.Func("in-flight", "operations in flight; repeat it to try several levels (default: search)",
+		func(text string) error {
+			level, err := strconv.ParseUint(text, 10, 24)
+			config.inFlightLevels = append(config.inFlightLevels, max(int(level), 1))
+			return err
+		})
 	flag.IntVar(&config.clientCount, "clients", 0, "number of clients (default: by workload and system)")
 	systemNames := flag.String("systems", "etcd,hollowbrook", "systems to run, in order; repeat them to alternate")
-	workloadNames := flag.String("workloads", "put,get,increment,clients,latency", "workloads to run; also cold-put, large-put, large-get")
+	workloadNames := flag.String("workloads", "put,get,increment,clients,latency",
+		"workloads to run; also cold-put, large-put, large-get")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	err := runAll(ctx, config, strings.Split(*systemNames, ","), strings.Split(*workloadNames, ","))
@@ -67,11 +71,13 @@ func main() {
 }
 
 func runAll(ctx context.Context, config settings, systemNames, workloadNames []string) (err error) {
-	if config.cpus, err = divideCPUs(localcluster.ListAllowedCPUs(), config.coresPerNode); err != nil {
+	config.cpus, err = divideCPUs(localcluster.ListAllowedCPUs(), config.coresPerNode)
+	if err != nil {
 		return err
 	}
 	(&localcluster.Cluster{CPUs: slices.Concat(config.cpus.nodes...)}).AvoidPinnedCPUs()
-	fmt.Printf("%-10s %-12s %9s %12s %8s %8s %6s %8s %9s\n", "workload", "system", "in flight", "operations/s", "p50 ms", "p99 ms", "node %", "client %", "disk MB/s")
+	fmt.Printf("%-10s %-12s %9s %12s %8s %8s %6s %8s %9s\n", "workload", "system", "in flight", "operations/s", "p50 ms",
+		"p99 ms", "node %", "client %", "disk MB/s")
 	for _, name := range workloadNames {
 		index := slices.IndexFunc(workloads, func(candidate workload) bool { return candidate.name == name })
 		for _, systemName := range systemNames {
@@ -90,7 +96,8 @@ func runAll(ctx context.Context, config settings, systemNames, workloadNames []s
 
 // runWorkload returns the best measurement on a new cluster. If none meets maxP99, it returns the first.
 func runWorkload(ctx context.Context, config settings, systemName string, load workload) (best measurement, err error) {
-	if config.directory, err = os.MkdirTemp(config.directory, "benchmark"); err != nil {
+	config.directory, err = os.MkdirTemp(config.directory, "benchmark")
+	if err != nil {
 		return best, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(config.directory)) }()

@@ -70,7 +70,8 @@ type measurement struct {
 }
 
 func (m measurement) String() string {
-	return fmt.Sprintf("%9d %12.0f %8.2f %8.2f %s", m.inFlight, m.rate, m.p50.Seconds()*1000, m.p99.Seconds()*1000, m.usage)
+	return fmt.Sprintf("%9d %12.0f %8.2f %8.2f %s", m.inFlight, m.rate, m.p50.Seconds()*1000, m.p99.Seconds()*1000,
+		m.usage)
 }
 
 type run struct {
@@ -121,7 +122,8 @@ type slot struct {
 }
 
 func (s *slot) selectKey(index int) {
-	s.keyIndex, s.key = index, strconv.AppendInt(append(s.key[:0], "benchmark/"...), int64(1e9+index), 10)
+	s.keyIndex = index
+	s.key = strconv.AppendInt(append(s.key[:0], "benchmark/"...), int64(1e9+index), 10)
 	random := rand.NewPCG(uint64(index), 0)
 	for offset := 0; offset < len(s.value); offset += 8 {
 		binary.LittleEndian.PutUint64(s.value[offset:], random.Uint64())
@@ -136,7 +138,9 @@ type recorder struct {
 }
 
 // drive keeps inFlight operations running until selectNext returns false or one fails.
-func (r *run) drive(ctx context.Context, operation operationType, inFlight int, selectNext func(*slot) (int, bool)) (*hdrhistogram.Histogram, error) {
+func (r *run) drive(
+	ctx context.Context, operation operationType, inFlight int, selectNext func(*slot) (int, bool),
+) (*hdrhistogram.Histogram, error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	recorders := make([]recorder, min(len(r.connections), inFlight))
@@ -145,7 +149,9 @@ func (r *run) drive(ctx context.Context, operation operationType, inFlight int, 
 	for index := range inFlight {
 		// A connection gets consecutive slots, so that different threads do not write to one cache line.
 		owner := index * len(recorders) / inFlight
-		current, send, record := &slot{value: make([]byte, r.valueSize), startedAt: time.Now()}, r.connections[owner], &recorders[owner]
+		current := &slot{value: make([]byte, r.valueSize), startedAt: time.Now()}
+		send := r.connections[owner]
+		record := &recorders[owner]
 		if record.latencies == nil {
 			record.latencies = newHistogram()
 		}
@@ -210,7 +216,8 @@ func (r *run) verifyData(ctx context.Context) error {
 		return index, more
 	})
 	if r.maxCounter.Load() != r.incrementCount.Load() {
-		err = errors.Join(err, fmt.Errorf("the counter is %d after %d increments", r.maxCounter.Load(), r.incrementCount.Load()))
+		err = errors.Join(err,
+			fmt.Errorf("the counter is %d after %d increments", r.maxCounter.Load(), r.incrementCount.Load()))
 	}
 	return err
 }

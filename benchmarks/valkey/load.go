@@ -29,7 +29,9 @@ const (
 type load struct{ connectionCount, pipelineDepth int }
 
 // measureLoad returns the latencies, in microseconds, of the pipelines that ended within duration after warmUp.
-func measureLoad(ctx context.Context, target system, l load, warmUp, duration time.Duration) (*hdrhistogram.Histogram, error) {
+func measureLoad(
+	ctx context.Context, target system, l load, warmUp, duration time.Duration,
+) (*hdrhistogram.Histogram, error) {
 	var mutex sync.Mutex
 	histogram := hdrhistogram.New(1, 2*replyTimeout.Microseconds(), 3)
 	startTime := time.Now().Add(warmUp)
@@ -49,14 +51,17 @@ func measureLoad(ctx context.Context, target system, l load, warmUp, duration ti
 }
 
 // runConnection writes the keys whose number is index modulo the connection count.
-func runConnection(ctx context.Context, target system, l load, index int, startTime, endTime time.Time) (latencies []time.Duration, err error) {
+func runConnection(
+	ctx context.Context, target system, l load, index int, startTime, endTime time.Time,
+) (latencies []time.Duration, err error) {
 	socket, err := net.Dial("tcp", target.address)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = socket.Close() }()
 	_ = socket.SetDeadline(endTime.Add(replyTimeout))
-	reader, value := bufio.NewReader(socket), make([]byte, valueSize)
+	reader := bufio.NewReader(socket)
+	value := make([]byte, valueSize)
 	var key []byte
 	var request resp.Writer
 	for sendTime := time.Now(); (key == nil || sendTime.Before(endTime)) && ctx.Err() == nil; {

@@ -14,13 +14,16 @@ import (
 
 func TestFaultIsUndoneAfterTheClustersBinaryIsDeleted(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{})
-	executable, scenario := filepath.Join(t.TempDir(), "hollowbrook"), filepath.Join(t.TempDir(), "kill.yaml")
+	executable := filepath.Join(t.TempDir(), "hollowbrook")
+	scenario := filepath.Join(t.TempDir(), "kill.yaml")
 	require.NoError(t, os.Rename(cluster.Executable, executable))
-	require.NoError(t, os.WriteFile(scenario, []byte(`{duration: 1s, datasets: [{name: items, key: "item/{i:01}", count: 5}],
+	require.NoError(t, os.WriteFile(scenario,
+		[]byte(`{duration: 1s, datasets: [{name: items, key: "item/{i:01}", count: 5}],
   streams: [{name: writes, dataset: items, operations: {put: 1}, rate: 10}],
   faults: [{at: 0s, action: kill, target: random_node, duration: 100ms}]}`), 0o600))
 
-	output, err := exec.CommandContext(t.Context(), executable, "workload", "run", scenario, "--dir", cluster.Directory()).CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), executable, "workload", "run", scenario, "--dir",
+		cluster.Directory()).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.Contains(t, string(output), "Faults: kill 1")
 	for _, process := range cluster.Processes {
@@ -32,7 +35,8 @@ func TestFaultIsUndoneAfterTheClustersBinaryIsDeleted(t *testing.T) {
 
 func TestSecureIsRefusedForAnExistingClusterWithoutCredentials(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{})
-	output, err := exec.CommandContext(t.Context(), cluster.Executable, "cluster", "start", "--dir", cluster.Directory(), "--secure").CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), cluster.Executable, "cluster", "start", "--dir", cluster.Directory(),
+		"--secure").CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(output), "was created without --secure")
 }

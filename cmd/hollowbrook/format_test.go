@@ -62,7 +62,8 @@ func TestDataOfVersion010Opens(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, exec.Command("tar", "-xzf", storedCluster, "-C", directory).Run())
 	index := 0
-	for entry, err := range connect(t, clustertest.Start(t, localcluster.Options{Directory: directory})).Scan(t.Context(), "", "") {
+	for entry, err := range connect(t, clustertest.Start(t, localcluster.Options{Directory: directory})).Scan(t.Context(),
+		"", "") {
 		require.NoError(t, err)
 		require.Equal(t, getStoredKey(index), entry.Key)
 		require.Equal(t, fmt.Sprint(index), string(entry.Value))

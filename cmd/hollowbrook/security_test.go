@@ -38,7 +38,9 @@ func TestSecureClusterRefusesUnauthorizedRequests(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{Groups: 2, Secure: true})
 	foreignSecrets := t.TempDir()
 	require.NoError(t, security.Create(foreignSecrets, nil))
-	read, write, admin := cluster.GetSecretPath("read.pem"), cluster.GetSecretPath("write.pem"), cluster.GetSecretPath("admin.pem")
+	read := cluster.GetSecretPath("read.pem")
+	write := cluster.GetSecretPath("write.pem")
+	admin := cluster.GetSecretPath("admin.pem")
 	foreign := filepath.Join(foreignSecrets, "admin.pem")
 
 	for _, test := range []struct{ credentials, command, expectedError string }{
@@ -58,7 +60,8 @@ func TestSecureClusterRefusesUnauthorizedRequests(t *testing.T) {
 		{foreign, "get key", "another cluster"},
 		{foreign, "status", "another cluster"},
 	} {
-		exitCode, output := runCommand(append(strings.Fields(test.command), "--endpoints", strings.Join(cluster.Endpoints, ","), "--credentials", test.credentials)...)
+		exitCode, output := runCommand(append(strings.Fields(test.command), "--endpoints",
+			strings.Join(cluster.Endpoints, ","), "--credentials", test.credentials)...)
 		require.Equal(t, test.expectedError != "", exitCode != 0, "%+v: %s", test, output)
 		require.Contains(t, output, test.expectedError, "%+v", test)
 	}
@@ -89,7 +92,8 @@ func checkLogsNameCallers(t *testing.T, cluster *localcluster.Cluster) {
 func checkNodeMessagesAreRefused(t *testing.T, cluster *localcluster.Cluster) {
 	credentials, err := security.Load(cluster.CredentialsFile)
 	require.NoError(t, err)
-	host, network := platform.New(), credentials.NewNetwork(transport.RoleNode)
+	host := platform.New()
+	network := credentials.NewNetwork(transport.RoleNode)
 	calls := rpc.NewClient(host, network, host.NewExecutor("test"))
 	defer calls.Close()
 	for name, methods := range map[string][]string{
@@ -122,7 +126,8 @@ func checkLogsHoldNoPassword(t *testing.T, cluster *localcluster.Cluster) {
 
 func TestProcessesRefuseOtherAddressesWithoutCredentials(t *testing.T) {
 	for _, arguments := range [][]string{
-		{"node", "--listen", "0.0.0.0:0"}, {"catalog", "--listen", ":0"}, {"gateway", "--listen", "[::]:0"}, {"catalog", "--http", "0.0.0.0:0"},
+		{"node", "--listen", "0.0.0.0:0"}, {"catalog", "--listen", ":0"}, {"gateway", "--listen", "[::]:0"},
+		{"catalog", "--http", "0.0.0.0:0"},
 	} {
 		exitCode, output := runCommand(arguments...)
 		require.Equal(t, 1, exitCode)

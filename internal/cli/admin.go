@@ -24,7 +24,8 @@ type adminCall struct {
 // setAdminAction completes command with the flags that name a cluster, and makes it run action.
 func setAdminAction(command *cobra.Command, action func(context.Context, adminCall) error) *cobra.Command {
 	flags := addTargetFlags(command)
-	timeout := command.Flags().Duration("timeout", 0, "fail after this `duration`; a committed change continues (default: wait while the catalog answers)")
+	timeout := command.Flags().Duration("timeout", 0,
+		"fail after this `duration`; a committed change continues (default: wait while the catalog answers)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		target, err := flags.resolveTarget()
 		if err != nil {
@@ -63,7 +64,8 @@ func parseInstant(flagName, text string, sign time.Duration) (time.Time, error) 
 	}
 	instant, err := time.Parse(time.RFC3339, text)
 	if err != nil {
-		return instant, fmt.Errorf("--%s %q is neither a duration such as 90m nor a time such as 2030-06-01T18:00:00Z", flagName, text)
+		return instant, fmt.Errorf("--%s %q is neither a duration such as 90m nor a time such as 2030-06-01T18:00:00Z",
+			flagName, text)
 	}
 	return instant, nil
 }

@@ -33,8 +33,10 @@ func reserveAddress(t *testing.T) string {
 
 // startProcess overrides all addresses and paths of the role's example file.
 func (d *deployment) startProcess(role, name, zone, address string) {
-	process := exec.Command(d.executable, role, "--config", "../../deploy/"+role+".yaml", "--name", name, "--host", name, "--zone", zone,
-		"--listen", address, "--advertise", address, "--http", "127.0.0.1:0", "--endpoints", d.endpoints, "--credentials", filepath.Join(d.directory, "secrets", "node.pem"))
+	process := exec.Command(d.executable, role, "--config", "../../deploy/"+role+".yaml", "--name", name, "--host", name,
+		"--zone", zone,
+		"--listen", address, "--advertise", address, "--http", "127.0.0.1:0", "--endpoints", d.endpoints, "--credentials",
+		filepath.Join(d.directory, "secrets", "node.pem"))
 	process.Env = append(os.Environ(), "HOLLOWBROOK_DATA_DIR="+filepath.Join(d.directory, name))
 	require.NoError(d.t, process.Start())
 	d.t.Cleanup(func() {
@@ -45,7 +47,8 @@ func (d *deployment) startProcess(role, name, zone, address string) {
 
 func (d *deployment) run(role, line string) (stdout, stderr string, exitCode int) {
 	var output, errorOutput bytes.Buffer
-	exitCode = Run(append(strings.Fields(line), "--endpoints", d.endpoints, "--credentials", filepath.Join(d.directory, "secrets", role+".pem")), &output, &errorOutput)
+	exitCode = Run(append(strings.Fields(line), "--endpoints", d.endpoints, "--credentials",
+		filepath.Join(d.directory, "secrets", role+".pem")), &output, &errorOutput)
 	return output.String(), errorOutput.String(), exitCode
 }
 
@@ -73,7 +76,8 @@ func startDeployment(t *testing.T) *deployment {
 	for _, name := range []string{"a1", "a2", "a3", "b1", "b2", "c1", "c2"} {
 		d.startProcess("node", "store-"+name, name[:1], reserveAddress(t))
 	}
-	for deadline := time.Now().Add(time.Minute); len(readDocument[admin.Status](d, "status").Spares) < 7; time.Sleep(50 * time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); len(readDocument[admin.Status](d,
+		"status").Spares) < 7; time.Sleep(50 * time.Millisecond) {
 		require.True(t, time.Now().Before(deadline), "the storage nodes did not register")
 	}
 	return d
@@ -95,7 +99,9 @@ func TestThreeZoneDeployment(t *testing.T) {
 	status := readDocument[admin.Status](d, "status")
 	require.True(t, status.SchedulerPaused)
 	for _, group := range status.Groups {
-		require.ElementsMatch(t, []string{"a", "b", "c"}, []string{group.Replicas[0].Zone, group.Replicas[1].Zone, group.Replicas[2].Zone})
+		require.ElementsMatch(t, []string{"a", "b", "c"}, []string{
+			group.Replicas[0].Zone, group.Replicas[1].Zone, group.Replicas[2].Zone,
+		})
 	}
 	require.Regexp(t, `replacement +after 1h0m0s`, d.mustRun("status"))
 
@@ -146,7 +152,9 @@ func TestThreeZoneDeployment(t *testing.T) {
 	requireFailure("prepare a b --groups 3 --until 1h", "from 1 to 2")
 	requireFailure("decisions --since yesterday", "neither a duration")
 
-	for _, line := range []string{"split q", "scheduler pause", "group drain 1", "node replace store-a1", "node force-recover 1", "init"} {
+	for _, line := range []string{
+		"split q", "scheduler pause", "group drain 1", "node replace store-a1", "node force-recover 1", "init",
+	} {
 		_, stderr, _ := d.run("write", line)
 		require.Contains(t, stderr, "requires role admin", line)
 	}

@@ -28,9 +28,10 @@ func newRestoreCommand() *cobra.Command {
 		Example: "  hollowbrook restore /backups/monday --credentials admin.pem",
 	}
 	resume := command.Flags().Bool("resume", false, "continue this cluster's interrupted restore of the same backup")
-	return completeCopyCommand(command, "Restored", 0, func(cluster *backup.Cluster, ctx context.Context, directory string) (backup.Totals, error) {
-		return cluster.Restore(ctx, directory, *resume)
-	})
+	return completeCopyCommand(command, "Restored", 0,
+		func(cluster *backup.Cluster, ctx context.Context, directory string) (backup.Totals, error) {
+			return cluster.Restore(ctx, directory, *resume)
+		})
 }
 
 func newImportCommand() *cobra.Command {
@@ -41,12 +42,14 @@ func newImportCommand() *cobra.Command {
 		Example: "  echo '{\"key\": \"seat/1\", \"value\": \"free\"}' > seats.jsonl\n  hollowbrook import seats.jsonl",
 	}
 	ifAbsent := command.Flags().Bool("if-absent", false, "leave existing keys as they are")
-	progressPath := command.Flags().String("progress-file", "", "where the import records its position (default FILE.progress)")
-	return completeCopyCommand(command, "Imported", 0, func(cluster *backup.Cluster, ctx context.Context, path string) (backup.Totals, error) {
-		return cluster.Import(ctx, path, backup.ImportOptions{
-			ProgressFile: cmp.Or(*progressPath, path+".progress"), IfAbsent: *ifAbsent,
+	progressPath := command.Flags().String("progress-file", "",
+		"where the import records its position (default FILE.progress)")
+	return completeCopyCommand(command, "Imported", 0,
+		func(cluster *backup.Cluster, ctx context.Context, path string) (backup.Totals, error) {
+			return cluster.Import(ctx, path, backup.ImportOptions{
+				ProgressFile: cmp.Or(*progressPath, path+".progress"), IfAbsent: *ifAbsent,
+			})
 		})
-	})
 }
 
 // completeCopyCommand makes command run copyData on its one argument.
@@ -54,7 +57,8 @@ func completeCopyCommand(
 	command *cobra.Command, verb string, defaultRate float64,
 	copyData func(cluster *backup.Cluster, ctx context.Context, path string) (backup.Totals, error),
 ) *cobra.Command {
-	mibPerSecond := command.Flags().Float64("rate-mib", defaultRate, "limit in MiB of keys and values per second; 0 is none")
+	mibPerSecond := command.Flags().Float64("rate-mib", defaultRate,
+		"limit in MiB of keys and values per second; 0 is none")
 	command.Args = cobra.ExactArgs(1)
 	return setAdminAction(command, func(ctx context.Context, call adminCall) error {
 		if !(*mibPerSecond >= 0) {
@@ -65,7 +69,9 @@ func completeCopyCommand(
 			return err
 		}
 		defer func() { _ = store.Close() }()
-		cluster := &backup.Cluster{Data: store, Admin: call.client, Limiter: backup.NewLimiter(*mibPerSecond), Progress: newLinePrinter(command)}
+		cluster := &backup.Cluster{
+			Data: store, Admin: call.client, Limiter: backup.NewLimiter(*mibPerSecond), Progress: newLinePrinter(command),
+		}
 		totals, err := copyData(cluster, ctx, call.arguments[0])
 		if err != nil {
 			return err

@@ -17,7 +17,8 @@ const dashboardHistoryFile = "load-history"
 func newCatalogCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "catalog", Short: "Run a catalog node, with the dashboard on --http", Args: cobra.NoArgs,
-		Example: "  hollowbrook catalog --data-dir /var/lib/hollowbrook --listen 0.0.0.0:7000 --advertise catalog-1:7000 \\\n" +
+		Example: "  hollowbrook catalog --data-dir /var/lib/hollowbrook --listen 0.0.0.0:7000 --advertise catalog-1:7000 " +
+			"\\\n" +
 			"    --http 0.0.0.0:8000 --zone a --endpoints catalog-1:7000,catalog-2:7000,catalog-3:7000 --credentials node.pem",
 	}
 	flags := addReplicaFlags(command, "127.0.0.1:7000")

@@ -11,7 +11,9 @@ import (
 )
 
 // setChangeAction makes command decode its arguments as keys, run change and print its result.
-func setChangeAction(command *cobra.Command, change func(context.Context, adminCall, [][]byte) (admin.Change, error)) *cobra.Command {
+func setChangeAction(
+	command *cobra.Command, change func(context.Context, adminCall, [][]byte) (admin.Change, error),
+) *cobra.Command {
 	notation := addKeyFlags(command)
 	return setAdminAction(command, func(ctx context.Context, call adminCall) error {
 		keys, err := notation.parseArguments(call.arguments...)
@@ -28,18 +30,21 @@ func setChangeAction(command *cobra.Command, change func(context.Context, adminC
 		case result.Version == 0:
 			return call.printLine(result, "The routes are already as requested")
 		}
-		return call.printLine(result, "Committed at catalog version %d; routes moved: %d", result.Version, result.HandoffCount)
+		return call.printLine(result, "Committed at catalog version %d; routes moved: %d", result.Version,
+			result.HandoffCount)
 	})
 }
 
 func newSplitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "split KEY...", Short: "Cut routes at keys, and optionally move the pieces", Args: cobra.MinimumNArgs(1),
-		Long:    "Cut routes at each KEY. With --to-group, move the pieces that start there and wait for the handoffs.\n\nThe scheduler may merge quiet pieces again, unless they are pinned.",
+		Long: "Cut routes at each KEY. With --to-group, move the pieces that start there and wait for the " +
+			"handoffs.\n\nThe scheduler may merge quiet pieces again, unless they are pinned.",
 		Example: "  hollowbrook split event/42/ event/43/\n  hollowbrook split user/m --to-group 2 --pin-until 24h",
 	}
 	group := command.Flags().Uint32("to-group", 0, "the `group` that receives the pieces (default: they stay)")
-	pin := command.Flags().String("pin-until", "", "keep the pieces from merging until a `time` (RFC 3339) or for a duration")
+	pin := command.Flags().String("pin-until", "",
+		"keep the pieces from merging until a `time` (RFC 3339) or for a duration")
 	return setChangeAction(command, func(ctx context.Context, call adminCall, keys [][]byte) (admin.Change, error) {
 		pinnedUntil, err := parseInstant("pin-until", *pin, 1)
 		if err != nil {
@@ -67,7 +72,8 @@ func newMoveCommand() *cobra.Command {
 
 func newMergeCommand() *cobra.Command {
 	return setChangeAction(&cobra.Command{
-		Use: "merge KEY", Short: "Remove the cut at a key, first moving the smaller side if necessary", Args: cobra.ExactArgs(1),
+		Use: "merge KEY", Short: "Remove the cut at a key, first moving the smaller side if necessary",
+		Args:    cobra.ExactArgs(1),
 		Example: "  hollowbrook merge event/43/",
 	}, func(ctx context.Context, call adminCall, keys [][]byte) (admin.Change, error) {
 		return call.client.Merge(ctx, keys[0])

@@ -12,7 +12,8 @@ import (
 )
 
 func newClusterCommand() *cobra.Command {
-	return newParentCommand("cluster", "Start or stop a cluster on this machine", newClusterStartCommand(), newClusterStopCommand())
+	return newParentCommand("cluster", "Start or stop a cluster on this machine", newClusterStartCommand(),
+		newClusterStopCommand())
 }
 
 func addDirectoryFlag(command *cobra.Command, directory *string) {
@@ -24,8 +25,10 @@ func newClusterStartCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "start", Short: "Start a cluster, or restart its processes that have exited", Args: cobra.NoArgs,
 		Long: "Start a cluster in the background on loopback, and return when it serves.\n\n" +
-			"In a directory that holds a cluster, start only the processes that have exited. DIR/cluster.json lists every process.",
-		Example: "  hollowbrook cluster start --dir /tmp/cluster\n  hollowbrook cluster start --dir /tmp/sale --base-port 0 --groups 6 --cpus 0-17",
+			"In a directory that holds a cluster, start only the processes that have exited. DIR/cluster.json lists every " +
+			"process.",
+		Example: "  hollowbrook cluster start --dir /tmp/cluster\n  hollowbrook cluster start --dir /tmp/sale " +
+			"--base-port 0 --groups 6 --cpus 0-17",
 	}
 	var options localcluster.Options
 	flags := command.Flags()
@@ -35,7 +38,8 @@ func newClusterStartCommand() *cobra.Command {
 	flags.IntVar(&options.BasePort, "base-port", 7000, "first port of a new cluster; 0 selects free ports")
 	flags.BoolVar(&options.NoAutoSplit, "no-auto-split", false, "pause the scheduler")
 	flags.BoolVar(&options.Secure, "secure", false, "give a new cluster credentials and TLS")
-	flags.IntVar(&options.CapacityLimit, "capacity-limit", 0, "artificial limit of each group of a new cluster, in operations per second")
+	flags.IntVar(&options.CapacityLimit, "capacity-limit", 0,
+		"artificial limit of each group of a new cluster, in operations per second")
 	flags.IntVar(&options.MemoryMiB, "memory-mib", 0, "memory budget of each storage node of a new cluster (default 512)")
 	flags.IntVar(&options.CoresPerNode, "cores-per-node", 1, "how many of --cpus each storage node gets")
 	cpuList := flags.String("cpus", "", "pin each storage node to one of these CPUs in turn, as in 0-17 or 0,2,4")
@@ -43,13 +47,15 @@ func newClusterStartCommand() *cobra.Command {
 		if minimum := node.MinMemoryBudget >> 20; options.MemoryMiB != 0 && options.MemoryMiB < minimum {
 			return fmt.Errorf("--memory-mib %d is below the minimum of %d", options.MemoryMiB, minimum)
 		}
-		if options.CPUs, err = localcluster.ParseCPUList(*cpuList); err != nil {
+		options.CPUs, err = localcluster.ParseCPUList(*cpuList)
+		if err != nil {
 			return err
 		}
 		if existing, err := localcluster.Open(options.Directory); err == nil {
 			switch {
 			case flags.Changed("groups") && existing.Groups != options.Groups:
-				return fmt.Errorf("the cluster in %s was created with --groups %d, not %d; use \"hollowbrook group add\" or another directory",
+				return fmt.Errorf(
+					"the cluster in %s was created with --groups %d, not %d; use \"hollowbrook group add\" or another directory",
 					options.Directory, existing.Groups, options.Groups)
 			case options.Secure && existing.CredentialsFile == "":
 				return fmt.Errorf("the cluster in %s was created without --secure; use another directory", options.Directory)
@@ -61,7 +67,8 @@ func newClusterStartCommand() *cobra.Command {
 			return err
 		}
 		return printResult(command, cluster, func(output io.Writer) {
-			fmt.Fprintf(output, "endpoints\t%s\nredis\t%s\ndashboard\t%s\n", strings.Join(cluster.Endpoints, ","), cluster.RedisAddress, cluster.DashboardURL)
+			fmt.Fprintf(output, "endpoints\t%s\nredis\t%s\ndashboard\t%s\n", strings.Join(cluster.Endpoints, ","),
+				cluster.RedisAddress, cluster.DashboardURL)
 		})
 	}
 	return command

@@ -23,7 +23,8 @@ func newSettingsCommand() *cobra.Command {
 		return nil
 	}
 	return setAdminAction(command, func(ctx context.Context, call adminCall) error {
-		idempotency, history := getChanged("idempotency-retention"), getChanged("history-retention")
+		idempotency := getChanged("idempotency-retention")
+		history := getChanged("history-retention")
 		if idempotency != nil || history != nil {
 			if err := call.client.SetRetentions(ctx, idempotency, history); err != nil {
 				return err

@@ -37,11 +37,14 @@ type recordDocument struct {
 }
 
 func newRecordDocument(key []byte, revision uint64, expiresAt time.Time) recordDocument {
-	return recordDocument{Key: keyspace.FormatKey(key), KeyHex: hex.EncodeToString(key), Revision: revision, ExpiresAt: expiresAt.UTC()}
+	return recordDocument{
+		Key: keyspace.FormatKey(key), KeyHex: hex.EncodeToString(key), Revision: revision, ExpiresAt: expiresAt.UTC(),
+	}
 }
 
 func (d *recordDocument) setValue(value []byte) {
-	d.Value, d.ValueHex = new(keyspace.FormatKey(value)), new(hex.EncodeToString(value))
+	d.Value = new(keyspace.FormatKey(value))
+	d.ValueHex = new(hex.EncodeToString(value))
 }
 
 func newDataCommands() []*cobra.Command {
@@ -55,7 +58,9 @@ func newDataCommand(command *cobra.Command) *dataCommand {
 }
 
 // setAction makes the command connect, decode its first byteArgumentCount arguments and run action.
-func (d *dataCommand) setAction(byteArgumentCount int, action func(context.Context, *client.Client, [][]byte) error) *cobra.Command {
+func (d *dataCommand) setAction(
+	byteArgumentCount int, action func(context.Context, *client.Client, [][]byte) error,
+) *cobra.Command {
 	d.RunE = func(command *cobra.Command, arguments []string) error {
 		if d.timeout < 0 {
 			return fmt.Errorf("--timeout %s must not be negative", d.timeout)
@@ -90,21 +95,27 @@ func (d *dataCommand) printOutcome(key []byte, result client.Result, err error, 
 			document.Status = "not_found"
 		}
 	case errors.Is(err, client.ErrNotFound):
-		document.Status, err = "not_found", client.ErrNotFound
+		document.Status = "not_found"
+		err = client.ErrNotFound
 	case errors.Is(err, client.ErrConditionFailed):
-		document.Status, detail = "condition_failed", "; the key is absent"
+		document.Status = "condition_failed"
+		detail = "; the key is absent"
 		if result.Found {
 			document.setValue(result.Value)
 			detail = fmt.Sprintf(`; the key has revision %d and value "%.200s"`, result.Revision, d.formatBytes(result.Value))
 		}
 	case errors.Is(err, client.ErrOutOfBounds):
-		document.Status, detail = "out_of_bounds", fmt.Sprintf("; the counter is %d", result.Counter)
+		document.Status = "out_of_bounds"
+		detail = fmt.Sprintf("; the counter is %d", result.Counter)
 	case errors.Is(err, client.ErrOverflow):
-		document.Status, detail = "overflow", fmt.Sprintf("; the counter is %d", result.Counter)
+		document.Status = "overflow"
+		detail = fmt.Sprintf("; the counter is %d", result.Counter)
 	case errors.Is(err, client.ErrIdempotencyMismatch):
-		document.Status, hasCounter = "idempotency_mismatch", false
+		document.Status = "idempotency_mismatch"
+		hasCounter = false
 	case errors.Is(err, client.ErrRetentionExceeded):
-		document.Status, hasCounter = "retention_exceeded", false
+		document.Status = "retention_exceeded"
+		hasCounter = false
 	}
 	if hasCounter {
 		document.Counter = &result.Counter
@@ -124,7 +135,8 @@ func (d *dataCommand) printOutcome(key []byte, result client.Result, err error, 
 func newGetCommand() *cobra.Command {
 	data := newDataCommand(&cobra.Command{
 		Use: "get KEY", Short: "Print the value of a key", Args: cobra.ExactArgs(1),
-		Long: "Print the value of a key, with escapes for unprintable bytes. An absent key is an error.\n--json adds the revision and the expiry.",
+		Long: "Print the value of a key, with escapes for unprintable bytes. An absent key is an error.\n--json adds the " +
+			"revision and the expiry.",
 		Example: `  hollowbrook get greeting --dir /tmp/cluster
   hollowbrook get poster --raw > poster.png`,
 	})
@@ -151,23 +163,24 @@ func newPutCommand() *cobra.Command {
 	data.Flags().Bool("keep-ttl", false, "keep the key's expiry instead of clearing it")
 	data.MarkFlagsMutuallyExclusive("ttl", "keep-ttl")
 	useStdin := data.Flags().Bool("stdin", false, "read the value from standard input, instead of VALUE")
-	data.setWriteAction(2, func(ctx context.Context, store *client.Client, arguments [][]byte, options []client.Option) error {
-		if *useStdin == (len(arguments) == 2) {
-			return errors.New("put takes either VALUE or --stdin")
-		}
-		if *useStdin {
-			value, err := io.ReadAll(io.LimitReader(data.InOrStdin(), client.MaxValueSize+1))
-			if err != nil {
-				return err
+	data.setWriteAction(2,
+		func(ctx context.Context, store *client.Client, arguments [][]byte, options []client.Option) error {
+			if *useStdin == (len(arguments) == 2) {
+				return errors.New("put takes either VALUE or --stdin")
 			}
-			if len(value) > client.MaxValueSize {
-				return fmt.Errorf("standard input exceeds the value limit of %d bytes", client.MaxValueSize)
+			if *useStdin {
+				value, err := io.ReadAll(io.LimitReader(data.InOrStdin(), client.MaxValueSize+1))
+				if err != nil {
+					return err
+				}
+				if len(value) > client.MaxValueSize {
+					return fmt.Errorf("standard input exceeds the value limit of %d bytes", client.MaxValueSize)
+				}
+				arguments = append(arguments, value)
 			}
-			arguments = append(arguments, value)
-		}
-		result, err := store.Put(ctx, string(arguments[0]), arguments[1], options...)
-		return data.printOutcome(arguments[0], result, err, fmt.Sprintf("stored at revision %d", result.Revision))
-	})
+			result, err := store.Put(ctx, string(arguments[0]), arguments[1], options...)
+			return data.printOutcome(arguments[0], result, err, fmt.Sprintf("stored at revision %d", result.Revision))
+		})
 	return acceptNegativeNumbers(data.Command)
 }
 
@@ -178,39 +191,43 @@ func newDeleteCommand() *cobra.Command {
 	})
 	data.addConditionFlags()
 	isPrefix := data.Flags().Bool("prefix", false, "remove every key that begins with KEY, one at a time")
-	return data.setWriteAction(1, func(ctx context.Context, store *client.Client, arguments [][]byte, options []client.Option) error {
-		if *isPrefix && len(options) > 0 {
-			return errors.New("--prefix takes no condition and no idempotency key")
-		}
-		if *isPrefix {
-			return data.deletePrefix(ctx, store, arguments[0])
-		}
-		result, err := store.Delete(ctx, string(arguments[0]), options...)
-		text := "the key was absent"
-		if result.Found {
-			text = "deleted"
-		}
-		return data.printOutcome(arguments[0], result, err, text)
-	})
+	return data.setWriteAction(1,
+		func(ctx context.Context, store *client.Client, arguments [][]byte, options []client.Option) error {
+			if *isPrefix && len(options) > 0 {
+				return errors.New("--prefix takes no condition and no idempotency key")
+			}
+			if *isPrefix {
+				return data.deletePrefix(ctx, store, arguments[0])
+			}
+			result, err := store.Delete(ctx, string(arguments[0]), options...)
+			text := "the key was absent"
+			if result.Found {
+				text = "deleted"
+			}
+			return data.printOutcome(arguments[0], result, err, text)
+		})
 }
 
 func newIncrementCommand() *cobra.Command {
 	data := newDataCommand(&cobra.Command{
-		Use: "increment KEY [DELTA]", Short: "Add DELTA (default 1) to a counter and print the sum", Args: cobra.RangeArgs(1, 2),
+		Use: "increment KEY [DELTA]", Short: "Add DELTA (default 1) to a counter and print the sum",
+		Args: cobra.RangeArgs(1, 2),
 		Example: `  hollowbrook increment visits --dir /tmp/cluster
   hollowbrook increment stock -2 --min 0`,
 	})
 	data.Flags().Int64("min", 0, "fail if the sum would be less than `N`")
 	data.Flags().Int64("max", 0, "fail if the sum would be greater than `N`")
 	delta := int64(1)
-	data.setWriteAction(1, func(ctx context.Context, store *client.Client, arguments [][]byte, options []client.Option) error {
-		result, err := store.Increment(ctx, string(arguments[0]), delta, options...)
-		return data.printOutcome(arguments[0], result, err, strconv.FormatInt(result.Counter, 10))
-	})
+	data.setWriteAction(1,
+		func(ctx context.Context, store *client.Client, arguments [][]byte, options []client.Option) error {
+			result, err := store.Increment(ctx, string(arguments[0]), delta, options...)
+			return data.printOutcome(arguments[0], result, err, strconv.FormatInt(result.Counter, 10))
+		})
 	run := data.RunE
 	data.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if len(arguments) == 2 {
-			if delta, err = strconv.ParseInt(arguments[1], 10, 64); err != nil {
+			delta, err = strconv.ParseInt(arguments[1], 10, 64)
+			if err != nil {
 				return fmt.Errorf("DELTA %q is not a decimal int64", arguments[1])
 			}
 		}

@@ -78,15 +78,18 @@ func (d *dataCommand) getWriteOptions() ([]client.Option, error) {
 
 // acceptNegativeNumbers makes command parse its own flags, because cobra takes an argument such as -5 for one.
 func acceptNegativeNumbers(command *cobra.Command) *cobra.Command {
-	validate, run := command.Args, command.RunE
-	command.Args, command.DisableFlagParsing = nil, true
+	validate := command.Args
+	run := command.RunE
+	command.Args = nil
+	command.DisableFlagParsing = true
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		arguments, err := parseWithNegativeNumbers(command, arguments)
 		if help, _ := command.Flags().GetBool("help"); help {
 			return command.Help()
 		}
 		command.DisableFlagParsing = false // Otherwise ValidateFlagGroups checks nothing.
-		if err = errors.Join(err, command.ValidateFlagGroups()); err != nil {
+		err = errors.Join(err, command.ValidateFlagGroups())
+		if err != nil {
 			return err
 		}
 		if err := validate(command, arguments); err != nil {

@@ -78,6 +78,7 @@ func TestDataCommands(t *testing.T) {
 			require.Regexp(t, step.expectedError, err.Error())
 		}
 		require.Regexp(t, "(?s)^"+step.expectedOutput+"$", output.String(), step.commandLine)
-		require.True(t, !strings.Contains(step.commandLine, "--json") || json.Valid([]byte(output.String())), step.commandLine)
+		require.True(t, !strings.Contains(step.commandLine, "--json") || json.Valid([]byte(output.String())),
+			step.commandLine)
 	}
 }

@@ -37,7 +37,9 @@ const (
 func sizeDemo(coreCount int, cpus []int) localcluster.Options {
 	groupCount := min((min(coreCount, len(cpus))-demoSpareCores)/catalog.GroupSize, maxDemoGroups)
 	if groupCount < minDemoGroups {
-		return localcluster.Options{Groups: minDemoGroups, CapacityLimit: demoLimitPerCore * min(coreCount, 16), MemoryMiB: smallDemoMemoryMiB}
+		return localcluster.Options{
+			Groups: minDemoGroups, CapacityLimit: demoLimitPerCore * min(coreCount, 16), MemoryMiB: smallDemoMemoryMiB,
+		}
 	}
 	return localcluster.Options{Groups: groupCount, CPUs: cpus[:groupCount*catalog.GroupSize]}
 }
@@ -51,7 +53,8 @@ writes its report and removes the cluster.`,
 		Example: "  hollowbrook demo\n  hollowbrook demo --no-auto-split",
 	}
 	files := &scenarioFlags{}
-	command.Flags().StringVar(&files.reportFile, "report", defaultDemoReportFile, "write the HTML report to this `file`; empty for none")
+	command.Flags().StringVar(&files.reportFile, "report", defaultDemoReportFile,
+		"write the HTML report to this `file`; empty for none")
 	noAutoSplit := command.Flags().Bool("no-auto-split", false, "play only the run with the splitter off")
 	basePort := command.Flags().Int("base-port", 0, "first port of the cluster (default: free ports)")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
@@ -61,11 +64,13 @@ writes its report and removes the cluster.`,
 		options := sizeDemo(runtime.GOMAXPROCS(0), localcluster.ListAllowedCPUs())
 		options.NoAutoSplit = true
 		options.BasePort = *basePort
-		if options.Directory, err = os.MkdirTemp("", "hollowbrook-demo-"); err != nil {
+		options.Directory, err = os.MkdirTemp("", "hollowbrook-demo-")
+		if err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, os.RemoveAll(options.Directory)) }()
-		printProgress(command, "Starting %d groups of three storage nodes, a catalog and a gateway in %s", options.Groups, options.Directory)
+		printProgress(command, "Starting %d groups of three storage nodes, a catalog and a gateway in %s", options.Groups,
+			options.Directory)
 		cluster, err := localcluster.Start(command.Context(), options)
 		if err != nil {
 			return err
@@ -123,7 +128,8 @@ func playDemo(command *cobra.Command, cluster *localcluster.Cluster, isCompared 
 
 // loadDemoScenario returns the sale, scaled to the capacity of one of target's groups.
 func loadDemoScenario(command *cobra.Command, target workload.Target) (*scenario.Scenario, error) {
-	capacity, scale := int64(target.Local.CapacityLimit), scenario.Scale{}
+	capacity := int64(target.Local.CapacityLimit)
+	scale := scenario.Scale{}
 	if capacity > 0 {
 		scale.Count = smallDemoCountScale
 		printProgress(command,

@@ -46,9 +46,11 @@ func newHostDrainCommand() *cobra.Command {
 	cancel := command.Flags().Bool("cancel", false, "return the host to service")
 	return setAdminAction(command, func(ctx context.Context, call adminCall) error {
 		host := call.arguments[0]
-		change, state := call.client.DrainHost, "empty"
+		change := call.client.DrainHost
+		state := "empty"
 		if *cancel {
-			change, state = call.client.CancelHostDrain, "in service"
+			change = call.client.CancelHostDrain
+			state = "in service"
 		}
 		if err := change(ctx, host); err != nil {
 			return err

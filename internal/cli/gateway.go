@@ -23,8 +23,10 @@ func newGatewayCommand() *cobra.Command {
 	}
 	flags := addProcessFlags(command, "127.0.0.1:6379")
 	var config gateway.Config
-	command.Flags().IntVar(&config.MaxConnections, "max-connections", gateway.DefaultMaxConnections, "refuse connections beyond this number")
-	command.Flags().DurationVar(&config.IdleTimeout, "idle-timeout", gateway.DefaultIdleTimeout, "close a connection that sends nothing for this long")
+	command.Flags().IntVar(&config.MaxConnections, "max-connections", gateway.DefaultMaxConnections,
+		"refuse connections beyond this number")
+	command.Flags().DurationVar(&config.IdleTimeout, "idle-timeout", gateway.DefaultIdleTimeout,
+		"close a connection that sends nothing for this long")
 	command.Flags().DurationVar(&config.Timeout, "timeout", gateway.DefaultTimeout,
 		"time from a Redis command's arrival to its reply; keep it below the clients' timeouts")
 	memoryMiB := command.Flags().Int("memory-mib", gateway.DefaultMemoryBytes>>20, "memory budget in MiB")
@@ -56,8 +58,11 @@ func newGatewayCommand() *cobra.Command {
 		}
 		config.MemoryBytes = *memoryMiB << 20
 		debug.SetMemoryLimit(gateway.GetRuntimeMemoryLimit(config.MemoryBytes))
-		config.ListenAddress, config.Endpoints, config.Credentials = prepared.listenAddress, prepared.endpointList, prepared.credentials
-		config.Logger, config.Registerer = prepared.logger, prepared.registry
+		config.ListenAddress = prepared.listenAddress
+		config.Endpoints = prepared.endpointList
+		config.Credentials = prepared.credentials
+		config.Logger = prepared.logger
+		config.Registerer = prepared.registry
 		server, err := gateway.Start(config)
 		if err != nil {
 			return explainStartError(err)

@@ -23,8 +23,10 @@ func newInitCommand() *cobra.Command {
 	}
 	var options admin.InitOptions
 	command.Flags().BoolVar(&options.SchedulerPaused, "no-auto-split", false, "start with the scheduler paused")
-	command.Flags().BoolVar(&options.AllowSharedHosts, "allow-shared-hosts", false, "let a group's replicas share a host or zone; for development only")
-	command.Flags().DurationVar(&options.ReplacementDelay, "replace-after", admin.DefaultReplacementDelay, "how long a replica stays down before a spare replaces it; 0 is never")
+	command.Flags().BoolVar(&options.AllowSharedHosts, "allow-shared-hosts", false,
+		"let a group's replicas share a host or zone; for development only")
+	command.Flags().DurationVar(&options.ReplacementDelay, "replace-after", admin.DefaultReplacementDelay,
+		"how long a replica stays down before a spare replaces it; 0 is never")
 	return setAdminAction(command, func(ctx context.Context, call adminCall) error {
 		if options.ReplacementDelay == 0 {
 			options.ReplacementDelay = -1
@@ -48,13 +50,15 @@ func newInitCommand() *cobra.Command {
 }
 
 func newGroupCommand() *cobra.Command {
-	return newParentCommand("group", "Add or drain storage groups, or move a leader", newGroupAddCommand(), newGroupDrainCommand(), newGroupLeaderCommand())
+	return newParentCommand("group", "Add or drain storage groups, or move a leader", newGroupAddCommand(),
+		newGroupDrainCommand(), newGroupLeaderCommand())
 }
 
 func newGroupAddCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "add [NODE NODE NODE]", Short: "Create storage groups from spare nodes",
-		Long:    "Create a storage group from three named spares, or from spares on different hosts and zones that the catalog selects.",
+		Long: "Create a storage group from three named spares, or from spares on different hosts and zones that the " +
+			"catalog selects.",
 		Example: "  hollowbrook group add --count 4\n  hollowbrook group add store-a7 store-b7 store-c7",
 	}
 	count := command.Flags().Int("count", 1, "the number of groups to add")
@@ -85,7 +89,8 @@ func newGroupAddCommand() *cobra.Command {
 func newGroupDrainCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "drain GROUP", Short: "Move a group's routes away, and turn its nodes into spares", Args: cobra.ExactArgs(1),
-		Long:    "Move a group's routes to the other groups, remove it, and erase its nodes, which become spares.\n\nThe drain continues if this command is interrupted.",
+		Long: "Move a group's routes to the other groups, remove it, and erase its nodes, which become spares.\n\nThe " +
+			"drain continues if this command is interrupted.",
 		Example: "  hollowbrook group drain 7\n  hollowbrook group drain 7 --cancel",
 	}
 	cancel := command.Flags().Bool("cancel", false, "return a draining group to service")
@@ -94,9 +99,11 @@ func newGroupDrainCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		change, state := call.client.DrainGroup, "removed"
+		change := call.client.DrainGroup
+		state := "removed"
 		if *cancel {
-			change, state = call.client.CancelDrain, admin.GroupActive
+			change = call.client.CancelDrain
+			state = admin.GroupActive
 		}
 		if err := change(ctx, id); err != nil {
 			return err
@@ -107,7 +114,8 @@ func newGroupDrainCommand() *cobra.Command {
 
 func newGroupLeaderCommand() *cobra.Command {
 	return setAdminAction(&cobra.Command{
-		Use: "transfer-leader GROUP|catalog [NODE]", Short: "Hand a group's leadership to another replica", Args: cobra.RangeArgs(1, 2),
+		Use: "transfer-leader GROUP|catalog [NODE]", Short: "Hand a group's leadership to another replica",
+		Args:    cobra.RangeArgs(1, 2),
 		Example: "  hollowbrook group transfer-leader 3 store-b3\n  hollowbrook group transfer-leader catalog",
 	}, func(ctx context.Context, call adminCall) error {
 		id, err := parseGroup(call.arguments[0])
@@ -132,22 +140,26 @@ func addNodeSubcommands(node *cobra.Command) *cobra.Command {
 func newNodeReplaceCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "replace NODE", Short: "Replace a storage or catalog node with a spare", Args: cobra.ExactArgs(1),
-		Long: "Replace a node, running or not, with a spare. The spare copies the group's data as a learner, then takes the node's vote. " +
+		Long: "Replace a node, running or not, with a spare. The spare copies the group's data as a learner, then takes " +
+			"the node's vote. " +
 			"The old node erases its data and becomes a spare.\n\nThe replacement continues if this command is interrupted.",
 		Example: "  hollowbrook node replace store-b3\n  hollowbrook node replace catalog-2 --with catalog-4",
 	}
-	spare := command.Flags().String("with", "", "the `name` of the spare (default: the catalog selects one by host and zone)")
+	spare := command.Flags().String("with", "",
+		"the `name` of the spare (default: the catalog selects one by host and zone)")
 	return setAdminAction(command, func(ctx context.Context, call adminCall) error {
 		if err := call.client.ReplaceNode(ctx, call.arguments[0], *spare); err != nil {
 			return err
 		}
-		return call.printLine(map[string]string{"replaced": call.arguments[0]}, "%s has left its group and can be stopped", call.arguments[0])
+		return call.printLine(map[string]string{"replaced": call.arguments[0]}, "%s has left its group and can be stopped",
+			call.arguments[0])
 	})
 }
 
 func newAutoReplaceCommand() *cobra.Command {
 	return setAdminAction(&cobra.Command{
-		Use: "replace-after DURATION", Short: "Set how long a replica stays down before a spare replaces it; 0 is never", Args: cobra.ExactArgs(1),
+		Use: "replace-after DURATION", Short: "Set how long a replica stays down before a spare replaces it; 0 is never",
+		Args:    cobra.ExactArgs(1),
 		Example: "  hollowbrook node replace-after 30m",
 	}, func(ctx context.Context, call adminCall) error {
 		delay, err := time.ParseDuration(call.arguments[0])
@@ -157,7 +169,8 @@ func newAutoReplaceCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return call.printLine(map[string]float64{"replacement_delay_seconds": delay.Seconds()}, "Automatic replacement: %s", formatReplacementDelay(delay))
+		return call.printLine(map[string]float64{"replacement_delay_seconds": delay.Seconds()}, "Automatic replacement: %s",
+			formatReplacementDelay(delay))
 	})
 }
 
@@ -170,7 +183,8 @@ func formatReplacementDelay(delay time.Duration) string {
 
 func newSafeToStopCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "safe-to-stop NODE...", Short: "Succeed only if every group keeps serving without these nodes", Args: cobra.MinimumNArgs(1),
+		Use: "safe-to-stop NODE...", Short: "Succeed only if every group keeps serving without these nodes",
+		Args:    cobra.MinimumNArgs(1),
 		Example: "  hollowbrook node safe-to-stop store-a1 store-a2 --wait && systemctl restart 'hollowbrook@*'",
 	}
 	wait := command.Flags().Bool("wait", false, "wait until it is safe")
@@ -193,13 +207,16 @@ func newSafeToStopCommand() *cobra.Command {
 
 func newForceRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "force-recover GROUP|catalog", Short: "Restart a group without the replicas that it waits for; may lose writes", Args: cobra.ExactArgs(1),
-		Long: "Restart a group that has no leader from its newest reachable log, and remove the replicas that do not answer.\n\n" +
+		Use: "force-recover GROUP|catalog", Short: "Restart a group without the replicas that it waits for; may lose writes",
+		Args: cobra.ExactArgs(1),
+		Long: "Restart a group that has no leader from its newest reachable log, and remove the replicas that do not " +
+			"answer.\n\n" +
 			"Writes that only the missing replicas hold are lost, even acknowledged ones. First try to start those replicas, " +
 			"and make sure that they are stopped, not just unreachable. Without --accept-data-loss nothing is changed.",
 		Example: "  hollowbrook node force-recover 3\n  hollowbrook node force-recover 3 --accept-data-loss",
 	}
-	apply := command.Flags().Bool("accept-data-loss", false, "recover the group, instead of only reporting what would be lost")
+	apply := command.Flags().Bool("accept-data-loss", false,
+		"recover the group, instead of only reporting what would be lost")
 	return setAdminAction(command, func(ctx context.Context, call adminCall) error {
 		id, err := parseGroup(call.arguments[0])
 		if err != nil {
@@ -210,7 +227,8 @@ func newForceRecoverCommand() *cobra.Command {
 			return err
 		}
 		err = printResult(command, recovery, func(output io.Writer) {
-			fmt.Fprintf(output, "log\tof %s, up to index %d of term %d\n", recovery.Source, recovery.LastIndex, recovery.LastTerm)
+			fmt.Fprintf(output, "log\tof %s, up to index %d of term %d\n", recovery.Source, recovery.LastIndex,
+				recovery.LastTerm)
 			printRow(output, "kept", strings.Join(recovery.Kept, ", "))
 			printRow(output, "removed", strings.Join(recovery.Removed, ", "))
 			printRow(output, "warning", recovery.Warning)

@@ -47,7 +47,8 @@ type keyFlags struct{ hex, escaped bool }
 func addKeyFlags(command *cobra.Command) *keyFlags {
 	flags := &keyFlags{}
 	command.Flags().BoolVar(&flags.hex, "hex", false, "keys and values are hexadecimal, in arguments and in text output")
-	command.Flags().BoolVar(&flags.escaped, "escaped", false, `arguments contain escapes such as \x00, as text output does`)
+	command.Flags().BoolVar(&flags.escaped, "escaped", false,
+		`arguments contain escapes such as \x00, as text output does`)
 	command.MarkFlagsMutuallyExclusive("hex", "escaped")
 	return flags
 }

@@ -38,7 +38,8 @@ or an earlier range that they will be --like, or bounds that look like the first
   hollowbrook prepare event/43/ event/430 --groups 6 --until 3h --like event/42/`,
 		Args: cobra.ExactArgs(2),
 	}
-	source, flags := &keySource{}, command.Flags()
+	source := &keySource{}
+	flags := command.Flags()
 	groupCount := flags.Int("groups", 0, "the number of groups, and of pieces (required)")
 	until := flags.String("until", "", "the end of the pin: a `time` (RFC 3339) or a duration such as 3h (required)")
 	flags.StringVar(&source.pattern, "pattern", "",
@@ -103,7 +104,8 @@ func sampleStoredKeys(ctx context.Context, call adminCall, span keyspace.Span) (
 		return nil, err
 	}
 	defer func() { _ = reader.Close() }()
-	keyCount, stride := 0, 1
+	keyCount := 0
+	stride := 1
 	for entry, err := range reader.Scan(ctx, string(span.Start), string(span.End), client.KeysOnly()) {
 		if err != nil {
 			return nil, fmt.Errorf("read the keys of %s: %w", span, err)
@@ -115,7 +117,8 @@ func sampleStoredKeys(ctx context.Context, call adminCall, span keyspace.Span) (
 			for index := range maxSampleCount / 2 {
 				samples[index] = samples[2*index]
 			}
-			samples, stride = samples[:maxSampleCount/2], 2*stride
+			samples = samples[:maxSampleCount/2]
+			stride = 2 * stride
 		}
 		keyCount++
 		if keyCount%1_000_000 == 0 {

@@ -45,8 +45,10 @@ type service interface {
 }
 
 func addProcessFlags(command *cobra.Command, defaultListenAddress string) *processFlags {
-	process, flags := &processFlags{}, command.Flags()
-	flags.String("config", "", "YAML `file` of settings, named as these flags; HOLLOWBROOK_* variables and flags override it")
+	process := &processFlags{}
+	flags := command.Flags()
+	flags.String("config", "",
+		"YAML `file` of settings, named as these flags; HOLLOWBROOK_* variables and flags override it")
 	flags.StringVar(&process.listenAddress, "listen", defaultListenAddress, "`address` to serve on")
 	flags.StringVar(&process.httpAddress, "http", "", "`address` of metrics, health checks and profiles (default none)")
 	flags.StringVar(&process.endpoints, "endpoints", "127.0.0.1:7000", "catalog nodes as `HOST:PORT,...`")
@@ -75,7 +77,8 @@ func (f *processFlags) prepareProcess(command *cobra.Command) (*process, error) 
 	for _, variable := range overridden {
 		prepared.logger.Warn("an environment variable overrides the settings file", "variable", variable)
 	}
-	if prepared.endpointList, err = parseEndpoints(f.endpoints); err != nil {
+	prepared.endpointList, err = parseEndpoints(f.endpoints)
+	if err != nil {
 		return nil, err
 	}
 	if err := prepared.loadCredentials(); err != nil {
@@ -139,7 +142,8 @@ func (p *process) serveUntilDone(ctx context.Context, running service, dashboard
 		}
 		defer func() { _ = server.Close() }()
 	}
-	p.logger.Info("started", "version", version.Number, "listen", p.listenAddress, "http", p.httpAddress, "tls", p.credentials != nil)
+	p.logger.Info("started", "version", version.Number, "listen", p.listenAddress, "http", p.httpAddress, "tls",
+		p.credentials != nil)
 	<-ctx.Done()
 	p.logger.Info("shutting down")
 	return shutDown(running)

@@ -33,13 +33,15 @@ type replicaFlags struct {
 }
 
 func addReplicaFlags(command *cobra.Command, defaultListenAddress string) *replicaFlags {
-	replica, flags := &replicaFlags{processFlags: addProcessFlags(command, defaultListenAddress)}, command.Flags()
+	replica := &replicaFlags{processFlags: addProcessFlags(command, defaultListenAddress)}
+	flags := command.Flags()
 	flags.StringVar(&replica.directory, "data-dir", "", "`directory` of this process's data (required)")
 	flags.StringVar(&replica.name, "name", "", "unique name in the cluster (default the advertised address)")
 	flags.StringVar(&replica.advertiseAddress, "advertise", "", "`address` that other processes use (default --listen)")
 	flags.StringVar(&replica.host, "host", "", "the machine; a group's replicas never share one (default the host name)")
 	flags.StringVar(&replica.zone, "zone", "", "the availability zone; a group's replicas are spread over zones")
-	flags.BoolVar(&replica.faultSignals, "fault-signals", false, "for fault tests: SIGUSR1 cuts the process off from other nodes, SIGUSR2 reconnects it")
+	flags.BoolVar(&replica.faultSignals, "fault-signals", false,
+		"for fault tests: SIGUSR1 cuts the process off from other nodes, SIGUSR2 reconnects it")
 	return replica
 }
 
@@ -59,13 +61,15 @@ func (f *replicaFlags) prepareReplica(
 	case f.directory == "":
 		return nil, serverconfig.Config{}, errors.New("--data-dir is required")
 	case err != nil || host == "" || net.ParseIP(host).IsUnspecified():
-		return nil, serverconfig.Config{}, fmt.Errorf("other processes cannot reach the address %q: pass --advertise HOST:PORT", f.advertiseAddress)
+		return nil, serverconfig.Config{},
+			fmt.Errorf("other processes cannot reach the address %q: pass --advertise HOST:PORT", f.advertiseAddress)
 	}
 	if err := prepared.checkRole(transport.RoleNode, "node.pem"); err != nil {
 		return nil, serverconfig.Config{}, err
 	}
 	if f.host == "" {
-		if f.host, err = os.Hostname(); err != nil {
+		f.host, err = os.Hostname()
+		if err != nil {
 			return nil, serverconfig.Config{}, err
 		}
 	}
@@ -105,7 +109,8 @@ func newNodeCommand() *cobra.Command {
 	}
 	flags := addReplicaFlags(command, "127.0.0.1:7200")
 	memoryMiB := command.Flags().Int64("memory-mib", node.DefaultMemoryBudget>>20, "memory budget in MiB")
-	capacityLimit := command.Flags().Int("capacity-limit", 0, "artificial limit in operations per second, for tests and demonstrations")
+	capacityLimit := command.Flags().Int("capacity-limit", 0,
+		"artificial limit in operations per second, for tests and demonstrations")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		prepared, config, err := flags.prepareReplica(command, func() int {
 			return node.GetMaxClientCount(*memoryMiB << 20)

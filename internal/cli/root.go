@@ -141,9 +141,12 @@ func newVersionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "version", Short: "Print the version", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			document := map[string]any{"version": version.Number, "protocol_version": transport.ProtocolVersion, "go": runtime.Version()}
+			document := map[string]any{
+				"version": version.Number, "protocol_version": transport.ProtocolVersion, "go": runtime.Version(),
+			}
 			return printResult(command, document, func(output io.Writer) {
-				fmt.Fprintf(output, "hollowbrook %s (protocol %d, %s)\n", version.Number, transport.ProtocolVersion, runtime.Version())
+				fmt.Fprintf(output, "hollowbrook %s (protocol %d, %s)\n", version.Number, transport.ProtocolVersion,
+					runtime.Version())
 			})
 		},
 	}

@@ -33,7 +33,8 @@ func newRoutesCommand() *cobra.Command {
 		Example: "  hollowbrook routes\n  hollowbrook routes --version 12 --json",
 	}
 	keys := addKeyFlags(command)
-	version := command.Flags().Uint64("version", 0, fmt.Sprintf("one of the last %d catalog versions (default the current one)", catalog.RetainedVersionCount))
+	version := command.Flags().Uint64("version", 0,
+		fmt.Sprintf("one of the last %d catalog versions (default the current one)", catalog.RetainedVersionCount))
 	return setAdminAction(command, func(ctx context.Context, call adminCall) error {
 		if *version == 0 && command.Flags().Changed("version") {
 			return errors.New("--version 0 does not exist: versions count from 1")
@@ -66,15 +67,18 @@ var decisionActions = []string{
 
 func newDecisionsCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "decisions", Short: "List splits, moves, merges, cancellations and skips, with their reasons", Args: cobra.NoArgs,
+		Use: "decisions", Short: "List splits, moves, merges, cancellations and skips, with their reasons",
+		Args: cobra.NoArgs,
 		Long: fmt.Sprintf("List splits, moves, merges, cancellations and skips, oldest first.\n\n"+
-			"The catalog keeps the last %d changes and %d skips. Repeats of a skip fold into its count. --json adds the evidence.",
+			"The catalog keeps the last %d changes and %d skips. Repeats of a skip fold into its count. --json adds the "+
+			"evidence.",
 			catalog.RetainedChangeCount, catalog.RetainedSkipCount),
 		Example: "  hollowbrook decisions --since 10m --action split,move\n  hollowbrook decisions --key event/42/seat/1",
 	}
 	keys := addKeyFlags(command)
 	key := command.Flags().String("key", "", "only the decisions about a route that contained this key")
-	since := command.Flags().String("since", "", "only the decisions since a `time` (RFC 3339), or of the last duration, such as 10m")
+	since := command.Flags().String("since", "",
+		"only the decisions since a `time` (RFC 3339), or of the last duration, such as 10m")
 	untilText := command.Flags().String("until", "", "only the decisions that began before a `time`, given as for --since")
 	actions := command.Flags().StringSlice("action", nil, "only these actions: "+strings.Join(decisionActions, ", "))
 	return setAdminAction(command, func(ctx context.Context, call adminCall) error {
@@ -88,7 +92,8 @@ func newDecisionsCommand() *cobra.Command {
 			return err
 		}
 		filter := admin.DecisionFilter{Until: until, Actions: *actions}
-		if filter.Since, err = parseInstant("since", *since, -1); err != nil {
+		filter.Since, err = parseInstant("since", *since, -1)
+		if err != nil {
 			return err
 		}
 		if command.Flags().Changed("key") {
@@ -111,9 +116,11 @@ func printDecisions(output io.Writer, keys *keyFlags, decisions []admin.Decision
 		fmt.Fprintln(output, "No decisions")
 		return
 	}
-	printRow(output, "TIME", "TERM", "VERSION", "ACTION", "REASON", "COUNT", "ROUTE", "START", "END", "GROUP", "LOAD", "DETAIL")
+	printRow(output, "TIME", "TERM", "VERSION", "ACTION", "REASON", "COUNT", "ROUTE", "START", "END", "GROUP", "LOAD",
+		"DETAIL")
 	for _, decision := range decisions {
-		group, load := fmt.Sprint(decision.Group), ""
+		group := fmt.Sprint(decision.Group)
+		load := ""
 		if len(decision.TargetGroups) > 0 {
 			group += " -> " + strings.ReplaceAll(strings.Trim(fmt.Sprint(decision.TargetGroups), "[]"), " ", ",")
 		}
@@ -132,7 +139,8 @@ func printDecisions(output io.Writer, keys *keyFlags, decisions []admin.Decision
 
 func newExplainCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "explain KEY", Short: "Show a route's load, and why the scheduler does or does not change it", Args: cobra.ExactArgs(1),
+		Use: "explain KEY", Short: "Show a route's load, and why the scheduler does or does not change it",
+		Args:    cobra.ExactArgs(1),
 		Example: "  hollowbrook explain event/42/seat/1",
 	}
 	keys := addKeyFlags(command)
@@ -150,13 +158,17 @@ func newExplainCommand() *cobra.Command {
 }
 
 func printExplanation(output io.Writer, keys *keyFlags, explanation admin.Explanation) {
-	route, group := explanation.Route, explanation.Group
+	route := explanation.Route
+	group := explanation.Group
 	fmt.Fprintf(output, "verdict\t%s\nroute\t%d [%s, %s), generation %d, group %s\n", explanation.Verdict, route.ID,
-		keys.formatHexKey(route.StartHex, "-inf"), keys.formatHexKey(route.EndHex, "+inf"), route.Generation, formatOwner(route.Route))
+		keys.formatHexKey(route.StartHex, "-inf"), keys.formatHexKey(route.EndHex, "+inf"), route.Generation,
+		formatOwner(route.Route))
 	fmt.Fprintf(output, "route load\t%s\nroute size\t%s\n", formatLoad(route.Load), humanize.IBytes(route.SizeBytes))
-	fmt.Fprintf(output, "group load\t%s of %s (%s)\n", formatLoad(group.Load), formatLoad(group.Capacity), formatPercent(group.Utilization))
+	fmt.Fprintf(output, "group load\t%s of %s (%s)\n", formatLoad(group.Load), formatLoad(group.Capacity),
+		formatPercent(group.Utilization))
 	for _, hot := range route.HotKeys {
-		fmt.Fprintf(output, "hot key\t%s, at least %s of the route's load\n", keys.formatHexKey(hot.KeyHex, `""`), formatPercent(hot.Share))
+		fmt.Fprintf(output, "hot key\t%s, at least %s of the route's load\n", keys.formatHexKey(hot.KeyHex, `""`),
+			formatPercent(hot.Share))
 	}
 	for _, name := range slices.Sorted(maps.Keys(explanation.Thresholds)) {
 		printRow(output, strings.ReplaceAll(name, "_", " "), strconv.FormatFloat(explanation.Thresholds[name], 'f', -1, 64))
@@ -168,7 +180,9 @@ func printExplanation(output io.Writer, keys *keyFlags, explanation admin.Explan
 }
 
 func newHandoffsCommand() *cobra.Command {
-	command := &cobra.Command{Use: "handoffs", Short: "List the routes that are moving", Args: cobra.NoArgs, Example: "  hollowbrook handoffs"}
+	command := &cobra.Command{
+		Use: "handoffs", Short: "List the routes that are moving", Args: cobra.NoArgs, Example: "  hollowbrook handoffs",
+	}
 	keys := addKeyFlags(command)
 	return setAdminAction(command, func(ctx context.Context, call adminCall) error {
 		document, err := call.client.ListHandoffs(ctx)
@@ -192,7 +206,9 @@ func newHandoffsCommand() *cobra.Command {
 }
 
 func newSchedulerSwitchCommand(name, description string, paused bool) *cobra.Command {
-	command := &cobra.Command{Use: name, Short: description, Args: cobra.NoArgs, Example: "  hollowbrook scheduler " + name}
+	command := &cobra.Command{
+		Use: name, Short: description, Args: cobra.NoArgs, Example: "  hollowbrook scheduler " + name,
+	}
 	return setAdminAction(command, func(ctx context.Context, call adminCall) error {
 		if err := call.client.SetSchedulerPaused(ctx, paused); err != nil {
 			return err

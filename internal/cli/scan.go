@@ -19,7 +19,8 @@ const scanBufferSize = 256 << 10
 
 func newScanCommand() *cobra.Command {
 	data := newDataCommand(&cobra.Command{
-		Use: "scan [START [END]]", Short: "List the keys from START up to, but not including, END", Args: cobra.MaximumNArgs(2),
+		Use: "scan [START [END]]", Short: "List the keys from START up to, but not including, END",
+		Args: cobra.MaximumNArgs(2),
 		Long: "List keys and values in key order, separated by a tab. An empty or omitted END is unbounded.",
 		Example: `  hollowbrook scan seat/A seat/C --dir /tmp/cluster
   hollowbrook scan seat/ --prefix --keys-only --limit 10`,
@@ -65,7 +66,8 @@ func (d *dataCommand) printCount(entries iter.Seq2[client.Entry, error]) error {
 
 // printEntries streams entries, so that its memory does not depend on their number.
 func (d *dataCommand) printEntries(entries iter.Seq2[client.Entry, error], keysOnly bool) error {
-	output, useJSON := bufio.NewWriterSize(d.OutOrStdout(), scanBufferSize), isJSON(d.Command)
+	output := bufio.NewWriterSize(d.OutOrStdout(), scanBufferSize)
+	useJSON := isJSON(d.Command)
 	encoder := json.NewEncoder(output)
 	encoder.SetEscapeHTML(false)
 	const opening = "{\"records\": [\n  "
@@ -79,7 +81,8 @@ func (d *dataCommand) printEntries(entries iter.Seq2[client.Entry, error], keysO
 				document.setValue(entry.Value)
 			}
 			fmt.Fprint(output, separator)
-			separator, err = ", ", encoder.Encode(document)
+			separator = ", "
+			err = encoder.Encode(document)
 		default:
 			line := d.appendBytes(output.AvailableBuffer(), []byte(entry.Key))
 			if !keysOnly {

@@ -39,7 +39,8 @@ func (f *scenarioFlags) addReportFlag(command *cobra.Command) {
 
 func (f *scenarioFlags) loadScenario(path string) (*scenario.Scenario, error) {
 	if !(f.scale.Rate > 0 && f.scale.Count > 0) {
-		return nil, fmt.Errorf("--rate-scale is %g and --count-scale is %g, but both must be positive", f.scale.Rate, f.scale.Count)
+		return nil, fmt.Errorf("--rate-scale is %g and --count-scale is %g, but both must be positive", f.scale.Rate,
+			f.scale.Count)
 	}
 	if err := f.checkReportDirectory(); err != nil {
 		return nil, err
@@ -64,12 +65,14 @@ func (f *scenarioFlags) printDocument(command *cobra.Command, document *result.D
 func (f *scenarioFlags) printDocumentAs(command *cobra.Command, document *result.Document, jsonForm any) error {
 	err := printResult(command, jsonForm, document.WriteText)
 	if f.reportFile != "" && err == nil {
-		if err = report.WriteFile(f.reportFile, document); err == nil {
+		err = report.WriteFile(f.reportFile, document)
+		if err == nil {
 			printProgress(command, "Report: %s", f.reportFile)
 		}
 	}
 	if check := document.Check; check != nil && !check.Passed {
-		err = errors.Join(err, fmt.Errorf("the check found %d violations; the first is %s: %s", check.ViolationCount, check.Violations[0].Check, check.Violations[0].Message))
+		err = errors.Join(err, fmt.Errorf("the check found %d violations; the first is %s: %s", check.ViolationCount,
+			check.Violations[0].Check, check.Violations[0].Message))
 	}
 	return err
 }

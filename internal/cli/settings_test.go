@@ -23,9 +23,12 @@ func parseSettings(t *testing.T, file string, arguments ...string) (*replicaFlag
 func TestFlagsOverrideEnvironmentWhichOverridesFile(t *testing.T) {
 	t.Setenv("HOLLOWBROOK_NAME", "environment")
 	t.Setenv("HOLLOWBROOK_DATA_DIR", "environment")
-	flags, err := parseSettings(t, "\ufeffname: file\r\ndata-dir: file\r\nzone: file\r\nendpoints: [a:1, b:2]\r\n", "--name", "flag")
+	flags, err := parseSettings(t, "\ufeffname: file\r\ndata-dir: file\r\nzone: file\r\nendpoints: [a:1, b:2]\r\n",
+		"--name", "flag")
 	require.NoError(t, err)
-	require.Equal(t, []string{"flag", "environment", "file", "a:1,b:2"}, []string{flags.name, flags.directory, flags.zone, flags.endpoints})
+	require.Equal(t, []string{"flag", "environment", "file", "a:1,b:2"}, []string{
+		flags.name, flags.directory, flags.zone, flags.endpoints,
+	})
 }
 
 func TestBadSettingIsNamedWithItsLine(t *testing.T) {

@@ -20,14 +20,18 @@ The data path is a queueing model, so no cluster is needed and equal arguments g
 	}
 	flags := addScenarioFlags(command)
 	command.Flags().IntVar(&config.GroupCount, "groups", 6, "number of storage groups")
-	command.Flags().IntVar(&config.RouteCount, "routes", 0, "start with this many routes of 160 MiB (default: the scenario's own routes and bytes)")
-	command.Flags().Float64Var(&config.GroupCapacity, "group-capacity", 100_000, "one group's capacity in `puts` of 128 bytes per second")
+	command.Flags().IntVar(&config.RouteCount, "routes", 0,
+		"start with this many routes of 160 MiB (default: the scenario's own routes and bytes)")
+	command.Flags().Float64Var(&config.GroupCapacity, "group-capacity", 100_000,
+		"one group's capacity in `puts` of 128 bytes per second")
 	command.Flags().Float64Var(&config.EstimateFactor, "estimate-factor", 1,
 		"the groups assume this `multiple` of their capacity until they measure it")
-	command.Flags().IntVar(&config.ClientCount, "clients", 0, "charge for the request frames of this many client processes (default: frames are free)")
+	command.Flags().IntVar(&config.ClientCount, "clients", 0,
+		"charge for the request frames of this many client processes (default: frames are free)")
 	command.Flags().BoolVar(&config.NoAutoSplit, "no-auto-split", false, "keep the scheduler paused")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		if config.Scenario, err = flags.loadScenario(arguments[0]); err != nil {
+		config.Scenario, err = flags.loadScenario(arguments[0])
+		if err != nil {
 			return err
 		}
 		document, err := simulator.Run(command.Context(), config)

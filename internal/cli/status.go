@@ -17,7 +17,8 @@ import (
 func newStatusCommand() *cobra.Command {
 	return setAdminAction(&cobra.Command{
 		Use: "status", Short: "Show the groups, their leaders and load, and every node", Args: cobra.NoArgs,
-		Example: "  hollowbrook status --dir /tmp/cluster\n  hollowbrook status --json | jq '.groups[] | select(.leader == \"\")'",
+		Example: "  hollowbrook status --dir /tmp/cluster\n  hollowbrook status --json | jq '.groups[] | select(.leader " +
+			"== \"\")'",
 	}, func(ctx context.Context, call adminCall) error {
 		status, err := call.client.GetStatus(ctx)
 		if err != nil {
@@ -33,12 +34,15 @@ func newStatusCommand() *cobra.Command {
 }
 
 func printStatusSummary(output io.Writer, status admin.Status) {
-	scheduler, replacement := "running", formatReplacementDelay(convertSeconds(status.ReplacementDelaySeconds))
+	scheduler := "running"
+	replacement := formatReplacementDelay(convertSeconds(status.ReplacementDelaySeconds))
 	if status.SchedulerPaused {
 		scheduler = "paused"
 	}
-	fmt.Fprintf(output, "cluster\t%s\ncatalog\tleader %s, term %d, version %d\n", status.ClusterID, status.Catalog.Leader, status.Catalog.Term, status.Catalog.Version)
-	fmt.Fprintf(output, "routes\t%d (%d moving, %s moved so far)\n", status.RouteCount, status.PendingHandoffs, humanize.IBytes(status.BytesMoved))
+	fmt.Fprintf(output, "cluster\t%s\ncatalog\tleader %s, term %d, version %d\n", status.ClusterID, status.Catalog.Leader,
+		status.Catalog.Term, status.Catalog.Version)
+	fmt.Fprintf(output, "routes\t%d (%d moving, %s moved so far)\n", status.RouteCount, status.PendingHandoffs,
+		humanize.IBytes(status.BytesMoved))
 	fmt.Fprintf(output, "scheduler\t%s\nreplacement\t%s\n", scheduler, replacement)
 	if node, found := status.FindFirstExpiry(); found {
 		fmt.Fprintf(output, "certificates\tvalid until %s (%s)\n", node.CertificateExpiresAt.Format(time.DateOnly), node.Name)
@@ -49,13 +53,19 @@ func printStatusSummary(output io.Writer, status admin.Status) {
 func printGroups(output io.Writer, groups []admin.GroupStatus) {
 	printRow(output, "GROUP", "STATE", "LEADER", "TERM", "VOTERS", "ROUTES", "SIZE", "LOAD", "UTILIZATION")
 	for _, group := range groups {
-		voters := slices.DeleteFunc(slices.Clone(group.Replicas), func(replica admin.ReplicaStatus) bool { return replica.State != admin.ReplicaVoter })
-		size, load, utilization := "", "", ""
+		voters := slices.DeleteFunc(slices.Clone(group.Replicas), func(replica admin.ReplicaStatus) bool {
+			return replica.State != admin.ReplicaVoter
+		})
+		size := ""
+		load := ""
+		utilization := ""
 		if group.Capacity > 0 {
-			load, utilization = formatLoad(group.Load), formatPercent(group.Utilization)
+			load = formatLoad(group.Load)
+			utilization = formatPercent(group.Utilization)
 			size = humanize.IBytes(group.SizeBytes)
 		}
-		printRow(output, group.ID, group.State, group.Leader, group.Term, fmt.Sprintf("%d/%d", len(voters), len(group.Replicas)),
+		printRow(output, group.ID, group.State, group.Leader, group.Term,
+			fmt.Sprintf("%d/%d", len(voters), len(group.Replicas)),
 			group.RouteCount, size, load, utilization)
 	}
 	fmt.Fprintln(output)
@@ -67,7 +77,8 @@ func printNodes(output io.Writer, status admin.Status) {
 	printNode := func(node admin.Node, group, state, lag any) {
 		disk := ""
 		if node.DiskTotalBytes > 0 {
-			disk = fmt.Sprintf("%s (%s)", humanize.IBytes(node.DiskFreeBytes), formatPercent(float64(node.DiskFreeBytes)/float64(node.DiskTotalBytes)))
+			disk = fmt.Sprintf("%s (%s)", humanize.IBytes(node.DiskFreeBytes),
+				formatPercent(float64(node.DiskFreeBytes)/float64(node.DiskTotalBytes)))
 		}
 		printRow(output, node.Name, group, state, node.Address, node.Host, node.Zone, lag, disk, node.BuildVersion)
 	}

@@ -30,9 +30,11 @@ type clusterTarget struct {
 
 func addTargetFlags(command *cobra.Command) *targetFlags {
 	flags := &targetFlags{}
-	command.Flags().StringVar(&flags.endpoints, "endpoints", "", "catalog nodes as `HOST:PORT,...` (default $HOLLOWBROOK_ENDPOINTS)")
+	command.Flags().StringVar(&flags.endpoints, "endpoints", "",
+		"catalog nodes as `HOST:PORT,...` (default $HOLLOWBROOK_ENDPOINTS)")
 	command.Flags().StringVar(&flags.directory, "dir", "", "`directory` of a local cluster, instead of --endpoints")
-	command.Flags().StringVar(&flags.credentialsFile, "credentials", "", "credentials `file` (default $HOLLOWBROOK_CREDENTIALS)")
+	command.Flags().StringVar(&flags.credentialsFile, "credentials", "",
+		"credentials `file` (default $HOLLOWBROOK_CREDENTIALS)")
 	command.MarkFlagsMutuallyExclusive("endpoints", "dir")
 	return flags
 }
@@ -45,7 +47,8 @@ func (f *targetFlags) resolveTarget() (clusterTarget, error) {
 		}
 		// Faults restart processes, but "go run" deletes the binary that started the cluster.
 		if _, err := os.Stat(local.Executable); err != nil {
-			if local.Executable, err = os.Executable(); err != nil {
+			local.Executable, err = os.Executable()
+			if err != nil {
 				return clusterTarget{}, err
 			}
 		}
@@ -53,10 +56,14 @@ func (f *targetFlags) resolveTarget() (clusterTarget, error) {
 	}
 	list := cmp.Or(f.endpoints, os.Getenv("HOLLOWBROOK_ENDPOINTS"))
 	if list == "" {
-		return clusterTarget{}, errors.New("no cluster is named: pass --endpoints HOST:PORT,..., set HOLLOWBROOK_ENDPOINTS, or pass --dir for a local cluster")
+		return clusterTarget{},
+			errors.New(
+				"no cluster is named: pass --endpoints HOST:PORT,..., set HOLLOWBROOK_ENDPOINTS, or pass --dir for a local cluster")
 	}
 	endpoints, err := parseEndpoints(list)
-	return clusterTarget{endpoints: endpoints, credentialsFile: cmp.Or(f.credentialsFile, os.Getenv("HOLLOWBROOK_CREDENTIALS"))}, err
+	return clusterTarget{
+		endpoints: endpoints, credentialsFile: cmp.Or(f.credentialsFile, os.Getenv("HOLLOWBROOK_CREDENTIALS")),
+	}, err
 }
 
 // newAdminNetwork returns a network with the target's credentials.

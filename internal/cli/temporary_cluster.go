@@ -26,7 +26,8 @@ const (
 func setMeasurementAction(command *cobra.Command, action func(target workload.Target, arguments []string) error) {
 	setWorkloadAction(command, action)
 	runOnExisting := command.RunE
-	options, flags := localcluster.Options{Secure: true}, command.Flags()
+	options := localcluster.Options{Secure: true}
+	flags := command.Flags()
 	flags.IntVar(&options.Groups, "groups", 0, "use a temporary local cluster of `N` groups, with TLS")
 	flags.IntVar(&options.Spares, "spares", 0, "with --groups: the number of spare nodes")
 	cpuList := flags.String("cpus", "", "with --groups: pin each storage node to one of these CPUs in turn, as in 0-17")

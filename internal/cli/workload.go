@@ -55,24 +55,28 @@ func newWorkloadRunCommand() *cobra.Command {
   hollowbrook workload run scenarios/chaos.yaml --dir /tmp/cluster --duration 1h --check
   hollowbrook workload run scenarios/sales/step.yaml --groups 6 --cpus 0-17 --rate-scale 300000 --check`,
 	}
-	options, flags := workload.Options{Progress: newLinePrinter(command)}, command.Flags()
+	options := workload.Options{Progress: newLinePrinter(command)}
+	flags := command.Flags()
 	files := addScenarioFlags(command)
 	flags.IntVar(&options.Clients, "clients", 0, "number of independent clients (default: one for each thread)")
 	flags.IntVar(&options.Threads, "threads", 0, "number of generator threads (default: by the peak rate)")
 	flags.BoolVar(&options.Check, "check", false, "verify histories, counters and the catalog, and fail on a violation")
-	flags.BoolVar(&options.SkipSetUp, "skip-setup", false, `do not place or preload the datasets, because "workload setup" has`)
+	flags.BoolVar(&options.SkipSetUp, "skip-setup", false,
+		`do not place or preload the datasets, because "workload setup" has`)
 	gateway := flags.String("gateway", "",
 		"use only the gateway with this relay `address`, or \"none\" (default as the Go client chooses)")
 	isCold := flags.Bool("cold", false, "after the set-up, restart the local cluster and drop its page cache")
 	flags.Func("shard", "play part `I/N` of every stream, with I from 0; implies --skip-setup", func(text string) error {
-		if _, err := fmt.Sscanf(text+"\n", "%d/%d\n", &options.Shard.Index, &options.Shard.Count); err != nil || options.Shard.Count < 1 {
+		if _, err := fmt.Sscanf(text+"\n", "%d/%d\n", &options.Shard.Index, &options.Shard.Count); err != nil ||
+			options.Shard.Count < 1 {
 			return fmt.Errorf("expected a shard such as 0/4")
 		}
 		return nil
 	})
 	flags.Func("start-at", "start the clock at this `time`, in Unix seconds or RFC 3339", func(text string) (err error) {
 		seconds, err := strconv.ParseInt(text, 10, 64)
-		if options.StartAt = time.Unix(seconds, 0); err != nil {
+		options.StartAt = time.Unix(seconds, 0)
+		if err != nil {
 			options.StartAt, err = time.Parse(time.RFC3339, text)
 		}
 		return err
@@ -153,7 +157,8 @@ func newWorkloadMergeCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		outputs := make([]*workload.Output, len(arguments))
 		for index, path := range arguments {
-			if outputs[index], err = workload.ReadPart(path); err != nil {
+			outputs[index], err = workload.ReadPart(path)
+			if err != nil {
 				return err
 			}
 		}
@@ -173,7 +178,8 @@ func newWorkloadCalibrateCommand() *cobra.Command {
   hollowbrook workload calibrate --dir /tmp/cluster --operations get=9,put=1 --keys 1000000
   hollowbrook workload calibrate --dir /tmp/cluster --operations increment=1 --keys 1`,
 	}
-	mix, flags := workload.DefaultMix, command.Flags()
+	mix := workload.DefaultMix
+	flags := command.Flags()
 	operations := flags.String("operations", "put=1", "relative weights of the operations, as `NAME=WEIGHT,...`")
 	hold := flags.Duration("hold", 30*time.Second, "how long a rate must stay clean")
 	flags.Int64Var(&mix.KeyCount, "keys", mix.KeyCount, "number of keys")
@@ -183,13 +189,15 @@ func newWorkloadCalibrateCommand() *cobra.Command {
 	flags.IntVar(&mix.Clients, "clients", 0, "number of independent clients (default: by the rate)")
 	setMeasurementAction(command, func(target workload.Target, _ []string) error {
 		mix.Operations = strings.ReplaceAll(*operations, "=", ": ")
-		mix.IsCounter = strings.Contains(*operations, scenario.Increment.String()) || strings.Contains(*operations, scenario.Take.String())
+		mix.IsCounter = strings.Contains(*operations, scenario.Increment.String()) ||
+			strings.Contains(*operations, scenario.Take.String())
 		calibration, err := workload.Calibrate(command.Context(), target, mix, *hold, newLinePrinter(command))
 		if err != nil {
 			return err
 		}
 		return printResult(command, calibration, func(output io.Writer) {
-			fmt.Fprintf(output, "group capacity\t%d operations/s\nheld for\t%s\nworst p99\t%.1f ms\n", calibration.GroupCapacity, *hold, calibration.P99Ms)
+			fmt.Fprintf(output, "group capacity\t%d operations/s\nheld for\t%s\nworst p99\t%.1f ms\n",
+				calibration.GroupCapacity, *hold, calibration.P99Ms)
 			if calibration.CapacityLimit > 0 {
 				fmt.Fprintf(output, "artificial limit\t%d operations/s, so this is not a benchmark\n", calibration.CapacityLimit)
 			}
@@ -205,21 +213,24 @@ func newWorkloadFailoverCommand() *cobra.Command {
 	}
 	rate := command.Flags().Float64("rate", 0, "puts per second on the group, usually 0.7 times its capacity (required)")
 	trialCount := command.Flags().Int("trials", 50, "number of trials of each action")
-	names := command.Flags().StringSlice("actions", []string{"kill", "pause", "terminate"}, "faults to measure: kill, pause, terminate or isolate")
+	names := command.Flags().StringSlice("actions", []string{"kill", "pause", "terminate"},
+		"faults to measure: kill, pause, terminate or isolate")
 	cobra.CheckErr(command.MarkFlagRequired("rate"))
 	setMeasurementAction(command, func(target workload.Target, _ []string) error {
 		var actions []scenario.FaultAction
 		for _, name := range *names {
 			actions = append(actions, scenario.FaultAction(name))
 		}
-		failovers, err := workload.MeasureFailover(command.Context(), target, actions, *rate, *trialCount, newLinePrinter(command))
+		failovers, err := workload.MeasureFailover(command.Context(), target, actions, *rate, *trialCount,
+			newLinePrinter(command))
 		if err != nil {
 			return err
 		}
 		return printResult(command, map[string]any{"failovers": failovers}, func(output io.Writer) {
 			fmt.Fprintln(output, "ACTION\tTRIALS\tGAP P50 MS\tGAP P99 MS\tREJOIN GAP MAX MS\tSCHEDULED\tFAILED")
 			for _, f := range failovers {
-				fmt.Fprintf(output, "%s\t%d\t%.0f\t%.0f\t%.0f\t%d\t%d\n", f.Action, len(f.GapsMs), f.GapP50Ms, f.GapP99Ms, f.RejoinGapMaxMs, f.Scheduled, f.Failed)
+				fmt.Fprintf(output, "%s\t%d\t%.0f\t%.0f\t%.0f\t%d\t%d\n", f.Action, len(f.GapsMs), f.GapP50Ms, f.GapP99Ms,
+					f.RejoinGapMaxMs, f.Scheduled, f.Failed)
 			}
 		})
 	})
@@ -228,7 +239,8 @@ func newWorkloadFailoverCommand() *cobra.Command {
 
 func newWorkloadDigestCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "digest", Short: "Hash every record without a TTL, to compare the data before and after a crash", Args: cobra.NoArgs,
+		Use: "digest", Short: "Hash every record without a TTL, to compare the data before and after a crash",
+		Args:    cobra.NoArgs,
 		Example: "  hollowbrook workload digest --dir /tmp/cluster",
 	}
 	setWorkloadAction(command, func(target workload.Target, _ []string) error {

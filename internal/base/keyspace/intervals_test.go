@@ -25,7 +25,8 @@ func TestIntervalsMatchASetOfKeys(t *testing.T) {
 				require.Equal(t, expected, set.Contains(key), "key %q in %v", key, set)
 				require.Equal(t, !expected && span.Contains(key), gaps.Contains(key), "key %q in gaps %v", key, gaps)
 			}
-			set, spans = set.Add(span), append(spans, span)
+			set = set.Add(span)
+			spans = append(spans, span)
 			for index := 1; index < len(set); index++ {
 				require.Less(t, string(set[index-1].End), string(set[index].Start))
 			}

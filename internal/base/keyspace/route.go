@@ -130,7 +130,8 @@ func (t Table) overwrite(route Route) {
 	}
 	for _, existing := range overlapped {
 		t.tree.Delete(string(existing.Start))
-		left, right := existing, existing
+		left := existing
+		right := existing
 		if bytes.Compare(existing.Start, route.Start) < 0 {
 			left.End = route.Start
 			t.tree.Set(string(left.Start), &left)
@@ -151,7 +152,8 @@ func CheckCoverage(routes iter.Seq[Route]) error {
 		if complete || route.IsEmpty() || !bytes.Equal(route.Start, next) {
 			return fmt.Errorf("%s is empty or does not start at the previous route's end %q", route, next)
 		}
-		next, complete = route.End, len(route.End) == 0
+		next = route.End
+		complete = len(route.End) == 0
 	}
 	if !complete {
 		return fmt.Errorf("no route contains the keys from %q on", next)

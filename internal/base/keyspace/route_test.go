@@ -21,7 +21,8 @@ func TestReplaceKeepsCoverageAndEarlierTables(t *testing.T) {
 		for range 12 {
 			route := Route{Span: Span{drawKey(t), drawKey(t)}, ID: RouteID(len(history) + 1)}
 			if !route.IsEmpty() {
-				history, tables = append(history, route), append(tables, tables[len(tables)-1].Replace(route))
+				history = append(history, route)
+				tables = append(tables, tables[len(tables)-1].Replace(route))
 			}
 		}
 		key := drawKey(t)
@@ -52,10 +53,13 @@ func TestCheckCoverageRejectsGapsAndOverlaps(t *testing.T) {
 
 func TestSpanOperationsAgreeWithContains(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		a, b, key := Span{drawKey(t), drawKey(t)}, Span{drawKey(t), drawKey(t)}, drawKey(t)
+		a := Span{drawKey(t), drawKey(t)}
+		b := Span{drawKey(t), drawKey(t)}
+		key := drawKey(t)
 		require.Equal(t, a.Contains(key) && b.Contains(key), a.Intersect(b).Contains(key))
 		require.False(t, a.Covers(b) && b.Contains(key) && !a.Contains(key))
-		require.Equal(t, len(key) >= len(a.Start) && slices.Equal(key[:len(a.Start)], a.Start), PrefixSpan(a.Start).Contains(key))
+		require.Equal(t, len(key) >= len(a.Start) && slices.Equal(key[:len(a.Start)], a.Start),
+			PrefixSpan(a.Start).Contains(key))
 	})
 }
 
@@ -72,7 +76,9 @@ func TestFormatKeyIsPrintableAndReversible(t *testing.T) {
 }
 
 func TestFormatKeyLeavesQuotesUnescaped(t *testing.T) {
-	for key, expected := range map[string]string{`{"id": "é"}`: `{"id": "é"}`, `\"`: `\\"`, "\u200b\xff\n": `\u200b\xff\n`} {
+	for key, expected := range map[string]string{
+		`{"id": "é"}`: `{"id": "é"}`, `\"`: `\\"`, "\u200b\xff\n": `\u200b\xff\n`,
+	} {
 		require.Equal(t, expected, FormatKey([]byte(key)))
 		parsed, err := ParseKey(expected)
 		require.NoError(t, err)

@@ -110,7 +110,8 @@ func ParseKey(text string) ([]byte, error) {
 	key := []byte{}
 	for rest := text; rest != ""; {
 		if rest[0] != '\\' {
-			key, rest = append(key, rest[0]), rest[1:]
+			key = append(key, rest[0])
+			rest = rest[1:]
 			continue
 		}
 		character, isMultibyte, tail, err := strconv.UnquoteChar(rest, '"')

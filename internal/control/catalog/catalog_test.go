@@ -84,7 +84,9 @@ func newChanges(atomic bool, changes ...*pb.RouteChange) *pb.CatalogCommand {
 }
 
 func newUpdates(updates ...*pb.HandoffUpdate) *pb.CatalogCommand {
-	return &pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateHandoffs{UpdateHandoffs: &pb.UpdateHandoffs{Updates: updates}}}
+	return &pb.CatalogCommand{
+		Action: &pb.CatalogCommand_UpdateHandoffs{UpdateHandoffs: &pb.UpdateHandoffs{Updates: updates}},
+	}
 }
 
 func newRegistration(node *pb.NodeRecord) *pb.CatalogCommand {
@@ -93,7 +95,8 @@ func newRegistration(node *pb.NodeRecord) *pb.CatalogCommand {
 
 func formatRoutes(routes []keyspace.Route) (texts []string) {
 	for _, route := range routes {
-		texts = append(texts, fmt.Sprintf("%s-%s g%d %d>%d", route.Start, route.End, route.Generation, route.SourceGroup, route.Group))
+		texts = append(texts,
+			fmt.Sprintf("%s-%s g%d %d>%d", route.Start, route.End, route.Generation, route.SourceGroup, route.Group))
 	}
 	return texts
 }
@@ -205,7 +208,9 @@ func TestIndependentChangesShareAVersionAndAConflictBecomesASkip(t *testing.T) {
 func TestPiecesInheritPinsAndManualStarts(t *testing.T) {
 	f := newFixture(t, 1)
 	f.change("", newPiece("", 0), &pb.RoutePiece{Start: []byte("m"), ManualStart: true})
-	require.Zero(t, f.mustApply(wrapChanges(&pb.ChangeRoutes{Pins: []*pb.PinSpan{{Span: &pb.Span{Start: []byte("m")}, UntilMs: 900}}})).Version)
+	require.Zero(t, f.mustApply(wrapChanges(&pb.ChangeRoutes{
+		Pins: []*pb.PinSpan{{Span: &pb.Span{Start: []byte("m")}, UntilMs: 900}},
+	})).Version)
 	f.timeMs = 50
 	f.change("m", newPiece("m", 0), newPiece("t", 0))
 	require.Zero(t, f.findRoute("a").PinnedUntilMs)
@@ -292,7 +297,8 @@ func TestGroupLifeCycle(t *testing.T) {
 	f.mustApply(planning.NewGroupStateCommand(1, pb.GroupRecord_REMOVED))
 
 	create := &pb.CreateGroups{Groups: []*pb.NodeNames{{Names: []string{"node-1-1", "node-1-2", "spare"}}}}
-	require.Equal(t, []uint32{3}, f.mustApply(&pb.CatalogCommand{Action: &pb.CatalogCommand_CreateGroups{CreateGroups: create}}).Groups)
+	require.Equal(t, []uint32{3},
+		f.mustApply(&pb.CatalogCommand{Action: &pb.CatalogCommand_CreateGroups{CreateGroups: create}}).Groups)
 }
 
 func TestNodeLabelsMustBePrintable(t *testing.T) {
@@ -320,7 +326,8 @@ func FuzzApply(f *testing.F) {
 		f.Add(encoded)
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		state, command := prepare(t), &pb.CatalogCommand{}
+		state := prepare(t)
+		command := &pb.CatalogCommand{}
 		if proto.Unmarshal(encoded, command) == nil {
 			_, _ = state.apply(command)
 		}

@@ -64,10 +64,15 @@ func cloneDecision(record *pb.DecisionRecord) *pb.DecisionRecord {
 func (s *State) logDecision(record *pb.DecisionRecord) {
 	log := &s.decisions
 	log.lastSequence++
-	record.Sequence, record.Term, record.CatalogVersion = log.lastSequence, s.term, s.version
-	record.TimeMs, record.FirstTimeMs, record.Count = s.timeMs, s.timeMs, max(record.Count, 1)
+	record.Sequence = log.lastSequence
+	record.Term = s.term
+	record.CatalogVersion = s.version
+	record.TimeMs = s.timeMs
+	record.FirstTimeMs = s.timeMs
+	record.Count = max(record.Count, 1)
 	if record.Action == ActionSkip {
-		if previous, found := log.skips.Get(log.foldable[newFoldKey(record)]); found && s.timeMs-previous.TimeMs <= maxFoldGapMs {
+		if previous, found := log.skips.Get(log.foldable[newFoldKey(record)]); found &&
+			s.timeMs-previous.TimeMs <= maxFoldGapMs {
 			record.Count += previous.Count
 			record.FirstTimeMs = previous.FirstTimeMs
 			log.skips.Delete(previous.Sequence)
@@ -78,13 +83,15 @@ func (s *State) logDecision(record *pb.DecisionRecord) {
 
 func (l *decisionLog) insert(record *pb.DecisionRecord) {
 	if record.Action != ActionSkip {
-		if l.changes.Set(record.Sequence, record); l.changes.Len() > RetainedChangeCount {
+		l.changes.Set(record.Sequence, record)
+		if l.changes.Len() > RetainedChangeCount {
 			l.changes.PopMin()
 		}
 		return
 	}
 	l.foldable[newFoldKey(record)] = record.Sequence
-	if l.skips.Set(record.Sequence, record); l.skips.Len() > RetainedSkipCount {
+	l.skips.Set(record.Sequence, record)
+	if l.skips.Len() > RetainedSkipCount {
 		l.deleteOldestSkip()
 	}
 }
@@ -105,8 +112,10 @@ func (v *View) DecisionsAfter(sequence uint64) iter.Seq[*pb.DecisionRecord] {
 		if sequence >= v.decisions.lastSequence {
 			return
 		}
-		changes, skips := v.decisions.changes.Iter(), v.decisions.skips.Iter()
-		hasChange, hasSkip := changes.Seek(sequence+1), skips.Seek(sequence+1)
+		changes := v.decisions.changes.Iter()
+		skips := v.decisions.skips.Iter()
+		hasChange := changes.Seek(sequence + 1)
+		hasSkip := skips.Seek(sequence + 1)
 		for hasChange || hasSkip {
 			var record *pb.DecisionRecord
 			if hasChange && (!hasSkip || changes.Key() < skips.Key()) {

@@ -44,7 +44,9 @@ func (v *View) FindReplica(name string) (*pb.Member, *pb.GroupRecord) {
 // result is also correct in every later state.
 func (v *View) IsReplicaRetired(replicaID uint64) bool {
 	for _, existing := range v.groups {
-		if slices.ContainsFunc(ListReplicas(existing.record), func(member *pb.Member) bool { return member.ReplicaId == replicaID }) {
+		if slices.ContainsFunc(ListReplicas(existing.record), func(member *pb.Member) bool {
+			return member.ReplicaId == replicaID
+		}) {
 			return false
 		}
 	}
@@ -61,8 +63,11 @@ func CheckNode(node *pb.NodeRecord) error {
 		return Errorf(ErrInvalid, "a node needs a name and an address")
 	}
 	for _, label := range []string{node.Name, node.Address, node.Host, node.Zone} {
-		if len(label) > maxLabelSize || !utf8.ValidString(label) || strings.ContainsFunc(label, func(r rune) bool { return !unicode.IsPrint(r) }) {
-			return Errorf(ErrInvalid, "the name, address, host and zone of a node must be printable text of at most %d bytes, unlike %.64q", maxLabelSize, label)
+		if len(label) > maxLabelSize || !utf8.ValidString(label) ||
+			strings.ContainsFunc(label, func(r rune) bool { return !unicode.IsPrint(r) }) {
+			return Errorf(ErrInvalid,
+				"the name, address, host and zone of a node must be printable text of at most %d bytes, unlike %.64q",
+				maxLabelSize, label)
 		}
 	}
 	return nil
@@ -120,7 +125,8 @@ func (s *State) registerNode(node *pb.NodeRecord) error {
 	}
 	if member, record := s.FindReplica(node.Name); member != nil {
 		if previous.Catalog != node.Catalog {
-			return Errorf(ErrConflict, "the name %q belongs to a member of group %d, which has another role", node.Name, record.Id)
+			return Errorf(ErrConflict, "the name %q belongs to a member of group %d, which has another role", node.Name,
+				record.Id)
 		}
 		if member.Address != node.Address {
 			record = proto.CloneOf(record)
@@ -137,7 +143,8 @@ func (s *State) registerNode(node *pb.NodeRecord) error {
 func (s *State) setDownSince(names []string, timeMs int64) {
 	for _, name := range names {
 		if node := proto.CloneOf(s.nodes[name]); node != nil {
-			node.DownSinceMs, s.nodes[name] = timeMs, node
+			node.DownSinceMs = timeMs
+			s.nodes[name] = node
 		}
 	}
 }
@@ -170,7 +177,8 @@ func (v *View) GetSpare(name string) (*pb.NodeRecord, error) {
 func (s *State) checkSpare(name string, forCatalog bool) error {
 	node, err := s.GetSpare(name)
 	if err == nil && node.Catalog != forCatalog {
-		return Errorf(ErrConflict, "node %q has the wrong role: catalog nodes and storage nodes cannot replace each other", name)
+		return Errorf(ErrConflict, "node %q has the wrong role: catalog nodes and storage nodes cannot replace each other",
+			name)
 	}
 	if err == nil && s.drainedHosts[node.Host] {
 		return Errorf(ErrConflict, "node %q is on the drained host %q; \"hollowbrook host drain --cancel\" ends that",
@@ -234,7 +242,8 @@ func (s *State) setGroupState(id keyspace.GroupID, state pb.GroupRecord_State) e
 		record.State = state
 		s.storeGroup(record)
 	default:
-		return Errorf(ErrConflict, "group %d cannot change from %s to %s", id, FormatGroupState(record.State), FormatGroupState(state))
+		return Errorf(ErrConflict, "group %d cannot change from %s to %s", id, FormatGroupState(record.State),
+			FormatGroupState(state))
 	}
 	s.createFirstRoute()
 	return nil
@@ -243,7 +252,9 @@ func (s *State) setGroupState(id keyspace.GroupID, state pb.GroupRecord_State) e
 // createFirstRoute gives all keys to the storage group with the lowest ID, once it is active.
 func (s *State) createFirstRoute() {
 	if groups := s.ListGroups(); s.version == 0 && len(groups) > 0 && groups[0].State == pb.GroupRecord_ACTIVE {
-		first := &RouteInfo{Route: keyspace.Route{Generation: 1, Group: keyspace.GroupID(groups[0].Id)}, ChangedAtMs: s.timeMs}
+		first := &RouteInfo{
+			Route: keyspace.Route{Generation: 1, Group: keyspace.GroupID(groups[0].Id)}, ChangedAtMs: s.timeMs,
+		}
 		s.commitVersion(draft{added: []*RouteInfo{first}})
 	}
 }
@@ -255,7 +266,8 @@ func (s *State) replaceMember(name, spare string) error {
 	case index < 0:
 		return Errorf(ErrConflict, "node %q is a spare or is already being replaced", name)
 	case record.State == pb.GroupRecord_CREATING:
-		return Errorf(ErrConflict, "group %d has not been created yet; start %q, or remove the group with \"hollowbrook group drain\"", record.Id, name)
+		return Errorf(ErrConflict,
+			"group %d has not been created yet; start %q, or remove the group with \"hollowbrook group drain\"", record.Id, name)
 	}
 	record = proto.CloneOf(record)
 	if spare != name {
@@ -274,7 +286,8 @@ func (s *State) replaceMember(name, spare string) error {
 func (s *State) finishReplacement(command *pb.FinishReplacement) error {
 	record := s.GetGroup(keyspace.GroupID(command.GetGroup()))
 	if record == nil || record.MembershipVersion != command.GetMembershipVersion() {
-		return Errorf(ErrConflict, "group %d does not have membership version %d", command.GetGroup(), command.GetMembershipVersion())
+		return Errorf(ErrConflict, "group %d does not have membership version %d", command.GetGroup(),
+			command.GetMembershipVersion())
 	}
 	record = proto.CloneOf(record)
 	record.Departing = nil

@@ -49,9 +49,13 @@ func Restore(image *pb.CatalogImage) (*State, error) {
 	if s.clusterID != 0 {
 		s.settings = addDefaults(image.GetSettings())
 	}
-	s.bytesMoved, s.timeMs, s.history = image.GetBytesMoved(), image.GetTimeMs(), image.GetHistory()
-	s.lastRouteID, s.lastGroupID = keyspace.RouteID(image.GetLastRouteId()), keyspace.GroupID(image.GetLastGroupId())
-	s.lastReplicaID, s.decisions.lastSequence = image.GetLastReplicaId(), image.GetLastDecisionSequence()
+	s.bytesMoved = image.GetBytesMoved()
+	s.timeMs = image.GetTimeMs()
+	s.history = image.GetHistory()
+	s.lastRouteID = keyspace.RouteID(image.GetLastRouteId())
+	s.lastGroupID = keyspace.GroupID(image.GetLastGroupId())
+	s.lastReplicaID = image.GetLastReplicaId()
+	s.decisions.lastSequence = image.GetLastDecisionSequence()
 	if uint64(len(s.history)) > s.version {
 		return nil, fmt.Errorf("the image has %d deltas, but only %d versions", len(s.history), s.version)
 	}

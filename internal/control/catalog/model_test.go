@@ -26,7 +26,9 @@ func drawCommand(t *rapid.T, f *fixture) *pb.CatalogCommand {
 	request := &pb.ManualChangeRequest{}
 	switch rapid.IntRange(0, 5).Draw(t, "kind") {
 	case 0:
-		request.Action = &pb.ManualChangeRequest_Split{Split: &pb.SplitRoutes{Cuts: rapid.SliceOfN(cuts, 1, 3).Draw(t, "cuts")}}
+		request.Action = &pb.ManualChangeRequest_Split{
+			Split: &pb.SplitRoutes{Cuts: rapid.SliceOfN(cuts, 1, 3).Draw(t, "cuts")},
+		}
 	case 1:
 		request.Action = &pb.ManualChangeRequest_Move{Move: cuts.Draw(t, "move")}
 	case 2:
@@ -35,7 +37,9 @@ func drawCommand(t *rapid.T, f *fixture) *pb.CatalogCommand {
 		kind := pb.HandoffUpdate_Kind(rapid.Int32Range(1, 3).Draw(t, "update"))
 		return newUpdates(&pb.HandoffUpdate{Kind: kind, Route: f.findRoute(string(keys.Draw(t, "key"))).Reference()})
 	}
-	changes, err := planning.PlanManualChange(&f.View, request, func(route keyspace.Route) uint64 { return uint64(route.ID % 3) })
+	changes, err := planning.PlanManualChange(&f.View, request, func(route keyspace.Route) uint64 {
+		return uint64(route.ID % 3)
+	})
 	if err != nil {
 		return nil
 	}
@@ -46,7 +50,8 @@ func drawCommand(t *rapid.T, f *fixture) *pb.CatalogCommand {
 // version must stay as committed, and route updates must keep each lagging group's table right.
 func TestRandomChanges(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		f, restarted := newFixture(t, modelGroupCount), newFixture(t, modelGroupCount)
+		f := newFixture(t, modelGroupCount)
+		restarted := newFixture(t, modelGroupCount)
 		versions := [][]string{formatRoutes(slices.Collect(f.Routes().All()))}
 		var tables [modelGroupCount + 1]keyspace.Table
 		var knownVersions [modelGroupCount + 1]uint64
@@ -67,7 +72,8 @@ func TestRandomChanges(t *testing.T) {
 				require.NoError(t, err)
 			case id <= modelGroupCount:
 				update := f.GetRouteUpdate(id, knownVersions[id])
-				tables[id], knownVersions[id] = tables[id].Replace(update.Routes...), update.Version
+				tables[id] = tables[id].Replace(update.Routes...)
+				knownVersions[id] = update.Version
 				require.Equal(t, listRoutesOf(f.Routes(), id), listRoutesOf(tables[id], id))
 				require.Empty(t, f.GetRouteUpdate(id, update.Version).Routes)
 			}
@@ -82,7 +88,9 @@ func TestRandomChanges(t *testing.T) {
 }
 
 func listRoutesOf(table keyspace.Table, id keyspace.GroupID) []string {
-	return formatRoutes(slices.DeleteFunc(slices.Collect(table.All()), func(route keyspace.Route) bool { return route.Group != id && route.SourceGroup != id }))
+	return formatRoutes(slices.DeleteFunc(slices.Collect(table.All()), func(route keyspace.Route) bool {
+		return route.Group != id && route.SourceGroup != id
+	}))
 }
 
 // BenchmarkFullCatalog uses 200 groups, 50,000 routes and a full history.

@@ -38,7 +38,8 @@ func (s *State) changeRoutes(command *pb.ChangeRoutes) error {
 			claimed[route.ID] = true
 		}
 		pieces := buildPieces(replaced, change.Pieces, keyspace.Generation(s.version+1), s.timeMs)
-		next.removed, next.added = append(next.removed, replaced...), append(next.added, pieces...)
+		next.removed = append(next.removed, replaced...)
+		next.added = append(next.added, pieces...)
 		records = append(records, describeChange(change, replaced, pieces))
 	}
 	s.commitVersion(next)
@@ -58,15 +59,19 @@ func (s *State) changeRoutes(command *pb.ChangeRoutes) error {
 
 // checkChange returns the routes that change replaces. claimed holds the routes of the version's
 // earlier changes, which have addedCount pieces.
-func (s *State) checkChange(change *pb.RouteChange, claimed map[keyspace.RouteID]bool, addedCount int) ([]*RouteInfo, error) {
+func (s *State) checkChange(
+	change *pb.RouteChange, claimed map[keyspace.RouteID]bool, addedCount int,
+) ([]*RouteInfo, error) {
 	var replaced []*RouteInfo
 	for index, reference := range change.GetReplaced() {
 		route := s.findReferencedRoute(reference)
 		switch {
 		case route == nil || route.IsMoving() || claimed[route.ID]:
-			return nil, Errorf(ErrStaleRoute, "route %d is moving or no longer has generation %d", reference.GetId(), reference.GetGeneration())
-		case index > 0 && (len(route.Start) == 0 || !bytes.Equal(replaced[index-1].End, route.Start) || replaced[0].Group != route.Group):
-			return nil, Errorf(ErrInvalid, "routes %d and %d are not adjacent routes of one group", replaced[index-1].ID, route.ID)
+			return nil, Errorf(ErrStaleRoute, "route %d is moving or no longer has generation %d", reference.GetId(),
+				reference.GetGeneration())
+		case index > 0 && !isNextInGroup(replaced[index-1], route):
+			return nil, Errorf(ErrInvalid, "routes %d and %d are not adjacent routes of one group", replaced[index-1].ID,
+				route.ID)
 		}
 		replaced = append(replaced, route)
 	}
@@ -80,8 +85,13 @@ func (s *State) checkChange(change *pb.RouteChange, claimed map[keyspace.RouteID
 	return replaced, s.checkPieces(replaced, pieces)
 }
 
+func isNextInGroup(previous, route *RouteInfo) bool {
+	return len(route.Start) > 0 && bytes.Equal(previous.End, route.Start) && previous.Group == route.Group
+}
+
 func (s *State) checkPieces(replaced []*RouteInfo, pieces []*pb.RoutePiece) error {
-	span, owner := joinSpans(replaced), replaced[0].Group
+	span := joinSpans(replaced)
+	owner := replaced[0].Group
 	moves := false
 	for index, piece := range pieces {
 		start := piece.GetStart()
@@ -137,9 +147,12 @@ func joinSpans(routes []*RouteInfo) keyspace.Span {
 }
 
 // buildPieces returns the routes of a valid change. Only a moved route has an ID already.
-func buildPieces(replaced []*RouteInfo, pieces []*pb.RoutePiece, generation keyspace.Generation, timeMs int64) []*RouteInfo {
+func buildPieces(
+	replaced []*RouteInfo, pieces []*pb.RoutePiece, generation keyspace.Generation, timeMs int64,
+) []*RouteInfo {
 	template := RouteInfo{ChangedAtMs: timeMs}
-	template.Generation, template.End = generation, joinSpans(replaced).End
+	template.Generation = generation
+	template.End = joinSpans(replaced).End
 	for _, route := range replaced {
 		template.PinnedUntilMs = max(template.PinnedUntilMs, route.PinnedUntilMs)
 	}
@@ -150,13 +163,15 @@ func buildPieces(replaced []*RouteInfo, pieces []*pb.RoutePiece, generation keys
 	routes := make([]*RouteInfo, len(pieces))
 	for index, piece := range pieces {
 		route := template
-		route.Start, route.Group = piece.GetStart(), cmp.Or(keyspace.GroupID(piece.GetGroup()), owner)
+		route.Start = piece.GetStart()
+		route.Group = cmp.Or(keyspace.GroupID(piece.GetGroup()), owner)
 		route.ManualStart = piece.GetManualStart() || index == 0 && replaced[0].ManualStart
 		if index+1 < len(pieces) {
 			route.End = pieces[index+1].GetStart()
 		}
 		if route.Group != owner {
-			route.SourceGroup, route.Urgent = owner, piece.GetUrgent()
+			route.SourceGroup = owner
+			route.Urgent = piece.GetUrgent()
 		}
 		routes[index] = &route
 	}
@@ -165,8 +180,12 @@ func buildPieces(replaced []*RouteInfo, pieces []*pb.RoutePiece, generation keys
 
 func describeChange(change *pb.RouteChange, replaced, pieces []*RouteInfo) *pb.DecisionRecord {
 	record := cloneDecision(change.Decision)
-	record.RouteId, record.Group, record.Span = uint64(replaced[0].ID), uint32(replaced[0].Group), pb.NewSpan(joinSpans(replaced))
-	record.PieceCount, record.Count, record.TargetGroups = uint32(len(pieces)), 1, nil
+	record.RouteId = uint64(replaced[0].ID)
+	record.Group = uint32(replaced[0].Group)
+	record.Span = pb.NewSpan(joinSpans(replaced))
+	record.PieceCount = uint32(len(pieces))
+	record.Count = 1
+	record.TargetGroups = nil
 	switch {
 	case len(replaced) > 1:
 		record.Action = ActionMerge
@@ -187,14 +206,17 @@ func describeChange(change *pb.RouteChange, replaced, pieces []*RouteInfo) *pb.D
 
 func (s *State) describeRejection(change *pb.RouteChange, cause error) *pb.DecisionRecord {
 	record := cloneDecision(change.GetDecision())
-	record.Action, record.Reason, record.Detail = ActionSkip, ReasonRejected, cause.Error()
+	record.Action = ActionSkip
+	record.Reason = ReasonRejected
+	record.Detail = cause.Error()
 	if errors.Is(cause, ErrStaleRoute) {
 		record.Reason = ReasonStaleRoute
 	}
 	if references := change.GetReplaced(); len(references) > 0 {
 		record.RouteId = references[0].GetId()
 		if route, found := s.GetRoute(keyspace.RouteID(record.RouteId)); found {
-			record.Group, record.Span = uint32(route.ServingGroup()), pb.NewSpan(route.Span)
+			record.Group = uint32(route.ServingGroup())
+			record.Span = pb.NewSpan(route.Span)
 		}
 	}
 	return record
@@ -210,12 +232,16 @@ func (s *State) updateHandoffs(updates []*pb.HandoffUpdate) {
 			continue
 		}
 		settled := *route
-		settled.SourceGroup, settled.Urgent, settled.Cancelling = 0, false, false
+		settled.SourceGroup = 0
+		settled.Urgent = false
+		settled.Cancelling = false
 		switch update.Kind {
 		case pb.HandoffUpdate_FINISH:
 			s.bytesMoved += update.BytesMoved
 		case pb.HandoffUpdate_GIVE_BACK:
-			settled.Group, settled.Generation, settled.ChangedAtMs = route.SourceGroup, keyspace.Generation(s.version+1), s.timeMs
+			settled.Group = route.SourceGroup
+			settled.Generation = keyspace.Generation(s.version + 1)
+			settled.ChangedAtMs = s.timeMs
 			records = append(records, describeCancellation(route))
 		case pb.HandoffUpdate_REQUEST_CANCEL:
 			s.updateRoute(route, func(route *RouteInfo) { route.Cancelling = true })
@@ -224,7 +250,8 @@ func (s *State) updateHandoffs(updates []*pb.HandoffUpdate) {
 			continue
 		}
 		ended[route.ID] = true
-		next.removed, next.added = append(next.removed, route), append(next.added, &settled)
+		next.removed = append(next.removed, route)
+		next.added = append(next.added, &settled)
 	}
 	s.commitVersion(next)
 	for _, record := range records {

@@ -60,14 +60,16 @@ func NewState() *State {
 // Apply executes the command of a log entry with entryTerm and timeMs. It retains parts of command,
 // which the caller must not modify afterwards.
 func (s *State) Apply(command *pb.CatalogCommand, entryTerm uint64, timeMs int64) (*pb.CommandResult, error) {
-	s.timeMs, s.term = max(s.timeMs, timeMs), entryTerm
+	s.timeMs = max(s.timeMs, timeMs)
+	s.term = entryTerm
 	if command.Term != entryTerm {
 		return nil, fmt.Errorf("command of term %d in an entry of term %d: %w", command.Term, entryTerm, ErrStaleTerm)
 	}
 	if result := s.GetRequestResult(command.RequestId); result != nil {
 		return result, nil
 	}
-	result, previousVersion := &pb.CommandResult{}, s.version
+	result := &pb.CommandResult{}
+	previousVersion := s.version
 	if err := s.executeCommand(command, result); err != nil {
 		return nil, err
 	}

@@ -111,7 +111,8 @@ func (v *View) FindPreviousRoute(route keyspace.Route) (previous RouteInfo, foun
 				return true
 			}
 			if bytes.Equal(info.End, route.Start) {
-				previous, found = *info, true
+				previous = *info
+				found = true
 			}
 			return false
 		})

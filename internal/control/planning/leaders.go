@@ -19,7 +19,8 @@ type LeaderLocation struct {
 // or a nil node. Each transfer lowers the sum of the hosts' squared counts, or keeps it and lowers that
 // of the zones, so a sequence of them ends.
 func SelectLeaderTransfer(locations []LeaderLocation) (group keyspace.GroupID, target *pb.NodeRecord) {
-	hostCounts, zoneCounts := map[string]int{}, map[string]int{}
+	hostCounts := map[string]int{}
+	zoneCounts := map[string]int{}
 	for _, location := range locations {
 		hostCounts[location.Leader.Host]++
 		zoneCounts[location.Leader.Zone]++
@@ -33,7 +34,8 @@ func SelectLeaderTransfer(locations []LeaderLocation) (group keyspace.GroupID, t
 				zoneCounts[location.Leader.Zone] - zoneCounts[node.Zone],
 			}
 			if slices.Compare(gaps, bestGaps) > 0 {
-				group, target = location.Group, node
+				group = location.Group
+				target = node
 				bestGaps = gaps
 			}
 		}

@@ -24,7 +24,8 @@ type SizeFunc func(route keyspace.Route) uint64
 // if the routes are already as requested.
 func PlanManualChange(view *catalog.View, request *pb.ManualChangeRequest, getSize SizeFunc) (*pb.ChangeRoutes, error) {
 	if view.Version() == 0 {
-		return nil, catalog.Errorf(catalog.ErrConflict, "the cluster has no storage group; create one with \"hollowbrook group add\"")
+		return nil, catalog.Errorf(catalog.ErrConflict,
+			"the cluster has no storage group; create one with \"hollowbrook group add\"")
 	}
 	switch action := request.Action.(type) {
 	case *pb.ManualChangeRequest_Split:
@@ -100,7 +101,8 @@ func cutRoute(command *pb.ChangeRoutes, route catalog.RouteInfo, cuts []*pb.Rout
 func planMerge(view *catalog.View, key []byte, getSize SizeFunc) (*pb.ChangeRoutes, error) {
 	right, _ := view.FindRoute(key)
 	if len(key) == 0 || !bytes.Equal(right.Start, key) {
-		return nil, catalog.Errorf(catalog.ErrNotFound, "there is no cut at %q: the key is in route %d %s; \"hollowbrook routes\" lists the cuts", key, right.ID, right.Span)
+		return nil, catalog.Errorf(catalog.ErrNotFound,
+			"there is no cut at %q: the key is in route %d %s; \"hollowbrook routes\" lists the cuts", key, right.ID, right.Span)
 	}
 	left, _ := view.FindPreviousRoute(right.Route)
 	for _, route := range []catalog.RouteInfo{left, right} {
@@ -110,9 +112,13 @@ func planMerge(view *catalog.View, key []byte, getSize SizeFunc) (*pb.ChangeRout
 	}
 	change := newChange(catalog.ReasonManual, []*pb.RoutePiece{{Start: left.Start}}, left, right)
 	if left.Group != right.Group {
-		moved, kept := right, left
-		if view.CheckTarget(left.Group) != nil || view.CheckTarget(right.Group) == nil && getSize(left.Route) < getSize(right.Route) {
-			moved, kept = left, right
+		moved := right
+		kept := left
+		leftCanReceive := view.CheckTarget(left.Group) == nil
+		rightCanReceive := view.CheckTarget(right.Group) == nil
+		if !leftCanReceive || rightCanReceive && getSize(left.Route) < getSize(right.Route) {
+			moved = left
+			kept = right
 		}
 		change = newMove(catalog.ReasonManual, moved, kept.Group)
 	}
@@ -120,7 +126,8 @@ func planMerge(view *catalog.View, key []byte, getSize SizeFunc) (*pb.ChangeRout
 }
 
 func newMovingError(route catalog.RouteInfo) error {
-	return catalog.Errorf(ErrMoving, "route %d %s is still moving from group %d to group %d", route.ID, route.Span, route.SourceGroup, route.Group)
+	return catalog.Errorf(ErrMoving, "route %d %s is still moving from group %d to group %d", route.ID, route.Span,
+		route.SourceGroup, route.Group)
 }
 
 func newMove(reason string, route catalog.RouteInfo, target keyspace.GroupID) *pb.RouteChange {

@@ -46,12 +46,15 @@ func (p Placement) checkCandidate(candidate *pb.NodeRecord, others []*pb.NodeRec
 	}
 	for _, other := range others {
 		if other.Host == candidate.Host {
-			return catalog.Errorf(catalog.ErrConflict, "nodes %q and %q share the host %q; a cluster on one machine needs \"hollowbrook init --allow-shared-hosts\"",
+			return catalog.Errorf(catalog.ErrConflict,
+				"nodes %q and %q share the host %q; a cluster on one machine needs \"hollowbrook init --allow-shared-hosts\"",
 				other.Name, candidate.Name, candidate.Host)
 		}
 	}
-	if _, zoneCount := countNeighbors(candidate, others); p.zoneCount >= minZoneCount && zoneCount*minZoneCount >= groupSize {
-		return catalog.Errorf(catalog.ErrConflict, "node %q would put %d of a group's %d replicas in zone %q", candidate.Name, zoneCount+1, groupSize, candidate.Zone)
+	if _, zoneCount := countNeighbors(candidate, others); p.zoneCount >= minZoneCount &&
+		zoneCount*minZoneCount >= groupSize {
+		return catalog.Errorf(catalog.ErrConflict, "node %q would put %d of a group's %d replicas in zone %q",
+			candidate.Name, zoneCount+1, groupSize, candidate.Zone)
 	}
 	return nil
 }
@@ -73,17 +76,20 @@ func countNeighbors(node *pb.NodeRecord, others []*pb.NodeRecord) (hostCount, zo
 // domains of others, then takes from the zone and host with the most spares, so that the rest can
 // still form groups.
 func (p Placement) selectSpare(spares, others []*pb.NodeRecord, groupSize int) int {
-	hostSpares, zoneSpares := map[string]int{}, map[string]int{}
+	hostSpares := map[string]int{}
+	zoneSpares := map[string]int{}
 	for _, spare := range spares {
 		hostSpares[spare.Host]++
 		zoneSpares[spare.Zone]++
 	}
-	best, bestRank := -1, [4]int{}
+	best := -1
+	bestRank := [4]int{}
 	for index, spare := range spares {
 		hostCount, zoneCount := countNeighbors(spare, others)
 		rank := [4]int{hostCount, zoneCount, -zoneSpares[spare.Zone], -hostSpares[spare.Host]}
 		if (best < 0 || slices.Compare(rank[:], bestRank[:]) < 0) && p.checkCandidate(spare, others, groupSize) == nil {
-			best, bestRank = index, rank
+			best = index
+			bestRank = rank
 		}
 	}
 	return best
@@ -101,7 +107,8 @@ func (p Placement) SelectGroups(spares []*pb.NodeRecord, count int) []*pb.NodeNa
 			if index < 0 {
 				return groups
 			}
-			members, names.Names = append(members, spares[index]), append(names.Names, spares[index].Name)
+			members = append(members, spares[index])
+			names.Names = append(names.Names, spares[index].Name)
 			spares = slices.Delete(spares, index, index+1)
 		}
 		groups = append(groups, names)
@@ -110,7 +117,9 @@ func (p Placement) SelectGroups(spares []*pb.NodeRecord, count int) []*pb.NodeNa
 }
 
 // PlanReplacement selects one of spares to replace the member on the named node.
-func (p Placement) PlanReplacement(view *catalog.View, name string, spares []*pb.NodeRecord) (*pb.CatalogCommand, error) {
+func (p Placement) PlanReplacement(
+	view *catalog.View, name string, spares []*pb.NodeRecord,
+) (*pb.CatalogCommand, error) {
 	_, record := view.FindReplica(name)
 	var others []*pb.NodeRecord
 	for _, member := range record.GetMembers() {
@@ -124,16 +133,21 @@ func (p Placement) PlanReplacement(view *catalog.View, name string, spares []*pb
 	if len(spares) == 1 {
 		return nil, p.checkCandidate(spares[0], others, len(record.GetMembers()))
 	}
-	return nil, catalog.Errorf(catalog.ErrConflict, "none of the %d running spares can replace %q; start an empty node in zone %q on a host that group %d does not use",
+	return nil, catalog.Errorf(catalog.ErrConflict,
+		"none of the %d running spares can replace %q; start an empty node in zone %q on a host that group %d does not use",
 		len(spares), name, view.GetNode(name).GetZone(), record.GetId())
 }
 
 // NewReplaceCommand returns the command that replaces the member on the named node with spare.
 func NewReplaceCommand(name, spare string) *pb.CatalogCommand {
-	return &pb.CatalogCommand{Action: &pb.CatalogCommand_ReplaceMember{ReplaceMember: &pb.ReplaceMember{Name: name, Spare: spare}}}
+	return &pb.CatalogCommand{
+		Action: &pb.CatalogCommand_ReplaceMember{ReplaceMember: &pb.ReplaceMember{Name: name, Spare: spare}},
+	}
 }
 
 // NewGroupStateCommand returns the command that changes a group's state.
 func NewGroupStateCommand(id keyspace.GroupID, state pb.GroupRecord_State) *pb.CatalogCommand {
-	return &pb.CatalogCommand{Action: &pb.CatalogCommand_SetGroupState{SetGroupState: &pb.SetGroupState{Group: uint32(id), State: state}}}
+	return &pb.CatalogCommand{
+		Action: &pb.CatalogCommand_SetGroupState{SetGroupState: &pb.SetGroupState{Group: uint32(id), State: state}},
+	}
 }

@@ -23,14 +23,16 @@ func newNodes(names ...string) (nodes []*pb.NodeRecord) {
 }
 
 func TestCheckGroup(t *testing.T) {
-	twoZones, threeZones := NewPlacement(nil, newNodes("a1x", "b1x")), NewPlacement(nil, newNodes("a1x", "b1x", "c1x"))
+	twoZones := NewPlacement(nil, newNodes("a1x", "b1x"))
+	threeZones := NewPlacement(nil, newNodes("a1x", "b1x", "c1x"))
 	require.NoError(t, threeZones.CheckGroup(newNodes("a1x", "b1x", "c1x")))
 	require.NoError(t, threeZones.CheckGroup(newNodes("a1x", "a2x", "b1x", "b2x", "c1x")))
 	require.NoError(t, twoZones.CheckGroup(newNodes("a1x", "a2x", "b1x")))
 	require.ErrorContains(t, threeZones.CheckGroup(newNodes("a1x", "a2x", "b1x")), `zone "a"`)
 	require.ErrorContains(t, threeZones.CheckGroup(newNodes("a1x", "a2x", "a3x", "b1x", "c1x")), `zone "a"`)
 	require.ErrorContains(t, twoZones.CheckGroup(newNodes("a1x", "a1y", "b1x")), `share the host "a1"`)
-	require.NoError(t, NewPlacement(&pb.ClusterSettings{AllowSharedHosts: true}, nil).CheckGroup(newNodes("a1x", "a1y", "a1z")))
+	require.NoError(t, NewPlacement(&pb.ClusterSettings{AllowSharedHosts: true}, nil).CheckGroup(newNodes("a1x", "a1y",
+		"a1z")))
 }
 
 func TestSelectGroupsFormsAsManyValidGroupsAsPossible(t *testing.T) {
@@ -113,7 +115,9 @@ func TestMergeMovesTheSmallerSide(t *testing.T) {
 	_, err = planMerge(&state.View, []byte("n"), nil)
 	require.ErrorIs(t, err, catalog.ErrNotFound)
 
-	finish := &pb.UpdateHandoffs{Updates: []*pb.HandoffUpdate{{Kind: pb.HandoffUpdate_FINISH, Route: state.ListHandoffs()[0].Reference()}}}
+	finish := &pb.UpdateHandoffs{
+		Updates: []*pb.HandoffUpdate{{Kind: pb.HandoffUpdate_FINISH, Route: state.ListHandoffs()[0].Reference()}},
+	}
 	_, err = state.Apply(&pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateHandoffs{UpdateHandoffs: finish}}, 0, 0)
 	require.NoError(t, err)
 	for _, largerGroup := range []keyspace.GroupID{1, 2} {

@@ -100,9 +100,12 @@ func encodeChange(change scheduler.Change) *pb.RouteChange {
 	for _, route := range change.Replaced {
 		encoded.Replaced = append(encoded.Replaced, catalog.RouteInfo{Route: route}.Reference())
 	}
-	urgent := change.Reason == scheduler.ReasonOverload || change.Reason == scheduler.ReasonRisingLoad || change.Reason == scheduler.ReasonHotKey
+	urgent := change.Reason == scheduler.ReasonOverload || change.Reason == scheduler.ReasonRisingLoad ||
+		change.Reason == scheduler.ReasonHotKey
 	for _, piece := range change.Pieces {
-		encoded.Pieces = append(encoded.Pieces, &pb.RoutePiece{Start: piece.Start, Group: uint32(piece.Group), Urgent: urgent})
+		encoded.Pieces = append(encoded.Pieces, &pb.RoutePiece{
+			Start: piece.Start, Group: uint32(piece.Group), Urgent: urgent,
+		})
 	}
 	return encoded
 }

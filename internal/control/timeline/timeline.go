@@ -60,7 +60,8 @@ func (r *Recorder) AddWindow(window *pb.LoadWindow, findRoute func(keyspace.Rout
 	if r.open[id] == nil {
 		r.open[id] = &groupSecond{peak: -1}
 	}
-	group, seconds := r.open[id], time.Duration(window.GetDurationNanos()).Seconds()
+	group := r.open[id]
+	seconds := time.Duration(window.GetDurationNanos()).Seconds()
 	group.cost += window.GetOfferedLoad() * seconds
 	group.shedCost += window.GetShedLoad() * seconds
 	group.seconds += seconds

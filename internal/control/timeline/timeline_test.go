@@ -55,7 +55,8 @@ func newWindow(duration time.Duration, utilizations map[int]float64) *pb.LoadWin
 
 func TestOverloadOfManyRoutesIsOneRange(t *testing.T) {
 	for _, groupCount := range []int{1, 20} {
-		random, utilizations := rand.New(rand.NewPCG(1, 1)), map[int]float64{0: 0.001, 9000: 0.001}
+		random := rand.New(rand.NewPCG(1, 1))
+		utilizations := map[int]float64{0: 0.001, 9000: 0.001}
 		for range 2000 { // Samples, so that the routes' loads differ by chance.
 			utilizations[1000+random.IntN(250)*groupCount] += 2.0 / 2000
 		}

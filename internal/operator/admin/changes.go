@@ -34,7 +34,8 @@ func (c *Client) Split(ctx context.Context, cuts []Cut) (Change, error) {
 	// In descending order each request cuts the part that stays, so no key moves twice.
 	cuts = slices.Clone(cuts)
 	slices.SortStableFunc(cuts, func(a, b Cut) int { return bytes.Compare(b.Key, a.Key) })
-	total, remainingCount := Change{}, len(cuts)
+	total := Change{}
+	remainingCount := len(cuts)
 	for batch := range slices.Chunk(cuts, cutsPerRequest) {
 		split := &pb.SplitRoutes{}
 		for _, cut := range batch {
@@ -44,11 +45,13 @@ func (c *Client) Split(ctx context.Context, cuts []Cut) (Change, error) {
 			})
 		}
 		step, err := c.applyChange(ctx, &pb.ManualChangeRequest{Action: &pb.ManualChangeRequest_Split{Split: split}})
-		total.Version, total.HandoffCount = max(total.Version, step.Version), total.HandoffCount+step.HandoffCount
+		total.Version = max(total.Version, step.Version)
+		total.HandoffCount = total.HandoffCount + step.HandoffCount
 		if err != nil {
 			return total, err
 		}
-		if remainingCount -= len(batch); remainingCount > 0 {
+		remainingCount -= len(batch)
+		if remainingCount > 0 {
 			c.reportProgress(fmt.Sprintf("%d of %d cuts are done", len(cuts)-remainingCount, len(cuts)))
 		}
 	}
@@ -95,7 +98,8 @@ func (c *Client) applyChange(ctx context.Context, request *pb.ManualChangeReques
 	change.HandoffCount = int(progress.GetHandoffCount())
 	if cancelled := progress.GetCancelled(); err == nil && len(cancelled) > 0 {
 		route := cancelled[0].Decode()
-		err = fmt.Errorf("the handoff was cancelled: group %d did not take over %s in time, so it stays on group %d; check the group with \"hollowbrook status\"",
+		err = fmt.Errorf("the handoff was cancelled: group %d did not take over %s in time, so it stays on group %d; "+
+			"check the group with \"hollowbrook status\"",
 			route.Group, route.Span, route.SourceGroup)
 	}
 	return change, err

@@ -137,8 +137,8 @@ type DecisionFilter struct {
 
 // Matches reports whether f selects decision.
 func (f DecisionFilter) Matches(decision Decision) bool {
-	isInPeriod := !decision.Time.Before(f.Since.Truncate(time.Millisecond)) &&
-		(f.Until.IsZero() || !decision.FirstTime.After(f.Until))
+	isBeforeEnd := f.Until.IsZero() || !decision.FirstTime.After(f.Until)
+	isInPeriod := isBeforeEnd && !decision.Time.Before(f.Since.Truncate(time.Millisecond))
 	hasAction := len(f.Actions) == 0 || slices.Contains(f.Actions, decision.Action)
 	return isInPeriod && hasAction && decision.Sequence > f.AfterSequence && (f.Key == nil || decision.Contains(f.Key))
 }
@@ -146,7 +146,9 @@ func (f DecisionFilter) Matches(decision Decision) bool {
 // ListDecisions returns the retained decisions in Sequence order.
 func (c *Client) ListDecisions(ctx context.Context, filter DecisionFilter) (Decisions, error) {
 	document := Decisions{Decisions: []Decision{}}
-	request := &pb.ListDecisionsRequest{Key: filter.Key, SinceMs: filter.Since.UnixMilli(), AfterSequence: filter.AfterSequence}
+	request := &pb.ListDecisionsRequest{
+		Key: filter.Key, SinceMs: filter.Since.UnixMilli(), AfterSequence: filter.AfterSequence,
+	}
 	for {
 		page, err := callCatalog(ctx, c, api.ListDecisions, request)
 		if err != nil {
@@ -168,7 +170,9 @@ func (c *Client) ListDecisions(ctx context.Context, filter DecisionFilter) (Deci
 // SetSchedulerPaused stops or resumes automatic splits, moves, merges and leader balancing. Handoffs,
 // manual changes, drains and replacements continue.
 func (c *Client) SetSchedulerPaused(ctx context.Context, paused bool) error {
-	_, err := callCatalog(ctx, c, api.UpdateSettings, &pb.UpdateSettingsRequest{RequestId: c.newRequestID(), SchedulerPaused: &paused})
+	_, err := callCatalog(ctx, c, api.UpdateSettings, &pb.UpdateSettingsRequest{
+		RequestId: c.newRequestID(), SchedulerPaused: &paused,
+	})
 	return err
 }
 
@@ -199,7 +203,9 @@ func (c *Client) WaitForHandoffs(ctx context.Context) error {
 
 func (c *Client) newRequestID() uint64 { return c.platform.Random() | 1 }
 
-func callCatalog[Request, Response proto.Message](ctx context.Context, c *Client, method rpc.Method[Request, Response], request Request) (Response, error) {
+func callCatalog[Request, Response proto.Message](
+	ctx context.Context, c *Client, method rpc.Method[Request, Response], request Request,
+) (Response, error) {
 	response, err := rpc.Invoke(ctx, c.catalog, method, request, c.config.CallTimeout)
 	if isTemporary(err) {
 		err = fmt.Errorf("no catalog leader answered at %s within %s; check that a majority of the catalog nodes runs: %w",
@@ -212,7 +218,8 @@ func callCatalog[Request, Response proto.Message](ctx context.Context, c *Client
 
 // callProcess calls the process at address, and retries until timeout while it is unavailable.
 func callProcess[Request, Response proto.Message](
-	ctx context.Context, c *Client, address string, method rpc.Method[Request, Response], request Request, timeout time.Duration,
+	ctx context.Context, c *Client, address string, method rpc.Method[Request, Response], request Request,
+	timeout time.Duration,
 ) (Response, error) {
 	return rpc.Invoke(ctx, rpc.NewGroup(c.calls, []string{address}, timeout), method, request, timeout)
 }
@@ -222,7 +229,9 @@ func isTemporary(err error) bool {
 	return code == rpc.CodeUnavailable || code == rpc.CodeNotLeader
 }
 
-func queryDocument[Document any](ctx context.Context, c *Client, method api.DocumentMethod, query *pb.AdminQuery) (Document, error) {
+func queryDocument[Document any](
+	ctx context.Context, c *Client, method api.DocumentMethod, query *pb.AdminQuery,
+) (Document, error) {
 	var document Document
 	response, err := callCatalog(ctx, c, method, query)
 	if err == nil {

@@ -72,7 +72,9 @@ func parseScenario(t *testing.T, round int) *scenario.Scenario {
 }
 
 func (c *loadedCluster) requireAllItems(t *testing.T) {
-	reader, err := client.New(client.Config{Endpoints: c.Endpoints, CredentialsFile: c.CredentialsFile, Timeout: stepTimeout})
+	reader, err := client.New(client.Config{
+		Endpoints: c.Endpoints, CredentialsFile: c.CredentialsFile, Timeout: stepTimeout,
+	})
 	require.NoError(t, err)
 	defer func() { require.NoError(t, reader.Close()) }()
 	itemCount := 0
@@ -92,7 +94,9 @@ func (c *loadedCluster) runUnderLoad(t *testing.T, steps func(ctx context.Contex
 	load.Go(func() error {
 		defer markStarted()
 		for round := 0; ctx.Err() == nil; round++ {
-			output, err := workload.Run(t.Context(), c.target, parseScenario(t, round), workload.Options{Check: true, SkipSetUp: true, Progress: func(string) { markStarted() }})
+			output, err := workload.Run(t.Context(), c.target, parseScenario(t, round), workload.Options{
+				Check: true, SkipSetUp: true, Progress: func(string) { markStarted() },
+			})
 			if err != nil {
 				return err
 			}
@@ -115,7 +119,9 @@ func (c *loadedCluster) runUnderLoad(t *testing.T, steps func(ctx context.Contex
 	steps(ctx)
 }
 
-func (c *loadedCluster) waitForStatus(ctx context.Context, t *testing.T, condition func(admin.Status) bool) admin.Status {
+func (c *loadedCluster) waitForStatus(
+	ctx context.Context, t *testing.T, condition func(admin.Status) bool,
+) admin.Status {
 	t.Helper()
 	for ; ; time.Sleep(50 * time.Millisecond) {
 		status, err := c.admin.GetStatus(ctx)
@@ -128,7 +134,9 @@ func (c *loadedCluster) waitForStatus(ctx context.Context, t *testing.T, conditi
 
 func hasThreeVoters(status admin.Status) bool {
 	return !slices.ContainsFunc(status.ListAllGroups(), func(group admin.GroupStatus) bool {
-		return len(group.Replicas) != 3 || slices.ContainsFunc(group.Replicas, func(replica admin.ReplicaStatus) bool { return replica.State != admin.ReplicaVoter })
+		return len(group.Replicas) != 3 || slices.ContainsFunc(group.Replicas, func(replica admin.ReplicaStatus) bool {
+			return replica.State != admin.ReplicaVoter
+		})
 	})
 }
 
@@ -272,6 +280,7 @@ func requireAlertMetricsExist(t *testing.T, cluster *localcluster.Cluster) {
 	selectors := regexp.MustCompile(`(hollowbrook_\w+)(?:\{(\w+="\w+")\})?`).FindAllStringSubmatch(string(rules), -1)
 	require.NotEmpty(t, selectors)
 	for _, selector := range selectors {
-		require.True(t, regexp.MustCompile(`(?m)^`+selector[1]+`[ {].*`+selector[2]).Match(exported), "no process exports %s", selector[0])
+		require.True(t, regexp.MustCompile(`(?m)^`+selector[1]+`[ {].*`+selector[2]).Match(exported),
+			"no process exports %s", selector[0])
 	}
 }

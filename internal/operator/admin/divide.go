@@ -18,7 +18,9 @@ var ErrUnknownKeys = errors.New("its keys are unknown")
 const interpolationDigits = 12
 
 // textAlphabets holds the character sets that keys commonly use, smallest first.
-var textAlphabets = []string{"0123456789", "0123456789abcdef", "abcdefghijklmnopqrstuvwxyz", "0123456789abcdefghijklmnopqrstuvwxyz"}
+var textAlphabets = []string{
+	"0123456789", "0123456789abcdef", "abcdefghijklmnopqrstuvwxyz", "0123456789abcdefghijklmnopqrstuvwxyz",
+}
 
 // divideSpan returns the start keys of pieceCount pieces of span.
 func divideSpan(span keyspace.Span, pieceCount int, sampleKeys [][]byte) ([][]byte, error) {
@@ -52,7 +54,8 @@ func divideSpan(span keyspace.Span, pieceCount int, sampleKeys [][]byte) ([][]by
 // length between them. The bounds of a prefix do not: cuts between those would be at bytes that no key has.
 func areBoundsKeys(span keyspace.Span, pieceCount int) bool {
 	prefixLength := keyspace.MeasureCommonPrefix(span.Start, span.End)
-	low, high := span.Start[prefixLength:], span.End[prefixLength:]
+	low := span.Start[prefixLength:]
+	high := span.End[prefixLength:]
 	if len(low) == 0 || len(high) == 0 {
 		return false
 	}
@@ -67,11 +70,14 @@ func areBoundsKeys(span keyspace.Span, pieceCount int) bool {
 // in the smallest alphabet that holds them, so decimal bounds give decimal cuts.
 func interpolateKey(span keyspace.Span, numerator, denominator int) []byte {
 	prefixLength := keyspace.MeasureCommonPrefix(span.Start, span.End)
-	low, high := span.Start[prefixLength:], span.End[prefixLength:]
+	low := span.Start[prefixLength:]
+	high := span.End[prefixLength:]
 	alphabet := selectAlphabet(low, high)
 	base := big.NewInt(int64(len(alphabet)))
-	lowValue, value := parseFraction(low, alphabet), parseFraction(high, alphabet)
-	value.Sub(value, lowValue).Mul(value, big.NewInt(int64(numerator))).Div(value, big.NewInt(int64(denominator))).Add(value, lowValue)
+	lowValue := parseFraction(low, alphabet)
+	value := parseFraction(high, alphabet)
+	value.Sub(value, lowValue).Mul(value, big.NewInt(int64(numerator))).Div(value,
+		big.NewInt(int64(denominator))).Add(value, lowValue)
 	digits := make([]byte, interpolationDigits)
 	for index, digit := interpolationDigits-1, new(big.Int); index >= 0; index-- {
 		value.DivMod(value, base, digit)

@@ -61,7 +61,10 @@ type Route struct {
 
 // NewRoute returns the JSON form of route.
 func NewRoute(route keyspace.Route) Route {
-	return Route{ID: route.ID, Span: NewSpan(route.Span), Group: route.Group, Generation: route.Generation, SourceGroup: route.SourceGroup}
+	return Route{
+		ID: route.ID, Span: NewSpan(route.Span), Group: route.Group, Generation: route.Generation,
+		SourceGroup: route.SourceGroup,
+	}
 }
 
 // Routes is the document of the routes command.
@@ -121,8 +124,9 @@ type Evidence struct {
 // NewDecision returns the JSON form of record.
 func NewDecision(record *pb.DecisionRecord) Decision {
 	decision := Decision{
-		Sequence: record.Sequence, Time: time.UnixMilli(record.TimeMs).UTC(), FirstTime: time.UnixMilli(record.FirstTimeMs).UTC(),
-		Term: record.Term, Action: record.Action, Reason: record.Reason, RouteID: keyspace.RouteID(record.RouteId),
+		Sequence: record.Sequence, Time: time.UnixMilli(record.TimeMs).UTC(),
+		FirstTime: time.UnixMilli(record.FirstTimeMs).UTC(),
+		Term:      record.Term, Action: record.Action, Reason: record.Reason, RouteID: keyspace.RouteID(record.RouteId),
 		Group: keyspace.GroupID(record.Group), Count: record.Count, CatalogVersion: record.CatalogVersion, Load: record.Load,
 		Span: NewSpan(record.Span.Decode()), PieceCount: record.PieceCount, TargetGroups: record.TargetGroups,
 		Detail: record.Detail, Evidence: make([]Evidence, len(record.Evidence)),

@@ -50,7 +50,8 @@ func (c *Client) ForceRecover(ctx context.Context, id keyspace.GroupID, apply bo
 			continue
 		}
 		if apply {
-			if report, err = callProcess(ctx, c, address, api.ForceReplica, &pb.ForceReplicaRequest{}, forceTimeout); err != nil {
+			report, err = callProcess(ctx, c, address, api.ForceReplica, &pb.ForceReplicaRequest{}, forceTimeout)
+			if err != nil {
 				return Recovery{}, fmt.Errorf("recover group %d from %s: %w", id, address, err)
 			}
 		}

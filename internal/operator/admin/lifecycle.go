@@ -37,10 +37,11 @@ type InitOptions struct {
 // waits up to the call timeout for each node to listen. [Client.AddGroups] is the next step.
 func (c *Client) Init(ctx context.Context, options InitOptions) error {
 	options.ReplacementDelay = cmp.Or(options.ReplacementDelay, DefaultReplacementDelay)
-	bootstrap := &pb.CatalogBootstrap{Initialize: &pb.InitializeCatalog{ClusterId: c.newRequestID(), Settings: &pb.ClusterSettings{
-		SchedulerPaused: options.SchedulerPaused, AllowSharedHosts: options.AllowSharedHosts,
-		ReplacementDelayMs: max(options.ReplacementDelay.Milliseconds(), 0),
-	}}}
+	bootstrap := &pb.CatalogBootstrap{Initialize: &pb.InitializeCatalog{ClusterId: c.newRequestID(),
+		Settings: &pb.ClusterSettings{
+			SchedulerPaused: options.SchedulerPaused, AllowSharedHosts: options.AllowSharedHosts,
+			ReplacementDelayMs: max(options.ReplacementDelay.Milliseconds(), 0),
+		}}}
 	for _, endpoint := range c.config.Endpoints {
 		process, err := callProcess(ctx, c, endpoint, api.DescribeProcess, &pb.DescribeProcessRequest{}, c.config.CallTimeout)
 		switch {
@@ -87,7 +88,8 @@ func (c *Client) AddGroupsOf(ctx context.Context, groups [][]string) ([]keyspace
 	for _, names := range groups {
 		request.Groups = append(request.Groups, &pb.NodeNames{Names: names})
 	}
-	registration, cancel := context.WithTimeoutCause(ctx, c.config.CallTimeout, errors.New("check its name, and that it runs with this catalog's endpoints"))
+	registration, cancel := context.WithTimeoutCause(ctx, c.config.CallTimeout,
+		errors.New("check its name, and that it runs with this catalog's endpoints"))
 	defer cancel()
 	err := c.waitForStatus(registration, func(status Status) string {
 		for _, name := range slices.Concat(groups...) {
@@ -126,7 +128,9 @@ func (c *Client) addGroups(ctx context.Context, request *pb.AddGroupsRequest) ([
 // DrainGroup moves a group's routes to other groups, and waits until the group is removed and its
 // nodes are spares.
 func (c *Client) DrainGroup(ctx context.Context, id keyspace.GroupID) error {
-	if _, err := callCatalog(ctx, c, api.DrainGroup, &pb.DrainGroupRequest{RequestId: c.newRequestID(), Group: uint32(id)}); err != nil {
+	if _, err := callCatalog(ctx, c, api.DrainGroup, &pb.DrainGroupRequest{
+		RequestId: c.newRequestID(), Group: uint32(id),
+	}); err != nil {
 		return err
 	}
 	return c.waitUntil(ctx, func() (string, error) {
@@ -138,20 +142,25 @@ func (c *Client) DrainGroup(ctx context.Context, id keyspace.GroupID) error {
 		if group.State != GroupDraining {
 			return "", fmt.Errorf("the drain of group %d was cancelled", id)
 		}
-		return fmt.Sprintf("group %d is draining: %d routes remain, %d handoffs are in progress", id, group.RouteCount, status.PendingHandoffs), nil
+		return fmt.Sprintf("group %d is draining: %d routes remain, %d handoffs are in progress", id, group.RouteCount,
+			status.PendingHandoffs), nil
 	})
 }
 
 // CancelDrain returns a draining group to service. Routes that have moved stay where they are.
 func (c *Client) CancelDrain(ctx context.Context, id keyspace.GroupID) error {
-	_, err := callCatalog(ctx, c, api.DrainGroup, &pb.DrainGroupRequest{RequestId: c.newRequestID(), Group: uint32(id), Cancel: true})
+	_, err := callCatalog(ctx, c, api.DrainGroup, &pb.DrainGroupRequest{
+		RequestId: c.newRequestID(), Group: uint32(id), Cancel: true,
+	})
 	return err
 }
 
 // ReplaceNode replaces a storage or catalog node with spare, or with a spare that the catalog
 // selects if it is empty. It waits until the node has left its group.
 func (c *Client) ReplaceNode(ctx context.Context, name, spare string) error {
-	if _, err := callCatalog(ctx, c, api.ReplaceNode, &pb.ReplaceNodeRequest{RequestId: c.newRequestID(), Name: name, Spare: spare}); err != nil {
+	if _, err := callCatalog(ctx, c, api.ReplaceNode, &pb.ReplaceNodeRequest{
+		RequestId: c.newRequestID(), Name: name, Spare: spare,
+	}); err != nil {
 		return err
 	}
 	return c.waitForStatus(ctx, func(status Status) string {
@@ -181,7 +190,9 @@ func describeReplacement(name string, group GroupStatus) string {
 // SetReplacementDelay sets how long a replica stays down before a spare replaces it. Zero disables
 // automatic replacement.
 func (c *Client) SetReplacementDelay(ctx context.Context, delay time.Duration) error {
-	_, err := callCatalog(ctx, c, api.UpdateSettings, &pb.UpdateSettingsRequest{RequestId: c.newRequestID(), ReplacementDelayMs: new(delay.Milliseconds())})
+	_, err := callCatalog(ctx, c, api.UpdateSettings, &pb.UpdateSettingsRequest{
+		RequestId: c.newRequestID(), ReplacementDelayMs: new(delay.Milliseconds()),
+	})
 	return err
 }
 
@@ -206,14 +217,17 @@ func (c *Client) TransferLeadership(ctx context.Context, id keyspace.GroupID, na
 	var requestedAt time.Time
 	err := c.waitUntil(ctx, func() (string, error) {
 		if time.Since(requestedAt) > attemptTimeout {
-			response, err := callCatalog(ctx, c, api.TransferLeadership, &pb.TransferLeadershipRequest{Group: uint32(id), Name: name})
+			response, err := callCatalog(ctx, c, api.TransferLeadership, &pb.TransferLeadershipRequest{
+				Group: uint32(id), Name: name,
+			})
 			if err != nil {
 				return "", err
 			}
 			if response.Name == "" {
 				return fmt.Sprintf("group %d has no leader, or no healthy voter to take over", id), nil
 			}
-			name, requestedAt = response.Name, time.Now()
+			name = response.Name
+			requestedAt = time.Now()
 		}
 		status, err := c.GetStatus(ctx)
 		if group, _ := status.FindGroup(id); err == nil && group.Leader != name {

@@ -14,7 +14,8 @@ func TestReplacementNamesTheOtherMissingReplica(t *testing.T) {
 		{Node: Node{Name: "replaced"}, State: ReplicaDown, Departing: true},
 	}}
 	const progress = "the replacement of replaced is catching up with group 1"
-	require.Equal(t, progress+"; it may wait until missing, which is down, is started or replaced too", describeReplacement("replaced", group))
+	require.Equal(t, progress+"; it may wait until missing, which is down, is started or replaced too",
+		describeReplacement("replaced", group))
 	group.Replicas[1].State = ReplicaVoter
 	require.Equal(t, progress, describeReplacement("replaced", group))
 }

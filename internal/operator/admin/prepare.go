@@ -25,7 +25,8 @@ type Preparation struct {
 // Prepare cuts a span into GroupCount pieces, puts each on another of the groups with the least load and the
 // fewest pinned routes, and pins them against merging. It waits for the handoffs.
 func (c *Client) Prepare(ctx context.Context, preparation Preparation) (Change, error) {
-	span, count := preparation.Span, preparation.GroupCount
+	span := preparation.Span
+	count := preparation.GroupCount
 	status, err := c.GetStatus(ctx)
 	if err != nil {
 		return Change{}, err

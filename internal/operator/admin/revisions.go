@@ -15,7 +15,8 @@ func (c *Client) RaiseRevisions(ctx context.Context, revision uint64) error {
 	status, err := c.GetStatus(ctx)
 	for _, group := range status.Groups {
 		request := &pb.RaiseRevisionRequest{Revision: revision}
-		if _, err := rpc.Invoke(ctx, rpc.NewGroup(c.calls, group.listAddresses(), attemptTimeout), api.RaiseRevision, request, c.config.CallTimeout); err != nil {
+		if _, err := rpc.Invoke(ctx, rpc.NewGroup(c.calls, group.listAddresses(), attemptTimeout), api.RaiseRevision,
+			request, c.config.CallTimeout); err != nil {
 			return fmt.Errorf("raise the revisions of group %d: %w", group.ID, err)
 		}
 	}

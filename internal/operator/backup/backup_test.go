@@ -65,8 +65,10 @@ func readAll(t *testing.T, cluster *Cluster) map[string]string {
 }
 
 func TestImportBackupAndRestore(t *testing.T) {
-	executable, directory := clustertest.BuildExecutable(t), t.TempDir()
-	source, target := startCluster(t, executable, 2), startCluster(t, executable, 1)
+	executable := clustertest.BuildExecutable(t)
+	directory := t.TempDir()
+	source := startCluster(t, executable, 2)
+	target := startCluster(t, executable, 1)
 	path, expected := writeImportFile(t)
 	options := ImportOptions{ProgressFile: path + ".progress"}
 

@@ -181,7 +181,8 @@ func decodeSections(contents []byte, version int) (sections []section, err error
 		return []section{{pb.Section_SECTION_DATA, contents}}, nil
 	}
 	for reader := wire.NewReader(contents); len(reader.Rest()) > 0; {
-		tag, records := reader.Uvarint(), reader.Bytes()
+		tag := reader.Uvarint()
+		records := reader.Bytes()
 		if err := reader.Err(); err != nil {
 			return nil, err
 		}

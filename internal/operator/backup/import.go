@@ -136,7 +136,8 @@ type importBatch struct {
 // writeFile parses the next batch while it writes one.
 func (i *importer) writeFile(ctx context.Context, file *os.File) error {
 	tasks, ctx := errgroup.WithContext(ctx)
-	batches, skippedLines := make(chan importBatch), i.progress.LineCount
+	batches := make(chan importBatch)
+	skippedLines := i.progress.LineCount
 	tasks.Go(func() error {
 		defer close(batches)
 		return readBatches(file, skippedLines, i.options.IfAbsent, func(batch importBatch) error {
@@ -164,7 +165,8 @@ func readBatches(file *os.File, skippedLines int64, keepsFirst bool, emit func(i
 	var memory []byte
 	indexByKey := map[string]int{}
 	err := readLines(file, file.Name(), skippedLines, func(lineNumber int64, record wire.Record) error {
-		keyStart, valueStart := len(memory), len(memory)+len(record.Key)
+		keyStart := len(memory)
+		valueStart := len(memory) + len(record.Key)
 		memory = append(append(memory, record.Key...), record.Value...)
 		record.Key = memory[keyStart:valueStart]
 		record.Value = memory[valueStart:]

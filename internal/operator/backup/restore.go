@@ -93,7 +93,8 @@ func (c *Cluster) verifyBackup(ctx context.Context, directory string, contents m
 	sample := &keySample{}
 	for index := range contents.FileHashes {
 		sections, err := contents.readDataFile(directory, index)
-		if err = errors.Join(err, ctx.Err()); err != nil {
+		err = errors.Join(err, ctx.Err())
+		if err != nil {
 			return nil, err
 		}
 		for _, verified := range sections {

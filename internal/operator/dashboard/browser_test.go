@@ -15,7 +15,8 @@ import (
 )
 
 func TestPageInABrowser(t *testing.T) {
-	page, c := browsertest.Open(t), newLargeCluster(t)
+	page := browsertest.Open(t)
+	c := newLargeCluster(t)
 	c.playSales()
 	handler := c.dashboard.newHandler()
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

@@ -30,7 +30,8 @@ func TestCurrentOverloadOfManyRoutesHasItsOwnRow(t *testing.T) {
 	c := newLargeCluster(t)
 	c.playSales()
 	current := c.getState(t, "key=event/04100")
-	heat, last := current.Heat, len(current.Heat.Cells)-1
+	heat := current.Heat
+	last := len(current.Heat.Cells) - 1
 	require.LessOrEqual(t, len(heat.Rows), maxRowCount)
 	require.Equal(t, "event/04000", heat.Rows[heat.KeyRow].Key)
 	require.Equal(t, "event/04250", heat.Rows[heat.KeyRow+1].Key)

@@ -39,7 +39,8 @@ func (f *historyFile) load() []*pb.LoadSample {
 // decodeRecords returns the samples before the first damaged record.
 func decodeRecords(contents []byte) (samples []*pb.LoadSample) {
 	for reader := wire.NewReader(contents); len(reader.Rest()) > 0; {
-		encoded, checksum := reader.Bytes(), reader.Uvarint()
+		encoded := reader.Bytes()
+		checksum := reader.Uvarint()
 		sample := &pb.LoadSample{}
 		if reader.Err() != nil || checksum != uint64(crc32.ChecksumIEEE(encoded)) || proto.Unmarshal(encoded, sample) != nil {
 			break

@@ -97,7 +97,8 @@ func selectRows(columns []*pb.LoadSample) rowStarts {
 // newHeatMap marks the changes among decisions. key may be nil.
 func newHeatMap(period period, columns []*pb.LoadSample, decisions []admin.Decision, key []byte) heatMap {
 	starts := selectRows(columns)
-	labels, heat := labelKeys(starts, rowLabelWidth), heatMap{KeyRow: -1, Marks: []mark{}}
+	labels := labelKeys(starts, rowLabelWidth)
+	heat := heatMap{KeyRow: -1, Marks: []mark{}}
 	for _, start := range starts {
 		heat.Rows = append(heat.Rows, newLabelledKey(start, labels))
 	}
@@ -128,7 +129,8 @@ func newHeatMap(period period, columns []*pb.LoadSample, decisions []admin.Decis
 }
 
 func (starts rowStarts) computeCells(column *pb.LoadSample) []float64 {
-	cells, sums := make([]float64, len(starts)), make([]float32, len(starts))
+	cells := make([]float64, len(starts))
+	sums := make([]float32, len(starts))
 	for _, group := range column.GetGroups() {
 		clear(sums)
 		for _, hot := range group.GetRanges() {

@@ -81,7 +81,8 @@ func (h *history) findEntries(startMs, endMs int64) []entry {
 func (h *history) compact(now time.Time, retention time.Duration) history {
 	var kept []entry // Newest first.
 	rest := h.findEntries(now.Add(-retention).UnixMilli(), now.Add(time.Minute).UnixMilli())
-	size, overloadCount := 0, 0
+	size := 0
+	overloadCount := 0
 	for len(rest) > 0 && size < maxHistoryBytes {
 		startMs := rest[len(rest)-1].startMs / coarseIntervalMs * coarseIntervalMs
 		first := sort.Search(len(rest), func(index int) bool { return rest[index].startMs >= startMs })

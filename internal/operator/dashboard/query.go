@@ -75,7 +75,8 @@ type period struct {
 // selectPeriod aligns the columns with multiples of their length, so that they do not change as time passes.
 // A live view ends at liveEndMs, and begins no earlier than the history.
 func (q query) selectPeriod(h history, liveEndMs int64) period {
-	endMs, durationMs := q.endMs, q.durationMs
+	endMs := q.endMs
+	durationMs := q.durationMs
 	if endMs == 0 {
 		endMs = liveEndMs
 		recordedMs := int64(0)

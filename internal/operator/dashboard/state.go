@@ -103,7 +103,8 @@ func listHotKeys(columns []*pb.LoadSample) listing[hotKey] {
 		return cmp.Or(cmp.Compare(peaks[b].Utilization, peaks[a].Utilization), cmp.Compare(a, b))
 	})
 	keys = keys[:min(len(keys), maxListedKeys)]
-	labels, listed := labelKeys(keys, tableLabelWidth), listing[hotKey]{Items: []hotKey{}, Count: len(peaks)}
+	labels := labelKeys(keys, tableLabelWidth)
+	listed := listing[hotKey]{Items: []hotKey{}, Count: len(peaks)}
 	for _, key := range keys {
 		peak := peaks[key]
 		peak.labelledKey = newLabelledKey(key, labels)

@@ -77,7 +77,9 @@ func Start(config Config) (io.Closer, error) {
 
 func newHandler(config Config) http.Handler {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /livez", func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "ok\n") })
+	mux.HandleFunc("GET /livez", func(writer http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(writer, "ok\n")
+	})
 	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
 		if !config.IsReady() {
 			text := "not ready"

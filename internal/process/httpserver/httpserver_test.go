@@ -19,7 +19,8 @@ func getStatusCode(credentials *security.Credentials, url string, prepare func(*
 		Address: "127.0.0.1:8000", Credentials: credentials, Gatherer: NewRegistry(), IsReady: func() bool { return false },
 		Dashboard: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), Logger: slog.New(slog.DiscardHandler),
 	})
-	request, response := httptest.NewRequest(http.MethodGet, url, nil), httptest.NewRecorder()
+	request := httptest.NewRequest(http.MethodGet, url, nil)
+	response := httptest.NewRecorder()
 	prepare(request)
 	handler.ServeHTTP(response, request)
 	return response.Code

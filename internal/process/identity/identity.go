@@ -81,10 +81,12 @@ func Open(fileSystem vfs.FS, path string, kind Kind, name string) (*Directory, e
 		return nil, fmt.Errorf("data directory %s: %w", path, err)
 	}
 	var err error
-	if d.lock, err = fileSystem.Lock(d.Join(lockFile)); err != nil {
+	d.lock, err = fileSystem.Lock(d.Join(lockFile))
+	if err != nil {
 		return nil, fmt.Errorf("data directory %s is in use by another process: %w", path, err)
 	}
-	switch err = d.load(); {
+	err = d.load()
+	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		err = d.Save(Identity{Kind: kind, Name: name})
 	case err == nil && d.identity.Kind == kind && d.identity.Name == name:
@@ -110,7 +112,9 @@ func (d *Directory) create() error {
 	if err != nil || slices.Contains(names, identityFile) {
 		return err
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return name == lockFile || name == temporaryFile || name == "lost+found" })
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return name == lockFile || name == temporaryFile || name == "lost+found"
+	})
 	if len(names) > 0 {
 		return fmt.Errorf("it holds %q but no %s; use an empty directory", slices.Min(names), identityFile)
 	}
@@ -154,15 +158,18 @@ func (d *Directory) load() error {
 		return err
 	}
 	contents, err := io.ReadAll(io.LimitReader(file, maxFileSize))
-	if err = errors.Join(err, file.Close()); err != nil {
+	err = errors.Join(err, file.Close())
+	if err != nil {
 		return err
 	}
 	var stored envelope
 	err = json.Unmarshal(contents, &stored)
 	if err == nil && (stored.FormatVersion < 1 || stored.FormatVersion > formatVersion) {
-		return fmt.Errorf("%s has format version %d, this build reads versions up to %d", identityFile, stored.FormatVersion, formatVersion)
+		return fmt.Errorf("%s has format version %d, this build reads versions up to %d", identityFile, stored.FormatVersion,
+			formatVersion)
 	}
-	if err != nil || crc32.ChecksumIEEE(stored.Identity) != stored.Checksum || json.Unmarshal(stored.Identity, &d.identity) != nil {
+	if err != nil || crc32.ChecksumIEEE(stored.Identity) != stored.Checksum ||
+		json.Unmarshal(stored.Identity, &d.identity) != nil {
 		return fmt.Errorf("%s is damaged; empty the directory, and the node recovers from its group", identityFile)
 	}
 	if stored.FormatVersion == formatVersion {
@@ -187,7 +194,8 @@ func (d *Directory) Save(identity Identity) error {
 	if err != nil {
 		return fmt.Errorf("write %s: %w", identityFile, err)
 	}
-	d.identity, d.encoded = identity, encoded
+	d.identity = identity
+	d.encoded = encoded
 	return nil
 }
 

@@ -15,7 +15,9 @@ func TestSavedIdentitySurvivesPowerLoss(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	directory, err := Open(disk, "/var/data", KindStorage, "node-1")
 	require.NoError(t, err)
-	expected := Identity{Kind: KindStorage, Name: "node-1", ClusterID: 1<<64 - 1, ReplicaID: 7, Group: 2, CatalogAddresses: []string{"<a>:1"}}
+	expected := Identity{
+		Kind: KindStorage, Name: "node-1", ClusterID: 1<<64 - 1, ReplicaID: 7, Group: 2, CatalogAddresses: []string{"<a>:1"},
+	}
 	require.NoError(t, directory.Save(expected))
 
 	directory, err = Open(disk.CrashClone(vfs.CrashCloneCfg{}), "/var/data", KindStorage, "node-1")

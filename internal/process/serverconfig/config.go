@@ -57,7 +57,8 @@ func (c *Config) ApplyDefaults() error {
 		c.Registerer = prometheus.NewRegistry()
 	}
 	if c.Name == "" || c.Directory == "" || c.ListenAddress == "" {
-		return fmt.Errorf("name %q, directory %q and listen address %q must not be empty", c.Name, c.Directory, c.ListenAddress)
+		return fmt.Errorf("name %q, directory %q and listen address %q must not be empty", c.Name, c.Directory,
+			c.ListenAddress)
 	}
 	if len(c.Endpoints) == 0 {
 		return errors.New("at least one catalog endpoint is required")

@@ -9,7 +9,9 @@ import (
 
 // NewNodeRecord returns the catalog's record of the process.
 func (c *Config) NewNodeRecord(kind identity.Kind) *pb.NodeRecord {
-	return &pb.NodeRecord{Name: c.Name, Address: c.AdvertiseAddress, Host: c.Host, Zone: c.Zone, Catalog: kind == identity.KindCatalog}
+	return &pb.NodeRecord{
+		Name: c.Name, Address: c.AdvertiseAddress, Host: c.Host, Zone: c.Zone, Catalog: kind == identity.KindCatalog,
+	}
 }
 
 // NewRegistration returns the heartbeat of the process. replica is nil if the process runs none.
@@ -22,11 +24,13 @@ func (c *Config) NewRegistration(stored identity.Identity, replica *replication.
 		request.CertificateExpiresAtMs = c.GetCertificateExpiry().UnixMilli()
 	}
 	if usage, err := c.FS.GetDiskUsage(c.Directory); err == nil {
-		request.DiskFreeBytes, request.DiskTotalBytes = usage.AvailBytes, usage.TotalBytes
+		request.DiskFreeBytes = usage.AvailBytes
+		request.DiskTotalBytes = usage.TotalBytes
 	}
 	if replica != nil {
 		status := replica.Status()
-		request.Recovered, request.AppliedIndex = !status.Suspect, status.AppliedIndex
+		request.Recovered = !status.Suspect
+		request.AppliedIndex = status.AppliedIndex
 		if status.Wait.NeedsOperator() {
 			request.WaitReason = status.Wait.Reason
 		}
@@ -35,14 +39,17 @@ func (c *Config) NewRegistration(stored identity.Identity, replica *replication.
 }
 
 // ForceReplica serves the call of that name. replica is nil if the process runs none.
-func (c *Config) ForceReplica(replica *replication.Replica, request *pb.ForceReplicaRequest, reply func(*pb.ForceReplicaResponse, error)) {
+func (c *Config) ForceReplica(
+	replica *replication.Replica, request *pb.ForceReplicaRequest, reply func(*pb.ForceReplicaResponse, error),
+) {
 	if replica == nil {
 		reply(nil, rpc.Errorf(rpc.CodeConflict, "node %s runs no replica", c.Name))
 		return
 	}
 	replica.ForceRecover(request.GetDryRun(), func(report replication.RecoveryReport, err error) {
 		reply(&pb.ForceReplicaResponse{
-			LastIndex: report.LastIndex, LastTerm: report.LastTerm, Kept: report.Kept, Removed: report.Removed, Warning: report.Warning,
+			LastIndex: report.LastIndex, LastTerm: report.LastTerm, Kept: report.Kept, Removed: report.Removed,
+			Warning: report.Warning,
 		}, err)
 	})
 }

@@ -13,14 +13,22 @@ type DocumentMethod = rpc.Method[*pb.AdminQuery, *pb.AdminDocument]
 
 // Queries that the catalog's leader answers after a quorum has confirmed its term.
 var (
-	GetStatus         = DocumentMethod{Name: "GetStatus", Role: transport.RoleRead}
-	ExplainKey        = DocumentMethod{Name: "ExplainKey", Role: transport.RoleRead}
-	ListHandoffs      = DocumentMethod{Name: "ListHandoffs", Role: transport.RoleRead}
-	CheckSafeToStop   = DocumentMethod{Name: "CheckSafeToStop", Role: transport.RoleRead}
-	ListRoutes        = rpc.Method[*pb.ListRoutesRequest, *pb.ListRoutesResponse]{Name: "ListRoutes", Role: transport.RoleRead}
-	ListVersions      = rpc.Method[*pb.ListVersionsRequest, *pb.ListVersionsResponse]{Name: "ListVersions", Role: transport.RoleRead}
-	ListDecisions     = rpc.Method[*pb.ListDecisionsRequest, *pb.ListDecisionsResponse]{Name: "ListDecisions", Role: transport.RoleRead}
-	GetChangeProgress = rpc.Method[*pb.GetChangeProgressRequest, *pb.ChangeProgress]{Name: "GetChangeProgress", Role: transport.RoleRead}
+	GetStatus       = DocumentMethod{Name: "GetStatus", Role: transport.RoleRead}
+	ExplainKey      = DocumentMethod{Name: "ExplainKey", Role: transport.RoleRead}
+	ListHandoffs    = DocumentMethod{Name: "ListHandoffs", Role: transport.RoleRead}
+	CheckSafeToStop = DocumentMethod{Name: "CheckSafeToStop", Role: transport.RoleRead}
+	ListRoutes      = rpc.Method[*pb.ListRoutesRequest, *pb.ListRoutesResponse]{
+		Name: "ListRoutes", Role: transport.RoleRead,
+	}
+	ListVersions = rpc.Method[*pb.ListVersionsRequest, *pb.ListVersionsResponse]{
+		Name: "ListVersions", Role: transport.RoleRead,
+	}
+	ListDecisions = rpc.Method[*pb.ListDecisionsRequest, *pb.ListDecisionsResponse]{
+		Name: "ListDecisions", Role: transport.RoleRead,
+	}
+	GetChangeProgress = rpc.Method[*pb.GetChangeProgressRequest, *pb.ChangeProgress]{
+		Name: "GetChangeProgress", Role: transport.RoleRead,
+	}
 )
 
 // PlacePieces selects groups for the pieces of a later ChangeManually.

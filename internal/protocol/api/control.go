@@ -10,7 +10,9 @@ import (
 var (
 	// LookupRoutes returns one page of routes. Any catalog node that has recovered once answers
 	// from its local state, also without a leader.
-	LookupRoutes = rpc.Method[*pb.LookupRoutesRequest, *pb.LookupRoutesResponse]{Name: "LookupRoutes", Role: transport.RoleRead}
+	LookupRoutes = rpc.Method[*pb.LookupRoutesRequest, *pb.LookupRoutesResponse]{
+		Name: "LookupRoutes", Role: transport.RoleRead,
+	}
 	// RegisterNode records a process and its health, and returns its assignment. The leader serves it.
 	RegisterNode = rpc.Method[*pb.RegisterNodeRequest, *pb.NodeAssignment]{Name: "RegisterNode", Role: transport.RoleNode}
 	// ReportGroup delivers a group leader's report. The leader serves it.
@@ -28,7 +30,9 @@ var (
 // Methods of both catalog nodes and storage nodes.
 var (
 	// DescribeProcess returns the process's local state.
-	DescribeProcess = rpc.Method[*pb.DescribeProcessRequest, *pb.ProcessDescription]{Name: "DescribeProcess", Role: transport.RoleAdmin}
+	DescribeProcess = rpc.Method[*pb.DescribeProcessRequest, *pb.ProcessDescription]{
+		Name: "DescribeProcess", Role: transport.RoleAdmin,
+	}
 	// ForceReplica is the operator's override for a group that cannot recover by itself.
 	ForceReplica = newOperatorMethod[*pb.ForceReplicaRequest, *pb.ForceReplicaResponse]("ForceReplica")
 )

@@ -7,4 +7,6 @@ import (
 )
 
 // RaiseRevision makes every revision that a storage group issues afterwards exceed the given one.
-var RaiseRevision = rpc.Method[*pb.RaiseRevisionRequest, *pb.RaiseRevisionResponse]{Name: "RaiseRevision", Role: transport.RoleAdmin}
+var RaiseRevision = rpc.Method[*pb.RaiseRevisionRequest, *pb.RaiseRevisionResponse]{
+	Name: "RaiseRevision", Role: transport.RoleAdmin,
+}

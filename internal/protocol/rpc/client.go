@@ -170,7 +170,8 @@ func (p *peer) detach() {
 
 func (p *peer) HandleFrame(_ transport.Conn, _ transport.Kind, payload []byte) error {
 	reader := wire.NewReader(payload)
-	callID, code := reader.Uvarint(), Code(reader.Byte())
+	callID := reader.Uvarint()
+	code := Code(reader.Byte())
 	var failure error
 	if code != 0 {
 		failure = &Error{Code: code, Message: string(reader.Bytes()), Leader: string(reader.Bytes())}

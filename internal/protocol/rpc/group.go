@@ -116,9 +116,11 @@ type groupCall struct {
 }
 
 func (c *groupCall) sendAttempt() {
-	group, client := c.group, c.group.client
+	group := c.group
+	client := c.group.client
 	group.mutex.Lock()
-	address, attemptTimeout := group.preferred, group.attemptTimeout
+	address := group.preferred
+	attemptTimeout := group.attemptTimeout
 	group.mutex.Unlock()
 	c.attemptCount++
 	timeout := max(min(attemptTimeout, c.deadline-client.platform.Monotonic()), time.Millisecond)

@@ -18,7 +18,8 @@ var getName = Method[text, text]{Name: "GetName", Role: transport.RoleAdmin}
 
 // startServer starts a process that answers with its name, or refers to leader if that is another.
 func startServer(t testing.TB, world *simworld.World, name, leader string) *simworld.Process {
-	process, mux := world.NewProcess(name, transport.RoleNode), &transport.Mux{}
+	process := world.NewProcess(name, transport.RoleNode)
+	mux := &transport.Mux{}
 	Handle(NewServer(mux), getName, process.NewExecutor("main"), func(_ text, reply func(text, error)) {
 		if leader != name {
 			reply(nil, NewNotLeaderError(leader))
@@ -37,7 +38,8 @@ func callGroup(t *testing.T, world *simworld.World, role transport.Role, address
 	group := NewGroup(NewClient(process, process, process.NewExecutor("main")), addresses, 100*time.Millisecond)
 	callbackCount := 0
 	CallGroup(group, getName, wrapperspb.String(""), time.Second, func(response text, failure error) {
-		name, err = response.GetValue(), failure
+		name = response.GetValue()
+		err = failure
 		callbackCount++
 	})
 	world.RunFor(5 * time.Second)

@@ -82,7 +82,8 @@ func (s *Server) Unregister(names ...string) {
 // HandleFrame implements [transport.Handler].
 func (s *Server) HandleFrame(conn transport.Conn, _ transport.Kind, payload []byte) error {
 	reader := wire.NewReader(payload)
-	callID, name := reader.Uvarint(), string(reader.Bytes())
+	callID := reader.Uvarint()
+	name := string(reader.Bytes())
 	if err := reader.Err(); err != nil {
 		return err
 	}

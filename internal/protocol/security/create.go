@@ -67,7 +67,8 @@ func Create(directory string, hosts []string) error {
 	writeBundle := func(name string, role transport.Role, isServer bool) error {
 		template := newTemplate(name, certificateValidityYears)
 		template.Subject.OrganizationalUnit = []string{role.String()}
-		template.KeyUsage, template.ExtKeyUsage = x509.KeyUsageDigitalSignature, []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
+		template.KeyUsage = x509.KeyUsageDigitalSignature
+		template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
 		var trailer []byte
 		if isServer {
 			addServerNames(template, hosts)
@@ -97,7 +98,9 @@ var (
 func selectHosts(directory string, requested []string) ([]string, error) {
 	for _, host := range requested {
 		if net.ParseIP(host) == nil && !hostName.MatchString(host) {
-			return nil, fmt.Errorf("host %q is neither an IP address nor a DNS name such as db.example.com or *.example.com; omit the scheme and port", host)
+			return nil,
+				fmt.Errorf("host %q is neither an IP address nor a DNS name such as db.example.com or *.example.com; omit the "+
+					"scheme and port", host)
 		}
 	}
 	if len(requested) == 0 {
@@ -130,13 +133,17 @@ func readHosts(path string) ([]string, error) {
 }
 
 func loadOrCreateAuthority(directory string) (tls.Certificate, error) {
-	certificatePath, keyPath := filepath.Join(directory, AuthorityCertificateFile), filepath.Join(directory, authorityKeyFile)
+	certificatePath := filepath.Join(directory, AuthorityCertificateFile)
+	keyPath := filepath.Join(directory, authorityKeyFile)
 	if _, err := os.Stat(certificatePath); errors.Is(err, fs.ErrNotExist) {
 		if entries, _ := os.ReadDir(directory); len(entries) > 0 {
-			return tls.Certificate{}, fmt.Errorf("%s has no %s and is not empty: name an empty directory", directory, AuthorityCertificateFile)
+			return tls.Certificate{}, fmt.Errorf("%s has no %s and is not empty: name an empty directory", directory,
+				AuthorityCertificateFile)
 		}
 		template := newTemplate("Hollowbrook cluster "+rand.Text(), authorityValidityYears)
-		template.IsCA, template.MaxPathLenZero, template.KeyUsage = true, true, x509.KeyUsageCertSign
+		template.IsCA = true
+		template.MaxPathLenZero = true
+		template.KeyUsage = x509.KeyUsageCertSign
 		certificate, key, err := issueCertificate(template, nil)
 		if err == nil {
 			err = errors.Join(writePrivateFile(keyPath, key), os.WriteFile(certificatePath, certificate, 0o644))
@@ -199,7 +206,8 @@ func issueCertificate(template *x509.Certificate, issuer *tls.Certificate) (cert
 	if issuer == nil {
 		issuer = &tls.Certificate{Leaf: template, PrivateKey: privateKey}
 	}
-	if certificate, err = x509.CreateCertificate(rand.Reader, template, issuer.Leaf, privateKey.Public(), issuer.PrivateKey); err != nil {
+	certificate, err = x509.CreateCertificate(rand.Reader, template, issuer.Leaf, privateKey.Public(), issuer.PrivateKey)
+	if err != nil {
 		return nil, nil, err
 	}
 	key, err = x509.MarshalPKCS8PrivateKey(privateKey)

@@ -53,7 +53,8 @@ func TestWeakPasswordIsRefused(t *testing.T) {
 // issueChain returns a bundle without password hashes, from a new intermediate authority of root.
 func issueChain(t *testing.T, root tls.Certificate, role transport.Role) []byte {
 	template := newTemplate("intermediate", 1)
-	template.IsCA, template.KeyUsage = true, x509.KeyUsageCertSign
+	template.IsCA = true
+	template.KeyUsage = x509.KeyUsageCertSign
 	certificate, key, err := issueCertificate(template, &root)
 	require.NoError(t, err)
 	intermediate, err := tls.X509KeyPair(certificate, key)
@@ -68,7 +69,8 @@ func issueChain(t *testing.T, root tls.Certificate, role transport.Role) []byte 
 
 func TestCertificatesOfAnotherAuthorityWorkAndReload(t *testing.T) {
 	template := newTemplate("root", 10)
-	template.IsCA, template.KeyUsage = true, x509.KeyUsageCertSign
+	template.IsCA = true
+	template.KeyUsage = x509.KeyUsageCertSign
 	certificate, key, err := issueCertificate(template, nil)
 	require.NoError(t, err)
 	root, err := tls.X509KeyPair(certificate, key)
@@ -84,7 +86,8 @@ func TestCertificatesOfAnotherAuthorityWorkAndReload(t *testing.T) {
 		node.GetExpiry()
 	}
 	require.NoError(t, writePrivateFile(filepath.Join(directory, "other.pem"), issueChain(t, root, transport.RoleWrite)))
-	oldClient, newClient := loadFile(t, directory, "read.pem"), loadFile(t, directory, "other.pem")
+	oldClient := loadFile(t, directory, "read.pem")
+	newClient := loadFile(t, directory, "other.pem")
 
 	for _, invalid := range [][]byte{[]byte("half written"), issueChain(t, root, transport.RoleAdmin)} {
 		replaceNodeFile(invalid)

@@ -30,7 +30,8 @@ func loadNamesakeNode(t *testing.T, directory string) *Credentials {
 	authority, err := loadOrCreateAuthority(directory)
 	require.NoError(t, err)
 	template := newTemplate(authority.Leaf.Subject.CommonName, 1)
-	template.IsCA, template.KeyUsage = true, authority.Leaf.KeyUsage
+	template.IsCA = true
+	template.KeyUsage = authority.Leaf.KeyUsage
 	certificate, key, err := issueCertificate(template, nil)
 	require.NoError(t, err)
 	namesakeDirectory := t.TempDir()
@@ -79,9 +80,11 @@ func TestRoleComesFromTheCertificate(t *testing.T) {
 
 func TestMismatchedCredentialsAreRejected(t *testing.T) {
 	directory := createDirectory(t)
-	node, foreignNode := loadFile(t, directory, "node.pem"), loadFile(t, createDirectory(t), "node.pem")
+	node := loadFile(t, directory, "node.pem")
+	foreignNode := loadFile(t, createDirectory(t), "node.pem")
 	// These two trust node, so only node's verification can reject the connection.
-	trustingForeignNode, trustingNamesakeNode := loadFile(t, createDirectory(t), "node.pem"), loadNamesakeNode(t, directory)
+	trustingForeignNode := loadFile(t, createDirectory(t), "node.pem")
+	trustingNamesakeNode := loadNamesakeNode(t, directory)
 	trustingForeignNode.bundle.contents.authorities = node.bundle.contents.authorities
 	trustingNamesakeNode.bundle.contents.authorities = node.bundle.contents.authorities
 	for name, test := range map[string]struct{ client, server *Credentials }{
@@ -91,7 +94,9 @@ func TestMismatchedCredentialsAreRejected(t *testing.T) {
 		"client of another cluster":                        {trustingForeignNode, node},
 		"server of another cluster that trusts the client": {node, trustingForeignNode},
 		"client of an authority with the same name":        {trustingNamesakeNode, node},
-		"gateway in place of the node":                     {loadFile(t, directory, "read.pem"), loadFile(t, directory, GatewayFile)},
+		"gateway in place of the node": {
+			loadFile(t, directory, "read.pem"), loadFile(t, directory, GatewayFile),
+		},
 	} {
 		err, _ := connect(t, test.client, test.server).(error)
 		require.ErrorIs(t, err, transport.ErrNotConnected, name)
@@ -143,7 +148,8 @@ func TestLoadAcceptsCRLFAndByteOrderMark(t *testing.T) {
 	require.NoError(t, err)
 	contents = append([]byte("\ufeff"), bytes.ReplaceAll(contents, []byte("\n"), []byte("\r\n"))...)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "copy.pem"), contents, 0o600))
-	require.Equal(t, loadFile(t, directory, "node.pem").passwords.contents, loadFile(t, directory, "copy.pem").passwords.contents)
+	require.Equal(t, loadFile(t, directory, "node.pem").passwords.contents,
+		loadFile(t, directory, "copy.pem").passwords.contents)
 }
 
 func TestOnlyLoopbackIsAllowedWithoutCredentials(t *testing.T) {

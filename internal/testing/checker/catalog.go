@@ -33,38 +33,47 @@ func (a *CatalogAudit) AddVersion(version uint64, routes []keyspace.Route, decis
 		a.report.AddViolation(CheckCoverage, "version %d: %v", version, err)
 	}
 	a.checkVersion(version, routes, decisions)
-	a.version, a.table = version, keyspace.NewTable(routes...)
+	a.version = version
+	a.table = keyspace.NewTable(routes...)
 }
 
 // AddDelta is like AddVersion, in time proportional to the change. It must not be the first call.
 func (a *CatalogAudit) AddDelta(delta admin.VersionDelta, decisions []admin.Decision) {
 	for _, route := range delta.Removed {
 		if current, _ := a.table.Find(route.Start); !isSameRoute(current, route) {
-			a.report.AddViolation(CheckAppliedOnce, "version %d removed %s, but the previous version has %s", delta.Version, route, current)
+			a.report.AddViolation(CheckAppliedOnce, "version %d removed %s, but the previous version has %s", delta.Version,
+				route, current)
 		}
 	}
-	if removed, added := joinSpans(delta.Removed), joinSpans(delta.Added); !slices.EqualFunc(removed, added, keyspace.Span.Equal) {
+	if removed, added := joinSpans(delta.Removed), joinSpans(delta.Added); !slices.EqualFunc(removed, added,
+		keyspace.Span.Equal) {
 		a.report.AddViolation(CheckCoverage, "version %d removed the keys %v, but added %v", delta.Version, removed, added)
 	}
 	a.checkVersion(delta.Version, delta.Added, decisions)
-	a.version, a.table = delta.Version, a.table.Replace(delta.Added...)
+	a.version = delta.Version
+	a.table = a.table.Replace(delta.Added...)
 }
 
 // CheckListing verifies that the deltas have led to routes, which the catalog lists for the latest version.
 func (a *CatalogAudit) CheckListing(routes []keyspace.Route) {
 	if !slices.EqualFunc(slices.Collect(a.table.All()), routes, isSameRoute) {
-		a.report.AddViolation(CheckCoverage, "version %d lists %d routes, which differ from the %d that its changes give", a.version, len(routes), a.table.Len())
+		a.report.AddViolation(CheckCoverage, "version %d lists %d routes, which differ from the %d that its changes give",
+			a.version, len(routes), a.table.Len())
 	}
 }
 
 func isSameRoute(a, b keyspace.Route) bool {
-	return a.Equal(b.Span) && a.ID == b.ID && a.Generation == b.Generation && a.Group == b.Group && a.SourceGroup == b.SourceGroup
+	return a.Equal(b.Span) && a.ID == b.ID && a.Generation == b.Generation && a.Group == b.Group &&
+		a.SourceGroup == b.SourceGroup
 }
 
 // joinSpans returns the spans of routes in key order, with exactly adjacent ones joined.
 func joinSpans(routes []keyspace.Route) (spans []keyspace.Span) {
-	for _, route := range slices.SortedFunc(slices.Values(routes), func(a, b keyspace.Route) int { return bytes.Compare(a.Start, b.Start) }) {
-		if last := len(spans) - 1; last >= 0 && len(route.Start) > 0 && !route.IsEmpty() && bytes.Equal(spans[last].End, route.Start) {
+	for _, route := range slices.SortedFunc(slices.Values(routes), func(a, b keyspace.Route) int {
+		return bytes.Compare(a.Start, b.Start)
+	}) {
+		if last := len(spans) - 1; last >= 0 && len(route.Start) > 0 && !route.IsEmpty() &&
+			bytes.Equal(spans[last].End, route.Start) {
 			spans[last].End = route.End
 		} else {
 			spans = append(spans, route.Span)
@@ -98,9 +107,11 @@ func (a *CatalogAudit) checkTransition(version uint64, routes []keyspace.Route, 
 	for _, route := range routes {
 		previous, _ := a.table.Find(route.Start)
 		if uint64(route.Generation) != version {
-			if !route.Equal(previous.Span) || route.ID != previous.ID || route.Generation != previous.Generation ||
-				route.Group != previous.Group || route.IsMoving() && route.SourceGroup != previous.SourceGroup {
-				a.report.AddViolation(CheckAppliedOnce, "version %d: %s replaced %s without a new generation", version, route, previous)
+			isSameRoute := route.Equal(previous.Span) && route.ID == previous.ID && route.Generation == previous.Generation
+			hasNewSource := route.IsMoving() && route.SourceGroup != previous.SourceGroup
+			if !isSameRoute || route.Group != previous.Group || hasNewSource {
+				a.report.AddViolation(CheckAppliedOnce, "version %d: %s replaced %s without a new generation", version, route,
+					previous)
 			}
 			continue
 		}
@@ -113,12 +124,14 @@ func (a *CatalogAudit) checkTransition(version uint64, routes []keyspace.Route, 
 			}
 		}
 		if changeCount != 1 {
-			a.report.AddViolation(CheckAppliedOnce, "version %d: %d decisions created %s, expected 1", version, changeCount, route)
+			a.report.AddViolation(CheckAppliedOnce, "version %d: %d decisions created %s, expected 1", version, changeCount,
+				route)
 		}
 	}
 	for index, change := range changes {
 		if !hasEffect[index] {
-			a.report.AddViolation(CheckAppliedOnce, "version %d: decision %d (%s of route %d) changed no route", version, change.Sequence, change.Action, change.RouteID)
+			a.report.AddViolation(CheckAppliedOnce, "version %d: decision %d (%s of route %d) changed no route", version,
+				change.Sequence, change.Action, change.RouteID)
 		}
 		a.checkChange(change)
 	}
@@ -127,7 +140,8 @@ func (a *CatalogAudit) checkTransition(version uint64, routes []keyspace.Route, 
 // checkOwner verifies that a new route starts on the group that has its keys.
 func (a *CatalogAudit) checkOwner(route keyspace.Route) {
 	for previous := range a.table.Overlapping(route.Span) {
-		if route.ServingGroup() != previous.ServingGroup() || previous.IsMoving() && (route.IsMoving() || !route.Equal(previous.Span)) {
+		isGivenBack := !route.IsMoving() && route.Equal(previous.Span)
+		if route.ServingGroup() != previous.ServingGroup() || previous.IsMoving() && !isGivenBack {
 			a.report.AddViolation(CheckHandoff, "%s replaced %s, which needs a finished handoff", route, previous)
 		}
 	}
@@ -135,7 +149,8 @@ func (a *CatalogAudit) checkOwner(route keyspace.Route) {
 
 func (a *CatalogAudit) checkChange(change admin.Decision) {
 	if change.Term < a.term {
-		a.report.AddViolation(CheckEvidence, "decision %d has term %d, after a change of term %d", change.Sequence, change.Term, a.term)
+		a.report.AddViolation(CheckEvidence, "decision %d has term %d, after a change of term %d", change.Sequence,
+			change.Term, a.term)
 	}
 	if change.Term > a.term {
 		a.term = change.Term
@@ -147,11 +162,15 @@ func (a *CatalogAudit) checkChange(change admin.Decision) {
 	replaced := slices.Collect(a.table.Overlapping(decodeSpan(change.Span)))
 	for _, window := range change.Evidence {
 		if window.GroupTerm < a.groupTerms[window.Group] {
-			a.report.AddViolation(CheckEvidence, "decision %d cites term %d of group %d, after term %d", change.Sequence, window.GroupTerm, window.Group, a.groupTerms[window.Group])
+			a.report.AddViolation(CheckEvidence, "decision %d cites term %d of group %d, after term %d", change.Sequence,
+				window.GroupTerm, window.Group, a.groupTerms[window.Group])
 		}
 		a.groupTerms[window.Group] = max(a.groupTerms[window.Group], window.GroupTerm)
-		if window.Group == change.Group && !slices.ContainsFunc(replaced, func(route keyspace.Route) bool { return route.Generation == window.RouteGeneration }) {
-			a.report.AddViolation(CheckEvidence, "decision %d cites generation %d, but replaced %v", change.Sequence, window.RouteGeneration, replaced)
+		if window.Group == change.Group && !slices.ContainsFunc(replaced, func(route keyspace.Route) bool {
+			return route.Generation == window.RouteGeneration
+		}) {
+			a.report.AddViolation(CheckEvidence, "decision %d cites generation %d, but replaced %v", change.Sequence,
+				window.RouteGeneration, replaced)
 		}
 	}
 }

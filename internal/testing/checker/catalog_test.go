@@ -17,19 +17,28 @@ type catalogLog struct {
 }
 
 func newCatalogLog() *catalogLog {
-	newRoute := func(start, end string, id keyspace.RouteID, generation keyspace.Generation, group, source keyspace.GroupID) keyspace.Route {
-		return keyspace.Route{Span: keyspace.Span{Start: []byte(start), End: []byte(end)}, ID: id, Generation: generation, Group: group, SourceGroup: source}
+	newRoute := func(
+		start, end string, id keyspace.RouteID, generation keyspace.Generation, group, source keyspace.GroupID,
+	) keyspace.Route {
+		return keyspace.Route{
+			Span: keyspace.Span{Start: []byte(start), End: []byte(end)}, ID: id, Generation: generation, Group: group,
+			SourceGroup: source,
+		}
 	}
 	newSplit := func(version uint64, route keyspace.Route) admin.Decision {
 		return admin.Decision{
-			Sequence: version, Term: 5, Action: "split", Reason: "overload", Group: 1, Count: 1, CatalogVersion: version, Span: admin.NewSpan(route.Span),
+			Sequence: version, Term: 5, Action: "split", Reason: "overload", Group: 1, Count: 1, CatalogVersion: version,
+			Span:     admin.NewSpan(route.Span),
 			Evidence: []admin.Evidence{{Group: 1, GroupTerm: 3, SchedulerTerm: 5, RouteGeneration: route.Generation}},
 		}
 	}
-	whole, left, right := newRoute("", "", 1, 1, 1, 0), newRoute("", "m", 2, 2, 1, 0), newRoute("m", "", 3, 2, 2, 0)
+	whole := newRoute("", "", 1, 1, 1, 0)
+	left := newRoute("", "m", 2, 2, 1, 0)
+	right := newRoute("m", "", 3, 2, 2, 0)
 	return &catalogLog{
 		versions: [][]keyspace.Route{
-			{whole}, {left, newRoute("m", "", 3, 2, 2, 1)}, {left, right}, {newRoute("", "c", 4, 4, 1, 0), newRoute("c", "m", 5, 4, 1, 0), right},
+			{whole}, {left, newRoute("m", "", 3, 2, 2, 1)}, {left, right},
+			{newRoute("", "c", 4, 4, 1, 0), newRoute("c", "m", 5, 4, 1, 0), right},
 		},
 		decisions: []admin.Decision{newSplit(2, whole), newSplit(4, left)},
 	}
@@ -66,7 +75,9 @@ func (l *catalogLog) auditDeltas() *Report {
 	audit.AddVersion(1, previous, nil)
 	for index, routes := range l.versions[1:] {
 		if routes != nil {
-			audit.AddDelta(admin.VersionDelta{Version: uint64(index + 2), Removed: subtract(previous, routes), Added: subtract(routes, previous)}, l.decisions)
+			audit.AddDelta(admin.VersionDelta{
+				Version: uint64(index + 2), Removed: subtract(previous, routes), Added: subtract(routes, previous),
+			}, l.decisions)
 			previous = routes
 		}
 	}
@@ -76,7 +87,8 @@ func (l *catalogLog) auditDeltas() *Report {
 }
 
 func TestCatalogAuditComparesDeltasWithItsTable(t *testing.T) {
-	log, report := newCatalogLog(), NewReport()
+	log := newCatalogLog()
+	report := NewReport()
 	audit := NewCatalogAudit(report)
 	audit.AddVersion(2, log.versions[1], nil)
 	audit.CheckListing(log.versions[2])
@@ -92,20 +104,31 @@ func TestCatalogAuditFindsEachCorruption(t *testing.T) {
 		corrupt  func(*catalogLog)
 		expected Check
 	}{
-		"gap":                           {func(l *catalogLog) { l.versions[3][0].End = []byte("b") }, CheckCoverage},
-		"overlap":                       {func(l *catalogLog) { l.versions[3][0].End = []byte("d") }, CheckCoverage},
-		"split applied twice":           {func(l *catalogLog) { l.decisions = append(l.decisions, l.decisions[1]) }, CheckAppliedOnce},
-		"split without a decision":      {func(l *catalogLog) { l.decisions = l.decisions[:1] }, CheckAppliedOnce},
-		"decision without effect":       {func(l *catalogLog) { l.versions[3] = l.versions[2] }, CheckAppliedOnce},
-		"change without a generation":   {func(l *catalogLog) { l.versions[3][2].Group = 3 }, CheckAppliedOnce},
-		"move without a handoff":        {func(l *catalogLog) { l.versions[3][1].Group = 2 }, CheckHandoff},
-		"unfinished handoff":            {func(l *catalogLog) { l.versions = l.versions[:2] }, CheckHandoff},
-		"evidence of an earlier term":   {func(l *catalogLog) { l.decisions[1].Evidence[0].SchedulerTerm = 4 }, CheckEvidence},
-		"evidence of a deposed leader":  {func(l *catalogLog) { l.decisions[1].Evidence[0].GroupTerm = 2 }, CheckEvidence},
-		"evidence of an old generation": {func(l *catalogLog) { l.decisions[1].Evidence[0].RouteGeneration = 1 }, CheckEvidence},
-		"no evidence":                   {func(l *catalogLog) { l.decisions[1].Evidence = nil }, CheckEvidence},
-		"change of a deposed scheduler": {func(l *catalogLog) { l.decisions[1].Term, l.decisions[1].Evidence[0].SchedulerTerm = 4, 4 }, CheckEvidence},
-		"missing version":               {func(l *catalogLog) { l.versions[2] = nil }, CheckIncomplete},
+		"gap":     {func(l *catalogLog) { l.versions[3][0].End = []byte("b") }, CheckCoverage},
+		"overlap": {func(l *catalogLog) { l.versions[3][0].End = []byte("d") }, CheckCoverage},
+		"split applied twice": {
+			func(l *catalogLog) { l.decisions = append(l.decisions, l.decisions[1]) }, CheckAppliedOnce,
+		},
+		"split without a decision":    {func(l *catalogLog) { l.decisions = l.decisions[:1] }, CheckAppliedOnce},
+		"decision without effect":     {func(l *catalogLog) { l.versions[3] = l.versions[2] }, CheckAppliedOnce},
+		"change without a generation": {func(l *catalogLog) { l.versions[3][2].Group = 3 }, CheckAppliedOnce},
+		"move without a handoff":      {func(l *catalogLog) { l.versions[3][1].Group = 2 }, CheckHandoff},
+		"unfinished handoff":          {func(l *catalogLog) { l.versions = l.versions[:2] }, CheckHandoff},
+		"evidence of an earlier term": {
+			func(l *catalogLog) { l.decisions[1].Evidence[0].SchedulerTerm = 4 }, CheckEvidence,
+		},
+		"evidence of a deposed leader": {func(l *catalogLog) { l.decisions[1].Evidence[0].GroupTerm = 2 }, CheckEvidence},
+		"evidence of an old generation": {
+			func(l *catalogLog) { l.decisions[1].Evidence[0].RouteGeneration = 1 }, CheckEvidence,
+		},
+		"no evidence": {func(l *catalogLog) { l.decisions[1].Evidence = nil }, CheckEvidence},
+		"change of a deposed scheduler": {
+			func(l *catalogLog) {
+				l.decisions[1].Term = 4
+				l.decisions[1].Evidence[0].SchedulerTerm = 4
+			}, CheckEvidence,
+		},
+		"missing version": {func(l *catalogLog) { l.versions[2] = nil }, CheckIncomplete},
 	} {
 		log := newCatalogLog()
 		test.corrupt(log)

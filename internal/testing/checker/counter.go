@@ -20,7 +20,8 @@ func (t *CounterTally) Add(other CounterTally) {
 func (t CounterTally) Check(name string, initial, final int64, report *Report) {
 	report.CountersChecked++
 	if excess := final - initial - t.Acknowledged; excess < -t.UnknownDecrements || excess > t.UnknownIncrements {
-		report.AddViolation(CheckCounter, "counter %q is %d, expected %d: initially %d, %+d acknowledged, %d increments and %d decrements unknown",
+		report.AddViolation(CheckCounter,
+			"counter %q is %d, expected %d: initially %d, %+d acknowledged, %d increments and %d decrements unknown",
 			name, final, initial+t.Acknowledged, initial, t.Acknowledged, t.UnknownIncrements, t.UnknownDecrements)
 	}
 }

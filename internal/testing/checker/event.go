@@ -26,7 +26,8 @@ type Value struct {
 func NewValue(value []byte) Value {
 	var buffer [20]byte
 	if len(value) > 0 && len(value) <= len(buffer) && (value[0] == '-' || value[0]-'0' <= 9) {
-		if number, err := strconv.ParseInt(string(value), 10, 64); err == nil && string(strconv.AppendInt(buffer[:0], number, 10)) == string(value) {
+		if number, err := strconv.ParseInt(string(value), 10, 64); err == nil &&
+			string(strconv.AppendInt(buffer[:0], number, 10)) == string(value) {
 			return newNumber(number)
 		}
 	}
@@ -109,7 +110,11 @@ func NewEvent(operation *wire.Operation, call time.Duration) Event {
 
 // Complete sets the outcome of e from result, which arrived at the given time.
 func (e *Event) Complete(result *wire.Result, returned time.Duration) {
-	e.Return, e.Status, e.Found, e.Revision, e.HasExpiry = returned, result.Status, result.Found, result.Revision, result.ExpiresAt != 0
+	e.Return = returned
+	e.Status = result.Status
+	e.Found = result.Found
+	e.Revision = result.Revision
+	e.HasExpiry = result.ExpiresAt != 0
 	hasValue := false
 	switch e.Status {
 	case wire.StatusOK:
@@ -136,20 +141,26 @@ func (e Event) String() string {
 	if e.Input.IsKnown {
 		name += " " + e.Input.String()
 	}
-	name += [...]string{"", " if absent", " if present", " if revision " + e.Expected.String(), " if value " + e.Expected.String()}[e.Condition]
+	name += [...]string{
+		"", " if absent", " if present", " if revision " + e.Expected.String(), " if value " + e.Expected.String(),
+	}[e.Condition]
 	if e.TTL > 0 {
 		name += " ttl " + e.TTL.String()
 	}
 	if e.isUnknown() {
 		return fmt.Sprintf("{%s from %.6fs: unknown}", name, e.Call.Seconds())
 	}
-	return fmt.Sprintf("{%s in [%.6fs, %.6fs]: %s found=%t revision=%d value=%s}", name, e.Call.Seconds(), e.Return.Seconds(), e.Status, e.Found, e.Revision, e.Output)
+	return fmt.Sprintf("{%s in [%.6fs, %.6fs]: %s found=%t revision=%d value=%s}", name, e.Call.Seconds(),
+		e.Return.Seconds(), e.Status, e.Found, e.Revision, e.Output)
 }
 
 // SplitScan calls visit with a read of each of keys, which are sorted, that the scan's page covers:
 // a key that the page omits was absent. It returns an error if the page is malformed, unordered,
 // outside the scanned span or longer than the limit.
-func SplitScan(scan *wire.Operation, result *wire.Result, call, returned time.Duration, keys []string, visit func(keyIndex int, read Event)) error {
+func SplitScan(
+	scan *wire.Operation, result *wire.Result, call, returned time.Duration, keys []string,
+	visit func(keyIndex int, read Event),
+) error {
 	var page wire.ScanPage
 	if err := page.Decode(result.Value); err != nil {
 		return err
@@ -165,12 +176,15 @@ func SplitScan(scan *wire.Operation, result *wire.Result, call, returned time.Du
 			return err
 		}
 		if !covered.Contains(record.Key) || count > 0 && string(record.Key) <= string(previous) || count == scan.Limit {
-			return fmt.Errorf("record %d of the scan of %s with limit %d has the key %q after %q", count, covered, scan.Limit, record.Key, previous)
+			return fmt.Errorf("record %d of the scan of %s with limit %d has the key %q after %q", count, covered, scan.Limit,
+				record.Key, previous)
 		}
 		for records = records[size:]; next < len(keys) && keys[next] <= string(record.Key); next++ {
 			read := absent
 			if keys[next] == string(record.Key) {
-				read.Found, read.Revision, read.HasExpiry = true, record.Revision, record.ExpiresAt != 0
+				read.Found = true
+				read.Revision = record.Revision
+				read.HasExpiry = record.ExpiresAt != 0
 				if scan.Flags&wire.FlagOmitValues == 0 {
 					read.Output = NewValue(record.Value)
 				}

@@ -29,7 +29,9 @@ type referenceStore struct {
 }
 
 func (s *referenceStore) describe(status wire.Status) wire.Result {
-	return wire.Result{Status: status, Found: s.revision != 0, Revision: s.revision, Value: s.value, ExpiresAt: int64(s.expiresAt)}
+	return wire.Result{
+		Status: status, Found: s.revision != 0, Revision: s.revision, Value: s.value, ExpiresAt: int64(s.expiresAt),
+	}
 }
 
 func (s *referenceStore) apply(operation *wire.Operation, now time.Duration) wire.Result {
@@ -53,7 +55,9 @@ func (s *referenceStore) apply(operation *wire.Operation, now time.Duration) wir
 		}
 		s.value = strconv.AppendInt(nil, counter+operation.Delta, 10)
 	default:
-		if s.value, s.expiresAt = operation.Value, 0; operation.Expiry != 0 {
+		s.value = operation.Value
+		s.expiresAt = 0
+		if operation.Expiry != 0 {
 			s.expiresAt = now + time.Duration(operation.Expiry)*time.Millisecond
 		}
 	}
@@ -76,9 +80,11 @@ func buildOperation(kind string, index int, observedRevision uint64) wire.Operat
 	case "take":
 		return wire.Operation{Opcode: wire.OpIncrement, Options: wire.Options{Delta: -1, HasLowerBound: true}}
 	case "hold":
-		put.Condition, put.Expiry = wire.ConditionAbsent, 4
+		put.Condition = wire.ConditionAbsent
+		put.Expiry = 4
 	case "cas":
-		put.Condition, put.ExpectedRevision = wire.ConditionRevision, observedRevision
+		put.Condition = wire.ConditionRevision
+		put.ExpectedRevision = observedRevision
 	case "put_ttl":
 		put.Expiry = 3
 	}
@@ -101,9 +107,11 @@ func generateHistory(random *rand.Rand, shape historyShape) []Event {
 			events = append(events, NewEvent(&operation, now-5*drawLatency()))
 			continue
 		}
-		event, result := NewEvent(&operation, now-drawLatency()), store.apply(&operation, now)
+		event := NewEvent(&operation, now-drawLatency())
+		result := store.apply(&operation, now)
 		event.Complete(&result, now+drawLatency())
-		if events = append(events, event); random.IntN(2) == 0 {
+		events = append(events, event)
+		if random.IntN(2) == 0 {
 			observedRevision = result.Revision
 		}
 	}

@@ -44,7 +44,8 @@ func (h *History) Add(operation *wire.Operation, call, returned time.Duration, r
 	}
 	if operation.Opcode == wire.OpScan {
 		scan := recordedScan{*operation, wire.Result{Value: bytes.Clone(result.Value)}, call, returned}
-		scan.operation.Key, scan.operation.Value = bytes.Clone(operation.Key), bytes.Clone(operation.Value)
+		scan.operation.Key = bytes.Clone(operation.Key)
+		scan.operation.Value = bytes.Clone(operation.Value)
 		h.scans = append(h.scans, scan)
 		return
 	}
@@ -61,7 +62,8 @@ func (h *History) Add(operation *wire.Operation, call, returned time.Duration, r
 // Check verifies that each key's operations are linearizable. A scan counts as a read of every key
 // in its page's span that another operation names.
 func (h *History) Check() *Report {
-	report, searchTimeout := NewReport(), cmp.Or(h.SearchTimeout, defaultSearchTimeout)
+	report := NewReport()
+	searchTimeout := cmp.Or(h.SearchTimeout, defaultSearchTimeout)
 	keys := slices.Sorted(maps.Keys(h.events))
 	reads := make([][]Event, len(keys))
 	for _, scan := range h.scans {
@@ -77,7 +79,8 @@ func (h *History) Check() *Report {
 		report.KeysChecked++
 		report.OperationsChecked += int64(len(events))
 		if h.Options.searchKey(key, events, searchTimeout, report) == porcupine.Unknown {
-			report.AddViolation(CheckIncomplete, "key %q: the search of %d operations did not finish in %s", key, len(events), searchTimeout)
+			report.AddViolation(CheckIncomplete, "key %q: the search of %d operations did not finish in %s", key, len(events),
+				searchTimeout)
 		}
 	}
 	return report
@@ -90,7 +93,8 @@ func (o Options) searchKey(key string, events []Event, timeout time.Duration, re
 	case porcupine.Ok:
 		report.OperationsSearched += int64(len(events))
 	case porcupine.Illegal:
-		report.AddViolation(CheckLinearizable, "key %q: no linearization; the shortest failing prefix ends with %v", key, o.findFailure(events, timeout))
+		report.AddViolation(CheckLinearizable, "key %q: no linearization; the shortest failing prefix ends with %v", key,
+			o.findFailure(events, timeout))
 	}
 	return verdict
 }
@@ -108,7 +112,9 @@ func (o Options) search(events []Event, timeout time.Duration) porcupine.CheckRe
 	}
 	operations := make([]porcupine.Operation, len(events))
 	for index := range events {
-		operations[index] = porcupine.Operation{Input: &events[index], Call: int64(events[index].Call), Return: int64(events[index].Return)}
+		operations[index] = porcupine.Operation{
+			Input: &events[index], Call: int64(events[index].Call), Return: int64(events[index].Return),
+		}
 	}
 	return porcupine.CheckOperationsTimeout(model.ToModel(), operations, timeout)
 }
@@ -123,7 +129,8 @@ func cutHistory(events []Event, end time.Duration) (prefix []Event) {
 			if event.Status != wire.StatusOK && !event.isUnknown() {
 				continue
 			}
-			event.Return, event.Status = forever, wire.StatusUnknown
+			event.Return = forever
+			event.Status = wire.StatusUnknown
 		}
 		prefix = append(prefix, event)
 	}

@@ -26,7 +26,10 @@ func newPut(value string, revision uint64, options wire.Options) step {
 }
 
 func newGet(value string, revision uint64) step {
-	return step{wire.Operation{Opcode: wire.OpGet}, &wire.Result{Status: wire.StatusOK, Found: revision != 0, Revision: revision, Value: []byte(value)}}
+	return step{
+		wire.Operation{Opcode: wire.OpGet},
+		&wire.Result{Status: wire.StatusOK, Found: revision != 0, Revision: revision, Value: []byte(value)},
+	}
 }
 
 func newIncrement(value string, revision uint64) step {
@@ -38,9 +41,13 @@ func newIncrement(value string, revision uint64) step {
 }
 
 func TestBothCheckersClassifyHistories(t *testing.T) {
-	none, absent := wire.Options{}, newGet("", 0)
+	none := wire.Options{}
+	absent := newGet("", 0)
 	hold := wire.Options{Condition: wire.ConditionAbsent, Expiry: 3000}
-	first, second, held, counter := newPut("a", 1, none), newPut("b", 2, none), newPut("a", 1, hold), newPut("5", 1, none)
+	first := newPut("a", 1, none)
+	second := newPut("b", 2, none)
+	held := newPut("a", 1, hold)
+	counter := newPut("5", 1, none)
 	remove := step{wire.Operation{Opcode: wire.OpDelete}, &wire.Result{Status: wire.StatusOK, Found: true, Revision: 1}}
 	soldOut := step{
 		wire.Operation{Opcode: wire.OpIncrement, Options: wire.Options{Delta: -1, HasLowerBound: true}},
@@ -51,23 +58,27 @@ func TestBothCheckersClassifyHistories(t *testing.T) {
 		steps   []step
 		isLegal bool
 	}{
-		"read of the last write":          {[]step{first, second, newGet("b", 2)}, true},
-		"stale read":                      {[]step{first, second, newGet("a", 1)}, false},
-		"lost write":                      {[]step{first, absent}, false},
-		"corrupt value":                   {[]step{first, newGet("x", 1)}, false},
-		"value that nobody wrote":         {[]step{first, newGet("x", 2)}, false},
-		"write applied again":             {[]step{first, second, newGet("a", 3)}, false},
-		"repeated revision":               {[]step{first, remove, newPut("b", 1, none)}, false},
-		"read of a deleted record":        {[]step{first, remove, newGet("a", 1)}, false},
-		"late unknown write":              {[]step{newPut("x", 0, none), first, newGet("x", 2)}, true},
-		"unknown write applied twice":     {[]step{newPut("x", 0, none), newGet("x", 1), second, newGet("x", 3)}, false},
-		"read before the unknown write":   {[]step{newGet("x", 1), newPut("x", 0, none)}, false},
-		"two swaps of one revision":       {[]step{first, newPut("b", 2, ifFirst), newPut("c", 3, ifFirst)}, false},
-		"two holds of one seat":           {[]step{held, newPut("b", 2, hold)}, false},
-		"hold after expiry":               {[]step{held, newGet("a", 1), newGet("a", 1), newPut("b", 2, hold)}, true},
-		"early expiry":                    {[]step{held, absent}, false},
-		"late expiry":                     {[]step{held, newGet("a", 1), newGet("a", 1), newGet("a", 1), newGet("a", 1)}, false},
-		"return of an expired record":     {[]step{newPut("a", 1, wire.Options{Expiry: 1500}), absent, newGet("a", 1)}, false},
+		"read of the last write":        {[]step{first, second, newGet("b", 2)}, true},
+		"stale read":                    {[]step{first, second, newGet("a", 1)}, false},
+		"lost write":                    {[]step{first, absent}, false},
+		"corrupt value":                 {[]step{first, newGet("x", 1)}, false},
+		"value that nobody wrote":       {[]step{first, newGet("x", 2)}, false},
+		"write applied again":           {[]step{first, second, newGet("a", 3)}, false},
+		"repeated revision":             {[]step{first, remove, newPut("b", 1, none)}, false},
+		"read of a deleted record":      {[]step{first, remove, newGet("a", 1)}, false},
+		"late unknown write":            {[]step{newPut("x", 0, none), first, newGet("x", 2)}, true},
+		"unknown write applied twice":   {[]step{newPut("x", 0, none), newGet("x", 1), second, newGet("x", 3)}, false},
+		"read before the unknown write": {[]step{newGet("x", 1), newPut("x", 0, none)}, false},
+		"two swaps of one revision":     {[]step{first, newPut("b", 2, ifFirst), newPut("c", 3, ifFirst)}, false},
+		"two holds of one seat":         {[]step{held, newPut("b", 2, hold)}, false},
+		"hold after expiry":             {[]step{held, newGet("a", 1), newGet("a", 1), newPut("b", 2, hold)}, true},
+		"early expiry":                  {[]step{held, absent}, false},
+		"late expiry": {
+			[]step{held, newGet("a", 1), newGet("a", 1), newGet("a", 1), newGet("a", 1)}, false,
+		},
+		"return of an expired record": {
+			[]step{newPut("a", 1, wire.Options{Expiry: 1500}), absent, newGet("a", 1)}, false,
+		},
 		"duplicate increment":             {[]step{counter, newIncrement("6", 2), newIncrement("8", 4)}, false},
 		"lost increment":                  {[]step{counter, newIncrement("6", 2), newIncrement("6", 3)}, false},
 		"unknown increment":               {[]step{counter, newIncrement("", 0), newIncrement("7", 3)}, true},
@@ -82,7 +93,8 @@ func TestBothCheckersClassifyHistories(t *testing.T) {
 			}
 			require.Equal(t, test.isLegal, history.Check().Passed, "search")
 			for _, batchLength := range []int{1, 100} {
-				require.Equal(t, test.isLegal, monitorHistory(history.events[""], history.Options, batchLength).Finish(0).Passed, "monitor")
+				require.Equal(t, test.isLegal, monitorHistory(history.events[""], history.Options, batchLength).Finish(0).Passed,
+					"monitor")
 			}
 		})
 	}
@@ -90,7 +102,8 @@ func TestBothCheckersClassifyHistories(t *testing.T) {
 
 func TestWriteThatWasNotAppliedMustStayInvisible(t *testing.T) {
 	var history History
-	put, get := newPut("a", 0, wire.Options{}), newGet("a", 1)
+	put := newPut("a", 0, wire.Options{})
+	get := newGet("a", 1)
 	history.Add(&put.operation, 0, 1, nil, &dispatch.Error{Cause: dispatch.ErrOverloaded})
 	history.Add(&get.operation, 2, 3, get.result, nil)
 	require.ErrorContains(t, history.Check().Err(), "no linearization")
@@ -129,7 +142,8 @@ func TestScanIsAReadOfEveryKeyThatItCovers(t *testing.T) {
 		for _, key := range test.keys {
 			page.Records = (&wire.Record{Key: []byte(key), Value: []byte("value"), Revision: 1}).Append(page.Records)
 		}
-		history.Add(&wire.Operation{Opcode: wire.OpScan, Options: wire.Options{Limit: 4}}, 2, 3, &wire.Result{Status: wire.StatusOK, Value: page.Append(nil)}, nil)
+		history.Add(&wire.Operation{Opcode: wire.OpScan, Options: wire.Options{Limit: 4}}, 2, 3,
+			&wire.Result{Status: wire.StatusOK, Value: page.Append(nil)}, nil)
 		require.Equal(t, test.isLegal, history.Check().Passed, name)
 	}
 }

@@ -115,7 +115,9 @@ func (s state) evaluateCondition(event *Event) (mayHold, mayFail bool) {
 		holds = s.revision == expected
 	}
 	if holds && s.isPresent && event.ExpiryCondition != 0 {
-		if !s.expires && event.ExpiryCondition&(wire.ExpiryIfSet|wire.ExpiryIfLater) != 0 || s.expires && event.ExpiryCondition&wire.ExpiryIfNone != 0 {
+		requiresExpiry := event.ExpiryCondition&(wire.ExpiryIfSet|wire.ExpiryIfLater) != 0
+		forbidsExpiry := event.ExpiryCondition&wire.ExpiryIfNone != 0
+		if requiresExpiry && !s.expires || forbidsExpiry && s.expires {
 			return false, true
 		}
 		return true, event.ExpiryCondition&(wire.ExpiryIfLater|wire.ExpiryIfEarlier) != 0
@@ -144,7 +146,8 @@ func (o Options) applyOperation(before state, event *Event) (state, wire.Status)
 		}
 		next.value = newNumber(sum)
 	case wire.OpExpire:
-		if next = before; before.isPresent {
+		next = before
+		if before.isPresent {
 			next.lifetime = o.computeLifetime(event)
 		}
 	default:
@@ -168,9 +171,11 @@ func (e *Event) addDelta(counter int64) (int64, wire.Status) {
 // appendIfObserved appends s if event, which changed nothing, describes it.
 func (s state) appendIfObserved(after []state, event *Event, value Value) []state {
 	if s.isPresent && s.revision == 0 && event.Revision > s.floor {
-		s.revision, s.floor = event.Revision, event.Revision
+		s.revision = event.Revision
+		s.floor = event.Revision
 	}
-	if event.Found != s.isPresent || event.Revision != s.revision || s.isPresent && s.revision == 0 || value.contradicts(s.value) {
+	hasUnknownRevision := s.isPresent && s.revision == 0
+	if event.Found != s.isPresent || event.Revision != s.revision || hasUnknownRevision || value.contradicts(s.value) {
 		return after
 	}
 	return append(after, s)
@@ -178,7 +183,8 @@ func (s state) appendIfObserved(after []state, event *Event, value Value) []stat
 
 // appendIfWritten appends next if the result of event, a successful write, describes the change.
 func appendIfWritten(after []state, before, next state, event *Event) []state {
-	isBlind := event.Opcode == wire.OpPut && event.Condition == wire.ConditionNone && event.Flags&wire.FlagReturnPrevious == 0
+	isBlind := event.Opcode == wire.OpPut && event.Condition == wire.ConditionNone &&
+		event.Flags&wire.FlagReturnPrevious == 0
 	returned := before.value
 	if event.Opcode == wire.OpIncrement {
 		returned = next.value
@@ -196,6 +202,7 @@ func appendIfWritten(after []state, before, next state, event *Event) []state {
 	case event.Revision <= before.floor && (event.Opcode != wire.OpExpire || event.Revision != before.revision):
 		return after
 	}
-	next.revision, next.floor = event.Revision, event.Revision
+	next.revision = event.Revision
+	next.floor = event.Revision
 	return append(after, next)
 }

@@ -67,7 +67,9 @@ func (m *Monitor) Add(keyIndex int, event *Event) {
 		key.hasFailed = true
 		m.report.AddViolation(CheckIncomplete, "key %q: the monitor cannot check %v", key.name, *event)
 	case event.IsInitial:
-		key.current = version{revision: event.Revision, value: event.Output, lifetime: getObservedLifetime(event), isGone: !event.Found}
+		key.current = version{
+			revision: event.Revision, value: event.Output, lifetime: getObservedLifetime(event), isGone: !event.Found,
+		}
 	case event.isUnknown():
 		key.unknown.add(event)
 	case !m.isConsistent(event):
@@ -111,7 +113,8 @@ func (m *Monitor) isConsistent(event *Event) bool {
 // Advance checks what it can, given that every event with a Call before watermark has been added.
 func (m *Monitor) Advance(watermark time.Duration) {
 	m.active = slices.DeleteFunc(m.active, func(key *witness) bool {
-		if key.advance(watermark); key.hasFailed || len(key.pending) == 0 && cap(key.pending) < 1024 {
+		key.advance(watermark)
+		if key.hasFailed || len(key.pending) == 0 && cap(key.pending) < 1024 {
 			key.pending = nil // Only hot keys keep their buffer.
 		}
 		return len(key.pending) == 0
@@ -134,7 +137,8 @@ func (m *Monitor) Finish(searchTime time.Duration) *Report {
 
 // addToPrefix keeps every event whose Call is at most w.prefixEnd.
 func (w *witness) addToPrefix(event *Event) {
-	if w.prefix = append(w.prefix, *event); len(w.prefix) > prefixLength {
+	w.prefix = append(w.prefix, *event)
+	if len(w.prefix) > prefixLength {
 		w.prefixEnd = slices.MaxFunc(w.prefix, func(a, b Event) int { return cmp.Compare(a.Call, b.Call) }).Call - 1
 		w.prefix = slices.DeleteFunc(w.prefix, func(kept Event) bool { return kept.Call > w.prefixEnd })
 	}

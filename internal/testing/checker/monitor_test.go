@@ -13,7 +13,10 @@ import (
 )
 
 func drawShape(random *rand.Rand, length int, maxLatency time.Duration) historyShape {
-	shape := historyShape{length: length, maxLatency: 1 + time.Duration(random.Int64N(int64(maxLatency))), unknownShare: []float64{0, 0.05, 0.3}[random.IntN(3)]}
+	shape := historyShape{
+		length: length, maxLatency: 1 + time.Duration(random.Int64N(int64(maxLatency))),
+		unknownShare: []float64{0, 0.05, 0.3}[random.IntN(3)],
+	}
 	for range 1 + random.IntN(6) {
 		shape.kinds = append(shape.kinds, allKinds[random.IntN(len(allKinds))])
 	}
@@ -33,7 +36,9 @@ func TestMonitorAcceptsLinearizableHistories(t *testing.T) {
 func TestMonitorAcceptsPartOfAHistoryIfOthersWrite(t *testing.T) {
 	for seed := range uint64(2000) {
 		random := rand.New(rand.NewPCG(seed, 2))
-		events := slices.DeleteFunc(generateHistory(random, drawShape(random, 100, 10*time.Millisecond)), func(Event) bool { return random.IntN(2) == 0 })
+		events := slices.DeleteFunc(generateHistory(random, drawShape(random, 100, 10*time.Millisecond)), func(Event) bool {
+			return random.IntN(2) == 0
+		})
 		monitor := NewMonitor([]string{"key"}, Options{ExpiryTolerance: 1, HasOtherWriters: true})
 		monitor.AllowRemovals(0)
 		for index := range events {
@@ -57,14 +62,19 @@ func TestMonitorAgreesWithSearchOnCorruptedHistories(t *testing.T) {
 	illegalCount := 0
 	for seed := range uint64(4000) {
 		random := rand.New(rand.NewPCG(seed, 4))
-		shape := historyShape{length: 16, maxLatency: 3 * time.Millisecond, kinds: []string{"get", "get", "put", "delete", "cas", "increment", "take"}}
+		shape := historyShape{
+			length: 16, maxLatency: 3 * time.Millisecond,
+			kinds: []string{"get", "get", "put", "delete", "cas", "increment", "take"},
+		}
 		events := generateHistory(random, shape)
-		index, other := random.IntN(len(events)), events[random.IntN(len(events))]
+		index := random.IntN(len(events))
+		other := events[random.IntN(len(events))]
 		switch event := &events[index]; random.IntN(4) {
 		case 0:
 			events = slices.Delete(events, index, index+1)
 		case 1:
-			event.Call, event.Return = other.Call, other.Return
+			event.Call = other.Call
+			event.Return = other.Return
 		case 2:
 			*event = Event{Call: event.Call, Return: event.Return, Opcode: wire.OpGet, Status: wire.StatusOK}
 		case 3:
@@ -84,7 +94,9 @@ func TestMonitorAgreesWithSearchOnCorruptedHistories(t *testing.T) {
 
 func TestMonitorChecksAHotKeyInBoundedMemory(t *testing.T) {
 	// About 2,000 operations are in flight.
-	shape := historyShape{length: 200_000, maxLatency: 2 * time.Second, unknownShare: 0.01, kinds: []string{"get", "put", "cas", "delete"}}
+	shape := historyShape{
+		length: 200_000, maxLatency: 2 * time.Second, unknownShare: 0.01, kinds: []string{"get", "put", "cas", "delete"},
+	}
 	events := generateHistory(rand.New(rand.NewPCG(1, 5)), shape)
 	monitor := monitorHistory(events, Options{}, 5000)
 	require.Less(t, cap(monitor.keys[0].pending)+cap(monitor.keys[0].gaps), 40_000)
@@ -93,13 +105,17 @@ func TestMonitorChecksAHotKeyInBoundedMemory(t *testing.T) {
 	require.EqualValues(t, shape.length, report.OperationsChecked)
 
 	isRead := func(event Event) bool { return event.Opcode == wire.OpGet && event.Found }
-	early, late := &events[90_000+slices.IndexFunc(events[90_000:], isRead)], &events[100_000+slices.IndexFunc(events[100_000:], isRead)]
-	late.Revision, late.Output = early.Revision, early.Output
+	early := &events[90_000+slices.IndexFunc(events[90_000:], isRead)]
+	late := &events[100_000+slices.IndexFunc(events[100_000:], isRead)]
+	late.Revision = early.Revision
+	late.Output = early.Output
 	require.False(t, monitorHistory(events, Options{}, 5000).Finish(0).Passed)
 }
 
 func TestMonitorSearchesThePrefixOfEachKey(t *testing.T) {
-	events := generateHistory(rand.New(rand.NewPCG(1, 6)), historyShape{length: 500, maxLatency: time.Millisecond, kinds: allKinds})
+	events := generateHistory(rand.New(rand.NewPCG(1, 6)), historyShape{
+		length: 500, maxLatency: time.Millisecond, kinds: allKinds,
+	})
 	report := monitorHistory(events, Options{}, 10).Finish(time.Minute)
 	require.NoError(t, report.Err())
 	require.InDelta(t, prefixLength, report.OperationsSearched, 5)
@@ -111,7 +127,9 @@ func TestMonitorRefusesOperationsThatItCannotCheck(t *testing.T) {
 }
 
 func BenchmarkMonitorHotKey(b *testing.B) {
-	events := generateHistory(rand.New(rand.NewPCG(1, 5)), historyShape{length: 400_000, maxLatency: 4 * time.Second, kinds: []string{"get", "put"}})
+	events := generateHistory(rand.New(rand.NewPCG(1, 5)), historyShape{
+		length: 400_000, maxLatency: 4 * time.Second, kinds: []string{"get", "put"},
+	})
 	for b.Loop() {
 		monitor := NewMonitor([]string{"key"}, Options{})
 		for index := range events {

@@ -64,7 +64,8 @@ func NewReport() *Report { return &Report{Passed: true, Violations: []Violation{
 // AddViolation records a failure of check.
 func (r *Report) AddViolation(check Check, format string, arguments ...any) {
 	r.Passed = false
-	if r.ViolationCount++; len(r.Violations) < maxListedViolations {
+	r.ViolationCount++
+	if len(r.Violations) < maxListedViolations {
 		r.Violations = append(r.Violations, Violation{Check: check, Message: fmt.Sprintf(format, arguments...)})
 	}
 }

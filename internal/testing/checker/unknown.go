@@ -42,7 +42,8 @@ func (u *unknownWrites) add(event *Event) {
 	case event.Opcode == wire.OpDelete, event.TTL != 0 && event.Condition != wire.ConditionAbsent:
 		u.removals.add(event.Call)
 	}
-	if u.hasReplacement = true; event.Opcode != wire.OpPut {
+	u.hasReplacement = true
+	if event.Opcode != wire.OpPut {
 		return
 	}
 	if u.puts == nil || len(u.puts) >= maxUnknownPuts {
@@ -64,12 +65,13 @@ func (u *unknownWrites) isAmbiguous() bool { return u.hasReplacement }
 // a record with value, and consumes the writes if they are the only explanation.
 func (u *unknownWrites) explainValue(previous version, value Value, deadline time.Duration) bool {
 	hasIncrements := u.increments.has(deadline) || u.decrements.has(deadline)
+	hasUnknownBase := u.hasReplacement || previous.expires || !previous.value.IsKnown && !previous.isGone
 	switch {
 	case u.hasForgotten:
 		return true
 	case !value.IsKnown:
 		return hasIncrements || len(u.puts)+len(u.olderPuts) > 0
-	case value.IsNumber && hasIncrements && (u.hasReplacement || previous.expires || !previous.value.IsKnown && !previous.isGone):
+	case value.IsNumber && hasIncrements && hasUnknownBase:
 		return true
 	case takePut(u.puts, value, deadline), takePut(u.olderPuts, value, deadline):
 		return true
@@ -91,7 +93,8 @@ func takePut(puts map[Value]unknownPut, value Value, deadline time.Duration) boo
 	if !exists || put.firstCall > deadline {
 		return false
 	}
-	if put.count--; put.count == 0 {
+	put.count--
+	if put.count == 0 {
 		delete(puts, value)
 	} else {
 		puts[value] = put
@@ -111,7 +114,8 @@ func (u *unknownWrites) takeRemoval(deadline time.Duration) bool {
 func (u *unknownWrites) compact(oldestDeadline time.Duration) {
 	for _, pool := range []*callPool{&u.removals, &u.increments, &u.decrements} {
 		count := pool.countCalls(oldestDeadline)
-		pool.oldCount, pool.calls = pool.oldCount+int64(count), pool.calls[count:]
+		pool.oldCount = pool.oldCount + int64(count)
+		pool.calls = pool.calls[count:]
 	}
 }
 
@@ -123,7 +127,10 @@ type callPool struct {
 	isUnsorted bool
 }
 
-func (p *callPool) add(call time.Duration) { p.calls, p.isUnsorted = append(p.calls, call), true }
+func (p *callPool) add(call time.Duration) {
+	p.calls = append(p.calls, call)
+	p.isUnsorted = true
+}
 
 // countCalls returns the number of p.calls up to deadline.
 func (p *callPool) countCalls(deadline time.Duration) int {
@@ -144,7 +151,8 @@ func (p *callPool) takeOldest(count int64, deadline time.Duration) bool {
 	if recentCount > int64(p.countCalls(deadline)) {
 		return false
 	}
-	p.oldCount, p.calls = p.oldCount-(count-recentCount), p.calls[recentCount:]
+	p.oldCount = p.oldCount - (count - recentCount)
+	p.calls = p.calls[recentCount:]
 	return true
 }
 

@@ -68,7 +68,8 @@ func (w *witness) fail(format string, arguments ...any) {
 // sortPending returns the pending events before watermark that name a revision, in witness order,
 // and the highest revision that was returned before it. No future event can have a lower revision.
 func (w *witness) sortPending(watermark time.Duration) (order []orderEntry, settled uint64) {
-	order, settled = w.monitor.order[:0], w.current.revision
+	order = w.monitor.order[:0]
+	settled = w.current.revision
 	for index := range w.pending {
 		event := &w.pending[index]
 		if event.Call >= watermark || event.Revision == 0 {
@@ -80,7 +81,8 @@ func (w *witness) sortPending(watermark time.Duration) (order []orderEntry, sett
 		} else if event.Opcode == wire.OpDelete {
 			entry.rank = 2
 		}
-		if order = append(order, entry); event.Return < watermark {
+		order = append(order, entry)
+		if event.Return < watermark {
 			settled = max(settled, event.Revision)
 		}
 	}
@@ -101,7 +103,9 @@ func (w *witness) advance(watermark time.Duration) {
 	order, settled := w.sortPending(watermark)
 	// A future read of the settled revision can still precede a delete of it that has not returned.
 	isSettled := func(event *Event) bool {
-		return event.Call < watermark && (event.Revision < settled || event.Revision == settled && (event.Opcode != wire.OpDelete || event.Return < watermark))
+		isOpenDelete := event.Opcode == wire.OpDelete && event.Return >= watermark
+		isSettled := event.Revision < settled || event.Revision == settled && !isOpenDelete
+		return event.Call < watermark && isSettled
 	}
 	// No write that remains unchecked can take effect before horizon.
 	horizon := watermark
@@ -113,7 +117,8 @@ func (w *witness) advance(watermark time.Duration) {
 		}
 	}
 	var absences []Event
-	remaining, oldestCall := w.pending[:0], watermark
+	remaining := w.pending[:0]
+	oldestCall := watermark
 	for index := range w.pending {
 		switch event := &w.pending[index]; {
 		case event.Revision == 0 && event.Return < horizon:
@@ -169,19 +174,24 @@ func getObservedLifetime(event *Event) lifetime {
 
 // beginVersion checks the transition to the version of event, which is the first to name it.
 func (w *witness) beginVersion(event *Event, deadline time.Duration) {
-	previous, hasOtherWriters := w.current, w.monitor.options.HasOtherWriters
+	previous := w.current
+	hasOtherWriters := w.monitor.options.HasOtherWriters
 	between := gap{from: w.latest.Call, to: deadline, absentFrom: previous.getAbsenceTime()}
 	w.current = version{revision: event.Revision, value: event.Output, lifetime: getObservedLifetime(event)}
-	isIncrement, expected := event.Opcode == wire.OpIncrement, uint64(event.Expected.Number)
+	isIncrement := event.Opcode == wire.OpIncrement
+	expected := uint64(event.Expected.Number)
 	if event.createsRecord() && !isIncrement {
-		w.current.value, w.current.lifetime = event.Input, w.monitor.options.computeLifetime(event)
+		w.current.value = event.Input
+		w.current.lifetime = w.monitor.options.computeLifetime(event)
 	}
 	switch base := newNumber(event.Output.Number - event.Input.Number); {
 	case !event.createsRecord():
 		if !hasOtherWriters && !w.unknown.explainValue(previous, event.Output, deadline) {
-			w.fail("no write explains %v; the previous revision, %d, has the value %s", *event, previous.revision, previous.value)
+			w.fail("no write explains %v; the previous revision, %d, has the value %s", *event, previous.revision,
+				previous.value)
 		}
-	case isIncrement && !event.Found, event.Condition == wire.ConditionAbsent, event.Condition == wire.ConditionRevision && expected == 0:
+	case isIncrement && !event.Found, event.Condition == wire.ConditionAbsent,
+		event.Condition == wire.ConditionRevision && expected == 0:
 		if isIncrement && base.Number != 0 || between.absentFrom > deadline && !w.unknown.takeRemoval(deadline) {
 			w.fail("%v needs an absent key, but revision %d was neither deleted nor due to expire", *event, previous.revision)
 		}
@@ -189,7 +199,8 @@ func (w *witness) beginVersion(event *Event, deadline time.Duration) {
 	case isIncrement:
 		if previous.isGone || base.contradicts(previous.value) {
 			if !hasOtherWriters && !w.unknown.explainValue(previous, base, deadline) {
-				w.fail("%v does not follow from revision %d with the value %s (removed: %t)", *event, previous.revision, previous.value, previous.isGone)
+				w.fail("%v does not follow from revision %d with the value %s (removed: %t)", *event, previous.revision,
+					previous.value, previous.isGone)
 			}
 		} else if !hasOtherWriters && !w.unknown.isAmbiguous() {
 			return // The key was present throughout.
@@ -198,7 +209,8 @@ func (w *witness) beginVersion(event *Event, deadline time.Duration) {
 		if expected == previous.revision && !previous.isGone && (!previous.expires || event.Call <= previous.latest) {
 			return
 		}
-		if expected <= previous.revision || expected >= event.Revision || !hasOtherWriters && !w.unknown.explainValue(previous, Value{}, deadline) {
+		isBetween := expected > previous.revision && expected < event.Revision
+		if !isBetween || !hasOtherWriters && !w.unknown.explainValue(previous, Value{}, deadline) {
 			w.fail("%v succeeded, but follows revision %d (removed: %t)", *event, previous.revision, previous.isGone)
 		}
 	}
@@ -225,7 +237,8 @@ func (w *witness) findGap(call time.Duration) int {
 func (w *witness) checkAbsence(event *Event) {
 	var last *gap
 	for index := w.findGap(event.Call); index < len(w.gaps) && w.gaps[index].from <= event.Return; index++ {
-		if last = &w.gaps[index]; last.absentFrom <= min(event.Return, last.to) {
+		last = &w.gaps[index]
+		if last.absentFrom <= min(event.Return, last.to) {
 			return
 		}
 	}
@@ -239,6 +252,7 @@ func (w *witness) checkAbsence(event *Event) {
 	case last != nil && w.unknown.takeRemoval(min(event.Return, last.to)):
 		last.absentFrom = last.from
 	default:
-		w.fail("%v found no record, but none was deleted or due to expire; the latest revision is %d", *event, w.current.revision)
+		w.fail("%v found no record, but none was deleted or due to expire; the latest revision is %d", *event,
+			w.current.revision)
 	}
 }

@@ -46,7 +46,8 @@ func listViolations(t *testing.T, filePath string, source any) (violations []str
 				addViolation(node, "import of "+importPath)
 			}
 		case *ast.SelectorExpr:
-			if qualifier, ok := node.X.(*ast.Ident); ok && qualifier.Name == "time" && slices.Contains(clockFunctions, node.Sel.Name) {
+			if qualifier, ok := node.X.(*ast.Ident); ok && qualifier.Name == "time" &&
+				slices.Contains(clockFunctions, node.Sel.Name) {
 				addViolation(node, "time."+node.Sel.Name)
 			}
 		}
@@ -71,5 +72,6 @@ func TestProtocolPackagesAreDeterministic(t *testing.T) {
 
 func TestListViolationsFindsEachConstruct(t *testing.T) {
 	const source = "package p\nimport \"net\"\nfunc f() {\ngo f()\n_ = time.Now().Add(time.Second)\n}"
-	require.Equal(t, []string{"p.go:2:8: import of net", "p.go:4:1: go statement", "p.go:5:5: time.Now"}, listViolations(t, "p.go", source))
+	require.Equal(t, []string{"p.go:2:8: import of net", "p.go:4:1: go statement", "p.go:5:5: time.Now"},
+		listViolations(t, "p.go", source))
 }

@@ -85,7 +85,8 @@ func Open(directory string) (*Cluster, error) {
 	path := filepath.Join(directory, manifestFile)
 	contents, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w in %s; create one with \"hollowbrook cluster start --dir %s\"", errNoCluster, directory, directory)
+		return nil, fmt.Errorf("%w in %s; create one with \"hollowbrook cluster start --dir %s\"", errNoCluster, directory,
+			directory)
 	}
 	if err != nil {
 		return nil, err
@@ -95,7 +96,8 @@ func Open(directory string) (*Cluster, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if cluster.FormatVersion != manifestVersion {
-		return nil, fmt.Errorf("%s has format version %d, but this build supports version %d", path, cluster.FormatVersion, manifestVersion)
+		return nil, fmt.Errorf("%s has format version %d, but this build supports version %d", path, cluster.FormatVersion,
+			manifestVersion)
 	}
 	cluster.assignPaths()
 	return cluster, nil

@@ -16,7 +16,9 @@ func TestStartRestartsAProcessThatIsStillExiting(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, syscall.Kill(killed.PID, syscall.SIGKILL))
 
-	restarted, err := localcluster.Start(t.Context(), localcluster.Options{Directory: cluster.Directory(), Executable: cluster.Executable})
+	restarted, err := localcluster.Start(t.Context(), localcluster.Options{
+		Directory: cluster.Directory(), Executable: cluster.Executable,
+	})
 	require.NoError(t, err)
 	process, err := restarted.FindProcess(killed.Name)
 	require.NoError(t, err)

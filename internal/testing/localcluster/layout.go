@@ -15,8 +15,10 @@ const (
 
 // createCluster writes the manifest of a new cluster to the empty directory.
 func createCluster(directory string, options Options, registry portRegistry) (*Cluster, error) {
-	if options.Groups < 1 || options.Spares < 0 || options.Groups > maxNodeCount || options.Spares > maxNodeCount-replicaCount*options.Groups {
-		return nil, fmt.Errorf("%d groups and %d spares: a local cluster has at least 1 group and at most %d nodes", options.Groups, options.Spares, maxNodeCount)
+	if options.Groups < 1 || options.Spares < 0 || options.Groups > maxNodeCount ||
+		options.Spares > maxNodeCount-replicaCount*options.Groups {
+		return nil, fmt.Errorf("%d groups and %d spares: a local cluster has at least 1 group and at most %d nodes",
+			options.Groups, options.Spares, maxNodeCount)
 	}
 	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
 		return nil, fmt.Errorf("%s is not empty and holds no %s; name an empty or new directory", directory, manifestFile)
@@ -42,7 +44,8 @@ func createCluster(directory string, options Options, registry portRegistry) (*C
 // saveLayout assigns the addresses, and writes the credentials and the manifest.
 func (c *Cluster) saveLayout(basePort int) error {
 	for index, process := range c.Processes {
-		process.Address, process.HTTPAddress = formatAddress(basePort+index), formatAddress(basePort+len(c.Processes)+index)
+		process.Address = formatAddress(basePort + index)
+		process.HTTPAddress = formatAddress(basePort + len(c.Processes) + index)
 		if process.Role == RoleCatalog {
 			c.Endpoints = append(c.Endpoints, process.Address)
 		}
@@ -69,7 +72,9 @@ func listProcesses(options Options) (processes []*Process) {
 	processes = append(processes, &Process{Name: "gateway", Role: RoleGateway})
 	for group := 1; group <= options.Groups; group++ {
 		for replica := 1; replica <= replicaCount; replica++ {
-			processes = append(processes, &Process{Name: fmt.Sprintf("node-%d-%d", group, replica), Role: RoleStorage, Group: group})
+			processes = append(processes, &Process{
+				Name: fmt.Sprintf("node-%d-%d", group, replica), Role: RoleStorage, Group: group,
+			})
 		}
 	}
 	for spare := 1; spare <= options.Spares; spare++ {

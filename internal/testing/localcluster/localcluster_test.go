@@ -43,7 +43,9 @@ func TestNewClusterHasOnlyVoters(t *testing.T) {
 }
 
 func TestConcurrentStartsShareOneCluster(t *testing.T) {
-	options := localcluster.Options{Directory: filepath.Join(t.TempDir(), "new"), Executable: clustertest.BuildExecutable(t), Groups: 1}
+	options := localcluster.Options{
+		Directory: filepath.Join(t.TempDir(), "new"), Executable: clustertest.BuildExecutable(t), Groups: 1,
+	}
 	var other *localcluster.Cluster
 	otherError := make(chan error, 1)
 	go func() {
@@ -71,7 +73,9 @@ func TestStartRestoresExitedProcesses(t *testing.T) {
 		}
 	}
 	restart := func() error {
-		_, err := localcluster.Start(t.Context(), localcluster.Options{Directory: cluster.Directory(), Executable: cluster.Executable})
+		_, err := localcluster.Start(t.Context(), localcluster.Options{
+			Directory: cluster.Directory(), Executable: cluster.Executable,
+		})
 		return err
 	}
 	node, err := cluster.FindProcess("node-1-1")
@@ -121,10 +125,12 @@ func TestStartNamesAPortInUseAndAForeignDirectory(t *testing.T) {
 	_, err = localcluster.Start(t.Context(), options)
 	require.ErrorContains(t, err, "choose another --base-port")
 
-	options.BasePort, options.Executable = 0, filepath.Join(options.Directory, "missing")
+	options.BasePort = 0
+	options.Executable = filepath.Join(options.Directory, "missing")
 	_, err = localcluster.Start(t.Context(), options)
 	require.ErrorIs(t, err, os.ErrNotExist)
-	require.NoFileExists(t, filepath.Join(options.Directory, "cluster.json"), "a failed first start leaves no layout behind")
+	require.NoFileExists(t, filepath.Join(options.Directory, "cluster.json"),
+		"a failed first start leaves no layout behind")
 
 	require.NoError(t, os.WriteFile(filepath.Join(options.Directory, "notes.txt"), nil, 0o600))
 	_, err = localcluster.Start(t.Context(), options)
@@ -143,14 +149,19 @@ func TestParseCPUList(t *testing.T) {
 
 func TestStartSavesTheRolesAfterAReplacement(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{Spares: 1})
-	output, err := exec.CommandContext(t.Context(), cluster.Executable, "node", "replace", "node-1-1", "--dir", cluster.Directory()).CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), cluster.Executable, "node", "replace", "node-1-1", "--dir",
+		cluster.Directory()).CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	_, err = localcluster.Start(t.Context(), localcluster.Options{Directory: cluster.Directory(), Executable: cluster.Executable})
+	_, err = localcluster.Start(t.Context(), localcluster.Options{
+		Directory: cluster.Directory(), Executable: cluster.Executable,
+	})
 	require.NoError(t, err)
 
 	saved, err := localcluster.Open(cluster.Directory())
 	require.NoError(t, err)
-	for name, expected := range map[string]string{"node-1-1": "spare 0", "node-1-2": "storage 1", "spare-1": "storage 1", "catalog-1": "catalog 0"} {
+	for name, expected := range map[string]string{
+		"node-1-1": "spare 0", "node-1-2": "storage 1", "spare-1": "storage 1", "catalog-1": "catalog 0",
+	} {
 		process, err := saved.FindProcess(name)
 		require.NoError(t, err)
 		require.Equal(t, expected, fmt.Sprintf("%s %d", process.Role, process.Group), name)
@@ -159,7 +170,8 @@ func TestStartSavesTheRolesAfterAReplacement(t *testing.T) {
 
 func TestStartReportsTheLogOfANodeThatExits(t *testing.T) {
 	executable := filepath.Join(t.TempDir(), "fail-as-node")
-	script := fmt.Sprintf("#!/bin/sh\n[ \"$1\" = node ] && echo 'listen: %s' && exit 1\nexec %q \"$@\"\n", syscall.EADDRINUSE, clustertest.BuildExecutable(t))
+	script := fmt.Sprintf("#!/bin/sh\n[ \"$1\" = node ] && echo 'listen: %s' && exit 1\nexec %q \"$@\"\n",
+		syscall.EADDRINUSE, clustertest.BuildExecutable(t))
 	require.NoError(t, os.WriteFile(executable, []byte(script), 0o700))
 	options := localcluster.Options{Directory: t.TempDir(), Executable: executable, Groups: 1}
 	_, err := localcluster.Start(t.Context(), options)

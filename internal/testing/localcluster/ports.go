@@ -35,7 +35,9 @@ func newPortRegistry() portRegistry {
 	if contents, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {
 		_, _ = fmt.Sscan(string(contents), &ephemeral.first, &ephemeral.last) // The kernel writes two integers.
 	}
-	return portRegistry{filepath.Join(os.TempDir(), fmt.Sprintf("hollowbrook-ports-%d", os.Getuid())), selectCandidatePorts(ephemeral)}
+	return portRegistry{
+		filepath.Join(os.TempDir(), fmt.Sprintf("hollowbrook-ports-%d", os.Getuid())), selectCandidatePorts(ephemeral),
+	}
 }
 
 // selectCandidatePorts avoids the ephemeral range, from which the kernel assigns ports to outgoing
@@ -43,7 +45,9 @@ func newPortRegistry() portRegistry {
 func selectCandidatePorts(ephemeral portRange) portRange {
 	const minPortCount = 1000
 	preferred := portRange{20000, 31999}
-	for _, candidates := range []portRange{{preferred.first, min(preferred.last, ephemeral.first-1)}, {ephemeral.last + 1, maxPort}} {
+	for _, candidates := range []portRange{
+		{preferred.first, min(preferred.last, ephemeral.first-1)}, {ephemeral.last + 1, maxPort},
+	} {
 		if candidates.countPorts() >= minPortCount {
 			return candidates
 		}
@@ -106,7 +110,8 @@ func listReservedPorts(directories []string) (existing []string, reserved map[in
 // It probes no reserved port, because a probe could make that cluster's own bind fail.
 func (r portRegistry) findFreePorts(portCount int, reserved map[int]bool) (basePort int, err error) {
 	candidateCount := r.candidates.countPorts()
-	start, freeCount := rand.IntN(candidateCount), 0
+	start := rand.IntN(candidateCount)
+	freeCount := 0
 	for offset := range candidateCount + portCount {
 		port := r.candidates.first + (start+offset)%candidateCount
 		if port == r.candidates.first {
@@ -114,12 +119,16 @@ func (r portRegistry) findFreePorts(portCount int, reserved map[int]bool) (baseP
 		}
 		if reserved[port] || probePort(port) != nil {
 			freeCount = 0
-		} else if freeCount++; freeCount == portCount {
+			continue
+		}
+		freeCount++
+		if freeCount == portCount {
 			return port - portCount + 1, nil
 		}
 	}
-	return 0, fmt.Errorf("found no %d consecutive free ports in [%d, %d]; delete unused local clusters or pass --base-port",
-		portCount, r.candidates.first, r.candidates.last)
+	return 0,
+		fmt.Errorf("found no %d consecutive free ports in [%d, %d]; delete unused local clusters or pass --base-port",
+			portCount, r.candidates.first, r.candidates.last)
 }
 
 // checkRequestedPorts returns an error unless portCount ports from basePort on are free.
@@ -129,7 +138,8 @@ func checkRequestedPorts(basePort, portCount int) error {
 	}
 	for port := basePort; port < basePort+portCount; port++ {
 		if err := probePort(port); err != nil {
-			return fmt.Errorf("bind %s: %w; the cluster needs ports %d to %d, so choose another --base-port", formatAddress(port), err, basePort, basePort+portCount-1)
+			return fmt.Errorf("bind %s: %w; the cluster needs ports %d to %d, so choose another --base-port",
+				formatAddress(port), err, basePort, basePort+portCount-1)
 		}
 	}
 	return nil
@@ -144,7 +154,8 @@ func probePort(port int) error {
 	if err != nil {
 		return err
 	}
-	if err = syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1); err == nil {
+	err = syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1)
+	if err == nil {
 		err = syscall.Bind(socket, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}})
 	}
 	return errors.Join(err, syscall.Close(socket))

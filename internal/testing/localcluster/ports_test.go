@@ -39,7 +39,8 @@ func TestConcurrentClustersGetDistinctPorts(t *testing.T) {
 	addresses := map[string]bool{}
 	for _, cluster := range clusters {
 		for _, process := range cluster.Processes {
-			addresses[process.Address], addresses[process.HTTPAddress] = true, true
+			addresses[process.Address] = true
+			addresses[process.HTTPAddress] = true
 			if process.Role == RoleGateway {
 				addresses[process.RelayAddress] = true
 			}

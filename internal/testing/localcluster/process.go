@@ -80,10 +80,14 @@ func (c *Cluster) startProcess(process *Process) error {
 	}
 	defer func() { _ = log.Close() }()
 	command := exec.Command(c.Executable, c.getArguments(process)...)
-	command.Stdout, command.Stderr, command.ExtraFiles = log, log, []*os.File{lock}
+	command.Stdout = log
+	command.Stderr = log
+	command.ExtraFiles = []*os.File{lock}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	// The variables of client commands must not reconfigure the servers.
-	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "HOLLOWBROOK_") })
+	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool {
+		return strings.HasPrefix(variable, "HOLLOWBROOK_")
+	})
 	if err := startOnCPUs(command, c.selectCPUs(process), c.CPUs); err != nil {
 		return fmt.Errorf("start %s: %w", process.Name, err)
 	}
@@ -107,12 +111,15 @@ func (c *Cluster) selectCPUs(process *Process) (cpus []int) {
 
 func (c *Cluster) getArguments(process *Process) []string {
 	// Each node is its own failure domain, because the injected faults affect single processes.
-	replica := []string{"--name", process.Name, "--host", process.Name, "--data-dir", process.DataDirectory, "--fault-signals"}
+	replica := []string{
+		"--name", process.Name, "--host", process.Name, "--data-dir", process.DataDirectory, "--fault-signals",
+	}
 	credentialsFile := security.GetCredentialsFile(transport.RoleNode)
 	var arguments []string
 	switch process.Role {
 	case RoleGateway:
-		arguments, credentialsFile = []string{"gateway", "--relay", process.RelayAddress}, security.GatewayFile
+		arguments = []string{"gateway", "--relay", process.RelayAddress}
+		credentialsFile = security.GatewayFile
 	case RoleCatalog:
 		arguments = append([]string{"catalog"}, replica...)
 	default:
@@ -127,7 +134,8 @@ func (c *Cluster) getArguments(process *Process) []string {
 	if c.CredentialsFile != "" {
 		arguments = append(arguments, "--credentials", c.GetSecretPath(credentialsFile))
 	}
-	return append(arguments, "--listen", process.Address, "--http", process.HTTPAddress, "--endpoints", strings.Join(c.Endpoints, ","))
+	return append(arguments, "--listen", process.Address, "--http", process.HTTPAddress, "--endpoints",
+		strings.Join(c.Endpoints, ","))
 }
 
 // IsRunning reports whether the named process exists. A paused process is running.

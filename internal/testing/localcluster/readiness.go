@@ -49,7 +49,9 @@ func (c *Cluster) waitUntilReady(ctx context.Context, client *admin.Client, star
 // status follows the leaders' reports, so it lags behind the replicas' own readiness.
 func waitForVoters(ctx context.Context, client *admin.Client) error {
 	hasNonVoter := func(group admin.GroupStatus) bool {
-		return slices.ContainsFunc(group.Replicas, func(replica admin.ReplicaStatus) bool { return replica.State != admin.ReplicaVoter })
+		return slices.ContainsFunc(group.Replicas, func(replica admin.ReplicaStatus) bool {
+			return replica.State != admin.ReplicaVoter
+		})
 	}
 	for deadline := time.Now().Add(catchUpTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
 		if status, err := client.GetStatus(ctx); err != nil || !slices.ContainsFunc(status.Groups, hasNonVoter) {
@@ -61,7 +63,8 @@ func waitForVoters(ctx context.Context, client *admin.Client) error {
 
 // newReadinessCheck returns a function that asks a process's HTTP listener whether it is ready.
 func (c *Cluster) newReadinessCheck() (func(*Process) bool, error) {
-	scheme, authority := "http://", x509.NewCertPool()
+	scheme := "http://"
+	authority := x509.NewCertPool()
 	if c.CredentialsFile != "" {
 		certificate, err := os.ReadFile(c.GetSecretPath(security.AuthorityCertificateFile))
 		if err != nil {
@@ -70,7 +73,10 @@ func (c *Cluster) newReadinessCheck() (func(*Process) bool, error) {
 		scheme = "https://"
 		authority.AppendCertsFromPEM(certificate)
 	}
-	client := &http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{RootCAs: authority}}}
+	client := &http.Client{
+		Timeout:   time.Second,
+		Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{RootCAs: authority}},
+	}
 	return func(process *Process) bool {
 		response, err := client.Get(scheme + process.HTTPAddress + "/readyz")
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK

@@ -25,13 +25,16 @@ func (c *Cluster) NewAdminClient() (*admin.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return admin.New(admin.Config{Endpoints: c.Endpoints, Network: credentials.NewNetwork(transport.RoleAdmin), CallTimeout: servingTimeout / 3}), nil
+	return admin.New(admin.Config{
+		Endpoints: c.Endpoints, Network: credentials.NewNetwork(transport.RoleAdmin), CallTimeout: servingTimeout / 3,
+	}), nil
 }
 
 // waitUntilServing initializes a new cluster, and waits until every group has a leader.
 func (c *Cluster) waitUntilServing(ctx context.Context, started launch, pauseScheduler bool) error {
 	ctx, cancelOnTimeout := context.WithTimeoutCause(ctx, servingTimeout,
-		fmt.Errorf("the cluster did not serve within %s; see \"hollowbrook status\" and the logs in %s", servingTimeout, c.directory))
+		fmt.Errorf("the cluster did not serve within %s; see \"hollowbrook status\" and the logs in %s", servingTimeout,
+			c.directory))
 	defer cancelOnTimeout()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -78,7 +81,9 @@ func (c *Cluster) updateRoles(ctx context.Context, client *admin.Client) error {
 		if !process.isNode() {
 			continue
 		}
-		if process.Role, process.Group = RoleStorage, groupByName[process.Name]; process.Group == 0 {
+		process.Role = RoleStorage
+		process.Group = groupByName[process.Name]
+		if process.Group == 0 {
 			process.Role = RoleSpare
 		}
 	}
@@ -143,7 +148,8 @@ func checkGroupHasData(group admin.GroupStatus, emptied map[string]bool) error {
 		description = "the catalog"
 	}
 	return fmt.Errorf("%s has no data left on %v, a majority of its replicas, and is not created again; "+
-		"put their data directories back, restore a backup into a new cluster, or see \"hollowbrook node force-recover --help\"", description, names)
+		"put their data directories back, restore a backup into a new cluster, or see \"hollowbrook node force-recover "+
+		"--help\"", description, names)
 }
 
 // waitForExit returns an error, with the end of the log, once one of processes has exited.
@@ -153,7 +159,8 @@ func (c *Cluster) waitForExit(ctx context.Context, processes []*Process) error {
 			if running, err := c.IsRunning(process.Name); !running && ctx.Err() == nil {
 				log, _ := os.ReadFile(process.LogFile)
 				log = bytes.TrimSpace(log)
-				return errors.Join(err, fmt.Errorf("%s has exited; %s ends with: %s", process.Name, process.LogFile, log[bytes.LastIndexByte(log, '\n')+1:]))
+				return errors.Join(err, fmt.Errorf("%s has exited; %s ends with: %s", process.Name, process.LogFile,
+					log[bytes.LastIndexByte(log, '\n')+1:]))
 			}
 		}
 	}

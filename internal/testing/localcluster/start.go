@@ -59,7 +59,8 @@ func startLocked(ctx context.Context, options Options) (*Cluster, error) {
 		return nil, err
 	}
 	started, err := cluster.startProcesses()
-	if err = errors.Join(err, cluster.saveManifest()); err == nil {
+	err = errors.Join(err, cluster.saveManifest())
+	if err == nil {
 		err = cluster.waitUntilServing(ctx, started, options.NoAutoSplit)
 	}
 	if err != nil && !cluster.Initialized {
@@ -89,9 +90,11 @@ func openOrCreate(options Options) (*Cluster, error) {
 		return nil, err
 	}
 	if len(options.CPUs) > 0 {
-		cluster.CPUs, cluster.CoresPerNode = options.CPUs, options.CoresPerNode
+		cluster.CPUs = options.CPUs
+		cluster.CoresPerNode = options.CoresPerNode
 	}
-	if cluster.Executable = options.Executable; cluster.Executable == "" {
+	cluster.Executable = options.Executable
+	if cluster.Executable == "" {
 		cluster.Executable, err = os.Executable()
 	}
 	return cluster, errors.Join(err, cluster.saveManifest())

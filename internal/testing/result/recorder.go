@@ -52,7 +52,8 @@ func (r *Recorder) findTick(scheduledAt time.Duration) *openTick {
 	}
 	var tick *openTick
 	if last := len(r.free) - 1; last >= 0 {
-		tick, r.free = r.free[last], r.free[:last]
+		tick = r.free[last]
+		r.free = r.free[:last]
 	} else {
 		tick = &openTick{latencies: newHistogram(r.timeout)}
 	}
@@ -111,7 +112,8 @@ func addBuckets(buckets []int64, encoded []byte) {
 	for index := uint64(0); len(encoded) > 0; {
 		distance, distanceSize := binary.Uvarint(encoded)
 		count, countSize := binary.Uvarint(encoded[max(distanceSize, 0):])
-		if index += distance; distanceSize <= 0 || countSize <= 0 || index >= uint64(len(buckets)) {
+		index += distance
+		if distanceSize <= 0 || countSize <= 0 || index >= uint64(len(buckets)) {
 			return
 		}
 		buckets[index] += int64(count)

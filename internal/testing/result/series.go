@@ -110,7 +110,9 @@ func (s *Series) summarizeSecondAt(firstTick int) Second {
 // Summarize returns the stream's part of a [Document].
 func (s *Series) Summarize() Stream {
 	stream := Stream{Name: s.Name, Counts: s.sumTicks(s.Ticks), FailureCauses: s.FailureCauses}
-	stream.P50Ms, stream.P99Ms, stream.P999Ms = s.computePercentile(50), s.computePercentile(99), s.computePercentile(99.9)
+	stream.P50Ms = s.computePercentile(50)
+	stream.P99Ms = s.computePercentile(99)
+	stream.P999Ms = s.computePercentile(99.9)
 	stream.MaxMs = s.computePercentile(100)
 	for second := range s.SecondCount() {
 		stream.Seconds = append(stream.Seconds, s.SummarizeSecond(second))
@@ -122,8 +124,10 @@ func (s *Series) Summarize() Stream {
 	ticks.IntervalMs = s.Interval.Milliseconds()
 	for index, tick := range s.Ticks {
 		s.sumTicks(s.Ticks[index : index+1])
-		ticks.Scheduled, ticks.Succeeded = append(ticks.Scheduled, tick.Scheduled), append(ticks.Succeeded, tick.Succeeded)
-		ticks.Failed, ticks.P99Ms = append(ticks.Failed, tick.Failed), append(ticks.P99Ms, s.computePercentile(99))
+		ticks.Scheduled = append(ticks.Scheduled, tick.Scheduled)
+		ticks.Succeeded = append(ticks.Succeeded, tick.Succeeded)
+		ticks.Failed = append(ticks.Failed, tick.Failed)
+		ticks.P99Ms = append(ticks.P99Ms, s.computePercentile(99))
 	}
 	stream.Episodes = s.findEpisodes(&stream)
 	return stream
@@ -151,7 +155,8 @@ func (s *Series) findEpisodes(stream *Stream) []Episode {
 		for tick := start * s.ticksPerSecond(); tick < min(end*s.ticksPerSecond(), len(stream.Ticks.Failed)); tick++ {
 			if stream.Ticks.Failed[tick] > 0 || stream.Ticks.P99Ms[tick] > MaxCleanP99Ms {
 				if firstTick < 0 {
-					firstTick, episode.StartMs = tick, int64(tick)*stream.Ticks.IntervalMs
+					firstTick = tick
+					episode.StartMs = int64(tick) * stream.Ticks.IntervalMs
 				}
 				episode.DisturbedMs = int64(tick-firstTick+1) * stream.Ticks.IntervalMs
 				episode.Failed += stream.Ticks.Failed[tick]
@@ -161,7 +166,8 @@ func (s *Series) findEpisodes(stream *Stream) []Episode {
 			reliefTick := s.findReliefTick(firstTick, end*s.ticksPerSecond())
 			episode.TimeToReliefMs = new(int64(reliefTick-firstTick) * stream.Ticks.IntervalMs)
 		}
-		episodes, start = append(episodes, episode), end
+		episodes = append(episodes, episode)
+		start = end
 	}
 	return episodes
 }

@@ -23,7 +23,8 @@ func TestFailuresCountAtTheTimeoutInTheirScheduledSecond(t *testing.T) {
 	record(series, 990*time.Millisecond, time.Millisecond, Failed, 20)
 	record(series, 990*time.Millisecond, 1100*time.Millisecond, Changed, 10)
 	stream := series.Summarize()
-	require.Equal(t, Counts{Scheduled: 1000, Succeeded: 970, Failed: 30, StateChangingWrites: 970}, stream.Seconds[0].Counts)
+	require.Equal(t, Counts{Scheduled: 1000, Succeeded: 970, Failed: 30, StateChangingWrites: 970},
+		stream.Seconds[0].Counts)
 	require.InDelta(t, 10, stream.P50Ms, 0.1)
 	require.InDelta(t, 1000, stream.P99Ms, 0)
 	require.Equal(t, Second{Second: 1}, stream.Seconds[1])
@@ -32,9 +33,11 @@ func TestFailuresCountAtTheTimeoutInTheirScheduledSecond(t *testing.T) {
 
 func TestMergeThroughJSONEqualsRecordingTogether(t *testing.T) {
 	newSeries := func() *Series { return NewSeries("sale", time.Second, time.Second) }
-	whole, parts := newSeries(), []*Series{newSeries(), newSeries()}
+	whole := newSeries()
+	parts := []*Series{newSeries(), newSeries()}
 	for index := range 500 {
-		at, latency := time.Duration(index)*2*time.Millisecond, time.Duration(index*index)*time.Microsecond
+		at := time.Duration(index) * 2 * time.Millisecond
+		latency := time.Duration(index*index) * time.Microsecond
 		record(whole, at, latency, Succeeded, 1)
 		record(parts[index%2], at, latency, Succeeded, 1)
 	}
@@ -53,7 +56,9 @@ func TestReliefNeedsThreeCleanSecondsInARow(t *testing.T) {
 	record(series, 6000*time.Millisecond, 49*time.Millisecond, Succeeded, 5)
 	record(series, 9000*time.Millisecond, 0, Failed, 1)
 	require.Equal(t, []Episode{
-		{StartSecond: 1, TimeToReliefS: new(4), StartMs: 1200, TimeToReliefMs: new(int64(2900)), DisturbedMs: 2900, Failed: 2},
+		{
+			StartSecond: 1, TimeToReliefS: new(4), StartMs: 1200, TimeToReliefMs: new(int64(2900)), DisturbedMs: 2900, Failed: 2,
+		},
 		{StartSecond: 9, StartMs: 9000, DisturbedMs: 100, Failed: 1},
 	}, series.Summarize().Episodes)
 }

@@ -14,8 +14,10 @@ const maxPrintedEpisodes = 3
 func (d *Document) WriteText(output io.Writer) {
 	fmt.Fprintln(output, "STREAM\tSCHEDULED\tSUCCEEDED\tFAILED\tSTATE CHANGES\tP50 MS\tP99 MS\tP99.9 MS\tCLEAN SECONDS")
 	for _, stream := range d.Streams {
-		fmt.Fprintf(output, "%s\t%d\t%d\t%d\t%d\t%.1f\t%.1f\t%.1f\t%d of %d\n", stream.Name, stream.Scheduled, stream.Succeeded,
-			stream.Failed, stream.StateChangingWrites, stream.P50Ms, stream.P99Ms, stream.P999Ms, stream.CleanSeconds, len(stream.Seconds))
+		fmt.Fprintf(output, "%s\t%d\t%d\t%d\t%d\t%.1f\t%.1f\t%.1f\t%d of %d\n", stream.Name, stream.Scheduled,
+			stream.Succeeded,
+			stream.Failed, stream.StateChangingWrites, stream.P50Ms, stream.P99Ms, stream.P999Ms, stream.CleanSeconds,
+			len(stream.Seconds))
 	}
 	fmt.Fprintln(output)
 	writeStages(output, d.Stages)
@@ -43,8 +45,10 @@ func (d *Document) Describe() (lines []string) {
 		}
 	}
 	control := d.ControlPlane
-	lines = append(lines, fmt.Sprintf("Catalog: %d changes; %d routes at the start, %d at the peak, %d at the end; %.1f MB moved; %d redirects",
-		control.CatalogChanges, control.RoutesStart, control.RoutesPeak, control.RoutesEnd, float64(control.BytesMoved)/1e6, control.Redirects))
+	lines = append(lines,
+		fmt.Sprintf("Catalog: %d changes; %d routes at the start, %d at the peak, %d at the end; %.1f MB moved; %d redirects",
+			control.CatalogChanges, control.RoutesStart, control.RoutesPeak, control.RoutesEnd, float64(control.BytesMoved)/1e6,
+			control.Redirects))
 	if len(control.Skips) > 0 {
 		lines = append(lines, "Skips: "+formatCounts(control.Skips))
 	}
@@ -59,8 +63,10 @@ func (d *Document) Describe() (lines []string) {
 		lines = append(lines, "Faults: "+formatCounts(faultCounts))
 	}
 	if g := d.Generator; g != nil && g.Limited {
-		lines = append(lines, fmt.Sprintf("The generator was behind its schedule in %d seconds (first in second %d, %.1f cores used), which raised their latency. It needs more cores or a less busy machine.",
-			len(g.LimitedSeconds), g.LimitedSeconds[0], g.CoresUsed))
+		lines = append(lines,
+			fmt.Sprintf("The generator was behind its schedule in %d seconds (first in second %d, %.1f cores used), which "+
+				"raised their latency. It needs more cores or a less busy machine.",
+				len(g.LimitedSeconds), g.LimitedSeconds[0], g.CoresUsed))
 	}
 	lines = append(lines, d.Notes...)
 	if d.Check != nil {

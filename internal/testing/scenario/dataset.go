@@ -55,11 +55,14 @@ func (d *Dataset) parseTemplate(template string) error {
 		}
 		if match[4] >= 0 {
 			var err error
-			if part.width, err = strconv.Atoi(template[match[4]:match[5]]); err != nil || part.width < 0 || part.width > maxPlaceholderWidth {
-				return fmt.Errorf("the width in %q must be an integer from 0 to %d", template[match[0]:match[1]], maxPlaceholderWidth)
+			part.width, err = strconv.Atoi(template[match[4]:match[5]])
+			if err != nil || part.width < 0 || part.width > maxPlaceholderWidth {
+				return fmt.Errorf("the width in %q must be an integer from 0 to %d", template[match[0]:match[1]],
+					maxPlaceholderWidth)
 			}
 		}
-		d.template, offset = append(d.template, part), match[1]
+		d.template = append(d.template, part)
+		offset = match[1]
 	}
 	d.template = append(d.template, templatePart{text: template[offset:]})
 	switch size := len(d.AppendKey(nil, d.Instances-1, d.Count-1)); {
@@ -163,7 +166,9 @@ func (d *Dataset) Span() keyspace.Span {
 			}
 		}
 	}
-	return keyspace.Span{Start: slices.MinFunc(keys, bytes.Compare), End: keyspace.NextKey(slices.MaxFunc(keys, bytes.Compare))}
+	return keyspace.Span{
+		Start: slices.MinFunc(keys, bytes.Compare), End: keyspace.NextKey(slices.MaxFunc(keys, bytes.Compare)),
+	}
 }
 
 // listExtremes returns the smallest and the largest number of each length in [0, count).
@@ -211,7 +216,8 @@ func (s *Scenario) PlanRoutes(groups []keyspace.GroupID, current ...keyspace.Rou
 		end := dataset.Span().End
 		if bytes.Compare(placedEnd, end) <= 0 { // Otherwise the following keys belong to an earlier dataset.
 			last, _ := table.Find(end[:len(end)-1])
-			placedEnd, end = end, last.End
+			placedEnd = end
+			end = last.End
 		}
 		for slice, start := range dataset.ListSliceStarts(len(groups)) {
 			table = table.Replace(keyspace.Route{Span: keyspace.Span{Start: start, End: end}, Group: groups[slice]})

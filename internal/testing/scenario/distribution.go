@@ -58,7 +58,8 @@ type Chooser struct {
 // single process passes 0 and 1.
 func (s *Stream) NewChooser(shard, shardCount int) *Chooser {
 	c := &Chooser{stream: s, count: s.Dataset.Count, shard: int64(shard), shardCount: int64(shardCount)}
-	total, last := 0.0, 0
+	total := 0.0
+	last := 0
 	for operation, weight := range s.Weights {
 		total += weight
 		c.cumulative[operation] = total
@@ -97,7 +98,8 @@ func (c *Chooser) Next(random *rand.Rand, at time.Duration) Draw {
 	if count := c.stream.InstanceCount(); count > 1 {
 		instance = random.IntN(count)
 	}
-	draw.Instance, draw.Index = c.stream.FirstInstance+instance, c.drawIndex(random, instance, at)
+	draw.Instance = c.stream.FirstInstance + instance
+	draw.Index = c.drawIndex(random, instance, at)
 	return draw
 }
 
@@ -152,7 +154,8 @@ type zipfSampler struct {
 
 func newZipfSampler(count int64, theta float64) zipfSampler {
 	z := zipfSampler{count: float64(count), theta: theta}
-	z.firstIntegral, z.lastIntegral = z.integrate(1.5)-1, z.integrate(z.count+0.5)
+	z.firstIntegral = z.integrate(1.5) - 1
+	z.lastIntegral = z.integrate(z.count + 0.5)
 	z.acceptance = 2 - z.invert(z.integrate(2.5)-math.Pow(2, -theta))
 	return z
 }

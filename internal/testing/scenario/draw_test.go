@@ -16,13 +16,17 @@ import (
 const drawCount = 200_000
 
 func newTestChooser(distribution Distribution, count int64, shard, shardCount int) *Chooser {
-	stream := &Stream{Dataset: &Dataset{Count: count}, Distribution: distribution, Weights: [OperationCount]float64{Put: 1}}
+	stream := &Stream{
+		Dataset: &Dataset{Count: count}, Distribution: distribution, Weights: [OperationCount]float64{Put: 1},
+	}
 	return stream.NewChooser(shard, shardCount)
 }
 
 // measureShares returns the share of the draws that each of 100 indexes gets.
 func measureShares(distribution Distribution, at time.Duration) []float64 {
-	shares, chooser, random := make([]float64, 100), newTestChooser(distribution, 100, 0, 1), rand.New(rand.NewPCG(1, 1))
+	shares := make([]float64, 100)
+	chooser := newTestChooser(distribution, 100, 0, 1)
+	random := rand.New(rand.NewPCG(1, 1))
 	for range drawCount {
 		shares[chooser.Next(random, at).Index] += 1.0 / drawCount
 	}
@@ -30,7 +34,8 @@ func measureShares(distribution Distribution, at time.Duration) []float64 {
 }
 
 func computeShares(getWeight func(index int) float64) []float64 {
-	shares, total := make([]float64, 100), 0.0
+	shares := make([]float64, 100)
+	total := 0.0
 	for index := range shares {
 		total += getWeight(index)
 	}
@@ -56,18 +61,23 @@ func TestZipfFollowsItsLaw(t *testing.T) {
 
 func TestHotKeysShareTheirTrafficEvenly(t *testing.T) {
 	expected := slices.Repeat([]float64{0.004}, 100)
-	expected[3], expected[70] = 0.304, 0.304
-	require.InDeltaSlice(t, expected, measureShares(Distribution{Type: HotKeys, Indexes: []int64{3, 70}, Share: 0.6}, 0), 0.004)
+	expected[3] = 0.304
+	expected[70] = 0.304
+	require.InDeltaSlice(t, expected, measureShares(Distribution{Type: HotKeys, Indexes: []int64{3, 70}, Share: 0.6}, 0),
+		0.004)
 }
 
 func TestWindowMovesAndWraps(t *testing.T) {
 	expected := slices.Concat(slices.Repeat([]float64{0.1}, 5), make([]float64, 90), slices.Repeat([]float64{0.1}, 5))
-	require.InDeltaSlice(t, expected, measureShares(Distribution{Type: Window, Start: 0.75, Width: 0.1, Speed: 0.1}, 2*time.Second), 0.004)
+	require.InDeltaSlice(t, expected,
+		measureShares(Distribution{Type: Window, Start: 0.75, Width: 0.1, Speed: 0.1}, 2*time.Second), 0.004)
 }
 
 func TestSequentialShardsInterleaveAndWrap(t *testing.T) {
 	var indexes []int64
-	choosers := []*Chooser{newTestChooser(Distribution{Type: Sequential}, 5, 0, 2), newTestChooser(Distribution{Type: Sequential}, 5, 1, 2)}
+	choosers := []*Chooser{
+		newTestChooser(Distribution{Type: Sequential}, 5, 0, 2), newTestChooser(Distribution{Type: Sequential}, 5, 1, 2),
+	}
 	for draw := range 7 {
 		indexes = append(indexes, choosers[draw%2].Next(rand.New(rand.NewPCG(1, 1)), 0).Index)
 	}
@@ -75,17 +85,23 @@ func TestSequentialShardsInterleaveAndWrap(t *testing.T) {
 }
 
 func TestArrivalsArePoissonAtTheRate(t *testing.T) {
-	rate := Rate{{time.Second, 0}, {3 * time.Second, 80_000}, {3 * time.Second, 20_000}, {4 * time.Second, 0}, {5 * time.Second, 0}, {5 * time.Second, 40_000}}
+	rate := Rate{
+		{time.Second, 0}, {3 * time.Second, 80_000}, {3 * time.Second, 20_000}, {4 * time.Second, 0}, {5 * time.Second, 0},
+		{5 * time.Second, 40_000},
+	}
 	arrivals := NewArrivals(rate, 0.5, 7*time.Second, rand.New(rand.NewPCG(1, 1)))
-	counts, longGapCount := make([]float64, 7), 0.0
+	counts := make([]float64, 7)
+	longGapCount := 0.0
 	for previous, at := time.Duration(0), arrivals.Next(); at != Never; previous, at = at, arrivals.Next() {
 		require.LessOrEqual(t, previous, at)
-		if counts[at/time.Second]++; at >= 6*time.Second && at-previous > 50*time.Microsecond {
+		counts[at/time.Second]++
+		if at >= 6*time.Second && at-previous > 50*time.Microsecond {
 			longGapCount++
 		}
 	}
 	for second, expected := range []float64{0, 10_000, 30_000, 5000, 0, 20_000, 20_000} {
-		require.InDelta(t, 2*expected, rate.Integrate(time.Duration(second)*time.Second, time.Duration(second+1)*time.Second), 1e-6)
+		require.InDelta(t, 2*expected,
+			rate.Integrate(time.Duration(second)*time.Second, time.Duration(second+1)*time.Second), 1e-6)
 		require.InDelta(t, expected, counts[second], 4*math.Sqrt(expected))
 	}
 	require.InDelta(t, 1/math.E, longGapCount/counts[6], 0.02, "the share of the gaps above their mean")
@@ -94,18 +110,25 @@ func TestArrivalsArePoissonAtTheRate(t *testing.T) {
 
 func TestPlanRoutes(t *testing.T) {
 	for datasets, expected := range map[string]string{
-		`{name: d, key: "k/{i:2}", count: 90}`:                                                                 "=1",
-		`{name: d, key: "k/{i:2}", count: 90, presplit: true}`:                                                 "=1 k/30=2 k/60=3",
-		`{name: d, key: "k/{i:1}", count: 2, presplit: true}`:                                                  "=1 k/1=2",
-		`{name: d, key: "k/{i:1}", count: 30, presplit: true}`:                                                 "=1 k/18=2 k/27=3",
-		`{name: d, key: "{n:1}/{i:1}", instances: 2, count: 9, presplit: true}`:                                "=1 0/6=2 1/3=3",
-		`{name: d, key: "{i:1}/{n:1}", instances: 2, count: 9, presplit: true}`:                                "=1 3/0=2 6/0=3",
-		`{name: d, key: "b{i:1}", count: 3, presplit: true}, {name: e, key: "a{i}", count: 3, presplit: true}`: "=1 a1=2 a2=3 b0=1 b1=2 b2=3",
-		`{name: d, key: "k/{i:2}", count: 90, presplit: true}, {name: e, key: "k/{i:1}5x", count: 5}`:          `=1 k/45x\x00=2 k/60=3`,
+		`{name: d, key: "k/{i:2}", count: 90}`:                                  "=1",
+		`{name: d, key: "k/{i:2}", count: 90, presplit: true}`:                  "=1 k/30=2 k/60=3",
+		`{name: d, key: "k/{i:1}", count: 2, presplit: true}`:                   "=1 k/1=2",
+		`{name: d, key: "k/{i:1}", count: 30, presplit: true}`:                  "=1 k/18=2 k/27=3",
+		`{name: d, key: "{n:1}/{i:1}", instances: 2, count: 9, presplit: true}`: "=1 0/6=2 1/3=3",
+		`{name: d, key: "{i:1}/{n:1}", instances: 2, count: 9, presplit: true}`: "=1 3/0=2 6/0=3",
+
+		`{name: d, key: "b{i:1}", count: 3, presplit: true}, {name: e, key: "a{i}", count: 3, presplit: true}`: "" +
+			"=1 a1=2 a2=3 b0=1 b1=2 b2=3",
+
+		`{name: d, key: "k/{i:2}", count: 90, presplit: true}, {name: e, key: "k/{i:1}5x", count: 5}`: "" +
+			`=1 k/45x\x00=2 k/60=3`,
 	} {
-		parsed, err := Parse("plan.yaml", fmt.Appendf(nil, "{duration: 1s, datasets: [%s], streams: [{name: s, dataset: d, operations: {get: 1}, rate: 1}]}", datasets), Scale{})
+		parsed, err := Parse("plan.yaml",
+			fmt.Appendf(nil, "{duration: 1s, datasets: [%s], streams: [{name: s, dataset: d, operations: {get: 1}, rate: 1}]}",
+				datasets), Scale{})
 		require.NoError(t, err)
-		routes, actual := parsed.PlanRoutes([]keyspace.GroupID{1, 2, 3}), ""
+		routes := parsed.PlanRoutes([]keyspace.GroupID{1, 2, 3})
+		actual := ""
 		require.NoError(t, keyspace.CheckCoverage(slices.Values(routes)))
 		for _, route := range routes {
 			actual += fmt.Sprintf(" %s=%d", keyspace.FormatKey(route.Start), route.Group)

@@ -47,7 +47,8 @@ func (d *decoder) newField(node *yaml.Node, path string) field {
 	if node.Kind == yaml.AliasNode {
 		f.node = node.Alias
 	}
-	if d.visitCount++; d.visitCount > maxVisitCount {
+	d.visitCount++
+	if d.visitCount > maxVisitCount {
 		f.fail("the file has more than %d values after aliases are expanded", maxVisitCount)
 	}
 	if f.node.Tag == "!!null" || d.err != nil {
@@ -122,7 +123,8 @@ func (f field) fillMapping(fields map[string]field, names []string) {
 			key.fail("the field appears twice")
 			return
 		case pair[0].Tag == "!!merge":
-			if merged = []field{f.decoder.newField(pair[1], f.path)}; merged[0].isKind(yaml.SequenceNode) {
+			merged = []field{f.decoder.newField(pair[1], f.path)}
+			if merged[0].isKind(yaml.SequenceNode) {
 				merged = merged[0].readList(1, MaxListLength)
 			}
 		case !slices.Contains(names, name):
@@ -135,7 +137,8 @@ func (f field) fillMapping(fields map[string]field, names []string) {
 	}
 	for _, source := range merged {
 		f.decoder.visitCount += maxVisitCount / 10_000 // Also bounds the depth of a merge cycle.
-		if source.path = f.path; source.isKind(yaml.MappingNode) {
+		source.path = f.path
+		if source.isKind(yaml.MappingNode) {
 			source.fillMapping(fields, names)
 		} else {
 			source.failExpecting("a mapping to merge")
@@ -171,7 +174,8 @@ func (f field) readPair(description string) (first, second field) {
 
 // readRange reads one integer, or an ordered pair of them.
 func (f field) readRange(minimum, maximum int64) (low, high int) {
-	first, second := f, f
+	first := f
+	second := f
 	if f.isKind(yaml.SequenceNode) {
 		first, second = f.readPair("one integer or [first, last]")
 	}
@@ -205,8 +209,10 @@ func (f field) readBool() (value bool) {
 func (f field) readInteger(minimum, maximum int64) int64 {
 	text := strings.ReplaceAll(f.getScalar(), "_", "")
 	value, err := strconv.ParseInt(text, 10, 64)
-	if number, floatErr := strconv.ParseFloat(text, 64); err != nil && floatErr == nil && number == math.Trunc(number) && math.Abs(number) < 1<<53 {
-		value, err = int64(number), nil
+	if number, floatErr := strconv.ParseFloat(text, 64); err != nil && floatErr == nil && number == math.Trunc(number) &&
+		math.Abs(number) < 1<<53 {
+		value = int64(number)
+		err = nil
 	}
 	if err != nil || value < minimum || value > maximum {
 		f.failExpecting("an integer from %d to %d", minimum, maximum)

@@ -35,7 +35,8 @@ func Load(path string, scale Scale) (*Scenario, error) {
 		return nil, fmt.Errorf("read scenario: %w", err)
 	}
 	content, err := io.ReadAll(io.LimitReader(file, MaxFileSize+1))
-	if err = errors.Join(err, file.Close()); err != nil {
+	err = errors.Join(err, file.Close())
+	if err != nil {
 		return nil, fmt.Errorf("read scenario: %w", err)
 	}
 	return Parse(path, content, scale)
@@ -43,7 +44,8 @@ func Load(path string, scale Scale) (*Scenario, error) {
 
 // Parse decodes content. fileName appears in errors; a bad field gives an [*Error].
 func Parse(fileName string, content []byte, scale Scale) (*Scenario, error) {
-	scale.Rate, scale.Count = cmp.Or(scale.Rate, 1), cmp.Or(scale.Count, 1)
+	scale.Rate = cmp.Or(scale.Rate, 1)
+	scale.Count = cmp.Or(scale.Count, 1)
 	if scale.Duration < 0 || scale.Duration > MaxDuration {
 		return nil, fmt.Errorf("duration %s must be positive and at most %s", scale.Duration, MaxDuration)
 	}
@@ -84,7 +86,8 @@ func parseScenario(root field, scale Scale) *Scenario {
 	if fields["name"].isSet() {
 		s.Name = readName(fields["name"], map[string]bool{})
 	}
-	datasetNames, streamNames := map[string]bool{}, map[string]bool{}
+	datasetNames := map[string]bool{}
+	streamNames := map[string]bool{}
 	for index, item := range fields["datasets"].readList(1, MaxListLength) {
 		s.Datasets = append(s.Datasets, parseDataset(item, index, datasetNames, scale.Count))
 	}
@@ -182,11 +185,13 @@ func (s *Scenario) parseStream(item field, index int, names map[string]bool, rat
 }
 
 func parseWeights(item field, dataset *Dataset) (weights [OperationCount]float64) {
-	fields, total := item.readMapping(operationNames...), 0.0
+	fields := item.readMapping(operationNames...)
+	total := 0.0
 	for operation, name := range operationNames {
 		weights[operation] = readOptional(fields[name], 0, field.readNumber, 0, 1e12)
 		total += weights[operation]
-		if weights[operation] > 0 && !dataset.IsCounter && (Operation(operation) == Increment || Operation(operation) == Take) {
+		needsCounter := Operation(operation) == Increment || Operation(operation) == Take
+		if weights[operation] > 0 && needsCounter && !dataset.IsCounter {
 			fields[name].fail("dataset %q has no counter field", dataset.Name)
 		}
 	}
@@ -207,12 +212,14 @@ func parseDistribution(item field, dataset *Dataset) Distribution {
 	if !item.isSet() {
 		return Distribution{Type: Uniform}
 	}
-	fields := item.readMapping(slices.Concat([]string{"type"}, distributionFields[Zipf], distributionFields[HotKeys], distributionFields[Window])...)
+	fields := item.readMapping(slices.Concat([]string{"type"}, distributionFields[Zipf], distributionFields[HotKeys],
+		distributionFields[Window])...)
 	d := Distribution{Type: readChoice(fields["type"], Uniform, Zipf, HotKeys, Window, Sequential)}
 	fields = item.readMapping(append([]string{"type"}, distributionFields[d.Type]...)...)
 	switch d.Type {
 	case Zipf:
-		d.Theta, d.Scramble = fields["theta"].readNumber(1e-9, 100), fields["scramble"].readBool()
+		d.Theta = fields["theta"].readNumber(1e-9, 100)
+		d.Scramble = fields["scramble"].readBool()
 	case HotKeys:
 		for _, index := range fields["indexes"].readList(1, maxPointCount) {
 			scaled := float64(index.readInteger(0, dataset.unscaledCount-1))
@@ -243,7 +250,8 @@ func parseRate(item field, factor float64) Rate {
 		}
 	}
 	if peak := rate.Peak(); math.IsNaN(peak) || peak > MaxRate {
-		item.fail("the peak of all instances is %g operations per second after scaling, the limit is %g", peak, float64(MaxRate))
+		item.fail("the peak of all instances is %g operations per second after scaling, the limit is %g", peak,
+			float64(MaxRate))
 	}
 	return rate
 }
@@ -266,9 +274,10 @@ func (s *Scenario) parsePeriod(fields map[string]field) Period {
 func (s *Scenario) parseFault(item field) Fault {
 	fields := item.readMapping("at", "every", "until", "action", "target", "duration")
 	fault := Fault{
-		Period:   s.parsePeriod(fields),
-		Action:   readChoice(fields["action"], Kill, Terminate, Wipe, Pause, Isolate, TransferLeadership, Replace),
-		Target:   readChoice(fields["target"], CatalogLeader, HottestGroupLeader, RandomGroupLeader, RandomNode, HandoffSourceLeader, HandoffTargetLeader, AllNodes),
+		Period: s.parsePeriod(fields),
+		Action: readChoice(fields["action"], Kill, Terminate, Wipe, Pause, Isolate, TransferLeadership, Replace),
+		Target: readChoice(fields["target"], CatalogLeader, HottestGroupLeader, RandomGroupLeader, RandomNode,
+			HandoffSourceLeader, HandoffTargetLeader, AllNodes),
 		Duration: readOptional(fields["duration"], 0, field.readDuration, 0, MaxDuration),
 	}
 	if fault.Target == AllNodes && (fault.Action.ErasesReplica() || fault.Action.IsOperatorCommand()) {

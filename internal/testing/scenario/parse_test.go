@@ -54,7 +54,10 @@ func parseExample(t *testing.T, scale Scale) *Scenario {
 
 func TestParseAppliesDefaultsAndScales(t *testing.T) {
 	parsed := parseExample(t, Scale{Rate: 1000, Count: 0.01})
-	users, stock, browse, buy := parsed.Datasets[0], parsed.Datasets[1], parsed.Streams[0], parsed.Streams[1]
+	users := parsed.Datasets[0]
+	stock := parsed.Datasets[1]
+	browse := parsed.Streams[0]
+	buy := parsed.Streams[1]
 	require.Equal(t, time.Second, parsed.Timeout)
 	require.Equal(t, []int64{10_000, 10}, []int64{users.Count, stock.Count})
 	require.Equal(t, []bool{false, true}, []bool{users.Preload, stock.Preload})
@@ -178,8 +181,10 @@ func TestUUIDKeysAreUniqueAndSpreadOverTheSlices(t *testing.T) {
 	dataset := parsed.Datasets[0]
 	require.Regexp(t, `^hold/[0-9a-f]{8}-[0-9a-f]{4}-4[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}$`,
 		string(dataset.AppendKey(nil, 0, 7)))
-	span, starts := dataset.Span(), dataset.ListSliceStarts(4)
-	keys, sliceSizes := map[string]bool{}, make([]float64, len(starts))
+	span := dataset.Span()
+	starts := dataset.ListSliceStarts(4)
+	keys := map[string]bool{}
+	sliceSizes := make([]float64, len(starts))
 	for index := range dataset.Count {
 		key := dataset.AppendKey(nil, 0, index)
 		require.True(t, span.Contains(key))

@@ -32,7 +32,8 @@ func (r Rate) findSegment(at time.Duration) (value, slope float64, end time.Dura
 	case len(r):
 		return r[next-1].Value, 0, math.MaxInt64
 	}
-	from, to := r[next-1], r[next]
+	from := r[next-1]
+	to := r[next]
 	slope = (to.Value - from.Value) / (to.Time - from.Time).Seconds()
 	return max(from.Value+slope*(at-from.Time).Seconds(), 0), slope, to.Time
 }
@@ -85,7 +86,8 @@ func (a *Arrivals) Next() time.Duration {
 	// The integral of the intensity between two arrivals is exponentially distributed.
 	area := a.random.ExpFloat64()
 	for {
-		current, remaining := max(a.value+a.slope*a.offset, 0), a.length-a.offset
+		current := max(a.value+a.slope*a.offset, 0)
+		remaining := a.length - a.offset
 		available := (current + a.slope*remaining/2) * remaining
 		if area < available {
 			a.offset += 2 * area / (current + math.Sqrt(max(current*current+2*a.slope*area, 0)))
@@ -97,7 +99,11 @@ func (a *Arrivals) Next() time.Duration {
 		}
 		area -= available
 		value, slope, end := a.rate.findSegment(a.segmentEnd)
-		a.segmentStart, a.segmentEnd = a.segmentEnd, min(end, a.end)
-		a.value, a.slope, a.offset, a.length = value*a.share, slope*a.share, 0, (a.segmentEnd - a.segmentStart).Seconds()
+		a.segmentStart = a.segmentEnd
+		a.segmentEnd = min(end, a.end)
+		a.value = value * a.share
+		a.slope = slope * a.share
+		a.offset = 0
+		a.length = (a.segmentEnd - a.segmentStart).Seconds()
 	}
 }

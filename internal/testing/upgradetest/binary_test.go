@@ -67,13 +67,15 @@ func lockArchivedPorts(t *testing.T) {
 }
 
 func TestVersion1(t *testing.T) {
-	executable, archive := clustertest.BuildExecutable(t), extractArchive(t)
+	executable := clustertest.BuildExecutable(t)
+	archive := extractArchive(t)
 
 	t.Run("data directories", func(t *testing.T) {
 		lockArchivedPorts(t)
 		options := localcluster.Options{Executable: executable, Directory: filepath.Join(archive, "cluster")}
 		options.NoAutoSplit = true
-		cluster, expected := clustertest.Start(t, options), readJSON[scanDocument](t, archive, "scan.json")
+		cluster := clustertest.Start(t, options)
+		expected := readJSON[scanDocument](t, archive, "scan.json")
 		require.Greater(t, len(expected.Records), 3000)
 		require.Equal(t, expected, scanAll(t, cluster))
 		routes := decodeJSON[routesDocument](t, runCommand(t, cluster, "routes", "--json"))

@@ -61,7 +61,8 @@ func playCheckedLoad(t *testing.T, cluster *localcluster.Cluster) (stop func()) 
 	require.NoError(t, os.WriteFile(scenarioPath, []byte(rollingScenario), 0o600))
 	runCommand(t, cluster, "workload", "setup", scenarioPath)
 	executable := cluster.Executable
-	stopping, stopped := make(chan struct{}), make(chan struct{})
+	stopping := make(chan struct{})
+	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
 		for isLast := false; !isLast; {
@@ -86,7 +87,8 @@ func playCheckedLoad(t *testing.T, cluster *localcluster.Cluster) (stop func()) 
 
 func TestRollingUpgradeAcrossAVersionStep(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{Groups: 2})
-	oldExecutable, nextExecutable := cluster.Executable, buildNextRelease(t)
+	oldExecutable := cluster.Executable
+	nextExecutable := buildNextRelease(t)
 	getClusterVersion := func() uint32 {
 		return decodeJSON[admin.ClusterSettings](t, runCommand(t, cluster, "settings", "--json")).ClusterVersion
 	}

@@ -34,7 +34,8 @@ func startSimulation(t *testing.T, archive string) (*simworld.World, *simworld.P
 		if archived.Role == localcluster.RoleGateway {
 			continue
 		}
-		process, disk := world.NewProcess(archived.Address, transport.RoleNode), vfs.NewMem()
+		process := world.NewProcess(archived.Address, transport.RoleNode)
+		disk := vfs.NewMem()
 		process.ClockOffset = clockOffset
 		_, err := vfs.Clone(vfs.Default, disk, archived.DataDirectory, "/data")
 		require.NoError(t, err)

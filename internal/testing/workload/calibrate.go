@@ -64,14 +64,19 @@ streams: [{name: calibration, dataset: calibration, operations: {%s}, ttl: 5s, r
 
 // withRate returns a copy of played, which has one stream, with a constant rate.
 func withRate(played *scenario.Scenario, rate float64, duration time.Duration) *scenario.Scenario {
-	changed, stream := *played, *played.Streams[0]
-	changed.Duration, changed.Streams, stream.Rate = duration, []*scenario.Stream{&stream}, scenario.Rate{{Value: rate}}
+	changed := *played
+	stream := *played.Streams[0]
+	changed.Duration = duration
+	changed.Streams = []*scenario.Stream{&stream}
+	stream.Rate = scenario.Rate{{Value: rate}}
 	return &changed
 }
 
 // runOnMix sets up the mix's keys on one group, calls measure with the scheduler paused, and deletes
 // the keys.
-func runOnMix(ctx context.Context, target Target, mix Mix, progress func(string), measure func(*scenario.Scenario) error) error {
+func runOnMix(
+	ctx context.Context, target Target, mix Mix, progress func(string), measure func(*scenario.Scenario) error,
+) error {
 	played, err := mix.newScenario()
 	if err != nil {
 		return err
@@ -88,7 +93,8 @@ func runOnMix(ctx context.Context, target Target, mix Mix, progress func(string)
 		pool := newBulkPool(target)
 		defer pool.close()
 		return pool.runBulk(ctx, &bulkJob{count: mix.KeyCount, build: func(index int64, operation *wire.Operation) {
-			operation.Opcode, operation.Key = wire.OpDelete, played.Datasets[0].AppendKeyAt(operation.Key, index)
+			operation.Opcode = wire.OpDelete
+			operation.Key = played.Datasets[0].AppendKeyAt(operation.Key, index)
 		}})
 	})
 }
@@ -129,17 +135,23 @@ type search struct {
 
 // Calibrate finds the highest rate of mix that one group carries cleanly for hold. Short trials
 // bracket the rate; long ones then confirm it, stepping down until one succeeds.
-func Calibrate(ctx context.Context, target Target, mix Mix, hold time.Duration, progress func(line string)) (*Calibration, error) {
+func Calibrate(
+	ctx context.Context, target Target, mix Mix, hold time.Duration, progress func(line string),
+) (*Calibration, error) {
 	if hold < time.Second || hold > scenario.MaxDuration {
 		return nil, fmt.Errorf("the hold time is %s, but it must be from 1s to %s", hold, scenario.MaxDuration)
 	}
-	return search{trialDuration: 2 * time.Second, precision: 1.06, maxP99Ms: result.MaxCleanP99Ms, hold: hold}.calibrate(ctx, target, mix, progress)
+	return search{
+		trialDuration: 2 * time.Second, precision: 1.06, maxP99Ms: result.MaxCleanP99Ms, hold: hold,
+	}.calibrate(ctx, target, mix, progress)
 }
 
 // EstimateCapacity returns a rough capacity of a group for [DefaultMix], from short trials.
 // Its latency limit is lax, so that a busy machine does not make the capacity look small.
 func EstimateCapacity(ctx context.Context, target Target, progress func(line string)) (int64, error) {
-	calibration, err := search{trialDuration: time.Second, precision: 1.2, maxP99Ms: 3 * result.MaxCleanP99Ms}.calibrate(ctx, target, DefaultMix, progress)
+	calibration, err := search{
+		trialDuration: time.Second, precision: 1.2, maxP99Ms: 3 * result.MaxCleanP99Ms,
+	}.calibrate(ctx, target, DefaultMix, progress)
 	return int64(sustainedShare * float64(calibration.GroupCapacity)), err
 }
 
@@ -152,10 +164,12 @@ func (s search) calibrate(ctx context.Context, target Target, mix Mix, progress 
 		rate, err := s.findCapacity(func(rate float64, duration time.Duration) (bool, error) {
 			trial, err := s.runTrial(ctx, target, withRate(played, rate, duration), mix.Clients)
 			if err == nil {
-				progress(fmt.Sprintf("%8d operations/s for %2.0f s: worst p99 %6.1f ms, %s", trial.Rate, trial.DurationS, trial.P99Ms,
+				progress(fmt.Sprintf("%8d operations/s for %2.0f s: worst p99 %6.1f ms, %s", trial.Rate, trial.DurationS,
+					trial.P99Ms,
 					map[bool]string{true: "clean", false: "not clean"}[trial.Clean]))
 			}
-			calibration.Trials, calibration.P99Ms = append(calibration.Trials, trial), trial.P99Ms
+			calibration.Trials = append(calibration.Trials, trial)
+			calibration.P99Ms = trial.P99Ms
 			return trial.Clean, err
 		})
 		calibration.GroupCapacity = int64(rate)
@@ -167,7 +181,8 @@ func (s search) calibrate(ctx context.Context, target Target, mix Mix, progress 
 // findCapacity returns the highest rate at which isClean held. A short trial that fails is repeated
 // once, because one stall of the machine would otherwise halve the result.
 func (s search) findCapacity(isClean func(rate float64, duration time.Duration) (bool, error)) (float64, error) {
-	low, high := 0.0, math.Inf(1)
+	low := 0.0
+	high := math.Inf(1)
 	for rate := float64(firstTrialRate); high > low*s.precision && rate >= minTrialRate; {
 		duration := s.trialDuration
 		if math.IsInf(high, 1) {
@@ -181,34 +196,40 @@ func (s search) findCapacity(isClean func(rate float64, duration time.Duration) 
 		case err != nil:
 			return 0, err
 		case clean:
-			low, rate = rate, math.Round(min(2*rate, math.Sqrt(rate*high)))
+			low = rate
+			rate = math.Round(min(2*rate, math.Sqrt(rate*high)))
 		default:
-			high, rate = rate, math.Round(max(rate/2, math.Sqrt(rate*low)))
+			high = rate
+			rate = math.Round(max(rate/2, math.Sqrt(rate*low)))
 		}
 	}
 	if s.hold == 0 && low > 0 {
 		return low, nil
 	}
-	for rate := math.Round(low * math.Sqrt(confirmationStep)); rate >= minTrialRate; rate = math.Round(rate * confirmationStep) {
+	for rate := math.Round(low * math.Sqrt(confirmationStep)); rate >=
+		minTrialRate; rate = math.Round(rate * confirmationStep) {
 		if clean, err := isClean(rate, s.hold); clean || err != nil {
 			return rate, err
 		}
 	}
-	return 0, fmt.Errorf("no rate down to %d operations/s was clean; check the cluster with \"hollowbrook status\"", minTrialRate)
+	return 0, fmt.Errorf("no rate down to %d operations/s was clean; check the cluster with \"hollowbrook status\"",
+		minTrialRate)
 }
 
 func (s search) runTrial(ctx context.Context, target Target, played *scenario.Scenario, clients int) (Trial, error) {
 	trial := Trial{Rate: int64(played.Streams[0].Rate.Peak())}
 	trialContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	_, err := Run(trialContext, target, played, Options{Clients: clients, SkipSetUp: true, handleSecond: func(streams []result.Second) {
-		trial.DurationS++
-		trial.P99Ms = max(trial.P99Ms, streams[0].P99Ms)
-		if streams[0].Failed > 0 || streams[0].P99Ms > s.maxP99Ms {
-			cancel(errNotClean)
-		}
-	}})
-	if trial.Clean = err == nil; errors.Is(err, errNotClean) {
+	_, err := Run(trialContext, target, played,
+		Options{Clients: clients, SkipSetUp: true, handleSecond: func(streams []result.Second) {
+			trial.DurationS++
+			trial.P99Ms = max(trial.P99Ms, streams[0].P99Ms)
+			if streams[0].Failed > 0 || streams[0].P99Ms > s.maxP99Ms {
+				cancel(errNotClean)
+			}
+		}})
+	trial.Clean = err == nil
+	if errors.Is(err, errNotClean) {
 		return trial, sleep(ctx, 300*time.Millisecond) // The group works off its backlog.
 	}
 	return trial, err

@@ -22,12 +22,15 @@ func (r *run) changeRoutes(ctx context.Context, changes scenario.RouteChanges, r
 	})
 }
 
-func (r *run) changeRoute(ctx context.Context, action scenario.RouteAction, dataset *scenario.Dataset, random *rand.Rand) (err error) {
+func (r *run) changeRoute(
+	ctx context.Context, action scenario.RouteAction, dataset *scenario.Dataset, random *rand.Rand,
+) (err error) {
 	groups := listActiveGroups(*r.observer.status.Load())
 	if len(groups) == 0 {
 		return nil
 	}
-	key, group := dataset.AppendKeyAt(nil, random.Int64N(dataset.KeyCount())), groups[random.IntN(len(groups))]
+	key := dataset.AppendKeyAt(nil, random.Int64N(dataset.KeyCount()))
+	group := groups[random.IntN(len(groups))]
 	switch action {
 	case scenario.Split:
 		_, err = r.admin.Split(ctx, []admin.Cut{{Key: key, Group: group}})
@@ -36,7 +39,8 @@ func (r *run) changeRoute(ctx context.Context, action scenario.RouteAction, data
 	case scenario.Merge:
 		var routes []keyspace.Route
 		routes, _, err = r.admin.ListRoutes(ctx, 0)
-		if routes = slices.Collect(keyspace.NewTable(routes...).Overlapping(dataset.Span())); len(routes) > 1 {
+		routes = slices.Collect(keyspace.NewTable(routes...).Overlapping(dataset.Span()))
+		if len(routes) > 1 {
 			_, err = r.admin.Merge(ctx, routes[1+random.IntN(len(routes)-1)].Start)
 		}
 	}

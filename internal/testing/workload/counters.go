@@ -35,10 +35,12 @@ type Counter struct {
 // findExactCounters returns for each dataset whether its values follow from its own tallies.
 func findExactCounters(played *scenario.Scenario) (isExact []bool) {
 	for _, dataset := range played.Datasets {
-		isExact = append(isExact, dataset.IsCounter && !slices.ContainsFunc(listAliasingStreams(played, dataset), func(stream *scenario.Stream) bool {
-			weights := stream.Weights
-			return stream.Dataset != dataset || weights[scenario.Put]+weights[scenario.Delete]+weights[scenario.Hold]+weights[scenario.CAS] > 0
-		}))
+		isExact = append(isExact,
+			dataset.IsCounter && !slices.ContainsFunc(listAliasingStreams(played, dataset), func(stream *scenario.Stream) bool {
+				weights := stream.Weights
+				return stream.Dataset != dataset ||
+					weights[scenario.Put]+weights[scenario.Delete]+weights[scenario.Hold]+weights[scenario.CAS] > 0
+			}))
 	}
 	return isExact
 }
@@ -90,7 +92,8 @@ func (v *verifier) readCounters(ctx context.Context) (all []Counter, err error) 
 		err := v.run.pool.runBulk(ctx, &bulkJob{
 			count: dataset.KeyCount(),
 			build: func(position int64, operation *wire.Operation) {
-				operation.Opcode, operation.Key = wire.OpGet, appendKey(operation.Key, position)
+				operation.Opcode = wire.OpGet
+				operation.Key = appendKey(operation.Key, position)
 			},
 			handle: func(position int64, result *wire.Result) {
 				mutex.Lock()

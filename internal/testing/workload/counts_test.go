@@ -32,7 +32,9 @@ func TestOnlyWritesThatChangeStateAreCounted(t *testing.T) {
 	t.Parallel()
 	target := startTarget(t, localcluster.Options{Groups: 1, NoAutoSplit: true})
 	for _, stream := range runChecked(t, target, parseScenario(t, countedScenario, 0)).Streams {
-		expected := map[string]int64{"take": 2 * 5, "hold": 7, "delete": 6, "increment": stream.Succeeded, "put": stream.Succeeded, "read": 0}
+		expected := map[string]int64{
+			"take": 2 * 5, "hold": 7, "delete": 6, "increment": stream.Succeeded, "put": stream.Succeeded, "read": 0,
+		}
 		require.Greater(t, stream.Succeeded, int64(50), stream.Name)
 		require.Equal(t, expected[stream.Name], stream.StateChangingWrites, stream.Name)
 	}

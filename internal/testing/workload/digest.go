@@ -27,7 +27,8 @@ func ComputeDigest(ctx context.Context, target Target) (Digest, error) {
 	hash := xxhash.New()
 	addRecord := func(record *wire.Record) {
 		if record.ExpiresAt == 0 {
-			digest.Records, digest.Bytes = digest.Records+1, digest.Bytes+int64(len(record.Key)+len(record.Value))
+			digest.Records = digest.Records + 1
+			digest.Bytes = digest.Bytes + int64(len(record.Key)+len(record.Value))
 			encoded = wire.AppendBytes(wire.AppendBytes(encoded[:0], record.Key), record.Value)
 			_, _ = hash.Write(encoded) // It never fails.
 		}
@@ -37,7 +38,9 @@ func ComputeDigest(ctx context.Context, target Target) (Digest, error) {
 		err := pool.runBulk(ctx, &bulkJob{
 			count: 1,
 			build: func(_ int64, operation *wire.Operation) {
-				operation.Opcode, operation.Key, operation.Limit = wire.OpScan, append(operation.Key, start...), wire.MaxScanLimit
+				operation.Opcode = wire.OpScan
+				operation.Key = append(operation.Key, start...)
+				operation.Limit = wire.MaxScanLimit
 			},
 			handle: func(_ int64, result *wire.Result) {
 				var resumeKey []byte

@@ -40,11 +40,17 @@ type Failover struct {
 
 // MeasureFailover applies each of actions trialCount times to the leader of a group that carries
 // [DefaultMix] at rate.
-func MeasureFailover(ctx context.Context, target Target, actions []scenario.FaultAction, rate float64, trialCount int, progress func(line string)) (failovers []Failover, err error) {
+func MeasureFailover(
+	ctx context.Context, target Target, actions []scenario.FaultAction, rate float64, trialCount int,
+	progress func(line string),
+) (failovers []Failover, err error) {
 	if trialCount < 1 || trialCount > maxTrialCount || !(rate >= 1000 && rate <= scenario.MaxRate) {
-		return nil, fmt.Errorf("got %d trials at rate %g, expected 1 to %d trials and a rate from 1000 to %g", trialCount, rate, maxTrialCount, scenario.MaxRate)
+		return nil, fmt.Errorf("got %d trials at rate %g, expected 1 to %d trials and a rate from 1000 to %g", trialCount,
+			rate, maxTrialCount, scenario.MaxRate)
 	}
-	if index := slices.IndexFunc(actions, func(action scenario.FaultAction) bool { return faultDurations[action] == 0 }); index >= 0 {
+	if index := slices.IndexFunc(actions, func(action scenario.FaultAction) bool {
+		return faultDurations[action] == 0
+	}); index >= 0 {
 		return nil, fmt.Errorf("the action is %q, expected kill, terminate, pause or isolate", actions[index])
 	}
 	if target.Local == nil {
@@ -86,7 +92,8 @@ func summarizeFailover(output *Output, action scenario.FaultAction, rate float64
 		failover.RejoinGapMaxMs = max(failover.RejoinGapMaxMs, findLongestGap(undoneAt, undoneAt+recoveryTime*9/10))
 	}
 	if sorted := slices.Sorted(slices.Values(failover.GapsMs)); len(sorted) > 0 {
-		failover.GapP50Ms, failover.GapP99Ms = sorted[(len(sorted)-1)/2], sorted[int(math.Ceil(0.99*float64(len(sorted))))-1]
+		failover.GapP50Ms = sorted[(len(sorted)-1)/2]
+		failover.GapP99Ms = sorted[int(math.Ceil(0.99*float64(len(sorted))))-1]
 	}
 	return failover
 }

@@ -47,7 +47,9 @@ type affectedProcess struct {
 
 // injectFaults returns the fired faults once ctx has ended and all of them are undone.
 func injectFaults(ctx context.Context, r *run) []result.Fault {
-	in := &injector{run: r, fired: []result.Fault{}, faulted: map[string]bool{}, wipedUntil: map[keyspace.GroupID]time.Duration{}}
+	in := &injector{
+		run: r, fired: []result.Fault{}, faulted: map[string]bool{}, wipedUntil: map[keyspace.GroupID]time.Duration{},
+	}
 	for index, fault := range r.scenario.Faults {
 		random := r.scenario.NewRandom(purposeFaults - uint64(index))
 		in.working.Go(func() { r.repeat(ctx, fault.Period, func() { in.fire(ctx, fault, random) }) })
@@ -72,7 +74,8 @@ func (r *run) repeat(ctx context.Context, period scenario.Period, action func())
 func (in *injector) fire(ctx context.Context, fault scenario.Fault, random *rand.Rand) {
 	var processes []affectedProcess
 	for interval := targetPollInterval; ; interval = min(interval+time.Millisecond, 4*targetPollInterval) {
-		if processes = in.claimProcesses(ctx, fault, random); len(processes) > 0 {
+		processes = in.claimProcesses(ctx, fault, random)
+		if len(processes) > 0 {
 			break
 		}
 		if sleep(ctx, interval) != nil {
@@ -82,7 +85,8 @@ func (in *injector) fire(ctx context.Context, fault scenario.Fault, random *rand
 	at := in.run.getElapsed()
 	record := result.NewFault(fault, at, processes[0].name, processes[0].group)
 	if fault.Target == scenario.AllNodes {
-		record.Process, record.Group = fmt.Sprintf("%d processes", len(processes)), 0
+		record.Process = fmt.Sprintf("%d processes", len(processes))
+		record.Group = 0
 	}
 	in.mutex.Lock()
 	position := len(in.fired)
@@ -99,12 +103,15 @@ func (in *injector) fire(ctx context.Context, fault scenario.Fault, random *rand
 	})
 }
 
-func (in *injector) injectAndUndo(ctx context.Context, fault scenario.Fault, processes []affectedProcess, undoAt time.Duration) error {
+func (in *injector) injectAndUndo(
+	ctx context.Context, fault scenario.Fault, processes []affectedProcess, undoAt time.Duration,
+) error {
 	defer func() {
 		in.mutex.Lock()
 		defer in.mutex.Unlock()
 		for _, v := range processes {
-			if delete(in.faulted, v.name); fault.Action.ErasesReplica() {
+			delete(in.faulted, v.name)
+			if fault.Action.ErasesReplica() {
 				in.wipedUntil[v.group] = in.run.getElapsed() + wipeReportDelay
 			}
 		}
@@ -117,7 +124,8 @@ func (in *injector) injectAndUndo(ctx context.Context, fault scenario.Fault, pro
 	}
 	local := in.run.target.Local
 	steps := map[scenario.FaultAction][2]func(string) error{
-		scenario.Kill: {local.Kill, local.Restart}, scenario.Terminate: {local.Terminate, local.Restart}, scenario.Wipe: {local.Wipe, local.Restart},
+		scenario.Kill: {local.Kill, local.Restart}, scenario.Terminate: {local.Terminate, local.Restart},
+		scenario.Wipe:  {local.Wipe, local.Restart},
 		scenario.Pause: {local.Pause, local.Resume}, scenario.Isolate: {local.Isolate, local.Heal},
 	}[fault.Action]
 	err := applyToAll(steps[0], processes)
@@ -148,7 +156,8 @@ func (in *injector) claimProcesses(ctx context.Context, fault scenario.Fault, ra
 	defer cancel()
 	var handoffs admin.Handoffs
 	if fault.Target.NeedsHandoff() {
-		if handoffs, _ = in.run.admin.ListHandoffs(callContext); len(handoffs.Handoffs) == 0 {
+		handoffs, _ = in.run.admin.ListHandoffs(callContext)
+		if len(handoffs.Handoffs) == 0 {
 			return nil
 		}
 	}
@@ -175,7 +184,8 @@ func (in *injector) claimProcesses(ctx context.Context, fault scenario.Fault, ra
 		processes = []affectedProcess{processes[random.IntN(len(processes))]}
 	}
 	for _, v := range processes {
-		if in.faulted[v.name] = true; fault.Action.ErasesReplica() {
+		in.faulted[v.name] = true
+		if fault.Action.ErasesReplica() {
 			in.wipedUntil[v.group] = scenario.Never
 		}
 	}
@@ -185,7 +195,9 @@ func (in *injector) claimProcesses(ctx context.Context, fault scenario.Fault, ra
 func (in *injector) canWipe(status admin.Status, id keyspace.GroupID) bool {
 	group, isFound := status.FindGroup(id)
 	return isFound && in.run.getElapsed() >= in.wipedUntil[id] &&
-		!slices.ContainsFunc(group.Replicas, func(replica admin.ReplicaStatus) bool { return replica.State != admin.ReplicaVoter })
+		!slices.ContainsFunc(group.Replicas, func(replica admin.ReplicaStatus) bool {
+			return replica.State != admin.ReplicaVoter
+		})
 }
 
 func hasSpare(status admin.Status, id keyspace.GroupID) bool {
@@ -195,7 +207,9 @@ func hasSpare(status admin.Status, id keyspace.GroupID) bool {
 }
 
 // listCandidates returns the processes that target can mean. A name is empty for a missing leader.
-func listCandidates(target scenario.FaultTarget, status admin.Status, handoffs []admin.Handoff) (processes []affectedProcess) {
+func listCandidates(
+	target scenario.FaultTarget, status admin.Status, handoffs []admin.Handoff,
+) (processes []affectedProcess) {
 	addLeader := func(id keyspace.GroupID) {
 		group, _ := status.FindGroup(id)
 		processes = append(processes, affectedProcess{group.Leader, id})

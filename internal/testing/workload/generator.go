@@ -80,12 +80,14 @@ type task struct {
 }
 
 func newGenerator(r *run, index int, choosers []*scenario.Chooser) *generator {
-	played, threadCount := r.scenario, len(r.pool.threads)
+	played := r.scenario
+	threadCount := len(r.pool.threads)
 	g := &generator{
 		run: r, index: index, thread: r.pool.threads[index], values: getValuePool(),
 		random: played.NewRandom(uint64(r.options.Shard.Index)<<32 | uint64(index)), lag: result.NewRecorder(played.Timeout),
 	}
-	g.callback, g.pumpTask = g.handleOutcome, g.pump
+	g.callback = g.handleOutcome
+	g.pumpTask = g.pump
 	for _, stream := range played.Streams {
 		arrivals := scenario.NewArrivals(stream.Rate, 1/float64(threadCount*r.options.Shard.Count), played.Duration, g.random)
 		g.streams = append(g.streams, streamState{
@@ -125,7 +127,8 @@ func (g *generator) pump() {
 // startDue returns the earliest arrival that it has not started.
 func (g *generator) startDue(now time.Duration) (nextArrival time.Duration) {
 	// A generator that is behind advances all streams by the same time, so that they lag equally.
-	oldest, rate := scenario.Never, 0.0
+	oldest := scenario.Never
+	rate := 0.0
 	for index := range g.streams {
 		oldest = min(oldest, g.streams[index].nextArrival)
 	}
@@ -162,12 +165,16 @@ func (g *generator) startTask(stream *streamState, now time.Duration) {
 	}
 	token := uint64(len(g.tasks))
 	if last := len(g.freeTasks) - 1; last >= 0 {
-		token, g.freeTasks = g.freeTasks[last], g.freeTasks[:last]
+		token = g.freeTasks[last]
+		g.freeTasks = g.freeTasks[:last]
 	} else {
 		g.tasks = append(g.tasks, task{})
 	}
 	t := &g.tasks[token]
-	t.stream, t.engine, t.scheduledAt, t.isWriting = stream, g.thread.engines[0], scheduledAt, false
+	t.stream = stream
+	t.engine = g.thread.engines[0]
+	t.scheduledAt = scheduledAt
+	t.isWriting = false
 	if count := len(g.thread.engines); count > 1 {
 		t.engine = g.thread.engines[g.random.IntN(count)]
 	}
@@ -184,10 +191,12 @@ func (g *generator) submit(token uint64, now time.Duration) {
 		g.idempotencyKey = scenario.UUID{rand.Uint64(), rand.Uint64()}.Append(g.idempotencyKey[:0])
 		g.operation.IdempotencyKey = g.idempotencyKey
 	}
-	if t.event.Call = now; t.keyIndex >= 0 {
+	t.event.Call = now
+	if t.keyIndex >= 0 {
 		t.event = checker.NewEvent(&g.operation, now)
 	}
-	if err := t.engine.Submit(&g.operation, g.run.start+t.scheduledAt+g.run.scenario.Timeout, g.callback, token); err != nil {
+	if err := t.engine.Submit(&g.operation, g.run.start+t.scheduledAt+g.run.scenario.Timeout, g.callback,
+		token); err != nil {
 		g.handleOutcome(token, nil, err)
 	}
 }
@@ -208,7 +217,8 @@ func (g *generator) finishTask(token uint64, now time.Duration, outcome result.O
 		}
 		g.lastWrite = now
 	}
-	t.stream, g.freeTasks = nil, append(g.freeTasks, token)
+	t.stream = nil
+	g.freeTasks = append(g.freeTasks, token)
 }
 
 // flush publishes what the generator has recorded. Every arrival before started has been counted.
@@ -228,7 +238,8 @@ func (g *generator) flush(started time.Duration) {
 	totals.started[g.index] = started
 	g.lag.Flush(totals.lag)
 	for index := range g.streams {
-		stream, series := &g.streams[index], totals.streams[index]
+		stream := &g.streams[index]
+		series := totals.streams[index]
 		stream.recorder.Flush(series)
 		for cause, count := range stream.failureCauses {
 			if count > 0 {

@@ -60,19 +60,25 @@ func identifyDecision(decision admin.Decision) decisionID {
 
 // newObserver records the catalog's state before the run. report is nil unless the run is checked.
 func newObserver(ctx context.Context, r *run, report *checker.Report) (*observer, error) {
-	o := &observer{run: r, decisions: map[decisionID]admin.Decision{}, countsBefore: map[decisionID]uint64{}, nextSkipLine: map[string]time.Duration{}}
+	o := &observer{
+		run: r, decisions: map[decisionID]admin.Decision{}, countsBefore: map[decisionID]uint64{},
+		nextSkipLine: map[string]time.Duration{},
+	}
 	earlier, err := r.admin.ListDecisions(ctx, admin.DecisionFilter{})
 	if err != nil {
 		return nil, err
 	}
 	for _, decision := range earlier.Decisions {
-		o.sequence, o.countsBefore[identifyDecision(decision)] = decision.Sequence, decision.Count
+		o.sequence = decision.Sequence
+		o.countsBefore[identifyDecision(decision)] = decision.Count
 	}
-	if o.initial, err = r.admin.GetStatus(ctx); err != nil {
+	o.initial, err = r.admin.GetStatus(ctx)
+	if err != nil {
 		return nil, err
 	}
 	o.status.Store(&o.initial)
-	o.routesPeak, o.auditedVersion = o.initial.RouteCount, o.initial.Catalog.Version
+	o.routesPeak = o.initial.RouteCount
+	o.auditedVersion = o.initial.Catalog.Version
 	if report != nil {
 		routes, _, err := r.admin.ListRoutes(ctx, o.auditedVersion)
 		if err != nil {
@@ -90,13 +96,16 @@ func (o *observer) follow(ctx context.Context) {
 	for nextSample := time.Duration(0); ctx.Err() == nil; _ = sleep(ctx, pollInterval) {
 		status, err := o.poll(ctx)
 		if elapsed := o.run.getElapsed(); err == nil && elapsed >= nextSample {
-			sample := result.LoadSample{AtS: result.RoundSeconds(elapsed), Routes: status.RouteCount, Utilization: map[keyspace.GroupID]float64{}}
+			sample := result.LoadSample{
+				AtS: result.RoundSeconds(elapsed), Routes: status.RouteCount, Utilization: map[keyspace.GroupID]float64{},
+			}
 			for _, group := range status.Groups {
 				if group.Capacity > 0 {
 					sample.Utilization[group.ID] = float64(int(group.Utilization*1000)) / 1000
 				}
 			}
-			o.samples, nextSample = append(o.samples, sample), elapsed+sampleInterval
+			o.samples = append(o.samples, sample)
+			nextSample = elapsed + sampleInterval
 		}
 	}
 }
@@ -126,7 +135,9 @@ func (o *observer) poll(ctx context.Context) (admin.Status, error) {
 			o.audit.AddDelta(delta, o.unaudited)
 			o.auditedVersion++
 		}
-		o.unaudited = slices.DeleteFunc(o.unaudited, func(decision admin.Decision) bool { return decision.CatalogVersion <= o.auditedVersion })
+		o.unaudited = slices.DeleteFunc(o.unaudited, func(decision admin.Decision) bool {
+			return decision.CatalogVersion <= o.auditedVersion
+		})
 	}
 	return status, nil
 }
@@ -157,11 +168,16 @@ func (o *observer) getTime(decision admin.Decision) time.Duration {
 // summarize adds the control plane's part to document, at the end of the run.
 func (o *observer) summarize(ctx context.Context, document *result.Document) {
 	if _, err := o.poll(ctx); err != nil && ctx.Err() == nil {
-		document.Notes = append(document.Notes, "The catalog did not answer at the end of the run, so its figures are incomplete: "+err.Error())
+		document.Notes = append(document.Notes,
+			"The catalog did not answer at the end of the run, so its figures are incomplete: "+err.Error())
 	}
-	final, control := o.status.Load(), &document.ControlPlane
-	control.CatalogChanges, control.BytesMoved = final.Catalog.Version-o.initial.Catalog.Version, final.BytesMoved-o.initial.BytesMoved
-	control.RoutesStart, control.RoutesPeak, control.RoutesEnd = o.initial.RouteCount, o.routesPeak, final.RouteCount
+	final := o.status.Load()
+	control := &document.ControlPlane
+	control.CatalogChanges = final.Catalog.Version - o.initial.Catalog.Version
+	control.BytesMoved = final.BytesMoved - o.initial.BytesMoved
+	control.RoutesStart = o.initial.RouteCount
+	control.RoutesPeak = o.routesPeak
+	control.RoutesEnd = final.RouteCount
 	for _, decision := range slices.SortedFunc(maps.Values(o.decisions), func(a, b admin.Decision) int {
 		if order := a.FirstTime.Compare(b.FirstTime); order != 0 {
 			return order

@@ -65,20 +65,26 @@ func (g *generator) buildFirstCall(t *task) {
 		operation.Opcode = wire.OpDelete
 	case scenario.Hold:
 		g.setPut(t)
-		operation.Condition, operation.Expiry = wire.ConditionAbsent, t.stream.TTL.Milliseconds()
+		operation.Condition = wire.ConditionAbsent
+		operation.Expiry = t.stream.TTL.Milliseconds()
 	case scenario.Increment:
-		operation.Opcode, operation.Delta = wire.OpIncrement, 1
+		operation.Opcode = wire.OpIncrement
+		operation.Delta = 1
 	case scenario.Take:
-		operation.Opcode, operation.Delta, operation.HasLowerBound = wire.OpIncrement, -1, true
+		operation.Opcode = wire.OpIncrement
+		operation.Delta = -1
+		operation.HasLowerBound = true
 	case scenario.Scan:
-		t.scanStart, t.scanLimit = append(t.scanStart[:0], g.key...), uint32(t.stream.ScanLimit)
+		t.scanStart = append(t.scanStart[:0], g.key...)
+		t.scanLimit = uint32(t.stream.ScanLimit)
 		g.setScan(t)
 	}
 }
 
 func (g *generator) setPut(t *task) {
 	dataset := t.stream.Dataset
-	g.operation.Opcode, g.operation.Value = wire.OpPut, selectValue(g.values, dataset, g.random.Uint64())
+	g.operation.Opcode = wire.OpPut
+	g.operation.Value = selectValue(g.values, dataset, g.random.Uint64())
 	switch {
 	case dataset.IsCounter:
 		g.value = strconv.AppendInt(g.value[:0], g.random.Int64N(maxPutCounter), 10)
@@ -97,7 +103,8 @@ func (g *generator) setScan(t *task) {
 
 // handleOutcome is the callback of every call.
 func (g *generator) handleOutcome(token uint64, response *wire.Result, err error) {
-	t, now := &g.tasks[token], g.run.getElapsed()
+	t := &g.tasks[token]
+	now := g.run.getElapsed()
 	if g.history != nil {
 		g.history.recordCall(t, response, err, now)
 	}
@@ -111,7 +118,8 @@ func (g *generator) handleOutcome(token uint64, response *wire.Result, err error
 		t.isWriting = true
 		g.resetOperation(t)
 		g.setPut(t)
-		g.operation.Condition, g.operation.ExpectedRevision = wire.ConditionRevision, response.Revision
+		g.operation.Condition = wire.ConditionRevision
+		g.operation.ExpectedRevision = response.Revision
 		g.submit(token, now)
 	case response.Status == wire.StatusOK && t.Operation.IsWrite() && (t.Operation != scenario.Delete || response.Found):
 		g.finishTask(token, now, result.Changed)

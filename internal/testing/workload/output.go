@@ -48,7 +48,8 @@ func (o *Output) summarize() {
 	}
 	o.Stages = result.SummarizeStages(&o.Part.Stages)
 	lag := o.Part.Lag.Summarize()
-	o.Generator.LagP99Ms, o.Generator.LimitedSeconds = lag.P99Ms, []int{}
+	o.Generator.LagP99Ms = lag.P99Ms
+	o.Generator.LimitedSeconds = []int{}
 	for _, second := range lag.Seconds {
 		if second.P99Ms > maxLagP99Ms {
 			o.Generator.LimitedSeconds = append(o.Generator.LimitedSeconds, second.Second)
@@ -111,7 +112,8 @@ func Merge(outputs []*Output) (*Output, error) {
 	merged := outputs[0]
 	for index, output := range outputs {
 		if shard := output.Part.Shard; shard != (Shard{index, len(outputs)}) {
-			return nil, fmt.Errorf("got shard %d/%d among %d files, expected each shard exactly once", shard.Index, shard.Count, len(outputs))
+			return nil, fmt.Errorf("got shard %d/%d among %d files, expected each shard exactly once", shard.Index, shard.Count,
+				len(outputs))
 		}
 		if !merged.isSameRun(output) {
 			return nil, fmt.Errorf("shard %d differs from shard 0 in its scenario, streams, duration, timeout or --check", index)
@@ -148,18 +150,23 @@ func (o *Output) add(other *Output) {
 	}
 	o.Check.Merge(other.Check)
 	if len(o.Part.Counters) != len(other.Part.Counters) {
-		o.Check.AddViolation(checker.CheckIncomplete, "shard %d read %d counters, expected %d", other.Part.Shard.Index, len(other.Part.Counters), len(o.Part.Counters))
+		o.Check.AddViolation(checker.CheckIncomplete, "shard %d read %d counters, expected %d", other.Part.Shard.Index,
+			len(other.Part.Counters), len(o.Part.Counters))
 		o.Part.Counters = nil
 	}
 	for index := range o.Part.Counters {
 		// The process that ended last read after every acknowledged write, and saw the highest revision.
-		counter, otherCounter := &o.Part.Counters[index], other.Part.Counters[index]
-		if counter.Add(otherCounter.CounterTally); otherCounter.Revision > counter.Revision {
-			counter.Final, counter.Revision = otherCounter.Final, otherCounter.Revision
+		counter := &o.Part.Counters[index]
+		otherCounter := other.Part.Counters[index]
+		counter.Add(otherCounter.CounterTally)
+		if otherCounter.Revision > counter.Revision {
+			counter.Final = otherCounter.Final
+			counter.Revision = otherCounter.Revision
 		}
 		// The process that started first read before every write, and saw the lowest revision.
 		if otherCounter.InitialRevision < counter.InitialRevision {
-			counter.Initial, counter.InitialRevision = otherCounter.Initial, otherCounter.InitialRevision
+			counter.Initial = otherCounter.Initial
+			counter.InitialRevision = otherCounter.InitialRevision
 		}
 	}
 }

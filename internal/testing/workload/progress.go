@@ -70,9 +70,11 @@ func (r *run) formatSecond(streams []result.Second) string {
 		total.Add(stream.Counts)
 		total.P99Ms = max(total.P99Ms, stream.P99Ms)
 	}
-	line := fmt.Sprintf("%6d %11d %13d %8d %8.1f", total.Second, total.Scheduled, total.Succeeded, total.Failed, total.P99Ms)
+	line := fmt.Sprintf("%6d %11d %13d %8d %8.1f", total.Second, total.Scheduled, total.Succeeded, total.Failed,
+		total.P99Ms)
 	if r.observer != nil {
-		status, utilization := r.observer.status.Load(), 0.0
+		status := r.observer.status.Load()
+		utilization := 0.0
 		for _, group := range status.Groups {
 			utilization = max(utilization, group.Utilization)
 		}

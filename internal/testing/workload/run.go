@@ -136,7 +136,8 @@ func Run(ctx context.Context, target Target, played *scenario.Scenario, options 
 	defer r.pool.close()
 	// The ballast is never accessed. It postpones garbage collection until the heap has grown by a backlog
 	// of half the timeout, because collections of a growing backlog stall the threads (journal/step.md).
-	ballast := make([]byte, int(min(options.getPeakRate(played)*played.Timeout.Seconds()/2*bytesPerOperation, maxBallastSize)))
+	ballast := make([]byte,
+		int(min(options.getPeakRate(played)*played.Timeout.Seconds()/2*bytesPerOperation, maxBallastSize)))
 	defer runtime.KeepAlive(ballast)
 	if err := r.prepare(ctx); err != nil {
 		return nil, err
@@ -159,12 +160,14 @@ func (o *Options) normalize(target Target, played *scenario.Scenario) error {
 	o.Shard.Count = cmp.Or(o.Shard.Count, 1)
 	switch {
 	case o.Clients < 0 || o.Clients > MaxClients || o.Threads < 0 || o.Threads > MaxClients:
-		return fmt.Errorf("clients is %d and threads is %d, but each must be from 1 to %d, or 0 for the default", o.Clients, o.Threads, MaxClients)
+		return fmt.Errorf("clients is %d and threads is %d, but each must be from 1 to %d, or 0 for the default", o.Clients,
+			o.Threads, MaxClients)
 	case o.Shard.Index < 0 || o.Shard.Index >= o.Shard.Count:
 		return fmt.Errorf("shard %d of %d does not exist; shards count from 0", o.Shard.Index, o.Shard.Count)
 	case o.Shard.Count > 1 && o.StartAt.IsZero():
 		return errors.New("shards need a common start time (--start-at)")
-	case target.Local == nil && o.Shard.Index == 0 && slices.ContainsFunc(played.Faults, func(fault scenario.Fault) bool { return !fault.Action.IsOperatorCommand() }):
+	case target.Local == nil && o.Shard.Index == 0 &&
+		slices.ContainsFunc(played.Faults, func(fault scenario.Fault) bool { return !fault.Action.IsOperatorCommand() }):
 		return errors.New("the scenario's faults need a local cluster (--dir)")
 	}
 	o.SkipSetUp = o.SkipSetUp || o.Shard.Count > 1
@@ -194,8 +197,10 @@ func (r *run) connect(ctx context.Context) (err error) {
 	if !r.options.Check {
 		return nil
 	}
-	r.report, r.verifier = checker.NewReport(), newVerifier(r)
-	if r.verifier.initialCounters, err = r.verifier.readCounters(ctx); err != nil {
+	r.report = checker.NewReport()
+	r.verifier = newVerifier(r)
+	r.verifier.initialCounters, err = r.verifier.readCounters(ctx)
+	if err != nil {
 		return err
 	}
 	return r.verifier.readSample(ctx, true)
@@ -222,7 +227,8 @@ func (r *run) prepare(ctx context.Context) (err error) {
 		r.generators = append(r.generators, newGenerator(r, index, choosers))
 	}
 	if r.options.Shard.Index == 0 {
-		if r.observer, err = newObserver(ctx, r, r.report); err != nil {
+		r.observer, err = newObserver(ctx, r, r.report)
+		if err != nil {
 			return err
 		}
 	}
@@ -231,7 +237,8 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	}
 	wait := time.Until(r.options.StartAt)
 	if wait < 0 {
-		return fmt.Errorf("the start time passed %s before the clients were ready; choose a later --start-at", (-wait).Round(time.Millisecond))
+		return fmt.Errorf("the start time passed %s before the clients were ready; choose a later --start-at",
+			(-wait).Round(time.Millisecond))
 	}
 	return sleep(ctx, wait)
 }
@@ -239,9 +246,11 @@ func (r *run) prepare(ctx context.Context) (err error) {
 // play runs the clock, and returns when every operation has ended and every fault is undone.
 func (r *run) play(ctx context.Context) *Output {
 	output := &Output{Document: result.NewDocument(r.scenario)}
-	redirectsBefore, cpuBefore := r.pool.countRedirects(), r.pool.platform.CPUTime()
+	redirectsBefore := r.pool.countRedirects()
+	cpuBefore := r.pool.platform.CPUTime()
 	r.stopTime.Store(int64(r.scenario.Duration))
-	r.start, r.startTime = r.pool.platform.Monotonic(), time.Now()
+	r.start = r.pool.platform.Monotonic()
+	r.startTime = time.Now()
 	output.StartedAt = r.startTime.UTC()
 	defer context.AfterFunc(ctx, func() {
 		r.stopTime.Store(int64(r.getElapsed()))
@@ -274,8 +283,12 @@ func (r *run) play(ctx context.Context) *Output {
 		r.observer.summarize(ctx, output.Document)
 	}
 	output.ControlPlane.Redirects = r.pool.countRedirects() - redirectsBefore
-	output.Generator = &result.Generator{Clients: r.options.Clients, Threads: r.options.Threads, Processes: 1, CoresUsed: math.Round(coresUsed*100) / 100}
-	output.Part = &Part{FormatVersion: partFormatVersion, Shard: r.options.Shard, Streams: r.totals.streams, Lag: r.totals.lag}
+	output.Generator = &result.Generator{
+		Clients: r.options.Clients, Threads: r.options.Threads, Processes: 1, CoresUsed: math.Round(coresUsed*100) / 100,
+	}
+	output.Part = &Part{
+		FormatVersion: partFormatVersion, Shard: r.options.Shard, Streams: r.totals.streams, Lag: r.totals.lag,
+	}
 	for _, generator := range r.generators {
 		output.writeGaps = append(output.writeGaps, generator.writeGaps...)
 		output.writeGaps = append(output.writeGaps, interval{generator.lastWrite, r.scenario.Duration})
@@ -285,7 +298,9 @@ func (r *run) play(ctx context.Context) *Output {
 		output.Notes = append(output.Notes, fmt.Sprintf(note, count, r.options.Clients))
 	}
 	if local := r.target.Local; local != nil && local.CapacityLimit > 0 {
-		output.Notes = append(output.Notes, fmt.Sprintf("Each group has an artificial capacity limit of %d operations/s, so these figures are not a benchmark.", local.CapacityLimit))
+		output.Notes = append(output.Notes,
+			fmt.Sprintf("Each group has an artificial capacity limit of %d operations/s, so these figures are not a benchmark.",
+				local.CapacityLimit))
 	}
 	return output
 }
@@ -295,5 +310,6 @@ func (r *run) check(ctx context.Context, output *Output) {
 	if r.observer != nil {
 		r.observer.finishAudit(ctx, r.report)
 	}
-	output.Part.Counters, output.Check = r.verifier.finish(ctx, r.report), r.report
+	output.Part.Counters = r.verifier.finish(ctx, r.report)
+	output.Check = r.report
 }

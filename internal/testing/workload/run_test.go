@@ -34,14 +34,17 @@ datasets:
   - {name: items, key: "item/{i:3}", count: 300, value_size: [8, 64], preload: true, presplit: true}
   - {name: stock, key: "stock/{n}/{i}", instances: 2, count: 2, counter: 10}
 streams:
-  - {name: items, dataset: items, operations: {get: 1, put: 1, delete: 1, hold: 1, cas: 1, scan: 0.2}, ttl: 100ms, rate: 400}
+  - {name: items, dataset: items, operations: {get: 1, put: 1, delete: 1, hold: 1, cas: 1, scan: 0.2},
+     ttl: 100ms, rate: 400}
   - {name: stock, dataset: stock, operations: {take: 2, increment: 1, get: 1}, idempotent: true, rate: 100}
 `
 
 func startTarget(t *testing.T, options localcluster.Options) Target {
 	t.Helper()
 	cluster := clustertest.Start(t, options)
-	return Target{Endpoints: cluster.Endpoints, Network: (*security.Credentials)(nil).NewNetwork(transport.RoleAdmin), Local: cluster}
+	return Target{
+		Endpoints: cluster.Endpoints, Network: (*security.Credentials)(nil).NewNetwork(transport.RoleAdmin), Local: cluster,
+	}
 }
 
 func parseScenario(t *testing.T, content string, duration time.Duration) *scenario.Scenario {
@@ -80,7 +83,8 @@ func TestRunOnARealCluster(t *testing.T) {
 }
 
 func testMixedRun(t *testing.T, target Target) {
-	output := runChecked(t, target, parseScenario(t, mixedScenario+"route_changes: [{every: 200ms, dataset: items, actions: [split]}]", 0))
+	output := runChecked(t, target,
+		parseScenario(t, mixedScenario+"route_changes: [{every: 200ms, dataset: items, actions: [split]}]", 0))
 	for index, expected := range []float64{400, 200} {
 		stream := output.Streams[index]
 		require.InEpsilon(t, expected, stream.Scheduled, 0.25)
@@ -116,7 +120,8 @@ func testGatewayRun(t *testing.T, target Target) {
 		server.Shutdown(func() { close(stopped) })
 		<-stopped
 	}()
-	output := runChecked(t, target, parseScenario(t, mixedScenario+"route_changes: [{every: 200ms, dataset: items, actions: [split, move]}]", 0))
+	output := runChecked(t, target,
+		parseScenario(t, mixedScenario+"route_changes: [{every: 200ms, dataset: items, actions: [split, move]}]", 0))
 	for _, stream := range output.Streams {
 		require.Positive(t, stream.StateChangingWrites)
 		require.Equal(t, stream.Scheduled, stream.Succeeded)
@@ -125,17 +130,21 @@ func testGatewayRun(t *testing.T, target Target) {
 }
 
 func testShards(t *testing.T, target Target) {
-	played, directory := parseScenario(t, mixedScenario, 0), t.TempDir()
+	played := parseScenario(t, mixedScenario, 0)
+	directory := t.TempDir()
 	require.NoError(t, SetUp(t.Context(), target, played, func(string) {}))
 	// An earlier run has changed the counters.
 	_, err := Run(t.Context(), target, played, Options{SkipSetUp: true})
 	require.NoError(t, err)
-	startAt, outputs := time.Now().Add(4*time.Second), make([]*Output, 2)
+	startAt := time.Now().Add(4 * time.Second)
+	outputs := make([]*Output, 2)
 	var shards errgroup.Group
 	for index := range outputs {
 		shards.Go(func() (err error) {
 			// The shards' clocks disagree by 300 ms.
-			options := Options{Check: true, Shard: Shard{index, 2}, StartAt: startAt.Add(time.Duration(index) * 300 * time.Millisecond)}
+			options := Options{
+				Check: true, Shard: Shard{index, 2}, StartAt: startAt.Add(time.Duration(index) * 300 * time.Millisecond),
+			}
 			outputs[index], err = Run(t.Context(), target, played, options)
 			return err
 		})
@@ -168,11 +177,14 @@ func testOutsideWrite(t *testing.T, target Target) {
 	outsider := newClientPool(target, 1, 1)
 	defer outsider.close()
 	var writeErr error
-	output, err := Run(t.Context(), target, parseScenario(t, mixedScenario, 0), Options{Check: true, handleSecond: func([]result.Second) {
-		writeErr = outsider.runBulk(t.Context(), &bulkJob{count: 1, build: func(_ int64, operation *wire.Operation) {
-			operation.Opcode, operation.Key, operation.Delta = wire.OpIncrement, []byte("stock/1/0"), 1
+	output, err := Run(t.Context(), target, parseScenario(t, mixedScenario, 0),
+		Options{Check: true, handleSecond: func([]result.Second) {
+			writeErr = outsider.runBulk(t.Context(), &bulkJob{count: 1, build: func(_ int64, operation *wire.Operation) {
+				operation.Opcode = wire.OpIncrement
+				operation.Key = []byte("stock/1/0")
+				operation.Delta = 1
+			}})
 		}})
-	}})
 	require.NoError(t, err)
 	require.NoError(t, writeErr)
 	require.ErrorContains(t, output.Check.Err(), `linearizable: key "stock/1/0"`)
@@ -193,7 +205,8 @@ streams: [{name: takes, dataset: tickets, operations: {take: 1}, rate: 100}]
 	output, err := Run(t.Context(), target, played, Options{Check: true, Progress: func(line string) {
 		if strings.HasPrefix(line, "Preloaded tickets") {
 			deleteErr = outsider.runBulk(t.Context(), &bulkJob{count: 1, build: func(_ int64, operation *wire.Operation) {
-				operation.Opcode, operation.Key = wire.OpDelete, []byte("tickets/00001")
+				operation.Opcode = wire.OpDelete
+				operation.Key = []byte("tickets/00001")
 			}})
 		}
 	}})
@@ -206,7 +219,8 @@ streams: [{name: takes, dataset: tickets, operations: {take: 1}, rate: 100}]
 func testInterruption(t *testing.T, target Target) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	played := parseScenario(t, mixedScenario+"faults: [{at: 0s, action: kill, target: hottest_group_leader, duration: 1h}]", time.Hour)
+	played := parseScenario(t,
+		mixedScenario+"faults: [{at: 0s, action: kill, target: hottest_group_leader, duration: 1h}]", time.Hour)
 	output, err := Run(ctx, target, played, Options{SkipSetUp: true, Progress: func(line string) {
 		if strings.Contains(line, "kill") {
 			cancel()
@@ -225,7 +239,8 @@ func testInterruption(t *testing.T, target Target) {
 
 func testFullCrash(t *testing.T, target Target) {
 	// The final reads of the check verify the writes that were acknowledged just before the crash.
-	content := strings.Replace(mixedScenario, "ttl: 100ms", "ttl: 1h", 1) + "faults: [{at: 700ms, action: kill, target: all_nodes}]"
+	content := strings.Replace(mixedScenario, "ttl: 100ms", "ttl: 1h", 1) +
+		"faults: [{at: 700ms, action: kill, target: all_nodes}]"
 	output := runChecked(t, target, parseScenario(t, content, 2*time.Second))
 	require.Len(t, output.Faults, 1)
 	require.Empty(t, output.Faults[0].Error)
@@ -267,7 +282,9 @@ func TestSaleFailsWithoutTheSchedulerAndIsSpreadWithIt(t *testing.T) {
 	require.True(t, slices.ContainsFunc(split.Decisions, func(decision result.Decision) bool {
 		return decision.Action == "split" && len(decision.Evidence) > 0 && len(decision.TargetGroups) > 0
 	}), "decisions: %v", split.Decisions)
-	require.True(t, slices.ContainsFunc(split.Streams[0].Seconds, func(second result.Second) bool { return second.Failed == 0 }),
+	require.True(t, slices.ContainsFunc(split.Streams[0].Seconds, func(second result.Second) bool {
+		return second.Failed == 0
+	}),
 		"seconds: %+v", split.Streams[0].Seconds)
 	require.Positive(t, split.ControlPlane.Redirects)
 }

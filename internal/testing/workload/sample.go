@@ -46,10 +46,12 @@ func listAliasingStreams(played *scenario.Scenario, dataset *scenario.Dataset) (
 
 // selectSample selects, for each stream, its hottest keys and keys spread over all that it uses.
 func selectSample(played *scenario.Scenario) *keySample {
-	sample, selected := &keySample{indexes: map[string]int32{}}, map[string]bool{}
+	sample := &keySample{indexes: map[string]int32{}}
+	selected := map[string]bool{}
 	random := played.NewRandom(purposeSample)
 	for _, stream := range played.Streams {
-		dataset, streamCount := stream.Dataset, float64(len(played.Streams))
+		dataset := stream.Dataset
+		streamCount := float64(len(played.Streams))
 		isRemovable := slices.ContainsFunc(listAliasingStreams(played, dataset), func(other *scenario.Stream) bool {
 			return other.Weights[scenario.Delete] > 0 || other.Weights[scenario.Hold] > 0 && other.TTL > 0
 		})
@@ -66,7 +68,8 @@ func selectSample(played *scenario.Scenario) *keySample {
 		share := min(maxColdRate/streamCount/stream.Rate.Peak(), 1)
 		count := max(int64(min(share*float64(keyCount), maxColdKeyCount/streamCount)), 1)
 		for stratum := range count {
-			first, end := stratum*keyCount/count, (stratum+1)*keyCount/count
+			first := stratum * keyCount / count
+			end := (stratum + 1) * keyCount / count
 			position := first + random.Int64N(end-first)
 			add(int(position/dataset.Count), position%dataset.Count)
 		}

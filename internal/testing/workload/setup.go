@@ -47,7 +47,9 @@ func SetUp(ctx context.Context, target Target, played *scenario.Scenario, progre
 }
 
 // setUpAndPrepare is like SetUp, and calls prepare while the scheduler is still paused.
-func setUpAndPrepare(ctx context.Context, target Target, played *scenario.Scenario, progress func(string), prepare func() error) error {
+func setUpAndPrepare(
+	ctx context.Context, target Target, played *scenario.Scenario, progress func(string), prepare func() error,
+) error {
 	client := target.newAdminClient(progress)
 	defer client.Close()
 	return runWithSchedulerPaused(ctx, client, func() error {
@@ -82,7 +84,8 @@ func runWithSchedulerPaused(ctx context.Context, client *admin.Client, action fu
 	if !status.SchedulerPaused {
 		defer func() {
 			if resumeErr := client.SetSchedulerPaused(context.WithoutCancel(ctx), false); resumeErr != nil {
-				err = errors.Join(err, fmt.Errorf("the scheduler is still paused; run \"hollowbrook scheduler resume\": %w", resumeErr))
+				err = errors.Join(err,
+					fmt.Errorf("the scheduler is still paused; run \"hollowbrook scheduler resume\": %w", resumeErr))
 			}
 		}()
 		if err := client.SetSchedulerPaused(ctx, true); err != nil {
@@ -145,17 +148,19 @@ func preload(ctx context.Context, pool *clientPool, dataset *scenario.Dataset, p
 		return nil
 	}
 	values := getValuePool()
-	job := &bulkJob{count: dataset.KeyCount(), valueSize: dataset.MaxValueSize, build: func(index int64, operation *wire.Operation) {
-		if dataset.Presplit { // On one group, ascending keys need no compaction.
-			index = stripeIndex(index, dataset.KeyCount())
-		}
-		operation.Opcode, operation.Key = wire.OpPut, dataset.AppendKeyAt(operation.Key, index)
-		if dataset.IsCounter {
-			operation.Value = strconv.AppendInt(operation.Value, dataset.Counter, 10)
-		} else {
-			operation.Value = append(operation.Value, selectValue(values, dataset, rand.Uint64())...)
-		}
-	}}
+	job := &bulkJob{count: dataset.KeyCount(), valueSize: dataset.MaxValueSize,
+		build: func(index int64, operation *wire.Operation) {
+			if dataset.Presplit { // On one group, ascending keys need no compaction.
+				index = stripeIndex(index, dataset.KeyCount())
+			}
+			operation.Opcode = wire.OpPut
+			operation.Key = dataset.AppendKeyAt(operation.Key, index)
+			if dataset.IsCounter {
+				operation.Value = strconv.AppendInt(operation.Value, dataset.Counter, 10)
+			} else {
+				operation.Value = append(operation.Value, selectValue(values, dataset, rand.Uint64())...)
+			}
+		}}
 	done := make(chan error, 1)
 	go func() { done <- pool.runBulk(ctx, job) }()
 	for start := time.Now(); ; {

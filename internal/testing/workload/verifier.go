@@ -71,11 +71,13 @@ func newVerifier(r *run) *verifier {
 // readSample reads every sampled key into its history. The monitors must be idle.
 func (v *verifier) readSample(ctx context.Context, isInitial bool) error {
 	clock := v.run.pool.platform
-	events, call := make([]checker.Event, len(v.sample.keys)), clock.Monotonic()
+	events := make([]checker.Event, len(v.sample.keys))
+	call := clock.Monotonic()
 	err := v.run.pool.runBulk(ctx, &bulkJob{
 		count: int64(len(events)), valueSize: v.sample.maxValueSize,
 		build: func(index int64, operation *wire.Operation) {
-			operation.Opcode, operation.Key = wire.OpGet, append(operation.Key, v.sample.keys[index]...)
+			operation.Opcode = wire.OpGet
+			operation.Key = append(operation.Key, v.sample.keys[index]...)
 		},
 		handle: func(index int64, result *wire.Result) {
 			events[index] = checker.Event{Call: call, Opcode: wire.OpGet, IsInitial: isInitial}
@@ -100,7 +102,8 @@ func (v *verifier) start() {
 				for position := range batch.events {
 					monitor.Add(batch.events[position].keyIndex, &batch.events[position].event)
 				}
-				watermarks[batch.generator], batch.events = batch.watermark, batch.events[:0]
+				watermarks[batch.generator] = batch.watermark
+				batch.events = batch.events[:0]
 				batchPool.Put(batch)
 				if watermark := slices.Min(watermarks); watermark >= advanced+flushInterval/2 {
 					monitor.Advance(watermark)
@@ -153,7 +156,9 @@ type historyBuffer struct {
 }
 
 func (v *verifier) newBuffer(generator int) *historyBuffer {
-	buffer := &historyBuffer{verifier: v, generator: generator, tallies: map[counterID]checker.CounterTally{}, report: checker.NewReport()}
+	buffer := &historyBuffer{
+		verifier: v, generator: generator, tallies: map[counterID]checker.CounterTally{}, report: checker.NewReport(),
+	}
 	for range v.monitors {
 		buffer.batches = append(buffer.batches, &eventBatch{})
 	}
@@ -163,7 +168,8 @@ func (v *verifier) newBuffer(generator int) *historyBuffer {
 
 // addEvent takes an event whose times are offsets from the start of the run.
 func (b *historyBuffer) addEvent(keyIndex int, event checker.Event) {
-	if event.Call += b.verifier.run.start; event.Status != wire.StatusUnknown {
+	event.Call += b.verifier.run.start
+	if event.Status != wire.StatusUnknown {
 		event.Return += b.verifier.run.start
 	}
 	batch := b.batches[keyIndex%len(b.batches)]
@@ -172,8 +178,11 @@ func (b *historyBuffer) addEvent(keyIndex int, event checker.Event) {
 
 // recordCall records the outcome of the current call of t.
 func (b *historyBuffer) recordCall(t *task, result *wire.Result, err error, now time.Duration) {
-	isCounted := (t.Operation == scenario.Increment || t.Operation == scenario.Take) && b.verifier.isExact[t.stream.Dataset.Index]
-	if t.keyIndex < 0 && !isCounted && t.Operation != scenario.Scan || err != nil && !errors.Is(err, dispatch.ErrUnknownOutcome) {
+	isCounterWrite := t.Operation == scenario.Increment || t.Operation == scenario.Take
+	isCounted := isCounterWrite && b.verifier.isExact[t.stream.Dataset.Index]
+	isChecked := t.keyIndex >= 0 || isCounted || t.Operation == scenario.Scan
+	hasNoEffect := err != nil && !errors.Is(err, dispatch.ErrUnknownOutcome)
+	if !isChecked || hasNoEffect {
 		return
 	}
 	if isCounted {
@@ -195,7 +204,8 @@ func (b *historyBuffer) recordCall(t *task, result *wire.Result, err error, now 
 
 func (b *historyBuffer) flush(watermark time.Duration) {
 	for index, batch := range b.batches {
-		batch.generator, batch.watermark = b.generator, b.verifier.run.start+watermark
+		batch.generator = b.generator
+		batch.watermark = b.verifier.run.start + watermark
 		b.verifier.queues[index] <- batch
 		b.batches[index] = batchPool.Get().(*eventBatch)
 	}

@@ -19,11 +19,15 @@ func NewState(groupCount int, now time.Time) (*catalog.State, error) {
 		for replica := 1; replica <= catalog.GroupSize; replica++ {
 			name := fmt.Sprintf("node-%d-%d", group, replica)
 			members.Names = append(members.Names, name)
-			commands = append(commands, &pb.CatalogCommand{Action: &pb.CatalogCommand_RegisterNode{RegisterNode: &pb.NodeRecord{Name: name, Address: name, Host: name}}})
+			commands = append(commands, &pb.CatalogCommand{
+				Action: &pb.CatalogCommand_RegisterNode{RegisterNode: &pb.NodeRecord{Name: name, Address: name, Host: name}},
+			})
 		}
 		activation := &pb.SetGroupState{Group: uint32(group), State: pb.GroupRecord_ACTIVE}
 		commands = append(commands,
-			&pb.CatalogCommand{Action: &pb.CatalogCommand_CreateGroups{CreateGroups: &pb.CreateGroups{Groups: []*pb.NodeNames{members}}}},
+			&pb.CatalogCommand{
+				Action: &pb.CatalogCommand_CreateGroups{CreateGroups: &pb.CreateGroups{Groups: []*pb.NodeNames{members}}},
+			},
 			&pb.CatalogCommand{Action: &pb.CatalogCommand_SetGroupState{SetGroupState: activation}})
 	}
 	state := catalog.NewState()

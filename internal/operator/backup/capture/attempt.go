@@ -31,7 +31,8 @@ type attempt struct {
 // newAttempt leaves out the groups that store nothing, so that they may be down. If one has acquired
 // a span meanwhile, the pinned ownership shows that.
 func newAttempt(c *Capture, status admin.Status) *attempt {
-	a, pinID := &attempt{capture: c, clusterID: status.ClusterID}, c.config.Platform.Random()|1
+	a := &attempt{capture: c, clusterID: status.ClusterID}
+	pinID := c.config.Platform.Random() | 1
 	for _, described := range status.Groups {
 		if described.State == admin.GroupCreating || described.RouteCount == 0 && status.PendingHandoffs == 0 {
 			continue

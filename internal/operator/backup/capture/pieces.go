@@ -39,7 +39,8 @@ func selectCopies(groups []*group) ([]piece, error) {
 			}
 		}
 	}
-	owners, sources := keyspace.NewTable(acquired...), keyspace.NewTable(released...)
+	owners := keyspace.NewTable(acquired...)
+	sources := keyspace.NewTable(released...)
 	for _, route := range released {
 		// Between Release and Acquire, the source's copy is the state. Only the target can show that.
 		if _, isAcquired := owners.Find(route.Start); !isAcquired && groupsByID[route.Group] != nil {

@@ -42,7 +42,8 @@ func listStreams(pieces []piece) (streams []stream) {
 // readPieces takes one page from each stream in turn, which spreads the load evenly over the groups.
 // It calls done at the first error, or after the last page.
 func (a *attempt) readPieces(pieces []piece, done func(error)) {
-	queue, activeCount := listStreams(pieces), 0
+	queue := listStreams(pieces)
+	activeCount := 0
 	var startReads func()
 	startReads = func() {
 		for ; len(queue) > 0 && activeCount < readerCount; queue = queue[1:] {

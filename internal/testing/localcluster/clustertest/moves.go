@@ -33,7 +33,8 @@ func NewAdmin(t testing.TB, cluster *localcluster.Cluster) *admin.Client {
 func StartMoving(t testing.TB, cluster *localcluster.Cluster, keys ...string) (stop func() int) {
 	t.Helper()
 	client := NewAdmin(t, cluster)
-	stopped, counted := make(chan struct{}), make(chan int)
+	stopped := make(chan struct{})
+	counted := make(chan int)
 	go func() {
 		moveCount := 0
 		for index := 0; ; index++ {
