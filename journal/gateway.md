@@ -19,7 +19,14 @@ single connection completes at most 1,024 writes or 256 reads per round trip.
   read. After 20 ms, a timer starts reading ahead, against a budget that all connections share.
 - A key does not fit in a 64-bit `SCAN` cursor. A cursor of the key's first bytes would be stateless,
   but cannot resume among keys with a long common prefix, which is the usual case. So the gateway keeps a
-  bounded table, and refuses a cursor that it does not know.
+  bounded table. Ten bits of a cursor are a hash of its issuer's address, and another gateway asks the issuer on a miss.
+  Keeping cursors in the catalog would also survive a restart, but would cost it a call for each page and put users' keys there.
+- `redis-cli --scan` asks for ten keys, and each page costs a quorum round: 8.6 s for 200,000 keys. Pages now double up
+  to 1,024 keys, which takes 0.74 s (measured, one run each, shared machine). Reading ahead in the gateway would keep
+  `COUNT` exact, but would return keys as they were before the command.
+
+[redis-resends.md](redis-resends.md) describes what happens when a batch stalls, and
+[gateway-memory.md](gateway-memory.md) how its size follows the budget.
 
 ## Measured
 

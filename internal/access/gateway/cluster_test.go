@@ -84,7 +84,9 @@ func testLargeValues(t *testing.T, address string) {
 		require.True(t, c.readReply() == "$1048576\r\n"+value+"\r\n")
 	}
 	require.Regexp(t, "^-ERR .*limit is 1048576", c.runCommand("SET", "big", value+"v"))
-	// The results of one chain have a size limit, which this pipeline exceeds.
+	// The results of one chain have a size limit, which this pipeline exceeds. A new connection has not
+	// shortened its batches for large values yet.
+	c = dial(t, address)
 	c.writeText(strings.Repeat("GET big\r\nEXPIRE big 3600\r\n", 2*wire.MaxChainValueCount))
 	for range 2 * wire.MaxChainValueCount {
 		require.True(t, c.readReply()+c.readReply() == "$1048576\r\n"+value+"\r\n:1\r\n")

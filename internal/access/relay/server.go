@@ -21,6 +21,8 @@ const (
 	smallResultSize = 1 << 10
 	// maxRetainedSize is the largest buffer that a connection keeps while it has no operations.
 	maxRetainedSize = 4 << 10
+	// connectionBytes is what the budget counts for a connection's goroutine, TLS state and idle buffers.
+	connectionBytes = 16 << 10
 )
 
 // Backend is an engine and the executor that it runs on.
@@ -145,6 +147,7 @@ func (s *Server) getConnection(conn transport.Conn) *connection {
 	defer s.mutex.Unlock()
 	w := slices.MinFunc(s.workers, func(a, b *worker) int { return a.connectionCount - b.connectionCount })
 	w.connectionCount++
+	s.config.Budget.Add(connectionBytes)
 	c = &connection{server: s, worker: w, conn: conn, canWrite: conn.PeerRole() >= transport.RoleWrite}
 	c.caller = w.Engine.NewCaller(c)
 	s.connections[conn] = c
@@ -218,6 +221,7 @@ func (s *Server) HandleClose(conn transport.Conn, _ error) {
 	defer s.mutex.Unlock()
 	if c := s.connections[conn]; c != nil {
 		c.worker.connectionCount--
+		s.config.Budget.Add(-connectionBytes)
 		delete(s.connections, conn)
 		s.connectionList = slices.DeleteFunc(s.connectionList, func(other *connection) bool { return other == c })
 	}

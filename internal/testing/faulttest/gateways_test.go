@@ -173,6 +173,7 @@ func TestClientRefusesAGatewayOfAnotherCluster(t *testing.T) {
 	c.waitUntil("the refusal", func() bool { return read.isDone })
 	require.ErrorIs(t, read.err, dispatch.ErrPermissionDenied)
 	require.ErrorContains(t, read.err, "belongs to cluster")
+	require.Zero(t, only.server.CountConnections(), "the client itself refuses the gateway")
 }
 
 func TestRefusedRequestsAreSentAgain(t *testing.T) {
