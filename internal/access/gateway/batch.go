@@ -300,7 +300,9 @@ func (b *batch) detachInput() {
 	for index := range b.steps {
 		s := &b.steps[index]
 		key := s.operation.Key
-		s.operation.Key, s.operation.Value, s.operation.ExpectedValue = nil, nil, nil
+		s.operation.Key = nil
+		s.operation.Value = nil
+		s.operation.ExpectedValue = nil
 		if s.isDeferrable {
 			s.operation.Key = bytes.Clone(key)
 		}

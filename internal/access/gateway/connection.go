@@ -129,7 +129,8 @@ func (c *connection) runCommands() {
 		arguments, size, err := c.parser.Parse(rest)
 		isDiscarded := c.parser.IsDiscarding() || err != nil && size > 0
 		if c.role == 0 && (isDiscarded || err == nil && size == 0 && len(rest) > maxUnauthenticated) {
-			size, err = 0, resp.ProtocolError("unauthenticated bulk length")
+			size = 0
+			err = resp.ProtocolError("unauthenticated bulk length")
 		}
 		if size == 0 {
 			if err != nil {

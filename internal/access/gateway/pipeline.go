@@ -86,7 +86,8 @@ func (c *connection) runBatch() {
 	c.waitForKeys(b)
 	c.submitBatch(b)
 	c.queue = append(c.queue, b)
-	c.batch, c.spareBatch = c.spareBatch, nil
+	c.batch = c.spareBatch
+	c.spareBatch = nil
 	if c.batch == nil {
 		c.batch = newBatch(c)
 	}

@@ -153,8 +153,10 @@ func (t *callTable) addCall(c *call, s *session, operation wire.Operation) {
 	operation.Sequence = t.lastSequence
 	operation.Flags &^= wire.FlagChained | wire.FlagCounted
 	c.encoded = operation.Append(c.encoded)
-	c.session, c.sequence = s, t.lastSequence
-	c.previous, c.next = s.last, nil
+	c.session = s
+	c.sequence = t.lastSequence
+	c.previous = s.last
+	c.next = nil
 	if s.last == nil {
 		s.first = c
 	} else {

@@ -294,7 +294,9 @@ func (w *worker) flushLingering() {
 }
 
 func (c *connection) sendPending() {
-	s, w, pending := c.server, c.worker, &c.pending
+	s := c.server
+	w := c.worker
+	pending := &c.pending
 	if len(pending.notices)+len(pending.results) > 0 {
 		if !c.sentClusterID {
 			clusterID := s.config.Network.ClusterID()
