@@ -15,7 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/durable"
-	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -35,7 +35,7 @@ const (
 
 var errDamagedCheckpoint = errors.New("the catalog checkpoint is damaged")
 
-func encodeCheckpoint(position replication.Position, image *pb.CatalogImage) ([]byte, error) {
+func encodeCheckpoint(position statemachine.Position, image *pb.CatalogImage) ([]byte, error) {
 	header := binary.LittleEndian.AppendUint32(make([]byte, 4), checkpointFormatVersion)
 	encoded, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(header,
 		&pb.CatalogCheckpoint{Index: position.Index, Term: position.Term, Membership: position.Membership, Image: image})
@@ -45,19 +45,19 @@ func encodeCheckpoint(position replication.Position, image *pb.CatalogImage) ([]
 	return encoded, err
 }
 
-func decodeCheckpoint(encoded []byte) (*catalog.State, replication.Position, error) {
+func decodeCheckpoint(encoded []byte) (*catalog.State, statemachine.Position, error) {
 	if len(encoded) < checkpointHeaderSize || binary.LittleEndian.Uint32(encoded) != crc32.ChecksumIEEE(encoded[4:]) {
-		return nil, replication.Position{}, errDamagedCheckpoint
+		return nil, statemachine.Position{}, errDamagedCheckpoint
 	}
 	if version := binary.LittleEndian.Uint32(encoded[4:]); version != checkpointFormatVersion {
-		return nil, replication.Position{}, fmt.Errorf("the catalog checkpoint has format version %d, but this build reads version %d", version, checkpointFormatVersion)
+		return nil, statemachine.Position{}, fmt.Errorf("the catalog checkpoint has format version %d, but this build reads version %d", version, checkpointFormatVersion)
 	}
 	checkpoint := &pb.CatalogCheckpoint{}
 	if err := proto.Unmarshal(encoded[checkpointHeaderSize:], checkpoint); err != nil {
-		return nil, replication.Position{}, err
+		return nil, statemachine.Position{}, err
 	}
 	state, err := catalog.Restore(checkpoint.Image)
-	return state, replication.Position{Index: checkpoint.Index, Term: checkpoint.Term, Membership: checkpoint.Membership}, err
+	return state, statemachine.Position{Index: checkpoint.Index, Term: checkpoint.Term, Membership: checkpoint.Membership}, err
 }
 
 // stateMachine keeps the catalog in memory and checkpoints it to one file.
@@ -66,12 +66,12 @@ type stateMachine struct {
 	fs         vfs.FS
 	directory  string
 	state      *catalog.State
-	applied    replication.Position
+	applied    statemachine.Position
 
 	isCheckpointing atomic.Bool
 	// commitMutex orders the replacements of the checkpoint file.
 	commitMutex sync.Mutex
-	durable     atomic.Pointer[replication.Position]
+	durable     atomic.Pointer[statemachine.Position]
 }
 
 // openStateMachine loads the checkpoint. Without an intact one the state is empty, and the replica
@@ -112,9 +112,9 @@ func (m *stateMachine) loadCheckpoint() error {
 	return durable.SyncDirectory(m.fs, m.directory)
 }
 
-func (m *stateMachine) DurablePosition() replication.Position { return *m.durable.Load() }
+func (m *stateMachine) DurablePosition() statemachine.Position { return *m.durable.Load() }
 
-func (m *stateMachine) Apply(entry replication.Entry) error {
+func (m *stateMachine) Apply(entry statemachine.Entry) error {
 	m.applied = entry.Position
 	if len(entry.Data) == 0 {
 		return nil
@@ -155,7 +155,7 @@ func (m *stateMachine) stageFile(name string, contents []byte) error {
 }
 
 // commitFile makes a staged file the checkpoint, unless a newer one exists.
-func (m *stateMachine) commitFile(name string, position replication.Position) error {
+func (m *stateMachine) commitFile(name string, position statemachine.Position) error {
 	m.commitMutex.Lock()
 	defer m.commitMutex.Unlock()
 	if name == writingFile && position.Index <= m.DurablePosition().Index {
@@ -171,19 +171,19 @@ func (m *stateMachine) commitFile(name string, position replication.Position) er
 	return nil
 }
 
-func (m *stateMachine) OpenSnapshot() (replication.SnapshotReader, error) {
+func (m *stateMachine) OpenSnapshot() (statemachine.SnapshotReader, error) {
 	return &snapshotReader{position: m.applied, encode: m.captureState()}, nil
 }
 
 // snapshotReader encodes at its first Read, off the controller's executor.
 type snapshotReader struct {
-	position replication.Position
+	position statemachine.Position
 	encode   func() ([]byte, error)
 	reader   *bytes.Reader
 }
 
-func (r *snapshotReader) Position() replication.Position { return r.position }
-func (*snapshotReader) Close() error                     { return nil }
+func (r *snapshotReader) Position() statemachine.Position { return r.position }
+func (*snapshotReader) Close() error                      { return nil }
 
 func (r *snapshotReader) Read(buffer []byte) (int, error) {
 	if r.reader == nil {
@@ -196,13 +196,13 @@ func (r *snapshotReader) Read(buffer []byte) (int, error) {
 	return r.reader.Read(buffer)
 }
 
-func (m *stateMachine) BeginRestore(position replication.Position) (replication.SnapshotWriter, error) {
+func (m *stateMachine) BeginRestore(position statemachine.Position) (statemachine.SnapshotWriter, error) {
 	return &snapshotWriter{machine: m, position: position}, nil
 }
 
 type snapshotWriter struct {
 	machine  *stateMachine
-	position replication.Position
+	position statemachine.Position
 	encoded  []byte
 	state    *catalog.State
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/process/identity"
 	"github.com/hollowbrook/hollowbrook/internal/process/lifecycle"
@@ -206,7 +207,7 @@ func (o observer) HandleFailure(err error) {
 type resultFunc func(*pb.CommandResult, error)
 
 // applyCommand applies one entry that has data.
-func (c *Controller) applyCommand(entry replication.Entry) error {
+func (c *Controller) applyCommand(entry statemachine.Entry) error {
 	command := &pb.CatalogCommand{}
 	if err := proto.Unmarshal(entry.Data, command); err != nil || command.Action == nil {
 		return errors.Join(fmt.Errorf("entry %d holds a catalog command that this build does not know; upgrade it", entry.Index), err)

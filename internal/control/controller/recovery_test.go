@@ -15,6 +15,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog/catalogtest"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
@@ -114,7 +115,7 @@ func FuzzDecodeCheckpoint(f *testing.F) {
 	state, err := catalogtest.NewState(1, time.Time{})
 	require.NoError(f, err)
 	for _, seed := range []*catalog.State{catalog.NewState(), state} {
-		encoded, err := encodeCheckpoint(replication.Position{Index: 1}, seed.Capture()())
+		encoded, err := encodeCheckpoint(statemachine.Position{Index: 1}, seed.Capture()())
 		require.NoError(f, err)
 		f.Add(encoded[4:])
 	}
