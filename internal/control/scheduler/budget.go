@@ -40,8 +40,11 @@ func (s *Settings) getAge(route Route, now Clock) time.Duration {
 	return min(max(age, 0), max(s.CutRetention, s.Cooldown))
 }
 
-// getCooldown returns the rest of the route's cooldown.
+// getCooldown returns the rest of the route's cooldown. Maintenance starts none: it says nothing about load.
 func (r *round) getCooldown(id keyspace.RouteID) time.Duration {
 	route, _ := r.view.FindRoute(id)
+	if _, isMaintained := r.maintenance.findHistory(route.Span); isMaintained {
+		return 0
+	}
 	return max(0, r.Cooldown-r.getAge(route, r.now))
 }

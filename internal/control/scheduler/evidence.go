@@ -247,7 +247,7 @@ func (s *Scheduler) trackRoute(
 		Route: route.Route, checkedEpoch: group.epoch, firstSequence: sequence,
 		quietSince: now.Monotonic - s.getAge(route, now),
 	}
-	if inherited, found := s.maintenance.histories[string(route.Start)]; found && inherited.span.Equal(route.Span) {
+	if inherited, found := s.maintenance.findHistory(route.Span); found {
 		tracked.quietSince = inherited.quietSince
 	}
 	group.routes[route.ID] = tracked

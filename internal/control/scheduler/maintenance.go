@@ -26,10 +26,15 @@ type maintenanceState struct {
 	histories map[string]quietHistory // By start key.
 }
 
-// quietHistory carries a quiet period over to the route that a merge, or a move for one, creates.
+// quietHistory carries a quiet period over to a route that maintenance creates.
 type quietHistory struct {
 	span                  keyspace.Span
 	quietSince, expiresAt time.Duration
+}
+
+func (m *maintenanceState) findHistory(span keyspace.Span) (quietHistory, bool) {
+	history, found := m.histories[string(span.Start)]
+	return history, found && history.span.Equal(span)
 }
 
 // placedRoute is a route with its owner's evidence.
@@ -144,12 +149,14 @@ func (r *round) splitBySize(route placedRoute) {
 		return
 	}
 	detail := fmt.Sprintf("the route has %d MiB, the limit is %d", route.bytes>>20, r.MaxRouteBytes>>20)
+	var pieces []Piece
+	halves := []keyspace.Span{{Start: route.Start, End: route.middleKey}, {Start: route.middleKey, End: route.End}}
+	for _, span := range halves {
+		pieces = append(pieces, Piece{Span: span, Group: route.Group, Load: route.getLoad() / 2})
+		r.keepQuietHistory(span, r.now.Monotonic)
+	}
 	r.addChange(route.owner, Change{
-		Action: ActionSplit, Replaced: []keyspace.Route{r.getCurrent(route.ID)},
-		Pieces: []Piece{
-			{Span: keyspace.Span{Start: route.Start, End: route.middleKey}, Group: route.Group, Load: route.getLoad() / 2},
-			{Span: keyspace.Span{Start: route.middleKey, End: route.End}, Group: route.Group, Load: route.getLoad() / 2},
-		},
+		Action: ActionSplit, Replaced: []keyspace.Route{r.getCurrent(route.ID)}, Pieces: pieces,
 		Rationale: r.describeMaintenance(route, ReasonSize, detail),
 	})
 }

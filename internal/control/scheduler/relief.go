@@ -149,9 +149,10 @@ func (e *relief) commit(route routeLoad, pieces []Piece, reason Reason) {
 		change.Action = ActionMove
 		e.movedAt[route.ID] = e.now.Monotonic
 	}
+	f := &e.source.forecast
 	change.Rationale = Rationale{
 		Reason: reason, Detail: e.detail, Load: route.load,
-		Evidence: e.citeWindows(e.source.groupEvidence, e.source.forecast.episode, route.routeEvidence),
+		Evidence: e.citeWindows(e.source.groupEvidence, slices.Concat(f.earlier, f.episode), route.routeEvidence),
 	}
 	e.outcomes[route.ID] = ""
 	e.hasChange = true

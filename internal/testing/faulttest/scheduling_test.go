@@ -117,3 +117,19 @@ func TestNoRoutePausesLongWhileThreeHundredMove(t *testing.T) {
 	require.Empty(t, client.failures)
 	require.Less(t, client.highestLatency, 100*time.Millisecond)
 }
+
+func TestOverloadIsRelievedAsQuicklyWhileAZoneIsDown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{seed: 1, groupCount: 3, capacityLimit: 200})
+	for id := range keyspace.GroupID(3) {
+		c.getFollowers(id + 1)[0].kill()
+	}
+	c.runFor(10 * time.Second) // Long enough for each group to demote its dead voter.
+	c.startOverload()
+	c.runFor(600 * time.Millisecond)
+	for _, id := range []keyspace.GroupID{2, 3} {
+		require.Positive(t, c.findView().CountGroupRoutes(id))
+	}
+	c.waitUntil("the handoffs end", func() bool { return len(c.findView().ListHandoffs()) == 0 })
+	c.verify()
+}

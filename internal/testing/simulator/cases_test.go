@@ -76,6 +76,7 @@ func findLastUncleanTick(document *result.Document) int {
 func TestRampIsCleanAndMovesOnlyHotBytes(t *testing.T) {
 	document := runCase(t, "ramp")
 	require.Equal(t, -1, findLastUncleanSecond(document))
+	require.Zero(t, document.ControlPlane.Skips[string(scheduler.SkipCooldown)], "the split by size delays the relief")
 	require.Less(t, float64(document.ControlPlane.BytesMoved), 1.5*200_000*150)
 }
 
