@@ -99,10 +99,10 @@ func (j *applyJob) advance(machine statemachine.StateMachine) error {
 }
 
 // abandon reports the proposals among the unapplied entries. It runs on the apply executor.
-func (j *applyJob) abandon(observer Observer) {
+func (j *applyJob) abandon() {
 	for _, entry := range j.entries {
 		if entry.Tag != nil {
-			observer.HandleProposalFailure(entry.Tag, ErrUnknownOutcome)
+			entry.Tag.Fail(ErrUnknownOutcome)
 		}
 	}
 }

@@ -13,11 +13,14 @@ import (
 
 // testWrite is a proposal and its outcome.
 type testWrite struct {
-	value  string
-	isDone bool
-	entry  statemachine.Entry
-	err    error
+	checker *checker
+	value   string
+	isDone  bool
+	entry   statemachine.Entry
+	err     error
 }
+
+func (w *testWrite) Fail(err error) { w.checker.recordOutcome(w, statemachine.Entry{}, err) }
 
 func (w *testWrite) isApplied() bool { return w.isDone && w.err == nil }
 

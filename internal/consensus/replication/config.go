@@ -101,9 +101,6 @@ func (l Limits) withDefaults() Limits {
 type Observer interface {
 	// HandleLeadership reports each change of [Leadership].
 	HandleLeadership(leadership Leadership)
-	// HandleProposalFailure reports that the proposal with the non-nil tag will not reach
-	// StateMachine.Apply with that tag. err matches ErrDropped (and its cause) or ErrUnknownOutcome.
-	HandleProposalFailure(tag any, err error)
 	// HandleFailure reports an error that has stopped the replica. The process should exit.
 	HandleFailure(err error)
 }
@@ -112,8 +109,8 @@ type Observer interface {
 type Proposal struct {
 	// Data may be empty, which only advances log time. The caller may reuse it after the outcome.
 	Data []byte
-	// Tag is returned exactly once: in Entry.Tag or to Observer.HandleProposalFailure.
-	Tag any
+	// Tag may be nil.
+	Tag statemachine.Tag
 	// Term, if not 0, drops the proposal unless its entry would get this term.
 	Term uint64
 	// IsBackground makes the entry wait for room in the pipeline, and share the messages and the sync of

@@ -222,7 +222,7 @@ func (n *testNode) setDisconnected(other *testNode, disconnected bool) {
 
 func (g *testGroup) newWrite(size int) *testWrite {
 	g.writeCount++
-	return &testWrite{value: fmt.Sprintf("%d%s", g.writeCount, strings.Repeat(".", size))}
+	return &testWrite{checker: g.checker, value: fmt.Sprintf("%d%s", g.writeCount, strings.Repeat(".", size))}
 }
 
 func (n *testNode) propose(size int) *testWrite {

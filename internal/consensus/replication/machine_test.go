@@ -47,10 +47,6 @@ func (m *testMachine) HandleLeadership(leadership Leadership) {
 	m.node.group.checker.recordLeadership(m.node.id, leadership)
 }
 
-func (m *testMachine) HandleProposalFailure(tag any, err error) {
-	m.node.group.checker.recordOutcome(tag.(*testWrite), statemachine.Entry{}, err)
-}
-
 func (m *testMachine) HandleFailure(err error) { m.node.failure = err }
 
 type testSnapshotReader struct {

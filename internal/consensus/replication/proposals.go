@@ -28,7 +28,7 @@ const (
 type pendingProposal struct {
 	statemachine.EntryID
 	size int
-	tag  any
+	tag  statemachine.Tag
 }
 
 // proposalQueue takes proposals into the log, and gives each exactly one outcome.
@@ -65,13 +65,13 @@ func (q *proposalQueue) notifySource() {
 	}
 }
 
-func (q *proposalQueue) reportFailure(tag any, err error) {
+func (q *proposalQueue) reportFailure(tag statemachine.Tag, err error) {
 	if tag != nil {
-		q.config.ApplyExecutor.Submit(func() { q.config.Observer.HandleProposalFailure(tag, err) })
+		q.config.ApplyExecutor.Submit(func() { tag.Fail(err) })
 	}
 }
 
-func (q *proposalQueue) dropProposal(tag any, cause error) {
+func (q *proposalQueue) dropProposal(tag statemachine.Tag, cause error) {
 	q.reportFailure(tag, fmt.Errorf("%w: %w", ErrDropped, cause))
 }
 

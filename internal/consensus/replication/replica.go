@@ -184,7 +184,7 @@ func (r *Replica) stop() {
 	job, incoming := r.applier.current, r.receiver.incoming
 	r.config.ApplyExecutor.Submit(func() {
 		if job != nil {
-			job.abandon(r.config.Observer)
+			job.abandon()
 		}
 		if incoming != nil { // After a running Install.
 			r.snapshotExecutor.Submit(incoming.abortWriter)

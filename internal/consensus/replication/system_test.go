@@ -18,7 +18,11 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
-// discardMachine keeps no state, so every applied entry counts as checkpointed. Tags are channels.
+type outcomeTag chan error
+
+func (t outcomeTag) Fail(err error) { t <- err }
+
+// discardMachine keeps no state, so every applied entry counts as checkpointed.
 type discardMachine struct {
 	position atomic.Pointer[statemachine.Position]
 }
@@ -27,8 +31,8 @@ func (m *discardMachine) DurablePosition() statemachine.Position { return *m.pos
 
 func (m *discardMachine) Apply(entry statemachine.Entry) error {
 	m.position.Store(&entry.Position)
-	if entry.Tag != nil {
-		m.HandleProposalFailure(entry.Tag, nil)
+	if outcome, isProposer := entry.Tag.(outcomeTag); isProposer {
+		outcome <- nil
 	}
 	return nil
 }
@@ -40,9 +44,8 @@ func (*discardMachine) OpenSnapshot() (statemachine.SnapshotReader, error) {
 func (*discardMachine) BeginRestore(statemachine.Position) (statemachine.SnapshotWriter, error) {
 	return nil, errors.ErrUnsupported
 }
-func (*discardMachine) HandleLeadership(Leadership)              {}
-func (*discardMachine) HandleProposalFailure(tag any, err error) { tag.(chan error) <- err }
-func (*discardMachine) HandleFailure(err error)                  { panic(err) }
+func (*discardMachine) HandleLeadership(Leadership) {}
+func (*discardMachine) HandleFailure(err error)     { panic(err) }
 
 func shutDown(replica *Replica) {
 	done := make(chan struct{})
@@ -100,7 +103,7 @@ func TestConcurrentRequestsGetOutcomesThroughShutdown(t *testing.T) {
 		clients.Go(func() {
 			outcome := make(chan error, 2)
 			for err := error(nil); err == nil; appliedCount.Add(1) {
-				leader.Propose(Proposal{Data: make([]byte, 1000), Tag: outcome})
+				leader.Propose(Proposal{Data: make([]byte, 1000), Tag: outcomeTag(outcome)})
 				leader.ReadBarrier(func(_ uint64, err error) { outcome <- err })
 				err = errors.Join(<-outcome, <-outcome)
 			}
@@ -127,7 +130,7 @@ func BenchmarkCommit(b *testing.B) {
 			start := platform.New().CPUTime()
 			for b.Loop() {
 				require.NoError(b, <-outcome)
-				leader.Propose(Proposal{Data: data, Tag: outcome})
+				leader.Propose(Proposal{Data: data, Tag: outcomeTag(outcome)})
 			}
 			operationCount := float64(b.N * test.operationCount)
 			b.ReportMetric(operationCount/b.Elapsed().Seconds(), "operations/s")

@@ -43,7 +43,15 @@ type Entry struct {
 	// immutable and may be retained.
 	Data []byte
 	// Tag is the proposal's tag on the replica that proposed the entry, and nil elsewhere.
-	Tag any
+	Tag Tag
+}
+
+// Tag is how a proposer learns its proposal's outcome. Exactly one of two things happens on the apply
+// executor: the state machine receives the tag in [Entry.Tag], or Fail is called.
+type Tag interface {
+	// Fail reports that the proposal will not reach the state machine with this tag. err matches
+	// replication.ErrDropped (and its cause) or replication.ErrUnknownOutcome.
+	Fail(err error)
 }
 
 // StateMachine is the replicated state. Methods run on the replica's apply executor unless stated otherwise.

@@ -191,12 +191,6 @@ func (o observer) HandleLeadership(leadership replication.Leadership) {
 	}
 }
 
-func (o observer) HandleProposalFailure(tag any, err error) {
-	if done, ok := tag.(resultFunc); ok {
-		done(nil, err)
-	}
-}
-
 func (o observer) HandleFailure(err error) {
 	o.leader = nil
 	o.routes.Store(nil)
@@ -205,6 +199,9 @@ func (o observer) HandleFailure(err error) {
 
 // resultFunc receives the outcome of a proposed command. It is the proposal's tag.
 type resultFunc func(*pb.CommandResult, error)
+
+// Fail implements [statemachine.Tag].
+func (f resultFunc) Fail(err error) { f(nil, err) }
 
 // applyCommand applies one entry that has data.
 func (c *Controller) applyCommand(entry statemachine.Entry) error {

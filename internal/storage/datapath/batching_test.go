@@ -22,7 +22,7 @@ func (n *notificationCounter) NotifyProposal() { n.count++ }
 func TestOpenEntryKeepsFillingBehindUnfinishedEntries(t *testing.T) {
 	for name, release := range map[string]func(*client, replication.Proposal){
 		"applied": func(c *client, first replication.Proposal) { c.leader.apply(first) },
-		"failed":  func(_ *client, first replication.Proposal) { first.Tag.(*Entry).Fail(replication.ErrDropped) },
+		"failed":  func(_ *client, first replication.Proposal) { first.Tag.Fail(replication.ErrDropped) },
 		"deposed": func(c *client, _ replication.Proposal) { c.leader.server.SetLeadership(replication.Leadership{}) },
 		"full": func(c *client, _ replication.Proposal) {
 			c.send(1, newPut("a", string(make([]byte, maxEntrySize))), newPut("a", "1"))

@@ -97,6 +97,8 @@ func (l *leader) apply(proposal replication.Proposal) {
 
 type recordKeeper struct{ releaseRecord []byte }
 
+func (*recordKeeper) Fail(error) {}
+
 func (k *recordKeeper) Complete(releaseRecord []byte, _ error) { k.releaseRecord = releaseRecord }
 
 func (l *leader) applyOwnership(command *pb.OwnershipCommand) (releaseRecord []byte) {

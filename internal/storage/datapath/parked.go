@@ -62,9 +62,9 @@ type parkedQueue struct {
 	handoffCheckTime time.Duration
 }
 
-// hasRoomToPark reports whether a batch of size bytes leaves the parked queue within maxSize.
+// hasRoomToPark reports whether the server serves, and a batch of size bytes keeps the queue within maxSize.
 func (s *Server) hasRoomToPark(size, maxSize int) bool {
-	return !s.closed && s.parked.size+parkedBatchOverhead+size <= maxSize
+	return s.isServing() && s.parked.size+parkedBatchOverhead+size <= maxSize
 }
 
 // parkBatch parks a copy of operations. The caller holds the mutex and has checked hasRoomToPark.
@@ -216,6 +216,10 @@ func (q *parkedQueue) countWriteBytes(conn transport.Conn) (size int) {
 // off, although a client that reads many large values only needs its socket to drain. The caller holds
 // the mutex.
 func (s *Server) parkCongestedReads(from *origin, operations []byte, cost admission.Cost) {
+	if !s.isServing() {
+		_ = s.refuseAll(from, operations, wire.StatusNotLeader)
+		return
+	}
 	if !s.hasRoomToPark(len(operations), s.config.QueueBytes) {
 		s.recordShed(cost)
 		_ = s.refuseAll(from, operations, wire.StatusOverloaded)
@@ -229,7 +233,7 @@ func (s *Server) parkCongestedReads(from *origin, operations []byte, cost admiss
 
 // parkDueReads runs operations again after the next entry, which may be empty. The caller holds the mutex.
 func (s *Server) parkDueReads(from *origin, operations []byte) {
-	if !s.isServing() || !s.hasRoomToPark(len(operations), s.config.QueueBytes) {
+	if !s.hasRoomToPark(len(operations), s.config.QueueBytes) {
 		_ = s.refuseAll(from, operations, wire.StatusRetry)
 		return
 	}

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
@@ -101,7 +102,7 @@ type Server struct {
 	// readTime is the moving average of the nanoseconds that gets take for one unit of cost.
 	readTime atomic.Int64
 
-	// mutex guards the fields below. It may be taken while the store is locked, never the reverse. A caller
+	// mutex guards the fields below. It is never held together with a lock of the store. A caller
 	// that may have refused operations releases it with unlockAndSend.
 	mutex       sync.Mutex
 	leadership  replication.Leadership
@@ -164,6 +165,9 @@ func (s *Server) CountFrames() uint64 { return s.frameCount.Load() }
 
 // unlockAndSend releases the mutex, and then sends the refusals that were produced under it.
 func (s *Server) unlockAndSend() {
+	if invariants.Enabled {
+		s.checkInvariants()
+	}
 	refusals := s.refusals
 	s.refusals = nil
 	s.mutex.Unlock()

@@ -79,8 +79,7 @@ func TestReadFallsBackToARoundIfItsEntryFailsOrWaits(t *testing.T) {
 	for name, disturb := range map[string]func(*leader){
 		"dropped": func(l *leader) {
 			proposal, _ := l.server.TakeProposal()
-			entry, _ := proposal.Tag.(*Entry)
-			entry.Fail(replication.ErrDropped)
+			proposal.Tag.Fail(replication.ErrDropped)
 		},
 		"late": func(l *leader) {
 			l.world.RunFor(2 * maxSharedEntryAge)
@@ -172,7 +171,7 @@ func TestRefusalIsSentOnlyIfTheEntryNeverApplies(t *testing.T) {
 		l.world.RunFor(settleTime)
 		require.Empty(t, c.results, "the loss of leadership alone proves nothing")
 
-		proposal.Tag.(*Entry).Fail(test.err)
+		proposal.Tag.Fail(test.err)
 		l.world.RunFor(settleTime)
 		require.Equal(t, []wire.Status{test.expected}, c.getStatuses(1))
 		require.Equal(t, test.expected == 0, c.isClosed)

@@ -23,7 +23,7 @@ const (
 )
 
 // Entry is the tag of a proposal of client operations. Either the caller calls MarkCommitted, and the store
-// applies it and calls Complete, or the caller calls Fail.
+// applies it and calls Complete, or the log calls Fail.
 type Entry struct {
 	server *Server
 	// number counts the server's entries from 1.
@@ -192,8 +192,7 @@ func (e *Entry) Complete([]byte, error) {
 	s.notifyLog()
 }
 
-// Fail reports that the entry will not reach the store with this tag, as
-// [replication.Observer.HandleProposalFailure] does.
+// Fail implements [statemachine.Tag].
 func (e *Entry) Fail(err error) {
 	s := e.server
 	s.mutex.Lock()

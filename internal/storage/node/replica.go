@@ -149,12 +149,6 @@ func (s timedStore) Apply(entry statemachine.Entry) error {
 	return s.Store.Apply(entry)
 }
 
-// failable is what the tags of all proposals have in common.
-type failable interface{ Fail(err error) }
-
-// HandleProposalFailure implements [replication.Observer].
-func (*replica) HandleProposalFailure(tag any, err error) { tag.(failable).Fail(err) }
-
 // HandleFailure implements [replication.Observer].
 func (r *replica) HandleFailure(err error) { r.node.process.HandleFailure(r, err) }
 
@@ -164,7 +158,7 @@ type completion func(releaseRecord []byte, err error)
 // Complete implements [store.Completer].
 func (c completion) Complete(releaseRecord []byte, err error) { c(releaseRecord, err) }
 
-// Fail implements [failable].
+// Fail implements [statemachine.Tag].
 func (c completion) Fail(err error) { c(nil, err) }
 
 // Ownership implements [handoff.Replica].

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/dedup"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
@@ -56,7 +57,7 @@ type applier struct {
 }
 
 // applyEntry applies one command. tag is what the proposer attached, or nil.
-func (a *applier) applyEntry(entry []byte, tag any) (err error) {
+func (a *applier) applyEntry(entry []byte, tag statemachine.Tag) (err error) {
 	s := &a.store.state
 	a.releaseRecord, a.rejection, a.readBytes = nil, nil, 0
 	a.responses.reset()

@@ -118,6 +118,8 @@ type testTag struct {
 	rejection     error
 }
 
+func (g *testTag) Fail(err error) { g.rejection = err }
+
 func (g *testTag) Respond(_ int, outcome *Outcome) {
 	g.Results, g.Unserved = append(g.Results, outcome.Results...), append(g.Unserved, outcome.Unserved...)
 }

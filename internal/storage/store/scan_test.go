@@ -58,6 +58,7 @@ func TestCachedSpanThatLeavesAndReturnsHasItsNewRecords(t *testing.T) {
 
 // readingResponder reads the store from within Respond.
 type readingResponder struct {
+	testTag
 	replica *testReplica
 	values  []string
 }
