@@ -89,7 +89,8 @@ func New(config Config) (*Client, error) {
 		}
 	}
 	if config.Timeout < 0 || config.MaxPendingBytes < 0 {
-		return nil, fmt.Errorf("client.Config.Timeout %s or MaxPendingBytes %d is negative", config.Timeout, config.MaxPendingBytes)
+		return nil, fmt.Errorf("client.Config.Timeout %s or MaxPendingBytes %d is negative", config.Timeout,
+			config.MaxPendingBytes)
 	}
 	credentials, err := security.Load(config.CredentialsFile)
 	if err != nil {

@@ -54,14 +54,17 @@ func newChecker(t *testing.T, expected error) func(client.Result, error) client.
 }
 
 func TestWithoutCluster(t *testing.T) {
-	for _, config := range []client.Config{{}, {Endpoints: []string{"no-port"}}, {Endpoints: []string{"127.0.0.1:1"}, CredentialsFile: t.TempDir()}} {
+	for _, config := range []client.Config{
+		{}, {Endpoints: []string{"no-port"}}, {Endpoints: []string{"127.0.0.1:1"}, CredentialsFile: t.TempDir()},
+	} {
 		_, err := client.New(config)
 		require.Error(t, err)
 	}
 	unresponsive, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer func() { require.NoError(t, unresponsive.Close()) }()
-	ctx, store := t.Context(), newClient(t, client.Config{Endpoints: []string{unresponsive.Addr().String()}})
+	ctx := t.Context()
+	store := newClient(t, client.Config{Endpoints: []string{unresponsive.Addr().String()}})
 
 	requireInvalid := newChecker(t, client.ErrInvalidArgument)
 	requireInvalid(store.Get(ctx, strings.Repeat("k", client.MaxKeySize+1)))
@@ -109,7 +112,9 @@ func TestDeadlineDuringSubmissionIsATimeout(t *testing.T) {
 }
 
 func TestWithCluster(t *testing.T) {
-	cluster := clustertest.Start(t, localcluster.Options{Executable: executable, Groups: 2, Secure: true, NoAutoSplit: true})
+	cluster := clustertest.Start(t, localcluster.Options{
+		Executable: executable, Groups: 2, Secure: true, NoAutoSplit: true,
+	})
 	for name, test := range map[string]func(*testing.T, *localcluster.Cluster, *client.Client){
 		"conditions": testConditions, "expiry": testExpiry, "counters": testCounters, "largest record": testLargestRecord,
 		"idempotency key": testIdempotencyKey, "credentials": testCredentials, "moving ranges": testMovingRanges,
@@ -119,17 +124,24 @@ func TestWithCluster(t *testing.T) {
 }
 
 func connect(t *testing.T, cluster *localcluster.Cluster, credentialsName string) *client.Client {
-	return newClient(t, client.Config{Endpoints: cluster.Endpoints, CredentialsFile: cluster.GetSecretPath(credentialsName), Timeout: 30 * time.Second})
+	return newClient(t, client.Config{
+		Endpoints: cluster.Endpoints, CredentialsFile: cluster.GetSecretPath(credentialsName), Timeout: 30 * time.Second,
+	})
 }
 
 func testConditions(t *testing.T, _ *localcluster.Cluster, store *client.Client) {
-	ctx, requireOK, requireFailed := t.Context(), newChecker(t, nil), newChecker(t, client.ErrConditionFailed)
+	ctx := t.Context()
+	requireOK := newChecker(t, nil)
+	requireFailed := newChecker(t, client.ErrConditionFailed)
 	const key = "condition\x00\xff"
 	newChecker(t, client.ErrNotFound)(store.Get(ctx, key))
 	require.False(t, requireFailed(store.Put(ctx, key, nil, client.IfPresent())).Found)
 	first := requireOK(store.Put(ctx, key, []byte("one"), client.IfRevision(0)))
-	require.Equal(t, client.Result{Value: []byte("one"), Found: true, Revision: first.Revision}, requireFailed(store.Put(ctx, key, nil, client.IfAbsent())))
-	require.Equal(t, "one", string(requireOK(store.Put(ctx, key, []byte("two"), client.IfRevision(first.Revision), client.ReturnPrevious())).Value))
+	require.Equal(t, client.Result{Value: []byte("one"), Found: true, Revision: first.Revision},
+		requireFailed(store.Put(ctx, key, nil, client.IfAbsent())))
+	require.Equal(t, "one",
+		string(requireOK(store.Put(ctx, key, []byte("two"), client.IfRevision(first.Revision),
+			client.ReturnPrevious())).Value))
 	requireFailed(store.Delete(ctx, key, client.IfRevision(first.Revision)))
 	requireFailed(store.Delete(ctx, key, client.IfValue([]byte("one"))))
 	require.True(t, requireOK(store.Delete(ctx, key, client.IfValue([]byte("two")))).Found)
@@ -137,7 +149,8 @@ func testConditions(t *testing.T, _ *localcluster.Cluster, store *client.Client)
 }
 
 func testExpiry(t *testing.T, _ *localcluster.Cluster, store *client.Client) {
-	ctx, requireOK := t.Context(), newChecker(t, nil)
+	ctx := t.Context()
+	requireOK := newChecker(t, nil)
 	newChecker(t, client.ErrNotFound)(store.Expire(ctx, "expiry", time.Hour))
 	expiresAt := requireOK(store.Put(ctx, "expiry", nil, client.WithTTL(time.Hour))).ExpiresAt
 	require.WithinDuration(t, time.Now().Add(time.Hour), expiresAt, time.Minute)
@@ -153,28 +166,36 @@ func testExpiry(t *testing.T, _ *localcluster.Cluster, store *client.Client) {
 }
 
 func testCounters(t *testing.T, _ *localcluster.Cluster, store *client.Client) {
-	ctx, requireOK := t.Context(), newChecker(t, nil)
+	ctx := t.Context()
+	requireOK := newChecker(t, nil)
 	require.EqualValues(t, 5, requireOK(store.Increment(ctx, "counter", 5, client.WithUpperBound(5))).Counter)
-	require.EqualValues(t, 5, newChecker(t, client.ErrOutOfBounds)(store.Increment(ctx, "counter", -6, client.WithLowerBound(0))).Counter)
+	require.EqualValues(t, 5,
+		newChecker(t, client.ErrOutOfBounds)(store.Increment(ctx, "counter", -6, client.WithLowerBound(0))).Counter)
 	require.EqualValues(t, 5, newChecker(t, client.ErrOverflow)(store.Increment(ctx, "counter", math.MaxInt64)).Counter)
 	requireOK(store.Put(ctx, "counter", []byte("five")))
 	newChecker(t, client.ErrNotInteger)(store.Increment(ctx, "counter", 1))
 }
 
 func testLargestRecord(t *testing.T, _ *localcluster.Cluster, store *client.Client) {
-	key, value := strings.Repeat("l", client.MaxKeySize), bytes.Repeat([]byte{0xfe}, client.MaxValueSize)
+	key := strings.Repeat("l", client.MaxKeySize)
+	value := bytes.Repeat([]byte{0xfe}, client.MaxValueSize)
 	newChecker(t, nil)(store.Put(t.Context(), key, value))
 	previous := newChecker(t, nil)(store.Put(t.Context(), key, value, client.IfValue(value), client.ReturnPrevious()))
 	require.True(t, bytes.Equal(value, previous.Value))
 }
 
 func testIdempotencyKey(t *testing.T, cluster *localcluster.Cluster, store *client.Client) {
-	ctx, requireOK := t.Context(), newChecker(t, nil)
+	ctx := t.Context()
+	requireOK := newChecker(t, nil)
 	first := requireOK(store.Increment(ctx, "idempotent", 1, client.WithIdempotencyKey("order-1")))
-	_, err := clustertest.NewAdmin(t, cluster).Split(ctx, []admin.Cut{{Key: []byte("idempotent"), Group: 2}, {Key: []byte("j")}})
+	_, err := clustertest.NewAdmin(t, cluster).Split(ctx, []admin.Cut{
+		{Key: []byte("idempotent"), Group: 2}, {Key: []byte("j")},
+	})
 	require.NoError(t, err)
-	require.EqualValues(t, 2, requireOK(store.Increment(ctx, "idempotent", 1, client.WithIdempotencyKey("order-2"))).Counter)
-	require.Equal(t, first, requireOK(connect(t, cluster, "write.pem").Increment(ctx, "idempotent", 1, client.WithIdempotencyKey("order-1"))))
+	require.EqualValues(t, 2,
+		requireOK(store.Increment(ctx, "idempotent", 1, client.WithIdempotencyKey("order-2"))).Counter)
+	require.Equal(t, first,
+		requireOK(connect(t, cluster, "write.pem").Increment(ctx, "idempotent", 1, client.WithIdempotencyKey("order-1"))))
 	require.Equal(t, "2", string(requireOK(store.Get(ctx, "idempotent")).Value))
 }
 

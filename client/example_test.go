@@ -39,7 +39,8 @@ func Example() {
 
 // A conditional put with a TTL is a lease. The loser learns who holds it.
 func ExampleClient_Put() {
-	ctx, store := context.Background(), openStore()
+	ctx := context.Background()
+	store := openStore()
 	defer func() { _ = store.Close() }()
 	for _, buyer := range []string{"alice", "bob"} {
 		result, err := store.Put(ctx, "seat/A12", []byte(buyer), client.IfAbsent(), client.WithTTL(10*time.Minute))
@@ -58,7 +59,8 @@ func ExampleClient_Put() {
 }
 
 func ExampleClient_Increment() {
-	ctx, store := context.Background(), openStore()
+	ctx := context.Background()
+	store := openStore()
 	defer func() { _ = store.Close() }()
 	for range 3 {
 		result, err := store.Increment(ctx, "tickets-sold", 2, client.WithUpperBound(5))
@@ -72,7 +74,8 @@ func ExampleClient_Increment() {
 
 // With an idempotency key, a write whose outcome is unknown can be repeated, also by another process.
 func ExampleWithIdempotencyKey() {
-	ctx, store := context.Background(), openStore()
+	ctx := context.Background()
+	store := openStore()
 	defer func() { _ = store.Close() }()
 	for range 2 {
 		result, err := store.Increment(ctx, "balance", 100, client.WithIdempotencyKey("payment-7"))
@@ -85,7 +88,8 @@ func ExampleWithIdempotencyKey() {
 
 // Asynchronous writes share frames and fsyncs.
 func ExampleClient_ScanPrefix() {
-	ctx, store := context.Background(), openStore()
+	ctx := context.Background()
+	store := openStore()
 	defer func() { _ = store.Close() }()
 	var futures []*client.Future
 	for _, name := range []string{"opera", "ballet", "jazz"} {

@@ -78,7 +78,8 @@ func (c *Client) DeleteAsync(ctx context.Context, key string, options ...Option)
 
 // IncrementAsync starts [Client.Increment].
 func (c *Client) IncrementAsync(ctx context.Context, key string, delta int64, options ...Option) *Future {
-	return c.startOperation(ctx, wire.Operation{Opcode: wire.OpIncrement, Key: []byte(key), Options: wire.Options{Delta: delta}}, options)
+	return c.startOperation(ctx,
+		wire.Operation{Opcode: wire.OpIncrement, Key: []byte(key), Options: wire.Options{Delta: delta}}, options)
 }
 
 // ExpireAsync starts [Client.Expire].
@@ -132,7 +133,10 @@ func (f *Future) complete(_ uint64, result *wire.Result, err error) {
 		}
 		return
 	}
-	f.result = Result{Value: bytes.Clone(result.Value), Found: result.Found, Revision: result.Revision, ExpiresAt: convertExpiry(result.ExpiresAt)}
+	f.result = Result{
+		Value: bytes.Clone(result.Value), Found: result.Found, Revision: result.Revision,
+		ExpiresAt: convertExpiry(result.ExpiresAt),
+	}
 	if f.opcode == wire.OpIncrement {
 		f.result.Counter, _ = strconv.ParseInt(string(result.Value), 10, 64) // Absent is 0.
 	}

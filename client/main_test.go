@@ -29,14 +29,18 @@ func runWithExampleCluster(m *testing.M) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	if executable, err = clustertest.BuildExecutableIn(directory); err != nil {
-		return err
-	}
-	cluster, err := localcluster.Start(context.Background(), localcluster.Options{Directory: filepath.Join(directory, "cluster"), Executable: executable, Groups: 1})
+	executable, err = clustertest.BuildExecutableIn(directory)
 	if err != nil {
 		return err
 	}
-	if err = os.Setenv("HOLLOWBROOK_ENDPOINTS", strings.Join(cluster.Endpoints, ",")); err == nil {
+	cluster, err := localcluster.Start(context.Background(), localcluster.Options{
+		Directory: filepath.Join(directory, "cluster"), Executable: executable, Groups: 1,
+	})
+	if err != nil {
+		return err
+	}
+	err = os.Setenv("HOLLOWBROOK_ENDPOINTS", strings.Join(cluster.Endpoints, ","))
+	if err == nil {
 		m.Run()
 	}
 	return errors.Join(err, cluster.Stop())

@@ -53,7 +53,8 @@ func applyOptions(operation wire.Operation, options []Option) (wire.Operation, e
 		option.apply(&operation)
 	}
 	if operation.HasLowerBound && operation.HasUpperBound && operation.LowerBound > operation.UpperBound {
-		return operation, fmt.Errorf("%w: lower bound %d exceeds upper bound %d", ErrInvalidArgument, operation.LowerBound, operation.UpperBound)
+		return operation, fmt.Errorf("%w: lower bound %d exceeds upper bound %d", ErrInvalidArgument, operation.LowerBound,
+			operation.UpperBound)
 	}
 	if operation.AttemptAge != 0 && len(operation.IdempotencyKey) == 0 {
 		return operation, fmt.Errorf("%w: option WithFirstAttempt needs WithIdempotencyKey", ErrInvalidArgument)
@@ -62,9 +63,12 @@ func applyOptions(operation wire.Operation, options []Option) (wire.Operation, e
 }
 
 func newCondition(name string, condition wire.Condition, revision uint64, value []byte) Option {
-	return Option{name: name, opcodes: putOnly | deleteOnly | expireOnly, kind: kindCondition, apply: func(o *wire.Operation) {
-		o.Condition, o.ExpectedRevision, o.ExpectedValue = condition, revision, value
-	}}
+	return Option{name: name, opcodes: putOnly | deleteOnly | expireOnly, kind: kindCondition,
+		apply: func(o *wire.Operation) {
+			o.Condition = condition
+			o.ExpectedRevision = revision
+			o.ExpectedValue = value
+		}}
 }
 
 // IfAbsent makes a Put apply only if the key does not exist.
@@ -108,22 +112,34 @@ func WithExpiry(expiresAt time.Time) Option {
 
 // KeepTTL makes a Put keep the key's expiry.
 func KeepTTL() Option {
-	return Option{name: "KeepTTL", opcodes: putOnly, kind: kindExpiry, apply: func(o *wire.Operation) { o.Flags |= wire.FlagKeepExpiry }}
+	return Option{
+		name: "KeepTTL", opcodes: putOnly, kind: kindExpiry,
+		apply: func(o *wire.Operation) { o.Flags |= wire.FlagKeepExpiry },
+	}
 }
 
 // ReturnPrevious makes a Put or Delete return the value that it replaced.
 func ReturnPrevious() Option {
-	return Option{name: "ReturnPrevious", opcodes: putOnly | deleteOnly, apply: func(o *wire.Operation) { o.Flags |= wire.FlagReturnPrevious }}
+	return Option{
+		name: "ReturnPrevious", opcodes: putOnly | deleteOnly,
+		apply: func(o *wire.Operation) { o.Flags |= wire.FlagReturnPrevious },
+	}
 }
 
 // WithLowerBound makes an Increment fail with [ErrOutOfBounds] if the sum is less than bound.
 func WithLowerBound(bound int64) Option {
-	return Option{name: "WithLowerBound", opcodes: incrementOnly, apply: func(o *wire.Operation) { o.HasLowerBound, o.LowerBound = true, bound }}
+	return Option{name: "WithLowerBound", opcodes: incrementOnly, apply: func(o *wire.Operation) {
+		o.HasLowerBound = true
+		o.LowerBound = bound
+	}}
 }
 
 // WithUpperBound makes an Increment fail with [ErrOutOfBounds] if the sum is greater than bound.
 func WithUpperBound(bound int64) Option {
-	return Option{name: "WithUpperBound", opcodes: incrementOnly, apply: func(o *wire.Operation) { o.HasUpperBound, o.UpperBound = true, bound }}
+	return Option{name: "WithUpperBound", opcodes: incrementOnly, apply: func(o *wire.Operation) {
+		o.HasUpperBound = true
+		o.UpperBound = bound
+	}}
 }
 
 // WithIdempotencyKey makes a write safe to repeat. For the cluster's idempotency retention, 10 minutes

@@ -36,7 +36,10 @@ type scanSettings struct {
 
 // WithLimit ends a scan after limit entries.
 func WithLimit(limit int) ScanOption {
-	return func(s *scanSettings) { s.limit, s.hasLimit = limit, true }
+	return func(s *scanSettings) {
+		s.limit = limit
+		s.hasLimit = true
+	}
 }
 
 // KeysOnly makes a scan return no values.
@@ -61,7 +64,8 @@ func (c *Client) Scan(ctx context.Context, start, end string, options ...ScanOpt
 		span := keyspace.Span{Start: []byte(start), End: []byte(end)}
 		for pageLimit := firstPageLimit; !span.IsEmpty(); pageLimit = min(2*pageLimit, maxPageLimit) {
 			if settings.hasLimit {
-				if pageLimit = min(pageLimit, settings.limit); pageLimit <= 0 {
+				pageLimit = min(pageLimit, settings.limit)
+				if pageLimit <= 0 {
 					return
 				}
 			}
@@ -78,13 +82,18 @@ func (c *Client) Scan(ctx context.Context, start, end string, options ...ScanOpt
 			if len(resumeKey) == 0 {
 				return
 			}
-			span.Start, settings.limit = resumeKey, settings.limit-len(entries)
+			span.Start = resumeKey
+			settings.limit = settings.limit - len(entries)
 		}
 	}
 }
 
-func (c *Client) readPage(ctx context.Context, span keyspace.Span, flags wire.Flags, limit int) (entries []Entry, resumeKey []byte, err error) {
-	operation := wire.Operation{Opcode: wire.OpScan, Flags: flags, Key: span.Start, Value: span.End, Options: wire.Options{Limit: uint32(limit)}}
+func (c *Client) readPage(
+	ctx context.Context, span keyspace.Span, flags wire.Flags, limit int,
+) (entries []Entry, resumeKey []byte, err error) {
+	operation := wire.Operation{
+		Opcode: wire.OpScan, Flags: flags, Key: span.Start, Value: span.End, Options: wire.Options{Limit: uint32(limit)},
+	}
 	result, err := c.startOperation(ctx, operation, nil).Wait()
 	if err != nil {
 		return nil, nil, err

@@ -28,8 +28,10 @@ func newBackupCluster(t *testing.T, cluster *localcluster.Cluster, s *shop) *bac
 // A restore is to the shop what a crash of all its processes at one instant is.
 func TestRestoreFromTheMiddleOfASale(t *testing.T) {
 	options := localcluster.Options{Executable: clustertest.BuildExecutable(t), Groups: 2, NoAutoSplit: true}
-	original, restored := clustertest.Start(t, options), clustertest.Start(t, options)
-	seller, auditor := newShop(t, original, "sale/", time.Minute), newShop(t, restored, "sale/", time.Minute)
+	original := clustertest.Start(t, options)
+	restored := clustertest.Start(t, options)
+	seller := newShop(t, original, "sale/", time.Minute)
+	auditor := newShop(t, restored, "sale/", time.Minute)
 	directory := t.TempDir()
 	confirmedBefore, buyers := backUpDuringSale(t, original, seller, directory)
 	_, err := newBackupCluster(t, restored, auditor).Restore(t.Context(), directory, false)
@@ -37,7 +39,8 @@ func TestRestoreFromTheMiddleOfASale(t *testing.T) {
 	_, err = auditor.recoverOrders(t.Context())
 	require.NoError(t, err)
 
-	orders, expectedSeats := readValues(t, auditor, auditor.getOrderKey("")), map[string]string{}
+	orders := readValues(t, auditor, auditor.getOrderKey(""))
+	expectedSeats := map[string]string{}
 	for _, encoded := range orders {
 		var stored order
 		require.NoError(t, json.Unmarshal([]byte(encoded), &stored))
@@ -81,7 +84,8 @@ func backUpDuringSale(
 	var nextIndex atomic.Int64
 	var hasStarted, hasEnded atomic.Bool
 	var workers errgroup.Group
-	finished, confirmedBefore := make([][]buyer, saleWorkerCount), make([][]string, saleWorkerCount)
+	finished := make([][]buyer, saleWorkerCount)
+	confirmedBefore := make([][]string, saleWorkerCount)
 	for worker := range saleWorkerCount {
 		workers.Go(func() error {
 			for !hasEnded.Load() {

@@ -71,7 +71,8 @@ func repeatWrite(ctx context.Context, write func() (client.Result, error)) (clie
 		if errors.Is(err, client.ErrUnknownOutcome) {
 			unknownOutcome = err
 		}
-		if isTemporary := errors.Is(err, client.ErrTimeout) || errors.Is(err, client.ErrOverloaded); !isTemporary || ctx.Err() != nil {
+		if isTemporary := errors.Is(err, client.ErrTimeout) || errors.Is(err, client.ErrOverloaded); !isTemporary ||
+			ctx.Err() != nil {
 			// ErrNotApplied would describe only the last repetition.
 			return result, cmp.Or(unknownOutcome, err)
 		}
@@ -80,7 +81,9 @@ func repeatWrite(ctx context.Context, write func() (client.Result, error)) (clie
 
 // putIf stores value if the condition among options holds, and returns the value that key then has.
 // A repetition that finds its own value thus looks like a success.
-func (s *shop) putIf(ctx context.Context, key string, value []byte, options ...client.Option) (current []byte, err error) {
+func (s *shop) putIf(
+	ctx context.Context, key string, value []byte, options ...client.Option,
+) (current []byte, err error) {
 	result, err := repeatWrite(ctx, func() (client.Result, error) { return s.store.Put(ctx, key, value, options...) })
 	if errors.Is(err, client.ErrConditionFailed) {
 		return result.Value, nil
@@ -140,7 +143,9 @@ func encodeOrder(o order) []byte {
 }
 
 // storeOrder stores o with state if condition holds, and returns the record that the key then has.
-func (s *shop) storeOrder(ctx context.Context, o order, state orderState, condition client.Option) (current order, err error) {
+func (s *shop) storeOrder(
+	ctx context.Context, o order, state orderState, condition client.Option,
+) (current order, err error) {
 	o.State = state
 	encoded, err := s.putIf(ctx, s.getOrderKey(o.ID), encodeOrder(o), condition)
 	if err == nil {
@@ -157,7 +162,8 @@ func (s *shop) finishOrder(ctx context.Context, o order) (orderState, error) {
 			return "", err
 		}
 		// This write is the commit point. A sold seat is freed only after cancelling has won here.
-		if o, err = s.storeOrder(ctx, o, nextState, client.IfValue(encodeOrder(o))); err != nil {
+		o, err = s.storeOrder(ctx, o, nextState, client.IfValue(encodeOrder(o)))
+		if err != nil {
 			return "", err
 		}
 	}
@@ -187,7 +193,9 @@ func (s *shop) sellSeats(ctx context.Context, o order) (orderState, error) {
 func (s *shop) freeSeats(ctx context.Context, o order, values ...[]byte) error {
 	for _, seat := range o.Seats {
 		for _, value := range values {
-			_, err := repeatWrite(ctx, func() (client.Result, error) { return s.store.Delete(ctx, s.getSeatKey(seat), client.IfValue(value)) })
+			_, err := repeatWrite(ctx, func() (client.Result, error) {
+				return s.store.Delete(ctx, s.getSeatKey(seat), client.IfValue(value))
+			})
 			if err != nil && !errors.Is(err, client.ErrConditionFailed) {
 				return err
 			}

@@ -69,7 +69,9 @@ func confirmPartially(ctx context.Context, s *shop, o order) error {
 func testRecovery(t *testing.T, _ *localcluster.Cluster, s *shop) {
 	ctx := t.Context()
 	require.Error(t, s.holdSeats(ctx, order{ID: "large", Seats: []string{"1", "2", "3", "4", "5"}}))
-	intact, expired, rival := order{ID: "intact", Seats: []string{"A", "B"}}, order{ID: "expired", Seats: []string{"C", "D"}}, order{ID: "rival", Seats: []string{"D"}}
+	intact := order{ID: "intact", Seats: []string{"A", "B"}}
+	expired := order{ID: "expired", Seats: []string{"C", "D"}}
+	rival := order{ID: "rival", Seats: []string{"D"}}
 	for _, o := range []order{intact, expired} {
 		require.NoError(t, s.holdSeats(ctx, o))
 		require.NoError(t, confirmPartially(ctx, s, o))
@@ -83,7 +85,8 @@ func testRecovery(t *testing.T, _ *localcluster.Cluster, s *shop) {
 	require.Equal(t, 2, recoveredCount)
 	require.ErrorIs(t, s.releaseOrder(ctx, intact), errConfirmed)
 	require.ErrorIs(t, s.confirmOrder(ctx, expired), errCancelled)
-	require.Equal(t, map[string]string{"A": "sold:intact", "B": "sold:intact", "D": "held:rival"}, readValues(t, s, s.getSeatKey("")))
+	require.Equal(t, map[string]string{"A": "sold:intact", "B": "sold:intact", "D": "held:rival"},
+		readValues(t, s, s.getSeatKey("")))
 }
 
 func testUnknownOutcome(t *testing.T, cluster *localcluster.Cluster, s *shop) {
@@ -140,7 +143,8 @@ func runBuyer(ctx context.Context, s *shop, index int, b *buyer) error {
 	case behaviour == 1:
 		err = confirmPartially(ctx, s, b.order)
 	case behaviour == 2:
-		err, b.wasRefused = s.releaseOrder(ctx, b.order), true
+		err = s.releaseOrder(ctx, b.order)
+		b.wasRefused = true
 	default:
 		err = s.confirmOrder(ctx, b.order)
 		b.wasConfirmed = err == nil
@@ -166,7 +170,8 @@ func testSale(t *testing.T, cluster *localcluster.Cluster, auditor *shop) {
 	require.NoError(t, s.openStock(t.Context(), stockCount))
 	status, err := clustertest.NewAdmin(t, cluster).GetStatus(t.Context())
 	require.NoError(t, err)
-	stopMoving := clustertest.StartMoving(t, cluster, s.getSeatKey("2000"), s.getStockKey(), s.getOrderKey("1000"), s.getSeatKey("1000"))
+	stopMoving := clustertest.StartMoving(t, cluster, s.getSeatKey("2000"), s.getStockKey(), s.getOrderKey("1000"),
+		s.getSeatKey("1000"))
 
 	buyers := make([]buyer, buyerCount)
 	var finishedCount atomic.Int32
@@ -193,7 +198,9 @@ func testSale(t *testing.T, cluster *localcluster.Cluster, auditor *shop) {
 // auditSale requires that the sold seats are exactly those of the confirmed orders, each sold once,
 // that every buyer was told the truth, and that the stock is exact.
 func auditSale(t *testing.T, s *shop, buyers []buyer) {
-	orders, expectedSeats, admissionCount := readValues(t, s, s.getOrderKey("")), map[string]string{}, 0
+	orders := readValues(t, s, s.getOrderKey(""))
+	expectedSeats := map[string]string{}
+	admissionCount := 0
 	for _, b := range buyers {
 		var stored order
 		if encoded, found := orders[b.order.ID]; found {

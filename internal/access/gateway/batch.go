@@ -14,6 +14,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
+	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -36,26 +37,26 @@ var (
 )
 
 // replyFunc writes the reply to one operation.
-type replyFunc func(c *connection, s *step)
+type replyFunc func(c *connection, s *batchOperation)
 
-// step is one operation of a batch, and its result.
-type step struct {
-	operation wire.Operation
-	keyHash   uint64
-	reply     replyFunc
-	// literalEnd is the end of the literal replies that precede this step's reply.
+// batchOperation is one operation of a batch, and its result.
+type batchOperation struct {
+	request wire.Operation
+	keyHash uint64
+	reply   replyFunc
+	// literalEnd is the end of the literal replies that precede this operation's reply.
 	literalEnd int
-	// next is the index of the next step on the same key, or 0.
+	// next is the index of the next operation on the same key, or 0.
 	next int
-	// source is the index of the step that has this step's result. Repeated gets share one.
+	// source is the index of the operation that has this operation's result. Repeated gets share one.
 	source int
-	// chainValueCount counts the steps on this key, up to this one, that return a stored value.
+	// chainValueCount counts the operations on this key, up to this one, that return a stored value.
 	chainValueCount int
 	isChainStart    bool
 	isWrite         bool
 	// isDeferrable is set for a get that may run again later, because nothing is ordered after it.
 	isDeferrable bool
-	// sharedCount is the number of other steps that still need this step's result for their replies.
+	// sharedCount is the number of other operations that still need this operation's result for their replies.
 	sharedCount int
 
 	// isFinished publishes the result, after which a later batch may use the key.
@@ -70,20 +71,20 @@ type step struct {
 // batch is the commands of a connection that run together. Its bounds are those of one chain.
 type batch struct {
 	connection *connection
-	steps      []step
+	operations []batchOperation
 	// literals has the replies that depend on no operation.
 	literals    resp.Writer
 	payloadSize int
 	valueCount  int
-	// lastByKey is an open-addressing table of 1 + the index of each key's last step.
+	// lastByKey is an open-addressing table of 1 + the index of each key's last operation.
 	lastByKey []int32
-	// stepByToken maps the tokens of the engine to indexes of steps.
-	stepByToken []int32
-	submitTime  time.Duration
-	// replyIndex and literalStart are the first step and the first literal that are not in the output.
+	// indexByToken maps the tokens of the engine to indexes of operations.
+	indexByToken []int32
+	submitTime   time.Duration
+	// replyIndex and literalStart are the first operation and the first literal that are not in the output.
 	replyIndex, literalStart int
 	largestValueSize         int
-	// isDetached is set once no step refers to the connection's input.
+	// isDetached is set once no operation refers to the connection's input.
 	isDetached bool
 
 	// While pendingCount is positive, the engine's executor owns the results and the fields below.
@@ -104,20 +105,24 @@ func newBatch(c *connection) *batch {
 // getRetainedBytes returns the memory of the batch, without valueBytes.
 func (b *batch) getRetainedBytes() int {
 	const tableBytesPerStep = 24
-	return cap(b.steps)*(int(unsafe.Sizeof(step{}))+tableBytesPerStep) + cap(b.literals.Buffer)
+	return cap(b.operations)*(int(unsafe.Sizeof(batchOperation{}))+tableBytesPerStep) + cap(b.literals.Buffer)
 }
 
 // reset prepares a finished batch for reuse.
 func (b *batch) reset() {
+	if invariants.Enabled && (b.pendingCount.Load() != 0 || b.valueBytes.Load() < 0) {
+		invariants.Fail("a batch is reused with %d pending operations and %d bytes of values",
+			b.pendingCount.Load(), b.valueBytes.Load())
+	}
 	b.connection.server.budget.Add(-int(b.valueBytes.Load()))
-	clear(b.steps)
+	clear(b.operations)
 	values := b.values[:0]
 	if cap(values) > smallValueSize {
 		values = nil
 	}
 	*b = batch{
-		connection: b.connection, callback: b.callback, steps: b.steps[:0], lastByKey: b.lastByKey[:0],
-		stepByToken: b.stepByToken[:0], literals: resp.Writer{Buffer: b.literals.Buffer[:0]}, values: values,
+		connection: b.connection, callback: b.callback, operations: b.operations[:0], lastByKey: b.lastByKey[:0],
+		indexByToken: b.indexByToken[:0], literals: resp.Writer{Buffer: b.literals.Buffer[:0]}, values: values,
 	}
 }
 
@@ -126,7 +131,7 @@ func (b *batch) findSlot(key []byte, keyHash uint64) *int32 {
 	mask := uint64(len(b.lastByKey) - 1)
 	for position := keyHash; ; position++ {
 		slot := &b.lastByKey[position&mask]
-		if *slot == 0 || b.steps[*slot-1].keyHash == keyHash && bytes.Equal(b.steps[*slot-1].operation.Key, key) {
+		if *slot == 0 || b.operations[*slot-1].keyHash == keyHash && bytes.Equal(b.operations[*slot-1].request.Key, key) {
 			return slot
 		}
 	}
@@ -135,31 +140,31 @@ func (b *batch) findSlot(key []byte, keyHash uint64) *int32 {
 func (b *batch) growKeyTable() {
 	size := max(4*len(b.lastByKey), minKeyTableSize)
 	b.lastByKey = append(b.lastByKey[:0], make([]int32, size)...)
-	for index := range b.steps {
-		if s := &b.steps[index]; s.source == index {
-			*b.findSlot(s.operation.Key, s.keyHash) = int32(index + 1)
+	for index := range b.operations {
+		if s := &b.operations[index]; s.source == index {
+			*b.findSlot(s.request.Key, s.keyHash) = int32(index + 1)
 		}
 	}
 }
 
 func returnsValue(operation *wire.Operation) bool { return operation.Flags&wire.FlagOmitValues == 0 }
 
-// addStep appends operation to the chain of its key, unless that is full. A get that directly follows
+// addOperation appends operation to the chain of its key, unless that is full. A get that directly follows
 // another get shares its result, which keeps a pipeline of reads out of the log.
-func (b *batch) addStep(operation *wire.Operation, reply replyFunc) (isAdded bool) {
-	if 2*len(b.steps) >= len(b.lastByKey) {
+func (b *batch) addOperation(operation *wire.Operation, reply replyFunc) (isAdded bool) {
+	if 2*len(b.operations) >= len(b.lastByKey) {
 		b.growKeyTable()
 	}
-	index := len(b.steps)
+	index := len(b.operations)
 	keyHash := maphash.Bytes(keySeed, operation.Key)
 	slot := b.findSlot(operation.Key, keyHash)
 	isChainStart := *slot == 0
 	source := index
 	chainValueCount := int(countIf(returnsValue(operation)))
 	if !isChainStart {
-		last := &b.steps[*slot-1]
-		isShared := last.operation.Opcode == wire.OpGet && operation.Opcode == wire.OpGet
-		if isShared && returnsValue(&last.operation) {
+		last := &b.operations[*slot-1]
+		isShared := last.request.Opcode == wire.OpGet && operation.Opcode == wire.OpGet
+		if isShared && returnsValue(&last.request) {
 			chainValueCount = 0
 		}
 		chainValueCount += last.chainValueCount
@@ -167,7 +172,7 @@ func (b *batch) addStep(operation *wire.Operation, reply replyFunc) (isAdded boo
 		case chainValueCount > wire.MaxChainValueCount:
 			return false
 		case isShared:
-			last.operation.Flags &= operation.Flags // Omits the value only if no step needs it.
+			last.request.Flags &= operation.Flags // Omits the value only if no operation needs it.
 			last.chainValueCount = chainValueCount
 			last.sharedCount++
 			source = last.source
@@ -178,20 +183,20 @@ func (b *batch) addStep(operation *wire.Operation, reply replyFunc) (isAdded boo
 	*slot = int32(source + 1)
 	b.valueCount += int(countIf(returnsValue(operation)))
 	b.payloadSize += dispatch.GetPayloadSize(operation)
-	b.steps = append(b.steps, step{
-		operation: *operation, keyHash: keyHash, reply: reply, literalEnd: len(b.literals.Buffer), source: source,
+	b.operations = append(b.operations, batchOperation{
+		request: *operation, keyHash: keyHash, reply: reply, literalEnd: len(b.literals.Buffer), source: source,
 		chainValueCount: chainValueCount, isChainStart: isChainStart, isWrite: operation.Opcode.IsWrite(),
 	})
 	return true
 }
 
-// submitChain submits the chain that starts at step first. Unless it is nil, refusal fails it instead.
+// submitChain submits the chain that starts at operation first. Unless it is nil, refusal fails it instead.
 func (b *batch) submitChain(first int, deadline time.Duration, refusal error, token int) (nextToken int) {
 	c := b.connection
 	c.chain = c.chain[:0]
-	for index := first; index != 0 || len(c.chain) == 0; index = b.steps[index].next {
-		b.stepByToken[token+len(c.chain)] = int32(index)
-		c.chain = append(c.chain, b.steps[index].operation)
+	for index := first; index != 0 || len(c.chain) == 0; index = b.operations[index].next {
+		b.indexByToken[token+len(c.chain)] = int32(index)
+		c.chain = append(c.chain, b.operations[index].request)
 	}
 	nextToken = token + len(c.chain)
 	b.pendingCount.Add(int32(len(c.chain)))
@@ -209,7 +214,7 @@ func (b *batch) submitChain(first int, deadline time.Duration, refusal error, to
 
 // storeResult is the engine's callback.
 func (b *batch) storeResult(token uint64, result *wire.Result, err error) {
-	s := &b.steps[b.stepByToken[token]]
+	s := &b.operations[b.indexByToken[token]]
 	s.err = err
 	isDeferred := false
 	if err == nil && result.Status == wire.StatusValueTooLarge {
@@ -244,7 +249,7 @@ func (b *batch) finishOperation() {
 }
 
 // storeValue returns a copy of value, the result of s, unless the budget has no room for it.
-func (b *batch) storeValue(s *step, value []byte) (stored []byte, isStored bool) {
+func (b *batch) storeValue(s *batchOperation, value []byte) (stored []byte, isStored bool) {
 	if len(value) >= largeValueSize {
 		if !b.reserveValueBytes(s, len(value), len(value)) {
 			return nil, false
@@ -263,7 +268,7 @@ func (b *batch) storeValue(s *step, value []byte) (stored []byte, isStored bool)
 }
 
 // reserveValueBytes charges the budget for a buffer of size bytes, which a value of valueSize needs.
-func (b *batch) reserveValueBytes(s *step, valueSize, size int) bool {
+func (b *batch) reserveValueBytes(s *batchOperation, valueSize, size int) bool {
 	memory := b.connection.server.budget
 	isReserved := true
 	switch {
@@ -294,17 +299,17 @@ func getLevel(size int) budget.Level {
 	return budget.Large
 }
 
-// detachInput makes the steps independent of the connection's input, which is about to be reused.
+// detachInput makes the operations independent of the connection's input, which is about to be reused.
 func (b *batch) detachInput() {
 	b.isDetached = true
-	for index := range b.steps {
-		s := &b.steps[index]
-		key := s.operation.Key
-		s.operation.Key = nil
-		s.operation.Value = nil
-		s.operation.ExpectedValue = nil
+	for index := range b.operations {
+		s := &b.operations[index]
+		key := s.request.Key
+		s.request.Key = nil
+		s.request.Value = nil
+		s.request.ExpectedValue = nil
 		if s.isDeferrable {
-			s.operation.Key = bytes.Clone(key)
+			s.request.Key = bytes.Clone(key)
 		}
 	}
 }

@@ -14,13 +14,13 @@ func TestReadsOfOneKeyFormNoChain(t *testing.T) {
 	var b batch
 	for _, operation := range []wire.Operation{getMetadata, {Opcode: wire.OpGet}, getMetadata} {
 		operation.Key = []byte("key")
-		b.addStep(&operation, replyValue)
+		b.addOperation(&operation, replyValue)
 	}
-	for index := range b.steps {
-		require.Zero(t, b.steps[index].next)
-		require.Zero(t, b.steps[index].source)
+	for index := range b.operations {
+		require.Zero(t, b.operations[index].next)
+		require.Zero(t, b.operations[index].source)
 	}
-	require.Zero(t, b.steps[0].operation.Flags, "the shared get must return the value")
+	require.Zero(t, b.operations[0].request.Flags, "the shared get must return the value")
 }
 
 func TestArrivalClockCountsOnlyStalls(t *testing.T) {

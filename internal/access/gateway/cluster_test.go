@@ -21,7 +21,8 @@ import (
 // TestWhileRangesMove runs against a gateway process while the keys that it uses change groups.
 func TestWhileRangesMove(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{Groups: 2, NoAutoSplit: true})
-	stopMoving := clustertest.StartMoving(t, cluster, "c", "differential:", "differential:2", "key:", "node-redis", "order", "python", "scan:0500")
+	stopMoving := clustertest.StartMoving(t, cluster, "c", "differential:", "differential:2", "key:", "node-redis",
+		"order", "python", "scan:0500")
 	for name, test := range map[string]func(*testing.T, string){
 		"differential": testDifferential, "commands beyond Valkey": testOwnCommands, "same-key order": testSameKeyOrder,
 		"large values": testLargeValues, "go-redis": testGoRedis, "command-line clients": testCommandLineClients,
@@ -51,8 +52,10 @@ func TestWhileRangesMove(t *testing.T) {
 func testOwnCommands(t *testing.T, address string) {
 	const refused = "-ERR .*nothing was applied"
 	dial(t, address).requireReplies(
-		"INCREX c1 BYINT 3 UBOUND 5", `\*2 :3 :3`, "INCREX c1 BYINT 3 UBOUND 5", `\*2 :3 :0`, "INCREX c1 LBOUND 0 BYINT -3", `\*2 :0 :-3`,
-		"INCREX c1", `\*2 :1 :1`, "INCREX c1 BYINT 9223372036854775807", `\*2 :1 :0`, "INCREX c2 BYINT -1 LBOUND 0", `\*2 :0 :0`, "EXISTS c2", ":0",
+		"INCREX c1 BYINT 3 UBOUND 5", `\*2 :3 :3`, "INCREX c1 BYINT 3 UBOUND 5", `\*2 :3 :0`, "INCREX c1 LBOUND 0 BYINT -3",
+		`\*2 :0 :-3`,
+		"INCREX c1", `\*2 :1 :1`, "INCREX c1 BYINT 9223372036854775807", `\*2 :1 :0`, "INCREX c2 BYINT -1 LBOUND 0",
+		`\*2 :0 :0`, "EXISTS c2", ":0",
 		"INCREX c1 BYINT", "-ERR syntax error", "INCREX c1 LBOUND 2 UBOUND 1", "-ERR LBOUND .*",
 		"SET c1 x IFEQ 2", `\$-1`, "SET c1 x IFEQ 1", `\+OK`, "INCREX c1", "-ERR value is not an integer.*",
 		"DELEX c1 IFEQ y", ":0", "DELIFEQ c1 y", ":0", "DELEX c1 IFEQ x", ":1", "DELEX c1", ":0",
@@ -70,13 +73,15 @@ func testSameKeyOrder(t *testing.T, address string) {
 	c.writeText(strings.Repeat("INCR order\r\nGET order\r\nGET order\r\nINCR c-order\r\n", roundCount))
 	for round := 1; round <= roundCount; round++ {
 		counter := strconv.Itoa(round)
-		integer, bulk := ":"+counter+"\r\n", fmt.Sprintf("$%d\r\n%s\r\n", len(counter), counter)
+		integer := ":" + counter + "\r\n"
+		bulk := fmt.Sprintf("$%d\r\n%s\r\n", len(counter), counter)
 		require.Equal(t, integer+bulk+bulk+integer, c.readReply()+c.readReply()+c.readReply()+c.readReply())
 	}
 }
 
 func testLargeValues(t *testing.T, address string) {
-	c, value := dial(t, address), strings.Repeat("v", wire.MaxValueSize)
+	c := dial(t, address)
+	value := strings.Repeat("v", wire.MaxValueSize)
 	const roundCount = 5
 	c.writeText(strings.Repeat(encodeCommands([]string{"SET", "big", value}, []string{"GET", "big"}), roundCount))
 	for range roundCount {
@@ -95,7 +100,8 @@ func testLargeValues(t *testing.T, address string) {
 }
 
 func testGoRedis(t *testing.T, address string) {
-	ctx, client := t.Context(), redis.NewClient(&redis.Options{Addr: address})
+	ctx := t.Context()
+	client := redis.NewClient(&redis.Options{Addr: address})
 	defer func() { require.NoError(t, client.Close()) }()
 	var keys []string
 	pipeline := client.Pipeline()
@@ -134,7 +140,8 @@ func testCommandLineClients(t *testing.T, address string) {
 	_, port, err := net.SplitHostPort(address)
 	require.NoError(t, err)
 	runProgram := func(name string, arguments ...string) string {
-		output, err := exec.CommandContext(t.Context(), findProgram(t, "redis-"+name, "valkey-"+name), append([]string{"-p", port}, arguments...)...).CombinedOutput()
+		output, err := exec.CommandContext(t.Context(), findProgram(t, "redis-"+name, "valkey-"+name),
+			append([]string{"-p", port}, arguments...)...).CombinedOutput()
 		require.NoError(t, err, "%s", output)
 		return string(output)
 	}

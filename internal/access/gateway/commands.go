@@ -46,15 +46,18 @@ func init() {
 
 		"del":    {-2, write, -1, newKeyCountHandler(wire.OpDelete)},
 		"unlink": {-2, write, -1, newKeyCountHandler(wire.OpDelete)},
-		"getdel": {2, write, 1, newKeyHandler(wire.Operation{Opcode: wire.OpDelete, Flags: wire.FlagReturnPrevious}, replyValue)},
-		"delex":  {-2, write, 1, runDeleteExtended}, "delifeq": {3, write, 1, runDeleteIfEqual},
+		"getdel": {
+			2, write, 1, newKeyHandler(wire.Operation{Opcode: wire.OpDelete, Flags: wire.FlagReturnPrevious}, replyValue),
+		},
+		"delex": {-2, write, 1, runDeleteExtended}, "delifeq": {3, write, 1, runDeleteIfEqual},
 
 		"incr": {2, write, 1, newIncrementHandler(1)}, "incrby": {3, write, 1, newIncrementHandler(1)},
 		"decr": {2, write, 1, newIncrementHandler(-1)}, "decrby": {3, write, 1, newIncrementHandler(-1)},
 		"increx": {-2, write, 1, runBoundedIncrement},
 
 		"expire": {-3, write, 1, newExpireHandler(seconds)}, "expireat": {-3, write, 1, newExpireHandler(unixSeconds)},
-		"pexpire": {-3, write, 1, newExpireHandler(milliseconds)}, "pexpireat": {-3, write, 1, newExpireHandler(unixMilliseconds)},
+		"pexpire":     {-3, write, 1, newExpireHandler(milliseconds)},
+		"pexpireat":   {-3, write, 1, newExpireHandler(unixMilliseconds)},
 		"persist":     {2, write, 1, newKeyHandler(clearExpiry, replyApplied)},
 		"ttl":         {2, read, 1, newKeyHandler(getMetadata, newExpiryReply(seconds))},
 		"pttl":        {2, read, 1, newKeyHandler(getMetadata, newExpiryReply(milliseconds))},
@@ -115,7 +118,8 @@ func (c *connection) refuseCommand(name string, arguments [][]byte) {
 	case "multi", "watch", "mset", "msetnx", "msetex", "rename", "renamenx", "copy",
 		"eval", "eval_ro", "evalsha", "evalsha_ro", "script", "fcall", "fcall_ro":
 		c.inTransaction = c.inTransaction || name == "multi"
-		c.replyError("ERR " + strings.ToUpper(name) + " is not supported, because operations are not atomic across keys: nothing was applied")
+		c.replyError("ERR " + strings.ToUpper(name) +
+			" is not supported, because operations are not atomic across keys: nothing was applied")
 	case "exec", "discard":
 		switch {
 		case !c.inTransaction:
@@ -131,7 +135,8 @@ func (c *connection) refuseCommand(name string, arguments [][]byte) {
 		for index := 1; index < len(arguments) && len(quoted) < maxQuotedSize; index++ {
 			quoted = fmt.Appendf(quoted, "'%s' ", arguments[index][:min(len(arguments[index]), maxQuotedSize-len(quoted))])
 		}
-		c.replyError(fmt.Sprintf("ERR unknown command '%s', with args beginning with: %s", truncateArgument(arguments[0]), quoted))
+		c.replyError(fmt.Sprintf("ERR unknown command '%s', with args beginning with: %s", truncateArgument(arguments[0]),
+			quoted))
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
+	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/connlimit"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -47,8 +48,8 @@ type connection struct {
 	// batch collects commands. queue has the submitted batches whose replies are not in the output.
 	batch, spareBatch *batch
 	queue             []*batch
-	// busyKeys has the last step on each key that was unfinished when its batch stalled, by key hash.
-	busyKeys   map[uint64]*step
+	// busyKeys has the last operation on each key that was unfinished when its batch stalled, by key hash.
+	busyKeys   map[uint64]*batchOperation
 	valueLimit int
 	// largestValueSize is that of the last batch that returned values.
 	largestValueSize int
@@ -71,8 +72,8 @@ type connection struct {
 	inTransaction       bool
 	// closeReason, once set, ends the connection after the pending replies.
 	closeReason string
-	// broken is set once a write has failed.
-	broken bool
+	// isBroken is set once a write has failed.
+	isBroken bool
 }
 
 func newConnection(s *Server, socket net.Conn, slot *connlimit.Slot, id int64) *connection {
@@ -97,7 +98,7 @@ func newConnection(s *Server, socket net.Conn, slot *connlimit.Slot, id int64) *
 
 func (c *connection) serve() {
 	c.server.budget.Add(connectionBytes)
-	for c.closeReason == "" && !c.broken && c.readInput() {
+	for c.closeReason == "" && !c.isBroken && c.readInput() {
 		c.runCommands()
 		c.runBatch()
 		c.collectReplies()
@@ -109,12 +110,15 @@ func (c *connection) serve() {
 	}
 	c.finishBatches()
 	c.writeOutput()
+	if remainingCount := c.output.array.remainingCount; invariants.Enabled && remainingCount != 0 && !c.isBroken {
+		invariants.Fail("connection %d ends while its reply to MGET lacks %d elements", c.id, remainingCount)
+	}
 	c.server.budget.Add(-connectionBytes - c.chargedBytes)
 	if c.closeReason != "" {
 		c.server.metrics.disconnects.WithLabelValues(c.closeReason).Inc()
 	}
 	socket, canHalfClose := c.socket.(interface{ CloseWrite() error })
-	if canHalfClose && !c.broken && socket.CloseWrite() == nil {
+	if canHalfClose && !c.isBroken && socket.CloseWrite() == nil {
 		_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
 		_, _ = io.Copy(io.Discard, c.socket)
 	}
@@ -124,7 +128,7 @@ func (c *connection) serve() {
 // runCommands handles the complete commands in the input.
 func (c *connection) runCommands() {
 	commandCount := 0
-	for c.closeReason == "" && !c.broken {
+	for c.closeReason == "" && !c.isBroken {
 		rest := c.input.getRest()
 		arguments, size, err := c.parser.Parse(rest)
 		isDiscarded := c.parser.IsDiscarding() || err != nil && size > 0
@@ -195,7 +199,7 @@ func (c *connection) waitForMemory(size int, level budget.Level) bool {
 	clock := c.server.platform
 	deadline := c.arrivals.getDeadline(clock.Monotonic(), c.server.config.Timeout)
 	for !c.server.budget.Reserve(size, level) {
-		if c.broken || clock.Monotonic() >= deadline {
+		if c.isBroken || clock.Monotonic() >= deadline {
 			return false
 		}
 		time.Sleep(pollInterval)

@@ -36,7 +36,7 @@ func runMultiGet(c *connection, arguments [][]byte) {
 		return
 	}
 	keyCount := len(keys)
-	reply := func(c *connection, s *step) { c.replyArrayElement(s, keyCount) }
+	reply := func(c *connection, s *batchOperation) { c.replyArrayElement(s, keyCount) }
 	for _, key := range keys {
 		c.queueOperation(&wire.Operation{Opcode: wire.OpGet, Key: key}, reply)
 	}
@@ -64,20 +64,25 @@ func newPut(key, value []byte) wire.Operation {
 }
 
 func runSet(c *connection, arguments [][]byte) {
-	operation, reply := newPut(arguments[1], arguments[2]), replySet
+	operation := newPut(arguments[1], arguments[2])
+	reply := replySet
 	var expiry expiryOption
 	var buffer keyword
 	for options := arguments[3:]; len(options) > 0; {
-		condition, size := wire.ConditionNone, 1
+		condition := wire.ConditionNone
+		size := 1
 		switch name := buffer.fold(options[0]); {
 		case string(name) == "nx":
 			condition = wire.ConditionAbsent
 		case string(name) == "xx":
 			condition = wire.ConditionPresent
 		case string(name) == "ifeq" && len(options) > 1 && operation.Condition == wire.ConditionNone:
-			condition, operation.ExpectedValue, size = wire.ConditionValue, options[1], 2
+			condition = wire.ConditionValue
+			operation.ExpectedValue = options[1]
+			size = 2
 		case string(name) == "get":
-			operation.Flags, reply = wire.FlagReturnPrevious, replyValue
+			operation.Flags = wire.FlagReturnPrevious
+			reply = replyValue
 		default:
 			size = expiry.parse(options, "keepttl")
 		}
@@ -105,7 +110,9 @@ func runSetIfAbsent(c *connection, arguments [][]byte) {
 }
 
 func runGetSet(c *connection, arguments [][]byte) {
-	c.queueOperation(&wire.Operation{Opcode: wire.OpPut, Flags: wire.FlagReturnPrevious, Key: arguments[1], Value: arguments[2]}, replyValue)
+	c.queueOperation(&wire.Operation{
+		Opcode: wire.OpPut, Flags: wire.FlagReturnPrevious, Key: arguments[1], Value: arguments[2],
+	}, replyValue)
 }
 
 func runDeleteExtended(c *connection, arguments [][]byte) {
@@ -130,13 +137,16 @@ func runDeleteIfEqual(c *connection, arguments [][]byte) {
 
 // newIncrement returns an increment. Its flag omits only a value that is not the counter.
 func newIncrement(key []byte, delta int64) wire.Operation {
-	return wire.Operation{Opcode: wire.OpIncrement, Flags: wire.FlagOmitValues, Key: key, Options: wire.Options{Delta: delta}}
+	return wire.Operation{
+		Opcode: wire.OpIncrement, Flags: wire.FlagOmitValues, Key: key, Options: wire.Options{Delta: delta},
+	}
 }
 
 // newIncrementHandler returns the handler of a command that adds sign times its amount, or sign.
 func newIncrementHandler(sign int64) handler {
 	return func(c *connection, arguments [][]byte) {
-		amount, isValid := int64(1), true
+		amount := int64(1)
+		isValid := true
 		if len(arguments) == 3 {
 			amount, isValid = resp.ParseInteger(arguments[2])
 		}
@@ -153,24 +163,29 @@ func newIncrementHandler(sign int64) handler {
 }
 
 func runBoundedIncrement(c *connection, arguments [][]byte) {
-	operation, hasDelta := newIncrement(arguments[1], 1), false
+	operation := newIncrement(arguments[1], 1)
+	hasDelta := false
 	var buffer keyword
 	for options := arguments[2:]; len(options) > 0; options = options[2:] {
 		var isSet *bool
 		var target *int64
 		switch string(buffer.fold(options[0])) {
 		case "byint":
-			isSet, target = &hasDelta, &operation.Delta
+			isSet = &hasDelta
+			target = &operation.Delta
 		case "lbound":
-			isSet, target = &operation.HasLowerBound, &operation.LowerBound
+			isSet = &operation.HasLowerBound
+			target = &operation.LowerBound
 		case "ubound":
-			isSet, target = &operation.HasUpperBound, &operation.UpperBound
+			isSet = &operation.HasUpperBound
+			target = &operation.UpperBound
 		}
 		if isSet == nil || *isSet || len(options) < 2 {
 			c.replyError(errorSyntax)
 			return
 		}
-		if *target, *isSet = resp.ParseInteger(options[1]); !*isSet {
+		*target, *isSet = resp.ParseInteger(options[1])
+		if !*isSet {
 			c.replyError(errorNotInteger)
 			return
 		}

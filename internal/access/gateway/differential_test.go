@@ -15,12 +15,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var differentialSeeds = flag.Uint64("differential-seeds", 6, "number of command sequences that are compared with a real server")
+var differentialSeeds = flag.Uint64("differential-seeds", 6,
+	"number of command sequences that are compared with a real server")
 
 // startReferenceServer returns a connection to a new Valkey or Redis server.
 func startReferenceServer(t *testing.T) *rawClient {
 	directory := t.TempDir()
-	server := exec.CommandContext(t.Context(), findProgram(t, "valkey-server", "redis-server"), "--port", "0", "--unixsocket", "socket", "--save", "")
+	server := exec.CommandContext(t.Context(), findProgram(t, "valkey-server", "redis-server"), "--port", "0",
+		"--unixsocket", "socket", "--save", "")
 	server.Dir = directory
 	require.NoError(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() })
@@ -36,21 +38,29 @@ func startReferenceServer(t *testing.T) *rawClient {
 // of its choices, which may be several words or none.
 var commandTemplates = []string{
 	"GET key", "STRLEN key", "TYPE key", "MGET key key key", "EXISTS key key", "DEL key key", "UNLINK key", "GETDEL key",
-	"SET key value", "SET key value setOption", "SET key value setOption setOption setOption", "SETNX key value", "GETSET key value",
+	"SET key value", "SET key value setOption", "SET key value setOption setOption setOption", "SETNX key value",
+	"GETSET key value",
 	"SETEX key duration value", "PSETEX key duration value", "GETEX key getOption getOption",
 	"INCR key", "DECR key", "INCRBY key value", "DECRBY key value",
 	"EXPIRE key duration", "PEXPIRE key duration", "EXPIRE key duration existence", "PERSIST key",
 	"SET key value PXAT time", "EXPIREAT key time existence", "PEXPIREAT key time existence",
 	"TTL key", "PTTL key", "EXPIRETIME key", "PEXPIRETIME key",
-	"GET", "SET key", "INCRBY key", "NOSUCH key value", "PING value", "ECHO value", "SELECT badNumber", "EXEC", "DISCARD", "SCAN 0 COUNT badNumber",
+	"GET", "SET key", "INCRBY key", "NOSUCH key value", "PING value", "ECHO value", "SELECT badNumber", "EXEC", "DISCARD",
+	"SCAN 0 COUNT badNumber",
 }
 
 // Durations either expire a key at once or outlast the test, so that no reply depends on timing.
 var wordChoices = map[string][]string{
-	"key":       {"differential:0", "differential:1", "differential:2", "differential:3"},
-	"value":     {"0", "1", "-7", "text", "empty", "01", "+1", "-0", "1.5", "9223372036854775807", "-9223372036854775808", "9223372036854775808", "a\r\nb"},
+	"key": {"differential:0", "differential:1", "differential:2", "differential:3"},
+	"value": {
+		"0", "1", "-7", "text", "empty", "01", "+1", "-0", "1.5", "9223372036854775807", "-9223372036854775808",
+		"9223372036854775808", "a\r\nb",
+	},
 	"badNumber": {"-1", "x", "1.5", "9223372036854775808"},
-	"duration":  {"5000000", "7000000", "5000000", "0", "-5", "badNumber", "9223372036854775807", "9223372036854775", "-9223372036854775808"},
+	"duration": {
+		"5000000", "7000000", "5000000", "0", "-5", "badNumber", "9223372036854775807", "9223372036854775",
+		"-9223372036854775808",
+	},
 	"time":      {"1", "0", "-5", "9000000000000", "9000000000499", "9000000000500", "9223372036854775807", "badNumber"},
 	"setOption": {"", "NX", "xx", "GET", "GET", "KEEPTTL", "expiry", "expiry", "bogus"},
 	"getOption": {"", "", "PERSIST", "EX 5000000", "px 7000000", "EXAT 9000000000000", "PXAT 1", "KEEPTTL"},
@@ -73,10 +83,12 @@ func expandTemplate(random *rand.Rand, template string) (words []string) {
 }
 
 func testDifferential(t *testing.T, address string) {
-	reference, gateway := startReferenceServer(t), dial(t, address)
+	reference := startReferenceServer(t)
+	gateway := dial(t, address)
 	templates := append(slices.Clone(commandTemplates), "PEXPIREAT key time order", "EXPIREAT key time order")
 	if strings.HasPrefix(reference.runCommand("DELIFEQ", "a", "b"), ":") {
-		templates = append(templates, "DELIFEQ key value", "SET key value IFEQ value setOption", "SET key value setOption IFEQ value")
+		templates = append(templates, "DELIFEQ key value", "SET key value IFEQ value setOption",
+			"SET key value setOption IFEQ value")
 	}
 	for seed := range *differentialSeeds {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -92,7 +104,8 @@ func testDifferential(t *testing.T, address string) {
 			reference.writeText(encodeCommands(pipeline...))
 			gateway.writeText(encodeCommands(pipeline...))
 			for index, command := range pipeline {
-				expected, actual := reference.readReply(), gateway.readReply()
+				expected := reference.readReply()
+				actual := gateway.readReply()
 				if !isSameReply(command[0], expected, actual) {
 					require.Equal(t, expected, actual, "seed %d, after %q", seed, pipeline[:index+1])
 				}
@@ -134,7 +147,8 @@ func compareScans(t *testing.T, reference, gateway *rawClient) {
 			for index := 5; index < len(lines); index += 2 {
 				keys = append(keys, lines[index])
 			}
-			if cursor = lines[2]; cursor == "0" {
+			cursor = lines[2]
+			if cursor == "0" {
 				return keys
 			}
 		}

@@ -21,9 +21,13 @@ var (
 	unixSeconds      = expiryFormat{1000, true}
 	unixMilliseconds = expiryFormat{1, true}
 
-	expiryFormats = map[string]expiryFormat{"ex": seconds, "px": milliseconds, "exat": unixSeconds, "pxat": unixMilliseconds}
+	expiryFormats = map[string]expiryFormat{
+		"ex": seconds, "px": milliseconds, "exat": unixSeconds, "pxat": unixMilliseconds,
+	}
 
-	clearExpiry = wire.Operation{Opcode: wire.OpExpire, Flags: wire.FlagOmitValues, Options: wire.Options{ExpiryCondition: wire.ExpiryIfSet}}
+	clearExpiry = wire.Operation{
+		Opcode: wire.OpExpire, Flags: wire.FlagOmitValues, Options: wire.Options{ExpiryCondition: wire.ExpiryIfSet},
+	}
 
 	expiryConditions = map[string]wire.ExpiryCondition{
 		"nx": wire.ExpiryIfNone, "xx": wire.ExpiryIfSet, "gt": wire.ExpiryIfLater, "lt": wire.ExpiryIfEarlier,
@@ -50,12 +54,15 @@ func (o *expiryOption) parse(options [][]byte, keywordName string) int {
 	if !isKnown || len(options) < 2 || o.isKeyword || o.format.unit != 0 && o.format != format {
 		return 0
 	}
-	o.format, o.amount = format, options[1]
+	o.format = format
+	o.amount = options[1]
 	return 2
 }
 
 // setExpiry sets the expiry of operation to amount, or replies with an error and returns false.
-func (c *connection) setExpiry(operation *wire.Operation, commandName []byte, format expiryFormat, amount []byte, minimum int64) bool {
+func (c *connection) setExpiry(
+	operation *wire.Operation, commandName []byte, format expiryFormat, amount []byte, minimum int64,
+) bool {
 	number, isValid := resp.ParseInteger(amount)
 	maximum := int64(math.MaxInt64)
 	if !format.isAbsolute && number > math.MaxInt32 {
@@ -77,13 +84,16 @@ func (c *connection) setExpiry(operation *wire.Operation, commandName []byte, fo
 	return true
 }
 
-func (c *connection) setPositiveExpiry(operation *wire.Operation, commandName []byte, format expiryFormat, amount []byte) bool {
+func (c *connection) setPositiveExpiry(
+	operation *wire.Operation, commandName []byte, format expiryFormat, amount []byte,
+) bool {
 	return c.setExpiry(operation, commandName, format, amount, 1)
 }
 
 func newSetExpiringHandler(format expiryFormat) handler {
 	return func(c *connection, arguments [][]byte) {
-		if operation := newPut(arguments[1], arguments[3]); c.setPositiveExpiry(&operation, arguments[0], format, arguments[2]) {
+		if operation := newPut(arguments[1], arguments[3]); c.setPositiveExpiry(&operation, arguments[0], format,
+			arguments[2]) {
 			c.queueOperation(&operation, replySet)
 		}
 	}
@@ -98,7 +108,9 @@ func runGetExpiring(c *connection, arguments [][]byte) {
 			c.replyError(errorSyntax)
 			return
 		}
-		operation.Opcode, operation.Flags, options = wire.OpExpire, wire.FlagReturnPrevious, options[size:]
+		operation.Opcode = wire.OpExpire
+		operation.Flags = wire.FlagReturnPrevious
+		options = options[size:]
 	}
 	if expiry.format.unit == 0 || c.setPositiveExpiry(&operation, arguments[0], expiry.format, expiry.amount) {
 		c.queueOperation(&operation, replyValue)
@@ -116,7 +128,10 @@ func newExpireHandler(format expiryFormat) handler {
 			}
 			conditions |= condition
 		}
-		operation := wire.Operation{Opcode: wire.OpExpire, Flags: wire.FlagOmitValues, Key: arguments[1], Options: wire.Options{ExpiryCondition: conditions}}
+		operation := wire.Operation{
+			Opcode: wire.OpExpire, Flags: wire.FlagOmitValues, Key: arguments[1],
+			Options: wire.Options{ExpiryCondition: conditions},
+		}
 		switch {
 		case conditions&wire.ExpiryIfNone != 0 && conditions != wire.ExpiryIfNone:
 			c.replyError("ERR NX and XX, GT or LT options at the same time are not compatible")

@@ -20,7 +20,8 @@ const testTimeout = time.Minute
 
 // startServer starts a gateway in this process. shutDown also runs when the test ends.
 func startServer(t testing.TB, config Config) (server *Server, shutDown func()) {
-	config.ListenAddress, config.Logger = "127.0.0.1:0", slog.New(slog.DiscardHandler)
+	config.ListenAddress = "127.0.0.1:0"
+	config.Logger = slog.New(slog.DiscardHandler)
 	server, err := Start(config)
 	require.NoError(t, err)
 	shutDown = sync.OnceFunc(func() {

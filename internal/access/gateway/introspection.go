@@ -21,8 +21,10 @@ func runInfo(c *connection, arguments [][]byte) {
 	}
 	s := c.server
 	sections := [][2]string{
-		{"Server", fmt.Sprintf("redis_version:%s server_name:hollowbrook hollowbrook_version:%s redis_mode:standalone uptime_in_seconds:%.0f",
-			compatibleVersion, version.Number, s.platform.Monotonic().Seconds())},
+		{"Server",
+			fmt.Sprintf(
+				"redis_version:%s server_name:hollowbrook hollowbrook_version:%s redis_mode:standalone uptime_in_seconds:%.0f",
+				compatibleVersion, version.Number, s.platform.Monotonic().Seconds())},
 		{"Clients", fmt.Sprintf("connected_clients:%d maxclients:%d", s.getConnectionCount(), s.config.MaxConnections)},
 		{"Memory", "maxmemory:0 maxmemory_policy:noeviction"},
 		{"Persistence", "loading:0"},
@@ -33,7 +35,8 @@ func runInfo(c *connection, arguments [][]byte) {
 	var selected []string
 	for _, section := range sections {
 		names := []string{strings.ToLower(section[0]), "all", "default", "everything"}
-		if len(arguments) == 1 || slices.ContainsFunc(arguments[1:], func(word []byte) bool { return slices.Contains(names, getName(word)) }) {
+		if len(arguments) == 1 ||
+			slices.ContainsFunc(arguments[1:], func(word []byte) bool { return slices.Contains(names, getName(word)) }) {
 			selected = append(selected, "# "+section[0]+"\r\n"+strings.ReplaceAll(section[1], " ", "\r\n")+"\r\n")
 		}
 	}
@@ -52,10 +55,13 @@ func runConfig(c *connection, arguments [][]byte) {
 	config := &c.server.config
 	var selected []string
 	for _, setting := range [][2]string{
-		{"save", ""}, {"appendonly", "yes"}, {"appendfsync", "always"}, {"databases", "1"}, {"maxmemory", "0"}, {"maxmemory-policy", "noeviction"},
+		{"save", ""}, {"appendonly", "yes"}, {"appendfsync", "always"}, {"databases", "1"}, {"maxmemory", "0"},
+		{"maxmemory-policy", "noeviction"},
 		{"maxclients", strconv.Itoa(config.MaxConnections)}, {"timeout", strconv.Itoa(int(config.IdleTimeout.Seconds()))},
 	} {
-		if slices.ContainsFunc(arguments[2:], func(pattern []byte) bool { return matchGlob(bytes.ToLower(pattern), []byte(setting[0])) }) {
+		if slices.ContainsFunc(arguments[2:], func(pattern []byte) bool {
+			return matchGlob(bytes.ToLower(pattern), []byte(setting[0]))
+		}) {
 			selected = append(selected, setting[:]...)
 		}
 	}
@@ -64,7 +70,9 @@ func runConfig(c *connection, arguments [][]byte) {
 }
 
 func runCommandInfo(c *connection, arguments [][]byte) {
-	output, names, subcommand := c.reply(), slices.Sorted(maps.Keys(commands)), "info"
+	output := c.reply()
+	names := slices.Sorted(maps.Keys(commands))
+	subcommand := "info"
 	if len(arguments) > 1 {
 		subcommand = getName(arguments[1])
 	}
@@ -103,7 +111,9 @@ func describeCommand(output *resp.Writer, name string) {
 	output.WriteStrings(name)
 	output.WriteInteger(int64(entry.arity))
 	output.WriteArrayHeader(1)
-	output.WriteStatus(map[transport.Role]string{0: "no_auth", transport.RoleRead: "readonly", transport.RoleWrite: "write"}[entry.role])
+	output.WriteStatus(map[transport.Role]string{
+		0: "no_auth", transport.RoleRead: "readonly", transport.RoleWrite: "write",
+	}[entry.role])
 	firstKey := countIf(entry.lastKey != 0)
 	output.WriteInteger(firstKey)
 	output.WriteInteger(int64(entry.lastKey))

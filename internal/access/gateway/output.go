@@ -110,11 +110,11 @@ func (c *connection) limitOutput() {
 // writeOutput writes the replies that are ready.
 func (c *connection) writeOutput() {
 	o := &c.output
-	if len(o.Buffer)+o.segmentBytes == 0 || o.array.remainingCount > 0 && !c.broken {
+	if len(o.Buffer)+o.segmentBytes == 0 || o.array.remainingCount > 0 && !c.isBroken {
 		return
 	}
 	c.settleMemory()
-	if !c.broken {
+	if !c.isBroken {
 		c.writeSegments()
 	}
 	o.segments = nil
@@ -147,13 +147,13 @@ func (c *connection) writeSegments() {
 }
 
 func (c *connection) writeChunks(segment []byte) {
-	for len(segment) > 0 && !c.broken {
+	for len(segment) > 0 && !c.isBroken {
 		chunk := segment[:min(len(segment), writeChunkSize)]
 		segment = segment[len(chunk):]
 		c.output.chunkTime.Store(int64(c.server.platform.Monotonic()))
 		_ = c.socket.SetWriteDeadline(time.Now().Add(writeTimeout))
 		_, err := c.socket.Write(chunk)
-		c.broken = err != nil
+		c.isBroken = err != nil
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			c.closeReason = reasonStalled
 		}

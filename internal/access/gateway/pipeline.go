@@ -60,27 +60,27 @@ func (c *connection) queueOperation(operation *wire.Operation, reply replyFunc) 
 	if c.isBatchFull(operation) {
 		c.runBatch()
 	}
-	for !c.broken && !c.batch.addStep(operation, reply) {
+	for !c.isBroken && !c.batch.addOperation(operation, reply) {
 		c.runBatch()
 	}
 }
 
 func (c *connection) isBatchFull(next *wire.Operation) bool {
 	b := c.batch
-	if len(b.steps) == dispatch.MaxChainLength || b.valueCount >= c.valueLimit {
+	if len(b.operations) == dispatch.MaxChainLength || b.valueCount >= c.valueLimit {
 		return true
 	}
 	if b.payloadSize+dispatch.GetPayloadSize(next) > dispatch.MaxChainBytes {
 		return true
 	}
-	return len(b.steps) > 0 && len(b.steps)%minBatchLength == 0 && c.server.budget.IsShort()
+	return len(b.operations) > 0 && len(b.operations)%minBatchLength == 0 && c.server.budget.IsShort()
 }
 
 // runBatch submits the queued operations, and moves their replies to the output. If some of them
 // stall, it returns early, so that later commands on healthy groups run within their own timeouts.
 func (c *connection) runBatch() {
 	b := c.batch
-	if len(b.steps) == 0 && len(b.literals.Buffer) == 0 {
+	if len(b.operations) == 0 && len(b.literals.Buffer) == 0 {
 		return
 	}
 	c.waitForKeys(b)
@@ -108,25 +108,25 @@ func (c *connection) finishBatches() {
 }
 
 func (c *connection) submitBatch(b *batch) {
-	if len(b.steps) == 0 {
+	if len(b.operations) == 0 {
 		return
 	}
 	b.submitTime = c.server.platform.Monotonic()
 	deadline := c.arrivals.getDeadline(b.submitTime, c.server.config.Timeout)
 	// A write with so little time would probably end with an unknown outcome.
 	isExpired := deadline-b.submitTime < c.server.config.Timeout/16
-	b.stepByToken = slices.Grow(b.stepByToken[:0], len(b.steps))[:len(b.steps)]
+	b.indexByToken = slices.Grow(b.indexByToken[:0], len(b.operations))[:len(b.operations)]
 	b.pendingCount.Store(1)
 	valueSizeLimit := c.getValueSizeLimit(b)
 	token := 0
-	for index := range b.steps {
-		s := &b.steps[index]
+	for index := range b.operations {
+		s := &b.operations[index]
 		if !s.isChainStart {
 			continue
 		}
-		s.isDeferrable = s.operation.Opcode == wire.OpGet && s.next == 0
+		s.isDeferrable = s.request.Opcode == wire.OpGet && s.next == 0
 		if s.isDeferrable {
-			s.operation.Limit = valueSizeLimit
+			s.request.Limit = valueSizeLimit
 		}
 		var refusal error
 		if c.isKeyBusy(s) {
@@ -164,17 +164,17 @@ func (c *connection) getValueSizeLimit(b *batch) uint32 {
 }
 
 // isKeyBusy reports whether an earlier batch has an unfinished operation on the key of s.
-func (c *connection) isKeyBusy(s *step) bool {
+func (c *connection) isKeyBusy(s *batchOperation) bool {
 	earlier := c.busyKeys[s.keyHash]
 	return earlier != nil && !earlier.isFinished.Load()
 }
 
 func (c *connection) recordBusyKeys(b *batch) {
 	if c.busyKeys == nil {
-		c.busyKeys = map[uint64]*step{}
+		c.busyKeys = map[uint64]*batchOperation{}
 	}
-	for index := range b.steps {
-		if s := &b.steps[index]; s.source == index && !s.isFinished.Load() {
+	for index := range b.operations {
+		if s := &b.operations[index]; s.source == index && !s.isFinished.Load() {
 			c.busyKeys[s.keyHash] = s
 		}
 	}
@@ -183,9 +183,9 @@ func (c *connection) recordBusyKeys(b *batch) {
 // waitForKeys waits for the earlier operations on the keys of b, until the oldest batch has used half
 // of its timeout. The other half is left to the operations of b on other keys.
 func (c *connection) waitForKeys(b *batch) {
-	for index := 0; index < len(b.steps) && len(c.queue) > 0; {
+	for index := 0; index < len(b.operations) && len(c.queue) > 0; {
 		switch {
-		case !c.isKeyBusy(&b.steps[index]):
+		case !c.isKeyBusy(&b.operations[index]):
 			index++
 		case c.getAge(c.queue[0]) >= c.server.config.Timeout/2:
 			return
@@ -274,9 +274,9 @@ func (c *connection) collectReplies() {
 
 // writeReplies moves the replies of b to the output. It returns false at a deferred get.
 func (c *connection) writeReplies(b *batch) (isComplete bool) {
-	for ; b.replyIndex < len(b.steps) && !c.broken; b.replyIndex++ {
-		s := &b.steps[b.replyIndex]
-		source := &b.steps[s.source]
+	for ; b.replyIndex < len(b.operations) && !c.isBroken; b.replyIndex++ {
+		s := &b.operations[b.replyIndex]
+		source := &b.operations[s.source]
 		if source.deferredSize > 0 {
 			return false
 		}
@@ -294,7 +294,7 @@ func (c *connection) writeReplies(b *batch) (isComplete bool) {
 }
 
 // releaseValue follows each reply from the result of s. After the last, the output owns a large value.
-func (c *connection) releaseValue(b *batch, s *step) {
+func (c *connection) releaseValue(b *batch, s *batchOperation) {
 	size := len(s.result.Value)
 	b.largestValueSize = max(b.largestValueSize, size)
 	s.sharedCount--
@@ -310,12 +310,12 @@ func (c *connection) releaseValue(b *batch, s *step) {
 // for their values.
 func (c *connection) repeatDeferredGets(b *batch) {
 	c.writeOutput()
-	first := b.steps[b.replyIndex].source
+	first := b.operations[b.replyIndex].source
 	indexes := []int{first}
 	var refusal error
-	if size := b.steps[first].deferredSize; c.reserveDeferredValue(size) {
-		for index := first + 1; index < len(b.steps) && size < targetValueBytes; index++ {
-			deferredSize := b.steps[index].deferredSize
+	if size := b.operations[first].deferredSize; c.reserveDeferredValue(size) {
+		for index := first + 1; index < len(b.operations) && size < targetValueBytes; index++ {
+			deferredSize := b.operations[index].deferredSize
 			if deferredSize == 0 {
 				continue
 			}
@@ -334,10 +334,10 @@ func (c *connection) repeatDeferredGets(b *batch) {
 	deadline := c.arrivals.getDeadline(b.submitTime, c.server.config.Timeout)
 	b.pendingCount.Store(1)
 	for token, index := range indexes {
-		s := &b.steps[index]
+		s := &b.operations[index]
 		s.deferredSize = 0
 		s.isDeferrable = false
-		s.operation.Limit = 0
+		s.request.Limit = 0
 		b.submitChain(index, deadline, refusal, token)
 	}
 	b.pendingCount.Add(-1)
@@ -358,8 +358,8 @@ func (c *connection) reserveDeferredValue(size int) bool {
 }
 
 func (c *connection) retireBatch(b *batch) {
-	for index := 0; b.isDetached && index < len(b.steps); index++ {
-		if s := &b.steps[index]; c.busyKeys[s.keyHash] == s {
+	for index := 0; b.isDetached && index < len(b.operations); index++ {
+		if s := &b.operations[index]; c.busyKeys[s.keyHash] == s {
 			delete(c.busyKeys, s.keyHash)
 		}
 	}
@@ -370,13 +370,13 @@ func (c *connection) retireBatch(b *batch) {
 		c.largestValueSize = b.largestValueSize
 		c.valueLimit = min(2*c.valueLimit, maxValueLimit, max(targetValueBytes/max(b.largestValueSize, 1), 1))
 	}
-	if len(b.steps) > 0 {
+	if len(b.operations) > 0 {
 		c.server.metrics.batchSeconds.Observe(c.getAge(b).Seconds())
 	}
 	b.reset()
 	// b is the next batch if possible, so that a connection without stalls grows only one.
 	c.spareBatch = b
-	if len(c.batch.steps) == 0 && len(c.batch.literals.Buffer) == 0 {
+	if len(c.batch.operations) == 0 && len(c.batch.literals.Buffer) == 0 {
 		c.batch, c.spareBatch = c.spareBatch, c.batch
 	}
 }

@@ -143,7 +143,8 @@ func selectAdvertisedAddress(advertise string, bound *net.TCPAddr, endpoints []s
 	for _, endpoint := range endpoints {
 		var socket net.Conn
 		// Connecting a UDP socket sends nothing, and selects the local address that reaches endpoint.
-		if socket, err = net.Dial("udp", endpoint); err == nil {
+		socket, err = net.Dial("udp", endpoint)
+		if err == nil {
 			host, _, _ := net.SplitHostPort(socket.LocalAddr().String())
 			return net.JoinHostPort(host, port), socket.Close()
 		}

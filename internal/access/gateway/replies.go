@@ -40,8 +40,8 @@ func (c *connection) recordFailure(err error) string {
 }
 
 // newReply returns a replyFunc that calls writeResult unless the operation failed.
-func newReply(writeResult func(output *resp.Writer, s *step)) replyFunc {
-	return func(c *connection, s *step) {
+func newReply(writeResult func(output *resp.Writer, s *batchOperation)) replyFunc {
+	return func(c *connection, s *batchOperation) {
 		if s.err != nil {
 			c.writeFailure(s.err)
 		} else {
@@ -58,9 +58,9 @@ func countIf(condition bool) int64 {
 }
 
 // wasApplied reports whether the operation ran on an existing key.
-func (s *step) wasApplied() bool { return s.result.Status == wire.StatusOK && s.result.Found }
+func (s *batchOperation) wasApplied() bool { return s.result.Status == wire.StatusOK && s.result.Found }
 
-func replyValue(c *connection, s *step) {
+func replyValue(c *connection, s *batchOperation) {
 	switch {
 	case s.err != nil:
 		c.writeFailure(s.err)
@@ -73,7 +73,7 @@ func replyValue(c *connection, s *step) {
 
 // replyArrayElement adds a value to the reply of MGET, whose keys may be in several batches. If one
 // key fails, the whole reply is its error: clients read an error within an array as a value.
-func (c *connection) replyArrayElement(s *step, elementCount int) {
+func (c *connection) replyArrayElement(s *batchOperation, elementCount int) {
 	array := &c.output.array
 	if array.remainingCount == 0 {
 		c.beginArray(elementCount)
@@ -91,24 +91,28 @@ func (c *connection) replyArrayElement(s *step, elementCount int) {
 }
 
 var (
-	replySet = newReply(func(output *resp.Writer, s *step) {
+	replySet = newReply(func(output *resp.Writer, s *batchOperation) {
 		if s.result.Status == wire.StatusOK {
 			output.WriteStatus("OK")
 		} else {
 			output.WriteNull()
 		}
 	})
-	replySetIfAbsent = newReply(func(output *resp.Writer, s *step) { output.WriteInteger(countIf(s.result.Status == wire.StatusOK)) })
-	replyApplied     = newReply(func(output *resp.Writer, s *step) { output.WriteInteger(countIf(s.wasApplied())) })
-	replyLength      = newReply(func(output *resp.Writer, s *step) { output.WriteInteger(int64(len(s.result.Value))) })
-	replyType        = newReply(func(output *resp.Writer, s *step) {
+	replySetIfAbsent = newReply(func(output *resp.Writer, s *batchOperation) {
+		output.WriteInteger(countIf(s.result.Status == wire.StatusOK))
+	})
+	replyApplied = newReply(func(output *resp.Writer, s *batchOperation) { output.WriteInteger(countIf(s.wasApplied())) })
+	replyLength  = newReply(func(output *resp.Writer, s *batchOperation) {
+		output.WriteInteger(int64(len(s.result.Value)))
+	})
+	replyType = newReply(func(output *resp.Writer, s *batchOperation) {
 		if s.result.Found {
 			output.WriteStatus("string")
 		} else {
 			output.WriteStatus("none")
 		}
 	})
-	replyCounter = newReply(func(output *resp.Writer, s *step) {
+	replyCounter = newReply(func(output *resp.Writer, s *batchOperation) {
 		switch counter, _ := resp.ParseInteger(s.result.Value); s.result.Status {
 		case wire.StatusOK:
 			output.WriteInteger(counter)
@@ -118,7 +122,7 @@ var (
 			output.WriteError(errorNotInteger)
 		}
 	})
-	replyBoundedCounter = newReply(func(output *resp.Writer, s *step) {
+	replyBoundedCounter = newReply(func(output *resp.Writer, s *batchOperation) {
 		if s.result.Status == wire.StatusNotInteger {
 			output.WriteError(errorNotInteger)
 			return
@@ -126,13 +130,13 @@ var (
 		counter, _ := resp.ParseInteger(s.result.Value)
 		output.WriteArrayHeader(2)
 		output.WriteInteger(counter)
-		output.WriteInteger(s.operation.Delta * countIf(s.result.Status == wire.StatusOK))
+		output.WriteInteger(s.request.Delta * countIf(s.result.Status == wire.StatusOK))
 	})
 )
 
 // newExpiryReply returns the reply of the TTL family.
 func newExpiryReply(format expiryFormat) replyFunc {
-	return newReply(func(output *resp.Writer, s *step) {
+	return newReply(func(output *resp.Writer, s *batchOperation) {
 		expiry := s.result.ExpiresAt
 		if !s.result.Found || expiry == 0 {
 			output.WriteInteger(countIf(s.result.Found) - 2)
@@ -151,7 +155,7 @@ type keyCounter struct {
 	err        error
 }
 
-func addToKeyCount(c *connection, s *step) {
+func addToKeyCount(c *connection, s *batchOperation) {
 	total := &c.keyCounter
 	if s.err == nil {
 		total.foundCount += countIf(s.result.Found)
@@ -163,12 +167,12 @@ func addToKeyCount(c *connection, s *step) {
 var errPartialDelete = errors.New("some keys were deleted, and the others may remain")
 
 // replyKeyCount is the reply of the command's last key.
-func replyKeyCount(c *connection, s *step) {
+func replyKeyCount(c *connection, s *batchOperation) {
 	addToKeyCount(c, s)
 	switch total := c.keyCounter; {
 	case total.err == nil:
 		c.output.WriteInteger(total.foundCount)
-	case total.foundCount > 0 && s.operation.Opcode.IsWrite():
+	case total.foundCount > 0 && s.request.Opcode.IsWrite():
 		c.writeFailure(&dispatch.Error{Cause: errPartialDelete, Unknown: true})
 	default:
 		c.writeFailure(total.err)

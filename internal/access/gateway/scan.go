@@ -34,12 +34,14 @@ func parseScanOptions(words [][]byte) (options scanOptions, problem string) {
 		case len(pair) < 2:
 			return options, errorSyntax
 		case name == "match":
-			if options.pattern = pair[1]; len(pair[1]) > wire.MaxKeySize {
+			options.pattern = pair[1]
+			if len(pair[1]) > wire.MaxKeySize {
 				return options, "ERR the pattern exceeds " + strconv.Itoa(wire.MaxKeySize) + " bytes"
 			}
 		case name == "count":
 			var isValid bool
-			if options.count, isValid = resp.ParseInteger(pair[1]); !isValid {
+			options.count, isValid = resp.ParseInteger(pair[1])
+			if !isValid {
 				return options, errorNotInteger
 			} else if options.count < 1 {
 				return options, errorSyntax
@@ -83,12 +85,13 @@ func runScan(c *connection, arguments [][]byte) {
 	// A batch of its own orders the scan with the connection's commands on every key.
 	c.finishBatches()
 	c.queueOperation(&wire.Operation{
-		Opcode: wire.OpScan, Flags: wire.FlagOmitValues, Key: span.Start, Value: span.End, Options: wire.Options{Limit: uint32(limit)},
-	}, func(c *connection, s *step) { c.writeScanPage(s, options.pattern, uint32(limit)) })
+		Opcode: wire.OpScan, Flags: wire.FlagOmitValues, Key: span.Start, Value: span.End,
+		Options: wire.Options{Limit: uint32(limit)},
+	}, func(c *connection, s *batchOperation) { c.writeScanPage(s, options.pattern, uint32(limit)) })
 	c.finishBatches()
 }
 
-func (c *connection) writeScanPage(s *step, pattern []byte, limit uint32) {
+func (c *connection) writeScanPage(s *batchOperation, pattern []byte, limit uint32) {
 	var keys [][]byte
 	var resumeKey []byte
 	err := s.err
@@ -125,7 +128,8 @@ func getLiteralPrefix(pattern []byte) (prefix []byte) {
 		if pattern[0] == '\\' && len(pattern) > 1 {
 			pattern = pattern[1:]
 		}
-		prefix, pattern = append(prefix, pattern[0]), pattern[1:]
+		prefix = append(prefix, pattern[0])
+		pattern = pattern[1:]
 	}
 	return prefix
 }
@@ -138,12 +142,16 @@ func matchGlob(pattern, text []byte) bool {
 	for len(text) > 0 {
 		if len(pattern) > 0 && pattern[0] == '*' {
 			pattern = pattern[1:]
-			starPattern, starText, hasStar = pattern, text, true
+			starPattern = pattern
+			starText = text
+			hasStar = true
 		} else if rest, isMatch := matchByte(pattern, text[0]); isMatch {
-			pattern, text = rest, text[1:]
+			pattern = rest
+			text = text[1:]
 		} else if hasStar {
 			starText = starText[1:]
-			pattern, text = starPattern, starText
+			pattern = starPattern
+			text = starText
 		} else {
 			return false
 		}
@@ -163,13 +171,20 @@ func matchByte(pattern []byte, character byte) (rest []byte, isMatch bool) {
 	}
 	class, isNegated := bytes.CutPrefix(pattern[1:], []byte("^"))
 	for len(class) > 0 && class[0] != ']' {
-		low, high, size := class[0], class[0], 1
+		low := class[0]
+		high := class[0]
+		size := 1
 		if class[0] == '\\' && len(class) > 1 {
-			low, high, size = class[1], class[1], 2
+			low = class[1]
+			high = class[1]
+			size = 2
 		} else if len(class) > 2 && class[1] == '-' {
-			low, high, size = min(class[0], class[2]), max(class[0], class[2]), 3
+			low = min(class[0], class[2])
+			high = max(class[0], class[2])
+			size = 3
 		}
-		isMatch, class = isMatch || low <= character && character <= high, class[size:]
+		isMatch = isMatch || low <= character && character <= high
+		class = class[size:]
 	}
 	return bytes.TrimPrefix(class, []byte("]")), isMatch != isNegated
 }

@@ -128,7 +128,8 @@ func Start(config Config) (*Server, error) {
 			config.MaxConnections, config.IdleTimeout, config.Timeout)
 	}
 	config.MaxConnections = cmp.Or(config.MaxConnections, DefaultMaxConnections)
-	config.IdleTimeout, config.Timeout = cmp.Or(config.IdleTimeout, DefaultIdleTimeout), cmp.Or(config.Timeout, DefaultTimeout)
+	config.IdleTimeout = cmp.Or(config.IdleTimeout, DefaultIdleTimeout)
+	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, DefaultMemoryBytes)
 	if config.MemoryBytes < MinMemoryBytes {
 		return nil, fmt.Errorf("the memory budget has %d bytes, the minimum is %d", config.MemoryBytes, MinMemoryBytes)

@@ -35,8 +35,10 @@ func TestConnectionCommands(t *testing.T) {
 	c := dial(t, server.Address())
 	c.requireReplies(
 		"ping", `\+PONG`, "ECHO 'a b'", `\$3 a b`, "SELECT 0", `\+OK`, "SELECT 1", "-ERR DB index is out of range",
-		"CLIENT GETNAME", `\$-1`, "HELLO 4", "-NOPROTO .*", "HELLO 3 SETNAME shop", `%7 .*proto :3 .*`, "CLIENT GETNAME", `\$4 shop`,
-		"CLIENT SETINFO LIB-NAME x", `\+OK`, "CLIENT INFO", `=\d+ txt:id=1 .*name=shop .*resp=3`, "CLIENT KILL", "-ERR unknown subcommand 'KILL'. Try CLIENT HELP.",
+		"CLIENT GETNAME", `\$-1`, "HELLO 4", "-NOPROTO .*", "HELLO 3 SETNAME shop", `%7 .*proto :3 .*`, "CLIENT GETNAME",
+		`\$4 shop`,
+		"CLIENT SETINFO LIB-NAME x", `\+OK`, "CLIENT INFO", `=\d+ txt:id=1 .*name=shop .*resp=3`, "CLIENT KILL",
+		"-ERR unknown subcommand 'KILL'. Try CLIENT HELP.",
 		"CONFIG GET appendo*", `%1 \$10 appendonly \$3 yes`, "INFO persistence", `=\d+ txt:# Persistence loading:0`,
 		"COMMAND INFO get nothing", `\*2 \*10 \$3 get :2 \*1 \+readonly :1 :1 :1 (\*0 ){4}_`, "COMMAND", `\*\d\d .*`,
 		"HELLO 2", `\*14 .*`, "AUTH x", "-ERR AUTH <password> called without .*", "QUIT", `\+OK`,
@@ -74,13 +76,17 @@ func TestOversizedCommandKeepsTheConnection(t *testing.T) {
 
 func TestPartialDeleteHasAnUnknownOutcome(t *testing.T) {
 	server, _ := startWithoutCluster(t, Config{})
-	deleted := step{operation: wire.Operation{Opcode: wire.OpDelete}, result: wire.Result{Status: wire.StatusOK, Found: true}}
-	refused := step{operation: deleted.operation, err: &dispatch.Error{Cause: dispatch.ErrTimeout}}
-	unknown := step{operation: deleted.operation, err: &dispatch.Error{Cause: dispatch.ErrTimeout, Unknown: true}}
-	for _, steps := range [][2]*step{{&deleted, &refused}, {&refused, &deleted}, {&refused, &unknown}, {&unknown, &refused}} {
+	deleted := batchOperation{
+		request: wire.Operation{Opcode: wire.OpDelete}, result: wire.Result{Status: wire.StatusOK, Found: true},
+	}
+	refused := batchOperation{request: deleted.request, err: &dispatch.Error{Cause: dispatch.ErrTimeout}}
+	unknown := batchOperation{request: deleted.request, err: &dispatch.Error{Cause: dispatch.ErrTimeout, Unknown: true}}
+	for _, operations := range [][2]*batchOperation{
+		{&deleted, &refused}, {&refused, &deleted}, {&refused, &unknown}, {&unknown, &refused},
+	} {
 		c := &connection{server: server}
-		addToKeyCount(c, steps[0])
-		replyKeyCount(c, steps[1])
+		addToKeyCount(c, operations[0])
+		replyKeyCount(c, operations[1])
 		require.Regexp(t, "^-UNKNOWN ", string(c.output.Buffer))
 	}
 }
@@ -102,7 +108,8 @@ func TestProtocolErrorAndHTTPRequestCloseTheConnection(t *testing.T) {
 func TestConnectionAndIdleLimits(t *testing.T) {
 	t.Parallel()
 	server, _ := startWithoutCluster(t, Config{MaxConnections: 2, Timeout: 6 * time.Second})
-	busy, idle := dial(t, server.Address()), dial(t, server.Address())
+	busy := dial(t, server.Address())
+	idle := dial(t, server.Address())
 	busy.writeText("GET a\r\n")
 	idle.requireReplies("PING", `\+PONG`)
 	var added *rawClient
@@ -123,7 +130,8 @@ func TestConnectionAndIdleLimits(t *testing.T) {
 
 func TestPipelineLargerThanTheSocketBuffersDoesNotDeadlock(t *testing.T) {
 	server, _ := startWithoutCluster(t, Config{})
-	c, payload := dial(t, server.Address()), strings.Repeat("x", 10_000)
+	c := dial(t, server.Address())
+	payload := strings.Repeat("x", 10_000)
 	const commandCount = 4000
 	c.writeText(strings.Repeat(encodeCommands([]string{"ECHO", payload}), commandCount))
 	for range commandCount {
@@ -205,9 +213,11 @@ func TestShutdownFinishesAPipeline(t *testing.T) {
 
 func TestShutdownAnswersCommandsInProgress(t *testing.T) {
 	server, shutDown := startWithoutCluster(t, Config{Timeout: 200 * time.Millisecond})
-	idle, busy := dial(t, server.Address()), dial(t, server.Address())
+	idle := dial(t, server.Address())
+	busy := dial(t, server.Address())
 	busy.writeText("GET a\r\n")
-	require.Eventually(t, func() bool { return testutil.ToFloat64(server.metrics.commands) == 1 }, testTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return testutil.ToFloat64(server.metrics.commands) == 1 }, testTimeout,
+		time.Millisecond)
 	shutDown()
 	require.False(t, server.Ready())
 	require.Contains(t, busy.readReply(), "ERR not applied")
@@ -238,7 +248,8 @@ func TestAuthentication(t *testing.T) {
 		"GET a", "-NOAUTH .*", "INFO", "-NOAUTH .*", "HELLO 3", "-NOAUTH .*", "AUTH wrong", "-WRONGPASS .*",
 		"AUTH admin "+readFile("read.password"), "-WRONGPASS .*", "GET a", "-NOAUTH .*",
 		"AUTH "+readFile("read.password"), `\+OK`, "GET a", reachesCluster,
-		"SET a 1", "-NOPERM User read has no permissions to run the 'set' command", "GETEX a EX 1", "-NOPERM .*", "DEL a", "-NOPERM .*",
+		"SET a 1", "-NOPERM User read has no permissions to run the 'set' command", "GETEX a EX 1", "-NOPERM .*", "DEL a",
+		"-NOPERM .*",
 		"HELLO 3 AUTH default "+readFile("write.password"), "%7 .*", "SET a 1", reachesCluster,
 		"AUTH admin "+readFile("admin.password"), `\+OK`, "SET a 1", reachesCluster,
 	)
@@ -248,7 +259,8 @@ func TestAuthentication(t *testing.T) {
 		c.requireReplies("AUTH wrong", "-WRONGPASS .*")
 	}
 	c.requireClosed()
-	dialTLS().requireReplies("*1\r\n$1000000\r\n"+strings.Repeat("x", 2*maxUnauthenticated), "-ERR Protocol error: unauthenticated .*")
+	dialTLS().requireReplies("*1\r\n$1000000\r\n"+strings.Repeat("x", 2*maxUnauthenticated),
+		"-ERR Protocol error: unauthenticated .*")
 
 	plain := dial(t, server.Address())
 	plain.writeText("PING\r\n")

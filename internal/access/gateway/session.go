@@ -51,7 +51,8 @@ func runAuth(c *connection, arguments [][]byte) {
 	case len(arguments) == 3:
 		username = arguments[1]
 	case c.server.config.Credentials == nil:
-		c.replyError("ERR AUTH <password> called without any password configured for the default user. Are you sure your configuration is correct?")
+		c.replyError("ERR AUTH <password> called without any password configured for the default user. Are you sure your " +
+			"configuration is correct?")
 		return
 	}
 	if c.authenticate(string(username), arguments[len(arguments)-1]) {
@@ -62,7 +63,8 @@ func runAuth(c *connection, arguments [][]byte) {
 // authenticate sets the role that password stands for, or replies with an error and returns false.
 // username is "default" or the name of that role.
 func (c *connection) authenticate(username string, password []byte) bool {
-	role, isValid := c.role, true
+	role := c.role
+	isValid := true
 	if credentials := c.server.config.Credentials; credentials != nil {
 		role, isValid = credentials.Authenticate(password)
 	}
@@ -71,7 +73,8 @@ func (c *connection) authenticate(username string, password []byte) bool {
 		return true
 	}
 	c.replyError("WRONGPASS invalid username-password pair or user is disabled.")
-	if c.failedLoginCount++; c.failedLoginCount >= maxFailedLogins {
+	c.failedLoginCount++
+	if c.failedLoginCount >= maxFailedLogins {
 		c.closeReason = reasonAuthentication
 	}
 	return false
@@ -81,7 +84,8 @@ func runHello(c *connection, arguments [][]byte) {
 	protocol := c.getProtocol()
 	if len(arguments) > 1 {
 		var isValid bool
-		if protocol, isValid = resp.ParseInteger(arguments[1]); !isValid {
+		protocol, isValid = resp.ParseInteger(arguments[1])
+		if !isValid {
 			c.replyError("ERR Protocol version is not an integer or out of range")
 			return
 		} else if protocol != 2 && protocol != 3 {
@@ -113,9 +117,11 @@ func (c *connection) applyHelloOptions(options [][]byte) bool {
 	for len(options) > 0 {
 		switch name := getName(options[0]); {
 		case name == "auth" && len(options) >= 3:
-			login, options = options[1:3], options[3:]
+			login = options[1:3]
+			options = options[3:]
 		case name == "setname" && len(options) >= 2:
-			clientName, options = options[1], options[2:]
+			clientName = options[1]
+			options = options[2:]
 		default:
 			c.replyError("ERR Syntax error in HELLO option '" + truncateArgument(options[0]) + "'")
 			return false
@@ -125,8 +131,10 @@ func (c *connection) applyHelloOptions(options [][]byte) bool {
 		return false
 	}
 	if c.role == 0 {
-		c.replyError("NOAUTH HELLO must be called with the client already authenticated, otherwise the HELLO <proto> AUTH <user> <pass> " +
-			"option can be used to authenticate the client and select the RESP protocol version at the same time")
+		c.replyError(
+			"NOAUTH HELLO must be called with the client already authenticated, otherwise the HELLO <proto> AUTH <user> " +
+				"<pass> " +
+				"option can be used to authenticate the client and select the RESP protocol version at the same time")
 		return false
 	}
 	return c.setName(clientName)
@@ -183,5 +191,6 @@ func (c *connection) setClientInfo(attribute, value []byte) {
 }
 
 func (c *connection) replyUnknownSubcommand(arguments [][]byte) {
-	c.replyError(fmt.Sprintf("ERR unknown subcommand '%s'. Try %s HELP.", truncateArgument(arguments[1]), bytes.ToUpper(arguments[0])))
+	c.replyError(fmt.Sprintf("ERR unknown subcommand '%s'. Try %s HELP.", truncateArgument(arguments[1]),
+		bytes.ToUpper(arguments[0])))
 }

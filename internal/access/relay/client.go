@@ -327,20 +327,23 @@ func (c *Client) expireCalls(now time.Duration) {
 // sendDirectly passes a waiting call to the client's own engine.
 func (c *Client) sendDirectly(pending *call, now time.Duration) {
 	operation := pending.decodeOperation(now)
-	var err error
 	if pending.mayHaveApplied {
 		// Only the same session and sequence make the group drop a duplicate.
-		_, err = c.caller.Forward(&wire.Request{
+		_, err := c.caller.Forward(&wire.Request{
 			Session: pending.session.id, Watermark: pending.session.first.sequence,
 			Timeout: pending.deadline - now, Operations: operation.Append(nil),
 		}, true)
-	} else if err = c.engine.Submit(&operation, pending.deadline, pending.callback, pending.token); err == nil {
-		c.calls.removeCall(pending)
-		pending.recycle()
+		if err != nil {
+			c.failCall(pending, getCause(err))
+		}
+		return
 	}
-	if err != nil {
+	if err := c.engine.Submit(&operation, pending.deadline, pending.callback, pending.token); err != nil {
 		c.failCall(pending, getCause(err))
+		return
 	}
+	c.calls.removeCall(pending)
+	pending.recycle()
 }
 
 func getCause(err error) error {

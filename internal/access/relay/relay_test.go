@@ -55,7 +55,8 @@ func (g *scriptedGateway) HandleFrame(conn transport.Conn, _ transport.Kind, fra
 		g.requests = append(g.requests, request)
 		for rest := request.Operations; len(rest) > 0; rest = rest[size:] {
 			var operation wire.Operation
-			if size, err = operation.Decode(rest); err != nil {
+			size, err = operation.Decode(rest)
+			if err != nil {
 				return err
 			}
 			g.operations = append(g.operations, operation)
@@ -100,7 +101,8 @@ var testPut = wire.Operation{Opcode: wire.OpPut, Key: []byte("key")}
 
 func TestAnUnansweredOperationDelaysNoOther(t *testing.T) {
 	g := newScriptedGateway(t)
-	slow, fast := g.submit(t, testPut), g.submit(t, testPut)
+	slow := g.submit(t, testPut)
+	fast := g.submit(t, testPut)
 	result := wire.Result{Sequence: g.operations[1].Sequence, Status: wire.StatusOK, Revision: 2}
 	g.sendReply(reply{results: result.Append(nil)})
 	require.Equal(t, &outcome{callCount: 1, revision: 2}, fast)
@@ -163,7 +165,8 @@ func TestCredentialsAreCheckedInBothDirections(t *testing.T) {
 	}
 	host := platform.New()
 	put := func(gatewayFile, clientFile string) error {
-		network, executor := newNetwork(gatewayFile), host.NewExecutor("dispatch")
+		network := newNetwork(gatewayFile)
+		executor := host.NewExecutor("dispatch")
 		engine := dispatch.New(dispatch.Config{Platform: host, Network: network, Executor: executor})
 		defer engine.Close(executor.Close)
 		listener, err := network.Listen("127.0.0.1:0", NewServer(ServerConfig{
@@ -217,7 +220,8 @@ func FuzzReply(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, notices, results []byte) {
 		g := newScriptedGateway(t)
-		first, second := g.submit(t, testPut), g.submit(t, testPut)
+		first := g.submit(t, testPut)
+		second := g.submit(t, testPut)
 		g.sendReply(reply{notices: notices, results: results})
 		g.client.Close(nil)
 		g.world.RunFor(time.Second)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -241,6 +242,14 @@ func (s *sender) hasWaitedTooLong(pending *call, now time.Duration) bool {
 
 // appendCall starts an attempt of pending on l.
 func (s *sender) appendCall(l *link, pending *call, now time.Duration) {
+	// A second open attempt could apply after the refusal of the first has been reported as "not applied".
+	if invariants.Enabled && pending.link != nil {
+		invariants.Fail("call %d is sent to %s while it has an attempt at %s",
+			pending.sequence, l.address, pending.link.address)
+	}
+	if watermark := pending.session.first.sequence; invariants.Enabled && watermark > pending.sequence {
+		invariants.Fail("call %d is below its session's watermark %d", pending.sequence, watermark)
+	}
 	if s.lastCall != nil {
 		hasOtherDeadline := (pending.deadline - s.deadline).Abs() > deadlineResolution
 		if pending.session != s.lastCall.session || hasOtherDeadline || s.sectionLength == maxSectionLength {

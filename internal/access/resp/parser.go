@@ -118,7 +118,9 @@ func (p *Parser) Parse(input []byte) (arguments [][]byte, size int, err error) {
 		if lineSize == 0 || count <= 0 {
 			return nil, lineSize, nil
 		}
-		p.argumentCount, p.offset, p.bounds = int(count), lineSize, p.bounds[:0]
+		p.argumentCount = int(count)
+		p.offset = lineSize
+		p.bounds = p.bounds[:0]
 		if count > maxArgumentCount {
 			p.Discard(errArgumentCount)
 			return p.discardInput(input)
@@ -138,7 +140,9 @@ func (p *Parser) Parse(input []byte) (arguments [][]byte, size int, err error) {
 	for _, bounds := range p.bounds {
 		p.arguments = append(p.arguments, input[bounds[0]:bounds[1]:bounds[1]])
 	}
-	size, p.offset, p.argumentCount = p.offset, 0, 0
+	size = p.offset
+	p.offset = 0
+	p.argumentCount = 0
 	return p.arguments, size, nil
 }
 
@@ -175,7 +179,8 @@ func (p *Parser) parseBulk(input []byte) (isComplete bool, err error) {
 	if input[end] != '\r' || input[end+1] != '\n' {
 		return false, ProtocolError("invalid CRLF in request")
 	}
-	p.bounds, p.offset = append(p.bounds, [2]int32{int32(start), int32(end)}), end+2
+	p.bounds = append(p.bounds, [2]int32{int32(start), int32(end)})
+	p.offset = end + 2
 	return true, nil
 }
 
@@ -207,18 +212,23 @@ func (p *Parser) parseInline(input []byte) (arguments [][]byte, size int, err er
 	input = input[:min(len(input), maxInlineSize)]
 	index := bytes.IndexByte(input[p.offset:], '\n')
 	if index < 0 {
-		if p.offset = len(input); len(input) == maxInlineSize {
+		p.offset = len(input)
+		if len(input) == maxInlineSize {
 			return nil, 0, ProtocolError("too big inline request")
 		}
 		return nil, 0, nil
 	}
-	size, p.offset, p.arguments = p.offset+index+1, 0, p.arguments[:0]
+	size = p.offset + index + 1
+	p.offset = 0
+	p.arguments = p.arguments[:0]
 	for line := input[:size]; ; {
-		if line = bytes.TrimLeft(line, whitespace); len(line) == 0 {
+		line = bytes.TrimLeft(line, whitespace)
+		if len(line) == 0 {
 			return p.arguments, size, nil
 		}
 		var argument []byte
-		if argument, line, err = parseWord(line); err != nil {
+		argument, line, err = parseWord(line)
+		if err != nil {
 			return nil, 0, err
 		}
 		p.arguments = append(p.arguments, argument)

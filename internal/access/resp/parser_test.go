@@ -20,7 +20,8 @@ func parseStream(stream string, readSize int) (commands [][]string, err error) {
 		if err != nil {
 			commands = append(commands, []string{err.Error()})
 		}
-		if start += size; size == 0 {
+		start += size
+		if size == 0 {
 			end = min(end+readSize, len(input))
 		}
 		if len(arguments) > 0 {
@@ -89,7 +90,8 @@ func TestOversizedCommandsAreDiscarded(t *testing.T) {
 func TestParseInteger(t *testing.T) {
 	for text, expected := range map[string]bool{
 		"0": true, "-1": true, "9223372036854775807": true, "-9223372036854775808": true,
-		"": false, "-": false, "-0": false, "01": false, "+1": false, "1 1": false, "1_0": false, "--1": false, "9223372036854775808": false,
+		"": false, "-": false, "-0": false, "01": false, "+1": false, "1 1": false, "1_0": false, "--1": false,
+		"9223372036854775808": false,
 	} {
 		_, isValid := ParseInteger([]byte(text))
 		require.Equal(t, expected, isValid, text)
