@@ -83,7 +83,7 @@ func (c *Client) Scan(ctx context.Context, start, end string, options ...ScanOpt
 				return
 			}
 			span.Start = resumeKey
-			settings.limit = settings.limit - len(entries)
+			settings.limit -= len(entries)
 		}
 	}
 }

@@ -35,7 +35,7 @@ and no expiry command, and a restarted node is current after half a second.
 ## Overload
 
 The gateway refuses a whole request without decoding it. Failing those operations at once would be simplest, but a burst
-of asynchronous calls would then fail only because the client had chosen a gateway. So the client has a window, and
+of asynchronous calls would then fail only because the client had chosen a gateway. So the client limits its calls in flight, and
 resends. A call fails after waiting for half its timeout; from then on after a sixteenth, so no backlog outlasts the overload.
 
 | Change | Effect; shared machine, one run each, one overloaded gateway core |

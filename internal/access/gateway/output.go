@@ -17,46 +17,46 @@ const (
 
 	// stallDelay is how long a write may block before the connection reads ahead.
 	stallDelay = 20 * time.Millisecond
-	// writeTimeout is how long the write of writeChunkSize bytes may take, and shortWriteTimeout how long
+	// writeTimeout is how long the write of maxWriteSize bytes may take, and shortWriteTimeout how long
 	// while memory is short. By then, a client with a timeout of its own has closed the connection.
 	writeTimeout      = 30 * time.Second
 	shortWriteTimeout = 6 * time.Second
-	writeChunkSize    = 256 << 10
+	maxWriteSize      = 256 << 10
 	// maxReadAhead bounds the commands that a client can send before it reads any reply.
 	maxReadAhead = 64 << 20
 )
 
-// output is the replies that are ready to be written: first the segments, then the writer's buffer.
+// output is the replies that are ready to be written: first the chunks, then the writer's buffer.
 type output struct {
 	resp.Writer
-	segments [][]byte
-	// segmentBytes is the memory of the segments, without the values that a batch still holds.
-	segmentBytes int
-	array        openArray
+	chunks [][]byte
+	// chunkBytes is the memory of the chunks, without the values that a batch still holds.
+	chunkBytes int
+	array      openArray
 
 	// While a write blocks, stallTimer runs readAhead, which owns the input until it signals stallDone.
 	stallTimer *time.Timer
 	stallDone  chan struct{}
 	writeEnded atomic.Bool
-	// chunkTime is the monotonic time at which the write of the current chunk began.
-	chunkTime atomic.Int64
+	// writeTime is the monotonic time at which the write of the current bytes began.
+	writeTime atomic.Int64
 }
 
 // openArray is the reply of MGET, of which nothing is written until all its elements are known.
 type openArray struct {
 	// remainingCount is 0 if there is no such reply.
 	remainingCount int
-	// start is the reply's offset in the first segment, or in the buffer if there is none.
+	// start is the reply's offset in the first chunk, or in the buffer if there is none.
 	start     int
 	hasFailed bool
 }
 
-func (o *output) getRetainedBytes() int { return o.segmentBytes + cap(o.Buffer) }
+func (o *output) getRetainedBytes() int { return o.chunkBytes + cap(o.Buffer) }
 
-// endSegment turns the buffer into a segment.
-func (o *output) endSegment() {
-	o.segments = append(o.segments, o.Buffer)
-	o.segmentBytes += cap(o.Buffer)
+// endChunk turns the buffer into a chunk.
+func (o *output) endChunk() {
+	o.chunks = append(o.chunks, o.Buffer)
+	o.chunkBytes += cap(o.Buffer)
 	o.Buffer = nil
 }
 
@@ -67,13 +67,13 @@ func (o *output) writeValue(value []byte) {
 		return
 	}
 	o.WriteBulkHeader(len(value))
-	o.endSegment()
-	o.segments = append(o.segments, value)
+	o.endChunk()
+	o.chunks = append(o.chunks, value)
 	o.Buffer = append(o.Buffer, "\r\n"...)
 }
 
 func (c *connection) beginArray(elementCount int) {
-	if len(c.output.segments) > 0 {
+	if len(c.output.chunks) > 0 {
 		c.writeOutput()
 	}
 	c.output.array = openArray{remainingCount: elementCount, start: len(c.output.Buffer)}
@@ -83,12 +83,12 @@ func (c *connection) beginArray(elementCount int) {
 // failArray replaces the open array by the reply for err.
 func (c *connection) failArray(err error) {
 	o := &c.output
-	if len(o.segments) > 0 {
-		o.Buffer = o.segments[0]
+	if len(o.chunks) > 0 {
+		o.Buffer = o.chunks[0]
 	}
 	o.Buffer = o.Buffer[:o.array.start]
-	o.segments = nil
-	o.segmentBytes = 0
+	o.chunks = nil
+	o.chunkBytes = 0
 	o.array.hasFailed = true
 	c.writeFailure(err)
 	c.settleMemory()
@@ -98,11 +98,11 @@ func (c *connection) failArray(err error) {
 func (c *connection) limitOutput() {
 	o := &c.output
 	switch {
-	case len(o.Buffer)+o.segmentBytes < outputFlushSize:
+	case len(o.Buffer)+o.chunkBytes < outputFlushSize:
 	case o.array.remainingCount == 0:
 		c.writeOutput()
 	case len(o.Buffer) >= outputFlushSize && !o.array.hasFailed:
-		o.endSegment()
+		o.endChunk()
 		c.settleMemory()
 	}
 }
@@ -110,15 +110,15 @@ func (c *connection) limitOutput() {
 // writeOutput writes the replies that are ready.
 func (c *connection) writeOutput() {
 	o := &c.output
-	if len(o.Buffer)+o.segmentBytes == 0 || o.array.remainingCount > 0 && !c.isBroken {
+	if len(o.Buffer)+o.chunkBytes == 0 || o.array.remainingCount > 0 && !c.isBroken {
 		return
 	}
 	c.settleMemory()
 	if !c.isBroken {
-		c.writeSegments()
+		c.writeChunks()
 	}
-	o.segments = nil
-	o.segmentBytes = 0
+	o.chunks = nil
+	o.chunkBytes = 0
 	o.Buffer = o.Buffer[:0]
 	if cap(o.Buffer) > 4*outputFlushSize {
 		o.Buffer = nil
@@ -126,19 +126,19 @@ func (c *connection) writeOutput() {
 	c.settleMemory()
 }
 
-func (c *connection) writeSegments() {
+func (c *connection) writeChunks() {
 	o := &c.output
 	o.writeEnded.Store(false)
 	if o.stallTimer == nil {
 		o.stallDone = make(chan struct{}, 1)
 		o.stallTimer = time.AfterFunc(time.Hour, c.readAhead)
 	}
-	o.chunkTime.Store(int64(c.server.platform.Monotonic()))
+	o.writeTime.Store(int64(c.server.platform.Monotonic()))
 	o.stallTimer.Reset(stallDelay)
-	for _, segment := range o.segments {
-		c.writeChunks(segment)
+	for _, chunk := range o.chunks {
+		c.writeBytes(chunk)
 	}
-	c.writeChunks(o.Buffer)
+	c.writeBytes(o.Buffer)
 	if !o.stallTimer.Stop() {
 		o.writeEnded.Store(true)
 		_ = c.socket.SetReadDeadline(time.Now())
@@ -146,13 +146,13 @@ func (c *connection) writeSegments() {
 	}
 }
 
-func (c *connection) writeChunks(segment []byte) {
-	for len(segment) > 0 && !c.isBroken {
-		chunk := segment[:min(len(segment), writeChunkSize)]
-		segment = segment[len(chunk):]
-		c.output.chunkTime.Store(int64(c.server.platform.Monotonic()))
+func (c *connection) writeBytes(chunk []byte) {
+	for len(chunk) > 0 && !c.isBroken {
+		part := chunk[:min(len(chunk), maxWriteSize)]
+		chunk = chunk[len(part):]
+		c.output.writeTime.Store(int64(c.server.platform.Monotonic()))
 		_ = c.socket.SetWriteDeadline(time.Now().Add(writeTimeout))
-		_, err := c.socket.Write(chunk)
+		_, err := c.socket.Write(part)
 		c.isBroken = err != nil
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			c.closeReason = reasonStalled
@@ -176,7 +176,7 @@ func (c *connection) readAhead() {
 		if o.writeEnded.Load() {
 			return
 		}
-		blockedTime := c.server.platform.Monotonic() - time.Duration(o.chunkTime.Load())
+		blockedTime := c.server.platform.Monotonic() - time.Duration(o.writeTime.Load())
 		if blockedTime >= shortWriteTimeout && c.server.budget.IsShort() {
 			_ = c.socket.SetWriteDeadline(time.Now())
 		}

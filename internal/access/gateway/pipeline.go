@@ -302,7 +302,7 @@ func (c *connection) releaseValue(b *batch, s *batchOperation) {
 		s.result.Value = nil
 		b.valueBytes.Add(-int64(size))
 		c.chargedBytes += size
-		c.output.segmentBytes += size
+		c.output.chunkBytes += size
 	}
 }
 
@@ -349,7 +349,7 @@ func (c *connection) reserveDeferredValue(size int) bool {
 		return c.waitForMemory(size, getLevel(size))
 	case array.hasFailed:
 		return false
-	case c.output.segmentBytes < targetValueBytes:
+	case c.output.chunkBytes < targetValueBytes:
 		return c.waitForMemory(size, getLevel(size))
 	default:
 		// Several large replies of MGET would wait for each other. One that fails frees its memory.

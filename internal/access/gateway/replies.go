@@ -83,7 +83,7 @@ func (c *connection) replyArrayElement(s *batchOperation, elementCount int) {
 	case array.hasFailed:
 	case s.err != nil:
 		c.failArray(s.err)
-	case len(c.output.segments) > 0 && !c.server.budget.HasRoom(0, budget.Large):
+	case len(c.output.chunks) > 0 && !c.server.budget.HasRoom(0, budget.Large):
 		c.failArray(&dispatch.Error{Cause: errNoMemory})
 	default:
 		replyValue(c, s)

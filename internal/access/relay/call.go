@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// maxSessionWindow bounds the sequences above a watermark, and so the results that groups store.
-	maxSessionWindow = 1 << 19
-	minRingSize      = 16
+	// maxSessionSpan bounds the sequences above a watermark, and so the results that groups store.
+	maxSessionSpan = 1 << 19
+	minRingSize    = 16
 	// maxRecycledSize is the largest encoded operation whose buffer is reused.
 	maxRecycledSize = 2 << 10
 	// callOverhead is the memory of a call besides its operation, with its entries in the table and the queue.
@@ -125,7 +125,7 @@ func (t *callTable) getCurrentSession(now time.Duration) *session {
 		return nil
 	}
 	s := t.sessions[len(t.sessions)-1]
-	if now >= s.rotationTime || s.first != nil && t.lastSequence-s.first.sequence >= maxSessionWindow {
+	if now >= s.rotationTime || s.first != nil && t.lastSequence-s.first.sequence >= maxSessionSpan {
 		return nil
 	}
 	return s

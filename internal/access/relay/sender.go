@@ -19,9 +19,9 @@ const (
 	// as not applied.
 	maxUnsentBytes = 4 << 20
 
-	// A refusal cuts the window to 3/4 of the calls in flight, and each successesPerGrowth results add one.
-	minWindow          = 4
-	maxWindow          = 64 << 10
+	// A refusal cuts the in-flight limit to 3/4 of the calls in flight, and each successesPerGrowth results add one.
+	minInFlightLimit   = 4
+	maxInFlightLimit   = 64 << 10
 	successesPerGrowth = 8
 	// refusalDelay is the pause after a refusal, and overloadMemory how long the gateway counts as overloaded.
 	refusalDelay   = 2 * time.Millisecond
@@ -43,10 +43,10 @@ type sender struct {
 	queue         []uint64
 	inFlightCount int
 
-	window, successCount int
-	// refusalTime is when a refusal last cut the window, or 0.
+	inFlightLimit, successCount int
+	// refusalTime is when a refusal last cut the in-flight limit, or 0.
 	refusalTime time.Duration
-	// overloadTime is the last refusal, or the last time that a window which one has cut held calls back.
+	// overloadTime is the last refusal, or the last time that an in-flight limit which one has cut held calls back.
 	overloadTime time.Duration
 	isShedding   bool
 
@@ -62,7 +62,7 @@ type sender struct {
 }
 
 func (s *sender) initialize(c *Client) {
-	*s = sender{client: c, window: maxWindow}
+	*s = sender{client: c, inFlightLimit: maxInFlightLimit}
 	flush := func(now time.Duration) {
 		s.isFlushScheduled = false
 		s.flush(now)
@@ -135,7 +135,7 @@ func (s *sender) isQueueFull(timeout, now time.Duration) bool {
 func (s *sender) recordRefusal(sendTime, now time.Duration) {
 	s.overloadTime = now
 	if sendTime > s.refusalTime {
-		s.window = max(min(s.window, s.inFlightCount)*3/4, minWindow)
+		s.inFlightLimit = max(min(s.inFlightLimit, s.inFlightCount)*3/4, minInFlightLimit)
 		s.refusalTime = now
 	}
 }
@@ -144,15 +144,15 @@ func (s *sender) recordRefusal(sendTime, now time.Duration) {
 func (s *sender) recordResults(resultCount int, latency time.Duration) {
 	s.latency += (latency - s.latency) / latencySmoothing
 	s.successCount += resultCount
-	s.window = min(s.window+s.successCount/successesPerGrowth, maxWindow)
+	s.inFlightLimit = min(s.inFlightLimit+s.successCount/successesPerGrowth, maxInFlightLimit)
 	s.successCount %= successesPerGrowth
 }
 
-// checkProgress runs periodically. It reopens a window that calls on a stalled group have filled, and
+// checkProgress runs periodically. It reopens an in-flight limit that calls on a stalled group have filled, and
 // resumes after a full socket.
 func (s *sender) checkProgress(now time.Duration) {
 	if now-s.refusalTime >= overloadMemory {
-		s.window = min(2*s.window, maxWindow)
+		s.inFlightLimit = min(2*s.inFlightLimit, maxInFlightLimit)
 	}
 	s.scheduleFlush(now)
 }
@@ -167,7 +167,7 @@ func (s *sender) getSendTime() time.Duration {
 
 func (s *sender) scheduleFlush(now time.Duration) {
 	c := s.client
-	hasPath := c.selector.current != nil && s.inFlightCount < s.window || c.isDirect.Load()
+	hasPath := c.selector.current != nil && s.inFlightCount < s.inFlightLimit || c.isDirect.Load()
 	if len(s.queue) == 0 || s.isFlushScheduled || !hasPath {
 		return
 	}
@@ -188,7 +188,7 @@ func (s *sender) resume(now time.Duration) {
 	}
 }
 
-// flush sends the waiting calls that the window admits.
+// flush sends the waiting calls that the in-flight limit admits.
 func (s *sender) flush(now time.Duration) {
 	c := s.client
 	current := c.selector.current
@@ -207,8 +207,8 @@ func (s *sender) flush(now time.Duration) {
 		case s.hasWaitedTooLong(pending, now):
 			s.isShedding = true
 			c.failCall(pending, dispatch.ErrOverloaded)
-		case s.inFlightCount >= s.window || s.sectionLength == 0 && s.isSocketFull(current):
-			if s.window < maxWindow {
+		case s.inFlightCount >= s.inFlightLimit || s.sectionLength == 0 && s.isSocketFull(current):
+			if s.inFlightLimit < maxInFlightLimit {
 				s.overloadTime = now
 			}
 			s.queue = s.queue[takenCount:]
