@@ -71,5 +71,29 @@ The queue holds about 20 such values. Far beyond that the transfers still domina
 one each got 24 to 87 puts/s, within 440 MiB. Memory holds because frames above 256 KiB share a budget of
 16 MiB in the transport, and the others stay in their sockets.
 
+**A shorter queue at all times.** A load report and a handoff's Release wait behind the admitted work too. In a trial of a step to twice
+the capacity, a delay of 10 ms instead of 25 took a report from 16 to 3 ms, and the time from the catalog's commit to Release from 45 to 19 ms
+(measured, medians of five runs, together with other changes). The rule above acted only after 100 ms of shedding, which is when relief should
+already be under way. Commit `e529e4e` replaced it: the delay is four log syncs, within 10 to 25 ms.
+
+With that, an event that is offered twice what three artificially limited groups carry left the other keys clean in 15 of 15 seconds, at a p99 of
+11 ms (`scenarios/sales/oversized.yaml`, one run on reserved cores). An earlier run on shared cores had 7 clean seconds and a p99 of 93 ms, probably
+because the one generator thread serves both streams.
+
+**A saturated link.** Gets of 32 KiB on links of 100 Mbit/s had failed by 77% at a reported 3% of capacity. Pricing the returned bytes was not enough:
+a read counted as served once its result was queued, and each connection could queue 8 MiB, and about 4 MiB more in the kernel. Now a read that waits
+for its socket counts as unserved, and as shed if it expires. It is not shed at once, because one bulk reader fills its socket all the time without any overload.
+Four groups, four clients, a ramp to 2.4 times one link, whose limit is reached at 6.2 s; measured on a busy machine:
+
+| Unsent in the kernel; reads wait from | First split | Failed, of 16,000 | Gets/s of a saturated core without a link limit |
+| --- | --- | --- | --- |
+| Unbounded; 1 MiB | 10.2 s | 1,055 | 40,000; 35,000 |
+| 256 KiB (`TCP_NOTSENT_LOWAT`); 1 MiB | 9.7 s | 2,145 | 50,000; 44,000 |
+| 256 KiB; 256 KiB | 8.8 s | 94 | 33,000; 25,000 |
+| **256 KiB; 512 KiB** | 9.0 to 9.4 s | 103; 349; 328 | 32,000; 44,000, beside 26,000 and 42,000 for the first row |
+
+The first three rows have one limited run each. A threshold below one store result parks reads whenever the writer has not run yet, and each resumed batch
+needs a new quorum round. No setting meets "none fails": nothing shows a link's speed before it is full.
+
 **The artificial limit.** `--capacity-limit` is a token bucket of 50 ms in the same controller, with
 the same preference for cold routes. It lets a laptop show an overload and never yields a figure.

@@ -18,7 +18,9 @@ func TestLongestIdleConnectionYields(t *testing.T) {
 			defer time.Sleep(time.Millisecond)
 			return limiter.Admit(func() { evicted = append(evicted, name) })
 		}
-		busy, active, idle := admit("busy"), admit("active"), admit("idle")
+		busy := admit("busy")
+		active := admit("active")
+		idle := admit("idle")
 		require.True(t, busy.MarkBusy())
 		require.Nil(t, admit("early"), "no connection has been idle for a second")
 

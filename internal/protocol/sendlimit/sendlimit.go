@@ -80,11 +80,13 @@ func (l *Limiter) Send(conn transport.Conn, kind transport.Kind, frame []byte) {
 		conn.SetReceiving(false)
 	}
 	if !l.isChecking {
-		l.isChecking, l.isTracked = true, map[transport.Conn]bool{}
+		l.isChecking = true
+		l.isTracked = map[transport.Conn]bool{}
 		l.executor.After(CheckInterval, l.checkBacklogs)
 	}
 	if !l.isTracked[conn] {
-		l.isTracked[conn], l.backlogs = true, append(l.backlogs, backlog{conn: conn})
+		l.isTracked[conn] = true
+		l.backlogs = append(l.backlogs, backlog{conn: conn})
 	}
 }
 
@@ -94,7 +96,8 @@ func (l *Limiter) checkBacklogs() {
 	for index := range l.backlogs {
 		tracked := &l.backlogs[index]
 		size := tracked.conn.QueuedBytes()
-		if tracked.stalledCount++; size < tracked.size {
+		tracked.stalledCount++
+		if size < tracked.size {
 			tracked.stalledCount = 0
 		}
 		tracked.size = size
@@ -102,7 +105,9 @@ func (l *Limiter) checkBacklogs() {
 	slices.SortStableFunc(l.backlogs, func(a, b backlog) int { return cmp.Compare(a.size, b.size) })
 	totalSize := 0
 	l.backlogs = slices.DeleteFunc(l.backlogs, func(tracked backlog) bool {
-		isExcess := totalSize >= 2*l.maxBytes || tracked.stalledCount > maxStalledChecks && totalSize+tracked.size >= l.maxBytes/2
+		isStalled := tracked.stalledCount > maxStalledChecks
+		isMemoryShort := totalSize+tracked.size >= l.maxBytes/2
+		isExcess := totalSize >= 2*l.maxBytes || isStalled && isMemoryShort
 		if isExcess {
 			tracked.conn.Close()
 		}
@@ -115,7 +120,8 @@ func (l *Limiter) checkBacklogs() {
 		return false
 	})
 	l.totalSize.Store(int64(totalSize))
-	if l.isChecking = len(l.backlogs) > 0; l.isChecking {
+	l.isChecking = len(l.backlogs) > 0
+	if l.isChecking {
 		l.executor.After(CheckInterval, l.checkBacklogs)
 	}
 }

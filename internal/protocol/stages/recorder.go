@@ -52,7 +52,8 @@ func (h *Histogram) Mean() time.Duration { return h.Sum / time.Duration(max(h.Co
 
 // GetQuantile returns an upper bound of the given fraction of the durations, or 0 if there is none.
 func (h *Histogram) GetQuantile(fraction float64) time.Duration {
-	rank, count := uint64(math.Ceil(fraction*float64(h.Count()))), uint64(0)
+	rank := uint64(math.Ceil(fraction * float64(h.Count())))
+	count := uint64(0)
 	for index, bucket := range h.Counts {
 		count += bucket
 		if bucket > 0 && count >= rank {
@@ -81,7 +82,8 @@ type Histograms [ClassCount][Count]Histogram
 func (h *Histograms) Merge(other *Histograms) {
 	for class := range h {
 		for stage := range h[class] {
-			histogram, added := &h[class][stage], &other[class][stage]
+			histogram := &h[class][stage]
+			added := &other[class][stage]
 			histogram.Sum += added.Sum
 			for index, count := range added.Counts {
 				histogram.Counts[index] += count

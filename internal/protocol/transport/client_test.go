@@ -48,7 +48,9 @@ func TestManyClientsGetTheirOwnFrames(t *testing.T) {
 
 func TestSlowClientDelaysNoOtherClient(t *testing.T) {
 	const frameCount, frameSize = 32, 1 << 20
-	server, slow, prompt := newEchoServer(), newRecorder(), newRecorder()
+	server := newEchoServer()
+	slow := newRecorder()
+	prompt := newRecorder()
 	address := listen(t, newSecureTCP(RoleNode), server)
 	slowConn := newSecureTCP(RoleWrite).Dial(address, slow)
 	slowConn.SetReceiving(false)
@@ -84,7 +86,8 @@ type blockingServer struct {
 }
 
 func (s blockingServer) HandleFrame(_ Conn, _ Kind, payload []byte) error {
-	if s.sizes <- len(payload); len(payload) > minLargeFrameSize {
+	s.sizes <- len(payload)
+	if len(payload) > minLargeFrameSize {
 		<-s.permits
 	}
 	return nil
@@ -110,7 +113,8 @@ func TestLargeFramesShareABudget(t *testing.T) {
 }
 
 func TestEitherSideClosesClientConnection(t *testing.T) {
-	server, client := newEchoServer(), newRecorder()
+	server := newEchoServer()
+	client := newRecorder()
 	address := listen(t, newSecureTCP(RoleNode), server)
 	newSecureTCP(RoleWrite).Dial(address, client).Send(KindData, nil)
 	receive(t, server.stopped).Close()

@@ -129,7 +129,9 @@ func (t *TCP) performListenerHandshake(socket net.Conn, admit func(Peer) bool) (
 		stream = tls.Server(socket, t.tls)
 	}
 	peer, err := t.authenticateDialer(stream)
-	answerStream, answer, flags := stream, t.Hello(), byte(0)
+	answerStream := stream
+	answer := t.Hello()
+	flags := byte(0)
 	switch {
 	case errors.Is(err, errPlaintextPeer):
 		answerStream = socket
@@ -174,7 +176,8 @@ func receiveHello(stream net.Conn) (Hello, error) {
 		return Hello{}, explainHandshakeError(err)
 	}
 	if secured, isSecured := stream.(*tls.Conn); isSecured {
-		if hello.Role, err = GetCertificateRole(secured.ConnectionState().PeerCertificates[0]); err != nil {
+		hello.Role, err = GetCertificateRole(secured.ConnectionState().PeerCertificates[0])
+		if err != nil {
 			return Hello{}, fmt.Errorf("%w: %w", ErrRejected, err)
 		}
 	}

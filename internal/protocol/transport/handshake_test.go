@@ -20,7 +20,9 @@ func (r peerRecorder) HandleFrame(conn Conn, _ Kind, _ []byte) error {
 func (peerRecorder) HandleClose(Conn, error) {}
 
 func TestConnectionUsesHighestCommonVersion(t *testing.T) {
-	listener, dialer, peers := NewTCP(RoleNode, nil), NewTCP(RoleNode, nil), make(peerRecorder, 1)
+	listener := NewTCP(RoleNode, nil)
+	dialer := NewTCP(RoleNode, nil)
+	peers := make(peerRecorder, 1)
 	listener.SetVersions(VersionRange{Min: 2, Max: 4})
 	listener.SetName("node-1")
 	dialer.SetVersions(VersionRange{Min: 3, Max: 7})
@@ -56,7 +58,9 @@ func TestVersion1PeerIsRefusedWithItsVersion(t *testing.T) {
 }
 
 func TestDialNodeDeliversNothingToAnotherNode(t *testing.T) {
-	listener, server, client := NewTCP(RoleNode, nil), newRecorder(), newRecorder()
+	listener := NewTCP(RoleNode, nil)
+	server := newRecorder()
+	client := newRecorder()
 	listener.SetName("node-2")
 	NewTCP(RoleNode, nil).DialNode(listen(t, listener, server), "node-1", client).Send(KindRaft, nil)
 	cause := receive(t, client.closed)
@@ -68,7 +72,10 @@ func TestDialNodeDeliversNothingToAnotherNode(t *testing.T) {
 }
 
 func TestGatewayWithoutClusterAdoptsNoneFromItsClients(t *testing.T) {
-	gateway, network, server, client := NewTCP(RoleWrite, nil), NewTCP(RoleWrite, nil), newRecorder(), newRecorder()
+	gateway := NewTCP(RoleWrite, nil)
+	network := NewTCP(RoleWrite, nil)
+	server := newRecorder()
+	client := newRecorder()
 	network.SetClusterID(1)
 	network.NewGatewayNetwork().Dial(listen(t, gateway, server), client).Send(KindRelay, nil)
 	require.ErrorIs(t, receive(t, client.closed), errGatewayWithoutCluster)

@@ -36,7 +36,9 @@ func TestSurplusClientIsRefusedBeforeItSendsAndANodeIsNot(t *testing.T) {
 }
 
 func TestRefusedClientDoesNotRepeatItsHandshakeAtOnce(t *testing.T) {
-	network, dialer, limiter := newSecureTCP(RoleNode), newSecureTCP(RoleWrite), connlimit.New(0, 0)
+	network := newSecureTCP(RoleNode)
+	dialer := newSecureTCP(RoleWrite)
+	limiter := connlimit.New(0, 0)
 	network.SetClientLimiter(limiter)
 	address := listen(t, network, newEchoServer())
 	dialCount := 0

@@ -32,7 +32,8 @@ func (m *Mux) HandleFrame(conn Conn, kind Kind, payload []byte) error {
 		return fmt.Errorf("this process does not serve frame kind %d", kind)
 	}
 	if conn.PeerRole() < entry.minimumRole {
-		return fmt.Errorf("frame kind %d requires role %s, but the peer has role %s", kind, entry.minimumRole, conn.PeerRole())
+		return fmt.Errorf("frame kind %d requires role %s, but the peer has role %s", kind, entry.minimumRole,
+			conn.PeerRole())
 	}
 	return entry.handler.HandleFrame(conn, kind, payload)
 }

@@ -77,10 +77,13 @@ func TestMuxRefusesNodeFramesFromClients(t *testing.T) {
 }
 
 func TestClientStaysWithItsFirstCluster(t *testing.T) {
-	first, second := newSecureTCP(RoleNode), newSecureTCP(RoleNode)
+	first := newSecureTCP(RoleNode)
+	second := newSecureTCP(RoleNode)
 	first.SetClusterID(1)
 	second.SetClusterID(2)
-	network, server, client := newSecureTCP(RoleWrite), newRecorder(), newRecorder()
+	network := newSecureTCP(RoleWrite)
+	server := newRecorder()
+	client := newRecorder()
 	network.Dial(listen(t, first, server), newRecorder()).Send(KindData, nil)
 	receive(t, server.frames)
 	network.Dial(listen(t, second, server), client).Send(KindData, nil)
@@ -91,7 +94,8 @@ func TestClientStaysWithItsFirstCluster(t *testing.T) {
 }
 
 func TestIsolationHoldsNodeFramesOnly(t *testing.T) {
-	network, server := newSecureTCP(RoleNode), newRecorder()
+	network := newSecureTCP(RoleNode)
+	server := newRecorder()
 	address := listen(t, network, server)
 	network.SetIsolated(true)
 	newSecureTCP(RoleNode).Dial(address, newRecorder()).Send(KindRaft, []byte("node"))

@@ -193,7 +193,8 @@ func newInvalidError(format string, values ...int64) error {
 
 // Append appends the encoded operation to buffer.
 func (o *Operation) Append(buffer []byte) []byte {
-	mask, extendedMask := o.getMask(), o.getExtendedMask()
+	mask := o.getMask()
+	extendedMask := o.getExtendedMask()
 	buffer = append(buffer, byte(o.Opcode), byte(o.Flags)|bitIf(extendedMask != 0, byte(flagExtended)), mask)
 	buffer = binary.AppendUvarint(buffer, o.Sequence)
 	buffer = binary.AppendUvarint(buffer, uint64(o.Generation))
@@ -282,7 +283,8 @@ func (o *Operation) Decode(encoded []byte) (size int, err error) {
 		return 0, o.failDecode()
 	}
 	size = valueStart + int(valueSize)
-	flags, mask := Flags(encoded[1]), encoded[2]
+	flags := Flags(encoded[1])
+	mask := encoded[2]
 	o.Opcode = Opcode(encoded[0])
 	o.Flags = flags &^ flagExtended
 	o.Sequence = sequence
@@ -325,10 +327,12 @@ func (o *Options) decodeOptions(reader *Reader, mask byte) {
 		o.Delta = reader.Varint()
 	}
 	if mask&hasLowerBound != 0 {
-		o.HasLowerBound, o.LowerBound = true, reader.Varint()
+		o.HasLowerBound = true
+		o.LowerBound = reader.Varint()
 	}
 	if mask&hasUpperBound != 0 {
-		o.HasUpperBound, o.UpperBound = true, reader.Varint()
+		o.HasUpperBound = true
+		o.UpperBound = reader.Varint()
 	}
 	if mask&hasLimit != 0 {
 		o.Limit = reader.Uint32()

@@ -35,7 +35,10 @@ func (r *Reader) Offset() int { return r.offset }
 // Rest returns the unread bytes.
 func (r *Reader) Rest() []byte { return r.data[r.offset:] }
 
-func (r *Reader) fail() { r.failed, r.offset = true, len(r.data) }
+func (r *Reader) fail() {
+	r.failed = true
+	r.offset = len(r.data)
+}
 
 // Byte reads one byte.
 func (r *Reader) Byte() byte {

@@ -19,7 +19,10 @@ func (r *Record) Append(buffer []byte) []byte {
 // Decode overwrites r with the first record of encoded, and returns that record's size.
 func (r *Record) Decode(encoded []byte) (size int, err error) {
 	reader := NewReader(encoded)
-	r.Key, r.Value, r.Revision, r.ExpiresAt = reader.Bytes(), reader.Bytes(), reader.Uvarint(), reader.Varint()
+	r.Key = reader.Bytes()
+	r.Value = reader.Bytes()
+	r.Revision = reader.Uvarint()
+	r.ExpiresAt = reader.Varint()
 	return reader.Offset(), reader.Err()
 }
 

@@ -121,7 +121,10 @@ func (h *HeldBack) Append(buffer []byte) []byte {
 // Decode overwrites h with the first record of encoded, and returns that record's size.
 func (h *HeldBack) Decode(encoded []byte) (size int, err error) {
 	reader := NewReader(encoded)
-	h.Opcode, h.Key, h.Size, h.Count = Opcode(reader.Byte()), reader.Bytes(), reader.Uint32(), reader.Uint32()
+	h.Opcode = Opcode(reader.Byte())
+	h.Key = reader.Bytes()
+	h.Size = reader.Uint32()
+	h.Count = reader.Uint32()
 	if !h.Opcode.IsKnown() || len(h.Key) > MaxKeySize+1 || h.Size > MaxValueSize {
 		return 0, ErrMalformed
 	}

@@ -158,8 +158,12 @@ func (r *Result) Append(buffer []byte) []byte {
 func (r *Result) Decode(encoded []byte) (size int, err error) {
 	reader := NewReader(encoded)
 	header := reader.Byte()
-	r.Status, r.Found = Status(header&(resultFound-1)), header&resultFound != 0
-	r.Sequence, r.Revision, r.ExpiresAt, r.Value = reader.Uvarint(), reader.Uvarint(), 0, nil
+	r.Status = Status(header & (resultFound - 1))
+	r.Found = header&resultFound != 0
+	r.Sequence = reader.Uvarint()
+	r.Revision = reader.Uvarint()
+	r.ExpiresAt = 0
+	r.Value = nil
 	if header&resultHasExpiry != 0 {
 		r.ExpiresAt = reader.Varint()
 	}

@@ -24,7 +24,9 @@ var (
 			Limit: 2, AttemptAge: 1 << 31, IdempotencyKey: []byte("i"),
 		},
 	}
-	fullResult   = Result{Sequence: 5, Status: StatusPermissionDenied, Found: true, Revision: 8, ExpiresAt: 9, Value: []byte("v")}
+	fullResult = Result{
+		Sequence: 5, Status: StatusPermissionDenied, Found: true, Revision: 8, ExpiresAt: 9, Value: []byte("v"),
+	}
 	fullRecord   = Record{Key: []byte("k"), Value: []byte("v"), Revision: 2, ExpiresAt: 3}
 	fullHeldBack = HeldBack{Opcode: OpPut, Key: []byte("k"), Size: 128, Count: 900}
 )
@@ -134,7 +136,8 @@ func TestDecodeEnforcesLimits(t *testing.T) {
 
 // checkReencoding requires that whatever decodes also survives a round trip.
 func checkReencoding[T any, P record[T]](t *testing.T, input []byte) {
-	first, second := P(new(T)), P(new(T))
+	first := P(new(T))
+	second := P(new(T))
 	if size, err := first.Decode(input); err == nil {
 		require.LessOrEqual(t, size, len(input))
 		_, err = second.Decode(first.Append(nil))
@@ -161,7 +164,9 @@ func FuzzDecoders(f *testing.F) {
 }
 
 func BenchmarkDecodePut(b *testing.B) {
-	encoded := (&Operation{Sequence: 1 << 20, Generation: 5, Opcode: OpPut, Key: make([]byte, 22), Value: make([]byte, 128)}).Append(nil)
+	encoded := (&Operation{
+		Sequence: 1 << 20, Generation: 5, Opcode: OpPut, Key: make([]byte, 22), Value: make([]byte, 128),
+	}).Append(nil)
 	var operation Operation
 	for b.Loop() {
 		_, _ = operation.Decode(encoded)

@@ -135,8 +135,10 @@ func (c *Controller) rankRoutes(decay float64) {
 	}
 	for _, route := range c.ranking {
 		cumulative += route.offered
-		route.hot, route.minor = cumulative > protectedShare*c.admitted, cumulative <= minorShare*total
-		if route.offered *= decay; route.offered < idleCost {
+		route.hot = cumulative > protectedShare*c.admitted
+		route.minor = cumulative <= minorShare*total
+		route.offered *= decay
+		if route.offered < idleCost {
 			delete(c.routes, route.id)
 		}
 	}
@@ -157,7 +159,8 @@ func (c *Controller) GetRoute(id keyspace.RouteID) *Route {
 	route := c.routes[id]
 	if route == nil {
 		route = &Route{id: id}
-		c.routes[id], c.ranking = route, append(c.ranking, route)
+		c.routes[id] = route
+		c.ranking = append(c.ranking, route)
 	}
 	return route
 }
@@ -186,11 +189,15 @@ func (c *Controller) HasRoom(route *Route, class Class) bool { return c.HasRoomA
 // HasRoomAfter is what [Controller.HasRoom] would report after the admission of cost.
 func (c *Controller) HasRoomAfter(route *Route, class Class, cost Cost) bool {
 	queue := &c.queues[class]
-	limit, minTokens := queue.limit*c.urgencyFactor, 0.0
+	limit := queue.limit * c.urgencyFactor
+	minTokens := 0.0
 	if !route.hot {
-		limit, minTokens = queue.limit*reserveFactor, -c.burst
+		limit = queue.limit * reserveFactor
+		minTokens = -c.burst
 	}
-	return queue.inFlight+cost < limit && (!queue.hasBackpressure || route.minor) && (c.capacityLimit == 0 || c.tokens-cost > minTokens)
+	passesBackpressure := !queue.hasBackpressure || route.minor
+	hasTokens := c.capacityLimit == 0 || c.tokens-cost > minTokens
+	return queue.inFlight+cost < limit && passesBackpressure && hasTokens
 }
 
 // Readmit puts work in flight whatever the limit. It is for work that has already waited in

@@ -46,7 +46,9 @@ func (s *server) run(ratesPerStep ...int) outcome {
 			id := keyspace.RouteID(index)
 			for range rate {
 				if s.controller.Admit(s.controller.GetRoute(id), Writes, putCost) {
-					s.waiting = append(s.waiting, admittedOperation{route: id, backlog: s.controller.InFlight(Writes), admitTime: s.now})
+					s.waiting = append(s.waiting, admittedOperation{
+						route: id, backlog: s.controller.InFlight(Writes), admitTime: s.now,
+					})
 				} else {
 					result.shed[id]++
 				}
@@ -54,7 +56,8 @@ func (s *server) run(ratesPerStep ...int) outcome {
 		}
 		for range min(s.capacityPerStep, len(s.waiting)) {
 			s.waiting[0].answerTime = s.now + s.baseLatency
-			s.served, s.waiting = append(s.served, s.waiting[0]), s.waiting[1:]
+			s.served = append(s.served, s.waiting[0])
+			s.waiting = s.waiting[1:]
 		}
 		for ; len(s.served) > 0 && s.served[0].answerTime <= s.now; s.served = s.served[1:] {
 			latency := s.now - s.served[0].admitTime
@@ -189,7 +192,8 @@ func TestSlowReadsLowerTheLimitBelowAShortBacklog(t *testing.T) {
 
 func TestOperationsThatWaitedLongestAreShedLast(t *testing.T) {
 	controller := New(Config{MaxCost: 50_000})
-	hot, cold := controller.GetRoute(1), controller.GetRoute(2)
+	hot := controller.GetRoute(1)
+	cold := controller.GetRoute(2)
 	hot.Offer(1e6)
 	cold.Offer(1)
 	controller.Readmit(Reads, 100)

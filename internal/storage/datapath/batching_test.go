@@ -55,7 +55,8 @@ func TestOpenEntryKeepsFillingBehindUnfinishedEntries(t *testing.T) {
 // playMixedFrames sends a put and a get in each of 100 frames, interval apart. It returns how many of the
 // last 50 needed a quorum round, and how many response frames those got.
 func playMixedFrames(t *testing.T, interval, roundTime, syncLatency time.Duration) (roundCount, frameCount int) {
-	l, conn := newOwner(t), &capturingConn{}
+	l := newOwner(t)
+	conn := &capturingConn{}
 	l.status.AppendLatency = syncLatency
 	for index := range uint64(100) {
 		if index == 50 {

@@ -15,7 +15,8 @@ import (
 
 func TestReadsBehindAFullSocketCountAsUnservedAndThenAsShed(t *testing.T) {
 	l := newOwner(t)
-	c, loadSampler := l.connect("client", transport.RoleWrite), l.server.config.Sampler
+	c := l.connect("client", transport.RoleWrite)
+	loadSampler := l.server.config.Sampler
 	c.run(newPut("a", strings.Repeat("v", 32<<10)))
 	loadSampler.SetFence(sampler.Fence{SchedulerTerm: 1, GroupTerm: 1}, 0)
 	c.queue(1, slices.Repeat([]wire.Operation{newGet("a")}, 1000)...)

@@ -171,7 +171,8 @@ func (d *dispatcher) admitRun(run *operationRun, encoded []byte) bool {
 	if run.segment == nil || run.class == admission.Writes && mayRefuseWrites {
 		return false
 	}
-	controller, route := d.server.admission, d.getRoute(run.segment)
+	controller := d.server.admission
+	route := d.getRoute(run.segment)
 	if !controller.HasRoomAfter(route, run.class, run.cost) {
 		return false
 	}
@@ -233,7 +234,8 @@ func (d *dispatcher) countOperation(operation *wire.Operation) admission.Cost {
 }
 
 func (d *dispatcher) admitChain(chain *operationChain, segment *ownership.Segment) {
-	controller, class := d.server.admission, chain.getClass()
+	controller := d.server.admission
+	class := chain.getClass()
 	d.countOffered(chain)
 	// A delete is admitted on a full disk, because it is how users free space.
 	needsSpace := chain.count > 1 || chain.hasWrite && chain.first.Opcode != wire.OpDelete

@@ -97,14 +97,16 @@ func (f *decodedFrame) decode(
 // appendRuns returns the runs of operations. It stops before an invalid one, which the dispatcher reports.
 func (f *decodedFrame) appendRuns(operations []byte) []operationRun {
 	startIndex := len(f.runs)
-	chain, first := &f.chain, &f.chain.first
+	chain := &f.chain
+	first := &f.chain.first
 	var last *operationRun
 	for len(operations) > 0 && len(f.runs) < maxRunCount {
 		if chain.decode(operations) != nil {
 			break
 		}
 		operations = operations[len(chain.encoded):]
-		class, segment := chain.getClass(), f.state.Find(first.Key)
+		class := chain.getClass()
+		segment := f.state.Find(first.Key)
 		isSimple := chain.count == 1 && first.Flags&wire.FlagCounted == 0
 		if !isSimple || segment.CheckArrival(first.Key, first.Generation) != ownership.Serve {
 			if last == nil || last.segment == nil {

@@ -42,23 +42,28 @@ func (c *capturingConn) decodeStatuses(t *testing.T) map[uint64]wire.Status {
 
 // encodeMixedOperations returns long sequences of gets and of puts, with some stale, counted and chained ones.
 func encodeMixedOperations(count int) (encoded []byte) {
-	random, isPut := rand.New(rand.NewPCG(1, 2)), false
+	random := rand.New(rand.NewPCG(1, 2))
+	isPut := false
 	var previous wire.Operation
 	for index := range count {
 		operation := newGet(fmt.Sprint("key", random.IntN(100)))
-		if isPut = isPut != (random.IntN(20) == 0); isPut {
+		isPut = isPut != (random.IntN(20) == 0)
+		if isPut {
 			operation = newPut(string(operation.Key), strings.Repeat("v", random.IntN(200)))
 		}
-		operation.Sequence, operation.Generation = uint64(index+1), 1
+		operation.Sequence = uint64(index + 1)
+		operation.Generation = 1
 		switch index % 300 {
 		case 99:
 			operation.Generation = 0
 		case 199:
 			operation.Flags = wire.FlagCounted
 		case 299:
-			operation.Flags, operation.Key = wire.FlagChained, previous.Key
+			operation.Flags = wire.FlagChained
+			operation.Key = previous.Key
 		}
-		encoded, previous = operation.Append(encoded), operation
+		encoded = operation.Append(encoded)
+		previous = operation
 	}
 	return encoded
 }
@@ -78,7 +83,8 @@ func (l *leader) dispatchFrame(frame *decodedFrame) {
 
 func TestSessionsOfAFrameShareAnEntryARoundAndTheirResponseFrames(t *testing.T) {
 	const sessionCount = 100
-	l, conn := newOwner(t), &capturingConn{}
+	l := newOwner(t)
+	conn := &capturingConn{}
 	var frame []byte
 	for index := range uint64(sessionCount) {
 		frame = l.newRequest(index, 2*index+1, newPut("a", "1"), newGet("b")).Append(frame)
@@ -93,7 +99,8 @@ func TestSessionsOfAFrameShareAnEntryARoundAndTheirResponseFrames(t *testing.T) 
 }
 
 func TestFrameWithMoreThanTheMostRequestsIsAnsweredWhole(t *testing.T) {
-	l, conn := newOwner(t), &capturingConn{}
+	l := newOwner(t)
+	conn := &capturingConn{}
 	var frame []byte
 	for index := range uint64(maxRequestCount + 1) {
 		frame = l.newRequest(index, index+1, newGet("a")).Append(frame)
@@ -104,7 +111,8 @@ func TestFrameWithMoreThanTheMostRequestsIsAnsweredWhole(t *testing.T) {
 }
 
 func TestResponsesDivideTheirTimeAtTheNodeIntoStages(t *testing.T) {
-	l, conn := newOwner(t), &capturingConn{}
+	l := newOwner(t)
+	conn := &capturingConn{}
 	require.NoError(t, l.server.HandleFrame(conn, transport.KindData, l.newRequest(1, 1, newPut("a", "1")).Append(nil)))
 	l.world.RunFor(time.Millisecond)
 	proposal, _ := l.server.TakeProposal()
@@ -127,7 +135,8 @@ func TestRunsHaveTheEffectOfTheirChains(t *testing.T) {
 	const operationCount = 30_000
 	operations := encodeMixedOperations(operationCount)
 	dispatch := func(usesRuns bool) (map[uint64]wire.Status, [2]uint64) {
-		l, conn := newOwner(t), &capturingConn{}
+		l := newOwner(t)
+		conn := &capturingConn{}
 		request := l.newRequest(1, 1)
 		request.Operations = operations
 		frame := l.decodeFrame(conn, request)
@@ -150,7 +159,8 @@ func TestRunsHaveTheEffectOfTheirChains(t *testing.T) {
 }
 
 func TestRunsOfAnEarlierOwnershipStateAreIgnored(t *testing.T) {
-	l, conn := newOwner(t), &capturingConn{}
+	l := newOwner(t)
+	conn := &capturingConn{}
 	frame := l.decodeFrame(conn, l.newRequest(1, 1, newGet("a")))
 	require.Len(t, frame.runs, 1)
 	l.applyRoutes(keyspace.Route{ID: 1, Generation: 2, Group: 1})

@@ -77,7 +77,8 @@ func TestOperationsWaitForAcquireAndImport(t *testing.T) {
 
 // startImport returns a source that has released movingRoute with the key "a", and a target that has acquired it.
 func startImport(t *testing.T) (source, target *leader) {
-	source, target = newOwner(t), newLeader(t, 2)
+	source = newOwner(t)
+	target = newLeader(t, 2)
 	source.connect("writer", transport.RoleWrite).run(newPut("a", "old"))
 	target.applyRoutes(movingRoute)
 	target.acquire(source)
@@ -181,7 +182,8 @@ func TestSweepDoesNotRecheckOperationsThatWaitForAFetch(t *testing.T) {
 	importInterval(keyspace.Span{End: []byte("m")})
 	require.Empty(t, c.results)
 	importInterval(keyspace.Span{Start: []byte("m")})
-	require.Equal(t, []wire.Status{wire.StatusOK, wire.StatusOK}, c.getStatuses(1), "the last chunk releases them without their fetch")
+	require.Equal(t, []wire.Status{wire.StatusOK, wire.StatusOK}, c.getStatuses(1),
+		"the last chunk releases them without their fetch")
 	require.Equal(t, "old", string(c.results[1].Value))
 	require.Len(t, target.fetches, 1)
 }

@@ -91,7 +91,8 @@ func (l *leader) apply(proposal replication.Proposal) {
 		entry.MarkCommitted()
 	}
 	require.NoError(l.t, l.store.Apply(statemachine.Entry{
-		Position: statemachine.Position{Index: l.index, Term: 1}, Time: l.Now(), Data: bytes.Clone(proposal.Data), Tag: proposal.Tag,
+		Position: statemachine.Position{Index: l.index, Term: 1}, Time: l.Now(), Data: bytes.Clone(proposal.Data),
+		Tag: proposal.Tag,
 	}))
 }
 
@@ -115,7 +116,9 @@ func (l *leader) applyRoutes(routes ...keyspace.Route) {
 }
 
 func (l *leader) release(route keyspace.Route) (releaseRecord []byte) {
-	request := &pb.ReleaseRequest{Route: pb.NewRoute(route), Target: &pb.GroupAddresses{Group: uint32(route.Group), Addresses: []string{"target:1"}}}
+	request := &pb.ReleaseRequest{
+		Route: pb.NewRoute(route), Target: &pb.GroupAddresses{Group: uint32(route.Group), Addresses: []string{"target:1"}},
+	}
 	return l.applyOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Release{Release: request}})
 }
 
@@ -157,7 +160,9 @@ type client struct {
 }
 
 func (l *leader) connect(name string, role transport.Role) *client {
-	c := &client{leader: l, process: l.world.NewProcess(name, role), timeout: time.Second, results: map[uint64]wire.Result{}}
+	c := &client{
+		leader: l, process: l.world.NewProcess(name, role), timeout: time.Second, results: map[uint64]wire.Result{},
+	}
 	c.session = wire.SessionID{Birth: l.Now(), Random: c.process.Random()}
 	c.conn = c.process.Dial(serverAddress, c)
 	l.world.RunFor(settleTime)
@@ -218,7 +223,8 @@ func (c *client) queue(generation keyspace.Generation, operations ...wire.Operat
 	request := wire.Request{Group: c.leader.server.config.Group, Session: c.session, Watermark: 1, Timeout: c.timeout}
 	for _, operation := range operations {
 		c.lastSequence++
-		operation.Sequence, operation.Generation = c.lastSequence, generation
+		operation.Sequence = c.lastSequence
+		operation.Generation = generation
 		request.Operations = operation.Append(request.Operations)
 	}
 	c.conn.Send(transport.KindData, request.Append(nil))

@@ -85,8 +85,10 @@ func (s *Server) hasHandoffAdvanced(wait *handoffWait, state *ownership.State) b
 
 // dispatchMovingChain admits or parks a chain whose segment is not acquired, or whose key is not imported.
 func (d *dispatcher) dispatchMovingChain(chain *operationChain, segment *ownership.Segment) {
-	s, first := d.server, &chain.first
-	isImporting, isScan := segment.Phase == ownership.Importing, first.Opcode == wire.OpScan
+	s := d.server
+	first := &chain.first
+	isImporting := segment.Phase == ownership.Importing
+	isScan := first.Opcode == wire.OpScan
 	if isImporting && !isScan && d.canPrecedeImport(chain) {
 		d.admitChain(chain, segment)
 		return
@@ -105,7 +107,8 @@ func (d *dispatcher) dispatchMovingChain(chain *operationChain, segment *ownersh
 
 // canPrecedeImport reports whether the store can probably run chain although its interval is not imported.
 func (d *dispatcher) canPrecedeImport(chain *operationChain) bool {
-	first, filter := &chain.first, &d.server.fetchedKeys
+	first := &chain.first
+	filter := &d.server.fetchedKeys
 	switch {
 	case chain.count == 1 && first.IsBlindPut():
 		return true
@@ -121,7 +124,8 @@ func (d *dispatcher) canPrecedeImport(chain *operationChain) bool {
 
 // hasRoomToFetch is the admission of a chain that needs a fetch, because nothing sheds it after that.
 func (d *dispatcher) hasRoomToFetch(chain *operationChain, segment *ownership.Segment) bool {
-	s, route := d.server, d.getRoute(segment)
+	s := d.server
+	route := d.getRoute(segment)
 	route.Offer(chain.cost)
 	if d.importBatch != nil && d.importSegment == segment {
 		return true // The first chain of the batch has been admitted.
@@ -147,7 +151,9 @@ func (s *Server) forgetFetchedKeys() {
 }
 
 func (d *dispatcher) parkMovingChain(chain *operationChain, segment *ownership.Segment) {
-	s, open, first := d.server, d.importBatch, &chain.first
+	s := d.server
+	open := d.importBatch
+	first := &chain.first
 	isImporting := segment.Phase == ownership.Importing
 	isScan := isImporting && first.Opcode == wire.OpScan
 	hasRoom := open != nil && len(open.operations) < maxImportBatchSize
@@ -171,7 +177,8 @@ func (d *dispatcher) parkMovingChain(chain *operationChain, segment *ownership.S
 
 // closeImportBatch ends the open batch, and requests its records if its segment is importing.
 func (d *dispatcher) closeImportBatch() {
-	s, batch := d.server, d.importBatch
+	s := d.server
+	batch := d.importBatch
 	d.importBatch = nil
 	if batch == nil {
 		return

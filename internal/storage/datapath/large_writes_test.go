@@ -24,7 +24,8 @@ func (c *client) sendLargePuts(count int, flags wire.Flags) {
 
 func TestLargeWritesWaitForAdmission(t *testing.T) {
 	l := newOwner(t)
-	first, second := l.connect("first", transport.RoleWrite), l.connect("second", transport.RoleWrite)
+	first := l.connect("first", transport.RoleWrite)
+	second := l.connect("second", transport.RoleWrite)
 	first.sendLargePuts(16, wire.FlagCounted)
 	require.Equal(t, []wire.Status{0, wire.StatusOverloaded}, slices.Compact(first.getStatuses(1)))
 	require.Greater(t, l.server.GetStats().ParkedBytes, 6*wire.MaxValueSize)

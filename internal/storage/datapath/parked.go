@@ -125,7 +125,8 @@ func (s *Server) checkParked(reason parkReason) {
 	if len(batches) == 0 {
 		return
 	}
-	now, state := s.config.Platform.Monotonic(), s.config.Store.Ownership()
+	now := s.config.Platform.Monotonic()
+	state := s.config.Store.Ownership()
 	if reason == waitsForHandoff {
 		q.handoffCheckTime = now
 	}

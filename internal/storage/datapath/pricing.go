@@ -11,7 +11,8 @@ const maxUnpricedRatio = 12
 
 // priceReads tells the sampler what operations have cost, given the outcome of runSize bytes of them.
 func (s *Server) priceReads(operations []byte, runSize int, outcome *store.Outcome) {
-	results, scans := outcome.Results, outcome.Scans
+	results := outcome.Results
+	scans := outcome.Scans
 	if len(scans) == 0 && len(results) <= maxUnpricedRatio*runSize {
 		return
 	}

@@ -13,7 +13,8 @@ import (
 
 func TestReadsArePricedByTheirResults(t *testing.T) {
 	l := newOwner(t)
-	c, loadSampler := l.connect("client", transport.RoleWrite), l.server.config.Sampler
+	c := l.connect("client", transport.RoleWrite)
+	loadSampler := l.server.config.Sampler
 	c.run(newPut("large", strings.Repeat("x", 32<<10)))
 	c.run(newPut("small", "x"))
 	measureCost := func(term uint64, operation wire.Operation) float64 {

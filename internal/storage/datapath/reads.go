@@ -193,7 +193,9 @@ type readRunner struct {
 
 func (r *readRunner) runBatch(batch *batch, operations []byte) {
 	from := &batch.origin
-	s, outcome, groupTime := r.server, r.outcome, r.groupTime
+	s := r.server
+	outcome := r.outcome
+	groupTime := r.groupTime
 	if from.wasDeferred {
 		groupTime = 0
 	}

@@ -21,7 +21,8 @@ import (
 
 func TestRequestsShareOneEntry(t *testing.T) {
 	l := newOwner(t)
-	first, second := l.connect("first", transport.RoleWrite), l.connect("second", transport.RoleWrite)
+	first := l.connect("first", transport.RoleWrite)
+	second := l.connect("second", transport.RoleWrite)
 	first.send(1, newPut("a", "1"), newPut("b", "2"))
 	second.send(1, newPut("c", "3"))
 	require.Empty(t, first.results, "a write is answered only once it is applied")
@@ -114,8 +115,9 @@ func TestInvalidRequestClosesConnection(t *testing.T) {
 		"chain without a head": {chain(newGet("a"))},
 		"chain of two keys":    {newPut("a", "1"), chain(newPut("b", "1"))},
 		"chain with a scan":    {newPut("a", "1"), chain(scan)},
-		"oversized chain":      append([]wire.Operation{newPut("a", "1")}, slices.Repeat([]wire.Operation{chain(newGet("a"))}, wire.MaxChainLength)...),
-		"oversized key":        {newGet(strings.Repeat("k", wire.MaxKeySize+1))},
+		"oversized chain": append([]wire.Operation{newPut("a", "1")},
+			slices.Repeat([]wire.Operation{chain(newGet("a"))}, wire.MaxChainLength)...),
+		"oversized key": {newGet(strings.Repeat("k", wire.MaxKeySize+1))},
 	} {
 		l := newOwner(t)
 		c := l.connect("client", transport.RoleWrite)
@@ -220,7 +222,8 @@ func TestOverloadShedsOnlyTheHotRoute(t *testing.T) {
 	l.applyRoutes(
 		keyspace.Route{Span: keyspace.Span{End: []byte("m")}, ID: 2, Generation: 2, Group: 1},
 		keyspace.Route{Span: keyspace.Span{Start: []byte("m")}, ID: 3, Generation: 2, Group: 1})
-	hot, neighbor := l.connect("hot", transport.RoleWrite), l.connect("neighbor", transport.RoleWrite)
+	hot := l.connect("hot", transport.RoleWrite)
+	neighbor := l.connect("neighbor", transport.RoleWrite)
 	value := strings.Repeat("v", 150)
 	var steadySequence uint64
 	for step := range 200 { // One second at five times the capacity.
@@ -243,18 +246,21 @@ func TestStalledLogBoundsMemory(t *testing.T) {
 	l := newOwner(t, func(config *Config) { config.QueueBytes = queueBytes })
 	c := l.connect("client", transport.RoleWrite)
 	swap := newPut("a", "1")
-	swap.Condition, swap.ExpectedValue = wire.ConditionValue, make([]byte, 256<<10)
+	swap.Condition = wire.ConditionValue
+	swap.ExpectedValue = make([]byte, 256<<10)
 	for range 64 {
 		c.send(1, swap)
 	}
-	require.LessOrEqual(t, int(l.server.GetStats().Admitted[admission.Writes])*len(swap.ExpectedValue), queueBytes+len(swap.ExpectedValue))
+	require.LessOrEqual(t, int(l.server.GetStats().Admitted[admission.Writes])*len(swap.ExpectedValue),
+		queueBytes+len(swap.ExpectedValue))
 	require.Equal(t, wire.StatusOverloaded, c.results[64].Status)
 	require.Equal(t, admission.RetryAfter, c.lastResponse.RetryAfter)
 }
 
 func TestSlowClientsHaveBoundedOutput(t *testing.T) {
 	l := newOwner(t)
-	require.Equal(t, wire.StatusOK, l.connect("writer", transport.RoleWrite).run(newPut("a", strings.Repeat("v", wire.MaxValueSize))).Status)
+	require.Equal(t, wire.StatusOK,
+		l.connect("writer", transport.RoleWrite).run(newPut("a", strings.Repeat("v", wire.MaxValueSize))).Status)
 	var clients []*client
 	for index := range 30 {
 		c := l.connect(fmt.Sprint("slow", index), transport.RoleRead)
@@ -297,7 +303,8 @@ func TestLargeReadsWaitForTheSocket(t *testing.T) {
 }
 
 func TestEachRequestOfAFrameIsCheckedForItsGroup(t *testing.T) {
-	l, conn := newOwner(t), &capturingConn{}
+	l := newOwner(t)
+	conn := &capturingConn{}
 	var frame []byte
 	for index, group := range []keyspace.GroupID{1, 2, 1} {
 		put := newPut("key", "value")
@@ -323,7 +330,8 @@ func TestEachRequestOfAFrameIsCheckedForItsGroup(t *testing.T) {
 }
 
 func FuzzRequest(f *testing.F) {
-	put, get := newPut("a", "1"), chain(newGet("a"))
+	put := newPut("a", "1")
+	get := chain(newGet("a"))
 	f.Add((&wire.Request{Group: 1, Timeout: time.Second, Operations: get.Append(put.Append(nil))}).Append(nil))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		l := newOwner(t)

@@ -42,7 +42,8 @@ func (s *Server) canShareEntry() bool {
 	if len(s.reads.tasks) != 1 || len(s.writes.entries) != 1 {
 		return false
 	}
-	entry, now := s.writes.entries[0], s.config.Platform.Monotonic()
+	entry := s.writes.entries[0]
+	now := s.config.Platform.Monotonic()
 	if entry.builder.Len() > maxSharedEntrySize || now-entry.firstArrival > maxSharedEntryAge {
 		return false
 	}

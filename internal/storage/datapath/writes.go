@@ -159,7 +159,8 @@ func (e *Entry) MarkCommitted() {
 
 // Respond implements [store.Responder].
 func (e *Entry) Respond(batchIndex int, outcome *store.Outcome) {
-	s, to := e.server, &e.batches[batchIndex].origin
+	s := e.server
+	to := &e.batches[batchIndex].origin
 	if e.responses == nil {
 		e.responses = s.newOutbox()
 		e.applyTime = s.config.Platform.Monotonic()

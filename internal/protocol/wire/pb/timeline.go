@@ -21,7 +21,8 @@ func (s *LoadSample) KeepBusiestGroups() {
 		return cmp.Or(cmp.Compare(b.Utilization, a.Utilization), cmp.Compare(a.Group, b.Group))
 	})
 	var kept []*GroupPeak
-	rangeBytes, keyBytes := 0, 0
+	rangeBytes := 0
+	keyBytes := 0
 	for index, group := range s.Groups {
 		switch {
 		case rangeBytes < maxSampleRangeBytes:
