@@ -72,7 +72,35 @@ Other changes, each for one observation:
 | Cold reads after a preload were relieved only after 2.7 s: the preload's rate protected the estimate | The proven load decays in 1 s instead of 60 |
 | A step to 1.6 C went to one target, because the source served it for half a second and so raised every group's capacity | Only throughput that lasts 0.9 s raises the estimate |
 
+## Third version
+
+The second version stacked a regression, a floor, a ceiling and four remembered loads, and the scheduler then replaced
+the result by the cluster's typical value unless it was off by a factor of four. It still priced a hold on cold keys like a
+put, and a get of 32 KiB like one of 100 bytes. With a trigger on unserved work ([policy.md](policy.md)), the estimate
+only has to meet ramps early, so it can be simple.
+
+| Option | Result |
+| --- | --- |
+| Keep the regression on processor time | Its error was as large as the cost that it looked for. Removed; commit 20e7920 has it |
+| Time the applies and reads | Reads wait for the disk in parallel, so their summed time would call a healthy group with cold background reads full. Not built |
+| **A prior, divided by counted work: frames, table lookups, written-back records, returned bytes and passed records** | Chosen. It is deterministic, so equal machines report equal values, and it runs in the seeded simulation |
+
+On one pinned core with TLS, trials of 4 s gave 577,000 puts/s, and 486,000 operations/s of a real sale, which is
+425,000 cost units (measured, one run each). The prior stayed at 500,000, and conditional writes got no price of their own.
+
+Wrong at first: write-backs were averaged over half a second, like lookups. A checkpoint reports its records at its end,
+so groups that served their load cleanly reported up to 260%, and a ramp of UUID holds had twelve more changes from second
+15 on, which was its only unclean one (measured). They are now averaged over ten seconds.
+
+Only served reads show their size, so their surcharge is scaled by offered over served load. Otherwise gets that offer
+twice a link's capacity would leave a backlog of 1.4% of their load.
+
+The bounds are one rule each, over four periods of 500 ms: the lowest throughput without congestion, and the highest
+with it. Leaders that share a machine divide its cores and its link by a count from the catalog.
+
 ## Still weak
 
-- The priors come from one machine. A much faster one splits earlier than it must.
-- A disk, or a link under 1 Gbit/s, shows nothing before the first shedding.
+- The prior and the prices come from one machine. A faster one splits earlier than it must. On a slower one a ramp is
+  split only when the group falls behind: at a third of the speed, 200 ms had a p99 of 60 ms (simulated).
+- A disk, or a link under 1 Gbit/s, shows nothing before the first backlog.
+- Followers on the same machine are not counted.

@@ -42,3 +42,27 @@ moves would help; a matching would fix that, but would move more leaders.
 
 Groups above 30% utilization, with a handoff, or with a leader younger than 10 s stay as they are: a transfer
 discards the group's evidence, which is worst during a sale.
+
+## Pieces
+
+`prepare`, `import` and relief each had their own choice of groups. Three prepared events landed on the same two groups,
+because no load existed yet, and an import of mixed sizes put 99% of its bytes on one group, because it cut by key count.
+
+| Option | Why |
+| --- | --- |
+| Put pins and bytes into `status`, and rank in each client | Three copies of one rule, and stale handoffs. Not built |
+| Let a cut ask for "any group" | An import takes many requests, and bytes that are not loaded yet would be forgotten between them. Not built |
+| **One call that returns a group for every piece, from the ranking that relief uses** | Chosen. Two commands at the same instant can get the same groups |
+
+A pinned route counts as half a group's capacity. The span's own pins do not count, and a piece stays on its group if that
+is among the selected ones, so a repeated `prepare` moves nothing.
+
+`prepare` cannot guess an empty prefix's keys: between `event/43/` and `event/430` it used to cut at bytes that no key has.
+It now interpolates only between bounds that have as many keys of their own length between them as there are pieces.
+
+## Cut keys
+
+A cut outlives its key, which may be an e-mail address. Cuts are now the shortest prefix that separates two sampled keys,
+or that moves a size split by at most 5% of the bytes. An isolated hot key is the exception. Separators from its sampled
+neighbours would put every unsampled key near it into the route that is shed, so its bounds are the key itself, until the
+history's age limit.

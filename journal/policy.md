@@ -1,11 +1,95 @@
 # The scheduling policy
 
+The second policy is described first. The first one, [below](#the-first-policy), is in commit 20e7920.
+
 ## Problem
+
+Sales open as a step. The first policy waited 520 ms whatever the overload, so that no burst would cause a change, and
+buyers paid 1.1 to 5.1 s. It had three slope estimators, a storm mode with eight branches, and 134 constants together
+with the sampler. It also made an even overload worse, separated one ascending sequence a second, merged a sale's cuts
+in a minute's lull, and found no target while a zone was down.
+
+A trial on the old code had shown the way (measured, four groups). Windows of 20 ms and a trigger on unserved work
+brought the decision from 596 to 104 ms. Without a shorter handoff that made a real sale worse, so the two landed together.
+A step to 2 C of a real sale read as only 0.7 to 1.2 of the estimated capacity, so an estimate alone cannot be the trigger.
+
+## The trigger
+
+| Option | Result |
+| --- | --- |
+| A second, faster rule beside the duration rule, as in the trial | Two definitions of the load, and the backlog of a replaced route counted for its successor. Not built |
+| **One threshold on accumulated work: excess above the watermark, or backlog** | Chosen. The wait follows from the harm without a table: 30 ms at 2 C, 130 ms at C, 0.5 s at 0.85 C (simulated) |
+| Polling every 10 ms on each leader | 100 wake-ups a second on 200 idle leaders. Not built: a frame that brings enough cost requests the tick |
+
+A stall must not count. A stalled disk leaves a backlog under a level load. Stalled clients leave a gap and then a burst,
+whose sum is zero against the baseline. So the fast path needs 25 ms of surplus over the baseline. A new leader has no
+baseline and receives the burst that clients held for it, so it needs 300 ms in which every 100 ms is overloaded.
+
+Wrong guesses, each found by a test or a run:
+
+| Guess | What happened | Change |
+| --- | --- | --- |
+| The current load is the suffix that best fits a step from zero | Beside a baseline of a third of the capacity, the whole last second fitted better. A step to 140% read as 53%, and load moved to a group that was about to saturate (measured, limited groups, 2 of 4 runs) | Fit the step from the baseline |
+| A step fits a line at most 6 times better than its error | True of continuous time. With six bins, a step inside a bin reached 8.5 and passed the threshold of 9 with noise | Eight bins |
+| A replaced route takes its share of the backlog with it | Two routes at 60% each: after one had moved, the other's half of the backlog still triggered a cut | The backlog is the remaining load less all that was served |
+| After a cut, the new routes can start from an empty past | Their load looked like a rise of 600% a second. An append point with jitter was cut four times in 0.9 s | A change of most of the load restarts the history: two changes |
+| A backlog can be measured against the estimate | With an estimate three times too high, a ramp reached a p99 of 90 ms first (simulated) | A backlog that has grown for 300 ms is measured against the load: 60 ms |
+
+The price is that a burst far above the capacity causes one split. In `bursts.yaml`, four bursts to 1.5 to 4 C cause one
+change instead of none, and only the first is disturbed (simulated).
+
+## Cuts
+
+- **The source keeps half of its share at each end of the heat.** That replaces the first policy's search for the part
+  that spans the fewest keys, in a number system learned from the sample. Two more cuts, at the heat's common prefix, keep
+  cold neighbours out of the routes that admission sheds.
+- **Steady load in the same route** is left out by a maximum-subarray search over current load less twice the baseline.
+  It needs 16 quantiles in cold windows too.
+- **Several sequences.** A test on the whole route cannot see six sequences: each moves only a sixth of the load. The
+  search descends by common prefix while both sides keep their load. Its false alarms all came from counting evidence
+  wrongly: equal keys as an ordered run, quantiles as if they were samples, and baseline keys as current ones. Each cut an
+  evenly loaded route every few seconds (simulated).
+- **A cut waits for 256 samples.** At an artificial limit of 200 operations/s, 25 ms of excess is five operations.
+
+## Targets
+
+| Case | First attempt | Now |
+| --- | --- | --- |
+| Every group saturated | Trust each group's estimate (the first policy): twice the failures of a paused scheduler | While the source is congested, a target with load of the same kind is measured against the source's throughput, unless it serves 1.2 times that |
+| A low throughput at the start of a step | A cold source serves 6 to 37% of its load for the first 50 ms (measured). Limiting targets by that would leave most of the sale on the source | The low figure selects the number of targets, and the high one limits them |
+| 100 of 200 groups at 112%, three hot routes each | The first groups moved two routes each and left the rest no target: 9,768 failed (simulated) | No move that overshoots the goal by more than it gains, and each group's share of the route budget: none failed |
+| 300 hot ranges on 30 groups | 20 changes a second: 12.6 s (simulated) | The limit is on commits: five commits, no route added, clean after 0.3 s (simulated) |
+| `no_target` on an idle fleet | It was also the default reason when a cut gained too little, and one lagging follower excluded a group | `no_gain` is a reason of its own, and degraded groups are the last resort |
+
+A group that loses only a tenth of its capacity under a load that all groups share looks like the even overload, and
+keeps its load. That is not solved.
+
+## Lulls
+
+A route merges after five quiet minutes. A quiet period that one leader must observe in full would never end under
+leader churn, and pins in the catalog would count as prepared sales in placement. So a leader counts from the last load
+that it has seen, or else from the route's last change, and observes only 30 s itself. After a long sale, a change of
+the catalog's leader during the lull therefore shortens the five minutes to 30 s.
+
+## Constants
+
+The aim was a third of 134. The scheduler has 35 instead of 81, and the sampler 37 instead of 53, counted in the same
+way, which leaves out small integer factors. Each of the 20 settings has a scenario that fails without it. Most of the
+sampler's are prices and size bounds. Removed without a loss in any scenario: the storm mode, three budget priorities, the
+doubling back-off of moves, the typical capacity, and one target for each 40 MiB.
+
+## On real processes
+
+RESULTS
+
+## The first policy
+
+### Problem
 
 A step to twice a group's capacity must be relieved within about a second, a burst of under half a second must change nothing,
 and a ramp must be met before it hurts, without moving cold bytes.
 
-## Choices
+### Choices
 
 - **Duration, not window count.** A 490 ms burst touches six windows of 100 ms, so a count would need seven. Counting the edge
   windows by their covered fraction acts after 520 ms. Measured: the split commits 0.57 s after the step.
@@ -23,7 +107,7 @@ and a ramp must be met before it hurts, without moving cold bytes.
 - **Minor routes stay.** "Prefer whole routes" first moved whatever fitted. Measured on 20 groups: most of 202 changes moved routes of
   64 to 500 operations/s, while the hot pieces waited 2 to 3 s for the budget.
 
-## Material relief
+### Material relief
 
 On 200 groups one sale caused 945 moves and 61 splits (measured). Apart from the capacity estimate (`capacity.md`), there were four causes.
 The figures are simulated: 200 groups, 50,000 routes, a Zipf background of 2 million operations/s, and a ten-second ramp.
@@ -53,9 +137,9 @@ the write-back cache (measured). So a cut has one target for each 40 MiB.
 last window must not fall. Two bursts on one key were joined by a long window between them, so windows stay short while the load falls too.
 Requiring an even load of the key, instead, still failed for 1 seed in 1,000.
 
-## Against naive policies
+### Against naive policies
 
-Simulated, one change at a time: `go test ./internal/testing/simulator -run Naive -naive -v`. "Disturbed" is the time until the last
+Simulated, one change at a time, with switches that commit 20e7920 has (`go test ./internal/testing/simulator -run Naive -naive -v`). "Disturbed" is the time until the last
 100 ms that is not clean.
 
 | Naive policy | Scenario | The policy | The naive one |
@@ -79,8 +163,8 @@ Not solved: when the host starves every process, groups shed in turn, each gets 
 to no effect (measured: 9 changes in one ramp instead of 1). A new scheduler in mid-ramp has no baseline, so it spreads a route's
 steady load as if it rose, and needs up to five more changes (simulated; every second stayed clean).
 
-## Round time
+### Round time
 
 A round first revalidated every remembered route whenever the catalog's version changed, and was dominated by cache misses in the
 catalog's map. Routes are now revalidated only for groups whose routes changed. In a storm, half of what remained went to
-indexing and sorting the routes of groups that the change budget had already excluded. `docs/scheduler.md` has the figures.
+indexing and sorting the routes of groups that the change budget had already excluded.
