@@ -138,7 +138,8 @@ func (e *relief) spread(plan *cutPlan, quotas []quota, movedShare float64) []quo
 		next := &quotas[0]
 		load := min(next.load, end-position)
 		span := keyspace.Span{Start: plan.divisible.findCut(position), End: plan.divisible.findCut(position + load)}
-		if span = span.Intersect(plan.Span); !span.IsEmpty() {
+		span = span.Intersect(plan.Span)
+		if !span.IsEmpty() {
 			pieces = append(pieces, keyspace.Route{Span: span, Group: next.id})
 			e.transfer(next.target, plan.divisible.getLoad(span))
 		}

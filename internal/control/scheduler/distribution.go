@@ -102,7 +102,8 @@ func (d distribution) findQuantile(load float64) []byte {
 // every sampled key; each keeps as much of the outermost key as separates it from the next one.
 func (d distribution) findCut(load float64) []byte {
 	key := d.findQuantile(load)
-	first, end := d.findIndex(key), d.findIndex(keyspace.NextKey(key))
+	first := d.findIndex(key)
+	end := d.findIndex(keyspace.NextKey(key))
 	// A frequent key goes to the side that has most of its load.
 	isAfterKey := 2*load > d.getLoadBefore(first)+d.getLoadBefore(end)
 	switch {
@@ -121,6 +122,7 @@ func (d distribution) findCut(load float64) []byte {
 
 // enclose returns the keys with the longest prefix that all the load has, except for a share at each end.
 func (d distribution) enclose(outlierShare float64) keyspace.Span {
-	low, high := d.findQuantile(outlierShare*d.getTotal()), d.findQuantile((1-outlierShare)*d.getTotal())
+	low := d.findQuantile(outlierShare * d.getTotal())
+	high := d.findQuantile((1 - outlierShare) * d.getTotal())
 	return keyspace.PrefixSpan(low[:keyspace.MeasureCommonPrefix(low, high)])
 }

@@ -265,7 +265,9 @@ func (s *Scheduler) recordSizes(group *groupEvidence, window *pb.LoadWindow, vie
 			route.SourceGroup = current.SourceGroup
 		}
 		group.bytes += size.Bytes - route.bytes
-		route.bytes, route.middleKey, route.hasSize = size.Bytes, size.MiddleKey, !route.IsMoving()
+		route.bytes = size.Bytes
+		route.middleKey = size.MiddleKey
+		route.hasSize = !route.IsMoving()
 	}
 }
 

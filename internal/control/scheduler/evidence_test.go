@@ -23,8 +23,11 @@ func TestOnlyFencedWindowsAreEvidence(t *testing.T) {
 		corrupt    func(window *pb.LoadWindow)
 		isAccepted bool
 	}{
-		"valid":                {func(*pb.LoadWindow) {}, true},
-		"later group term":     {func(w *pb.LoadWindow) { w.GroupTerm, w.Sequence = w.GroupTerm+1, 1 }, true},
+		"valid": {func(*pb.LoadWindow) {}, true},
+		"later group term": {func(w *pb.LoadWindow) {
+			w.GroupTerm = w.GroupTerm + 1
+			w.Sequence = 1
+		}, true},
 		"other scheduler term": {func(w *pb.LoadWindow) { w.SchedulerTerm-- }, false},
 		"earlier group term":   {func(w *pb.LoadWindow) { w.GroupTerm-- }, false},
 		"duplicate":            {func(w *pb.LoadWindow) { w.Sequence-- }, false},
@@ -37,7 +40,8 @@ func TestOnlyFencedWindowsAreEvidence(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 2)
 			c.run(2100 * time.Millisecond)
-			c.groups[0].isUnreported, c.traffic = true, []traffic{newUniform(2, 0, 1000)}
+			c.groups[0].isUnreported = true
+			c.traffic = []traffic{newUniform(2, 0, 1000)}
 			c.run(sampler.SurgeWindow)
 			test.corrupt(c.groups[0].withheld[0])
 			c.scheduler.Observe(c.groups[0].withheld[0], c.getView(), c.getClock())
@@ -116,7 +120,8 @@ func TestLateAndReorderedWindowsMoveNothingBack(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2)
 	c.splitManually(&pb.RouteCut{Key: formatKey(1000)})
-	c.groups[0].isUnreported, c.traffic = true, []traffic{newUniform(1.2, 0, 2000)}
+	c.groups[0].isUnreported = true
+	c.traffic = []traffic{newUniform(1.2, 0, 2000)}
 	c.run(time.Second)
 	c.splitManually(&pb.RouteCut{Key: formatKey(1000), Group: 2})
 	reversed := slices.Clone(c.groups[0].withheld)
@@ -133,7 +138,8 @@ func TestLateAndReorderedWindowsMoveNothingBack(t *testing.T) {
 func TestNewTermStartsWithoutEvidenceAndSaysSo(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
-	c.groups[3].isUnreported, c.traffic = true, []traffic{newUniform(2, 0, 100_000)}
+	c.groups[3].isUnreported = true
+	c.traffic = []traffic{newUniform(2, 0, 100_000)}
 	c.run(sampler.SurgeWindow)
 	c.electScheduler()
 	require.InDelta(t, 350*time.Millisecond, c.runUntilChange(time.Second), float64(50*time.Millisecond))
@@ -208,7 +214,8 @@ func drawStream(random *rand.Rand, length int, share float64, otherKeyCount, ord
 func countFalseHotKeys(c *cluster, trialCount int, keys [][]byte) (count int) {
 	for trial := range trialCount {
 		share := []float64{0, 0.1, 0.18, 0.195}[trial%4]
-		count += len(listHotKeys(c, drawStream(c.random, 20+c.random.IntN(400), share, []int{8, 33, 400}[trial%3], trial/12%3), keys))
+		count += len(listHotKeys(c,
+			drawStream(c.random, 20+c.random.IntN(400), share, []int{8, 33, 400}[trial%3], trial/12%3), keys))
 	}
 	return count
 }
@@ -243,10 +250,13 @@ func TestWindowsOfALeaderThatWakesChangeNothing(t *testing.T) {
 	for _, isLate := range []bool{true, false} { // Delivered at once, the same windows cause a change.
 		c := newCluster(t, 6)
 		paused := c.groups[0]
-		paused.isUnreported, c.traffic = true, []traffic{newUniform(2, 0, 100_000)}
+		paused.isUnreported = true
+		c.traffic = []traffic{newUniform(2, 0, 100_000)}
 		c.run(500 * time.Millisecond)
 		if isLate {
-			paused.isUnreported, paused.term, c.traffic = false, paused.term+1, nil
+			paused.isUnreported = false
+			paused.term = paused.term + 1
+			c.traffic = nil
 			c.run(5 * time.Second)
 		}
 		var changes []scheduler.Change

@@ -76,7 +76,8 @@ func (h history) findEpisode(base float64) history {
 		cost += (h[index].load - base) * h[index].duration.Seconds()
 		seconds += h[index].duration.Seconds()
 		if score := cost * math.Abs(cost) / seconds; score > bestScore {
-			first, bestScore = index, score
+			first = index
+			bestScore = score
 		}
 	}
 	return h[first:]
@@ -111,7 +112,8 @@ type forecast struct {
 func (f *forecast) getRise() float64 { return max(0, f.level-f.baseline) }
 
 func (s *Settings) computeForecast(windows history) (f forecast) {
-	length, capacity := windows.getDuration(), windows.getLatest().capacity
+	length := windows.getDuration()
+	capacity := windows.getLatest().capacity
 	recent := windows.getRecent(length / 2)
 	f.earlier = windows[:len(windows)-len(recent)]
 	f.baseline = f.earlier.average(getLoad)
@@ -148,7 +150,8 @@ func (s *Settings) computeForecast(windows history) (f forecast) {
 	// A steep ramp is an overload before it has lasted for TrendLength, so shorter fits serve for its sizing.
 	for fitted := s.TrendLength; f.isRising && fitted >= s.TrendLength/4; fitted /= 2 {
 		if slope := s.fitTrend(windows, fitted); slope > 0 && fitted <= length {
-			f.slope, f.trendLength = slope, fitted
+			f.slope = slope
+			f.trendLength = fitted
 			break
 		}
 	}

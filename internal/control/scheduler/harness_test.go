@@ -35,7 +35,10 @@ type traffic struct {
 }
 
 func newUniform(load float64, first, count int) traffic {
-	return traffic{load: load, opcode: wire.OpPut, size: 128, drawKey: func(random *rand.Rand) []byte { return formatKey(first + random.IntN(count)) }}
+	return traffic{
+		load: load, opcode: wire.OpPut, size: 128,
+		drawKey: func(random *rand.Rand) []byte { return formatKey(first + random.IntN(count)) },
+	}
 }
 
 type testGroup struct {
@@ -69,7 +72,10 @@ type cluster struct {
 }
 
 func newCluster(t testing.TB, groupCount int) *cluster {
-	c := &cluster{TB: t, settings: scheduler.DefaultSettings(), random: rand.New(rand.NewPCG(1, 2)), measure: func(keyspace.Span) uint64 { return 1 << 20 }}
+	c := &cluster{
+		TB: t, settings: scheduler.DefaultSettings(), random: rand.New(rand.NewPCG(1, 2)),
+		measure: func(keyspace.Span) uint64 { return 1 << 20 },
+	}
 	var err error
 	c.catalog, err = catalogtest.NewState(groupCount, c.getClock().Wall)
 	require.NoError(t, err)
@@ -124,7 +130,9 @@ func (c *cluster) splitManually(cuts ...*pb.RouteCut) {
 func (c *cluster) publishRoutes() {
 	finishes := &pb.UpdateHandoffs{}
 	for _, route := range c.catalog.ListHandoffs() {
-		finishes.Updates = append(finishes.Updates, &pb.HandoffUpdate{Kind: pb.HandoffUpdate_FINISH, Route: route.Reference()})
+		finishes.Updates = append(finishes.Updates, &pb.HandoffUpdate{
+			Kind: pb.HandoffUpdate_FINISH, Route: route.Reference(),
+		})
 	}
 	if !c.holdHandoff {
 		c.apply(&pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateHandoffs{UpdateHandoffs: finishes}})
@@ -146,7 +154,9 @@ func (c *cluster) electScheduler() {
 
 func (c *cluster) sendFences() {
 	for _, group := range c.groups {
-		group.sampler.SetFence(sampler.Fence{SchedulerTerm: c.term, GroupTerm: group.term, Nonce: c.scheduler.Nonce(c.getClock())}, c.now)
+		group.sampler.SetFence(sampler.Fence{
+			SchedulerTerm: c.term, GroupTerm: group.term, Nonce: c.scheduler.Nonce(c.getClock()),
+		}, c.now)
 	}
 }
 
@@ -194,7 +204,8 @@ func (c *cluster) tick(isPeriodic bool) {
 	}
 	c.sendFences()
 	plan := c.scheduler.Plan(c.getView(), c.getClock())
-	c.changes, c.skips = append(c.changes, plan.Changes...), append(c.skips, plan.Skips...)
+	c.changes = append(c.changes, plan.Changes...)
+	c.skips = append(c.skips, plan.Skips...)
 	if len(plan.Changes) > 0 {
 		command := planning.EncodePlan(plan, c.term)
 		command.GetChangeRoutes().Atomic = true
@@ -214,7 +225,8 @@ func (c *cluster) run(duration time.Duration) {
 
 // runUntilChange returns the time until the next change.
 func (c *cluster) runUntilChange(timeout time.Duration) time.Duration {
-	start, count := c.now, len(c.changes)
+	start := c.now
+	count := len(c.changes)
 	for len(c.changes) == count {
 		require.Less(c, c.now-start, timeout, "no change; skips: %v", c.listSkipReasons())
 		c.run(sampler.SurgeWindow)

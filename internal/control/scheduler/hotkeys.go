@@ -19,7 +19,8 @@ func (s *Settings) findHotKeys(windows history, route *routeEvidence) []HotKey {
 	var keys []HotKey
 	var totalCost, variance float64
 	for index := range windows {
-		part, seconds := windows[index].findPart(route), windows[index].duration.Seconds()
+		part := windows[index].findPart(route)
+		seconds := windows[index].duration.Seconds()
 		cost := part.load * seconds
 		totalCost += cost
 		variance += cost * cost / max(1, float64(part.detail.GetSampleCount()))
@@ -102,7 +103,8 @@ func (r *round) isolateDominantKeys(source *groupState) {
 			r.addSkip(source, route, obstacle)
 			continue
 		}
-		key, keyLoad := keys[0].Key, keys[0].Share*route.load
+		key := keys[0].Key
+		keyLoad := keys[0].Share * route.load
 		e.detail = fmt.Sprintf("one key has at least %.0f%% of the route's load", 100*keys[0].Share)
 		e.selectTargets(keyLoad, false)
 		e.finishCut(&cutPlan{

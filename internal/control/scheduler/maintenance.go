@@ -56,7 +56,9 @@ func (r *round) maintainRoutes() {
 	})
 	emptiest, meanBytes := r.findEmptiest()
 	var previous placedRoute
-	start, count, changeCount := state.cursor, 0, len(r.changes)
+	start := state.cursor
+	count := 0
+	changeCount := len(r.changes)
 	state.cursor = nil
 	for route := range r.view.Table().Overlapping(keyspace.Span{Start: start}) {
 		current := r.findPlaced(route)
@@ -170,9 +172,11 @@ func (r *round) tryMerge(left, right placedRoute) bool {
 		return false
 	}
 	// The source is the quiet side, or the smaller of two quiet ones.
-	source, target := right, left
+	source := right
+	target := left
 	if r.isQuietFor(left, r.CutRetention) && (left.bytes < right.bytes || !r.isQuietFor(right, r.CutRetention)) {
-		source, target = left, right
+		source = left
+		target = right
 	}
 	if !r.isQuietFor(source, r.CutRetention) || !r.isFullyObserved(target.owner) || r.findLimit(source.owner) != "" {
 		return false

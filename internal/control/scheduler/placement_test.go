@@ -52,7 +52,8 @@ func TestPlacementAvoidsLoadedDegradedAndSilentGroups(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
 	c.traffic = []traffic{newUniform(0.4, 0, 1000)}
-	c.groups[1].isDegraded, c.groups[2].isUnreported = true, true
+	c.groups[1].isDegraded = true
+	c.groups[2].isUnreported = true
 	c.run(2 * time.Second)
 	groups, err := c.newPlacement(nil).PlaceHot(3)
 	require.NoError(t, err)

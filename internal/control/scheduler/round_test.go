@@ -31,7 +31,10 @@ func BenchmarkRound(b *testing.B) {
 			}
 			require.Equal(b, groupCount*routesPerGroup, c.catalog.Routes().Len())
 			c.run(6 * time.Second)
-			c.traffic = []traffic{newUniform(0.1*groupCount, 0, groupCount*keysPerGroup), newUniform(2*float64(hotGroupCount), 0, max(1, hotGroupCount*keysPerGroup))}
+			c.traffic = []traffic{
+				newUniform(0.1*groupCount, 0, groupCount*keysPerGroup),
+				newUniform(2*float64(hotGroupCount), 0, max(1, hotGroupCount*keysPerGroup)),
+			}
 			var durations, planDurations []time.Duration
 			for b.Loop() {
 				b.StopTimer()
@@ -52,7 +55,8 @@ func BenchmarkRound(b *testing.B) {
 				for _, change := range c.scheduler.Plan(c.getView(), c.getClock()).Changes {
 					c.scheduler.Abandon(change)
 				}
-				durations, planDurations = append(durations, time.Since(start)), append(planDurations, time.Since(planStart))
+				durations = append(durations, time.Since(start))
+				planDurations = append(planDurations, time.Since(planStart))
 			}
 			for unit, measured := range map[string][]time.Duration{"p99-ms": durations, "plan-p99-ms": planDurations} {
 				slices.Sort(measured)

@@ -99,9 +99,11 @@ func (e *relief) selectRisenPoints(points []point) []point {
 		rise += next.getLoad() - next.baseline
 		sum += next.getLoad() - 2*next.baseline
 		if sum <= 0 {
-			first, sum = index+1, 0
+			first = index + 1
+			sum = 0
 		} else if sum > bestSum {
-			best, bestSum = points[first:index+1], sum
+			best = points[first : index+1]
+			bestSum = sum
 		}
 	}
 	inside := sumLoads(best)
@@ -115,7 +117,8 @@ func (e *relief) selectRisenPoints(points []point) []point {
 // that move fast. It descends by common prefix while both sides keep their load, which separates sequences.
 func (s *Settings) findDrifts(points []point, windowCount int) [][]point {
 	var earlier, later, earlierCount, laterCount, pointCount float64
-	split, shortestPrefix := 0, math.MaxInt
+	split := 0
+	shortestPrefix := math.MaxInt
 	for index, next := range points {
 		earlier += next.earlier
 		later += next.later
@@ -132,7 +135,8 @@ func (s *Settings) findDrifts(points []point, windowCount int) [][]point {
 		}
 		size := keyspace.MeasureCommonPrefix(points[index-1].key, next.key)
 		if size < shortestPrefix || size == shortestPrefix && index <= len(points)/2 {
-			split, shortestPrefix = index, size
+			split = index
+			shortestPrefix = size
 		}
 	}
 	// Besides the sampling error, each window's quantiles misplace up to one point.

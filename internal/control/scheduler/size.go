@@ -45,7 +45,8 @@ func (r routeLoad) getRise() float64 { return max(0, r.load-r.baseline) }
 
 // listRouteLoads returns the routes that have load, heaviest first.
 func (g *groupEvidence) listRouteLoads() []routeLoad {
-	current, earlier := g.forecast.current, g.forecast.earlier
+	current := g.forecast.current
+	earlier := g.forecast.earlier
 	loads := make([]routeLoad, 0, len(current.getLatest().parts))
 	isListed := func(route *routeEvidence) bool {
 		return route.listIndex < len(loads) && loads[route.listIndex].routeEvidence == route
@@ -81,7 +82,8 @@ func (g *groupEvidence) listRouteLoads() []routeLoad {
 // otherwise each move would copy a whole route for next to nothing.
 func (e *relief) selectCauses(routes []routeLoad) (rising, steady []routeLoad) {
 	f := &e.source.forecast
-	minorLoad, maxRise := 0.0, 0.0
+	minorLoad := 0.0
+	maxRise := 0.0
 	for _, route := range routes {
 		if e.isMinor(route) {
 			minorLoad += route.load

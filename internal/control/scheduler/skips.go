@@ -54,7 +54,8 @@ func (l *skipLog) takeDue(now time.Duration) []Skip {
 
 // addSkip records that route got no action.
 func (r *round) addSkip(source *groupState, route routeLoad, reason Reason) {
-	log, key := &r.skips, skipKey{routeID: route.ID, reason: reason}
+	log := &r.skips
+	key := skipKey{routeID: route.ID, reason: reason}
 	if index, found := log.indexes[key]; found {
 		log.skips[index].Count++
 		return

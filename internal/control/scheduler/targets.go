@@ -64,7 +64,8 @@ func (e *relief) hasRoom(next target) bool {
 func (e *relief) findBestTarget() (best target, found bool) {
 	for _, next := range e.targets {
 		if e.hasRoom(next) && (!found || e.compareTargets(next, best) < 0) {
-			best, found = next, true
+			best = next
+			found = true
 		}
 	}
 	return best, found
@@ -122,7 +123,8 @@ func (e *relief) transfer(next target, load float64) {
 func (e *relief) findLevel(targets []target, movable, extra float64) float64 {
 	unit := e.capacity * e.optimism
 	floor := (e.source.load - movable) / unit
-	volume, width := (movable+extra)/unit, 0.0
+	volume := (movable + extra) / unit
+	width := 0.0
 	for _, next := range targets {
 		volume += next.speed * e.getOccupancy(next)
 		width += next.speed
@@ -152,7 +154,8 @@ func (e *relief) assignQuotas(movable, extra float64, limit int) []quota {
 			selected = extended
 		}
 	}
-	level, unit := findLevel(selected), e.capacity*e.optimism
+	level := findLevel(selected)
+	unit := e.capacity * e.optimism
 	total := max(0, level-(e.source.load-movable)/unit)
 	carriable := max(0, e.getFullLoad(e.source)-(e.source.load-movable))
 	quotas := make([]quota, len(selected))

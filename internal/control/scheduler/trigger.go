@@ -6,14 +6,15 @@ const minEvidenceCount = 2
 // findTrigger returns why group needs relief, or "". The wait is in proportion to the harm: the same
 // amount of excess work accumulates in 20 ms at twice the capacity, and in seconds near the watermark.
 func (s *Settings) findTrigger(group *groupEvidence) Reason {
-	f, latest := &group.forecast, group.windows.getLatest()
+	f := &group.forecast
+	latest := group.windows.getLatest()
 	if len(f.episode) < minEvidenceCount || latest.load < f.level/2 {
 		return ""
 	}
 	// Unserved work needs no estimate of the capacity, but a stall causes it too. So it counts only if the load
 	// has risen, or if the history is too short to know.
-	hasBacklog := f.backlog >= s.MaxExcess.Seconds() &&
-		(f.isRising || f.isStarved && group.windows.getDuration() < s.TrendLength)
+	hasNoBaseline := group.windows.getDuration() < s.TrendLength
+	hasBacklog := f.backlog >= s.MaxExcess.Seconds() && (f.isRising || f.isStarved && hasNoBaseline)
 	hasExcess := f.excess >= s.MaxExcess.Seconds() && (f.isRising || f.isSustained)
 	if hasBacklog || hasExcess {
 		return ReasonOverload

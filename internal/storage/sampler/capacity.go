@@ -91,7 +91,9 @@ func (e *capacityEstimator) updateBounds(now time.Duration, isImporting bool) {
 	e.open = counters{}
 	e.openedAt = now
 
-	congestedCount, lowest, highest := 0, math.Inf(1), 0.0
+	congestedCount := 0
+	lowest := math.Inf(1)
+	highest := 0.0
 	for _, past := range e.periods {
 		if past.isCongested {
 			congestedCount++

@@ -204,14 +204,17 @@ func (s *Sampler) Tick(now time.Duration) *pb.LoadWindow {
 	// The load that a new route brings has had its decision, and short windows would delay its backlog.
 	s.surge.observe(now, elapsed, interval.offered+interval.surcharge, capacity, len(s.changedRoutes) > 0 && s.hasReported)
 
-	length, sampleShare := ColdWindow, coldSampleShare
+	length := ColdWindow
+	sampleShare := coldSampleShare
 	switch {
 	case s.surge.isActive:
-		length, sampleShare = SurgeWindow, 1
+		length = SurgeWindow
+		sampleShare = 1
 	// A new scheduler needs to know the idle groups at once: they are its targets.
 	case !s.hasReported || len(s.changedRoutes) > 0,
 		s.surge.average >= warmUtilization*capacity || now < s.surge.warmUntil:
-		length, sampleShare = TickInterval, 1
+		length = TickInterval
+		sampleShare = 1
 	}
 	s.mutex.Lock()
 	s.requestCost = s.surge.getRequestCost(capacity)
@@ -239,7 +242,8 @@ func (s *Sampler) takeCounters() (interval counters, senderCount int) {
 		lookupCount, writtenCount := s.config.CountStorageWork()
 		interval.lookupCount = float64(lookupCount - s.lookupCount)
 		interval.writtenCount = float64(writtenCount - s.writtenCount)
-		s.lookupCount, s.writtenCount = lookupCount, writtenCount
+		s.lookupCount = lookupCount
+		s.writtenCount = writtenCount
 	}
 	return interval, senderCount
 }

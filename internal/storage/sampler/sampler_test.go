@@ -54,7 +54,9 @@ func newLeader(config sampler.Config, routeCount int) *leader {
 func (l *leader) put(count int, flags wire.Flags) {
 	recorder := l.StartFrame()
 	for range count {
-		recorder.Record(&wire.Operation{Opcode: wire.OpPut, Flags: flags, Key: formatKey(l.random.IntN(keyCount)), Value: value})
+		recorder.Record(&wire.Operation{
+			Opcode: wire.OpPut, Flags: flags, Key: formatKey(l.random.IntN(keyCount)), Value: value,
+		})
 	}
 	recorder.Finish()
 }
@@ -179,7 +181,8 @@ func TestLoadOfANewRouteIsNoSurge(t *testing.T) {
 
 func TestUnservedReadsArePricedLikeTheServedOnes(t *testing.T) {
 	l := newLeader(sampler.Config{CapacityLimit: 10_000}, 1)
-	get, recorder := &wire.Operation{Opcode: wire.OpGet, Key: formatKey(0)}, l.StartFrame()
+	get := &wire.Operation{Opcode: wire.OpGet, Key: formatKey(0)}
+	recorder := l.StartFrame()
 	for index := range 300 {
 		if cost := recorder.Record(get); index%3 == 0 {
 			l.RecordRead(get, 32<<10, 1)
@@ -207,12 +210,15 @@ func TestQuantilesStayUnbiasedWhenTheBufferIsThinned(t *testing.T) {
 }
 
 func TestReportsStaySmall(t *testing.T) {
-	l := newLeader(sampler.Config{CapacityLimit: 100_000, MeasureRoute: func(keyspace.Span) uint64 { return 200 << 20 }}, 250)
+	l := newLeader(sampler.Config{CapacityLimit: 100_000, MeasureRoute: func(keyspace.Span) uint64 { return 200 << 20 }},
+		250)
 	sized := map[uint64]bool{}
 	for tick := range 80 {
-		count, maxSize := 200, 600
+		count := 200
+		maxSize := 600
 		if tick >= 60 {
-			count, maxSize = 15_000, 4096
+			count = 15_000
+			maxSize = 4096
 		}
 		l.put(count, 0)
 		window := l.tick()
@@ -257,12 +263,14 @@ func BenchmarkLeaderSecond(b *testing.B) {
 	for index := range keys {
 		keys[index] = formatKey(l.random.IntN(keyCount))
 	}
-	operation, next := wire.Operation{Opcode: wire.OpPut, Value: value}, 0
+	operation := wire.Operation{Opcode: wire.OpPut, Value: value}
+	next := 0
 	for b.Loop() {
 		for frame := range 5000 {
 			recorder := l.StartFrame()
 			for range 100 {
-				operation.Key, next = keys[next%len(keys)], next+1
+				operation.Key = keys[next%len(keys)]
+				next = next + 1
 				recorder.Record(&operation)
 			}
 			recorder.Finish()

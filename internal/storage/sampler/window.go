@@ -103,9 +103,11 @@ func (s *Sampler) groupByRoute(samples []sample) []*routeSamples {
 			if !found || s.changedRoutes[route.ID] {
 				continue
 			}
-			if current = byID[route.ID]; current == nil {
+			current = byID[route.ID]
+			if current == nil {
 				current = &routeSamples{route: route}
-				byID[route.ID], parts = current, append(parts, current)
+				byID[route.ID] = current
+				parts = append(parts, current)
 			}
 		}
 		current.samples = append(current.samples, taken)
@@ -130,7 +132,8 @@ func describeRoute(part *routeSamples, load float64) *pb.RouteDetail {
 	}
 	detail := &pb.RouteDetail{SampleCount: float32(part.weight * part.weight / squares)}
 	if scanWeight > 0 {
-		detail.ScanShare, detail.ScanLimit = float32(scanWeight/part.weight), float32(scanLimits/scanWeight)
+		detail.ScanShare = float32(scanWeight / part.weight)
+		detail.ScanLimit = float32(scanLimits / scanWeight)
 	}
 	scale := load / part.weight
 	for _, entry := range frequent.Entries(minFrequentShare * part.weight) {
@@ -145,14 +148,16 @@ func describeRoute(part *routeSamples, load float64) *pb.RouteDetail {
 func (s *Sampler) addQuantiles(detail *pb.RouteDetail, part *routeSamples, count int) {
 	samples := part.samples
 	slices.SortFunc(samples, func(a, b sample) int { return strings.Compare(a.key, b.key) })
-	first, last := samples[0].key, samples[len(samples)-1].key
+	first := samples[0].key
+	last := samples[len(samples)-1].key
 	prefixSize := keyspace.MeasureCommonPrefix([]byte(first), []byte(last))
 	suffixBytes := 0
 	for _, taken := range samples {
 		suffixBytes += len(taken.key) - prefixSize
 	}
 	count = min(count, len(samples), max(minQuantileCount, maxQuantileBytes/(1+suffixBytes/len(samples))))
-	detail.KeyPrefix, detail.ActiveKeyCount = []byte(first[:prefixSize]), float32(estimateKeyCount(samples))
+	detail.KeyPrefix = []byte(first[:prefixSize])
+	detail.ActiveKeyCount = float32(estimateKeyCount(samples))
 	step := part.weight / float64(count)
 	remaining := step * s.drawUniform()
 	for _, taken := range samples {
@@ -165,7 +170,8 @@ func (s *Sampler) addQuantiles(detail *pb.RouteDetail, part *routeSamples, count
 // estimateKeyCount returns the Good-Turing estimate of the number of keys that sorted was drawn
 // from, or 0 if no key repeats.
 func estimateKeyCount(sorted []sample) float64 {
-	distinctCount, singletonCount := 0, 0
+	distinctCount := 0
+	singletonCount := 0
 	for index, taken := range sorted {
 		if index == 0 || sorted[index-1].key != taken.key {
 			distinctCount++
@@ -193,7 +199,9 @@ func (s *Sampler) addSizes(window *pb.LoadWindow, now time.Duration) {
 	start := s.sizeCursor
 	s.sizeCursor = nil
 	for route := range s.routes.Overlapping(keyspace.Span{Start: start}) {
-		size := &pb.RouteSize{RouteId: uint64(route.ID), Generation: uint64(route.Generation), Bytes: s.config.MeasureRoute(route.Span)}
+		size := &pb.RouteSize{
+			RouteId: uint64(route.ID), Generation: uint64(route.Generation), Bytes: s.config.MeasureRoute(route.Span),
+		}
 		window.Sizes = append(window.Sizes, size)
 		isLarge := size.Bytes >= LargeRouteBytes && s.config.FindMiddleKey != nil
 		if isLarge {

@@ -50,17 +50,24 @@ func (s *Sketch) Add(key string, weight float64) {
 		}
 	}
 	if len(s.keys) < s.capacity {
-		s.keys, s.hashes, s.counts, s.errors = append(s.keys, key), append(s.hashes, hash), append(s.counts, weight), append(s.errors, 0)
+		s.keys = append(s.keys, key)
+		s.hashes = append(s.hashes, hash)
+		s.counts = append(s.counts, weight)
+		s.errors = append(s.errors, 0)
 		return
 	}
 	// The bits of positive floats have their order, and an integer minimum needs no branch.
-	minIndex, minBits := 0, uint64(math.MaxUint64)
+	minIndex := 0
+	minBits := uint64(math.MaxUint64)
 	for index, count := range s.counts {
 		if bits := math.Float64bits(count); bits < minBits {
-			minIndex, minBits = index, bits
+			minIndex = index
+			minBits = bits
 		}
 	}
-	s.keys[minIndex], s.hashes[minIndex], s.errors[minIndex] = key, hash, s.counts[minIndex]
+	s.keys[minIndex] = key
+	s.hashes[minIndex] = hash
+	s.errors[minIndex] = s.counts[minIndex]
 	s.counts[minIndex] += weight
 }
 

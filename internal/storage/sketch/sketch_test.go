@@ -13,9 +13,12 @@ import (
 func TestBoundsHoldForEveryStream(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		capacity := rapid.IntRange(1, 8).Draw(t, "capacity")
-		counted, exact, total := sketch.New(capacity), map[string]float64{}, 0.0
+		counted := sketch.New(capacity)
+		exact := map[string]float64{}
+		total := 0.0
 		for range rapid.IntRange(1, 300).Draw(t, "length") {
-			key, weight := fmt.Sprint(rapid.IntRange(0, 20).Draw(t, "key")), float64(rapid.IntRange(1, 50).Draw(t, "weight"))
+			key := fmt.Sprint(rapid.IntRange(0, 20).Draw(t, "key"))
+			weight := float64(rapid.IntRange(1, 50).Draw(t, "weight"))
 			counted.Add(key, weight)
 			exact[key] += weight
 			total += weight
@@ -39,6 +42,7 @@ func TestNewcomerInheritsTheEvictedCountAsError(t *testing.T) {
 	counted.Add("a", 10)
 	counted.Add("b", 7)
 	counted.Add("c", 1)
-	require.Equal(t, []sketch.Entry{{Key: []byte("a"), Count: 10}, {Key: []byte("c"), Count: 8, Error: 7}}, counted.Entries(0))
+	require.Equal(t, []sketch.Entry{{Key: []byte("a"), Count: 10}, {Key: []byte("c"), Count: 8, Error: 7}},
+		counted.Entries(0))
 	require.Len(t, counted.Entries(9), 1)
 }

@@ -19,12 +19,12 @@ type Rate []RatePoint
 
 // At returns the rate at the given time.
 func (r Rate) At(at time.Duration) float64 {
-	value, _, _ := r.findSegment(at)
+	value, _, _ := r.findInterval(at)
 	return value
 }
 
-// findSegment returns the rate and its slope per second at the given time, and when the slope ends.
-func (r Rate) findSegment(at time.Duration) (value, slope float64, end time.Duration) {
+// findInterval returns the rate and its slope per second at the given time, and when the slope ends.
+func (r Rate) findInterval(at time.Duration) (value, slope float64, end time.Duration) {
 	next := sort.Search(len(r), func(index int) bool { return r[index].Time > at })
 	switch next {
 	case 0:
@@ -42,7 +42,7 @@ func (r Rate) findSegment(at time.Duration) (value, slope float64, end time.Dura
 func (r Rate) Integrate(from, to time.Duration) float64 {
 	total := 0.0
 	for from < to {
-		value, slope, end := r.findSegment(from)
+		value, slope, end := r.findInterval(from)
 		end = min(end, to)
 		seconds := (end - from).Seconds()
 		total += (value + slope*seconds/2) * seconds
@@ -71,8 +71,8 @@ type Arrivals struct {
 	end    time.Duration
 	random *rand.Rand
 
-	// The current linear segment; offset and length are in seconds from segmentStart.
-	segmentStart, segmentEnd     time.Duration
+	// The current linear interval; offset and length are in seconds from intervalStart.
+	intervalStart, intervalEnd   time.Duration
 	value, slope, offset, length float64
 }
 
@@ -91,19 +91,19 @@ func (a *Arrivals) Next() time.Duration {
 		available := (current + a.slope*remaining/2) * remaining
 		if area < available {
 			a.offset += 2 * area / (current + math.Sqrt(max(current*current+2*a.slope*area, 0)))
-			return min(a.segmentStart+time.Duration(a.offset*float64(time.Second)), a.segmentEnd-1)
+			return min(a.intervalStart+time.Duration(a.offset*float64(time.Second)), a.intervalEnd-1)
 		}
-		if a.segmentEnd >= a.end {
+		if a.intervalEnd >= a.end {
 			a.offset = a.length
 			return Never
 		}
 		area -= available
-		value, slope, end := a.rate.findSegment(a.segmentEnd)
-		a.segmentStart = a.segmentEnd
-		a.segmentEnd = min(end, a.end)
+		value, slope, end := a.rate.findInterval(a.intervalEnd)
+		a.intervalStart = a.intervalEnd
+		a.intervalEnd = min(end, a.end)
 		a.value = value * a.share
 		a.slope = slope * a.share
 		a.offset = 0
-		a.length = (a.segmentEnd - a.segmentStart).Seconds()
+		a.length = (a.intervalEnd - a.intervalStart).Seconds()
 	}
 }

@@ -50,16 +50,19 @@ type handoff struct {
 }
 
 func (s *simulation) getView() scheduler.View {
-	return planning.SchedulerView{Catalog: &s.control.catalog.View, CheckHealth: func(record *pb.GroupRecord) (bool, bool) {
-		return s.now < s.getGroup(keyspace.GroupID(record.Id)).healthyAt, false
-	}}
+	return planning.SchedulerView{Catalog: &s.control.catalog.View,
+		CheckHealth: func(record *pb.GroupRecord) (bool, bool) {
+			return s.now < s.getGroup(keyspace.GroupID(record.Id)).healthyAt, false
+		}}
 }
 
 // runRound delivers windows to the scheduler, answers the leaders, and lets the scheduler plan if
 // the round is periodic or a window asks for it.
 func (s *simulation) runRound(windows []*pb.LoadWindow, isPeriodic bool) {
 	isRequested := isPeriodic
-	control, clock, view := &s.control, s.getClock(), s.getView()
+	control := &s.control
+	clock := s.getClock()
+	view := s.getView()
 	if s.now < control.electedAt {
 		return
 	}
@@ -73,7 +76,8 @@ func (s *simulation) runRound(windows []*pb.LoadWindow, isPeriodic bool) {
 			isRequested = control.scheduler.Observe(windows[index], view, clock) || isRequested
 		}
 		if member.isAvailable() && (windows[index] != nil || member.fence.SchedulerTerm != control.term) {
-			member.fence.SchedulerTerm, member.fence.Nonce = control.term, control.scheduler.Nonce(clock)
+			member.fence.SchedulerTerm = control.term
+			member.fence.Nonce = control.scheduler.Nonce(clock)
 			member.sampler.SetFence(member.fence, s.now)
 		}
 	}
@@ -96,7 +100,9 @@ func (s *simulation) runRound(windows []*pb.LoadWindow, isPeriodic bool) {
 }
 
 func newFinishCommand(finishes []*pb.HandoffUpdate, term uint64) *pb.CatalogCommand {
-	return &pb.CatalogCommand{Term: term, Action: &pb.CatalogCommand_UpdateHandoffs{UpdateHandoffs: &pb.UpdateHandoffs{Updates: finishes}}}
+	return &pb.CatalogCommand{
+		Term: term, Action: &pb.CatalogCommand_UpdateHandoffs{UpdateHandoffs: &pb.UpdateHandoffs{Updates: finishes}},
+	}
 }
 
 func (s *simulation) apply(command *pb.CatalogCommand) {
@@ -124,7 +130,8 @@ func (s *simulation) commitChanges(command *pb.ChangeRoutes) {
 			if route.IsMoving() {
 				s.handoffs = append(s.handoffs, &handoff{route: route, startedAt: s.now})
 			}
-			route.Group, route.SourceGroup = route.ServingGroup(), 0
+			route.Group = route.ServingGroup()
+			route.SourceGroup = 0
 			routes = append(routes, route.Route)
 		}
 	}
@@ -144,7 +151,8 @@ func (s *simulation) cancelStalledHandoffs() {
 		if moving.isReleased || !s.getGroup(moving.route.SourceGroup).isAvailable() || s.now-moving.startedAt < timeout {
 			return false
 		}
-		s.apply(newFinishCommand([]*pb.HandoffUpdate{{Kind: pb.HandoffUpdate_GIVE_BACK, Route: moving.route.Reference()}}, s.control.term))
+		s.apply(newFinishCommand([]*pb.HandoffUpdate{{Kind: pb.HandoffUpdate_GIVE_BACK, Route: moving.route.Reference()}},
+			s.control.term))
 		route, _ := s.control.catalog.FindRoute(moving.route.Start)
 		s.serve([]keyspace.Route{route.Route})
 		return true
@@ -159,14 +167,18 @@ func (s *simulation) advanceHandoffs() {
 		sweepCounts[moving.route.Group]++
 	}
 	s.handoffs = slices.DeleteFunc(s.handoffs, func(moving *handoff) bool {
-		source, target := s.getGroup(moving.route.SourceGroup), s.getGroup(moving.route.Group)
+		source := s.getGroup(moving.route.SourceGroup)
+		target := s.getGroup(moving.route.Group)
 		if s.now == moving.startedAt || !target.isAvailable() || !moving.isReleased && !source.isAvailable() {
 			return false
 		}
 		if !moving.isReleased {
 			route := moving.route.Route
-			route.SourceGroup, moving.isReleased, moving.size = 0, true, s.measureBytes(route.Span)
-			released, moving.remainingSize = append(released, route), moving.size
+			route.SourceGroup = 0
+			moving.isReleased = true
+			moving.size = s.measureBytes(route.Span)
+			released = append(released, route)
+			moving.remainingSize = moving.size
 			source.budget = min(source.budget, 0) - min(redirectsPerHandoff*redirectCost, source.getStepCapacity()/10)
 			s.document.ControlPlane.Redirects += redirectsPerHandoff
 			return false
@@ -179,12 +191,16 @@ func (s *simulation) advanceHandoffs() {
 			allowedSize = min(allowedSize, pacedBytesPerSecond*step.Seconds())
 		}
 		copied := min(moving.remainingSize, allowedSize/sweepCounts[target.id])
-		source.budget, target.budget = min(source.budget, 0)-copied*exportCostPerByte, min(target.budget, 0)-copied*importCostPerByte
+		source.budget = min(source.budget, 0) - copied*exportCostPerByte
+		target.budget = min(target.budget, 0) - copied*importCostPerByte
 		target.isImporting = true
-		if moving.remainingSize -= copied; moving.remainingSize > 0 || !source.isAvailable() {
+		moving.remainingSize -= copied
+		if moving.remainingSize > 0 || !source.isAvailable() {
 			return false
 		}
-		s.control.finishes = append(s.control.finishes, &pb.HandoffUpdate{Kind: pb.HandoffUpdate_FINISH, Route: moving.route.Reference(), BytesMoved: uint64(moving.size)})
+		s.control.finishes = append(s.control.finishes, &pb.HandoffUpdate{
+			Kind: pb.HandoffUpdate_FINISH, Route: moving.route.Reference(), BytesMoved: uint64(moving.size),
+		})
 		return true
 	})
 	if len(released) > 0 {

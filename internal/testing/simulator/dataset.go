@@ -22,7 +22,8 @@ type dataset struct {
 
 func newDataset(described *scenario.Dataset) *dataset {
 	d := &dataset{Dataset: described, span: described.Span(), positions: map[string]int64{}}
-	d.keySize, d.valueSize = len(d.AppendQuantileKey(nil, d.KeyCount()-1)), float64(d.MinValueSize+d.MaxValueSize)/2
+	d.keySize = len(d.AppendQuantileKey(nil, d.KeyCount()-1))
+	d.valueSize = float64(d.MinValueSize+d.MaxValueSize) / 2
 	d.recordBytes = float64(d.keySize) + d.valueSize
 	return d
 }
@@ -52,7 +53,8 @@ func (d *dataset) locateSpan(span keyspace.Span) (first, end int64) {
 
 func (d *dataset) cacheBounds(span keyspace.Span) {
 	if span.Overlaps(d.span) {
-		d.positions[string(span.Start)], d.positions[string(span.End)] = d.findPosition(span.Start), d.findPosition(span.End)
+		d.positions[string(span.Start)] = d.findPosition(span.Start)
+		d.positions[string(span.End)] = d.findPosition(span.End)
 	}
 }
 
@@ -79,7 +81,8 @@ func (s *simulation) findMiddleKey(span keyspace.Span) (key []byte) {
 	for _, data := range s.datasets {
 		if size := data.measure(span); size > largest {
 			first, end := data.locateSpan(span)
-			largest, key = size, data.AppendQuantileKey(nil, (first+end)/2)
+			largest = size
+			key = data.AppendQuantileKey(nil, (first+end)/2)
 		}
 	}
 	return key

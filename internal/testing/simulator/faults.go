@@ -39,13 +39,16 @@ func (s *simulation) injectFault(fault scenario.Fault) {
 	id, isLeader := s.selectFaultTarget(fault.Target)
 	s.document.Faults = append(s.document.Faults, result.NewFault(fault, s.now, describeFaultTarget(id, isLeader), id))
 	if id == keyspace.CatalogGroup {
-		s.control.scheduler, s.control.proposal, s.control.electedAt = nil, nil, s.now+outage
+		s.control.scheduler = nil
+		s.control.proposal = nil
+		s.control.electedAt = s.now + outage
 		return
 	}
 	member := s.getGroup(id)
 	if fault.Action != scenario.TransferLeadership {
 		if s.now+recoveryTime < member.healthyAt { // Another replica is down, so the quorum is lost.
-			outage, isLeader = max(outage, min(fault.Duration, member.healthyAt-recoveryTime-s.now)), true
+			outage = max(outage, min(fault.Duration, member.healthyAt-recoveryTime-s.now))
+			isLeader = true
 		}
 		member.healthyAt = max(member.healthyAt, s.now+fault.Duration+recoveryTime)
 	}
@@ -65,7 +68,8 @@ func (s *simulation) selectFaultTarget(target scenario.FaultTarget) (id keyspace
 	case scenario.HandoffTargetLeader:
 		return s.handoffs[0].route.Group, true
 	default:
-		return s.groups[s.random.IntN(len(s.groups))].id, target == scenario.RandomGroupLeader || s.random.IntN(catalog.GroupSize) == 0
+		return s.groups[s.random.IntN(len(s.groups))].id, target == scenario.RandomGroupLeader ||
+			s.random.IntN(catalog.GroupSize) == 0
 	}
 }
 

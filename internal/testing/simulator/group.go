@@ -19,31 +19,31 @@ import (
 // the sampler is given for each sample that it takes.
 const batchesPerSample = 1.5
 
-// segment is the part of a stream that one route receives.
-type segment struct {
+// routeShare is the part of a stream that one route receives.
+type routeShare struct {
 	route      keyspace.Route
 	first, end int64 // Positions.
-	// startMass is the stream's mass at first. cumulative is the share of this and the flow's earlier segments.
+	// startMass is the stream's mass at first. cumulative is the sum of the flow's shares up to this one.
 	startMass, share, cumulative float64
 }
 
 // flow is the part of a stream that one group receives.
 type flow struct {
 	*stream
-	segments []segment
+	shares []routeShare
 }
 
 func (f *flow) getShare() float64 {
-	if len(f.segments) == 0 {
+	if len(f.shares) == 0 {
 		return 0
 	}
-	return f.segments[len(f.segments)-1].cumulative
+	return f.shares[len(f.shares)-1].cumulative
 }
 
 func (f *flow) updateShares() {
 	var cumulative float64
-	for index := range f.segments {
-		part := &f.segments[index]
+	for index := range f.shares {
+		part := &f.shares[index]
 		part.startMass = f.getMass(part.first)
 		part.share = max(0, f.getMass(part.end)-part.startMass)
 		cumulative += part.share
@@ -85,7 +85,8 @@ func newGroup(s *simulation, id keyspace.GroupID) *group {
 
 // electLeader replaces the leader with one that starts at the given time, and knows no scheduler.
 func (g *group) electLeader(at time.Duration) {
-	g.electedAt, g.unsampled = at, nil
+	g.electedAt = at
+	g.unsampled = nil
 	g.fence = sampler.Fence{GroupTerm: g.fence.GroupTerm + 1}
 	g.sampler = sampler.New(sampler.Config{
 		Group: g.id, Seed: g.random.Uint64(), CoreCapacity: g.EstimateFactor * g.GroupCapacity,
@@ -108,23 +109,24 @@ func (g *group) isAvailable() bool { return g.now >= g.electedAt }
 func (g *group) isInUse(id keyspace.RouteID) bool {
 	return slices.ContainsFunc(g.flows, func(received *flow) bool {
 		return received.Rate.Integrate(g.now, g.now+step) > 0 &&
-			slices.ContainsFunc(received.segments, func(part segment) bool { return part.route.ID == id && part.share > 0 })
+			slices.ContainsFunc(received.shares, func(part routeShare) bool { return part.route.ID == id && part.share > 0 })
 	})
 }
 
 // setRoutes makes routes the ones that the group serves.
 func (g *group) setRoutes(routes []keyspace.Route) {
 	g.feedSampler()
-	g.routes, g.flows = keyspace.NewTable(routes...), nil
+	g.routes = keyspace.NewTable(routes...)
+	g.flows = nil
 	g.sampler.SetRoutes(g.routes)
 	for _, played := range g.streams {
 		received := &flow{stream: played}
 		for route := range g.routes.Overlapping(played.data.span) {
 			if first, end := played.data.locateSpan(route.Span); first < end {
-				received.segments = append(received.segments, segment{route: route, first: first, end: end})
+				received.shares = append(received.shares, routeShare{route: route, first: first, end: end})
 			}
 		}
-		if len(received.segments) > 0 {
+		if len(received.shares) > 0 {
 			received.updateShares()
 			g.flows = append(g.flows, received)
 		}
@@ -136,7 +138,8 @@ func (s *simulation) offerLoad() {
 	if s.now >= s.Scenario.Duration {
 		return
 	}
-	counts, hasMoved := make([]float64, len(s.streams)), make([]bool, len(s.streams))
+	counts := make([]float64, len(s.streams))
+	hasMoved := make([]bool, len(s.streams))
 	for index, played := range s.streams {
 		counts[index] = played.Rate.Integrate(s.now, min(s.now+step, s.Scenario.Duration))
 		if kind := played.Distribution; counts[index] > 0 && (kind.Speed != 0 || played.issuedCount > 0) {
@@ -185,7 +188,9 @@ func (g *group) feedSampler() {
 		for _, sent := range load.flow.requests {
 			for remaining := math.Floor(float64(load.count)*sent.weight + g.random.Float64()); remaining > 0; {
 				count := min(remaining, math.Ceil(g.sampler.Stride()/batchesPerSample/sent.cost), math.MaxUint32)
-				recorder.RecordHeldBack(&wire.HeldBack{Opcode: sent.opcode, Key: g.drawKey(load.flow), Size: sent.size, Count: uint32(count)})
+				recorder.RecordHeldBack(&wire.HeldBack{
+					Opcode: sent.opcode, Key: g.drawKey(load.flow), Size: sent.size, Count: uint32(count),
+				})
 				remaining -= count
 			}
 		}
@@ -196,7 +201,9 @@ func (g *group) feedSampler() {
 
 func (g *group) drawKey(received *flow) []byte {
 	point := g.random.Float64() * received.getShare()
-	part := &received.segments[sort.Search(len(received.segments)-1, func(index int) bool { return received.segments[index].cumulative > point })]
+	part := &received.shares[sort.Search(len(received.shares)-1, func(index int) bool {
+		return received.shares[index].cumulative > point
+	})]
 	position := received.findPosition(part.startMass+max(0, point-part.cumulative+part.share), g.random)
 	g.keyBuffer = received.data.AppendQuantileKey(g.keyBuffer[:0], min(max(position, part.first), part.end-1))
 	return g.keyBuffer

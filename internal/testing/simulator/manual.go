@@ -23,14 +23,17 @@ type routeChanger struct {
 func (s *simulation) advanceRouteChangers() {
 	for _, next := range s.routeChangers {
 		for len(next.times) > 0 && next.times[0] <= s.now {
-			if next.times = next.times[1:]; next.request == nil {
+			next.times = next.times[1:]
+			if next.request == nil {
 				next.request = s.drawRequest(next.RouteChanges)
 			}
 		}
 		if next.request == nil || s.control.scheduler == nil {
 			continue
 		}
-		command, err := planning.PlanManualChange(&s.control.catalog.View, next.request, func(route keyspace.Route) uint64 { return uint64(s.measureBytes(route.Span)) })
+		command, err := planning.PlanManualChange(&s.control.catalog.View, next.request, func(route keyspace.Route) uint64 {
+			return uint64(s.measureBytes(route.Span))
+		})
 		if err == nil && len(command.Changes) > 0 {
 			s.commitChanges(command)
 		} else if !errors.Is(err, planning.ErrMoving) { // It is complete, or its cut is gone.
@@ -45,7 +48,9 @@ func (s *simulation) drawRequest(changes scenario.RouteChanges) *pb.ManualChange
 	group := uint32(1 + s.random.IntN(s.GroupCount))
 	switch changes.Actions[s.random.IntN(len(changes.Actions))] {
 	case scenario.Split:
-		return &pb.ManualChangeRequest{Action: &pb.ManualChangeRequest_Split{Split: &pb.SplitRoutes{Cuts: []*pb.RouteCut{{Key: key, Group: group}}}}}
+		return &pb.ManualChangeRequest{
+			Action: &pb.ManualChangeRequest_Split{Split: &pb.SplitRoutes{Cuts: []*pb.RouteCut{{Key: key, Group: group}}}},
+		}
 	case scenario.Move:
 		return &pb.ManualChangeRequest{Action: &pb.ManualChangeRequest_Move{Move: &pb.RouteCut{Key: key, Group: group}}}
 	default:
@@ -53,6 +58,8 @@ func (s *simulation) drawRequest(changes scenario.RouteChanges) *pb.ManualChange
 		if len(routes) < 2 {
 			return nil
 		}
-		return &pb.ManualChangeRequest{Action: &pb.ManualChangeRequest_Merge{Merge: routes[1+s.random.IntN(len(routes)-1)].Start}}
+		return &pb.ManualChangeRequest{
+			Action: &pb.ManualChangeRequest_Merge{Merge: routes[1+s.random.IntN(len(routes)-1)].Start},
+		}
 	}
 }

@@ -55,7 +55,8 @@ func (s *simulation) serveQueues() {
 func (g *group) serveStep() {
 	var arrivedCost, arrivedCount float64
 	for _, load := range g.arrivals {
-		arrivedCost, arrivedCount = arrivedCost+float64(load.count)*load.flow.cost, arrivedCount+float64(load.count)
+		arrivedCost = arrivedCost + float64(load.count)*load.flow.cost
+		arrivedCount = arrivedCount + float64(load.count)
 	}
 	// A frame costs the same whether it is served or refused, so many clients lower an overloaded group's goodput.
 	frameWork := sampler.FrameWork * min(arrivedCount, float64(g.ClientCount)*sampler.MaxSenderFrameRate*step.Seconds())
@@ -71,14 +72,17 @@ func (g *group) serveStep() {
 		g.sampler.RecordServed(arrivedCost)
 	} else {
 		for _, load := range g.arrivals {
-			g.enqueue(load.flow, load.flow.segments, operationBatch{stream: load.flow.stream, scheduledAt: g.now, count: load.count})
+			g.enqueue(load.flow, load.flow.shares, operationBatch{
+				stream: load.flow.stream, scheduledAt: g.now, count: load.count,
+			})
 		}
 		g.expireQueues(g.now - g.Scenario.Timeout)
 		if g.isAvailable() {
 			g.drainQueues()
 		}
 	}
-	g.arrivals, g.isImporting = g.arrivals[:0], false
+	g.arrivals = g.arrivals[:0]
+	g.isImporting = false
 }
 
 func (g *group) getServiceLatency(stepCost float64) time.Duration {
@@ -89,31 +93,37 @@ func (g *group) getServiceLatency(stepCost float64) time.Duration {
 	return latency
 }
 
-// enqueue divides waiting among the routes of segments, by their shares, on the groups that serve them.
-func (s *simulation) enqueue(received *flow, segments []segment, waiting operationBatch) {
+// enqueue divides waiting among the routes of shares, by their shares, on the groups that serve them.
+func (s *simulation) enqueue(received *flow, shares []routeShare, waiting operationBatch) {
 	var total float64
-	for _, part := range segments {
+	for _, part := range shares {
 		total += part.share
 	}
-	position, assigned := s.random.Float64(), int64(0)
-	for index, part := range segments {
-		share := 1 / float64(len(segments)) // The distribution has moved on since the batch arrived.
+	position := s.random.Float64()
+	assigned := int64(0)
+	for index, part := range shares {
+		share := 1 / float64(len(shares)) // The distribution has moved on since the batch arrived.
 		if total > 0 {
 			share = part.share / total
 		}
 		position += share * float64(waiting.count)
 		count := min(int64(position), waiting.count) - assigned
-		if index == len(segments)-1 {
+		if index == len(shares)-1 {
 			count = waiting.count - assigned
 		}
-		if assigned += count; count > 0 {
-			s.getGroup(part.route.Group).getQueue(part.route).push(operationBatch{stream: received.stream, scheduledAt: waiting.scheduledAt, count: count})
+		assigned += count
+		if count > 0 {
+			s.getGroup(part.route.Group).getQueue(part.route).push(operationBatch{
+				stream: received.stream, scheduledAt: waiting.scheduledAt, count: count,
+			})
 		}
 	}
 }
 
 func (g *group) getQueue(route keyspace.Route) *routeQueue {
-	index, found := slices.BinarySearchFunc(g.queues, route.ID, func(queue *routeQueue, id keyspace.RouteID) int { return cmp.Compare(queue.route.ID, id) })
+	index, found := slices.BinarySearchFunc(g.queues, route.ID, func(queue *routeQueue, id keyspace.RouteID) int {
+		return cmp.Compare(queue.route.ID, id)
+	})
 	if !found {
 		g.queues = slices.Insert(g.queues, index, &routeQueue{route: route})
 	}
@@ -125,7 +135,8 @@ func (q *routeQueue) push(waiting operationBatch) {
 	for index > 0 && q.batches[index-1].scheduledAt > waiting.scheduledAt {
 		index--
 	}
-	q.batches, q.cost = slices.Insert(q.batches, index, waiting), q.cost+float64(waiting.count)*waiting.cost
+	q.batches = slices.Insert(q.batches, index, waiting)
+	q.cost = q.cost + float64(waiting.count)*waiting.cost
 }
 
 // pop ends count operations of the oldest batch with latency.
@@ -133,7 +144,9 @@ func (q *routeQueue) pop(count int64, latency time.Duration) (cost float64) {
 	oldest := &q.batches[0]
 	oldest.recordEnd(oldest.scheduledAt, latency, count)
 	cost = float64(count) * oldest.cost
-	if q.cost, oldest.count = q.cost-cost, oldest.count-count; oldest.count == 0 {
+	q.cost = q.cost - cost
+	oldest.count = oldest.count - count
+	if oldest.count == 0 {
 		q.batches = q.batches[1:]
 	}
 	return cost
@@ -159,7 +172,9 @@ func (g *group) drainQueues() {
 		for allowance := g.budget / float64(len(ordered)-index); allowance > 0 && len(queue.batches) > 0; {
 			oldest := queue.batches[0]
 			cost := queue.pop(min(oldest.count, int64(math.Ceil(allowance/oldest.cost))), g.now-oldest.scheduledAt+latency)
-			allowance, g.budget, served = allowance-cost, g.budget-cost, served+cost
+			allowance = allowance - cost
+			g.budget = g.budget - cost
+			served = served + cost
 		}
 	}
 	g.sampler.RecordServed(served)
@@ -210,11 +225,11 @@ func (s *simulation) redirect(queue *routeQueue) {
 		received := &flow{stream: waiting.stream}
 		for route := range s.serving.Overlapping(queue.route.Span) {
 			if first, end := waiting.data.locateSpan(route.Intersect(queue.route.Span)); first < end {
-				received.segments = append(received.segments, segment{route: route, first: first, end: end})
+				received.shares = append(received.shares, routeShare{route: route, first: first, end: end})
 			}
 		}
 		received.updateShares()
-		s.enqueue(received, received.segments, waiting)
+		s.enqueue(received, received.shares, waiting)
 		s.document.ControlPlane.Redirects += uint64(waiting.count)
 	}
 }

@@ -30,29 +30,38 @@ func generateScenario(seed uint64, groupCount int) string {
 	random := rand.New(rand.NewPCG(seed, 0))
 	var datasets, streams, faults strings.Builder
 	background := 0.25 * random.Float64() * float64(groupCount)
-	fmt.Fprintf(&datasets, "  - {name: users, key: \"m/{i:09}\", count: 300000, value_size: 128, preload: true, presplit: true}\n")
-	fmt.Fprintf(&streams, "  - {name: users, dataset: users, operations: {put: 1}, distribution: {type: uniform}, rate: [[0s, %.3f]]}\n", background)
+	fmt.Fprintf(&datasets,
+		"  - {name: users, key: \"m/{i:09}\", count: 300000, value_size: 128, preload: true, presplit: true}\n")
+	fmt.Fprintf(&streams,
+		"  - {name: users, dataset: users, operations: {put: 1}, distribution: {type: uniform}, rate: [[0s, %.3f]]}\n",
+		background)
 	saleCount := 1 + random.IntN(3)
 	for sale := range saleCount {
-		instances, count := pick(random, 1, 1, 3, 20), pick(random, 2000, 20_000, 100_000)
-		prefix := fmt.Sprintf("%s%d%s", pick(random, "a", "m/0001", "z", "é"), sale, strings.Repeat("/", pick(random, 1, 1, 40)))
+		instances := pick(random, 1, 1, 3, 20)
+		count := pick(random, 2000, 20_000, 100_000)
+		prefix := fmt.Sprintf("%s%d%s", pick(random, "a", "m/0001", "z", "é"), sale,
+			strings.Repeat("/", pick(random, 1, 1, 40)))
 		fmt.Fprintf(&datasets, "  - {name: sale%d, key: \"%s%s\", instances: %d, count: %d, value_size: %d, preload: %t}\n",
-			sale, prefix, pick(random, "{n:02}/{i:06}", "{i:06}/{n:02}"), instances, count/instances, pick(random, 8, 64, 100), random.IntN(2) == 0)
+			sale, prefix, pick(random, "{n:02}/{i:06}", "{i:06}/{n:02}"), instances, count/instances, pick(random, 8, 64, 100),
+			random.IntN(2) == 0)
 		load := (0.6*float64(groupCount) - background) / float64(saleCount) * (0.3 + 0.7*random.Float64())
 		distribution := pick(random, "uniform",
 			fmt.Sprintf("zipf, theta: %.2f, scramble: %t", 0.3+0.6*random.Float64(), random.IntN(2) == 0),
 			fmt.Sprintf("hot_keys, indexes: [0, 77], share: %.3f", min(0.9, random.Float64()/load)),
 			fmt.Sprintf("window, start: %.2f, width: %.2f, speed: 0", random.Float64()*0.99, 0.3+0.5*random.Float64()))
 		start := 1000 + random.IntN(4000)
-		fmt.Fprintf(&streams, "  - {name: sale%d, dataset: sale%d, operations: {%s}, distribution: {type: %s}, rate: [[%dms, 0], [%dms, %.4f]]}\n",
-			sale, sale, pick(random, "put: 1", "put: 3, get: 1", "put: 1, delete: 1"), distribution, start, start+pick(random, 0, 700, 3000, 9000), load/float64(instances))
+		fmt.Fprintf(&streams,
+			"  - {name: sale%d, dataset: sale%d, operations: {%s}, distribution: {type: %s}, rate: [[%dms, 0], [%dms, %.4f]]}\n",
+			sale, sale, pick(random, "put: 1", "put: 3, get: 1", "put: 1, delete: 1"), distribution, start,
+			start+pick(random, 0, 700, 3000, 9000), load/float64(instances))
 	}
 	for range random.IntN(4) {
 		fmt.Fprintf(&faults, "{at: %dms, action: %s, target: %s}, ", 1000+random.IntN(10_000),
 			pick(random, "kill, duration: 1s", "pause, duration: 2s", "isolate, duration: 1s", "transfer_leadership"),
 			pick(random, "catalog_leader", "hottest_group_leader", "random_group_leader"))
 	}
-	return fmt.Sprintf("name: random\nseed: %d\nduration: %ds\ntimeout: 1s\ndatasets:\n%sstreams:\n%sfaults: [%s]\n", seed, lastSecond, &datasets, &streams, &faults)
+	return fmt.Sprintf("name: random\nseed: %d\nduration: %ds\ntimeout: 1s\ndatasets:\n%sstreams:\n%sfaults: [%s]\n",
+		seed, lastSecond, &datasets, &streams, &faults)
 }
 
 func TestRandomScenariosAreRelievedAndSettle(t *testing.T) {
@@ -63,7 +72,9 @@ func TestRandomScenariosAreRelievedAndSettle(t *testing.T) {
 			text := generateScenario(seed, groupCount)
 			played, err := scenario.Parse("random.yaml", []byte(text), scenario.Scale{Rate: capacity})
 			require.NoError(t, err, text)
-			document := run(t, simulator.Config{Scenario: played, GroupCount: groupCount, GroupCapacity: capacity, Settings: scheduler.DefaultSettings()})
+			document := run(t, simulator.Config{
+				Scenario: played, GroupCount: groupCount, GroupCapacity: capacity, Settings: scheduler.DefaultSettings(),
+			})
 			description := fmt.Sprintf("%d groups\n%s%s", groupCount, text, strings.Join(document.Describe(), "\n"))
 			require.Less(t, findLastUncleanSecond(document), steadySecond+4, description)
 			require.Less(t, document.ControlPlane.RoutesPeak-document.ControlPlane.RoutesStart, 12*groupCount, description)
@@ -77,19 +88,25 @@ func TestRandomScenariosAreRelievedAndSettle(t *testing.T) {
 // generateBursts returns a scenario file with rectangular, triangular and sawtooth bursts of under 500 ms.
 func generateBursts(seed uint64) string {
 	random := rand.New(rand.NewPCG(seed, 1))
-	distribution, base := "hot_keys, indexes: [5], share: 0.8", 0.0
+	distribution := "hot_keys, indexes: [5], share: 0.8"
+	base := 0.0
 	if random.IntN(2) == 0 {
-		distribution, base = pick(random, "uniform", "zipf, theta: 0.8"), pick(random, 0, 0.05, 0.3)
+		distribution = pick(random, "uniform", "zipf, theta: 0.8")
+		base = pick(random, 0, 0.05, 0.3)
 	}
 	var points strings.Builder
 	for start := 1000; start < 9000; {
-		length, height := 100+random.IntN(390), 0.9+3*random.Float64()
+		length := 100 + random.IntN(390)
+		height := 0.9 + 3*random.Float64()
 		rise := pick(random, 0, length/2, length)
-		fmt.Fprintf(&points, "[%dms, %g], [%dms, %.3f], [%dms, %.3f], [%[5]dms, %[2]g], ", start, base, start+rise, height, start+length, pick(random, height, base))
+		fmt.Fprintf(&points, "[%dms, %g], [%dms, %.3f], [%dms, %.3f], [%[5]dms, %[2]g], ", start, base, start+rise, height,
+			start+length, pick(random, height, base))
 		start += length + 600 + random.IntN(2000)
 	}
-	return fmt.Sprintf(`{name: bursts, seed: %d, duration: 10s, datasets: [{name: seats, key: "seat/{i:06}", count: 200000}],
-  streams: [{name: sale, dataset: seats, operations: {put: 1}, distribution: {type: %s}, rate: [%s]}]}`, seed, distribution, &points)
+	return fmt.Sprintf(
+		`{name: bursts, seed: %d, duration: 10s, datasets: [{name: seats, key: "seat/{i:06}", count: 200000}],
+  streams: [{name: sale, dataset: seats, operations: {put: 1}, distribution: {type: %s}, rate: [%s]}]}`, seed,
+		distribution, &points)
 }
 
 func TestRandomBurstsCauseFewChangesAndNoReversal(t *testing.T) {
@@ -99,7 +116,9 @@ func TestRandomBurstsCauseFewChangesAndNoReversal(t *testing.T) {
 			text := generateBursts(seed)
 			played, err := scenario.Parse("bursts.yaml", []byte(text), scenario.Scale{Rate: capacity})
 			require.NoError(t, err, text)
-			document := run(t, simulator.Config{Scenario: played, GroupCount: 3, GroupCapacity: capacity, Settings: scheduler.DefaultSettings()})
+			document := run(t, simulator.Config{
+				Scenario: played, GroupCount: 3, GroupCapacity: capacity, Settings: scheduler.DefaultSettings(),
+			})
 			require.LessOrEqual(t, len(listChanges(document)), 4, text)
 			require.Equal(t, document.ControlPlane.RoutesPeak, document.ControlPlane.RoutesEnd, text)
 		})

@@ -56,14 +56,22 @@ func (s *simulation) setUp() error {
 	if len(routes) < s.RouteCount {
 		routes = s.subdivide(routes)
 	}
-	commands := []*pb.CatalogCommand{{Action: &pb.CatalogCommand_UpdateSettings{UpdateSettings: &pb.SettingsUpdate{SchedulerPaused: new(s.NoAutoSplit)}}}}
+	commands := []*pb.CatalogCommand{
+		{Action: &pb.CatalogCommand_UpdateSettings{UpdateSettings: &pb.SettingsUpdate{SchedulerPaused: new(s.NoAutoSplit)}}},
+	}
 	if len(routes) > 1 {
 		first, _ := state.FindRoute(nil)
 		change := &pb.RouteChange{Replaced: []*pb.RouteReference{first.Reference()}}
 		for _, route := range routes {
-			change.Pieces = append(change.Pieces, &pb.RoutePiece{Start: route.Start, Group: uint32(route.Group), ManualStart: true})
+			change.Pieces = append(change.Pieces, &pb.RoutePiece{
+				Start: route.Start, Group: uint32(route.Group), ManualStart: true,
+			})
 		}
-		commands = append(commands, &pb.CatalogCommand{Action: &pb.CatalogCommand_ChangeRoutes{ChangeRoutes: &pb.ChangeRoutes{Atomic: true, Changes: []*pb.RouteChange{change}}}})
+		commands = append(commands, &pb.CatalogCommand{
+			Action: &pb.CatalogCommand_ChangeRoutes{
+				ChangeRoutes: &pb.ChangeRoutes{Atomic: true, Changes: []*pb.RouteChange{change}},
+			},
+		})
 	}
 	for _, command := range commands {
 		if _, err := state.Apply(command, 0, setUpTime.UnixMilli()); err != nil {
@@ -79,7 +87,8 @@ func (s *simulation) setUp() error {
 	}
 	s.control = controlPlane{catalog: state, setUpVersion: state.Version(), setUpSequence: state.LastDecisionSequence()}
 	s.serve(slices.Collect(state.Routes().All()))
-	s.document.ControlPlane.RoutesStart, s.document.ControlPlane.RoutesPeak = state.Routes().Len(), state.Routes().Len()
+	s.document.ControlPlane.RoutesStart = state.Routes().Len()
+	s.document.ControlPlane.RoutesPeak = state.Routes().Len()
 	return nil
 }
 
@@ -99,7 +108,8 @@ func (s *simulation) subdivide(planned []keyspace.Route) []keyspace.Route {
 		}
 		share := data.recordBytes * float64(data.KeyCount()) / totalBytes
 		// A multiple of the group count keeps the cuts of the set-up.
-		count := min(data.KeyCount(), int64(share*float64(s.RouteCount-len(planned)+s.GroupCount))/int64(s.GroupCount)*int64(s.GroupCount))
+		count := min(data.KeyCount(),
+			int64(share*float64(s.RouteCount-len(planned)+s.GroupCount))/int64(s.GroupCount)*int64(s.GroupCount))
 		for index := int64(1); index < count && table.Len() < s.RouteCount; index++ {
 			key := data.AppendQuantileKey(nil, int64(float64(data.KeyCount())*float64(index)/float64(count)+0.5))
 			if route, _ := table.Find(key); index%max(1, count/int64(s.GroupCount)) != 0 && !bytes.Equal(route.Start, key) {
@@ -117,7 +127,8 @@ func (s *simulation) subdivide(planned []keyspace.Route) []keyspace.Route {
 	filling := coldBytes{cumulative: []float64{0}}
 	for index, route := range routes {
 		filling.keys = append(filling.keys, route.Start)
-		filling.cumulative = append(filling.cumulative, filling.cumulative[index]+max(0, fullRouteBytes-s.measureBytes(route.Span)))
+		filling.cumulative = append(filling.cumulative,
+			filling.cumulative[index]+max(0, fullRouteBytes-s.measureBytes(route.Span)))
 	}
 	s.coldBytes = filling
 	return routes

@@ -122,7 +122,8 @@ func Run(ctx context.Context, config Config) (*result.Document, error) {
 			s.runRound(s.closeWindows(isPeriodic), isPeriodic)
 		}
 		if s.now%time.Second == 0 {
-			if s.recordSecond(); ctx.Err() != nil {
+			s.recordSecond()
+			if ctx.Err() != nil {
 				return nil, ctx.Err()
 			}
 		}
@@ -145,7 +146,9 @@ func (s *simulation) recordSecond() {
 	if seconds%interval != 0 || s.now > s.Scenario.Duration {
 		return
 	}
-	sample := result.LoadSample{AtS: float64(seconds), Routes: s.control.catalog.Routes().Len(), Utilization: map[keyspace.GroupID]float64{}}
+	sample := result.LoadSample{
+		AtS: float64(seconds), Routes: s.control.catalog.Routes().Len(), Utilization: map[keyspace.GroupID]float64{},
+	}
 	for _, member := range s.groups {
 		sample.Utilization[member.id] = math.Round(1000*member.offeredWork/float64(interval)/s.GroupCapacity) / 1000
 		member.offeredWork = 0
@@ -154,9 +157,11 @@ func (s *simulation) recordSecond() {
 }
 
 func (s *simulation) finishDocument() *result.Document {
-	document, state := s.document, s.control.catalog
+	document := s.document
+	state := s.control.catalog
 	document.Simulated = true
-	document.Notes = append(document.Notes, fmt.Sprintf("Simulated: %d groups of %.0f puts/s each.", s.GroupCount, s.GroupCapacity))
+	document.Notes = append(document.Notes,
+		fmt.Sprintf("Simulated: %d groups of %.0f puts/s each.", s.GroupCount, s.GroupCapacity))
 	for _, member := range s.groups {
 		member.expireQueues(math.MaxInt64)
 	}

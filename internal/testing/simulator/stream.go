@@ -57,7 +57,8 @@ func newStream(s *simulation, described *scenario.Stream) *stream {
 		}
 		slices.Sort(p.population)
 	}
-	weights, valueSize := p.Weights, uint32(p.data.valueSize)
+	weights := p.Weights
+	valueSize := uint32(p.data.valueSize)
 	p.writeShare = 1 - weights[scenario.Get] - weights[scenario.Scan]
 	for _, next := range []request{
 		{opcode: wire.OpGet, weight: weights[scenario.Get] + weights[scenario.CAS]},
@@ -70,7 +71,8 @@ func newStream(s *simulation, described *scenario.Stream) *stream {
 			if next.opcode == wire.OpGet { // A large result counts as several gets.
 				next.weight *= max(1, sampler.MeasureReadCost(int(valueSize), 1)/next.cost)
 			}
-			p.requests, p.cost = append(p.requests, next), p.cost+next.weight*next.cost
+			p.requests = append(p.requests, next)
+			p.cost = p.cost + next.weight*next.cost
 		}
 	}
 	return p
@@ -85,11 +87,13 @@ func (p *stream) advance(now time.Duration, operationCount float64) (hasMoved bo
 	switch described := p.Distribution; described.Type {
 	case scenario.Window:
 		start := described.Start + described.Speed*now.Seconds()
-		p.offset, p.width = (start-math.Floor(start))*count, max(1, described.Width*count)
+		p.offset = (start - math.Floor(start)) * count
+		p.width = max(1, described.Width*count)
 		return described.Speed != 0 || now == 0
 	case scenario.Sequential:
 		perInstance := operationCount / float64(p.InstanceCount())
-		p.offset, p.width = math.Mod(p.issuedCount, count), min(max(1, perInstance), count)
+		p.offset = math.Mod(p.issuedCount, count)
+		p.width = min(max(1, perInstance), count)
 		p.issuedCount += perInstance
 		return operationCount > 0
 	default:
@@ -125,7 +129,8 @@ func (p *stream) getMass(position int64) float64 {
 		return 1
 	}
 	instance, index := p.data.Locate(position)
-	instanceCount, below := float64(p.InstanceCount()), p.getIndexMass(index)
+	instanceCount := float64(p.InstanceCount())
+	below := p.getIndexMass(index)
 	if p.isIndexMajor {
 		return below + (p.getIndexMass(index+1)-below)*min(max(float64(instance-p.FirstInstance)/instanceCount, 0), 1)
 	}

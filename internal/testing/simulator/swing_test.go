@@ -29,7 +29,8 @@ func TestManySwingingRangesCauseBoundedChanges(t *testing.T) {
 	for index := range 11 {
 		points = append(points, fmt.Sprintf("[%ds, %g]", 10*index, settings.HighWatermark/50*(0.8+0.4*float64(index%2))))
 	}
-	played, err := scenario.Parse("swing.yaml", fmt.Appendf(nil, swingScenario, strings.Join(points, ", ")), scenario.Scale{Rate: capacity})
+	played, err := scenario.Parse("swing.yaml", fmt.Appendf(nil, swingScenario, strings.Join(points, ", ")),
+		scenario.Scale{Rate: capacity})
 	require.NoError(t, err)
 	config := simulator.Config{Scenario: played, GroupCount: 8, GroupCapacity: capacity, Settings: settings}
 	document := run(t, config)
