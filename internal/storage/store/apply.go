@@ -29,7 +29,7 @@ type applier struct {
 	// disk is opened at an entry's first cache miss, and closed at its end.
 	disk            diskReader
 	responses       responses
-	window          window
+	prefetched      prefetchBuffer
 	loader          loader
 	operation       *decodedOperation
 	evaluation      evaluation
@@ -59,9 +59,11 @@ type applier struct {
 // applyEntry applies one command. tag is what the proposer attached, or nil.
 func (a *applier) applyEntry(entry []byte, tag statemachine.Tag) (err error) {
 	s := &a.store.state
-	a.releaseRecord, a.rejection, a.readBytes = nil, nil, 0
+	a.releaseRecord = nil
+	a.rejection = nil
+	a.readBytes = 0
 	a.responses.reset()
-	a.window.count = 0
+	a.prefetched.count = 0
 	s.trim()
 	if len(entry) == 0 {
 		return nil
@@ -80,7 +82,8 @@ func (a *applier) applyEntry(entry []byte, tag statemachine.Tag) (err error) {
 		err = a.applyScrubRound(body)
 	case kindRaiseRevision:
 		reader := wire.NewReader(body)
-		s.revision, err = max(s.revision, min(reader.Uvarint(), MaxRaisedRevision)), reader.Err()
+		s.revision = max(s.revision, min(reader.Uvarint(), MaxRaisedRevision))
+		err = reader.Err()
 	case kindSettings:
 		err = s.applySettings(body)
 	case kindMarker: // See [Store.getRequestedPin].
@@ -97,8 +100,8 @@ func (a *applier) applyEntry(entry []byte, tag statemachine.Tag) (err error) {
 
 func (a *applier) applyBatches(body []byte) error {
 	for batchIndex := 0; len(body) > 0; batchIndex++ {
-		if batchIndex%windowSize == 0 {
-			a.window.prefetchBatches(body, a.version, a.engine.cache, a.store.state.sessions)
+		if batchIndex%prefetchCount == 0 {
+			a.prefetched.prefetchBatches(body, a.version, a.engine.cache, a.store.state.sessions)
 		}
 		batch, rest, err := decodeBatch(body, a.version)
 		if err != nil {
@@ -118,14 +121,16 @@ func (a *applier) applyBatch(batch batch, batchIndex int) error {
 	a.fetchedGeneration = batch.fetchedGeneration
 	canApply := false
 	for rest := batch.operations; len(rest) > 0; {
-		operations, err := a.window.decode(rest, a.engine.cache)
+		operations, err := a.prefetched.decode(rest, a.engine.cache)
 		if err != nil {
 			return err
 		}
 		a.operationCount += len(operations)
 		for index := range operations {
-			if a.operation = &operations[index]; a.operation.Flags&wire.FlagChained == 0 {
-				if canApply, err = a.checkOwnership(rest); err != nil {
+			a.operation = &operations[index]
+			if a.operation.Flags&wire.FlagChained == 0 {
+				canApply, err = a.checkOwnership(rest)
+				if err != nil {
 					return err
 				}
 				canApply = canApply && a.readBytes < maxEntryReadBytes
@@ -159,7 +164,8 @@ func (a *applier) appendStatus(status wire.Status) {
 
 // applyOnce applies a.operation, unless its session has, and appends its result.
 func (a *applier) applyOnce(clientSession *dedup.Session) (err error) {
-	operation, start := a.operation, len(a.responses.outcome.Results)
+	operation := a.operation
+	start := len(a.responses.outcome.Results)
 	stored, isDuplicate := clientSession.Lookup(operation.Sequence)
 	switch {
 	case stored != nil:
@@ -199,13 +205,15 @@ func (a *applier) appendResult(result *wire.Result) {
 }
 
 func (a *applier) applyOperation() (err error) {
-	s, operation := &a.store.state, a.operation
-	source := cache.ActiveSegment
+	s := &a.store.state
+	operation := a.operation
+	source := cache.ActiveLayer
 	if operation.IsBlindPut() {
 		a.current = cache.Record{}
 	} else {
 		a.missCount -= a.disk.lookups.SearchCount()
-		if source, err = a.loadRecord(operation.dataKey); err != nil {
+		source, err = a.loadRecord(operation.dataKey)
+		if err != nil {
 			return err
 		}
 		a.missCount += a.disk.lookups.SearchCount()
@@ -223,7 +231,7 @@ func (a *applier) applyOperation() (err error) {
 		}
 		a.engine.cache.Put(operation.dataKey, &a.evaluation.next)
 		a.store.updateScanCache(operation.Key, &a.evaluation.next)
-	} else if source != cache.ActiveSegment && a.isImported && a.engine.canFillCache() {
+	} else if source != cache.ActiveLayer && a.isImported && a.engine.canFillCache() {
 		a.engine.cache.Fill(operation.dataKey, &a.current)
 	}
 	return nil
@@ -231,7 +239,8 @@ func (a *applier) applyOperation() (err error) {
 
 // loadRecord sets a.current to the record of a storage key. An expired record is absent.
 func (a *applier) loadRecord(key cache.Key) (source cache.Source, err error) {
-	if source, err = a.loadStoredRecord(key); isExpired(&a.current, a.store.state.logTime) {
+	source, err = a.loadStoredRecord(key)
+	if isExpired(&a.current, a.store.state.logTime) {
 		a.current = cache.Record{}
 	}
 	a.readBytes += len(a.current.Value)
@@ -239,9 +248,11 @@ func (a *applier) loadRecord(key cache.Key) (source cache.Source, err error) {
 }
 
 func (a *applier) loadStoredRecord(key cache.Key) (source cache.Source, err error) {
-	if source = a.engine.cache.Get(key, &a.current); source == cache.Miss {
-		if err = a.openDisk(); err == nil {
-			a.window.prefetchDisk(a.disk.lookups)
+	source = a.engine.cache.Get(key, &a.current)
+	if source == cache.Miss {
+		err = a.openDisk()
+		if err == nil {
+			a.prefetched.prefetchDisk(a.disk.lookups)
 			err = a.disk.getRecord(key.Bytes, &a.current)
 		}
 	}
@@ -249,7 +260,7 @@ func (a *applier) loadStoredRecord(key cache.Key) (source cache.Source, err erro
 }
 
 // openDisk opens a.disk. Its version stays valid for cache misses during the entry, because no
-// segment is evicted before the entry ends.
+// layer is evicted before the entry ends.
 func (a *applier) openDisk() (err error) {
 	if a.disk.Iterator == nil {
 		a.disk, err = a.engine.database.newPointReader()

@@ -32,7 +32,8 @@ func (r *testReplica) putKeys(count int, template wire.Operation) {
 	var puts []wire.Operation
 	for index := range count {
 		template.Key = fmt.Appendf(nil, "key%05d", index*7919%count)
-		if puts = append(puts, template); len(puts) == 100 || index == count-1 {
+		puts = append(puts, template)
+		if len(puts) == 100 || index == count-1 {
 			r.commit(r.encodeNew(puts...))
 			puts = nil
 		}
@@ -72,10 +73,13 @@ func TestRaisedRevision(t *testing.T) {
 }
 
 func TestLargestOperations(t *testing.T) {
-	source, target := newTestReplica(t, 1), newTestReplica(t, 2)
+	source := newTestReplica(t, 1)
+	target := newTestReplica(t, 2)
 	put := newPut(strings.Repeat("\x00", wire.MaxKeySize), strings.Repeat("v", wire.MaxValueSize))
 	source.write(put)
-	put.Flags, put.Expiry, put.IdempotencyKey = wire.FlagReturnPrevious, math.MaxInt64, make([]byte, wire.MaxIdempotencyKeySize)
+	put.Flags = wire.FlagReturnPrevious
+	put.Expiry = math.MaxInt64
+	put.IdempotencyKey = make([]byte, wire.MaxIdempotencyKeySize)
 	first := source.write(put)
 	require.EqualValues(t, math.MaxInt64, first.ExpiresAt)
 	source.writeCheckpoint()
@@ -101,7 +105,9 @@ func TestLargeReadsAreReturnedInParts(t *testing.T) {
 	r.putKeys(20, newPut("", strings.Repeat("v", 300<<10)))
 	var gets []wire.Operation
 	for index := range 20 {
-		gets = append(gets, wire.Operation{Sequence: uint64(index), Opcode: wire.OpGet, Key: fmt.Appendf(nil, "key%05d", index)})
+		gets = append(gets, wire.Operation{
+			Sequence: uint64(index), Opcode: wire.OpGet, Key: fmt.Appendf(nil, "key%05d", index),
+		})
 	}
 	for range 2 { // From the cache, then from the disk.
 		var outcome Outcome
@@ -219,12 +225,15 @@ func TestEntryStopsAfterReadingManyLargeValues(t *testing.T) {
 	for index := range 12 {
 		put := newPut(strconv.Itoa(index), strings.Repeat("v", wire.MaxValueSize))
 		r.write(put)
-		renewals = append(renewals, wire.Operation{Opcode: wire.OpExpire, Key: put.Key, Options: wire.Options{Expiry: 60_000}})
+		renewals = append(renewals, wire.Operation{
+			Opcode: wire.OpExpire, Key: put.Key, Options: wire.Options{Expiry: 60_000},
+		})
 	}
 	r.writeCheckpoint()
 	outcome := r.commit(r.encodeNew(renewals...))
 	const servedCount = maxEntryReadBytes / wire.MaxValueSize
 	require.Len(t, decodeResults(t, outcome.Results), servedCount)
 	require.Equal(t, encodeOperations(renewals[servedCount:]...), outcome.Unserved)
-	require.Len(t, decodeResults(t, r.commit(encodeEntry(r.session, 0, renewals[servedCount:]...)).Results), len(renewals)-servedCount)
+	require.Len(t, decodeResults(t, r.commit(encodeEntry(r.session, 0, renewals[servedCount:]...)).Results),
+		len(renewals)-servedCount)
 }

@@ -90,8 +90,10 @@ func (r *benchmarkReplica) applyWithBackpressure(entry statemachine.Entry) {
 	}
 	start := time.Now()
 	require.NoError(r.t, r.Apply(entry))
-	r.applyTimes, r.log = append(r.applyTimes, time.Since(start)), append(r.log, statemachine.Entry{})
-	if r.logBytes += len(entry.Data); r.logBytes >= checkpointLogBytes {
+	r.applyTimes = append(r.applyTimes, time.Since(start))
+	r.log = append(r.log, statemachine.Entry{})
+	r.logBytes += len(entry.Data)
+	if r.logBytes >= checkpointLogBytes {
 		r.logBytes = 0
 		r.RequestCheckpoint()
 	}
@@ -106,7 +108,8 @@ func (r *benchmarkReplica) waitForCheckpoint() {
 
 // load writes the keys with numbers below keyCount that are multiples of stride.
 func (r *benchmarkReplica) load(keyCount, stride int) {
-	r.applyOperations(wire.Operation{Opcode: wire.OpPut, Value: benchmarkValue}, keyCount/stride, func(index int) int { return index * stride })
+	r.applyOperations(wire.Operation{Opcode: wire.OpPut, Value: benchmarkValue}, keyCount/stride,
+		func(index int) int { return index * stride })
 	r.waitForCheckpoint()
 }
 
@@ -124,11 +127,14 @@ func (r *benchmarkReplica) measureWrites(b *testing.B, operation wire.Operation,
 func selectUniformly(keyCount int) func(int) int { return func(int) int { return rand.IntN(keyCount) } }
 
 func BenchmarkHotPut(b *testing.B) {
-	newBenchmarkReplica(b, 1).measureWrites(b, wire.Operation{Opcode: wire.OpPut, Value: benchmarkValue}, selectUniformly(hotKeyCount))
+	newBenchmarkReplica(b, 1).measureWrites(b, wire.Operation{Opcode: wire.OpPut, Value: benchmarkValue},
+		selectUniformly(hotKeyCount))
 }
 
 func BenchmarkIncrementOneKey(b *testing.B) {
-	increment := wire.Operation{Opcode: wire.OpIncrement, Options: wire.Options{Delta: 1, HasUpperBound: true, UpperBound: 1 << 40}}
+	increment := wire.Operation{
+		Opcode: wire.OpIncrement, Options: wire.Options{Delta: 1, HasUpperBound: true, UpperBound: 1 << 40},
+	}
 	newBenchmarkReplica(b, 1).measureWrites(b, increment, func(int) int { return 0 })
 }
 
@@ -146,7 +152,9 @@ func BenchmarkColdPut(b *testing.B) {
 func BenchmarkColdPutIfAbsent(b *testing.B) {
 	r := newBenchmarkReplica(b, 1)
 	r.load(min(coldKeyCount, b.N)*10, 10)
-	put := wire.Operation{Opcode: wire.OpPut, Value: benchmarkValue, Options: wire.Options{Condition: wire.ConditionAbsent}}
+	put := wire.Operation{
+		Opcode: wire.OpPut, Value: benchmarkValue, Options: wire.Options{Condition: wire.ConditionAbsent},
+	}
 	r.measureWrites(b, put, func(int) int { return 2*rand.IntN(min(coldKeyCount, b.N)*5) + 1 })
 }
 
@@ -193,14 +201,16 @@ func BenchmarkColdGet(b *testing.B) {
 func newHotReplica(b *testing.B) *benchmarkReplica {
 	r := newBenchmarkReplica(b, 1)
 	r.load(hotKeyCount, 1)
-	r.applyOperations(wire.Operation{Opcode: wire.OpPut, Value: benchmarkValue}, 3*hotKeyCount, selectUniformly(hotKeyCount))
+	r.applyOperations(wire.Operation{Opcode: wire.OpPut, Value: benchmarkValue}, 3*hotKeyCount,
+		selectUniformly(hotKeyCount))
 	return r
 }
 
 func BenchmarkHotScan(b *testing.B) {
 	for _, limit := range []uint32{10, 1000} {
 		b.Run(fmt.Sprintf("limit=%d", limit), func(b *testing.B) {
-			newHotReplica(b).measureReads(b, wire.Operation{Opcode: wire.OpScan, Options: wire.Options{Limit: limit}}, hotKeyCount)
+			newHotReplica(b).measureReads(b, wire.Operation{Opcode: wire.OpScan, Options: wire.Options{Limit: limit}},
+				hotKeyCount)
 		})
 	}
 }
@@ -216,17 +226,21 @@ func BenchmarkHandoff(b *testing.B) {
 			chunk, err := handoff.source.Export(2, span, nil, 64<<10)
 			exported := time.Now()
 			require.NoError(b, errors.Join(err, handoff.importChunk(span.Start, chunk)))
-			exportTime, importTime = exportTime+exported.Sub(start), importTime+time.Since(exported)
+			exportTime = exportTime + exported.Sub(start)
+			importTime = importTime + time.Since(exported)
 			if len(span.Start) == 0 {
 				firstExport += exported.Sub(start)
 			}
-			span.Start, isDone = chunk.Covered.End, len(chunk.Covered.End) == 0
+			span.Start = chunk.Covered.End
+			isDone = len(chunk.Covered.End) == 0
 		}
 		start := time.Now()
 		handoff.finish()
 		deleteTime += time.Since(start)
 	}
-	for unit, total := range map[string]time.Duration{"first-export-ms": firstExport, "export-ms": exportTime, "import-ms": importTime, "delete-ms": deleteTime} {
+	for unit, total := range map[string]time.Duration{
+		"first-export-ms": firstExport, "export-ms": exportTime, "import-ms": importTime, "delete-ms": deleteTime,
+	} {
 		b.ReportMetric(total.Seconds()*1000/float64(b.N), unit)
 	}
 }
@@ -249,7 +263,8 @@ func BenchmarkRemoveExpired(b *testing.B) {
 
 // BenchmarkSnapshot reads, stages and installs b.N records.
 func BenchmarkSnapshot(b *testing.B) {
-	source, target := newBenchmarkReplica(b, 1), newBenchmarkReplica(b, 1)
+	source := newBenchmarkReplica(b, 1)
+	target := newBenchmarkReplica(b, 1)
 	source.load(b.N, 1)
 	b.SetBytes(150)
 	b.ResetTimer()
@@ -273,7 +288,8 @@ func BenchmarkWithoutCache(b *testing.B) {
 			var operation wire.Operation
 			for batch, index := db.NewBatch(), 1; index <= b.N && err == nil; index++ {
 				setKey(&operation, rand.IntN(keyCount))
-				if err = batch.Set(operation.Key, benchmarkValue, nil); err == nil && index%batchSize == 0 {
+				err = batch.Set(operation.Key, benchmarkValue, nil)
+				if err == nil && index%batchSize == 0 {
 					err = batch.Commit(pebble.NoSync)
 					batch.Reset()
 				}
@@ -312,7 +328,8 @@ func (r *benchmarkReplica) measureAtRate(b *testing.B, operationsPerSecond int, 
 	var operation wire.Operation
 	var maxDiskBytes, maxIndexBytes uint64
 	b.ResetTimer()
-	startTime, startCPUTime := r.now, r.config.Platform.CPUTime()
+	startTime := r.now
+	startCPUTime := r.config.Platform.CPUTime()
 	for count := 0; count < b.N; count += batchSize {
 		if elapsed := int64(count / operationsPerSecond); r.now < startTime+1000*elapsed {
 			r.advanceTime(time.Second)

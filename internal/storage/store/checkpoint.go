@@ -22,13 +22,13 @@ const (
 // checkpoint is the state at one log index, on its way to the disk.
 type checkpoint struct {
 	position     statemachine.Position
-	segment      *cache.Segment
+	layer        *cache.Layer
 	encodedState []byte
 	rule         removalRule
 	// logBytes is the size of the entries since the previous checkpoint.
-	logBytes      int
-	previousCuts  [][]byte
-	isSegmentFull bool
+	logBytes     int
+	previousCuts [][]byte
+	isLayerFull  bool
 	// pinID is not 0 if the checkpoint becomes a pin. isBlockingApply is set while a marker waits for
 	// its end. The engine's mutex guards both.
 	pinID           PinID
@@ -51,11 +51,11 @@ func (e *engine) requestCheckpoint() {
 func (e *engine) maintainCache() {
 	size := e.cache.ActiveSize()
 	isLogLong := float64(e.logBytes) >= e.logSizeFactor*float64(max(minCheckpointLogBytes, logSizeRatio*size))
-	if size >= e.segmentLimit || isLogLong {
+	if size >= e.layerLimit || isLogLong {
 		e.startCheckpoint()
 	}
 	e.cache.Trim()
-	e.isCacheFull.Store(e.cache.ActiveSize() >= e.segmentLimit)
+	e.isCacheFull.Store(e.cache.ActiveSize() >= e.layerLimit)
 }
 
 // startCheckpoint freezes the cache, unless a checkpoint is in progress. The caller holds the mutex.
@@ -63,22 +63,24 @@ func (e *engine) startCheckpoint() {
 	if e.checkpoint != nil || e.failure.Load() != nil {
 		return
 	}
-	segment, logBytes := e.cache.Freeze(), e.logBytes
+	layer := e.cache.Freeze()
+	logBytes := e.logBytes
 	e.resetLogBytes()
 	if e.owner.getPosition().Index == e.getDurablePosition().Index {
-		return // Only reads have filled the segment.
+		return // Only reads have filled the layer.
 	}
 	started := &checkpoint{
-		position: e.owner.getPosition(), segment: segment, encodedState: e.owner.encodeMetadata(),
+		position: e.owner.getPosition(), layer: layer, encodedState: e.owner.encodeMetadata(),
 		rule: e.owner.getRemovalRule(), logBytes: logBytes, previousCuts: e.tableCuts,
-		isSegmentFull: segment.Size() >= e.segmentLimit,
+		isLayerFull: layer.Size() >= e.layerLimit,
 	}
 	e.checkpoint = started
 	e.startWriteBack(started)
 }
 
 func (e *engine) resetLogBytes() {
-	e.logBytes, e.logSizeFactor = 0, 0.75+float64(e.config.Platform.Random()%1024)/2048
+	e.logBytes = 0
+	e.logSizeFactor = 0.75 + float64(e.config.Platform.Random()%1024)/2048
 }
 
 // endWriteBack repeats the write-back of c after a failure. Until it succeeds, the cache keeps the
@@ -89,7 +91,8 @@ func (e *engine) endWriteBack(c *checkpoint, err error) {
 	}
 	if wasFailing := e.isWriteBackFailing.Swap(err != nil); err != nil {
 		if !wasFailing {
-			e.config.Logger.Error("checkpoint failed; writes are refused until it succeeds", "index", c.position.Index, "error", err)
+			e.config.Logger.Error("checkpoint failed; writes are refused until it succeeds", "index", c.position.Index, "error",
+				err)
 		}
 		e.background.After(maintenanceInterval, func() { e.startWriteBack(c) })
 	}
@@ -123,7 +126,7 @@ func (e *engine) ingestTables(writer *tableWriter) error {
 }
 
 func (e *engine) finishCheckpoint(c *checkpoint, cuts [][]byte) {
-	position := c.position // A pointer into c would keep its segment in memory.
+	position := c.position // A pointer into c would keep its layer in memory.
 	if durable := e.getDurablePosition(); invariants.Enabled && position.Index <= durable.Index {
 		invariants.Fail("checkpoint at index %d follows one at index %d", position.Index, durable.Index)
 	}
@@ -135,7 +138,7 @@ func (e *engine) finishCheckpoint(c *checkpoint, cuts [][]byte) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.durablePosition.Store(&position)
-	e.cache.MarkClean(c.segment)
+	e.cache.MarkClean(c.layer)
 	e.checkpoint = nil
 	e.tableCuts = cuts
 	e.resizeCache()

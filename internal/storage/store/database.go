@@ -130,7 +130,8 @@ func (e *engine) openDatabase() (*database, error) {
 	if err != nil {
 		return nil, err
 	}
-	if d.DB, err = pebble.Open(config.getDatabaseDirectory(), options); err != nil {
+	d.DB, err = pebble.Open(config.getDatabaseDirectory(), options)
+	if err != nil {
 		return nil, classifyError(err)
 	}
 	d.lookupIndex.Refresh(d.DB)

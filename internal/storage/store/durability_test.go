@@ -217,7 +217,8 @@ func (r *testReplica) findFile(text string) (path string, offset int) {
 	for _, name := range slices.Sorted(slices.Values(names)) {
 		path = r.disk.PathJoin(r.config.getDatabaseDirectory(), name)
 		contents, err := r.disk.UnsafeGetFileDataBuffer(path)
-		if offset = bytes.Index(contents, []byte(text)); err == nil && (offset >= 0 || strings.HasPrefix(name, text)) {
+		offset = bytes.Index(contents, []byte(text))
+		if err == nil && (offset >= 0 || strings.HasPrefix(name, text)) {
 			return path, offset
 		}
 	}
@@ -278,13 +279,15 @@ func TestOpenRefusesOtherGroupsAndVersions(t *testing.T) {
 	r := newTestReplica(t, 1)
 	r.writeCheckpoint()
 	config := r.Store.config
-	config.FS, config.Group = cloneCrashed(r.disk, 0), 2
+	config.FS = cloneCrashed(r.disk, 0)
+	config.Group = 2
 	_, err := Open(config)
 	require.ErrorContains(t, err, "belongs to group 1")
 	writer := r.engine.newTableWriter(nil, maxTableSize)
 	writer.set(metadataKey, []byte{formatVersion + 1})
 	require.NoError(t, r.engine.ingestTables(writer))
-	config.FS, config.Group = cloneCrashed(r.disk, 0), 1
+	config.FS = cloneCrashed(r.disk, 0)
+	config.Group = 1
 	_, err = Open(config)
 	require.ErrorContains(t, err, "format version 3")
 	require.ErrorContains(t, r.Apply(r.newEntry([]byte{formatVersion + 1})), "format version 3")
@@ -294,13 +297,17 @@ func TestOpenRefusesOtherGroupsAndVersions(t *testing.T) {
 func TestReadsBesideApplyAndWriteBack(t *testing.T) {
 	t.Parallel()
 	const keyCount, roundCount = 10_000, 3
-	r := newTestReplica(t, 1, func(config *Config) { config.Platform, config.MemoryBudget = platform.New(), MinMemoryBudget })
+	r := newTestReplica(t, 1, func(config *Config) {
+		config.Platform = platform.New()
+		config.MemoryBudget = MinMemoryBudget
+	})
 	var finishedRounds atomic.Int64
 	var readers errgroup.Group
 	for readerIndex := range 3 {
 		readers.Go(func() error {
 			for index := readerIndex; finishedRounds.Load() < roundCount; index += 37 {
-				minimum, key := finishedRounds.Load(), "key0"+strconv.Itoa(1000+index%2000)
+				minimum := finishedRounds.Load()
+				key := "key0" + strconv.Itoa(1000+index%2000)
 				value := r.getValue(key)
 				if records, _ := decodePage(t, r.read(newScan(newSpan(key, key+"0"), 1))); readerIndex == 0 && len(records) > 0 {
 					value = string(records[0].Value)

@@ -56,8 +56,8 @@ type engine struct {
 	mutex sync.RWMutex
 	cache *cache.Cache
 	scans *scancache.Cache
-	// segmentLimit is the size of the active segment at which a checkpoint starts.
-	segmentLimit int
+	// layerLimit is the size of the active layer at which a checkpoint starts.
+	layerLimit int
 	// checkpoint is the one that is being written, or nil.
 	checkpoint *checkpoint
 	// tableCuts is where the full tables of the last checkpoint end, in ascending order.
@@ -89,7 +89,8 @@ func openEngine(config Config, owner stateOwner) (*engine, error) {
 	config.FS = readAhead
 	e, err := openFiles(config, owner)
 	if errors.Is(err, ErrCorrupt) {
-		if err = quarantineDatabase(config, err); err == nil {
+		err = quarantineDatabase(config, err)
+		if err == nil {
 			e, err = openFiles(config, owner)
 		}
 	}
@@ -109,7 +110,8 @@ func openFiles(config Config, owner stateOwner) (*engine, error) {
 	e.reclaimer.engine = e
 	e.views.New = func() any { return &view{engine: e} }
 	var err error
-	if e.database, err = e.openDatabase(); err != nil {
+	e.database, err = e.openDatabase()
+	if err != nil {
 		return nil, err
 	}
 	err = errors.Join(e.loadCheckpoint(), e.pins.load(e))
@@ -138,7 +140,8 @@ func (e *engine) loadCheckpoint() error {
 	if err == nil {
 		err = e.owner.loadMetadata(metadata)
 	}
-	if err = errors.Join(err, disk.close()); err != nil {
+	err = errors.Join(err, disk.close())
+	if err != nil {
 		return err
 	}
 	e.cache = cache.New(0)
@@ -193,7 +196,7 @@ func (e *engine) close(releaseViews func()) error {
 
 // hasRoom reports whether the cache can take another entry. The caller holds the mutex.
 func (e *engine) hasRoom() bool {
-	return e.checkpoint == nil || e.cache.ActiveSize() < e.segmentLimit+e.segmentLimit/4
+	return e.checkpoint == nil || e.cache.ActiveSize() < e.layerLimit+e.layerLimit/4
 }
 
 // finishEntry follows the changes of an entry of size bytes. It pins that state, unless pinID is 0. The

@@ -102,7 +102,8 @@ func decodeBatch(body []byte, version byte) (first batch, rest []byte, err error
 	if len(rest) < batchSizeFieldSize {
 		return batch{}, nil, fmt.Errorf("batch header is truncated: %w", wire.ErrMalformed)
 	}
-	size, rest := binary.LittleEndian.Uint32(rest), rest[batchSizeFieldSize:]
+	size := binary.LittleEndian.Uint32(rest)
+	rest = rest[batchSizeFieldSize:]
 	if uint64(size) > uint64(len(rest)) {
 		return batch{}, nil, fmt.Errorf("batch declares %d bytes, %d remain: %w", size, len(rest), wire.ErrMalformed)
 	}

@@ -19,7 +19,10 @@ type evaluation struct {
 
 // describeRecord sets the fields of result that a get returns.
 func describeRecord(result *wire.Result, record *cache.Record, flags wire.Flags) {
-	result.Found, result.Revision, result.ExpiresAt, result.Value = record.Present, record.Revision, record.ExpiresAt, record.Value
+	result.Found = record.Present
+	result.Revision = record.Revision
+	result.ExpiresAt = record.ExpiresAt
+	result.Value = record.Value
 	if flags&wire.FlagOmitValues != 0 {
 		result.Value = nil
 	}
@@ -27,8 +30,11 @@ func describeRecord(result *wire.Result, record *cache.Record, flags wire.Flags)
 
 // evaluate sets e.result, and sets e.next if it returns true. current has not expired at logTime.
 // A new record gets revision.
-func (e *evaluation) evaluate(operation *wire.Operation, current *cache.Record, logTime int64, revision uint64) (isChanged bool) {
-	e.result.Sequence, e.result.Status = operation.Sequence, wire.StatusOK
+func (e *evaluation) evaluate(
+	operation *wire.Operation, current *cache.Record, logTime int64, revision uint64,
+) (isChanged bool) {
+	e.result.Sequence = operation.Sequence
+	e.result.Status = wire.StatusOK
 	describeRecord(&e.result, current, operation.Flags)
 	if !operation.Opcode.IsWrite() {
 		return false
@@ -40,18 +46,22 @@ func (e *evaluation) evaluate(operation *wire.Operation, current *cache.Record, 
 	e.next = cache.Record{Present: true, Revision: revision, ExpiresAt: current.ExpiresAt, Value: current.Value}
 	switch operation.Opcode {
 	case wire.OpPut:
-		e.next.Value, isChanged = operation.Value, true
+		e.next.Value = operation.Value
+		isChanged = true
 		if operation.Expiry != 0 || operation.Flags&wire.FlagKeepExpiry == 0 {
 			e.next.ExpiresAt = resolveExpiry(operation, logTime)
 		}
 	case wire.OpDelete:
-		e.next, isChanged = cache.Record{}, current.Present
+		e.next = cache.Record{}
+		isChanged = current.Present
 	case wire.OpIncrement:
 		isChanged = e.evaluateIncrement(operation, current)
 	default:
-		e.next.ExpiresAt, isChanged = resolveExpiry(operation, logTime), current.Present
+		e.next.ExpiresAt = resolveExpiry(operation, logTime)
+		isChanged = current.Present
 		if isChanged && !isExpiryConditionMet(operation.ExpiryCondition, current.ExpiresAt, e.next.ExpiresAt) {
-			e.result.Status, isChanged = wire.StatusConditionFailed, false
+			e.result.Status = wire.StatusConditionFailed
+			isChanged = false
 		}
 	}
 	if isChanged {
@@ -61,9 +71,12 @@ func (e *evaluation) evaluate(operation *wire.Operation, current *cache.Record, 
 }
 
 func (e *evaluation) describeChange(operation *wire.Operation, previous *cache.Record, logTime int64) {
-	e.result.Revision, e.result.ExpiresAt, e.result.Value = e.next.Revision, e.next.ExpiresAt, nil
+	e.result.Revision = e.next.Revision
+	e.result.ExpiresAt = e.next.ExpiresAt
+	e.result.Value = nil
 	if isExpired(&e.next, logTime) {
-		e.result.Revision, e.result.ExpiresAt = 0, 0
+		e.result.Revision = 0
+		e.result.ExpiresAt = 0
 	} else if !e.next.Present {
 		e.result.Revision = previous.Revision
 	}
@@ -99,19 +112,21 @@ func resolveExpiry(operation *wire.Operation, logTime int64) int64 {
 
 func isExpiryConditionMet(condition wire.ExpiryCondition, current, next int64) bool {
 	// Subtracting 1 without a sign orders "no expiry" after every time.
-	currentOrder, nextOrder := uint64(current)-1, uint64(next)-1
-	return (condition&wire.ExpiryIfNone == 0 || current == 0) &&
-		(condition&wire.ExpiryIfSet == 0 || current != 0) &&
-		(condition&wire.ExpiryIfLater == 0 || nextOrder > currentOrder) &&
-		(condition&wire.ExpiryIfEarlier == 0 || nextOrder < currentOrder)
+	currentOrder := uint64(current) - 1
+	nextOrder := uint64(next) - 1
+	holds := func(part wire.ExpiryCondition, isTrue bool) bool { return condition&part == 0 || isTrue }
+	return holds(wire.ExpiryIfNone, current == 0) && holds(wire.ExpiryIfSet, current != 0) &&
+		holds(wire.ExpiryIfLater, nextOrder > currentOrder) && holds(wire.ExpiryIfEarlier, nextOrder < currentOrder)
 }
 
 func (e *evaluation) evaluateIncrement(operation *wire.Operation, current *cache.Record) (isChanged bool) {
 	var counter int64
 	if current.Present {
 		var isInteger bool
-		if counter, isInteger = parseCounter(current.Value); !isInteger {
-			e.result.Status, e.result.Value = wire.StatusNotInteger, nil
+		counter, isInteger = parseCounter(current.Value)
+		if !isInteger {
+			e.result.Status = wire.StatusNotInteger
+			e.result.Value = nil
 			return false
 		}
 	}
@@ -131,16 +146,19 @@ func (e *evaluation) evaluateIncrement(operation *wire.Operation, current *cache
 
 // parseCounter accepts only what strconv.FormatInt produces.
 func parseCounter(text []byte) (counter int64, isInteger bool) {
-	digits, limit := text, uint64(math.MaxInt64)
+	digits := text
+	limit := uint64(math.MaxInt64)
 	if len(text) > 0 && text[0] == '-' {
-		digits, limit = text[1:], limit+1
+		digits = text[1:]
+		limit = limit + 1
 	}
 	if len(digits) == 0 || len(digits) > 19 || digits[0] == '0' && len(text) > 1 {
 		return 0, false
 	}
 	var magnitude uint64
 	for _, digit := range digits {
-		if digit -= '0'; digit > 9 {
+		digit -= '0'
+		if digit > 9 {
 			return 0, false
 		}
 		magnitude = 10*magnitude + uint64(digit)

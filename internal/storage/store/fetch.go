@@ -28,7 +28,8 @@ func visitRequiredKeys(operations []byte, buffer *[]byte, visit func(key []byte)
 		if err != nil {
 			return nil, err
 		}
-		if operations = operations[size:]; isFirst {
+		operations = operations[size:]
+		if isFirst {
 			*buffer = appendDataKey((*buffer)[:0], operation.Key)
 			visit(*buffer)
 		}
@@ -45,7 +46,8 @@ func visitRequiredKeys(operations []byte, buffer *[]byte, visit func(key []byte)
 func (a *applier) checkOwnership(operations []byte) (canApply bool, err error) {
 	operation := a.operation
 	segment := a.store.state.ownership.Find(operation.Key)
-	if a.isImported = segment.CanServe(operation.Key); a.isImported || segment.Phase != ownership.Importing {
+	a.isImported = segment.CanServe(operation.Key)
+	if a.isImported || segment.Phase != ownership.Importing {
 		return a.isImported, nil
 	}
 	if segment.Generation == a.fetchedGeneration {
@@ -109,7 +111,8 @@ func (s *Store) ListMissingKeys(operations ...[]byte) (encodedKeys []byte) {
 	s.engine.mutex.RUnlock()
 	list.collect(operations, hasRequestKeys)
 	list.hashKeys()
-	missing, index := list.required[:0], 0
+	missing := list.required[:0]
+	index := 0
 	s.engine.mutex.RLock()
 	for key := range s.engine.prefetchKeys(list.keys) {
 		if !s.engine.isCached(key) {
@@ -151,7 +154,8 @@ func (l *keyList) collect(operations [][]byte, hasRequestKeys bool) {
 	l.newRequestKeys = l.newRequestKeys[:0]
 	isGet := false
 	addKey := func(key []byte) {
-		isData, last := key[0] == namespaceData, len(l.required)-1
+		isData := key[0] == namespaceData
+		last := len(l.required) - 1
 		switch {
 		case !isData && !hasRequestKeys:
 			l.newRequestKeys = fetchedKey{key: key}.append(l.newRequestKeys)
@@ -204,7 +208,8 @@ func (s *Store) Fetch(
 	view := s.engine.getView()
 	defer s.engine.releaseView(view)
 	s.engine.mutex.RLock()
-	if err = s.checkReleased(generation, span); err == nil {
+	err = s.checkReleased(generation, span)
+	if err == nil {
 		err = view.captureKeys(s, list.keys, maxBytes)
 	}
 	s.engine.mutex.RUnlock()
@@ -236,10 +241,12 @@ func (s *Store) Fetch(
 // captureKeys copies the cached records of the first keys. Those that the disk holds are left absent.
 func (v *view) captureKeys(s *Store, keys []cache.Key, maxBytes int) (err error) {
 	var record cache.Record
-	hasMisses, valueBytes := false, 0
+	hasMisses := false
+	valueBytes := 0
 	for key := range s.engine.prefetchKeys(keys) {
 		if !v.getCachedFetch(s, key, &record) {
-			record, hasMisses = cache.Record{}, true
+			record = cache.Record{}
+			hasMisses = true
 		} else if !record.Present {
 			record = tombstone
 		}

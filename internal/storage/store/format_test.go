@@ -70,7 +70,8 @@ func TestUnknownSectionIsRefusedButIsNoCorruption(t *testing.T) {
 }
 
 func TestFetchedBatchTakesMissingRecordsAsAbsent(t *testing.T) {
-	source, target := newTestReplica(t, 1), newTestReplica(t, 2)
+	source := newTestReplica(t, 1)
+	target := newTestReplica(t, 2)
 	handoff := prepareHandoff(source, target, keyspace.Span{}, 2)
 	handoff.transferOwnership()
 	increment := newIncrement("new", 1)
@@ -114,7 +115,8 @@ func openVersion1Replica(t *testing.T) *testReplica {
 
 // The entries increment "stock" with the idempotency key "logged", and move the keys from "plain" on.
 func TestVersion1CheckpointAndLogOpenWhole(t *testing.T) {
-	source, target := openVersion1Replica(t), newTestReplica(t, 2)
+	source := openVersion1Replica(t)
+	target := newTestReplica(t, 2)
 	source.applyRecordedEntries("testdata/version1/source_entries")
 	target.applyRecordedEntries("testdata/version1/target_entries")
 	target.session.Random += 100

@@ -11,7 +11,8 @@ import (
 
 // Whatever an entry applies must survive a checkpoint and a restart.
 func FuzzApply(f *testing.F) {
-	source, target := newTestReplica(f, 1), newTestReplica(f, 2)
+	source := newTestReplica(f, 1)
+	target := newTestReplica(f, 2)
 	source.commit(source.encodeNew(newPut("k", "1"), newIncrement("k", 1)))
 	source.commit(EncodeRaiseRevision(9))
 	moveSpan(source, target, newSpan("k", ""), 2)
@@ -62,7 +63,10 @@ func FuzzSnapshot(f *testing.F) {
 }
 
 func FuzzParseCounter(f *testing.F) {
-	for _, text := range []string{"", "0", "-0", "-", "+1", "01", " 1", "9223372036854775807", "9223372036854775808", "-9223372036854775808", "-9223372036854775809", "99999999999999999999"} {
+	for _, text := range []string{
+		"", "0", "-0", "-", "+1", "01", " 1", "9223372036854775807", "9223372036854775808", "-9223372036854775808",
+		"-9223372036854775809", "99999999999999999999",
+	} {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
@@ -77,7 +81,8 @@ func FuzzIdempotencyKeyOrder(f *testing.F) {
 	f.Add([]byte("a"), []byte("\xff"), []byte("a\x00"), []byte(""))
 	f.Add([]byte("\x00\x01"), []byte("\x00\x01"), []byte("\x00"), []byte("\x00\xff"))
 	f.Fuzz(func(t *testing.T, key, idempotencyKey, start, end []byte) {
-		span, storageKey := keyspace.Span{Start: start, End: end}, appendIdempotencyKey(nil, key, idempotencyKey)
+		span := keyspace.Span{Start: start, End: end}
+		storageKey := appendIdempotencyKey(nil, key, idempotencyKey)
 		require.Equal(t, string(key), string(getUserKey(storageKey)))
 		require.Equal(t, span.Contains(key), getIdempotencySpan(span).Contains(storageKey))
 	})

@@ -46,7 +46,8 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 		a.rejection = s.sessions.MergeResults(effect.Data)
 		s.sessions.Trim(s.logTime)
 	case ownership.ActionImport:
-		if a.rejection = visitExport(effect.Data, func(*wire.Record) error { return nil }); a.rejection == nil {
+		a.rejection = visitExport(effect.Data, func(*wire.Record) error { return nil })
+		if a.rejection == nil {
 			if err := a.importRecords(&effect); err != nil {
 				return err
 			}
@@ -95,13 +96,14 @@ func visitExport(data []byte, visit func(*wire.Record) error) error {
 		if decodeErr != nil || bytes.Compare(record.Key, previousKey) <= 0 || !isStorable(&record) {
 			return fmt.Errorf("exported record at offset %d: %w", len(data)-len(rest), wire.ErrMalformed)
 		}
-		rest, err = rest[size:], visit(&record)
+		rest = rest[size:]
+		err = visit(&record)
 	}
 	return err
 }
 
 func isStorable(record *wire.Record) bool {
-	return (record.Key[0] == namespaceData || record.Key[0] == namespaceIdempotency) &&
+	return holdsRecords(record.Key[0]) &&
 		len(record.Key) <= maxStorageKeySize && len(record.Value) <= maxStorageValueSize && record.ExpiresAt >= 0
 }
 
@@ -111,17 +113,22 @@ func (a *applier) importRecords(effect *ownership.Effect) error {
 	if err := a.openDisk(); err != nil {
 		return err
 	}
-	w := importWindow{applier: a}
+	w := importBuffer{applier: a}
 	err := visitExport(effect.Data, func(imported *wire.Record) error {
-		record := cache.Record{Present: true, Value: imported.Value, Revision: imported.Revision, ExpiresAt: imported.ExpiresAt}
-		if !effect.Missing.Contains(getUserKey(imported.Key)) || !effect.IsSparse && isExpired(&record, a.store.state.logTime) {
+		record := cache.Record{
+			Present: true, Value: imported.Value, Revision: imported.Revision, ExpiresAt: imported.ExpiresAt,
+		}
+		isObsolete := !effect.IsSparse && isExpired(&record, a.store.state.logTime)
+		if isObsolete || !effect.Missing.Contains(getUserKey(imported.Key)) {
 			return nil
 		}
 		if isRequestKey(imported.Key) {
 			a.store.state.idempotency.noteRecord(imported.Key, imported.ExpiresAt, a.store.state.logTime)
 		}
-		w.keys[w.count], w.records[w.count] = cache.NewKey(imported.Key), record
-		if w.count++; w.count < windowSize {
+		w.keys[w.count] = cache.NewKey(imported.Key)
+		w.records[w.count] = record
+		w.count++
+		if w.count < prefetchCount {
 			return nil
 		}
 		return w.flush()
@@ -132,18 +139,18 @@ func (a *applier) importRecords(effect *ownership.Effect) error {
 	return w.flush()
 }
 
-// importWindow is consecutive records of one import, whose lookups wait for memory together: see [window].
-type importWindow struct {
+// importBuffer is consecutive records of one import, whose lookups wait for memory together: see [prefetchBuffer].
+type importBuffer struct {
 	*applier
-	keys    [windowSize]cache.Key
-	records [windowSize]cache.Record
+	keys    [prefetchCount]cache.Key
+	records [prefetchCount]cache.Record
 	count   int
 	// isPositioned is set once the disk's iterator has been positioned for this import.
 	isPositioned bool
 }
 
-// flush stores the records whose keys have none, and empties the window.
-func (w *importWindow) flush() error {
+// flush stores the records whose keys have none, and empties the buffer.
+func (w *importBuffer) flush() error {
 	keys := w.keys[:w.count]
 	w.count = 0
 	w.engine.cache.Prefetch(keys)
@@ -178,7 +185,9 @@ type Chunk struct {
 // Export reads about maxBytes from the start of interval, which the replica must have released at
 // generation. cursor is that of the previous chunk, if it had one. Export is safe for concurrent
 // use and may block on the disk.
-func (s *Store) Export(generation keyspace.Generation, interval keyspace.Span, cursor []byte, maxBytes int) (Chunk, error) {
+func (s *Store) Export(
+	generation keyspace.Generation, interval keyspace.Span, cursor []byte, maxBytes int,
+) (Chunk, error) {
 	if err := s.engine.beginUse(); err != nil {
 		return Chunk{}, err
 	}
@@ -197,7 +206,8 @@ func (s *Store) Export(generation keyspace.Generation, interval keyspace.Span, c
 		return Chunk{}, err
 	}
 	if resumeKey != nil {
-		if covered.End = getUserKey(resumeKey); bytes.Equal(covered.End, covered.Start) {
+		covered.End = getUserKey(resumeKey)
+		if bytes.Equal(covered.End, covered.Start) {
 			return Chunk{Cursor: resumeKey, Data: idempotencyData}, nil
 		}
 		// The import ignores the records that now lie outside covered.
@@ -222,13 +232,16 @@ func (s *Store) ExportResults(
 
 // exportRecords encodes the first records of storageSpan, which belongs to interval. It includes
 // expired records, because this replica's log time may be ahead of the target's.
-func (s *Store) exportRecords(generation keyspace.Generation, interval, storageSpan keyspace.Span, maxBytes int) (data, resumeKey []byte, err error) {
+func (s *Store) exportRecords(
+	generation keyspace.Generation, interval, storageSpan keyspace.Span, maxBytes int,
+) (data, resumeKey []byte, err error) {
 	view := s.engine.getView()
 	defer s.engine.releaseView(view)
 	// An estimated end lies within the span but need not be a stored key. Only a data key is valid as such.
 	view.usesEstimate = storageSpan.Start[0] == namespaceData
 	s.engine.mutex.RLock()
-	if err = s.checkReleased(generation, interval); err == nil {
+	err = s.checkReleased(generation, interval)
+	if err == nil {
 		err = view.capture(storageSpan, maxBytes, maxBytes, s.state.logTime)
 	}
 	s.engine.mutex.RUnlock()
@@ -249,12 +262,15 @@ func (s *Store) checkReleased(generation keyspace.Generation, interval keyspace.
 		return *err
 	}
 	segment := s.state.ownership.Find(interval.Start)
-	if segment.Phase != ownership.Released || segment.Generation != generation || interval.IsEmpty() || !segment.Covers(interval) {
+	if segment.Phase != ownership.Released || segment.Generation != generation || interval.IsEmpty() ||
+		!segment.Covers(interval) {
 		return fmt.Errorf("export %s at generation %d: %w", interval, generation, ErrNotReleased)
 	}
 	return nil
 }
 
 func appendExportedRecord(buffer, key []byte, record *cache.Record) []byte {
-	return (&wire.Record{Key: key, Value: record.Value, Revision: record.Revision, ExpiresAt: record.ExpiresAt}).Append(buffer)
+	return (&wire.Record{
+		Key: key, Value: record.Value, Revision: record.Revision, ExpiresAt: record.ExpiresAt,
+	}).Append(buffer)
 }

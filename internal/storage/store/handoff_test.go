@@ -15,7 +15,8 @@ import (
 )
 
 func TestRetryAcrossMovesAppliesOnce(t *testing.T) {
-	a, b := newTestReplica(t, 1), newTestReplica(t, 2)
+	a := newTestReplica(t, 1)
+	b := newTestReplica(t, 2)
 	entry := a.encodeNew(newIncrement("k", 1))
 	first := a.commit(entry).Results
 	moveSpan(a, b, newSpan("k", "l"), 2)
@@ -26,7 +27,8 @@ func TestRetryAcrossMovesAppliesOnce(t *testing.T) {
 }
 
 func TestReleasedSpanIsNotServed(t *testing.T) {
-	source, target := newTestReplica(t, 1), newTestReplica(t, 2)
+	source := newTestReplica(t, 1)
+	target := newTestReplica(t, 2)
 	source.write(newPut("k", "old"))
 	handoff := prepareHandoff(source, target, newSpan("k", "l"), 2)
 	_, err := source.Export(2, handoff.route.Span, nil, 100)
@@ -50,7 +52,8 @@ func TestReleasedSpanIsNotServed(t *testing.T) {
 }
 
 func TestImportSkipsBlindPutsEvenAfterTheyExpire(t *testing.T) {
-	source, target := newTestReplica(t, 1), newTestReplica(t, 2)
+	source := newTestReplica(t, 1)
+	target := newTestReplica(t, 2)
 	for _, key := range []string{"cached", "chained", "expired", "stored"} {
 		source.write(newPut(key, "old"))
 	}
@@ -76,7 +79,8 @@ func TestImportSkipsBlindPutsEvenAfterTheyExpire(t *testing.T) {
 }
 
 func TestFetchedKeysAreServedAndNeverImportedAgain(t *testing.T) {
-	source, target := newTestReplica(t, 1), newTestReplica(t, 2)
+	source := newTestReplica(t, 1)
+	target := newTestReplica(t, 2)
 	source.write(newPut("deleted", "old"))
 	source.write(newPut("stored", "old"))
 	source.writeCheckpoint()
@@ -126,7 +130,8 @@ func TestFetchedKeysAreServedAndNeverImportedAgain(t *testing.T) {
 // Where most stored records are deleted in the cache, a chunk ends at its estimated end, between two keys.
 func TestShortChunksCoverEveryRecord(t *testing.T) {
 	const keyCount, maxBytes = 3000, 4 << 10
-	source, target := newTestReplica(t, 1), newTestReplica(t, 2)
+	source := newTestReplica(t, 1)
+	target := newTestReplica(t, 2)
 	source.putKeys(keyCount, newPut("", string(make([]byte, 100))))
 	source.writeCheckpoint()
 	source.crash(0)
@@ -147,7 +152,8 @@ func TestShortChunksCoverEveryRecord(t *testing.T) {
 }
 
 func TestSourceClockDoesNotExpireReleasedRecords(t *testing.T) {
-	source, target := newTestReplica(t, 1), newTestReplica(t, 2)
+	source := newTestReplica(t, 1)
+	target := newTestReplica(t, 2)
 	source.write(withExpiry(newPut("hold", "v"), time.Minute))
 	source.writeCheckpoint()
 	handoff := prepareHandoff(source, target, keyspace.Span{}, 2)
@@ -160,7 +166,8 @@ func TestSourceClockDoesNotExpireReleasedRecords(t *testing.T) {
 }
 
 func TestLogTimeMovesWithTheSpan(t *testing.T) {
-	source, target := newTestReplica(t, 1), newTestReplica(t, 2)
+	source := newTestReplica(t, 1)
+	target := newTestReplica(t, 2)
 	source.write(withExpiry(newPut("hold", "v"), time.Minute))
 	source.advanceTime(2 * time.Minute)
 	moveSpan(source, target, keyspace.Span{}, 2)
@@ -168,7 +175,8 @@ func TestLogTimeMovesWithTheSpan(t *testing.T) {
 }
 
 func TestIdempotencyRecordsOfOneKeyMoveInBoundedChunks(t *testing.T) {
-	source, target := newTestReplica(t, 1), newTestReplica(t, 2)
+	source := newTestReplica(t, 1)
+	target := newTestReplica(t, 2)
 	increment := newIncrement("counter", 1)
 	for index := range 500 {
 		increment.IdempotencyKey = []byte(strconv.Itoa(index))
@@ -189,7 +197,8 @@ func TestIdempotencyRecordsOfOneKeyMoveInBoundedChunks(t *testing.T) {
 func TestSpanReturnsBeforeItsDeletionIsWritten(t *testing.T) {
 	t.Parallel()
 	large := func(config *Config) { config.MemoryBudget = 128 << 20 }
-	a, b := newTestReplica(t, 1, large), newTestReplica(t, 2, large)
+	a := newTestReplica(t, 1, large)
+	b := newTestReplica(t, 2, large)
 	a.putKeys(100, newPut("", string(make([]byte, 200<<10))))
 	a.writeCheckpoint()
 	moveSpan(a, b, keyspace.Span{}, 2)
@@ -204,19 +213,23 @@ func TestSpanReturnsBeforeItsDeletionIsWritten(t *testing.T) {
 }
 
 func TestMalformedHandoffDataHasNoEffect(t *testing.T) {
-	source, target := newTestReplica(t, 1), newTestReplica(t, 2)
+	source := newTestReplica(t, 1)
+	target := newTestReplica(t, 2)
 	handoff := prepareHandoff(source, target, keyspace.Span{}, 2)
 	before := target.Ownership()
 	require.ErrorContains(t, handoff.acquire([]byte{9}), "format version 9")
 	require.Same(t, before, target.Ownership())
 	handoff.transferOwnership()
 	before = target.Ownership()
-	require.ErrorIs(t, handoff.importChunk(nil, Chunk{Data: (&wire.Record{Key: metadataKey}).Append([]byte{exportVersion})}), wire.ErrMalformed)
+	require.ErrorIs(t, handoff.importChunk(nil, Chunk{
+		Data: (&wire.Record{Key: metadataKey}).Append([]byte{exportVersion}),
+	}), wire.ErrMalformed)
 	require.Same(t, before, target.Ownership())
 }
 
 func TestFailedConditionKeepsItsValueOutsideTheReleaseRecord(t *testing.T) {
-	source, target := newTestReplica(t, 1), newTestReplica(t, 2)
+	source := newTestReplica(t, 1)
+	target := newTestReplica(t, 2)
 	value := strings.Repeat("v", 10_000)
 	source.write(newPut("seat", value))
 	hold := newPut("seat", "other")

@@ -44,7 +44,9 @@ type testReplica struct {
 
 // newTestReplica returns a replica of group. Group 1 owns every key at generation 1.
 func newTestReplica(t testingT, group keyspace.GroupID, configure ...func(*Config)) *testReplica {
-	r := &testReplica{t: t, disk: vfs.NewCrashableMem(), now: startTime, session: wire.SessionID{Birth: startTime, Random: uint64(group)}}
+	r := &testReplica{
+		t: t, disk: vfs.NewCrashableMem(), now: startTime, session: wire.SessionID{Birth: startTime, Random: uint64(group)},
+	}
 	r.config = Config{FS: r.disk, Directory: "store", Group: group, MemoryBudget: 16 << 20}
 	for _, change := range configure {
 		change(&r.config)
@@ -92,7 +94,8 @@ func (r *testReplica) crash(seed uint64) { r.restartOn(cloneCrashed(r.disk, seed
 
 func (r *testReplica) restartOn(disk *vfs.MemFS) {
 	require.NoError(r.t, r.Close())
-	r.disk, r.config.FS = disk, disk
+	r.disk = disk
+	r.config.FS = disk
 	r.open()
 }
 
@@ -121,11 +124,13 @@ type testTag struct {
 func (g *testTag) Fail(err error) { g.rejection = err }
 
 func (g *testTag) Respond(_ int, outcome *Outcome) {
-	g.Results, g.Unserved = append(g.Results, outcome.Results...), append(g.Unserved, outcome.Unserved...)
+	g.Results = append(g.Results, outcome.Results...)
+	g.Unserved = append(g.Unserved, outcome.Unserved...)
 }
 
 func (g *testTag) Complete(releaseRecord []byte, err error) {
-	g.releaseRecord, g.rejection = releaseRecord, err
+	g.releaseRecord = releaseRecord
+	g.rejection = err
 }
 
 func (r *testReplica) newEntry(data []byte) statemachine.Entry {
@@ -134,7 +139,8 @@ func (r *testReplica) newEntry(data []byte) statemachine.Entry {
 }
 
 func (r *testReplica) commit(data []byte) *testTag {
-	entry, tag := r.newEntry(data), &testTag{}
+	entry := r.newEntry(data)
+	tag := &testTag{}
 	r.log = append(r.log, entry)
 	entry.Tag = tag
 	r.applyEntry(entry)
@@ -166,7 +172,8 @@ func decodeResults(t testingT, encoded []byte) (results []wire.Result) {
 		var result wire.Result
 		size, err := result.Decode(encoded)
 		require.NoError(t, err)
-		results, encoded = append(results, result), encoded[size:]
+		results = append(results, result)
+		encoded = encoded[size:]
 	}
 	return results
 }
@@ -235,7 +242,8 @@ func decodePage(t testingT, result wire.Result) (records []wire.Record, resumeKe
 		var record wire.Record
 		size, err := record.Decode(rest)
 		require.NoError(t, err)
-		records, rest = append(records, record), rest[size:]
+		records = append(records, record)
+		rest = rest[size:]
 	}
 	return records, page.ResumeKey
 }
@@ -244,7 +252,8 @@ func (r *testReplica) scanAll() (all []wire.Record) {
 	var span keyspace.Span
 	for {
 		records, resumeKey := decodePage(r.t, r.read(newScan(span, wire.MaxScanLimit)))
-		if all = append(all, records...); len(resumeKey) == 0 {
+		all = append(all, records...)
+		if len(resumeKey) == 0 {
 			return all
 		}
 		span.Start = resumeKey
@@ -280,14 +289,18 @@ type testHandoff struct {
 }
 
 func prepareHandoff(source, target *testReplica, span keyspace.Span, generation keyspace.Generation) *testHandoff {
-	route := keyspace.Route{Span: span, Generation: generation, Group: target.config.Group, SourceGroup: source.config.Group}
+	route := keyspace.Route{
+		Span: span, Generation: generation, Group: target.config.Group, SourceGroup: source.config.Group,
+	}
 	target.applyRoute(route)
 	return &testHandoff{source: source, target: target, route: route}
 }
 
 func (h *testHandoff) release() (releaseRecord []byte) {
 	request := &pb.ReleaseRequest{Route: pb.NewRoute(h.route)}
-	return h.source.commitOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Release{Release: request}}).releaseRecord
+	return h.source.commitOwnership(&pb.OwnershipCommand{
+		Step: &pb.OwnershipCommand_Release{Release: request},
+	}).releaseRecord
 }
 
 func (h *testHandoff) acquire(releaseRecord []byte) error {
@@ -301,7 +314,9 @@ func (h *testHandoff) importChunk(start []byte, chunk Chunk) error {
 	if chunk.Cursor != nil {
 		chunk.Covered = keyspace.Span{Start: start, End: keyspace.NextKey(start)}
 	}
-	command := &pb.ImportCommand{Generation: uint64(h.route.Generation), Interval: pb.NewSpan(chunk.Covered), Data: chunk.Data, Cursor: chunk.Cursor}
+	command := &pb.ImportCommand{
+		Generation: uint64(h.route.Generation), Interval: pb.NewSpan(chunk.Covered), Data: chunk.Data, Cursor: chunk.Cursor,
+	}
 	return h.target.commitOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: command}}).rejection
 }
 
@@ -311,7 +326,8 @@ func (h *testHandoff) importFrom(start []byte, maxBytes int) (covered keyspace.S
 		chunk, err := h.source.Export(h.route.Generation, keyspace.Span{Start: start, End: h.route.End}, cursor, maxBytes)
 		require.NoError(h.target.t, err)
 		require.NoError(h.target.t, h.importChunk(start, chunk))
-		if chunkCount++; chunk.Cursor == nil {
+		chunkCount++
+		if chunk.Cursor == nil {
 			return chunk.Covered, chunkCount
 		}
 		cursor = chunk.Cursor
@@ -388,10 +404,13 @@ func (r *testReplica) readSnapshot() (statemachine.Position, []byte) {
 }
 
 // stageSnapshot writes data in pieces of pieceSize bytes.
-func (r *testReplica) stageSnapshot(position statemachine.Position, data []byte, pieceSize int) (statemachine.SnapshotWriter, error) {
+func (r *testReplica) stageSnapshot(
+	position statemachine.Position, data []byte, pieceSize int,
+) (statemachine.SnapshotWriter, error) {
 	writer, err := r.BeginRestore(position)
 	require.NoError(r.t, err)
-	if _, err = io.CopyBuffer(writer, io.LimitReader(bytes.NewReader(data), int64(len(data))), make([]byte, pieceSize)); err == nil {
+	_, err = io.CopyBuffer(writer, io.LimitReader(bytes.NewReader(data), int64(len(data))), make([]byte, pieceSize))
+	if err == nil {
 		err = writer.Finish()
 	}
 	if err != nil {

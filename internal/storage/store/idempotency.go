@@ -99,7 +99,8 @@ func (a *applier) applyIdempotent() error {
 		a.appendRecordedResult()
 		return nil
 	}
-	s, age := &a.store.state, int64(a.operation.AttemptAge)
+	s := &a.store.state
+	age := int64(a.operation.AttemptAge)
 	if age > 0 && !s.idempotency.isComplete(age, s.logTime, s.settings.IdempotencyRetention) {
 		a.appendStatus(wire.StatusRetentionExceeded)
 		return nil
@@ -117,7 +118,7 @@ func (a *applier) loadIdempotencyRecord() error {
 	s := &a.store.state
 	a.current = cache.Record{}
 	if a.operation.bucketKey.Bytes == nil {
-		a.window.prepareBucketKeys(a.engine.cache)
+		a.prefetched.prepareBucketKeys(a.engine.cache)
 	}
 	if a.version == 1 || s.logTime < s.idempotency.requestKeyExpiry {
 		a.idempotencyKey = appendIdempotencyKey(a.idempotencyKey[:0], a.operation.Key, a.operation.IdempotencyKey)
@@ -131,7 +132,7 @@ func (a *applier) loadIdempotencyRecord() error {
 		if err := a.openDisk(); err != nil {
 			return err
 		}
-		a.window.prefetchDisk(a.disk.lookups)
+		a.prefetched.prefetchDisk(a.disk.lookups)
 		a.selectedBuckets = a.disk.lookups.SelectBuckets(a.selectedBuckets[:0], key.Bytes, expiries)
 		expiries = a.selectedBuckets
 	}

@@ -99,7 +99,8 @@ func TestRaisedRetentionRefusesNoNewWrite(t *testing.T) {
 }
 
 func TestLongerRetentionOfATargetDoesNotCoverMovedWrites(t *testing.T) {
-	source, target := newTestReplica(t, 1), newTestReplica(t, 2)
+	source := newTestReplica(t, 1)
+	target := newTestReplica(t, 2)
 	target.now -= time.Hour.Milliseconds()
 	target.commit(EncodeSettings(Settings{Revision: 1, IdempotencyRetention: time.Hour}))
 	target.now = source.now
@@ -109,7 +110,8 @@ func TestLongerRetentionOfATargetDoesNotCoverMovedWrites(t *testing.T) {
 }
 
 func TestVersion1RecordMatchesAnyArgumentsAndMoves(t *testing.T) {
-	source, target := newTestReplica(t, 1), newTestReplica(t, 2)
+	source := newTestReplica(t, 1)
+	target := newTestReplica(t, 2)
 	source.commit(source.encodeVersion1(newIdempotentIncrement(1, "order", 0)))
 	source.writeCheckpoint()
 	source.crash(0)

@@ -45,7 +45,8 @@ func appendDataKey(buffer, userKey []byte) []byte {
 func appendIdempotencyPrefix(buffer, userKey []byte) []byte {
 	buffer = append(buffer, namespaceIdempotency)
 	for _, character := range userKey {
-		if buffer = append(buffer, character); character == 0 {
+		buffer = append(buffer, character)
+		if character == 0 {
 			buffer = append(buffer, escapedZero)
 		}
 	}
@@ -107,7 +108,9 @@ func appendRecordValue(buffer []byte, record *cache.Record) []byte {
 // decodeRecordValue overwrites record with a stored value, which it aliases.
 func decodeRecordValue(encoded []byte, record *cache.Record) error {
 	reader := wire.NewReader(encoded)
-	record.Present, record.Revision, record.ExpiresAt = true, reader.Uvarint(), int64(reader.Uvarint())
+	record.Present = true
+	record.Revision = reader.Uvarint()
+	record.ExpiresAt = int64(reader.Uvarint())
 	record.Value = reader.Rest()
 	if reader.Err() != nil {
 		return fmt.Errorf("%w: stored record of %d bytes has no valid header", ErrCorrupt, len(encoded))

@@ -33,15 +33,17 @@ type loader struct {
 
 	misses   []miss
 	missKeys []byte
-	// fills is the records that were not in the cache's active segment.
+	// fills is the records that were not in the cache's active layer.
 	fills recordBuffer
 	// searchCount is the blocks that the last round read.
 	searchCount int
 }
 
 func (l *loader) begin() {
-	l.cache, l.evictionCount = l.engine.cache, l.engine.cache.EvictionCount()
-	l.misses, l.missKeys = l.misses[:0], l.missKeys[:0]
+	l.cache = l.engine.cache
+	l.evictionCount = l.cache.EvictionCount()
+	l.misses = l.misses[:0]
+	l.missKeys = l.missKeys[:0]
 	l.fills.reset()
 }
 
@@ -53,7 +55,7 @@ func (l *loader) lookUp(operation *decodedOperation) bool {
 		start := len(l.missKeys)
 		l.missKeys = append(l.missKeys, operation.dataKey.Bytes...)
 		l.misses = append(l.misses, miss{l.missKeys[start:], operation.encoded})
-	case cache.OlderSegment:
+	case cache.OlderLayer:
 		l.fills.add(operation.dataKey.Bytes, &cache.Record{}) // fillCache copies it within the cache.
 	}
 	return source != cache.Miss
@@ -76,20 +78,24 @@ func (l *loader) loadMisses(visit func(encoded []byte, record *cache.Record)) (u
 		miss := &l.misses[index]
 		if index > 0 && len(l.fills.bytes) >= maxLoadBytes {
 			unloaded = append(unloaded, miss.encoded...)
-		} else if err = l.disk.getRecord(miss.key, &l.record); err == nil {
+			continue
+		}
+		err = l.disk.getRecord(miss.key, &l.record)
+		if err == nil {
 			l.fills.add(miss.key, &l.record)
 			visit(miss.encoded, &l.record)
 		}
 	}
 	l.searchCount = l.disk.lookups.SearchCount()
 	l.engine.lookupCount.Add(uint64(l.searchCount))
-	if err = errors.Join(err, l.disk.close()); err == nil && len(l.fills.records) > 0 {
+	err = errors.Join(err, l.disk.close())
+	if err == nil && len(l.fills.records) > 0 {
 		l.fillCache()
 	}
 	return unloaded, err
 }
 
-// fillCache puts l.fills into the active segment. Without an eviction since begin, a key that
+// fillCache puts l.fills into the active layer. Without an eviction since begin, a key that
 // misses also missed then, and has not been written in between.
 func (l *loader) fillCache() {
 	e := l.engine
@@ -104,7 +110,7 @@ func (l *loader) fillCache() {
 		switch e.cache.Get(key, &l.record) {
 		case cache.Miss:
 			e.cache.Fill(key, &fill.Record)
-		case cache.OlderSegment:
+		case cache.OlderLayer:
 			e.cache.Fill(key, &l.record)
 		}
 	}
@@ -112,12 +118,12 @@ func (l *loader) fillCache() {
 }
 
 // canFillCache reports whether there is room for a clean record. During a checkpoint the active
-// segment cannot be replaced, and a full one makes the node shed writes.
+// layer cannot be replaced, and a full one makes the node shed writes.
 func (e *engine) canFillCache() bool {
 	if e.checkpoint != nil {
-		return e.cache.ActiveSize() < e.segmentLimit/2
+		return e.cache.ActiveSize() < e.layerLimit/2
 	}
-	return e.cache.ActiveSize() < e.segmentLimit
+	return e.cache.ActiveSize() < e.layerLimit
 }
 
 // isCached reports whether the cache has a record of key, even an expired one. The caller holds the mutex.
@@ -126,12 +132,12 @@ func (e *engine) isCached(key cache.Key) bool {
 	return e.cache.Get(key, &record) != cache.Miss && record.Present
 }
 
-// prefetchKeys yields keys, each after the prefetch of its [window]. The caller holds the mutex.
+// prefetchKeys yields keys, each after the prefetch of its [prefetchBuffer]. The caller holds the mutex.
 func (e *engine) prefetchKeys(keys []cache.Key) iter.Seq[cache.Key] {
 	return func(yield func(cache.Key) bool) {
 		for index, key := range keys {
-			if index%windowSize == 0 {
-				e.cache.Prefetch(keys[index:min(index+windowSize, len(keys))])
+			if index%prefetchCount == 0 {
+				e.cache.Prefetch(keys[index:min(index+prefetchCount, len(keys))])
 			}
 			if !yield(key) {
 				return

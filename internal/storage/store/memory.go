@@ -10,8 +10,8 @@ import "github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
 // outside the Go heap, so the runtime's memory limit does not count it.
 func GetBlockCacheSize(memoryBudget int64) int64 { return memoryBudget / 16 }
 
-// getMaxCacheSize keeps a segment addressable.
-func getMaxCacheSize(memoryBudget int64) int64 { return min(memoryBudget*3/4, cache.MaxSegmentSize/2) }
+// getMaxCacheSize keeps a layer addressable.
+func getMaxCacheSize(memoryBudget int64) int64 { return min(memoryBudget*3/4, cache.MaxLayerSize/2) }
 
 // getRetainedIndexSize returns the size up to which the index does not shrink the write-back cache.
 func getRetainedIndexSize(memoryBudget int64) int64 {
@@ -36,16 +36,16 @@ func (e *engine) getScanCacheBudget() int {
 	return int(min(budget/4, maxScanCacheSize, getMaxIndexSize(budget)-e.getIndexSize()))
 }
 
-// resizeCache gives the write-back cache the memory that the others leave. It holds two segments
-// that exceed segmentLimit by a quarter. The caller holds the mutex.
+// resizeCache gives the write-back cache the memory that the others leave. It holds two layers
+// that exceed layerLimit by a quarter. The caller holds the mutex.
 func (e *engine) resizeCache() {
 	if e.checkpoint != nil {
-		return // The active segment cannot be replaced, so a lower limit would shed writes.
+		return // The active layer cannot be replaced, so a lower limit would shed writes.
 	}
 	budget := e.config.MemoryBudget
 	remaining := budget - GetBlockCacheSize(budget) - e.getIndexSize() - int64(e.scans.Size())
 	cacheSize := int(min(max(remaining, budget/4), getMaxCacheSize(budget)))
-	e.segmentLimit = cacheSize * 2 / 5
+	e.layerLimit = cacheSize * 2 / 5
 	e.cache.SetBudget(cacheSize)
 	e.cache.Trim()
 }

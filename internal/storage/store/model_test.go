@@ -21,7 +21,9 @@ import (
 )
 
 // modelKeys is ordered. The keys exercise the escaping of idempotency keys and the span bounds.
-var modelKeys = []string{"", "\x00", "\x00\x01", "\x00\xff", "a", "a\x00", "a\x00\x01x", "a\x01", "b", "\xff", "\xff\xff"}
+var modelKeys = []string{
+	"", "\x00", "\x00\x01", "\x00\xff", "a", "a\x00", "a\x00\x01x", "a\x01", "b", "\xff", "\xff\xff",
+}
 
 type modelRecord struct {
 	value     string
@@ -59,9 +61,14 @@ type model struct {
 }
 
 func newModel(t *rapid.T) *model {
-	m := &model{generation: 1, now: startTime, records: map[string]modelRecord{}, lastRevisions: map[string]uint64{}, firstResults: map[[2]string]timedResult{}}
+	m := &model{
+		generation: 1, now: startTime, records: map[string]modelRecord{}, lastRevisions: map[string]uint64{},
+		firstResults: map[[2]string]timedResult{},
+	}
 	for index := range m.replicas {
-		m.replicas[index] = newTestReplica(t, keyspace.GroupID(index+1), func(config *Config) { config.MemoryBudget = MinMemoryBudget })
+		m.replicas[index] = newTestReplica(t, keyspace.GroupID(index+1), func(config *Config) {
+			config.MemoryBudget = MinMemoryBudget
+		})
 		m.replicas[index].commit(nil)
 	}
 	return m
@@ -73,7 +80,8 @@ func (m *model) findOwner(t *rapid.T, key []byte) (owner *testReplica, canServe 
 		segment := replica.Ownership().Find(key)
 		if segment.Phase == ownership.Owned || segment.Phase == ownership.Importing {
 			require.Nil(t, owner)
-			owner, canServe = replica, segment.CanServe(key)
+			owner = replica
+			canServe = segment.CanServe(key)
 		}
 		if !segment.CanServe(key) && (replica != owner || !m.localRecords[[2]string{string(key)}]) {
 			require.NotEmpty(t, replica.readAt(0, newGet(string(key))).Unserved)
@@ -91,13 +99,15 @@ func (m *model) prepareOperation(
 	if canServe {
 		return owner, 0, true
 	}
-	dataID, idempotencyID := [2]string{string(operation.Key)}, [2]string{string(operation.Key)}
+	dataID := [2]string{string(operation.Key)}
+	idempotencyID := [2]string{string(operation.Key)}
 	if operation.Opcode.IsWrite() {
 		idempotencyID[1] = string(operation.IdempotencyKey)
 	}
 	if rapid.Bool().Draw(t, "fetch") {
 		m.handoff.fetch(1<<20, operation)
-		m.localRecords[dataID], m.localRecords[idempotencyID] = true, true
+		m.localRecords[dataID] = true
+		m.localRecords[idempotencyID] = true
 		return owner, m.generation, true
 	}
 	if !m.localRecords[dataID] || !m.localRecords[idempotencyID] {
@@ -120,11 +130,17 @@ func (m *model) getRecord(key string) (modelRecord, bool) {
 func drawKey(t *rapid.T) []byte { return []byte(rapid.SampledFrom(modelKeys).Draw(t, "key")) }
 
 func (m *model) drawOperation(t *rapid.T) wire.Operation {
-	values := rapid.SampledFrom([]string{"", "0", "5", "-3", "007", "text", "9223372036854775806", strings.Repeat("v", 300), strings.Repeat("w", 30_000)})
+	values := rapid.SampledFrom([]string{
+		"", "0", "5", "-3", "007", "text", "9223372036854775806", strings.Repeat("v", 300), strings.Repeat("w", 30_000),
+	})
 	if len(m.sent) > 0 && rapid.IntRange(0, 4).Draw(t, "repeat") == 0 {
 		return rapid.SampledFrom(m.sent).Draw(t, "repeated write").operation
 	}
-	operation := wire.Operation{Key: drawKey(t), Opcode: rapid.SampledFrom([]wire.Opcode{wire.OpPut, wire.OpPut, wire.OpDelete, wire.OpIncrement, wire.OpExpire, wire.OpGet}).Draw(t, "opcode")}
+	operation := wire.Operation{
+		Key: drawKey(t), Opcode: rapid.SampledFrom([]wire.Opcode{
+			wire.OpPut, wire.OpPut, wire.OpDelete, wire.OpIncrement, wire.OpExpire, wire.OpGet,
+		}).Draw(t, "opcode"),
+	}
 	if operation.Opcode == wire.OpPut {
 		operation.Value = []byte(values.Draw(t, "value"))
 	}
@@ -139,9 +155,12 @@ func (m *model) drawOperation(t *rapid.T) wire.Operation {
 	}
 	operation.Condition = wire.Condition(max(rapid.IntRange(-3, 4).Draw(t, "condition"), 0))
 	operation.ExpectedValue = []byte(values.Draw(t, "expected value"))
-	operation.ExpectedRevision = rapid.SampledFrom([]uint64{0, 1, m.lastRevisions[string(operation.Key)]}).Draw(t, "expected revision")
+	operation.ExpectedRevision = rapid.SampledFrom([]uint64{0, 1, m.lastRevisions[string(operation.Key)]}).Draw(t,
+		"expected revision")
 	operation.ExpiryCondition = wire.ExpiryCondition(rapid.IntRange(0, 15).Draw(t, "expiry condition"))
-	operation.HasLowerBound, operation.HasUpperBound, operation.UpperBound = rapid.Bool().Draw(t, "lower"), rapid.Bool().Draw(t, "upper"), 6
+	operation.HasLowerBound = rapid.Bool().Draw(t, "lower")
+	operation.HasUpperBound = rapid.Bool().Draw(t, "upper")
+	operation.UpperBound = 6
 	operation.IdempotencyKey = []byte(rapid.SampledFrom([]string{"", "x", "\x00\x01y"}).Draw(t, "idempotency key"))
 	return operation
 }
@@ -174,7 +193,8 @@ func (m *model) computeNext(operation wire.Operation, current modelRecord, found
 			return wire.StatusNotInteger, current
 		case !sum.IsInt64():
 			return wire.StatusOverflow, current
-		case operation.HasLowerBound && sum.Int64() < operation.LowerBound || operation.HasUpperBound && sum.Int64() > operation.UpperBound:
+		case operation.HasLowerBound && sum.Int64() < operation.LowerBound ||
+			operation.HasUpperBound && sum.Int64() > operation.UpperBound:
 			return wire.StatusOutOfBounds, current
 		}
 		return wire.StatusOK, modelRecord{value: sum.String(), expiresAt: current.expiresAt}
@@ -191,15 +211,20 @@ func (m *model) applyToMap(t *rapid.T, operation wire.Operation, revision uint64
 	if operation.Flags&wire.FlagOmitValues == 0 {
 		expected.Value = []byte(current.value)
 	}
-	conditions := []bool{true, !found, found, current.revision == operation.ExpectedRevision, found && current.value == string(operation.ExpectedValue)}
+	conditions := []bool{
+		true, !found, found, current.revision == operation.ExpectedRevision,
+		found && current.value == string(operation.ExpectedValue),
+	}
 	if operation.Opcode != wire.OpGet && !conditions[operation.Condition] {
 		expected.Status = wire.StatusConditionFailed
 	}
-	if expected.Status != wire.StatusOK || operation.Opcode == wire.OpGet || !found && (operation.Opcode == wire.OpDelete || operation.Opcode == wire.OpExpire) {
+	if expected.Status != wire.StatusOK || operation.Opcode == wire.OpGet ||
+		!found && (operation.Opcode == wire.OpDelete || operation.Opcode == wire.OpExpire) {
 		return expected
 	}
 	var next modelRecord
-	switch expected.Status, next = m.computeNext(operation, current, found); expected.Status {
+	expected.Status, next = m.computeNext(operation, current, found)
+	switch expected.Status {
 	case wire.StatusNotInteger:
 		expected.Value = nil
 	case wire.StatusOverflow, wire.StatusOutOfBounds:
@@ -208,7 +233,9 @@ func (m *model) applyToMap(t *rapid.T, operation wire.Operation, revision uint64
 		next.revision = revision
 		m.records[key] = next
 		after, exists := m.getRecord(key)
-		expected = wire.Result{Status: wire.StatusOK, Found: found && !operation.IsBlindPut(), Revision: after.revision, ExpiresAt: after.expiresAt}
+		expected = wire.Result{
+			Status: wire.StatusOK, Found: found && !operation.IsBlindPut(), Revision: after.revision, ExpiresAt: after.expiresAt,
+		}
 		if exists {
 			require.Greater(t, revision, m.lastRevisions[key])
 			m.lastRevisions[key] = revision
@@ -231,7 +258,8 @@ func requireEqualResults(t require.TestingT, expected, actual wire.Result) {
 }
 
 func (m *model) write(t *rapid.T) {
-	operation, clientSession := m.drawOperation(t), wire.SessionID{Birth: m.now}
+	operation := m.drawOperation(t)
+	clientSession := wire.SessionID{Birth: m.now}
 	m.sequence += rapid.SampledFrom([]uint64{1, 50}).Draw(t, "gap")
 	operation.Sequence = m.sequence
 	owner, generation, canRun := m.prepareOperation(t, operation)
@@ -297,8 +325,11 @@ func (m *model) checkScan(t *rapid.T, span keyspace.Span, limit uint32) {
 		actual, resumeKey := decodePage(t, owner.read(newScan(span, limit)))
 		var expected []wire.Record
 		for _, key := range slices.Sorted(maps.Keys(m.records)) {
-			if record, found := m.getRecord(key); found && span.Contains([]byte(key)) && keyspace.IsBeforeEnd([]byte(key), resumeKey) {
-				expected = append(expected, wire.Record{Key: []byte(key), Value: []byte(record.value), Revision: record.revision, ExpiresAt: record.expiresAt})
+			if record, found := m.getRecord(key); found && span.Contains([]byte(key)) &&
+				keyspace.IsBeforeEnd([]byte(key), resumeKey) {
+				expected = append(expected, wire.Record{
+					Key: []byte(key), Value: []byte(record.value), Revision: record.revision, ExpiresAt: record.expiresAt,
+				})
 			}
 		}
 		require.Equal(t, expected, actual)
@@ -321,7 +352,9 @@ func (m *model) scan(t *rapid.T) {
 }
 
 func (m *model) advanceTime(t *rapid.T) {
-	duration := rapid.SampledFrom([]time.Duration{time.Millisecond, 5 * time.Second, 100 * time.Second, 4 * time.Minute}).Draw(t, "duration")
+	duration := rapid.SampledFrom([]time.Duration{
+		time.Millisecond, 5 * time.Second, 100 * time.Second, 4 * time.Minute,
+	}).Draw(t, "duration")
 	m.now += duration.Milliseconds()
 	for _, replica := range m.replicas {
 		replica.advanceTime(duration)
@@ -334,7 +367,8 @@ func (m *model) advanceHandoff(t *rapid.T) {
 		source, _ := m.findOwner(t, start)
 		span := keyspace.Span{Start: start, End: drawKey(t)}.Intersect(source.Ownership().Find(start).Span)
 		if !span.IsEmpty() {
-			m.generation, m.localRecords = m.generation+1, map[[2]string]bool{}
+			m.generation = m.generation + 1
+			m.localRecords = map[[2]string]bool{}
 			m.handoff = prepareHandoff(source, m.replicas[2-source.config.Group], span, m.generation)
 			m.handoff.transferOwnership()
 		}
@@ -359,7 +393,8 @@ func (m *model) advanceHandoff(t *rapid.T) {
 
 func (m *model) disturbReplica(t *rapid.T) {
 	replica := m.replicas[rapid.IntRange(0, 1).Draw(t, "replica")]
-	switch rapid.SampledFrom([]string{"freeze", "freeze", "background", "background", "crash", "snapshot"}).Draw(t, "event") {
+	switch rapid.SampledFrom([]string{"freeze", "freeze", "background", "background", "crash", "snapshot"}).Draw(t,
+		"event") {
 	case "freeze":
 		replica.RequestCheckpoint()
 	case "background":
@@ -388,7 +423,9 @@ func TestStoreMatchesMap(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		m := newModel(t)
-		actions := []func(*rapid.T){m.write, m.disturbReplica, m.advanceHandoff, m.write, m.get, m.scan, m.resend, m.advanceTime, m.write}
+		actions := []func(*rapid.T){
+			m.write, m.disturbReplica, m.advanceHandoff, m.write, m.get, m.scan, m.resend, m.advanceTime, m.write,
+		}
 		for range 150 {
 			actions[rapid.IntRange(0, len(actions)-1).Draw(t, "action")](t)
 		}

@@ -16,7 +16,7 @@ const (
 )
 
 // pacer spreads one background job over time. A job that ran without pauses would take half of a
-// shared core, and much of the disk, until it ended. See journal/background-work.md.
+// shared core, and much of the disk, until it ended.
 //
 // Simulated time stands still during a task, so no task of a simulation sleeps.
 type pacer struct {

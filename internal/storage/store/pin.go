@@ -141,7 +141,8 @@ func (e *engine) releasePin(id PinID) {
 // expire discards the pins whose lease has ended, or all if the disk is low: a backup must fail
 // before the group's writes do.
 func (p *pinSet) expire() {
-	config, isDiskFull := p.engine.config, p.engine.isDiskFull()
+	config := p.engine.config
+	isDiskFull := p.engine.isDiskFull()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, id := range p.listIDs() {
@@ -177,7 +178,8 @@ func (p *pinSet) removeFiles(removed *pin) error {
 	p.mutex.Lock()
 	p.closing = slices.DeleteFunc(p.closing, func(other *pin) bool { return other == removed })
 	p.mutex.Unlock()
-	fs, directory := databaseFS{e.config.FS, e}, removed.directory+temporaryPinSuffix
+	fs := databaseFS{e.config.FS, e}
+	directory := removed.directory + temporaryPinSuffix
 	// After the rename is durable, a crash cannot leave a pin with a part of its files.
 	if err := errors.Join(fs.Rename(removed.directory, directory), durable.SyncDirectory(fs, p.getRoot())); err != nil {
 		return err

@@ -122,7 +122,8 @@ func TestRestoredIdempotencyRecordsAnswerRepeats(t *testing.T) {
 		order.IdempotencyKey = fmt.Append(nil, index)
 		return order
 	}
-	source, target := newTestReplica(t, 1), newTestReplica(t, 1)
+	source := newTestReplica(t, 1)
+	target := newTestReplica(t, 1)
 	var results []wire.Result
 	for index := range 4 {
 		results = append(results, source.write(newOrder(index)))

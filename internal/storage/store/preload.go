@@ -33,13 +33,14 @@ func (a *applier) findMisses(body []byte, version byte) {
 		var batch batch
 		batch, body, _ = decodeBatch(body, version)
 		for rest := batch.operations; len(rest) > 0; {
-			operations, err := a.window.decode(rest, a.engine.cache)
+			operations, err := a.prefetched.decode(rest, a.engine.cache)
 			if err != nil {
 				return
 			}
 			for index := range operations {
 				operation := &operations[index]
-				if rest = rest[len(operation.encoded):]; !operation.IsBlindPut() {
+				rest = rest[len(operation.encoded):]
+				if !operation.IsBlindPut() {
 					a.loader.lookUp(operation)
 				}
 			}

@@ -26,7 +26,7 @@ type reader struct {
 	// now is the caller's clock, and logTime the log time at which the operations run.
 	now, logTime int64
 	ownership    *ownership.State
-	window       window
+	prefetched   prefetchBuffer
 	operation    wire.Operation
 	// records and page are buffers of a scan.
 	records, page []byte
@@ -47,7 +47,8 @@ func (s *Store) Read(operations []byte, now int64, outcome *Outcome) (remaining 
 	defer s.engine.endUse()
 	r := s.readers.Get().(*reader)
 	defer s.readers.Put(r)
-	r.outcome, r.now = outcome, now
+	r.outcome = outcome
+	r.now = now
 	for err == nil && len(operations) > 0 && !r.isFull() {
 		if wire.Opcode(operations[0]) == wire.OpScan {
 			operations, err = r.runScan(operations)
@@ -82,9 +83,10 @@ func (r *reader) readCache(operations []byte) (remaining []byte, err error) {
 	if err := s.engine.failure.Load(); err != nil {
 		return nil, *err
 	}
-	r.logTime, r.ownership = s.state.logTime, s.state.ownership
-	for count := 0; count < maxGetsPerLock && len(operations) > 0; count += windowSize {
-		gets, err := r.window.decode(operations, s.engine.cache)
+	r.logTime = s.state.logTime
+	r.ownership = s.state.ownership
+	for count := 0; count < maxGetsPerLock && len(operations) > 0; count += prefetchCount {
+		gets, err := r.prefetched.decode(operations, s.engine.cache)
 		if err != nil {
 			return nil, err
 		}

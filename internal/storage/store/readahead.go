@@ -28,7 +28,7 @@ const (
 
 // readAheadFS reads a whole table into the page cache once its random reads have recently waited for the disk
 // as long as that takes. The keys of a sale are cold when it opens, and a disk delivers records hundreds of
-// times faster in sequence. See journal/cold-sale.md.
+// times faster in sequence.
 type readAheadFS struct {
 	vfs.FS
 	platform platform.Platform

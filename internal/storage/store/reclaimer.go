@@ -198,7 +198,8 @@ func (r *reclaimer) rewriteSpan(span keyspace.Span) (end []byte, err error) {
 	writer.pacer = e.newPacer(r.getShare)
 	var expiredCount uint64
 	if span.Start[0] != namespaceExpiry {
-		if span.End, expiredCount, err = r.copyLiveRecords(span, writer); err != nil {
+		span.End, expiredCount, err = r.copyLiveRecords(span, writer)
+		if err != nil {
 			return nil, err
 		}
 	}

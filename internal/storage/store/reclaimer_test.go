@@ -332,7 +332,8 @@ func TestReaderThatOpensDuringARewriteSeesTheRecords(t *testing.T) {
 				if !disk.SeekPrefixGE([]byte("dk")) {
 					err = errors.New("the record is missing")
 				}
-				if err = errors.Join(err, disk.close()); err != nil {
+				err = errors.Join(err, disk.close())
+				if err != nil {
 					return err
 				}
 			}

@@ -31,7 +31,8 @@ func (r *reader) runScan(operations []byte) (remaining []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	encoded, remaining := operations[:size], operations[size:]
+	encoded := operations[:size]
+	remaining = operations[size:]
 	r.visitedCount = 0
 	for fillCount := 0; ; fillCount++ {
 		isAnswered, gap := r.attemptCachedScan(encoded)
@@ -99,7 +100,7 @@ type scanFill struct {
 	index   uint64
 }
 
-// fillOrigin stays equal while the dirty segments hold every later change of a span that the group serves.
+// fillOrigin stays equal while the dirty layers hold every later change of a span that the group serves.
 type fillOrigin struct {
 	cache           *cache.Cache
 	ownership       *ownership.State
@@ -167,8 +168,8 @@ func (s *Store) addScanFill(fill *scanFill) {
 		return
 	}
 	var record cache.Record
-	for _, segment := range slices.Backward(s.engine.cache.GetDirtySegments()) {
-		iterator := segment.NewIterator(getDataSpan(fill.span))
+	for _, layer := range slices.Backward(s.engine.cache.GetDirtyLayers()) {
+		iterator := layer.NewIterator(getDataSpan(fill.span))
 		for key := iterator.Next(&record); key != nil; key = iterator.Next(&record) {
 			s.updateScanCache(getUserKey(key), &record)
 		}
@@ -208,7 +209,8 @@ func (r *reader) attemptScan(encoded []byte, usesEstimate bool) (err error) {
 // answerScan encodes a page of view. servedEnd is where the scan continues after the view's span.
 func (r *reader) answerScan(encoded []byte, view *view, servedEnd []byte) error {
 	r.records = r.records[:0]
-	remainingCount, isDeferred := r.operation.Limit, false
+	remainingCount := r.operation.Limit
+	isDeferred := false
 	resumeKey, err := view.visitRecords(func(key []byte, record *cache.Record) bool {
 		if isExpired(record, view.logTime) {
 			return true

@@ -35,19 +35,23 @@ func (m *scanModel) selectInterval() (start, end int) {
 
 // writeInterval puts or deletes all or some of the keys of a random interval.
 func (m *scanModel) writeInterval(start, end int) {
-	r, stride, choice := m.replicas[0], 1+m.random.IntN(2)*m.random.IntN(40), m.random.IntN(5)
+	r := m.replicas[0]
+	stride := 1 + m.random.IntN(2)*m.random.IntN(40)
+	choice := m.random.IntN(5)
 	var operations []wire.Operation
 	for number := start; number < end; number += stride {
 		record := modelRecord{value: fmt.Sprint(m.random.Uint32()) + strings.Repeat("v", m.random.IntN(200))}
 		operation := newPut(formatModelKey(number), record.value)
 		switch choice {
 		case 0:
-			record, operation = modelRecord{}, wire.Operation{Opcode: wire.OpDelete, Key: operation.Key}
+			record = modelRecord{}
+			operation = wire.Operation{Opcode: wire.OpDelete, Key: operation.Key}
 		case 1, 2:
 			operation.Expiry = 1 + m.random.Int64N(30_000)
 			record.expiresAt = r.now + operation.Expiry
 		}
-		m.records[number], operations = record, append(operations, operation)
+		m.records[number] = record
+		operations = append(operations, operation)
 	}
 	r.commit(r.encodeNew(operations...))
 }
@@ -55,7 +59,8 @@ func (m *scanModel) writeInterval(start, end int) {
 // checkScan requires one full page: no size bound or route ends it early.
 func (m *scanModel) checkScan() {
 	start, end := m.selectInterval()
-	limit, r := 1+m.random.IntN(80), m.replicas[0]
+	limit := 1 + m.random.IntN(80)
+	r := m.replicas[0]
 	var expected, actual []string
 	nextKey := formatModelKey(end)
 	for number := start; number < end; number++ {
@@ -76,10 +81,12 @@ func (m *scanModel) checkScan() {
 		}
 		if len(resumeKey) == 0 || len(actual) == limit {
 			require.Equal(m.t, expected, actual)
-			require.True(m.t, nextKey == string(span.End) || len(resumeKey) > 0 && string(resumeKey) <= nextKey, "resume key %q skips %q", resumeKey, nextKey)
+			require.True(m.t, nextKey == string(span.End) || len(resumeKey) > 0 && string(resumeKey) <= nextKey,
+				"resume key %q skips %q", resumeKey, nextKey)
 			return
 		}
-		require.True(m.t, bytes.Equal(r.Ownership().Find(span.Start).End, resumeKey), "page of %d records ends early at %q", len(records), resumeKey)
+		require.True(m.t, bytes.Equal(r.Ownership().Find(span.Start).End, resumeKey), "page of %d records ends early at %q",
+			len(records), resumeKey)
 		span.Start = resumeKey
 	}
 }
@@ -128,7 +135,9 @@ func TestScansOfManyBlocksMatchArray(t *testing.T) {
 			t.Parallel()
 			m := &scanModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), generation: 1}
 			for index := range m.replicas {
-				m.replicas[index] = newTestReplica(t, keyspace.GroupID(index+1), func(config *Config) { config.MemoryBudget = 4 << 20 << (seed % 3) })
+				m.replicas[index] = newTestReplica(t, keyspace.GroupID(index+1), func(config *Config) {
+					config.MemoryBudget = 4 << 20 << (seed % 3)
+				})
 			}
 			for range 120 {
 				m.applyRandomChange()

@@ -45,7 +45,8 @@ func TestScanFillIncludesTheWritesDuringItsRead(t *testing.T) {
 }
 
 func TestCachedSpanThatLeavesAndReturnsHasItsNewRecords(t *testing.T) {
-	first, second := newTestReplica(t, 1), newTestReplica(t, 2)
+	first := newTestReplica(t, 1)
+	second := newTestReplica(t, 2)
 	first.write(newPut("k", "old"))
 	first.activateScanCache()
 	first.scanAll()

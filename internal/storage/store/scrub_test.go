@@ -28,7 +28,8 @@ func (r *testReplica) follow(leader *testReplica) {
 }
 
 func TestDigestDependsOnlyOnTheStateAtItsEntry(t *testing.T) {
-	leader, follower := newTestReplica(t, 1), newTestReplica(t, 1)
+	leader := newTestReplica(t, 1)
+	follower := newTestReplica(t, 1)
 	for index := range 100 {
 		put := newPut(fmt.Sprint("key", index), "value")
 		put.Expiry = int64(index%2) * 1000
@@ -42,7 +43,8 @@ func TestDigestDependsOnlyOnTheStateAtItsEntry(t *testing.T) {
 	leader.write(newPut("key4", "later"))
 	leader.writeCheckpoint()
 
-	expected, actual := follower.computeDigest(), leader.computeDigest()
+	expected := follower.computeDigest()
+	actual := leader.computeDigest()
 	require.Greater(t, expected.GetReadBytes(), actual.GetReadBytes())
 	require.Equal(t, expected.GetEnd(), actual.GetEnd())
 	require.Equal(t, expected.GetHash(), actual.GetHash())

@@ -48,25 +48,27 @@ type keySample struct {
 	size uint64
 }
 
-// sampleCache returns the bytes in storageSpan of the dirty segment that has the most. If samples
-// is not nil, it receives a sample of that segment's keys. It skips segments smaller than minSize.
+// sampleCache returns the bytes in storageSpan of the dirty layer that has the most. If samples
+// is not nil, it receives a sample of that layer's keys. It skips layers smaller than minSize.
 func (e *engine) sampleCache(storageSpan keyspace.Span, minSize uint64, samples *[]keySample) (largestSize uint64) {
 	e.mutex.RLock()
 	defer e.mutex.RUnlock()
-	for _, segment := range e.cache.GetDirtySegments() {
-		if uint64(segment.Size()) < minSize {
+	for _, layer := range e.cache.GetDirtyLayers() {
+		if uint64(layer.Size()) < minSize {
 			continue
 		}
-		var segmentSize uint64
-		var segmentSamples []keySample
-		segment.SampleKeys(storageSpan, func(key []byte, size uint64) {
-			if segmentSize += size; samples != nil {
-				segmentSamples = append(segmentSamples, keySample{bytes.Clone(key), size})
+		var layerSize uint64
+		var layerSamples []keySample
+		layer.SampleKeys(storageSpan, func(key []byte, size uint64) {
+			layerSize += size
+			if samples != nil {
+				layerSamples = append(layerSamples, keySample{bytes.Clone(key), size})
 			}
 		})
-		if segmentSize > largestSize {
-			if largestSize = segmentSize; samples != nil {
-				*samples = segmentSamples
+		if layerSize > largestSize {
+			largestSize = layerSize
+			if samples != nil {
+				*samples = layerSamples
 			}
 		}
 	}
@@ -87,7 +89,8 @@ func (e *engine) findMidpoint(span keyspace.Span) ([]byte, error) {
 	if cacheSize > diskSize {
 		midpoint = findMedianSample(samples, cacheSize)
 	} else if diskSize > 0 {
-		if midpoint, err = e.findMiddleTable(storageSpan, diskSize); midpoint == nil && err == nil {
+		midpoint, err = e.findMiddleTable(storageSpan, diskSize)
+		if midpoint == nil && err == nil {
 			midpoint, err = e.bisectDisk(storageSpan, diskSize)
 		}
 	}
@@ -102,7 +105,8 @@ func findMedianSample(samples []keySample, totalSize uint64) (median []byte) {
 	slices.SortFunc(samples, func(a, b keySample) int { return bytes.Compare(a.key, b.key) })
 	var sizeBefore uint64
 	for index := 1; index < len(samples) && 2*sizeBefore < totalSize; index++ {
-		median, sizeBefore = samples[index].key, sizeBefore+samples[index-1].size
+		median = samples[index].key
+		sizeBefore = sizeBefore + samples[index-1].size
 	}
 	return median
 }
@@ -127,7 +131,8 @@ func (e *engine) findMiddleTable(storageSpan keyspace.Span, totalSize uint64) (m
 		index := len(starts) / 2
 		sizeBefore, err = e.estimateDiskSize(keyspace.Span{Start: storageSpan.Start, End: starts[index]})
 		if imbalance := getImbalance(sizeBefore, totalSize); imbalance < leastImbalance {
-			leastImbalance, midpoint = imbalance, bytes.Clone(starts[index])
+			leastImbalance = imbalance
+			midpoint = bytes.Clone(starts[index])
 		}
 		if 2*sizeBefore < totalSize {
 			starts = starts[index+1:]

@@ -96,7 +96,8 @@ func (r *snapshotReader) replaceIterator() error {
 		return err
 	}
 	iterator, err := r.view.NewIter(&pebble.IterOptions{LowerBound: allStorageKeys.Start, UpperBound: allStorageKeys.End})
-	r.disk, r.iteratedBytes = diskReader{Iterator: iterator}, 0
+	r.disk = diskReader{Iterator: iterator}
+	r.iteratedBytes = 0
 	return classifyError(err)
 }
 
@@ -145,8 +146,10 @@ func (r *snapshotReader) bufferPair() (err error) {
 	if r.disk.Valid() {
 		key = r.disk.Key()
 		value, err = r.disk.ValueAndErr()
-	} else if err = r.disk.Error(); err == nil {
-		value, r.isAtEnd = r.checksum.Sum(nil), true
+	} else {
+		err = r.disk.Error()
+		value = r.checksum.Sum(nil)
+		r.isAtEnd = err == nil
 	}
 	if err != nil {
 		return err
@@ -193,21 +196,25 @@ type snapshotWriter struct {
 
 // beginRestore is [Store.BeginRestore].
 func (e *engine) beginRestore(position statemachine.Position) (statemachine.SnapshotWriter, error) {
-	return &snapshotWriter{engine: e, position: position, tables: e.newTableWriter(nil, snapshotTableSize), checksum: xxhash.New()}, nil
+	return &snapshotWriter{
+		engine: e, position: position, tables: e.newTableWriter(nil, snapshotTableSize), checksum: xxhash.New(),
+	}, nil
 }
 
 func (w *snapshotWriter) Write(data []byte) (size int, err error) {
 	w.pending = append(w.pending, data...)
 	rest := w.pending
 	if !w.hasVersion && len(rest) > 0 {
-		if rest, err = checkVersion(rest, "snapshot", snapshotVersion); err != nil {
+		rest, err = checkVersion(rest, "snapshot", snapshotVersion)
+		if err != nil {
 			return 0, err
 		}
 		w.hasVersion = true
 	}
 	for len(rest) > 0 {
 		reader := wire.NewReader(rest)
-		key, value := reader.Bytes(), reader.Bytes()
+		key := reader.Bytes()
+		value := reader.Bytes()
 		if reader.Err() != nil {
 			break
 		}

@@ -230,7 +230,8 @@ func (s *Store) encodeMetadata() []byte { return s.state.encode() }
 func (s *Store) loadMetadata(encoded []byte) (err error) {
 	loaded := newState(s.config.Group)
 	if encoded != nil {
-		if loaded, err = s.decodeOwnState(encoded); err != nil {
+		loaded, err = s.decodeOwnState(encoded)
+		if err != nil {
 			return err
 		}
 	}

@@ -79,7 +79,8 @@ func (w *tableWriter) prepareKey(key []byte, valueSize int) bool {
 func (w *tableWriter) shouldEndTable(key []byte) bool {
 	var previousCut []byte
 	for len(w.previousCuts) > 0 && bytes.Compare(w.previousCuts[0], key) <= 0 {
-		previousCut, w.previousCuts = w.previousCuts[0], w.previousCuts[1:]
+		previousCut = w.previousCuts[0]
+		w.previousCuts = w.previousCuts[1:]
 	}
 	switch {
 	case previousCut != nil && w.size >= w.maxSize/4:
@@ -99,7 +100,8 @@ func (w *tableWriter) openTable() error {
 	if err != nil {
 		return err
 	}
-	w.paths, w.size = append(w.paths, path), 0
+	w.paths = append(w.paths, path)
+	w.size = 0
 	options := d.tableOptions
 	options.FilterPolicy = w.summary.WrapPolicy(w.filterBits)
 	w.writer = sstable.NewWriter(tableWritable{newTableFile(file, w.pacer)}, options)
@@ -109,12 +111,14 @@ func (w *tableWriter) openTable() error {
 // closeTable adds the deletions before end, which is unbounded if nil, and syncs the open table.
 func (w *tableWriter) closeTable(end []byte) (err error) {
 	for _, span := range w.deletedSpans {
-		if span = span.Intersect(keyspace.Span{Start: w.span.Start, End: end}); !span.IsEmpty() {
+		span = span.Intersect(keyspace.Span{Start: w.span.Start, End: end})
+		if !span.IsEmpty() {
 			err = errors.Join(err, w.writer.DeleteRange(span.Start, span.End))
 		}
 	}
 	err = errors.Join(err, w.writer.Close())
-	w.writer, w.span.Start = nil, end
+	w.writer = nil
+	w.span.Start = end
 	return err
 }
 

@@ -24,11 +24,13 @@ type recordBuffer struct {
 
 func (b *recordBuffer) reset() {
 	clear(b.records)
-	b.records, b.bytes = b.records[:0], b.bytes[:0]
+	b.records = b.records[:0]
+	b.bytes = b.bytes[:0]
 }
 
 func (b *recordBuffer) add(key []byte, record *cache.Record) {
-	keyStart, valueStart := len(b.bytes), len(b.bytes)+len(key)
+	keyStart := len(b.bytes)
+	valueStart := len(b.bytes) + len(key)
 	b.bytes = append(append(b.bytes, key...), record.Value...)
 	copied := keyedRecord{key: b.bytes[keyStart:valueStart], Record: *record}
 	copied.Value = b.bytes[valueStart:]
@@ -50,11 +52,11 @@ type view struct {
 	countsDeletions bool
 	// work is what visitRecords has passed.
 	work viewWork
-	// changes is the records of the dirty segments in key order, including deletions.
+	// changes is the records of the dirty layers in key order, including deletions.
 	changes recordBuffer
 	// changesEnd is the first key for which changes is incomplete, or nil.
 	changesEnd   []byte
-	deletedSpans [2]keyspace.Intervals // By dirty segment.
+	deletedSpans [2]keyspace.Intervals // By dirty layer.
 	iterators    [2]cache.Iterator
 	disk         diskReader
 	stored       rangeReader
@@ -93,17 +95,20 @@ func (v *view) capture(span keyspace.Span, maxCount, maxBytes int, logTime int64
 	if span.IsEmpty() {
 		return nil
 	}
-	if v.disk, err = e.database.newPointReader(); err != nil {
+	v.disk, err = e.database.newPointReader()
+	if err != nil {
 		return err
 	}
-	if segments := e.cache.GetDirtySegments(); len(segments) > 0 {
+	if layers := e.cache.GetDirtyLayers(); len(layers) > 0 {
 		if v.usesEstimate {
-			v.estimatedEnd = v.disk.lookups.EstimateEnd(v.estimatedEnd, span.Start, lookup.Extent{RecordCount: 2 * maxCount, ByteCount: 2 * maxBytes})
+			v.estimatedEnd = v.disk.lookups.EstimateEnd(v.estimatedEnd, span.Start, lookup.Extent{
+				RecordCount: 2 * maxCount, ByteCount: 2 * maxBytes,
+			})
 			if keyspace.CompareEnds(v.estimatedEnd, span.End) < 0 {
 				v.changesEnd = v.estimatedEnd
 			}
 		}
-		v.copyChanges(segments, maxCount, logTime)
+		v.copyChanges(layers, maxCount, logTime)
 	}
 	v.stored = newRangeReader(v.disk, v.getCapturedSpan(), lookup.Extent{RecordCount: maxCount, ByteCount: maxBytes})
 	return nil
@@ -118,13 +123,13 @@ func (v *view) isAtEstimate(resumeKey []byte) bool {
 	return resumeKey != nil && bytes.Equal(resumeKey, v.estimatedEnd)
 }
 
-// copyChanges merges segments, which is newest first. Their clean records are current too, and
-// count towards the limits: skipping them could visit a whole segment to find a few dirty ones.
-func (v *view) copyChanges(segments []*cache.Segment, maxCount int, logTime int64) {
+// copyChanges merges layers, which is newest first. Their clean records are current too, and
+// count towards the limits: skipping them could visit a whole layer to find a few dirty ones.
+func (v *view) copyChanges(layers []*cache.Layer, maxCount int, logTime int64) {
 	var heads [2]keyedRecord
-	for index, segment := range segments {
-		v.deletedSpans[index] = segment.DeletedSpans()
-		v.iterators[index].Seek(segment, v.getCapturedSpan(), maxCount)
+	for index, layer := range layers {
+		v.deletedSpans[index] = layer.DeletedSpans()
+		v.iterators[index].Seek(layer, v.getCapturedSpan(), maxCount)
 		defer v.iterators[index].Close()
 		heads[index].key = v.iterators[index].Next(&heads[index].Record)
 	}
@@ -135,7 +140,7 @@ func (v *view) copyChanges(segments []*cache.Segment, maxCount int, logTime int6
 			v.changesEnd = bytes.Clone(head.key)
 			return
 		}
-		if order <= 0 || !segments[0].IsDeleted(head.key) {
+		if order <= 0 || !layers[0].IsDeleted(head.key) {
 			v.changes.add(head.key, &head.Record)
 			if head.Present && !isExpired(&head.Record, logTime) {
 				liveCount++
@@ -166,10 +171,12 @@ func (v *view) visitRecords(visit func(key []byte, record *cache.Record) bool) (
 }
 
 func (v *view) mergeRecords(visit func(key []byte, record *cache.Record) bool) (resumeKey []byte, err error) {
-	changes, remainingBytes := v.changes.records, v.maxBytes
+	changes := v.changes.records
+	remainingBytes := v.maxBytes
 	var stored keyedRecord
 	for stored.key = v.skipDeletedSpans(v.stored.seek(v.span.Start)); len(changes) > 0 || stored.key != nil; {
-		next, order := &stored, 1
+		next := &stored
+		order := 1
 		if len(changes) > 0 {
 			order = keyspace.CompareEnds(changes[0].key, stored.key)
 		}

@@ -24,7 +24,8 @@ type warmer struct {
 
 // keepWarm is [Store.KeepWarm].
 func (e *engine) keepWarm(spans []keyspace.Span) {
-	w, now := &e.warmer, e.config.Platform.Monotonic()
+	w := &e.warmer
+	now := e.config.Platform.Monotonic()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if slices.EqualFunc(spans, w.spans, keyspace.Span.Equal) && now-w.roundTime < readAheadInterval {

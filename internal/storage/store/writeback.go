@@ -13,11 +13,11 @@ import (
 )
 
 // A write-back is paced to end before any of these: the time, the further log, and the part of the
-// next segment.
+// next layer.
 const (
-	writeBackDuration     = 2 * time.Second
-	writeBackLogBytes     = 128 << 20
-	writeBackSegmentShare = 0.8
+	writeBackDuration   = 2 * time.Second
+	writeBackLogBytes   = 128 << 20
+	writeBackLayerShare = 0.8
 )
 
 // writeBack is one attempt to write a checkpoint. Its parts are written in parallel, and the last
@@ -42,8 +42,8 @@ type writeBackPart struct {
 // startWriteBack divides c at the previous checkpoint's cuts, into up to one part per core.
 func (e *engine) startWriteBack(c *checkpoint) {
 	w := &writeBack{checkpoint: c, engine: e, startTime: e.config.Platform.Monotonic()}
-	if len(c.segment.DeletedSpans()) == 0 {
-		w.summary = e.database.lookupIndex.ReserveSummary(c.segment.NodeCount())
+	if len(c.layer.DeletedSpans()) == 0 {
+		w.summary = e.database.lookupIndex.ReserveSummary(c.layer.NodeCount())
 	}
 	tableSize := min(maxTableSize, int(e.config.MemoryBudget/32))
 	if coreCount := e.config.Platform.CoreCount(); len(c.previousCuts)+1 < coreCount {
@@ -54,11 +54,13 @@ func (e *engine) startWriteBack(c *checkpoint) {
 	w.remainingCount.Store(int32(len(w.parts)))
 	bounds := slices.Concat([][]byte{allStorageKeys.Start}, c.previousCuts, [][]byte{metadataKey})
 	for index := range w.parts {
-		first, last := index*columnCount/len(w.parts), (index+1)*columnCount/len(w.parts)
+		first := index * columnCount / len(w.parts)
+		last := (index + 1) * columnCount / len(w.parts)
 		part := &w.parts[index]
 		part.span = keyspace.Span{Start: bounds[first], End: bounds[last]}
-		part.tables = e.newTableWriter(c.segment.DeletedSpans(), tableSize)
-		part.tables.span, part.tables.previousCuts = part.span, c.previousCuts[first:min(last, len(c.previousCuts))]
+		part.tables = e.newTableWriter(c.layer.DeletedSpans(), tableSize)
+		part.tables.span = part.span
+		part.tables.previousCuts = c.previousCuts[first:min(last, len(c.previousCuts))]
 		part.tables.filterBits = checkpointFilterBits
 		part.tables.summary = w.summary
 		e.writeBackPool.Submit(func() {
@@ -79,14 +81,16 @@ func (c *checkpoint) selectCuts(partCount, tableSize int) (cuts [][]byte) {
 	}
 	var samples []sample
 	totalSize := 0
-	c.segment.SampleKeys(keyspace.Span{Start: allStorageKeys.Start, End: metadataKey}, func(key []byte, size uint64) {
-		samples, totalSize = append(samples, sample{key, int(size)}), totalSize+int(size)
+	c.layer.SampleKeys(keyspace.Span{Start: allStorageKeys.Start, End: metadataKey}, func(key []byte, size uint64) {
+		samples = append(samples, sample{key, int(size)})
+		totalSize = totalSize + int(size)
 	})
 	if totalSize < partCount*tableSize/2 {
 		return c.previousCuts
 	}
 	slices.SortFunc(samples, func(a, b sample) int { return bytes.Compare(a.key, b.key) })
-	tableCount, size := (totalSize/(partCount*tableSize)+1)*partCount, 0
+	tableCount := (totalSize/(partCount*tableSize) + 1) * partCount
+	size := 0
 	for _, sample := range samples {
 		if size >= (len(cuts)+1)*(totalSize/tableCount+1) {
 			cuts = append(cuts, bytes.Clone(sample.key))
@@ -98,13 +102,18 @@ func (c *checkpoint) selectCuts(partCount, tableSize int) (cuts [][]byte) {
 
 // writePart leaves any error in part.tables.
 func (w *writeBack) writePart(part *writeBackPart) {
-	e, tables := w.engine, part.tables
-	if tables.err = e.beginUse(); tables.err != nil {
+	e := w.engine
+	tables := part.tables
+	tables.err = e.beginUse()
+	if tables.err != nil {
 		return
 	}
 	defer e.endUse()
-	iterator, nodeCount := w.segment.NewIterator(part.span), w.segment.CountNodes(part.span)
-	tables.pacer = e.newPacer(func() float64 { return w.getShare(float64(iterator.VisitedCount()) / float64(nodeCount+1)) })
+	iterator := w.layer.NewIterator(part.span)
+	nodeCount := w.layer.CountNodes(part.span)
+	tables.pacer = e.newPacer(func() float64 {
+		return w.getShare(float64(iterator.VisitedCount()) / float64(nodeCount+1))
+	})
 	var record cache.Record
 	var value []byte
 	stored := e.database.lookupIndex.NewReader()
@@ -140,7 +149,7 @@ func (w *writeBack) getShare(progress float64) float64 {
 	expectedProgress := max(
 		float64(e.config.Platform.Monotonic()-w.startTime)/float64(writeBackDuration),
 		float64(e.logBytes)/float64(min(writeBackLogBytes, w.logBytes/2+minCheckpointLogBytes)),
-		float64(e.cache.ActiveSize())/(writeBackSegmentShare*float64(e.segmentLimit)))
+		float64(e.cache.ActiveSize())/(writeBackLayerShare*float64(e.layerLimit)))
 	return gain * (expectedProgress - progress)
 }
 
@@ -171,7 +180,7 @@ func (w *writeBack) ingestParts() error {
 		}
 		for _, part := range w.parts {
 			e.removedExpiredCount.Add(part.removedCount)
-			if w.isSegmentFull {
+			if w.isLayerFull {
 				e.writtenCount.Add(part.writtenCount)
 			}
 		}

@@ -24,7 +24,8 @@ func (r *testReplica) putWithStride(stride int, expiry time.Duration) {
 }
 
 func TestParallelWriteBackKeepsRecordsDeletionsAndExpiries(t *testing.T) {
-	other, r := newTestReplica(t, 1), newTestReplica(t, 4)
+	other := newTestReplica(t, 1)
+	r := newTestReplica(t, 4)
 	moveSpan(other, r, keyspace.Span{}, 2)
 	r.putWithStride(1, 0)
 	r.writeCheckpoint()
@@ -64,15 +65,15 @@ func TestFirstCheckpointIsDividedEvenly(t *testing.T) {
 	const partCount = 4
 	r := newTestReplica(t, 1)
 	r.putWithStride(1, 0)
-	first := checkpoint{segment: r.engine.cache.GetDirtySegments()[0]}
-	nodeCount := first.segment.CountNodes(keyspace.Span{})
+	first := checkpoint{layer: r.engine.cache.GetDirtyLayers()[0]}
+	nodeCount := first.layer.CountNodes(keyspace.Span{})
 	require.Empty(t, first.selectCuts(partCount, 1000*nodeCount), "a small checkpoint stays whole")
 
 	cuts := first.selectCuts(partCount, 1000*nodeCount/7)
 	require.Len(t, cuts, 2*partCount-1)
 	var start []byte
 	for _, end := range append(cuts, nil) {
-		require.InEpsilon(t, nodeCount/(2*partCount), first.segment.CountNodes(keyspace.Span{Start: start, End: end}), 0.3)
+		require.InEpsilon(t, nodeCount/(2*partCount), first.layer.CountNodes(keyspace.Span{Start: start, End: end}), 0.3)
 		start = end
 	}
 }

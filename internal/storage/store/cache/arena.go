@@ -11,11 +11,11 @@ const (
 	chunkSize  = alignment << offsetBits
 	// An allocation above maxSharedSize gets a chunk of its own, which bounds the unused bytes.
 	maxSharedSize = chunkSize / 8
-	// MaxSegmentSize is the size that a segment must stay below for its references to fit.
-	MaxSegmentSize = maxSharedSize << (32 - offsetBits)
+	// MaxLayerSize is the size that a layer must stay below for its references to fit.
+	MaxLayerSize = maxSharedSize << (32 - offsetBits)
 )
 
-// chunkPool holds the chunks of evicted segments, so that steady state produces no garbage.
+// chunkPool holds the chunks of evicted layers, so that steady state produces no garbage.
 type chunkPool struct{ chunks [][]byte }
 
 func (p *chunkPool) getChunk() []byte {
@@ -24,7 +24,8 @@ func (p *chunkPool) getChunk() []byte {
 		return make([]byte, chunkSize)
 	}
 	chunk := p.chunks[last]
-	p.chunks[last], p.chunks = nil, p.chunks[:last]
+	p.chunks[last] = nil
+	p.chunks = p.chunks[:last]
 	return chunk
 }
 
@@ -45,7 +46,8 @@ func (a *arena) allocate(size int) reference {
 		return a.addChunk(make([]byte, size))
 	}
 	if size > a.freeBytes {
-		a.next, a.freeBytes = a.addChunk(a.pool.getChunk()), chunkSize
+		a.next = a.addChunk(a.pool.getChunk())
+		a.freeBytes = chunkSize
 	}
 	allocation := a.next
 	a.next += reference(size / alignment)

@@ -1,9 +1,9 @@
 // Package cache is a write-back cache of ordered records that the garbage collector does not scan.
 //
-// The cache is a short list of segments. Writes go to the newest, in place. [Cache.Freeze] makes
-// that segment immutable in constant time, so that a checkpoint can write it without a lock. Once
+// The cache is a short list of layers. Writes go to the newest, in place. [Cache.Freeze] makes
+// that layer immutable in constant time, so that a checkpoint can write it without a lock. Once
 // written, it serves reads until it is evicted as a whole, oldest first. A record that is read from
-// an older segment should be filled into the newest, which keeps a hot set cached.
+// an older layer should be filled into the newest, which keeps a hot set cached.
 //
 // The caller holds a reader-writer lock: methods that change the cache need it exclusively. Keys
 // are not empty and have less than 64 KiB.
@@ -18,8 +18,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
-// maxSegmentCount bounds the hash tables that a miss probes.
-const maxSegmentCount = 4
+// maxLayerCount bounds the hash tables that a miss probes.
+const maxLayerCount = 4
 
 // Record is the state of a key. The zero Record is an absent key.
 type Record struct {
@@ -54,26 +54,26 @@ type Source uint8
 // The sources.
 const (
 	Miss Source = iota // The disk has the key's current state.
-	ActiveSegment
-	OlderSegment
+	ActiveLayer
+	OlderLayer
 )
 
-// Cache is the segments in front of one database.
+// Cache is the layers in front of one database.
 type Cache struct {
 	budget int
 	pool   chunkPool
-	active *Segment
+	active *Layer
 	// older is newest first. Invariant: only older[0] can be dirty.
-	older []*Segment
+	older []*Layer
 	// olderSize is the bytes of older.
 	olderSize     int
 	evictionCount uint64
 }
 
-// New returns an empty cache that evicts clean segments to stay within budget bytes.
+// New returns an empty cache that evicts clean layers to stay within budget bytes.
 func New(budget int) *Cache {
 	c := &Cache{budget: budget}
-	c.active = newSegment(&c.pool, 0)
+	c.active = newLayer(&c.pool, 0)
 	return c
 }
 
@@ -90,28 +90,30 @@ func (c *Cache) SortConcurrently(submit func(task func())) { c.active.order.subm
 //go:noinline
 func (c *Cache) Prefetch(keys []Key) (sum uint64) {
 	sum = c.active.prefetchSlots(keys)
-	for _, segment := range c.older {
-		sum += segment.prefetchSlots(keys)
+	for _, layer := range c.older {
+		sum += layer.prefetchSlots(keys)
 	}
 	return sum + c.active.prefetchNodes(keys)
 }
 
 // Get overwrites record with key's state, unless it returns [Miss]. The value aliases the cache.
 func (c *Cache) Get(key Key, record *Record) Source {
-	segment, source := c.active, ActiveSegment
+	layer := c.active
+	source := ActiveLayer
 	for index := 0; ; index++ {
-		if n, _ := segment.findNode(key); n != nil {
-			segment.arena.readNode(n, record)
+		if n, _ := layer.findNode(key); n != nil {
+			layer.arena.readNode(n, record)
 			return source
 		}
-		if segment.IsDeleted(key.Bytes) {
+		if layer.IsDeleted(key.Bytes) {
 			*record = Record{}
-			return ActiveSegment // There is no record to promote.
+			return ActiveLayer // There is no record to promote.
 		}
 		if index == len(c.older) {
 			return Miss
 		}
-		segment, source = c.older[index], OlderSegment
+		layer = c.older[index]
+		source = OlderLayer
 	}
 }
 
@@ -127,58 +129,59 @@ func (c *Cache) Put(key Key, record *Record) {
 	c.active.setRecord(key, record, stateDirty)
 }
 
-// Fill stores a copy of record as clean. record must be key's current state, and the active segment
+// Fill stores a copy of record as clean. record must be key's current state, and the active layer
 // must not have key.
 func (c *Cache) Fill(key Key, record *Record) { c.active.setRecord(key, record, 0) }
 
 // DeleteSpan makes every key of span absent. The cache keeps span's slices.
 func (c *Cache) DeleteSpan(span keyspace.Span) { c.active.deleteSpan(span) }
 
-// Freeze starts a new active segment and returns the previous one, which no longer changes. It must be
+// Freeze starts a new active layer and returns the previous one, which no longer changes. It must be
 // marked clean before the next call. Instead of a clean one, which may be evicted while the caller
-// reads it, Freeze returns an empty segment.
-func (c *Cache) Freeze() *Segment {
+// reads it, Freeze returns an empty layer.
+func (c *Cache) Freeze() *Layer {
 	frozen := c.active
 	if invariants.Enabled && len(c.older) > 0 && c.older[0].isDirty {
-		invariants.Fail("a segment is frozen while the previous one, with %d records, is dirty", c.older[0].nodeCount)
+		invariants.Fail("a layer is frozen while the previous one, with %d records, is dirty", c.older[0].nodeCount)
 	}
 	if frozen.nodeCount == 0 && !frozen.isDirty {
-		return newSegment(&c.pool, 0) // An idle group keeps its read cache.
+		return newLayer(&c.pool, 0) // An idle group keeps its read cache.
 	}
-	c.active = newSegment(&c.pool, frozen.nodeCount)
+	c.active = newLayer(&c.pool, frozen.nodeCount)
 	c.active.order.submitSort = frozen.order.submitSort
 	c.older = slices.Insert(c.older, 0, frozen)
 	c.olderSize += frozen.Size()
 	c.Trim()
 	if !frozen.isDirty {
-		return newSegment(&c.pool, 0)
+		return newLayer(&c.pool, 0)
 	}
 	return frozen
 }
 
-// MarkClean notes that the disk has the frozen segment's changes.
-func (c *Cache) MarkClean(frozen *Segment) { frozen.isDirty = false }
+// MarkClean notes that the disk has the frozen layer's changes.
+func (c *Cache) MarkClean(frozen *Layer) { frozen.isDirty = false }
 
-// GetDirtySegments returns the segments with changes that the disk may lack, newest first.
-func (c *Cache) GetDirtySegments() []*Segment {
-	var segments []*Segment
+// GetDirtyLayers returns the layers with changes that the disk may lack, newest first.
+func (c *Cache) GetDirtyLayers() []*Layer {
+	var layers []*Layer
 	if c.active.isDirty {
-		segments = append(segments, c.active)
+		layers = append(layers, c.active)
 	}
 	if len(c.older) > 0 && c.older[0].isDirty {
-		segments = append(segments, c.older[0])
+		layers = append(layers, c.older[0])
 	}
-	return segments
+	return layers
 }
 
-// Trim evicts clean segments while the cache exceeds its budget. It invalidates aliased values.
+// Trim evicts clean layers while the cache exceeds its budget. It invalidates aliased values.
 func (c *Cache) Trim() {
 	for last := len(c.older) - 1; last >= 0 && !c.older[last].isDirty; last-- {
-		if c.ActiveSize()+c.olderSize <= c.budget && len(c.older) < maxSegmentCount {
+		if c.ActiveSize()+c.olderSize <= c.budget && len(c.older) < maxLayerCount {
 			break
 		}
 		evicted := c.older[last]
-		c.older[last], c.older = nil, c.older[:last]
+		c.older[last] = nil
+		c.older = c.older[:last]
 		c.olderSize -= evicted.Size()
 		c.evictionCount++
 		evicted.order.finishSorts() // No sort may read a chunk that is reused.
@@ -193,11 +196,11 @@ func (c *Cache) Trim() {
 	}
 }
 
-// EvictionCount returns how many segments have been evicted. If it is equal at two misses of a key,
+// EvictionCount returns how many layers have been evicted. If it is equal at two misses of a key,
 // the key did not change in between.
 func (c *Cache) EvictionCount() uint64 { return c.evictionCount }
 
-// ActiveSize returns the bytes of the active segment.
+// ActiveSize returns the bytes of the active layer.
 func (c *Cache) ActiveSize() int { return c.active.Size() }
 
 // Size returns the bytes of the whole cache.

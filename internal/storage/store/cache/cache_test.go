@@ -17,21 +17,22 @@ import (
 )
 
 func isEqual(a, b Record) bool {
-	return a.Present == b.Present && a.Revision == b.Revision && a.ExpiresAt == b.ExpiresAt && bytes.Equal(a.Value, b.Value)
+	return a.Present == b.Present && a.Revision == b.Revision && a.ExpiresAt == b.ExpiresAt &&
+		bytes.Equal(a.Value, b.Value)
 }
 
 func deleteSpan(records map[string]Record, span keyspace.Span) {
 	maps.DeleteFunc(records, func(key string, _ Record) bool { return span.Contains([]byte(key)) })
 }
 
-// writeBack applies a frozen segment to disk, and checks that it yields ascending keys.
-func writeBack(t require.TestingT, segment *Segment, disk map[string]Record) {
-	for _, span := range segment.DeletedSpans() {
+// writeBack applies a frozen layer to disk, and checks that it yields ascending keys.
+func writeBack(t require.TestingT, layer *Layer, disk map[string]Record) {
+	for _, span := range layer.DeletedSpans() {
 		deleteSpan(disk, span)
 	}
 	var record Record
 	var previous []byte
-	iterator := segment.NewIterator(keyspace.Span{})
+	iterator := layer.NewIterator(keyspace.Span{})
 	for key := iterator.NextDirty(&record); key != nil; previous, key = key, iterator.NextDirty(&record) {
 		require.Negative(t, bytes.Compare(previous, key))
 		record.Value = bytes.Clone(record.Value)
@@ -46,10 +47,12 @@ func TestCacheMatchesMap(t *testing.T) {
 		keyCount := rapid.SampledFrom([]int{5, 300, 20_000}).Draw(t, "key count")
 		newKey := func() []byte { return fmt.Appendf(nil, "%d", random.IntN(keyCount)) }
 		c := New(rapid.IntRange(0, 2<<20).Draw(t, "budget"))
-		expected, disk := map[string]Record{}, map[string]Record{}
-		var frozen *Segment
+		expected := map[string]Record{}
+		disk := map[string]Record{}
+		var frozen *Layer
 		for step := range 10_000 {
-			key, choice := NewKey(newKey()), random.IntN(min(keyCount, 5000)+20)
+			key := NewKey(newKey())
+			choice := random.IntN(min(keyCount, 5000) + 20)
 			switch {
 			case choice == 0 && frozen == nil:
 				frozen = c.Freeze()
@@ -64,20 +67,22 @@ func TestCacheMatchesMap(t *testing.T) {
 				}
 			case choice%2 == 0:
 				value := bytes.Repeat([]byte{byte(step)}, random.IntN(1<<random.IntN(15))>>random.IntN(8))
-				expected[string(key.Bytes)] = Record{Present: choice%10 != 0, Revision: uint64(step), ExpiresAt: int64(choice), Value: value}
+				expected[string(key.Bytes)] = Record{
+					Present: choice%10 != 0, Revision: uint64(step), ExpiresAt: int64(choice), Value: value,
+				}
 				c.Put(key, new(expected[string(key.Bytes)]))
 			default:
 				c.Prefetch([]Key{key})
 				actual := disk[string(key.Bytes)]
-				if c.Get(key, &actual) != ActiveSegment {
+				if c.Get(key, &actual) != ActiveLayer {
 					c.Fill(key, &actual)
 				}
 				require.True(t, isEqual(expected[string(key.Bytes)], actual), "key %s at step %d", key.Bytes, step)
 			}
 			c.Trim()
 		}
-		for _, segment := range slices.Backward(c.GetDirtySegments()) {
-			writeBack(t, segment, disk)
+		for _, layer := range slices.Backward(c.GetDirtyLayers()) {
+			writeBack(t, layer, disk)
 		}
 		require.True(t, maps.EqualFunc(expected, disk, isEqual))
 	})
@@ -85,14 +90,15 @@ func TestCacheMatchesMap(t *testing.T) {
 
 func TestHotSetStaysCachedWithinBudget(t *testing.T) {
 	const budget = 1 << 20
-	c, hotKey := New(budget), NewKey([]byte("hot"))
+	c := New(budget)
+	hotKey := NewKey([]byte("hot"))
 	c.Put(hotKey, &Record{Present: true})
 	for index := range 100_000 {
 		c.Put(NewKey(fmt.Appendf(nil, "%d", index)), &Record{Present: true, Value: make([]byte, 100)})
 		if c.ActiveSize() > budget/3 {
 			c.MarkClean(c.Freeze())
 			var record Record
-			require.Equal(t, OlderSegment, c.Get(hotKey, &record))
+			require.Equal(t, OlderLayer, c.Get(hotKey, &record))
 			c.Fill(hotKey, &record)
 		}
 		c.Trim()
@@ -104,8 +110,12 @@ func TestHotSetStaysCachedWithinBudget(t *testing.T) {
 func TestIteratorOrdersKeysWithCommonPrefixes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
-		parts := []string{"\x00", "\x00\x00\x00\x00\x00\x00\x00", "a", "shared/prefix/", "\xff"}[:rapid.IntRange(1, 5).Draw(t, "part count")]
-		c, expected, actual := New(0), map[string]Record{}, map[string]Record{}
+		parts := []string{
+			"\x00", "\x00\x00\x00\x00\x00\x00\x00", "a", "shared/prefix/", "\xff",
+		}[:rapid.IntRange(1, 5).Draw(t, "part count")]
+		c := New(0)
+		expected := map[string]Record{}
+		actual := map[string]Record{}
 		for range rapid.IntRange(1, 2000).Draw(t, "key count") {
 			var key []byte
 			for range 1 + random.IntN(20) {
@@ -133,7 +143,8 @@ func TestSeekMatchesSortedKeys(t *testing.T) {
 			}
 			return prefix
 		}
-		c, isCached := New(0), map[string]bool{}
+		c := New(0)
+		isCached := map[string]bool{}
 		for size := rapid.IntRange(1, 1000).Draw(t, "run size"); size > 0; size /= 3 {
 			prefix := generateKey("")[:random.IntN(2)]
 			for range size {
@@ -167,14 +178,16 @@ func TestConcurrentSortsLoseNoKey(t *testing.T) {
 	defer sorts.Wait()
 	for name, submit := range map[string]func(func()){"concurrent": sorts.Go, "never": func(func()) {}} {
 		const keyCount = 3*maxRunSize + 100
-		c, submitCount := New(0), 0
+		c := New(0)
+		submitCount := 0
 		c.SortConcurrently(func(task func()) { submitCount++; submit(task) })
 		for range 2 {
 			for _, index := range rand.New(rand.NewPCG(1, 2)).Perm(keyCount) {
 				c.Put(NewKey(fmt.Appendf(nil, "%d", index)), &Record{Present: true, Value: []byte("new")})
 				c.Put(NewKey(fmt.Appendf(nil, "%d", index/2)), &Record{Present: true, Value: []byte("overwritten")})
 			}
-			frozen, disk := c.Freeze(), map[string]Record{}
+			frozen := c.Freeze()
+			disk := map[string]Record{}
 			writeBack(t, frozen, disk)
 			require.Equal(t, keyCount, len(disk), name)
 			c.MarkClean(frozen)
@@ -186,7 +199,8 @@ func TestConcurrentSortsLoseNoKey(t *testing.T) {
 
 func TestCheckpointOfCleanRecordsIgnoresReusedMemory(t *testing.T) {
 	const keyCount = 3 * chunkSize / 100
-	c, record := New(8*chunkSize), Record{Present: true, Value: make([]byte, 100)}
+	c := New(8 * chunkSize)
+	record := Record{Present: true, Value: make([]byte, 100)}
 	for index := range keyCount {
 		c.Fill(NewKey(fmt.Appendf(nil, "old%06d", index)), &record)
 	}

@@ -26,11 +26,11 @@ type runSearch struct {
 	start, size  int
 }
 
-// Iterator yields a segment's records in key order. It is valid until the segment changes or is
+// Iterator yields a layer's records in key order. It is valid until the layer changes or is
 // evicted. The zero Iterator is ready for Seek, which reuses its memory.
 type Iterator struct {
-	segment *Segment
-	end     []byte
+	layer *Layer
+	end   []byte
 	// heap is a binary min-heap by key. container/heap would double the cost of a step.
 	heap          []cursor
 	prefetchCount int
@@ -40,26 +40,31 @@ type Iterator struct {
 }
 
 // NewIterator returns an iterator that is positioned before span, for reading all of it.
-func (s *Segment) NewIterator(span keyspace.Span) *Iterator {
+func (s *Layer) NewIterator(span keyspace.Span) *Iterator {
 	iterator := &Iterator{}
 	iterator.Seek(s, span, math.MaxInt)
 	return iterator
 }
 
 // Seek positions the iterator before span of s. The caller expects to read expectedCount records.
-func (i *Iterator) Seek(s *Segment, span keyspace.Span, expectedCount int) {
+func (i *Iterator) Seek(s *Layer, span keyspace.Span, expectedCount int) {
 	runs := s.getRuns()
-	i.segment, i.end, i.visitedCount = s, span.End, 0
+	i.layer = s
+	i.end = span.End
+	i.visitedCount = 0
 	i.prefetchCount = min(expectedCount/max(len(runs), 1), maxPrefetchCount-2) + 2
 	i.searchAbbreviations(runs, span.Start)
 	// The first nodes of all runs are loaded together, and only then compared.
-	cursors, firstNodes := i.heap[:0], i.firstNodes[:0]
+	cursors := i.heap[:0]
+	firstNodes := i.firstNodes[:0]
 	for index := range runs {
-		run, start := &runs[index], i.searches[index].start
+		run := &runs[index]
+		start := i.searches[index].start
 		if start < len(run.addresses) && run.abbreviations[start] == i.searches[index].abbreviation {
 			start = s.searchRun(*run, span.Start)
 		}
-		c, endAbbreviation := cursor{rest: run.addresses[start:]}, uint64(math.MaxUint64)
+		c := cursor{rest: run.addresses[start:]}
+		endAbbreviation := uint64(math.MaxUint64)
 		if len(span.End) > 0 {
 			endAbbreviation = run.abbreviateBound(span.End)
 		}
@@ -70,11 +75,13 @@ func (i *Iterator) Seek(s *Segment, span keyspace.Span, expectedCount int) {
 			}
 		}
 		if len(c.rest) > 0 {
-			cursors, firstNodes = append(cursors, c), append(firstNodes, c.rest[:c.prefetchedCount]...)
+			cursors = append(cursors, c)
+			firstNodes = append(firstNodes, c.rest[:c.prefetchedCount]...)
 		}
 	}
 	s.arena.prefetchNodes(firstNodes)
-	i.heap, i.firstNodes = cursors[:0], firstNodes
+	i.heap = cursors[:0]
+	i.firstNodes = firstNodes
 	for _, c := range cursors {
 		if i.advanceCursor(&c) {
 			i.heap = append(i.heap, c)
@@ -85,10 +92,12 @@ func (i *Iterator) Seek(s *Segment, span keyspace.Span, expectedCount int) {
 	}
 }
 
-// Close drops the references to the segment.
+// Close drops the references to the layer.
 func (i *Iterator) Close() {
 	clear(i.heap[:cap(i.heap)])
-	i.segment, i.end, i.heap = nil, nil, i.heap[:0]
+	i.layer = nil
+	i.end = nil
+	i.heap = i.heap[:0]
 }
 
 // abbreviateBound returns a value that no lower key of the run exceeds in its abbreviation, and that
@@ -103,7 +112,8 @@ func (r *sortedRun) abbreviateBound(key []byte) uint64 {
 // searchAbbreviations sets the start of each search to the number of abbreviations in its run that are
 // below key's. The searches advance together and without branches, so their cache misses overlap.
 func (i *Iterator) searchAbbreviations(runs []sortedRun, key []byte) {
-	searches, maxSize := i.searches[:0], 0
+	searches := i.searches[:0]
+	maxSize := 0
 	for index := range runs {
 		run := &runs[index]
 		searches = append(searches, runSearch{abbreviation: run.abbreviateBound(key), size: len(run.addresses)})
@@ -128,9 +138,10 @@ func (i *Iterator) advanceCursor(c *cursor) bool {
 	}
 	if c.prefetchedCount == 0 {
 		c.prefetchedCount = min(i.prefetchCount, len(c.rest))
-		i.segment.arena.prefetchNodes(c.rest[:c.prefetchedCount])
+		i.layer.arena.prefetchNodes(c.rest[:c.prefetchedCount])
 	}
-	c.node, c.rest = i.segment.arena.getBytes(c.rest[0]), c.rest[1:]
+	c.node = i.layer.arena.getBytes(c.rest[0])
+	c.rest = c.rest[1:]
 	c.key = c.node.getKey()
 	c.prefetchedCount--
 	return keyspace.IsBeforeEnd(c.key, i.end)
@@ -152,13 +163,13 @@ func (i *Iterator) takeNode() node {
 }
 
 // Next overwrites record with the next record, clean or dirty, and returns its key, or nil at the
-// end. Both alias the segment.
+// end. Both alias the layer.
 func (i *Iterator) Next(record *Record) (key []byte) {
 	n := i.takeNode()
 	if n == nil {
 		return nil
 	}
-	i.segment.arena.readNode(n, record)
+	i.layer.arena.readNode(n, record)
 	return n.getKey()
 }
 
@@ -166,7 +177,7 @@ func (i *Iterator) Next(record *Record) (key []byte) {
 func (i *Iterator) NextDirty(record *Record) (key []byte) {
 	for n := i.takeNode(); n != nil; n = i.takeNode() {
 		if n[stateOffset]&stateDirty != 0 {
-			i.segment.arena.readNode(n, record)
+			i.layer.arena.readNode(n, record)
 			return n.getKey()
 		}
 	}

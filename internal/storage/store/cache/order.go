@@ -12,7 +12,7 @@ import (
 // maxRunSize keeps a sort or a merge to about two milliseconds.
 const maxRunSize = 16 << 10
 
-// order is a segment's nodes as sorted runs and an unsorted tail. An overwrite costs nothing. A
+// order is a layer's nodes as sorted runs and an unsorted tail. An overwrite costs nothing. A
 // reader sorts the tail early, and the short runs that result are merged.
 type order struct {
 	// mutex serializes readers, which sort the tail. A writer of the cache excludes all readers.
@@ -33,7 +33,7 @@ type sortedRun struct {
 	prefix        []byte
 }
 
-func (s *Segment) newSortedRun(addresses []reference) sortedRun {
+func (s *Layer) newSortedRun(addresses []reference) sortedRun {
 	first := s.getKey(addresses[0])
 	prefix := first[:keyspace.MeasureCommonPrefix(first, s.getKey(addresses[len(addresses)-1]))]
 	abbreviations := make([]uint64, len(addresses))
@@ -43,22 +43,25 @@ func (s *Segment) newSortedRun(addresses []reference) sortedRun {
 	return sortedRun{addresses, abbreviations, prefix}
 }
 
-func (s *Segment) getKey(address reference) []byte { return node(s.arena.getBytes(address)).getKey() }
+func (s *Layer) getKey(address reference) []byte { return node(s.arena.getBytes(address)).getKey() }
 
-func (s *Segment) addToOrder(address reference) {
+func (s *Layer) addToOrder(address reference) {
 	o := &s.order
-	switch o.tail = append(o.tail, address); {
+	o.tail = append(o.tail, address)
+	switch {
 	case len(o.tail) < maxRunSize:
 	case o.submitSort == nil:
 		s.getRuns()
 	default:
 		// A sort reads only keys and existing chunks, which later writes do not change.
-		view, addresses := &Segment{arena: arena{chunks: s.arena.chunks}}, o.tail
+		view := &Layer{arena: arena{chunks: s.arena.chunks}}
+		addresses := o.tail
 		getRun := sync.OnceValue(func() sortedRun {
 			view.sortNodes(addresses)
 			return view.newSortedRun(addresses)
 		})
-		o.pending, o.tail = append(o.pending, getRun), make([]reference, 0, maxRunSize)
+		o.pending = append(o.pending, getRun)
+		o.tail = make([]reference, 0, maxRunSize)
 		o.submitSort(func() { getRun() })
 	}
 }
@@ -72,42 +75,48 @@ func (o *order) finishSorts() {
 }
 
 // getRuns returns sorted runs that together hold every node.
-func (s *Segment) getRuns() []sortedRun {
+func (s *Layer) getRuns() []sortedRun {
 	o := &s.order
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.finishSorts(); len(o.tail) == 0 {
+	o.finishSorts()
+	if len(o.tail) == 0 {
 		return o.runs
 	}
-	run, runs := slices.Clone(o.tail), o.runs
+	run := slices.Clone(o.tail)
+	runs := o.runs
 	s.sortNodes(run)
 	for len(runs) > 0 {
 		previous := runs[len(runs)-1].addresses
 		if len(previous) >= 2*len(run) || len(previous)+len(run) > maxRunSize {
 			break
 		}
-		run, runs = s.mergeRuns(previous, run), runs[:len(runs)-1]
+		run = s.mergeRuns(previous, run)
+		runs = runs[:len(runs)-1]
 	}
-	o.runs, o.tail = append(slices.Clip(runs), s.newSortedRun(run)), o.tail[:0]
+	o.runs = append(slices.Clip(runs), s.newSortedRun(run))
+	o.tail = o.tail[:0]
 	return o.runs
 }
 
-func (s *Segment) mergeRuns(a, b []reference) []reference {
+func (s *Layer) mergeRuns(a, b []reference) []reference {
 	merged := make([]reference, 0, len(a)+len(b))
 	if bytes.Compare(s.getKey(a[len(a)-1]), s.getKey(b[0])) > 0 {
 		for len(a) > 0 && len(b) > 0 {
 			if bytes.Compare(s.getKey(a[0]), s.getKey(b[0])) > 0 {
 				a, b = b, a
 			}
-			merged, a = append(merged, a[0]), a[1:]
+			merged = append(merged, a[0])
+			a = a[1:]
 		}
 	}
 	return append(append(merged, a...), b...)
 }
 
 // clipRun returns the part of run that is in span.
-func (s *Segment) clipRun(run sortedRun, span keyspace.Span) []reference {
-	start, end := s.searchRun(run, span.Start), len(run.addresses)
+func (s *Layer) clipRun(run sortedRun, span keyspace.Span) []reference {
+	start := s.searchRun(run, span.Start)
+	end := len(run.addresses)
 	if len(span.End) != 0 {
 		end = max(start, s.searchRun(run, span.End))
 	}
@@ -115,7 +124,7 @@ func (s *Segment) clipRun(run sortedRun, span keyspace.Span) []reference {
 }
 
 // searchRun returns the number of keys in run that precede key.
-func (s *Segment) searchRun(run sortedRun, key []byte) int {
+func (s *Layer) searchRun(run sortedRun, key []byte) int {
 	suffix, hasPrefix := bytes.CutPrefix(key, run.prefix)
 	if !hasPrefix {
 		return max(bytes.Compare(key, run.prefix), 0) * len(run.addresses)
@@ -130,7 +139,7 @@ func (s *Segment) searchRun(run sortedRun, key []byte) int {
 }
 
 // CountNodes returns the nodes, clean or dirty, in span.
-func (s *Segment) CountNodes(span keyspace.Span) (count int) {
+func (s *Layer) CountNodes(span keyspace.Span) (count int) {
 	for _, run := range s.getRuns() {
 		count += len(s.clipRun(run, span))
 	}
@@ -139,7 +148,7 @@ func (s *Segment) CountNodes(span keyspace.Span) (count int) {
 
 // SampleKeys calls visit for a bounded sample of the dirty records in span, in no particular order.
 // size is the approximate bytes of the records that the key stands for.
-func (s *Segment) SampleKeys(span keyspace.Span, visit func(key []byte, size uint64)) {
+func (s *Layer) SampleKeys(span keyspace.Span, visit func(key []byte, size uint64)) {
 	const samplesPerRun = 32
 	for _, run := range s.getRuns() {
 		addresses := s.clipRun(run, span)

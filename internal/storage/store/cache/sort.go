@@ -17,12 +17,13 @@ const (
 
 // sortNodes orders at most 1<<sortIndexBits nodes by key. It sorts integers made from the bytes
 // after the keys' common prefix, so that a comparison reads no node, and then sorts the ties.
-func (s *Segment) sortNodes(addresses []reference) {
+func (s *Layer) sortNodes(addresses []reference) {
 	if len(addresses) < minAbbreviatedCount {
 		s.sortByComparison(addresses)
 		return
 	}
-	items, unsorted := s.abbreviateKeys(addresses), slices.Clone(addresses)
+	items := s.abbreviateKeys(addresses)
+	unsorted := slices.Clone(addresses)
 	slices.Sort(items)
 	for index, item := range items {
 		addresses[index] = unsorted[item&sortIndexMask]
@@ -39,11 +40,11 @@ func (s *Segment) sortNodes(addresses []reference) {
 	}
 }
 
-func (s *Segment) sortByComparison(addresses []reference) {
+func (s *Layer) sortByComparison(addresses []reference) {
 	slices.SortFunc(addresses, func(a, b reference) int { return bytes.Compare(s.getKey(a), s.getKey(b)) })
 }
 
-func (s *Segment) abbreviateKeys(addresses []reference) []uint64 {
+func (s *Layer) abbreviateKeys(addresses []reference) []uint64 {
 	prefix := s.getKey(addresses[0])
 	for _, address := range addresses {
 		if key := s.getKey(address); !bytes.HasPrefix(key, prefix) {

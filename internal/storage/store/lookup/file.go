@@ -207,7 +207,8 @@ func readMetadata(handle vfs.File, includesFilter bool) (*metadata, error) {
 	m.hasForeignFilter = len(layout.Filter) != 1 || layout.Filter[0].Name != filterBlockName
 	if includesFilter && !m.hasForeignFilter {
 		var buffer []byte
-		if m.filter, err = readBlock(handle, layout.Filter[0].Handle, &buffer); err != nil {
+		m.filter, err = readBlock(handle, layout.Filter[0].Handle, &buffer)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -66,7 +66,8 @@ func (w *filterWriter) Finish(buffer []byte) []byte {
 			w.summary.addHashes(chunk)
 		}
 		for _, hash := range chunk {
-			probe, line := newFilterProbe(hash), lines.getLine(hash)
+			probe := newFilterProbe(hash)
+			line := lines.getLine(hash)
 			for index, mask := range &probe.masks {
 				word := line[index*filterWordSize:]
 				binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|mask)

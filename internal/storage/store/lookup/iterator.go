@@ -104,17 +104,22 @@ func (i *Iterator) release() {
 	}
 	for index := range i.reader.version.runs {
 		c := &i.cursors[index]
-		if c.tables, c.blocks = nil, nil; cap(c.buffer) > 2*maxReadAheadSize {
+		c.tables = nil
+		c.blocks = nil
+		if cap(c.buffer) > 2*maxReadAheadSize {
 			*c = cursor{}
 		}
 	}
-	i.reader, i.end = nil, nil
+	i.reader = nil
+	i.end = nil
 }
 
 // SeekGE moves to the first key that is not below key. It returns [Absent] if there is none. After
 // [Unknown], the caller continues in Pebble from [Iterator.Position].
 func (i *Iterator) SeekGE(key []byte) Result {
-	i.position, i.unknownStart, i.order = append(i.position[:0], key...), nil, i.order[:0]
+	i.position = append(i.position[:0], key...)
+	i.unknownStart = nil
+	i.order = i.order[:0]
 	i.readAheadEnd = i.reader.EstimateEnd(i.readAheadEnd[:0], i.position, i.extent)
 	for age, run := range i.reader.version.runs {
 		c := &i.cursors[age]
@@ -167,7 +172,8 @@ func (i *Iterator) Position() []byte { return i.position }
 
 // restoreOrder moves the first cursor to its index in order, or removes it if it is exhausted.
 func (i *Iterator) restoreOrder() {
-	order, c := i.order, i.order[0]
+	order := i.order
+	c := i.order[0]
 	if len(c.tables) == 0 {
 		i.order = slices.Delete(order, 0, 1)
 		return
@@ -184,7 +190,9 @@ func (i *Iterator) restoreOrder() {
 }
 
 func (c *cursor) setTables(tables []*table) {
-	if c.tables, c.blocks = tables, nil; len(tables) > 0 {
+	c.tables = tables
+	c.blocks = nil
+	if len(tables) > 0 {
 		c.key = tables[0].start
 	}
 }
@@ -236,7 +244,8 @@ func (i *Iterator) openTable(c *cursor) bool {
 	if loaded == nil {
 		return false
 	}
-	spans, start := loaded.deletedSpans, maxKey(i.position, t.start)
+	spans := loaded.deletedSpans
+	start := maxKey(i.position, t.start)
 	index := sort.Search(len(spans), func(index int) bool { return bytes.Compare(start, spans[index].End) < 0 })
 	if index < len(spans) && bytes.Compare(spans[index].Start, t.end) < 0 {
 		if deletedStart := maxKey(spans[index].Start, t.start); keyspace.IsBeforeEnd(deletedStart, i.unknownStart) {
@@ -256,7 +265,8 @@ func (i *Iterator) readAhead(c *cursor) bool {
 	if !keyspace.IsBeforeEnd(i.position, i.readAheadEnd) {
 		i.readAheadEnd = i.reader.EstimateEnd(i.readAheadEnd[:0], i.position, i.extent)
 	}
-	end, lastIndex := i.end, c.lastBlockIndex
+	end := i.end
+	lastIndex := c.lastBlockIndex
 	if keyspace.CompareEnds(i.readAheadEnd, end) < 0 {
 		end = i.readAheadEnd
 	}

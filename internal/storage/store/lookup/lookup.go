@@ -120,7 +120,9 @@ func (x *Index) listTables(db *pebble.DB, summary *Summary) {
 		return
 	}
 	slices.Reverse(levels[0]) // Pebble lists the oldest first.
-	previousTables, previousFiles, previousSequence := x.tables, x.files, x.maxSequence
+	previousTables := x.tables
+	previousFiles := x.files
+	previousSequence := x.maxSequence
 	x.tables = make(map[uint64]*table, len(previousTables))
 	x.files = make(map[uint64]*file, len(previousFiles))
 	var runs []run
@@ -158,7 +160,8 @@ func (x *Index) listTables(db *pebble.DB, summary *Summary) {
 func (x *Index) addTable(
 	info *pebble.SSTableInfo, previousTables map[uint64]*table, previousFiles map[uint64]*file,
 ) *table {
-	fileNumber, tableNumber := uint64(info.BackingSSTNum), uint64(info.FileNum)
+	fileNumber := uint64(info.BackingSSTNum)
+	tableNumber := uint64(info.FileNum)
 	f := cmp.Or(x.files[fileNumber], previousFiles[fileNumber])
 	if f == nil {
 		f = &file{index: x, name: info.BackingSSTNum.String() + ".sst"}

@@ -121,7 +121,8 @@ func (d *testDatabase) checkLookups(reader *Reader) (counts [3]int) {
 	for _, key := range keys {
 		value, result := reader.Get([]byte(key))
 		expected, isPresent := d.expected[key]
-		if counts[result]++; result != Unknown {
+		counts[result]++
+		if result != Unknown {
 			require.Equal(d.t, isPresent, result == Found, "key %q", key)
 			require.Equal(d.t, expected, string(value), "key %q", key)
 		}
@@ -135,7 +136,8 @@ func (d *testDatabase) checkRanges(reader *Reader) (unknownCount int) {
 	defer reader.Close()
 	keys := slices.Sorted(maps.Keys(d.expected))
 	for range 40 {
-		start, end := d.generateKey(), strings.Repeat(d.generateKey(), d.random.IntN(2))
+		start := d.generateKey()
+		end := strings.Repeat(d.generateKey(), d.random.IntN(2))
 		extent := Extent{RecordCount: d.random.IntN(40), ByteCount: 1 << d.random.IntN(20)}
 		if estimate := reader.EstimateEnd(nil, []byte(start), extent); len(estimate) > 0 {
 			require.GreaterOrEqual(d.t, string(estimate), start)
@@ -149,7 +151,9 @@ func (d *testDatabase) checkRanges(reader *Reader) (unknownCount int) {
 				continue
 			}
 			require.True(d.t, index < len(keys) && (end == "" || keys[index] < end), "key %q follows the end", iterator.Key())
-			require.Equal(d.t, [2]string{keys[index], d.expected[keys[index]]}, [2]string{string(iterator.Key()), string(iterator.Value())})
+			require.Equal(d.t, [2]string{keys[index], d.expected[keys[index]]}, [2]string{
+				string(iterator.Key()), string(iterator.Value()),
+			})
 			index++
 		}
 		switch result {
@@ -171,7 +175,8 @@ func (d *testDatabase) compactBetween(start, end string) {
 
 // exciseBetween cuts the tables at two keys, and removes what lies between them.
 func (d *testDatabase) exciseBetween(a, b string) {
-	start, end := min(a, b), max(a, b)+"\x00"
+	start := min(a, b)
+	end := max(a, b) + "\x00"
 	require.NoError(d.t, d.Excise(d.t.Context(), pebble.KeyRange{Start: []byte(start), End: []byte(end)}))
 	maps.DeleteFunc(d.expected, func(key, _ string) bool { return start <= key && key < end })
 	d.index.Refresh(d.DB)
@@ -179,7 +184,8 @@ func (d *testDatabase) exciseBetween(a, b string) {
 
 func TestLookupsMatchAMap(t *testing.T) {
 	for seed := range uint64(8) {
-		d, deletesRanges := newTestDatabase(t, seed, 32<<20), seed%2 == 1
+		d := newTestDatabase(t, seed, 32<<20)
+		deletesRanges := seed%2 == 1
 		for step := range 40 {
 			d.ingestChanges(deletesRanges && step%7 == 3)
 			if deletesRanges && step%5 == 4 {
@@ -200,7 +206,8 @@ func TestLookupsMatchAMap(t *testing.T) {
 			counts := d.checkLookups(d.index.NewReader())
 			require.True(t, deletesRanges || counts[Unknown] == 0, "seed %d, step %d: results %v", seed, step, counts)
 			unknownCount := d.checkRanges(d.index.NewReader())
-			require.True(t, deletesRanges || unknownCount == 0, "seed %d, step %d: %d ranges were left to Pebble", seed, step, unknownCount)
+			require.True(t, deletesRanges || unknownCount == 0, "seed %d, step %d: %d ranges were left to Pebble", seed, step,
+				unknownCount)
 		}
 	}
 }
@@ -210,7 +217,8 @@ func TestReaderOfClosedTablesKnowsNoKey(t *testing.T) {
 	for range 20 {
 		d.ingestChanges(false)
 	}
-	reader, rangeReader := d.index.NewReader(), d.index.NewReader()
+	reader := d.index.NewReader()
+	rangeReader := d.index.NewReader()
 	require.Positive(t, d.checkLookups(d.index.NewReader())[Found])
 	d.compactBetween("", "\xff\xff\xff\xff\xff\xff")
 	d.index.Maintain(d.DB)
@@ -338,13 +346,15 @@ func TestEstimatedEndFollowsTheExtent(t *testing.T) {
 			require.NoError(t, writer.Set(formatKey(number), make([]byte, 20)))
 		}
 	})
-	reader, extent := d.index.NewReader(), Extent{RecordCount: 50, ByteCount: 1 << 20}
+	reader := d.index.NewReader()
+	extent := Extent{RecordCount: 50, ByteCount: 1 << 20}
 	defer reader.Close()
 	require.Empty(t, reader.EstimateEnd(nil, formatKey(0), extent), "an estimate must not load a table")
 	reader.Get(formatKey(0))
 	for number := range 900 {
 		estimate := string(reader.EstimateEnd(nil, formatKey(number), extent))
-		require.True(t, string(formatKey(number+50)) <= estimate && estimate < string(formatKey(number+65)), "key %d: estimate %q", number, estimate)
+		require.True(t, string(formatKey(number+50)) <= estimate && estimate < string(formatKey(number+65)),
+			"key %d: estimate %q", number, estimate)
 	}
 	require.Empty(t, reader.EstimateEnd(nil, formatKey(960), extent))
 }

@@ -179,7 +179,8 @@ func (r *Reader) SelectBuckets(selected []int64, key []byte, buckets []int64) []
 		r.addCandidates(r.getBucketIndex(index, key[:digestStart]).findInterval(v, key), hash, index)
 	}
 	prefetchLines(r.candidates)
-	probe, previousIndex := newFilterProbe(hash), -1
+	probe := newFilterProbe(hash)
+	previousIndex := -1
 	for index := range r.candidates {
 		c := &r.candidates[index]
 		if c.bucketIndex == previousIndex || !probe.matches(c.line) {
@@ -210,7 +211,8 @@ func (r *Reader) getBucketIndex(index int, prefix []byte) *prefixIndex {
 func (r *Reader) searchTable(c *candidate, key []byte) (value []byte, result Result, isFinal bool) {
 	blocks := c.metadata.blocks
 	index := blocks.findBlock(key)
-	handle, last := blocks.getHandle(index), &r.lastBlocks[c.runIndex]
+	handle := blocks.getHandle(index)
+	last := &r.lastBlocks[c.runIndex]
 	if handle.Length > maxRetainedBlockSize {
 		last = &r.largeBlock
 	}
@@ -226,7 +228,8 @@ func (r *Reader) searchTable(c *candidate, key []byte) (value []byte, result Res
 	if pair == nil || !bytes.Equal(pair.K.UserKey, key) {
 		return nil, Absent, false
 	}
-	switch result = classifyKind(pair.Kind()); result {
+	result = classifyKind(pair.Kind())
+	switch result {
 	case Found:
 		return pair.InPlaceValue(), Found, true
 	case Deleted:

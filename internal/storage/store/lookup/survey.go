@@ -110,17 +110,20 @@ func (t *table) takeSamples(getExpiry ExpiryDecoder) (_ *tableSurvey, err error)
 	defer func() { err = errors.Join(err, handle.Close()) }()
 	m := t.file.metadata.Load()
 	if m == nil {
-		if m, err = readMetadata(handle, false); err != nil {
+		m, err = readMetadata(handle, false)
+		if err != nil {
 			return nil, err
 		}
 	}
 	survey := &tableSurvey{fileSize: m.fileSize, hasForeignFilter: m.hasForeignFilter}
 	for _, span := range m.deletedSpans {
-		if span = span.Intersect(keyspace.Span{Start: t.start, End: t.end}); !span.IsEmpty() {
+		span = span.Intersect(keyspace.Span{Start: t.start, End: t.end})
+		if !span.IsEmpty() {
 			survey.deletedSpans = append(survey.deletedSpans, span)
 		}
 	}
-	if survey.samples, err = t.sampleBlocks(handle, m.blocks, getExpiry); err != nil {
+	survey.samples, err = t.sampleBlocks(handle, m.blocks, getExpiry)
+	if err != nil {
 		return nil, err
 	}
 	if len(survey.samples) == 0 { // The table has only range deletions, which a rewrite removes.
@@ -159,7 +162,8 @@ func (t *table) samplePairs(
 	for pair := pairs.SeekGE(t.start, 0); pair != nil && isInTable(pair.K.UserKey); pair = pairs.Next() {
 		totalSize += len(pair.K.UserKey) + len(pair.InPlaceValue()) + pairOverhead
 	}
-	offset, takenCount := 0, 0
+	offset := 0
+	takenCount := 0
 	for pair := pairs.SeekGE(t.start, 0); offset < totalSize; pair = pairs.Next() {
 		pairSize := len(pair.K.UserKey) + len(pair.InPlaceValue()) + pairOverhead
 		offset += pairSize

@@ -95,7 +95,9 @@ func addSlack(size int) int { return size + size/8 }
 
 // removeExpired removes the records that have expired at logTime.
 func (p *page) removeExpired(logTime int64) {
-	kept, start, size := p.slots[:0], 0, 0
+	kept := p.slots[:0]
+	start := 0
+	size := 0
 	for _, s := range p.slots {
 		if !s.isExpired(logTime) {
 			if size != start {

@@ -82,7 +82,8 @@ type scan struct {
 
 // readPage returns false if the scan ends within p.
 func (s *scan) readPage(p *page) bool {
-	first, last := 0, len(p.slots)
+	first := 0
+	last := len(p.slots)
 	if bytes.Compare(p.span.Start, s.Span.Start) < 0 {
 		first = p.search(s.Span.Start)
 	}
@@ -92,7 +93,8 @@ func (s *scan) readPage(p *page) bool {
 	s.MaxBytes -= len(p.span.Start) + 1 // Pages without records take time too.
 	// Adjacent live records are copied together, from runStart up to offset.
 	offset := p.getOffset(first)
-	runStart, index := offset, first
+	runStart := offset
+	index := first
 	for ; index < last && s.Limit > 0 && (s.MaxBytes > 0 || index == first); index++ {
 		current := p.slots[index]
 		switch {

@@ -13,41 +13,41 @@ const (
 	orderSize = 16
 )
 
-// Segment holds the records written or read during one interval between checkpoints.
-type Segment struct {
+// Layer holds the records written or read during one interval between checkpoints.
+type Layer struct {
 	arena arena
 	// slots is an open-addressing hash table, at most half full. A slot is 0, or a key's non-zero
 	// hash in the upper 32 bits and its node's reference in the lower.
 	slots     []uint64
 	nodeCount int
 	order     order
-	// deletedSpans hides older segments and the disk, not own nodes.
+	// deletedSpans hides older layers and the disk, not own nodes.
 	deletedSpans keyspace.Intervals
 	isDirty      bool
 }
 
-func newSegment(pool *chunkPool, expectedNodeCount int) *Segment {
+func newLayer(pool *chunkPool, expectedNodeCount int) *Layer {
 	slotCount := minSlotCount
 	for slotCount < 2*expectedNodeCount {
 		slotCount *= 2
 	}
-	return &Segment{arena: arena{pool: pool}, slots: make([]uint64, slotCount)}
+	return &Layer{arena: arena{pool: pool}, slots: make([]uint64, slotCount)}
 }
 
-// DeletedSpans returns the ordered, disjoint spans that were deleted before the segment's dirty
+// DeletedSpans returns the ordered, disjoint spans that were deleted before the layer's dirty
 // records were written.
-func (s *Segment) DeletedSpans() keyspace.Intervals { return s.deletedSpans }
+func (s *Layer) DeletedSpans() keyspace.Intervals { return s.deletedSpans }
 
 // NodeCount returns the number of records, clean or dirty.
-func (s *Segment) NodeCount() int { return s.nodeCount }
+func (s *Layer) NodeCount() int { return s.nodeCount }
 
-// Size returns the bytes of memory that the segment uses.
-func (s *Segment) Size() int {
+// Size returns the bytes of memory that the layer uses.
+func (s *Layer) Size() int {
 	return s.arena.size + len(s.slots)*slotSize + s.nodeCount*orderSize
 }
 
 // findNode returns key's node, or nil and the index of the slot that it would take.
-func (s *Segment) findNode(key Key) (n node, slotIndex uint32) {
+func (s *Layer) findNode(key Key) (n node, slotIndex uint32) {
 	mask := uint32(len(s.slots) - 1)
 	for index := key.hash & mask; ; index = (index + 1) & mask {
 		slot := s.slots[index]
@@ -55,14 +55,15 @@ func (s *Segment) findNode(key Key) (n node, slotIndex uint32) {
 			return nil, index
 		}
 		if uint32(slot>>32) == key.hash {
-			if n = s.arena.getBytes(reference(slot)); bytes.Equal(n.getKey(), key.Bytes) {
+			n = s.arena.getBytes(reference(slot))
+			if bytes.Equal(n.getKey(), key.Bytes) {
 				return n, index
 			}
 		}
 	}
 }
 
-func (s *Segment) hasHash(hash uint32) bool {
+func (s *Layer) hasHash(hash uint32) bool {
 	mask := uint32(len(s.slots) - 1)
 	for index := hash & mask; s.slots[index] != 0; index = (index + 1) & mask {
 		if uint32(s.slots[index]>>32) == hash {
@@ -72,7 +73,7 @@ func (s *Segment) hasHash(hash uint32) bool {
 	return false
 }
 
-func (s *Segment) prefetchSlots(keys []Key) (sum uint64) {
+func (s *Layer) prefetchSlots(keys []Key) (sum uint64) {
 	mask := uint32(len(s.slots) - 1)
 	for index := range keys {
 		sum += s.slots[keys[index].hash&mask]
@@ -82,9 +83,10 @@ func (s *Segment) prefetchSlots(keys []Key) (sum uint64) {
 
 // prefetchNodes first finds the nodes and then reads them, so that no mispredicted branch comes
 // between two loads.
-func (s *Segment) prefetchNodes(keys []Key) (sum uint64) {
+func (s *Layer) prefetchNodes(keys []Key) (sum uint64) {
 	var addresses [64]reference
-	mask, count := uint32(len(s.slots)-1), 0
+	mask := uint32(len(s.slots) - 1)
+	count := 0
 	for _, key := range keys[:min(len(keys), len(addresses))] {
 		for index := key.hash & mask; s.slots[index] != 0; index = (index + 1) & mask {
 			if uint32(s.slots[index]>>32) == key.hash {
@@ -98,7 +100,7 @@ func (s *Segment) prefetchNodes(keys []Key) (sum uint64) {
 }
 
 // setRecord stores record under key with the given state.
-func (s *Segment) setRecord(key Key, record *Record, state byte) {
+func (s *Layer) setRecord(key Key, record *Record, state byte) {
 	n, slotIndex := s.findNode(key)
 	if n != nil {
 		s.arena.writeNode(n, record, state)
@@ -114,7 +116,7 @@ func (s *Segment) setRecord(key Key, record *Record, state byte) {
 	s.addToOrder(address)
 }
 
-func (s *Segment) growSlots() {
+func (s *Layer) growSlots() {
 	slots := make([]uint64, 2*len(s.slots))
 	mask := uint32(len(slots) - 1)
 	for _, slot := range s.slots {
@@ -131,16 +133,17 @@ func (s *Segment) growSlots() {
 }
 
 // IsDeleted reports whether key is in one of the deleted spans.
-func (s *Segment) IsDeleted(key []byte) bool {
+func (s *Layer) IsDeleted(key []byte) bool {
 	return len(s.deletedSpans) > 0 && s.deletedSpans.Contains(key)
 }
 
 // deleteSpan makes the nodes in span absent and clean, and adds span, which is not empty, to deletedSpans.
-func (s *Segment) deleteSpan(span keyspace.Span) {
+func (s *Layer) deleteSpan(span keyspace.Span) {
 	for _, run := range s.getRuns() {
 		for _, address := range s.clipRun(run, span) {
 			s.arena.writeNode(s.arena.getBytes(address), &Record{}, 0)
 		}
 	}
-	s.deletedSpans, s.isDirty = s.deletedSpans.Add(span), true
+	s.deletedSpans = s.deletedSpans.Add(span)
+	s.isDirty = true
 }

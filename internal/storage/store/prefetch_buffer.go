@@ -1,0 +1,124 @@
+package store
+
+import (
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/dedup"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/lookup"
+)
+
+// prefetchCount is about the number of loads from memory that a core can have in flight.
+const prefetchCount = 32
+
+// decodedOperation is an operation, its encoding and the storage key of its record.
+type decodedOperation struct {
+	wire.Operation
+	encoded []byte
+	dataKey cache.Key
+	// bucketKey is the key of the idempotency record, once prepareBucketKeys has run.
+	bucketKey cache.Key
+}
+
+// prefetchBuffer decodes operations ahead of their execution. A lookup in a large cache waits for memory
+// twice, and prefetching lets the lookups of its operations wait at the same time.
+type prefetchBuffer struct {
+	operations [prefetchCount]decodedOperation
+	keys       [prefetchCount]cache.Key
+	keyBytes   []byte
+	// count is the operations of the last call of decode.
+	count          int
+	bucketKeyBytes []byte
+	// isDiskPrefetched is set by prefetchDisk, which uses diskKeys.
+	isDiskPrefetched bool
+	diskKeys         [][]byte
+}
+
+// decode returns the first operations of encoded, and prefetches their records from c. They are
+// valid until the next call.
+func (b *prefetchBuffer) decode(encoded []byte, c *cache.Cache) ([]decodedOperation, error) {
+	count := 0
+	keyBytes := b.keyBytes[:0]
+	for ; count < prefetchCount && len(encoded) > 0; count++ {
+		operation := &b.operations[count]
+		size, err := operation.Decode(encoded)
+		if err != nil {
+			return nil, err
+		}
+		operation.encoded = encoded[:size]
+		encoded = encoded[size:]
+		keyBytes = appendDataKey(keyBytes, operation.Key)
+	}
+	b.keyBytes = keyBytes
+	b.count = count
+	b.isDiskPrefetched = false
+	for index := range count {
+		operation := &b.operations[index]
+		size := 1 + len(operation.Key)
+		b.keys[index] = cache.NewKey(keyBytes[:size])
+		keyBytes = keyBytes[size:]
+		operation.dataKey = b.keys[index]
+		operation.bucketKey.Bytes = nil
+	}
+	c.Prefetch(b.keys[:count])
+	return b.operations[:count], nil
+}
+
+// prepareBucketKeys sets bucketKey of the decoded operations that have an idempotency key, and prefetches
+// those records from c.
+func (b *prefetchBuffer) prepareBucketKeys(c *cache.Cache) {
+	keys := b.keys[:0]
+	b.bucketKeyBytes = b.bucketKeyBytes[:0]
+	for index := range b.count {
+		if operation := &b.operations[index]; len(operation.IdempotencyKey) > 0 {
+			start := len(b.bucketKeyBytes)
+			b.bucketKeyBytes = appendIdempotencyPrefix(b.bucketKeyBytes, operation.Key)
+			b.bucketKeyBytes = appendBucketSuffix(b.bucketKeyBytes, operation.IdempotencyKey)
+			operation.bucketKey = cache.NewKey(b.bucketKeyBytes[start:])
+			keys = append(keys, operation.bucketKey)
+		}
+	}
+	c.Prefetch(keys)
+}
+
+// prefetchDisk prefetches the filters for the decoded operations, once the first of them has missed the cache.
+func (b *prefetchBuffer) prefetchDisk(lookups *lookup.Reader) {
+	if b.isDiskPrefetched {
+		return
+	}
+	b.isDiskPrefetched = true
+	b.diskKeys = b.diskKeys[:0]
+	for index := range b.count {
+		switch operation := &b.operations[index]; {
+		case operation.bucketKey.Bytes != nil:
+			b.diskKeys = append(b.diskKeys, operation.bucketKey.Bytes)
+		case !operation.IsBlindPut():
+			b.diskKeys = append(b.diskKeys, operation.dataKey.Bytes)
+		}
+	}
+	lookups.Prefetch(b.diskKeys)
+}
+
+// prefetchBatches prefetches the session and the first record of each of the first batches of body. It
+// serves entries of many short batches, whose own operations are too few for their lookups to overlap.
+func (b *prefetchBuffer) prefetchBatches(body []byte, version byte, c *cache.Cache, sessions *dedup.Table) {
+	var ids [prefetchCount]wire.SessionID
+	count := 0
+	operation := &b.operations[0]
+	b.count = 0
+	for b.keyBytes = b.keyBytes[:0]; count < prefetchCount && len(body) > 0; count++ {
+		batch, rest, err := decodeBatch(body, version)
+		if err == nil {
+			_, err = operation.Decode(batch.operations)
+		}
+		if err != nil {
+			return // The application of the batch reports it.
+		}
+		start := len(b.keyBytes)
+		b.keyBytes = appendDataKey(b.keyBytes, operation.Key)
+		ids[count] = batch.session
+		b.keys[count] = cache.NewKey(b.keyBytes[start:])
+		body = rest
+	}
+	c.Prefetch(b.keys[:count])
+	sessions.Prefetch(ids[:count])
+}
