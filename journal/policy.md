@@ -55,7 +55,7 @@ change instead of none, and only the first is disturbed (simulated).
 
 | Case | First attempt | Now |
 | --- | --- | --- |
-| Every group saturated | Trust each group's estimate (the first policy): twice the failures of a paused scheduler | While the source is congested, a target with load of the same kind is measured against the source's throughput, unless it serves 1.2 times that |
+| Every group saturated | Trust each group's estimate (the first policy): twice the failures of a paused scheduler | While the source is congested, a target with load of the same kind is measured against the source's throughput, unless it serves 1.2 times the source's capacity. Compared with the throughput instead, every other group looked faster during a stall, and a spread ramp was cut again (measured) |
 | A low throughput at the start of a step | A cold source serves 6 to 37% of its load for the first 50 ms (measured). Limiting targets by that would leave most of the sale on the source | The low figure selects the number of targets, and the high one limits them |
 | 100 of 200 groups at 112%, three hot routes each | The first groups moved two routes each and left the rest no target: 9,768 failed (simulated) | No move that overshoots the goal by more than it gains, and each group's share of the route budget: none failed |
 | 300 hot ranges on 30 groups | 20 changes a second: 12.6 s (simulated) | The limit is on commits: five commits, no route added, clean after 0.3 s (simulated) |

@@ -35,8 +35,8 @@ func (e *relief) selectTargets(movable float64, isRising bool) {
 			continue
 		}
 		// An estimate that no congestion has tested may be far too high. Only a group that serves more than the
-		// source does has shown that it is faster.
-		isFaster := state.forecast.throughput > (1+2*e.getTolerance())*e.capacity
+		// source's capacity has shown that it is faster. The source's throughput may be that of a stall.
+		isFaster := state.forecast.throughput > (1+2*e.getTolerance())*e.source.capacity
 		next := target{
 			groupState: state, speed: min(1, state.nominalCapacity/e.source.nominalCapacity),
 			hasSimilarLoad: (sharesRise || !isRising) && !isFaster && e.isCongested(e.source),

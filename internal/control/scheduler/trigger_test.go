@@ -137,3 +137,17 @@ func TestGroupThatBecomesSlowLosesItsLoad(t *testing.T) {
 	c.run(8 * time.Second)
 	require.Less(t, c.measureLoads()[0], 0.1)
 }
+
+func TestStallDuringARampThatIsAlreadySpreadChangesNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	for step := range 60 {
+		c.traffic = []traffic{newUniform(4*0.01*float64(step), 0, 4*keysPerGroup)}
+		c.groups[2].limit = capacity
+		if step >= 40 && step < 43 {
+			c.groups[2].limit = 0.1 * capacity
+		}
+		c.run(sampler.TickInterval)
+	}
+	require.Empty(t, c.changes)
+}
