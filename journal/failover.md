@@ -127,8 +127,14 @@ balancing does not undo the move. Simulated, ten seeds each (`go test ./internal
 | Fault | Moves in 20 s | Slowest |
 | --- | --- | --- |
 | The leader delays by 150 ms | 1 | 3.1 s |
-| It loses 20%, as TCP's retransmission delays; or each of its tasks waits 12 ms | 1 | 7 s |
-| It delays by 20 ms; a follower by 150 ms; all by 60 ms; all lose 1% | 0 | |
+| It loses 20%, as TCP's retransmission delays; or each of its tasks waits 12 ms | 1 | 7.3 s |
+| It runs for 10 of each 210 ms | 1 | 5 s |
+| It delays by 20 ms; it pauses for 400 ms every 3 s; a follower delays by 150 ms; all by 60 ms; all lose 1%; all are throttled | 0 | |
+
+**Wrong guess:** that round trips show every slow machine. A real process that ran for 10 of each 210 ms kept leading in three trials of nine seconds, at a p99 of
+200 ms: it completed each round trip between two pauses. The lateness of its ticks now counts too, and it handed over after 4.9 and 4.7 s. In a third trial it
+stayed, because both others had just handed over themselves. Nine nodes on three cores, offered three times what they served for 13 s, made no transfer
+before that change (measured on a shared machine, one run each). Pauses that leave the ticks under 50 ms late are not detected.
 
 Not built: followers that always probe each other, which would add frames to every healthy group; and trying a handover without a comparison, which would rotate
 the leader of a group with slow links forever.

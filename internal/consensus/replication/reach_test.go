@@ -27,6 +27,13 @@ func (g *testGroup) delayFrames(isAffected func(id uint64) bool, drawDelay func(
 	})
 }
 
+// throttle pauses and resumes the node repeatedly, as a CPU quota does.
+func (n *testNode) throttle(pauseTime, runTime time.Duration) {
+	n.process.Pause()
+	n.group.world.After(pauseTime, n.process.Resume)
+	n.group.world.After(pauseTime+runTime, func() { n.throttle(pauseTime, runTime) })
+}
+
 // runUnderLoad writes and reads on the leader for duration, while the leadership is asked back to home as
 // balancing would. It returns the time until home first lost it, or 0, and how often it moved.
 func (g *testGroup) runUnderLoad(duration time.Duration, home *testNode) (firstMove time.Duration, moveCount int) {
@@ -69,6 +76,17 @@ func TestOnlyALeaderWithWorseLinksThanItsFollowersHandsOver(t *testing.T) {
 		"leader is starved": {func(_ *testGroup, leader *testNode, _ func(uint64) bool) {
 			leader.process.TaskDelay = func(string) time.Duration { return 12 * time.Millisecond }
 		}, 1},
+		"leader runs for 10 of each 210 ms": {func(_ *testGroup, leader *testNode, _ func(uint64) bool) {
+			leader.throttle(200*time.Millisecond, 10*time.Millisecond)
+		}, 1},
+		"leader pauses for 400 ms every 3 s": {func(_ *testGroup, leader *testNode, _ func(uint64) bool) {
+			leader.throttle(400*time.Millisecond, 2600*time.Millisecond)
+		}, 0},
+		"all run for 10 of each 210 ms": {func(g *testGroup, _ *testNode, _ func(uint64) bool) {
+			for _, node := range g.nodes {
+				node.throttle(200*time.Millisecond, 10*time.Millisecond)
+			}
+		}, 0},
 		"leader delays 20 ms": {func(g *testGroup, _ *testNode, isLeader func(uint64) bool) {
 			g.delayFrames(isLeader, constant(20*time.Millisecond))
 		}, 0},
