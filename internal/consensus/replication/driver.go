@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
@@ -260,6 +261,9 @@ func (r *Replica) enqueueEntries(message *raftpb.Message) {
 }
 
 func (r *Replica) setApplied(position statemachine.Position) {
+	if invariants.Enabled && (position.Index < r.applied.Index || position.Term < r.applied.Term) {
+		invariants.Fail("applied entry %+v follows %+v", position.ID(), r.applied.ID())
+	}
 	r.applied = position
 	if r.isEstablishedLeader() {
 		r.leader.isRenewing = false

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 )
 
@@ -102,6 +103,9 @@ func (q *readQueue) confirmRound(state raft.ReadState) {
 		return
 	}
 	round := q.inFlight
+	if invariants.Enabled && (round.term != q.raft.Term || !q.isEstablishedLeader()) {
+		invariants.Fail("a read of term %d is confirmed to a %s of term %d", round.term, q.raft.Role, q.raft.Term)
+	}
 	q.inFlight = nil
 	round.index = state.Index
 	for _, callback := range round.callbacks {

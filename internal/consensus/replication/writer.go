@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/raftadapter"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
@@ -163,6 +164,9 @@ func (w *logWriter) write(group *writeGroup) {
 }
 
 func (w *logWriter) completeWrite(group *writeGroup) {
+	if invariants.Enabled {
+		w.checkWrite(group)
+	}
 	state := group.batch.State
 	w.durable = state
 	if group.batch.Reset {
@@ -180,6 +184,18 @@ func (w *logWriter) completeWrite(group *writeGroup) {
 	}
 	if group.batch.Reset {
 		w.setApplied(w.receiver.finishInstallation()) // This comes last, because it may start the next write.
+	}
+}
+
+// checkWrite asserts that group revokes no term, vote or applied entry.
+func (w *logWriter) checkWrite(group *writeGroup) {
+	state := group.batch.State
+	changesVote := state.Term == w.durable.Term && w.durable.Vote != 0 && state.Vote != w.durable.Vote
+	if state.Term < w.durable.Term || changesVote {
+		invariants.Fail("log state %+v follows %+v", state, w.durable)
+	}
+	if len(group.entries) > 0 && group.entries[0].GetIndex() <= w.applied.Index {
+		invariants.Fail("entry %d is written, but %d is applied", group.entries[0].GetIndex(), w.applied.Index)
 	}
 }
 
