@@ -77,6 +77,7 @@ func TestSlowDisksCauseNoMerge(t *testing.T) {
 	c.electScheduler()
 	c.run(time.Minute)
 	require.Less(t, slices.Max(c.measureLoads()), 0.6)
+	require.Len(t, c.changes, 1)
 }
 
 func TestPinnedPiecesStayUntilThePinExpires(t *testing.T) {

@@ -405,3 +405,14 @@ func TestLastingEvenLoadIsNoMovingHotSpot(t *testing.T) {
 	c.run(30 * time.Second)
 	require.Empty(t, c.changes)
 }
+
+func TestLargeHotRoutesAreCutInsteadOfMovedWhole(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 6)
+	c.splitManually(&pb.RouteCut{Key: formatKey(100_000)})
+	c.measure = func(keyspace.Span) uint64 { return 128 << 20 }
+	c.run(6 * time.Second)
+	c.traffic = []traffic{newUniform(1.4, 0, 200_000)}
+	c.runUntilChange(time.Second)
+	require.Less(t, slices.Max(c.measureLoads()), 0.4, "%v", c.measureLoads())
+}

@@ -42,7 +42,8 @@ func TestOperationAppliesAtMostOnce(t *testing.T) {
 			}
 			table := tables[0]
 			table.Trim(startTime)
-			require.LessOrEqual(t, table.resultBytes, 2*table.limits.resultBytes)
+			require.LessOrEqual(t, table.resultBytes, table.limits.resultBytes+table.importedBytes)
+			require.LessOrEqual(t, table.importedBytes, table.limits.resultBytes)
 			require.LessOrEqual(t, table.pageCount, table.limits.pageCount)
 			require.LessOrEqual(t, table.Len(), table.limits.sessionCount)
 			id := operationID{wire.SessionID{Birth: startTime + rapid.Int64Range(0, 4).Draw(t, "birth")}, 13 * rapid.Uint64Range(1, 20).Draw(t, "sequence")}

@@ -135,7 +135,9 @@ func TestStormIsRelievedWorstFirstWithinTheBudgets(t *testing.T) {
 	require.Less(t, document.ControlPlane.RoutesPeak-document.ControlPlane.RoutesStart, 300)
 	require.Less(t, document.ControlPlane.CatalogChanges, uint64(20))
 	require.Less(t, float64(document.ControlPlane.Redirects), 0.05*8_000_000) // Of one second's operations.
-	require.LessOrEqual(t, int(listChanges(document)[0].Group), 10, "the worst groups go first")
+	for index, change := range listChanges(document) {
+		require.True(t, index >= 10 || change.Group <= 10, "group %d is served before the worst ones", change.Group)
+	}
 	for _, sample := range document.GroupLoad {
 		for id, utilization := range sample.Utilization {
 			require.True(t, id <= 30 || utilization < 0.9, "target %d is at %g", id, utilization)
