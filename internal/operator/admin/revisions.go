@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"math"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
@@ -14,7 +15,9 @@ import (
 func (c *Client) RaiseRevisions(ctx context.Context, revision uint64) error {
 	status, err := c.GetStatus(ctx)
 	for _, group := range status.Groups {
-		request := &pb.RaiseRevisionRequest{Revision: revision}
+		// A restore may just have lowered the retention, which reaches a group only with its next report.
+		retentionMs := int64(math.Ceil(status.IdempotencyRetentionSeconds * 1000))
+		request := &pb.RaiseRevisionRequest{Revision: revision, MaxIdempotencyRetentionMs: retentionMs}
 		if _, err := rpc.Invoke(ctx, rpc.NewGroup(c.calls, group.listAddresses(), attemptTimeout), api.RaiseRevision,
 			request, c.config.CallTimeout); err != nil {
 			return fmt.Errorf("raise the revisions of group %d: %w", group.ID, err)

@@ -19,7 +19,8 @@ func (c *Cluster) CreateBackup(ctx context.Context, directory string) (Totals, e
 		return Totals{}, fmt.Errorf("%s is not empty; name an empty or new directory", directory)
 	}
 	// This call reports an unreachable catalog in seconds, whereas a capture would retry for minutes.
-	if _, err := c.Admin.GetStatus(ctx); err != nil {
+	status, err := c.Admin.GetStatus(ctx)
+	if err != nil {
 		return Totals{}, err
 	}
 	if err := os.MkdirAll(directory, 0o700); err != nil {
@@ -38,6 +39,7 @@ func (c *Cluster) CreateBackup(ctx context.Context, directory string) (Totals, e
 	contents.ClusterID = result.ClusterID
 	contents.Instant = result.LogTime
 	contents.MaxRevision = result.MaxRevision
+	contents.IdempotencyRetentionSeconds = status.IdempotencyRetentionSeconds
 	contents.FinishedAt = time.Now().UTC()
 	contents.Hash = contents.computeHash()
 	return contents.Totals, writeJSON(filepath.Join(directory, manifestFile), contents)

@@ -205,6 +205,22 @@ func TestImportBackupAndRestore(t *testing.T) {
 	})
 }
 
+func TestRestoredClusterRefusesARepeatBeyondTheBackupsRetention(t *testing.T) {
+	executable := clustertest.BuildExecutable(t)
+	source := startCluster(t, executable, 1)
+	target := startCluster(t, executable, 1)
+	directory := t.TempDir()
+	require.NoError(t, source.Admin.SetRetentions(t.Context(), new(time.Minute), nil))
+	_, err := source.CreateBackup(t.Context(), directory)
+	require.NoError(t, err)
+	_, err = target.Restore(t.Context(), directory, false)
+	require.NoError(t, err)
+
+	firstAttempt := client.WithFirstAttempt(time.Now().Add(-5 * time.Minute))
+	_, err = target.Data.Increment(t.Context(), "stock", 1, client.WithIdempotencyKey("order"), firstAttempt)
+	require.ErrorIs(t, err, client.ErrRetentionExceeded)
+}
+
 // writeBackup returns the directory of a backup whose only data file has contents.
 func writeBackup(t *testing.T, contents []byte, keyCount int64) string {
 	directory := t.TempDir()

@@ -82,6 +82,8 @@ type manifest struct {
 	Instant time.Time `json:"instant,omitzero"`
 	Totals
 	MaxRevision uint64 `json:"max_revision"`
+	// IdempotencyRetentionSeconds is the cluster's setting at the start of the backup.
+	IdempotencyRetentionSeconds float64 `json:"idempotency_retention_seconds,omitzero"`
 	// FileHashes holds the SHA-256 hash of each data file, by its index.
 	FileHashes []string `json:"file_sha256"`
 	// Hash is the SHA-256 hash of the compact JSON encoding with an empty Hash.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -53,7 +54,10 @@ func (c *Cluster) Restore(ctx context.Context, directory string, resume bool) (T
 	if err := c.Admin.BeginRestore(ctx, contents.Hash); err != nil {
 		return Totals{}, err
 	}
-	err = c.Admin.RaiseRevisions(ctx, contents.MaxRevision+revisionGap+rand.Uint64N(revisionGap))
+	err = c.limitIdempotencyRetention(ctx, contents, status)
+	if err == nil {
+		err = c.Admin.RaiseRevisions(ctx, contents.MaxRevision+revisionGap+rand.Uint64N(revisionGap))
+	}
 	if err == nil {
 		err = c.presplit(ctx, sample, status)
 	}
@@ -67,6 +71,18 @@ func (c *Cluster) Restore(ctx context.Context, directory string, resume bool) (T
 		return Totals{}, fmt.Errorf("the restore is incomplete; run it again with --resume: %w", err)
 	}
 	return contents.Totals, nil
+}
+
+// limitIdempotencyRetention lowers the cluster's retention to the backup's. With a longer one, a repeat
+// whose record has expired under the backup's retention would count as a first attempt, and apply again.
+func (c *Cluster) limitIdempotencyRetention(ctx context.Context, contents manifest, status admin.Status) error {
+	seconds := contents.IdempotencyRetentionSeconds
+	if seconds == 0 || seconds >= status.IdempotencyRetentionSeconds {
+		return nil
+	}
+	retention := time.Duration(seconds * float64(time.Second)).Round(time.Millisecond)
+	c.reportProgress("Lowering the idempotency retention to the backup's %s", retention)
+	return c.Admin.SetRetentions(ctx, &retention, nil)
 }
 
 func (c *Cluster) checkRestorable(ctx context.Context, contents manifest, status admin.Status, resume bool) error {

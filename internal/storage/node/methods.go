@@ -54,6 +54,10 @@ func (n *Node) raiseRevision(request *pb.RaiseRevisionRequest, reply func(*pb.Ra
 	if err == nil && request.GetRevision() > store.MaxRaisedRevision {
 		err = rpc.Errorf(rpc.CodeInvalidArgument, "revision %d exceeds the limit of %d", request.GetRevision(), uint64(store.MaxRaisedRevision))
 	}
+	maxRetentionMs := request.GetMaxIdempotencyRetentionMs()
+	if err == nil && maxRetentionMs > 0 && r.store.Settings().IdempotencyRetention.Milliseconds() > maxRetentionMs {
+		err = rpc.Errorf(rpc.CodeUnavailable, "group %d has not yet applied the idempotency retention", r.group)
+	}
 	if err != nil {
 		reply(nil, err)
 		return

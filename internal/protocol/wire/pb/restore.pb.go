@@ -22,10 +22,12 @@ const (
 )
 
 type RaiseRevisionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Unless it is 0, the group is unavailable for this call while its own retention is longer.
+	MaxIdempotencyRetentionMs int64 `protobuf:"varint,2,opt,name=max_idempotency_retention_ms,json=maxIdempotencyRetentionMs,proto3" json:"max_idempotency_retention_ms,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *RaiseRevisionRequest) Reset() {
@@ -61,6 +63,13 @@ func (*RaiseRevisionRequest) Descriptor() ([]byte, []int) {
 func (x *RaiseRevisionRequest) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *RaiseRevisionRequest) GetMaxIdempotencyRetentionMs() int64 {
+	if x != nil {
+		return x.MaxIdempotencyRetentionMs
 	}
 	return 0
 }
@@ -105,9 +114,10 @@ var File_restore_proto protoreflect.FileDescriptor
 
 const file_restore_proto_rawDesc = "" +
 	"\n" +
-	"\rrestore.proto\x12\vhollowbrook\"2\n" +
+	"\rrestore.proto\x12\vhollowbrook\"s\n" +
 	"\x14RaiseRevisionRequest\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x04R\brevision\"\x17\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12?\n" +
+	"\x1cmax_idempotency_retention_ms\x18\x02 \x01(\x03R\x19maxIdempotencyRetentionMs\"\x17\n" +
 	"\x15RaiseRevisionResponseB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
 
 var (
