@@ -77,7 +77,7 @@ for the election; 1 ms for the first commit; 25 to 60 ms until the last client's
 | Before a campaign, Raft reads every unapplied entry, to look for a configuration change. A replaying replica did that on its Raft executor, and meanwhile gave the other survivor no vote | No vote for 370 ms with 300 MB unapplied. Elections took over 130 ms in 6 of 45 trials | That search gets entries without data, from the index in memory (5e639e5) | None of 40 elections took over 103 ms |
 | The replaying replica's log is one entry longer, so only it can win | Elected with 142 MiB unapplied | Frames carry the applied index. Such a winner hands over once the other has its log (e68731d) | The other served 4 ms after that election |
 | Two pre-candidates grant each other's pre-votes and split the vote | 75 ms more, and the replaying one may win the next round | For three rounds, the better candidate refuses: newer log, then far more applied, then lower ID (e68731d) | No split in 20 simulated seeds with crossing requests |
-| The restarted replica's log is still incomplete at the next kill, so the new leader cannot commit | First commit 210 ms after the election | For up to 1 s, a follower completes its log before it replays. It gets the full window while commits wait for it (5e639e5) | Log complete 115 to 275 ms after joining, before 215 to 490 ms (20 trials each) |
+| The restarted replica's log is still incomplete at the next kill, so the new leader cannot commit | First commit 210 ms after the election | For up to 1 s, a follower completes its log before it replays. It has no catch-up limit while commits wait for it (5e639e5) | Log complete 115 to 275 ms after joining, before 215 to 490 ms (20 trials each) |
 
 On a quiet machine, three runs of 50 kills each, old and then new (measured):
 

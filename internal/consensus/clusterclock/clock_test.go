@@ -56,7 +56,8 @@ func TestTimelinesAreOrderedByRankAndThenByAge(t *testing.T) {
 func TestFollowerKeepsUpWithARootThatSlews(t *testing.T) {
 	for _, wallOffset := range []time.Duration{day, -day} {
 		w := testWorld{simworld.NewWorld(1)}
-		root, follower := w.startClock(Catalog, 0), w.newClock(Storage)
+		root := w.startClock(Catalog, 0)
+		follower := w.newClock(Storage)
 		for w.Now() < time.Hour {
 			w.RunFor(ExchangeInterval)
 			root.FollowWallTime(w.getTime(wallOffset))
@@ -69,7 +70,8 @@ func TestFollowerKeepsUpWithARootThatSlews(t *testing.T) {
 
 func TestOnlyTheSourceAdvancesASettledClock(t *testing.T) {
 	w := testWorld{simworld.NewWorld(1)}
-	source, clock := w.startClock(Catalog, 0), w.newClock(Storage)
+	source := w.startClock(Catalog, 0)
+	clock := w.newClock(Storage)
 	late := source.Read()
 	w.RunFor(time.Minute)
 	clock.Observe(late)

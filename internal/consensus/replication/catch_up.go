@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// catchUpWindowBytes bounds the old data in flight to one follower. What exceeds the capacity of the
+	// maxCatchUpBytes bounds the old data in flight to one follower. What exceeds the capacity of the
 	// leader's link queues there, ahead of the entries and responses that clients wait for.
-	catchUpWindowBytes = 1 << 20
+	maxCatchUpBytes = 1 << 20
 	// logPriorityTicks bounds how long after a change of leader a follower postpones its replay. A longer
 	// catch-up is probably limited by the network, and then overlaps with the replay at no cost.
 	logPriorityTicks = 10
@@ -41,10 +41,10 @@ func (c *core) postponesReplay() bool {
 		c.tickCount-c.leaderChangeTick < logPriorityTicks
 }
 
-// catchUpLimiter gives a follower that is catching up a small window, unless commits wait for it.
+// catchUpLimiter gives a follower that is catching up a low limit of bytes in flight, unless commits wait for it.
 type catchUpLimiter struct {
 	*core
-	// growthBytes were appended during the last tick, at whose end the log had endBytes. The window
+	// growthBytes were appended during the last tick, at whose end the log had endBytes. The limit
 	// includes them, so that the follower catches up at any write rate.
 	growthBytes, endBytes int64
 }
@@ -83,7 +83,7 @@ func (l *catchUpLimiter) limitEntries(index uint64, maxBytes int64) int64 {
 			inflightBytes = size
 		}
 	})
-	if inflightBytes >= catchUpWindowBytes+l.growthBytes {
+	if inflightBytes >= maxCatchUpBytes+l.growthBytes {
 		return -1
 	}
 	return min(maxBytes, snapshotChunkBytes)

@@ -19,30 +19,31 @@ func (g *testGroup) growLog(leader *testNode, totalSize, entrySize int) {
 	g.world.RunFor(time.Second)
 }
 
-func TestCatchUpKeepsASmallWindowAndSurvivesItsLoss(t *testing.T) {
+func TestCatchUpLimitsBytesInFlightAndSurvivesTheirLoss(t *testing.T) {
 	const entrySize = 64 << 10
 	g := newGroup(t, 1, 3, Limits{})
 	leader, followers := g.getRoles()
 	followers[0].kill()
-	g.growLog(leader, 6*catchUpWindowBytes, entrySize)
-	peakBytes, isReset := int64(0), false
+	g.growLog(leader, 6*maxCatchUpBytes, entrySize)
+	peakBytes := int64(0)
+	isReset := false
 	g.interceptFrames(func(f *frame) simworld.Fate {
 		if f.to != followers[0].id || len(f.message.GetEntries()) == 0 {
 			return simworld.Fate{}
 		}
 		storage := &leader.replica.storage
 		size := storage.EndBytes(f.message.GetIndex()) - storage.EndBytes(followers[0].replica.raft.Last.Index)
-		if size < 5*catchUpWindowBytes { // The first probe starts at the end of the log.
+		if size < 5*maxCatchUpBytes { // The first probe starts at the end of the log.
 			peakBytes = max(peakBytes, size)
 		}
-		resets := !isReset && peakBytes > catchUpWindowBytes/2
+		resets := !isReset && peakBytes > maxCatchUpBytes/2
 		isReset = isReset || resets
 		return simworld.Fate{Reset: resets}
 	})
 	followers[0].start()
 	g.waitUntilConverged()
 	require.True(t, isReset)
-	require.Less(t, peakBytes, int64(catchUpWindowBytes+snapshotChunkBytes))
+	require.Less(t, peakBytes, int64(maxCatchUpBytes+snapshotChunkBytes))
 }
 
 func TestResponseToAnEarlierTermStartsNoSnapshot(t *testing.T) {
@@ -50,7 +51,8 @@ func TestResponseToAnEarlierTermStartsNoSnapshot(t *testing.T) {
 	g.commitMany(100)
 	g.world.RunFor(time.Second)
 	leader, followers := g.getRoles()
-	r, term := leader.replica, leader.replica.raft.Term
+	r := leader.replica
+	term := leader.replica.raft.Term
 	r.submit(func() { r.leader.renewTerm(term + 1) })
 	g.waitUntil("it leads a new term", time.Second, func() bool { return r.isLeader() && r.raft.Term > term })
 	r.submit(func() {
@@ -67,7 +69,9 @@ func TestResponseToAnEarlierTermStartsNoSnapshot(t *testing.T) {
 
 func TestRebuiltReplicaIsSuspectUntilItHasTheRecentLog(t *testing.T) {
 	limits := smallLimits
-	limits.SnapshotBytesPerSecond, limits.RetainedBytes, limits.SegmentBytes = 10_000, 32<<10, 1<<20
+	limits.SnapshotBytesPerSecond = 10_000
+	limits.RetainedBytes = 32 << 10
+	limits.SegmentBytes = 1 << 20
 	g := newGroup(t, 1, 3, limits)
 	leader, followers := g.getRoles()
 	leader.propose(100_000)

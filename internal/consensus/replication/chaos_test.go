@@ -103,12 +103,15 @@ func (c *chaos) replaceMember(node *testNode) {
 	if index := slices.Index(c.members, node); c.previous == nil && index >= 0 {
 		added := c.addNode()
 		added.start()
-		c.previous, c.members = c.members, append(slices.Delete(slices.Clone(c.members), index, index+1), added)
+		c.previous = c.members
+		c.members = append(slices.Delete(slices.Clone(c.members), index, index+1), added)
 	}
 }
 
 func (c *chaos) listFaults(node, other *testNode) []func() {
-	process, machine, backup := node.process, node.machine, c.backups[node.id]
+	process := node.process
+	machine := node.machine
+	backup := c.backups[node.id]
 	if backup.fs == nil {
 		backup = newDisk()
 	}
@@ -173,7 +176,8 @@ func runChaosWith(t *testing.T, seed uint64, size int, injectMore func(*chaos)) 
 		}
 	}
 	c.world.RunFor(max(c.outageEnd-c.world.Now(), 0) + 8*time.Second) // Every fault ends.
-	c.world.Intercept, c.isLoaded = nil, false
+	c.world.Intercept = nil
+	c.isLoaded = false
 	c.replaceMembers(c.members...)
 	c.waitUntilConverged()
 	return c

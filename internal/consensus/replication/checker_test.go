@@ -67,7 +67,9 @@ func (c *checker) recordApplied(state ledger, entry statemachine.Entry) {
 
 func (c *checker) recordOutcome(write *testWrite, entry statemachine.Entry, err error) {
 	c.check(!write.isDone, "%.20q has two outcomes", write.value)
-	write.isDone, write.entry, write.err = true, entry, err
+	write.isDone = true
+	write.entry = entry
+	write.err = err
 	switch {
 	case err == nil:
 		c.check(string(entry.Data) == write.value, "the tag of %.20q came with %.20q", write.value, entry.Data)

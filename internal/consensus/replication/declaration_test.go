@@ -129,7 +129,8 @@ func TestDeclarationEndsAtARestart(t *testing.T) {
 	g.waitUntilConverged()
 	g.world.RunFor(time.Second)
 
-	leader, lagging := survivors[0], survivors[1]
+	leader := survivors[0]
+	lagging := survivors[1]
 	if g.findLeader() != leader {
 		leader, lagging = lagging, leader
 	}
@@ -152,7 +153,8 @@ func TestDeclarationOfARunningLeaderCausesNoStaleRead(t *testing.T) {
 	g.waitUntil("a survivor leads", time.Second, func() bool { return g.findLeader() != declared })
 	g.commit()
 	declared.process.Resume()
-	read, write := declared.read(), declared.propose(1)
+	read := declared.read()
+	write := declared.propose(1)
 	g.waitUntilConverged()
 	g.waitForVoterCount(3)
 	require.ErrorIs(t, read.err, ErrNotLeader)

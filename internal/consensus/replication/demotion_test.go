@@ -176,7 +176,8 @@ func TestRollbackDuringAPromotionLosesNoWrite(t *testing.T) {
 func TestRollbackDuringADemotionLosesNoWrite(t *testing.T) {
 	g := newGroup(t, 1, 3, Limits{})
 	leader, followers := g.getRoles()
-	follower, silent := followers[0], followers[1]
+	follower := followers[0]
+	silent := followers[1]
 	backup := leader.clone()
 	silent.process.Pause()
 	g.interceptFrames(func(f *frame) simworld.Fate {

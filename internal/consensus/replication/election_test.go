@@ -62,7 +62,8 @@ func TestVoteRequestWaitsUntilTermIsDurable(t *testing.T) {
 		}
 		return simworld.Fate{}
 	})
-	followers[0].syncLatency, followers[1].syncLatency = 10*time.Millisecond, 10*time.Millisecond
+	followers[0].syncLatency = 10 * time.Millisecond
+	followers[1].syncLatency = 10 * time.Millisecond
 	g.measureOutage(leader.kill)
 	require.Positive(t, requestCount)
 }
@@ -114,7 +115,8 @@ func TestDisturbanceCausesNoElection(t *testing.T) {
 func TestElectionConvergesOnSlowDisksAndLinks(t *testing.T) {
 	for seed := range uint64(10) {
 		g := newStoppedGroup(t, seed, 5, Limits{})
-		g.world.MinLatency, g.world.MaxLatency = 30*time.Millisecond, 60*time.Millisecond
+		g.world.MinLatency = 30 * time.Millisecond
+		g.world.MaxLatency = 60 * time.Millisecond
 		for _, node := range g.nodes {
 			node.syncLatency = 400 * time.Millisecond
 			node.start()
@@ -133,7 +135,8 @@ func TestFullDisksRefuseWritesAndRecover(t *testing.T) {
 	}
 	first := leader.propose(1)
 	g.world.RunFor(time.Second)
-	refused, read := leader.propose(1), leader.read()
+	refused := leader.propose(1)
+	read := leader.read()
 	g.world.RunFor(10 * time.Millisecond)
 	require.ErrorIs(t, refused.err, ErrDropped)
 	require.ErrorIs(t, refused.err, ErrLogUnwritable)
@@ -173,9 +176,11 @@ func TestShutdownHandsOverWithDefiniteOutcomes(t *testing.T) {
 		leader, _ := g.getRoles()
 		g.world.RunFor(tickInterval)
 		var writes []*testWrite
-		start, isShutDown := g.world.Now(), false
+		start := g.world.Now()
+		isShutDown := false
 		for !isShutDown {
-			if writes = append(writes, leader.propose(1)); len(writes) == 10 {
+			writes = append(writes, leader.propose(1))
+			if len(writes) == 10 {
 				leader.replica.Shutdown(func() { isShutDown = true })
 			}
 			g.world.RunFor(300 * time.Microsecond)

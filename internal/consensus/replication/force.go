@@ -50,7 +50,8 @@ func (r *Replica) ForceRecover(dryRun bool, done func(RecoveryReport, error)) {
 
 // planForcedRecovery keeps the members whose latest reply differs from the one in previous.
 func (r *recoverer) planForcedRecovery(previous map[uint64]*pb.PeerReport) (RecoveryReport, error) {
-	group, last := r.config.Group, r.raft.Last
+	group := r.config.Group
+	last := r.raft.Last
 	report := RecoveryReport{LastIndex: last.Index, LastTerm: last.Term}
 	members := r.listKnownMembers()
 	switch {

@@ -137,7 +137,9 @@ func (n *testNode) newConfig() Config {
 		}
 		return 0
 	}
-	n.machine, n.leadership, n.failure = &testMachine{node: n, state: n.checkpoint.clone()}, Leadership{}, nil
+	n.machine = &testMachine{node: n, state: n.checkpoint.clone()}
+	n.leadership = Leadership{}
+	n.failure = nil
 	fs := errorfs.Wrap(n.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileReadAt {
 			n.readCount++
@@ -239,7 +241,9 @@ type testRead struct {
 }
 
 func (n *testNode) read() *testRead {
-	read, machine, checker := &testRead{}, n.machine, n.group.checker
+	read := &testRead{}
+	machine := n.machine
+	checker := n.group.checker
 	requiredIndex := checker.acknowledgedIndex
 	n.replica.ReadBarrier(func(term uint64, err error) {
 		checker.check(!read.isDone, "a read has two outcomes")
@@ -293,7 +297,8 @@ func (g *testGroup) commit() *testWrite {
 			return true
 		}
 		if leader := g.findLeader(); leader != nil && (leader.replica != proposer || write.isDone) {
-			write, proposer = leader.propose(16), leader.replica
+			write = leader.propose(16)
+			proposer = leader.replica
 		}
 		return false
 	})

@@ -87,6 +87,7 @@ func (s *testSnapshotWriter) Install() error {
 		return statemachine.ErrBusy
 	}
 	s.machine.openCount--
-	s.machine.state, s.machine.node.checkpoint = s.staged, s.staged.clone()
+	s.machine.state = s.staged
+	s.machine.node.checkpoint = s.staged.clone()
 	return nil
 }

@@ -14,7 +14,9 @@ const testPauseTimeout = 50 * time.Millisecond
 func (n *testNode) pauseProposals() (last statemachine.Position, err error) {
 	isDone := false
 	n.replica.PauseProposals(testPauseTimeout, func(position statemachine.Position, pauseErr error) {
-		last, err, isDone = position, pauseErr, true
+		last = position
+		err = pauseErr
+		isDone = true
 	})
 	n.group.waitUntil("the pause", time.Second, func() bool { return isDone })
 	return last, err
@@ -35,7 +37,8 @@ func TestProposeAfterPrecedesPausedProposals(t *testing.T) {
 
 	last, err := leader.pauseProposals()
 	require.NoError(t, err)
-	held, read := leader.propose(1), leader.read()
+	held := leader.propose(1)
+	read := leader.read()
 	g.world.RunFor(testPauseTimeout / 2)
 	require.Equal(t, last.Index, leader.replica.raft.Last.Index)
 	require.True(t, read.isDone, "a pause delays no read")

@@ -37,7 +37,8 @@ func (n *testNode) throttle(pauseTime, runTime time.Duration) {
 // runUnderLoad writes and reads on the leader for duration, while the leadership is asked back to home as
 // balancing would. It returns the time until home first lost it, or 0, and how often it moved.
 func (g *testGroup) runUnderLoad(duration time.Duration, home *testNode) (firstMove time.Duration, moveCount int) {
-	start, previous := g.world.Now(), home
+	start := g.world.Now()
+	previous := home
 	for ; g.world.Now() < start+duration; g.world.RunFor(50 * time.Millisecond) {
 		leader := g.findLeader()
 		if leader == nil {

@@ -17,7 +17,8 @@ func TestDeadMemberIsReplacedThroughLearner(t *testing.T) {
 	g.commitMany(100)
 	g.world.RunFor(time.Second)
 	leader, followers := g.getRoles()
-	crashed, spare := followers[0], g.addNode()
+	crashed := followers[0]
+	spare := g.addNode()
 	crashed.kill()
 	leader.replica.SetDesiredMembers(listMembers(leader, followers[1], spare))
 	g.world.RunFor(2 * time.Second)
@@ -80,7 +81,8 @@ func TestAllAddressesChange(t *testing.T) {
 // committed.
 func TestRemainingVoterLearnsCommitFromRemovedOne(t *testing.T) {
 	g := newGroup(t, 1, 1, Limits{})
-	removed, remaining := g.nodes[0], g.addNode()
+	removed := g.nodes[0]
+	remaining := g.addNode()
 	remaining.start()
 	remaining.process.TaskDelay = func(executorName string) time.Duration {
 		if executorName == "log" && len(remaining.replica.membership.RemovedIds) > 0 {
@@ -116,7 +118,8 @@ func TestReadCompletesWhileTheGroupShrinksToOneVoter(t *testing.T) {
 func TestReportedConfigurationCommitsNoUnstableEntry(t *testing.T) {
 	g := newGroup(t, 1, 5, Limits{})
 	firstLeader, followers := g.getRoles()
-	follower, secondLeader := followers[0], followers[1]
+	follower := followers[0]
+	secondLeader := followers[1]
 	var isLost func(f *frame) bool
 	g.interceptFrames(func(f *frame) simworld.Fate { return simworld.Fate{Reset: isLost(f)} })
 

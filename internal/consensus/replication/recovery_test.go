@@ -132,7 +132,8 @@ func TestRolledBackReplicasDoNotElectReplicaThatLacksWrite(t *testing.T) {
 	for _, size := range []int{3, 5} {
 		g := newGroup(t, 1, size, Limits{})
 		leader, followers := g.getRoles()
-		rolledBack, lagging := followers[:size/2], followers[size/2:]
+		rolledBack := followers[:size/2]
+		lagging := followers[size/2:]
 		var backups []disk
 		for _, node := range rolledBack {
 			backups = append(backups, node.clone())
@@ -211,7 +212,8 @@ func TestFollowerRestartKeepsLeaderAndFailsNoRequest(t *testing.T) {
 	term := leader.leadership.Term
 	followers[0].restart()
 	for range 50 {
-		write, read := leader.propose(1), leader.read()
+		write := leader.propose(1)
+		read := leader.read()
 		g.waitUntil("the requests complete", 15*time.Millisecond, func() bool { return write.isDone && read.isDone })
 		require.NoError(t, write.err)
 		require.NoError(t, read.err)
@@ -225,7 +227,8 @@ func TestFollowerRestartKeepsLeaderAndFailsNoRequest(t *testing.T) {
 func TestCrashLoopDoesNotStarveGroup(t *testing.T) {
 	g := newGroup(t, 1, 3, Limits{})
 	leader, followers := g.getRoles()
-	term, end := leader.leadership.Term, g.world.Now()+2*time.Second
+	term := leader.leadership.Term
+	end := g.world.Now() + 2*time.Second
 	for g.world.Now() < end {
 		followers[0].restart()
 		for range 3 {
@@ -240,7 +243,9 @@ func TestCrashLoopDoesNotStarveGroup(t *testing.T) {
 func (n *testNode) forceRecovery(dryRun bool) (report RecoveryReport, err error) {
 	isDone := false
 	n.replica.ForceRecover(dryRun, func(result RecoveryReport, failure error) {
-		report, err, isDone = result, failure, true
+		report = result
+		err = failure
+		isDone = true
 	})
 	n.group.waitUntil("the forced recovery ends", settleTimeout, func() bool { return isDone })
 	return report, err
@@ -346,7 +351,8 @@ func TestUnreadableLogStopsReplica(t *testing.T) {
 	g.waitUntil("the leader fails", time.Second, func() bool { return leader.failure != nil })
 	require.ErrorContains(t, leader.failure, "fails its checksum")
 	require.False(t, leader.leadership.IsLeader)
-	write, isShutDown := leader.propose(1), false
+	write := leader.propose(1)
+	isShutDown := false
 	leader.replica.Shutdown(func() { isShutDown = true })
 	g.waitUntil("the shutdown ends", time.Second, func() bool { return isShutDown })
 	require.ErrorIs(t, write.err, ErrDropped)

@@ -34,7 +34,8 @@ func TestReplayingReplicaWithTheLongestLogHandsOver(t *testing.T) {
 	for seed := range uint64(20) {
 		g := newGroup(t, seed, 3, Limits{})
 		leader, followers := g.getRoles()
-		replaying, current := followers[seed%2], followers[1-seed%2]
+		replaying := followers[seed%2]
+		current := followers[1-seed%2]
 		g.startReplay(replaying)
 		g.interceptFrames(func(f *frame) simworld.Fate {
 			return simworld.Fate{Drop: f.from == leader.id && f.to == current.id}
@@ -55,7 +56,8 @@ func TestReplayingReplicaThatCampaignsFirstIsNotElected(t *testing.T) {
 	for seed := range uint64(20) {
 		g := newGroup(t, seed, 3, Limits{})
 		leader, followers := g.getRoles()
-		replaying, current := followers[seed%2], followers[1-seed%2]
+		replaying := followers[seed%2]
+		current := followers[1-seed%2]
 		g.startReplay(replaying)
 		electionCount := replaying.replica.counters.ElectionCount
 		current.process.Pause()
@@ -100,7 +102,8 @@ func TestFollowerCompletesItsLogBeforeItReplays(t *testing.T) {
 		g.commit()
 	}
 	followers[0].start()
-	r, missingIndex := followers[0].replica, leader.replica.raft.Last.Index-2*election.MaxApplyLag
+	r := followers[0].replica
+	missingIndex := leader.replica.raft.Last.Index - 2*election.MaxApplyLag
 	g.waitUntil("it receives entries", time.Second, func() bool { return r.leaderCommitIndex > 0 })
 	storedIndex := r.raft.Last.Index
 	g.waitUntil("its log is almost complete", time.Second, func() bool { return r.raft.Last.Index > missingIndex })
@@ -108,12 +111,12 @@ func TestFollowerCompletesItsLogBeforeItReplays(t *testing.T) {
 	g.waitUntilConverged()
 }
 
-func TestFollowerThatCommitsWaitForGetsTheFullWindow(t *testing.T) {
+func TestFollowerThatCommitsWaitForHasNoCatchUpLimit(t *testing.T) {
 	const entrySize = 64 << 10
 	g := newGroup(t, 1, 3, Limits{})
 	leader, followers := g.getRoles()
 	followers[0].kill()
-	g.growLog(leader, 8*catchUpWindowBytes, entrySize)
+	g.growLog(leader, 8*maxCatchUpBytes, entrySize)
 	followers[0].syncLatency = 50 * time.Millisecond
 	followers[0].start()
 	r := followers[0].replica
@@ -139,7 +142,8 @@ func TestShutdownDoesNotHandOverToAReplayingReplica(t *testing.T) {
 		leader, followers := g.getRoles()
 		replaying := followers[seed%2]
 		g.startReplay(replaying)
-		electionCount, isShutDown := replaying.replica.counters.ElectionCount, false
+		electionCount := replaying.replica.counters.ElectionCount
+		isShutDown := false
 		leader.replica.Shutdown(func() { isShutDown = true })
 		g.waitUntil("the leader has shut down", time.Second, func() bool { return isShutDown })
 		g.commit()

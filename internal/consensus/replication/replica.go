@@ -181,7 +181,8 @@ func (r *Replica) stop() {
 	r.proposals.dropWaiting(ErrNotLeader)
 	r.proposals.abandonPending()
 	r.reads.failAll()
-	job, incoming := r.applier.current, r.receiver.incoming
+	job := r.applier.current
+	incoming := r.receiver.incoming
 	r.config.ApplyExecutor.Submit(func() {
 		if job != nil {
 			job.abandon()

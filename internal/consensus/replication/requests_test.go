@@ -13,7 +13,9 @@ import (
 func TestProposalIsDroppedBeforeAppend(t *testing.T) {
 	g := newGroup(t, 1, 3, Limits{})
 	leader, followers := g.getRoles()
-	onFollower, oversized, ofOldTerm := followers[0].propose(1), leader.propose(MaxProposalSize), g.newWrite(1)
+	onFollower := followers[0].propose(1)
+	oversized := leader.propose(MaxProposalSize)
+	ofOldTerm := g.newWrite(1)
 	leader.replica.Propose(Proposal{Data: []byte(ofOldTerm.value), Tag: ofOldTerm, Term: leader.leadership.Term - 1})
 	excess := leader.propose(MaxProposalSize)
 	g.waitUntilConverged()
@@ -54,7 +56,8 @@ func TestOutcomeIsUnknownAfterTimeoutOrSnapshot(t *testing.T) {
 	for _, isolation := range []time.Duration{1500 * time.Millisecond, 5 * time.Second} {
 		g := newGroup(t, 1, 3, smallLimits)
 		leader, _ := g.getRoles()
-		write, end := leader.propose(1), g.world.Now()+isolation
+		write := leader.propose(1)
+		end := g.world.Now() + isolation
 		g.waitUntil("the entry is sent", time.Second, func() bool { return len(leader.replica.proposals.pending) > 0 })
 		leader.setIsolated(true)
 		g.commitMany(100)
@@ -79,7 +82,8 @@ func (e *openEntry) TakeProposal() (Proposal, bool) {
 		return Proposal{}, false
 	}
 	write := e.group.newWrite(e.operationCount)
-	e.operationCount, e.writes = 0, append(e.writes, write)
+	e.operationCount = 0
+	e.writes = append(e.writes, write)
 	return Proposal{Data: []byte(write.value), Tag: write}, true
 }
 
@@ -139,10 +143,13 @@ func TestBackgroundProposalsShareTheRoundsOfTheSource(t *testing.T) {
 
 func TestFramesAndSyncsPerCommit(t *testing.T) {
 	g := newGroup(t, 1, 3, Limits{})
-	g.world.MinLatency, g.world.MaxLatency, g.world.MaxTaskDelay = time.Millisecond, time.Millisecond, time.Microsecond
+	g.world.MinLatency = time.Millisecond
+	g.world.MaxLatency = time.Millisecond
+	g.world.MaxTaskDelay = time.Microsecond
 	leader, followers := g.getRoles()
 	g.world.RunFor(time.Second)
-	frameCount, syncCount := 0, leader.replica.counters.SyncCount
+	frameCount := 0
+	syncCount := leader.replica.counters.SyncCount
 	g.interceptFrames(func(*frame) simworld.Fate { frameCount++; return simworld.Fate{} })
 	g.world.RunFor(time.Second)
 	require.LessOrEqual(t, frameCount, 40, "an idle group only exchanges heartbeats")

@@ -55,7 +55,8 @@ func (l *logRetention) measureDisk() {
 // tick drops the entries that the state machine has checkpointed and no follower needs, and requests a
 // checkpoint if the log is too long. isRenewing is true while a leader moves to a new term.
 func (l *logRetention) tick(isRenewing bool) {
-	limits, storage := l.config.Limits, &l.storage
+	limits := l.config.Limits
+	storage := &l.storage
 	target := min(l.config.StateMachine.DurablePosition().Index, l.applied.Index)
 	if storage.EndBytes(l.applied.Index)-storage.EndBytes(target) > limits.CheckpointBytes {
 		l.requestCheckpoint()

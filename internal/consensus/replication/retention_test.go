@@ -19,7 +19,8 @@ func (g *testGroup) commitBytes(size int64) {
 // startLargeSnapshot is like startSlowSnapshot, and lets the leader measure a state of 50,000 bytes.
 func startLargeSnapshot(t *testing.T, freeBytes uint64) (g *testGroup, leader, receiver *testNode) {
 	g, leader, followers := startSlowSnapshot(t)
-	leader.stateBytes, leader.freeBytes = 50_000, freeBytes
+	leader.stateBytes = 50_000
+	leader.freeBytes = freeBytes
 	g.world.RunFor(diskMeasurementTicks * tickInterval)
 	return g, leader, followers[0]
 }
@@ -102,7 +103,8 @@ func TestRenewalOfTheTermKeepsTheLogOfAnAbsentFollower(t *testing.T) {
 	followers[0].kill()
 	g.world.RunFor(retentionTicks * tickInterval)
 	g.commitBytes(100_000)
-	r, firstIndex := leader.replica, leader.replica.Status().FirstIndex
+	r := leader.replica
+	firstIndex := leader.replica.Status().FirstIndex
 	r.submit(func() {
 		r.leader.renewTerm(r.raft.Term + 1)
 		require.False(t, r.isLeader())

@@ -43,7 +43,7 @@ func (r *snapshotReceiver) handleChunk(conn transport.Conn, senderID uint64, chu
 		return
 	}
 	s := r.incoming
-	if s == nil || s.conn != conn || s.receivedLast || s.queuedCount > snapshotWindow {
+	if s == nil || s.conn != conn || s.receivedLast || s.queuedCount > maxUnacknowledgedChunkCount {
 		conn.Close()
 		return
 	}

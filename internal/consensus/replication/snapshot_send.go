@@ -18,8 +18,8 @@ import (
 
 const (
 	snapshotChunkBytes = 256 << 10
-	// snapshotWindow is the number of chunks that may be unacknowledged.
-	snapshotWindow = catchUpWindowBytes / snapshotChunkBytes
+	// maxUnacknowledgedChunkCount is the number of chunks that may be unacknowledged.
+	maxUnacknowledgedChunkCount = maxCatchUpBytes / snapshotChunkBytes
 	// After a chunk, the sender pauses snapshotPauseFactor times as long as the chunk took to read,
 	// which on a busy leader includes the wait for the processor. It pauses only while it has sent
 	// minSnapshotToLogRatio times what the log has grown, so the log stays smaller than the state.
@@ -127,9 +127,9 @@ func (n *snapshotSender) handleClose(peer *peer, conn transport.Conn) {
 	}
 }
 
-// advance reads the next chunk when the window and the rate limit permit.
+// advance reads the next chunk when maxUnacknowledgedChunkCount and the rate limit permit.
 func (n *snapshotSender) advance(peer *peer, s *outgoingSnapshot) {
-	if peer.snapshot != s || s.isReading || s.sentLast || s.unacknowledgedCount >= snapshotWindow {
+	if peer.snapshot != s || s.isReading || s.sentLast || s.unacknowledgedCount >= maxUnacknowledgedChunkCount {
 		return
 	}
 	s.isReading = true

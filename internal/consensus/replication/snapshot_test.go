@@ -54,7 +54,8 @@ func startSlowSnapshot(t *testing.T) (g *testGroup, leader *testNode, followers 
 
 func TestSnapshotContinuesAcrossTermsAndWrites(t *testing.T) {
 	g, leader, followers := startSlowSnapshot(t)
-	stream, term := followers[0].replica.receiver.incoming, leader.leadership.Term
+	stream := followers[0].replica.receiver.incoming
+	term := leader.leadership.Term
 	followers[1].restart()
 	g.commitMany(100)
 	g.world.RunFor(time.Second)

@@ -70,7 +70,9 @@ func startSystemGroup(t testing.TB) []*Replica {
 	}
 	var replicas []*Replica
 	for index, member := range members {
-		system, machine, directory := platform.New(), &discardMachine{}, t.TempDir()
+		system := platform.New()
+		machine := &discardMachine{}
+		directory := t.TempDir()
 		machine.position.Store(&statemachine.Position{})
 		require.NoError(t, Bootstrap(vfs.Default, directory, testGroupID, member.ReplicaId, members))
 		replica, err := Open(Config{
@@ -122,7 +124,8 @@ func BenchmarkCommit(b *testing.B) {
 		b.Run(fmt.Sprintf("operations=%d/depth=%d", test.operationCount, test.depth), func(b *testing.B) {
 			leader := startSystemGroup(b)[0]
 			defer shutDown(leader)
-			data, outcome := make([]byte, test.operationCount*operationBytes), make(chan error, test.depth)
+			data := make([]byte, test.operationCount*operationBytes)
+			outcome := make(chan error, test.depth)
 			for range test.depth {
 				outcome <- nil
 			}

@@ -99,7 +99,8 @@ func (w *logWriter) takeGroup() *writeGroup {
 	state.BaseIndex = w.storage.base.Index
 	state.BaseTerm = w.storage.base.Term
 	state.Incomplete = w.recovery.IsIncomplete()
-	count, size := 0, 0
+	count := 0
+	size := 0
 	for _, message := range w.queue {
 		if size >= maxWriteBytes || (count > 0 && message.GetSnapshot() != nil) {
 			break

@@ -25,7 +25,8 @@ type sharedLocation struct {
 func (x *entryIndex) getLastIndex() uint64 { return x.baseIndex + uint64(len(x.extents)) }
 
 func (x *entryIndex) getLocation(index uint64) location {
-	own, shared := x.extents[index-x.baseIndex-1], x.shared.Get(index)
+	own := x.extents[index-x.baseIndex-1]
+	shared := x.shared.Get(index)
 	return location{
 		EntryInfo: EntryInfo{Term: shared.term, Size: own.size, Type: shared.entryType},
 		checksum:  own.checksum, sequence: shared.sequence, offset: shared.highOffset | int64(own.lowOffset),
@@ -33,7 +34,8 @@ func (x *entryIndex) getLocation(index uint64) location {
 }
 
 func (x *entryIndex) applyBatch(record batchRecord) {
-	if x.state = record.state; record.reset {
+	x.state = record.state
+	if record.reset {
 		*x = entryIndex{state: x.state, baseIndex: x.state.BaseIndex}
 	}
 	if len(record.locations) > 0 {

@@ -118,7 +118,8 @@ func (l *Log) loadSegments() error {
 }
 
 func (l *Log) openSegment(sequence uint64) error {
-	file, err := l.options.FS.OpenReadWrite(l.getPath(formatFileName(sequence, segmentSuffix)), vfs.WriteCategoryUnspecified)
+	file, err := l.options.FS.OpenReadWrite(l.getPath(formatFileName(sequence, segmentSuffix)),
+		vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -129,7 +130,8 @@ func (l *Log) openSegment(sequence uint64) error {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	if opened.header, err = decodeSegmentHeader(encoded[:size]); err != nil {
+	opened.header, err = decodeSegmentHeader(encoded[:size])
+	if err != nil {
 		return err
 	}
 	if actual, expected := opened.header.owner, l.options.Owner; actual != expected {

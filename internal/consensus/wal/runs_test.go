@@ -10,7 +10,8 @@ import (
 func TestRunsMatchASlice(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	var runs Runs[int]
-	expected, firstIndex := []int{0}, 1 // Index 0 is unused.
+	expected := []int{0}
+	firstIndex := 1 // Index 0 is unused.
 	for range 5000 {
 		index := len(expected)
 		if random.IntN(10) == 0 {

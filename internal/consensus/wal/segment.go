@@ -85,7 +85,9 @@ func (l *Log) addSegment() error {
 		return errors.Join(err, file.Close())
 	}
 	// From here on a replay ends the previous segment at previousEnd, so it takes no more batches.
-	l.freeNames, l.writeEnd, l.directoryDirty = l.freeNames[1:], segmentHeaderSize, true
+	l.freeNames = l.freeNames[1:]
+	l.writeEnd = segmentHeaderSize
+	l.directoryDirty = true
 	l.mutex.Lock()
 	l.segments = append(l.segments, &segment{header, file, info.Size()})
 	l.mutex.Unlock()

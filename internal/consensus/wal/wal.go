@@ -132,7 +132,8 @@ func (l *Log) Write(batch Batch) error {
 	if err := durable.WriteAndSync(current.file, encoded, l.writeEnd); err != nil {
 		return fmt.Errorf("write segment %d of %s: %w", current.header.sequence, l.options.Directory, err)
 	}
-	current.fileSize, l.writeEnd = max(current.fileSize, l.writeEnd+int64(len(encoded))), end
+	current.fileSize = max(current.fileSize, l.writeEnd+int64(len(encoded)))
+	l.writeEnd = end
 	l.mutex.Lock()
 	l.index.applyBatch(record)
 	l.mutex.Unlock()
@@ -141,7 +142,8 @@ func (l *Log) Write(batch Batch) error {
 }
 
 func (l *Log) validateBatch(batch Batch) error {
-	baseIndex, lastIndex := batch.State.BaseIndex, l.index.getLastIndex()
+	baseIndex := batch.State.BaseIndex
+	lastIndex := l.index.getLastIndex()
 	if batch.Reset {
 		lastIndex = baseIndex
 	} else if baseIndex < l.index.state.BaseIndex || baseIndex > lastIndex {
@@ -150,7 +152,8 @@ func (l *Log) validateBatch(batch Batch) error {
 	for offset, entry := range batch.Entries {
 		firstIndex := batch.Entries[0].Index
 		if firstIndex <= baseIndex || firstIndex > lastIndex+1 || entry.Index != firstIndex+uint64(offset) {
-			return fmt.Errorf("entry %d of the batch has index %d, which does not continue the log (%d, %d]", offset, entry.Index, baseIndex, lastIndex)
+			return fmt.Errorf("entry %d of the batch has index %d, which does not continue the log (%d, %d]", offset,
+				entry.Index, baseIndex, lastIndex)
 		}
 	}
 	return nil

@@ -84,7 +84,8 @@ func drawBatch(t *rapid.T, current contents) Batch {
 // Each Write may fail at any of its file operations. It is then repeated, or the power fails.
 func TestLogMatchesModelUnderCrashesAndErrors(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		fs, remainingOperationCount := vfs.NewCrashableMem(), -1
+		fs := vfs.NewCrashableMem()
+		remainingOperationCount := -1
 		open := func() *Log {
 			log, err := Open(newOptions(errorfs.Wrap(fs, errorfs.InjectorFunc(func(errorfs.Op) error {
 				if remainingOperationCount == 0 {
@@ -96,7 +97,8 @@ func TestLogMatchesModelUnderCrashesAndErrors(t *testing.T) {
 			require.NoError(t, err)
 			return log
 		}
-		log, expected := open(), contents{}
+		log := open()
+		expected := contents{}
 		for range rapid.IntRange(20, 80).Draw(t, "batch count") {
 			batch := drawBatch(t, expected)
 			remainingOperationCount = rapid.IntRange(0, 30).Draw(t, "operation count")

@@ -106,28 +106,33 @@ type conn struct {
 	expectedName string
 	negotiated   transport.Peer
 
-	unsent       []segment // Sent before the connection was established.
-	inbox        []segment // In flight to this end, in order.
+	unsent       []packet // Sent before the connection was established.
+	inbox        []packet // In flight to this end, in order.
 	inboxBytes   int
 	delivering   bool // An event for inbox[0] is scheduled.
 	notReceiving bool
 	closed       bool
 }
 
-// segment is a frame, or the end of the stream if kind is 0.
-type segment struct {
+// packet is a frame, or the end of the stream if kind is 0.
+type packet struct {
 	kind    transport.Kind
 	payload []byte
 	arrival time.Duration
 }
 
+// getsNoResponseFrom reports whether a connection attempt to target is neither accepted nor refused.
+func (p *Process) getsNoResponseFrom(target *Process) bool {
+	isOff := target.poweredOff && p.world.processes[target.name].killed
+	isPaused := target.paused && !target.killed
+	isBlocked := p.world.blocked[link{p.name, target.name}] || p.world.blocked[link{target.name, p.name}]
+	return isOff || isPaused || isBlocked
+}
+
 func (c *conn) connect(deadline time.Duration) {
 	world := c.process.world
 	target := world.listeners[c.peerAddress]
-	unresponsive := target != nil && (target.process.poweredOff && world.processes[target.process.name].killed ||
-		target.process.paused && !target.process.killed ||
-		world.blocked[link{c.process.name, target.process.name}] ||
-		world.blocked[link{target.process.name, c.process.name}])
+	unresponsive := target != nil && c.process.getsNoResponseFrom(target.process)
 	switch {
 	case c.closed:
 	case unresponsive && world.Now() < deadline:
@@ -167,7 +172,7 @@ func (c *conn) Send(kind transport.Kind, payload []byte) bool {
 	if c.closed || c.process.killed {
 		return false
 	}
-	frame := segment{kind: kind, payload: bytes.Clone(payload)}
+	frame := packet{kind: kind, payload: bytes.Clone(payload)}
 	if c.peer == nil {
 		c.unsent = append(c.unsent, frame)
 		return true
@@ -178,17 +183,17 @@ func (c *conn) Send(kind transport.Kind, payload []byte) bool {
 		fate = world.Intercept(Frame{From: c.process.name, To: c.peer.process.name, Kind: kind, Payload: frame.payload})
 	}
 	for _, delay := range fate.Copies {
-		world.After(delay, func() { c.peer.enqueue(segment{kind: kind, payload: bytes.Clone(frame.payload)}, 0) })
+		world.After(delay, func() { c.peer.enqueue(packet{kind: kind, payload: bytes.Clone(frame.payload)}, 0) })
 	}
 	if fate.Reset {
 		c.closeWithCause(errReset)
 	} else if !fate.Drop && !c.process.killed {
-		c.peer.enqueue(segment{kind: kind, payload: bytes.Clone(frame.payload)}, fate.Delay)
+		c.peer.enqueue(packet{kind: kind, payload: bytes.Clone(frame.payload)}, fate.Delay)
 	}
 	return true
 }
 
-func (c *conn) enqueue(frame segment, extraDelay time.Duration) {
+func (c *conn) enqueue(frame packet, extraDelay time.Duration) {
 	world := c.process.world
 	if c.process.poweredOff && !world.processes[c.process.name].killed {
 		c.Close()
@@ -219,7 +224,8 @@ func (c *conn) deliver() {
 		return
 	}
 	frame := c.inbox[0]
-	c.inbox, c.inboxBytes = c.inbox[1:], c.inboxBytes-len(frame.payload)
+	c.inbox = c.inbox[1:]
+	c.inboxBytes = c.inboxBytes - len(frame.payload)
 	err := errReset
 	if frame.kind != 0 {
 		err = c.handler.HandleFrame(c, frame.kind, frame.payload)
@@ -252,12 +258,14 @@ func (c *conn) closeWithCause(cause error) {
 	if c.closed {
 		return
 	}
-	c.closed, c.inbox, c.inboxBytes = true, nil, 0
+	c.closed = true
+	c.inbox = nil
+	c.inboxBytes = 0
 	c.process.conns = slices.DeleteFunc(c.process.conns, func(other *conn) bool { return other == c })
 	if c.peer == nil {
 		cause = fmt.Errorf("%w: %w", transport.ErrNotConnected, cause)
 	} else {
-		c.peer.enqueue(segment{}, 0)
+		c.peer.enqueue(packet{}, 0)
 	}
 	c.process.schedule(time.Microsecond, "", func() { c.handler.HandleClose(c, cause) })
 }

@@ -55,7 +55,10 @@ func (p *Process) Kill() {
 
 // PowerOff ends the process without notice to its peers. They see a connection close only when
 // they send on it after the process has restarted.
-func (p *Process) PowerOff() { p.killed, p.poweredOff = true, true }
+func (p *Process) PowerOff() {
+	p.killed = true
+	p.poweredOff = true
+}
 
 // Pause suspends the process as SIGSTOP does. Its connections stay open.
 func (p *Process) Pause() { p.paused = true }
@@ -143,8 +146,10 @@ func (e *executor) startWorker() {
 	if e.busyCount == e.workerCount || len(e.tasks) == 0 {
 		return
 	}
-	process, task := e.process, e.tasks[0]
-	e.tasks[0], e.tasks = nil, e.tasks[1:]
+	process := e.process
+	task := e.tasks[0]
+	e.tasks[0] = nil
+	e.tasks = e.tasks[1:]
 	e.busyCount++
 	delay := process.world.drawDelay(time.Microsecond, process.world.MaxTaskDelay)
 	if process.TaskDelay != nil {
@@ -170,7 +175,10 @@ func (e *executor) After(delay time.Duration, task func()) platform.Timer {
 	return pending
 }
 
-func (e *executor) Close() { e.closed, e.tasks = true, nil }
+func (e *executor) Close() {
+	e.closed = true
+	e.tasks = nil
+}
 
 type timer struct{ task func() }
 

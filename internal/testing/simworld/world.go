@@ -104,6 +104,7 @@ func (h eventHeap) Less(i, j int) bool {
 
 func (h *eventHeap) Pop() any {
 	last := len(*h) - 1
-	(*h)[last], *h = event{}, (*h)[:last]
+	(*h)[last] = event{}
+	*h = (*h)[:last]
 	return nil
 }
