@@ -10,8 +10,8 @@ import (
 
 // ledger is the state of testMachine: the data of every proposal, in order.
 type ledger struct {
-	statemachine.Position
-	Values []string
+	Position statemachine.Position
+	Values   []string
 }
 
 func (l ledger) clone() ledger { return ledger{l.Position, slices.Clone(l.Values)} }
