@@ -1,5 +1,7 @@
 # Reads that miss the cache
 
+[new-keys.md](new-keys.md) and [scan-cache.md](scan-cache.md) have later changes to the filters, the size limit and the scans.
+
 ## Problem
 
 One group did not carry 150,000 operations/s, half gets, on 256 MiB. A get that missed the cache cost 15 to 20 µs. In the leader's

@@ -1,5 +1,7 @@
 # Removal of expired keys
 
+The index and the sweeps of this entry were removed in commit 76a605a; [reclamation.md](reclamation.md) has their successor.
+
 ## Problem
 
 A sweep ran twice a second and handled 2 MiB of index keys. Above that rate the disk filled without bound, under default settings, and ten

@@ -226,8 +226,8 @@ func BenchmarkHandoff(b *testing.B) {
 			chunk, err := handoff.source.Export(2, span, nil, 64<<10)
 			exported := time.Now()
 			require.NoError(b, errors.Join(err, handoff.importChunk(span.Start, chunk)))
-			exportTime = exportTime + exported.Sub(start)
-			importTime = importTime + time.Since(exported)
+			exportTime += exported.Sub(start)
+			importTime += time.Since(exported)
 			if len(span.Start) == 0 {
 				firstExport += exported.Sub(start)
 			}

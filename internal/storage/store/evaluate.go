@@ -150,7 +150,7 @@ func parseCounter(text []byte) (counter int64, isInteger bool) {
 	limit := uint64(math.MaxInt64)
 	if len(text) > 0 && text[0] == '-' {
 		digits = text[1:]
-		limit = limit + 1
+		limit++
 	}
 	if len(digits) == 0 || len(digits) > 19 || digits[0] == '0' && len(text) > 1 {
 		return 0, false

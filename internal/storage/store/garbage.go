@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -24,6 +25,8 @@ const (
 	// A table that is fileSizeRatio times smaller than its predecessor starts a region. The small tables of
 	// time-ordered keys thus merge with each other before they merge with a large one.
 	fileSizeRatio = 16
+	// minMergedRunCount is the overlapping tables from which a finished idempotency bucket is merged.
+	minMergedRunCount = 4
 )
 
 // removalRule decides, from the state at a checkpoint, which records that checkpoint can omit.
@@ -64,11 +67,18 @@ type region struct {
 	// scanWaste is the cost that scans have paid for the region's garbage and overlapping tables, in the
 	// bytes that could have been rewritten for it.
 	scanWaste float64
+	// runBits has one bit for each run with samples, and lastExpiry is the highest expiry among those.
+	runBits    uint64
+	lastExpiry int64
+	// isFinishedBucket is set for overlapping tables of idempotency buckets that get no more records.
+	isFinishedBucket bool
 }
 
 func (r *region) addSample(sample *lookup.Sample, rule removalRule) {
 	size := float64(sample.Size)
 	r.size += size
+	r.runBits |= 1 << (sample.RunIndex % 64)
+	r.lastExpiry = max(r.lastExpiry, sample.ExpiresAt)
 	r.fileCount += float64(sample.FileShare)
 	r.excisedSize += float64(sample.ExcisedSize)
 	if sample.HasForeignFilter {
@@ -91,14 +101,14 @@ func (r *region) getGarbageSize() float64 {
 	return min(r.deadSize+r.deletionCount*r.recordSize/max(r.recordCount, 1), r.size) + r.excisedSize
 }
 
-// isSlowToScan reports whether scans have wasted as much time as a rewrite takes.
-func (r *region) isSlowToScan() bool { return r.scanWaste > 0 && r.scanWaste >= r.size }
+// isSlowToRead reports whether reads have wasted as much time as a rewrite takes, or soon will.
+func (r *region) isSlowToRead() bool { return r.isFinishedBucket || r.scanWaste >= max(r.size, 1) }
 
 // getPriority returns the gain of a rewrite relative to its cost.
 func (r *region) getPriority() float64 {
 	gain := r.getGarbageSize() + max(r.fileCount-freeFileCount, 0)*fileGarbageBytes + 2*minGarbageShare*r.foreignSize
-	if r.isSlowToScan() {
-		gain += r.scanWaste
+	if r.isSlowToRead() {
+		gain += r.size
 	}
 	return gain / max(r.size, 1)
 }
@@ -153,6 +163,7 @@ func planReclamation(regions []region, wastedKeys [][]byte, cursor []byte) (plan
 			regions[index].scanWaste += scanWasteUnit
 		}
 	}
+	markFinishedBuckets(regions)
 	for _, r := range regions {
 		plan.liveSize += r.size + r.excisedSize
 		if r.getPriority() >= minGarbageShare {
@@ -165,7 +176,20 @@ func planReclamation(regions []region, wastedKeys [][]byte, cursor []byte) (plan
 	return plan
 }
 
-// orderRegions puts first the regions that are slow to scan, then those with at least half of the highest
+// markFinishedBuckets finds the old buckets of a key with many idempotency records. Each new record looks in
+// all their tables, and level 0 no longer grows there, so Pebble would never merge them.
+func markFinishedBuckets(regions []region) {
+	var nextExpiry int64
+	for index := len(regions) - 1; index >= 0; index-- {
+		r := &regions[index]
+		if r.span.Start[0] == namespaceIdempotency {
+			r.isFinishedBucket = r.lastExpiry < nextExpiry && bits.OnesCount64(r.runBits) >= minMergedRunCount
+			nextExpiry = max(nextExpiry, r.lastExpiry)
+		}
+	}
+}
+
+// orderRegions puts first the regions that are slow to read, then those with at least half of the highest
 // priority. Equals continue in key order from cursor: a strict order by priority would follow the noise of the
 // samples, and leave slivers between the rewritten regions that keep whole files on the disk.
 func orderRegions(regions []region, cursor []byte) {
@@ -175,7 +199,7 @@ func orderRegions(regions []region, cursor []byte) {
 	}
 	getRank := func(r *region) (rank int) {
 		switch {
-		case r.isSlowToScan():
+		case r.isSlowToRead():
 			return 0
 		case r.getPriority() < maxPriority/2:
 			return 3

@@ -367,7 +367,7 @@ func (m *model) advanceHandoff(t *rapid.T) {
 		source, _ := m.findOwner(t, start)
 		span := keyspace.Span{Start: start, End: drawKey(t)}.Intersect(source.Ownership().Find(start).Span)
 		if !span.IsEmpty() {
-			m.generation = m.generation + 1
+			m.generation++
 			m.localRecords = map[[2]string]bool{}
 			m.handoff = prepareHandoff(source, m.replicas[2-source.config.Group], span, m.generation)
 			m.handoff.transferOwnership()

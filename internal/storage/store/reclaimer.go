@@ -48,8 +48,8 @@ type reclaimer struct {
 	// isBehind is true while garbage is a threat.
 	isBehind     atomic.Bool
 	garbageBytes atomic.Uint64
-	// replacesCompaction is true while so much is garbage that rewrites reach most of level 0. A compaction
-	// would copy the expired records, and the next rewrite would cancel it.
+	// replacesCompaction is true while rewrites reach most of level 0. A compaction would copy the same
+	// records, expired ones too, until a rewrite cancelled it.
 	replacesCompaction atomic.Bool
 
 	// The remaining fields belong to the executor.
@@ -103,7 +103,7 @@ func (r *reclaimer) hasWork() bool {
 	if len(r.plan.regions) == 0 {
 		return false
 	}
-	isNeeded := r.getPressure() >= minGarbageShare || r.isUrgent() || r.plan.regions[0].isSlowToScan()
+	isNeeded := r.getPressure() >= minGarbageShare || r.isUrgent() || r.plan.regions[0].isSlowToRead()
 	return isNeeded || r.engine.database.snapshotCount.Load() == 0
 }
 
@@ -113,7 +113,7 @@ func (r *reclaimer) getShare() float64 {
 	switch {
 	case r.isUrgent() || r.engine.diskWaiterCount.Load() > 0:
 		return 1
-	case len(r.plan.regions) > 0 && r.plan.regions[0].isSlowToScan():
+	case len(r.plan.regions) > 0 && r.plan.regions[0].isSlowToRead():
 		return maxReclamationShare
 	default:
 		coreCount := float64(r.engine.config.Platform.CoreCount())
@@ -155,7 +155,8 @@ func (r *reclaimer) makePlan() error {
 
 func (r *reclaimer) publishPlan() {
 	r.garbageBytes.Store(uint64(max(r.plan.garbageSize, 0)))
-	r.replacesCompaction.Store(r.getPressure() >= minGarbageShare)
+	isMerging := len(r.plan.regions) > 0 && r.plan.regions[0].isFinishedBucket
+	r.replacesCompaction.Store(isMerging || r.getPressure() >= minGarbageShare)
 	isGrowing := r.growthCount >= minGrowthCount || r.isBehind.Load()
 	r.isBehind.Store(isGrowing && r.getPressure() > maxGarbageRatio)
 }

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -152,6 +154,36 @@ func TestExpiredBucketsOfOneKeyAreRemovedAndLiveOnesStay(t *testing.T) {
 	r.crash(0)
 	incrementAll("third")
 	require.Equal(t, fmt.Sprint(3*recordCount), r.getValue("stock"))
+}
+
+func TestFinishedBucketsOfOneKeyAreMerged(t *testing.T) {
+	t.Parallel()
+	r := newTestReplica(t, 1, func(config *Config) { config.MemoryBudget = DefaultMemoryBudget })
+	// Large results fill several regions with few records.
+	put := newPut("key", strings.Repeat("v", 20_000))
+	put.Flags = wire.FlagReturnPrevious
+	writeBucket := func() {
+		for range minMergedRunCount + 1 {
+			for range 350 {
+				put.IdempotencyKey = fmt.Append(nil, r.sequence)
+				r.write(put)
+			}
+			r.writeCheckpoint()
+		}
+	}
+	firstBucket := bucketKey(appendBucketSuffix(appendIdempotencyPrefix(nil, put.Key), nil))
+	firstBucket.selectBucket(getBucketExpiry(r.now, DefaultIdempotencyRetention))
+	countTables := func() int {
+		firstBucket[len(firstBucket)-digestSize] = 0x10
+		levels, err := r.engine.database.SSTables(pebble.WithKeyRangeFilter(firstBucket, keyspace.NextKey(firstBucket)))
+		require.NoError(t, err)
+		return len(slices.Concat(levels...))
+	}
+	writeBucket()
+	require.Equal(t, minMergedRunCount+1, countTables())
+	r.advanceTime(2 * time.Minute)
+	writeBucket()
+	require.Equal(t, 1, countTables())
 }
 
 func TestExpiryIndexOfVersion1IsRemoved(t *testing.T) {

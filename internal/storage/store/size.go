@@ -106,7 +106,7 @@ func findMedianSample(samples []keySample, totalSize uint64) (median []byte) {
 	var sizeBefore uint64
 	for index := 1; index < len(samples) && 2*sizeBefore < totalSize; index++ {
 		median = samples[index].key
-		sizeBefore = sizeBefore + samples[index-1].size
+		sizeBefore += samples[index-1].size
 	}
 	return median
 }

@@ -83,7 +83,7 @@ func (c *checkpoint) selectCuts(partCount, tableSize int) (cuts [][]byte) {
 	totalSize := 0
 	c.layer.SampleKeys(keyspace.Span{Start: allStorageKeys.Start, End: metadataKey}, func(key []byte, size uint64) {
 		samples = append(samples, sample{key, int(size)})
-		totalSize = totalSize + int(size)
+		totalSize += int(size)
 	})
 	if totalSize < partCount*tableSize/2 {
 		return c.previousCuts

@@ -30,7 +30,9 @@ type Sample struct {
 	// while most of the file is in use.
 	ExcisedSize float32
 	// ExpiresAt is the result of the survey's getExpiry for the sampled pair.
-	ExpiresAt  int64
+	ExpiresAt int64
+	// RunIndex is equal only for samples of tables that do not overlap.
+	RunIndex   int
 	IsDeletion bool
 	// HasForeignFilter is set for a table of format version 1, in which each lookup reads a block.
 	HasForeignFilter bool
@@ -62,7 +64,7 @@ func (x *Index) Survey(samples []Sample, getExpiry ExpiryDecoder, pause func() b
 		usedSizes[t.file] += t.size
 	}
 	var deletedSpans keyspace.Intervals
-	for _, tables := range v.runs {
+	for runIndex, tables := range v.runs {
 		for _, t := range tables {
 			if !pause() {
 				return nil
@@ -71,7 +73,7 @@ func (x *Index) Survey(samples []Sample, getExpiry ExpiryDecoder, pause func() b
 				t.survey, _ = t.takeSamples(getExpiry) // Damage is found by other reads, and a deleted table needs none.
 			}
 			if t.survey != nil {
-				samples = t.appendSamples(samples, usedSizes[t.file], deletedSpans)
+				samples = t.appendSamples(samples, runIndex, usedSizes[t.file], deletedSpans)
 				for _, span := range t.survey.deletedSpans {
 					deletedSpans = deletedSpans.Add(span)
 				}
@@ -82,7 +84,9 @@ func (x *Index) Survey(samples []Sample, getExpiry ExpiryDecoder, pause func() b
 }
 
 // appendSamples completes the stored samples. usedSize is the size of all tables of t's file.
-func (t *table) appendSamples(samples []Sample, usedSize uint64, deletedSpans keyspace.Intervals) []Sample {
+func (t *table) appendSamples(
+	samples []Sample, runIndex int, usedSize uint64, deletedSpans keyspace.Intervals,
+) []Sample {
 	var excisedSize float32
 	// A rewrite of the table cuts its neighbors' files. Counting each cut would rewrite the whole database.
 	if fileSize := t.survey.fileSize; 2*usedSize < fileSize {
@@ -92,6 +96,7 @@ func (t *table) appendSamples(samples []Sample, usedSize uint64, deletedSpans ke
 	tableShare := min(float32(t.size+1)/float32(t.survey.fileSize), 1)
 	for index, sample := range t.survey.samples {
 		sample.HasForeignFilter = t.survey.hasForeignFilter
+		sample.RunIndex = runIndex
 		sample.IsFirst = index == 0
 		sample.FileShare = tableShare * sampleShare
 		sample.ExcisedSize = excisedSize * sampleShare

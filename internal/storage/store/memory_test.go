@@ -1,0 +1,42 @@
+package store
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The manual advises 4 GiB for a node with 60 GB, of which the store gets half.
+func TestIndexOfTheLargestReplicaFitsTheAdvisedMemory(t *testing.T) {
+	t.Parallel()
+	const keyCount, replicaBytes, advisedBudget = 200_000, 60e9, 2 << 30
+	r := newTestReplica(t, 1, func(config *Config) { config.MemoryBudget = DefaultMemoryBudget })
+	r.putInOrder(0, keyCount, newPut("", strings.Repeat("v", 128)))
+	r.writeCheckpoint()
+	r.crash(0)
+	for number := 0; number < keyCount; number += 1000 {
+		require.True(t, r.read(newGet(formatOrderedKey(number))).Found)
+	}
+	_, size := r.measureTables()
+	indexShare := float64(r.GetStats().Tables.MemoryBytes) / float64(size)
+	require.Greater(t, indexShare, 0.01)
+	require.Less(t, indexShare*replicaBytes, float64(getMaxIndexSize(advisedBudget)))
+}
+
+func TestIndexTakesItsMemoryFromTheCache(t *testing.T) {
+	t.Parallel()
+	const budget, keyCount = 2 << 20, 200_000
+	r := newTestReplica(t, 1, func(config *Config) { config.MemoryBudget = budget })
+	initialLimit := r.engine.layerLimit
+	r.putInOrder(0, keyCount, newPut("", strings.Repeat("v", 300)))
+	r.writeCheckpoint()
+	for number := 0; number < keyCount; number += 100 {
+		require.True(t, r.read(newGet(formatOrderedKey(number))).Found)
+	}
+	r.runBackground()
+	stats := r.GetStats()
+	require.Less(t, r.engine.layerLimit, initialLimit)
+	require.Greater(t, stats.Tables.MemoryBytes, getRetainedIndexSize(budget))
+	require.Less(t, int64(stats.CacheBytes)+stats.Tables.MemoryBytes, int64(budget))
+}
