@@ -27,7 +27,13 @@ runs, every operation takes under 250 ms in all four cases, a power loss include
 A leader's cost follows its number of senders, which no client knows. So catalog nodes count the clients that ask for the
 gateways. A rule on the client's own rate alone would send every command-line call and every small deployment through a
 gateway, for no gain. The limits (128 clients, 32 groups, 1,000 operations/s a group) are estimates from the costs in
-[client-connections.md](client-connections.md) and [fleet.md](fleet.md), and were not tuned.
+[client-connections.md](client-connections.md) and [fleet.md](fleet.md), and were not tuned. One check, on two groups
+with TLS at 80,000 operations/s (measured, two alternating runs, shared machine):
+
+| Clients | Direct: p50; p99, ms | Default, which chose the gateway |
+| --- | --- | --- |
+| 200 | 17 and 15; 37 and 36 | 7 and 6; 41 and 20 |
+| 1,000 | 29 and 40; 126 and 668 | 20 and 14; 86 and 55 |
 
 The list of gateways is soft state. Each gateway registers with every catalog node, so it needs no leader, no log entry
 and no expiry command, and a restarted node is current after half a second.
