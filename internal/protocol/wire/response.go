@@ -23,7 +23,8 @@ type Response struct {
 	RetryAfter time.Duration
 	// Leader accompanies StatusNotLeader: the leader's address, if known.
 	Leader []byte
-	// Routes accompanies StatusRedirect: an encoded pb.RouteSet.
+	// Routes accompanies StatusRedirect: an encoded pb.RouteSet. It may omit the routes that earlier responses
+	// of the same frame and channel have.
 	Routes []byte
 	// Results is a sequence of encoded [Result] records.
 	Results []byte

@@ -42,7 +42,9 @@ type dispatcher struct {
 	// importBuffer is the memory in which importBatch grows until it is closed.
 	importBuffer []byte
 	refusals     []byte
-	redirects    ownership.RedirectSet
+
+	// redirects holds for consecutive requests of one connection and channel, within one critical section.
+	redirects ownership.RedirectSet
 
 	chain operationChain
 }
@@ -128,6 +130,9 @@ func (s *Server) redispatch(from *origin, operations []byte, completedFetch *fet
 }
 
 func (d *dispatcher) beginRequest(context dispatchContext) {
+	if context.conn != d.context.conn || context.channel != d.context.channel {
+		d.redirects.Reset()
+	}
 	d.context = context
 	d.canWrite = context.conn.PeerRole() >= transport.RoleWrite
 	d.server.admission.SetTimeLeft(context.deadline - d.now)
@@ -301,7 +306,6 @@ func (d *dispatcher) sendRefusals(to *origin) {
 	}
 	s.refusals.addResponse(to, &response)
 	d.refusals = d.refusals[:0]
-	d.redirects.Reset()
 }
 
 // refuseAll answers each of operations with status. The caller holds the mutex, and has no request in progress.

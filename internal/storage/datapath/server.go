@@ -170,6 +170,7 @@ func (s *Server) unlockAndSend() {
 	}
 	refusals := s.refusals
 	s.refusals = nil
+	s.dispatcher.redirects.Reset()
 	s.mutex.Unlock()
 	if refusals != nil {
 		refusals.flush()

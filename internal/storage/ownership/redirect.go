@@ -1,7 +1,6 @@
 package ownership
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -13,54 +12,93 @@ import (
 // maxRedirectNeighbors bounds the routes that a redirect adds on each side of a key.
 const maxRedirectNeighbors = 64
 
-// RedirectSet collects the routes for the redirected operations of one response. The zero value
-// is empty.
+// RedirectSet collects the routes for the redirected operations of one recipient. The zero value is empty.
+//
+// A gateway's frame has hundreds of requests of one operation, and after a cut all of them are redirected
+// to the same hundred routes. So each route is encoded once for a state, and sent once until Reset.
 type RedirectSet struct {
-	state    *State
-	included []bool // By segment index.
+	state *State
+	// isIncluded marks the indexes in state of the routes since Reset, and pending those since Encode.
+	isIncluded []bool
+	pending    []int
+	// These cache the parts of an encoded pb.RouteSet, whose concatenation is one too.
+	encodedRoutes [][]byte
+	encodedGroups map[keyspace.GroupID][]byte
+
+	groups  []keyspace.GroupID
+	encoded []byte
 }
 
 // Add includes the route of key, and the adjacent routes that are newer than generation: the other
-// pieces of the route that the client used. All calls before a Reset use the first call's state.
+// pieces of the route that the client used. A call with another state than the last one resets the set.
 func (r *RedirectSet) Add(state *State, key []byte, generation keyspace.Generation) {
-	if r.state == nil {
-		r.state, r.included = state, append(r.included[:0], make([]bool, len(state.segments))...)
+	spans := state.segments
+	if state != r.state {
+		r.Reset()
+		r.state = state
+		r.encodedRoutes = append(r.encodedRoutes[:0], make([][]byte, len(spans))...)
+		r.encodedGroups = map[keyspace.GroupID][]byte{}
 	}
-	segments, center := r.state.segments, r.state.FindIndex(key)
-	if r.included[center] {
+	if len(r.isIncluded) == 0 {
+		r.isIncluded = append(r.isIncluded, make([]bool, len(spans))...)
+	}
+	center := state.FindIndex(key)
+	if r.isIncluded[center] {
 		return
 	}
-	r.included[center] = true
+	r.includeIndex(center)
 	for _, direction := range [...]int{-1, 1} {
 		for distance := 1; distance <= maxRedirectNeighbors; distance++ {
 			index := center + direction*distance
-			if index < 0 || index == len(segments) || segments[index].Generation <= generation {
+			if index < 0 || index == len(spans) || spans[index].Generation <= generation {
 				break
 			}
-			r.included[index] = true
+			r.includeIndex(index)
 		}
 	}
 }
 
-// Reset empties the set.
-func (r *RedirectSet) Reset() { r.state = nil }
+func (r *RedirectSet) includeIndex(index int) {
+	if !r.isIncluded[index] && r.state.segments[index].Generation != 0 {
+		r.pending = append(r.pending, index)
+	}
+	r.isIncluded[index] = true
+}
 
-// Encode returns the value of wire.Response.Routes, or nil if the set is empty.
+// Reset empties the set, for another recipient or frame.
+func (r *RedirectSet) Reset() {
+	r.isIncluded = r.isIncluded[:0]
+	r.pending = r.pending[:0]
+}
+
+// Encode returns the value of wire.Response.Routes: the routes that were added since the last call, and
+// their groups' addresses. It is empty if there is none, and valid until the next call.
 func (r *RedirectSet) Encode() []byte {
-	if r.state == nil {
-		return nil
-	}
-	var routeSet pb.RouteSet
-	groups := map[keyspace.GroupID]struct{}{}
-	for index, segment := range r.state.segments {
-		if r.included[index] && segment.Generation != 0 {
-			route := segment.getClientRoute(r.state.group)
-			routeSet.Routes = append(routeSet.Routes, pb.NewRoute(route))
-			groups[route.Group], groups[route.SourceGroup] = struct{}{}, struct{}{}
+	r.encoded = r.encoded[:0]
+	r.groups = r.groups[:0]
+	slices.Sort(r.pending)
+	for _, index := range r.pending {
+		route := r.state.segments[index].getClientRoute(r.state.group)
+		if r.encodedRoutes[index] == nil {
+			r.encodedRoutes[index] = marshalRouteSet(&pb.RouteSet{Routes: []*pb.Route{pb.NewRoute(route)}})
 		}
+		r.encoded = append(r.encoded, r.encodedRoutes[index]...)
+		r.groups = append(r.groups, route.Group, route.SourceGroup)
 	}
-	routeSet.Groups = r.state.encodeAddresses(slices.Sorted(maps.Keys(groups)))
-	// Marshal fails only for an address that is not UTF-8, and each was decoded from a message.
-	encoded, _ := proto.Marshal(&routeSet)
+	r.pending = r.pending[:0]
+	slices.Sort(r.groups)
+	for _, group := range slices.Compact(r.groups) {
+		addresses, found := r.encodedGroups[group]
+		if !found {
+			addresses = marshalRouteSet(&pb.RouteSet{Groups: r.state.encodeAddresses([]keyspace.GroupID{group})})
+			r.encodedGroups[group] = addresses
+		}
+		r.encoded = append(r.encoded, addresses...)
+	}
+	return r.encoded
+}
+
+func marshalRouteSet(set *pb.RouteSet) []byte {
+	encoded, _ := proto.Marshal(set) // It fails only for an address that is not UTF-8, and each came from a message.
 	return encoded
 }

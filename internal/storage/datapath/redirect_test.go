@@ -1,0 +1,78 @@
+package datapath
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+const (
+	stalePieceCount   = 60
+	staleChannelCount = 20
+	staleRequestCount = 300
+)
+
+// newStaleFrame cuts the route of a new leader into pieces. It returns a gateway's frame that still uses the
+// old route: requests of one operation, from several channels.
+func newStaleFrame(t testing.TB) (l *leader, frame []byte) {
+	l = newOwner(t)
+	getKey := func(index int) []byte { return fmt.Appendf(nil, "event/0001/seat/%06d", index) }
+	pieces := make([]keyspace.Route, stalePieceCount)
+	for index := range pieces {
+		span := keyspace.Span{Start: getKey(index), End: getKey(index + 1)}
+		pieces[index] = keyspace.Route{Span: span, ID: keyspace.RouteID(2 + index), Generation: 2, Group: 1}
+	}
+	pieces[0].Start = nil
+	pieces[stalePieceCount-1].End = nil
+	l.applyRoutes(pieces...)
+	for index := range staleRequestCount {
+		request := l.newRequest(uint64(index), uint64(index+1), newPut(string(getKey(index%stalePieceCount)), "v"))
+		request.Channel = uint32(index * staleChannelCount / staleRequestCount)
+		frame = request.Append(frame)
+	}
+	return l, frame
+}
+
+func TestEachChannelGetsTheNewRoutesOnceInEachFrame(t *testing.T) {
+	l, frame := newStaleFrame(t)
+	for range 2 {
+		conn := &capturingConn{}
+		require.NoError(t, l.server.HandleFrame(conn, transport.KindData, frame))
+		require.Len(t, conn.decodeStatuses(t), staleRequestCount)
+		routeCounts := map[uint32]int{}
+		for _, sent := range conn.frames {
+			for _, response := range decodeResponses(t, sent) {
+				var routes pb.RouteSet
+				require.NoError(t, proto.Unmarshal(response.Routes, &routes))
+				routeCounts[response.Channel] += len(routes.GetRoutes())
+				require.Equal(t, stalePieceCount, routeCounts[response.Channel], "the first response has them all")
+			}
+		}
+		require.Len(t, routeCounts, staleChannelCount)
+	}
+}
+
+func TestRepeatedRedirectOfOneConnectionRepeatsItsRoutes(t *testing.T) {
+	l, _ := newStaleFrame(t)
+	c := l.connect("client", transport.RoleWrite)
+	for range 2 {
+		c.run(newGet("a"))
+		require.NotEmpty(t, c.lastResponse.Routes)
+	}
+}
+
+// BenchmarkStaleFrame measures a frame whose requests are all redirected.
+func BenchmarkStaleFrame(b *testing.B) {
+	l, frame := newStaleFrame(b)
+	conn := &capturingConn{}
+	for b.Loop() {
+		conn.frames = nil
+		require.NoError(b, l.server.HandleFrame(conn, transport.KindData, frame))
+	}
+}
