@@ -33,6 +33,9 @@ const (
 	// each key than the merged tables, which hold most keys.
 	checkpointFilterBits = 14
 	mergedFilterBits     = 10
+	// Pebble gets the inverse of pebbleDescriptorDivisor of the tables' descriptors, and the lookup index the rest.
+	pebbleDescriptorDivisor = 4
+	maxTableDescriptorCount = 16 << 10
 	// diskFullBackoff delays a write that found the disk full. Pebble retries a failed compaction
 	// at once, which would otherwise occupy a core.
 	diskFullBackoff = 100 * time.Millisecond
@@ -65,6 +68,8 @@ type database struct {
 	skipsLastFilters atomic.Bool
 }
 
+func getTableDescriptorCount() int { return platform.TableDescriptors.Limit(maxTableDescriptorCount) }
+
 // newPebbleOptions returns the options of a database whose damage goes to reportCorruption.
 func (e *engine) newPebbleOptions(reportCorruption func(error)) *pebble.Options {
 	config := e.config
@@ -79,7 +84,7 @@ func (e *engine) newPebbleOptions(reportCorruption func(error)) *pebble.Options 
 		// Memtables are charged to the block cache, and nothing is written to them.
 		MemTableSize:          64 << 10,
 		MaxManifestFileSize:   maxManifestSize,
-		MaxOpenFiles:          platform.TableDescriptors.Limit(4096),
+		MaxOpenFiles:          getTableDescriptorCount() / pebbleDescriptorDivisor,
 		L0CompactionThreshold: 2 * compactionSublevels, // Pebble counts a sublevel twice.
 		L0StopWritesThreshold: 1 << 20,                 // Ingestion ignores it; see Store.IsOverloaded.
 		LBaseMaxBytes:         1 << 30,
@@ -121,6 +126,7 @@ func (e *engine) openDatabase() (*database, error) {
 		FS:             verifiedFS{FS: config.FS, reportCorruption: e.reportCorruption},
 		Directory:      config.getDatabaseDirectory(),
 		Budget:         getMaxIndexSize(config.MemoryBudget),
+		MaxFileCount:   getTableDescriptorCount() - getTableDescriptorCount()/pebbleDescriptorDivisor,
 		RetainedBudget: getRetainedIndexSize(config.MemoryBudget),
 	})
 	d.compactions.canStart = e.canStartCompaction

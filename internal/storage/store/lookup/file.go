@@ -23,7 +23,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 )
 
-// fileOverhead is charged for each loaded file, so that the budget also bounds the open descriptors.
+// fileOverhead is charged for each loaded file, for its descriptor, its bounds and its samples.
 const fileOverhead = 16 << 10
 
 var (
@@ -72,7 +72,7 @@ func (f *file) getMetadata() *metadata {
 	if m := f.metadata.Load(); m != nil || f.isUnusable.Load() {
 		return m
 	}
-	if f.index.usedBytes.Load() >= f.index.config.Budget {
+	if !f.index.isBelow(f.index.config.Budget, f.index.config.MaxFileCount) {
 		f.index.unloadedCount.Add(1)
 		return nil
 	}
@@ -174,6 +174,7 @@ func (f *file) load() *metadata {
 	f.handle = handle
 	f.metadata.Store(loaded)
 	f.index.usedBytes.Add(loaded.getSize())
+	f.index.loadedCount.Add(1)
 	return loaded
 }
 
@@ -185,6 +186,7 @@ func (f *file) unload() {
 	f.mutex.Unlock()
 	if handle != nil {
 		f.index.usedBytes.Add(-loaded.getSize())
+		f.index.loadedCount.Add(-1)
 		_ = handle.Close() // It was only read.
 	}
 }

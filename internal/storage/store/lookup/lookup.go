@@ -45,6 +45,8 @@ type Config struct {
 	Directory string
 	// Budget bounds the memory of the loaded tables, in bytes. Up to RetainedBudget, unused ones stay loaded.
 	Budget, RetainedBudget int64
+	// MaxFileCount bounds the loaded files, each of which is open.
+	MaxFileCount int
 }
 
 // Stats describes an index.
@@ -64,6 +66,7 @@ type Index struct {
 	isStale       atomic.Bool
 	usedBytes     atomic.Int64
 	tableCount    atomic.Int64
+	loadedCount   atomic.Int64
 	unloadedCount atomic.Uint64
 	// tick counts the calls of Maintain.
 	tick atomic.Uint32
@@ -224,12 +227,19 @@ func (x *Index) evictFiles(files []*file, isStarved bool) {
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.idleTicks, a.idleTicks) })
 	targetBytes := x.config.RetainedBudget
+	targetCount := x.config.MaxFileCount
 	if isStarved {
-		targetBytes = x.config.Budget - x.config.Budget/evictionDivisor - 1
+		targetBytes = x.config.Budget - x.config.Budget/evictionDivisor
+		targetCount -= targetCount / evictionDivisor
 	}
-	for index := 0; index < len(candidates) && x.usedBytes.Load() > targetBytes; index++ {
+	for index := 0; index < len(candidates) && !x.isBelow(targetBytes, targetCount); index++ {
 		candidates[index].file.unload()
 	}
+}
+
+// isBelow reports whether the loaded files take less than byteCount and are fewer than fileCount.
+func (x *Index) isBelow(byteCount int64, fileCount int) bool {
+	return x.usedBytes.Load() < byteCount && x.loadedCount.Load() < int64(fileCount)
 }
 
 // GetStats never blocks.

@@ -45,7 +45,9 @@ func newTestDatabase(t *testing.T, seed uint64, budget int64) *testDatabase {
 	options.EnsureDefaults()
 	db, err := pebble.Open("db", options)
 	require.NoError(t, err)
-	index := New(Config{FS: options.FS, Directory: "db", Budget: budget, RetainedBudget: budget / 4})
+	index := New(Config{
+		FS: options.FS, Directory: "db", Budget: budget, RetainedBudget: budget / 4, MaxFileCount: 1 << 20,
+	})
 	t.Cleanup(func() {
 		index.Close()
 		require.Zero(t, index.usedBytes.Load())
@@ -254,6 +256,18 @@ func TestIndexKeepsItsBudgetForTheTablesInUse(t *testing.T) {
 		d.index.Maintain(d.DB)
 	}
 	require.LessOrEqual(t, d.index.GetStats().MemoryBytes, int64(budget/4))
+}
+
+func TestIndexKeepsItsLimitOfOpenFiles(t *testing.T) {
+	d := newTestDatabase(t, 1, 32<<20)
+	d.index.config.MaxFileCount = 5
+	for range 20 {
+		d.ingestChanges(false)
+		d.checkLookups(d.index.NewReader())
+		require.LessOrEqual(t, d.index.loadedCount.Load(), int64(5))
+		d.index.Maintain(d.DB)
+	}
+	require.Positive(t, d.index.GetStats().UnloadedCount)
 }
 
 func TestSurveyEstimatesWhatTheTablesHold(t *testing.T) {
