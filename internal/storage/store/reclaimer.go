@@ -110,19 +110,18 @@ func (r *reclaimer) hasWork() bool {
 // getShare returns the part of the time that the reclaimer needs. Waiting lets the regions fill with
 // garbage, which makes their rewrites cheaper.
 func (r *reclaimer) getShare() float64 {
-	switch {
-	case r.isUrgent() || r.engine.diskWaiterCount.Load() > 0:
+	if r.isUrgent() || r.engine.diskWaiterCount.Load() > 0 {
 		return 1
-	case len(r.plan.regions) > 0 && r.plan.regions[0].isSlowToRead():
-		return maxReclamationShare
-	default:
-		coreCount := float64(r.engine.config.Platform.CoreCount())
-		share := coreCount * min(2*math.Pow(r.getPressure(), 2), maxReclamationShare)
-		if r.replacesCompaction.Load() {
-			return max(share, r.engine.getCompactionShare())
-		}
-		return share
 	}
+	share := maxReclamationShare
+	if len(r.plan.regions) == 0 || !r.plan.regions[0].isSlowToRead() {
+		share = min(2*math.Pow(r.getPressure(), 2), share)
+	}
+	share *= float64(r.engine.config.Platform.CoreCount())
+	if r.replacesCompaction.Load() {
+		return max(share, r.engine.getCompactionShare())
+	}
+	return share
 }
 
 func (r *reclaimer) makePlan() error {
