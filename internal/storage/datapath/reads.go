@@ -163,8 +163,7 @@ func (s *Server) runReadTask(task *readTask, responses *outbox) {
 		batch := &task.batches[index]
 		operations := task.operations[batch.start:batch.end]
 		if startTime > batch.deadline {
-			task.unservedCost += batch.cost
-			s.refuseReads(&batch.origin, operations, wire.StatusRetry)
+			runner.unserved.addOperations(batch, operations, causeFailed)
 		} else {
 			runner.runBatch(batch, operations)
 		}
@@ -177,8 +176,9 @@ func (s *Server) runReadTask(task *readTask, responses *outbox) {
 		readTime := float64(s.config.Platform.Monotonic()-startTime) / task.cost
 		s.readTime.Add((int64(readTime) - s.readTime.Load()) / 8)
 	}
+	s.requeueUnserved(runner.unserved, &task.admissionRecord)
 	s.recordCompletion(admission.Reads, &task.admissionRecord)
-	s.mutex.Unlock()
+	s.unlockAndSend()
 	task.recycle()
 }
 
@@ -189,6 +189,7 @@ type readRunner struct {
 	outcome   *store.Outcome
 	responses *outbox
 	groupTime int64
+	unserved  unservedList
 }
 
 func (r *readRunner) runBatch(batch *batch, operations []byte) {
@@ -201,45 +202,22 @@ func (r *readRunner) runBatch(batch *batch, operations []byte) {
 	}
 	for len(operations) > 0 {
 		if s.output.IsCongested(from.conn) {
-			cost := batch.getCostOf(operations)
-			r.task.unservedCost += cost
-			s.mutex.Lock()
-			s.parkCongestedReads(from, operations, cost)
-			s.unlockAndSend()
+			r.unserved.addOperations(batch, operations, causeCongested)
 			return
 		}
 		remaining, err := s.config.Store.Read(operations, groupTime, outcome)
 		if err != nil {
 			s.config.Logger.Error("read failed", "error", err)
-			s.refuseReads(from, operations, wire.StatusRetry)
+			r.unserved.addOperations(batch, operations, causeFailed)
 			return
 		}
 		s.priceReads(operations, len(operations)-len(remaining), outcome)
 		operations = remaining
 		stages := r.task.getStages(from, s.config.Platform.Monotonic())
 		r.responses.addResponse(from, &wire.Response{Stages: stages, Results: outcome.Results})
-		if len(outcome.Unserved)+len(outcome.Deferred) > 0 {
-			r.task.unservedCost += batch.getCostOf(outcome.Unserved) + batch.getCostOf(outcome.Deferred)
-			s.requeueReads(from, outcome)
-		}
+		r.unserved.addOperations(batch, outcome.Unserved, causeNotOwned)
+		r.unserved.addOperations(batch, outcome.Deferred, causeDueKey)
 	}
-}
-
-func (s *Server) requeueReads(from *origin, outcome *store.Outcome) {
-	s.mutex.Lock()
-	defer s.unlockAndSend()
-	if len(outcome.Unserved) > 0 {
-		s.redispatch(from, outcome.Unserved, nil)
-	}
-	if len(outcome.Deferred) > 0 {
-		s.parkDueReads(from, outcome.Deferred)
-	}
-}
-
-func (s *Server) refuseReads(to *origin, operations []byte, status wire.Status) {
-	s.mutex.Lock()
-	defer s.unlockAndSend()
-	_ = s.refuseAll(to, operations, status)
 }
 
 func (t *readTask) recycle() {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -65,6 +66,21 @@ func TestRepeatedRedirectOfOneConnectionRepeatsItsRoutes(t *testing.T) {
 		c.run(newGet("a"))
 		require.NotEmpty(t, c.lastResponse.Routes)
 	}
+}
+
+func TestRequestsThatARouteLeavesAfterTheirAdmissionShareFrames(t *testing.T) {
+	l := newOwner(t)
+	conn := &capturingConn{}
+	var frame []byte
+	for index := range uint64(100) {
+		frame = l.newRequest(index, 2*index+1, newPut("a", "1"), newGet("b")).Append(frame)
+	}
+	require.NoError(t, l.server.HandleFrame(conn, transport.KindData, frame))
+	l.release(movingRoute)
+	l.serve()
+	require.Len(t, conn.decodeStatuses(t), 200)
+	require.EqualValues(t, 200, l.server.GetStats().Refused[wire.StatusRedirect])
+	require.Len(t, conn.frames, 2, "one frame for the entry, and one for the round")
 }
 
 // BenchmarkStaleFrame measures a frame whose requests are all redirected.

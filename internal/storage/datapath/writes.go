@@ -32,9 +32,11 @@ type Entry struct {
 	batches []batch
 	admissionRecord
 	logTimes
-	// responses is nil until the first result, which was ready at applyTime. Both belong to the apply executor.
+	// responses is nil until the first result, which was ready at applyTime. These three belong to the
+	// apply executor.
 	responses *outbox
 	applyTime time.Duration
+	unserved  unservedList
 	// advancesLogTime is true if parked reads wait for this entry, so it is proposed even without operations.
 	advancesLogTime bool
 	// sharingReads arrived before the log took this entry, and run once it is applied.
@@ -166,12 +168,7 @@ func (e *Entry) Respond(batchIndex int, outcome *store.Outcome) {
 		e.applyTime = s.config.Platform.Monotonic()
 	}
 	e.responses.addResponse(to, &wire.Response{Stages: e.getStages(to, e.applyTime), Results: outcome.Results})
-	if len(outcome.Unserved) > 0 {
-		e.unservedCost += e.batches[batchIndex].getCostOf(outcome.Unserved)
-		s.mutex.Lock()
-		defer s.unlockAndSend()
-		s.redispatch(to, outcome.Unserved, nil)
-	}
+	e.unserved.addOperations(&e.batches[batchIndex], outcome.Unserved, causeNotOwned)
 }
 
 // Complete implements [store.Completer].
@@ -184,6 +181,7 @@ func (e *Entry) Complete([]byte, error) {
 	e.responses.flush()
 	s.mutex.Lock()
 	defer s.unlockAndSend()
+	s.requeueUnserved(e.unserved, &e.admissionRecord)
 	s.recordCompletion(admission.Writes, &e.admissionRecord)
 	s.writes.unfinishedCount--
 	s.writes.appliedNumber = e.number
