@@ -2,8 +2,9 @@
 # Runs one host's part of the fleet benchmark. Run it on the hosts with any parallel shell, such as pdsh.
 #
 #   fleet.sh probe               on every host: print its CPU speed and steal time, to leave out bad hosts
-#   fleet.sh start               on every host: start its processes that are not running, and record metrics
+#   fleet.sh start               on catalog and storage hosts: start the processes that are not running
 #   fleet.sh init                on one host: create the groups, data and routes
+#   fleet.sh start               on generator hosts: start the gateway, which loads the routes
 #   fleet.sh play START PHASE... on every host: play the phases of scenario.sh, with their faults, from Unix time START
 #   fleet.sh profile SECONDS     on any host: write a CPU profile of each of its processes
 #   fleet.sh stop                on every host: kill its processes
@@ -173,6 +174,8 @@ run_workload() {
   "$hollowbrook" workload run "$stem.yaml" --gateway "$local_host:7400" --start-at "$2" --skip-setup --check --json "${@:5}" \
     >"$stem.json" 2>"$stem.log" || tail -n 3 "$stem.log" >>"$FLEET_OUTPUT/$host.errors"
   [[ -s $stem.json ]] || return 0
+  # The merge hides a slow host, so each also keeps its own figures.
+  nice jq -c '[.streams[] | {name, failed, p50_ms, p99_ms}]' "$stem.json" >"$FLEET_OUTPUT/${stem##*/}.summary"
   nice jq -c 'if .part then del(.streams) else . end' "$stem.json" | nice xz -2 >"$stem.json.xz"
   mv "$stem.json.xz" "$FLEET_OUTPUT"
 }

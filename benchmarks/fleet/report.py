@@ -147,6 +147,12 @@ def print_result(document):
     print(f"  check: {describe_check(document)}")
 
 
+def print_host_latencies(paths):
+    streams = [stream for path in paths for stream in json.loads(path.read_text()) if stream["name"] == "background"]
+    for field in "p50_ms", "p99_ms":
+        print(f"  background {field} of each generator host:", *(f"{value:.0f}" for value in sorted(stream[field] for stream in streams)))
+
+
 def plot_phases(documents, path):
     from matplotlib import pyplot
 
@@ -178,6 +184,7 @@ def main():
             documents.append(document)
             start = int(phase.split("-")[0])
             print_result(document)
+            print_host_latencies(directory.rglob(f"{phase}.shard-*.summary"))
             for path in directory.rglob(f"{phase}.history.json.xz"):
                 print(f"  full histories: {describe_check(json.load(lzma.open(path)))}")
             print_metrics(metrics, start, start + document["duration_s"])
