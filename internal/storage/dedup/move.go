@@ -13,6 +13,9 @@ import (
 // maxSpanFloorCount bounds the floors of acquired spans. The lowest of more becomes the table's floor.
 const maxSpanFloorCount = 64
 
+// typicalSessionSize is the encoded size of a session with one page and no results.
+const typicalSessionSize = 32
+
 // spanFloor is the floor of the group that a span came from, while it is above the table's.
 type spanFloor struct {
 	span  keyspace.Span
@@ -30,7 +33,9 @@ func (t *Table) AppendSpan(buffer []byte, span keyspace.Span) []byte {
 		}
 	}
 	buffer = binary.AppendVarint(buffer, floor)
-	for _, session := range t.byPrefix.listSessions(span) {
+	sessions := t.byPrefix.listSessions(span)
+	buffer = slices.Grow(buffer, len(sessions)*typicalSessionSize)
+	for _, session := range sessions {
 		if session.id.Birth <= floor {
 			continue
 		}
@@ -52,7 +57,10 @@ func (t *Table) AppendResults(
 	firstPage := reader.Uvarint()
 	buffer = binary.AppendVarint(buffer, 0)
 	limit := len(buffer) + max(maxBytes, 1)
-	for _, session := range t.byPrefix.listSessions(span) {
+	sessions := t.byPrefix.listSessions(span)
+	// Prefixes differ between replicas, so the cursor follows the order of the IDs.
+	slices.SortFunc(sessions, func(a, b *Session) int { return a.id.Compare(b.id) })
+	for _, session := range sessions {
 		for _, page := range session.pages {
 			isBeforeCursor := cmp.Or(session.id.Compare(firstSession), cmp.Compare(page.number, firstPage)) < 0
 			if isBeforeCursor || len(page.results) == 0 {

@@ -133,6 +133,20 @@ func TestShortSessionsDoNotKeepTheBuffersOfABusyOne(t *testing.T) {
 }
 
 // BenchmarkMoveSpan releases and merges a span beside 100,000 sessions, of which none or a sixth wrote to it.
+// BenchmarkAppendSpan measures one Release on a group behind gateways, whose every route all sessions use.
+func BenchmarkAppendSpan(b *testing.B) {
+	table := NewTable()
+	for index := range uint64(20_000) {
+		session := table.Open(wire.SessionID{Birth: startTime, Random: index * 0x9e3779b97f4a7c15}, 0, startTime)
+		session.Record(1, []byte("user/001"), encodeResult(1, 0))
+		session.Record(2, []byte("user/001")[:5+index%4], encodeResult(2, 0))
+	}
+	span := keyspace.PrefixSpan([]byte("user/0017"))
+	for b.Loop() {
+		table.AppendSpan(nil, span)
+	}
+}
+
 func BenchmarkMoveSpan(b *testing.B) {
 	table := NewTable()
 	addShortSessions(table, "user/", 100_000)

@@ -2,7 +2,6 @@ package dedup
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 
 	"github.com/tidwall/btree"
@@ -54,7 +53,7 @@ func (x prefixIndex) addKey(session *Session, key []byte) {
 	x.sessions.Set(session)
 }
 
-// listSessions returns the sessions that may have written to span, ordered by ID. A key of span begins
+// listSessions returns the sessions that may have written to span, ordered by prefix. A key of span begins
 // either with a prefix of span.Start, or with a prefix that is itself in span.
 func (x prefixIndex) listSessions(span keyspace.Span) (sessions []*Session) {
 	collect := func(first []byte, isIncluded func(prefix string) bool) {
@@ -70,6 +69,5 @@ func (x prefixIndex) listSessions(span keyspace.Span) (sessions []*Session) {
 		collect(span.Start[:size], func(prefix string) bool { return prefix == string(span.Start[:size]) })
 	}
 	collect(span.Start, func(prefix string) bool { return len(span.End) == 0 || prefix < string(span.End) })
-	slices.SortFunc(sessions, func(a, b *Session) int { return a.id.Compare(b.id) })
 	return sessions
 }

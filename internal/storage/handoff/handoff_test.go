@@ -44,6 +44,7 @@ type fakeGroup struct {
 	// commitDelayPerMiB adds to commitDelay, and importedSizes holds the size of each import.
 	commitDelayPerMiB time.Duration
 	importedSizes     []int
+	releaseCount      int
 }
 
 type fakeReplica struct {
@@ -87,6 +88,7 @@ func (r fakeReplica) Propose(command *pb.OwnershipCommand, done func([]byte, err
 		r.services[0].Notify()
 		switch effect.Action {
 		case ownership.ActionRelease:
+			r.releaseCount++
 			done([]byte("record"), nil)
 			return
 		case ownership.ActionImport:
@@ -219,6 +221,14 @@ func TestMoveSurvivesLostProposalsAndFailedReplicas(t *testing.T) {
 			require.Len(t, m.target.parts[string(formatKey(index))], partCount, "seed %d, key %d", seed, index)
 		}
 	}
+}
+
+func TestSlowSourceAppliesOneReleaseAlthoughTheTargetRepeatsIt(t *testing.T) {
+	m := newMove(t, 1, 10)
+	m.source.commitDelay = 1200 * time.Millisecond
+	m.sendDirective()
+	m.waitForSourceReport(t, pb.HandoffReport_DELETED)
+	require.Equal(t, 1, m.source.releaseCount)
 }
 
 func TestCancelBeforeReleaseAbortsTheTarget(t *testing.T) {

@@ -56,24 +56,53 @@ func (s *Service) checkTargetTime(route keyspace.Route, targetTime int64) error 
 	return nil
 }
 
+// releaseID identifies the Release of one piece.
+type releaseID struct {
+	generation keyspace.Generation
+	start      string
+}
+
+type releaseReply func(*pb.ReleaseResponse, error)
+
+// handleRelease proposes one Release of a piece at a time, and answers the newest call for it. Each Release
+// makes the leader encode the sessions, so repeats after a timeout would keep a slow leader slow.
 func (s *Service) handleRelease(request *pb.ReleaseRequest, reply func(*pb.ReleaseResponse, error)) {
 	route := request.GetRoute().Decode()
 	if err := s.checkTargetTime(route, request.GetTargetTimeMs()); err != nil {
 		reply(nil, err)
 		return
 	}
-	s.proposeAsSource(route, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Release{Release: request}}, func(releaseRecord []byte, err error) {
-		switch {
-		case err != nil:
-			reply(nil, err)
-		case len(releaseRecord) > 0:
-			reply(&pb.ReleaseResponse{Released: true, ReleaseRecord: releaseRecord}, nil)
-		case s.config.Replica.Ownership().HasRefused(route):
-			reply(&pb.ReleaseResponse{}, nil)
-		default:
-			reply(nil, rpc.Errorf(rpc.CodeConflict, "the source has not applied the route that precedes %s", route))
-		}
+	id := releaseID{route.Generation, string(route.Start)}
+	earlierReply := s.pendingReleases[id]
+	s.pendingReleases[id] = reply
+	if earlierReply != nil {
+		earlierReply(nil, rpc.Errorf(rpc.CodeUnavailable, "a later call has taken over the release of %s", route))
+		return
+	}
+	command := &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Release{Release: request}}
+	s.proposeAsSource(route, command, func(releaseRecord []byte, err error) {
+		response, err := s.getReleaseOutcome(route, releaseRecord, err)
+		s.executor.Submit(func() {
+			newestReply := s.pendingReleases[id]
+			delete(s.pendingReleases, id)
+			newestReply(response, err)
+		})
 	})
+}
+
+func (s *Service) getReleaseOutcome(
+	route keyspace.Route, releaseRecord []byte, err error,
+) (*pb.ReleaseResponse, error) {
+	switch {
+	case err != nil:
+		return nil, err
+	case len(releaseRecord) > 0:
+		return &pb.ReleaseResponse{Released: true, ReleaseRecord: releaseRecord}, nil
+	case s.config.Replica.Ownership().HasRefused(route):
+		return &pb.ReleaseResponse{}, nil
+	default:
+		return nil, rpc.Errorf(rpc.CodeConflict, "the source has not applied the route that precedes %s", route)
+	}
 }
 
 func (s *Service) handleDelete(route *pb.Route, reply func(*pb.DeleteResponse, error)) {

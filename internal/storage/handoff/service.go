@@ -55,6 +55,8 @@ type Service struct {
 	// scannedState is the state in which addTransfers has last found all incoming segments.
 	scannedState     *ownership.State
 	isRetryScheduled bool
+	// pendingReleases has the reply of each Release that this replica has proposed as the source.
+	pendingReleases map[releaseID]releaseReply
 }
 
 // Start registers the source's methods and resumes the group's handoffs whenever the replica leads.
@@ -66,6 +68,7 @@ func Start(config Config) *Service {
 		priorityClient: rpc.NewClient(config.Platform, config.Network, executor),
 		sweepClient:    rpc.NewClient(config.Platform, config.Network, executor),
 		importedBytes:  map[keyspace.RouteID]uint64{}, sources: map[keyspace.GroupID]*source{}, transferByStart: map[string]*transfer{},
+		pendingReleases: map[releaseID]releaseReply{},
 	}
 	service.registerMethods()
 	service.Notify()
