@@ -4,12 +4,16 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
 // Append appends the encoded table to buffer. Equal tables have equal encodings. The enclosing
 // format carries the version.
 func (t *Table) Append(buffer []byte) []byte {
+	if invariants.Enabled {
+		t.checkInvariants()
+	}
 	buffer = binary.AppendVarint(buffer, t.floor)
 	t.byBirth.Scan(func(session *Session) bool {
 		buffer = session.appendHeader(buffer, len(session.pages))

@@ -96,9 +96,12 @@ func TestMoveKeepsTheResultsOfTwoFullTables(t *testing.T) {
 }
 
 func TestFloorMovesWithItsSpanAlone(t *testing.T) {
-	first, second, third := NewTable(), NewTable(), NewTable()
+	first := NewTable()
+	second := NewTable()
+	third := NewTable()
 	first.raiseFloor(startTime)
-	id, span := wire.SessionID{Birth: startTime}, keyspace.PrefixSpan([]byte("moved"))
+	id := wire.SessionID{Birth: startTime}
+	span := keyspace.PrefixSpan([]byte("moved"))
 	moveSpan(t, first, second, span, 1)
 	restarted, err := Decode(second.Append(nil))
 	require.NoError(t, err)
@@ -121,7 +124,8 @@ func measureHeap() int {
 
 func TestShortSessionsDoNotKeepTheBuffersOfABusyOne(t *testing.T) {
 	const sessionCount = 20_000
-	table, heapBefore := NewTable(), measureHeap()
+	table := NewTable()
+	heapBefore := measureHeap()
 	for index := range uint64(sessionCount) {
 		busy := table.Open(wire.SessionID{Birth: startTime + 1}, index*64, startTime)
 		short := table.Open(wire.SessionID{Birth: startTime, Random: index}, 0, startTime)

@@ -96,7 +96,9 @@ func (s *Session) findPage(number uint64) (index int, found bool) {
 	case s.pages[last].number == number:
 		return last, true
 	}
-	return slices.BinarySearchFunc(s.pages, number, func(p *page, number uint64) int { return cmp.Compare(p.number, number) })
+	return slices.BinarySearchFunc(s.pages, number, func(p *page, number uint64) int {
+		return cmp.Compare(p.number, number)
+	})
 }
 
 // getPage returns the page with number, which it creates if necessary.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
@@ -80,7 +81,7 @@ func (t *Table) Open(id wire.SessionID, watermark uint64, logTime int64) *Sessio
 	return session
 }
 
-// Prefetch loads the memory that opening ids will read into the processor's cache. The result has no
+// Prefetch loads the memory that opening ids will read into the CPU cache. The result has no
 // meaning: it keeps the compiler from removing the loads.
 //
 //go:noinline
@@ -194,5 +195,23 @@ func (t *Table) releasePage(p *page) {
 	t.releaseResults(p)
 	if len(t.freePages) < maxFreePageCount {
 		t.freePages = append(t.freePages, p)
+	}
+}
+
+// checkInvariants checks the floor, and the counters on which all replicas must agree to drop the same results.
+func (t *Table) checkInvariants() {
+	pageCount, resultBytes := 0, 0
+	for id, session := range t.sessions {
+		if id.Birth <= t.floor {
+			invariants.Fail("session %v is not above floor %d", id, t.floor)
+		}
+		pageCount += len(session.pages)
+		for _, page := range session.pages {
+			resultBytes += len(page.results)
+		}
+	}
+	if pageCount != t.pageCount || resultBytes != t.resultBytes {
+		invariants.Fail("the table has %d pages with %d bytes, and counts %d with %d",
+			pageCount, resultBytes, t.pageCount, t.resultBytes)
 	}
 }

@@ -31,7 +31,8 @@ func TestOperationAppliesAtMostOnce(t *testing.T) {
 			session  wire.SessionID
 			sequence uint64
 		}
-		results, watermarks := map[operationID][]byte{}, map[wire.SessionID]uint64{}
+		results := map[operationID][]byte{}
+		watermarks := map[wire.SessionID]uint64{}
 		for range 300 {
 			if rapid.IntRange(0, 9).Draw(t, "move") == 9 {
 				decoded, err := Decode(tables[0].Append(nil))
@@ -46,7 +47,10 @@ func TestOperationAppliesAtMostOnce(t *testing.T) {
 			require.LessOrEqual(t, table.importedBytes, table.limits.resultBytes)
 			require.LessOrEqual(t, table.pageCount, table.limits.pageCount)
 			require.LessOrEqual(t, table.Len(), table.limits.sessionCount)
-			id := operationID{wire.SessionID{Birth: startTime + rapid.Int64Range(0, 4).Draw(t, "birth")}, 13 * rapid.Uint64Range(1, 20).Draw(t, "sequence")}
+			id := operationID{
+				wire.SessionID{Birth: startTime + rapid.Int64Range(0, 4).Draw(t, "birth")},
+				13 * rapid.Uint64Range(1, 20).Draw(t, "sequence"),
+			}
 			watermark := rapid.Uint64Range(0, id.sequence/2).Draw(t, "watermark")
 			session := table.Open(id.session, watermark, startTime)
 			if session == nil || session.IsForgotten(testKey) {
@@ -73,7 +77,8 @@ func TestOperationAppliesAtMostOnce(t *testing.T) {
 func TestAcceptedBirths(t *testing.T) {
 	table := NewTable()
 	table.Trim(startTime)
-	oldest, newest := startTime-Retention.Milliseconds()+1, startTime+MaxBirthLead.Milliseconds()
+	oldest := startTime - Retention.Milliseconds() + 1
+	newest := startTime + MaxBirthLead.Milliseconds()
 	for birth, expected := range map[int64]bool{oldest - 1: false, oldest: true, newest: true, newest + 1: false} {
 		require.Equal(t, expected, table.Open(wire.SessionID{Birth: birth}, 0, startTime) != nil, "birth %d", birth)
 	}
@@ -129,7 +134,8 @@ func BenchmarkRecord(b *testing.B) {
 	const windowSize = 100_000
 	for name, stride := range map[string]uint64{"ordered": 1, "shuffled": 7919} {
 		b.Run(name, func(b *testing.B) {
-			table, result := NewTable(), encodeResult(1, 0)
+			table := NewTable()
+			result := encodeResult(1, 0)
 			b.ReportAllocs()
 			var session *Session
 			for index := range uint64(b.N) {

@@ -39,11 +39,13 @@ func (s *Service) FillReport(report *pb.GroupReport) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	state := s.config.Replica.Ownership()
-	report.RouteVersion, report.Handoffs = uint64(state.RouteVersion()), nil
+	report.RouteVersion = uint64(state.RouteVersion())
+	report.Handoffs = nil
 	for _, route := range pb.DecodeRoutes(s.directive.Load().GetHandoffs().GetRoutes()) {
 		if phase := state.GetProgress(route); phase != pb.HandoffReport_PHASE_UNSPECIFIED {
 			report.Handoffs = append(report.Handoffs, &pb.HandoffReport{
-				Generation: uint64(route.Generation), Span: pb.NewSpan(route.Span), Phase: phase, ImportedBytes: s.importedBytes[route.ID],
+				Generation: uint64(route.Generation), Span: pb.NewSpan(route.Span), Phase: phase,
+				ImportedBytes: s.importedBytes[route.ID],
 			})
 		}
 	}
@@ -78,7 +80,8 @@ func (s *Service) proposeDirective(state *ownership.State) {
 		return
 	}
 	commands := []*pb.OwnershipCommand{{Step: &pb.OwnershipCommand_Update{Update: &pb.RouteUpdate{
-		BaseVersion: directive.GetBaseRouteVersion(), Version: directive.GetRouteVersion(), Routes: directive.GetRoutes().GetRoutes(),
+		BaseVersion: directive.GetBaseRouteVersion(), Version: directive.GetRouteVersion(),
+		Routes: directive.GetRoutes().GetRoutes(),
 		Groups: slices.Concat(directive.GetRoutes().GetGroups(), directive.GetHandoffs().GetGroups()),
 	}}}}
 	for _, route := range directive.GetCancels() {

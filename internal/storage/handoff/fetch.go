@@ -61,7 +61,8 @@ func (t *transfer) startFetches(source *source) {
 		t.fetchRequests = t.fetchRequests[1:]
 	}
 	for len(t.fetchRequests) > 0 && t.fetchCount < maxFullFetchCount {
-		requestCount, operationCount := 0, 0
+		requestCount := 0
+		operationCount := 0
 		for ; requestCount < len(t.fetchRequests) && operationCount < fullFetchOperationCount; requestCount++ {
 			operationCount += t.fetchRequests[requestCount].OperationCount
 		}

@@ -21,7 +21,8 @@ func startPacedMove(t *testing.T) *move {
 
 // fetch waits for the records of keys, and returns the argument of the last request's Done.
 func (m *move) fetch(t *testing.T, keys ...[]byte) (generation keyspace.Generation, elapsed time.Duration) {
-	startTime, doneCount := m.world.Now(), 0
+	startTime := m.world.Now()
+	doneCount := 0
 	for _, key := range keys {
 		m.target.services[0].Fetch(handoff.FetchRequest{
 			Key: key, Operations: key, OperationCount: 1, Done: func(fetched keyspace.Generation) {

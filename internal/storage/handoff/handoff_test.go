@@ -53,13 +53,17 @@ type fakeReplica struct {
 }
 
 func newFakeGroup(t *testing.T, world *simworld.World, id keyspace.GroupID) *fakeGroup {
-	group := &fakeGroup{world: world, state: ownership.New(id), parts: map[string][]byte{}, commitDelay: 2 * time.Millisecond}
+	group := &fakeGroup{
+		world: world, state: ownership.New(id), parts: map[string][]byte{}, commitDelay: 2 * time.Millisecond,
+	}
 	for index := range 3 {
 		address := fmt.Sprintf("group%d-%d", id, index)
-		process, mux := world.NewProcess(address, transport.RoleNode), &transport.Mux{}
+		process := world.NewProcess(address, transport.RoleNode)
+		mux := &transport.Mux{}
 		_, err := process.Listen(address, mux)
 		require.NoError(t, err)
-		group.processes, group.addresses = append(group.processes, process), append(group.addresses, address)
+		group.processes = append(group.processes, process)
+		group.addresses = append(group.addresses, address)
 		group.services = append(group.services, handoff.Start(handoff.Config{
 			Platform: process, Network: process, Server: rpc.NewServer(mux), Replica: fakeReplica{group, index == 0},
 			Logger: slog.New(slog.DiscardHandler), RequestReport: func() {},
@@ -104,14 +108,17 @@ func (g *fakeGroup) importRecords(effect ownership.Effect) {
 	for data := effect.Data; len(data) > 0; {
 		var record wire.Record
 		size, _ := record.Decode(data)
-		if key, part := string(record.Key), byte(record.Revision); effect.Missing.Contains(record.Key) && !slices.Contains(g.parts[key], part) {
+		if key, part := string(record.Key), byte(record.Revision); effect.Missing.Contains(record.Key) &&
+			!slices.Contains(g.parts[key], part) {
 			g.parts[key] = append(g.parts[key], part)
 		}
 		data = data[size:]
 	}
 }
 
-func (r fakeReplica) Export(_ keyspace.Generation, interval keyspace.Span, cursor []byte, maxBytes int) (handoff.Chunk, error) {
+func (r fakeReplica) Export(
+	_ keyspace.Generation, interval keyspace.Span, cursor []byte, maxBytes int,
+) (handoff.Chunk, error) {
 	chunk := handoff.Chunk{Covered: interval}
 	for _, key := range slices.Sorted(maps.Keys(r.parts)) {
 		if !interval.Contains([]byte(key)) {
@@ -209,12 +216,16 @@ func TestMoveSurvivesLostProposalsAndFailedReplicas(t *testing.T) {
 	const keyCount = 40
 	for seed := range uint64(20) {
 		m := newMove(t, seed, keyCount)
-		m.source.failureRate, m.target.failureRate, m.source.hasParts = 0.2, 0.2, true
+		m.source.failureRate = 0.2
+		m.target.failureRate = 0.2
+		m.source.hasParts = true
 		m.source.processes[1].Pause()
 		m.source.processes[2].Kill()
 		m.sendDirective()
 		for index := range keyCount {
-			m.world.After(time.Duration(index)*10*time.Millisecond, func() { m.target.services[0].Pull(formatKey(index * 7 % keyCount)) })
+			m.world.After(time.Duration(index)*10*time.Millisecond, func() {
+				m.target.services[0].Pull(formatKey(index * 7 % keyCount))
+			})
 		}
 		m.waitForSourceReport(t, pb.HandoffReport_DELETED)
 		for index := range keyCount {

@@ -8,7 +8,7 @@ import (
 
 const (
 	// The pace of all cold sweeps of one target together, in bytes per second. The busy pace takes about
-	// a twentieth of the leader's core. See journal/handoff.md.
+	// 5% of the leader's core; 8 MiB/s doubled the p99 of its other keys.
 	idlePace = 16 << 20
 	busyPace = 2 << 20
 	// burstBytes lets a small span move without pauses.
@@ -22,7 +22,7 @@ const (
 	// its move gets all capacity.
 	drainTime = 300 * time.Millisecond
 
-	// minChunkBytes takes about a fifth of a millisecond to export or apply.
+	// minChunkBytes takes about 0.2 ms to export or apply.
 	minChunkBytes = 32 << 10
 	maxChunkBytes = 1 << 20
 	// maxAddedDelay is how much longer than the fastest one a chunk may take. Clients wait as long behind it.

@@ -75,7 +75,8 @@ func (r *sourceReplica) recordAnswer(startTime, now time.Duration, err error) {
 func (s *Service) connectToSources(directive *pb.GroupDirective) {
 	state := s.config.Replica.Ownership()
 	for _, group := range directive.GetHandoffs().GetGroups() {
-		id, addresses := keyspace.GroupID(group.GetGroup()), group.GetAddresses()
+		id := keyspace.GroupID(group.GetGroup())
+		addresses := group.GetAddresses()
 		isNewSource := func(route keyspace.Route) bool {
 			return route.SourceGroup == id && route.Group == state.Group() && route.Generation > state.RouteVersion()
 		}
@@ -149,7 +150,8 @@ func (s *source) selectReplica(
 			estimate *= leaderWeight
 		}
 		if best == nil || estimate < delay {
-			best, delay = replica, estimate
+			best = replica
+			delay = estimate
 		}
 	}
 	return best, delay

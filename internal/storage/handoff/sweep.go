@@ -50,7 +50,7 @@ func (t *transfer) startSweep(source *source) {
 		return
 	}
 	// The sweep reads across the intervals that pulls have covered. Limited to the gaps between them,
-	// its chunks shrink until round trips bound the import (journal/handoff.md).
+	// its chunks shrink until round trips bound the import.
 	chunk := sweepChunk{interval: keyspace.Span{Start: gap.Start, End: t.route.End}, startTime: now}
 	if len(t.parts) > 0 {
 		chunk.part = t.parts[len(t.parts)-1]
@@ -88,7 +88,8 @@ func (t *transfer) getLastWaitTime(now time.Duration) time.Duration {
 
 // selectChunkSize returns 0 if chunk has to wait, and then arranges for another call.
 func (t *transfer) selectChunkSize(chunk sweepChunk) int {
-	service, now := t.service, chunk.startTime
+	service := t.service
+	now := chunk.startTime
 	size := t.sizer.size
 	switch {
 	case t.sizer.isOverloadLasting(now) && chunk.part == nil: // No cut can divide the key of a part.

@@ -58,7 +58,9 @@ func (t *transfer) requestRelease(state *ownership.State, source *source) {
 		command := &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Abort{Abort: route}}
 		event := "handoff aborted"
 		if response.GetReleased() {
-			command.Step = &pb.OwnershipCommand_Acquire{Acquire: &pb.AcquireCommand{Route: route, ReleaseRecord: response.GetReleaseRecord()}}
+			command.Step = &pb.OwnershipCommand_Acquire{
+				Acquire: &pb.AcquireCommand{Route: route, ReleaseRecord: response.GetReleaseRecord()},
+			}
 			event = "handoff acquired"
 		}
 		t.commitStep(command, event, err)

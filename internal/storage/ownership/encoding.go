@@ -18,7 +18,9 @@ func (s *State) Encode() *pb.OwnershipState {
 		Groups: s.encodeAddresses(slices.Sorted(maps.Keys(s.addresses))),
 	}
 	for _, segment := range s.segments {
-		message := &pb.OwnershipSegment{Route: pb.NewRoute(segment.Route), Phase: uint32(segment.Phase), Cancelled: segment.Cancelled}
+		message := &pb.OwnershipSegment{
+			Route: pb.NewRoute(segment.Route), Phase: uint32(segment.Phase), Cancelled: segment.Cancelled,
+		}
 		message.LacksResults = segment.LacksResults
 		for _, interval := range segment.Imported {
 			message.Imported = append(message.Imported, pb.NewSpan(interval))
@@ -41,12 +43,15 @@ func (s *State) encodeAddresses(groups []keyspace.GroupID) (encoded []*pb.GroupA
 // Decode reverses [State.Encode].
 func Decode(encoded *pb.OwnershipState) (*State, error) {
 	if encoded.GetFormatVersion() != formatVersion {
-		return nil, fmt.Errorf("ownership state has format version %d, this program reads version %d", encoded.GetFormatVersion(), formatVersion)
+		return nil, fmt.Errorf("ownership state has format version %d, this program reads version %d",
+			encoded.GetFormatVersion(), formatVersion)
 	}
 	var segments []*Segment
 	var routes []keyspace.Route
 	for _, message := range encoded.GetSegments() {
-		segment := &Segment{Route: message.GetRoute().Decode(), Phase: Phase(message.GetPhase()), Cancelled: message.GetCancelled()}
+		segment := &Segment{
+			Route: message.GetRoute().Decode(), Phase: Phase(message.GetPhase()), Cancelled: message.GetCancelled(),
+		}
 		segment.LacksResults = message.GetLacksResults()
 		if message.GetPhase() > uint32(Released) {
 			return nil, fmt.Errorf("ownership state: %s has unknown phase %d", segment.Route, message.GetPhase())
@@ -54,11 +59,14 @@ func Decode(encoded *pb.OwnershipState) (*State, error) {
 		for _, interval := range message.GetImported() {
 			segment.Imported = append(segment.Imported, interval.Decode())
 		}
-		segments, routes = append(segments, segment), append(routes, segment.Route)
+		segments = append(segments, segment)
+		routes = append(routes, segment.Route)
 	}
 	if err := keyspace.CheckCoverage(slices.Values(routes)); err != nil {
 		return nil, fmt.Errorf("ownership state: %w", err)
 	}
-	state := &State{group: keyspace.GroupID(encoded.GetGroup()), routeVersion: keyspace.Generation(encoded.GetRouteVersion())}
+	state := &State{
+		group: keyspace.GroupID(encoded.GetGroup()), routeVersion: keyspace.Generation(encoded.GetRouteVersion()),
+	}
 	return state.withSegments(segments).withAddresses(encoded.GetGroups()), nil
 }

@@ -34,7 +34,8 @@ type model struct {
 func newModel(t *rapid.T) *model {
 	m := &model{t: t, expected: map[byte]byte{}}
 	for group := range m.states {
-		m.states[group], m.data[group] = ownership.New(keyspace.GroupID(group)), map[byte]byte{}
+		m.states[group] = ownership.New(keyspace.GroupID(group))
+		m.data[group] = map[byte]byte{}
 	}
 	m.commitRoutes(keyspace.Route{Group: 1})
 	return m
@@ -43,7 +44,8 @@ func newModel(t *rapid.T) *model {
 func (m *model) commitRoutes(routes ...keyspace.Route) {
 	m.version++
 	for index := range routes {
-		routes[index].Generation, routes[index].ID = m.version, keyspace.RouteID(int(m.version)*10+index)
+		routes[index].Generation = m.version
+		routes[index].ID = keyspace.RouteID(int(m.version)*10 + index)
 	}
 	m.routes = m.routes.Replace(routes...)
 }
@@ -110,7 +112,8 @@ func (m *model) changeRoute() {
 	if route.IsMoving() {
 		return
 	}
-	if index+1 < len(routes) && routes[index+1].Group == route.Group && !routes[index+1].IsMoving() && rapid.Bool().Draw(m.t, "merge") {
+	if index+1 < len(routes) && routes[index+1].Group == route.Group && !routes[index+1].IsMoving() &&
+		rapid.Bool().Draw(m.t, "merge") {
 		route.End = routes[index+1].End
 		m.commitRoutes(route)
 		return
@@ -118,11 +121,13 @@ func (m *model) changeRoute() {
 	pieces := []keyspace.Route{route}
 	if cut := m.drawKey(); route.Contains(cut) && string(cut) != string(route.Start) {
 		pieces = append(pieces, route)
-		pieces[0].End, pieces[1].Start = cut, cut
+		pieces[0].End = cut
+		pieces[1].Start = cut
 	}
 	for index := range pieces {
 		if target := m.drawGroup(); target != route.Group {
-			pieces[index].Group, pieces[index].SourceGroup = target, route.Group
+			pieces[index].Group = target
+			pieces[index].SourceGroup = route.Group
 		}
 	}
 	m.commitRoutes(pieces...)
@@ -155,7 +160,8 @@ func (m *model) sendCancel() {
 // sendTargetSteps sends the next message of each handoff of which group is the target.
 func (m *model) sendTargetSteps(group keyspace.GroupID, exportSpan keyspace.Span) {
 	for _, segment := range m.states[group].Segments() {
-		route, encoded := segment.Route, pb.NewRoute(segment.Route)
+		route := segment.Route
+		encoded := pb.NewRoute(segment.Route)
 		switch {
 		case !route.IsMoving() || route.Group != group:
 		case segment.Phase == ownership.Prepared:
@@ -173,9 +179,13 @@ func (m *model) sendTargetSteps(group keyspace.GroupID, exportSpan keyspace.Span
 
 func (m *model) release(route keyspace.Route) {
 	encoded := pb.NewRoute(route)
-	effect := m.apply(route.SourceGroup, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Release{Release: &pb.ReleaseRequest{Route: encoded}}})
+	effect := m.apply(route.SourceGroup, &pb.OwnershipCommand{
+		Step: &pb.OwnershipCommand_Release{Release: &pb.ReleaseRequest{Route: encoded}},
+	})
 	if effect.Action == ownership.ActionRelease {
-		m.sendCommand(route.Group, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Acquire{Acquire: &pb.AcquireCommand{Route: encoded}}})
+		m.sendCommand(route.Group, &pb.OwnershipCommand{
+			Step: &pb.OwnershipCommand_Acquire{Acquire: &pb.AcquireCommand{Route: encoded}},
+		})
 	} else if m.states[route.SourceGroup].HasRefused(route) {
 		m.sendCommand(route.Group, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Abort{Abort: encoded}})
 	}
@@ -254,7 +264,8 @@ func (m *model) requireConvergence() {
 	}
 	for group, state := range m.states {
 		for _, segment := range state.Segments() {
-			require.Contains(m.t, []ownership.Phase{ownership.Absent, ownership.Owned}, segment.Phase, "group %d, %s", group, segment.Route)
+			require.Contains(m.t, []ownership.Phase{ownership.Absent, ownership.Owned}, segment.Phase, "group %d, %s", group,
+				segment.Route)
 		}
 		for key := range m.data[group] {
 			require.Equal(m.t, ownership.Owned, state.Find([]byte{key}).Phase, "group %d stores key %c", group, key)

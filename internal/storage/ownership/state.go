@@ -55,7 +55,8 @@ func (s *State) Find(key []byte) *Segment { return s.segments[s.FindIndex(key)] 
 
 // FindIndex returns the index in [State.Segments] of the segment that contains key.
 func (s *State) FindIndex(key []byte) int {
-	low, high := 0, len(s.prefixes)
+	low := 0
+	high := len(s.prefixes)
 	if high == 1 {
 		return 0
 	}
@@ -120,7 +121,8 @@ func (s *State) findActive(route keyspace.Route, phase Phase) *Segment {
 
 func (s *State) withSegments(segments []*Segment) *State {
 	next := *s
-	next.segments, next.prefixes = segments, abbreviateStarts(segments)
+	next.segments = segments
+	next.prefixes = abbreviateStarts(segments)
 	return &next
 }
 
@@ -135,7 +137,8 @@ func abbreviateStarts(segments []*Segment) []keyPrefix {
 // clone returns a copy that replace may change.
 func (s *State) clone() *State {
 	next := *s
-	next.segments, next.prefixes = slices.Clone(s.segments), slices.Clone(s.prefixes)
+	next.segments = slices.Clone(s.segments)
+	next.prefixes = slices.Clone(s.prefixes)
 	return &next
 }
 
@@ -157,7 +160,8 @@ func (s *State) withReplacement(replacement Segment) *State {
 func (s *State) replace(replacement Segment) {
 	overlapped := s.FindOverlapping(replacement.Span)
 	first := s.FindIndex(replacement.Start)
-	left, right := *overlapped[0], *overlapped[len(overlapped)-1]
+	left := *overlapped[0]
+	right := *overlapped[len(overlapped)-1]
 	inserted := []*Segment{&replacement}
 	if bytes.Compare(left.Start, replacement.Start) < 0 {
 		left.End = replacement.Start

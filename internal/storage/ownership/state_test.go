@@ -65,7 +65,8 @@ func TestFindReturnsTheContainingSegment(t *testing.T) {
 
 func TestArrivalAndRedirectsFollowAHandoff(t *testing.T) {
 	pieces := cutRoutes(2, "m")
-	pieces[1].Group, pieces[1].SourceGroup = 2, 1
+	pieces[1].Group = 2
+	pieces[1].SourceGroup = 1
 	key := []byte("x")
 
 	source := applyAll(ownership.New(1), newUpdate(2, pieces...))
@@ -88,7 +89,9 @@ func TestArrivalAndRedirectsFollowAHandoff(t *testing.T) {
 	interval := keyspace.Span{Start: []byte("w"), End: []byte("y")}
 	part := &pb.ImportCommand{Generation: 2, Interval: pb.NewSpan(interval), Cursor: []byte{1}}
 	importCommand := &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: part}}
-	target = applyAll(target, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Acquire{Acquire: &pb.AcquireCommand{Route: pb.NewRoute(pieces[1])}}}, importCommand)
+	target = applyAll(target, &pb.OwnershipCommand{
+		Step: &pb.OwnershipCommand_Acquire{Acquire: &pb.AcquireCommand{Route: pb.NewRoute(pieces[1])}},
+	}, importCommand)
 	require.Equal(t, ownership.Wait, target.Find(key).CheckArrival(key, 2), "a part of a key does not cover it")
 	part.Cursor = nil
 	target = applyAll(target, importCommand)
@@ -127,7 +130,8 @@ func TestDecodeRefusesAnUnknownFormatVersion(t *testing.T) {
 
 func FuzzApply(f *testing.F) {
 	pieces := cutRoutes(2, "g", "m")
-	pieces[1].Group, pieces[1].SourceGroup = 2, 1
+	pieces[1].Group = 2
+	pieces[1].SourceGroup = 1
 	state := applyAll(ownership.New(1), newUpdate(2, pieces...))
 	for _, command := range []*pb.OwnershipCommand{newRelease(pieces[1]), newUpdate(3, cutRoutes(3, "c")...)} {
 		encoded, err := proto.Marshal(command)

@@ -1,8 +1,10 @@
 package ownership
 
 import (
+	"bytes"
 	"slices"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -45,6 +47,28 @@ type Effect struct {
 //
 // A command that is malformed or fails its guard has no effect.
 func (s *State) Apply(command *pb.OwnershipCommand) (*State, Effect) {
+	next, effect := s.applyStep(command)
+	if invariants.Enabled && next != s {
+		next.checkInvariants(s)
+	}
+	return next, effect
+}
+
+// checkInvariants checks s, which follows previous. Only a route that the group has forgotten loses its generation.
+func (s *State) checkInvariants(previous *State) {
+	var end []byte
+	for index, segment := range s.segments {
+		if !bytes.Equal(segment.Start, end) || (len(segment.End) == 0) != (index == len(s.segments)-1) {
+			invariants.Fail("segment %d is %s, but the previous one ends at %q", index, segment.Span, end)
+		}
+		end = segment.End
+		if earlier := previous.Find(segment.Start); segment.Generation != 0 && segment.Generation < earlier.Generation {
+			invariants.Fail("%s replaces the later %s", segment.Route, earlier.Route)
+		}
+	}
+}
+
+func (s *State) applyStep(command *pb.OwnershipCommand) (*State, Effect) {
 	switch step := command.GetStep().(type) {
 	case *pb.OwnershipCommand_Update:
 		return s.applyUpdate(step.Update), Effect{}
@@ -74,8 +98,8 @@ func (s *State) isUndecided(route keyspace.Route) bool {
 		return false
 	}
 	for _, segment := range s.FindOverlapping(route.Span) {
-		if segment.Phase != Owned || segment.Generation > route.Generation ||
-			segment.Generation == route.Generation && segment.Cancelled {
+		isCancelled := segment.Generation == route.Generation && segment.Cancelled
+		if segment.Phase != Owned || segment.Generation > route.Generation || isCancelled {
 			return false
 		}
 	}
@@ -86,7 +110,9 @@ func (s *State) isUndecided(route keyspace.Route) bool {
 // target may then abort, which has no effect after Acquire.
 func (s *State) HasRefused(route keyspace.Route) bool {
 	isKnown := s.routeVersion >= route.Generation ||
-		slices.ContainsFunc(s.FindOverlapping(route.Span), func(segment *Segment) bool { return segment.Generation >= route.Generation })
+		slices.ContainsFunc(s.FindOverlapping(route.Span), func(segment *Segment) bool {
+			return segment.Generation >= route.Generation
+		})
 	return isKnown && !s.IsReleased(route) && !s.isUndecided(route)
 }
 
@@ -154,7 +180,9 @@ func (s *State) applyImport(command *pb.ImportCommand) (*State, Effect) {
 	if len(missing) == 0 {
 		return s, Effect{}
 	}
-	effect := Effect{Action: ActionImport, Span: segment.Span, Missing: missing, IsSparse: command.GetIsSparse(), Data: command.GetData()}
+	effect := Effect{
+		Action: ActionImport, Span: segment.Span, Missing: missing, IsSparse: command.GetIsSparse(), Data: command.GetData(),
+	}
 	if effect.IsSparse || len(command.GetCursor()) > 0 {
 		return s, effect
 	}

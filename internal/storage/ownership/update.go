@@ -99,7 +99,8 @@ func (s *State) withoutOldestForwardingRoutes() *State {
 func (s *State) withAddresses(groups []*pb.GroupAddresses) *State {
 	next := s
 	for _, group := range groups {
-		id, addresses := keyspace.GroupID(group.GetGroup()), group.GetAddresses()
+		id := keyspace.GroupID(group.GetGroup())
+		addresses := group.GetAddresses()
 		if len(addresses) == 0 || slices.Equal(sortAddresses(addresses), sortAddresses(next.addresses[id])) {
 			continue
 		}
