@@ -29,9 +29,10 @@ type diskState struct {
 // logRetention decides how much of the log is kept.
 type logRetention struct {
 	*core
-	peers  *peerSet
-	writer *logWriter
-	disk   diskState
+	peers          *peerSet
+	writer         *logWriter
+	disk           diskState
+	isFillingSpare bool
 }
 
 func (l *logRetention) measureDisk() {
@@ -52,6 +53,14 @@ func (l *logRetention) measureDisk() {
 	}, func(error) { l.disk = measured })
 }
 
+// fillSpareSegment ignores errors: without a spare, the log appends to a new file.
+func (l *logRetention) fillSpareSegment() {
+	if l.storage.log.NeedsSpare() && !l.isFillingSpare && !l.disk.isLow {
+		l.isFillingSpare = true
+		l.offload(l.snapshotExecutor, l.storage.log.FillSpare, func(error) { l.isFillingSpare = false })
+	}
+}
+
 // tick drops the entries that the state machine has checkpointed and no follower needs, and requests a
 // checkpoint if the log is too long. isRenewing is true while a leader moves to a new term.
 func (l *logRetention) tick(isRenewing bool) {
@@ -64,6 +73,7 @@ func (l *logRetention) tick(isRenewing bool) {
 	if l.tickCount%diskMeasurementTicks == 0 {
 		l.measureDisk()
 	}
+	l.fillSpareSegment()
 	if isRenewing && !l.isLeader() {
 		return // The followers' progress is unknown until this replica leads again.
 	}

@@ -26,6 +26,7 @@ func Open(options Options) (*Log, error) {
 		return nil, err
 	}
 	log := &Log{options: options, directory: directory, directoryDirty: true}
+	log.spares.isOnDisk = directory.Fd() != vfs.InvalidFd
 	if err := log.loadSegments(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open log %s: %w", options.Directory, err), log.Close())
 	}

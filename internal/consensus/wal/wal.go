@@ -76,7 +76,8 @@ type Batch struct {
 	Entries []Entry
 }
 
-// Log is an open log. ReadEntry may be called concurrently with Write; other calls must not overlap.
+// Log is an open log. ReadEntry may be called concurrently with Write; other calls must not overlap unless
+// they say so.
 type Log struct {
 	options   Options
 	directory vfs.File
@@ -85,6 +86,7 @@ type Log struct {
 	buffer    []byte
 	// directoryDirty is true while a rename is not yet durable.
 	directoryDirty bool
+	spares         spareFiller
 
 	mutex    sync.Mutex // Guards the writer's changes to the fields below against ReadEntry.
 	segments []*segment // Consecutive sequences, oldest first.
@@ -117,7 +119,8 @@ func (l *Log) Write(batch Batch) error {
 	if err := l.syncDirectory(); err != nil {
 		return err
 	}
-	if len(l.segments) == 0 || l.writeEnd > segmentHeaderSize && l.writeEnd+size > l.options.SegmentBytes {
+	shouldSwitch := l.takeSpare() || l.writeEnd+size > l.options.SegmentBytes
+	if len(l.segments) == 0 || l.writeEnd > segmentHeaderSize && shouldSwitch {
 		if err := l.addSegment(); err != nil {
 			return fmt.Errorf("add a segment to %s: %w", l.options.Directory, err)
 		}
@@ -138,6 +141,8 @@ func (l *Log) Write(batch Batch) error {
 	l.index.applyBatch(record)
 	l.mutex.Unlock()
 	l.releaseSegments()
+	l.spares.writtenBytes.Add(size)
+	l.spares.freeCount.Store(int32(len(l.freeNames)))
 	return nil
 }
 
@@ -191,6 +196,7 @@ func (l *Log) locateEntry(index uint64) (location, vfs.File, bool) {
 
 // Close closes the files.
 func (l *Log) Close() error {
+	l.spares.close()
 	err := l.directory.Close()
 	for _, segment := range l.segments {
 		err = errors.Join(err, segment.file.Close())
