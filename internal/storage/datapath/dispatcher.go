@@ -30,7 +30,7 @@ type dispatcher struct {
 	recorder   sampler.Recorder
 	isDiskFull bool
 	// segment is the last one used, and route is its admission state.
-	segment *ownership.Segment
+	segment *ownership.SpanState
 	route   *admission.Route
 
 	// These hold for one request.
@@ -38,7 +38,7 @@ type dispatcher struct {
 	canWrite bool
 	// importBatch is the open batch of operations that wait for a handoff in importSegment, or nil.
 	importBatch   *parkedBatch
-	importSegment *ownership.Segment
+	importSegment *ownership.SpanState
 	// importBuffer is the memory in which importBatch grows until it is closed.
 	importBuffer []byte
 	refusals     []byte
@@ -161,7 +161,7 @@ func (d *dispatcher) countHeldBack(encoded []byte) error {
 	return nil
 }
 
-func (d *dispatcher) getRoute(segment *ownership.Segment) *admission.Route {
+func (d *dispatcher) getRoute(segment *ownership.SpanState) *admission.Route {
 	if segment != d.segment {
 		d.segment = segment
 		d.route = d.server.admission.GetRoute(segment.ID)
@@ -238,7 +238,7 @@ func (d *dispatcher) countOperation(operation *wire.Operation) admission.Cost {
 	return d.recorder.Record(operation)
 }
 
-func (d *dispatcher) admitChain(chain *operationChain, segment *ownership.Segment) {
+func (d *dispatcher) admitChain(chain *operationChain, segment *ownership.SpanState) {
 	controller := d.server.admission
 	class := chain.getClass()
 	d.countOffered(chain)

@@ -41,7 +41,7 @@ type origin struct {
 // all of them, and each is a single operation that was not counted before, so the dispatcher may admit
 // them without decoding them.
 type operationRun struct {
-	segment     *ownership.Segment
+	segment     *ownership.SpanState
 	class       admission.Class
 	size, count int
 	hasScan     bool

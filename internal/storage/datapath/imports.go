@@ -84,7 +84,7 @@ func (s *Server) hasHandoffAdvanced(wait *handoffWait, state *ownership.State) b
 }
 
 // dispatchMovingChain admits or parks a chain whose segment is not acquired, or whose key is not imported.
-func (d *dispatcher) dispatchMovingChain(chain *operationChain, segment *ownership.Segment) {
+func (d *dispatcher) dispatchMovingChain(chain *operationChain, segment *ownership.SpanState) {
 	s := d.server
 	first := &chain.first
 	isImporting := segment.Phase == ownership.Importing
@@ -123,7 +123,7 @@ func (d *dispatcher) canPrecedeImport(chain *operationChain) bool {
 }
 
 // hasRoomToFetch is the admission of a chain that needs a fetch, because nothing sheds it after that.
-func (d *dispatcher) hasRoomToFetch(chain *operationChain, segment *ownership.Segment) bool {
+func (d *dispatcher) hasRoomToFetch(chain *operationChain, segment *ownership.SpanState) bool {
 	s := d.server
 	route := d.getRoute(segment)
 	route.Offer(chain.cost)
@@ -144,13 +144,13 @@ func (d *dispatcher) hasRoomToFetch(chain *operationChain, segment *ownership.Se
 
 // forgetFetchedKeys frees the filter once no segment imports. The caller holds the mutex.
 func (s *Server) forgetFetchedKeys() {
-	isImporting := func(segment *ownership.Segment) bool { return segment.Phase == ownership.Importing }
-	if s.fetchedKeys.keyCount > 0 && !slices.ContainsFunc(s.config.Store.Ownership().Segments(), isImporting) {
+	isImporting := func(segment *ownership.SpanState) bool { return segment.Phase == ownership.Importing }
+	if s.fetchedKeys.keyCount > 0 && !slices.ContainsFunc(s.config.Store.Ownership().SpanStates(), isImporting) {
 		s.fetchedKeys = keyFilter{}
 	}
 }
 
-func (d *dispatcher) parkMovingChain(chain *operationChain, segment *ownership.Segment) {
+func (d *dispatcher) parkMovingChain(chain *operationChain, segment *ownership.SpanState) {
 	s := d.server
 	open := d.importBatch
 	first := &chain.first

@@ -8,7 +8,7 @@ const (
 	maxFilteredKeyCount = 1 << 19
 )
 
-// keyFilter is a Bloom filter of the keys in importing segments that the store probably has records of. It
+// keyFilter is a Bloom filter of the keys in importing spans that the store probably has records of. It
 // only saves time: the store returns an operation whose record it lacks. The zero value is empty.
 type keyFilter struct {
 	words    []uint64

@@ -23,7 +23,7 @@ const (
 
 // FetchRequest is some operations that wait for their records.
 type FetchRequest struct {
-	// Operations is OperationCount encoded operations or chains, which are no scans and are in one segment.
+	// Operations is OperationCount encoded operations or chains, which are no scans and are in one span.
 	Operations     []byte
 	OperationCount int
 	// Key is that of the first operation.

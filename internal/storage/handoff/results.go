@@ -14,7 +14,7 @@ type resultState struct {
 
 // startResultImport imports one chunk at a time, because the last one says that all have been imported.
 func (t *transfer) startResultImport(source *source) {
-	if !t.segment.LacksResults || t.isImportingResults {
+	if !t.spanState.LacksResults || t.isImportingResults {
 		return
 	}
 	if _, hasGap := t.claimed.FindFirstGap(t.route.Span); hasGap && t.isUrgent() && t.isDraining() {

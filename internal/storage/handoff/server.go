@@ -24,7 +24,9 @@ func (s *Service) registerMethods() {
 
 // proposeAsSource proposes command if this replica leads the source of route. An address can
 // outlive its replica, and another group's answer would abort or finish the handoff wrongly.
-func (s *Service) proposeAsSource(route keyspace.Route, command *pb.OwnershipCommand, done func(releaseRecord []byte, err error)) {
+func (s *Service) proposeAsSource(
+	route keyspace.Route, command *pb.OwnershipCommand, done func(releaseRecord []byte, err error),
+) {
 	replica := s.config.Replica
 	if group := replica.Ownership().Group(); group != route.SourceGroup {
 		done(nil, rpc.Errorf(rpc.CodeUnavailable, "this replica belongs to group %d, not to the source of %s", group, route))
@@ -106,9 +108,10 @@ func (s *Service) getReleaseOutcome(
 }
 
 func (s *Service) handleDelete(route *pb.Route, reply func(*pb.DeleteResponse, error)) {
-	s.proposeAsSource(route.Decode(), &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Delete{Delete: route}}, func(_ []byte, err error) {
-		reply(&pb.DeleteResponse{}, err)
-	})
+	s.proposeAsSource(route.Decode(), &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Delete{Delete: route}},
+		func(_ []byte, err error) {
+			reply(&pb.DeleteResponse{}, err)
+		})
 }
 
 func (s *Service) handleExport(request *pb.ExportRequest, reply func(*pb.ImportCommand, error)) {
@@ -122,7 +125,8 @@ func (s *Service) handleExport(request *pb.ExportRequest, reply func(*pb.ImportC
 // exportInterval needs no leadership check. The span is immutable from the fence to the delete, and
 // the delete follows the target's last import, so a result read during the delete is never imported.
 func (s *Service) exportInterval(request *pb.ExportRequest) (*pb.ImportCommand, error) {
-	route, interval := request.GetRoute().Decode(), request.GetInterval().Decode()
+	route := request.GetRoute().Decode()
+	interval := request.GetInterval().Decode()
 	if interval.IsEmpty() || !route.Covers(interval) {
 		return nil, rpc.Errorf(rpc.CodeInvalidArgument, "interval %s is empty or outside %s", interval, route)
 	}
@@ -130,7 +134,8 @@ func (s *Service) exportInterval(request *pb.ExportRequest) (*pb.ImportCommand, 
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "this replica has not applied the release of %s", route)
 	}
 	maxBytes := int(min(max(request.GetMaxBytes(), 1), maxExportBytes))
-	chunk, isSparse := Chunk{Covered: interval}, len(request.GetKeys()) > 0
+	chunk := Chunk{Covered: interval}
+	isSparse := len(request.GetKeys()) > 0
 	var isTruncated bool
 	var err error
 	switch {
@@ -148,7 +153,8 @@ func (s *Service) exportInterval(request *pb.ExportRequest) (*pb.ImportCommand, 
 		chunk.Covered = keyspace.Span{Start: interval.Start, End: keyspace.NextKey(interval.Start)}
 	}
 	return &pb.ImportCommand{
-		Generation: uint64(route.Generation), Interval: pb.NewSpan(chunk.Covered), Data: chunk.Data, Cursor: chunk.Cursor, IsSparse: isSparse,
+		Generation: uint64(route.Generation), Interval: pb.NewSpan(chunk.Covered), Data: chunk.Data, Cursor: chunk.Cursor,
+		IsSparse:    isSparse,
 		IsResults:   request.GetIsResults(),
 		IsTruncated: isTruncated,
 	}, nil

@@ -52,7 +52,7 @@ type Service struct {
 	// unfinished is the handoffs of directive, and reported their progress at the last report request.
 	unfinished []keyspace.Route
 	reported   progress
-	// scannedState is the state in which addTransfers has last found all incoming segments.
+	// scannedState is the state in which addTransfers has last found all incoming spans.
 	scannedState     *ownership.State
 	isRetryScheduled bool
 	// pendingReleases has the reply of each Release that this replica has proposed as the source.
@@ -64,10 +64,12 @@ func Start(config Config) *Service {
 	executor := config.Platform.NewExecutor("handoff")
 	service := &Service{
 		config: config, executor: executor,
-		exportPool: config.Platform.NewPool("export", exportWorkerCount), fetchPool: config.Platform.NewPool("fetch", fetchWorkerCount),
+		exportPool:     config.Platform.NewPool("export", exportWorkerCount),
+		fetchPool:      config.Platform.NewPool("fetch", fetchWorkerCount),
 		priorityClient: rpc.NewClient(config.Platform, config.Network, executor),
 		sweepClient:    rpc.NewClient(config.Platform, config.Network, executor),
-		importedBytes:  map[keyspace.RouteID]uint64{}, sources: map[keyspace.GroupID]*source{}, transferByStart: map[string]*transfer{},
+		importedBytes:  map[keyspace.RouteID]uint64{}, sources: map[keyspace.GroupID]*source{},
+		transferByStart: map[string]*transfer{},
 		pendingReleases: map[releaseID]releaseReply{},
 	}
 	service.registerMethods()
@@ -98,13 +100,15 @@ func (s *Service) Notify() {
 // reconcile starts every step that the applied state calls for and that is not under way.
 func (s *Service) reconcile() {
 	s.mutex.Lock()
-	waitingKeys, fetchRequests := s.waitingKeys, s.fetchRequests
-	s.waitingKeys, s.fetchRequests = nil, nil
+	waitingKeys := s.waitingKeys
+	fetchRequests := s.fetchRequests
+	s.waitingKeys = nil
+	s.fetchRequests = nil
 	s.mutex.Unlock()
 
 	state := s.config.Replica.Ownership()
 	isLeader, _ := s.config.Replica.GetLeader()
-	s.removeTransfers(func(t *transfer) bool { return !isLeader || !t.updateSegment(state) })
+	s.removeTransfers(func(t *transfer) bool { return !isLeader || !t.updateSpanState(state) })
 	if !isLeader {
 		s.scannedState = nil
 		return
@@ -138,9 +142,9 @@ func (s *Service) updateLoad() {
 	}
 }
 
-// isIncoming reports whether the group has a step to take as the target of segment.
-func isIncoming(state *ownership.State, segment *ownership.Segment) bool {
-	return segment.IsMoving() && segment.Group == state.Group() && segment.Phase != ownership.Absent
+// isIncoming reports whether the group has a step to take as the target of spanState.
+func isIncoming(state *ownership.State, spanState *ownership.SpanState) bool {
+	return spanState.IsMoving() && spanState.Group == state.Group() && spanState.Phase != ownership.Absent
 }
 
 func (s *Service) addTransfers(state *ownership.State) {
@@ -148,20 +152,22 @@ func (s *Service) addTransfers(state *ownership.State) {
 		return
 	}
 	s.scannedState = state
-	for _, segment := range state.Segments() {
-		if isIncoming(state, segment) && s.transferByStart[string(segment.Start)] == nil {
+	for _, spanState := range state.SpanStates() {
+		if isIncoming(state, spanState) && s.transferByStart[string(spanState.Start)] == nil {
 			added := &transfer{
-				service: s, route: segment.Route, segment: segment, startTime: s.config.Platform.Monotonic(),
-				sweepState: sweepState{claimed: segment.Imported, sizer: chunkSizer{size: minChunkBytes}},
+				service: s, route: spanState.Route, spanState: spanState, startTime: s.config.Platform.Monotonic(),
+				sweepState: sweepState{claimed: spanState.Imported, sizer: chunkSizer{size: minChunkBytes}},
 			}
-			s.transfers, s.transferByStart[string(segment.Start)] = append(s.transfers, added), added
+			s.transfers = append(s.transfers, added)
+			s.transferByStart[string(spanState.Start)] = added
 		}
 	}
 }
 
 func (s *Service) removeTransfers(isFinished func(*transfer) bool) {
 	s.transfers = slices.DeleteFunc(s.transfers, func(t *transfer) bool {
-		if t.isRemoved = isFinished(t); t.isRemoved {
+		t.isRemoved = isFinished(t)
+		if t.isRemoved {
 			delete(s.transferByStart, string(t.route.Start))
 		}
 		return t.isRemoved

@@ -13,7 +13,7 @@ import (
 type transfer struct {
 	service   *Service
 	route     keyspace.Route
-	segment   *ownership.Segment
+	spanState *ownership.SpanState
 	startTime time.Duration
 	isRemoved bool
 	// isStepPending is set during Release with Acquire or Abort, and during Delete with Finish.
@@ -24,19 +24,20 @@ type transfer struct {
 	resultState
 }
 
-// updateSegment finds the transfer's segment in state. It returns false if the group has nothing left
+// updateSpanState finds the transfer's span in state. It returns false if the group has nothing left
 // to do for it.
-func (t *transfer) updateSegment(state *ownership.State) bool {
-	t.segment = state.Find(t.route.Start)
-	return isIncoming(state, t.segment) && t.segment.Generation == t.route.Generation && t.segment.Equal(t.route.Span)
+func (t *transfer) updateSpanState(state *ownership.State) bool {
+	t.spanState = state.Find(t.route.Start)
+	return isIncoming(state, t.spanState) && t.spanState.Generation == t.route.Generation &&
+		t.spanState.Equal(t.route.Span)
 }
 
 func (t *transfer) advance(state *ownership.State) {
-	if t.isStepPending && t.segment.Phase != ownership.Importing {
+	if t.isStepPending && t.spanState.Phase != ownership.Importing {
 		return
 	}
 	source := t.service.getSource(t.route.SourceGroup, state.GetAddresses(t.route.SourceGroup))
-	switch t.segment.Phase {
+	switch t.spanState.Phase {
 	case ownership.Importing:
 		t.startFetches(source)
 		t.startPulls(source)

@@ -134,12 +134,12 @@ func (r *replica) collectDataPath(out metricWriter) {
 }
 
 func (r *replica) collectStore(out metricWriter) {
-	var segmentCounts [ownership.Released + 1]int
-	for _, segment := range r.store.Ownership().Segments() {
-		segmentCounts[segment.Phase]++
+	var spanStateCounts [ownership.Released + 1]int
+	for _, spanState := range r.store.Ownership().SpanStates() {
+		spanStateCounts[spanState.Phase]++
 	}
 	for phase := ownership.Prepared; phase <= ownership.Released; phase++ {
-		out.writeGauge("routes", "The group's routes by phase.", float64(segmentCounts[phase]), "phase", phase.String())
+		out.writeGauge("routes", "The group's routes by phase.", float64(spanStateCounts[phase]), "phase", phase.String())
 	}
 	stats := r.store.GetStats()
 	out.writeGauge("cache_bytes", "Size of the write-back cache.", float64(stats.CacheBytes))

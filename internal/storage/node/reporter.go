@@ -165,16 +165,16 @@ func (p *reporter) updateRoutes() {
 	}
 	var routes []keyspace.Route
 	handoffStarts := map[keyspace.RouteID]time.Duration{}
-	for _, segment := range state.Segments() {
-		if segment.IsAcquired() {
-			routes = append(routes, segment.Route)
+	for _, spanState := range state.SpanStates() {
+		if spanState.IsAcquired() {
+			routes = append(routes, spanState.Route)
 		}
-		if segment.Phase != ownership.Absent && segment.IsMoving() {
-			start, isKnown := p.handoffStarts[segment.ID]
+		if spanState.Phase != ownership.Absent && spanState.IsMoving() {
+			start, isKnown := p.handoffStarts[spanState.ID]
 			if !isKnown {
 				start = p.platform.Monotonic()
 			}
-			handoffStarts[segment.ID] = start
+			handoffStarts[spanState.ID] = start
 		}
 	}
 	p.sampledState, p.handoffStarts = state, handoffStarts

@@ -17,15 +17,15 @@ func (s *State) Encode() *pb.OwnershipState {
 		FormatVersion: formatVersion, Group: uint32(s.group), RouteVersion: uint64(s.routeVersion),
 		Groups: s.encodeAddresses(slices.Sorted(maps.Keys(s.addresses))),
 	}
-	for _, segment := range s.segments {
-		message := &pb.OwnershipSegment{
-			Route: pb.NewRoute(segment.Route), Phase: uint32(segment.Phase), Cancelled: segment.Cancelled,
+	for _, spanState := range s.spanStates {
+		message := &pb.OwnershipSpanState{
+			Route: pb.NewRoute(spanState.Route), Phase: uint32(spanState.Phase), Cancelled: spanState.Cancelled,
 		}
-		message.LacksResults = segment.LacksResults
-		for _, interval := range segment.Imported {
+		message.LacksResults = spanState.LacksResults
+		for _, interval := range spanState.Imported {
 			message.Imported = append(message.Imported, pb.NewSpan(interval))
 		}
-		encoded.Segments = append(encoded.Segments, message)
+		encoded.SpanStates = append(encoded.SpanStates, message)
 	}
 	return encoded
 }
@@ -46,21 +46,21 @@ func Decode(encoded *pb.OwnershipState) (*State, error) {
 		return nil, fmt.Errorf("ownership state has format version %d, this program reads version %d",
 			encoded.GetFormatVersion(), formatVersion)
 	}
-	var segments []*Segment
+	var spanStates []*SpanState
 	var routes []keyspace.Route
-	for _, message := range encoded.GetSegments() {
-		segment := &Segment{
+	for _, message := range encoded.GetSpanStates() {
+		spanState := &SpanState{
 			Route: message.GetRoute().Decode(), Phase: Phase(message.GetPhase()), Cancelled: message.GetCancelled(),
 		}
-		segment.LacksResults = message.GetLacksResults()
+		spanState.LacksResults = message.GetLacksResults()
 		if message.GetPhase() > uint32(Released) {
-			return nil, fmt.Errorf("ownership state: %s has unknown phase %d", segment.Route, message.GetPhase())
+			return nil, fmt.Errorf("ownership state: %s has unknown phase %d", spanState.Route, message.GetPhase())
 		}
 		for _, interval := range message.GetImported() {
-			segment.Imported = append(segment.Imported, interval.Decode())
+			spanState.Imported = append(spanState.Imported, interval.Decode())
 		}
-		segments = append(segments, segment)
-		routes = append(routes, segment.Route)
+		spanStates = append(spanStates, spanState)
+		routes = append(routes, spanState.Route)
 	}
 	if err := keyspace.CheckCoverage(slices.Values(routes)); err != nil {
 		return nil, fmt.Errorf("ownership state: %w", err)
@@ -68,5 +68,5 @@ func Decode(encoded *pb.OwnershipState) (*State, error) {
 	state := &State{
 		group: keyspace.GroupID(encoded.GetGroup()), routeVersion: keyspace.Generation(encoded.GetRouteVersion()),
 	}
-	return state.withSegments(segments).withAddresses(encoded.GetGroups()), nil
+	return state.withSpanStates(spanStates).withAddresses(encoded.GetGroups()), nil
 }

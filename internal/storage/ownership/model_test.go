@@ -159,16 +159,16 @@ func (m *model) sendCancel() {
 
 // sendTargetSteps sends the next message of each handoff of which group is the target.
 func (m *model) sendTargetSteps(group keyspace.GroupID, exportSpan keyspace.Span) {
-	for _, segment := range m.states[group].Segments() {
-		route := segment.Route
-		encoded := pb.NewRoute(segment.Route)
+	for _, spanState := range m.states[group].SpanStates() {
+		route := spanState.Route
+		encoded := pb.NewRoute(spanState.Route)
 		switch {
 		case !route.IsMoving() || route.Group != group:
-		case segment.Phase == ownership.Prepared:
+		case spanState.Phase == ownership.Prepared:
 			m.send(func() { m.release(route) })
-		case segment.Phase == ownership.Importing:
+		case spanState.Phase == ownership.Importing:
 			m.send(func() { m.export(route, route.Intersect(exportSpan)) })
-		case segment.Phase == ownership.Owned:
+		case spanState.Phase == ownership.Owned:
 			m.send(func() {
 				m.apply(route.SourceGroup, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Delete{Delete: encoded}})
 				m.sendCommand(group, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Finish{Finish: encoded}})
@@ -263,9 +263,9 @@ func (m *model) requireConvergence() {
 		require.Equal(m.t, route.String(), m.states[route.Group].Find(route.Start).String())
 	}
 	for group, state := range m.states {
-		for _, segment := range state.Segments() {
-			require.Contains(m.t, []ownership.Phase{ownership.Absent, ownership.Owned}, segment.Phase, "group %d, %s", group,
-				segment.Route)
+		for _, spanState := range state.SpanStates() {
+			require.Contains(m.t, []ownership.Phase{ownership.Absent, ownership.Owned}, spanState.Phase, "group %d, %s", group,
+				spanState.Route)
 		}
 		for key := range m.data[group] {
 			require.Equal(m.t, ownership.Owned, state.Find([]byte{key}).Phase, "group %d stores key %c", group, key)

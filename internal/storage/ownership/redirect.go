@@ -32,7 +32,7 @@ type RedirectSet struct {
 // Add includes the route of key, and the adjacent routes that are newer than generation: the other
 // pieces of the route that the client used. A call with another state than the last one resets the set.
 func (r *RedirectSet) Add(state *State, key []byte, generation keyspace.Generation) {
-	spans := state.segments
+	spans := state.spanStates
 	if state != r.state {
 		r.Reset()
 		r.state = state
@@ -59,7 +59,7 @@ func (r *RedirectSet) Add(state *State, key []byte, generation keyspace.Generati
 }
 
 func (r *RedirectSet) includeIndex(index int) {
-	if !r.isIncluded[index] && r.state.segments[index].Generation != 0 {
+	if !r.isIncluded[index] && r.state.spanStates[index].Generation != 0 {
 		r.pending = append(r.pending, index)
 	}
 	r.isIncluded[index] = true
@@ -78,7 +78,7 @@ func (r *RedirectSet) Encode() []byte {
 	r.groups = r.groups[:0]
 	slices.Sort(r.pending)
 	for _, index := range r.pending {
-		route := r.state.segments[index].getClientRoute(r.state.group)
+		route := r.state.spanStates[index].getClientRoute(r.state.group)
 		if r.encodedRoutes[index] == nil {
 			r.encodedRoutes[index] = marshalRouteSet(&pb.RouteSet{Routes: []*pb.Route{pb.NewRoute(route)}})
 		}

@@ -8,7 +8,7 @@
 //
 // A [State] is immutable, so any goroutine may read it without a lock. The caller passes each
 // committed command to [State.Apply], executes the [Effect] on its data, and checks
-// ownership when it applies a write and when it executes a read. Where [Segment.CanServe] is false
+// ownership when it applies a write and when it executes a read. Where [SpanState.CanServe] is false
 // in phase [Importing], it may run only blind puts and operations whose records it has.
 package ownership
 
@@ -24,18 +24,18 @@ import (
 type State struct {
 	group keyspace.GroupID
 	// Invariant: every route of the group with a generation up to routeVersion has been applied or
-	// superseded, so such a route is ignored even if its segment has been forgotten.
+	// superseded, so such a route is ignored even if its span state has been forgotten.
 	routeVersion keyspace.Generation
-	// Invariant: the segments are in key order and contain every key exactly once.
-	segments []*Segment
-	// prefixes[i] abbreviates segments[i].Start.
+	// Invariant: the span states are in key order and contain every key exactly once.
+	spanStates []*SpanState
+	// prefixes[i] abbreviates spanStates[i].Start.
 	prefixes  []keyPrefix
 	addresses map[keyspace.GroupID][]string
 }
 
 // New returns the state of a group that owns nothing.
 func New(group keyspace.GroupID) *State {
-	return (&State{group: group}).withSegments([]*Segment{{}})
+	return (&State{group: group}).withSpanStates([]*SpanState{{}})
 }
 
 // Group returns the ID of the group.
@@ -44,16 +44,16 @@ func (s *State) Group() keyspace.GroupID { return s.group }
 // RouteVersion returns the catalog version up to which the group has applied its routes.
 func (s *State) RouteVersion() keyspace.Generation { return s.routeVersion }
 
-// Segments returns the segments in key order. They contain every key. The caller must not modify them.
-func (s *State) Segments() []*Segment { return s.segments }
+// SpanStates returns the span states in key order. They contain every key. The caller must not modify them.
+func (s *State) SpanStates() []*SpanState { return s.spanStates }
 
-// GetAddresses returns the addresses of a group that a segment names.
+// GetAddresses returns the addresses of a group that a span state names.
 func (s *State) GetAddresses(group keyspace.GroupID) []string { return s.addresses[group] }
 
-// Find returns the segment that contains key. It never returns nil and does not allocate.
-func (s *State) Find(key []byte) *Segment { return s.segments[s.FindIndex(key)] }
+// Find returns the span state that contains key. It never returns nil and does not allocate.
+func (s *State) Find(key []byte) *SpanState { return s.spanStates[s.FindIndex(key)] }
 
-// FindIndex returns the index in [State.Segments] of the segment that contains key.
+// FindIndex returns the index in [State.SpanStates] of the span state that contains key.
 func (s *State) FindIndex(key []byte) int {
 	low := 0
 	high := len(s.prefixes)
@@ -71,7 +71,7 @@ func (s *State) FindIndex(key []byte) int {
 		case prefix[1] != start[1]:
 			precedes = prefix[1] < start[1]
 		default:
-			precedes = bytes.Compare(key, s.segments[middle].Start) < 0
+			precedes = bytes.Compare(key, s.spanStates[middle].Start) < 0
 		}
 		if precedes {
 			high = middle
@@ -94,42 +94,42 @@ func abbreviateKey(key []byte) keyPrefix {
 	return keyPrefix{binary.BigEndian.Uint64(key), binary.BigEndian.Uint64(key[8:])}
 }
 
-// FindOverlapping returns the segments that share a key with span.
-func (s *State) FindOverlapping(span keyspace.Span) []*Segment {
+// FindOverlapping returns the span states that share a key with span.
+func (s *State) FindOverlapping(span keyspace.Span) []*SpanState {
 	if span.IsEmpty() {
 		return nil
 	}
 	first := s.FindIndex(span.Start)
 	end := first + 1
-	for end < len(s.segments) && keyspace.IsBeforeEnd(s.segments[end].Start, span.End) {
+	for end < len(s.spanStates) && keyspace.IsBeforeEnd(s.spanStates[end].Start, span.End) {
 		end++
 	}
-	return s.segments[first:end]
+	return s.spanStates[first:end]
 }
 
 // IsReleased reports whether the group holds the immutable data of the handoff of route.
 func (s *State) IsReleased(route keyspace.Route) bool { return s.findActive(route, Released) != nil }
 
-// findActive returns the segment of the handoff of route if it is in phase, or else nil.
-func (s *State) findActive(route keyspace.Route, phase Phase) *Segment {
-	segment := s.Find(route.Start)
-	if segment.Phase != phase || segment.Generation != route.Generation || !segment.Equal(route.Span) {
+// findActive returns the span state of the handoff of route if it is in phase, or else nil.
+func (s *State) findActive(route keyspace.Route, phase Phase) *SpanState {
+	spanState := s.Find(route.Start)
+	if spanState.Phase != phase || spanState.Generation != route.Generation || !spanState.Equal(route.Span) {
 		return nil
 	}
-	return segment
+	return spanState
 }
 
-func (s *State) withSegments(segments []*Segment) *State {
+func (s *State) withSpanStates(spanStates []*SpanState) *State {
 	next := *s
-	next.segments = segments
-	next.prefixes = abbreviateStarts(segments)
+	next.spanStates = spanStates
+	next.prefixes = abbreviateStarts(spanStates)
 	return &next
 }
 
-func abbreviateStarts(segments []*Segment) []keyPrefix {
-	prefixes := make([]keyPrefix, len(segments))
-	for index, segment := range segments {
-		prefixes[index] = abbreviateKey(segment.Start)
+func abbreviateStarts(spanStates []*SpanState) []keyPrefix {
+	prefixes := make([]keyPrefix, len(spanStates))
+	for index, spanState := range spanStates {
+		prefixes[index] = abbreviateKey(spanState.Start)
 	}
 	return prefixes
 }
@@ -137,17 +137,17 @@ func abbreviateStarts(segments []*Segment) []keyPrefix {
 // clone returns a copy that replace may change.
 func (s *State) clone() *State {
 	next := *s
-	next.segments = slices.Clone(s.segments)
+	next.spanStates = slices.Clone(s.spanStates)
 	next.prefixes = slices.Clone(s.prefixes)
 	return &next
 }
 
 // withReplacement returns the state after replace.
-func (s *State) withReplacement(replacement Segment) *State {
-	if index := s.FindIndex(replacement.Start); s.segments[index].Equal(replacement.Span) {
+func (s *State) withReplacement(replacement SpanState) *State {
+	if index := s.FindIndex(replacement.Start); s.spanStates[index].Equal(replacement.Span) {
 		next := *s
-		next.segments = slices.Clone(s.segments)
-		next.segments[index] = &replacement
+		next.spanStates = slices.Clone(s.spanStates)
+		next.spanStates[index] = &replacement
 		return &next
 	}
 	next := s.clone()
@@ -155,14 +155,14 @@ func (s *State) withReplacement(replacement Segment) *State {
 	return next
 }
 
-// replace gives replacement the keys of its span. A segment that it overlaps in part keeps its other
+// replace gives replacement the keys of its span. A span state that it overlaps in part keeps its other
 // keys. s must be an unpublished clone.
-func (s *State) replace(replacement Segment) {
+func (s *State) replace(replacement SpanState) {
 	overlapped := s.FindOverlapping(replacement.Span)
 	first := s.FindIndex(replacement.Start)
 	left := *overlapped[0]
 	right := *overlapped[len(overlapped)-1]
-	inserted := []*Segment{&replacement}
+	inserted := []*SpanState{&replacement}
 	if bytes.Compare(left.Start, replacement.Start) < 0 {
 		left.End = replacement.Start
 		inserted = slices.Insert(inserted, 0, &left)
@@ -171,6 +171,6 @@ func (s *State) replace(replacement Segment) {
 		right.Start = replacement.End
 		inserted = append(inserted, &right)
 	}
-	s.segments = slices.Replace(s.segments, first, first+len(overlapped), inserted...)
+	s.spanStates = slices.Replace(s.spanStates, first, first+len(overlapped), inserted...)
 	s.prefixes = slices.Replace(s.prefixes, first, first+len(overlapped), abbreviateStarts(inserted)...)
 }

@@ -51,12 +51,12 @@ func decodeRedirect(t *testing.T, state *ownership.State, key string, generation
 	return &routes
 }
 
-func TestFindReturnsTheContainingSegment(t *testing.T) {
+func TestFindReturnsTheContainingSpanState(t *testing.T) {
 	keys := rapid.StringMatching(`(\x00{14})?[\x00\x01a]{1,4}`)
 	rapid.Check(t, func(t *rapid.T) {
 		cuts := slices.Sorted(slices.Values(rapid.SliceOfDistinct(keys, rapid.ID).Draw(t, "cuts")))
 		state := applyAll(ownership.New(1), newUpdate(1, cutRoutes(1, cuts...)...))
-		require.Len(t, state.Segments(), len(cuts)+1)
+		require.Len(t, state.SpanStates(), len(cuts)+1)
 		for _, key := range append(cuts, "", keys.Draw(t, "key")) {
 			require.True(t, state.Find([]byte(key)).Contains([]byte(key)), "key %q", key)
 		}
@@ -112,7 +112,7 @@ func TestForwardingRoutesAreBoundedAndStayFenced(t *testing.T) {
 		state = applyAll(state, newUpdate(move.Generation, move), newRelease(move),
 			&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Delete{Delete: pb.NewRoute(move)}})
 	}
-	require.Less(t, len(state.Segments()), 1100)
+	require.Less(t, len(state.SpanStates()), 1100)
 	require.Empty(t, decodeRedirect(t, state, "0000", moveCount+2).GetRoutes())
 
 	state = applyAll(state, newUpdate(moveCount+2, moves[0]), newRelease(moves[0]))

@@ -57,13 +57,13 @@ func (s *State) Apply(command *pb.OwnershipCommand) (*State, Effect) {
 // checkInvariants checks s, which follows previous. Only a route that the group has forgotten loses its generation.
 func (s *State) checkInvariants(previous *State) {
 	var end []byte
-	for index, segment := range s.segments {
-		if !bytes.Equal(segment.Start, end) || (len(segment.End) == 0) != (index == len(s.segments)-1) {
-			invariants.Fail("segment %d is %s, but the previous one ends at %q", index, segment.Span, end)
+	for index, spanState := range s.spanStates {
+		if !bytes.Equal(spanState.Start, end) || (len(spanState.End) == 0) != (index == len(s.spanStates)-1) {
+			invariants.Fail("span state %d is %s, but the previous one ends at %q", index, spanState.Span, end)
 		}
-		end = segment.End
-		if earlier := previous.Find(segment.Start); segment.Generation != 0 && segment.Generation < earlier.Generation {
-			invariants.Fail("%s replaces the later %s", segment.Route, earlier.Route)
+		end = spanState.End
+		if earlier := previous.Find(spanState.Start); spanState.Generation != 0 && spanState.Generation < earlier.Generation {
+			invariants.Fail("%s replaces the later %s", spanState.Route, earlier.Route)
 		}
 	}
 }
@@ -97,9 +97,9 @@ func (s *State) isUndecided(route keyspace.Route) bool {
 	if route.SourceGroup != s.group || route.Group == s.group || route.IsEmpty() {
 		return false
 	}
-	for _, segment := range s.FindOverlapping(route.Span) {
-		isCancelled := segment.Generation == route.Generation && segment.Cancelled
-		if segment.Phase != Owned || segment.Generation > route.Generation || isCancelled {
+	for _, spanState := range s.FindOverlapping(route.Span) {
+		isCancelled := spanState.Generation == route.Generation && spanState.Cancelled
+		if spanState.Phase != Owned || spanState.Generation > route.Generation || isCancelled {
 			return false
 		}
 	}
@@ -110,8 +110,8 @@ func (s *State) isUndecided(route keyspace.Route) bool {
 // target may then abort, which has no effect after Acquire.
 func (s *State) HasRefused(route keyspace.Route) bool {
 	isKnown := s.routeVersion >= route.Generation ||
-		slices.ContainsFunc(s.FindOverlapping(route.Span), func(segment *Segment) bool {
-			return segment.Generation >= route.Generation
+		slices.ContainsFunc(s.FindOverlapping(route.Span), func(spanState *SpanState) bool {
+			return spanState.Generation >= route.Generation
 		})
 	return isKnown && !s.IsReleased(route) && !s.isUndecided(route)
 }
@@ -125,7 +125,7 @@ func (s *State) applyRelease(request *pb.ReleaseRequest) (*State, Effect) {
 	if !s.isUndecided(route) {
 		return s, Effect{}
 	}
-	next := s.withReplacement(Segment{Route: route, Phase: Released})
+	next := s.withReplacement(SpanState{Route: route, Phase: Released})
 	return next.withAddresses([]*pb.GroupAddresses{request.GetTarget()}), effect
 }
 
@@ -133,108 +133,110 @@ func (s *State) applyCancel(route keyspace.Route) *State {
 	if !s.isUndecided(route) {
 		return s
 	}
-	return s.withReplacement(Segment{Route: route, Phase: Owned, Cancelled: true})
+	return s.withReplacement(SpanState{Route: route, Phase: Owned, Cancelled: true})
 }
 
 func (s *State) applyAcquire(command *pb.AcquireCommand) (*State, Effect) {
-	segment := s.findActive(command.GetRoute().Decode(), Prepared)
-	if segment == nil {
+	spanState := s.findActive(command.GetRoute().Decode(), Prepared)
+	if spanState == nil {
 		return s, Effect{}
 	}
-	next := s.withReplacement(Segment{Route: segment.Route, Phase: Importing})
-	return next, Effect{Action: ActionAcquire, Span: segment.Span, Data: command.GetReleaseRecord()}
+	next := s.withReplacement(SpanState{Route: spanState.Route, Phase: Importing})
+	return next, Effect{Action: ActionAcquire, Span: spanState.Span, Data: command.GetReleaseRecord()}
 }
 
 // WithMissingResults returns the state in which span, which has just been acquired, also needs an
 // import of results.
 func (s *State) WithMissingResults(span keyspace.Span) *State {
-	segment := *s.Find(span.Start)
-	segment.LacksResults = true
-	return s.withReplacement(segment)
+	spanState := *s.Find(span.Start)
+	spanState.LacksResults = true
+	return s.withReplacement(spanState)
 }
 
-// withImport returns the state with segment, which is owned once nothing of it remains to be imported.
-func (s *State) withImport(segment Segment) *State {
-	if !segment.LacksResults && len(segment.Imported) > 0 && segment.Imported[0].Covers(segment.Span) {
-		segment.Phase = Owned
-		segment.Imported = nil
+// withImport returns the state with spanState, which is owned once nothing of it remains to be imported.
+func (s *State) withImport(spanState SpanState) *State {
+	if !spanState.LacksResults && len(spanState.Imported) > 0 && spanState.Imported[0].Covers(spanState.Span) {
+		spanState.Phase = Owned
+		spanState.Imported = nil
 	}
-	return s.withReplacement(segment)
+	return s.withReplacement(spanState)
 }
 
 func (s *State) applyImport(command *pb.ImportCommand) (*State, Effect) {
 	interval := command.GetInterval().Decode()
-	segment := *s.Find(interval.Start)
-	if segment.Phase != Importing || uint64(segment.Generation) != command.GetGeneration() || !segment.Covers(interval) {
+	spanState := *s.Find(interval.Start)
+	if spanState.Phase != Importing || uint64(spanState.Generation) != command.GetGeneration() ||
+		!spanState.Covers(interval) {
 		return s, Effect{}
 	}
 	if command.GetIsResults() {
-		effect := Effect{Action: ActionImportResults, Span: segment.Span, Data: command.GetData()}
+		effect := Effect{Action: ActionImportResults, Span: spanState.Span, Data: command.GetData()}
 		if len(command.GetCursor()) > 0 {
 			return s, effect
 		}
-		segment.LacksResults = false
-		return s.withImport(segment), effect
+		spanState.LacksResults = false
+		return s.withImport(spanState), effect
 	}
-	missing := segment.Imported.FindGaps(interval)
+	missing := spanState.Imported.FindGaps(interval)
 	if len(missing) == 0 {
 		return s, Effect{}
 	}
 	effect := Effect{
-		Action: ActionImport, Span: segment.Span, Missing: missing, IsSparse: command.GetIsSparse(), Data: command.GetData(),
+		Action: ActionImport, Span: spanState.Span, Missing: missing, IsSparse: command.GetIsSparse(),
+		Data: command.GetData(),
 	}
 	if effect.IsSparse || len(command.GetCursor()) > 0 {
 		return s, effect
 	}
-	segment.Imported = segment.Imported.Add(interval)
-	return s.withImport(segment), effect
+	spanState.Imported = spanState.Imported.Add(interval)
+	return s.withImport(spanState), effect
 }
 
 func (s *State) applyDelete(route keyspace.Route) (*State, Effect) {
-	segment := s.findActive(route, Released)
-	if segment == nil {
+	spanState := s.findActive(route, Released)
+	if spanState == nil {
 		return s, Effect{}
 	}
-	next := s.withReplacement(Segment{Route: segment.getClientRoute(s.group), Phase: Absent})
-	return next, Effect{Action: ActionDelete, Span: segment.Span}
+	next := s.withReplacement(SpanState{Route: spanState.getClientRoute(s.group), Phase: Absent})
+	return next, Effect{Action: ActionDelete, Span: spanState.Span}
 }
 
 func (s *State) applyFinish(route keyspace.Route) *State {
-	segment := s.findActive(route, Owned)
-	if segment == nil || !segment.IsMoving() || segment.Group != s.group {
+	spanState := s.findActive(route, Owned)
+	if spanState == nil || !spanState.IsMoving() || spanState.Group != s.group {
 		return s
 	}
-	return s.withReplacement(Segment{Route: segment.getClientRoute(s.group), Phase: Owned})
+	return s.withReplacement(SpanState{Route: spanState.getClientRoute(s.group), Phase: Owned})
 }
 
 func (s *State) applyAbort(route keyspace.Route) *State {
-	segment := s.findActive(route, Prepared)
-	if segment == nil {
+	spanState := s.findActive(route, Prepared)
+	if spanState == nil {
 		return s
 	}
-	return s.withReplacement(Segment{Route: segment.Route, Phase: Absent})
+	return s.withReplacement(SpanState{Route: spanState.Route, Phase: Absent})
 }
 
 // GetProgress returns what the group has committed for the handoff of route, a moving route of
 // the catalog. The result for a handoff that the catalog has already ended is arbitrary.
 func (s *State) GetProgress(route keyspace.Route) pb.HandoffReport_Phase {
-	segment := s.Find(route.Start)
+	spanState := s.Find(route.Start)
 	isSource := route.SourceGroup == s.group
-	isForgotten := segment.Generation == 0 && route.Generation <= s.routeVersion
+	isForgotten := spanState.Generation == 0 && route.Generation <= s.routeVersion
 	switch {
-	case segment.Generation != route.Generation && !isForgotten:
+	case spanState.Generation != route.Generation && !isForgotten:
 		return pb.HandoffReport_PHASE_UNSPECIFIED
-	case segment.Phase == Prepared:
+	case spanState.Phase == Prepared:
 		return pb.HandoffReport_PREPARED
-	case segment.Phase == Released:
+	case spanState.Phase == Released:
 		return pb.HandoffReport_RELEASED
-	case segment.Phase == Importing:
+	case spanState.Phase == Importing:
 		return pb.HandoffReport_ACQUIRED
-	case segment.Phase == Owned && !isSource:
+	case spanState.Phase == Owned && !isSource:
 		return pb.HandoffReport_IMPORTED
-	case segment.Phase == Absent && isSource:
+	case spanState.Phase == Absent && isSource:
 		return pb.HandoffReport_DELETED
-	case segment.Cancelled:
+	case spanState.Cancelled:
 		return pb.HandoffReport_CANCELLED
 	default:
 		return pb.HandoffReport_PHASE_UNSPECIFIED

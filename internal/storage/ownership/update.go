@@ -46,33 +46,33 @@ func (s *State) applyRoute(route keyspace.Route) {
 	default:
 		return
 	}
-	for _, segment := range s.FindOverlapping(route.Span) {
-		if segment.Generation >= route.Generation || !canBecome(segment, phase) {
+	for _, spanState := range s.FindOverlapping(route.Span) {
+		if spanState.Generation >= route.Generation || !canBecome(spanState, phase) {
 			return
 		}
 	}
-	s.replace(Segment{Route: route, Phase: phase})
+	s.replace(SpanState{Route: route, Phase: phase})
 }
 
-func canBecome(segment *Segment, phase Phase) bool {
+func canBecome(spanState *SpanState, phase Phase) bool {
 	if phase == Prepared {
-		// A higher ID proves that the handoff of a prepared segment was cancelled.
-		return segment.Phase == Absent || segment.Phase == Prepared
+		// A higher ID proves that the handoff of a prepared span state was cancelled.
+		return spanState.Phase == Absent || spanState.Phase == Prepared
 	}
 	// The catalog gives a group keys without a handoff only in the cluster's first route and its
 	// pieces. A late route for keys that the group has forgotten does not pass routeVersion.
-	return segment.Phase == Owned || segment.Generation == 0
+	return spanState.Phase == Owned || spanState.Generation == 0
 }
 
 // withoutOldestForwardingRoutes enforces maxForwardingRoutes.
 func (s *State) withoutOldestForwardingRoutes() *State {
-	isForgettable := func(segment *Segment) bool {
-		return segment.Phase == Absent && segment.Generation != 0 && segment.Generation <= s.routeVersion
+	isForgettable := func(spanState *SpanState) bool {
+		return spanState.Phase == Absent && spanState.Generation != 0 && spanState.Generation <= s.routeVersion
 	}
 	var generations []keyspace.Generation
-	for _, segment := range s.segments {
-		if isForgettable(segment) {
-			generations = append(generations, segment.Generation)
+	for _, spanState := range s.spanStates {
+		if isForgettable(spanState) {
+			generations = append(generations, spanState.Generation)
 		}
 	}
 	if len(generations) <= maxForwardingRoutes {
@@ -80,18 +80,20 @@ func (s *State) withoutOldestForwardingRoutes() *State {
 	}
 	slices.Sort(generations)
 	newestForgotten := generations[len(generations)-maxForwardingRoutes-1]
-	var segments []*Segment
-	for _, segment := range s.segments {
-		if isForgettable(segment) && segment.Generation <= newestForgotten {
-			segment = &Segment{Route: keyspace.Route{Span: segment.Span}}
+	var spanStates []*SpanState
+	for _, spanState := range s.spanStates {
+		if isForgettable(spanState) && spanState.Generation <= newestForgotten {
+			spanState = &SpanState{Route: keyspace.Route{Span: spanState.Span}}
 		}
-		if last := len(segments) - 1; last >= 0 && segment.Generation == 0 && segments[last].Generation == 0 {
-			segments[last] = &Segment{Route: keyspace.Route{Span: keyspace.Span{Start: segments[last].Start, End: segment.End}}}
+		if last := len(spanStates) - 1; last >= 0 && spanState.Generation == 0 && spanStates[last].Generation == 0 {
+			spanStates[last] = &SpanState{
+				Route: keyspace.Route{Span: keyspace.Span{Start: spanStates[last].Start, End: spanState.End}},
+			}
 		} else {
-			segments = append(segments, segment)
+			spanStates = append(spanStates, spanState)
 		}
 	}
-	return s.withSegments(segments)
+	return s.withSpanStates(spanStates)
 }
 
 // withAddresses records the addresses of groups. A change of order alone is ignored, so that a

@@ -32,30 +32,30 @@ func (s *Store) DescribePin(id PinID) (*pb.PinDescription, error) {
 		}
 		description.LogTimeMs = pinned.logTime
 		description.Revision = pinned.revision
-		for _, segment := range pinned.ownership.Segments() {
-			description.Spans = append(description.Spans, describeSegment(segment)...)
+		for _, spanState := range pinned.ownership.SpanStates() {
+			description.Spans = append(description.Spans, describeSpanState(spanState)...)
 		}
 		return nil
 	})
 	return description, err
 }
 
-func describeSegment(segment *ownership.Segment) (spans []*pb.PinnedSpan) {
+func describeSpanState(spanState *ownership.SpanState) (spans []*pb.PinnedSpan) {
 	addSpan := func(span keyspace.Span, state pb.PinnedSpan_State) {
-		route := segment.Route
+		route := spanState.Route
 		route.Span = span
 		spans = append(spans, &pb.PinnedSpan{Route: pb.NewRoute(route), State: state})
 	}
-	switch segment.Phase {
+	switch spanState.Phase {
 	case ownership.Owned:
-		addSpan(segment.Span, pb.PinnedSpan_COMPLETE)
+		addSpan(spanState.Span, pb.PinnedSpan_COMPLETE)
 	case ownership.Released:
-		addSpan(segment.Span, pb.PinnedSpan_RELEASED)
+		addSpan(spanState.Span, pb.PinnedSpan_RELEASED)
 	case ownership.Importing:
-		for _, interval := range segment.Imported {
+		for _, interval := range spanState.Imported {
 			addSpan(interval, pb.PinnedSpan_COMPLETE)
 		}
-		for _, gap := range segment.Imported.FindGaps(segment.Span) {
+		for _, gap := range spanState.Imported.FindGaps(spanState.Span) {
 			addSpan(gap, pb.PinnedSpan_PARTIAL)
 		}
 	}

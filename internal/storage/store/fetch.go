@@ -45,12 +45,12 @@ func visitRequiredKeys(operations []byte, buffer *[]byte, visit func(key []byte)
 // that are chained to it get the same answer.
 func (a *applier) checkOwnership(operations []byte) (canApply bool, err error) {
 	operation := a.operation
-	segment := a.store.state.ownership.Find(operation.Key)
-	a.isImported = segment.CanServe(operation.Key)
-	if a.isImported || segment.Phase != ownership.Importing {
+	spanState := a.store.state.ownership.Find(operation.Key)
+	a.isImported = spanState.CanServe(operation.Key)
+	if a.isImported || spanState.Phase != ownership.Importing {
 		return a.isImported, nil
 	}
-	if segment.Generation == a.fetchedGeneration {
+	if spanState.Generation == a.fetchedGeneration {
 		return true, nil
 	}
 	if operation.IsBlindPut() && !wire.IsChained(operations[len(operation.encoded):]) {

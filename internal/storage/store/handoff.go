@@ -261,9 +261,9 @@ func (s *Store) checkReleased(generation keyspace.Generation, interval keyspace.
 	if err := s.engine.failure.Load(); err != nil {
 		return *err
 	}
-	segment := s.state.ownership.Find(interval.Start)
-	if segment.Phase != ownership.Released || segment.Generation != generation || interval.IsEmpty() ||
-		!segment.Covers(interval) {
+	spanState := s.state.ownership.Find(interval.Start)
+	if spanState.Phase != ownership.Released || spanState.Generation != generation || interval.IsEmpty() ||
+		!spanState.Covers(interval) {
 		return fmt.Errorf("export %s at generation %d: %w", interval, generation, ErrNotReleased)
 	}
 	return nil

@@ -77,13 +77,13 @@ func newModel(t *rapid.T) *model {
 // findOwner returns the replica that has acquired key, and checks that the other refuses it.
 func (m *model) findOwner(t *rapid.T, key []byte) (owner *testReplica, canServe bool) {
 	for _, replica := range m.replicas {
-		segment := replica.Ownership().Find(key)
-		if segment.Phase == ownership.Owned || segment.Phase == ownership.Importing {
+		spanState := replica.Ownership().Find(key)
+		if spanState.Phase == ownership.Owned || spanState.Phase == ownership.Importing {
 			require.Nil(t, owner)
 			owner = replica
-			canServe = segment.CanServe(key)
+			canServe = spanState.CanServe(key)
 		}
-		if !segment.CanServe(key) && (replica != owner || !m.localRecords[[2]string{string(key)}]) {
+		if !spanState.CanServe(key) && (replica != owner || !m.localRecords[[2]string{string(key)}]) {
 			require.NotEmpty(t, replica.readAt(0, newGet(string(key))).Unserved)
 		}
 	}
@@ -374,18 +374,18 @@ func (m *model) advanceHandoff(t *rapid.T) {
 		}
 		return
 	}
-	segment := m.handoff.target.Ownership().Find(m.handoff.route.Start)
-	if segment.Phase == ownership.Owned {
+	spanState := m.handoff.target.Ownership().Find(m.handoff.route.Start)
+	if spanState.Phase == ownership.Owned {
 		m.handoff.finish()
 		m.handoff = nil
 		return
 	}
-	gap, hasGap := segment.Imported.FindFirstGap(segment.Span)
-	if segment.LacksResults && (!hasGap || rapid.Bool().Draw(t, "results")) {
+	gap, hasGap := spanState.Imported.FindFirstGap(spanState.Span)
+	if spanState.LacksResults && (!hasGap || rapid.Bool().Draw(t, "results")) {
 		m.handoff.importResults(rapid.SampledFrom([]int{1 << 20, 1}).Draw(t, "result chunk size"))
 		return
 	}
-	if !segment.Contains(start) || rapid.Bool().Draw(t, "sweep") {
+	if !spanState.Contains(start) || rapid.Bool().Draw(t, "sweep") {
 		start = gap.Start
 	}
 	m.handoff.importFrom(start, rapid.SampledFrom([]int{1 << 20, 1, 100}).Draw(t, "chunk size"))

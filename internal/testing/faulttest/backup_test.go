@@ -209,7 +209,7 @@ func TestBackupRepeatsAnAttemptWhosePausesDoNotOverlap(t *testing.T) {
 }
 
 func TestBackupOfAStalledHandoff(t *testing.T) {
-	isPartlyImported := matchTargetSegment(func(segment *ownership.Segment) bool { return len(segment.Imported) > 0 })
+	isPartlyImported := matchTargetSpanState(func(spanState *ownership.SpanState) bool { return len(spanState.Imported) > 0 })
 	for name, isReached := range map[string]func(*cluster) bool{
 		"prepared":        func(c *cluster) bool { return c.observer.hasReached(pb.HandoffReport_PREPARED) },
 		"released":        func(c *cluster) bool { return c.observer.hasReached(pb.HandoffReport_RELEASED) },

@@ -55,21 +55,21 @@ func (o *observer) observe() {
 			continue
 		}
 		m.observedState = state
-		for _, segment := range state.Segments() {
-			o.observeSegment(m, state, segment)
+		for _, spanState := range state.SpanStates() {
+			o.observeSpanState(m, state, spanState)
 		}
 	}
 }
 
-func (o *observer) observeSegment(m *machine, state *ownership.State, segment *ownership.Segment) {
-	id := handoffID{segment.Generation, string(segment.Start)}
+func (o *observer) observeSpanState(m *machine, state *ownership.State, spanState *ownership.SpanState) {
+	id := handoffID{spanState.Generation, string(spanState.Start)}
 	record := o.handoffs[id]
 	if record == nil {
-		// A known handoff's segment may have been cut by a later one, so only these start a record.
-		if segment.Phase != ownership.Prepared && !segment.Cancelled && segment.Phase != ownership.Released && segment.Phase != ownership.Importing {
+		// A known handoff's span may have been cut by a later one, so only these start a record.
+		if spanState.Phase != ownership.Prepared && !spanState.Cancelled && spanState.Phase != ownership.Released && spanState.Phase != ownership.Importing {
 			return
 		}
-		record = &handoffRecord{route: segment.Route, phases: map[pb.HandoffReport_Phase]bool{}}
+		record = &handoffRecord{route: spanState.Route, phases: map[pb.HandoffReport_Phase]bool{}}
 		o.handoffs[id], o.latest = record, record
 	}
 	phase := state.GetProgress(record.route)
@@ -140,10 +140,10 @@ func findDisagreement(m *machine, routes keyspace.Table) string {
 	}
 	state := m.getOwnership()
 	for route := range routes.All() {
-		for _, segment := range state.FindOverlapping(route.Span) {
+		for _, spanState := range state.FindOverlapping(route.Span) {
 			isOwner := route.Group == m.group
-			if isOwner && (segment.Phase != ownership.Owned || segment.String() != route.String()) || !isOwner && segment.Phase != ownership.Absent {
-				return fmt.Sprintf("%s is %s, but the catalog has %s", segment.Route, segment.Phase, route)
+			if isOwner && (spanState.Phase != ownership.Owned || spanState.String() != route.String()) || !isOwner && spanState.Phase != ownership.Absent {
+				return fmt.Sprintf("%s is %s, but the catalog has %s", spanState.Route, spanState.Phase, route)
 			}
 		}
 	}

@@ -48,12 +48,14 @@ var steps = []step{
 	{name: "before acquire", phase: pb.HandoffReport_RELEASED, isFrame: isSourceReply},
 	{name: "after acquire", phase: pb.HandoffReport_ACQUIRED},
 	{name: "before import", phase: pb.HandoffReport_ACQUIRED, isFrame: isSourceReply},
-	{name: "after import", isState: matchTargetSegment(func(segment *ownership.Segment) bool { return len(segment.Imported) > 0 })},
+	{name: "after import", isState: matchTargetSpanState(func(spanState *ownership.SpanState) bool { return len(spanState.Imported) > 0 })},
 	{name: "after completion", phase: pb.HandoffReport_IMPORTED},
 	{name: "before delete", isFrame: matchCall(api.DeleteSpan.Name)},
 	{name: "after delete", phase: pb.HandoffReport_DELETED},
 	{name: "before finish", phase: pb.HandoffReport_DELETED, isFrame: isSourceReply},
-	{name: "after finish", isState: matchTargetSegment(func(segment *ownership.Segment) bool { return segment.Phase == ownership.Owned && !segment.IsMoving() })},
+	{name: "after finish", isState: matchTargetSpanState(func(spanState *ownership.SpanState) bool {
+		return spanState.Phase == ownership.Owned && !spanState.IsMoving()
+	})},
 	{name: "before clear", phase: pb.HandoffReport_DELETED, isFrame: func(c *cluster, frame simworld.Frame) bool {
 		return c.isMember(frame.From, sourceGroup) && matchCall(api.ReportGroup.Name)(c, frame)
 	}},
@@ -77,7 +79,7 @@ func (c *cluster) isMember(name string, group keyspace.GroupID) bool {
 	return slices.ContainsFunc(c.groups[group], func(m *machine) bool { return m.name == name })
 }
 
-func matchTargetSegment(matches func(*ownership.Segment) bool) func(*cluster) bool {
+func matchTargetSpanState(matches func(*ownership.SpanState) bool) func(*cluster) bool {
 	return func(c *cluster) bool {
 		leader := c.findLeader(targetGroup)
 		return leader != nil && matches(leader.getOwnership().Find([]byte(movedKey)))

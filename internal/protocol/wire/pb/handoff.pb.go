@@ -670,7 +670,7 @@ type OwnershipState struct {
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	Group         uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
 	RouteVersion  uint64                 `protobuf:"varint,3,opt,name=route_version,json=routeVersion,proto3" json:"route_version,omitempty"`
-	Segments      []*OwnershipSegment    `protobuf:"bytes,4,rep,name=segments,proto3" json:"segments,omitempty"`
+	SpanStates    []*OwnershipSpanState  `protobuf:"bytes,4,rep,name=span_states,json=spanStates,proto3" json:"span_states,omitempty"`
 	Groups        []*GroupAddresses      `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -727,9 +727,9 @@ func (x *OwnershipState) GetRouteVersion() uint64 {
 	return 0
 }
 
-func (x *OwnershipState) GetSegments() []*OwnershipSegment {
+func (x *OwnershipState) GetSpanStates() []*OwnershipSpanState {
 	if x != nil {
-		return x.Segments
+		return x.SpanStates
 	}
 	return nil
 }
@@ -741,7 +741,7 @@ func (x *OwnershipState) GetGroups() []*GroupAddresses {
 	return nil
 }
 
-type OwnershipSegment struct {
+type OwnershipSpanState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Route         *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
 	Phase         uint32                 `protobuf:"varint,2,opt,name=phase,proto3" json:"phase,omitempty"`
@@ -752,20 +752,20 @@ type OwnershipSegment struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *OwnershipSegment) Reset() {
-	*x = OwnershipSegment{}
+func (x *OwnershipSpanState) Reset() {
+	*x = OwnershipSpanState{}
 	mi := &file_handoff_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *OwnershipSegment) String() string {
+func (x *OwnershipSpanState) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*OwnershipSegment) ProtoMessage() {}
+func (*OwnershipSpanState) ProtoMessage() {}
 
-func (x *OwnershipSegment) ProtoReflect() protoreflect.Message {
+func (x *OwnershipSpanState) ProtoReflect() protoreflect.Message {
 	mi := &file_handoff_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -777,40 +777,40 @@ func (x *OwnershipSegment) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use OwnershipSegment.ProtoReflect.Descriptor instead.
-func (*OwnershipSegment) Descriptor() ([]byte, []int) {
+// Deprecated: Use OwnershipSpanState.ProtoReflect.Descriptor instead.
+func (*OwnershipSpanState) Descriptor() ([]byte, []int) {
 	return file_handoff_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *OwnershipSegment) GetRoute() *Route {
+func (x *OwnershipSpanState) GetRoute() *Route {
 	if x != nil {
 		return x.Route
 	}
 	return nil
 }
 
-func (x *OwnershipSegment) GetPhase() uint32 {
+func (x *OwnershipSpanState) GetPhase() uint32 {
 	if x != nil {
 		return x.Phase
 	}
 	return 0
 }
 
-func (x *OwnershipSegment) GetCancelled() bool {
+func (x *OwnershipSpanState) GetCancelled() bool {
 	if x != nil {
 		return x.Cancelled
 	}
 	return false
 }
 
-func (x *OwnershipSegment) GetImported() []*Span {
+func (x *OwnershipSpanState) GetImported() []*Span {
 	if x != nil {
 		return x.Imported
 	}
 	return nil
 }
 
-func (x *OwnershipSegment) GetLacksResults() bool {
+func (x *OwnershipSpanState) GetLacksResults() bool {
 	if x != nil {
 		return x.LacksResults
 	}
@@ -866,14 +866,15 @@ const file_handoff_proto_rawDesc = "" +
 	"\x04keys\x18\x05 \x01(\fR\x04keys\x12\x1d\n" +
 	"\n" +
 	"is_results\x18\x06 \x01(\bR\tisResults\"\x10\n" +
-	"\x0eDeleteResponse\"\xe2\x01\n" +
+	"\x0eDeleteResponse\"\xe9\x01\n" +
 	"\x0eOwnershipState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12#\n" +
-	"\rroute_version\x18\x03 \x01(\x04R\frouteVersion\x129\n" +
-	"\bsegments\x18\x04 \x03(\v2\x1d.hollowbrook.OwnershipSegmentR\bsegments\x123\n" +
-	"\x06groups\x18\x05 \x03(\v2\x1b.hollowbrook.GroupAddressesR\x06groups\"\xc4\x01\n" +
-	"\x10OwnershipSegment\x12(\n" +
+	"\rroute_version\x18\x03 \x01(\x04R\frouteVersion\x12@\n" +
+	"\vspan_states\x18\x04 \x03(\v2\x1f.hollowbrook.OwnershipSpanStateR\n" +
+	"spanStates\x123\n" +
+	"\x06groups\x18\x05 \x03(\v2\x1b.hollowbrook.GroupAddressesR\x06groups\"\xc6\x01\n" +
+	"\x12OwnershipSpanState\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\rR\x05phase\x12\x1c\n" +
 	"\tcancelled\x18\x03 \x01(\bR\tcancelled\x12-\n" +
@@ -894,19 +895,19 @@ func file_handoff_proto_rawDescGZIP() []byte {
 
 var file_handoff_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_handoff_proto_goTypes = []any{
-	(*RouteUpdate)(nil),      // 0: hollowbrook.RouteUpdate
-	(*OwnershipCommand)(nil), // 1: hollowbrook.OwnershipCommand
-	(*ReleaseRequest)(nil),   // 2: hollowbrook.ReleaseRequest
-	(*ReleaseResponse)(nil),  // 3: hollowbrook.ReleaseResponse
-	(*AcquireCommand)(nil),   // 4: hollowbrook.AcquireCommand
-	(*ImportCommand)(nil),    // 5: hollowbrook.ImportCommand
-	(*ExportRequest)(nil),    // 6: hollowbrook.ExportRequest
-	(*DeleteResponse)(nil),   // 7: hollowbrook.DeleteResponse
-	(*OwnershipState)(nil),   // 8: hollowbrook.OwnershipState
-	(*OwnershipSegment)(nil), // 9: hollowbrook.OwnershipSegment
-	(*Route)(nil),            // 10: hollowbrook.Route
-	(*GroupAddresses)(nil),   // 11: hollowbrook.GroupAddresses
-	(*Span)(nil),             // 12: hollowbrook.Span
+	(*RouteUpdate)(nil),        // 0: hollowbrook.RouteUpdate
+	(*OwnershipCommand)(nil),   // 1: hollowbrook.OwnershipCommand
+	(*ReleaseRequest)(nil),     // 2: hollowbrook.ReleaseRequest
+	(*ReleaseResponse)(nil),    // 3: hollowbrook.ReleaseResponse
+	(*AcquireCommand)(nil),     // 4: hollowbrook.AcquireCommand
+	(*ImportCommand)(nil),      // 5: hollowbrook.ImportCommand
+	(*ExportRequest)(nil),      // 6: hollowbrook.ExportRequest
+	(*DeleteResponse)(nil),     // 7: hollowbrook.DeleteResponse
+	(*OwnershipState)(nil),     // 8: hollowbrook.OwnershipState
+	(*OwnershipSpanState)(nil), // 9: hollowbrook.OwnershipSpanState
+	(*Route)(nil),              // 10: hollowbrook.Route
+	(*GroupAddresses)(nil),     // 11: hollowbrook.GroupAddresses
+	(*Span)(nil),               // 12: hollowbrook.Span
 }
 var file_handoff_proto_depIdxs = []int32{
 	10, // 0: hollowbrook.RouteUpdate.routes:type_name -> hollowbrook.Route
@@ -925,10 +926,10 @@ var file_handoff_proto_depIdxs = []int32{
 	12, // 13: hollowbrook.ImportCommand.interval:type_name -> hollowbrook.Span
 	10, // 14: hollowbrook.ExportRequest.route:type_name -> hollowbrook.Route
 	12, // 15: hollowbrook.ExportRequest.interval:type_name -> hollowbrook.Span
-	9,  // 16: hollowbrook.OwnershipState.segments:type_name -> hollowbrook.OwnershipSegment
+	9,  // 16: hollowbrook.OwnershipState.span_states:type_name -> hollowbrook.OwnershipSpanState
 	11, // 17: hollowbrook.OwnershipState.groups:type_name -> hollowbrook.GroupAddresses
-	10, // 18: hollowbrook.OwnershipSegment.route:type_name -> hollowbrook.Route
-	12, // 19: hollowbrook.OwnershipSegment.imported:type_name -> hollowbrook.Span
+	10, // 18: hollowbrook.OwnershipSpanState.route:type_name -> hollowbrook.Route
+	12, // 19: hollowbrook.OwnershipSpanState.imported:type_name -> hollowbrook.Span
 	20, // [20:20] is the sub-list for method output_type
 	20, // [20:20] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name

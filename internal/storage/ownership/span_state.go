@@ -30,9 +30,9 @@ func (p Phase) String() string {
 	return [...]string{"absent", "prepared", "importing", "owned", "released"}[p]
 }
 
-// Segment is a span whose keys all have the same state.
-type Segment struct {
-	// Route is the latest route that the group has applied, reduced to the keys of this segment.
+// SpanState is a span whose keys all have the same state.
+type SpanState struct {
+	// Route is the latest route that the group has applied, reduced to the keys of this span.
 	// Its generation is the highest handoff ID of these keys.
 	keyspace.Route
 	Phase Phase
@@ -44,18 +44,18 @@ type Segment struct {
 	LacksResults bool
 }
 
-// IsAcquired reports whether the group owns the segment's keys, imported or not.
-func (g *Segment) IsAcquired() bool { return g.Phase == Owned || g.Phase == Importing }
+// IsAcquired reports whether the group owns the span's keys, imported or not.
+func (g *SpanState) IsAcquired() bool { return g.Phase == Owned || g.Phase == Importing }
 
-// CanServe reports whether the group owns key, which must be in the segment, and needs nothing of it
+// CanServe reports whether the group owns key, which must be in the span, and needs nothing of it
 // from another group.
-func (g *Segment) CanServe(key []byte) bool {
+func (g *SpanState) CanServe(key []byte) bool {
 	return g.Phase == Owned || g.Phase == Importing && g.Imported.Contains(key)
 }
 
-// LimitScan returns the longest prefix of span that the segment can serve. span.Start must be in
-// the segment. The result is valid only if ok is true.
-func (g *Segment) LimitScan(span keyspace.Span) (prefix keyspace.Span, ok bool) {
+// LimitScan returns the longest prefix of span that g can serve. span.Start must be in
+// g's span. The result is valid only if ok is true.
+func (g *SpanState) LimitScan(span keyspace.Span) (prefix keyspace.Span, ok bool) {
 	if g.Phase == Importing {
 		interval, found := g.Imported.Find(span.Start)
 		return span.Intersect(interval), found
@@ -78,9 +78,9 @@ const (
 	Retry
 )
 
-// CheckArrival returns the treatment of an operation on key, which must be in the segment, from a
+// CheckArrival returns the treatment of an operation on key, which must be in the span, from a
 // client whose route has generation.
-func (g *Segment) CheckArrival(key []byte, generation keyspace.Generation) Access {
+func (g *SpanState) CheckArrival(key []byte, generation keyspace.Generation) Access {
 	switch {
 	case generation < g.Generation:
 		return Redirect
@@ -96,7 +96,7 @@ func (g *Segment) CheckArrival(key []byte, generation keyspace.Generation) Acces
 }
 
 // getClientRoute returns the route for a redirect from group: without its source from the fence on.
-func (g *Segment) getClientRoute(group keyspace.GroupID) keyspace.Route {
+func (g *SpanState) getClientRoute(group keyspace.GroupID) keyspace.Route {
 	route := g.Route
 	if g.Phase == Released || g.Phase == Importing || g.Phase == Owned && route.Group == group {
 		route.SourceGroup = 0
