@@ -1,4 +1,5 @@
 # Six ascending sequences of orders in one route step to 0.6 C each. One change separates them.
+# New keys cost more than C's, so play it on a cluster with --capacity-limit C, or in the simulator.
 #
 # For six groups. Rates are multiples of C: pass --rate-scale C.
 # C is one group's clean rate of puts, from "hollowbrook workload calibrate".

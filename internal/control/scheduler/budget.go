@@ -40,11 +40,19 @@ func (s *Settings) getAge(route Route, now Clock) time.Duration {
 	return min(max(age, 0), max(s.CutRetention, s.Cooldown))
 }
 
-// getCooldown returns the rest of the route's cooldown. Maintenance starts none: it says nothing about load.
+// recentRelief is a piece that a relief has made within the cooldown.
+type recentRelief struct {
+	at          time.Duration
+	isWholeMove bool
+}
+
+// getCooldown returns the rest of the route's cooldown. Only a relief starts one, but any change of an earlier
+// term may have been a relief.
 func (r *round) getCooldown(id keyspace.RouteID) time.Duration {
 	route, _ := r.view.FindRoute(id)
-	if _, isMaintained := r.maintenance.findHistory(route.Span); isMaintained {
+	age := r.getAge(route, r.now)
+	if _, isRelief := r.recentReliefs[string(route.Start)]; !isRelief && age < r.now.Monotonic-r.startedAt {
 		return 0
 	}
-	return max(0, r.Cooldown-r.getAge(route, r.now))
+	return max(0, r.Cooldown-age)
 }

@@ -26,7 +26,7 @@ type maintenanceState struct {
 	histories map[string]quietHistory // By start key.
 }
 
-// quietHistory carries a quiet period over to a route that maintenance creates.
+// quietHistory carries a quiet period over to the route that a merge, or a move for one, creates.
 type quietHistory struct {
 	span                  keyspace.Span
 	quietSince, expiresAt time.Duration
@@ -155,7 +155,6 @@ func (r *round) splitBySize(route placedRoute) {
 	halves := []keyspace.Span{{Start: route.Start, End: route.middleKey}, {Start: route.middleKey, End: route.End}}
 	for _, span := range halves {
 		pieces = append(pieces, Piece{Span: span, Group: route.Group, Load: route.getLoad() / 2})
-		r.keepQuietHistory(span, r.now.Monotonic)
 	}
 	r.addChange(route.owner, Change{
 		Action: ActionSplit, Replaced: []keyspace.Route{r.getCurrent(route.ID)}, Pieces: pieces,

@@ -135,8 +135,7 @@ func (e *relief) moveIfFitting(route routeLoad, sourceLoad, limit float64) bool 
 
 // canMoveWhole is false for a route that has just moved: if it overloads this group too, moves do not help.
 func (e *relief) canMoveWhole(route routeLoad) bool {
-	_, hasMoved := e.movedAt[route.ID]
-	return !hasMoved && e.findLimit(e.source) == ""
+	return !e.recentReliefs[string(route.Start)].isWholeMove && e.findLimit(e.source) == ""
 }
 
 // isSaturated reports whether the source is, or is about to be, unable to serve its load.
@@ -147,7 +146,9 @@ func (e *relief) commit(route routeLoad, pieces []Piece, reason Reason) {
 	change := Change{Action: ActionSplit, Replaced: []keyspace.Route{e.getCurrent(route.ID)}, Pieces: pieces}
 	if len(pieces) == 1 {
 		change.Action = ActionMove
-		e.movedAt[route.ID] = e.now.Monotonic
+	}
+	for _, piece := range pieces {
+		e.recentReliefs[string(piece.Start)] = recentRelief{at: e.now.Monotonic, isWholeMove: len(pieces) == 1}
 	}
 	f := &e.source.forecast
 	change.Rationale = Rationale{

@@ -18,10 +18,9 @@ type Scheduler struct {
 	// pending holds the changes that the view does not show yet, by replaced route.
 	pending map[keyspace.RouteID]pendingChange
 	// routeDebt is the number of routes added for load, less RoutesPerSecond for each second up to plannedAt.
-	routeDebt float64
-	plannedAt time.Duration
-	// movedAt holds the time of each recent move of a whole route for its load.
-	movedAt map[keyspace.RouteID]time.Duration
+	routeDebt     float64
+	plannedAt     time.Duration
+	recentReliefs map[string]recentRelief // By the start key of the piece.
 	// pinned holds the routes that were pinned at pinnedAt, or is nil.
 	pinned      []keyspace.Route
 	pinnedAt    time.Duration
@@ -42,8 +41,8 @@ func New(settings Settings, term uint64, now Clock) *Scheduler {
 	return &Scheduler{
 		Settings: settings, term: term, startedAt: now.Monotonic, plannedAt: now.Monotonic,
 		groups: map[keyspace.GroupID]*groupEvidence{}, pending: map[keyspace.RouteID]pendingChange{},
-		movedAt: map[keyspace.RouteID]time.Duration{},
-		skips:   skipLog{indexes: map[skipKey]int{}}, maintenance: maintenanceState{histories: map[string]quietHistory{}},
+		recentReliefs: map[string]recentRelief{},
+		skips:         skipLog{indexes: map[skipKey]int{}}, maintenance: maintenanceState{histories: map[string]quietHistory{}},
 	}
 }
 
@@ -99,7 +98,9 @@ func (s *Scheduler) startRound(view View, now Clock) *round {
 		route, found := view.FindRoute(id)
 		return !found || route.Generation != change.generation || now.Monotonic >= change.expiresAt
 	})
-	maps.DeleteFunc(s.movedAt, func(_ keyspace.RouteID, at time.Duration) bool { return now.Monotonic-at >= s.Cooldown })
+	maps.DeleteFunc(s.recentReliefs, func(_ string, piece recentRelief) bool {
+		return now.Monotonic-piece.at >= s.Cooldown
+	})
 	groups := view.Groups()
 	r := &round{
 		Scheduler: s, view: view, now: now, viewGroups: groups,
@@ -214,10 +215,10 @@ func (s *Scheduler) isPending(id keyspace.RouteID) bool {
 func (s *Scheduler) Abandon(change Change) {
 	for _, route := range change.Replaced {
 		delete(s.pending, route.ID)
-		delete(s.movedAt, route.ID)
 	}
 	for _, piece := range change.Pieces {
 		s.getEvidence(piece.Group).release(piece.Span)
+		delete(s.recentReliefs, string(piece.Start))
 	}
 }
 

@@ -32,7 +32,7 @@ type Settings struct {
 	RiseContrast float64
 	// MoveBytesPerCost is how many bytes may move for each cost unit that their route was offered in the overload.
 	MoveBytesPerCost float64
-	// Cooldown is the time after a change in which a route changes only for overload, and the time after a
+	// Cooldown is the time after a relief in which a route changes only for overload, and the time after a
 	// whole move in which it does not move again.
 	Cooldown time.Duration
 	// Cuts for load may add RouteBurst routes and one per group at once, then RoutesPerSecond.

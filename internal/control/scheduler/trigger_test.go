@@ -151,3 +151,20 @@ func TestStallDuringARampThatIsAlreadySpreadChangesNothing(t *testing.T) {
 	}
 	require.Empty(t, c.changes)
 }
+
+func TestOnlyAReliefOrAnEarlierTermStartsACooldown(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	getCooldown := func() time.Duration {
+		return c.scheduler.Explain(formatKey(2000), c.getView(), c.getClock()).Cooldown
+	}
+	c.splitManually(&pb.RouteCut{Key: formatKey(1000)})
+	c.run(time.Second)
+	require.Zero(t, getCooldown())
+	c.electScheduler()
+	require.Positive(t, getCooldown())
+	c.run(c.settings.Cooldown)
+	c.traffic = []traffic{newUniform(2, 1000, 100_000)}
+	c.runUntilChange(time.Second)
+	require.Positive(t, getCooldown())
+}

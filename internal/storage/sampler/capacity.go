@@ -21,8 +21,8 @@ const (
 	// MaxSenderFrameRate is how many frames a second a client sends to a busy group. It batches the rest.
 	MaxSenderFrameRate = 100
 
-	// A throughput bounds the capacity once it has lasted for boundPeriodCount periods of ColdWindow, and then
-	// for boundLifetime. A shorter congestion is a stall, and a shorter peak is more than a group sustains.
+	// A throughput bounds the capacity once it has lasted for boundPeriodCount periods of ColdWindow, and a
+	// ceiling holds for boundLifetime. A shorter congestion is a stall, and a shorter peak is more than a group sustains.
 	boundPeriodCount = 4
 	boundLifetime    = 30 * time.Second
 	// A period is congested if more than congestedShare of its load was shed or remained unserved.
@@ -58,8 +58,10 @@ type capacityEstimator struct {
 	open     counters // Since openedAt.
 	openedAt time.Duration
 	periods  [boundPeriodCount]period // Newest first.
-	// proven was served without congestion, and ceiling was the most that was served with it.
-	proven, ceiling bound
+	// provenLoad was last served without congestion. It is not remembered for longer, because earlier operations
+	// may have been cheaper than their cost says. ceiling was the most that was served with congestion.
+	provenLoad float64
+	ceiling    bound
 }
 
 // observeTraffic counts an interval that has lasted for elapsed.
@@ -101,17 +103,14 @@ func (e *capacityEstimator) updateBounds(now time.Duration, isImporting bool) {
 		lowest = min(lowest, past.throughput)
 		highest = max(highest, past.throughput)
 	}
-	if now >= e.proven.expiresAt {
-		e.proven = bound{}
-	}
 	if now >= e.ceiling.expiresAt || !e.periods[0].isCongested && e.periods[0].throughput > e.ceiling.load {
 		e.ceiling = bound{}
 	}
 	switch {
-	case congestedCount == 0 && lowest >= e.proven.load:
-		e.proven = bound{load: lowest, expiresAt: now + boundLifetime}
+	case congestedCount == 0:
+		e.provenLoad = lowest
 	case congestedCount == boundPeriodCount && !isImporting:
-		e.proven = bound{}
+		e.provenLoad = 0
 		e.ceiling = bound{load: highest, expiresAt: now + boundLifetime}
 	}
 }
@@ -146,7 +145,7 @@ func (e *capacityEstimator) estimate() float64 {
 	workPerCost := 1 + lookupWork*e.lookupCount/max(e.served, minServed) +
 		writeBackWork*min(1, e.writtenCount/max(e.longServed, minServed))
 	capacity := ConvertWorkToLoad(e.getCoreCapacity(), e.frameCount/max(e.offered, 1), e.senderCount) / workPerCost
-	return e.applyLimits(capacity, e.proven.load)
+	return e.applyLimits(capacity, e.provenLoad)
 }
 
 // getNominal returns the capacity without the effects of the current operations, so that it is equal on

@@ -99,6 +99,8 @@ func TestCapacityIsAtLeastWhatWasSustainedAndAtMostTheLimit(t *testing.T) {
 	require.Less(t, fast.Capacity(), 3_000_000.0)
 	fast.serve(3_000_000, 2*time.Second)
 	require.Greater(t, fast.Capacity(), 3_000_000.0)
+	fast.serve(1000, time.Second)
+	require.Less(t, fast.Capacity(), 1_000_000.0, "a finished bulk load says nothing about the next operations")
 	limited := newServer(sampler.Config{CapacityLimit: 2000})
 	require.InDelta(t, 2000, limited.Capacity(), 0)
 	limited.serve(1990, 3*time.Second)
