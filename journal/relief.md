@@ -60,5 +60,33 @@ A ramp of puts to 1.8 C that starts 2 s into a move of its 220 MB (two groups, n
 | 200 ms; 1 | 6.1 s | shed from 3 s on; p99 264 to 631 ms |
 
 The guess was that a more aggressive sweep ends sooner. It fills the cache, and the target then spends its core on refusals and on an unpaced write-back.
-On a disk that other processes kept at 5 to 17 ms a sync, the same rule imported only 8 MB/s, and the ramp failed. A moving span still cannot be cut: that needs
-guards for a key with three copies, which no model covers.
+
+**On a real disk that ramp still fails.** With six groups on an idle machine the import ended 9 s into the ramp, and 2.6 million operations failed (one run).
+Slow syncs keep halving the chunks, and the target's write-back takes only about 45 MB/s. On a shared machine, neither a permitted delay of 25 ms
+(463,000 failures against 497,000 and 565,000) nor chunks of 256 or 512 KiB while the span's load rises (261,000 to 760,000 against 70,000) helped, so both were
+dropped. The cure is to cut a span while it moves. That needs guards for a key with three copies, which no model covers, and was not built.
+
+## A counter with idempotency keys
+
+Each of its writes needs a fetch until all the old records are imported, because a retry may come from any client. Looking those keys up in the cache, sorting them and
+growing their batches took a fifth of the target's core. Now the source sorts them, and the target looks one up only if it has ever imported one; fetches take
+7% of its core. A move at 180,000 decrements/s, after 20 s of them, took 28 s and failed nothing, but 14 seconds had a p99 of 52 to 164 ms. At 232,000/s the same
+shared machine failed before the move too. One run each, with the data in tmpfs.
+
+## The log's files
+
+With the trigger, Release and Acquire took 15 to 25 ms, but the targets drained the backlog of a step to 1,160,000 puts/s slowly. The trial suggested page faults. Six groups, three
+runs each on a host that withheld 5 to 15% of the CPU time; the figures are the p99 in ms of the step's first and third 100 ms:
+
+| Variant | First | Third |
+| --- | --- | --- |
+| Unchanged | 180, 165, 188 | 95, 153, 204 |
+| Data in tmpfs | 109, 95, 103 | 11, 15, 9 |
+| A ballast of 64 MiB | 348, 158, 134 | 537, 88, 56 |
+| The ballast, and 64 MiB of heap touched at start | 326, 146, 124 | 590, 78, 21 |
+| Three log segments written in advance | 116, 175, 133 | 36, 49, 26 |
+| Both | 245, 152, 120 | 153, 36, 21 |
+
+So the disk was the limit: a quiet log has no file to recycle, and all 18 logs appended to new ones at once. A log that is in use but quiet now fills two spare segments, and
+moves into a third. In two further pairs of runs the first 100 ms went from 200 and 164 ms to 145 and 148, and the third from 208 and 59 to 34 and 26. (In a third pair the host
+withheld a fifth of the CPU time, and both failed.) The price is 48 MiB of disk a node. The heap's variants varied too much to show a gain, and would triple an idle node's memory.
