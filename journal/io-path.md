@@ -77,8 +77,22 @@ take at least 1 ms and half a sync. One round a second keeps that measurement cu
 executor, so their results leave in the entry's frame. `TestReadsShareEntriesOnlyOnABusyLogAndASlowNetwork` counts the rounds and frames (simulated);
 neither change was timed by itself, because loopback never shares.
 
+## Requests of one operation
+
+Gateways forward their clients' sessions, so on a fleet most requests have one operation, and any cost for each request counts in full. In a sale on
+200 groups, three leaders fell from 45,000 to under 3,500 operations/s right after a cut, and stayed there for 45 s. That was not reproduced, and repeated
+Releases may have contributed. Reading the code found three such costs:
+
+| Cost for each request | Now |
+| --- | --- |
+| A redirect encoded up to 129 routes, under the leader's mutex | Each route is encoded once for an ownership state, and sent once for a channel and frame. A frame of 300 stale requests after a cut into 60 took 10.9 ms, and takes 0.5 ms (measured, one run each of `BenchmarkStaleFrame` on a busy machine) |
+| A request that was admitted before a Release took the mutex and made its own system call | An entry's or task's unserved requests are requeued together |
+| Admitting a fetch searched the parked queue | A table has each route's oldest fetch |
+
 ## Not built
 
 - Running the sync or the apply on the goroutine that read the frame would save two more wake-ups a round. That connection would not be read
   meanwhile, so its next messages would no longer share a sync.
+- Touching 64 MiB of heap at the start, with a ballast, had taken a target's first answer from 46 to 27 ms in an earlier trial. Twelve alternating pairs
+  of a step on three groups did not settle it: in ten the range was almost never split, and two, in which it failed fewer operations, stayed overloaded. It would cost every idle node that memory.
 - A timer that holds entries on a fleet. With two hops, the sender's period already sets the rate of entries.

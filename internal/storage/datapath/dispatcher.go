@@ -29,16 +29,16 @@ type dispatcher struct {
 	state      *ownership.State
 	recorder   sampler.Recorder
 	isDiskFull bool
-	// segment is the last one used, and route is its admission state.
-	segment *ownership.SpanState
-	route   *admission.Route
+	// span is the last one used, and route is its admission state.
+	span  *ownership.SpanState
+	route *admission.Route
 
 	// These hold for one request.
 	context  dispatchContext
 	canWrite bool
-	// importBatch is the open batch of operations that wait for a handoff in importSegment, or nil.
-	importBatch   *parkedBatch
-	importSegment *ownership.SpanState
+	// importBatch is the open batch of operations that wait for a handoff in importSpan, or nil.
+	importBatch *parkedBatch
+	importSpan  *ownership.SpanState
 	// importBuffer is the memory in which importBatch grows until it is closed.
 	importBuffer []byte
 	refusals     []byte
@@ -55,7 +55,7 @@ func (d *dispatcher) begin(now time.Duration) {
 	d.state = s.config.Store.Ownership()
 	d.recorder = s.config.Sampler.StartFrame()
 	d.isDiskFull = s.config.Store.IsDiskFull() || s.log.Status().LogError != nil
-	d.segment = nil
+	d.span = nil
 	s.advanceAdmission(now)
 }
 
@@ -153,18 +153,18 @@ func (d *dispatcher) countHeldBack(encoded []byte) error {
 			return err
 		}
 		encoded = encoded[size:]
-		if segment := d.state.Find(held.Key); segment.IsAcquired() {
+		if span := d.state.Find(held.Key); span.IsAcquired() {
 			d.recorder.RecordHeldBack(&held)
-			d.getRoute(segment).Offer(sampler.EstimateCost(held.Opcode, len(held.Key), int(held.Size)) * float64(held.Count))
+			d.getRoute(span).Offer(sampler.EstimateCost(held.Opcode, len(held.Key), int(held.Size)) * float64(held.Count))
 		}
 	}
 	return nil
 }
 
-func (d *dispatcher) getRoute(segment *ownership.SpanState) *admission.Route {
-	if segment != d.segment {
-		d.segment = segment
-		d.route = d.server.admission.GetRoute(segment.ID)
+func (d *dispatcher) getRoute(span *ownership.SpanState) *admission.Route {
+	if span != d.span {
+		d.span = span
+		d.route = d.server.admission.GetRoute(span.ID)
 	}
 	return d.route
 }
@@ -173,11 +173,11 @@ func (d *dispatcher) getRoute(segment *ownership.SpanState) *admission.Route {
 // might be sampled, parked or refused.
 func (d *dispatcher) admitRun(run *operationRun, encoded []byte) bool {
 	mayRefuseWrites := !d.canWrite || d.isDiskFull
-	if run.segment == nil || run.class == admission.Writes && mayRefuseWrites {
+	if run.span == nil || run.class == admission.Writes && mayRefuseWrites {
 		return false
 	}
 	controller := d.server.admission
-	route := d.getRoute(run.segment)
+	route := d.getRoute(run.span)
 	if !controller.HasRoomAfter(route, run.class, run.cost) {
 		return false
 	}
@@ -206,12 +206,12 @@ func (d *dispatcher) dispatchChain(chain *operationChain) {
 		return
 	}
 	first := &chain.first
-	segment := d.state.Find(first.Key)
-	switch segment.CheckArrival(first.Key, first.Generation) {
+	span := d.state.Find(first.Key)
+	switch span.CheckArrival(first.Key, first.Generation) {
 	case ownership.Serve:
-		d.admitChain(chain, segment)
+		d.admitChain(chain, span)
 	case ownership.Wait:
-		d.dispatchMovingChain(chain, segment)
+		d.dispatchMovingChain(chain, span)
 	case ownership.Redirect:
 		d.redirects.Add(d.state, first.Key, first.Generation)
 		d.refuseChain(chain, wire.StatusRedirect)
@@ -238,7 +238,7 @@ func (d *dispatcher) countOperation(operation *wire.Operation) admission.Cost {
 	return d.recorder.Record(operation)
 }
 
-func (d *dispatcher) admitChain(chain *operationChain, segment *ownership.SpanState) {
+func (d *dispatcher) admitChain(chain *operationChain, span *ownership.SpanState) {
 	controller := d.server.admission
 	class := chain.getClass()
 	d.countOffered(chain)
@@ -250,13 +250,13 @@ func (d *dispatcher) admitChain(chain *operationChain, segment *ownership.SpanSt
 		return
 	case d.context.isRepeated:
 		controller.Readmit(class, chain.cost)
-	case !controller.Admit(d.getRoute(segment), class, chain.cost):
+	case !controller.Admit(d.getRoute(span), class, chain.cost):
 		if isParked := d.parkLargeWrite(chain); !isParked {
 			d.shedChain(chain)
 		}
 		return
 	}
-	run := operationRun{segment: segment, class: class, count: chain.count, cost: chain.cost}
+	run := operationRun{span: span, class: class, count: chain.count, cost: chain.cost}
 	run.hasScan = chain.first.Opcode == wire.OpScan
 	d.enqueueRun(&run, chain.encoded)
 }
@@ -265,9 +265,9 @@ func (d *dispatcher) admitChain(chain *operationChain, segment *ownership.SpanSt
 func (d *dispatcher) enqueueRun(run *operationRun, encoded []byte) {
 	s := d.server
 	s.stats.Admitted[run.class] += uint64(run.count)
-	if run.segment.Phase == ownership.Importing {
+	if run.span.Phase == ownership.Importing {
 		s.stats.ImportingCount += uint64(run.count)
-		s.stats.ImportingRoute = run.segment.ID
+		s.stats.ImportingRoute = run.span.ID
 	}
 	if run.class == admission.Writes {
 		s.appendWrites(&d.context, encoded, run.cost, d.now)

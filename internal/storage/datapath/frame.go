@@ -37,11 +37,11 @@ type origin struct {
 	wasDeferred bool
 }
 
-// operationRun is consecutive chains of a request. If segment is set, they have one class, segment serves
+// operationRun is consecutive chains of a request. If span is set, they have one class, span serves
 // all of them, and each is a single operation that was not counted before, so the dispatcher may admit
 // them without decoding them.
 type operationRun struct {
-	segment     *ownership.SpanState
+	span        *ownership.SpanState
 	class       admission.Class
 	size, count int
 	hasScan     bool
@@ -60,7 +60,7 @@ type decodedRequest struct {
 // decodedFrame is the requests of a frame, divided into runs. That is most of the work of a dispatch and
 // has no effect, so it happens on all cores, before Server.mutex is taken.
 type decodedFrame struct {
-	// state is the one that the segments of runs belong to.
+	// state is the one that the spans of runs belong to.
 	state    *ownership.State
 	requests []decodedRequest
 	runs     []operationRun
@@ -106,16 +106,16 @@ func (f *decodedFrame) appendRuns(operations []byte) []operationRun {
 		}
 		operations = operations[len(chain.encoded):]
 		class := chain.getClass()
-		segment := f.state.Find(first.Key)
+		span := f.state.Find(first.Key)
 		isSimple := chain.count == 1 && first.Flags&wire.FlagCounted == 0
-		if !isSimple || segment.CheckArrival(first.Key, first.Generation) != ownership.Serve {
-			if last == nil || last.segment == nil {
+		if !isSimple || span.CheckArrival(first.Key, first.Generation) != ownership.Serve {
+			if last == nil || last.span == nil {
 				break // A request of retries or redirects would be decoded twice for no gain.
 			}
-			segment = nil
+			span = nil
 		}
-		if last == nil || last.segment != segment || last.class != class || last.cost >= maxRunCost {
-			f.runs = append(f.runs, operationRun{segment: segment, class: class})
+		if last == nil || last.span != span || last.class != class || last.cost >= maxRunCost {
+			f.runs = append(f.runs, operationRun{span: span, class: class})
 			last = &f.runs[len(f.runs)-1]
 		}
 		cost := sampler.EstimateOperationCost(first)

@@ -20,19 +20,19 @@ const (
 	maxFetchDelay = timing.MaxParkTime / 3
 )
 
-// handoffWait is what a batch of waitsForHandoff waits for. Its operations are in one segment.
+// handoffWait is what a batch of waitsForHandoff waits for. Its operations are in one span.
 type handoffWait struct {
 	// key and generation are those of the first operation.
 	key        []byte
 	generation keyspace.Generation
-	// state is the latest one in which the batch was found to wait, and phase that of its segment.
+	// state is the latest one in which the batch was found to wait, and phase that of its span.
 	state *ownership.State
 	phase ownership.Phase
-	// isScan is true for a scan in an importing segment. It is alone in its batch, and waits for a pull.
+	// isScan is true for a scan in an importing span. It is alone in its batch, and waits for a pull.
 	isScan     bool
 	route      keyspace.RouteID
 	chainCount int
-	// fetch is set for other operations in such a segment.
+	// fetch is set for other operations in such a span.
 	fetch *fetch
 }
 
@@ -69,13 +69,13 @@ func (s *Server) hasHandoffAdvanced(wait *handoffWait, state *ownership.State) b
 		return false
 	}
 	wait.state = state
-	segment := state.Find(wait.key)
+	span := state.Find(wait.key)
 	switch {
-	case segment.Phase != wait.phase:
+	case span.Phase != wait.phase:
 		return true
 	case wait.fetch != nil:
 		return false
-	case segment.CheckArrival(wait.key, wait.generation) != ownership.Wait:
+	case span.CheckArrival(wait.key, wait.generation) != ownership.Wait:
 		return true
 	case wait.isScan:
 		s.config.Pull(wait.key) // The handoff serves a bounded number of pulls at a time, and drops the others.
@@ -83,14 +83,14 @@ func (s *Server) hasHandoffAdvanced(wait *handoffWait, state *ownership.State) b
 	return false
 }
 
-// dispatchMovingChain admits or parks a chain whose segment is not acquired, or whose key is not imported.
-func (d *dispatcher) dispatchMovingChain(chain *operationChain, segment *ownership.SpanState) {
+// dispatchMovingChain admits or parks a chain whose span is not acquired, or whose key is not imported.
+func (d *dispatcher) dispatchMovingChain(chain *operationChain, span *ownership.SpanState) {
 	s := d.server
 	first := &chain.first
-	isImporting := segment.Phase == ownership.Importing
+	isImporting := span.Phase == ownership.Importing
 	isScan := first.Opcode == wire.OpScan
 	if isImporting && !isScan && d.canPrecedeImport(chain) {
-		d.admitChain(chain, segment)
+		d.admitChain(chain, span)
 		return
 	}
 	d.countOffered(chain)
@@ -98,11 +98,11 @@ func (d *dispatcher) dispatchMovingChain(chain *operationChain, segment *ownersh
 		s.config.Pull(first.Key)
 	}
 	needsAdmission := isImporting && !isScan && !d.context.isRepeated
-	if needsAdmission && !d.hasRoomToFetch(chain, segment) || !s.hasRoomToPark(len(chain.encoded), s.config.QueueBytes) {
+	if needsAdmission && !d.hasRoomToFetch(chain, span) || !s.hasRoomToPark(len(chain.encoded), s.config.QueueBytes) {
 		d.shedChain(chain)
 		return
 	}
-	d.parkMovingChain(chain, segment)
+	d.parkMovingChain(chain, span)
 }
 
 // canPrecedeImport reports whether the store can probably run chain although its interval is not imported.
@@ -123,59 +123,63 @@ func (d *dispatcher) canPrecedeImport(chain *operationChain) bool {
 }
 
 // hasRoomToFetch is the admission of a chain that needs a fetch, because nothing sheds it after that.
-func (d *dispatcher) hasRoomToFetch(chain *operationChain, segment *ownership.SpanState) bool {
+func (d *dispatcher) hasRoomToFetch(chain *operationChain, span *ownership.SpanState) bool {
 	s := d.server
-	route := d.getRoute(segment)
+	route := d.getRoute(span)
 	route.Offer(chain.cost)
-	if d.importBatch != nil && d.importSegment == segment {
+	if d.importBatch != nil && d.importSpan == span {
 		return true // The first chain of the batch has been admitted.
 	}
-	for _, batch := range s.parked.lists[waitsForHandoff] {
-		pending := batch.handoff.fetch
-		if pending != nil && d.now-pending.startTime < maxFetchDelay {
-			break
-		}
-		if pending != nil && !pending.isDone && batch.handoff.route == segment.ID {
-			return false
-		}
+	if startTime, found := s.parked.oldestFetchTimes[span.ID]; found && d.now-startTime >= maxFetchDelay {
+		return false
 	}
 	return s.admission.HasRoom(route, chain.getClass())
 }
 
-// forgetFetchedKeys frees the filter once no segment imports. The caller holds the mutex.
+// recordPendingFetch adds the fetch of wait, if it has an unfinished one, to oldestFetchTimes.
+func (q *parkedQueue) recordPendingFetch(wait *handoffWait) {
+	if wait.fetch == nil || wait.fetch.isDone {
+		return
+	}
+	if startTime, found := q.oldestFetchTimes[wait.route]; !found || wait.fetch.startTime < startTime {
+		q.oldestFetchTimes[wait.route] = wait.fetch.startTime
+	}
+}
+
+// forgetFetchedKeys frees the filter once no span imports. The caller holds the mutex.
 func (s *Server) forgetFetchedKeys() {
-	isImporting := func(segment *ownership.SpanState) bool { return segment.Phase == ownership.Importing }
+	isImporting := func(span *ownership.SpanState) bool { return span.Phase == ownership.Importing }
 	if s.fetchedKeys.keyCount > 0 && !slices.ContainsFunc(s.config.Store.Ownership().SpanStates(), isImporting) {
 		s.fetchedKeys = keyFilter{}
 	}
 }
 
-func (d *dispatcher) parkMovingChain(chain *operationChain, segment *ownership.SpanState) {
+func (d *dispatcher) parkMovingChain(chain *operationChain, span *ownership.SpanState) {
 	s := d.server
 	open := d.importBatch
 	first := &chain.first
-	isImporting := segment.Phase == ownership.Importing
+	isImporting := span.Phase == ownership.Importing
 	isScan := isImporting && first.Opcode == wire.OpScan
 	hasRoom := open != nil && len(open.operations) < maxImportBatchSize
-	if hasRoom && !isScan && d.importSegment == segment {
+	if hasRoom && !isScan && d.importSpan == span {
 		s.parked.extendBatch(open, chain.encoded)
 		open.handoff.chainCount++
 		return
 	}
 	batch := s.parkBatch(waitsForHandoff, &d.context.origin, chain.encoded)
 	batch.handoff = handoffWait{
-		key: bytes.Clone(first.Key), generation: first.Generation, state: d.state, phase: segment.Phase, isScan: isScan,
-		route: segment.ID, chainCount: 1,
+		key: bytes.Clone(first.Key), generation: first.Generation, state: d.state, phase: span.Phase, isScan: isScan,
+		route: span.ID, chainCount: 1,
 	}
 	if !isScan {
 		d.closeImportBatch()
 		batch.operations = append(d.importBuffer[:0], batch.operations...)
 		d.importBatch = batch
-		d.importSegment = segment
+		d.importSpan = span
 	}
 }
 
-// closeImportBatch ends the open batch, and requests its records if its segment is importing.
+// closeImportBatch ends the open batch, and requests its records if its span is importing.
 func (d *dispatcher) closeImportBatch() {
 	s := d.server
 	batch := d.importBatch
@@ -192,6 +196,7 @@ func (d *dispatcher) closeImportBatch() {
 	}
 	started := &fetch{startTime: d.now}
 	batch.handoff.fetch = started
+	s.parked.recordPendingFetch(&batch.handoff)
 	s.config.Fetch(handoff.FetchRequest{
 		Key: batch.handoff.key, Operations: batch.operations, OperationCount: batch.handoff.chainCount,
 		Done: func(generation keyspace.Generation) {

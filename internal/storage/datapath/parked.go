@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -60,6 +61,9 @@ type parkedQueue struct {
 	isTimerActive    bool
 	isCheckQueued    bool
 	handoffCheckTime time.Duration
+	// oldestFetchTimes has the start of each route's oldest unfinished fetch. Each check of waitsForHandoff
+	// rebuilds it, so that admitting an operation does not search that list.
+	oldestFetchTimes map[keyspace.RouteID]time.Duration
 }
 
 // hasRoomToPark reports whether the server serves, and a batch of size bytes keeps the queue within maxSize.
@@ -129,6 +133,7 @@ func (s *Server) checkParked(reason parkReason) {
 	state := s.config.Store.Ownership()
 	if reason == waitsForHandoff {
 		q.handoffCheckTime = now
+		clear(q.oldestFetchTimes)
 	}
 	q.lists[reason] = nil // A dispatch may park operations again.
 	waiting := batches[:0]
@@ -137,6 +142,7 @@ func (s *Server) checkParked(reason parkReason) {
 		canResume := !s.isServing() || s.isResumable(reason, batch, state, now)
 		if !canResume && !isExpired {
 			waiting = append(waiting, batch)
+			q.recordPendingFetch(&batch.handoff)
 			continue
 		}
 		q.size -= parkedBatchOverhead + len(batch.operations)

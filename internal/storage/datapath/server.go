@@ -130,6 +130,7 @@ func New(config Config) *Server {
 	}
 	server.output = sendlimit.NewLimiter(server.timers, config.QueueBytes)
 	server.dispatcher.server = server
+	server.parked.oldestFetchTimes = map[keyspace.RouteID]time.Duration{}
 	server.readTime.Store(int64(initialReadTime))
 	return server
 }
