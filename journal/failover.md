@@ -146,6 +146,17 @@ the leader of a group with slow links forever.
 - A chosen successor was deposed in the same way, and the impaired winner handed over again. Voters now wait 240 ms for a successor.
 - The impairment was a flag of every frame, so a delayed append overwrote it, and the new leader handed back. It now travels only on the control connection.
 
+## A catalog leader under overload
+
+In a storm on 200 groups the catalog's term rose from 4 to 15 in 30 s (measured, one run). The leader's executor ran up to 5.7 s behind, its memory grew by 100 MB/s,
+and its heartbeats stopped. Two mechanisms made that last.
+
+- **Retries.** Nodes gave up an attempt after 250 ms, and a follower sent them back to the leader. With a queue delay above that, the leader got every report
+  several times, and every reply was discarded. Reports and registrations now keep an attempt open while they ask the others (`rpc.CallGroupHedged`). Of the calls
+  of 200 processes to a leader that can serve 5,000 in 10 s, 123 succeeded before and 4,936 do now (simulated, `TestHedgedCallsKeepTheThroughputOfASlowLeader`).
+- **The handover above** caused five of the changes, because the load followed the leadership. A leader with slow links now stays while another voter avoids
+  leading for the same reason (`TestSlownessThatFollowsTheLeadershipCausesOneTransfer`). No storage group handed over in that run.
+
 ## A rebuild starts again after a change of leader
 
 A snapshot is a stream of the sender's own checkpoint, and replicas checkpoint at different indexes, so a new leader cannot continue

@@ -154,5 +154,10 @@ func (m *reachMonitor) isPoorlyConnected() bool {
 	}
 	hasNoClients := m.tickCount-max(m.lastClientTick, m.leaderChangeTick) > cutOffTicks
 	isCutOff := hasNoClients && m.hasHealthyVoter(func(voter *peer) bool { return voter.state.hasClients })
-	return isCutOff || m.slowLinkTickCount == slowLinkTicks
+	// If an earlier leader was slow too, the cause is probably a load that follows the leadership, and each
+	// further handover only adds an interruption.
+	followsSlowLeader := m.hasHealthyVoter(func(voter *peer) bool {
+		return voter.state.impairment == ImpairmentNetwork
+	})
+	return isCutOff || (m.slowLinkTickCount == slowLinkTicks && !followsSlowLeader)
 }

@@ -136,11 +136,11 @@ func TestElectionConvergesAlthoughEachWinnerIsSlow(t *testing.T) {
 }
 
 // Whichever replica leads is slow, as under an overload.
-func TestSlownessThatFollowsTheLeadershipCausesFewTransfers(t *testing.T) {
-	g := newGroup(t, 1, 3, Limits{})
+func TestSlownessThatFollowsTheLeadershipCausesOneTransfer(t *testing.T) {
+	g := newGroup(t, 1, 5, Limits{})
 	leader, _ := g.getRoles()
 	g.delayFrames(func(id uint64) bool { return g.nodes[id-1].replica.isLeader() },
 		func() time.Duration { return 100 * time.Millisecond })
 	_, moveCount := g.runUnderLoad(minAvoidanceTicks*tickInterval, leader)
-	require.Equal(t, 2, moveCount)
+	require.Equal(t, 1, moveCount)
 }

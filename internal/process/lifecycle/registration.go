@@ -53,7 +53,7 @@ func (p *Process[Replica]) register() {
 		}
 		p.Executor.After(interval, p.register)
 	}
-	rpc.CallGroup(p.Catalog, api.RegisterNode, request, registrationTimeout, handleReply)
+	rpc.CallGroupHedged(p.Catalog, api.RegisterNode, request, registrationTimeout, handleReply)
 }
 
 // logRegistration logs the start and the end of a run of failures.

@@ -157,7 +157,11 @@ func (p *peer) finishCall(callID uint64, encoded []byte, err error) {
 }
 
 func (p *peer) expireCall(callID uint64, timeout time.Duration) {
-	p.finishCall(callID, nil, Errorf(CodeUnavailable, "%s did not answer within %s", p.address, timeout))
+	p.finishCall(callID, nil, newTimeoutError(p.address, timeout))
+}
+
+func newTimeoutError(address string, timeout time.Duration) error {
+	return Errorf(CodeUnavailable, "%s did not answer within %s", address, timeout)
 }
 
 // detach makes later calls use a new connection. The caller holds client.mutex.

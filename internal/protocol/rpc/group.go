@@ -80,7 +80,7 @@ func CallGroup[Request, Response proto.Message](
 		return
 	}
 	deadline := group.client.platform.Monotonic() + timeout
-	call := &groupCall{group: group, encoded: encoded, deadline: deadline, complete: complete}
+	call := &groupCall{group: group, encoded: encoded, deadline: deadline, send: group.client.send, complete: complete}
 	call.sendAttempt()
 }
 
@@ -106,6 +106,7 @@ type groupCall struct {
 	group        *Group
 	encoded      []byte
 	deadline     time.Duration
+	send         func(address string, encoded []byte, timeout time.Duration, complete completion)
 	complete     completion
 	attemptCount int
 	// lastError is the error of the latest attempt that the call's deadline did not cut short.
@@ -124,7 +125,7 @@ func (c *groupCall) sendAttempt() {
 	group.mutex.Unlock()
 	c.attemptCount++
 	timeout := max(min(attemptTimeout, c.deadline-client.platform.Monotonic()), time.Millisecond)
-	client.send(address, c.encoded, timeout, func(encoded []byte, err error) {
+	c.send(address, c.encoded, timeout, func(encoded []byte, err error) {
 		if err == nil {
 			c.complete(encoded, nil)
 		} else {

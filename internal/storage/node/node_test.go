@@ -119,9 +119,13 @@ func TestOverloadKeepsGoodputAndLeader(t *testing.T) {
 	overload := c.offerLoad(20, 3*time.Second)
 	require.Greater(t, float64(overload.succeededCount)*incrementCost, 0.9*3*capacity)
 	require.Positive(t, c.getMetric(m, "refused_operations_total"))
-	window := c.getWindows()[len(c.getWindows())-1]
-	require.InEpsilon(t, 20_000*incrementCost, window.GetOfferedLoad(), 0.2, "shed and held-back load counts, once")
-	require.LessOrEqual(t, window.GetCapacity(), float64(capacity))
+	const windowCount = 20
+	var meanLoad float64
+	for _, window := range c.getWindows()[len(c.getWindows())-windowCount:] {
+		meanLoad += window.GetOfferedLoad() / windowCount
+		require.LessOrEqual(t, window.GetCapacity(), float64(capacity))
+	}
+	require.InEpsilon(t, 20_000*incrementCost, meanLoad, 0.05, "shed and held-back load counts, once")
 
 	c.offerLoad(2, 2*time.Second)
 	after := c.offerLoad(2, time.Second)

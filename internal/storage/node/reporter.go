@@ -205,7 +205,7 @@ func (p *reporter) sendReport() {
 	report.MaxLatencyNanos = r.node.metrics.maxLatency.takeNanos()
 	r.handoff.FillReport(report)
 	p.windows, p.isRequested, p.isSending, p.lastReport = nil, false, true, p.platform.Monotonic()
-	rpc.CallGroup(p.catalog, api.ReportGroup, report, reportTimeout, func(directive *pb.GroupDirective, err error) {
+	handleReply := func(directive *pb.GroupDirective, err error) {
 		p.isSending = false
 		if err == nil {
 			p.applyDirective(directive)
@@ -213,7 +213,8 @@ func (p *reporter) sendReport() {
 			r.node.config.Logger.Debug("report failed", "error", err)
 		}
 		p.sendReport()
-	})
+	}
+	rpc.CallGroupHedged(p.catalog, api.ReportGroup, report, reportTimeout, handleReply)
 }
 
 // applyDirective obeys a directive, which may be late or repeated.

@@ -60,12 +60,16 @@ func (c *scrubCluster) execute(operation *wire.Operation) (value string) {
 // valueByMachine omits put "right", so that only the record differs.
 func (c *scrubCluster) plantDivergence(valueByMachine map[*machine]string) {
 	c.world.RunFor(time.Second)
+	// A status is up to a tick old, so only a pause shows that no replica has applied a later entry.
 	var position statemachine.Position
+	log := c.getLeader().node.process.GetLog()
+	log.PauseProposals(400*time.Millisecond, func(last statemachine.Position, err error) {
+		require.NoError(c.t, err)
+		position = statemachine.Position{Index: last.Index, Term: last.Term}
+	})
 	c.waitUntil(func() bool {
-		status := c.getLeader().node.process.GetLog().Status()
-		position = statemachine.Position{Index: status.AppliedIndex, Term: status.Term}
-		return !slices.ContainsFunc(c.machines[:3], func(m *machine) bool {
-			return m.process.IsAlive() && m.node.process.GetLog().Status().AppliedIndex != status.LastIndex
+		return position.Index != 0 && !slices.ContainsFunc(c.machines[:3], func(m *machine) bool {
+			return m.process.IsAlive() && m.node.process.GetLog().Status().AppliedIndex != position.Index
 		})
 	})
 	session := wire.SessionID{Birth: c.getLeader().node.process.GetRunningReplica().store.LogTime(), Random: 1}

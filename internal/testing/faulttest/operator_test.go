@@ -24,6 +24,8 @@ type operator struct {
 	cluster *cluster
 	calls   *rpc.Client
 	catalog *rpc.Group
+	// spareNames includes the machines that have left the cluster.
+	spareNames []string
 }
 
 func newOperator(c *cluster) *operator {
@@ -121,9 +123,10 @@ func (o *operator) finishChange(request *pb.ManualChangeRequest) {
 func (o *operator) startReplacement(replaced *machine) (spare *machine) {
 	c := o.cluster
 	name := fmt.Sprintf("%s+%d", replaced.name, replaced.group)
-	for slices.Contains(getNames(c.machines), name) { // A reused node can leave the same group twice.
+	for slices.Contains(o.spareNames, name) { // A reused node can leave the same group twice.
 		name += "+"
 	}
+	o.spareNames = append(o.spareNames, name)
 	spare = c.addMachine(name, replaced.group)
 	spare.start()
 	c.waitUntil("the spare", func() bool { return c.findView() != nil && c.findView().GetNode(spare.name) != nil })

@@ -225,7 +225,7 @@ func (c *conn) deliver() {
 	}
 	frame := c.inbox[0]
 	c.inbox = c.inbox[1:]
-	c.inboxBytes = c.inboxBytes - len(frame.payload)
+	c.inboxBytes -= len(frame.payload)
 	err := errReset
 	if frame.kind != 0 {
 		err = c.handler.HandleFrame(c, frame.kind, frame.payload)
