@@ -133,7 +133,7 @@ balancing does not undo the move. Simulated, ten seeds each (`go test ./internal
 
 **Wrong guess:** that round trips show every slow machine. A real process that ran for 10 of each 210 ms kept leading in three trials of nine seconds, at a p99 of
 200 ms: it completed each round trip between two pauses. The lateness of its ticks now counts too, and it handed over after 4.9 and 4.7 s. In a third trial it
-stayed, because both others had just handed over themselves. Nine nodes on three cores, offered three times what they served for 13 s, made no transfer
+stayed, because both others had just handed over themselves (under the rule of the next section, the second would stay too). Nine nodes on three cores, offered three times what they served for 13 s, made no transfer
 before that change (measured on a shared machine, one run each). Pauses that leave the ticks under 50 ms late are not detected.
 
 Not built: followers that always probe each other, which would add frames to every healthy group; and trying a handover without a comparison, which would rotate
@@ -178,3 +178,16 @@ The first commit of a term and a configuration are still announced at once, beca
 replicas wait for them. An empty append to a follower that has not acknowledged everything is Raft's check
 for lost entries, and goes out with the next tick. An idle group sends 40 frames/s and never syncs
 (`TestFramesAndSyncsPerCommit`).
+
+A further experiment held the appends to one follower for 20 ms, and merged them. Ten groups with TLS ran on twelve cores of a shared
+machine, three alternating runs each (measured; the 50/s runs of the second row also had some unrelated changes).
+
+| Cores of the cluster; p99 in ms | 50 puts/s a group | 150 puts/s a group |
+| --- | --- | --- |
+| Commit index after 10 ms | 2.2 to 2.5; 8 to 12 | 3.9 to 4.7; 6 to 11 |
+| **With the next entry or heartbeat** | **1.5 to 1.7**; 9 to 21 | 4.2; 9 to 12 |
+| The same, and a delayed second follower | 1.8 to 1.9; 9 to 26 | 2.9 to 3.9; 10 to 11 |
+
+So the choice saves CPU at low rates only. The delayed follower saves about a sixth at the higher rate, and was not kept: a commit then waits for both the leader
+and one given follower, not for the fastest two of three. One shared disk hides that. A prototype without a store lost 5 ms of p99 to it on 200 groups (one
+run), and there the p99 has less margin than the CPU.
