@@ -53,6 +53,25 @@ resends. A call fails after waiting for half its timeout; from then on after a s
 A gateway with an empty route cache failed most operations of its first two seconds at 50,000 routes, because lookups are
 rate-limited. It now reads the table before it is ready and before it registers.
 
+## Against the targets
+
+Measured on an otherwise idle 32-core machine with the commands in `docs/client.md`, three alternating runs of each
+commit. Each gateway first had 2 s of light load.
+
+| Target | Before (ebac12e) | After (d048728) | |
+| --- | --- | --- | --- |
+| A clean 400,000/s on one core | 0 to 184,000/s succeed | None fail in two runs, p99 60 to 134 ms; 65,359 fail in the third, whose host took CPU time away | Missed |
+| Three times that on four | 0 to 136,000/s | 1,095,000, 996,000 and 581,000/s | Missed |
+| 90% of the peak at five times the capacity | 0 | At 3 million/s: 432,000, 433,000 and 411,000/s, which is 87, 84 and 96% of the best second | Missed narrowly |
+| Clean 1 s after the overload | No | Yes, in all three | Met |
+| Peak memory, one core | 931 to 1,013 MiB | 156 to 164 MiB | |
+
+The core is nearly saturated at 400,000/s, and profiles on a shared machine put about half of its time in cache misses on
+calls. The largest stage is then the network, 25 ms on loopback. Probably a saturated Go process with one processor polls
+its sockets only every 10 ms, and an operation passes them twice. That delay also enlarges the set of calls in flight, and
+so the misses. A loop that reads, routes and writes without the runtime's poller is the untried next step. The run on four
+cores does not separate the gateway from the four one-core groups behind it.
+
 ## Lingers
 
 Both ends used to wait a fixed 2 ms while other operations were unanswered, and the client passed every frame through
