@@ -193,6 +193,10 @@ func (e *Engine) SetCatalogAddresses(addresses []string) {
 	})
 }
 
+// GetCatalogAddresses returns the catalog's nodes as of the last lookup, which the caller must not modify.
+// It must run on the engine's executor.
+func (e *Engine) GetCatalogAddresses() []string { return e.resolver.catalogAddresses }
+
 // setCatalogAddresses makes lookups use the endpoints, the catalog's last known addresses and others.
 func (r *resolver) setCatalogAddresses(others []string) {
 	addresses := slices.Concat(r.endpoints, r.catalogAddresses, others)

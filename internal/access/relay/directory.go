@@ -45,6 +45,8 @@ type directory struct {
 
 	// hasAnswered is set once the first request has ended, also with an error.
 	hasAnswered bool
+	// isCatalogDown is set if the last request has failed.
+	isCatalogDown bool
 	// list is the last answer, with its addresses ordered best first. It may be nil.
 	list           *pb.GatewayList
 	prefersGateway bool
@@ -155,6 +157,7 @@ func (d *directory) requestListIfDue(now time.Duration) {
 		c.runTask(func(now time.Duration) {
 			d.isRequesting = false
 			d.hasAnswered = true
+			d.isCatalogDown = err != nil
 			if err == nil {
 				d.recordList(list)
 			}
@@ -163,10 +166,18 @@ func (d *directory) requestListIfDue(now time.Duration) {
 	})
 }
 
+// recordCatalog adds addresses to those of the last list, because a gateway's may be older.
+func (d *directory) recordCatalog(addresses []string) {
+	if d.catalog == nil {
+		return
+	}
+	known := slices.Concat(d.client.config.Endpoints, d.list.GetCatalogAddresses(), addresses)
+	known = slices.Compact(slices.Sorted(slices.Values(known)))
+	d.catalog.SetAddresses(slices.Clone(known))
+	d.client.engine.SetCatalogAddresses(known) // It makes no lookups while a gateway is used.
+}
+
 func (d *directory) recordList(list *pb.GatewayList) {
-	known := slices.Concat(d.client.config.Endpoints, list.CatalogAddresses)
-	d.catalog.SetAddresses(slices.Compact(slices.Sorted(slices.Values(known))))
-	d.client.engine.SetCatalogAddresses(list.CatalogAddresses) // It makes no lookups while a gateway is used.
 	// Each client has its own stable order, so the clients of a failed gateway spread over the others.
 	getRank := func(address string) uint64 {
 		if d.isPreferred(address) {
@@ -176,6 +187,7 @@ func (d *directory) recordList(list *pb.GatewayList) {
 	}
 	slices.SortFunc(list.Addresses, func(a, b string) int { return cmp.Compare(getRank(a), getRank(b)) })
 	d.list = list
+	d.recordCatalog(nil)
 	d.prefersGateway = isGatewayBetter(list, d.rate, d.prefersGateway)
 }
 

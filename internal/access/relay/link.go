@@ -3,6 +3,7 @@ package relay
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -116,6 +117,8 @@ func (l *link) handleNotice(received notice, receiveTime, now time.Duration) {
 		if network := c.config.GatewayNetwork; network.ClusterID() == 0 {
 			network.SetClusterID(received.number)
 		}
+	case received.kind == noticeCatalog:
+		c.selector.directory.recordCatalog(strings.Split(string(received.detail), ","))
 	case pending == nil:
 	case received.kind == noticeRefusal:
 		if l == c.selector.current {

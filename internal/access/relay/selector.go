@@ -120,7 +120,7 @@ func (s *pathSelector) dialCandidate(addresses []string, now time.Duration) {
 		}
 	}
 	for _, address := range addresses {
-		hasFailed := now < s.failures[address].retryTime
+		hasFailed := now < s.getRetryTime(address)
 		if !hasFailed && !slices.ContainsFunc(s.candidates, func(l *link) bool { return l.address == address }) {
 			l := &link{client: c, address: address}
 			l.conn = c.config.GatewayNetwork.Dial(address, l)
@@ -129,6 +129,16 @@ func (s *pathSelector) dialCandidate(addresses []string, now time.Duration) {
 			return
 		}
 	}
+}
+
+// getRetryTime returns when the gateway at address may be dialed. Without the catalog, the direct path may
+// have no routes, so the delay is the shortest one.
+func (s *pathSelector) getRetryTime(address string) time.Duration {
+	last := s.failures[address]
+	if s.directory.isCatalogDown && last.delay > minRedialBackoff {
+		return last.retryTime - last.delay + minRedialBackoff
+	}
+	return last.retryTime
 }
 
 // recordReply makes l the current link if it is a candidate, and closes it if it is retired and finished.
@@ -176,7 +186,7 @@ func (s *pathSelector) retireLink(l *link, cause error, now time.Duration) {
 		return
 	}
 	maps.DeleteFunc(s.failures, func(_ string, f failure) bool { return now > f.retryTime+maxRedialBackoff })
-	if previous := s.failures[l.address]; now >= previous.retryTime {
+	if previous := s.failures[l.address]; now >= s.getRetryTime(l.address) {
 		delay := redialDelay
 		if s.client.engine != nil {
 			delay = min(max(2*previous.delay, minRedialBackoff), maxRedialBackoff)

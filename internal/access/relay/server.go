@@ -3,6 +3,7 @@ package relay
 import (
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -84,6 +85,8 @@ type connection struct {
 	sendTime      time.Duration
 	isLingering   bool
 	sentClusterID bool
+	// catalogAddresses are those of the last noticeCatalog.
+	catalogAddresses []string
 }
 
 // sample is the stages of one operation whose result has waited for its frame since finishTime.
@@ -302,6 +305,11 @@ func (c *connection) sendPending() {
 			clusterID := s.config.Network.ClusterID()
 			pending.notices = notice{kind: noticeCluster, number: clusterID}.appendTo(pending.notices)
 			c.sentClusterID = clusterID != 0
+		}
+		if addresses := w.Engine.GetCatalogAddresses(); !slices.Equal(addresses, c.catalogAddresses) {
+			detail := []byte(strings.Join(addresses, ","))
+			pending.notices = notice{kind: noticeCatalog, detail: detail}.appendTo(pending.notices)
+			c.catalogAddresses = addresses
 		}
 		c.sendTime = s.config.Platform.Monotonic()
 		for index := range c.samples {

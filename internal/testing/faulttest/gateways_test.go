@@ -14,6 +14,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/relay"
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
@@ -286,6 +287,43 @@ func TestClientsUseGatewaysOnlyWhenTheyAreMany(t *testing.T) {
 	for _, g := range gateways {
 		g.budget.Add(-g.budget.Limit())
 	}
+	c.verify()
+}
+
+// The client is idle during the replacement, so only its gateway can name the new catalog.
+func TestGatewayClientFindsACatalogThatWasReplaced(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{seed: 1})
+	g := c.startGateways(1)[0]
+	user := c.newRelayClient(relay.ClientConfig{Gateway: g.name, Endpoints: c.endpoints}, 0)
+	user.execute(newIncrement(movedKey))
+	c.runFor(time.Second)
+	for _, m := range slices.Clone(c.groups[keyspace.CatalogGroup]) {
+		c.operator.replaceCatalogNode(m)
+		c.runFor(2 * time.Second)
+	}
+	c.runFor(15 * time.Second)
+	user.execute(newIncrement(movedKey))
+	g.process.Kill()
+	user.execute(newIncrement(movedKey))
+	c.verify()
+}
+
+// Its gateway is the only path of a client without routes, so the delay before a redial must not grow.
+func TestClientReturnsToItsGatewayDuringACatalogOutage(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{seed: 1})
+	g := c.startGateways(1)[0]
+	user := c.newRelayClient(relay.ClientConfig{Gateway: g.name, Endpoints: c.endpoints}, 0)
+	user.startWorkers(1, 50*time.Millisecond, time.Second, func() wire.Operation { return newIncrement(movedKey) })
+	c.runFor(time.Second)
+	forEach(c.groups[keyspace.CatalogGroup], (*machine).kill)
+	c.disconnect([]string{g.name}, []string{user.name})
+	c.runFor(50 * time.Second)
+	c.world.Heal()
+	earlierCount := user.successCount
+	require.True(t, c.runUntil(func() bool { return user.successCount > earlierCount }, 5*time.Second))
+	forEach(c.groups[keyspace.CatalogGroup], (*machine).start)
 	c.verify()
 }
 
