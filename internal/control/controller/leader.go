@@ -16,8 +16,10 @@ import (
 
 const (
 	tickInterval = scheduler.RoundInterval
-	// minRoundInterval bounds the cost of the rounds that evidence triggers between ticks.
+	// A round follows the previous one after minRoundInterval, and after roundPauseFactor times its duration, so
+	// that a storm's rounds leave most of the executor to the reports.
 	minRoundInterval = 5 * time.Millisecond
+	roundPauseFactor = 3
 	// maxStartupWait is how long a new leader holds operators' calls for the first reports.
 	maxStartupWait      = 700 * time.Millisecond
 	startupPollInterval = 5 * time.Millisecond
@@ -35,7 +37,7 @@ type leader struct {
 
 	scheduler        *scheduler.Scheduler
 	schedulerView    planning.SchedulerView
-	lastRoundAt      time.Duration
+	nextRoundAt      time.Duration
 	isRoundScheduled bool
 	commits          planning.CommitLimiter
 	lastMaintenance  time.Duration
@@ -181,7 +183,7 @@ func (l *leader) requestSchedulerRound() {
 		return
 	}
 	l.isRoundScheduled = true
-	l.executor.After(max(l.lastRoundAt+minRoundInterval-l.now(), 0), func() {
+	l.executor.After(max(l.nextRoundAt-l.now(), 0), func() {
 		if l.isRoundScheduled = false; l.leader == l {
 			l.runScheduler()
 		}
@@ -196,10 +198,15 @@ func (l *leader) runScheduler() {
 	if l.view.Version() == 0 || !l.commits.IsAvailable(l.now()) {
 		return
 	}
+	if l.now() < l.nextRoundAt {
+		l.requestSchedulerRound()
+		return
+	}
 	startedAt := l.now()
 	plan := l.scheduler.Plan(l.schedulerView, l.readClock())
-	l.lastRoundAt = l.now()
-	l.metrics.roundSeconds.Observe((l.lastRoundAt - startedAt).Seconds())
+	duration := l.now() - startedAt
+	l.nextRoundAt = l.now() + max(minRoundInterval, roundPauseFactor*duration)
+	l.metrics.roundSeconds.Observe(duration.Seconds())
 	if len(plan.Changes)+len(plan.Skips) == 0 {
 		return
 	}

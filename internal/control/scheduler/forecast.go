@@ -138,13 +138,16 @@ func (s *Settings) computeForecast(windows history) (f forecast) {
 
 	f.isSustained = length >= s.TrendLength/4
 	f.isStarved = f.isSustained
+	// Any rising load has more and more operations in flight, so a small unserved share is no starvation.
+	getStarvation := func(window *loadWindow) float64 { return getUnservedLoad(window) - s.MinUtilization*window.load }
 	binLength := s.TrendLength / 4 / 3 // A short burst can touch two bins, but not three.
 	for age := time.Duration(0); age < s.TrendLength/4; age += binLength {
 		f.isSustained = f.isSustained && windows.averageBetween(age, age+binLength, getExcess) > 0
-		f.isStarved = f.isStarved && windows.averageBetween(age, age+binLength, getUnservedLoad) > 0
+		f.isStarved = f.isStarved && windows.averageBetween(age, age+binLength, getStarvation) > 0
 	}
 	// A backlog that keeps growing shows that the group serves no more than this load, whatever its estimate.
-	if f.isStarved && f.level > 0 {
+	// At a very low utilization, a stall is the likelier cause.
+	if f.isStarved && f.level >= s.HighWatermark/s.RiseContrast*capacity {
 		f.backlog *= max(1, capacity/f.level)
 	}
 	// A steep ramp is an overload before it has lasted for TrendLength, so shorter fits serve for its sizing.

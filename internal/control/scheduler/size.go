@@ -90,10 +90,12 @@ func (e *relief) selectCauses(routes []routeLoad) (rising, steady []routeLoad) {
 		}
 		maxRise = max(maxRise, route.getRise())
 	}
+	// They are also the background that every group has, so a backlog alone, which may be a stall, moves none.
+	areMinorRoutesCause := minorLoad >= max(f.level/2, e.TargetUtilization*e.source.capacity)
 	var totalRise float64
 	for _, route := range routes {
 		switch {
-		case e.isMinor(route) && minorLoad < f.level/2:
+		case e.isMinor(route) && !areMinorRoutesCause:
 		case f.isRising && route.getRise()*e.RiseContrast > maxRise:
 			rising = append(rising, route)
 			totalRise += route.getRise()

@@ -15,6 +15,7 @@ func (s *Settings) findTrigger(group *groupEvidence) Reason {
 	// has risen, or if the history is too short to know.
 	hasNoBaseline := group.windows.getDuration() < s.TrendLength
 	hasBacklog := f.backlog >= s.MaxExcess.Seconds() && (f.isRising || f.isStarved && hasNoBaseline)
+	hasBacklog = hasBacklog && f.level >= s.getTolerance()*latest.capacity
 	hasExcess := f.excess >= s.MaxExcess.Seconds() && (f.isRising || f.isSustained)
 	if hasBacklog || hasExcess {
 		return ReasonOverload

@@ -168,3 +168,20 @@ func TestOnlyAReliefOrAnEarlierTermStartsACooldown(t *testing.T) {
 	c.runUntilChange(time.Second)
 	require.Positive(t, getCooldown())
 }
+
+// On a large cluster, operations take 30 ms to serve, so a ramp always has more of them in flight.
+func TestBackgroundRampWithLatencyAndStallsMovesNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	cutIntoMinorRoutes(c)
+	for step := range 300 {
+		load := 0.3 * min(1, float64(step)/200)
+		c.traffic = []traffic{newUniform(load, 0, 490_000)}
+		c.groups[0].limit = max(0, c.groups[0].backlog-0.02*load*capacity) / sampler.SurgeWindow.Seconds()
+		if step >= 150 && step < 190 {
+			c.groups[0].limit = 0
+		}
+		c.run(sampler.SurgeWindow)
+	}
+	require.Empty(t, c.changes)
+}

@@ -31,8 +31,8 @@ const (
 	// ColdWindow is the length of a cold group's windows.
 	ColdWindow = 500 * time.Millisecond
 
-	// A group is warm from warmUtilization on, and after a surge.
-	warmUtilization = 0.3
+	// A group is warm from warmUtilization on, and while its load climbs.
+	warmUtilization = 0.5
 
 	// samplesPerTick is the number of samples that a warm group takes in TickInterval at its capacity. A
 	// cold group takes coldSampleShare as many.
@@ -212,7 +212,7 @@ func (s *Sampler) Tick(now time.Duration) *pb.LoadWindow {
 		sampleShare = 1
 	// A new scheduler needs to know the idle groups at once: they are its targets.
 	case !s.hasReported || len(s.changedRoutes) > 0,
-		s.surge.average >= warmUtilization*capacity || now < s.surge.warmUntil:
+		s.surge.average >= warmUtilization*capacity || s.surge.isClimbing(capacity):
 		length = TickInterval
 		sampleShare = 1
 	}

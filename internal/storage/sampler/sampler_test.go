@@ -321,3 +321,15 @@ func BenchmarkSurgeWindow(b *testing.B) {
 		require.NotNil(b, l.Tick(l.now))
 	}
 }
+
+func TestBackgroundRampOnManyRoutesCausesFewAndSmallReports(t *testing.T) {
+	l := newLeader(sampler.Config{CapacityLimit: 100_000}, 250)
+	l.listWindows(time.Second, func(time.Duration) float64 { return 0 })
+	windows := l.listWindows(4*time.Second, func(now time.Duration) float64 {
+		return 20_000 * min(1, (now-time.Second).Seconds()/2)
+	})
+	require.Less(t, len(windows), 30)
+	for _, window := range windows {
+		require.Less(t, len(window.Routes), 50)
+	}
+}

@@ -9,21 +9,25 @@ const (
 	// A surge lasts while the cost beyond surgeFactor times the average load would take surgeWork to serve.
 	surgeFactor = 1.5
 	surgeWork   = SurgeWindow / 2
+	// Every short window is a report, so a surge has them only from surgeUtilization on. Otherwise a background
+	// that rises on hundreds of groups at once would overload the catalog's leader.
+	surgeUtilization = 0.3
 	// averageDecay is the time constant of that average, so a step's surge lasts about as long.
 	averageDecay = 200 * time.Millisecond
-	// warmTail is how long a group stays warm after a surge, which may be the start of a ramp.
-	warmTail = 2 * time.Second
+	// A load climbs while that average is climbFactor times the one with the time constant slowDecay.
+	climbFactor = 1.15
+	slowDecay   = time.Second
 )
 
 // surgeDetector notices a sudden rise of the load. It sums costs instead of comparing rates, so that the
 // bursts in which clients send a steady load are no surge.
 type surgeDetector struct {
-	average float64
+	average, slowAverage float64
 	// surplus is the cost beyond surgeFactor times the average. It is at most twice what starts a surge.
 	surplus  float64
 	isActive bool
 	// No surge starts before mutedUntil.
-	mutedUntil, warmUntil time.Duration
+	mutedUntil time.Duration
 }
 
 // observe counts the cost of the interval that ends at now. isExpected is true if a rise is no news.
@@ -32,15 +36,20 @@ func (d *surgeDetector) observe(now, elapsed time.Duration, cost, capacity float
 		return
 	}
 	threshold := surgeWork.Seconds() * capacity
+	// The interval in which a surge begins is mostly the time before it, so its mean load says nothing.
+	isHigh := d.surplus < threshold || cost >= surgeUtilization*capacity*elapsed.Seconds()
 	d.surplus = min(max(d.surplus+cost-surgeFactor*d.average*elapsed.Seconds(), 0), 2*threshold)
 	d.average += (cost/elapsed.Seconds() - d.average) * -math.Expm1(-elapsed.Seconds()/averageDecay.Seconds())
+	d.slowAverage += (cost/elapsed.Seconds() - d.slowAverage) * -math.Expm1(-elapsed.Seconds()/slowDecay.Seconds())
 	if isExpected {
 		d.mutedUntil = now + 2*averageDecay
 	}
-	if d.surplus >= threshold {
-		d.warmUntil = now + warmTail
-	}
-	d.isActive = d.surplus >= threshold && now >= d.mutedUntil
+	d.isActive = d.surplus >= threshold && now >= d.mutedUntil && isHigh
+}
+
+// isClimbing reports whether the load may be a ramp that will need relief.
+func (d *surgeDetector) isClimbing(capacity float64) bool {
+	return d.average >= max(climbFactor*d.slowAverage, surgeUtilization/3*capacity)
 }
 
 // getRequestCost returns the cost that must arrive before another observation can show a surge.

@@ -14,7 +14,7 @@ import (
 
 const (
 	// minDetailUtilization is the share of the capacity from which a route has detail. A cold group
-	// lists no route below it.
+	// lists no route below it, and a warm one none below a tenth of it.
 	minDetailUtilization = 0.02
 	// quantileCount is the number of quantiles of a route that has all of a warm group's load. A report has
 	// details for at most minQuantileCount routes, so it has at most three times as many.
@@ -70,7 +70,8 @@ func (s *Sampler) closeWindow(now, length time.Duration) *pb.LoadWindow {
 		share := part.weight / totalWeight
 		load := share * window.OfferedLoad
 		isMaterial := load >= minDetailUtilization*window.Capacity
-		if length == ColdWindow && !isMaterial {
+		isNegligible := load < minDetailUtilization/10*window.Capacity
+		if isNegligible || length == ColdWindow && !isMaterial {
 			window.UnlistedLoad += load
 			continue
 		}

@@ -73,8 +73,8 @@ type group struct {
 	untickedCost, requestCost float64
 	keyBuffer                 []byte
 	queueState
-	offeredWork             float64 // The cost of operations and frames since the document's last sample.
-	recentCost, recentCount float64 // Decaying sums over the operations.
+	offeredWork float64 // The cost of operations and frames since the document's last sample.
+	recentCost  float64 // A decaying sum over the operations.
 }
 
 func newGroup(s *simulation, id keyspace.GroupID) *group {
@@ -88,19 +88,15 @@ func (g *group) electLeader(at time.Duration) {
 	g.electedAt = at
 	g.unsampled = nil
 	g.fence = sampler.Fence{GroupTerm: g.fence.GroupTerm + 1}
+	// The sampler sees no frames here, so it gets the capacity that is left beside them.
+	capacity := sampler.ConvertWorkToLoad(g.GroupCapacity, 1, float64(g.ClientCount))
 	g.sampler = sampler.New(sampler.Config{
-		Group: g.id, Seed: g.random.Uint64(), CoreCapacity: g.EstimateFactor * g.GroupCapacity,
+		Group: g.id, Seed: g.random.Uint64(), CoreCapacity: g.EstimateFactor * capacity,
 		MeasureRoute:  func(span keyspace.Span) uint64 { return uint64(g.measureBytes(span)) },
 		FindMiddleKey: g.findMiddleKey,
 	})
 	g.sampler.SetRoutes(g.routes)
 	g.sampler.SetFence(g.fence, g.now)
-}
-
-// getFrameFactor returns the share of the group's capacity that the frames of its operations leave.
-func (g *group) getFrameFactor() float64 {
-	framesPerCost := g.recentCount / max(g.recentCost, 1)
-	return sampler.ConvertWorkToLoad(g.GroupCapacity, framesPerCost, float64(g.ClientCount)) / g.GroupCapacity
 }
 
 func (g *group) isAvailable() bool { return g.now >= g.electedAt }
@@ -162,7 +158,6 @@ func (s *simulation) offerLoad() {
 
 func (g *group) offer(received *flow, count int64) {
 	received.recorder.RecordStart(g.now, count)
-	g.recentCount += float64(count)
 	g.recentCost += float64(count) * received.cost
 	g.arrivals = append(g.arrivals, unsampledLoad{received, count})
 	if !g.isAvailable() {
@@ -241,7 +236,6 @@ func (s *simulation) closeWindows(isPeriodic bool) []*pb.LoadWindow {
 	s.forEachGroup(func(member *group) {
 		if isPeriodic {
 			member.recentCost /= 2
-			member.recentCount /= 2
 		}
 		if !isDue(member) {
 			return
@@ -250,9 +244,6 @@ func (s *simulation) closeWindows(isPeriodic bool) []*pb.LoadWindow {
 		window := member.sampler.Tick(s.now)
 		member.untickedCost = 0
 		member.requestCost = member.sampler.RequestCost()
-		if window != nil && s.ClientCount > 0 { // The sampler sees no frames here.
-			window.Capacity = min(window.Capacity, member.getFrameFactor()*s.EstimateFactor*s.GroupCapacity)
-		}
 		windows[member.id-1] = window
 	})
 	return windows
