@@ -10,7 +10,7 @@ datasets:
   - {name: users, key: "user/{i:09}", count: 20000, value_size: 128, preload: true}
 
 streams:
-  - name: neighbour
+  - name: neighbor
     dataset: users
     operations: {get: 1, put: 1}
     distribution: {type: uniform}

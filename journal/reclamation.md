@@ -19,7 +19,7 @@ Expiry was also expensive: an index entry, a lookup and a deletion for each key,
 | --- | --- |
 | Manual compactions, beside the expiry index | Not built. They leave the last level alone unless a table above overlaps it, block the automatic ones, and keep expiry's cost |
 | Expiry as a table property | Not possible: Pebble passes no values to property collectors |
-| All compactions our own, into one level | Not built. At 60 GB each 1.5 GB of level 0 would rewrite everything: 83 MB/s at the customer's normal load (derived) |
+| All compactions our own, into one level | Not built. At 60 GB each 1.5 GB of level 0 would rewrite everything: 83 MB/s at the normal load of a ticket shop (derived) |
 | **Sample the tables, and rewrite regions with much garbage** | Chosen. Pebble still compacts live data |
 
 The reclaimer reads 16 samples of each table once. After each checkpoint it sorts all samples, and cuts them into regions of 16 MiB. It

@@ -134,7 +134,7 @@ func newNodeCommand() *cobra.Command {
 // tuneNodeRuntime configures the Go runtime of a storage node.
 func tuneNodeRuntime(memoryBudget int64) {
 	if os.Getenv("GOMAXPROCS") == "" {
-		// Even one busy core needs two processors, or a compaction would delay Raft for a whole time slice.
+		// Even one busy core needs a GOMAXPROCS of 2, or a compaction would delay Raft for a whole time slice.
 		platform.ScaleProcessors(max(runtime.GOMAXPROCS(0), 2))
 	}
 	debug.SetMemoryLimit(node.GetRuntimeMemoryLimit(memoryBudget))

@@ -1,5 +1,5 @@
 # One key has 80% of a range's load: first at 0.4 C, then above C.
-# It gets its own route in one change, is never cut again, and its neighbours stay clean.
+# It gets its own route in one change, is never cut again, and its neighbors stay clean.
 # For 6 groups. Rates are in units of one group's capacity: pass --rate-scale C.
 name: hot-key
 seed: 1
@@ -29,7 +29,7 @@ streams:
     operations: {increment: 1}
     distribution: {type: hot_keys, indexes: [500], share: 1}
     rate: [[2s, 0], [2s, 0.32], [10s, 0.32], [10s, 2.4]]
-  - name: neighbours
+  - name: neighbors
     dataset: stock
     operations: {increment: 1}
     distribution: {type: window, start: 0.501, width: 0.998, speed: 0}

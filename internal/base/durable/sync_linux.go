@@ -12,9 +12,9 @@ import (
 
 // WriteAndSync writes data at offset, and returns once the file's data is durable.
 //
-// An ordinary system call keeps its processor, so for as long as the disk takes, Go's monitor thread wakes
+// An ordinary system call keeps its P, so for as long as the disk takes, Go's monitor thread wakes
 // about every 70 µs to check on it. On a lightly loaded follower those are a quarter of all wake-ups.
-// This call releases its processor first, as the runtime does for its own blocking calls.
+// This call releases its P first, as the runtime does for its own blocking calls.
 func WriteAndSync(file vfs.File, data []byte, offset int64) error {
 	descriptor := file.Fd()
 	if descriptor == vfs.InvalidFd || len(data) == 0 {

@@ -12,7 +12,7 @@ type Platform interface {
 	Monotonic() time.Duration
 	// WallTime returns the calendar time, which may be wrong and may move backwards.
 	WallTime() time.Time
-	// CPUTime returns the processor time that the process has used, on all cores together.
+	// CPUTime returns the CPU time that the process has used, on all cores together.
 	CPUTime() time.Duration
 	// CoreCount returns the number of cores that the process may run on.
 	CoreCount() int

@@ -17,9 +17,9 @@ const (
 	scaleDownDelay = 250 * time.Millisecond
 )
 
-// processorScaler runs a lightly loaded process on one of Go's processors. With a second one idle, each
-// task that a goroutine passes to another wakes a thread, which usually finds nothing to do. It samples
-// the load between the tasks of executors, because a timer of its own would cost as many wake-ups.
+// processorScaler runs a lightly loaded process on one processor (a P of Go's scheduler). With a second one idle,
+// each task that a goroutine passes to another wakes a thread, which usually finds nothing to do. It samples the
+// load between the tasks of executors, because a timer of its own would cost as many wake-ups.
 type processorScaler struct {
 	maxCount          int
 	setProcessorCount func(count int)

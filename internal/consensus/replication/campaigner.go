@@ -14,10 +14,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 )
 
-// contactTimeoutTicks is when a follower times out on its leader: after 500 to 600 ms. A leader
-// times out on its quorum one tick later.
-const contactTimeoutTicks = timing.LeaderContactTicks
-
 // campaigner runs the decisions of package election.
 type campaigner struct {
 	*core
@@ -135,7 +131,7 @@ func (c *campaigner) admitVoteRequest(candidate *peer, request *raftpb.Message) 
 }
 
 func (c *campaigner) tickFollower() {
-	if c.raft.LeaderID != 0 && c.tickCount-c.lastContactTick >= contactTimeoutTicks {
+	if c.raft.LeaderID != 0 && c.tickCount-c.lastContactTick >= timing.LeaderContactTicks {
 		c.forgetLeader("it is unresponsive")
 	}
 }

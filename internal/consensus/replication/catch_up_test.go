@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -88,7 +89,7 @@ func TestRebuiltReplicaIsSuspectUntilItHasTheRecentLog(t *testing.T) {
 		}
 	})
 	g.waitUntil("it has an entry of its term", settleTimeout, func() bool { return !r.recovery.IsSuspect() })
-	g.world.RunFor(2 * tickInterval)
+	g.world.RunFor(2 * timing.RaftTick)
 	require.True(t, r.Status().Suspect)
 	g.world.Intercept = nil
 	g.waitUntilConverged()

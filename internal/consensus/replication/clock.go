@@ -7,6 +7,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 )
 
 // groupClock connects the process's cluster clock to those of its peers.
@@ -44,7 +45,7 @@ func (c groupClock) getMedianWallTime() int64 {
 func (c groupClock) awaitsSource() bool {
 	clock := c.config.Clock
 	isNewCluster := clock.IsRoot() && c.raft.Last.Index <= 1
-	return !clock.IsSet() && !isNewCluster && time.Duration(c.tickCount)*tickInterval < clock.GetSourceTimeout()
+	return !clock.IsSet() && !isNewCluster && time.Duration(c.tickCount)*timing.RaftTick < clock.GetSourceTimeout()
 }
 
 // startLeading runs before a leader's first proposal.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -28,7 +29,7 @@ func TestJumpOfEveryClockDoesNotAffectEntryTime(t *testing.T) {
 		g := newGroup(t, 1, 3, Limits{})
 		for _, node := range g.nodes {
 			node.setClockOffset(offset)
-			g.world.RunFor(3 * tickInterval)
+			g.world.RunFor(3 * timing.RaftTick)
 			g.requireEntryTime(0)
 		}
 		for _, node := range g.nodes {
@@ -67,13 +68,13 @@ func TestFramesDelayedByAPauseDoNotSetTheClockBack(t *testing.T) {
 	g := newGroup(t, 1, 3, Limits{})
 	leader, followers := g.getRoles()
 	leader.process.Pause()
-	g.world.RunFor(2 * tickInterval)
+	g.world.RunFor(2 * timing.RaftTick)
 	for _, follower := range followers {
 		follower.replica.recoverer.sendQuery(follower.replica.peers.find(leader.id))
 		follower.process.Pause()
 	}
 	g.world.RunFor(1500 * time.Millisecond)
 	leader.process.Resume()
-	g.world.RunFor(3 * tickInterval / 2)
+	g.world.RunFor(3 * timing.RaftTick / 2)
 	require.InDelta(t, simworld.Epoch.Add(g.world.Now()).UnixMilli(), leader.replica.Now(), 10)
 }

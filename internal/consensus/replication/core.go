@@ -12,13 +12,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/consensus/raftadapter"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/recovery"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
-
-// tickInterval is the period of heartbeats. Timeouts that detect an unresponsive peer count ticks, not
-// time: a process that was paused or starved does not report its peers as unresponsive.
-const tickInterval = timing.RaftTick
 
 // fatalError is the panic value that carries an I/O error through Raft's stack to Replica.runTask.
 type fatalError struct{ err error }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -87,7 +88,7 @@ func TestDeclarationVoidsTheLostReplicasReply(t *testing.T) {
 	for _, node := range survivors {
 		node.restart()
 	}
-	g.world.RunFor(2 * tickInterval)
+	g.world.RunFor(2 * timing.RaftTick)
 	require.NotNil(t, survivors[0].replica.peers.find(lost.id).lastReply)
 	lost.kill()
 	g.world.Intercept = nil

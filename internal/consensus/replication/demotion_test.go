@@ -9,10 +9,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
-const demotionDelay = demotionTicks * tickInterval
+const demotionDelay = demotionTicks * timing.RaftTick
 
 func (g *testGroup) waitForVoterCount(count int) {
 	g.t.Helper()
@@ -32,7 +33,7 @@ func startDemotedGroup(t *testing.T, seed uint64) (g *testGroup, leader, followe
 	g.nodes[seed%3].kill()
 	g.waitForVoterCount(2)
 	g.waitUntilConverged()
-	g.world.RunFor(tickInterval)
+	g.world.RunFor(timing.RaftTick)
 	demoted = g.nodes[seed%3]
 	leader, followers := g.getRoles()
 	if followers[0] == demoted {
@@ -88,7 +89,7 @@ func TestDemotedReplicaVotesAgainBeforeItHasCaughtUp(t *testing.T) {
 	start := g.world.Now()
 	demoted.start()
 	g.waitForVoterCount(3)
-	require.Less(t, g.world.Now()-start, 4*tickInterval)
+	require.Less(t, g.world.Now()-start, 4*timing.RaftTick)
 	g.world.Intercept = nil
 	g.waitUntilConverged()
 	g.measureOutage(leader.kill)
@@ -167,7 +168,7 @@ func TestRollbackDuringAPromotionLosesNoWrite(t *testing.T) {
 	})
 	follower.setDisconnected(demoted, true)
 	leader.propose(1)
-	g.world.RunFor(2 * tickInterval)
+	g.world.RunFor(2 * timing.RaftTick)
 	g.rollBackBeside(leader, demoted, backup)
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -37,7 +38,7 @@ func TestFailoverTime(t *testing.T) {
 			for seed := range uint64(50) {
 				g := newGroup(t, seed, 3+2*int(seed%2), Limits{})
 				leader, _ := g.getRoles()
-				g.world.RunFor(time.Duration(g.world.Rand().Int64N(int64(tickInterval))))
+				g.world.RunFor(time.Duration(g.world.Rand().Int64N(int64(timing.RaftTick))))
 				leader.propose(1) // The followers' logs may differ.
 				g.world.RunFor(500 * time.Microsecond)
 				outages = append(outages, g.measureOutage(func() { test.fault(leader) }))
@@ -152,14 +153,14 @@ func TestFullDisksRefuseWritesAndRecover(t *testing.T) {
 func TestTransferHoldsProposals(t *testing.T) {
 	g := newGroup(t, 1, 3, Limits{})
 	leader, followers := g.getRoles()
-	g.world.RunFor(tickInterval)
+	g.world.RunFor(timing.RaftTick)
 
 	followers[0].process.Pause() // This transfer times out.
 	leader.replica.TransferLeadership(followers[0].id)
 	write := leader.propose(1)
-	g.world.RunFor(handoverTimeout / 2)
+	g.world.RunFor(timing.HandoverTimeout / 2)
 	require.False(t, write.isDone)
-	g.waitUntil("the held proposal is applied", handoverTimeout, write.isApplied)
+	g.waitUntil("the held proposal is applied", timing.HandoverTimeout, write.isApplied)
 	followers[0].restart()
 	g.world.RunFor(2 * time.Second)
 
@@ -174,7 +175,7 @@ func TestShutdownHandsOverWithDefiniteOutcomes(t *testing.T) {
 	for seed := range uint64(20) {
 		g := newGroup(t, seed, 3, Limits{})
 		leader, _ := g.getRoles()
-		g.world.RunFor(tickInterval)
+		g.world.RunFor(timing.RaftTick)
 		var writes []*testWrite
 		start := g.world.Now()
 		isShutDown := false

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -16,12 +18,12 @@ func TestImpairedLeaderHandsOverOnlyToAnUnimpairedVoter(t *testing.T) {
 		leader, followers := g.getRoles()
 		term := leader.leadership.Term
 		impair(followers[0])
-		g.world.RunFor(3 * tickInterval)
+		g.world.RunFor(3 * timing.RaftTick)
 		impair(leader)
-		g.waitUntil("the healthy voter leads", 3*tickInterval, func() bool { return g.findLeader() == followers[1] })
+		g.waitUntil("the healthy voter leads", 3*timing.RaftTick, func() bool { return g.findLeader() == followers[1] })
 		require.Equal(t, expected, leader.replica.Status().Impairment)
 		followers[1].replica.TransferLeadership(leader.id)
-		g.world.RunFor(tickInterval)
+		g.world.RunFor(timing.RaftTick)
 		impair(followers[1])
 		g.world.RunFor(5 * time.Second)
 		require.Equal(t, term+1, g.commit().entry.Term, "a group of impaired voters keeps its leader")

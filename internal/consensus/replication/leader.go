@@ -17,8 +17,6 @@ const (
 	slowDiskTicks   = 10
 	// firstCommitTicks is how long a new leader tries to commit in its term before it renews the term.
 	firstCommitTicks = 3
-	// handoverTimeout bounds how long requests wait for a transfer or a new term.
-	handoverTimeout = timing.HandoverTimeout
 	// minRenewalInterval keeps a crash-looping replica from starving its group.
 	minRenewalInterval = 200 * time.Millisecond
 )
@@ -115,7 +113,7 @@ func (l *leader) isOutgoingVoter() bool { return !slices.Contains(l.membership.V
 
 func (l *leader) isResponsive(id uint64) bool {
 	if peer := l.peers.find(id); peer != nil {
-		return l.tickCount-max(peer.lastResponseTick, l.leaderChangeTick) <= contactTimeoutTicks
+		return l.tickCount-max(peer.lastResponseTick, l.leaderChangeTick) <= timing.LeaderContactTicks
 	}
 	return id == l.id
 }
@@ -162,7 +160,7 @@ func (l *leader) startTransfer(requestedID uint64) {
 	}
 	l.logger.Info("transferring leadership", "target", target.id, "term", l.raft.Term,
 		"stalled", l.health.isStalled(), "impairment", l.health.impairment.String())
-	l.transfer = transfer{target: target.id, deadline: l.now() + handoverTimeout}
+	l.transfer = transfer{target: target.id, deadline: l.now() + timing.HandoverTimeout}
 	l.raft.TransferLeadership(target.id)
 }
 
@@ -228,7 +226,7 @@ func (l *leader) expireHandover() {
 	}
 	if l.isTransferring() && now >= l.transfer.deadline {
 		l.logger.Warn("leadership transfer timed out", "target", l.transfer.target)
-		l.transfer = transfer{retryTime: now + 2*handoverTimeout}
+		l.transfer = transfer{retryTime: now + 2*timing.HandoverTimeout}
 		if l.isLeader() {
 			l.raft.AbortTransfer()
 		}
@@ -248,7 +246,7 @@ func (l *leader) renewTerm(requiredTerm uint64) {
 	l.logger.Info("moving to a new term for a restarted replica", "term", l.raft.Term, "required_term", requiredTerm)
 	syncLatency := l.campaigner.getTiming().SyncLatency
 	l.isRenewing = true
-	l.renewalDeadline = now + handoverTimeout + 4*syncLatency
+	l.renewalDeadline = now + timing.HandoverTimeout + 4*syncLatency
 	l.nextRenewalTime = now + minRenewalInterval + 40*syncLatency
 	l.stepDown()
 	if !l.isLeader() && requiredTerm == l.raft.Term+1 {

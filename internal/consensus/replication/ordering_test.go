@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -48,7 +49,7 @@ func TestSnapshotIsInstalledAfterQueuedEntries(t *testing.T) {
 		return simworld.Fate{Drop: f.to == receiver.id && len(f.message.GetEntries()) > 0}
 	})
 	g.commitMany(200)
-	g.world.RunFor(2 * tickInterval)
+	g.world.RunFor(2 * timing.RaftTick)
 	g.world.Intercept = nil
 	g.waitUntil("Raft accepts the snapshot", settleTimeout, func() bool {
 		return receiver.replica.receiver.incoming != nil && receiver.replica.receiver.incoming.isInstalling

@@ -3,6 +3,8 @@ package replication
 import (
 	"slices"
 	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 )
 
 const (
@@ -93,7 +95,7 @@ func (m *reachMonitor) tick() {
 func (m *reachMonitor) measureTickDelay() {
 	now := m.now()
 	if m.lastTickTime != 0 {
-		m.tickDelay.addSample(now - m.lastTickTime - tickInterval)
+		m.tickDelay.addSample(now - m.lastTickTime - timing.RaftTick)
 		m.tickDelay.endTick(0)
 	}
 	m.lastTickTime = now
@@ -112,7 +114,7 @@ func (m *reachMonitor) measureLinks() {
 	for _, peer := range m.peers.all {
 		var waitTime time.Duration
 		if tick := peer.links[laneControl].waitingSinceTick; tick != 0 {
-			waitTime = time.Duration(m.tickCount-tick) * tickInterval
+			waitTime = time.Duration(m.tickCount-tick) * timing.RaftTick
 		}
 		peer.roundTrip.endTick(waitTime)
 		if slices.Contains(m.membership.Voters, peer.id) && m.peers.isConnected(peer.id) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -141,6 +142,6 @@ func TestSlownessThatFollowsTheLeadershipCausesOneTransfer(t *testing.T) {
 	leader, _ := g.getRoles()
 	g.delayFrames(func(id uint64) bool { return g.nodes[id-1].replica.isLeader() },
 		func() time.Duration { return 100 * time.Millisecond })
-	_, moveCount := g.runUnderLoad(minAvoidanceTicks*tickInterval, leader)
+	_, moveCount := g.runUnderLoad(minAvoidanceTicks*timing.RaftTick, leader)
 	require.Equal(t, 1, moveCount)
 }

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hollowbrook/hollowbrook/internal/consensus/election"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -16,7 +17,7 @@ import (
 func (g *testGroup) startReplay(follower *testNode) {
 	follower.machine.isBusy = true
 	g.commitMany(2 * election.MaxApplyLag)
-	g.world.RunFor(tickInterval)
+	g.world.RunFor(timing.RaftTick)
 }
 
 // delayPreVotes makes the pre-vote requests of two voters cross.
@@ -128,7 +129,7 @@ func TestSimultaneousCampaignsDoNotSplitTheVote(t *testing.T) {
 	for seed := range uint64(20) {
 		g := newGroup(t, seed, 3, Limits{})
 		leader, _ := g.getRoles()
-		g.world.RunFor(tickInterval)
+		g.world.RunFor(timing.RaftTick)
 		term := leader.replica.raft.Term
 		g.delayPreVotes()
 		g.measureOutage(leader.kill)

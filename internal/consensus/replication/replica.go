@@ -8,6 +8,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -49,7 +50,7 @@ type Replica struct {
 func (r *Replica) Start() {
 	r.config.Mux.Register(transport.KindRaft, transport.RoleNode, connectionHandler{r})
 	r.submit(r.recoverer.advance)
-	platform.Repeat(r.executor, tickInterval, func() { r.runTask(r.tick) })
+	platform.Repeat(r.executor, timing.RaftTick, func() { r.runTask(r.tick) })
 }
 
 // Status returns the latest status without locking or allocating.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -62,7 +63,7 @@ func TestOutcomeIsUnknownAfterTimeoutOrSnapshot(t *testing.T) {
 		leader.setIsolated(true)
 		g.commitMany(100)
 		g.world.RunFor(end - g.world.Now())
-		require.Equal(t, isolation > outcomeTimeoutTicks*tickInterval, write.isDone)
+		require.Equal(t, isolation > outcomeTimeoutTicks*timing.RaftTick, write.isDone)
 		g.world.Heal()
 		g.waitUntilConverged()
 		require.ErrorIs(t, write.err, ErrUnknownOutcome)
@@ -169,7 +170,7 @@ func TestFramesAndSyncsPerCommit(t *testing.T) {
 		g.world.RunFor(16 * time.Millisecond)
 	}
 	require.LessOrEqual(t, frameCount, 50*4+44, "spaced commits need no frames for the commit index")
-	g.world.RunFor(tickInterval + 10*time.Millisecond)
+	g.world.RunFor(timing.RaftTick + 10*time.Millisecond)
 	for _, follower := range followers {
 		require.Equal(t, leader.replica.applied.Index, follower.replica.applied.Index)
 	}
@@ -244,13 +245,13 @@ func TestReadDoesNotWaitForATickWhenItsFollowerStops(t *testing.T) {
 	g := newGroup(t, 1, 3, Limits{})
 	leader, followers := g.getRoles()
 	r := leader.replica
-	g.world.RunFor(tickInterval)
+	g.world.RunFor(timing.RaftTick)
 	tickCount := r.tickCount
 	g.waitUntil("a tick", time.Second, func() bool { return r.tickCount > tickCount })
 	g.world.RunFor(5 * time.Millisecond)
 	r.submit(func() { r.raft.ReportUnreachable(followers[0].id) })
 	followers[1].kill()
 	read := leader.read()
-	g.waitUntil("the read completes", tickInterval/10, func() bool { return read.isDone })
+	g.waitUntil("the read completes", timing.RaftTick/10, func() bool { return read.isDone })
 	require.NoError(t, read.err)
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -12,7 +14,7 @@ func (g *testGroup) commitBytes(size int64) {
 	const batchCount = 40
 	for range size/(batchCount*entryOverheadBytes) + 1 {
 		g.commitMany(batchCount)
-		g.world.RunFor(tickInterval)
+		g.world.RunFor(timing.RaftTick)
 	}
 }
 
@@ -21,7 +23,7 @@ func startLargeSnapshot(t *testing.T, freeBytes uint64) (g *testGroup, leader, r
 	g, leader, followers := startSlowSnapshot(t)
 	leader.stateBytes = 50_000
 	leader.freeBytes = freeBytes
-	g.world.RunFor(diskMeasurementTicks * tickInterval)
+	g.world.RunFor(diskMeasurementTicks * timing.RaftTick)
 	return g, leader, followers[0]
 }
 
@@ -60,7 +62,7 @@ func TestAbsentFollowerNeedsNoSnapshotOfALargerState(t *testing.T) {
 				absent = followers[0]
 			}
 			absent.kill()
-			g.world.RunFor(retentionTicks * tickInterval)
+			g.world.RunFor(retentionTicks * timing.RaftTick)
 			g.commitBytes(logBytes)
 			if leader, _ := g.getRoles(); expectedSnapshotCount > 0 {
 				require.Less(t, leader.replica.Status().LogBytes, 3*smallLimits.CheckpointBytes)
@@ -78,10 +80,10 @@ func TestReplicaWithApplyBacklogIsNotHealthy(t *testing.T) {
 	followers[0].machine.isBusy = true
 	// Only the recorded size is large, which spares the test 128 MiB of entries.
 	g.commit()
-	g.world.RunFor(tickInterval)
+	g.world.RunFor(timing.RaftTick)
 	storage := &followers[0].replica.storage
 	storage.endBytes[len(storage.endBytes)-1] += maxApplyBacklogBytes
-	g.world.RunFor(2 * tickInterval)
+	g.world.RunFor(2 * timing.RaftTick)
 	require.True(t, followers[0].replica.Status().Suspect)
 	require.False(t, leader.replica.peers.isHealthy(followers[0].id))
 	require.True(t, leader.replica.peers.isHealthy(followers[1].id))
@@ -92,7 +94,7 @@ func TestReplicaWithApplyBacklogIsNotHealthy(t *testing.T) {
 
 	followers[0].machine.isBusy = false
 	g.waitUntilConverged()
-	g.world.RunFor(2 * tickInterval)
+	g.world.RunFor(2 * timing.RaftTick)
 	require.True(t, g.findLeader().replica.peers.isHealthy(followers[0].id))
 }
 
@@ -101,7 +103,7 @@ func TestRenewalOfTheTermKeepsTheLogOfAnAbsentFollower(t *testing.T) {
 	leader, followers := g.getRoles()
 	leader.stateBytes = 1 << 20
 	followers[0].kill()
-	g.world.RunFor(retentionTicks * tickInterval)
+	g.world.RunFor(retentionTicks * timing.RaftTick)
 	g.commitBytes(100_000)
 	r := leader.replica
 	firstIndex := leader.replica.Status().FirstIndex

@@ -12,6 +12,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -21,7 +22,7 @@ const (
 	// maxUnacknowledgedChunkCount is the number of chunks that may be unacknowledged.
 	maxUnacknowledgedChunkCount = maxCatchUpBytes / snapshotChunkBytes
 	// After a chunk, the sender pauses snapshotPauseFactor times as long as the chunk took to read,
-	// which on a busy leader includes the wait for the processor. It pauses only while it has sent
+	// which on a busy leader includes the wait for the CPU. It pauses only while it has sent
 	// minSnapshotToLogRatio times what the log has grown, so the log stays smaller than the state.
 	snapshotPauseFactor   = 4
 	minSnapshotToLogRatio = 2
@@ -193,7 +194,7 @@ func (n *snapshotSender) finish(peer *peer, err error) {
 	}
 	n.close(peer)
 	// Raft retries after the next heartbeat response, and read rounds make those frequent.
-	n.schedule(tickInterval, func() {
+	n.schedule(timing.RaftTick, func() {
 		if peer.snapshot == nil {
 			n.raft.ReportSnapshot(peer.id, result)
 		}

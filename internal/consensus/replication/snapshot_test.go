@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -13,7 +14,7 @@ func TestLogIsTruncatedOnlyUpToCheckpoint(t *testing.T) {
 	g := newGroup(t, 1, 3, smallLimits)
 	for range 20 {
 		g.commitMany(20)
-		g.world.RunFor(2 * tickInterval)
+		g.world.RunFor(2 * timing.RaftTick)
 		for _, node := range g.nodes {
 			status := node.replica.Status()
 			require.LessOrEqual(t, status.FirstIndex, node.checkpoint.Position.Index+1)

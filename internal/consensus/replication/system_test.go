@@ -117,7 +117,7 @@ func TestConcurrentRequestsGetOutcomesThroughShutdown(t *testing.T) {
 	require.False(t, leader.Status().IsLeader)
 }
 
-// BenchmarkCommit reports the processor time of all three replicas together.
+// BenchmarkCommit reports the CPU time of all three replicas together.
 func BenchmarkCommit(b *testing.B) {
 	const operationBytes = 170
 	for _, test := range []struct{ operationCount, depth int }{{1, 1}, {256, 2}, {6000, 4}} {

@@ -27,7 +27,7 @@ type indexedLoad struct {
 	index int
 }
 
-// findRanges returns the hottest ranges of one group. A range joins neighbours of similar load: one by
+// findRanges returns the hottest ranges of one group. A range joins neighbors of similar load: one by
 // one, 250 routes that overload their group would each look idle. all is every route, in key order.
 func findRanges(loads []routeLoad, all []keyspace.Route) (ranges []*pb.RangePeak) {
 	for _, class := range classifyRoutes(loads, all) {

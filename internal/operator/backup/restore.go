@@ -136,7 +136,7 @@ func (c *Cluster) restoreFiles(ctx context.Context, directory string, contents m
 	writes, writeContext := errgroup.WithContext(ctx)
 	writes.SetLimit(restoredFileCount)
 	var writtenCount atomic.Int64
-	// Neighbouring files may go to one group, so a random order keeps all groups busy.
+	// Neighboring files may go to one group, so a random order keeps all groups busy.
 	for _, index := range rand.Perm(len(contents.FileHashes)) {
 		if writeContext.Err() != nil {
 			break

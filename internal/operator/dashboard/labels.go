@@ -11,15 +11,15 @@ import (
 const ellipsis = "…"
 
 // labelKeys returns each key as escaped text of about width characters. The label of a longer key shows
-// its start, and where it differs from its neighbours in key order. It never divides a character or an escape.
+// its start, and where it differs from its neighbors in key order. It never divides a character or an escape.
 func labelKeys(keys []string, width int) map[string]string {
 	sorted := slices.Compact(slices.Sorted(slices.Values(keys)))
 	labels := map[string]string{}
 	for index, key := range sorted {
 		offsets := []int{0}
-		for _, neighbour := range sorted[max(index-1, 0):min(index+2, len(sorted))] {
-			if neighbour != key {
-				offsets = append(offsets, keyspace.MeasureCommonPrefix([]byte(key), []byte(neighbour)))
+		for _, neighbor := range sorted[max(index-1, 0):min(index+2, len(sorted))] {
+			if neighbor != key {
+				offsets = append(offsets, keyspace.MeasureCommonPrefix([]byte(key), []byte(neighbor)))
 			}
 		}
 		labels[key] = abbreviateKey(key, offsets, width)

@@ -17,11 +17,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-// connectionTimeout is how long a connection may have no successful call before a failure replaces it.
-// After a partition a new connection works at once, whereas TCP retransmission backs off for seconds.
-// A new connection also resolves the address again, which may have named another process.
-const connectionTimeout = timing.ConnectionTimeout
-
 // Client makes calls over one connection per address. It is safe for concurrent use. Bulk
 // transfers use a Client of their own, so that they do not delay small calls.
 type Client struct {
@@ -143,7 +138,7 @@ func (p *peer) finishCall(callID uint64, encoded []byte, err error) {
 	delete(p.calls, callID)
 	if now := p.client.platform.Monotonic(); err == nil {
 		p.lastSuccess = now
-	} else if now-p.lastSuccess > connectionTimeout {
+	} else if now-p.lastSuccess > timing.ConnectionTimeout {
 		p.detach()
 	}
 	if isDetached := p.client.peers[p.address] != p; isDetached && len(p.calls) == 0 {

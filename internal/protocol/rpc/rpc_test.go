@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
@@ -125,7 +126,7 @@ func TestConnectionToTheWrongProcessIsReplaced(t *testing.T) {
 	CallGroup(group, getName, wrapperspb.String(""), time.Minute, func(reply text, _ error) { name = reply.GetValue() })
 	world.RunFor(100 * time.Millisecond)
 	network.staleAddress = ""
-	world.RunFor(connectionTimeout + 2*maxRetryDelay)
+	world.RunFor(timing.ConnectionTimeout + 2*maxRetryDelay)
 	require.Equal(t, "leader", name)
 }
 

@@ -9,9 +9,11 @@ import "time"
 
 // Failure detection within a group.
 const (
-	// RaftTick is the period of a leader's heartbeats.
+	// RaftTick is the period of a leader's heartbeats. Timeouts that detect an unresponsive peer count ticks, not
+	// time, so that a process that was paused or starved does not report its peers as unresponsive.
 	RaftTick = 100 * time.Millisecond
 	// LeaderContactTicks is the number of ticks without a heartbeat after which a follower campaigns.
+	// A leader times out on its quorum one tick later.
 	LeaderContactTicks = 6
 	// MinLeaderTimeout is the earliest time at which it does, because the first tick may be partial.
 	MinLeaderTimeout = (LeaderContactTicks - 1) * RaftTick
@@ -33,7 +35,8 @@ const (
 	// again. The margin covers a log round and the network after the longest wait at the leader.
 	ResendDelay = MaxParkTime + 200*time.Millisecond
 	// ConnectionTimeout is how long a connection may answer nothing before it is replaced. After a
-	// partition a new connection works at once, whereas TCP retransmission backs off for seconds.
+	// partition a new connection works at once, whereas TCP retransmission backs off for seconds. It also
+	// resolves the address again, which may have named another process.
 	ConnectionTimeout = 2 * time.Second
 	// MinIdleTime is how long a client must have sent nothing before a full node closes its connection
 	// for a new one. A client that still waits for a result has sent again by then.

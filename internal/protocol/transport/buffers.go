@@ -6,7 +6,7 @@ import (
 )
 
 // A connection borrows a buffer only while it has bytes in transit, so thousands of idle ones hold none,
-// and busy ones share a few that stay in the processor's cache. Capacities are powers of two.
+// and busy ones share a few that stay in the CPU's cache. Capacities are powers of two.
 const (
 	minBufferBits = 12
 	minBufferSize = 1 << minBufferBits

@@ -63,7 +63,7 @@ type tcpListener struct {
 	accepting   sync.WaitGroup
 	handshakes  *connlimit.Limiter
 	largeFrames *semaphore.Weighted
-	// readSlots is a semaphore of the clients that are being read, one fewer than the processors. Otherwise
+	// readSlots is a semaphore of the clients that are being read, one fewer than GOMAXPROCS. Otherwise
 	// thousands of them would be runnable at once, and each step of Raft would wait behind all of those.
 	readSlots chan struct{}
 	refusals  rate.Sometimes

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// maxChunkSize is the most that one system call sends, so that the bytes are still in the processor's
+// maxChunkSize is the most that one system call sends, so that the bytes are still in the CPU's
 // cache from their encryption.
 const maxChunkSize = 128 << 10
 

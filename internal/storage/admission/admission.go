@@ -19,7 +19,7 @@ import (
 
 const (
 	// The queueing delay of admitted work under overload is syncsPerDelay log syncs, so that a slow disk does
-	// not leave the processor idle, within these bounds. Protected routes, load reports and the steps of a
+	// not leave the CPU idle, within these bounds. Protected routes, load reports and the steps of a
 	// handoff all wait behind that work.
 	minDelay      = 10 * time.Millisecond
 	maxDelay      = 25 * time.Millisecond

@@ -131,7 +131,7 @@ func FuzzDecode(f *testing.F) {
 
 // BenchmarkRecord keeps 100,000 operations unanswered. With a stride, they arrive out of order.
 func BenchmarkRecord(b *testing.B) {
-	const windowSize = 100_000
+	const blockSize = 100_000
 	for name, stride := range map[string]uint64{"ordered": 1, "shuffled": 7919} {
 		b.Run(name, func(b *testing.B) {
 			table := NewTable()
@@ -139,10 +139,10 @@ func BenchmarkRecord(b *testing.B) {
 			b.ReportAllocs()
 			var session *Session
 			for index := range uint64(b.N) {
-				if index%windowSize == 0 {
+				if index%blockSize == 0 {
 					session = table.Open(wire.SessionID{Birth: startTime}, index, startTime)
 				}
-				sequence := index - index%windowSize + index*stride%windowSize
+				sequence := index - index%blockSize + index*stride%blockSize
 				if _, isDuplicate := session.Lookup(sequence); isDuplicate {
 					b.Fatalf("sequence %d is a duplicate", sequence)
 				}

@@ -17,8 +17,6 @@ const (
 	// fullFetchOperationCount takes the source a few milliseconds, and maxFetchBytes bounds the records.
 	fullFetchOperationCount = 1024
 	maxFetchBytes           = 1 << 20
-	// fetchTimeout is the age at which a request is dropped. The data path has refused its operations.
-	fetchTimeout = timing.FetchTimeout
 )
 
 // FetchRequest is some operations that wait for their records.
@@ -38,7 +36,7 @@ type FetchRequest struct {
 
 // fetchState schedules the fetches of one handoff.
 type fetchState struct {
-	// fetchRequests is oldest first. Only the data path's queue and fetchTimeout bound it.
+	// fetchRequests is oldest first. Only the data path's queue and timing.FetchTimeout bound it.
 	fetchRequests []FetchRequest
 	fetchCount    int
 }
@@ -57,7 +55,7 @@ func (t *transfer) hasFetchBacklog() bool { return t.fetchCount > maxFetchCount 
 
 func (t *transfer) startFetches(source *source) {
 	now := t.service.config.Platform.Monotonic()
-	for len(t.fetchRequests) > 0 && now-t.fetchRequests[0].arrivalTime > fetchTimeout {
+	for len(t.fetchRequests) > 0 && now-t.fetchRequests[0].arrivalTime > timing.FetchTimeout {
 		t.fetchRequests = t.fetchRequests[1:]
 	}
 	for len(t.fetchRequests) > 0 && t.fetchCount < maxFullFetchCount {

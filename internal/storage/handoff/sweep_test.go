@@ -40,7 +40,7 @@ func (m *move) offerLoad(load handoff.OperationCounts, duration time.Duration) {
 
 func TestSweepAdaptsToTheLoadOfTheTarget(t *testing.T) {
 	const always = 5 * time.Second
-	neighbours := handoff.OperationCounts{Admitted: 50}
+	neighbors := handoff.OperationCounts{Admitted: 50}
 	otherMove := handoff.OperationCounts{Admitted: 50, Importing: 50, ImportingRoute: 8}
 	warm := handoff.OperationCounts{Admitted: 50, Importing: 2, ImportingRoute: 7}
 	hot := handoff.OperationCounts{Admitted: 100, Importing: 100, ImportingRoute: 7}
@@ -53,9 +53,9 @@ func TestSweepAdaptsToTheLoadOfTheTarget(t *testing.T) {
 		duration               time.Duration
 		minSeconds, maxSeconds float64
 	}{
-		"clients of other spans":       {neighbours, always, 3.7, 4.3},
+		"clients of other spans":       {neighbors, always, 3.7, 4.3},
 		"clients of another move":      {otherMove, always, 3.7, 4.3},
-		"overload by other spans":      {shedding(neighbours), always, 3.7, 4.3},
+		"overload by other spans":      {shedding(neighbors), always, 3.7, 4.3},
 		"few clients of the span":      {warm, always, 1.8, 2.6},
 		"hot span":                     {hot, always, 0.3, 0.7},
 		"lasting overload by the span": {shedding(hot), always, 1, 1.3},

@@ -1,7 +1,7 @@
 package checker
 
-// CounterTally counts the unit increments and decrements of one counter, or of the sum of several.
-type CounterTally struct {
+// CounterTotals counts the unit increments and decrements of one counter, or of the sum of several.
+type CounterTotals struct {
 	// Acknowledged is the sum of the deltas that are known to have applied.
 	Acknowledged int64 `json:"acknowledged"`
 	// UnknownIncrements and UnknownDecrements count the operations that may have applied.
@@ -10,14 +10,14 @@ type CounterTally struct {
 }
 
 // Add adds other to t.
-func (t *CounterTally) Add(other CounterTally) {
+func (t *CounterTotals) Add(other CounterTotals) {
 	t.Acknowledged += other.Acknowledged
 	t.UnknownIncrements += other.UnknownIncrements
 	t.UnknownDecrements += other.UnknownDecrements
 }
 
 // Check verifies that the counter called name could go from initial to final.
-func (t CounterTally) Check(name string, initial, final int64, report *Report) {
+func (t CounterTotals) Check(name string, initial, final int64, report *Report) {
 	report.CountersChecked++
 	if excess := final - initial - t.Acknowledged; excess < -t.UnknownDecrements || excess > t.UnknownIncrements {
 		report.AddViolation(CheckCounter,

@@ -160,11 +160,11 @@ func TestUnfinishedSearchIsNotAPass(t *testing.T) {
 	require.Equal(t, CheckIncomplete, history.Check().Violations[0].Check)
 }
 
-func TestCounterTallyBoundsTheFinalValue(t *testing.T) {
-	tally := CounterTally{Acknowledged: -3, UnknownIncrements: 1, UnknownDecrements: 2}
+func TestCounterTotalsBoundTheFinalValue(t *testing.T) {
+	totals := CounterTotals{Acknowledged: -3, UnknownIncrements: 1, UnknownDecrements: 2}
 	for final, isLegal := range map[int64]bool{4: false, 5: true, 8: true, 9: false} {
 		report := NewReport()
-		tally.Check("stock", 10, final, report)
+		totals.Check("stock", 10, final, report)
 		require.Equal(t, isLegal, report.Passed, "final value %d", final)
 	}
 }

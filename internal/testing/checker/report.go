@@ -4,7 +4,7 @@
 //   - [History] checks short histories of any operations for linearizability per key, by search.
 //   - [Monitor] checks histories of any length and concurrency in bounded memory, by using
 //     revisions as the witness order.
-//   - [CounterTally] checks that counters are exact.
+//   - [CounterTotals] checks that counters are exact.
 //   - [CatalogAudit] checks route versions, decisions and their evidence.
 //
 // A search that does not finish is never a pass.

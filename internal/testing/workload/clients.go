@@ -18,9 +18,9 @@ import (
 
 const (
 	// bulkTimeout is the deadline of each operation outside the timed run.
-	bulkTimeout     = time.Minute
-	bulkWindowCount = 2048
-	bulkWindowBytes = 4 << 20
+	bulkTimeout          = time.Minute
+	maxBulkInFlightCount = 2048
+	maxBulkInFlightBytes = 4 << 20
 )
 
 // clientPool is a set of independent clients, spread over serial executors.
@@ -128,7 +128,7 @@ func (p *clientPool) runBulk(ctx context.Context, job *bulkJob) error {
 func (p *clientPool) runBulkOn(ctx context.Context, thread *thread, engine dispatch.Submitter, job *bulkJob) error {
 	worker := &bulkWorker{ctx: ctx, job: job, platform: p.platform, engine: engine, done: make(chan error, 1)}
 	worker.callback = worker.handleOutcome
-	thread.executor.Submit(worker.fillWindow)
+	thread.executor.Submit(worker.submitOperations)
 	select {
 	case err := <-worker.done:
 		return err
@@ -157,13 +157,13 @@ func (w *bulkWorker) finish(err error) {
 	}
 }
 
-func (w *bulkWorker) fillWindow() {
-	window := min(bulkWindowCount, bulkWindowBytes/(w.job.valueSize+1)+1)
-	if w.inFlightCount > window*3/4 {
+func (w *bulkWorker) submitOperations() {
+	inFlightLimit := min(maxBulkInFlightCount, maxBulkInFlightBytes/(w.job.valueSize+1)+1)
+	if w.inFlightCount > inFlightLimit*3/4 {
 		return
 	}
 	deadline := w.platform.Monotonic() + bulkTimeout
-	for w.inFlightCount < window && !w.isFinished && w.job.next.Load() < w.job.count && w.ctx.Err() == nil {
+	for w.inFlightCount < inFlightLimit && !w.isFinished && w.job.next.Load() < w.job.count && w.ctx.Err() == nil {
 		index := w.job.next.Add(1) - 1
 		if index >= w.job.count {
 			break
@@ -191,7 +191,7 @@ func (w *bulkWorker) handleOutcome(token uint64, result *wire.Result, err error)
 	case w.job.handle != nil:
 		w.job.handle(int64(token), result)
 	}
-	w.fillWindow()
+	w.submitOperations()
 }
 
 // warmUp makes every client read keys, so that it has their routes and connections.

@@ -12,7 +12,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
 )
 
-// maxCountersPerDataset bounds the tallies. In a larger dataset, several keys are checked as a sum.
+// maxCountersPerDataset bounds the number of CounterTotals. In a larger dataset, several keys are checked as a sum.
 const maxCountersPerDataset = 1 << 16
 
 type counterID struct{ dataset, bucket int32 }
@@ -29,10 +29,10 @@ type Counter struct {
 	Revision uint64 `json:"revision"`
 	// InitialRevision does the same for the initial reads.
 	InitialRevision uint64 `json:"initial_revision"`
-	checker.CounterTally
+	checker.CounterTotals
 }
 
-// findExactCounters returns for each dataset whether its values follow from its own tallies.
+// findExactCounters returns for each dataset whether its values follow from its own totals.
 func findExactCounters(played *scenario.Scenario) (isExact []bool) {
 	for _, dataset := range played.Datasets {
 		isExact = append(isExact,
@@ -45,23 +45,23 @@ func findExactCounters(played *scenario.Scenario) (isExact []bool) {
 	return isExact
 }
 
-// tallyCall counts an increment or take; result is nil if its outcome is unknown.
-func (b *historyBuffer) tallyCall(t *task, result *wire.Result) {
+// countCall counts an increment or take; result is nil if its outcome is unknown.
+func (b *historyBuffer) countCall(t *task, result *wire.Result) {
 	dataset := t.stream.Dataset
 	id := counterID{int32(dataset.Index), selectBucket(int64(t.Instance)*dataset.Count + t.Index)}
-	tally := b.tallies[id]
+	totals := b.totals[id]
 	switch isTake := t.Operation == scenario.Take; {
 	case result == nil && isTake:
-		tally.UnknownDecrements++
+		totals.UnknownDecrements++
 	case result == nil:
-		tally.UnknownIncrements++
+		totals.UnknownIncrements++
 	case result.Status != wire.StatusOK:
 	case isTake:
-		tally.Acknowledged--
+		totals.Acknowledged--
 	default:
-		tally.Acknowledged++
+		totals.Acknowledged++
 	}
-	b.tallies[id] = tally
+	b.totals[id] = totals
 }
 
 // finishCounters is readCounters with the initial values. After its own set-up a run expects the
@@ -78,7 +78,7 @@ func (v *verifier) finishCounters(ctx context.Context) ([]Counter, error) {
 }
 
 // readCounters returns every exact counter with its preloaded value as Initial, its current value as
-// Final, and the tallies so far.
+// Final, and the totals so far.
 func (v *verifier) readCounters(ctx context.Context) (all []Counter, err error) {
 	for _, dataset := range v.run.scenario.Datasets {
 		if !v.isExact[dataset.Index] {
@@ -112,7 +112,7 @@ func (v *verifier) readCounters(ctx context.Context) (all []Counter, err error) 
 		for bucket := range counters {
 			counters[bucket].Name = keyspace.FormatKey(appendKey(nil, int64(bucket)))
 			for _, buffer := range v.buffers {
-				counters[bucket].Add(buffer.tallies[counterID{int32(dataset.Index), int32(bucket)}])
+				counters[bucket].Add(buffer.totals[counterID{int32(dataset.Index), int32(bucket)}])
 			}
 		}
 		all = append(all, counters...)

@@ -103,7 +103,7 @@ func ReadPart(path string) (*Output, error) {
 func (p *Part) listSeries() []*result.Series { return append(slices.Clone(p.Streams), p.Lag) }
 
 // Merge combines the outputs of all shards of one run, and modifies them. It is sound without a
-// common clock: it adds histograms and tallies, and compares only revisions across processes.
+// common clock: it adds histograms and totals, and compares only revisions across processes.
 func Merge(outputs []*Output) (*Output, error) {
 	if len(outputs) == 0 {
 		return nil, errors.New("there is no output to merge")
@@ -158,7 +158,7 @@ func (o *Output) add(other *Output) {
 		// The process that ended last read after every acknowledged write, and saw the highest revision.
 		counter := &o.Part.Counters[index]
 		otherCounter := other.Part.Counters[index]
-		counter.Add(otherCounter.CounterTally)
+		counter.Add(otherCounter.CounterTotals)
 		if otherCounter.Revision > counter.Revision {
 			counter.Final = otherCounter.Final
 			counter.Revision = otherCounter.Revision

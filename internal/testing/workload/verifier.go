@@ -151,13 +151,13 @@ type historyBuffer struct {
 	verifier  *verifier
 	generator int
 	batches   []*eventBatch
-	tallies   map[counterID]checker.CounterTally
+	totals    map[counterID]checker.CounterTotals
 	report    *checker.Report
 }
 
 func (v *verifier) newBuffer(generator int) *historyBuffer {
 	buffer := &historyBuffer{
-		verifier: v, generator: generator, tallies: map[counterID]checker.CounterTally{}, report: checker.NewReport(),
+		verifier: v, generator: generator, totals: map[counterID]checker.CounterTotals{}, report: checker.NewReport(),
 	}
 	for range v.monitors {
 		buffer.batches = append(buffer.batches, &eventBatch{})
@@ -186,7 +186,7 @@ func (b *historyBuffer) recordCall(t *task, result *wire.Result, err error, now 
 		return
 	}
 	if isCounted {
-		b.tallyCall(t, result)
+		b.countCall(t, result)
 	}
 	switch {
 	case t.Operation == scenario.Scan:

@@ -81,10 +81,10 @@ func New(budget int) *Cache {
 func (c *Cache) SetBudget(budget int) { c.budget = budget }
 
 // SortConcurrently passes the sorting of new keys to submit, which runs a task later or never. Writes
-// then do not wait for it. Without this call, it happens while the keys are in the processor's cache.
+// then do not wait for it. Without this call, it happens while the keys are in the CPU's cache.
 func (c *Cache) SortConcurrently(submit func(task func())) { c.active.order.submitSort = submit }
 
-// Prefetch loads the memory that lookups of keys will read into the processor's cache. The result
+// Prefetch loads the memory that lookups of keys will read into the CPU's cache. The result
 // has no meaning: it keeps the compiler from removing the loads.
 //
 //go:noinline
