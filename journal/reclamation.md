@@ -53,6 +53,9 @@ region, so small tables merge in tiers. 180 times this trickle is 2.6 kB/s. The 
 4. **An excision is atomic for readers.** It is on the disk, but Pebble removes the old tables before it publishes the sequence number of the new ones. An iterator
    that opened in between saw an empty span. No test noticed for 50 minutes, because the lookup index answers most reads and ignores sequence numbers. The first run with the invariant
    "the index agrees with Pebble" failed. Readers now clone an iterator from before the excision; `TestReaderThatOpensDuringARewriteSeesTheRecords` failed three of three runs without that.
+5. **A share of a third is a third.** Pauses of 400 µs lasted over a millisecond, so the reclaimer fell behind beside idle CPU time, and then took 42% of the core when level 0 became urgent.
+   The pacer now makes up for a late timer, and the urgency rises later. At 140,000 holds/s with a TTL of 30 s on one group, 548,155 operations failed from the 78th second on before, and none in 108 s after
+   (real processes on a shared machine, one run each; the second also has a faster merge).
 
 An excision also removes data from Pebble's snapshots. So the reclaimer leaves little garbage alone during a rebuild, and otherwise the rebuild keeps its iterator and its files.
 

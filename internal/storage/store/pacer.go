@@ -12,6 +12,8 @@ const (
 	minShare = 1.0 / 32
 	// minWorkTime is the work between two pauses. Shorter steps would spend it on context switches.
 	minWorkTime = 200 * time.Microsecond
+	// maxWorkTime bounds the step that makes up for a pause which lasted too long.
+	maxWorkTime = time.Millisecond
 	maxPause    = 20 * time.Millisecond
 )
 
@@ -24,6 +26,9 @@ type pacer struct {
 	// getShare returns the part of the time, from 0 to 1, that the job needs to keep its schedule.
 	getShare  func() float64
 	workStart time.Duration
+	// earnedWorkTime is the work that the last pause has paid for. A timer can be a millisecond late, which
+	// would otherwise leave a job a fraction of its share.
+	earnedWorkTime time.Duration
 	// isCancelled reports that the store is closing, which waits for the job.
 	isCancelled func() bool
 }
@@ -36,11 +41,17 @@ func (e *engine) newPacer(getShare func() float64) *pacer {
 // pause sleeps in proportion to the work since the previous pause.
 func (p *pacer) pause() {
 	workTime := p.platform.Monotonic() - p.workStart
-	if workTime < minWorkTime || p.isCancelled() {
+	if workTime < max(minWorkTime, p.earnedWorkTime) || p.isCancelled() {
 		return
 	}
+	earnedWorkTime := p.earnedWorkTime
+	p.earnedWorkTime = 0
 	if share := max(p.getShare(), minShare); share < 1 {
-		time.Sleep(min(time.Duration(float64(workTime)*(1/share-1)), maxPause))
+		pauseRatio := 1/share - 1
+		// Only the work beyond what the last pause has paid for lengthens this one.
+		time.Sleep(min(time.Duration(float64(max(workTime-earnedWorkTime, minWorkTime))*pauseRatio), maxPause))
+		pauseTime := p.platform.Monotonic() - p.workStart - workTime
+		p.earnedWorkTime = min(time.Duration(float64(pauseTime)/pauseRatio), maxWorkTime)
 	} else {
 		runtime.Gosched() // The runtime's own time slice is 10 ms.
 	}

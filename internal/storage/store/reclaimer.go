@@ -119,7 +119,9 @@ func (r *reclaimer) getShare() float64 {
 	}
 	share *= float64(r.engine.config.Platform.CoreCount())
 	if r.replacesCompaction.Load() {
-		return max(share, r.engine.getCompactionShare())
+		// Level 0 grows for as long as one pass over the keys takes, so a deep one is no emergency here.
+		urgency := float64(r.engine.level0Sublevels.Load()-compactionSublevels) / (maxLevel0Sublevels - compactionSublevels)
+		return max(share, urgency*urgency*float64(r.engine.config.Platform.CoreCount()))
 	}
 	return share
 }

@@ -2,6 +2,8 @@ package lookup
 
 import (
 	"bytes"
+	"cmp"
+	"math"
 	"slices"
 	"sort"
 
@@ -61,9 +63,18 @@ type Iterator struct {
 	unknownStart []byte
 	cursors      []cursor // By run.
 	// order is the cursors that are not exhausted, by key and then newest first.
-	order []*cursor
+	order []orderedCursor
+	// prefix begins every key from the last seek up to end.
+	prefix []byte
 	// openedCount is the tables that the iterator has read.
 	openedCount int
+}
+
+// orderedCursor is a cursor with the abbreviation of its key after the iterator's prefix, so that most
+// comparisons read no key.
+type orderedCursor struct {
+	*cursor
+	abbreviation uint64
 }
 
 // cursor is a position in one run.
@@ -112,6 +123,7 @@ func (i *Iterator) release() {
 	}
 	i.reader = nil
 	i.end = nil
+	i.prefix = nil
 }
 
 // SeekGE moves to the first key that is not below key. It returns [Absent] if there is none. After
@@ -121,13 +133,12 @@ func (i *Iterator) SeekGE(key []byte) Result {
 	i.unknownStart = nil
 	i.order = i.order[:0]
 	i.readAheadEnd = i.reader.EstimateEnd(i.readAheadEnd[:0], i.position, i.extent)
+	i.prefix = i.end[:keyspace.MeasureCommonPrefix(key, i.end)]
 	for age, run := range i.reader.version.runs {
 		c := &i.cursors[age]
 		c.age = age
 		c.setTables(run[run.search(i.position):])
-		i.order = append(i.order, nil)
-		copy(i.order[1:], i.order)
-		i.order[0] = c
+		i.order = slices.Insert(i.order, 0, orderedCursor{cursor: c})
 		i.restoreOrder()
 	}
 	return i.Next()
@@ -136,7 +147,7 @@ func (i *Iterator) SeekGE(key []byte) Result {
 // Next moves to the next key. Its results are those of [Iterator.SeekGE].
 func (i *Iterator) Next() Result {
 	for len(i.order) > 0 {
-		c := i.order[0]
+		c := i.order[0].cursor
 		if c.blocks == nil && keyspace.IsBeforeEnd(c.key, i.end) || bytes.Compare(c.key, i.position) < 0 {
 			if !i.advanceCursor(c) {
 				return Unknown
@@ -178,15 +189,27 @@ func (i *Iterator) restoreOrder() {
 		i.order = slices.Delete(order, 0, 1)
 		return
 	}
+	c.abbreviation = i.abbreviate(c.key)
 	index := 0
-	for ; index+1 < len(order); index++ {
+	for ; index+1 < len(order) && order[index+1].abbreviation < c.abbreviation; index++ {
+		order[index] = order[index+1]
+	}
+	for ; index+1 < len(order) && order[index+1].abbreviation == c.abbreviation; index++ {
 		next := order[index+1]
-		if comparison := bytes.Compare(c.key, next.key); comparison < 0 || comparison == 0 && c.age < next.age {
+		if cmp.Or(bytes.Compare(c.key, next.key), c.age-next.age) < 0 {
 			break
 		}
 		order[index] = next
 	}
 	order[index] = c
+}
+
+// abbreviate returns an integer that does not decrease with key.
+func (i *Iterator) abbreviate(key []byte) uint64 {
+	if suffix, hasPrefix := bytes.CutPrefix(key, i.prefix); hasPrefix {
+		return keyspace.Abbreviate(suffix)
+	}
+	return uint64(max(bytes.Compare(key, i.prefix), 0)) * math.MaxUint64
 }
 
 func (c *cursor) setTables(tables []*table) {
