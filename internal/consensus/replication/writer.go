@@ -191,7 +191,9 @@ func (w *logWriter) completeWrite(group *writeGroup) {
 // checkWrite asserts that group revokes no term, vote or applied entry.
 func (w *logWriter) checkWrite(group *writeGroup) {
 	state := group.batch.State
-	changesVote := state.Term == w.durable.Term && w.durable.Vote != 0 && state.Vote != w.durable.Vote
+	// A start records the replica's own ID, only so that it grants no further vote in that term.
+	votesForOther := state.Vote != w.durable.Vote && state.Vote != w.id
+	changesVote := state.Term == w.durable.Term && w.durable.Vote != 0 && votesForOther
 	if state.Term < w.durable.Term || changesVote {
 		invariants.Fail("log state %+v follows %+v", state, w.durable)
 	}
