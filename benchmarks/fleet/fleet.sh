@@ -25,7 +25,7 @@ storage_sample_seconds=${FLEET_STORAGE_SAMPLE_SECONDS:-10} # 0 records no metric
 rate_scale=${FLEET_RATE_SCALE:-1} capacity_limit=${FLEET_CAPACITY_LIMIT:-0}
 history_rate_scale=${FLEET_HISTORY_RATE_SCALE:-1}
 # The pause between two phases, and the part of it in which the generators connect.
-gap_seconds=${FLEET_GAP_SECONDS:-7} && lead_seconds=$((gap_seconds - 1))
+gap_seconds=${FLEET_GAP_SECONDS:-12} && lead_seconds=$((gap_seconds - 1))
 # The artificial capacity in the phase storm-limited, 90% of a hot group's load, and the time to restart all
 # storage processes before and after it.
 storm_limit=$((10000 + ${FLEET_BACKGROUND_PER_GROUP:-10000} * 3 / 10)) restart_seconds=8
@@ -95,7 +95,7 @@ fetch_page() {
 record_metrics() {
   local text interval=1 pattern='^(process_(cpu_seconds_total|resident_memory_bytes)|hollowbrook_('
   pattern+='gateway_((relayed|redirects|frames|forward_frames|shed)_total|(round_trip|linger)_seconds|forwarded_groups|slow_homes)|'
-  pattern+='catalog_(is_leader|commit_index|version|route_lookups_total|groups_without_leader)|'
+  pattern+='catalog_(is_leader|commit_index|version|route_lookups_total|group_reports_total|scheduler_round_seconds_(sum|count)|groups_without_leader)|'
   pattern+='[a-z]+_(raft_frames_total|log_syncs_total|elections_total|admitted_operations_total.*)))$'
   [[ $role != storage ]] || interval=2
   while sleep_until $((EPOCHSECONDS / interval * interval + interval)); do
@@ -190,8 +190,8 @@ play_phase() {
     sleep_until $(($2 - lead_seconds))
     run_workload "$1" "$2" load "shard-$index" --shard "$index/$count" --clients "$clients_per_host" --threads "${FLEET_THREADS:-3}" --rate-scale "$rate_scale" &
     [[ $index != $((count - 1)) ]] || run_workload "$1" "$2" history history --rate-scale "$history_rate_scale" &
-    # The check's initial reads exceed an artificial capacity, and would split the event before its sale.
-    [[ $index != 0 || $capacity_limit == 0 || $1 == sale-paused* ]] || pause_scheduler_until $(($2 - 1))
+    # The check's initial reads are a burst on the event, and would split it before its sale.
+    [[ $index != 0 || $1 == sale-paused* ]] || pause_scheduler_until $(($2 - 1))
   fi
   inject_faults "$@" >>"$FLEET_OUTPUT/$host.errors" 2>&1 || log_fault "failed in phase $1"
   wait
