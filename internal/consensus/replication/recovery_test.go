@@ -206,6 +206,29 @@ func TestPreVoteIsGrantedOnlyWithPreviousTermOnDisk(t *testing.T) {
 	require.Positive(t, grantCount)
 }
 
+// Its peers report an earlier term, so it starts in the term of its stored vote.
+func TestReplicaRestartsInTheTermOfItsLastVote(t *testing.T) {
+	g := newGroup(t, 1, 3, Limits{})
+	_, followers := g.getRoles()
+	voter, candidate := followers[0], followers[1]
+	r := voter.replica
+	term := r.raft.Term + 10
+	voter.setIsolated(true)
+	r.submit(func() {
+		r.raft.AdoptTerm(term - 1)
+		r.raft.StepPeerMessage(&raftpb.Message{
+			Type: raftpb.MsgVote.Enum(), From: &candidate.id, To: &r.id, Term: &term,
+			LogTerm: new(r.raft.Last.Term), Index: new(r.raft.Last.Index),
+		})
+	})
+	g.waitUntil("the vote is stored", time.Second, func() bool { return r.storage.log.State().Vote == candidate.id })
+	voter.kill()
+	voter.setIsolated(false)
+	voter.start()
+	g.waitUntilConverged()
+	require.GreaterOrEqual(t, g.commit().entry.Term, term)
+}
+
 func TestFollowerRestartKeepsLeaderAndFailsNoRequest(t *testing.T) {
 	g := newGroup(t, 1, 3, Limits{})
 	leader, followers := g.getRoles()
