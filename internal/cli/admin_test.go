@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 )
 
@@ -76,7 +76,7 @@ func startDeployment(t *testing.T) *deployment {
 	for _, name := range []string{"a1", "a2", "a3", "b1", "b2", "c1", "c2"} {
 		d.startProcess("node", "store-"+name, name[:1], reserveAddress(t))
 	}
-	for deadline := time.Now().Add(time.Minute); len(readDocument[admin.Status](d,
+	for deadline := time.Now().Add(time.Minute); len(readDocument[documents.Status](d,
 		"status").Spares) < 7; time.Sleep(50 * time.Millisecond) {
 		require.True(t, time.Now().Before(deadline), "the storage nodes did not register")
 	}
@@ -96,7 +96,7 @@ func TestThreeZoneDeployment(t *testing.T) {
 	requireFailure("group add store-a1 store-a2 store-b1", `in zone "a"`)
 	require.Equal(t, "Created groups: 1 2\n", d.mustRun("group add --count 2"))
 	require.Equal(t, "The cluster has enough groups\n", d.mustRun("group add --total 2"))
-	status := readDocument[admin.Status](d, "status")
+	status := readDocument[documents.Status](d, "status")
 	require.True(t, status.SchedulerPaused)
 	for _, group := range status.Groups {
 		require.ElementsMatch(t, []string{"a", "b", "c"}, []string{
@@ -116,17 +116,17 @@ func TestThreeZoneDeployment(t *testing.T) {
 	require.Contains(t, d.mustRun("move --hex 7b --to-group 2"), "already as requested")
 	d.mustRun("merge seat/2")
 	require.Contains(t, d.mustRun("get seat/3"), "free")
-	require.Len(t, readDocument[admin.Routes](d, "routes").Routes, 4)
-	require.Len(t, readDocument[admin.Routes](d, "routes --version 1").Routes, 1)
-	require.Empty(t, readDocument[admin.Handoffs](d, "handoffs").Handoffs)
-	require.Len(t, readDocument[admin.Decisions](d, "decisions --key zz --since 10m").Decisions, 2)
-	require.Len(t, readDocument[admin.Decisions](d, "decisions --action merge --until 0s").Decisions, 1)
-	require.Empty(t, readDocument[admin.Decisions](d, "decisions --until 10m").Decisions)
+	require.Len(t, readDocument[documents.Routes](d, "routes").Routes, 4)
+	require.Len(t, readDocument[documents.Routes](d, "routes --version 1").Routes, 1)
+	require.Empty(t, readDocument[documents.Handoffs](d, "handoffs").Handoffs)
+	require.Len(t, readDocument[documents.Decisions](d, "decisions --key zz --since 10m").Decisions, 2)
+	require.Len(t, readDocument[documents.Decisions](d, "decisions --action merge --until 0s").Decisions, 1)
+	require.Empty(t, readDocument[documents.Decisions](d, "decisions --until 10m").Decisions)
 	requireFailure("decisions --action splits", "is none of split, move")
 	require.Regexp(t, `merge +manual`, d.mustRun("decisions"))
-	require.Empty(t, readDocument[admin.Decisions](d, "decisions --since 2999-01-01T00:00:00Z").Decisions)
+	require.Empty(t, readDocument[documents.Decisions](d, "decisions --since 2999-01-01T00:00:00Z").Decisions)
 	d.mustRun("scheduler resume")
-	require.False(t, readDocument[admin.Status](d, "status").SchedulerPaused)
+	require.False(t, readDocument[documents.Status](d, "status").SchedulerPaused)
 
 	d.mustRun("node safe-to-stop --wait catalog-a store-a1 store-a2 store-a3")
 	require.Contains(t, d.mustRun("group transfer-leader catalog catalog-c"), "catalog-c leads")

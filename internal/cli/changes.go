@@ -8,11 +8,12 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 )
 
 // setChangeAction makes command decode its arguments as keys, run change and print its result.
 func setChangeAction(
-	command *cobra.Command, change func(context.Context, adminCall, [][]byte) (admin.Change, error),
+	command *cobra.Command, change func(context.Context, adminCall, [][]byte) (documents.Change, error),
 ) *cobra.Command {
 	notation := addKeyFlags(command)
 	return setAdminAction(command, func(ctx context.Context, call adminCall) error {
@@ -45,10 +46,10 @@ func newSplitCommand() *cobra.Command {
 	group := command.Flags().Uint32("to-group", 0, "the `group` that receives the pieces (default: they stay)")
 	pin := command.Flags().String("pin-until", "",
 		"keep the pieces from merging until a `time` (RFC 3339) or for a duration")
-	return setChangeAction(command, func(ctx context.Context, call adminCall, keys [][]byte) (admin.Change, error) {
+	return setChangeAction(command, func(ctx context.Context, call adminCall, keys [][]byte) (documents.Change, error) {
 		pinnedUntil, err := parseInstant("pin-until", *pin, 1)
 		if err != nil {
-			return admin.Change{}, err
+			return documents.Change{}, err
 		}
 		cuts := make([]admin.Cut, len(keys))
 		for index, key := range keys {
@@ -65,7 +66,7 @@ func newMoveCommand() *cobra.Command {
 	}
 	group := command.Flags().Uint32("to-group", 0, "the `group` that receives the route (required)")
 	cobra.CheckErr(command.MarkFlagRequired("to-group"))
-	return setChangeAction(command, func(ctx context.Context, call adminCall, keys [][]byte) (admin.Change, error) {
+	return setChangeAction(command, func(ctx context.Context, call adminCall, keys [][]byte) (documents.Change, error) {
 		return call.client.Move(ctx, keys[0], keyspace.GroupID(*group))
 	})
 }
@@ -75,7 +76,7 @@ func newMergeCommand() *cobra.Command {
 		Use: "merge KEY", Short: "Remove the cut at a key, first moving the smaller side if necessary",
 		Args:    cobra.ExactArgs(1),
 		Example: "  hollowbrook merge event/43/",
-	}, func(ctx context.Context, call adminCall, keys [][]byte) (admin.Change, error) {
+	}, func(ctx context.Context, call adminCall, keys [][]byte) (documents.Change, error) {
 		return call.client.Merge(ctx, keys[0])
 	})
 }

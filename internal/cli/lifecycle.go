@@ -12,6 +12,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 )
 
 func newInitCommand() *cobra.Command {
@@ -25,7 +26,7 @@ func newInitCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.SchedulerPaused, "no-auto-split", false, "start with the scheduler paused")
 	command.Flags().BoolVar(&options.AllowSharedHosts, "allow-shared-hosts", false,
 		"let a group's replicas share a host or zone; for development only")
-	command.Flags().DurationVar(&options.ReplacementDelay, "replace-after", admin.DefaultReplacementDelay,
+	command.Flags().DurationVar(&options.ReplacementDelay, "replace-after", documents.DefaultReplacementDelay,
 		"how long a replica stays down before a spare replaces it; 0 is never")
 	return setAdminAction(command, func(ctx context.Context, call adminCall) error {
 		if options.ReplacementDelay == 0 {
@@ -103,7 +104,7 @@ func newGroupDrainCommand() *cobra.Command {
 		state := "removed"
 		if *cancel {
 			change = call.client.CancelDrain
-			state = admin.GroupActive
+			state = documents.GroupActive
 		}
 		if err := change(ctx, id); err != nil {
 			return err
@@ -189,7 +190,7 @@ func newSafeToStopCommand() *cobra.Command {
 	}
 	wait := command.Flags().Bool("wait", false, "wait until it is safe")
 	return setAdminAction(command, func(ctx context.Context, call adminCall) (err error) {
-		check := admin.StopCheck{Safe: true, Reasons: []string{}}
+		check := documents.StopCheck{Safe: true, Reasons: []string{}}
 		if *wait {
 			err = call.client.WaitUntilSafeToStop(ctx, call.arguments...)
 		} else {

@@ -13,6 +13,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/client"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
 )
 
@@ -48,18 +49,18 @@ or an earlier range that they will be --like, or bounds that look like the first
 	flags.StringVar(&source.like, "like", "", "the future keys are those with this `prefix`, with START in its place")
 	command.MarkFlagsMutuallyExclusive("pattern", "like")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("groups"), command.MarkFlagRequired("until")))
-	return setChangeAction(command, func(ctx context.Context, call adminCall, keys [][]byte) (admin.Change, error) {
+	return setChangeAction(command, func(ctx context.Context, call adminCall, keys [][]byte) (documents.Change, error) {
 		span := keyspace.Span{Start: keys[0], End: keys[1]}
 		pinnedUntil, err := parseInstant("until", *until, 1)
 		if err != nil {
-			return admin.Change{}, err
+			return documents.Change{}, err
 		}
 		if !pinnedUntil.After(time.Now()) {
-			return admin.Change{}, fmt.Errorf("--until %q is not in the future", *until)
+			return documents.Change{}, fmt.Errorf("--until %q is not in the future", *until)
 		}
 		samples, err := source.listKeys(ctx, call, span)
 		if err != nil {
-			return admin.Change{}, err
+			return documents.Change{}, err
 		}
 		change, err := call.client.Prepare(ctx,
 			admin.Preparation{Span: span, GroupCount: *groupCount, Until: pinnedUntil, SampleKeys: samples})

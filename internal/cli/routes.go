@@ -15,6 +15,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 )
 
 func newRouteCommands() []*cobra.Command {
@@ -43,7 +44,7 @@ func newRoutesCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		document := admin.NewRoutes(listedVersion, routes)
+		document := documents.NewRoutes(listedVersion, routes)
 		return printResult(command, document, func(output io.Writer) {
 			fmt.Fprintf(output, "Catalog version %d\n", document.Version)
 			printRow(output, "ROUTE", "START", "END", "GROUP", "GENERATION")
@@ -54,7 +55,7 @@ func newRoutesCommand() *cobra.Command {
 	})
 }
 
-func formatOwner(route admin.Route) string {
+func formatOwner(route documents.Route) string {
 	if route.SourceGroup != 0 {
 		return fmt.Sprintf("%d -> %d", route.SourceGroup, route.Group)
 	}
@@ -111,7 +112,7 @@ func newDecisionsCommand() *cobra.Command {
 	})
 }
 
-func printDecisions(output io.Writer, keys *keyFlags, decisions []admin.Decision) {
+func printDecisions(output io.Writer, keys *keyFlags, decisions []documents.Decision) {
 	if len(decisions) == 0 {
 		fmt.Fprintln(output, "No decisions")
 		return
@@ -157,7 +158,7 @@ func newExplainCommand() *cobra.Command {
 	})
 }
 
-func printExplanation(output io.Writer, keys *keyFlags, explanation admin.Explanation) {
+func printExplanation(output io.Writer, keys *keyFlags, explanation documents.Explanation) {
 	route := explanation.Route
 	group := explanation.Group
 	fmt.Fprintf(output, "verdict\t%s\nroute\t%d [%s, %s), generation %d, group %s\n", explanation.Verdict, route.ID,

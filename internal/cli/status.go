@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
-	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -33,7 +33,7 @@ func newStatusCommand() *cobra.Command {
 	})
 }
 
-func printStatusSummary(output io.Writer, status admin.Status) {
+func printStatusSummary(output io.Writer, status documents.Status) {
 	scheduler := "running"
 	replacement := formatReplacementDelay(convertSeconds(status.ReplacementDelaySeconds))
 	if status.SchedulerPaused {
@@ -50,11 +50,11 @@ func printStatusSummary(output io.Writer, status admin.Status) {
 	fmt.Fprintln(output)
 }
 
-func printGroups(output io.Writer, groups []admin.GroupStatus) {
+func printGroups(output io.Writer, groups []documents.GroupStatus) {
 	printRow(output, "GROUP", "STATE", "LEADER", "TERM", "VOTERS", "ROUTES", "SIZE", "LOAD", "UTILIZATION")
 	for _, group := range groups {
-		voters := slices.DeleteFunc(slices.Clone(group.Replicas), func(replica admin.ReplicaStatus) bool {
-			return replica.State != admin.ReplicaVoter
+		voters := slices.DeleteFunc(slices.Clone(group.Replicas), func(replica documents.ReplicaStatus) bool {
+			return replica.State != documents.ReplicaVoter
 		})
 		size := ""
 		load := ""
@@ -73,8 +73,8 @@ func printGroups(output io.Writer, groups []admin.GroupStatus) {
 
 func formatLoad(load float64) string { return humanize.Comma(int64(load)) + "/s" }
 
-func printNodes(output io.Writer, status admin.Status) {
-	printNode := func(node admin.Node, group, state, lag any) {
+func printNodes(output io.Writer, status documents.Status) {
+	printNode := func(node documents.Node, group, state, lag any) {
 		disk := ""
 		if node.DiskTotalBytes > 0 {
 			disk = fmt.Sprintf("%s (%s)", humanize.IBytes(node.DiskFreeBytes),
@@ -104,7 +104,7 @@ func printNodes(output io.Writer, status admin.Status) {
 	}
 }
 
-func printWarnings(output io.Writer, status admin.Status) {
+func printWarnings(output io.Writer, status documents.Status) {
 	for index, warning := range status.ListWarnings(time.Now()) {
 		if index == 0 {
 			fmt.Fprintln(output)

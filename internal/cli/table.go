@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 )
 
 // maxCellLength is the length at which a table shortens a key. JSON output has the whole key.
@@ -34,7 +34,7 @@ func (f *keyFlags) formatHexKey(keyHex, ifEmpty string) string {
 }
 
 // formatBounds returns the START and END cells of span.
-func (f *keyFlags) formatBounds(span admin.Span) string {
+func (f *keyFlags) formatBounds(span documents.Span) string {
 	return f.formatHexKey(span.StartHex, "-inf") + "\t" + f.formatHexKey(span.EndHex, "+inf")
 }
 

@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
@@ -169,7 +170,7 @@ func TestWrongClockAndSessionFloorCostOnlyARetry(t *testing.T) {
 	require.EqualValues(t, 2, c.Counters().Retries)
 
 	previous := c.sessions.sessions[0].id
-	f.world.RunFor(sessionLifetime)
+	f.world.RunFor(timing.SessionLifetime)
 	require.Equal(t, "3", c.runIncrement("a").value)
 	require.Len(t, c.sessions.sessions, 1)
 	require.Greater(t, c.sessions.sessions[0].id.Birth, previous.Birth)
@@ -269,13 +270,13 @@ func TestOverloadedRoute(t *testing.T) {
 			f := newFakeCluster(t, 1, newRoute("hot", "hou", 2, 1))
 			c := f.newClient(maxPendingBytes)
 			refillTokens := f.limitHotKey()
-			var neighbours []*outcome
+			var neighbors []*outcome
 			for range durationMilliseconds {
 				refillTokens()
 				for range 5 * capacityPerMillisecond {
 					c.submitIncrement("hot")
 				}
-				neighbours = append(neighbours, c.submitIncrement("cold"))
+				neighbors = append(neighbors, c.submitIncrement("cold"))
 				f.world.RunFor(time.Millisecond)
 				require.LessOrEqual(t, c.pendingBytes, c.maxPendingBytes)
 			}
@@ -286,7 +287,7 @@ func TestOverloadedRoute(t *testing.T) {
 
 			f.routes = f.routes.Replace(newRoute("hot", "hou", 3, 2))
 			require.True(t, f.world.RunUntil(func() bool { return c.pendingCount == 0 }, 30*time.Millisecond), "the redirect releases the backlog")
-			for _, o := range neighbours {
+			for _, o := range neighbors {
 				require.NoError(t, o.err)
 				require.Less(t, o.latency, 15*time.Millisecond)
 			}

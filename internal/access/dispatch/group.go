@@ -15,19 +15,13 @@ import (
 
 const (
 	// probeDelay is how long the leader may answer nothing before the other replicas are probed.
-	// For a leader that is always slow it grows to maxProbeDelay, before which no follower campaigns.
-	probeDelay    = 100 * time.Millisecond
-	maxProbeDelay = timing.MaxProbeDelay
+	// For a leader that is always slow it grows to timing.MaxProbeDelay, before which no follower campaigns.
+	probeDelay = 100 * time.Millisecond
 	// The delay between rounds of probes grows from the minimum to the maximum.
 	minProbeInterval = 10 * time.Millisecond
 	maxProbeInterval = 40 * time.Millisecond
 	// probeTimeout is how long a probe may stay unanswered before another follows it.
 	probeTimeout = 250 * time.Millisecond
-	// resendDelay is how long a call may stay unanswered before it is sent to the same leader again.
-	resendDelay = timing.ResendDelay
-	// connectionTimeout is how long a connection may answer nothing before it is replaced. After a
-	// partition a new connection works at once, whereas TCP retransmission backs off for seconds.
-	connectionTimeout = timing.ConnectionTimeout
 	// refreshDelay is how long a group may have no leader before the catalog is asked for its addresses.
 	refreshDelay = 500 * time.Millisecond
 	// redialDelay is how long a connection to the wrong node is kept.
@@ -37,7 +31,7 @@ const (
 )
 
 var (
-	errUnresponsive = fmt.Errorf("no response for %s", connectionTimeout)
+	errUnresponsive = fmt.Errorf("no response for %s", timing.ConnectionTimeout)
 	errWrongNode    = errors.New("another node answers at this address")
 )
 
@@ -78,7 +72,7 @@ func (g *group) hasWaitingCalls() bool { return g.ready.count > 0 || len(g.queue
 
 // getProbeDelay grows with the leader's usual response time, because probes would add load to a slow group.
 func (g *group) getProbeDelay() time.Duration {
-	return min(max(probeDelay, 3*g.responseGap), maxProbeDelay)
+	return min(max(probeDelay, 3*g.responseGap), timing.MaxProbeDelay)
 }
 
 // peer is one connection to a replica.
@@ -115,7 +109,8 @@ func (p *peer) close() {
 
 func (p *peer) awaitResponse(now time.Duration) {
 	if !p.awaited {
-		p.awaited, p.awaitedSince = true, now
+		p.awaited = true
+		p.awaitedSince = now
 	}
 }
 
@@ -127,7 +122,8 @@ func (e *Engine) getGroup(id keyspace.GroupID) *group {
 	g := e.groups[id]
 	if g == nil {
 		g = &group{id: id}
-		e.groups[id], e.groupList = g, append(e.groupList, g)
+		e.groups[id] = g
+		e.groupList = append(e.groupList, g)
 	}
 	return g
 }
@@ -173,7 +169,9 @@ func (e *Engine) dropPeer(p *peer, cause error) {
 
 // setLeader requeues the calls in flight and sends later ones to leader. nil starts a search.
 func (e *Engine) setLeader(g *group, leader *peer) {
-	g.leader, g.searchTime, g.nextProbeTime = leader, e.now, e.now
+	g.leader = leader
+	g.searchTime = e.now
+	g.nextProbeTime = e.now
 	for g.inFlight.first != nil {
 		e.requeueCall(g.inFlight.first)
 	}
@@ -198,18 +196,18 @@ func (e *Engine) checkLeader(g *group) {
 	leader := g.leader
 	switch {
 	case leader == nil || g.inFlight.count == 0:
-	case leader.isUnresponsive(e.now, connectionTimeout):
+	case leader.isUnresponsive(e.now, timing.ConnectionTimeout):
 		e.dropPeer(leader, errUnresponsive)
 	case leader.isUnresponsive(e.now, g.getProbeDelay()):
 		e.probeReplicas(g)
 	}
 	// While the send buffer is not empty, the original may not have left yet.
 	if g.leader != nil && leader.conn.QueuedBytes() == 0 {
-		for c := g.inFlight.first; c != nil && e.now-c.sendTime >= resendDelay; c = g.inFlight.first {
+		for c := g.inFlight.first; c != nil && e.now-c.sendTime >= timing.ResendDelay; c = g.inFlight.first {
 			e.requeueCall(c)
 		}
 		if oldest := g.inFlight.first; oldest != nil {
-			e.scheduleTimer(max(oldest.sendTime+resendDelay, e.now+tickInterval))
+			e.scheduleTimer(max(oldest.sendTime+timing.ResendDelay, e.now+tickInterval))
 		}
 	}
 }
@@ -253,11 +251,12 @@ func (e *Engine) probeReplica(g *group, address string) {
 	switch {
 	case p == g.leader || isPending && e.now-p.probeTime < probeTimeout:
 		return
-	case isPending && p.isUnresponsive(e.now, connectionTimeout):
+	case isPending && p.isUnresponsive(e.now, timing.ConnectionTimeout):
 		e.dropPeer(p, errUnresponsive)
 		return
 	case !isPending:
-		p.probeSession, p.awaited = e.newSessionID(), false
+		p.probeSession = e.newSessionID()
+		p.awaited = false
 	}
 	p.probeTime = e.now
 	p.awaitResponse(e.now)
@@ -267,7 +266,7 @@ func (e *Engine) probeReplica(g *group, address string) {
 		Key: key[:min(len(key), wire.MaxKeySize)],
 	}
 	request := wire.Request{
-		Group: g.id, Session: p.probeSession, Watermark: 1, Timeout: connectionTimeout, Operations: probe.Append(nil),
+		Group: g.id, Session: p.probeSession, Watermark: 1, Timeout: timing.ConnectionTimeout, Operations: probe.Append(nil),
 	}
 	p.conn.Send(transport.KindData, request.Append(nil))
 	e.counters.frames.Add(1)

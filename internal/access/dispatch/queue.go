@@ -3,14 +3,14 @@ package dispatch
 import "time"
 
 const (
-	maxWindow = 16 << 10
-	// minMovedWindow is the least first window of a route that has moved to another group.
-	minMovedWindow = 1 << 10
+	maxInFlightLimit = 16 << 10
+	// minMovedInFlightLimit is the least first in-flight limit of a route that has moved to another group.
+	minMovedInFlightLimit = 1 << 10
 	// maxRouteInFlightBytes leaves part of maxGroupInFlightBytes to the group's other routes.
 	maxRouteInFlightBytes = maxGroupInFlightBytes / 2
 	// successesPerGrowth makes the server shed about one attempt in 16 during a sustained overload.
 	successesPerGrowth = 16
-	// fastGrowthDelay is the time without shedding after which the window doubles each round trip.
+	// fastGrowthDelay is the time without shedding after which the in-flight limit doubles each round trip.
 	fastGrowthDelay = 50 * time.Millisecond
 	// overloadMemory is how long a route counts as overloaded after it was shed.
 	overloadMemory = 500 * time.Millisecond
@@ -20,15 +20,15 @@ const (
 	overloadedSendMargin = 100 * time.Millisecond
 
 	// resendTimePerByte lengthens the delays after a large call is shed, because even a refusal costs the
-	// server its transfer. It bounds a route's resent bytes at 8 MB/s for each call in its window.
+	// server its transfer. It bounds a route's resent bytes at 8 MB/s for each call in its in-flight limit.
 	resendTimePerByte = 125 * time.Nanosecond
 
 	minRetryDelay = 2 * time.Millisecond
 	maxRetryDelay = 40 * time.Millisecond
 )
 
-// routeQueue is the backlog and the congestion window of a route. A route has one only from the first call
-// that cannot be sent until its window is fully open again. A newer route gets a new queue, so a redirect
+// routeQueue is the backlog and the in-flight limit of a route. A route has one only from the first call
+// that cannot be sent until its limit is maxInFlightLimit again. A newer route gets a new queue, so a redirect
 // ends the retry delay at once.
 type routeQueue struct {
 	route *cachedRoute
@@ -40,9 +40,9 @@ type routeQueue struct {
 	// backlog is the number of calls in flows.
 	backlog int
 
-	// window bounds route.inFlightCount+refusedCount.
-	window int
-	// refusedCount is the number of refusals that occupy the window until retryTime.
+	// inFlightLimit bounds route.inFlightCount+refusedCount.
+	inFlightLimit int
+	// refusedCount is the number of refusals that occupy the in-flight limit until retryTime.
 	refusedCount int
 	retryTime    time.Duration
 	// stallCount is the number of retry delays since the last success.
@@ -50,37 +50,37 @@ type routeQueue struct {
 	successCount int
 	// lastShedTime is 0 if the route was never shed.
 	lastShedTime time.Duration
-	// fastGrowthTime is when the window starts to double each round trip.
+	// fastGrowthTime is when the in-flight limit starts to double each round trip.
 	fastGrowthTime time.Duration
 }
 
 // getQueue returns the queue of r, which it creates if necessary.
 func (r *cachedRoute) getQueue() *routeQueue {
 	if r.queue == nil {
-		r.queue = &routeQueue{route: r, window: maxWindow, flows: map[*Caller]*flow{}}
+		r.queue = &routeQueue{route: r, inFlightLimit: maxInFlightLimit, flows: map[*Caller]*flow{}}
 	}
 	return r.queue
 }
 
-// inheritWindow limits the window of r by those of the routes that it replaces. With a full window, a cut
+// inheritInFlightLimit bounds the limit of r by those of the routes that it replaces. With maxInFlightLimit, a cut
 // would send the whole backlog to the overloaded source, whose refusals then delay the handoffs.
-func (r *cachedRoute) inheritWindow(replaced []*cachedRoute) {
+func (r *cachedRoute) inheritInFlightLimit(replaced []*cachedRoute) {
 	for _, previous := range replaced {
 		if previous.queue == nil || !previous.Overlaps(r.Span) {
 			continue
 		}
-		window := previous.queue.window
+		inFlightLimit := previous.queue.inFlightLimit
 		if previous.ServingGroup() != r.ServingGroup() {
-			window = max(window, minMovedWindow)
+			inFlightLimit = max(inFlightLimit, minMovedInFlightLimit)
 		}
 		q := r.getQueue()
-		q.window = min(q.window, window)
+		q.inFlightLimit = min(q.inFlightLimit, inFlightLimit)
 	}
 }
 
 // hasCapacity reports whether another call of r may be in flight, by the limits that apply without a queue.
 func (r *cachedRoute) hasCapacity() bool {
-	return r.inFlightCount < maxWindow && r.inFlightBytes < maxRouteInFlightBytes
+	return r.inFlightCount < maxInFlightLimit && r.inFlightBytes < maxRouteInFlightBytes
 }
 
 func (q *routeQueue) pushCall(c *call) {
@@ -134,24 +134,24 @@ func (q *routeQueue) takeBacklog(calls []*call) []*call {
 
 // isUnused reports whether the route would behave the same without its queue.
 func (q *routeQueue) isUnused(now time.Duration) bool {
-	return q.backlog == 0 && q.window == maxWindow && q.refusedCount == 0 && !q.isOverloaded(now)
+	return q.backlog == 0 && q.inFlightLimit == maxInFlightLimit && q.refusedCount == 0 && !q.isOverloaded(now)
 }
 
 func (q *routeQueue) isOverloaded(now time.Duration) bool {
 	return q.lastShedTime != 0 && now-q.lastShedTime < overloadMemory
 }
 
-// hasCapacity reports whether the window admits another call.
+// hasCapacity reports whether the in-flight limit admits another call.
 func (q *routeQueue) hasCapacity(now time.Duration) bool {
 	if q.refusedCount > 0 && now >= q.retryTime {
-		q.window = max(q.window-q.refusedCount, q.window/2, 1)
+		q.inFlightLimit = max(q.inFlightLimit-q.refusedCount, q.inFlightLimit/2, 1)
 		q.refusedCount = 0
 	}
-	return q.getFreeWindow() > 0 && q.route.hasCapacity()
+	return q.countFreeSlots() > 0 && q.route.hasCapacity()
 }
 
-func (q *routeQueue) getFreeWindow() int {
-	return q.window - int(q.route.inFlightCount) - q.refusedCount
+func (q *routeQueue) countFreeSlots() int {
+	return q.inFlightLimit - int(q.route.inFlightCount) - q.refusedCount
 }
 
 // recordShed notes that a call of size bytes was shed, and returns the delay that its size adds.
@@ -165,7 +165,7 @@ func (q *routeQueue) recordShed(now time.Duration, size int) time.Duration {
 // recordRefusal accounts for a call in flight that the group asked to send again after delay.
 func (q *routeQueue) recordRefusal(now, delay time.Duration) {
 	if q.refusedCount == 0 {
-		q.window = min(q.window, int(q.route.usedWindow))
+		q.inFlightLimit = min(q.inFlightLimit, int(q.route.usedSlotCount))
 		q.retryTime = now + max(delay, min(max(delay, minRetryDelay)<<min(q.stallCount/2, 8), maxRetryDelay))
 		q.stallCount++
 	}
@@ -174,10 +174,10 @@ func (q *routeQueue) recordRefusal(now, delay time.Duration) {
 
 func (q *routeQueue) recordSuccess(now time.Duration) {
 	q.stallCount = 0
-	if q.window < maxWindow {
+	if q.inFlightLimit < maxInFlightLimit {
 		q.successCount++
 		if q.successCount >= successesPerGrowth || now >= q.fastGrowthTime {
-			q.window++
+			q.inFlightLimit++
 			q.successCount = 0
 		}
 	}

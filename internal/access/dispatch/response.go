@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -41,7 +42,7 @@ func (e *Engine) handleFrame(p *peer, frame []byte) error {
 	}
 	g := p.group
 	if p.awaited && p == g.leader {
-		g.responseGap += (min(e.now-p.awaitedSince, maxProbeDelay) - g.responseGap) / latencySmoothing
+		g.responseGap += (min(e.now-p.awaitedSince, timing.MaxProbeDelay) - g.responseGap) / latencySmoothing
 	}
 	p.awaited = p == g.leader && g.inFlight.count > 0
 	p.awaitedSince = e.now

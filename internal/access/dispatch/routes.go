@@ -16,9 +16,9 @@ type cachedRoute struct {
 	// queue is nil unless calls have had to wait.
 	queue                        *routeQueue
 	inFlightCount, inFlightBytes int32
-	// usedWindow is the part of the queue's window in use after the last send. Unlike inFlightCount, it
+	// usedSlotCount is the part of the queue's in-flight limit in use after the last send. Unlike inFlightCount, it
 	// does not fall with the successes that precede a refusal in one response.
-	usedWindow int32
+	usedSlotCount int32
 	// isReplaced is set once the route has left the cache, and isStale while it waits for a lookup.
 	isReplaced, isStale bool
 	keyspace.Route
@@ -100,7 +100,7 @@ func (r *routeCache) merge(route keyspace.Route) (replaced []*cachedRoute) {
 		cached := kept[string(piece.Start)]
 		if cached == nil {
 			cached = &cachedRoute{Route: piece}
-			cached.inheritWindow(replaced)
+			cached.inheritInFlightLimit(replaced)
 		}
 		merged = append(merged, cached)
 	}

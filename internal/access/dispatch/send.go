@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
@@ -42,7 +43,7 @@ type frameBuilder struct {
 	hasOperations        bool
 }
 
-// flushGroup sends the calls of g that the windows admit, and reports those that they do not.
+// flushGroup sends the calls of g that the in-flight limits admit, and reports those that they do not.
 func (e *Engine) flushGroup(g *group) {
 	if len(g.queues) > 0 {
 		e.deactivateEmptyQueues(g)
@@ -132,7 +133,7 @@ func (e *Engine) shouldLinger(g *group) bool {
 	readyCount := g.ready.count
 	for _, q := range g.queues {
 		if q.hasCapacity(e.now) {
-			readyCount += min(q.backlog, q.getFreeWindow())
+			readyCount += min(q.backlog, q.countFreeSlots())
 		}
 	}
 	return readyCount < fullBatchSize && readyCount*framesInFlight < g.inFlight.count
@@ -152,7 +153,7 @@ func (e *Engine) sendQuantum(q *routeQueue) bool {
 			e.failCall(c, ErrTimeout)
 		default:
 			e.sendCall(c)
-			q.route.usedWindow += int32(q.refusedCount)
+			q.route.usedSlotCount += int32(q.refusedCount)
 			q.endTurn()
 		}
 	}
@@ -180,7 +181,7 @@ func (e *Engine) sendCall(c *call) {
 	c.isCounted = true
 	c.openAttempts++
 	route.inFlightCount++
-	route.usedWindow = route.inFlightCount
+	route.usedSlotCount = route.inFlightCount
 	route.inFlightBytes += c.size
 	g.inFlightBytes += int(c.size)
 }
@@ -266,7 +267,7 @@ func (e *Engine) endRequest(g *group) {
 	}
 	request := wire.Request{
 		Group: g.id, Session: builder.session, Watermark: builder.watermark,
-		Timeout:    min(builder.deadline-e.now+time.Millisecond, sessionLifetime),
+		Timeout:    min(builder.deadline-e.now+time.Millisecond, timing.SessionLifetime),
 		MaxLatency: g.latencyReport.take(e.now),
 		HeldBack:   builder.heldBack, Operations: builder.operations,
 	}

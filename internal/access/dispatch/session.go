@@ -9,10 +9,8 @@ import (
 )
 
 const (
-	// sessionLifetime is how long a session issues sequences. Groups remember one for five minutes.
-	sessionLifetime = timing.SessionLifetime
-	// maxSessionWindow bounds the sequences above the watermark, and so the results that groups store.
-	maxSessionWindow = 1 << 19
+	// maxOpenSequenceCount bounds the sequences above the watermark, and so the results that groups store.
+	maxOpenSequenceCount = 1 << 19
 )
 
 // session issues sequences and finds the call of a result.
@@ -91,12 +89,12 @@ func (e *Engine) newSessionID() wire.SessionID {
 func (e *Engine) getCurrentSession() *session {
 	set := &e.sessions
 	if last := len(set.sessions) - 1; last >= 0 {
-		if s := set.sessions[last]; e.now < s.rotationTime && s.next-s.watermark < maxSessionWindow {
+		if s := set.sessions[last]; e.now < s.rotationTime && s.next-s.watermark < maxOpenSequenceCount {
 			return s
 		}
 	}
 	s := &session{
-		id: e.newSessionID(), rotationTime: e.now + sessionLifetime, ring: make([]*call, 16), watermark: 1, next: 1,
+		id: e.newSessionID(), rotationTime: e.now + timing.SessionLifetime, ring: make([]*call, 16), watermark: 1, next: 1,
 	}
 	set.sessions = slices.DeleteFunc(set.sessions, func(old *session) bool { return old.watermark == old.next })
 	set.sessions = append(set.sessions, s)

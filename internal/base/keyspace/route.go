@@ -14,6 +14,9 @@ type GroupID uint32
 // CatalogGroup is the ID of the catalog's group. In a [Route] it means "no group".
 const CatalogGroup GroupID = 0
 
+// LargeRouteBytes is the size from which a group reports a route's middle key, and the scheduler cuts there.
+const LargeRouteBytes = 256 << 20
+
 // RouteID identifies a route. IDs are never reused.
 type RouteID uint64
 

@@ -10,8 +10,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/planning"
-	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -165,7 +165,7 @@ func (l *leader) checkSafeToStop(query *pb.AdminQuery, reply func(*pb.AdminDocum
 	finish := func() {
 		if pendingCount--; pendingCount == 0 {
 			slices.Sort(reasons)
-			reply(encodeDocument(admin.StopCheck{Safe: len(reasons) == 0, Reasons: reasons}))
+			reply(encodeDocument(documents.StopCheck{Safe: len(reasons) == 0, Reasons: reasons}))
 		}
 	}
 	for _, record := range l.view.ListAllGroups() {

@@ -12,8 +12,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/planning"
-	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -67,7 +67,7 @@ func TestHandoffToADeadTargetIsCancelledDespiteLeaderChurn(t *testing.T) {
 	c := newCluster(t, 2, nil)
 	c.kill("n2a", "n2b", "n2c")
 	version := c.split(2, "m")
-	handoffs := queryDocument[admin.Handoffs](c, api.ListHandoffs, &pb.AdminQuery{}).Handoffs
+	handoffs := queryDocument[documents.Handoffs](c, api.ListHandoffs, &pb.AdminQuery{}).Handoffs
 	require.Equal(t, "committed", handoffs[0].Phase)
 	move := &pb.ManualChangeRequest{Action: &pb.ManualChangeRequest_Move{Move: &pb.RouteCut{Key: []byte("m"), Group: 1}}}
 	require.Contains(t, mustCall(c, api.ChangeManually, move).BlockedBy, "still moving")
@@ -120,7 +120,7 @@ func TestDrainWaitsForAHealthyTarget(t *testing.T) {
 	require.Equal(t, "no_target", decisions[len(decisions)-1].Reason)
 
 	c.start("n2a")
-	status := c.waitForStatus(func(status admin.Status) bool { return len(status.Groups) == 1 })
+	status := c.waitForStatus(func(status documents.Status) bool { return len(status.Groups) == 1 })
 	require.Equal(t, 21, status.Groups[0].RouteCount)
 	c.RunFor(3 * time.Second)
 	require.Equal(t, []uint32{3}, mustCall(c, api.AddGroups, &pb.AddGroupsRequest{Count: 1}).Groups)
@@ -130,7 +130,7 @@ func TestDrainWaitsForAHealthyTarget(t *testing.T) {
 func TestLeadersSpreadOverHosts(t *testing.T) {
 	const groupCount = 6
 	c := newCluster(t, groupCount, &pb.ClusterSettings{SchedulerPaused: true})
-	countLeaders := func(status admin.Status) (counts [3]int) {
+	countLeaders := func(status documents.Status) (counts [3]int) {
 		for _, group := range status.Groups {
 			if group.Leader != "" {
 				counts[group.Leader[len(group.Leader)-1]-'a']++
@@ -145,7 +145,7 @@ func TestLeadersSpreadOverHosts(t *testing.T) {
 	c.kill(hostA...)
 	c.RunFor(3 * time.Second)
 	c.start(hostA...)
-	requireStableLeaders := func(before admin.Status) {
+	requireStableLeaders := func(before documents.Status) {
 		t.Helper()
 		c.RunFor(2 * minLeaderAge)
 		for index, group := range c.getStatus().Groups {
@@ -157,13 +157,13 @@ func TestLeadersSpreadOverHosts(t *testing.T) {
 	requireStableLeaders(uneven) // The scheduler is paused.
 
 	mustCall(c, api.UpdateSettings, &pb.UpdateSettingsRequest{SchedulerPaused: new(false)})
-	requireStableLeaders(c.waitForStatus(func(status admin.Status) bool { return countLeaders(status) == [3]int{2, 2, 2} }))
+	requireStableLeaders(c.waitForStatus(func(status documents.Status) bool { return countLeaders(status) == [3]int{2, 2, 2} }))
 }
 
 func TestSafeToStop(t *testing.T) {
 	c := newCluster(t, 2, nil)
 	listReasons := func(names ...string) string {
-		check := queryDocument[admin.StopCheck](c, api.CheckSafeToStop, &pb.AdminQuery{Names: names})
+		check := queryDocument[documents.StopCheck](c, api.CheckSafeToStop, &pb.AdminQuery{Names: names})
 		require.Equal(t, len(check.Reasons) == 0, check.Safe)
 		return strings.Join(check.Reasons, "; ")
 	}
@@ -189,5 +189,5 @@ func TestShutdownHandsOverLeadership(t *testing.T) {
 func TestSchedulerPausesWhenAGroupIsAheadOfTheCatalog(t *testing.T) {
 	c := newCluster(t, 1, nil)
 	mustCall(c, api.ReportGroup, &pb.GroupReport{Group: 1, GroupTerm: 1000, LeaderReplicaId: 4, RouteVersion: 50})
-	c.waitForStatus(func(status admin.Status) bool { return status.SchedulerPaused })
+	c.waitForStatus(func(status documents.Status) bool { return status.SchedulerPaused })
 }

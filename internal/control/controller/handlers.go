@@ -69,7 +69,7 @@ func handleConfirmed[Request, Response proto.Message](
 	c *Controller, server *rpc.Server, method rpc.Method[Request, Response], handler func(*leader, Request, func(Response, error)),
 ) {
 	handleOnLeader(c, server, method, func(l *leader, request Request, reply func(Response, error)) {
-		l.waitUntilInformed(func() {
+		l.runAfterGroupReports(func() {
 			l.confirmTerm(func(err error) {
 				if err != nil {
 					var none Response

@@ -15,10 +15,11 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
-	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/node"
@@ -75,7 +76,7 @@ func newCluster(t testing.TB, groupCount int, settings *pb.ClusterSettings) *tes
 		request.Groups = append(request.Groups, &pb.NodeNames{Names: names})
 		c.start(names...)
 	}
-	c.waitForStatus(func(status admin.Status) bool { return len(status.Spares) == 3*groupCount })
+	c.waitForStatus(func(status documents.Status) bool { return len(status.Spares) == 3*groupCount })
 	mustCall(c, api.AddGroups, request)
 	c.waitUntilHealthy()
 	return c
@@ -173,9 +174,9 @@ func queryDocument[Document any](c *testCluster, method api.DocumentMethod, quer
 	return document
 }
 
-func (c *testCluster) getStatus() admin.Status {
+func (c *testCluster) getStatus() documents.Status {
 	c.t.Helper()
-	return queryDocument[admin.Status](c, api.GetStatus, &pb.AdminQuery{})
+	return queryDocument[documents.Status](c, api.GetStatus, &pb.AdminQuery{})
 }
 
 func (c *testCluster) getLeader(id keyspace.GroupID) string {
@@ -183,7 +184,7 @@ func (c *testCluster) getLeader(id keyspace.GroupID) string {
 	return group.Leader
 }
 
-func (c *testCluster) waitForStatus(condition func(admin.Status) bool) admin.Status {
+func (c *testCluster) waitForStatus(condition func(documents.Status) bool) documents.Status {
 	c.t.Helper()
 	for deadline := c.Now() + waitTimeout; ; c.RunFor(50 * time.Millisecond) {
 		status := c.getStatus()
@@ -194,10 +195,10 @@ func (c *testCluster) waitForStatus(condition func(admin.Status) bool) admin.Sta
 	}
 }
 
-func isHealthy(status admin.Status) bool {
+func isHealthy(status documents.Status) bool {
 	for _, group := range status.ListAllGroups() {
 		for _, replica := range group.Replicas {
-			if group.State != admin.GroupActive || group.Leader == "" || replica.State != admin.ReplicaVoter || replica.Departing {
+			if group.State != documents.GroupActive || group.Leader == "" || replica.State != documents.ReplicaVoter || replica.Departing {
 				return false
 			}
 		}
@@ -206,9 +207,9 @@ func isHealthy(status admin.Status) bool {
 }
 
 // waitUntilHealthy first lets the reports from before a fault expire.
-func (c *testCluster) waitUntilHealthy() admin.Status {
+func (c *testCluster) waitUntilHealthy() documents.Status {
 	c.t.Helper()
-	c.RunFor(maxReportAge)
+	c.RunFor(timing.MaxReportAge)
 	return c.waitForStatus(isHealthy)
 }
 
@@ -221,7 +222,7 @@ func (c *testCluster) split(group uint32, keys ...string) (version uint64) {
 	return mustCall(c, api.ChangeManually, &pb.ManualChangeRequest{Action: &pb.ManualChangeRequest_Split{Split: split}}).Version
 }
 
-func listMemberNames(status admin.Status, id keyspace.GroupID) (names []string) {
+func listMemberNames(status documents.Status, id keyspace.GroupID) (names []string) {
 	group, _ := status.FindGroup(id)
 	for _, replica := range group.Replicas {
 		names = append(names, replica.Name)

@@ -10,7 +10,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/planning"
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
-	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -93,7 +93,7 @@ func (l *leader) initializeCatalog() {
 	command := l.bootstrap.GetInitialize()
 	if command == nil {
 		stored := l.process.Directory.Identity()
-		command = &pb.InitializeCatalog{ClusterId: stored.ClusterID, Settings: &pb.ClusterSettings{ReplacementDelayMs: admin.DefaultReplacementDelay.Milliseconds()}}
+		command = &pb.InitializeCatalog{ClusterId: stored.ClusterID, Settings: &pb.ClusterSettings{ReplacementDelayMs: documents.DefaultReplacementDelay.Milliseconds()}}
 		for _, member := range stored.Members {
 			command.Nodes = append(command.Nodes, &pb.NodeRecord{Name: member.Name, Address: member.Address, Catalog: true})
 		}
@@ -146,12 +146,12 @@ func (l *leader) proposeOnce(key proposalKey, command *pb.CatalogCommand) {
 	})
 }
 
-// waitUntilInformed runs task once every group has reported in this term, or after maxStartupWait.
-func (l *leader) waitUntilInformed(task func()) {
+// runAfterGroupReports runs task once every group has reported in this term, or after maxStartupWait.
+func (l *leader) runAfterGroupReports(task func()) {
 	if l.leader == l && l.now()-l.startedAt < maxStartupWait {
 		for _, record := range l.view.ListGroups() {
 			if record.State != pb.GroupRecord_CREATING && l.getGroup(keyspace.GroupID(record.Id)).report == nil {
-				l.executor.After(startupPollInterval, func() { l.waitUntilInformed(task) })
+				l.executor.After(startupPollInterval, func() { l.runAfterGroupReports(task) })
 				return
 			}
 		}

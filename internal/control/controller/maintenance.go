@@ -7,6 +7,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/planning"
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -46,7 +47,7 @@ func (l *leader) moveDrainingRoutes(id keyspace.GroupID) {
 	placement := l.scheduler.NewPlacement(nil, l.schedulerView, l.readClock())
 	command := &pb.ChangeRoutes{Changes: planning.PlanDrain(l.view, id, placement.PlaceDrained)}
 	isStuck := len(command.Changes) == 0 && l.view.CountGroupHandoffs(id) == 0
-	if group := l.getGroup(id); isStuck && l.now()-max(group.lastDrainSkip, l.startedAt) >= maxReportAge {
+	if group := l.getGroup(id); isStuck && l.now()-max(group.lastDrainSkip, l.startedAt) >= timing.MaxReportAge {
 		group.lastDrainSkip = l.now()
 		for route := range l.view.GroupRoutes(id) {
 			command.Skips = append(command.Skips, &pb.DecisionRecord{

@@ -9,10 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
-	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -29,7 +30,7 @@ func (c *testCluster) startOnHost(host string, names ...string) {
 
 func (c *testCluster) waitForMembers(group uint32, expected ...string) {
 	c.t.Helper()
-	c.waitForStatus(func(status admin.Status) bool {
+	c.waitForStatus(func(status documents.Status) bool {
 		names := listMemberNames(status, status.Groups[group-1].ID)
 		return isHealthy(status) && slices.Equal(slices.Sorted(slices.Values(names)), expected)
 	})
@@ -38,7 +39,7 @@ func (c *testCluster) waitForMembers(group uint32, expected ...string) {
 func TestRemovedNodeStaysOutUntilItIsAdded(t *testing.T) {
 	c := newCluster(t, 1, &pb.ClusterSettings{ReplacementDelayMs: 3000})
 	c.start("spare-a")
-	c.waitForStatus(func(status admin.Status) bool { return len(status.Spares) == 1 })
+	c.waitForStatus(func(status documents.Status) bool { return len(status.Spares) == 1 })
 	c.kill("n1a")
 	c.waitForMembers(1, "n1b", "n1c", "spare-a")
 	mustCall(c, api.RemoveNode, &pb.RemoveNodeRequest{Name: "n1a"})
@@ -62,7 +63,7 @@ func TestDrainedHostBecomesAndStaysEmpty(t *testing.T) {
 	c := newCluster(t, 2, nil)
 	c.start("idle-a")
 	c.startOnHost("other-host", "s1a")
-	c.waitForStatus(func(status admin.Status) bool { return len(status.Spares) == 2 })
+	c.waitForStatus(func(status documents.Status) bool { return len(status.Spares) == 2 })
 	_, err := callGroup(c, c.catalog, api.DrainHost, &pb.DrainHostRequest{Host: "no-such-host"})
 	require.ErrorContains(t, err, "no node has the host")
 
@@ -86,7 +87,7 @@ func TestPlacementViolationIsReportedAndRepaired(t *testing.T) {
 	c := newCluster(t, 1, &pb.ClusterSettings{ReplacementDelayMs: time.Hour.Milliseconds()})
 	c.kill("n1b")
 	c.startOnHost("host-a", "n1b")
-	status := c.waitForStatus(func(status admin.Status) bool {
+	status := c.waitForStatus(func(status documents.Status) bool {
 		return isHealthy(status) && status.Groups[0].PlacementViolation != ""
 	})
 	require.Contains(t, status.ListWarnings(time.Now())[0], `share the host "host-a"`)
@@ -109,9 +110,9 @@ func TestClusterReturnsWithEveryAddressChanged(t *testing.T) {
 	}
 	c.restart(names...)
 	c.catalog = rpc.NewGroup(c.calls, endpoints, time.Second)
-	hasOldAddress := func(replica admin.ReplicaStatus) bool { return replica.Address != "new-"+replica.Name }
-	c.waitForStatus(func(status admin.Status) bool {
-		return isHealthy(status) && !slices.ContainsFunc(status.ListAllGroups(), func(group admin.GroupStatus) bool {
+	hasOldAddress := func(replica documents.ReplicaStatus) bool { return replica.Address != "new-"+replica.Name }
+	c.waitForStatus(func(status documents.Status) bool {
+		return isHealthy(status) && !slices.ContainsFunc(status.ListAllGroups(), func(group documents.GroupStatus) bool {
 			return slices.ContainsFunc(group.Replicas, hasOldAddress)
 		})
 	})
@@ -126,12 +127,12 @@ func TestClusterVersionRisesOnceEveryMemberSupportsIt(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(c.processes)) {
 		require.Equal(t, version.MaxCluster, c.getStatus().ClusterVersion, "before the upgrade of %s", name)
 		c.kill(name)
-		c.RunFor(2 * maxHeartbeatAge)
+		c.RunFor(2 * timing.MaxHeartbeatAge)
 		require.Equal(t, version.MaxCluster, c.getStatus().ClusterVersion, "while %s is down", name)
 		c.start(name)
 		c.waitUntilHealthy()
 	}
-	c.waitForStatus(func(status admin.Status) bool { return status.ClusterVersion == next })
+	c.waitForStatus(func(status documents.Status) bool { return status.ClusterVersion == next })
 
 	old := &pb.RegisterNodeRequest{Node: &pb.NodeRecord{Name: "old", Address: "old"}, MaxClusterVersion: next - 1}
 	_, err := callGroup(c, c.catalog, api.RegisterNode, old)
@@ -169,7 +170,7 @@ func TestCutKeysLeaveTheHistoryAfterItsRetention(t *testing.T) {
 func TestRepeatedGroupTotalAddsNoGroup(t *testing.T) {
 	c := newCluster(t, 1, nil)
 	c.start("n2a", "n2b", "n2c", "n3a", "n3b", "n3c")
-	c.waitForStatus(func(status admin.Status) bool { return len(status.Spares) == 6 })
+	c.waitForStatus(func(status documents.Status) bool { return len(status.Spares) == 6 })
 	require.Equal(t, []uint32{2}, mustCall(c, api.AddGroups, &pb.AddGroupsRequest{Count: 2, IsTotal: true}).Groups)
 	require.Empty(t, mustCall(c, api.AddGroups, &pb.AddGroupsRequest{Count: 2, IsTotal: true}).Groups)
 }

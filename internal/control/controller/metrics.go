@@ -11,7 +11,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
-	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 )
 
 const (
@@ -74,7 +74,7 @@ func newMetrics(registerer prometheus.Registerer, getCommitIndex func() float64)
 		Name: metricPrefix + "commit_index", Help: "Index of the last committed log entry, which may hold many changes.",
 	}, getCommitIndex)
 	m.decisions.WithLabelValues(catalog.ActionSkip, string(scheduler.SkipNoTarget)) // A vector without a series is not exported.
-	m.describeCluster(admin.Status{}, nil)
+	m.describeCluster(documents.Status{}, nil)
 	return m
 }
 
@@ -99,7 +99,7 @@ func (c *Controller) updateMetrics() {
 	}
 	if l := c.leader; l == nil || l.view.ClusterID() == 0 {
 		m.isLeader.Set(0)
-		m.describeCluster(admin.Status{}, nil)
+		m.describeCluster(documents.Status{}, nil)
 	} else if m.isLeader.Set(1); now-l.startedAt >= maxStartupWait {
 		var ages []time.Duration
 		for _, route := range l.view.ListHandoffs() {
@@ -109,8 +109,8 @@ func (c *Controller) updateMetrics() {
 	}
 }
 
-func (m *metrics) describeCluster(status admin.Status, handoffAges []time.Duration) {
-	replicaCounts := map[admin.ReplicaState]int{admin.ReplicaVoter: 0, admin.ReplicaLearner: 0, admin.ReplicaRecovering: 0, admin.ReplicaDown: 0}
+func (m *metrics) describeCluster(status documents.Status, handoffAges []time.Duration) {
+	replicaCounts := map[documents.ReplicaState]int{documents.ReplicaVoter: 0, documents.ReplicaLearner: 0, documents.ReplicaRecovering: 0, documents.ReplicaDown: 0}
 	var leaderlessCount, spareCount, utilization, diskUsed, handoffAge float64
 	var misplacedCount, drainedCount float64
 	for _, group := range status.ListAllGroups() {
@@ -126,7 +126,7 @@ func (m *metrics) describeCluster(status admin.Status, handoffAges []time.Durati
 				drainedCount++
 			}
 			replicaCounts[replica.State]++
-			if replica.DiskTotalBytes > 0 && replica.State != admin.ReplicaDown {
+			if replica.DiskTotalBytes > 0 && replica.State != documents.ReplicaDown {
 				diskUsed = max(diskUsed, 1-float64(replica.DiskFreeBytes)/float64(replica.DiskTotalBytes))
 			}
 		}
@@ -155,7 +155,7 @@ func (m *metrics) describeCluster(status admin.Status, handoffAges []time.Durati
 }
 
 // describeLeaders updates the series in place, because an alert's duration restarts at a scrape without it.
-func (m *metrics) describeLeaders(groups []admin.GroupStatus) {
+func (m *metrics) describeLeaders(groups []documents.GroupStatus) {
 	labels := map[string]bool{}
 	for _, group := range groups {
 		label := fmt.Sprint(group.ID)

@@ -8,15 +8,13 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
-	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 const (
-	// maxHeartbeatAge is the time without a message after which a node counts as down.
-	maxHeartbeatAge = timing.MaxHeartbeatAge
 	// maxHealthyLag is the lag in entries above which a replica degrades its group.
 	maxHealthyLag = 5000
 	// A node is short of disk if it has less than both of these free.
@@ -34,12 +32,12 @@ type nodeState struct {
 
 func (l *leader) isNodeUp(name string) bool {
 	node := l.nodes[name]
-	return node.heartbeat != nil && l.now()-node.receivedAt <= maxHeartbeatAge
+	return node.heartbeat != nil && l.now()-node.receivedAt <= timing.MaxHeartbeatAge
 }
 
 // isNodeUnresponsive reports whether a node has missed its heartbeats, which a new leader cannot yet tell.
 func (l *leader) isNodeUnresponsive(name string) bool {
-	return l.now()-max(l.nodes[name].receivedAt, l.startedAt) > maxHeartbeatAge
+	return l.now()-max(l.nodes[name].receivedAt, l.startedAt) > timing.MaxHeartbeatAge
 }
 
 // isAwaitingHeartbeats reports whether some node is not yet known to be up or down in this term.
@@ -134,7 +132,7 @@ func (l *leader) newAssignment(request *pb.RegisterNodeRequest) (*pb.NodeAssignm
 // updateLiveness commits which nodes have become unresponsive or have returned. One command covers
 // all of them, because a zone fails at once.
 func (l *leader) updateLiveness() {
-	update := &pb.UpdateLiveness{DownSinceMs: l.replica.Now() - maxHeartbeatAge.Milliseconds()}
+	update := &pb.UpdateLiveness{DownSinceMs: l.replica.Now() - timing.MaxHeartbeatAge.Milliseconds()}
 	for _, node := range l.view.ListNodes() {
 		if node.DownSinceMs == 0 && l.isNodeDown(node.Name) {
 			update.DownNodes = append(update.DownNodes, node.Name)
@@ -175,20 +173,20 @@ func (l *leader) findReplicaReport(record *pb.GroupRecord, member *pb.Member) *p
 }
 
 // getReplicaState prefers the view of the group's leader to the node's own heartbeat.
-func (l *leader) getReplicaState(record *pb.GroupRecord, member *pb.Member) admin.ReplicaState {
+func (l *leader) getReplicaState(record *pb.GroupRecord, member *pb.Member) documents.ReplicaState {
 	isUp, isLearner, isSuspect := l.isNodeUp(member.Name), member.Learner, !l.nodes[member.Name].heartbeat.GetRecovered()
 	if report := l.findReplicaReport(record, member); report != nil {
 		isUp, isLearner, isSuspect = report.Reachable, report.Learner, report.Suspect
 	}
 	switch {
 	case !isUp || l.isRestarting(member.Name):
-		return admin.ReplicaDown
+		return documents.ReplicaDown
 	case isLearner:
-		return admin.ReplicaLearner
+		return documents.ReplicaLearner
 	case isSuspect:
-		return admin.ReplicaRecovering
+		return documents.ReplicaRecovering
 	}
-	return admin.ReplicaVoter
+	return documents.ReplicaVoter
 }
 
 // isReplicaHealthy reports whether the group's leader knows member as a voter that keeps up.

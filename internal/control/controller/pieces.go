@@ -4,6 +4,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -42,7 +43,7 @@ func (l *leader) checkLoadsAreKnown() error {
 	for _, record := range l.view.ListGroups() {
 		id := keyspace.GroupID(record.Id)
 		_, isKnown := l.scheduler.GetGroupLoad(id, l.readClock())
-		if !isKnown && l.getRecentReport(id) != nil && l.now()-l.getGroup(id).ledSince < maxReportAge {
+		if !isKnown && l.getRecentReport(id) != nil && l.now()-l.getGroup(id).ledSince < timing.MaxReportAge {
 			return rpc.Errorf(rpc.CodeUnavailable, "group %d has not reported its load yet", id)
 		}
 	}

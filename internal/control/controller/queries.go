@@ -13,7 +13,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
-	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -23,17 +23,17 @@ const (
 	explainedDecisionCount = 10
 )
 
-func (l *leader) getStatus(*pb.AdminQuery) admin.Status {
+func (l *leader) getStatus(*pb.AdminQuery) documents.Status {
 	l.reportCatalogGroup()
-	status := admin.Status{
+	status := documents.Status{
 		ClusterID: fmt.Sprintf("%016x", l.view.ClusterID()),
-		Catalog: admin.CatalogStatus{
+		Catalog: documents.CatalogStatus{
 			Leader: l.config.Name, Term: l.term, Version: l.view.Version(), Replicas: l.describeReplicas(l.view.GetGroup(keyspace.CatalogGroup)),
 		},
-		Groups: []admin.GroupStatus{}, Spares: []admin.SpareStatus{},
+		Groups: []documents.GroupStatus{}, Spares: []documents.SpareStatus{},
 		RouteCount: l.view.Routes().Len(), PendingHandoffs: len(l.view.ListHandoffs()), BytesMoved: l.view.BytesMoved(),
 		SchedulerPaused: l.view.Settings().GetSchedulerPaused(), ReplacementDelaySeconds: float64(l.view.Settings().GetReplacementDelayMs()) / 1000,
-		ClusterSettings: admin.NewClusterSettings(l.view.Settings()),
+		ClusterSettings: documents.NewClusterSettings(l.view.Settings()),
 		RemovedNodes:    l.view.ListRemovedNodes(), DrainedHosts: l.view.ListDrainedHosts(),
 	}
 	status.ClockSkewSeconds = float64(l.clock.Now()-l.getWallTime()) / 1000
@@ -44,16 +44,16 @@ func (l *leader) getStatus(*pb.AdminQuery) admin.Status {
 	for _, node := range l.view.ListNodes() {
 		if member, _ := l.view.FindReplica(node.Name); member == nil {
 			isUp := l.isNodeUp(node.Name) || node.DownSinceMs == 0 && !l.isNodeUnresponsive(node.Name)
-			status.Spares = append(status.Spares, admin.SpareStatus{Node: l.describeNodeStatus(node), Catalog: node.Catalog, Up: isUp})
+			status.Spares = append(status.Spares, documents.SpareStatus{Node: l.describeNodeStatus(node), Catalog: node.Catalog, Up: isUp})
 		}
 	}
 	return status
 }
 
-func (l *leader) describeGroupStatus(record *pb.GroupRecord) admin.GroupStatus {
+func (l *leader) describeGroupStatus(record *pb.GroupRecord) documents.GroupStatus {
 	id := keyspace.GroupID(record.Id)
 	load, _ := l.scheduler.GetGroupLoad(id, l.readClock())
-	return admin.GroupStatus{
+	return documents.GroupStatus{
 		ID: id, State: catalog.FormatGroupState(record.State), Leader: l.findLeader(record).GetName(), Term: l.getGroup(id).report.GetGroupTerm(),
 		Utilization: load.Utilization, Load: load.Load, Capacity: load.Capacity, SizeBytes: load.Bytes,
 		RouteCount: l.view.CountGroupRoutes(id), Replicas: l.describeReplicas(record),
@@ -61,10 +61,10 @@ func (l *leader) describeGroupStatus(record *pb.GroupRecord) admin.GroupStatus {
 	}
 }
 
-func (l *leader) describeReplicas(record *pb.GroupRecord) []admin.ReplicaStatus {
-	var replicas []admin.ReplicaStatus
+func (l *leader) describeReplicas(record *pb.GroupRecord) []documents.ReplicaStatus {
+	var replicas []documents.ReplicaStatus
 	for index, member := range catalog.ListReplicas(record) {
-		replicas = append(replicas, admin.ReplicaStatus{
+		replicas = append(replicas, documents.ReplicaStatus{
 			Node: l.describeNodeStatus(l.view.GetNode(member.Name)), ReplicaID: member.ReplicaId, State: l.getReplicaState(record, member),
 			LagEntries: l.findReplicaReport(record, member).GetLagEntries(), Departing: index >= len(record.Members),
 			ReplacementError: l.replacementErrors[member.Name],
@@ -73,46 +73,46 @@ func (l *leader) describeReplicas(record *pb.GroupRecord) []admin.ReplicaStatus 
 	return replicas
 }
 
-func (l *leader) describeNodeStatus(node *pb.NodeRecord) admin.Node {
+func (l *leader) describeNodeStatus(node *pb.NodeRecord) documents.Node {
 	heartbeat := l.nodes[node.Name].heartbeat
 	var certificateExpiresAt time.Time
 	if expiresAtMs := heartbeat.GetCertificateExpiresAtMs(); expiresAtMs != 0 {
 		certificateExpiresAt = time.UnixMilli(expiresAtMs).UTC()
 	}
-	return admin.Node{
+	return documents.Node{
 		CertificateExpiresAt: certificateExpiresAt,
 		Name:                 node.Name, Address: node.Address, Host: node.Host, Zone: node.Zone,
 		DiskFreeBytes: heartbeat.GetDiskFreeBytes(), DiskTotalBytes: heartbeat.GetDiskTotalBytes(), BuildVersion: heartbeat.GetBuildVersion(),
 	}
 }
 
-func (l *leader) listHandoffs(*pb.AdminQuery) admin.Handoffs {
+func (l *leader) listHandoffs(*pb.AdminQuery) documents.Handoffs {
 	routes := l.view.ListHandoffs()
 	slices.SortFunc(routes, func(a, b catalog.RouteInfo) int { return bytes.Compare(a.Start, b.Start) })
-	document := admin.Handoffs{Handoffs: make([]admin.Handoff, len(routes))}
+	document := documents.Handoffs{Handoffs: make([]documents.Handoff, len(routes))}
 	for index, route := range routes {
 		progress, phase := l.getProgress(route.Route), "committed"
 		if progress.phase != pb.HandoffReport_PHASE_UNSPECIFIED {
 			phase = strings.ToLower(progress.phase.String())
 		}
-		document.Handoffs[index] = admin.Handoff{
-			Route: admin.NewRoute(route.Route), Phase: phase, Cancelling: route.Cancelling, ImportedBytes: progress.importedBytes,
+		document.Handoffs[index] = documents.Handoff{
+			Route: documents.NewRoute(route.Route), Phase: phase, Cancelling: route.Cancelling, ImportedBytes: progress.importedBytes,
 			StartedAt: time.UnixMilli(route.ChangedAtMs).UTC(), AgeSeconds: l.getHandoffAge(route).Seconds(),
 		}
 	}
 	return document
 }
 
-func describeRouteLoad(explanation scheduler.Explanation) admin.RouteLoad {
-	described := admin.RouteLoad{Route: admin.NewRoute(explanation.Route.Route), Load: explanation.Load, SizeBytes: explanation.Bytes, HotKeys: []admin.HotKey{}}
+func describeRouteLoad(explanation scheduler.Explanation) documents.RouteLoad {
+	described := documents.RouteLoad{Route: documents.NewRoute(explanation.Route.Route), Load: explanation.Load, SizeBytes: explanation.Bytes, HotKeys: []documents.HotKey{}}
 	for _, hot := range explanation.HotKeys {
-		described.HotKeys = append(described.HotKeys, admin.HotKey{Key: admin.NewKey(hot.Key), Share: hot.Share})
+		described.HotKeys = append(described.HotKeys, documents.HotKey{Key: documents.NewKey(hot.Key), Share: hot.Share})
 	}
 	return described
 }
 
-func (l *leader) explainKey(query *pb.AdminQuery) admin.Explanation {
-	document := admin.Explanation{Key: admin.NewKey(query.Key), Verdict: "the cluster has no storage group", Decisions: []admin.Decision{}}
+func (l *leader) explainKey(query *pb.AdminQuery) documents.Explanation {
+	document := documents.Explanation{Key: documents.NewKey(query.Key), Verdict: "the cluster has no storage group", Decisions: []documents.Decision{}}
 	if l.view.Version() == 0 {
 		return document
 	}
@@ -137,7 +137,7 @@ func (l *leader) explainKey(query *pb.AdminQuery) admin.Explanation {
 		}
 	}
 	for _, record := range records[max(len(records)-explainedDecisionCount, 0):] {
-		document.Decisions = append(document.Decisions, admin.NewDecision(l.view.AddPieces(record)))
+		document.Decisions = append(document.Decisions, documents.NewDecision(l.view.AddPieces(record)))
 	}
 	return document
 }

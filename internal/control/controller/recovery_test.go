@@ -18,9 +18,10 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog/catalogtest"
-	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -225,7 +226,7 @@ func TestStorageNodeReturnsAtAnotherAddress(t *testing.T) {
 	c.kill("n1b")
 	c.addresses = map[string]string{"n1b": "moved"}
 	c.start("n1b")
-	c.RunFor(2 * maxHeartbeatAge)
+	c.RunFor(2 * timing.MaxHeartbeatAge)
 	c.waitUntilHealthy()
 	require.ElementsMatch(t, []string{"n1a", "moved", "n1c"}, mustCall(c, api.LookupRoutes, &pb.LookupRoutesRequest{}).Routes.Groups[0].Addresses)
 }
@@ -251,7 +252,7 @@ func TestRegistrationRefusesAnImpostor(t *testing.T) {
 func TestDeposedLeaderDoesNotTellANodeToCreateItsGroup(t *testing.T) {
 	c := newCluster(t, 1, nil)
 	c.start("n2a", "n2b", "n2c")
-	c.waitForStatus(func(status admin.Status) bool { return len(status.Spares) == 3 })
+	c.waitForStatus(func(status documents.Status) bool { return len(status.Spares) == 3 })
 	request := &pb.RegisterNodeRequest{Node: c.describe("n2a").Node}
 	deposed := c.getLeader(keyspace.CatalogGroup)
 	mustCall(c, api.AddGroups, &pb.AddGroupsRequest{Count: 1})

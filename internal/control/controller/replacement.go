@@ -3,7 +3,7 @@ package controller
 import (
 	"slices"
 
-	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -48,7 +48,7 @@ func (l *leader) replaceReplicas() {
 
 func (l *leader) countCopyingGroups(records []*pb.GroupRecord) (count int) {
 	for _, record := range records {
-		isCopying := func(member *pb.Member) bool { return l.getReplicaState(record, member) == admin.ReplicaLearner }
+		isCopying := func(member *pb.Member) bool { return l.getReplicaState(record, member) == documents.ReplicaLearner }
 		if slices.ContainsFunc(record.Members, isCopying) {
 			count++
 		}
@@ -65,7 +65,7 @@ func (l *leader) findReplacementPurpose(record *pb.GroupRecord, member *pb.Membe
 	delayMs := l.view.Settings().GetReplacementDelayMs()
 	isAutomatic := delayMs > 0
 	// Both the catalog and the group's leader must have lost contact with the replica, unless it keeps restarting.
-	isDown := l.isNodeDown(node.Name) && l.getReplicaState(record, member) == admin.ReplicaDown
+	isDown := l.isNodeDown(node.Name) && l.getReplicaState(record, member) == documents.ReplicaDown
 	isOverdue := node.DownSinceMs != 0 && l.replica.Now()-node.DownSinceMs >= delayMs
 	// A replica that works keeps its role while the group needs it to tolerate another fault.
 	isNeeded := isReplacing(record) || slices.ContainsFunc(record.Members, func(other *pb.Member) bool {

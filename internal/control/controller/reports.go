@@ -10,12 +10,11 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 const (
-	// maxReportAge is the time without a message after which a group counts as having no leader.
-	maxReportAge = 1500 * time.Millisecond
 	// maxTransferWait is how long directives repeat a preferred leader.
 	maxTransferWait = time.Second
 	// maxPushedRouteCount stops the pushes to a group until its next report. Each push repeats all
@@ -54,7 +53,7 @@ func (l *leader) getGroup(id keyspace.GroupID) *groupState {
 
 // getRecentReport returns nil if the group's leader is unresponsive.
 func (l *leader) getRecentReport(id keyspace.GroupID) *pb.GroupReport {
-	if group := l.groups[id]; group != nil && l.now()-group.reportedAt <= maxReportAge {
+	if group := l.groups[id]; group != nil && l.now()-group.reportedAt <= timing.MaxReportAge {
 		return group.report
 	}
 	return nil

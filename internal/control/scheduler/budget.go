@@ -11,8 +11,8 @@ func (r *round) countAvailableRoutes() int {
 	return int(r.RouteBurst + float64(len(r.viewGroups)) - r.routeDebt)
 }
 
-// findObstacle returns why route, which source owns, cannot change now, or "".
-func (r *round) findObstacle(source *groupState, route *routeEvidence) Reason {
+// findSkipReason returns why route, which source owns, cannot change now, or "".
+func (r *round) findSkipReason(source *groupState, route *routeEvidence) Reason {
 	if r.getCurrent(route.ID).IsMoving() || r.isPending(route.ID) {
 		return SkipHandoffInProgress
 	}

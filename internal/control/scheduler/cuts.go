@@ -21,20 +21,20 @@ func (p *cutPlan) countRoutes() int { return 4 + 2*len(p.placed) }
 
 // cutRoutes separates the indivisible spans of the heaviest routes, and spreads their other load. Each route
 // is one change.
-func (e *relief) cutRoutes(routes []routeLoad) {
-	allowance := e.countAllowedRoutes()
+func (p *reliefPlanner) cutRoutes(routes []routeLoad) {
+	allowance := p.countAllowedRoutes()
 	var plans []*cutPlan
 	var movable, extra float64
 	limit := maxTargetCount
 	for index, route := range routes {
 		// The rest of the source is low enough, or could go nowhere.
-		rest := (e.source.load - movable) / e.capacity
-		if index > 0 && (len(e.targets) == 0 || route.extra == 0 && rest <= e.goal) {
+		rest := (p.source.load - movable) / p.capacity
+		if index > 0 && (len(p.targets) == 0 || route.extra == 0 && rest <= p.goal) {
 			break
 		}
-		plan, obstacle := e.startCut(route, allowance)
-		if obstacle != "" {
-			e.leaveOrMove(route, obstacle)
+		plan, skipReason := p.startCut(route, allowance)
+		if skipReason != "" {
+			p.skipOrMoveRoute(route, skipReason)
 			continue
 		}
 		plans = append(plans, plan)
@@ -44,136 +44,137 @@ func (e *relief) cutRoutes(routes []routeLoad) {
 		extra += route.extra * plan.divisible.getTotal() / route.load
 	}
 	var quotas []quota
-	if movable > 0 && e.source.load+extra > e.goal*e.capacity {
-		quotas = e.assignQuotas(movable, extra, min(limit, allowance))
+	if movable > 0 && p.source.load+extra > p.goal*p.capacity {
+		quotas = p.assignQuotas(movable, extra, min(limit, allowance))
 	}
 	var movedShare float64
 	for _, next := range quotas {
 		movedShare += next.load / movable
 	}
 	for _, plan := range plans {
-		quotas = e.spread(plan, quotas, min(movedShare, 1))
-		e.finishCut(plan)
+		quotas = p.spread(plan, quotas, min(movedShare, 1))
+		p.finishCut(plan)
 	}
 }
 
 // countAllowedRoutes returns the source's share of the routes that may be added. Half of RouteBurst is reserved
 // for saturated groups, each of which gets enough for one cut while they last.
-func (e *relief) countAllowedRoutes() int {
-	available := e.countAvailableRoutes()
-	if !e.isSaturated() {
-		return (available - int(e.RouteBurst)/2) / e.overloadedCount
+func (p *reliefPlanner) countAllowedRoutes() int {
+	available := p.countAvailableRoutes()
+	if !p.isSaturated() {
+		return (available - int(p.RouteBurst)/2) / p.overloadedCount
 	}
-	return max(available/e.overloadedCount, min(available, new(cutPlan).countRoutes()+1))
+	return max(available/p.overloadedCount, min(available, new(cutPlan).countRoutes()+1))
 }
 
 // startCut returns a plan in which route's indivisible spans have their groups, or why route cannot be cut.
-func (e *relief) startCut(route routeLoad, allowance int) (*cutPlan, Reason) {
+func (p *reliefPlanner) startCut(route routeLoad, allowance int) (*cutPlan, Reason) {
 	if route.IsSingleKey() {
 		return nil, SkipSingleHotKey
 	}
-	if limit := e.findLimit(e.source); limit != "" {
+	if limit := p.findLimit(p.source); limit != "" {
 		return nil, limit
 	}
-	plan := &cutPlan{routeLoad: route, layout: keyspace.NewTable(keyspace.Route{Span: route.Span, Group: e.source.id})}
-	if allowance <= plan.countRoutes() && len(e.targets) == 0 {
-		return nil, e.explainLackOfTargets()
+	plan := &cutPlan{routeLoad: route, layout: keyspace.NewTable(keyspace.Route{Span: route.Span, Group: p.source.id})}
+	if allowance <= plan.countRoutes() && len(p.targets) == 0 {
+		return nil, p.explainLackOfTargets()
 	}
 	if allowance <= plan.countRoutes() {
 		return nil, SkipRouteBudget
 	}
-	var obstacle Reason
-	plan.shape, obstacle = e.measureShape(route)
-	if obstacle != "" {
-		return nil, obstacle
+	var skipReason Reason
+	plan.shape, skipReason = p.measureShape(route)
+	if skipReason != "" {
+		return nil, skipReason
 	}
-	e.placeIndivisible(plan, allowance)
+	p.placeIndivisible(plan, allowance)
 	return plan, ""
 }
 
-func (e *relief) placeIndivisible(plan *cutPlan, allowance int) {
+func (p *reliefPlanner) placeIndivisible(plan *cutPlan, allowance int) {
 	for _, span := range plan.indivisible {
 		if plan.countRoutes() >= allowance {
 			return
 		}
-		plan.placed = append(plan.placed, keyspace.Route{Span: span, Group: e.selectGroup(plan.all.getLoad(span))})
+		plan.placed = append(plan.placed, keyspace.Route{Span: span, Group: p.selectGroup(plan.all.getLoad(span))})
 	}
 }
 
 // selectGroup returns the group for load that no cut divides, and counts it there. It moves if a target has less
 // other load than the source. If no group can carry it, it moves only to an idle one, where it harms nothing.
-func (e *relief) selectGroup(load float64) keyspace.GroupID {
-	best, found := e.findBestTarget()
+func (p *reliefPlanner) selectGroup(load float64) keyspace.GroupID {
+	best, found := p.findBestTarget()
 	if !found {
-		return e.source.id
+		return p.source.id
 	}
-	occupancy := e.getOccupancy(best)
-	gain := e.source.load/e.capacity - occupancy - load/e.capacity/best.speed
-	if gain < e.MinUtilization || load > e.getRoom(best, 1-e.MinUtilization) && occupancy > e.MinUtilization {
-		return e.source.id
+	occupancy := p.getOccupancy(best)
+	gain := p.source.load/p.capacity - occupancy - load/p.capacity/best.speed
+	if gain < p.MinUtilization || load > p.getRoom(best, 1-p.MinUtilization) && occupancy > p.MinUtilization {
+		return p.source.id
 	}
-	e.transfer(best, load)
+	p.transfer(best, load)
 	return best.id
 }
 
-// leaveOrMove handles a route that obstacle keeps from being cut.
-func (e *relief) leaveOrMove(route routeLoad, obstacle Reason) {
-	e.outcomes[route.ID] = obstacle
-	if obstacle == SkipIncompleteEvidence || obstacle == SkipRouteBudget && !e.isSaturated() || !e.canMoveWhole(route) {
+// skipOrMoveRoute handles a route that skipReason keeps from being cut.
+func (p *reliefPlanner) skipOrMoveRoute(route routeLoad, skipReason Reason) {
+	p.outcomes[route.ID] = skipReason
+	canAwaitBudget := skipReason == SkipRouteBudget && !p.isSaturated()
+	if skipReason == SkipIncompleteEvidence || canAwaitBudget || !p.canMoveWhole(route) {
 		return
 	}
-	if group := e.selectGroup(route.load); group != e.source.id {
-		e.commit(route, []Piece{{Span: route.Span, Group: group, Load: route.load}}, e.reason)
+	if group := p.selectGroup(route.load); group != p.source.id {
+		p.commit(route, []Piece{{Span: route.Span, Group: group, Load: route.load}}, p.reason)
 	}
 }
 
 // spread gives movedShare of the plan's divisible load to the first of quotas, and returns what remains of
 // them. The source keeps both ends of the heat, so the cold bytes beyond them never move.
-func (e *relief) spread(plan *cutPlan, quotas []quota, movedShare float64) []quota {
+func (p *reliefPlanner) spread(plan *cutPlan, quotas []quota, movedShare float64) []quota {
 	total := plan.divisible.getTotal()
 	position := total * (1 - movedShare) / 2
 	end := total - position
 	var pieces []keyspace.Route
-	for len(quotas) > 0 && end-position > e.MinUtilization*min(quotas[0].load, total) {
+	for len(quotas) > 0 && end-position > p.MinUtilization*min(quotas[0].load, total) {
 		next := &quotas[0]
 		load := min(next.load, end-position)
 		span := keyspace.Span{Start: plan.divisible.findCut(position), End: plan.divisible.findCut(position + load)}
 		span = span.Intersect(plan.Span)
 		if !span.IsEmpty() {
 			pieces = append(pieces, keyspace.Route{Span: span, Group: next.id})
-			e.transfer(next.target, plan.divisible.getLoad(span))
+			p.transfer(next.target, plan.divisible.getLoad(span))
 		}
 		position += load
 		next.load -= load
-		if next.load <= e.MinUtilization*load {
+		if next.load <= p.MinUtilization*load {
 			quotas = quotas[1:]
 		}
 	}
-	// Admission sheds by route, so cold neighbours must not share one with the heat that stays.
-	if len(pieces) > 0 && movedShare < 1-e.MinUtilization {
-		heat := plan.divisible.enclose(e.MinUtilization).Intersect(plan.Span)
-		plan.layout = plan.layout.Replace(keyspace.Route{Span: heat, Group: e.source.id})
+	// Admission sheds by route, so cold neighbors must not share one with the heat that stays.
+	if len(pieces) > 0 && movedShare < 1-p.MinUtilization {
+		heat := plan.divisible.enclose(p.MinUtilization).Intersect(plan.Span)
+		plan.layout = plan.layout.Replace(keyspace.Route{Span: heat, Group: p.source.id})
 	}
 	plan.layout = plan.layout.Replace(pieces...)
 	return quotas
 }
 
 // finishCut commits plan, or records why it changes nothing.
-func (e *relief) finishCut(plan *cutPlan) {
+func (p *reliefPlanner) finishCut(plan *cutPlan) {
 	var pieces []Piece
 	isMoving := false
 	for route := range plan.layout.Replace(plan.placed...).All() {
 		load := max(plan.all.getLoad(route.Span), plan.divisible.getLoad(route.Span))
 		pieces = append(pieces, Piece{Span: route.Span, Group: route.Group, Load: load})
-		isMoving = isMoving || route.Group != e.source.id
+		isMoving = isMoving || route.Group != p.source.id
 	}
 	if !isMoving && len(pieces) == 1 {
-		e.outcomes[plan.ID] = e.explainLackOfTargets()
+		p.outcomes[plan.ID] = p.explainLackOfTargets()
 		return
 	}
-	reason := e.reason
+	reason := p.reason
 	if slices.ContainsFunc(plan.indivisible, keyspace.Span.IsSingleKey) {
 		reason = ReasonHotKey
 	}
-	e.commit(plan.routeLoad, pieces, reason)
+	p.commit(plan.routeLoad, pieces, reason)
 }

@@ -27,9 +27,9 @@ func sumLoads(points []point) (sum float64) {
 }
 
 // listPoints returns route's sampled keys in order. episode has at least two windows.
-func listPoints(route *routeEvidence, baseline, episode history) []point {
+func listPoints(route *routeEvidence, baseline, episode windowSeries) []point {
 	var points []point
-	add := func(windows history, newPoint func(load float64) point) {
+	add := func(windows windowSeries, newPoint func(load float64) point) {
 		total := windows.getDuration().Seconds()
 		for index := range windows {
 			part := windows[index].findPart(route)

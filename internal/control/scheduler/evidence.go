@@ -7,12 +7,9 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
-
-// maxWindowAge bounds the time from a window's nonce to its arrival, and the silence after which a group is
-// unknown. A longer window spans a pause of its leader. So it also bounds the time until a change shows.
-const maxWindowAge = 1500 * time.Millisecond
 
 // longAgo precedes every monotonic time.
 const longAgo = math.MinInt64 / 2
@@ -73,7 +70,7 @@ type groupEvidence struct {
 	id        keyspace.GroupID
 	groupTerm uint64
 	// Invariant: windows are all of groupTerm, and forecast is computed from them.
-	windows  history
+	windows  windowSeries
 	forecast forecast
 	// followsTermChange is true while windows begins with the first window of a term.
 	followsTermChange bool
@@ -92,12 +89,12 @@ type groupEvidence struct {
 }
 
 func (g *groupEvidence) isKnown(now time.Duration) bool {
-	return g != nil && len(g.windows) > 0 && now-g.receivedAt <= maxWindowAge
+	return g != nil && len(g.windows) > 0 && now-g.receivedAt <= timing.MaxReportAge
 }
 
 func (g *groupEvidence) reserve(span keyspace.Span, load float64, now time.Duration) {
 	g.release(span)
-	g.reservations = append(g.reservations, reservation{span: span, load: load, expiresAt: now + maxWindowAge})
+	g.reservations = append(g.reservations, reservation{span: span, load: load, expiresAt: now + timing.MaxReportAge})
 }
 
 func (g *groupEvidence) release(span keyspace.Span) {
@@ -162,7 +159,7 @@ func (s *Scheduler) isAcceptable(window *pb.LoadWindow, now Clock) bool {
 	}
 	nonce := s.Nonce(now)
 	if window.SchedulerTerm != s.term || window.Nonce == 0 || window.Nonce > nonce ||
-		nonce-window.Nonce > uint64(maxWindowAge) || window.DurationNanos > int64(maxWindowAge) {
+		nonce-window.Nonce > uint64(timing.MaxReportAge) || window.DurationNanos > int64(timing.MaxReportAge) {
 		return false
 	}
 	group := s.groups[keyspace.GroupID(window.Group)]
@@ -325,7 +322,9 @@ func (s *Scheduler) forgetStaleRoutes(group *groupEvidence, view View) {
 }
 
 // citeWindows returns the references of windows, which a decision about route used.
-func (s *Scheduler) citeWindows(group *groupEvidence, windows history, route *routeEvidence) []*pb.EvidenceReference {
+func (s *Scheduler) citeWindows(
+	group *groupEvidence, windows windowSeries, route *routeEvidence,
+) []*pb.EvidenceReference {
 	references := make([]*pb.EvidenceReference, 0, len(windows))
 	for _, window := range windows {
 		if window.sequence >= route.firstSequence || window.sequence == group.windows.getLatest().sequence {

@@ -8,12 +8,12 @@ import (
 // trendBinCount is the number of equal intervals whose mean loads a trend is fitted to.
 const trendBinCount = 8
 
-// history is consecutive windows of one group, oldest first.
-type history []loadWindow
+// windowSeries is consecutive windows of one group, oldest first.
+type windowSeries []loadWindow
 
-func (h history) getLatest() *loadWindow { return &h[len(h)-1] }
+func (h windowSeries) getLatest() *loadWindow { return &h[len(h)-1] }
 
-func (h history) getDuration() (sum time.Duration) {
+func (h windowSeries) getDuration() (sum time.Duration) {
 	for index := range h {
 		sum += h[index].duration
 	}
@@ -21,7 +21,7 @@ func (h history) getDuration() (sum time.Duration) {
 }
 
 // getRecent returns the fewest latest windows that cover length, or all.
-func (h history) getRecent(length time.Duration) history {
+func (h windowSeries) getRecent(length time.Duration) windowSeries {
 	index := len(h)
 	for covered := time.Duration(0); index > 0 && covered < length; covered += h[index].duration {
 		index--
@@ -30,7 +30,7 @@ func (h history) getRecent(length time.Duration) history {
 }
 
 // getSince returns the windows from sequence on, and at least the latest.
-func (h history) getSince(sequence uint64) history {
+func (h windowSeries) getSince(sequence uint64) windowSeries {
 	for len(h) > 1 && h[0].sequence < sequence {
 		h = h[1:]
 	}
@@ -38,7 +38,7 @@ func (h history) getSince(sequence uint64) history {
 }
 
 // averageBetween returns the mean of value over the observed part of the ages [newest, oldest), or 0.
-func (h history) averageBetween(newest, oldest time.Duration, value func(*loadWindow) float64) float64 {
+func (h windowSeries) averageBetween(newest, oldest time.Duration, value func(*loadWindow) float64) float64 {
 	var sum float64
 	var age, observed time.Duration
 	for index := len(h) - 1; index >= 0 && age < oldest; index-- {
@@ -51,16 +51,16 @@ func (h history) averageBetween(newest, oldest time.Duration, value func(*loadWi
 	return sum / float64(max(observed, 1))
 }
 
-func (h history) average(value func(*loadWindow) float64) float64 {
+func (h windowSeries) average(value func(*loadWindow) float64) float64 {
 	return h.averageBetween(0, math.MaxInt64, value)
 }
 
-func (h history) averageRouteLoad(route *routeEvidence) float64 {
+func (h windowSeries) averageRouteLoad(route *routeEvidence) float64 {
 	return h.average(func(window *loadWindow) float64 { return window.findPart(route).load })
 }
 
 // accumulate returns the content of a queue that is empty before h and that rate fills, in seconds.
-func (h history) accumulate(rate func(*loadWindow) float64) (seconds float64) {
+func (h windowSeries) accumulate(rate func(*loadWindow) float64) (seconds float64) {
 	for index := range h {
 		seconds = max(0, seconds+rate(&h[index])*h[index].duration.Seconds())
 	}
@@ -69,7 +69,7 @@ func (h history) accumulate(rate func(*loadWindow) float64) (seconds float64) {
 
 // findEpisode returns the latest windows since the load's last step up. That is the suffix which a step
 // from base explains best: each earlier window joins it if it has half of the suffix's mean rise.
-func (h history) findEpisode(base float64) history {
+func (h windowSeries) findEpisode(base float64) windowSeries {
 	first := len(h) - 1
 	var cost, seconds, bestScore float64
 	for index := len(h) - 1; index >= 0; index-- {
@@ -92,7 +92,7 @@ func getUnservedLoad(window *loadWindow) float64 { return window.load - window.s
 type forecast struct {
 	// earlier is the older half of the history. episode is the rest, from its last step up on, and
 	// current is the end of episode.
-	earlier, episode, current history
+	earlier, episode, current windowSeries
 	// level, throughput and baseline are the offered and the served load of current, and the offered of earlier.
 	level, throughput, baseline float64
 	// slope is the rise of the load per second during the last trendLength. Both are 0 without a trend.
@@ -111,7 +111,7 @@ type forecast struct {
 
 func (f *forecast) getRise() float64 { return max(0, f.level-f.baseline) }
 
-func (s *Settings) computeForecast(windows history) (f forecast) {
+func (s *Settings) computeForecast(windows windowSeries) (f forecast) {
 	length := windows.getDuration()
 	capacity := windows.getLatest().capacity
 	recent := windows.getRecent(length / 2)
@@ -162,7 +162,7 @@ func (s *Settings) computeForecast(windows history) (f forecast) {
 }
 
 // fitTrend returns the least-squares slope of the load over length, or 0 unless the load is close to that line.
-func (s *Settings) fitTrend(windows history, length time.Duration) float64 {
+func (s *Settings) fitTrend(windows windowSeries, length time.Duration) float64 {
 	var sum, squares, moment, spread float64
 	binLength := length / trendBinCount
 	for bin := range time.Duration(trendBinCount) {

@@ -15,7 +15,7 @@ const marginDeviations = 4
 
 // findHotKeys returns the keys whose share of route's load in windows certainly reaches
 // HotKeyShare, hottest first. A window whose sketch does not report a key counts as 0 for it.
-func (s *Settings) findHotKeys(windows history, route *routeEvidence) []HotKey {
+func (s *Settings) findHotKeys(windows windowSeries, route *routeEvidence) []HotKey {
 	var keys []HotKey
 	var totalCost, variance float64
 	for index := range windows {
@@ -91,16 +91,16 @@ func (r *round) isolateDominantKeys(source *groupState) {
 		if len(keys) == 0 || keys[0].Share < 0.5 {
 			continue
 		}
-		e := r.newRelief(source, ReasonHotKey)
-		obstacle := r.findObstacle(source, part.route)
+		e := r.newReliefPlanner(source, ReasonHotKey)
+		skipReason := r.findSkipReason(source, part.route)
 		switch {
 		case route.IsSingleKey():
-			obstacle = SkipSingleHotKey
-		case obstacle == "" && r.countAvailableRoutes() < 2:
-			obstacle = SkipRouteBudget
+			skipReason = SkipSingleHotKey
+		case skipReason == "" && r.countAvailableRoutes() < 2:
+			skipReason = SkipRouteBudget
 		}
-		if obstacle != "" {
-			r.addSkip(source, route, obstacle)
+		if skipReason != "" {
+			r.addSkip(source, route, skipReason)
 			continue
 		}
 		key := keys[0].Key

@@ -61,7 +61,7 @@ func (r *round) maintainRoutes() {
 	changeCount := len(r.changes)
 	state.cursor = nil
 	for route := range r.view.Table().Overlapping(keyspace.Span{Start: start}) {
-		current := r.findPlaced(route)
+		current := r.findPlacedRoute(route)
 		switch {
 		case current.routeEvidence == nil:
 		case current.bytes >= r.MaxRouteBytes:
@@ -100,8 +100,8 @@ func (r *round) canReceiveQuietRoute(group *groupState) bool {
 		group.incomingCount <= r.MaxHandoffs/4
 }
 
-// findPlaced returns route with its evidence, or the zero value if its size is unknown or it is changing.
-func (r *round) findPlaced(route keyspace.Route) placedRoute {
+// findPlacedRoute returns route with its evidence, or the zero value if its size is unknown or it is changing.
+func (r *round) findPlacedRoute(route keyspace.Route) placedRoute {
 	owner := r.stateByID[route.Group]
 	if owner == nil || route.IsMoving() || r.isPending(route.ID) {
 		return placedRoute{}
@@ -136,18 +136,18 @@ func (route placedRoute) getLoad() float64 {
 }
 
 func (r *round) splitBySize(route placedRoute) {
-	obstacle := r.findObstacle(route.owner, route.routeEvidence)
+	skipReason := r.findSkipReason(route.owner, route.routeEvidence)
 	switch {
-	case obstacle != "":
+	case skipReason != "":
 	case route.IsSingleKey():
-		obstacle = SkipSingleHotKey
+		skipReason = SkipSingleHotKey
 	case !route.Contains(route.middleKey) || bytes.Equal(route.middleKey, route.Start):
-		obstacle = SkipNoCutKey
+		skipReason = SkipNoCutKey
 	case route.owner.forecast.isRising: // The cut would void the evidence for a relief.
-		obstacle = SkipIncompleteEvidence
+		skipReason = SkipIncompleteEvidence
 	}
-	if obstacle != "" {
-		r.addSkip(route.owner, routeLoad{routeEvidence: route.routeEvidence}, obstacle)
+	if skipReason != "" {
+		r.addSkip(route.owner, routeLoad{routeEvidence: route.routeEvidence}, skipReason)
 		return
 	}
 	detail := fmt.Sprintf("the route has %d MiB, the limit is %d", route.bytes>>20, r.MaxRouteBytes>>20)
@@ -189,7 +189,7 @@ func (r *round) tryMerge(left, right placedRoute) bool {
 		if cut.HasManualStart || source.bytes > r.getMaxMergedBytes()/2 || !r.canReceiveQuietRoute(target.owner) {
 			return false
 		}
-		detail += "; the route joins its neighbour's group"
+		detail += "; the route joins its neighbor's group"
 		r.moveQuietRoute(source, target.owner, r.describeMaintenance(source, ReasonQuiet, detail))
 		return true
 	}
@@ -204,7 +204,7 @@ func (r *round) tryMerge(left, right placedRoute) bool {
 	return true
 }
 
-// canAbsorb reports whether target, which is not quiet, may take a quiet neighbour. right starts at their cut. Only
+// canAbsorb reports whether target, which is not quiet, may take a quiet neighbor. right starts at their cut. Only
 // a route whose load is steady may: in a lull, a sale's pieces stay apart from the cold keys around them.
 func (r *round) canAbsorb(target, right placedRoute) bool {
 	cut, _ := r.view.FindRoute(right.ID)

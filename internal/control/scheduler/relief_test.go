@@ -73,12 +73,12 @@ func TestHotKeyIsIsolatedOnceAtAnyPosition(t *testing.T) {
 				return skip.Reason == scheduler.SkipSingleHotKey && bytes.Equal(skip.Route.Start, formatKey(index))
 			}), "share %g: %v", share, c.listSkipReasons())
 			c.traffic = c.traffic[1:]
-			require.Less(t, c.measureLoads()[route.Group-1], 0.02, "the neighbours share the key's group")
+			require.Less(t, c.measureLoads()[route.Group-1], 0.02, "the neighbors share the key's group")
 		}
 	}
 }
 
-func TestHotKeyStaysIfNoGroupCanTakeItAndItsNeighboursLeave(t *testing.T) {
+func TestHotKeyStaysIfNoGroupCanTakeItAndItsNeighborsLeave(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
 	c.traffic = []traffic{newUniform(0.4, keysPerGroup, 2*keysPerGroup)}
@@ -198,8 +198,8 @@ func TestSaleThatNoClusterCarriesHurtsOnlyItsSource(t *testing.T) {
 	for _, load := range c.measureLoads()[1:] {
 		require.InDelta(t, 0.8, load, 0.17)
 	}
-	for _, neighbour := range []int{99_999, 200_000} {
-		route, _ := c.catalog.Routes().Find(formatKey(neighbour))
+	for _, neighbor := range []int{99_999, 200_000} {
+		route, _ := c.catalog.Routes().Find(formatKey(neighbor))
 		require.False(t, route.Contains(formatKey(100_000)) || route.Contains(formatKey(199_999)), route)
 	}
 	require.Contains(t, c.listSkipReasons(), scheduler.SkipNoTarget)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 )
 
 // Scheduler is the policy's state during one term.
@@ -149,7 +150,7 @@ func (r *round) evaluateGroup(source *groupState) {
 			source.overloadedSince = r.now.Monotonic - f.episode.getDuration()
 		}
 		source.overloadedAt = r.now.Monotonic
-		r.newRelief(source, source.trigger).run()
+		r.newReliefPlanner(source, source.trigger).run()
 		return
 	}
 	if f.level < r.HighWatermark*source.capacity {
@@ -187,7 +188,7 @@ func (r *round) getCurrent(id keyspace.RouteID) keyspace.Route {
 func (r *round) addChange(source *groupState, change Change) {
 	r.changes = append(r.changes, change)
 	source.epoch++
-	pending := pendingChange{source: source.id, expiresAt: r.now.Monotonic + 2*maxWindowAge}
+	pending := pendingChange{source: source.id, expiresAt: r.now.Monotonic + 2*timing.MaxReportAge}
 	for _, route := range change.Replaced {
 		source.release(route.Span)
 	}

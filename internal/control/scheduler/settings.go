@@ -1,6 +1,10 @@
 package scheduler
 
-import "time"
+import (
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+)
 
 // Settings are the constants of the policy. None is an absolute load: a utilization is a share of the
 // capacity that a group has reported. docs/scheduler.md explains each, and the simulator's
@@ -42,7 +46,8 @@ type Settings struct {
 
 	// A route merges once it has been quiet for CutRetention, of which this term has observed QuietPeriod.
 	CutRetention, QuietPeriod time.Duration
-	MaxRouteBytes             uint64
+	// MaxRouteBytes is at least [keyspace.LargeRouteBytes] for real groups, which report no middle key below that.
+	MaxRouteBytes uint64
 }
 
 // DefaultSettings returns the settings that a cluster runs with.
@@ -53,7 +58,7 @@ func DefaultSettings() Settings {
 		TargetUtilization: 0.5, BacklogMargin: 2, MinUtilization: 0.05, HotKeyShare: 0.2, MaxDrift: 0.2,
 		RiseContrast: 4, MoveBytesPerCost: 256 << 10, Cooldown: 5 * time.Second,
 		RouteBurst: 48, RoutesPerSecond: 2, MaxHandoffs: 8,
-		CutRetention: 5 * time.Minute, QuietPeriod: 30 * time.Second, MaxRouteBytes: 256 << 20,
+		CutRetention: 5 * time.Minute, QuietPeriod: 30 * time.Second, MaxRouteBytes: keyspace.LargeRouteBytes,
 	}
 }
 

@@ -29,8 +29,8 @@ type shape struct {
 }
 
 // measureShape returns route's shape, or the reason why no cut would help.
-func (e *relief) measureShape(route routeLoad) (measured shape, obstacle Reason) {
-	f := &e.source.forecast
+func (p *reliefPlanner) measureShape(route routeLoad) (measured shape, skipReason Reason) {
+	f := &p.source.forecast
 	episode := f.episode.getSince(route.firstSequence)
 	var sampleCount float32
 	for index := range episode {
@@ -41,7 +41,7 @@ func (e *relief) measureShape(route routeLoad) (measured shape, obstacle Reason)
 	if hasScans { // The number of keys that they start at is estimated in each window by itself.
 		sampleCount = detail.SampleCount
 	}
-	if len(episode) < minEvidenceCount || sampleCount < minCutSampleCount && episode.getDuration() < e.TrendLength/4 {
+	if len(episode) < minEvidenceCount || sampleCount < minCutSampleCount && episode.getDuration() < p.TrendLength/4 {
 		return measured, SkipIncompleteEvidence
 	}
 	points := listPoints(route.routeEvidence, f.earlier, episode)
@@ -50,20 +50,20 @@ func (e *relief) measureShape(route routeLoad) (measured shape, obstacle Reason)
 		return measured, SkipNoCutKey
 	}
 	measured.all = newDistribution(points, route.load/sampled.getTotal())
-	for _, hot := range e.findMaterialKeys(e.source, route) {
+	for _, hot := range p.findMaterialKeys(p.source, route) {
 		measured.indivisible = append(measured.indivisible, keyspace.KeySpan(hot.Key))
 	}
 	isIndivisible := func(next point) bool {
 		return slices.ContainsFunc(measured.indivisible, func(span keyspace.Span) bool { return span.Contains(next.key) })
 	}
 	points = slices.DeleteFunc(points, isIndivisible)
-	for _, span := range encloseDrifts(e.findDrifts(points, len(episode)), sampled) {
+	for _, span := range encloseDrifts(p.findDrifts(points, len(episode)), sampled) {
 		span = span.Intersect(route.Span)
 		if measured.all.getLoad(span) >= route.load*(1-1e-9) {
 			return measured, SkipMovingHotSpot // The route has no other load to protect.
 		}
 		overlapsKey := slices.ContainsFunc(measured.indivisible, span.Overlaps)
-		if !overlapsKey && measured.all.getLoad(span) >= e.MinUtilization*e.capacity {
+		if !overlapsKey && measured.all.getLoad(span) >= p.MinUtilization*p.capacity {
 			measured.indivisible = append(measured.indivisible, span)
 		}
 	}
@@ -71,7 +71,7 @@ func (e *relief) measureShape(route routeLoad) (measured shape, obstacle Reason)
 		return cmp.Compare(measured.all.getLoad(b), measured.all.getLoad(a))
 	})
 	points = slices.DeleteFunc(points, isIndivisible)
-	risen := e.selectRisenPoints(points)
+	risen := p.selectRisenPoints(points)
 	// In a ramp, the samples are of a lower load than the current one. Only the risen part makes the difference.
 	risenLoad := sumLoads(risen)
 	currentLoad := sumLoads(points)*route.load/sampled.getTotal() - (sumLoads(points) - risenLoad)
@@ -91,7 +91,7 @@ func (e *relief) measureShape(route routeLoad) (measured shape, obstacle Reason)
 
 // selectRisenPoints returns the run of points whose load has more than doubled, so that steady load beside it
 // stays where its bytes are. It returns all points unless that run has the route's rise and the rest can stay.
-func (e *relief) selectRisenPoints(points []point) []point {
+func (p *reliefPlanner) selectRisenPoints(points []point) []point {
 	var best []point
 	var sum, bestSum, rise float64
 	first := 0
@@ -107,7 +107,7 @@ func (e *relief) selectRisenPoints(points []point) []point {
 		}
 	}
 	inside := sumLoads(best)
-	if !e.source.forecast.isRising || inside <= max(0, rise/2) || sumLoads(points)-inside > e.goal*e.capacity {
+	if !p.source.forecast.isRising || inside <= max(0, rise/2) || sumLoads(points)-inside > p.goal*p.capacity {
 		return points
 	}
 	return best

@@ -80,23 +80,23 @@ func (g *groupEvidence) listRouteLoads() []routeLoad {
 // selectCauses divides the routes that are worth a change into those whose load has risen and the others, and
 // gives each its part of the extra demand. Minor routes are worth one only if they are most of the load:
 // otherwise each move would copy a whole route for next to nothing.
-func (e *relief) selectCauses(routes []routeLoad) (rising, steady []routeLoad) {
-	f := &e.source.forecast
+func (p *reliefPlanner) selectCauses(routes []routeLoad) (rising, steady []routeLoad) {
+	f := &p.source.forecast
 	minorLoad := 0.0
 	maxRise := 0.0
 	for _, route := range routes {
-		if e.isMinor(route) {
+		if p.isMinor(route) {
 			minorLoad += route.load
 		}
 		maxRise = max(maxRise, route.getRise())
 	}
 	// They are also the background that every group has, so a backlog alone, which may be a stall, moves none.
-	areMinorRoutesCause := minorLoad >= max(f.level/2, e.TargetUtilization*e.source.capacity)
+	areMinorRoutesCause := minorLoad >= max(f.level/2, p.TargetUtilization*p.source.capacity)
 	var totalRise float64
 	for _, route := range routes {
 		switch {
-		case e.isMinor(route) && !areMinorRoutesCause:
-		case f.isRising && route.getRise()*e.RiseContrast > maxRise:
+		case p.isMinor(route) && !areMinorRoutesCause:
+		case f.isRising && route.getRise()*p.RiseContrast > maxRise:
 			rising = append(rising, route)
 			totalRise += route.getRise()
 		default:
@@ -104,16 +104,16 @@ func (e *relief) selectCauses(routes []routeLoad) (rising, steady []routeLoad) {
 		}
 	}
 	for index := range rising {
-		rising[index].extra = e.extra * rising[index].getRise() / totalRise
+		rising[index].extra = p.extra * rising[index].getRise() / totalRise
 	}
 	if !f.isRising {
 		for index := range steady {
-			steady[index].extra = e.extra * steady[index].load / f.level
+			steady[index].extra = p.extra * steady[index].load / f.level
 		}
 	}
 	return rising, steady
 }
 
-func (e *relief) isMinor(route routeLoad) bool {
-	return route.load < e.MinUtilization*max(e.source.capacity, e.source.forecast.level)
+func (p *reliefPlanner) isMinor(route routeLoad) bool {
+	return route.load < p.MinUtilization*max(p.source.capacity, p.source.forecast.level)
 }

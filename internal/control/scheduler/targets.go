@@ -24,46 +24,46 @@ type quota struct {
 	load float64
 }
 
-// selectTargets sets e.targets, best first, for movable load. isRising is true if that load is new on the source.
-func (e *relief) selectTargets(movable float64, isRising bool) {
-	e.targets = nil
-	f := &e.source.forecast
-	for _, state := range e.states {
-		sharesRise := state.forecast.getRise()*e.RiseContrast > f.getRise()
+// selectTargets sets p.targets, best first, for movable load. isRising is true if that load is new on the source.
+func (p *reliefPlanner) selectTargets(movable float64, isRising bool) {
+	p.targets = nil
+	f := &p.source.forecast
+	for _, state := range p.states {
+		sharesRise := state.forecast.getRise()*p.RiseContrast > f.getRise()
 		// No move helps against a rise that the target has too.
-		if state == e.source || e.findExclusion(state) != "" || sharesRise && e.reason == ReasonRisingLoad {
+		if state == p.source || p.findExclusion(state) != "" || sharesRise && p.reason == ReasonRisingLoad {
 			continue
 		}
 		// An estimate that no congestion has tested may be far too high. Only a group that serves more than the
 		// source's capacity has shown that it is faster. The source's throughput may be that of a stall.
-		isFaster := state.forecast.throughput > (1+2*e.getTolerance())*e.source.capacity
+		isFaster := state.forecast.throughput > (1+2*p.getTolerance())*p.source.capacity
 		next := target{
-			groupState: state, speed: min(1, state.nominalCapacity/e.source.nominalCapacity),
-			hasSimilarLoad: (sharesRise || !isRising) && !isFaster && e.isCongested(e.source),
+			groupState: state, speed: min(1, state.nominalCapacity/p.source.nominalCapacity),
+			hasSimilarLoad: (sharesRise || !isRising) && !isFaster && p.isCongested(p.source),
 		}
-		if e.hasRoom(next) {
-			e.targets = append(e.targets, next)
+		if p.hasRoom(next) {
+			p.targets = append(p.targets, next)
 		}
 	}
-	e.countPins()
-	slices.SortStableFunc(e.targets, e.compareTargets)
-	healthy := slices.DeleteFunc(slices.Clone(e.targets), func(next target) bool { return next.IsDegraded })
-	if len(healthy) > 0 && e.findLevel(healthy, movable, 0) <= e.HighWatermark {
-		e.targets = healthy
+	p.countPins()
+	slices.SortStableFunc(p.targets, p.compareTargets)
+	healthy := slices.DeleteFunc(slices.Clone(p.targets), func(next target) bool { return next.IsDegraded })
+	if len(healthy) > 0 && p.findLevel(healthy, movable, 0) <= p.HighWatermark {
+		p.targets = healthy
 	}
 }
 
-func (e *relief) compareTargets(a, b target) int {
-	return e.compareGroups(a.groupState, b.groupState, true)
+func (p *reliefPlanner) compareTargets(a, b target) int {
+	return p.compareGroups(a.groupState, b.groupState, true)
 }
 
-func (e *relief) hasRoom(next target) bool {
-	return next.incomingCount < e.MaxHandoffs && e.getOccupancy(next) < e.HighWatermark
+func (p *reliefPlanner) hasRoom(next target) bool {
+	return next.incomingCount < p.MaxHandoffs && p.getOccupancy(next) < p.HighWatermark
 }
 
-func (e *relief) findBestTarget() (best target, found bool) {
-	for _, next := range e.targets {
-		if e.hasRoom(next) && (!found || e.compareTargets(next, best) < 0) {
+func (p *reliefPlanner) findBestTarget() (best target, found bool) {
+	for _, next := range p.targets {
+		if p.hasRoom(next) && (!found || p.compareTargets(next, best) < 0) {
 			best = next
 			found = true
 		}
@@ -72,16 +72,16 @@ func (e *relief) findBestTarget() (best target, found bool) {
 }
 
 // explainLackOfTargets returns why the source's load stays although it could move.
-func (e *relief) explainLackOfTargets() Reason {
-	if _, found := e.findBestTarget(); found {
-		return cmp.Or(e.findLimit(e.source), SkipNoGain)
+func (p *reliefPlanner) explainLackOfTargets() Reason {
+	if _, found := p.findBestTarget(); found {
+		return cmp.Or(p.findLimit(p.source), SkipNoGain)
 	}
 	reason := SkipNoTarget
-	for _, state := range e.states {
-		if state == e.source || e.findExclusion(state) != "" || state.getUtilization() >= e.HighWatermark {
+	for _, state := range p.states {
+		if state == p.source || p.findExclusion(state) != "" || state.getUtilization() >= p.HighWatermark {
 			continue
 		}
-		if state.incomingCount >= e.MaxHandoffs {
+		if state.incomingCount >= p.MaxHandoffs {
 			return SkipHandoffLimit
 		}
 		reason = SkipNoGain
@@ -90,43 +90,43 @@ func (e *relief) explainLackOfTargets() Reason {
 }
 
 // getOccupancy returns the target's utilization, with the load that has not left it yet and its own trend.
-func (e *relief) getOccupancy(next target) float64 {
+func (p *reliefPlanner) getOccupancy(next target) float64 {
 	load := next.load + next.windows.getLatest().leavingLoad
-	if next.forecast.trendLength == e.TrendLength {
-		load += next.forecast.slope * e.ReactionHorizon.Seconds()
+	if next.forecast.trendLength == p.TrendLength {
+		load += next.forecast.slope * p.ReactionHorizon.Seconds()
 	}
-	occupancy := load / max(next.capacity, min(e.optimism*next.capacity, e.getFullLoad(next.groupState)))
+	occupancy := load / max(next.capacity, min(p.optimism*next.capacity, p.getFullLoad(next.groupState)))
 	if next.hasSimilarLoad {
-		occupancy = max(occupancy, load/e.capacity/e.optimism)
+		occupancy = max(occupancy, load/p.capacity/p.optimism)
 	}
 	return occupancy
 }
 
 // getRoom returns the most load that can bring the target to utilization.
-func (e *relief) getRoom(next target, utilization float64) float64 {
-	return (utilization - e.getOccupancy(next)) * e.getFullLoad(next.groupState)
+func (p *reliefPlanner) getRoom(next target, utilization float64) float64 {
+	return (utilization - p.getOccupancy(next)) * p.getFullLoad(next.groupState)
 }
 
 // getFullLoad returns the most that group may be able to serve of the source's operations.
-func (e *relief) getFullLoad(group *groupState) float64 {
-	return e.optimism * e.source.capacity * group.nominalCapacity / e.source.nominalCapacity
+func (p *reliefPlanner) getFullLoad(group *groupState) float64 {
+	return p.optimism * p.source.capacity * group.nominalCapacity / p.source.nominalCapacity
 }
 
 // transfer counts load as moved from the source to next.
-func (e *relief) transfer(next target, load float64) {
-	e.source.load -= load
+func (p *reliefPlanner) transfer(next target, load float64) {
+	p.source.load -= load
 	next.load += load
 }
 
 // findLevel returns the utilization at which the source and targets share the source's load, of which
 // movable can leave and grows by extra.
-func (e *relief) findLevel(targets []target, movable, extra float64) float64 {
-	unit := e.capacity * e.optimism
-	floor := (e.source.load - movable) / unit
+func (p *reliefPlanner) findLevel(targets []target, movable, extra float64) float64 {
+	unit := p.capacity * p.optimism
+	floor := (p.source.load - movable) / unit
 	volume := (movable + extra) / unit
 	width := 0.0
 	for _, next := range targets {
-		volume += next.speed * e.getOccupancy(next)
+		volume += next.speed * p.getOccupancy(next)
 		width += next.speed
 	}
 	if level := (volume + floor) / (width + 1); level >= floor || width == 0 {
@@ -137,43 +137,43 @@ func (e *relief) findLevel(targets []target, movable, extra float64) float64 {
 
 // assignQuotas selects the fewest targets, up to limit, that bring movable and its extra down to the goal, and
 // divides movable so that they and the source are level. It returns nil if that gains too little.
-func (e *relief) assignQuotas(movable, extra float64, limit int) []quota {
+func (p *reliefPlanner) assignQuotas(movable, extra float64, limit int) []quota {
 	// A level beyond the high watermark that only the extra causes is a guess, and would hide the differences
 	// between the targets.
 	findLevel := func(targets []target) float64 {
-		return max(e.findLevel(targets, movable, 0), min(e.findLevel(targets, movable, extra), e.HighWatermark))
+		return max(p.findLevel(targets, movable, 0), min(p.findLevel(targets, movable, extra), p.HighWatermark))
 	}
-	candidates := slices.DeleteFunc(slices.Clone(e.targets), func(next target) bool { return !e.hasRoom(next) })
-	slices.SortStableFunc(candidates, e.compareTargets)
+	candidates := slices.DeleteFunc(slices.Clone(p.targets), func(next target) bool { return !p.hasRoom(next) })
+	slices.SortStableFunc(candidates, p.compareTargets)
 	var selected []target
 	for _, next := range candidates {
-		if len(selected) >= min(limit, maxTargetCount) || len(selected) > 0 && findLevel(selected) <= e.goal {
+		if len(selected) >= min(limit, maxTargetCount) || len(selected) > 0 && findLevel(selected) <= p.goal {
 			break
 		}
-		if extended := append(slices.Clip(selected), next); findLevel(extended) > e.getOccupancy(next)+e.MinUtilization/2 {
+		if extended := append(slices.Clip(selected), next); findLevel(extended) > p.getOccupancy(next)+p.MinUtilization/2 {
 			selected = extended
 		}
 	}
 	level := findLevel(selected)
-	unit := e.capacity * e.optimism
-	total := max(0, level-(e.source.load-movable)/unit)
-	carriable := max(0, e.getFullLoad(e.source)-(e.source.load-movable))
+	unit := p.capacity * p.optimism
+	total := max(0, level-(p.source.load-movable)/unit)
+	carriable := max(0, p.getFullLoad(p.source)-(p.source.load-movable))
 	quotas := make([]quota, len(selected))
 	for index, next := range selected {
-		quotas[index] = quota{target: next, load: next.speed * max(0, level-e.getOccupancy(next))}
+		quotas[index] = quota{target: next, load: next.speed * max(0, level-p.getOccupancy(next))}
 		total += quotas[index].load
-		carriable += e.getRoom(next, 1)
+		carriable += p.getRoom(next, 1)
 	}
 	var moved float64
 	for index := range quotas {
 		next := &quotas[index]
 		next.load *= movable / total
 		if movable > carriable { // The excess stays on the source, so that it hurts no other group.
-			next.load = min(next.load, e.getRoom(next.target, e.HighWatermark))
+			next.load = min(next.load, p.getRoom(next.target, p.HighWatermark))
 		}
 		moved += next.load
 	}
-	if !(moved*(movable+extra)/movable >= e.MinUtilization*unit) {
+	if !(moved*(movable+extra)/movable >= p.MinUtilization*unit) {
 		return nil
 	}
 	return quotas

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -30,11 +31,11 @@ type Cut struct {
 // Split makes each key a route boundary, moves the pieces that name a group, and waits for the
 // handoffs. Any number of cuts is allowed; up to 512 are one catalog version. A cut at an existing
 // boundary only moves or pins.
-func (c *Client) Split(ctx context.Context, cuts []Cut) (Change, error) {
+func (c *Client) Split(ctx context.Context, cuts []Cut) (documents.Change, error) {
 	// In descending order each request cuts the part that stays, so no key moves twice.
 	cuts = slices.Clone(cuts)
 	slices.SortStableFunc(cuts, func(a, b Cut) int { return bytes.Compare(b.Key, a.Key) })
-	total := Change{}
+	total := documents.Change{}
 	remainingCount := len(cuts)
 	for batch := range slices.Chunk(cuts, cutsPerRequest) {
 		split := &pb.SplitRoutes{}
@@ -59,24 +60,26 @@ func (c *Client) Split(ctx context.Context, cuts []Cut) (Change, error) {
 }
 
 // Move moves the route that contains key to group, and waits for the handoff.
-func (c *Client) Move(ctx context.Context, key []byte, group keyspace.GroupID) (Change, error) {
+func (c *Client) Move(ctx context.Context, key []byte, group keyspace.GroupID) (documents.Change, error) {
 	move := &pb.RouteCut{Key: key, Group: uint32(group)}
 	return c.applyChange(ctx, &pb.ManualChangeRequest{Action: &pb.ManualChangeRequest_Move{Move: move}})
 }
 
 // Merge removes the route boundary at key. If the two routes are on different groups, it first
 // moves the smaller one.
-func (c *Client) Merge(ctx context.Context, key []byte) (Change, error) {
+func (c *Client) Merge(ctx context.Context, key []byte) (documents.Change, error) {
 	for handoffCount := 0; ; handoffCount++ {
 		step, err := c.applyChange(ctx, &pb.ManualChangeRequest{Action: &pb.ManualChangeRequest_Merge{Merge: key}})
 		if err != nil || step.HandoffCount == 0 {
-			return Change{Version: step.Version, HandoffCount: handoffCount}, err
+			return documents.Change{Version: step.Version, HandoffCount: handoffCount}, err
 		}
 	}
 }
 
 // applyChange repeats request while an earlier handoff blocks it, and waits for its own handoffs.
-func (c *Client) applyChange(ctx context.Context, request *pb.ManualChangeRequest) (change Change, err error) {
+func (c *Client) applyChange(
+	ctx context.Context, request *pb.ManualChangeRequest,
+) (change documents.Change, err error) {
 	request.RequestId = c.newRequestID()
 	err = c.waitUntil(ctx, func() (string, error) {
 		response, err := callCatalog(ctx, c, api.ChangeManually, request)

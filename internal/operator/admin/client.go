@@ -1,5 +1,4 @@
-// Package admin is the blocking client of the catalog's administrative calls, and defines the JSON
-// documents that the command line prints.
+// Package admin is the blocking client of the catalog's administrative calls.
 //
 // Calls follow the catalog's leader and survive its failure; a retried change applies once. Methods
 // that wait for the cluster do so until their context ends. Ending it does not undo a change.
@@ -21,6 +20,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -72,8 +72,8 @@ func (c *Client) Close() {
 }
 
 // GetStatus returns the state of every group and node.
-func (c *Client) GetStatus(ctx context.Context) (Status, error) {
-	return queryDocument[Status](ctx, c, api.GetStatus, &pb.AdminQuery{})
+func (c *Client) GetStatus(ctx context.Context) (documents.Status, error) {
+	return queryDocument[documents.Status](ctx, c, api.GetStatus, &pb.AdminQuery{})
 }
 
 // ListLoadSamples returns a page of the recent seconds that began after afterStartMs.
@@ -82,17 +82,17 @@ func (c *Client) ListLoadSamples(ctx context.Context, afterStartMs int64) (*pb.L
 }
 
 // Explain returns what the scheduler knows about the route that contains key.
-func (c *Client) Explain(ctx context.Context, key []byte) (Explanation, error) {
-	return queryDocument[Explanation](ctx, c, api.ExplainKey, &pb.AdminQuery{Key: key})
+func (c *Client) Explain(ctx context.Context, key []byte) (documents.Explanation, error) {
+	return queryDocument[documents.Explanation](ctx, c, api.ExplainKey, &pb.AdminQuery{Key: key})
 }
 
 // ListHandoffs returns the unfinished handoffs.
-func (c *Client) ListHandoffs(ctx context.Context) (Handoffs, error) {
-	return queryDocument[Handoffs](ctx, c, api.ListHandoffs, &pb.AdminQuery{})
+func (c *Client) ListHandoffs(ctx context.Context) (documents.Handoffs, error) {
+	return queryDocument[documents.Handoffs](ctx, c, api.ListHandoffs, &pb.AdminQuery{})
 }
 
 // ListRoutes returns all routes of version in key order, and that version. Version 0 is the
-// current one. [NewRoutes] converts the result to its document.
+// current one. [documents.NewRoutes] converts the result to its document.
 func (c *Client) ListRoutes(ctx context.Context, version uint64) ([]keyspace.Route, uint64, error) {
 	var routes []keyspace.Route
 	for request := (&pb.ListRoutesRequest{Version: version}); ; {
@@ -136,7 +136,7 @@ type DecisionFilter struct {
 }
 
 // Matches reports whether f selects decision.
-func (f DecisionFilter) Matches(decision Decision) bool {
+func (f DecisionFilter) Matches(decision documents.Decision) bool {
 	isBeforeEnd := f.Until.IsZero() || !decision.FirstTime.After(f.Until)
 	isInPeriod := isBeforeEnd && !decision.Time.Before(f.Since.Truncate(time.Millisecond))
 	hasAction := len(f.Actions) == 0 || slices.Contains(f.Actions, decision.Action)
@@ -144,18 +144,18 @@ func (f DecisionFilter) Matches(decision Decision) bool {
 }
 
 // ListDecisions returns the retained decisions in Sequence order.
-func (c *Client) ListDecisions(ctx context.Context, filter DecisionFilter) (Decisions, error) {
-	document := Decisions{Decisions: []Decision{}}
+func (c *Client) ListDecisions(ctx context.Context, filter DecisionFilter) (documents.Decisions, error) {
+	document := documents.Decisions{Decisions: []documents.Decision{}}
 	request := &pb.ListDecisionsRequest{
 		Key: filter.Key, SinceMs: filter.Since.UnixMilli(), AfterSequence: filter.AfterSequence,
 	}
 	for {
 		page, err := callCatalog(ctx, c, api.ListDecisions, request)
 		if err != nil {
-			return Decisions{}, err
+			return documents.Decisions{}, err
 		}
 		for _, record := range page.Decisions {
-			decision := NewDecision(record)
+			decision := documents.NewDecision(record)
 			if filter.Matches(decision) {
 				document.Decisions = append(document.Decisions, decision)
 			}
@@ -178,9 +178,9 @@ func (c *Client) SetSchedulerPaused(ctx context.Context, paused bool) error {
 
 // WaitUntilServing waits until every storage group is created and has a leader.
 func (c *Client) WaitUntilServing(ctx context.Context) error {
-	return c.waitForStatus(ctx, func(status Status) string {
+	return c.waitForStatus(ctx, func(status documents.Status) string {
 		for _, group := range status.Groups {
-			if group.Leader == "" || group.State == GroupCreating {
+			if group.Leader == "" || group.State == documents.GroupCreating {
 				return fmt.Sprintf("group %d has no leader", group.ID)
 			}
 		}
@@ -193,7 +193,7 @@ func (c *Client) WaitUntilServing(ctx context.Context) error {
 
 // WaitForHandoffs waits until no route is moving.
 func (c *Client) WaitForHandoffs(ctx context.Context) error {
-	return c.waitForStatus(ctx, func(status Status) string {
+	return c.waitForStatus(ctx, func(status documents.Status) string {
 		if status.PendingHandoffs > 0 {
 			return fmt.Sprintf("%d handoffs are in progress", status.PendingHandoffs)
 		}
@@ -271,7 +271,7 @@ func (c *Client) waitUntil(ctx context.Context, check func() (pending string, er
 }
 
 // waitForStatus polls the status until check returns no pending condition.
-func (c *Client) waitForStatus(ctx context.Context, check func(Status) (pending string)) error {
+func (c *Client) waitForStatus(ctx context.Context, check func(documents.Status) (pending string)) error {
 	return c.waitUntil(ctx, func() (string, error) {
 		status, err := c.GetStatus(ctx)
 		if err != nil {

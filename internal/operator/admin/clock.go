@@ -2,15 +2,11 @@ package admin
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
-
-// maxClockSkew is the difference between the cluster time and the wall time from which status warns.
-const maxClockSkew = 10 * time.Second
 
 // ClockChange is the document of the clock commands. Its times precede the change.
 type ClockChange struct {
@@ -33,13 +29,4 @@ func (c *Client) AcceptClock(ctx context.Context, apply bool) (ClockChange, erro
 		WallTime:    time.UnixMilli(response.WallTimeMs).UTC(),
 		Applied:     apply,
 	}, nil
-}
-
-func (s Status) listClockWarnings() []string {
-	skew := time.Duration(s.ClockSkewSeconds * float64(time.Second))
-	if skew.Abs() <= maxClockSkew {
-		return nil
-	}
-	return []string{fmt.Sprintf("the time that expires keys differs from the catalog's wall clocks by %s; "+
-		"correct those clocks, or run \"hollowbrook clock accept\" if they are right", skew.Round(time.Second))}
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/client"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
@@ -120,8 +121,8 @@ func (c *loadedCluster) runUnderLoad(t *testing.T, steps func(ctx context.Contex
 }
 
 func (c *loadedCluster) waitForStatus(
-	ctx context.Context, t *testing.T, condition func(admin.Status) bool,
-) admin.Status {
+	ctx context.Context, t *testing.T, condition func(documents.Status) bool,
+) documents.Status {
 	t.Helper()
 	for ; ; time.Sleep(50 * time.Millisecond) {
 		status, err := c.admin.GetStatus(ctx)
@@ -132,10 +133,10 @@ func (c *loadedCluster) waitForStatus(
 	}
 }
 
-func hasThreeVoters(status admin.Status) bool {
-	return !slices.ContainsFunc(status.ListAllGroups(), func(group admin.GroupStatus) bool {
-		return len(group.Replicas) != 3 || slices.ContainsFunc(group.Replicas, func(replica admin.ReplicaStatus) bool {
-			return replica.State != admin.ReplicaVoter
+func hasThreeVoters(status documents.Status) bool {
+	return !slices.ContainsFunc(status.ListAllGroups(), func(group documents.GroupStatus) bool {
+		return len(group.Replicas) != 3 || slices.ContainsFunc(group.Replicas, func(replica documents.ReplicaStatus) bool {
+			return replica.State != documents.ReplicaVoter
 		})
 	})
 }
@@ -222,7 +223,7 @@ func testAddAndDrain(t *testing.T, c *loadedCluster) {
 func testReplace(t *testing.T, c *loadedCluster) {
 	c.startCatalogSpare(t, "catalog-4")
 	c.runUnderLoad(t, func(ctx context.Context) {
-		status := c.waitForStatus(ctx, t, func(status admin.Status) bool { return len(status.Spares) == 2 })
+		status := c.waitForStatus(ctx, t, func(status documents.Status) bool { return len(status.Spares) == 2 })
 		require.NoError(t, c.admin.ReplaceNode(ctx, status.Groups[0].Leader, ""))
 		require.NoError(t, c.admin.ReplaceNode(ctx, status.Catalog.Leader, "catalog-4"))
 		require.ErrorContains(t, c.admin.RemoveNode(ctx, "catalog-4"), "no spare")
@@ -230,7 +231,7 @@ func testReplace(t *testing.T, c *loadedCluster) {
 		require.NoError(t, c.admin.SetReplacementDelay(ctx, time.Second))
 		require.NoError(t, c.admin.WaitUntilSafeToStop(ctx, "spare-1"))
 		require.NoError(t, c.Kill("spare-1"))
-		c.waitForStatus(ctx, t, func(status admin.Status) bool {
+		c.waitForStatus(ctx, t, func(status documents.Status) bool {
 			_, _, isMember := status.FindReplica("spare-1")
 			return !isMember && hasThreeVoters(status)
 		})
@@ -250,7 +251,7 @@ func testForceRecover(t *testing.T, c *loadedCluster) {
 			require.NoError(t, c.Wipe(replica.Name))
 		}
 	}
-	c.waitForStatus(ctx, t, func(status admin.Status) bool { return status.Groups[0].Leader == "" })
+	c.waitForStatus(ctx, t, func(status documents.Status) bool { return status.Groups[0].Leader == "" })
 	recovery, err := c.admin.ForceRecover(ctx, 1, true)
 	require.NoError(t, err)
 	require.Equal(t, []string{status.Groups[0].Leader}, recovery.Kept)

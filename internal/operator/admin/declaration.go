@@ -12,6 +12,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -36,7 +37,9 @@ func (c *Client) DeclareLost(ctx context.Context, names []string, host string) (
 	if err != nil {
 		return Declaration{}, err
 	}
-	isLost := func(node Node) bool { return slices.Contains(names, node.Name) || (host != "" && node.Host == host) }
+	isLost := func(node documents.Node) bool {
+		return slices.Contains(names, node.Name) || (host != "" && node.Host == host)
+	}
 	if err := c.checkLostNodes(ctx, status, names, host, isLost); err != nil {
 		return Declaration{}, err
 	}
@@ -63,12 +66,12 @@ func (c *Client) DeclareLost(ctx context.Context, names []string, host string) (
 }
 
 // divideReplicas returns the names of a group's lost replicas, and the addresses of the others that may vote.
-func divideReplicas(group GroupStatus, isLost func(Node) bool) (lostNames, addresses []string) {
+func divideReplicas(group documents.GroupStatus, isLost func(documents.Node) bool) (lostNames, addresses []string) {
 	for _, replica := range group.Replicas {
 		switch {
 		case isLost(replica.Node):
 			lostNames = append(lostNames, replica.Name)
-		case replica.State != ReplicaLearner:
+		case replica.State != documents.ReplicaLearner:
 			addresses = append(addresses, replica.Address)
 		}
 	}
@@ -77,14 +80,14 @@ func divideReplicas(group GroupStatus, isLost func(Node) bool) (lostNames, addre
 
 // checkLostNodes refuses an unknown name or host, and a node that answers.
 func (c *Client) checkLostNodes(
-	ctx context.Context, status Status, names []string, host string, isLost func(Node) bool,
+	ctx context.Context, status documents.Status, names []string, host string, isLost func(documents.Node) bool,
 ) error {
 	for _, name := range names {
-		if !status.hasNode(name) {
+		if !status.HasNode(name) {
 			return fmt.Errorf("no node is named %q; \"hollowbrook status\" lists the nodes", name)
 		}
 	}
-	var lost []Node
+	var lost []documents.Node
 	for _, group := range status.ListAllGroups() {
 		for _, replica := range group.Replicas {
 			lost = append(lost, replica.Node)
@@ -93,11 +96,11 @@ func (c *Client) checkLostNodes(
 	for _, spare := range status.Spares {
 		lost = append(lost, spare.Node)
 	}
-	lost = slices.DeleteFunc(lost, func(node Node) bool { return !isLost(node) })
-	if host != "" && !slices.ContainsFunc(lost, func(node Node) bool { return node.Host == host }) {
+	lost = slices.DeleteFunc(lost, func(node documents.Node) bool { return !isLost(node) })
+	if host != "" && !slices.ContainsFunc(lost, func(node documents.Node) bool { return node.Host == host }) {
 		return fmt.Errorf("no node has the host %q; \"hollowbrook status\" lists the nodes", host)
 	}
-	return errors.Join(mapConcurrently(lost, func(node Node) error {
+	return errors.Join(mapConcurrently(lost, func(node documents.Node) error {
 		process, _ := callProcess(ctx, c, node.Address, api.DescribeProcess, &pb.DescribeProcessRequest{}, probeTimeout)
 		if process.GetNode().GetName() == node.Name {
 			return fmt.Errorf("%s is running; \"hollowbrook node replace\" replaces a node that runs", node.Name)
@@ -206,13 +209,4 @@ func (c *Client) waitUntilSettled(
 		}
 		return "", nil
 	})
-}
-
-func (s Status) listWaitWarnings() (warnings []string) {
-	for _, group := range s.Groups {
-		if group.WaitReason != "" {
-			warnings = append(warnings, fmt.Sprintf("group %d has no leader: %s", group.ID, group.WaitReason))
-		}
-	}
-	return warnings
 }

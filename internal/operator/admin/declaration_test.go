@@ -13,6 +13,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 )
 
 // waitForPage waits until the page at path of the named process contains expected.
@@ -52,7 +53,7 @@ func testDeclareLost(t *testing.T, c *loadedCluster) {
 		}
 	}
 	for index, group := range status.ListAllGroups() {
-		survivor := group.Replicas[slices.IndexFunc(group.Replicas, func(replica admin.ReplicaStatus) bool {
+		survivor := group.Replicas[slices.IndexFunc(group.Replicas, func(replica documents.ReplicaStatus) bool {
 			return replica.Name != lostNames[index]
 		})]
 		command := "hollowbrook node declare-lost " + lostNames[index]

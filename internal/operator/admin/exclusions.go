@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -40,7 +41,7 @@ func (c *Client) DrainHost(ctx context.Context, host string) error {
 }
 
 // describeHostDrain names the replicas that remain on host, or returns "".
-func describeHostDrain(status Status, host string) string {
+func describeHostDrain(status documents.Status, host string) string {
 	var remaining []string
 	for _, group := range status.ListAllGroups() {
 		for _, replica := range group.Replicas {

@@ -72,7 +72,7 @@ func (c *Client) listReplicaAddresses(ctx context.Context, id keyspace.GroupID) 
 	if err == nil && !found {
 		err = fmt.Errorf("group %d does not exist; \"hollowbrook status\" lists the groups", id)
 	}
-	return group.listAddresses(), err
+	return group.ListAddresses(), err
 }
 
 func listNames(members []*pb.Member) []string {

@@ -12,11 +12,9 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
-
-// DefaultReplacementDelay is longer than a reboot, so that one does not cause a copy of a replica.
-const DefaultReplacementDelay = 5 * time.Minute
 
 // ErrAlreadyInitialized reports that a catalog node already belongs to a cluster.
 var ErrAlreadyInitialized = errors.New("the cluster is already initialized")
@@ -29,14 +27,14 @@ type InitOptions struct {
 	// for development and tests. See journal/placement.md.
 	AllowSharedHosts bool
 	// ReplacementDelay is how long a replica stays down before a spare replaces it. Zero means
-	// [DefaultReplacementDelay], and a negative value disables automatic replacement.
+	// [documents.DefaultReplacementDelay], and a negative value disables automatic replacement.
 	ReplacementDelay time.Duration
 }
 
 // Init creates the catalog group from the nodes at all endpoints, and waits for its leader. It
 // waits up to the call timeout for each node to listen. [Client.AddGroups] is the next step.
 func (c *Client) Init(ctx context.Context, options InitOptions) error {
-	options.ReplacementDelay = cmp.Or(options.ReplacementDelay, DefaultReplacementDelay)
+	options.ReplacementDelay = cmp.Or(options.ReplacementDelay, documents.DefaultReplacementDelay)
 	bootstrap := &pb.CatalogBootstrap{Initialize: &pb.InitializeCatalog{ClusterId: c.newRequestID(),
 		Settings: &pb.ClusterSettings{
 			SchedulerPaused: options.SchedulerPaused, AllowSharedHosts: options.AllowSharedHosts,
@@ -91,9 +89,9 @@ func (c *Client) AddGroupsOf(ctx context.Context, groups [][]string) ([]keyspace
 	registration, cancel := context.WithTimeoutCause(ctx, c.config.CallTimeout,
 		errors.New("check its name, and that it runs with this catalog's endpoints"))
 	defer cancel()
-	err := c.waitForStatus(registration, func(status Status) string {
+	err := c.waitForStatus(registration, func(status documents.Status) string {
 		for _, name := range slices.Concat(groups...) {
-			if !status.hasNode(name) {
+			if !status.HasNode(name) {
 				return fmt.Sprintf("node %q has not registered", name)
 			}
 		}
@@ -115,9 +113,9 @@ func (c *Client) addGroups(ctx context.Context, request *pb.AddGroupsRequest) ([
 	for _, id := range result.Groups {
 		ids = append(ids, keyspace.GroupID(id))
 	}
-	return ids, c.waitForStatus(ctx, func(status Status) string {
+	return ids, c.waitForStatus(ctx, func(status documents.Status) string {
 		for _, id := range ids {
-			if group, _ := status.FindGroup(id); group.State != GroupActive {
+			if group, _ := status.FindGroup(id); group.State != documents.GroupActive {
 				return fmt.Sprintf("group %d has not elected its first leader", id)
 			}
 		}
@@ -139,7 +137,7 @@ func (c *Client) DrainGroup(ctx context.Context, id keyspace.GroupID) error {
 		if !found {
 			return "", err
 		}
-		if group.State != GroupDraining {
+		if group.State != documents.GroupDraining {
 			return "", fmt.Errorf("the drain of group %d was cancelled", id)
 		}
 		return fmt.Sprintf("group %d is draining: %d routes remain, %d handoffs are in progress", id, group.RouteCount,
@@ -163,7 +161,7 @@ func (c *Client) ReplaceNode(ctx context.Context, name, spare string) error {
 	}); err != nil {
 		return err
 	}
-	return c.waitForStatus(ctx, func(status Status) string {
+	return c.waitForStatus(ctx, func(status documents.Status) string {
 		if replica, id, found := status.FindReplica(name); found && replica.Departing {
 			group, _ := status.FindGroup(id)
 			return describeReplacement(name, group)
@@ -174,13 +172,13 @@ func (c *Client) ReplaceNode(ctx context.Context, name, spare string) error {
 
 // describeReplacement says what the replacement of name waits for. New voters join together, so
 // after a forced recovery it also waits for every other missing replica.
-func describeReplacement(name string, group GroupStatus) string {
+func describeReplacement(name string, group documents.GroupStatus) string {
 	if group.WaitReason != "" {
 		return fmt.Sprintf("the replacement of %s needs a leader of group %d: %s", name, group.ID, group.WaitReason)
 	}
 	text := fmt.Sprintf("the replacement of %s is catching up with group %d", name, group.ID)
 	for _, replica := range group.Replicas {
-		if replica.State == ReplicaDown && !replica.Departing {
+		if replica.State == documents.ReplicaDown && !replica.Departing {
 			text += fmt.Sprintf("; it may wait until %s, which is down, is started or replaced too", replica.Name)
 		}
 	}
@@ -197,8 +195,8 @@ func (c *Client) SetReplacementDelay(ctx context.Context, delay time.Duration) e
 }
 
 // CheckSafeToStop reports whether every group keeps a quorum if the named nodes stop together.
-func (c *Client) CheckSafeToStop(ctx context.Context, names ...string) (StopCheck, error) {
-	return queryDocument[StopCheck](ctx, c, api.CheckSafeToStop, &pb.AdminQuery{Names: names})
+func (c *Client) CheckSafeToStop(ctx context.Context, names ...string) (documents.StopCheck, error) {
+	return queryDocument[documents.StopCheck](ctx, c, api.CheckSafeToStop, &pb.AdminQuery{Names: names})
 }
 
 // WaitUntilSafeToStop waits until [Client.CheckSafeToStop] succeeds.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -24,28 +25,28 @@ type Preparation struct {
 
 // Prepare cuts a span into GroupCount pieces, puts each on another of the groups with the least load and the
 // fewest pinned routes, and pins them against merging. It waits for the handoffs.
-func (c *Client) Prepare(ctx context.Context, preparation Preparation) (Change, error) {
+func (c *Client) Prepare(ctx context.Context, preparation Preparation) (documents.Change, error) {
 	span := preparation.Span
 	count := preparation.GroupCount
 	status, err := c.GetStatus(ctx)
 	if err != nil {
-		return Change{}, err
+		return documents.Change{}, err
 	}
 	if limit := status.CountServingGroups(); count < 1 || count > limit {
-		return Change{}, fmt.Errorf(
+		return documents.Change{}, fmt.Errorf(
 			"the group count is %d, but it must be from 1 to %d, the number of active groups with a leader", count, limit)
 	}
 	starts, err := divideSpan(span, count, preparation.SampleKeys)
 	if err != nil {
-		return Change{}, err
+		return documents.Change{}, err
 	}
 	groups, err := c.placePieces(ctx, &pb.PlacePiecesRequest{Span: pb.NewSpan(span), Count: uint32(count), Hot: true})
 	if err != nil {
-		return Change{}, err
+		return documents.Change{}, err
 	}
 	routes, _, err := c.ListRoutes(ctx, 0)
 	if err != nil {
-		return Change{}, err
+		return documents.Change{}, err
 	}
 	cuts := assignPieces(keyspace.NewTable(routes...), span, starts, groups)
 	for index := range cuts {
@@ -98,14 +99,4 @@ func (c *Client) placePieces(ctx context.Context, request *pb.PlacePiecesRequest
 		groups = append(groups, keyspace.GroupID(id))
 	}
 	return groups, err
-}
-
-// CountServingGroups returns the number of active groups that have a leader.
-func (s Status) CountServingGroups() (count int) {
-	for _, group := range s.Groups {
-		if group.State == GroupActive && group.Leader != "" {
-			count++
-		}
-	}
-	return count
 }

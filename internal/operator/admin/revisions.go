@@ -18,7 +18,7 @@ func (c *Client) RaiseRevisions(ctx context.Context, revision uint64) error {
 		// A restore may just have lowered the retention, which reaches a group only with its next report.
 		retentionMs := int64(math.Ceil(status.IdempotencyRetentionSeconds * 1000))
 		request := &pb.RaiseRevisionRequest{Revision: revision, MaxIdempotencyRetentionMs: retentionMs}
-		if _, err := rpc.Invoke(ctx, rpc.NewGroup(c.calls, group.listAddresses(), attemptTimeout), api.RaiseRevision,
+		if _, err := rpc.Invoke(ctx, rpc.NewGroup(c.calls, group.ListAddresses(), attemptTimeout), api.RaiseRevision,
 			request, c.config.CallTimeout); err != nil {
 			return fmt.Errorf("raise the revisions of group %d: %w", group.ID, err)
 		}

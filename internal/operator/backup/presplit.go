@@ -9,6 +9,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -80,7 +81,7 @@ func (s *keySample) listSpans() []keyspace.Span {
 }
 
 // presplit spreads the span of sample over the groups. It leaves a span that holds data as it is.
-func (c *Cluster) presplit(ctx context.Context, sample *keySample, status admin.Status) error {
+func (c *Cluster) presplit(ctx context.Context, sample *keySample, status documents.Status) error {
 	count := max(int64(status.CountServingGroups()), sample.ByteCount/targetPieceSize)
 	count = min(count, (sample.ByteCount+recordWeight*sample.KeyCount)/minPieceWeight)
 	if count < 2 || bytes.Equal(sample.lowest, sample.highest) {

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
-	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -75,7 +75,7 @@ func (c *Cluster) Restore(ctx context.Context, directory string, resume bool) (T
 
 // limitIdempotencyRetention lowers the cluster's retention to the backup's. With a longer one, a repeat
 // whose record has expired under the backup's retention would count as a first attempt, and apply again.
-func (c *Cluster) limitIdempotencyRetention(ctx context.Context, contents manifest, status admin.Status) error {
+func (c *Cluster) limitIdempotencyRetention(ctx context.Context, contents manifest, status documents.Status) error {
 	seconds := contents.IdempotencyRetentionSeconds
 	if seconds == 0 || seconds >= status.IdempotencyRetentionSeconds {
 		return nil
@@ -85,7 +85,7 @@ func (c *Cluster) limitIdempotencyRetention(ctx context.Context, contents manife
 	return c.Admin.SetRetentions(ctx, &retention, nil)
 }
 
-func (c *Cluster) checkRestorable(ctx context.Context, contents manifest, status admin.Status, resume bool) error {
+func (c *Cluster) checkRestorable(ctx context.Context, contents manifest, status documents.Status, resume bool) error {
 	switch {
 	case status.ClusterID == contents.ClusterID:
 		return errors.New("the backup is of this cluster, whose clients would not notice the restore; " +

@@ -13,6 +13,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/control/timeline"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -47,7 +48,7 @@ type largeCluster struct {
 	retention    time.Duration
 	samples      []*pb.LoadSample
 	utilizations map[uint32]float32
-	decisions    []admin.Decision
+	decisions    []documents.Decision
 	failure      error
 }
 
@@ -134,9 +135,9 @@ func (c *largeCluster) playSales() {
 func (c *largeCluster) addDecisions() {
 	for index := range 300 {
 		route := c.routes[40*routesPerGroup+index]
-		decision := admin.Decision{
+		decision := documents.Decision{
 			Sequence: uint64(index + 1), Time: c.now, FirstTime: c.now, Action: "skip", Reason: "no_target", Count: 1,
-			RouteID: route.ID, Group: route.Group, Span: admin.NewSpan(route.Span), Load: 3 * groupCapacity,
+			RouteID: route.ID, Group: route.Group, Span: documents.NewSpan(route.Span), Load: 3 * groupCapacity,
 		}
 		if index%100 == 9 {
 			decision.Action = "split"
@@ -145,7 +146,7 @@ func (c *largeCluster) addDecisions() {
 				span := keyspace.Span{Start: fmt.Appendf(nil, "%s/seat/%d", route.Start, piece)}
 				span.End = fmt.Appendf(nil, "%s/seat/%d", route.Start, piece+1)
 				group := route.Group + keyspace.GroupID(piece%4)
-				decision.Pieces = append(decision.Pieces, admin.NewRoute(keyspace.Route{Span: span, Group: group}))
+				decision.Pieces = append(decision.Pieces, documents.NewRoute(keyspace.Route{Span: span, Group: group}))
 			}
 		}
 		c.decisions = append(c.decisions, decision)
@@ -165,26 +166,30 @@ func (c *largeCluster) ListLoadSamples(context.Context, int64) (*pb.ListLoadSamp
 	return response, c.failure
 }
 
-func (c *largeCluster) GetStatus(context.Context) (admin.Status, error) {
-	status := admin.Status{RouteCount: len(c.routes), Catalog: admin.CatalogStatus{Leader: "catalog-1"}, BytesMoved: 2}
+func (c *largeCluster) GetStatus(context.Context) (documents.Status, error) {
+	status := documents.Status{
+		RouteCount: len(c.routes), Catalog: documents.CatalogStatus{Leader: "catalog-1"}, BytesMoved: 2,
+	}
 	status.HistoryRetentionSeconds = c.retention.Seconds()
 	for id := range keyspace.GroupID(groupCount) {
-		status.Groups = append(status.Groups, admin.GroupStatus{ID: id + 1, Leader: "node", RouteCount: routesPerGroup})
+		status.Groups = append(status.Groups, documents.GroupStatus{ID: id + 1, Leader: "node", RouteCount: routesPerGroup})
 	}
 	status.Groups[silentGroup-1].Leader = ""
-	status.Groups[6].Replicas = []admin.ReplicaStatus{{Node: admin.Node{Name: "node-7-2"}, State: admin.ReplicaDown}}
+	status.Groups[6].Replicas = []documents.ReplicaStatus{
+		{Node: documents.Node{Name: "node-7-2"}, State: documents.ReplicaDown},
+	}
 	return status, nil
 }
 
-func (c *largeCluster) ListHandoffs(context.Context) (admin.Handoffs, error) {
+func (c *largeCluster) ListHandoffs(context.Context) (documents.Handoffs, error) {
 	route := keyspace.Route{Span: keyspace.Span{Start: []byte(hotKeys[1]), End: []byte(hotKeys[4])}, Group: 2}
 	route.SourceGroup = 1
-	handoff := admin.Handoff{Route: admin.NewRoute(route), Phase: "acquired", AgeSeconds: 3, ImportedBytes: 2}
-	return admin.Handoffs{Handoffs: []admin.Handoff{handoff}}, nil
+	handoff := documents.Handoff{Route: documents.NewRoute(route), Phase: "acquired", AgeSeconds: 3, ImportedBytes: 2}
+	return documents.Handoffs{Handoffs: []documents.Handoff{handoff}}, nil
 }
 
-func (c *largeCluster) ListDecisions(_ context.Context, filter admin.DecisionFilter) (admin.Decisions, error) {
-	var document admin.Decisions
+func (c *largeCluster) ListDecisions(_ context.Context, filter admin.DecisionFilter) (documents.Decisions, error) {
+	var document documents.Decisions
 	for _, decision := range c.decisions {
 		if filter.Matches(decision) {
 			document.Decisions = append(document.Decisions, decision)
@@ -193,10 +198,11 @@ func (c *largeCluster) ListDecisions(_ context.Context, filter admin.DecisionFil
 	return document, nil
 }
 
-func (c *largeCluster) Explain(_ context.Context, key []byte) (admin.Explanation, error) {
+func (c *largeCluster) Explain(_ context.Context, key []byte) (documents.Explanation, error) {
 	route, _ := c.table.Find(key)
-	return admin.Explanation{
-		Key: admin.NewKey(key), Route: admin.RouteLoad{Route: admin.NewRoute(route), Load: 720, SizeBytes: 200 << 20},
-		Group: admin.GroupStatus{ID: route.Group, Leader: "node", Capacity: groupCapacity}, Verdict: "a candidate",
+	return documents.Explanation{
+		Key:   documents.NewKey(key),
+		Route: documents.RouteLoad{Route: documents.NewRoute(route), Load: 720, SizeBytes: 200 << 20},
+		Group: documents.GroupStatus{ID: route.Group, Leader: "node", Capacity: groupCapacity}, Verdict: "a candidate",
 	}, nil
 }

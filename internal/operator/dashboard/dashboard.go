@@ -17,6 +17,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/operator/webassets"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -32,11 +33,11 @@ var staticFiles embed.FS
 
 // Source is the part of [admin.Client] that the dashboard reads.
 type Source interface {
-	GetStatus(ctx context.Context) (admin.Status, error)
-	ListHandoffs(ctx context.Context) (admin.Handoffs, error)
+	GetStatus(ctx context.Context) (documents.Status, error)
+	ListHandoffs(ctx context.Context) (documents.Handoffs, error)
 	ListLoadSamples(ctx context.Context, afterStartMs int64) (*pb.ListLoadSamplesResponse, error)
-	ListDecisions(ctx context.Context, filter admin.DecisionFilter) (admin.Decisions, error)
-	Explain(ctx context.Context, key []byte) (admin.Explanation, error)
+	ListDecisions(ctx context.Context, filter admin.DecisionFilter) (documents.Decisions, error)
+	Explain(ctx context.Context, key []byte) (documents.Explanation, error)
 }
 
 // Config describes a dashboard. All fields are required.
@@ -66,8 +67,8 @@ type dashboard struct {
 type snapshot struct {
 	// polledAt is in local time, and zero before that poll. clusterTime is the same instant.
 	polledAt, clusterTime time.Time
-	status                admin.Status
-	handoffs              []admin.Handoff
+	status                documents.Status
+	handoffs              []documents.Handoff
 	utilizations          map[uint32]float32
 }
 
@@ -130,7 +131,7 @@ func (d *dashboard) poll(ctx context.Context) {
 		latest.status, err = d.source.GetStatus(ctx)
 	}
 	if err == nil {
-		var document admin.Handoffs
+		var document documents.Handoffs
 		document, err = d.source.ListHandoffs(ctx)
 		latest.handoffs = document.Handoffs
 	}

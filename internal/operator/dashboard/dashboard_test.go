@@ -15,6 +15,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -128,9 +129,9 @@ func TestOutageIsAGrowingGap(t *testing.T) {
 
 func TestRepeatedSkipReplacesItsRecord(t *testing.T) {
 	var log decisionLog
-	log.add([]admin.Decision{{Sequence: 1, Action: "skip", Count: 1}, {Sequence: 2, Action: "split"}})
-	log.add([]admin.Decision{{Sequence: 3, Action: "skip", Count: 2}})
-	expected := []admin.Decision{{Sequence: 3, Action: "skip", Count: 2}, {Sequence: 2, Action: "split"}}
+	log.add([]documents.Decision{{Sequence: 1, Action: "skip", Count: 1}, {Sequence: 2, Action: "split"}})
+	log.add([]documents.Decision{{Sequence: 3, Action: "skip", Count: 2}})
+	expected := []documents.Decision{{Sequence: 3, Action: "skip", Count: 2}, {Sequence: 2, Action: "split"}}
 	require.Equal(t, expected, log.find(admin.DecisionFilter{}))
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 )
 
 // maxDecisionCount is as many as the catalog retains.
@@ -13,7 +14,7 @@ const maxDecisionCount = 30_000
 
 // decisionLog is a copy of the catalog's recent decisions.
 type decisionLog struct {
-	decisions    []admin.Decision // In Sequence order.
+	decisions    []documents.Decision // In Sequence order.
 	lastSequence uint64
 }
 
@@ -25,11 +26,11 @@ type skipID struct {
 	reason      string
 }
 
-func newSkipID(decision admin.Decision) skipID {
+func newSkipID(decision documents.Decision) skipID {
 	return skipID{decision.FirstTime.UnixMilli(), decision.RouteID, decision.Group, decision.Reason}
 }
 
-func (l *decisionLog) add(added []admin.Decision) {
+func (l *decisionLog) add(added []documents.Decision) {
 	if len(added) == 0 {
 		return
 	}
@@ -40,7 +41,7 @@ func (l *decisionLog) add(added []admin.Decision) {
 			folded[newSkipID(decision)] = true
 		}
 	}
-	l.decisions = slices.DeleteFunc(l.decisions, func(old admin.Decision) bool {
+	l.decisions = slices.DeleteFunc(l.decisions, func(old documents.Decision) bool {
 		return old.IsSkip() && folded[newSkipID(old)]
 	})
 	l.decisions = append(l.decisions, added...)
@@ -49,11 +50,11 @@ func (l *decisionLog) add(added []admin.Decision) {
 }
 
 func (l *decisionLog) removeBefore(limit time.Time) {
-	l.decisions = slices.DeleteFunc(l.decisions, func(old admin.Decision) bool { return old.Time.Before(limit) })
+	l.decisions = slices.DeleteFunc(l.decisions, func(old documents.Decision) bool { return old.Time.Before(limit) })
 }
 
 // find returns the decisions that filter selects, newest first.
-func (l *decisionLog) find(filter admin.DecisionFilter) (found []admin.Decision) {
+func (l *decisionLog) find(filter admin.DecisionFilter) (found []documents.Decision) {
 	for _, decision := range slices.Backward(l.decisions) {
 		if filter.Matches(decision) {
 			found = append(found, decision)

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
-	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -95,7 +95,7 @@ func selectRows(columns []*pb.LoadSample) rowStarts {
 }
 
 // newHeatMap marks the changes among decisions. key may be nil.
-func newHeatMap(period period, columns []*pb.LoadSample, decisions []admin.Decision, key []byte) heatMap {
+func newHeatMap(period period, columns []*pb.LoadSample, decisions []documents.Decision, key []byte) heatMap {
 	starts := selectRows(columns)
 	labels := labelKeys(starts, rowLabelWidth)
 	heat := heatMap{KeyRow: -1, Marks: []mark{}}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -22,23 +23,23 @@ const (
 // state is the document that the page polls.
 type state struct {
 	// Error is why the latest poll failed. AgeSeconds is the age of the last that succeeded, or nil.
-	Error      string       `json:"error"`
-	AgeSeconds *float64     `json:"age_seconds"`
-	Status     admin.Status `json:"status"`
-	Warnings   []string     `json:"warnings"`
+	Error      string           `json:"error"`
+	AgeSeconds *float64         `json:"age_seconds"`
+	Status     documents.Status `json:"status"`
+	Warnings   []string         `json:"warnings"`
 	// Utilizations holds each group's peak in the last second. It lacks the groups that did not report.
-	Utilizations map[uint32]float32     `json:"utilizations"`
-	Handoffs     listing[admin.Handoff] `json:"handoffs"`
-	Overloads    listing[overload]      `json:"overloads"`
+	Utilizations map[uint32]float32         `json:"utilizations"`
+	Handoffs     listing[documents.Handoff] `json:"handoffs"`
+	Overloads    listing[overload]          `json:"overloads"`
 
-	Period    period                  `json:"period"`
-	Series    series                  `json:"series"`
-	Heat      heatMap                 `json:"heat"`
-	HotKeys   listing[hotKey]         `json:"hot_keys"`
-	Decisions listing[admin.Decision] `json:"decisions"`
+	Period    period                      `json:"period"`
+	Series    series                      `json:"series"`
+	Heat      heatMap                     `json:"heat"`
+	HotKeys   listing[hotKey]             `json:"hot_keys"`
+	Decisions listing[documents.Decision] `json:"decisions"`
 	// Explanation describes the query's key now, unless ExplanationError is set.
-	Explanation      *admin.Explanation `json:"explanation,omitempty"`
-	ExplanationError string             `json:"explanation_error,omitempty"`
+	Explanation      *documents.Explanation `json:"explanation,omitempty"`
+	ExplanationError string                 `json:"explanation_error,omitempty"`
 }
 
 // listing is a part of a list of Count items.
@@ -125,7 +126,7 @@ func (d *dashboard) getState(ctx context.Context, q query) state {
 	current.HotKeys = listHotKeys(columns)
 	current.Overloads = newListing(recorded.listOverloads(), 0, maxListedOverloads)
 	filter := admin.DecisionFilter{Key: q.key, Actions: q.actions}
-	decisions = slices.DeleteFunc(decisions, func(decision admin.Decision) bool { return !filter.Matches(decision) })
+	decisions = slices.DeleteFunc(decisions, func(decision documents.Decision) bool { return !filter.Matches(decision) })
 	current.Decisions = newListing(decisions, int(q.decisionOffset), maxListedDecisions)
 	if q.key != nil {
 		current.explainKey(ctx, d.source, q.key)
@@ -134,7 +135,7 @@ func (d *dashboard) getState(ctx context.Context, q query) state {
 }
 
 // copyState returns the part of the state that needs no computation, the history, and the period's decisions.
-func (d *dashboard) copyState(q query) (state, history, []admin.Decision) {
+func (d *dashboard) copyState(q query) (state, history, []documents.Decision) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now := d.getClusterTime()

@@ -59,6 +59,11 @@ const (
 	HeartbeatInterval = time.Second
 	// MaxHeartbeatAge is the time without a message after which a node counts as down.
 	MaxHeartbeatAge = 2*HeartbeatInterval + HeartbeatInterval/2
+	// ColdWindow is the length of a cold group's load windows, and so the longest time between its reports.
+	ColdWindow = 500 * time.Millisecond
+	// MaxReportAge is the time without a report after which a group counts as having no leader, and its load as
+	// unknown. It also bounds the time from a window's nonce to its arrival: a longer window spans a pause.
+	MaxReportAge = 3 * ColdWindow
 	// GatewayHeartbeatInterval is the period at which a gateway registers with every catalog node.
 	GatewayHeartbeatInterval = HeartbeatInterval / 2
 	// MaxGatewayListInterval is the longest time between a busy Go client's requests for the gateways.

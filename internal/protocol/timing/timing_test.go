@@ -24,6 +24,7 @@ func TestInequalities(t *testing.T) {
 		{ResendDelay + slowRound, MinIdleTime, "a full node closes a connection that waits for a result"},
 		{SessionLifetime + 2*MaxBirthLead, SessionRetention, "a group whose time is ahead refuses a current session"},
 		{2*HeartbeatInterval + slowRound, MaxHeartbeatAge, "one lost heartbeat makes a node count as down"},
+		{2*ColdWindow + slowRound, MaxReportAge, "one lost report makes a group count as leaderless"},
 	} {
 		assert.LessOrEqual(t, rule.shorter, rule.longer, rule.violation)
 	}

@@ -23,7 +23,7 @@ func TestReadsBehindAFullSocketCountAsUnservedAndThenAsShed(t *testing.T) {
 	c.process.Pause()
 	l.serve()
 	l.world.RunFor(timing.MaxParkTime)
-	window := loadSampler.Tick(sampler.ColdWindow)
+	window := loadSampler.Tick(timing.ColdWindow)
 	require.Less(t, window.ServedLoad, 0.8*window.OfferedLoad)
 	require.Positive(t, window.ShedLoad)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
@@ -22,7 +23,7 @@ import (
 const (
 	reportTimeout = time.Second
 	// maxReportInterval is the longest time between a leader's reports, with or without windows.
-	maxReportInterval = sampler.ColdWindow + sampler.TickInterval
+	maxReportInterval = timing.ColdWindow + sampler.TickInterval
 	// maxQueuedWindows holds the windows of two surges.
 	maxQueuedWindows = 64
 	// timeAdvanceInterval is how often a leader checks whether expired keys need a log entry.

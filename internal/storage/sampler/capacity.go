@@ -4,6 +4,8 @@ import (
 	"math"
 	"math/bits"
 	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 )
 
 const (
@@ -21,7 +23,7 @@ const (
 	// MaxSenderFrameRate is how many frames a second a client sends to a busy group. It batches the rest.
 	MaxSenderFrameRate = 100
 
-	// A throughput bounds the capacity once it has lasted for boundPeriodCount periods of ColdWindow, and a
+	// A throughput bounds the capacity once it has lasted for boundPeriodCount periods of timing.ColdWindow, and a
 	// ceiling holds for boundLifetime. A shorter congestion is a stall, and a shorter peak is more than a group sustains.
 	boundPeriodCount = 4
 	boundLifetime    = 30 * time.Second
@@ -31,7 +33,7 @@ const (
 	provenUtilization = 0.85
 )
 
-// period is what a leader has served during one ColdWindow.
+// period is what a leader has served during one timing.ColdWindow.
 type period struct {
 	throughput  float64
 	isCongested bool
@@ -58,10 +60,10 @@ type capacityEstimator struct {
 	open     counters // Since openedAt.
 	openedAt time.Duration
 	periods  [boundPeriodCount]period // Newest first.
-	// provenLoad was last served without congestion. It is not remembered for longer, because earlier operations
+	// maxUncongestedLoad was last served without congestion. It is not remembered for longer, because earlier operations
 	// may have been cheaper than their cost says. ceiling was the most that was served with congestion.
-	provenLoad float64
-	ceiling    bound
+	maxUncongestedLoad float64
+	ceiling            bound
 }
 
 // observeTraffic counts an interval that has lasted for elapsed.
@@ -69,7 +71,7 @@ func (e *capacityEstimator) observeTraffic(interval counters, senderCount int, e
 	keep := math.Exp(-elapsed.Seconds() / (boundLifetime / 3).Seconds())
 	e.writtenCount = keep*e.writtenCount + interval.writtenCount
 	e.longServed = keep*e.longServed + interval.getServed()
-	keep = math.Exp(-elapsed.Seconds() / ColdWindow.Seconds())
+	keep = math.Exp(-elapsed.Seconds() / timing.ColdWindow.Seconds())
 	e.offered = keep*e.offered + max(interval.offered, interval.served) + interval.surcharge
 	e.served = keep*e.served + interval.served + interval.surcharge
 	e.frameCount = keep*e.frameCount + interval.frameCount
@@ -82,7 +84,7 @@ func (e *capacityEstimator) observeTraffic(interval counters, senderCount int, e
 // congestion during one sets no ceiling.
 func (e *capacityEstimator) updateBounds(now time.Duration, isImporting bool) {
 	elapsed := now - e.openedAt
-	if elapsed < ColdWindow {
+	if elapsed < timing.ColdWindow {
 		return
 	}
 	copy(e.periods[1:], e.periods[:])
@@ -108,9 +110,9 @@ func (e *capacityEstimator) updateBounds(now time.Duration, isImporting bool) {
 	}
 	switch {
 	case congestedCount == 0:
-		e.provenLoad = lowest
+		e.maxUncongestedLoad = lowest
 	case congestedCount == boundPeriodCount && !isImporting:
-		e.provenLoad = 0
+		e.maxUncongestedLoad = 0
 		e.ceiling = bound{load: highest, expiresAt: now + boundLifetime}
 	}
 }
@@ -125,11 +127,11 @@ func (e *capacityEstimator) getCoreCapacity() float64 {
 }
 
 // applyLimits lowers capacity to the link's, to the ceiling and to the artificial limit.
-func (e *capacityEstimator) applyLimits(capacity, provenLoad float64) float64 {
+func (e *capacityEstimator) applyLimits(capacity, maxUncongestedLoad float64) float64 {
 	if e.config.UsesNetworkLink {
-		capacity = min(capacity, max(linkCapacity/e.hostLeaderCount, linkHeadroom*provenLoad))
+		capacity = min(capacity, max(linkCapacity/e.hostLeaderCount, linkHeadroom*maxUncongestedLoad))
 	}
-	capacity = max(capacity, provenLoad/provenUtilization)
+	capacity = max(capacity, maxUncongestedLoad/provenUtilization)
 	for _, limit := range [...]float64{e.ceiling.load, e.config.CapacityLimit} {
 		if limit > 0 {
 			capacity = min(capacity, limit)
@@ -145,7 +147,7 @@ func (e *capacityEstimator) estimate() float64 {
 	workPerCost := 1 + lookupWork*e.lookupCount/max(e.served, minServed) +
 		writeBackWork*min(1, e.writtenCount/max(e.longServed, minServed))
 	capacity := ConvertWorkToLoad(e.getCoreCapacity(), e.frameCount/max(e.offered, 1), e.senderCount) / workPerCost
-	return e.applyLimits(capacity, e.provenLoad)
+	return e.applyLimits(capacity, e.maxUncongestedLoad)
 }
 
 // getNominal returns the capacity without the effects of the current operations, so that it is equal on

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
 )
@@ -46,7 +47,7 @@ func TestLookupsLowerTheCapacityButNotTheNominalOne(t *testing.T) {
 	s.lookupsPerPut = 1
 	s.serve(40_000, 500*time.Millisecond)
 	require.InEpsilon(t, sampler.DefaultCoreCapacity/5, s.Capacity(), 0.01)
-	s.now += sampler.ColdWindow
+	s.now += timing.ColdWindow
 	require.EqualValues(t, sampler.DefaultCoreCapacity, s.tick().NominalCapacity)
 	s.lookupsPerPut = 0
 	s.serve(40_000, 3*time.Second)

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -28,8 +29,6 @@ const (
 	SurgeWindow = 10 * time.Millisecond
 	// TickInterval is the longest period of Tick, and the length of a warm group's windows.
 	TickInterval = 100 * time.Millisecond
-	// ColdWindow is the length of a cold group's windows.
-	ColdWindow = 500 * time.Millisecond
 
 	// A group is warm from warmUtilization on, and while its load climbs.
 	warmUtilization = 0.5
@@ -204,7 +203,7 @@ func (s *Sampler) Tick(now time.Duration) *pb.LoadWindow {
 	// The load that a new route brings has had its decision, and short windows would delay its backlog.
 	s.surge.observe(now, elapsed, interval.offered+interval.surcharge, capacity, len(s.changedRoutes) > 0 && s.hasReported)
 
-	length := ColdWindow
+	length := timing.ColdWindow
 	sampleShare := coldSampleShare
 	switch {
 	case s.surge.isActive:

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
@@ -119,7 +120,7 @@ func TestColdWindowIsLongAndEndsWhenLoadArrives(t *testing.T) {
 	for range 4 {
 		require.Nil(t, l.tick())
 	}
-	require.EqualValues(t, sampler.ColdWindow, l.tick().DurationNanos)
+	require.EqualValues(t, timing.ColdWindow, l.tick().DurationNanos)
 	require.Nil(t, l.tick())
 	l.put(2000, 0)
 	require.EqualValues(t, 2*sampler.TickInterval, l.tick().DurationNanos)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/sketch"
 )
@@ -25,12 +26,10 @@ const (
 	sketchCapacity   = 32
 	minFrequentShare = 3.0 / sketchCapacity
 
-	// sizesPerWindow is the number of routes whose size is measured per ColdWindow.
+	// sizesPerWindow is the number of routes whose size is measured per timing.ColdWindow.
 	sizesPerWindow = 24
 	// maxMiddleError is the share of a route's bytes that may lie between its middle key and the reported prefix.
 	maxMiddleError = 0.05
-	// LargeRouteBytes is the size from which a route's middle key is reported.
-	LargeRouteBytes = 256 << 20
 )
 
 // routeSamples are one route's samples in arrival order.
@@ -71,7 +70,7 @@ func (s *Sampler) closeWindow(now, length time.Duration) *pb.LoadWindow {
 		load := share * window.OfferedLoad
 		isMaterial := load >= minDetailUtilization*window.Capacity
 		isNegligible := load < minDetailUtilization/10*window.Capacity
-		if isNegligible || length == ColdWindow && !isMaterial {
+		if isNegligible || length == timing.ColdWindow && !isMaterial {
 			window.UnlistedLoad += load
 			continue
 		}
@@ -80,7 +79,7 @@ func (s *Sampler) closeWindow(now, length time.Duration) *pb.LoadWindow {
 		}
 		if isMaterial && rank < minQuantileCount {
 			listed.Detail = describeRoute(part, load)
-			if length == ColdWindow { // Its quantiles only show where the load was before a rise.
+			if length == timing.ColdWindow { // Its quantiles only show where the load was before a rise.
 				share = 0
 			}
 			s.addQuantiles(listed.Detail, part, max(minQuantileCount, int(quantileCount*share)))
@@ -188,15 +187,15 @@ func estimateKeyCount(sorted []sample) float64 {
 }
 
 // addSizes adds the sizes of the next routes in key order, a fixed number per unit of time.
-// Measuring a busy route is expensive, so a pass over the routes starts at most once per ColdWindow.
+// Measuring a busy route is expensive, so a pass over the routes starts at most once per timing.ColdWindow.
 func (s *Sampler) addSizes(window *pb.LoadWindow, now time.Duration) {
 	if s.config.MeasureRoute == nil || len(s.sizeCursor) == 0 && now < s.nextSizePassAt {
 		return
 	}
 	if len(s.sizeCursor) == 0 {
-		s.nextSizePassAt = now + ColdWindow - TickInterval/2
+		s.nextSizePassAt = now + timing.ColdWindow - TickInterval/2
 	}
-	limit := max(1, int(sizesPerWindow*min(1, float64(window.DurationNanos)/float64(ColdWindow))))
+	limit := max(1, int(sizesPerWindow*min(1, float64(window.DurationNanos)/float64(timing.ColdWindow))))
 	start := s.sizeCursor
 	s.sizeCursor = nil
 	for route := range s.routes.Overlapping(keyspace.Span{Start: start}) {
@@ -204,7 +203,7 @@ func (s *Sampler) addSizes(window *pb.LoadWindow, now time.Duration) {
 			RouteId: uint64(route.ID), Generation: uint64(route.Generation), Bytes: s.config.MeasureRoute(route.Span),
 		}
 		window.Sizes = append(window.Sizes, size)
-		isLarge := size.Bytes >= LargeRouteBytes && s.config.FindMiddleKey != nil
+		isLarge := size.Bytes >= keyspace.LargeRouteBytes && s.config.FindMiddleKey != nil
 		if isLarge {
 			size.MiddleKey = s.shortenMiddleKey(route.Span, s.config.FindMiddleKey(route.Span), size.Bytes)
 		}

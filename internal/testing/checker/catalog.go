@@ -7,6 +7,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 )
 
 // CatalogAudit checks consecutive catalog versions and the decisions that created them. It keeps
@@ -28,7 +29,7 @@ func NewCatalogAudit(report *Report) *CatalogAudit {
 // AddVersion checks the routes of version, which follows the previous call's. decisions may hold
 // those of any version; the ones that created this version must be among them. The first call sets
 // the starting point, and checks only coverage.
-func (a *CatalogAudit) AddVersion(version uint64, routes []keyspace.Route, decisions []admin.Decision) {
+func (a *CatalogAudit) AddVersion(version uint64, routes []keyspace.Route, decisions []documents.Decision) {
 	if err := keyspace.CheckCoverage(slices.Values(routes)); err != nil {
 		a.report.AddViolation(CheckCoverage, "version %d: %v", version, err)
 	}
@@ -38,7 +39,7 @@ func (a *CatalogAudit) AddVersion(version uint64, routes []keyspace.Route, decis
 }
 
 // AddDelta is like AddVersion, in time proportional to the change. It must not be the first call.
-func (a *CatalogAudit) AddDelta(delta admin.VersionDelta, decisions []admin.Decision) {
+func (a *CatalogAudit) AddDelta(delta admin.VersionDelta, decisions []documents.Decision) {
 	for _, route := range delta.Removed {
 		if current, _ := a.table.Find(route.Start); !isSameRoute(current, route) {
 			a.report.AddViolation(CheckAppliedOnce, "version %d removed %s, but the previous version has %s", delta.Version,
@@ -83,26 +84,26 @@ func joinSpans(routes []keyspace.Route) (spans []keyspace.Span) {
 }
 
 // checkVersion checks routes, which include all that version wrote, against the previous version.
-func (a *CatalogAudit) checkVersion(version uint64, routes []keyspace.Route, decisions []admin.Decision) {
+func (a *CatalogAudit) checkVersion(version uint64, routes []keyspace.Route, decisions []documents.Decision) {
 	a.report.VersionsChecked++
 	switch {
 	case a.version == 0:
 	case version != a.version+1:
 		a.report.AddViolation(CheckIncomplete, "version %d follows version %d", version, a.version)
 	default:
-		a.checkTransition(version, routes, slices.DeleteFunc(slices.Clone(decisions), func(decision admin.Decision) bool {
+		a.checkTransition(version, routes, slices.DeleteFunc(slices.Clone(decisions), func(decision documents.Decision) bool {
 			return decision.CatalogVersion != version || decision.IsSkip()
 		}))
 	}
 }
 
-func decodeSpan(span admin.Span) keyspace.Span {
+func decodeSpan(span documents.Span) keyspace.Span {
 	start, _ := hex.DecodeString(span.StartHex) // A malformed span matches no change, which is reported.
 	end, _ := hex.DecodeString(span.EndHex)
 	return keyspace.Span{Start: start, End: end}
 }
 
-func (a *CatalogAudit) checkTransition(version uint64, routes []keyspace.Route, changes []admin.Decision) {
+func (a *CatalogAudit) checkTransition(version uint64, routes []keyspace.Route, changes []documents.Decision) {
 	hasEffect := make([]bool, len(changes))
 	for _, route := range routes {
 		previous, _ := a.table.Find(route.Start)
@@ -147,7 +148,7 @@ func (a *CatalogAudit) checkOwner(route keyspace.Route) {
 	}
 }
 
-func (a *CatalogAudit) checkChange(change admin.Decision) {
+func (a *CatalogAudit) checkChange(change documents.Decision) {
 	if change.Term < a.term {
 		a.report.AddViolation(CheckEvidence, "decision %d has term %d, after a change of term %d", change.Sequence,
 			change.Term, a.term)
@@ -176,7 +177,7 @@ func (a *CatalogAudit) checkChange(change admin.Decision) {
 }
 
 // AddDecision checks that decision, which may be a skip, cites only windows of its own term.
-func (a *CatalogAudit) AddDecision(decision admin.Decision) {
+func (a *CatalogAudit) AddDecision(decision documents.Decision) {
 	a.report.DecisionsChecked++
 	for _, window := range decision.Evidence {
 		if window.SchedulerTerm != decision.Term {

@@ -8,12 +8,13 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 )
 
 // catalogLog is a split with a move (version 2), its end (3), and a second split (4).
 type catalogLog struct {
 	versions  [][]keyspace.Route
-	decisions []admin.Decision
+	decisions []documents.Decision
 }
 
 func newCatalogLog() *catalogLog {
@@ -25,11 +26,11 @@ func newCatalogLog() *catalogLog {
 			SourceGroup: source,
 		}
 	}
-	newSplit := func(version uint64, route keyspace.Route) admin.Decision {
-		return admin.Decision{
+	newSplit := func(version uint64, route keyspace.Route) documents.Decision {
+		return documents.Decision{
 			Sequence: version, Term: 5, Action: "split", Reason: "overload", Group: 1, Count: 1, CatalogVersion: version,
-			Span:     admin.NewSpan(route.Span),
-			Evidence: []admin.Evidence{{Group: 1, GroupTerm: 3, SchedulerTerm: 5, RouteGeneration: route.Generation}},
+			Span:     documents.NewSpan(route.Span),
+			Evidence: []documents.Evidence{{Group: 1, GroupTerm: 3, SchedulerTerm: 5, RouteGeneration: route.Generation}},
 		}
 	}
 	whole := newRoute("", "", 1, 1, 1, 0)
@@ -40,7 +41,7 @@ func newCatalogLog() *catalogLog {
 			{whole}, {left, newRoute("m", "", 3, 2, 2, 1)}, {left, right},
 			{newRoute("", "c", 4, 4, 1, 0), newRoute("c", "m", 5, 4, 1, 0), right},
 		},
-		decisions: []admin.Decision{newSplit(2, whole), newSplit(4, left)},
+		decisions: []documents.Decision{newSplit(2, whole), newSplit(4, left)},
 	}
 }
 

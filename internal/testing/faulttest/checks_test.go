@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
-	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/testing/checker"
@@ -176,9 +176,9 @@ func (c *cluster) verify() {
 func (c *cluster) auditCatalog() *checker.Report {
 	report, lastVersion := checker.NewReport(), c.findView().Version()
 	audit := checker.NewCatalogAudit(report)
-	var decisions []admin.Decision
+	var decisions []documents.Decision
 	for _, record := range c.operator.listDecisions() {
-		decision := admin.NewDecision(record)
+		decision := documents.NewDecision(record)
 		decisions = append(decisions, decision)
 		audit.AddDecision(decision)
 	}

@@ -17,7 +17,7 @@ var allowedImports = map[string][]string{
 	"consensus": {"base", "protocol"},
 	"process":   {"base", "protocol", "consensus"},
 	"storage":   {"base", "protocol", "consensus", "process"},
-	"control":   {"base", "protocol", "consensus", "process", "operator/admin"},
+	"control":   {"base", "protocol", "consensus", "process"},
 	"access":    {"base", "protocol"},
 	"client":    {"base", "protocol", "access/dispatch", "access/relay"},
 	"operator":  {"base", "protocol", "client"},

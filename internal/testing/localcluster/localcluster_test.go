@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/client"
-	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 )
@@ -37,7 +37,7 @@ func TestNewClusterHasOnlyVoters(t *testing.T) {
 	require.Len(t, status.Groups, 3)
 	for _, group := range status.Groups {
 		for _, replica := range group.Replicas {
-			require.Equal(t, admin.ReplicaVoter, replica.State, replica.Name)
+			require.Equal(t, documents.ReplicaVoter, replica.State, replica.Name)
 		}
 	}
 }

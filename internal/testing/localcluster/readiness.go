@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
 )
 
@@ -31,7 +32,7 @@ func (c *Cluster) waitUntilReady(ctx context.Context, client *admin.Client, star
 		}
 	}
 	// The catalog names a leader until its last report expires, also one that has since lost its data.
-	hasStaleLeader := func(group admin.GroupStatus) bool {
+	hasStaleLeader := func(group documents.GroupStatus) bool {
 		leader, err := c.FindProcess(group.Leader)
 		return group.Leader == "" || err == nil && !isReady(leader)
 	}
@@ -48,9 +49,9 @@ func (c *Cluster) waitUntilReady(ctx context.Context, client *admin.Client, star
 // waitForVoters waits up to catchUpTimeout until the status lists every replica as a voter. The
 // status follows the leaders' reports, so it lags behind the replicas' own readiness.
 func waitForVoters(ctx context.Context, client *admin.Client) error {
-	hasNonVoter := func(group admin.GroupStatus) bool {
-		return slices.ContainsFunc(group.Replicas, func(replica admin.ReplicaStatus) bool {
-			return replica.State != admin.ReplicaVoter
+	hasNonVoter := func(group documents.GroupStatus) bool {
+		return slices.ContainsFunc(group.Replicas, func(replica documents.ReplicaStatus) bool {
+			return replica.State != documents.ReplicaVoter
 		})
 	}
 	for deadline := time.Now().Add(catchUpTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
@@ -119,9 +120,9 @@ func (c *Cluster) checkGroupsHaveData(ctx context.Context, client *admin.Client,
 	if len(emptied) < 2 {
 		return nil
 	}
-	var catalog admin.GroupStatus
+	var catalog documents.GroupStatus
 	for _, process := range c.Processes[:replicaCount] {
-		catalog.Replicas = append(catalog.Replicas, admin.ReplicaStatus{Node: admin.Node{Name: process.Name}})
+		catalog.Replicas = append(catalog.Replicas, documents.ReplicaStatus{Node: documents.Node{Name: process.Name}})
 	}
 	if err := checkGroupHasData(catalog, emptied); err != nil {
 		return err
@@ -133,7 +134,7 @@ func (c *Cluster) checkGroupsHaveData(ctx context.Context, client *admin.Client,
 	return err
 }
 
-func checkGroupHasData(group admin.GroupStatus, emptied map[string]bool) error {
+func checkGroupHasData(group documents.GroupStatus, emptied map[string]bool) error {
 	var names []string
 	for _, replica := range group.Replicas {
 		if emptied[replica.Name] {

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
-	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/testing/browsertest"
 	"github.com/hollowbrook/hollowbrook/internal/testing/checker"
 	"github.com/hollowbrook/hollowbrook/internal/testing/result"
@@ -20,8 +20,8 @@ func TestPageIsSelfContainedAndKeepsMarkupInert(t *testing.T) {
 	const markup = "</script><img src=x>"
 	document := result.NewDocument(&scenario.Scenario{Name: markup, Duration: time.Second})
 	document.Streams = append(document.Streams, result.NewSeries(markup, time.Second, time.Second).Summarize())
-	span := admin.NewSpan(keyspace.Span{Start: []byte(markup + "\xff")})
-	document.AddDecision(admin.Decision{Action: "split", Detail: markup, Span: span}, 0)
+	span := documents.NewSpan(keyspace.Span{Start: []byte(markup + "\xff")})
+	document.AddDecision(documents.Decision{Action: "split", Detail: markup, Span: span}, 0)
 	var page strings.Builder
 	require.NoError(t, Write(&page, document))
 	require.NotContains(t, page.String(), "<img")
@@ -57,9 +57,9 @@ func TestLongRunInABrowser(t *testing.T) {
 		}
 		document.GroupLoad = append(document.GroupLoad, sample)
 	}
-	piece := admin.NewRoute(keyspace.Route{Span: keyspace.Span{Start: []byte("<b>a"), End: []byte("b")}, Group: 7})
+	piece := documents.NewRoute(keyspace.Route{Span: keyspace.Span{Start: []byte("<b>a"), End: []byte("b")}, Group: 7})
 	for index := range 1050 {
-		decision := admin.Decision{Action: "split", Reason: "overload", Count: 1, Pieces: []admin.Route{piece, piece}}
+		decision := documents.Decision{Action: "split", Reason: "overload", Count: 1, Pieces: []documents.Route{piece, piece}}
 		document.AddDecision(decision, time.Duration(index)*50*time.Millisecond)
 	}
 	path := filepath.Join(t.TempDir(), "report.html")

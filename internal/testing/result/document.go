@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
-	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/testing/checker"
 	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
 )
@@ -47,7 +47,7 @@ func NewDocument(played *scenario.Scenario) *Document {
 
 // AddDecision appends decision, made at the given time of the run, and counts it if it is a skip.
 // Its Count must cover only this run.
-func (d *Document) AddDecision(decision admin.Decision, at time.Duration) {
+func (d *Document) AddDecision(decision documents.Decision, at time.Duration) {
 	d.Decisions = append(d.Decisions, NewDecision(decision, at))
 	if decision.IsSkip() {
 		d.ControlPlane.Skips[decision.Reason] += decision.Count
@@ -136,13 +136,13 @@ type ControlPlane struct {
 
 // Decision is an entry of the decision log with its time in the run.
 type Decision struct {
-	admin.Decision
+	documents.Decision
 	Second int     `json:"second"`
 	AtS    float64 `json:"at_s"`
 }
 
 // NewDecision returns decision with the time at.
-func NewDecision(decision admin.Decision, at time.Duration) Decision {
+func NewDecision(decision documents.Decision, at time.Duration) Decision {
 	return Decision{Decision: decision, Second: int(at / time.Second), AtS: RoundSeconds(at)}
 }
 

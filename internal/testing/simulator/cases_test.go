@@ -114,9 +114,9 @@ func TestLeaderChurnDelaysReliefByAnElectionAndHalfASecond(t *testing.T) {
 	}
 }
 
-func TestHotKeyIsCutOnceAndItsNeighboursStayClean(t *testing.T) {
+func TestHotKeyIsCutOnceAndItsNeighborsStayClean(t *testing.T) {
 	document := runCase(t, "hot-key")
-	require.Equal(t, -1, findLastUncleanSecond(document, "neighbours", "browse"))
+	require.Equal(t, -1, findLastUncleanSecond(document, "neighbors", "browse"))
 	require.Equal(t, document.ControlPlane.RoutesStart+2, document.ControlPlane.RoutesPeak)
 	for _, change := range listChanges(document)[1:] {
 		require.Equal(t, "move", change.Action)
@@ -166,7 +166,7 @@ func TestBurstsCauseOneChange(t *testing.T) {
 	require.Len(t, listChanges(runCase(t, "bursts")), 1)
 }
 
-func TestAppendPointIsNamedAndSeparatedFromItsNeighbours(t *testing.T) {
+func TestAppendPointIsNamedAndSeparatedFromItsNeighbors(t *testing.T) {
 	document := runCase(t, "append")
 	require.Positive(t, document.ControlPlane.Skips[string(scheduler.SkipMovingHotSpot)])
 	require.LessOrEqual(t, document.ControlPlane.RoutesPeak, document.ControlPlane.RoutesStart+2)

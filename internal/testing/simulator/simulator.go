@@ -16,7 +16,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
-	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
 	"github.com/hollowbrook/hollowbrook/internal/testing/result"
 	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
@@ -174,7 +174,7 @@ func (s *simulation) finishDocument() *result.Document {
 		if record.Action == catalog.ActionSkip {
 			at = record.FirstTimeMs
 		}
-		document.AddDecision(admin.NewDecision(state.AddPieces(record)), time.UnixMilli(at).Sub(startTime))
+		document.AddDecision(documents.NewDecision(state.AddPieces(record)), time.UnixMilli(at).Sub(startTime))
 	}
 	document.ControlPlane.CatalogChanges = state.Version() - s.control.setUpVersion
 	document.ControlPlane.RoutesEnd = state.Routes().Len()

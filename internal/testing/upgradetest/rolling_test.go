@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
-	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
@@ -90,7 +90,7 @@ func TestRollingUpgradeAcrossAVersionStep(t *testing.T) {
 	oldExecutable := cluster.Executable
 	nextExecutable := buildNextRelease(t)
 	getClusterVersion := func() uint32 {
-		return decodeJSON[admin.ClusterSettings](t, runCommand(t, cluster, "settings", "--json")).ClusterVersion
+		return decodeJSON[documents.ClusterSettings](t, runCommand(t, cluster, "settings", "--json")).ClusterVersion
 	}
 	restart := func(name, executable string) {
 		require.NoError(t, cluster.Terminate(name))

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
-	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/testing/result"
 	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
 )
@@ -154,7 +154,7 @@ func applyToAll(step func(name string) error, processes []affectedProcess) error
 func (in *injector) claimProcesses(ctx context.Context, fault scenario.Fault, random *rand.Rand) []affectedProcess {
 	callContext, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	var handoffs admin.Handoffs
+	var handoffs documents.Handoffs
 	if fault.Target.NeedsHandoff() {
 		handoffs, _ = in.run.admin.ListHandoffs(callContext)
 		if len(handoffs.Handoffs) == 0 {
@@ -192,23 +192,23 @@ func (in *injector) claimProcesses(ctx context.Context, fault scenario.Fault, ra
 	return processes
 }
 
-func (in *injector) canWipe(status admin.Status, id keyspace.GroupID) bool {
+func (in *injector) canWipe(status documents.Status, id keyspace.GroupID) bool {
 	group, isFound := status.FindGroup(id)
 	return isFound && in.run.getElapsed() >= in.wipedUntil[id] &&
-		!slices.ContainsFunc(group.Replicas, func(replica admin.ReplicaStatus) bool {
-			return replica.State != admin.ReplicaVoter
+		!slices.ContainsFunc(group.Replicas, func(replica documents.ReplicaStatus) bool {
+			return replica.State != documents.ReplicaVoter
 		})
 }
 
-func hasSpare(status admin.Status, id keyspace.GroupID) bool {
-	return slices.ContainsFunc(status.Spares, func(spare admin.SpareStatus) bool {
+func hasSpare(status documents.Status, id keyspace.GroupID) bool {
+	return slices.ContainsFunc(status.Spares, func(spare documents.SpareStatus) bool {
 		return spare.Up && spare.Catalog == (id == keyspace.CatalogGroup)
 	})
 }
 
 // listCandidates returns the processes that target can mean. A name is empty for a missing leader.
 func listCandidates(
-	target scenario.FaultTarget, status admin.Status, handoffs []admin.Handoff,
+	target scenario.FaultTarget, status documents.Status, handoffs []documents.Handoff,
 ) (processes []affectedProcess) {
 	addLeader := func(id keyspace.GroupID) {
 		group, _ := status.FindGroup(id)
@@ -219,7 +219,9 @@ func listCandidates(
 		processes = append(processes, affectedProcess{name: status.Catalog.Leader})
 	case scenario.HottestGroupLeader:
 		if len(status.Groups) > 0 {
-			addLeader(slices.MaxFunc(status.Groups, func(a, b admin.GroupStatus) int { return cmp.Compare(a.Load, b.Load) }).ID)
+			addLeader(slices.MaxFunc(status.Groups, func(a, b documents.GroupStatus) int {
+				return cmp.Compare(a.Load, b.Load)
+			}).ID)
 		}
 	case scenario.RandomGroupLeader:
 		for _, group := range status.Groups {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/testing/checker"
 	"github.com/hollowbrook/hollowbrook/internal/testing/result"
 )
@@ -25,13 +26,13 @@ const (
 // observer follows the catalog during a run. Except for status, it belongs to one goroutine at a time.
 type observer struct {
 	run     *run
-	initial admin.Status
-	status  atomic.Pointer[admin.Status]
+	initial documents.Status
+	status  atomic.Pointer[documents.Status]
 
 	sequence uint64
 	// decisions holds the latest form of each record that changed during the run; countsBefore, the
 	// counts that the folded skips had at its start.
-	decisions    map[decisionID]admin.Decision
+	decisions    map[decisionID]documents.Decision
 	countsBefore map[decisionID]uint64
 	nextSkipLine map[string]time.Duration // By reason.
 	routesPeak   int
@@ -39,7 +40,7 @@ type observer struct {
 
 	audit          *checker.CatalogAudit // Nil unless the run is checked.
 	auditedVersion uint64
-	unaudited      []admin.Decision
+	unaudited      []documents.Decision
 }
 
 // decisionID is the same for every repeat of a skip.
@@ -51,7 +52,7 @@ type decisionID struct {
 	firstTimeMs    int64
 }
 
-func identifyDecision(decision admin.Decision) decisionID {
+func identifyDecision(decision documents.Decision) decisionID {
 	if !decision.IsSkip() {
 		return decisionID{sequence: decision.Sequence}
 	}
@@ -61,7 +62,7 @@ func identifyDecision(decision admin.Decision) decisionID {
 // newObserver records the catalog's state before the run. report is nil unless the run is checked.
 func newObserver(ctx context.Context, r *run, report *checker.Report) (*observer, error) {
 	o := &observer{
-		run: r, decisions: map[decisionID]admin.Decision{}, countsBefore: map[decisionID]uint64{},
+		run: r, decisions: map[decisionID]documents.Decision{}, countsBefore: map[decisionID]uint64{},
 		nextSkipLine: map[string]time.Duration{},
 	}
 	earlier, err := r.admin.ListDecisions(ctx, admin.DecisionFilter{})
@@ -111,7 +112,7 @@ func (o *observer) follow(ctx context.Context) {
 }
 
 // poll reads the status and the new decisions, and audits every version up to the status's.
-func (o *observer) poll(ctx context.Context) (admin.Status, error) {
+func (o *observer) poll(ctx context.Context) (documents.Status, error) {
 	status, err := o.run.admin.GetStatus(ctx)
 	if err != nil {
 		return status, err
@@ -135,14 +136,14 @@ func (o *observer) poll(ctx context.Context) (admin.Status, error) {
 			o.audit.AddDelta(delta, o.unaudited)
 			o.auditedVersion++
 		}
-		o.unaudited = slices.DeleteFunc(o.unaudited, func(decision admin.Decision) bool {
+		o.unaudited = slices.DeleteFunc(o.unaudited, func(decision documents.Decision) bool {
 			return decision.CatalogVersion <= o.auditedVersion
 		})
 	}
 	return status, nil
 }
 
-func (o *observer) addDecision(decision admin.Decision) {
+func (o *observer) addDecision(decision documents.Decision) {
 	o.sequence = decision.Sequence
 	if o.audit != nil {
 		o.audit.AddDecision(decision)
@@ -161,7 +162,7 @@ func (o *observer) addDecision(decision admin.Decision) {
 }
 
 // getTime returns the time in the run of the decision's first occurrence, by the catalog's clock.
-func (o *observer) getTime(decision admin.Decision) time.Duration {
+func (o *observer) getTime(decision documents.Decision) time.Duration {
 	return max(decision.FirstTime.Sub(o.run.startTime), 0)
 }
 
@@ -178,7 +179,7 @@ func (o *observer) summarize(ctx context.Context, document *result.Document) {
 	control.RoutesStart = o.initial.RouteCount
 	control.RoutesPeak = o.routesPeak
 	control.RoutesEnd = final.RouteCount
-	for _, decision := range slices.SortedFunc(maps.Values(o.decisions), func(a, b admin.Decision) int {
+	for _, decision := range slices.SortedFunc(maps.Values(o.decisions), func(a, b documents.Decision) int {
 		if order := a.FirstTime.Compare(b.FirstTime); order != 0 {
 			return order
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
 )
@@ -95,9 +96,9 @@ func runWithSchedulerPaused(ctx context.Context, client *admin.Client, action fu
 	return action()
 }
 
-func listActiveGroups(status admin.Status) (groups []keyspace.GroupID) {
+func listActiveGroups(status documents.Status) (groups []keyspace.GroupID) {
 	for _, group := range status.Groups {
-		if group.State == admin.GroupActive {
+		if group.State == documents.GroupActive {
 			groups = append(groups, group.ID)
 		}
 	}

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -30,11 +30,11 @@ type attempt struct {
 
 // newAttempt leaves out the groups that store nothing, so that they may be down. If one has acquired
 // a span meanwhile, the pinned ownership shows that.
-func newAttempt(c *Capture, status admin.Status) *attempt {
+func newAttempt(c *Capture, status documents.Status) *attempt {
 	a := &attempt{capture: c, clusterID: status.ClusterID}
 	pinID := c.config.Platform.Random() | 1
 	for _, described := range status.Groups {
-		if described.State == admin.GroupCreating || described.RouteCount == 0 && status.PendingHandoffs == 0 {
+		if described.State == documents.GroupCreating || described.RouteCount == 0 && status.PendingHandoffs == 0 {
 			continue
 		}
 		g := &group{id: described.ID, pin: &pb.PinName{Group: uint32(described.ID), Id: pinID}}

@@ -22,8 +22,8 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
-	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -104,7 +104,7 @@ func (c *Capture) Cancel(cause error) { c.executor.Submit(func() { c.finish(Resu
 
 func (c *Capture) startAttempt() {
 	rpc.CallGroup(c.catalog, api.GetStatus, &pb.AdminQuery{}, searchTimeout, func(document *pb.AdminDocument, err error) {
-		var status admin.Status
+		var status documents.Status
 		if err == nil {
 			err = json.Unmarshal(document.GetJson(), &status)
 		}

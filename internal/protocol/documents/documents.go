@@ -1,4 +1,6 @@
-package admin
+// Package documents defines the JSON documents of a cluster's state. The catalog returns them to
+// administrative calls, and the command line prints them, so their field names are a stable interface.
+package documents
 
 import (
 	"encoding/hex"

@@ -1,4 +1,4 @@
-package admin
+package documents
 
 import (
 	"fmt"
@@ -8,6 +8,9 @@ import (
 
 // certificateWarningPeriod equals the threshold of the alert HollowbrookCertificateExpiresSoon.
 const certificateWarningPeriod = 30 * 24 * time.Hour
+
+// maxClockSkew is the difference between the cluster time and the wall time from which status warns.
+const maxClockSkew = 10 * time.Second
 
 // FindFirstExpiry returns the node whose certificate expires first, if any has one.
 func (s Status) FindFirstExpiry() (first Node, found bool) {
@@ -52,6 +55,24 @@ func (s Status) ListWarnings(now time.Time) []string {
 	warnings = append(warnings, s.listClockWarnings()...)
 	if len(s.DrainedHosts) > 0 {
 		warnings = append(warnings, "these hosts are drained and receive no replica: "+strings.Join(s.DrainedHosts, ", "))
+	}
+	return warnings
+}
+
+func (s Status) listClockWarnings() []string {
+	skew := time.Duration(s.ClockSkewSeconds * float64(time.Second))
+	if skew.Abs() <= maxClockSkew {
+		return nil
+	}
+	return []string{fmt.Sprintf("the time that expires keys differs from the catalog's wall clocks by %s; "+
+		"correct those clocks, or run \"hollowbrook clock accept\" if they are right", skew.Round(time.Second))}
+}
+
+func (s Status) listWaitWarnings() (warnings []string) {
+	for _, group := range s.Groups {
+		if group.WaitReason != "" {
+			warnings = append(warnings, fmt.Sprintf("group %d has no leader: %s", group.ID, group.WaitReason))
+		}
 	}
 	return warnings
 }

@@ -1,4 +1,4 @@
-package admin
+package documents
 
 import (
 	"slices"
@@ -37,14 +37,26 @@ func (s Status) FindReplica(name string) (ReplicaStatus, keyspace.GroupID, bool)
 	return ReplicaStatus{}, 0, false
 }
 
-func (s Status) hasNode(name string) bool {
+// HasNode reports whether a replica or a spare has name.
+func (s Status) HasNode(name string) bool {
 	_, _, found := s.FindReplica(name)
 	return found || slices.ContainsFunc(s.Spares, func(spare SpareStatus) bool { return spare.Name == name })
 }
 
-func (g GroupStatus) listAddresses() (addresses []string) {
+// ListAddresses returns the addresses of the group's replicas.
+func (g GroupStatus) ListAddresses() (addresses []string) {
 	for _, replica := range g.Replicas {
 		addresses = append(addresses, replica.Address)
 	}
 	return addresses
+}
+
+// CountServingGroups returns the number of active groups that have a leader.
+func (s Status) CountServingGroups() (count int) {
+	for _, group := range s.Groups {
+		if group.State == GroupActive && group.Leader != "" {
+			count++
+		}
+	}
+	return count
 }

@@ -1,0 +1,30 @@
+package documents
+
+import (
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// DefaultReplacementDelay is longer than a reboot, so that one does not cause a copy of a replica.
+const DefaultReplacementDelay = 5 * time.Minute
+
+// ClusterSettings is the document of the settings command, and a part of [Status].
+type ClusterSettings struct {
+	// ClusterVersion is the newest set of formats that every member supports.
+	ClusterVersion              uint32  `json:"cluster_version"`
+	IdempotencyRetentionSeconds float64 `json:"idempotency_retention_seconds"`
+	HistoryRetentionSeconds     float64 `json:"history_retention_seconds"`
+	// RestoringBackup is the manifest hash of the backup whose restore has not finished.
+	RestoringBackup string `json:"restoring_backup,omitempty"`
+}
+
+// NewClusterSettings returns the JSON form of settings.
+func NewClusterSettings(settings *pb.ClusterSettings) ClusterSettings {
+	return ClusterSettings{
+		ClusterVersion:              settings.GetClusterVersion(),
+		IdempotencyRetentionSeconds: float64(settings.GetIdempotencyRetentionMs()) / 1000,
+		HistoryRetentionSeconds:     float64(settings.GetHistoryRetentionMs()) / 1000,
+		RestoringBackup:             settings.GetRestoringBackup(),
+	}
+}
