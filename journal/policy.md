@@ -80,7 +80,47 @@ doubling back-off of moves, the typical capacity, and one target for each 40 MiB
 
 ## On real processes
 
-RESULTS
+Measured on a 32-core AMD EPYC virtual machine, with TLS, one pinned core a node and one shared disk. **Each row is one
+run.** Series A is commit 78f67f5 on a quiet host. Series B is commit 03174eb, and its host withheld 0.1 to 1.7 cores.
+
+```sh
+hollowbrook workload run scenarios/sales/step.yaml --groups 6 --cpus 0-17 --rate-scale 400000 --duration 6s
+```
+
+| Scenario, groups, scale | Series | Result |
+| --- | --- | --- |
+| `sales/step`, 6, 400,000 | A | Split after 30 ms. One 100 ms with a p99 of 91 ms; none failed |
+| `scheduler/step`, 6, 600,000 | A | Split after 60 ms. 113 and 66 ms in the first two 100 ms; none failed |
+| `sales/ramp`, 6, 400,000 | A | One split; every second clean |
+| `sales/capacity`, 6, 1,800,000, 18 s | B | None failed. A cooldown from the set-up delayed the split, whose second was not clean (100 ms) |
+| `sales/large-gets`, 6, 600,000 | A | One split at 38%; every second clean |
+| `scheduler/large-values`, 6, 300,000 | B | One split; every second clean |
+| `sales/uuid-ramp`, 6, 600,000; 550,000 | A; B | None failed. 13 changes and one unclean second; one change and one unclean second |
+| `sales/cold-ramp`, 6, 600,000; 550,000 | A; B | None failed, but six or seven seconds were not clean (up to 181 ms in 100 ms). The preload's rate still counted as proven, so the split came only with a backlog |
+| `sales/cold-step`, 6, 60,000, `--cold` | B | Split after 70 ms; none failed; three seconds not clean (179 ms) |
+| `sales/ramp-during-move`, 6, 500,000 | B | **2.5 of 8.1 million failed.** The move of 220 MB lasted until second 14, and a moving route cannot be cut |
+| `sales/saturated`, 3, 700,000 | A | No change. 5.76 million failed, and 5.92 million with the scheduler paused |
+| `sales/oversized`, 3, 550,000, other keys from their own process | B | None of the other keys' operations failed, but their p99 was **51 to 62 ms** |
+| The same on groups limited to 10,000, on a busy machine | | Other keys clean after the first second |
+| Steps to 0.65 C of puts and 0.6 C of a real sale | B | **Each was split**, by the backlog of a source that warms up and by the price of its first lookups |
+
+The oversized event was spread evenly, although the policy keeps the excess of such a sale on its source. A saturated leader
+reads only part of what is offered: it reported 215% of the 675% at the decision, which three groups can carry. Admission
+then protects the other keys. Gathering the excess on one group afterwards was not built.
+
+## On 200 groups
+
+The first run on a fleet (measured, commit bf22c20 and later) found two faults that the simulator cannot show, because its
+operations take no time and its reports cost nothing.
+
+| Fault | Cause | Change |
+| --- | --- | --- |
+| A background that rose to 7% moved up to 369 cold routes | With a latency of 30 ms, a rising load always has more in flight. That passed as a growing backlog, which was measured against the load | Starvation needs 5% unserved in every 100 ms, a backlog counts from 10%, and minor routes need half of the capacity together |
+| With limited groups, the catalog's leader fell seconds behind and lost ten terms; 12% of a storm's writes failed | The same background made all groups send 10 ms windows that listed 250 routes, while rounds ran every 5 ms and late reports were resent | Short windows from 30%, no route under 0.2% listed, and rounds take at most a quarter of the executor |
+
+So the cost of short windows is the reports, not the policy: decoding and counting all windows of a step on 200 groups
+takes 0.12 s of one core. The quick trigger also splits an event while a test's clients read it before the start, so
+the scheduler must be paused until then.
 
 ## The first policy
 
