@@ -10,12 +10,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-// The interval of births that a table accepts, relative to log time.
-const (
-	Retention    = timing.SessionRetention
-	MaxBirthLead = timing.MaxBirthLead
-)
-
 // limits bound a table's size. They are part of the log format: all replicas must use the same.
 type limits struct {
 	resultBytes, pageCount, sessionCount int
@@ -73,7 +67,7 @@ func (t *Table) Len() int { return len(t.sessions) }
 // Open returns the session id with its watermark raised, or nil if its birth is outside the
 // accepted interval at logTime. The session is valid until the next call of Trim or of a merge.
 func (t *Table) Open(id wire.SessionID, watermark uint64, logTime int64) *Session {
-	if id.Birth <= t.floor || id.Birth > logTime+MaxBirthLead.Milliseconds() {
+	if id.Birth <= t.floor || id.Birth > logTime+timing.MaxBirthLead.Milliseconds() {
 		return nil
 	}
 	session := t.getSession(id)
@@ -109,10 +103,10 @@ func (t *Table) getSession(id wire.SessionID) *Session {
 	return session
 }
 
-// Trim forgets the sessions that are older than [Retention] at logTime, and enforces the size
+// Trim forgets the sessions that are older than [timing.SessionRetention] at logTime, and enforces the size
 // limits. The caller runs it at the same points of the log on every replica.
 func (t *Table) Trim(logTime int64) {
-	t.raiseFloor(logTime - Retention.Milliseconds())
+	t.raiseFloor(logTime - timing.SessionRetention.Milliseconds())
 	for t.pageCount > t.limits.pageCount || len(t.sessions) > t.limits.sessionCount {
 		oldest, _ := t.byBirth.Min()
 		t.raiseFloor(oldest.id.Birth)

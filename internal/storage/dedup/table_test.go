@@ -7,6 +7,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -77,8 +78,8 @@ func TestOperationAppliesAtMostOnce(t *testing.T) {
 func TestAcceptedBirths(t *testing.T) {
 	table := NewTable()
 	table.Trim(startTime)
-	oldest := startTime - Retention.Milliseconds() + 1
-	newest := startTime + MaxBirthLead.Milliseconds()
+	oldest := startTime - timing.SessionRetention.Milliseconds() + 1
+	newest := startTime + timing.MaxBirthLead.Milliseconds()
 	for birth, expected := range map[int64]bool{oldest - 1: false, oldest: true, newest: true, newest + 1: false} {
 		require.Equal(t, expected, table.Open(wire.SessionID{Birth: birth}, 0, startTime) != nil, "birth %d", birth)
 	}

@@ -28,7 +28,7 @@ type stateOwner interface {
 
 // engine keeps the records of a state machine in caches and in Pebble, and does all background work.
 //
-// Locks are taken in the order useMutex, diskMutex, mutex, and then the database's ingestionMutex.
+// Locks are taken in the order useMutex, diskMutex, mutex, and then the database's ingestionMutex and readerMutex.
 type engine struct {
 	config   Config
 	owner    stateOwner
@@ -191,7 +191,18 @@ func (e *engine) close(releaseViews func()) error {
 	}
 	releaseViews()
 	e.pins.close()
+	e.releaseCaches()
 	return e.database.Close()
+}
+
+// releaseCaches frees the cached records. A node that becomes a spare still references its closed store, through
+// the handlers that refuse late frames.
+func (e *engine) releaseCaches() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.cache = cache.New(0)
+	e.scans = &scancache.Cache{}
+	e.checkpoint = nil
 }
 
 // hasRoom reports whether the cache can take another entry. The caller holds the mutex.

@@ -56,7 +56,7 @@ func (e *evaluation) evaluate(
 		isChanged = current.Present
 	case wire.OpIncrement:
 		isChanged = e.evaluateIncrement(operation, current)
-	default:
+	case wire.OpExpire:
 		e.next.ExpiresAt = resolveExpiry(operation, logTime)
 		isChanged = current.Present
 		if isChanged && !isExpiryConditionMet(operation.ExpiryCondition, current.ExpiresAt, e.next.ExpiresAt) {

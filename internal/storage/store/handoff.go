@@ -65,7 +65,7 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 
 // mergeReleaseRecord reports whether the record lists operations without their results. One of format
 // version 1 has all results, and its floor applies to every key.
-func (h *history) mergeReleaseRecord(encoded []byte, span keyspace.Span) (lacksResults bool, err error) {
+func (h *transferableState) mergeReleaseRecord(encoded []byte, span keyspace.Span) (lacksResults bool, err error) {
 	source, encodedSessions, err := decodeReleaseRecord(encoded)
 	if err != nil {
 		return false, err

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"runtime"
 	"strings"
 	"testing"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 )
@@ -39,4 +41,16 @@ func TestIndexTakesItsMemoryFromTheCache(t *testing.T) {
 	require.Less(t, r.engine.layerLimit, initialLimit)
 	require.Greater(t, stats.Tables.MemoryBytes, getRetainedIndexSize(budget))
 	require.Less(t, int64(stats.CacheBytes)+stats.Tables.MemoryBytes, int64(budget))
+}
+
+func TestClosedStoreReleasesItsCache(t *testing.T) {
+	t.Parallel()
+	r := newTestReplica(t, 1)
+	r.putInOrder(0, 1000, newPut("", "v"))
+	require.True(t, r.read(newGet(formatOrderedKey(0))).Found)
+	filledCache := weak.Make(r.engine.cache)
+	require.NoError(t, r.Close())
+	runtime.GC()
+	runtime.GC() // A sync.Pool keeps its readers for one more collection.
+	require.True(t, filledCache.Value() == nil, "the cache is reachable after Close")
 }

@@ -15,8 +15,8 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
-	"github.com/hollowbrook/hollowbrook/internal/storage/dedup"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 )
 
@@ -306,7 +306,7 @@ func (m *model) resend(t *rapid.T) {
 	if actual.Status == wire.StatusRetry && owner.Ownership().Find(sent.operation.Key).LacksResults {
 		return
 	}
-	if sent.session.Birth <= m.now-dedup.Retention.Milliseconds() {
+	if sent.session.Birth <= m.now-timing.SessionRetention.Milliseconds() {
 		sent.result = wire.Result{Status: wire.StatusSessionExpired}
 	}
 	requireEqualResults(t, sent.result, actual)

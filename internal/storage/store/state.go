@@ -46,8 +46,8 @@ func checkVersion(encoded []byte, formatName string, maxVersion byte) (body []by
 	return body, err
 }
 
-// history is the part of a group's state that a moved span must take along.
-type history struct {
+// transferableState is the part of a group's state that a moved span must take along.
+type transferableState struct {
 	// logTime is the highest time of any applied entry or acquired span, in Unix milliseconds.
 	logTime int64
 	// revision is at least the revision of every write to any key that the group owns.
@@ -57,13 +57,13 @@ type history struct {
 }
 
 // appendSections appends the sections of h, with encodedSessions for its sessions.
-func (h *history) appendSections(buffer, encodedSessions []byte) []byte {
+func (h *transferableState) appendSections(buffer, encodedSessions []byte) []byte {
 	buffer = appendSection(buffer, sectionCounters, binary.AppendUvarint(binary.AppendVarint(nil, h.logTime), h.revision))
 	buffer = appendSection(buffer, sectionSessions, encodedSessions)
 	return appendSection(buffer, sectionIdempotency, h.idempotency.append(nil))
 }
 
-func (h *history) decodeSection(tag sectionTag, body []byte) (err error) {
+func (h *transferableState) decodeSection(tag sectionTag, body []byte) (err error) {
 	switch tag {
 	case sectionCounters:
 		reader := wire.NewReader(body)
@@ -81,7 +81,7 @@ func (h *history) decodeSection(tag sectionTag, body []byte) (err error) {
 }
 
 // decodeVersion1 decodes the counters and the sessions, which version 1 stores without tags.
-func (h *history) decodeVersion1(encoded []byte) (err error) {
+func (h *transferableState) decodeVersion1(encoded []byte) (err error) {
 	reader := wire.NewReader(encoded)
 	h.logTime = reader.Varint()
 	h.revision = reader.Uvarint()
@@ -95,12 +95,12 @@ func (h *history) decodeVersion1(encoded []byte) (err error) {
 
 // encodeReleaseRecord returns the release record of a span. encodedSessions is a table, as [dedup.Decode]
 // reads it, with at least the operations on that span.
-func (h *history) encodeReleaseRecord(encodedSessions []byte) []byte {
+func (h *transferableState) encodeReleaseRecord(encodedSessions []byte) []byte {
 	return h.appendSections([]byte{formatVersion}, encodedSessions)
 }
 
 // decodeReleaseRecord leaves the sessions of format version 2 encoded, and h.sessions nil.
-func decodeReleaseRecord(encoded []byte) (h history, encodedSessions []byte, err error) {
+func decodeReleaseRecord(encoded []byte) (h transferableState, encodedSessions []byte, err error) {
 	version, body, err := splitVersion(encoded, "release record", formatVersion)
 	if err != nil {
 		return h, nil, err
@@ -123,14 +123,14 @@ func decodeReleaseRecord(encoded []byte) (h history, encodedSessions []byte, err
 }
 
 // trim forgets what has expired at logTime.
-func (h *history) trim() {
+func (h *transferableState) trim() {
 	h.sessions.Trim(h.logTime)
 	h.idempotency.trim(h.logTime)
 }
 
 // state is the replicated state other than the records.
 type state struct {
-	history
+	transferableState
 	position statemachine.Position
 	// ownership and settings are immutable, and replaced as a whole.
 	ownership *ownership.State
@@ -140,7 +140,7 @@ type state struct {
 }
 
 func newState(group keyspace.GroupID) state {
-	return state{history: history{sessions: dedup.NewTable()}, ownership: ownership.New(group), settings: &defaultSettings}
+	return state{transferableState: transferableState{sessions: dedup.NewTable()}, ownership: ownership.New(group), settings: &defaultSettings}
 }
 
 // checkInvariants runs between entries.
@@ -205,7 +205,7 @@ func (s *state) decodeSection(tag sectionTag, body []byte) (err error) {
 		s.scrubCursor = bytes.Clone(body)
 		return nil
 	default:
-		return s.history.decodeSection(tag, body)
+		return s.transferableState.decodeSection(tag, body)
 	}
 }
 
@@ -216,7 +216,7 @@ func (s *state) decodeVersion1(encoded []byte) (err error) {
 	if err != nil {
 		return err
 	}
-	return s.history.decodeVersion1(reader.Rest())
+	return s.transferableState.decodeVersion1(reader.Rest())
 }
 
 func readPosition(reader *wire.Reader) statemachine.Position {

@@ -159,7 +159,10 @@ func Open(config Config) (*Store, error) {
 
 // Close waits for the calls in progress and closes the files. It writes no checkpoint.
 func (s *Store) Close() error {
-	return s.engine.close(func() { s.releaseCapture(s.pendingCapture.Swap(nil)) })
+	return s.engine.close(func() {
+		s.releaseCapture(s.pendingCapture.Swap(nil))
+		s.applier.loader.cache = nil
+	})
 }
 
 // Apply implements [statemachine.StateMachine]. The entry's tag may be a [Responder], a [Completer]

@@ -19,7 +19,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
-	"github.com/hollowbrook/hollowbrook/internal/storage/dedup"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -133,7 +132,7 @@ func (b *orderBook) verify() {
 // expireSessions loses one client's replies, and then moves every clock past the retention of
 // sessions, so that the client retries applied writes in a forgotten session.
 func (c *cluster) expireSessions() {
-	c.setClockOffsets(c.machines, dedup.Retention+time.Minute)
+	c.setClockOffsets(c.machines, timing.SessionRetention+time.Minute)
 	c.runFor(2 * timing.RaftTick) // The catalog's leader hears the other wall clocks.
 	receiver := drawElement(c, c.clients).name
 	c.world.Intercept = func(frame simworld.Frame) simworld.Fate {
