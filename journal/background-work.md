@@ -16,7 +16,7 @@ There were three causes:
 ## Options
 
 `sale-capacity.yaml` at 1,585,000 puts/s, split in advance, 22 s, one run per cell. In the left column the host took 20 to 55 s of
-processor time from the run, in the right one about 5 s. The figure is the worst second's p99 in ms.
+CPU time from the run, in the right one about 5 s. The figure is the worst second's p99 in ms.
 
 | Variant | Busy host | Quiet host |
 | --- | --- | --- |
@@ -33,7 +33,7 @@ two seconds of the ramp, while the logs still grew. The generator fell behind in
 
 Pacing alone, on one group at 330,000 puts/s (shared): the seconds with a checkpoint fell from 66 to 71 ms to 30 to 37 ms.
 
-Direct writes were a throwaway patch. In a loop of 150 kB writes they saved 25 to 45% of the processor time of a sync, but the sale
+Direct writes were a throwaway patch. In a loop of 150 kB writes they saved 25 to 45% of the CPU time of a sync, but the sale
 shows no consistent gain, and they need aligned buffers, a second descriptor and a path that the simulated disk does not test.
 
 Not built: a lower thread priority, because Pebble starts its own goroutines and a starved thread can hold the runtime's locks;

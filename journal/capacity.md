@@ -2,7 +2,7 @@
 
 ## Problem
 
-The policy needs load over capacity, before saturation and without an operator's number. Processor use does not give it.
+The policy needs load over capacity, before saturation and without an operator's number. CPU use does not give it.
 Measured on one pinned core, with a ramp of 128-byte puts:
 
 | Puts/s | Processor | Rounds/s | Mean latency |
@@ -16,7 +16,7 @@ Latency gives almost no warning either. The end is a cliff, and throughput beyon
 
 ## First version
 
-A ridge regression of processor time on exchanges and served cost; capacity = 0.75 / marginal cost. Prompt service meant at most
+A ridge regression of CPU time on exchanges and served cost; capacity = 0.75 / marginal cost. Prompt service meant at most
 70% utilization. 400 ms of shedding or of latency above 30 ms set a ceiling at the throughput. Measured:
 
 | Case | Clean up to | Estimate when nearly idle | Estimate at the last clean second |
@@ -50,7 +50,7 @@ Traces of every tick on one pinned core (measured, on a busy machine) showed why
 | Puts of a few clients | 500,000/s | 611,000, 216,000 and 611,000 again within five seconds |
 | Puts and gets of 1,000 clients | 35,000 cost units/s | 440,000 to 460,000 |
 
-A round costs 0.3 to 1 ms, varying with its size and with the host, and it is most of the processor time. So the fit's error is as
+A round costs 0.3 to 1 ms, varying with its size and with the host, and it is most of the CPU time. So the fit's error is as
 large as the cost that it looks for, and averaging does not shrink it. Frames were fitted as exchanges that amortize, but a
 thousand clients send one operation in each.
 
@@ -81,7 +81,7 @@ only has to meet ramps early, so it can be simple.
 
 | Option | Result |
 | --- | --- |
-| Keep the regression on processor time | Its error was as large as the cost that it looked for. Removed; commit 20e7920 has it |
+| Keep the regression on CPU time | Its error was as large as the cost that it looked for. Removed; commit 20e7920 has it |
 | Time the applies and reads | Reads wait for the disk in parallel, so their summed time would call a healthy group with cold background reads full. Not built |
 | **A prior, divided by counted work: frames, table lookups, written-back records, returned bytes and passed records** | Chosen. It is deterministic, so equal machines report equal values, and it runs in the seeded simulation |
 

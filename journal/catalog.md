@@ -28,7 +28,7 @@ list of events, so a lost, late or repeated one needs no special handling. It is
 and repeated in each reply to a report.
 
 `go test ./internal/control/controller -bench .` plays 200 groups at ten reports a second and 600 heartbeats, on
-50,000 routes: 0.10 to 0.13 s of processor time per second, including the senders and excluding sockets.
+50,000 routes: 0.10 to 0.13 s of CPU time per second, including the senders and excluding sockets.
 
 Route lookups read an immutable snapshot on their own executor. A cold start of 2,000 real clients on 5,000
 routes made 13,000 lookups, spread over the three nodes; manual splits meanwhile took 10 to 20 ms.

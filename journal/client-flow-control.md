@@ -64,7 +64,7 @@ unknown outcome. So a call is not sent in its last 10 ms, or 100 ms on an overlo
 ## Timers
 
 An engine with a call in flight woke every 10 ms to check deadlines and the leader. With 2,000 engines
-and a latency of 30 ms that was three wake-ups per operation, and 14% of the clients' processor time
+and a latency of 30 ms that was three wake-ups per operation, and 14% of the clients' CPU time
 (measured). It now wakes at the next deadline or when the leader has been silent for 100 ms, and
 every 10 ms only while calls wait in a backlog.
 

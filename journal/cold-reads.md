@@ -33,7 +33,7 @@ filters together: 10% (`BenchmarkExpiringHolds`, shared machine, one profile eac
 
 Two more changes were tried on half gets and half puts over 256 MiB: the store alone, three runs each, side by side on a shared machine.
 
-| Variant | Processor time per operation | Decision |
+| Variant | CPU time per operation | Decision |
 | --- | --- | --- |
 | As it is | 3.6 to 4.1 µs | |
 | Huge pages for the whole heap | 3.2 to 3.3 µs | dropped: the kernel can fill released pages again, which the memory budget cannot see |

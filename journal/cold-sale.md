@@ -38,7 +38,7 @@ agree at each log index on which keys have a record.
 
 400 MiB from the virtual disk with two readers, two runs each on a busy machine:
 
-| Method | Time | Processor time |
+| Method | Time | CPU time |
 | --- | --- | --- |
 | Reads of 1 MiB into a buffer | 0.38 to 0.67 s | 0.35 to 0.49 s |
 | **`readahead` of 128 KiB, waiting after each MiB** | 0.25 to 0.45 s | 0.31 to 0.32 s |

@@ -17,7 +17,7 @@ The leader kept at most 4 GiB of log during a snapshot, then started again. 60 G
 | Option | Assessment |
 | --- | --- |
 | The receiver spools the log during the copy | Spares the leader's disk, but Raft cannot append to a follower without the preceding entry: it needs a second log and a second protocol. Not built |
-| Raise the snapshot's rate with the write rate | Takes the processor from clients when they need it most, and bounds nothing. Kept only as a floor for the pause below |
+| Raise the snapshot's rate with the write rate | Takes the CPU from clients when they need it most, and bounds nothing. Kept only as a floor for the pause below |
 | Bound the log by the state's size and the free disk | No new protocol. Chosen (`retention.go`) |
 
 A rebuild under 70,000 puts/s then finished with 4.6 GB of log. On one machine, a follower of a 1.2 GB group that was away for 45 s
@@ -64,7 +64,7 @@ Filters (125 MB) and indexes (about 110 MB) were four times the block cache, so 
 | 4 KiB index blocks, 16 more read workers, admission | 4,000 at p99 37 ms; 7,400 served of 9,000 |
 
 The last three were not separated, and that replica had been rebuilt into tables of 64 MiB. In `BenchmarkColdGet` with the
-same ratio of data to cache, small index blocks alone gained nothing (29 to 31 µs of processor time a get); with the filters off, 20 µs.
+same ratio of data to cache, small index blocks alone gained nothing (29 to 31 µs of CPU time a get); with the filters off, 20 µs.
 
 The collapse under overload was admission's. Its limit falls only when the backlog exceeds half of it, and starts at 16,000 gets;
 the deadline of 1 s kept the backlog below that. Nothing was shed, so the scheduler saw a utilization of 1%. Reads at four times the

@@ -17,7 +17,7 @@ scheduler and the group leader can each be deposed without noticing.
 3. **Key sample.** When a window closes, each warm route's samples are sorted and reduced to equally weighted quantiles.
    They answer "where to cut".
 4. **Sketch.** The samples also feed a weighted Space-Saving sketch. It answers "is this one key", with an error bound.
-5. **Capacity.** The group divides processor time into a part per exchange and a part per unit of cost, and corrects the
+5. **Capacity.** The group divides CPU time into a part per exchange and a part per unit of cost, and corrects the
    result with the latency that it observes. Load over capacity is utilization, the only unit that the policy uses.
 6. **Terms.** A window carries the scheduler term and group term under which it opened, and each route's generation.
 

@@ -113,7 +113,7 @@ Each cell has three runs, with three to six groups at a time.
 
 #### Expiry
 
-A key is invisible as soon as it expires. Its removal waits for a checkpoint, up to 30 s, and then uses spare processor time. If keys are
+A key is invisible as soon as it expires. Its removal waits for a checkpoint, up to 30 s, and then uses spare CPU time. If keys are
 written faster than expired ones are removed, removal takes more of the core, and finally the leader sheds writes.
 [journal/expiry.md](expiry.md) has the design.
 
@@ -172,7 +172,7 @@ after a step to 2 C, is **missed** by 0.1 to 0.2 s. The split comes after 0.55 t
 | 1.4 million puts/s | af70b29 | over 1.8 s; 1.1 s; 1.4 s | 464,896; 0; 6,435 |
 | The same | `baseline` | over 1.8 s; 1.2 s; 1.4 s | 614,687; 25,546; 90,909 |
 
-The host withheld a large share of the processor time from the first run of the last two rows. Half a second of evidence and the backlog that it
+The host withheld a large share of the CPU time from the first run of the last two rows. Half a second of evidence and the backlog that it
 causes set a floor of about 0.7 s. [journal/step.md](step.md) accounts for the rest.
 
 #### Sale capacity
@@ -200,7 +200,7 @@ and 33 of its 35 seconds were clean.
 ### Handoff
 
 `benchmarks/handoff.sh ARGUMENTS` on six groups, at commit b12421f; 140,000 keys are 20 MiB and 1,800,000 are 256 MiB. Every history
-check passed. The host withheld 2 to 19% of the processor time, and 26% in the last row.
+check passed. The host withheld 2 to 19% of the CPU time, and 26% in the last row.
 
 | Variables and arguments | Runs | Result | Target |
 | --- | --- | --- | --- |
@@ -270,7 +270,7 @@ $D restart 7201; $D rebuild 7201         # on a storage host, during a play
 | Uniform puts, 25 s | 20,000/s | 60,000/s at p99 54 ms, none failed |
 | Zipf (0.99) puts, 10 s | 40,000/s | 76,700/s served of 80,000 |
 
-- A get from the disk costs about 0.1 ms of processor time here, mostly in the kernel. The same kind of machine took 113,000 puts/s.
+- A get from the disk costs about 0.1 ms of CPU time here, mostly in the kernel. The same kind of machine took 113,000 puts/s.
 - The runs are short and follow a load in key order, which leaves the tables fully compacted. Long runs of uniform puts will be slower.
 - **Peak resident memory was 439 MiB** of the 512, through the load, these runs and a rebuild.
 - **A restart after SIGKILL took 0.3 to 0.6 s** until ready (six idle restarts, three of them the whole group at once).

@@ -75,7 +75,7 @@ a checkpoint. The cache was a sixth of the target leader's time in a local paced
 
 ## The same step with half gets
 
-At afe528d, relief took 2.0 s or more and 19,000 to 708,000 operations failed (three runs). Processor use by node showed the
+At afe528d, relief took 2.0 s or more and 19,000 to 708,000 operations failed (three runs). CPU use by node showed the
 source's followers saturated from Acquire on, and no import had ended 2.5 s later. A local profile of one target's share
 (300,000 records, 132,000 operations/s, on a busy machine) gave the costs:
 
@@ -101,7 +101,7 @@ Locally, three chunks of 2 MiB in flight with one fetch at a time ended the impo
 | **512 KiB; 4 times the fetched bytes** (f248949) | 1.2, 1.2, 1.2, 1.3 s; 2.7 s as the first run of a new machine | 0; 84,320 in that first run | 2.8 s or more |
 
 The policies differ less than the runs do, so most of the gain is the lower costs. The chosen one lies between the other
-two. Alternating on a host that withheld 3 to 56% of the processor time:
+two. Alternating on a host that withheld 3 to 56% of the CPU time:
 
 | Commit | Relief | Failed |
 | --- | --- | --- |

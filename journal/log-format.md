@@ -41,5 +41,5 @@ records, a crash could keep a new commit index and lose the entries that replace
 
 `go test ./internal/consensus/replication -run '^$' -bench Commit`, three replicas in one process on three shared
 cores, 170-byte operations in 1 MB entries, before padding (measured, one run): 1,490,000 operations/s at
-1.06 µs of processor time per operation for all three replicas together, 58% of it in system calls over
+1.06 µs of CPU time per operation for all three replicas together, 58% of it in system calls over
 the whole benchmark.

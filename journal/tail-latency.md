@@ -35,7 +35,7 @@ busy group. The tmpfs row shows that the disk remains most of the latency.
 | --- | --- | --- |
 | Six groups, 1.3 million puts/s for 9 s: p50; p99, ms | 4.3 to 4.7; 10.0 to 11.3 | 4.7 to 5.3; 12.8 to 15.8 |
 | One group, 2,000 clients: puts/s; p99, ms | 56,500 to 63,700; 43 to 51 | 54,100 to 56,500; 48 to 60 |
-| One group, 64 in flight: puts/s; leader's processor | 44,400 to 52,200; 74 to 76% | 48,000 to 51,200; 85 to 89% |
+| One group, 64 in flight: puts/s; leader's CPU | 44,400 to 52,200; 74 to 76% | 48,000 to 51,200; 85 to 89% |
 
 Depth 1 stays. Its gain is a quarter of the p99, far less than the single runs suggested. A long round trip was not tested.
 

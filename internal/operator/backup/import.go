@@ -205,6 +205,6 @@ func (i *importer) writeBatch(ctx context.Context, batch importBatch) error {
 	}
 	i.writer.skippedCount += batch.repeatCount
 	i.progress.LineCount = batch.lastLine
-	i.cluster.reportProgress("Stored %d lines", batch.lastLine)
+	i.cluster.reportProgress("Stored up to line %d", batch.lastLine)
 	return writeJSON(i.options.ProgressFile, i.progress)
 }

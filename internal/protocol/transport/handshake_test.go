@@ -23,9 +23,9 @@ func TestConnectionUsesHighestCommonVersion(t *testing.T) {
 	listener := NewTCP(RoleNode, nil)
 	dialer := NewTCP(RoleNode, nil)
 	peers := make(peerRecorder, 1)
-	listener.SetVersions(VersionRange{Min: 2, Max: 4})
+	listener.setVersions(VersionRange{Min: 2, Max: 4})
 	listener.SetName("node-1")
-	dialer.SetVersions(VersionRange{Min: 3, Max: 7})
+	dialer.setVersions(VersionRange{Min: 3, Max: 7})
 	dialer.SetName("node-2")
 	address := listen(t, listener, peers)
 	conn := dialer.DialNode(address, "node-1", newRecorder())
@@ -35,7 +35,7 @@ func TestConnectionUsesHighestCommonVersion(t *testing.T) {
 	require.Equal(t, Peer{Hello: dialer.Hello(), Version: 4, IsServer: true, Origin: accepted.Origin}, accepted)
 	require.Equal(t, Peer{Hello: listener.Hello(), Version: 4, IsServer: true}, conn.Peer())
 
-	dialer.SetVersions(VersionRange{Min: 5, Max: 7})
+	dialer.setVersions(VersionRange{Min: 5, Max: 7})
 	refused := newRecorder()
 	dialer.Dial(address, refused)
 	cause := receive(t, refused.closed)
@@ -98,4 +98,11 @@ func FuzzReadHello(f *testing.F) {
 		require.NoError(t, err)
 		require.Equal(t, first, second)
 	})
+}
+
+// setVersions replaces the announced versions, so that a test can stand in for another release.
+func (i *Identity) setVersions(versions VersionRange) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.hello.Versions = versions
 }

@@ -74,13 +74,6 @@ func (i *Identity) SetName(name string) {
 	i.hello.Name = name
 }
 
-// SetVersions replaces the announced versions, so that a test can stand in for another release.
-func (i *Identity) SetVersions(versions VersionRange) {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	i.hello.Versions = versions
-}
-
 // CheckAccepted checks the hello of a peer that has dialed this process.
 func (i *Identity) CheckAccepted(peer Hello) (Peer, error) { return negotiate(i.Hello(), peer) }
 
