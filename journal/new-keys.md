@@ -35,7 +35,8 @@ CPU time of the store for each write, measured on an idle machine, one core, alt
 - **Holds that outlive the run.** With a TTL of ten minutes, Pebble had compacted 4.5 GB when the store held 3.7 GB, and a hold cost 7 µs in the second minute (shared machine, on which the first half minute cost 2.3 µs).
   Pebble has no tiered compaction.
 - **Memory for idempotency records.** A new key must be proved absent among all retained ones. Filters and indexes take 1.7 bytes a record, beside 50 MB for the open bucket and the summaries. The default budget thus
-  covers about 75 million, or 110,000 writes/s at the default retention (derived); beyond it each lookup reads several blocks. 0.4 of the puts' rate needs about 1 GiB.
+  covers about 75 million, or 110,000 writes/s at the default retention (derived). A run on the shared machine filled the index at 78 million records: a write cost 9 µs
+  before that, 13 µs at 84 million and 20 µs at 90 million, and it was stopped there, before any bucket had expired. 0.4 of the puts' rate needs about 1 GiB, which was not run.
   A ribbon filter of 6 bits would cover 125 million, but its false positives would cost 1 µs a write. It was not built.
 
 ## What did not work
