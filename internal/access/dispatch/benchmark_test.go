@@ -65,11 +65,14 @@ func BenchmarkPut(b *testing.B) {
 	engine.executor.Submit(func() { engine.learnRoutes(newRouteSet(table, keys)) })
 
 	operation := wire.Operation{Opcode: wire.OpPut, Value: make([]byte, 128)}
-	deadline, done := host.Monotonic()+time.Hour, make(chan error, concurrency)
+	deadline := host.Monotonic() + time.Hour
+	done := make(chan error, concurrency)
 	var submitNext Callback
 	submitNext = func(token uint64, _ *wire.Result, err error) {
-		if operation.Key = keys[token*37%100]; err == nil && token < uint64(b.N) {
-			if err = engine.Submit(&operation, deadline, submitNext, token+concurrency); err == nil {
+		operation.Key = keys[token*37%100]
+		if err == nil && token < uint64(b.N) {
+			err = engine.Submit(&operation, deadline, submitNext, token+concurrency)
+			if err == nil {
 				return
 			}
 		}
@@ -144,7 +147,9 @@ func (r *countingReceiver) HandleOutcome(_ wire.SessionID, _ uint64, _ *wire.Res
 // groups, with as many operations in flight as 400,000 a second leave in 40 ms. It includes the mock groups.
 func BenchmarkForward(b *testing.B) {
 	const clientCount, routeCount, groupCount, requestLength, inFlightCount = 100, 50_000, 200, 12, 16_000
-	executor, dialer, receiver := &manualExecutor{}, &delayingDialer{}, &countingReceiver{}
+	executor := &manualExecutor{}
+	dialer := &delayingDialer{}
+	receiver := &countingReceiver{}
 	engine := New(Config{Platform: platform.New(), Executor: executor, Replicas: dialer})
 	engine.resolver.isPrefetchDone.Store(true)
 	formatKey := func(index int) string { return fmt.Sprintf("user/%09d", index) }

@@ -49,7 +49,8 @@ func (c *testClient) forwardRequest(request *wire.Request, canWrite bool) *recor
 
 func TestForwardedWriteAppliesOnceThroughAnyEngines(t *testing.T) {
 	f := newFakeCluster(t, 1, newRoute("b", "c", 2, 2))
-	first, second := f.newConnectedClient(), f.newConnectedClient()
+	first := f.newConnectedClient()
+	second := f.newConnectedClient()
 	request := newIncrementRequest(7, "a", "b")
 	f.dropResponses = true
 	first.forwardRequest(request, true)
@@ -102,7 +103,8 @@ func FuzzForwardAnswersEachOperationOrRefusesAll(f *testing.F) {
 	f.Add(append(newIncrementRequest(1, "a").Operations, 0xff))
 	f.Fuzz(func(t *testing.T, operations []byte) {
 		cluster := newFakeCluster(t, 1)
-		request, receiver := newIncrementRequest(1), &recordingReceiver{}
+		request := newIncrementRequest(1)
+		receiver := &recordingReceiver{}
 		request.Operations = operations
 		operationCount, _ := cluster.newClient(0).NewCaller(receiver).Forward(request, true)
 		cluster.world.RunFor(2 * time.Second)
@@ -144,7 +146,8 @@ func TestBacklogOfOneCallerDoesNotStarveAnother(t *testing.T) {
 	f := newFakeCluster(t, 1)
 	c := f.newConnectedClient()
 	refillTokens := f.limitHotKey()
-	batch, checkout := c.NewCaller(nil), c.NewCaller(nil)
+	batch := c.NewCaller(nil)
+	checkout := c.NewCaller(nil)
 	var checkouts []*outcome
 	for range 1500 {
 		refillTokens()
@@ -191,7 +194,8 @@ func (c *testClient) offerLoad(caller *Caller, rate, milliseconds int) []*outcom
 func TestOverloadedEngineKeepsItsGoodputAndServesALightCaller(t *testing.T) {
 	f := newFakeCluster(t, 1)
 	c := f.newSlowClient()
-	heavy, light := c.NewCaller(nil), c.NewCaller(nil)
+	heavy := c.NewCaller(nil)
+	light := c.NewCaller(nil)
 	c.offerLoad(heavy, 5*slowEngineRate, 1500)
 	var overloaded, lightOutcomes []*outcome
 	for range 100 {

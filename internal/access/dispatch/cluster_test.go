@@ -68,7 +68,9 @@ func getAddress(group keyspace.GroupID, replica int) string {
 }
 
 func newRoute(start, end string, generation keyspace.Generation, group keyspace.GroupID) keyspace.Route {
-	return keyspace.Route{Span: keyspace.Span{Start: []byte(start), End: []byte(end)}, Generation: generation, Group: group}
+	return keyspace.Route{
+		Span: keyspace.Span{Start: []byte(start), End: []byte(end)}, Generation: generation, Group: group,
+	}
 }
 
 func newFakeCluster(t *testing.T, seed uint64, routes ...keyspace.Route) *fakeCluster {
@@ -77,7 +79,8 @@ func newFakeCluster(t *testing.T, seed uint64, routes ...keyspace.Route) *fakeCl
 		replicas: map[string]*simworld.Process{}, leaders: map[keyspace.GroupID]string{},
 		counters: map[string]int64{}, results: map[attemptID]wire.Result{}, watermarks: map[wire.SessionID]uint64{},
 	}
-	f.world.MinLatency, f.world.MaxLatency = 500*time.Microsecond, time.Millisecond
+	f.world.MinLatency = 500 * time.Microsecond
+	f.world.MaxLatency = time.Millisecond
 	f.catalogRoutes = f.routes
 	f.catalog = f.startCatalog("catalog")
 	for group := keyspace.GroupID(1); group <= fakeGroupCount; group++ {
@@ -91,7 +94,8 @@ func newFakeCluster(t *testing.T, seed uint64, routes ...keyspace.Route) *fakeCl
 
 func (f *fakeCluster) startCatalog(address string) *simworld.Process {
 	f.catalogAddresses = append(f.catalogAddresses, address)
-	process, mux := f.world.NewProcess(address, transport.RoleNode), &transport.Mux{}
+	process := f.world.NewProcess(address, transport.RoleNode)
+	mux := &transport.Mux{}
 	rpc.Handle(rpc.NewServer(mux), api.LookupRoutes, process.NewExecutor("catalog"),
 		func(request *pb.LookupRoutesRequest, reply func(*pb.LookupRoutesResponse, error)) {
 			keys := [][]byte{request.GetStart()}
@@ -126,7 +130,9 @@ func newRouteSet(table keyspace.Table, keys [][]byte) *pb.RouteSet {
 		set.Routes = append(set.Routes, pb.NewRoute(route))
 	}
 	for group := keyspace.GroupID(1); group <= fakeGroupCount; group++ {
-		set.Groups = append(set.Groups, &pb.GroupAddresses{Group: uint32(group), Addresses: []string{getAddress(group, 0), getAddress(group, 1), getAddress(group, 2)}})
+		set.Groups = append(set.Groups, &pb.GroupAddresses{
+			Group: uint32(group), Addresses: []string{getAddress(group, 0), getAddress(group, 1), getAddress(group, 2)},
+		})
 	}
 	return set
 }
@@ -151,7 +157,8 @@ func (r *fakeReplica) handleRequest(conn transport.Conn, request wire.Request) {
 		var heldBack wire.HeldBack
 		size, err := heldBack.Decode(rest)
 		require.NoError(r.t, err)
-		r.offeredCount, rest = r.offeredCount+int(heldBack.Count), rest[size:]
+		r.offeredCount = r.offeredCount + int(heldBack.Count)
+		rest = rest[size:]
 	}
 	response := wire.Response{
 		Session: request.Session, Time: simworld.Epoch.Add(r.world.Now()).UnixMilli(),
@@ -212,7 +219,10 @@ func (f *fakeCluster) applyOnce(session wire.SessionID, operation *wire.Operatio
 	}
 	if _, isDuplicate := f.results[id]; !isDuplicate {
 		f.counters[string(operation.Key)] += operation.Delta
-		f.results[id] = wire.Result{Sequence: operation.Sequence, Status: wire.StatusOK, Value: strconv.AppendInt(nil, f.counters[string(operation.Key)], 10)}
+		f.results[id] = wire.Result{
+			Sequence: operation.Sequence, Status: wire.StatusOK,
+			Value: strconv.AppendInt(nil, f.counters[string(operation.Key)], 10),
+		}
 	}
 	return f.results[id]
 }
@@ -238,7 +248,9 @@ type outcome struct {
 
 func (f *fakeCluster) newClient(maxPendingBytes int) *testClient {
 	process := f.world.NewProcess("client", transport.RoleWrite)
-	engine := New(Config{Platform: process, Network: process, Endpoints: []string{"catalog"}, MaxPendingBytes: maxPendingBytes})
+	engine := New(Config{
+		Platform: process, Network: process, Endpoints: []string{"catalog"}, MaxPendingBytes: maxPendingBytes,
+	})
 	return &testClient{Engine: engine, cluster: f, process: process}
 }
 
@@ -247,11 +259,14 @@ func (c *testClient) submitChain(key string, length int) []*outcome {
 	firstToken := len(c.outcomes)
 	var operations []wire.Operation
 	for range length {
-		operations = append(operations, wire.Operation{Opcode: wire.OpIncrement, Key: []byte(key), Options: wire.Options{Delta: 1}})
+		operations = append(operations, wire.Operation{
+			Opcode: wire.OpIncrement, Key: []byte(key), Options: wire.Options{Delta: 1},
+		})
 		c.outcomes = append(c.outcomes, &outcome{key: key, startTime: c.cluster.world.Now()})
 	}
 	c.pendingCount += length
-	require.NoError(c.cluster.t, c.SubmitChain(operations, c.process.Monotonic()+time.Second, c.recordOutcome, uint64(firstToken)))
+	require.NoError(c.cluster.t,
+		c.SubmitChain(operations, c.process.Monotonic()+time.Second, c.recordOutcome, uint64(firstToken)))
 	return c.outcomes[firstToken:]
 }
 
@@ -260,7 +275,9 @@ func (c *testClient) submitIncrement(key string) *outcome { return c.submitChain
 func (c *testClient) recordOutcome(token uint64, result *wire.Result, err error) {
 	o := c.outcomes[token]
 	require.False(c.cluster.t, o.isDone, "second callback for token %d", token)
-	o.isDone, o.err, o.latency = true, err, c.cluster.world.Now()-o.startTime
+	o.isDone = true
+	o.err = err
+	o.latency = c.cluster.world.Now() - o.startTime
 	if err == nil {
 		o.value = string(result.Value)
 	}
@@ -268,7 +285,8 @@ func (c *testClient) recordOutcome(token uint64, result *wire.Result, err error)
 }
 
 func (c *testClient) waitForOutcomes() {
-	require.True(c.cluster.t, c.cluster.world.RunUntil(func() bool { return c.pendingCount == 0 }, time.Second+2*tickInterval))
+	require.True(c.cluster.t,
+		c.cluster.world.RunUntil(func() bool { return c.pendingCount == 0 }, time.Second+2*tickInterval))
 }
 
 func (c *testClient) runIncrement(key string) *outcome {

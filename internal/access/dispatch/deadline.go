@@ -41,7 +41,8 @@ func (w *deadlineWheel) getNextDueTime(horizon time.Duration) time.Duration {
 
 func (w *deadlineWheel) add(c *call) {
 	slot := &w.slots[getTick(c.deadline)%wheelSlotCount]
-	c.wheelPrevious, c.wheelNext = nil, *slot
+	c.wheelPrevious = nil
+	c.wheelNext = *slot
 	if *slot != nil {
 		(*slot).wheelPrevious = c
 	}

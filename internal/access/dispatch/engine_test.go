@@ -23,7 +23,9 @@ func refuseAll(status wire.Status) func(keyspace.GroupID, *wire.Operation) wire.
 
 func TestLoneOperationTakesOneRoundTripAndLeavesNoTimer(t *testing.T) {
 	f := newFakeCluster(t, 1)
-	f.world.MaxTaskDelay, f.world.MinLatency, f.world.MaxLatency = 0, 50*time.Microsecond, 50*time.Microsecond
+	f.world.MaxTaskDelay = 0
+	f.world.MinLatency = 50 * time.Microsecond
+	f.world.MaxLatency = 50 * time.Microsecond
 	c := f.newConnectedClient()
 	for range 10 {
 		require.Less(t, c.runIncrement("a").latency, 150*time.Microsecond)
@@ -48,7 +50,8 @@ func TestConcurrentOperationsShareFrames(t *testing.T) {
 func TestALeaderThatIsAlwaysSlowCausesNoProbes(t *testing.T) {
 	f := newFakeCluster(t, 1)
 	c := f.newConnectedClient()
-	f.world.MinLatency, f.world.MaxLatency = 125*time.Millisecond, 125*time.Millisecond
+	f.world.MinLatency = 125 * time.Millisecond
+	f.world.MaxLatency = 125 * time.Millisecond
 	for range 3 {
 		c.runIncrement("a")
 	}
@@ -61,7 +64,8 @@ func TestALeaderThatIsAlwaysSlowCausesNoProbes(t *testing.T) {
 
 func TestSlowGroupReceivesFewFramesPerRoundTrip(t *testing.T) {
 	f := newFakeCluster(t, 1)
-	f.world.MinLatency, f.world.MaxLatency = 10*time.Millisecond, 10*time.Millisecond
+	f.world.MinLatency = 10 * time.Millisecond
+	f.world.MaxLatency = 10 * time.Millisecond
 	c := f.newConnectedClient()
 	for index := range 1000 {
 		c.submitIncrement(strconv.Itoa(index))
@@ -96,7 +100,8 @@ func TestLostResponseIsResentWithoutSecondEffect(t *testing.T) {
 	f.dropResponses = true
 	chain := c.submitChain("b", 3)
 	f.world.RunFor(50 * time.Millisecond)
-	f.dropResponses, f.routes = false, f.routes.Replace(newRoute("b", "c", 2, 2))
+	f.dropResponses = false
+	f.routes = f.routes.Replace(newRoute("b", "c", 2, 2))
 	c.waitForOutcomes()
 	for index, o := range chain {
 		require.NoError(t, o.err)
@@ -109,7 +114,10 @@ func TestOutcomeOfFailure(t *testing.T) {
 	loseFirstResponseThenRefuse := func(status wire.Status) func(*fakeCluster) {
 		return func(f *fakeCluster) {
 			f.dropResponses = true
-			f.world.After(50*time.Millisecond, func() { f.dropResponses, f.refuse = false, refuseAll(status) })
+			f.world.After(50*time.Millisecond, func() {
+				f.dropResponses = false
+				f.refuse = refuseAll(status)
+			})
 		}
 	}
 	for _, test := range []struct {
@@ -119,7 +127,10 @@ func TestOutcomeOfFailure(t *testing.T) {
 	}{
 		{"shed", func(f *fakeCluster) { f.refuse = refuseAll(wire.StatusOverloaded) }, ErrNotApplied, ErrOverloaded},
 		{"disk full", func(f *fakeCluster) { f.refuse = refuseAll(wire.StatusDiskFull) }, ErrNotApplied, ErrDiskFull},
-		{"no permission", func(f *fakeCluster) { f.refuse = refuseAll(wire.StatusPermissionDenied) }, ErrNotApplied, ErrPermissionDenied},
+		{
+			"no permission", func(f *fakeCluster) { f.refuse = refuseAll(wire.StatusPermissionDenied) }, ErrNotApplied,
+			ErrPermissionDenied,
+		},
 		{"no leader", func(f *fakeCluster) { f.leaders[1] = "" }, ErrNotApplied, ErrTimeout},
 		{"leader exited earlier", func(f *fakeCluster) {
 			f.replicas[f.leaders[1]].Kill()
@@ -128,7 +139,10 @@ func TestOutcomeOfFailure(t *testing.T) {
 		{"unresponsive leader", func(f *fakeCluster) { f.dropResponses = true }, ErrUnknownOutcome, ErrTimeout},
 		{"lost response, then shed", loseFirstResponseThenRefuse(wire.StatusOverloaded), ErrUnknownOutcome, ErrOverloaded},
 		{"lost response, then disk full", loseFirstResponseThenRefuse(wire.StatusDiskFull), ErrUnknownOutcome, ErrDiskFull},
-		{"lost response, then expired session", loseFirstResponseThenRefuse(wire.StatusSessionExpired), ErrUnknownOutcome, ErrResultExpired},
+		{
+			"lost response, then expired session", loseFirstResponseThenRefuse(wire.StatusSessionExpired), ErrUnknownOutcome,
+			ErrResultExpired,
+		},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			f := newFakeCluster(t, 1)
@@ -195,7 +209,8 @@ func TestRedirectsAloneReachEveryPiece(t *testing.T) {
 func TestRetryKeepsTheNewerRoute(t *testing.T) {
 	f := newFakeCluster(t, 1)
 	c := f.newConnectedClient()
-	f.routes, f.refuse = f.routes.Replace(newRoute("", "", 2, 2)), refuseAll(wire.StatusRetry)
+	f.routes = f.routes.Replace(newRoute("", "", 2, 2))
+	f.refuse = refuseAll(wire.StatusRetry)
 	f.world.After(700*time.Millisecond, func() { f.refuse = nil })
 	require.NoError(t, c.runIncrement("a").err)
 	require.Greater(t, c.Counters().Lookups, uint64(1), "the stale catalog was asked")
@@ -286,7 +301,8 @@ func TestOverloadedRoute(t *testing.T) {
 			require.InEpsilon(t, len(c.outcomes), f.offeredCount, 0.02, "each operation counts as offered load once")
 
 			f.routes = f.routes.Replace(newRoute("hot", "hou", 3, 2))
-			require.True(t, f.world.RunUntil(func() bool { return c.pendingCount == 0 }, 30*time.Millisecond), "the redirect releases the backlog")
+			require.True(t, f.world.RunUntil(func() bool { return c.pendingCount == 0 }, 30*time.Millisecond),
+				"the redirect releases the backlog")
 			for _, o := range neighbors {
 				require.NoError(t, o.err)
 				require.Less(t, o.latency, 15*time.Millisecond)
@@ -331,7 +347,8 @@ func TestDeadlinesAreMetWithoutPeriodicTimer(t *testing.T) {
 	c := f.newConnectedClient()
 	f.dropResponses = true
 	for _, timeout := range []time.Duration{25 * time.Millisecond, 70 * time.Millisecond, 430 * time.Millisecond} {
-		deadline, failureTime := c.process.Monotonic()+timeout, time.Duration(0)
+		deadline := c.process.Monotonic() + timeout
+		failureTime := time.Duration(0)
 		callback := func(uint64, *wire.Result, error) { failureTime = c.process.Monotonic() }
 		require.NoError(t, c.Submit(&wire.Operation{Opcode: wire.OpGet, Key: []byte("a")}, deadline, callback, 0))
 		f.world.RunFor(time.Second)
@@ -427,7 +444,8 @@ func TestOutcomesAreExactUnderRandomFaults(t *testing.T) {
 	outcomeCounts := map[error]int{}
 	for seed := range uint64(30) {
 		f := newFakeCluster(t, seed)
-		c, random := f.newClient(0), f.world.Rand()
+		c := f.newClient(0)
+		random := f.world.Rand()
 		f.world.Intercept = func(frame simworld.Frame) simworld.Fate {
 			return simworld.Fate{Reset: frame.Kind == transport.KindData && random.IntN(200) == 0}
 		}
@@ -471,7 +489,8 @@ func TestRouteCacheKeepsTheNewestRouteOfEachKey(t *testing.T) {
 		for range rapid.IntRange(1, 12).Draw(t, "routeCount") {
 			start := rapid.IntRange(0, keyCount-1).Draw(t, "start")
 			end := rapid.IntRange(start+1, keyCount).Draw(t, "end")
-			route := newRoute(strconv.Itoa(start), strconv.Itoa(end), keyspace.Generation(rapid.IntRange(1, 4).Draw(t, "generation")), 1)
+			route := newRoute(strconv.Itoa(start), strconv.Itoa(end),
+				keyspace.Generation(rapid.IntRange(1, 4).Draw(t, "generation")), 1)
 			route.SourceGroup = keyspace.GroupID(rapid.IntRange(0, 1).Draw(t, "source"))
 			if end == keyCount {
 				route.End = nil

@@ -43,7 +43,8 @@ func getHead(key []byte) uint64 {
 
 // newKeyIndex indexes keys, which are not empty and have start keys before them. It overwrites keys.
 func newKeyIndex(keys [][]byte, start int) *keyIndex {
-	first, last := keys[0], keys[len(keys)-1]
+	first := keys[0]
+	last := keys[len(keys)-1]
 	prefixSize := 0
 	for prefixSize < min(len(first), len(last)) && first[prefixSize] == last[prefixSize] {
 		prefixSize++
@@ -51,7 +52,8 @@ func newKeyIndex(keys [][]byte, start int) *keyIndex {
 	node := &keyIndex{prefix: bytes.Clone(first[:prefixSize]), start: int32(start), end: int32(start + len(keys))}
 	var heads []uint64
 	for runStart := 0; runStart < len(keys); {
-		head, runEnd := getHead(keys[runStart][prefixSize:]), runStart+1
+		head := getHead(keys[runStart][prefixSize:])
+		runEnd := runStart + 1
 		for runEnd < len(keys) && getHead(keys[runEnd][prefixSize:]) == head {
 			runEnd++
 		}

@@ -207,7 +207,8 @@ func (r *resolver) setCatalogAddresses(others []string) {
 // addStorageNodes makes the next lookup try some storage nodes too, which answer with the address of the
 // catalog's leader. That finds a catalog whose nodes have all been replaced.
 func (r *resolver) addStorageNodes() {
-	groups, random := r.engine.groupList, r.engine.platform.Random()
+	groups := r.engine.groupList
+	random := r.engine.platform.Random()
 	var addresses, leaders []string
 	for index := range min(len(groups), referringGroupCount) {
 		g := groups[(random+uint64(index))%uint64(len(groups))]

@@ -68,7 +68,8 @@ func (e *Engine) handleResponse(p *peer, response *wire.Response, summary *frame
 		}
 		e.learnRoutes(&routes)
 	}
-	ownSession, result := e.sessions.find(response.Session), &e.result
+	ownSession := e.sessions.find(response.Session)
+	result := &e.result
 	for rest := response.Results; len(rest) > 0; {
 		size, err := result.Decode(rest)
 		if err != nil {

@@ -10,7 +10,8 @@ func VisitScanPage(encoded []byte, visit func(*wire.Record)) (resumeKey []byte, 
 	err = page.Decode(encoded)
 	for rest := page.Records; err == nil && len(rest) > 0; {
 		var size int
-		if size, err = record.Decode(rest); err == nil {
+		size, err = record.Decode(rest)
+		if err == nil {
 			visit(&record)
 			rest = rest[size:]
 		}

@@ -162,7 +162,8 @@ func (e *Engine) sendQuantum(q *routeQueue) bool {
 
 // sendCall adds an attempt of c to the frame under construction.
 func (e *Engine) sendCall(c *call) {
-	route, g := c.route, c.route.group
+	route := c.route
+	g := c.route.group
 	if !c.isForwarded() {
 		if c.session == nil {
 			e.getCurrentSession().assignSequence(c)

@@ -85,7 +85,8 @@ func newCluster(t *testing.T, seed uint64, oneWayDelay time.Duration) *cluster {
 		routes.Routes = append(routes.Routes, pb.NewRoute(route))
 		routes.Groups = append(routes.Groups, &pb.GroupAddresses{Group: uint32(group), Addresses: []string{n.process.Name()}})
 	}
-	catalog, mux := c.world.NewProcess("catalog", transport.RoleNode), &transport.Mux{}
+	catalog := c.world.NewProcess("catalog", transport.RoleNode)
+	mux := &transport.Mux{}
 	rpc.Handle(rpc.NewServer(mux), api.LookupRoutes, catalog.NewExecutor("catalog"),
 		func(_ *pb.LookupRoutesRequest, reply func(*pb.LookupRoutesResponse, error)) {
 			reply(&pb.LookupRoutesResponse{Routes: routes}, nil)
@@ -119,7 +120,8 @@ func (n *node) HandleFrame(conn transport.Conn, _ transport.Kind, frame []byte) 
 		response := wire.Response{Channel: request.Channel, Session: request.Session, Stages: wire.NodeStages{Log: logTime}}
 		for rest := request.Operations; len(rest) > 0; {
 			var decoded wire.Operation
-			if size, err = decoded.Decode(rest); err != nil {
+			size, err = decoded.Decode(rest)
+			if err != nil {
 				return err
 			}
 			rest = rest[size:]
@@ -164,7 +166,8 @@ func (g *gateway) ListGateways() (addresses []string) {
 // submitPut sends a put to group, whose idempotency key is its index in operations.
 func (g *gateway) submitPut(group int) *operation {
 	c := g.cluster
-	submitted, id := &operation{gateway: g, startTime: c.world.Now()}, strconv.Itoa(len(c.operations))
+	submitted := &operation{gateway: g, startTime: c.world.Now()}
+	id := strconv.Itoa(len(c.operations))
 	c.operations = append(c.operations, submitted)
 	put := wire.Operation{Opcode: wire.OpPut, Key: getGroupKey(group), Value: make([]byte, c.valueSize)}
 	put.IdempotencyKey = []byte(id)

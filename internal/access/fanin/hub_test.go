@@ -114,7 +114,8 @@ func TestOutcomesAreExactUnderRandomFaults(t *testing.T) {
 			random := c.world.Rand()
 			c.world.Intercept = func(simworld.Frame) simworld.Fate { return simworld.Fate{Reset: random.IntN(2000) == 0} }
 			for range 12 {
-				n, g := c.nodes[random.IntN(groupCount)], c.gateways[random.IntN(gatewayCount)]
+				n := c.nodes[random.IntN(groupCount)]
+				g := c.gateways[random.IntN(gatewayCount)]
 				duration := time.Duration(random.IntN(1500)) * time.Millisecond
 				if n.process.IsAlive() {
 					n.process.Kill()
@@ -134,7 +135,8 @@ func (c *cluster) requireExactOutcomes() {
 	outcomeCounts := map[string]int{}
 	for index, o := range c.operations {
 		appliedCount := c.appliedCounts[strconv.Itoa(index)]
-		outcome, isExact := "unknown", appliedCount <= 1
+		outcome := "unknown"
+		isExact := appliedCount <= 1
 		if o.err == nil {
 			outcome = "applied"
 			isExact = appliedCount == 1
@@ -153,7 +155,8 @@ func (c *cluster) requireExactOutcomes() {
 // The engine takes ErrNotConnected as proof that nothing was sent, which is false for a forwarded request.
 func TestFailedDialAfterAForwardedRequestIsNoProofOfRefusal(t *testing.T) {
 	c := newForwardingCluster(t, 1)
-	origin, n := c.gateways[0], c.nodes[0]
+	origin := c.gateways[0]
+	n := c.nodes[0]
 	c.world.RunFor(20 * time.Millisecond)
 	c.world.SetBlocked(n.process.Name(), c.gateways[1].RelayAddress(), true)
 	origin.submitPut(1)

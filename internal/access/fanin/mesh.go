@@ -44,7 +44,8 @@ func (h *Hub) acceptGateway(conn transport.Conn, frame []byte) error {
 		return errors.New("only a gateway's credential may forward to a gateway")
 	}
 	reader := wire.NewReader(frame)
-	recordType, address := reader.Byte(), string(reader.Bytes())
+	recordType := reader.Byte()
+	address := string(reader.Bytes())
 	if recordType != recordHello || reader.Err() != nil {
 		return fmt.Errorf("%w: a gateway's first record has type %d", wire.ErrMalformed, recordType)
 	}

@@ -75,7 +75,8 @@ type survey struct {
 
 // adapt sets the lingers and the paths from the last interval's traffic.
 func (h *Hub) adapt(directory Directory) {
-	ownAddress, addresses := directory.RelayAddress(), directory.ListGateways()
+	ownAddress := directory.RelayAddress()
+	addresses := directory.ListGateways()
 	if ownAddress == "" || len(addresses) > maxGatewayCount {
 		addresses = nil
 	}

@@ -210,7 +210,8 @@ func TestPreVoteIsGrantedOnlyWithPreviousTermOnDisk(t *testing.T) {
 func TestReplicaRestartsInTheTermOfItsLastVote(t *testing.T) {
 	g := newGroup(t, 1, 3, Limits{})
 	_, followers := g.getRoles()
-	voter, candidate := followers[0], followers[1]
+	voter := followers[0]
+	candidate := followers[1]
 	r := voter.replica
 	term := r.raft.Term + 10
 	voter.setIsolated(true)

@@ -30,15 +30,20 @@ type scriptedGroup struct {
 
 func (g *scriptedGroup) sendReport() {
 	g.window.Sequence++
-	rpc.CallGroup(g.cluster.catalog, api.ReportGroup, g.report, time.Second, func(directive *pb.GroupDirective, err error) {
-		require.NoError(g.cluster.t, err)
-		g.report.RouteVersion, g.report.Handoffs = directive.RouteVersion, nil
-		g.window.SchedulerTerm, g.window.Nonce = directive.SchedulerTerm, directive.SchedulerNonce
-		for _, route := range directive.Handoffs.Routes {
-			g.report.Handoffs = append(g.report.Handoffs, &pb.HandoffReport{Generation: route.Generation, Span: pb.NewSpan(route.Decode().Span), Phase: pb.HandoffReport_DELETED})
-		}
-		g.cluster.After(windowDuration, g.sendReport)
-	})
+	rpc.CallGroup(g.cluster.catalog, api.ReportGroup, g.report, time.Second,
+		func(directive *pb.GroupDirective, err error) {
+			require.NoError(g.cluster.t, err)
+			g.report.RouteVersion = directive.RouteVersion
+			g.report.Handoffs = nil
+			g.window.SchedulerTerm = directive.SchedulerTerm
+			g.window.Nonce = directive.SchedulerNonce
+			for _, route := range directive.Handoffs.Routes {
+				g.report.Handoffs = append(g.report.Handoffs, &pb.HandoffReport{
+					Generation: route.Generation, Span: pb.NewSpan(route.Decode().Span), Phase: pb.HandoffReport_DELETED,
+				})
+			}
+			g.cluster.After(windowDuration, g.sendReport)
+		})
 }
 
 func startScriptedFleet(b *testing.B) (*testCluster, []*pb.RegisterNodeRequest) {
@@ -47,21 +52,31 @@ func startScriptedFleet(b *testing.B) (*testCluster, []*pb.RegisterNodeRequest) 
 	var heartbeats []*pb.RegisterNodeRequest
 	var groups []*scriptedGroup
 	for id := uint32(1); id <= fleetGroupCount; id++ {
-		window := &pb.LoadWindow{Group: id, GroupTerm: 1, DurationNanos: int64(windowDuration), OfferedLoad: 10_000, ServedLoad: 10_000, Capacity: 100_000}
-		report, names := &pb.GroupReport{Group: id, GroupTerm: 1, LeaderReplicaId: uint64(3*id + 1), Windows: []*pb.LoadWindow{window}}, &pb.NodeNames{}
+		window := &pb.LoadWindow{
+			Group: id, GroupTerm: 1, DurationNanos: int64(windowDuration), OfferedLoad: 10_000, ServedLoad: 10_000,
+			Capacity: 100_000,
+		}
+		report := &pb.GroupReport{
+			Group: id, GroupTerm: 1, LeaderReplicaId: uint64(3*id + 1), Windows: []*pb.LoadWindow{window},
+		}
+		names := &pb.NodeNames{}
 		for index, zone := range []string{"a", "b", "c"} {
 			name := fmt.Sprint("n", id, zone)
 			heartbeat := &pb.RegisterNodeRequest{Node: &pb.NodeRecord{Name: name, Address: name, Host: name, Zone: zone}}
 			mustCall(c, api.RegisterNode, heartbeat)
-			heartbeats, names.Names = append(heartbeats, heartbeat), append(names.Names, name)
-			report.Replicas = append(report.Replicas, &pb.ReplicaReport{ReplicaId: report.LeaderReplicaId + uint64(index), Reachable: true})
+			heartbeats = append(heartbeats, heartbeat)
+			names.Names = append(names.Names, name)
+			report.Replicas = append(report.Replicas, &pb.ReplicaReport{
+				ReplicaId: report.LeaderReplicaId + uint64(index), Reachable: true,
+			})
 		}
 		mustCall(c, api.AddGroups, &pb.AddGroupsRequest{Groups: []*pb.NodeNames{names}})
 		groups = append(groups, &scriptedGroup{c, report, window})
 		groups[id-1].sendReport()
 	}
 	c.RunFor(time.Second)
-	for index, keys := range slices.Backward(slices.Collect(slices.Chunk(formatKeys(fleetRouteCount), fleetRouteCount/fleetGroupCount))) {
+	for index, keys := range slices.Backward(slices.Collect(slices.Chunk(formatKeys(fleetRouteCount),
+		fleetRouteCount/fleetGroupCount))) {
 		c.split(uint32(index+1), keys...)
 	}
 	c.RunFor(2 * time.Second)
@@ -69,7 +84,9 @@ func startScriptedFleet(b *testing.B) (*testCluster, []*pb.RegisterNodeRequest) 
 	require.Empty(b, view.ListHandoffs())
 	for index, group := range groups {
 		for _, route := range slices.Collect(view.GroupRoutes(keyspace.GroupID(index + 1)))[:25] {
-			group.window.Routes = append(group.window.Routes, &pb.RouteLoad{RouteId: uint64(route.ID), Generation: uint64(route.Generation), Load: 400})
+			group.window.Routes = append(group.window.Routes, &pb.RouteLoad{
+				RouteId: uint64(route.ID), Generation: uint64(route.Generation), Load: 400,
+			})
 		}
 	}
 	return c, heartbeats

@@ -50,14 +50,18 @@ func decodeCheckpoint(encoded []byte) (*catalog.State, statemachine.Position, er
 		return nil, statemachine.Position{}, errDamagedCheckpoint
 	}
 	if version := binary.LittleEndian.Uint32(encoded[4:]); version != checkpointFormatVersion {
-		return nil, statemachine.Position{}, fmt.Errorf("the catalog checkpoint has format version %d, but this build reads version %d", version, checkpointFormatVersion)
+		return nil, statemachine.Position{},
+			fmt.Errorf("the catalog checkpoint has format version %d, but this build reads version %d", version,
+				checkpointFormatVersion)
 	}
 	checkpoint := &pb.CatalogCheckpoint{}
 	if err := proto.Unmarshal(encoded[checkpointHeaderSize:], checkpoint); err != nil {
 		return nil, statemachine.Position{}, err
 	}
 	state, err := catalog.Restore(checkpoint.Image)
-	return state, statemachine.Position{Index: checkpoint.Index, Term: checkpoint.Term, Membership: checkpoint.Membership}, err
+	return state, statemachine.Position{
+		Index: checkpoint.Index, Term: checkpoint.Term, Membership: checkpoint.Membership,
+	}, err
 }
 
 // stateMachine keeps the catalog in memory and checkpoints it to one file.
@@ -100,14 +104,16 @@ func (m *stateMachine) loadCheckpoint() error {
 		return err
 	}
 	encoded, err := io.ReadAll(file)
-	if err = errors.Join(err, file.Close()); err != nil {
+	err = errors.Join(err, file.Close())
+	if err != nil {
 		return err
 	}
 	state, position, err := decodeCheckpoint(encoded)
 	if err != nil {
 		return err
 	}
-	m.state, m.applied = state, position
+	m.state = state
+	m.applied = position
 	// The previous process may have been killed between its rename and its sync.
 	return durable.SyncDirectory(m.fs, m.directory)
 }
@@ -124,7 +130,8 @@ func (m *stateMachine) Apply(entry statemachine.Entry) error {
 
 // captureState returns a function that encodes the state of this moment on any executor.
 func (m *stateMachine) captureState() func() ([]byte, error) {
-	position, buildImage := m.applied, m.state.Capture()
+	position := m.applied
+	buildImage := m.state.Capture()
 	return func() ([]byte, error) { return encodeCheckpoint(position, buildImage()) }
 }
 
@@ -132,7 +139,8 @@ func (m *stateMachine) RequestCheckpoint() {
 	if m.applied.Index <= m.DurablePosition().Index || m.isCheckpointing.Swap(true) {
 		return
 	}
-	position, encode := m.applied, m.captureState()
+	position := m.applied
+	encode := m.captureState()
 	m.controller.disk.Submit(func() {
 		encoded, err := encode()
 		if err == nil {
@@ -232,7 +240,8 @@ func (w *snapshotWriter) Install() error {
 	if err := m.commitFile(restoringFile, w.position); err != nil {
 		return err
 	}
-	m.state, m.applied = w.state, w.position
+	m.state = w.state
+	m.applied = w.position
 	m.controller.publishRoutes(true)
 	return nil
 }

@@ -31,7 +31,9 @@ func TestEveryCatalogNodeServesBoundedLookups(t *testing.T) {
 	leader := c.getLeader(keyspace.CatalogGroup)
 	c.RunFor(time.Second)
 	c.kill(slices.DeleteFunc(slices.Clone(catalogNames), func(name string) bool { return name == leader })[0], leader)
-	survivor := c.dial(slices.DeleteFunc(slices.Clone(catalogNames), func(name string) bool { return !c.processes[name].IsAlive() })[0])
+	survivor := c.dial(slices.DeleteFunc(slices.Clone(catalogNames), func(name string) bool {
+		return !c.processes[name].IsAlive()
+	})[0])
 	c.RunFor(3 * time.Second)
 	lookUp := func(request *pb.LookupRoutesRequest) *pb.LookupRoutesResponse {
 		response, err := callGroup(c, survivor, api.LookupRoutes, request)
@@ -39,7 +41,10 @@ func TestEveryCatalogNodeServesBoundedLookups(t *testing.T) {
 		return response
 	}
 
-	response := lookUp(&pb.LookupRoutesRequest{Start: []byte("key/00010x"), End: []byte("key/00012"), ExtraKeys: [][]byte{[]byte("a"), []byte("b"), []byte("key/00011")}})
+	response := lookUp(&pb.LookupRoutesRequest{
+		Start: []byte("key/00010x"), End: []byte("key/00012"),
+		ExtraKeys: [][]byte{[]byte("a"), []byte("b"), []byte("key/00011")},
+	})
 	require.Len(t, response.Routes.Routes, 2)
 	require.Equal(t, "key/00010", string(response.Routes.Routes[0].Start))
 	require.Len(t, response.ExtraRoutes, 1)
@@ -48,15 +53,21 @@ func TestEveryCatalogNodeServesBoundedLookups(t *testing.T) {
 	require.Len(t, lookUp(&pb.LookupRoutesRequest{}).Routes.Routes, defaultLookupLimit)
 	require.Len(t, lookUp(&pb.LookupRoutesRequest{Limit: 1 << 30}).Routes.Routes, maxLookupLimit)
 	require.Less(t, len(lookUp(&pb.LookupRoutesRequest{Start: []byte("long/"), Limit: 100}).Routes.Routes), 40)
-	_, err := callGroup(c, survivor, api.LookupRoutes, &pb.LookupRoutesRequest{ExtraKeys: make([][]byte, maxLookupKeyCount+1)})
+	_, err := callGroup(c, survivor, api.LookupRoutes, &pb.LookupRoutesRequest{
+		ExtraKeys: make([][]byte, maxLookupKeyCount+1),
+	})
 	require.Equal(t, rpc.CodeInvalidArgument, rpc.GetCode(err))
 }
 
 func TestManualChangeAppliesOnceAcrossLeaders(t *testing.T) {
 	c := newCluster(t, 1, nil)
-	request := &pb.ManualChangeRequest{RequestId: 9, Action: &pb.ManualChangeRequest_Split{Split: &pb.SplitRoutes{Cuts: []*pb.RouteCut{{Key: []byte("m")}}}}}
+	request := &pb.ManualChangeRequest{
+		RequestId: 9, Action: &pb.ManualChangeRequest_Split{Split: &pb.SplitRoutes{Cuts: []*pb.RouteCut{{Key: []byte("m")}}}},
+	}
 	require.EqualValues(t, 2, mustCall(c, api.ChangeManually, request).Version)
-	mustCall(c, api.ChangeManually, &pb.ManualChangeRequest{RequestId: 10, Action: &pb.ManualChangeRequest_Merge{Merge: []byte("m")}})
+	mustCall(c, api.ChangeManually, &pb.ManualChangeRequest{
+		RequestId: 10, Action: &pb.ManualChangeRequest_Merge{Merge: []byte("m")},
+	})
 	c.kill(c.getLeader(keyspace.CatalogGroup))
 	require.EqualValues(t, 2, mustCall(c, api.ChangeManually, request).Version)
 	require.Len(t, mustCall(c, api.ListRoutes, &pb.ListRoutesRequest{}).Routes, 1)
@@ -157,7 +168,9 @@ func TestLeadersSpreadOverHosts(t *testing.T) {
 	requireStableLeaders(uneven) // The scheduler is paused.
 
 	mustCall(c, api.UpdateSettings, &pb.UpdateSettingsRequest{SchedulerPaused: new(false)})
-	requireStableLeaders(c.waitForStatus(func(status documents.Status) bool { return countLeaders(status) == [3]int{2, 2, 2} }))
+	requireStableLeaders(c.waitForStatus(func(status documents.Status) bool {
+		return countLeaders(status) == [3]int{2, 2, 2}
+	}))
 }
 
 func TestSafeToStop(t *testing.T) {
@@ -178,12 +191,15 @@ func TestSafeToStop(t *testing.T) {
 
 func TestShutdownHandsOverLeadership(t *testing.T) {
 	c := newCluster(t, 1, nil)
-	old, stopped := c.processes[c.getLeader(keyspace.CatalogGroup)].controller, false
+	old := c.processes[c.getLeader(keyspace.CatalogGroup)].controller
+	stopped := false
 	old.Shutdown(func() { stopped = true })
 	require.False(t, old.Ready())
 	require.True(t, c.RunUntil(func() bool { return stopped }, waitTimeout))
 	c.RunFor(50 * time.Millisecond)
-	require.True(t, slices.ContainsFunc(catalogNames, func(name string) bool { return c.processes[name].controller.IsLeader() }))
+	require.True(t, slices.ContainsFunc(catalogNames, func(name string) bool {
+		return c.processes[name].controller.IsLeader()
+	}))
 }
 
 func TestSchedulerPausesWhenAGroupIsAheadOfTheCatalog(t *testing.T) {

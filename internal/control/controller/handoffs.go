@@ -50,7 +50,9 @@ func (l *leader) observeHandoffs(id keyspace.GroupID, reports []*pb.HandoffRepor
 	hasEnded := false
 	for _, report := range reports {
 		route, _ := l.view.FindRoute(report.GetSpan().GetStart())
-		if !route.IsMoving() || uint64(route.Generation) != report.GetGeneration() || !route.Equal(report.GetSpan().Decode()) || id != route.Group && id != route.SourceGroup {
+		isCurrent := uint64(route.Generation) == report.GetGeneration() && route.Equal(report.GetSpan().Decode())
+		isParticipant := id == route.Group || id == route.SourceGroup
+		if !route.IsMoving() || !isCurrent || !isParticipant {
 			continue
 		}
 		progress := l.getProgress(route.Route)
@@ -58,7 +60,8 @@ func (l *leader) observeHandoffs(id keyspace.GroupID, reports []*pb.HandoffRepor
 			l.getGroup(route.Group).handoffProgressAt = l.now()
 		}
 		if report.Phase > progress.phase {
-			progress.phase, progress.phaseSince = report.Phase, l.now()
+			progress.phase = report.Phase
+			progress.phaseSince = l.now()
 		}
 		progress.importedBytes = max(progress.importedBytes, report.ImportedBytes)
 		progress.isCountFinal = progress.isCountFinal || id == route.Group && report.Phase >= pb.HandoffReport_IMPORTED
@@ -82,22 +85,28 @@ func (l *leader) updateHandoffs() {
 	command := &pb.UpdateHandoffs{}
 	for _, route := range l.view.ListHandoffs() {
 		if kind := l.selectUpdate(route); kind != pb.HandoffUpdate_KIND_UNSPECIFIED {
-			command.Updates = append(command.Updates, &pb.HandoffUpdate{Kind: kind, Route: route.Reference(), BytesMoved: l.getProgress(route.Route).importedBytes})
+			command.Updates = append(command.Updates, &pb.HandoffUpdate{
+				Kind: kind, Route: route.Reference(), BytesMoved: l.getProgress(route.Route).importedBytes,
+			})
 		}
 	}
 	if len(command.Updates) == 0 {
 		return
 	}
-	tracker.isUpdating, tracker.lastUpdateAt = true, l.now()
+	tracker.isUpdating = true
+	tracker.lastUpdateAt = l.now()
 	l.countCommit()
-	l.propose(&pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateHandoffs{UpdateHandoffs: command}}, func(*pb.CommandResult, error) { tracker.isUpdating = false })
+	l.propose(&pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateHandoffs{UpdateHandoffs: command}},
+		func(*pb.CommandResult, error) { tracker.isUpdating = false })
 }
 
 func (l *leader) selectUpdate(route catalog.RouteInfo) pb.HandoffUpdate_Kind {
-	switch progress := l.getProgress(route.Route); {
+	progress := l.getProgress(route.Route)
+	awaitsByteCount := !progress.isCountFinal && l.now()-progress.phaseSince < maxByteCountWait
+	switch {
 	case progress.phase == pb.HandoffReport_CANCELLED:
 		return pb.HandoffUpdate_GIVE_BACK
-	case progress.phase == pb.HandoffReport_DELETED && (progress.isCountFinal || l.now()-progress.phaseSince >= maxByteCountWait):
+	case progress.phase == pb.HandoffReport_DELETED && !awaitsByteCount:
 		return pb.HandoffUpdate_FINISH
 	case progress.phase < pb.HandoffReport_RELEASED && !route.Cancelling && l.isStalled(route):
 		return pb.HandoffUpdate_REQUEST_CANCEL
@@ -116,7 +125,8 @@ func (l *leader) isStalled(route catalog.RouteInfo) bool {
 	}
 	// A bulk change queues many handoffs behind each other.
 	progressAt := l.getGroup(route.Group).handoffProgressAt
-	return l.getHandoffAge(route) >= planning.StallTimeout && (progressAt == 0 || l.now()-progressAt >= planning.StallTimeout)
+	hasRecentProgress := progressAt != 0 && l.now()-progressAt < planning.StallTimeout
+	return l.getHandoffAge(route) >= planning.StallTimeout && !hasRecentProgress
 }
 
 // getHandoffAge also counts this leader's own observation, because the catalog's time stands still while it is

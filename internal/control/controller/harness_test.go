@@ -154,14 +154,22 @@ func (c *testCluster) wipe(name string) {
 	delete(c.processes, name)
 }
 
-func callGroup[Request, Response proto.Message](c *testCluster, group *rpc.Group, method rpc.Method[Request, Response], request Request) (result Response, err error) {
+func callGroup[Request, Response proto.Message](
+	c *testCluster, group *rpc.Group, method rpc.Method[Request, Response], request Request,
+) (result Response, err error) {
 	finished := false
-	rpc.CallGroup(group, method, request, 10*time.Second, func(response Response, callError error) { result, err, finished = response, callError, true })
+	rpc.CallGroup(group, method, request, 10*time.Second, func(response Response, callError error) {
+		result = response
+		err = callError
+		finished = true
+	})
 	require.True(c.t, c.RunUntil(func() bool { return finished }, waitTimeout))
 	return result, err
 }
 
-func mustCall[Request, Response proto.Message](c *testCluster, method rpc.Method[Request, Response], request Request) Response {
+func mustCall[Request, Response proto.Message](
+	c *testCluster, method rpc.Method[Request, Response], request Request,
+) Response {
 	c.t.Helper()
 	response, err := callGroup(c, c.catalog, method, request)
 	require.NoError(c.t, err)
@@ -198,7 +206,8 @@ func (c *testCluster) waitForStatus(condition func(documents.Status) bool) docum
 func isHealthy(status documents.Status) bool {
 	for _, group := range status.ListAllGroups() {
 		for _, replica := range group.Replicas {
-			if group.State != documents.GroupActive || group.Leader == "" || replica.State != documents.ReplicaVoter || replica.Departing {
+			if group.State != documents.GroupActive || group.Leader == "" || replica.State != documents.ReplicaVoter ||
+				replica.Departing {
 				return false
 			}
 		}
@@ -219,7 +228,9 @@ func (c *testCluster) split(group uint32, keys ...string) (version uint64) {
 	for _, key := range keys {
 		split.Cuts = append(split.Cuts, &pb.RouteCut{Key: []byte(key), Group: group})
 	}
-	return mustCall(c, api.ChangeManually, &pb.ManualChangeRequest{Action: &pb.ManualChangeRequest_Split{Split: split}}).Version
+	return mustCall(c, api.ChangeManually, &pb.ManualChangeRequest{
+		Action: &pb.ManualChangeRequest_Split{Split: split},
+	}).Version
 }
 
 func listMemberNames(status documents.Status, id keyspace.GroupID) (names []string) {

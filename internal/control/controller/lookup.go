@@ -40,7 +40,9 @@ func (c *Controller) publishRoutes(groupsChanged bool) {
 					replicas[0], replicas[index] = replicas[index], replicas[0]
 				}
 			}
-			snapshot.addresses[keyspace.GroupID(record.Id)] = &pb.GroupAddresses{Group: record.Id, Addresses: listAddresses(replicas)}
+			snapshot.addresses[keyspace.GroupID(record.Id)] = &pb.GroupAddresses{
+				Group: record.Id, Addresses: listAddresses(replicas),
+			}
 		}
 	}
 	c.routes.Store(snapshot)
@@ -84,12 +86,15 @@ func (p *routePage) add(route keyspace.Route) bool {
 
 func (c *Controller) lookupRoutes(request *pb.LookupRoutesRequest, reply func(*pb.LookupRoutesResponse, error)) {
 	c.metrics.lookups.Inc()
-	snapshot, replica := c.routes.Load(), c.process.GetOpenedReplica()
+	snapshot := c.routes.Load()
+	replica := c.process.GetOpenedReplica()
 	switch {
 	case len(request.ExtraKeys) > maxLookupKeyCount:
-		reply(nil, rpc.Errorf(rpc.CodeInvalidArgument, "the lookup has %d extra keys, the limit is %d", len(request.ExtraKeys), maxLookupKeyCount))
+		reply(nil, rpc.Errorf(rpc.CodeInvalidArgument, "the lookup has %d extra keys, the limit is %d",
+			len(request.ExtraKeys), maxLookupKeyCount))
 	case snapshot == nil || replica == nil || replica.Status().Suspect || replica.Status().Removed:
-		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "catalog node %s is recovering, or waits for \"hollowbrook init\"", c.config.Name))
+		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "catalog node %s is recovering, or waits for \"hollowbrook init\"",
+			c.config.Name))
 	case snapshot.version == 0:
 		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "the cluster has no storage group yet; see \"hollowbrook group add\""))
 	default:
@@ -120,5 +125,8 @@ func (s *routeSnapshot) lookUp(request *pb.LookupRoutesRequest) *pb.LookupRoutes
 	set := s.newRouteSet(page.routes)
 	extraRoutes := set.Routes[adjacentCount:]
 	set.Routes = set.Routes[:adjacentCount]
-	return &pb.LookupRoutesResponse{Routes: set, ExtraRoutes: extraRoutes, Version: s.version, ClusterId: s.clusterID, CatalogAddresses: s.getCatalogAddresses()}
+	return &pb.LookupRoutesResponse{
+		Routes: set, ExtraRoutes: extraRoutes, Version: s.version, ClusterId: s.clusterID,
+		CatalogAddresses: s.getCatalogAddresses(),
+	}
 }

@@ -134,9 +134,11 @@ func (c *Controller) openReplica(stored identity.Identity) (*replication.Replica
 	replica, err := replication.Open(replication.Config{
 		Platform: c.config.Platform, Network: c.config.Network, Mux: c.process.Mux, FS: c.config.FS,
 		Directory: c.process.Directory.Join(lifecycle.LogDirectory),
-		Group:     uint32(keyspace.CatalogGroup), ReplicaID: stored.ReplicaID, Address: c.config.AdvertiseAddress, Members: stored.Members,
-		StateMachine: machine, ApplyExecutor: c.executor, Observer: observer{c}, Logger: c.config.Logger, Limits: c.config.LogLimits,
-		Clock: c.clock,
+		Group:     uint32(keyspace.CatalogGroup), ReplicaID: stored.ReplicaID, Address: c.config.AdvertiseAddress,
+		Members:      stored.Members,
+		StateMachine: machine, ApplyExecutor: c.executor, Observer: observer{c}, Logger: c.config.Logger,
+		Limits: c.config.LogLimits,
+		Clock:  c.clock,
 	})
 	if err != nil {
 		return nil, err

@@ -97,10 +97,14 @@ func (c *Controller) updateMetrics() {
 		m.routes.Set(float64(view.Routes().Len()))
 		m.movedBytes.Set(float64(view.BytesMoved()))
 	}
-	if l := c.leader; l == nil || l.view.ClusterID() == 0 {
+	l := c.leader
+	if l == nil || l.view.ClusterID() == 0 {
 		m.isLeader.Set(0)
 		m.describeCluster(documents.Status{}, nil)
-	} else if m.isLeader.Set(1); now-l.startedAt >= maxStartupWait {
+		return
+	}
+	m.isLeader.Set(1)
+	if now-l.startedAt >= maxStartupWait {
 		var ages []time.Duration
 		for _, route := range l.view.ListHandoffs() {
 			ages = append(ages, l.getHandoffAge(route))

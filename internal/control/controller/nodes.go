@@ -90,15 +90,21 @@ func (l *leader) checkRegistration(request *pb.RegisterNodeRequest) error {
 	}
 	name := request.Node.Name
 	if request.ClusterId != 0 && request.ClusterId != l.view.ClusterID() {
-		return rpc.Errorf(rpc.CodeConflict, "node %q belongs to cluster %016x, but this is cluster %016x", name, request.ClusterId, l.view.ClusterID())
+		return rpc.Errorf(rpc.CodeConflict, "node %q belongs to cluster %016x, but this is cluster %016x", name,
+			request.ClusterId, l.view.ClusterID())
 	}
-	if known := l.view.GetNode(name); known != nil && known.Address != request.Node.Address && !l.isNodeUnresponsive(name) {
-		return rpc.Errorf(rpc.CodeConflict, "a node named %q may still run at %s; stop it, or give this one another --name", name, known.Address)
+	if known := l.view.GetNode(name); known != nil && known.Address != request.Node.Address &&
+		!l.isNodeUnresponsive(name) {
+		return rpc.Errorf(rpc.CodeConflict, "a node named %q may still run at %s; stop it, or give this one another --name",
+			name, known.Address)
 	}
 	// A timeout does not prove that the member has stopped, and two processes with one replica ID
 	// could each be part of a majority.
-	if member, record := l.view.FindReplica(name); member != nil && member.Address != request.Node.Address && request.ReplicaId != member.ReplicaId {
-		return rpc.Errorf(rpc.CodeConflict, "%q is a member of %s at %s, and this node lacks its data; give this node another --name, then run \"hollowbrook node replace\"",
+	if member, record := l.view.FindReplica(name); member != nil && member.Address != request.Node.Address &&
+		request.ReplicaId != member.ReplicaId {
+		return rpc.Errorf(rpc.CodeConflict,
+			"%q is a member of %s at %s, and this node lacks its data; give this node another --name, then run "+
+				"\"hollowbrook node replace\"",
 			name, describeGroup(record), member.Address)
 	}
 	if current := l.view.Settings().GetClusterVersion(); request.MaxClusterVersion < current {
@@ -109,17 +115,23 @@ func (l *leader) checkRegistration(request *pb.RegisterNodeRequest) error {
 }
 
 func (l *leader) newAssignment(request *pb.RegisterNodeRequest) (*pb.NodeAssignment, error) {
-	assignment := &pb.NodeAssignment{ClusterId: l.view.ClusterID(), CatalogAddresses: listAddresses(catalog.ListReplicas(l.view.GetGroup(keyspace.CatalogGroup)))}
+	assignment := &pb.NodeAssignment{
+		ClusterId:        l.view.ClusterID(),
+		CatalogAddresses: listAddresses(catalog.ListReplicas(l.view.GetGroup(keyspace.CatalogGroup))),
+	}
 	assignment.ClusterVersion = l.view.Settings().GetClusterVersion()
 	member, record := l.view.FindReplica(request.Node.Name)
 	switch {
 	case request.ReplicaId != 0 && request.ReplicaId != member.GetReplicaId():
 		if !l.view.IsReplicaRetired(request.ReplicaId) {
-			return nil, rpc.Errorf(rpc.CodeConflict, "the catalog does not list replica %d on node %q", request.ReplicaId, request.Node.Name)
+			return nil, rpc.Errorf(rpc.CodeConflict, "the catalog does not list replica %d on node %q", request.ReplicaId,
+				request.Node.Name)
 		}
 		assignment.Discard = true
 	case member != nil:
-		assignment.ReplicaId, assignment.Group, assignment.Members = member.ReplicaId, record.Id, catalog.ListReplicas(record)
+		assignment.ReplicaId = member.ReplicaId
+		assignment.Group = record.Id
+		assignment.Members = catalog.ListReplicas(record)
 		if request.Node.Catalog {
 			assignment.MemberHosts = l.listMemberHosts(record)
 		}
@@ -159,7 +171,8 @@ func (l *leader) listSpares(forCatalog bool) []*pb.NodeRecord {
 
 func (l *leader) isShortOfDisk(name string) bool {
 	heartbeat := l.nodes[name].heartbeat
-	return float64(heartbeat.GetDiskFreeBytes()) < min(minFreeDiskRatio*float64(heartbeat.GetDiskTotalBytes()), minFreeDiskBytes)
+	return float64(heartbeat.GetDiskFreeBytes()) < min(minFreeDiskRatio*float64(heartbeat.GetDiskTotalBytes()),
+		minFreeDiskBytes)
 }
 
 // findReplicaReport returns what the group's leader last said about a replica, or nil.
@@ -174,9 +187,13 @@ func (l *leader) findReplicaReport(record *pb.GroupRecord, member *pb.Member) *p
 
 // getReplicaState prefers the view of the group's leader to the node's own heartbeat.
 func (l *leader) getReplicaState(record *pb.GroupRecord, member *pb.Member) documents.ReplicaState {
-	isUp, isLearner, isSuspect := l.isNodeUp(member.Name), member.Learner, !l.nodes[member.Name].heartbeat.GetRecovered()
+	isUp := l.isNodeUp(member.Name)
+	isLearner := member.Learner
+	isSuspect := !l.nodes[member.Name].heartbeat.GetRecovered()
 	if report := l.findReplicaReport(record, member); report != nil {
-		isUp, isLearner, isSuspect = report.Reachable, report.Learner, report.Suspect
+		isUp = report.Reachable
+		isLearner = report.Learner
+		isSuspect = report.Suspect
 	}
 	switch {
 	case !isUp || l.isRestarting(member.Name):
@@ -192,7 +209,8 @@ func (l *leader) getReplicaState(record *pb.GroupRecord, member *pb.Member) docu
 // isReplicaHealthy reports whether the group's leader knows member as a voter that keeps up.
 func (l *leader) isReplicaHealthy(record *pb.GroupRecord, member *pb.Member) bool {
 	report := l.findReplicaReport(record, member)
-	return report.GetReachable() && !report.Learner && !report.Suspect && !report.Stalled && report.LagEntries <= maxHealthyLag
+	return report.GetReachable() && !report.Learner && !report.Suspect && !report.Stalled &&
+		report.LagEntries <= maxHealthyLag
 }
 
 func (l *leader) checkHealth(record *pb.GroupRecord) (isDegraded, isShortOfDisk bool) {

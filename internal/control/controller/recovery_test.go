@@ -68,7 +68,8 @@ func newCheckpointedCluster(t *testing.T) (c *testCluster, version uint64) {
 
 // rewriteCheckpoint changes the checkpoint file of a stopped process.
 func (c *testCluster) rewriteCheckpoint(name string, change func(contents []byte)) {
-	disk, path := c.processes[name].disk, dataDirectory+"/"+stateDirectory+"/"+checkpointFile
+	disk := c.processes[name].disk
+	path := dataDirectory + "/" + stateDirectory + "/" + checkpointFile
 	file, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	require.NoError(c.t, err)
 	contents, err := io.ReadAll(file)
@@ -81,8 +82,10 @@ func (c *testCluster) rewriteCheckpoint(name string, change func(contents []byte
 
 func TestCatalogNodeRecoversFromDiskLoss(t *testing.T) {
 	for name, damage := range map[string]func(*testCluster){
-		"empty disk":         func(c *testCluster) { c.wipe("catalog-a") },
-		"damaged checkpoint": func(c *testCluster) { c.rewriteCheckpoint("catalog-a", func(contents []byte) { contents[100] ^= 1 }) },
+		"empty disk": func(c *testCluster) { c.wipe("catalog-a") },
+		"damaged checkpoint": func(c *testCluster) {
+			c.rewriteCheckpoint("catalog-a", func(contents []byte) { contents[100] ^= 1 })
+		},
 	} {
 		t.Run(name+" during a power loss", func(t *testing.T) {
 			c, version := newCheckpointedCluster(t)
@@ -228,7 +231,8 @@ func TestStorageNodeReturnsAtAnotherAddress(t *testing.T) {
 	c.start("n1b")
 	c.RunFor(2 * timing.MaxHeartbeatAge)
 	c.waitUntilHealthy()
-	require.ElementsMatch(t, []string{"n1a", "moved", "n1c"}, mustCall(c, api.LookupRoutes, &pb.LookupRoutesRequest{}).Routes.Groups[0].Addresses)
+	require.ElementsMatch(t, []string{"n1a", "moved", "n1c"},
+		mustCall(c, api.LookupRoutes, &pb.LookupRoutesRequest{}).Routes.Groups[0].Addresses)
 }
 
 func TestRegistrationRefusesAnImpostor(t *testing.T) {
@@ -261,7 +265,9 @@ func TestDeposedLeaderDoesNotTellANodeToCreateItsGroup(t *testing.T) {
 	}
 	require.True(t, c.processes[deposed].controller.IsLeader())
 	var err error
-	rpc.Call(c.calls, deposed, api.RegisterNode, request, 5*time.Second, func(_ *pb.NodeAssignment, callError error) { err = callError })
+	rpc.Call(c.calls, deposed, api.RegisterNode, request, 5*time.Second, func(_ *pb.NodeAssignment, callError error) {
+		err = callError
+	})
 	c.RunFor(6 * time.Second)
 	require.Error(t, err)
 }

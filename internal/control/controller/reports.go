@@ -94,9 +94,11 @@ func (l *leader) reportGroup(report *pb.GroupReport, reply func(*pb.GroupDirecti
 
 // reportCatalogGroup lets the catalog's own group share the code of storage groups.
 func (l *leader) reportCatalogGroup() {
-	status, record := l.replica.Status(), l.view.GetGroup(keyspace.CatalogGroup)
+	status := l.replica.Status()
+	record := l.view.GetGroup(keyspace.CatalogGroup)
 	l.storeReport(record, &pb.GroupReport{
-		GroupTerm: l.term, LeaderReplicaId: l.process.Directory.Identity().ReplicaID, Replicas: serverconfig.NewReplicaReports(status), RemovedReplicaIds: status.RemovedIDs,
+		GroupTerm: l.term, LeaderReplicaId: l.process.Directory.Identity().ReplicaID,
+		Replicas: serverconfig.NewReplicaReports(status), RemovedReplicaIds: status.RemovedIDs,
 	})
 	l.replica.SetDesiredMembers(listDesiredVoters(record))
 }
@@ -106,7 +108,9 @@ func (l *leader) storeReport(record *pb.GroupRecord, report *pb.GroupReport) {
 	id := keyspace.GroupID(record.Id)
 	group := l.getGroup(id)
 	isNewLeader := l.getRecentReport(id).GetLeaderReplicaId() != report.LeaderReplicaId
-	group.report, group.reportedAt, group.pushedRouteCount = report, l.now(), 0
+	group.report = report
+	group.reportedAt = l.now()
+	group.pushedRouteCount = 0
 	if isNewLeader {
 		group.ledSince = l.now()
 		l.publishRoutes(true)
@@ -114,19 +118,24 @@ func (l *leader) storeReport(record *pb.GroupRecord, report *pb.GroupReport) {
 	if report.RouteVersion > l.view.Version() && !l.view.Settings().GetSchedulerPaused() {
 		// If this commits, the term is current, so a forced recovery has lost versions that the group applied.
 		pause := &pb.CatalogCommand_UpdateSettings{UpdateSettings: &pb.SettingsUpdate{SchedulerPaused: new(true)}}
-		l.proposeOnce(proposalKey{purpose: "pause the scheduler: a group is ahead of the catalog", group: id}, &pb.CatalogCommand{Action: pause})
+		l.proposeOnce(proposalKey{purpose: "pause the scheduler: a group is ahead of the catalog", group: id},
+			&pb.CatalogCommand{Action: pause})
 	}
 	if record.State == pb.GroupRecord_CREATING {
-		l.proposeOnce(proposalKey{purpose: "activate group", group: id}, planning.NewGroupStateCommand(id, pb.GroupRecord_ACTIVE))
+		l.proposeOnce(proposalKey{purpose: "activate group", group: id},
+			planning.NewGroupStateCommand(id, pb.GroupRecord_ACTIVE))
 	}
 	for _, member := range record.Members {
 		if slices.Contains(report.RemovedReplicaIds, member.ReplicaId) {
-			l.proposeOnce(proposalKey{purpose: "renew replica after forced recovery", group: id, node: member.Name}, planning.NewReplaceCommand(member.Name, member.Name))
+			l.proposeOnce(proposalKey{purpose: "renew replica after forced recovery", group: id, node: member.Name},
+				planning.NewReplaceCommand(member.Name, member.Name))
 		}
 	}
 	if isReplacing(record) && hasOnlyDesiredVoters(record, report) {
 		finish := &pb.FinishReplacement{Group: record.Id, MembershipVersion: record.MembershipVersion}
-		l.proposeOnce(proposalKey{purpose: "finish replacement", group: id}, &pb.CatalogCommand{Action: &pb.CatalogCommand_FinishReplacement{FinishReplacement: finish}})
+		l.proposeOnce(proposalKey{purpose: "finish replacement", group: id}, &pb.CatalogCommand{
+			Action: &pb.CatalogCommand_FinishReplacement{FinishReplacement: finish},
+		})
 	}
 }
 
@@ -135,9 +144,10 @@ func isReplacing(record *pb.GroupRecord) bool {
 }
 
 func hasOnlyDesiredVoters(record *pb.GroupRecord, report *pb.GroupReport) bool {
-	return len(report.Replicas) == len(record.Members) && !slices.ContainsFunc(report.Replicas, func(replica *pb.ReplicaReport) bool {
-		return replica.Learner || findReplicaID(record.Members, replica.ReplicaId) < 0
-	})
+	return len(report.Replicas) == len(record.Members) &&
+		!slices.ContainsFunc(report.Replicas, func(replica *pb.ReplicaReport) bool {
+			return replica.Learner || findReplicaID(record.Members, replica.ReplicaId) < 0
+		})
 }
 
 func listDesiredVoters(record *pb.GroupRecord) []*pb.Member {
@@ -163,11 +173,13 @@ func (l *leader) countHostLeaders() {
 
 // newDirective returns the directive for a group that has applied the routes up to routeVersion.
 func (l *leader) newDirective(record *pb.GroupRecord, routeVersion uint64) *pb.GroupDirective {
-	id, snapshot := keyspace.GroupID(record.Id), l.routes.Load()
+	id := keyspace.GroupID(record.Id)
+	snapshot := l.routes.Load()
 	update := l.view.GetRouteUpdate(id, routeVersion)
 	directive := &pb.GroupDirective{
-		Group: record.Id, SchedulerTerm: l.term, SchedulerNonce: l.scheduler.Nonce(l.readClock()), CatalogLeaderAddress: l.config.AdvertiseAddress,
-		BaseRouteVersion: update.BaseVersion, RouteVersion: update.Version, Routes: snapshot.newRouteSet(update.Routes),
+		Group: record.Id, SchedulerTerm: l.term, SchedulerNonce: l.scheduler.Nonce(l.readClock()),
+		CatalogLeaderAddress: l.config.AdvertiseAddress,
+		BaseRouteVersion:     update.BaseVersion, RouteVersion: update.Version, Routes: snapshot.newRouteSet(update.Routes),
 		Members: listDesiredVoters(record), MembershipVersion: record.MembershipVersion,
 		Settings: l.view.Settings(),
 	}
@@ -186,7 +198,8 @@ func (l *leader) newDirective(record *pb.GroupRecord, routeVersion uint64) *pb.G
 	}
 	directive.Handoffs = snapshot.newRouteSet(handoffs)
 	if group := l.getGroup(id); l.now() < group.preferredUntil {
-		directive.PreferredLeader, directive.GroupTerm = group.preferredLeader, group.preferredTerm
+		directive.PreferredLeader = group.preferredLeader
+		directive.GroupTerm = group.preferredTerm
 	}
 	return directive
 }
@@ -195,9 +208,12 @@ func (l *leader) newDirective(record *pb.GroupRecord, routeVersion uint64) *pb.G
 func (l *leader) pushChanges() {
 	for _, record := range l.view.ListGroups() {
 		id := keyspace.GroupID(record.Id)
-		group, routeVersion := l.getGroup(id), l.view.GetGroupRouteVersion(id)
-		if record.State != pb.GroupRecord_CREATING && (group.pushedRouteVersion != routeVersion || group.pushedMembershipVersion != record.MembershipVersion) {
-			group.pushedRouteVersion, group.pushedMembershipVersion = routeVersion, record.MembershipVersion
+		group := l.getGroup(id)
+		routeVersion := l.view.GetGroupRouteVersion(id)
+		isPushed := group.pushedRouteVersion == routeVersion && group.pushedMembershipVersion == record.MembershipVersion
+		if record.State != pb.GroupRecord_CREATING && !isPushed {
+			group.pushedRouteVersion = routeVersion
+			group.pushedMembershipVersion = record.MembershipVersion
 			if group.pushedRouteCount < maxPushedRouteCount {
 				l.pushDirective(record)
 			}
@@ -209,9 +225,11 @@ func (l *leader) pushChanges() {
 // time only, because the reply to the next report repeats it.
 func (l *leader) pushDirective(record *pb.GroupRecord) {
 	id := keyspace.GroupID(record.Id)
-	recipients, routeVersion := catalog.ListReplicas(record), l.view.GetGroupRouteVersion(id)
+	recipients := catalog.ListReplicas(record)
+	routeVersion := l.view.GetGroupRouteVersion(id)
 	if member := l.findLeader(record); member != nil {
-		recipients, routeVersion = []*pb.Member{member}, l.getGroup(id).report.RouteVersion
+		recipients = []*pb.Member{member}
+		routeVersion = l.getGroup(id).report.RouteVersion
 	}
 	directive := l.newDirective(record, routeVersion)
 	l.getGroup(id).pushedRouteCount += len(directive.Routes.Routes) + len(directive.Handoffs.Routes)
@@ -229,7 +247,9 @@ func (l *leader) requestTransfer(record *pb.GroupRecord, target *pb.Member, fixe
 		return
 	}
 	group := l.getGroup(id)
-	group.preferredLeader, group.preferredTerm = target.ReplicaId, group.report.GetGroupTerm()
-	group.preferredUntil, group.leaderFixedUntil = l.now()+maxTransferWait, l.now()+fixedFor
+	group.preferredLeader = target.ReplicaId
+	group.preferredTerm = group.report.GetGroupTerm()
+	group.preferredUntil = l.now() + maxTransferWait
+	group.leaderFixedUntil = l.now() + fixedFor
 	l.pushDirective(record)
 }

@@ -25,7 +25,7 @@ func TestOnlyFencedWindowsAreEvidence(t *testing.T) {
 	}{
 		"valid": {func(*pb.LoadWindow) {}, true},
 		"later group term": {func(w *pb.LoadWindow) {
-			w.GroupTerm = w.GroupTerm + 1
+			w.GroupTerm++
 			w.Sequence = 1
 		}, true},
 		"other scheduler term": {func(w *pb.LoadWindow) { w.SchedulerTerm-- }, false},
@@ -255,7 +255,7 @@ func TestWindowsOfALeaderThatWakesChangeNothing(t *testing.T) {
 		c.run(500 * time.Millisecond)
 		if isLate {
 			paused.isUnreported = false
-			paused.term = paused.term + 1
+			paused.term++
 			c.traffic = nil
 			c.run(5 * time.Second)
 		}

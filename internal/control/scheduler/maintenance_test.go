@@ -70,7 +70,8 @@ func TestSlowDisksCauseNoMerge(t *testing.T) {
 	t.Parallel()
 	c := newClusterAfterSale(t)
 	for index, group := range c.groups {
-		group.sampler, group.term = c.newSampler(index+1, capacity/4), 2
+		group.sampler = c.newSampler(index+1, capacity/4)
+		group.term = 2
 	}
 	c.publishRoutes()
 	c.settings.CutRetention = c.settings.QuietPeriod
@@ -85,7 +86,9 @@ func TestPinnedPiecesStayUntilThePinExpires(t *testing.T) {
 	c := newCluster(t, 3)
 	until := c.getClock().Wall.Add(10 * time.Minute).UnixMilli()
 	c.splitManually(&pb.RouteCut{Key: formatKey(1000), Group: 2, PinnedUntilMs: until},
-		&pb.RouteCut{Key: formatKey(2000), Group: 3, PinnedUntilMs: until}, &pb.RouteCut{Key: formatKey(3000), Group: 1, PinnedUntilMs: until})
+		&pb.RouteCut{Key: formatKey(2000), Group: 3, PinnedUntilMs: until}, &pb.RouteCut{
+			Key: formatKey(3000), Group: 1, PinnedUntilMs: until,
+		})
 	c.run(9 * time.Minute)
 	c.traffic = []traffic{newUniform(1.8, 1000, 3000)}
 	c.run(5 * time.Second)

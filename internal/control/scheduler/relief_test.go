@@ -24,7 +24,8 @@ func TestHeatInsideALargeRouteIsCutTightlyAndEvenly(t *testing.T) {
 	c.run(3 * time.Second)
 	require.Len(t, c.changes, 1)
 	for _, piece := range c.changes[0].Pieces {
-		require.True(t, piece.Group == 1 || keyspace.Span{Start: formatKey(400_000), End: formatKey(405_000)}.Covers(piece.Span), piece)
+		require.True(t, piece.Group == 1 ||
+			keyspace.Span{Start: formatKey(400_000), End: formatKey(405_000)}.Covers(piece.Span), piece)
 	}
 	for _, load := range c.measureLoads() {
 		require.InDelta(t, 2.0/6, load, 0.05)
@@ -116,8 +117,11 @@ func TestKeysWithALongCommonPrefixAreCutEvenly(t *testing.T) {
 func TestSmallIncrementsAndLargeValuesAreBothFound(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 6)
-	increments, uploads := newUniform(1.3, 0, 10_000), newUniform(1.3, keysPerGroup, 10_000)
-	increments.opcode, increments.size, uploads.size = wire.OpIncrement, 0, 64<<10
+	increments := newUniform(1.3, 0, 10_000)
+	uploads := newUniform(1.3, keysPerGroup, 10_000)
+	increments.opcode = wire.OpIncrement
+	increments.size = 0
+	uploads.size = 64 << 10
 	c.traffic = []traffic{increments, uploads}
 	c.run(3 * time.Second)
 	require.Less(t, slices.Max(c.measureLoads()), 0.8)
@@ -143,7 +147,8 @@ func TestScansOfASmallRangeCauseNoCut(t *testing.T) {
 	for _, startKeyCount := range []int{1, 100} {
 		c := newCluster(t, 3)
 		scans := newUniform(1.5, 5000, startKeyCount)
-		scans.opcode, scans.size = wire.OpScan, 100
+		scans.opcode = wire.OpScan
+		scans.size = 100
 		c.traffic = []traffic{scans}
 		c.run(5 * time.Second)
 		require.Empty(t, c.changes)
@@ -167,7 +172,8 @@ func TestDegradedGroupIsATargetOnlyIfNoOtherHasRoom(t *testing.T) {
 	t.Parallel()
 	for load, isUsed := range map[float64]bool{1.2: false, 2.1: true} {
 		c := newCluster(t, 4)
-		c.groups[1].isDegraded, c.groups[2].isUnreported = true, true
+		c.groups[1].isDegraded = true
+		c.groups[2].isUnreported = true
 		c.run(2 * time.Second)
 		c.traffic = []traffic{newUniform(load, 0, 100_000)}
 		c.run(5 * time.Second)
@@ -235,7 +241,8 @@ func TestReliefAvoidsGroupsWithPinnedRoutes(t *testing.T) {
 func TestSlowerTargetReceivesLess(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
-	c.groups[2].sampler, c.groups[2].term = c.newSampler(3, capacity/2), 2
+	c.groups[2].sampler = c.newSampler(3, capacity/2)
+	c.groups[2].term = 2
 	c.publishRoutes()
 	c.run(time.Second)
 	c.traffic = []traffic{newUniform(1.5, 0, 100_000)}
@@ -272,7 +279,8 @@ func TestMovesThatDoNotHelpBecomeRare(t *testing.T) {
 	for range 60 { // Other load follows the hot key to whichever group has it.
 		route, _ := c.catalog.Routes().Find(formatKey(1))
 		scans := newUniform(0.5, int(route.Group)*keysPerGroup-10, 1)
-		scans.opcode, scans.size = wire.OpScan, 100
+		scans.opcode = wire.OpScan
+		scans.size = 100
 		c.traffic = []traffic{newUniform(0.6, 1, 1), scans}
 		c.run(time.Second)
 	}
@@ -303,7 +311,8 @@ func TestBackgroundThatEveryGroupCarriesStaysOnAGroupWhoseCapacityFell(t *testin
 	t.Parallel()
 	c := newCluster(t, 3)
 	cutIntoMinorRoutes(c)
-	c.groups[0].sampler, c.groups[0].term = c.newSampler(1, 0.3*capacity), 2
+	c.groups[0].sampler = c.newSampler(1, 0.3*capacity)
+	c.groups[0].term = 2
 	c.groups[0].limit = 0.3 * capacity
 	c.publishRoutes()
 	c.traffic = []traffic{newUniform(0.3, 0, 490_000), newUniform(0.6, keysPerGroup, 2*keysPerGroup)}
@@ -334,7 +343,10 @@ func TestRampIsLevelAtItsPeakAndLeavesSteadyRoutes(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 6)
 	c.splitManually(&pb.RouteCut{Key: formatKey(1000)})
-	c.traffic = []traffic{{}, newUniform(0.1, 0, 1000), newUniform(0.3, keysPerGroup, keysPerGroup), newUniform(0.3, 2*keysPerGroup, 2*keysPerGroup)}
+	c.traffic = []traffic{
+		{}, newUniform(0.1, 0, 1000), newUniform(0.3, keysPerGroup, keysPerGroup),
+		newUniform(0.3, 2*keysPerGroup, 2*keysPerGroup),
+	}
 	c.run(3 * time.Second)
 	for load := 0.0; load < 3; load += 0.03 {
 		c.traffic[0] = newUniform(load, 500_000, 20_000)

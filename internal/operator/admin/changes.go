@@ -47,7 +47,7 @@ func (c *Client) Split(ctx context.Context, cuts []Cut) (documents.Change, error
 		}
 		step, err := c.applyChange(ctx, &pb.ManualChangeRequest{Action: &pb.ManualChangeRequest_Split{Split: split}})
 		total.Version = max(total.Version, step.Version)
-		total.HandoffCount = total.HandoffCount + step.HandoffCount
+		total.HandoffCount += step.HandoffCount
 		if err != nil {
 			return total, err
 		}

@@ -194,7 +194,8 @@ func (t *Table) releasePage(p *page) {
 
 // checkInvariants checks the floor, and the counters on which all replicas must agree to drop the same results.
 func (t *Table) checkInvariants() {
-	pageCount, resultBytes := 0, 0
+	pageCount := 0
+	resultBytes := 0
 	for id, session := range t.sessions {
 		if id.Birth <= t.floor {
 			invariants.Fail("session %v is not above floor %d", id, t.floor)

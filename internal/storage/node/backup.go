@@ -72,7 +72,8 @@ func (b *backupService) getLeader(group uint32) (*replica, error) {
 
 func (b *backupService) pauseLog(request *pb.PauseLogRequest, reply func(*pb.LogPosition, error)) {
 	r, err := b.getLeader(request.GetPin().GetGroup())
-	timeout, now := time.Duration(request.GetTimeoutNanos()), b.node.config.Platform.Monotonic()
+	timeout := time.Duration(request.GetTimeoutNanos())
+	now := b.node.config.Platform.Monotonic()
 	switch {
 	case err != nil:
 		reply(nil, err)
@@ -146,7 +147,8 @@ func (b *backupService) readPin(request *pb.ReadPinRequest, reply func(*pb.PinPa
 		reply(nil, err)
 		return
 	}
-	id, maxBytes := store.PinID(request.GetPin().GetId()), int(min(request.GetMaxBytes(), maxBackupPageBytes))
+	id := store.PinID(request.GetPin().GetId())
+	maxBytes := int(min(request.GetMaxBytes(), maxBackupPageBytes))
 	page, err := r.store.ReadPin(id, request.GetSection(), request.GetSpan().Decode(), request.GetCursor(), maxBytes)
 	reply(page, b.convertStoreError(err))
 }

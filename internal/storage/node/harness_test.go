@@ -74,14 +74,17 @@ func startCluster(t *testing.T, configure func(*Config)) *cluster {
 	})
 	c.startCatalog()
 	c.clientProcess = c.world.NewProcess("client", transport.RoleWrite)
-	c.client = dispatch.New(dispatch.Config{Platform: c.clientProcess, Network: c.clientProcess, Endpoints: []string{catalogAddress}})
+	c.client = dispatch.New(dispatch.Config{
+		Platform: c.clientProcess, Network: c.clientProcess, Endpoints: []string{catalogAddress},
+	})
 	c.waitUntilReady(c.machines...)
 	c.waitUntil(func() bool { return c.getLeader().node.Ownership().RouteVersion() == 1 })
 	return c
 }
 
 func (c *cluster) start(m *machine) {
-	m.process, m.registry = c.world.NewProcess(m.name, transport.RoleNode), prometheus.NewRegistry()
+	m.process = c.world.NewProcess(m.name, transport.RoleNode)
+	m.registry = prometheus.NewRegistry()
 	config := Config{Config: serverconfig.Config{
 		Platform: m.process, Network: m.process, FS: m.disk, Directory: "/data", Name: m.name, ListenAddress: m.name + ":1",
 		Endpoints: []string{catalogAddress}, Registerer: m.registry, OnFailure: func(err error) { require.NoError(c.t, err) },
@@ -125,18 +128,23 @@ func (c *cluster) getLeader() *machine {
 
 func (c *cluster) startCatalog() {
 	c.catalog = c.world.NewProcess("catalog", transport.RoleNode)
-	mux, executor := &transport.Mux{}, c.catalog.NewExecutor("catalog")
+	mux := &transport.Mux{}
+	executor := c.catalog.NewExecutor("catalog")
 	server := rpc.NewServer(mux)
-	rpc.Handle(server, api.RegisterNode, executor, func(request *pb.RegisterNodeRequest, reply func(*pb.NodeAssignment, error)) {
-		reply(c.getAssignment(request), nil)
-	})
-	rpc.Handle(server, api.LookupRoutes, executor, func(_ *pb.LookupRoutesRequest, reply func(*pb.LookupRoutesResponse, error)) {
-		reply(&pb.LookupRoutesResponse{Routes: c.getRoutes(), Version: 1, ClusterId: clusterID}, nil)
-	})
+	rpc.Handle(server, api.RegisterNode, executor,
+		func(request *pb.RegisterNodeRequest, reply func(*pb.NodeAssignment, error)) {
+			reply(c.getAssignment(request), nil)
+		})
+	rpc.Handle(server, api.LookupRoutes, executor,
+		func(_ *pb.LookupRoutesRequest, reply func(*pb.LookupRoutesResponse, error)) {
+			reply(&pb.LookupRoutesResponse{Routes: c.getRoutes(), Version: 1, ClusterId: clusterID}, nil)
+		})
 	rpc.Handle(server, api.ReportGroup, executor, func(report *pb.GroupReport, reply func(*pb.GroupDirective, error)) {
-		c.reports, c.isActive = append(c.reports, report), true
+		c.reports = append(c.reports, report)
+		c.isActive = true
 		reply(&pb.GroupDirective{
-			Group: 1, SchedulerTerm: c.schedulerTerm, SchedulerNonce: uint64(len(c.reports)), RouteVersion: 1, Routes: c.getRoutes(), Members: c.members,
+			Group: 1, SchedulerTerm: c.schedulerTerm, SchedulerNonce: uint64(len(c.reports)), RouteVersion: 1,
+			Routes: c.getRoutes(), Members: c.members,
 		}, nil)
 	})
 	_, err := c.catalog.Listen(catalogAddress, mux)
@@ -144,11 +152,15 @@ func (c *cluster) startCatalog() {
 }
 
 func (c *cluster) getAssignment(request *pb.RegisterNodeRequest) *pb.NodeAssignment {
-	index := slices.IndexFunc(c.members, func(member *pb.Member) bool { return member.GetName() == request.GetNode().GetName() })
+	index := slices.IndexFunc(c.members, func(member *pb.Member) bool {
+		return member.GetName() == request.GetNode().GetName()
+	})
 	if index < 0 {
 		return &pb.NodeAssignment{ClusterId: clusterID, Discard: request.GetReplicaId() != 0}
 	}
-	return &pb.NodeAssignment{ClusterId: clusterID, Group: 1, ReplicaId: c.members[index].GetReplicaId(), Members: c.members, Create: !c.isActive}
+	return &pb.NodeAssignment{
+		ClusterId: clusterID, Group: 1, ReplicaId: c.members[index].GetReplicaId(), Members: c.members, Create: !c.isActive,
+	}
 }
 
 func (c *cluster) getRoutes() *pb.RouteSet {

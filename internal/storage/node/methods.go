@@ -41,7 +41,8 @@ func (n *Node) describeProcess(_ *pb.DescribeProcessRequest, reply func(*pb.Proc
 func (n *Node) directGroup(directive *pb.GroupDirective, reply func(*pb.DirectGroupResponse, error)) {
 	r, err := n.getLeadingReplica()
 	if err == nil && keyspace.GroupID(directive.GetGroup()) != r.group {
-		err = rpc.Errorf(rpc.CodeConflict, "the directive is for group %d, node %s is in group %d", directive.GetGroup(), n.config.Name, r.group)
+		err = rpc.Errorf(rpc.CodeConflict, "the directive is for group %d, node %s is in group %d", directive.GetGroup(),
+			n.config.Name, r.group)
 	}
 	if err == nil {
 		r.reporter.executor.Submit(func() { r.reporter.applyDirective(directive) })
@@ -52,7 +53,8 @@ func (n *Node) directGroup(directive *pb.GroupDirective, reply func(*pb.DirectGr
 func (n *Node) raiseRevision(request *pb.RaiseRevisionRequest, reply func(*pb.RaiseRevisionResponse, error)) {
 	r, err := n.getLeadingReplica()
 	if err == nil && request.GetRevision() > store.MaxRaisedRevision {
-		err = rpc.Errorf(rpc.CodeInvalidArgument, "revision %d exceeds the limit of %d", request.GetRevision(), uint64(store.MaxRaisedRevision))
+		err = rpc.Errorf(rpc.CodeInvalidArgument, "revision %d exceeds the limit of %d", request.GetRevision(),
+			uint64(store.MaxRaisedRevision))
 	}
 	maxRetentionMs := request.GetMaxIdempotencyRetentionMs()
 	if err == nil && maxRetentionMs > 0 && r.store.Settings().IdempotencyRetention.Milliseconds() > maxRetentionMs {
@@ -62,10 +64,11 @@ func (n *Node) raiseRevision(request *pb.RaiseRevisionRequest, reply func(*pb.Ra
 		reply(nil, err)
 		return
 	}
-	r.log.Propose(replication.Proposal{Data: store.EncodeRaiseRevision(request.GetRevision()), Tag: completion(func(_ []byte, err error) {
-		if err != nil {
-			err = rpc.Errorf(rpc.CodeUnavailable, "raise the revision of group %d: %v", r.group, err)
-		}
-		reply(&pb.RaiseRevisionResponse{}, err)
-	})})
+	r.log.Propose(replication.Proposal{Data: store.EncodeRaiseRevision(request.GetRevision()),
+		Tag: completion(func(_ []byte, err error) {
+			if err != nil {
+				err = rpc.Errorf(rpc.CodeUnavailable, "raise the revision of group %d: %v", r.group, err)
+			}
+			reply(&pb.RaiseRevisionResponse{}, err)
+		})})
 }

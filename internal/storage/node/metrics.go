@@ -38,7 +38,8 @@ func registerMetrics(n *Node) (*metrics, error) {
 		Name: metricPrefix + "replica_rebuilds_total", Help: "Times that the replica's data was discarded as wrong.",
 	})
 	latency := prometheus.NewHistogramVec(prometheus.HistogramOpts{
-		Name: metricPrefix + "batch_latency_seconds", Help: "Time from the admission of a batch's first operation to its answer.",
+		Name:    metricPrefix + "batch_latency_seconds",
+		Help:    "Time from the admission of a batch's first operation to its answer.",
 		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
 	}, []string{"class"})
 	for class, name := range classNames {
@@ -61,7 +62,8 @@ func (*metrics) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements [prometheus.Collector].
 func (m *metrics) Collect(output chan<- prometheus.Metric) {
-	out, n := metricWriter(output), m.node
+	out := metricWriter(output)
+	n := m.node
 	out.writeFlag("ready", "The node is a registered spare, or a caught-up replica that knows its leader.", n.Ready())
 	out.writeGauge("memory_budget_bytes", "The configured memory budget.", float64(n.config.MemoryBudget))
 	if usage, err := n.config.FS.GetDiskUsage(n.config.Directory); err == nil {
@@ -94,18 +96,23 @@ func (r *replica) collectReplication(out metricWriter) {
 	out.writeFlag("is_leader", "The replica leads its group.", status.IsLeader)
 	out.writeFlag("has_leader", "The replica knows its group's leader.", status.LeaderID != 0)
 	out.writeFlag("is_suspect", "The replica has not caught up since its start.", status.Suspect)
-	out.writeFlag("writes_refused_for_disk", "The disk is full or the log cannot be written.", r.store.IsDiskFull() || status.LogError != nil)
+	out.writeFlag("writes_refused_for_disk", "The disk is full or the log cannot be written.",
+		r.store.IsDiskFull() || status.LogError != nil)
 	out.writeFlag("is_impaired", "The replica avoids leading because of its disk, clock or network.",
 		status.Impairment != replication.ImpairmentNone)
 	out.writeGauge("log_time_skew_seconds", "The time that expires keys minus this machine's wall time.",
 		r.getLogTimeSkew().Seconds())
 	out.writeGauge("term", "The Raft term.", float64(status.Term))
-	out.writeGauge("unhealthy_replicas", "On a leader, the members that are unreachable, suspect or stalled.", float64(unhealthyCount))
-	out.writeGauge("follower_lag_entries", "On a leader, the committed entries that the slowest member lacks.", float64(maxLag))
-	out.writeGauge("apply_lag_entries", "Committed entries that are not applied.", float64(status.CommitIndex-min(status.AppliedIndex, status.CommitIndex)))
+	out.writeGauge("unhealthy_replicas", "On a leader, the members that are unreachable, suspect or stalled.",
+		float64(unhealthyCount))
+	out.writeGauge("follower_lag_entries", "On a leader, the committed entries that the slowest member lacks.",
+		float64(maxLag))
+	out.writeGauge("apply_lag_entries", "Committed entries that are not applied.",
+		float64(status.CommitIndex-min(status.AppliedIndex, status.CommitIndex)))
 	out.writeGauge("log_bytes", "Size of the Raft log.", float64(status.LogBytes))
 	out.writeGauge("log_sync_seconds", "Moving average of the time to sync a log write.", status.AppendLatency.Seconds())
-	out.writeGauge("apply_seconds", "Moving average of the time to apply a batch of entries.", status.ApplyLatency.Seconds())
+	out.writeGauge("apply_seconds", "Moving average of the time to apply a batch of entries.",
+		status.ApplyLatency.Seconds())
 	out.writeCounter("applied_entries_total", "The index of the last applied entry.", status.AppliedIndex)
 	out.writeCounter("elections_total", "Elections that the replica has won.", status.ElectionCount)
 	out.writeCounter("log_syncs_total", "Syncs of the Raft log.", status.SyncCount)
@@ -117,20 +124,25 @@ func (r *replica) collectDataPath(out metricWriter) {
 	stats := r.data.GetStats()
 	for class, name := range classNames {
 		out.writeCounter("admitted_operations_total", "Operations that were admitted.", stats.Admitted[class], "class", name)
-		out.writeGauge("in_flight_cost", "Admitted and unanswered work, in 128-byte puts.", stats.InFlight[class], "class", name)
-		out.writeGauge("admission_limit_cost", "The work in flight from which hot routes are shed.", stats.Limit[class], "class", name)
+		out.writeGauge("in_flight_cost", "Admitted and unanswered work, in 128-byte puts.", stats.InFlight[class], "class",
+			name)
+		out.writeGauge("admission_limit_cost", "The work in flight from which hot routes are shed.", stats.Limit[class],
+			"class", name)
 	}
 	for status := wire.StatusOK; status < wire.StatusCount; status++ {
 		if status.IsFinal() {
 			continue
 		}
 		if status != wire.StatusSessionExpired { // That one comes from the store.
-			out.writeCounter("refused_operations_total", "Attempts that were refused; overloaded means shed.", stats.Refused[status], "status", status.String())
+			out.writeCounter("refused_operations_total", "Attempts that were refused; overloaded means shed.",
+				stats.Refused[status], "status", status.String())
 		}
 	}
 	out.writeGauge("held_bytes", "Parked operations, such as those that wait for a handoff.", float64(stats.ParkedBytes))
-	out.writeGauge("capacity_cost_per_second", "The estimated capacity, in 128-byte puts per second.", math.Float64frombits(r.reporter.capacityBits.Load()))
-	out.writeGauge("oldest_handoff_seconds", "How long this replica has seen its oldest unfinished handoff.", time.Duration(r.reporter.oldestHandoffAge.Load()).Seconds())
+	out.writeGauge("capacity_cost_per_second", "The estimated capacity, in 128-byte puts per second.",
+		math.Float64frombits(r.reporter.capacityBits.Load()))
+	out.writeGauge("oldest_handoff_seconds", "How long this replica has seen its oldest unfinished handoff.",
+		time.Duration(r.reporter.oldestHandoffAge.Load()).Seconds())
 }
 
 func (r *replica) collectStore(out metricWriter) {

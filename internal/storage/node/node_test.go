@@ -57,7 +57,8 @@ func TestWipedGroupIsNeverCreatedAgain(t *testing.T) {
 func TestRemovedReplicaBecomesASpareAndCanReturn(t *testing.T) {
 	c := startCluster(t, nil)
 	c.increment(5)
-	incoming, outgoing := c.machines[3], c.getLeader()
+	incoming := c.machines[3]
+	outgoing := c.getLeader()
 	for replicaID := uint64(4); replicaID <= 5; replicaID++ {
 		index := slices.IndexFunc(c.members, func(member *pb.Member) bool { return member.GetName() == outgoing.name })
 		c.members = slices.Clone(c.members)
@@ -79,7 +80,8 @@ func TestFailedReplicaRestarts(t *testing.T) {
 	c := startCluster(t, func(config *Config) { config.OnFailure = func(err error) { failures = append(failures, err) } })
 	c.increment(5)
 	m := c.getLeader()
-	failed, injected := m.node.process.GetRunningReplica(), errors.New("injected")
+	failed := m.node.process.GetRunningReplica()
+	injected := errors.New("injected")
 	failed.HandleFailure(injected)
 	failed.HandleFailure(injected)
 	c.waitUntil(func() bool { return m.node.process.GetRunningReplica() != failed && m.node.Ready() })
@@ -91,7 +93,8 @@ func TestShutdownFailsNoOperation(t *testing.T) {
 	c := startCluster(t, nil)
 	total := 0
 	for range 3 {
-		m, isDone := c.getLeader(), false
+		m := c.getLeader()
+		isDone := false
 		c.world.After(100*time.Millisecond, func() {
 			m.node.Shutdown(func() {
 				isDone = true
@@ -179,7 +182,11 @@ func TestDeposedLeaderReportsNoWindow(t *testing.T) {
 }
 
 func TestInvalidConfigIsRefused(t *testing.T) {
-	valid := Config{Config: serverconfig.Config{Name: "node", Directory: "/data", ListenAddress: "node:1", Endpoints: []string{catalogAddress}}}
+	valid := Config{
+		Config: serverconfig.Config{
+			Name: "node", Directory: "/data", ListenAddress: "node:1", Endpoints: []string{catalogAddress},
+		},
+	}
 	for errorText, change := range map[string]func(*Config){
 		"must not be empty": func(config *Config) { config.Name = "" },
 		"endpoint":          func(config *Config) { config.Endpoints = nil },

@@ -41,7 +41,8 @@ type replica struct {
 
 // openReplica opens the files. Nothing runs until start.
 func openReplica(n *Node, stored identity.Identity) (*replica, error) {
-	config, logger := n.config, n.config.Logger.With("group", stored.Group)
+	config := n.config
+	logger := n.config.Logger.With("group", stored.Group)
 	r := &replica{node: n, id: stored.ReplicaID, group: stored.Group}
 	r.leadership.Store(&replication.Leadership{})
 	var err error
@@ -55,7 +56,8 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.applier, r.reporter = config.Platform.NewExecutor("apply"), newReporter(r, n.process.ListCatalogAddresses())
+	r.applier = config.Platform.NewExecutor("apply")
+	r.reporter = newReporter(r, n.process.ListCatalogAddresses())
 	r.data = datapath.New(datapath.Config{
 		Platform: config.Platform, Group: r.group, Store: r.store, Sampler: r.reporter.sampler, Logger: logger,
 		Pull:           func(key []byte) { r.handoff.Pull(key) },
@@ -65,8 +67,9 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 		ReadsShareWrites: config.ReadsShareWrites,
 	})
 	r.log, err = replication.Open(replication.Config{
-		Platform: config.Platform, Network: config.Network, Mux: n.process.Mux, FS: config.FS, Directory: n.process.Directory.Join(lifecycle.LogDirectory),
-		Group: uint32(r.group), ReplicaID: r.id, Address: config.AdvertiseAddress, Members: stored.Members,
+		Platform: config.Platform, Network: config.Network, Mux: n.process.Mux, FS: config.FS,
+		Directory: n.process.Directory.Join(lifecycle.LogDirectory),
+		Group:     uint32(r.group), ReplicaID: r.id, Address: config.AdvertiseAddress, Members: stored.Members,
 		StateMachine: timedStore{r.store}, ApplyExecutor: r.applier, Observer: r, Source: r.data,
 		Logger: config.Logger, Limits: config.LogLimits,
 		Clock: n.clock, IsDiskImpaired: r.store.IsDiskFull, CountClientFrames: r.data.CountFrames,
@@ -177,7 +180,8 @@ func (r *replica) IsOverloaded() bool { return r.store.IsOverloaded() }
 func (r *replica) CountOperations() handoff.OperationCounts {
 	stats := r.data.GetStats()
 	return handoff.OperationCounts{
-		Admitted: stats.Admitted[admission.Writes] + stats.Admitted[admission.Reads], Shed: stats.Refused[wire.StatusOverloaded],
+		Admitted:  stats.Admitted[admission.Writes] + stats.Admitted[admission.Reads],
+		Shed:      stats.Refused[wire.StatusOverloaded],
 		Importing: stats.ImportingCount, ImportingRoute: stats.ImportingRoute,
 	}
 }
@@ -208,7 +212,9 @@ func (r *replica) Fetch(
 }
 
 // Export implements [handoff.Replica].
-func (r *replica) Export(generation keyspace.Generation, interval keyspace.Span, cursor []byte, maxBytes int) (handoff.Chunk, error) {
+func (r *replica) Export(
+	generation keyspace.Generation, interval keyspace.Span, cursor []byte, maxBytes int,
+) (handoff.Chunk, error) {
 	if r.awaitsRebuild.Load() {
 		return handoff.Chunk{}, errAwaitsRebuild
 	}

@@ -66,7 +66,8 @@ func newReporter(r *replica, catalogAddresses []string) *reporter {
 	p.catalog = rpc.NewGroup(p.client, catalogAddresses, lifecycle.CatalogAttemptTimeout)
 	// A size that cannot be measured only delays a split by size; the store reports its own failures.
 	p.sampler = sampler.New(sampler.Config{
-		Group: r.group, Seed: config.Platform.Random(), CoreCount: config.Platform.CoreCount(), CapacityLimit: float64(config.CapacityLimit),
+		Group: r.group, Seed: config.Platform.Random(), CoreCount: config.Platform.CoreCount(),
+		CapacityLimit:    float64(config.CapacityLimit),
 		MachineCoreCount: config.Platform.MachineCoreCount(), RequestTick: p.requestTick,
 		CountStorageWork: func() (uint64, uint64) { return r.store.CountWork() },
 		UsesNetworkLink:  !security.IsLoopbackAddress(config.AdvertiseAddress),
@@ -107,7 +108,9 @@ func (p *reporter) setLeadership(leadership replication.Leadership) {
 	p.executor.Submit(func() {
 		if term != p.fence.GroupTerm {
 			p.updateRoutes()
-			p.fence.GroupTerm, p.windows, p.isRequested = term, nil, true
+			p.fence.GroupTerm = term
+			p.windows = nil
+			p.isRequested = true
 			p.sampler.SetFence(p.fence, p.platform.Monotonic())
 			p.sendReport()
 		}
@@ -178,7 +181,8 @@ func (p *reporter) updateRoutes() {
 			handoffStarts[spanState.ID] = start
 		}
 	}
-	p.sampledState, p.handoffStarts = state, handoffStarts
+	p.sampledState = state
+	p.handoffStarts = handoffStarts
 	p.sampler.SetRoutes(keyspace.NewTable(routes...))
 }
 
@@ -189,7 +193,8 @@ func (p *reporter) queueWindow(window *pb.LoadWindow) {
 	if len(p.windows) == maxQueuedWindows {
 		p.windows = slices.Delete(p.windows, 0, 1)
 	}
-	p.windows, p.isRequested = append(p.windows, window), true
+	p.windows = append(p.windows, window)
+	p.isRequested = true
 	p.sendReport()
 }
 
@@ -198,14 +203,18 @@ func (p *reporter) sendReport() {
 	if !p.isRequested || p.isSending || !p.isLeader() {
 		return
 	}
-	r, status := p.replica, p.replica.log.Status()
+	r := p.replica
+	status := p.replica.log.Status()
 	report := &pb.GroupReport{
 		Group: uint32(r.group), GroupTerm: p.fence.GroupTerm, LeaderReplicaId: r.id, Windows: p.windows,
 		Replicas: serverconfig.NewReplicaReports(status), RemovedReplicaIds: status.RemovedIDs,
 	}
 	report.MaxLatencyNanos = r.node.metrics.maxLatency.takeNanos()
 	r.handoff.FillReport(report)
-	p.windows, p.isRequested, p.isSending, p.lastReport = nil, false, true, p.platform.Monotonic()
+	p.windows = nil
+	p.isRequested = false
+	p.isSending = true
+	p.lastReport = p.platform.Monotonic()
 	handleReply := func(directive *pb.GroupDirective, err error) {
 		p.isSending = false
 		if err == nil {
@@ -224,11 +233,13 @@ func (p *reporter) applyDirective(directive *pb.GroupDirective) {
 	r.handoff.HandleDirective(directive)
 	r.proposeSettings(directive.GetSettings())
 	p.sampler.SetHostLeaderCount(int(directive.GetHostLeaderCount()))
-	term, nonce := directive.GetSchedulerTerm(), directive.GetSchedulerNonce()
+	term := directive.GetSchedulerTerm()
+	nonce := directive.GetSchedulerNonce()
 	if term > p.fence.SchedulerTerm || term == p.fence.SchedulerTerm && nonce > p.fence.Nonce {
 		// A new catalog leader knows nothing about the group until it has a report.
 		p.isRequested = p.isRequested || term > p.fence.SchedulerTerm
-		p.fence.SchedulerTerm, p.fence.Nonce = term, nonce
+		p.fence.SchedulerTerm = term
+		p.fence.Nonce = nonce
 		p.sampler.SetFence(p.fence, p.platform.Monotonic())
 		if address := directive.GetCatalogLeaderAddress(); address != "" {
 			p.catalog.Prefer(address)
@@ -239,7 +250,8 @@ func (p *reporter) applyDirective(directive *pb.GroupDirective) {
 		p.membershipVersion = directive.GetMembershipVersion()
 		r.log.SetDesiredMembers(directive.GetMembers())
 	}
-	if preferred := directive.GetPreferredLeader(); preferred != 0 && preferred != r.id && directive.GetGroupTerm() == p.fence.GroupTerm {
+	if preferred := directive.GetPreferredLeader(); preferred != 0 && preferred != r.id &&
+		directive.GetGroupTerm() == p.fence.GroupTerm {
 		r.log.TransferLeadership(preferred)
 	}
 }

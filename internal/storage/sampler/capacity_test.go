@@ -33,8 +33,11 @@ func newServer(config sampler.Config) *server {
 func (s *server) serve(rate float64, duration time.Duration) {
 	seconds := sampler.TickInterval.Seconds()
 	for end := s.now + duration; s.now < end; s.tick() {
-		served, recorder := min(rate, s.limit)*seconds, s.StartFrame()
-		recorder.RecordHeldBack(&wire.HeldBack{Opcode: wire.OpPut, Key: formatKey(1), Size: 128, Count: uint32(rate * seconds)})
+		served := min(rate, s.limit) * seconds
+		recorder := s.StartFrame()
+		recorder.RecordHeldBack(&wire.HeldBack{
+			Opcode: wire.OpPut, Key: formatKey(1), Size: 128, Count: uint32(rate * seconds),
+		})
 		recorder.RecordShed(rate*seconds - served)
 		recorder.Finish()
 		s.RecordServed(served)

@@ -271,7 +271,7 @@ func BenchmarkLeaderSecond(b *testing.B) {
 			recorder := l.StartFrame()
 			for range 100 {
 				operation.Key = keys[next%len(keys)]
-				next = next + 1
+				next++
 				recorder.Record(&operation)
 			}
 			recorder.Finish()

@@ -114,7 +114,7 @@ func (u *unknownWrites) takeRemoval(deadline time.Duration) bool {
 func (u *unknownWrites) compact(oldestDeadline time.Duration) {
 	for _, pool := range []*callPool{&u.removals, &u.increments, &u.decrements} {
 		count := pool.countCalls(oldestDeadline)
-		pool.oldCount = pool.oldCount + int64(count)
+		pool.oldCount += int64(count)
 		pool.calls = pool.calls[count:]
 	}
 }
@@ -151,7 +151,7 @@ func (p *callPool) takeOldest(count int64, deadline time.Duration) bool {
 	if recentCount > int64(p.countCalls(deadline)) {
 		return false
 	}
-	p.oldCount = p.oldCount - (count - recentCount)
+	p.oldCount -= count - recentCount
 	p.calls = p.calls[recentCount:]
 	return true
 }

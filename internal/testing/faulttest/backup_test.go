@@ -191,7 +191,8 @@ func TestBackupRepeatsAnAttemptWhosePausesDoNotOverlap(t *testing.T) {
 	c := startCluster(t, clusterOptions{seed: 1})
 	c.operator.finishChange(newSplit(newCut(formatKey(randomKeyCount/2), targetGroup)))
 	checker := c.startCutWorkload()
-	delayedLeader, callCount := c.waitForLeader(targetGroup), 0
+	delayedLeader := c.waitForLeader(targetGroup)
+	callCount := 0
 	c.world.Intercept = func(frame simworld.Frame) (fate simworld.Fate) {
 		if frame.To == delayedLeader.name && matchCall(api.PauseLog.Name)(c, frame) {
 			callCount++
@@ -209,7 +210,9 @@ func TestBackupRepeatsAnAttemptWhosePausesDoNotOverlap(t *testing.T) {
 }
 
 func TestBackupOfAStalledHandoff(t *testing.T) {
-	isPartlyImported := matchTargetSpanState(func(spanState *ownership.SpanState) bool { return len(spanState.Imported) > 0 })
+	isPartlyImported := matchTargetSpanState(func(spanState *ownership.SpanState) bool {
+		return len(spanState.Imported) > 0
+	})
 	for name, isReached := range map[string]func(*cluster) bool{
 		"prepared":        func(c *cluster) bool { return c.observer.hasReached(pb.HandoffReport_PREPARED) },
 		"released":        func(c *cluster) bool { return c.observer.hasReached(pb.HandoffReport_RELEASED) },
@@ -220,7 +223,8 @@ func TestBackupOfAStalledHandoff(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, clusterOptions{seed: 1})
-			writer, expected := c.newClient(), map[string]string{}
+			writer := c.newClient()
+			expected := map[string]string{}
 			for index := range randomKeyCount {
 				expected[formatKey(index)] = fmt.Sprintf("%*d", 64<<10, index)
 				order := newPut(formatKey(index), expected[formatKey(index)])
@@ -252,7 +256,8 @@ func TestBackupSurvivesAPowerLossAndTheDeathOfAFollower(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterOptions{seed: 1})
 	c.loadBulkData(randomKeyCount, 4<<10)
-	followers, readCount := c.getFollowers(sourceGroup), 0
+	followers := c.getFollowers(sourceGroup)
+	readCount := 0
 	c.world.Intercept = func(frame simworld.Frame) simworld.Fate {
 		if matchCall(api.ReadPin.Name)(c, frame) {
 			readCount++

@@ -66,11 +66,13 @@ func (o *observer) observeSpanState(m *machine, state *ownership.State, spanStat
 	record := o.handoffs[id]
 	if record == nil {
 		// A known handoff's span may have been cut by a later one, so only these start a record.
-		if spanState.Phase != ownership.Prepared && !spanState.Cancelled && spanState.Phase != ownership.Released && spanState.Phase != ownership.Importing {
+		if spanState.Phase != ownership.Prepared && !spanState.Cancelled && spanState.Phase != ownership.Released &&
+			spanState.Phase != ownership.Importing {
 			return
 		}
 		record = &handoffRecord{route: spanState.Route, phases: map[pb.HandoffReport_Phase]bool{}}
-		o.handoffs[id], o.latest = record, record
+		o.handoffs[id] = record
+		o.latest = record
 	}
 	phase := state.GetProgress(record.route)
 	if record.phases[phase] || m.group != record.route.Group && m.group != record.route.SourceGroup {
@@ -80,7 +82,8 @@ func (o *observer) observeSpanState(m *machine, state *ownership.State, spanStat
 	c.trace("%s: %s is %s", m.name, record.route, phase)
 	record.phases[phase] = true
 	if required, found := requiredPhases[phase]; found {
-		require.True(c.t, record.phases[required], "seed %d: %s is %s on %s, but was never %s", c.seed, record.route, phase, m.name, required)
+		require.True(c.t, record.phases[required], "seed %d: %s is %s on %s, but was never %s", c.seed, record.route, phase,
+			m.name, required)
 	}
 	require.False(c.t, record.phases[pb.HandoffReport_RELEASED] && record.phases[pb.HandoffReport_CANCELLED],
 		"seed %d: %s was both released and cancelled", c.seed, record.route)
@@ -142,7 +145,8 @@ func findDisagreement(m *machine, routes keyspace.Table) string {
 	for route := range routes.All() {
 		for _, spanState := range state.FindOverlapping(route.Span) {
 			isOwner := route.Group == m.group
-			if isOwner && (spanState.Phase != ownership.Owned || spanState.String() != route.String()) || !isOwner && spanState.Phase != ownership.Absent {
+			if isOwner && (spanState.Phase != ownership.Owned || spanState.String() != route.String()) ||
+				!isOwner && spanState.Phase != ownership.Absent {
 				return fmt.Sprintf("%s is %s, but the catalog has %s", spanState.Route, spanState.Phase, route)
 			}
 		}
@@ -174,7 +178,8 @@ func (c *cluster) verify() {
 }
 
 func (c *cluster) auditCatalog() *checker.Report {
-	report, lastVersion := checker.NewReport(), c.findView().Version()
+	report := checker.NewReport()
+	lastVersion := c.findView().Version()
 	audit := checker.NewCatalogAudit(report)
 	var decisions []documents.Decision
 	for _, record := range c.operator.listDecisions() {

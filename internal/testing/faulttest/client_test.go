@@ -54,7 +54,8 @@ func (c *cluster) newClientWithClockOffset(offset time.Duration) *client {
 
 // submit sends operation, and runs done, unless it is nil, with the outcome.
 func (k *client) submit(operation wire.Operation, timeout time.Duration, done func(*outcome)) *outcome {
-	c, submitted := k.cluster, &outcome{}
+	c := k.cluster
+	submitted := &outcome{}
 	callTime := c.world.Now()
 	if operation.Opcode != wire.OpScan {
 		c.keys[string(operation.Key)] += 0
@@ -63,7 +64,8 @@ func (k *client) submit(operation wire.Operation, timeout time.Duration, done fu
 	err := k.submitter.Submit(&operation, k.process.Monotonic()+timeout, func(_ uint64, result *wire.Result, err error) {
 		k.pendingCount--
 		c.history.Add(&operation, callTime, c.world.Now(), result, err)
-		submitted.isDone, submitted.err = true, err
+		submitted.isDone = true
+		submitted.err = err
 		if err != nil {
 			c.trace("%s: opcode %d on %q from %s: %v", k.name, operation.Opcode, operation.Key, callTime, err)
 			k.failures = append(k.failures, err)
@@ -105,11 +107,14 @@ func (k *client) execute(operation wire.Operation) wire.Result {
 
 func (k *client) requireValue(key, expected string) {
 	k.cluster.t.Helper()
-	require.Equal(k.cluster.t, expected, string(k.execute(newGet(key)).Value), "seed %d: value of key %q", k.cluster.seed, key)
+	require.Equal(k.cluster.t, expected, string(k.execute(newGet(key)).Value), "seed %d: value of key %q", k.cluster.seed,
+		key)
 }
 
 // startWorkers runs workerCount loops, each of which sends one operation at a time.
-func (k *client) startWorkers(workerCount int, maxInterval, timeout time.Duration, drawOperation func() wire.Operation) {
+func (k *client) startWorkers(
+	workerCount int, maxInterval, timeout time.Duration, drawOperation func() wire.Operation,
+) {
 	c := k.cluster
 	k.hasRunWorkers = true
 	var scheduleNext func(*outcome)
@@ -149,13 +154,16 @@ func formatKey(index int) string { return fmt.Sprintf("k%04d", index) }
 func (c *cluster) newMixedOperations(keyCount int) func() wire.Operation {
 	return func() wire.Operation {
 		index := c.random.IntN(keyCount)
-		key, choice := formatKey(index), c.random.IntN(20)
+		key := formatKey(index)
+		choice := c.random.IntN(20)
 		operation := newPut(key, fmt.Sprintf("v%x", c.random.Uint32()))
 		switch {
 		case choice < 7:
 			return newGet(key)
 		case choice == 7:
-			return wire.Operation{Opcode: wire.OpScan, Key: []byte(key), Value: []byte(formatKey(index + 6)), Options: wire.Options{Limit: 5}}
+			return wire.Operation{
+				Opcode: wire.OpScan, Key: []byte(key), Value: []byte(formatKey(index + 6)), Options: wire.Options{Limit: 5},
+			}
 		case index%3 == 0:
 			return newIncrement(key)
 		case choice < 10:
@@ -163,7 +171,8 @@ func (c *cluster) newMixedOperations(keyCount int) func() wire.Operation {
 		case choice < 12:
 			operation.Condition = wire.ConditionAbsent
 		case choice == 12:
-			operation.Condition, operation.ExpectedRevision = wire.ConditionRevision, c.keys[key]
+			operation.Condition = wire.ConditionRevision
+			operation.ExpectedRevision = c.keys[key]
 		case choice == 19 && index%3 == 1:
 			return wire.Operation{Opcode: wire.OpExpire, Key: []byte(key), Options: wire.Options{Expiry: c.random.Int64N(400)}}
 		case choice < 15:

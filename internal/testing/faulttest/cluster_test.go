@@ -66,7 +66,10 @@ func newRandom(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 1)) }
 // startCluster returns a cluster in which group 1 owns every key and all replicas are ready.
 func startCluster(t *testing.T, options clusterOptions) *cluster {
 	options.groupCount = cmp.Or(options.groupCount, 2)
-	c := &cluster{clusterOptions: options, t: t, world: simworld.NewWorld(options.seed), random: newRandom(options.seed), keys: map[string]uint64{}}
+	c := &cluster{
+		clusterOptions: options, t: t, world: simworld.NewWorld(options.seed), random: newRandom(options.seed),
+		keys: map[string]uint64{},
+	}
 	c.logs.counts = map[string]int{}
 	c.observer = newObserver(c)
 	for group := range keyspace.GroupID(options.groupCount + 1) {
@@ -99,14 +102,16 @@ func (c *cluster) discardAtCleanup() {
 
 func (c *cluster) addMachine(name string, group keyspace.GroupID) *machine {
 	m := &machine{cluster: c, name: name, group: group, disk: vfs.NewCrashableMem()}
-	c.machines, c.groups[group] = append(c.machines, m), append(c.groups[group], m)
+	c.machines = append(c.machines, m)
+	c.groups[group] = append(c.groups[group], m)
 	return m
 }
 
 func (c *cluster) removeMachine(removed *machine) {
 	removed.kill()
 	isRemoved := func(m *machine) bool { return m == removed }
-	c.machines, c.groups[removed.group] = slices.DeleteFunc(c.machines, isRemoved), slices.DeleteFunc(c.groups[removed.group], isRemoved)
+	c.machines = slices.DeleteFunc(c.machines, isRemoved)
+	c.groups[removed.group] = slices.DeleteFunc(c.groups[removed.group], isRemoved)
 }
 
 func getNames(machines []*machine) (names []string) {
@@ -165,7 +170,9 @@ func drawElement[Element any](c *cluster, elements []Element) Element {
 
 // findLeader returns a running machine that believes it leads group, or nil.
 func (c *cluster) findLeader(group keyspace.GroupID) *machine {
-	index := slices.IndexFunc(c.groups[group], func(m *machine) bool { return m.server != nil && !m.isPaused && m.server.IsLeader() })
+	index := slices.IndexFunc(c.groups[group], func(m *machine) bool {
+		return m.server != nil && !m.isPaused && m.server.IsLeader()
+	})
 	if index < 0 {
 		return nil
 	}
@@ -208,7 +215,9 @@ func (c *cluster) disconnect(side, otherSide []string) {
 
 // getOtherNames returns the names of the machines that are not among machines.
 func (c *cluster) getOtherNames(machines ...*machine) []string {
-	return getNames(slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return slices.Contains(machines, m) }))
+	return getNames(slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool {
+		return slices.Contains(machines, m)
+	}))
 }
 
 // endFaults heals the network and runs every machine. Clocks stay wrong.

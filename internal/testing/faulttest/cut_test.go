@@ -90,11 +90,13 @@ func (k *cutChecker) submitUntilAnswered(operation wire.Operation, done func(*wi
 // check returns an error unless b holds every write that was seen before b, or a write in b, began, and
 // exactly the idempotency records of the writes that it holds.
 func (k *cutChecker) check(b *backup) error {
-	latestStart, latestName := b.startTime, "the backup"
+	latestStart := b.startTime
+	latestName := "the backup"
 	heldCounts := map[string]int{}
 	keys := slices.Sorted(maps.Keys(k.writes))
 	for _, key := range keys {
-		writes, recordCount := k.writes[key], len(b.idempotencyRecords[key])
+		writes := k.writes[key]
+		recordCount := len(b.idempotencyRecords[key])
 		value, isPresent := b.values[key]
 		heldCount := recordCount
 		if !isPresent && recordCount > 0 {

@@ -88,7 +88,9 @@ var gatewayFaults = map[string]func(*gateway){
 // newRelayClient returns a client with the Gateway and the Endpoints of config.
 func (c *cluster) newRelayClient(config relay.ClientConfig, clockOffset time.Duration) *client {
 	created := c.newClientWithClockOffset(clockOffset)
-	config.Platform, config.Network, config.GatewayNetwork = created.process, created.process, created.process
+	config.Platform = created.process
+	config.Network = created.process
+	config.GatewayNetwork = created.process
 	created.submitter = relay.NewClient(config)
 	return created
 }

@@ -53,7 +53,8 @@ func (m *machine) start() {
 		return
 	}
 	c.trace("start %s", m.name)
-	m.process, m.isPaused = c.world.NewProcess(m.name, transport.RoleNode), false
+	m.process = c.world.NewProcess(m.name, transport.RoleNode)
+	m.isPaused = false
 	m.process.ClockOffset = m.clockOffset
 	config := serverconfig.Config{
 		Platform: m.process, Network: m.process, Directory: "/data",
@@ -143,7 +144,8 @@ func (m *machine) discardProcess(disk *vfs.MemFS) {
 	if storage, ok := m.server.(*node.Node); ok {
 		storage.Abort()
 	}
-	m.server, m.disk = nil, disk
+	m.server = nil
+	m.disk = disk
 }
 
 // terminate stops the process as SIGTERM does.
@@ -167,7 +169,8 @@ func (m *machine) setPaused(isPaused bool) {
 		return
 	}
 	m.cluster.trace("%s paused: %t", m.name, isPaused)
-	if m.isPaused = isPaused; isPaused {
+	m.isPaused = isPaused
+	if isPaused {
 		m.process.Pause()
 	} else {
 		m.process.Resume()
@@ -176,7 +179,8 @@ func (m *machine) setPaused(isPaused bool) {
 
 func (m *machine) setClockOffset(offset time.Duration) {
 	m.cluster.trace("%s clock offset: %s", m.name, offset)
-	m.clockOffset, m.process.ClockOffset = offset, offset
+	m.clockOffset = offset
+	m.process.ClockOffset = offset
 }
 
 // throttleDisk makes each sync of the log take 150 ms.
@@ -191,7 +195,8 @@ func (m *machine) throttleDisk() {
 
 // isReady reports whether the machine runs a replica that has recovered.
 func (m *machine) isReady() bool {
-	return m.server != nil && !m.isPaused && m.server.Ready() && (m.group == keyspace.CatalogGroup || m.getOwnership() != nil)
+	return m.server != nil && !m.isPaused && m.server.Ready() &&
+		(m.group == keyspace.CatalogGroup || m.getOwnership() != nil)
 }
 
 // getOwnership returns the applied state of a storage node, or nil.

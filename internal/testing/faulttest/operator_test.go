@@ -35,11 +35,17 @@ func newOperator(c *cluster) *operator {
 }
 
 // invoke runs the world until the call has succeeded.
-func invoke[Request, Response proto.Message](c *cluster, group *rpc.Group, method rpc.Method[Request, Response], request Request) (response Response) {
+func invoke[Request, Response proto.Message](
+	c *cluster, group *rpc.Group, method rpc.Method[Request, Response], request Request,
+) (response Response) {
 	c.t.Helper()
 	var failure error
 	isDone := false
-	rpc.CallGroup(group, method, request, waitTimeout/2, func(received Response, err error) { response, failure, isDone = received, err, true })
+	rpc.CallGroup(group, method, request, waitTimeout/2, func(received Response, err error) {
+		response = received
+		failure = err
+		isDone = true
+	})
 	c.waitUntil(method.Name, func() bool { return isDone })
 	require.NoError(c.t, failure, "seed %d: %s", c.seed, method.Name)
 	return response
@@ -47,7 +53,9 @@ func invoke[Request, Response proto.Message](c *cluster, group *rpc.Group, metho
 
 func (o *operator) initialize() {
 	c := o.cluster
-	bootstrap := &pb.CatalogBootstrap{Initialize: &pb.InitializeCatalog{ClusterId: 1, Settings: &pb.ClusterSettings{SchedulerPaused: c.capacityLimit == 0}}}
+	bootstrap := &pb.CatalogBootstrap{
+		Initialize: &pb.InitializeCatalog{ClusterId: 1, Settings: &pb.ClusterSettings{SchedulerPaused: c.capacityLimit == 0}},
+	}
 	for _, endpoint := range c.endpoints {
 		process := invoke(c, o.newProcessCaller(endpoint), api.DescribeProcess, &pb.DescribeProcessRequest{})
 		bootstrap.Initialize.Nodes = append(bootstrap.Initialize.Nodes, process.GetNode())
@@ -130,7 +138,9 @@ func (o *operator) startReplacement(replaced *machine) (spare *machine) {
 	spare = c.addMachine(name, replaced.group)
 	spare.start()
 	c.waitUntil("the spare", func() bool { return c.findView() != nil && c.findView().GetNode(spare.name) != nil })
-	invoke(c, o.catalog, api.ReplaceNode, &pb.ReplaceNodeRequest{RequestId: c.random.Uint64(), Name: replaced.name, Spare: spare.name})
+	invoke(c, o.catalog, api.ReplaceNode, &pb.ReplaceNodeRequest{
+		RequestId: c.random.Uint64(), Name: replaced.name, Spare: spare.name,
+	})
 	return spare
 }
 
@@ -142,13 +152,16 @@ func (o *operator) finishReplacement(replaced, spare *machine) {
 			return false
 		}
 		record := c.findView().GetGroup(spare.group)
-		return len(record.GetDeparting()) == 0 && slices.ContainsFunc(record.GetMembers(), func(member *pb.Member) bool { return member.GetName() == spare.name })
+		return len(record.GetDeparting()) == 0 &&
+			slices.ContainsFunc(record.GetMembers(), func(member *pb.Member) bool { return member.GetName() == spare.name })
 	})
 	c.removeMachine(replaced)
 }
 
 func (o *operator) pauseScheduler() {
-	invoke(o.cluster, o.catalog, api.UpdateSettings, &pb.UpdateSettingsRequest{RequestId: o.cluster.random.Uint64(), SchedulerPaused: new(true)})
+	invoke(o.cluster, o.catalog, api.UpdateSettings, &pb.UpdateSettingsRequest{
+		RequestId: o.cluster.random.Uint64(), SchedulerPaused: new(true),
+	})
 }
 
 // requireOwner requires that the catalog assigns key to group.
@@ -161,13 +174,15 @@ func (o *operator) requireOwner(key string, expected keyspace.GroupID) {
 
 // listRoutes returns the routes of version; 0 is the current one. They must fit in one page.
 func (o *operator) listRoutes(version uint64) []keyspace.Route {
-	return pb.DecodeRoutes(invoke(o.cluster, o.catalog, api.ListRoutes, &pb.ListRoutesRequest{Version: version}).GetRoutes())
+	return pb.DecodeRoutes(invoke(o.cluster, o.catalog, api.ListRoutes,
+		&pb.ListRoutesRequest{Version: version}).GetRoutes())
 }
 
 func (o *operator) listDecisions() (records []*pb.DecisionRecord) {
 	for request := (&pb.ListDecisionsRequest{}); ; request.AfterSequence = records[len(records)-1].GetSequence() {
 		page := invoke(o.cluster, o.catalog, api.ListDecisions, request)
-		if records = append(records, page.GetDecisions()...); !page.GetMore() {
+		records = append(records, page.GetDecisions()...)
+		if !page.GetMore() {
 			return records
 		}
 	}

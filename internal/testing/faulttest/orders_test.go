@@ -51,7 +51,8 @@ func (b *orderBook) repeat(start func(next func())) {
 func (b *orderBook) startOrder(next func()) {
 	c := b.cluster
 	key := formatKey(c.random.IntN(randomKeyCount)) + "/orders"
-	if b.orderCounts[key]++; b.numbers[key] == nil {
+	b.orderCounts[key]++
+	if b.numbers[key] == nil {
 		b.numbers[key] = map[string]int64{}
 	}
 	order := newIncrement(key)
@@ -66,22 +67,24 @@ func (b *orderBook) startOrder(next func()) {
 func (b *orderBook) submitOrder(order wire.Operation, done func()) {
 	c := b.cluster
 	k := drawElement(c, c.clients)
-	require.NoError(c.t, k.engine.Submit(&order, k.process.Monotonic()+b.drawTimeout(), func(_ uint64, result *wire.Result, err error) {
-		if err != nil {
-			b.events["repeated orders"]++
-			b.countExpiry(err)
-			c.world.After(c.drawDuration(10*time.Millisecond), func() { b.submitOrder(order, done) })
-			return
-		}
-		numbers, id := b.numbers[string(order.Key)], string(order.IdempotencyKey)
-		number, err := strconv.ParseInt(string(result.Value), 10, 64)
-		require.NoError(c.t, err)
-		if first, found := numbers[id]; found {
-			require.Equal(c.t, first, number, "seed %d: results of order %s on %s", c.seed, id, order.Key)
-		}
-		numbers[id] = number
-		done()
-	}, 0))
+	require.NoError(c.t, k.engine.Submit(&order, k.process.Monotonic()+b.drawTimeout(),
+		func(_ uint64, result *wire.Result, err error) {
+			if err != nil {
+				b.events["repeated orders"]++
+				b.countExpiry(err)
+				c.world.After(c.drawDuration(10*time.Millisecond), func() { b.submitOrder(order, done) })
+				return
+			}
+			numbers := b.numbers[string(order.Key)]
+			id := string(order.IdempotencyKey)
+			number, err := strconv.ParseInt(string(result.Value), 10, 64)
+			require.NoError(c.t, err)
+			if first, found := numbers[id]; found {
+				require.Equal(c.t, first, number, "seed %d: results of order %s on %s", c.seed, id, order.Key)
+			}
+			numbers[id] = number
+			done()
+		}, 0))
 }
 
 func (b *orderBook) countExpiry(err error) {
@@ -93,19 +96,25 @@ func (b *orderBook) countExpiry(err error) {
 // startChain writes a key twice, reading each value back. Other chains use the same key meanwhile.
 func (b *orderBook) startChain(next func()) {
 	c := b.cluster
-	key, k := formatKey(c.random.IntN(randomKeyCount))+"/chain", drawElement(c, c.clients)
-	first, second := fmt.Sprint(c.random.Uint32()), fmt.Sprint(c.random.Uint32())
+	key := formatKey(c.random.IntN(randomKeyCount)) + "/chain"
+	k := drawElement(c, c.clients)
+	first := fmt.Sprint(c.random.Uint32())
+	second := fmt.Sprint(c.random.Uint32())
 	chain := []wire.Operation{newPut(key, first), newGet(key), newPut(key, second), newGet(key)}
 	unansweredCount := len(chain)
-	require.NoError(c.t, k.engine.SubmitChain(chain, k.process.Monotonic()+b.drawTimeout(), func(index uint64, result *wire.Result, err error) {
-		if b.countExpiry(err); err == nil && chain[index].Opcode == wire.OpGet {
-			b.events["reads in chains"]++
-			require.Equal(c.t, string(chain[index-1].Value), string(result.Value), "seed %d: operation %d of a chain on %s", c.seed, index, key)
-		}
-		if unansweredCount--; unansweredCount == 0 {
-			next()
-		}
-	}, 0))
+	require.NoError(c.t, k.engine.SubmitChain(chain, k.process.Monotonic()+b.drawTimeout(),
+		func(index uint64, result *wire.Result, err error) {
+			b.countExpiry(err)
+			if err == nil && chain[index].Opcode == wire.OpGet {
+				b.events["reads in chains"]++
+				require.Equal(c.t, string(chain[index-1].Value), string(result.Value), "seed %d: operation %d of a chain on %s",
+					c.seed, index, key)
+			}
+			unansweredCount--
+			if unansweredCount == 0 {
+				next()
+			}
+		}, 0))
 }
 
 // verify requires that the n orders of each counter got the numbers 1 to n, and that the counter is n.
@@ -119,12 +128,14 @@ func (b *orderBook) verify() {
 			require.EqualValues(c.t, index+1, number, "seed %d: order numbers of %s", c.seed, key)
 		}
 		b.pendingCount++
-		k, read := c.clients[0], newGet(key)
-		require.NoError(c.t, k.engine.Submit(&read, k.process.Monotonic()+waitTimeout/2, func(_ uint64, result *wire.Result, err error) {
-			require.NoError(c.t, err)
-			require.Equal(c.t, strconv.Itoa(b.orderCounts[key]), string(result.Value), "seed %d: counter %s", c.seed, key)
-			b.pendingCount--
-		}, 0))
+		k := c.clients[0]
+		read := newGet(key)
+		require.NoError(c.t, k.engine.Submit(&read, k.process.Monotonic()+waitTimeout/2,
+			func(_ uint64, result *wire.Result, err error) {
+				require.NoError(c.t, err)
+				require.Equal(c.t, strconv.Itoa(b.orderCounts[key]), string(result.Value), "seed %d: counter %s", c.seed, key)
+				b.pendingCount--
+			}, 0))
 	}
 	c.waitUntil("the final reads", func() bool { return b.pendingCount == 0 })
 }
@@ -151,9 +162,10 @@ func TestOrdersUnderRandomFaults(t *testing.T) {
 		c := startCluster(t, clusterOptions{
 			seed: seed, catalogSize: 3 + 2*int(seed%2), logLimits: tinyLogLimits, scrubInterval: shortScrubInterval,
 		})
-		book := &orderBook{cluster: c, orderCounts: map[string]int{}, numbers: map[string]map[string]int64{}, events: map[string]int{
-			"repeated orders": 0, "reads in chains": 0, "retries in a forgotten session": 0,
-		}}
+		book := &orderBook{cluster: c, orderCounts: map[string]int{}, numbers: map[string]map[string]int64{},
+			events: map[string]int{
+				"repeated orders": 0, "reads in chains": 0, "retries in a forgotten session": 0,
+			}}
 		for range 3 {
 			// Plain increments, which the history checker covers, show a duplicate in a forgotten session.
 			c.newClient().startWorkers(1, 30*time.Millisecond, 3*time.Second, func() wire.Operation {

@@ -97,7 +97,8 @@ func TestTwoGoodReplicasServeThroughRestarts(t *testing.T) {
 func TestDeclarationOfAHostRestoresTheCatalogAndItsGroups(t *testing.T) {
 	c, client := startWithValue(t, "old")
 	c.runFor(2 * time.Second)
-	lostCatalogNode, lostNode := c.waitForLeader(keyspace.CatalogGroup), c.waitForLeader(sourceGroup)
+	lostCatalogNode := c.waitForLeader(keyspace.CatalogGroup)
+	lostNode := c.waitForLeader(sourceGroup)
 	client.execute(newPut(movedKey, "new"))
 	forEach(c.machines, (*machine).powerOff)
 	c.removeMachine(lostCatalogNode)
@@ -168,7 +169,8 @@ func TestLeaderThatIsCutOffFromClientsHandsOver(t *testing.T) {
 
 	c.disconnect([]string{leader.name}, []string{client.name})
 	c.runFor(4 * time.Second)
-	failureCount, transferCount := len(client.failures), c.logs.getCount("transferring leadership")
+	failureCount := len(client.failures)
+	transferCount := c.logs.getCount("transferring leadership")
 	c.runFor(15 * time.Second)
 	require.Len(t, client.failures, failureCount)
 	require.Equal(t, transferCount, c.logs.getCount("transferring leadership"))

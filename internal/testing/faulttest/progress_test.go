@@ -88,7 +88,8 @@ func TestMoveEndsUnderWritesTenTimesAsFastAsItsCopy(t *testing.T) {
 	copiedBytes := 0
 	c.world.Intercept = func(frame simworld.Frame) (fate simworld.Fate) {
 		if isSourceReply(c, frame) {
-			copiedBytes, fate.Delay = copiedBytes+len(frame.Payload), 100*time.Millisecond
+			copiedBytes = copiedBytes + len(frame.Payload)
+			fate.Delay = 100 * time.Millisecond
 		}
 		return fate
 	}
@@ -164,7 +165,9 @@ func TestReadsAndScansFinishDuringContinuousSplits(t *testing.T) {
 	client := c.newClient()
 	client.startWorkers(4, 20*time.Millisecond, clientTimeout, c.newMixedOperations(keyCount))
 	client.startWorkers(2, 20*time.Millisecond, clientTimeout, func() wire.Operation {
-		return wire.Operation{Opcode: wire.OpScan, Key: []byte(formatKey(c.random.IntN(keyCount))), Options: wire.Options{Limit: 10}}
+		return wire.Operation{
+			Opcode: wire.OpScan, Key: []byte(formatKey(c.random.IntN(keyCount))), Options: wire.Options{Limit: 10},
+		}
 	})
 	c.splitRepeatedly(keyCount, 100*time.Millisecond)
 	c.verify()
@@ -213,7 +216,8 @@ func TestClientKeepsItsNewerRouteWhileTheTargetDoesNotApply(t *testing.T) {
 	setStalled(false)
 	require.Equal(t, "old", string(client.wait(read).Value))
 	require.True(t, c.isMember(receivers[0], sourceGroup))
-	require.False(t, slices.ContainsFunc(receivers[1:], func(name string) bool { return c.isMember(name, sourceGroup) }), "requests went to %v", receivers)
+	require.False(t, slices.ContainsFunc(receivers[1:], func(name string) bool { return c.isMember(name, sourceGroup) }),
+		"requests went to %v", receivers)
 	c.verify()
 }
 
@@ -236,12 +240,15 @@ func TestScanFinishesWhileItsKeysExpire(t *testing.T) {
 	for index := range keyCount {
 		hold := newPut(formatKey(index), "hold")
 		hold.Expiry = 1000 + int64(index)
-		require.NoError(t, client.engine.Submit(&hold, client.process.Monotonic()+time.Second, func(_ uint64, _ *wire.Result, err error) {
-			require.NoError(t, err)
-		}, 0))
+		require.NoError(t, client.engine.Submit(&hold, client.process.Monotonic()+time.Second,
+			func(_ uint64, _ *wire.Result, err error) {
+				require.NoError(t, err)
+			}, 0))
 	}
 	c.runFor(1200 * time.Millisecond)
-	scan := wire.Operation{Opcode: wire.OpScan, Key: []byte(formatKey(0)), Value: []byte(formatKey(keyCount)), Options: wire.Options{Limit: 100}}
+	scan := wire.Operation{
+		Opcode: wire.OpScan, Key: []byte(formatKey(0)), Value: []byte(formatKey(keyCount)), Options: wire.Options{Limit: 100},
+	}
 	client.wait(client.submit(scan, time.Second, nil))
 	require.Less(t, client.highestLatency, 100*time.Millisecond)
 }

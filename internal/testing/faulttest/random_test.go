@@ -36,11 +36,14 @@ const (
 )
 
 // tinyLogLimits make a short run truncate its log and send snapshots.
-var tinyLogLimits = replication.Limits{SegmentBytes: 64 << 10, CheckpointBytes: 8 << 10, RetainedBytes: 256, CacheBytes: 4 << 10}
+var tinyLogLimits = replication.Limits{
+	SegmentBytes: 64 << 10, CheckpointBytes: 8 << 10, RetainedBytes: 256, CacheBytes: 4 << 10,
+}
 
 // runRandomFaults runs one seed and returns its verified cluster.
 func runRandomFaults(t *testing.T, seed uint64) *cluster {
-	options, random := clusterOptions{seed: seed, groupCount: 2 + int(seed%2)}, newRandom(^seed)
+	options := clusterOptions{seed: seed, groupCount: 2 + int(seed%2)}
+	random := newRandom(^seed)
 	options.scrubInterval = shortScrubInterval
 	if random.IntN(4) > 0 {
 		options.logLimits = tinyLogLimits
@@ -51,7 +54,8 @@ func runRandomFaults(t *testing.T, seed uint64) *cluster {
 	c := startCluster(t, options)
 	c.loadBulkData(randomKeyCount, 1<<(8+random.IntN(8)))
 	for range 3 {
-		c.newClient().startWorkers(2, 50*time.Millisecond, 200*time.Millisecond+c.drawDuration(3*time.Second), c.newMixedOperations(randomKeyCount))
+		c.newClient().startWorkers(2, 50*time.Millisecond, 200*time.Millisecond+c.drawDuration(3*time.Second),
+			c.newMixedOperations(randomKeyCount))
 	}
 	if options.capacityLimit > 0 {
 		c.runUntil(func() bool { return c.findView().Version() > 1 }, 2*time.Second)
@@ -81,7 +85,8 @@ func (c *cluster) injectRandomFaults(random *rand.Rand, available map[string]fau
 		}
 		injector.requestRandomChange()
 		c.runFor(c.drawDuration(40 * time.Millisecond)) // The duration of a handoff.
-		name, m := drawElement(c, names), injector.drawMachine()
+		name := drawElement(c, names)
+		m := injector.drawMachine()
 		c.trace("fault %q on %s", name, m.name)
 		available[name](injector, m)
 		c.runFor(c.drawDuration(drawElement(c, []time.Duration{20 * time.Millisecond, 200 * time.Millisecond, time.Second})))
@@ -148,7 +153,9 @@ func TestRandomFaults(t *testing.T) {
 
 func TestSeedReproducesARun(t *testing.T) {
 	t.Parallel()
-	first, second, other := runRandomFaults(t, 3), runRandomFaults(t, 3), runRandomFaults(t, 4)
+	first := runRandomFaults(t, 3)
+	second := runRandomFaults(t, 3)
+	other := runRandomFaults(t, 4)
 	require.Equal(t, first.world.Fingerprint(), second.world.Fingerprint())
 	require.NotEqual(t, first.world.Fingerprint(), other.world.Fingerprint())
 }
@@ -158,7 +165,10 @@ func TestFinishedSeedIsGarbageCollected(t *testing.T) {
 	t.Parallel()
 	var finishedTest *testing.T
 	var reference weak.Pointer[cluster]
-	t.Run("seed", func(t *testing.T) { finishedTest, reference = t, weak.Make(runRandomFaults(t, 2)) })
+	t.Run("seed", func(t *testing.T) {
+		finishedTest = t
+		reference = weak.Make(runRandomFaults(t, 2))
+	})
 	require.Eventually(t, func() bool {
 		runtime.GC() // Pools and finalizers need several cycles.
 		return reference.Value() == nil

@@ -85,7 +85,8 @@ func TestReadHeldAcrossAMoveChecksOwnershipAgain(t *testing.T) {
 func TestWriteBehindTheFenceIsRedirected(t *testing.T) {
 	c, client := startWithValue(t, "0")
 	c.operator.finishChange(newSplit(newCut(movedKey, sourceGroup)))
-	sourceNames, targetNames := getNames(c.groups[sourceGroup]), getNames(c.groups[targetGroup])
+	sourceNames := getNames(c.groups[sourceGroup])
+	targetNames := getNames(c.groups[targetGroup])
 	c.block(targetNames, sourceNames)
 	c.operator.commitChange(newMove(movedKey, targetGroup))
 	c.runFor(20 * time.Millisecond)
@@ -140,7 +141,8 @@ func TestReplicaThatLostAWriteDoesNotElectALeaderWithoutIt(t *testing.T) {
 	for _, damage := range []string{"wiped", "rolled back"} {
 		t.Run(damage, func(t *testing.T) {
 			c, client := startWithValue(t, "old")
-			leader, followers := c.waitForLeader(sourceGroup), c.getFollowers(sourceGroup)
+			leader := c.waitForLeader(sourceGroup)
+			followers := c.getFollowers(sourceGroup)
 			c.runFor(20 * time.Millisecond)
 			disk := followers[0].copyDisk(true)
 			if damage == "wiped" {
@@ -169,8 +171,10 @@ func TestReplicaThatLostAWriteDoesNotElectALeaderWithoutIt(t *testing.T) {
 func TestEmptyNodeWithTheNameOfAMemberFormsNoSecondMajority(t *testing.T) {
 	c, writer := startWithValue(t, "old")
 	c.operator.finishChange(newSplit(newCut(movedKey, targetGroup)))
-	leader, followers := c.waitForLeader(targetGroup), c.getFollowers(targetGroup)
-	original, otherFollower := followers[0], followers[1]
+	leader := c.waitForLeader(targetGroup)
+	followers := c.getFollowers(targetGroup)
+	original := followers[0]
+	otherFollower := followers[1]
 	duplicate := c.addMachine("duplicate", targetGroup)
 	duplicate.nodeName = original.name
 	c.disconnect([]string{original.name}, c.getOtherNames(original))
@@ -218,5 +222,6 @@ func TestRecordedSplitIsExecutedAfterItsSchedulerDies(t *testing.T) {
 	firstIndex = 500
 	c.runFor(time.Second)
 	c.verify()
-	require.True(t, c.observer.handoffs[handoffID{handoffs[0].Generation, string(handoffs[0].Start)}].phases[pb.HandoffReport_DELETED])
+	require.True(t,
+		c.observer.handoffs[handoffID{handoffs[0].Generation, string(handoffs[0].Start)}].phases[pb.HandoffReport_DELETED])
 }

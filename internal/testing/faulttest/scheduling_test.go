@@ -53,7 +53,9 @@ func TestGroupWithAStalledDiskIsNoTargetWhileOthersHaveRoom(t *testing.T) {
 	c.operator.finishChange(newSplit(newCut(formatKey(1000), targetGroup)))
 	stalled := c.getFollowers(targetGroup)[0].process
 	stalled.SetStalled("log", true)
-	c.newClient().startWorkers(1, 100*time.Millisecond, clientTimeout, func() wire.Operation { return newIncrement(formatKey(1000)) })
+	c.newClient().startWorkers(1, 100*time.Millisecond, clientTimeout, func() wire.Operation {
+		return newIncrement(formatKey(1000))
+	})
 	c.runFor(2 * time.Second)
 	c.startOverload()
 	c.startOverload() // The sizing asks for every group, and the healthy ones are just enough.
@@ -72,7 +74,9 @@ func TestReplicaWithAThrottledDiskDoesNotLead(t *testing.T) {
 	client.startWorkers(4, 20*time.Millisecond, clientTimeout, func() wire.Operation { return newIncrement(movedKey) })
 	c.runFor(time.Second)
 	for _, follower := range followers {
-		invoke(c, c.operator.catalog, api.TransferLeadership, &pb.TransferLeadershipRequest{Group: uint32(sourceGroup), Name: follower.name})
+		invoke(c, c.operator.catalog, api.TransferLeadership, &pb.TransferLeadershipRequest{
+			Group: uint32(sourceGroup), Name: follower.name,
+		})
 		c.runFor(2 * time.Second)
 		require.Equal(t, follower != followers[0], follower.server.IsLeader(), follower.name)
 	}
@@ -86,7 +90,8 @@ func TestLeaderHandsOverOnlyIfAFollowersDiskIsFaster(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c, client := startWithValue(t, "0")
 			leader := c.waitForLeader(sourceGroup)
-			if leader.throttleDisk(); areAllThrottled {
+			leader.throttleDisk()
+			if areAllThrottled {
 				forEach(c.groups[sourceGroup], (*machine).throttleDisk)
 			}
 			client.startWorkers(4, 20*time.Millisecond, clientTimeout, func() wire.Operation { return newIncrement(movedKey) })
@@ -101,7 +106,8 @@ func TestNoRoutePausesLongWhileThreeHundredMove(t *testing.T) {
 	const routeCount = 300
 	c := startCluster(t, clusterOptions{seed: 1, groupCount: 4})
 	c.loadBulkData(routeCount, 1<<10)
-	client, nextIndex := c.newClient(), 0
+	client := c.newClient()
+	nextIndex := 0
 	client.startWorkers(routeCount/10, 10*time.Millisecond, clientTimeout, func() wire.Operation {
 		nextIndex++
 		return newIncrement(formatKey(nextIndex % routeCount))

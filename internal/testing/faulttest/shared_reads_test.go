@@ -108,7 +108,8 @@ func (f *faultInjector) partitionLeader(m *machine) {
 	if leader == nil {
 		return
 	}
-	side, otherSide := []string{leader.name, drawElement(f.cluster, f.clients).name}, f.getOtherNames(leader)
+	side := []string{leader.name, drawElement(f.cluster, f.clients).name}
+	otherSide := f.getOtherNames(leader)
 	for _, k := range f.clients {
 		if !slices.Contains(side, k.name) {
 			otherSide = append(otherSide, k.name)

@@ -48,7 +48,10 @@ var steps = []step{
 	{name: "before acquire", phase: pb.HandoffReport_RELEASED, isFrame: isSourceReply},
 	{name: "after acquire", phase: pb.HandoffReport_ACQUIRED},
 	{name: "before import", phase: pb.HandoffReport_ACQUIRED, isFrame: isSourceReply},
-	{name: "after import", isState: matchTargetSpanState(func(spanState *ownership.SpanState) bool { return len(spanState.Imported) > 0 })},
+	{
+		name:    "after import",
+		isState: matchTargetSpanState(func(spanState *ownership.SpanState) bool { return len(spanState.Imported) > 0 }),
+	},
 	{name: "after completion", phase: pb.HandoffReport_IMPORTED},
 	{name: "before delete", isFrame: matchCall(api.DeleteSpan.Name)},
 	{name: "after delete", phase: pb.HandoffReport_DELETED},
@@ -67,7 +70,8 @@ var steps = []step{
 // matchCall matches the requests of method, whose name follows a call ID of at most 10 bytes.
 func matchCall(method string) func(*cluster, simworld.Frame) bool {
 	return func(_ *cluster, frame simworld.Frame) bool {
-		return frame.Kind == transport.KindCall && bytes.Contains(frame.Payload[:min(len(frame.Payload), 11+len(method))], []byte(method))
+		return frame.Kind == transport.KindCall &&
+			bytes.Contains(frame.Payload[:min(len(frame.Payload), 11+len(method))], []byte(method))
 	}
 }
 
@@ -102,7 +106,9 @@ func startMove(t *testing.T, seed uint64, step step) *cluster {
 		return simworld.Fate{}
 	}
 	c.operator.requestChange(newSplit(newCut(movedKey, targetGroup)), waitTimeout/2)
-	c.waitUntil("step "+step.name, func() bool { return hasPhase() && hasFrame && (step.isState == nil || step.isState(c)) })
+	c.waitUntil("step "+step.name, func() bool {
+		return hasPhase() && hasFrame && (step.isState == nil || step.isState(c))
+	})
 	return c
 }
 
@@ -164,9 +170,11 @@ func TestLateCallsAreHarmlessAfterMovingBack(t *testing.T) {
 	client.startWorkers(4, 10*time.Millisecond, waitTimeout/2, c.newMixedOperations(stepKeyCount))
 	releaseCount := 0
 	c.world.Intercept = func(frame simworld.Frame) (fate simworld.Fate) {
-		if frame.Kind == transport.KindCall && frame.From != "operator" && c.observer.countHandoffs(pb.HandoffReport_DELETED) < 2 {
+		if frame.Kind == transport.KindCall && frame.From != "operator" &&
+			c.observer.countHandoffs(pb.HandoffReport_DELETED) < 2 {
 			for delay := 20 * time.Millisecond; delay < 400*time.Millisecond; delay += 7 * time.Millisecond {
-				if !matchCall(api.ReportGroup.Name)(c, frame) && !matchCall(api.RegisterNode.Name)(c, frame) || delay < 50*time.Millisecond {
+				if !matchCall(api.ReportGroup.Name)(c, frame) && !matchCall(api.RegisterNode.Name)(c, frame) ||
+					delay < 50*time.Millisecond {
 					fate.Copies = append(fate.Copies, delay)
 				}
 			}

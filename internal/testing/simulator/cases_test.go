@@ -19,10 +19,13 @@ const capacity = 100_000
 func loadCase(t testing.TB, name string) simulator.Config {
 	played, err := scenario.Load("../../../scenarios/scheduler/"+name+".yaml", scenario.Scale{Rate: capacity})
 	require.NoError(t, err)
-	config := simulator.Config{Scenario: played, GroupCount: 6, GroupCapacity: capacity, Settings: scheduler.DefaultSettings()}
+	config := simulator.Config{
+		Scenario: played, GroupCount: 6, GroupCapacity: capacity, Settings: scheduler.DefaultSettings(),
+	}
 	switch name {
 	case "storm", "storm-no-room", "fleet":
-		config.GroupCount, config.RouteCount = 200, 50_000
+		config.GroupCount = 200
+		config.RouteCount = 50_000
 	case "warm-routes":
 		config.RouteCount = 240
 	}
@@ -44,7 +47,9 @@ func runCase(t *testing.T, name string) *result.Document {
 }
 
 func listChanges(document *result.Document) []result.Decision {
-	return slices.DeleteFunc(slices.Clone(document.Decisions), func(decision result.Decision) bool { return decision.IsSkip() })
+	return slices.DeleteFunc(slices.Clone(document.Decisions), func(decision result.Decision) bool {
+		return decision.IsSkip()
+	})
 }
 
 // findLastUncleanSecond returns -1 if every second of the named streams, or of all, is clean.
@@ -121,7 +126,9 @@ func TestHotKeyIsCutOnceAndItsNeighborsStayClean(t *testing.T) {
 	for _, change := range listChanges(document)[1:] {
 		require.Equal(t, "move", change.Action)
 	}
-	index := slices.IndexFunc(document.Decisions, func(d result.Decision) bool { return d.Reason == string(scheduler.SkipSingleHotKey) })
+	index := slices.IndexFunc(document.Decisions, func(d result.Decision) bool {
+		return d.Reason == string(scheduler.SkipSingleHotKey)
+	})
 	require.Equal(t, "event/0001/stock/0500", document.Decisions[index].HotKey.Text)
 }
 
@@ -148,7 +155,8 @@ func TestStormIsRelievedWorstFirstWithinTheBudgets(t *testing.T) {
 func TestStormWithoutRoomChangesNothing(t *testing.T) {
 	t.Parallel()
 	config := loadCase(t, "storm-no-room")
-	config.RouteCount, config.Scenario.Duration = 4000, 4*time.Second
+	config.RouteCount = 4000
+	config.Scenario.Duration = 4 * time.Second
 	document := run(t, config)
 	require.Zero(t, document.ControlPlane.CatalogChanges)
 	require.Positive(t, document.ControlPlane.Skips[string(scheduler.SkipNoTarget)])
@@ -237,7 +245,9 @@ func BenchmarkFleet(b *testing.B) {
 func TestManyClientsMakeASaleNeedMoreGroups(t *testing.T) {
 	t.Parallel()
 	config := loadCase(t, "after-sale")
-	config.GroupCount, config.GroupCapacity, config.Scenario.Duration = 24, 4*capacity, 10*time.Second
+	config.GroupCount = 24
+	config.GroupCapacity = 4 * capacity
+	config.Scenario.Duration = 10 * time.Second
 	require.Empty(t, listChanges(run(t, config)))
 	config.ClientCount = 2000
 	document := run(t, config)
@@ -254,7 +264,9 @@ func TestManualRouteChangesAreMade(t *testing.T) {
 	}}
 	changes := listChanges(run(t, config))
 	for _, action := range []string{"split", "move", "merge"} {
-		require.True(t, slices.ContainsFunc(changes, func(change result.Decision) bool { return change.Action == action && change.Reason == "manual" }), action)
+		require.True(t, slices.ContainsFunc(changes, func(change result.Decision) bool {
+			return change.Action == action && change.Reason == "manual"
+		}), action)
 	}
 }
 
@@ -262,10 +274,14 @@ func TestHandoffToAGroupWithoutAQuorumIsCancelled(t *testing.T) {
 	t.Parallel()
 	config := loadCase(t, "step")
 	for range 2 {
-		config.Scenario.Faults = append(config.Scenario.Faults, scenario.Fault{Action: scenario.Kill, Target: scenario.HandoffTargetLeader, Duration: 20 * time.Second})
+		config.Scenario.Faults = append(config.Scenario.Faults, scenario.Fault{
+			Action: scenario.Kill, Target: scenario.HandoffTargetLeader, Duration: 20 * time.Second,
+		})
 	}
 	document := run(t, config)
-	require.True(t, slices.ContainsFunc(document.Decisions, func(decision result.Decision) bool { return decision.Action == "cancel" }))
+	require.True(t, slices.ContainsFunc(document.Decisions, func(decision result.Decision) bool {
+		return decision.Action == "cancel"
+	}))
 	require.LessOrEqual(t, findLastUncleanSecond(document, "sale"), 4)
 }
 

@@ -55,8 +55,8 @@ func (s *simulation) serveQueues() {
 func (g *group) serveStep() {
 	var arrivedCost, arrivedCount float64
 	for _, load := range g.arrivals {
-		arrivedCost = arrivedCost + float64(load.count)*load.flow.cost
-		arrivedCount = arrivedCount + float64(load.count)
+		arrivedCost += float64(load.count) * load.flow.cost
+		arrivedCount += float64(load.count)
 	}
 	// A frame costs the same whether it is served or refused, so many clients lower an overloaded group's goodput.
 	frameWork := sampler.FrameWork * min(arrivedCount, float64(g.ClientCount)*sampler.MaxSenderFrameRate*step.Seconds())
@@ -136,7 +136,7 @@ func (q *routeQueue) push(waiting operationBatch) {
 		index--
 	}
 	q.batches = slices.Insert(q.batches, index, waiting)
-	q.cost = q.cost + float64(waiting.count)*waiting.cost
+	q.cost += float64(waiting.count) * waiting.cost
 }
 
 // pop ends count operations of the oldest batch with latency.
@@ -144,8 +144,8 @@ func (q *routeQueue) pop(count int64, latency time.Duration) (cost float64) {
 	oldest := &q.batches[0]
 	oldest.recordEnd(oldest.scheduledAt, latency, count)
 	cost = float64(count) * oldest.cost
-	q.cost = q.cost - cost
-	oldest.count = oldest.count - count
+	q.cost -= cost
+	oldest.count -= count
 	if oldest.count == 0 {
 		q.batches = q.batches[1:]
 	}
@@ -172,9 +172,9 @@ func (g *group) drainQueues() {
 		for allowance := g.budget / float64(len(ordered)-index); allowance > 0 && len(queue.batches) > 0; {
 			oldest := queue.batches[0]
 			cost := queue.pop(min(oldest.count, int64(math.Ceil(allowance/oldest.cost))), g.now-oldest.scheduledAt+latency)
-			allowance = allowance - cost
-			g.budget = g.budget - cost
-			served = served + cost
+			allowance -= cost
+			g.budget -= cost
+			served += cost
 		}
 	}
 	g.sampler.RecordServed(served)

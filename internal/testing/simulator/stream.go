@@ -72,7 +72,7 @@ func newStream(s *simulation, described *scenario.Stream) *stream {
 				next.weight *= max(1, sampler.MeasureReadCost(int(valueSize), 1)/next.cost)
 			}
 			p.requests = append(p.requests, next)
-			p.cost = p.cost + next.weight*next.cost
+			p.cost += next.weight * next.cost
 		}
 	}
 	return p

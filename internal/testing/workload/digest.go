@@ -27,8 +27,8 @@ func ComputeDigest(ctx context.Context, target Target) (Digest, error) {
 	hash := xxhash.New()
 	addRecord := func(record *wire.Record) {
 		if record.ExpiresAt == 0 {
-			digest.Records = digest.Records + 1
-			digest.Bytes = digest.Bytes + int64(len(record.Key)+len(record.Value))
+			digest.Records++
+			digest.Bytes += int64(len(record.Key) + len(record.Value))
 			encoded = wire.AppendBytes(wire.AppendBytes(encoded[:0], record.Key), record.Value)
 			_, _ = hash.Write(encoded) // It never fails.
 		}
