@@ -38,13 +38,11 @@ func (c *cluster) requireRunningClientsWork() {
 }
 
 // replaceCatalogNode swaps replaced for a new machine. Running clients keep their earlier endpoints.
-func (o *operator) replaceCatalogNode(replaced *machine) (spare *machine) {
+func (o *operator) replaceCatalogNode(replaced *machine) {
 	c := o.cluster
-	spare = o.startReplacement(replaced)
-	o.finishReplacement(replaced, spare)
+	o.finishReplacement(replaced, o.startReplacement(replaced))
 	c.endpoints = getNames(c.groups[keyspace.CatalogGroup])
 	o.catalog.SetAddresses(c.endpoints)
-	return spare
 }
 
 // reuseNode replaces the storage node reused by a new machine, and then replaced, a node of another group,
