@@ -47,12 +47,12 @@ func (c *Controller) exchangeClock(request *pb.ClockReading, reply func(*pb.Cloc
 // getWallTime returns the median wall time of the catalog's voters in Unix milliseconds.
 func (l *leader) getWallTime() int64 { return (l.now() + l.replica.Status().WallOffset).Milliseconds() }
 
-func (l *leader) acceptClock(request *pb.AcceptClockRequest) (*pb.AcceptClockResponse, error) {
-	now := l.clock.Now()
-	wallTime := l.getWallTime()
+func (s *operatorService) acceptClock(request *pb.AcceptClockRequest) (*pb.AcceptClockResponse, error) {
+	now := s.clock.Now()
+	wallTime := s.getWallTime()
 	if !request.DryRun {
-		l.config.Logger.Warn("setting the cluster time to the wall time", "step_ms", wallTime-now)
-		l.clock.Accept(wallTime)
+		s.config.Logger.Warn("setting the cluster time to the wall time", "step_ms", wallTime-now)
+		s.clock.Accept(wallTime)
 	}
 	return &pb.AcceptClockResponse{ClusterTimeMs: now, WallTimeMs: wallTime}, nil
 }

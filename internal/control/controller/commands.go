@@ -19,7 +19,7 @@ import (
 // manualLeaderPeriod is how long balancing leaves an operator's choice of leader alone.
 const manualLeaderPeriod = 10 * time.Minute
 
-func (l *leader) changeManually(request *pb.ManualChangeRequest, reply func(*pb.ManualChangeResponse, error)) {
+func (s *operatorService) changeManually(request *pb.ManualChangeRequest, reply func(*pb.ManualChangeResponse, error)) {
 	finish := func(result *pb.CommandResult, err error) {
 		if errors.Is(err, planning.ErrMoving) || errors.Is(err, catalog.ErrStaleRoute) {
 			reply(&pb.ManualChangeResponse{BlockedBy: err.Error()}, nil)
@@ -27,29 +27,29 @@ func (l *leader) changeManually(request *pb.ManualChangeRequest, reply func(*pb.
 		}
 		reply(&pb.ManualChangeResponse{Version: result.GetVersion()}, err)
 	}
-	if result := l.view.GetRequestResult(request.RequestId); result != nil {
+	if result := s.view.GetRequestResult(request.RequestId); result != nil {
 		finish(result, nil)
 		return
 	}
-	command, err := planning.PlanManualChange(l.view, request, func(route keyspace.Route) uint64 {
-		return l.scheduler.Explain(route.Start, l.schedulerView, l.readClock()).Bytes
+	command, err := planning.PlanManualChange(s.view, request, func(route keyspace.Route) uint64 {
+		return s.scheduler.Explain(route.Start, s.schedulerView, s.readClock()).Bytes
 	})
 	if err != nil {
 		finish(nil, err)
 		return
 	}
 	// A request that changes nothing is committed too, so that a late duplicate cannot apply.
-	l.propose(&pb.CatalogCommand{RequestId: request.RequestId, Action: &pb.CatalogCommand_ChangeRoutes{ChangeRoutes: command}}, finish)
+	s.propose(&pb.CatalogCommand{RequestId: request.RequestId, Action: &pb.CatalogCommand_ChangeRoutes{ChangeRoutes: command}}, finish)
 }
 
-func (l *leader) planGroups(request *pb.AddGroupsRequest) (*pb.CatalogCommand, error) {
-	groups, placement := request.Groups, l.newPlacement()
+func (s *operatorService) planGroups(request *pb.AddGroupsRequest) (*pb.CatalogCommand, error) {
+	groups, placement := request.Groups, s.newPlacement()
 	if len(groups) == 0 {
 		count := int(request.Count)
 		if request.IsTotal {
-			count -= len(slices.DeleteFunc(l.view.ListGroups(), isDraining))
+			count -= len(slices.DeleteFunc(s.view.ListGroups(), isDraining))
 		}
-		spares := l.listSpares(false)
+		spares := s.listSpares(false)
 		groups = placement.SelectGroups(spares, count)
 		if len(groups) < count {
 			return nil, catalog.Errorf(catalog.ErrConflict, "the %d running spares form %d of the %d groups; "+
@@ -60,7 +60,7 @@ func (l *leader) planGroups(request *pb.AddGroupsRequest) (*pb.CatalogCommand, e
 	for _, group := range groups {
 		var nodes []*pb.NodeRecord
 		for _, name := range group.GetNames() {
-			node, err := l.getRunningSpare(name)
+			node, err := s.getRunningSpare(name)
 			if err != nil {
 				return nil, err
 			}
@@ -75,17 +75,17 @@ func (l *leader) planGroups(request *pb.AddGroupsRequest) (*pb.CatalogCommand, e
 
 func isDraining(record *pb.GroupRecord) bool { return record.State == pb.GroupRecord_DRAINING }
 
-func (l *leader) getRunningSpare(name string) (*pb.NodeRecord, error) {
-	node, err := l.view.GetSpare(name)
-	if err == nil && l.isNodeUnresponsive(name) {
+func (s *operatorService) getRunningSpare(name string) (*pb.NodeRecord, error) {
+	node, err := s.view.GetSpare(name)
+	if err == nil && s.isNodeUnresponsive(name) {
 		return nil, catalog.Errorf(catalog.ErrConflict, "spare %q is down; start it first", name)
 	}
 	return node, err
 }
 
-func (l *leader) planDrain(request *pb.DrainGroupRequest) (*pb.CatalogCommand, error) {
+func (s *operatorService) planDrain(request *pb.DrainGroupRequest) (*pb.CatalogCommand, error) {
 	id := keyspace.GroupID(request.Group)
-	isCreating := l.view.GetGroup(id).GetState() == pb.GroupRecord_CREATING
+	isCreating := s.view.GetGroup(id).GetState() == pb.GroupRecord_CREATING
 	switch {
 	case request.Cancel && isCreating:
 		return nil, catalog.Errorf(catalog.ErrConflict, "group %d is not draining", id)
@@ -94,47 +94,47 @@ func (l *leader) planDrain(request *pb.DrainGroupRequest) (*pb.CatalogCommand, e
 	case isCreating:
 		return planning.NewGroupStateCommand(id, pb.GroupRecord_REMOVED), nil
 	}
-	return planning.NewGroupStateCommand(id, pb.GroupRecord_DRAINING), l.checkDrainHeadroom(id)
+	return planning.NewGroupStateCommand(id, pb.GroupRecord_DRAINING), s.checkDrainHeadroom(id)
 }
 
-func (l *leader) planReplacement(request *pb.ReplaceNodeRequest) (*pb.CatalogCommand, error) {
-	node, err := l.view.GetRegisteredNode(request.Name)
+func (s *operatorService) planReplacement(request *pb.ReplaceNodeRequest) (*pb.CatalogCommand, error) {
+	node, err := s.view.GetRegisteredNode(request.Name)
 	if err != nil {
 		return nil, err
 	}
-	_, record := l.view.FindReplica(node.Name)
+	_, record := s.view.FindReplica(node.Name)
 	if findMember(record.GetMembers(), node.Name) == nil {
 		return nil, catalog.Errorf(catalog.ErrConflict, "node %q is a spare or is already being replaced", node.Name)
 	}
-	spares := l.listSpares(node.Catalog)
+	spares := s.listSpares(node.Catalog)
 	if request.Spare != "" {
-		spare, err := l.getRunningSpare(request.Spare)
+		spare, err := s.getRunningSpare(request.Spare)
 		if err != nil {
 			return nil, err
 		}
 		spares = []*pb.NodeRecord{spare}
 	}
-	return l.newPlacement().PlanReplacement(l.view, node.Name, spares)
+	return s.newPlacement().PlanReplacement(s.view, node.Name, spares)
 }
 
-func (l *leader) planRemoval(request *pb.RemoveNodeRequest) (*pb.CatalogCommand, error) {
+func (s *operatorService) planRemoval(request *pb.RemoveNodeRequest) (*pb.CatalogCommand, error) {
 	removal := &pb.SetNodeRemoved{Name: request.Name, Removed: !request.Cancel}
 	return &pb.CatalogCommand{Action: &pb.CatalogCommand_SetNodeRemoved{SetNodeRemoved: removal}}, nil
 }
 
-func (l *leader) planHostDrain(request *pb.DrainHostRequest) (*pb.CatalogCommand, error) {
+func (s *operatorService) planHostDrain(request *pb.DrainHostRequest) (*pb.CatalogCommand, error) {
 	drain := &pb.SetHostDrained{Host: request.Host, Drained: !request.Cancel}
 	return &pb.CatalogCommand{Action: &pb.CatalogCommand_SetHostDrained{SetHostDrained: drain}}, nil
 }
 
-func (l *leader) transferLeadership(request *pb.TransferLeadershipRequest, reply func(*pb.TransferLeadershipResponse, error)) {
-	l.reportCatalogGroup()
-	record := l.view.GetGroup(keyspace.GroupID(request.Group))
+func (s *operatorService) transferLeadership(request *pb.TransferLeadershipRequest, reply func(*pb.TransferLeadershipResponse, error)) {
+	s.reportCatalogGroup()
+	record := s.view.GetGroup(keyspace.GroupID(request.Group))
 	if record == nil || request.Name != "" && findMember(record.Members, request.Name) == nil {
 		reply(nil, catalog.Errorf(catalog.ErrNotFound, "group %d does not exist or has no member %q; \"hollowbrook status\" lists them", request.Group, request.Name))
 		return
 	}
-	current := l.findLeader(record)
+	current := s.findLeader(record)
 	if current != nil && current.Name == request.Name {
 		reply(&pb.TransferLeadershipResponse{Name: current.Name}, nil)
 		return
@@ -142,8 +142,8 @@ func (l *leader) transferLeadership(request *pb.TransferLeadershipRequest, reply
 	// Starting after the leader makes repeated transfers visit every member.
 	start := slices.Index(record.Members, current) + 1
 	for _, member := range slices.Concat(record.Members[start:], record.Members[:start]) {
-		if member != current && cmp.Or(request.Name, member.Name) == member.Name && l.isReplicaHealthy(record, member) {
-			l.requestTransfer(record, member, manualLeaderPeriod)
+		if member != current && cmp.Or(request.Name, member.Name) == member.Name && s.isReplicaHealthy(record, member) {
+			s.requestTransfer(record, member, manualLeaderPeriod)
 			reply(&pb.TransferLeadershipResponse{Name: member.Name}, nil)
 			return
 		}
@@ -153,14 +153,14 @@ func (l *leader) transferLeadership(request *pb.TransferLeadershipRequest, reply
 
 // checkSafeToStop asks the other members directly, because a report may predate their restart. All
 // of them must be healthy: a restarted replica recovers only once it has reached them.
-func (l *leader) checkSafeToStop(query *pb.AdminQuery, reply func(*pb.AdminDocument, error)) {
+func (s *operatorService) checkSafeToStop(query *pb.AdminQuery, reply func(*pb.AdminDocument, error)) {
 	for _, name := range query.Names {
-		if _, err := l.view.GetRegisteredNode(name); err != nil {
+		if _, err := s.view.GetRegisteredNode(name); err != nil {
 			reply(nil, err)
 			return
 		}
 	}
-	l.reportCatalogGroup()
+	s.reportCatalogGroup()
 	reasons, pendingCount := []string{}, 1
 	finish := func() {
 		if pendingCount--; pendingCount == 0 {
@@ -168,19 +168,19 @@ func (l *leader) checkSafeToStop(query *pb.AdminQuery, reply func(*pb.AdminDocum
 			reply(encodeDocument(documents.StopCheck{Safe: len(reasons) == 0, Reasons: reasons}))
 		}
 	}
-	for _, record := range l.view.ListAllGroups() {
+	for _, record := range s.view.ListAllGroups() {
 		replicas := catalog.ListReplicas(record)
 		others := slices.DeleteFunc(slices.Clone(replicas), func(member *pb.Member) bool { return slices.Contains(query.Names, member.Name) })
 		if len(others) == len(replicas) {
 			continue
 		}
-		if reason := l.findStopObstacle(record, others); reason != "" {
+		if reason := s.findStopRefusal(record, others); reason != "" {
 			reasons = append(reasons, describeGroup(record)+" "+reason)
 			continue
 		}
 		for _, member := range others {
 			pendingCount++
-			rpc.Call(l.calls, member.Address, api.DescribeProcess, &pb.DescribeProcessRequest{}, callTimeout, func(process *pb.ProcessDescription, err error) {
+			rpc.Call(s.calls, member.Address, api.DescribeProcess, &pb.DescribeProcessRequest{}, callTimeout, func(process *pb.ProcessDescription, err error) {
 				if err != nil || process.Suspect || process.ReplicaId != member.ReplicaId || process.LeaderReplicaId == 0 {
 					reasons = append(reasons, fmt.Sprintf("%s also needs %s, which is down or recovering", describeGroup(record), member.Name))
 				}
@@ -191,18 +191,18 @@ func (l *leader) checkSafeToStop(query *pb.AdminQuery, reply func(*pb.AdminDocum
 	finish()
 }
 
-// findStopObstacle says why a group cannot continue with only others, or returns "".
-func (l *leader) findStopObstacle(record *pb.GroupRecord, others []*pb.Member) string {
+// findStopRefusal says why a group cannot continue with only others, or returns "".
+func (s *operatorService) findStopRefusal(record *pb.GroupRecord, others []*pb.Member) string {
 	switch {
 	case isReplacing(record):
 		return "is replacing a replica"
 	case 2*len(others) <= len(record.Members):
 		return fmt.Sprintf("would keep only %d of its %d replicas", len(others), len(record.Members))
-	case l.findLeader(record) == nil:
+	case s.findLeader(record) == nil:
 		return "has no leader"
 	}
 	for _, member := range others {
-		if !l.isReplicaHealthy(record, member) {
+		if !s.isReplicaHealthy(record, member) {
 			return fmt.Sprintf("also needs %s, which is down, recovering or lagging", member.Name)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
@@ -63,10 +64,18 @@ func (c *Controller) describeMissingLeader() error {
 	return rpc.NewNotLeaderError(status.LeaderAddress)
 }
 
+// operatorService answers the queries and commands of operators in one term.
+type operatorService struct {
+	*leader
+	// listedRoutes caches the version that an operator is paging through.
+	listedRoutes  keyspace.Table
+	listedVersion uint64
+}
+
 // handleConfirmed serves method once a quorum has confirmed the term, so the handler sees every
 // earlier commit.
 func handleConfirmed[Request, Response proto.Message](
-	c *Controller, server *rpc.Server, method rpc.Method[Request, Response], handler func(*leader, Request, func(Response, error)),
+	c *Controller, server *rpc.Server, method rpc.Method[Request, Response], handler func(*operatorService, Request, func(Response, error)),
 ) {
 	handleOnLeader(c, server, method, func(l *leader, request Request, reply func(Response, error)) {
 		l.runAfterGroupReports(func() {
@@ -76,21 +85,21 @@ func handleConfirmed[Request, Response proto.Message](
 					reply(none, err)
 					return
 				}
-				handler(l, request, reply)
+				handler(l.operator, request, reply)
 			})
 		})
 	})
 }
 
 func handleQuery[Request, Response proto.Message](
-	c *Controller, server *rpc.Server, method rpc.Method[Request, Response], query func(*leader, Request) (Response, error),
+	c *Controller, server *rpc.Server, method rpc.Method[Request, Response], query func(*operatorService, Request) (Response, error),
 ) {
-	handleConfirmed(c, server, method, func(l *leader, request Request, reply func(Response, error)) { reply(query(l, request)) })
+	handleConfirmed(c, server, method, func(s *operatorService, request Request, reply func(Response, error)) { reply(query(s, request)) })
 }
 
-func handleDocument[Document any](c *Controller, server *rpc.Server, method api.DocumentMethod, query func(*leader, *pb.AdminQuery) Document) {
-	handleQuery(c, server, method, func(l *leader, request *pb.AdminQuery) (*pb.AdminDocument, error) {
-		return encodeDocument(query(l, request))
+func handleDocument[Document any](c *Controller, server *rpc.Server, method api.DocumentMethod, query func(*operatorService, *pb.AdminQuery) Document) {
+	handleQuery(c, server, method, func(s *operatorService, request *pb.AdminQuery) (*pb.AdminDocument, error) {
+		return encodeDocument(query(s, request))
 	})
 }
 
@@ -106,15 +115,15 @@ type commandRequest interface {
 
 // handleCommand commits the command that plan returns, at most once per request ID.
 func handleCommand[Request commandRequest](
-	c *Controller, server *rpc.Server, method rpc.Method[Request, *pb.CommandResult], plan func(*leader, Request) (*pb.CatalogCommand, error),
+	c *Controller, server *rpc.Server, method rpc.Method[Request, *pb.CommandResult], plan func(*operatorService, Request) (*pb.CatalogCommand, error),
 ) {
-	handleConfirmed(c, server, method, func(l *leader, request Request, reply func(*pb.CommandResult, error)) {
-		if result := l.view.GetRequestResult(request.GetRequestId()); result != nil {
+	handleConfirmed(c, server, method, func(s *operatorService, request Request, reply func(*pb.CommandResult, error)) {
+		if result := s.view.GetRequestResult(request.GetRequestId()); result != nil {
 			reply(result, nil)
 			return
 		}
-		command, err := plan(l, request)
-		if err != nil && l.isAwaitingHeartbeats() {
+		command, err := plan(s, request)
+		if err != nil && s.isAwaitingHeartbeats() {
 			err = rpc.Errorf(rpc.CodeUnavailable, "the new catalog leader has not heard from every node yet: %v", err)
 		}
 		if err != nil {
@@ -122,6 +131,6 @@ func handleCommand[Request commandRequest](
 			return
 		}
 		command.RequestId = request.GetRequestId()
-		l.propose(command, reply)
+		s.propose(command, reply)
 	})
 }

@@ -51,9 +51,9 @@ type leader struct {
 	timeline         loadTimeline
 	// pendingProposals holds the keys of the proposeOnce calls that have no outcome yet.
 	pendingProposals map[proposalKey]bool
-	// listedRoutes caches the version that an operator is paging through.
-	listedRoutes  keyspace.Table
-	listedVersion uint64
+
+	operator   *operatorService
+	maintainer *maintainer
 }
 
 // proposalKey identifies the subject of a background proposal.
@@ -70,6 +70,8 @@ func (c *Controller) startTerm(term uint64) {
 		groups: map[keyspace.GroupID]*groupState{}, nodes: map[string]nodeState{}, pendingProposals: map[proposalKey]bool{},
 		handoffs: handoffTracker{progress: map[keyspace.RouteID]*handoffProgress{}},
 	}
+	l.operator = &operatorService{leader: l}
+	l.maintainer = &maintainer{leader: l}
 	l.commits = planning.NewCommitLimiter()
 	l.scheduler = scheduler.New(scheduler.DefaultSettings(), term, l.readClock())
 	l.schedulerView = planning.SchedulerView{Catalog: l.view, CheckHealth: l.checkHealth}
@@ -168,13 +170,13 @@ func (l *leader) runRound() {
 		l.lastMaintenance = l.now()
 		l.recordTime()
 		l.updateLiveness()
-		l.replaceReplicas()
-		l.raiseClusterVersion()
-		l.expireHistory()
-		l.balanceLeaders()
+		l.maintainer.replaceReplicas()
+		l.maintainer.raiseClusterVersion()
+		l.maintainer.expireHistory()
+		l.maintainer.balanceLeaders()
 		l.countHostLeaders()
 	}
-	l.drainGroups()
+	l.maintainer.drainGroups()
 }
 
 // requestSchedulerRound runs the scheduler as soon as the reports already queued are counted.

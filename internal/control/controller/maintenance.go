@@ -18,38 +18,42 @@ const (
 	minLeaderAge = 10 * time.Second
 )
 
+// maintainer proposes the background changes that do not follow from load: drains, replacements, leader
+// balancing, the cluster version and the expiry of history.
+type maintainer struct{ *leader }
+
 func (l *leader) newPlacement() planning.Placement {
 	return planning.NewPlacement(l.view.Settings(), l.view.ListNodes())
 }
 
-func (l *leader) drainGroups() {
-	for _, record := range l.view.ListGroups() {
+func (m *maintainer) drainGroups() {
+	for _, record := range m.view.ListGroups() {
 		id := keyspace.GroupID(record.Id)
-		group := l.getGroup(id)
+		group := m.getGroup(id)
 		switch {
 		case record.State != pb.GroupRecord_DRAINING:
 			group.drainedSince = 0
-		case l.view.CountGroupRoutes(id)+l.view.CountGroupHandoffs(id) > 0:
+		case m.view.CountGroupRoutes(id)+m.view.CountGroupHandoffs(id) > 0:
 			group.drainedSince = 0
-			l.moveDrainingRoutes(id)
+			m.moveDrainingRoutes(id)
 		case group.drainedSince == 0:
-			group.drainedSince = l.now()
-		case l.now()-group.drainedSince >= drainGracePeriod:
-			l.proposeOnce(proposalKey{purpose: "remove drained group", group: id}, planning.NewGroupStateCommand(id, pb.GroupRecord_REMOVED))
+			group.drainedSince = m.now()
+		case m.now()-group.drainedSince >= drainGracePeriod:
+			m.proposeOnce(proposalKey{purpose: "remove drained group", group: id}, planning.NewGroupStateCommand(id, pb.GroupRecord_REMOVED))
 		}
 	}
 }
 
-func (l *leader) moveDrainingRoutes(id keyspace.GroupID) {
-	if l.getRecentReport(id) == nil {
+func (m *maintainer) moveDrainingRoutes(id keyspace.GroupID) {
+	if m.getRecentReport(id) == nil {
 		return
 	}
-	placement := l.scheduler.NewPlacement(nil, l.schedulerView, l.readClock())
-	command := &pb.ChangeRoutes{Changes: planning.PlanDrain(l.view, id, placement.PlaceDrained)}
-	isStuck := len(command.Changes) == 0 && l.view.CountGroupHandoffs(id) == 0
-	if group := l.getGroup(id); isStuck && l.now()-max(group.lastDrainSkip, l.startedAt) >= timing.MaxReportAge {
-		group.lastDrainSkip = l.now()
-		for route := range l.view.GroupRoutes(id) {
+	placement := m.scheduler.NewPlacement(nil, m.schedulerView, m.readClock())
+	command := &pb.ChangeRoutes{Changes: planning.PlanDrain(m.view, id, placement.PlaceDrained)}
+	isStuck := len(command.Changes) == 0 && m.view.CountGroupHandoffs(id) == 0
+	if group := m.getGroup(id); isStuck && m.now()-max(group.lastDrainSkip, m.startedAt) >= timing.MaxReportAge {
+		group.lastDrainSkip = m.now()
+		for route := range m.view.GroupRoutes(id) {
 			command.Skips = append(command.Skips, &pb.DecisionRecord{
 				Reason: string(scheduler.SkipNoTarget), Group: uint32(id), RouteId: uint64(route.ID), Span: pb.NewSpan(route.Span),
 				Detail: "the drain waits for an active group that is healthy, and has room for the load and free disk",
@@ -58,40 +62,40 @@ func (l *leader) moveDrainingRoutes(id keyspace.GroupID) {
 		}
 	}
 	if len(command.Changes)+len(command.Skips) > 0 {
-		l.proposeOnce(proposalKey{purpose: catalog.ReasonDrain}, &pb.CatalogCommand{Action: &pb.CatalogCommand_ChangeRoutes{ChangeRoutes: command}})
+		m.proposeOnce(proposalKey{purpose: catalog.ReasonDrain}, &pb.CatalogCommand{Action: &pb.CatalogCommand_ChangeRoutes{ChangeRoutes: command}})
 	}
 }
 
 // balanceLeaders moves one leader to a host or zone that leads fewer groups.
-func (l *leader) balanceLeaders() {
-	if l.view.Settings().GetSchedulerPaused() {
+func (m *maintainer) balanceLeaders() {
+	if m.view.Settings().GetSchedulerPaused() {
 		return
 	}
 	var locations []planning.LeaderLocation
-	for _, record := range l.view.ListGroups() {
-		id, current := keyspace.GroupID(record.Id), l.findLeader(record)
-		if group := l.getGroup(id); l.now() < group.preferredUntil && group.report.GetGroupTerm() == group.preferredTerm {
+	for _, record := range m.view.ListGroups() {
+		id, current := keyspace.GroupID(record.Id), m.findLeader(record)
+		if group := m.getGroup(id); m.now() < group.preferredUntil && group.report.GetGroupTerm() == group.preferredTerm {
 			return // The counts are about to change.
 		}
 		if current == nil {
 			continue
 		}
-		location := planning.LeaderLocation{Group: id, Leader: l.view.GetNode(current.Name)}
-		if l.isLeaderMovable(record) {
-			location.Alternatives = l.listMemberNodes(record)
+		location := planning.LeaderLocation{Group: id, Leader: m.view.GetNode(current.Name)}
+		if m.isLeaderMovable(record) {
+			location.Alternatives = m.listMemberNodes(record)
 		}
 		locations = append(locations, location)
 	}
 	if _, target := planning.SelectLeaderTransfer(locations); target != nil {
-		member, record := l.view.FindReplica(target.Name)
-		l.requestTransfer(record, member, minLeaderAge)
+		member, record := m.view.FindReplica(target.Name)
+		m.requestTransfer(record, member, minLeaderAge)
 	}
 }
 
-func (l *leader) isLeaderMovable(record *pb.GroupRecord) bool {
+func (m *maintainer) isLeaderMovable(record *pb.GroupRecord) bool {
 	id := keyspace.GroupID(record.Id)
-	group := l.getGroup(id)
-	isDegraded, _ := l.checkHealth(record)
-	return !isDegraded && l.view.CountGroupHandoffs(id) == 0 &&
-		l.now() >= max(group.ledSince+minLeaderAge, group.leaderFixedUntil)
+	group := m.getGroup(id)
+	isDegraded, _ := m.checkHealth(record)
+	return !isDegraded && m.view.CountGroupHandoffs(id) == 0 &&
+		m.now() >= max(group.ledSince+minLeaderAge, group.leaderFixedUntil)
 }

@@ -109,7 +109,7 @@ func (c *Controller) updateMetrics() {
 		for _, route := range l.view.ListHandoffs() {
 			ages = append(ages, l.getHandoffAge(route))
 		}
-		m.describeCluster(l.getStatus(nil), ages)
+		m.describeCluster(l.operator.getStatus(nil), ages)
 	}
 }
 

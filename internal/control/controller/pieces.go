@@ -12,15 +12,15 @@ import (
 const maxPlacedPieceCount = 1 << 18
 
 // placePieces selects the groups for an operator's pieces. It changes nothing.
-func (l *leader) placePieces(request *pb.PlacePiecesRequest) (*pb.PlacePiecesResponse, error) {
+func (s *operatorService) placePieces(request *pb.PlacePiecesRequest) (*pb.PlacePiecesResponse, error) {
 	if request.Count < 1 || request.Count > maxPlacedPieceCount {
 		return nil, catalog.Errorf(catalog.ErrInvalid, "the piece count is %d, but it must be from 1 to %d",
 			request.Count, maxPlacedPieceCount)
 	}
-	if err := l.checkLoadsAreKnown(); err != nil {
+	if err := s.checkLoadsAreKnown(); err != nil {
 		return nil, err
 	}
-	placement := l.scheduler.NewPlacement(new(request.Span.Decode()), l.schedulerView, l.readClock())
+	placement := s.scheduler.NewPlacement(new(request.Span.Decode()), s.schedulerView, s.readClock())
 	var groups []keyspace.GroupID
 	var err error
 	if request.Hot {
@@ -39,11 +39,11 @@ func (l *leader) placePieces(request *pb.PlacePiecesRequest) (*pb.PlacePiecesRes
 }
 
 // checkLoadsAreKnown returns an error that the caller retries while a new leader's first window is on its way.
-func (l *leader) checkLoadsAreKnown() error {
-	for _, record := range l.view.ListGroups() {
+func (s *operatorService) checkLoadsAreKnown() error {
+	for _, record := range s.view.ListGroups() {
 		id := keyspace.GroupID(record.Id)
-		_, isKnown := l.scheduler.GetGroupLoad(id, l.readClock())
-		if !isKnown && l.getRecentReport(id) != nil && l.now()-l.getGroup(id).ledSince < timing.MaxReportAge {
+		_, isKnown := s.scheduler.GetGroupLoad(id, s.readClock())
+		if !isKnown && s.getRecentReport(id) != nil && s.now()-s.getGroup(id).ledSince < timing.MaxReportAge {
 			return rpc.Errorf(rpc.CodeUnavailable, "group %d has not reported its load yet", id)
 		}
 	}
@@ -51,11 +51,11 @@ func (l *leader) checkLoadsAreKnown() error {
 }
 
 // checkDrainHeadroom returns an error if the other groups could not carry the load of group id.
-func (l *leader) checkDrainHeadroom(id keyspace.GroupID) error {
-	if err := l.checkLoadsAreKnown(); err != nil {
+func (s *operatorService) checkDrainHeadroom(id keyspace.GroupID) error {
+	if err := s.checkLoadsAreKnown(); err != nil {
 		return err
 	}
-	if err := l.scheduler.NewPlacement(nil, l.schedulerView, l.readClock()).CheckDrain(id); err != nil {
+	if err := s.scheduler.NewPlacement(nil, s.schedulerView, s.readClock()).CheckDrain(id); err != nil {
 		return catalog.Errorf(catalog.ErrConflict, "%v; add a group first, or drain at a lower load", err)
 	}
 	return nil

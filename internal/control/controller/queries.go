@@ -23,58 +23,58 @@ const (
 	explainedDecisionCount = 10
 )
 
-func (l *leader) getStatus(*pb.AdminQuery) documents.Status {
-	l.reportCatalogGroup()
+func (s *operatorService) getStatus(*pb.AdminQuery) documents.Status {
+	s.reportCatalogGroup()
 	status := documents.Status{
-		ClusterID: fmt.Sprintf("%016x", l.view.ClusterID()),
+		ClusterID: fmt.Sprintf("%016x", s.view.ClusterID()),
 		Catalog: documents.CatalogStatus{
-			Leader: l.config.Name, Term: l.term, Version: l.view.Version(), Replicas: l.describeReplicas(l.view.GetGroup(keyspace.CatalogGroup)),
+			Leader: s.config.Name, Term: s.term, Version: s.view.Version(), Replicas: s.describeReplicas(s.view.GetGroup(keyspace.CatalogGroup)),
 		},
 		Groups: []documents.GroupStatus{}, Spares: []documents.SpareStatus{},
-		RouteCount: l.view.Routes().Len(), PendingHandoffs: len(l.view.ListHandoffs()), BytesMoved: l.view.BytesMoved(),
-		SchedulerPaused: l.view.Settings().GetSchedulerPaused(), ReplacementDelaySeconds: float64(l.view.Settings().GetReplacementDelayMs()) / 1000,
-		ClusterSettings: documents.NewClusterSettings(l.view.Settings()),
-		RemovedNodes:    l.view.ListRemovedNodes(), DrainedHosts: l.view.ListDrainedHosts(),
+		RouteCount: s.view.Routes().Len(), PendingHandoffs: len(s.view.ListHandoffs()), BytesMoved: s.view.BytesMoved(),
+		SchedulerPaused: s.view.Settings().GetSchedulerPaused(), ReplacementDelaySeconds: float64(s.view.Settings().GetReplacementDelayMs()) / 1000,
+		ClusterSettings: documents.NewClusterSettings(s.view.Settings()),
+		RemovedNodes:    s.view.ListRemovedNodes(), DrainedHosts: s.view.ListDrainedHosts(),
 	}
-	status.ClockSkewSeconds = float64(l.clock.Now()-l.getWallTime()) / 1000
-	status.Catalog.PlacementViolation = l.placementViolations[uint32(keyspace.CatalogGroup)]
-	for _, record := range l.view.ListGroups() {
-		status.Groups = append(status.Groups, l.describeGroupStatus(record))
+	status.ClockSkewSeconds = float64(s.clock.Now()-s.getWallTime()) / 1000
+	status.Catalog.PlacementViolation = s.placementViolations[uint32(keyspace.CatalogGroup)]
+	for _, record := range s.view.ListGroups() {
+		status.Groups = append(status.Groups, s.describeGroupStatus(record))
 	}
-	for _, node := range l.view.ListNodes() {
-		if member, _ := l.view.FindReplica(node.Name); member == nil {
-			isUp := l.isNodeUp(node.Name) || node.DownSinceMs == 0 && !l.isNodeUnresponsive(node.Name)
-			status.Spares = append(status.Spares, documents.SpareStatus{Node: l.describeNodeStatus(node), Catalog: node.Catalog, Up: isUp})
+	for _, node := range s.view.ListNodes() {
+		if member, _ := s.view.FindReplica(node.Name); member == nil {
+			isUp := s.isNodeUp(node.Name) || node.DownSinceMs == 0 && !s.isNodeUnresponsive(node.Name)
+			status.Spares = append(status.Spares, documents.SpareStatus{Node: s.describeNodeStatus(node), Catalog: node.Catalog, Up: isUp})
 		}
 	}
 	return status
 }
 
-func (l *leader) describeGroupStatus(record *pb.GroupRecord) documents.GroupStatus {
+func (s *operatorService) describeGroupStatus(record *pb.GroupRecord) documents.GroupStatus {
 	id := keyspace.GroupID(record.Id)
-	load, _ := l.scheduler.GetGroupLoad(id, l.readClock())
+	load, _ := s.scheduler.GetGroupLoad(id, s.readClock())
 	return documents.GroupStatus{
-		ID: id, State: catalog.FormatGroupState(record.State), Leader: l.findLeader(record).GetName(), Term: l.getGroup(id).report.GetGroupTerm(),
+		ID: id, State: catalog.FormatGroupState(record.State), Leader: s.findLeader(record).GetName(), Term: s.getGroup(id).report.GetGroupTerm(),
 		Utilization: load.Utilization, Load: load.Load, Capacity: load.Capacity, SizeBytes: load.Bytes,
-		RouteCount: l.view.CountGroupRoutes(id), Replicas: l.describeReplicas(record),
-		PlacementViolation: l.placementViolations[record.Id], WaitReason: l.findWaitReason(record),
+		RouteCount: s.view.CountGroupRoutes(id), Replicas: s.describeReplicas(record),
+		PlacementViolation: s.placementViolations[record.Id], WaitReason: s.findWaitReason(record),
 	}
 }
 
-func (l *leader) describeReplicas(record *pb.GroupRecord) []documents.ReplicaStatus {
+func (s *operatorService) describeReplicas(record *pb.GroupRecord) []documents.ReplicaStatus {
 	var replicas []documents.ReplicaStatus
 	for index, member := range catalog.ListReplicas(record) {
 		replicas = append(replicas, documents.ReplicaStatus{
-			Node: l.describeNodeStatus(l.view.GetNode(member.Name)), ReplicaID: member.ReplicaId, State: l.getReplicaState(record, member),
-			LagEntries: l.findReplicaReport(record, member).GetLagEntries(), Departing: index >= len(record.Members),
-			ReplacementError: l.replacementErrors[member.Name],
+			Node: s.describeNodeStatus(s.view.GetNode(member.Name)), ReplicaID: member.ReplicaId, State: s.getReplicaState(record, member),
+			LagEntries: s.findReplicaReport(record, member).GetLagEntries(), Departing: index >= len(record.Members),
+			ReplacementError: s.replacementErrors[member.Name],
 		})
 	}
 	return replicas
 }
 
-func (l *leader) describeNodeStatus(node *pb.NodeRecord) documents.Node {
-	heartbeat := l.nodes[node.Name].heartbeat
+func (s *operatorService) describeNodeStatus(node *pb.NodeRecord) documents.Node {
+	heartbeat := s.nodes[node.Name].heartbeat
 	var certificateExpiresAt time.Time
 	if expiresAtMs := heartbeat.GetCertificateExpiresAtMs(); expiresAtMs != 0 {
 		certificateExpiresAt = time.UnixMilli(expiresAtMs).UTC()
@@ -86,18 +86,18 @@ func (l *leader) describeNodeStatus(node *pb.NodeRecord) documents.Node {
 	}
 }
 
-func (l *leader) listHandoffs(*pb.AdminQuery) documents.Handoffs {
-	routes := l.view.ListHandoffs()
+func (s *operatorService) listHandoffs(*pb.AdminQuery) documents.Handoffs {
+	routes := s.view.ListHandoffs()
 	slices.SortFunc(routes, func(a, b catalog.RouteInfo) int { return bytes.Compare(a.Start, b.Start) })
 	document := documents.Handoffs{Handoffs: make([]documents.Handoff, len(routes))}
 	for index, route := range routes {
-		progress, phase := l.getProgress(route.Route), "committed"
+		progress, phase := s.getProgress(route.Route), "committed"
 		if progress.phase != pb.HandoffReport_PHASE_UNSPECIFIED {
 			phase = strings.ToLower(progress.phase.String())
 		}
 		document.Handoffs[index] = documents.Handoff{
 			Route: documents.NewRoute(route.Route), Phase: phase, Cancelling: route.Cancelling, ImportedBytes: progress.importedBytes,
-			StartedAt: time.UnixMilli(route.ChangedAtMs).UTC(), AgeSeconds: l.getHandoffAge(route).Seconds(),
+			StartedAt: time.UnixMilli(route.ChangedAtMs).UTC(), AgeSeconds: s.getHandoffAge(route).Seconds(),
 		}
 	}
 	return document
@@ -111,15 +111,15 @@ func describeRouteLoad(explanation scheduler.Explanation) documents.RouteLoad {
 	return described
 }
 
-func (l *leader) explainKey(query *pb.AdminQuery) documents.Explanation {
+func (s *operatorService) explainKey(query *pb.AdminQuery) documents.Explanation {
 	document := documents.Explanation{Key: documents.NewKey(query.Key), Verdict: "the cluster has no storage group", Decisions: []documents.Decision{}}
-	if l.view.Version() == 0 {
+	if s.view.Version() == 0 {
 		return document
 	}
-	clock := l.readClock()
-	explanation := l.scheduler.Explain(query.Key, l.schedulerView, clock)
+	clock := s.readClock()
+	explanation := s.scheduler.Explain(query.Key, s.schedulerView, clock)
 	document.Route, document.Verdict = describeRouteLoad(explanation), explanation.Summary
-	document.Group = l.describeGroupStatus(l.view.GetGroup(explanation.Route.Group))
+	document.Group = s.describeGroupStatus(s.view.GetGroup(explanation.Route.Group))
 	document.Thresholds = map[string]float64{
 		"high_watermark": explanation.HighWatermark, "target_utilization": explanation.TargetUtilization,
 		"quiet_utilization": explanation.QuietUtilization, "max_route_bytes": float64(explanation.MaxRouteBytes),
@@ -131,13 +131,13 @@ func (l *leader) explainKey(query *pb.AdminQuery) documents.Explanation {
 		document.PinnedUntil = explanation.Route.PinnedUntil.UTC()
 	}
 	var records []*pb.DecisionRecord
-	for record := range l.view.DecisionsAfter(0) {
+	for record := range s.view.DecisionsAfter(0) {
 		if concernsKey(record, query.Key) {
 			records = append(records, record)
 		}
 	}
 	for _, record := range records[max(len(records)-explainedDecisionCount, 0):] {
-		document.Decisions = append(document.Decisions, documents.NewDecision(l.view.AddPieces(record)))
+		document.Decisions = append(document.Decisions, documents.NewDecision(s.view.AddPieces(record)))
 	}
 	return document
 }
@@ -146,25 +146,25 @@ func concernsKey(record *pb.DecisionRecord, key []byte) bool {
 	return record.Span != nil && record.Span.Decode().Contains(key)
 }
 
-func (l *leader) listRoutes(request *pb.ListRoutesRequest) (*pb.ListRoutesResponse, error) {
-	if version := cmp.Or(request.Version, l.view.Version()); version != l.listedVersion {
-		table, err := l.view.GetRoutesAt(version)
+func (s *operatorService) listRoutes(request *pb.ListRoutesRequest) (*pb.ListRoutesResponse, error) {
+	if version := cmp.Or(request.Version, s.view.Version()); version != s.listedVersion {
+		table, err := s.view.GetRoutesAt(version)
 		if err != nil {
 			return nil, err
 		}
-		l.listedRoutes, l.listedVersion = table, version
+		s.listedRoutes, s.listedVersion = table, version
 	}
 	page := routePage{remainingBytes: maxPageBytes}
-	for route := range l.listedRoutes.Overlapping(keyspace.Span{Start: request.Start}) {
+	for route := range s.listedRoutes.Overlapping(keyspace.Span{Start: request.Start}) {
 		if !page.add(route) {
 			break
 		}
 	}
-	return &pb.ListRoutesResponse{Version: l.listedVersion, Routes: pb.NewRoutes(page.routes)}, nil
+	return &pb.ListRoutesResponse{Version: s.listedVersion, Routes: pb.NewRoutes(page.routes)}, nil
 }
 
-func (l *leader) listVersions(request *pb.ListVersionsRequest) (*pb.ListVersionsResponse, error) {
-	deltas, err := l.view.ListDeltasFrom(request.AfterVersion + 1)
+func (s *operatorService) listVersions(request *pb.ListVersionsRequest) (*pb.ListVersionsResponse, error) {
+	deltas, err := s.view.ListDeltasFrom(request.AfterVersion + 1)
 	count := 0
 	for size := 0; count < len(deltas) && size < maxPageBytes; count++ {
 		size += proto.Size(deltas[count])
@@ -172,30 +172,30 @@ func (l *leader) listVersions(request *pb.ListVersionsRequest) (*pb.ListVersions
 	return &pb.ListVersionsResponse{Deltas: slices.Clone(deltas[:count])}, err
 }
 
-func (l *leader) listDecisions(request *pb.ListDecisionsRequest) (*pb.ListDecisionsResponse, error) {
+func (s *operatorService) listDecisions(request *pb.ListDecisionsRequest) (*pb.ListDecisionsResponse, error) {
 	response, size := &pb.ListDecisionsResponse{}, 0
-	for record := range l.view.DecisionsAfter(request.AfterSequence) {
+	for record := range s.view.DecisionsAfter(request.AfterSequence) {
 		if record.TimeMs < request.SinceMs || request.Key != nil && !concernsKey(record, request.Key) {
 			continue
 		}
 		if response.More = size >= maxPageBytes; response.More {
 			break
 		}
-		record = l.view.AddPieces(record)
+		record = s.view.AddPieces(record)
 		response.Decisions = append(response.Decisions, record)
 		size += proto.Size(record)
 	}
 	return response, nil
 }
 
-func (l *leader) getChangeProgress(request *pb.GetChangeProgressRequest) (*pb.ChangeProgress, error) {
-	outcomes, err := l.view.GetHandoffOutcomes(request.Version)
+func (s *operatorService) getChangeProgress(request *pb.GetChangeProgressRequest) (*pb.ChangeProgress, error) {
+	outcomes, err := s.view.GetHandoffOutcomes(request.Version)
 	progress := &pb.ChangeProgress{
 		HandoffCount: uint32(len(outcomes.Pending) + len(outcomes.Finished) + len(outcomes.Cancelled)),
 		PendingCount: uint32(len(outcomes.Pending)), Cancelled: pb.NewRoutes(outcomes.Cancelled),
 	}
 	for _, route := range outcomes.Pending {
-		progress.ImportedBytes += l.getProgress(route).importedBytes
+		progress.ImportedBytes += s.getProgress(route).importedBytes
 	}
 	return progress, err
 }

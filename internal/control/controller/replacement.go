@@ -12,43 +12,43 @@ const maxConcurrentReplacements = 8
 
 // replaceReplicas replaces the replicas that stay down, are on a drained host or break a placement rule.
 // It starts at most one replacement, so that two never select the same spare.
-func (l *leader) replaceReplicas() {
-	records := l.view.ListAllGroups()
-	placement := l.newPlacement()
-	canStart := l.countCopyingGroups(records) < maxConcurrentReplacements
-	spares := map[bool][]*pb.NodeRecord{false: l.listSpares(false), true: l.listSpares(true)}
+func (m *maintainer) replaceReplicas() {
+	records := m.view.ListAllGroups()
+	placement := m.newPlacement()
+	canStart := m.countCopyingGroups(records) < maxConcurrentReplacements
+	spares := map[bool][]*pb.NodeRecord{false: m.listSpares(false), true: m.listSpares(true)}
 	replacementErrors := map[string]string{}
 	placementViolations := map[uint32]string{}
 	for _, record := range records {
-		misplaced, violation := placement.FindMisplaced(l.listMemberNodes(record))
+		misplaced, violation := placement.FindMisplaced(m.listMemberNodes(record))
 		if violation != nil {
 			placementViolations[record.Id] = violation.Error()
 		}
 		for _, member := range record.Members {
-			node := l.view.GetNode(member.Name)
-			purpose := l.findReplacementPurpose(record, member, node == misplaced)
+			node := m.view.GetNode(member.Name)
+			purpose := m.findReplacementPurpose(record, member, node == misplaced)
 			if purpose == "" {
 				continue
 			}
-			command, err := placement.PlanReplacement(l.view, node.Name, spares[node.Catalog])
+			command, err := placement.PlanReplacement(m.view, node.Name, spares[node.Catalog])
 			if err != nil {
 				replacementErrors[node.Name] = err.Error()
-				if l.replacementErrors[node.Name] != err.Error() {
-					l.config.Logger.Warn("cannot "+purpose, "group", record.Id, "node", node.Name, "error", err)
+				if m.replacementErrors[node.Name] != err.Error() {
+					m.config.Logger.Warn("cannot "+purpose, "group", record.Id, "node", node.Name, "error", err)
 				}
 			} else if canStart {
 				canStart = false
-				l.proposeOnce(proposalKey{purpose: purpose}, command)
+				m.proposeOnce(proposalKey{purpose: purpose}, command)
 			}
 		}
 	}
-	l.replacementErrors = replacementErrors
-	l.placementViolations = placementViolations
+	m.replacementErrors = replacementErrors
+	m.placementViolations = placementViolations
 }
 
-func (l *leader) countCopyingGroups(records []*pb.GroupRecord) (count int) {
+func (m *maintainer) countCopyingGroups(records []*pb.GroupRecord) (count int) {
 	for _, record := range records {
-		isCopying := func(member *pb.Member) bool { return l.getReplicaState(record, member) == documents.ReplicaLearner }
+		isCopying := func(member *pb.Member) bool { return m.getReplicaState(record, member) == documents.ReplicaLearner }
 		if slices.ContainsFunc(record.Members, isCopying) {
 			count++
 		}
@@ -57,26 +57,26 @@ func (l *leader) countCopyingGroups(records []*pb.GroupRecord) (count int) {
 }
 
 // findReplacementPurpose says why member should be replaced now, or returns "".
-func (l *leader) findReplacementPurpose(record *pb.GroupRecord, member *pb.Member, isMisplaced bool) string {
-	if l.findLeader(record) == nil {
+func (m *maintainer) findReplacementPurpose(record *pb.GroupRecord, member *pb.Member, isMisplaced bool) string {
+	if m.findLeader(record) == nil {
 		return ""
 	}
-	node := l.view.GetNode(member.Name)
-	delayMs := l.view.Settings().GetReplacementDelayMs()
+	node := m.view.GetNode(member.Name)
+	delayMs := m.view.Settings().GetReplacementDelayMs()
 	isAutomatic := delayMs > 0
 	// Both the catalog and the group's leader must have lost contact with the replica, unless it keeps restarting.
-	isDown := l.isNodeDown(node.Name) && l.getReplicaState(record, member) == documents.ReplicaDown
-	isOverdue := node.DownSinceMs != 0 && l.replica.Now()-node.DownSinceMs >= delayMs
+	isDown := m.isNodeDown(node.Name) && m.getReplicaState(record, member) == documents.ReplicaDown
+	isOverdue := node.DownSinceMs != 0 && m.replica.Now()-node.DownSinceMs >= delayMs
 	// A replica that works keeps its role while the group needs it to tolerate another fault.
 	isNeeded := isReplacing(record) || slices.ContainsFunc(record.Members, func(other *pb.Member) bool {
-		return other != member && !l.isReplicaHealthy(record, other)
+		return other != member && !m.isReplicaHealthy(record, other)
 	})
 	switch {
 	case isAutomatic && isDown && isOverdue:
 		return "replace a replica that stayed down"
 	case isNeeded:
 		return ""
-	case l.view.IsHostDrained(node.Host):
+	case m.view.IsHostDrained(node.Host):
 		return "replace a replica on a drained host"
 	case isAutomatic && isMisplaced:
 		return "replace a replica that breaks a placement rule"
@@ -84,10 +84,10 @@ func (l *leader) findReplacementPurpose(record *pb.GroupRecord, member *pb.Membe
 	return ""
 }
 
-func (l *leader) listMemberNodes(record *pb.GroupRecord) []*pb.NodeRecord {
+func (m *maintainer) listMemberNodes(record *pb.GroupRecord) []*pb.NodeRecord {
 	nodes := make([]*pb.NodeRecord, len(record.Members))
 	for index, member := range record.Members {
-		nodes[index] = l.view.GetNode(member.Name)
+		nodes[index] = m.view.GetNode(member.Name)
 	}
 	return nodes
 }

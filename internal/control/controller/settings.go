@@ -22,7 +22,7 @@ func newSettingsCommand(update *pb.SettingsUpdate) *pb.CatalogCommand {
 	return &pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateSettings{UpdateSettings: update}}
 }
 
-func (l *leader) planSettings(request *pb.UpdateSettingsRequest) (*pb.CatalogCommand, error) {
+func (s *operatorService) planSettings(request *pb.UpdateSettingsRequest) (*pb.CatalogCommand, error) {
 	if delayMs := request.GetReplacementDelayMs(); delayMs < 0 {
 		return nil, catalog.Errorf(catalog.ErrInvalid, "the replacement delay of %d ms is negative", delayMs)
 	}
@@ -49,30 +49,30 @@ func checkRetention(name string, retentionMs *int64, maximum time.Duration) erro
 
 // raiseClusterVersion commits the highest version that every member of every group supports. A member
 // that is down may return with its old build, so it delays the step until it returns or is replaced.
-func (l *leader) raiseClusterVersion() {
+func (m *maintainer) raiseClusterVersion() {
 	supported := uint32(math.MaxUint32)
-	for _, record := range l.view.ListAllGroups() {
+	for _, record := range m.view.ListAllGroups() {
 		for _, member := range catalog.ListReplicas(record) {
-			if !l.isNodeUp(member.Name) {
+			if !m.isNodeUp(member.Name) {
 				return
 			}
-			supported = min(supported, l.nodes[member.Name].heartbeat.GetMaxClusterVersion())
+			supported = min(supported, m.nodes[member.Name].heartbeat.GetMaxClusterVersion())
 		}
 	}
-	if supported > l.view.Settings().GetClusterVersion() {
+	if supported > m.view.Settings().GetClusterVersion() {
 		command := newSettingsCommand(&pb.SettingsUpdate{ClusterVersion: &supported})
-		l.proposeOnce(proposalKey{purpose: "raise the cluster version"}, command)
+		m.proposeOnce(proposalKey{purpose: "raise the cluster version"}, command)
 	}
 }
 
 // expireHistory deletes the decisions and old route versions that have outlived their retention, because
 // their bounds contain users' keys.
-func (l *leader) expireHistory() {
-	retentionMs := l.view.Settings().GetHistoryRetentionMs()
-	beforeMs := l.replica.Now() - retentionMs
-	if l.view.PlanHistoryExpiry(beforeMs-retentionMs/historyExpiryBatchCount) == nil {
+func (m *maintainer) expireHistory() {
+	retentionMs := m.view.Settings().GetHistoryRetentionMs()
+	beforeMs := m.replica.Now() - retentionMs
+	if m.view.PlanHistoryExpiry(beforeMs-retentionMs/historyExpiryBatchCount) == nil {
 		return
 	}
-	expiry := &pb.CatalogCommand_ExpireHistory{ExpireHistory: l.view.PlanHistoryExpiry(beforeMs)}
-	l.proposeOnce(proposalKey{purpose: "expire history"}, &pb.CatalogCommand{Action: expiry})
+	expiry := &pb.CatalogCommand_ExpireHistory{ExpireHistory: m.view.PlanHistoryExpiry(beforeMs)}
+	m.proposeOnce(proposalKey{purpose: "expire history"}, &pb.CatalogCommand{Action: expiry})
 }

@@ -55,9 +55,9 @@ func (l *leader) advanceTimeline() {
 	})
 }
 
-func (l *leader) listLoadSamples(request *pb.ListLoadSamplesRequest) (*pb.ListLoadSamplesResponse, error) {
-	response, size := &pb.ListLoadSamplesResponse{NowMs: l.replica.Now(), Utilizations: l.timeline.utilizations}, 0
-	for _, sample := range l.timeline.samples {
+func (s *operatorService) listLoadSamples(request *pb.ListLoadSamplesRequest) (*pb.ListLoadSamplesResponse, error) {
+	response, size := &pb.ListLoadSamplesResponse{NowMs: s.replica.Now(), Utilizations: s.timeline.utilizations}, 0
+	for _, sample := range s.timeline.samples {
 		if sample.StartMs <= request.GetAfterStartMs() {
 			continue
 		}

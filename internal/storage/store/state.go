@@ -140,7 +140,10 @@ type state struct {
 }
 
 func newState(group keyspace.GroupID) state {
-	return state{transferableState: transferableState{sessions: dedup.NewTable()}, ownership: ownership.New(group), settings: &defaultSettings}
+	return state{
+		transferableState: transferableState{sessions: dedup.NewTable()},
+		ownership:         ownership.New(group), settings: &defaultSettings,
+	}
 }
 
 // checkInvariants runs between entries.
