@@ -242,7 +242,8 @@ func decodeMessage(encoded []byte, from, to uint64) (*raftpb.Message, error) {
 	message := &fields.message
 	highestCounter := max(fields.term, fields.index, fields.commit, fields.rejectHint)
 	if fields.term == 0 || highestCounter > maxCounter || fields.logTerm > fields.term {
-		return nil, errors.New("a term or index is out of range")
+		return nil, fmt.Errorf("term %d, log term %d or highest counter %d is out of range",
+			fields.term, fields.logTerm, highestCounter)
 	}
 	if !raftadapter.IsValidPeerMessage(fields.messageType, message.Context) {
 		return nil, fmt.Errorf("message type %s with %d bytes of context is not valid between peers",

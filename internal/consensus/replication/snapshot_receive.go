@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"errors"
 	"fmt"
 	"hash/crc32"
 
@@ -137,7 +136,7 @@ func (r *snapshotReceiver) tick() {
 // writeChunk runs on the snapshot executor.
 func (s *incomingSnapshot) writeChunk(chunk *pb.SnapshotChunk) (err error) {
 	if s.writer == nil {
-		return errors.New("an earlier chunk failed")
+		return fmt.Errorf("chunk of %d bytes follows a failed chunk", len(chunk.Data))
 	}
 	defer func() {
 		if err != nil {
@@ -146,7 +145,7 @@ func (s *incomingSnapshot) writeChunk(chunk *pb.SnapshotChunk) (err error) {
 	}()
 	s.checksum = crc32.Update(s.checksum, castagnoli, chunk.Data)
 	if s.checksum != chunk.Checksum {
-		return errors.New("a chunk fails its checksum")
+		return fmt.Errorf("chunk has checksum %08x, expected %08x", s.checksum, chunk.Checksum)
 	}
 	if _, err := s.writer.Write(chunk.Data); err != nil || !chunk.Last {
 		return err

@@ -229,7 +229,8 @@ func (n *snapshotSender) tick() {
 		case progress[peer.id].State == tracker.StateReplicate:
 			n.close(peer) // The peer has caught up by other means.
 		case isSilent || n.tickCount-s.lastProgressTick > snapshotTimeoutTicks:
-			n.finish(peer, errors.New("timed out"))
+			n.finish(peer, fmt.Errorf("timed out %d ticks after the last progress and %d after the last message",
+				n.tickCount-s.lastProgressTick, n.tickCount-peer.lastHeardTick))
 		case s.index < n.storage.base.Index:
 			n.finish(peer,
 				fmt.Errorf("the log after index %d was truncated: it outgrew the free disk space or the state",
