@@ -39,11 +39,14 @@ func (s *operatorService) changeManually(request *pb.ManualChangeRequest, reply 
 		return
 	}
 	// A request that changes nothing is committed too, so that a late duplicate cannot apply.
-	s.propose(&pb.CatalogCommand{RequestId: request.RequestId, Action: &pb.CatalogCommand_ChangeRoutes{ChangeRoutes: command}}, finish)
+	s.propose(&pb.CatalogCommand{
+		RequestId: request.RequestId, Action: &pb.CatalogCommand_ChangeRoutes{ChangeRoutes: command},
+	}, finish)
 }
 
 func (s *operatorService) planGroups(request *pb.AddGroupsRequest) (*pb.CatalogCommand, error) {
-	groups, placement := request.Groups, s.newPlacement()
+	groups := request.Groups
+	placement := s.newPlacement()
 	if len(groups) == 0 {
 		count := int(request.Count)
 		if request.IsTotal {
@@ -127,11 +130,14 @@ func (s *operatorService) planHostDrain(request *pb.DrainHostRequest) (*pb.Catal
 	return &pb.CatalogCommand{Action: &pb.CatalogCommand_SetHostDrained{SetHostDrained: drain}}, nil
 }
 
-func (s *operatorService) transferLeadership(request *pb.TransferLeadershipRequest, reply func(*pb.TransferLeadershipResponse, error)) {
+func (s *operatorService) transferLeadership(
+	request *pb.TransferLeadershipRequest, reply func(*pb.TransferLeadershipResponse, error),
+) {
 	s.reportCatalogGroup()
 	record := s.view.GetGroup(keyspace.GroupID(request.Group))
 	if record == nil || request.Name != "" && findMember(record.Members, request.Name) == nil {
-		reply(nil, catalog.Errorf(catalog.ErrNotFound, "group %d does not exist or has no member %q; \"hollowbrook status\" lists them", request.Group, request.Name))
+		reply(nil, catalog.Errorf(catalog.ErrNotFound,
+			"group %d does not exist or has no member %q; \"hollowbrook status\" lists them", request.Group, request.Name))
 		return
 	}
 	current := s.findLeader(record)
@@ -161,16 +167,20 @@ func (s *operatorService) checkSafeToStop(query *pb.AdminQuery, reply func(*pb.A
 		}
 	}
 	s.reportCatalogGroup()
-	reasons, pendingCount := []string{}, 1
+	reasons := []string{}
+	pendingCount := 1
 	finish := func() {
-		if pendingCount--; pendingCount == 0 {
+		pendingCount--
+		if pendingCount == 0 {
 			slices.Sort(reasons)
 			reply(encodeDocument(documents.StopCheck{Safe: len(reasons) == 0, Reasons: reasons}))
 		}
 	}
 	for _, record := range s.view.ListAllGroups() {
 		replicas := catalog.ListReplicas(record)
-		others := slices.DeleteFunc(slices.Clone(replicas), func(member *pb.Member) bool { return slices.Contains(query.Names, member.Name) })
+		others := slices.DeleteFunc(slices.Clone(replicas), func(member *pb.Member) bool {
+			return slices.Contains(query.Names, member.Name)
+		})
 		if len(others) == len(replicas) {
 			continue
 		}
@@ -180,12 +190,14 @@ func (s *operatorService) checkSafeToStop(query *pb.AdminQuery, reply func(*pb.A
 		}
 		for _, member := range others {
 			pendingCount++
-			rpc.Call(s.calls, member.Address, api.DescribeProcess, &pb.DescribeProcessRequest{}, callTimeout, func(process *pb.ProcessDescription, err error) {
-				if err != nil || process.Suspect || process.ReplicaId != member.ReplicaId || process.LeaderReplicaId == 0 {
-					reasons = append(reasons, fmt.Sprintf("%s also needs %s, which is down or recovering", describeGroup(record), member.Name))
-				}
-				finish()
-			})
+			rpc.Call(s.calls, member.Address, api.DescribeProcess, &pb.DescribeProcessRequest{}, callTimeout,
+				func(process *pb.ProcessDescription, err error) {
+					if err != nil || process.Suspect || process.ReplicaId != member.ReplicaId || process.LeaderReplicaId == 0 {
+						reasons = append(reasons,
+							fmt.Sprintf("%s also needs %s, which is down or recovering", describeGroup(record), member.Name))
+					}
+					finish()
+				})
 		}
 	}
 	finish()

@@ -207,7 +207,8 @@ func (f resultFunc) Fail(err error) { f(nil, err) }
 func (c *Controller) applyCommand(entry statemachine.Entry) error {
 	command := &pb.CatalogCommand{}
 	if err := proto.Unmarshal(entry.Data, command); err != nil || command.Action == nil {
-		return errors.Join(fmt.Errorf("entry %d holds a catalog command that this build does not know; upgrade it", entry.Index), err)
+		return errors.Join(fmt.Errorf("entry %d holds a catalog command that this build does not know; upgrade it",
+			entry.Index), err)
 	}
 	lastSequence := c.View().LastDecisionSequence()
 	result, err := c.machine.state.Apply(command, entry.Term, entry.Time)

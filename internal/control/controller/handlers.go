@@ -40,7 +40,8 @@ func convertError(err error) error {
 
 // handleOnLeader serves method on a node that believes that it leads.
 func handleOnLeader[Request, Response proto.Message](
-	c *Controller, server *rpc.Server, method rpc.Method[Request, Response], handler func(*leader, Request, func(Response, error)),
+	c *Controller, server *rpc.Server, method rpc.Method[Request, Response],
+	handler func(*leader, Request, func(Response, error)),
 ) {
 	rpc.Handle(server, method, c.executor, func(request Request, reply func(Response, error)) {
 		if c.leader == nil || c.View().ClusterID() == 0 {
@@ -55,7 +56,8 @@ func handleOnLeader[Request, Response proto.Message](
 func (c *Controller) describeMissingLeader() error {
 	replica := c.process.GetOpenedReplica()
 	if replica == nil {
-		return rpc.Errorf(rpc.CodeUnavailable, "%s is no member of a catalog; a new cluster needs \"hollowbrook init\"", c.config.Name)
+		return rpc.Errorf(rpc.CodeUnavailable, "%s is no member of a catalog; a new cluster needs \"hollowbrook init\"",
+			c.config.Name)
 	}
 	status := replica.Status()
 	if status.LeaderID == 0 && (status.Suspect || status.Wait.NeedsOperator()) {
@@ -75,7 +77,8 @@ type operatorService struct {
 // handleConfirmed serves method once a quorum has confirmed the term, so the handler sees every
 // earlier commit.
 func handleConfirmed[Request, Response proto.Message](
-	c *Controller, server *rpc.Server, method rpc.Method[Request, Response], handler func(*operatorService, Request, func(Response, error)),
+	c *Controller, server *rpc.Server, method rpc.Method[Request, Response],
+	handler func(*operatorService, Request, func(Response, error)),
 ) {
 	handleOnLeader(c, server, method, func(l *leader, request Request, reply func(Response, error)) {
 		l.runAfterGroupReports(func() {
@@ -92,12 +95,17 @@ func handleConfirmed[Request, Response proto.Message](
 }
 
 func handleQuery[Request, Response proto.Message](
-	c *Controller, server *rpc.Server, method rpc.Method[Request, Response], query func(*operatorService, Request) (Response, error),
+	c *Controller, server *rpc.Server, method rpc.Method[Request, Response],
+	query func(*operatorService, Request) (Response, error),
 ) {
-	handleConfirmed(c, server, method, func(s *operatorService, request Request, reply func(Response, error)) { reply(query(s, request)) })
+	handleConfirmed(c, server, method, func(s *operatorService, request Request, reply func(Response, error)) {
+		reply(query(s, request))
+	})
 }
 
-func handleDocument[Document any](c *Controller, server *rpc.Server, method api.DocumentMethod, query func(*operatorService, *pb.AdminQuery) Document) {
+func handleDocument[Document any](
+	c *Controller, server *rpc.Server, method api.DocumentMethod, query func(*operatorService, *pb.AdminQuery) Document,
+) {
 	handleQuery(c, server, method, func(s *operatorService, request *pb.AdminQuery) (*pb.AdminDocument, error) {
 		return encodeDocument(query(s, request))
 	})
@@ -115,7 +123,8 @@ type commandRequest interface {
 
 // handleCommand commits the command that plan returns, at most once per request ID.
 func handleCommand[Request commandRequest](
-	c *Controller, server *rpc.Server, method rpc.Method[Request, *pb.CommandResult], plan func(*operatorService, Request) (*pb.CatalogCommand, error),
+	c *Controller, server *rpc.Server, method rpc.Method[Request, *pb.CommandResult],
+	plan func(*operatorService, Request) (*pb.CatalogCommand, error),
 ) {
 	handleConfirmed(c, server, method, func(s *operatorService, request Request, reply func(*pb.CommandResult, error)) {
 		if result := s.view.GetRequestResult(request.GetRequestId()); result != nil {

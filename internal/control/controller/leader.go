@@ -66,9 +66,11 @@ type proposalKey struct {
 // startTerm tells every group the new term at once, so that its next window is evidence.
 func (c *Controller) startTerm(term uint64) {
 	l := &leader{
-		Controller: c, replica: c.process.GetOpenedReplica(), view: c.View(), term: term, startedAt: c.config.Platform.Monotonic(),
-		groups: map[keyspace.GroupID]*groupState{}, nodes: map[string]nodeState{}, pendingProposals: map[proposalKey]bool{},
-		handoffs: handoffTracker{progress: map[keyspace.RouteID]*handoffProgress{}},
+		Controller: c, replica: c.process.GetOpenedReplica(), view: c.View(), term: term,
+		startedAt: c.config.Platform.Monotonic(),
+		groups:    map[keyspace.GroupID]*groupState{}, nodes: map[string]nodeState{},
+		pendingProposals: map[proposalKey]bool{},
+		handoffs:         handoffTracker{progress: map[keyspace.RouteID]*handoffProgress{}},
 	}
 	l.operator = &operatorService{leader: l}
 	l.maintainer = &maintainer{leader: l}
@@ -95,12 +97,17 @@ func (l *leader) initializeCatalog() {
 	command := l.bootstrap.GetInitialize()
 	if command == nil {
 		stored := l.process.Directory.Identity()
-		command = &pb.InitializeCatalog{ClusterId: stored.ClusterID, Settings: &pb.ClusterSettings{ReplacementDelayMs: documents.DefaultReplacementDelay.Milliseconds()}}
+		command = &pb.InitializeCatalog{
+			ClusterId: stored.ClusterID,
+			Settings:  &pb.ClusterSettings{ReplacementDelayMs: documents.DefaultReplacementDelay.Milliseconds()},
+		}
 		for _, member := range stored.Members {
 			command.Nodes = append(command.Nodes, &pb.NodeRecord{Name: member.Name, Address: member.Address, Catalog: true})
 		}
 	}
-	l.proposeOnce(proposalKey{purpose: "initialize"}, &pb.CatalogCommand{Action: &pb.CatalogCommand_Initialize{Initialize: command}})
+	l.proposeOnce(proposalKey{purpose: "initialize"}, &pb.CatalogCommand{
+		Action: &pb.CatalogCommand_Initialize{Initialize: command},
+	})
 }
 
 // confirmTerm calls done with nil if a quorum round that starts now confirms the term.
@@ -141,7 +148,8 @@ func (l *leader) proposeOnce(key proposalKey, command *pb.CatalogCommand) {
 	l.propose(command, func(_ *pb.CommandResult, err error) {
 		delete(l.pendingProposals, key)
 		if err != nil {
-			l.config.Logger.Warn("a catalog command failed", "purpose", key.purpose, "group", key.group, "node", key.node, "error", err)
+			l.config.Logger.Warn("a catalog command failed", "purpose", key.purpose, "group", key.group, "node", key.node,
+				"error", err)
 		} else {
 			l.config.Logger.Info("catalog changed", "purpose", key.purpose, "group", key.group, "node", key.node)
 		}
@@ -186,7 +194,8 @@ func (l *leader) requestSchedulerRound() {
 	}
 	l.isRoundScheduled = true
 	l.executor.After(max(l.nextRoundAt-l.now(), 0), func() {
-		if l.isRoundScheduled = false; l.leader == l {
+		l.isRoundScheduled = false
+		if l.leader == l {
 			l.runScheduler()
 		}
 	})

@@ -39,7 +39,8 @@ func (m *maintainer) drainGroups() {
 		case group.drainedSince == 0:
 			group.drainedSince = m.now()
 		case m.now()-group.drainedSince >= drainGracePeriod:
-			m.proposeOnce(proposalKey{purpose: "remove drained group", group: id}, planning.NewGroupStateCommand(id, pb.GroupRecord_REMOVED))
+			m.proposeOnce(proposalKey{purpose: "remove drained group", group: id},
+				planning.NewGroupStateCommand(id, pb.GroupRecord_REMOVED))
 		}
 	}
 }
@@ -62,7 +63,9 @@ func (m *maintainer) moveDrainingRoutes(id keyspace.GroupID) {
 		}
 	}
 	if len(command.Changes)+len(command.Skips) > 0 {
-		m.proposeOnce(proposalKey{purpose: catalog.ReasonDrain}, &pb.CatalogCommand{Action: &pb.CatalogCommand_ChangeRoutes{ChangeRoutes: command}})
+		m.proposeOnce(proposalKey{purpose: catalog.ReasonDrain}, &pb.CatalogCommand{
+			Action: &pb.CatalogCommand_ChangeRoutes{ChangeRoutes: command},
+		})
 	}
 }
 
@@ -73,7 +76,8 @@ func (m *maintainer) balanceLeaders() {
 	}
 	var locations []planning.LeaderLocation
 	for _, record := range m.view.ListGroups() {
-		id, current := keyspace.GroupID(record.Id), m.findLeader(record)
+		id := keyspace.GroupID(record.Id)
+		current := m.findLeader(record)
 		if group := m.getGroup(id); m.now() < group.preferredUntil && group.report.GetGroupTerm() == group.preferredTerm {
 			return // The counts are about to change.
 		}

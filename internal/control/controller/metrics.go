@@ -44,13 +44,19 @@ func newMetrics(registerer prometheus.Registerer, getCommitIndex func() float64)
 		return factory.NewGauge(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help})
 	}
 	m := &metrics{
-		lookups: factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + "route_lookups_total", Help: "Route lookups received."}),
-		reports: factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + "group_reports_total", Help: "Group reports received as leader."}),
+		lookups: factory.NewCounter(prometheus.CounterOpts{
+			Name: metricPrefix + "route_lookups_total", Help: "Route lookups received.",
+		}),
+		reports: factory.NewCounter(prometheus.CounterOpts{
+			Name: metricPrefix + "group_reports_total", Help: "Group reports received as leader.",
+		}),
 		decisions: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: metricPrefix + "decisions_total", Help: "Decisions logged as leader. A continuing skip is logged about once a second.",
+			Name: metricPrefix + "decisions_total",
+			Help: "Decisions logged as leader. A continuing skip is logged about once a second.",
 		}, []string{"action", "reason"}),
 		roundSeconds: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: metricPrefix + "scheduler_round_seconds", Help: "Duration of a scheduler round.", Buckets: prometheus.ExponentialBuckets(1e-4, 3, 8),
+			Name: metricPrefix + "scheduler_round_seconds", Help: "Duration of a scheduler round.",
+			Buckets: prometheus.ExponentialBuckets(1e-4, 3, 8),
 		}),
 		isLeader:         newGauge("is_leader", "1 on the catalog's leader."),
 		version:          newGauge("version", "Applied version of the routes."),
@@ -65,7 +71,9 @@ func newMetrics(registerer prometheus.Registerer, getCommitIndex func() float64)
 		drainedReplicas:  newGauge("replicas_on_drained_hosts", "Replicas that have yet to leave a drained host."),
 		handoffs:         newGauge("pending_handoffs", "Unfinished handoffs."),
 		handoffAge:       newGauge("oldest_handoff_age_seconds", "Age of the oldest unfinished handoff."),
-		replicas:         factory.NewGaugeVec(prometheus.GaugeOpts{Name: metricPrefix + "replicas", Help: "Replicas of all groups, by state."}, []string{"state"}),
+		replicas: factory.NewGaugeVec(prometheus.GaugeOpts{
+			Name: metricPrefix + "replicas", Help: "Replicas of all groups, by state.",
+		}, []string{"state"}),
 	}
 	m.groupHasLeader = factory.NewGaugeVec(prometheus.GaugeOpts{
 		Name: metricPrefix + "group_has_leader", Help: "1 if the storage group's leader reports. Only on the leader.",
@@ -73,7 +81,8 @@ func newMetrics(registerer prometheus.Registerer, getCommitIndex func() float64)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: metricPrefix + "commit_index", Help: "Index of the last committed log entry, which may hold many changes.",
 	}, getCommitIndex)
-	m.decisions.WithLabelValues(catalog.ActionSkip, string(scheduler.SkipNoTarget)) // A vector without a series is not exported.
+	// A vector without a series is not exported.
+	m.decisions.WithLabelValues(catalog.ActionSkip, string(scheduler.SkipNoTarget))
 	m.describeCluster(documents.Status{}, nil)
 	return m
 }
@@ -87,7 +96,8 @@ func (c *Controller) getCommitIndex() float64 {
 }
 
 func (c *Controller) updateMetrics() {
-	m, now := c.metrics, c.config.Platform.Monotonic()
+	m := c.metrics
+	now := c.config.Platform.Monotonic()
 	if now-m.updatedAt < metricsInterval {
 		return
 	}
@@ -114,7 +124,9 @@ func (c *Controller) updateMetrics() {
 }
 
 func (m *metrics) describeCluster(status documents.Status, handoffAges []time.Duration) {
-	replicaCounts := map[documents.ReplicaState]int{documents.ReplicaVoter: 0, documents.ReplicaLearner: 0, documents.ReplicaRecovering: 0, documents.ReplicaDown: 0}
+	replicaCounts := map[documents.ReplicaState]int{
+		documents.ReplicaVoter: 0, documents.ReplicaLearner: 0, documents.ReplicaRecovering: 0, documents.ReplicaDown: 0,
+	}
 	var leaderlessCount, spareCount, utilization, diskUsed, handoffAge float64
 	var misplacedCount, drainedCount float64
 	for _, group := range status.ListAllGroups() {

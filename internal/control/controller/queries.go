@@ -28,13 +28,15 @@ func (s *operatorService) getStatus(*pb.AdminQuery) documents.Status {
 	status := documents.Status{
 		ClusterID: fmt.Sprintf("%016x", s.view.ClusterID()),
 		Catalog: documents.CatalogStatus{
-			Leader: s.config.Name, Term: s.term, Version: s.view.Version(), Replicas: s.describeReplicas(s.view.GetGroup(keyspace.CatalogGroup)),
+			Leader: s.config.Name, Term: s.term, Version: s.view.Version(),
+			Replicas: s.describeReplicas(s.view.GetGroup(keyspace.CatalogGroup)),
 		},
 		Groups: []documents.GroupStatus{}, Spares: []documents.SpareStatus{},
 		RouteCount: s.view.Routes().Len(), PendingHandoffs: len(s.view.ListHandoffs()), BytesMoved: s.view.BytesMoved(),
-		SchedulerPaused: s.view.Settings().GetSchedulerPaused(), ReplacementDelaySeconds: float64(s.view.Settings().GetReplacementDelayMs()) / 1000,
-		ClusterSettings: documents.NewClusterSettings(s.view.Settings()),
-		RemovedNodes:    s.view.ListRemovedNodes(), DrainedHosts: s.view.ListDrainedHosts(),
+		SchedulerPaused:         s.view.Settings().GetSchedulerPaused(),
+		ReplacementDelaySeconds: float64(s.view.Settings().GetReplacementDelayMs()) / 1000,
+		ClusterSettings:         documents.NewClusterSettings(s.view.Settings()),
+		RemovedNodes:            s.view.ListRemovedNodes(), DrainedHosts: s.view.ListDrainedHosts(),
 	}
 	status.ClockSkewSeconds = float64(s.clock.Now()-s.getWallTime()) / 1000
 	status.Catalog.PlacementViolation = s.placementViolations[uint32(keyspace.CatalogGroup)]
@@ -44,7 +46,9 @@ func (s *operatorService) getStatus(*pb.AdminQuery) documents.Status {
 	for _, node := range s.view.ListNodes() {
 		if member, _ := s.view.FindReplica(node.Name); member == nil {
 			isUp := s.isNodeUp(node.Name) || node.DownSinceMs == 0 && !s.isNodeUnresponsive(node.Name)
-			status.Spares = append(status.Spares, documents.SpareStatus{Node: s.describeNodeStatus(node), Catalog: node.Catalog, Up: isUp})
+			status.Spares = append(status.Spares, documents.SpareStatus{
+				Node: s.describeNodeStatus(node), Catalog: node.Catalog, Up: isUp,
+			})
 		}
 	}
 	return status
@@ -54,7 +58,8 @@ func (s *operatorService) describeGroupStatus(record *pb.GroupRecord) documents.
 	id := keyspace.GroupID(record.Id)
 	load, _ := s.scheduler.GetGroupLoad(id, s.readClock())
 	return documents.GroupStatus{
-		ID: id, State: catalog.FormatGroupState(record.State), Leader: s.findLeader(record).GetName(), Term: s.getGroup(id).report.GetGroupTerm(),
+		ID: id, State: catalog.FormatGroupState(record.State), Leader: s.findLeader(record).GetName(),
+		Term:        s.getGroup(id).report.GetGroupTerm(),
 		Utilization: load.Utilization, Load: load.Load, Capacity: load.Capacity, SizeBytes: load.Bytes,
 		RouteCount: s.view.CountGroupRoutes(id), Replicas: s.describeReplicas(record),
 		PlacementViolation: s.placementViolations[record.Id], WaitReason: s.findWaitReason(record),
@@ -65,7 +70,8 @@ func (s *operatorService) describeReplicas(record *pb.GroupRecord) []documents.R
 	var replicas []documents.ReplicaStatus
 	for index, member := range catalog.ListReplicas(record) {
 		replicas = append(replicas, documents.ReplicaStatus{
-			Node: s.describeNodeStatus(s.view.GetNode(member.Name)), ReplicaID: member.ReplicaId, State: s.getReplicaState(record, member),
+			Node: s.describeNodeStatus(s.view.GetNode(member.Name)), ReplicaID: member.ReplicaId,
+			State:      s.getReplicaState(record, member),
 			LagEntries: s.findReplicaReport(record, member).GetLagEntries(), Departing: index >= len(record.Members),
 			ReplacementError: s.replacementErrors[member.Name],
 		})
@@ -82,7 +88,8 @@ func (s *operatorService) describeNodeStatus(node *pb.NodeRecord) documents.Node
 	return documents.Node{
 		CertificateExpiresAt: certificateExpiresAt,
 		Name:                 node.Name, Address: node.Address, Host: node.Host, Zone: node.Zone,
-		DiskFreeBytes: heartbeat.GetDiskFreeBytes(), DiskTotalBytes: heartbeat.GetDiskTotalBytes(), BuildVersion: heartbeat.GetBuildVersion(),
+		DiskFreeBytes: heartbeat.GetDiskFreeBytes(), DiskTotalBytes: heartbeat.GetDiskTotalBytes(),
+		BuildVersion: heartbeat.GetBuildVersion(),
 	}
 }
 
@@ -91,20 +98,25 @@ func (s *operatorService) listHandoffs(*pb.AdminQuery) documents.Handoffs {
 	slices.SortFunc(routes, func(a, b catalog.RouteInfo) int { return bytes.Compare(a.Start, b.Start) })
 	document := documents.Handoffs{Handoffs: make([]documents.Handoff, len(routes))}
 	for index, route := range routes {
-		progress, phase := s.getProgress(route.Route), "committed"
+		progress := s.getProgress(route.Route)
+		phase := "committed"
 		if progress.phase != pb.HandoffReport_PHASE_UNSPECIFIED {
 			phase = strings.ToLower(progress.phase.String())
 		}
 		document.Handoffs[index] = documents.Handoff{
-			Route: documents.NewRoute(route.Route), Phase: phase, Cancelling: route.Cancelling, ImportedBytes: progress.importedBytes,
-			StartedAt: time.UnixMilli(route.ChangedAtMs).UTC(), AgeSeconds: s.getHandoffAge(route).Seconds(),
+			Route: documents.NewRoute(route.Route), Phase: phase, Cancelling: route.Cancelling,
+			ImportedBytes: progress.importedBytes,
+			StartedAt:     time.UnixMilli(route.ChangedAtMs).UTC(), AgeSeconds: s.getHandoffAge(route).Seconds(),
 		}
 	}
 	return document
 }
 
 func describeRouteLoad(explanation scheduler.Explanation) documents.RouteLoad {
-	described := documents.RouteLoad{Route: documents.NewRoute(explanation.Route.Route), Load: explanation.Load, SizeBytes: explanation.Bytes, HotKeys: []documents.HotKey{}}
+	described := documents.RouteLoad{
+		Route: documents.NewRoute(explanation.Route.Route), Load: explanation.Load, SizeBytes: explanation.Bytes,
+		HotKeys: []documents.HotKey{},
+	}
 	for _, hot := range explanation.HotKeys {
 		described.HotKeys = append(described.HotKeys, documents.HotKey{Key: documents.NewKey(hot.Key), Share: hot.Share})
 	}
@@ -112,13 +124,16 @@ func describeRouteLoad(explanation scheduler.Explanation) documents.RouteLoad {
 }
 
 func (s *operatorService) explainKey(query *pb.AdminQuery) documents.Explanation {
-	document := documents.Explanation{Key: documents.NewKey(query.Key), Verdict: "the cluster has no storage group", Decisions: []documents.Decision{}}
+	document := documents.Explanation{
+		Key: documents.NewKey(query.Key), Verdict: "the cluster has no storage group", Decisions: []documents.Decision{},
+	}
 	if s.view.Version() == 0 {
 		return document
 	}
 	clock := s.readClock()
 	explanation := s.scheduler.Explain(query.Key, s.schedulerView, clock)
-	document.Route, document.Verdict = describeRouteLoad(explanation), explanation.Summary
+	document.Route = describeRouteLoad(explanation)
+	document.Verdict = explanation.Summary
 	document.Group = s.describeGroupStatus(s.view.GetGroup(explanation.Route.Group))
 	document.Thresholds = map[string]float64{
 		"high_watermark": explanation.HighWatermark, "target_utilization": explanation.TargetUtilization,
@@ -152,7 +167,8 @@ func (s *operatorService) listRoutes(request *pb.ListRoutesRequest) (*pb.ListRou
 		if err != nil {
 			return nil, err
 		}
-		s.listedRoutes, s.listedVersion = table, version
+		s.listedRoutes = table
+		s.listedVersion = version
 	}
 	page := routePage{remainingBytes: maxPageBytes}
 	for route := range s.listedRoutes.Overlapping(keyspace.Span{Start: request.Start}) {
@@ -173,12 +189,14 @@ func (s *operatorService) listVersions(request *pb.ListVersionsRequest) (*pb.Lis
 }
 
 func (s *operatorService) listDecisions(request *pb.ListDecisionsRequest) (*pb.ListDecisionsResponse, error) {
-	response, size := &pb.ListDecisionsResponse{}, 0
+	response := &pb.ListDecisionsResponse{}
+	size := 0
 	for record := range s.view.DecisionsAfter(request.AfterSequence) {
 		if record.TimeMs < request.SinceMs || request.Key != nil && !concernsKey(record, request.Key) {
 			continue
 		}
-		if response.More = size >= maxPageBytes; response.More {
+		response.More = size >= maxPageBytes
+		if response.More {
 			break
 		}
 		record = s.view.AddPieces(record)

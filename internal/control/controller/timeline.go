@@ -39,11 +39,14 @@ func (l *leader) recordLoad(report *pb.GroupReport) {
 // advanceTimeline ends the open second once it has passed. Its sample is built on another executor,
 // because that visits every route.
 func (l *leader) advanceTimeline() {
-	t, now := &l.timeline, time.UnixMilli(l.replica.Now()).Unix()
+	t := &l.timeline
+	now := time.UnixMilli(l.replica.Now()).Unix()
 	if now <= t.openSecond {
 		return
 	}
-	startMs, second, routes := time.Unix(t.openSecond, 0).UnixMilli(), t.recorder.EndSecond(), l.view.Routes()
+	startMs := time.Unix(t.openSecond, 0).UnixMilli()
+	second := t.recorder.EndSecond()
+	routes := l.view.Routes()
 	t.openSecond = now
 	if startMs == 0 {
 		return
@@ -56,7 +59,8 @@ func (l *leader) advanceTimeline() {
 }
 
 func (s *operatorService) listLoadSamples(request *pb.ListLoadSamplesRequest) (*pb.ListLoadSamplesResponse, error) {
-	response, size := &pb.ListLoadSamplesResponse{NowMs: s.replica.Now(), Utilizations: s.timeline.utilizations}, 0
+	response := &pb.ListLoadSamplesResponse{NowMs: s.replica.Now(), Utilizations: s.timeline.utilizations}
+	size := 0
 	for _, sample := range s.timeline.samples {
 		if sample.StartMs <= request.GetAfterStartMs() {
 			continue
