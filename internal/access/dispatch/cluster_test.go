@@ -157,7 +157,7 @@ func (r *fakeReplica) handleRequest(conn transport.Conn, request wire.Request) {
 		var heldBack wire.HeldBack
 		size, err := heldBack.Decode(rest)
 		require.NoError(r.t, err)
-		r.offeredCount = r.offeredCount + int(heldBack.Count)
+		r.offeredCount += int(heldBack.Count)
 		rest = rest[size:]
 	}
 	response := wire.Response{
