@@ -96,7 +96,15 @@ func (c *connection) runBatch() {
 	if len(c.queue) > 0 {
 		b.detachInput()
 		c.recordBusyKeys(b)
+		// Behind a stall, each batch costs the later commands a poll interval of their timeout.
+		if b.valueCount >= c.valueLimit {
+			c.adaptValueLimit()
+		}
 	}
+}
+
+func (c *connection) adaptValueLimit() {
+	c.valueLimit = min(2*c.valueLimit, maxValueLimit, max(targetValueBytes/max(c.largestValueSize, 1), 1))
 }
 
 // finishBatches runs the queued operations, and moves all pending replies to the output.
@@ -368,7 +376,7 @@ func (c *connection) retireBatch(b *batch) {
 	}
 	if b.valueCount > 0 {
 		c.largestValueSize = b.largestValueSize
-		c.valueLimit = min(2*c.valueLimit, maxValueLimit, max(targetValueBytes/max(b.largestValueSize, 1), 1))
+		c.adaptValueLimit()
 	}
 	if len(b.operations) > 0 {
 		c.server.metrics.batchSeconds.Observe(c.getAge(b).Seconds())

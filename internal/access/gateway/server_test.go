@@ -7,10 +7,12 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
@@ -53,6 +55,29 @@ func TestUnreachableClusterGivesNotApplied(t *testing.T) {
 		"MGET a b", notApplied, "MGET"+strings.Repeat(" a b", 1000), notApplied, "PING", `\+PONG`,
 	)
 	require.EqualValues(t, 5, testutil.ToFloat64(server.metrics.failures.WithLabelValues(codeNotApplied)))
+}
+
+// Each stalled batch delays the next one by a poll interval, which later commands on healthy groups
+// lose from their timeout. So the batches of a new connection must grow although none has finished.
+func TestBatchesGrowBehindAStall(t *testing.T) {
+	registry := prometheus.NewRegistry()
+	server, _ := startWithoutCluster(t, Config{Timeout: time.Second, Registerer: registry})
+	command := []string{"MGET"}
+	for index := range 4 * maxValueLimit {
+		command = append(command, strconv.Itoa(index))
+	}
+	require.Regexp(t, "^-ERR not applied", dial(t, server.Address()).runCommand(command...))
+
+	families, err := registry.Gather()
+	require.NoError(t, err)
+	var batchCount uint64
+	for _, family := range families {
+		if family.GetName() == "hollowbrook_gateway_batch_seconds" {
+			batchCount = family.GetMetric()[0].GetHistogram().GetSampleCount()
+		}
+	}
+	require.Positive(t, batchCount)
+	require.LessOrEqual(t, batchCount, uint64(7), "batches of 32, 64, 128 and then 256 gets")
 }
 
 func TestInfoNeverDescribesAnEmptyDatabase(t *testing.T) {
