@@ -1,6 +1,7 @@
 package planning
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -133,9 +134,20 @@ func (p Placement) PlanReplacement(
 	if len(spares) == 1 {
 		return nil, p.checkCandidate(spares[0], others, len(record.GetMembers()))
 	}
-	return nil, catalog.Errorf(catalog.ErrConflict,
-		"none of the %d running spares can replace %q; start an empty node in zone %q on a host that group %d does not use",
-		len(spares), name, view.GetNode(name).GetZone(), record.GetId())
+	return nil, catalog.Errorf(catalog.ErrConflict, "none of the %d running spares can replace %q; start %s",
+		len(spares), name, describeRequiredSpare(keyspace.GroupID(record.GetId()), view.GetNode(name).GetZone()))
+}
+
+// describeRequiredSpare describes the process that can replace a member of group in zone, which may be empty.
+func describeRequiredSpare(group keyspace.GroupID, zone string) string {
+	location := "on a host"
+	if zone != "" {
+		location = fmt.Sprintf("in zone %q on a host", zone)
+	}
+	if group == keyspace.CatalogGroup {
+		return fmt.Sprintf("an empty catalog node %s that the catalog does not use", location)
+	}
+	return fmt.Sprintf("an empty node %s that group %d does not use", location, group)
 }
 
 // NewReplaceCommand returns the command that replaces the member on the named node with spare.

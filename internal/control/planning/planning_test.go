@@ -55,6 +55,12 @@ func TestSelectGroupsFormsAsManyValidGroupsAsPossible(t *testing.T) {
 	}
 }
 
+func TestRequiredSpareHasTheKindAndZoneOfTheMember(t *testing.T) {
+	require.Equal(t, `an empty node in zone "a" on a host that group 2 does not use`, describeRequiredSpare(2, "a"))
+	require.Equal(t, "an empty catalog node on a host that the catalog does not use",
+		describeRequiredSpare(keyspace.CatalogGroup, ""))
+}
+
 func TestLeaderTransfersConverge(t *testing.T) {
 	hosts := newNodes("a1x", "b1x", "c1x")
 	locations := make([]LeaderLocation, 9)
