@@ -63,3 +63,11 @@ An excision also removes data from Pebble's snapshots. So the reclaimer leaves l
 
 A replay of 30 s of log with cold caches took up to 16 s on a disk of 100 IOPS. Checkpoints now come every 10 s, and [read-ahead](cold-sale.md) serves the replay's reads. The slow disk was not measured again.
 A deeper level 0 would have made Pebble's waits for compactions longer, at both ends of a restart. A scheduler of our own now starts none before the store is open, and closing fails their writes.
+
+## The reserve of a small disk
+
+Writes were refused below a tenth of a small disk, whatever the cache held. On three 400 MiB file systems in memory, filled
+with 1,000-byte values, the last checkpoint then did not fit. Deletions were accepted but could never follow it to the disk, so
+writes were still refused two minutes after every key had been deleted (measured, one run). The reserve now includes the
+unwritten records, and each entry counts against it between two measurements. With the same steps, at two write rates, the
+first write after the deletions succeeded, and the store shrank from about 240 MiB to 9 MiB within 12 s (measured, one run each).

@@ -201,6 +201,27 @@ func TestLowDiskSpaceIsReportedEarly(t *testing.T) {
 	}
 }
 
+// Records that no checkpoint can write would also keep every later deletion from reaching the disk.
+func TestSmallDiskKeepsSpaceForUnwrittenRecords(t *testing.T) {
+	r := newTestReplica(t, 1)
+	const totalBytes = 100 << 20
+	const valueSize = 50 << 10
+	r.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: totalBytes/10 + 5*valueSize, TotalBytes: totalBytes})
+	r.engine.checkDiskSpace()
+	r.write(newPut("first", string(make([]byte, valueSize))))
+	require.False(t, r.IsDiskFull())
+	for index := range 5 {
+		r.write(newPut(strconv.Itoa(index), string(make([]byte, valueSize))))
+	}
+	require.True(t, r.IsDiskFull(), "before the next measurement")
+	r.engine.checkDiskSpace()
+	require.True(t, r.IsDiskFull(), "after the next measurement")
+
+	r.writeCheckpoint()
+	r.engine.checkDiskSpace()
+	require.False(t, r.IsDiskFull(), "the same free space suffices once the records are written")
+}
+
 func TestOpenRefusesADiskWithoutSpaceForTheManifest(t *testing.T) {
 	r := newTestReplica(t, 1)
 	require.NoError(t, r.Close())

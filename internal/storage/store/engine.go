@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -64,6 +65,8 @@ type engine struct {
 	tableCuts [][]byte
 	// logBytes is the size of the entries applied since the last checkpoint began.
 	logBytes int
+	// writableBytes is the free disk space beyond the reserve. It is negative while the disk is low.
+	writableBytes int64
 	// logSizeFactor is random, so that nodes which share a disk write their checkpoints at different times.
 	logSizeFactor float64
 	snapshots     map[*snapshotReader]struct{}
@@ -107,6 +110,7 @@ func openFiles(config Config, owner stateOwner) (*engine, error) {
 		return nil, err
 	}
 	e := &engine{config: config, owner: owner, snapshots: map[*snapshotReader]struct{}{}}
+	e.writableBytes = math.MaxInt64 // Until the first measurement.
 	e.reclaimer.engine = e
 	e.views.New = func() any { return &view{engine: e} }
 	var err error
@@ -214,6 +218,7 @@ func (e *engine) hasRoom() bool {
 // caller holds the mutex.
 func (e *engine) finishEntry(size int, pinID PinID) {
 	e.logBytes += size
+	e.chargeDiskSpace(size)
 	e.startPin(pinID)
 	e.maintainCache()
 }
