@@ -80,8 +80,9 @@ doubling back-off of moves, the typical capacity, and one target for each 40 MiB
 
 ## On real processes
 
-Measured on a 32-core AMD EPYC virtual machine, with TLS, one pinned core a node and one shared disk. **Each row is one
+Measured on a 32-core AMD EPYC virtual machine, with TLS, one pinned core a node and one shared disk. **Each figure is of one
 run.** Series A is commit 78f67f5 on a quiet host. Series B is commit 03174eb, and its host withheld 0.1 to 1.7 cores.
+Series C follows commit 7256e36, on a quiet host.
 
 ```sh
 hollowbrook workload run scenarios/sales/step.yaml --groups 6 --cpus 0-17 --rate-scale 400000 --duration 6s
@@ -102,6 +103,13 @@ hollowbrook workload run scenarios/sales/step.yaml --groups 6 --cpus 0-17 --rate
 | `sales/saturated`, 3, 700,000 | A | No change. 5.76 million failed, and 5.92 million with the scheduler paused |
 | `sales/oversized`, 3, 550,000, other keys from their own process | B | None of the other keys' operations failed, but their p99 was **51 to 62 ms** |
 | The same on groups limited to 10,000, on a busy machine | | Other keys clean after the first second |
+| `sales/capacity`, 6, 1,800,000, 14 s | C | None failed. Split after 1.3 s; that second was not clean (90 ms in one 100 ms) |
+| `sales/large-gets`, 6, 550,000 | C | One split at 26%; every second clean |
+| `sales/cold-ramp`, 6, 550,000, 16 s | C | Split 1.1 s into the ramp. None failed; three seconds not clean (89 ms) while 678 MB moved |
+| `sales/ramp-during-move`, 6, 500,000 | C | **2.6 of 7.2 million failed.** The move ended at second 12.5. The p99 was 400 ms at 130,000 puts/s already, so the import seems to be the load |
+| `sales/saturated`, 3, 550,000, two alternating pairs | C | No change in either run. 2.31 and 0.45 million failed, and 0.23 and 1.75 million when paused: the noise exceeds any difference |
+| `sales/oversized`, 3, 550,000, as above | C | None of the other keys' operations failed; their p99 was **55 to 66 ms** |
+| Steps to 0.5 C of puts and of a real sale | C | No change |
 | Steps to 0.65 C of puts and 0.6 C of a real sale | B | **Each was split**, by the backlog of a source that warms up and by the price of its first lookups |
 
 The oversized event was spread evenly, although the policy keeps the excess of such a sale on its source. A saturated leader
