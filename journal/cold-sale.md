@@ -34,6 +34,11 @@ They ended it no sooner, and their larger steps delayed clients more. Relief doe
 source's page cache is warm. Making tables safe would need much more: a replica that missed one has to get it from a peer, and all replicas must
 agree at each log index on which keys have a record.
 
+With the scheduler's trigger (bcfa7b9), `workload run scenarios/sales/cold-step.yaml --groups 6 --cpus 0-17 --rate-scale 100000 --duration 9s --cold --check`
+failed 52,005, 0 and 0 operations; the first run was the first load on a new machine. In the other two the p99 fell below 100 ms after 1.0 to 1.1 s, but stayed at 39 to 82 ms a second
+for the rest of the run. So the target of relief in 1.5 s is **missed**. Letting the sweep also yield to fetches of over 15 ms showed no gain in three alternating pairs on three
+groups (relief after 1.1, 0.7 and 0.2 s against 1.0, 1.6 and 0.2 s; shared machine, data in tmpfs), and was dropped.
+
 ## How to read ahead
 
 400 MiB from the virtual disk with two readers, two runs each on a busy machine:

@@ -88,5 +88,40 @@ runs each on a host that withheld 5 to 15% of the CPU time; the figures are the 
 | Both | 245, 152, 120 | 153, 36, 21 |
 
 So the disk was the limit: a quiet log has no file to recycle, and all 18 logs appended to new ones at once. A log that is in use but quiet now fills two spare segments, and
-moves into a third. In two further pairs of runs the first 100 ms went from 200 and 164 ms to 145 and 148, and the third from 208 and 59 to 34 and 26. (In a third pair the host
-withheld a fifth of the CPU time, and both failed.) The price is 48 MiB of disk a node. The heap's variants varied too much to show a gain, and would triple an idle node's memory.
+moves into a third. In two further pairs of runs the first 100 ms went from 200 and 164 ms to 145 and 148, and the third from 208 and 59 to 34 and 26. (In a third pair the CPUs
+waited for the host nearly as long as they ran, and both failed.) The price is 48 MiB of disk a node. The heap's variants varied too much to show a gain, and would triple an idle node's memory.
+
+## Results
+
+Measured at f0e1ad0 with the scheduler's trigger: six groups, one core a node, TLS, defaults, six runs of each on a new cluster and a quiet host. No operation failed, and every history
+check passed. Holding each rate for 2 s gave C = 577,000 puts/s, and 522,000 operations/s of the sale's mix; the sale ran at 450,000 to allow for that short hold.
+
+```sh
+hollowbrook workload run scenarios/scheduler/step.yaml --groups 6 --cpus 0-17 --rate-scale 580000 --duration 7s --check
+hollowbrook workload run scenarios/sales/step.yaml --groups 6 --cpus 0-17 --rate-scale 450000 --duration 8s --check
+```
+
+The runs used the separate commands `cluster start`, `workload setup` and `workload run`, with the generator on the other 14 cores.
+
+| Milliseconds after the step | Puts, 1,160,000/s | Sale, 900,000/s |
+| --- | --- | --- |
+| Decision | 62, 52, 63, 60, 69, 37 | 98, 50, 25, 54, 49, 58 |
+| Last Acquire | 74, 72, 81, 94, 83, 50 | 156, 85, 50, 144, 95, 111 |
+| First 100 ms with a p99 of at most 50 ms | 200, 200, 200, 200, 200, 100 | 900, 200, 200, 400, 200, 300 |
+| Time to relief, as the result reports it | 100, 400, 100, 100, 100, 100 | none, 1,700, 100, none, 200, 300 |
+| Highest p99 of 100 ms | 127, 131, 139, 123, 135, 78 | 553, 141, 111, 276, 148, 197 |
+| Import ended | 212 to 369 | 717 to 1,479 |
+
+The targets were 150 ms and a p99 of 120 ms for puts, and for the sale 250 ms at the median, 500 ms at worst and a p99 of 200 ms. Puts **miss** the p99 by up to 19 ms. The sale's backlog
+drains in time at the median, but the target is **missed**: in four runs a later second had a p99 of 51 to 125 ms, each time one in which the generator was late too. Its cause was not traced.
+The sale's first run was the first load on a new machine, which was the worst run in most series here (inferred: memory and disk blocks that the host had not yet provided). The sale's
+Release waits 10 to 50 ms in the source's log, behind the admitted operations.
+
+At bcfa7b9, one run each, with the first command's flags:
+
+| Scenario, scale and duration | Failed | Seconds with a p99 over 50 ms |
+| --- | --- | --- |
+| `capacity.yaml`, 1,500,000, 16 s | 0 | 1, at the split (65 ms). The full 70 s, and a split by hand, were not run |
+| `cold-ramp.yaml`, 580,000, 16 s | 0 | 6 (53 to 87 ms) |
+| `large-gets.yaml`, 580,000, 15 s | 0 | none |
+| `uuid-ramp.yaml`, 580,000, 20 s, on an earlier commit and a busy host | 0 | 1 (97 ms). An earlier run on a busy host failed 36,000 |
