@@ -1,6 +1,6 @@
 # What broke with 2,000 clients and 50,000 routes
 
-All figures are measured, one run each, on the fleets of [docs/scale.md](../docs/scale.md). The first three sections
+All figures are measured, one run each, on the fleets of docs/scale.md at commit 20e7920. [fan-in.md](fan-in.md) continues from there. The first three sections
 are from 200 groups with direct clients, the next two from 20 groups with gateways, and the rest from one machine.
 
 ![Load, p99 and failures of the phases on 200 groups with direct clients](../docs/images/fleet-phases.png)
@@ -51,6 +51,8 @@ routes for each version and never finished, now reads each version's changes and
 | The Redis protocol | Not built. A connection's batch waits for its slowest group, and replies have no revisions for the history check. |
 | A proxy that only merges frames | Not built. It keeps exactly-once across a gateway's failure, but also 2,000 route caches and 2,000 sessions in each group. |
 | **A relay into the gateway's engine, with results in any order** | Chosen. A client never resends, so a gateway's failure leaves unknown outcomes. On the fleet it costs about 15 to 25 µs of gateway CPU per operation, mostly in system calls and wake-ups. |
+
+![Load, failures and p99 of the phases on 20 groups](../docs/images/fleet-20-groups.png)
 
 Each row keeps the changes above it. The load is the background, and then the sale on top of it.
 
@@ -141,7 +143,7 @@ The variant that was dropped under "The sale" probably had a gain that its run c
 
 ## What 200 groups on one machine showed
 
-[docs/scale.md](../docs/scale.md#200-groups-on-one-machine) has the figures. The counter check and the audit passed in all 20 phases, also with leaders killed and
+docs/scale.md at commit 20e7920 has the figures. The counter check and the audit passed in all 20 phases, also with leaders killed and
 up to 91% of a sale failing. That supports the explanation under "Counters that were too high"; the old run itself cannot be checked again.
 
 - **The storm is bound by the budget of 20 changes a second.** The number of overloaded groups fell by about nine a second, so 200 overloaded
