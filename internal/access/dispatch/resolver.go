@@ -3,10 +3,13 @@ package dispatch
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
@@ -17,7 +20,7 @@ import (
 
 const (
 	// An engine makes lookupBurst lookups at once, and then one per lookupInterval.
-	lookupBurst    = 8
+	lookupBurst    = 9
 	lookupInterval = 25 * time.Millisecond
 	// refreshInterval separates the lookups of keys that already have a route.
 	refreshInterval = 250 * time.Millisecond
@@ -57,8 +60,8 @@ type resolver struct {
 	// catalogTimer sets isCatalogRefreshDue. It is nil until a lookup has succeeded.
 	catalogTimer        platform.Timer
 	isCatalogRefreshDue bool
-	// nextLookupTime is the theoretical arrival time of the generic cell rate algorithm.
-	nextLookupTime time.Duration
+	// lookupLimiter counts monotonic time from the Unix epoch.
+	lookupLimiter  *rate.Limiter
 	inProgress     bool
 	lastError      error
 	attemptTimeout time.Duration
@@ -78,7 +81,8 @@ type staleKey struct {
 func (r *resolver) initialize(e *Engine, endpoints []string) {
 	client := rpc.NewClient(e.platform, e.network, e.executor)
 	*r = resolver{
-		engine: e, client: client, catalog: rpc.NewGroup(client, endpoints, minLookupAttemptTimeout),
+		lookupLimiter: rate.NewLimiter(rate.Every(lookupInterval), lookupBurst),
+		engine:        e, client: client, catalog: rpc.NewGroup(client, endpoints, minLookupAttemptTimeout),
 		endpoints: slices.Clone(endpoints), unrouted: (&cachedRoute{}).getQueue(),
 		timeoutMessage: "no route from the catalog at " + strings.Join(endpoints, ","),
 		attemptTimeout: minLookupAttemptTimeout,
@@ -121,8 +125,8 @@ func (r *resolver) startLookup() {
 	if r.inProgress || !isNeeded {
 		return
 	}
-	if allowedTime := r.nextLookupTime - lookupBurst*lookupInterval; e.now < allowedTime {
-		e.scheduleTimer(allowedTime)
+	if deficit := 1 - r.lookupLimiter.TokensAt(time.Unix(0, int64(e.now))); deficit > 0 {
+		e.scheduleTimer(e.now + time.Duration(math.Ceil(deficit*float64(lookupInterval))))
 		return
 	}
 	var keys [][]byte
@@ -225,7 +229,7 @@ func (r *resolver) sendLookup(request *pb.LookupRoutesRequest, isPrefetch bool) 
 	e := r.engine
 	r.inProgress = true
 	r.isCatalogRefreshDue = false
-	r.nextLookupTime = max(r.nextLookupTime, e.now) + lookupInterval
+	r.lookupLimiter.ReserveN(time.Unix(0, int64(e.now)), 1)
 	e.counters.lookups.Add(1)
 	startTime := e.now
 	timeout := r.attemptTimeout * 12 / 5 // Two attempts and the start of a third.

@@ -148,15 +148,15 @@ func (c *cluster) waitUntil(description string, condition func() bool) {
 	require.True(c.t, c.runUntil(condition, waitTimeout), "seed %d: timeout while waiting for %s", c.seed, description)
 }
 
-// pollUntil waits until findObstacle, which may be slow, returns "".
-func (c *cluster) pollUntil(findObstacle func() string) {
+// pollUntil waits until describeBlocker, which may be slow, returns "".
+func (c *cluster) pollUntil(describeBlocker func() string) {
 	c.t.Helper()
 	for deadline := c.world.Now() + waitTimeout; ; c.runFor(5 * time.Millisecond) {
-		obstacle := findObstacle()
-		if obstacle == "" {
+		blocker := describeBlocker()
+		if blocker == "" {
 			return
 		}
-		require.Less(c.t, c.world.Now(), deadline, "seed %d: timeout: %s", c.seed, obstacle)
+		require.Less(c.t, c.world.Now(), deadline, "seed %d: timeout: %s", c.seed, blocker)
 	}
 }
 
