@@ -1,5 +1,7 @@
 package dispatch
 
+import "github.com/hollowbrook/hollowbrook/internal/base/invariants"
+
 // trackCall makes c, which comes from the inbox, one of the engine's unfinished calls.
 func (e *Engine) trackCall(c *call) {
 	e.deadlines.add(c)
@@ -134,6 +136,9 @@ func (e *Engine) finishCall(c *call) {
 	e.deadlines.remove(c)
 	e.pendingBytes -= int(c.size)
 	e.finishedCalls = append(e.finishedCalls, c)
+	if invariants.Enabled && (e.deadlines.count == 0) != (e.pendingBytes == 0) {
+		invariants.Fail("%d unfinished calls have %d bytes", e.deadlines.count, e.pendingBytes)
+	}
 }
 
 // detachCall removes c from its list, and from the in-flight totals if it was sent.
@@ -149,6 +154,9 @@ func (e *Engine) detachCall(c *call) {
 	c.route.inFlightCount--
 	c.route.inFlightBytes -= c.size
 	g.inFlightBytes -= int(c.size)
+	if invariants.Enabled && (g.inFlight.count == 0) != (g.inFlightBytes == 0) {
+		invariants.Fail("group %d has %d calls of %d bytes in flight", g.id, g.inFlight.count, g.inFlightBytes)
+	}
 	if g.hasWaitingCalls() {
 		e.markDirty(g)
 	}
