@@ -88,7 +88,7 @@ func TestMoveEndsUnderWritesTenTimesAsFastAsItsCopy(t *testing.T) {
 	copiedBytes := 0
 	c.world.Intercept = func(frame simworld.Frame) (fate simworld.Fate) {
 		if isSourceReply(c, frame) {
-			copiedBytes = copiedBytes + len(frame.Payload)
+			copiedBytes += len(frame.Payload)
 			fate.Delay = 100 * time.Millisecond
 		}
 		return fate
