@@ -77,3 +77,8 @@ in its two stages. It is a fifth, and at most 3 ms.
 
 **What remains.** At 8 million/s a gateway spends 7 µs on an operation, and the floor's 4. About half of it is cache misses on calls and routes, and a sixth
 system calls. An idle storage machine used 0.16 cores on fleet 1, for heartbeats and reports. Why the first two seconds of a conditional ramp are slow is not known.
+
+The decision log of the 8 million/s phase shows where its moves came from. 44 groups were sources, and six of them made 1,416 of the moves. The median route
+carried 140 cost units a second. The measured capacity of those groups fell while they moved routes: one went from 5,479 to 990 a second within nine seconds. Changes rose from about 60
+a second to between 60 and 490, and failures from about 0.4 million a second to over 1 million in the last five. That fits a feedback loop (inferred, not tested): each Release costs its source
+time, the lower throughput becomes its capacity, and the lower capacity causes more moves. The test is the same phase with the scheduler paused, alternating on one fleet.
