@@ -171,9 +171,85 @@ store. That risk outweighs the delay of a replica that is damaged anyway.
 Other slow recoveries were not examined beyond their logs, which show a replica that replays. They took 23 s after full disks with
 the large data, 21 s after an emptied directory under the race detector, and just over the limit in a rehearsal with the small cache, whose 17 processes shared two cores.
 
+## Fourth check: two hops, demotion, backups and TLS
+
+A fourth model that wrote none of the code read the changes from ebac12e to 17dfeca, and wrote a new program. That program is not in this
+repository either. It uses the `client` package (direct, with default settings, and through each of three gateways), go-redis with default
+options, and the command line. All connections use TLS.
+
+Four groups and spares run under a capacity limit, so that a sale every 20 s makes the scheduler split. Two groups, or one and the catalog, have a fault at a time:
+
+- SIGKILL, SIGTERM, SIGSTOP or isolation; an emptied or rolled-back directory while one follower lags and the other is paused.
+- A replica down for 10 s, then a restart of another, then the loss of a disk, and then a rollback that races the promotion.
+- A replacement during a restart, a rollback or a demotion; `declare-lost` after a power loss, and after a voter fails beside a demoted one.
+- The catalog down, or all nodes killed.
+
+Meanwhile gateways are terminated, killed and paused, routes split, move and merge, and a backup starts every few seconds.
+
+| Keys | Check |
+| --- | --- |
+| Registers with unique values, shared by Go and Redis clients and scans | Linearizable, by the zone test of Gibbons and Korach; one revision and one successor for each value |
+| Counters, with and without idempotency keys | As in the first check; a repeat with other arguments is refused |
+| Keys with one writer, also in Redis pipelines with values up to 400 kB | An exact model of value, revision and expiry; repeats return the first result; scans |
+| Keys that are written once and deleted at most once | The final state, also after leaders change |
+| All counters and those keys, in a restored backup | One instant explains what it holds and lacks, and its idempotency records agree |
+
+Gateways do not use two hops on loopback, so some builds lower the thresholds for that. Some of those also have a store budget of 3 or 8 MiB, always use the scan cache,
+or share entries with reads. Redis writes go through a gateway that is only terminated, because a lost connection makes go-redis resend.
+
+### Deliberate defects
+
+Each ran with 15 to 60 s of faults, before and at commit 17dfeca (measured).
+
+| Deliberate defect | Violations reported |
+| --- | --- |
+| Sessions recognize no duplicate | 42; 30 |
+| A relay client calls an unanswered write "not applied" | 4,467; 3,879 |
+| A delete during an import leaves no tombstone | 20; 10 |
+| A write does not fetch its idempotency record | 42; 59 |
+| Arguments are not compared | 1,328; 3,952 |
+| Keys expire 600 ms early | 1,302; 2,706 |
+| A restarted replica joins and votes after one reply | Over 170; not repeated |
+| A backup does not pause, and its markers are 40 ms apart | 5; 56. With 10 ms, or no added delay: **none** |
+| A release record has no sessions | **None** in 15 s, and 1 in 60 s; **none** in 60 s |
+
+So the runs say little about a backup that is wrong by a few milliseconds, or about a lost reply just before a move. `TestRetryAcrossAMoveAppliesOnce` does fail with the latter defect.
+
+### Results
+
+**No run found a lost or duplicated write, or a wrong answer** (measured, on a shared and overloaded machine).
+
+| Runs | Node; gateway faults | Route commands | Go; Redis operations | Restores checked |
+| --- | --- | --- | --- | --- |
+| 8 before commit 17dfeca, 5 of them with two hops | 403; 214 | 1,839 | 5.0; 1.2 million | 14 |
+| 4 at commit 17dfeca, 2 of them with two hops | 201; 129 | 1,205 | 3.1; 0.7 million | 11 |
+
+After a restart beside a dead replica, both others were ready within 0.2 to 1.8 s, 20 times. In a run with only SIGTERM of nodes, and in one with only catalog
+outages, no probing write took 400 ms.
+
+One run reported an outage. The catalog had a dead member, and one of its two voters restarted on an empty disk. It waited until the dead one returned, because the other
+voter was a replacement that its `endpoints` did not name: the program had skipped that step of the manual. With current `endpoints`, the same faults cost under a second.
+
+Reading, and seeds of the random tests that had not been used, found these defects, which are fixed:
+
+| Defect | Found by | Fix | Test |
+| --- | --- | --- | --- |
+| A repeat with `WithFirstAttempt` **applied twice** if it waited through an outage until its record had expired | Reading; reproduced on processes | Each attempt adds the wait to its age | `TestAttemptAgeIncludesTheWaitDuringAnOutage` |
+| Such a repeat **applied twice** after a restore into a cluster with a longer retention | Reading; reproduced on processes | Restore lowers the retention to the backup's | `TestRestoredClusterRefusesARepeatBeyondTheBackupsRetention` |
+| A client that used a gateway while the whole catalog was replaced never found the new one | Seed 700078 | The gateway names the catalog's nodes | `TestGatewayClientFindsACatalogThatWasReplaced` |
+| Without the catalog, such a client waited up to a minute before it dialed a recovered gateway | Reading; reproduced in simulation | That delay does not grow while the catalog is down | `TestClientReturnsToItsGatewayDuringACatalogOutage` |
+| An invariant of the tests refused the vote that a start records; no rule was broken | Seed 700085 | The invariant accepts it | `TestReplicaRestartsInTheTermOfItsLastVote` |
+
+One case remains, from reading. A backup records only the current retention. If that was raised shortly before the backup, the restored cluster does not know that
+older records had the shorter one, and a late repeat of such a write applies again.
+
+Four assertions that rewrites had loosened or dropped still held, and were restored. One dropped test no longer holds: a leader whose rate falls during a surge
+now lowers its capacity estimate below what it had sustained before.
+
 ## Not covered
 
 - Wrong clocks: all processes had the same time. The simulated tests cover them. Power loss was tested only on virtual disks, without torn blocks.
-- Five catalog nodes, TLS, forced recovery, backups, and the end of the 5 and 10 minute retentions.
+- Five catalog nodes, forced recovery, and the end of the 10 minute retention. One of 10 s was checked, and one run outlasted the 5 minutes of a session.
+- Two hops at their default thresholds. Torn writes in the log's spare files, which exist only on real disks.
 - A writer that crafts frames can still slow its group, by scattered sequences or by failed conditions
   that each return 1 MiB. This is from reading; it was not measured.
