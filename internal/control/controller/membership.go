@@ -168,8 +168,21 @@ func (c *Controller) describeProcess(_ *pb.DescribeProcessRequest, reply func(*p
 	if !c.process.HasErasedReplica() {
 		description.Bootstrap = c.bootstrap
 	}
-	if c.process.GetLog() != nil {
-		description.Members = c.listMembers()
+	if replica := c.process.GetLog(); replica != nil {
+		applied := c.listMembers()
+		description.Members = append(listUnappliedMembers(replica.Status(), applied), applied...)
 	}
 	reply(description, nil)
+}
+
+// listUnappliedMembers returns the members in the log that are newer than those in applied. After a restart
+// the log's tail is applied only under a leader, whose election may wait for such a member to learn its ID.
+func listUnappliedMembers(status *replication.Status, applied []*pb.Member) (unapplied []*pb.Member) {
+	for _, logged := range status.Members {
+		isAsNew := func(member *pb.Member) bool { return member.ReplicaId >= logged.Member.ReplicaId }
+		if !slices.ContainsFunc(applied, isAsNew) {
+			unapplied = append(unapplied, logged.Member)
+		}
+	}
+	return unapplied
 }

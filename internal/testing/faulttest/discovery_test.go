@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -117,5 +118,28 @@ func TestClientFindsADrainedGroupsKeysAfterTheCatalogWasReplaced(t *testing.T) {
 	forEach(c.groups[sourceGroup], (*machine).kill)
 	client.process.Resume()
 	require.Equal(t, "old", string(client.wait(client.submit(newGet(movedKey), 5*time.Second, nil)).Value))
+	c.verify()
+}
+
+// The restarted members have the newest one only in their logs, which they cannot apply without its answer.
+func TestWipedNewCatalogNodeRejoinsAfterARestartOfTheCatalog(t *testing.T) {
+	t.Parallel()
+	// Each new member starts from a snapshot, which is then its last checkpoint.
+	c := startCluster(t, clusterOptions{seed: 1, logLimits: tinyLogLimits})
+	client := c.newClient()
+	client.execute(newPut(movedKey, "old"))
+	for range 100 { // These entries make the catalog truncate its log.
+		c.operator.pauseScheduler()
+	}
+	for _, replaced := range slices.Clone(c.groups[keyspace.CatalogGroup]) {
+		c.operator.replaceCatalogNode(replaced)
+		c.runFor(2 * time.Second)
+	}
+	members := c.groups[keyspace.CatalogGroup]
+	forEach(members, (*machine).kill)
+	members[len(members)-1].replaceDisk(vfs.NewCrashableMem())
+	forEach(members, (*machine).start)
+	c.waitForLeader(keyspace.CatalogGroup)
+	client.requireValue(movedKey, "old")
 	c.verify()
 }
