@@ -240,7 +240,7 @@ Reading, and seeds of the random tests that had not been used, found these defec
 | Without the catalog, such a client waited up to a minute before it dialed a recovered gateway | Reading; reproduced in simulation | That delay does not grow while the catalog is down | `TestClientReturnsToItsGatewayDuringACatalogOutage` |
 | An invariant of the tests refused the vote that a start records; no rule was broken | Seed 700085 | The invariant accepts it | `TestReplicaRestartsInTheTermOfItsLastVote` |
 
-A later run of about 1,600 unused seeds of each suite found one more outage, in seed 1090034. The catalog had been replaced, all three members restarted, and the newest
+A later run of 1,760 unused seeds of each suite found one more outage, in seed 1090034. The catalog had been replaced, all three members restarted, and the newest
 had lost its disk. The other two had it only in their logs, not in their checkpoints, so they could not tell it its replica ID, and waited for its answer. They now also name
 the members in their logs (`TestWipedNewCatalogNodeRejoinsAfterARestartOfTheCatalog`).
 
