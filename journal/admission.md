@@ -42,7 +42,7 @@ the ten seconds of overload (measured):
 | 25 ms, two runs | 56 ms | 6 and 7 |
 | 8 ms, two runs | 30 to 34 ms | 2 and 1 |
 
-[performance.md](../docs/performance.md) has the figures at 5 C.
+[first-figures.md](first-figures.md#overload) has the figures at 5 C.
 
 **Wrong guesses.**
 - The base latency first followed every batch with a small backlog. The onset of an overload passes

@@ -141,7 +141,7 @@ saturated leader synced 86 times a second instead of about 540. In a further sha
 An entry still costs the leader about 12 preemptions of the poller: four in `fdatasync`, and the rest for Raft's messages and the runtime's threads.
 
 **The gain in rate did not hold in separate runs.** In three alternating runs of 3 s on an idle machine, commit `ce9a699` had the rate of the tag `baseline`, and a p99
-within 50 ms in every run instead of one ([the figures](../docs/performance.md#one-group)). Two earlier runs of the multiple of 2 gave 59,200 and 53,400 puts/s. The cause is not known.
+within 50 ms in every run instead of one ([the figures](first-figures.md#one-group)). Two earlier runs of the multiple of 2 gave 59,200 and 53,400 puts/s. The cause is not known.
 Switching may have penalized the old variant, which can inherit a slow state from the previous interval; and the first seconds of a run insert new keys and touch new memory.
 
 With fewer clients (shared, alternating runs of 1.5 s), 300 went from 31,000 to 35,000 puts/s to 39,000 to 42,000, and 100 stayed at 24,000 to 36,000.

@@ -82,7 +82,7 @@ instead of 20,000, and its disk had not been written before.
 The last four rows are within the noise or worse, and were not kept. At 1,320,000 puts/s the three nodes write 1.18 GB/s to one disk, whose limit is about 1.3 GB/s: each
 value is written to the log and to a table, on each node. Only separate disks, or tables that refer to values in the log, would go much further.
 
-[docs/performance.md](../docs/performance.md#cores) has the final comparison. In it, one core's puts vary more than those of the tag `baseline`, and two of three runs are
+[first-figures.md](first-figures.md#cores) has the final comparison. In it, one core's puts vary more than those of the tag `baseline`, and two of three runs are
 lower, which raises the ratio.
 
 **A repeat showed no regression.** Four more alternating runs of 2.5 s,

@@ -6,7 +6,7 @@ The index and the sweeps of this entry were removed in commit 76a605a; [reclamat
 
 A sweep ran twice a second and handled 2 MiB of index keys. Above that rate the disk filled without bound, under default settings, and ten
 million holds were not removed within 110 s. A removal also cost 7.7 µs, more than the write of a hold, so lifting the cap alone could
-not keep up. All figures are measured, on a shared machine unless they come from [performance.md](../docs/performance.md#other-operations).
+not keep up. All figures are measured, on a shared machine unless they come from [first-figures.md](first-figures.md#other-operations).
 
 ## Cost of a removal
 

@@ -30,7 +30,7 @@ single connection completes at most 1,024 writes or 256 reads per round trip.
 
 ## Measured
 
-`docs/redis.md` has the table: on six groups, 2.6 times Valkey's rate pipelined and 4.9 to 6.1 times
+[second-figures.md](second-figures.md#the-earlier-comparison-with-valkey) has the table: on six groups, 2.6 times Valkey's rate pipelined and 4.9 to 6.1 times
 unpipelined. Two guesses were wrong:
 
 - Six groups were expected to multiply the rate, and gave 0.9 to 1.2 times that of one. p99 at the

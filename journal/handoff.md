@@ -30,7 +30,7 @@ Prepare to Finish takes about 10 ms for a small, idle span, and 4 ms of that is 
 
 The figures below are measured with `benchmarks/handoff.sh` or an instrumented copy: six groups, one core a node, one
 shared disk. Each is one run. The host had other tenants, and a p99 of 6 ms without a handoff was 10 ms in a bad hour.
-[docs/performance.md](../docs/performance.md) has the current figures. "Local" marks two groups that shared six cores
+[first-figures.md](first-figures.md#handoff) has the later figures. "Local" marks two groups that shared six cores
 with the generator.
 
 ## What an operation waits for
