@@ -66,6 +66,9 @@ So they show neither a gain nor a loss against 20e7920. The wait is known only f
 | 64 × 32 | 129,648; 306,112 | 198,608; 375,696 | 187,536; 320,320 |
 | 256 × 32 | 171,808; 457,664 | 241,312; 714,880 | 196,464; 496,816 |
 
+Because C varied so much, the calibration alone was repeated three times on another machine, whose processors waited under 0.1%. It gave
+529,801 and 585,941 puts/s. The run between those was stopped after 55 s without a result, when 648,030 had just had a slow ninth second.
+
 ## Closed loop, against 20e7920
 
 One group with TLS, three alternating runs, at commit d866050. Operations/s, with the p99 in ms in parentheses.
