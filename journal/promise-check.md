@@ -257,3 +257,11 @@ now lowers its capacity estimate below what it had sustained before.
 - Two hops at their default thresholds. Torn writes in the log's spare files, which exist only on real disks.
 - A writer that crafts frames can still slow its group, by scattered sequences or by failed conditions
   that each return 1 MiB. This is from reading; it was not measured.
+
+## The hour of chaos and the seeds
+
+`scenarios/chaos.yaml` ran for an hour at 5df2ad8, with invariants, TLS, three groups and two spares, on a machine that was overloaded by other work. It had 1,255 kills, 424 pauses, 305 isolations,
+124 wipes, 693 transfers and 86 replacements; 27 more transfers and 2 more replacements failed. The check passed for 91,690,292 operations, 23,007 catalog versions and 14,761 decisions. 3.9 of 75.6 million
+scheduled operations failed. Some outages lasted 15 to 20 s, when a voter restarted within 5 s of the loss of the third. An earlier hour, at 358df71, was interrupted after 1,188 s and not checked.
+
+At 998ebd6, 12,480 unused seeds of `TestRandomFaults` and 680 of each other random suite passed, with invariants.
