@@ -6,14 +6,12 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
-// The values of the settings that an operator has not set.
-const (
-	DefaultIdempotencyRetention = 10 * time.Minute
-	DefaultHistoryRetention     = 30 * 24 * time.Hour
-)
+// DefaultHistoryRetention applies until an operator sets the history retention.
+const DefaultHistoryRetention = 30 * 24 * time.Hour
 
 // Settings returns the cluster's settings with their defaults, or nil before initialization.
 func (v *View) Settings() *pb.ClusterSettings { return v.settings }
@@ -24,7 +22,8 @@ func addDefaults(settings *pb.ClusterSettings) *pb.ClusterSettings {
 	proto.Merge(completed, settings)
 	completed.ClusterVersion = max(completed.ClusterVersion, 1)
 	completed.HistoryRetentionMs = cmp.Or(completed.HistoryRetentionMs, DefaultHistoryRetention.Milliseconds())
-	completed.IdempotencyRetentionMs = cmp.Or(completed.IdempotencyRetentionMs, DefaultIdempotencyRetention.Milliseconds())
+	completed.IdempotencyRetentionMs = cmp.Or(completed.IdempotencyRetentionMs,
+		wire.DefaultIdempotencyRetention.Milliseconds())
 	return completed
 }
 

@@ -5,14 +5,14 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
-// The range of the retentions. The store applies the same range to the idempotency retention.
+// Both retentions have one minimum.
 const (
-	minRetention            = time.Second
-	maxIdempotencyRetention = 30 * 24 * time.Hour
-	maxHistoryRetention     = 10 * 365 * 24 * time.Hour
+	minRetention        = wire.MinIdempotencyRetention
+	maxHistoryRetention = 10 * 365 * 24 * time.Hour
 )
 
 // historyExpiryBatchCount is the largest number of commands that expire history in one retention period.
@@ -26,7 +26,7 @@ func (s *operatorService) planSettings(request *pb.UpdateSettingsRequest) (*pb.C
 	if delayMs := request.GetReplacementDelayMs(); delayMs < 0 {
 		return nil, catalog.Errorf(catalog.ErrInvalid, "the replacement delay of %d ms is negative", delayMs)
 	}
-	if err := checkRetention("idempotency", request.IdempotencyRetentionMs, maxIdempotencyRetention); err != nil {
+	if err := checkRetention("idempotency", request.IdempotencyRetentionMs, wire.MaxIdempotencyRetention); err != nil {
 		return nil, err
 	}
 	if err := checkRetention("history", request.HistoryRetentionMs, maxHistoryRetention); err != nil {

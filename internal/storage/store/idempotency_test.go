@@ -62,7 +62,7 @@ func requireRetriesHaveNoEffect(t *testing.T, r *testReplica, delay time.Duratio
 }
 
 func TestRetryBeyondTheRetentionIsRefused(t *testing.T) {
-	for _, retention := range []time.Duration{MinIdempotencyRetention, DefaultIdempotencyRetention, time.Hour} {
+	for _, retention := range []time.Duration{wire.MinIdempotencyRetention, wire.DefaultIdempotencyRetention, time.Hour} {
 		r := newTestReplica(t, 1)
 		r.commit(EncodeSettings(Settings{Revision: 1, IdempotencyRetention: retention}))
 		r.write(newIdempotentIncrement(1, "order", 0))
@@ -89,8 +89,8 @@ func TestRaisedRetentionDoesNotCoverEarlierWrites(t *testing.T) {
 
 func TestRaisedRetentionRefusesNoNewWrite(t *testing.T) {
 	r := newTestReplica(t, 1)
-	r.commit(EncodeSettings(Settings{Revision: 1, IdempotencyRetention: MinIdempotencyRetention}))
-	r.commit(EncodeSettings(Settings{Revision: 2, IdempotencyRetention: DefaultIdempotencyRetention}))
+	r.commit(EncodeSettings(Settings{Revision: 1, IdempotencyRetention: wire.MinIdempotencyRetention}))
+	r.commit(EncodeSettings(Settings{Revision: 2, IdempotencyRetention: wire.DefaultIdempotencyRetention}))
 	r.commit(EncodeSettings(Settings{Revision: 3, IdempotencyRetention: time.Hour}))
 	for index := range 1000 {
 		require.Equal(t, wire.StatusOK, r.write(newIdempotentIncrement(1, strconv.Itoa(index), time.Millisecond)).Status)

@@ -276,7 +276,7 @@ func (m *model) write(t *rapid.T) {
 	id := [2]string{string(operation.Key), string(operation.IdempotencyKey)}
 	first := m.firstResults[id]
 	if isIdempotent := id[1] != "" && operation.Opcode.IsWrite(); !isIdempotent || first.expiresAt <= m.now {
-		expiresAt := getBucketExpiry(m.now, DefaultIdempotencyRetention)
+		expiresAt := getBucketExpiry(m.now, wire.DefaultIdempotencyRetention)
 		first = timedResult{m.applyToMap(t, operation, actual.Revision), expiresAt, describeArguments(operation)}
 		if isIdempotent {
 			m.firstResults[id] = first

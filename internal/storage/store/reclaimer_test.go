@@ -148,7 +148,7 @@ func TestExpiredBucketsOfOneKeyAreRemovedAndLiveOnesStay(t *testing.T) {
 		r.writeCheckpoint()
 		r.advanceTime(2 * time.Minute)
 	}
-	r.advanceTime(DefaultIdempotencyRetention - 2*time.Minute)
+	r.advanceTime(wire.DefaultIdempotencyRetention - 2*time.Minute)
 	r.writeCheckpoint()
 	require.Equal(t, recordCount, r.countStoredKeys(namespaceIdempotency))
 	r.crash(0)
@@ -172,7 +172,7 @@ func TestFinishedBucketsOfOneKeyAreMerged(t *testing.T) {
 		}
 	}
 	firstBucket := bucketKey(appendBucketSuffix(appendIdempotencyPrefix(nil, put.Key), nil))
-	firstBucket.selectBucket(getBucketExpiry(r.now, DefaultIdempotencyRetention))
+	firstBucket.selectBucket(getBucketExpiry(r.now, wire.DefaultIdempotencyRetention))
 	countTables := func() int {
 		firstBucket[len(firstBucket)-digestSize] = 0x10
 		levels, err := r.engine.database.SSTables(pebble.WithKeyRangeFilter(firstBucket, keyspace.NextKey(firstBucket)))

@@ -8,13 +8,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-// The default and the bounds of [Settings.IdempotencyRetention].
-const (
-	DefaultIdempotencyRetention = 10 * time.Minute
-	MinIdempotencyRetention     = time.Second
-	MaxIdempotencyRetention     = 30 * 24 * time.Hour
-)
-
 // Settings are the cluster's settings that change how entries apply. They are replicated state, so all
 // replicas of a group change them at the same log index.
 type Settings struct {
@@ -28,7 +21,7 @@ type Settings struct {
 }
 
 // defaultSettings apply until a group's first settings entry.
-var defaultSettings = Settings{ClusterVersion: formatVersion, IdempotencyRetention: DefaultIdempotencyRetention}
+var defaultSettings = Settings{ClusterVersion: formatVersion, IdempotencyRetention: wire.DefaultIdempotencyRetention}
 
 // EncodeSettings returns the log entry that sets a group's settings. It limits the retention to its bounds.
 func EncodeSettings(settings Settings) []byte {
@@ -40,7 +33,7 @@ func EncodeSettings(settings Settings) []byte {
 func (s *Store) Settings() Settings { return *s.settings.Load() }
 
 func limitRetention(retention time.Duration) time.Duration {
-	return min(max(retention, MinIdempotencyRetention), MaxIdempotencyRetention)
+	return min(max(retention, wire.MinIdempotencyRetention), wire.MaxIdempotencyRetention)
 }
 
 func (s *Settings) append(buffer []byte) []byte {
