@@ -7,6 +7,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/semantics"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/dedup"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
@@ -32,7 +33,7 @@ type applier struct {
 	prefetched      prefetchBuffer
 	loader          loader
 	operation       *decodedOperation
-	evaluation      evaluation
+	evaluation      semantics.Evaluation
 	current         cache.Record
 	idempotencyKey  []byte
 	selectedBuckets []int64
@@ -194,7 +195,7 @@ func (a *applier) applyOnce(clientSession *dedup.Session) (err error) {
 
 // appendResult appends result, whose value may be a stored one, within the bound of its chain.
 func (a *applier) appendResult(result *wire.Result) {
-	if a.version > 1 && len(result.Value) > len(a.evaluation.counter) {
+	if a.version > 1 && len(result.Value) > semantics.MaxCounterSize {
 		if a.chainValueBytes >= maxChainValueBytes {
 			a.appendStatus(wire.StatusUnknown)
 			return
@@ -218,19 +219,19 @@ func (a *applier) applyOperation() (err error) {
 		}
 		a.missCount += a.disk.lookups.SearchCount()
 	}
-	isChanged := a.evaluation.evaluate(&operation.Operation, &a.current, s.logTime, s.revision+1)
+	isChanged := a.evaluation.Evaluate(&operation.Operation, &a.current, s.logTime, s.revision+1)
 	// The result may alias the value that the put overwrites.
-	a.appendResult(&a.evaluation.result)
+	a.appendResult(&a.evaluation.Result)
 	if isChanged {
 		s.revision++
 		if invariants.Enabled && a.current.Revision >= s.revision {
 			invariants.Fail("key %q has revision %d, and gets revision %d", operation.Key, a.current.Revision, s.revision)
 		}
-		if !a.isImported && !a.evaluation.next.Present {
-			a.evaluation.next = tombstone
+		if !a.isImported && !a.evaluation.Next.Present {
+			a.evaluation.Next = tombstone
 		}
-		a.engine.cache.Put(operation.dataKey, &a.evaluation.next)
-		a.store.updateScanCache(operation.Key, &a.evaluation.next)
+		a.engine.cache.Put(operation.dataKey, &a.evaluation.Next)
+		a.store.updateScanCache(operation.Key, &a.evaluation.Next)
 	} else if source != cache.ActiveLayer && a.isImported && a.engine.canFillCache() {
 		a.engine.cache.Fill(operation.dataKey, &a.current)
 	}

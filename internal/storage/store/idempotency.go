@@ -155,7 +155,7 @@ func (a *applier) appendRecordedResult() {
 		}
 		encoded = encoded[hashedHeaderSize:]
 	}
-	result := &a.evaluation.result
+	result := &a.evaluation.Result
 	if _, err := result.Decode(encoded); err != nil {
 		a.appendStatus(wire.StatusUnknown) // The write applied once, and only its result is unreadable.
 		return

@@ -118,6 +118,4 @@ func decodeRecordValue(encoded []byte, record *cache.Record) error {
 	return nil
 }
 
-func isExpired(record *cache.Record, time int64) bool {
-	return record.ExpiresAt != 0 && record.ExpiresAt <= time
-}
+func isExpired(record *cache.Record, time int64) bool { return record.IsExpired(time) }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/hollowbrook/hollowbrook/internal/protocol/semantics"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
@@ -119,7 +120,7 @@ func (r *reader) answerGet(get *wire.Operation, encoded []byte, record *cache.Re
 			r.outcome.Deferred = append(r.outcome.Deferred, encoded...)
 			return
 		}
-		describeRecord(&result, record, get.Flags)
+		semantics.DescribeRecord(&result, record, get.Flags)
 	}
 	if size := len(result.Value); get.Limit != 0 && size > int(get.Limit) {
 		result.Status = wire.StatusValueTooLarge

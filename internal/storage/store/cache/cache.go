@@ -15,6 +15,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/semantics"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
@@ -22,12 +23,7 @@ import (
 const maxLayerCount = 4
 
 // Record is the state of a key. The zero Record is an absent key.
-type Record struct {
-	Value     []byte
-	Revision  uint64
-	ExpiresAt int64
-	Present   bool
-}
+type Record = semantics.Record
 
 // hashSeed affects only the order of slots, which is never observed.
 var hashSeed = maphash.MakeSeed()

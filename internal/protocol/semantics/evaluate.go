@@ -1,4 +1,6 @@
-package store
+// Package semantics defines what an operation does to the record of its key. The store applies log entries
+// with it, and the gateway runs the commands of scripts with it.
+package semantics
 
 import (
 	"bytes"
@@ -6,19 +8,32 @@ import (
 	"strconv"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
-	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
 )
 
-// evaluation computes an operation's result and effect from its key's record. It does no I/O.
-type evaluation struct {
-	result wire.Result
-	// next is the key's new record, if the operation changes it.
-	next    cache.Record
-	counter [len("-9223372036854775808")]byte
+// MaxCounterSize is the size of the longest value that an increment stores.
+const MaxCounterSize = len("-9223372036854775808")
+
+// Record is the state of one key.
+type Record struct {
+	Value     []byte
+	Revision  uint64
+	ExpiresAt int64
+	Present   bool
 }
 
-// describeRecord sets the fields of result that a get returns.
-func describeRecord(result *wire.Result, record *cache.Record, flags wire.Flags) {
+// IsExpired reports whether the record has expired at time, in Unix milliseconds.
+func (r *Record) IsExpired(time int64) bool { return r.ExpiresAt != 0 && r.ExpiresAt <= time }
+
+// Evaluation computes an operation's result and effect from its key's record. It does no I/O.
+type Evaluation struct {
+	Result wire.Result
+	// Next is the key's new record, if the operation changes it.
+	Next    Record
+	counter [MaxCounterSize]byte
+}
+
+// DescribeRecord sets the fields of result that a get returns.
+func DescribeRecord(result *wire.Result, record *Record, flags wire.Flags) {
 	result.Found = record.Present
 	result.Revision = record.Revision
 	result.ExpiresAt = record.ExpiresAt
@@ -28,39 +43,39 @@ func describeRecord(result *wire.Result, record *cache.Record, flags wire.Flags)
 	}
 }
 
-// evaluate sets e.result, and sets e.next if it returns true. current has not expired at logTime.
+// Evaluate sets e.Result, and sets e.Next if it returns true. current has not expired at logTime.
 // A new record gets revision.
-func (e *evaluation) evaluate(
-	operation *wire.Operation, current *cache.Record, logTime int64, revision uint64,
+func (e *Evaluation) Evaluate(
+	operation *wire.Operation, current *Record, logTime int64, revision uint64,
 ) (isChanged bool) {
-	e.result.Sequence = operation.Sequence
-	e.result.Status = wire.StatusOK
-	describeRecord(&e.result, current, operation.Flags)
+	e.Result.Sequence = operation.Sequence
+	e.Result.Status = wire.StatusOK
+	DescribeRecord(&e.Result, current, operation.Flags)
 	if !operation.Opcode.IsWrite() {
 		return false
 	}
 	if !isConditionMet(operation, current) {
-		e.result.Status = wire.StatusConditionFailed
+		e.Result.Status = wire.StatusConditionFailed
 		return false
 	}
-	e.next = cache.Record{Present: true, Revision: revision, ExpiresAt: current.ExpiresAt, Value: current.Value}
+	e.Next = Record{Present: true, Revision: revision, ExpiresAt: current.ExpiresAt, Value: current.Value}
 	switch operation.Opcode {
 	case wire.OpPut:
-		e.next.Value = operation.Value
+		e.Next.Value = operation.Value
 		isChanged = true
 		if operation.Expiry != 0 || operation.Flags&wire.FlagKeepExpiry == 0 {
-			e.next.ExpiresAt = resolveExpiry(operation, logTime)
+			e.Next.ExpiresAt = resolveExpiry(operation, logTime)
 		}
 	case wire.OpDelete:
-		e.next = cache.Record{}
+		e.Next = Record{}
 		isChanged = current.Present
 	case wire.OpIncrement:
 		isChanged = e.evaluateIncrement(operation, current)
 	case wire.OpExpire:
-		e.next.ExpiresAt = resolveExpiry(operation, logTime)
+		e.Next.ExpiresAt = resolveExpiry(operation, logTime)
 		isChanged = current.Present
-		if isChanged && !isExpiryConditionMet(operation.ExpiryCondition, current.ExpiresAt, e.next.ExpiresAt) {
-			e.result.Status = wire.StatusConditionFailed
+		if isChanged && !isExpiryConditionMet(operation.ExpiryCondition, current.ExpiresAt, e.Next.ExpiresAt) {
+			e.Result.Status = wire.StatusConditionFailed
 			isChanged = false
 		}
 	}
@@ -70,24 +85,24 @@ func (e *evaluation) evaluate(
 	return isChanged
 }
 
-func (e *evaluation) describeChange(operation *wire.Operation, previous *cache.Record, logTime int64) {
-	e.result.Revision = e.next.Revision
-	e.result.ExpiresAt = e.next.ExpiresAt
-	e.result.Value = nil
-	if isExpired(&e.next, logTime) {
-		e.result.Revision = 0
-		e.result.ExpiresAt = 0
-	} else if !e.next.Present {
-		e.result.Revision = previous.Revision
+func (e *Evaluation) describeChange(operation *wire.Operation, previous *Record, logTime int64) {
+	e.Result.Revision = e.Next.Revision
+	e.Result.ExpiresAt = e.Next.ExpiresAt
+	e.Result.Value = nil
+	if e.Next.IsExpired(logTime) {
+		e.Result.Revision = 0
+		e.Result.ExpiresAt = 0
+	} else if !e.Next.Present {
+		e.Result.Revision = previous.Revision
 	}
 	if operation.Flags&wire.FlagReturnPrevious != 0 {
-		e.result.Value = previous.Value
+		e.Result.Value = previous.Value
 	} else if operation.Opcode == wire.OpIncrement {
-		e.result.Value = e.next.Value
+		e.Result.Value = e.Next.Value
 	}
 }
 
-func isConditionMet(operation *wire.Operation, current *cache.Record) bool {
+func isConditionMet(operation *wire.Operation, current *Record) bool {
 	switch operation.Condition {
 	case wire.ConditionAbsent:
 		return !current.Present
@@ -119,28 +134,28 @@ func isExpiryConditionMet(condition wire.ExpiryCondition, current, next int64) b
 		holds(wire.ExpiryIfLater, nextOrder > currentOrder) && holds(wire.ExpiryIfEarlier, nextOrder < currentOrder)
 }
 
-func (e *evaluation) evaluateIncrement(operation *wire.Operation, current *cache.Record) (isChanged bool) {
+func (e *Evaluation) evaluateIncrement(operation *wire.Operation, current *Record) (isChanged bool) {
 	var counter int64
 	if current.Present {
 		var isInteger bool
 		counter, isInteger = parseCounter(current.Value)
 		if !isInteger {
-			e.result.Status = wire.StatusNotInteger
-			e.result.Value = nil
+			e.Result.Status = wire.StatusNotInteger
+			e.Result.Value = nil
 			return false
 		}
 	}
 	sum := counter + operation.Delta
 	switch {
 	case (sum < counter) != (operation.Delta < 0):
-		e.result.Status = wire.StatusOverflow
+		e.Result.Status = wire.StatusOverflow
 	case operation.HasLowerBound && sum < operation.LowerBound, operation.HasUpperBound && sum > operation.UpperBound:
-		e.result.Status = wire.StatusOutOfBounds
+		e.Result.Status = wire.StatusOutOfBounds
 	default:
-		e.next.Value = strconv.AppendInt(e.counter[:0], sum, 10)
+		e.Next.Value = strconv.AppendInt(e.counter[:0], sum, 10)
 		return true
 	}
-	e.result.Value = strconv.AppendInt(e.counter[:0], counter, 10)
+	e.Result.Value = strconv.AppendInt(e.counter[:0], counter, 10)
 	return false
 }
 
