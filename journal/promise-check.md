@@ -235,7 +235,7 @@ Reading, and seeds of the random tests that had not been used, found these defec
 | Defect | Found by | Fix | Test |
 | --- | --- | --- | --- |
 | A repeat with `WithFirstAttempt` **applied twice** if it waited through an outage until its record had expired | Reading; reproduced on processes | Each attempt adds the wait to its age | `TestAttemptAgeIncludesTheWaitDuringAnOutage` |
-| Such a repeat **applied twice** after a restore into a cluster with a longer retention | Reading; reproduced on processes | Restore lowers the retention to the backup's | `TestRestoredClusterRefusesARepeatBeyondTheBackupsRetention` |
+| Such a repeat **applied twice** after a restore into a cluster with a longer retention | Reading; reproduced on processes | Restore tells the groups the retention of the backup | `TestRestoredClusterRefusesARepeatBeyondTheShortestRetention` |
 | A client that used a gateway while the whole catalog was replaced never found the new one | Seed 700078 | The gateway names the catalog's nodes | `TestGatewayClientFindsACatalogThatWasReplaced` |
 | Without the catalog, such a client waited up to a minute before it dialed a recovered gateway | Reading; reproduced in simulation | That delay does not grow while the catalog is down | `TestClientReturnsToItsGatewayDuringACatalogOutage` |
 | An invariant of the tests refused the vote that a start records; no rule was broken | Seed 700085 | The invariant accepts it | `TestReplicaRestartsInTheTermOfItsLastVote` |
@@ -244,8 +244,9 @@ A later run of 1,760 unused seeds of each suite found one more outage, in seed 1
 had lost its disk. The other two had it only in their logs, not in their checkpoints, so they could not tell it its replica ID, and waited for its answer. They now also name
 the members in their logs (`TestWipedNewCatalogNodeRejoinsAfterARestartOfTheCatalog`).
 
-One case remains, from reading. A backup records only the current retention. If that was raised shortly before the backup, the restored cluster does not know that
-older records had the shorter one, and a late repeat of such a write applies again.
+A further case came from reading. A backup recorded only the current retention. If that had been raised shortly before, the restored cluster did not know that
+older records had the shorter one, and a late repeat of such a write applied again. The catalog now keeps the shortest retention that it ever had, and a backup
+records that. Forgetting it one retention after the raise would refuse fewer repeats, but a group that cannot reach the catalog applies a raise at no known time.
 
 Four assertions that rewrites had loosened or dropped still held, and were restored. One dropped test no longer holds: a leader whose rate falls during a surge
 now lowers its capacity estimate below what it had sustained before.

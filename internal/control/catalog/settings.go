@@ -24,6 +24,8 @@ func addDefaults(settings *pb.ClusterSettings) *pb.ClusterSettings {
 	completed.HistoryRetentionMs = cmp.Or(completed.HistoryRetentionMs, DefaultHistoryRetention.Milliseconds())
 	completed.IdempotencyRetentionMs = cmp.Or(completed.IdempotencyRetentionMs,
 		wire.DefaultIdempotencyRetention.Milliseconds())
+	completed.ShortestIdempotencyRetentionMs = cmp.Or(completed.ShortestIdempotencyRetentionMs,
+		completed.IdempotencyRetentionMs)
 	return completed
 }
 
@@ -39,6 +41,7 @@ func (s *State) updateSettings(update *pb.SettingsUpdate) {
 	settings.ClusterVersion = max(settings.ClusterVersion, update.GetClusterVersion())
 	settings.HistoryRetentionMs = cmp.Or(update.GetHistoryRetentionMs(), settings.HistoryRetentionMs)
 	settings.IdempotencyRetentionMs = cmp.Or(update.GetIdempotencyRetentionMs(), settings.IdempotencyRetentionMs)
+	settings.ShortestIdempotencyRetentionMs = min(settings.ShortestIdempotencyRetentionMs, settings.IdempotencyRetentionMs)
 	settings.RestoringBackup = cmp.Or(settings.RestoringBackup, update.GetBeginRestore())
 	if settings.RestoringBackup == update.GetFinishRestore() {
 		settings.RestoringBackup = ""

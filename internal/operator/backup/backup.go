@@ -39,7 +39,7 @@ func (c *Cluster) CreateBackup(ctx context.Context, directory string) (Totals, e
 	contents.ClusterID = result.ClusterID
 	contents.Instant = result.LogTime
 	contents.MaxRevision = result.MaxRevision
-	contents.IdempotencyRetentionSeconds = status.IdempotencyRetentionSeconds
+	contents.IdempotencyRetentionSeconds = status.ShortestIdempotencyRetentionSeconds
 	contents.FinishedAt = time.Now().UTC()
 	contents.Hash = contents.computeHash()
 	return contents.Totals, writeJSON(filepath.Join(directory, manifestFile), contents)

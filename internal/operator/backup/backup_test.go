@@ -205,12 +205,13 @@ func TestImportBackupAndRestore(t *testing.T) {
 	})
 }
 
-func TestRestoredClusterRefusesARepeatBeyondTheBackupsRetention(t *testing.T) {
+func TestRestoredClusterRefusesARepeatBeyondTheShortestRetention(t *testing.T) {
 	executable := clustertest.BuildExecutable(t)
 	source := startCluster(t, executable, 1)
 	target := startCluster(t, executable, 1)
 	directory := t.TempDir()
 	require.NoError(t, source.Admin.SetRetentions(t.Context(), new(time.Minute), nil))
+	require.NoError(t, source.Admin.SetRetentions(t.Context(), new(time.Hour), nil))
 	_, err := source.CreateBackup(t.Context(), directory)
 	require.NoError(t, err)
 	_, err = target.Restore(t.Context(), directory, false)
@@ -219,6 +220,13 @@ func TestRestoredClusterRefusesARepeatBeyondTheBackupsRetention(t *testing.T) {
 	firstAttempt := client.WithFirstAttempt(time.Now().Add(-5 * time.Minute))
 	_, err = target.Data.Increment(t.Context(), "stock", 1, client.WithIdempotencyKey("order"), firstAttempt)
 	require.ErrorIs(t, err, client.ErrRetentionExceeded)
+
+	_, err = target.Data.Increment(t.Context(), "stock", 1, client.WithIdempotencyKey("new order"),
+		client.WithFirstAttempt(time.Now()))
+	require.NoError(t, err)
+	status, err := target.Admin.GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, wire.DefaultIdempotencyRetention.Seconds(), status.IdempotencyRetentionSeconds)
 }
 
 // writeBackup returns the directory of a backup whose only data file has contents.

@@ -82,7 +82,7 @@ type manifest struct {
 	Instant time.Time `json:"instant,omitzero"`
 	Totals
 	MaxRevision uint64 `json:"max_revision"`
-	// IdempotencyRetentionSeconds is the cluster's setting at the start of the backup.
+	// IdempotencyRetentionSeconds is the shortest retention that the cluster had used at the start of the backup.
 	IdempotencyRetentionSeconds float64 `json:"idempotency_retention_seconds,omitzero"`
 	// FileHashes holds the SHA-256 hash of each data file, by its index.
 	FileHashes []string `json:"file_sha256"`

@@ -54,10 +54,7 @@ func (c *Cluster) Restore(ctx context.Context, directory string, resume bool) (T
 	if err := c.Admin.BeginRestore(ctx, contents.Hash); err != nil {
 		return Totals{}, err
 	}
-	err = c.limitIdempotencyRetention(ctx, contents, status)
-	if err == nil {
-		err = c.Admin.RaiseRevisions(ctx, contents.MaxRevision+revisionGap+rand.Uint64N(revisionGap))
-	}
+	err = c.inheritBounds(ctx, contents, status)
 	if err == nil {
 		err = c.presplit(ctx, sample, status)
 	}
@@ -73,15 +70,26 @@ func (c *Cluster) Restore(ctx context.Context, directory string, resume bool) (T
 	return contents.Totals, nil
 }
 
-// limitIdempotencyRetention lowers the cluster's retention to the backup's. With a longer one, a repeat
-// whose record has expired under the backup's retention would count as a first attempt, and apply again.
-func (c *Cluster) limitIdempotencyRetention(ctx context.Context, contents manifest, status documents.Status) error {
+// inheritBounds tells the groups which revisions the original cluster has issued, and which idempotency records it
+// may have dropped. Otherwise a repeat whose record has expired would count as a first attempt, and apply again.
+// A group whose retention rises notes that the earlier records had the shorter one. So the backup's retention is
+// set until RaiseRevisions returns, which waits for every group to apply it.
+func (c *Cluster) inheritBounds(ctx context.Context, contents manifest, status documents.Status) error {
+	revision := contents.MaxRevision + revisionGap + rand.Uint64N(revisionGap)
 	seconds := contents.IdempotencyRetentionSeconds
 	if seconds == 0 || seconds >= status.IdempotencyRetentionSeconds {
-		return nil
+		return c.Admin.RaiseRevisions(ctx, revision)
 	}
+	if err := c.setIdempotencyRetention(ctx, seconds); err != nil {
+		return err
+	}
+	err := c.Admin.RaiseRevisions(ctx, revision)
+	return errors.Join(err, c.setIdempotencyRetention(context.WithoutCancel(ctx), status.IdempotencyRetentionSeconds))
+}
+
+func (c *Cluster) setIdempotencyRetention(ctx context.Context, seconds float64) error {
 	retention := time.Duration(seconds * float64(time.Second)).Round(time.Millisecond)
-	c.reportProgress("Lowering the idempotency retention to the backup's %s", retention)
+	c.Progress(fmt.Sprintf("Setting the idempotency retention to %s", retention))
 	return c.Admin.SetRetentions(ctx, &retention, nil)
 }
 

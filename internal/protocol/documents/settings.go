@@ -15,6 +15,8 @@ type ClusterSettings struct {
 	ClusterVersion              uint32  `json:"cluster_version"`
 	IdempotencyRetentionSeconds float64 `json:"idempotency_retention_seconds"`
 	HistoryRetentionSeconds     float64 `json:"history_retention_seconds"`
+	// ShortestIdempotencyRetentionSeconds is the lowest value that the idempotency retention has had.
+	ShortestIdempotencyRetentionSeconds float64 `json:"shortest_idempotency_retention_seconds"`
 	// RestoringBackup is the manifest hash of the backup whose restore has not finished.
 	RestoringBackup string `json:"restoring_backup,omitempty"`
 }
@@ -26,5 +28,7 @@ func NewClusterSettings(settings *pb.ClusterSettings) ClusterSettings {
 		IdempotencyRetentionSeconds: float64(settings.GetIdempotencyRetentionMs()) / 1000,
 		HistoryRetentionSeconds:     float64(settings.GetHistoryRetentionMs()) / 1000,
 		RestoringBackup:             settings.GetRestoringBackup(),
+
+		ShortestIdempotencyRetentionSeconds: float64(settings.GetShortestIdempotencyRetentionMs()) / 1000,
 	}
 }

@@ -726,6 +726,8 @@ type ClusterSettings struct {
 	HistoryRetentionMs int64 `protobuf:"varint,6,opt,name=history_retention_ms,json=historyRetentionMs,proto3" json:"history_retention_ms,omitempty"`
 	// Increases with every update.
 	Revision uint64 `protobuf:"varint,7,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The lowest value that idempotency_retention_ms has had. Zero selects its default.
+	ShortestIdempotencyRetentionMs int64 `protobuf:"varint,8,opt,name=shortest_idempotency_retention_ms,json=shortestIdempotencyRetentionMs,proto3" json:"shortest_idempotency_retention_ms,omitempty"`
 	// The manifest hash of the backup whose restore has begun and not finished, or empty.
 	RestoringBackup string `protobuf:"bytes,60,opt,name=restoring_backup,json=restoringBackup,proto3" json:"restoring_backup,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -807,6 +809,13 @@ func (x *ClusterSettings) GetHistoryRetentionMs() int64 {
 func (x *ClusterSettings) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *ClusterSettings) GetShortestIdempotencyRetentionMs() int64 {
+	if x != nil {
+		return x.ShortestIdempotencyRetentionMs
 	}
 	return 0
 }
@@ -2573,7 +2582,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x128\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1c.hollowbrook.ClusterSettingsR\bsettings\x12-\n" +
-	"\x05nodes\x18\x03 \x03(\v2\x17.hollowbrook.NodeRecordR\x05nodes\"\xf8\x02\n" +
+	"\x05nodes\x18\x03 \x03(\v2\x17.hollowbrook.NodeRecordR\x05nodes\"\xc3\x03\n" +
 	"\x0fClusterSettings\x12)\n" +
 	"\x10scheduler_paused\x18\x01 \x01(\bR\x0fschedulerPaused\x12,\n" +
 	"\x12allow_shared_hosts\x18\x02 \x01(\bR\x10allowSharedHosts\x120\n" +
@@ -2581,7 +2590,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\x128\n" +
 	"\x18idempotency_retention_ms\x18\x05 \x01(\x03R\x16idempotencyRetentionMs\x120\n" +
 	"\x14history_retention_ms\x18\x06 \x01(\x03R\x12historyRetentionMs\x12\x1a\n" +
-	"\brevision\x18\a \x01(\x04R\brevision\x12)\n" +
+	"\brevision\x18\a \x01(\x04R\brevision\x12I\n" +
+	"!shortest_idempotency_retention_ms\x18\b \x01(\x03R\x1eshortestIdempotencyRetentionMs\x12)\n" +
 	"\x10restoring_backup\x18< \x01(\tR\x0frestoringBackup\"\xdf\x03\n" +
 	"\x0eSettingsUpdate\x12.\n" +
 	"\x10scheduler_paused\x18\x01 \x01(\bH\x00R\x0fschedulerPaused\x88\x01\x01\x125\n" +
