@@ -53,6 +53,9 @@ const (
 	SessionRetention = 5 * SessionLifetime
 )
 
+// ResolveDelay is the age from which a leader treats an intent or a commit record as abandoned by its coordinator.
+const ResolveDelay = 500 * time.Millisecond
+
 // Liveness as the catalog sees it.
 const (
 	// HeartbeatInterval is the period at which a node registers with the catalog.

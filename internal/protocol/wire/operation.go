@@ -55,8 +55,10 @@ const (
 	FlagReturnPrevious
 	// FlagOmitValues makes a scan, or a failed condition, return no values.
 	FlagOmitValues
+	// FlagOptional marks a step of a [Transaction] whose failure is only its own result. The other steps still apply.
+	FlagOptional
 
-	allFlags = FlagOmitValues<<1 - 1
+	allFlags = FlagOptional<<1 - 1
 	// flagExtended exists only in the encoding. It announces the extended mask after the other options.
 	flagExtended Flags = 1 << 7
 )
@@ -73,7 +75,8 @@ const (
 	ConditionValue    // The key exists and has ExpectedValue.
 )
 
-// ExpiryCondition further restricts OpExpire. A key without expiry counts as expiring last.
+// ExpiryCondition further restricts OpExpire, and the change of the expiry by OpIncrement, which adds in any case.
+// A key without expiry counts as expiring last.
 type ExpiryCondition uint8
 
 // The expiry conditions. All that are set must hold.
@@ -95,7 +98,7 @@ type Operation struct {
 	Opcode     Opcode
 	Flags      Flags
 	Key        []byte
-	// Value is the value of a put, or the exclusive end of a scan.
+	// Value is the value of a put, the exclusive end of a scan, or an encoded [Transaction].
 	Value []byte
 	Options
 }
@@ -114,6 +117,7 @@ type Options struct {
 	LowerBound int64
 	UpperBound int64
 	// Limit bounds the keys of a scan. For a get it is 0, or a size beyond which the group may withhold the value.
+	// For a transaction it is 0, or replaces MaxTransactionSize as a smaller limit of the values in its results.
 	Limit uint32
 	// AttemptAge accompanies IdempotencyKey: the milliseconds since the caller's first attempt began, or 0
 	// if the caller has not stated it. It is an age because the caller's clock may differ from log time.
@@ -179,6 +183,8 @@ func (o *Operation) Validate() error {
 		return newInvalidError("expiry %d ms is negative", o.Expiry)
 	case o.Opcode == OpScan && (o.Limit == 0 || o.Limit > MaxScanLimit):
 		return newInvalidError("scan limit %d is outside [1, %d]", int64(o.Limit), MaxScanLimit)
+	case properties.isTransactional:
+		return o.validateTransaction()
 	}
 	return nil
 }

@@ -125,7 +125,7 @@ func (h *HeldBack) Decode(encoded []byte) (size int, err error) {
 	h.Key = reader.Bytes()
 	h.Size = reader.Uint32()
 	h.Count = reader.Uint32()
-	if !h.Opcode.IsKnown() || len(h.Key) > MaxKeySize+1 || h.Size > MaxValueSize {
+	if !h.Opcode.IsKnown() || len(h.Key) > MaxKeySize+1 || h.Size > MaxEncodedTransactionSize {
 		return 0, ErrMalformed
 	}
 	return reader.Offset(), reader.Err()

@@ -130,7 +130,7 @@ type Result struct {
 	// ExpiresAt is the key's expiry after the operation in Unix milliseconds, or 0.
 	ExpiresAt int64
 	// Value is the value read, the counter after an increment, the previous value under
-	// FlagReturnPrevious, or an encoded [ScanPage].
+	// FlagReturnPrevious, or an encoded [ScanPage] or [TransactionResult].
 	Value []byte
 }
 

@@ -46,6 +46,16 @@ const (
 	StatusWrongGroup
 	// StatusValueTooLarge: the value exceeds the get's Limit. Value is its size, as an unsigned varint.
 	StatusValueTooLarge
+	// StatusNotOwned: nothing changed, because the group of the transaction's anchor cannot run some of its steps.
+	StatusNotOwned
+	// StatusConflict: nothing changed, because a key is locked by an older transaction. No condition has failed.
+	StatusConflict
+	// StatusAborted: nothing changed, because the transaction's ID was resolved as aborted, or its birth is outside
+	// the accepted interval. A new ID can use Response.Time.
+	StatusAborted
+	// StatusLocked: the operation has waited in vain for a transaction's lock. The route is healthy, and the next
+	// attempt needs no delay.
+	StatusLocked
 
 	// StatusCount exceeds every status. A result's encoding has room for 32.
 	StatusCount
@@ -72,6 +82,10 @@ var statusTable = [StatusCount]struct {
 	StatusRetentionExceeded:   {"retention_exceeded", true},
 	StatusWrongGroup:          {"wrong_group", false},
 	StatusValueTooLarge:       {"value_too_large", true},
+	StatusNotOwned:            {"not_owned", true},
+	StatusConflict:            {"conflict", true},
+	StatusAborted:             {"aborted", true},
+	StatusLocked:              {"locked", false},
 }
 
 // IsKnown reports whether this build defines the status.
@@ -79,6 +93,9 @@ func (s Status) IsKnown() bool { return s >= StatusOK && s < StatusCount }
 
 // IsFinal reports whether s is the outcome of the operation, not only of one attempt.
 func (s Status) IsFinal() bool { return s < StatusCount && statusTable[s].isFinal }
+
+// IsStepFailure reports whether s says that the key's record did not permit the operation.
+func (s Status) IsStepFailure() bool { return s >= StatusConditionFailed && s <= StatusNotInteger }
 
 func (s Status) String() string {
 	if !s.IsKnown() {
