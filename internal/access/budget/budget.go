@@ -47,11 +47,13 @@ func (b *Budget) IsShort() bool { return !b.HasRoom(0, Optional) }
 
 // Reserve adds size bytes if they fit within level, and reports whether they did.
 func (b *Budget) Reserve(size int, level Level) bool {
-	b.Add(size)
-	if b.HasRoom(0, level) {
-		return true
+	limit := b.limit/8*int64(level) - int64(b.getExternalBytes())
+	// A reservation that fails is never counted, so it cannot make a smaller one fail.
+	for used := b.used.Load(); used+int64(size) <= limit; used = b.used.Load() {
+		if b.used.CompareAndSwap(used, used+int64(size)) {
+			return true
+		}
 	}
-	b.Add(-size)
 	return false
 }
 

@@ -185,7 +185,7 @@ func TestStalledConnectionsAreClosedAtTheMemoryLimit(t *testing.T) {
 	other := dial(t, server.Address())
 	for len(failures) == 0 {
 		other.requireReplies("PING", `\+PONG`)
-		require.LessOrEqual(t, server.budget.Used(), MinMemoryBytes)
+		require.LessOrEqual(t, server.budget.Used(), server.budget.Limit())
 		time.Sleep(time.Millisecond)
 	}
 	require.NotErrorIs(t, <-failures, os.ErrDeadlineExceeded)

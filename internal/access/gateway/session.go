@@ -20,10 +20,21 @@ func runPing(c *connection, arguments [][]byte) {
 	case 1:
 		c.reply().WriteStatus("PONG")
 	case 2:
-		c.reply().WriteBulk(arguments[1])
+		c.replyWithArgument(arguments[1])
 	default:
 		c.replyArityError("ping")
 	}
+}
+
+// replyWithArgument writes a large argument from the input, because the budget has reserved no room for copies.
+func (c *connection) replyWithArgument(argument []byte) {
+	if len(argument) < largeValueSize {
+		c.reply().WriteBulk(argument)
+		return
+	}
+	c.finishBatches()
+	c.output.writeValue(argument)
+	c.writeOutput()
 }
 
 func runQuit(c *connection, _ [][]byte) {
