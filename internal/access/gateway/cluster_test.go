@@ -20,7 +20,8 @@ import (
 
 // TestWhileRangesMove runs against a gateway process while the keys that it uses change groups.
 func TestWhileRangesMove(t *testing.T) {
-	cluster := clustertest.Start(t, localcluster.Options{Groups: 2, NoAutoSplit: true})
+	// Under the race detector on a busy machine, a pipeline of large values takes longer than the default timeout.
+	cluster := clustertest.Start(t, localcluster.Options{Groups: 2, NoAutoSplit: true, GatewayTimeout: testTimeout})
 	stopMoving := clustertest.StartMoving(t, cluster, "c", "differential:", "differential:2", "key:", "node-redis",
 		"order", "python", "scan:0500")
 	for name, test := range map[string]func(*testing.T, string){
@@ -86,7 +87,7 @@ func testLargeValues(t *testing.T, address string) {
 	c.writeText(strings.Repeat(encodeCommands([]string{"SET", "big", value}, []string{"GET", "big"}), roundCount))
 	for range roundCount {
 		require.Equal(t, "+OK\r\n", c.readReply())
-		require.True(t, c.readReply() == "$1048576\r\n"+value+"\r\n")
+		requireLargeReply(t, "$1048576\r\n"+value+"\r\n", c.readReply())
 	}
 	require.Regexp(t, "^-ERR .*limit is 1048576", c.runCommand("SET", "big", value+"v"))
 	// The results of one chain have a size limit, which this pipeline exceeds. A new connection has not
@@ -94,7 +95,7 @@ func testLargeValues(t *testing.T, address string) {
 	c = dial(t, address)
 	c.writeText(strings.Repeat("GET big\r\nEXPIRE big 3600\r\n", 2*wire.MaxChainValueCount))
 	for range 2 * wire.MaxChainValueCount {
-		require.True(t, c.readReply()+c.readReply() == "$1048576\r\n"+value+"\r\n:1\r\n")
+		requireLargeReply(t, "$1048576\r\n"+value+"\r\n:1\r\n", c.readReply()+c.readReply())
 	}
 	c.requireReplies("STRLEN big", ":1048576", "DEL big", ":1")
 }
@@ -177,4 +178,10 @@ func newScriptRunner(script string, runtime scriptRuntime) func(*testing.T, stri
 
 func newScriptTest(script string, runtime scriptRuntime) func(*testing.T, string) {
 	return func(t *testing.T, address string) { newScriptRunner(script, runtime)(t, address) }
+}
+
+// requireLargeReply is require.Equal with a short message.
+func requireLargeReply(t *testing.T, expected, actual string) {
+	t.Helper()
+	require.True(t, expected == actual, "the reply has %d bytes, and starts with %.200q", len(actual), actual)
 }

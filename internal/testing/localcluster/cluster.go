@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/google/renameio/v2"
 )
@@ -63,6 +64,8 @@ type Cluster struct {
 	CoresPerNode    int    `json:"cores_per_node,omitempty"`
 	CapacityLimit   int    `json:"capacity_limit,omitempty"`
 	MemoryMiB       int    `json:"memory_mib,omitempty"`
+	// GatewayTimeout is 0 for the gateway's default.
+	GatewayTimeout time.Duration `json:"gateway_timeout_ns,omitempty"`
 	// Initialized is set once all groups exist. From then on, nothing is created again.
 	Initialized bool       `json:"initialized"`
 	Executable  string     `json:"executable"`

@@ -26,6 +26,7 @@ func createCluster(directory string, options Options, registry portRegistry) (*C
 	cluster := &Cluster{
 		FormatVersion: manifestVersion, Groups: options.Groups, CapacityLimit: options.CapacityLimit,
 		MemoryMiB: options.MemoryMiB, Processes: listProcesses(options), directory: directory, isNew: true,
+		GatewayTimeout: options.GatewayTimeout,
 	}
 	if options.Secure {
 		cluster.CredentialsFile = security.GetCredentialsFile(transport.RoleAdmin)

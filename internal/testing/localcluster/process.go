@@ -119,6 +119,9 @@ func (c *Cluster) getArguments(process *Process) []string {
 	switch process.Role {
 	case RoleGateway:
 		arguments = []string{"gateway", "--relay", process.RelayAddress}
+		if c.GatewayTimeout != 0 {
+			arguments = append(arguments, "--timeout", c.GatewayTimeout.String())
+		}
 		credentialsFile = security.GatewayFile
 	case RoleCatalog:
 		arguments = append([]string{"catalog"}, replica...)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"time"
 )
 
 // Options describe a cluster to [Start]. An existing cluster uses only Directory, Executable, CPUs,
@@ -27,6 +28,8 @@ type Options struct {
 	Secure bool
 	// CapacityLimit and MemoryMiB are passed to each storage node unless they are 0.
 	CapacityLimit, MemoryMiB int
+	// GatewayTimeout is passed to the gateway unless it is 0.
+	GatewayTimeout time.Duration
 }
 
 // Start creates the cluster, or starts the processes of an existing one that have exited. It
