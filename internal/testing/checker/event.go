@@ -75,6 +75,10 @@ type Event struct {
 	HasExpiry bool
 	// IsInitial marks a read that precedes every other event, and so defines the pre-existing record.
 	IsInitial bool
+	// IsUnique says that no other write of the key has the value of this put.
+	IsUnique bool
+	// isApplied marks an unknown outcome of a transaction that is known to have committed by Return.
+	isApplied bool
 }
 
 // NewEvent returns the event of operation, which is not a scan, with an unknown outcome.
@@ -118,7 +122,8 @@ func (e *Event) Complete(result *wire.Result, returned time.Duration) {
 	hasValue := false
 	switch e.Status {
 	case wire.StatusOK:
-		hasValue = e.Opcode == wire.OpIncrement || e.Found && (e.Opcode == wire.OpGet || e.Flags&wire.FlagReturnPrevious != 0)
+		readsValue := e.Opcode == wire.OpGet && e.Flags&wire.FlagOmitValues == 0 || e.Flags&wire.FlagReturnPrevious != 0
+		hasValue = e.Opcode == wire.OpIncrement || e.Found && readsValue
 	case wire.StatusConditionFailed:
 		hasValue = e.Found && e.Flags&wire.FlagOmitValues == 0
 	case wire.StatusOutOfBounds, wire.StatusOverflow:
@@ -136,6 +141,31 @@ func (e *Event) createsRecord() bool {
 	return e.Status == wire.StatusOK && (e.Opcode == wire.OpPut || e.Opcode == wire.OpIncrement)
 }
 
+// requiresAbsent reports whether the condition of e holds only for an absent key.
+func (e *Event) requiresAbsent() bool {
+	return e.Condition == wire.ConditionAbsent || e.Condition == wire.ConditionRevision && e.Expected.Number == 0
+}
+
+// findsAbsent reports whether e found no record, or for an unknown outcome, whether it did if it has applied.
+func (e *Event) findsAbsent() bool {
+	if e.isUnknown() || e.createsRecord() {
+		return e.requiresAbsent()
+	}
+	return !e.Found
+}
+
+// canReplace reports whether e can have changed or removed a record that existed.
+func (e *Event) canReplace() bool {
+	return e.Opcode.IsWrite() && (e.isUnknown() || e.Status == wire.StatusOK) && !e.findsAbsent()
+}
+
+// canRemoveWithoutRevision reports whether e can have removed a record, or made it expire, without naming the
+// revision of either that record or its successor.
+func (e *Event) canRemoveWithoutRevision() bool {
+	removes := e.Opcode == wire.OpDelete || e.TTL != 0
+	return e.canReplace() && (e.Opcode == wire.OpExpire || removes && e.Revision == 0)
+}
+
 func (e Event) String() string {
 	name := [...]string{"?", "get", "scan", "put", "delete", "increment", "expire"}[e.Opcode]
 	if e.Input.IsKnown {
@@ -146,6 +176,9 @@ func (e Event) String() string {
 	}[e.Condition]
 	if e.TTL > 0 {
 		name += " ttl " + e.TTL.String()
+	}
+	if e.isApplied {
+		return fmt.Sprintf("{%s in [%.6fs, %.6fs]: committed on another key}", name, e.Call.Seconds(), e.Return.Seconds())
 	}
 	if e.isUnknown() {
 		return fmt.Sprintf("{%s from %.6fs: unknown}", name, e.Call.Seconds())

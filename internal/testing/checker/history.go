@@ -19,15 +19,18 @@ const (
 	maxDescribedCount    = 12
 )
 
-// History records operations on keys that start absent, and checks them with Porcupine. It keeps
-// everything in memory, and suits up to thousands of operations a key with tens in flight. It is not
-// safe for concurrent use. The zero History is empty.
+// History records operations and transactions on keys that start absent. It checks each key with Porcupine, and the
+// order across keys with a [SerialMonitor]. It keeps everything in memory, and suits up to thousands of operations a
+// key with tens in flight. It is not safe for concurrent use. The zero History is empty.
 type History struct {
 	Options Options
 	// SearchTimeout bounds the search of one key. The default is 30 s.
 	SearchTimeout time.Duration
-	events        map[string][]Event
-	scans         []recordedScan
+	// keys lists the keys in the order of their first use, and keyIndexes is its inverse.
+	keys         []string
+	keyIndexes   map[string]int
+	transactions []Transaction
+	scans        []recordedScan
 }
 
 type recordedScan struct {
@@ -53,37 +56,123 @@ func (h *History) Add(operation *wire.Operation, call, returned time.Duration, r
 	if result != nil {
 		event.Complete(result, returned)
 	}
-	if h.events == nil {
-		h.events = map[string][]Event{}
-	}
-	h.events[string(operation.Key)] = append(h.events[string(operation.Key)], event)
+	h.transactions = append(h.transactions, Transaction{Accesses: []Access{{h.getKeyIndex(operation.Key), event}}})
 }
 
-// Check verifies that each key's operations are linearizable. A scan counts as a read of every key
-// in its page's span that another operation names.
+// AddTransaction records the outcome of a transaction of operations.
+func (h *History) AddTransaction(
+	operations []wire.Operation, call, returned time.Duration, outcome TransactionOutcome,
+) {
+	var added Transaction
+	for index := range operations {
+		operation := &operations[index]
+		added.Accesses = append(added.Accesses, Access{h.getKeyIndex(operation.Key), NewEvent(operation, call)})
+	}
+	added.Complete(outcome, nil, returned)
+	h.transactions = append(h.transactions, added)
+}
+
+func (h *History) getKeyIndex(key []byte) int {
+	index, found := h.keyIndexes[string(key)]
+	if !found {
+		if h.keyIndexes == nil {
+			h.keyIndexes = map[string]int{}
+		}
+		index = len(h.keys)
+		h.keys = append(h.keys, string(key))
+		h.keyIndexes[string(key)] = index
+	}
+	return index
+}
+
+// Check verifies that the history is strictly serializable. A scan counts as a separate read of every key in its
+// page's span that another operation names.
 func (h *History) Check() *Report {
-	report := NewReport()
+	monitor := NewSerialMonitor(h.keys, h.Options, 0)
+	transactions := h.listTransactions(monitor.report)
+	analyzePuts(transactions)
+	for _, t := range transactions {
+		monitor.Add(t)
+	}
+	report := monitor.Finish()
+	events := make([][]Event, len(h.keys))
+	for _, t := range transactions {
+		for _, access := range t.Accesses {
+			// The search of a single write gains nothing from what its own key has shown.
+			if t.IsObserved && len(t.Accesses) > 1 && report.Passed {
+				access.isApplied = true
+				access.Return = t.CommitDeadline
+			} else if access.isUnknown() && !access.Opcode.IsWrite() {
+				continue
+			}
+			events[access.KeyIndex] = append(events[access.KeyIndex], access.Event)
+		}
+	}
 	searchTimeout := cmp.Or(h.SearchTimeout, defaultSearchTimeout)
-	keys := slices.Sorted(maps.Keys(h.events))
-	reads := make([][]Event, len(keys))
+	for index, key := range h.keys {
+		report.KeysChecked++
+		report.OperationsChecked += int64(len(events[index]))
+		if h.Options.searchKey(key, events[index], searchTimeout, report) == porcupine.Unknown {
+			report.AddViolation(CheckIncomplete, "key %q: the search of %d operations did not finish in %s", key,
+				len(events[index]), searchTimeout)
+		}
+	}
+	return report
+}
+
+// listTransactions returns copies of the transactions, and the reads of the scans.
+func (h *History) listTransactions(report *Report) (transactions []*Transaction) {
+	for _, t := range h.transactions {
+		transactions = append(transactions, &Transaction{Accesses: slices.Clone(t.Accesses)})
+	}
+	keys := slices.Sorted(maps.Keys(h.keyIndexes))
 	for _, scan := range h.scans {
 		err := SplitScan(&scan.operation, &scan.result, scan.call, scan.returned, keys, func(index int, read Event) {
-			reads[index] = append(reads[index], read)
+			transactions = append(transactions, &Transaction{Accesses: []Access{{h.keyIndexes[keys[index]], read}}})
 		})
 		if err != nil {
 			report.AddViolation(CheckLinearizable, "%v", err)
 		}
 	}
-	for index, key := range keys {
-		events := slices.Concat(h.events[key], reads[index])
-		report.KeysChecked++
-		report.OperationsChecked += int64(len(events))
-		if h.Options.searchKey(key, events, searchTimeout, report) == porcupine.Unknown {
-			report.AddViolation(CheckIncomplete, "key %q: the search of %d operations did not finish in %s", key, len(events),
-				searchTimeout)
+	return transactions
+}
+
+// analyzePuts marks the puts whose values are unique. If one with an unknown outcome is the only write of its key,
+// its transaction had not committed when that key was last read as absent, so it delays the transaction's Call.
+func analyzePuts(transactions []*Transaction) {
+	type keyValue struct {
+		keyIndex int
+		value    Value
+	}
+	putCounts := map[keyValue]int{}
+	writeCounts := map[int]int{}
+	lastAbsences := map[int]time.Duration{}
+	for _, t := range transactions {
+		for _, access := range t.Accesses {
+			putCounts[keyValue{access.KeyIndex, access.Input}]++
+			if access.Opcode.IsWrite() {
+				writeCounts[access.KeyIndex]++
+			} else if !access.isUnknown() && !access.Found {
+				lastAbsences[access.KeyIndex] = max(lastAbsences[access.KeyIndex], access.Call)
+			}
 		}
 	}
-	return report
+	for _, t := range transactions {
+		call := beginning
+		for index := range t.Accesses {
+			access := &t.Accesses[index]
+			if access.Opcode != wire.OpPut {
+				continue
+			}
+			access.IsUnique = !access.Input.IsNumber && putCounts[keyValue{access.KeyIndex, access.Input}] == 1
+			if access.isUnknown() && access.TTL == 0 && writeCounts[access.KeyIndex] == 1 {
+				call = max(call, lastAbsences[access.KeyIndex])
+			}
+		}
+		for index := range t.Accesses {
+			t.Accesses[index].Call = max(t.Accesses[index].Call, call)
+		}
+	}
 }
 
 // searchKey adds a violation to report if events have no linearization.
@@ -131,6 +220,7 @@ func cutHistory(events []Event, end time.Duration) (prefix []Event) {
 			}
 			event.Return = forever
 			event.Status = wire.StatusUnknown
+			event.isApplied = false
 		}
 		prefix = append(prefix, event)
 	}

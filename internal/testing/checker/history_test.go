@@ -40,6 +40,14 @@ func newIncrement(value string, revision uint64) step {
 	return s
 }
 
+// listEvents returns the events of a history of one key.
+func listEvents(history *History) (events []Event) {
+	for _, t := range history.transactions {
+		events = append(events, t.Accesses[0].Event)
+	}
+	return events
+}
+
 func TestBothCheckersClassifyHistories(t *testing.T) {
 	none := wire.Options{}
 	absent := newGet("", 0)
@@ -93,7 +101,7 @@ func TestBothCheckersClassifyHistories(t *testing.T) {
 			}
 			require.Equal(t, test.isLegal, history.Check().Passed, "search")
 			for _, batchLength := range []int{1, 100} {
-				require.Equal(t, test.isLegal, monitorHistory(history.events[""], history.Options, batchLength).Finish(0).Passed,
+				require.Equal(t, test.isLegal, monitorHistory(listEvents(&history), history.Options, batchLength).Finish(0).Passed,
 					"monitor")
 			}
 		})
@@ -156,7 +164,7 @@ func TestUnfinishedSearchIsNotAPass(t *testing.T) {
 	}
 	get := newGet("unwritten", 41)
 	history.Add(&get.operation, 2, 3, get.result, nil)
-	require.Equal(t, porcupine.Unknown, history.Options.search(history.events[""], time.Millisecond))
+	require.Equal(t, porcupine.Unknown, history.Options.search(listEvents(&history), time.Millisecond))
 	require.Equal(t, CheckIncomplete, history.Check().Violations[0].Check)
 }
 

@@ -60,7 +60,7 @@ func (o Options) step(before state, event *Event) (after []state) {
 		}
 		return []state{initial}
 	}
-	if event.isUnknown() {
+	if event.isUnknown() && !event.isApplied {
 		after = append(after, before)
 	}
 	if !before.expires || event.Call <= before.latest || event.isUnknown() {
@@ -83,6 +83,8 @@ func (o Options) appendOutcomes(after []state, before state, event *Event) []sta
 	}
 	next, status := o.applyOperation(before, event)
 	switch {
+	case event.isApplied && status != wire.StatusOK:
+		return after
 	case event.isUnknown():
 		after = append(after, next)
 		if event.Opcode == wire.OpExpire && before.isPresent {

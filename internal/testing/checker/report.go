@@ -4,6 +4,8 @@
 //   - [History] checks short histories of any operations for linearizability per key, by search.
 //   - [Monitor] checks histories of any length and concurrency in bounded memory, by using
 //     revisions as the witness order.
+//   - [SerialMonitor] checks that transactions are atomic and strictly serializable across keys.
+//     A History runs one too.
 //   - [CounterTotals] checks that counters are exact.
 //   - [CatalogAudit] checks route versions, decisions and their evidence.
 //
@@ -23,6 +25,7 @@ type Check string
 // The properties.
 const (
 	CheckLinearizable Check = "linearizable"
+	CheckSerializable Check = "serializable"
 	CheckCounter      Check = "counter"
 	CheckCoverage     Check = "coverage"
 	CheckAppliedOnce  Check = "applied_once"
@@ -48,6 +51,8 @@ type Report struct {
 	Passed            bool  `json:"passed"`
 	OperationsChecked int64 `json:"operations_checked"`
 	KeysChecked       int64 `json:"keys_checked"`
+	// TransactionsChecked counts the transactions with several checked keys.
+	TransactionsChecked int64 `json:"transactions_checked"`
 	// OperationsSearched counts the checked operations that Porcupine verified.
 	OperationsSearched int64 `json:"operations_searched"`
 	CountersChecked    int64 `json:"counters_checked"`
@@ -75,6 +80,7 @@ func (r *Report) Merge(other *Report) {
 	r.Passed = r.Passed && other.Passed
 	r.OperationsChecked += other.OperationsChecked
 	r.KeysChecked += other.KeysChecked
+	r.TransactionsChecked += other.TransactionsChecked
 	r.OperationsSearched += other.OperationsSearched
 	r.CountersChecked += other.CountersChecked
 	r.VersionsChecked += other.VersionsChecked
@@ -92,6 +98,9 @@ func (r *Report) Describe() []string {
 	}
 	lines := []string{fmt.Sprintf("Check %s: %d operations on %d keys, %d counters, %d catalog versions, %d decisions",
 		verdict, r.OperationsChecked, r.KeysChecked, r.CountersChecked, r.VersionsChecked, r.DecisionsChecked)}
+	if r.TransactionsChecked > 0 {
+		lines[0] += fmt.Sprintf(", %d transactions", r.TransactionsChecked)
+	}
 	for _, violation := range r.Violations[:min(len(r.Violations), maxDescribedViolations)] {
 		lines = append(lines, fmt.Sprintf("  %s: %s", violation.Check, violation.Message))
 	}

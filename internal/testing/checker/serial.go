@@ -1,0 +1,162 @@
+package checker
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	beginning = time.Duration(math.MinInt64)
+	// maxRoundCount bounds the rounds in which narrower bounds give further edges.
+	maxRoundCount = 8
+)
+
+// SerialMonitor checks that transactions and single-key operations are atomic and strictly serializable across keys.
+// It complements the check of each key by itself, to which the caller passes the same accesses.
+//
+// Revisions order the versions of each key, so each access gives constraints of the form "this transaction precedes
+// that one". The monitor requires an order that satisfies them all and places each transaction between its call and its
+// return. A transaction with an unknown outcome takes part once a read has returned one of its values.
+//
+// It reports no violation in a correct history. Where several orders of one key's accesses remain possible, as for a
+// read of an absent key, it uses only the constraints that they share.
+//
+// A SerialMonitor is not safe for concurrent use.
+type SerialMonitor struct {
+	options Options
+	report  *Report
+	keys    []string
+	// overlap is how long a transaction is retained after its check, so that a violation across two checks is found.
+	overlap time.Duration
+
+	// transactions holds every added transaction that was called at or after cutoff, and some older ones.
+	transactions []*Transaction
+	cutoff       time.Duration
+	lastCheck    time.Duration
+	// discardedWrites summarizes, by key index, the unknown writes that are no longer in transactions.
+	discardedWrites map[int]writeEffects
+}
+
+// writeEffects is what writes can do to a record that exists.
+type writeEffects struct{ canReplace, canRemove bool }
+
+// NewSerialMonitor returns a monitor of keys. It finds the violations whose operations lie within overlap of each
+// other, and holds the operations of about twice that time.
+func NewSerialMonitor(keys []string, options Options, overlap time.Duration) *SerialMonitor {
+	return &SerialMonitor{
+		options: options, report: NewReport(), keys: keys, overlap: overlap, cutoff: beginning, lastCheck: beginning,
+		discardedWrites: map[int]writeEffects{},
+	}
+}
+
+// Add retains t, whose Call must not precede the latest watermark. Every operation on a key must be added, or none.
+func (m *SerialMonitor) Add(t *Transaction) {
+	if len(t.Accesses) > 0 {
+		m.transactions = append(m.transactions, t)
+	}
+	if len(t.Accesses) > 1 {
+		m.report.TransactionsChecked++
+	}
+}
+
+// Advance checks what it can, given that every transaction with a Call before watermark has been added.
+func (m *SerialMonitor) Advance(watermark time.Duration) {
+	if watermark < m.lastCheck+m.overlap {
+		return
+	}
+	m.lastCheck = watermark
+	if m.check(watermark) {
+		m.cutoff = max(m.cutoff, watermark-m.overlap)
+	} else {
+		m.cutoff = watermark // The next check would report the same violation.
+	}
+	m.transactions = slices.DeleteFunc(m.transactions, func(t *Transaction) bool {
+		if !t.isUnknown() || t.getCall() >= m.cutoff {
+			return t.getReturn() < m.cutoff
+		}
+		for index := range t.Accesses {
+			access := &t.Accesses[index]
+			effects := m.discardedWrites[access.KeyIndex]
+			effects.canReplace = effects.canReplace || access.canReplace()
+			effects.canRemove = effects.canRemove || access.canRemoveWithoutRevision()
+			m.discardedWrites[access.KeyIndex] = effects
+		}
+		return true
+	})
+}
+
+// Finish checks the remaining transactions.
+func (m *SerialMonitor) Finish() *Report {
+	m.check(forever)
+	return m.report
+}
+
+// check reports whether the retained transactions have an order. The transaction at index i is node i of the graph.
+func (m *SerialMonitor) check(watermark time.Duration) bool {
+	graph := &precedenceGraph{}
+	var keys []*keyOrder
+	keysByIndex := map[int]*keyOrder{}
+	for _, t := range m.transactions {
+		id := graph.addNode(t.getCall(), t.getReturn())
+		for index := range t.Accesses {
+			access := &t.Accesses[index]
+			key := keysByIndex[access.KeyIndex]
+			if key == nil {
+				key = &keyOrder{monitor: m, graph: graph, index: access.KeyIndex, watermark: watermark}
+				keysByIndex[access.KeyIndex] = key
+				keys = append(keys, key)
+			}
+			key.accesses = append(key.accesses, nodeAccess{Event: &access.Event, node: id, revision: access.Revision})
+		}
+	}
+	for _, key := range keys {
+		key.findObservedWrites()
+	}
+	for _, key := range keys {
+		key.orderVersions()
+	}
+	for range maxRoundCount {
+		if contradiction := graph.narrowBounds(); contradiction != nil {
+			m.report.AddViolation(CheckSerializable, "%s", m.describeContradiction(contradiction))
+			return false
+		}
+		edgeCount := len(graph.edges)
+		for _, key := range keys {
+			key.orderAccessesWithoutRevision()
+		}
+		if len(graph.edges) == edgeCount {
+			break
+		}
+	}
+	for index, t := range m.transactions {
+		if t.IsObserved {
+			t.CommitDeadline = graph.nodes[index].latest
+		}
+	}
+	return true
+}
+
+func (m *SerialMonitor) describeContradiction(path []edge) string {
+	text := "the last transaction ended before the first began, but follows it:"
+	isCycle := path[0].from == path[len(path)-1].to
+	if isCycle {
+		text = "each transaction precedes the next, and the last precedes the first:"
+	}
+	var parts []string
+	for _, e := range path {
+		if int(e.from) < len(m.transactions) {
+			parts = append(parts, fmt.Sprintf("%s, then by key %q", m.transactions[e.from].describe(m.keys),
+				m.keys[e.keyIndex]))
+		}
+	}
+	if last := path[len(path)-1].to; !isCycle && int(last) < len(m.transactions) {
+		parts = append(parts, m.transactions[last].describe(m.keys))
+	}
+	if len(parts) > maxDescribedCount {
+		parts = slices.Replace(parts, maxDescribedCount/2, len(parts)-maxDescribedCount/2, "...")
+	}
+	return text + " " + strings.Join(parts, " ")
+}

@@ -1,0 +1,362 @@
+package checker
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+// recordedTransaction is a transaction as its client saw it.
+type recordedTransaction struct {
+	operations     []wire.Operation
+	call, returned time.Duration
+	outcome        TransactionOutcome
+}
+
+// parseTransaction reads "CALL-RETURN: OPERATION, ..." with times in seconds. RETURN is "?" for an unknown outcome and
+// "!" for one that was not applied. An operation is "KIND KEY [VALUE@REVISION]"; revision 0 is an absent key.
+func parseTransaction(t *testing.T, text string) (parsed recordedTransaction) {
+	times, operations, _ := strings.Cut(text, ": ")
+	call, returned, _ := strings.Cut(times, "-")
+	parsed.call, _ = time.ParseDuration(call + "s")
+	parsed.returned, _ = time.ParseDuration(returned + "s")
+	for part := range strings.SplitSeq(operations, ", ") {
+		fields := append(strings.Fields(part), "")
+		value, revisionText, _ := strings.Cut(fields[2], "@")
+		revision, _ := strconv.ParseUint(revisionText, 10, 64)
+		operation := wire.Operation{Opcode: wire.OpGet, Key: []byte(fields[1])}
+		result := wire.Result{Status: wire.StatusOK, Found: revision != 0, Revision: revision, Value: []byte(value)}
+		switch fields[0] {
+		case "put", "hold":
+			operation.Opcode = wire.OpPut
+			operation.Value = []byte(value)
+			result.Found = false
+			if fields[0] == "hold" {
+				operation.Condition = wire.ConditionAbsent
+				operation.Expiry = 100_000
+			}
+		case "delete":
+			operation.Opcode = wire.OpDelete
+		case "increment":
+			operation.Opcode = wire.OpIncrement
+			operation.Delta = 1
+		default:
+			require.Equal(t, "get", fields[0])
+		}
+		parsed.operations = append(parsed.operations, operation)
+		parsed.outcome.Results = append(parsed.outcome.Results, result)
+	}
+	switch returned {
+	case "?":
+		parsed.outcome = TransactionOutcome{Err: dispatch.ErrUnknownOutcome}
+	case "!":
+		parsed.outcome = TransactionOutcome{Err: dispatch.ErrNotApplied}
+	}
+	return parsed
+}
+
+func checkWithHistory(recorded []recordedTransaction) *Report {
+	history := History{Options: Options{ExpiryTolerance: 1}}
+	for _, t := range recorded {
+		history.AddTransaction(t.operations, t.call, t.returned, t.outcome)
+	}
+	return history.Check()
+}
+
+// checkWithMonitors checks recorded as a workload does, with monitors that advance after every transaction. Its keys
+// are single letters.
+func checkWithMonitors(recorded []recordedTransaction, options Options, overlap time.Duration) *Report {
+	keys := strings.Split("abcdefghijklmnopqrstuvwxyz", "")
+	keyMonitor := NewMonitor(keys, options)
+	serialMonitor := NewSerialMonitor(keys, options, overlap)
+	for index := range keys {
+		if options.HasOtherWriters {
+			keyMonitor.AllowRemovals(index)
+		}
+	}
+	byCall := func(a, b recordedTransaction) int { return cmp.Compare(a.call, b.call) }
+	for _, t := range slices.SortedFunc(slices.Values(recorded), byCall) {
+		added := &Transaction{}
+		for _, operation := range t.operations {
+			event := NewEvent(&operation, t.call)
+			event.IsUnique = true
+			added.Accesses = append(added.Accesses, Access{int(operation.Key[0] - 'a'), event})
+		}
+		added.Complete(t.outcome, nil, t.returned)
+		keyMonitor.Advance(t.call)
+		serialMonitor.Advance(t.call)
+		for _, access := range added.Accesses {
+			keyMonitor.Add(access.KeyIndex, &access.Event)
+		}
+		serialMonitor.Add(added)
+	}
+	report := keyMonitor.Finish(0)
+	report.Merge(serialMonitor.Finish())
+	return report
+}
+
+func TestPlantedDefectsOfTransactionsAreReported(t *testing.T) {
+	const initial = "0-1: put a old@1, put b old@1"
+	for name, test := range map[string]struct {
+		history  []string
+		expected Check // Empty for a correct history.
+	}{
+		"concurrent read of the old state": {[]string{initial, "2-9: put a x@2, put b x@2", "3-8: get a old@1, get b old@1"}, ""},
+		"unknown outcome, never seen":      {[]string{initial, "2-?: put a x, put b x", "3-4: get a old@1, get b old@1"}, ""},
+		"unknown outcome, overwritten": {
+			[]string{initial, "2-?: put a x, put b x", "3-4: get a x@2", "3-6: put b y@3", "7-8: get b y@3"}, "",
+		},
+		"reads in turn during a commit": {
+			[]string{initial, "2-9: put a x@2, put b x@2", "3-4: get a old@1", "5-6: get b x@2"}, "",
+		},
+
+		"partial commit": {[]string{initial, "2-3: put a x@2, put b x@2", "4-5: get b old@1"}, CheckLinearizable},
+		"partial commit with an unknown outcome": {
+			[]string{initial, "2-?: put a x, put b x", "3-4: get a x@2", "5-6: get b old@1"}, CheckSerializable,
+		},
+		"partial hold with an unknown outcome": {
+			[]string{"2-?: hold a x, hold b x", "3-4: get a x@1", "5-6: get b"}, CheckSerializable,
+		},
+		"seat held twice after an unknown outcome": {
+			[]string{"2-?: hold a x, hold b x", "3-4: get a x@1", "5-6: hold b y@1, hold c y@1"}, CheckSerializable,
+		},
+		"fractured read": {
+			[]string{initial, "2-9: put a x@2, put b x@2", "3-8: get a x@2, get b old@1"}, CheckSerializable,
+		},
+		"fractured read of an absent key": {
+			[]string{"2-9: hold a x@1, hold b x@1", "3-8: get a x@1, get b"}, CheckSerializable,
+		},
+		"fractured read of a delete": {
+			[]string{initial, "2-9: delete a @1, delete b @1", "3-8: get a, get b old@1"}, CheckSerializable,
+		},
+		"fractured reads in turn": {
+			[]string{initial, "2-9: put a x@2, put b x@2", "3-4: get a x@2", "5-6: get b old@1"}, CheckSerializable,
+		},
+		"writes in opposite orders": {
+			[]string{"2-9: put a x@1, put b x@2", "2-9: put a y@2, put b y@1"}, CheckSerializable,
+		},
+		"write skew": {
+			[]string{initial, "2-9: get a old@1, put b x@2", "2-9: put a y@2, get b old@1"}, CheckSerializable,
+		},
+		"write skew on absent keys": {
+			[]string{"2-9: get a, put b x@1", "2-9: put a y@1, get b"}, CheckSerializable,
+		},
+		"long fork": {
+			[]string{initial, "2-9: put a x@2", "2-9: put b y@2", "2-9: get a x@2, get b old@1", "2-9: get a old@1, get b y@2"},
+			CheckSerializable,
+		},
+		"stale read after an acknowledged commit": {
+			[]string{initial, "2-3: put a x@2, put b x@2", "4-5: get a old@1, get b old@1"}, CheckLinearizable,
+		},
+		"double application": {
+			[]string{"0-1: put a 5@1", "2-?: increment a, put b x", "3-4: get a 7@3, get b x@1"}, CheckLinearizable,
+		},
+		"not applied, but applied": {
+			[]string{initial, "2-!: put a x, put b x", "4-5: get a x@2, get b x@2"}, CheckLinearizable,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var recorded []recordedTransaction
+			for _, text := range test.history {
+				recorded = append(recorded, parseTransaction(t, text))
+			}
+			for _, report := range []*Report{
+				checkWithHistory(recorded), checkWithMonitors(recorded, Options{ExpiryTolerance: 1}, 10*time.Second),
+			} {
+				isReported := slices.ContainsFunc(report.Violations, func(v Violation) bool { return v.Check == test.expected })
+				require.True(t, isReported || test.expected == "" && report.Passed, "%v", report.Err())
+			}
+		})
+	}
+}
+
+// No value identifies a delete or an increment, so only the search of each key finds these.
+func TestHistoryReportsAPartialCommitOfWritesWithoutValues(t *testing.T) {
+	for _, history := range [][]string{
+		{"0-1: put a 5@1", "2-?: increment a, put b x", "3-4: get b x@1", "5-6: get a 5@1"},
+		{"0-1: put a 5@1", "2-?: increment a, put b x", "3-4: get a 6@2", "5-6: get b"},
+		{"0-1: put a old@1", "2-?: delete a, put b x", "3-4: get a", "5-6: get b"},
+	} {
+		var recorded []recordedTransaction
+		for _, text := range history {
+			recorded = append(recorded, parseTransaction(t, text))
+		}
+		require.True(t, checkWithHistory(recorded[:3]).Passed, history)
+		require.False(t, checkWithHistory(recorded).Passed, history)
+	}
+}
+
+// transactionStore is a correct store of several keys.
+type transactionStore map[string]referenceStore
+
+func (s transactionStore) apply(operations []wire.Operation, now time.Duration) (outcome TransactionOutcome) {
+	changed := transactionStore{}
+	for index := range operations {
+		key := string(operations[index].Key)
+		record := s[key]
+		result := record.apply(&operations[index], now)
+		if result.Status != wire.StatusOK {
+			return TransactionOutcome{Failure: &result, FailedIndex: index}
+		}
+		changed[key] = record
+		outcome.Results = append(outcome.Results, result)
+	}
+	maps.Copy(s, changed)
+	return outcome
+}
+
+// generateTransactions returns a strictly serializable history of keyCount keys, in its serial order.
+func generateTransactions(random *rand.Rand, shape historyShape, keyCount int) (recorded []recordedTransaction) {
+	store := transactionStore{}
+	drawLatency := func() time.Duration { return time.Duration(random.Int64N(int64(shape.maxLatency))) }
+	for index, now := 0, shape.maxLatency*10; index < shape.length; index++ {
+		now += time.Duration(random.Int64N(int64(2*time.Millisecond))) + 1
+		t := recordedTransaction{call: now - drawLatency(), returned: now + drawLatency()}
+		for _, keyIndex := range random.Perm(keyCount)[:1+random.IntN(min(keyCount, 4))] {
+			key := string(rune('a' + keyIndex))
+			operation := buildOperation(shape.kinds[random.IntN(len(shape.kinds))], index, store[key].revision)
+			operation.Key = []byte(key)
+			if operation.Opcode == wire.OpPut && !slices.Contains(shape.kinds, "increment") &&
+				!slices.Contains(shape.kinds, "take") {
+				operation.Value = fmt.Appendf(nil, "v%d", index)
+			}
+			t.operations = append(t.operations, operation)
+		}
+		isUnknown := random.Float64() < shape.unknownShare
+		if !isUnknown || random.IntN(2) == 0 {
+			t.outcome = store.apply(t.operations, now)
+		}
+		if isUnknown {
+			t.call = now - 5*drawLatency()
+			t.outcome = TransactionOutcome{Err: dispatch.ErrUnknownOutcome}
+		}
+		recorded = append(recorded, t)
+	}
+	return recorded
+}
+
+func TestMonitorsAcceptSerializableHistories(t *testing.T) {
+	for seed := range uint64(3000) {
+		random := rand.New(rand.NewPCG(seed, 7))
+		shape := drawShape(random, 10+random.IntN(100), 20*time.Millisecond)
+		recorded := generateTransactions(random, shape, 2+random.IntN(8))
+		options := Options{ExpiryTolerance: time.Duration(random.IntN(2)), HasOtherWriters: seed%4 == 0}
+		if options.HasOtherWriters {
+			recorded = slices.DeleteFunc(recorded, func(recordedTransaction) bool { return random.IntN(2) == 0 })
+		}
+		overlap := time.Duration(1+random.IntN(50)) * time.Millisecond
+		require.NoError(t, checkWithMonitors(recorded, options, overlap).Err(), "seed %d, %+v", seed, shape)
+	}
+}
+
+func TestHistoryAcceptsSerializableHistories(t *testing.T) {
+	for seed := range uint64(1500) {
+		random := rand.New(rand.NewPCG(seed, 8))
+		recorded := generateTransactions(random, drawShape(random, 20, 4*time.Millisecond), 2+random.IntN(4))
+		require.NoError(t, checkWithHistory(recorded).Err(), "seed %d", seed)
+	}
+}
+
+// hasSerialOrder tries every order of remaining, whose outcomes are known. It shares no code with the checker.
+func hasSerialOrder(store transactionStore, remaining []recordedTransaction) bool {
+	for index, t := range remaining {
+		if slices.ContainsFunc(remaining, func(other recordedTransaction) bool { return other.returned < t.call }) {
+			continue
+		}
+		next := maps.Clone(store)
+		isEqual := slices.EqualFunc(next.apply(t.operations, 0).Results, t.outcome.Results, func(a, b wire.Result) bool {
+			return a.Revision == b.Revision
+		})
+		if isEqual && hasSerialOrder(next, slices.Delete(slices.Clone(remaining), index, index+1)) {
+			return true
+		}
+	}
+	return len(remaining) == 0
+}
+
+// The store applies the keys of a transaction at separate instants, so each key by itself is linearizable.
+func TestMonitorsAgreeWithAnExhaustiveSearchOnAStoreWithoutIsolation(t *testing.T) {
+	type pendingAccess struct {
+		time             time.Duration
+		index, operation int
+	}
+	illegalCount := 0
+	missedCount := 0
+	for seed := range uint64(4000) {
+		random := rand.New(rand.NewPCG(seed, 9))
+		shape := historyShape{length: 7, maxLatency: 3 * time.Millisecond, kinds: []string{"get", "get", "put", "put"}}
+		hasDeletes := seed%2 == 0
+		if hasDeletes {
+			shape.kinds = append(shape.kinds, "delete")
+		}
+		recorded := generateTransactions(random, shape, 3)
+		var accesses []pendingAccess
+		for index, t := range recorded {
+			for operation := range t.operations {
+				delay := time.Duration(random.Int64N(int64(t.returned - t.call + 1)))
+				accesses = append(accesses, pendingAccess{t.call + delay, index, operation})
+			}
+		}
+		slices.SortFunc(accesses, func(a, b pendingAccess) int { return cmp.Compare(a.time, b.time) })
+		store := transactionStore{}
+		for _, access := range accesses {
+			t := recorded[access.index]
+			t.outcome.Results[access.operation] = store.apply(t.operations[access.operation:][:1], 0).Results[0]
+		}
+		isLegal := hasSerialOrder(transactionStore{}, recorded)
+		report := checkWithMonitors(recorded, Options{}, time.Second)
+		if isLegal || !hasDeletes {
+			require.Equal(t, isLegal, report.Passed, "seed %d: %v", seed, report.Err())
+		}
+		if !isLegal {
+			illegalCount++
+			if report.Passed {
+				missedCount++
+			}
+		}
+	}
+	t.Logf("%d of %d illegal histories were accepted", missedCount, illegalCount)
+	require.Greater(t, illegalCount, 1000)
+	require.Less(t, missedCount, illegalCount/20, "only a read of a key that was absent twice is ambiguous")
+}
+
+func TestSerialMonitorChecksALongHistoryInBoundedMemory(t *testing.T) {
+	const overlap = time.Second
+	shape := historyShape{
+		length: 50_000, maxLatency: 200 * time.Millisecond, unknownShare: 0.01, kinds: []string{"get", "put", "hold"},
+	}
+	recorded := generateTransactions(rand.New(rand.NewPCG(1, 10)), shape, 26)
+	report := checkWithMonitors(recorded, Options{ExpiryTolerance: 1}, overlap)
+	require.NoError(t, report.Err())
+	require.Greater(t, report.TransactionsChecked, int64(shape.length/5))
+
+	monitor := NewSerialMonitor([]string{"a"}, Options{}, overlap)
+	for call := time.Duration(0); call < 100*overlap; call += time.Millisecond {
+		monitor.Advance(call)
+		read := Event{Call: call, Return: call, Opcode: wire.OpGet, Status: wire.StatusOK}
+		monitor.Add(&Transaction{Accesses: []Access{{Event: read}}})
+		require.LessOrEqual(t, len(monitor.transactions), 2001)
+	}
+}
+
+func BenchmarkMonitorsOfTransactions(b *testing.B) {
+	shape := historyShape{
+		length: 400_000, maxLatency: time.Second, unknownShare: 0.01, kinds: []string{"get", "put", "hold"},
+	}
+	recorded := generateTransactions(rand.New(rand.NewPCG(1, 10)), shape, 26)
+	for b.Loop() {
+		require.NoError(b, checkWithMonitors(recorded, Options{}, 20*time.Second).Err())
+	}
+	b.ReportMetric(float64(b.N*len(recorded))/b.Elapsed().Seconds(), "transactions/s")
+}
