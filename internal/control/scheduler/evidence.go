@@ -81,6 +81,7 @@ type groupEvidence struct {
 	congestedAt time.Duration
 	// Rounds have found that the group needs relief from overloadedSince to overloadedAt, without a long gap.
 	overloadedSince, overloadedAt time.Duration
+	account                       moveAccount
 	routes                        map[keyspace.RouteID]*routeEvidence
 	bytes                         uint64 // The sum over routes.
 	// epoch increases whenever one of routes may have been replaced. windows were checked at checkedEpoch.
@@ -140,6 +141,7 @@ func (s *Scheduler) Observe(window *pb.LoadWindow, view View, now Clock) (planNo
 	group.nominalCapacity = cmp.Or(window.NominalCapacity, window.Capacity)
 	group.append(s.decodeWindow(group, window, view, now), 2*s.TrendLength)
 	group.forecast = s.computeForecast(group.windows)
+	group.account.observe(group.windows.getLatest())
 	s.recordSizes(group, window, view, now)
 	isShedding := window.ShedLoad > s.MinUtilization*window.OfferedLoad
 	if isShedding || group.forecast.backlog >= s.MaxExcess.Seconds() {

@@ -108,7 +108,8 @@ func (p *reliefPlanner) findReliefSkipReason(route routeLoad) Reason {
 	if p.reason != ReasonOverload && p.getCooldown(route.ID) > 0 {
 		return SkipCooldown
 	}
-	if float64(route.bytes) > p.MoveBytesPerCost*route.load*(p.now.Monotonic-p.source.overloadedSince).Seconds() {
+	offeredCost := route.load * (p.now.Monotonic - p.source.overloadedSince).Seconds()
+	if float64(route.bytes) > p.MoveBytesPerCost*offeredCost || !p.canAffordMove(route) {
 		return SkipMoveCost
 	}
 	return ""
@@ -118,7 +119,7 @@ func (p *reliefPlanner) findReliefSkipReason(route routeLoad) Reason {
 // expected load. A hot key needs a cut instead, which separates it from its neighbors.
 func (p *reliefPlanner) moveIfFitting(route routeLoad, sourceLoad, limit float64) bool {
 	best, found := p.findBestTarget()
-	if !found || !p.canMoveWhole(route) {
+	if !found || !p.canMoveWhole(route) || !p.canAffordMove(route) {
 		return false
 	}
 	after := p.getOccupancy(best) + (route.load+route.extra)/p.capacity/best.speed
@@ -128,6 +129,7 @@ func (p *reliefPlanner) moveIfFitting(route routeLoad, sourceLoad, limit float64
 	if !route.IsSingleKey() && len(p.findMaterialKeys(p.source, route)) > 0 {
 		return false
 	}
+	p.chargeMove(route)
 	p.transfer(best, route.load)
 	p.commit(route, []Piece{{Span: route.Span, Group: best.id, Load: route.load}}, p.reason)
 	return true

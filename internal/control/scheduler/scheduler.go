@@ -145,6 +145,7 @@ func (s *Scheduler) startRound(view View, now Clock) *round {
 // evaluateGroup relieves source if it needs it, or records why it has to wait.
 func (r *round) evaluateGroup(source *groupState) {
 	f := &source.forecast
+	r.settleAccount(source)
 	if source.trigger != "" {
 		if r.now.Monotonic-source.overloadedAt > r.TrendLength {
 			source.overloadedSince = r.now.Monotonic - f.episode.getDuration()

@@ -18,7 +18,7 @@ var skipDetails = map[Reason]string{
 	SkipPaused:             "an operator has paused the scheduler",
 	SkipHandoffInProgress:  "the route cannot change until its handoff ends",
 	SkipCooldown:           "the route changed recently",
-	SkipMoveCost:           "copying the route would cost more than the overload has cost it so far",
+	SkipMoveCost:           "moving the route would cost more than it gains so far",
 	SkipSingleHotKey:       "the route holds one key, which no cut divides and no move relieves",
 	SkipMovingHotSpot:      "the load leaves the sampled keys faster than a cut would take effect",
 	SkipScansSpanCut:       "most scans would span every cut",

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
@@ -150,10 +149,26 @@ func TestLinkIsAssumedSlowUntilItHasCarriedMore(t *testing.T) {
 	require.Greater(t, s.Capacity(), 300_000.0)
 }
 
-func TestCongestionDuringAnImportSetsNoCeiling(t *testing.T) {
+func TestCongestionDuringHandoffsSetsNoCeiling(t *testing.T) {
 	s := newServer(sampler.Config{})
-	s.SetRoutes(keyspace.NewTable(keyspace.Route{ID: 1, Generation: 2, Group: 1, SourceGroup: 2}))
 	s.limit = 20_000
-	s.serve(100_000, 4*time.Second)
-	require.Greater(t, s.Capacity(), 300_000.0)
+	for range 4 {
+		s.SetHasHandoff(true)
+		s.serve(100_000, 200*time.Millisecond)
+		s.SetHasHandoff(false)
+		s.serve(100_000, time.Second)
+		require.Greater(t, s.Capacity(), 300_000.0)
+	}
+	s.serve(100_000, 2*time.Second)
+	require.InEpsilon(t, 20_000, s.Capacity(), 0.05)
+}
+
+func TestCongestionUnderAFloodKeepsTheProvenLoad(t *testing.T) {
+	s := newServer(sampler.Config{})
+	s.serve(10_000, 3*time.Second)
+	s.limit = 2000
+	s.serve(100_000, 5*time.Second)
+	require.InEpsilon(t, 10_000, s.Capacity(), 0.05)
+	s.serve(10_000, 3*time.Second)
+	require.InEpsilon(t, 2000, s.Capacity(), 0.05)
 }

@@ -180,8 +180,14 @@ func (s *simulation) advanceHandoffs() {
 			released = append(released, route)
 			moving.remainingSize = moving.size
 			source.budget = min(source.budget, 0) - min(redirectsPerHandoff*redirectCost, source.getStepCapacity()/10)
+			for _, member := range [...]*group{source, target} {
+				member.budget = min(member.budget, 0) - member.getStepCapacity()*s.HandoffCost.Seconds()/step.Seconds()
+			}
 			s.document.ControlPlane.Redirects += redirectsPerHandoff
 			return false
+		}
+		if s.now-moving.startedAt < s.HandoffCost || s.HandoffCost > 0 && source.budget < -source.getStepCapacity() {
+			return false // The source's log is still busy with the sessions.
 		}
 		allowedSize := sweepShare * target.getStepCapacity() / importCostPerByte
 		if len(target.queues) > 0 { // A sweep backs off while operations wait.

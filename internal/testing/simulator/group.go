@@ -61,6 +61,7 @@ type unsampledLoad struct {
 type group struct {
 	*simulation
 	id      keyspace.GroupID
+	speed   float64
 	random  *rand.Rand
 	routes  keyspace.Table
 	flows   []*flow
@@ -78,7 +79,10 @@ type group struct {
 }
 
 func newGroup(s *simulation, id keyspace.GroupID) *group {
-	g := &group{simulation: s, id: id, random: s.Scenario.NewRandom(randomPurpose + uint64(id))}
+	g := &group{simulation: s, id: id, speed: 1, random: s.Scenario.NewRandom(randomPurpose + uint64(id))}
+	if int(id) <= len(s.GroupSpeeds) {
+		g.speed = s.GroupSpeeds[id-1]
+	}
 	g.electLeader(0)
 	return g
 }
@@ -233,6 +237,11 @@ func (s *simulation) closeWindows(isPeriodic bool) []*pb.LoadWindow {
 	if !slices.ContainsFunc(s.groups, isDue) {
 		return windows
 	}
+	hasHandoff := make([]bool, len(s.groups))
+	for _, moving := range s.handoffs {
+		hasHandoff[moving.route.Group-1] = true
+		hasHandoff[moving.route.SourceGroup-1] = true
+	}
 	s.forEachGroup(func(member *group) {
 		if isPeriodic {
 			member.recentCost /= 2
@@ -241,6 +250,7 @@ func (s *simulation) closeWindows(isPeriodic bool) []*pb.LoadWindow {
 			return
 		}
 		member.feedSampler()
+		member.sampler.SetHasHandoff(hasHandoff[member.id-1])
 		window := member.sampler.Tick(s.now)
 		member.untickedCost = 0
 		member.requestCost = member.sampler.RequestCost()

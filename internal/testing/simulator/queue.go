@@ -44,7 +44,9 @@ type queueState struct {
 	isImporting bool
 }
 
-func (g *group) getStepCapacity() float64 { return peakFactor * g.GroupCapacity * step.Seconds() }
+func (g *group) getStepCapacity() float64 {
+	return peakFactor * g.speed * g.GroupCapacity * step.Seconds()
+}
 
 func (s *simulation) serveQueues() {
 	for _, member := range s.groups {

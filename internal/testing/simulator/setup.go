@@ -124,6 +124,9 @@ func (s *simulation) subdivide(planned []keyspace.Route) []keyspace.Route {
 		table = table.Replace(keyspace.Route{Span: span, Group: keyspace.GroupID(1 + index*s.GroupCount/missing)})
 	}
 	routes := slices.Collect(table.All())
+	if s.HasNoColdBytes {
+		return routes
+	}
 	filling := coldBytes{cumulative: []float64{0}}
 	for index, route := range routes {
 		filling.keys = append(filling.keys, route.Start)

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -49,12 +50,19 @@ type Config struct {
 	// RouteCount is the least number of routes at the start. If it is above what the scenario's
 	// set-up makes, every route also holds cold bytes that no stream reads.
 	RouteCount int
+	// HasNoColdBytes omits those bytes.
+	HasNoColdBytes bool
 	// GroupCapacity is one group's C, in puts of 128 bytes per second.
 	GroupCapacity float64
 	// EstimateFactor is the ratio of the capacity that the groups assume at first to GroupCapacity. The default is 1.
 	EstimateFactor float64
 	// ClientCount is the number of client processes, whose request frames the groups pay for.
 	ClientCount int
+	// HandoffCost is the time that each handoff takes from its source and from its target, whatever its bytes.
+	// It stands for the transfer of the clients' sessions.
+	HandoffCost time.Duration
+	// GroupSpeeds are the factors on GroupCapacity of the first groups, which their estimates do not know.
+	GroupSpeeds []float64
 	// NoAutoSplit pauses the scheduler.
 	NoAutoSplit bool
 	Settings    scheduler.Settings
@@ -70,6 +78,10 @@ func (c *Config) validate() error {
 		return fmt.Errorf("the estimate factor %g is outside [0.01, 100]", c.EstimateFactor)
 	case c.ClientCount < 0:
 		return fmt.Errorf("the client count %d is negative", c.ClientCount)
+	case c.HandoffCost < 0:
+		return fmt.Errorf("the handoff cost %s is negative", c.HandoffCost)
+	case slices.ContainsFunc(c.GroupSpeeds, func(speed float64) bool { return !(speed > 0) }):
+		return fmt.Errorf("the group speeds %v are not all positive", c.GroupSpeeds)
 	case !(c.GroupCapacity >= 1 && c.GroupCapacity <= MaxGroupCapacity):
 		return fmt.Errorf("the group capacity %g is outside [1, %d]", c.GroupCapacity, MaxGroupCapacity)
 	}

@@ -1,0 +1,77 @@
+package scheduler
+
+import "time"
+
+// moveAccount compares what a group's moves of minor routes have cost it with what they have gained. A handoff
+// takes time from its source however small the route is, so hundreds of them can cost more than the overload.
+// Such routes therefore move in batches, each of which waits until the earlier ones have gained their cost. The
+// source then loses at most one batch's cost against a paused scheduler.
+type moveAccount struct {
+	// batchSize routes have moved in the open batch, the last at movedAt.
+	batchSize int
+	movedAt   time.Duration
+	// cheapBatchSize is the size of the previous batch if that gained its cost at once. The next may be twice as large.
+	cheapBatchSize int
+	// throughput is what the group served before that batch, or 0 once its handoffs have ended.
+	throughput float64
+	// movedLoad is the load that has left during this overload.
+	movedLoad float64
+	// debt is the work that the moves have cost, less movedLoad for each second since.
+	debt float64
+}
+
+// observe counts the throughput that window has lost against that before the batch, and the moves' gain.
+func (a *moveAccount) observe(window *loadWindow) {
+	loss := max(0, min(a.throughput, window.load)-window.servedLoad)
+	a.debt = max(0, a.debt+(loss-a.movedLoad)*window.duration.Seconds())
+}
+
+// settleAccount ends the source's batch once its cost has had time to show, and has been gained.
+func (r *round) settleAccount(source *groupState) {
+	account := &source.account
+	age := r.now.Monotonic - account.movedAt
+	if age < r.TrendLength/2 {
+		return
+	}
+	if source.outgoingCount == 0 {
+		account.throughput = 0
+	}
+	if account.debt > 0 {
+		return
+	}
+	if age >= r.TrendLength {
+		account.cheapBatchSize = 0
+	} else if account.batchSize > 0 {
+		account.cheapBatchSize = account.batchSize
+	}
+	account.batchSize = 0
+	if r.now.Monotonic-source.overloadedAt > r.TrendLength {
+		account.movedLoad = 0
+	}
+}
+
+// canAffordMove reports whether the source's account permits a move of route.
+func (p *reliefPlanner) canAffordMove(route routeLoad) bool {
+	if !p.isMinor(route) {
+		return true
+	}
+	// Without congestion a move only gains a margin, so it must gain the work that triggers a relief soon.
+	gainsSoon := route.load*p.ReactionHorizon.Seconds() >= p.MaxExcess.Seconds()*p.source.capacity
+	account := &p.source.account
+	isBatchOpen := account.debt == 0 && account.batchSize < max(p.MaxHandoffs/2, 2*account.cheapBatchSize)
+	return isBatchOpen && (gainsSoon || p.isCongested(p.source))
+}
+
+// chargeMove adds the move of route to the source's account.
+func (p *reliefPlanner) chargeMove(route routeLoad) {
+	if !p.isMinor(route) {
+		return
+	}
+	account := &p.source.account
+	if account.batchSize == 0 {
+		account.throughput = p.source.forecast.throughput
+	}
+	account.batchSize++
+	account.movedAt = p.now.Monotonic
+	account.movedLoad += route.load
+}
