@@ -12,7 +12,7 @@ import (
 // Limits of one chain.
 const (
 	MaxChainLength = wire.MaxChainLength
-	// MaxChainBytes bounds the sum of [GetPayloadSize]. Any single operation is within it.
+	// MaxChainBytes bounds the sum of [GetPayloadSize]. It does not apply to a single operation.
 	MaxChainBytes = 3 << 20
 )
 
@@ -59,6 +59,11 @@ func (e *Engine) SubmitChain(
 	return e.defaultCaller.SubmitChain(operations, deadline, callback, firstToken)
 }
 
+// Submit is like [Engine.Submit].
+func (c *Caller) Submit(operation *wire.Operation, deadline time.Duration, callback Callback, token uint64) error {
+	return c.SubmitChain(unsafe.Slice(operation, 1), deadline, callback, token)
+}
+
 // SubmitChain is like [Engine.Submit] for operations on one key that take effect in order. The callback
 // of operations[i] receives firstToken+i.
 func (c *Caller) SubmitChain(
@@ -92,12 +97,15 @@ func validateChain(operations []wire.Operation) (payloadSize int, err error) {
 		if err := operation.Validate(); err != nil {
 			return 0, err
 		}
-		if len(operations) > 1 && (operation.Opcode == wire.OpScan || !bytes.Equal(operation.Key, operations[0].Key)) {
-			return 0, fmt.Errorf("%w: operation %d of the chain is a scan or has another key", wire.ErrInvalidOperation, index)
+		hasSeveralKeys := operation.Opcode == wire.OpScan || operation.Opcode.IsTransactional()
+		if len(operations) > 1 && (hasSeveralKeys || !bytes.Equal(operation.Key, operations[0].Key)) {
+			return 0, fmt.Errorf("%w: operation %d of the chain has several keys or another one",
+				wire.ErrInvalidOperation, index)
 		}
 		payloadSize += GetPayloadSize(operation)
 	}
-	if len(operations) == 0 || len(operations) > MaxChainLength || payloadSize > MaxChainBytes {
+	isTooLarge := len(operations) > 1 && payloadSize > MaxChainBytes
+	if len(operations) == 0 || len(operations) > MaxChainLength || isTooLarge {
 		return 0, fmt.Errorf("%w: the chain has %d operations and %d bytes, the limits are 1 to %d and %d",
 			wire.ErrInvalidOperation, len(operations), payloadSize, MaxChainLength, MaxChainBytes)
 	}
@@ -106,7 +114,8 @@ func validateChain(operations []wire.Operation) (payloadSize int, err error) {
 
 // Forward copies and queues the operations of a client's request. They reach their groups with the
 // request's session and watermark and their own sequences, so the client may send them again anywhere.
-// Without canWrite, writes fail with ErrPermissionDenied.
+// Without canWrite, writes fail with ErrPermissionDenied. An operation must have wire.FlagCounted if an earlier
+// attempt may have applied.
 //
 // The receiver gets one outcome for each operation, unless Forward returns an error. That error matches
 // ErrOverloaded or ErrClosed if the request was refused before it was decoded. Otherwise it is malformed.
@@ -137,7 +146,7 @@ func (c *Caller) Forward(request *wire.Request, canWrite bool) (operationCount i
 		forwarded.sessionID = request.Session
 		forwarded.watermark = request.Watermark
 		forwarded.sequence = operation.Sequence
-		forwarded.isDenied = operation.Opcode.IsWrite() && !canWrite
+		forwarded.isDenied = !canWrite && operation.NeedsWriteRole()
 		forwarded.encoded = append(forwarded.encoded, rest[:size]...)
 		forwarded.endOperation(operation.Opcode)
 		calls = append(calls, forwarded)

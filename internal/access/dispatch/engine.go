@@ -56,6 +56,7 @@ type Config struct {
 // Submitter runs operations, as an [Engine] does itself and a relay client through a gateway.
 type Submitter interface {
 	Submit(operation *wire.Operation, deadline time.Duration, callback Callback, token uint64) error
+	GetClusterTime() int64
 	Counters() Counters
 	Close(done func())
 }
@@ -91,13 +92,14 @@ type Engine struct {
 	published struct{ pendingBytes, latency, clockOffset atomic.Int64 }
 
 	// now is the monotonic time at which the current task started.
-	now       time.Duration
-	isClosed  bool
-	routes    routeCache
-	resolver  resolver
-	sessions  sessionSet
-	forwarded forwardedCalls
-	groups    map[keyspace.GroupID]*group
+	now        time.Duration
+	isClosed   bool
+	routes     routeCache
+	resolver   resolver
+	sessions   sessionSet
+	forwarded  forwardedCalls
+	crossGroup crossGroupFilter
+	groups     map[keyspace.GroupID]*group
 	// groupList has the values of groups in a deterministic order.
 	groupList []*group
 	// dirtyGroups may have something to send at the end of the current task.

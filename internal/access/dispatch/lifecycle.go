@@ -24,6 +24,8 @@ func (e *Engine) admitCall(c *call) {
 	case c.deadline <= e.now:
 		e.failCall(c, ErrTimeout)
 		return
+	case c.getOpcode().HasSteps() && e.crossGroup.refuseCall(e, c):
+		return
 	}
 	for e.pendingBytes > e.maxPendingBytes {
 		longest := e.findLongestFlow()
@@ -75,7 +77,7 @@ func (e *Engine) queueOnRoute(c *call, route *cachedRoute) {
 		route.group = e.getGroup(route.ServingGroup())
 	}
 	c.route = route
-	if route.queue == nil {
+	if route.queue == nil || c.isExemptFromBacklog() {
 		route.group.ready.pushBack(c)
 	} else {
 		route.queueCall(c)

@@ -158,12 +158,13 @@ func (e *Engine) handleRefusal(p *peer, c *call, status wire.Status, retryAfter 
 	if status == wire.StatusRedirect {
 		e.counters.redirects.Add(uint64(len(c.operations)))
 	}
-	// After a redirect to a newer route, the old one is no longer in the cache and needs no delay.
+	// After a redirect to a newer route, the old one is no longer in the cache and needs no delay. A lock is
+	// on one key, and the leader has waited for it.
 	if route := c.route; status == wire.StatusOverloaded {
 		e.counters.shed.Add(uint64(len(c.operations)))
 		q := route.getQueue()
 		q.recordRefusal(e.now, retryAfter+q.recordShed(e.now, len(c.encoded)))
-	} else if !isLeaderRefusal(status) && !route.isReplaced {
+	} else if !isLeaderRefusal(status) && status != wire.StatusLocked && !route.isReplaced {
 		q := route.getQueue()
 		if q.stallCount >= refreshStallCount || status == wire.StatusRedirect {
 			e.resolver.requestRefresh(route, c.getKey())

@@ -84,7 +84,8 @@ func (e *Engine) deactivateEmptyQueues(g *group) {
 func (e *Engine) sendReadyCalls(g *group) {
 	for c := g.ready.first; c != nil; c = g.ready.first {
 		route := c.route
-		canSend := g.leader != nil && g.inFlightBytes < maxGroupInFlightBytes && route.queue == nil && route.hasCapacity()
+		hasCapacity := g.inFlightBytes < maxGroupInFlightBytes && route.queue == nil && route.hasCapacity()
+		canSend := g.leader != nil && (hasCapacity || c.isExemptFromBacklog())
 		switch {
 		case route.isReplaced:
 			g.ready.remove(c)

@@ -53,18 +53,21 @@ func (c *call) recycle() {
 	}
 }
 
-// decodeOperation returns the operation with its current attempt age. It aliases c.encoded.
+// decodeOperation returns the operation as an attempt at now needs it. It aliases c.encoded.
 func (c *call) decodeOperation(now time.Duration) (operation wire.Operation) {
 	_, _ = operation.Decode(c.encoded) // Submit has validated it.
 	if c.attemptAge != 0 {
 		operation.SetAttemptAge(time.Duration(c.attemptAge)*time.Millisecond + now - c.submitTime)
 	}
+	if c.mayHaveApplied {
+		operation.Flags |= wire.FlagCounted // Only the group may then answer it; see [dispatch.Caller.Forward].
+	}
 	return operation
 }
 
-// appendOperation appends the operation as an attempt at now needs it.
+// appendOperation appends the result of decodeOperation.
 func (c *call) appendOperation(buffer []byte, now time.Duration) []byte {
-	if c.attemptAge == 0 {
+	if c.attemptAge == 0 && !c.mayHaveApplied {
 		return append(buffer, c.encoded...)
 	}
 	operation := c.decodeOperation(now)

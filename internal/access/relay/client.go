@@ -169,6 +169,16 @@ func (c *Client) Submit(
 // IsDirect reports whether new operations bypass the gateways.
 func (c *Client) IsDirect() bool { return c.isDirect.Load() }
 
+// GetClusterTime implements [dispatch.Submitter].
+func (c *Client) GetClusterTime() int64 {
+	if c.isDirect.Load() {
+		return c.engine.GetClusterTime()
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return (c.config.Platform.Monotonic() + c.clockOffset).Milliseconds()
+}
+
 // Counters implements [dispatch.Submitter]. They omit what gateways do for the client.
 func (c *Client) Counters() (counters dispatch.Counters) {
 	if c.engine != nil {

@@ -23,6 +23,16 @@ func GetKey(operation []byte) []byte {
 	return operation[start : start+int(size)]
 }
 
+// GetValue returns the value of a valid encoded operation.
+func GetValue(operation []byte) []byte {
+	keySize, keyStart := decodeUvarint(operation, findKeyField(operation))
+	size, start := decodeUvarint(operation, keyStart+int(keySize))
+	return operation[start : start+int(size)]
+}
+
+// GetFlags returns the flags of a valid encoded operation.
+func GetFlags(operation []byte) Flags { return Flags(operation[1]) &^ flagExtended }
+
 // AppendAttempt appends a copy of a valid encoded operation with the fields that differ between attempts
 // replaced. attemptFlags holds only FlagCounted and FlagChained.
 func AppendAttempt(

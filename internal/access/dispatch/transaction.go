@@ -1,0 +1,56 @@
+package dispatch
+
+import "github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+
+func (c *call) getOpcode() wire.Opcode { return wire.Opcode(c.encoded[0]) }
+
+// isExemptFromBacklog reports whether c passes the backlog of its route. The first attempt of a cleanup does,
+// because the calls in the backlog may be waiting for the lock that it releases.
+func (c *call) isExemptFromBacklog() bool { return !c.wasSent && c.getOpcode().IsCleanup() }
+
+// crossGroupFilter answers a transaction of one phase whose keys are on several groups by the route cache, as
+// the anchor's group would after a log round. So a coordinator needs no routes, also behind a gateway.
+type crossGroupFilter struct{ value []byte }
+
+// refuseCall finishes c, which is new, with wire.StatusNotOwned if the cache shows the need, and reports whether it
+// did. The Revision of each listed step is the ID of its group.
+func (f *crossGroupFilter) refuseCall(e *Engine, c *call) bool {
+	opcode := c.getOpcode()
+	// The status is final, so it must also hold for the attempts that a client has made through other engines.
+	isResent := wire.GetFlags(c.encoded)&wire.FlagCounted != 0
+	if opcode != wire.OpCommit && opcode != wire.OpMultiGet || c.route == nil || isResent {
+		return false
+	}
+	var transaction wire.Transaction
+	if err := transaction.Decode(wire.GetValue(c.encoded)); err != nil || !transaction.ID.IsZero() {
+		return false
+	}
+	f.value = f.value[:0]
+	var step wire.Operation
+	for transaction.NextStep(&step) {
+		if c.route.Contains(step.Key) {
+			continue
+		}
+		route := e.routes.find(step.Key)
+		if route == nil || route.ServingGroup() == c.route.ServingGroup() {
+			continue
+		}
+		if len(f.value) == 0 {
+			f.value = (&wire.TransactionResult{}).Append(f.value)
+		}
+		refused := wire.Result{Sequence: step.Sequence, Status: wire.StatusNotOwned, Revision: uint64(route.ServingGroup())}
+		f.value = refused.Append(f.value)
+	}
+	if len(f.value) == 0 {
+		return false
+	}
+	// A receiver may ask for the stages of this result.
+	e.answeredCall = c
+	e.receiveTime = e.now
+	e.response.Stages = wire.NodeStages{}
+	c.sendTime = e.now
+	e.result = wire.Result{Sequence: c.sequence, Status: wire.StatusNotOwned, Value: f.value}
+	e.reportOutcome(c, 0, &e.result, nil)
+	e.finishCall(c)
+	return true
+}
