@@ -1,7 +1,7 @@
 // Package client is the Go client of Hollowbrook, a replicated key-value store.
 //
-// Each operation is linearizable on its key. There are no transactions across keys. Keys are any
-// bytes up to [MaxKeySize], and values any bytes up to [MaxValueSize].
+// Each operation is linearizable on its key, and [Client.Transact] applies operations on several keys
+// atomically. Keys are any bytes up to [MaxKeySize], and values any bytes up to [MaxValueSize].
 //
 // A [Client] is safe for concurrent use, and one per process is enough: concurrent calls share
 // connections and are batched. It follows range splits and leader changes, and retries until the
@@ -25,6 +25,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/relay"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
@@ -65,10 +66,11 @@ type Config struct {
 
 // Client is a connection to a cluster.
 type Client struct {
-	platform  platform.Platform
-	engine    dispatch.Submitter
-	timeout   time.Duration
-	closeOnce sync.Once
+	platform    platform.Platform
+	engine      dispatch.Submitter
+	coordinator *coordinator.Coordinator
+	timeout     time.Duration
+	closeOnce   sync.Once
 }
 
 // New returns a client. It connects on first use, and from then on refuses any other cluster.
@@ -98,27 +100,32 @@ func New(config Config) (*Client, error) {
 	}
 	host := platform.New()
 	c := &Client{platform: host, timeout: cmp.Or(config.Timeout, DefaultTimeout)}
-	network := credentials.NewNetwork(transport.RoleWrite)
+	c.engine = newEngine(config, host, credentials.NewNetwork(transport.RoleWrite))
+	c.coordinator = coordinator.New(coordinator.Config{
+		Platform: host, Submitter: c.engine, MaxPendingBytes: config.MaxPendingBytes,
+	})
+	return c, nil
+}
+
+func newEngine(config Config, host platform.Platform, network *transport.TCP) dispatch.Submitter {
 	if config.Direct {
-		c.engine = dispatch.New(dispatch.Config{
+		return dispatch.New(dispatch.Config{
 			Platform: host, Network: network, Endpoints: config.Endpoints, MaxPendingBytes: config.MaxPendingBytes,
 		})
-		return c, nil
 	}
 	relayConfig := relay.ClientConfig{
 		Platform: host, Endpoints: config.Endpoints, Gateway: config.Gateway, MaxPendingBytes: config.MaxPendingBytes,
 	}
 	relayConfig.SetNetwork(network)
-	c.engine = relay.NewClient(relayConfig)
-	return c, nil
+	return relay.NewClient(relayConfig)
 }
 
-// Close fails the unfinished operations with [ErrClosed] and releases the connections. It always
-// returns nil.
+// Close fails the unfinished operations with [ErrClosed] and releases the connections. It first waits, for at
+// most half a second, until finished transactions have unlocked their keys. It always returns nil.
 func (c *Client) Close() error {
 	c.closeOnce.Do(func() {
 		closed := make(chan struct{})
-		c.engine.Close(func() { close(closed) })
+		c.coordinator.Close(func() { c.engine.Close(func() { close(closed) }) })
 		<-closed
 	})
 	return nil
@@ -157,8 +164,8 @@ func (c *Client) Delete(ctx context.Context, key string, options ...Option) (Res
 }
 
 // Increment adds delta to the decimal integer under key, which is 0 if absent, and returns the sum
-// in [Result.Counter]. It keeps the key's expiry. With [ErrOutOfBounds] or [ErrOverflow], nothing
-// changes and Counter is the current value.
+// in [Result.Counter]. It keeps the key's expiry, unless an option sets it. With [ErrOutOfBounds] or
+// [ErrOverflow], nothing changes and Counter is the current value.
 func (c *Client) Increment(ctx context.Context, key string, delta int64, options ...Option) (Result, error) {
 	return c.IncrementAsync(ctx, key, delta, options...).Wait()
 }

@@ -25,8 +25,9 @@ func TestLinksNoServerCode(t *testing.T) {
 	output, err := exec.Command("go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", ".").Output()
 	require.NoError(t, err)
 	const allowed = `^(github.com/hollowbrook/hollowbrook/` +
-		`(client|internal/(access/(budget|dispatch|relay)|base/.*|protocol/.*))` +
-		`|google.golang.org/protobuf/.*|github.com/google/renameio/v2|github.com/tidwall/btree|golang.org/x/.*)$`
+		`(client|internal/(access/(budget|coordinator|dispatch|relay)|base/.*|protocol/.*))` +
+		`|google.golang.org/protobuf/.*|github.com/(cespare/xxhash|google/renameio)/v2` +
+		`|github.com/tidwall/btree|golang.org/x/.*)$`
 	require.Contains(t, string(output), "internal/access/dispatch")
 	for path := range strings.FieldsSeq(string(output)) {
 		require.Regexp(t, allowed, path)

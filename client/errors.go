@@ -2,7 +2,9 @@ package client
 
 import (
 	"errors"
+	"fmt"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/relay"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -30,6 +32,8 @@ var (
 	ErrNotInteger = errors.New("the value is not a decimal int64")
 	// ErrIdempotencyMismatch reports that the idempotency key was used for a write with other arguments.
 	ErrIdempotencyMismatch = errors.New("the idempotency key was used with other arguments")
+	// ErrResultTooLarge reports that the values that a transaction would return exceed their limit.
+	ErrResultTooLarge = errors.New("the transaction returns over 4 MiB of values, or 1 MiB with an idempotency key")
 	// ErrInvalidArgument reports an exceeded limit or an option that does not suit the operation.
 	ErrInvalidArgument = wire.ErrInvalidOperation
 )
@@ -47,6 +51,8 @@ var (
 	// ErrOverloaded reports that the key's group shed load until the deadline was near, or that
 	// Config.MaxPendingBytes was reached.
 	ErrOverloaded = dispatch.ErrOverloaded
+	// ErrConflict accompanies ErrTimeout if a transaction's last attempt was aborted, by a lock or a slow group.
+	ErrConflict = coordinator.ErrConflict
 	// ErrDiskFull reports that the key's group refuses writes until it has disk space.
 	ErrDiskFull = dispatch.ErrDiskFull
 	// ErrPermissionDenied reports an insufficient or rejected credential, or another cluster.
@@ -60,24 +66,39 @@ var (
 	ErrClosed = dispatch.ErrClosed
 )
 
-// getFailureCause returns the cause that result stands for, or nil if the operation succeeded.
-func getFailureCause(opcode wire.Opcode, result *wire.Result) error {
-	switch result.Status {
-	case wire.StatusConditionFailed:
-		return ErrConditionFailed
-	case wire.StatusOutOfBounds:
-		return ErrOutOfBounds
-	case wire.StatusOverflow:
-		return ErrOverflow
-	case wire.StatusNotInteger:
-		return ErrNotInteger
-	case wire.StatusIdempotencyMismatch:
-		return ErrIdempotencyMismatch
-	case wire.StatusRetentionExceeded:
-		return ErrRetentionExceeded
+// OperationError names the operation that made a transaction fail. It matches [ErrNotApplied], and one of
+// [ErrConditionFailed], [ErrOutOfBounds], [ErrOverflow] and [ErrNotInteger].
+type OperationError struct {
+	// Index is the operation's index in the transaction, and Key its key.
+	Index int
+	Key   string
+	// Result describes the key's current record, as after the failure of a single operation.
+	Result Result
+	err    error
+}
+
+func (e *OperationError) Error() string {
+	return fmt.Sprintf("%v (operation %d, key %.200q)", e.err, e.Index, e.Key)
+}
+
+// Unwrap returns the error that the operation would have had alone.
+func (e *OperationError) Unwrap() error { return e.err }
+
+// failureCauses has the cause of each final status that is a failure.
+var failureCauses = [wire.StatusCount]error{
+	wire.StatusConditionFailed:     ErrConditionFailed,
+	wire.StatusOutOfBounds:         ErrOutOfBounds,
+	wire.StatusOverflow:            ErrOverflow,
+	wire.StatusNotInteger:          ErrNotInteger,
+	wire.StatusIdempotencyMismatch: ErrIdempotencyMismatch,
+	wire.StatusRetentionExceeded:   ErrRetentionExceeded,
+	wire.StatusValueTooLarge:       ErrResultTooLarge,
+}
+
+// convertStatus returns the error that a final status stands for, or nil.
+func convertStatus(status wire.Status) error {
+	if failureCauses[status] == nil {
+		return nil
 	}
-	if !result.Found && (opcode == wire.OpGet || opcode == wire.OpExpire) {
-		return ErrNotFound
-	}
-	return nil
+	return &dispatch.Error{Cause: failureCauses[status], Unknown: status == wire.StatusRetentionExceeded}
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,14 +30,46 @@ type Result struct {
 	ExpiresAt time.Time
 }
 
+// completion is what the futures of operations and of transactions share.
+type completion struct {
+	ctx  context.Context
+	done chan struct{}
+	err  error
+}
+
+// waitUntilDone returns nil once done is closed, or an error if the context is cancelled first.
+func (c *completion) waitUntilDone(isWrite bool) error {
+	select {
+	case <-c.done:
+		return nil
+	case <-c.ctx.Done():
+	}
+	if errors.Is(c.ctx.Err(), context.DeadlineExceeded) {
+		<-c.done // The engine has the same deadline, and knows whether a write was sent.
+	}
+	select {
+	case <-c.done:
+		return nil
+	default:
+		return &dispatch.Error{Cause: c.ctx.Err(), Unknown: isWrite}
+	}
+}
+
+// setError stores err, a failure to get an answer from the cluster.
+func (c *completion) setError(err error) {
+	c.err = err
+	deadline, hasDeadline := c.ctx.Deadline()
+	if hasDeadline && !time.Now().Before(deadline) || errors.Is(c.ctx.Err(), context.DeadlineExceeded) {
+		c.err = fmt.Errorf("%w (%w)", err, context.DeadlineExceeded)
+	}
+}
+
 // Future is an operation in progress. Operations in progress are concurrent: they take effect in
 // any order, also on one key.
 type Future struct {
-	ctx    context.Context
+	completion
 	opcode wire.Opcode
-	done   chan struct{}
 	result Result
-	err    error
 }
 
 // Done returns a channel that is closed once the operation has finished or its deadline has passed.
@@ -45,20 +78,10 @@ func (f *Future) Done() <-chan struct{} { return f.done }
 // Wait returns the operation's outcome. If the operation's context is cancelled first, Wait returns
 // at once, with [ErrUnknownOutcome] for a write; the write continues until its deadline.
 func (f *Future) Wait() (Result, error) {
-	select {
-	case <-f.done:
-		return f.result, f.err
-	case <-f.ctx.Done():
+	if err := f.waitUntilDone(f.opcode.IsWrite()); err != nil {
+		return Result{}, err
 	}
-	if errors.Is(f.ctx.Err(), context.DeadlineExceeded) {
-		<-f.done // The engine has the same deadline, and knows whether a write was sent.
-	}
-	select {
-	case <-f.done:
-		return f.result, f.err
-	default:
-		return Result{}, &dispatch.Error{Cause: f.ctx.Err(), Unknown: f.opcode.IsWrite()}
-	}
+	return f.result, f.err
 }
 
 // GetAsync starts [Client.Get].
@@ -84,9 +107,7 @@ func (c *Client) IncrementAsync(ctx context.Context, key string, delta int64, op
 
 // ExpireAsync starts [Client.Expire].
 func (c *Client) ExpireAsync(ctx context.Context, key string, ttl time.Duration, options ...Option) *Future {
-	expiry := WithTTL(ttl)
-	expiry.opcodes = expireOnly
-	return c.PersistAsync(ctx, key, append([]Option{expiry}, options...)...)
+	return c.PersistAsync(ctx, key, prependTTL(ttl, options)...)
 }
 
 // PersistAsync starts [Client.Persist].
@@ -95,24 +116,15 @@ func (c *Client) PersistAsync(ctx context.Context, key string, options ...Option
 }
 
 func (c *Client) startOperation(ctx context.Context, operation wire.Operation, options []Option) *Future {
-	future := &Future{ctx: ctx, opcode: operation.Opcode, done: make(chan struct{})}
-	timeout := c.timeout
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		timeout = min(time.Until(deadline), maxTimeout)
-	}
-	var err error
+	future := &Future{completion: completion{ctx: ctx, done: make(chan struct{})}, opcode: operation.Opcode}
+	deadline, err := c.getDeadline(ctx)
 	if len(options) > 0 {
-		operation, err = applyOptions(operation, options)
+		var optionError error
+		operation, optionError = applyOptions(operation, 1<<operation.Opcode, options)
+		err = cmp.Or(optionError, err)
 	}
-	switch contextError := ctx.Err(); {
-	case err != nil:
-		err = &dispatch.Error{Cause: err}
-	case timeout <= 0 || errors.Is(contextError, context.DeadlineExceeded):
-		err = &dispatch.Error{Cause: ErrTimeout}
-	case contextError != nil:
-		err = &dispatch.Error{Cause: contextError}
-	default:
-		err = c.engine.Submit(&operation, c.platform.Monotonic()+timeout, future.complete, 0)
+	if err == nil {
+		err = c.engine.Submit(&operation, deadline, future.complete, 0)
 	}
 	if err != nil {
 		future.complete(0, nil, err)
@@ -123,26 +135,43 @@ func (c *Client) startOperation(ctx context.Context, operation wire.Operation, o
 // maxTimeout keeps the sum of a distant deadline and the monotonic clock within int64.
 const maxTimeout = 100 * 365 * 24 * time.Hour
 
+// getDeadline returns the deadline of an operation on the monotonic clock, or an error if ctx has ended.
+func (c *Client) getDeadline(ctx context.Context) (time.Duration, error) {
+	timeout := c.timeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(time.Until(deadline), maxTimeout)
+	}
+	switch err := ctx.Err(); {
+	case timeout <= 0 || errors.Is(err, context.DeadlineExceeded):
+		return 0, &dispatch.Error{Cause: ErrTimeout}
+	case err != nil:
+		return 0, &dispatch.Error{Cause: err}
+	}
+	return c.platform.Monotonic() + timeout, nil
+}
+
 func (f *Future) complete(_ uint64, result *wire.Result, err error) {
 	defer close(f.done)
 	if err != nil {
-		f.err = err
-		deadline, hasDeadline := f.ctx.Deadline()
-		if hasDeadline && !time.Now().Before(deadline) || errors.Is(f.ctx.Err(), context.DeadlineExceeded) {
-			f.err = fmt.Errorf("%w (%w)", err, context.DeadlineExceeded)
-		}
+		f.setError(err)
 		return
 	}
-	f.result = Result{
+	f.result = convertResult(f.opcode, result)
+	f.err = convertStatus(result.Status)
+	if f.err == nil && !result.Found && (f.opcode == wire.OpGet || f.opcode == wire.OpExpire) {
+		f.err = &dispatch.Error{Cause: ErrNotFound}
+	}
+}
+
+func convertResult(opcode wire.Opcode, result *wire.Result) Result {
+	converted := Result{
 		Value: bytes.Clone(result.Value), Found: result.Found, Revision: result.Revision,
 		ExpiresAt: convertExpiry(result.ExpiresAt),
 	}
-	if f.opcode == wire.OpIncrement {
-		f.result.Counter, _ = strconv.ParseInt(string(result.Value), 10, 64) // Absent is 0.
+	if opcode == wire.OpIncrement {
+		converted.Counter, _ = strconv.ParseInt(string(result.Value), 10, 64) // Absent is 0.
 	}
-	if cause := getFailureCause(f.opcode, result); cause != nil {
-		f.err = &dispatch.Error{Cause: cause, Unknown: result.Status == wire.StatusRetentionExceeded}
-	}
+	return converted
 }
 
 func convertExpiry(unixMilliseconds int64) time.Time {

@@ -4,11 +4,12 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-// Option modifies a write. A write takes at most one condition and one expiry option. An option
-// that does not suit the write makes it fail with [ErrInvalidArgument].
+// Option modifies a write, an operation of a transaction or a whole transaction. An operation takes at most
+// one condition and one expiry option. An option that does not suit it makes it fail with [ErrInvalidArgument].
 type Option struct {
 	name    string
 	opcodes opcodeSet
@@ -27,6 +28,9 @@ const (
 	incrementOnly opcodeSet = 1 << wire.OpIncrement
 	expireOnly    opcodeSet = 1 << wire.OpExpire
 	anyWrite                = putOnly | deleteOnly | incrementOnly | expireOnly
+	// readOnly stands for the Get and the Check of a transaction, and transactionOnly for the whole.
+	readOnly        opcodeSet = 1 << wire.OpGet
+	transactionOnly opcodeSet = 1
 )
 
 type optionKind uint8
@@ -36,34 +40,38 @@ const (
 	kindExpiry
 )
 
-func applyOptions(operation wire.Operation, options []Option) (wire.Operation, error) {
+// applyOptions returns operation as options modify it. Each option must suit target.
+func applyOptions(operation wire.Operation, target opcodeSet, options []Option) (wire.Operation, error) {
 	var kinds optionKind
 	for _, option := range options {
 		problem := option.problem
 		switch {
-		case option.opcodes&(1<<operation.Opcode) == 0:
+		case option.opcodes&target == 0:
 			problem = "it does not suit this operation"
 		case kinds&option.kind != 0:
 			problem = "a write takes at most one condition and one expiry option"
 		}
 		if problem != "" {
-			return operation, fmt.Errorf("%w: option %s: %s", ErrInvalidArgument, option.name, problem)
+			return operation, newInvalidError("option %s: %s", option.name, problem)
 		}
 		kinds |= option.kind
 		option.apply(&operation)
 	}
 	if operation.HasLowerBound && operation.HasUpperBound && operation.LowerBound > operation.UpperBound {
-		return operation, fmt.Errorf("%w: lower bound %d exceeds upper bound %d", ErrInvalidArgument, operation.LowerBound,
-			operation.UpperBound)
+		return operation, newInvalidError("lower bound %d exceeds upper bound %d", operation.LowerBound, operation.UpperBound)
 	}
 	if operation.AttemptAge != 0 && len(operation.IdempotencyKey) == 0 {
-		return operation, fmt.Errorf("%w: option WithFirstAttempt needs WithIdempotencyKey", ErrInvalidArgument)
+		return operation, newInvalidError("option WithFirstAttempt needs WithIdempotencyKey")
 	}
 	return operation, nil
 }
 
+func newInvalidError(format string, values ...any) error {
+	return &dispatch.Error{Cause: fmt.Errorf("%w: %s", ErrInvalidArgument, fmt.Sprintf(format, values...))}
+}
+
 func newCondition(name string, condition wire.Condition, revision uint64, value []byte) Option {
-	return Option{name: name, opcodes: putOnly | deleteOnly | expireOnly, kind: kindCondition,
+	return Option{name: name, opcodes: anyWrite | readOnly, kind: kindCondition,
 		apply: func(o *wire.Operation) {
 			o.Condition = condition
 			o.ExpectedRevision = revision
@@ -71,26 +79,37 @@ func newCondition(name string, condition wire.Condition, revision uint64, value 
 		}}
 }
 
-// IfAbsent makes a Put apply only if the key does not exist.
+// IfAbsent makes an operation apply only if the key does not exist.
 func IfAbsent() Option { return newCondition("IfAbsent", wire.ConditionAbsent, 0, nil) }
 
-// IfPresent makes a Put, Delete, Expire or Persist apply only if the key exists.
+// IfPresent makes an operation apply only if the key exists.
 func IfPresent() Option { return newCondition("IfPresent", wire.ConditionPresent, 0, nil) }
 
-// IfRevision makes a Put, Delete, Expire or Persist apply only if the key has revision. Revision 0
+// IfRevision makes an operation apply only if the key has revision. Revision 0
 // stands for an absent key.
 func IfRevision(revision uint64) Option {
 	return newCondition("IfRevision", wire.ConditionRevision, revision, nil)
 }
 
-// IfValue makes a Put, Delete, Expire or Persist apply only if the key exists and has value.
+// IfValue makes an operation apply only if the key exists and has value.
 func IfValue(value []byte) Option { return newCondition("IfValue", wire.ConditionValue, 0, value) }
 
-// WithTTL makes the key of a Put expire after ttl, which must be positive. It is rounded up to
+// WithTTL makes the key of a Put or Increment expire after ttl, which must be positive. It is rounded up to
 // whole milliseconds, and measured on the cluster's clock.
 func WithTTL(ttl time.Duration) Option {
-	option := Option{name: "WithTTL", opcodes: putOnly, kind: kindExpiry, apply: func(o *wire.Operation) {
+	return newTTL("WithTTL", putOnly|incrementOnly, ttl, 0)
+}
+
+// WithInitialTTL is like [WithTTL] for an Increment, but applies only if the key has no expiry yet. The counter
+// thus ends ttl after its first increment, as that of a rate limit does.
+func WithInitialTTL(ttl time.Duration) Option {
+	return newTTL("WithInitialTTL", incrementOnly, ttl, wire.ExpiryIfNone)
+}
+
+func newTTL(name string, opcodes opcodeSet, ttl time.Duration, condition wire.ExpiryCondition) Option {
+	option := Option{name: name, opcodes: opcodes, kind: kindExpiry, apply: func(o *wire.Operation) {
 		o.Expiry = (ttl - 1).Milliseconds() + 1
+		o.ExpiryCondition = condition
 	}}
 	if ttl <= 0 {
 		option.problem = fmt.Sprintf("ttl %s is not positive", ttl)
@@ -98,12 +117,18 @@ func WithTTL(ttl time.Duration) Option {
 	return option
 }
 
-// WithExpiry makes the key of a Put expire when the cluster's clock reaches expiresAt.
+// prependTTL returns the options of an Expire.
+func prependTTL(ttl time.Duration, options []Option) []Option {
+	return append([]Option{newTTL("WithTTL", expireOnly, ttl, 0)}, options...)
+}
+
+// WithExpiry makes the key of a Put or Increment expire when the cluster's clock reaches expiresAt.
 func WithExpiry(expiresAt time.Time) Option {
-	option := Option{name: "WithExpiry", opcodes: putOnly, kind: kindExpiry, apply: func(o *wire.Operation) {
+	option := Option{name: "WithExpiry", opcodes: putOnly | incrementOnly, kind: kindExpiry}
+	option.apply = func(o *wire.Operation) {
 		o.Expiry = expiresAt.UnixMilli()
 		o.Flags |= wire.FlagAbsoluteExpiry
-	}}
+	}
 	if expiresAt.UnixMilli() <= 0 {
 		option.problem = fmt.Sprintf("expiresAt %s is not after the Unix epoch", expiresAt)
 	}
@@ -145,9 +170,9 @@ func WithUpperBound(bound int64) Option {
 // WithIdempotencyKey makes a write safe to repeat. For the cluster's idempotency retention, 10 minutes
 // by default, a write to the same key with the same idempotencyKey, from any client, has no effect. It
 // returns the first write's result, or [ErrIdempotencyMismatch] if its arguments differ. Add
-// [WithFirstAttempt], or a later repeat applies again.
+// [WithFirstAttempt], or a later repeat applies again. For a transaction, the key is that of its first operation.
 func WithIdempotencyKey(idempotencyKey string) Option {
-	option := Option{name: "WithIdempotencyKey", opcodes: anyWrite, apply: func(o *wire.Operation) {
+	option := Option{name: "WithIdempotencyKey", opcodes: anyWrite | transactionOnly, apply: func(o *wire.Operation) {
 		o.IdempotencyKey = []byte(idempotencyKey)
 	}}
 	if idempotencyKey == "" {
@@ -160,7 +185,7 @@ func WithIdempotencyKey(idempotencyKey string) Option {
 // A repeat that comes after the retention then fails with [ErrRetentionExceeded] instead of applying
 // again. Store startTime with the idempotency key, and pass it to every attempt.
 func WithFirstAttempt(startTime time.Time) Option {
-	option := Option{name: "WithFirstAttempt", opcodes: anyWrite, apply: func(o *wire.Operation) {
+	option := Option{name: "WithFirstAttempt", opcodes: anyWrite | transactionOnly, apply: func(o *wire.Operation) {
 		o.SetAttemptAge(time.Since(startTime))
 	}}
 	if startTime.IsZero() {

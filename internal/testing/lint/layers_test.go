@@ -19,7 +19,7 @@ var allowedImports = map[string][]string{
 	"storage":   {"base", "protocol", "consensus", "process"},
 	"control":   {"base", "protocol", "consensus", "process"},
 	"access":    {"base", "protocol"},
-	"client":    {"base", "protocol", "access/dispatch", "access/relay"},
+	"client":    {"base", "protocol", "access/coordinator", "access/dispatch", "access/relay"},
 	"operator":  {"base", "protocol", "client"},
 	"testing":   {"base", "protocol", "storage/sampler", "control", "access", "client", "operator"},
 	"cli": {

@@ -1,0 +1,273 @@
+package coordinator
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+	"unsafe"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+const (
+	maxRecycledCallSize = 8 << 10
+	// stepOverhead is about the encoded size of a step without its byte strings.
+	stepOverhead = 24
+)
+
+// call is one transaction, from its submission to its callback.
+type call struct {
+	callState
+	// encoded is the whole transaction as the Value of one operation.
+	encoded        []byte
+	idempotencyKey []byte
+	// results has an element for each step.
+	results []wire.Result
+	// handleWhole is handleWholeResult, bound once.
+	handleWhole dispatch.Callback
+}
+
+// callState is the part of a call that is zeroed for reuse.
+type callState struct {
+	coordinator *Coordinator
+	sender      sender
+	callback    Callback
+	token       uint64
+	deadline    time.Duration
+	// attemptAge is the transaction's AttemptAge at submitTime, which is set only with it.
+	attemptAge uint32
+	submitTime time.Duration
+	// limit bounds the values in the results.
+	limit       uint32
+	fingerprint uint64
+	// encodedSteps is the end of encoded.
+	encodedSteps []byte
+	isReadOnly   bool
+	// size is what the call has added to Coordinator.pendingBytes.
+	size int
+	// operation and outcome are fields because a pointer to either escapes.
+	operation wire.Operation
+	outcome   Outcome
+}
+
+var callPool sync.Pool
+
+func newCall() *call {
+	c, isRecycled := callPool.Get().(*call)
+	if !isRecycled {
+		c = &call{}
+		c.handleWhole = c.handleWholeResult
+	}
+	return c
+}
+
+// recycle makes c available to newCall. Nothing may refer to c afterwards.
+func (c *call) recycle() {
+	if c.size <= maxRecycledCallSize {
+		c.callState = callState{}
+		clear(c.results)
+		callPool.Put(c)
+	}
+}
+
+// validate checks transaction against the limits that can be checked before it is copied.
+func validate(transaction *Transaction) (payloadSize int, err error) {
+	if count := len(transaction.Operations); count == 0 || count > wire.MaxTransactionStepCount {
+		return 0, fmt.Errorf("%w: transaction has %d operations, the limits are 1 to %d, on at most %d keys",
+			wire.ErrInvalidOperation, count, wire.MaxTransactionStepCount, wire.MaxTransactionKeyCount)
+	}
+	for index := range transaction.Operations {
+		operation := &transaction.Operations[index]
+		if err := operation.Validate(); err != nil {
+			return 0, fmt.Errorf("%w (operation %d)", err, index)
+		}
+		if len(operation.IdempotencyKey) > 0 {
+			return 0, fmt.Errorf("%w: operation %d has an idempotency key, which belongs to the whole transaction",
+				wire.ErrInvalidOperation, index)
+		}
+		payloadSize += dispatch.GetPayloadSize(operation)
+	}
+	if payloadSize > wire.MaxTransactionSize {
+		return 0, fmt.Errorf("%w: transaction has %d bytes of keys and values, the limit is %d",
+			wire.ErrInvalidOperation, payloadSize, wire.MaxTransactionSize)
+	}
+	return payloadSize, nil
+}
+
+// startCall submits transaction as one operation, which is all that it takes if its keys share a group.
+func (c *Coordinator) startCall(
+	sender sender, transaction *Transaction, deadline time.Duration, callback Callback, token uint64,
+) error {
+	payloadSize, err := validate(transaction)
+	switch {
+	case err != nil:
+		return &dispatch.Error{Cause: err}
+	case c.isClosed.Load():
+		return errClosedRefusal
+	case c.GetPendingBytes() >= c.config.MaxPendingBytes:
+		return errOverloadedRefusal
+	}
+	started := newCall()
+	started.coordinator = c
+	started.sender = sender
+	started.callback = callback
+	started.token = token
+	started.deadline = deadline
+	started.copyTransaction(transaction, payloadSize)
+	operation := started.newCommit(transaction.Operations[0].Key, started.encoded, started.limit)
+	if started.isReadOnly {
+		operation.Opcode = wire.OpMultiGet
+	}
+	if err := sender.Submit(operation, deadline, started.handleWhole, 0); err != nil {
+		started.releaseMemory()
+		started.recycle()
+		return err
+	}
+	return nil
+}
+
+func (c *call) copyTransaction(transaction *Transaction, payloadSize int) {
+	stepCount := len(transaction.Operations)
+	c.isReadOnly = transaction.IsReadOnly()
+	c.idempotencyKey = append(c.idempotencyKey[:0], transaction.IdempotencyKey...)
+	c.limit = min(cmp.Or(transaction.Limit, wire.MaxTransactionSize), wire.MaxTransactionSize)
+	c.attemptAge = transaction.AttemptAge
+	if c.attemptAge != 0 {
+		c.submitTime = c.coordinator.config.Platform.Monotonic()
+	}
+	var header wire.Transaction
+	if c.isIdempotent() {
+		c.limit = min(c.limit, wire.MaxValueSize)
+		header.Fingerprint = 1 // It reserves the bytes of the real one.
+	}
+	c.encoded = header.Append(slices.Grow(c.encoded[:0], payloadSize+stepCount*stepOverhead))
+	headerSize := len(c.encoded)
+	for index, step := range transaction.Operations {
+		step.Sequence = uint64(index)
+		step.Generation = 0
+		c.encoded = step.Append(c.encoded)
+	}
+	c.encodedSteps = c.encoded[headerSize:]
+	if c.isIdempotent() {
+		c.fingerprint = max(wire.HashSteps(c.encodedSteps), 1)
+		header.Fingerprint = c.fingerprint
+		header.Append(c.encoded[:0])
+	}
+	c.results = slices.Grow(c.results[:0], stepCount)[:stepCount]
+	c.addMemory(int(unsafe.Sizeof(*c)) + cap(c.encoded) + cap(c.results)*int(unsafe.Sizeof(wire.Result{})))
+}
+
+func (c *call) isIdempotent() bool { return len(c.idempotencyKey) > 0 }
+
+func (c *call) addMemory(size int) {
+	c.size += size
+	c.coordinator.pendingBytes.Add(int64(size))
+}
+
+func (c *call) releaseMemory() { c.coordinator.pendingBytes.Add(-int64(c.size)) }
+
+// newCommit returns the OpCommit with the encoded transaction value. It is valid until the next one.
+func (c *call) newCommit(anchor, value []byte, limit uint32) *wire.Operation {
+	c.operation = wire.Operation{Opcode: wire.OpCommit, Key: anchor, Value: value}
+	c.operation.IdempotencyKey = c.idempotencyKey
+	if limit < wire.MaxTransactionSize {
+		c.operation.Limit = limit
+	}
+	if c.attemptAge != 0 {
+		waitTime := c.coordinator.config.Platform.Monotonic() - c.submitTime
+		c.operation.SetAttemptAge(time.Duration(c.attemptAge)*time.Millisecond + waitTime)
+	}
+	return &c.operation
+}
+
+// handleWholeResult receives the result of the operation that has all steps.
+func (c *call) handleWholeResult(_ uint64, result *wire.Result, err error) {
+	switch {
+	case err != nil:
+		c.reportError(err)
+	case result.Status == wire.StatusNotOwned:
+		startTwoPhaseCommit(c, result)
+		return // Its cleanup outlives the callback, and so c is not recycled.
+	default:
+		c.reportResult(result, nil)
+	}
+	c.recycle()
+}
+
+func (c *call) reportError(err error) {
+	c.releaseMemory()
+	c.callback(c.token, nil, err)
+}
+
+// reportNotApplied reports the cause of err, the failure of an operation that could not have committed c.
+func (c *call) reportNotApplied(err error) {
+	if failure, isFailure := errors.AsType[*dispatch.Error](err); isFailure {
+		err = failure.Cause
+	}
+	c.reportError(&dispatch.Error{Cause: err})
+}
+
+// reportResult reports the result that has decided c. preparedResults are the results of steps that it lacks.
+func (c *call) reportResult(result *wire.Result, preparedResults []byte) {
+	if err := c.decodeOutcome(result, preparedResults); err != nil {
+		cause := fmt.Errorf("result of a transaction with status %s: %w", result.Status, err)
+		c.reportError(&dispatch.Error{Cause: cause, Unknown: !c.isReadOnly})
+		return
+	}
+	c.releaseMemory()
+	c.callback(c.token, &c.outcome, nil)
+}
+
+func (c *call) decodeOutcome(result *wire.Result, preparedResults []byte) error {
+	c.outcome = Outcome{Status: result.Status, FailedIndex: -1}
+	switch result.Status {
+	case wire.StatusIdempotencyMismatch, wire.StatusRetentionExceeded, wire.StatusValueTooLarge:
+		c.outcome.Failure = *result
+		return nil
+	}
+	var decoded wire.TransactionResult
+	if err := decoded.Decode(result.Value); err != nil {
+		return err
+	}
+	resultCount := 0
+	lastIndex := 0
+	for _, encoded := range [...][]byte{decoded.Steps, preparedResults} {
+		err := visitResults(encoded, len(c.results), func(index int, step wire.Result) {
+			step.ExpiresAt = wire.ResolveExpiry(step.ExpiresAt, decoded.Time)
+			c.results[index] = step
+			resultCount++
+			lastIndex = index
+		})
+		if err != nil {
+			return err
+		}
+	}
+	switch {
+	case result.Status == wire.StatusOK && resultCount == len(c.results):
+		c.outcome.Results = c.results
+	case result.Status.IsStepFailure() && resultCount == 1:
+		c.outcome.FailedIndex = lastIndex
+		c.outcome.Failure = c.results[lastIndex]
+	default:
+		return fmt.Errorf("%w: %d results for %d steps", wire.ErrMalformed, resultCount, len(c.results))
+	}
+	return nil
+}
+
+// visitResults calls visit for each of the encoded results of a transaction with stepCount steps.
+func visitResults(encoded []byte, stepCount int, visit func(index int, result wire.Result)) error {
+	var result wire.Result
+	for len(encoded) > 0 {
+		size, err := result.Decode(encoded)
+		if err != nil || result.Sequence >= uint64(stepCount) {
+			return wire.ErrMalformed
+		}
+		visit(int(result.Sequence), result)
+		encoded = encoded[size:]
+	}
+	return nil
+}

@@ -1,0 +1,178 @@
+// Package coordinator runs one-shot transactions by the protocol that [wire.Transaction] describes.
+//
+// Each message of that protocol is an ordinary operation of a [dispatch.Submitter], which routes, batches and
+// resends it. So the coordinator knows no routes and no connections, and runs unchanged on an engine and in a
+// client behind a gateway. It first submits the whole transaction as one operation. If the keys are on several
+// groups, the engine or the group answers with those that need two phases.
+//
+// Guarantees:
+//   - A transaction applies at most once, and wholly or not at all.
+//   - [dispatch.ErrNotApplied] holds for every attempt. A read-only transaction never has an unknown outcome.
+//   - Conflicts and cuts between the keys are retried until the deadline.
+//   - Nothing depends on the coordinator's survival: leaders finish what it abandons.
+//
+// A transaction has no lock. One event at a time continues it: a result, the last of several results, or a timer.
+package coordinator
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+const defaultMaxPendingBytes = 256 << 20
+
+// ErrConflict accompanies dispatch.ErrTimeout if the last attempt of a transaction was aborted.
+var ErrConflict = errors.New("the transaction was aborted by a lock conflict or a slow group")
+
+// Refusals are frequent and all alike, so they are not allocated.
+var (
+	errClosedRefusal     error = &dispatch.Error{Cause: dispatch.ErrClosed}
+	errOverloadedRefusal error = &dispatch.Error{Cause: dispatch.ErrOverloaded}
+)
+
+// Config configures a [Coordinator].
+type Config struct {
+	Platform  platform.Platform
+	Submitter dispatch.Submitter
+	// Executor is the serial executor of the timers. If it is nil, the coordinator creates its own.
+	Executor platform.Executor
+	// MaxPendingBytes bounds the memory of unfinished transactions, without the submitter's copies of their
+	// operations. The default is 256 MiB.
+	MaxPendingBytes int
+}
+
+// Transaction is operations that apply at one instant, in order, or not at all.
+type Transaction struct {
+	// Operations are the steps of [wire.Transaction]. Their Sequence and Generation are ignored.
+	Operations []wire.Operation
+	// IdempotencyKey and AttemptAge are as for one operation on the first key.
+	IdempotencyKey []byte
+	AttemptAge     uint32
+	// Limit is 0, or a limit of the values in the results that is below wire.MaxTransactionSize.
+	Limit uint32
+}
+
+// IsReadOnly reports whether t can change nothing.
+func (t *Transaction) IsReadOnly() bool {
+	isWrite := func(operation wire.Operation) bool { return operation.Opcode.IsWrite() }
+	return len(t.IdempotencyKey) == 0 && !slices.ContainsFunc(t.Operations, isWrite)
+}
+
+// Outcome is the cluster's answer to a transaction. Unless Status is wire.StatusOK, nothing has changed.
+type Outcome struct {
+	// Status is wire.StatusOK, the failure of an operation, wire.StatusIdempotencyMismatch,
+	// wire.StatusRetentionExceeded or wire.StatusValueTooLarge.
+	Status wire.Status
+	// Results accompanies wire.StatusOK, and has one result for each operation.
+	Results []wire.Result
+	// FailedIndex is the operation that has failed, or -1. If several would fail, it is any of them.
+	FailedIndex int
+	// Failure is the result of that operation. With wire.StatusValueTooLarge, its Value is a size that the
+	// results reach, as an unsigned varint.
+	Failure wire.Result
+}
+
+// Callback receives either the outcome of a transaction or a [*dispatch.Error]. It runs where the submitter's
+// callbacks do or on Config.Executor, and must not block. outcome is valid only until it returns.
+type Callback func(token uint64, outcome *Outcome, err error)
+
+// Coordinator is safe for concurrent use.
+type Coordinator struct {
+	config       Config
+	executor     platform.Executor
+	pendingBytes atomic.Int64
+	isClosed     atomic.Bool
+
+	mutex sync.Mutex
+	// lockHolderCount counts the attempts that may hold locks or a commit record, and backoffCount the
+	// transactions that wait for a timer.
+	lockHolderCount, backoffCount int
+	// finishClose is set from Close until both counts permit it to run.
+	finishClose    func()
+	isCloseOverdue bool
+}
+
+// New returns a coordinator.
+func New(config Config) *Coordinator {
+	config.MaxPendingBytes = cmp.Or(config.MaxPendingBytes, defaultMaxPendingBytes)
+	c := &Coordinator{config: config, executor: config.Executor}
+	if c.executor == nil {
+		c.executor = config.Platform.NewExecutor("coordinator")
+	}
+	return c
+}
+
+// sender is the part of a submitter that a [dispatch.Caller] has too.
+type sender interface {
+	Submit(operation *wire.Operation, deadline time.Duration, callback dispatch.Callback, token uint64) error
+}
+
+// Submit copies and starts transaction. deadline is on the platform's monotonic clock. It runs callback exactly
+// once, with token, unless it returns a [*dispatch.Error].
+func (c *Coordinator) Submit(transaction *Transaction, deadline time.Duration, callback Callback, token uint64) error {
+	return c.startCall(c.config.Submitter, transaction, deadline, callback, token)
+}
+
+// SubmitAs is like [Coordinator.Submit] for a caller of the engine that is Config.Submitter.
+func (c *Coordinator) SubmitAs(
+	caller *dispatch.Caller, transaction *Transaction, deadline time.Duration, callback Callback, token uint64,
+) error {
+	return c.startCall(caller, transaction, deadline, callback, token)
+}
+
+// GetPendingBytes returns the memory of unfinished transactions.
+func (c *Coordinator) GetPendingBytes() int { return int(c.pendingBytes.Load()) }
+
+// Close refuses new transactions and new attempts. It runs done once no attempt holds a lock, or after
+// timing.ResolveDelay, from when leaders release the locks anyway. The caller then closes the submitter, which
+// fails the remaining transactions. Close must be called at most once, and may run done before it returns.
+func (c *Coordinator) Close(done func()) {
+	timer := c.executor.After(timing.ResolveDelay, func() {
+		c.updateCounts(func() { c.isCloseOverdue = true })
+	})
+	c.updateCounts(func() {
+		c.isClosed.Store(true)
+		c.finishClose = func() {
+			timer.Stop()
+			if c.config.Executor == nil {
+				c.executor.Close()
+			}
+			done()
+		}
+	})
+}
+
+// updateCounts runs update under the mutex, and then ends a Close that need wait no longer.
+func (c *Coordinator) updateCounts(update func()) {
+	c.mutex.Lock()
+	update()
+	var finishClose func()
+	if c.backoffCount == 0 && (c.lockHolderCount == 0 || c.isCloseOverdue) {
+		finishClose = c.finishClose
+		c.finishClose = nil
+	}
+	c.mutex.Unlock()
+	if finishClose != nil {
+		finishClose()
+	}
+}
+
+// incrementIfOpen adds one to count, a field of c, and reports whether it did.
+func (c *Coordinator) incrementIfOpen(count *int) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed.Load() {
+		return false
+	}
+	*count++
+	return true
+}
