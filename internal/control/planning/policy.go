@@ -67,17 +67,22 @@ func (v SchedulerView) MovingRoutes() []keyspace.Route {
 	return routes
 }
 
-// ListPinnedRoutes implements [scheduler.View].
-func (v SchedulerView) ListPinnedRoutes(now time.Time) (routes []keyspace.Route) {
+// CountPinnedRoutes implements [scheduler.View].
+func (v SchedulerView) CountPinnedRoutes(now time.Time, excluded *keyspace.Span) map[keyspace.GroupID]int {
 	nowMs := now.UnixMilli()
+	counts := map[keyspace.GroupID]int{}
 	for _, record := range v.Catalog.ListGroups() {
-		for route := range v.Catalog.GroupRoutes(keyspace.GroupID(record.Id)) {
-			if route.PinnedUntilMs > nowMs {
-				routes = append(routes, route.Route)
+		id := keyspace.GroupID(record.Id)
+		count := 0
+		for route := range v.Catalog.GroupRoutes(id) {
+			isExcluded := excluded != nil && excluded.Overlaps(route.Span)
+			if route.PinnedUntilMs > nowMs && route.Group == id && !isExcluded {
+				count++
 			}
 		}
+		counts[id] = count
 	}
-	return routes
+	return counts
 }
 
 // EncodePlan returns the command that commits the changes of plan as one version, and logs its

@@ -14,10 +14,21 @@ type cutPlan struct {
 	layout keyspace.Table
 	// placed are the indivisible spans with their groups. They replace what they overlap in layout.
 	placed []keyspace.Route
+	// isTight is true if the route budget permits cuts around the heat. Otherwise the moved pieces reach the
+	// route's end, and take its cold keys with them.
+	isTight bool
 }
 
+// tightCutCount is the number of cuts that keep the cold keys on the source, in routes of their own.
+const tightCutCount = 4
+
 // countRoutes returns the most routes that the plan adds besides one for each target.
-func (p *cutPlan) countRoutes() int { return 4 + 2*len(p.placed) }
+func (p *cutPlan) countRoutes() int {
+	if p.isTight {
+		return tightCutCount + 2*len(p.placed)
+	}
+	return 2 * len(p.placed)
+}
 
 // cutRoutes separates the indivisible spans of the heaviest routes, and spreads their other load. Each route
 // is one change.
@@ -58,13 +69,13 @@ func (p *reliefPlanner) cutRoutes(routes []routeLoad) {
 }
 
 // countAllowedRoutes returns the source's share of the routes that may be added. Half of RouteBurst is reserved
-// for saturated groups, each of which gets enough for one cut while they last.
+// for saturated groups, each of which gets enough to isolate a key while they last.
 func (p *reliefPlanner) countAllowedRoutes() int {
 	available := p.countAvailableRoutes()
 	if !p.isSaturated() {
 		return (available - int(p.RouteBurst)/2) / p.overloadedCount
 	}
-	return max(available/p.overloadedCount, min(available, new(cutPlan).countRoutes()+1))
+	return max(available/p.overloadedCount, min(available, 2))
 }
 
 // startCut returns a plan in which route's indivisible spans have their groups, or why route cannot be cut.
@@ -76,10 +87,11 @@ func (p *reliefPlanner) startCut(route routeLoad, allowance int) (*cutPlan, Reas
 		return nil, limit
 	}
 	plan := &cutPlan{routeLoad: route, layout: keyspace.NewTable(keyspace.Route{Span: route.Span, Group: p.source.id})}
-	if allowance <= plan.countRoutes() && len(p.targets) == 0 {
+	plan.isTight = allowance > tightCutCount
+	if allowance <= 0 && len(p.targets) == 0 {
 		return nil, p.explainLackOfTargets()
 	}
-	if allowance <= plan.countRoutes() {
+	if allowance <= 0 {
 		return nil, SkipRouteBudget
 	}
 	var skipReason Reason
@@ -93,7 +105,7 @@ func (p *reliefPlanner) startCut(route routeLoad, allowance int) (*cutPlan, Reas
 
 func (p *reliefPlanner) placeIndivisible(plan *cutPlan, allowance int) {
 	for _, span := range plan.indivisible {
-		if plan.countRoutes() >= allowance {
+		if plan.countRoutes() >= allowance || !plan.isTight && plan.countRoutes()+2 > allowance {
 			return
 		}
 		plan.placed = append(plan.placed, keyspace.Route{Span: span, Group: p.selectGroup(plan.all.getLoad(span))})
@@ -129,11 +141,15 @@ func (p *reliefPlanner) skipOrMoveRoute(route routeLoad, skipReason Reason) {
 }
 
 // spread gives movedShare of the plan's divisible load to the first of quotas, and returns what remains of
-// them. The source keeps both ends of the heat, so the cold bytes beyond them never move.
+// them. In a tight plan the source keeps both ends of the heat, so the cold bytes beyond them never move.
 func (p *reliefPlanner) spread(plan *cutPlan, quotas []quota, movedShare float64) []quota {
 	total := plan.divisible.getTotal()
 	position := total * (1 - movedShare) / 2
 	end := total - position
+	if !plan.isTight {
+		position *= 2
+		end = total
+	}
 	var pieces []keyspace.Route
 	for len(quotas) > 0 && end-position > p.MinUtilization*min(quotas[0].load, total) {
 		next := &quotas[0]
@@ -150,8 +166,12 @@ func (p *reliefPlanner) spread(plan *cutPlan, quotas []quota, movedShare float64
 			quotas = quotas[1:]
 		}
 	}
-	// Admission sheds by route, so cold neighbors must not share one with the heat that stays.
-	if len(pieces) > 0 && movedShare < 1-p.MinUtilization {
+	switch {
+	case len(pieces) == 0:
+	case !plan.isTight:
+		pieces[len(pieces)-1].End = plan.End
+	case movedShare < 1-p.MinUtilization:
+		// Admission sheds by route, so cold neighbors must not share one with the heat that stays.
 		heat := plan.divisible.enclose(p.MinUtilization).Intersect(plan.Span)
 		plan.layout = plan.layout.Replace(keyspace.Route{Span: heat, Group: p.source.id})
 	}

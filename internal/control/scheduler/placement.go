@@ -30,7 +30,7 @@ func (r *round) isCongested(group *groupState) bool {
 // A pinned route is load that is about to come. Bytes count in full only for a piece that is not hot.
 func (r *round) compareGroups(a, b *groupState, isHot bool) int {
 	score := func(group *groupState) float64 {
-		sum := group.getUtilization() + r.TargetUtilization*float64(group.pinCount)
+		sum := group.getUtilization() + r.TargetUtilization*group.pinWeight
 		if group.IsDegraded {
 			sum++
 		}
@@ -42,24 +42,29 @@ func (r *round) compareGroups(a, b *groupState, isHot bool) int {
 	return cmp.Or(cmp.Compare(score(a), score(b)), cmp.Compare(a.expectedBytes, b.expectedBytes))
 }
 
-// countPins sets each group's pinCount. That reads every route, so the counts are kept for a while.
+// countPins sets each group's pinWeight. That reads every route, so the counts are kept for a while.
 func (r *round) countPins() {
-	if r.pinned == nil || r.now.Monotonic-r.pinnedAt >= r.TrendLength {
-		r.pinned = append([]keyspace.Route{}, r.view.ListPinnedRoutes(r.now.Wall)...)
+	if r.hasPinWeights {
+		return
+	}
+	if r.pinCounts == nil || r.now.Monotonic-r.pinnedAt >= r.TrendLength {
+		r.pinCounts = r.view.CountPinnedRoutes(r.now.Wall, nil)
 		r.pinnedAt = r.now.Monotonic
 	}
-	r.setPinCounts(r.pinned)
+	r.setPinWeights(r.pinCounts)
 }
 
-func (r *round) setPinCounts(pinned []keyspace.Route) {
+// setPinWeights weighs pins less where all groups have many. Few of those sales can be open at once, and
+// a difference of one pin must not outweigh the groups' loads.
+func (r *round) setPinWeights(counts map[keyspace.GroupID]int) {
+	var mean float64
 	for _, state := range r.states {
-		state.pinCount = 0
+		mean += float64(counts[state.id]) / float64(len(r.states))
 	}
-	for _, route := range pinned {
-		if state := r.stateByID[route.Group]; state != nil {
-			state.pinCount++
-		}
+	for _, state := range r.states {
+		state.pinWeight = float64(counts[state.id]) / max(1, mean)
 	}
+	r.hasPinWeights = true
 }
 
 // Placement selects the groups for an operator's pieces, as relief does for its own. Each selection counts
@@ -70,9 +75,7 @@ type Placement struct{ round *round }
 // span may be nil.
 func (s *Scheduler) NewPlacement(span *keyspace.Span, view View, now Clock) Placement {
 	r := s.startRound(view, now)
-	r.setPinCounts(slices.DeleteFunc(view.ListPinnedRoutes(now.Wall), func(route keyspace.Route) bool {
-		return span != nil && span.Overlaps(route.Span)
-	}))
+	r.setPinWeights(view.CountPinnedRoutes(now.Wall, span))
 	return Placement{round: r}
 }
 

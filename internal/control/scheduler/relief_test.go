@@ -238,6 +238,24 @@ func TestReliefAvoidsGroupsWithPinnedRoutes(t *testing.T) {
 	require.InDeltaSlice(t, []float64{0.45, 0, 0.45}, c.measureLoads(), 0.05)
 }
 
+func TestManyPinsOnEveryGroupDoNotOutweighItsLoad(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	until := c.getClock().Wall.Add(time.Hour).UnixMilli()
+	for group, pinCount := range []int{40, 38, 40} {
+		var cuts []*pb.RouteCut
+		for index := range pinCount {
+			cuts = append(cuts, &pb.RouteCut{Key: formatKey(group*keysPerGroup + 900_000 + index), PinnedUntilMs: until})
+		}
+		c.splitManually(cuts...)
+	}
+	c.traffic = []traffic{newUniform(0.3, keysPerGroup, 100_000)}
+	c.run(6 * time.Second)
+	c.traffic = append(c.traffic, newUniform(0.9, 0, 100_000))
+	c.run(3 * time.Second)
+	require.InDeltaSlice(t, []float64{0.45, 0.3, 0.45}, c.measureLoads(), 0.05)
+}
+
 func TestSlowerTargetReceivesLess(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)

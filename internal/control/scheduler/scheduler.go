@@ -22,8 +22,8 @@ type Scheduler struct {
 	routeDebt     float64
 	plannedAt     time.Duration
 	recentReliefs map[string]recentRelief // By the start key of the piece.
-	// pinned holds the routes that were pinned at pinnedAt, or is nil.
-	pinned      []keyspace.Route
+	// pinCounts holds each group's pinned routes at pinnedAt, or is nil.
+	pinCounts   map[keyspace.GroupID]int
 	pinnedAt    time.Duration
 	skips       skipLog
 	maintenance maintenanceState
@@ -53,9 +53,11 @@ type groupState struct {
 	*groupEvidence
 	Group
 	// load, expectedBytes and the counts include handoffs in flight and this round's decisions.
-	load                                   float64
-	expectedBytes                          uint64
-	outgoingCount, incomingCount, pinCount int
+	load                         float64
+	expectedBytes                uint64
+	outgoingCount, incomingCount int
+	// pinWeight is the group's pinned routes, divided by the mean of all groups if that is above 1.
+	pinWeight float64
 	// trigger is why the group needs relief, or "".
 	trigger Reason
 }
@@ -74,6 +76,7 @@ type round struct {
 	goal float64
 	// overloadedCount is the number of groups that need relief or are about to, and at least 1.
 	overloadedCount int
+	hasPinWeights   bool
 	changes         []Change
 }
 

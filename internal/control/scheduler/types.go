@@ -45,8 +45,8 @@ type View interface {
 	Groups() []Group
 	// MovingRoutes returns the routes that have an unfinished handoff, in a deterministic order.
 	MovingRoutes() []keyspace.Route
-	// ListPinnedRoutes returns the routes whose pin outlasts now.
-	ListPinnedRoutes(now time.Time) []keyspace.Route
+	// CountPinnedRoutes returns each group's routes whose pin outlasts now, outside excluded, which may be nil.
+	CountPinnedRoutes(now time.Time, excluded *keyspace.Span) map[keyspace.GroupID]int
 	// IsPaused reports whether an operator has paused automatic changes.
 	IsPaused() bool
 }

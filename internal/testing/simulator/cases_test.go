@@ -307,3 +307,18 @@ func TestRampIsMetWhenTheEstimateIsThreeTimesTooHigh(t *testing.T) {
 	config.EstimateFactor = 3
 	require.LessOrEqual(t, slices.Max(run(t, config).Streams[0].Ticks.P99Ms), 70.0)
 }
+
+// Half of the groups have one route above their capacity, and the route budget has under three routes for each.
+func TestStormOfCutsSharesTheRouteBudget(t *testing.T) {
+	t.Parallel()
+	played, err := scenario.Parse("wide.yaml", []byte(`{duration: 6s,
+  datasets: [{name: seats, key: "event/{n:04}/{i:04}", instances: 200, count: 1000, presplit: true}],
+  streams: [{name: sales, dataset: seats, instances: [0, 99], operations: {put: 1}, rate: [[3s, 0], [3s, 1.3]]}]}`),
+		scenario.Scale{Rate: capacity})
+	require.NoError(t, err)
+	document := run(t, simulator.Config{
+		Scenario: played, GroupCount: 200, GroupCapacity: capacity, Settings: scheduler.DefaultSettings(),
+	})
+	require.LessOrEqual(t, findLastUncleanSecond(document), 3)
+	require.Zero(t, countFailures(document))
+}
