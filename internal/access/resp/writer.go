@@ -80,3 +80,44 @@ func (w *Writer) WriteMapHeader(pairCount int) {
 		w.WriteArrayHeader(2 * pairCount)
 	}
 }
+
+// WriteSetHeader announces memberCount replies that have no order.
+func (w *Writer) WriteSetHeader(memberCount int) {
+	if w.IsRESP3 {
+		w.writeHeader('~', int64(memberCount))
+	} else {
+		w.WriteArrayHeader(memberCount)
+	}
+}
+
+// WriteNullArray writes the reply for an absent array.
+func (w *Writer) WriteNullArray() {
+	if w.IsRESP3 {
+		w.WriteNull()
+	} else {
+		w.WriteArrayHeader(-1)
+	}
+}
+
+// WriteBoolean writes a boolean in version 3, else 1 or 0.
+func (w *Writer) WriteBoolean(value bool) {
+	switch {
+	case w.IsRESP3 && value:
+		w.Buffer = append(w.Buffer, "#t\r\n"...)
+	case w.IsRESP3:
+		w.Buffer = append(w.Buffer, "#f\r\n"...)
+	case value:
+		w.WriteInteger(1)
+	default:
+		w.WriteInteger(0)
+	}
+}
+
+// WriteDouble writes the text of a floating-point number: as a double in version 3, else as a bulk string.
+func (w *Writer) WriteDouble(text []byte) {
+	if w.IsRESP3 {
+		w.Buffer = append(append(append(w.Buffer, ','), text...), '\r', '\n')
+	} else {
+		w.WriteBulk(text)
+	}
+}

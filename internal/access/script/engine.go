@@ -1,0 +1,265 @@
+// Package script runs the Lua 5.1 scripts of EVAL, with the libraries and conversions of Valkey.
+//
+// A script reaches nothing but its [Host]. It has no files, clock or loader, and it can modify no value that
+// outlives its run. A run is bounded in time, in call depth and in the bytes that it allocates.
+//
+// The interpreter, gopher-lua, has no memory limit. So [instrument] turns each construct that allocates into a
+// call that counts it, and this package has its own version of each library function that allocates or loops.
+package script
+
+import (
+	"bytes"
+	"container/list"
+	"crypto/sha1"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	lua "github.com/yuin/gopher-lua"
+	"github.com/yuin/gopher-lua/parse"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/budget"
+	"github.com/hollowbrook/hollowbrook/internal/access/resp"
+)
+
+const (
+	// MaxSourceSize bounds a script's text, because the compiler takes quadratic time and cannot be interrupted.
+	MaxSourceSize = 64 << 10
+	// MaxAllocatedBytes bounds the sum of the allocations of one run, whether or not they are still reachable.
+	MaxAllocatedBytes = 32 << 20
+
+	chunkName = "user_script"
+)
+
+// The errors with which [Engine.Run] stops a script. The script cannot catch them.
+var (
+	ErrTimeLimit   = errors.New("the script exceeded its time limit")
+	ErrMemoryLimit = fmt.Errorf("the script allocated more than %d MiB", MaxAllocatedBytes>>20)
+	ErrNoMemory    = errors.New("the memory budget has no room for the script")
+)
+
+// Host runs the commands of a script.
+type Host interface {
+	// RunCommand returns the RESP2 reply to a command. Both slices are valid until the next call. An error stops
+	// the script.
+	RunCommand(arguments [][]byte) (reply []byte, err error)
+}
+
+// Script is a compiled script. It is immutable.
+type Script struct {
+	// Digest is the SHA-1 of the source, in lower-case hexadecimal.
+	Digest string
+	// IsReadOnly is set if the first line declares the flag no-writes.
+	IsReadOnly bool
+	prototype  *lua.FunctionProto
+	size       int
+}
+
+// Size returns the memory of the script in bytes.
+func (s *Script) Size() int { return s.size }
+
+// Call is one run of a script.
+type Call struct {
+	Script          *Script
+	Keys, Arguments [][]byte
+	Host            Host
+	Timeout         time.Duration
+	// Seed is that of math.random. With equal seeds and equal replies, two runs make equal calls.
+	Seed uint64
+}
+
+// Config configures an [Engine].
+type Config struct {
+	Budget *budget.Budget
+	// CacheBytes bounds the compiled scripts. The least recently used are evicted.
+	CacheBytes int
+	// Concurrency bounds the scripts that compile or run at once.
+	Concurrency int
+}
+
+// Engine compiles, caches and runs scripts. It is safe for concurrent use.
+type Engine struct {
+	config Config
+	// sandboxes has one element for each script that may start. An element is nil until its first use.
+	sandboxes chan *sandbox
+
+	mutex       sync.Mutex
+	byDigest    map[string]*list.Element
+	recentlyRun list.List
+	cachedBytes int
+}
+
+// NewEngine returns an engine with an empty cache.
+func NewEngine(config Config) *Engine {
+	e := &Engine{config: config, sandboxes: make(chan *sandbox, config.Concurrency), byDigest: map[string]*list.Element{}}
+	for range config.Concurrency {
+		e.sandboxes <- nil
+	}
+	return e
+}
+
+// Find returns the cached script with digest, in either case, or nil.
+func (e *Engine) Find(digest []byte) *Script {
+	digest = bytes.ToLower(digest[:min(len(digest), 2*sha1.Size+1)])
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	element := e.byDigest[string(digest)]
+	if element == nil {
+		return nil
+	}
+	e.recentlyRun.MoveToFront(element)
+	return element.Value.(*Script)
+}
+
+// Load returns the compiled form of source, and caches it. The text of an error is that of Valkey's reply.
+func (e *Engine) Load(source []byte) (*Script, error) {
+	if len(source) > MaxSourceSize {
+		return nil, fmt.Errorf("the script has %d bytes, the limit is %d", len(source), MaxSourceSize)
+	}
+	digest := computeDigest(source)
+	if cached := e.Find(digest); cached != nil {
+		return cached, nil
+	}
+	unused := <-e.sandboxes
+	compiled, err := compileScript(string(source))
+	e.sandboxes <- unused
+	if err != nil {
+		return nil, err
+	}
+	if compiled.size > e.config.CacheBytes {
+		return nil, fmt.Errorf("the compiled script has %d bytes, the cache has %d", compiled.size, e.config.CacheBytes)
+	}
+	compiled.Digest = string(digest)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.byDigest[compiled.Digest] == nil {
+		e.evictScripts(e.config.CacheBytes - compiled.size)
+		e.byDigest[compiled.Digest] = e.recentlyRun.PushFront(compiled)
+		e.cachedBytes += compiled.size
+		e.config.Budget.Add(compiled.size)
+	}
+	return compiled, nil
+}
+
+// Flush empties the cache.
+func (e *Engine) Flush() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.evictScripts(0)
+}
+
+func (e *Engine) evictScripts(maxBytes int) {
+	for e.cachedBytes > maxBytes {
+		oldest := e.recentlyRun.Remove(e.recentlyRun.Back()).(*Script)
+		delete(e.byDigest, oldest.Digest)
+		e.cachedBytes -= oldest.size
+		e.config.Budget.Add(-oldest.size)
+	}
+}
+
+// Run runs a script, and writes its reply, which may be an error that it raised, to output. If the host or a limit
+// stops the script, Run writes nothing and returns that error. The timeout includes the wait for other scripts.
+func (e *Engine) Run(call *Call, output *resp.Writer) error {
+	timeout := call.Timeout
+	var s *sandbox
+	select {
+	case s = <-e.sandboxes:
+	default:
+		startTime := time.Now()
+		select {
+		case s = <-e.sandboxes:
+			timeout -= time.Since(startTime)
+		case <-time.After(timeout):
+			return ErrTimeLimit
+		}
+	}
+	if s == nil {
+		s = newSandbox(e.config.Budget)
+	}
+	isReusable, err := s.run(call, timeout, output)
+	if !isReusable {
+		s = nil
+	}
+	e.sandboxes <- s
+	return err
+}
+
+func computeDigest(source []byte) []byte {
+	sum := sha1.Sum(source)
+	return hex.AppendEncode(nil, sum[:])
+}
+
+func compileScript(source string) (compiled *Script, err error) {
+	compiled = &Script{}
+	if strings.HasPrefix(source, "#!") {
+		compiled.IsReadOnly, err = parseShebang(source)
+		if err != nil {
+			return nil, err
+		}
+		source = source[strings.IndexByte(source, '\n'):]
+	}
+	compiled.prototype, err = compileChunk(source)
+	if err != nil {
+		return nil, errors.New("Error compiling script (new function): " + strings.TrimSpace(err.Error()))
+	}
+	compiled.size = len(source) + measurePrototype(compiled.prototype)
+	return compiled, nil
+}
+
+func compileChunk(source string) (prototype *lua.FunctionProto, err error) {
+	// The compiler reports only some of its limits as errors.
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%s: %v", chunkName, cause)
+		}
+	}()
+	statements, err := parse.Parse(strings.NewReader(source), chunkName)
+	if err != nil {
+		return nil, err
+	}
+	return lua.Compile(instrument(statements), chunkName)
+}
+
+// parseShebang checks the first line of source. The flags other than no-writes have no meaning here.
+//
+//nolint:staticcheck // The messages are Valkey's.
+func parseShebang(source string) (isReadOnly bool, err error) {
+	line, _, hasBody := strings.Cut(source, "\n")
+	words := strings.Fields(line)
+	if !hasBody {
+		return false, errors.New("Invalid script shebang")
+	}
+	if words[0] != "#!lua" {
+		return false, fmt.Errorf("Could not find scripting engine '%.128s'", words[0][2:])
+	}
+	for _, option := range words[1:] {
+		flags, isFlags := strings.CutPrefix(option, "flags=")
+		if !isFlags {
+			return false, fmt.Errorf("Unknown lua shebang option: %.128s", option)
+		}
+		for flag := range strings.SplitSeq(flags, ",") {
+			switch flag {
+			case "no-writes":
+				isReadOnly = true
+			case "", "allow-oom", "allow-stale", "no-cluster", "allow-cross-slot-keys":
+			default:
+				return false, fmt.Errorf("Unexpected flag in script shebang: %.128s", flag)
+			}
+		}
+	}
+	return isReadOnly, nil
+}
+
+// measurePrototype estimates the memory of a compiled function and of the functions within it.
+func measurePrototype(prototype *lua.FunctionProto) int {
+	const fixedBytes = 1 << 10
+	size := fixedBytes + 12*cap(prototype.Code) + 48*cap(prototype.Constants) + 24*cap(prototype.DbgCalls) +
+		40*len(prototype.DbgLocals)
+	for _, inner := range prototype.FunctionPrototypes {
+		size += measurePrototype(inner)
+	}
+	return size
+}

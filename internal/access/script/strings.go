@@ -1,0 +1,207 @@
+package script
+
+import (
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+
+	lua "github.com/yuin/gopher-lua"
+)
+
+var stringLibrary = library{definitions: map[string]function{
+	"byte": getBytes, "char": joinBytes, "format": formatArguments, "len": getLength, "rep": repeatString,
+	"sub": getSubstring, "reverse": newByteMapping(slices.Reverse[[]byte]),
+	"lower": newCaseMapping('A', 'a'), "upper": newCaseMapping('a', 'A'),
+	"find": findPattern, "match": matchPattern, "gmatch": iteratePattern, "gsub": replacePattern,
+}}
+
+// textBuilder is a string whose growth is charged.
+type textBuilder struct {
+	s       *sandbox
+	state   *lua.LState
+	builder strings.Builder
+}
+
+func (b *textBuilder) addText(text string) {
+	b.s.checkInterrupt(b.state)
+	if capacity := b.builder.Cap(); b.builder.Len()+len(text) > capacity {
+		b.s.charge(b.state, stringBytes+capacity+len(text))
+		b.builder.Grow(len(text))
+	}
+	b.builder.WriteString(text)
+}
+
+func (b *textBuilder) getValue() lua.LValue { return lua.LString(b.builder.String()) }
+
+// concatenateOperands implements a chain of the operator "..", which associates to the right.
+func concatenateOperands(s *sandbox, state *lua.LState) int {
+	var storage [8]string
+	for top := state.GetTop(); top > 1; top = state.GetTop() {
+		first := top + 1
+		for first > 1 && lua.LVCanConvToString(state.Get(first-1)) {
+			first--
+		}
+		if first >= top {
+			callConcatenation(state)
+			continue
+		}
+		parts := storage[:0]
+		for index := first; index <= top; index++ {
+			parts = append(parts, formatValue(state.Get(index)))
+			s.charge(state, stringBytes/2+len(parts[len(parts)-1]))
+		}
+		state.SetTop(first - 1)
+		state.Push(lua.LString(strings.Join(parts, "")))
+	}
+	return 1
+}
+
+// callConcatenation replaces the top two values by the result of their metamethod.
+func callConcatenation(state *lua.LState) {
+	culprit := state.Get(-2)
+	if lua.LVCanConvToString(culprit) {
+		culprit = state.Get(-1)
+	}
+	metamethod := getMetamethod(state.Get(-2), "__concat")
+	if metamethod == lua.LNil {
+		metamethod = getMetamethod(state.Get(-1), "__concat")
+	}
+	if metamethod == lua.LNil {
+		state.RaiseError("attempt to concatenate a %s value", culprit.Type())
+	}
+	state.Insert(metamethod, state.GetTop()-1)
+	state.Call(2, 1)
+}
+
+// resolvePosition converts a position that may count from the end of text to one that counts from 1.
+func resolvePosition(text string, position int) int {
+	if position < 0 {
+		return max(position+len(text)+1, 0)
+	}
+	return position
+}
+
+func sliceText(text string, first, last int) string {
+	end := min(resolvePosition(text, last), len(text))
+	return text[min(max(resolvePosition(text, first)-1, 0), end):end]
+}
+
+func getLength(_ *sandbox, state *lua.LState) int {
+	return pushResults(state, lua.LNumber(len(checkString(state, 1))))
+}
+
+func getSubstring(_ *sandbox, state *lua.LState) int {
+	part := sliceText(checkString(state, 1), checkInteger(state, 2), getOptionalInteger(state, 3, -1))
+	return pushResults(state, lua.LString(part))
+}
+
+func getBytes(_ *sandbox, state *lua.LState) int {
+	first := getOptionalInteger(state, 2, 1)
+	part := sliceText(checkString(state, 1), first, getOptionalInteger(state, 3, first))
+	for index := range len(part) {
+		state.Push(lua.LNumber(part[index]))
+	}
+	return len(part)
+}
+
+func joinBytes(s *sandbox, state *lua.LState) int {
+	joined := make([]byte, state.GetTop())
+	for index := range joined {
+		code := checkInteger(state, index+1)
+		if code < 0 || code > math.MaxUint8 {
+			state.ArgError(index+1, "invalid value")
+		}
+		joined[index] = byte(code)
+	}
+	return pushResults(state, s.newString(state, joined))
+}
+
+func repeatString(s *sandbox, state *lua.LState) int {
+	text := checkString(state, 1)
+	count := max(checkInteger(state, 2), 0)
+	s.charge(state, stringBytes+count*len(text))
+	return pushResults(state, lua.LString(strings.Repeat(text, count)))
+}
+
+// newByteMapping returns a function that modifies a copy of its argument.
+func newByteMapping(modify func(text []byte)) function {
+	return func(s *sandbox, state *lua.LState) int {
+		text := []byte(checkString(state, 1))
+		modify(text)
+		return pushResults(state, s.newString(state, text))
+	}
+}
+
+// newCaseMapping returns a function that replaces the 26 letters that start at from by those that start at to.
+func newCaseMapping(from, to byte) function {
+	return newByteMapping(func(text []byte) {
+		for index, character := range text {
+			if character-from < 26 {
+				text[index] = character - from + to
+			}
+		}
+	})
+}
+
+// conversionPattern matches what follows "%" in a format: flags and width, precision, and conversion.
+var conversionPattern = regexp.MustCompile(`(?s)^([-+ #0]{0,5}\d{0,2})(\.\d{0,2})?(.?)`)
+
+var quoteReplacer = strings.NewReplacer(`"`, `\"`, `\`, `\\`, "\n", "\\\n", "\r", `\r`, "\x00", `\000`)
+
+func formatArguments(s *sandbox, state *lua.LState) int {
+	formatted := textBuilder{s: s, state: state}
+	rest := checkString(state, 1)
+	for index := 2; rest != ""; {
+		literal, specification, hasConversion := strings.Cut(rest, "%")
+		formatted.addText(literal)
+		if !hasConversion {
+			break
+		}
+		parts := conversionPattern.FindStringSubmatch(specification)
+		rest = specification[len(parts[0]):]
+		if parts[0] == "%" {
+			formatted.addText("%")
+			continue
+		}
+		formatted.addText(formatArgument(state, index, parts[1], parts[2], parts[3]))
+		index++
+	}
+	return pushResults(state, formatted.getValue())
+}
+
+// formatArgument gives the conversions of C's printf to package fmt.
+func formatArgument(state *lua.LState, index int, flags, precision, conversion string) string {
+	switch conversion {
+	case "d", "i":
+		return fmt.Sprintf("%"+flags+precision+"d", truncateNumber(checkNumber(state, index)))
+	case "o", "u", "x", "X":
+		verb := strings.Replace(conversion, "u", "d", 1)
+		return fmt.Sprintf("%"+flags+precision+verb, uint64(truncateNumber(checkNumber(state, index))))
+	case "c":
+		return string([]byte{byte(checkInteger(state, index))})
+	case "e", "E", "f", "g", "G":
+		number := checkNumber(state, index)
+		if math.IsInf(number, 0) || math.IsNaN(number) {
+			return formatNumber(number)
+		}
+		if precision == "" {
+			precision = ".6"
+		}
+		return fmt.Sprintf("%"+flags+precision+conversion, number)
+	case "q":
+		return `"` + quoteReplacer.Replace(checkString(state, index)) + `"`
+	case "s":
+		// Package fmt counts code points, so it lays out a placeholder for each byte.
+		text := checkString(state, index)
+		if precision == "" && len(text) >= 100 {
+			return text
+		}
+		layout := fmt.Sprintf("%"+strings.TrimLeft(flags, "0")+precision+"s", strings.Repeat("x", min(len(text), 100)))
+		size := strings.Count(layout, "x")
+		return strings.Replace(layout, strings.Repeat("x", size), text[:size], 1)
+	}
+	state.RaiseError("invalid option '%%%s' to 'format'", conversion)
+	return ""
+}
