@@ -43,11 +43,24 @@ func printStatusSummary(output io.Writer, status documents.Status) {
 		status.Catalog.Term, status.Catalog.Version)
 	fmt.Fprintf(output, "routes\t%d (%d moving, %s moved so far)\n", status.RouteCount, status.PendingHandoffs,
 		humanize.IBytes(status.BytesMoved))
-	fmt.Fprintf(output, "scheduler\t%s\nreplacement\t%s\n", scheduler, replacement)
+	fmt.Fprintf(output, "scheduler\t%s\nbalance\t%s\n", scheduler, formatBalance(status.Balance))
+	fmt.Fprintf(output, "replacement\t%s\n", replacement)
 	if node, found := status.FindFirstExpiry(); found {
 		fmt.Fprintf(output, "certificates\tvalid until %s (%s)\n", node.CertificateExpiresAt.Format(time.DateOnly), node.Name)
 	}
 	fmt.Fprintln(output)
+}
+
+func formatBalance(balance *documents.Balance) string {
+	if balance == nil {
+		return "unknown: not every group has reported its size"
+	}
+	sizes := fmt.Sprintf("groups store %s to %s", humanize.IBytes(balance.MinBytes), humanize.IBytes(balance.MaxBytes))
+	if balance.IsEven {
+		return "even: " + sizes
+	}
+	return fmt.Sprintf("uneven: %s; quiet routes move until the difference is below %s", sizes,
+		humanize.IBytes(balance.ToleranceBytes))
 }
 
 func printGroups(output io.Writer, groups []documents.GroupStatus) {

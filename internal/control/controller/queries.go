@@ -43,6 +43,7 @@ func (s *operatorService) getStatus(*pb.AdminQuery) documents.Status {
 	for _, record := range s.view.ListGroups() {
 		status.Groups = append(status.Groups, s.describeGroupStatus(record))
 	}
+	status.Balance = describeBalance(status.Groups, &s.scheduler.Settings)
 	for _, node := range s.view.ListNodes() {
 		if member, _ := s.view.FindReplica(node.Name); member == nil {
 			isUp := s.isNodeUp(node.Name) || node.DownSinceMs == 0 && !s.isNodeUnresponsive(node.Name)

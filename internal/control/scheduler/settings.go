@@ -62,6 +62,12 @@ func DefaultSettings() Settings {
 	}
 }
 
+// GetBalanceTolerance returns the difference between two groups' bytes from which a route moves for balance. A
+// smaller difference could be the error of the sizes, or be reversed by the move.
+func (s *Settings) GetBalanceTolerance(meanBytes float64) float64 {
+	return max(3*float64(s.MaxRouteBytes), s.getTolerance()*meanBytes)
+}
+
 // getTolerance returns the difference within which two utilizations, or two loads relative to each other,
 // count as equal.
 func (s *Settings) getTolerance() float64 { return 2 * s.MinUtilization }

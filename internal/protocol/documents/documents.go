@@ -177,6 +177,8 @@ type Status struct {
 	// BytesMoved is the total that finished handoffs have imported.
 	BytesMoved      uint64 `json:"bytes_moved"`
 	SchedulerPaused bool   `json:"scheduler_paused"`
+	// Balance is nil until every active group has reported its size.
+	Balance *Balance `json:"balance,omitempty"`
 	// ReplacementDelaySeconds is 0 if automatic replacement is disabled.
 	ReplacementDelaySeconds float64 `json:"replacement_delay_seconds"`
 	// ClockSkewSeconds is the time that expires keys minus the catalog nodes' median wall time.
@@ -185,6 +187,15 @@ type Status struct {
 	// RemovedNodes may not register, and DrainedHosts receive no replica.
 	RemovedNodes []string `json:"removed_nodes,omitempty"`
 	DrainedHosts []string `json:"drained_hosts,omitempty"`
+}
+
+// Balance compares the sizes of the active groups.
+type Balance struct {
+	MinBytes uint64 `json:"min_bytes"`
+	MaxBytes uint64 `json:"max_bytes"`
+	// ToleranceBytes is the difference from which the scheduler moves quiet routes.
+	ToleranceBytes uint64 `json:"tolerance_bytes"`
+	IsEven         bool   `json:"even"`
 }
 
 // CatalogStatus describes the catalog group.
