@@ -23,12 +23,13 @@ printf '%-10s %-12s %9s %12s %8s %8s %6s %8s %9s\n' workload system 'in flight' 
 run_trial clients 3s
 run_trial latency 1s
 if [[ $system == etcd ]]; then
-	for workload in put get increment; do
+	for workload in put get increment hold; do
 		run_trial $workload 1s -in-flight 128 -in-flight 256 -in-flight 512
 	done
 else
 	run_trial put 1.5s -in-flight 8192
 	run_trial put 1.5s -in-flight 8192 -secure
+	run_trial hold 3s -in-flight 2048 -secure
 	run_trial increment 1.5s -in-flight 16384
 	run_trial get 1.5s -in-flight 16384 -secure
 	run_trial get 2s -in-flight 16384

@@ -99,6 +99,9 @@ func (e *etcdCluster) connect(count int) (connections []connection, err error) {
 func callEtcd(client *clientv3.Client, kind operationType, key string, value []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), operationTimeout)
 	defer cancel()
+	if kind == operationHold {
+		return nil, holdOnEtcd(ctx, client, key, string(value))
+	}
 	if kind != operationGet {
 		_, err := client.Put(ctx, key, string(value))
 		return nil, err
@@ -108,6 +111,22 @@ func callEtcd(client *clientv3.Client, kind operationType, key string, value []b
 		return nil, err
 	}
 	return response.Kvs[0].Value, nil
+}
+
+// holdOnEtcd sets no TTL, because a lease would cost etcd a further write.
+func holdOnEtcd(ctx context.Context, client *clientv3.Client, firstKey, value string) error {
+	var conditions []clientv3.Cmp
+	var puts []clientv3.Op
+	for seat := range holdSeatCount {
+		key := string(formatSeatKey(nil, []byte(firstKey), seat))
+		conditions = append(conditions, clientv3.Compare(clientv3.CreateRevision(key), "=", 0))
+		puts = append(puts, clientv3.OpPut(key, value))
+	}
+	response, err := client.Txn(ctx).If(conditions...).Then(puts...).Commit()
+	if err == nil && !response.Succeeded {
+		return errSeatHeld
+	}
+	return err
 }
 
 func (e *etcdCluster) stop() (err error) {

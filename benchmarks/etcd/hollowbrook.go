@@ -8,7 +8,9 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
@@ -17,7 +19,10 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 )
 
-const hollowbrookClientsPerCore = 8
+const (
+	hollowbrookClientsPerCore = 8
+	holdTTL                   = 10 * time.Minute
+)
 
 type hollowbrookCluster struct {
 	*localcluster.Cluster
@@ -49,18 +54,65 @@ func (h *hollowbrookCluster) connect(count int) (connections []connection, err e
 		if index < len(executors) {
 			executors[index] = host.NewExecutor("client")
 		}
+		executor := executors[index%len(executors)]
 		engine := dispatch.New(dispatch.Config{
 			Platform: host, Network: credentials.NewNetwork(transport.RoleWrite), Endpoints: h.Endpoints,
-			Executor: executors[index%len(executors)],
+			Executor: executor,
 		})
 		h.engines = append(h.engines, engine)
-		connections = append(connections, newHollowbrookConnection(host, engine))
+		transactions := coordinator.New(coordinator.Config{Platform: host, Submitter: engine, Executor: executor})
+		connections = append(connections, newHollowbrookConnection(host, engine, transactions))
 	}
 	return connections, err
 }
 
-func newHollowbrookConnection(host platform.Platform, engine *dispatch.Engine) connection {
+// holdBuffer is the storage of one hold until the coordinator has copied it.
+type holdBuffer struct {
+	transaction coordinator.Transaction
+	operations  [holdSeatCount]wire.Operation
+}
+
+var holdBuffers = sync.Pool{New: func() any { return &holdBuffer{} }}
+
+func holdOnHollowbrook(
+	transactions *coordinator.Coordinator, deadline time.Duration, firstKey, value []byte, done func([]byte, error),
+) {
+	buffer := holdBuffers.Get().(*holdBuffer)
+	defer holdBuffers.Put(buffer)
+	for seat := range buffer.operations {
+		operation := &buffer.operations[seat]
+		operation.Opcode = wire.OpPut
+		operation.Key = formatSeatKey(operation.Key[:0], firstKey, seat)
+		operation.Value = value
+		operation.Condition = wire.ConditionAbsent
+		operation.Expiry = holdTTL.Milliseconds()
+	}
+	buffer.transaction.Operations = buffer.operations[:]
+	err := transactions.Submit(&buffer.transaction, deadline, func(_ uint64, outcome *coordinator.Outcome, err error) {
+		switch {
+		case err != nil:
+			done(nil, err)
+		case outcome.Status == wire.StatusConditionFailed:
+			done(nil, errSeatHeld)
+		case outcome.Status != wire.StatusOK:
+			done(nil, fmt.Errorf("unexpected status %s", outcome.Status))
+		default:
+			done(nil, nil)
+		}
+	}, 0)
+	if err != nil {
+		done(nil, err)
+	}
+}
+
+func newHollowbrookConnection(
+	host platform.Platform, engine *dispatch.Engine, transactions *coordinator.Coordinator,
+) connection {
 	return func(kind operationType, key, value []byte, done func([]byte, error)) {
+		if kind == operationHold {
+			holdOnHollowbrook(transactions, host.Monotonic()+operationTimeout, key, value, done)
+			return
+		}
 		operation := wire.Operation{Opcode: wire.OpGet, Key: key}
 		switch kind {
 		case operationPut:

@@ -58,7 +58,7 @@ func main() {
 		})
 	flag.IntVar(&config.clientCount, "clients", 0, "number of clients (default: by workload and system)")
 	systemNames := flag.String("systems", "etcd,hollowbrook", "systems to run, in order; repeat them to alternate")
-	workloadNames := flag.String("workloads", "put,get,increment,clients,latency",
+	workloadNames := flag.String("workloads", "put,get,increment,hold,clients,latency",
 		"workloads to run; also cold-put, large-put, large-get")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)

@@ -20,6 +20,11 @@ const (
 	largeValueSize   = 1 << 20
 	operationTimeout = 10 * time.Second
 	verifiedKeyCount = 500
+	// The seats of a hold are the first holdSeatCount of the holdStride keys that differ only in their last digit.
+	holdSeatCount = 4
+	holdStride    = 10
+	// holdMultiplier is coprime to the number of blocks, so its multiples visit each once, in a scattered order.
+	holdMultiplier = 61_803_403
 )
 
 type operationType int
@@ -29,7 +34,16 @@ const (
 	operationGet
 	// operationIncrement is a bounded increment on Hollowbrook, and a plain put on etcd.
 	operationIncrement
+	// operationHold is one transaction that puts the seats from its key on, if all are absent.
+	operationHold
 )
+
+var errSeatHeld = errors.New("a seat is already held")
+
+// formatSeatKey appends the key of a seat of the hold that begins at firstKey to buffer.
+func formatSeatKey(buffer, firstKey []byte, seat int) []byte {
+	return append(append(buffer, firstKey[:len(firstKey)-1]...), byte('0'+seat))
+}
 
 type workload struct {
 	name                string
@@ -46,6 +60,7 @@ var workloads = []workload{
 	{"cold-put", operationPut, 10_000_000, smallValueSize, 0, searchLevels},
 	{"get", operationGet, 50_000, smallValueSize, 0, searchLevels},
 	{"increment", operationIncrement, 1, smallValueSize, 0, searchLevels},
+	{"hold", operationHold, 1_000_000_000, smallValueSize, 0, searchLevels},
 	{"clients", operationPut, 200_000, smallValueSize, 2000, []int{2000}},
 	{"latency", operationPut, 200_000, smallValueSize, 1, []int{1}},
 	{"large-put", operationPut, 1000, largeValueSize, 1, largeLevels},
@@ -79,7 +94,8 @@ type run struct {
 	connections    []connection
 	incrementCount atomic.Int64
 	maxCounter     atomic.Int64
-	writtenKeys    chan int // The first acknowledged puts.
+	holdCount      atomic.Int64
+	writtenKeys    chan int // The first acknowledged puts or holds.
 }
 
 func prepareRun(ctx context.Context, running system, load workload) (*run, error) {
@@ -103,12 +119,20 @@ func prepareRun(ctx context.Context, running system, load workload) (*run, error
 func (r *run) measure(ctx context.Context, inFlight int, duration time.Duration) (measurement, error) {
 	start := time.Now()
 	latencies, err := r.drive(ctx, r.operation, inFlight, func(current *slot) (int, bool) {
-		return rand.IntN(r.keyCount), current.startedAt.Sub(start) < duration
+		return r.drawKeyIndex(), current.startedAt.Sub(start) < duration
 	})
 	return measurement{
 		inFlight: inFlight, rate: float64(latencies.TotalCount()) / time.Since(start).Seconds(),
 		p50: time.Duration(latencies.ValueAtQuantile(50)), p99: time.Duration(latencies.ValueAtQuantile(99)),
 	}, err
+}
+
+// drawKeyIndex never repeats the seats of a hold, so every hold writes.
+func (r *run) drawKeyIndex() int {
+	if r.operation == operationHold {
+		return int(r.holdCount.Add(1)) * holdMultiplier % (r.keyCount / holdStride) * holdStride
+	}
+	return rand.IntN(r.keyCount)
 }
 
 func newHistogram() *hdrhistogram.Histogram { return hdrhistogram.New(1000, int64(time.Minute), 2) }
@@ -121,9 +145,12 @@ type slot struct {
 	startedAt time.Time
 }
 
-func (s *slot) selectKey(index int) {
+func (s *slot) selectKey(index int, isSeat bool) {
 	s.keyIndex = index
 	s.key = strconv.AppendInt(append(s.key[:0], "benchmark/"...), int64(1e9+index), 10)
+	if isSeat { // The seats of a hold have one value.
+		index /= holdStride
+	}
 	random := rand.NewPCG(uint64(index), 0)
 	for offset := 0; offset < len(s.value); offset += 8 {
 		binary.LittleEndian.PutUint64(s.value[offset:], random.Uint64())
@@ -158,7 +185,7 @@ func (r *run) drive(
 		var finish func([]byte, error)
 		start := func() {
 			if keyIndex, more := selectNext(current); more && ctx.Err() == nil {
-				current.selectKey(keyIndex)
+				current.selectKey(keyIndex, r.operation == operationHold)
 				send(operation, current.key, current.value, finish)
 			} else {
 				slots.Done()
@@ -192,7 +219,7 @@ func (r *run) checkAnswer(operation operationType, current *slot, value []byte) 
 	switch {
 	case operation == operationGet && !bytes.Equal(value, current.value):
 		return fmt.Errorf("key %s has the wrong value %.128x", current.key, value)
-	case operation == operationPut && len(r.writtenKeys) < verifiedKeyCount:
+	case (operation == operationPut || operation == operationHold) && len(r.writtenKeys) < verifiedKeyCount:
 		select {
 		case r.writtenKeys <- current.keyIndex:
 		default:
@@ -208,13 +235,31 @@ func (r *run) checkAnswer(operation operationType, current *slot, value []byte) 
 	return nil
 }
 
-// verifyData reads a sample of the written keys back, and requires an exact counter.
+// verifyData reads a sample of the written keys back, and requires an exact counter and the refusal of a second hold.
 func (r *run) verifyData(ctx context.Context) error {
-	close(r.writtenKeys)
-	_, err := r.drive(ctx, operationGet, 1, func(*slot) (int, bool) {
-		index, more := <-r.writtenKeys
-		return index, more
-	})
+	var indexes []int
+	for range len(r.writtenKeys) {
+		index := <-r.writtenKeys
+		indexes = append(indexes, index)
+		for seat := 1; seat < holdSeatCount && r.operation == operationHold; seat++ {
+			indexes = append(indexes, index+seat)
+		}
+	}
+	visitKeys := func(operation operationType) error {
+		next := -1
+		_, err := r.drive(ctx, operation, 1, func(*slot) (int, bool) {
+			next++
+			if next == len(indexes) {
+				return 0, false
+			}
+			return indexes[next], true
+		})
+		return err
+	}
+	err := visitKeys(operationGet)
+	if err == nil && r.operation == operationHold && !errors.Is(visitKeys(operationHold), errSeatHeld) {
+		err = errors.New("a second hold of the same seats was not refused")
+	}
 	if r.maxCounter.Load() != r.incrementCount.Load() {
 		err = errors.Join(err,
 			fmt.Errorf("the counter is %d after %d increments", r.maxCounter.Load(), r.incrementCount.Load()))

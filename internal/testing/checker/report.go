@@ -53,6 +53,7 @@ type Report struct {
 	KeysChecked       int64 `json:"keys_checked"`
 	// TransactionsChecked counts the transactions with several checked keys.
 	TransactionsChecked int64 `json:"transactions_checked"`
+	OrdersChecked       int64 `json:"orders_checked"`
 	// OperationsSearched counts the checked operations that Porcupine verified.
 	OperationsSearched int64 `json:"operations_searched"`
 	CountersChecked    int64 `json:"counters_checked"`
@@ -81,6 +82,7 @@ func (r *Report) Merge(other *Report) {
 	r.OperationsChecked += other.OperationsChecked
 	r.KeysChecked += other.KeysChecked
 	r.TransactionsChecked += other.TransactionsChecked
+	r.OrdersChecked += other.OrdersChecked
 	r.OperationsSearched += other.OperationsSearched
 	r.CountersChecked += other.CountersChecked
 	r.VersionsChecked += other.VersionsChecked
@@ -100,6 +102,9 @@ func (r *Report) Describe() []string {
 		verdict, r.OperationsChecked, r.KeysChecked, r.CountersChecked, r.VersionsChecked, r.DecisionsChecked)}
 	if r.TransactionsChecked > 0 {
 		lines[0] += fmt.Sprintf(", %d transactions", r.TransactionsChecked)
+	}
+	if r.OrdersChecked > 0 {
+		lines[0] += fmt.Sprintf(", %d orders", r.OrdersChecked)
 	}
 	for _, violation := range r.Violations[:min(len(r.Violations), maxDescribedViolations)] {
 		lines = append(lines, fmt.Sprintf("  %s: %s", violation.Check, violation.Message))

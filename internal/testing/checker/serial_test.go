@@ -112,8 +112,10 @@ func TestPlantedDefectsOfTransactionsAreReported(t *testing.T) {
 		history  []string
 		expected Check // Empty for a correct history.
 	}{
-		"concurrent read of the old state": {[]string{initial, "2-9: put a x@2, put b x@2", "3-8: get a old@1, get b old@1"}, ""},
-		"unknown outcome, never seen":      {[]string{initial, "2-?: put a x, put b x", "3-4: get a old@1, get b old@1"}, ""},
+		"concurrent read of the old state": {
+			[]string{initial, "2-9: put a x@2, put b x@2", "3-8: get a old@1, get b old@1"}, "",
+		},
+		"unknown outcome, never seen": {[]string{initial, "2-?: put a x, put b x", "3-4: get a old@1, get b old@1"}, ""},
 		"unknown outcome, overwritten": {
 			[]string{initial, "2-?: put a x, put b x", "3-4: get a x@2", "3-6: put b y@3", "7-8: get b y@3"}, "",
 		},

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
@@ -37,6 +38,17 @@ type TransactionOutcome struct {
 	FailedIndex int
 	// Err is the error of a call with neither. Unless it is [dispatch.ErrNotApplied], the outcome is unknown.
 	Err error
+}
+
+// NewTransactionOutcome converts the arguments of a [coordinator.Callback]. The result aliases outcome.
+func NewTransactionOutcome(outcome *coordinator.Outcome, err error) TransactionOutcome {
+	switch {
+	case err != nil:
+		return TransactionOutcome{Err: err}
+	case outcome.Status == wire.StatusOK:
+		return TransactionOutcome{Results: outcome.Results}
+	}
+	return TransactionOutcome{Failure: &outcome.Failure, FailedIndex: outcome.FailedIndex}
 }
 
 // Complete sets the outcome of t, whose access at index i is the operation at operationIndexes[i], or at i if

@@ -97,6 +97,24 @@ func (d *Dataset) AppendKey(buffer []byte, instance int, index int64) []byte {
 	return d.appendKeyWithUUID(buffer, instance, index, deriveUUID(index))
 }
 
+// AppendNewKey appends a key that only uuid gives, near the key at position. uuid fills the placeholder {u}, or else
+// follows the key after a slash.
+func (d *Dataset) AppendNewKey(buffer []byte, position int64, uuid UUID) []byte {
+	instance, index := d.Locate(position)
+	buffer = d.appendKeyWithUUID(buffer, instance, index, uuid)
+	if d.findPlaceholder("u") < 0 {
+		buffer = uuid.Append(append(buffer, '/'))
+	}
+	return buffer
+}
+
+// NewKeySpan returns a span that contains every key of [Dataset.AppendNewKey].
+func (d *Dataset) NewKeySpan() keyspace.Span {
+	span := d.Span()
+	span.End[len(span.End)-1] = '/' + 1
+	return span
+}
+
 func (d *Dataset) appendKeyWithUUID(buffer []byte, instance int, index int64, uuid UUID) []byte {
 	for _, part := range d.template {
 		buffer = append(buffer, part.text...)

@@ -38,6 +38,8 @@ type Draw struct {
 	Operation Operation
 	Instance  int
 	Index     int64
+	// BlockSize is the number of keys of a transaction, from Index on. It is 0 for other operations.
+	BlockSize int
 }
 
 // Chooser draws the operations of one stream without allocating. It is safe for concurrent use if
@@ -100,6 +102,10 @@ func (c *Chooser) Next(random *rand.Rand, at time.Duration) Draw {
 	}
 	draw.Instance = c.stream.FirstInstance + instance
 	draw.Index = c.drawIndex(random, instance, at)
+	if draw.Operation.IsTransaction() {
+		draw.BlockSize = c.stream.MinBlockSize + random.IntN(c.stream.MaxBlockSize-c.stream.MinBlockSize+1)
+		draw.Index = min(draw.Index, c.count-int64(draw.BlockSize))
+	}
 	return draw
 }
 

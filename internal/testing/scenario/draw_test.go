@@ -136,3 +136,51 @@ func TestPlanRoutes(t *testing.T) {
 		require.Equal(t, expected, actual[1:], datasets)
 	}
 }
+
+func TestBlocksStayWithinTheirInstanceAndOrdersWithinTheirSpan(t *testing.T) {
+	for _, template := range []string{"order/{u}", "order/{i:2}", "order/{i}/{u}/paid"} {
+		parsed, err := Parse("blocks.yaml", []byte(`
+duration: 1s
+datasets: [{name: seats, key: "seat/{i:2}", count: 10}, {name: orders, key: "`+template+`", count: 20}]
+streams:
+  - {name: sale, dataset: seats, operations: {hold_block: 1, order: 1, get_block: 1, get: 1}, block_size: [2, 8],
+     order_dataset: orders, rate: 1}`), Scale{})
+		require.NoError(t, err)
+		stream := parsed.Streams[0]
+		chooser := stream.NewChooser(0, 1)
+		random := parsed.NewRandom(0)
+		sizes := map[int]bool{}
+		orderKeys := map[string]bool{}
+		for range 1000 {
+			draw := chooser.Next(random, 0)
+			sizes[draw.BlockSize] = true
+			require.Equal(t, draw.Operation != Get, draw.BlockSize > 0)
+			require.LessOrEqual(t, draw.Index+int64(draw.BlockSize), stream.Dataset.Count)
+			key := stream.OrderDataset.AppendNewKey(nil, random.Int64N(20), UUID{random.Uint64(), random.Uint64()})
+			require.True(t, stream.OrderDataset.NewKeySpan().Contains(key), string(key))
+			orderKeys[string(key)] = true
+		}
+		require.Len(t, sizes, 8, "0, and 2 to 8")
+		require.Len(t, orderKeys, 1000)
+		require.InDelta(t, 4.25, stream.GetMeanKeyCount(), 1e-9)
+	}
+}
+
+func TestParseRefusesImpossibleTransactions(t *testing.T) {
+	for fields, expected := range map[string]string{
+		"dataset: seats, operations: {order: 1}":                                        "order_dataset",
+		"dataset: seats, operations: {order: 1}, order_dataset: nothing":                "order_dataset",
+		"dataset: seats, operations: {hold_block: 1}, block_size: 0":                    "block_size",
+		"dataset: seats, operations: {hold_block: 1}, block_size: [2, 129]":             "block_size",
+		"dataset: seats, operations: {order: 1}, order_dataset: large, block_size: 128": "block_size",
+		"dataset: large, operations: {get_block: 1}, block_size: 11":                    "the count of dataset",
+		"dataset: large, operations: {hold_block: 1}":                                   "the limit is 4194304",
+	} {
+		_, err := Parse("blocks.yaml", []byte(`
+duration: 1s
+datasets: [{name: seats, key: "s/{i:3}", count: 500}, {name: large, key: "l/{i}", count: 10, value_size: 1048576}]
+streams: [{name: sale, rate: 1, `+fields+`}]`), Scale{})
+		require.ErrorContains(t, err, "blocks.yaml:4:", fields)
+		require.ErrorContains(t, err, expected, fields)
+	}
+}

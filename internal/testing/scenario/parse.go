@@ -23,6 +23,7 @@ const (
 	defaultTimeout    = time.Second
 	defaultValueSize  = 128
 	defaultScanLimit  = 50
+	defaultBlockSize  = 4
 	maxUnscaledCount  = 1000
 	maxPointCount     = 100_000
 	minRepeatInterval = 10 * time.Millisecond
@@ -165,7 +166,7 @@ func (s *Scenario) readDataset(f field) *Dataset {
 
 func (s *Scenario) parseStream(item field, index int, names map[string]bool, rateScale float64) *Stream {
 	fields := item.readMapping("name", "dataset", "instances", "operations", "ttl", "scan_limit", "distribution", "rate",
-		"idempotent")
+		"idempotent", "block_size", "order_dataset")
 	stream := &Stream{
 		Name:      readName(fields["name"], names),
 		Index:     index,
@@ -179,9 +180,42 @@ func (s *Scenario) parseStream(item field, index int, names map[string]bool, rat
 		stream.FirstInstance, stream.LastInstance = fields["instances"].readRange(0, int64(stream.LastInstance))
 	}
 	stream.Weights = parseWeights(fields["operations"], stream.Dataset)
+	s.parseTransactions(fields, stream)
 	stream.Distribution = parseDistribution(fields["distribution"], stream.Dataset)
 	stream.Rate = parseRate(fields["rate"], rateScale*float64(stream.InstanceCount()))
 	return stream
+}
+
+// parseTransactions reads the fields of stream that only its transactions use.
+func (s *Scenario) parseTransactions(fields map[string]field, stream *Stream) {
+	stream.MinBlockSize = defaultBlockSize
+	stream.MaxBlockSize = defaultBlockSize
+	maxBlockSize := int64(wire.MaxTransactionKeyCount)
+	otherBytes := 0
+	if fields["order_dataset"].isSet() || stream.Weights[Order] > 0 {
+		stream.OrderDataset = s.readDataset(fields["order_dataset"])
+	}
+	if orders := stream.OrderDataset; stream.Weights[Order] > 0 {
+		maxBlockSize--
+		keySize := len(orders.AppendNewKey(nil, orders.KeyCount()-1, UUID{}))
+		otherBytes = keySize + orders.MaxValueSize
+		if keySize > wire.MaxKeySize {
+			fields["order_dataset"].fail("new keys have up to %d bytes, the limit is %d", keySize, wire.MaxKeySize)
+		}
+	}
+	if fields["block_size"].isSet() {
+		stream.MinBlockSize, stream.MaxBlockSize = fields["block_size"].readRange(1, maxBlockSize)
+	}
+	dataset := stream.Dataset
+	keySize := len(dataset.AppendKey(nil, dataset.Instances-1, dataset.Count-1))
+	switch size := stream.MaxBlockSize*(keySize+dataset.MaxValueSize) + otherBytes; {
+	case stream.GetTransactionShare() == 0:
+	case int64(stream.MaxBlockSize) > dataset.Count:
+		fields["block_size"].fail("a block has up to %d keys, but the count of dataset %q is %d after scaling",
+			stream.MaxBlockSize, dataset.Name, dataset.Count)
+	case size > wire.MaxTransactionSize:
+		fields["block_size"].fail("a transaction has up to %d bytes, the limit is %d", size, wire.MaxTransactionSize)
+	}
 }
 
 func parseWeights(item field, dataset *Dataset) (weights [OperationCount]float64) {

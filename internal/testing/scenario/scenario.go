@@ -57,9 +57,13 @@ type Stream struct {
 	// FirstInstance and LastInstance are inclusive.
 	FirstInstance, LastInstance int
 	// Weights holds each operation's share, indexed by [Operation]. The shares add up to 1.
-	Weights      [OperationCount]float64
-	TTL          time.Duration
-	ScanLimit    int
+	Weights   [OperationCount]float64
+	TTL       time.Duration
+	ScanLimit int
+	// MinBlockSize and MaxBlockSize are the inclusive bounds of the adjacent keys of a transaction.
+	MinBlockSize, MaxBlockSize int
+	// OrderDataset receives the new key of each [Order]. It is nil if the file names none.
+	OrderDataset *Dataset
 	Distribution Distribution
 	// IsIdempotent gives each write a new random idempotency key.
 	IsIdempotent bool
@@ -69,6 +73,19 @@ type Stream struct {
 
 // InstanceCount returns the number of instances that the stream addresses.
 func (s *Stream) InstanceCount() int { return s.LastInstance - s.FirstInstance + 1 }
+
+// GetTransactionShare returns the share of the stream's operations that are transactions.
+func (s *Stream) GetTransactionShare() float64 {
+	return s.Weights[HoldBlock] + s.Weights[Order] + s.Weights[GetBlock]
+}
+
+// GetMeanBlockSize returns the expected number of adjacent keys of a transaction.
+func (s *Stream) GetMeanBlockSize() float64 { return float64(s.MinBlockSize+s.MaxBlockSize) / 2 }
+
+// GetMeanKeyCount returns the expected number of keys of an operation. A scan counts as one.
+func (s *Stream) GetMeanKeyCount() float64 {
+	return 1 + s.GetTransactionShare()*(s.GetMeanBlockSize()-1) + s.Weights[Order]
+}
 
 // Operation is the type of a stream's operation.
 type Operation uint8
@@ -83,16 +100,24 @@ const (
 	Increment           // Adds 1.
 	Take                // Subtracts 1 unless the counter is 0.
 	Scan                // Reads the stream's ScanLimit keys.
+	HoldBlock           // One transaction that puts adjacent keys with the stream's TTL, if all are absent.
+	Order               // A HoldBlock that also puts a new key of the stream's OrderDataset.
+	GetBlock            // One transaction that reads adjacent keys.
 
-	OperationCount = int(Scan) + 1
+	OperationCount = int(GetBlock) + 1
 )
 
-var operationNames = []string{"get", "put", "delete", "hold", "cas", "increment", "take", "scan"}
+var operationNames = []string{
+	"get", "put", "delete", "hold", "cas", "increment", "take", "scan", "hold_block", "order", "get_block",
+}
 
 func (o Operation) String() string { return operationNames[o] }
 
 // IsWrite reports whether the operation can change state.
-func (o Operation) IsWrite() bool { return o != Get && o != Scan }
+func (o Operation) IsWrite() bool { return o != Get && o != Scan && o != GetBlock }
+
+// IsTransaction reports whether the operation is a transaction on a block of adjacent keys.
+func (o Operation) IsTransaction() bool { return o >= HoldBlock }
 
 // FaultAction is what a fault does.
 type FaultAction string

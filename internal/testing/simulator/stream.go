@@ -59,7 +59,11 @@ func newStream(s *simulation, described *scenario.Stream) *stream {
 	}
 	weights := p.Weights
 	valueSize := uint32(p.data.valueSize)
-	p.writeShare = 1 - weights[scenario.Get] - weights[scenario.Scan]
+	p.writeShare = 1 - weights[scenario.Get] - weights[scenario.Scan] - weights[scenario.GetBlock]
+	// A transaction costs as much as its keys, all on the group of its first key.
+	blockSize := p.GetMeanBlockSize()
+	weights[scenario.Get] += weights[scenario.GetBlock] * blockSize
+	weights[scenario.Hold] += weights[scenario.HoldBlock]*blockSize + weights[scenario.Order]*(blockSize+1)
 	for _, next := range []request{
 		{opcode: wire.OpGet, weight: weights[scenario.Get] + weights[scenario.CAS]},
 		{opcode: wire.OpScan, weight: weights[scenario.Scan], size: uint32(p.ScanLimit)},

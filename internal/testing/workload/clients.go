@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"sync"
@@ -9,8 +10,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/relay"
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/stages"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -35,6 +38,8 @@ type clientPool struct {
 type thread struct {
 	executor platform.Executor
 	engines  []dispatch.Submitter
+	// coordinators has one for each engine.
+	coordinators []*coordinator.Coordinator
 }
 
 func newClientPool(target Target, threadCount, clientCount int) *clientPool {
@@ -44,7 +49,10 @@ func newClientPool(target Target, threadCount, clientCount int) *clientPool {
 	}
 	for client := range clientCount {
 		owner := pool.threads[client%threadCount]
-		owner.engines = append(owner.engines, target.newClient(pool, owner.executor))
+		engine := target.newClient(pool, owner.executor)
+		owner.engines = append(owner.engines, engine)
+		owner.coordinators = append(owner.coordinators,
+			coordinator.New(coordinator.Config{Platform: pool.platform, Executor: owner.executor, Submitter: engine}))
 	}
 	return pool
 }
@@ -83,9 +91,9 @@ func (p *clientPool) countGatewayClients() (count int) {
 func (p *clientPool) close() {
 	var closed sync.WaitGroup
 	for _, thread := range p.threads {
-		for _, engine := range thread.engines {
+		for index, engine := range thread.engines {
 			closed.Add(1)
-			engine.Close(closed.Done)
+			thread.coordinators[index].Close(func() { engine.Close(closed.Done) })
 		}
 	}
 	closed.Wait()
@@ -192,6 +200,33 @@ func (w *bulkWorker) handleOutcome(token uint64, result *wire.Result, err error)
 		w.job.handle(int64(token), result)
 	}
 	w.submitOperations()
+}
+
+// scanSpan calls visit with each record of span, in order.
+func (p *clientPool) scanSpan(ctx context.Context, span keyspace.Span, visit func(*wire.Record)) error {
+	for start := bytes.Clone(span.Start); ; {
+		var pageErr error
+		err := p.runBulk(ctx, &bulkJob{
+			count: 1,
+			build: func(_ int64, operation *wire.Operation) {
+				operation.Opcode = wire.OpScan
+				operation.Key = append(operation.Key, start...)
+				operation.Value = append(operation.Value, span.End...)
+				operation.Limit = wire.MaxScanLimit
+			},
+			handle: func(_ int64, result *wire.Result) {
+				var resumeKey []byte
+				resumeKey, pageErr = dispatch.VisitScanPage(result.Value, visit)
+				start = append(start[:0], resumeKey...)
+			},
+		})
+		if err != nil {
+			return err
+		}
+		if pageErr != nil || len(start) == 0 || !span.Contains(start) {
+			return pageErr
+		}
+	}
 }
 
 // warmUp makes every client read keys, so that it has their routes and connections.

@@ -39,7 +39,7 @@ func findExactCounters(played *scenario.Scenario) (isExact []bool) {
 			dataset.IsCounter && !slices.ContainsFunc(listAliasingStreams(played, dataset), func(stream *scenario.Stream) bool {
 				weights := stream.Weights
 				return stream.Dataset != dataset ||
-					weights[scenario.Put]+weights[scenario.Delete]+weights[scenario.Hold]+weights[scenario.CAS] > 0
+					weights[scenario.Put]+weights[scenario.Delete]+weights[scenario.CAS]+getHoldShare(stream) > 0
 			}))
 	}
 	return isExact

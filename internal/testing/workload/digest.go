@@ -6,7 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -23,7 +23,7 @@ func ComputeDigest(ctx context.Context, target Target) (Digest, error) {
 	pool := newClientPool(target, 1, 1)
 	defer pool.close()
 	var digest Digest
-	var start, encoded []byte
+	var encoded []byte
 	hash := xxhash.New()
 	addRecord := func(record *wire.Record) {
 		if record.ExpiresAt == 0 {
@@ -33,27 +33,8 @@ func ComputeDigest(ctx context.Context, target Target) (Digest, error) {
 			_, _ = hash.Write(encoded) // It never fails.
 		}
 	}
-	for isFirst := true; isFirst || len(start) > 0; isFirst = false {
-		var pageErr error
-		err := pool.runBulk(ctx, &bulkJob{
-			count: 1,
-			build: func(_ int64, operation *wire.Operation) {
-				operation.Opcode = wire.OpScan
-				operation.Key = append(operation.Key, start...)
-				operation.Limit = wire.MaxScanLimit
-			},
-			handle: func(_ int64, result *wire.Result) {
-				var resumeKey []byte
-				resumeKey, pageErr = dispatch.VisitScanPage(result.Value, addRecord)
-				start = append(start[:0], resumeKey...)
-			},
-		})
-		if err == nil {
-			err = pageErr
-		}
-		if err != nil {
-			return Digest{}, fmt.Errorf("scan the cluster: %w", err)
-		}
+	if err := pool.scanSpan(ctx, keyspace.Span{}, addRecord); err != nil {
+		return Digest{}, fmt.Errorf("scan the cluster: %w", err)
 	}
 	digest.Hash = fmt.Sprintf("%016x", hash.Sum64())
 	return digest, nil

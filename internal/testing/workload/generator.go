@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/testing/checker"
@@ -26,23 +27,24 @@ const (
 // generator plays one thread's share of every stream. All its state belongs to the thread's
 // executor. Times are offsets from the start of the run.
 type generator struct {
-	run      *run
-	index    int
-	thread   *thread
-	random   *rand.Rand
-	streams  []streamState
-	callback dispatch.Callback
-	pumpTask func()
-	values   []byte
+	run                 *run
+	index               int
+	thread              *thread
+	random              *rand.Rand
+	streams             []streamState
+	callback            dispatch.Callback
+	transactionCallback coordinator.Callback
+	pumpTask            func()
+	values              []byte
 
 	// tasks holds the unfinished operations; a callback's token is an index into it.
-	tasks     []task
-	freeTasks []uint64
-	operation wire.Operation
-	key       []byte
-	value     []byte
-	// idempotencyKey is the buffer of g.operation.IdempotencyKey.
+	tasks          []task
+	freeTasks      []uint64
+	operation      wire.Operation
+	key            []byte
+	value          []byte
 	idempotencyKey []byte
+	buffers        transactionBuffers
 
 	lag       *result.Recorder
 	nextFlush time.Duration
@@ -76,7 +78,8 @@ type task struct {
 	// keyIndex is the key's index in the checked sample, or negative.
 	keyIndex int
 	// event.Call is valid for every task, and the other fields for a checked key.
-	event checker.Event
+	event   checker.Event
+	checked checkedTransaction
 }
 
 func newGenerator(r *run, index int, choosers []*scenario.Chooser) *generator {
@@ -87,6 +90,7 @@ func newGenerator(r *run, index int, choosers []*scenario.Chooser) *generator {
 		random: played.NewRandom(uint64(r.options.Shard.Index)<<32 | uint64(index)), lag: result.NewRecorder(played.Timeout),
 	}
 	g.callback = g.handleOutcome
+	g.transactionCallback = g.handleTransactionOutcome
 	g.pumpTask = g.pump
 	for _, stream := range played.Streams {
 		arrivals := scenario.NewArrivals(stream.Rate, 1/float64(threadCount*r.options.Shard.Count), played.Duration, g.random)
@@ -172,13 +176,18 @@ func (g *generator) startTask(stream *streamState, now time.Duration) {
 	}
 	t := &g.tasks[token]
 	t.stream = stream
-	t.engine = g.thread.engines[0]
 	t.scheduledAt = scheduledAt
 	t.isWriting = false
+	clientIndex := 0
 	if count := len(g.thread.engines); count > 1 {
-		t.engine = g.thread.engines[g.random.IntN(count)]
+		clientIndex = g.random.IntN(count)
 	}
+	t.engine = g.thread.engines[clientIndex]
 	t.Draw = stream.chooser.Next(g.random, scheduledAt)
+	if t.Operation.IsTransaction() {
+		g.startTransaction(token, clientIndex, now)
+		return
+	}
 	g.buildFirstCall(t)
 	g.submit(token, now)
 }
@@ -187,18 +196,27 @@ func (g *generator) startTask(stream *streamState, now time.Duration) {
 func (g *generator) submit(token uint64, now time.Duration) {
 	t := &g.tasks[token]
 	if t.stream.IsIdempotent && g.operation.Opcode.IsWrite() {
-		// The key is not seeded, because a repeated run would get the stored results of the first.
-		g.idempotencyKey = scenario.UUID{rand.Uint64(), rand.Uint64()}.Append(g.idempotencyKey[:0])
-		g.operation.IdempotencyKey = g.idempotencyKey
+		g.operation.IdempotencyKey = g.drawIdempotencyKey()
 	}
 	t.event.Call = now
 	if t.keyIndex >= 0 {
-		t.event = checker.NewEvent(&g.operation, now)
+		t.event = newEvent(&g.operation, t.stream.Dataset, now)
 	}
-	if err := t.engine.Submit(&g.operation, g.run.start+t.scheduledAt+g.run.scenario.Timeout, g.callback,
-		token); err != nil {
+	if err := t.engine.Submit(&g.operation, g.getDeadline(t), g.callback, token); err != nil {
 		g.handleOutcome(token, nil, err)
 	}
+}
+
+// getDeadline returns the deadline of t on the clients' clock.
+func (g *generator) getDeadline(t *task) time.Duration {
+	return g.run.start + t.scheduledAt + g.run.scenario.Timeout
+}
+
+// drawIdempotencyKey returns a key that is valid until the next call. It is not seeded, because a repeated run would
+// get the stored results of the first.
+func (g *generator) drawIdempotencyKey() []byte {
+	g.idempotencyKey = scenario.UUID{rand.Uint64(), rand.Uint64()}.Append(g.idempotencyKey[:0])
+	return g.idempotencyKey
 }
 
 func (g *generator) finishTask(token uint64, now time.Duration, outcome result.Outcome) {

@@ -9,12 +9,16 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/checker"
 	"github.com/hollowbrook/hollowbrook/internal/testing/result"
 	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
 )
 
 // maxPutCounter keeps the random integers that a put stores in a counter far from overflow.
 const maxPutCounter = 1 << 50
+
+// uniquePrefixSize is the number of random bytes with which the value of a checked key begins.
+const uniquePrefixSize = 8
 
 // The first indexes of failureCauses.
 const (
@@ -82,19 +86,30 @@ func (g *generator) buildFirstCall(t *task) {
 }
 
 func (g *generator) setPut(t *task) {
-	dataset := t.stream.Dataset
 	g.operation.Opcode = wire.OpPut
-	g.operation.Value = selectValue(g.values, dataset, g.random.Uint64())
+	g.operation.Value = g.drawValue(t.stream.Dataset, t.keyIndex >= 0, &g.value)
+}
+
+// drawValue returns a value of dataset, which it may store in buffer.
+func (g *generator) drawValue(dataset *scenario.Dataset, isChecked bool, buffer *[]byte) []byte {
+	value := selectValue(g.values, dataset, g.random.Uint64())
 	switch {
 	case dataset.IsCounter:
-		g.value = strconv.AppendInt(g.value[:0], g.random.Int64N(maxPutCounter), 10)
-		g.operation.Value = g.value
-	case t.keyIndex >= 0:
+		*buffer = strconv.AppendInt((*buffer)[:0], g.random.Int64N(maxPutCounter), 10)
+		return *buffer
+	case isChecked:
 		// A unique value identifies its write. It is not seeded, so that a repeated run differs.
-		size := len(g.operation.Value)
-		g.value = append(binary.LittleEndian.AppendUint64(g.value[:0], rand.Uint64()), g.operation.Value...)
-		g.operation.Value = g.value[:size]
+		*buffer = append(binary.LittleEndian.AppendUint64((*buffer)[:0], rand.Uint64()), value...)
+		return (*buffer)[:len(value)]
 	}
+	return value
+}
+
+// newEvent returns the event of operation on a checked key of dataset.
+func newEvent(operation *wire.Operation, dataset *scenario.Dataset, call time.Duration) checker.Event {
+	event := checker.NewEvent(operation, call)
+	event.IsUnique = !dataset.IsCounter && len(operation.Value) >= uniquePrefixSize
+	return event
 }
 
 func (g *generator) setScan(t *task) {

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -31,7 +32,7 @@ const MaxClients = 20_000
 
 const (
 	// The default number of threads gives each at most this rate, and this many clients.
-	ratePerThread    = 120_000
+	ratePerThread    = 80_000
 	clientsPerThread = 100
 	// bytesPerOperation of a value cost a thread as much as one more operation. It is also about the
 	// memory of a waiting operation.
@@ -101,6 +102,8 @@ type run struct {
 	observer *observer // Nil except in shard 0.
 	verifier *verifier // Nil unless the run is checked.
 	report   *checker.Report
+	// orderTag has orderTagBits random bits.
+	orderTag uint64
 
 	// start is on the pool's monotonic clock, and startTime the same instant on the calendar.
 	start      time.Duration
@@ -132,6 +135,7 @@ func Run(ctx context.Context, target Target, played *scenario.Scenario, options 
 	}
 	r := &run{scenario: played, target: target, options: options, admin: target.newAdminClient(nil)}
 	defer r.admin.Close()
+	r.orderTag = rand.Uint64N(1 << orderTagBits)
 	r.pool = newClientPool(target, options.Threads, options.Clients)
 	defer r.pool.close()
 	// The ballast is never accessed. It postpones garbage collection until the heap has grown by a backlog
@@ -180,10 +184,13 @@ func (o *Options) normalize(target Target, played *scenario.Scenario) error {
 	return nil
 }
 
-// getPeakRate returns this shard's highest rate, in which a large value counts as several operations.
+// getPeakRate returns this shard's highest rate, in which a large value, a compare-and-swap or a transaction
+// counts as several operations.
 func (o *Options) getPeakRate(played *scenario.Scenario) (peak float64) {
 	for _, stream := range played.Streams {
-		peak += stream.Rate.Peak() * float64(1+stream.Dataset.MaxValueSize/bytesPerOperation) / float64(o.Shard.Count)
+		callCount := stream.GetMeanKeyCount() + stream.Weights[scenario.CAS]
+		weight := callCount * float64(1+stream.Dataset.MaxValueSize/bytesPerOperation)
+		peak += stream.Rate.Peak() * weight / float64(o.Shard.Count)
 	}
 	return peak
 }

@@ -8,12 +8,14 @@ import (
 )
 
 const (
-	maxColdKeyCount = 8192
+	maxColdKeyCount = 10_000
 	// maxColdRate bounds the expected operations per second on the evenly spaced keys.
 	maxColdRate = 100_000
 	// Each stream adds its hottest keys in its first instances.
 	hotKeysPerInstance    = 4
 	hotInstancesPerStream = 2
+	// The keys of a stream with transactions are sampled in runs, which are this many times as long as a block.
+	blocksPerRun = 4
 )
 
 // keySample is the set of keys whose complete histories are checked.
@@ -21,8 +23,10 @@ type keySample struct {
 	keys    []string // Sorted.
 	indexes map[string]int32
 	// isRemovable is true for the keys of datasets on which a stream deletes or sets a TTL.
-	isRemovable  []bool
-	maxValueSize int
+	isRemovable []bool
+	// isTransactional is true for the keys of datasets on which a stream has transactions.
+	isTransactional []bool
+	maxValueSize    int
 }
 
 // findKey returns the index of key, or -1.
@@ -44,19 +48,35 @@ func listAliasingStreams(played *scenario.Scenario, dataset *scenario.Dataset) (
 	return streams
 }
 
+// getHoldShare returns the share of the stream's operations that put keys with its TTL.
+func getHoldShare(stream *scenario.Stream) float64 {
+	return stream.Weights[scenario.Hold] + stream.Weights[scenario.HoldBlock] + stream.Weights[scenario.Order]
+}
+
 // selectSample selects, for each stream, its hottest keys and keys spread over all that it uses.
 func selectSample(played *scenario.Scenario) *keySample {
 	sample := &keySample{indexes: map[string]int32{}}
-	selected := map[string]bool{}
+	type keyTraits struct{ isRemovable, isTransactional bool }
+	selected := map[string]keyTraits{}
 	random := played.NewRandom(purposeSample)
 	for _, stream := range played.Streams {
 		dataset := stream.Dataset
 		streamCount := float64(len(played.Streams))
-		isRemovable := slices.ContainsFunc(listAliasingStreams(played, dataset), func(other *scenario.Stream) bool {
-			return other.Weights[scenario.Delete] > 0 || other.Weights[scenario.Hold] > 0 && other.TTL > 0
-		})
+		var traits keyTraits
+		for _, other := range listAliasingStreams(played, dataset) {
+			removesKeys := other.Weights[scenario.Delete] > 0 || getHoldShare(other) > 0 && other.TTL > 0
+			traits.isRemovable = traits.isRemovable || removesKeys
+			traits.isTransactional = traits.isTransactional || other.GetTransactionShare() > 0
+		}
+		runLength := int64(1)
+		if stream.GetTransactionShare() > 0 {
+			runLength = min(int64(blocksPerRun*stream.MaxBlockSize), dataset.Count)
+		}
 		add := func(instance int, index int64) {
-			selected[string(dataset.AppendKey(nil, stream.FirstInstance+instance, index))] = isRemovable
+			first := min(index, dataset.Count-runLength)
+			for offset := range runLength {
+				selected[string(dataset.AppendKey(nil, stream.FirstInstance+instance, first+offset))] = traits
+			}
 		}
 		hotIndexes := stream.NewChooser(0, 1).ListHotIndexes(hotKeysPerInstance)
 		for instance := range min(stream.InstanceCount(), hotInstancesPerStream) {
@@ -65,8 +85,11 @@ func selectSample(played *scenario.Scenario) *keySample {
 			}
 		}
 		keyCount := int64(stream.InstanceCount()) * dataset.Count
-		share := min(maxColdRate/streamCount/stream.Rate.Peak(), 1)
+		share := min(maxColdRate/streamCount/stream.Rate.Peak()/stream.GetMeanKeyCount(), 1)
 		count := max(int64(min(share*float64(keyCount), maxColdKeyCount/streamCount)), 1)
+		if count < keyCount { // Otherwise every key starts a run.
+			count = max(count/runLength, 1)
+		}
 		for stratum := range count {
 			first := stratum * keyCount / count
 			end := (stratum + 1) * keyCount / count
@@ -78,7 +101,8 @@ func selectSample(played *scenario.Scenario) *keySample {
 	sample.keys = slices.Sorted(maps.Keys(selected))
 	for index, key := range sample.keys {
 		sample.indexes[key] = int32(index)
-		sample.isRemovable = append(sample.isRemovable, selected[key])
+		sample.isRemovable = append(sample.isRemovable, selected[key].isRemovable)
+		sample.isTransactional = append(sample.isTransactional, selected[key].isTransactional)
 	}
 	return sample
 }

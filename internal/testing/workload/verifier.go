@@ -22,6 +22,9 @@ const (
 	queuedFlushCount = 40
 	maxMonitorCount  = 4
 	searchTime       = 3 * time.Second
+	// serialOverlap is how far apart the operations of a violation across keys may be. Operations that overlap in time
+	// are at most two timeouts apart, and the default timeout is 1 s.
+	serialOverlap = 3 * time.Second
 )
 
 // verifier checks the histories of the sampled keys while the run proceeds. Key k belongs to monitor
@@ -31,7 +34,10 @@ type verifier struct {
 	sample   *keySample
 	monitors []*checker.Monitor
 	queues   []chan *eventBatch
-	checking sync.WaitGroup
+	// serialMonitor receives every operation on the keys of transactions, through serialQueue.
+	serialMonitor *checker.SerialMonitor
+	serialQueue   chan transactionBatch
+	checking      sync.WaitGroup
 	// isExact says by dataset index whether increments and takes are the only writes of a counter.
 	isExact []bool
 	buffers []*historyBuffer
@@ -39,16 +45,18 @@ type verifier struct {
 	initialCounters []Counter
 }
 
-type keyedEvent struct {
-	keyIndex int
-	event    checker.Event
-}
-
 // eventBatch holds every event of one generator with a call before watermark that was not sent yet.
 type eventBatch struct {
 	generator int
 	watermark time.Duration
-	events    []keyedEvent
+	events    []checker.Access
+}
+
+// transactionBatch is like [eventBatch], for the serial monitor.
+type transactionBatch struct {
+	generator    int
+	watermark    time.Duration
+	transactions []*checker.Transaction
 }
 
 var batchPool = sync.Pool{New: func() any { return &eventBatch{} }}
@@ -60,6 +68,8 @@ func newVerifier(r *run) *verifier {
 		v.monitors = append(v.monitors, checker.NewMonitor(v.sample.keys, options))
 		v.queues = append(v.queues, make(chan *eventBatch, queuedFlushCount*len(r.pool.threads)))
 	}
+	v.serialMonitor = checker.NewSerialMonitor(v.sample.keys, options, serialOverlap)
+	v.serialQueue = make(chan transactionBatch, queuedFlushCount*len(r.pool.threads))
 	for index, isRemovable := range v.sample.isRemovable {
 		if isRemovable && options.HasOtherWriters {
 			v.monitors[index%len(v.monitors)].AllowRemovals(index)
@@ -89,18 +99,31 @@ func (v *verifier) readSample(ctx context.Context, isInitial bool) error {
 	}
 	for index := range events {
 		v.monitors[index%len(v.monitors)].Add(index, &events[index])
+		if v.sample.isTransactional[index] {
+			v.serialMonitor.Add(&checker.Transaction{Accesses: []checker.Access{{KeyIndex: index, Event: events[index]}}})
+		}
 	}
 	return nil
 }
 
 func (v *verifier) start() {
+	v.checking.Go(func() {
+		watermarks := make([]time.Duration, len(v.run.pool.threads))
+		for batch := range v.serialQueue {
+			for _, transaction := range batch.transactions {
+				v.serialMonitor.Add(transaction)
+			}
+			watermarks[batch.generator] = batch.watermark
+			v.serialMonitor.Advance(slices.Min(watermarks))
+		}
+	})
 	for index, monitor := range v.monitors {
 		v.checking.Go(func() {
 			watermarks := make([]time.Duration, len(v.run.pool.threads))
 			var advanced time.Duration
 			for batch := range v.queues[index] {
 				for position := range batch.events {
-					monitor.Add(batch.events[position].keyIndex, &batch.events[position].event)
+					monitor.Add(batch.events[position].KeyIndex, &batch.events[position].Event)
 				}
 				watermarks[batch.generator] = batch.watermark
 				batch.events = batch.events[:0]
@@ -119,6 +142,7 @@ func (v *verifier) stop() {
 	for _, queue := range v.queues {
 		close(queue)
 	}
+	close(v.serialQueue)
 	v.checking.Wait()
 }
 
@@ -128,6 +152,10 @@ func (v *verifier) finish(ctx context.Context, report *checker.Report) []Counter
 	reports := make([]*checker.Report, len(v.monitors))
 	for index, monitor := range v.monitors {
 		v.checking.Go(func() { reports[index] = monitor.Finish(searchTime) })
+	}
+	report.Merge(v.serialMonitor.Finish())
+	if err == nil {
+		err = v.checkOrders(ctx, report)
 	}
 	var counters []Counter
 	if err == nil {
@@ -148,16 +176,19 @@ func (v *verifier) finish(ctx context.Context, report *checker.Report) []Counter
 
 // historyBuffer collects one generator's events between flushes.
 type historyBuffer struct {
-	verifier  *verifier
-	generator int
-	batches   []*eventBatch
-	totals    map[counterID]checker.CounterTotals
-	report    *checker.Report
+	verifier     *verifier
+	generator    int
+	batches      []*eventBatch
+	transactions []*checker.Transaction
+	orders       orderLedger
+	totals       map[counterID]checker.CounterTotals
+	report       *checker.Report
 }
 
 func (v *verifier) newBuffer(generator int) *historyBuffer {
 	buffer := &historyBuffer{
 		verifier: v, generator: generator, totals: map[counterID]checker.CounterTotals{}, report: checker.NewReport(),
+		orders: orderLedger{unknown: map[orderRecord]*checker.Transaction{}},
 	}
 	for range v.monitors {
 		buffer.batches = append(buffer.batches, &eventBatch{})
@@ -166,14 +197,23 @@ func (v *verifier) newBuffer(generator int) *historyBuffer {
 	return buffer
 }
 
-// addEvent takes an event whose times are offsets from the start of the run.
+// addEvent takes a single-key operation whose times are offsets from the start of the run.
 func (b *historyBuffer) addEvent(keyIndex int, event checker.Event) {
-	event.Call += b.verifier.run.start
-	if event.Status != wire.StatusUnknown {
-		event.Return += b.verifier.run.start
+	access := checker.Access{KeyIndex: keyIndex, Event: event}
+	b.addAccess(&access)
+	if b.verifier.sample.isTransactional[keyIndex] {
+		b.transactions = append(b.transactions, &checker.Transaction{Accesses: []checker.Access{access}})
 	}
-	batch := b.batches[keyIndex%len(b.batches)]
-	batch.events = append(batch.events, keyedEvent{keyIndex, event})
+}
+
+// addAccess converts the times of access to the verifier's clock, and passes it to the monitor of its key.
+func (b *historyBuffer) addAccess(access *checker.Access) {
+	access.Call += b.verifier.run.start
+	if access.Status != wire.StatusUnknown {
+		access.Return += b.verifier.run.start
+	}
+	batch := b.batches[access.KeyIndex%len(b.batches)]
+	batch.events = append(batch.events, *access)
 }
 
 // recordCall records the outcome of the current call of t.
@@ -203,6 +243,8 @@ func (b *historyBuffer) recordCall(t *task, result *wire.Result, err error, now 
 }
 
 func (b *historyBuffer) flush(watermark time.Duration) {
+	b.verifier.serialQueue <- transactionBatch{b.generator, b.verifier.run.start + watermark, b.transactions}
+	b.transactions = nil
 	for index, batch := range b.batches {
 		batch.generator = b.generator
 		batch.watermark = b.verifier.run.start + watermark

@@ -1,0 +1,130 @@
+package workload
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/checker"
+	"github.com/hollowbrook/hollowbrook/internal/testing/result"
+	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
+)
+
+// transactionBuffers holds the transaction that a generator is building.
+type transactionBuffers struct {
+	transaction coordinator.Transaction
+	// keys and values are indexed like the operations.
+	keys, values [wire.MaxTransactionKeyCount][]byte
+}
+
+// checkedTransaction is what the check needs to know about a transaction in flight.
+type checkedTransaction struct {
+	// history has the accesses of sampled keys, and operationIndexes their indexes. Both are nil if there are none.
+	history          *checker.Transaction
+	operationIndexes []int
+	order            orderRecord
+}
+
+// startTransaction builds and sends the transaction of a task. now is not after the present.
+func (g *generator) startTransaction(token uint64, clientIndex int, now time.Duration) {
+	t := &g.tasks[token]
+	t.event.Call = now
+	t.checked = checkedTransaction{}
+	transaction := &g.buffers.transaction
+	transaction.Operations = transaction.Operations[:0]
+	for offset := range t.BlockSize {
+		g.addBlockOperation(t, offset, now)
+	}
+	if t.Operation == scenario.Order {
+		g.addOrderOperation(t)
+	}
+	transaction.IdempotencyKey = nil
+	if t.stream.IsIdempotent && t.Operation.IsWrite() {
+		transaction.IdempotencyKey = g.drawIdempotencyKey()
+	}
+	err := g.thread.coordinators[clientIndex].Submit(transaction, g.getDeadline(t), g.transactionCallback, token)
+	if err != nil {
+		g.handleTransactionOutcome(token, nil, err)
+	}
+}
+
+// addBlockOperation adds the operation on the key at offset in the block of t.
+func (g *generator) addBlockOperation(t *task, offset int, now time.Duration) {
+	buffers := &g.buffers
+	dataset := t.stream.Dataset
+	buffers.keys[offset] = dataset.AppendKey(buffers.keys[offset][:0], t.Instance, t.Index+int64(offset))
+	keyIndex := -1
+	if g.history != nil {
+		keyIndex = g.history.verifier.sample.findKey(buffers.keys[offset])
+	}
+	buffers.transaction.Operations = append(buffers.transaction.Operations,
+		wire.Operation{Opcode: wire.OpGet, Key: buffers.keys[offset]})
+	operation := &buffers.transaction.Operations[offset]
+	if t.Operation.IsWrite() {
+		operation.Opcode = wire.OpPut
+		operation.Value = g.drawValue(dataset, keyIndex >= 0, &buffers.values[offset])
+		operation.Condition = wire.ConditionAbsent
+		operation.Expiry = t.stream.TTL.Milliseconds()
+	}
+	if keyIndex < 0 {
+		return
+	}
+	if t.checked.history == nil {
+		t.checked.history = &checker.Transaction{}
+	}
+	access := checker.Access{KeyIndex: keyIndex, Event: newEvent(operation, dataset, now)}
+	t.checked.history.Accesses = append(slices.Grow(t.checked.history.Accesses, t.BlockSize-offset), access)
+	t.checked.operationIndexes = append(slices.Grow(t.checked.operationIndexes, t.BlockSize-offset), offset)
+}
+
+func (g *generator) addOrderOperation(t *task) {
+	buffers := &g.buffers
+	dataset := t.stream.OrderDataset
+	index := t.BlockSize
+	// The name is not seeded, because it must be new in a repeated run too.
+	uuid := scenario.UUID{rand.Uint64(), rand.Uint64()<<orderTagBits | g.run.orderTag}
+	buffers.keys[index] = dataset.AppendNewKey(buffers.keys[index][:0], g.random.Int64N(dataset.KeyCount()), uuid)
+	put := wire.Operation{
+		Opcode: wire.OpPut, Key: buffers.keys[index], Value: g.drawValue(dataset, false, &buffers.values[index]),
+	}
+	buffers.transaction.Operations = append(buffers.transaction.Operations, put)
+	if g.history != nil {
+		t.checked.order = hashOrder(put.Key, put.Value)
+	}
+}
+
+// handleTransactionOutcome is the callback of every transaction.
+func (g *generator) handleTransactionOutcome(token uint64, outcome *coordinator.Outcome, err error) {
+	t := &g.tasks[token]
+	now := g.run.getElapsed()
+	if g.history != nil {
+		g.history.recordTransaction(t, checker.NewTransactionOutcome(outcome, err), now)
+	}
+	switch {
+	case err != nil, outcome.Status != wire.StatusOK && outcome.Status != wire.StatusConditionFailed:
+		t.stream.failureCauses[classifyFailure(err)]++
+		g.finishTask(token, now, result.Failed)
+	case outcome.Status == wire.StatusOK && t.Operation.IsWrite():
+		g.finishTask(token, now, result.Changed)
+	default:
+		g.finishTask(token, now, result.Succeeded)
+	}
+}
+
+// recordTransaction records the outcome of the transaction of t.
+func (b *historyBuffer) recordTransaction(t *task, outcome checker.TransactionOutcome, now time.Duration) {
+	history := t.checked.history
+	if t.Operation == scenario.Order {
+		b.orders.add(t.checked.order, outcome, history)
+	}
+	if history == nil {
+		return
+	}
+	history.Complete(outcome, t.checked.operationIndexes, now)
+	for index := range history.Accesses {
+		b.addAccess(&history.Accesses[index])
+	}
+	b.transactions = append(b.transactions, history)
+}
