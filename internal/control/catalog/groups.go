@@ -229,7 +229,7 @@ func (s *State) setGroupState(id keyspace.GroupID, state pb.GroupRecord_State) e
 	isOtherActive := func(other *pb.GroupRecord) bool { return other != record && other.State == pb.GroupRecord_ACTIVE }
 	switch {
 	case state == pb.GroupRecord_REMOVED:
-		if record.State == pb.GroupRecord_ACTIVE || s.groups[id].routes.Len()+s.groups[id].handoffs.Len() > 0 {
+		if record.State == pb.GroupRecord_ACTIVE || s.groups[id].routes.Len()+s.CountGroupHandoffs(id) > 0 {
 			return Errorf(ErrConflict, "group %d is active or still has routes", id)
 		}
 		s.forgetMembers(record)

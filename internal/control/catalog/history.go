@@ -48,7 +48,7 @@ func (v *View) GetHandoffOutcomes(version uint64) (outcomes HandoffOutcomes, err
 	if err != nil {
 		return outcomes, err
 	}
-	// A moving route keeps its ID, and its next change is the end of its handoff.
+	// A moving route keeps its ID, and its next change is the end of its handoff. A superseded one has none.
 	nextGenerations := map[uint64]uint64{}
 	for _, delta := range slices.Backward(deltas[1:]) {
 		for _, route := range delta.After {
@@ -58,9 +58,9 @@ func (v *View) GetHandoffOutcomes(version uint64) (outcomes HandoffOutcomes, err
 	for _, route := range deltas[0].After {
 		switch next := nextGenerations[route.Id]; {
 		case route.SourceGroup == 0:
-		case next == 0:
+		case next == 0 && v.IsHandoffUnfinished(keyspace.RouteID(route.Id)):
 			outcomes.Pending = append(outcomes.Pending, route.Decode())
-		case next == version:
+		case next == 0, next == version:
 			outcomes.Finished = append(outcomes.Finished, route.Decode())
 		default:
 			outcomes.Cancelled = append(outcomes.Cancelled, route.Decode())

@@ -27,17 +27,31 @@ func (s *State) Capture() func() *pb.CatalogImage {
 	for _, requestID := range s.requestOrder {
 		image.Requests = append(image.Requests, &pb.RequestRecord{RequestId: requestID, Result: s.requests[requestID]})
 	}
+	for _, handoff := range s.superseded {
+		image.SupersededHandoffs = append(image.SupersededHandoffs, encodeRouteInfo(handoff))
+	}
 	routes := slices.AppendSeq(make([]*RouteInfo, 0, len(s.routes)), maps.Values(s.routes))
 	return func() *pb.CatalogImage {
 		slices.SortFunc(routes, func(a, b *RouteInfo) int { return bytes.Compare(a.Start, b.Start) })
 		image.Routes = make([]*pb.RouteRecord, len(routes))
 		for index, route := range routes {
-			image.Routes[index] = &pb.RouteRecord{
-				Route: pb.NewRoute(route.Route), ChangedAtMs: route.ChangedAtMs, PinnedUntilMs: route.PinnedUntilMs,
-				ManualStart: route.ManualStart, Urgent: route.Urgent, Cancelling: route.Cancelling,
-			}
+			image.Routes[index] = encodeRouteInfo(route)
 		}
 		return image
+	}
+}
+
+func encodeRouteInfo(route *RouteInfo) *pb.RouteRecord {
+	return &pb.RouteRecord{
+		Route: pb.NewRoute(route.Route), ChangedAtMs: route.ChangedAtMs, PinnedUntilMs: route.PinnedUntilMs,
+		ManualStart: route.ManualStart, Urgent: route.Urgent, Cancelling: route.Cancelling,
+	}
+}
+
+func decodeRouteInfo(record *pb.RouteRecord) *RouteInfo {
+	return &RouteInfo{
+		Route: record.Route.Decode(), ChangedAtMs: record.ChangedAtMs, PinnedUntilMs: record.PinnedUntilMs,
+		ManualStart: record.ManualStart, Urgent: record.Urgent, Cancelling: record.Cancelling,
 	}
 }
 
@@ -83,6 +97,9 @@ func Restore(image *pb.CatalogImage) (*State, error) {
 	for _, request := range image.GetRequests() {
 		s.rememberRequest(request.RequestId, request.Result)
 	}
+	for _, record := range image.GetSupersededHandoffs() {
+		s.supersedeHandoff(decodeRouteInfo(record))
+	}
 	return s, s.restoreRoutes(image.GetRoutes())
 }
 
@@ -94,10 +111,7 @@ func (s *State) restoreRoutes(records []*pb.RouteRecord) error {
 			return fmt.Errorf("%s names an unknown group", route)
 		}
 		routes[index] = route
-		s.indexRoute(&RouteInfo{
-			Route: route, ChangedAtMs: record.ChangedAtMs, PinnedUntilMs: record.PinnedUntilMs,
-			ManualStart: record.ManualStart, Urgent: record.Urgent, Cancelling: record.Cancelling,
-		})
+		s.indexRoute(decodeRouteInfo(record))
 	}
 	if s.version == 0 {
 		return nil

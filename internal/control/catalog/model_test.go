@@ -37,7 +37,8 @@ func drawCommand(t *rapid.T, f *fixture) *pb.CatalogCommand {
 		kind := pb.HandoffUpdate_Kind(rapid.Int32Range(1, 3).Draw(t, "update"))
 		return newUpdates(&pb.HandoffUpdate{Kind: kind, Route: f.findRoute(string(keys.Draw(t, "key"))).Reference()})
 	}
-	changes, err := planning.PlanManualChange(&f.View, request, func(route keyspace.Route) uint64 {
+	view := planning.SchedulerView{Catalog: &f.View}
+	changes, err := planning.PlanManualChange(view, request, func(route keyspace.Route) uint64 {
 		return uint64(route.ID % 3)
 	})
 	if err != nil {

@@ -36,6 +36,9 @@ func (s *State) changeRoutes(command *pb.ChangeRoutes) error {
 		}
 		for _, route := range replaced {
 			claimed[route.ID] = true
+			if route.IsMoving() {
+				s.supersedeHandoff(route)
+			}
 		}
 		pieces := buildPieces(replaced, change.Pieces, keyspace.Generation(s.version+1), s.timeMs)
 		next.removed = append(next.removed, replaced...)
@@ -65,8 +68,9 @@ func (s *State) checkChange(
 	var replaced []*RouteInfo
 	for index, reference := range change.GetReplaced() {
 		route := s.findReferencedRoute(reference)
+		isBlocked := route != nil && route.IsMoving() && (!reference.GetIsAcquired() || !s.CanSupersede(route.Route))
 		switch {
-		case route == nil || route.IsMoving() || claimed[route.ID]:
+		case route == nil || isBlocked || claimed[route.ID]:
 			return nil, Errorf(ErrStaleRoute, "route %d is moving or no longer has generation %d", reference.GetId(),
 				reference.GetGeneration())
 		case index > 0 && !isNextInGroup(replaced[index-1], route):
@@ -81,6 +85,9 @@ func (s *State) checkChange(
 	}
 	if len(pieces) > 1 && len(s.routes)+addedCount+len(pieces) > MaxRouteCount {
 		return nil, Errorf(ErrConflict, "the change would exceed the limit of %d routes", MaxRouteCount)
+	}
+	if err := s.checkOldCopies(replaced, pieces); err != nil {
+		return nil, err
 	}
 	return replaced, s.checkPieces(replaced, pieces)
 }
@@ -146,7 +153,8 @@ func joinSpans(routes []*RouteInfo) keyspace.Span {
 	return keyspace.Span{Start: routes[0].Start, End: routes[len(routes)-1].End}
 }
 
-// buildPieces returns the routes of a valid change. Only a moved route has an ID already.
+// buildPieces returns the routes of a valid change. Only a moved route has an ID already, unless its
+// superseded handoff keeps that ID.
 func buildPieces(
 	replaced []*RouteInfo, pieces []*pb.RoutePiece, generation keyspace.Generation, timeMs int64,
 ) []*RouteInfo {
@@ -156,7 +164,7 @@ func buildPieces(
 	for _, route := range replaced {
 		template.PinnedUntilMs = max(template.PinnedUntilMs, route.PinnedUntilMs)
 	}
-	if len(replaced) == 1 && len(pieces) == 1 {
+	if len(replaced) == 1 && len(pieces) == 1 && !replaced[0].IsMoving() {
 		template.ID = replaced[0].ID
 	}
 	owner := replaced[0].Group
@@ -227,6 +235,7 @@ func (s *State) updateHandoffs(updates []*pb.HandoffUpdate) {
 	var records []*pb.DecisionRecord
 	ended := map[keyspace.RouteID]bool{}
 	for _, update := range updates {
+		s.finishSupersededHandoff(update)
 		route := s.findReferencedRoute(update.GetRoute())
 		if route == nil || !route.IsMoving() || ended[route.ID] {
 			continue

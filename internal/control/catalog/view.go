@@ -5,7 +5,7 @@
 //   - at every version, each key belongs to exactly one route, and a version never changes;
 //   - a route change applies completely or not at all, and at most once;
 //   - a command whose term differs from its log entry's term has no effect;
-//   - a moving route does not change until its handoff has ended.
+//   - a moving route does not change until its target has acquired it, and its handoff stays listed until it has ended.
 //
 // A [State] is not safe for concurrent use. The messages that it returns are immutable.
 package catalog
@@ -35,11 +35,20 @@ type RouteInfo struct {
 	Urgent bool
 	// Cancelling marks a handoff that its source has been asked to cancel.
 	Cancelling bool
+	// IsSuperseded marks an unfinished handoff whose route has been replaced.
+	IsSuperseded bool
 }
 
 // Reference returns the condition under which a change applies to r.
 func (r RouteInfo) Reference() *pb.RouteReference {
 	return &pb.RouteReference{Id: uint64(r.ID), Generation: uint64(r.Generation)}
+}
+
+// ReferenceAcquired is like Reference for a route whose target has reported Acquire, if it moves.
+func (r RouteInfo) ReferenceAcquired() *pb.RouteReference {
+	reference := r.Reference()
+	reference.IsAcquired = r.IsMoving()
+	return reference
 }
 
 // routeSet orders routes by start key. A stored RouteInfo is never modified.
@@ -63,6 +72,8 @@ type View struct {
 	bytesMoved uint64
 	table      keyspace.Table
 	routes     map[keyspace.RouteID]*RouteInfo
+	// superseded is oldest first. The limits of a group's handoffs count it, so it stays short.
+	superseded []*RouteInfo
 	groups     map[keyspace.GroupID]*group
 	groupIDs   []keyspace.GroupID // The keys of groups, sorted.
 	nodes      map[string]*pb.NodeRecord
@@ -128,15 +139,31 @@ func (v *View) GroupRoutes(id keyspace.GroupID) iter.Seq[RouteInfo] {
 // CountGroupRoutes returns the length of [View.GroupRoutes].
 func (v *View) CountGroupRoutes(id keyspace.GroupID) int { return v.getGroup(id).routes.Len() }
 
-// GroupHandoffs iterates in key order over the routes that move to or from a group.
+// GroupHandoffs iterates over the handoffs to or from a group: the superseded ones, and then the moving routes in
+// key order.
 func (v *View) GroupHandoffs(id keyspace.GroupID) iter.Seq[RouteInfo] {
-	return iterateRoutes(&v.getGroup(id).handoffs)
+	return func(yield func(RouteInfo) bool) {
+		for _, handoff := range v.superseded {
+			if (handoff.Group == id || handoff.SourceGroup == id) && !yield(*handoff) {
+				return
+			}
+		}
+		iterateRoutes(&v.getGroup(id).handoffs)(yield)
+	}
 }
 
 // CountGroupHandoffs returns the length of [View.GroupHandoffs].
-func (v *View) CountGroupHandoffs(id keyspace.GroupID) int { return v.getGroup(id).handoffs.Len() }
+func (v *View) CountGroupHandoffs(id keyspace.GroupID) int {
+	count := v.getGroup(id).handoffs.Len()
+	for _, handoff := range v.superseded {
+		if handoff.Group == id || handoff.SourceGroup == id {
+			count++
+		}
+	}
+	return count
+}
 
-// ListHandoffs returns the moving routes, ordered by target group and key.
+// ListHandoffs returns the unfinished handoffs, ordered by target group and then as in [View.GroupHandoffs].
 func (v *View) ListHandoffs() []RouteInfo {
 	var handoffs []RouteInfo
 	for _, id := range v.groupIDs {

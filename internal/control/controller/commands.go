@@ -31,7 +31,7 @@ func (s *operatorService) changeManually(request *pb.ManualChangeRequest, reply 
 		finish(result, nil)
 		return
 	}
-	command, err := planning.PlanManualChange(s.view, request, func(route keyspace.Route) uint64 {
+	command, err := planning.PlanManualChange(s.schedulerView, request, func(route keyspace.Route) uint64 {
 		return s.scheduler.Explain(route.Start, s.schedulerView, s.readClock()).Bytes
 	})
 	if err != nil {

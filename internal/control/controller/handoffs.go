@@ -45,14 +45,19 @@ func (l *leader) getProgress(route keyspace.Route) *handoffProgress {
 	return progress
 }
 
+// isAcquired reports whether the target of route, which moves, is known to own it.
+func (l *leader) isAcquired(route keyspace.Route) bool {
+	phase := l.getProgress(route).phase
+	return phase >= pb.HandoffReport_ACQUIRED && phase != pb.HandoffReport_CANCELLED
+}
+
 // observeHandoffs records facts from a group's log, which hold whichever term reports them.
 func (l *leader) observeHandoffs(id keyspace.GroupID, reports []*pb.HandoffReport) {
 	hasEnded := false
 	for _, report := range reports {
-		route, _ := l.view.FindRoute(report.GetSpan().GetStart())
-		isCurrent := uint64(route.Generation) == report.GetGeneration() && route.Equal(report.GetSpan().Decode())
+		route, found := l.view.FindHandoff(report.GetSpan().Decode(), keyspace.Generation(report.GetGeneration()))
 		isParticipant := id == route.Group || id == route.SourceGroup
-		if !route.IsMoving() || !isCurrent || !isParticipant {
+		if !found || !isParticipant {
 			continue
 		}
 		progress := l.getProgress(route.Route)
@@ -79,8 +84,7 @@ func (l *leader) updateHandoffs() {
 		return
 	}
 	maps.DeleteFunc(tracker.progress, func(id keyspace.RouteID, _ *handoffProgress) bool {
-		route, _ := l.view.GetRoute(id)
-		return !route.IsMoving()
+		return !l.view.IsHandoffUnfinished(id)
 	})
 	command := &pb.UpdateHandoffs{}
 	for _, route := range l.view.ListHandoffs() {
@@ -108,7 +112,7 @@ func (l *leader) selectUpdate(route catalog.RouteInfo) pb.HandoffUpdate_Kind {
 		return pb.HandoffUpdate_GIVE_BACK
 	case progress.phase == pb.HandoffReport_DELETED && !awaitsByteCount:
 		return pb.HandoffUpdate_FINISH
-	case progress.phase < pb.HandoffReport_RELEASED && !route.Cancelling && l.isStalled(route):
+	case progress.phase < pb.HandoffReport_RELEASED && !route.Cancelling && !route.IsSuperseded && l.isStalled(route):
 		return pb.HandoffUpdate_REQUEST_CANCEL
 	}
 	return pb.HandoffUpdate_KIND_UNSPECIFIED

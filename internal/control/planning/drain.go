@@ -22,7 +22,7 @@ func PlanDrain(view *catalog.View, id keyspace.GroupID, place PlaceFunc) (change
 		if view.CountGroupHandoffs(id)+len(changes) >= maxDrainHandoffs {
 			break
 		}
-		if route.IsMoving() {
+		if checkImported(view, route) != nil {
 			continue
 		}
 		if target, found := place(route.Route, maxHandoffsPerTarget); found {

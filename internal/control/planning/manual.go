@@ -22,27 +22,33 @@ type SizeFunc func(route keyspace.Route) uint64
 
 // PlanManualChange returns the next step of an operator's request. It has neither changes nor pins
 // if the routes are already as requested.
-func PlanManualChange(view *catalog.View, request *pb.ManualChangeRequest, getSize SizeFunc) (*pb.ChangeRoutes, error) {
+//
+// A split need not wait for the import of a route that its target has acquired.
+func PlanManualChange(
+	cluster SchedulerView, request *pb.ManualChangeRequest, getSize SizeFunc,
+) (*pb.ChangeRoutes, error) {
+	view := cluster.Catalog
 	if view.Version() == 0 {
 		return nil, catalog.Errorf(catalog.ErrConflict,
 			"the cluster has no storage group; create one with \"hollowbrook group add\"")
 	}
 	switch action := request.Action.(type) {
 	case *pb.ManualChangeRequest_Split:
-		return planSplit(view, action.Split.GetCuts())
+		return planSplit(cluster, action.Split.GetCuts())
 	case *pb.ManualChangeRequest_Move:
 		if err := view.CheckTarget(keyspace.GroupID(action.Move.GetGroup())); err != nil {
 			return nil, err
 		}
 		route, _ := view.FindRoute(action.Move.GetKey())
-		return planSplit(view, []*pb.RouteCut{{Key: route.Start, Group: action.Move.GetGroup()}})
+		return planSplit(cluster, []*pb.RouteCut{{Key: route.Start, Group: action.Move.GetGroup()}})
 	case *pb.ManualChangeRequest_Merge:
 		return planMerge(view, action.Merge, getSize)
 	}
 	return nil, catalog.Errorf(catalog.ErrInvalid, "the request has no known action")
 }
 
-func planSplit(view *catalog.View, cuts []*pb.RouteCut) (*pb.ChangeRoutes, error) {
+func planSplit(cluster SchedulerView, cuts []*pb.RouteCut) (*pb.ChangeRoutes, error) {
+	view := cluster.Catalog
 	if len(cuts) > maxCutCount {
 		return nil, catalog.Errorf(catalog.ErrInvalid, "the request has %d cuts, the limit is %d", len(cuts), maxCutCount)
 	}
@@ -63,19 +69,26 @@ func planSplit(view *catalog.View, cuts []*pb.RouteCut) (*pb.ChangeRoutes, error
 		for count < len(cuts) && route.Contains(cuts[count].Key) {
 			count++
 		}
-		if err := cutRoute(command, route, cuts[:count]); err != nil {
+		if err := checkImported(view, route); err != nil && !canCutEarly(cluster, route, cuts[:count]) {
 			return nil, err
 		}
+		cutRoute(command, route, cuts[:count])
 		cuts = cuts[count:]
 	}
 	return command, nil
 }
 
+// canCutEarly reports whether the sorted cuts divide route, and can do so before its import has ended.
+func canCutEarly(cluster SchedulerView, route catalog.RouteInfo, cuts []*pb.RouteCut) bool {
+	returnsToSource := slices.ContainsFunc(cuts, func(cut *pb.RouteCut) bool {
+		return cut.Group != 0 && cluster.Catalog.HoldsOldCopy(keyspace.GroupID(cut.Group), route.Route)
+	})
+	dividesRoute := !bytes.Equal(cuts[len(cuts)-1].Key, route.Start)
+	return dividesRoute && !returnsToSource && (!route.IsMoving() || cluster.canSupersede(route.Route))
+}
+
 // cutRoute adds to command the change and the pins for the sorted cuts inside route.
-func cutRoute(command *pb.ChangeRoutes, route catalog.RouteInfo, cuts []*pb.RouteCut) error {
-	if route.IsMoving() {
-		return newMovingError(route)
-	}
+func cutRoute(command *pb.ChangeRoutes, route catalog.RouteInfo, cuts []*pb.RouteCut) {
 	var pieces []*pb.RoutePiece
 	if !bytes.Equal(cuts[0].Key, route.Start) {
 		pieces = append(pieces, &pb.RoutePiece{Start: route.Start})
@@ -94,7 +107,6 @@ func cutRoute(command *pb.ChangeRoutes, route catalog.RouteInfo, cuts []*pb.Rout
 	if len(pieces) > 1 || cmp.Or(keyspace.GroupID(pieces[0].Group), route.Group) != route.Group {
 		command.Changes = append(command.Changes, newChange(catalog.ReasonManual, pieces, route))
 	}
-	return nil
 }
 
 // planMerge merges the routes that meet at key, or moves the smaller one to the other's group.
@@ -106,8 +118,8 @@ func planMerge(view *catalog.View, key []byte, getSize SizeFunc) (*pb.ChangeRout
 	}
 	left, _ := view.FindPreviousRoute(right.Route)
 	for _, route := range []catalog.RouteInfo{left, right} {
-		if route.IsMoving() {
-			return nil, newMovingError(route)
+		if err := checkImported(view, route); err != nil {
+			return nil, err
 		}
 	}
 	change := newChange(catalog.ReasonManual, []*pb.RoutePiece{{Start: left.Start}}, left, right)
@@ -125,9 +137,17 @@ func planMerge(view *catalog.View, key []byte, getSize SizeFunc) (*pb.ChangeRout
 	return &pb.ChangeRoutes{Atomic: true, Changes: []*pb.RouteChange{change}}, nil
 }
 
-func newMovingError(route catalog.RouteInfo) error {
+// checkImported returns [ErrMoving] while a handoff of keys of route is unfinished.
+func checkImported(view *catalog.View, route catalog.RouteInfo) error {
+	source := route.SourceGroup
+	if origins := view.ListOrigins(route.Span); !route.IsMoving() && len(origins) > 0 {
+		source = origins[0]
+	}
+	if source == 0 {
+		return nil
+	}
 	return catalog.Errorf(ErrMoving, "route %d %s is still moving from group %d to group %d", route.ID, route.Span,
-		route.SourceGroup, route.Group)
+		source, route.Group)
 }
 
 func newMove(reason string, route catalog.RouteInfo, target keyspace.GroupID) *pb.RouteChange {
@@ -137,7 +157,7 @@ func newMove(reason string, route catalog.RouteInfo, target keyspace.GroupID) *p
 func newChange(reason string, pieces []*pb.RoutePiece, replaced ...catalog.RouteInfo) *pb.RouteChange {
 	change := &pb.RouteChange{Pieces: pieces, Decision: &pb.DecisionRecord{Reason: reason}}
 	for _, route := range replaced {
-		change.Replaced = append(change.Replaced, route.Reference())
+		change.Replaced = append(change.Replaced, route.ReferenceAcquired())
 	}
 	return change
 }

@@ -93,7 +93,7 @@ func applyChanges(t *testing.T, state *catalog.State, changes *pb.ChangeRoutes) 
 func newSplitCatalog(t *testing.T, groupCount int, cuts ...*pb.RouteCut) *catalog.State {
 	state, err := catalogtest.NewState(groupCount, time.Time{})
 	require.NoError(t, err)
-	changes, err := planSplit(&state.View, cuts)
+	changes, err := planSplit(SchedulerView{Catalog: &state.View}, cuts)
 	require.NoError(t, err)
 	applyChanges(t, state, changes)
 	return state
@@ -137,7 +137,8 @@ func TestMergeMovesTheSmallerSide(t *testing.T) {
 
 func TestSplitAtExistingCutOnlyPins(t *testing.T) {
 	state := newSplitCatalog(t, 1, &pb.RouteCut{Key: []byte("m")}, &pb.RouteCut{Key: []byte("m")})
-	changes, err := planSplit(&state.View, []*pb.RouteCut{{Key: []byte("m"), Group: 1, PinnedUntilMs: 99}})
+	cuts := []*pb.RouteCut{{Key: []byte("m"), Group: 1, PinnedUntilMs: 99}}
+	changes, err := planSplit(SchedulerView{Catalog: &state.View}, cuts)
 	require.NoError(t, err)
 	applyChanges(t, state, changes)
 	routes := slices.Collect(state.GroupRoutes(1))

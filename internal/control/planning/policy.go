@@ -16,6 +16,18 @@ type SchedulerView struct {
 	Catalog *catalog.View
 	// CheckHealth returns a group's condition. If it is nil, every group is healthy.
 	CheckHealth func(group *pb.GroupRecord) (isDegraded, isShortOfDisk bool)
+	// IsAcquired reports whether the target of a moving route is known to own it. If it is nil, none is.
+	IsAcquired func(route keyspace.Route) bool
+}
+
+// canSupersede reports whether route moves, and a change may replace it all the same.
+func (v SchedulerView) canSupersede(route keyspace.Route) bool {
+	return route.IsMoving() && v.IsAcquired != nil && v.IsAcquired(route) && v.Catalog.CanSupersede(route)
+}
+
+// ListOrigins implements [scheduler.View].
+func (v SchedulerView) ListOrigins(span keyspace.Span) []keyspace.GroupID {
+	return v.Catalog.ListOrigins(span)
 }
 
 // GetGroupVersion implements [scheduler.View].
@@ -35,6 +47,7 @@ func (v SchedulerView) FindRoute(id keyspace.RouteID) (scheduler.Route, bool) {
 	return scheduler.Route{
 		Route: route.Route, ChangedAt: time.UnixMilli(route.ChangedAtMs),
 		PinnedUntil: time.UnixMilli(route.PinnedUntilMs), HasManualStart: route.ManualStart,
+		CanSupersede: v.canSupersede(route.Route), IsUrgent: route.Urgent,
 	}, found
 }
 
@@ -103,7 +116,7 @@ func EncodePlan(plan scheduler.Plan, term uint64) *pb.CatalogCommand {
 func encodeChange(change scheduler.Change) *pb.RouteChange {
 	encoded := &pb.RouteChange{Decision: encodeRationale(change.Rationale, change.Replaced[0])}
 	for _, route := range change.Replaced {
-		encoded.Replaced = append(encoded.Replaced, catalog.RouteInfo{Route: route}.Reference())
+		encoded.Replaced = append(encoded.Replaced, catalog.RouteInfo{Route: route}.ReferenceAcquired())
 	}
 	urgent := change.Reason == scheduler.ReasonOverload || change.Reason == scheduler.ReasonRisingLoad ||
 		change.Reason == scheduler.ReasonHotKey

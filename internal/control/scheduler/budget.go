@@ -6,6 +6,9 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 )
 
+// reliefDrainTime is the time that the target of a relief gets for the backlog before its piece may change again.
+const reliefDrainTime = time.Second
+
 // countAvailableRoutes returns how many routes cuts for load may add now.
 func (r *round) countAvailableRoutes() int {
 	return int(r.RouteBurst + float64(len(r.viewGroups)) - r.routeDebt)
@@ -13,10 +16,31 @@ func (r *round) countAvailableRoutes() int {
 
 // findSkipReason returns why route, which source owns, cannot change now, or "".
 func (r *round) findSkipReason(source *groupState, route *routeEvidence) Reason {
-	if r.getCurrent(route.ID).IsMoving() || r.isPending(route.ID) {
+	if r.isImporting(r.getCurrent(route.ID)) || r.isPending(route.ID) {
 		return SkipHandoffInProgress
 	}
 	return r.findLimit(source)
+}
+
+// isImporting reports whether a handoff of keys of route is unfinished.
+func (r *round) isImporting(route keyspace.Route) bool {
+	return route.IsMoving() || len(r.view.ListOrigins(route.Span)) > 0
+}
+
+// canRelieveDuringImport reports whether a relief may change the route with id although it is being imported. The
+// target of an earlier relief looks overloaded while it drains the backlog, so that one is given time.
+func (r *round) canRelieveDuringImport(id keyspace.RouteID) bool {
+	route, _ := r.view.FindRoute(id)
+	isDraining := route.IsUrgent && r.getAge(route, r.now) < reliefDrainTime
+	return !r.isPending(id) && (!route.IsMoving() || route.CanSupersede && !isDraining)
+}
+
+// listOldHolders returns the groups that cannot receive routes, because they hold an older copy of some of their keys.
+func (r *round) listOldHolders(routes []routeLoad) (groups []keyspace.GroupID) {
+	for _, route := range routes {
+		groups = append(append(groups, r.getCurrent(route.ID).SourceGroup), r.view.ListOrigins(route.Span)...)
+	}
+	return groups
 }
 
 // findLimit returns why none of source's routes can change now, or "".

@@ -266,7 +266,7 @@ func (s *Scheduler) recordSizes(group *groupEvidence, window *pb.LoadWindow, vie
 		group.bytes += size.Bytes - route.bytes
 		route.bytes = size.Bytes
 		route.middleKey = size.MiddleKey
-		route.hasSize = !route.IsMoving()
+		route.hasSize = !route.IsMoving() && len(view.ListOrigins(route.Span)) == 0
 	}
 }
 

@@ -67,8 +67,10 @@ type cluster struct {
 	// measure returns a span's size in bytes.
 	measure     func(span keyspace.Span) uint64
 	holdHandoff bool
-	changes     []scheduler.Change
-	skips       []scheduler.Skip
+	// areHandoffsAcquired makes the target of a held handoff serve it.
+	areHandoffsAcquired bool
+	changes             []scheduler.Change
+	skips               []scheduler.Skip
 }
 
 func newCluster(t testing.TB, groupCount int) *cluster {
@@ -109,7 +111,7 @@ func (c *cluster) getClock() scheduler.Clock {
 func (c *cluster) getView() scheduler.View {
 	return planning.SchedulerView{Catalog: &c.catalog.View, CheckHealth: func(record *pb.GroupRecord) (bool, bool) {
 		return c.groups[record.Id-1].isDegraded, false
-	}}
+	}, IsAcquired: func(keyspace.Route) bool { return c.areHandoffsAcquired }}
 }
 
 func (c *cluster) apply(command *pb.CatalogCommand) {
@@ -120,7 +122,7 @@ func (c *cluster) apply(command *pb.CatalogCommand) {
 
 func (c *cluster) splitManually(cuts ...*pb.RouteCut) {
 	request := &pb.ManualChangeRequest{Action: &pb.ManualChangeRequest_Split{Split: &pb.SplitRoutes{Cuts: cuts}}}
-	command, err := planning.PlanManualChange(&c.catalog.View, request, nil)
+	command, err := planning.PlanManualChange(planning.SchedulerView{Catalog: &c.catalog.View}, request, nil)
 	require.NoError(c, err)
 	c.apply(&pb.CatalogCommand{Action: &pb.CatalogCommand_ChangeRoutes{ChangeRoutes: command}})
 	c.publishRoutes()
@@ -139,7 +141,8 @@ func (c *cluster) publishRoutes() {
 	}
 	served := make([][]keyspace.Route, len(c.groups))
 	for route := range c.catalog.Routes().All() {
-		served[route.ServingGroup()-1] = append(served[route.ServingGroup()-1], route)
+		group := c.getOwner(route)
+		served[group-1] = append(served[group-1], route)
 	}
 	for index, group := range c.groups {
 		group.sampler.SetRoutes(keyspace.NewTable(served[index]...))
@@ -167,7 +170,7 @@ func (c *cluster) offer(duration time.Duration) {
 		for range int(sent.load*capacity*duration.Seconds()/cost + c.random.Float64()) {
 			key := sent.drawKey(c.random)
 			route, _ := c.catalog.Routes().Find(key)
-			group := c.groups[route.ServingGroup()-1]
+			group := c.groups[c.getOwner(route)-1]
 			group.backlog += cost
 			recorder := group.sampler.StartFrame()
 			recorder.RecordHeldBack(&wire.HeldBack{Opcode: sent.opcode, Key: key, Size: sent.size, Count: 1})
@@ -259,4 +262,11 @@ func (c *cluster) measureLoads() []float64 {
 func (c *cluster) setPaused(isPaused bool) {
 	update := &pb.SettingsUpdate{SchedulerPaused: &isPaused}
 	c.apply(&pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateSettings{UpdateSettings: update}})
+}
+
+func (c *cluster) getOwner(route keyspace.Route) keyspace.GroupID {
+	if c.areHandoffsAcquired {
+		return route.Group
+	}
+	return route.ServingGroup()
 }

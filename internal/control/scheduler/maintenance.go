@@ -103,7 +103,7 @@ func (r *round) canReceiveQuietRoute(group *groupState) bool {
 // findPlacedRoute returns route with its evidence, or the zero value if its size is unknown or it is changing.
 func (r *round) findPlacedRoute(route keyspace.Route) placedRoute {
 	owner := r.stateByID[route.Group]
-	if owner == nil || route.IsMoving() || r.isPending(route.ID) {
+	if owner == nil || r.isImporting(route) || r.isPending(route.ID) {
 		return placedRoute{}
 	}
 	evidence := owner.routes[route.ID]
@@ -230,8 +230,7 @@ func (r *round) moveQuietRoute(route placedRoute, target *groupState, rationale 
 // balanceBytes moves route to target if that brings two uneven groups closer.
 func (r *round) balanceBytes(route placedRoute, target *groupState, meanBytes float64) {
 	source := route.owner
-	// A smaller difference could be the error of the sizes, or be reversed by the move.
-	minDifference := max(3*float64(r.MaxRouteBytes), r.getTolerance()*meanBytes)
+	minDifference := r.GetBalanceTolerance(meanBytes)
 	isUneven := float64(source.bytes) >= max(meanBytes, float64(target.bytes)+minDifference)
 	isSourceFree := source.outgoingCount == 0 && source.getUtilization() < r.HighWatermark && r.findLimit(source) == ""
 	isMovable := route.bytes > r.getMaxMergedBytes()/2 && r.isQuietFor(route, r.QuietPeriod) && !r.isPinned(route)

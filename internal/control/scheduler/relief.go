@@ -18,6 +18,8 @@ type reliefPlanner struct {
 	detail string
 	// targets are the groups that may receive the routes under consideration.
 	targets []target
+	// oldHolders cannot receive them, because they hold an older copy.
+	oldHolders []keyspace.GroupID
 	// outcomes holds "" for a route that changes, and otherwise the reason why it does not.
 	outcomes  map[keyspace.RouteID]Reason
 	hasChange bool
@@ -76,6 +78,7 @@ func (p *reliefPlanner) relieve(routes []routeLoad, isRising bool) {
 	if len(routes) == 0 {
 		return
 	}
+	p.oldHolders = p.listOldHolders(routes)
 	p.selectTargets(movable.load, isRising)
 	goal := max(p.goal, p.findLevel(p.targets, movable.load, movable.extra))
 	expected := p.source.load + movable.extra
@@ -102,7 +105,10 @@ func (p *reliefPlanner) relieve(routes []routeLoad, isRising bool) {
 // findReliefSkipReason returns why route cannot change now, or "". A move costs in proportion to its bytes,
 // so it waits until the overload has cost the route as much.
 func (p *reliefPlanner) findReliefSkipReason(route routeLoad) Reason {
-	if skipReason := p.findSkipReason(p.source, route.routeEvidence); skipReason != "" {
+	if !p.canRelieveDuringImport(route.ID) {
+		return SkipHandoffInProgress
+	}
+	if skipReason := p.findLimit(p.source); skipReason != "" {
 		return skipReason
 	}
 	if p.reason != ReasonOverload && p.getCooldown(route.ID) > 0 {

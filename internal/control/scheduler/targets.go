@@ -34,6 +34,9 @@ func (p *reliefPlanner) selectTargets(movable float64, isRising bool) {
 		if state == p.source || p.findExclusion(state) != "" || sharesRise && p.reason == ReasonRisingLoad {
 			continue
 		}
+		if slices.Contains(p.oldHolders, state.id) {
+			continue
+		}
 		// An estimate that no congestion has tested may be far too high. Only a group that serves more than the
 		// source's capacity has shown that it is faster. The source's throughput may be that of a stall.
 		isFaster := state.forecast.throughput > (1+2*p.getTolerance())*p.source.capacity

@@ -45,6 +45,8 @@ type View interface {
 	Groups() []Group
 	// MovingRoutes returns the routes that have an unfinished handoff, in a deterministic order.
 	MovingRoutes() []keyspace.Route
+	// ListOrigins returns the sources of the superseded handoffs that overlap span. They cannot receive its keys.
+	ListOrigins(span keyspace.Span) []keyspace.GroupID
 	// CountPinnedRoutes returns each group's routes whose pin outlasts now, outside excluded, which may be nil.
 	CountPinnedRoutes(now time.Time, excluded *keyspace.Span) map[keyspace.GroupID]int
 	// IsPaused reports whether an operator has paused automatic changes.
@@ -61,6 +63,9 @@ type Route struct {
 	// HasManualStart is true if an operator cut at Start without a pin. The cut keeps the flag through
 	// later changes of the route, and no data is moved automatically to remove it.
 	HasManualStart bool
+	// CanSupersede is true if the route moves, but may change because its target has acquired it. IsUrgent is true
+	// if that move is a relief.
+	CanSupersede, IsUrgent bool
 }
 
 // Group is a storage group's fitness as a target.

@@ -100,10 +100,10 @@ func (l *leader) completeFetches(source *leader) (fetchCount int) {
 	fetches := l.fetches
 	l.fetches = nil
 	for _, fetch := range fetches {
-		data, _, err := source.store.Fetch(2, keyspace.Span{}, l.store.ListMissingKeys(fetch.Operations), 1<<20)
+		fetched, err := source.store.Fetch(2, keyspace.Span{}, l.store.ListMissingKeys(fetch.Operations), 1<<20)
 		require.NoError(l.t, err)
-		if data != nil {
-			imported := &pb.ImportCommand{Generation: 2, Data: data, IsSparse: true}
+		if fetched.Data != nil {
+			imported := &pb.ImportCommand{Generation: 2, Data: fetched.Data, IsSparse: true}
 			l.applyOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: imported}})
 		}
 		fetch.Done(2)

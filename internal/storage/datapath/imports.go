@@ -25,9 +25,10 @@ type handoffWait struct {
 	// key and generation are those of the first operation.
 	key        []byte
 	generation keyspace.Generation
-	// state is the latest one in which the batch was found to wait, and phase that of its span.
-	state *ownership.State
-	phase ownership.Phase
+	// state is the latest one in which the batch was found to wait, and phase and spanGeneration are those of its span.
+	state          *ownership.State
+	phase          ownership.Phase
+	spanGeneration keyspace.Generation
 	// isScan is true for a scan in an importing span. It is alone in its batch, and waits for a pull.
 	isScan     bool
 	route      keyspace.RouteID
@@ -71,7 +72,7 @@ func (s *Server) hasHandoffAdvanced(wait *handoffWait, state *ownership.State) b
 	wait.state = state
 	span := state.Find(wait.key)
 	switch {
-	case span.Phase != wait.phase:
+	case span.Phase != wait.phase || span.Generation != wait.spanGeneration:
 		return true
 	case wait.fetch != nil:
 		return false
@@ -169,7 +170,7 @@ func (d *dispatcher) parkMovingChain(chain *operationChain, span *ownership.Span
 	batch := s.parkBatch(waitsForHandoff, &d.context.origin, chain.encoded)
 	batch.handoff = handoffWait{
 		key: bytes.Clone(first.Key), generation: first.Generation, state: d.state, phase: span.Phase, isScan: isScan,
-		route: span.ID, chainCount: 1,
+		spanGeneration: span.Generation, route: span.ID, chainCount: 1,
 	}
 	if !isScan {
 		d.closeImportBatch()
@@ -199,6 +200,7 @@ func (d *dispatcher) closeImportBatch() {
 	s.parked.recordPendingFetch(&batch.handoff)
 	s.config.Fetch(handoff.FetchRequest{
 		Key: batch.handoff.key, Operations: batch.operations, OperationCount: batch.handoff.chainCount,
+		Generation: batch.handoff.spanGeneration,
 		Done: func(generation keyspace.Generation) {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()

@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -15,15 +16,15 @@ func (s *Service) HandleDirective(directive *pb.GroupDirective) {
 		if directive.GetRouteVersion() >= s.directive.Load().GetRouteVersion() {
 			s.directive.Store(directive)
 			s.unfinished = pb.DecodeRoutes(directive.GetHandoffs().GetRoutes())
-			s.forgetImportedBytes()
+			s.forgetEndedHandoffs()
 			s.connectToSources(directive)
 			s.reconcile()
 		}
 	})
 }
 
-// forgetImportedBytes keeps a count until the catalog has ended its handoff.
-func (s *Service) forgetImportedBytes() {
+// forgetEndedHandoffs keeps what is known of a handoff until the catalog has ended it.
+func (s *Service) forgetEndedHandoffs() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	kept := make(map[keyspace.RouteID]uint64, len(s.unfinished))
@@ -31,6 +32,28 @@ func (s *Service) forgetImportedBytes() {
 		kept[route.ID] = s.importedBytes[route.ID]
 	}
 	s.importedBytes = kept
+	maps.DeleteFunc(s.deleteRequests, func(id keyspace.RouteID, _ bool) bool {
+		_, isUnfinished := kept[id]
+		return !isUnfinished
+	})
+}
+
+// deleteSupersededCopies ends the superseded handoffs on which no span depends any more. The group's log has no
+// record of them by then, so this step follows the catalog's list.
+func (s *Service) deleteSupersededCopies(state *ownership.State) {
+	for _, handoff := range s.unfinished {
+		if handoff.Group != state.Group() || s.deleteRequests[handoff.ID] || !state.IsIndependentOf(handoff) {
+			continue
+		}
+		s.deleteRequests[handoff.ID] = true
+		source := s.getSource(handoff.SourceGroup, state.GetAddresses(handoff.SourceGroup))
+		source.deleteSpan(pb.NewRoute(handoff), func(_ *pb.DeleteResponse, err error) {
+			if err != nil {
+				delete(s.deleteRequests, handoff.ID)
+				s.resume(err)
+			}
+		})
+	}
 }
 
 // FillReport sets the route version and the handoffs of report. It answers for the handoffs that the

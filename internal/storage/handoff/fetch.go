@@ -24,8 +24,9 @@ type FetchRequest struct {
 	// Operations is OperationCount encoded operations or chains, which are no scans and are in one span.
 	Operations     []byte
 	OperationCount int
-	// Key is that of the first operation.
-	Key []byte
+	// Key is that of the first operation, and Generation that of the span.
+	Key        []byte
+	Generation keyspace.Generation
 	// Done runs on the service's executor once the operations are worth another attempt. After a failure,
 	// it may never run. Unless generation is 0, every record that the operations depend on and that the
 	// source of the handoff at generation has is in the applied state.

@@ -25,7 +25,7 @@ func (m *move) fetch(t *testing.T, keys ...[]byte) (generation keyspace.Generati
 	doneCount := 0
 	for _, key := range keys {
 		m.target.services[0].Fetch(handoff.FetchRequest{
-			Key: key, Operations: key, OperationCount: 1, Done: func(fetched keyspace.Generation) {
+			Key: key, Generation: 2, Operations: key, OperationCount: 1, Done: func(fetched keyspace.Generation) {
 				generation = fetched
 				doneCount++
 			},
@@ -93,9 +93,9 @@ func TestSweepProceedsWhileFetchesWaitForTheDisk(t *testing.T) {
 	m.sendDirective()
 	m.world.RunFor(50 * time.Millisecond)
 	key := formatKey(255)
-	m.target.services[0].Fetch(handoff.FetchRequest{Key: key, Operations: key, Done: func(keyspace.Generation) {
-		require.Fail(t, "the fetch has ended")
-	}})
+	m.target.services[0].Fetch(handoff.FetchRequest{
+		Key: key, Generation: 2, Operations: key, Done: func(keyspace.Generation) { require.Fail(t, "the fetch has ended") },
+	})
 	m.world.RunFor(200 * time.Millisecond)
 	require.Greater(t, len(m.target.parts), 200)
 }

@@ -33,6 +33,11 @@ type Replica interface {
 	// Export reads about maxBytes from the start of interval, a part of the span that the replica has
 	// released at generation. It runs on a worker pool and may block on the disk.
 	Export(generation keyspace.Generation, interval keyspace.Span, cursor []byte, maxBytes int) (Chunk, error)
+	// ExportOverOrigin is like Export for an interval that the replica had not imported when it released it. origin
+	// is the same export from the span's origin.
+	ExportOverOrigin(
+		generation keyspace.Generation, interval keyspace.Span, cursor []byte, maxBytes int, origin Chunk,
+	) (Chunk, error)
 	// ExportResults is like Export for the results of the operations on span. The chunk's cursor is set
 	// unless they are the last ones.
 	ExportResults(generation keyspace.Generation, span keyspace.Span, cursor []byte, maxBytes int) (Chunk, error)
@@ -41,11 +46,20 @@ type Replica interface {
 	// ListMissingKeys returns the keys of the records that the encoded operations depend on and that
 	// the replica may lack, or nothing.
 	ListMissingKeys(operations ...[]byte) (encodedKeys []byte)
-	// Fetch is like Export for a result of ListMissingKeys. It returns the data of a sparse import, which is empty
-	// if there is nothing to import. isTruncated is set if maxBytes has excluded some keys.
-	Fetch(
-		generation keyspace.Generation, span keyspace.Span, encodedKeys []byte, maxBytes int,
-	) (data []byte, isTruncated bool, err error)
+	// Fetch is like Export for a result of ListMissingKeys.
+	Fetch(generation keyspace.Generation, span keyspace.Span, encodedKeys []byte, maxBytes int) (FetchResult, error)
+	// MergeFetches combines the data of a result of Fetch with that of the fetch of its OriginKeys.
+	MergeFetches(data, originData []byte) ([]byte, error)
+}
+
+// FetchResult is the result of [Replica.Fetch].
+type FetchResult struct {
+	// Data is that of a sparse import. It is empty if there is nothing to import.
+	Data []byte
+	// OriginKeys is the encoded keys whose state is at the origin of the span.
+	OriginKeys []byte
+	// IsTruncated is set if maxBytes has excluded some keys from both.
+	IsTruncated bool
 }
 
 // OperationCounts counts a replica's client operations since its start.

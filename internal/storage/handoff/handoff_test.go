@@ -153,7 +153,19 @@ func (r fakeReplica) ListMissingKeys(operations ...[]byte) (encodedKeys []byte) 
 	return encodedKeys
 }
 
-func (r fakeReplica) Fetch(_ keyspace.Generation, _ keyspace.Span, keys []byte, maxBytes int) ([]byte, bool, error) {
+func (fakeReplica) ExportOverOrigin(
+	_ keyspace.Generation, _ keyspace.Span, _ []byte, _ int, origin handoff.Chunk,
+) (handoff.Chunk, error) {
+	return origin, nil
+}
+
+func (fakeReplica) MergeFetches(data, originData []byte) ([]byte, error) {
+	return append(data, originData...), nil
+}
+
+func (r fakeReplica) Fetch(
+	_ keyspace.Generation, _ keyspace.Span, keys []byte, maxBytes int,
+) (handoff.FetchResult, error) {
 	var data []byte
 	reader := wire.NewReader(keys)
 	for len(reader.Rest()) > 0 && len(data) < maxBytes {
@@ -161,7 +173,7 @@ func (r fakeReplica) Fetch(_ keyspace.Generation, _ keyspace.Span, keys []byte, 
 			data = (&wire.Record{Key: key, Value: make([]byte, valueSize)}).Append(data)
 		}
 	}
-	return data, len(reader.Rest()) > 0, nil
+	return handoff.FetchResult{Data: data, IsTruncated: len(reader.Rest()) > 0}, nil
 }
 
 // move is a handoff of the whole key space from group 1 to group 2.

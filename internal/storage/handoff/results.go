@@ -17,7 +17,9 @@ func (t *transfer) startResultImport(source *source) {
 	if !t.spanState.LacksResults || t.isImportingResults {
 		return
 	}
-	if _, hasGap := t.claimed.FindFirstGap(t.route.Span); hasGap && t.isUrgent() && t.isDraining() {
+	// A piece of a superseded handoff may have to be released, which needs the results.
+	_, hasGap := t.claimed.FindFirstGap(t.route.Span)
+	if hasGap && t.isUrgent() && t.isDraining() && !t.isSuperseded() {
 		return // The clients have yet to acknowledge most of the results. The sweep calls again.
 	}
 	t.isImportingResults = true

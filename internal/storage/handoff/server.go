@@ -9,12 +9,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
-const (
-	// maxExportBytes limits the size that an export may ask for.
-	maxExportBytes = 4 << 20
-	// maxTimeDifference is how far the times of the two groups of a handoff may be apart.
-	maxTimeDifference = time.Minute
-)
+// maxTimeDifference is how far the times of the two groups of a handoff may be apart.
+const maxTimeDifference = time.Minute
 
 func (s *Service) registerMethods() {
 	rpc.Handle(s.config.Server, api.ReleaseSpan, s.executor, s.handleRelease)
@@ -103,7 +99,7 @@ func (s *Service) getReleaseOutcome(
 	case s.config.Replica.Ownership().HasRefused(route):
 		return &pb.ReleaseResponse{}, nil
 	default:
-		return nil, rpc.Errorf(rpc.CodeConflict, "the source has not applied the route that precedes %s", route)
+		return nil, rpc.Errorf(rpc.CodeConflict, "the source lacks the route or the results that precede %s", route)
 	}
 }
 
@@ -112,50 +108,4 @@ func (s *Service) handleDelete(route *pb.Route, reply func(*pb.DeleteResponse, e
 		func(_ []byte, err error) {
 			reply(&pb.DeleteResponse{}, err)
 		})
-}
-
-func (s *Service) handleExport(request *pb.ExportRequest, reply func(*pb.ImportCommand, error)) {
-	pool := s.exportPool
-	if len(request.GetKeys()) > 0 {
-		pool = s.fetchPool
-	}
-	pool.Submit(func() { reply(s.exportInterval(request)) })
-}
-
-// exportInterval needs no leadership check. The span is immutable from the fence to the delete, and
-// the delete follows the target's last import, so a result read during the delete is never imported.
-func (s *Service) exportInterval(request *pb.ExportRequest) (*pb.ImportCommand, error) {
-	route := request.GetRoute().Decode()
-	interval := request.GetInterval().Decode()
-	if interval.IsEmpty() || !route.Covers(interval) {
-		return nil, rpc.Errorf(rpc.CodeInvalidArgument, "interval %s is empty or outside %s", interval, route)
-	}
-	if !s.config.Replica.Ownership().IsReleased(route) {
-		return nil, rpc.Errorf(rpc.CodeUnavailable, "this replica has not applied the release of %s", route)
-	}
-	maxBytes := int(min(max(request.GetMaxBytes(), 1), maxExportBytes))
-	chunk := Chunk{Covered: interval}
-	isSparse := len(request.GetKeys()) > 0
-	var isTruncated bool
-	var err error
-	switch {
-	case isSparse:
-		chunk.Data, isTruncated, err = s.config.Replica.Fetch(route.Generation, interval, request.GetKeys(), maxBytes)
-	case request.GetIsResults():
-		chunk, err = s.config.Replica.ExportResults(route.Generation, interval, request.GetCursor(), maxBytes)
-	default:
-		chunk, err = s.config.Replica.Export(route.Generation, interval, request.GetCursor(), maxBytes)
-	}
-	if err != nil {
-		return nil, rpc.Errorf(rpc.CodeUnavailable, "export %s: %v", interval, err)
-	}
-	if len(chunk.Cursor) > 0 {
-		chunk.Covered = keyspace.Span{Start: interval.Start, End: keyspace.NextKey(interval.Start)}
-	}
-	return &pb.ImportCommand{
-		Generation: uint64(route.Generation), Interval: pb.NewSpan(chunk.Covered), Data: chunk.Data, Cursor: chunk.Cursor,
-		IsSparse:    isSparse,
-		IsResults:   request.GetIsResults(),
-		IsTruncated: isTruncated,
-	}, nil
 }

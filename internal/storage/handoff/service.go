@@ -52,6 +52,8 @@ type Service struct {
 	// unfinished is the handoffs of directive, and reported their progress at the last report request.
 	unfinished []keyspace.Route
 	reported   progress
+	// deleteRequests holds the superseded handoffs whose source has been asked to delete its copy, by route.
+	deleteRequests map[keyspace.RouteID]bool
 	// scannedState is the state in which addTransfers has last found all incoming spans.
 	scannedState     *ownership.State
 	isRetryScheduled bool
@@ -71,6 +73,7 @@ func Start(config Config) *Service {
 		importedBytes:  map[keyspace.RouteID]uint64{}, sources: map[keyspace.GroupID]*source{},
 		transferByStart: map[string]*transfer{},
 		pendingReleases: map[releaseID]releaseReply{},
+		deleteRequests:  map[keyspace.RouteID]bool{},
 	}
 	service.registerMethods()
 	service.Notify()
@@ -121,7 +124,9 @@ func (s *Service) reconcile() {
 		}
 	}
 	for _, request := range fetchRequests {
-		if transfer := s.transferByStart[string(state.Find(request.Key).Start)]; transfer != nil {
+		// After a cut the operations may be in several spans. The data path dispatches them again.
+		transfer := s.transferByStart[string(state.Find(request.Key).Start)]
+		if transfer != nil && transfer.route.Generation == request.Generation {
 			transfer.fetchRequests = append(transfer.fetchRequests, request)
 		}
 	}
@@ -129,6 +134,7 @@ func (s *Service) reconcile() {
 	for _, transfer := range s.transfers {
 		transfer.advance(state)
 	}
+	s.deleteSupersededCopies(state)
 	s.requestReportIfChanged(state)
 }
 
@@ -144,7 +150,8 @@ func (s *Service) updateLoad() {
 
 // isIncoming reports whether the group has a step to take as the target of spanState.
 func isIncoming(state *ownership.State, spanState *ownership.SpanState) bool {
-	return spanState.IsMoving() && spanState.Group == state.Group() && spanState.Phase != ownership.Absent
+	isTarget := spanState.IsMoving() && spanState.Group == state.Group() && spanState.Phase != ownership.Absent
+	return isTarget || spanState.Phase == ownership.Importing
 }
 
 func (s *Service) addTransfers(state *ownership.State) {
@@ -155,8 +162,12 @@ func (s *Service) addTransfers(state *ownership.State) {
 	for _, spanState := range state.SpanStates() {
 		if isIncoming(state, spanState) && s.transferByStart[string(spanState.Start)] == nil {
 			added := &transfer{
-				service: s, route: spanState.Route, spanState: spanState, startTime: s.config.Platform.Monotonic(),
+				service: s, route: spanState.Route, origin: spanState.Route, spanState: spanState,
+				startTime:  s.config.Platform.Monotonic(),
 				sweepState: sweepState{claimed: spanState.Imported, sizer: chunkSizer{size: minChunkBytes}},
+			}
+			if spanState.HasOrigin() {
+				added.origin = spanState.Origin
 			}
 			s.transfers = append(s.transfers, added)
 			s.transferByStart[string(spanState.Start)] = added

@@ -11,11 +11,12 @@ import (
 
 // transfer is the target leader's work in progress for one handoff. Losing it loses only time.
 type transfer struct {
-	service   *Service
-	route     keyspace.Route
-	spanState *ownership.SpanState
-	startTime time.Duration
-	isRemoved bool
+	service *Service
+	// route is the span's route, and origin the handoff. They differ once a later route has superseded that.
+	route, origin keyspace.Route
+	spanState     *ownership.SpanState
+	startTime     time.Duration
+	isRemoved     bool
 	// isStepPending is set during Release with Acquire or Abort, and during Delete with Finish.
 	isStepPending bool
 	sweepState
@@ -36,7 +37,7 @@ func (t *transfer) advance(state *ownership.State) {
 	if t.isStepPending && t.spanState.Phase != ownership.Importing {
 		return
 	}
-	source := t.service.getSource(t.route.SourceGroup, state.GetAddresses(t.route.SourceGroup))
+	source := t.service.getSource(t.origin.SourceGroup, state.GetAddresses(t.origin.SourceGroup))
 	switch t.spanState.Phase {
 	case ownership.Importing:
 		t.startFetches(source)
@@ -103,21 +104,24 @@ func (t *transfer) endStep(err error) {
 }
 
 func (t *transfer) newExportRequest(interval keyspace.Span, maxBytes int) *pb.ExportRequest {
-	return &pb.ExportRequest{Route: pb.NewRoute(t.route), Interval: pb.NewSpan(interval), MaxBytes: uint32(maxBytes)}
+	return &pb.ExportRequest{Route: pb.NewRoute(t.origin), Interval: pb.NewSpan(interval), MaxBytes: uint32(maxBytes)}
 }
 
 func (t *transfer) proposeImport(command *pb.ImportCommand, done func(error)) {
 	service := t.service
+	command.Generation = uint64(t.route.Generation)
 	service.mutex.Lock()
-	service.importedBytes[t.route.ID] += uint64(len(command.GetData()))
+	service.importedBytes[t.origin.ID] += uint64(len(command.GetData()))
 	service.mutex.Unlock()
 	service.propose(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: command}}, done)
 }
 
 // isUrgent reports whether the handoff relieves an overload.
 func (t *transfer) isUrgent() bool {
-	return slices.Contains(t.service.directive.Load().GetUrgentRouteIds(), uint64(t.route.ID))
+	return slices.Contains(t.service.directive.Load().GetUrgentRouteIds(), uint64(t.origin.ID))
 }
+
+func (t *transfer) isSuperseded() bool { return t.route.Generation != t.origin.Generation }
 
 func (t *transfer) isDraining() bool {
 	return t.service.config.Platform.Monotonic()-t.startTime < drainTime

@@ -204,11 +204,28 @@ func (r *replica) ListMissingKeys(operations ...[]byte) []byte {
 // Fetch implements [handoff.Replica].
 func (r *replica) Fetch(
 	generation keyspace.Generation, span keyspace.Span, encodedKeys []byte, maxBytes int,
-) (data []byte, isTruncated bool, err error) {
+) (handoff.FetchResult, error) {
 	if r.awaitsRebuild.Load() {
-		return nil, false, errAwaitsRebuild
+		return handoff.FetchResult{}, errAwaitsRebuild
 	}
-	return r.store.Fetch(generation, span, encodedKeys, maxBytes)
+	result, err := r.store.Fetch(generation, span, encodedKeys, maxBytes)
+	return handoff.FetchResult(result), err
+}
+
+// MergeFetches implements [handoff.Replica].
+func (*replica) MergeFetches(data, originData []byte) ([]byte, error) {
+	return store.MergeFetches(data, originData)
+}
+
+// ExportOverOrigin implements [handoff.Replica].
+func (r *replica) ExportOverOrigin(
+	generation keyspace.Generation, interval keyspace.Span, cursor []byte, maxBytes int, origin handoff.Chunk,
+) (handoff.Chunk, error) {
+	if r.awaitsRebuild.Load() {
+		return handoff.Chunk{}, errAwaitsRebuild
+	}
+	chunk, err := r.store.ExportOverOrigin(generation, interval, cursor, maxBytes, store.Chunk(origin))
+	return handoff.Chunk(chunk), err
 }
 
 // Export implements [handoff.Replica].

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -171,7 +172,9 @@ func (p *reporter) updateRoutes() {
 	handoffStarts := map[keyspace.RouteID]time.Duration{}
 	for _, spanState := range state.SpanStates() {
 		if spanState.IsAcquired() {
-			routes = append(routes, spanState.Route)
+			route := spanState.Route
+			route.SourceGroup = cmp.Or(spanState.Origin.SourceGroup, route.SourceGroup) // It marks an import.
+			routes = append(routes, route)
 		}
 		if spanState.Phase != ownership.Absent && spanState.IsMoving() {
 			start, isKnown := p.handoffStarts[spanState.ID]

@@ -22,6 +22,9 @@ func (s *State) Encode() *pb.OwnershipState {
 			Route: pb.NewRoute(spanState.Route), Phase: uint32(spanState.Phase), Cancelled: spanState.Cancelled,
 		}
 		message.LacksResults = spanState.LacksResults
+		if spanState.HasOrigin() && spanState.Origin.Generation != spanState.Generation {
+			message.Origin = pb.NewRoute(spanState.Origin)
+		}
 		for _, interval := range spanState.Imported {
 			message.Imported = append(message.Imported, pb.NewSpan(interval))
 		}
@@ -53,6 +56,11 @@ func Decode(encoded *pb.OwnershipState) (*State, error) {
 			Route: message.GetRoute().Decode(), Phase: Phase(message.GetPhase()), Cancelled: message.GetCancelled(),
 		}
 		spanState.LacksResults = message.GetLacksResults()
+		if message.GetOrigin() != nil {
+			spanState.Origin = message.GetOrigin().Decode()
+		} else if spanState.Phase == Importing {
+			spanState.Origin = spanState.Route
+		}
 		if message.GetPhase() > uint32(Released) {
 			return nil, fmt.Errorf("ownership state: %s has unknown phase %d", spanState.Route, message.GetPhase())
 		}

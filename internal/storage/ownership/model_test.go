@@ -15,20 +15,22 @@ import (
 )
 
 const (
-	groupCount = 3
+	groupCount = 4
 	modelKeys  = "abcd"
 )
 
 // model is a catalog, groups with one value per key, and a network that may deliver any message
 // that was ever sent, at any time.
 type model struct {
-	t        *rapid.T
-	version  keyspace.Generation
-	routes   keyspace.Table
-	states   [groupCount + 1]*ownership.State
-	data     [groupCount + 1]map[byte]byte
-	expected map[byte]byte
-	messages []func()
+	t       *rapid.T
+	version keyspace.Generation
+	routes  keyspace.Table
+	// superseded is the unfinished handoffs whose routes have been replaced.
+	superseded []keyspace.Route
+	states     [groupCount + 1]*ownership.State
+	data       [groupCount + 1]map[byte]byte
+	expected   map[byte]byte
+	messages   []func()
 }
 
 func newModel(t *rapid.T) *model {
@@ -62,7 +64,7 @@ func (m *model) apply(group keyspace.GroupID, command *pb.OwnershipCommand) owne
 	switch effect.Action {
 	case ownership.ActionImport:
 		for record := range slices.Chunk(effect.Data, 2) {
-			if effect.Missing.Contains(record[:1]) {
+			if _, hasRecord := m.data[group][record[0]]; !hasRecord && effect.Missing.Contains(record[:1]) {
 				m.data[group][record[0]] = record[1]
 			}
 		}
@@ -82,9 +84,10 @@ func (m *model) checkOwners() (servedCount int) {
 	for _, key := range []byte(modelKeys) {
 		var owners []int
 		for group, state := range m.states {
-			if state.Find([]byte{key}).CanServe([]byte{key}) {
+			if state.Find([]byte{key}).IsAcquired() {
 				owners = append(owners, group)
-				require.Equal(m.t, m.expected[key], m.data[group][key], "value of key %c in group %d", key, group)
+				value, _ := m.readValue(keyspace.GroupID(group), key)
+				require.Equal(m.t, m.expected[key], value, "value of key %c in group %d", key, group)
 			}
 		}
 		require.LessOrEqual(m.t, len(owners), 1, "owners of key %c: %v", key, owners)
@@ -93,15 +96,40 @@ func (m *model) checkOwners() (servedCount int) {
 	return servedCount
 }
 
-func (m *model) writeAllKeys() {
+// readValue returns the state of key in the copy of group. It requires every older copy that it reads to exist.
+func (m *model) readValue(group keyspace.GroupID, key byte) (value byte, found bool) {
+	spanState := m.states[group].Find([]byte{key})
+	value, found = m.data[group][key]
+	if found || !spanState.HasOrigin() || spanState.Imported.Contains([]byte{key}) {
+		return value, found
+	}
+	origin := spanState.Origin
+	require.True(m.t, m.states[origin.SourceGroup].IsReleased(origin), "key %c of group %d needs %s", key, group, origin)
+	return m.readValue(origin.SourceGroup, key)
+}
+
+// writeKeys writes the imported keys, and sometimes one that is not imported.
+func (m *model) writeKeys() {
+	blindKey := rapid.SampledFrom([]byte(modelKeys+"________")).Draw(m.t, "blind put")
 	for group, state := range m.states {
 		for _, key := range []byte(modelKeys) {
-			if state.Find([]byte{key}).CanServe([]byte{key}) {
+			spanState := state.Find([]byte{key})
+			if spanState.CanServe([]byte{key}) || spanState.IsAcquired() && key == blindKey {
 				m.expected[key]++
-				m.data[group][key]++
+				m.data[group][key] = m.expected[key]
 			}
 		}
 	}
+}
+
+// listOldHolders returns the sources of the unfinished handoffs of keys of route.
+func (m *model) listOldHolders(route keyspace.Route) (groups []keyspace.GroupID) {
+	for _, handoff := range append(slices.Clip(m.superseded), route) {
+		if handoff.IsMoving() && handoff.Overlaps(route.Span) {
+			groups = append(groups, handoff.SourceGroup)
+		}
+	}
+	return groups
 }
 
 // changeRoute cuts a route, moves its pieces, or merges it with the next.
@@ -109,11 +137,16 @@ func (m *model) changeRoute() {
 	routes := slices.Collect(m.routes.All())
 	index := rapid.IntRange(0, len(routes)-1).Draw(m.t, "route")
 	route := routes[index]
+	oldHolders := m.listOldHolders(route)
 	if route.IsMoving() {
-		return
+		if m.states[route.Group].GetProgress(route) < pb.HandoffReport_ACQUIRED {
+			return
+		}
+		m.superseded = append(m.superseded, route)
+		route.SourceGroup = 0
 	}
-	if index+1 < len(routes) && routes[index+1].Group == route.Group && !routes[index+1].IsMoving() &&
-		rapid.Bool().Draw(m.t, "merge") {
+	if index+1 < len(routes) && routes[index+1].Group == route.Group &&
+		len(oldHolders)+len(m.listOldHolders(routes[index+1])) == 0 && rapid.Bool().Draw(m.t, "merge") {
 		route.End = routes[index+1].End
 		m.commitRoutes(route)
 		return
@@ -125,7 +158,7 @@ func (m *model) changeRoute() {
 		pieces[1].Start = cut
 	}
 	for index := range pieces {
-		if target := m.drawGroup(); target != route.Group {
+		if target := m.drawGroup(); target != route.Group && !slices.Contains(oldHolders, target) {
 			pieces[index].Group = target
 			pieces[index].SourceGroup = route.Group
 		}
@@ -159,15 +192,21 @@ func (m *model) sendCancel() {
 
 // sendTargetSteps sends the next message of each handoff of which group is the target.
 func (m *model) sendTargetSteps(group keyspace.GroupID, exportSpan keyspace.Span) {
+	for _, handoff := range m.superseded {
+		if m.states[group].IsIndependentOf(handoff) {
+			step := &pb.OwnershipCommand_Delete{Delete: pb.NewRoute(handoff)}
+			m.sendCommand(handoff.SourceGroup, &pb.OwnershipCommand{Step: step})
+		}
+	}
 	for _, spanState := range m.states[group].SpanStates() {
 		route := spanState.Route
 		encoded := pb.NewRoute(spanState.Route)
 		switch {
+		case spanState.Phase == ownership.Importing:
+			m.send(func() { m.export(group, spanState, route.Intersect(exportSpan)) })
 		case !route.IsMoving() || route.Group != group:
 		case spanState.Phase == ownership.Prepared:
 			m.send(func() { m.release(route) })
-		case spanState.Phase == ownership.Importing:
-			m.send(func() { m.export(route, route.Intersect(exportSpan)) })
 		case spanState.Phase == ownership.Owned:
 			m.send(func() {
 				m.apply(route.SourceGroup, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Delete{Delete: encoded}})
@@ -191,20 +230,32 @@ func (m *model) release(route keyspace.Route) {
 	}
 }
 
-func (m *model) export(route keyspace.Route, interval keyspace.Span) {
-	if interval.IsEmpty() || !m.states[route.SourceGroup].IsReleased(route) {
+// export answers the request that group made for interval when it had spanState.
+func (m *model) export(group keyspace.GroupID, spanState *ownership.SpanState, interval keyspace.Span) {
+	origin := spanState.Origin
+	if interval.IsEmpty() || !m.states[origin.SourceGroup].IsReleased(origin) {
 		return
 	}
-	command := &pb.ImportCommand{Generation: uint64(route.Generation), Interval: pb.NewSpan(interval)}
+	command := &pb.ImportCommand{Generation: uint64(spanState.Generation), Interval: pb.NewSpan(interval)}
 	for _, key := range []byte(modelKeys) {
-		if value, found := m.data[route.SourceGroup][key]; found && interval.Contains([]byte{key}) {
+		if !interval.Contains([]byte{key}) {
+			continue
+		}
+		if value, found := m.readValue(origin.SourceGroup, key); found {
 			command.Data = append(command.Data, key, value)
 		}
 	}
-	m.sendCommand(route.Group, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: command}})
+	m.sendCommand(group, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: command}})
 }
 
 func (m *model) sendReports() {
+	for _, handoff := range m.superseded {
+		if m.states[handoff.SourceGroup].GetProgress(handoff) == pb.HandoffReport_DELETED {
+			m.send(func() {
+				m.superseded = slices.DeleteFunc(m.superseded, func(other keyspace.Route) bool { return other.ID == handoff.ID })
+			})
+		}
+	}
 	for route := range m.routes.All() {
 		if !route.IsMoving() {
 			continue
@@ -240,6 +291,18 @@ func (m *model) runRound() {
 	m.deliverNew(m.sendReports)
 }
 
+// transferOwnership runs every handoff up to its Acquire, so that the next change can supersede it.
+func (m *model) transferOwnership() {
+	for group := keyspace.GroupID(1); group <= groupCount; group++ {
+		m.deliverNew(func() { m.sendUpdate(group) })
+	}
+	for route := range m.routes.All() {
+		if route.IsMoving() {
+			m.deliverNew(func() { m.release(route) })
+		}
+	}
+}
+
 func (m *model) sendRandomMessages() {
 	switch rapid.IntRange(0, 5).Draw(m.t, "sender") {
 	case 0:
@@ -254,9 +317,10 @@ func (m *model) sendRandomMessages() {
 }
 
 func (m *model) requireConvergence() {
-	for range 6 {
+	for range 6 + groupCount {
 		m.runRound()
 	}
+	require.Empty(m.t, m.superseded)
 	require.Equal(m.t, len(modelKeys), m.checkOwners(), "number of keys with an owner")
 	for route := range m.routes.All() {
 		require.False(m.t, route.IsMoving(), "unfinished %s", route)
@@ -279,19 +343,23 @@ func TestHandoffsSurviveAnyDeliveryOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := newModel(t)
 		for range 120 {
-			switch action := rapid.IntRange(0, 9).Draw(t, "action"); {
+			switch action := rapid.IntRange(0, 11).Draw(t, "action"); {
 			case action == 0:
-				m.runRound()
-			case action == 1:
 				m.changeRoute()
+			case action == 1:
+				m.transferOwnership()
 			case action == 2:
 				m.sendRandomMessages()
-			case action < 6:
+			case action == 3:
+				m.changeRoute()
+			case action == 4:
+				m.runRound()
+			case action < 8:
 				m.deliverNew(m.sendRandomMessages)
 			case len(m.messages) > 0:
 				m.messages[rapid.IntRange(0, len(m.messages)-1).Draw(t, "message")]()
 			}
-			m.writeAllKeys()
+			m.writeKeys()
 			if rapid.IntRange(0, 30).Draw(t, "replay") == 30 {
 				for _, message := range slices.Clone(m.messages) {
 					message()

@@ -36,9 +36,13 @@ type SpanState struct {
 	// Its generation is the highest handoff ID of these keys.
 	keyspace.Route
 	Phase Phase
-	// Cancelled is set in phase Owned if the group has refused to release the route.
+	// Cancelled is set in phases Owned and Importing if the group has refused to release the route.
 	Cancelled bool
-	// Imported is the part that the group serves in phase Importing. It is the whole span only if LacksResults.
+	// Origin is the handoff whose source has the state of the keys outside Imported that have no record here. It
+	// is set in phase Importing, and in phase Released if the group released the span before its import ended.
+	// It equals Route until a later route supersedes that handoff.
+	Origin keyspace.Route
+	// Imported is the part that needs nothing from Origin. It is the whole span only if LacksResults.
 	Imported keyspace.Intervals
 	// LacksResults is set in phase Importing until the results of the source's operations have been imported.
 	LacksResults bool
@@ -46,6 +50,9 @@ type SpanState struct {
 
 // IsAcquired reports whether the group owns the span's keys, imported or not.
 func (g *SpanState) IsAcquired() bool { return g.Phase == Owned || g.Phase == Importing }
+
+// HasOrigin reports whether some of the span's state is still at the source of Origin.
+func (g *SpanState) HasOrigin() bool { return g.Origin.IsMoving() }
 
 // CanServe reports whether the group owns key, which must be in the span, and needs nothing of it
 // from another group.
@@ -98,8 +105,31 @@ func (g *SpanState) CheckArrival(key []byte, generation keyspace.Generation) Acc
 // getClientRoute returns the route for a redirect from group: without its source from the fence on.
 func (g *SpanState) getClientRoute(group keyspace.GroupID) keyspace.Route {
 	route := g.Route
-	if g.Phase == Released || g.Phase == Importing || g.Phase == Owned && route.Group == group {
+	if g.Phase == Released || g.IsAcquired() && route.Group == group {
 		route.SourceGroup = 0
 	}
 	return route
+}
+
+// limitTo returns the state of a part of the span.
+func (g *SpanState) limitTo(span keyspace.Span) *SpanState {
+	part := *g
+	part.Span = span
+	part.Imported = nil
+	for _, interval := range g.Imported {
+		if interval.Overlaps(span) {
+			part.Imported = append(part.Imported, interval.Intersect(span))
+		}
+	}
+	part.endImportIfComplete()
+	return &part
+}
+
+// endImportIfComplete makes an importing span owned once nothing of it remains to be imported.
+func (g *SpanState) endImportIfComplete() {
+	if g.Phase == Importing && !g.LacksResults && len(g.Imported) > 0 && g.Imported[0].Covers(g.Span) {
+		g.Phase = Owned
+		g.Origin = keyspace.Route{}
+		g.Imported = nil
+	}
 }

@@ -6,6 +6,10 @@
 // the span has moved back, because each key remembers the highest generation that the group has
 // applied for it, and the generation is the handoff ID.
 //
+// A later route may supersede a handoff that its target has acquired but not finished. Each piece then keeps
+// importing from that handoff, its origin. A piece that is released meanwhile stays incomplete, and its
+// exports read through to the origin's source. That source deletes its copy once no piece depends on it.
+//
 // A [State] is immutable, so any goroutine may read it without a lock. The caller passes each
 // committed command to [State.Apply], executes the [Effect] on its data, and checks
 // ownership when it applies a write and when it executes a read. Where [SpanState.CanServe] is false
@@ -110,6 +114,23 @@ func (s *State) FindOverlapping(span keyspace.Span) []*SpanState {
 // IsReleased reports whether the group holds the immutable data of the handoff of route.
 func (s *State) IsReleased(route keyspace.Route) bool { return s.findActive(route, Released) != nil }
 
+// IsIndependentOf reports whether later routes have superseded all keys of handoff, of which the group is the target,
+// and none of them depends on its source any more. The source may then delete its copy.
+func (s *State) IsIndependentOf(handoff keyspace.Route) bool {
+	for _, spanState := range s.FindOverlapping(handoff.Span) {
+		isSuperseded := spanState.Generation > handoff.Generation || s.hasForgotten(spanState, handoff)
+		if !isSuperseded || spanState.Origin.Generation == handoff.Generation {
+			return false
+		}
+	}
+	return handoff.Group == s.group
+}
+
+// hasForgotten reports whether the group has applied route for the keys of spanState, and kept no route for them.
+func (s *State) hasForgotten(spanState *SpanState, route keyspace.Route) bool {
+	return spanState.Generation == 0 && route.Generation <= s.routeVersion
+}
+
 // findActive returns the span state of the handoff of route if it is in phase, or else nil.
 func (s *State) findActive(route keyspace.Route, phase Phase) *SpanState {
 	spanState := s.Find(route.Start)
@@ -160,16 +181,14 @@ func (s *State) withReplacement(replacement SpanState) *State {
 func (s *State) replace(replacement SpanState) {
 	overlapped := s.FindOverlapping(replacement.Span)
 	first := s.FindIndex(replacement.Start)
-	left := *overlapped[0]
-	right := *overlapped[len(overlapped)-1]
+	left := overlapped[0]
+	right := overlapped[len(overlapped)-1]
 	inserted := []*SpanState{&replacement}
 	if bytes.Compare(left.Start, replacement.Start) < 0 {
-		left.End = replacement.Start
-		inserted = slices.Insert(inserted, 0, &left)
+		inserted = slices.Insert(inserted, 0, left.limitTo(keyspace.Span{Start: left.Start, End: replacement.Start}))
 	}
 	if keyspace.CompareEnds(replacement.End, right.End) < 0 {
-		right.Start = replacement.End
-		inserted = append(inserted, &right)
+		inserted = append(inserted, right.limitTo(keyspace.Span{Start: replacement.End, End: right.End}))
 	}
 	s.spanStates = slices.Replace(s.spanStates, first, first+len(overlapped), inserted...)
 	s.prefixes = slices.Replace(s.prefixes, first, first+len(overlapped), abbreviateStarts(inserted)...)

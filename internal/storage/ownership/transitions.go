@@ -62,8 +62,13 @@ func (s *State) checkInvariants(previous *State) {
 			invariants.Fail("span state %d is %s, but the previous one ends at %q", index, spanState.Span, end)
 		}
 		end = spanState.End
-		if earlier := previous.Find(spanState.Start); spanState.Generation != 0 && spanState.Generation < earlier.Generation {
+		earlier := previous.Find(spanState.Start)
+		if spanState.Generation != 0 && spanState.Generation < earlier.Generation {
 			invariants.Fail("%s replaces the later %s", spanState.Route, earlier.Route)
+		}
+		// A fetch is valid for the span that it was made for, and is identified by its generation.
+		if spanState.Phase == Importing && spanState.Generation == earlier.Generation && !spanState.Equal(earlier.Span) {
+			invariants.Fail("%s has become %s during its import", earlier.Route, spanState.Route)
 		}
 	}
 }
@@ -99,7 +104,10 @@ func (s *State) isUndecided(route keyspace.Route) bool {
 	}
 	for _, spanState := range s.FindOverlapping(route.Span) {
 		isCancelled := spanState.Generation == route.Generation && spanState.Cancelled
-		if spanState.Phase != Owned || spanState.Generation > route.Generation || isCancelled {
+		// An importing span waits for its route update. Its other pieces would otherwise shrink without a new
+		// generation, and a fetch for all of them would count as done although its import had no effect.
+		isOwner := spanState.Phase == Owned || spanState == s.findActive(route, Importing)
+		if !isOwner || spanState.Generation > route.Generation || isCancelled {
 			return false
 		}
 	}
@@ -122,10 +130,11 @@ func (s *State) applyRelease(request *pb.ReleaseRequest) (*State, Effect) {
 	if s.IsReleased(route) {
 		return s, effect
 	}
-	if !s.isUndecided(route) {
+	current := s.Find(route.Start)
+	if !s.isUndecided(route) || current.LacksResults { // The next owner imports results from this group alone.
 		return s, Effect{}
 	}
-	next := s.withReplacement(SpanState{Route: route, Phase: Released})
+	next := s.withReplacement(SpanState{Route: route, Phase: Released, Origin: current.Origin, Imported: current.Imported})
 	return next.withAddresses([]*pb.GroupAddresses{request.GetTarget()}), effect
 }
 
@@ -133,7 +142,10 @@ func (s *State) applyCancel(route keyspace.Route) *State {
 	if !s.isUndecided(route) {
 		return s
 	}
-	return s.withReplacement(SpanState{Route: route, Phase: Owned, Cancelled: true})
+	cancelled := *s.Find(route.Start)
+	cancelled.Route = route
+	cancelled.Cancelled = true
+	return s.withReplacement(cancelled)
 }
 
 func (s *State) applyAcquire(command *pb.AcquireCommand) (*State, Effect) {
@@ -141,7 +153,7 @@ func (s *State) applyAcquire(command *pb.AcquireCommand) (*State, Effect) {
 	if spanState == nil {
 		return s, Effect{}
 	}
-	next := s.withReplacement(SpanState{Route: spanState.Route, Phase: Importing})
+	next := s.withReplacement(SpanState{Route: spanState.Route, Phase: Importing, Origin: spanState.Route})
 	return next, Effect{Action: ActionAcquire, Span: spanState.Span, Data: command.GetReleaseRecord()}
 }
 
@@ -155,10 +167,7 @@ func (s *State) WithMissingResults(span keyspace.Span) *State {
 
 // withImport returns the state with spanState, which is owned once nothing of it remains to be imported.
 func (s *State) withImport(spanState SpanState) *State {
-	if !spanState.LacksResults && len(spanState.Imported) > 0 && spanState.Imported[0].Covers(spanState.Span) {
-		spanState.Phase = Owned
-		spanState.Imported = nil
-	}
+	spanState.endImportIfComplete()
 	return s.withReplacement(spanState)
 }
 
@@ -217,20 +226,24 @@ func (s *State) applyAbort(route keyspace.Route) *State {
 	return s.withReplacement(SpanState{Route: spanState.Route, Phase: Absent})
 }
 
-// GetProgress returns what the group has committed for the handoff of route, a moving route of
-// the catalog. The result for a handoff that the catalog has already ended is arbitrary.
+// GetProgress returns what the group has committed for the handoff of route, a moving or
+// superseded route of the catalog. The result for a handoff that the catalog has already ended is arbitrary.
 func (s *State) GetProgress(route keyspace.Route) pb.HandoffReport_Phase {
 	spanState := s.Find(route.Start)
 	isSource := route.SourceGroup == s.group
-	isForgotten := spanState.Generation == 0 && route.Generation <= s.routeVersion
+	isForgotten := s.hasForgotten(spanState, route)
 	switch {
+	case s.IsIndependentOf(route):
+		return pb.HandoffReport_IMPORTED
+	case !isSource && spanState.Generation > route.Generation:
+		return pb.HandoffReport_ACQUIRED
 	case spanState.Generation != route.Generation && !isForgotten:
 		return pb.HandoffReport_PHASE_UNSPECIFIED
 	case spanState.Phase == Prepared:
 		return pb.HandoffReport_PREPARED
 	case spanState.Phase == Released:
 		return pb.HandoffReport_RELEASED
-	case spanState.Phase == Importing:
+	case spanState.Phase == Importing && !isSource:
 		return pb.HandoffReport_ACQUIRED
 	case spanState.Phase == Owned && !isSource:
 		return pb.HandoffReport_IMPORTED

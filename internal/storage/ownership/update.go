@@ -46,6 +46,16 @@ func (s *State) applyRoute(route keyspace.Route) {
 	default:
 		return
 	}
+	current := s.Find(route.Start)
+	if phase == Owned && current.Phase == Importing && current.Covers(route.Span) {
+		if current.Generation < route.Generation {
+			piece := current.limitTo(route.Span)
+			piece.Route = route
+			piece.Cancelled = false
+			s.replace(*piece)
+		}
+		return
+	}
 	for _, spanState := range s.FindOverlapping(route.Span) {
 		if spanState.Generation >= route.Generation || !canBecome(spanState, phase) {
 			return

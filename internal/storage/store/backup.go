@@ -41,23 +41,31 @@ func (s *Store) DescribePin(id PinID) (*pb.PinDescription, error) {
 }
 
 func describeSpanState(spanState *ownership.SpanState) (spans []*pb.PinnedSpan) {
-	addSpan := func(span keyspace.Span, state pb.PinnedSpan_State) {
+	addSpan := func(span keyspace.Span, state pb.PinnedSpan_State, origin *pb.Route) {
 		route := spanState.Route
 		route.Span = span
-		spans = append(spans, &pb.PinnedSpan{Route: pb.NewRoute(route), State: state})
+		spans = append(spans, &pb.PinnedSpan{Route: pb.NewRoute(route), State: state, Origin: origin})
 	}
+	completeState := pb.PinnedSpan_COMPLETE
+	partialState := pb.PinnedSpan_PARTIAL
 	switch spanState.Phase {
-	case ownership.Owned:
-		addSpan(spanState.Span, pb.PinnedSpan_COMPLETE)
+	case ownership.Absent:
+		return nil
+	case ownership.Prepared:
+		completeState = pb.PinnedSpan_PREPARED
 	case ownership.Released:
-		addSpan(spanState.Span, pb.PinnedSpan_RELEASED)
-	case ownership.Importing:
-		for _, interval := range spanState.Imported {
-			addSpan(interval, pb.PinnedSpan_COMPLETE)
-		}
-		for _, gap := range spanState.Imported.FindGaps(spanState.Span) {
-			addSpan(gap, pb.PinnedSpan_PARTIAL)
-		}
+		completeState = pb.PinnedSpan_RELEASED
+		partialState = pb.PinnedSpan_RELEASED
+	}
+	if !spanState.HasOrigin() {
+		addSpan(spanState.Span, completeState, nil)
+		return spans
+	}
+	for _, interval := range spanState.Imported {
+		addSpan(interval, completeState, nil)
+	}
+	for _, gap := range spanState.Imported.FindGaps(spanState.Span) {
+		addSpan(gap, partialState, pb.NewRoute(spanState.Origin))
 	}
 	return spans
 }

@@ -190,40 +190,54 @@ func (l *keyList) decode(encodedKeys []byte, span keyspace.Span) error {
 	return nil
 }
 
-// Fetch returns the data of a sparse import with the records of encodedKeys, or nil if it would have none.
-// isTruncated is set if it stopped at maxBytes. The keys must be in span, which the replica must have
+// FetchResult is the result of [Store.Fetch].
+type FetchResult struct {
+	// Data is that of a sparse import, or nil if it would have no records.
+	Data []byte
+	// OriginKeys is the encoded keys whose state is at the origin of the span.
+	OriginKeys []byte
+	// IsTruncated is set if maxBytes has excluded some keys from both.
+	IsTruncated bool
+}
+
+// Fetch returns the records of encodedKeys. The keys must be in span, which the replica must have
 // released at generation. Fetch is safe for concurrent use and may block on the disk.
 func (s *Store) Fetch(
 	generation keyspace.Generation, span keyspace.Span, encodedKeys []byte, maxBytes int,
-) (data []byte, isTruncated bool, err error) {
+) (result FetchResult, err error) {
 	if err := s.engine.beginUse(); err != nil {
-		return nil, false, err
+		return FetchResult{}, err
 	}
 	defer s.engine.endUse()
 	list := keyListPool.Get().(*keyList)
 	defer keyListPool.Put(list)
 	if err := list.decode(encodedKeys, span); err != nil {
-		return nil, false, err
+		return FetchResult{}, err
 	}
 	view := s.engine.getView()
 	defer s.engine.releaseView(view)
 	s.engine.mutex.RLock()
+	spanState := s.state.ownership.Find(span.Start)
 	err = s.checkReleased(generation, span)
 	if err == nil {
 		err = view.captureKeys(s, list.keys, maxBytes)
 	}
 	s.engine.mutex.RUnlock()
 	if err != nil {
-		return nil, false, err
+		return FetchResult{}, err
 	}
 	view.buffer = append(view.buffer[:0], exportVersion)
 	count := 0
 	for ; count < len(view.changes.records) && len(view.buffer) <= maxBytes; count++ {
 		found := &view.changes.records[count]
-		if !found.Present {
+		if !found.Present && found.ExpiresAt != cachedAbsence.ExpiresAt {
 			if err := view.readFetch(found.key, &found.Record); err != nil {
-				return nil, false, s.engine.checkCorruption(err)
+				return FetchResult{}, s.engine.checkCorruption(err)
 			}
+		}
+		if !found.Present && spanState.HasOrigin() && !spanState.Imported.Contains(getUserKey(found.key)) {
+			result.OriginKeys = list.required[count].append(result.OriginKeys)
+			continue
 		}
 		if !found.Present {
 			found.Record = tombstone
@@ -233,10 +247,14 @@ func (s *Store) Fetch(
 		}
 	}
 	if len(view.buffer) > 1 {
-		data = bytes.Clone(view.buffer)
+		result.Data = bytes.Clone(view.buffer)
 	}
-	return data, count < len(list.keys), nil
+	result.IsTruncated = count < len(list.keys)
+	return result, nil
 }
+
+// cachedAbsence marks a captured key that has no record, whatever the disk holds.
+var cachedAbsence = cache.Record{ExpiresAt: 1}
 
 // captureKeys copies the cached records of the first keys. Those that the disk holds are left absent.
 func (v *view) captureKeys(s *Store, keys []cache.Key, maxBytes int) (err error) {
@@ -248,7 +266,7 @@ func (v *view) captureKeys(s *Store, keys []cache.Key, maxBytes int) (err error)
 			record = cache.Record{}
 			hasMisses = true
 		} else if !record.Present {
-			record = tombstone
+			record = cachedAbsence
 		}
 		v.changes.add(key.Bytes, &record)
 		valueBytes += len(record.Value)

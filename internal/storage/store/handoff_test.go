@@ -119,11 +119,11 @@ func TestFetchedKeysAreServedAndNeverImportedAgain(t *testing.T) {
 	require.Equal(t, 2, target.countStoredKeys(namespaceData))
 
 	for _, key := range []string{"", "m"} {
-		_, _, err := source.Fetch(2, keyspace.Span{}, append(wire.AppendBytes(nil, []byte(key)), 0), 100)
+		_, err := source.Fetch(2, keyspace.Span{}, append(wire.AppendBytes(nil, []byte(key)), 0), 100)
 		require.ErrorIs(t, err, wire.ErrMalformed)
 	}
 	handoff.finish()
-	_, _, err := source.Fetch(2, keyspace.Span{}, nil, 100)
+	_, err := source.Fetch(2, keyspace.Span{}, nil, 100)
 	require.ErrorIs(t, err, ErrNotReleased)
 }
 

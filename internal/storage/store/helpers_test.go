@@ -286,6 +286,8 @@ func (r *testReplica) applyRoute(route keyspace.Route) {
 type testHandoff struct {
 	source, target *testReplica
 	route          keyspace.Route
+	// origin is the handoff that this one has superseded, or nil.
+	origin *testHandoff
 }
 
 func prepareHandoff(source, target *testReplica, span keyspace.Span, generation keyspace.Generation) *testHandoff {
@@ -323,7 +325,7 @@ func (h *testHandoff) importChunk(start []byte, chunk Chunk) error {
 // importFrom imports one interval that begins at start, and returns the number of its chunks.
 func (h *testHandoff) importFrom(start []byte, maxBytes int) (covered keyspace.Span, chunkCount int) {
 	for cursor := []byte(nil); ; {
-		chunk, err := h.source.Export(h.route.Generation, keyspace.Span{Start: start, End: h.route.End}, cursor, maxBytes)
+		chunk, err := h.exportChunk(keyspace.Span{Start: start, End: h.route.End}, cursor, maxBytes)
 		require.NoError(h.target.t, err)
 		require.NoError(h.target.t, h.importChunk(start, chunk))
 		chunkCount++
@@ -337,10 +339,10 @@ func (h *testHandoff) importFrom(start []byte, maxBytes int) (covered keyspace.S
 // fetch imports the records that operations depend on, up to maxBytes, and returns the number of those.
 func (h *testHandoff) fetch(maxBytes int, operations ...wire.Operation) (recordCount int, isTruncated bool) {
 	keys := h.target.ListMissingKeys(encodeOperations(operations...))
-	data, isTruncated, err := h.source.Fetch(h.route.Generation, h.route.Span, keys, maxBytes)
-	require.NoError(h.target.t, err)
+	fetched := h.fetchKeys(h.route.Span, keys, maxBytes)
+	data := fetched.Data
 	if data == nil {
-		return 0, isTruncated
+		return 0, fetched.IsTruncated
 	}
 	command := &pb.ImportCommand{
 		Generation: uint64(h.route.Generation), Interval: pb.NewSpan(h.route.Span), Data: data, IsSparse: true,
@@ -351,7 +353,34 @@ func (h *testHandoff) fetch(maxBytes int, operations ...wire.Operation) (recordC
 		recordCount++
 		return nil
 	}))
-	return recordCount, isTruncated
+	return recordCount, fetched.IsTruncated
+}
+
+func (h *testHandoff) fetchKeys(span keyspace.Span, keys []byte, maxBytes int) FetchResult {
+	fetched, err := h.source.Fetch(h.route.Generation, span, keys, maxBytes)
+	require.NoError(h.target.t, err)
+	if len(fetched.OriginKeys) > 0 {
+		older := h.origin.fetchKeys(span, fetched.OriginKeys, maxBytes)
+		fetched.IsTruncated = fetched.IsTruncated || older.IsTruncated
+		fetched.Data, err = MergeFetches(fetched.Data, older.Data)
+		require.NoError(h.target.t, err)
+	}
+	return fetched
+}
+
+// exportChunk reads through to the origin, unless the source has imported the first key of interval.
+func (h *testHandoff) exportChunk(interval keyspace.Span, cursor []byte, maxBytes int) (Chunk, error) {
+	spanState := h.source.Ownership().Find(interval.Start)
+	if imported, found := spanState.Imported.Find(interval.Start); found {
+		return h.source.Export(h.route.Generation, interval.Intersect(imported), cursor, maxBytes)
+	}
+	if !spanState.HasOrigin() {
+		return h.source.Export(h.route.Generation, interval, cursor, maxBytes)
+	}
+	gap, _ := spanState.Imported.FindFirstGap(interval)
+	origin, err := h.origin.exportChunk(gap, cursor, maxBytes)
+	require.NoError(h.target.t, err)
+	return h.source.ExportOverOrigin(h.route.Generation, gap, cursor, maxBytes, origin)
 }
 
 // encodeFetchedEntry is encodeEntry for operations whose records were fetched at generation.

@@ -142,7 +142,11 @@ func (a *CatalogAudit) checkTransition(version uint64, routes []keyspace.Route, 
 func (a *CatalogAudit) checkOwner(route keyspace.Route) {
 	for previous := range a.table.Overlapping(route.Span) {
 		isGivenBack := !route.IsMoving() && route.Equal(previous.Span)
-		if route.ServingGroup() != previous.ServingGroup() || previous.IsMoving() && !isGivenBack {
+		// A change that supersedes a handoff starts on its target, and cannot return keys to its source.
+		supersedes := previous.IsMoving() && previous.Covers(route.Span) && route.ID != previous.ID &&
+			route.ServingGroup() == previous.Group && route.Group != previous.SourceGroup
+		isOnOwner := route.ServingGroup() == previous.ServingGroup() && (!previous.IsMoving() || isGivenBack)
+		if !isOnOwner && !supersedes {
 			a.report.AddViolation(CheckHandoff, "%s replaced %s, which needs a finished handoff", route, previous)
 		}
 	}

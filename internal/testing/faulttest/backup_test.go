@@ -125,7 +125,7 @@ func TestBackupsUnderRandomFaults(t *testing.T) {
 				events["repeated attempts"] += b.retryCount
 				if b.err == nil { // The faults may destroy both pins of a group.
 					require.NoError(t, checker.check(b), "seed %d: the backup from %s", seed, b.startTime)
-					require.Equal(t, randomKeyCount, b.countKeys("/bulk"), "seed %d", seed)
+					require.Equal(t, randomKeyCount, b.countBulkKeys(), "seed %d", seed)
 					events["finished backups"]++
 					events["idempotency records"] += len(b.idempotencyRecords)
 				}
@@ -143,9 +143,9 @@ func TestBackupsUnderRandomFaults(t *testing.T) {
 	})
 }
 
-func (b *backup) countKeys(suffix string) (count int) {
+func (b *backup) countBulkKeys() (count int) {
 	for key := range b.values {
-		if strings.HasSuffix(key, suffix) {
+		if strings.HasSuffix(key, "/bulk") {
 			count++
 		}
 	}
@@ -272,7 +272,7 @@ func TestBackupSurvivesAPowerLossAndTheDeathOfAFollower(t *testing.T) {
 	forEach(c.machines, (*machine).start)
 	c.waitUntil("more of the backup", func() bool { return len(b.values) > randomKeyCount*3/4 })
 	followers[0].kill()
-	require.Equal(t, randomKeyCount, c.waitForBackup(b).countKeys("/bulk"))
+	require.Equal(t, randomKeyCount, c.waitForBackup(b).countBulkKeys())
 	require.Zero(t, b.retryCount)
 }
 

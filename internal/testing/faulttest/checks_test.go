@@ -34,6 +34,8 @@ type observer struct {
 	handoffs map[handoffID]*handoffRecord
 	// latest is the handoff that was seen last for the first time.
 	latest *handoffRecord
+	// acquired is the handoffs that a later route may supersede.
+	acquired []*handoffRecord
 }
 
 func newObserver(c *cluster) *observer {
@@ -58,6 +60,11 @@ func (o *observer) observe() {
 		for _, spanState := range state.SpanStates() {
 			o.observeSpanState(m, state, spanState)
 		}
+		for _, record := range o.acquired {
+			if !record.phases[pb.HandoffReport_IMPORTED] && state.IsIndependentOf(record.route) {
+				o.recordPhase(m, record, pb.HandoffReport_IMPORTED)
+			}
+		}
 	}
 }
 
@@ -66,21 +73,28 @@ func (o *observer) observeSpanState(m *machine, state *ownership.State, spanStat
 	record := o.handoffs[id]
 	if record == nil {
 		// A known handoff's span may have been cut by a later one, so only these start a record.
+		isImporting := spanState.Phase == ownership.Importing && spanState.Origin.Generation == spanState.Generation
 		if spanState.Phase != ownership.Prepared && !spanState.Cancelled && spanState.Phase != ownership.Released &&
-			spanState.Phase != ownership.Importing {
+			!isImporting {
 			return
 		}
 		record = &handoffRecord{route: spanState.Route, phases: map[pb.HandoffReport_Phase]bool{}}
 		o.handoffs[id] = record
 		o.latest = record
 	}
-	phase := state.GetProgress(record.route)
+	o.recordPhase(m, record, state.GetProgress(record.route))
+}
+
+func (o *observer) recordPhase(m *machine, record *handoffRecord, phase pb.HandoffReport_Phase) {
 	if record.phases[phase] || m.group != record.route.Group && m.group != record.route.SourceGroup {
 		return
 	}
 	c := o.cluster
 	c.trace("%s: %s is %s", m.name, record.route, phase)
 	record.phases[phase] = true
+	if phase == pb.HandoffReport_ACQUIRED {
+		o.acquired = append(o.acquired, record)
+	}
 	if required, found := requiredPhases[phase]; found {
 		require.True(c.t, record.phases[required], "seed %d: %s is %s on %s, but was never %s", c.seed, record.route, phase,
 			m.name, required)

@@ -168,11 +168,13 @@ func TestLateCallsAreHarmlessAfterMovingBack(t *testing.T) {
 	c.loadBulkData(stepKeyCount, 24<<10)
 	client := c.newClient()
 	client.startWorkers(4, 10*time.Millisecond, waitTimeout/2, c.newMixedOperations(stepKeyCount))
+	// The four moves take under half of this virtual time, most of it in the catalog's pauses between updates.
+	const lastCopyDelay = 900 * time.Millisecond
 	releaseCount := 0
 	c.world.Intercept = func(frame simworld.Frame) (fate simworld.Fate) {
 		if frame.Kind == transport.KindCall && frame.From != "operator" &&
 			c.observer.countHandoffs(pb.HandoffReport_DELETED) < 2 {
-			for delay := 20 * time.Millisecond; delay < 400*time.Millisecond; delay += 7 * time.Millisecond {
+			for delay := 20 * time.Millisecond; delay < lastCopyDelay; delay += 7 * time.Millisecond {
 				if !matchCall(api.ReportGroup.Name)(c, frame) && !matchCall(api.RegisterNode.Name)(c, frame) ||
 					delay < 50*time.Millisecond {
 					fate.Copies = append(fate.Copies, delay)
@@ -190,8 +192,8 @@ func TestLateCallsAreHarmlessAfterMovingBack(t *testing.T) {
 		c.operator.commitChange(newMove(movedKey, group))
 	}
 	c.waitUntil("the last move", func() bool { return c.observer.countHandoffs(pb.HandoffReport_DELETED) == 4 })
-	require.Less(t, c.world.Now()-startTime, 400*time.Millisecond, "the copies must overlap all four moves")
-	c.runFor(500 * time.Millisecond)
+	require.Less(t, c.world.Now()-startTime, lastCopyDelay, "the copies must overlap all four moves")
+	c.runFor(lastCopyDelay + 100*time.Millisecond)
 	c.verify()
 	require.GreaterOrEqual(t, releaseCount, 4)
 	require.Equal(t, 4, c.observer.countHandoffs(pb.HandoffReport_DELETED))

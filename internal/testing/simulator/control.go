@@ -49,7 +49,7 @@ type handoff struct {
 	size, remainingSize float64
 }
 
-func (s *simulation) getView() scheduler.View {
+func (s *simulation) getView() planning.SchedulerView {
 	return planning.SchedulerView{Catalog: &s.control.catalog.View,
 		CheckHealth: func(record *pb.GroupRecord) (bool, bool) {
 			return s.now < s.getGroup(keyspace.GroupID(record.Id)).healthyAt, false

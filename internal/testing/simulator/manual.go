@@ -31,7 +31,7 @@ func (s *simulation) advanceRouteChangers() {
 		if next.request == nil || s.control.scheduler == nil {
 			continue
 		}
-		command, err := planning.PlanManualChange(&s.control.catalog.View, next.request, func(route keyspace.Route) uint64 {
+		command, err := planning.PlanManualChange(s.getView(), next.request, func(route keyspace.Route) uint64 {
 			return uint64(s.measureBytes(route.Span))
 		})
 		if err == nil && len(command.Changes) > 0 {

@@ -13,55 +13,91 @@ import (
 type piece struct {
 	keyspace.Span
 	owner *group
-	// source has the state of the keys of which owner has no record. It is nil if owner is complete: an
-	// imported interval keeps no tombstones, so the source's copy would bring deleted keys back.
-	source *group
+	// sources have the state of the keys of which owner has no record, the newest copy first. The list ends at the
+	// first complete copy: an imported interval keeps no tombstones, so an older one would bring deleted keys back.
+	sources []*group
 }
+
+// listHolders returns the groups with a copy of p, the newest first.
+func (p piece) listHolders() []*group { return append([]*group{p.owner}, p.sources...) }
+
+// releaseID identifies the copies that one group released at one generation.
+type releaseID struct {
+	group      keyspace.GroupID
+	generation keyspace.Generation
+}
+
+// pinnedCopy is a span that one group stores.
+type pinnedCopy struct {
+	keyspace.Span
+	holder *group
+	// origin is the handoff whose source has the keys without a record. It does not move if the copy is complete.
+	origin keyspace.Route
+}
+
+type releasedCopies map[releaseID][]pinnedCopy
 
 // selectCopies returns pieces that contain every key exactly once, in key order. It fails if a group
 // that took no part in the barrier has the state of some key.
 func selectCopies(groups []*group) ([]piece, error) {
-	groupsByID := map[keyspace.GroupID]*group{}
-	var acquired, released []keyspace.Route
+	var owned []pinnedCopy
+	var prepared []keyspace.Route
+	released := releasedCopies{}
 	for _, g := range groups {
-		groupsByID[g.id] = g
 		for _, span := range g.description.GetSpans() {
 			route := span.GetRoute().Decode()
+			pinned := pinnedCopy{Span: route.Span, holder: g, origin: span.GetOrigin().Decode()}
 			switch span.GetState() {
-			case pb.PinnedSpan_COMPLETE:
-				acquired = append(acquired, keyspace.Route{Span: route.Span, Group: g.id})
-			case pb.PinnedSpan_PARTIAL:
-				acquired = append(acquired, route)
+			case pb.PinnedSpan_COMPLETE, pb.PinnedSpan_PARTIAL:
+				owned = append(owned, pinned)
 			case pb.PinnedSpan_RELEASED:
-				released = append(released, route)
+				id := releaseID{g.id, route.Generation}
+				released[id] = append(released[id], pinned)
+			case pb.PinnedSpan_PREPARED:
+				prepared = append(prepared, route)
 			default:
 				return nil, fmt.Errorf("group %d has %s in the unknown state %d", g.id, route, span.GetState())
 			}
 		}
 	}
-	owners := keyspace.NewTable(acquired...)
-	sources := keyspace.NewTable(released...)
-	for _, route := range released {
+	for _, route := range prepared {
 		// Between Release and Acquire, the source's copy is the state. Only the target can show that.
-		if _, isAcquired := owners.Find(route.Start); !isAcquired && groupsByID[route.Group] != nil {
-			acquired = append(acquired, keyspace.Route{Span: route.Span, Group: route.SourceGroup})
-		}
-	}
-	slices.SortFunc(acquired, func(a, b keyspace.Route) int { return bytes.Compare(a.Start, b.Start) })
-	if err := keyspace.CheckCoverage(slices.Values(acquired)); err != nil {
-		return nil, fmt.Errorf("the ownership at the markers is incomplete: %w", err)
+		owned = append(owned, released.listCopies(route, route.Span)...)
 	}
 	var pieces []piece
-	for _, route := range acquired {
-		next := piece{Span: route.Span, owner: groupsByID[route.Group]}
-		if route.IsMoving() {
-			source, found := sources.Find(route.Start)
-			if !found || source.Generation != route.Generation || !source.Covers(route.Span) {
-				return nil, fmt.Errorf("no marker has the source's copy of %s", route)
-			}
-			next.source = groupsByID[source.SourceGroup]
-		}
-		pieces = append(pieces, next)
+	for _, newest := range owned {
+		pieces = released.appendPieces(pieces, piece{Span: newest.Span, owner: newest.holder}, newest.origin)
+	}
+	slices.SortFunc(pieces, func(a, b piece) int { return bytes.Compare(a.Start, b.Start) })
+	routes := make([]keyspace.Route, len(pieces))
+	for index, p := range pieces {
+		routes[index] = keyspace.Route{Span: p.Span, Group: p.owner.id}
+	}
+	if err := keyspace.CheckCoverage(slices.Values(routes)); err != nil {
+		return nil, fmt.Errorf("the ownership at the markers is incomplete: %w", err)
 	}
 	return pieces, nil
+}
+
+// listCopies returns the parts of span that the source of handoff has released for it.
+func (r releasedCopies) listCopies(handoff keyspace.Route, span keyspace.Span) (copies []pinnedCopy) {
+	for _, candidate := range r[releaseID{handoff.SourceGroup, handoff.Generation}] {
+		if candidate.Overlaps(span) {
+			candidate.Span = candidate.Intersect(span)
+			copies = append(copies, candidate)
+		}
+	}
+	return copies
+}
+
+// appendPieces appends p with the copies at origin and at their own origins. It omits the keys of a missing copy.
+func (r releasedCopies) appendPieces(pieces []piece, p piece, origin keyspace.Route) []piece {
+	if !origin.IsMoving() {
+		return append(pieces, p)
+	}
+	for _, older := range r.listCopies(origin, p.Span) {
+		part := piece{Span: older.Span, owner: p.owner, sources: append(slices.Clip(p.sources), older.holder)}
+		pieces = r.appendPieces(pieces, part, older.origin)
+	}
+	return pieces
 }

@@ -29,11 +29,9 @@ func listStreams(pieces []piece) (streams []stream) {
 	for _, p := range pieces {
 		logTime := p.owner.description.GetLogTimeMs()
 		streams = append(streams, stream{piece: p, section: pb.Section_SECTION_DATA, logTime: logTime})
-		for _, holder := range []*group{p.owner, p.source} {
-			if holder != nil {
-				copied := piece{Span: p.Span, owner: holder}
-				streams = append(streams, stream{piece: copied, section: pb.Section_SECTION_IDEMPOTENCY, logTime: logTime})
-			}
+		for _, holder := range p.listHolders() {
+			copied := piece{Span: p.Span, owner: holder}
+			streams = append(streams, stream{piece: copied, section: pb.Section_SECTION_IDEMPOTENCY, logTime: logTime})
 		}
 	}
 	return streams
@@ -68,23 +66,25 @@ func (a *attempt) readPieces(pieces []piece, done func(error)) {
 
 // copyPage writes the next page of s, and passes the cursor after it to done.
 func (a *attempt) copyPage(s stream, done func(cursor []byte, err error)) {
-	fail := func(err error) { done(nil, err) }
-	if s.source == nil {
-		a.readPage(s.owner, s, fail, func(page *pb.PinPage) {
-			a.writePage(s, page.GetRecords(), nil, page.GetCursor(), done)
-		})
-		return
-	}
-	a.readPage(s.source, s, fail, func(older *pb.PinPage) {
-		cursor := older.GetCursor()
+	holders := s.listHolders()
+	var pages [][]byte
+	// Each page ends no later than that of the older copy, so the last cursor is valid for all.
+	var readNext func(cursor []byte)
+	readNext = func(cursor []byte) {
+		if len(pages) == len(holders) {
+			a.writePage(s, pages, cursor, done)
+			return
+		}
 		s.Span = s.Intersect(keyspace.Span{End: cursor})
-		a.readPage(s.owner, s, fail, func(newer *pb.PinPage) {
-			if len(newer.GetCursor()) > 0 {
-				cursor = newer.GetCursor()
+		a.readPage(holders[len(holders)-1-len(pages)], s, func(err error) { done(nil, err) }, func(page *pb.PinPage) {
+			pages = append(pages, page.GetRecords())
+			if len(page.GetCursor()) > 0 {
+				cursor = page.GetCursor()
 			}
-			a.writePage(s, newer.GetRecords(), older.GetRecords(), cursor, done)
+			readNext(cursor)
 		})
-	})
+	}
+	readNext(nil)
 }
 
 func (a *attempt) readPage(holder *group, s stream, fail func(error), done func(*pb.PinPage)) {
@@ -103,11 +103,16 @@ func (a *attempt) readPage(holder *group, s stream, fail func(error), done func(
 	})
 }
 
-func (a *attempt) writePage(s stream, newer, older, cursor []byte, done func(cursor []byte, err error)) {
+// writePage merges pages, which are oldest first.
+func (a *attempt) writePage(s stream, pages [][]byte, cursor []byte, done func(cursor []byte, err error)) {
 	c := a.capture
 	c.writingCount++
 	c.writers.Submit(func() {
-		records, err := mergeRecords(newer, older, cursor, s.logTime)
+		var records []byte
+		var err error
+		for index := 0; index < len(pages) && err == nil; index++ {
+			records, err = mergeRecords(pages[index], records, cursor, s.logTime)
+		}
 		if err == nil && len(records) > 0 {
 			err = c.config.WritePage(s.section, records)
 		}

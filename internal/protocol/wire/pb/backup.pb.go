@@ -79,10 +79,12 @@ const (
 	PinnedSpan_STATE_UNSPECIFIED PinnedSpan_State = 0
 	// The group owns the span and has all its records.
 	PinnedSpan_COMPLETE PinnedSpan_State = 1
-	// The group owns the span. A key without a record has its state at route.source_group.
+	// The group owns the span, which has an origin.
 	PinnedSpan_PARTIAL PinnedSpan_State = 2
 	// The group has released the span to route.group.
 	PinnedSpan_RELEASED PinnedSpan_State = 3
+	// The group is the target of route, and has not acquired it.
+	PinnedSpan_PREPARED PinnedSpan_State = 4
 )
 
 // Enum value maps for PinnedSpan_State.
@@ -92,12 +94,14 @@ var (
 		1: "COMPLETE",
 		2: "PARTIAL",
 		3: "RELEASED",
+		4: "PREPARED",
 	}
 	PinnedSpan_State_value = map[string]int32{
 		"STATE_UNSPECIFIED": 0,
 		"COMPLETE":          1,
 		"PARTIAL":           2,
 		"RELEASED":          3,
+		"PREPARED":          4,
 	}
 )
 
@@ -475,9 +479,11 @@ func (x *PinDescription) GetSpans() []*PinnedSpan {
 }
 
 type PinnedSpan struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Route         *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
-	State         PinnedSpan_State       `protobuf:"varint,2,opt,name=state,proto3,enum=hollowbrook.PinnedSpan_State" json:"state,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Route *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
+	State PinnedSpan_State       `protobuf:"varint,2,opt,name=state,proto3,enum=hollowbrook.PinnedSpan_State" json:"state,omitempty"`
+	// If set, a key without a record has its state in the copy that origin.source_group released for this handoff.
+	Origin        *Route `protobuf:"bytes,3,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -524,6 +530,13 @@ func (x *PinnedSpan) GetState() PinnedSpan_State {
 		return x.State
 	}
 	return PinnedSpan_STATE_UNSPECIFIED
+}
+
+func (x *PinnedSpan) GetOrigin() *Route {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
 }
 
 type ReadPinRequest struct {
@@ -768,16 +781,18 @@ const file_backup_proto_rawDesc = "" +
 	"\x0ePinDescription\x12\x1e\n" +
 	"\vlog_time_ms\x18\x01 \x01(\x03R\tlogTimeMs\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12-\n" +
-	"\x05spans\x18\x03 \x03(\v2\x17.hollowbrook.PinnedSpanR\x05spans\"\xb4\x01\n" +
+	"\x05spans\x18\x03 \x03(\v2\x17.hollowbrook.PinnedSpanR\x05spans\"\xee\x01\n" +
 	"\n" +
 	"PinnedSpan\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x123\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x1d.hollowbrook.PinnedSpan.StateR\x05state\"G\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x1d.hollowbrook.PinnedSpan.StateR\x05state\x12*\n" +
+	"\x06origin\x18\x03 \x01(\v2\x12.hollowbrook.RouteR\x06origin\"U\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bCOMPLETE\x10\x01\x12\v\n" +
 	"\aPARTIAL\x10\x02\x12\f\n" +
-	"\bRELEASED\x10\x03\"\xc4\x01\n" +
+	"\bRELEASED\x10\x03\x12\f\n" +
+	"\bPREPARED\x10\x04\"\xc4\x01\n" +
 	"\x0eReadPinRequest\x12&\n" +
 	"\x03pin\x18\x01 \x01(\v2\x14.hollowbrook.PinNameR\x03pin\x12.\n" +
 	"\asection\x18\x02 \x01(\x0e2\x14.hollowbrook.SectionR\asection\x12%\n" +
@@ -835,14 +850,15 @@ var file_backup_proto_depIdxs = []int32{
 	9,  // 3: hollowbrook.PinDescription.spans:type_name -> hollowbrook.PinnedSpan
 	14, // 4: hollowbrook.PinnedSpan.route:type_name -> hollowbrook.Route
 	1,  // 5: hollowbrook.PinnedSpan.state:type_name -> hollowbrook.PinnedSpan.State
-	2,  // 6: hollowbrook.ReadPinRequest.pin:type_name -> hollowbrook.PinName
-	0,  // 7: hollowbrook.ReadPinRequest.section:type_name -> hollowbrook.Section
-	15, // 8: hollowbrook.ReadPinRequest.span:type_name -> hollowbrook.Span
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	14, // 6: hollowbrook.PinnedSpan.origin:type_name -> hollowbrook.Route
+	2,  // 7: hollowbrook.ReadPinRequest.pin:type_name -> hollowbrook.PinName
+	0,  // 8: hollowbrook.ReadPinRequest.section:type_name -> hollowbrook.Section
+	15, // 9: hollowbrook.ReadPinRequest.span:type_name -> hollowbrook.Span
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }

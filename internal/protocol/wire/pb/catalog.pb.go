@@ -998,7 +998,7 @@ func (x *ChangeRoutes) GetPins() []*PinSpan {
 // piece (merge).
 type RouteChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In key order. The change is invalid if one of them has another generation or is moving.
+	// In key order. The change is invalid if one of them has another generation, or moves and is not acquired.
 	Replaced []*RouteReference `protobuf:"bytes,1,rep,name=replaced,proto3" json:"replaced,omitempty"`
 	// In key order. The first starts where the first replaced route starts.
 	Pieces []*RoutePiece `protobuf:"bytes,2,rep,name=pieces,proto3" json:"pieces,omitempty"`
@@ -1060,9 +1060,11 @@ func (x *RouteChange) GetDecision() *DecisionRecord {
 }
 
 type RouteReference struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The route's target has reported Acquire, so a change may supersede the route's handoff.
+	IsAcquired    bool `protobuf:"varint,3,opt,name=is_acquired,json=isAcquired,proto3" json:"is_acquired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1109,6 +1111,13 @@ func (x *RouteReference) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *RouteReference) GetIsAcquired() bool {
+	if x != nil {
+		return x.IsAcquired
+	}
+	return false
 }
 
 type RoutePiece struct {
@@ -2374,10 +2383,12 @@ type CatalogImage struct {
 	History              []*VersionDelta        `protobuf:"bytes,14,rep,name=history,proto3" json:"history,omitempty"`
 	Decisions            []*DecisionRecord      `protobuf:"bytes,15,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	Requests             []*RequestRecord       `protobuf:"bytes,16,rep,name=requests,proto3" json:"requests,omitempty"`
-	RemovedNodes         []string               `protobuf:"bytes,30,rep,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
-	DrainedHosts         []string               `protobuf:"bytes,31,rep,name=drained_hosts,json=drainedHosts,proto3" json:"drained_hosts,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The unfinished handoffs whose routes have been replaced.
+	SupersededHandoffs []*RouteRecord `protobuf:"bytes,17,rep,name=superseded_handoffs,json=supersededHandoffs,proto3" json:"superseded_handoffs,omitempty"`
+	RemovedNodes       []string       `protobuf:"bytes,30,rep,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
+	DrainedHosts       []string       `protobuf:"bytes,31,rep,name=drained_hosts,json=drainedHosts,proto3" json:"drained_hosts,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CatalogImage) Reset() {
@@ -2522,6 +2533,13 @@ func (x *CatalogImage) GetRequests() []*RequestRecord {
 	return nil
 }
 
+func (x *CatalogImage) GetSupersededHandoffs() []*RouteRecord {
+	if x != nil {
+		return x.SupersededHandoffs
+	}
+	return nil
+}
+
 func (x *CatalogImage) GetRemovedNodes() []string {
 	if x != nil {
 		return x.RemovedNodes
@@ -2614,12 +2632,14 @@ const file_catalog_proto_rawDesc = "" +
 	"\vRouteChange\x127\n" +
 	"\breplaced\x18\x01 \x03(\v2\x1b.hollowbrook.RouteReferenceR\breplaced\x12/\n" +
 	"\x06pieces\x18\x02 \x03(\v2\x17.hollowbrook.RoutePieceR\x06pieces\x127\n" +
-	"\bdecision\x18\x03 \x01(\v2\x1b.hollowbrook.DecisionRecordR\bdecision\"@\n" +
+	"\bdecision\x18\x03 \x01(\v2\x1b.hollowbrook.DecisionRecordR\bdecision\"a\n" +
 	"\x0eRouteReference\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"s\n" +
+	"generation\x12\x1f\n" +
+	"\vis_acquired\x18\x03 \x01(\bR\n" +
+	"isAcquired\"s\n" +
 	"\n" +
 	"RoutePiece\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x14\n" +
@@ -2732,7 +2752,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x03 \x01(\fR\n" +
 	"membership\x12/\n" +
-	"\x05image\x18\x04 \x01(\v2\x19.hollowbrook.CatalogImageR\x05image\"\x92\a\n" +
+	"\x05image\x18\x04 \x01(\v2\x19.hollowbrook.CatalogImageR\x05image\"\xdd\a\n" +
 	"\fCatalogImage\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x128\n" +
@@ -2752,7 +2772,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\x06routes\x18\r \x03(\v2\x18.hollowbrook.RouteRecordR\x06routes\x123\n" +
 	"\ahistory\x18\x0e \x03(\v2\x19.hollowbrook.VersionDeltaR\ahistory\x129\n" +
 	"\tdecisions\x18\x0f \x03(\v2\x1b.hollowbrook.DecisionRecordR\tdecisions\x126\n" +
-	"\brequests\x18\x10 \x03(\v2\x1a.hollowbrook.RequestRecordR\brequests\x12#\n" +
+	"\brequests\x18\x10 \x03(\v2\x1a.hollowbrook.RequestRecordR\brequests\x12I\n" +
+	"\x13superseded_handoffs\x18\x11 \x03(\v2\x18.hollowbrook.RouteRecordR\x12supersededHandoffs\x12#\n" +
 	"\rremoved_nodes\x18\x1e \x03(\tR\fremovedNodes\x12#\n" +
 	"\rdrained_hosts\x18\x1f \x03(\tR\fdrainedHosts\x1aE\n" +
 	"\x17GroupRouteVersionsEntry\x12\x10\n" +
@@ -2858,11 +2879,12 @@ var file_catalog_proto_depIdxs = []int32{
 	27, // 43: hollowbrook.CatalogImage.history:type_name -> hollowbrook.VersionDelta
 	17, // 44: hollowbrook.CatalogImage.decisions:type_name -> hollowbrook.DecisionRecord
 	29, // 45: hollowbrook.CatalogImage.requests:type_name -> hollowbrook.RequestRecord
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	28, // 46: hollowbrook.CatalogImage.superseded_handoffs:type_name -> hollowbrook.RouteRecord
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }

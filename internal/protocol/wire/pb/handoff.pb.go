@@ -742,12 +742,14 @@ func (x *OwnershipState) GetGroups() []*GroupAddresses {
 }
 
 type OwnershipSpanState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Route         *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
-	Phase         uint32                 `protobuf:"varint,2,opt,name=phase,proto3" json:"phase,omitempty"`
-	Cancelled     bool                   `protobuf:"varint,3,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
-	Imported      []*Span                `protobuf:"bytes,4,rep,name=imported,proto3" json:"imported,omitempty"`
-	LacksResults  bool                   `protobuf:"varint,5,opt,name=lacks_results,json=lacksResults,proto3" json:"lacks_results,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Route        *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
+	Phase        uint32                 `protobuf:"varint,2,opt,name=phase,proto3" json:"phase,omitempty"`
+	Cancelled    bool                   `protobuf:"varint,3,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	Imported     []*Span                `protobuf:"bytes,4,rep,name=imported,proto3" json:"imported,omitempty"`
+	LacksResults bool                   `protobuf:"varint,5,opt,name=lacks_results,json=lacksResults,proto3" json:"lacks_results,omitempty"`
+	// Omitted in phase Importing if it equals route.
+	Origin        *Route `protobuf:"bytes,6,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -817,6 +819,13 @@ func (x *OwnershipSpanState) GetLacksResults() bool {
 	return false
 }
 
+func (x *OwnershipSpanState) GetOrigin() *Route {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
 var File_handoff_proto protoreflect.FileDescriptor
 
 const file_handoff_proto_rawDesc = "" +
@@ -873,13 +882,14 @@ const file_handoff_proto_rawDesc = "" +
 	"\rroute_version\x18\x03 \x01(\x04R\frouteVersion\x12@\n" +
 	"\vspan_states\x18\x04 \x03(\v2\x1f.hollowbrook.OwnershipSpanStateR\n" +
 	"spanStates\x123\n" +
-	"\x06groups\x18\x05 \x03(\v2\x1b.hollowbrook.GroupAddressesR\x06groups\"\xc6\x01\n" +
+	"\x06groups\x18\x05 \x03(\v2\x1b.hollowbrook.GroupAddressesR\x06groups\"\xf2\x01\n" +
 	"\x12OwnershipSpanState\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\rR\x05phase\x12\x1c\n" +
 	"\tcancelled\x18\x03 \x01(\bR\tcancelled\x12-\n" +
 	"\bimported\x18\x04 \x03(\v2\x11.hollowbrook.SpanR\bimported\x12#\n" +
-	"\rlacks_results\x18\x05 \x01(\bR\flacksResultsB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
+	"\rlacks_results\x18\x05 \x01(\bR\flacksResults\x12*\n" +
+	"\x06origin\x18\x06 \x01(\v2\x12.hollowbrook.RouteR\x06originB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
 
 var (
 	file_handoff_proto_rawDescOnce sync.Once
@@ -930,11 +940,12 @@ var file_handoff_proto_depIdxs = []int32{
 	11, // 17: hollowbrook.OwnershipState.groups:type_name -> hollowbrook.GroupAddresses
 	10, // 18: hollowbrook.OwnershipSpanState.route:type_name -> hollowbrook.Route
 	12, // 19: hollowbrook.OwnershipSpanState.imported:type_name -> hollowbrook.Span
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	10, // 20: hollowbrook.OwnershipSpanState.origin:type_name -> hollowbrook.Route
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_handoff_proto_init() }

@@ -1,0 +1,86 @@
+package store
+
+import (
+	"bytes"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+// MergeFetches combines the data of a [FetchResult] with that of the fetch of its OriginKeys.
+func MergeFetches(data, originData []byte) ([]byte, error) {
+	return mergeExports(data, originData, func([]byte) bool { return true })
+}
+
+// ExportOverOrigin is [Store.Export] for an interval that the replica released before it had imported it. origin
+// is the result of the same export from the span's origin. The replica's own records replace those of origin.
+func (s *Store) ExportOverOrigin(
+	generation keyspace.Generation, interval keyspace.Span, cursor []byte, maxBytes int, origin Chunk,
+) (Chunk, error) {
+	covered := origin.Covered
+	if len(origin.Cursor) > 0 {
+		covered = keyspace.KeySpan(interval.Start)
+	}
+	chunk, err := s.Export(generation, covered, cursor, maxBytes)
+	if err != nil {
+		return Chunk{}, err
+	}
+	if len(origin.Cursor) > 0 && (len(chunk.Cursor) == 0 || bytes.Compare(origin.Cursor, chunk.Cursor) < 0) {
+		chunk.Cursor = origin.Cursor
+		chunk.Covered = keyspace.Span{}
+	}
+	// An import never overwrites, so a record may be included only where both exports are complete.
+	chunk.Data, err = mergeExports(chunk.Data, origin.Data, func(storageKey []byte) bool {
+		if len(chunk.Cursor) > 0 {
+			return storageKey[0] == namespaceIdempotency && bytes.Compare(storageKey, chunk.Cursor) < 0
+		}
+		return chunk.Covered.Contains(getUserKey(storageKey))
+	})
+	return chunk, err
+}
+
+// mergeExports returns exported data with the included records of newer, and those of older whose storage keys
+// newer lacks. An empty input has no records.
+func mergeExports(newer, older []byte, isIncluded func(storageKey []byte) bool) ([]byte, error) {
+	newerRecords, err := decodeExport(newer)
+	if err != nil {
+		return nil, err
+	}
+	olderRecords, err := decodeExport(older)
+	if err != nil {
+		return nil, err
+	}
+	merged := append(make([]byte, 0, 1+len(newer)+len(older)), exportVersion)
+	appendRecord := func(record *wire.Record) {
+		if isIncluded(record.Key) {
+			merged = record.Append(merged)
+		}
+	}
+	for index := range olderRecords {
+		isReplaced := false
+		for len(newerRecords) > 0 && bytes.Compare(newerRecords[0].Key, olderRecords[index].Key) <= 0 {
+			isReplaced = bytes.Equal(newerRecords[0].Key, olderRecords[index].Key)
+			appendRecord(&newerRecords[0])
+			newerRecords = newerRecords[1:]
+		}
+		if !isReplaced {
+			appendRecord(&olderRecords[index])
+		}
+	}
+	for index := range newerRecords {
+		appendRecord(&newerRecords[index])
+	}
+	return merged, nil
+}
+
+// decodeExport returns the records of data, which they alias.
+func decodeExport(data []byte) (records []wire.Record, err error) {
+	if len(data) == 0 {
+		return nil, nil
+	}
+	err = visitExport(data, func(record *wire.Record) error {
+		records = append(records, *record)
+		return nil
+	})
+	return records, err
+}
