@@ -17,6 +17,8 @@ const (
 	maxRecycledCallSize = 8 << 10
 	// stepOverhead is about the encoded size of a step without its byte strings.
 	stepOverhead = 24
+	// maxHeaderSize exceeds the encoded size of a [wire.Transaction] without its byte strings.
+	maxHeaderSize = 48
 )
 
 // call is one transaction, from its submission to its callback.
@@ -118,10 +120,11 @@ func (c *Coordinator) startCall(
 	started.token = token
 	started.deadline = deadline
 	started.copyTransaction(transaction, payloadSize)
-	operation := started.newCommit(transaction.Operations[0].Key, started.encoded, started.limit)
+	opcode := wire.OpCommit
 	if started.isReadOnly {
-		operation.Opcode = wire.OpMultiGet
+		opcode = wire.OpMultiGet
 	}
+	operation := started.newOperation(opcode, transaction.Operations[0].Key, started.encoded, started.limit)
 	if err := sender.Submit(operation, deadline, started.handleWhole, 0); err != nil {
 		started.releaseMemory()
 		started.recycle()
@@ -170,13 +173,16 @@ func (c *call) addMemory(size int) {
 
 func (c *call) releaseMemory() { c.coordinator.pendingBytes.Add(-int64(c.size)) }
 
-// newCommit returns the OpCommit with the encoded transaction value. It is valid until the next one.
-func (c *call) newCommit(anchor, value []byte, limit uint32) *wire.Operation {
-	c.operation = wire.Operation{Opcode: wire.OpCommit, Key: anchor, Value: value}
-	c.operation.IdempotencyKey = c.idempotencyKey
+// newOperation returns an operation with the encoded transaction value. It is valid until the next one.
+func (c *call) newOperation(opcode wire.Opcode, key, value []byte, limit uint32) *wire.Operation {
+	c.operation = wire.Operation{Opcode: opcode, Key: key, Value: value}
 	if limit < wire.MaxTransactionSize {
 		c.operation.Limit = limit
 	}
+	if opcode != wire.OpCommit {
+		return &c.operation
+	}
+	c.operation.IdempotencyKey = c.idempotencyKey
 	if c.attemptAge != 0 {
 		waitTime := c.coordinator.config.Platform.Monotonic() - c.submitTime
 		c.operation.SetAttemptAge(time.Duration(c.attemptAge)*time.Millisecond + waitTime)
@@ -190,12 +196,28 @@ func (c *call) handleWholeResult(_ uint64, result *wire.Result, err error) {
 	case err != nil:
 		c.reportError(err)
 	case result.Status == wire.StatusNotOwned:
-		startTwoPhaseCommit(c, result)
-		return // Its cleanup outlives the callback, and so c is not recycled.
+		c.continueAcrossGroups(result)
+		return // Such a call is not recycled, because several callbacks refer to it.
 	default:
 		c.reportResult(result, nil)
 	}
 	c.recycle()
+}
+
+// continueAcrossGroups divides c after refusal has answered it as a whole.
+func (c *call) continueAcrossGroups(refusal *wire.Result) {
+	steps, err := locateSteps(c.encodedSteps, len(c.results), refusal)
+	if err != nil {
+		c.reportNotApplied(err)
+		return
+	}
+	const bytesPerStep = unsafe.Sizeof(step{}) + unsafe.Sizeof(participant{}) + unsafe.Sizeof(vote{})
+	c.addMemory(int(unsafe.Sizeof(twoPhaseCommit{})) + len(steps)*int(bytesPerStep))
+	if c.isReadOnly && !slices.ContainsFunc(steps, func(s step) bool { return s.group == unknownGroup }) {
+		startSnapshotRead(c, steps)
+	} else {
+		startTwoPhaseCommit(c, steps)
+	}
 }
 
 func (c *call) reportError(err error) {
@@ -211,9 +233,9 @@ func (c *call) reportNotApplied(err error) {
 	c.reportError(&dispatch.Error{Cause: err})
 }
 
-// reportResult reports the result that has decided c. preparedResults are the results of steps that it lacks.
-func (c *call) reportResult(result *wire.Result, preparedResults []byte) {
-	if err := c.decodeOutcome(result, preparedResults); err != nil {
+// reportResult reports the result that has decided c. otherResults are the results of steps that it lacks.
+func (c *call) reportResult(result *wire.Result, otherResults []byte) {
+	if err := c.decodeOutcome(result, otherResults); err != nil {
 		cause := fmt.Errorf("result of a transaction with status %s: %w", result.Status, err)
 		c.reportError(&dispatch.Error{Cause: cause, Unknown: !c.isReadOnly})
 		return
@@ -222,7 +244,7 @@ func (c *call) reportResult(result *wire.Result, preparedResults []byte) {
 	c.callback(c.token, &c.outcome, nil)
 }
 
-func (c *call) decodeOutcome(result *wire.Result, preparedResults []byte) error {
+func (c *call) decodeOutcome(result *wire.Result, otherResults []byte) error {
 	c.outcome = Outcome{Status: result.Status, FailedIndex: -1}
 	switch result.Status {
 	case wire.StatusIdempotencyMismatch, wire.StatusRetentionExceeded, wire.StatusValueTooLarge:
@@ -235,7 +257,7 @@ func (c *call) decodeOutcome(result *wire.Result, preparedResults []byte) error 
 	}
 	resultCount := 0
 	lastIndex := 0
-	for _, encoded := range [...][]byte{decoded.Steps, preparedResults} {
+	for _, encoded := range [...][]byte{decoded.Steps, otherResults} {
 		err := visitResults(encoded, len(c.results), func(index int, step wire.Result) {
 			step.ExpiresAt = wire.ResolveExpiry(step.ExpiresAt, decoded.Time)
 			c.results[index] = step

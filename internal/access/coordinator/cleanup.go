@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -38,8 +39,8 @@ func startCleanup(t *twoPhaseCommit, commitTime int64) {
 	handleFinished := c.handleFinished
 	hasRecord := commitTime != 0 && slices.ContainsFunc(t.participants, func(p participant) bool { return p.isWrite })
 	c.canForget.Store(hasRecord)
-	for index := range t.votes {
-		if !t.votes[index].mayHaveIntent() {
+	for index, prepared := range t.prepares.votes {
+		if prepared.status != wire.StatusOK && !errors.Is(prepared.err, dispatch.ErrUnknownOutcome) {
 			continue
 		}
 		body := wire.Transaction{ID: c.id}

@@ -33,20 +33,21 @@ type participant struct {
 // unknownGroup is the group of a step that a group has refused without naming its owner.
 const unknownGroup = 1<<64 - 1
 
-// newPlan returns the plan of the valid encodedSteps, after refusal has answered them as a whole. With
-// isAnchorFixed the first key stays the anchor.
-func newPlan(encodedSteps []byte, stepCount int, refusal *wire.Result, isAnchorFixed bool) (p plan, err error) {
-	p.steps = make([]step, stepCount)
+// locateSteps returns the valid encodedSteps with their groups, after refusal has answered them as a whole.
+func locateSteps(encodedSteps []byte, stepCount int, refusal *wire.Result) ([]step, error) {
+	steps := make([]step, stepCount)
 	var operation wire.Operation
-	for index := range p.steps {
+	for index := range steps {
 		size, _ := operation.Decode(encodedSteps)
-		p.steps[index] = step{key: operation.Key, encoded: encodedSteps[:size:size], isWrite: operation.Opcode.IsWrite()}
+		steps[index] = step{key: operation.Key, encoded: encodedSteps[:size:size], isWrite: operation.Opcode.IsWrite()}
 		encodedSteps = encodedSteps[size:]
 	}
-	err = p.visitRefusedSteps(refusal, func(refused *step, group uint64) { refused.group = group })
-	if err != nil {
-		return p, err
-	}
+	return steps, visitRefusedSteps(steps, refusal, func(refused *step, group uint64) { refused.group = group })
+}
+
+// newPlan prepares the steps outside the anchor's group. With isAnchorFixed the first key is the anchor.
+func newPlan(steps []step, isAnchorFixed bool) plan {
+	p := plan{steps: steps}
 	anchor := &p.steps[0]
 	if !isAnchorFixed {
 		anchor = p.selectAnchor()
@@ -57,7 +58,7 @@ func newPlan(encodedSteps []byte, stepCount int, refusal *wire.Result, isAnchorF
 			p.addParticipant(&p.steps[index])
 		}
 	}
-	return p, nil
+	return p
 }
 
 // selectAnchor returns the first step of the group with most steps, which leaves the fewest keys to lock.
@@ -79,18 +80,18 @@ func (p *plan) selectAnchor() (anchor *step) {
 // addRefusedSteps makes participants of the keys that refusal, a result of the commit, lists. That is at least
 // one, so a commit is refused at most once for each key.
 func (p *plan) addRefusedSteps(refusal *wire.Result) error {
-	return p.visitRefusedSteps(refusal, func(refused *step, _ uint64) { p.addParticipant(refused) })
+	return visitRefusedSteps(p.steps, refusal, func(refused *step, _ uint64) { p.addParticipant(refused) })
 }
 
-func (p *plan) visitRefusedSteps(refusal *wire.Result, visit func(refused *step, group uint64)) error {
+func visitRefusedSteps(steps []step, refusal *wire.Result, visit func(refused *step, group uint64)) error {
 	var decoded wire.TransactionResult
 	if err := decoded.Decode(refusal.Value); err != nil {
 		return err
 	}
 	hasNewStep := false
-	err := visitResults(decoded.Steps, len(p.steps), func(index int, result wire.Result) {
-		hasNewStep = hasNewStep || !p.steps[index].isPrepared
-		visit(&p.steps[index], cmp.Or(result.Revision, unknownGroup))
+	err := visitResults(decoded.Steps, len(steps), func(index int, result wire.Result) {
+		hasNewStep = hasNewStep || !steps[index].isPrepared
+		visit(&steps[index], cmp.Or(result.Revision, unknownGroup))
 	})
 	if err == nil && !hasNewStep {
 		return fmt.Errorf("%w: status %s lists no step of the commit", wire.ErrMalformed, refusal.Status)

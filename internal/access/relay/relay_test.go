@@ -228,3 +228,14 @@ func FuzzReply(f *testing.F) {
 		require.Equal(t, []int{1, 1}, []int{first.callCount, second.callCount})
 	})
 }
+
+// A gateway answers a transaction on several groups from its route cache, unless it has this flag.
+func TestAWriteThatMayHaveAppliedIsResentWithAFlag(t *testing.T) {
+	g := newScriptedGateway(t)
+	g.submit(t, testPut)
+	g.sendReply(reply{notices: notice{kind: noticeRefusal, number: g.operations[0].Sequence}.appendTo(nil)})
+	g.conn.Close()
+	require.True(t, g.world.RunUntil(func() bool { return len(g.operations) == 3 }, testTimeout))
+	require.Equal(t, []wire.Flags{0, 0, wire.FlagCounted},
+		[]wire.Flags{g.operations[0].Flags, g.operations[1].Flags, g.operations[2].Flags})
+}
