@@ -54,7 +54,7 @@ func (e *Evaluation) Evaluate(
 	if !operation.Opcode.IsWrite() {
 		return false
 	}
-	if !isConditionMet(operation, current) {
+	if !IsConditionMet(operation, current) {
 		e.Result.Status = wire.StatusConditionFailed
 		return false
 	}
@@ -63,26 +63,40 @@ func (e *Evaluation) Evaluate(
 	case wire.OpPut:
 		e.Next.Value = operation.Value
 		isChanged = true
-		if operation.Expiry != 0 || operation.Flags&wire.FlagKeepExpiry == 0 {
-			e.Next.ExpiresAt = resolveExpiry(operation, logTime)
-		}
 	case wire.OpDelete:
 		e.Next = Record{}
 		isChanged = current.Present
 	case wire.OpIncrement:
 		isChanged = e.evaluateIncrement(operation, current)
 	case wire.OpExpire:
-		e.Next.ExpiresAt = resolveExpiry(operation, logTime)
 		isChanged = current.Present
-		if isChanged && !isExpiryConditionMet(operation.ExpiryCondition, current.ExpiresAt, e.Next.ExpiresAt) {
+		if isChanged && !SetsExpiry(operation, current, logTime) {
 			e.Result.Status = wire.StatusConditionFailed
 			isChanged = false
 		}
 	}
-	if isChanged {
-		e.describeChange(operation, current, logTime)
+	if !isChanged {
+		return false
 	}
-	return isChanged
+	if SetsExpiry(operation, current, logTime) {
+		e.Next.ExpiresAt = resolveExpiry(operation, logTime)
+	}
+	e.describeChange(operation, current, logTime)
+	return true
+}
+
+// SetsExpiry reports whether operation, if it changes current, replaces the expiry with its own Expiry.
+func SetsExpiry(operation *wire.Operation, current *Record, logTime int64) bool {
+	if operation.Opcode == wire.OpPut {
+		return operation.Expiry != 0 || operation.Flags&wire.FlagKeepExpiry == 0
+	}
+	return meetsExpiryCondition(operation, current, logTime)
+}
+
+func meetsExpiryCondition(operation *wire.Operation, current *Record, logTime int64) bool {
+	hasExpiry := operation.Opcode == wire.OpExpire || operation.Opcode == wire.OpIncrement && operation.Expiry != 0
+	return hasExpiry &&
+		isExpiryConditionMet(operation.ExpiryCondition, current.ExpiresAt, resolveExpiry(operation, logTime))
 }
 
 func (e *Evaluation) describeChange(operation *wire.Operation, previous *Record, logTime int64) {
@@ -102,7 +116,8 @@ func (e *Evaluation) describeChange(operation *wire.Operation, previous *Record,
 	}
 }
 
-func isConditionMet(operation *wire.Operation, current *Record) bool {
+// IsConditionMet reports whether current satisfies the Condition of operation.
+func IsConditionMet(operation *wire.Operation, current *Record) bool {
 	switch operation.Condition {
 	case wire.ConditionAbsent:
 		return !current.Present
@@ -122,7 +137,7 @@ func resolveExpiry(operation *wire.Operation, logTime int64) int64 {
 	if operation.Expiry == 0 || operation.Flags&wire.FlagAbsoluteExpiry != 0 {
 		return operation.Expiry
 	}
-	return logTime + min(operation.Expiry, math.MaxInt64-logTime)
+	return wire.AddExpiry(logTime, operation.Expiry)
 }
 
 func isExpiryConditionMet(condition wire.ExpiryCondition, current, next int64) bool {

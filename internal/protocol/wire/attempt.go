@@ -55,3 +55,6 @@ func AddAttemptAge(operation []byte, waitTime time.Duration) []byte {
 	decoded.SetAttemptAge(time.Duration(decoded.AttemptAge)*time.Millisecond + waitTime)
 	return decoded.Append(nil)
 }
+
+// AddFlags sets flags in a valid encoded operation.
+func AddFlags(operation []byte, flags Flags) { operation[1] |= byte(flags) }

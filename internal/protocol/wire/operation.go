@@ -57,6 +57,9 @@ const (
 	FlagOmitValues
 	// FlagOptional marks a step of a [Transaction] whose failure is only its own result. The other steps still apply.
 	FlagOptional
+	// FlagYields is set by a leader on an OpPrepare that must give way to waiting operations. Unless an earlier
+	// attempt has applied, the log answers it with StatusConflict.
+	FlagYields = FlagOptional
 
 	allFlags = FlagOptional<<1 - 1
 	// flagExtended exists only in the encoding. It announces the extended mask after the other options.

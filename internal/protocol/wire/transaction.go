@@ -181,6 +181,11 @@ func (t *Transaction) Decode(encoded []byte) error {
 	return reader.Err()
 }
 
+// MayWaitFor reports whether t may wait for the lock of holder. A transaction with locks waits only for a younger one.
+func (t *Transaction) MayWaitFor(holder TransactionID) bool {
+	return t.ID.IsZero() || t.HoldsNoLock && t.ID != holder || t.ID.Compare(holder) < 0
+}
+
 // HashSteps returns the [Transaction.Fingerprint] of encoded steps.
 func HashSteps(steps []byte) uint64 { return xxhash.Sum64(steps) }
 
@@ -213,16 +218,27 @@ func (o *Operation) NeedsWriteRole() bool {
 	if !o.Opcode.IsTransactional() {
 		return o.Opcode.IsWrite()
 	}
-	var transaction Transaction
-	_ = transaction.Decode(o.Value) // It is valid.
+	transaction := o.GetTransaction()
+	isDecision := len(transaction.Participants) > 0 || transaction.CommitTime != 0
+	changesTable := isDecision || o.Opcode == OpResolve || o.Opcode == OpForget
+	return changesTable || len(o.IdempotencyKey) > 0 || transaction.HasWriteStep()
+}
+
+// GetTransaction decodes the Value of a valid operation whose opcode is transactional.
+func (o *Operation) GetTransaction() (transaction Transaction) {
+	_ = transaction.Decode(o.Value) // Validate has decoded it.
+	return transaction
+}
+
+// HasWriteStep reports whether one of the valid steps is not a get.
+func (t *Transaction) HasWriteStep() bool {
 	var step Operation
-	for transaction.NextStep(&step) {
+	for rest := (Transaction{Steps: t.Steps}); rest.NextStep(&step); {
 		if step.Opcode.IsWrite() {
 			return true
 		}
 	}
-	isDecision := len(transaction.Participants) > 0 || transaction.CommitTime != 0
-	return isDecision || len(o.IdempotencyKey) > 0 || o.Opcode == OpResolve || o.Opcode == OpForget
+	return false
 }
 
 // TransactionResult is the Value of the result of a transactional operation, with these statuses:

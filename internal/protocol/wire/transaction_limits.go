@@ -14,7 +14,7 @@ func (o *Operation) validateTransaction() error {
 	needsID := o.Opcode != OpMultiGet && (o.Opcode != OpCommit || len(transaction.Participants) > 0)
 	hasSteps := len(transaction.Steps) > 0
 	switch {
-	case o.Flags&^FlagCounted != 0 || o.Condition != ConditionNone:
+	case o.Flags&^(FlagCounted|FlagYields) != 0 || o.Condition != ConditionNone:
 		return newInvalidError("a transaction has flags %d or condition %d, which belong to its steps",
 			int64(o.Flags), int64(o.Condition))
 	case transaction.ID.Birth <= 0 && (needsID || !transaction.ID.IsZero()):

@@ -10,8 +10,9 @@ import (
 )
 
 var (
-	errInvalidChain = errors.New("a chained operation must follow one with the same key, and neither may be a scan")
-	errLongChain    = fmt.Errorf("a chain has more than %d operations", wire.MaxChainLength)
+	errInvalidChain = errors.New("a chained operation must follow one with the same key, and neither may be a scan " +
+		"or a transaction")
+	errLongChain = fmt.Errorf("a chain has more than %d operations", wire.MaxChainLength)
 )
 
 // operationChain is one operation and those chained to it, usually none. It is admitted or refused as a whole.
@@ -40,7 +41,7 @@ func (c *operationChain) decode(operations []byte) error {
 		if err != nil {
 			return err
 		}
-		if !bytes.Equal(next.Key, c.first.Key) || next.Opcode == wire.OpScan || c.first.Opcode == wire.OpScan {
+		if !bytes.Equal(next.Key, c.first.Key) || !isChainable(next.Opcode) || !isChainable(c.first.Opcode) {
 			return errInvalidChain
 		}
 		if c.count == wire.MaxChainLength {
@@ -53,6 +54,11 @@ func (c *operationChain) decode(operations []byte) error {
 	c.encoded = operations[:size]
 	return nil
 }
+
+func isChainable(opcode wire.Opcode) bool { return opcode != wire.OpScan && !opcode.IsTransactional() }
+
+// needsWriteRole reports whether a client that may only read is denied the chain.
+func (c *operationChain) needsWriteRole() bool { return c.count > 1 || c.first.NeedsWriteRole() }
 
 // needsLog reports whether the chain runs in the log, as every chain of several operations does.
 func (c *operationChain) needsLog() bool { return c.hasWrite || c.count > 1 }

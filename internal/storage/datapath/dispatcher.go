@@ -201,13 +201,13 @@ func (d *dispatcher) dispatchChains(operations []byte) error {
 }
 
 func (d *dispatcher) dispatchChain(chain *operationChain) {
-	if chain.needsLog() && !d.canWrite {
+	if !d.canWrite && chain.needsWriteRole() {
 		d.refuseChain(chain, wire.StatusPermissionDenied)
 		return
 	}
 	first := &chain.first
 	span := d.state.Find(first.Key)
-	switch span.CheckArrival(first.Key, first.Generation) {
+	switch checkArrival(first, span) {
 	case ownership.Serve:
 		d.admitChain(chain, span)
 	case ownership.Wait:
@@ -242,13 +242,17 @@ func (d *dispatcher) admitChain(chain *operationChain, span *ownership.SpanState
 	controller := d.server.admission
 	class := chain.getClass()
 	d.countOffered(chain)
+	if chain.first.Opcode == wire.OpPrepare && d.queuePrepare(chain) {
+		return
+	}
 	// A delete is admitted on a full disk, because it is how users free space.
-	needsSpace := chain.count > 1 || chain.hasWrite && chain.first.Opcode != wire.OpDelete
+	isCleanup := chain.first.Opcode.IsCleanup()
+	needsSpace := chain.count > 1 || chain.hasWrite && chain.first.Opcode != wire.OpDelete && !isCleanup
 	switch {
 	case d.isDiskFull && needsSpace:
 		d.refuseChain(chain, wire.StatusDiskFull)
 		return
-	case d.context.isRepeated:
+	case d.context.isRepeated, isCleanup && d.server.hasRoomForCleanup():
 		controller.Readmit(class, chain.cost)
 	case !controller.Admit(d.getRoute(span), class, chain.cost):
 		if isParked := d.parkLargeWrite(chain); !isParked {

@@ -107,8 +107,8 @@ func (f *decodedFrame) appendRuns(operations []byte) []operationRun {
 		operations = operations[len(chain.encoded):]
 		class := chain.getClass()
 		span := f.state.Find(first.Key)
-		isSimple := chain.count == 1 && first.Flags&wire.FlagCounted == 0
-		if !isSimple || span.CheckArrival(first.Key, first.Generation) != ownership.Serve {
+		isSimple := chain.count == 1 && first.Flags&wire.FlagCounted == 0 && !hasOwnAdmission(first.Opcode)
+		if !isSimple || checkArrival(first, span) != ownership.Serve {
 			if last == nil || last.span == nil {
 				break // A request of retries or redirects would be decoded twice for no gain.
 			}

@@ -111,7 +111,7 @@ func (d *dispatcher) canPrecedeImport(chain *operationChain) bool {
 	first := &chain.first
 	filter := &d.server.fetchedKeys
 	switch {
-	case chain.count == 1 && first.IsBlindPut():
+	case chain.count == 1 && first.IsBlindPut(), first.Opcode.IsCleanup():
 		return true
 	case d.context.completedFetch != nil:
 		filter.add(first.Key)

@@ -34,6 +34,7 @@ const (
 	waitsForSocket                      // Reads whose connection has too many unsent responses.
 	waitsForAdmission                   // A large write that admission had no room for.
 	waitsForLogTime                     // Reads of a key that is due, but not yet by log time.
+	waitsForLock                        // An operation or chain that needs a key which a transaction has locked.
 	parkReasonCount
 )
 
@@ -49,6 +50,8 @@ type parkedBatch struct {
 	cost admission.Cost
 	// entryNumber is the entry that advances log time, for waitsForLogTime.
 	entryNumber uint64
+	// lock is the state of waitsForLock.
+	lock *lockWait
 }
 
 // parkedQueue is all operations that wait outside the log and the read rounds. They share one memory
@@ -64,6 +67,10 @@ type parkedQueue struct {
 	// oldestFetchTimes has the start of each route's oldest unfinished fetch. Each check of waitsForHandoff
 	// rebuilds it, so that admitting an operation does not search that list.
 	oldestFetchTimes map[keyspace.RouteID]time.Duration
+	// lockQueues has the keys that batches of waitsForLock wait for.
+	lockQueues map[string]*lockQueue
+	// checkCount counts the checks of lists.
+	checkCount uint64
 }
 
 // hasRoomToPark reports whether the server serves, and a batch of size bytes keeps the queue within maxSize.
@@ -135,6 +142,7 @@ func (s *Server) checkParked(reason parkReason) {
 		q.handoffCheckTime = now
 		clear(q.oldestFetchTimes)
 	}
+	q.checkCount++
 	q.lists[reason] = nil // A dispatch may park operations again.
 	waiting := batches[:0]
 	for _, batch := range batches {
@@ -151,6 +159,9 @@ func (s *Server) checkParked(reason parkReason) {
 		} else {
 			s.expireBatch(reason, batch)
 		}
+		if reason == waitsForLock {
+			s.endLockWait(batch.lock, canResume, now)
+		}
 	}
 	clear(batches[len(waiting):])
 	q.lists[reason] = append(waiting, q.lists[reason]...)
@@ -160,6 +171,8 @@ func (s *Server) isResumable(reason parkReason, batch *parkedBatch, state *owner
 	switch reason {
 	case waitsForHandoff:
 		return s.hasHandoffAdvanced(&batch.handoff, state)
+	case waitsForLock:
+		return s.hasLockWaitEnded(batch, state, now)
 	case waitsForSocket:
 		return !s.output.IsCongested(batch.conn)
 	case waitsForAdmission:
@@ -173,8 +186,11 @@ func (s *Server) isResumable(reason parkReason, batch *parkedBatch, state *owner
 
 func (s *Server) expireBatch(reason parkReason, batch *parkedBatch) {
 	status := wire.StatusRetry
-	if reason == waitsForAdmission {
+	switch reason {
+	case waitsForAdmission:
 		status = wire.StatusOverloaded
+	case waitsForLock:
+		status = wire.StatusLocked
 	}
 	s.recordShed(batch.cost)
 	_ = s.refuseAll(&batch.origin, batch.operations, status) // The dispatcher has validated them.

@@ -217,6 +217,7 @@ func (r *readRunner) runBatch(batch *batch, operations []byte) {
 		r.responses.addResponse(from, &wire.Response{Stages: stages, Results: outcome.Results})
 		r.unserved.addOperations(batch, outcome.Unserved, causeNotOwned)
 		r.unserved.addOperations(batch, outcome.Deferred, causeDueKey)
+		r.unserved.addLocked(batch, outcome.Locked)
 	}
 }
 

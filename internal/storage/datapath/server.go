@@ -43,10 +43,11 @@ type Log interface {
 	Status() *replication.Status
 }
 
-// Store is the part of [store.Store] that the server uses. Only Read may block or lock.
+// Store is the part of [store.Store] that the server uses. Only Read may block or take its mutex.
 type Store interface {
 	Ownership() *ownership.State
 	Read(operations []byte, now int64, outcome *store.Outcome) (remaining []byte, err error)
+	GetOldestHolder(key []byte) wire.TransactionID
 	SessionTime(now int64) int64
 	IsOverloaded() bool
 	IsDiskFull() bool
@@ -87,6 +88,8 @@ type Stats struct {
 	// InFlight and Limit are costs by [admission.Class].
 	InFlight, Limit [2]admission.Cost
 	ParkedBytes     int
+	// LockWaitCount is the operations that have waited for the lock of a transaction.
+	LockWaitCount uint64
 }
 
 // Server is the [transport.Handler] of [transport.KindData] and the [replication.ProposalSource] of
@@ -131,6 +134,7 @@ func New(config Config) *Server {
 	server.output = sendlimit.NewLimiter(server.timers, config.QueueBytes)
 	server.dispatcher.server = server
 	server.parked.oldestFetchTimes = map[keyspace.RouteID]time.Duration{}
+	server.parked.lockQueues = map[string]*lockQueue{}
 	server.readTime.Store(int64(initialReadTime))
 	return server
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store"
 )
 
 // unservedCause is why admitted operations have no result.
@@ -12,6 +13,7 @@ type unservedCause uint8
 const (
 	causeNotOwned  unservedCause = iota // See store.Outcome.Unserved.
 	causeDueKey                         // See store.Outcome.Deferred.
+	causeLocked                         // See store.Outcome.Locked.
 	causeCongested                      // Their connection has too many unsent responses.
 	causeFailed                         // Their deadline has passed, or the store has failed.
 )
@@ -20,6 +22,8 @@ type unservedOperations struct {
 	batch      *batch
 	operations []byte
 	cause      unservedCause
+	// lockedKey accompanies causeLocked.
+	lockedKey []byte
 }
 
 // unservedList collects what one entry or read task has left unserved. After a Release that is thousands of
@@ -29,7 +33,14 @@ type unservedList []unservedOperations
 // addOperations copies some operations of batch, unless there are none.
 func (l *unservedList) addOperations(batch *batch, operations []byte, cause unservedCause) {
 	if len(operations) > 0 {
-		*l = append(*l, unservedOperations{batch, bytes.Clone(operations), cause})
+		*l = append(*l, unservedOperations{batch: batch, operations: bytes.Clone(operations), cause: cause})
+	}
+}
+
+// addLocked copies the operations of batch that have met a lock.
+func (l *unservedList) addLocked(batch *batch, locked []store.LockedOperations) {
+	for _, waiting := range locked {
+		*l = append(*l, unservedOperations{batch, bytes.Clone(waiting.Operations), causeLocked, waiting.Key})
 	}
 }
 
@@ -44,6 +55,8 @@ func (s *Server) requeueUnserved(list unservedList, work *admissionRecord) {
 			s.redispatch(from, unserved.operations, nil)
 		case causeDueKey:
 			s.parkDueReads(from, unserved.operations)
+		case causeLocked:
+			s.parkLocked(from, unserved.operations, unserved.lockedKey)
 		case causeCongested:
 			s.parkCongestedReads(from, unserved.operations, cost)
 		case causeFailed:

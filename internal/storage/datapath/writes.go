@@ -169,6 +169,7 @@ func (e *Entry) Respond(batchIndex int, outcome *store.Outcome) {
 	}
 	e.responses.addResponse(to, &wire.Response{Stages: e.getStages(to, e.applyTime), Results: outcome.Results})
 	e.unserved.addOperations(&e.batches[batchIndex], outcome.Unserved, causeNotOwned)
+	e.unserved.addLocked(&e.batches[batchIndex], outcome.Locked)
 }
 
 // Complete implements [store.Completer].
@@ -187,6 +188,7 @@ func (e *Entry) Complete([]byte, error) {
 	s.writes.appliedNumber = e.number
 	s.recycleEntry(e)
 	s.checkParked(waitsForLogTime)
+	s.checkParked(waitsForLock)
 	s.checkParked(waitsForAdmission)
 	s.notifyLog()
 }

@@ -138,6 +138,7 @@ func (r *replica) collectDataPath(out metricWriter) {
 				stats.Refused[status], "status", status.String())
 		}
 	}
+	r.collectTransactions(out, stats.LockWaitCount)
 	out.writeGauge("held_bytes", "Parked operations, such as those that wait for a handoff.", float64(stats.ParkedBytes))
 	out.writeGauge("capacity_cost_per_second", "The estimated capacity, in 128-byte puts per second.",
 		math.Float64frombits(r.reporter.capacityBits.Load()))

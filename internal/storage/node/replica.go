@@ -34,6 +34,7 @@ type replica struct {
 	handoff    *handoff.Service
 	scrub      *scrub.Service
 	reporter   *reporter
+	resolver   *transactionResolver
 	leadership atomic.Pointer[replication.Leadership]
 	// awaitsRebuild is true once the replica is known to hold wrong data.
 	awaitsRebuild atomic.Bool
@@ -93,6 +94,7 @@ func (r *replica) start() {
 		Log: r.log, Logger: config.Logger.With("group", r.group), Metrics: r.node.metrics.scrub,
 		RequestRebuild: r.requestRebuild, RoundInterval: config.ScrubInterval,
 	})
+	r.resolver = startTransactionResolver(r)
 	r.reporter.start()
 	r.node.process.Mux.Register(transport.KindData, transport.RoleRead, r.data)
 	r.log.Start()
@@ -104,6 +106,7 @@ func (r *replica) stop(done func()) {
 		r.node.process.Executor.Submit(func() {
 			r.handoff.Close()
 			r.scrub.Close()
+			r.resolver.close()
 			if err := r.closeParts(); err != nil {
 				r.node.config.Logger.Warn("closing the store failed", "error", err)
 			}

@@ -40,6 +40,9 @@ func MeasureReadCost(returnedBytes, visitedCount int) float64 {
 
 // EstimateOperationCost returns the cost of operation.
 func EstimateOperationCost(operation *wire.Operation) float64 {
+	if operation.Opcode.HasSteps() {
+		return estimateTransactionCost(operation)
+	}
 	return EstimateCost(operation.Opcode, len(operation.Key), getSize(operation))
 }
 
@@ -80,7 +83,7 @@ func (r *Recorder) Record(operation *wire.Operation) (cost float64) {
 	cost = EstimateOperationCost(operation)
 	if operation.Flags&wire.FlagCounted == 0 {
 		if r.add(cost) {
-			r.takeSample(operation.Opcode, operation.Key, getSize(operation))
+			r.takeSample(r.sampler.describeOperation(operation))
 		}
 	}
 	return cost
@@ -94,7 +97,7 @@ func (r *Recorder) RecordUnlessSampled(cost float64) bool { return cost <= r.gap
 func (r *Recorder) RecordHeldBack(held *wire.HeldBack) {
 	cost := EstimateCost(held.Opcode, len(held.Key), int(held.Size)) * float64(held.Count)
 	if r.add(cost) {
-		r.takeSample(held.Opcode, held.Key, int(held.Size))
+		r.takeSample(newSample(held.Opcode, held.Key, int(held.Size)))
 	}
 }
 
@@ -110,13 +113,14 @@ func (r *Recorder) add(cost float64) bool {
 
 // takeSample stores a sample whose weight is one stride plus the operation's cost beyond the
 // sampling point. The expected weight of every operation then equals its cost.
-func (r *Recorder) takeSample(opcode wire.Opcode, key []byte, size int) {
-	r.stride = r.sampler.addSample(newSample(opcode, key, size, r.stride-r.gap))
+func (r *Recorder) takeSample(taken sample) {
+	taken.weight = r.stride - r.gap
+	r.stride = r.sampler.addSample(taken)
 	r.gap = r.stride * r.sampler.drawExponential()
 }
 
-func newSample(opcode wire.Opcode, key []byte, size int, weight float64) sample {
-	taken := sample{key: string(key), weight: weight}
+func newSample(opcode wire.Opcode, key []byte, size int) sample {
+	taken := sample{key: string(key)}
 	if opcode == wire.OpScan {
 		taken.scanLimit = uint32(size)
 	}
@@ -152,7 +156,8 @@ func (s *Sampler) RecordRead(operation *wire.Operation, returnedBytes, visitedCo
 		return
 	}
 	if stride := s.Stride(); surcharge >= stride*s.drawUniform() {
-		taken := newSample(operation.Opcode, operation.Key, getSize(operation), max(surcharge, stride))
+		taken := s.describeOperation(operation)
+		taken.weight = max(surcharge, stride)
 		taken.isSurcharge = true
 		s.addSample(taken)
 	}

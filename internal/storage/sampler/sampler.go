@@ -79,6 +79,9 @@ type sample struct {
 	weight      float64
 	scanLimit   uint32 // 0 unless the operation is a scan.
 	isSurcharge bool
+	// lowKey and highKey are the lowest and the highest key of a transaction with several keys, or else empty. A cut
+	// above lowKey and at or below highKey would give it two phases.
+	lowKey, highKey string
 }
 
 // counters are the totals of an interval, in cost units.
@@ -267,7 +270,7 @@ func (s *Sampler) addSample(taken sample) (stride float64) {
 	defer s.mutex.Unlock()
 	stride = s.Stride()
 	s.samples = append(s.samples, taken)
-	s.sampleBytes += len(taken.key)
+	s.sampleBytes += taken.getSize()
 	for len(s.samples) >= 2*samplesPerTick || s.sampleBytes >= maxSampleBytes {
 		stride = 2 * max(stride, sumWeights(s.samples)/float64(len(s.samples)))
 		kept := s.samples[:0]
@@ -276,7 +279,7 @@ func (s *Sampler) addSample(taken sample) (stride float64) {
 			if candidate.weight >= stride*s.drawUniform() {
 				candidate.weight = max(candidate.weight, stride)
 				kept = append(kept, candidate)
-				s.sampleBytes += len(candidate.key)
+				s.sampleBytes += candidate.getSize()
 			}
 		}
 		s.samples = kept

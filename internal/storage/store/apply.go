@@ -11,6 +11,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/dedup"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/transactions"
 )
 
 // maxEntryReadBytes bounds the stored values that one entry reads. A short operation can copy a
@@ -32,6 +33,7 @@ type applier struct {
 	responses       responses
 	prefetched      prefetchBuffer
 	loader          loader
+	transactions    transactionApplier
 	operation       *decodedOperation
 	evaluation      semantics.Evaluation
 	current         cache.Record
@@ -121,6 +123,7 @@ func (a *applier) applyBatch(batch batch, batchIndex int) error {
 	clientSession := s.sessions.Open(batch.session, batch.watermark, s.logTime)
 	a.fetchedGeneration = batch.fetchedGeneration
 	canApply := false
+	var blocker *transactions.Intent
 	for rest := batch.operations; len(rest) > 0; {
 		operations, err := a.prefetched.decode(rest, a.engine.cache)
 		if err != nil {
@@ -136,13 +139,21 @@ func (a *applier) applyBatch(batch batch, batchIndex int) error {
 				}
 				canApply = canApply && a.readBytes < maxEntryReadBytes
 				a.chainValueBytes = 0
+				blocker = nil
+				if s.transactions.HasIntents() && !a.operation.Opcode.IsTransactional() {
+					blocker = s.transactions.FindBlocker(a.operation.Key, true, s.logTime)
+				}
 			}
 			rest = rest[len(a.operation.encoded):]
 			switch {
-			case clientSession == nil:
+			case clientSession == nil && !a.operation.Opcode.IsCleanup():
 				a.appendStatus(wire.StatusSessionExpired)
 			case !canApply:
 				a.responses.outcome.Unserved = append(a.responses.outcome.Unserved, a.operation.encoded...)
+			case blocker != nil:
+				a.responses.addLocked(blocker.Key, a.operation)
+			case a.operation.Opcode.IsCleanup():
+				a.transactions.applyCleanup()
 			default:
 				if err := a.applyOnce(clientSession); err != nil {
 					return err
@@ -167,6 +178,7 @@ func (a *applier) appendStatus(status wire.Status) {
 func (a *applier) applyOnce(clientSession *dedup.Session) (err error) {
 	operation := a.operation
 	start := len(a.responses.outcome.Results)
+	isFinal := true
 	stored, isDuplicate := clientSession.Lookup(operation.Sequence)
 	switch {
 	case stored != nil:
@@ -179,15 +191,17 @@ func (a *applier) applyOnce(clientSession *dedup.Session) (err error) {
 	case !isDuplicate && clientSession.IsForgotten(operation.Key):
 		a.appendStatus(wire.StatusSessionExpired)
 		return nil
-	case isDuplicate || operation.Opcode == wire.OpScan: // A scan has no meaning in the log.
+	case isDuplicate || operation.Opcode == wire.OpScan || operation.Opcode == wire.OpMultiGet: // Never in the log.
 		a.appendStatus(wire.StatusUnknown)
 		return nil
 	case len(operation.IdempotencyKey) > 0 && operation.Opcode.IsWrite():
-		err = a.applyIdempotent()
+		isFinal, err = a.applyIdempotent()
+	case operation.Opcode.IsTransactional():
+		isFinal, err = a.transactions.runOperation()
 	default:
 		err = a.applyOperation()
 	}
-	if err == nil {
+	if err == nil && isFinal {
 		clientSession.Record(operation.Sequence, operation.Key, a.responses.outcome.Results[start:])
 	}
 	return err
@@ -218,6 +232,9 @@ func (a *applier) applyOperation() (err error) {
 			return err
 		}
 		a.missCount += a.disk.lookups.SearchCount()
+		if a.version == 1 && operation.Opcode == wire.OpIncrement {
+			operation.Expiry = 0 // Version 1 ignores it.
+		}
 	}
 	isChanged := a.evaluation.Evaluate(&operation.Operation, &a.current, s.logTime, s.revision+1)
 	// The result may alias the value that the put overwrites.
@@ -227,15 +244,27 @@ func (a *applier) applyOperation() (err error) {
 		if invariants.Enabled && a.current.Revision >= s.revision {
 			invariants.Fail("key %q has revision %d, and gets revision %d", operation.Key, a.current.Revision, s.revision)
 		}
-		if !a.isImported && !a.evaluation.Next.Present {
-			a.evaluation.Next = tombstone
-		}
-		a.engine.cache.Put(operation.dataKey, &a.evaluation.Next)
-		a.store.updateScanCache(operation.Key, &a.evaluation.Next)
-	} else if source != cache.ActiveLayer && a.isImported && a.engine.canFillCache() {
-		a.engine.cache.Fill(operation.dataKey, &a.current)
+		a.storeRecord(operation.dataKey, &a.evaluation.Next)
+	} else {
+		a.fillCache(operation.dataKey, source)
 	}
 	return nil
+}
+
+// storeRecord changes the record of a data key, for which a.isImported is set.
+func (a *applier) storeRecord(key cache.Key, record *cache.Record) {
+	if !a.isImported && !record.Present {
+		*record = tombstone
+	}
+	a.engine.cache.Put(key, record)
+	a.store.updateScanCache(key.Bytes[1:], record)
+}
+
+// fillCache keeps a.current, the unchanged record of key, which came from source.
+func (a *applier) fillCache(key cache.Key, source cache.Source) {
+	if source != cache.ActiveLayer && a.isImported && a.engine.canFillCache() {
+		a.engine.cache.Fill(key, &a.current)
+	}
 }
 
 // loadRecord sets a.current to the record of a storage key. An expired record is absent.

@@ -21,7 +21,9 @@ var tombstone = cache.Record{Present: true, ExpiresAt: 1}
 
 // visitRequiredKeys calls visit for each storage key that the first operation or chain of operations
 // depends on, and returns the operations after it. The keys are valid only during the call.
-func visitRequiredKeys(operations []byte, buffer *[]byte, visit func(key []byte)) (rest []byte, err error) {
+func visitRequiredKeys(
+	operations []byte, state *ownership.State, buffer *[]byte, visit func(key []byte),
+) (rest []byte, err error) {
 	var operation wire.Operation
 	for isFirst := true; isFirst || wire.IsChained(operations); isFirst = false {
 		size, err := operation.Decode(operations)
@@ -29,6 +31,10 @@ func visitRequiredKeys(operations []byte, buffer *[]byte, visit func(key []byte)
 			return nil, err
 		}
 		operations = operations[size:]
+		if operation.Opcode.IsTransactional() {
+			visitTransactionKeys(&operation, state.Find(operation.Key), buffer, visit)
+			break
+		}
 		if isFirst {
 			*buffer = appendDataKey((*buffer)[:0], operation.Key)
 			visit(*buffer)
@@ -46,6 +52,9 @@ func visitRequiredKeys(operations []byte, buffer *[]byte, visit func(key []byte)
 func (a *applier) checkOwnership(operations []byte) (canApply bool, err error) {
 	operation := a.operation
 	spanState := a.store.state.ownership.Find(operation.Key)
+	if spanState.Phase == ownership.Importing && operation.Opcode.IsTransactional() {
+		return a.transactions.checkImports(spanState)
+	}
 	a.isImported = spanState.CanServe(operation.Key)
 	if a.isImported || spanState.Phase != ownership.Importing {
 		return a.isImported, nil
@@ -57,7 +66,7 @@ func (a *applier) checkOwnership(operations []byte) (canApply bool, err error) {
 		return true, nil
 	}
 	canApply = true
-	_, decodeErr := visitRequiredKeys(operations, &a.idempotencyKey, func(key []byte) {
+	_, decodeErr := visitRequiredKeys(operations, a.store.state.ownership, &a.idempotencyKey, func(key []byte) {
 		if canApply {
 			_, err = a.loadStoredRecord(cache.NewKey(key))
 			canApply = err == nil && a.current.Present
@@ -109,7 +118,7 @@ func (s *Store) ListMissingKeys(operations ...[]byte) (encodedKeys []byte) {
 	s.engine.mutex.RLock()
 	hasRequestKeys := s.state.logTime < s.state.idempotency.requestKeyExpiry
 	s.engine.mutex.RUnlock()
-	list.collect(operations, hasRequestKeys)
+	list.collect(operations, s.Ownership(), hasRequestKeys)
 	list.hashKeys()
 	missing := list.required[:0]
 	index := 0
@@ -148,7 +157,7 @@ func (l *keyList) hashKeys() {
 }
 
 // collect overwrites l with the keys that validated operations depend on.
-func (l *keyList) collect(operations [][]byte, hasRequestKeys bool) {
+func (l *keyList) collect(operations [][]byte, state *ownership.State, hasRequestKeys bool) {
 	l.required = l.required[:0]
 	l.keyBytes = l.keyBytes[:0]
 	l.newRequestKeys = l.newRequestKeys[:0]
@@ -167,8 +176,8 @@ func (l *keyList) collect(operations [][]byte, hasRequestKeys bool) {
 	}
 	for _, rest := range operations {
 		for len(rest) > 0 {
-			isGet = wire.Opcode(rest[0]) == wire.OpGet
-			rest, _ = visitRequiredKeys(rest, &l.buffer, addKey)
+			isGet = wire.Opcode(rest[0]) == wire.OpGet || wire.Opcode(rest[0]) == wire.OpMultiGet
+			rest, _ = visitRequiredKeys(rest, state, &l.buffer, addKey)
 		}
 	}
 }

@@ -65,7 +65,7 @@ func TestUnknownSectionIsRefusedButIsNoCorruption(t *testing.T) {
 	_, err := decodeState(appendSection(r.state.encode(), 1000, nil))
 	require.ErrorIs(t, err, errUnknownSection)
 	require.NotErrorIs(t, err, ErrCorrupt)
-	_, _, err = decodeReleaseRecord(appendSection(r.state.encodeReleaseRecord(r.state.sessions.Append(nil)), 1000, nil))
+	_, _, err = decodeReleaseRecord(appendSection(r.state.encodeReleaseRecord(keyspace.Span{}), 1000, nil))
 	require.ErrorIs(t, err, errUnknownSection)
 }
 

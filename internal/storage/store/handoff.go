@@ -34,7 +34,7 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 	switch effect.Action {
 	case ownership.ActionRelease:
 		if isProposer {
-			a.releaseRecord = s.encodeReleaseRecord(s.sessions.AppendSpan(nil, effect.Span))
+			a.releaseRecord = s.encodeReleaseRecord(effect.Span)
 		}
 	case ownership.ActionAcquire:
 		var lacksResults bool
@@ -53,6 +53,7 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 			}
 		}
 	case ownership.ActionDelete:
+		s.transactions.DeleteSpan(effect.Span)
 		a.engine.scans.DeleteSpan(effect.Span)
 		a.engine.cache.DeleteSpan(getDataSpan(effect.Span))
 		a.engine.cache.DeleteSpan(getIdempotencySpan(effect.Span))
@@ -81,6 +82,9 @@ func (h *transferableState) mergeReleaseRecord(encoded []byte, span keyspace.Spa
 	h.logTime = max(h.logTime, source.logTime)
 	h.revision = max(h.revision, source.revision)
 	h.idempotency.merge(&source.idempotency)
+	if source.transactions != nil {
+		h.transactions.Merge(source.transactions, span, h.logTime)
+	}
 	h.trim()
 	return lacksResults, nil
 }

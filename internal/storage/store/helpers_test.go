@@ -126,6 +126,7 @@ func (g *testTag) Fail(err error) { g.rejection = err }
 func (g *testTag) Respond(_ int, outcome *Outcome) {
 	g.Results = append(g.Results, outcome.Results...)
 	g.Unserved = append(g.Unserved, outcome.Unserved...)
+	g.Locked = append(g.Locked, outcome.Locked...)
 }
 
 func (g *testTag) Complete(releaseRecord []byte, err error) {
@@ -223,6 +224,7 @@ func (r *testReplica) readAt(now int64, operations ...wire.Operation) (total Out
 		total.Results = append(total.Results, outcome.Results...)
 		total.Unserved = append(total.Unserved, outcome.Unserved...)
 		total.Deferred = append(total.Deferred, outcome.Deferred...)
+		total.Locked = append(total.Locked, outcome.Locked...)
 	}
 	return total
 }

@@ -71,6 +71,9 @@ func isBucketKey(storageKey []byte, expiresAt int64) bool {
 // hashArguments returns a hash of everything that decides the effect and the result of operation, other
 // than its key. It is stored, so it does not depend on the operation's wire encoding.
 func hashArguments(operation *wire.Operation) uint64 {
+	if operation.Opcode == wire.OpCommit { // Its own steps depend on the routes.
+		return operation.GetTransaction().Fingerprint
+	}
 	const semanticFlags = wire.FlagKeepExpiry | wire.FlagAbsoluteExpiry | wire.FlagReturnPrevious | wire.FlagOmitValues
 	var memory [80]byte
 	buffer := append(memory[:0], byte(operation.Opcode), byte(operation.Flags&semanticFlags))
@@ -90,27 +93,32 @@ func hashArguments(operation *wire.Operation) uint64 {
 }
 
 // applyIdempotent applies a.operation, unless a record has the result of an earlier write with its
-// idempotency key, or such a record may have expired.
-func (a *applier) applyIdempotent() error {
+// idempotency key, or such a record may have expired. It reports whether it has appended a final result.
+func (a *applier) applyIdempotent() (isFinal bool, err error) {
 	if err := a.loadIdempotencyRecord(); err != nil {
-		return err
+		return false, err
 	}
 	if a.current.Present {
 		a.appendRecordedResult()
-		return nil
+		return true, nil
 	}
 	s := &a.store.state
 	age := int64(a.operation.AttemptAge)
 	if age > 0 && !s.idempotency.isComplete(age, s.logTime, s.settings.IdempotencyRetention) {
 		a.appendStatus(wire.StatusRetentionExceeded)
-		return nil
+		return true, nil
 	}
 	start := len(a.responses.outcome.Results)
-	if err := a.applyOperation(); err != nil {
-		return err
+	if a.operation.Opcode == wire.OpCommit {
+		isFinal, err = a.transactions.runOperation()
+		if err != nil || !isTransactionOutcome(a.responses.outcome.Results[start:]) {
+			return isFinal, err
+		}
+	} else if err := a.applyOperation(); err != nil {
+		return false, err
 	}
 	a.storeIdempotencyRecord(a.responses.outcome.Results[start:])
-	return nil
+	return true, nil
 }
 
 // loadIdempotencyRecord sets a.current to the idempotency record of a.operation.
@@ -159,6 +167,9 @@ func (a *applier) appendRecordedResult() {
 	if _, err := result.Decode(encoded); err != nil {
 		a.appendStatus(wire.StatusUnknown) // The write applied once, and only its result is unreadable.
 		return
+	}
+	if a.operation.Opcode == wire.OpCommit {
+		markAsRepeat(result)
 	}
 	result.Sequence = a.operation.Sequence
 	a.appendResult(result)

@@ -72,17 +72,30 @@ func (l *loader) openDisk() (err error) {
 // loadMisses passes the record of each miss to visit. It returns the encoded operations that it
 // left out because of maxLoadBytes. It does nothing if the round did not reach openDisk.
 func (l *loader) loadMisses(visit func(encoded []byte, record *cache.Record)) (unloaded []byte, err error) {
+	return l.load(visit, false)
+}
+
+// loadAllMisses is loadMisses for operations that must see one state. Those beyond maxLoadBytes are not cached.
+func (l *loader) loadAllMisses(visit func(encoded []byte, record *cache.Record)) error {
+	_, err := l.load(visit, true)
+	return err
+}
+
+func (l *loader) load(visit func(encoded []byte, record *cache.Record), loadsAll bool) (unloaded []byte, err error) {
 	defer func() { l.cache = nil }() // A snapshot may replace the cache while the loader is idle.
 	slices.SortFunc(l.misses, func(a, b miss) int { return bytes.Compare(a.key, b.key) })
 	for index := 0; index < len(l.misses) && l.disk.Iterator != nil && err == nil; index++ {
 		miss := &l.misses[index]
-		if index > 0 && len(l.fills.bytes) >= maxLoadBytes {
+		isFull := index > 0 && len(l.fills.bytes) >= maxLoadBytes
+		if isFull && !loadsAll {
 			unloaded = append(unloaded, miss.encoded...)
 			continue
 		}
 		err = l.disk.getRecord(miss.key, &l.record)
-		if err == nil {
+		if err == nil && !isFull {
 			l.fills.add(miss.key, &l.record)
+		}
+		if err == nil {
 			visit(miss.encoded, &l.record)
 		}
 	}

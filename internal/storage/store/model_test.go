@@ -171,6 +171,11 @@ func (m *model) computeNext(operation wire.Operation, current modelRecord, found
 	if expiresAt != 0 && operation.Flags&wire.FlagAbsoluteExpiry == 0 {
 		expiresAt += m.now
 	}
+	order := cmp.Compare(cmp.Or(expiresAt, math.MaxInt64), cmp.Or(current.expiresAt, math.MaxInt64))
+	maySetExpiry := true
+	for bit, holds := range []bool{current.expiresAt == 0, current.expiresAt != 0, order > 0, order < 0} {
+		maySetExpiry = maySetExpiry && (operation.ExpiryCondition&(1<<bit) == 0 || holds)
+	}
 	switch operation.Opcode {
 	case wire.OpPut:
 		if operation.Flags&wire.FlagKeepExpiry != 0 {
@@ -178,11 +183,8 @@ func (m *model) computeNext(operation wire.Operation, current modelRecord, found
 		}
 		return wire.StatusOK, modelRecord{value: string(operation.Value), expiresAt: expiresAt}
 	case wire.OpExpire:
-		order := cmp.Compare(cmp.Or(expiresAt, math.MaxInt64), cmp.Or(current.expiresAt, math.MaxInt64))
-		for bit, holds := range []bool{current.expiresAt == 0, current.expiresAt != 0, order > 0, order < 0} {
-			if operation.ExpiryCondition&(1<<bit) != 0 && !holds {
-				return wire.StatusConditionFailed, current
-			}
+		if !maySetExpiry {
+			return wire.StatusConditionFailed, current
 		}
 		return wire.StatusOK, modelRecord{value: current.value, expiresAt: expiresAt}
 	case wire.OpIncrement:
@@ -197,7 +199,10 @@ func (m *model) computeNext(operation wire.Operation, current modelRecord, found
 			operation.HasUpperBound && sum.Int64() > operation.UpperBound:
 			return wire.StatusOutOfBounds, current
 		}
-		return wire.StatusOK, modelRecord{value: sum.String(), expiresAt: current.expiresAt}
+		if expiresAt == 0 || !maySetExpiry {
+			expiresAt = current.expiresAt
+		}
+		return wire.StatusOK, modelRecord{value: sum.String(), expiresAt: expiresAt}
 	default:
 		return wire.StatusOK, modelRecord{expiresAt: 1}
 	}

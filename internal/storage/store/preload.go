@@ -40,7 +40,9 @@ func (a *applier) findMisses(body []byte, version byte) {
 			for index := range operations {
 				operation := &operations[index]
 				rest = rest[len(operation.encoded):]
-				if !operation.IsBlindPut() {
+				if operation.Opcode.IsTransactional() {
+					a.transactions.preloadSteps(&operation.Operation)
+				} else if !operation.IsBlindPut() {
 					a.loader.lookUp(operation)
 				}
 			}

@@ -9,6 +9,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/transactions"
 )
 
 const (
@@ -29,15 +30,18 @@ type reader struct {
 	ownership    *ownership.State
 	prefetched   prefetchBuffer
 	operation    wire.Operation
+	multiGet     multiGet
 	// records and page are buffers of a scan.
 	records, page []byte
 	// visitedCount is the records that the attempts of the current scan have passed.
 	visitedCount int
+	// scanBlocker is the intent for which the current scan must wait, or nil.
+	scanBlocker *transactions.Intent
 }
 
 func (s *Store) newReader() *reader { return &reader{loader: loader{engine: s.engine}, store: s} }
 
-// Read runs encoded gets and scans and overwrites outcome. now is the quorum clock in Unix
+// Read runs encoded gets, multi-gets and scans and overwrites outcome. now is the quorum clock in Unix
 // milliseconds. It stops once the results are large, and returns the operations that remain.
 // It is safe for concurrent use and may block on the disk.
 func (s *Store) Read(operations []byte, now int64, outcome *Outcome) (remaining []byte, err error) {
@@ -51,9 +55,12 @@ func (s *Store) Read(operations []byte, now int64, outcome *Outcome) (remaining 
 	r.outcome = outcome
 	r.now = now
 	for err == nil && len(operations) > 0 && !r.isFull() {
-		if wire.Opcode(operations[0]) == wire.OpScan {
+		switch wire.Opcode(operations[0]) {
+		case wire.OpScan:
 			operations, err = r.runScan(operations)
-		} else {
+		case wire.OpMultiGet:
+			operations, err = r.runMultiGet(operations)
+		default:
 			operations, err = r.runGets(operations)
 		}
 	}
@@ -93,13 +100,15 @@ func (r *reader) readCache(operations []byte) (remaining []byte, err error) {
 		}
 		for index := range gets {
 			get := &gets[index]
-			switch {
-			case get.Opcode == wire.OpScan || r.isFull():
+			switch blocker := s.state.transactions.FindBlocker(get.Key, false, r.logTime); {
+			case get.Opcode == wire.OpScan || get.Opcode == wire.OpMultiGet || r.isFull():
 				return operations, r.openDisk()
 			case get.Opcode != wire.OpGet:
 				return nil, fmt.Errorf("opcode %d is not a read: %w", get.Opcode, wire.ErrInvalidOperation)
 			case !r.ownership.Find(get.Key).IsAcquired():
 				r.outcome.Unserved = append(r.outcome.Unserved, get.encoded...)
+			case blocker != nil:
+				r.outcome.Locked = append(r.outcome.Locked, LockedOperations{Key: blocker.Key, Operations: get.encoded})
 			case r.lookUp(get):
 				r.answerGet(&get.Operation, get.encoded, &r.record)
 			}

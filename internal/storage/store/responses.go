@@ -1,5 +1,7 @@
 package store
 
+import "github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+
 // maxRetainedResponseBytes bounds the buffers that one entry with large values leaves behind.
 const maxRetainedResponseBytes = 4 * maxResultBytes
 
@@ -16,8 +18,8 @@ type responses struct {
 
 // responsePart is the outcome of a batch, or of a part of one with large results.
 type responsePart struct {
-	batchIndex              int
-	resultsEnd, unservedEnd int
+	batchIndex                         int
+	resultsEnd, unservedEnd, lockedEnd int
 }
 
 func (r *responses) reset() {
@@ -29,11 +31,24 @@ func (r *responses) reset() {
 	r.partStart = 0
 }
 
+// addLocked leaves operation unanswered because key has an intent. No part ends within such a chain, which
+// adds no results.
+func (r *responses) addLocked(key []byte, operation *decodedOperation) {
+	if operation.Flags&wire.FlagChained == 0 {
+		r.outcome.Locked = append(r.outcome.Locked, LockedOperations{Key: key, Operations: operation.encoded})
+		return
+	}
+	chain := &r.outcome.Locked[len(r.outcome.Locked)-1]
+	chain.Operations = chain.Operations[:len(chain.Operations)+len(operation.encoded)]
+}
+
 func (r *responses) isPartFull() bool { return len(r.outcome.Results)-r.partStart >= maxResultBytes }
 
 func (r *responses) endPart(batchIndex int) {
 	r.partStart = len(r.outcome.Results)
-	r.parts = append(r.parts, responsePart{batchIndex, len(r.outcome.Results), len(r.outcome.Unserved)})
+	r.parts = append(r.parts, responsePart{
+		batchIndex, len(r.outcome.Results), len(r.outcome.Unserved), len(r.outcome.Locked),
+	})
 }
 
 func (r *responses) deliver(responder Responder) {
@@ -41,6 +56,7 @@ func (r *responses) deliver(responder Responder) {
 	for _, part := range r.parts {
 		r.delivered.Results = r.outcome.Results[previous.resultsEnd:part.resultsEnd:part.resultsEnd]
 		r.delivered.Unserved = r.outcome.Unserved[previous.unservedEnd:part.unservedEnd:part.unservedEnd]
+		r.delivered.Locked = r.outcome.Locked[previous.lockedEnd:part.lockedEnd]
 		responder.Respond(part.batchIndex, &r.delivered)
 		previous = part
 	}

@@ -58,6 +58,10 @@ func (r *reader) runScan(operations []byte) (remaining []byte, err error) {
 func (r *reader) limitScan() (served keyspace.Span, servedEnd []byte, canServe bool) {
 	requested := keyspace.Span{Start: r.operation.Key, End: r.operation.Value}
 	served, canServe = r.store.state.ownership.Find(requested.Start).LimitScan(requested)
+	r.scanBlocker = nil
+	if canServe {
+		served, canServe = r.endAtLock(served)
+	}
 	if !served.Equal(requested) {
 		servedEnd = served.End
 	}
@@ -198,9 +202,12 @@ func (r *reader) attemptScan(encoded []byte, usesEstimate bool) (err error) {
 		err = view.capture(getDataSpan(served), int(r.operation.Limit), maxScanBytes, s.state.logTime)
 	}
 	s.engine.mutex.RUnlock()
-	if !canServe {
+	switch {
+	case r.scanBlocker != nil:
+		r.outcome.Locked = append(r.outcome.Locked, LockedOperations{Key: r.scanBlocker.Key, Operations: encoded})
+	case !canServe:
 		r.outcome.Unserved = append(r.outcome.Unserved, encoded...)
-	} else if err == nil {
+	case err == nil:
 		err = r.answerScan(encoded, view, servedEnd)
 	}
 	return err

@@ -43,7 +43,7 @@ type capture struct {
 	view      *view
 	logTime   int64
 	ownership *ownership.State
-	// counters encodes the replicated state that takes constant time to read.
+	// counters encodes the replicated state that is not in records, or a summary of it.
 	counters []byte
 }
 
@@ -63,6 +63,7 @@ func (a *applier) applyScrubRound(body []byte) error {
 	c.counters = binary.AppendUvarint(binary.AppendVarint(nil, c.logTime), s.state.revision)
 	c.counters = s.state.settings.append(c.counters)
 	c.counters = s.state.sessions.AppendCounters(c.counters)
+	c.counters = s.state.transactions.AppendSpan(c.counters, keyspace.Span{})
 	c.span = c.span.Intersect(allStorageKeys)
 	if bytes.Compare(c.span.Start, metadataKey) < 0 {
 		c.span = c.span.Intersect(keyspace.Span{End: metadataKey})

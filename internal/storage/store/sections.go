@@ -21,6 +21,7 @@ const (
 	sectionIdempotency
 	sectionScrubCursor
 	sectionSessionMoves
+	sectionTransactions
 )
 
 // appendSection appends tag and body. The tags of one format ascend.

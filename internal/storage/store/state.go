@@ -16,6 +16,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/dedup"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/storage/transactions"
 )
 
 // The versions of the formats that leave memory.
@@ -54,6 +55,8 @@ type transferableState struct {
 	revision    uint64
 	sessions    *dedup.Table
 	idempotency idempotencyDirectory
+	// transactions is nil only in a release record without its section.
+	transactions *transactions.Table
 }
 
 // appendSections appends the sections of h, with encodedSessions for its sessions.
@@ -75,6 +78,9 @@ func (h *transferableState) decodeSection(tag sectionTag, body []byte) (err erro
 		return err
 	case sectionIdempotency:
 		return h.idempotency.decode(body)
+	case sectionTransactions:
+		h.transactions, err = transactions.Decode(body)
+		return err
 	default:
 		return errUnknownSection
 	}
@@ -93,10 +99,10 @@ func (h *transferableState) decodeVersion1(encoded []byte) (err error) {
 	return err
 }
 
-// encodeReleaseRecord returns the release record of a span. encodedSessions is a table, as [dedup.Decode]
-// reads it, with at least the operations on that span.
-func (h *transferableState) encodeReleaseRecord(encodedSessions []byte) []byte {
-	return h.appendSections([]byte{formatVersion}, encodedSessions)
+// encodeReleaseRecord returns the release record of span.
+func (h *transferableState) encodeReleaseRecord(span keyspace.Span) []byte {
+	record := h.appendSections([]byte{formatVersion}, h.sessions.AppendSpan(nil, span))
+	return appendSection(record, sectionTransactions, h.transactions.AppendSpan(nil, span))
 }
 
 // decodeReleaseRecord leaves the sessions of format version 2 encoded, and h.sessions nil.
@@ -141,7 +147,7 @@ type state struct {
 
 func newState(group keyspace.GroupID) state {
 	return state{
-		transferableState: transferableState{sessions: dedup.NewTable()},
+		transferableState: transferableState{sessions: dedup.NewTable(), transactions: transactions.NewTable()},
 		ownership:         ownership.New(group), settings: &defaultSettings,
 	}
 }
@@ -163,7 +169,8 @@ func (s *state) encode() []byte {
 	buffer = appendSection(buffer, sectionSettings, s.settings.append(nil))
 	buffer = s.appendSections(buffer, s.sessions.Append(nil))
 	buffer = appendSection(buffer, sectionScrubCursor, s.scrubCursor)
-	return appendSection(buffer, sectionSessionMoves, s.sessions.AppendMoveState(nil))
+	buffer = appendSection(buffer, sectionSessionMoves, s.sessions.AppendMoveState(nil))
+	return appendSection(buffer, sectionTransactions, s.transactions.AppendSpan(nil, keyspace.Span{}))
 }
 
 // decodeState returns a state that does not alias encoded.
@@ -173,6 +180,7 @@ func decodeState(encoded []byte) (s state, err error) {
 		return s, err
 	}
 	s.settings = &defaultSettings
+	s.transactions = transactions.NewTable()
 	if version == 1 {
 		err = s.decodeVersion1(body)
 	} else {

@@ -6,6 +6,7 @@
 //     on. That is checked when a write is applied and when a read is executed.
 //   - A write applies at most once per session and sequence, and once per idempotency key within
 //     [Settings.IdempotencyRetention], also after its key has moved to another group.
+//   - A transaction changes all of its keys or none, and no operation sees a key that it has yet to change.
 //   - A key's revisions strictly increase, across deletes and moves.
 //   - Only log time expires a key, and log time never decreases, also across a move.
 //   - After a crash the state is exactly that of one checkpoint, and the log supplies the rest.
@@ -32,6 +33,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/storage/transactions"
 )
 
 // Bounds of [Config.MemoryBudget].
@@ -84,6 +86,8 @@ type Outcome struct {
 	// Deferred is the encoded reads that met a key which is due by the caller's clock but not by
 	// log time. The caller commits an entry, which may be empty, and reads them again.
 	Deferred []byte
+	// Locked is the operations that wait for a transaction. The caller dispatches them again once it has finished.
+	Locked []LockedOperations
 	// Scans has one element for each scan among Results, in their order.
 	Scans []ScanWork
 }
@@ -96,7 +100,10 @@ type ScanWork struct {
 }
 
 func (o *Outcome) reset() {
-	*o = Outcome{Results: o.Results[:0], Unserved: o.Unserved[:0], Deferred: o.Deferred[:0], Scans: o.Scans[:0]}
+	clear(o.Locked)
+	*o = Outcome{
+		Results: o.Results[:0], Unserved: o.Unserved[:0], Deferred: o.Deferred[:0], Locked: o.Locked[:0], Scans: o.Scans[:0],
+	}
 }
 
 // Responder is a proposal's tag that receives the outcomes of the entry's operations.
@@ -128,6 +135,7 @@ type Store struct {
 	// Copies of the state for the methods that never block.
 	ownership    atomic.Pointer[ownership.State]
 	settings     atomic.Pointer[Settings]
+	transactions atomic.Pointer[transactions.Table]
 	logTime      atomic.Int64
 	sessionFloor atomic.Int64
 
@@ -152,6 +160,7 @@ func Open(config Config) (*Store, error) {
 	}
 	s.engine = opened
 	s.applier = applier{store: s, engine: opened, loader: loader{engine: opened}}
+	s.applier.transactions.applier = &s.applier
 	s.readers.New = func() any { return s.newReader() }
 	opened.start()
 	return s, nil
@@ -239,6 +248,7 @@ func (s *Store) loadMetadata(encoded []byte) (err error) {
 		}
 	}
 	s.state = loaded
+	s.transactions.Store(loaded.transactions)
 	s.publishState()
 	return nil
 }

@@ -16,7 +16,7 @@ var allowedImports = map[string][]string{
 	"protocol":  {"base"},
 	"consensus": {"base", "protocol"},
 	"process":   {"base", "protocol", "consensus"},
-	"storage":   {"base", "protocol", "consensus", "process"},
+	"storage":   {"base", "protocol", "consensus", "process", "access/dispatch"},
 	"control":   {"base", "protocol", "consensus", "process"},
 	"access":    {"base", "protocol"},
 	"client":    {"base", "protocol", "access/coordinator", "access/dispatch", "access/relay"},
@@ -56,7 +56,7 @@ func TestStateMachinesImportNoNetworkPackage(t *testing.T) {
 	for _, name := range []string{
 		"consensus/election", "consensus/membership", "consensus/recovery", "consensus/statemachine",
 		"control/catalog", "control/planning", "control/scheduler", "protocol/wire",
-		"storage/dedup", "storage/ownership", "storage/store",
+		"storage/dedup", "storage/ownership", "storage/store", "storage/transactions",
 	} {
 		for _, forbidden := range networkPackages {
 			importPath := path.Join(modulePrefix, "internal", forbidden)

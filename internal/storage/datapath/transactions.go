@@ -1,0 +1,164 @@
+package datapath
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/admission"
+	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+)
+
+// checkArrival is [ownership.SpanState.CheckArrival] for all keys that operation needs of span, which has its key.
+// Keys of other spans are left to the store: only the log can refuse them for all attempts.
+func checkArrival(operation *wire.Operation, span *ownership.SpanState) ownership.Access {
+	access := span.CheckArrival(operation.Key, operation.Generation)
+	if span.Phase == ownership.Importing && access == ownership.Serve && lacksSteps(operation, span) {
+		return ownership.Wait
+	}
+	return access
+}
+
+// lacksSteps reports whether operation has a step whose key span has yet to import.
+func lacksSteps(operation *wire.Operation, span *ownership.SpanState) bool {
+	if !operation.Opcode.HasSteps() {
+		return false
+	}
+	var step wire.Operation
+	for transaction := operation.GetTransaction(); transaction.NextStep(&step); {
+		if span.Contains(step.Key) && !span.CanServe(step.Key) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasOwnAdmission reports whether operations with opcode are admitted by other rules than a run.
+func hasOwnAdmission(opcode wire.Opcode) bool { return opcode == wire.OpPrepare || opcode.IsCleanup() }
+
+// hasRoomForCleanup reports whether memory permits a write beyond the limit of admission.
+func (s *Server) hasRoomForCleanup() bool {
+	return s.admission.InFlight(admission.Writes)*bytesPerCost < 2*float64(s.config.QueueBytes)
+}
+
+// lockQueue orders the operations that wait for one key. It only saves work and prevents starvation: the store
+// checks the locks again. Once the key is free, its waiters resume in their order up to the first prepare, because
+// the later ones would meet its lock. New prepares queue behind them.
+type lockQueue struct {
+	key         []byte
+	waiterCount int
+	// holder is the oldest transaction with an intent on key, as of the check with the number checkCount.
+	holder     wire.TransactionID
+	checkCount uint64
+	// prepareEntry is the number of the entry with the last prepare that has resumed. If that takes a shared lock,
+	// sharedCheckCount is the check in which the other such prepares resume with it.
+	prepareEntry, sharedCheckCount uint64
+	// readDeadline is the time until which prepares wait for the reads that have resumed, which the log does not order.
+	readDeadline time.Duration
+}
+
+// lockWait is what a batch of waitsForLock waits for.
+type lockWait struct {
+	queue  *lockQueue
+	opcode wire.Opcode
+	// transaction has the fields that decide whether the operation may wait.
+	transaction wire.Transaction
+	isShared    bool
+	isRead      bool
+}
+
+// parkLocked parks an operation or chain that has met the lock of key. The caller holds the mutex.
+func (s *Server) parkLocked(from *origin, operations, key []byte) {
+	var chain operationChain
+	_ = chain.decode(operations) // The dispatcher has validated them.
+	switch {
+	case !s.isServing():
+		_ = s.refuseAll(from, operations, wire.StatusNotLeader)
+	case !s.parkBehindLock(from, &chain, key):
+		_ = s.refuseAll(from, operations, wire.StatusOverloaded)
+	}
+}
+
+// parkBehindLock returns false if there is no room. It leaves half of the queue to handoffs and reads.
+func (s *Server) parkBehindLock(from *origin, chain *operationChain, key []byte) bool {
+	if !s.hasRoomToPark(len(chain.encoded), s.config.QueueBytes/2) {
+		return false
+	}
+	queue := s.parked.lockQueues[string(key)]
+	if queue == nil {
+		queue = &lockQueue{key: bytes.Clone(key)}
+		s.parked.lockQueues[string(key)] = queue
+	}
+	queue.waiterCount++
+	s.stats.LockWaitCount += uint64(chain.count)
+	wait := &lockWait{queue: queue, opcode: chain.first.Opcode, isRead: !chain.needsLog()}
+	if wait.opcode.IsTransactional() {
+		transaction := chain.first.GetTransaction()
+		wait.transaction = wire.Transaction{ID: transaction.ID, HoldsNoLock: transaction.HoldsNoLock}
+		wait.isShared = wait.opcode == wire.OpPrepare && !transaction.HasWriteStep()
+	}
+	s.parkBatch(waitsForLock, from, chain.encoded).lock = wait
+	return true
+}
+
+// queuePrepare keeps a new prepare from overtaking the operations that wait for its key. It reports whether it has
+// parked or refused the prepare. Otherwise it may have marked chain to yield.
+func (d *dispatcher) queuePrepare(chain *operationChain) bool {
+	s := d.server
+	key := chain.first.Key
+	if d.context.isRepeated || s.parked.lockQueues[string(key)] == nil {
+		return false
+	}
+	transaction := chain.first.GetTransaction()
+	if holder := s.config.Store.GetOldestHolder(key); !holder.IsZero() && !transaction.MayWaitFor(holder) {
+		chain.encoded = bytes.Clone(chain.encoded)
+		wire.AddFlags(chain.encoded, wire.FlagYields)
+		return false
+	}
+	if !s.parkBehindLock(&d.context.origin, chain, key) {
+		d.refuseChain(chain, wire.StatusOverloaded)
+	}
+	return true
+}
+
+// hasLockWaitEnded reports whether batch should be dispatched again.
+func (s *Server) hasLockWaitEnded(batch *parkedBatch, state *ownership.State, now time.Duration) bool {
+	wait := batch.lock
+	queue := wait.queue
+	if queue.checkCount != s.parked.checkCount {
+		queue.checkCount = s.parked.checkCount
+		queue.holder = s.config.Store.GetOldestHolder(queue.key)
+	}
+	switch {
+	case !state.Find(queue.key).IsAcquired(): // The lock has moved with its key.
+		return true
+	case !queue.holder.IsZero():
+		mustYield := !wait.transaction.MayWaitFor(queue.holder)
+		if mustYield && wait.opcode == wire.OpPrepare {
+			wire.AddFlags(batch.operations, wire.FlagYields)
+		}
+		return mustYield
+	case s.writes.appliedNumber < queue.prepareEntry:
+		return wait.isShared && queue.sharedCheckCount == s.parked.checkCount
+	default:
+		return wait.opcode != wire.OpPrepare || now >= queue.readDeadline
+	}
+}
+
+// endLockWait follows the dispatch or the expiry of a batch.
+func (s *Server) endLockWait(wait *lockWait, hasResumed bool, now time.Duration) {
+	queue := wait.queue
+	queue.waiterCount--
+	switch {
+	case queue.waiterCount == 0:
+		delete(s.parked.lockQueues, string(queue.key))
+	case !hasResumed || !queue.holder.IsZero():
+	case wait.isRead:
+		queue.readDeadline = now + parkTick
+	case wait.opcode == wire.OpPrepare:
+		queue.prepareEntry = s.writes.lastNumber
+		if wait.isShared {
+			queue.sharedCheckCount = s.parked.checkCount
+		}
+	}
+}

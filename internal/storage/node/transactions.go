@@ -1,0 +1,87 @@
+package node
+
+import (
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/resolver"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store"
+)
+
+// resolverClientBytes bounds the memory of the resolver's unanswered operations.
+const resolverClientBytes = 16 << 20
+
+// transactionResolver is the resolver of a replica, and the client through which it reaches other groups.
+type transactionResolver struct {
+	node     *Node
+	executor platform.Executor
+	resolver *resolver.Resolver
+	// client is nil until the first abandoned transaction, so most nodes never open its connections.
+	client *dispatch.Engine
+}
+
+func startTransactionResolver(r *replica) *transactionResolver {
+	config := r.node.config
+	t := &transactionResolver{node: r.node, executor: config.Platform.NewExecutor("resolver")}
+	t.resolver = resolver.Start(resolver.Config{
+		Platform: config.Platform, Executor: t.executor, Logger: config.Logger.With("group", r.group),
+		IsLeader: func() bool { return r.leadership.Load().IsLeader }, ListBacklog: r.store.ListBacklog, Submit: t.submit,
+	})
+	return t
+}
+
+func (t *transactionResolver) submit(
+	operation *wire.Operation, deadline time.Duration, done func(*wire.Result, error),
+) {
+	if t.client == nil {
+		t.client = dispatch.New(dispatch.Config{
+			Platform: t.node.config.Platform, Network: t.node.config.Network, Executor: t.executor,
+			Endpoints: t.node.process.ListCatalogAddresses(), MaxPendingBytes: resolverClientBytes,
+		})
+	}
+	callback := func(_ uint64, result *wire.Result, err error) { done(result, err) }
+	if err := t.client.Submit(operation, deadline, callback, 0); err != nil {
+		t.executor.Submit(func() { done(nil, err) })
+	}
+}
+
+func (t *transactionResolver) close() {
+	t.executor.Submit(func() {
+		t.resolver.Close()
+		if t.client == nil {
+			t.executor.Close()
+		} else {
+			t.client.Close(t.executor.Close)
+		}
+	})
+}
+
+// GetTransactionStats returns the replica's applied transaction state, or zeros if the node has no replica.
+func (n *Node) GetTransactionStats() store.TransactionStats {
+	if r := n.process.GetOpenedReplica(); r != nil {
+		return r.store.GetTransactionStats()
+	}
+	return store.TransactionStats{}
+}
+
+func (r *replica) collectTransactions(out metricWriter, lockWaitCount uint64) {
+	stats := r.store.GetTransactionStats()
+	out.writeGauge("intents", "Locks that two-phase commits hold on keys.", float64(stats.IntentCount))
+	out.writeGauge("intent_bytes", "Size of the intents.", float64(stats.IntentBytes))
+	out.writeGauge("commit_records", "Committed transactions that may still have intents.", float64(stats.CommitCount))
+	out.writeCounter("lock_waits_total", "Operations that waited for the lock of a transaction.", lockWaitCount)
+	for _, status := range [...]wire.Status{
+		wire.StatusOK, wire.StatusConditionFailed, wire.StatusOutOfBounds, wire.StatusOverflow, wire.StatusNotInteger,
+		wire.StatusValueTooLarge, wire.StatusNotOwned, wire.StatusConflict, wire.StatusAborted, wire.StatusOverloaded,
+	} {
+		out.writeCounter("transaction_commits_total", "Commit operations that were applied, by their result.",
+			stats.Commits[status], "status", status.String())
+		out.writeCounter("transaction_prepares_total", "Prepare operations that were applied, by their result.",
+			stats.Prepares[status], "status", status.String())
+	}
+	const resolveHelp = "Questions about abandoned transactions that were answered."
+	out.writeCounter("transaction_resolves_total", resolveHelp, stats.ResolvedCommitCount, "outcome", "committed")
+	out.writeCounter("transaction_resolves_total", resolveHelp, stats.ResolvedAbortCount, "outcome", "aborted")
+}

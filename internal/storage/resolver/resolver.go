@@ -1,0 +1,163 @@
+// Package resolver ends the two-phase commits that their coordinators have abandoned.
+//
+// A leader asks the anchor's group about each of its old intents, and then writes or discards it. For each of its
+// old commit records it writes all intents, and then forgets the record. It sends these operations as a client
+// does, so they follow moves. Each is harmless when it is late or repeated, and all state is in the logs: the delay
+// affects only liveness, and any new leader continues.
+package resolver
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/transactions"
+)
+
+const (
+	// What a replica has had for pollsPerDelay polls is abandoned.
+	pollsPerDelay = 5
+	pollInterval  = timing.ResolveDelay / pollsPerDelay
+	// operationTimeout ends an attempt. The next poll repeats it.
+	operationTimeout = 2 * time.Second
+	// maxPendingCount is the number of unanswered operations from which no further work starts.
+	maxPendingCount = 4096
+)
+
+// Config is the environment of a [Resolver].
+type Config struct {
+	Platform platform.Platform
+	// Executor runs the resolver.
+	Executor platform.Executor
+	Logger   *slog.Logger
+	IsLeader func() bool
+	// ListBacklog is [store.Store.ListBacklog].
+	ListBacklog func(last transactions.Serial) (transactions.Backlog, transactions.Serial)
+	// Submit sends a copy of operation to the owner of its key. It calls done once, in a later task of Executor.
+	Submit func(operation *wire.Operation, deadline time.Duration, done func(*wire.Result, error))
+}
+
+// Resolver is the service of one replica. Its methods run on Config.Executor.
+type Resolver struct {
+	config Config
+	timer  platform.Timer
+	// serials has the last serial of each recent poll, oldest first.
+	serials [pollsPerDelay]transactions.Serial
+	// active has the intents and commit records that have unanswered operations.
+	active       map[any]struct{}
+	pendingCount int
+	// nextWarningTime limits the log to one message for each operationTimeout.
+	nextWarningTime time.Duration
+	isClosed        bool
+}
+
+// Start returns a resolver that polls until Close. It may be called from any goroutine.
+func Start(config Config) *Resolver {
+	r := &Resolver{config: config, active: map[any]struct{}{}}
+	config.Executor.Submit(r.poll)
+	return r
+}
+
+// Close stops the polls. Unanswered operations may still apply.
+func (r *Resolver) Close() {
+	r.isClosed = true
+	if r.timer != nil {
+		r.timer.Stop()
+	}
+}
+
+// poll also runs on a follower, so that a new leader knows the age of what it inherits.
+func (r *Resolver) poll() {
+	if r.isClosed {
+		return
+	}
+	r.timer = r.config.Executor.After(pollInterval, r.poll)
+	backlog, lastSerial := r.config.ListBacklog(r.serials[0])
+	copy(r.serials[:], r.serials[1:])
+	r.serials[pollsPerDelay-1] = lastSerial
+	count := len(backlog.Intents) + len(backlog.Commits)
+	if count == 0 || !r.config.IsLeader() {
+		return
+	}
+	// A random start keeps the transactions of an unavailable group from taking every turn.
+	start := int(r.config.Platform.Random() % uint64(count))
+	for offset := 0; offset < count && r.pendingCount < maxPendingCount; offset++ {
+		if index := (start + offset) % count; index < len(backlog.Intents) {
+			r.resolveIntent(backlog.Intents[index])
+		} else {
+			r.completeCommit(backlog.Commits[index-len(backlog.Intents)])
+		}
+	}
+}
+
+// beginWork returns false if item is active already, and otherwise a function that ends the work.
+func (r *Resolver) beginWork(item any) (endWork func(), isNew bool) {
+	if _, isActive := r.active[item]; isActive {
+		return nil, false
+	}
+	r.active[item] = struct{}{}
+	return func() { delete(r.active, item) }, true
+}
+
+func (r *Resolver) resolveIntent(intent *transactions.Intent) {
+	endWork, isNew := r.beginWork(intent)
+	if !isNew {
+		return
+	}
+	r.submit(wire.OpResolve, intent.Anchor, wire.Transaction{ID: intent.ID}, func(result *wire.Result) {
+		var decision wire.TransactionResult
+		if result == nil || decision.Decode(result.Value) != nil {
+			endWork()
+			return
+		}
+		finish := wire.Transaction{ID: intent.ID, CommitTime: decision.Time}
+		r.submit(wire.OpFinish, intent.Key, finish, func(*wire.Result) { endWork() })
+	})
+}
+
+func (r *Resolver) completeCommit(record *transactions.CommitRecord) {
+	endWork, isNew := r.beginWork(record)
+	if !isNew {
+		return
+	}
+	unansweredCount := 0
+	hasFailure := false
+	handleFinish := func(result *wire.Result) {
+		unansweredCount--
+		hasFailure = hasFailure || result == nil
+		switch {
+		case unansweredCount > 0:
+		case hasFailure: // Without the record, a remaining intent would be discarded.
+			endWork()
+		default:
+			r.submit(wire.OpForget, record.Anchor, wire.Transaction{ID: record.ID}, func(*wire.Result) { endWork() })
+		}
+	}
+	for key := range wire.DecodeKeys(record.Participants) {
+		unansweredCount++
+		r.submit(wire.OpFinish, key, wire.Transaction{ID: record.ID, CommitTime: record.Time}, handleFinish)
+	}
+}
+
+// submit calls done with the operation's result, or with nil unless that has StatusOK.
+func (r *Resolver) submit(opcode wire.Opcode, key []byte, transaction wire.Transaction, done func(*wire.Result)) {
+	operation := wire.Operation{Opcode: opcode, Key: key, Value: transaction.Append(nil)}
+	r.pendingCount++
+	r.config.Submit(&operation, r.config.Platform.Monotonic()+operationTimeout, func(result *wire.Result, err error) {
+		r.pendingCount--
+		switch now := r.config.Platform.Monotonic(); {
+		case r.isClosed:
+		case err == nil && result.Status == wire.StatusOK:
+			done(result)
+		default:
+			if now >= r.nextWarningTime {
+				r.nextWarningTime = now + operationTimeout
+				r.config.Logger.Warn("an abandoned transaction cannot be ended yet",
+					"operation", opcode.String(), "key", string(key), "error", err)
+			}
+			done(nil)
+		}
+	})
+}

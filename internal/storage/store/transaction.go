@@ -1,0 +1,283 @@
+package store
+
+import (
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/transactions"
+)
+
+// transactionApplier applies the transactional operations of log entries, for its applier.
+type transactionApplier struct {
+	*applier
+	transaction wire.Transaction
+	steps       prefetchBuffer
+	runner      transactions.Runner
+	// anchorSpan contains the key of the operation.
+	anchorSpan *ownership.SpanState
+	dataKey    []byte
+	counters   TransactionCounters
+}
+
+// begin decodes t.operation, whose key the group has acquired.
+func (t *transactionApplier) begin() *wire.Transaction {
+	t.transaction = t.operation.GetTransaction()
+	t.anchorSpan = t.store.state.ownership.Find(t.operation.Key)
+	return &t.transaction
+}
+
+// runOperation applies t.operation, a commit or a prepare. It appends a final result, or else a refusal or an
+// element of [Outcome.Locked], and reports which.
+func (t *transactionApplier) runOperation() (isFinal bool, err error) {
+	s := &t.store.state
+	transaction := t.begin()
+	switch opcode := t.operation.Opcode; {
+	case opcode == wire.OpPrepare && !transactions.IsBirthAccepted(transaction.ID, s.logTime):
+		return t.refuse(wire.StatusAborted), nil
+	case opcode == wire.OpPrepare && t.operation.Flags&wire.FlagYields != 0:
+		return t.refuse(wire.StatusConflict), nil
+	case opcode == wire.OpPrepare || transaction.ID.IsZero() || transaction.HasFailed:
+	case s.transactions.FindCommit(transaction.ID) != nil:
+		return t.refuse(wire.StatusUnknown), nil // Only a coordinator that reuses an ID gets here.
+	case !s.transactions.MayCommit(transaction.ID, s.logTime):
+		return t.refuse(wire.StatusAborted), nil
+	}
+	t.runner.Begin(&t.operation.Operation, s.logTime, s.revision)
+	t.runner.AddPreparedResults(transaction)
+	blocker, err := t.runSteps()
+	switch {
+	case err != nil:
+		return false, err
+	case blocker != nil && transaction.MayWaitFor(blocker.ID):
+		t.responses.addLocked(blocker.Key, t.operation)
+		return false, nil
+	case blocker != nil:
+		return t.refuse(wire.StatusConflict), nil
+	case !t.runner.HasFailed() && !t.storeEffects():
+		return t.refuse(wire.StatusOverloaded), nil
+	}
+	result := t.runner.GetResult()
+	t.counters.add(t.operation.Opcode, result.Status)
+	t.responses.outcome.Results = result.Append(t.responses.outcome.Results)
+	return true, nil
+}
+
+// refuse answers the operation with status alone, and reports whether that is final.
+func (t *transactionApplier) refuse(status wire.Status) (isFinal bool) {
+	t.counters.add(t.operation.Opcode, status)
+	t.appendStatus(status)
+	return status.IsFinal()
+}
+
+// runSteps runs the steps until one fails, cannot run in this group, or meets the intent that it returns.
+func (t *transactionApplier) runSteps() (blocker *transactions.Intent, err error) {
+	s := &t.store.state
+	for rest := t.transaction.Steps; len(rest) > 0 && !t.runner.HasFailed(); {
+		steps, err := t.steps.decode(rest, t.engine.cache)
+		if err != nil {
+			return nil, err
+		}
+		t.operationCount += len(steps)
+		for index := 0; index < len(steps) && !t.runner.HasFailed(); index++ {
+			step := &steps[index]
+			canRun, err := t.canRunStep(step)
+			if err != nil {
+				return nil, err
+			}
+			if !canRun {
+				return nil, t.refuseSteps(rest)
+			}
+			if blocker := s.transactions.FindBlocker(step.Key, step.Opcode.IsWrite(), s.logTime); blocker != nil {
+				return blocker, nil
+			}
+			if err := t.runStep(step); err != nil {
+				return nil, err
+			}
+			rest = rest[len(step.encoded):]
+		}
+	}
+	return nil, nil
+}
+
+func (t *transactionApplier) findSpan(key []byte) *ownership.SpanState {
+	if t.anchorSpan.Contains(key) {
+		return t.anchorSpan
+	}
+	return t.store.state.ownership.Find(key)
+}
+
+// canRunStep reports whether the group has the current state of the key of step, and sets t.isImported. A fetch
+// covers one span, and [applier.checkOwnership] has required it for the span of the anchor. So a key of another
+// span that has yet to be fetched is left to a prepare of its own.
+func (t *transactionApplier) canRunStep(step *decodedOperation) (bool, error) {
+	span := t.findSpan(step.Key)
+	t.isImported = span.CanServe(step.Key)
+	if t.isImported || span == t.anchorSpan || !span.IsAcquired() {
+		return span.IsAcquired(), nil
+	}
+	if step.IsBlindPut() || t.runner.FindWrite(step.Key) != nil {
+		return true, nil
+	}
+	_, err := t.loadStoredRecord(step.dataKey)
+	return t.current.Present, err
+}
+
+// refuseSteps answers with those of the encoded steps that the group cannot run.
+func (t *transactionApplier) refuseSteps(encoded []byte) error {
+	for len(encoded) > 0 {
+		steps, err := t.steps.decode(encoded, t.engine.cache)
+		if err != nil {
+			return err
+		}
+		for index := range steps {
+			canRun, err := t.canRunStep(&steps[index])
+			if err != nil {
+				return err
+			}
+			if !canRun {
+				t.runner.RefuseStep(&steps[index].Operation)
+			}
+			encoded = encoded[len(steps[index].encoded):]
+		}
+	}
+	return nil
+}
+
+func (t *transactionApplier) runStep(step *decodedOperation) error {
+	earlier := t.runner.FindWrite(step.Key)
+	if earlier != nil || step.IsBlindPut() {
+		t.runner.RunStep(&step.Operation, earlier, nil)
+		return nil
+	}
+	t.missCount -= t.disk.lookups.SearchCount()
+	source, err := t.loadRecord(step.dataKey)
+	if err != nil {
+		return err
+	}
+	t.missCount += t.disk.lookups.SearchCount()
+	if isChanged := t.runner.RunStep(&step.Operation, nil, &t.current); !isChanged {
+		t.fillCache(step.dataKey, source)
+	}
+	return nil
+}
+
+// storeEffects stores what the successful steps have produced. It returns false, and has no effect, if the table of
+// transactions is full.
+func (t *transactionApplier) storeEffects() bool {
+	s := &t.store.state
+	transaction := &t.transaction
+	if t.operation.Opcode == wire.OpPrepare {
+		if !s.transactions.AddIntent(t.runner.GetIntent(transaction, t.current.ExpiresAt)) {
+			return false
+		}
+		// The intent has its revision from now on. The lock keeps the key from getting a higher one first.
+		s.revision = t.runner.Revision
+		return true
+	}
+	record := transactions.CommitRecord{
+		ID: transaction.ID, Anchor: t.operation.Key, Participants: transaction.Participants, Time: s.logTime,
+	}
+	if len(record.Participants) > 0 && !s.transactions.AddCommit(record) {
+		return false
+	}
+	s.revision = t.runner.Revision
+	for index := range t.runner.Writes {
+		t.storeWrite(t.runner.Writes[index].Key, &t.runner.Writes[index].Record)
+	}
+	return true
+}
+
+func (t *transactionApplier) storeWrite(key []byte, record *cache.Record) {
+	t.dataKey = appendDataKey(t.dataKey[:0], key)
+	t.isImported = t.anchorSpan.Phase == ownership.Owned && t.anchorSpan.Contains(key) || t.findSpan(key).CanServe(key)
+	t.storeRecord(cache.NewKey(t.dataKey), record)
+}
+
+// applyCleanup applies a finish, resolve or forget. None needs a record, so none waits for an import.
+func (t *transactionApplier) applyCleanup() {
+	s := &t.store.state
+	transaction := t.begin()
+	result := wire.Result{Sequence: t.operation.Sequence, Status: wire.StatusOK}
+	switch t.operation.Opcode {
+	case wire.OpFinish:
+		intent := s.transactions.RemoveIntent(t.operation.Key, transaction.ID)
+		if intent != nil && intent.IsWrite && transaction.CommitTime != 0 {
+			t.current = intent.GetCommittedRecord(transaction.CommitTime)
+			t.storeWrite(intent.Key, &t.current)
+		}
+	case wire.OpForget:
+		s.transactions.Forget(transaction.ID)
+	default:
+		commitTime, isDecided := s.transactions.Resolve(transaction.ID, s.logTime)
+		if !isDecided {
+			t.appendStatus(wire.StatusRetry)
+			return
+		}
+		t.counters.addResolve(commitTime)
+		result.Value = (&wire.TransactionResult{Time: commitTime}).Append(nil)
+	}
+	t.responses.outcome.Results = result.Append(t.responses.outcome.Results)
+}
+
+// checkImports is [applier.checkOwnership] for a transactional operation whose key is in span, which is importing.
+func (t *transactionApplier) checkImports(span *ownership.SpanState) (canApply bool, err error) {
+	if t.operation.Opcode.IsCleanup() || span.Generation == t.fetchedGeneration {
+		return true, nil
+	}
+	canApply = true
+	visitTransactionKeys(&t.operation.Operation, span, &t.dataKey, func(key []byte) {
+		if canApply {
+			_, err = t.loadStoredRecord(cache.NewKey(key))
+			canApply = err == nil && t.current.Present
+		}
+	})
+	return canApply, err
+}
+
+// visitTransactionKeys calls visit for each storage key that a transactional operation depends on, and that span,
+// which contains its anchor, has yet to import. The keys are valid only during the call.
+func visitTransactionKeys(operation *wire.Operation, span *ownership.SpanState, buffer *[]byte, visit func([]byte)) {
+	if len(operation.IdempotencyKey) > 0 && !span.CanServe(operation.Key) {
+		*buffer = appendIdempotencyKey((*buffer)[:0], operation.Key, operation.IdempotencyKey)
+		visit(*buffer)
+	}
+	var step wire.Operation
+	for transaction := operation.GetTransaction(); transaction.NextStep(&step); {
+		if !step.IsBlindPut() && span.Contains(step.Key) && !span.CanServe(step.Key) {
+			*buffer = appendDataKey((*buffer)[:0], step.Key)
+			visit(*buffer)
+		}
+	}
+}
+
+// preloadSteps is [loader.lookUp] for the steps of operation.
+func (t *transactionApplier) preloadSteps(operation *wire.Operation) {
+	for rest := operation.GetTransaction().Steps; len(rest) > 0; {
+		steps, _ := t.steps.decode(rest, t.engine.cache) // Operation.Decode has validated them.
+		for index := range steps {
+			rest = rest[len(steps[index].encoded):]
+			if !steps[index].IsBlindPut() {
+				t.loader.lookUp(&steps[index])
+			}
+		}
+	}
+}
+
+// isTransactionOutcome reports whether an encoded result of a commit is the outcome of its transaction, which a
+// repeat with its idempotency key must get too. Any other only ends one attempt of the coordinator.
+func isTransactionOutcome(encoded []byte) bool {
+	var result wire.Result
+	_, err := result.Decode(encoded)
+	return err == nil && (result.Status == wire.StatusOK || result.Status.IsStepFailure())
+}
+
+// markAsRepeat sets [wire.TransactionResult.IsRepeat] in a copy of the value of result.
+func markAsRepeat(result *wire.Result) {
+	var recorded wire.TransactionResult
+	if recorded.Decode(result.Value) != nil {
+		*result = wire.Result{Status: wire.StatusUnknown}
+		return
+	}
+	recorded.IsRepeat = true
+	result.Value = recorded.Append(nil)
+}

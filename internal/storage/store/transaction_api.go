@@ -1,0 +1,66 @@
+package store
+
+import (
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/transactions"
+)
+
+// LockedOperations is an encoded operation or chain that did not run because Key has an intent.
+type LockedOperations struct {
+	// Key is immutable. Operations aliases the entry or the argument of [Store.Read].
+	Key, Operations []byte
+}
+
+// GetOldestHolder returns the oldest transaction with an intent on key, or the zero ID. It waits neither for an
+// entry nor for the disk.
+func (s *Store) GetOldestHolder(key []byte) wire.TransactionID {
+	return s.transactions.Load().GetOldestHolder(key)
+}
+
+// ListBacklog returns the intents and commit records of acquired keys that the replica already had at an earlier
+// call, whose second result is last.
+func (s *Store) ListBacklog(last transactions.Serial) (transactions.Backlog, transactions.Serial) {
+	s.engine.mutex.RLock()
+	defer s.engine.mutex.RUnlock()
+	table := s.state.transactions
+	isAcquired := func(key []byte) bool { return s.state.ownership.Find(key).IsAcquired() }
+	return table.ListBacklog(last, isAcquired), table.LastSerial()
+}
+
+// TransactionCounters count the operations that a replica has applied since its start.
+type TransactionCounters struct {
+	// Commits and Prepares are indexed by status.
+	Commits, Prepares [wire.StatusCount]uint64
+	// These count the answers of resolves.
+	ResolvedCommitCount, ResolvedAbortCount uint64
+}
+
+func (c *TransactionCounters) add(opcode wire.Opcode, status wire.Status) {
+	switch opcode {
+	case wire.OpCommit:
+		c.Commits[status]++
+	case wire.OpPrepare:
+		c.Prepares[status]++
+	}
+}
+
+func (c *TransactionCounters) addResolve(commitTime int64) {
+	if commitTime != 0 {
+		c.ResolvedCommitCount++
+	} else {
+		c.ResolvedAbortCount++
+	}
+}
+
+// TransactionStats describes the transactions of a replica. Its size includes the spans that are released.
+type TransactionStats struct {
+	transactions.Size
+	TransactionCounters
+}
+
+// GetTransactionStats returns the statistics at the last applied entry.
+func (s *Store) GetTransactionStats() TransactionStats {
+	s.engine.mutex.RLock()
+	defer s.engine.mutex.RUnlock()
+	return TransactionStats{s.state.transactions.GetSize(), s.applier.transactions.counters}
+}

@@ -1,0 +1,124 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/transactions"
+)
+
+// multiGet is the state of one [wire.OpMultiGet]. All its steps see the state at one log index.
+type multiGet struct {
+	runner transactions.Runner
+	step   wire.Operation
+	// refused is the encoded steps that the group cannot run.
+	refused []byte
+	// These have the meanings of the fields of [Outcome].
+	isUnserved, isDeferred bool
+	blocker                *transactions.Intent
+}
+
+// runMultiGet runs the first operation of operations, which is a multi-get.
+func (r *reader) runMultiGet(operations []byte) (remaining []byte, err error) {
+	size, err := r.operation.Decode(operations)
+	if err != nil {
+		return nil, err
+	}
+	m := &r.multiGet
+	err = r.readCachedSteps()
+	loadErr := r.loadAllMisses(func(encoded []byte, record *cache.Record) {
+		_, _ = m.step.Decode(encoded) // readCachedSteps decoded it.
+		r.answerStep(&m.step, encoded, record)
+	})
+	encoded := operations[:size]
+	switch {
+	case err != nil || loadErr != nil:
+		return nil, errors.Join(err, loadErr)
+	case m.isUnserved:
+		r.outcome.Unserved = append(r.outcome.Unserved, encoded...)
+	case m.blocker != nil:
+		r.outcome.Locked = append(r.outcome.Locked, LockedOperations{Key: m.blocker.Key, Operations: encoded})
+	case m.isDeferred:
+		r.outcome.Deferred = append(r.outcome.Deferred, encoded...)
+	default:
+		for refused := (wire.Transaction{Steps: m.refused}); refused.NextStep(&m.step); {
+			m.runner.RefuseStep(&m.step)
+		}
+		result := m.runner.GetResult()
+		r.outcome.Results = result.Append(r.outcome.Results)
+	}
+	return operations[size:], nil
+}
+
+// readCachedSteps runs the steps that hit the cache, and passes the others to the loader.
+func (r *reader) readCachedSteps() error {
+	s := r.store
+	m := &r.multiGet
+	s.engine.mutex.RLock()
+	defer s.engine.mutex.RUnlock()
+	r.begin()
+	if err := s.engine.failure.Load(); err != nil {
+		return *err
+	}
+	r.logTime = s.state.logTime
+	r.ownership = s.state.ownership
+	m.runner.Begin(&r.operation, r.logTime, 0)
+	m.refused = m.refused[:0]
+	m.isUnserved = !r.ownership.Find(r.operation.Key).IsAcquired()
+	m.isDeferred = false
+	m.blocker = nil
+	for rest := r.operation.GetTransaction().Steps; len(rest) > 0; {
+		steps, err := r.prefetched.decode(rest, s.engine.cache)
+		if err != nil {
+			return err
+		}
+		for index := range steps {
+			step := &steps[index]
+			rest = rest[len(step.encoded):]
+			switch blocker := s.state.transactions.FindBlocker(step.Key, false, r.logTime); {
+			case !r.ownership.Find(step.Key).IsAcquired():
+				m.refused = append(m.refused, step.encoded...)
+			case blocker != nil:
+				m.blocker = blocker
+			case r.lookUp(step):
+				r.answerStep(&step.Operation, step.encoded, &r.record)
+			}
+		}
+	}
+	return r.openDisk()
+}
+
+func (r *reader) answerStep(step *wire.Operation, encoded []byte, record *cache.Record) {
+	m := &r.multiGet
+	span := r.ownership.Find(step.Key)
+	isMissing := !record.Present && !span.CanServe(step.Key)
+	switch {
+	case isMissing && span.Contains(r.operation.Key):
+		m.isUnserved = true
+	case isMissing: // A fetch covers only the span of the anchor.
+		m.refused = append(m.refused, encoded...)
+	case record.IsExpired(r.logTime):
+		m.runner.RunStep(step, nil, &cache.Record{})
+	case record.IsExpired(r.now):
+		m.isDeferred = true
+	default:
+		m.runner.RunStep(step, nil, record)
+	}
+}
+
+// endAtLock returns the part of a scan's span before its first locked key. If that is the first key of the span, it
+// sets r.scanBlocker instead. The caller holds the mutex.
+func (r *reader) endAtLock(span keyspace.Span) (prefix keyspace.Span, canServe bool) {
+	s := &r.store.state
+	switch blocker := s.transactions.FindFirstBlocker(span, s.logTime); {
+	case blocker == nil:
+	case bytes.Equal(blocker.Key, span.Start):
+		r.scanBlocker = blocker
+	default:
+		span.End = blocker.Key
+	}
+	return span, r.scanBlocker == nil
+}

@@ -1,0 +1,89 @@
+package transactions
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+// An encoded table is its floor, and then entries that each begin with one of these bytes and an ID.
+const (
+	tagAbort = iota + 1
+	tagCommit
+	tagReadIntent
+	tagPutIntent
+	tagDeleteIntent
+)
+
+// AppendSpan appends a table with the intents and commit records of span, and all refused IDs. Equal tables have
+// equal encodings. The enclosing format carries the version.
+func (t *Table) AppendSpan(buffer []byte, span keyspace.Span) []byte {
+	buffer = binary.AppendVarint(buffer, t.floor)
+	t.aborts.Scan(func(id wire.TransactionID) bool {
+		buffer = id.Append(append(buffer, tagAbort))
+		return true
+	})
+	for _, record := range t.ListCommits(span) {
+		buffer = record.ID.Append(append(buffer, tagCommit))
+		buffer = wire.AppendBytes(wire.AppendBytes(buffer, record.Anchor), record.Participants)
+		buffer = binary.AppendVarint(buffer, record.Time)
+	}
+	for _, intent := range t.ListIntents(span) {
+		buffer = intent.append(buffer)
+	}
+	return buffer
+}
+
+func (i *Intent) append(buffer []byte) []byte {
+	tag := byte(tagReadIntent)
+	switch {
+	case i.IsWrite && i.Record.Present:
+		tag = tagPutIntent
+	case i.IsWrite:
+		tag = tagDeleteIntent
+	}
+	buffer = i.ID.Append(append(buffer, tag))
+	buffer = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(buffer, i.Key), i.Anchor), i.Record.Value)
+	return binary.AppendVarint(binary.AppendUvarint(buffer, i.Record.Revision), i.Record.ExpiresAt)
+}
+
+// Decode returns the table that [Table.AppendSpan] encoded. It does not alias encoded.
+func Decode(encoded []byte) (*Table, error) {
+	table := NewTable()
+	reader := wire.NewReader(encoded)
+	table.floor = reader.Varint()
+	for len(reader.Rest()) > 0 {
+		offset := reader.Offset()
+		if !table.decodeEntry(&reader) {
+			return nil, fmt.Errorf("transaction state at offset %d: %w", offset, wire.ErrMalformed)
+		}
+	}
+	return table, reader.Err()
+}
+
+func (t *Table) decodeEntry(reader *wire.Reader) (isValid bool) {
+	tag := reader.Byte()
+	id := reader.TransactionID()
+	switch tag {
+	case tagAbort:
+		t.aborts.Set(id)
+		isValid = true
+	case tagCommit:
+		record := CommitRecord{ID: id, Anchor: reader.Bytes(), Participants: reader.Bytes(), Time: reader.Varint()}
+		isValid = len(record.Anchor) <= wire.MaxKeySize && record.Time > 0
+		t.insertCommit(record)
+	case tagReadIntent, tagPutIntent, tagDeleteIntent:
+		intent := Intent{ID: id, Key: reader.Bytes(), Anchor: reader.Bytes(), IsWrite: tag != tagReadIntent}
+		intent.Record.Present = tag == tagPutIntent
+		intent.Record.Value = reader.Bytes()
+		intent.Record.Revision = reader.Uvarint()
+		intent.Record.ExpiresAt = reader.Varint()
+		isWithinLimits := max(len(intent.Key), len(intent.Anchor)) <= wire.MaxKeySize &&
+			len(intent.Record.Value) <= wire.MaxValueSize
+		isValid = isWithinLimits && t.FindBlocker(intent.Key, intent.IsWrite, 0) == nil
+		t.insertIntent(intent)
+	}
+	return isValid && id.Birth > 0 && reader.Err() == nil
+}

@@ -1,0 +1,380 @@
+// Package transactions is a group's replicated state of two-phase commits, and the evaluation of a transaction's
+// steps. It is deterministic and performs no I/O. [wire.Transaction] describes the protocol.
+//
+// An intent belongs to its key, and a commit record to its anchor key. Both move with that key in the release
+// record, so the owner of a key always has them. Neither expires or is evicted: a full [Table] refuses new ones.
+// See journal/transactions.md.
+package transactions
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/tidwall/btree"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/semantics"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+// The limits are part of the log format. A move is never refused, so it may take a table beyond them.
+const (
+	maxIntentBytes = 16 << 20
+	maxCommitBytes = 8 << 20
+	// entryOverhead is about the memory of an intent or commit record apart from its byte strings.
+	entryOverhead = 192
+	// maxAbortCount bounds the aborted IDs. The oldest of more raises the floor.
+	maxAbortCount = 16 << 10
+)
+
+// Intent is the lock of one transaction on one key. It is immutable.
+type Intent struct {
+	ID          wire.TransactionID
+	Key, Anchor []byte
+	// IsWrite makes the lock exclusive. Record is then what a commit stores, and its ExpiresAt may be relative: see
+	// [wire.ResolveExpiry]. Otherwise Record has only the ExpiresAt that the transaction has read.
+	IsWrite bool
+	Record  semantics.Record
+
+	serial Serial
+}
+
+func (i *Intent) getSize() int {
+	return entryOverhead + len(i.Key) + len(i.Anchor) + len(i.Record.Value)
+}
+
+// GetCommittedRecord returns the record of a write intent whose transaction has committed at commitTime.
+func (i *Intent) GetCommittedRecord(commitTime int64) semantics.Record {
+	record := i.Record
+	record.ExpiresAt = wire.ResolveExpiry(record.ExpiresAt, commitTime)
+	return record
+}
+
+// blocksReads reports whether a read at logTime must wait. A write may already be acknowledged. A shared lock
+// blocks once its key is due, because a transaction that has seen the key may still commit.
+func (i *Intent) blocksReads(logTime int64) bool { return i.IsWrite || i.Record.IsExpired(logTime) }
+
+// CommitRecord shows that a transaction has committed, until all its intents are written. It is immutable.
+type CommitRecord struct {
+	ID     wire.TransactionID
+	Anchor []byte
+	// Participants is [wire.Transaction.Participants].
+	Participants []byte
+	Time         int64
+
+	serial Serial
+}
+
+func (c *CommitRecord) getSize() int { return entryOverhead + len(c.Anchor) + len(c.Participants) }
+
+// Serial numbers the intents and commit records in the order in which one table has received them. It gives
+// their age without a clock, and is not replicated.
+type Serial uint64
+
+// lock is the intents of one key: one write, or any number of reads, ordered by ID. It is never empty.
+type lock struct {
+	key     []byte
+	intents []*Intent
+}
+
+func (l *lock) findIntent(id wire.TransactionID) (index int, found bool) {
+	return slices.BinarySearchFunc(l.intents, id, func(intent *Intent, id wire.TransactionID) int {
+		return intent.ID.Compare(id)
+	})
+}
+
+// Table is the intents, commit records and aborted IDs of one group. Only GetOldestHolder may run concurrently
+// with a change.
+type Table struct {
+	// lockMutex is held for changes of locks and of their intents, and by GetOldestHolder.
+	lockMutex    sync.Mutex
+	locks        map[string]*lock
+	orderedLocks *btree.BTreeG[*lock]
+	commits      map[wire.TransactionID]*CommitRecord
+	// aborts has IDs that must not commit. Neither may an ID that was born at floor or earlier.
+	aborts *btree.BTreeG[wire.TransactionID]
+	floor  int64
+
+	intentCount, intentBytes, commitBytes int
+	lastSerial                            Serial
+}
+
+// NewTable returns an empty table.
+func NewTable() *Table {
+	options := btree.Options{NoLocks: true}
+	return &Table{
+		locks:        map[string]*lock{},
+		orderedLocks: btree.NewBTreeGOptions(func(a, b *lock) bool { return bytes.Compare(a.key, b.key) < 0 }, options),
+		commits:      map[wire.TransactionID]*CommitRecord{},
+		aborts:       btree.NewBTreeGOptions(func(a, b wire.TransactionID) bool { return a.Compare(b) < 0 }, options),
+	}
+}
+
+// HasIntents reports whether any key is locked.
+func (t *Table) HasIntents() bool { return t.intentCount > 0 }
+
+// FindBlocker returns the oldest intent for which a write or a read of key must wait at logTime, or nil.
+func (t *Table) FindBlocker(key []byte, isWrite bool, logTime int64) *Intent {
+	if t.intentCount == 0 {
+		return nil
+	}
+	return t.locks[string(key)].getBlocker(isWrite, logTime)
+}
+
+func (l *lock) getBlocker(isWrite bool, logTime int64) *Intent {
+	if l != nil && (isWrite || l.intents[0].blocksReads(logTime)) {
+		return l.intents[0]
+	}
+	return nil
+}
+
+// FindFirstBlocker returns the intent with the lowest key for which a scan of span must wait at logTime, or nil.
+func (t *Table) FindFirstBlocker(span keyspace.Span, logTime int64) (blocker *Intent) {
+	if t.intentCount > 0 {
+		t.visitLocks(span, func(l *lock) bool {
+			blocker = l.getBlocker(false, logTime)
+			return blocker == nil
+		})
+	}
+	return blocker
+}
+
+// visitLocks calls visit for the locks of span in key order, until it returns false.
+func (t *Table) visitLocks(span keyspace.Span, visit func(*lock) bool) {
+	t.orderedLocks.Ascend(&lock{key: span.Start}, func(l *lock) bool {
+		return keyspace.IsBeforeEnd(l.key, span.End) && visit(l)
+	})
+}
+
+// GetOldestHolder returns the oldest transaction with an intent on key, or the zero ID.
+func (t *Table) GetOldestHolder(key []byte) wire.TransactionID {
+	t.lockMutex.Lock()
+	defer t.lockMutex.Unlock()
+	if l := t.locks[string(key)]; l != nil {
+		return l.intents[0].ID
+	}
+	return wire.TransactionID{}
+}
+
+// AddIntent stores a copy of intent, which has no blocker. It returns false if the table is full.
+func (t *Table) AddIntent(intent Intent) bool {
+	if t.intentBytes+intent.getSize() > maxIntentBytes {
+		return false
+	}
+	t.insertIntent(intent)
+	return true
+}
+
+func (t *Table) insertIntent(intent Intent) {
+	cloneTogether(&intent.Key, &intent.Anchor, &intent.Record.Value)
+	t.lastSerial++
+	intent.serial = t.lastSerial
+	t.lockMutex.Lock()
+	defer t.lockMutex.Unlock()
+	l := t.locks[string(intent.Key)]
+	if l == nil {
+		l = &lock{key: intent.Key}
+		t.locks[string(l.key)] = l
+		t.orderedLocks.Set(l)
+	}
+	if index, found := l.findIntent(intent.ID); !found {
+		l.intents = slices.Insert(l.intents, index, &intent)
+		t.intentCount++
+		t.intentBytes += intent.getSize()
+	}
+}
+
+// cloneTogether replaces each of fields with a copy, in one allocation.
+func cloneTogether(fields ...*[]byte) {
+	size := 0
+	for _, field := range fields {
+		size += len(*field)
+	}
+	memory := make([]byte, 0, size)
+	for _, field := range fields {
+		start := len(memory)
+		memory = append(memory, *field...)
+		*field = slices.Clip(memory[start:])
+	}
+}
+
+// RemoveIntent removes and returns the intent of id on key. It returns nil if there is none.
+func (t *Table) RemoveIntent(key []byte, id wire.TransactionID) *Intent {
+	l := t.locks[string(key)]
+	if l == nil {
+		return nil
+	}
+	index, found := l.findIntent(id)
+	if !found {
+		return nil
+	}
+	intent := l.intents[index]
+	t.lockMutex.Lock()
+	defer t.lockMutex.Unlock()
+	l.intents = slices.Delete(l.intents, index, index+1)
+	if len(l.intents) == 0 {
+		delete(t.locks, string(key))
+		t.orderedLocks.Delete(l)
+	}
+	t.intentCount--
+	t.intentBytes -= intent.getSize()
+	return intent
+}
+
+// IsBirthAccepted reports whether the birth of id is within the interval that a group accepts at logTime. Log time
+// never decreases for a key, also across a move, so an ID that is too old stays so.
+func IsBirthAccepted(id wire.TransactionID, logTime int64) bool {
+	return id.Birth > getTimeFloor(logTime) && id.Birth <= logTime+timing.MaxBirthLead.Milliseconds()
+}
+
+func getTimeFloor(logTime int64) int64 { return logTime - timing.SessionRetention.Milliseconds() }
+
+// MayCommit reports whether id may commit at logTime.
+func (t *Table) MayCommit(id wire.TransactionID, logTime int64) bool {
+	_, isAborted := t.aborts.Get(id)
+	return !isAborted && id.Birth > t.floor && IsBirthAccepted(id, logTime)
+}
+
+// FindCommit returns the commit record of id, or nil.
+func (t *Table) FindCommit(id wire.TransactionID) *CommitRecord { return t.commits[id] }
+
+// AddCommit stores a copy of record. It returns false if the table is full.
+func (t *Table) AddCommit(record CommitRecord) bool {
+	if t.commitBytes+record.getSize() > maxCommitBytes {
+		return false
+	}
+	t.insertCommit(record)
+	return true
+}
+
+func (t *Table) insertCommit(record CommitRecord) {
+	t.Forget(record.ID)
+	cloneTogether(&record.Anchor, &record.Participants)
+	t.lastSerial++
+	record.serial = t.lastSerial
+	t.commits[record.ID] = &record
+	t.commitBytes += record.getSize()
+}
+
+// Forget removes the commit record of id, if there is one.
+func (t *Table) Forget(id wire.TransactionID) {
+	if record := t.commits[id]; record != nil {
+		delete(t.commits, id)
+		t.commitBytes -= record.getSize()
+	}
+}
+
+// Resolve returns the time of the commit of id. Without a commit record it returns 0, and id never commits. It
+// decides nothing while the birth of id is in the future: remembering such IDs could raise the floor above the
+// present, and omitting them would let them commit later.
+func (t *Table) Resolve(id wire.TransactionID, logTime int64) (commitTime int64, isDecided bool) {
+	if record := t.commits[id]; record != nil {
+		return record.Time, true
+	}
+	if id.Birth > logTime+timing.MaxBirthLead.Milliseconds() {
+		return 0, false
+	}
+	t.aborts.Set(id)
+	t.trimAborts(logTime)
+	return 0, true
+}
+
+// trimAborts replaces the aborted IDs that are too old at logTime, or too many, with a higher floor.
+func (t *Table) trimAborts(logTime int64) {
+	t.floor = max(t.floor, getTimeFloor(logTime))
+	for oldest, found := t.aborts.Min(); found; oldest, found = t.aborts.Min() {
+		if oldest.Birth > t.floor && t.aborts.Len() <= maxAbortCount {
+			return
+		}
+		t.floor = max(t.floor, oldest.Birth)
+		t.aborts.Delete(oldest)
+	}
+}
+
+// ListIntents returns the intents of span, ordered by key.
+func (t *Table) ListIntents(span keyspace.Span) (intents []*Intent) {
+	t.visitLocks(span, func(l *lock) bool {
+		intents = append(intents, l.intents...)
+		return true
+	})
+	return intents
+}
+
+// ListCommits returns the commit records whose anchor is in span, ordered by ID.
+func (t *Table) ListCommits(span keyspace.Span) []*CommitRecord {
+	return t.selectCommits(func(record *CommitRecord) bool { return span.Contains(record.Anchor) })
+}
+
+func (t *Table) selectCommits(isSelected func(*CommitRecord) bool) (records []*CommitRecord) {
+	for _, record := range t.commits {
+		if isSelected(record) {
+			records = append(records, record)
+		}
+	}
+	slices.SortFunc(records, func(a, b *CommitRecord) int { return a.ID.Compare(b.ID) })
+	return records
+}
+
+// Backlog is some intents and commit records.
+type Backlog struct {
+	Intents []*Intent
+	Commits []*CommitRecord
+}
+
+// LastSerial returns the serial of the newest intent or commit record that the table has ever had.
+func (t *Table) LastSerial() Serial { return t.lastSerial }
+
+// ListBacklog returns what has a serial up to last, and a key or anchor for which isOwned holds.
+func (t *Table) ListBacklog(last Serial, isOwned func(key []byte) bool) (backlog Backlog) {
+	backlog.Intents = slices.DeleteFunc(t.ListIntents(keyspace.Span{}), func(intent *Intent) bool {
+		return intent.serial > last || !isOwned(intent.Key)
+	})
+	backlog.Commits = t.selectCommits(func(record *CommitRecord) bool {
+		return record.serial <= last && isOwned(record.Anchor)
+	})
+	return backlog
+}
+
+// DeleteSpan removes the intents and commit records of span.
+func (t *Table) DeleteSpan(span keyspace.Span) {
+	for _, intent := range t.ListIntents(span) {
+		t.RemoveIntent(intent.Key, intent.ID)
+	}
+	for _, record := range t.ListCommits(span) {
+		t.Forget(record.ID)
+	}
+}
+
+// Merge replaces the intents and commit records of span with those that source has there, and adds the IDs that
+// source refuses.
+func (t *Table) Merge(source *Table, span keyspace.Span, logTime int64) {
+	t.DeleteSpan(span)
+	for _, intent := range source.ListIntents(span) {
+		t.insertIntent(*intent)
+	}
+	for _, record := range source.ListCommits(span) {
+		t.insertCommit(*record)
+	}
+	source.aborts.Scan(func(id wire.TransactionID) bool {
+		t.aborts.Set(id)
+		return true
+	})
+	t.floor = max(t.floor, source.floor)
+	t.trimAborts(logTime)
+}
+
+// Size describes the contents of a table.
+type Size struct {
+	IntentCount, CommitCount, AbortCount int
+	IntentBytes, CommitBytes             int
+}
+
+// GetSize returns the table's size.
+func (t *Table) GetSize() Size {
+	return Size{
+		IntentCount: t.intentCount, CommitCount: len(t.commits), AbortCount: t.aborts.Len(),
+		IntentBytes: t.intentBytes, CommitBytes: t.commitBytes,
+	}
+}
