@@ -70,10 +70,14 @@ type capacityEstimator struct {
 
 // observeTraffic counts an interval that has lasted for elapsed.
 func (e *capacityEstimator) observeTraffic(interval counters, senderCount int, elapsed time.Duration) {
-	keep := math.Exp(-elapsed.Seconds() / (boundLifetime / 3).Seconds())
-	e.writtenCount = keep*e.writtenCount + interval.writtenCount
-	e.longServed = keep*e.longServed + interval.getServed()
-	keep = math.Exp(-elapsed.Seconds() / timing.ColdWindow.Seconds())
+	keep := math.Exp(-elapsed.Seconds() / timing.ColdWindow.Seconds())
+	longKeep := math.Exp(-elapsed.Seconds() / (boundLifetime / 3).Seconds())
+	// The operations after a pause are not those before it: a sale must not pay for its bulk load's write-backs.
+	if e.served < minDetailUtilization*e.getCoreCapacity() {
+		longKeep = keep
+	}
+	e.writtenCount = longKeep*e.writtenCount + interval.writtenCount
+	e.longServed = longKeep*e.longServed + interval.getServed()
 	e.offered = keep*e.offered + max(interval.offered, interval.served) + interval.surcharge
 	e.served = keep*e.served + interval.served + interval.surcharge
 	e.frameCount = keep*e.frameCount + interval.frameCount

@@ -70,6 +70,15 @@ func TestCheckpointsLowerTheCapacityEvenly(t *testing.T) {
 	require.InEpsilon(t, 200_000, slices.Max(estimates[10:]), 0.2)
 }
 
+func TestWriteBacksOfAFinishedBulkLoadDoNotLowerTheCapacity(t *testing.T) {
+	s := newServer(sampler.Config{})
+	s.serve(250_000, 2*time.Second)
+	s.writtenCount += 500_000
+	s.serve(7000, 4*time.Second)
+	s.serve(300_000, 100*time.Millisecond)
+	require.Greater(t, s.Capacity(), 0.7*sampler.DefaultCoreCapacity)
+}
+
 func TestCongestionRevealsABottleneckForAWhile(t *testing.T) {
 	s := newServer(sampler.Config{CoreCount: 16})
 	s.limit = 40_000
