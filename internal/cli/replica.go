@@ -137,5 +137,7 @@ func tuneNodeRuntime(memoryBudget int64) {
 		// Even one busy core needs a GOMAXPROCS of 2, or a compaction would delay Raft for a whole time slice.
 		platform.ScaleProcessors(max(runtime.GOMAXPROCS(0), 2))
 	}
+	// The kernel may refill huge pages that the runtime has released, so only the densely used half has them.
+	platform.UseHugePages(memoryBudget / 2)
 	debug.SetMemoryLimit(node.GetRuntimeMemoryLimit(memoryBudget))
 }

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package platform
+
+// UseHugePages has an effect only on Linux.
+func UseHugePages(int64) {}
