@@ -173,6 +173,13 @@ func testCounters(t *testing.T, _ *localcluster.Cluster, store *client.Client) {
 	require.EqualValues(t, 5,
 		newChecker(t, client.ErrOutOfBounds)(store.Increment(ctx, "counter", -6, client.WithLowerBound(0))).Counter)
 	require.EqualValues(t, 5, newChecker(t, client.ErrOverflow)(store.Increment(ctx, "counter", math.MaxInt64)).Counter)
+	first := requireOK(store.Increment(ctx, "counter", 1, client.WithInitialTTL(time.Hour)))
+	require.WithinDuration(t, time.Now().Add(time.Hour), first.ExpiresAt, 10*time.Minute)
+	second := requireOK(store.Increment(ctx, "counter", 1, client.WithInitialTTL(2*time.Hour), client.IfPresent()))
+	require.Equal(t, first.ExpiresAt, second.ExpiresAt)
+	require.EqualValues(t, 7, second.Counter)
+	third := requireOK(store.Increment(ctx, "counter", 1, client.WithTTL(2*time.Hour)))
+	require.WithinDuration(t, time.Now().Add(2*time.Hour), third.ExpiresAt, 10*time.Minute)
 	requireOK(store.Put(ctx, "counter", []byte("five")))
 	newChecker(t, client.ErrNotInteger)(store.Increment(ctx, "counter", 1))
 }

@@ -72,6 +72,35 @@ func ExampleClient_Increment() {
 	// 4 not applied: the increment would cross a bound
 }
 
+// Two seats and the buyer's limit change together or not at all.
+func ExampleClient_Transact() {
+	ctx := context.Background()
+	store := openStore()
+	defer func() { _ = store.Close() }()
+	for _, seats := range [][2]string{{"seat/B1", "seat/B2"}, {"seat/B3", "seat/B2"}} {
+		results, err := store.Transact(ctx, []client.Operation{
+			client.Put(seats[0], []byte("alice"), client.IfAbsent(), client.WithTTL(10*time.Minute)),
+			client.Put(seats[1], []byte("alice"), client.IfAbsent(), client.WithTTL(10*time.Minute)),
+			client.Increment("limit/alice", 2, client.WithUpperBound(8)),
+		})
+		failure, isRefused := errors.AsType[*client.OperationError](err)
+		switch {
+		case err == nil:
+			fmt.Println("alice has", results[2].Counter, "seats")
+		case isRefused:
+			fmt.Printf("%s belongs to %s\n", failure.Key, failure.Result.Value)
+		default:
+			fmt.Println(err)
+		}
+	}
+	_, err := store.Get(ctx, "seat/B3")
+	fmt.Println(err)
+	// Output:
+	// alice has 2 seats
+	// seat/B2 belongs to alice
+	// not applied: key not found
+}
+
 // With an idempotency key, a write whose outcome is unknown can be repeated, also by another process.
 func ExampleWithIdempotencyKey() {
 	ctx := context.Background()
