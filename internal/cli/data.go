@@ -48,7 +48,10 @@ func (d *recordDocument) setValue(value []byte) {
 }
 
 func newDataCommands() []*cobra.Command {
-	return []*cobra.Command{newGetCommand(), newPutCommand(), newDeleteCommand(), newIncrementCommand(), newScanCommand()}
+	return []*cobra.Command{
+		newGetCommand(), newPutCommand(), newDeleteCommand(), newIncrementCommand(), newScanCommand(),
+		newTransactionCommand(),
+	}
 }
 
 func newDataCommand(command *cobra.Command) *dataCommand {
@@ -82,44 +85,55 @@ func (d *dataCommand) setAction(
 	return d.Command
 }
 
+// getFailureStatus returns the status of the cluster's answer that err stands for, or "" if it is no answer.
+func getFailureStatus(err error) string {
+	for cause, status := range map[error]string{
+		client.ErrNotFound: "not_found", client.ErrConditionFailed: "condition_failed",
+		client.ErrOutOfBounds: "out_of_bounds", client.ErrOverflow: "overflow", client.ErrNotInteger: "not_integer",
+		client.ErrIdempotencyMismatch: "idempotency_mismatch", client.ErrRetentionExceeded: "retention_exceeded",
+		client.ErrResultTooLarge: "result_too_large",
+	} {
+		if errors.Is(err, cause) {
+			return status
+		}
+	}
+	return ""
+}
+
+// describeFailure adds to document what result says of the key after err, and returns the same as a clause.
+func (d *dataCommand) describeFailure(document *recordDocument, result client.Result, err error, hasValue bool) string {
+	switch {
+	case errors.Is(err, client.ErrOutOfBounds), errors.Is(err, client.ErrOverflow):
+		document.Counter = &result.Counter
+		return fmt.Sprintf("; the counter is %d", result.Counter)
+	case !errors.Is(err, client.ErrConditionFailed):
+		return ""
+	case !result.Found:
+		return "; the key is absent"
+	case !hasValue:
+		return fmt.Sprintf("; the key has revision %d", result.Revision)
+	}
+	document.setValue(result.Value)
+	return fmt.Sprintf(`; the key has revision %d and value "%.200s"`, result.Revision, d.formatBytes(result.Value))
+}
+
 // printOutcome prints the cluster's answer to an operation on key, and returns err with the key.
 // text is the output of a successful operation without --json.
 func (d *dataCommand) printOutcome(key []byte, result client.Result, err error, text string) error {
 	document := newRecordDocument(key, result.Revision, result.ExpiresAt)
-	var detail string
-	hasCounter := d.Name() == "increment"
+	document.Status = "ok"
+	detail := d.describeFailure(&document, result, err, true)
 	switch {
-	case err == nil:
-		document.Status = "ok"
-		if d.Name() == "delete" && !result.Found {
-			document.Status = "not_found"
-		}
 	case errors.Is(err, client.ErrNotFound):
 		document.Status = "not_found"
 		err = client.ErrNotFound
-	case errors.Is(err, client.ErrConditionFailed):
-		document.Status = "condition_failed"
-		detail = "; the key is absent"
-		if result.Found {
-			document.setValue(result.Value)
-			detail = fmt.Sprintf(`; the key has revision %d and value "%.200s"`, result.Revision, d.formatBytes(result.Value))
-		}
-	case errors.Is(err, client.ErrOutOfBounds):
-		document.Status = "out_of_bounds"
-		detail = fmt.Sprintf("; the counter is %d", result.Counter)
-	case errors.Is(err, client.ErrOverflow):
-		document.Status = "overflow"
-		detail = fmt.Sprintf("; the counter is %d", result.Counter)
-	case errors.Is(err, client.ErrIdempotencyMismatch):
-		document.Status = "idempotency_mismatch"
-		hasCounter = false
-	case errors.Is(err, client.ErrRetentionExceeded):
-		document.Status = "retention_exceeded"
-		hasCounter = false
-	}
-	if hasCounter {
+	case err != nil:
+		document.Status = getFailureStatus(err)
+	case d.Name() == "delete" && !result.Found:
+		document.Status = "not_found"
+	case d.Name() == "increment":
 		document.Counter = &result.Counter
-	} else if d.Name() == "get" && err == nil {
+	case d.Name() == "get":
 		document.setValue(result.Value)
 	}
 	if err == nil {
@@ -217,6 +231,9 @@ func newIncrementCommand() *cobra.Command {
 	})
 	data.Flags().Int64("min", 0, "fail if the sum would be less than `N`")
 	data.Flags().Int64("max", 0, "fail if the sum would be greater than `N`")
+	data.Flags().Duration("ttl", 0, "make the key expire after this `duration`, such as 90s")
+	data.Flags().Duration("initial-ttl", 0, "like --ttl, but only if the key has no expiry yet (a `duration`)")
+	data.MarkFlagsMutuallyExclusive("ttl", "initial-ttl")
 	delta := int64(1)
 	data.setWriteAction(1,
 		func(ctx context.Context, store *client.Client, arguments [][]byte, options []client.Option) error {

@@ -44,6 +44,7 @@ func (d *dataCommand) getWriteOptions() ([]client.Option, error) {
 	revision, _ := flags.GetUint64("if-revision")
 	valueText, _ := flags.GetString("if-value")
 	ttl, _ := flags.GetDuration("ttl")
+	initialTTL, _ := flags.GetDuration("initial-ttl")
 	lowerBound, _ := flags.GetInt64("min")
 	upperBound, _ := flags.GetInt64("max")
 	idempotencyKey, _ := flags.GetString("idempotency-key")
@@ -62,7 +63,7 @@ func (d *dataCommand) getWriteOptions() ([]client.Option, error) {
 	optionsByFlag := map[string]client.Option{
 		"if-absent": client.IfAbsent(), "if-present": client.IfPresent(),
 		"if-revision": client.IfRevision(revision), "if-value": client.IfValue(values[0]),
-		"ttl": client.WithTTL(ttl), "keep-ttl": client.KeepTTL(),
+		"ttl": client.WithTTL(ttl), "initial-ttl": client.WithInitialTTL(initialTTL), "keep-ttl": client.KeepTTL(),
 		"min": client.WithLowerBound(lowerBound), "max": client.WithUpperBound(upperBound),
 		"idempotency-key": client.WithIdempotencyKey(idempotencyKey), "first-attempt": client.WithFirstAttempt(firstAttempt),
 	}

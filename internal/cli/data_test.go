@@ -11,13 +11,14 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 )
 
+type commandStep struct {
+	commandLine, input string
+	// expectedOutput and expectedError are regular expressions.
+	expectedOutput, expectedError string
+}
+
 func TestDataCommands(t *testing.T) {
-	cluster := clustertest.Start(t, localcluster.Options{})
-	for _, step := range []struct {
-		commandLine, input string
-		// expectedOutput and expectedError are regular expressions.
-		expectedOutput, expectedError string
-	}{
+	runDataCommands(t, clustertest.Start(t, localcluster.Options{}), []commandStep{
 		{"get a", "", "", `get "a": key not found`},
 		{"get a --json", "", `.*"status": "not_found".*`, "key not found"},
 		{"get", "", "", "received 0; usage: hollowbrook get KEY"},
@@ -65,7 +66,11 @@ func TestDataCommands(t *testing.T) {
 		{"delete a --if-value one", "", "", "condition failed"},
 		{"delete a", "", "deleted\n", ""},
 		{"delete a", "", "the key was absent\n", ""},
-	} {
+	})
+}
+
+func runDataCommands(t *testing.T, cluster *localcluster.Cluster, steps []commandStep) {
+	for _, step := range steps {
 		var output strings.Builder
 		root := newRootCommand()
 		root.SetArgs(append(strings.Fields(step.commandLine), "--dir", cluster.Directory()))

@@ -16,12 +16,18 @@ func Read(path string, maxSize int64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	contents, readError := io.ReadAll(io.LimitReader(file, maxSize+1))
-	if err := errors.Join(readError, file.Close()); err != nil {
+	contents, err := ReadFrom(file, path, maxSize)
+	return contents, errors.Join(err, file.Close())
+}
+
+// ReadFrom is like [Read] for an open input, which errors call name.
+func ReadFrom(input io.Reader, name string, maxSize int64) ([]byte, error) {
+	contents, err := io.ReadAll(io.LimitReader(input, maxSize+1))
+	if err != nil {
 		return nil, err
 	}
 	if int64(len(contents)) > maxSize {
-		return nil, fmt.Errorf("%s exceeds the limit of %d bytes", path, maxSize)
+		return nil, fmt.Errorf("%s exceeds the limit of %d bytes", name, maxSize)
 	}
 	return bytes.TrimPrefix(contents, []byte("\ufeff")), nil
 }
