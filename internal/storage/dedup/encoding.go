@@ -62,11 +62,6 @@ func visitTable(
 	return floor, reader.Err()
 }
 
-func validateTable(encoded []byte) (floor int64, pageCount int, err error) {
-	floor, err = visitTable(encoded, func(_ wire.SessionID, _ uint64, pages []page) { pageCount += len(pages) })
-	return floor, pageCount, err
-}
-
 // Decode returns the table that [Table.Append] encoded. The table does not alias encoded.
 func Decode(encoded []byte) (table *Table, err error) {
 	table = NewTable()

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -16,74 +18,134 @@ const maxSpanFloorCount = 64
 // typicalSessionSize is the encoded size of a session with one page and no results.
 const typicalSessionSize = 32
 
+// deferredAge is the age from which a session is left out of a release record. Its client has started another by
+// then, so only a late retry waits for it. It is part of the log format.
+const deferredAge = timing.SessionLifetime + timing.SessionLifetime/4
+
+// maxVisitedSessionCount bounds the time for which one [Table.AppendResults] keeps the log from applying.
+const maxVisitedSessionCount = 16 << 10
+
 // spanFloor is the floor of the group that a span came from, while it is above the table's.
 type spanFloor struct {
 	span  keyspace.Span
 	floor int64
 }
 
-// AppendSpan appends a table with what keeps the operations on span from applying again: its floor, and
-// the watermarks and bitmaps of the sessions that may have written to it. Results can be a thousand times
-// larger, and follow through [Table.AppendResults].
-func (t *Table) AppendSpan(buffer []byte, span keyspace.Span) []byte {
+// getSpanFloor returns the latest birth that the table refuses for some key of span.
+func (t *Table) getSpanFloor(span keyspace.Span) int64 {
 	floor := t.floor
 	for _, acquired := range t.spanFloors {
 		if acquired.span.Overlaps(span) {
 			floor = max(floor, acquired.floor)
 		}
 	}
-	buffer = binary.AppendVarint(buffer, floor)
-	sessions := t.byPrefix.listSessions(span)
-	buffer = slices.Grow(buffer, len(sessions)*typicalSessionSize)
+	return floor
+}
+
+// AppendSpan appends what the next owner of span needs before it serves: whether [Table.AppendResults] has more, and
+// a table with the floor, and the watermarks and bitmaps of the current sessions that may have written to span.
+// Results can be a thousand times larger, and most sessions of a table are no longer in use.
+func (t *Table) AppendSpan(buffer []byte, span keyspace.Span) []byte {
+	floor := t.getSpanFloor(span)
+	sessions, hasMore := t.byPrefix.listSessions(span, max(floor, t.trimTime-deferredAge.Milliseconds()))
+	flagOffset := len(buffer)
+	buffer = binary.AppendVarint(append(slices.Grow(buffer, len(sessions)*typicalSessionSize), 0), floor)
+	var pages []*page
 	for _, session := range sessions {
-		if session.id.Birth <= floor {
-			continue
-		}
-		buffer = session.appendHeader(buffer, len(session.pages))
-		for _, page := range session.pages {
+		pages = session.appendPagesOf(pages[:0], span)
+		hasMore = hasMore || len(pages) > 0
+		buffer = session.appendHeader(buffer, len(pages))
+		for _, page := range pages {
 			buffer = page.append(buffer, nil)
 		}
+	}
+	if hasMore {
+		buffer[flagOffset] = 1
 	}
 	return buffer
 }
 
-// AppendResults appends about maxBytes of the results that [Table.AppendSpan] left out. cursor
-// is empty, or the nextCursor of the previous call on any replica. nextCursor is nil after the last results.
+// appendPagesOf appends the pages that may have an operation on span.
+func (s *Session) appendPagesOf(pages []*page, span keyspace.Span) []*page {
+	for _, page := range s.pages {
+		if mayOverlap(page.getKeyPrefix(), span) {
+			pages = append(pages, page)
+		}
+	}
+	return pages
+}
+
+// AppendResults appends about maxBytes of a table with all that this one knows of span. cursor is empty, or the
+// nextCursor of the previous call on any replica. nextCursor is nil after the last part.
 func (t *Table) AppendResults(
 	buffer []byte, span keyspace.Span, cursor []byte, maxBytes int,
 ) (encoded, nextCursor []byte) {
 	reader := wire.NewReader(cursor) // An empty cursor reads as zeros.
-	firstSession := reader.SessionID()
+	first := Session{id: reader.SessionID()}
 	firstPage := reader.Uvarint()
-	buffer = binary.AppendVarint(buffer, 0)
+	floor := t.getSpanFloor(span) // It covers the sessions that have been forgotten since the release.
+	buffer = binary.AppendVarint(buffer, floor)
 	limit := len(buffer) + max(maxBytes, 1)
-	sessions := t.byPrefix.listSessions(span)
+	visitedCount := 0
+	var pages []*page
 	// Prefixes differ between replicas, so the cursor follows the order of the IDs.
-	slices.SortFunc(sessions, func(a, b *Session) int { return a.id.Compare(b.id) })
-	for _, session := range sessions {
-		for _, page := range session.pages {
-			isBeforeCursor := cmp.Or(session.id.Compare(firstSession), cmp.Compare(page.number, firstPage)) < 0
-			if isBeforeCursor || len(page.results) == 0 {
+	t.byBirth.Ascend(&first, func(session *Session) bool {
+		visitedCount++
+		if len(buffer) >= limit || visitedCount > maxVisitedSessionCount {
+			nextCursor = binary.AppendUvarint(session.id.Append(nil), 0)
+			return false
+		}
+		if session.id.Birth <= floor || !session.isIndexed || !mayOverlap(session.keyPrefix, span) {
+			return true
+		}
+		pages = session.appendPagesOf(pages[:0], span)
+		if len(pages) == 0 {
+			buffer = session.appendHeader(buffer, 0)
+		}
+		for _, page := range pages {
+			if session.id == first.id && page.number < firstPage {
 				continue
 			}
 			if len(buffer) >= limit {
-				return buffer, binary.AppendUvarint(session.id.Append(nil), page.number)
+				nextCursor = binary.AppendUvarint(session.id.Append(nil), page.number)
+				return false
 			}
 			buffer = page.append(session.appendHeader(buffer, 1), page.results)
 		}
-	}
-	return buffer, nil
+		return true
+	})
+	return buffer, nextCursor
 }
 
-// MergeSpan adds encoded, a result of [Table.AppendSpan] for span, and reports whether it lists an operation.
-// Its floor applies to span alone, so the move does not end the sessions that use this table's other keys.
-// After an error it has changed nothing.
-func (t *Table) MergeSpan(encoded []byte, span keyspace.Span) (hasOperations bool, err error) {
-	floor, pageCount, err := validateTable(encoded)
-	if err != nil {
-		return false, err
+// MergeSpan adds encoded, a result of [Table.AppendSpan] for span, and reports whether [Table.MergeResults] must
+// follow. After an error it has changed nothing.
+func (t *Table) MergeSpan(encoded []byte, span keyspace.Span) (hasMore bool, err error) {
+	if len(encoded) == 0 {
+		return false, fmt.Errorf("the sessions of span %s are empty: %w", span, wire.ErrMalformed)
 	}
-	if floor > t.floor {
+	return encoded[0] != 0, t.mergeSpanTable(encoded[1:], span)
+}
+
+// MergeResults adds encoded, a result of [Table.AppendResults] for span. Its results do not displace those of this
+// table. After an error it has changed nothing.
+func (t *Table) MergeResults(encoded []byte, span keyspace.Span) error {
+	previousBytes := t.resultBytes
+	err := t.mergeSpanTable(encoded, span)
+	t.importedBytes = min(t.importedBytes+max(t.resultBytes-previousBytes, 0), t.limits.resultBytes)
+	return err
+}
+
+// mergeSpanTable applies the floor of encoded to span alone, so the move does not end the sessions that use this
+// table's other keys.
+func (t *Table) mergeSpanTable(encoded []byte, span keyspace.Span) error {
+	floor, err := visitTable(encoded, func(wire.SessionID, uint64, []page) {})
+	if err != nil {
+		return err
+	}
+	index := slices.IndexFunc(t.spanFloors, func(acquired spanFloor) bool { return acquired.span.Equal(span) })
+	if index >= 0 {
+		t.spanFloors[index].floor = max(t.spanFloors[index].floor, floor)
+	} else if floor > t.floor {
 		span = keyspace.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)}
 		t.spanFloors = append(t.spanFloors, spanFloor{span: span, floor: floor})
 	}
@@ -91,7 +153,7 @@ func (t *Table) MergeSpan(encoded []byte, span keyspace.Span) (hasOperations boo
 		t.raiseFloor(slices.MinFunc(t.spanFloors, func(a, b spanFloor) int { return cmp.Compare(a.floor, b.floor) }).floor)
 	}
 	t.mergeSessions(encoded, getSpanPrefix(span))
-	return pageCount > 0, nil
+	return nil
 }
 
 // Merge adds everything that other remembers, and forgets everything that other has forgotten. Release
@@ -110,40 +172,16 @@ func (t *Table) mergeSessions(encoded, keyPrefix []byte) {
 		session := t.getSession(id)
 		t.byPrefix.addKey(session, keyPrefix)
 		for index := range pages {
-			session.mergePage(&pages[index])
+			session.mergePage(&pages[index], keyPrefix)
 		}
 		session.raiseWatermark(watermark)
 	})
 }
 
-// MergeResults adds the results that encoded, from [Table.AppendResults], has for the operations that this
-// table knows. They do not displace its own results. After an error it has changed nothing.
-func (t *Table) MergeResults(encoded []byte) error {
-	if _, _, err := validateTable(encoded); err != nil {
-		return err
-	}
-	previousBytes := t.resultBytes
-	_, err := visitTable(encoded, func(id wire.SessionID, _ uint64, pages []page) {
-		for index := 0; index < len(pages) && t.sessions[id] != nil; index++ {
-			t.sessions[id].mergeResults(&pages[index])
-		}
-	})
-	t.importedBytes = min(t.importedBytes+t.resultBytes-previousBytes, t.limits.resultBytes)
-	return err
-}
-
-func (s *Session) mergeResults(source *page) {
-	index, found := s.findPage(source.number)
-	if !found {
-		return
-	}
-	target := s.pages[index]
-	missing := target.applied
-	target.visitResults(func(sequence uint64, _ []byte) bool {
-		missing &^= getBit(sequence)
-		return true
-	})
-	s.table.copyResults(target, source, missing)
+// MayBeDeferred reports whether a release record that the group has applied by logTime may have left the session
+// out. Its operations on that span must then wait for the last [Table.MergeResults].
+func (s *Session) MayBeDeferred(logTime int64) bool {
+	return s.id.Birth <= logTime-deferredAge.Milliseconds()
 }
 
 // IsForgotten reports whether the session is too old for the span that key was acquired with. Its

@@ -3,6 +3,7 @@ package dedup
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"runtime"
 	"slices"
 	"testing"
@@ -11,18 +12,19 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
 // moveSpan gives target what a handoff of span takes from source.
 func moveSpan(t require.TestingT, source, target *Table, span keyspace.Span, chunkBytes int) {
-	_, err := target.MergeSpan(source.AppendSpan(nil, span), span)
+	hasMore, err := target.MergeSpan(source.AppendSpan(nil, span), span)
 	require.NoError(t, err)
 	target.Trim(startTime)
-	for cursor := []byte{}; cursor != nil; {
+	for cursor := []byte{}; hasMore && cursor != nil; {
 		var encoded []byte
 		encoded, cursor = source.AppendResults(nil, span, cursor, chunkBytes)
-		require.NoError(t, target.MergeResults(encoded))
+		require.NoError(t, target.MergeResults(encoded, span))
 		target.Trim(startTime)
 	}
 }
@@ -44,7 +46,7 @@ func TestSpanTakesOnlyItsOwnSessionsAndNoValues(t *testing.T) {
 	}
 	for prefix, expectedCount := range map[string]int{"empty/": 0, "seat/": 1, "user/0001": 100, "": 10_001} {
 		encoded := table.AppendSpan(nil, keyspace.Span{Start: []byte(prefix), End: []byte(prefix + "~")})
-		decoded, err := Decode(encoded)
+		decoded, err := Decode(encoded[1:])
 		require.NoError(t, err)
 		require.Equal(t, expectedCount, decoded.Len(), prefix)
 		require.Less(t, len(encoded), 128+32*expectedCount, prefix)
@@ -68,12 +70,75 @@ func TestEverySessionThatWroteToASpanIsListedOnce(t *testing.T) {
 				expected = append(expected, session)
 			}
 		}
-		listed := table.byPrefix.listSessions(span)
+		listed, _ := table.byPrefix.listSessions(span, 0)
 		require.Len(t, slices.Compact(slices.Clone(listed)), len(listed))
 		for _, session := range expected {
 			require.True(t, slices.Contains(listed, session), "session with prefix %q", session.keyPrefix)
 		}
 	})
+}
+
+func TestReleaseRecordOmitsOldSessionsAndOperationsOnOtherKeys(t *testing.T) {
+	source := newFleetTable()
+	span := keyspace.PrefixSpan([]byte("user/017"))
+	target := NewTable()
+	hasMore, err := target.MergeSpan(source.AppendSpan(nil, span), span)
+	require.NoError(t, err)
+	require.True(t, hasMore)
+	require.InDelta(t, 5000, target.Len(), 10)
+	require.InDelta(t, 5000/250, target.pageCount, 1)
+	for id, session := range source.sessions {
+		require.Equal(t, target.sessions[id] == nil, session.MayBeDeferred(startTime))
+	}
+	moveSpan(t, source, target, span, 64<<10)
+	require.Equal(t, source.Len(), target.Len())
+	require.Equal(t, source.Len()/250, target.pageCount)
+}
+
+// Sessions of any age write to any keys, and spans move on from table to table.
+func TestEveryOperationOnASpanMovesWithIt(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		commonPrefix := bytes.Repeat([]byte("p"), rapid.SampledFrom([]int{0, maxPagePrefixSize - 2}).Draw(t, "prefix"))
+		drawKey := func() []byte {
+			return slices.Concat(commonPrefix, rapid.SliceOfN(rapid.ByteRange(0, 2), 0, 4).Draw(t, "key"))
+		}
+		getID := func(sequence uint64) wire.SessionID {
+			return wire.SessionID{Birth: startTime - int64(sequence%5)*40_000}
+		}
+		table := NewTable()
+		keys := map[uint64][]byte{}
+		for round := range uint64(3) {
+			for _, number := range rapid.SliceOfDistinct(rapid.Uint64Max(100), rapid.ID).Draw(t, "sequences") {
+				sequence := 3*number + round
+				keys[sequence] = drawKey()
+				table.Open(getID(sequence), 0, startTime).Record(sequence, keys[sequence], encodeResult(sequence, 1))
+			}
+			table.Trim(startTime)
+			span := keyspace.Span{Start: drawKey(), End: drawKey()}
+			next := NewTable()
+			moveSpan(t, table, next, span, rapid.IntRange(1, 200).Draw(t, "chunk size"))
+			table = next
+			maps.DeleteFunc(keys, func(_ uint64, key []byte) bool { return !span.Contains(key) })
+			for sequence := range keys {
+				stored, _ := table.Open(getID(sequence), 0, startTime).Lookup(sequence)
+				require.Equal(t, encodeResult(sequence, 1), stored)
+			}
+		}
+	})
+}
+
+func TestSessionThatTheSourceForgetsBeforeItsExportIsRefused(t *testing.T) {
+	source := NewTable()
+	id := wire.SessionID{Birth: startTime - 2*deferredAge.Milliseconds()}
+	source.Open(id, 0, startTime).Record(1, testKey, encodeResult(1, 0))
+	source.Trim(startTime)
+	target := NewTable()
+	_, err := target.MergeSpan(source.AppendSpan(nil, keyspace.Span{}), keyspace.Span{})
+	require.NoError(t, err)
+	source.raiseFloor(id.Birth)
+	encoded, _ := source.AppendResults(nil, keyspace.Span{}, nil, 100)
+	require.NoError(t, target.MergeResults(encoded, keyspace.Span{}))
+	require.True(t, target.Open(id, 0, startTime).IsForgotten(testKey))
 }
 
 func TestMoveKeepsTheResultsOfTwoFullTables(t *testing.T) {
@@ -137,20 +202,6 @@ func TestShortSessionsDoNotKeepTheBuffersOfABusyOne(t *testing.T) {
 }
 
 // BenchmarkMoveSpan releases and merges a span beside 100,000 sessions, of which none or a sixth wrote to it.
-// BenchmarkAppendSpan measures one Release on a group behind gateways, whose every route all sessions use.
-func BenchmarkAppendSpan(b *testing.B) {
-	table := NewTable()
-	for index := range uint64(20_000) {
-		session := table.Open(wire.SessionID{Birth: startTime, Random: index * 0x9e3779b97f4a7c15}, 0, startTime)
-		session.Record(1, []byte("user/001"), encodeResult(1, 0))
-		session.Record(2, []byte("user/001")[:5+index%4], encodeResult(2, 0))
-	}
-	span := keyspace.PrefixSpan([]byte("user/0017"))
-	for b.Loop() {
-		table.AppendSpan(nil, span)
-	}
-}
-
 func BenchmarkMoveSpan(b *testing.B) {
 	table := NewTable()
 	addShortSessions(table, "user/", 100_000)
@@ -165,4 +216,50 @@ func BenchmarkMoveSpan(b *testing.B) {
 			}
 		})
 	}
+}
+
+// newFleetTable returns the table of a group behind gateways: each of 20,000 sessions of the last five minutes has
+// written all over the key space, and has one unanswered operation.
+func newFleetTable() *Table {
+	table := NewTable()
+	for index := range uint64(20_000) {
+		birth := startTime - int64(index)*(timing.SessionRetention.Milliseconds()-1)/20_000
+		session := table.Open(wire.SessionID{Birth: birth, Random: index * 0x9e3779b97f4a7c15}, 0, startTime)
+		session.Record(1, []byte("user/other"), encodeResult(1, 0))
+		table.Open(session.id, 30_000, startTime)
+		session.Record(30_000, fmt.Appendf(nil, "user/%03d/name", index*7%250), encodeResult(30_000, 0))
+	}
+	table.Trim(startTime)
+	return table
+}
+
+// BenchmarkMoveFleetSpan moves one of 250 routes to a group that knows the same sessions.
+func BenchmarkMoveFleetSpan(b *testing.B) {
+	source := newFleetTable()
+	target := newFleetTable()
+	span := keyspace.PrefixSpan([]byte("user/017"))
+	record := source.AppendSpan(nil, span)
+	b.Run("release", func(b *testing.B) {
+		for b.Loop() {
+			source.AppendSpan(nil, span)
+		}
+		b.ReportMetric(float64(len(record)), "bytes")
+	})
+	b.Run("acquire", func(b *testing.B) {
+		for b.Loop() {
+			_, _ = target.MergeSpan(record, span)
+		}
+	})
+	b.Run("results", func(b *testing.B) {
+		size := 0
+		for b.Loop() {
+			size = 0
+			for cursor := []byte{}; cursor != nil; {
+				var encoded []byte
+				encoded, cursor = source.AppendResults(nil, span, cursor, 128<<10)
+				size += len(encoded)
+			}
+		}
+		b.ReportMetric(float64(size), "bytes")
+	})
 }

@@ -2,11 +2,13 @@ package dedup
 
 import (
 	"cmp"
+	"math"
 	"strings"
 
 	"github.com/tidwall/btree"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
 // maxPrefixSize bounds the memory of a session, and the times that it moves in the index.
@@ -53,21 +55,34 @@ func (x prefixIndex) addKey(session *Session, key []byte) {
 	x.sessions.Set(session)
 }
 
-// listSessions returns the sessions that may have written to span, ordered by prefix. A key of span begins
-// either with a prefix of span.Start, or with a prefix that is itself in span.
-func (x prefixIndex) listSessions(span keyspace.Span) (sessions []*Session) {
+// mayOverlap reports whether span has a key that begins with prefix.
+func mayOverlap[Text string | []byte](prefix Text, span keyspace.Span) bool {
+	start := span.Start[:min(len(prefix), len(span.Start))]
+	return string(prefix) >= string(start) && (len(span.End) == 0 || string(prefix) < string(span.End))
+}
+
+// listSessions returns the sessions born after minBirth that may have written to span, ordered by prefix, and
+// whether there are older ones. A key of span begins either with a prefix of span.Start, or with a prefix that is
+// itself in span.
+func (x prefixIndex) listSessions(span keyspace.Span, minBirth int64) (sessions []*Session, hasOlder bool) {
+	iterator := x.sessions.Iter()
+	defer iterator.Release()
 	collect := func(first []byte, isIncluded func(prefix string) bool) {
-		x.sessions.Ascend(&Session{keyPrefix: string(first)}, func(session *Session) bool {
-			if !isIncluded(session.keyPrefix) {
-				return false
+		isValid := iterator.Seek(&Session{keyPrefix: string(first), id: wire.SessionID{Birth: math.MinInt64}})
+		for isValid && isIncluded(iterator.Item().keyPrefix) {
+			session := iterator.Item()
+			if session.id.Birth > minBirth {
+				sessions = append(sessions, session)
+				isValid = iterator.Next()
+			} else {
+				hasOlder = true
+				isValid = iterator.Seek(&Session{keyPrefix: session.keyPrefix, id: wire.SessionID{Birth: minBirth + 1}})
 			}
-			sessions = append(sessions, session)
-			return true
-		})
+		}
 	}
 	for size := range min(len(span.Start), maxPrefixSize+1) {
 		collect(span.Start[:size], func(prefix string) bool { return prefix == string(span.Start[:size]) })
 	}
 	collect(span.Start, func(prefix string) bool { return len(span.End) == 0 || prefix < string(span.End) })
-	return sessions
+	return sessions, hasOlder
 }

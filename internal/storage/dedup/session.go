@@ -8,6 +8,7 @@
 package dedup
 
 import (
+	"bytes"
 	"cmp"
 	"math/bits"
 	"slices"
@@ -21,11 +22,35 @@ const pageShift = 6
 // minShrunkPageCount is the spare capacity from which a session's list of pages is reallocated.
 const minShrunkPageCount = 16
 
+// maxPagePrefixSize makes a page 80 bytes.
+const maxPagePrefixSize = 39
+
 type page struct {
 	number  uint64 // Sequence >> pageShift.
 	applied uint64 // One bit per sequence.
 	// results holds encoded wire.Result records, for a subset of applied.
 	results []byte
+	// keyPrefix[:keyPrefixSize] begins every key of the page, so a move can leave out the pages of other spans. Like
+	// that of a [prefixIndex], it may be shorter than necessary.
+	keyPrefix     [maxPagePrefixSize]byte
+	keyPrefixSize uint8
+}
+
+func (p *page) getKeyPrefix() []byte { return p.keyPrefix[:p.keyPrefixSize] }
+
+// addOperations marks the operations of applied, whose keys all begin with key. isKnown is true if key has the
+// common prefix of the page's earlier keys, and so that of its session.
+func (p *page) addOperations(applied uint64, key []byte) (isKnown bool) {
+	switch {
+	case p.applied == 0:
+		p.keyPrefixSize = uint8(copy(p.keyPrefix[:], key))
+	case bytes.HasPrefix(key, p.getKeyPrefix()):
+		isKnown = p.keyPrefixSize < maxPagePrefixSize
+	default:
+		p.keyPrefixSize = uint8(countCommonBytes(p.getKeyPrefix(), key))
+	}
+	p.applied |= applied
+	return isKnown
 }
 
 func getBit(sequence uint64) uint64 { return 1 << (sequence & (1<<pageShift - 1)) }
@@ -82,9 +107,11 @@ func (s *Session) IsAnswered(sequence uint64) bool { return sequence < s.waterma
 
 // Record notes that the operation with sequence applied to key, and copies its encoded result.
 func (s *Session) Record(sequence uint64, key, result []byte) {
-	s.table.byPrefix.addKey(s, key)
 	page := s.getPage(sequence >> pageShift)
-	page.applied |= getBit(sequence)
+	isKnown := page.addOperations(getBit(sequence), key)
+	if !isKnown {
+		s.table.byPrefix.addKey(s, key)
+	}
 	s.table.appendResult(page, result)
 }
 
@@ -129,13 +156,20 @@ func (s *Session) raiseWatermark(watermark uint64) {
 	}
 }
 
-// mergePage adds what source, a page of the same session in another table, knows.
-func (s *Session) mergePage(source *page) {
+// mergePage adds what source, a page of the same session in another table, knows of keys with keyPrefix.
+func (s *Session) mergePage(source *page, keyPrefix []byte) {
 	if source.getLastSequence() < s.watermark {
 		return
 	}
 	target := s.getPage(source.number)
-	missing := source.applied &^ target.applied
-	target.applied |= source.applied
+	target.addOperations(source.applied, keyPrefix)
+	if len(source.results) == 0 {
+		return
+	}
+	missing := source.applied
+	target.visitResults(func(sequence uint64, _ []byte) bool {
+		missing &^= getBit(sequence)
+		return true
+	})
 	s.table.copyResults(target, source, missing)
 }

@@ -30,6 +30,9 @@ type Table struct {
 	byBirth  *btree.BTreeG[*Session]
 	byPrefix prefixIndex
 
+	// trimTime is the log time of the latest Trim.
+	trimTime int64
+
 	// Invariant: each of spanFloors is above floor.
 	spanFloors []spanFloor
 
@@ -106,6 +109,7 @@ func (t *Table) getSession(id wire.SessionID) *Session {
 // Trim forgets the sessions that are older than [timing.SessionRetention] at logTime, and enforces the size
 // limits. The caller runs it at the same points of the log on every replica.
 func (t *Table) Trim(logTime int64) {
+	t.trimTime = logTime
 	t.raiseFloor(logTime - timing.SessionRetention.Milliseconds())
 	for t.pageCount > t.limits.pageCount || len(t.sessions) > t.limits.sessionCount {
 		oldest, _ := t.byBirth.Min()

@@ -112,7 +112,7 @@ func FuzzDecode(f *testing.F) {
 	table.Open(wire.SessionID{Birth: startTime}, 3, startTime).Record(70, testKey, encodeResult(70, 2))
 	f.Add(table.Append(nil))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		_ = NewTable().MergeResults(encoded)
+		_ = NewTable().MergeResults(encoded, keyspace.Span{})
 		_ = NewTable().DecodeMoveState(encoded)
 		decoded, err := Decode(encoded)
 		if err != nil {
@@ -121,9 +121,9 @@ func FuzzDecode(f *testing.F) {
 		}
 		merged := NewTable()
 		merged.Merge(decoded)
-		_, err = merged.MergeSpan(encoded, keyspace.Span{})
+		_, err = merged.MergeSpan(append([]byte{1}, encoded...), keyspace.Span{})
 		require.NoError(t, err)
-		require.NoError(t, merged.MergeResults(encoded))
+		require.NoError(t, merged.MergeResults(encoded, keyspace.Span{}))
 		merged.Trim(startTime)
 		_, err = Decode(merged.Append(nil))
 		require.NoError(t, err)

@@ -5,8 +5,8 @@ import "github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 // resultChunkBytes takes the target about a millisecond to merge.
 const resultChunkBytes = 128 << 10
 
-// resultState schedules the import of the results that the release record leaves out. Only an operation
-// whose reply was lost waits for them.
+// resultState schedules the import of the results and the old sessions that the release record leaves out. Only an
+// operation whose reply was lost, or whose session is no longer current, waits for them.
 type resultState struct {
 	resultCursor       []byte
 	isImportingResults bool
@@ -18,9 +18,9 @@ func (t *transfer) startResultImport(source *source) {
 		return
 	}
 	// A piece of a superseded handoff may have to be released, which needs the results.
-	_, hasGap := t.claimed.FindFirstGap(t.route.Span)
-	if hasGap && t.isUrgent() && t.isDraining() && !t.isSuperseded() {
-		return // The clients have yet to acknowledge most of the results. The sweep calls again.
+	if t.isUrgent() && t.isDraining() && !t.isSuperseded() {
+		t.service.scheduleRetry(retryDelay) // The clients have yet to acknowledge most of the results.
+		return
 	}
 	t.isImportingResults = true
 	request := t.newExportRequest(t.route.Span, resultChunkBytes)

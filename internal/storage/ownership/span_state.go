@@ -44,7 +44,7 @@ type SpanState struct {
 	Origin keyspace.Route
 	// Imported is the part that needs nothing from Origin. It is the whole span only if LacksResults.
 	Imported keyspace.Intervals
-	// LacksResults is set in phase Importing until the results of the source's operations have been imported.
+	// LacksResults is set in phase Importing until the source's results and older sessions have been imported.
 	LacksResults bool
 }
 

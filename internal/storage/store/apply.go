@@ -184,9 +184,9 @@ func (a *applier) applyOnce(clientSession *dedup.Session) (err error) {
 	case stored != nil:
 		a.responses.outcome.Results = append(a.responses.outcome.Results, stored...)
 		return nil
-	case isDuplicate && !clientSession.IsAnswered(operation.Sequence) &&
-		a.store.state.ownership.Find(operation.Key).LacksResults:
-		a.appendStatus(wire.StatusRetry) // The result is on its way from the source of a handoff.
+	case (isDuplicate || clientSession.MayBeDeferred(a.store.state.logTime)) &&
+		!clientSession.IsAnswered(operation.Sequence) && a.store.state.ownership.Find(operation.Key).LacksResults:
+		a.appendStatus(wire.StatusRetry) // The result or the session is on its way from the source of a handoff.
 		return nil
 	case !isDuplicate && clientSession.IsForgotten(operation.Key):
 		a.appendStatus(wire.StatusSessionExpired)

@@ -43,7 +43,7 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 			next = next.WithMissingResults(effect.Span)
 		}
 	case ownership.ActionImportResults:
-		a.rejection = s.sessions.MergeResults(effect.Data)
+		a.rejection = s.sessions.MergeResults(effect.Data, effect.Span)
 		s.sessions.Trim(s.logTime)
 	case ownership.ActionImport:
 		a.rejection = visitExport(effect.Data, func(*wire.Record) error { return nil })
@@ -64,7 +64,7 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 	return nil
 }
 
-// mergeReleaseRecord reports whether the record lists operations without their results. One of format
+// mergeReleaseRecord reports whether the record leaves out results or sessions. One of format
 // version 1 has all results, and its floor applies to every key.
 func (h *transferableState) mergeReleaseRecord(encoded []byte, span keyspace.Span) (lacksResults bool, err error) {
 	source, encodedSessions, err := decodeReleaseRecord(encoded)

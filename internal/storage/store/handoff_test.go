@@ -254,3 +254,19 @@ func TestFailedConditionKeepsItsValueOutsideTheReleaseRecord(t *testing.T) {
 	require.Equal(t, expected, decodeResults(t, target.commit(entry).Results))
 	require.Equal(t, ownership.Owned, target.Ownership().Find(hold.Key).Phase)
 }
+
+func TestOldSessionWaitsForItsStateOutsideTheReleaseRecord(t *testing.T) {
+	source := newTestReplica(t, 1)
+	target := newTestReplica(t, 2)
+	answered := source.encodeNew(newPut("k", "first"))
+	source.commit(answered)
+	source.write(newPut("k", "second"))
+	source.advanceTime(2 * time.Minute)
+	handoff := prepareHandoff(source, target, newSpan("k", "l"), 2)
+	handoff.transferOwnership()
+	handoff.importFrom(handoff.route.Start, 1<<20)
+	require.Equal(t, wire.StatusRetry, decodeResults(t, target.commit(answered).Results)[0].Status)
+	handoff.importResults(1)
+	require.Equal(t, wire.StatusUnknown, decodeResults(t, target.commit(answered).Results)[0].Status)
+	require.Equal(t, "second", target.getValue("k"))
+}
