@@ -74,7 +74,7 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 		StateMachine: timedStore{r.store}, ApplyExecutor: r.applier, Observer: r, Source: r.data,
 		Logger: config.Logger, Limits: config.LogLimits,
 		Clock: n.clock, IsDiskImpaired: r.store.IsDiskFull, CountClientFrames: r.data.CountFrames,
-		GetStateSize: func() int64 { return int64(r.store.GetStats().DiskBytes) },
+		GetStateSize: func() int64 { return int64(r.store.GetStats().LiveTableBytes) },
 	})
 	if err != nil {
 		return nil, errors.Join(err, r.closeParts())

@@ -43,7 +43,7 @@ func (c *coordinator) scheduleRound() {
 	config := &c.service.config
 	interval := config.RoundInterval
 	if interval == 0 {
-		interval = getRoundInterval(config.Store.GetStats().DiskBytes)
+		interval = getRoundInterval(config.Store.GetStats().LiveTableBytes)
 	}
 	c.service.executor.After(interval, c.collectDigests)
 }

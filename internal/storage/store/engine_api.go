@@ -70,6 +70,9 @@ func (s *Store) CountWork() (lookupCount, writtenCount uint64) {
 
 // Stats describes a store, for metrics.
 type Stats struct {
+	// LiveTableBytes is the size of the current tables. Unlike DiskBytes, it omits the files that Pebble has yet to
+	// delete, so it does not depend on the timing of Pebble's goroutines.
+	LiveTableBytes        uint64
 	CacheBytes, DiskBytes uint64
 	// GarbageBytes estimates the expired and deleted records that await removal.
 	GarbageBytes                         uint64
@@ -85,8 +88,10 @@ func (s *Store) GetStats() Stats {
 		return Stats{}
 	}
 	defer e.endUse()
+	metrics := e.database.Metrics()
 	stats := Stats{
-		DiskBytes:           e.database.Metrics().DiskSpaceUsage(),
+		DiskBytes:           metrics.DiskSpaceUsage(),
+		LiveTableBytes:      uint64(metrics.Total().TablesSize),
 		GarbageBytes:        e.reclaimer.garbageBytes.Load(),
 		Tables:              e.database.lookupIndex.GetStats(),
 		CheckpointCount:     e.checkpointCount.Load(),
