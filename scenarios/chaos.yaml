@@ -1,4 +1,4 @@
-# Every operation type, continuous splits, moves and merges, and overlapping faults. Operations fail
+# Every operation and transaction, continuous splits, moves and merges, and overlapping faults. Operations fail
 # in this scenario; with --check, none may return a wrong result. It needs a local cluster of at
 # least two groups, and a spare for the replacements.
 # For a longer run, pass --duration.
@@ -28,6 +28,15 @@ datasets:
     count: 100000
     value_size: 256
     preload: true
+  - name: seats
+    key: "seat/{i:04}"
+    count: 1500
+    value_size: 32
+    presplit: true
+  - name: orders
+    key: "order/{u}"
+    count: 1000
+    value_size: 64
 
 streams:
   - name: items
@@ -52,12 +61,22 @@ streams:
     operations: {get: 1, put: 1}
     distribution: {type: window, start: 0, width: 0.1, speed: 0.02}
     rate: 2000
+  - name: seats
+    dataset: seats
+    operations: {hold_block: 3, order: 3, get_block: 3, hold: 1, get: 2}
+    block_size: [2, 8]
+    order_dataset: orders
+    ttl: 200ms
+    distribution: {type: uniform}
+    rate: 1500
 
 route_changes:
   - {every: 500ms, dataset: items, actions: [split, move, merge]}
   - {every: 900ms, dataset: holds, actions: [split, move, merge]}
   - {every: 700ms, dataset: counters, actions: [split, move, merge]}
   - {every: 3s, dataset: archive, actions: [split, move, merge]}
+  - {every: 600ms, dataset: seats, actions: [split, move, merge]}
+  - {every: 2s, dataset: orders, actions: [split, move, merge]}
 
 faults:
   - {at: 2s, every: 7s, action: kill, target: random_node, duration: 1500ms}

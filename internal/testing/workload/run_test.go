@@ -39,6 +39,21 @@ streams:
   - {name: stock, dataset: stock, operations: {take: 2, increment: 1, get: 1}, idempotent: true, rate: 100}
 `
 
+// transactionScenario has every transaction, among single-key operations and route changes.
+const transactionScenario = `
+duration: 1s
+timeout: 30s
+datasets:
+  - {name: seats, key: "seat/{i:3}", count: 200, value_size: [8, 64], presplit: true}
+  - {name: orders, key: "order/{u}", count: 100, value_size: 32, presplit: true}
+streams:
+  - {name: sale, dataset: seats, operations: {hold_block: 2, order: 2, get_block: 2, get: 1, delete: 1, scan: 0.2},
+     block_size: [2, 6], order_dataset: orders, ttl: 100ms, rate: 400}
+  - {name: repeatable, dataset: seats, operations: {order: 1}, order_dataset: orders, ttl: 100ms, idempotent: true,
+     rate: 100}
+route_changes: [{every: 200ms, dataset: seats, actions: [split, move]}]
+`
+
 func startTarget(t *testing.T, options localcluster.Options) Target {
 	t.Helper()
 	cluster := clustertest.Start(t, options)
@@ -71,6 +86,7 @@ func TestRunOnARealCluster(t *testing.T) {
 		run  func(*testing.T, Target)
 	}{
 		{"every operation is counted and checked", testMixedRun},
+		{"transactions are counted and checked", testTransactions},
 		{"shards merge", testShards},
 		{"clients share a gateway", testGatewayRun},
 		{"an outside write fails the check", testOutsideWrite},
@@ -102,6 +118,18 @@ func testMixedRun(t *testing.T, target Target) {
 	status, err := client.GetStatus(t.Context())
 	require.NoError(t, err)
 	require.True(t, status.SchedulerPaused, "set-up leaves the switch as it found it")
+}
+
+func testTransactions(t *testing.T, target Target) {
+	for range 2 { // The second run must ignore the orders of the first.
+		output := runChecked(t, target, parseScenario(t, transactionScenario, 0))
+		for _, stream := range output.Streams {
+			require.Equal(t, stream.Scheduled, stream.Succeeded)
+		}
+		require.Positive(t, output.Check.TransactionsChecked)
+		require.Positive(t, output.Check.OrdersChecked)
+		require.GreaterOrEqual(t, output.Check.OrdersChecked, output.Streams[1].StateChangingWrites)
+	}
 }
 
 func testGatewayRun(t *testing.T, target Target) {
