@@ -1,7 +1,9 @@
 package store
 
 import (
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/transactions"
 )
 
@@ -25,6 +27,27 @@ func (s *Store) ListBacklog(last transactions.Serial) (transactions.Backlog, tra
 	table := s.state.transactions
 	isAcquired := func(key []byte) bool { return s.state.ownership.Find(key).IsAcquired() }
 	return table.ListBacklog(last, isAcquired), table.LastSerial()
+}
+
+// describeTransactions adds what a backup needs to decide the intents of table.
+func describeTransactions(table *transactions.Table, description *pb.PinDescription) {
+	for _, intent := range table.ListIntents(keyspace.Span{}) {
+		if !intent.IsWrite {
+			continue
+		}
+		record := intent.Record
+		if !record.Present {
+			record = tombstone
+		}
+		description.Intents = append(description.Intents, &pb.PinnedIntent{
+			TransactionId: intent.ID.Append(nil), Record: appendExportedRecord(nil, intent.Key, &record),
+		})
+	}
+	for _, commit := range table.ListCommits(keyspace.Span{}) {
+		description.Commits = append(description.Commits, &pb.PinnedCommit{
+			TransactionId: commit.ID.Append(nil), LogTimeMs: commit.Time,
+		})
+	}
 }
 
 // TransactionCounters count the operations that a replica has applied since its start.

@@ -249,13 +249,13 @@ func TestResolvePreventsALaterCommitAfterMovesAndRestarts(t *testing.T) {
 	require.Empty(t, target.read(newGet("a")).Value)
 }
 
-func TestBirthInTheFutureIsNeitherResolvedNorPrepared(t *testing.T) {
+func TestAbortOfABirthInTheFutureOutlastsIt(t *testing.T) {
 	r := newTestReplica(t, 1)
 	id := wire.TransactionID{Birth: r.now + timing.MaxBirthLead.Milliseconds() + 1}
-	r.requireStatus(wire.StatusRetry, newResolve(id))
 	r.requireStatus(wire.StatusAborted, newPrepare(id, newPut("k", "1")))
-	r.advanceTime(time.Millisecond)
 	require.Zero(t, r.resolve(id))
+	r.advanceTime(time.Millisecond)
+	r.requireStatus(wire.StatusAborted, newDecision(id, "k"))
 }
 
 func TestResentCommitGetsItsResultAfterItsRecordIsForgotten(t *testing.T) {

@@ -226,7 +226,11 @@ func (t *Table) RemoveIntent(key []byte, id wire.TransactionID) *Intent {
 // IsBirthAccepted reports whether the birth of id is within the interval that a group accepts at logTime. Log time
 // never decreases for a key, also across a move, so an ID that is too old stays so.
 func IsBirthAccepted(id wire.TransactionID, logTime int64) bool {
-	return id.Birth > getTimeFloor(logTime) && id.Birth <= logTime+timing.MaxBirthLead.Milliseconds()
+	return id.Birth > getTimeFloor(logTime) && !isInFuture(id, logTime)
+}
+
+func isInFuture(id wire.TransactionID, logTime int64) bool {
+	return id.Birth > logTime+timing.MaxBirthLead.Milliseconds()
 }
 
 func getTimeFloor(logTime int64) int64 { return logTime - timing.SessionRetention.Milliseconds() }
@@ -266,14 +270,16 @@ func (t *Table) Forget(id wire.TransactionID) {
 	}
 }
 
-// Resolve returns the time of the commit of id. Without a commit record it returns 0, and id never commits. It
-// decides nothing while the birth of id is in the future: remembering such IDs could raise the floor above the
-// present, and omitting them would let them commit later.
+// Resolve returns the time of the commit of id. Without a commit record it returns 0, and id never commits.
+//
+// An ID that is born in the future cannot commit yet, but could later, so it is remembered too. The floor cannot
+// replace it without refusing every current transaction. So Resolve decides nothing if there is no room for it.
 func (t *Table) Resolve(id wire.TransactionID, logTime int64) (commitTime int64, isDecided bool) {
 	if record := t.commits[id]; record != nil {
 		return record.Time, true
 	}
-	if id.Birth > logTime+timing.MaxBirthLead.Milliseconds() {
+	t.trimAborts(logTime)
+	if isInFuture(id, logTime) && t.aborts.Len() >= maxAbortCount/2 {
 		return 0, false
 	}
 	t.aborts.Set(id)
@@ -285,7 +291,8 @@ func (t *Table) Resolve(id wire.TransactionID, logTime int64) (commitTime int64,
 func (t *Table) trimAborts(logTime int64) {
 	t.floor = max(t.floor, getTimeFloor(logTime))
 	for oldest, found := t.aborts.Min(); found; oldest, found = t.aborts.Min() {
-		if oldest.Birth > t.floor && t.aborts.Len() <= maxAbortCount {
+		isExcess := t.aborts.Len() > maxAbortCount && !isInFuture(oldest, logTime)
+		if oldest.Birth > t.floor && !isExcess {
 			return
 		}
 		t.floor = max(t.floor, oldest.Birth)

@@ -121,6 +121,9 @@ func (a *attempt) describePins() {
 
 func (a *attempt) readPins() {
 	pieces, err := selectCopies(a.groups)
+	if err == nil {
+		err = decideIntents(a.groups)
+	}
 	if err != nil {
 		a.capture.retry(err)
 		return

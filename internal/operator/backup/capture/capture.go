@@ -7,6 +7,7 @@
 //  2. Once all have, each appends a marker directly after that entry. If one cannot, the attempt is repeated.
 //  3. Followers pin their state at the markers.
 //  4. The pinned ownership, not the catalog, selects the copy of each key, which is then read.
+//  5. An intent replaces the record of its key if any pin has its commit record, and is ignored otherwise.
 //
 // A write before a marker was appended before the last report. A write after a marker was appended
 // after it. So the first cannot depend on the second. The logs prove this; no clock does.
@@ -26,6 +27,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -176,4 +178,6 @@ type group struct {
 	// last is the entry that the leader reported, and description the state at the marker after it.
 	last        *pb.LogPosition
 	description *pb.PinDescription
+	// committed is what the intents of committed transactions write, in key order.
+	committed []wire.Record
 }

@@ -72,7 +72,7 @@ func (a *attempt) copyPage(s stream, done func(cursor []byte, err error)) {
 	var readNext func(cursor []byte)
 	readNext = func(cursor []byte) {
 		if len(pages) == len(holders) {
-			a.writePage(s, pages, cursor, done)
+			a.writePage(s, appendCommitted(pages, s, cursor), cursor, done)
 			return
 		}
 		s.Span = s.Intersect(keyspace.Span{End: cursor})
@@ -113,14 +113,29 @@ func (a *attempt) writePage(s stream, pages [][]byte, cursor []byte, done func(c
 		for index := 0; index < len(pages) && err == nil; index++ {
 			records, err = mergeRecords(pages[index], records, cursor, s.logTime)
 		}
-		if err == nil && len(records) > 0 {
-			err = c.config.WritePage(s.section, records)
+		for err == nil && len(records) > 0 {
+			size := findPageEnd(records, 2*c.config.PageBytes) // Intents can make a page many times larger.
+			err = c.config.WritePage(s.section, records[:size])
+			records = records[size:]
 		}
 		c.executor.Submit(func() {
 			c.writingCount--
 			done(cursor, err)
 		})
 	})
+}
+
+// findPageEnd returns the size of the first of valid records, up to the one that reaches maxBytes.
+func findPageEnd(records []byte, maxBytes int) (size int) {
+	if len(records) <= maxBytes {
+		return len(records)
+	}
+	var record wire.Record
+	for size < maxBytes {
+		recordSize, _ := record.Decode(records[size:]) // mergeRecords has decoded it.
+		size += recordSize
+	}
+	return size
 }
 
 // mergeRecords returns the records that are live at logTime: those of newer, and those of older that

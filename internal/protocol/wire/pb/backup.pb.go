@@ -129,7 +129,7 @@ func (x PinnedSpan_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use PinnedSpan_State.Descriptor instead.
 func (PinnedSpan_State) EnumDescriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{7, 0}
+	return file_backup_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // Names the pins of one attempt at a backup in one group.
@@ -422,7 +422,10 @@ type PinDescription struct {
 	// At least the revision of every write to a key that the group owns.
 	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The spans of which the group stores anything, in key order.
-	Spans         []*PinnedSpan `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
+	Spans []*PinnedSpan `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
+	// The intents that change a key, in key order, and the commit records. Both include those of released spans.
+	Intents       []*PinnedIntent `protobuf:"bytes,4,rep,name=intents,proto3" json:"intents,omitempty"`
+	Commits       []*PinnedCommit `protobuf:"bytes,5,rep,name=commits,proto3" json:"commits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -478,6 +481,128 @@ func (x *PinDescription) GetSpans() []*PinnedSpan {
 	return nil
 }
 
+func (x *PinDescription) GetIntents() []*PinnedIntent {
+	if x != nil {
+		return x.Intents
+	}
+	return nil
+}
+
+func (x *PinDescription) GetCommits() []*PinnedCommit {
+	if x != nil {
+		return x.Commits
+	}
+	return nil
+}
+
+type PinnedIntent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded wire.TransactionID.
+	TransactionId []byte `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	// The encoded wire.Record that a commit stores. Its expiry is an argument of wire.ResolveExpiry. A delete
+	// stores an expired record.
+	Record        []byte `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinnedIntent) Reset() {
+	*x = PinnedIntent{}
+	mi := &file_backup_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinnedIntent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinnedIntent) ProtoMessage() {}
+
+func (x *PinnedIntent) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinnedIntent.ProtoReflect.Descriptor instead.
+func (*PinnedIntent) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PinnedIntent) GetTransactionId() []byte {
+	if x != nil {
+		return x.TransactionId
+	}
+	return nil
+}
+
+func (x *PinnedIntent) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+type PinnedCommit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded wire.TransactionID.
+	TransactionId []byte `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	LogTimeMs     int64  `protobuf:"varint,2,opt,name=log_time_ms,json=logTimeMs,proto3" json:"log_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinnedCommit) Reset() {
+	*x = PinnedCommit{}
+	mi := &file_backup_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinnedCommit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinnedCommit) ProtoMessage() {}
+
+func (x *PinnedCommit) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinnedCommit.ProtoReflect.Descriptor instead.
+func (*PinnedCommit) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PinnedCommit) GetTransactionId() []byte {
+	if x != nil {
+		return x.TransactionId
+	}
+	return nil
+}
+
+func (x *PinnedCommit) GetLogTimeMs() int64 {
+	if x != nil {
+		return x.LogTimeMs
+	}
+	return 0
+}
+
 type PinnedSpan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Route *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
@@ -490,7 +615,7 @@ type PinnedSpan struct {
 
 func (x *PinnedSpan) Reset() {
 	*x = PinnedSpan{}
-	mi := &file_backup_proto_msgTypes[7]
+	mi := &file_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +627,7 @@ func (x *PinnedSpan) String() string {
 func (*PinnedSpan) ProtoMessage() {}
 
 func (x *PinnedSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[7]
+	mi := &file_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +640,7 @@ func (x *PinnedSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinnedSpan.ProtoReflect.Descriptor instead.
 func (*PinnedSpan) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{7}
+	return file_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PinnedSpan) GetRoute() *Route {
@@ -553,7 +678,7 @@ type ReadPinRequest struct {
 
 func (x *ReadPinRequest) Reset() {
 	*x = ReadPinRequest{}
-	mi := &file_backup_proto_msgTypes[8]
+	mi := &file_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +690,7 @@ func (x *ReadPinRequest) String() string {
 func (*ReadPinRequest) ProtoMessage() {}
 
 func (x *ReadPinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[8]
+	mi := &file_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +703,7 @@ func (x *ReadPinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPinRequest.ProtoReflect.Descriptor instead.
 func (*ReadPinRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{8}
+	return file_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadPinRequest) GetPin() *PinName {
@@ -628,7 +753,7 @@ type PinPage struct {
 
 func (x *PinPage) Reset() {
 	*x = PinPage{}
-	mi := &file_backup_proto_msgTypes[9]
+	mi := &file_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +765,7 @@ func (x *PinPage) String() string {
 func (*PinPage) ProtoMessage() {}
 
 func (x *PinPage) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[9]
+	mi := &file_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +778,7 @@ func (x *PinPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinPage.ProtoReflect.Descriptor instead.
 func (*PinPage) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{9}
+	return file_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PinPage) GetRecords() []byte {
@@ -681,7 +806,7 @@ type RestoreIdempotencyRequest struct {
 
 func (x *RestoreIdempotencyRequest) Reset() {
 	*x = RestoreIdempotencyRequest{}
-	mi := &file_backup_proto_msgTypes[10]
+	mi := &file_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +818,7 @@ func (x *RestoreIdempotencyRequest) String() string {
 func (*RestoreIdempotencyRequest) ProtoMessage() {}
 
 func (x *RestoreIdempotencyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[10]
+	mi := &file_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +831,7 @@ func (x *RestoreIdempotencyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreIdempotencyRequest.ProtoReflect.Descriptor instead.
 func (*RestoreIdempotencyRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{10}
+	return file_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RestoreIdempotencyRequest) GetGroup() uint32 {
@@ -731,7 +856,7 @@ type RestoreIdempotencyResponse struct {
 
 func (x *RestoreIdempotencyResponse) Reset() {
 	*x = RestoreIdempotencyResponse{}
-	mi := &file_backup_proto_msgTypes[11]
+	mi := &file_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +868,7 @@ func (x *RestoreIdempotencyResponse) String() string {
 func (*RestoreIdempotencyResponse) ProtoMessage() {}
 
 func (x *RestoreIdempotencyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[11]
+	mi := &file_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +881,7 @@ func (x *RestoreIdempotencyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreIdempotencyResponse.ProtoReflect.Descriptor instead.
 func (*RestoreIdempotencyResponse) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{11}
+	return file_backup_proto_rawDescGZIP(), []int{13}
 }
 
 var File_backup_proto protoreflect.FileDescriptor
@@ -777,11 +902,19 @@ const file_backup_proto_rawDesc = "" +
 	"\x03pin\x18\x01 \x01(\v2\x14.hollowbrook.PinNameR\x03pin\x12,\n" +
 	"\x04last\x18\x02 \x01(\v2\x18.hollowbrook.LogPositionR\x04last\"\x11\n" +
 	"\x0fMarkLogResponse\"\x14\n" +
-	"\x12ReleasePinResponse\"{\n" +
+	"\x12ReleasePinResponse\"\xe5\x01\n" +
 	"\x0ePinDescription\x12\x1e\n" +
 	"\vlog_time_ms\x18\x01 \x01(\x03R\tlogTimeMs\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12-\n" +
-	"\x05spans\x18\x03 \x03(\v2\x17.hollowbrook.PinnedSpanR\x05spans\"\xee\x01\n" +
+	"\x05spans\x18\x03 \x03(\v2\x17.hollowbrook.PinnedSpanR\x05spans\x123\n" +
+	"\aintents\x18\x04 \x03(\v2\x19.hollowbrook.PinnedIntentR\aintents\x123\n" +
+	"\acommits\x18\x05 \x03(\v2\x19.hollowbrook.PinnedCommitR\acommits\"M\n" +
+	"\fPinnedIntent\x12%\n" +
+	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x12\x16\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record\"U\n" +
+	"\fPinnedCommit\x12%\n" +
+	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x12\x1e\n" +
+	"\vlog_time_ms\x18\x02 \x01(\x03R\tlogTimeMs\"\xee\x01\n" +
 	"\n" +
 	"PinnedSpan\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x123\n" +
@@ -824,7 +957,7 @@ func file_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_backup_proto_goTypes = []any{
 	(Section)(0),                       // 0: hollowbrook.Section
 	(PinnedSpan_State)(0),              // 1: hollowbrook.PinnedSpan.State
@@ -835,30 +968,34 @@ var file_backup_proto_goTypes = []any{
 	(*MarkLogResponse)(nil),            // 6: hollowbrook.MarkLogResponse
 	(*ReleasePinResponse)(nil),         // 7: hollowbrook.ReleasePinResponse
 	(*PinDescription)(nil),             // 8: hollowbrook.PinDescription
-	(*PinnedSpan)(nil),                 // 9: hollowbrook.PinnedSpan
-	(*ReadPinRequest)(nil),             // 10: hollowbrook.ReadPinRequest
-	(*PinPage)(nil),                    // 11: hollowbrook.PinPage
-	(*RestoreIdempotencyRequest)(nil),  // 12: hollowbrook.RestoreIdempotencyRequest
-	(*RestoreIdempotencyResponse)(nil), // 13: hollowbrook.RestoreIdempotencyResponse
-	(*Route)(nil),                      // 14: hollowbrook.Route
-	(*Span)(nil),                       // 15: hollowbrook.Span
+	(*PinnedIntent)(nil),               // 9: hollowbrook.PinnedIntent
+	(*PinnedCommit)(nil),               // 10: hollowbrook.PinnedCommit
+	(*PinnedSpan)(nil),                 // 11: hollowbrook.PinnedSpan
+	(*ReadPinRequest)(nil),             // 12: hollowbrook.ReadPinRequest
+	(*PinPage)(nil),                    // 13: hollowbrook.PinPage
+	(*RestoreIdempotencyRequest)(nil),  // 14: hollowbrook.RestoreIdempotencyRequest
+	(*RestoreIdempotencyResponse)(nil), // 15: hollowbrook.RestoreIdempotencyResponse
+	(*Route)(nil),                      // 16: hollowbrook.Route
+	(*Span)(nil),                       // 17: hollowbrook.Span
 }
 var file_backup_proto_depIdxs = []int32{
 	2,  // 0: hollowbrook.PauseLogRequest.pin:type_name -> hollowbrook.PinName
 	2,  // 1: hollowbrook.MarkLogRequest.pin:type_name -> hollowbrook.PinName
 	4,  // 2: hollowbrook.MarkLogRequest.last:type_name -> hollowbrook.LogPosition
-	9,  // 3: hollowbrook.PinDescription.spans:type_name -> hollowbrook.PinnedSpan
-	14, // 4: hollowbrook.PinnedSpan.route:type_name -> hollowbrook.Route
-	1,  // 5: hollowbrook.PinnedSpan.state:type_name -> hollowbrook.PinnedSpan.State
-	14, // 6: hollowbrook.PinnedSpan.origin:type_name -> hollowbrook.Route
-	2,  // 7: hollowbrook.ReadPinRequest.pin:type_name -> hollowbrook.PinName
-	0,  // 8: hollowbrook.ReadPinRequest.section:type_name -> hollowbrook.Section
-	15, // 9: hollowbrook.ReadPinRequest.span:type_name -> hollowbrook.Span
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	11, // 3: hollowbrook.PinDescription.spans:type_name -> hollowbrook.PinnedSpan
+	9,  // 4: hollowbrook.PinDescription.intents:type_name -> hollowbrook.PinnedIntent
+	10, // 5: hollowbrook.PinDescription.commits:type_name -> hollowbrook.PinnedCommit
+	16, // 6: hollowbrook.PinnedSpan.route:type_name -> hollowbrook.Route
+	1,  // 7: hollowbrook.PinnedSpan.state:type_name -> hollowbrook.PinnedSpan.State
+	16, // 8: hollowbrook.PinnedSpan.origin:type_name -> hollowbrook.Route
+	2,  // 9: hollowbrook.ReadPinRequest.pin:type_name -> hollowbrook.PinName
+	0,  // 10: hollowbrook.ReadPinRequest.section:type_name -> hollowbrook.Section
+	17, // 11: hollowbrook.ReadPinRequest.span:type_name -> hollowbrook.Span
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -873,7 +1010,7 @@ func file_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,176 @@
+package datapath
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+)
+
+const lockedKey = "k"
+
+func newTransactional(opcode wire.Opcode, key string, header wire.Transaction, steps ...wire.Operation) wire.Operation {
+	for index, step := range steps {
+		step.Sequence = uint64(index)
+		header.Steps = step.Append(header.Steps)
+	}
+	return wire.Operation{Opcode: opcode, Key: []byte(key), Value: header.Append(nil)}
+}
+
+// newHeader returns that of a transaction which is younger for a higher number.
+func newHeader(number uint64) wire.Transaction {
+	return wire.Transaction{ID: wire.TransactionID{Birth: simworld.Epoch.UnixMilli(), Random: number}}
+}
+
+func newPrepare(number uint64, step wire.Operation) wire.Operation {
+	return newTransactional(wire.OpPrepare, lockedKey, newHeader(number), step)
+}
+
+// newOnlyPrepare returns a prepare that may wait for any transaction.
+func newOnlyPrepare(number uint64, step wire.Operation) wire.Operation {
+	header := newHeader(number)
+	header.HoldsNoLock = true
+	return newTransactional(wire.OpPrepare, lockedKey, header, step)
+}
+
+func newFinish(number uint64, commitTime int64) wire.Operation {
+	header := newHeader(number)
+	header.CommitTime = commitTime
+	return newTransactional(wire.OpFinish, lockedKey, header)
+}
+
+func TestOperationsWaitForTheFinishOfAnIntent(t *testing.T) {
+	l := newOwner(t)
+	c := l.connect("client", transport.RoleWrite)
+	require.Equal(t, wire.StatusOK, c.run(newPrepare(1, newPut(lockedKey, "5"))).Status)
+	increment := wire.Operation{Opcode: wire.OpIncrement, Key: []byte(lockedKey), Options: wire.Options{Delta: 1}}
+	scan := wire.Operation{Opcode: wire.OpScan, Key: []byte(lockedKey), Options: wire.Options{Limit: 1}}
+	first := c.send(1, increment, chain(increment), newGet(lockedKey), scan, newGet("other"))
+	l.serve()
+	require.Equal(t, []wire.Status{0, 0, 0, 0, wire.StatusOK}, c.getStatuses(first))
+	entryCount := l.index
+	l.serve()
+	require.Equal(t, entryCount, l.index, "a waiting write is not proposed again")
+
+	c.run(newFinish(1, l.Now()))
+	require.Equal(t, "7", string(c.results[first+1].Value))
+	require.True(t, c.results[first+2].Found)
+	require.Equal(t, wire.StatusOK, c.results[first+3].Status)
+	require.Empty(t, l.server.parked.lockQueues)
+}
+
+func TestWaitForALockEndsWithItsOwnStatusOrARedirect(t *testing.T) {
+	l := newOwner(t)
+	c := l.connect("client", transport.RoleWrite)
+	c.run(newPrepare(1, newPut(lockedKey, "1")))
+	sequence := c.send(1, newGet(lockedKey))
+	l.serve()
+	l.world.RunFor(timing.MaxParkTime)
+	require.Equal(t, wire.StatusLocked, c.results[sequence].Status)
+
+	sequence = c.send(1, newPut(lockedKey, "2"))
+	l.serve()
+	l.release(keyspace.Route{ID: 1, Generation: 2, Group: 2, SourceGroup: 1})
+	l.serve()
+	require.Equal(t, wire.StatusRedirect, c.results[sequence].Status)
+}
+
+func TestWaitingPreparesResumeOneAtATimeInOrder(t *testing.T) {
+	l := newOwner(t)
+	c := l.connect("client", transport.RoleWrite)
+	put := newPut(lockedKey, "1")
+	c.run(newPrepare(1, put))
+	failing := put
+	failing.Condition = wire.ConditionPresent
+	first := c.send(1, newOnlyPrepare(2, failing), newOnlyPrepare(3, put), newOnlyPrepare(4, put))
+	l.serve()
+	waitCount := l.server.GetStats().LockWaitCount
+	c.send(1, newFinish(1, 0), newOnlyPrepare(5, put))
+	l.serve()
+	require.Equal(t, []wire.Status{wire.StatusConditionFailed, wire.StatusOK, 0, wire.StatusOK, 0}, c.getStatuses(first))
+	c.run(newFinish(3, 0))
+	require.Equal(t, wire.StatusOK, c.results[first+2].Status)
+	require.Equal(t, waitCount+1, l.server.GetStats().LockWaitCount, "no prepare has met a lock twice")
+}
+
+func TestReadersDoNotStarveAWaitingWrite(t *testing.T) {
+	l := newOwner(t)
+	c := l.connect("client", transport.RoleWrite)
+	get := newGet(lockedKey)
+	c.run(newPrepare(1, get))
+	first := c.send(1, newPut(lockedKey, "1"))
+	l.serve()
+	c.send(1, newPrepare(2, get), newOnlyPrepare(3, get), newOnlyPrepare(4, get))
+	l.serve()
+	require.Equal(t, []wire.Status{0, wire.StatusConflict, 0, 0}, c.getStatuses(first))
+	c.run(newFinish(1, 0))
+	ok := wire.StatusOK
+	require.Equal(t, []wire.Status{ok, wire.StatusConflict, ok, ok, ok}, c.getStatuses(first))
+}
+
+// The older transaction may be waiting for a lock that the younger one holds.
+func TestWaiterYieldsWhenAnOlderTransactionTakesTheLock(t *testing.T) {
+	l := newOwner(t)
+	c := l.connect("client", transport.RoleWrite)
+	put := newPut(lockedKey, "1")
+	c.run(newPrepare(9, put))
+	first := c.send(1, newPrepare(1, put), newPrepare(2, put))
+	l.serve()
+	c.run(newFinish(9, 0))
+	require.Equal(t, []wire.Status{wire.StatusOK, wire.StatusConflict, wire.StatusOK}, c.getStatuses(first))
+}
+
+func TestCleanupsPassAdmissionAndAFullDisk(t *testing.T) {
+	l := newOwner(t, func(config *Config) { config.CapacityLimit = 1 })
+	c := l.connect("client", transport.RoleWrite)
+	require.Equal(t, wire.StatusOK, c.run(newPrepare(1, newPut(lockedKey, "1"))).Status)
+	require.Equal(t, wire.StatusOverloaded, c.run(newPut("other", "1")).Status)
+	l.status.LogError = wire.ErrMalformed
+	require.Equal(t, wire.StatusDiskFull, c.run(newPrepare(2, newPut(lockedKey, "1"))).Status)
+	require.Equal(t, wire.StatusOK, c.run(newFinish(1, 0)).Status)
+	require.Equal(t, wire.StatusOK, c.run(newTransactional(wire.OpResolve, "a", newHeader(1))).Status)
+	require.Equal(t, wire.StatusOK, c.run(newTransactional(wire.OpForget, "a", newHeader(1))).Status)
+}
+
+func TestReaderMayRunOnlyTransactionsOfGets(t *testing.T) {
+	c := newOwner(t).connect("reader", transport.RoleRead)
+	get := newGet(lockedKey)
+	require.Equal(t, wire.StatusOK, c.run(newTransactional(wire.OpMultiGet, "a", wire.Transaction{}, get)).Status)
+	require.Equal(t, wire.StatusOK, c.run(newPrepare(1, get)).Status)
+	require.Equal(t, wire.StatusOK, c.run(newFinish(1, 0)).Status)
+	commit := newTransactional(wire.OpCommit, "a", wire.Transaction{}, get, newPut("b", "1"))
+	require.Equal(t, wire.StatusPermissionDenied, c.run(commit).Status)
+}
+
+func TestTransactionIsNeverChained(t *testing.T) {
+	c := newOwner(t).connect("client", transport.RoleWrite)
+	c.send(1, newTransactional(wire.OpCommit, "a", wire.Transaction{}), chain(newGet("a")))
+	require.True(t, c.isClosed)
+}
+
+func TestCommitWhoseAnchorIsImportedFetchesItsOtherKeys(t *testing.T) {
+	route := keyspace.Route{ID: 1, Generation: 2, Group: 2, SourceGroup: 1}
+	target := newLeader(t, 2)
+	target.applyRoutes(route)
+	acquire := &pb.AcquireCommand{Route: pb.NewRoute(route), ReleaseRecord: newOwner(t).release(route)}
+	target.applyOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Acquire{Acquire: acquire}})
+	imported := &pb.ImportCommand{Generation: 2, Interval: pb.NewSpan(keyspace.Span{End: []byte("b")}), Data: []byte{1}}
+	target.applyOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: imported}})
+
+	c := target.connect("client", transport.RoleWrite)
+	first := c.send(2, newTransactional(wire.OpCommit, "a", wire.Transaction{}, newGet("a"), newGet("z")), newFinish(1, 0))
+	target.serve()
+	require.Equal(t, []wire.Status{0, wire.StatusOK}, c.getStatuses(first))
+	require.Len(t, target.fetches, 1)
+	target.fetches[0].Done(2)
+	target.world.RunFor(time.Millisecond)
+	target.serve()
+	require.Equal(t, wire.StatusOK, c.results[first].Status)
+}

@@ -1,0 +1,96 @@
+package resolver
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/transactions"
+	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+)
+
+var testID = wire.TransactionID{Birth: 1, Random: 2}
+
+// harness is a resolver whose operations the test answers.
+type harness struct {
+	t        *testing.T
+	world    *simworld.World
+	table    *transactions.Table
+	isLeader bool
+	// pending has the unanswered operations by their description.
+	pending map[string]func(*wire.Result, error)
+}
+
+func newHarness(t *testing.T) *harness {
+	h := &harness{
+		t: t, world: simworld.NewWorld(1), table: transactions.NewTable(), isLeader: true,
+		pending: map[string]func(*wire.Result, error){},
+	}
+	process := h.world.NewProcess("node", transport.RoleNode)
+	Start(Config{
+		Platform: process, Executor: process.NewExecutor("resolver"), Logger: slog.New(slog.DiscardHandler),
+		IsLeader: func() bool { return h.isLeader },
+		ListBacklog: func(last transactions.Serial) (transactions.Backlog, transactions.Serial) {
+			return h.table.ListBacklog(last, func([]byte) bool { return true }), h.table.LastSerial()
+		},
+		Submit: func(operation *wire.Operation, _ time.Duration, done func(*wire.Result, error)) {
+			require.NoError(t, operation.Validate())
+			description := fmt.Sprintf("%s %s %d", operation.Opcode, operation.Key, operation.GetTransaction().CommitTime)
+			require.NotContains(t, h.pending, description)
+			h.pending[description] = done
+		},
+	})
+	return h
+}
+
+func (h *harness) answer(description string, result *wire.Result, err error) {
+	h.t.Helper()
+	done := h.pending[description]
+	require.NotNil(h.t, done, "%q is not among %v", description, h.pending)
+	delete(h.pending, description)
+	done(result, err)
+}
+
+func TestIntentIsFinishedAsItsAnchorDecides(t *testing.T) {
+	for _, commitTime := range []int64{0, 77} {
+		h := newHarness(t)
+		h.table.AddIntent(transactions.Intent{ID: testID, Key: []byte("key"), Anchor: []byte("anchor")})
+		h.world.RunFor(timing.ResolveDelay - pollInterval/2)
+		require.Empty(t, h.pending, "the coordinator still has time")
+		h.world.RunFor(time.Second)
+		h.answer("resolve anchor 0", nil, errors.New("timed out"))
+		require.Empty(t, h.pending, "silence is no abort")
+		h.world.RunFor(pollInterval)
+		decision := (&wire.TransactionResult{Time: commitTime}).Append(nil)
+		h.answer("resolve anchor 0", &wire.Result{Status: wire.StatusOK, Value: decision}, nil)
+		h.answer(fmt.Sprint("finish key ", commitTime), &wire.Result{Status: wire.StatusOK}, nil)
+	}
+}
+
+func TestCommitRecordIsForgottenOnlyAfterEveryFinish(t *testing.T) {
+	h := newHarness(t)
+	h.isLeader = false
+	participants := wire.AppendBytes(wire.AppendBytes(nil, []byte("a")), []byte("b"))
+	h.table.AddCommit(transactions.CommitRecord{ID: testID, Anchor: []byte("anchor"), Participants: participants, Time: 7})
+	h.world.RunFor(time.Second)
+	require.Empty(t, h.pending)
+
+	h.isLeader = true
+	h.world.RunFor(pollInterval)
+	success := &wire.Result{Status: wire.StatusOK}
+	h.answer("finish a 7", nil, errors.New("timed out"))
+	h.answer("finish b 7", success, nil)
+	require.Empty(t, h.pending)
+	h.world.RunFor(pollInterval)
+	h.answer("finish a 7", success, nil)
+	require.Len(t, h.pending, 1)
+	h.answer("finish b 7", success, nil)
+	h.answer("forget anchor 0", success, nil)
+}
