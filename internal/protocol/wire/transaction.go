@@ -102,7 +102,8 @@ type Transaction struct {
 	// PreparedResults is the concatenated [TransactionResult.Steps] of the OpPrepare operations. An OpCommit
 	// includes them in its own result, and so in its idempotency record. Without an idempotency key it may be empty.
 	PreparedResults []byte
-	// HasFailed is set on an OpCommit without Steps and Participants whose PreparedResults is one failed step.
+	// HasFailed is set on an OpCommit without Steps and Participants whose PreparedResults is one failed step, or
+	// a result with StatusValueTooLarge and its Value.
 	HasFailed bool
 	// CommitTime is, for OpFinish, the [TransactionResult.Time] of the commit, or 0 to discard the intent.
 	CommitTime int64

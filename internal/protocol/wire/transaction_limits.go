@@ -59,7 +59,8 @@ func (t *Transaction) validatePreparedResults() error {
 		}
 		rest = rest[size:]
 	}
-	isFailure := count == 1 && result.Status.IsStepFailure() && len(t.Steps) == 0 && len(t.Participants) == 0
+	hasFailureStatus := result.Status.IsStepFailure() || result.Status == StatusValueTooLarge
+	isFailure := count == 1 && hasFailureStatus && len(t.Steps) == 0 && len(t.Participants) == 0
 	if t.HasFailed && !isFailure {
 		return newInvalidError("a failed transaction has %d prepared results, expected one failed step and no other work",
 			int64(count))

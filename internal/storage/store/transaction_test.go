@@ -293,10 +293,15 @@ func TestOnlyOutcomesAreStoredUnderAnIdempotencyKey(t *testing.T) {
 	expired := wire.Transaction{ID: wire.TransactionID{Birth: 1}}
 	require.Equal(t, wire.StatusAborted, r.write(newIdempotentCommit(expired, newPut("a", "1"))).Status)
 
+	tooLarge := wire.Result{Status: wire.StatusValueTooLarge, Value: []byte{100}}
+	oversized := newIdempotentCommit(wire.Transaction{PreparedResults: tooLarge.Append(nil), HasFailed: true})
+	require.Equal(t, tooLarge, r.write(oversized))
+
 	failure := wire.Result{Sequence: 1, Status: wire.StatusOutOfBounds}
 	failed := newIdempotentCommit(wire.Transaction{PreparedResults: failure.Append(nil), HasFailed: true})
 	require.Equal(t, []uint64{1}, listStepIndexes(t, r.write(failed), wire.StatusOutOfBounds))
 	result := r.write(newIdempotentCommit(wire.Transaction{}, newPut("a", "1")))
 	require.Equal(t, []uint64{1}, listStepIndexes(t, result, wire.StatusOutOfBounds))
 	require.False(t, r.read(newGet("a")).Found)
+	require.Equal(t, wire.StatusOutOfBounds, r.write(oversized).Status)
 }

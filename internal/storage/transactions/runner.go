@@ -71,6 +71,12 @@ func (r *Runner) AddPreparedResults(transaction *wire.Transaction) {
 	for rest := transaction.PreparedResults; len(rest) > 0; {
 		size, _ := result.Decode(rest) // Operation.Validate has decoded it.
 		rest = rest[size:]
+		if transaction.HasFailed && result.Status == wire.StatusValueTooLarge {
+			reader := wire.NewReader(result.Value)
+			r.status = wire.StatusValueTooLarge
+			r.valueBytes = int(reader.Uint32())
+			return
+		}
 		r.addResult(&result, transaction.HasFailed)
 	}
 }
@@ -186,7 +192,7 @@ func (r *Runner) RefuseStep(step *wire.Operation) {
 // GetResult returns the operation's result. It is valid until the next Begin.
 func (r *Runner) GetResult() wire.Result {
 	result := wire.Result{Sequence: r.operation.Sequence, Status: r.status, Value: r.results}
-	if r.status != wire.StatusNotOwned && r.isTooLarge() {
+	if r.status == wire.StatusValueTooLarge || r.status != wire.StatusNotOwned && r.isTooLarge() {
 		result.Status = wire.StatusValueTooLarge
 		result.Value = binary.AppendUvarint(nil, uint64(max(r.valueBytes, len(r.results), len(r.copies))))
 	}
