@@ -5,7 +5,6 @@ package faulttest
 import (
 	"fmt"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -156,7 +155,7 @@ func (b *bank) check(captured *backup, minCount int) error {
 	sums := map[string]int{}
 	for key, value := range captured.values {
 		amount, _ := strconv.Atoi(value) // The bank has written all keys.
-		sums[key[strings.Index(key, "/"):]] += amount
+		sums[key[len(formatKey(0)):]] += amount
 	}
 	if count := sums[counterSuffix]; sums[accountSuffix] != 0 || count < minCount || count > b.startedCount {
 		return fmt.Errorf("the accounts sum to %d after %d transfers, expected 0 after %d to %d",
