@@ -18,8 +18,8 @@ var simulatedDirectories = []string{"access", "base", "consensus", "control", "p
 
 // systemPackages are the exceptions: they implement the platform, or serve only real sockets.
 var systemPackages = []string{
-	"access/gateway", "access/resp", "access/script", "base/platform", "process/httpserver", "protocol/security",
-	"protocol/transport", "protocol/connlimit",
+	"access/combiner", "access/gateway", "access/resp", "access/script", "base/platform", "process/httpserver",
+	"protocol/security", "protocol/transport", "protocol/connlimit",
 }
 
 var (

@@ -1,0 +1,182 @@
+// Package combiner runs jobs that decide what to write from what they read, such as scripts, as transactions.
+//
+// A job runs in the gateway, on a [View] of the records that it needs. Its writes are then committed on the
+// condition that those records still have their revisions, and otherwise it runs again. Alone, that would collapse
+// on a contended key. So the jobs that share a key wait in one queue. A round runs many of them, each on the state
+// that the previous one left, and commits their net effect as one transaction.
+//
+// Correctness rests only on the condition of the commit. Queues and cached records may be wrong or duplicated, as
+// they are between gateways, at the cost of a repeated round.
+package combiner
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/budget"
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+// The causes with which a job fails, besides its own and those of the store.
+var (
+	ErrTooLarge = fmt.Errorf("a transaction may have at most %d keys, %d operations and %d MiB",
+		wire.MaxTransactionKeyCount, wire.MaxTransactionStepCount, wire.MaxTransactionSize>>20)
+	ErrNoMemory = errors.New("the memory budget has no room for the values")
+	errExpired  = fmt.Errorf("%w: the command waited behind others on its keys, or others kept changing them",
+		dispatch.ErrTimeout)
+)
+
+// Outcome is the result of a transaction.
+type Outcome struct {
+	Status wire.Status
+	// Results has an element for each operation if Status is StatusOK. With StatusConditionFailed it has only that
+	// of the failed operation.
+	Results []wire.Result
+}
+
+// Store is the cluster.
+type Store interface {
+	// Transact runs operations as one transaction, and waits for its outcome. An error is a [*dispatch.Error].
+	Transact(operations []wire.Operation, deadline time.Duration) (Outcome, error)
+	// GetClusterTime returns the time that expires keys, in Unix milliseconds.
+	GetClusterTime() int64
+}
+
+// Job is work that is atomic. Its methods are called on another goroutine, one at a time.
+type Job interface {
+	// ListKeys returns the keys that Run probably uses. They select the queue, and are read together.
+	ListKeys() [][]byte
+	// Run may be called many times, of which only the last counts. It returns [View.Err] if that is not nil. Any
+	// error discards its writes.
+	Run(view *View) error
+	// Finish is called once: with nil after the commit of the last run, or else with a [*dispatch.Error].
+	Finish(err error)
+}
+
+// Request is jobs that take effect in order.
+type Request struct {
+	Jobs []Job
+	// Store runs the transactions of the rounds that begin with this request.
+	Store Store
+	// Deadline is on the monotonic clock. No commit begins after StartLimit.
+	Deadline, StartLimit time.Duration
+
+	// owners has an element for each claim of a key by this request.
+	owners          []*keyOwner
+	unfinishedCount int
+	// hasMoved is set once the request has changed its queue.
+	hasMoved bool
+}
+
+// keyOwner directs the requests that use key to one queue.
+type keyOwner struct {
+	key        string
+	queue      *queue
+	claimCount int
+}
+
+// Counters are a combiner's totals.
+type Counters struct {
+	// Jobs counts the jobs that have committed, and Rounds the rounds in which they did.
+	Jobs, Rounds atomic.Uint64
+	// Conflicts counts the rounds that were discarded because a record had changed.
+	Conflicts atomic.Uint64
+}
+
+// Combiner is safe for concurrent use. It has one goroutine for each queue that is not empty.
+type Combiner struct {
+	Counters Counters
+	platform platform.Platform
+	memory   *budget.Budget
+
+	// mutex also guards the fields of the queues that say so.
+	mutex  sync.Mutex
+	owners map[string]*keyOwner
+}
+
+// New returns a combiner that charges memory for the values that it holds.
+func New(clock platform.Platform, memory *budget.Budget) *Combiner {
+	return &Combiner{platform: clock, memory: memory, owners: map[string]*keyOwner{}}
+}
+
+// maxLateness bounds how long after its deadline a request may still wait behind others.
+const maxLateness = 100 * time.Millisecond
+
+// Submit queues a request that has at least one job. The combiner owns it from then on.
+func (c *Combiner) Submit(request *Request) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	q := c.findQueue(request)
+	if q == nil {
+		q = newQueue(c)
+		go q.runRounds()
+	}
+	c.addRequest(q, request)
+}
+
+func (c *Combiner) findQueue(request *Request) *queue {
+	for _, job := range request.Jobs {
+		for _, key := range job.ListKeys() {
+			if owner := c.owners[string(key)]; owner != nil && owner.queue.canAccept(request) {
+				return owner.queue
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Combiner) addRequest(q *queue, request *Request) {
+	q.incoming = append(q.incoming, request)
+	q.latestDeadline = max(q.latestDeadline, request.Deadline)
+	for _, job := range request.Jobs {
+		for _, key := range job.ListKeys() {
+			c.claimKey(q, request, key)
+		}
+	}
+}
+
+// claimKey makes q the owner of key until request ends, unless another queue is.
+func (c *Combiner) claimKey(q *queue, request *Request, key []byte) {
+	owner := c.owners[string(key)]
+	if owner == nil {
+		owner = &keyOwner{key: string(key), queue: q}
+		c.owners[owner.key] = owner
+	}
+	if owner.queue == q {
+		owner.claimCount++
+		request.owners = append(request.owners, owner)
+	}
+}
+
+func (c *Combiner) releaseKeys(request *Request) {
+	for _, owner := range request.owners {
+		owner.claimCount--
+		if owner.claimCount == 0 {
+			delete(c.owners, owner.key)
+		}
+	}
+	request.owners = nil
+}
+
+// followKey is called when a request of q turns out to need key. If canMove is set and another queue owns the key,
+// the request moves there, at most once. So jobs also combine on a key that they do not list.
+func (c *Combiner) followKey(q *queue, request *Request, key []byte, canMove bool) (hasMoved bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	owner := c.owners[string(key)]
+	isForeign := owner != nil && owner.queue != q
+	if canMove && isForeign && !request.hasMoved && owner.queue.canAccept(request) {
+		request.hasMoved = true
+		c.releaseKeys(request)
+		c.claimKey(owner.queue, request, key)
+		c.addRequest(owner.queue, request)
+		return true
+	}
+	c.claimKey(q, request, key)
+	return false
+}

@@ -1,0 +1,309 @@
+package combiner
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/budget"
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/semantics"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+const testTimeout = time.Minute
+
+// memoryStore runs transactions on a map. Its log time is ahead of the time that it reports by storeTimeLead.
+type memoryStore struct {
+	mutex    sync.Mutex
+	records  map[string]semantics.Record
+	revision uint64
+	// beforeTransaction, unless nil, runs first in each transaction, and may fail it.
+	beforeTransaction func(number int) error
+	transactionCount  int
+}
+
+const reportedTime, storeTimeLead = 1_000_000, 500
+
+func (s *memoryStore) GetClusterTime() int64 { return reportedTime }
+
+func (s *memoryStore) Transact(operations []wire.Operation, _ time.Duration) (outcome Outcome, err error) {
+	s.mutex.Lock()
+	s.transactionCount++
+	number := s.transactionCount
+	s.mutex.Unlock()
+	if s.beforeTransaction != nil {
+		if err := s.beforeTransaction(number); err != nil {
+			return outcome, err
+		}
+	}
+	if len(operations) > wire.MaxTransactionKeyCount {
+		return outcome, &dispatch.Error{Cause: wire.ErrInvalidOperation}
+	}
+	return s.applyOperations(operations...), nil
+}
+
+func (s *memoryStore) applyOperations(operations ...wire.Operation) (outcome Outcome) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	changes := map[string]semantics.Record{}
+	for _, operation := range operations {
+		var evaluation semantics.Evaluation
+		current := s.records[string(operation.Key)]
+		s.revision++
+		if evaluation.Evaluate(&operation, &current, reportedTime+storeTimeLead, s.revision) {
+			evaluation.Next.Value = bytes.Clone(evaluation.Next.Value)
+			changes[string(operation.Key)] = evaluation.Next
+		}
+		if operation.Condition == wire.ConditionRevision && operation.ExpectedRevision != current.Revision {
+			return Outcome{Status: wire.StatusConditionFailed, Results: []wire.Result{evaluation.Result}}
+		}
+		outcome.Results = append(outcome.Results, evaluation.Result)
+	}
+	maps.Copy(s.records, changes)
+	outcome.Status = wire.StatusOK
+	return outcome
+}
+
+func (s *memoryStore) getRecord(key string) semantics.Record {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.records[key]
+}
+
+type testJob struct {
+	keys    [][]byte
+	run     func(view *View)
+	outcome chan error
+}
+
+func (j *testJob) ListKeys() [][]byte { return j.keys }
+func (j *testJob) Finish(err error)   { j.outcome <- err }
+
+func (j *testJob) Run(view *View) error {
+	j.run(view)
+	return view.Err()
+}
+
+type fixture struct {
+	*Combiner
+	store *memoryStore
+}
+
+// newFixture returns a combiner that must hold no key and no memory when the test ends.
+func newFixture(t *testing.T, store *memoryStore) fixture {
+	if store.records == nil {
+		store.records = map[string]semantics.Record{}
+	}
+	c := New(platform.New(), budget.New(64<<20, func() int { return 0 }))
+	t.Cleanup(func() {
+		require.Eventually(t, func() bool {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			return len(c.owners) == 0 && c.memory.Used() == 0
+		}, testTimeout, time.Millisecond)
+	})
+	return fixture{c, store}
+}
+
+func (f fixture) submitJob(run func(view *View), keys ...string) (outcome chan error) {
+	job := &testJob{run: run, outcome: make(chan error, 1)}
+	for _, key := range keys {
+		job.keys = append(job.keys, []byte(key))
+	}
+	f.Submit(&Request{Jobs: []Job{job}, Store: f.store, Deadline: time.Hour, StartLimit: time.Hour})
+	return job.outcome
+}
+
+func newPut(key, value string) *wire.Operation {
+	return &wire.Operation{Opcode: wire.OpPut, Key: []byte(key), Value: []byte(value)}
+}
+
+// newIncrement returns a job that reads and then writes a counter.
+func newIncrement(key string) func(view *View) {
+	return func(view *View) {
+		count, _ := strconv.Atoi(string(view.GetRecord([]byte(key)).Value))
+		view.Apply(newPut(key, strconv.Itoa(count+1)))
+	}
+}
+
+// newBlockedFixture returns a fixture whose first transaction has begun, and waits for release.
+func newBlockedFixture(t *testing.T, later func(number int) error) (f fixture, first chan error, release func()) {
+	hasBegun := make(chan struct{})
+	isReleased := make(chan struct{})
+	f = newFixture(t, &memoryStore{beforeTransaction: func(number int) error {
+		if number == 1 {
+			close(hasBegun)
+			<-isReleased
+		} else if later != nil {
+			return later(number)
+		}
+		return nil
+	}})
+	first = f.submitJob(newIncrement("hot"), "hot")
+	<-hasBegun
+	return f, first, func() { close(isReleased) }
+}
+
+func (f fixture) countClaims(key string) int {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.owners[key].claimCount
+}
+
+func TestJobsOnOneKeyShareCommits(t *testing.T) {
+	for _, keys := range [][]string{{"hot"}, nil} {
+		f, first, release := newBlockedFixture(t, nil)
+		const jobCount = 500
+		outcomes := []chan error{first}
+		for range jobCount - 1 {
+			outcomes = append(outcomes, f.submitJob(newIncrement("hot"), keys...))
+		}
+		require.Eventually(t, func() bool { return f.countClaims("hot") > jobCount }, testTimeout, time.Millisecond)
+		require.Empty(t, first, "a job has finished before its commit")
+		release()
+		for _, outcome := range outcomes {
+			require.NoError(t, <-outcome)
+		}
+		require.Equal(t, strconv.Itoa(jobCount), string(f.store.getRecord("hot").Value))
+		require.Zero(t, f.Counters.Conflicts.Load())
+		require.Less(t, f.Counters.Rounds.Load(), uint64(jobCount/2))
+	}
+}
+
+func TestRoundsStayWithinTheKeyLimit(t *testing.T) {
+	f, first, release := newBlockedFixture(t, nil)
+	outcomes := []chan error{first}
+	for index := range 300 {
+		order := fmt.Sprint("order:", index)
+		outcomes = append(outcomes, f.submitJob(func(view *View) {
+			newIncrement("hot")(view)
+			newIncrement(order)(view)
+		}, "hot", order))
+	}
+	tooLarge := f.submitJob(func(view *View) {
+		for index := range wire.MaxTransactionKeyCount {
+			newIncrement("hot")(view)
+			newIncrement(fmt.Sprint("order:", index))(view)
+		}
+	}, "hot")
+	release()
+	for _, outcome := range outcomes {
+		require.NoError(t, <-outcome)
+	}
+	require.ErrorIs(t, <-tooLarge, ErrTooLarge)
+	require.Equal(t, "301", string(f.store.getRecord("hot").Value))
+	for index := range 300 {
+		require.Equal(t, "1", string(f.store.getRecord(fmt.Sprint("order:", index)).Value))
+	}
+}
+
+func TestFailedJobLeavesNoWriteInItsRound(t *testing.T) {
+	f, first, release := newBlockedFixture(t, nil)
+	cause := errors.New("the job failed")
+	before := f.submitJob(newIncrement("hot"), "hot")
+	failed := f.submitJob(func(view *View) {
+		view.Apply(newPut("hot", "100"))
+		view.Apply(newPut("other", "1"))
+		view.Fail(cause)
+	}, "hot")
+	after := f.submitJob(newIncrement("hot"), "hot")
+	release()
+	require.NoError(t, errors.Join(<-first, <-before, <-after))
+	err := <-failed
+	require.ErrorIs(t, err, cause)
+	require.ErrorIs(t, err, dispatch.ErrNotApplied)
+	require.Equal(t, "3", string(f.store.getRecord("hot").Value))
+	require.False(t, f.store.getRecord("other").Present)
+}
+
+// Another writer changes the key after the first job's commit, while the record is cached.
+func TestReadOfACachedRecordIsVerified(t *testing.T) {
+	var f fixture
+	f, first, release := newBlockedFixture(t, func(number int) error {
+		if number == 3 {
+			f.store.applyOperations(*newPut("hot", "changed"))
+		}
+		return nil
+	})
+	var value string
+	read := f.submitJob(func(view *View) { value = string(view.GetRecord([]byte("hot")).Value) }, "hot")
+	release()
+	require.NoError(t, errors.Join(<-first, <-read))
+	require.Equal(t, "changed", value)
+}
+
+func TestReadsOfSeparateLoadsAreVerified(t *testing.T) {
+	store := &memoryStore{}
+	store.beforeTransaction = func(number int) error {
+		if number == 2 {
+			store.applyOperations(*newPut("a", "1"), *newPut("b", "1"))
+		}
+		return nil
+	}
+	var values string
+	require.NoError(t, <-newFixture(t, store).submitJob(func(view *View) {
+		values = string(view.GetRecord([]byte("a")).Value) + string(view.GetRecord([]byte("b")).Value)
+	}))
+	require.Equal(t, "11", values)
+}
+
+func TestUnknownOutcomeIsReportedAndNotRepeated(t *testing.T) {
+	f, first, release := newBlockedFixture(t, func(number int) error {
+		if number == 2 {
+			return &dispatch.Error{Cause: dispatch.ErrTimeout, Unknown: true}
+		}
+		return nil
+	})
+	second := f.submitJob(newIncrement("hot"), "hot")
+	release()
+	require.ErrorIs(t, <-first, dispatch.ErrUnknownOutcome)
+	require.NoError(t, <-second)
+	require.Equal(t, "1", string(f.store.getRecord("hot").Value))
+}
+
+func TestExpiredJobDoesNotRun(t *testing.T) {
+	f := newFixture(t, &memoryStore{})
+	job := &testJob{run: newIncrement("hot"), outcome: make(chan error, 1)}
+	f.Submit(&Request{Jobs: []Job{job}, Store: f.store})
+	require.ErrorIs(t, <-job.outcome, dispatch.ErrTimeout)
+	require.Zero(t, f.store.transactionCount)
+}
+
+// A lock must not expire early because the gateway's clock is behind.
+func TestTimeToLiveCountsFromTheCommit(t *testing.T) {
+	f := newFixture(t, &memoryStore{})
+	put := newPut("lock", "1")
+	put.Expiry = 1000
+	require.NoError(t, <-f.submitJob(func(view *View) { view.Apply(put) }))
+	require.Equal(t, 1, f.store.transactionCount, "a blind put needs no read")
+	increment := &wire.Operation{Opcode: wire.OpIncrement, Key: put.Key, Options: wire.Options{Delta: 1}}
+	require.NoError(t, <-f.submitJob(func(view *View) { view.Apply(increment) }))
+	require.EqualValues(t, reportedTime+storeTimeLead+put.Expiry, f.store.getRecord("lock").ExpiresAt)
+}
+
+func TestCombinersShareAKey(t *testing.T) {
+	store := &memoryStore{beforeTransaction: func(int) error {
+		time.Sleep(100 * time.Microsecond)
+		return nil
+	}}
+	fixtures := []fixture{newFixture(t, store), newFixture(t, store), newFixture(t, store)}
+	var clients sync.WaitGroup
+	for index := range 30 {
+		clients.Go(func() {
+			for range 20 {
+				require.NoError(t, <-fixtures[index%len(fixtures)].submitJob(newIncrement("hot"), "hot"))
+			}
+		})
+	}
+	clients.Wait()
+	require.Equal(t, "600", string(store.getRecord("hot").Value))
+}

@@ -1,0 +1,218 @@
+package combiner
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+const (
+	// maxRunTime is how long a round may start further jobs.
+	maxRunTime = 20 * time.Millisecond
+	// After a conflict, a queue takes turns with the other writers of its keys for contentionTime.
+	contentionTime = 100 * time.Millisecond
+	// From starvationTime without a commit on, each conflict halves a round, because the shortest round wins a race.
+	starvationTime = 50 * time.Millisecond
+)
+
+// queuedJob is a job that has not finished.
+type queuedJob struct {
+	Job
+	request *Request
+}
+
+// queue runs the jobs that share keys. Its fields belong to its goroutine unless they say otherwise.
+type queue struct {
+	combiner *Combiner
+	// The combiner's mutex guards incoming and latestDeadline.
+	incoming       []*Request
+	latestDeadline time.Duration
+
+	jobs []queuedJob
+	// finished has the requests whose keys are not released yet.
+	finished []*Request
+	view     View
+	// maxJobCount bounds the next round, unless it is 0.
+	maxJobCount int
+	// progressTime is when the queue began or last committed, and contentionEnd when it stops taking turns.
+	progressTime, contentionEnd time.Duration
+}
+
+func newQueue(c *Combiner) *queue {
+	return &queue{combiner: c, view: View{memory: c.memory}, progressTime: c.platform.Monotonic()}
+}
+
+// canAccept reports whether the earlier requests of q end in time for request.
+func (q *queue) canAccept(request *Request) bool {
+	return q.latestDeadline <= request.Deadline+maxLateness
+}
+
+func (q *queue) runRounds() {
+	for q.takeRequests() {
+		q.failExpiredJobs()
+		if len(q.jobs) > 0 {
+			q.runRound()
+		}
+	}
+	q.view.dropRecords()
+}
+
+// takeRequests reports whether there are jobs. If not, q owns no key, and gets no more requests.
+func (q *queue) takeRequests() bool {
+	c := q.combiner
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, request := range q.finished {
+		c.releaseKeys(request)
+	}
+	for _, request := range q.incoming {
+		request.unfinishedCount = len(request.Jobs)
+		for _, job := range request.Jobs {
+			q.jobs = append(q.jobs, queuedJob{job, request})
+		}
+	}
+	clear(q.finished)
+	clear(q.incoming)
+	q.finished = q.finished[:0]
+	q.incoming = q.incoming[:0]
+	return len(q.jobs) > 0
+}
+
+// finishJobs ends the jobs from index start up to end, and removes them.
+func (q *queue) finishJobs(start, end int, err error) {
+	for _, job := range q.jobs[start:end] {
+		q.finishJob(job, err)
+	}
+	q.jobs = slices.Delete(q.jobs, start, end)
+}
+
+func (q *queue) finishJob(job queuedJob, err error) {
+	job.request.unfinishedCount--
+	if job.request.unfinishedCount == 0 {
+		q.finished = append(q.finished, job.request)
+	}
+	job.Finish(err)
+}
+
+func (q *queue) failExpiredJobs() {
+	now := q.combiner.platform.Monotonic()
+	q.jobs = slices.DeleteFunc(q.jobs, func(job queuedJob) bool {
+		isExpired := now >= job.request.StartLimit
+		if isExpired {
+			q.finishJob(job, &dispatch.Error{Cause: errExpired})
+		}
+		return isExpired
+	})
+}
+
+func getEarliestLimits(jobs []queuedJob) (deadline, startLimit time.Duration) {
+	deadline = math.MaxInt64
+	startLimit = math.MaxInt64
+	for _, job := range jobs {
+		deadline = min(deadline, job.request.Deadline)
+		startLimit = min(startLimit, job.request.StartLimit)
+	}
+	return deadline, startLimit
+}
+
+// runRound runs the first jobs, and commits them.
+func (q *queue) runRound() {
+	clock := q.combiner.platform
+	store := q.jobs[0].request.Store
+	q.view.beginRound(store.GetClusterTime())
+	jobCount := q.runJobs(store)
+	deadline, startLimit := getEarliestLimits(q.jobs[:jobCount])
+	commitTime := clock.Monotonic()
+	if jobCount == 0 || commitTime >= startLimit {
+		return
+	}
+	isCommitted, err := q.view.commit(store, deadline)
+	now := clock.Monotonic()
+	counters := &q.combiner.Counters
+	switch {
+	case err != nil:
+		q.finishJobs(0, jobCount, err)
+	case isCommitted:
+		counters.Rounds.Add(1)
+		counters.Jobs.Add(uint64(jobCount))
+		q.finishJobs(0, jobCount, nil)
+		q.maxJobCount = 0
+		q.progressTime = now
+		if now < q.contentionEnd {
+			// The others learn the new revision a round trip later than this queue, which would always win.
+			time.Sleep(rand.N(2*min(now-commitTime, maxRunTime) + 1))
+		}
+	default:
+		counters.Conflicts.Add(1)
+		q.contentionEnd = now + contentionTime
+		if now-q.progressTime >= starvationTime {
+			q.maxJobCount = (jobCount + 1) / 2
+		}
+	}
+}
+
+// runJobs returns the number of jobs, at the front of the queue, whose effects the view has.
+func (q *queue) runJobs(store Store) (jobCount int) {
+	clock := q.combiner.platform
+	startTime := clock.Monotonic()
+	for jobCount < len(q.jobs) {
+		if jobCount > 0 && (jobCount == q.maxJobCount || clock.Monotonic()-startTime >= maxRunTime) {
+			break
+		}
+		err := q.view.runJob(q.jobs[jobCount])
+		if errors.Is(err, errNotLoaded) {
+			if len(q.view.used) == wire.MaxTransactionKeyCount {
+				break
+			} else if q.followMissingKey(jobCount) {
+				continue
+			}
+			deadline, _ := getEarliestLimits(q.jobs)
+			err = q.view.loadRecords(store, deadline, q.jobs[jobCount:])
+			if jobCount == 0 {
+				startTime = clock.Monotonic() // Otherwise a slow network would leave each round one job.
+			}
+			if err == nil {
+				continue
+			}
+		}
+		switch {
+		case err == nil:
+			jobCount++
+		case jobCount > 0 && errors.Is(err, ErrTooLarge):
+			return jobCount
+		default:
+			q.finishJobs(jobCount, jobCount+1, getRefusal(err))
+			return jobCount // The others may have expired meanwhile.
+		}
+	}
+	return jobCount
+}
+
+// followMissingKey reports whether the job at index has left for the queue of the key that it lacks.
+func (q *queue) followMissingKey(index int) (hasMoved bool) {
+	request := q.jobs[index].request
+	// The jobs of one request stay together, to keep their order.
+	hasMoved = q.combiner.followKey(q, request, q.view.missingKey, len(request.Jobs) == 1)
+	if hasMoved {
+		q.jobs = slices.Delete(q.jobs, index, index+1)
+	}
+	return hasMoved
+}
+
+// getRefusal returns the error of a job that has applied nothing because of cause.
+func getRefusal(cause error) *dispatch.Error {
+	if failure, isFailure := errors.AsType[*dispatch.Error](cause); isFailure {
+		cause = failure.Cause
+	}
+	return &dispatch.Error{Cause: cause}
+}
+
+func newStatusError(status wire.Status) error {
+	return fmt.Errorf("a transaction ended with status %s", status)
+}
