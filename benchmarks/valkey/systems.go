@@ -20,13 +20,16 @@ import (
 const (
 	replicaCount = 3
 	startTimeout = 30 * time.Second
+	// firstGatewayPortOffset is beyond the ports of a local cluster.
+	firstGatewayPortOffset = 900
 )
 
 // system is a running server under test.
 type system struct {
-	name, address string
-	needsWait     bool
-	stop          func() error
+	name      string
+	addresses []string
+	needsWait bool
+	stop      func() error
 }
 
 // reserveCPUs keeps the load generator off the first cpuCount CPUs.
@@ -55,22 +58,44 @@ func startHollowbrook(ctx context.Context, config settings, groupCount int) (sys
 	if err != nil {
 		return system{}, err
 	}
-	if err := reserveCPUs(len(options.CPUs)); err != nil {
-		return system{}, errors.Join(err, cluster.Stop())
+	var gateways []*exec.Cmd
+	target := system{
+		name: fmt.Sprintf("hollowbrook-%d", groupCount), addresses: []string{cluster.RedisAddress},
+		stop: func() error { return errors.Join(killProcesses(gateways), cluster.Stop()) },
 	}
-	return system{name: fmt.Sprintf("hollowbrook-%d", groupCount), address: cluster.RedisAddress, stop: cluster.Stop}, nil
+	if err := reserveCPUs(len(options.CPUs)); err != nil {
+		return system{}, errors.Join(err, target.stop())
+	}
+	for index := 1; index < config.gatewayCount; index++ {
+		address := fmt.Sprintf("127.0.0.1:%d", config.basePort+firstGatewayPortOffset+index)
+		gateway := exec.Command(executable, "gateway", "--listen", address, "--relay", "127.0.0.1:0",
+			"--endpoints", strings.Join(cluster.Endpoints, ","))
+		if err := gateway.Start(); err != nil {
+			return system{}, errors.Join(err, target.stop())
+		}
+		gateways = append(gateways, gateway)
+		target.addresses = append(target.addresses, address)
+		if err := waitForInfo(ctx, address, "role:master", 1); err != nil {
+			return system{}, errors.Join(err, target.stop())
+		}
+	}
+	return target, nil
+}
+
+func killProcesses(processes []*exec.Cmd) (err error) {
+	for _, process := range processes {
+		err = errors.Join(err, process.Process.Kill())
+		_ = process.Wait() // It reports the signal.
+	}
+	return err
 }
 
 func startValkey(ctx context.Context, config settings) (system, error) {
 	var servers []*exec.Cmd
-	target := system{name: "valkey", address: fmt.Sprintf("127.0.0.1:%d", config.basePort), needsWait: true,
-		stop: func() (err error) {
-			for _, server := range servers {
-				err = errors.Join(err, server.Process.Kill())
-				_ = server.Wait() // It reports the signal.
-			}
-			return err
-		}}
+	target := system{
+		name: "valkey", addresses: []string{fmt.Sprintf("127.0.0.1:%d", config.basePort)}, needsWait: true,
+		stop: func() error { return killProcesses(servers) },
+	}
 	for index := range replicaCount {
 		// Log rewrites and snapshots are off, which favours Valkey.
 		arguments := strings.Fields(fmt.Sprintf(
@@ -90,20 +115,22 @@ func startValkey(ctx context.Context, config settings) (system, error) {
 		}
 		servers = append(servers, server)
 	}
-	if err := errors.Join(waitForReplicas(ctx, target.address), reserveCPUs(replicaCount*config.valkeyCores)); err != nil {
+	err := waitForInfo(ctx, target.addresses[0], "state=online", replicaCount-1)
+	if err := errors.Join(err, reserveCPUs(replicaCount*config.valkeyCores)); err != nil {
 		return system{}, errors.Join(err, target.stop())
 	}
 	return target, nil
 }
 
-func waitForReplicas(ctx context.Context, address string) error {
-	primary := redis.NewClient(&redis.Options{Addr: address})
-	defer func() { _ = primary.Close() }()
+// waitForInfo waits until the reply to INFO replication has text count times.
+func waitForInfo(ctx context.Context, address, text string, count int) error {
+	client := redis.NewClient(&redis.Options{Addr: address})
+	defer func() { _ = client.Close() }()
 	for deadline := time.Now().Add(startTimeout); time.Now().Before(deadline) && ctx.Err() == nil; {
 		time.Sleep(200 * time.Millisecond)
-		if strings.Count(primary.Info(ctx, "replication").Val(), "state=online") == replicaCount-1 {
+		if strings.Count(client.Info(ctx, "replication").Val(), text) == count {
 			return nil
 		}
 	}
-	return fmt.Errorf("%s did not get %d replicas within %s", address, replicaCount-1, startTimeout)
+	return fmt.Errorf("%s did not report %q %d times within %s", address, text, count, startTimeout)
 }
