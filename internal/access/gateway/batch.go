@@ -12,6 +12,7 @@ import (
 	"unsafe"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
+	"github.com/hollowbrook/hollowbrook/internal/access/combiner"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
 	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
@@ -34,10 +35,12 @@ var (
 	errNoMemory = fmt.Errorf("%w: the gateway has no memory for this command; see --memory-mib", dispatch.ErrOverloaded)
 	// errValueLost is the cause of an unknown outcome, because no reply may look like a refusal of the write.
 	errValueLost = errors.New("the write ran, but the gateway has no memory for the value that it returned")
+
+	errIdempotencyMismatch = &dispatch.Error{Cause: errors.New("the idempotency key was used with other arguments")}
 )
 
 // replyFunc writes the reply to one operation.
-type replyFunc func(c *connection, s *batchOperation)
+type replyFunc func(o *output, s *batchOperation)
 
 // batchOperation is one operation of a batch, and its result.
 type batchOperation struct {
@@ -72,6 +75,12 @@ type batchOperation struct {
 type batch struct {
 	connection *connection
 	operations []batchOperation
+	// transaction, unless nil, makes the operations one transaction.
+	transaction *transaction
+	// jobs, unless empty, has a job for each operation, which is then only a slot for its reply.
+	jobs []combiner.Job
+	// ownedBytes is the memory of the arguments that are not in the connection's input.
+	ownedBytes int
 	// literals has the replies that depend on no operation.
 	literals    resp.Writer
 	payloadSize int
@@ -105,8 +114,16 @@ func newBatch(c *connection) *batch {
 // getRetainedBytes returns the memory of the batch, without valueBytes.
 func (b *batch) getRetainedBytes() int {
 	const tableBytesPerStep = 24
-	return cap(b.operations)*(int(unsafe.Sizeof(batchOperation{}))+tableBytesPerStep) + cap(b.literals.Buffer)
+	operationBytes := cap(b.operations) * (int(unsafe.Sizeof(batchOperation{})) + tableBytesPerStep)
+	return operationBytes + cap(b.literals.Buffer) + b.ownedBytes
 }
+
+func (b *batch) isEmpty() bool {
+	return len(b.operations) == 0 && len(b.literals.Buffer) == 0 && b.transaction == nil
+}
+
+// isPlain reports whether the batch accepts operations that are independent of its others.
+func (b *batch) isPlain() bool { return b.transaction == nil && len(b.jobs) == 0 }
 
 // reset prepares a finished batch for reuse.
 func (b *batch) reset() {
@@ -169,7 +186,7 @@ func (b *batch) addOperation(operation *wire.Operation, reply replyFunc) (isAdde
 		}
 		chainValueCount += last.chainValueCount
 		switch {
-		case chainValueCount > wire.MaxChainValueCount:
+		case chainValueCount > wire.MaxChainValueCount && b.transaction == nil:
 			return false
 		case isShared:
 			last.request.Flags &= operation.Flags // Omits the value only if no operation needs it.
@@ -201,7 +218,9 @@ func (b *batch) submitChain(first int, deadline time.Duration, refusal error, to
 	nextToken = token + len(c.chain)
 	b.pendingCount.Add(int32(len(c.chain)))
 	if refusal == nil {
-		refusal = c.submitWithBackpressure(deadline, b.callback, uint64(token))
+		refusal = c.submitWithBackpressure(deadline, func() error {
+			return c.caller.SubmitChain(c.chain, deadline, b.callback, uint64(token))
+		})
 	}
 	if refusal != nil {
 		for ; token < nextToken; token++ {
@@ -215,6 +234,9 @@ func (b *batch) submitChain(first int, deadline time.Duration, refusal error, to
 // storeResult is the engine's callback.
 func (b *batch) storeResult(token uint64, result *wire.Result, err error) {
 	s := &b.operations[b.indexByToken[token]]
+	if err == nil && result.Status == wire.StatusIdempotencyMismatch {
+		err = errIdempotencyMismatch
+	}
 	s.err = err
 	isDeferred := false
 	if err == nil && result.Status == wire.StatusValueTooLarge {
@@ -276,7 +298,7 @@ func (b *batch) reserveValueBytes(s *batchOperation, valueSize, size int) bool {
 		b.reservedBytes -= valueSize
 		size -= valueSize
 		memory.Add(size)
-	case valueSize <= smallValueSize:
+	case valueSize <= smallValueSize || b.transaction != nil: // A transaction has a limit for all its values.
 		memory.Add(size)
 	case s.isDeferrable:
 		isReserved = memory.Reserve(size, budget.Optional)
@@ -302,6 +324,9 @@ func getLevel(size int) budget.Level {
 // detachInput makes the operations independent of the connection's input, which is about to be reused.
 func (b *batch) detachInput() {
 	b.isDetached = true
+	if b.transaction != nil && b.ownedBytes > 0 {
+		return
+	}
 	for index := range b.operations {
 		s := &b.operations[index]
 		key := s.request.Key

@@ -24,15 +24,29 @@ func TestWhileRangesMove(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{Groups: 2, NoAutoSplit: true, GatewayTimeout: testTimeout})
 	stopMoving := clustertest.StartMoving(t, cluster, "c", "differential:", "differential:2", "key:", "node-redis",
 		"order", "python", "scan:0500")
+	second, stopSecond := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})
+	useBothGateways := func(test func(*testing.T, ...string)) func(*testing.T, string) {
+		return func(t *testing.T, address string) { test(t, address, second.Address()) }
+	}
 	for name, test := range map[string]func(*testing.T, string){
 		"differential": testDifferential, "commands beyond Valkey": testOwnCommands, "same-key order": testSameKeyOrder,
 		"large values": testLargeValues, "go-redis": testGoRedis, "command-line clients": testCommandLineClients,
-		"redis-py":               newScriptTest("testdata/clients.py", pythonRuntime),
-		"ioredis and node-redis": newScriptTest("testdata/clients.js", nodeRuntime),
+		"transaction limits": testTransactionLimits, "transaction commands": testTransactionCommands,
+		"transfers": useBothGateways(testTransfers), "contended script": useBothGateways(testContendedScript),
+
+		"redis-py":                          newScriptTest("testdata/clients.py", pythonRuntime),
+		"Django":                            newScriptTest("testdata/django_cache.py", djangoRuntime),
+		"ioredis and node-redis":            newScriptTest("testdata/clients.js", nodeRuntime),
+		"redlock and rate-limiter-flexible": newScriptTest("testdata/libraries.js", nodeLibraryRuntime),
+		"redislock and redis_rate":          testGoLibraries,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, cluster.RedisAddress) })
 	}
 	require.Positive(t, stopMoving())
+	second.scripts.Flush()
+	require.Eventually(t, func() bool { return second.budget.Used() == 0 }, testTimeout,
+		time.Millisecond, "the gateway still counts memory")
+	stopSecond()
 
 	t.Run("shutdown under Go clients", func(t *testing.T) { testShutdownUnderGoClients(t, cluster) })
 	t.Run("cursors", func(t *testing.T) { testCursorsOnOtherGateways(t, cluster) })
@@ -51,7 +65,6 @@ func TestWhileRangesMove(t *testing.T) {
 }
 
 func testOwnCommands(t *testing.T, address string) {
-	const refused = "-ERR .*nothing was applied"
 	dial(t, address).requireReplies(
 		"INCREX c1 BYINT 3 UBOUND 5", `\*2 :3 :3`, "INCREX c1 BYINT 3 UBOUND 5", `\*2 :3 :0`, "INCREX c1 LBOUND 0 BYINT -3",
 		`\*2 :0 :-3`,
@@ -60,8 +73,7 @@ func testOwnCommands(t *testing.T, address string) {
 		"INCREX c1 BYINT", "-ERR syntax error", "INCREX c1 LBOUND 2 UBOUND 1", "-ERR LBOUND .*",
 		"SET c1 x IFEQ 2", `\$-1`, "SET c1 x IFEQ 1", `\+OK`, "INCREX c1", "-ERR value is not an integer.*",
 		"DELEX c1 IFEQ y", ":0", "DELIFEQ c1 y", ":0", "DELEX c1 IFEQ x", ":1", "DELEX c1", ":0",
-		"MSET c1 1 c2 2", refused, "EVAL x 0", refused, "MULTI", refused, "SET c1 1", refused, "EXEC", "-EXECABORT .*",
-		"MULTI", refused, "INCR c1", refused, "DISCARD", `\+OK`, "EXISTS c1 c2", ":0",
+		"MULTI", ok, "INCR c1", queued, "DISCARD", ok, "EXISTS c1 c2", ":0",
 		"SET c1 1", `\+OK`, "DEL c1 "+strings.Repeat("k", wire.MaxKeySize+1), "-ERR .*limit is 4096", "EXISTS c1", ":1",
 		"SCAN 0 MATCH c1* COUNT 5", `\*2 \$\d+ \d+ \*1 \$2 c1`, "SCAN 12345", "-ERR invalid cursor.*",
 		"GET c3", `\$-1`, "HELLO 3", "%7 .*", "GET c3", "_",
@@ -126,6 +138,22 @@ func testGoRedis(t *testing.T, address string) {
 	require.ErrorIs(t, client.Get(ctx, keys[0]).Err(), redis.Nil)
 }
 
+func testGoLibraries(t *testing.T, address string) {
+	_, port, err := net.SplitHostPort(address)
+	require.NoError(t, err)
+	runGo := func(arguments ...string) ([]byte, error) {
+		command := exec.CommandContext(t.Context(), findProgram(t, "go"), arguments...)
+		command.Dir = "testdata/goclients"
+		command.Env = append(command.Environ(), "GOPROXY=off")
+		return command.CombinedOutput()
+	}
+	if output, err := runGo("list", "-deps"); err != nil {
+		t.Skipf("run \"go mod download\" in testdata/goclients: %s", output)
+	}
+	output, err := runGo("run", ".", port)
+	require.NoError(t, err, "%s", output)
+}
+
 // findProgram returns the path of the first of names on PATH, or skips the test.
 func findProgram(t *testing.T, names ...string) string {
 	for _, name := range names {
@@ -157,6 +185,9 @@ type scriptRuntime struct{ interpreters, probe []string }
 var (
 	pythonRuntime = scriptRuntime{[]string{"python3", "/usr/bin/python3"}, []string{"-c", "import redis"}}
 	nodeRuntime   = scriptRuntime{[]string{"node"}, []string{"-e", `require("ioredis"), require("redis")`}}
+
+	djangoRuntime      = scriptRuntime{pythonRuntime.interpreters, []string{"-c", "import django_redis"}}
+	nodeLibraryRuntime = scriptRuntime{nodeRuntime.interpreters, []string{"-e", `require("rate-limiter-flexible")`}}
 )
 
 // newScriptRunner returns a function that runs script with the gateway's port and further arguments.

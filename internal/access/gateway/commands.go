@@ -2,14 +2,33 @@ package gateway
 
 import (
 	"fmt"
-	"strings"
+	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
 // handler runs a command whose argument count is valid. arguments[0] is the command's name.
-type handler func(c *connection, arguments [][]byte)
+type handler func(c *scope, arguments [][]byte)
+
+// commandFlags say where a command may run, and what its keys are.
+type commandFlags uint8
+
+const (
+	// notInScript and notInMulti refuse the command there.
+	notInScript commandFlags = 1 << iota
+	notInMulti
+	// notQueued makes the command run at once after MULTI.
+	notQueued
+	// needsView marks a command that decides what to write from what it reads, and so runs in a job.
+	needsView
+	// hasPairs marks a command whose keys alternate with values.
+	hasPairs
+	// hasKeyCount marks a command whose second argument counts the keys that follow it.
+	hasKeyCount
+	// hasScriptSubcommands marks SCRIPT, whose subcommand is checked before it is queued.
+	hasScriptSubcommands
+)
 
 // command is one row of the command table.
 type command struct {
@@ -19,6 +38,7 @@ type command struct {
 	role transport.Role
 	// lastKey is the index of the last key: 0 if there is none, and -1 if all arguments are keys.
 	lastKey int
+	flags   commandFlags
 	run     handler
 }
 
@@ -27,43 +47,110 @@ var commands map[string]*command
 
 func init() {
 	const read, write = transport.RoleRead, transport.RoleWrite
+	const scriptFlags = notInScript | needsView | hasKeyCount
+	getValue := wire.Operation{Opcode: wire.OpGet}
+	getAndDelete := wire.Operation{Opcode: wire.OpDelete, Flags: wire.FlagReturnPrevious}
 	commands = map[string]*command{
-		"hello": {-1, 0, 0, runHello}, "auth": {-2, 0, 0, runAuth}, "quit": {-1, 0, 0, runQuit},
-		"ping": {-1, read, 0, runPing}, "echo": {2, read, 0, runPing}, "select": {2, read, 0, runSelect},
-		"info": {-1, read, 0, runInfo}, "client": {-2, read, 0, runClient},
-		"command": {-1, read, 0, runCommandInfo}, "config": {-2, read, 0, runConfig},
+		"hello": newConnectionCommand(-1, 0, notInMulti, runHello), "auth": newConnectionCommand(-2, 0, notInMulti, runAuth),
+		"quit": newConnectionCommand(-1, 0, notQueued, runQuit), "reset": newConnectionCommand(1, 0, notQueued, runReset),
+		"client": newConnectionCommand(-2, read, notInMulti, runClient),
+		"scan":   newConnectionCommand(-2, read, notInMulti, runScan),
 
-		"get":    {2, read, 1, newKeyHandler(wire.Operation{Opcode: wire.OpGet}, replyValue)},
-		"strlen": {2, read, 1, newKeyHandler(wire.Operation{Opcode: wire.OpGet}, replyLength)},
-		"type":   {2, read, 1, newKeyHandler(getMetadata, replyType)},
-		"mget":   {-2, read, -1, runMultiGet},
-		"exists": {-2, read, -1, newKeyCountHandler(wire.OpGet)},
-		"scan":   {-2, read, 0, runScan},
+		"ping": {-1, read, 0, 0, runPing}, "echo": {2, read, 0, 0, runPing}, "select": {2, read, 0, 0, runSelect},
+		"info": {-1, read, 0, 0, runInfo}, "time": {1, read, 0, 0, runTime}, "role": {1, read, 0, notInScript, runRole},
+		"command": {-1, read, 0, 0, runCommandInfo}, "config": {-2, read, 0, notInScript, runConfig},
 
-		"set": {-3, write, 1, runSet}, "setnx": {3, write, 1, runSetIfAbsent}, "getset": {3, write, 1, runGetSet},
-		"setex": {4, write, 1, newSetExpiringHandler(seconds)}, "psetex": {4, write, 1, newSetExpiringHandler(milliseconds)},
-		"getex": {-2, write, 1, runGetExpiring},
+		"multi":   newConnectionCommand(1, read, notInMulti, runMulti),
+		"exec":    newConnectionCommand(1, read, notQueued, runExec),
+		"discard": newConnectionCommand(1, read, notQueued, runDiscard),
+		"watch":   newConnectionCommand(-2, read, notInMulti, runWatch),
+		"unwatch": {1, read, 0, notInScript, runUnwatch}, "idempotent": {-4, write, 0, notInScript, runIdempotent},
 
-		"del":    {-2, write, -1, newKeyCountHandler(wire.OpDelete)},
-		"unlink": {-2, write, -1, newKeyCountHandler(wire.OpDelete)},
-		"getdel": {
-			2, write, 1, newKeyHandler(wire.Operation{Opcode: wire.OpDelete, Flags: wire.FlagReturnPrevious}, replyValue),
-		},
-		"delex": {-2, write, 1, runDeleteExtended}, "delifeq": {3, write, 1, runDeleteIfEqual},
+		"eval":       {-3, write, 0, scriptFlags, newEvalHandler(loadScript, false)},
+		"eval_ro":    {-3, read, 0, scriptFlags, newEvalHandler(loadScript, true)},
+		"evalsha":    {-3, write, 0, scriptFlags, newEvalHandler(findScript, false)},
+		"evalsha_ro": {-3, read, 0, scriptFlags, newEvalHandler(findScript, true)},
+		"script":     {-2, read, 0, notInScript | hasScriptSubcommands, runScriptAdministration},
 
-		"incr": {2, write, 1, newIncrementHandler(1)}, "incrby": {3, write, 1, newIncrementHandler(1)},
-		"decr": {2, write, 1, newIncrementHandler(-1)}, "decrby": {3, write, 1, newIncrementHandler(-1)},
-		"increx": {-2, write, 1, runBoundedIncrement},
+		"get": {2, read, 1, 0, newKeyHandler(getValue, replyValue)}, "mget": {-2, read, -1, 0, runMultiGet},
+		"strlen": {2, read, 1, 0, newKeyHandler(getValue, replyLength)}, "getrange": {4, read, 1, 0, runGetRange},
+		"type":   {2, read, 1, 0, newKeyHandler(getMetadata, replyType)},
+		"exists": {-2, read, -1, 0, newKeyCountHandler(wire.OpGet)},
+		"touch":  {-2, read, -1, 0, newKeyCountHandler(wire.OpGet)},
 
-		"expire": {-3, write, 1, newExpireHandler(seconds)}, "expireat": {-3, write, 1, newExpireHandler(unixSeconds)},
-		"pexpire":     {-3, write, 1, newExpireHandler(milliseconds)},
-		"pexpireat":   {-3, write, 1, newExpireHandler(unixMilliseconds)},
-		"persist":     {2, write, 1, newKeyHandler(clearExpiry, replyApplied)},
-		"ttl":         {2, read, 1, newKeyHandler(getMetadata, newExpiryReply(seconds))},
-		"pttl":        {2, read, 1, newKeyHandler(getMetadata, newExpiryReply(milliseconds))},
-		"expiretime":  {2, read, 1, newKeyHandler(getMetadata, newExpiryReply(unixSeconds))},
-		"pexpiretime": {2, read, 1, newKeyHandler(getMetadata, newExpiryReply(unixMilliseconds))},
+		"set": {-3, write, 1, 0, runSet}, "setnx": {3, write, 1, 0, runSetIfAbsent}, "getset": {3, write, 1, 0, runGetSet},
+		"setex":  {4, write, 1, 0, newSetExpiringHandler(seconds)},
+		"psetex": {4, write, 1, 0, newSetExpiringHandler(milliseconds)},
+		"getex":  {-2, write, 1, 0, runGetExpiring}, "mset": {-3, write, -1, hasPairs, runMultiSet},
+
+		"msetnx": newViewCommand(-3, -1, hasPairs, runMultiSetIfAbsent), "append": newViewCommand(3, 1, 0, runAppend),
+		"setrange": newViewCommand(4, 1, 0, runSetRange), "incrbyfloat": newViewCommand(3, 1, 0, runIncrementByFloat),
+		"rename": newViewCommand(3, 2, 0, runRename), "renamenx": newViewCommand(3, 2, 0, runRenameIfAbsent),
+
+		"del":    {-2, write, -1, 0, newKeyCountHandler(wire.OpDelete)},
+		"unlink": {-2, write, -1, 0, newKeyCountHandler(wire.OpDelete)},
+		"getdel": {2, write, 1, 0, newKeyHandler(getAndDelete, replyValue)},
+		"delex":  {-2, write, 1, 0, runDeleteExtended}, "delifeq": {3, write, 1, 0, runDeleteIfEqual},
+
+		"incr": {2, write, 1, 0, newIncrementHandler(1)}, "incrby": {3, write, 1, 0, newIncrementHandler(1)},
+		"decr": {2, write, 1, 0, newIncrementHandler(-1)}, "decrby": {3, write, 1, 0, newIncrementHandler(-1)},
+		"increx": {-2, write, 1, 0, runBoundedIncrement},
+
+		"expire":      {-3, write, 1, 0, newExpireHandler(seconds)},
+		"expireat":    {-3, write, 1, 0, newExpireHandler(unixSeconds)},
+		"pexpire":     {-3, write, 1, 0, newExpireHandler(milliseconds)},
+		"pexpireat":   {-3, write, 1, 0, newExpireHandler(unixMilliseconds)},
+		"persist":     {2, write, 1, 0, newKeyHandler(clearExpiry, replyApplied)},
+		"ttl":         {2, read, 1, 0, newKeyHandler(getMetadata, newExpiryReply(seconds))},
+		"pttl":        {2, read, 1, 0, newKeyHandler(getMetadata, newExpiryReply(milliseconds))},
+		"expiretime":  {2, read, 1, 0, newKeyHandler(getMetadata, newExpiryReply(unixSeconds))},
+		"pexpiretime": {2, read, 1, 0, newKeyHandler(getMetadata, newExpiryReply(unixMilliseconds))},
 	}
+}
+
+// newConnectionCommand returns a command that needs the connection itself. flags has notInMulti or notQueued.
+func newConnectionCommand(
+	arity int, role transport.Role, flags commandFlags, run func(c *connection, arguments [][]byte),
+) *command {
+	runOnConnection := func(c *scope, arguments [][]byte) { run(c.connection, arguments) }
+	return &command{arity: arity, role: role, flags: flags | notInScript, run: runOnConnection}
+}
+
+// newViewCommand returns a command whose handler may use the view of its scope.
+func newViewCommand(arity, lastKey int, flags commandFlags, run handler) *command {
+	entry := &command{arity: arity, role: transport.RoleWrite, lastKey: lastKey, flags: flags | needsView}
+	entry.run = func(c *scope, arguments [][]byte) {
+		arguments = slices.Clone(arguments)
+		c.queueJob(entry.listKeys(arguments), func(c *scope) { run(c, arguments) })
+	}
+	return entry
+}
+
+func (entry *command) acceptsArgumentCount(count int) bool {
+	return count == entry.arity || entry.arity < 0 && count >= -entry.arity
+}
+
+// listKeys returns the keys among arguments, whose number is valid.
+func (entry *command) listKeys(arguments [][]byte) (keys [][]byte) {
+	switch {
+	case entry.flags&hasKeyCount != 0:
+		keys, _, _ = splitScriptArguments(arguments)
+	case entry.flags&hasPairs != 0:
+		for pair := range slices.Chunk(arguments[1:], 2) {
+			keys = append(keys, pair[0])
+		}
+	case entry.lastKey < 0:
+		keys = arguments[1:]
+	default:
+		keys = arguments[1 : 1+entry.lastKey]
+	}
+	return keys
+}
+
+// findCommand returns the command called name, in either case, or nil.
+func findCommand(name []byte) *command {
+	var buffer keyword
+	return commands[string(buffer.fold(name))]
 }
 
 // maxKeywordSize exceeds the size of every command name and option.
@@ -85,59 +172,47 @@ func (k *keyword) fold(word []byte) []byte {
 
 func getName(word []byte) string { return string(new(keyword).fold(word)) }
 
-func (c *connection) runCommand(arguments [][]byte) {
-	var buffer keyword
-	name := buffer.fold(arguments[0])
-	switch entry := commands[string(name)]; {
+// runCommand handles a command that the client has sent.
+func runCommand(c *connection, arguments [][]byte) {
+	entry := findCommand(arguments[0])
+	switch {
 	case entry == nil:
-		c.refuseCommand(string(name), arguments)
-	case len(arguments) != entry.arity && (entry.arity > 0 || len(arguments) < -entry.arity):
-		c.replyArityError(string(name))
+		refuseUnknownCommand(c, arguments)
+	case !entry.acceptsArgumentCount(len(arguments)) && getName(arguments[0]) == "exec":
+		c.multi = multiState{}
+		c.replyError("EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command")
+	case !entry.acceptsArgumentCount(len(arguments)):
+		c.scope.replyArityError(getName(arguments[0]))
+	case entry.flags&hasScriptSubcommands != 0 && !checkScriptSubcommand(&c.scope, arguments):
 	case c.role == 0 && entry.role != 0:
 		c.replyError(errorNoAuth)
 	case c.role < entry.role:
-		c.replyError(fmt.Sprintf("NOPERM User %s has no permissions to run the '%s' command", c.role, string(name)))
-	case c.inTransaction && string(name) != "quit":
-		c.replyError("ERR command refused after MULTI, which is not supported: nothing was applied")
+		c.scope.replyNoPermission(getName(arguments[0]))
+	case !c.multi.isOpen || entry.flags&notQueued != 0:
+		entry.run(&c.scope, arguments)
+		return
+	case entry.flags&notInMulti != 0:
+		c.replyError("ERR Command '" + getName(arguments[0]) + "' not allowed inside a transaction")
 	default:
-		entry.run(c, arguments)
+		queueCommand(c, entry, arguments)
+		return
 	}
+	c.multi.abort()
 }
 
-func (c *connection) replyArityError(name string) {
-	c.replyError("ERR wrong number of arguments for '" + name + "' command")
-}
-
-// refuseCommand answers a command that is not in the table.
-func (c *connection) refuseCommand(name string, arguments [][]byte) {
-	switch name {
-	case "post", "host:":
-		// A web page can make a browser send an HTTP request whose body holds inline commands.
+func refuseUnknownCommand(c *connection, arguments [][]byte) {
+	// A web page can make a browser send an HTTP request whose body holds inline commands.
+	if name := getName(arguments[0]); name == "post" || name == "host:" {
 		c.server.config.Logger.Warn("closed a connection that sent an HTTP request", "peer", c.socket.RemoteAddr().String())
 		c.closeReason = reasonHTTP
-	case "multi", "watch", "mset", "msetnx", "msetex", "rename", "renamenx", "copy",
-		"eval", "eval_ro", "evalsha", "evalsha_ro", "script", "fcall", "fcall_ro":
-		c.inTransaction = c.inTransaction || name == "multi"
-		c.replyError("ERR " + strings.ToUpper(name) +
-			" is not supported, because operations are not atomic across keys: nothing was applied")
-	case "exec", "discard":
-		switch {
-		case !c.inTransaction:
-			c.replyError("ERR " + strings.ToUpper(name) + " without MULTI")
-		case name == "exec":
-			c.replyError("EXECABORT Transaction discarded because of previous errors.")
-		default:
-			c.reply().WriteStatus("OK")
-		}
-		c.inTransaction = false
-	default:
-		var quoted []byte
-		for index := 1; index < len(arguments) && len(quoted) < maxQuotedSize; index++ {
-			quoted = fmt.Appendf(quoted, "'%s' ", arguments[index][:min(len(arguments[index]), maxQuotedSize-len(quoted))])
-		}
-		c.replyError(fmt.Sprintf("ERR unknown command '%s', with args beginning with: %s", truncateArgument(arguments[0]),
-			quoted))
+		return
 	}
+	var quoted []byte
+	for index := 1; index < len(arguments) && len(quoted) < maxQuotedSize; index++ {
+		quoted = fmt.Appendf(quoted, "'%s' ", arguments[index][:min(len(arguments[index]), maxQuotedSize-len(quoted))])
+	}
+	c.replyError(fmt.Sprintf("ERR unknown command '%s', with args beginning with: %s", truncateArgument(arguments[0]),
+		quoted))
 }
 
 // maxQuotedSize bounds the client's text in an error.

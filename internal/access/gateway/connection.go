@@ -9,6 +9,7 @@ import (
 	"unsafe"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
+	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
 	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
@@ -36,6 +37,8 @@ type connection struct {
 	server *Server
 	engine *dispatch.Engine
 	caller *dispatch.Caller
+	// coordinator runs transactions on engine.
+	coordinator *coordinator.Coordinator
 	// socket is rawSocket, or TLS on top of it.
 	socket, rawSocket net.Conn
 	id                int64
@@ -49,12 +52,11 @@ type connection struct {
 	batch, spareBatch *batch
 	queue             []*batch
 	// busyKeys has the last operation on each key that was unfinished when its batch stalled, by key hash.
-	busyKeys   map[uint64]*batchOperation
+	busyKeys   map[uint64]busyKey
 	valueLimit int
 	// largestValueSize is that of the last batch that returned values.
 	largestValueSize int
 	chain            []wire.Operation
-	keyCounter       keyCounter
 	// progress is signalled when a batch finishes.
 	progress chan struct{}
 	timer    *time.Timer
@@ -69,7 +71,8 @@ type connection struct {
 	authenticationLimit time.Time
 	failedLoginCount    int
 	name                string
-	inTransaction       bool
+	multi               multiState
+	scope               scope
 	// closeReason, once set, ends the connection after the pending replies.
 	closeReason string
 	// isBroken is set once a write has failed.
@@ -77,20 +80,22 @@ type connection struct {
 }
 
 func newConnection(s *Server, socket net.Conn, slot *connlimit.Slot, id int64) *connection {
-	engine := s.backends[id%int64(len(s.backends))].Engine
+	backendIndex := id % int64(len(s.backends))
+	engine := s.backends[backendIndex].Engine
 	c := &connection{
-		server: s, engine: engine, caller: engine.NewCaller(nil),
+		server: s, engine: engine, caller: engine.NewCaller(nil), coordinator: s.coordinators[backendIndex],
 		socket: socket, rawSocket: socket, id: id,
 		role: transport.RoleAdmin, valueLimit: initialValueLimit, slot: slot,
 		input:    input{buffer: make([]byte, 0, initialInputSize), isCaughtUp: true},
 		progress: make(chan struct{}, 1), timer: time.NewTimer(time.Hour),
 	}
 	c.timer.Stop()
+	c.scope = scope{server: s, connection: c}
+	c.output.metrics = s.metrics
 	c.batch = newBatch(c)
 	if s.tlsConfig != nil {
 		c.socket = tls.Server(socket, s.tlsConfig)
-		c.role = 0
-		c.authenticationLimit = time.Now().Add(min(authenticationTimeout, s.config.IdleTimeout))
+		requireAuthentication(c)
 		_ = socket.SetWriteDeadline(c.authenticationLimit) // It bounds the handshake.
 	}
 	return c
@@ -147,10 +152,11 @@ func (c *connection) runCommands() {
 		c.input.commandStart = 0
 		if err != nil {
 			commandCount++
-			c.replyNotApplied(err)
+			c.multi.abort()
+			c.scope.replyNotApplied(err)
 		} else if len(arguments) > 0 {
 			commandCount++
-			c.runCommand(arguments)
+			runCommand(c, arguments)
 		}
 		if len(c.batch.literals.Buffer) >= outputFlushSize {
 			c.runBatch()
@@ -162,7 +168,7 @@ func (c *connection) runCommands() {
 // settleMemory makes the budget count the connection's buffers as they are now.
 func (c *connection) settleMemory() {
 	size := c.input.getRetainedBytes() + c.parser.GetRetainedBytes() + c.output.getRetainedBytes()
-	size += cap(c.chain)*int(unsafe.Sizeof(wire.Operation{})) + c.batch.getRetainedBytes()
+	size += cap(c.chain)*int(unsafe.Sizeof(wire.Operation{})) + c.batch.getRetainedBytes() + c.multi.size
 	if c.spareBatch != nil {
 		size += c.spareBatch.getRetainedBytes()
 	}

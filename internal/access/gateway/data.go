@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"math"
+	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -12,7 +13,7 @@ var getMetadata = wire.Operation{Opcode: wire.OpGet, Flags: wire.FlagOmitValues}
 
 // newKeyHandler returns the handler of a command that runs template on its only argument.
 func newKeyHandler(template wire.Operation, reply replyFunc) handler {
-	return func(c *connection, arguments [][]byte) {
+	return func(c *scope, arguments [][]byte) {
 		operation := template
 		operation.Key = arguments[1]
 		c.queueOperation(&operation, reply)
@@ -20,7 +21,7 @@ func newKeyHandler(template wire.Operation, reply replyFunc) handler {
 }
 
 // checkKeys replies with an error, and returns false, if a key is too long.
-func (c *connection) checkKeys(keys [][]byte) bool {
+func (c *scope) checkKeys(keys [][]byte) bool {
 	for _, key := range keys {
 		if err := (&wire.Operation{Opcode: wire.OpGet, Key: key}).Validate(); err != nil {
 			c.replyNotApplied(err)
@@ -30,40 +31,93 @@ func (c *connection) checkKeys(keys [][]byte) bool {
 	return true
 }
 
-func runMultiGet(c *connection, arguments [][]byte) {
+// queueKeys calls queue, which queues operations on keyCount keys. They are one transaction if that has room for them.
+func (c *scope) queueKeys(keyCount int, queue func()) {
+	if keyCount > 1 && keyCount <= wire.MaxTransactionKeyCount {
+		c.queueTransaction(queue)
+	} else {
+		queue()
+	}
+}
+
+func runMultiGet(c *scope, arguments [][]byte) {
 	keys := arguments[1:]
+	keyCount := len(keys)
 	if !c.checkKeys(keys) {
 		return
 	}
-	keyCount := len(keys)
-	reply := func(c *connection, s *batchOperation) { c.replyArrayElement(s, keyCount) }
-	for _, key := range keys {
-		c.queueOperation(&wire.Operation{Opcode: wire.OpGet, Key: key}, reply)
+	if c.isAtomic() {
+		c.reply().WriteArrayHeader(keyCount)
+		for _, key := range keys {
+			c.queueOperation(&wire.Operation{Opcode: wire.OpGet, Key: key}, replyValue)
+		}
+		return
 	}
+	reply := func(_ *output, s *batchOperation) { c.connection.replyArrayElement(s, keyCount) }
+	c.queueKeys(keyCount, func() {
+		if b := c.connection.batch; c.isAtomic() {
+			b.transaction.isDivisible = true
+			keys, b.ownedBytes = cloneArguments(keys)
+		}
+		for _, key := range keys {
+			c.queueOperation(&wire.Operation{Opcode: wire.OpGet, Key: key}, reply)
+		}
+	})
 }
 
 // newKeyCountHandler returns the handler of a command that counts the keys that opcode finds.
 func newKeyCountHandler(opcode wire.Opcode) handler {
-	return func(c *connection, arguments [][]byte) {
+	return func(c *scope, arguments [][]byte) {
 		keys := arguments[1:]
 		if !c.checkKeys(keys) {
 			return
 		}
-		for index, key := range keys {
-			reply := addToKeyCount
-			if index == len(keys)-1 {
-				reply = replyKeyCount
+		c.queueKeys(len(keys), func() {
+			for index, key := range keys {
+				reply := addToKeyCount
+				if index == len(keys)-1 {
+					reply = replyKeyCount
+				}
+				c.queueOperation(&wire.Operation{Opcode: opcode, Flags: wire.FlagOmitValues, Key: key}, reply)
 			}
-			c.queueOperation(&wire.Operation{Opcode: opcode, Flags: wire.FlagOmitValues, Key: key}, reply)
-		}
+		})
 	}
+}
+
+func runMultiSet(c *scope, arguments [][]byte) {
+	if len(arguments)%2 == 0 {
+		c.replyArityError("mset")
+		return
+	}
+	c.queueTransaction(func() {
+		c.queuePuts(arguments[1:])
+		c.reply().WriteStatus("OK")
+	})
+}
+
+// queuePuts queues a put without a reply for each key and value of pairs. The scope must be atomic.
+func (c *scope) queuePuts(pairs [][]byte) {
+	for pair := range slices.Chunk(pairs, 2) {
+		operation := newPut(pair[0], pair[1])
+		c.queueOperation(&operation, replyNothing)
+	}
+}
+
+func runGetRange(c *scope, arguments [][]byte) {
+	first, isFirstValid := resp.ParseInteger(arguments[2])
+	last, isLastValid := resp.ParseInteger(arguments[3])
+	if !isFirstValid || !isLastValid {
+		c.replyError(errorNotInteger)
+		return
+	}
+	c.queueOperation(&wire.Operation{Opcode: wire.OpGet, Key: arguments[1]}, newRangeReply(first, last))
 }
 
 func newPut(key, value []byte) wire.Operation {
 	return wire.Operation{Opcode: wire.OpPut, Flags: wire.FlagOmitValues, Key: key, Value: value}
 }
 
-func runSet(c *connection, arguments [][]byte) {
+func runSet(c *scope, arguments [][]byte) {
 	operation := newPut(arguments[1], arguments[2])
 	reply := replySet
 	var expiry expiryOption
@@ -103,19 +157,19 @@ func runSet(c *connection, arguments [][]byte) {
 	}
 }
 
-func runSetIfAbsent(c *connection, arguments [][]byte) {
+func runSetIfAbsent(c *scope, arguments [][]byte) {
 	operation := newPut(arguments[1], arguments[2])
 	operation.Condition = wire.ConditionAbsent
 	c.queueOperation(&operation, replySetIfAbsent)
 }
 
-func runGetSet(c *connection, arguments [][]byte) {
+func runGetSet(c *scope, arguments [][]byte) {
 	c.queueOperation(&wire.Operation{
 		Opcode: wire.OpPut, Flags: wire.FlagReturnPrevious, Key: arguments[1], Value: arguments[2],
 	}, replyValue)
 }
 
-func runDeleteExtended(c *connection, arguments [][]byte) {
+func runDeleteExtended(c *scope, arguments [][]byte) {
 	switch {
 	case len(arguments) == 2:
 		c.queueOperation(&wire.Operation{Opcode: wire.OpDelete, Flags: wire.FlagOmitValues, Key: arguments[1]}, replyApplied)
@@ -128,7 +182,7 @@ func runDeleteExtended(c *connection, arguments [][]byte) {
 	}
 }
 
-func runDeleteIfEqual(c *connection, arguments [][]byte) {
+func runDeleteIfEqual(c *scope, arguments [][]byte) {
 	c.queueOperation(&wire.Operation{
 		Opcode: wire.OpDelete, Flags: wire.FlagOmitValues, Key: arguments[1],
 		Options: wire.Options{Condition: wire.ConditionValue, ExpectedValue: arguments[len(arguments)-1]},
@@ -144,7 +198,7 @@ func newIncrement(key []byte, delta int64) wire.Operation {
 
 // newIncrementHandler returns the handler of a command that adds sign times its amount, or sign.
 func newIncrementHandler(sign int64) handler {
-	return func(c *connection, arguments [][]byte) {
+	return func(c *scope, arguments [][]byte) {
 		amount := int64(1)
 		isValid := true
 		if len(arguments) == 3 {
@@ -162,13 +216,15 @@ func newIncrementHandler(sign int64) handler {
 	}
 }
 
-func runBoundedIncrement(c *connection, arguments [][]byte) {
+func runBoundedIncrement(c *scope, arguments [][]byte) {
 	operation := newIncrement(arguments[1], 1)
+	var expiry expiryOption
 	hasDelta := false
 	var buffer keyword
-	for options := arguments[2:]; len(options) > 0; options = options[2:] {
+	for options := arguments[2:]; len(options) > 0; {
 		var isSet *bool
 		var target *int64
+		size := 2
 		switch string(buffer.fold(options[0])) {
 		case "byint":
 			isSet = &hasDelta
@@ -179,20 +235,31 @@ func runBoundedIncrement(c *connection, arguments [][]byte) {
 		case "ubound":
 			isSet = &operation.HasUpperBound
 			target = &operation.UpperBound
+		case "enx":
+			operation.ExpiryCondition = wire.ExpiryIfNone
+			size = 1
+		default:
+			size = expiry.parse(options, "enx")
 		}
-		if isSet == nil || *isSet || len(options) < 2 {
+		if size == 0 || size > len(options) || isSet != nil && *isSet {
 			c.replyError(errorSyntax)
 			return
 		}
-		*target, *isSet = resp.ParseInteger(options[1])
-		if !*isSet {
-			c.replyError(errorNotInteger)
-			return
+		if isSet != nil {
+			*target, *isSet = resp.ParseInteger(options[1])
+			if !*isSet {
+				c.replyError(errorNotInteger)
+				return
+			}
 		}
+		options = options[size:]
 	}
-	if operation.HasLowerBound && operation.HasUpperBound && operation.LowerBound > operation.UpperBound {
+	switch hasExpiry := expiry.format.unit != 0; {
+	case operation.HasLowerBound && operation.HasUpperBound && operation.LowerBound > operation.UpperBound:
 		c.replyError("ERR LBOUND can't be greater than UBOUND")
-		return
+	case operation.ExpiryCondition != 0 && !hasExpiry:
+		c.replyError("ERR ENX flag requires an expiration")
+	case !hasExpiry || c.setPositiveExpiry(&operation, arguments[0], expiry.format, expiry.amount):
+		c.queueOperation(&operation, replyBoundedCounter)
 	}
-	c.queueOperation(&operation, replyBoundedCounter)
 }

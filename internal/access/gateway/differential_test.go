@@ -1,17 +1,22 @@
 package gateway
 
 import (
+	"bufio"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -47,6 +52,45 @@ var commandTemplates = []string{
 	"TTL key", "PTTL key", "EXPIRETIME key", "PEXPIRETIME key",
 	"GET", "SET key", "INCRBY key", "NOSUCH key value", "PING value", "ECHO value", "SELECT badNumber", "EXEC", "DISCARD",
 	"SCAN 0 COUNT badNumber",
+	"MSET key value key value", "MSET key value key", "MSETNX key value key value", "TOUCH key key", "UNWATCH",
+	"APPEND key value", "SETRANGE key offset value", "GETRANGE key offset offset", "RENAME key key", "RENAMENX key key",
+	"EVALSHA 0000000000000000000000000000000000000000 0", "EVAL return badNumber", "EVAL return 2 key",
+	"SCRIPT LOAD return", "SCRIPT EXISTS value", "SCRIPT LOAD", "SCRIPT bogus",
+}
+
+// generateCommands returns one command, a transaction, or a script that runs commands.
+func generateCommands(random *rand.Rand, templates []string) (commands [][]string) {
+	addCommands := func(count int) {
+		for range count {
+			commands = append(commands, expandTemplate(random, templates[random.IntN(len(templates))]))
+		}
+	}
+	switch random.IntN(12) {
+	case 0:
+		// No interference both creates and deletes a key, which only the reference server would notice.
+		commands = append(commands, expandTemplate(random, "WATCH key key"))
+		commands = append(commands, expandTemplate(random, "interference"))
+		fallthrough
+	case 1:
+		commands = append(commands, []string{"MULTI"})
+		addCommands(random.IntN(6))
+		// The gateway refuses SCAN in a transaction.
+		commands = slices.DeleteFunc(commands, func(command []string) bool { return command[0] == "SCAN" })
+		return append(commands, []string{"EXEC"})
+	case 2, 3:
+		addCommands(1 + random.IntN(4))
+		var calls []string
+		for _, command := range commands {
+			if entry := findCommand([]byte(command[0])); entry == nil || entry.flags&notInScript == 0 {
+				calls = append(calls, "redis.pcall"+strings.NewReplacer("[]string{", "(", "}", ")").Replace(
+					fmt.Sprintf("%#v", command)))
+			}
+		}
+		return [][]string{append([]string{"EVAL", "return {" + strings.Join(calls, ", ") + "}", "1"},
+			expandTemplate(random, "key")...)}
+	}
+	addCommands(1)
+	return commands
 }
 
 // Durations either expire a key at once or outlast the test, so that no reply depends on timing.
@@ -56,7 +100,9 @@ var wordChoices = map[string][]string{
 		"0", "1", "-7", "text", "empty", "01", "+1", "-0", "1.5", "9223372036854775807", "-9223372036854775808",
 		"9223372036854775808", "a\r\nb",
 	},
-	"badNumber": {"-1", "x", "1.5", "9223372036854775808"},
+	"offset":       {"0", "1", "3", "-1", "-3", "-100", "100", "x"},
+	"interference": {"GET key", "SET key value", "SETNX key value", "DEL key", "INCR key", "PERSIST key"},
+	"badNumber":    {"-1", "x", "1.5", "9223372036854775808"},
 	"duration": {
 		"5000000", "7000000", "5000000", "0", "-5", "badNumber", "9223372036854775807", "9223372036854775",
 		"-9223372036854775808",
@@ -97,26 +143,75 @@ func testDifferential(t *testing.T, address string) {
 			c.runCommand(append([]string{"DEL"}, wordChoices["key"]...)...)
 		}
 		for range 100 {
-			pipeline := make([][]string, 1+random.IntN(40))
-			for index := range pipeline {
-				pipeline[index] = expandTemplate(random, templates[random.IntN(len(templates))])
+			var pipeline [][]string
+			for range 1 + random.IntN(25) {
+				pipeline = append(pipeline, generateCommands(random, templates)...)
 			}
 			reference.writeText(encodeCommands(pipeline...))
 			gateway.writeText(encodeCommands(pipeline...))
-			for index, command := range pipeline {
-				expected := reference.readReply()
+			for index := range pipeline {
+				expected := translateReply(reference.readReply())
 				actual := gateway.readReply()
-				if !isSameReply(command[0], expected, actual) {
+				if !isSameReply(pipeline[:index+1], expected, actual) {
 					require.Equal(t, expected, actual, "seed %d, after %q", seed, pipeline[:index+1])
 				}
 			}
 		}
 	}
+	compareScripts(t, reference, gateway)
 	compareScans(t, reference, gateway)
 }
 
-// isSameReply compares exactly, except for expiry times that depend on when a command ran.
-func isSameReply(name, expected, actual string) bool {
+// redisTexts are the parts of the replies of Redis 7 that Valkey has changed.
+var (
+	redisTexts = strings.NewReplacer(
+		" Please use EVAL.", "", "Unknown Redis command", "Unknown command", "calling Redis command", "calling command",
+		"this redis lib call", "this call", "Lua redis lib command", "Command",
+	)
+	redisScriptName = regexp.MustCompile(`script: [0-9a-f]{40},`)
+)
+
+// translateReply returns what Valkey 9.1 replies where the reference server has sent reply.
+func translateReply(reply string) string {
+	return redisScriptName.ReplaceAllString(redisTexts.Replace(reply), "script:")
+}
+
+// listRepliedCommands returns the names of the commands whose replies make up the reply to the last of commands.
+func listRepliedCommands(commands [][]string) (names []string) {
+	last := commands[len(commands)-1]
+	switch last[0] {
+	case "EXEC":
+		for index := len(commands) - 2; index >= 0 && commands[index][0] != "MULTI"; index-- {
+			names = append(names, commands[index][0])
+		}
+		slices.Reverse(names)
+	case "EVAL":
+		for _, call := range strings.Split(last[1], `redis.pcall("`)[1:] {
+			name, _, _ := strings.Cut(call, `"`)
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// isSameReply compares the replies to the last of commands.
+func isSameReply(commands [][]string, expected, actual string) bool {
+	names := listRepliedCommands(commands)
+	header := fmt.Sprintf("*%d\r\n", len(names))
+	if !strings.HasPrefix(expected, header) || !strings.HasPrefix(actual, header) || len(names) == 0 {
+		return isSameElement(commands[len(commands)-1][0], expected, actual)
+	}
+	expectedElements := bufio.NewReader(strings.NewReader(expected[len(header):]))
+	actualElements := bufio.NewReader(strings.NewReader(actual[len(header):]))
+	return !slices.ContainsFunc(names, func(name string) bool {
+		expectedElement, _ := readReply(expectedElements)
+		actualElement, _ := readReply(actualElements)
+		return !isSameElement(name, expectedElement, actualElement)
+	})
+}
+
+// isSameElement compares exactly, except for expiry times that depend on when a command ran.
+func isSameElement(name, expected, actual string) bool {
 	tolerance := map[string]int64{"TTL": 10, "EXPIRETIME": 10, "PTTL": 10_000, "PEXPIRETIME": 10_000}[name]
 	expectedNumber, _ := strconv.ParseInt(strings.Trim(expected, ":\r\n"), 10, 64)
 	actualNumber, _ := strconv.ParseInt(strings.Trim(actual, ":\r\n"), 10, 64)
@@ -125,6 +220,22 @@ func isSameReply(name, expected, actual string) bool {
 		return expected == actual
 	}
 	return max(expectedNumber-actualNumber, actualNumber-expectedNumber) <= tolerance
+}
+
+// compareScripts compares the replies to the scripts of testdata/scripts.txt, in both versions of the protocol.
+func compareScripts(t *testing.T, reference, gateway *rawClient) {
+	scripts, err := os.ReadFile("testdata/scripts.txt")
+	require.NoError(t, err)
+	for _, protocol := range []string{"3", "2"} {
+		reference.runCommand("HELLO", protocol)
+		gateway.runCommand("HELLO", protocol)
+		for source := range strings.Lines(string(scripts)) {
+			if source[0] != '#' {
+				command := []string{"EVAL", strings.TrimSpace(source), "1", "differential:0", "010", "2.5"}
+				assert.Equal(t, translateReply(reference.runCommand(command...)), gateway.runCommand(command...), source)
+			}
+		}
+	}
 }
 
 // compareScans compares the keys that random glob patterns select.

@@ -60,7 +60,7 @@ func (o *expiryOption) parse(options [][]byte, keywordName string) int {
 }
 
 // setExpiry sets the expiry of operation to amount, or replies with an error and returns false.
-func (c *connection) setExpiry(
+func (c *scope) setExpiry(
 	operation *wire.Operation, commandName []byte, format expiryFormat, amount []byte, minimum int64,
 ) bool {
 	number, isValid := resp.ParseInteger(amount)
@@ -84,14 +84,14 @@ func (c *connection) setExpiry(
 	return true
 }
 
-func (c *connection) setPositiveExpiry(
+func (c *scope) setPositiveExpiry(
 	operation *wire.Operation, commandName []byte, format expiryFormat, amount []byte,
 ) bool {
 	return c.setExpiry(operation, commandName, format, amount, 1)
 }
 
 func newSetExpiringHandler(format expiryFormat) handler {
-	return func(c *connection, arguments [][]byte) {
+	return func(c *scope, arguments [][]byte) {
 		if operation := newPut(arguments[1], arguments[3]); c.setPositiveExpiry(&operation, arguments[0], format,
 			arguments[2]) {
 			c.queueOperation(&operation, replySet)
@@ -99,7 +99,7 @@ func newSetExpiringHandler(format expiryFormat) handler {
 	}
 }
 
-func runGetExpiring(c *connection, arguments [][]byte) {
+func runGetExpiring(c *scope, arguments [][]byte) {
 	operation := wire.Operation{Opcode: wire.OpGet, Key: arguments[1]}
 	var expiry expiryOption
 	for options := arguments[2:]; len(options) > 0; {
@@ -118,7 +118,7 @@ func runGetExpiring(c *connection, arguments [][]byte) {
 }
 
 func newExpireHandler(format expiryFormat) handler {
-	return func(c *connection, arguments [][]byte) {
+	return func(c *scope, arguments [][]byte) {
 		var conditions wire.ExpiryCondition
 		for _, option := range arguments[3:] {
 			condition, isKnown := expiryConditions[getName(option)]

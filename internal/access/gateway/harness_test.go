@@ -61,29 +61,41 @@ func encodeCommands(commands ...[]string) string {
 	return string(output.Buffer)
 }
 
+// writeText starts a new timeout, so that a long test does not depend on the machine's speed.
 func (c *rawClient) writeText(text string) {
+	require.NoError(c.t, c.socket.SetDeadline(time.Now().Add(testTimeout)))
 	_, err := io.WriteString(c.socket, text)
 	require.NoError(c.t, err)
 }
 
-func (c *rawClient) readReply() string {
-	reply, err := c.reader.ReadString('\n')
-	require.NoError(c.t, err)
+// readReply returns the bytes of one reply.
+func readReply(reader *bufio.Reader) (reply string, err error) {
+	reply, err = reader.ReadString('\n')
+	if err != nil {
+		return reply, err
+	}
 	length, _ := strconv.Atoi(strings.TrimSpace(reply[1:]))
 	switch kind := reply[0]; {
 	case (kind == '$' || kind == '=') && length >= 0:
 		body := make([]byte, length+2)
-		_, err := io.ReadFull(c.reader, body)
-		require.NoError(c.t, err)
+		_, err = io.ReadFull(reader, body)
 		reply += string(body)
 	case kind == '%':
 		length *= 2
 		fallthrough
-	case kind == '*':
-		for range length {
-			reply += c.readReply()
+	case kind == '*' || kind == '~':
+		for ; length > 0 && err == nil; length-- {
+			var element string
+			element, err = readReply(reader)
+			reply += element
 		}
 	}
+	return reply, err
+}
+
+func (c *rawClient) readReply() string {
+	reply, err := readReply(c.reader)
+	require.NoError(c.t, err)
 	return reply
 }
 

@@ -9,11 +9,12 @@ import (
 	"strings"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
+	"github.com/hollowbrook/hollowbrook/internal/access/script"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
 
-func runInfo(c *connection, arguments [][]byte) {
+func runInfo(c *scope, arguments [][]byte) {
 	// Tools take a reply without a line for db0, or with a count of 0, for an empty database.
 	if slices.ContainsFunc(arguments[1:], func(word []byte) bool { return getName(word) == "keyspace" }) {
 		c.replyError("ERR INFO keyspace is not supported, because the cluster does not count its keys: use SCAN")
@@ -24,7 +25,7 @@ func runInfo(c *connection, arguments [][]byte) {
 		{"Server",
 			fmt.Sprintf(
 				"redis_version:%s server_name:hollowbrook hollowbrook_version:%s redis_mode:standalone uptime_in_seconds:%.0f",
-				compatibleVersion, version.Number, s.platform.Monotonic().Seconds())},
+				script.CompatibleVersion, version.Number, s.platform.Monotonic().Seconds())},
 		{"Clients", fmt.Sprintf("connected_clients:%d maxclients:%d", s.getConnectionCount(), s.config.MaxConnections)},
 		{"Memory", "maxmemory:0 maxmemory_policy:noeviction"},
 		{"Persistence", "loading:0"},
@@ -43,7 +44,7 @@ func runInfo(c *connection, arguments [][]byte) {
 	c.reply().WriteText(strings.Join(selected, "\r\n"))
 }
 
-func runConfig(c *connection, arguments [][]byte) {
+func runConfig(c *scope, arguments [][]byte) {
 	if getName(arguments[1]) != "get" {
 		c.replyUnknownSubcommand(arguments)
 		return
@@ -69,7 +70,7 @@ func runConfig(c *connection, arguments [][]byte) {
 	c.reply().WriteStrings(selected...)
 }
 
-func runCommandInfo(c *connection, arguments [][]byte) {
+func runCommandInfo(c *scope, arguments [][]byte) {
 	output := c.reply()
 	names := slices.Sorted(maps.Keys(commands))
 	subcommand := "info"
@@ -117,8 +118,24 @@ func describeCommand(output *resp.Writer, name string) {
 	firstKey := countIf(entry.lastKey != 0)
 	output.WriteInteger(firstKey)
 	output.WriteInteger(int64(entry.lastKey))
-	output.WriteInteger(firstKey) // The step between keys.
-	for range 4 {                 // Categories, tips, key specifications and subcommands.
+	keyStep := firstKey + countIf(entry.flags&hasPairs != 0)
+	output.WriteInteger(keyStep)
+	for range 4 { // Categories, tips, key specifications and subcommands.
 		output.WriteArrayHeader(0)
 	}
+}
+
+func runRole(c *scope, _ [][]byte) {
+	output := c.reply()
+	output.WriteArrayHeader(3)
+	output.WriteStrings("master")
+	output.WriteInteger(0) // The replication offset.
+	output.WriteArrayHeader(0)
+}
+
+// runTime replies with the clock that expires keys.
+func runTime(c *scope, _ [][]byte) {
+	now := c.getClusterTime()
+	c.reply().WriteArrayHeader(2)
+	c.reply().WriteStrings(strconv.FormatInt(now/1000, 10), strconv.FormatInt(now%1000*1000, 10))
 }

@@ -33,6 +33,10 @@ type output struct {
 	// chunkBytes is the memory of the chunks, without the values that a batch still holds.
 	chunkBytes int
 	array      openArray
+	keyCounter keyCounter
+	metrics    *metrics
+	// isContiguous is set if the output has no chunks, because it is the reply of a job.
+	isContiguous bool
 
 	// While a write blocks, stallTimer runs readAhead, which owns the input until it signals stallDone.
 	stallTimer *time.Timer
@@ -62,14 +66,23 @@ func (o *output) endChunk() {
 
 // writeValue writes a bulk string. A large value must stay unchanged until the output is written.
 func (o *output) writeValue(value []byte) {
-	if len(value) < largeValueSize {
+	if len(value) < largeValueSize || o.isContiguous {
 		o.WriteBulk(value)
 		return
 	}
 	o.WriteBulkHeader(len(value))
-	o.endChunk()
-	o.chunks = append(o.chunks, value)
+	o.writeEncoded(value)
 	o.Buffer = append(o.Buffer, "\r\n"...)
+}
+
+// writeEncoded writes bytes as they are. Many must stay unchanged until the output is written.
+func (o *output) writeEncoded(encoded []byte) {
+	if len(encoded) < largeValueSize {
+		o.Buffer = append(o.Buffer, encoded...)
+		return
+	}
+	o.endChunk()
+	o.chunks = append(o.chunks, encoded)
 }
 
 func (c *connection) beginArray(elementCount int) {
@@ -90,7 +103,7 @@ func (c *connection) failArray(err error) {
 	o.chunks = nil
 	o.chunkBytes = 0
 	o.array.hasFailed = true
-	c.writeFailure(err)
+	o.writeFailure(err)
 	c.settleMemory()
 }
 

@@ -31,6 +31,8 @@ const (
 	stallAge          = 100 * time.Millisecond
 	// maxQueuedBytes bounds the batches that wait behind a stalled one.
 	maxQueuedBytes = 32 << 20
+	// maxRunningBatches bounds the batches that start without a wait for the earlier ones.
+	maxRunningBatches = 32
 )
 
 var (
@@ -50,14 +52,12 @@ func (c *connection) reply() *resp.Writer {
 
 func (c *connection) replyError(message string) { c.reply().WriteError(message) }
 
-// queueOperation adds operation to the batch, after running the batch if it is full. The byte slices
+// queueOperation adds a valid operation to the batch, after running the batch if it is full. The byte slices
 // of operation must stay valid until runBatch returns.
 func (c *connection) queueOperation(operation *wire.Operation, reply replyFunc) {
-	if err := operation.Validate(); err != nil {
-		c.replyNotApplied(err)
-		return
-	}
-	if c.isBatchFull(operation) {
+	if !c.batch.isPlain() {
+		c.startBatch()
+	} else if c.batch.isFull(operation) {
 		c.runBatch()
 	}
 	for !c.isBroken && !c.batch.addOperation(operation, reply) {
@@ -65,8 +65,8 @@ func (c *connection) queueOperation(operation *wire.Operation, reply replyFunc) 
 	}
 }
 
-func (c *connection) isBatchFull(next *wire.Operation) bool {
-	b := c.batch
+func (b *batch) isFull(next *wire.Operation) bool {
+	c := b.connection
 	if len(b.operations) == dispatch.MaxChainLength || b.valueCount >= c.valueLimit {
 		return true
 	}
@@ -78,13 +78,26 @@ func (c *connection) isBatchFull(next *wire.Operation) bool {
 
 // runBatch submits the queued operations, and moves their replies to the output. If some of them
 // stall, it returns early, so that later commands on healthy groups run within their own timeouts.
-func (c *connection) runBatch() {
+func (c *connection) runBatch() { c.enqueueBatch(true) }
+
+// startBatch submits the queued operations. Unless many batches are running, it does not wait for them, so that
+// the transactions of a pipeline run side by side.
+func (c *connection) startBatch() {
+	c.enqueueBatch(len(c.queue) >= maxRunningBatches || c.server.budget.IsShort())
+}
+
+func (c *connection) enqueueBatch(mustWait bool) {
 	b := c.batch
-	if len(b.operations) == 0 && len(b.literals.Buffer) == 0 {
+	if b.isEmpty() {
 		return
 	}
+	// A job may use any key, so it runs after all earlier commands and before all later ones.
+	hasJobs := len(b.jobs) > 0
+	if hasJobs {
+		c.drainQueue()
+	}
 	c.waitForKeys(b)
-	c.submitBatch(b)
+	b.submit()
 	c.queue = append(c.queue, b)
 	c.batch = c.spareBatch
 	c.spareBatch = nil
@@ -92,7 +105,14 @@ func (c *connection) runBatch() {
 		c.batch = newBatch(c)
 	}
 	c.settleMemory()
-	c.waitUntilStalled(b)
+	switch {
+	case hasJobs:
+		c.drainQueue()
+	case mustWait:
+		c.waitUntilStalled(b)
+	default:
+		c.collectReplies()
+	}
 	if len(c.queue) > 0 {
 		b.detachInput()
 		c.recordBusyKeys(b)
@@ -110,22 +130,40 @@ func (c *connection) adaptValueLimit() {
 // finishBatches runs the queued operations, and moves all pending replies to the output.
 func (c *connection) finishBatches() {
 	c.runBatch()
+	c.drainQueue()
+}
+
+// drainQueue waits for the submitted batches, and moves their replies to the output.
+func (c *connection) drainQueue() {
 	for c.collectReplies(); len(c.queue) > 0; {
 		c.waitForProgress(c.server.config.Timeout)
 	}
 }
 
-func (c *connection) submitBatch(b *batch) {
+func (b *batch) submit() {
 	if len(b.operations) == 0 {
 		return
 	}
+	c := b.connection
 	b.submitTime = c.server.platform.Monotonic()
 	deadline := c.arrivals.getDeadline(b.submitTime, c.server.config.Timeout)
 	// A write with so little time would probably end with an unknown outcome.
-	isExpired := deadline-b.submitTime < c.server.config.Timeout/16
+	startLimit := deadline - c.server.config.Timeout/16
 	b.indexByToken = slices.Grow(b.indexByToken[:0], len(b.operations))[:len(b.operations)]
 	b.pendingCount.Store(1)
-	valueSizeLimit := c.getValueSizeLimit(b)
+	switch isExpired := b.submitTime > startLimit; {
+	case len(b.jobs) > 0:
+		b.submitJobs(deadline, startLimit)
+	case b.transaction != nil:
+		b.submitTransaction(deadline, isExpired)
+	default:
+		b.submitChains(deadline, isExpired)
+	}
+	b.pendingCount.Add(-1)
+}
+
+func (b *batch) submitChains(deadline time.Duration, isExpired bool) {
+	valueSizeLimit := b.getValueSizeLimit()
 	token := 0
 	for index := range b.operations {
 		s := &b.operations[index]
@@ -136,24 +174,27 @@ func (c *connection) submitBatch(b *batch) {
 		if s.isDeferrable {
 			s.request.Limit = valueSizeLimit
 		}
-		var refusal error
-		if c.isKeyBusy(s) {
-			refusal = errKeyBusy
-		} else if isExpired {
-			refusal = errExpired
-		}
-		token = b.submitChain(index, deadline, refusal, token)
+		token = b.submitChain(index, deadline, b.findRefusal(s, isExpired), token)
 	}
-	b.pendingCount.Add(-1)
 }
 
-// submitWithBackpressure submits c.chain. While the engine refuses it, the connection waits and reads
+// findRefusal returns the error with which s fails instead of running, or nil.
+func (b *batch) findRefusal(s *batchOperation, isExpired bool) error {
+	if blocker := b.findBlocker(s); blocker != nil {
+		return errKeyBusy
+	} else if isExpired {
+		return errExpired
+	}
+	return nil
+}
+
+// submitWithBackpressure calls submit. While the engine refuses it, the connection waits and reads
 // nothing, which slows its client down. An error reply would only make the client send more.
-func (c *connection) submitWithBackpressure(deadline time.Duration, callback dispatch.Callback, token uint64) error {
+func (c *connection) submitWithBackpressure(deadline time.Duration, submit func() error) error {
 	clock := c.server.platform
 	for {
-		err := c.caller.SubmitChain(c.chain, deadline, callback, token)
-		if err == nil || !errors.Is(err, dispatch.ErrOverloaded) || deadline-clock.Monotonic() < c.server.config.Timeout/4 {
+		err := submit()
+		if err == nil || !c.server.canRetrySubmission(err, deadline) {
 			return err
 		}
 		c.arrivals.advance(clock.Monotonic(), false)
@@ -162,49 +203,70 @@ func (c *connection) submitWithBackpressure(deadline time.Duration, callback dis
 	}
 }
 
+// canRetrySubmission reports whether it is worth waiting after the refusal err.
+func (s *Server) canRetrySubmission(err error, deadline time.Duration) bool {
+	return errors.Is(err, dispatch.ErrOverloaded) && deadline-s.platform.Monotonic() >= s.config.Timeout/4
+}
+
 // getValueSizeLimit returns the size above which the groups withhold the values that b reads. The gateway
 // then knows their sizes, and fetches them as memory and the client's reading allow.
-func (c *connection) getValueSizeLimit(b *batch) uint32 {
+func (b *batch) getValueSizeLimit() uint32 {
+	c := b.connection
 	if c.server.budget.IsShort() {
 		return smallValueSize
 	}
 	return uint32(max(wire.MaxValueSize/max(b.valueCount, 1), 2*c.largestValueSize))
 }
 
-// isKeyBusy reports whether an earlier batch has an unfinished operation on the key of s.
-func (c *connection) isKeyBusy(s *batchOperation) bool {
-	earlier := c.busyKeys[s.keyHash]
-	return earlier != nil && !earlier.isFinished.Load()
+// busyKey is an operation that was unfinished when a later batch began.
+type busyKey struct {
+	batch     *batch
+	operation *batchOperation
+}
+
+// findBlocker returns the earlier batch that has an unfinished operation on the key of s, or nil.
+func (b *batch) findBlocker(s *batchOperation) *batch {
+	earlier := b.connection.busyKeys[s.keyHash]
+	if earlier.batch == nil || earlier.batch == b || earlier.operation.isFinished.Load() {
+		return nil
+	}
+	return earlier.batch
 }
 
 func (c *connection) recordBusyKeys(b *batch) {
 	if c.busyKeys == nil {
-		c.busyKeys = map[uint64]*batchOperation{}
+		c.busyKeys = map[uint64]busyKey{}
 	}
 	for index := range b.operations {
 		if s := &b.operations[index]; s.source == index && !s.isFinished.Load() {
-			c.busyKeys[s.keyHash] = s
+			c.busyKeys[s.keyHash] = busyKey{b, s}
 		}
 	}
 }
 
-// waitForKeys waits for the earlier operations on the keys of b, until the oldest batch has used half
-// of its timeout. The other half is left to the operations of b on other keys.
+// waitForKeys waits for the earlier operations on the keys of b, until the oldest batch has used half of its
+// timeout. The other half is left to the operations of b on other keys. An operation that began only recently is
+// probably on a healthy group, so it is awaited for longer, while b has a quarter of its timeout left.
 func (c *connection) waitForKeys(b *batch) {
+	timeout := c.server.config.Timeout
 	for index := 0; index < len(b.operations) && len(c.queue) > 0; {
-		switch {
-		case !c.isKeyBusy(&b.operations[index]):
+		blocker := b.findBlocker(&b.operations[index])
+		if blocker == nil {
 			index++
-		case c.getAge(c.queue[0]) >= c.server.config.Timeout/2:
-			return
-		default:
+			continue
+		}
+		now := c.server.platform.Monotonic()
+		isRecent := blocker.getAge() < timeout/4 && c.arrivals.getDeadline(now, timeout)-now > timeout/4
+		if isRecent || c.queue[0].getAge() < timeout/2 {
 			c.waitForProgress(pollInterval)
+		} else {
+			index++
 		}
 	}
 }
 
-func (c *connection) getAge(b *batch) time.Duration {
-	return c.server.platform.Monotonic() - b.submitTime
+func (b *batch) getAge() time.Duration {
+	return b.connection.server.platform.Monotonic() - b.submitTime
 }
 
 // waitUntilStalled waits until all batches have finished, or until another batch may start because
@@ -217,12 +279,12 @@ func (c *connection) waitUntilStalled(newest *batch) {
 			return
 		}
 		interval := firstPollInterval
-		if c.getAge(c.queue[0]) >= stallAge {
+		if c.queue[0].getAge() >= stallAge {
 			interval = pollInterval
 		}
 		if isSignalled := c.waitForProgress(interval); !isSignalled && len(c.queue) > 0 {
 			remainingCount, _ := c.measureQueue()
-			isStalled = remainingCount == pendingCount || c.getAge(newest) >= c.server.config.Timeout/4
+			isStalled = remainingCount == pendingCount || newest.getAge() >= c.server.config.Timeout/4
 		}
 	}
 }
@@ -271,8 +333,11 @@ func (c *connection) hasFinishedBatch() bool {
 func (c *connection) collectReplies() {
 	for c.hasFinishedBatch() {
 		b := c.queue[0]
-		if !c.writeReplies(b) {
-			c.repeatDeferredGets(b)
+		if b.transaction != nil && b.transaction.isTooLarge {
+			b.repeatTransaction()
+			continue
+		} else if !b.writeReplies() {
+			b.repeatDeferredGets()
 			continue
 		}
 		c.queue = slices.Delete(c.queue, 0, 1)
@@ -281,7 +346,11 @@ func (c *connection) collectReplies() {
 }
 
 // writeReplies moves the replies of b to the output. It returns false at a deferred get.
-func (c *connection) writeReplies(b *batch) (isComplete bool) {
+func (b *batch) writeReplies() (isComplete bool) {
+	c := b.connection
+	if b.transaction != nil && b.transaction.err != nil {
+		b.writeTransactionFailure()
+	}
 	for ; b.replyIndex < len(b.operations) && !c.isBroken; b.replyIndex++ {
 		s := &b.operations[b.replyIndex]
 		source := &b.operations[s.source]
@@ -291,8 +360,8 @@ func (c *connection) writeReplies(b *batch) (isComplete bool) {
 		c.limitOutput()
 		c.output.Buffer = append(c.output.Buffer, b.literals.Buffer[b.literalStart:s.literalEnd]...)
 		b.literalStart = s.literalEnd
-		s.reply(c, source)
-		c.releaseValue(b, source)
+		s.reply(&c.output, source)
+		b.releaseValue(source)
 	}
 	if literals := b.literals.Buffer[b.literalStart:]; len(literals) > 0 {
 		c.limitOutput()
@@ -302,7 +371,8 @@ func (c *connection) writeReplies(b *batch) (isComplete bool) {
 }
 
 // releaseValue follows each reply from the result of s. After the last, the output owns a large value.
-func (c *connection) releaseValue(b *batch, s *batchOperation) {
+func (b *batch) releaseValue(s *batchOperation) {
+	c := b.connection
 	size := len(s.result.Value)
 	b.largestValueSize = max(b.largestValueSize, size)
 	s.sharedCount--
@@ -316,7 +386,8 @@ func (c *connection) releaseValue(b *batch, s *batchOperation) {
 
 // repeatDeferredGets frees the output, and submits the next deferred gets of b with memory reserved
 // for their values.
-func (c *connection) repeatDeferredGets(b *batch) {
+func (b *batch) repeatDeferredGets() {
+	c := b.connection
 	c.writeOutput()
 	first := b.operations[b.replyIndex].source
 	indexes := []int{first}
@@ -367,7 +438,7 @@ func (c *connection) reserveDeferredValue(size int) bool {
 
 func (c *connection) retireBatch(b *batch) {
 	for index := 0; b.isDetached && index < len(b.operations); index++ {
-		if s := &b.operations[index]; c.busyKeys[s.keyHash] == s {
+		if s := &b.operations[index]; c.busyKeys[s.keyHash].operation == s {
 			delete(c.busyKeys, s.keyHash)
 		}
 	}
@@ -379,12 +450,12 @@ func (c *connection) retireBatch(b *batch) {
 		c.adaptValueLimit()
 	}
 	if len(b.operations) > 0 {
-		c.server.metrics.batchSeconds.Observe(c.getAge(b).Seconds())
+		c.server.metrics.batchSeconds.Observe(b.getAge().Seconds())
 	}
 	b.reset()
 	// b is the next batch if possible, so that a connection without stalls grows only one.
 	c.spareBatch = b
-	if len(c.batch.operations) == 0 && len(c.batch.literals.Buffer) == 0 {
+	if c.batch.isEmpty() {
 		c.batch, c.spareBatch = c.spareBatch, c.batch
 	}
 }

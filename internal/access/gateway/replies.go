@@ -11,6 +11,7 @@ import (
 
 const (
 	errorSyntax     = "ERR syntax error"
+	errorNoSuchKey  = "ERR no such key"
 	errorNotInteger = "ERR value is not an integer or out of range"
 )
 
@@ -22,30 +23,25 @@ const (
 )
 
 // writeFailure writes the error reply for an operation that has no result.
-func (c *connection) writeFailure(err error) { c.output.WriteError(c.recordFailure(err)) }
-
-// replyNotApplied answers a command that the gateway refuses for cause.
-func (c *connection) replyNotApplied(cause error) {
-	c.replyError(c.recordFailure(&dispatch.Error{Cause: cause}))
-}
+func (o *output) writeFailure(err error) { o.WriteError(o.metrics.recordFailure(err)) }
 
 // recordFailure counts err, a [dispatch.Error], and returns its reply.
-func (c *connection) recordFailure(err error) string {
+func (m *metrics) recordFailure(err error) string {
 	code := codeNotApplied
 	if errors.Is(err, dispatch.ErrUnknownOutcome) {
 		code = codeUnknown
 	}
-	c.server.metrics.failures.WithLabelValues(code).Inc()
+	m.failures.WithLabelValues(code).Inc()
 	return code + " " + err.Error()
 }
 
 // newReply returns a replyFunc that calls writeResult unless the operation failed.
 func newReply(writeResult func(output *resp.Writer, s *batchOperation)) replyFunc {
-	return func(c *connection, s *batchOperation) {
+	return func(o *output, s *batchOperation) {
 		if s.err != nil {
-			c.writeFailure(s.err)
+			o.writeFailure(s.err)
 		} else {
-			writeResult(&c.output.Writer, s)
+			writeResult(&o.Writer, s)
 		}
 	}
 }
@@ -60,16 +56,19 @@ func countIf(condition bool) int64 {
 // wasApplied reports whether the operation ran on an existing key.
 func (s *batchOperation) wasApplied() bool { return s.result.Status == wire.StatusOK && s.result.Found }
 
-func replyValue(c *connection, s *batchOperation) {
+func replyValue(o *output, s *batchOperation) {
 	switch {
 	case s.err != nil:
-		c.writeFailure(s.err)
+		o.writeFailure(s.err)
 	case !s.result.Found:
-		c.output.WriteNull()
+		o.WriteNull()
 	default:
-		c.output.writeValue(s.result.Value)
+		o.writeValue(s.result.Value)
 	}
 }
+
+// replyNothing is the reply of a transaction's step whose result the client does not see.
+func replyNothing(*output, *batchOperation) {}
 
 // replyArrayElement adds a value to the reply of MGET, whose keys may be in several batches. If one
 // key fails, the whole reply is its error: clients read an error within an array as a value.
@@ -86,7 +85,7 @@ func (c *connection) replyArrayElement(s *batchOperation, elementCount int) {
 	case len(c.output.chunks) > 0 && !c.server.budget.HasRoom(0, budget.Large):
 		c.failArray(&dispatch.Error{Cause: errNoMemory})
 	default:
-		replyValue(c, s)
+		replyValue(&c.output, s)
 	}
 }
 
@@ -134,6 +133,19 @@ var (
 	})
 )
 
+// newRangeReply returns the reply of GETRANGE. A negative offset counts from the end of the value.
+func newRangeReply(first, last int64) replyFunc {
+	return newReply(func(output *resp.Writer, s *batchOperation) {
+		size := int64(len(s.result.Value))
+		resolveOffset := func(offset int64) int64 { return max(offset+size*countIf(offset < 0), 0) }
+		end := min(resolveOffset(last), size-1) + 1
+		if first < 0 && first > last {
+			end = 0
+		}
+		output.WriteBulk(s.result.Value[min(resolveOffset(first), end):end])
+	})
+}
+
 // newExpiryReply returns the reply of the TTL family.
 func newExpiryReply(format expiryFormat) replyFunc {
 	return newReply(func(output *resp.Writer, s *batchOperation) {
@@ -155,8 +167,8 @@ type keyCounter struct {
 	err        error
 }
 
-func addToKeyCount(c *connection, s *batchOperation) {
-	total := &c.keyCounter
+func addToKeyCount(o *output, s *batchOperation) {
+	total := &o.keyCounter
 	if s.err == nil {
 		total.foundCount += countIf(s.result.Found)
 	} else if total.err == nil || errors.Is(s.err, dispatch.ErrUnknownOutcome) {
@@ -167,15 +179,15 @@ func addToKeyCount(c *connection, s *batchOperation) {
 var errPartialDelete = errors.New("some keys were deleted, and the others may remain")
 
 // replyKeyCount is the reply of the command's last key.
-func replyKeyCount(c *connection, s *batchOperation) {
-	addToKeyCount(c, s)
-	switch total := c.keyCounter; {
+func replyKeyCount(o *output, s *batchOperation) {
+	addToKeyCount(o, s)
+	switch total := o.keyCounter; {
 	case total.err == nil:
-		c.output.WriteInteger(total.foundCount)
+		o.WriteInteger(total.foundCount)
 	case total.foundCount > 0 && s.request.Opcode.IsWrite():
-		c.writeFailure(&dispatch.Error{Cause: errPartialDelete, Unknown: true})
+		o.writeFailure(&dispatch.Error{Cause: errPartialDelete, Unknown: true})
 	default:
-		c.writeFailure(total.err)
+		o.writeFailure(total.err)
 	}
-	c.keyCounter = keyCounter{}
+	o.keyCounter = keyCounter{}
 }

@@ -87,11 +87,13 @@ func runScan(c *connection, arguments [][]byte) {
 	c.queueOperation(&wire.Operation{
 		Opcode: wire.OpScan, Flags: wire.FlagOmitValues, Key: span.Start, Value: span.End,
 		Options: wire.Options{Limit: uint32(limit)},
-	}, func(c *connection, s *batchOperation) { c.writeScanPage(s, options.pattern, uint32(limit)) })
+	}, func(o *output, s *batchOperation) {
+		writeScanPage(o, &c.server.cursors, s, options.pattern, uint32(limit))
+	})
 	c.finishBatches()
 }
 
-func (c *connection) writeScanPage(s *batchOperation, pattern []byte, limit uint32) {
+func writeScanPage(o *output, cursors *cursorTable, s *batchOperation, pattern []byte, limit uint32) {
 	var keys [][]byte
 	var resumeKey []byte
 	err := s.err
@@ -104,12 +106,12 @@ func (c *connection) writeScanPage(s *batchOperation, pattern []byte, limit uint
 	}
 	switch {
 	case err != nil:
-		c.writeFailure(err)
+		o.writeFailure(err)
 	case len(resumeKey) == 0:
-		writeScanReply(&c.output.Writer, 0, keys)
+		writeScanReply(&o.Writer, 0, keys)
 	default:
-		cursor := c.server.cursors.addCursor(scanPosition{resumeKey: string(resumeKey), pageLimit: limit})
-		writeScanReply(&c.output.Writer, cursor, keys)
+		cursor := cursors.addCursor(scanPosition{resumeKey: string(resumeKey), pageLimit: limit})
+		writeScanReply(&o.Writer, cursor, keys)
 	}
 }
 

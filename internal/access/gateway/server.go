@@ -5,6 +5,10 @@
 // chain, so they take effect in order; commands on different keys are concurrent. Many connections
 // share an engine, which merges their batches into few frames per group.
 //
+// A command on several keys, or an EXEC, is a batch of its own, which runs as one transaction. Commands that
+// decide what to write from what they read, such as scripts, are jobs of package combiner. A [scope] hides from a
+// command's handler in which of these ways it runs.
+//
 // While a batch waits for a stalled group, later batches run beside it, except on the same keys. Engine
 // callbacks never write to a socket, so a connection that does not read delays no other.
 //
@@ -27,9 +31,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
+	"github.com/hollowbrook/hollowbrook/internal/access/combiner"
+	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/fanin"
 	"github.com/hollowbrook/hollowbrook/internal/access/relay"
+	"github.com/hollowbrook/hollowbrook/internal/access/script"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/connlimit"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
@@ -92,18 +99,22 @@ type Config struct {
 
 // Server is a running gateway.
 type Server struct {
-	config     Config
-	platform   platform.Platform
-	listener   net.Listener
-	limiter    *connlimit.Limiter
-	tlsConfig  *tls.Config
-	backends   []relay.Backend
-	hub        *fanin.Hub
-	budget     *budget.Budget
-	cursors    cursorTable
-	metrics    *metrics
-	stageTimes stages.Recorder
-	relay      *relay.Server
+	config    Config
+	platform  platform.Platform
+	listener  net.Listener
+	limiter   *connlimit.Limiter
+	tlsConfig *tls.Config
+	backends  []relay.Backend
+	// coordinators has an element for each backend.
+	coordinators []*coordinator.Coordinator
+	combiner     *combiner.Combiner
+	scripts      *script.Engine
+	hub          *fanin.Hub
+	budget       *budget.Budget
+	cursors      cursorTable
+	metrics      *metrics
+	stageTimes   stages.Recorder
+	relay        *relay.Server
 	// relayListener is nil without Config.RelayAddress.
 	relayListener     io.Closer
 	advertisedAddress string
@@ -152,6 +163,10 @@ func Start(config Config) (*Server, error) {
 	network := config.Credentials.NewNetwork(transport.RoleWrite)
 	network.SetClientLimiter(limiter)
 	s.budget = budget.New(budgetBytes, s.getExternalBytes)
+	s.combiner = combiner.New(s.platform, s.budget)
+	s.scripts = script.NewEngine(script.Config{
+		Budget: s.budget, CacheBytes: config.MemoryBytes / scriptCacheDivisor, Concurrency: 2 * s.platform.CoreCount(),
+	})
 	s.startEngines(network)
 	if err := s.startRelay(network); err != nil {
 		_ = listener.Close()
@@ -173,23 +188,27 @@ func (s *Server) startEngines(network *transport.TCP) {
 	s.hub = fanin.New(fanin.Config{
 		Platform: s.platform, Network: network, GatewayNetwork: network.NewGatewayNetwork(), PortCount: engineCount,
 	})
+	// An engine at its bound fails the longest backlog, which is fairer than a refusal by the budget.
+	maxPendingBytes := s.budget.Limit() / min(2*engineCount, 8)
 	for index := range engineCount {
 		executor := s.platform.NewExecutor("dispatch")
 		engine := dispatch.New(dispatch.Config{
 			Platform: s.platform, Network: network, Endpoints: s.config.Endpoints, Executor: executor,
 			Replicas: s.hub.GetPort(index), Stages: &s.stageTimes, Stage: stages.Gateway,
-			// An engine at its bound fails the longest backlog, which is fairer than a refusal by the budget.
-			MaxPendingBytes: s.budget.Limit() / min(2*engineCount, 8),
+			MaxPendingBytes: maxPendingBytes,
 		})
 		s.backends = append(s.backends, relay.Backend{Engine: engine, Executor: executor})
+		s.coordinators = append(s.coordinators, coordinator.New(coordinator.Config{
+			Platform: s.platform, Submitter: engine, Executor: executor, MaxPendingBytes: maxPendingBytes,
+		}))
 	}
 }
 
-// getExternalBytes returns the memory of the engines' operations and of the relay's unsent results.
+// getExternalBytes returns the memory of unfinished operations and transactions, and of the relay's unsent results.
 func (s *Server) getExternalBytes() int {
 	size := s.relay.GetUnsentBytes()
-	for _, backend := range s.backends {
-		size += backend.Engine.GetPendingBytes()
+	for index, backend := range s.backends {
+		size += backend.Engine.GetPendingBytes() + s.coordinators[index].GetPendingBytes()
 	}
 	return size
 }
@@ -242,7 +261,13 @@ func (s *Server) Shutdown(done func()) {
 
 func (s *Server) closeEngines() {
 	s.peerCalls.Close()
-	for _, backend := range s.backends {
-		backend.Engine.Close(backend.Executor.Close)
+	var closing sync.WaitGroup
+	for index, backend := range s.backends {
+		closing.Add(1)
+		s.coordinators[index].Close(func() {
+			backend.Engine.Close(backend.Executor.Close)
+			closing.Done()
+		})
 	}
+	closing.Wait()
 }

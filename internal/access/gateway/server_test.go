@@ -109,10 +109,10 @@ func TestPartialDeleteHasAnUnknownOutcome(t *testing.T) {
 	for _, operations := range [][2]*batchOperation{
 		{&deleted, &refused}, {&refused, &deleted}, {&refused, &unknown}, {&unknown, &refused},
 	} {
-		c := &connection{server: server}
-		addToKeyCount(c, operations[0])
-		replyKeyCount(c, operations[1])
-		require.Regexp(t, "^-UNKNOWN ", string(c.output.Buffer))
+		o := &output{metrics: server.metrics}
+		addToKeyCount(o, operations[0])
+		replyKeyCount(o, operations[1])
+		require.Regexp(t, "^-UNKNOWN ", string(o.Buffer))
 	}
 }
 
@@ -275,6 +275,9 @@ func TestAuthentication(t *testing.T) {
 		"AUTH "+readFile("read.password"), `\+OK`, "GET a", reachesCluster,
 		"SET a 1", "-NOPERM User read has no permissions to run the 'set' command", "GETEX a EX 1", "-NOPERM .*", "DEL a",
 		"-NOPERM .*",
+		`EVAL "return 1" 0`, "-NOPERM .*", "SCRIPT FLUSH", "-NOPERM .*", "IDEMPOTENT k SET a 1", "-NOPERM .*",
+		"MULTI", `\+OK`, "SET a 1", "-NOPERM .*", "EXEC", "-EXECABORT .*",
+		"RESET", `\+RESET`, "GET a", "-NOAUTH .*",
 		"HELLO 3 AUTH default "+readFile("write.password"), "%7 .*", "SET a 1", reachesCluster,
 		"AUTH admin "+readFile("admin.password"), `\+OK`, "SET a 1", reachesCluster,
 	)

@@ -3,19 +3,19 @@ package gateway
 import (
 	"bytes"
 	"fmt"
+	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
+	"github.com/hollowbrook/hollowbrook/internal/access/script"
 )
 
 const (
-	// compatibleVersion is the Redis version that clients see. They select features by it.
-	compatibleVersion = "7.2.4"
 	maxFailedLogins   = 10
 	maxClientNameSize = 1 << 10
 	errorNoAuth       = "NOAUTH Authentication required."
 )
 
-func runPing(c *connection, arguments [][]byte) {
+func runPing(c *scope, arguments [][]byte) {
 	switch len(arguments) {
 	case 1:
 		c.reply().WriteStatus("PONG")
@@ -27,14 +27,14 @@ func runPing(c *connection, arguments [][]byte) {
 }
 
 // replyWithArgument writes a large argument from the input, because the budget has reserved no room for copies.
-func (c *connection) replyWithArgument(argument []byte) {
-	if len(argument) < largeValueSize {
+func (c *scope) replyWithArgument(argument []byte) {
+	if len(argument) < largeValueSize || c.isAtomic() {
 		c.reply().WriteBulk(argument)
 		return
 	}
-	c.finishBatches()
-	c.output.writeValue(argument)
-	c.writeOutput()
+	c.connection.finishBatches()
+	c.connection.output.writeValue(argument)
+	c.connection.writeOutput()
 }
 
 func runQuit(c *connection, _ [][]byte) {
@@ -42,7 +42,23 @@ func runQuit(c *connection, _ [][]byte) {
 	c.closeReason = reasonQuit
 }
 
-func runSelect(c *connection, arguments [][]byte) {
+func runReset(c *connection, _ [][]byte) {
+	c.finishBatches() // Earlier commands reply in the earlier protocol.
+	c.multi = multiState{}
+	c.output.IsRESP3 = false
+	c.name = ""
+	if c.server.tlsConfig != nil && c.role != 0 {
+		requireAuthentication(c)
+	}
+	c.reply().WriteStatus("RESET")
+}
+
+func requireAuthentication(c *connection) {
+	c.role = 0
+	c.authenticationLimit = time.Now().Add(min(authenticationTimeout, c.server.config.IdleTimeout))
+}
+
+func runSelect(c *scope, arguments [][]byte) {
 	switch index, isValid := resp.ParseInteger(arguments[1]); {
 	case !isValid:
 		c.replyError(errorNotInteger)
@@ -104,14 +120,14 @@ func runHello(c *connection, arguments [][]byte) {
 			return
 		}
 	}
-	if !c.applyHelloOptions(arguments[min(len(arguments), 2):]) {
+	if !applyHelloOptions(c, arguments[min(len(arguments), 2):]) {
 		return
 	}
 	c.finishBatches() // Earlier commands reply in the earlier protocol.
 	c.output.IsRESP3 = protocol == 3
 	output := c.reply()
 	output.WriteMapHeader(7)
-	output.WriteStrings("server", "redis", "version", compatibleVersion, "proto")
+	output.WriteStrings("server", "redis", "version", script.CompatibleVersion, "proto")
 	output.WriteInteger(protocol)
 	output.WriteStrings("id")
 	output.WriteInteger(c.id)
@@ -122,7 +138,7 @@ func runHello(c *connection, arguments [][]byte) {
 func (c *connection) getProtocol() int64 { return 2 + countIf(c.output.IsRESP3) }
 
 // applyHelloOptions returns false if it has replied with an error.
-func (c *connection) applyHelloOptions(options [][]byte) bool {
+func applyHelloOptions(c *connection, options [][]byte) bool {
 	var login [][]byte
 	clientName := []byte(c.name)
 	for len(options) > 0 {
@@ -148,11 +164,11 @@ func (c *connection) applyHelloOptions(options [][]byte) bool {
 				"option can be used to authenticate the client and select the RESP protocol version at the same time")
 		return false
 	}
-	return c.setName(clientName)
+	return setClientName(c, clientName)
 }
 
-// setName returns false if it has replied with an error.
-func (c *connection) setName(name []byte) bool {
+// setClientName returns false if it has replied with an error.
+func setClientName(c *connection, name []byte) bool {
 	switch {
 	case bytes.ContainsFunc(name, func(character rune) bool { return character < '!' || character > '~' }):
 		c.replyError("ERR Client names cannot contain spaces, newlines or special characters.")
@@ -170,9 +186,9 @@ var clientArities = map[string]int{"id": 2, "getname": 2, "setname": 3, "setinfo
 func runClient(c *connection, arguments [][]byte) {
 	switch name, output := getName(arguments[1]), c.reply(); {
 	case clientArities[name] == 0:
-		c.replyUnknownSubcommand(arguments)
+		c.scope.replyUnknownSubcommand(arguments)
 	case clientArities[name] != len(arguments):
-		c.replyArityError("client|" + name)
+		c.scope.replyArityError("client|" + name)
 	case name == "id":
 		output.WriteInteger(c.id)
 	case name == "getname" && c.name == "":
@@ -183,13 +199,13 @@ func runClient(c *connection, arguments [][]byte) {
 		output.WriteText(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 user=%s resp=%d\n",
 			c.id, c.socket.RemoteAddr(), c.socket.LocalAddr(), c.name, c.role, c.getProtocol()))
 	case name == "setinfo":
-		c.setClientInfo(arguments[2], arguments[3])
-	case c.setName(arguments[2]):
+		setClientInfo(c, arguments[2], arguments[3])
+	case setClientName(c, arguments[2]):
 		output.WriteStatus("OK")
 	}
 }
 
-func (c *connection) setClientInfo(attribute, value []byte) {
+func setClientInfo(c *connection, attribute, value []byte) {
 	switch getName(attribute) {
 	case "lib-name":
 		c.arrivals.hasPipelineTimeout = bytes.HasPrefix(value, []byte("go-redis"))
@@ -201,7 +217,7 @@ func (c *connection) setClientInfo(attribute, value []byte) {
 	c.reply().WriteStatus("OK")
 }
 
-func (c *connection) replyUnknownSubcommand(arguments [][]byte) {
+func (c *scope) replyUnknownSubcommand(arguments [][]byte) {
 	c.replyError(fmt.Sprintf("ERR unknown subcommand '%s'. Try %s HELP.", truncateArgument(arguments[1]),
 		bytes.ToUpper(arguments[0])))
 }

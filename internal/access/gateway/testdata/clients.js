@@ -10,8 +10,8 @@ async function checkClient(client, prefix) {
   assert.equal(await client.get(counterKey), null);
   const expected = Array.from({ length: 5000 }, (_, index) => index + 1);
   assert.deepEqual(await Promise.all(expected.map(() => client.incr(counterKey))), expected);
-  await assert.rejects(client.multi().incr(counterKey).exec());
-  assert.equal(await client.get(counterKey), "5000");
+  assert.equal((await client.multi().incr(counterKey).get(seatKey).exec()).length, 2);
+  assert.equal(await client.get(counterKey), "5001");
   assert.equal(await client.del([counterKey, seatKey]), 2);
   await client.quit();
 }

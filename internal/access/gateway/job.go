@@ -1,0 +1,189 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+	"unsafe"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/combiner"
+	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/access/script"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+// job is a command, or an EXEC, that runs on a view. It implements [combiner.Job].
+type job struct {
+	batch *batch
+	// index is that of the batch's operation whose result is the job's encoded reply.
+	index   int
+	keys    [][]byte
+	command func(c *scope)
+	role    transport.Role
+	isRESP3 bool
+	// seed makes math.random repeat its numbers in each run.
+	seed       uint64
+	startLimit time.Duration
+}
+
+// jobRun is the state of one run of a job, or of the commands of one script within it.
+type jobRun struct {
+	scope  scope
+	job    *job
+	view   *combiner.View
+	output output
+	// step is the operation that is being answered.
+	step batchOperation
+	// timeLimit is the monotonic time at which scripts are stopped.
+	timeLimit time.Duration
+	// isReadOnly is set for the commands of a script that may not write.
+	isReadOnly bool
+}
+
+var jobRunPool = sync.Pool{New: func() any { return new(jobRun) }}
+
+func newJobRun(j *job, view *combiner.View) *jobRun {
+	run := jobRunPool.Get().(*jobRun)
+	run.scope = scope{server: j.batch.connection.server, run: run}
+	run.job = j
+	run.view = view
+	run.output.isContiguous = true
+	return run
+}
+
+func (r *jobRun) recycle() {
+	buffer := r.output.Buffer[:0]
+	*r = jobRun{}
+	if cap(buffer) <= largeValueSize {
+		r.output.Buffer = buffer
+	}
+	jobRunPool.Put(r)
+}
+
+// canContinue reports whether the run has not failed. It fails a run whose reply has become too large.
+func (r *jobRun) canContinue() bool {
+	if len(r.output.Buffer) > wire.MaxEncodedTransactionSize {
+		r.view.Fail(errResultsTooLarge)
+	}
+	return r.view.Err() == nil
+}
+
+func (r *jobRun) applyOperation(operation *wire.Operation, reply replyFunc) {
+	result := r.view.Apply(operation)
+	if r.canContinue() {
+		r.step.request = *operation
+		r.step.result = *result
+		r.step.clusterTime = r.view.Time()
+		reply(&r.output, &r.step)
+	}
+}
+
+func (b *batch) addJob(keys [][]byte, command func(c *scope)) {
+	c := b.connection
+	index := len(b.operations)
+	b.jobs = append(b.jobs, &job{
+		batch: b, index: index, keys: keys, command: command, role: c.role, isRESP3: c.output.IsRESP3, seed: rand.Uint64(),
+	})
+	b.operations = append(b.operations, batchOperation{reply: replyJob, literalEnd: len(b.literals.Buffer), source: index})
+	b.valueCount++
+	b.ownedBytes += int(unsafe.Sizeof(job{})) + cap(keys)*int(unsafe.Sizeof(keys))
+}
+
+func replyJob(o *output, s *batchOperation) {
+	if s.err != nil {
+		o.writeFailure(s.err)
+	} else {
+		o.writeEncoded(s.result.Value)
+	}
+}
+
+func (b *batch) submitJobs(deadline, startLimit time.Duration) {
+	for _, queued := range b.jobs {
+		queued.(*job).startLimit = startLimit
+	}
+	b.pendingCount.Add(int32(len(b.jobs)))
+	b.connection.server.combiner.Submit(&combiner.Request{
+		Jobs: b.jobs, Store: clusterStore{b.connection}, Deadline: deadline, StartLimit: startLimit,
+	})
+}
+
+func (j *job) ListKeys() [][]byte { return j.keys }
+
+func (j *job) Run(view *combiner.View) error {
+	server := j.batch.connection.server
+	run := newJobRun(j, view)
+	defer run.recycle()
+	run.output.IsRESP3 = j.isRESP3
+	// The jobs that wait behind a script which never ends keep a part of their timeouts.
+	run.timeLimit = min(server.platform.Monotonic()+server.config.Timeout/2, j.startLimit)
+	j.command(&run.scope)
+	if !run.canContinue() {
+		return view.Err()
+	}
+	// The reply gets its memory before the commit, after which the job could not be refused.
+	reply := &j.batch.operations[j.index].result.Value
+	if size := len(run.output.Buffer); size > cap(*reply) {
+		growth := size - cap(*reply)
+		if size <= smallValueSize {
+			server.budget.Add(growth)
+		} else if !server.budget.Reserve(growth, getLevel(size)) {
+			return errNoMemory
+		}
+		j.batch.valueBytes.Add(int64(growth))
+		*reply = make([]byte, 0, size)
+	}
+	*reply = append((*reply)[:0], run.output.Buffer...)
+	return nil
+}
+
+func (j *job) Finish(err error) {
+	s := &j.batch.operations[j.index]
+	if errors.Is(err, combiner.ErrNoMemory) || errors.Is(err, script.ErrNoMemory) {
+		err = &dispatch.Error{Cause: errNoMemory}
+	}
+	s.err = err
+	j.batch.finishOperation()
+}
+
+// clusterStore is the [combiner.Store] of a connection. It uses only those of its fields that never change.
+type clusterStore struct{ connection *connection }
+
+func (s clusterStore) GetClusterTime() int64 { return s.connection.engine.GetClusterTime() }
+
+func (s clusterStore) Transact(operations []wire.Operation, deadline time.Duration) (combiner.Outcome, error) {
+	c := s.connection
+	var copied combiner.Outcome
+	failure := make(chan error, 1)
+	callback := func(_ uint64, outcome *coordinator.Outcome, err error) {
+		if err == nil {
+			copied = copyOutcome(outcome)
+		}
+		failure <- err
+	}
+	for {
+		err := c.coordinator.SubmitAs(c.caller, &coordinator.Transaction{Operations: operations}, deadline, callback, 0)
+		if err == nil {
+			err = <-failure
+			return copied, err
+		} else if !c.server.canRetrySubmission(err, deadline) {
+			return copied, err
+		}
+		time.Sleep(pollInterval)
+	}
+}
+
+func copyOutcome(outcome *coordinator.Outcome) combiner.Outcome {
+	results := []wire.Result{outcome.Failure}
+	if outcome.Status == wire.StatusOK {
+		results = slices.Clone(outcome.Results)
+	}
+	for index := range results {
+		results[index].Value = bytes.Clone(results[index].Value)
+	}
+	return combiner.Outcome{Status: outcome.Status, Results: results}
+}

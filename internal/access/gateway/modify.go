@@ -1,0 +1,139 @@
+package gateway
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"math/big"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/resp"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+// The commands of this file compute their writes from records that they read, so each runs in a job.
+
+// replaceValue stores value, and keeps the key's expiry.
+func replaceValue(c *scope, key, value []byte) {
+	operation := newPut(key, value)
+	operation.Flags |= wire.FlagKeepExpiry
+	c.queueOperation(&operation, replyNothing)
+}
+
+func runMultiSetIfAbsent(c *scope, arguments [][]byte) {
+	if len(arguments)%2 == 0 {
+		c.replyArityError("msetnx")
+		return
+	}
+	for pair := range slices.Chunk(arguments[1:], 2) {
+		if c.getView().GetRecord(pair[0]).Present {
+			c.reply().WriteInteger(0)
+			return
+		}
+	}
+	c.queuePuts(arguments[1:])
+	c.reply().WriteInteger(1)
+}
+
+func runAppend(c *scope, arguments [][]byte) {
+	value := slices.Concat(c.getView().GetRecord(arguments[1]).Value, arguments[2])
+	replaceValue(c, arguments[1], value)
+	c.reply().WriteInteger(int64(len(value)))
+}
+
+func runSetRange(c *scope, arguments [][]byte) {
+	offset, isValid := resp.ParseInteger(arguments[2])
+	patch := arguments[3]
+	switch {
+	case !isValid:
+		c.replyError(errorNotInteger)
+	case offset < 0:
+		c.replyError("ERR offset is out of range")
+	case len(patch) == 0:
+		c.reply().WriteInteger(int64(len(c.getView().GetRecord(arguments[1]).Value)))
+	case offset > int64(wire.MaxValueSize-len(patch)):
+		c.replyError(fmt.Sprintf("ERR string exceeds maximum allowed size (%d bytes)", wire.MaxValueSize))
+	default:
+		previous := c.getView().GetRecord(arguments[1]).Value
+		value := make([]byte, max(len(previous), int(offset)+len(patch)))
+		copy(value, previous)
+		copy(value[offset:], patch)
+		replaceValue(c, arguments[1], value)
+		c.reply().WriteInteger(int64(len(value)))
+	}
+}
+
+// longDoubleBits is the precision with which Redis adds on x86-64.
+const longDoubleBits = 64
+
+// parseLongDouble returns nil unless text is a decimal number within the range of a float64, or an infinity.
+func parseLongDouble(text []byte) *big.Float {
+	const maxSize = 5 << 10
+	if len(text) > maxSize || bytes.ContainsAny(text, "_xX") {
+		return nil
+	}
+	approximation, err := strconv.ParseFloat(string(text), 64)
+	switch {
+	case err != nil || math.IsNaN(approximation):
+		return nil
+	case approximation == 0 || math.IsInf(approximation, 0):
+		return big.NewFloat(approximation).SetPrec(longDoubleBits)
+	}
+	number, _, _ := big.ParseFloat(string(text), 10, longDoubleBits, big.ToNearestEven)
+	return number
+}
+
+func runIncrementByFloat(c *scope, arguments [][]byte) {
+	current := []byte("0")
+	if record := c.getView().GetRecord(arguments[1]); record.Present {
+		current = record.Value
+	}
+	switch sum, delta := parseLongDouble(current), parseLongDouble(arguments[2]); {
+	case sum == nil || delta == nil:
+		c.replyError("ERR value is not a valid float")
+	case sum.IsInf() || delta.IsInf():
+		c.replyError("ERR increment would produce NaN or Infinity")
+	default:
+		text := strings.TrimSuffix(strings.TrimRight(sum.Add(sum, delta).Text('f', 17), "0"), ".")
+		if text == "-0" {
+			text = "0"
+		}
+		replaceValue(c, arguments[1], []byte(text))
+		c.reply().WriteStrings(text)
+	}
+}
+
+func runRename(c *scope, arguments [][]byte) {
+	if !c.getView().GetRecord(arguments[1]).Present {
+		c.replyError(errorNoSuchKey)
+		return
+	}
+	moveRecord(c, arguments[1], arguments[2])
+	c.reply().WriteStatus("OK")
+}
+
+func runRenameIfAbsent(c *scope, arguments [][]byte) {
+	switch view := c.getView(); {
+	case !view.GetRecord(arguments[1]).Present:
+		c.replyError(errorNoSuchKey)
+	case view.GetRecord(arguments[2]).Present:
+		c.reply().WriteInteger(0)
+	default:
+		moveRecord(c, arguments[1], arguments[2])
+		c.reply().WriteInteger(1)
+	}
+}
+
+func moveRecord(c *scope, source, target []byte) {
+	if bytes.Equal(source, target) {
+		return
+	}
+	record := c.getView().GetRecord(source)
+	put := newPut(target, record.Value)
+	put.Flags |= wire.FlagAbsoluteExpiry
+	put.Expiry = record.ExpiresAt
+	c.queueOperation(&put, replyNothing)
+	c.queueOperation(&wire.Operation{Opcode: wire.OpDelete, Key: source}, replyNothing)
+}

@@ -1,0 +1,205 @@
+package gateway
+
+import (
+	"bytes"
+	"slices"
+	"unsafe"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/combiner"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+// multiState is what WATCH and MULTI have collected for the next EXEC.
+type multiState struct {
+	watched []watchedKey
+	// hasFailedWatch is set if the revision of a watched key is unknown, so that it must count as changed.
+	hasFailedWatch bool
+
+	isOpen bool
+	// isAborted is set once a command after MULTI has been refused.
+	isAborted bool
+	commands  []queuedCommand
+	// size is the memory of watched and commands.
+	size int
+}
+
+type watchedKey struct {
+	key []byte
+	// revision is 0 if the key was absent.
+	revision uint64
+}
+
+type queuedCommand struct {
+	entry     *command
+	arguments [][]byte
+}
+
+// abort makes the EXEC of an open transaction fail.
+func (m *multiState) abort() {
+	if m.isOpen {
+		*m = multiState{isOpen: true, isAborted: true}
+	}
+}
+
+// cloneArguments returns a deep copy of arguments, and its size in memory.
+func cloneArguments(arguments [][]byte) (clones [][]byte, size int) {
+	joined := bytes.Join(arguments, nil)
+	size = len(joined) + len(arguments)*int(unsafe.Sizeof(joined))
+	clones = make([][]byte, len(arguments))
+	for index, argument := range arguments {
+		clones[index] = joined[:len(argument):len(argument)]
+		joined = joined[len(argument):]
+	}
+	return clones, size
+}
+
+func runMulti(c *connection, _ [][]byte) {
+	c.multi.isOpen = true
+	c.reply().WriteStatus("OK")
+}
+
+// queueCommand keeps a command for EXEC.
+func queueCommand(c *connection, entry *command, arguments [][]byte) {
+	m := &c.multi
+	if !m.isAborted {
+		clones, size := cloneArguments(arguments)
+		var refusal error
+		if len(m.commands) == wire.MaxTransactionStepCount || m.size+size > wire.MaxEncodedTransactionSize {
+			refusal = combiner.ErrTooLarge
+		} else if !c.waitForMemory(size, getLevel(m.size+size)) {
+			refusal = errNoMemory
+		}
+		if refusal != nil {
+			m.abort()
+			c.scope.replyNotApplied(refusal)
+			return
+		}
+		c.chargedBytes += size
+		m.size += size
+		m.commands = append(m.commands, queuedCommand{entry, clones})
+	}
+	c.reply().WriteStatus("QUEUED")
+}
+
+func runDiscard(c *connection, _ [][]byte) {
+	if !c.multi.isOpen {
+		c.replyError("ERR DISCARD without MULTI")
+		return
+	}
+	c.multi = multiState{}
+	c.reply().WriteStatus("OK")
+}
+
+func runExec(c *connection, _ [][]byte) {
+	m := c.multi
+	if !m.isOpen {
+		c.replyError("ERR EXEC without MULTI")
+		return
+	}
+	c.multi = multiState{}
+	switch {
+	case m.isAborted:
+		c.replyError("EXECABORT Transaction discarded because of previous errors.")
+		return
+	case m.hasFailedWatch:
+		c.reply().WriteNullArray()
+		return
+	case slices.ContainsFunc(m.commands, func(queued queuedCommand) bool { return queued.entry.flags&needsView != 0 }):
+		c.scope.queueJob(m.listKeys(), m.runOnView)
+	default:
+		c.scope.queueTransaction(func() {
+			m.queueChecks(c.batch)
+			m.runCommands(&c.scope)
+		})
+	}
+	c.batch.ownedBytes += m.size
+}
+
+func (m *multiState) listKeys() (keys [][]byte) {
+	for _, watched := range m.watched {
+		keys = append(keys, watched.key)
+	}
+	for _, queued := range m.commands {
+		keys = append(keys, queued.entry.listKeys(queued.arguments)...)
+	}
+	return keys
+}
+
+// queueChecks adds the only steps whose failure fails the transaction.
+func (m *multiState) queueChecks(b *batch) {
+	for _, watched := range m.watched {
+		check := getMetadata
+		check.Key = watched.key
+		check.Condition = wire.ConditionRevision
+		check.ExpectedRevision = watched.revision
+		b.transaction.hasWatch = true
+		b.addStep(&check, replyNothing)
+	}
+}
+
+func (m *multiState) runOnView(c *scope) {
+	for _, watched := range m.watched {
+		if c.getView().GetRecord(watched.key).Revision != watched.revision {
+			c.reply().WriteNullArray()
+			return
+		}
+	}
+	m.runCommands(c)
+}
+
+func (m *multiState) runCommands(c *scope) {
+	c.reply().WriteArrayHeader(len(m.commands))
+	for _, queued := range m.commands {
+		if c.run != nil && !c.run.canContinue() {
+			return
+		}
+		queued.entry.run(c, queued.arguments)
+	}
+}
+
+// runWatch reads the revisions of keys before any later command runs, which may rely on them.
+func runWatch(c *connection, arguments [][]byte) {
+	m := &c.multi
+	if !c.scope.checkKeys(arguments[1:]) {
+		m.hasFailedWatch = true
+		return
+	}
+	var failure error
+	for _, key := range arguments[1:] {
+		if slices.ContainsFunc(m.watched, func(watched watchedKey) bool { return bytes.Equal(watched.key, key) }) {
+			continue
+		}
+		index := len(m.watched)
+		if index == wire.MaxTransactionKeyCount {
+			m.hasFailedWatch = true
+			c.scope.replyNotApplied(combiner.ErrTooLarge)
+			c.finishBatches()
+			return
+		}
+		m.watched = append(m.watched, watchedKey{key: bytes.Clone(key)})
+		m.size += len(key) + int(unsafe.Sizeof(watchedKey{}))
+		get := getMetadata
+		get.Key = key
+		c.queueOperation(&get, func(_ *output, s *batchOperation) {
+			m.watched[index].revision = s.result.Revision
+			if s.err != nil {
+				failure = s.err
+			}
+		})
+	}
+	c.finishBatches()
+	if failure != nil {
+		m.hasFailedWatch = true
+		c.replyError(c.server.metrics.recordFailure(failure))
+		return
+	}
+	c.reply().WriteStatus("OK")
+}
+
+// runUnwatch has no effect within EXEC, which has taken the watched keys.
+func runUnwatch(c *scope, _ [][]byte) {
+	if !c.isAtomic() {
+		c.connection.multi = multiState{}
+	}
+	c.reply().WriteStatus("OK")
+}

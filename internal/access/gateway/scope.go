@@ -1,0 +1,158 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/combiner"
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/access/resp"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+var errIdempotentJob = errors.New(
+	"IDEMPOTENT cannot be combined with scripts, WATCH, or commands that read before they write")
+
+// scope is where a command runs. A handler turns its command into operations and literal replies, and its scope
+// runs those in one of three ways:
+//
+//   - In the connection's pipeline, each operation is independent.
+//   - Within queueTransaction, they are the steps of one transaction.
+//   - Within queueJob, each runs at once on the job's view.
+type scope struct {
+	server *Server
+	// Exactly one of connection and run is set.
+	connection *connection
+	run        *jobRun
+	// isInTransaction is set within queueTransaction.
+	isInTransaction bool
+	// idempotencyKey is set within IDEMPOTENT.
+	idempotencyKey []byte
+}
+
+// isAtomic reports whether the operations of the current command apply together with those of others.
+func (c *scope) isAtomic() bool { return c.isInTransaction || c.run != nil }
+
+func (c *scope) getRole() transport.Role {
+	if c.run != nil {
+		return c.run.job.role
+	}
+	return c.connection.role
+}
+
+func (c *scope) getClusterTime() int64 {
+	if c.run != nil {
+		return c.run.view.Time()
+	}
+	return c.connection.engine.GetClusterTime()
+}
+
+// reply returns the writer of replies that depend on no operation.
+func (c *scope) reply() *resp.Writer {
+	if c.run != nil {
+		return &c.run.output.Writer
+	}
+	return c.connection.reply()
+}
+
+func (c *scope) replyError(message string) { c.reply().WriteError(message) }
+
+func (c *scope) replyArityError(name string) {
+	c.replyError("ERR wrong number of arguments for '" + name + "' command")
+}
+
+func (c *scope) replyNoPermission(name string) {
+	c.replyError(fmt.Sprintf("NOPERM User %s has no permissions to run the '%s' command", c.getRole(), name))
+}
+
+// replyNotApplied answers a command that the gateway refuses for cause. An atomic scope is refused as a whole.
+func (c *scope) replyNotApplied(cause error) {
+	switch {
+	case c.run != nil:
+		c.run.view.Fail(cause)
+	case c.isInTransaction:
+		c.connection.batch.transaction.refuse(cause)
+	default:
+		c.replyError(c.server.metrics.recordFailure(&dispatch.Error{Cause: cause}))
+	}
+}
+
+// queueOperation runs operation, and then reply. Its byte slices must stay valid until the batch is submitted.
+func (c *scope) queueOperation(operation *wire.Operation, reply replyFunc) {
+	if c.idempotencyKey != nil && operation.Opcode.IsWrite() && !c.isAtomic() {
+		operation.IdempotencyKey = c.idempotencyKey
+	}
+	switch err := operation.Validate(); {
+	case err != nil:
+		c.replyNotApplied(err)
+	case c.run != nil:
+		c.run.applyOperation(operation, reply)
+	case c.isInTransaction:
+		operation.Flags |= wire.FlagOptional // In Redis, a command that fails does not undo the others.
+		c.connection.batch.addStep(operation, reply)
+	default:
+		c.connection.queueOperation(operation, reply)
+	}
+}
+
+// queueTransaction makes the operations that queue queues one transaction. If that fails, one error replaces all
+// the replies that queue wrote.
+func (c *scope) queueTransaction(queue func()) {
+	if c.isAtomic() {
+		queue()
+		return
+	}
+	if b := c.connection.batch; len(b.operations) > 0 || !b.isPlain() {
+		c.connection.startBatch()
+	}
+	b := c.connection.batch
+	b.transaction = &transaction{literalStart: len(b.literals.Buffer), idempotencyKey: c.idempotencyKey}
+	c.isInTransaction = true
+	queue()
+	c.isInTransaction = false
+	b.transaction.literalEnd = len(b.literals.Buffer)
+}
+
+// queueJob makes run an atomic job, which probably uses keys. run may be called several times, on another
+// goroutine, and writes one reply. What it refers to must stay valid until the batch has finished.
+func (c *scope) queueJob(keys [][]byte, run func(c *scope)) {
+	if c.run != nil {
+		run(c)
+		return
+	}
+	b := c.connection.batch
+	isOtherKind := len(b.jobs) == 0 && (len(b.operations) > 0 || b.transaction != nil)
+	if isOtherKind || b.isFull(&wire.Operation{}) {
+		c.connection.runBatch()
+	}
+	c.connection.batch.addJob(keys, run)
+}
+
+// runIdempotent runs the command in its arguments with an idempotency key. After MULTI, that is the key of the
+// whole transaction.
+func runIdempotent(c *scope, arguments [][]byte) {
+	key := arguments[1]
+	arguments = arguments[2:]
+	switch entry := findCommand(arguments[0]); {
+	case len(key) == 0 || len(key) > wire.MaxIdempotencyKeySize:
+		c.replyNotApplied(fmt.Errorf("the idempotency key has %d bytes, the limits are 1 and %d", len(key),
+			wire.MaxIdempotencyKeySize))
+	case c.run != nil || entry != nil && entry.flags&needsView != 0:
+		c.replyNotApplied(errIdempotentJob)
+	case entry == nil || entry.role != transport.RoleWrite || entry.lastKey == 0:
+		c.replyNotApplied(fmt.Errorf("IDEMPOTENT needs a write command, not '%s'", truncateArgument(arguments[0])))
+	case !entry.acceptsArgumentCount(len(arguments)):
+		c.replyArityError(getName(arguments[0]))
+	default:
+		if c.isInTransaction {
+			c.connection.batch.transaction.setIdempotencyKey(key)
+		}
+		c.idempotencyKey = key
+		entry.run(c, arguments)
+		c.idempotencyKey = nil
+	}
+}
+
+// getView returns the view of the job that the scope belongs to.
+func (c *scope) getView() *combiner.View { return c.run.view }

@@ -1,0 +1,172 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/budget"
+	"github.com/hollowbrook/hollowbrook/internal/access/combiner"
+	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+// unreservedResultSize bounds the values that a transaction may return without a reservation of memory.
+const unreservedResultSize = 256 << 10
+
+var (
+	// errWatchFailed is no failure to the client, which gets a null.
+	errWatchFailed     = errors.New("a watched key has changed")
+	errResultsTooLarge = fmt.Errorf("the values that the transaction reads exceed %d MiB, or %d MiB with IDEMPOTENT",
+		wire.MaxTransactionSize>>20, wire.MaxValueSize>>20)
+)
+
+// transaction is the state of a batch whose operations apply together.
+type transaction struct {
+	// literalStart and literalEnd delimit the batch's literal replies that belong to the transaction.
+	literalStart, literalEnd int
+	idempotencyKey           []byte
+	keyCount                 int
+	hasWatch                 bool
+	// isDivisible is set for MGET, which reads its keys one by one if their values exceed a transaction.
+	isDivisible bool
+	// isReserved is set once the budget counts the largest possible results.
+	isReserved bool
+
+	// The outcome: err, unless nil, replaces all replies. With isTooLarge, nothing has changed, and the keys are
+	// still busy.
+	err        error
+	isTooLarge bool
+}
+
+func (t *transaction) refuse(cause error) {
+	if t.err == nil {
+		t.err = &dispatch.Error{Cause: cause}
+	}
+}
+
+func (t *transaction) setIdempotencyKey(key []byte) {
+	switch {
+	case t.idempotencyKey != nil:
+		t.refuse(errors.New("a transaction may have only one IDEMPOTENT"))
+	case t.hasWatch:
+		// The key would record a conflict as the outcome, and then refuse the next attempt.
+		t.refuse(errIdempotentJob)
+	}
+	t.idempotencyKey = key
+}
+
+// addStep appends a valid operation to the batch's transaction, or refuses that if it becomes too large.
+func (b *batch) addStep(operation *wire.Operation, reply replyFunc) {
+	t := b.transaction
+	if t.err != nil {
+		return
+	}
+	b.addOperation(operation, reply)
+	t.keyCount += int(countIf(b.operations[len(b.operations)-1].isChainStart))
+	hasTooManySteps := len(b.operations) > wire.MaxTransactionStepCount
+	if hasTooManySteps || t.keyCount > wire.MaxTransactionKeyCount || b.payloadSize > wire.MaxTransactionSize {
+		t.refuse(combiner.ErrTooLarge)
+	}
+}
+
+func (b *batch) submitTransaction(deadline time.Duration, isExpired bool) {
+	c := b.connection
+	t := b.transaction
+	refusal := t.err
+	c.chain = c.chain[:0]
+	for index := range b.operations {
+		if s := &b.operations[index]; s.source == index {
+			b.indexByToken[len(c.chain)] = int32(index)
+			c.chain = append(c.chain, s.request)
+			if refusal == nil {
+				refusal = b.findRefusal(s, isExpired)
+			}
+		}
+	}
+	b.indexByToken = b.indexByToken[:len(c.chain)]
+	b.pendingCount.Add(int32(len(c.chain)))
+	request := coordinator.Transaction{Operations: c.chain, IdempotencyKey: t.idempotencyKey}
+	switch {
+	case t.isReserved || b.valueCount == 0:
+	case c.server.budget.IsShort():
+		request.Limit = largeValueSize
+	default:
+		request.Limit = unreservedResultSize
+	}
+	if refusal == nil {
+		refusal = c.submitWithBackpressure(deadline, func() error {
+			return c.coordinator.SubmitAs(c.caller, &request, deadline, b.storeOutcome, 0)
+		})
+	}
+	if refusal != nil {
+		b.storeOutcome(0, nil, refusal)
+	}
+	clear(c.chain)
+}
+
+// storeOutcome is the coordinator's callback.
+func (b *batch) storeOutcome(_ uint64, outcome *coordinator.Outcome, err error) {
+	stepCount := len(b.indexByToken)
+	if err == nil {
+		switch outcome.Status {
+		case wire.StatusOK:
+			for token := range stepCount {
+				b.storeResult(uint64(token), &outcome.Results[token], nil)
+			}
+			return
+		case wire.StatusValueTooLarge:
+			b.transaction.isTooLarge = true
+			b.pendingCount.Add(int32(1 - stepCount))
+			b.finishOperation()
+			return
+		case wire.StatusConditionFailed:
+			err = errWatchFailed // The other steps are optional.
+		case wire.StatusIdempotencyMismatch:
+			err = errIdempotencyMismatch
+		default:
+			err = &dispatch.Error{Cause: fmt.Errorf("the transaction ended with status %s", outcome.Status), Unknown: true}
+		}
+	}
+	b.transaction.err = err
+	for token := range stepCount {
+		b.storeResult(uint64(token), nil, err)
+	}
+}
+
+// repeatTransaction submits a transaction again whose results exceeded their limit. Only one that owns its
+// arguments returns values.
+func (b *batch) repeatTransaction() {
+	c := b.connection
+	t := b.transaction
+	t.isTooLarge = false
+	c.writeOutput()
+	switch {
+	case t.isReserved && t.isDivisible:
+		b.transaction = nil
+	case t.isReserved || b.valueCount == 0:
+		t.refuse(errResultsTooLarge)
+	case c.waitForMemory(wire.MaxTransactionSize, budget.Large):
+		t.isReserved = true
+		b.valueBytes.Add(wire.MaxTransactionSize)
+		b.reservedBytes += wire.MaxTransactionSize
+	default:
+		t.refuse(errNoMemory)
+	}
+	b.submit()
+}
+
+// writeTransactionFailure writes the reply of a transaction that has no results, and skips those of its commands.
+func (b *batch) writeTransactionFailure() {
+	o := &b.connection.output
+	t := b.transaction
+	o.Buffer = append(o.Buffer, b.literals.Buffer[:t.literalStart]...)
+	if errors.Is(t.err, errWatchFailed) {
+		o.WriteNullArray()
+	} else {
+		o.writeFailure(t.err)
+	}
+	b.literalStart = t.literalEnd
+	b.replyIndex = len(b.operations)
+}
