@@ -229,25 +229,28 @@ func (e *Engine) reportHeldBack(q *routeQueue) {
 		remainingCount -= callCount
 		sampleIndex := int(e.platform.Random() % uint64(callCount))
 		var sample wire.HeldBack
+		stepCount := uint32(1)
 		for index := range callCount {
 			for flows[0].uncounted.count == 0 {
 				flows = flows[1:]
 			}
 			c := flows[0].uncounted.first
 			if index == sampleIndex {
-				describeHeldBack(c, &sample)
+				stepCount = describeHeldBack(c, &sample)
 			}
 			sample.Count += uint32(len(c.operations))
 			c.list.remove(c)
 			c.isCounted = true
 			flows[0].pushCall(c)
 		}
+		sample.Count *= stepCount
 		e.builder.heldBack = sample.Append(e.builder.heldBack)
 	}
 }
 
-// describeHeldBack sets all fields of sample but its count.
-func describeHeldBack(c *call, sample *wire.HeldBack) {
+// describeHeldBack sets all fields of sample but its count. A transaction is described by its mean step, and
+// counts stepCount times.
+func describeHeldBack(c *call, sample *wire.HeldBack) (stepCount uint32) {
 	var operation wire.Operation
 	_, _ = operation.Decode(c.encoded) // It was validated at submission.
 	sample.Opcode = operation.Opcode
@@ -256,6 +259,21 @@ func describeHeldBack(c *call, sample *wire.HeldBack) {
 	if operation.Opcode == wire.OpScan {
 		sample.Size = operation.Limit
 	}
+	if !operation.Opcode.HasSteps() {
+		return 1
+	}
+	var step wire.Operation
+	var valueSize uint32
+	sample.Opcode = wire.OpGet
+	for transaction := operation.GetTransaction(); transaction.NextStep(&step); stepCount++ {
+		valueSize += uint32(len(step.Value))
+		if step.Opcode != wire.OpGet {
+			sample.Opcode = wire.OpPut
+		}
+	}
+	stepCount = max(stepCount, 1)
+	sample.Size = valueSize / stepCount
+	return stepCount
 }
 
 // endRequest adds the request under construction to the frame, unless it is empty.

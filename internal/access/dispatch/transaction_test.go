@@ -87,3 +87,11 @@ func TestAFinishPassesTheBacklogOfItsRoute(t *testing.T) {
 	require.NoError(t, finish.err)
 	require.Less(t, finish.latency, 20*time.Millisecond)
 }
+
+func TestAHeldBackTransactionCountsAsItsSteps(t *testing.T) {
+	operation := newCommit(wire.TransactionID{Birth: 1}, "a", "b", "c")
+	var sample wire.HeldBack
+	require.EqualValues(t, 3, describeHeldBack(&call{encoded: operation.Append(nil)}, &sample))
+	require.Equal(t, wire.OpPut, sample.Opcode)
+	require.Equal(t, "a", string(sample.Key))
+}

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -151,11 +152,22 @@ func (p *reliefPlanner) spread(plan *cutPlan, quotas []quota, movedShare float64
 		end = total
 	}
 	var pieces []keyspace.Route
+	var start []byte
 	for len(quotas) > 0 && end-position > p.MinUtilization*min(quotas[0].load, total) {
 		next := &quotas[0]
 		load := min(next.load, end-position)
-		span := keyspace.Span{Start: plan.divisible.findCut(position), End: plan.divisible.findCut(position + load)}
-		span = span.Intersect(plan.Span)
+		if start == nil {
+			// The source's share may lie on either side, so the moved pieces can shift together.
+			var shift float64
+			freeShift := min(position, total-end)
+			start, shift = plan.selectCut(position, freeShift, load)
+			shift = min(max(shift, -freeShift), freeShift)
+			position += shift
+			end += shift
+		}
+		cut, _ := plan.selectCut(position+load, 0, load)
+		span := keyspace.Span{Start: start, End: cut}.Intersect(plan.Span)
+		start = slices.MaxFunc([][]byte{start, cut}, bytes.Compare)
 		if !span.IsEmpty() {
 			pieces = append(pieces, keyspace.Route{Span: span, Group: next.id})
 			p.transfer(next.target, plan.divisible.getLoad(span))

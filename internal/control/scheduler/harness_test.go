@@ -32,6 +32,8 @@ type traffic struct {
 	drawKey func(random *rand.Rand) []byte
 	opcode  wire.Opcode
 	size    uint32
+	// drawKeys, if it is set, makes the traffic transactions of puts of those keys.
+	drawKeys func(random *rand.Rand) [][]byte
 }
 
 func newUniform(load float64, first, count int) traffic {
@@ -166,6 +168,10 @@ func (c *cluster) sendFences() {
 // offer sends duration's worth of the traffic, and advances the time.
 func (c *cluster) offer(duration time.Duration) {
 	for _, sent := range c.traffic {
+		if sent.drawKeys != nil {
+			c.offerTransactions(sent, duration)
+			continue
+		}
 		cost := sampler.EstimateCost(sent.opcode, len(formatKey(0)), int(sent.size))
 		for range int(sent.load*capacity*duration.Seconds()/cost + c.random.Float64()) {
 			key := sent.drawKey(c.random)

@@ -23,7 +23,8 @@ type shape struct {
 	// all is the whole load. divisible is the part of it that cuts at quantiles may spread.
 	all, divisible distribution
 	// indivisible holds the hot keys and moving hot spots, heaviest first.
-	indivisible []keyspace.Span
+	indivisible  []keyspace.Span
+	transactions transactionSpans
 	// maxPieceCount keeps each piece longer than the route's scans.
 	maxPieceCount int
 }
@@ -50,6 +51,7 @@ func (p *reliefPlanner) measureShape(route routeLoad) (measured shape, skipReaso
 		return measured, SkipNoCutKey
 	}
 	measured.all = newDistribution(points, route.load/sampled.getTotal())
+	measured.transactions = listTransactionSpans(route, episode)
 	for _, hot := range p.findMaterialKeys(p.source, route) {
 		measured.indivisible = append(measured.indivisible, keyspace.KeySpan(hot.Key))
 	}

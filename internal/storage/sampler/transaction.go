@@ -2,8 +2,10 @@ package sampler
 
 import (
 	"bytes"
+	"strings"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 // intentCost is what storing an intent or a commit record adds to an operation. Its removal is an operation itself.
@@ -57,3 +59,15 @@ func (s *Sampler) describeOperation(operation *wire.Operation) sample {
 
 // getSize returns the bytes of the sample's keys.
 func (s *sample) getSize() int { return len(s.key) + len(s.lowKey) + len(s.highKey) }
+
+// getSuffixes returns the bounds of the sample's transaction without prefix, which its key has.
+func (s *sample) getSuffixes(prefix string) *pb.Span {
+	suffixes := &pb.Span{End: []byte{0xff, 0xff}}
+	if suffix, found := strings.CutPrefix(s.lowKey, prefix); found {
+		suffixes.Start = []byte(suffix)
+	}
+	if suffix, found := strings.CutPrefix(s.highKey, prefix); found {
+		suffixes.End = []byte(suffix)
+	}
+	return suffixes
+}

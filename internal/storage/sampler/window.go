@@ -153,7 +153,7 @@ func (s *Sampler) addQuantiles(detail *pb.RouteDetail, part *routeSamples, count
 	prefixSize := keyspace.MeasureCommonPrefix([]byte(first), []byte(last))
 	suffixBytes := 0
 	for _, taken := range samples {
-		suffixBytes += len(taken.key) - prefixSize
+		suffixBytes += len(taken.key) - prefixSize + max(0, len(taken.lowKey)+len(taken.highKey)-2*prefixSize)
 	}
 	count = min(count, len(samples), max(minQuantileCount, maxQuantileBytes/(1+suffixBytes/len(samples))))
 	detail.KeyPrefix = []byte(first[:prefixSize])
@@ -163,6 +163,9 @@ func (s *Sampler) addQuantiles(detail *pb.RouteDetail, part *routeSamples, count
 	for _, taken := range samples {
 		for remaining -= taken.weight; remaining < 0; remaining += step {
 			detail.KeySuffixes = append(detail.KeySuffixes, []byte(taken.key[prefixSize:]))
+			if taken.highKey != "" {
+				detail.TransactionSuffixes = append(detail.TransactionSuffixes, taken.getSuffixes(first[:prefixSize]))
+			}
 		}
 	}
 }

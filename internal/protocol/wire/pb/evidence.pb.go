@@ -263,8 +263,11 @@ type RouteDetail struct {
 	ScanLimit float32 `protobuf:"fixed32,6,opt,name=scan_limit,json=scanLimit,proto3" json:"scan_limit,omitempty"`
 	// An estimate of the number of keys that have load. It is 0 if no key was sampled twice.
 	ActiveKeyCount float32 `protobuf:"fixed32,7,opt,name=active_key_count,json=activeKeyCount,proto3" json:"active_key_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The lowest and the highest key of each quantile that is a transaction on several keys, without key_prefix.
+	// A key without that prefix is replaced by one beyond the quantiles.
+	TransactionSuffixes []*Span `protobuf:"bytes,8,rep,name=transaction_suffixes,json=transactionSuffixes,proto3" json:"transaction_suffixes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RouteDetail) Reset() {
@@ -344,6 +347,13 @@ func (x *RouteDetail) GetActiveKeyCount() float32 {
 		return x.ActiveKeyCount
 	}
 	return 0
+}
+
+func (x *RouteDetail) GetTransactionSuffixes() []*Span {
+	if x != nil {
+		return x.TransactionSuffixes
+	}
+	return nil
 }
 
 // A sketch entry. The key's sampled load is in [load - error, load].
@@ -481,7 +491,7 @@ var File_evidence_proto protoreflect.FileDescriptor
 
 const file_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x0eevidence.proto\x12\vhollowbrook\"\xf8\x03\n" +
+	"\x0eevidence.proto\x12\vhollowbrook\x1a\froutes.proto\"\xf8\x03\n" +
 	"\n" +
 	"LoadWindow\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12%\n" +
@@ -507,7 +517,7 @@ const file_evidence_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04load\x18\x03 \x01(\x02R\x04load\x120\n" +
-	"\x06detail\x18\x04 \x01(\v2\x18.hollowbrook.RouteDetailR\x06detail\"\x95\x02\n" +
+	"\x06detail\x18\x04 \x01(\v2\x18.hollowbrook.RouteDetailR\x06detail\"\xdb\x02\n" +
 	"\vRouteDetail\x12!\n" +
 	"\fsample_count\x18\x01 \x01(\x02R\vsampleCount\x12\x1d\n" +
 	"\n" +
@@ -518,7 +528,8 @@ const file_evidence_proto_rawDesc = "" +
 	"scan_share\x18\x05 \x01(\x02R\tscanShare\x12\x1d\n" +
 	"\n" +
 	"scan_limit\x18\x06 \x01(\x02R\tscanLimit\x12(\n" +
-	"\x10active_key_count\x18\a \x01(\x02R\x0eactiveKeyCount\"E\n" +
+	"\x10active_key_count\x18\a \x01(\x02R\x0eactiveKeyCount\x12D\n" +
+	"\x14transaction_suffixes\x18\b \x03(\v2\x11.hollowbrook.SpanR\x13transactionSuffixes\"E\n" +
 	"\aKeyLoad\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\x02R\x04load\x12\x14\n" +
@@ -551,17 +562,19 @@ var file_evidence_proto_goTypes = []any{
 	(*RouteDetail)(nil), // 2: hollowbrook.RouteDetail
 	(*KeyLoad)(nil),     // 3: hollowbrook.KeyLoad
 	(*RouteSize)(nil),   // 4: hollowbrook.RouteSize
+	(*Span)(nil),        // 5: hollowbrook.Span
 }
 var file_evidence_proto_depIdxs = []int32{
 	1, // 0: hollowbrook.LoadWindow.routes:type_name -> hollowbrook.RouteLoad
 	4, // 1: hollowbrook.LoadWindow.sizes:type_name -> hollowbrook.RouteSize
 	2, // 2: hollowbrook.RouteLoad.detail:type_name -> hollowbrook.RouteDetail
 	3, // 3: hollowbrook.RouteDetail.frequent_keys:type_name -> hollowbrook.KeyLoad
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 4: hollowbrook.RouteDetail.transaction_suffixes:type_name -> hollowbrook.Span
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_evidence_proto_init() }
@@ -569,6 +582,7 @@ func file_evidence_proto_init() {
 	if File_evidence_proto != nil {
 		return
 	}
+	file_routes_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
