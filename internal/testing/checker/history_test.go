@@ -108,6 +108,23 @@ func TestBothCheckersClassifyHistories(t *testing.T) {
 	}
 }
 
+func TestIncrementSetsItsTTLUnlessItsConditionKeepsAnEarlierOne(t *testing.T) {
+	for condition, expiresEarly := range map[wire.ExpiryCondition]bool{0: false, wire.ExpiryIfNone: true} {
+		history := History{Options: Options{ExpiryTolerance: time.Millisecond}}
+		first := newIncrement("1", 1)
+		first.operation.Expiry = 1500
+		first.result.Found = false
+		second := newIncrement("2", 2)
+		second.operation.Expiry = 60_000
+		second.operation.ExpiryCondition = condition
+		for index, s := range []step{first, second, newGet("", 0)} {
+			call := time.Duration(index) * time.Second
+			history.Add(&s.operation, call, call+time.Millisecond, s.result, nil)
+		}
+		require.Equal(t, expiresEarly, history.Check().Passed, "condition %d", condition)
+	}
+}
+
 func TestWriteThatWasNotAppliedMustStayInvisible(t *testing.T) {
 	var history History
 	put := newPut("a", 0, wire.Options{})

@@ -116,7 +116,7 @@ func (s state) evaluateCondition(event *Event) (mayHold, mayFail bool) {
 		}
 		holds = s.revision == expected
 	}
-	if holds && s.isPresent && event.ExpiryCondition != 0 {
+	if holds && s.isPresent && event.Opcode == wire.OpExpire && event.ExpiryCondition != 0 {
 		requiresExpiry := event.ExpiryCondition&(wire.ExpiryIfSet|wire.ExpiryIfLater) != 0
 		forbidsExpiry := event.ExpiryCondition&wire.ExpiryIfNone != 0
 		if requiresExpiry && !s.expires || forbidsExpiry && s.expires {
@@ -147,6 +147,9 @@ func (o Options) applyOperation(before state, event *Event) (state, wire.Status)
 			return before, status
 		}
 		next.value = newNumber(sum)
+		if event.TTL != 0 && (event.ExpiryCondition != wire.ExpiryIfNone || !before.expires) {
+			next.lifetime = o.computeLifetime(event)
+		}
 	case wire.OpExpire:
 		next = before
 		if before.isPresent {

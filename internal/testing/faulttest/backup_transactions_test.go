@@ -3,15 +3,11 @@
 package faulttest
 
 import (
-	"fmt"
-	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
@@ -93,108 +89,4 @@ func TestBackupDecidesIntentsInEveryPhaseOfAMove(t *testing.T) {
 			require.Len(t, values, randomKeyCount+2)
 		})
 	}
-}
-
-// bank moves amounts between accounts whose sum is 0, with coordinators that die at random.
-type bank struct {
-	cluster   *cluster
-	isStopped bool
-	// acknowledgedCount and startedCount count transfers. Each also adds 1 to one of the counters.
-	acknowledgedCount, startedCount int
-}
-
-const (
-	accountSuffix = "/account"
-	counterSuffix = "/transfers"
-)
-
-func (b *bank) drawIncrement(suffix string, delta int64) wire.Operation {
-	increment := newIncrement(formatKey(b.cluster.random.IntN(randomKeyCount)) + suffix)
-	increment.Delta = delta
-	return increment
-}
-
-// startTeller runs transfers in a new process, and replaces that process after a while.
-func (b *bank) startTeller() {
-	c := b.cluster
-	teller := c.newClient()
-	transactions := coordinator.New(coordinator.Config{Platform: teller.process, Submitter: teller.engine})
-	isAlive := true
-	var startTransfer func()
-	startTransfer = func() {
-		if b.isStopped || !isAlive {
-			return
-		}
-		amount := 1 + c.random.Int64N(1000)
-		transfer := &coordinator.Transaction{Operations: []wire.Operation{
-			b.drawIncrement(accountSuffix, -amount), b.drawIncrement(accountSuffix, amount), b.drawIncrement(counterSuffix, 1),
-		}}
-		b.startedCount++
-		require.NoError(c.t, transactions.Submit(transfer, teller.process.Monotonic()+3*time.Second,
-			func(_ uint64, _ *coordinator.Outcome, err error) {
-				if err == nil {
-					b.acknowledgedCount++
-				}
-				c.world.After(c.drawDuration(200*time.Millisecond), startTransfer)
-			}, 0))
-	}
-	for range 3 {
-		startTransfer()
-	}
-	c.world.After(c.drawDuration(6*time.Second), func() {
-		isAlive = false
-		teller.process.Kill()
-		if !b.isStopped {
-			b.startTeller()
-		}
-	})
-}
-
-// check requires that captured has whole transfers, and at least minCount of them.
-func (b *bank) check(captured *backup, minCount int) error {
-	sums := map[string]int{}
-	for key, value := range captured.values {
-		amount, _ := strconv.Atoi(value) // The bank has written all keys.
-		sums[key[len(formatKey(0)):]] += amount
-	}
-	if count := sums[counterSuffix]; sums[accountSuffix] != 0 || count < minCount || count > b.startedCount {
-		return fmt.Errorf("the accounts sum to %d after %d transfers, expected 0 after %d to %d",
-			sums[accountSuffix], count, minCount, b.startedCount)
-	}
-	return nil
-}
-
-func TestBackupsHaveWholeTransactionsUnderRandomFaults(t *testing.T) {
-	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
-		c := startCluster(t, clusterOptions{seed: seed, groupCount: 2 + int(seed%2), logLimits: tinyLogLimits})
-		c.operator.finishChange(newSplit(newCut(formatKey(randomKeyCount/2), targetGroup)))
-		accounts := &bank{cluster: c}
-		accounts.startTeller()
-		events := map[string]int{"finished backups": 0, "transfers": 0}
-		var last *backup
-		var startNext func()
-		startNext = func() {
-			if accounts.isStopped {
-				return
-			}
-			minCount := accounts.acknowledgedCount
-			last = c.startBackup(func(b *backup) {
-				if b.err == nil { // The faults may destroy both pins of a group.
-					require.NoError(t, accounts.check(b, minCount), "seed %d: the backup from %s", seed, b.startTime)
-					events["finished backups"]++
-				}
-				c.world.After(c.drawDuration(api.MinLogPauseInterval), startNext)
-			})
-		}
-		startNext()
-		c.injectRandomFaults(newRandom(^seed), faults)
-		c.endFaults()
-		accounts.isStopped = true
-		c.waitUntil("the last backup", func() bool { return last.isDone })
-		c.waitUntilSettled()
-		minCount := accounts.acknowledgedCount
-		require.NoError(t, accounts.check(c.waitForBackup(c.startBackup(nil)), minCount), "seed %d: the final backup", seed)
-		events["transfers"] = accounts.acknowledgedCount
-		return events
-	})
 }

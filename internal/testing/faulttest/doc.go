@@ -3,8 +3,8 @@
 // that lose unsynced writes.
 //
 // Every test records what its clients sent and received, and ends with the same checks: the history
-// is linearizable, no two groups ever served one key, every handoff has ended, and the groups agree
-// with the catalog. A seed reproduces a run:
+// is strictly serializable, no two groups ever served one key, every handoff has ended, and the groups agree
+// with the catalog. After transactions, no intent or commit record may remain. A seed reproduces a run:
 //
 //	go test ./internal/testing/faulttest -run TestRandomFaults -v -args -first-seed 1234 -seeds 1 -trace
 //

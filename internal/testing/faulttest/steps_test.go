@@ -40,7 +40,7 @@ type step struct {
 
 var steps = []step{
 	{name: "before commit", isFrame: matchCall(api.ChangeManually.Name)},
-	{name: "after commit", isState: func(c *cluster) bool { return c.findView() != nil && c.findView().Version() > 1 }},
+	{name: "after commit", isState: (*cluster).hasCutAtMovedKey},
 	{name: "before prepare", isFrame: matchCall(api.DirectGroup.Name)},
 	{name: "after prepare", phase: pb.HandoffReport_PREPARED},
 	{name: "before release", isFrame: matchCall(api.ReleaseSpan.Name)},
@@ -63,8 +63,17 @@ var steps = []step{
 		return c.isMember(frame.From, sourceGroup) && matchCall(api.ReportGroup.Name)(c, frame)
 	}},
 	{name: "after clear", isState: func(c *cluster) bool {
-		return c.findView() != nil && c.findView().Version() > 1 && len(c.findView().ListHandoffs()) == 0
+		return c.hasCutAtMovedKey() && len(c.findView().ListHandoffs()) == 0
 	}},
+}
+
+func (c *cluster) hasCutAtMovedKey() bool {
+	view := c.findView()
+	if view == nil {
+		return false
+	}
+	route, _ := view.FindRoute([]byte(movedKey))
+	return string(route.Start) == movedKey
 }
 
 // matchCall matches the requests of method, whose name follows a call ID of at most 10 bytes.
@@ -96,6 +105,12 @@ func startMove(t *testing.T, seed uint64, step step) *cluster {
 	c.loadBulkData(stepKeyCount, 24<<10)
 	c.newClient().startWorkers(4, 15*time.Millisecond, waitTimeout/2, c.newMixedOperations(stepKeyCount))
 	c.runFor(30 * time.Millisecond)
+	c.runMoveToStep(step)
+	return c
+}
+
+// runMoveToStep starts a move from movedKey on, and returns at the moment at which it reaches step.
+func (c *cluster) runMoveToStep(step step) {
 	hasPhase := func() bool {
 		return step.phase == pb.HandoffReport_PHASE_UNSPECIFIED || c.observer.hasReached(step.phase)
 	}
@@ -109,7 +124,6 @@ func startMove(t *testing.T, seed uint64, step step) *cluster {
 	c.waitUntil("step "+step.name, func() bool {
 		return hasPhase() && hasFrame && (step.isState == nil || step.isState(c))
 	})
-	return c
 }
 
 // After a crash at any step the split is applied exactly once, its handoff finishes or is undone,
