@@ -1,12 +1,16 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log"
 	"maps"
 	"math/rand/v2"
+	"os"
+	"os/exec"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -17,25 +21,41 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hollowbrook/hollowbrook/client"
+	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 )
+
+// sellerVariable makes the test binary a shop's process. Its value is the first order's index and the endpoints.
+const sellerVariable = "CHECKOUT_TEST_SELLER"
+
+func TestMain(m *testing.M) {
+	if firstIndex, endpoints, isSeller := strings.Cut(os.Getenv(sellerVariable), " "); isSeller {
+		log.Fatal(runSeller(firstIndex, endpoints))
+	}
+	m.Run()
+}
 
 func TestCheckout(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{Groups: 2, NoAutoSplit: true})
 	for _, test := range []struct {
 		name string
 		run  func(*testing.T, *localcluster.Cluster, *shop)
-	}{{"program", testProgram}, {"recovery", testRecovery}, {"unknown outcome", testUnknownOutcome}, {"sale", testSale}} {
-		t.Run(test.name, func(t *testing.T) { test.run(t, cluster, newShop(t, cluster, test.name+"/", 30*time.Second)) })
+	}{{"program", testProgram}, {"steps", testSteps}, {"unknown outcome", testUnknownOutcome}, {"sale", testSale}} {
+		t.Run(test.name, func(t *testing.T) { test.run(t, cluster, connectShop(t, cluster, test.name+"/")) })
 	}
 }
 
-func newShop(t *testing.T, cluster *localcluster.Cluster, prefix string, timeout time.Duration) *shop {
-	store, err := client.New(client.Config{Endpoints: cluster.Endpoints, Timeout: timeout})
+func newShop(endpoints []string, prefix string) (*shop, error) {
+	store, err := client.New(client.Config{Endpoints: endpoints, Timeout: time.Minute})
+	return &shop{store: store, prefix: prefix, holdDuration: time.Hour, purchaseLimit: 12}, err
+}
+
+func connectShop(t *testing.T, cluster *localcluster.Cluster, prefix string) *shop {
+	s, err := newShop(cluster.Endpoints, prefix)
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, store.Close()) })
-	return &shop{store: store, prefix: prefix, holdDuration: time.Hour}
+	t.Cleanup(func() { require.NoError(t, s.store.Close()) })
+	return s
 }
 
 // readValues returns the values under prefix, by the rest of their keys.
@@ -53,40 +73,50 @@ func testProgram(t *testing.T, _ *localcluster.Cluster, s *shop) {
 	require.NoError(t, runSale(s.store, &output))
 	require.Equal(t, 7, strings.Count(output.String(), ": ok\n"))
 	require.Contains(t, output.String(), "bob holds A2 and A3: seat A2: the seat is taken")
+	require.Contains(t, output.String(), "bob buys 3: the buyer's purchase limit is reached")
 	require.Contains(t, output.String(), "dave buys 3: not enough tickets remain")
 }
 
-// confirmPartially leaves what confirmOrder leaves if its process crashes after the first seat.
-func confirmPartially(ctx context.Context, s *shop, o order) error {
-	if _, err := s.storeOrder(ctx, o, stateConfirming, client.IfAbsent()); err != nil {
-		return err
-	}
-	o.Seats = o.Seats[:1]
-	_, err := s.sellSeats(ctx, o)
-	return err
+// moveSeats puts the seats from seat on, and the stock, on another group than the buyers and the orders.
+func moveSeats(t *testing.T, cluster *localcluster.Cluster, s *shop, seat string) {
+	_, err := clustertest.NewAdmin(t, cluster).Split(t.Context(), []admin.Cut{
+		{Key: []byte(s.prefix), Group: 1}, {Key: []byte(s.getSeatKey(seat)), Group: 2},
+	})
+	require.NoError(t, err)
 }
 
-func testRecovery(t *testing.T, _ *localcluster.Cluster, s *shop) {
-	ctx := t.Context()
-	require.Error(t, s.holdSeats(ctx, order{ID: "large", Seats: []string{"1", "2", "3", "4", "5"}}))
-	intact := order{ID: "intact", Seats: []string{"A", "B"}}
-	expired := order{ID: "expired", Seats: []string{"C", "D"}}
-	rival := order{ID: "rival", Seats: []string{"D"}}
-	for _, o := range []order{intact, expired} {
-		require.NoError(t, s.holdSeats(ctx, o))
-		require.NoError(t, confirmPartially(ctx, s, o))
-	}
-	_, err := s.store.Expire(ctx, s.getSeatKey("D"), time.Millisecond)
-	require.NoError(t, err)
-	require.Eventually(t, func() bool { return s.holdSeats(ctx, rival) == nil }, time.Minute, time.Millisecond)
+func newSeatOrder(id, seats string) order {
+	return order{ID: id, Buyer: "alice", Seats: strings.Split(seats, ""), CreatedAt: time.Now()}
+}
 
-	recoveredCount, err := s.recoverOrders(ctx)
-	require.NoError(t, err)
-	require.Equal(t, 2, recoveredCount)
-	require.ErrorIs(t, s.releaseOrder(ctx, intact), errConfirmed)
-	require.ErrorIs(t, s.confirmOrder(ctx, expired), errCancelled)
-	require.Equal(t, map[string]string{"A": "sold:intact", "B": "sold:intact", "D": "held:rival"},
+func testSteps(t *testing.T, cluster *localcluster.Cluster, s *shop) {
+	ctx := t.Context()
+	moveSeats(t, cluster, s, "B")
+	s.purchaseLimit = 3
+	require.ErrorContains(t, s.holdSeats(ctx, newSeatOrder("small", "1")), "expected 2 to 8")
+	require.ErrorContains(t, s.holdSeats(ctx, newSeatOrder("large", "123456789")), "expected 2 to 8")
+
+	bought := newSeatOrder("bought", "AB")
+	excess := newSeatOrder("excess", "CD")
+	for range 2 {
+		require.NoError(t, s.holdSeats(ctx, bought))
+		require.NoError(t, s.buySeats(ctx, bought))
+		require.NoError(t, s.releaseSeats(ctx, bought))
+		require.ErrorIs(t, s.holdSeats(ctx, newSeatOrder("rival", "ZA")), errSeatTaken)
+		require.NoError(t, s.holdSeats(ctx, excess))
+		require.ErrorIs(t, s.buySeats(ctx, excess), errLimitReached)
+	}
+
+	s.purchaseLimit = 8
+	s.holdDuration = time.Millisecond
+	expired := newSeatOrder("expired", "0E")
+	require.NoError(t, s.holdSeats(ctx, expired))
+	hasExpired := func() bool { return len(readValues(t, s, s.getSeatKey(""))) == 4 }
+	require.Eventually(t, hasExpired, time.Minute, time.Millisecond)
+	require.ErrorIs(t, s.buySeats(ctx, expired), errNotHeld)
+	require.Equal(t, map[string]string{"A": "sold:bought", "B": "sold:bought", "C": "held:excess", "D": "held:excess"},
 		readValues(t, s, s.getSeatKey("")))
+	require.Equal(t, map[string]string{"alice": "2"}, readValues(t, s, s.getBuyerKey("")))
 }
 
 func testUnknownOutcome(t *testing.T, cluster *localcluster.Cluster, s *shop) {
@@ -99,129 +129,188 @@ func testUnknownOutcome(t *testing.T, cluster *localcluster.Cluster, s *shop) {
 		}
 	}
 	signalStorage(cluster.Pause)
-	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
-	purchase := admission{orderID: "order", ticketCount: 3, createdAt: time.Now()}
+	purchase := order{ID: "order", Buyer: "alice", AdmissionCount: 3}
 	err := s.buyAdmission(ctx, purchase)
 	signalStorage(cluster.Resume)
 	require.ErrorIs(t, err, client.ErrUnknownOutcome)
 
-	other := newShop(t, cluster, s.prefix, time.Minute)
+	other := connectShop(t, cluster, s.prefix)
 	require.NoError(t, other.buyAdmission(t.Context(), purchase))
-	purchase.ticketCount = 4
-	require.ErrorIs(t, other.buyAdmission(t.Context(), purchase), client.ErrIdempotencyMismatch)
-	err = other.buyAdmission(t.Context(), admission{orderID: "old", ticketCount: 1, createdAt: time.Now().Add(-time.Hour)})
+	require.Equal(t, "7", readValues(t, s, s.getStockKey())[""])
+	old := newSeatOrder("old", "AB")
+	old.CreatedAt = time.Now().Add(-time.Hour)
+	err = other.holdSeats(t.Context(), old)
 	require.ErrorIs(t, err, client.ErrRetentionExceeded)
 	require.ErrorIs(t, err, client.ErrUnknownOutcome)
-	require.Equal(t, "7", readValues(t, s, s.getStockKey())[""])
 }
 
 const (
-	buyerCount = 3000
-	seatCount  = 5000
-	stockCount = 4000
+	seatCount  = 50_000
+	buyerCount = 500
+	stockCount = 1_000_000
+	// workerCount is the number of orders that one process has in progress.
+	workerCount = 64
 )
 
-// buyer is one customer of the sale, and what the shop told that customer.
-type buyer struct {
-	order                    order
-	wasConfirmed, wasRefused bool
-	admissionCount           int
+// generateOrder returns the order with index. Orders compete for adjacent seats, the stock and their buyers' limits.
+func generateOrder(index int) order {
+	random := rand.New(rand.NewPCG(uint64(index), 0))
+	o := order{ID: strconv.Itoa(index), Buyer: strconv.Itoa(index/buyerCount/4*buyerCount + random.IntN(buyerCount))}
+	if random.IntN(3) == 0 {
+		o.AdmissionCount = uint16(1 + random.IntN(4))
+		return o
+	}
+	firstSeat := random.IntN(seatCount)
+	for offset := range minSeatsPerOrder + random.IntN(maxSeatsPerOrder-minSeatsPerOrder+1) {
+		o.Seats = append(o.Seats, fmt.Sprintf("%05d", firstSeat+offset))
+	}
+	if random.IntN(2) == 0 { // A second block is often on another group.
+		o.Seats[0] = fmt.Sprintf("%05d", (firstSeat+seatCount/2)%seatCount)
+	}
+	return o
 }
 
-// runBuyer competes for adjacent seats and for general admission. Some buyers crash or give up.
-func runBuyer(ctx context.Context, s *shop, index int, b *buyer) error {
-	random := rand.New(rand.NewPCG(uint64(index), 0))
-	b.order.ID = fmt.Sprintf("%04d", index)
-	firstSeat := random.IntN(seatCount)
-	for offset := range 1 + random.IntN(maxSeatsPerOrder) {
-		b.order.Seats = append(b.order.Seats, fmt.Sprintf("%04d", firstSeat+offset))
+// runOrder plays the order with index, and reports whether it was placed. One in ten holds is released.
+func runOrder(ctx context.Context, s *shop, index int) (isPlaced bool, err error) {
+	o := generateOrder(index)
+	o.CreatedAt = time.Now()
+	if o.AdmissionCount > 0 {
+		err = s.buyAdmission(ctx, o)
+	} else {
+		err = s.holdSeats(ctx, o)
+		if err == nil && index%10 == 0 {
+			return false, s.releaseSeats(ctx, o)
+		}
+		if err == nil {
+			err = s.buySeats(ctx, o)
+		}
 	}
-	err := s.holdSeats(ctx, b.order)
-	switch behaviour := random.IntN(10); {
-	case err != nil, behaviour == 0:
-	case behaviour == 1:
-		err = confirmPartially(ctx, s, b.order)
-	case behaviour == 2:
-		err = s.releaseOrder(ctx, b.order)
-		b.wasRefused = true
-	default:
-		err = s.confirmOrder(ctx, b.order)
-		b.wasConfirmed = err == nil
+	if isRefusal(err) {
+		return false, nil
 	}
-	if errors.Is(err, errSeatTaken) || errors.Is(err, errCancelled) {
-		b.wasRefused = true
-	} else if err != nil {
+	return err == nil, err
+}
+
+// sell plays the orders from firstIndex on until isDone returns true, and calls report after each.
+func sell(
+	ctx context.Context, s *shop, firstIndex int, isDone func() bool, report func(index int, isPlaced bool),
+) error {
+	var startedCount atomic.Int64
+	workers, ctx := errgroup.WithContext(ctx)
+	for range workerCount {
+		workers.Go(func() error {
+			for !isDone() {
+				index := firstIndex + int(startedCount.Add(1))
+				isPlaced, err := runOrder(ctx, s, index)
+				if err != nil {
+					return fmt.Errorf("order %d: %w", index, err)
+				}
+				report(index, isPlaced)
+			}
+			return nil
+		})
+	}
+	return workers.Wait()
+}
+
+// runSeller sells until it is killed, and prints what it tells each buyer.
+func runSeller(firstIndexText, endpoints string) error {
+	firstIndex, indexError := strconv.Atoi(firstIndexText)
+	s, err := newShop(strings.Split(endpoints, ","), "sale/")
+	if err := errors.Join(indexError, err); err != nil {
 		return err
 	}
-	ticketCount := 1 + random.IntN(3)
-	err = s.buyAdmission(ctx, admission{orderID: b.order.ID, ticketCount: uint16(ticketCount), createdAt: time.Now()})
-	if errors.Is(err, errSoldOut) {
-		return nil
-	}
-	b.admissionCount = ticketCount
-	return err
+	return sell(context.Background(), s, firstIndex, func() bool { return false },
+		func(index int, isPlaced bool) { fmt.Println(index, isPlaced) })
 }
 
-func testSale(t *testing.T, cluster *localcluster.Cluster, auditor *shop) {
-	// With these durations, the leader's crash causes unknown outcomes and expired holds.
-	s := newShop(t, cluster, auditor.prefix, 300*time.Millisecond)
-	s.holdDuration = 2 * time.Second
+// crashSeller starts a shop's process and kills it after answerCount answers. It adds the answers to isPlaced.
+func crashSeller(t *testing.T, cluster *localcluster.Cluster, firstIndex, answerCount int, isPlaced map[string]bool) {
+	seller := exec.CommandContext(t.Context(), os.Args[0])
+	seller.Env = append(os.Environ(),
+		fmt.Sprintf("%s=%d %s", sellerVariable, firstIndex, strings.Join(cluster.Endpoints, ",")))
+	seller.Stderr = t.Output()
+	output, err := seller.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, seller.Start())
+	for lines := bufio.NewScanner(output); lines.Scan(); answerCount-- {
+		id, answer, _ := strings.Cut(lines.Text(), " ")
+		isPlaced[id] = answer == "true"
+		if answerCount == 0 {
+			require.NoError(t, seller.Process.Kill())
+		}
+	}
+	require.ErrorContains(t, seller.Wait(), "killed")
+}
+
+// testSale kills the shop again and again with orders in progress, while ranges move and a leader crashes.
+func testSale(t *testing.T, cluster *localcluster.Cluster, s *shop) {
+	const crashCount = 6
+	moveSeats(t, cluster, s, "25000")
 	require.NoError(t, s.openStock(t.Context(), stockCount))
 	status, err := clustertest.NewAdmin(t, cluster).GetStatus(t.Context())
 	require.NoError(t, err)
-	stopMoving := clustertest.StartMoving(t, cluster, s.getSeatKey("2000"), s.getStockKey(), s.getOrderKey("1000"),
-		s.getSeatKey("1000"))
-
-	buyers := make([]buyer, buyerCount)
-	var finishedCount atomic.Int32
-	group, ctx := errgroup.WithContext(t.Context())
-	for index := range buyers {
-		group.Go(func() error {
-			time.Sleep(time.Duration(index%20) * 25 * time.Millisecond)
-			err := runBuyer(ctx, s, index, &buyers[index])
-			if finishedCount.Add(1) == buyerCount/4 {
-				err = errors.Join(err, cluster.Kill(status.Groups[0].Leader))
-			}
-			return err
-		})
+	stopMoving := clustertest.StartMoving(t, cluster, s.getSeatKey("10000"), s.getStockKey(), s.getOrderKey("3"),
+		s.getSeatKey("40000"), s.getBuyerKey(""))
+	isPlaced := map[string]bool{}
+	for index := range crashCount {
+		crashSeller(t, cluster, (1+index)*1_000_000, 500, isPlaced)
+		if index == crashCount/2 {
+			require.NoError(t, cluster.Kill(status.Groups[0].Leader))
+		}
 	}
-	require.NoError(t, group.Wait())
 	require.Positive(t, stopMoving())
-	require.Positive(t, s.store.Stats().Redirects)
-	recoveredCount, err := auditor.recoverOrders(t.Context())
-	require.NoError(t, err)
-	require.Positive(t, recoveredCount)
-	auditSale(t, auditor, buyers)
+	orders := auditSale(t, s)
+	for id, expected := range isPlaced {
+		_, isStored := orders[id]
+		require.Equal(t, expected, isStored, "order %s", id)
+	}
 }
 
-// auditSale requires that the sold seats are exactly those of the confirmed orders, each sold once,
-// that every buyer was told the truth, and that the stock is exact.
-func auditSale(t *testing.T, s *shop, buyers []buyer) {
-	orders := readValues(t, s, s.getOrderKey(""))
-	expectedSeats := map[string]string{}
-	admissionCount := 0
-	for _, b := range buyers {
-		var stored order
-		if encoded, found := orders[b.order.ID]; found {
-			require.NoError(t, json.Unmarshal([]byte(encoded), &stored))
-			require.Contains(t, []orderState{stateConfirmed, stateCancelled}, stored.State)
-		}
-		if b.wasConfirmed || b.wasRefused {
-			require.Equal(t, b.wasConfirmed, stored.State == stateConfirmed, "order %s", b.order.ID)
-		}
-		if stored.State == stateConfirmed {
-			for _, seat := range stored.Seats {
-				require.Empty(t, expectedSeats[seat], "seat %s is also sold to order %s", seat, stored.ID)
-				expectedSeats[seat] = string(getSoldValue(stored))
-			}
-		}
-		admissionCount += b.admissionCount
+// auditSale requires that the sold seats, the buyers' counts and the stock are exactly what the stored orders
+// make them, and that every hold is whole. It returns the orders by ID.
+func auditSale(t *testing.T, s *shop) (orders map[string]string) {
+	// A scan is no snapshot, and the last writes of a killed process may still be in flight.
+	var previous map[string]string
+	values := readValues(t, s, s.prefix)
+	for !maps.Equal(previous, values) {
+		previous = values
+		values = readValues(t, s, s.prefix)
 	}
-	soldSeats := readValues(t, s, s.getSeatKey(""))
-	maps.DeleteFunc(soldSeats, func(_, value string) bool { return strings.HasPrefix(value, "held:") })
-	require.NotEmpty(t, soldSeats)
-	require.Equal(t, expectedSeats, soldSeats)
-	require.InDelta(t, stockCount-1, admissionCount, 1, "demand exceeds the stock")
-	require.Equal(t, strconv.Itoa(stockCount-admissionCount), readValues(t, s, s.getStockKey())[""])
+	orders = map[string]string{}
+	expected := map[string]string{}
+	ticketCounts := map[string]int{}
+	remainingCount := stockCount
+	addSeats := func(o order, value []byte) {
+		for _, seat := range o.Seats {
+			require.Contains(t, []string{"", string(value)}, expected["seat/"+seat], "seat %s of order %s", seat, o.ID)
+			expected["seat/"+seat] = string(value)
+		}
+	}
+	for key, value := range values {
+		if id, isHeld := strings.CutPrefix(value, "held:"); isHeld {
+			index, err := strconv.Atoi(id)
+			require.NoError(t, err)
+			addSeats(generateOrder(index), []byte(value))
+		}
+		if strings.HasPrefix(key, "order/") {
+			var o order
+			require.NoError(t, json.Unmarshal([]byte(value), &o))
+			orders[o.ID] = value
+			expected[key] = value
+			addSeats(o, getSoldValue(o))
+			ticketCounts[o.Buyer] += len(o.Seats) + int(o.AdmissionCount)
+			remainingCount -= int(o.AdmissionCount)
+		}
+	}
+	for buyer, ticketCount := range ticketCounts {
+		require.LessOrEqual(t, int64(ticketCount), s.purchaseLimit)
+		expected["buyer/"+buyer] = strconv.Itoa(ticketCount)
+	}
+	expected["stock"] = strconv.Itoa(remainingCount)
+	require.Equal(t, expected, values)
+	require.Less(t, remainingCount, stockCount)
+	return orders
 }
