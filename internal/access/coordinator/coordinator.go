@@ -9,6 +9,7 @@
 //   - A transaction applies at most once, and wholly or not at all.
 //   - [dispatch.ErrNotApplied] holds for every attempt. A read-only transaction never has an unknown outcome.
 //   - Conflicts and cuts between the keys are retried until the deadline.
+//   - Under overload the backlog holds no locks, and the transactions that start still commit.
 //   - Nothing depends on the coordinator's survival: leaders finish what it abandons.
 //
 // A transaction has no lock. One event at a time continues it: a result, the last of several results, or a timer.
@@ -87,15 +88,18 @@ type Callback func(token uint64, outcome *Outcome, err error)
 
 // Coordinator is safe for concurrent use.
 type Coordinator struct {
-	config       Config
-	executor     platform.Executor
-	pendingBytes atomic.Int64
-	isClosed     atomic.Bool
+	config        Config
+	executor      platform.Executor
+	pendingBytes  atomic.Int64
+	isClosed      atomic.Bool
+	contendedKeys contendedKeys
 
 	mutex sync.Mutex
-	// lockHolderCount counts the attempts that may hold locks or a commit record, and backoffCount the
-	// transactions that wait for a timer.
-	lockHolderCount, backoffCount int
+	// lockHolderCount counts the attempts that may hold locks or a commit record, and waitingCount the
+	// transactions that wait for a backoff or at a gate.
+	lockHolderCount, waitingCount int
+	// gates has the gate of each group that has been an anchor's.
+	gates map[uint64]*gate
 	// finishClose is set from Close until both counts permit it to run.
 	finishClose    func()
 	isCloseOverdue bool
@@ -104,7 +108,7 @@ type Coordinator struct {
 // New returns a coordinator.
 func New(config Config) *Coordinator {
 	config.MaxPendingBytes = cmp.Or(config.MaxPendingBytes, defaultMaxPendingBytes)
-	c := &Coordinator{config: config, executor: config.Executor}
+	c := &Coordinator{config: config, executor: config.Executor, gates: map[uint64]*gate{}}
 	if c.executor == nil {
 		c.executor = config.Platform.NewExecutor("coordinator")
 	}
@@ -156,7 +160,7 @@ func (c *Coordinator) updateCounts(update func()) {
 	c.mutex.Lock()
 	update()
 	var finishClose func()
-	if c.backoffCount == 0 && (c.lockHolderCount == 0 || c.isCloseOverdue) {
+	if c.waitingCount == 0 && (c.lockHolderCount == 0 || c.isCloseOverdue) {
 		finishClose = c.finishClose
 		c.finishClose = nil
 	}
@@ -166,13 +170,17 @@ func (c *Coordinator) updateCounts(update func()) {
 	}
 }
 
-// incrementIfOpen adds one to count, a field of c, and reports whether it did.
-func (c *Coordinator) incrementIfOpen(count *int) bool {
+// waitAndRun runs task after delay, and reports whether it will. Close waits for task.
+func (c *Coordinator) waitAndRun(delay time.Duration, task func()) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isClosed.Load() {
 		return false
 	}
-	*count++
+	c.waitingCount++
+	c.executor.After(delay, func() {
+		task()
+		c.updateCounts(func() { c.waitingCount-- })
+	})
 	return true
 }

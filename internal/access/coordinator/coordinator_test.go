@@ -73,7 +73,6 @@ func TestTheGroupWithMostKeysCommitsWithoutLocks(t *testing.T) {
 	for _, prepare := range prepares {
 		require.Equal(t, commit.body.ID, prepare.body.ID)
 		require.Equal(t, "s1", string(prepare.body.Anchor))
-		require.False(t, prepare.body.HoldsNoLock)
 	}
 
 	finishes := s.expect("finish order", "discard check")
@@ -87,7 +86,7 @@ func TestTheGroupWithMostKeysCommitsWithoutLocks(t *testing.T) {
 func TestTheCommitRecordStaysAfterAFailedFinish(t *testing.T) {
 	s := newScript(t)
 	s.start(newPuts("a b"))
-	require.True(t, s.accept("prepare b: b")[0].body.HoldsNoLock)
+	s.accept("prepare b: b")
 	s.accept("commit a: a")
 	s.expect("finish b")[0].fail(dispatch.ErrTimeout, true)
 	s.requireValues("a b")
@@ -100,7 +99,6 @@ func TestACutThroughTheCommitAddsParticipants(t *testing.T) {
 	s.expect("commit a1: a1 a2")[0].answer(wire.StatusNotOwned, wire.Result{Sequence: 1})
 	second := s.accept("prepare a2: a2")[0]
 	require.Equal(t, first.body.ID, second.body.ID)
-	require.False(t, second.body.HoldsNoLock)
 	s.accept("commit a1: a1")
 	s.requireValues("a1 a2 b")
 	s.accept("finish b", "finish a2")
@@ -168,7 +166,7 @@ func TestARefusedCommitIsNotApplied(t *testing.T) {
 
 func TestAConflictKeepsTheBirthAndAnAbortRenewsIt(t *testing.T) {
 	s := newScript(t)
-	s.start(newPuts("a b"))
+	s.start(newIdempotentPuts("a b"))
 	s.clusterTime++
 	first := s.expect("prepare b: b")[0]
 	first.answer(wire.StatusConflict)
@@ -189,7 +187,7 @@ func TestAConflictKeepsTheBirthAndAnAbortRenewsIt(t *testing.T) {
 
 func TestConflictsEndAtTheDeadline(t *testing.T) {
 	s := newScript(t)
-	s.start(newPuts("a b"))
+	s.start(newIdempotentPuts("a b"))
 	attemptCount := 0
 	for ; s.callbackCount == 0; attemptCount++ {
 		require.True(t, s.world.RunUntil(func() bool { return len(s.requests) > 0 }, maxBackoff+time.Millisecond))
@@ -197,7 +195,26 @@ func TestConflictsEndAtTheDeadline(t *testing.T) {
 	}
 	s.requireErrors(dispatch.ErrNotApplied, dispatch.ErrTimeout, ErrConflict)
 	require.InDelta(t, testTimeout-maxBackoff/2, s.process.Monotonic(), float64(maxBackoff/2))
-	require.Less(t, attemptCount, int(4*testTimeout/maxBackoff))
+	require.Less(t, attemptCount, 100)
+}
+
+func TestAContendedKeyBecomesTheAnchor(t *testing.T) {
+	s := newScript(t)
+	s.start(newPuts("order1 order2 stock"))
+	s.expect("prepare stock: stock")[0].answer(wire.StatusConflict)
+	s.world.RunFor(maxBackoff)
+	for range 2 {
+		s.accept("prepare order1: order1", "prepare order2: order2")
+		s.accept("commit stock: stock")
+		s.requireValues("order1 order2 stock")
+		s.accept("finish order1", "finish order2")
+		s.accept("forget stock")
+		s.callbackCount = 0
+		s.start(newPuts("order1 order2 stock"))
+	}
+	for _, prepare := range s.expect("prepare order1: order1", "prepare order2: order2") {
+		prepare.fail(dispatch.ErrClosed, false)
+	}
 }
 
 func TestAnIdempotentTransactionHasOneAnchorAndFingerprint(t *testing.T) {
@@ -243,6 +260,18 @@ func TestTheIdempotencyKeyIsLookedUpAfterAFailedPrepare(t *testing.T) {
 	commit := s.expect("commit a")[0]
 	require.True(t, commit.body.HasFailed)
 	answerAsRepeat(commit)
+	s.requireValues("first call")
+}
+
+func TestTheIdempotencyKeyIsLookedUpIfTheValuesAreTooLarge(t *testing.T) {
+	transaction := newIdempotentPuts("a bbb")
+	transaction.Limit = 2
+	s := newScript(t)
+	s.start(transaction)
+	s.accept("prepare bbb: bbb")
+	requests := s.expect("discard bbb", "commit a")
+	requests[0].succeed()
+	answerAsRepeat(requests[1])
 	s.requireValues("first call")
 }
 

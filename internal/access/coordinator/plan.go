@@ -10,8 +10,9 @@ import (
 
 // plan divides the steps of a transaction between the commit at the anchor and the prepares of other keys.
 type plan struct {
-	anchor []byte
-	steps  []step
+	anchor      []byte
+	anchorGroup uint64
+	steps       []step
 	// participants only grows, because a key that was prepared stays locked.
 	participants []participant
 }
@@ -19,7 +20,7 @@ type plan struct {
 type step struct {
 	key, encoded []byte
 	isWrite      bool
-	// group is 0 on the group of the first key, and otherwise identifies the key's group, as far as it is known.
+	// group is the ID of the key's group, or one of the constants below.
 	group      uint64
 	isPrepared bool
 }
@@ -30,8 +31,11 @@ type participant struct {
 	isWrite    bool
 }
 
-// unknownGroup is the group of a step that a group has refused without naming its owner.
-const unknownGroup = 1<<64 - 1
+// An engine that refuses a transaction names the groups. A group that does names neither itself nor the others.
+const (
+	refusingGroup = 0
+	unknownGroup  = 1<<64 - 1
+)
 
 // locateSteps returns the valid encodedSteps with their groups, after refusal has answered them as a whole.
 func locateSteps(encodedSteps []byte, stepCount int, refusal *wire.Result) ([]step, error) {
@@ -39,48 +43,36 @@ func locateSteps(encodedSteps []byte, stepCount int, refusal *wire.Result) ([]st
 	var operation wire.Operation
 	for index := range steps {
 		size, _ := operation.Decode(encodedSteps)
-		steps[index] = step{key: operation.Key, encoded: encodedSteps[:size:size], isWrite: operation.Opcode.IsWrite()}
+		steps[index] = step{
+			key: operation.Key, encoded: encodedSteps[:size:size], isWrite: operation.Opcode.IsWrite(),
+			group: cmp.Or(refusal.Revision, refusingGroup),
+		}
 		encodedSteps = encodedSteps[size:]
 	}
 	return steps, visitRefusedSteps(steps, refusal, func(refused *step, group uint64) { refused.group = group })
 }
 
-// newPlan prepares the steps outside the anchor's group. With isAnchorFixed the first key is the anchor.
-func newPlan(steps []step, isAnchorFixed bool) plan {
-	p := plan{steps: steps}
-	anchor := &p.steps[0]
-	if !isAnchorFixed {
-		anchor = p.selectAnchor()
+// newPlan prepares the steps outside the group of anchor, which is one of them.
+func newPlan(steps []step, anchor *step) plan {
+	p := plan{steps: steps, anchor: anchor.key, anchorGroup: anchor.group}
+	for index := range steps {
+		steps[index].isPrepared = false
 	}
-	p.anchor = anchor.key
-	for index := range p.steps {
-		if p.steps[index].group != anchor.group {
-			p.addParticipant(&p.steps[index])
+	for index := range steps {
+		if steps[index].group != anchor.group {
+			p.addParticipant(&steps[index])
 		}
 	}
 	return p
 }
 
-// selectAnchor returns the first step of the group with most steps, which leaves the fewest keys to lock.
-func (p *plan) selectAnchor() (anchor *step) {
-	stepCounts := map[uint64]int{}
-	for index := range p.steps {
-		stepCounts[p.steps[index].group]++
-	}
-	delete(stepCounts, unknownGroup)
-	anchor = &p.steps[0]
-	for index := range p.steps {
-		if candidate := &p.steps[index]; stepCounts[candidate.group] > stepCounts[anchor.group] {
-			anchor = candidate
-		}
-	}
-	return anchor
-}
-
 // addRefusedSteps makes participants of the keys that refusal, a result of the commit, lists. That is at least
 // one, so a commit is refused at most once for each key.
 func (p *plan) addRefusedSteps(refusal *wire.Result) error {
-	return visitRefusedSteps(p.steps, refusal, func(refused *step, _ uint64) { p.addParticipant(refused) })
+	return visitRefusedSteps(p.steps, refusal, func(refused *step, group uint64) {
+		refused.group = group
+		p.addParticipant(refused)
+	})
 }
 
 func visitRefusedSteps(steps []step, refusal *wire.Result, visit func(refused *step, group uint64)) error {

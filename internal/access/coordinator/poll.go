@@ -153,9 +153,12 @@ func (c *call) reportObjection(o objection) {
 	case o.err != nil:
 		c.reportNotApplied(o.err)
 	default:
-		size := binary.AppendUvarint(nil, uint64(o.excessSize))
-		c.reportResult(&wire.Result{Status: wire.StatusValueTooLarge, Value: size}, nil)
+		c.reportResult(newTooLargeResult(o.excessSize), nil)
 	}
+}
+
+func newTooLargeResult(size int64) *wire.Result {
+	return &wire.Result{Status: wire.StatusValueTooLarge, Value: binary.AppendUvarint(nil, uint64(size))}
 }
 
 // joinResults returns the results of the steps of all votes, which have no objection.

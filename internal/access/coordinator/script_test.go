@@ -55,7 +55,7 @@ func newScript(t *testing.T) *script {
 	t.Cleanup(func() {
 		require.Empty(t, s.requests, "operations that the test did not expect")
 		require.Zero(t, s.coordinator.GetPendingBytes())
-		require.Zero(t, s.coordinator.lockHolderCount+s.coordinator.backoffCount)
+		require.Zero(t, s.coordinator.lockHolderCount+s.coordinator.waitingCount)
 		require.LessOrEqual(t, s.callbackCount, 1)
 	})
 	return s
@@ -67,13 +67,19 @@ func (s *script) Submit(operation *wire.Operation, _ time.Duration, callback dis
 	if s.refusal != nil {
 		return s.refusal
 	}
-	submitted := &request{callback: callback, token: token}
-	if _, err := submitted.Decode(operation.Append(nil)); err != nil {
+	if err := operation.Validate(); err != nil {
 		return &dispatch.Error{Cause: err}
 	}
-	require.NoError(s.t, submitted.body.Decode(submitted.Value))
-	s.requests = append(s.requests, submitted)
+	s.requests = append(s.requests, newRequest(s.t, operation, callback, token))
 	return nil
+}
+
+func newRequest(t *testing.T, operation *wire.Operation, callback dispatch.Callback, token uint64) *request {
+	r := &request{callback: callback, token: token}
+	_, err := r.Decode(operation.Append(nil))
+	require.NoError(t, err)
+	r.body = r.GetTransaction()
+	return r
 }
 
 func (s *script) submit(transaction Transaction) error {

@@ -10,8 +10,9 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-// The wait before another attempt is uniform up to a bound that doubles between these limits.
-const minBackoff, maxBackoff = time.Millisecond, 32 * time.Millisecond
+// The wait before another attempt is uniform up to a bound that doubles between these limits. Contenders
+// that return sooner hold locks that they then give up, which starves the others: see journal/coordinator.md.
+const minBackoff, maxBackoff = 4 * time.Millisecond, 512 * time.Millisecond
 
 // twoPhaseCommit is a call whose keys are on several groups. It makes one attempt at a time.
 type twoPhaseCommit struct {
@@ -20,6 +21,13 @@ type twoPhaseCommit struct {
 	// id is that of the current attempt.
 	id           wire.TransactionID
 	failureCount int
+	// The current attempt waits at its gate until lastStartTime at most, and then has a slot from slotPeriod on.
+	lastStartTime time.Duration
+	slotPeriod    int64
+	// commitSendTime is that of the current attempt's last commit, if hasSentCommit. isAborted is set if
+	// leaders had aborted the attempt by then.
+	commitSendTime           time.Duration
+	hasSentCommit, isAborted bool
 	// prepares has a vote for each participant that the current attempt has tried to prepare.
 	prepares poll
 	// preparedResults has the results of the prepared steps, once all votes are for the commit.
@@ -27,16 +35,25 @@ type twoPhaseCommit struct {
 }
 
 func startTwoPhaseCommit(c *call, steps []step) {
-	t := &twoPhaseCommit{call: c, plan: newPlan(steps, c.isIdempotent()), prepares: poll{call: c}}
-	t.startAttempt()
+	t := &twoPhaseCommit{call: c, plan: plan{steps: steps}, prepares: poll{call: c}}
+	t.planAttempt()
 }
 
+// planAttempt selects the anchor of the next attempt, and passes that to its gate.
+func (t *twoPhaseCommit) planAttempt() {
+	anchor := &t.steps[0] // An idempotency record is under the anchor, so that must not depend on routes.
+	if !t.isIdempotent() {
+		anchor = t.coordinator.contendedKeys.selectAnchor(t.steps)
+	}
+	t.plan = newPlan(t.steps, anchor)
+	t.coordinator.admitAttempt(t)
+}
+
+// startAttempt runs once the gate has admitted t.
 func (t *twoPhaseCommit) startAttempt() {
 	c := t.coordinator
-	if !c.incrementIfOpen(&c.lockHolderCount) {
-		t.reportError(errClosedRefusal)
-		return
-	}
+	t.hasSentCommit = false
+	t.isAborted = false
 	if t.id.Birth == 0 {
 		t.id.Birth = max(c.config.Submitter.GetClusterTime(), 1)
 	}
@@ -48,9 +65,7 @@ func (t *twoPhaseCommit) startAttempt() {
 func (t *twoPhaseCommit) prepareParticipants() {
 	t.prepares.requestVotes(wire.OpPrepare, len(t.participants), func(index int) ([]byte, wire.Transaction) {
 		prepared := &t.participants[index]
-		return prepared.key, wire.Transaction{
-			ID: t.id, Anchor: t.anchor, HoldsNoLock: len(t.participants) == 1, Steps: prepared.steps,
-		}
+		return prepared.key, wire.Transaction{ID: t.id, Anchor: t.anchor, Steps: prepared.steps}
 	}, t.handleVotes)
 }
 
@@ -60,21 +75,34 @@ func (t *twoPhaseCommit) handleVotes() {
 		t.commit()
 		return
 	}
+	for index := range t.prepares.votes {
+		if t.prepares.votes[index].status == wire.StatusConflict {
+			t.coordinator.contendedKeys.add(t.participants[index].key)
+		}
+	}
 	t.endAttempt(0)
 	switch {
 	case found.retryStatus != 0:
 		t.retry(found.retryStatus)
-	case found.failed != nil && t.isIdempotent():
-		t.commitFailure(found.failed)
 	default:
-		t.reportObjection(found)
+		t.reportFailure(found)
 	}
 }
 
-// commitFailure lets the anchor's group answer after a failed prepare, whose cause may be an earlier call with the
-// same idempotency key. The answer is the result of that call, or else this failure, which the group then stores.
-func (t *twoPhaseCommit) commitFailure(failed *vote) {
-	body := wire.Transaction{Fingerprint: t.fingerprint, PreparedResults: failed.getSteps(), HasFailed: true}
+// reportFailure ends t with found, which has kept it from sending its commit. An earlier call with the same
+// idempotency key may be the cause of a failed step or a large value. So the anchor's group answers in that case:
+// with the result of that call, or else with this failure.
+func (t *twoPhaseCommit) reportFailure(found objection) {
+	if found.err != nil || !t.isIdempotent() {
+		t.reportObjection(found)
+		return
+	}
+	body := wire.Transaction{Fingerprint: t.fingerprint, HasFailed: true}
+	if found.failed != nil {
+		body.PreparedResults = found.failed.getSteps()
+	} else {
+		body.PreparedResults = newTooLargeResult(found.excessSize).Append(nil)
+	}
 	t.submitCommit(body.Append(nil), t.limit, func(_ uint64, result *wire.Result, err error) {
 		if err != nil {
 			t.reportNotApplied(err)
@@ -98,9 +126,11 @@ func (t *twoPhaseCommit) commit() {
 	value := t.appendCommitSteps(body.Append(make([]byte, 0, capacity)))
 	if len(value) > wire.MaxEncodedTransactionSize {
 		t.endAttempt(0)
-		t.reportObjection(objection{excessSize: valueSize})
+		t.reportFailure(objection{excessSize: valueSize})
 		return
 	}
+	t.hasSentCommit = true
+	t.commitSendTime = t.coordinator.config.Platform.Monotonic()
 	t.submitCommit(value, limit, t.handleCommitResult)
 }
 
@@ -122,6 +152,7 @@ func (t *twoPhaseCommit) handleCommitResult(_ uint64, result *wire.Result, err e
 		t.endAttempt(0)
 		t.reportNotApplied(err)
 	case result.Status == wire.StatusConflict, result.Status == wire.StatusAborted:
+		t.isAborted = result.Status == wire.StatusAborted
 		t.endAttempt(0)
 		t.retry(result.Status)
 	case result.Status == wire.StatusNotOwned:
@@ -164,12 +195,14 @@ func (t *twoPhaseCommit) handleCommitted(result *wire.Result) {
 
 // endAttempt writes the intents of the attempt with commitTime, or discards them if that is 0.
 func (t *twoPhaseCommit) endAttempt(commitTime int64) {
+	t.coordinator.releaseSlot(t)
 	startCleanup(t, commitTime)
 	t.prepares.reset()
 }
 
 // abandonAttempt leaves the intents to the leaders, because the attempt may have committed.
 func (t *twoPhaseCommit) abandonAttempt() {
+	t.coordinator.releaseSlot(t)
 	t.prepares.reset()
 	t.coordinator.updateCounts(func() { t.coordinator.lockHolderCount-- })
 }
@@ -183,15 +216,12 @@ func (t *twoPhaseCommit) retry(status wire.Status) {
 	bound := min(minBackoff<<min(t.failureCount, 16), maxBackoff)
 	delay := time.Duration(c.config.Platform.Random() % uint64(bound))
 	t.failureCount++
-	switch {
-	case c.config.Platform.Monotonic()+bound >= t.deadline:
+	if c.config.Platform.Monotonic()+bound >= t.deadline {
 		t.reportNotApplied(fmt.Errorf("%w: %w", dispatch.ErrTimeout, ErrConflict))
-	case c.incrementIfOpen(&c.backoffCount):
-		c.executor.After(delay, func() {
-			t.startAttempt()
-			c.updateCounts(func() { c.backoffCount-- })
-		})
-	default:
+		return
+	}
+	isScheduled := c.waitAndRun(delay, t.planAttempt)
+	if !isScheduled {
 		t.reportError(errClosedRefusal)
 	}
 }

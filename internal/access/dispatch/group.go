@@ -61,6 +61,8 @@ type group struct {
 	lastSendTime   time.Duration
 	nextReportTime time.Duration
 	isDirty        bool
+	// hasLockHolder is set from the queueing of a call that holds a lock until the next frame.
+	hasLockHolder bool
 	// latency is the moving average of the time from a send to its final result.
 	latency       time.Duration
 	latencyReport latencyReport

@@ -76,6 +76,9 @@ func (e *Engine) queueOnRoute(c *call, route *cachedRoute) {
 	if route.group == nil {
 		route.group = e.getGroup(route.ServingGroup())
 	}
+	if c.getOpcode().IsTransactional() && c.holdsLock() {
+		route.group.hasLockHolder = true
+	}
 	c.route = route
 	if route.queue == nil || c.isExemptFromBacklog() {
 		route.group.ready.pushBack(c)

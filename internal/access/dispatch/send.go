@@ -122,8 +122,12 @@ func (e *Engine) sendBacklogs(g *group) {
 }
 
 // getLingerEnd returns the time until which a small frame may wait. The linger grows with the
-// latency, so a group that is slow because it receives too many frames receives fewer.
+// latency, so a group that is slow because it receives too many frames receives fewer. The latency may also come
+// from calls that wait for a lock, and then must not delay the call that releases it.
 func (g *group) getLingerEnd() time.Duration {
+	if g.hasLockHolder {
+		return g.lastSendTime + minLinger
+	}
 	return g.lastSendTime + min(max(g.latency/framesInFlight, minLinger), maxLinger)
 }
 
@@ -307,6 +311,7 @@ func (e *Engine) sendFrame(g *group) {
 	}
 	if builder.hasOperations {
 		g.lastSendTime = e.now
+		g.hasLockHolder = false
 		g.leader.awaitResponse(e.now)
 	}
 	g.leader.conn.Send(transport.KindData, builder.frame) // On failure, HandleClose follows.

@@ -8,12 +8,22 @@ func (c *call) getOpcode() wire.Opcode { return wire.Opcode(c.encoded[0]) }
 // because the calls in the backlog may be waiting for the lock that it releases.
 func (c *call) isExemptFromBacklog() bool { return !c.wasSent && c.getOpcode().IsCleanup() }
 
+// holdsLock reports whether a key stays locked until c has run: c is the second phase of a commit, or a finish.
+func (c *call) holdsLock() bool {
+	if opcode := c.getOpcode(); opcode != wire.OpCommit {
+		return opcode == wire.OpFinish
+	}
+	var transaction wire.Transaction
+	_ = transaction.Decode(wire.GetValue(c.encoded)) // It was validated at submission.
+	return !transaction.ID.IsZero()
+}
+
 // crossGroupFilter answers a transaction of one phase whose keys are on several groups by the route cache, as
 // the anchor's group would after a log round. So a coordinator needs no routes, also behind a gateway.
 type crossGroupFilter struct{ value []byte }
 
 // refuseCall finishes c, which is new, with wire.StatusNotOwned if the cache shows the need, and reports whether it
-// did. The Revision of each listed step is the ID of its group.
+// did. The Revision of the result is the ID of the anchor's group, and that of each listed step the ID of its own.
 func (f *crossGroupFilter) refuseCall(e *Engine, c *call) bool {
 	opcode := c.getOpcode()
 	// The status is final, so it must also hold for the attempts that a client has made through other engines.
@@ -49,7 +59,9 @@ func (f *crossGroupFilter) refuseCall(e *Engine, c *call) bool {
 	e.receiveTime = e.now
 	e.response.Stages = wire.NodeStages{}
 	c.sendTime = e.now
-	e.result = wire.Result{Sequence: c.sequence, Status: wire.StatusNotOwned, Value: f.value}
+	e.result = wire.Result{
+		Sequence: c.sequence, Status: wire.StatusNotOwned, Revision: uint64(c.route.ServingGroup()), Value: f.value,
+	}
 	e.reportOutcome(c, 0, &e.result, nil)
 	e.finishCall(c)
 	return true

@@ -95,3 +95,19 @@ func TestAHeldBackTransactionCountsAsItsSteps(t *testing.T) {
 	require.Equal(t, wire.OpPut, sample.Opcode)
 	require.Equal(t, "a", string(sample.Key))
 }
+
+func TestAFinishDoesNotLingerBehindTheCallsThatWaitForIt(t *testing.T) {
+	f := newFakeCluster(t, 1)
+	c := f.newConnectedClient()
+	f.dropResponses = true
+	for range 100 {
+		c.submitIncrement("waiter")
+	}
+	f.world.RunFor(3 * time.Millisecond)
+	f.dropResponses = false
+	c.groups[1].latency = maxLatencySample
+	body := wire.Transaction{ID: wire.TransactionID{Birth: 1}}
+	finish := c.submitOperation(wire.Operation{Opcode: wire.OpFinish, Key: []byte("waiter"), Value: body.Append(nil)})
+	c.waitForOutcomes()
+	require.Less(t, finish.latency, maxLinger/3)
+}

@@ -1,0 +1,116 @@
+package coordinator
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+)
+
+// queueModel is a submitter on which each key's first byte is its group. Commits wait in one queue, and are aborted
+// if that takes timing.ResolveDelay. The group "x" answers nothing.
+type queueModel struct {
+	dispatch.Submitter
+	t           *testing.T
+	world       *simworld.World
+	process     *simworld.Process
+	coordinator *Coordinator
+	serviceTime time.Duration
+	// idleTime is when the queue will be empty.
+	idleTime time.Duration
+	// outcomeCounts counts the transactions by the cause of their failure, or nil.
+	outcomeCounts map[error]int
+}
+
+func newQueueModel(t *testing.T, serviceTime time.Duration) *queueModel {
+	m := &queueModel{t: t, world: simworld.NewWorld(1), serviceTime: serviceTime, outcomeCounts: map[error]int{}}
+	m.process = m.world.NewProcess("client", transport.RoleWrite)
+	m.coordinator = New(Config{Platform: m.process, Submitter: m})
+	return m
+}
+
+func (*queueModel) GetClusterTime() int64 { return 1 }
+
+func (m *queueModel) Submit(
+	operation *wire.Operation, deadline time.Duration, callback dispatch.Callback, token uint64,
+) error {
+	r := newRequest(m.t, operation, callback, token)
+	now := m.world.Now()
+	switch {
+	case r.Key[0] == 'x':
+		m.world.After(deadline-now, func() { r.fail(dispatch.ErrTimeout, false) })
+	case r.Opcode != wire.OpCommit:
+		m.world.After(time.Millisecond, r.succeed)
+	case r.body.ID.IsZero():
+		group := uint64(r.listSteps()[1].Key[0])
+		m.world.After(0, func() { r.answer(wire.StatusNotOwned, wire.Result{Sequence: 1, Revision: group}) })
+	default:
+		m.idleTime = max(m.idleTime, now) + m.serviceTime
+		answer := r.succeed
+		if m.idleTime-now >= timing.ResolveDelay {
+			answer = func() { r.answer(wire.StatusAborted) }
+		}
+		m.world.After(m.idleTime-now, answer)
+	}
+	return nil
+}
+
+func (m *queueModel) submit(keys string, count int) {
+	transaction := newPuts(keys)
+	for range count {
+		deadline := m.process.Monotonic() + testTimeout
+		require.NoError(m.t, m.coordinator.Submit(&transaction, deadline, func(_ uint64, _ *Outcome, err error) {
+			if failure, hasFailed := errors.AsType[*dispatch.Error](err); hasFailed {
+				require.False(m.t, failure.Unknown)
+				err = failure.Cause
+			}
+			m.outcomeCounts[err]++
+		}, 0))
+	}
+}
+
+func (m *queueModel) requireIdle() {
+	require.Zero(m.t, m.coordinator.GetPendingBytes())
+	require.Zero(m.t, m.coordinator.lockHolderCount+m.coordinator.waitingCount)
+}
+
+func TestGoodputSurvivesAnOverload(t *testing.T) {
+	const capacity, secondCount = 2000, 10
+	m := newQueueModel(t, time.Second/capacity)
+	for range 100 * secondCount {
+		m.submit("a b", 2*capacity/100)
+		m.world.RunFor(10 * time.Millisecond)
+	}
+	require.Greater(t, m.outcomeCounts[nil], capacity*secondCount*8/10)
+	m.world.RunFor(testTimeout)
+	require.Equal(t, 2*capacity*secondCount, m.outcomeCounts[nil]+m.outcomeCounts[dispatch.ErrOverloaded])
+	m.requireIdle()
+}
+
+func TestASilentParticipantDelaysOtherTransactionsOnlyBriefly(t *testing.T) {
+	m := newQueueModel(t, time.Microsecond)
+	m.submit("a x", initialGateLimit)
+	m.world.RunFor(time.Millisecond)
+	m.submit("a b", 1)
+	m.world.RunFor(2*gatePeriod + 10*time.Millisecond)
+	require.Equal(t, map[error]int{nil: 1}, m.outcomeCounts)
+	m.world.RunFor(testTimeout)
+	m.requireIdle()
+}
+
+func TestCloseEndsTheTransactionsAtAGate(t *testing.T) {
+	m := newQueueModel(t, time.Microsecond)
+	m.submit("a x", initialGateLimit+1)
+	m.world.RunFor(time.Millisecond)
+	isClosed := false
+	m.coordinator.Close(func() { isClosed = true })
+	require.True(t, m.world.RunUntil(func() bool { return isClosed }, 2*timing.ResolveDelay))
+	require.Equal(t, map[error]int{dispatch.ErrClosed: 1}, m.outcomeCounts)
+}
