@@ -193,12 +193,9 @@ func HashSteps(steps []byte) uint64 { return xxhash.Sum64(steps) }
 // NextStep overwrites step with the first of t.Steps, which must be valid, and removes it from them. It returns
 // false if there is none.
 func (t *Transaction) NextStep(step *Operation) bool {
-	size, err := step.Decode(t.Steps)
-	if err != nil {
-		return false
-	}
+	size := step.DecodeValid(t.Steps)
 	t.Steps = t.Steps[size:]
-	return true
+	return size > 0
 }
 
 // DecodeKeys iterates over byte strings that [AppendBytes] has written, up to a malformed one.

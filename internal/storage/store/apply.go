@@ -40,6 +40,8 @@ type applier struct {
 	idempotencyKey  []byte
 	selectedBuckets []int64
 	recordValue     []byte
+	// operationIndex is the index of operation in prefetched.
+	operationIndex int
 	// version is the format version of the entry, and fetchedGeneration is that of the batch.
 	version           byte
 	fetchedGeneration keyspace.Generation
@@ -132,6 +134,7 @@ func (a *applier) applyBatch(batch batch, batchIndex int) error {
 		a.operationCount += len(operations)
 		for index := range operations {
 			a.operation = &operations[index]
+			a.operationIndex = index
 			if a.operation.Flags&wire.FlagChained == 0 {
 				canApply, err = a.checkOwnership(rest)
 				if err != nil {
@@ -283,6 +286,7 @@ func (a *applier) loadStoredRecord(key cache.Key) (source cache.Source, err erro
 		err = a.openDisk()
 		if err == nil {
 			a.prefetched.prefetchDisk(a.disk.lookups)
+			a.transactions.steps.prefetchDisk(a.disk.lookups)
 			err = a.disk.getRecord(key.Bytes, &a.current)
 		}
 	}

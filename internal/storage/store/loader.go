@@ -85,6 +85,9 @@ func (l *loader) load(visit func(encoded []byte, record *cache.Record), loadsAll
 	defer func() { l.cache = nil }() // A snapshot may replace the cache while the loader is idle.
 	slices.SortFunc(l.misses, func(a, b miss) int { return bytes.Compare(a.key, b.key) })
 	for index := 0; index < len(l.misses) && l.disk.Iterator != nil && err == nil; index++ {
+		if index%prefetchCount == 0 {
+			l.prefetchFilters(l.misses[index:min(index+prefetchCount, len(l.misses))])
+		}
 		miss := &l.misses[index]
 		isFull := index > 0 && len(l.fills.bytes) >= maxLoadBytes
 		if isFull && !loadsAll {
@@ -106,6 +109,15 @@ func (l *loader) load(visit func(encoded []byte, record *cache.Record), loadsAll
 		l.fillCache()
 	}
 	return unloaded, err
+}
+
+// prefetchFilters lets the lookups of misses wait for memory at the same time.
+func (l *loader) prefetchFilters(misses []miss) {
+	var keys [prefetchCount][]byte
+	for index := range misses {
+		keys[index] = misses[index].key
+	}
+	l.disk.lookups.Prefetch(keys[:len(misses)])
 }
 
 // fillCache puts l.fills into the active layer. Without an eviction since begin, a key that

@@ -17,6 +17,8 @@ type decodedOperation struct {
 	dataKey cache.Key
 	// bucketKey is the key of the idempotency record, once prepareBucketKeys has run.
 	bucketKey cache.Key
+	// steps is those of a transaction, once a [stepBuffer] has decoded them.
+	steps []decodedOperation
 }
 
 // prefetchBuffer decodes operations ahead of their execution. A lookup in a large cache waits for memory
@@ -58,6 +60,7 @@ func (b *prefetchBuffer) decode(encoded []byte, c *cache.Cache) ([]decodedOperat
 		keyBytes = keyBytes[size:]
 		operation.dataKey = b.keys[index]
 		operation.bucketKey.Bytes = nil
+		operation.steps = nil
 	}
 	c.Prefetch(b.keys[:count])
 	return b.operations[:count], nil
@@ -91,7 +94,7 @@ func (b *prefetchBuffer) prefetchDisk(lookups *lookup.Reader) {
 		switch operation := &b.operations[index]; {
 		case operation.bucketKey.Bytes != nil:
 			b.diskKeys = append(b.diskKeys, operation.bucketKey.Bytes)
-		case !operation.IsBlindPut():
+		case !operation.IsBlindPut() && !operation.Opcode.IsTransactional():
 			b.diskKeys = append(b.diskKeys, operation.dataKey.Bytes)
 		}
 	}

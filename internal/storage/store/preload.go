@@ -41,7 +41,7 @@ func (a *applier) findMisses(body []byte, version byte) {
 				operation := &operations[index]
 				rest = rest[len(operation.encoded):]
 				if operation.Opcode.IsTransactional() {
-					a.transactions.preloadSteps(&operation.Operation)
+					a.transactions.preloadSteps(operations[index:])
 				} else if !operation.IsBlindPut() {
 					a.loader.lookUp(operation)
 				}

@@ -11,7 +11,7 @@ import (
 type transactionApplier struct {
 	*applier
 	transaction wire.Transaction
-	steps       prefetchBuffer
+	steps       stepBuffer
 	runner      transactions.Runner
 	// anchorSpan contains the key of the operation.
 	anchorSpan *ownership.SpanState
@@ -72,28 +72,22 @@ func (t *transactionApplier) refuse(status wire.Status) (isFinal bool) {
 // runSteps runs the steps until one fails, cannot run in this group, or meets the intent that it returns.
 func (t *transactionApplier) runSteps() (blocker *transactions.Intent, err error) {
 	s := &t.store.state
-	for rest := t.transaction.Steps; len(rest) > 0 && !t.runner.HasFailed(); {
-		steps, err := t.steps.decode(rest, t.engine.cache)
+	steps := t.steps.getSteps(t.prefetched.operations[t.operationIndex:t.prefetched.count], t.engine.cache)
+	t.operationCount += len(steps)
+	for index := 0; index < len(steps) && !t.runner.HasFailed(); index++ {
+		step := &steps[index]
+		canRun, err := t.canRunStep(step)
 		if err != nil {
 			return nil, err
 		}
-		t.operationCount += len(steps)
-		for index := 0; index < len(steps) && !t.runner.HasFailed(); index++ {
-			step := &steps[index]
-			canRun, err := t.canRunStep(step)
-			if err != nil {
-				return nil, err
-			}
-			if !canRun {
-				return nil, t.refuseSteps(rest)
-			}
-			if blocker := s.transactions.FindBlocker(step.Key, step.Opcode.IsWrite(), s.logTime); blocker != nil {
-				return blocker, nil
-			}
-			if err := t.runStep(step); err != nil {
-				return nil, err
-			}
-			rest = rest[len(step.encoded):]
+		if !canRun {
+			return nil, t.refuseSteps(steps[index:])
+		}
+		if blocker := s.transactions.FindBlocker(step.Key, step.Opcode.IsWrite(), s.logTime); blocker != nil {
+			return blocker, nil
+		}
+		if err := t.runStep(step); err != nil {
+			return nil, err
 		}
 	}
 	return nil, nil
@@ -122,22 +116,15 @@ func (t *transactionApplier) canRunStep(step *decodedOperation) (bool, error) {
 	return t.current.Present, err
 }
 
-// refuseSteps answers with those of the encoded steps that the group cannot run.
-func (t *transactionApplier) refuseSteps(encoded []byte) error {
-	for len(encoded) > 0 {
-		steps, err := t.steps.decode(encoded, t.engine.cache)
+// refuseSteps answers with those of steps that the group cannot run.
+func (t *transactionApplier) refuseSteps(steps []decodedOperation) error {
+	for index := range steps {
+		canRun, err := t.canRunStep(&steps[index])
 		if err != nil {
 			return err
 		}
-		for index := range steps {
-			canRun, err := t.canRunStep(&steps[index])
-			if err != nil {
-				return err
-			}
-			if !canRun {
-				t.runner.RefuseStep(&steps[index].Operation)
-			}
-			encoded = encoded[len(steps[index].encoded):]
+		if !canRun {
+			t.runner.RefuseStep(&steps[index].Operation)
 		}
 	}
 	return nil
@@ -250,15 +237,12 @@ func visitTransactionKeys(operation *wire.Operation, span *ownership.SpanState, 
 	}
 }
 
-// preloadSteps is [loader.lookUp] for the steps of operation.
-func (t *transactionApplier) preloadSteps(operation *wire.Operation) {
-	for rest := operation.GetTransaction().Steps; len(rest) > 0; {
-		steps, _ := t.steps.decode(rest, t.engine.cache) // Operation.Decode has validated them.
-		for index := range steps {
-			rest = rest[len(steps[index].encoded):]
-			if !steps[index].IsBlindPut() {
-				t.loader.lookUp(&steps[index])
-			}
+// preloadSteps is [loader.lookUp] for the steps of the first of operations.
+func (t *transactionApplier) preloadSteps(operations []decodedOperation) {
+	steps := t.steps.getSteps(operations, t.engine.cache)
+	for index := range steps {
+		if !steps[index].IsBlindPut() {
+			t.loader.lookUp(&steps[index])
 		}
 	}
 }
