@@ -33,18 +33,18 @@ type system struct {
 }
 
 // reserveCPUs keeps the load generator off the first cpuCount CPUs.
-func reserveCPUs(cpuCount int) error {
+func (s *settings) reserveCPUs(cpuCount int) error {
 	if cpuCount >= runtime.NumCPU() {
 		return fmt.Errorf("the servers need %d CPUs and the load at least one more, but there are %d", cpuCount,
 			runtime.NumCPU())
 	}
-	return exec.Command("taskset", "-a", "-p", "-c", fmt.Sprintf("%d-%d", cpuCount, runtime.NumCPU()-1),
-		strconv.Itoa(os.Getpid())).Run()
+	cpus := fmt.Sprintf("%d-%d", s.firstCPU+cpuCount, s.firstCPU+runtime.NumCPU()-1)
+	return exec.Command("taskset", "-a", "-p", "-c", cpus, strconv.Itoa(os.Getpid())).Run()
 }
 
 func startHollowbrook(ctx context.Context, config settings, groupCount int) (system, error) {
 	executable, err := filepath.Abs(config.hollowbrookPath)
-	err = errors.Join(err, reserveCPUs(0))
+	err = errors.Join(err, config.reserveCPUs(0))
 	if err != nil {
 		return system{}, err
 	}
@@ -52,7 +52,7 @@ func startHollowbrook(ctx context.Context, config settings, groupCount int) (sys
 		Directory: config.directory, Executable: executable, Groups: groupCount, BasePort: config.basePort,
 	}
 	for cpu := range replicaCount * groupCount {
-		options.CPUs = append(options.CPUs, cpu)
+		options.CPUs = append(options.CPUs, config.firstCPU+cpu)
 	}
 	cluster, err := localcluster.Start(ctx, options)
 	if err != nil {
@@ -63,7 +63,7 @@ func startHollowbrook(ctx context.Context, config settings, groupCount int) (sys
 		name: fmt.Sprintf("hollowbrook-%d", groupCount), addresses: []string{cluster.RedisAddress},
 		stop: func() error { return errors.Join(killProcesses(gateways), cluster.Stop()) },
 	}
-	if err := reserveCPUs(len(options.CPUs)); err != nil {
+	if err := config.reserveCPUs(len(options.CPUs)); err != nil {
 		return system{}, errors.Join(err, target.stop())
 	}
 	for index := 1; index < config.gatewayCount; index++ {
@@ -105,7 +105,8 @@ func startValkey(ctx context.Context, config settings) (system, error) {
 		if index > 0 {
 			arguments = append(arguments, "--replicaof", "127.0.0.1", strconv.Itoa(config.basePort))
 		}
-		cpus := fmt.Sprintf("%d-%d", index*config.valkeyCores, (index+1)*config.valkeyCores-1)
+		firstCPU := config.firstCPU + index*config.valkeyCores
+		cpus := fmt.Sprintf("%d-%d", firstCPU, firstCPU+config.valkeyCores-1)
 		directory := filepath.Join(config.directory, strconv.Itoa(index))
 		server := exec.Command("taskset",
 			append([]string{"-c", cpus, config.valkeyPath, "--save", "", "--dir", directory}, arguments...)...)
@@ -116,7 +117,7 @@ func startValkey(ctx context.Context, config settings) (system, error) {
 		servers = append(servers, server)
 	}
 	err := waitForInfo(ctx, target.addresses[0], "state=online", replicaCount-1)
-	if err := errors.Join(err, reserveCPUs(replicaCount*config.valkeyCores)); err != nil {
+	if err := errors.Join(err, config.reserveCPUs(replicaCount*config.valkeyCores)); err != nil {
 		return system{}, errors.Join(err, target.stop())
 	}
 	return target, nil
