@@ -5,8 +5,10 @@
 // on a contended key. So the jobs that share a key wait in one queue. A round runs many of them, each on the state
 // that the previous one left, and commits their net effect as one transaction.
 //
-// Correctness rests only on the condition of the commit. Queues and cached records may be wrong or duplicated, as
-// they are between gateways, at the cost of a repeated round.
+// A queue whose commits keep failing, because others write its key, reserves that key for its next round.
+//
+// Correctness rests only on the condition of the commit. Queues, cached records and reservations may be wrong or
+// duplicated, at the cost of a repeated round.
 package combiner
 
 import (
@@ -35,16 +37,27 @@ var (
 type Outcome struct {
 	Status wire.Status
 	// Results has an element for each operation if Status is StatusOK. With StatusConditionFailed it has only that
-	// of the failed operation.
-	Results []wire.Result
+	// of operation FailedIndex.
+	Results     []wire.Result
+	FailedIndex int
 }
 
 // Store is the cluster.
 type Store interface {
 	// Transact runs operations as one transaction, and waits for its outcome. An error is a [*dispatch.Error].
 	Transact(operations []wire.Operation, deadline time.Duration) (Outcome, error)
+	// Reserve asks that other writers of key wait, which may have no effect.
+	Reserve(key []byte, deadline time.Duration) Reservation
 	// GetClusterTime returns the time that expires keys, in Unix milliseconds.
 	GetClusterTime() int64
+}
+
+// Reservation keeps other writers from a key for a short time.
+type Reservation interface {
+	// Transact is like that of [Store], for operations that write and whose first has the reserved key.
+	Transact(operations []wire.Operation, deadline time.Duration) (Outcome, error)
+	// Release must be called in any case.
+	Release()
 }
 
 // Job is work that is atomic. Its methods are called on another goroutine, one at a time.

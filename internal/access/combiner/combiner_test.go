@@ -7,6 +7,7 @@ import (
 	"maps"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,6 +30,7 @@ type memoryStore struct {
 	// beforeTransaction, unless nil, runs first in each transaction, and may fail it.
 	beforeTransaction func(number int) error
 	transactionCount  int
+	reservationCount  atomic.Int32
 }
 
 const reportedTime, storeTimeLead = 1_000_000, 500
@@ -51,11 +53,18 @@ func (s *memoryStore) Transact(operations []wire.Operation, _ time.Duration) (ou
 	return s.applyOperations(operations...), nil
 }
 
+func (s *memoryStore) Reserve([]byte, time.Duration) Reservation {
+	s.reservationCount.Add(1)
+	return s
+}
+
+func (s *memoryStore) Release() { s.reservationCount.Add(-1) }
+
 func (s *memoryStore) applyOperations(operations ...wire.Operation) (outcome Outcome) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	changes := map[string]semantics.Record{}
-	for _, operation := range operations {
+	for index, operation := range operations {
 		var evaluation semantics.Evaluation
 		current := s.records[string(operation.Key)]
 		s.revision++
@@ -64,7 +73,7 @@ func (s *memoryStore) applyOperations(operations ...wire.Operation) (outcome Out
 			changes[string(operation.Key)] = evaluation.Next
 		}
 		if operation.Condition == wire.ConditionRevision && operation.ExpectedRevision != current.Revision {
-			return Outcome{Status: wire.StatusConditionFailed, Results: []wire.Result{evaluation.Result}}
+			return Outcome{Status: wire.StatusConditionFailed, Results: []wire.Result{evaluation.Result}, FailedIndex: index}
 		}
 		outcome.Results = append(outcome.Results, evaluation.Result)
 	}
@@ -98,7 +107,7 @@ type fixture struct {
 	store *memoryStore
 }
 
-// newFixture returns a combiner that must hold no key and no memory when the test ends.
+// newFixture returns a combiner that must hold no key, memory or reservation when the test ends.
 func newFixture(t *testing.T, store *memoryStore) fixture {
 	if store.records == nil {
 		store.records = map[string]semantics.Record{}
@@ -108,7 +117,7 @@ func newFixture(t *testing.T, store *memoryStore) fixture {
 		require.Eventually(t, func() bool {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
-			return len(c.owners) == 0 && c.memory.Used() == 0
+			return len(c.owners) == 0 && c.memory.Used() == 0 && store.reservationCount.Load() == 0
 		}, testTimeout, time.Millisecond)
 	})
 	return fixture{c, store}
@@ -288,6 +297,20 @@ func TestTimeToLiveCountsFromTheCommit(t *testing.T) {
 	increment := &wire.Operation{Opcode: wire.OpIncrement, Key: put.Key, Options: wire.Options{Delta: 1}}
 	require.NoError(t, <-f.submitJob(func(view *View) { view.Apply(increment) }))
 	require.EqualValues(t, reportedTime+storeTimeLead+put.Expiry, f.store.getRecord("lock").ExpiresAt)
+}
+
+func TestReservationEndsStarvation(t *testing.T) {
+	store := &memoryStore{}
+	store.beforeTransaction = func(number int) error {
+		if number > 100 {
+			return errors.New("the job is starving")
+		} else if store.reservationCount.Load() == 0 {
+			store.applyOperations(*newPut("hot", "7"))
+		}
+		return nil
+	}
+	require.NoError(t, <-newFixture(t, store).submitJob(newIncrement("hot")))
+	require.Equal(t, "8", string(store.getRecord("hot").Value))
 }
 
 func TestCombinersShareAKey(t *testing.T) {

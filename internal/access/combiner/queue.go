@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -15,10 +14,9 @@ import (
 const (
 	// maxRunTime is how long a round may start further jobs.
 	maxRunTime = 20 * time.Millisecond
-	// After a conflict, a queue takes turns with the other writers of its keys for contentionTime.
-	contentionTime = 100 * time.Millisecond
-	// From starvationTime without a commit on, each conflict halves a round, because the shortest round wins a race.
-	starvationTime = 50 * time.Millisecond
+	// maxConflictCount is the number of conflicts in a row after which a queue reserves the key. A reservation
+	// costs all writers of the key a round trip; see journal/scripts.md.
+	maxConflictCount = 3
 )
 
 // queuedJob is a job that has not finished.
@@ -38,14 +36,12 @@ type queue struct {
 	// finished has the requests whose keys are not released yet.
 	finished []*Request
 	view     View
-	// maxJobCount bounds the next round, unless it is 0.
-	maxJobCount int
-	// progressTime is when the queue began or last committed, and contentionEnd when it stops taking turns.
-	progressTime, contentionEnd time.Duration
+	// conflictCount counts the conflicts since the last commit.
+	conflictCount int
 }
 
 func newQueue(c *Combiner) *queue {
-	return &queue{combiner: c, view: View{memory: c.memory}, progressTime: c.platform.Monotonic()}
+	return &queue{combiner: c, view: View{memory: c.memory}}
 }
 
 // canAccept reports whether the earlier requests of q end in time for request.
@@ -123,17 +119,22 @@ func getEarliestLimits(jobs []queuedJob) (deadline, startLimit time.Duration) {
 
 // runRound runs the first jobs, and commits them.
 func (q *queue) runRound() {
-	clock := q.combiner.platform
 	store := q.jobs[0].request.Store
+	var reservation Reservation
+	if q.conflictCount >= maxConflictCount {
+		q.conflictCount = maxConflictCount - 1 // A round that ends without a commit needs no second reservation.
+		deadline, _ := getEarliestLimits(q.jobs)
+		reservation = store.Reserve(q.view.contendedKey, deadline)
+		defer reservation.Release()
+		clear(q.view.entries)
+	}
 	q.view.beginRound(store.GetClusterTime())
 	jobCount := q.runJobs(store)
 	deadline, startLimit := getEarliestLimits(q.jobs[:jobCount])
-	commitTime := clock.Monotonic()
-	if jobCount == 0 || commitTime >= startLimit {
+	if jobCount == 0 || q.combiner.platform.Monotonic() >= startLimit {
 		return
 	}
-	isCommitted, err := q.view.commit(store, deadline)
-	now := clock.Monotonic()
+	isCommitted, err := q.view.commit(store, reservation, deadline)
 	counters := &q.combiner.Counters
 	switch {
 	case err != nil:
@@ -142,18 +143,10 @@ func (q *queue) runRound() {
 		counters.Rounds.Add(1)
 		counters.Jobs.Add(uint64(jobCount))
 		q.finishJobs(0, jobCount, nil)
-		q.maxJobCount = 0
-		q.progressTime = now
-		if now < q.contentionEnd {
-			// The others learn the new revision a round trip later than this queue, which would always win.
-			time.Sleep(rand.N(2*min(now-commitTime, maxRunTime) + 1))
-		}
+		q.conflictCount = 0
 	default:
 		counters.Conflicts.Add(1)
-		q.contentionEnd = now + contentionTime
-		if now-q.progressTime >= starvationTime {
-			q.maxJobCount = (jobCount + 1) / 2
-		}
+		q.conflictCount++
 	}
 }
 
@@ -162,7 +155,7 @@ func (q *queue) runJobs(store Store) (jobCount int) {
 	clock := q.combiner.platform
 	startTime := clock.Monotonic()
 	for jobCount < len(q.jobs) {
-		if jobCount > 0 && (jobCount == q.maxJobCount || clock.Monotonic()-startTime >= maxRunTime) {
+		if jobCount > 0 && clock.Monotonic()-startTime >= maxRunTime {
 			break
 		}
 		err := q.view.runJob(q.jobs[jobCount])

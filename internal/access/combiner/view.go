@@ -64,6 +64,8 @@ type View struct {
 	// time is the cluster time of the round, in Unix milliseconds.
 	time      int64
 	hasLoaded bool
+	// contendedKey is the key of the last conflict.
+	contendedKey []byte
 	// commitBytes is the size of the commit, storedBytes the memory of the entries without their changes, and
 	// chargedBytes what the budget counts for both.
 	commitBytes, storedBytes, chargedBytes int
@@ -271,21 +273,33 @@ func (e *entry) setStored(result *wire.Result) {
 }
 
 // commit applies the round's writes unless a record that it has read has changed, and reports whether it did.
-func (v *View) commit(store Store, deadline time.Duration) (isCommitted bool, err error) {
+// reservation is nil or that of contendedKey.
+func (v *View) commit(store Store, reservation Reservation, deadline time.Duration) (isCommitted bool, err error) {
 	// Jobs that only read the result of one load take effect at that load, which began after they had arrived.
 	if !slices.ContainsFunc(v.used, func(e *entry) bool { return e.isWritten || !e.isFresh }) {
 		return true, nil
+	}
+	transact := store.Transact
+	isContended := func(e *entry) bool { return bytes.Equal(e.key, v.contendedKey) }
+	if reservation != nil && slices.ContainsFunc(v.used, func(e *entry) bool { return e.isWritten }) {
+		if index := slices.IndexFunc(v.used, isContended); index >= 0 {
+			v.used[0], v.used[index] = v.used[index], v.used[0]
+			transact = reservation.Transact
+		}
 	}
 	operations := make([]wire.Operation, len(v.used))
 	for index, e := range v.used {
 		operations[index] = e.getOperation(v.time)
 	}
-	outcome, err := store.Transact(operations, deadline)
+	outcome, err := transact(operations, deadline)
 	if err == nil && outcome.Status == wire.StatusOK {
 		for index, e := range v.used {
 			e.recordCommit(&outcome.Results[index])
 		}
 		return true, nil
+	}
+	if err == nil && outcome.Status == wire.StatusConditionFailed {
+		v.contendedKey = v.used[outcome.FailedIndex].key
 	}
 	// A conflict on the only key returns its record. With more keys, any of the others may have changed too.
 	if err == nil && outcome.Status == wire.StatusConditionFailed && len(v.used) == 1 && v.used[0].isWritten {

@@ -49,6 +49,7 @@ type callState struct {
 	// encodedSteps is the end of encoded.
 	encodedSteps []byte
 	isReadOnly   bool
+	reservation  *Reservation
 	// size is what the call has added to Coordinator.pendingBytes.
 	size int
 	// operation and outcome are fields because a pointer to either escapes.
@@ -124,8 +125,14 @@ func (c *Coordinator) startCall(
 	if started.isReadOnly {
 		opcode = wire.OpMultiGet
 	}
-	operation := started.newOperation(opcode, transaction.Operations[0].Key, started.encoded, started.limit)
-	if err := sender.Submit(operation, deadline, started.handleWhole, 0); err != nil {
+	started.reservation = transaction.Reservation
+	if started.reservation != nil {
+		err = started.submitReserved(transaction.Operations)
+	} else {
+		operation := started.newOperation(opcode, transaction.Operations[0].Key, started.encoded, started.limit)
+		err = sender.Submit(operation, deadline, started.handleWhole, 0)
+	}
+	if err != nil {
 		started.releaseMemory()
 		started.recycle()
 		return err

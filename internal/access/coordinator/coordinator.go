@@ -60,6 +60,8 @@ type Transaction struct {
 	AttemptAge     uint32
 	// Limit is 0, or a limit of the values in the results that is below wire.MaxTransactionSize.
 	Limit uint32
+	// Reservation, unless nil, is that of the first key of a transaction that writes. The commit releases it.
+	Reservation *Reservation
 }
 
 // IsReadOnly reports whether t can change nothing.

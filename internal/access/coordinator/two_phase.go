@@ -42,7 +42,7 @@ func startTwoPhaseCommit(c *call, steps []step) {
 // planAttempt selects the anchor of the next attempt, and passes that to its gate.
 func (t *twoPhaseCommit) planAttempt() {
 	anchor := &t.steps[0] // An idempotency record is under the anchor, so that must not depend on routes.
-	if !t.isIdempotent() {
+	if !t.isIdempotent() && t.reservation == nil {
 		anchor = t.coordinator.contendedKeys.selectAnchor(t.steps)
 	}
 	t.plan = newPlan(t.steps, anchor)
@@ -135,6 +135,7 @@ func (t *twoPhaseCommit) commit() {
 }
 
 func (t *twoPhaseCommit) submitCommit(value []byte, limit uint32, callback dispatch.Callback) {
+	t.reservation.Release()
 	if err := t.sender.Submit(t.newOperation(wire.OpCommit, t.anchor, value, limit), t.deadline, callback, 0); err != nil {
 		callback(0, nil, err)
 	}
@@ -209,6 +210,7 @@ func (t *twoPhaseCommit) abandonAttempt() {
 
 // retry starts another attempt after a backoff. status has ended the last one.
 func (t *twoPhaseCommit) retry(status wire.Status) {
+	t.reservation.Release() // Its writers must not wait for the backoff.
 	c := t.coordinator
 	if status == wire.StatusAborted {
 		t.id.Birth = 0 // The groups may have refused it. Otherwise it keeps the transaction's priority.

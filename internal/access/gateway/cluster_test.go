@@ -33,6 +33,7 @@ func TestWhileRangesMove(t *testing.T) {
 		"large values": testLargeValues, "go-redis": testGoRedis, "command-line clients": testCommandLineClients,
 		"transaction limits": testTransactionLimits, "transaction commands": testTransactionCommands,
 		"transfers": useBothGateways(testTransfers), "contended script": useBothGateways(testContendedScript),
+		"script beside plain writes": useBothGateways(testScriptBesidePlainWrites),
 
 		"redis-py":                          newScriptTest("testdata/clients.py", pythonRuntime),
 		"Django":                            newScriptTest("testdata/django_cache.py", djangoRuntime),

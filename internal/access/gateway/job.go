@@ -108,7 +108,7 @@ func (b *batch) submitJobs(deadline, startLimit time.Duration) {
 	}
 	b.pendingCount.Add(int32(len(b.jobs)))
 	b.connection.server.combiner.Submit(&combiner.Request{
-		Jobs: b.jobs, Store: clusterStore{b.connection}, Deadline: deadline, StartLimit: startLimit,
+		Jobs: b.jobs, Store: clusterStore{connection: b.connection}, Deadline: deadline, StartLimit: startLimit,
 	})
 }
 
@@ -151,12 +151,26 @@ func (j *job) Finish(err error) {
 }
 
 // clusterStore is the [combiner.Store] of a connection. It uses only those of its fields that never change.
-type clusterStore struct{ connection *connection }
+// With a reservation it is a [combiner.Reservation].
+type clusterStore struct {
+	connection  *connection
+	reservation *coordinator.Reservation
+}
 
 func (s clusterStore) GetClusterTime() int64 { return s.connection.engine.GetClusterTime() }
 
+func (s clusterStore) Reserve(key []byte, deadline time.Duration) combiner.Reservation {
+	done := make(chan struct{})
+	s.reservation = s.connection.coordinator.Reserve(s.connection.caller, key, deadline, func() { close(done) })
+	<-done
+	return s
+}
+
+func (s clusterStore) Release() { s.reservation.Release() }
+
 func (s clusterStore) Transact(operations []wire.Operation, deadline time.Duration) (combiner.Outcome, error) {
 	c := s.connection
+	transaction := coordinator.Transaction{Operations: operations, Reservation: s.reservation}
 	var copied combiner.Outcome
 	failure := make(chan error, 1)
 	callback := func(_ uint64, outcome *coordinator.Outcome, err error) {
@@ -166,7 +180,7 @@ func (s clusterStore) Transact(operations []wire.Operation, deadline time.Durati
 		failure <- err
 	}
 	for {
-		err := c.coordinator.SubmitAs(c.caller, &coordinator.Transaction{Operations: operations}, deadline, callback, 0)
+		err := c.coordinator.SubmitAs(c.caller, &transaction, deadline, callback, 0)
 		if err == nil {
 			err = <-failure
 			return copied, err
@@ -185,5 +199,5 @@ func copyOutcome(outcome *coordinator.Outcome) combiner.Outcome {
 	for index := range results {
 		results[index].Value = bytes.Clone(results[index].Value)
 	}
-	return combiner.Outcome{Status: outcome.Status, Results: results}
+	return combiner.Outcome{Status: outcome.Status, Results: results, FailedIndex: outcome.FailedIndex}
 }

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -202,6 +203,33 @@ func testContendedScript(t *testing.T, addresses ...string) {
 	}
 	require.Equal(t, connectionCount*pipelineLength-stock, counts[-1])
 	require.Len(t, counts, stock+1)
+}
+
+// Plain increments change the key in every log entry, so a script commits only with a reservation. The second key is
+// in another range.
+func testScriptBesidePlainWrites(t *testing.T, addresses ...string) {
+	const source = `for _, key in ipairs(KEYS) do redis.call("set", key, (redis.call("get", key) or 0) + 1) end`
+	var writeCount atomic.Int64
+	var isDone atomic.Bool
+	var writers sync.WaitGroup
+	for range 8 {
+		c := dial(t, addresses[1])
+		writers.Go(func() {
+			for ; !isDone.Load(); writeCount.Add(1) {
+				c.requireReplies("INCR c:mixed", `:\d+`)
+			}
+		})
+	}
+	c := dial(t, addresses[0])
+	const roundCount = 10
+	for range roundCount {
+		assert.Equal(t, "$-1\r\n", c.runCommand("EVAL", source, "1", "c:mixed"))
+		assert.Equal(t, "$-1\r\n", c.runCommand("EVAL", source, "2", "order:mixed", "c:mixed"))
+	}
+	isDone.Store(true)
+	writers.Wait()
+	expected := []int{int(writeCount.Load()) + 2*roundCount, roundCount}
+	require.Equal(t, expected, parseBalances(c.runCommand("MGET", "c:mixed", "order:mixed")))
 }
 
 func TestEndlessScriptIsStopped(t *testing.T) {
