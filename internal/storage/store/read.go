@@ -9,6 +9,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/scancache"
 	"github.com/hollowbrook/hollowbrook/internal/storage/transactions"
 )
 
@@ -31,8 +32,9 @@ type reader struct {
 	prefetched   prefetchBuffer
 	operation    wire.Operation
 	multiGet     multiGet
-	// records and page are buffers of a scan.
-	records, page []byte
+	// records and cachedScan are buffers of a scan.
+	records    []byte
+	cachedScan scancache.Result
 	// visitedCount is the records that the attempts of the current scan have passed.
 	visitedCount int
 	// scanBlocker is the intent for which the current scan must wait, or nil.

@@ -77,15 +77,16 @@ func (r *reader) attemptCachedScan(encoded []byte) (isAnswered bool, gap *keyspa
 	if !canServe || s.engine.failure.Load() != nil {
 		return false, nil
 	}
-	result := s.engine.scans.Scan(&scancache.Request{
+	result := &r.cachedScan
+	defer result.Reset()
+	s.engine.scans.Scan(&scancache.Request{
 		Span: served, Limit: int(r.operation.Limit), MaxBytes: maxScanBytes, LogTime: s.state.logTime, Now: r.now,
 		OmitsValues: r.operation.Flags&wire.FlagOmitValues != 0,
-	}, r.records[:0])
-	r.records = result.Records
+	}, result)
 	switch {
 	case result.Status == scancache.Complete:
 		r.visitedCount += result.VisitedCount
-		r.appendPage(result.Records, result.ResumeKey, servedEnd)
+		r.appendPage(result.ResumeKey, servedEnd, result.RecordParts...)
 	case result.Status == scancache.Due:
 		r.outcome.Deferred = append(r.outcome.Deferred, encoded...)
 	case s.engine.scans.CanAdd():
@@ -240,9 +241,9 @@ func (r *reader) answerScan(encoded []byte, view *view, servedEnd []byte) error 
 	case remainingCount > 0 && view.isAtEstimate(resumeKey):
 		return errShortEstimate
 	case resumeKey != nil:
-		r.appendPage(r.records, getUserKey(resumeKey), servedEnd)
+		r.appendPage(getUserKey(resumeKey), servedEnd, r.records)
 	default:
-		r.appendPage(r.records, nil, servedEnd)
+		r.appendPage(nil, servedEnd, r.records)
 	}
 	return nil
 }
@@ -252,14 +253,11 @@ func (r *reader) countWork(view *view) {
 	r.engine.reclaimer.scanWaste.addScan(view.span.Start, view.work.tableCount, view.work.storedDeadCount)
 }
 
-// appendPage answers r.operation with records. The scan continues at resumeKey, or at servedEnd if that is nil.
-func (r *reader) appendPage(records, resumeKey, servedEnd []byte) {
-	page := wire.ScanPage{ResumeKey: resumeKey, Records: records}
+// appendPage answers r.operation with recordParts. The scan continues at resumeKey, or at servedEnd if that is nil.
+func (r *reader) appendPage(resumeKey, servedEnd []byte, recordParts ...[]byte) {
 	if resumeKey == nil {
-		page.ResumeKey = servedEnd
+		resumeKey = servedEnd
 	}
-	r.page = page.Append(r.page[:0])
-	result := wire.Result{Sequence: r.operation.Sequence, Status: wire.StatusOK, Value: r.page}
-	r.outcome.Results = result.Append(r.outcome.Results)
+	r.outcome.Results = wire.AppendScanResult(r.outcome.Results, r.operation.Sequence, resumeKey, recordParts...)
 	r.outcome.Scans = append(r.outcome.Scans, ScanWork{Sequence: r.operation.Sequence, VisitedCount: r.visitedCount})
 }

@@ -14,7 +14,7 @@ import (
 func (r *testReplica) activateScanCache() {
 	r.engine.scans.Maintain(r.engine.getScanCacheBudget())
 	for range scancache.MinScanCount {
-		r.engine.scans.Scan(&scancache.Request{}, nil)
+		r.engine.scans.Scan(&scancache.Request{}, &scancache.Result{})
 	}
 }
 

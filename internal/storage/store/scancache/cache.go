@@ -10,8 +10,8 @@ package scancache
 
 import (
 	"bytes"
+	"math/bits"
 	"slices"
-	"sort"
 	"sync/atomic"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
@@ -48,7 +48,33 @@ func (c *Cache) Size() int { return c.size }
 
 // findPage returns the index of the last page that does not start after key, or -1.
 func (c *Cache) findPage(key []byte) int {
-	return sort.Search(len(c.starts), func(index int) bool { return bytes.Compare(c.starts[index], key) > 0 }) - 1
+	// Each step of a plain binary search would wait for memory twice. The keys that the next
+	// prefetchedStepCount steps may compare are loaded together instead.
+	const prefetchedStepCount = 4
+	index := -1
+	for shift := bits.Len(uint(len(c.starts))) - 1; shift >= 0; shift-- {
+		if shift%prefetchedStepCount == prefetchedStepCount-1 {
+			stride := 1 << (shift + 1 - prefetchedStepCount)
+			c.prefetchStarts(index+stride, min(index+2<<shift, len(c.starts)), stride)
+		}
+		if next := index + 1<<shift; next < len(c.starts) && bytes.Compare(c.starts[next], key) <= 0 {
+			index = next
+		}
+	}
+	return index
+}
+
+// prefetchStarts loads starts from first up to last into the CPU's cache. The result keeps the compiler from
+// removing the loads.
+//
+//go:noinline
+func (c *Cache) prefetchStarts(first, last, stride int) (sum byte) {
+	for index := first; index < last; index += stride {
+		if start := c.starts[index]; len(start) > 0 {
+			sum += start[len(start)-1]
+		}
+	}
+	return sum
 }
 
 // replacePages replaces the pages from first up to last.
@@ -96,7 +122,7 @@ func (c *Cache) Add(span keyspace.Span, records []byte) {
 			return
 		}
 		end += size
-		whole.slots = append(whole.slots, slot{expiresAt: record.ExpiresAt, end: end})
+		whole.slots = append(whole.slots, slot{expiresAt: record.ExpiresAt, end: uint32(end)})
 	}
 	first := index
 	if index > 0 && len(c.pages[index-1].slots) == 0 && bytes.Equal(c.pages[index-1].span.End, span.Start) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,6 +18,7 @@ const modelKeyCount = 400
 // model is an array of records, compared with a cache that is filled from it.
 type model struct {
 	cache   Cache
+	result  Result
 	records [modelKeyCount]*wire.Record
 	logTime int64
 	random  *rand.Rand
@@ -27,7 +29,8 @@ func formatKey(number int) []byte {
 	if number%modelKeyCount == 0 {
 		return nil
 	}
-	return fmt.Appendf(nil, "key%04d", number)
+	// Neighbors tie in their abbreviations, and some keys are prefixes of their successors.
+	return fmt.Appendf(nil, "key%03d%s", number/4, []string{"", "\x00", "/hold/1", "/hold/2"}[number%4])
 }
 
 func (m *model) drawSpan() keyspace.Span {
@@ -67,7 +70,9 @@ func (m *model) scan(t *testing.T) Status {
 		Span: m.drawSpan(), Limit: 1 + m.random.IntN(60), MaxBytes: 1 << m.random.IntN(20),
 		LogTime: m.logTime, Now: m.logTime + m.random.Int64N(2)*20, OmitsValues: m.random.IntN(4) == 0,
 	}
-	result := m.cache.Scan(&request, nil)
+	result := &m.result
+	m.cache.Scan(&request, result)
+	records := slices.Concat(result.RecordParts...)
 	covered := request.Span.Intersect(keyspace.Span{End: result.ResumeKey})
 	switch result.Status {
 	case Incomplete:
@@ -78,11 +83,11 @@ func (m *model) scan(t *testing.T) Status {
 		}
 	case Complete:
 		expected, count := m.listLive(covered, request.OmitsValues)
-		require.True(t, bytes.Equal(expected, result.Records), "request %+v", request)
+		require.True(t, bytes.Equal(expected, records), "request %+v", request)
 		require.LessOrEqual(t, count, request.Limit)
 		require.False(t, covered.IsEmpty())
 		require.True(t, result.ResumeKey == nil || count == request.Limit || request.MaxBytes < 1<<19)
-		for record, err := range wire.DecodeRecords(result.Records) {
+		for record, err := range wire.DecodeRecords(records) {
 			require.NoError(t, err)
 			require.True(t, record.ExpiresAt == 0 || record.ExpiresAt > request.Now)
 		}
@@ -128,7 +133,7 @@ func TestCacheIsUsedOnlyWhileScansAreFrequent(t *testing.T) {
 			c.Put([]byte("key"), nil, 0)
 		}
 		for range scanCount {
-			c.Scan(&Request{Limit: 1, MaxBytes: 1}, nil)
+			c.Scan(&Request{Limit: 1, MaxBytes: 1}, &Result{})
 		}
 		return c.CanAdd()
 	}

@@ -18,7 +18,9 @@ const maxPageBytes = 8 << 10
 type slot struct {
 	expiresAt int64
 	// end is the offset in the page's data after the record.
-	end int
+	end uint32
+	// abbreviation is the first bytes of the key after the page's prefix, so that a search reads few records.
+	abbreviation uint32
 }
 
 func (s slot) isExpired(time int64) bool { return s.expiresAt != 0 && s.expiresAt <= time }
@@ -26,6 +28,8 @@ func (s slot) isExpired(time int64) bool { return s.expiresAt != 0 && s.expiresA
 // page is every current record of a span, apart from some that have expired.
 type page struct {
 	span keyspace.Span
+	// prefixSize is the bytes that all keys of span have in common.
+	prefixSize int
 	// data is the encoded [wire.Record] values in key order.
 	data  []byte
 	slots []slot
@@ -43,7 +47,7 @@ func (p *page) getOffset(index int) int {
 	if index == 0 {
 		return 0
 	}
-	return p.slots[index-1].end
+	return int(p.slots[index-1].end)
 }
 
 func (p *page) getKey(index int) []byte {
@@ -52,21 +56,24 @@ func (p *page) getKey(index int) []byte {
 	return encoded[start : start+int(size)]
 }
 
-// prefetchKeys makes the cache misses of a search overlap. The result keeps the compiler from removing the loads.
-//
-//go:noinline
-func (p *page) prefetchKeys() (sum byte) {
-	const stride = 2 // The last step of the search may still miss.
-	for index := stride; index < len(p.slots); index += stride {
-		sum += p.data[p.slots[index-1].end]
-	}
-	return sum
+// abbreviate returns an integer that does not decrease with key, which is in the page's span.
+func (p *page) abbreviate(key []byte) uint32 {
+	return uint32(keyspace.Abbreviate(key[p.prefixSize:]) >> 32)
 }
 
-// search returns the index of the first record that is not below key.
+// search returns the index of the first record that is not below key, which is in the page's span.
 func (p *page) search(key []byte) int {
-	p.prefetchKeys()
-	return sort.Search(len(p.slots), func(index int) bool { return bytes.Compare(p.getKey(index), key) >= 0 })
+	abbreviation := uint64(p.abbreviate(key))
+	// The slots are rarely in the CPU's cache. The misses of a count overlap, and those of a binary search do not.
+	var belowCount, aboveCount uint64
+	for index := range p.slots {
+		difference := uint64(p.slots[index].abbreviation) - abbreviation
+		belowCount += difference >> 63
+		aboveCount += -difference >> 63
+	}
+	first := int(belowCount)
+	tieCount := len(p.slots) - first - int(aboveCount)
+	return first + sort.Search(tieCount, func(index int) bool { return bytes.Compare(p.getKey(first+index), key) >= 0 })
 }
 
 // setRecord replaces the record of key with encoded, or removes it if encoded is empty.
@@ -74,16 +81,16 @@ func (p *page) setRecord(key, encoded []byte, expiresAt int64) {
 	index := p.search(key)
 	start := p.getOffset(index)
 	if index == len(p.slots) || !bytes.Equal(p.getKey(index), key) {
-		p.slots = slices.Insert(p.slots, index, slot{end: start})
+		p.slots = slices.Insert(p.slots, index, slot{end: uint32(start), abbreviation: p.abbreviate(key)})
 	}
-	end := p.slots[index].end
+	end := p.getOffset(index + 1)
 	growth := len(encoded) - (end - start)
 	if size := len(p.data) + growth; size > cap(p.data) {
 		p.data = append(make([]byte, 0, addSlack(size)), p.data...) // Doubling would waste half of the budget.
 	}
 	p.data = slices.Replace(p.data, start, end, encoded...)
 	for later := index; later < len(p.slots) && growth != 0; later++ {
-		p.slots[later].end += growth
+		p.slots[later].end += uint32(growth)
 	}
 	p.slots[index].expiresAt = expiresAt
 	if len(encoded) == 0 {
@@ -99,42 +106,54 @@ func (p *page) removeExpired(logTime int64) {
 	start := 0
 	size := 0
 	for _, s := range p.slots {
+		end := int(s.end)
 		if !s.isExpired(logTime) {
 			if size != start {
-				copy(p.data[size:], p.data[start:s.end])
+				copy(p.data[size:], p.data[start:end])
 			}
-			size += s.end - start
-			kept = append(kept, slot{expiresAt: s.expiresAt, end: size})
+			size += end - start
+			s.end = uint32(size)
+			kept = append(kept, s)
 		}
-		start = s.end
+		start = end
 	}
 	p.slots = kept
 	p.data = p.data[:size]
 }
 
-// split appends copies of the page's parts to parts. Each is within maxPageBytes, or is one record.
+// split appends copies of the page's parts to parts. Each is within maxPageBytes, or is one record. It does
+// not use the page's abbreviations.
 func (p *page) split(parts []*page) []*page {
 	targetSize := len(p.data) / (len(p.data)/(maxPageBytes*3/4) + 1)
-	start := p.span.Start
+	span := p.span
 	for first := 0; ; {
 		offset := p.getOffset(first)
 		last := min(first+1, len(p.slots))
-		for last < len(p.slots) && p.slots[last-1].end-offset < targetSize && p.slots[last].end-offset <= maxPageBytes {
+		for last < len(p.slots) && p.getOffset(last)-offset < targetSize && p.getOffset(last+1)-offset <= maxPageBytes {
 			last++
 		}
-		data := p.data[offset:p.getOffset(last)]
-		part := &page{span: keyspace.Span{Start: start, End: p.span.End}, slots: slices.Clone(p.slots[first:last])}
-		part.data = append(make([]byte, 0, addSlack(len(data))), data...)
-		part.lastUse.Store(p.lastUse.Load())
-		for index := range part.slots {
-			part.slots[index].end -= offset
-		}
-		parts = append(parts, part)
 		if last == len(p.slots) {
-			return parts
+			return append(parts, p.copyPart(span, first, last))
 		}
-		start = bytes.Clone(p.getKey(last))
-		part.span.End = start
+		cut := bytes.Clone(p.getKey(last))
+		parts = append(parts, p.copyPart(keyspace.Span{Start: span.Start, End: cut}, first, last))
+		span.Start = cut
 		first = last
 	}
+}
+
+// copyPart returns a page of span, with the records from first up to last.
+func (p *page) copyPart(span keyspace.Span, first, last int) *page {
+	offset := p.getOffset(first)
+	data := p.data[offset:p.getOffset(last)]
+	part := &page{
+		span: span, prefixSize: keyspace.MeasureCommonPrefix(span.Start, span.End),
+		data: append(make([]byte, 0, addSlack(len(data))), data...), slots: slices.Clone(p.slots[first:last]),
+	}
+	part.lastUse.Store(p.lastUse.Load())
+	for index := range part.slots {
+		part.slots[index].end -= uint32(offset)
+		part.slots[index].abbreviation = part.abbreviate(p.getKey(first + index))
+	}
+	return part
 }

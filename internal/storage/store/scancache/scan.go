@@ -7,6 +7,13 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
+// A scan of some dozens of records reads about this much.
+const (
+	prefetchedPageCount = 3
+	prefetchedSlotCount = 64
+	slotsPerCacheLine   = 4
+)
+
 // Request describes a scan.
 type Request struct {
 	Span keyspace.Span
@@ -28,24 +35,34 @@ const (
 	Incomplete
 )
 
-// Result is the outcome of a scan. Its slices other than Records are valid until the cache changes.
+// Result is the outcome of a scan. Its slices are valid until the cache changes.
 type Result struct {
 	Status Status
-	// Records is encoded [wire.Record] values.
-	Records []byte
+	// RecordParts, concatenated, is encoded [wire.Record] values.
+	RecordParts [][]byte
 	// ResumeKey is where a complete scan continues, or nil at the end of its span.
 	ResumeKey []byte
 	// Gap is the span that an incomplete scan has missed, up to the next page.
 	Gap          keyspace.Span
 	VisitedCount int
+	// keyRecords holds the records of a scan that omits values.
+	keyRecords []byte
 }
 
-// Scan appends the records of request to buffer.
-func (c *Cache) Scan(request *Request, buffer []byte) Result {
+// Reset drops the references to the cache's pages, and keeps the memory for the next scan.
+func (r *Result) Reset() {
+	clear(r.RecordParts)
+	*r = Result{RecordParts: r.RecordParts[:0], keyRecords: r.keyRecords[:0]}
+}
+
+// Scan overwrites result with the outcome of request.
+func (c *Cache) Scan(request *Request, result *Result) {
 	c.scanCount.Add(1)
-	s := scan{Request: *request, result: Result{Records: buffer}}
+	result.Reset()
+	s := scan{Request: *request, result: result}
 	position := s.Span.Start
 	index := c.findPage(position)
+	prefetchPages(c.pages[max(index, 0):min(index+prefetchedPageCount, len(c.pages))])
 	if index < 0 || !c.pages[index].span.Contains(position) {
 		index++
 	}
@@ -71,13 +88,31 @@ func (c *Cache) Scan(request *Request, buffer []byte) Result {
 		}
 		position = p.span.End
 	}
-	return s.result
+	if s.OmitsValues {
+		result.omitValues()
+	}
+}
+
+// prefetchPages loads the slots of pages into the CPU's cache, with all misses overlapping. The result keeps
+// the compiler from removing the loads.
+//
+//go:noinline
+func prefetchPages(pages []*page) (sum int) {
+	for _, p := range pages {
+		sum += len(p.span.Start) + len(p.slots)
+	}
+	for _, p := range pages {
+		for index := 0; index < min(len(p.slots), prefetchedSlotCount); index += slotsPerCacheLine {
+			sum += int(p.slots[index].end)
+		}
+	}
+	return sum
 }
 
 // scan is a scan in progress. Limit and MaxBytes are what remains.
 type scan struct {
 	Request
-	result Result
+	result *Result
 }
 
 // readPage returns false if the scan ends within p.
@@ -97,18 +132,19 @@ func (s *scan) readPage(p *page) bool {
 	index := first
 	for ; index < last && s.Limit > 0 && (s.MaxBytes > 0 || index == first); index++ {
 		current := p.slots[index]
+		end := int(current.end)
 		switch {
 		case current.isExpired(s.LogTime):
 			s.appendRecords(p.data[runStart:offset])
-			runStart = current.end
+			runStart = end
 		case current.isExpired(s.Now):
 			s.result.Status = Due
 			return false
 		default:
 			s.Limit--
 		}
-		s.MaxBytes -= current.end - offset
-		offset = current.end
+		s.MaxBytes -= end - offset
+		offset = end
 	}
 	s.appendRecords(p.data[runStart:offset])
 	s.result.VisitedCount += index - first
@@ -119,15 +155,22 @@ func (s *scan) readPage(p *page) bool {
 }
 
 func (s *scan) appendRecords(encoded []byte) {
-	if !s.OmitsValues {
-		s.result.Records = append(s.result.Records, encoded...)
-		return
+	if len(encoded) > 0 {
+		s.result.RecordParts = append(s.result.RecordParts, encoded)
 	}
+}
+
+// omitValues replaces RecordParts with a copy of the records that has no values.
+func (r *Result) omitValues() {
 	var record wire.Record
-	for len(encoded) > 0 {
-		size, _ := record.Decode(encoded) // The cache has encoded or decoded it.
-		record.Value = nil
-		s.result.Records = record.Append(s.result.Records)
-		encoded = encoded[size:]
+	for _, encoded := range r.RecordParts {
+		for len(encoded) > 0 {
+			size, _ := record.Decode(encoded) // The cache has encoded or decoded it.
+			record.Value = nil
+			r.keyRecords = record.Append(r.keyRecords)
+			encoded = encoded[size:]
+		}
 	}
+	clear(r.RecordParts)
+	r.RecordParts = append(r.RecordParts[:0], r.keyRecords)
 }
