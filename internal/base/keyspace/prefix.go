@@ -16,6 +16,9 @@ const AbbreviationSize = 8
 // Abbreviate returns the first bytes of key, padded with zeros. Of two keys, the one with the lower
 // abbreviation is the lower.
 func Abbreviate(key []byte) uint64 {
+	if len(key) >= AbbreviationSize {
+		return binary.BigEndian.Uint64(key)
+	}
 	var padded [AbbreviationSize]byte
 	copy(padded[:], key)
 	return binary.BigEndian.Uint64(padded[:])

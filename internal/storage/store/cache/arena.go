@@ -36,6 +36,8 @@ type arena struct {
 	next      reference // The first free address of the shared chunk.
 	freeBytes int       // In the shared chunk.
 	size      int       // Of all chunks.
+	// nodeBytes is the size of all nodes, without the values that have outgrown theirs.
+	nodeCount, nodeBytes int
 }
 
 func alignUp(size int) int { return (size + alignment - 1) &^ (alignment - 1) }
@@ -95,9 +97,13 @@ func (n node) getKeySize() int { return int(binary.LittleEndian.Uint16(n[keySize
 
 func (n node) getKey() []byte { return n[headerSize : headerSize+n.getKeySize()] }
 
+func (a *arena) getKey(address reference) []byte { return node(a.getBytes(address)).getKey() }
+
 func (a *arena) allocateNode(key []byte, valueSize int) (reference, node) {
 	size := alignUp(headerSize + len(key) + valueSize)
 	address := a.allocate(size)
+	a.nodeCount++
+	a.nodeBytes += size
 	n := node(a.getBytes(address))
 	n.setUint32(valueAddressOffset, 0)
 	n.setUint32(valueCapacityOffset, size-headerSize-len(key))
@@ -139,17 +145,20 @@ func (a *arena) writeNode(n node, record *Record, state byte) {
 	copy(a.getValueSpace(n), record.Value)
 }
 
-// prefetchNodes loads the first 185 bytes of each node, which span up to four cache lines.
+// prefetchNodes loads each node's first bytes: as many as the average node has, up to maxPrefetchedSize.
 // See [Cache.Prefetch] for the result.
 //
 //go:noinline
 func (a *arena) prefetchNodes(addresses []reference) (sum uint64) {
-	const cacheLineSize = 64
+	const cacheLineSize, maxPrefetchedSize = 64, 256
+	size := min(a.nodeBytes/max(a.nodeCount, 1), maxPrefetchedSize)
 	for _, address := range addresses {
 		n := a.getBytes(address)
-		last := len(n) - 1
-		sum += uint64(n[0]) + uint64(n[min(cacheLineSize, last)]) + uint64(n[min(2*cacheLineSize, last)]) +
-			uint64(n[min(3*cacheLineSize-alignment, last)])
+		last := min(size, len(n)) - 1
+		for offset := 0; offset < last; offset += cacheLineSize {
+			sum += uint64(n[offset])
+		}
+		sum += uint64(n[last])
 	}
 	return sum
 }

@@ -138,12 +138,12 @@ func (c *Cache) DeleteSpan(span keyspace.Span) { c.active.deleteSpan(span) }
 func (c *Cache) Freeze() *Layer {
 	frozen := c.active
 	if invariants.Enabled && len(c.older) > 0 && c.older[0].isDirty {
-		invariants.Fail("a layer is frozen while the previous one, with %d records, is dirty", c.older[0].nodeCount)
+		invariants.Fail("a layer is frozen while the previous one, with %d records, is dirty", c.older[0].NodeCount())
 	}
-	if frozen.nodeCount == 0 && !frozen.isDirty {
+	if frozen.arena.nodeCount == 0 && !frozen.isDirty {
 		return newLayer(&c.pool, 0) // An idle group keeps its read cache.
 	}
-	c.active = newLayer(&c.pool, frozen.nodeCount)
+	c.active = newLayer(&c.pool, frozen.arena.nodeCount)
 	c.active.order.submitSort = frozen.order.submitSort
 	c.older = slices.Insert(c.older, 0, frozen)
 	c.olderSize += frozen.Size()

@@ -4,20 +4,20 @@ import (
 	"bytes"
 	"math"
 	"math/bits"
+	"slices"
+	"sort"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 )
 
-// maxPrefetchCount is the most nodes of one run that an iterator loads together.
-const maxPrefetchCount = 16
+// maxBatchSize is the most nodes that an iterator loads together. They fit the CPU's cache.
+const maxBatchSize = 1024
 
 // cursor is a position in one run.
 type cursor struct {
-	node node
-	key  []byte
 	rest []reference
-	// prefetchedCount is the nodes at the start of rest that have been loaded.
-	prefetchedCount int
+	// loadedCount is the nodes at the start of rest that have been loaded.
+	loadedCount int
 }
 
 // runSearch is a binary search whose result lies in [start, start+size].
@@ -28,15 +28,21 @@ type runSearch struct {
 
 // Iterator yields a layer's records in key order. It is valid until the layer changes or is
 // evicted. The zero Iterator is ready for Seek, which reuses its memory.
+//
+// It loads the next nodes of all runs together, and sorts those that precede every other. A heap of the runs
+// would wait for memory more often, and compare whole keys.
 type Iterator struct {
-	layer *Layer
-	end   []byte
-	// heap is a binary min-heap by key. container/heap would double the cost of a step.
-	heap          []cursor
-	prefetchCount int
-	visitedCount  int
-	searches      []runSearch
-	firstNodes    []reference
+	layer   *Layer
+	end     []byte
+	cursors []cursor
+	// loadCount is the nodes of each run that a batch considers. It is at least 2, so that one precedes the limit.
+	loadCount int
+	// batch is in key order, and its nodes from batchIndex on are yet to be yielded.
+	batch        []reference
+	batchIndex   int
+	visitedCount int
+	searches     []runSearch
+	sorter       sorter
 }
 
 // NewIterator returns an iterator that is positioned before span, for reading all of it.
@@ -52,52 +58,39 @@ func (i *Iterator) Seek(s *Layer, span keyspace.Span, expectedCount int) {
 	i.layer = s
 	i.end = span.End
 	i.visitedCount = 0
-	i.prefetchCount = min(expectedCount/max(len(runs), 1), maxPrefetchCount-2) + 2
+	i.loadCount = min(expectedCount, maxBatchSize)/max(len(runs), 1) + 2
+	i.batch = i.batch[:0]
+	i.batchIndex = 0
+	i.cursors = i.cursors[:0]
 	i.searchAbbreviations(runs, span.Start)
-	// The first nodes of all runs are loaded together, and only then compared.
-	cursors := i.heap[:0]
-	firstNodes := i.firstNodes[:0]
 	for index := range runs {
 		run := &runs[index]
 		start := i.searches[index].start
 		if start < len(run.addresses) && run.abbreviations[start] == i.searches[index].abbreviation {
 			start = s.searchRun(*run, span.Start)
 		}
-		c := cursor{rest: run.addresses[start:]}
-		endAbbreviation := uint64(math.MaxUint64)
+		// The abbreviations spare a short span the nodes beyond its end.
+		end := len(run.addresses)
 		if len(span.End) > 0 {
-			endAbbreviation = run.abbreviateBound(span.End)
-		}
-		for ; c.prefetchedCount < min(i.prefetchCount, len(c.rest)); c.prefetchedCount++ {
-			if run.abbreviations[start+c.prefetchedCount] > endAbbreviation {
-				c.rest = c.rest[:c.prefetchedCount]
-				break
+			firstBatch := run.abbreviations[start:min(start+i.loadCount, end)]
+			endAbbreviation := run.abbreviateBound(span.End)
+			if count := slices.IndexFunc(firstBatch, func(a uint64) bool { return a > endAbbreviation }); count >= 0 {
+				end = start + count
 			}
 		}
-		if len(c.rest) > 0 {
-			cursors = append(cursors, c)
-			firstNodes = append(firstNodes, c.rest[:c.prefetchedCount]...)
+		if start < end {
+			i.cursors = append(i.cursors, cursor{rest: run.addresses[start:end]})
 		}
-	}
-	s.arena.prefetchNodes(firstNodes)
-	i.heap = cursors[:0]
-	i.firstNodes = firstNodes
-	for _, c := range cursors {
-		if i.advanceCursor(&c) {
-			i.heap = append(i.heap, c)
-		}
-	}
-	for index := len(i.heap)/2 - 1; index >= 0; index-- {
-		i.siftDown(index)
 	}
 }
 
 // Close drops the references to the layer.
 func (i *Iterator) Close() {
-	clear(i.heap[:cap(i.heap)])
+	clear(i.cursors[:cap(i.cursors)])
 	i.layer = nil
 	i.end = nil
-	i.heap = i.heap[:0]
+	i.cursors = i.cursors[:0]
+	i.batch = i.batch[:0]
 }
 
 // abbreviateBound returns a value that no lower key of the run exceeds in its abbreviation, and that
@@ -132,34 +125,59 @@ func (i *Iterator) searchAbbreviations(runs []sortedRun, key []byte) {
 	i.searches = searches
 }
 
-func (i *Iterator) advanceCursor(c *cursor) bool {
-	if len(c.rest) == 0 {
-		return false
+// loadNodes loads the first nodes of each cursor, and returns the lowest key after which a run has more.
+func (i *Iterator) loadNodes() (limit []byte) {
+	a := &i.layer.arena
+	for index := range i.cursors {
+		c := &i.cursors[index]
+		count := min(i.loadCount, len(c.rest))
+		a.prefetchNodes(c.rest[c.loadedCount:count])
+		c.loadedCount = count
 	}
-	if c.prefetchedCount == 0 {
-		c.prefetchedCount = min(i.prefetchCount, len(c.rest))
-		i.layer.arena.prefetchNodes(c.rest[:c.prefetchedCount])
+	for _, c := range i.cursors {
+		if key := a.getKey(c.rest[c.loadedCount-1]); c.loadedCount < len(c.rest) && keyspace.IsBeforeEnd(key, limit) {
+			limit = key
+		}
 	}
-	c.node = i.layer.arena.getBytes(c.rest[0])
-	c.rest = c.rest[1:]
-	c.key = c.node.getKey()
-	c.prefetchedCount--
-	return keyspace.IsBeforeEnd(c.key, i.end)
+	return limit
+}
+
+// fillBatch replaces the batch. That is empty only at the end.
+func (i *Iterator) fillBatch() {
+	a := &i.layer.arena
+	limit := i.loadNodes()
+	isLast := limit == nil || !keyspace.IsBeforeEnd(limit, i.end)
+	if isLast {
+		limit = i.end
+	}
+	i.batch = i.batch[:0]
+	i.batchIndex = 0
+	for index := range i.cursors {
+		c := &i.cursors[index]
+		isBeyondLimit := func(offset int) bool { return !keyspace.IsBeforeEnd(a.getKey(c.rest[offset]), limit) }
+		if isBeyondLimit(0) {
+			continue
+		}
+		count := sort.Search(c.loadedCount, isBeyondLimit)
+		i.batch = append(i.batch, c.rest[:count]...)
+		c.rest = c.rest[count:]
+		c.loadedCount -= count
+	}
+	i.cursors = slices.DeleteFunc(i.cursors, func(c cursor) bool { return isLast || len(c.rest) == 0 })
+	i.sorter.sortNodes(a, i.batch, nil)
 }
 
 // takeNode returns the next node, or nil at the end.
 func (i *Iterator) takeNode() node {
-	if len(i.heap) == 0 {
-		return nil
+	if i.batchIndex >= len(i.batch) {
+		i.fillBatch()
+		if len(i.batch) == 0 {
+			return nil
+		}
 	}
-	n := i.heap[0].node
+	i.batchIndex++
 	i.visitedCount++
-	if !i.advanceCursor(&i.heap[0]) {
-		last := len(i.heap) - 1
-		i.heap[0], i.heap = i.heap[last], i.heap[:last]
-	}
-	i.siftDown(0)
-	return n
+	return i.layer.arena.getBytes(i.batch[i.batchIndex-1])
 }
 
 // Next overwrites record with the next record, clean or dirty, and returns its key, or nil at the
@@ -186,16 +204,3 @@ func (i *Iterator) NextDirty(record *Record) (key []byte) {
 
 // VisitedCount returns the nodes, clean or dirty, that the iterator has passed.
 func (i *Iterator) VisitedCount() int { return i.visitedCount }
-
-func (i *Iterator) siftDown(index int) {
-	heap := i.heap
-	for child := 2*index + 1; child < len(heap); index, child = child, 2*child+1 {
-		if child+1 < len(heap) && bytes.Compare(heap[child+1].key, heap[child].key) < 0 {
-			child++
-		}
-		if bytes.Compare(heap[index].key, heap[child].key) < 0 {
-			return
-		}
-		heap[index], heap[child] = heap[child], heap[index]
-	}
-}

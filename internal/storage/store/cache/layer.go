@@ -18,9 +18,8 @@ type Layer struct {
 	arena arena
 	// slots is an open-addressing hash table, at most half full. A slot is 0, or a key's non-zero
 	// hash in the upper 32 bits and its node's reference in the lower.
-	slots     []uint64
-	nodeCount int
-	order     order
+	slots []uint64
+	order order
 	// deletedSpans hides older layers and the disk, not own nodes.
 	deletedSpans keyspace.Intervals
 	isDirty      bool
@@ -39,11 +38,11 @@ func newLayer(pool *chunkPool, expectedNodeCount int) *Layer {
 func (s *Layer) DeletedSpans() keyspace.Intervals { return s.deletedSpans }
 
 // NodeCount returns the number of records, clean or dirty.
-func (s *Layer) NodeCount() int { return s.nodeCount }
+func (s *Layer) NodeCount() int { return s.arena.nodeCount }
 
 // Size returns the bytes of memory that the layer uses.
 func (s *Layer) Size() int {
-	return s.arena.size + len(s.slots)*slotSize + s.nodeCount*orderSize
+	return s.arena.size + len(s.slots)*slotSize + s.arena.nodeCount*orderSize
 }
 
 // findNode returns key's node, or nil and the index of the slot that it would take.
@@ -109,8 +108,7 @@ func (s *Layer) setRecord(key Key, record *Record, state byte) {
 	address, n := s.arena.allocateNode(key.Bytes, len(record.Value))
 	s.arena.writeNode(n, record, state)
 	s.slots[slotIndex] = uint64(key.hash)<<32 | uint64(address)
-	s.nodeCount++
-	if 2*s.nodeCount > len(s.slots) {
+	if 2*s.arena.nodeCount > len(s.slots) {
 		s.growSlots()
 	}
 	s.addToOrder(address)

@@ -33,17 +33,16 @@ type sortedRun struct {
 	prefix        []byte
 }
 
-func (s *Layer) newSortedRun(addresses []reference) sortedRun {
-	first := s.getKey(addresses[0])
-	prefix := first[:keyspace.MeasureCommonPrefix(first, s.getKey(addresses[len(addresses)-1]))]
-	abbreviations := make([]uint64, len(addresses))
-	for index, address := range addresses {
-		abbreviations[index] = keyspace.Abbreviate(s.getKey(address)[len(prefix):])
-	}
-	return sortedRun{addresses, abbreviations, prefix}
-}
+var sorterPool = sync.Pool{New: func() any { return &sorter{} }}
 
-func (s *Layer) getKey(address reference) []byte { return node(s.arena.getBytes(address)).getKey() }
+// newSortedRun sorts addresses, which it keeps.
+func (a *arena) newSortedRun(addresses []reference) sortedRun {
+	s, _ := sorterPool.Get().(*sorter)
+	defer sorterPool.Put(s)
+	run := sortedRun{addresses: addresses, abbreviations: make([]uint64, len(addresses))}
+	run.prefix = s.sortNodes(a, addresses, run.abbreviations)
+	return run
+}
 
 func (s *Layer) addToOrder(address reference) {
 	o := &s.order
@@ -54,12 +53,9 @@ func (s *Layer) addToOrder(address reference) {
 		s.getRuns()
 	default:
 		// A sort reads only keys and existing chunks, which later writes do not change.
-		view := &Layer{arena: arena{chunks: s.arena.chunks}}
+		view := &arena{chunks: s.arena.chunks}
 		addresses := o.tail
-		getRun := sync.OnceValue(func() sortedRun {
-			view.sortNodes(addresses)
-			return view.newSortedRun(addresses)
-		})
+		getRun := sync.OnceValue(func() sortedRun { return view.newSortedRun(addresses) })
 		o.pending = append(o.pending, getRun)
 		o.tail = make([]reference, 0, maxRunSize)
 		o.submitSort(func() { getRun() })
@@ -83,34 +79,19 @@ func (s *Layer) getRuns() []sortedRun {
 	if len(o.tail) == 0 {
 		return o.runs
 	}
-	run := slices.Clone(o.tail)
+	addresses := slices.Clone(o.tail)
 	runs := o.runs
-	s.sortNodes(run)
 	for len(runs) > 0 {
 		previous := runs[len(runs)-1].addresses
-		if len(previous) >= 2*len(run) || len(previous)+len(run) > maxRunSize {
+		if len(previous) >= 2*len(addresses) || len(previous)+len(addresses) > maxRunSize {
 			break
 		}
-		run = s.mergeRuns(previous, run)
+		addresses = append(addresses, previous...)
 		runs = runs[:len(runs)-1]
 	}
-	o.runs = append(slices.Clip(runs), s.newSortedRun(run))
+	o.runs = append(slices.Clip(runs), s.arena.newSortedRun(addresses))
 	o.tail = o.tail[:0]
 	return o.runs
-}
-
-func (s *Layer) mergeRuns(a, b []reference) []reference {
-	merged := make([]reference, 0, len(a)+len(b))
-	if bytes.Compare(s.getKey(a[len(a)-1]), s.getKey(b[0])) > 0 {
-		for len(a) > 0 && len(b) > 0 {
-			if bytes.Compare(s.getKey(a[0]), s.getKey(b[0])) > 0 {
-				a, b = b, a
-			}
-			merged = append(merged, a[0])
-			a = a[1:]
-		}
-	}
-	return append(append(merged, a...), b...)
 }
 
 // clipRun returns the part of run that is in span.
@@ -134,7 +115,7 @@ func (s *Layer) searchRun(run sortedRun, key []byte) int {
 		if run.abbreviations[index] != abbreviation {
 			return run.abbreviations[index] > abbreviation
 		}
-		return bytes.Compare(s.getKey(run.addresses[index]), key) >= 0
+		return bytes.Compare(s.arena.getKey(run.addresses[index]), key) >= 0
 	})
 }
 
