@@ -285,8 +285,8 @@ func (a *applier) loadStoredRecord(key cache.Key) (source cache.Source, err erro
 	if source == cache.Miss {
 		err = a.openDisk()
 		if err == nil {
-			a.prefetched.prefetchDisk(a.disk.lookups)
-			a.transactions.steps.prefetchDisk(a.disk.lookups)
+			a.prefetched.prefetchDisk(a.engine.cache, a.disk.lookups, a.store.state.idempotency.expiries)
+			a.transactions.steps.prefetchDisk(a.engine.cache, a.disk.lookups)
 			err = a.disk.getRecord(key.Bytes, &a.current)
 		}
 	}

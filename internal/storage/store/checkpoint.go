@@ -122,7 +122,7 @@ func (e *engine) ingestTables(writer *tableWriter) error {
 	if err != nil {
 		return err
 	}
-	return e.database.ingest(paths, writer.summary)
+	return e.database.ingest(paths, writer.filterPolicy.Summary)
 }
 
 func (e *engine) finishCheckpoint(c *checkpoint, cuts [][]byte) {

@@ -11,7 +11,8 @@ import (
 // and one of level 0 can take many seconds.
 func (e *engine) canStartCompaction() bool {
 	isRunning := e.isOpen.Load() && !e.isClosed.Load() && e.failure.Load() == nil
-	return isRunning && (!e.reclaimer.replacesCompaction.Load() || e.level0Sublevels.Load() >= maxLevel0Sublevels)
+	isDeferred := e.reclaimer.replacesCompaction.Load() || e.isCompactionDeferred.Load()
+	return isRunning && (!isDeferred || e.level0Sublevels.Load() >= maxLevel0Sublevels)
 }
 
 // compactionGate is Pebble's own concurrency limit, with a condition of the store's.

@@ -29,10 +29,6 @@ const (
 	// maxFilteredSizeRatio is the size of the last level, in block caches, up to which its filters are
 	// used. Those of 150-byte records then take a quarter of the cache.
 	maxFilteredSizeRatio = 32
-	// A lookup of an absent key probes the filter of each recent checkpoint, so those have more bits for
-	// each key than the merged tables, which hold most keys.
-	checkpointFilterBits = 14
-	mergedFilterBits     = 10
 	// Pebble gets the inverse of pebbleDescriptorDivisor of the tables' descriptors, and the lookup index the rest.
 	pebbleDescriptorDivisor = 4
 	maxTableDescriptorCount = 16 << 10
@@ -105,7 +101,7 @@ func (e *engine) newPebbleOptions(reportCorruption func(error)) *pebble.Options 
 	options.Levels[0] = pebble.LevelOptions{
 		BlockSize:      4 << 10,
 		IndexBlockSize: 4 << 10, // A cold read of a large store misses its index block too.
-		FilterPolicy:   lookup.FilterPolicy(mergedFilterBits),
+		FilterPolicy:   lookup.FilterPolicy{},
 		Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
 	}
 	// An ingestion that is queued behind a memtable is lost in a crash when the WAL is off.

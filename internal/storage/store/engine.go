@@ -77,6 +77,7 @@ type engine struct {
 	isClosed                  atomic.Bool
 	isCacheFull               atomic.Bool
 	isCompactionBehind        atomic.Bool
+	isCompactionDeferred      atomic.Bool
 	isDiskLow                 atomic.Bool
 	isWriteBackFailing        atomic.Bool
 	level0Sublevels           atomic.Int32

@@ -27,6 +27,10 @@ const (
 	fileSizeRatio = 16
 	// minMergedRunCount is the overlapping tables from which a finished idempotency bucket is merged.
 	minMergedRunCount = 4
+	// From minDeepRunCount overlapping tables on, a region will soon start a compaction of level 0.
+	minDeepRunCount = compactionSublevels * 3 / 4
+	// A rewrite whose priority is at least minCheapPriority merges a few tiny tables, and waits for no other.
+	minCheapPriority = 8
 )
 
 // removalRule decides, from the state at a checkpoint, which records that checkpoint can omit.
@@ -70,14 +74,19 @@ type region struct {
 	// runBits has one bit for each run with samples, and lastExpiry is the highest expiry among those.
 	runBits    uint64
 	lastExpiry int64
-	// isFinishedBucket is set for overlapping tables of idempotency buckets that get no more records.
-	isFinishedBucket bool
+	// newKeyRunBits is the runs with a sample from a table of new keys.
+	newKeyRunBits uint64
+	// needsMerge is set for overlapping tables that Pebble would merge at a higher cost, or never.
+	needsMerge bool
 }
 
 func (r *region) addSample(sample *lookup.Sample, rule removalRule) {
 	size := float64(sample.Size)
 	r.size += size
 	r.runBits |= 1 << (sample.RunIndex % 64)
+	if sample.HasNewKeys {
+		r.newKeyRunBits |= 1 << (sample.RunIndex % 64)
+	}
 	r.lastExpiry = max(r.lastExpiry, sample.ExpiresAt)
 	r.fileCount += float64(sample.FileShare)
 	r.excisedSize += float64(sample.ExcisedSize)
@@ -96,13 +105,15 @@ func (r *region) addSample(sample *lookup.Sample, rule removalRule) {
 	}
 }
 
+func (r *region) countRuns() int { return bits.OnesCount64(r.runBits) }
+
 // getGarbageSize assumes that each deletion hides one record of the average size.
 func (r *region) getGarbageSize() float64 {
 	return min(r.deadSize+r.deletionCount*r.recordSize/max(r.recordCount, 1), r.size) + r.excisedSize
 }
 
 // isSlowToRead reports whether reads have wasted as much time as a rewrite takes, or soon will.
-func (r *region) isSlowToRead() bool { return r.isFinishedBucket || r.scanWaste >= max(r.size, 1) }
+func (r *region) isSlowToRead() bool { return r.needsMerge || r.scanWaste >= max(r.size, 1) }
 
 // getPriority returns the gain of a rewrite relative to its cost.
 func (r *region) getPriority() float64 {
@@ -150,6 +161,8 @@ type reclamationPlan struct {
 	regions []region
 	// garbageSize is that of regions, and liveSize is the rest of the database.
 	garbageSize, liveSize float64
+	// mergeSize is that of the regions that need a merge, and newKeySize that of the others with tables of new keys.
+	mergeSize, newKeySize float64
 }
 
 // planReclamation selects among regions, which are in key order. Each of wastedKeys stands for scanWasteUnit.
@@ -164,8 +177,14 @@ func planReclamation(regions []region, wastedKeys [][]byte, cursor []byte) (plan
 		}
 	}
 	markFinishedBuckets(regions)
+	markOverwrittenRegions(regions)
 	for _, r := range regions {
 		plan.liveSize += r.size + r.excisedSize
+		if r.needsMerge {
+			plan.mergeSize += r.size
+		} else if r.newKeyRunBits != 0 {
+			plan.newKeySize += r.size
+		}
 		if r.getPriority() >= minGarbageShare {
 			plan.regions = append(plan.regions, r)
 			plan.garbageSize += r.getGarbageSize()
@@ -183,13 +202,36 @@ func markFinishedBuckets(regions []region) {
 	for index := len(regions) - 1; index >= 0; index-- {
 		r := &regions[index]
 		if r.span.Start[0] == namespaceIdempotency {
-			r.isFinishedBucket = r.lastExpiry < nextExpiry && bits.OnesCount64(r.runBits) >= minMergedRunCount
+			r.needsMerge = r.lastExpiry < nextExpiry && r.countRuns() >= minMergedRunCount
 			nextExpiry = max(nextExpiry, r.lastExpiry)
 		}
 	}
 }
 
-// orderRegions puts first the regions that are slow to read, then those with at least half of the highest
+// markOverwrittenRegions finds the regions of often rewritten keys that would start a compaction, if they are
+// smaller than the deep regions of new keys. Pebble would compact those first.
+func markOverwrittenRegions(regions []region) {
+	var overwrittenSize, newKeySize float64
+	for _, r := range regions {
+		if r.isDeeplyOverwritten() {
+			overwrittenSize += r.size
+		} else if r.countRuns() >= minDeepRunCount {
+			newKeySize += r.size
+		}
+	}
+	for index := range regions {
+		r := &regions[index]
+		r.needsMerge = r.needsMerge || r.isDeeplyOverwritten() && overwrittenSize < newKeySize
+	}
+}
+
+func (r *region) isDeeplyOverwritten() bool {
+	return bits.OnesCount64(r.runBits&^r.newKeyRunBits) >= minDeepRunCount
+}
+
+func (r *region) isCheap() bool { return r.getPriority() >= minCheapPriority }
+
+// orderRegions puts first the regions that are cheap or slow to read, then those with at least half of the highest
 // priority. Equals continue in key order from cursor: a strict order by priority would follow the noise of the
 // samples, and leave slivers between the rewritten regions that keep whole files on the disk.
 func orderRegions(regions []region, cursor []byte) {
@@ -199,7 +241,7 @@ func orderRegions(regions []region, cursor []byte) {
 	}
 	getRank := func(r *region) (rank int) {
 		switch {
-		case r.isSlowToRead():
+		case r.isCheap() || r.isSlowToRead():
 			return 0
 		case r.getPriority() < maxPriority/2:
 			return 3

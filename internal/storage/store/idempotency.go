@@ -140,7 +140,7 @@ func (a *applier) loadIdempotencyRecord() error {
 		if err := a.openDisk(); err != nil {
 			return err
 		}
-		a.prefetched.prefetchDisk(a.disk.lookups)
+		a.prefetched.prefetchDisk(a.engine.cache, a.disk.lookups, expiries)
 		a.selectedBuckets = a.disk.lookups.SelectBuckets(a.selectedBuckets[:0], key.Bytes, expiries)
 		expiries = a.selectedBuckets
 	}

@@ -117,7 +117,7 @@ func (l *loader) prefetchFilters(misses []miss) {
 	for index := range misses {
 		keys[index] = misses[index].key
 	}
-	l.disk.lookups.Prefetch(keys[:len(misses)])
+	l.disk.lookups.Screen(keys[:len(misses)], nil)
 }
 
 // fillCache puts l.fills into the active layer. Without an eviction since begin, a key that

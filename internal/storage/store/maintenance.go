@@ -11,7 +11,8 @@ const (
 	// Writes are refused below minFreeDiskBytes plus the cache's budget, so that the cache can still be
 	// written back. On a small disk, the limit is a tenth of it plus what the cache has yet to write.
 	minFreeDiskBytes = 256 << 20
-	// Compaction starts at compactionSublevels, and stops pausing at urgentSublevels.
+	// Compaction starts at compactionSublevels, and stops pausing at urgentSublevels. The sublevels are weighted
+	// as [lookup.Level0Depth] describes.
 	compactionSublevels = 20
 	urgentSublevels     = 32
 	// Compaction is behind when level 0 exceeds both of these.
@@ -86,9 +87,12 @@ func (e *engine) maintainTables() {
 	metrics := e.database.Metrics()
 	lastLevelSize := metrics.Levels[len(metrics.Levels)-1].TablesSize
 	e.database.skipsLastFilters.Store(lastLevelSize > maxFilteredSizeRatio*GetBlockCacheSize(e.config.MemoryBudget))
-	level := metrics.Levels[0]
-	e.level0Sublevels.Store(level.Sublevels)
-	e.isCompactionBehind.Store(level.Sublevels > maxLevel0Sublevels && level.TablesSize > maxLevel0Bytes)
+	depth := e.database.lookupIndex.GetLevel0Depth()
+	e.level0Sublevels.Store(int32(depth.Weighted))
+	// Pebble does not know the weights, and would soon start a compaction.
+	isDiscounted := depth.Total > depth.Weighted && depth.Total >= minDeepRunCount
+	e.isCompactionDeferred.Store(isDiscounted && depth.Weighted < compactionSublevels)
+	e.isCompactionBehind.Store(depth.Weighted > maxLevel0Sublevels && metrics.Levels[0].TablesSize > maxLevel0Bytes)
 }
 
 // getCompactionShare returns the part of the time that a compaction needs.

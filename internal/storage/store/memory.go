@@ -19,7 +19,7 @@ func getRetainedIndexSize(memoryBudget int64) int64 {
 }
 
 func getMaxIndexSize(memoryBudget int64) int64 {
-	return max(memoryBudget*5/8, getRetainedIndexSize(memoryBudget))
+	return max(memoryBudget*11/16, getRetainedIndexSize(memoryBudget))
 }
 
 // maxScanCacheSize keeps the scan cache's array of pages quick to change.

@@ -71,6 +71,7 @@ func (b *prefetchBuffer) decode(encoded []byte, c *cache.Cache) ([]decodedOperat
 func (b *prefetchBuffer) prepareBucketKeys(c *cache.Cache) {
 	keys := b.keys[:0]
 	b.bucketKeyBytes = b.bucketKeyBytes[:0]
+	b.isDiskPrefetched = false
 	for index := range b.count {
 		if operation := &b.operations[index]; len(operation.IdempotencyKey) > 0 {
 			start := len(b.bucketKeyBytes)
@@ -83,22 +84,26 @@ func (b *prefetchBuffer) prepareBucketKeys(c *cache.Cache) {
 	c.Prefetch(keys)
 }
 
-// prefetchDisk prefetches the filters for the decoded operations, once the first of them has missed the cache.
-func (b *prefetchBuffer) prefetchDisk(lookups *lookup.Reader) {
+// prefetchDisk asks the tables' filters about the decoded operations, once the first of them has missed c.
+// buckets is those of idempotency records.
+func (b *prefetchBuffer) prefetchDisk(c *cache.Cache, lookups *lookup.Reader, buckets []int64) {
 	if b.isDiskPrefetched {
 		return
 	}
 	b.isDiskPrefetched = true
 	b.diskKeys = b.diskKeys[:0]
+	var record cache.Record
 	for index := range b.count {
-		switch operation := &b.operations[index]; {
-		case operation.bucketKey.Bytes != nil:
+		operation := &b.operations[index]
+		if operation.bucketKey.Bytes != nil {
 			b.diskKeys = append(b.diskKeys, operation.bucketKey.Bytes)
-		case !operation.IsBlindPut() && !operation.Opcode.IsTransactional():
+		}
+		readsRecord := !operation.IsBlindPut() && !operation.Opcode.IsTransactional()
+		if readsRecord && c.Get(operation.dataKey, &record) == cache.Miss {
 			b.diskKeys = append(b.diskKeys, operation.dataKey.Bytes)
 		}
 	}
-	lookups.Prefetch(b.diskKeys)
+	lookups.Screen(b.diskKeys, buckets)
 }
 
 // prefetchBatches prefetches the session and the first record of each of the first batches of body. It

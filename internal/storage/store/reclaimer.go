@@ -18,6 +18,9 @@ const (
 	// maxReclamationShare is the most of the time for garbage that is not a threat. Records that expire
 	// together after a sale must not take a busy core.
 	maxReclamationShare = 1.0 / 3
+	// Garbage of a few times laxGarbageRatio memory budgets gets little time however small the live data is. Keys
+	// with short lifetimes then mostly expire before a rewrite has copied them.
+	laxGarbageRatio = 8
 	// Garbage is a threat above maxGarbageRatio times the live data and the memory budget, if it has grown
 	// at each of the last minGrowthCount plans. The store then sheds writes.
 	maxGarbageRatio = 2
@@ -60,6 +63,8 @@ type reclaimer struct {
 	// row that exceeded their predecessors.
 	previousGarbageSize float64
 	growthCount         int
+	// peakMergeSize is the highest mergeSize since the last plan without a merge.
+	peakMergeSize float64
 }
 
 // request makes the reclaimer examine the tables. It never blocks.
@@ -113,10 +118,18 @@ func (r *reclaimer) getShare() float64 {
 	if r.isUrgent() || r.engine.diskWaiterCount.Load() > 0 {
 		return 1
 	}
-	share := maxReclamationShare
-	if len(r.plan.regions) == 0 || !r.plan.regions[0].isSlowToRead() {
-		share = min(2*math.Pow(r.getPressure(), 2), share)
+	laxPressure := r.plan.garbageSize / (r.plan.liveSize + laxGarbageRatio*float64(r.engine.config.MemoryBudget))
+	share := 2 * laxPressure * laxPressure
+	switch {
+	case len(r.plan.regions) == 0:
+	case r.plan.regions[0].needsMerge:
+		// A merge should end when the tables that have arrived since its start are about as large.
+		const gain = 2
+		share = max(share, gain*((r.plan.mergeSize+1.25*r.plan.newKeySize)/r.peakMergeSize-1))
+	case r.plan.regions[0].isSlowToRead():
+		share = maxReclamationShare
 	}
+	share = min(share, maxReclamationShare)
 	share *= float64(r.engine.config.Platform.CoreCount())
 	if r.replacesCompaction.Load() {
 		// Level 0 grows for as long as one pass over the keys takes, so a deep one is no emergency here.
@@ -150,13 +163,17 @@ func (r *reclaimer) makePlan() error {
 		r.growthCount = 0
 	}
 	r.previousGarbageSize = r.plan.garbageSize
+	r.peakMergeSize = max(r.peakMergeSize, r.plan.mergeSize)
+	if r.plan.mergeSize == 0 {
+		r.peakMergeSize = 0
+	}
 	r.publishPlan()
 	return nil
 }
 
 func (r *reclaimer) publishPlan() {
 	r.garbageBytes.Store(uint64(max(r.plan.garbageSize, 0)))
-	isMerging := len(r.plan.regions) > 0 && r.plan.regions[0].isFinishedBucket
+	isMerging := slices.ContainsFunc(r.plan.regions, func(planned region) bool { return planned.needsMerge })
 	r.replacesCompaction.Store(isMerging || r.getPressure() >= minGarbageShare)
 	isGrowing := r.growthCount >= minGrowthCount || r.isBehind.Load()
 	r.isBehind.Store(isGrowing && r.getPressure() > maxGarbageRatio)
@@ -177,7 +194,7 @@ func (r *reclaimer) rewriteNextRegion() error {
 		r.isBehind.Store(false) // Shedding would also stop the deletions that free a full disk.
 		return err
 	}
-	if holdsRecords(next.span.Start[0]) {
+	if holdsRecords(next.span.Start[0]) && !next.isCheap() {
 		r.cursor = end
 	}
 	r.scanWaste.forgetSpan(keyspace.Span{Start: next.span.Start, End: end})

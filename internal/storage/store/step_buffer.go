@@ -66,16 +66,17 @@ func (b *stepBuffer) appendSteps(encoded []byte) {
 }
 
 // prefetchDisk prefetches the filters for the decoded steps, once the first of them has missed the cache.
-func (b *stepBuffer) prefetchDisk(lookups *lookup.Reader) {
+func (b *stepBuffer) prefetchDisk(c *cache.Cache, lookups *lookup.Reader) {
 	if b.isDiskPrefetched {
 		return
 	}
 	b.isDiskPrefetched = true
 	b.diskKeys = b.diskKeys[:0]
+	var record cache.Record
 	for index := range b.steps {
-		if step := &b.steps[index]; !step.IsBlindPut() {
+		if step := &b.steps[index]; !step.IsBlindPut() && c.Get(step.dataKey, &record) == cache.Miss {
 			b.diskKeys = append(b.diskKeys, step.dataKey.Bytes)
 		}
 	}
-	lookups.Prefetch(b.diskKeys)
+	lookups.Screen(b.diskKeys, nil)
 }

@@ -12,7 +12,11 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/lookup"
 )
 
-const maxTableSize = 8 << 20
+const (
+	maxTableSize = 8 << 20
+	// Idempotency records are small, many and hardly ever read, so larger blocks halve their part of the index.
+	idempotencyBlockSize = 8 << 10
+)
 
 // tableWriter writes ascending storage keys into staged sstables that do not overlap. After an
 // error it ignores further keys, and finish returns the error.
@@ -27,11 +31,9 @@ type tableWriter struct {
 	// this writer's. Tables with equal bounds form columns in level 0, which compact separately.
 	previousCuts, cuts [][]byte
 	pacer              *pacer
-	// summary may be nil. It receives the keys.
-	summary    *lookup.Summary
-	filterBits lookup.FilterPolicy
-	paths      []string
-	err        error
+	filterPolicy       lookup.FilterPolicy
+	paths              []string
+	err                error
 
 	writer  *sstable.Writer // Nil between tables.
 	size    int
@@ -41,7 +43,7 @@ type tableWriter struct {
 // newTableWriter returns a writer that does not pause until its pacer is replaced.
 func (e *engine) newTableWriter(deletedSpans []keyspace.Span, maxSize int) *tableWriter {
 	return &tableWriter{
-		engine: e, deletedSpans: deletedSpans, maxSize: maxSize, filterBits: mergedFilterBits,
+		engine: e, deletedSpans: deletedSpans, maxSize: maxSize,
 		pacer: e.newPacer(func() float64 { return 1 }),
 	}
 }
@@ -68,7 +70,7 @@ func (w *tableWriter) prepareKey(key []byte, valueSize int) bool {
 		w.err = w.closeTable(bytes.Clone(key))
 	}
 	if w.err == nil && w.writer == nil {
-		w.err = w.openTable()
+		w.err = w.openTable(key[0])
 	}
 	w.size += len(key) + valueSize
 	w.lastKey = append(w.lastKey[:0], key...)
@@ -93,7 +95,7 @@ func (w *tableWriter) shouldEndTable(key []byte) bool {
 	return true
 }
 
-func (w *tableWriter) openTable() error {
+func (w *tableWriter) openTable(namespace byte) error {
 	d := w.engine.database
 	path := d.fs.PathJoin(d.stagingDirectory, fmt.Sprintf("%d.sst", w.engine.stagedTableCount.Add(1)))
 	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
@@ -103,7 +105,10 @@ func (w *tableWriter) openTable() error {
 	w.paths = append(w.paths, path)
 	w.size = 0
 	options := d.tableOptions
-	options.FilterPolicy = w.summary.WrapPolicy(w.filterBits)
+	options.FilterPolicy = w.filterPolicy
+	if namespace == namespaceIdempotency {
+		options.BlockSize = idempotencyBlockSize
+	}
 	w.writer = sstable.NewWriter(tableWritable{newTableFile(file, w.pacer)}, options)
 	return nil
 }
@@ -125,7 +130,7 @@ func (w *tableWriter) closeTable(end []byte) (err error) {
 // finish returns the paths of the synced tables.
 func (w *tableWriter) finish() ([]string, error) {
 	if w.err == nil && w.writer == nil && len(w.deletedSpans) > 0 {
-		w.err = w.openTable()
+		w.err = w.openTable(w.deletedSpans[0].Start[0])
 	}
 	if w.err == nil && w.writer != nil {
 		w.err = w.closeTable(w.span.End)

@@ -61,8 +61,8 @@ func (e *engine) startWriteBack(c *checkpoint) {
 		part.tables = e.newTableWriter(c.layer.DeletedSpans(), tableSize)
 		part.tables.span = part.span
 		part.tables.previousCuts = c.previousCuts[first:min(last, len(c.previousCuts))]
-		part.tables.filterBits = checkpointFilterBits
-		part.tables.summary = w.summary
+		// A deeper level 0 slows scans and exports, so only a high rate of writes gets one.
+		part.tables.filterPolicy = lookup.FilterPolicy{Summary: w.summary, DetectsNewKeys: c.isLayerFull}
 		e.writeBackPool.Submit(func() {
 			w.writePart(part)
 			if w.remainingCount.Add(-1) == 0 {
@@ -158,7 +158,7 @@ func (w *writeBack) ingestParts() error {
 	e := w.engine
 	return e.changeDisk(func() (err error) {
 		last := e.newTableWriter(nil, maxTableSize)
-		last.summary = w.summary
+		last.filterPolicy.Summary = w.summary
 		defer last.removeTables()
 		var cuts [][]byte
 		for _, part := range w.parts {

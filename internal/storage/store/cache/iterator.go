@@ -10,8 +10,9 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 )
 
-// maxBatchSize is the most nodes that an iterator loads together. They fit the CPU's cache.
-const maxBatchSize = 1024
+// maxBatchSize is the most nodes that an iterator loads together. A checkpoint pauses often, and the nodes that it
+// has not written by then leave the CPU's cache.
+const maxBatchSize = 256
 
 // cursor is a position in one run.
 type cursor struct {

@@ -24,7 +24,7 @@ import (
 )
 
 // fileOverhead is charged for each loaded file, for its descriptor, its bounds and its samples.
-const fileOverhead = 16 << 10
+const fileOverhead = 4 << 10
 
 var (
 	errUnsupported  = errors.New("table has a feature that only Pebble reads")
@@ -38,10 +38,15 @@ type file struct {
 	name  string
 	// metadata is nil unless the file is loaded.
 	metadata atomic.Pointer[metadata]
-	// summary has all keys of the file, unless it is nil. The index's mutex guards it.
-	summary *Summary
+	// summary has all keys of the file, unless it is nil. The index's mutex guards it and isInLevel0.
+	summary    *Summary
+	isInLevel0 bool
+	// hasNewKeys is set while the file has a summary, if few of its keys were in that before.
+	hasNewKeys atomic.Bool
 	// lastUse is the index's tick at the last lookup.
 	lastUse atomic.Uint32
+	// falsePositiveCount is the recent blocks that were read in vain. It may lose concurrent additions.
+	falsePositiveCount atomic.Uint32
 	// isUnusable is set once the file is closed, or has failed to load.
 	isUnusable atomic.Bool
 
@@ -52,7 +57,8 @@ type file struct {
 
 // metadata is the part of a file that stays in memory. It is immutable.
 type metadata struct {
-	filter filter
+	filter       filter
+	filterHandle block.Handle
 	// deletedSpans is the range deletions. Pebble decides which versions they hide.
 	deletedSpans     keyspace.Intervals
 	blocks           *blockIndex
@@ -61,7 +67,7 @@ type metadata struct {
 }
 
 func (m *metadata) getSize() int64 {
-	return int64(cap(m.filter) + m.blocks.getSize() + fileOverhead)
+	return int64(cap(m.filter.stripes) + m.blocks.getSize() + fileOverhead)
 }
 
 // getMetadata loads the file. It returns nil if only Pebble can read it now.
@@ -208,14 +214,20 @@ func readMetadata(handle vfs.File, includesFilter bool) (*metadata, error) {
 	}
 	m.hasForeignFilter = len(layout.Filter) != 1 || layout.Filter[0].Name != filterBlockName
 	if includesFilter && !m.hasForeignFilter {
-		var buffer []byte
-		m.filter, err = readBlock(handle, layout.Filter[0].Handle, &buffer)
+		m.filterHandle = layout.Filter[0].Handle
+		m.filter, err = readFilter(handle, m.filterHandle)
 		if err != nil {
 			return nil, err
 		}
 	}
 	m.blocks, err = readBlockIndex(handle, layout, pairCount)
 	return m, err
+}
+
+func readFilter(handle vfs.File, extent block.Handle) (filter, error) {
+	var buffer []byte
+	stored, err := readBlock(handle, extent, &buffer)
+	return newFilter(stored), err
 }
 
 func readBlockIndex(handle vfs.File, layout *sstable.Layout, pairCount int) (*blockIndex, error) {
@@ -236,14 +248,7 @@ func readBlockIndex(handle vfs.File, layout *sstable.Layout, pairCount int) (*bl
 			separators = append(separators, separatorBytes[start:])
 		}
 	}
-	if len(separators) != len(layout.Data) || len(separators) == 0 {
-		return nil, errUnsupported
-	}
-	blocks := newBlockIndex(separators, pairCount)
-	for index, separator := range separators {
-		blocks.addBlock(separator, layout.Data[index].Handle)
-	}
-	return blocks, nil
+	return newBlockIndex(separators, layout.Data, pairCount)
 }
 
 // borrowedFile is a file that its user cannot close.

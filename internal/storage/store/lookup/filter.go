@@ -3,6 +3,7 @@ package lookup
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
@@ -10,44 +11,65 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
+// The filter of a table is a homogeneous ribbon filter (Dillinger and Walzer, 2021). It is a matrix of bits with
+// slightly more rows than the table has keys. A key selects some of ribbonWidth adjacent rows, and the matrix is
+// computed so that their sum is even in every column. For any other key, each column has an odd sum with
+// probability one half.
+//
+// A column thus costs 1.1 bits a key and halves the false positives, for which a Bloom filter needs 1.5 to 2 bits.
+// Any subset of the columns is a filter too, so an index that is short of memory drops some.
 const (
-	filterPolicyName = "hollowbrook.SplitBlockBloom"
+	filterPolicyName = "hollowbrook.Ribbon"
 	filterBlockName  = "fullfilter." + filterPolicyName
-	// A line is one cache line. A key sets one bit in each of its words.
-	filterLineSize = 64
+	// A stripe is ribbonWidth rows, stored as one word for each column.
+	ribbonWidth    = 64
 	filterWordSize = 8
+	// storedColumnCount gives 0.4% false positives, and makes a stripe one cache line.
+	storedColumnCount = 8
+	// minColumnCount gives 6% false positives.
+	minColumnCount = 4
+	// With more than keysPerSpareRow keys for each additional row, crowded parts of the matrix match every key.
+	keysPerSpareRow = 11
+	// goldenRatio is 2^64 divided by the golden ratio, a multiplier that mixes bits well.
+	goldenRatio = 0x9e3779b97f4a7c15
 )
 
-// FilterPolicy is the split block Bloom filter of tables, with this many bits for each key. 10 bits give 1%
-// false positives, and 14 give 0.2%.
-//
-// Unlike Pebble's own filter, it lets a lookup hash its key once for all tables and load their lines
-// together, and it has one answer for all buckets of an idempotency record.
-type FilterPolicy int
+// FilterPolicy writes the filters of tables. Unlike Pebble's own filter, it lets a lookup hash its key once for
+// all tables and load their filters together, and it has one answer for all buckets of an idempotency record.
+type FilterPolicy struct {
+	// Summary, unless it is nil, receives the keys of each table.
+	Summary *Summary
+	// DetectsNewKeys lets a table whose keys are new to Summary weigh less in [Level0Depth].
+	DetectsNewKeys bool
+}
 
 // Name implements [pebble.FilterPolicy]. The name is stored in each table.
 func (FilterPolicy) Name() string { return filterPolicyName }
 
 // MayContain implements [pebble.FilterPolicy].
 func (FilterPolicy) MayContain(_ pebble.FilterType, data, key []byte) bool {
-	probe := newFilterProbe(hashKey(key))
-	return probe.matches(filter(data).getLine(probe.hash))
+	stored := newFilter(data)
+	hash := hashKey(key)
+	return stored.locate(hash).matches(getCoefficients(hash))
 }
 
 // NewWriter implements [pebble.FilterPolicy].
 func (p FilterPolicy) NewWriter(pebble.FilterType) pebble.FilterWriter {
-	return &filterWriter{bitsPerKey: int(p)}
+	return &filterWriter{policy: p}
 }
 
 type filterWriter struct {
-	bitsPerKey int
-	summary    *Summary
+	policy   FilterPolicy
+	firstKey string
 	// hashes is in chunks, so that it is not copied as it grows.
 	hashes [][]uint64
 }
 
 func (w *filterWriter) AddKey(key []byte) {
 	const chunkSize = 2 << 10
+	if len(w.hashes) == 0 {
+		w.firstKey = string(key)
+	}
 	if len(w.hashes) == 0 || len(w.hashes[len(w.hashes)-1]) == chunkSize {
 		w.hashes = append(w.hashes, make([]uint64, 0, chunkSize))
 	}
@@ -60,22 +82,21 @@ func (w *filterWriter) Finish(buffer []byte) []byte {
 	for _, chunk := range w.hashes {
 		keyCount += len(chunk)
 	}
-	lines := make(filter, (keyCount*w.bitsPerKey/8/filterLineSize+1)*filterLineSize)
+	// No key starts in the last stripe.
+	stripeCount := (keyCount+keyCount/keysPerSpareRow)/ribbonWidth + 2
+	equations := make([]uint64, stripeCount*ribbonWidth)
+	newCount := 0
 	for _, chunk := range w.hashes {
-		if w.summary != nil {
-			w.summary.addHashes(chunk)
+		if w.policy.Summary != nil {
+			newCount += w.policy.Summary.addHashes(chunk)
 		}
-		for _, hash := range chunk {
-			probe := newFilterProbe(hash)
-			line := lines.getLine(hash)
-			for index, mask := range &probe.masks {
-				word := line[index*filterWordSize:]
-				binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|mask)
-			}
-		}
+		addEquations(equations, chunk)
+	}
+	if w.policy.DetectsNewKeys && newCount > keyCount*7/8 {
+		w.policy.Summary.newKeyTables.Store(w.firstKey, nil)
 	}
 	w.hashes = nil
-	return append(buffer, lines...)
+	return appendSolution(buffer, equations)
 }
 
 // hashKey is part of the table format.
@@ -87,50 +108,122 @@ func hashKey(key []byte) uint64 {
 	return xxhash.Sum64(prefix) ^ binary.LittleEndian.Uint64(digest)
 }
 
-// filter is a whole number of lines. It is empty for a table with another kind of filter.
-type filter []byte
-
-type filterLine [filterLineSize]byte
-
-// fullLine matches every key.
-var fullLine = func() (line filterLine) {
-	for index := range line {
-		line[index] = 0xff
-	}
-	return line
-}()
-
-// getLine returns the only bits that decide about the key with hash.
-func (f filter) getLine(hash uint64) *filterLine {
-	if len(f) < filterLineSize {
-		return &fullLine
-	}
-	index, _ := bits.Mul64(hash, uint64(len(f)/filterLineSize))
-	return (*filterLine)(f[index*filterLineSize:])
+// getFirstRow returns the first row that the key with hash selects. It is part of the table format.
+func getFirstRow(hash uint64, stripeCount int) uint64 {
+	row, _ := bits.Mul64(hash, uint64(stripeCount-1)*ribbonWidth)
+	return row
 }
 
-// filterProbe is the bits that a key sets in its line of any filter.
-type filterProbe struct {
-	hash  uint64
-	masks [filterLineSize / filterWordSize]uint64
+// getCoefficients returns one bit for each row, from its first, that the key with hash selects. It is part of
+// the table format.
+func getCoefficients(hash uint64) uint64 {
+	high, low := bits.Mul64(hash, goldenRatio)
+	return (high ^ low) | 1
 }
 
-func newFilterProbe(hash uint64) (probe filterProbe) {
-	probe.hash = hash
-	// The line depends on the high bits of hash, and the masks on the low ones. They overlap only in a filter
-	// of over 4 MiB.
-	for index := range probe.masks {
-		probe.masks[index] = 1 << (hash % 64)
-		hash /= 64
+// addEquations adds the keys with hashes by Gaussian elimination. equations[row] is 0, or the coefficients
+// of an equation that starts at row.
+func addEquations(equations, hashes []uint64) {
+	stripeCount := len(equations) / ribbonWidth
+	for _, hash := range hashes {
+		row := getFirstRow(hash, stripeCount)
+		coefficients := getCoefficients(hash)
+		for equations[row] != 0 && equations[row] != coefficients { // An equal one makes the key's redundant.
+			coefficients ^= equations[row]
+			distance := uint64(bits.TrailingZeros64(coefficients)) % ribbonWidth
+			coefficients >>= distance
+			row += distance
+		}
+		equations[row] = coefficients
 	}
-	return probe
 }
 
-func (p *filterProbe) matches(line *filterLine) bool {
-	word := binary.LittleEndian.Uint64
-	missing := p.masks[0]&^word(line[0:]) | p.masks[1]&^word(line[8:]) |
-		p.masks[2]&^word(line[16:]) | p.masks[3]&^word(line[24:]) |
-		p.masks[4]&^word(line[32:]) | p.masks[5]&^word(line[40:]) |
-		p.masks[6]&^word(line[48:]) | p.masks[7]&^word(line[56:])
-	return missing == 0
+// appendSolution appends the stripes of a matrix that satisfies equations. Rows without an equation are
+// pseudorandom, because zeros would match every key.
+func appendSolution(buffer []byte, equations []uint64) []byte {
+	const stripeSize = storedColumnCount * filterWordSize
+	start := len(buffer)
+	buffer = append(buffer, make([]byte, len(equations)/ribbonWidth*stripeSize)...)
+	// Bit i of a column is its value at row+i.
+	var columns [storedColumnCount]uint64
+	for row, coefficients := range slices.Backward(equations) {
+		randomBits := getCoefficients(uint64(row)*goldenRatio) >> 1 & (coefficients&1 - 1)
+		for index := range columns {
+			later := columns[index] << 1
+			columns[index] = later | (uint64(bits.OnesCount64(later&coefficients))^randomBits)&1
+			randomBits >>= 1
+		}
+		if row%ribbonWidth == 0 {
+			stripe := buffer[start+row/ribbonWidth*stripeSize:]
+			for index, column := range &columns {
+				binary.LittleEndian.PutUint64(stripe[index*filterWordSize:], column)
+			}
+		}
+	}
+	return buffer
+}
+
+// filter is the matrix of one table. The zero value matches every key.
+type filter struct {
+	stripes                  []byte
+	stripeCount, columnCount int
+}
+
+// newFilter returns the filter of a filter block, which it keeps.
+func newFilter(stored []byte) filter {
+	stripeCount := len(stored) / (storedColumnCount * filterWordSize)
+	if stripeCount < 2 {
+		return filter{}
+	}
+	return filter{stripes: stored, stripeCount: stripeCount, columnCount: storedColumnCount}
+}
+
+// getColumnSize returns the bytes of one column.
+func (f *filter) getColumnSize() int { return f.stripeCount * filterWordSize }
+
+// copyColumns returns a filter of the first columnCount columns.
+func (f *filter) copyColumns(columnCount int) filter {
+	stripes := slices.Grow([]byte(nil), columnCount*f.getColumnSize())
+	for index := range f.stripeCount {
+		stripes = append(stripes, f.stripes[index*f.columnCount*filterWordSize:][:columnCount*filterWordSize]...)
+	}
+	return filter{stripes: stripes, stripeCount: f.stripeCount, columnCount: columnCount}
+}
+
+// filterRows is the only part of a filter that decides about one key.
+type filterRows struct {
+	// stripes is two stripes, and offset is the key's first row in them.
+	stripes []byte
+	offset  uint64
+}
+
+// matchingRows matches every key.
+var matchingRows = filterRows{stripes: make([]byte, 2*minColumnCount*filterWordSize)}
+
+// locate returns the rows of the key with hash. It does not read them.
+func (f *filter) locate(hash uint64) filterRows {
+	if f.stripeCount == 0 {
+		return matchingRows
+	}
+	row := getFirstRow(hash, f.stripeCount)
+	stripeSize := f.columnCount * filterWordSize
+	return filterRows{stripes: f.stripes[int(row/ribbonWidth)*stripeSize:][:2*stripeSize], offset: row % ribbonWidth}
+}
+
+// matches is false if the table does not have the key with coefficients.
+func (r filterRows) matches(coefficients uint64) bool {
+	first := r.stripes[:len(r.stripes)/2]
+	second := r.stripes[len(r.stripes)/2:]
+	firstMask := coefficients << r.offset
+	secondMask := coefficients >> (ribbonWidth - r.offset)
+	sumColumn := func(index int) int {
+		return bits.OnesCount64(binary.LittleEndian.Uint64(first[index*filterWordSize:])&firstMask ^
+			binary.LittleEndian.Uint64(second[index*filterWordSize:])&secondMask)
+	}
+	// A branch after each of the first columns would be mispredicted half of the time.
+	sums := sumColumn(0) | sumColumn(1) | sumColumn(2) | sumColumn(3)
+	for index := minColumnCount; sums%2 == 0 && index < len(first)/filterWordSize; index++ {
+		sums = sumColumn(index)
+	}
+	return sums%2 == 0
 }

@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -66,6 +66,10 @@ type Iterator struct {
 	order []orderedCursor
 	// prefix begins every key from the last seek up to end.
 	prefix []byte
+	// The abbreviations of position and end spare most comparisons with those.
+	positionAbbreviation, endAbbreviation uint64
+	// current is the cursor of the last key that was yielded, or nil.
+	current *cursor
 	// openedCount is the tables that the iterator has read.
 	openedCount int
 }
@@ -73,13 +77,13 @@ type Iterator struct {
 // orderedCursor is a cursor with the abbreviation of its key after the iterator's prefix, so that most
 // comparisons read no key.
 type orderedCursor struct {
-	*cursor
 	abbreviation uint64
+	// age is the index of the cursor. A pointer would make each move of order a write barrier.
+	age int
 }
 
 // cursor is a position in one run.
 type cursor struct {
-	age    int
 	tables []*table // The current table and its successors.
 	// blocks is nil until tables[0] is opened. key is then that table's smallest key.
 	blocks     *blockIndex
@@ -134,11 +138,13 @@ func (i *Iterator) SeekGE(key []byte) Result {
 	i.order = i.order[:0]
 	i.readAheadEnd = i.reader.EstimateEnd(i.readAheadEnd[:0], i.position, i.extent)
 	i.prefix = i.end[:keyspace.MeasureCommonPrefix(key, i.end)]
+	i.positionAbbreviation = i.abbreviate(key)
+	i.endAbbreviation = i.abbreviate(i.end)
+	i.current = nil
 	for age, run := range i.reader.version.runs {
 		c := &i.cursors[age]
-		c.age = age
 		c.setTables(run[run.search(i.position):])
-		i.order = slices.Insert(i.order, 0, orderedCursor{cursor: c})
+		i.order = slices.Insert(i.order, 0, orderedCursor{age: age})
 		i.restoreOrder()
 	}
 	return i.Next()
@@ -147,15 +153,19 @@ func (i *Iterator) SeekGE(key []byte) Result {
 // Next moves to the next key. Its results are those of [Iterator.SeekGE].
 func (i *Iterator) Next() Result {
 	for len(i.order) > 0 {
-		c := i.order[0].cursor
-		if c.blocks == nil && keyspace.IsBeforeEnd(c.key, i.end) || bytes.Compare(c.key, i.position) < 0 {
+		c := &i.cursors[i.order[0].age]
+		abbreviation := i.order[0].abbreviation
+		isBeforeEnd := abbreviation < i.endAbbreviation || keyspace.IsBeforeEnd(c.key, i.end)
+		isPassed := c == i.current || abbreviation <= i.positionAbbreviation && bytes.Compare(c.key, i.position) < 0
+		if isPassed || c.blocks == nil && isBeforeEnd {
+			i.current = nil
 			if !i.advanceCursor(c) {
 				return Unknown
 			}
 			i.restoreOrder()
 			continue
 		}
-		if !keyspace.IsBeforeEnd(c.key, i.end) {
+		if !isBeforeEnd {
 			break
 		}
 		result := classifyKind(c.kind)
@@ -164,16 +174,18 @@ func (i *Iterator) Next() Result {
 		}
 		// The older versions of the key now precede position.
 		i.position = append(append(i.position[:0], c.key...), 0)
+		i.positionAbbreviation = abbreviation
+		i.current = c
 		return result
 	}
 	return Absent
 }
 
 // Key returns the current key, which is valid until the iterator moves.
-func (i *Iterator) Key() []byte { return i.order[0].key }
+func (i *Iterator) Key() []byte { return i.current.key }
 
 // Value returns the current value, which is valid until the iterator moves.
-func (i *Iterator) Value() []byte { return i.order[0].value }
+func (i *Iterator) Value() []byte { return i.current.value }
 
 // OpenedCount returns the number of tables that the iterator has read.
 func (i *Iterator) OpenedCount() int { return i.openedCount }
@@ -183,25 +195,26 @@ func (i *Iterator) Position() []byte { return i.position }
 
 // restoreOrder moves the first cursor to its index in order, or removes it if it is exhausted.
 func (i *Iterator) restoreOrder() {
-	order := i.order
-	c := i.order[0]
+	moved := i.order[0]
+	others := i.order[1:]
+	c := &i.cursors[moved.age]
 	if len(c.tables) == 0 {
-		i.order = slices.Delete(order, 0, 1)
+		i.order = slices.Delete(i.order, 0, 1)
 		return
 	}
-	c.abbreviation = i.abbreviate(c.key)
+	moved.abbreviation = i.abbreviate(c.key)
 	index := 0
-	for ; index+1 < len(order) && order[index+1].abbreviation < c.abbreviation; index++ {
-		order[index] = order[index+1]
+	for size := len(others); size > 0; size /= 2 { // A branch in this search would be mispredicted.
+		_, isBelow := bits.Sub64(others[index+size/2].abbreviation, moved.abbreviation, 0)
+		index += (size - size/2) & -int(isBelow)
 	}
-	for ; index+1 < len(order) && order[index+1].abbreviation == c.abbreviation; index++ {
-		next := order[index+1]
-		if cmp.Or(bytes.Compare(c.key, next.key), c.age-next.age) < 0 {
+	for ; index < len(others) && others[index].abbreviation == moved.abbreviation; index++ {
+		if age := others[index].age; cmp.Or(bytes.Compare(c.key, i.cursors[age].key), moved.age-age) < 0 {
 			break
 		}
-		order[index] = next
 	}
-	order[index] = c
+	copy(i.order, others[:index])
+	i.order[index] = moved
 }
 
 // abbreviate returns an integer that does not decrease with key.
@@ -296,14 +309,11 @@ func (i *Iterator) readAhead(c *cursor) bool {
 	if len(end) > 0 {
 		lastIndex = min(lastIndex, c.blocks.findBlock(end))
 	}
-	extent := c.blocks.getHandle(c.blockIndex)
-	for c.bufferedEnd = c.blockIndex + 1; c.bufferedEnd <= lastIndex; c.bufferedEnd++ {
-		next := c.blocks.getHandle(c.bufferedEnd)
-		if next.Offset != extent.Offset+extent.Length+block.TrailerLen || extent.Length+next.Length > maxReadAheadSize {
-			break
-		}
-		extent.Length += block.TrailerLen + next.Length
+	c.bufferedEnd = c.blockIndex + 1
+	for c.bufferedEnd <= lastIndex && c.blocks.getExtent(c.blockIndex, c.bufferedEnd+1).Length <= maxReadAheadSize {
+		c.bufferedEnd++
 	}
+	extent := c.blocks.getExtent(c.blockIndex, c.bufferedEnd)
 	c.bufferOffset = extent.Offset
 	return c.tables[0].file.read(extent, &c.buffer)
 }

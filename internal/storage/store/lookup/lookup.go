@@ -139,10 +139,13 @@ func (x *Index) listTables(db *pebble.DB, summary *Summary) {
 			f := t.file
 			if info.SmallestSeqNum > previousSequence {
 				f.summary = summary
+				f.hasNewKeys.Store(summary.takeNewKeyTable(t.start))
 			}
+			f.isInLevel0 = level == 0
 			isKept := slices.Contains(summaries, f.summary)
 			if level > 0 || !isKept && len(summaries) == maxSummaryCount {
 				f.summary = nil
+				f.hasNewKeys.Store(false)
 			} else if !isKept && f.summary != nil {
 				summaries = append(summaries, f.summary)
 			}
@@ -206,6 +209,7 @@ func (x *Index) Maintain(db *pebble.DB) {
 	for _, f := range obsolete {
 		f.close()
 	}
+	x.resizeFilters(files)
 	x.evictFiles(files, isStarved)
 	x.tick.Add(1)
 }

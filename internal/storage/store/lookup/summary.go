@@ -3,18 +3,17 @@ package lookup
 import (
 	"math/bits"
 	"slices"
+	"sync"
 	"sync/atomic"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
 const (
 	// maxSummaryCount bounds the summaries that a lookup probes.
-	maxSummaryCount = 4
+	maxSummaryCount = 8
 	// summaryBudgetDivisor is the inverse of the part of the budget that one summary may take.
-	summaryBudgetDivisor = 24
+	summaryBudgetDivisor = 14
 	// A summary is sized for summaryIngestionCount ingestions like its first.
-	summaryIngestionCount = 10
+	summaryIngestionCount = 32
 	// summaryKeysPerWord gives 0.4% false positives.
 	summaryKeysPerWord = 4
 	// minSummaryKeyCount is the keys of an ingestion below which its own filters stay in the CPU's cache.
@@ -29,6 +28,8 @@ type Summary struct {
 	words []atomic.Uint64
 	// freeKeyCount is guarded by the index's summaryMutex.
 	freeKeyCount int
+	// newKeyTables has the first key of each table of new keys, until the table is listed.
+	newKeyTables sync.Map
 }
 
 // ReserveSummary returns the summary for the tables of an ingestion with about keyCount keys.
@@ -47,20 +48,6 @@ func (x *Index) ReserveSummary(keyCount int) *Summary {
 	return x.openSummary
 }
 
-// WrapPolicy returns a policy that also adds the keys of each table to s.
-func (s *Summary) WrapPolicy(policy FilterPolicy) pebble.FilterPolicy {
-	return summarizingPolicy{policy, s}
-}
-
-type summarizingPolicy struct {
-	FilterPolicy
-	summary *Summary
-}
-
-func (p summarizingPolicy) NewWriter(pebble.FilterType) pebble.FilterWriter {
-	return &filterWriter{bitsPerKey: int(p.FilterPolicy), summary: p.summary}
-}
-
 func (s *Summary) getWord(hash uint64) *atomic.Uint64 {
 	index, _ := bits.Mul64(hash, uint64(len(s.words)))
 	return &s.words[index]
@@ -70,7 +57,16 @@ func getSummaryMask(hash uint64) uint64 {
 	return 1<<(hash%64) | 1<<(hash>>6%64) | 1<<(hash>>12%64) | 1<<(hash>>18%64) | 1<<(hash>>24%64) | 1<<(hash>>30%64)
 }
 
-func (s *Summary) addHashes(hashes []uint64) {
+// takeNewKeyTable reports whether the ingested table that starts with key has new keys.
+func (s *Summary) takeNewKeyTable(key []byte) (hasNewKeys bool) {
+	if s != nil {
+		_, hasNewKeys = s.newKeyTables.LoadAndDelete(string(key))
+	}
+	return hasNewKeys
+}
+
+// addHashes returns how many of hashes were not in s.
+func (s *Summary) addHashes(hashes []uint64) (newCount int) {
 	const batchSize = 32
 	var words [batchSize]uint64
 	for batch := range slices.Chunk(hashes, batchSize) {
@@ -80,36 +76,34 @@ func (s *Summary) addHashes(hashes []uint64) {
 		for index, hash := range batch {
 			if mask := getSummaryMask(hash); words[index]&mask != mask {
 				s.getWord(hash).Or(mask)
+				newCount++
 			}
 		}
 	}
+	return newCount
 }
 
-// findAbsence returns one bit for each summary of v that does not have the key with hash.
-func (v *version) findAbsence(hash uint64) (summaryBits uint8) {
+// summarySet has one bit for each summary of a version.
+type summarySet uint8
+
+// findAbsence returns the summaries of v that do not have the key with hash.
+func (v *version) findAbsence(hash uint64) (absence summarySet) {
 	mask := getSummaryMask(hash)
 	for index, summary := range v.summaries {
 		_, isAbsent := bits.Sub64(0, mask&^summary.getWord(hash).Load(), 0)
-		summaryBits |= uint8(isAbsent) << index
+		absence |= summarySet(isAbsent) << index
 	}
-	return summaryBits
+	return absence
 }
 
-// Prefetch loads the summaries' words of keys into the CPU's cache, with all misses overlapping. The result
-// has no meaning: it keeps the compiler from removing the loads.
+// prefetchSummaries loads the summaries' words of keys into the CPU's cache, with all misses overlapping. The
+// result keeps the compiler from removing the loads.
 //
 //go:noinline
-func (r *Reader) Prefetch(keys [][]byte) (sum uint64) {
-	if r == nil || len(r.version.summaries) == 0 {
-		return 0
-	}
-	r.hashes = r.hashes[:0]
-	for _, key := range keys {
-		r.hashes = append(r.hashes, hashKey(key))
-	}
-	for _, summary := range r.version.summaries {
-		for _, hash := range r.hashes {
-			sum += summary.getWord(hash).Load()
+func (v *version) prefetchSummaries(keys []screenedKey) (sum uint64) {
+	for _, summary := range v.summaries {
+		for index := range keys {
+			sum += summary.getWord(keys[index].hash).Load()
 		}
 	}
 	return sum

@@ -36,6 +36,8 @@ type Sample struct {
 	IsDeletion bool
 	// HasForeignFilter is set for a table of format version 1, in which each lookup reads a block.
 	HasForeignFilter bool
+	// HasNewKeys is set for a table that weighs less in [Level0Depth].
+	HasNewKeys bool
 	// IsFirst is set for the first sample of a table.
 	IsFirst bool
 	// IsHidden is set if a range deletion of a newer table contains Key.
@@ -96,6 +98,7 @@ func (t *table) appendSamples(
 	tableShare := min(float32(t.size+1)/float32(t.survey.fileSize), 1)
 	for index, sample := range t.survey.samples {
 		sample.HasForeignFilter = t.survey.hasForeignFilter
+		sample.HasNewKeys = t.file.hasNewKeys.Load()
 		sample.RunIndex = runIndex
 		sample.IsFirst = index == 0
 		sample.FileShare = tableShare * sampleShare

@@ -2,7 +2,7 @@ package lookup
 
 import (
 	"bytes"
-	"math/bits"
+	"math"
 	"slices"
 	"sort"
 
@@ -18,17 +18,21 @@ type version struct {
 	number uint64
 	runs   []run // Newest first.
 	bounds [][]byte
+	// namespaces has the index of the bounds with each first byte, or nil.
+	namespaces [math.MaxUint8 + 1]*boundIndex
 	// members[offsets[i]:offsets[i+1]] is the tables that contain interval i, newest first.
-	members   []member
-	offsets   []int32
-	summaries []*Summary
+	members     []member
+	offsets     []int32
+	summaries   []*Summary
+	level0Depth Level0Depth
 }
 
 type member struct {
 	file     *file
 	runIndex int32
-	// summaryBit is the bit of the file's summary in the result of findAbsence, or 0.
-	summaryBit uint8
+	// summary is that of the file, or empty. The next sameSummaryCount members of the interval have it too.
+	summary          summarySet
+	sameSummaryCount uint16
 }
 
 func newVersion(number uint64, runs []run, summaries []*Summary) *version {
@@ -43,6 +47,7 @@ func newVersion(number uint64, runs []run, summaries []*Summary) *version {
 		v.bounds[index] = packed[:len(bound)]
 		packed = packed[len(bound):]
 	}
+	v.indexNamespaces()
 	remaining := slices.Clone(runs)
 	v.offsets = make([]int32, 2, len(v.bounds)+2) // No table contains interval 0.
 	for _, start := range v.bounds {
@@ -53,18 +58,58 @@ func newVersion(number uint64, runs []run, summaries []*Summary) *version {
 			if tables := remaining[runIndex]; len(tables) > 0 && bytes.Compare(tables[0].start, start) <= 0 {
 				m := member{file: tables[0].file, runIndex: int32(runIndex)}
 				if index := slices.Index(summaries, m.file.summary); index >= 0 {
-					m.summaryBit = 1 << index
+					m.summary = 1 << index
 				}
 				v.members = append(v.members, m)
 			}
 		}
+		members := v.members[v.offsets[len(v.offsets)-1]:]
+		countSameSummaries(members)
+		v.level0Depth.addInterval(members)
 		v.offsets = append(v.offsets, int32(len(v.members)))
 	}
 	return v
 }
 
+// indexNamespaces sets namespaces. The first and last bounds of one are often those of a whole span, so they
+// do not shorten its prefix.
+func (v *version) indexNamespaces() {
+	for first, last := 0, 0; first < len(v.bounds); first = last {
+		namespace := v.bounds[first][:min(len(v.bounds[first]), 1)]
+		for last = first + 1; last < len(v.bounds) && len(namespace) > 0 && v.bounds[last][0] == namespace[0]; {
+			last++
+		}
+		if last-first > 2 {
+			low := v.bounds[first+1]
+			v.namespaces[namespace[0]] = new(v.newBoundIndex(low[:keyspace.MeasureCommonPrefix(low, v.bounds[last-2])]))
+		}
+	}
+}
+
+// countSameSummaries sets sameSummaryCount of the members of one interval.
+func countSameSummaries(members []member) {
+	for index := len(members) - 2; index >= 0; index-- {
+		if next := members[index+1]; members[index].summary == next.summary {
+			members[index].sameSummaryCount = next.sameSummaryCount + 1
+		}
+	}
+}
+
 // findInterval returns the interval of key.
 func (v *version) findInterval(key []byte) int {
+	if len(key) > 0 && v.namespaces[key[0]] != nil {
+		x := v.namespaces[key[0]]
+		if rest, hasPrefix := bytes.CutPrefix(key, x.prefix); hasPrefix {
+			if interval, isCertain := x.findInterval(keyspace.Abbreviate(rest)); isCertain {
+				return interval
+			}
+		}
+	}
+	return v.searchBounds(key)
+}
+
+// searchBounds is findInterval without an index.
+func (v *version) searchBounds(key []byte) int {
 	return sort.Search(len(v.bounds), func(index int) bool { return bytes.Compare(v.bounds[index], key) > 0 })
 }
 
@@ -77,36 +122,29 @@ func (v *version) getMembers(interval int) []member {
 	return v.members[v.offsets[interval]:v.offsets[interval+1]]
 }
 
-// prefixIndex finds the intervals of the keys with one prefix by comparing integers.
-type prefixIndex struct {
+// boundIndex finds the intervals of the keys with one prefix by comparing integers.
+type boundIndex struct {
 	prefix []byte
 	// abbreviations has the bytes after prefix of each bound from bounds[first] on that has the prefix.
 	first         int
 	abbreviations []uint64
 }
 
-func (x *prefixIndex) reset(v *version, prefix []byte) {
-	x.prefix = append(x.prefix[:0], prefix...)
-	x.first = v.findInterval(prefix)
-	x.abbreviations = x.abbreviations[:0]
+// newBoundIndex returns the index of prefix, which it keeps.
+func (v *version) newBoundIndex(prefix []byte) boundIndex {
+	x := boundIndex{prefix: prefix, first: v.searchBounds(prefix)}
 	for _, bound := range v.bounds[x.first:] {
-		if !bytes.HasPrefix(bound, prefix) {
+		rest, hasPrefix := bytes.CutPrefix(bound, prefix)
+		if !hasPrefix {
 			break
 		}
-		x.abbreviations = append(x.abbreviations, keyspace.Abbreviate(bound[len(prefix):]))
+		x.abbreviations = append(x.abbreviations, keyspace.Abbreviate(rest))
 	}
+	return x
 }
 
-// findInterval returns the interval of key, which has the prefix. The search has no branch to mispredict.
-func (x *prefixIndex) findInterval(v *version, key []byte) int {
-	abbreviation := keyspace.Abbreviate(key[len(x.prefix):])
-	start := 0
-	for size := len(x.abbreviations); size > 0; size /= 2 {
-		_, isBelow := bits.Sub64(x.abbreviations[start+size/2], abbreviation, 0)
-		start += (size - size/2) & -int(isBelow)
-	}
-	if start < len(x.abbreviations) && x.abbreviations[start] == abbreviation {
-		return v.findInterval(key)
-	}
-	return x.first + start
+// findInterval returns the interval of the key that continues with abbreviation, unless a bound does too.
+func (x *boundIndex) findInterval(abbreviation uint64) (interval int, isCertain bool) {
+	count := countBelow(x.abbreviations, abbreviation)
+	return x.first + count, count == len(x.abbreviations) || x.abbreviations[count] != abbreviation
 }
