@@ -14,6 +14,10 @@ func FuzzApply(f *testing.F) {
 	target := newTestReplica(f, 2)
 	source.commit(source.encodeNew(newPut("k", "1"), newIncrement("k", 1)))
 	source.commit(EncodeRaiseRevision(9))
+	source.commit(source.encodeNew(
+		newCommit(newInsert("a", "1"), newIncrement("k", 1)), newPrepare(newID(1), withTTL(newPut("l", "1"), 9)),
+		newPrepare(newID(1), newGet("m")), newDecision(newID(1), "l"), newFinish(newID(1), "m", 0), newResolve(newID(2)),
+	))
 	moveSpan(source, target, newSpan("k", ""), 2)
 	for _, entry := range append(source.log, target.log...) {
 		f.Add(entry.Data)

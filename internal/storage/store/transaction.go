@@ -42,6 +42,7 @@ func (t *transactionApplier) runOperation() (isFinal bool, err error) {
 	case !s.transactions.MayCommit(transaction.ID, s.logTime):
 		return t.refuse(wire.StatusAborted), nil
 	}
+	startReadBytes := t.readBytes
 	t.runner.Begin(&t.operation.Operation, s.logTime, s.revision)
 	t.runner.AddPreparedResults(transaction)
 	blocker, err := t.runSteps()
@@ -57,6 +58,8 @@ func (t *transactionApplier) runOperation() (isFinal bool, err error) {
 		return t.refuse(wire.StatusOverloaded), nil
 	}
 	result := t.runner.GetResult()
+	// Gets of what earlier steps have written read nothing, but their results can be a thousand times larger.
+	t.readBytes = max(t.readBytes, startReadBytes+len(result.Value))
 	t.counters.add(t.operation.Opcode, result.Status)
 	t.responses.outcome.Results = result.Append(t.responses.outcome.Results)
 	return true, nil

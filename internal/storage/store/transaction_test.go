@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -173,6 +174,15 @@ func TestResultsBeyondTheLimitChangeNothing(t *testing.T) {
 	idempotent.IdempotencyKey = []byte("its record would exceed what a handoff copies")
 	require.Equal(t, wire.StatusValueTooLarge, r.write(idempotent).Status)
 	require.False(t, r.read(newGet("written")).Found)
+}
+
+func TestResultsOfOneEntryAreBounded(t *testing.T) {
+	r := newTestReplica(t, 1)
+	steps := slices.Repeat([]wire.Operation{newGet("k")}, 1000)
+	steps[0] = newPut("k", strings.Repeat("v", 4000))
+	outcome := r.commit(r.encodeNew(slices.Repeat([]wire.Operation{newCommit(steps...)}, 10)...))
+	require.Less(t, len(outcome.Results), maxEntryReadBytes+wire.MaxEncodedTransactionSize)
+	require.NotEmpty(t, outcome.Unserved)
 }
 
 func TestCommitChecksTheOwnershipOfEveryKey(t *testing.T) {
