@@ -62,6 +62,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A route has been moving for over ten minutes, and cannot be split meanwhile.
+      - alert: HollowbrookTransactionStuck
+        expr: hollowbrook_node_abandoned_transactions > 0 and hollowbrook_node_is_leader == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot end abandoned transactions, so some keys may stay locked."
       - alert: HollowbrookShedding
         expr: rate(hollowbrook_node_refused_operations_total{status="overloaded"}[1m]) > 0
         for: 2m

@@ -71,6 +71,8 @@ func (r *replica) collectTransactions(out metricWriter, lockWaitCount uint64) {
 	out.writeGauge("intents", "Locks that two-phase commits hold on keys.", float64(stats.IntentCount))
 	out.writeGauge("intent_bytes", "Size of the intents.", float64(stats.IntentBytes))
 	out.writeGauge("commit_records", "Committed transactions that may still have intents.", float64(stats.CommitCount))
+	out.writeGauge("abandoned_transactions", "Intents and commit records that are older than half a second.",
+		float64(r.resolver.resolver.CountAbandoned()))
 	out.writeCounter("lock_waits_total", "Operations that waited for the lock of a transaction.", lockWaitCount)
 	for _, status := range [...]wire.Status{
 		wire.StatusOK, wire.StatusConditionFailed, wire.StatusOutOfBounds, wire.StatusOverflow, wire.StatusNotInteger,

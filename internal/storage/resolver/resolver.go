@@ -8,6 +8,7 @@ package resolver
 
 import (
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
@@ -51,6 +52,7 @@ type Resolver struct {
 	// nextWarningTime limits the log to one message for each operationTimeout.
 	nextWarningTime time.Duration
 	isClosed        bool
+	abandonedCount  atomic.Int64
 }
 
 // Start returns a resolver that polls until Close. It may be called from any goroutine.
@@ -68,6 +70,9 @@ func (r *Resolver) Close() {
 	}
 }
 
+// CountAbandoned returns the old intents and commit records at the last poll. It may be called from any goroutine.
+func (r *Resolver) CountAbandoned() int { return int(r.abandonedCount.Load()) }
+
 // poll also runs on a follower, so that a new leader knows the age of what it inherits.
 func (r *Resolver) poll() {
 	if r.isClosed {
@@ -78,6 +83,7 @@ func (r *Resolver) poll() {
 	copy(r.serials[:], r.serials[1:])
 	r.serials[pollsPerDelay-1] = lastSerial
 	count := len(backlog.Intents) + len(backlog.Commits)
+	r.abandonedCount.Store(int64(count))
 	if count == 0 || !r.config.IsLeader() {
 		return
 	}

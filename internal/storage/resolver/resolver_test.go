@@ -23,6 +23,7 @@ type harness struct {
 	t        *testing.T
 	world    *simworld.World
 	table    *transactions.Table
+	resolver *Resolver
 	isLeader bool
 	// pending has the unanswered operations by their description.
 	pending map[string]func(*wire.Result, error)
@@ -34,7 +35,7 @@ func newHarness(t *testing.T) *harness {
 		pending: map[string]func(*wire.Result, error){},
 	}
 	process := h.world.NewProcess("node", transport.RoleNode)
-	Start(Config{
+	h.resolver = Start(Config{
 		Platform: process, Executor: process.NewExecutor("resolver"), Logger: slog.New(slog.DiscardHandler),
 		IsLeader: func() bool { return h.isLeader },
 		ListBacklog: func(last transactions.Serial) (transactions.Backlog, transactions.Serial) {
@@ -81,6 +82,7 @@ func TestCommitRecordIsForgottenOnlyAfterEveryFinish(t *testing.T) {
 	h.table.AddCommit(transactions.CommitRecord{ID: testID, Anchor: []byte("anchor"), Participants: participants, Time: 7})
 	h.world.RunFor(time.Second)
 	require.Empty(t, h.pending)
+	require.Equal(t, 1, h.resolver.CountAbandoned())
 
 	h.isLeader = true
 	h.world.RunFor(pollInterval)
