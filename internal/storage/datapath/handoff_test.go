@@ -229,3 +229,15 @@ func TestCloseRefusesQueuedWrites(t *testing.T) {
 	c.send(1, newPut("a", "2"))
 	require.Equal(t, []wire.Status{wire.StatusNotLeader, wire.StatusNotLeader}, c.getStatuses(1))
 }
+
+func TestCutRedirectsOperationsThatWaitForAFetch(t *testing.T) {
+	_, target := startImport(t)
+	c := target.connect("client", transport.RoleWrite)
+	sequence := c.send(2, newGet("a"))
+	target.serve()
+	target.applyRoutes(
+		keyspace.Route{Span: keyspace.Span{End: []byte("m")}, ID: 3, Generation: 3, Group: 2},
+		keyspace.Route{Span: keyspace.Span{Start: []byte("m")}, ID: 4, Generation: 3, Group: 2})
+	target.serve()
+	require.Equal(t, wire.StatusRedirect, c.results[sequence].Status)
+}

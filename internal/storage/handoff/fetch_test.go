@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/handoff"
 )
 
@@ -98,4 +99,21 @@ func TestSweepProceedsWhileFetchesWaitForTheDisk(t *testing.T) {
 	})
 	m.world.RunFor(200 * time.Millisecond)
 	require.Greater(t, len(m.target.parts), 200)
+}
+
+// The operations of such a request may be in several pieces, which share the new generation.
+func TestFetchRequestFromBeforeACutProvesNothing(t *testing.T) {
+	m := startPacedMove(t)
+	key := []byte("absent")
+	m.target.services[0].Fetch(handoff.FetchRequest{
+		Key: key, Generation: 2, Operations: key, Done: func(keyspace.Generation) { require.Fail(t, "the fetch has ended") },
+	})
+	pieces := []keyspace.Route{
+		{Span: keyspace.Span{End: formatKey(1000)}, ID: 8, Generation: 3, Group: 2},
+		{Span: keyspace.Span{Start: formatKey(1000)}, ID: 9, Generation: 3, Group: 2},
+	}
+	update := &pb.RouteUpdate{Version: 3, Routes: pb.NewRoutes(pieces)}
+	m.target.state, _ = m.target.state.Apply(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Update{Update: update}})
+	m.waitForSourceReport(t, pb.HandoffReport_DELETED)
+	require.Len(t, m.target.parts, 2048)
 }

@@ -100,7 +100,7 @@ func (m *model) checkOwners() (servedCount int) {
 func (m *model) readValue(group keyspace.GroupID, key byte) (value byte, found bool) {
 	spanState := m.states[group].Find([]byte{key})
 	value, found = m.data[group][key]
-	if found || !spanState.HasOrigin() || spanState.Imported.Contains([]byte{key}) {
+	if found || spanState.Phase == ownership.Owned || !spanState.HasOrigin() || spanState.Imported.Contains([]byte{key}) {
 		return value, found
 	}
 	origin := spanState.Origin
@@ -291,13 +291,16 @@ func (m *model) runRound() {
 	m.deliverNew(m.sendReports)
 }
 
-// transferOwnership runs every handoff up to its Acquire, so that the next change can supersede it.
+// transferOwnership runs every handoff up to its Acquire or Abort, so that the next change can supersede it.
 func (m *model) transferOwnership() {
 	for group := keyspace.GroupID(1); group <= groupCount; group++ {
 		m.deliverNew(func() { m.sendUpdate(group) })
 	}
 	for route := range m.routes.All() {
 		if route.IsMoving() {
+			if rapid.IntRange(0, 3).Draw(m.t, "cancel") == 3 {
+				m.apply(route.SourceGroup, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Cancel{Cancel: pb.NewRoute(route)}})
+			}
 			m.deliverNew(func() { m.release(route) })
 		}
 	}

@@ -86,3 +86,20 @@ func newNumberedIncrement(number int) wire.Operation {
 	increment.IdempotencyKey = []byte(strconv.Itoa(number))
 	return increment
 }
+
+func TestSpanIsReleasedOnlyWithItsResults(t *testing.T) {
+	source := newTestReplica(t, 1)
+	entry := source.encodeNew(newIncrement("k", 1))
+	expected := source.commit(entry).Results
+	first := prepareHandoff(source, newTestReplica(t, 2), keyspace.Span{}, 2)
+	first.transferOwnership()
+	second := prepareHandoff(first.target, newTestReplica(t, 3), keyspace.Span{}, 3)
+	second.origin = first
+	first.target.applyRoute(second.route)
+	require.Empty(t, second.release())
+	require.False(t, first.target.Ownership().HasRefused(second.route))
+	first.importResults(1)
+	second.transferOwnership()
+	second.importAll(1)
+	require.Equal(t, expected, second.target.commit(entry).Results)
+}

@@ -398,8 +398,9 @@ func (h *testHandoff) importResults(maxBytes int) {
 		chunk, err := h.source.ExportResults(h.route.Generation, h.route.Span, cursor, maxBytes)
 		require.NoError(h.target.t, err)
 		cursor = chunk.Cursor
+		generation := h.target.Ownership().Find(h.route.Start).Generation // A later route may have superseded h.
 		command := &pb.ImportCommand{
-			Generation: uint64(h.route.Generation), Interval: pb.NewSpan(h.route.Span), Data: chunk.Data, Cursor: cursor,
+			Generation: uint64(generation), Interval: pb.NewSpan(h.route.Span), Data: chunk.Data, Cursor: cursor,
 			IsResults: true,
 		}
 		tag := h.target.commitOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: command}})
