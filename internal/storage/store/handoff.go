@@ -33,7 +33,9 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 	next, effect := s.ownership.Apply(&command)
 	switch effect.Action {
 	case ownership.ActionRelease:
-		if isProposer {
+		if isFence := next != s.ownership; isFence && !s.transactions.CanMove(effect.Span) {
+			a.rejection = errTooManyIntents
+		} else if isProposer {
 			a.releaseRecord = s.encodeReleaseRecord(effect.Span)
 		}
 	case ownership.ActionAcquire:

@@ -117,7 +117,7 @@ type Responder interface {
 type Completer interface {
 	// Complete runs on the apply executor after the store is unlocked. releaseRecord is set if the
 	// entry's effect was [ownership.ActionRelease]. err is set if an ownership command had no
-	// effect because its release record or data is malformed.
+	// effect because its release record or data is malformed, or its span cannot move yet.
 	Complete(releaseRecord []byte, err error)
 }
 

@@ -1,11 +1,16 @@
 package store
 
 import (
+	"errors"
+
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/transactions"
 )
+
+// errTooManyIntents rejects a release. The span stays with its source, where its transactions can still end.
+var errTooManyIntents = errors.New("the span has too many unfinished transactions to move")
 
 // LockedOperations is an encoded operation or chain that did not run because Key has an intent.
 type LockedOperations struct {

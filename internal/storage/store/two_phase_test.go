@@ -292,6 +292,27 @@ func TestFullTableRefusesNewWorkAndKeepsTheOld(t *testing.T) {
 	require.Equal(t, r.now, r.resolve(newID(0)))
 }
 
+// A released span is frozen, so one whose record fits in no log entry would never be served again.
+func TestSpanWithTheIntentsOfTwoFullTablesWaitsToMove(t *testing.T) {
+	source := newTestReplica(t, 1)
+	target := newTestReplica(t, 2)
+	moveSpan(source, target, newSpan("m", ""), 2)
+	value := strings.Repeat("v", wire.MaxValueSize)
+	const intentCount = 15
+	for index := range intentCount {
+		source.requireStatus(wire.StatusOK, newPrepare(newID(1), newPut("a"+strconv.Itoa(index), value)))
+		target.requireStatus(wire.StatusOK, newPrepare(newID(1), newPut("z"+strconv.Itoa(index), value)))
+	}
+	moveSpan(target, source, newSpan("m", ""), 3)
+	handoff := prepareHandoff(source, target, keyspace.Span{}, 4)
+	require.Nil(t, handoff.release())
+	for index := range intentCount {
+		source.requireStatus(wire.StatusOK, newFinish(newID(1), "a"+strconv.Itoa(index), 0))
+	}
+	handoff.transferOwnership()
+	require.Equal(t, intentCount, target.GetTransactionStats().IntentCount)
+}
+
 func TestDigestCoversTransactions(t *testing.T) {
 	computeHash := func(prepare wire.Operation) uint64 {
 		r := newTestReplica(t, 1)

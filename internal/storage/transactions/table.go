@@ -19,10 +19,15 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-// The limits are part of the log format. A move is never refused, so it may take a table beyond them.
+// The limits are part of the log format. An acquired span is never refused, so it may take a table beyond them.
 const (
 	maxIntentBytes = 16 << 20
 	maxCommitBytes = 8 << 20
+	// maxMovedBytes bounds the state of one span in a release record. With the sessions, that record must fit in one
+	// log entry of 32 MiB, or its span could never be acquired.
+	maxMovedBytes = 20 << 20
+	// abortSize is the most that an aborted ID adds to an encoding.
+	abortSize = 19
 	// entryOverhead is about the memory of an intent or commit record apart from its byte strings.
 	entryOverhead = 192
 	// maxAbortCount bounds the aborted IDs. The oldest of more raises the floor.
@@ -342,6 +347,26 @@ func (t *Table) ListBacklog(last Serial, isOwned func(key []byte) bool) (backlog
 		return record.serial <= last && isOwned(record.Anchor)
 	})
 	return backlog
+}
+
+// CanMove reports whether the state of span is small enough for a release record.
+func (t *Table) CanMove(span keyspace.Span) bool {
+	size := t.aborts.Len() * abortSize
+	if size+t.intentBytes+t.commitBytes <= maxMovedBytes {
+		return true
+	}
+	for _, record := range t.commits {
+		if span.Contains(record.Anchor) {
+			size += record.getSize()
+		}
+	}
+	t.visitLocks(span, func(l *lock) bool {
+		for _, intent := range l.intents {
+			size += intent.getSize()
+		}
+		return size <= maxMovedBytes
+	})
+	return size <= maxMovedBytes
 }
 
 // DeleteSpan removes the intents and commit records of span.
