@@ -1,20 +1,28 @@
 #!/usr/bin/env python3
-"""Prints the relief of a result of "hollowbrook workload run --json", which it reads from standard input."""
+"""Summarizes a result of "hollowbrook workload run --json", which it reads from standard input."""
 import json
 import sys
 
-document = json.load(sys.stdin)
-for stream in document["streams"]:
+CLEAN_P99_MS = 50
+
+
+def describe_stream(stream):
     seconds = stream["seconds"]
-    reliefs = [(episode["start_ms"], episode["time_to_relief_ms"]) for episode in stream.get("episodes") or []]
-    print(f"{stream['name']}: failed {stream['failed']}, clean {stream['clean_seconds']}/{len(seconds)},",
-          f"worst second {max(second['p99_ms'] for second in seconds):.0f} ms,",
-          f"worst 100 ms {max(stream['ticks']['p99_ms']):.0f} ms, (start, relief) {reliefs[:4]}")
-if len(sys.argv) > 2:
-    ticks = document["streams"][-1]["ticks"]["p99_ms"][int(sys.argv[1]):int(sys.argv[2])]
-    print("p99 of each 100 ms:", *(round(p99_ms) for p99_ms in ticks))
+    ticks = stream["ticks"]
+    slow_seconds = [f"{second['second']}:{second['p99_ms']:.0f}" for second in seconds if second["p99_ms"] > CLEAN_P99_MS]
+    slow_ticks = [index for index, p99_ms in enumerate(ticks["p99_ms"]) if p99_ms > CLEAN_P99_MS]
+    reliefs = [episode["time_to_relief_ms"] for episode in stream.get("episodes") or []]
+    return (f"  {stream['name']}: {stream['failed']} of {stream['scheduled']} failed; {stream['clean_seconds']}/{len(seconds)} clean;"
+            f" worst second {max(second['p99_ms'] for second in seconds):.0f} ms, 100 ms {max(ticks['p99_ms']):.0f} ms;"
+            f" relief {reliefs[:2]}; slow seconds {' '.join(slow_seconds[:8])}; slow ticks {slow_ticks[:8]}")
+
+
+document = json.load(sys.stdin)
+for played in document["streams"]:
+    print(describe_stream(played))
 changes = [decision for decision in document["decisions"] if decision["action"] != "skip"]
-print(len(changes), "changes:", *(f"{change['at_s']}s/{change.get('piece_count')}" for change in changes[:6]))
-generator = document["generator"]
-print("generator late in seconds", generator.get("limited_seconds") or [], "lag p99", generator["lag_p99_ms"], "ms;",
-      "check", (document.get("check") or {}).get("passed"))
+print(f"  {len(changes)} changes at {[change['at_s'] for change in changes[:5]]};",
+      f"generator late in {len(document['generator'].get('limited_seconds') or [])} s;",
+      f"check {(document.get('check') or {}).get('passed')}")
+print("  stage p99:", *(f"{stage['class'][0]}.{stage['stage']}={stage['p99_ms']:.0f}" for stage in document.get("stages") or []
+                        if stage["p99_ms"] >= 5))
