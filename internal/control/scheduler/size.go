@@ -21,8 +21,7 @@ type demand struct {
 func (r *round) sizeDemand(source *groupState) demand {
 	f := &source.forecast
 	sized := demand{capacity: source.capacity, optimism: 1}
-	// A trend is trusted in proportion to how long it has lasted.
-	sized.extra = f.slope * r.SizingHorizon.Seconds() * f.trendLength.Seconds() / r.TrendLength.Seconds()
+	sized.extra = r.extrapolate(f, r.SizingHorizon)
 	if f.backlog >= r.MaxExcess.Seconds()/2 {
 		// A stall within the evidence must not make the demand infinite.
 		sized.capacity = min(source.capacity, max(f.throughput, f.level/(2*r.BacklogMargin)))

@@ -94,10 +94,7 @@ func (p *reliefPlanner) explainLackOfTargets() Reason {
 
 // getOccupancy returns the target's utilization, with the load that has not left it yet and its own trend.
 func (p *reliefPlanner) getOccupancy(next target) float64 {
-	load := next.load + next.windows.getLatest().leavingLoad
-	if next.forecast.trendLength == p.TrendLength {
-		load += next.forecast.slope * p.ReactionHorizon.Seconds()
-	}
+	load := next.load + next.windows.getLatest().leavingLoad + p.extrapolate(&next.forecast, p.ReactionHorizon)
 	occupancy := load / max(next.capacity, min(p.optimism*next.capacity, p.getFullLoad(next.groupState)))
 	if next.hasSimilarLoad {
 		occupancy = max(occupancy, load/p.capacity/p.optimism)

@@ -110,7 +110,11 @@ func generateBursts(seed uint64) string {
 }
 
 func TestRandomBurstsCauseFewChangesAndNoReversal(t *testing.T) {
+	seeds := []uint64{154} // A burst rises on the source and on all its targets.
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			text := generateBursts(seed)
