@@ -119,9 +119,7 @@ func (c *Client) startOperation(ctx context.Context, operation wire.Operation, o
 	future := &Future{completion: completion{ctx: ctx, done: make(chan struct{})}, opcode: operation.Opcode}
 	deadline, err := c.getDeadline(ctx)
 	if len(options) > 0 {
-		var optionError error
-		operation, optionError = applyOptions(operation, 1<<operation.Opcode, options)
-		err = cmp.Or(optionError, err)
+		err = cmp.Or(applyOptions(&operation, 1<<operation.Opcode, options), err)
 	}
 	if err == nil {
 		err = c.engine.Submit(&operation, deadline, future.complete, 0)

@@ -40,8 +40,8 @@ const (
 	kindExpiry
 )
 
-// applyOptions returns operation as options modify it. Each option must suit target.
-func applyOptions(operation wire.Operation, target opcodeSet, options []Option) (wire.Operation, error) {
+// applyOptions modifies operation by options, each of which must suit target.
+func applyOptions(operation *wire.Operation, target opcodeSet, options []Option) error {
 	var kinds optionKind
 	for _, option := range options {
 		problem := option.problem
@@ -52,18 +52,18 @@ func applyOptions(operation wire.Operation, target opcodeSet, options []Option) 
 			problem = "a write takes at most one condition and one expiry option"
 		}
 		if problem != "" {
-			return operation, newInvalidError("option %s: %s", option.name, problem)
+			return newInvalidError("option %s: %s", option.name, problem)
 		}
 		kinds |= option.kind
-		option.apply(&operation)
+		option.apply(operation)
 	}
 	if operation.HasLowerBound && operation.HasUpperBound && operation.LowerBound > operation.UpperBound {
-		return operation, newInvalidError("lower bound %d exceeds upper bound %d", operation.LowerBound, operation.UpperBound)
+		return newInvalidError("lower bound %d exceeds upper bound %d", operation.LowerBound, operation.UpperBound)
 	}
 	if operation.AttemptAge != 0 && len(operation.IdempotencyKey) == 0 {
-		return operation, newInvalidError("option WithFirstAttempt needs WithIdempotencyKey")
+		return newInvalidError("option WithFirstAttempt needs WithIdempotencyKey")
 	}
-	return operation, nil
+	return nil
 }
 
 func newInvalidError(format string, values ...any) error {

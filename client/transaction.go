@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -22,43 +25,39 @@ const (
 // Operation is one key's part of a transaction. It refers to the values that it was made from until
 // [Client.Transact] or [Client.TransactAsync] has returned, and may be used in many transactions.
 type Operation struct {
-	operation wire.Operation
+	operation *wire.Operation
 	// err describes an invalid option.
 	err error
 }
 
-func newOperation(operation wire.Operation, key string, options []Option) Operation {
-	operation.Key = []byte(key)
-	if len(options) == 0 {
-		return Operation{operation: operation}
-	}
-	operation, err := applyOptions(operation, 1<<operation.Opcode, options)
-	return Operation{operation: operation, err: err}
+func newOperation(operation *wire.Operation, key string, options []Option) Operation {
+	operation.Key = unsafe.Slice(unsafe.StringData(key), len(key)) // Nothing writes to it.
+	return Operation{operation: operation, err: applyOptions(operation, 1<<operation.Opcode, options)}
 }
 
 // Get reads key, optionally under a condition. An absent key is no failure: see [Result.Found].
 func Get(key string, options ...Option) Operation {
-	return newOperation(wire.Operation{Opcode: wire.OpGet}, key, options)
+	return newOperation(&wire.Operation{Opcode: wire.OpGet}, key, options)
 }
 
 // Check requires condition of key. Its result has no value.
 func Check(key string, condition Option) Operation {
-	return newOperation(wire.Operation{Opcode: wire.OpGet, Flags: wire.FlagOmitValues}, key, []Option{condition})
+	return newOperation(&wire.Operation{Opcode: wire.OpGet, Flags: wire.FlagOmitValues}, key, []Option{condition})
 }
 
 // Put is [Client.Put] as part of a transaction.
 func Put(key string, value []byte, options ...Option) Operation {
-	return newOperation(wire.Operation{Opcode: wire.OpPut, Value: value}, key, options)
+	return newOperation(&wire.Operation{Opcode: wire.OpPut, Value: value}, key, options)
 }
 
 // Delete is [Client.Delete] as part of a transaction.
 func Delete(key string, options ...Option) Operation {
-	return newOperation(wire.Operation{Opcode: wire.OpDelete}, key, options)
+	return newOperation(&wire.Operation{Opcode: wire.OpDelete}, key, options)
 }
 
 // Increment is [Client.Increment] as part of a transaction.
 func Increment(key string, delta int64, options ...Option) Operation {
-	return newOperation(wire.Operation{Opcode: wire.OpIncrement, Options: wire.Options{Delta: delta}}, key, options)
+	return newOperation(&wire.Operation{Opcode: wire.OpIncrement, Options: wire.Options{Delta: delta}}, key, options)
 }
 
 // Expire is [Client.Expire] as part of a transaction. An absent key is a failure only with [IfPresent].
@@ -68,7 +67,7 @@ func Expire(key string, ttl time.Duration, options ...Option) Operation {
 
 // Persist is [Client.Persist] as part of a transaction. An absent key is a failure only with [IfPresent].
 func Persist(key string, options ...Option) Operation {
-	return newOperation(wire.Operation{Opcode: wire.OpExpire}, key, options)
+	return newOperation(&wire.Operation{Opcode: wire.OpExpire}, key, options)
 }
 
 // Transact applies all of operations at one instant, or none of them, and returns their results in order. Their
@@ -89,43 +88,55 @@ func (c *Client) Transact(ctx context.Context, operations []Operation, options .
 func (c *Client) TransactAsync(ctx context.Context, operations []Operation, options ...Option) *TransactionFuture {
 	future := &TransactionFuture{completion: completion{ctx: ctx, done: make(chan struct{})}}
 	deadline, contextError := c.getDeadline(ctx)
-	transaction, err := buildTransaction(operations, options)
-	err = cmp.Or(err, contextError)
+	transaction := transactionPool.Get().(*coordinator.Transaction)
+	err := cmp.Or(fillTransaction(transaction, operations, options), contextError)
 	if err == nil {
-		future.operations = transaction.Operations
+		future.operations = slices.Clone(operations)
 		future.isWrite = !transaction.IsReadOnly()
-		err = c.coordinator.Submit(&transaction, deadline, future.complete, 0)
+		err = c.coordinator.Submit(transaction, deadline, future.complete, 0)
 	}
+	clear(transaction.Operations)
+	*transaction = coordinator.Transaction{Operations: transaction.Operations[:0]}
+	transactionPool.Put(transaction)
 	if err != nil {
 		future.complete(0, nil, err)
 	}
 	return future
 }
 
-func buildTransaction(operations []Operation, options []Option) (transaction coordinator.Transaction, err error) {
+var transactionPool = sync.Pool{New: func() any { return new(coordinator.Transaction) }}
+
+// fillTransaction sets the fields of transaction, which is empty.
+func fillTransaction(transaction *coordinator.Transaction, operations []Operation, options []Option) error {
+	if len(operations) > MaxTransactionOperations {
+		return newInvalidError("transaction has %d operations, the limits are %d operations and %d keys",
+			len(operations), MaxTransactionOperations, MaxTransactionKeys)
+	}
 	if len(options) > 0 {
-		whole, err := applyOptions(wire.Operation{}, transactionOnly, options)
-		if err != nil {
-			return transaction, err
+		var whole wire.Operation
+		if err := applyOptions(&whole, transactionOnly, options); err != nil {
+			return err
 		}
 		transaction.IdempotencyKey = whole.IdempotencyKey
 		transaction.AttemptAge = whole.AttemptAge
 	}
-	transaction.Operations = make([]wire.Operation, len(operations))
-	for index := range operations {
-		if err := operations[index].err; err != nil {
-			return transaction, fmt.Errorf("%w (operation %d)", err, index)
+	for index, operation := range operations {
+		switch {
+		case operation.err != nil:
+			return fmt.Errorf("%w (operation %d)", operation.err, index)
+		case operation.operation == nil:
+			return newInvalidError("operation %d is the zero value", index)
 		}
-		transaction.Operations[index] = operations[index].operation
+		transaction.Operations = append(transaction.Operations, *operation.operation)
 	}
-	return transaction, nil
+	return nil
 }
 
 // TransactionFuture is a transaction in progress.
 type TransactionFuture struct {
 	completion
 	// Only the opcodes and keys of operations are read, because the values belong to the caller.
-	operations []wire.Operation
+	operations []Operation
 	isWrite    bool
 	results    []Result
 }
@@ -149,12 +160,12 @@ func (f *TransactionFuture) complete(_ uint64, outcome *coordinator.Outcome, err
 	case outcome.Status == wire.StatusOK:
 		f.results = make([]Result, len(outcome.Results))
 		for index := range f.results {
-			f.results[index] = convertResult(f.operations[index].Opcode, &outcome.Results[index])
+			f.results[index] = convertResult(f.operations[index].operation.Opcode, &outcome.Results[index])
 		}
 	case outcome.FailedIndex < 0:
 		f.err = convertStatus(outcome.Status)
 	default:
-		failed := &f.operations[outcome.FailedIndex]
+		failed := f.operations[outcome.FailedIndex].operation
 		f.err = &OperationError{
 			Index: outcome.FailedIndex, Key: string(failed.Key), Result: convertResult(failed.Opcode, &outcome.Failure),
 			err: convertStatus(outcome.Status),

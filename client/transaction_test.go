@@ -32,6 +32,8 @@ func TestInvalidTransactionsAreRefusedWithoutACluster(t *testing.T) {
 	store := newClient(t, client.Config{Endpoints: []string{"127.0.0.1:1"}, Direct: true})
 	for message, operations := range map[string][]client.Operation{
 		"has 0 operations":                  nil,
+		"has 1025 operations":               make([]client.Operation, client.MaxTransactionOperations+1),
+		"operation 0 is the zero value":     {{}},
 		"has 129 keys, the limit is 128":    newPuts("", client.MaxTransactionKeys+1, nil),
 		"bytes of keys and values":          newPuts("", 4, make([]byte, client.MaxValueSize)),
 		"suit this operation (operation 1)": {client.Get("a"), client.Delete("b", client.WithTTL(time.Second))},
