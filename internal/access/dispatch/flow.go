@@ -5,10 +5,17 @@ import (
 	"time"
 )
 
+// flowKey separates the operations of two-phase commits from their caller's others. Behind a long backlog of those,
+// each would wait until leaders had aborted its transaction.
+type flowKey struct {
+	caller     *Caller
+	isTwoPhase bool
+}
+
 // flow is one caller's part of a route's backlog.
 type flow struct {
-	queue  *routeQueue
-	caller *Caller
+	queue *routeQueue
+	key   flowKey
 	// The waiting calls, in the order in which they are sent: those that were sent before, the others
 	// that the group has counted as offered load, and the rest.
 	retried, counted, uncounted callList
@@ -16,8 +23,8 @@ type flow struct {
 	isLIFO bool
 }
 
-func newFlow(queue *routeQueue, caller *Caller) *flow {
-	f := &flow{queue: queue, caller: caller}
+func newFlow(queue *routeQueue, key flowKey) *flow {
+	f := &flow{queue: queue, key: key}
 	for _, list := range f.getLists() {
 		list.flow = f
 	}

@@ -76,7 +76,7 @@ func (e *Engine) queueOnRoute(c *call, route *cachedRoute) {
 	if route.group == nil {
 		route.group = e.getGroup(route.ServingGroup())
 	}
-	if c.getOpcode().IsTransactional() && c.holdsLock() {
+	if c.holdsLock() {
 		route.group.hasLockHolder = true
 	}
 	c.route = route

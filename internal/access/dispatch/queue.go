@@ -1,6 +1,10 @@
 package dispatch
 
-import "time"
+import (
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
 
 const (
 	maxInFlightLimit = 16 << 10
@@ -36,7 +40,7 @@ type routeQueue struct {
 	isActive bool
 	// turns has each value of flows once, in the order in which they send. Some may be empty.
 	turns fifo[*flow]
-	flows map[*Caller]*flow
+	flows map[flowKey]*flow
 	// backlog is the number of calls in flows.
 	backlog int
 
@@ -57,7 +61,7 @@ type routeQueue struct {
 // getQueue returns the queue of r, which it creates if necessary.
 func (r *cachedRoute) getQueue() *routeQueue {
 	if r.queue == nil {
-		r.queue = &routeQueue{route: r, inFlightLimit: maxInFlightLimit, flows: map[*Caller]*flow{}}
+		r.queue = &routeQueue{route: r, inFlightLimit: maxInFlightLimit, flows: map[flowKey]*flow{}}
 	}
 	return r.queue
 }
@@ -84,14 +88,15 @@ func (r *cachedRoute) hasCapacity() bool {
 }
 
 func (q *routeQueue) pushCall(c *call) {
-	if turns := q.turns.getItems(); len(turns) == 1 && turns[0].caller == c.caller {
+	key := flowKey{caller: c.caller, isTwoPhase: wire.IsTwoPhase(c.encoded)}
+	if turns := q.turns.getItems(); len(turns) == 1 && turns[0].key == key {
 		turns[0].pushCall(c)
 		return
 	}
-	f := q.flows[c.caller]
+	f := q.flows[key]
 	if f == nil {
-		f = newFlow(q, c.caller)
-		q.flows[c.caller] = f
+		f = newFlow(q, key)
+		q.flows[key] = f
 		q.turns.pushBack(f)
 	}
 	f.pushCall(c)
@@ -103,7 +108,7 @@ func (q *routeQueue) getNextFlow() *flow {
 		if f := q.turns.getItems()[0]; f.getBacklog() > 0 {
 			return f
 		}
-		delete(q.flows, q.turns.popFront().caller)
+		delete(q.flows, q.turns.popFront().key)
 	}
 	return nil
 }

@@ -8,14 +8,10 @@ func (c *call) getOpcode() wire.Opcode { return wire.Opcode(c.encoded[0]) }
 // because the calls in the backlog may be waiting for the lock that it releases.
 func (c *call) isExemptFromBacklog() bool { return !c.wasSent && c.getOpcode().IsCleanup() }
 
-// holdsLock reports whether a key stays locked until c has run: c is the second phase of a commit, or a finish.
+// holdsLock reports whether a key stays locked until c has run.
 func (c *call) holdsLock() bool {
-	if opcode := c.getOpcode(); opcode != wire.OpCommit {
-		return opcode == wire.OpFinish
-	}
-	var transaction wire.Transaction
-	_ = transaction.Decode(wire.GetValue(c.encoded)) // It was validated at submission.
-	return !transaction.ID.IsZero()
+	opcode := c.getOpcode()
+	return opcode == wire.OpFinish || opcode == wire.OpCommit && wire.IsTwoPhase(c.encoded)
 }
 
 // crossGroupFilter answers a transaction of one phase whose keys are on several groups by the route cache, as

@@ -111,3 +111,24 @@ func TestAFinishDoesNotLingerBehindTheCallsThatWaitForIt(t *testing.T) {
 	c.waitForOutcomes()
 	require.Less(t, finish.latency, maxLinger/3)
 }
+
+func TestASecondPhaseDoesNotWaitForItsCallersBacklog(t *testing.T) {
+	f := newFakeCluster(t, 1)
+	c := f.newConnectedClient()
+	var nextServiceTime time.Duration
+	f.refuse = func(keyspace.GroupID, *wire.Operation) wire.Status {
+		if f.world.Now() < nextServiceTime {
+			return wire.StatusOverloaded
+		}
+		nextServiceTime = f.world.Now() + time.Millisecond
+		return 0
+	}
+	for range 1000 {
+		c.submitIncrement("warm")
+	}
+	f.world.RunFor(100 * time.Millisecond)
+	commit := c.submitOperation(newCommit(wire.TransactionID{Birth: 1}, "warm"))
+	c.waitForOutcomes()
+	require.NoError(t, commit.err)
+	require.Less(t, commit.latency, 100*time.Millisecond)
+}

@@ -30,6 +30,12 @@ func GetValue(operation []byte) []byte {
 	return operation[start : start+int(size)]
 }
 
+// IsTwoPhase reports whether a valid encoded operation has a [Transaction] with an ID.
+func IsTwoPhase(operation []byte) bool {
+	// The lowest bit of the mask is in the first byte of its varint.
+	return Opcode(operation[0]).IsTransactional() && GetValue(operation)[0]&transactionHasID != 0
+}
+
 // GetFlags returns the flags of a valid encoded operation.
 func GetFlags(operation []byte) Flags { return Flags(operation[1]) &^ flagExtended }
 
