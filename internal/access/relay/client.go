@@ -152,7 +152,8 @@ func (c *Client) Submit(
 	if c.isClosed {
 		return &dispatch.Error{Cause: dispatch.ErrClosed}
 	}
-	if c.calls.byteCount >= c.config.MaxPendingBytes || c.sender.isQueueFull(deadline-now, now) {
+	isQueueFull := c.sender.isQueueFull(deadline-now, now) && !isTwoPhase(operation)
+	if c.calls.byteCount >= c.config.MaxPendingBytes || isQueueFull {
 		return errOverloaded
 	}
 	submitted := callPool.Get().(*call)
@@ -164,6 +165,10 @@ func (c *Client) Submit(
 	c.scheduleExpiry(deadline, now)
 	c.sender.addCall(submitted, now)
 	return nil
+}
+
+func isTwoPhase(operation *wire.Operation) bool {
+	return operation.Opcode.IsTransactional() && !operation.GetTransaction().ID.IsZero()
 }
 
 // IsDirect reports whether new operations bypass the gateways.
@@ -329,7 +334,7 @@ func (c *Client) expireCalls(now time.Duration) {
 			c.failCall(pending, dispatch.ErrTimeout)
 		}
 	})
-	c.sender.pruneQueue()
+	c.sender.pruneQueues()
 	c.expiryTime = noDeadline
 	c.scheduleExpiry(max(nextDeadline, now+deadlineResolution), now)
 }

@@ -239,3 +239,17 @@ func TestAWriteThatMayHaveAppliedIsResentWithAFlag(t *testing.T) {
 	require.Equal(t, []wire.Flags{0, 0, wire.FlagCounted},
 		[]wire.Flags{g.operations[0].Flags, g.operations[1].Flags, g.operations[2].Flags})
 }
+
+func TestAnOperationOfATwoPhaseCommitPassesTheQueue(t *testing.T) {
+	g := newScriptedGateway(t)
+	g.submit(t, testPut)
+	g.client.sender.inFlightLimit = 1
+	g.client.sender.refusalTime = g.process.Monotonic()
+	g.submit(t, testPut)
+	body := wire.Transaction{ID: wire.TransactionID{Birth: 1}}
+	g.submit(t, wire.Operation{Opcode: wire.OpFinish, Value: body.Append(nil)})
+	require.Len(t, g.operations, 1)
+	g.failLast(errOverloaded)
+	require.Len(t, g.operations, 2)
+	require.Equal(t, wire.OpFinish, g.operations[1].Opcode)
+}

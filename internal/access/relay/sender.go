@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"slices"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
@@ -39,9 +38,10 @@ const (
 // sender moves a client's waiting calls to its current path. Client.mutex guards it.
 type sender struct {
 	client *Client
-	// queue has the sequences of the waiting calls, and of some that have ended.
-	queue         []uint64
-	inFlightCount int
+	// queue has the sequences of the waiting calls, and of some that have ended. The operations of two-phase
+	// commits are in twoPhaseQueue and leave first, because leaders abort a transaction that is slow.
+	queue, twoPhaseQueue []uint64
+	inFlightCount        int
 
 	inFlightLimit, successCount int
 	// refusalTime is when a refusal last cut the in-flight limit, or 0.
@@ -89,8 +89,14 @@ func (s *sender) addCall(submitted *call, now time.Duration) {
 
 func (s *sender) queueCall(pending *call) {
 	pending.isWaiting = true
-	s.queue = append(s.queue, pending.sequence)
+	if wire.IsTwoPhase(pending.encoded) {
+		s.twoPhaseQueue = append(s.twoPhaseQueue, pending.sequence)
+	} else {
+		s.queue = append(s.queue, pending.sequence)
+	}
 }
+
+func (s *sender) countQueued() int { return len(s.queue) + len(s.twoPhaseQueue) }
 
 // requeueCall queues pending for another attempt. The caller runs scheduleFlush afterwards.
 func (s *sender) requeueCall(pending *call) {
@@ -108,13 +114,12 @@ func (s *sender) endAttempt(pending *call) {
 	}
 }
 
-// pruneQueue removes the calls that have ended from the front of the queue.
-func (s *sender) pruneQueue() {
-	index := slices.IndexFunc(s.queue, func(sequence uint64) bool { return s.client.calls.findCall(sequence) != nil })
-	if index < 0 {
-		s.queue = s.queue[:0]
-	} else {
-		s.queue = s.queue[index:]
+// pruneQueues removes the calls that have ended from the front of the queues.
+func (s *sender) pruneQueues() {
+	for _, queue := range [...]*[]uint64{&s.queue, &s.twoPhaseQueue} {
+		for len(*queue) > 0 && s.client.calls.findCall((*queue)[0]) == nil {
+			*queue = (*queue)[1:]
+		}
 	}
 }
 
@@ -159,7 +164,7 @@ func (s *sender) checkProgress(now time.Duration) {
 
 // getSendTime returns the earliest time for the next frame.
 func (s *sender) getSendTime() time.Duration {
-	if s.inFlightCount == 0 || len(s.queue) >= maxSectionLength {
+	if s.inFlightCount == 0 || s.countQueued() >= maxSectionLength {
 		return s.refusalTime + refusalDelay
 	}
 	return max(s.sendTime+getLinger(s.latency), s.refusalTime+refusalDelay)
@@ -168,7 +173,7 @@ func (s *sender) getSendTime() time.Duration {
 func (s *sender) scheduleFlush(now time.Duration) {
 	c := s.client
 	hasPath := c.selector.current != nil && s.inFlightCount < s.inFlightLimit || c.isDirect.Load()
-	if len(s.queue) == 0 || s.isFlushScheduled || !hasPath {
+	if s.countQueued() == 0 || s.isFlushScheduled || !hasPath {
 		return
 	}
 	s.isFlushScheduled = true
@@ -181,7 +186,7 @@ func (s *sender) scheduleFlush(now time.Duration) {
 
 // resume sends the waiting calls, now if they need not wait longer.
 func (s *sender) resume(now time.Duration) {
-	if len(s.queue) > 0 && now >= s.getSendTime() {
+	if s.countQueued() > 0 && now >= s.getSendTime() {
 		s.flush(now)
 	} else {
 		s.scheduleFlush(now)
@@ -196,8 +201,18 @@ func (s *sender) flush(now time.Duration) {
 		return
 	}
 	s.isShedding = s.isShedding && s.isOverloaded(now)
-	takenCount := 0
-	for _, sequence := range s.queue {
+	isEmpty := s.flushQueue(&s.twoPhaseQueue, now) && s.flushQueue(&s.queue, now)
+	s.endFrame(current, now)
+	if !isEmpty && current.conn.QueuedBytes() < maxUnsentBytes {
+		s.scheduleFlush(now)
+	}
+}
+
+// flushQueue takes calls from queue until a limit is reached, and reports whether it has taken all.
+func (s *sender) flushQueue(queue *[]uint64, now time.Duration) bool {
+	c := s.client
+	current := c.selector.current
+	for index, sequence := range *queue {
 		pending := c.calls.findCall(sequence)
 		switch {
 		case pending == nil:
@@ -211,21 +226,16 @@ func (s *sender) flush(now time.Duration) {
 			if s.inFlightLimit < maxInFlightLimit {
 				s.overloadTime = now
 			}
-			s.queue = s.queue[takenCount:]
-			s.endFrame(current, now)
-			if current.conn.QueuedBytes() < maxUnsentBytes {
-				s.scheduleFlush(now)
-			}
-			return
+			*queue = (*queue)[index:]
+			return false
 		case pending.deadline <= now:
 			c.failCall(pending, dispatch.ErrTimeout)
 		default:
 			s.appendCall(current, pending, now)
 		}
-		takenCount++
 	}
-	s.queue = s.queue[:0]
-	s.endFrame(current, now)
+	*queue = (*queue)[:0]
+	return true
 }
 
 func (s *sender) isSocketFull(l *link) bool {
