@@ -187,7 +187,6 @@ func (p *reporter) updateRoutes() {
 	p.sampledState = state
 	p.handoffStarts = handoffStarts
 	p.sampler.SetRoutes(keyspace.NewTable(routes...))
-	p.sampler.SetHasHandoff(len(handoffStarts) > 0)
 }
 
 func (p *reporter) queueWindow(window *pb.LoadWindow) {

@@ -35,8 +35,8 @@ const (
 
 // period is what a leader has served during one timing.ColdWindow.
 type period struct {
-	offered, throughput     float64
-	isCongested, hasHandoff bool
+	offered, throughput float64
+	isCongested         bool
 }
 
 // bound is a throughput that the group has shown. The zero value is none.
@@ -59,9 +59,9 @@ type capacityEstimator struct {
 
 	open     counters // Since openedAt.
 	openedAt time.Duration
-	// hasHandoff is true if the group has been the source or the target of a handoff since openedAt.
-	hasHandoff bool
-	periods    [boundPeriodCount]period // Newest first.
+	periods  [boundPeriodCount]period // Newest first.
+	// No ceiling is set before settledAt, because the group's routes have changed.
+	settledAt time.Duration
 	// maxUncongestedLoad was last served without congestion. It is not remembered for longer, because earlier operations
 	// may have been cheaper than their cost says. ceiling was the most that was served with congestion.
 	maxUncongestedLoad float64
@@ -86,10 +86,14 @@ func (e *capacityEstimator) observeTraffic(interval counters, senderCount int, e
 	e.open.add(interval)
 }
 
-// updateBounds ends the open period if it is complete. A handoff takes capacity only while it lasts, so
-// congestion during one sets no ceiling. A lower ceiling would cause more handoffs.
-func (e *capacityEstimator) updateBounds(now time.Duration, hasHandoff bool) {
-	e.hasHandoff = e.hasHandoff || hasHandoff
+// observeRouteChange ignores the congestion of the periods that a ceiling needs, so it takes twice as many.
+func (e *capacityEstimator) observeRouteChange(now time.Duration) {
+	e.settledAt = now + 2*boundPeriodCount*timing.ColdWindow
+}
+
+// updateBounds ends the open period if it is complete. A handoff takes capacity mostly at its start, so
+// congestion sets no ceiling then. A lower ceiling would cause more handoffs.
+func (e *capacityEstimator) updateBounds(now time.Duration) {
 	elapsed := now - e.openedAt
 	if elapsed < timing.ColdWindow {
 		return
@@ -99,21 +103,17 @@ func (e *capacityEstimator) updateBounds(now time.Duration, hasHandoff bool) {
 		offered:     e.open.getOffered() / elapsed.Seconds(),
 		throughput:  min(e.open.getOffered(), e.open.getServed()) / elapsed.Seconds(),
 		isCongested: max(e.open.shed, e.open.offered-e.open.served) > congestedShare*e.open.offered,
-		hasHandoff:  e.hasHandoff,
 	}
 	e.open = counters{}
 	e.openedAt = now
-	e.hasHandoff = false
 
 	congestedCount := 0
-	hadHandoff := false
 	lowest := math.Inf(1)
 	highest := 0.0
 	for _, past := range e.periods {
 		if past.isCongested {
 			congestedCount++
 		}
-		hadHandoff = hadHandoff || past.hasHandoff
 		lowest = min(lowest, past.throughput)
 		highest = max(highest, past.throughput)
 	}
@@ -123,7 +123,7 @@ func (e *capacityEstimator) updateBounds(now time.Duration, hasHandoff bool) {
 	switch {
 	case congestedCount == 0:
 		e.maxUncongestedLoad = lowest
-	case congestedCount == boundPeriodCount && !hadHandoff:
+	case congestedCount == boundPeriodCount && now >= e.settledAt:
 		// Refusing a flood costs throughput, so only congestion near the proven load refutes that load.
 		if e.periods[0].offered < surgeFactor*e.maxUncongestedLoad {
 			e.maxUncongestedLoad = 0

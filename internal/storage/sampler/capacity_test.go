@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
@@ -158,14 +159,18 @@ func TestLinkIsAssumedSlowUntilItHasCarriedMore(t *testing.T) {
 	require.Greater(t, s.Capacity(), 300_000.0)
 }
 
-func TestCongestionDuringHandoffsSetsNoCeiling(t *testing.T) {
+func TestCongestionAfterAHandoffSetsNoCeilingForAWhile(t *testing.T) {
 	s := newServer(sampler.Config{})
 	s.limit = 20_000
-	for range 4 {
-		s.SetHasHandoff(true)
-		s.serve(100_000, 200*time.Millisecond)
-		s.SetHasHandoff(false)
-		s.serve(100_000, time.Second)
+	s.serve(1000, time.Second)
+	for routeCount := 5; routeCount > 1; routeCount-- { // The group releases one route every three seconds.
+		var routes []keyspace.Route
+		for index := range routeCount {
+			span := keyspace.Span{Start: formatKey(index), End: formatKey(index + 1)}
+			routes = append(routes, keyspace.Route{Span: span, ID: keyspace.RouteID(1 + index), Generation: 1})
+		}
+		s.SetRoutes(keyspace.NewTable(routes...))
+		s.serve(100_000, 3*time.Second)
 		require.Greater(t, s.Capacity(), 300_000.0)
 	}
 	s.serve(100_000, 2*time.Second)

@@ -4,7 +4,7 @@
 // A window opens and closes under one scheduler term and one group term, and lists a route only if
 // the group served it at one generation throughout. The caller's obligations:
 //
-//  1. Call SetFence whenever a term or the nonce is learned, and SetRoutes and SetHasHandoff when the routes change.
+//  1. Call SetFence whenever a term or the nonce is learned, and SetRoutes when the served routes change.
 //  2. For each request frame call StartFrame, Record for each operation, then Finish. Call RecordServed
 //     for each answered batch. These are safe for concurrent use; the other methods need one executor.
 //  3. Call Tick every TickInterval, and after each call of Config.RequestTick, though no sooner than
@@ -131,7 +131,6 @@ type Sampler struct {
 	routes   keyspace.Table
 	// changedRoutes are the routes that were not served at their generation when the window opened.
 	changedRoutes      map[keyspace.RouteID]bool
-	hasHandoff         bool
 	window             counters // From the window's start to the last Tick.
 	openedAt, lastTick time.Duration
 	// hasReported is false until a window of the current terms has closed.
@@ -173,18 +172,20 @@ func (s *Sampler) SetFence(fence Fence, now time.Duration) {
 // SetRoutes sets the routes that the group serves: including a moving route until Release on its
 // source, and from Acquire on its target.
 func (s *Sampler) SetRoutes(routes keyspace.Table) {
+	isChanged := routes.Len() != s.routes.Len()
 	for route := range routes.All() {
 		previous, found := s.routes.Find(route.Start)
 		if !found || previous.ID != route.ID || previous.Generation != route.Generation {
 			s.changedRoutes[route.ID] = true
 			s.nextSizePassAt = 0
+			isChanged = true
 		}
+	}
+	if isChanged && s.hasReported {
+		s.capacity.observeRouteChange(s.lastTick)
 	}
 	s.routes = routes
 }
-
-// SetHasHandoff tells the sampler whether the group is the source or the target of an unfinished handoff.
-func (s *Sampler) SetHasHandoff(hasHandoff bool) { s.hasHandoff = hasHandoff }
 
 // SetHostLeaderCount sets the number of group leaders on this machine, which share its cores and its link.
 func (s *Sampler) SetHostLeaderCount(count int) { s.capacity.hostLeaderCount = float64(max(count, 1)) }
@@ -202,7 +203,7 @@ func (s *Sampler) Tick(now time.Duration) *pb.LoadWindow {
 	interval, senderCount := s.takeCounters()
 	s.window.add(interval)
 	s.capacity.observeTraffic(interval, senderCount, elapsed)
-	s.capacity.updateBounds(now, s.hasHandoff)
+	s.capacity.updateBounds(now)
 	capacity := s.Capacity()
 	// The load that a new route brings has had its decision, and short windows would delay its backlog.
 	s.surge.observe(now, elapsed, interval.offered+interval.surcharge, capacity, len(s.changedRoutes) > 0 && s.hasReported)

@@ -237,11 +237,6 @@ func (s *simulation) closeWindows(isPeriodic bool) []*pb.LoadWindow {
 	if !slices.ContainsFunc(s.groups, isDue) {
 		return windows
 	}
-	hasHandoff := make([]bool, len(s.groups))
-	for _, moving := range s.handoffs {
-		hasHandoff[moving.route.Group-1] = true
-		hasHandoff[moving.route.SourceGroup-1] = true
-	}
 	s.forEachGroup(func(member *group) {
 		if isPeriodic {
 			member.recentCost /= 2
@@ -250,7 +245,6 @@ func (s *simulation) closeWindows(isPeriodic bool) []*pb.LoadWindow {
 			return
 		}
 		member.feedSampler()
-		member.sampler.SetHasHandoff(hasHandoff[member.id-1])
 		window := member.sampler.Tick(s.now)
 		member.untickedCost = 0
 		member.requestCost = member.sampler.RequestCost()
