@@ -53,6 +53,7 @@ func (c *cluster) newMixedTransactions(keyCount int) func() []wire.Operation {
 }
 
 // disturbCoordinators crashes or pauses one of clients from time to time, while it has a transaction in progress.
+// A route change follows, which may move what the client has abandoned.
 func (c *cluster) disturbCoordinators(clients []*transactionClient, isStopped *bool) {
 	c.world.After(c.drawDuration(drawElement(c, []time.Duration{20 * time.Millisecond, time.Second})), func() {
 		if *isStopped {
@@ -66,6 +67,7 @@ func (c *cluster) disturbCoordinators(clients []*transactionClient, isStopped *b
 		default:
 			k.crash(drawElement(c, []func(*simworld.Process){(*simworld.Process).Kill, (*simworld.Process).PowerOff}))
 		}
+		(&faultInjector{cluster: c}).requestRandomChange()
 		c.disturbCoordinators(clients, isStopped)
 	})
 }
