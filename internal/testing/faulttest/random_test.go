@@ -65,6 +65,9 @@ func runRandomFaults(t *testing.T, seed uint64) *cluster {
 	return c
 }
 
+// stallsTarget reports whether the run stalls a handoff. That is rare, because it takes 10 s of virtual time.
+func (c *cluster) stallsTarget() bool { return c.seed%8 == 1 }
+
 // injectRandomFaults requests faultCount route changes, and follows each with one of the available faults.
 func (c *cluster) injectRandomFaults(random *rand.Rand, available map[string]fault) {
 	injector := &faultInjector{cluster: c, backups: map[*machine]*vfs.MemFS{}, damaged: map[keyspace.GroupID]*machine{}}
@@ -77,7 +80,7 @@ func (c *cluster) injectRandomFaults(random *rand.Rand, available map[string]fau
 	names = names[:2+random.IntN(8)]
 	disturbsFrames := random.IntN(3) > 0
 	for step := range uint64(faultCount) {
-		if c.seed%8 == 1 && step == c.seed/8%faultCount { // Rare, because it takes 10 s of virtual time.
+		if c.stallsTarget() && step == c.seed/8%faultCount {
 			injector.stallTarget(c.seed%16 != 1)
 		}
 		if disturbsFrames {

@@ -67,7 +67,9 @@ func (c *cluster) disturbCoordinators(clients []*transactionClient, isStopped *b
 		default:
 			k.crash(drawElement(c, []func(*simworld.Process){(*simworld.Process).Kill, (*simworld.Process).PowerOff}))
 		}
-		(&faultInjector{cluster: c}).requestRandomChange()
+		if !c.stallsTarget() { // The catalog cancels no handoff while its target finishes others.
+			(&faultInjector{cluster: c}).requestRandomChange()
+		}
 		c.disturbCoordinators(clients, isStopped)
 	})
 }
@@ -124,6 +126,9 @@ func runRandomTransactions(t *testing.T, seed uint64) (*cluster, map[string]int)
 		timeout := 20*time.Millisecond + c.drawDuration(3*time.Second)
 		k.startTransactionWorkers(1, 60*time.Millisecond, timeout, c.newMixedTransactions(randomKeyCount))
 	}
+	// The timeout of this worker ends at one of the steps of its transactions.
+	shortTimeout := 2*time.Millisecond + c.drawDuration(4*time.Millisecond)
+	clients[1].startTransactionWorkers(1, 600*time.Millisecond, shortTimeout, c.newMixedTransactions(randomKeyCount))
 	c.newClient().startWorkers(3, 50*time.Millisecond, 3*time.Second, c.newMixedOperations(randomKeyCount))
 	b := c.startBank(clients)
 	c.disturbCoordinators(clients, &b.isStopped)

@@ -259,6 +259,31 @@ func TestLateCommitOfAResolvedTransactionIsRefused(t *testing.T) {
 	c.verifyTransactions()
 }
 
+// The commit has applied, but its reply is lost, so the coordinator must leave the intent to the leaders.
+func TestCommitThatTimesOutHasAnUnknownOutcomeAndStaysWhole(t *testing.T) {
+	c, k := startTransactionTest(t)
+	c.block(getNames(c.groups[thirdGroup]), []string{k.name})
+	puts := []wire.Operation{newPut(anchorKey, "new"), newPut(lockedKey, "new")}
+	submitted := k.submitTransaction(puts, timing.ResolveDelay/2, nil)
+	c.waitUntil("the timeout", func() bool { return submitted.isDone })
+	require.ErrorIs(t, submitted.err, dispatch.ErrUnknownOutcome)
+	c.requireBothValues("new")
+	c.verifyTransactions()
+}
+
+// Both the coordinator and the anchor's leader give up their finishes, and must keep the commit record.
+func TestCommitRecordOutlastsAnOutageOfItsParticipant(t *testing.T) {
+	c, k := startTransactionTest(t)
+	submitted := k.runPutsToStep(afterCommit)
+	forEach(c.groups[sourceGroup], (*machine).kill)
+	c.world.Heal()
+	k.waitForOutcome(submitted, wire.StatusOK)
+	c.runFor(15 * time.Second)
+	c.endFaults()
+	c.requireBothValues("new")
+	c.verifyTransactions()
+}
+
 // An unconditional put needs no record from the source, but must still wait for the lock that has moved.
 func TestBlindPutAtATargetWaitsForAMovedIntent(t *testing.T) {
 	c, k := startTransactionTest(t)
