@@ -28,9 +28,12 @@ type cachedRoute struct {
 type routeCache struct {
 	// Invariant: disjoint, not empty, in key order. There may be gaps.
 	routes []*cachedRoute
-	// index has the starts of routes. It is nil from a change until slowFindCount pays for a new one.
+	// index has the starts of indexedRoutes, or is nil. Those are routes as of the last buildIndex, so a change
+	// slows only the searches of its own keys, until slowFindCount pays for a new index.
 	index         *keyIndex
+	indexedRoutes []*cachedRoute
 	hasGaps       bool
+	isIndexStale  bool
 	slowFindCount int
 }
 
@@ -47,16 +50,29 @@ func (r *routeCache) find(key []byte) *cachedRoute {
 	if r.index == nil {
 		return r.findWithoutIndex(key)
 	}
-	count := r.index.countUpTo(key)
-	if count == 0 || r.hasGaps && !keyspace.IsBeforeEnd(key, r.routes[count-1].End) {
+	return r.confirmCandidate(r.getCandidate(r.index.countUpTo(key)), key)
+}
+
+// getCandidate returns the last of the first count indexed routes, or nil.
+func (r *routeCache) getCandidate(count int) *cachedRoute {
+	if count == 0 {
 		return nil
 	}
-	return r.routes[count-1]
+	return r.indexedRoutes[count-1]
+}
+
+// confirmCandidate is find, given the last indexed route that starts at or before key, or nil.
+func (r *routeCache) confirmCandidate(candidate *cachedRoute, key []byte) *cachedRoute {
+	isCurrent := candidate != nil && !candidate.isReplaced
+	if isCurrent && (!r.hasGaps || keyspace.IsBeforeEnd(key, candidate.End)) {
+		return candidate
+	}
+	return r.findWithoutIndex(key)
 }
 
 func (r *routeCache) findWithoutIndex(key []byte) *cachedRoute {
 	r.slowFindCount++
-	if len(r.routes) > 0 && r.slowFindCount*routesPerSlowFind > len(r.routes) {
+	if r.isIndexStale && r.slowFindCount*routesPerSlowFind > len(r.routes) {
 		r.buildIndex()
 	}
 	if index := r.search(key); index < len(r.routes) && bytes.Compare(r.routes[index].Start, key) <= 0 {
@@ -73,6 +89,9 @@ func (r *routeCache) buildIndex() {
 		r.hasGaps = r.hasGaps || index > 0 && !bytes.Equal(r.routes[index-1].End, route.Start)
 	}
 	r.index = newKeyIndex(starts, 0)
+	r.indexedRoutes = slices.Clone(r.routes)
+	r.isIndexStale = false
+	r.slowFindCount = 0
 }
 
 // merge stores route for those of its keys that have no route or an older one. It returns the
@@ -105,8 +124,10 @@ func (r *routeCache) merge(route keyspace.Route) (replaced []*cachedRoute) {
 		merged = append(merged, cached)
 	}
 	r.routes = slices.Replace(r.routes, first, end, merged...)
-	r.index = nil
-	r.slowFindCount = 0
+	r.isIndexStale = true
+	for _, cached := range replaced {
+		cached.isReplaced = true
+	}
 	return replaced
 }
 
@@ -125,7 +146,6 @@ func (e *Engine) learnRoutes(set *pb.RouteSet) (replaced []*cachedRoute) {
 	}
 	var waiting []*call
 	for _, route := range replaced {
-		route.isReplaced = true
 		if route.queue != nil {
 			waiting = route.queue.takeBacklog(waiting)
 		}
