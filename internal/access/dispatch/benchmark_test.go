@@ -109,12 +109,10 @@ func (h delayedHandler) HandleFrame(_ transport.Conn, _ transport.Kind, frame []
 // delayingDialer stands for a gateway's hub, so the engine does not linger.
 type delayingDialer struct{ responses fifo[delayedResponse] }
 
-type lingeringConn struct{ *acknowledgingConn }
-
-func (lingeringConn) IsLingering() bool { return true }
+func (*delayingDialer) IsLingering() bool { return true }
 
 func (d *delayingDialer) DialReplica(_ keyspace.GroupID, _ string, handler transport.Handler) ReplicaConn {
-	return lingeringConn{&acknowledgingConn{handler: delayedHandler{handler, &d.responses}}}
+	return &acknowledgingConn{handler: delayedHandler{handler, &d.responses}}
 }
 
 // manualExecutor runs its tasks when the benchmark says so, and has no timers.

@@ -98,11 +98,15 @@ func (c *call) endOperation(opcode wire.Opcode) {
 // recycle makes c available to newCall. Nothing may refer to c afterwards.
 func (c *call) recycle() {
 	if c.size <= maxRecycledCallSize {
-		c.callState = callState{}
-		c.encoded = c.encoded[:0]
-		c.operations = c.operations[:0]
+		c.reset()
 		callPool.Put(c)
 	}
+}
+
+func (c *call) reset() {
+	c.callState = callState{}
+	c.encoded = c.encoded[:0]
+	c.operations = c.operations[:0]
 }
 
 func (c *call) isForwarded() bool { return c.callback == nil }

@@ -87,7 +87,7 @@ func (c *Caller) SubmitChain(
 		submitted.recycle()
 		return err
 	}
-	box.addCalls(c, submitted)
+	box.addCall(c, submitted)
 	return nil
 }
 
@@ -130,27 +130,21 @@ func (c *Caller) Forward(request *wire.Request, canWrite bool) (operationCount i
 		return 0, err
 	}
 
-	var storage [128]*call
-	calls := storage[:0]
-	var operation wire.Operation
+	var storage [8]submission
+	submissions := storage[:0]
 	for rest := request.Operations; len(rest) > 0; {
-		size, err := operation.Decode(rest)
+		batch := batchPool.Get().(*forwardedBatch)
+		batch.caller = c
+		batch.session = request.Session
+		batch.watermark = request.Watermark
+		batch.submitTime = now
+		batch.deadline = deadline
+		rest, err = batch.takeOperations(rest, canWrite)
 		if err != nil {
 			return 0, err
 		}
-		if operation.Flags&wire.FlagChained != 0 {
-			return 0, fmt.Errorf("%w: forwarded operation %d is chained", wire.ErrInvalidOperation, operation.Sequence)
-		}
-		forwarded := newCall(c, deadline, size)
-		forwarded.submitTime = now
-		forwarded.sessionID = request.Session
-		forwarded.watermark = request.Watermark
-		forwarded.sequence = operation.Sequence
-		forwarded.isDenied = !canWrite && operation.NeedsWriteRole()
-		forwarded.encoded = append(forwarded.encoded, rest[:size]...)
-		forwarded.endOperation(operation.Opcode)
-		calls = append(calls, forwarded)
-		rest = rest[size:]
+		operationCount += len(batch.operations)
+		submissions = append(submissions, submission{batch: batch, load: batch.getLoad()})
 	}
 
 	box.mutex.Lock()
@@ -158,8 +152,10 @@ func (c *Caller) Forward(request *wire.Request, canWrite bool) (operationCount i
 	if box.isClosed {
 		return 0, errClosedRefusal
 	}
-	box.addCalls(c, calls...)
-	return len(calls), nil
+	for _, submitted := range submissions {
+		box.addSubmission(c, submitted)
+	}
+	return operationCount, nil
 }
 
 // reportOutcome passes the outcome of operation index of c to its callback or its caller's receiver.

@@ -112,11 +112,13 @@ type Engine struct {
 	deadlines    deadlineWheel
 	pendingBytes int
 	// evictionFlow is the longest flow as of the last search, or nil.
-	evictionFlow  *flow
-	finishedCalls []*call
-	prefetchSum   int
-	spareCalls    []*call
-	spareEvents   events
+	evictionFlow     *flow
+	finishedCalls    []*call
+	prefetcher       prefetcher
+	factory          callFactory
+	spareCalls       []*call
+	spareSubmissions []submission
+	spareEvents      events
 
 	timer     platform.Timer
 	timerTime time.Duration
@@ -138,6 +140,7 @@ func New(config Config) *Engine {
 		groups:          map[keyspace.GroupID]*group{},
 		stageRecorder:   config.Stages, stage: config.Stage,
 		forwarded: newForwardedCalls(config.Platform.Random()),
+		factory:   callFactory{isSampling: config.Stages != nil},
 	}
 	if e.executor == nil {
 		e.executor = e.platform.NewExecutor("dispatch")
@@ -186,10 +189,12 @@ func (e *Engine) Close(done func()) {
 	e.executor.Submit(func() {
 		e.isClosed = true
 		e.inbox.mutex.Lock()
-		submitted, _ := e.inbox.takeCalls(nil, math.MaxInt32)
+		submissions, _ := e.inbox.takeSubmissions(nil, math.MaxInt32)
 		e.inbox.mutex.Unlock()
-		for _, c := range submitted {
-			e.trackCall(c)
+		for _, submitted := range submissions {
+			for _, c := range e.factory.appendCalls(nil, submitted) {
+				e.trackCall(c)
+			}
 		}
 		e.deadlines.visitAll(func(c *call) { e.failCall(c, ErrClosed) })
 		e.flushReceivers()
@@ -233,7 +238,7 @@ func (e *Engine) runTask(action func()) {
 	e.resolver.startLookup()
 	e.startTimer()
 	for _, c := range e.finishedCalls {
-		c.recycle()
+		e.factory.recycleCall(c)
 	}
 	clear(e.finishedCalls)
 	e.finishedCalls = e.finishedCalls[:0]

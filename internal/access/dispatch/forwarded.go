@@ -6,7 +6,13 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-const minBucketCount = 64
+const (
+	// bucketsPerLine is the number of buckets in a cache line.
+	bucketsPerLine = 8
+	minBucketCount = 8 * bucketsPerLine
+	// minBucketsPerCall keeps chains short, because each further call of a chain is a cache miss.
+	minBucketsPerCall = 4
+)
 
 // forwardedCalls finds a forwarded call by its client's session and sequence. It is an intrusive hash table.
 //
@@ -25,10 +31,11 @@ func newForwardedCalls(random uint64) forwardedCalls {
 	return forwardedCalls{buckets: make([]*call, minBucketCount), multiplier: random | 1}
 }
 
+// getBucket puts consecutive sequences in one cache line.
 func (t *forwardedCalls) getBucket(session wire.SessionID, sequence uint64) **call {
-	hash := (session.Random*t.multiplier + sequence) * t.multiplier
+	hash := (session.Random*t.multiplier + sequence/bucketsPerLine) * t.multiplier
 	index, _ := bits.Mul64(hash, uint64(len(t.buckets)))
-	return &t.buckets[index]
+	return &t.buckets[index^sequence%bucketsPerLine]
 }
 
 func (t *forwardedCalls) link(c *call) {
@@ -38,7 +45,7 @@ func (t *forwardedCalls) link(c *call) {
 }
 
 func (t *forwardedCalls) add(c *call) {
-	if 2*t.count >= len(t.buckets) {
+	if minBucketsPerCall*t.count >= len(t.buckets) {
 		previousBuckets := t.buckets
 		t.buckets = make([]*call, 2*len(previousBuckets))
 		for _, moved := range previousBuckets {

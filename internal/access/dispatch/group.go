@@ -149,8 +149,9 @@ func (e *Engine) getPeer(g *group, address string) *peer {
 	return p
 }
 
-// dropPeer closes p after a failure, and searches for the leader if p was the leader.
-func (e *Engine) dropPeer(p *peer, cause error) {
+// drop closes p after a failure, and searches for the leader if p was the leader.
+func (p *peer) drop(cause error) {
+	e := p.engine
 	if p.closed {
 		return
 	}
@@ -199,7 +200,7 @@ func (e *Engine) checkLeader(g *group) {
 	switch {
 	case leader == nil || g.inFlight.count == 0:
 	case leader.isUnresponsive(e.now, timing.ConnectionTimeout):
-		e.dropPeer(leader, errUnresponsive)
+		leader.drop(errUnresponsive)
 	case leader.isUnresponsive(e.now, g.getProbeDelay()):
 		e.probeReplicas(g)
 	}
@@ -254,7 +255,7 @@ func (e *Engine) probeReplica(g *group, address string) {
 	case p == g.leader || isPending && e.now-p.probeTime < probeTimeout:
 		return
 	case isPending && p.isUnresponsive(e.now, timing.ConnectionTimeout):
-		e.dropPeer(p, errUnresponsive)
+		p.drop(errUnresponsive)
 		return
 	case !isPending:
 		p.probeSession = e.newSessionID()
@@ -275,7 +276,8 @@ func (e *Engine) probeReplica(g *group, address string) {
 }
 
 // followHint probes the address that the replica p named as its leader.
-func (e *Engine) followHint(p *peer, address string) {
+func (p *peer) followHint(address string) {
+	e := p.engine
 	g := p.group
 	if address == "" || address == p.address {
 		return
@@ -287,16 +289,17 @@ func (e *Engine) followHint(p *peer, address string) {
 }
 
 // handleProbeResult makes p the leader if status shows that it is.
-func (e *Engine) handleProbeResult(p *peer, status wire.Status, hint []byte) {
+func (p *peer) handleProbeResult(status wire.Status, hint []byte) {
+	e := p.engine
 	g := p.group
 	p.probeSession = wire.SessionID{}
 	switch {
 	case status == wire.StatusWrongGroup, status == wire.StatusNotLeader && string(hint) == p.address:
-		e.handleWrongNode(p)
+		p.handleWrongNode()
 	case status == wire.StatusNotLeader:
 		// Known addresses are probed in the next round anyway, so stale hints cannot form a loop.
 		if address := string(hint); !slices.Contains(g.addresses, address) {
-			e.followHint(p, address)
+			p.followHint(address)
 		}
 	case g.leader == nil, g.leader != p && g.leader.isUnresponsive(e.now, probeDelay):
 		e.setLeader(g, p)
@@ -305,13 +308,14 @@ func (e *Engine) handleProbeResult(p *peer, status wire.Status, hint []byte) {
 
 // handleWrongNode reacts to a node that is not the one that the address of p stood for. Either the address
 // is stale, which the catalog corrects, or its name was resolved to a stale host, which a new connection does.
-func (e *Engine) handleWrongNode(p *peer) {
+func (p *peer) handleWrongNode() {
+	e := p.engine
 	g := p.group
 	g.lastError = fmt.Errorf("%s: %w", p.address, errWrongNode)
 	if c := g.getPendingCall(); c != nil && g.leader == nil {
 		e.resolver.requestRefresh(c.route, c.getKey())
 	}
 	if e.now-p.dialTime >= redialDelay {
-		e.dropPeer(p, errWrongNode)
+		p.drop(errWrongNode)
 	}
 }

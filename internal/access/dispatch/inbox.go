@@ -85,10 +85,12 @@ func (l *load) subtract(other load) {
 	l.bytes -= other.bytes
 }
 
-// submission repeats a call's load, so that a task takes calls without reading them under the mutex.
+// submission is a call or a batch. It repeats their load, so that a task takes them without reading them under
+// the mutex.
 type submission struct {
-	call *call
-	load load
+	call  *call
+	batch *forwardedBatch
+	load  load
 }
 
 type events struct {
@@ -133,27 +135,25 @@ func (b *inbox) checkAdmission(caller *Caller, deadline time.Duration) error {
 	return errOverloadedRefusal
 }
 
-// addCalls needs the mutex.
-func (b *inbox) addCalls(caller *Caller, calls ...*call) {
-	if len(calls) == 0 {
-		return
+// addCall needs the mutex.
+func (b *inbox) addCall(caller *Caller, c *call) {
+	c.isSampled = b.engine.stageRecorder != nil && b.selector.SelectNext()
+	if c.isSampled {
+		c.submitTime = b.engine.platform.Monotonic()
 	}
+	callLoad := load{work: int32(len(c.operations) + len(c.encoded)/bytesPerWork), bytes: c.size}
+	b.addSubmission(caller, submission{call: c, load: callLoad})
+}
+
+// addSubmission needs the mutex.
+func (b *inbox) addSubmission(caller *Caller, submitted submission) {
 	if caller.submissions.getLength() == 0 {
 		b.callers.pushBack(caller)
 	}
-	var total load
-	for _, c := range calls {
-		c.isSampled = b.engine.stageRecorder != nil && b.selector.SelectNext()
-		if c.isSampled && c.submitTime == 0 {
-			c.submitTime = b.engine.platform.Monotonic()
-		}
-		callLoad := load{work: int32(len(c.operations) + len(c.encoded)/bytesPerWork), bytes: c.size}
-		caller.submissions.pushBack(submission{c, callLoad})
-		total.add(callLoad)
-	}
-	caller.queued.add(total)
-	b.queued.add(total)
-	b.byteCount.Add(int64(total.bytes))
+	caller.submissions.pushBack(submitted)
+	caller.queued.add(submitted.load)
+	b.queued.add(submitted.load)
+	b.byteCount.Add(int64(submitted.load.bytes))
 	b.scheduleTask()
 }
 
@@ -182,22 +182,21 @@ func (b *inbox) addPeerEvent(p *peer, conn transport.Conn, frame []byte, closeCa
 	b.scheduleTask()
 }
 
-// takeCalls appends about maxWork of submissions to calls. It needs the mutex.
-func (b *inbox) takeCalls(calls []*call, maxWork int) (_ []*call, taken load) {
+// takeSubmissions appends about maxWork of the inbox to submissions. It needs the mutex.
+func (b *inbox) takeSubmissions(submissions []submission, maxWork int) (_ []submission, taken load) {
 	for b.callers.getLength() > 0 && int(taken.work) < maxWork {
 		turnWork := max(maxTaskWork/b.callers.getLength(), minTurnWork)
 		caller := b.callers.popFront()
 		var turn load
-		callCount := 0
+		startLength := len(submissions)
 		for _, submitted := range caller.submissions.getItems() {
 			if int(turn.work) >= turnWork {
 				break
 			}
-			calls = append(calls, submitted.call)
+			submissions = append(submissions, submitted)
 			turn.add(submitted.load)
-			callCount++
 		}
-		caller.submissions.dropFront(callCount)
+		caller.submissions.dropFront(len(submissions) - startLength)
 		caller.queued.subtract(turn)
 		taken.add(turn)
 		if caller.submissions.getLength() > 0 {
@@ -205,7 +204,7 @@ func (b *inbox) takeCalls(calls []*call, maxWork int) (_ []*call, taken load) {
 		}
 	}
 	b.queued.subtract(taken)
-	return calls, taken
+	return submissions, taken
 }
 
 // measureWorkTime updates workTime after a task has taken takenWork. It needs the mutex.
@@ -231,7 +230,7 @@ func (e *Engine) processInbox() {
 	box.mutex.Lock()
 	batch := box.events
 	box.events = e.spareEvents
-	calls, taken := box.takeCalls(e.spareCalls, maxTaskWork)
+	submissions, taken := box.takeSubmissions(e.spareSubmissions, maxTaskWork)
 	box.measureWorkTime(int(taken.work))
 	for _, conn := range box.pausedConns {
 		conn.SetReceiving(true)
@@ -245,35 +244,44 @@ func (e *Engine) processInbox() {
 
 	e.runTask(func() {
 		e.handleEvents(batch)
-		for chunk := range slices.Chunk(calls, prefetchSize) {
-			e.prefetchRoutes(chunk)
-			for _, c := range chunk {
-				e.admitCall(c)
-			}
-		}
+		e.admitSubmissions(submissions)
 	})
 	box.byteCount.Add(-int64(taken.bytes) - int64(len(batch.frames)))
 
-	clear(calls)
+	clear(submissions)
 	clear(batch.peerEvents)
 	if cap(batch.frames) > maxUnprocessedFrameBytes {
 		batch.frames = nil
 	}
-	e.spareCalls = calls[:0]
+	e.spareSubmissions = submissions[:0]
 	e.spareEvents = events{batch.peerEvents[:0], batch.frames[:0]}
+}
+
+func (e *Engine) admitSubmissions(submissions []submission) {
+	calls := e.spareCalls
+	for _, submitted := range submissions {
+		calls = e.factory.appendCalls(calls, submitted)
+	}
+	for chunk := range slices.Chunk(calls, prefetchSize) {
+		e.prefetcher.assignRoutes(&e.routes, chunk)
+		for _, c := range chunk {
+			e.admitCall(c)
+		}
+	}
+	clear(calls)
+	e.spareCalls = calls[:0]
 }
 
 func (e *Engine) handleEvents(batch events) {
 	frames := batch.frames
-	if e.forwarded.count > 0 {
-		e.prefetchAnsweredCalls(frames)
-	}
+	e.prefetcher.startFrames(frames)
+	defer e.prefetcher.startFrames(nil)
 	for _, event := range batch.peerEvents {
 		e.receiveTime = event.receiveTime
 		if event.closeCause != nil {
-			e.dropPeer(event.peer, event.closeCause)
-		} else if err := e.handleFrame(event.peer, frames[:event.frameSize]); err != nil {
-			e.dropPeer(event.peer, fmt.Errorf("decode response: %w", err))
+			event.peer.drop(event.closeCause)
+		} else if err := event.peer.handleResponses(frames[:event.frameSize]); err != nil {
+			event.peer.drop(fmt.Errorf("decode response: %w", err))
 		}
 		frames = frames[event.frameSize:]
 	}

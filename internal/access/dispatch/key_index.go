@@ -83,47 +83,86 @@ func newKeyIndex(keys [][]byte, start int) *keyIndex {
 	return node
 }
 
-// countUpTo returns the number of keys that are at most key.
-func (x *keyIndex) countUpTo(key []byte) int {
-	for {
-		if len(x.prefix) > 0 {
-			switch bytes.Compare(key[:min(len(key), len(x.prefix))], x.prefix) {
-			case -1:
-				return int(x.start)
-			case 1:
-				return int(x.end)
+// keySearch counts the keys of an index that are at most one key. It advances by one cache line at a time, so
+// that the misses of several searches can overlap.
+type keySearch struct {
+	// node is nil once count is the result.
+	node *keyIndex
+	// rest is the key after the node's prefix, and head its head.
+	rest []byte
+	head uint64
+	// block is the next one to read, in node.levels[level].
+	level, block int
+	count        int
+}
+
+// enterNode continues the search in node, for key without the bytes that the node's ancestors have consumed.
+func (s *keySearch) enterNode(node *keyIndex, key []byte) {
+	s.node = nil
+	s.count = int(node.start)
+	if len(node.prefix) > 0 {
+		switch bytes.Compare(key[:min(len(key), len(node.prefix))], node.prefix) {
+		case -1:
+			return
+		case 1:
+			s.count = int(node.end)
+			return
+		}
+	}
+	s.rest = key[len(node.prefix):]
+	s.head = getHead(s.rest)
+	if s.head >= node.levels[0][0] {
+		s.node = node
+		s.level = 0
+		s.block = 0
+	}
+}
+
+// readBlock finds the last value of the block that is at most head, which the first one is. It does not
+// branch on the values, because half of such branches would be mispredicted.
+func (s *keySearch) readBlock() {
+	node := s.node
+	level := node.levels[s.level]
+	end := min((s.block+1)*blockSize, len(level))
+	index := end - 1
+	for _, value := range level[s.block*blockSize : end] {
+		_, isGreater := bits.Sub64(s.head, value, 0)
+		index -= int(isGreater)
+	}
+	s.block = index
+	s.level++
+	switch {
+	case s.level < len(node.levels):
+	case level[index] == s.head && byte(s.head) > headSize:
+		s.enterNode(node.children[index], s.rest[headSize:])
+	case node.ends == nil:
+		s.node = nil
+		s.count += index + 1
+	default:
+		s.node = nil
+		s.count = int(node.ends[index])
+	}
+}
+
+// finishSearches advances searches in turn until all have their results.
+func finishSearches(searches []keySearch) {
+	for hasMore := true; hasMore; {
+		hasMore = false
+		for index := range searches {
+			if search := &searches[index]; search.node != nil {
+				search.readBlock()
+				hasMore = true
 			}
-			key = key[len(x.prefix):]
-		}
-		head := getHead(key)
-		if head < x.levels[0][0] {
-			return int(x.start)
-		}
-		index, floor := x.findFloor(head)
-		switch {
-		case floor == head && byte(head) > headSize:
-			x = x.children[index]
-			key = key[headSize:]
-		case x.ends == nil:
-			return int(x.start) + index + 1
-		default:
-			return int(x.ends[index])
 		}
 	}
 }
 
-// findFloor returns the last of the node's heads that is at most head, which the first one is. It does not
-// branch on the values, because half of such branches would be mispredicted.
-func (x *keyIndex) findFloor(head uint64) (index int, floor uint64) {
-	for _, level := range x.levels {
-		block := level[index*blockSize : min((index+1)*blockSize, len(level))]
-		offset := len(block) - 1
-		for _, value := range block {
-			_, isGreater := bits.Sub64(head, value, 0)
-			offset -= int(isGreater)
-		}
-		index = index*blockSize + offset
-		floor = block[offset]
+// countUpTo returns the number of keys that are at most key.
+func (x *keyIndex) countUpTo(key []byte) int {
+	var search keySearch
+	search.enterNode(x, key)
+	for search.node != nil {
+		search.readBlock()
 	}
-	return index, floor
+	return search.count
 }

@@ -11,7 +11,7 @@ func (e *Engine) trackCall(c *call) {
 	}
 }
 
-// admitCall takes over a submitted call, whose route prefetchRoutes has set.
+// admitCall takes over a submitted call, whose route assignRoutes has set.
 func (e *Engine) admitCall(c *call) {
 	if c.submitTime == 0 {
 		c.submitTime = e.now

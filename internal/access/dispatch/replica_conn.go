@@ -10,6 +10,8 @@ type ReplicaDialer interface {
 	// DialReplica is like [transport.Network.Dial]. The engine has one open connection for a group and
 	// address. Responses may arrive in any order, on any [transport.Conn] and from several goroutines.
 	DialReplica(group keyspace.GroupID, address string, handler transport.Handler) ReplicaConn
+	// IsLingering reports whether the connections delay frames to merge them, so that the engine need not.
+	IsLingering() bool
 }
 
 // ReplicaConn is the part of a [transport.Conn] that an engine uses.
@@ -17,16 +19,12 @@ type ReplicaConn interface {
 	Send(kind transport.Kind, payload []byte) bool
 	QueuedBytes() int
 	Close()
-	// IsLingering reports whether the connection delays frames to merge them, so that the engine need not.
-	IsLingering() bool
 }
 
 type directDialer struct{ network transport.Network }
 
 func (d directDialer) DialReplica(_ keyspace.GroupID, address string, handler transport.Handler) ReplicaConn {
-	return directConn{d.network.Dial(address, handler)}
+	return d.network.Dial(address, handler)
 }
 
-type directConn struct{ transport.Conn }
-
-func (directConn) IsLingering() bool { return false }
+func (directDialer) IsLingering() bool { return false }

@@ -27,13 +27,14 @@ type frameSummary struct {
 	leaderHint []byte
 }
 
-// handleFrame processes the responses that p has sent.
-func (e *Engine) handleFrame(p *peer, frame []byte) error {
+// handleResponses processes the responses that p has sent.
+func (p *peer) handleResponses(frame []byte) error {
+	e := p.engine
 	var summary frameSummary
 	for len(frame) > 0 && !p.closed {
 		size, err := e.response.Decode(frame)
 		if err == nil {
-			err = e.handleResponse(p, &e.response, &summary)
+			err = p.handleResponse(&e.response, &summary)
 		}
 		if err != nil {
 			return err
@@ -50,13 +51,14 @@ func (e *Engine) handleFrame(p *peer, frame []byte) error {
 		e.setLeader(g, nil)
 		if len(summary.leaderHint) > 0 {
 			g.nextProbeTime = e.now + minProbeInterval
-			e.followHint(p, string(summary.leaderHint))
+			p.followHint(string(summary.leaderHint))
 		}
 	}
 	return nil
 }
 
-func (e *Engine) handleResponse(p *peer, response *wire.Response, summary *frameSummary) error {
+func (p *peer) handleResponse(response *wire.Response, summary *frameSummary) error {
+	e := p.engine
 	if offset := time.Duration(response.Time)*time.Millisecond - e.now; response.Time > 0 && !summary.hasLatencySample {
 		e.sessions.clockOffset = offset
 		e.published.clockOffset.Store(int64(offset))
@@ -76,12 +78,13 @@ func (e *Engine) handleResponse(p *peer, response *wire.Response, summary *frame
 			return err
 		}
 		rest = rest[size:]
+		e.prefetcher.prepareResult(&e.forwarded)
 		var c *call
 		switch {
 		case ownSession != nil:
 			c = ownSession.findCall(result.Sequence)
 		case response.Session == p.probeSession:
-			e.handleProbeResult(p, result.Status, response.Leader)
+			p.handleProbeResult(result.Status, response.Leader)
 		default:
 			c = e.forwarded.find(response.Session, result.Sequence, p)
 		}
@@ -98,7 +101,7 @@ func (e *Engine) handleResponse(p *peer, response *wire.Response, summary *frame
 				summary.hasLostLeadership = true
 				summary.leaderHint = response.Leader
 			}
-			e.handleRefusal(p, c, result.Status, response.RetryAfter)
+			p.handleRefusal(c, result.Status, response.RetryAfter)
 		}
 	}
 	return nil
@@ -143,7 +146,8 @@ func (e *Engine) handleOutcome(c *call, result *wire.Result) {
 }
 
 // handleRefusal processes the answer of p that one attempt of c did not and will not apply.
-func (e *Engine) handleRefusal(p *peer, c *call, status wire.Status, retryAfter time.Duration) {
+func (p *peer) handleRefusal(c *call, status wire.Status, retryAfter time.Duration) {
+	e := p.engine
 	c.openAttempts--
 	if c.peer != p {
 		if c.peer == nil && c.openAttempts == 0 {

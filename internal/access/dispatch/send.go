@@ -132,7 +132,7 @@ func (g *group) getLingerEnd() time.Duration {
 }
 
 func (e *Engine) shouldLinger(g *group) bool {
-	if e.now >= g.getLingerEnd() || g.leader.conn.IsLingering() {
+	if e.now >= g.getLingerEnd() || e.replicas.IsLingering() {
 		return false
 	}
 	readyCount := g.ready.count

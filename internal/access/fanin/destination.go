@@ -92,9 +92,6 @@ func (c *channel) QueuedBytes() int {
 	return d.link.conn.QueuedBytes()
 }
 
-// IsLingering implements [dispatch.ReplicaConn].
-func (c *channel) IsLingering() bool { return c.destination.hub.nodeLinger.Load() > 0 }
-
 // Close implements [dispatch.ReplicaConn]. An engine closes a connection that does not work, so the
 // shared one is replaced.
 func (c *channel) Close() {
@@ -190,17 +187,18 @@ func (d *destination) handleHomeFailure(home *gatewayLink) {
 func (d *destination) deliverResponses(conn transport.Conn, responses []byte) error {
 	d.awaitedSince = 0
 	d.traffic.byteCount += len(responses)
-	for len(responses) > 0 {
-		tag, run, rest, err := cutRun(responses, portMask)
-		if err != nil {
+	sorted := sorterPool.Get().(*portSorter)
+	defer sorted.release()
+	if err := sorted.addResponses(responses); err != nil {
+		return err
+	}
+	for _, port := range sorted.ports {
+		if int(port) >= len(d.channels) || d.channels[port] == nil {
+			continue
+		}
+		if err := d.channels[port].handler.HandleFrame(conn, transport.KindData, sorted.frames[port]); err != nil {
 			return err
 		}
-		if port := int(tag & portMask); port < len(d.channels) && d.channels[port] != nil {
-			if err := d.channels[port].handler.HandleFrame(conn, transport.KindData, run); err != nil {
-				return err
-			}
-		}
-		responses = rest
 	}
 	return nil
 }

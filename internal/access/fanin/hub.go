@@ -132,6 +132,9 @@ func (p port) DialReplica(group keyspace.GroupID, address string, handler transp
 	return p.hub.getDestination(group, address).openChannel(p.index, handler)
 }
 
+// IsLingering implements [dispatch.ReplicaDialer].
+func (p port) IsLingering() bool { return p.hub.nodeLinger.Load() > 0 }
+
 // getDestinationID returns a name of fixed size that every gateway derives alike.
 func getDestinationID(group keyspace.GroupID, address string) uint64 {
 	hash := fnv.New64a()

@@ -80,7 +80,10 @@ type connection struct {
 	unansweredCount atomic.Int64
 
 	// The worker's executor owns these fields.
-	pending       reply
+	pending reply
+	// outcomeCount is what Flush subtracts from unansweredCount. An atomic change for each outcome would wait
+	// for the engine's cache misses.
+	outcomeCount  int64
 	samples       []sample
 	sendTime      time.Duration
 	isLingering   bool
@@ -247,7 +250,7 @@ func (c *connection) HandleOutcome(_ wire.SessionID, sequence uint64, result *wi
 		numbered.Sequence = sequence
 		pending.results = numbered.Append(pending.results)
 	}
-	c.unansweredCount.Add(-1)
+	c.outcomeCount++
 	if len(pending.notices)+len(pending.results) >= targetFrameSize {
 		c.sendPending()
 	}
@@ -271,6 +274,8 @@ func (c *connection) hasRoom(size int, isWrite bool) bool {
 
 // Flush implements [dispatch.Receiver].
 func (c *connection) Flush() {
+	c.unansweredCount.Add(-c.outcomeCount)
+	c.outcomeCount = 0
 	w := c.worker
 	linger := getLinger(w.Engine.GetLatency())
 	if c.unansweredCount.Load() <= 0 || c.server.config.Platform.Monotonic() >= c.sendTime+linger {
