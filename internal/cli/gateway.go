@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/gateway"
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
@@ -57,6 +58,7 @@ func newGatewayCommand() *cobra.Command {
 			return fmt.Errorf("--memory-mib %d is outside [%d, %d]", *memoryMiB, minimum, math.MaxInt32)
 		}
 		config.MemoryBytes = *memoryMiB << 20
+		platform.UseHugePages(int64(config.MemoryBytes / 2))
 		debug.SetMemoryLimit(gateway.GetRuntimeMemoryLimit(config.MemoryBytes))
 		config.ListenAddress = prepared.listenAddress
 		config.Endpoints = prepared.endpointList
