@@ -110,8 +110,8 @@ record_metrics() {
   done
 }
 
-# kill_leader NAME: if this host has the process, kills it and restarts it after 3 s.
-kill_leader() {
+# kill_and_restart NAME: if this host has the process, kills it and restarts it after 3 s.
+kill_and_restart() {
   [[ $1 == "$host"-* ]] || return 0
   signal_process KILL "$1" && log_fault "killed $1" && sleep 3 && start_all
 }
@@ -132,17 +132,17 @@ get_event_leader() { nice "$hollowbrook" explain "$(print_scenario "$1" event)" 
 inject_faults() {
   local leader at
   case ${1%:*}/$role in
-  sale-paused/generator)
+  *-paused/generator)
     [[ $index == 0 ]] || return 0
     pause_scheduler_until $(($3 + 3))
     ;;
   sale-faults/catalog)
     sleep_until $(($2 + 5)) && leader=$(get_catalog_leader)
-    sleep_until $(($2 + 6)) && kill_leader "$leader"
+    sleep_until $(($2 + 6)) && kill_and_restart "$leader"
     ;;
   sale-faults/storage)
     sleep_until $(($2 + 9)) && leader=$(get_event_leader "$1")
-    sleep_until $(($2 + 10)) && kill_leader "$leader"
+    sleep_until $(($2 + 10)) && kill_and_restart "$leader"
     sleep_until $(($2 + 23)) && leader=$(get_event_leader "$1")
     [[ $leader == "$host"-* ]] || return 0
     # A stopped process closes no connection, like a lost machine.
@@ -152,7 +152,7 @@ inject_faults() {
   churn/catalog) # In the ramp of every second sale, when the scheduler is about to decide.
     for ((at = $2 + 16; at < $3 - 30; at += 60)); do
       sleep_until "$at" && leader=$(get_catalog_leader) && sleep_until $((at + 1)) && pause_leader "$leader"
-      sleep_until $((at + 30)) && leader=$(get_catalog_leader) && sleep_until $((at + 31)) && kill_leader "$leader"
+      sleep_until $((at + 30)) && leader=$(get_catalog_leader) && sleep_until $((at + 31)) && kill_and_restart "$leader"
     done
     ;;
   catalog-down/catalog)
@@ -160,6 +160,7 @@ inject_faults() {
     sleep_until $(($2 + 64)) && start_all
     ;;
   cold-start/generator) sleep_until $(($2 + 5)) && signal_all KILL && start_all && log_fault "restarted gateway $host" ;;
+  discovery/generator) [[ $index != 1 ]] || { sleep_until $(($2 + 16)) && kill_and_restart "$host-7400"; } ;;
   storm-limited/storage)
     sleep_until $(($2 - gap_seconds - 5)) && signal_all KILL && capacity_limit=$storm_limit start_all
     sleep_until $(($3 + 4)) && signal_all KILL && start_all
@@ -169,9 +170,10 @@ inject_faults() {
 
 # run_workload PHASE START KIND NAME [FLAGS]
 run_workload() {
-  local stem=$FLEET_DATA/$2-${1/:/-}.$4
+  local stem=$FLEET_DATA/$2-${1/:/-}.$4 gateway=(--gateway "$local_host:7400")
+  [[ ${1%:*} != discovery ]] || gateway=()
   print_scenario "$1" "$3" >"$stem.yaml"
-  "$hollowbrook" workload run "$stem.yaml" --gateway "$local_host:7400" --start-at "$2" --skip-setup --check --json "${@:5}" \
+  "$hollowbrook" workload run "$stem.yaml" "${gateway[@]}" --start-at "$2" --skip-setup --check --json "${@:5}" \
     >"$stem.json" 2>"$stem.log" || tail -n 3 "$stem.log" >>"$FLEET_OUTPUT/$host.errors"
   [[ -s $stem.json ]] || return 0
   # The merge hides a slow host, so each also keeps its own figures.
@@ -191,7 +193,7 @@ play_phase() {
     run_workload "$1" "$2" load "shard-$index" --shard "$index/$count" --clients "$clients_per_host" --threads "${FLEET_THREADS:-3}" --rate-scale "$rate_scale" &
     [[ $index != $((count - 1)) ]] || run_workload "$1" "$2" history history --rate-scale "$history_rate_scale" &
     # The check's initial reads are a burst on the event, and would split it before its sale.
-    [[ $index != 0 || $1 == sale-paused* ]] || pause_scheduler_until $(($2 - 1))
+    [[ $index != 0 || ${1%:*} == *-paused ]] || pause_scheduler_until $(($2 - 1))
   fi
   inject_faults "$@" >>"$FLEET_OUTPUT/$host.errors" 2>&1 || log_fault "failed in phase $1"
   wait

@@ -43,7 +43,7 @@ throughput)
   duration=32
   background_rate="[[0s, 0], [2s, $background], [32s, $((background * 4))]]"
   ;;
-peak) # Four times the load for 30 s.
+peak | peak-paused) # Four times the load for 30 s.
   duration=36
   background_rate="[[0s, 0], [2s, $background], [6s, $((background * 4))]]"
   ;;
@@ -60,6 +60,18 @@ conditional)
   add_stream sale "key: \"$(get_event_prefix 0)/{i:06}\", count: 200000" \
     "operations: {cas: 1}, distribution: {type: zipf, theta: 0.6, scramble: true}, rate: [[3s, 0], [13s, $peak]]"
   ;;
+real-sale) # Buyers read seats, hold them, and confirm or release them. It opens as a step.
+  duration=30
+  add_stream sale "key: \"$(get_event_prefix 0)/{i:06}\", count: 500000" "operations: {hold: 4, cas: 2, delete: 1, get: 3}, \
+ttl: 5s, distribution: {type: zipf, theta: 0.8, scramble: true}, rate: [[5s, 0], [5s, $peak]]"
+  ;;
+transactions) # Four-seat holds. One in five also writes an order under a random user, and so spans groups.
+  duration=30
+  datasets+=("{name: orders, key: \"user/{i:09}/${phase/:/-}/{u}\", count: $((groups * 10000))}")
+  add_stream sale "key: \"$(get_event_prefix 0)/{i:07}\", count: 2000000" "operations: {hold_block: 4, order: 1}, \
+order_dataset: orders, ttl: 2s, rate: [[3s, 0], [13s, $((peak / 4))]]"
+  ;;
+discovery) duration=25 && add_sale 0 3 25 ;; # The clients know only the catalog, and one gateway is killed.
 sale) duration=73 && add_sale 0 3 73 ;;
 sale-paused) duration=25 && add_sale 0 3 25 ;;
 sale-faults)
