@@ -240,6 +240,7 @@ play)
     [[ $phase != storm-limited ]] || start=$((start + restart_seconds))
   done
   wait
+  sleep_until "$start" # A host without load or faults must not be stopped before the others have finished.
   ;;
 *) "$hollowbrook" "$@" ;;
 esac

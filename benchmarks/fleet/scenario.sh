@@ -65,11 +65,11 @@ real-sale) # Buyers read seats, hold them, and confirm or release them. It opens
   add_stream sale "key: \"$(get_event_prefix 0)/{i:06}\", count: 500000" "operations: {hold: 4, cas: 2, delete: 1, get: 3}, \
 ttl: 5s, distribution: {type: zipf, theta: 0.8, scramble: true}, rate: [[5s, 0], [5s, $peak]]"
   ;;
-transactions) # Four-seat holds. One in five also writes an order under a random user, and so spans groups.
+transactions) # Four-seat holds. One in five also writes an order, on another group.
   duration=30
-  datasets+=("{name: orders, key: \"user/{i:09}/${phase/:/-}/{u}\", count: $((groups * 10000))}")
+  datasets+=("{name: orders, key: \"user/${phase/:/-}/order/{u}\", count: 1000}")
   add_stream sale "key: \"$(get_event_prefix 0)/{i:07}\", count: 2000000" "operations: {hold_block: 4, order: 1}, \
-order_dataset: orders, ttl: 2s, rate: [[3s, 0], [13s, $((peak / 4))]]"
+order_dataset: orders, ttl: 200ms, rate: [[3s, 0], [13s, $((peak / 4))]]"
   ;;
 discovery) duration=25 && add_sale 0 3 25 ;; # The clients know only the catalog, and one gateway is killed.
 sale) duration=73 && add_sale 0 3 73 ;;
