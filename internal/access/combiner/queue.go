@@ -41,7 +41,7 @@ type queue struct {
 }
 
 func newQueue(c *Combiner) *queue {
-	return &queue{combiner: c, view: View{memory: c.memory}}
+	return &queue{combiner: c, view: View{memory: c.memory, targetKeyCount: wire.MaxTransactionKeyCount}}
 }
 
 // canAccept reports whether the earlier requests of q end in time for request.
@@ -155,12 +155,12 @@ func (q *queue) runJobs(store Store) (jobCount int) {
 	clock := q.combiner.platform
 	startTime := clock.Monotonic()
 	for jobCount < len(q.jobs) {
-		if jobCount > 0 && clock.Monotonic()-startTime >= maxRunTime {
+		if jobCount > 0 && (len(q.view.used) > q.view.targetKeyCount || clock.Monotonic()-startTime >= maxRunTime) {
 			break
 		}
 		err := q.view.runJob(q.jobs[jobCount])
 		if errors.Is(err, errNotLoaded) {
-			if len(q.view.used) == wire.MaxTransactionKeyCount {
+			if len(q.view.used) >= q.view.targetKeyCount {
 				break
 			} else if q.followMissingKey(jobCount) {
 				continue

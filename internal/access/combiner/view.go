@@ -66,6 +66,8 @@ type View struct {
 	hasLoaded bool
 	// contendedKey is the key of the last conflict.
 	contendedKey []byte
+	// targetKeyCount is the number of keys beyond which a round takes no further job.
+	targetKeyCount int
 	// commitBytes is the size of the commit, storedBytes the memory of the entries without their changes, and
 	// chargedBytes what the budget counts for both.
 	commitBytes, storedBytes, chargedBytes int
@@ -235,15 +237,17 @@ func (v *View) runJob(job Job) error {
 // loadRecords reads the missing key, and with it the listed keys of jobs, as far as the round has room for them.
 func (v *View) loadRecords(store Store, deadline time.Duration, jobs []queuedJob) error {
 	gets := []wire.Operation{{Opcode: wire.OpGet, Key: v.missingKey}}
+	maxKeyCount := wire.MaxTransactionKeyCount
 	for _, job := range jobs {
 		for _, key := range job.ListKeys() {
 			e := v.entries[string(key)]
 			isNeeded := len(key) <= wire.MaxKeySize && (e == nil || !e.isLoaded && !e.isWritten)
 			isListed := func(get wire.Operation) bool { return bytes.Equal(get.Key, key) }
-			if isNeeded && len(v.used)+len(gets) < wire.MaxTransactionKeyCount && !slices.ContainsFunc(gets, isListed) {
+			if isNeeded && len(v.used)+len(gets) < maxKeyCount && !slices.ContainsFunc(gets, isListed) {
 				gets = append(gets, wire.Operation{Opcode: wire.OpGet, Key: key})
 			}
 		}
+		maxKeyCount = v.targetKeyCount // It does not apply to the first job.
 	}
 	outcome, err := store.Transact(gets, deadline)
 	if err == nil && outcome.Status == wire.StatusValueTooLarge {
@@ -296,10 +300,11 @@ func (v *View) commit(store Store, reservation Reservation, deadline time.Durati
 		for index, e := range v.used {
 			e.recordCommit(&outcome.Results[index])
 		}
+		v.targetKeyCount = min(v.targetKeyCount+v.targetKeyCount/2+1, wire.MaxTransactionKeyCount)
 		return true, nil
 	}
 	if err == nil && outcome.Status == wire.StatusConditionFailed {
-		v.contendedKey = v.used[outcome.FailedIndex].key
+		v.recordConflict(v.used[outcome.FailedIndex].key)
 	}
 	// A conflict on the only key returns its record. With more keys, any of the others may have changed too.
 	if err == nil && outcome.Status == wire.StatusConditionFailed && len(v.used) == 1 && v.used[0].isWritten {
@@ -311,6 +316,14 @@ func (v *View) commit(store Store, reservation Reservation, deadline time.Durati
 		err = getRefusal(newStatusError(outcome.Status))
 	}
 	return false, err
+}
+
+// recordConflict shortens the rounds if the conflicts are on different keys, which no reservation would end.
+func (v *View) recordConflict(key []byte) {
+	if v.contendedKey != nil && !bytes.Equal(key, v.contendedKey) {
+		v.targetKeyCount = (len(v.used) + 1) / 2
+	}
+	v.contendedKey = key
 }
 
 // getOperation returns the entry's part of the commit.

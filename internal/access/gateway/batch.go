@@ -95,6 +95,8 @@ type batch struct {
 	largestValueSize         int
 	// isDetached is set once no operation refers to the connection's input.
 	isDetached bool
+	// isRepeated is set if the batch is submitted again, at the front of the queue.
+	isRepeated bool
 
 	// While pendingCount is positive, the engine's executor owns the results and the fields below.
 	callback     dispatch.Callback

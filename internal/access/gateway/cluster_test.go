@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -25,11 +26,13 @@ func TestWhileRangesMove(t *testing.T) {
 	stopMoving := clustertest.StartMoving(t, cluster, "c", "differential:", "differential:2", "key:", "node-redis",
 		"order", "python", "scan:0500")
 	second, stopSecond := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})
+	var longest sync.WaitGroup
+	longest.Go(func() { t.Run("differential", func(t *testing.T) { testDifferential(t, cluster.RedisAddress) }) })
 	useBothGateways := func(test func(*testing.T, ...string)) func(*testing.T, string) {
 		return func(t *testing.T, address string) { test(t, address, second.Address()) }
 	}
 	for name, test := range map[string]func(*testing.T, string){
-		"differential": testDifferential, "commands beyond Valkey": testOwnCommands, "same-key order": testSameKeyOrder,
+		"commands beyond Valkey": testOwnCommands, "same-key order": testSameKeyOrder,
 		"large values": testLargeValues, "go-redis": testGoRedis, "command-line clients": testCommandLineClients,
 		"transaction limits": testTransactionLimits, "transaction commands": testTransactionCommands,
 		"transfers": useBothGateways(testTransfers), "contended script": useBothGateways(testContendedScript),
@@ -43,6 +46,7 @@ func TestWhileRangesMove(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { test(t, cluster.RedisAddress) })
 	}
+	longest.Wait()
 	require.Positive(t, stopMoving())
 	second.scripts.Flush()
 	require.Eventually(t, func() bool { return second.budget.Used() == 0 }, testTimeout,

@@ -28,6 +28,7 @@ const (
 	hasKeyCount
 	// hasScriptSubcommands marks SCRIPT, whose subcommand is checked before it is queued.
 	hasScriptSubcommands
+	hasIdempotencyKey
 )
 
 // command is one row of the command table.
@@ -64,7 +65,9 @@ func init() {
 		"exec":    newConnectionCommand(1, read, notQueued, runExec),
 		"discard": newConnectionCommand(1, read, notQueued, runDiscard),
 		"watch":   newConnectionCommand(-2, read, notInMulti, runWatch),
-		"unwatch": {1, read, 0, notInScript, runUnwatch}, "idempotent": {-4, write, 0, notInScript, runIdempotent},
+		"unwatch": {1, read, 0, notInScript, runUnwatch},
+
+		"idempotent": {-4, write, 0, notInScript | hasIdempotencyKey, runIdempotent},
 
 		"eval":       {-3, write, 0, scriptFlags, newEvalHandler(loadScript, false)},
 		"eval_ro":    {-3, read, 0, scriptFlags, newEvalHandler(loadScript, true)},
@@ -136,13 +139,22 @@ func (entry *command) listKeys(arguments [][]byte) (keys [][]byte) {
 	case entry.flags&hasKeyCount != 0:
 		keys, _, _ = splitScriptArguments(arguments)
 	case entry.flags&hasPairs != 0:
-		for pair := range slices.Chunk(arguments[1:], 2) {
-			keys = append(keys, pair[0])
-		}
+		keys = selectKeys(arguments[1:], 2)
 	case entry.lastKey < 0:
 		keys = arguments[1:]
 	default:
 		keys = arguments[1 : 1+entry.lastKey]
+	}
+	return keys
+}
+
+// selectKeys returns the operands whose index is a multiple of step.
+func selectKeys(operands [][]byte, step int) (keys [][]byte) {
+	if step == 1 {
+		return operands
+	}
+	for chunk := range slices.Chunk(operands, step) {
+		keys = append(keys, chunk[0])
 	}
 	return keys
 }

@@ -31,12 +31,12 @@ func (c *scope) checkKeys(keys [][]byte) bool {
 	return true
 }
 
-// queueKeys calls queue, which queues operations on keyCount keys. They are one transaction if that has room for them.
-func (c *scope) queueKeys(keyCount int, queue func()) {
-	if keyCount > 1 && keyCount <= wire.MaxTransactionKeyCount {
-		c.queueTransaction(queue)
+// queueKeys calls queue with keys, or a copy of them. Its operations are one transaction if that has room for them.
+func (c *scope) queueKeys(keys [][]byte, queue func(keys [][]byte)) {
+	if len(keys) > 1 && len(keys) <= wire.MaxTransactionKeyCount {
+		c.queueAtomically(keys, 1, queue)
 	} else {
-		queue()
+		queue(keys)
 	}
 }
 
@@ -54,10 +54,9 @@ func runMultiGet(c *scope, arguments [][]byte) {
 		return
 	}
 	reply := func(_ *output, s *batchOperation) { c.connection.replyArrayElement(s, keyCount) }
-	c.queueKeys(keyCount, func() {
-		if b := c.connection.batch; c.isAtomic() {
-			b.transaction.isDivisible = true
-			keys, b.ownedBytes = cloneArguments(keys)
+	c.queueKeys(keys, func(keys [][]byte) {
+		if c.isAtomic() {
+			c.connection.batch.transaction.isDivisible = true
 		}
 		for _, key := range keys {
 			c.queueOperation(&wire.Operation{Opcode: wire.OpGet, Key: key}, reply)
@@ -72,7 +71,7 @@ func newKeyCountHandler(opcode wire.Opcode) handler {
 		if !c.checkKeys(keys) {
 			return
 		}
-		c.queueKeys(len(keys), func() {
+		c.queueKeys(keys, func(keys [][]byte) {
 			for index, key := range keys {
 				reply := addToKeyCount
 				if index == len(keys)-1 {
@@ -89,8 +88,8 @@ func runMultiSet(c *scope, arguments [][]byte) {
 		c.replyArityError("mset")
 		return
 	}
-	c.queueTransaction(func() {
-		c.queuePuts(arguments[1:])
+	c.queueAtomically(arguments[1:], 2, func(pairs [][]byte) {
+		c.queuePuts(pairs)
 		c.reply().WriteStatus("OK")
 	})
 }

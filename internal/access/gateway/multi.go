@@ -19,6 +19,8 @@ type multiState struct {
 	// isAborted is set once a command after MULTI has been refused.
 	isAborted bool
 	commands  []queuedCommand
+	// flags is the union of those of commands.
+	flags commandFlags
 	// size is the memory of watched and commands.
 	size int
 }
@@ -76,6 +78,7 @@ func queueCommand(c *connection, entry *command, arguments [][]byte) {
 		}
 		c.chargedBytes += size
 		m.size += size
+		m.flags |= entry.flags
 		m.commands = append(m.commands, queuedCommand{entry, clones})
 	}
 	c.reply().WriteStatus("QUEUED")
@@ -100,19 +103,18 @@ func runExec(c *connection, _ [][]byte) {
 	switch {
 	case m.isAborted:
 		c.replyError("EXECABORT Transaction discarded because of previous errors.")
-		return
 	case m.hasFailedWatch:
 		c.reply().WriteNullArray()
-		return
-	case slices.ContainsFunc(m.commands, func(queued queuedCommand) bool { return queued.entry.flags&needsView != 0 }):
+	case m.flags&needsView != 0:
 		c.scope.queueJob(m.listKeys(), m.runOnView)
+		c.batch.ownedBytes += m.size
 	default:
-		c.scope.queueTransaction(func() {
+		isJoinable := len(m.watched) == 0 && m.flags&hasIdempotencyKey == 0
+		c.scope.queueTransaction(m.listKeys(), m.size, isJoinable, func() {
 			m.queueChecks(c.batch)
 			m.runCommands(&c.scope)
 		})
 	}
-	c.batch.ownedBytes += m.size
 }
 
 func (m *multiState) listKeys() (keys [][]byte) {

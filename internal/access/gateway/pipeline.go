@@ -32,7 +32,7 @@ const (
 	// maxQueuedBytes bounds the batches that wait behind a stalled one.
 	maxQueuedBytes = 32 << 20
 	// maxRunningBatches bounds the batches that start without a wait for the earlier ones.
-	maxRunningBatches = 32
+	maxRunningBatches = 128
 )
 
 var (
@@ -227,7 +227,7 @@ type busyKey struct {
 // findBlocker returns the earlier batch that has an unfinished operation on the key of s, or nil.
 func (b *batch) findBlocker(s *batchOperation) *batch {
 	earlier := b.connection.busyKeys[s.keyHash]
-	if earlier.batch == nil || earlier.batch == b || earlier.operation.isFinished.Load() {
+	if earlier.batch == nil || b.isRepeated || earlier.operation.isFinished.Load() {
 		return nil
 	}
 	return earlier.batch
@@ -333,15 +333,17 @@ func (c *connection) hasFinishedBatch() bool {
 func (c *connection) collectReplies() {
 	for c.hasFinishedBatch() {
 		b := c.queue[0]
-		if b.transaction != nil && b.transaction.isTooLarge {
+		switch t := b.transaction; {
+		case t != nil && len(t.earlierParts) > 0 && (t.isTooLarge || t.err != nil):
+			b.splitParts()
+		case t != nil && t.isTooLarge:
 			b.repeatTransaction()
-			continue
-		} else if !b.writeReplies() {
+		case !b.writeReplies():
 			b.repeatDeferredGets()
-			continue
+		default:
+			c.queue = slices.Delete(c.queue, 0, 1)
+			c.retireBatch(b)
 		}
-		c.queue = slices.Delete(c.queue, 0, 1)
-		c.retireBatch(b)
 	}
 }
 

@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/combiner"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
@@ -96,22 +97,50 @@ func (c *scope) queueOperation(operation *wire.Operation, reply replyFunc) {
 	}
 }
 
-// queueTransaction makes the operations that queue queues one transaction. If that fails, one error replaces all
-// the replies that queue wrote.
-func (c *scope) queueTransaction(queue func()) {
-	if c.isAtomic() {
-		queue()
-		return
-	}
-	if b := c.connection.batch; len(b.operations) > 0 || !b.isPlain() {
-		c.connection.startBatch()
-	}
+// queueTransaction makes the operations that queue queues, one for each of keys at most, one transaction. If that
+// fails, one error replaces all the replies that queue wrote. ownedBytes is 0, or the size of the arguments if they
+// are a copy. isJoinable requires such a copy, and no condition or idempotency key on the whole.
+func (c *scope) queueTransaction(keys [][]byte, ownedBytes int, isJoinable bool, queue func()) {
+	// Arguments of this size make no invalid operation, which would fail the other transactions too.
+	isJoinable = isJoinable && ownedBytes <= wire.MaxKeySize
 	b := c.connection.batch
-	b.transaction = &transaction{literalStart: len(b.literals.Buffer), idempotencyKey: c.idempotencyKey}
+	if isJoinable && b.canJoin(keys) {
+		b.transaction.earlierParts = append(b.transaction.earlierParts, b.transaction.transactionPart)
+	} else {
+		if len(b.operations) > 0 || !b.isPlain() {
+			c.connection.startBatch()
+		}
+		b = c.connection.batch
+		b.transaction = &transaction{idempotencyKey: c.idempotencyKey, isJoinable: isJoinable}
+	}
+	t := b.transaction
+	t.transactionPart = transactionPart{literalStart: len(b.literals.Buffer)}
+	b.ownedBytes += ownedBytes
+	b.operations = slices.Grow(b.operations, min(len(keys), wire.MaxTransactionStepCount))
 	c.isInTransaction = true
 	queue()
 	c.isInTransaction = false
-	b.transaction.literalEnd = len(b.literals.Buffer)
+	t.literalEnd = len(b.literals.Buffer)
+	t.operationEnd = len(b.operations)
+}
+
+// queueAtomically calls queue with operands, or a copy of them, in an atomic scope. A key is at each multiple of step.
+func (c *scope) queueAtomically(operands [][]byte, step int, queue func(operands [][]byte)) {
+	if c.isAtomic() {
+		queue(operands)
+		return
+	}
+	size := 0
+	for _, operand := range operands {
+		size += len(operand)
+	}
+	// Only MSET can be larger. It returns no value, so it is never submitted again.
+	ownedBytes := 0
+	if size <= wire.MaxTransactionKeyCount*wire.MaxKeySize {
+		operands, ownedBytes = cloneArguments(operands)
+	}
+	isJoinable := ownedBytes > 0 && c.idempotencyKey == nil
+	c.queueTransaction(selectKeys(operands, step), ownedBytes, isJoinable, func() { queue(operands) })
 }
 
 // queueJob makes run an atomic job, which probably uses keys. run may be called several times, on another

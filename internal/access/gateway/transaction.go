@@ -3,6 +3,8 @@ package gateway
 import (
 	"errors"
 	"fmt"
+	"hash/maphash"
+	"slices"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
@@ -12,9 +14,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-// unreservedResultSize bounds the values that a transaction may return without a reservation of memory.
-const unreservedResultSize = 256 << 10
-
 var (
 	// errWatchFailed is no failure to the client, which gets a null.
 	errWatchFailed     = errors.New("a watched key has changed")
@@ -22,15 +21,25 @@ var (
 		wire.MaxTransactionSize>>20, wire.MaxValueSize>>20)
 )
 
-// transaction is the state of a batch whose operations apply together.
-type transaction struct {
-	// literalStart and literalEnd delimit the batch's literal replies that belong to the transaction.
+// transactionPart is one command on several keys, or one EXEC.
+type transactionPart struct {
+	// literalStart and literalEnd delimit the batch's literal replies that belong to the part.
 	literalStart, literalEnd int
-	idempotencyKey           []byte
-	keyCount                 int
-	hasWatch                 bool
+	operationEnd             int
 	// isDivisible is set for MGET, which reads its keys one by one if their values exceed a transaction.
 	isDivisible bool
+}
+
+// transaction is the state of a batch whose operations apply together. Consecutive parts that share a key are
+// joined, because each would wait a round trip for the one before it.
+type transaction struct {
+	// transactionPart is the last part.
+	transactionPart
+	earlierParts   []transactionPart
+	isJoinable     bool
+	idempotencyKey []byte
+	keyCount       int
+	hasWatch       bool
 	// isReserved is set once the budget counts the largest possible results.
 	isReserved bool
 
@@ -55,6 +64,58 @@ func (t *transaction) setIdempotencyKey(key []byte) {
 		t.refuse(errIdempotentJob)
 	}
 	t.idempotencyKey = key
+}
+
+// canJoin reports whether a small part with one operation for each of keys should join the batch's transaction.
+func (b *batch) canJoin(keys [][]byte) bool {
+	t := b.transaction
+	if t == nil || !t.isJoinable || t.err != nil || len(b.operations) == 0 || b.isFull(&wire.Operation{}) {
+		return false
+	}
+	hasRoom := t.keyCount+len(keys) <= wire.MaxTransactionKeyCount &&
+		len(b.operations)+len(keys) <= wire.MaxTransactionStepCount
+	return hasRoom && slices.ContainsFunc(keys, func(key []byte) bool {
+		return *b.findSlot(key, maphash.Bytes(keySeed, key)) != 0
+	})
+}
+
+// splitParts replaces b, which is the first of the queue and has no results, by a batch for each of its parts. Each
+// has the same outcome, and so reports the failure, or runs again in its turn.
+func (b *batch) splitParts() {
+	c := b.connection
+	t := b.transaction
+	var batches []*batch
+	var previous transactionPart
+	for _, part := range append(t.earlierParts, t.transactionPart) {
+		added := newBatch(c)
+		added.submitTime = b.submitTime
+		added.literals.Buffer = slices.Clone(b.literals.Buffer[previous.literalEnd:part.literalEnd])
+		added.transaction = &transaction{err: t.err, isTooLarge: t.isTooLarge, transactionPart: transactionPart{
+			literalStart: part.literalStart - previous.literalEnd, literalEnd: part.literalEnd - previous.literalEnd,
+			isDivisible: part.isDivisible,
+		}}
+		hasWrite := false
+		for index := previous.operationEnd; index < part.operationEnd; index++ {
+			s := &b.operations[index]
+			hasWrite = hasWrite || s.isWrite
+			if t.isTooLarge {
+				added.addOperation(&s.request, s.reply)
+				added.operations[len(added.operations)-1].literalEnd = s.literalEnd - previous.literalEnd
+			}
+		}
+		if failure, isFailure := errors.AsType[*dispatch.Error](t.err); isFailure && !hasWrite {
+			added.transaction.err = &dispatch.Error{Cause: failure.Cause} // A read has no unknown outcome.
+		}
+		added.isDetached = true
+		c.recordBusyKeys(added)
+		batches = append(batches, added)
+		previous = part
+	}
+	last := batches[len(batches)-1]
+	last.literals.Buffer = append(last.literals.Buffer, b.literals.Buffer[t.literalEnd:]...)
+	last.ownedBytes = b.ownedBytes
+	c.queue = slices.Replace(c.queue, 0, 1, batches...)
+	c.retireBatch(b)
 }
 
 // addStep appends a valid operation to the batch's transaction, or refuses that if it becomes too large.
@@ -88,12 +149,13 @@ func (b *batch) submitTransaction(deadline time.Duration, isExpired bool) {
 	b.indexByToken = b.indexByToken[:len(c.chain)]
 	b.pendingCount.Add(int32(len(c.chain)))
 	request := coordinator.Transaction{Operations: c.chain, IdempotencyKey: t.idempotencyKey}
+	// Without a reservation of memory, the values of all running transactions of a connection stay within a few MiB.
 	switch {
 	case t.isReserved || b.valueCount == 0:
 	case c.server.budget.IsShort():
 		request.Limit = largeValueSize
 	default:
-		request.Limit = unreservedResultSize
+		request.Limit = uint32(max(wire.MaxValueSize/(len(c.queue)+4), largeValueSize))
 	}
 	if refusal == nil {
 		refusal = c.submitWithBackpressure(deadline, func() error {
@@ -141,10 +203,12 @@ func (b *batch) repeatTransaction() {
 	c := b.connection
 	t := b.transaction
 	t.isTooLarge = false
+	b.isRepeated = true
 	c.writeOutput()
 	switch {
 	case t.isReserved && t.isDivisible:
 		b.transaction = nil
+	case b.valueCount == 0 && t.idempotencyKey == nil: // Another part was too large.
 	case t.isReserved || b.valueCount == 0:
 		t.refuse(errResultsTooLarge)
 	case c.waitForMemory(wire.MaxTransactionSize, budget.Large):

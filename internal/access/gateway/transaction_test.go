@@ -64,6 +64,15 @@ func testTransactionLimits(t *testing.T, address string) {
 		expected := fmt.Sprintf("*%d\r\n%s", count, strings.Repeat(bulk, count))
 		requireLargeReply(t, expected, c.runCommand(append([]string{"MGET"}, keys[:count]...)...))
 	}
+	// The commands of this pipeline are joined, and divided again because they read over 4 MiB together.
+	c.writeText("MSET c:limit 5 order:limit 5\r\nMGET c:limit c:big0 c:big1 order:big2\r\nPING\r\nMULTI\r\n" +
+		"INCR c:limit\r\nEXEC\r\nMGET c:limit c:big3 order:big4\r\nDEL c:limit order:limit\r\nPING\r\nGET c:limit\r\n")
+	for _, expected := range []string{
+		"+OK\r\n", "*4\r\n$1\r\n5\r\n" + bulk + bulk + bulk, "+PONG\r\n", "+OK\r\n", "+QUEUED\r\n", "*1\r\n:6\r\n",
+		"*3\r\n$1\r\n6\r\n" + bulk + bulk, ":2\r\n", "+PONG\r\n", "$-1\r\n",
+	} {
+		requireLargeReply(t, expected, c.readReply())
+	}
 	c.requireReplies("MULTI", ok, "INCR c:limit", queued, "GET c:big0", queued)
 	requireLargeReply(t, "*2\r\n:1\r\n"+bulk, c.runCommand("EXEC"))
 	requireLargeReply(t, bulk, c.runCommand("EVAL", "return redis.call('get', 'c:big0')", "0"))
@@ -230,6 +239,14 @@ func testScriptBesidePlainWrites(t *testing.T, addresses ...string) {
 	writers.Wait()
 	expected := []int{int(writeCount.Load()) + 2*roundCount, roundCount}
 	require.Equal(t, expected, parseBalances(c.runCommand("MGET", "c:mixed", "order:mixed")))
+}
+
+func TestJoinedTransactionsFailOneByOne(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{Timeout: 100 * time.Millisecond})
+	dial(t, server.Address()).requireReplies(
+		"ECHO a", `\$1 a`, "MSET a 1 b 2", notApplied, "MGET a c", notApplied, "PING", `\+PONG`,
+		"MULTI", ok, "INCR c", queued, "ECHO b", queued, "EXEC", notApplied, "DEL a b", notApplied, "ECHO c", `\$1 c`,
+	)
 }
 
 func TestEndlessScriptIsStopped(t *testing.T) {
