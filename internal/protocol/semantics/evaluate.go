@@ -78,7 +78,8 @@ func (e *Evaluation) Evaluate(
 	if !isChanged {
 		return false
 	}
-	if SetsExpiry(operation, current, logTime) {
+	hasExpiry := operation.Expiry != 0 || current.ExpiresAt != 0
+	if hasExpiry && SetsExpiry(operation, current, logTime) {
 		e.Next.ExpiresAt = resolveExpiry(operation, logTime)
 	}
 	e.describeChange(operation, current, logTime)

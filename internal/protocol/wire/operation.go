@@ -278,15 +278,7 @@ func (o *Options) appendOptions(buffer []byte, mask byte) []byte {
 }
 
 // Decode overwrites o with the first operation of encoded, and returns that operation's size.
-func (o *Operation) Decode(encoded []byte) (size int, err error) { return o.decode(encoded, true) }
-
-// DecodeValid is [Operation.Decode] for the steps of a transaction that has been validated.
-func (o *Operation) DecodeValid(encoded []byte) (size int) {
-	size, _ = o.decode(encoded, false)
-	return size
-}
-
-func (o *Operation) decode(encoded []byte, validates bool) (size int, err error) {
+func (o *Operation) Decode(encoded []byte) (size int, err error) {
 	// A leader decodes each operation twice, so the common fields bypass Reader and stay in registers.
 	sequence, offset := decodeUvarint(encoded, 3)
 	generation, offset := decodeUvarint(encoded, offset)
@@ -320,10 +312,7 @@ func (o *Operation) decode(encoded []byte, validates bool) (size int, err error)
 		}
 		size = reader.offset
 	}
-	if validates {
-		err = o.Validate()
-	}
-	return size, err
+	return size, o.Validate()
 }
 
 func (o *Operation) failDecode() error {

@@ -193,9 +193,12 @@ func HashSteps(steps []byte) uint64 { return xxhash.Sum64(steps) }
 // NextStep overwrites step with the first of t.Steps, which must be valid, and removes it from them. It returns
 // false if there is none.
 func (t *Transaction) NextStep(step *Operation) bool {
-	size := step.DecodeValid(t.Steps)
+	if len(t.Steps) == 0 {
+		return false
+	}
+	size, err := step.Decode(t.Steps)
 	t.Steps = t.Steps[size:]
-	return size > 0
+	return err == nil
 }
 
 // DecodeKeys iterates over byte strings that [AppendBytes] has written, up to a malformed one.

@@ -101,14 +101,15 @@ func (f *decodedFrame) appendRuns(operations []byte) []operationRun {
 	first := &f.chain.first
 	var last *operationRun
 	for len(operations) > 0 && len(f.runs) < maxRunCount {
-		if chain.decode(operations) != nil {
+		// A transaction costs as much as a run, so its own dispatch is cheaper than decoding it twice.
+		if wire.Opcode(operations[0]).IsTransactional() || chain.decode(operations) != nil {
 			break
 		}
 		operations = operations[len(chain.encoded):]
 		class := chain.getClass()
 		span := f.state.Find(first.Key)
-		isSimple := chain.count == 1 && first.Flags&wire.FlagCounted == 0 && !hasOwnAdmission(first.Opcode)
-		if !isSimple || checkArrival(first, span) != ownership.Serve {
+		isSimple := chain.count == 1 && first.Flags&wire.FlagCounted == 0
+		if !isSimple || span.CheckArrival(first.Key, first.Generation) != ownership.Serve {
 			if last == nil || last.span == nil {
 				break // A request of retries or redirects would be decoded twice for no gain.
 			}
@@ -118,7 +119,7 @@ func (f *decodedFrame) appendRuns(operations []byte) []operationRun {
 			f.runs = append(f.runs, operationRun{span: span, class: class})
 			last = &f.runs[len(f.runs)-1]
 		}
-		cost := sampler.EstimateOperationCost(first)
+		cost := sampler.EstimateSingleCost(first)
 		last.size += len(chain.encoded)
 		last.count++
 		last.hasScan = last.hasScan || first.Opcode == wire.OpScan

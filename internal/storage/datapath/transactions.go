@@ -33,9 +33,6 @@ func lacksSteps(operation *wire.Operation, span *ownership.SpanState) bool {
 	return false
 }
 
-// hasOwnAdmission reports whether operations with opcode are admitted by other rules than a run.
-func hasOwnAdmission(opcode wire.Opcode) bool { return opcode == wire.OpPrepare || opcode.IsCleanup() }
-
 // hasRoomForCleanup reports whether memory permits a write beyond the limit of admission.
 func (s *Server) hasRoomForCleanup() bool {
 	return s.admission.InFlight(admission.Writes)*bytesPerCost < 2*float64(s.config.QueueBytes)

@@ -43,6 +43,11 @@ func EstimateOperationCost(operation *wire.Operation) float64 {
 	if operation.Opcode.HasSteps() {
 		return estimateTransactionCost(operation)
 	}
+	return EstimateSingleCost(operation)
+}
+
+// EstimateSingleCost is [EstimateOperationCost] for an operation without steps. It is small enough to be inlined.
+func EstimateSingleCost(operation *wire.Operation) float64 {
 	return EstimateCost(operation.Opcode, len(operation.Key), getSize(operation))
 }
 

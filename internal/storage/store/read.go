@@ -95,6 +95,7 @@ func (r *reader) readCache(operations []byte) (remaining []byte, err error) {
 	}
 	r.logTime = s.state.logTime
 	r.ownership = s.state.ownership
+	hasIntents := s.state.transactions.HasIntents()
 	for count := 0; count < maxGetsPerLock && len(operations) > 0; count += prefetchCount {
 		gets, err := r.prefetched.decode(operations, s.engine.cache)
 		if err != nil {
@@ -102,15 +103,14 @@ func (r *reader) readCache(operations []byte) (remaining []byte, err error) {
 		}
 		for index := range gets {
 			get := &gets[index]
-			switch blocker := s.state.transactions.FindBlocker(get.Key, false, r.logTime); {
+			switch {
 			case get.Opcode == wire.OpScan || get.Opcode == wire.OpMultiGet || r.isFull():
 				return operations, r.openDisk()
 			case get.Opcode != wire.OpGet:
 				return nil, fmt.Errorf("opcode %d is not a read: %w", get.Opcode, wire.ErrInvalidOperation)
 			case !r.ownership.Find(get.Key).IsAcquired():
 				r.outcome.Unserved = append(r.outcome.Unserved, get.encoded...)
-			case blocker != nil:
-				r.outcome.Locked = append(r.outcome.Locked, LockedOperations{Key: blocker.Key, Operations: get.encoded})
+			case hasIntents && r.deferIfLocked(get):
 			case r.lookUp(get):
 				r.answerGet(&get.Operation, get.encoded, &r.record)
 			}

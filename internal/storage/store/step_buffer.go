@@ -55,7 +55,7 @@ func (b *stepBuffer) appendSteps(encoded []byte) {
 	for len(encoded) > 0 {
 		b.steps = slices.Grow(b.steps, 1)[:len(b.steps)+1]
 		step := &b.steps[len(b.steps)-1]
-		size := step.DecodeValid(encoded)
+		size, _ := step.Decode(encoded) // The decoding of its operation has validated it.
 		step.encoded = encoded[:size]
 		encoded = encoded[size:]
 		start := len(b.keyBytes)
