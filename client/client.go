@@ -61,6 +61,7 @@ type Config struct {
 	Timeout time.Duration
 	// MaxPendingBytes bounds the memory of unfinished operations. Beyond it, operations on the
 	// range with the longest backlog fail with [ErrOverloaded]. The default is 256 MiB.
+	// Transactions have a second limit of this size.
 	MaxPendingBytes int
 }
 
@@ -120,8 +121,8 @@ func newEngine(config Config, host platform.Platform, network *transport.TCP) di
 	return relay.NewClient(relayConfig)
 }
 
-// Close fails the unfinished operations with [ErrClosed] and releases the connections. It first waits, for at
-// most half a second, until finished transactions have unlocked their keys. It always returns nil.
+// Close fails the unfinished operations with [ErrClosed] and releases the connections. It first waits, for up
+// to about half a second, until finished transactions have unlocked their keys. It always returns nil.
 func (c *Client) Close() error {
 	c.closeOnce.Do(func() {
 		closed := make(chan struct{})
