@@ -117,3 +117,18 @@ func TestFetchRequestFromBeforeACutProvesNothing(t *testing.T) {
 	m.waitForSourceReport(t, pb.HandoffReport_DELETED)
 	require.Len(t, m.target.parts, 2048)
 }
+
+func TestFetchesOfASpanStayOnOneFollower(t *testing.T) {
+	m := startPacedMove(t)
+	doneCount := 0
+	for index := range 100 {
+		key := formatKey(2047 - index)
+		m.target.services[0].Fetch(handoff.FetchRequest{
+			Key: key, Generation: 2, Operations: key, OperationCount: 1, Done: func(keyspace.Generation) { doneCount++ },
+		})
+		m.world.RunFor(20 * time.Microsecond)
+	}
+	require.True(t, m.world.RunUntil(func() bool { return doneCount == 100 }, time.Second))
+	require.Zero(t, m.source.fetchCounts[0]+m.source.fetchCounts[1])
+	require.Greater(t, m.source.fetchCounts[2], 2)
+}

@@ -45,11 +45,13 @@ type fakeGroup struct {
 	commitDelayPerMiB time.Duration
 	importedSizes     []int
 	releaseCount      int
+	// fetchCounts holds the fetches that each replica has served.
+	fetchCounts [3]int
 }
 
 type fakeReplica struct {
 	*fakeGroup
-	isLeader bool
+	index int
 }
 
 func newFakeGroup(t *testing.T, world *simworld.World, id keyspace.GroupID) *fakeGroup {
@@ -65,7 +67,7 @@ func newFakeGroup(t *testing.T, world *simworld.World, id keyspace.GroupID) *fak
 		group.processes = append(group.processes, process)
 		group.addresses = append(group.addresses, address)
 		group.services = append(group.services, handoff.Start(handoff.Config{
-			Platform: process, Network: process, Server: rpc.NewServer(mux), Replica: fakeReplica{group, index == 0},
+			Platform: process, Network: process, Server: rpc.NewServer(mux), Replica: fakeReplica{group, index},
 			Logger: slog.New(slog.DiscardHandler), RequestReport: func() {},
 		}))
 	}
@@ -75,7 +77,7 @@ func newFakeGroup(t *testing.T, world *simworld.World, id keyspace.GroupID) *fak
 func (r fakeReplica) Ownership() *ownership.State              { return r.state }
 func (fakeReplica) IsOverloaded() bool                         { return false }
 func (r fakeReplica) CountOperations() handoff.OperationCounts { return r.counts }
-func (r fakeReplica) GetLeader() (bool, string)                { return r.isLeader, r.addresses[0] }
+func (r fakeReplica) GetLeader() (bool, string)                { return r.index == 0, r.addresses[0] }
 
 func (r fakeReplica) Propose(command *pb.OwnershipCommand, done func([]byte, error)) {
 	size := len(command.GetImport().GetData())
@@ -166,6 +168,7 @@ func (fakeReplica) MergeFetches(data, originData []byte) ([]byte, error) {
 func (r fakeReplica) Fetch(
 	_ keyspace.Generation, _ keyspace.Span, keys []byte, maxBytes int,
 ) (handoff.FetchResult, error) {
+	r.fetchCounts[r.index]++
 	var data []byte
 	reader := wire.NewReader(keys)
 	for len(reader.Rest()) > 0 && len(data) < maxBytes {

@@ -15,9 +15,11 @@ const (
 	burstBytes = 128 << 10
 	// idleDelay is the time without client operations after which a target is idle.
 	idleDelay = 10 * time.Millisecond
-	// Each operation on a span adds earnedBytesPerOperation to the pace of its sweep, so a hot span is
-	// unpaced. It cannot be cut until its import ends.
-	earnedBytesPerOperation = 1 << 10
+	// Each operation on a span adds earnedBytesPerOperation to the pace of its sweep. Fetches carry a sale
+	// meanwhile, and 1 KiB doubled its p99.
+	earnedBytesPerOperation = 64
+	// overloadEarnedBytes replaces that during a lasting overload: see [chunkSizer].
+	overloadEarnedBytes = 1 << 10
 	// drainTime is the time from Prepare in which a hot span keeps the cold pace, so that the backlog which caused
 	// its move gets all capacity.
 	drainTime = 300 * time.Millisecond
@@ -66,7 +68,8 @@ func (p *targetPace) charge(startTime time.Duration, byteCount int) {
 }
 
 // chunkSizer gives a sweep the capacity that clients leave: chunks grow while nobody waits, and halve when
-// somebody does. If clients keep waiting all the same, only a cut can help them, and the sweep stops yielding.
+// somebody does. If clients keep waiting all the same, no other group has had room for a piece. Only the source
+// may, once the import has ended, so the sweep stops yielding.
 type chunkSizer struct {
 	size int
 	// fastestTime is the shortest time from a chunk's request to its commit, or 0.

@@ -140,10 +140,11 @@ func (s *Service) reconcile() {
 
 // updateLoad attributes the operations since its previous call to the route of the latest one.
 func (s *Service) updateLoad() {
-	operationCount, route := s.pace.update(s.config.Platform.Monotonic(), s.config.Replica.CountOperations())
+	now := s.config.Platform.Monotonic()
+	operationCount, route := s.pace.update(now, s.config.Replica.CountOperations())
 	for _, transfer := range s.transfers {
 		if transfer.route.ID == route {
-			transfer.earnedBytes = min(transfer.earnedBytes+earnedBytesPerOperation*operationCount, maxChunkBytes)
+			transfer.earnBytes(now, operationCount)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -26,6 +27,9 @@ const (
 	minLatency = time.Millisecond
 	// leaderWeight multiplies the expected delay of the source's leader, which also serves clients.
 	leaderWeight = 2
+	// homeWeight divides the expected delay of a span's home replica. On cold data each follower then reads only its
+	// own spans from the disk, instead of all.
+	homeWeight = 8
 )
 
 // source is the target's view of a source group.
@@ -136,9 +140,22 @@ func (s *source) deleteSpan(route *pb.Route, done func(*pb.DeleteResponse, error
 	rpc.CallGroup(s.leader, api.DeleteSpan, route, 4*s.leaderTimeout, done)
 }
 
-// selectReplica returns the replica with the lowest expected delay that is not in excluded, or nil.
+// findHome returns the follower that all targets prefer for the span with id, or nil if there is none.
+func (s *source) findHome(id keyspace.RouteID) *sourceReplica {
+	leader := s.leader.Preferred()
+	followers := slices.DeleteFunc(slices.Clone(s.replicas), func(replica *sourceReplica) bool {
+		return replica.address == leader
+	})
+	if len(followers) == 0 {
+		return nil
+	}
+	slices.SortFunc(followers, func(a, b *sourceReplica) int { return cmp.Compare(a.address, b.address) })
+	return followers[uint64(id)%uint64(len(followers))]
+}
+
+// selectReplica returns the replica with the lowest weighted delay that is not in excluded, or nil.
 func (s *source) selectReplica(
-	now time.Duration, excluded []*sourceReplica,
+	now time.Duration, home *sourceReplica, excluded []*sourceReplica,
 ) (best *sourceReplica, delay time.Duration) {
 	leader := s.leader.Preferred()
 	for _, replica := range s.replicas {
@@ -148,6 +165,9 @@ func (s *source) selectReplica(
 		estimate := replica.estimateDelay(now)
 		if replica.address == leader {
 			estimate *= leaderWeight
+		}
+		if replica == home {
+			estimate /= homeWeight
 		}
 		if best == nil || estimate < delay {
 			best = replica
@@ -163,6 +183,7 @@ type exportCall struct {
 	client       *rpc.Client
 	request      *pb.ExportRequest
 	done         func(*pb.ImportCommand, error) // Nil once it has run.
+	home         *sourceReplica
 	tried        []*sourceReplica
 	pendingCount int
 }
@@ -171,6 +192,7 @@ type exportCall struct {
 // refuses while another can answer.
 func (s *source) export(client *rpc.Client, request *pb.ExportRequest, done func(*pb.ImportCommand, error)) {
 	call := &exportCall{source: s, client: client, request: request, done: done}
+	call.home = s.findHome(keyspace.RouteID(request.GetRoute().GetId()))
 	if !call.startAttempt() {
 		err := rpc.Errorf(rpc.CodeUnavailable, "every replica of the source has just refused an export")
 		s.service.executor.After(retryDelay, func() { done(nil, err) })
@@ -181,7 +203,7 @@ func (s *source) export(client *rpc.Client, request *pb.ExportRequest, done func
 func (c *exportCall) startAttempt() bool {
 	service := c.source.service
 	startTime := service.config.Platform.Monotonic()
-	replica, _ := c.source.selectReplica(startTime, c.tried)
+	replica, _ := c.source.selectReplica(startTime, c.home, c.tried)
 	if replica == nil {
 		return false
 	}
@@ -213,7 +235,7 @@ func (c *exportCall) hedge(startTime time.Duration, attemptCount int) {
 	}
 	service := c.source.service
 	now := service.config.Platform.Monotonic()
-	if replica, delay := c.source.selectReplica(now, c.tried); replica != nil && now-startTime >= hedgeFactor*delay {
+	if replica, delay := c.source.selectReplica(now, nil, c.tried); replica != nil && now-startTime >= hedgeFactor*delay {
 		c.startAttempt()
 	} else if len(c.tried) < len(c.source.replicas) {
 		service.executor.After(minHedgeDelay/2, func() { c.hedge(startTime, attemptCount) })

@@ -78,6 +78,15 @@ func (t *transfer) startSweep(source *source) {
 	})
 }
 
+// earnBytes raises the sweep's pace for operationCount operations on its span.
+func (t *transfer) earnBytes(now time.Duration, operationCount int) {
+	bytesPerOperation := earnedBytesPerOperation
+	if t.sizer.isOverloadLasting(now) {
+		bytesPerOperation = overloadEarnedBytes
+	}
+	t.earnedBytes = min(t.earnedBytes+bytesPerOperation*operationCount, maxChunkBytes)
+}
+
 // getLastWaitTime returns when the target's clients last had to wait.
 func (t *transfer) getLastWaitTime(now time.Duration) time.Duration {
 	if t.hasFetchBacklog() || t.hasPullBacklog() || t.service.config.Replica.IsOverloaded() {
@@ -104,7 +113,7 @@ func (t *transfer) selectChunkSize(chunk sweepChunk) int {
 		t.earnedBytes = 0
 	}
 	switch {
-	case t.isUrgent() && !t.isDraining() || t.hasPullBacklog() || chunk.part != nil && chunk.part.isAwaited:
+	case t.hasPullBacklog() || chunk.part != nil && chunk.part.isAwaited:
 		return size
 	case t.earnedBytes >= minChunkBytes || now >= service.pace.nextChunkTime:
 		return min(size, max(t.earnedBytes, minChunkBytes))

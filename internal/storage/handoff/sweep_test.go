@@ -11,18 +11,13 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/storage/handoff"
 )
 
-func TestColdSweepIsPacedAndUrgentSweepIsNot(t *testing.T) {
+func TestSweepOfAnIdleTargetIsPaced(t *testing.T) {
 	const keyCount = 2048 // 32 MiB.
-	measureMove := func(urgentRouteIDs ...uint64) time.Duration {
-		m := newMove(t, 1, keyCount)
-		m.directive.UrgentRouteIds = urgentRouteIDs
-		m.sendDirective()
-		m.waitForSourceReport(t, pb.HandoffReport_DELETED)
-		require.Len(t, m.target.parts, keyCount)
-		return m.world.Now()
-	}
-	require.InDelta(t, 2, measureMove().Seconds(), 0.3)
-	require.Less(t, measureMove(7), 700*time.Millisecond)
+	m := newMove(t, 1, keyCount)
+	m.sendDirective()
+	m.waitForSourceReport(t, pb.HandoffReport_DELETED)
+	require.Len(t, m.target.parts, keyCount)
+	require.InDelta(t, 2, m.world.Now().Seconds(), 0.3)
 }
 
 // offerLoad makes the target's counts grow by load each millisecond, for duration.
@@ -42,7 +37,7 @@ func TestSweepAdaptsToTheLoadOfTheTarget(t *testing.T) {
 	const always = 5 * time.Second
 	neighbors := handoff.OperationCounts{Admitted: 50}
 	otherMove := handoff.OperationCounts{Admitted: 50, Importing: 50, ImportingRoute: 8}
-	warm := handoff.OperationCounts{Admitted: 50, Importing: 2, ImportingRoute: 7}
+	warm := handoff.OperationCounts{Admitted: 50, Importing: 32, ImportingRoute: 7}
 	hot := handoff.OperationCounts{Admitted: 100, Importing: 100, ImportingRoute: 7}
 	shedding := func(load handoff.OperationCounts) handoff.OperationCounts {
 		load.Shed = 1
@@ -56,8 +51,8 @@ func TestSweepAdaptsToTheLoadOfTheTarget(t *testing.T) {
 		"clients of other spans":       {neighbors, always, 3.7, 4.3},
 		"clients of another move":      {otherMove, always, 3.7, 4.3},
 		"overload by other spans":      {shedding(neighbors), always, 3.7, 4.3},
-		"few clients of the span":      {warm, always, 1.8, 2.6},
-		"hot span":                     {hot, always, 0.3, 0.7},
+		"clients of the span":          {warm, always, 1.8, 2.6},
+		"hot span":                     {hot, always, 1, 1.4},
 		"lasting overload by the span": {shedding(hot), always, 1, 1.3},
 	} {
 		m := newMove(t, 1, 512) // 8 MiB.
@@ -70,11 +65,14 @@ func TestSweepAdaptsToTheLoadOfTheTarget(t *testing.T) {
 	}
 }
 
-func TestUrgentSweepYieldsUntilTheBacklogHasDrained(t *testing.T) {
+// veryHotLoad earns the largest chunks.
+var veryHotLoad = handoff.OperationCounts{Admitted: 10_000, Importing: 10_000, ImportingRoute: 7}
+
+func TestHotSweepYieldsUntilTheBacklogHasDrained(t *testing.T) {
 	const drainTime = 600 * time.Millisecond
 	m := newMove(t, 1, 2048)
-	m.directive.UrgentRouteIds = []uint64{7}
-	m.offerLoad(handoff.OperationCounts{Admitted: 100, Importing: 100, Shed: 1, ImportingRoute: 7}, drainTime)
+	m.offerLoad(handoff.OperationCounts{Shed: 1, ImportingRoute: 7}, drainTime)
+	m.offerLoad(veryHotLoad, 5*time.Second)
 	m.sendDirective()
 	m.world.RunFor(drainTime)
 	require.Less(t, slices.Max(m.target.importedSizes), 64<<10)
@@ -84,7 +82,7 @@ func TestUrgentSweepYieldsUntilTheBacklogHasDrained(t *testing.T) {
 
 func TestChunksStayShortOnASlowTarget(t *testing.T) {
 	m := newMove(t, 1, 1024)
-	m.directive.UrgentRouteIds = []uint64{7}
+	m.offerLoad(veryHotLoad, 5*time.Second)
 	m.target.commitDelayPerMiB = 100 * time.Millisecond
 	m.sendDirective()
 	m.waitForSourceReport(t, pb.HandoffReport_DELETED)

@@ -19,6 +19,9 @@ const (
 	diskReadPeriod = 2 * time.Second
 	// readAheadInterval bounds the waste if the tables in use do not fit in the page cache.
 	readAheadInterval = time.Minute
+	// maxDemandAge is the time without a waiting read after which a queued table is passed over. The source of a
+	// handoff has queued the tables of keys that it no longer serves.
+	maxDemandAge = 50 * time.Millisecond
 	// prefetchSize is what Linux accepts in one call by default.
 	prefetchSize = 128 << 10
 	// maxPendingPrefetchBytes is small enough that a sync of the log waits about a millisecond behind it.
@@ -47,22 +50,20 @@ func (f *readAheadFS) Open(name string, options ...vfs.OpenOption) (vfs.File, er
 	return &readAheadFile{File: file, fs: f, name: name}, nil
 }
 
-// loadTable starts to read a table into the page cache. It ignores errors: the table may have been
+// loadTable reads a table into the page cache. It runs on a worker, and ignores errors: the table may have been
 // deleted, and damage is reported by the read that needs the data.
 func (f *readAheadFS) loadTable(name string) {
-	f.workers.Submit(func() {
-		file, err := f.FS.Open(name, vfs.RandomReadsOption) // The kernel's own read-ahead would queue megabytes.
-		if err != nil {
-			return
+	file, err := f.FS.Open(name, vfs.RandomReadsOption) // The kernel's own read-ahead would queue megabytes.
+	if err != nil {
+		return
+	}
+	for offset := int64(0); err == nil; offset += prefetchSize {
+		_ = file.Prefetch(offset, prefetchSize)
+		if end := offset + prefetchSize; end%maxPendingPrefetchBytes == 0 {
+			_, err = file.ReadAt(make([]byte, 1), end-1) // Waits for the disk, and fails past the table's end.
 		}
-		for offset := int64(0); err == nil; offset += prefetchSize {
-			_ = file.Prefetch(offset, prefetchSize)
-			if end := offset + prefetchSize; end%maxPendingPrefetchBytes == 0 {
-				_, err = file.ReadAt(make([]byte, 1), end-1) // Waits for the disk, and fails past the table's end.
-			}
-		}
-		_ = file.Close()
-	})
+	}
+	_ = file.Close()
 }
 
 // readAheadFile counts the reads of a table that waited for the disk.
@@ -76,22 +77,29 @@ type readAheadFile struct {
 	diskReadCount int64
 	periodStart   time.Duration
 	size          int64 // 0 until a read has waited.
+	lastWaitTime  time.Duration
+	isQueued      bool
 }
 
 func (f *readAheadFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	startTime := f.fs.platform.Monotonic()
 	count, err := f.File.ReadAt(buffer, offset)
 	if now := f.fs.platform.Monotonic(); now-startTime >= minDiskReadTime && f.recordDiskRead(now) {
-		f.fs.loadTable(f.name)
+		f.fs.workers.Submit(func() {
+			if f.startLoad(f.fs.platform.Monotonic()) {
+				f.fs.loadTable(f.name)
+			}
+		})
 	}
 	return count, err
 }
 
-// recordDiskRead reports whether the table should now be read whole.
+// recordDiskRead reports whether the table should now be queued for a worker.
 func (f *readAheadFile) recordDiskRead(now time.Duration) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if now < f.periodStart {
+	f.lastWaitTime = now
+	if f.isQueued || now < f.periodStart {
 		return false
 	}
 	if f.size == 0 {
@@ -106,7 +114,17 @@ func (f *readAheadFile) recordDiskRead(now time.Duration) bool {
 		f.diskReadCount = 0
 	}
 	f.diskReadCount++
-	if f.diskReadCount*bytesPerDiskRead < f.size {
+	f.isQueued = f.diskReadCount*bytesPerDiskRead >= f.size
+	return f.isQueued
+}
+
+// startLoad reports whether the queued table is still in demand. If not, its next waiting read queues it again.
+func (f *readAheadFile) startLoad(now time.Duration) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.isQueued = false
+	if now-f.lastWaitTime > maxDemandAge {
+		f.periodStart = now
 		return false
 	}
 	f.periodStart = now + readAheadInterval

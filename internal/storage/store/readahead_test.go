@@ -76,10 +76,35 @@ func TestTableIsReadAheadOnlyWhileManyOfItsReadsWait(t *testing.T) {
 		for index := range int64(readCount) {
 			_, err = file.ReadAt(make([]byte, 1), index*4096)
 			require.NoError(t, err)
+			world.RunFor(time.Millisecond)
 			disk.now += test.readInterval
 		}
-		world.RunFor(time.Second)
 		require.Equal(t, test.expectedCount, disk.prefetchCounts["1.sst"], name)
+	}
+}
+
+func TestQueuedTableIsReadAheadOnlyWhileItIsInDemand(t *testing.T) {
+	world := simworld.NewWorld(1)
+	disk := &slowDisk{FS: vfs.NewMem(), Platform: world.NewProcess("store", transport.RoleNode), readTime: time.Millisecond}
+	disk.prefetchCounts = map[string]int{}
+	file, err := disk.Create("1.sst", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.Write(make([]byte, 8*bytesPerDiskRead))
+	require.NoError(t, err)
+	file, err = newReadAheadFS(disk, disk).Open("1.sst")
+	require.NoError(t, err)
+	for _, test := range []struct {
+		readCount     int
+		queueTime     time.Duration
+		expectedCount int
+	}{{8, time.Second, 0}, {1, 0, 1}} {
+		for range test.readCount {
+			_, err = file.ReadAt(make([]byte, 1), 0)
+			require.NoError(t, err)
+		}
+		disk.now += test.queueTime
+		world.RunFor(time.Second)
+		require.Equal(t, test.expectedCount, disk.prefetchCounts["1.sst"])
 	}
 }
 

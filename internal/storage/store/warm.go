@@ -35,7 +35,7 @@ func (e *engine) keepWarm(spans []keyspace.Span) {
 	w.roundTime = now
 	e.readAhead.workers.Submit(func() {
 		for _, name := range e.listTables(spans) {
-			e.readAhead.loadTable(name)
+			e.readAhead.workers.Submit(func() { e.readAhead.loadTable(name) })
 		}
 	})
 }

@@ -1126,7 +1126,7 @@ type RoutePiece struct {
 	Start []byte `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	// The group that owns the piece afterwards. Zero keeps the current group.
 	Group uint32 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
-	// The piece's handoff relieves overload, so its sweep is not paced.
+	// The piece's handoff relieves overload, so its target drains the backlog before it imports results.
 	Urgent bool `protobuf:"varint,3,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// An operator made the cut at start.
 	ManualStart   bool `protobuf:"varint,4,opt,name=manual_start,json=manualStart,proto3" json:"manual_start,omitempty"`

@@ -802,7 +802,7 @@ type GroupDirective struct {
 	Routes *RouteSet `protobuf:"bytes,6,opt,name=routes,proto3" json:"routes,omitempty"`
 	// Every unfinished handoff in which the group is source or target, in key order, with addresses.
 	Handoffs *RouteSet `protobuf:"bytes,7,opt,name=handoffs,proto3" json:"handoffs,omitempty"`
-	// The IDs of the routes in handoffs whose sweep is not paced.
+	// The IDs of the routes in handoffs that relieve an overload.
 	UrgentRouteIds []uint64 `protobuf:"varint,8,rep,packed,name=urgent_route_ids,json=urgentRouteIds,proto3" json:"urgent_route_ids,omitempty"`
 	// The routes in handoffs that the group, as their source, must try to cancel.
 	Cancels []*Route `protobuf:"bytes,9,rep,name=cancels,proto3" json:"cancels,omitempty"`
