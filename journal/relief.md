@@ -64,7 +64,7 @@ The guess was that a more aggressive sweep ends sooner. It fills the cache, and 
 **On a real disk that ramp still fails.** With six groups on an idle machine the import ended 9 s into the ramp, and 2.6 million operations failed (one run).
 Slow syncs keep halving the chunks, and the target's write-back takes only about 45 MB/s. On a shared machine, neither a permitted delay of 25 ms
 (463,000 failures against 497,000 and 565,000) nor chunks of 256 or 512 KiB while the span's load rises (261,000 to 760,000 against 70,000) helped, so both were
-dropped. The cure is to cut a span while it moves. That needs guards for a key with three copies, which no model covers, and was not built.
+dropped. The cure is to cut a span while it moves: see [superseded-handoffs.md](superseded-handoffs.md).
 
 ## A counter with idempotency keys
 

@@ -72,6 +72,34 @@ raise the limit by up to 4 MiB. The limit of 100,000 sessions still counts both 
 Knowing of operations on other keys is harmless, because a sequence names one operation. For the same reason a record made at any
 index after the fence is valid, and the source need not store it.
 
+## Moves behind gateways
+
+On the fleet every client writes everywhere, so each session's prefix is short and the index excludes nothing. A ramp of conditional puts had a p99 of 848 ms
+in the second of its first cut. The nodes' logs show why: the 30 Acquires of that cut came 146 to 809 ms after Prepare. One source had to send 30 release
+records of all its sessions, and 18 MB of results for pieces that held almost no data.
+
+| Option | |
+| --- | --- |
+| Encode the record once for all pieces | Saves the source's time, but not the bytes |
+| A bitmap of routes for each session | Not built. A session that writes 150 times to 250 routes has touched about half of them (derived) |
+| Refuse old sessions on the moved span | Turns a known outcome into an unknown one |
+| Mark first attempts, which need no state | Wrong through a gateway: the delayed first copy can arrive after the second has applied |
+| **Sessions older than 75 s follow with the results** | Chosen. Clients start a new session each minute, so only a late retry waits. So does a client whose clock is over 15 s behind |
+| **Each page has the common prefix of its keys** | Chosen. Behind gateways a page has about one operation, so bitmaps and results of other spans stay behind |
+
+`BenchmarkMoveFleetSpan` has 20,000 sessions and moves one of 250 routes. Two or three alternating runs on a busy machine:
+
+| | Before | After |
+| --- | --- | --- |
+| Release record | 580 kB | 90 kB |
+| Release; Acquire | 1.6 to 2.0 ms; 3.7 to 8.3 ms | 0.45 to 0.48 ms; 0.42 to 0.47 ms |
+| What follows: bytes; time to export | 680 kB; 12 to 17 ms | 361 kB; 3 ms |
+
+The target needs no list of what was left out: its log time is at least the source's, so it can apply the same age. The later export has every session, because
+a follower's time may be behind that of the record. It also has the current floor, which covers sessions that the source has forgotten since.
+
+What follows is still 18 bytes for each session that may have written to the span, and the record as much for each current one. Only an index by key would remove that.
+
 ## Idempotency keys
 
 These outlive sessions and come from any client, so they are records: the first result, under the user

@@ -1,0 +1,58 @@
+# Cutting a route while it moves
+
+## Problem
+
+A cold move of 220 MB takes two minutes, and a moving route could not change. A sale that began meanwhile ended the pacing, but its one target then
+had to carry the whole sale and the import. About a third of the operations of a ramp failed.
+
+The decision log shows the cause: 107 `handoff_in_progress` skips and no cut, while the p99 went from 30 ms to the timeout.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| A more aggressive sweep, or one that yields more | Measured earlier ([relief.md](relief.md#one-rule-for-the-sweep)): the import ended after 5 to 9 s either way, because the target writes back about 45 MB/s |
+| Ingest tables instead of records | Measured earlier ([cold-sale.md](cold-sale.md)): the import ended no sooner |
+| Move a large route as pieces of 32 MB, or divide the handoff when heat appears | Not built. A hot piece is free after about a second, which suffices for a ramp on a narrow window. A step still waits for that second, and a sale on the whole route for the whole import. A manual move would also leave seven routes |
+| The next target imports from both earlier groups | Not built. Routes, fetches and the sweep would all need a list of sources |
+| **Supersede the handoff, and read through** | Chosen. Relief no longer depends on the import at all, and the next target runs an ordinary handoff |
+
+With the last, group B releases a piece to C although it has not imported it from A. B's copy is then as immutable as any released span: its own
+records over A's. When C asks for keys that B lacks, the replica of B asks A and merges the answers. That adds a round trip, and work on B's followers.
+
+Measured with `scenarios/sales/ramp-during-move.yaml` to 540,000 puts/s: four groups on nine cores of a shared machine, one run each.
+
+| | Failed of 4.3 million | Highest p99 of a second | Changes |
+| --- | --- | --- | --- |
+| Before | 668,870 | 1,000 ms | none |
+| After | 0 | 57 ms | two cuts, the first 5.7 s into the move |
+
+[Performance](../docs/performance.md) has the figures of six groups.
+
+**The price.** A cannot receive any of these keys until the old handoff has ended, so the relief has one target less, and on two groups none. There the sweep
+still speeds up after a second of overload. A key that is not imported needs a replica of each origin, of which the catalog allows three.
+
+## Guards
+
+`TestHandoffsSurviveAnyDeliveryOrder` is the model: the real transitions on four groups, with blind puts, cuts, cancels and a network that may deliver any message again at
+any time. It is a random search, not an exhaustive one; 10,000 runs of 120 steps passed. Each guard below was removed once, and the named test then failed.
+
+| Guard | Without it | Test |
+| --- | --- | --- |
+| A deletes only when no span of B has it as origin, released ones included | C reads a deleted copy | the model |
+| That test also needs later routes for all of the span | A deletes before B has acquired | the model |
+| B releases an importing piece only after the route update | The other pieces shrink at their old generation. A fetch for the old span then imports nothing, but proves its keys absent | the model's invariant |
+| A cancelled piece keeps importing | Its missing keys are lost | the model |
+| A fetch request carries its span's generation | Pieces share a generation, so one piece's fetch would prove another's keys absent | `TestFetchRequestFromBeforeACutProvesNothing` |
+| B releases only after it has A's results | A lost reply becomes an unknown outcome | `TestSpanIsReleasedOnlyWithItsResults` |
+| A merged part of one key ends at the lower of two cursors | Idempotency records are lost | `TestSpanMovesOnBeforeItsImportEnds` |
+
+The model first missed the fourth: it read every key through the origin, also where the group claimed to own it.
+
+A backup used to take a released copy as the state if no group had acquired its keys. With a chain, A's copy can outlive B's, and would be taken if C had no
+marker. The target must now show that it is still prepared.
+
+## When the scheduler may cut
+
+At once after Acquire, unless the move is itself a relief. Its target looks overloaded while it drains the backlog, and the old rule had hidden that.
+Such a piece waits for one second.
