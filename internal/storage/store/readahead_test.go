@@ -85,7 +85,8 @@ func TestTableIsReadAheadOnlyWhileManyOfItsReadsWait(t *testing.T) {
 
 func TestQueuedTableIsReadAheadOnlyWhileItIsInDemand(t *testing.T) {
 	world := simworld.NewWorld(1)
-	disk := &slowDisk{FS: vfs.NewMem(), Platform: world.NewProcess("store", transport.RoleNode), readTime: time.Millisecond}
+	disk := &slowDisk{FS: vfs.NewMem(), Platform: world.NewProcess("store", transport.RoleNode)}
+	disk.readTime = time.Millisecond
 	disk.prefetchCounts = map[string]int{}
 	file, err := disk.Create("1.sst", vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
