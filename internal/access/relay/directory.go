@@ -43,7 +43,7 @@ type directory struct {
 	catalog  *rpc.Group
 	clientID uint64
 
-	// hasAnswered is set once the first request has ended, also with an error.
+	// hasAnswered is set once the first request has ended, also with an error. Without Endpoints it never is.
 	hasAnswered bool
 	// isCatalogDown is set if the last request has failed.
 	isCatalogDown bool

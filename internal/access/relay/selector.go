@@ -27,9 +27,11 @@ const (
 	dialStaggerCheckCount = 3
 	maxCandidateCount     = 3
 
-	// maxPathWait is how long calls wait for the first list of gateways, or for a connection to one, before
-	// they go directly.
-	maxPathWait = 150 * time.Millisecond
+	// maxPathWait is how long calls wait for a connection to a gateway before they go directly. From minGroupCount
+	// groups on it is maxLargePathWait: many clients that connect together delay each other, and their
+	// connections to every leader would then take minutes.
+	maxPathWait      = 150 * time.Millisecond
+	maxLargePathWait = 600 * time.Millisecond
 	// A gateway that has failed is not dialed for redialDelay. If the client can do without it, the delay
 	// doubles with each failure, from minRedialBackoff to maxRedialBackoff.
 	redialDelay      = 2 * checkInterval
@@ -93,10 +95,14 @@ func (s *pathSelector) selectPath(now time.Duration) {
 	default:
 		s.dialCandidate(addresses, now)
 	}
-	if s.current == nil && !c.isDirect.Load() {
+	// Until the catalog answers, the direct path has no routes either, and its lookups would only slow the catalog.
+	if s.current == nil && !c.isDirect.Load() && s.directory.hasAnswered {
 		s.waitStart = min(s.waitStart, now)
-		isSearching := len(s.candidates) > 0 || !s.directory.hasAnswered
-		if c.engine != nil && (!isSearching || now-s.waitStart >= maxPathWait) {
+		maxWait := maxPathWait
+		if s.directory.list.GetGroupCount() >= minGroupCount {
+			maxWait = maxLargePathWait
+		}
+		if len(s.candidates) == 0 || now-s.waitStart >= maxWait {
 			c.isDirect.Store(true)
 			c.sender.flush(now)
 		}

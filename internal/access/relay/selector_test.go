@@ -1,0 +1,58 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+)
+
+// newDiscoveringClient returns a gateway, its paused process, and a client that knows only a catalog of 200
+// groups. That lists the gateway after listDelay.
+func newDiscoveringClient(t *testing.T, listDelay time.Duration) (*scriptedGateway, *simworld.Process) {
+	g := &scriptedGateway{world: simworld.NewWorld(1)}
+	gatewayProcess := g.world.NewProcess("gateway", transport.RoleWrite)
+	_, err := gatewayProcess.Listen("gateway", g)
+	require.NoError(t, err)
+	gatewayProcess.Pause()
+
+	catalog := g.world.NewProcess("catalog", transport.RoleNode)
+	executor := catalog.NewExecutor("catalog")
+	mux := &transport.Mux{}
+	server := rpc.NewServer(mux)
+	rpc.Handle(server, api.ListGateways, executor, func(_ *pb.ListGatewaysRequest, reply func(*pb.GatewayList, error)) {
+		executor.After(listDelay, func() { reply(&pb.GatewayList{Addresses: []string{"gateway"}, GroupCount: 200}, nil) })
+	})
+	_, err = catalog.Listen("catalog", mux)
+	require.NoError(t, err)
+
+	g.process = g.world.NewProcess("client", transport.RoleWrite)
+	g.client = NewClient(ClientConfig{
+		Platform: g.process, Network: g.process, GatewayNetwork: g.process, Endpoints: []string{"catalog"},
+	})
+	return g, gatewayProcess
+}
+
+// Thousands of clients that start together slow both. If they then went direct, each would dial every leader.
+func TestClientOfALargeClusterWaitsForASlowCatalogAndGateway(t *testing.T) {
+	const delay = 400 * time.Millisecond
+	g, gatewayProcess := newDiscoveringClient(t, delay)
+	g.submit(t, testPut)
+	require.False(t, g.world.RunUntil(g.client.IsDirect, 2*delay))
+	gatewayProcess.Resume()
+	g.world.RunFor(delay)
+	require.Len(t, g.operations, 1)
+	require.Zero(t, g.client.Counters().Lookups)
+}
+
+func TestClientOfALargeClusterGoesDirectIfNoGatewayAnswers(t *testing.T) {
+	g, _ := newDiscoveringClient(t, 0)
+	g.submit(t, testPut)
+	require.True(t, g.world.RunUntil(g.client.IsDirect, 700*time.Millisecond))
+}
