@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -29,7 +30,10 @@ func newPuts(prefix string, count int, value []byte) (puts []client.Operation) {
 }
 
 func TestInvalidTransactionsAreRefusedWithoutACluster(t *testing.T) {
-	store := newClient(t, client.Config{Endpoints: []string{"127.0.0.1:1"}, Direct: true})
+	unresponsive, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unresponsive.Close()) }()
+	store := newClient(t, client.Config{Endpoints: []string{unresponsive.Addr().String()}, Timeout: time.Hour})
 	for message, operations := range map[string][]client.Operation{
 		"has 0 operations":                  nil,
 		"has 1025 operations":               make([]client.Operation, client.MaxTransactionOperations+1),
@@ -46,7 +50,7 @@ func TestInvalidTransactionsAreRefusedWithoutACluster(t *testing.T) {
 		require.ErrorIs(t, err, client.ErrInvalidArgument)
 		require.ErrorIs(t, err, client.ErrNotApplied)
 	}
-	_, err := store.Transact(t.Context(), newPuts("", 1, nil), client.IfAbsent())
+	_, err = store.Transact(t.Context(), newPuts("", 1, nil), client.IfAbsent())
 	require.ErrorIs(t, err, client.ErrInvalidArgument)
 
 	ctx, cancel := context.WithCancel(t.Context())

@@ -129,10 +129,14 @@ func testUnknownOutcome(t *testing.T, cluster *localcluster.Cluster, s *shop) {
 		}
 	}
 	signalStorage(cluster.Pause)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
 	purchase := order{ID: "order", Buyer: "alice", AdmissionCount: 3}
-	err := s.buyAdmission(ctx, purchase)
+	// On a slow machine, the deadline may pass before the transaction is sent.
+	err := client.ErrNotApplied
+	for timeout := 200 * time.Millisecond; errors.Is(err, client.ErrNotApplied) && timeout < time.Minute; timeout *= 2 {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		err = s.buyAdmission(ctx, purchase)
+		cancel()
+	}
 	signalStorage(cluster.Resume)
 	require.ErrorIs(t, err, client.ErrUnknownOutcome)
 
