@@ -22,6 +22,7 @@ func FuzzApply(f *testing.F) {
 	for _, entry := range append(source.log, target.log...) {
 		f.Add(entry.Data)
 	}
+	f.Add(appendEntryHeader(nil, kindMarker))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := newTestReplica(t, 1)
 		entry := r.newEntry(data)

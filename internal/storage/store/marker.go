@@ -48,7 +48,7 @@ func (s *Store) getRequestedPin(entry statemachine.Entry) (PinID, error) {
 	}
 	marker, err := decodeMarker(body)
 	if err != nil {
-		return 0, err
+		return 0, s.engine.fail(fmt.Errorf("apply entry %d: %w", entry.Index, err))
 	}
 	isProposer := entry.Tag != nil
 	if isProposer && !marker.PinsOnProposer || s.IsDiskFull() || s.engine.pins.isReleased(marker.PinID) {
