@@ -148,3 +148,12 @@ The hour then passed twice more (measured). The second run overlapped with 600 o
 
 One change of code follows af70b29: the pace of compaction after deletions (a0572ae). With it, seeds 100,001 to 110,000 of
 `TestRandomFaults` pass in one process, and 500 seeds each of the tests of orders and shared reads.
+
+## A seed that did not reproduce its run
+
+`TestSeedReproducesARun` failed once. Its own seed then passed 120 repetitions, but of seeds 1 to 200, each run twice on a
+busy machine, 16 diverged. A log of every scheduled event put the first difference at a leader's truncation of its log. The
+log is kept for a lagging follower up to half of the store's size, and that size was Pebble's `DiskSpaceUsage`, which includes
+files that Pebble deletes on its own goroutine. With the size of the live tables, none of 250 seeds diverged.
+
+Pebble's compactions also run on their own goroutines, and some simulated runs have one. No divergence was traced to them.

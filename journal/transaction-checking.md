@@ -44,3 +44,62 @@ Orders are too many to sample: the run keeps the count and a sum of hashes of th
 
 The 41 are presumably reads that two absent intervals could explain, of which neither fits the other keys; they were not
 examined one by one. Deciding those needs a search.
+
+## The seeded suite
+
+| Test | Does |
+| --- | --- |
+| `TestTransactionsUnderRandomFaults` | Mixed transactions, single-key operations and scans under every fault of `TestRandomFaults`, with crashed and paused coordinators, a gateway, forgotten sessions, the scheduler and backups. A bank adds idempotency keys: its balances must equal its receipts, in the store and in each backup. No intent or commit record may remain |
+| `TestCrashAtEveryStepOfATransactionAndAHandoff` | 8 steps of a transaction, 17 of a handoff, and a crash of the coordinator, the source's leader or the target's: 408 cases. Each has 16 variants: which keys move, which step is reached first, and whether leaders resolve the transaction before its held message arrives. `-first-seed` rotates them |
+| `transactions_test.go` | One test for each failure that other stores have published, and for each trap of the design. A feed does not exist here, so its two failures became a replica that misses a split and a merge |
+| `transaction_progress_test.go` | Commit rounds when idle, opposed transactions, a full table of intents, and clients with wrong clocks |
+
+### Mutations of the real code
+
+Each row is one edit. The figures count the failing directed tests, cases of 408, and seeds of 16 (simulated).
+
+| Mutation | Directed | Steps | Random |
+| --- | --- | --- | --- |
+| One finish in 16 writes nothing | 2 | 22 | 16 |
+| Reads pass write intents | 4 | 24 | 12 |
+| Reads pass the shared lock of an expired key | 1 | | |
+| Writes pass shared locks † | | | 14 |
+| Single-key writes pass locks | 1 | 39 | 14 |
+| Scans pass locks | 1 | 3 | 1 |
+| A resolve does not prevent the commit | 2 | 37 | 4 |
+| Aborted IDs do not move † | 1 | 2 | |
+| Intents do not move † | 3 | 28 | 11 |
+| Commit records do not move † | 1 | 14 | 3 |
+| The source keeps its intents | 3 | 91 | 11 |
+| A checkpoint lacks the table | 3 | | 13 |
+| Only the anchor's ownership is checked | 3 | a panic | 16 |
+| A step does not wait for its import † | | | 3 |
+| A step in another importing span runs | 1 | | 4 |
+| A commit is not deduplicated | 1 | 5 | 6 |
+| An unknown commit is reported as not applied † | 2 | | 8 |
+| An unknown commit discards its intents † | 1 | | 4 |
+| The coordinator forgets after a failed finish † | 1 | | |
+| The resolver forgets after a failed finish † | 2 | | 1 |
+| A failed prepare skips the idempotency record | 2 | | 16 |
+| A repeat writes its intents | 1 | | 16 |
+| The anchor of an idempotency key follows the routes | 2 | | 14 |
+| A read of several groups has one round | 2 | | 16 |
+| A backup ignores intents † | 1 | not run | 5 |
+| A backup writes undecided intents | 2 | | 9 |
+
+The first version of the suite missed one of these altogether: the coordinator's forget after a failed finish. Its random seeds
+also missed commit records that do not move, and an unknown commit that is reported as not applied. **Wrong guess:** that timeouts
+of 20 ms to 3 s and 14 route changes a run would reach those. A commit takes 3 ms and a record lives for 500 ms. So one worker now has
+a timeout of 2 to 6 ms, a route change follows each crash of a coordinator, and two directed tests were added. The first and last
+figure of the rows marked † are from after that.
+
+### Defects found
+
+The review was by a model that had written none of the code.
+
+| Defect | Found by | Fix |
+| --- | --- | --- |
+| **A span was lost for good.** Moves and merges gathered 48 MiB of intents in one route. Its next release record exceeded a log entry, and a released span is frozen, so its intents could never end | Reading; reproduced in the simulation | The source refuses the release above 20 MiB |
+| A repeat with an idempotency key was reported as too large, and so as unapplied, if a value that it reads had grown since its commit | Reading | The anchor's group answers first |
+| An abandoned transaction whose birth was ahead of its anchor's log time kept its locks until then | Reading | A resolve aborts it |
+| An abandoned transaction keeps its locks while the catalog is down, because the resolver has no routes | Reading | None; [a documented limit](../docs/guarantees.md#transactions) |
