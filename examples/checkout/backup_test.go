@@ -33,7 +33,7 @@ func TestRestoreFromTheMiddleOfASale(t *testing.T) {
 	placedBefore := backUpDuringSale(t, original, seller, directory)
 	_, err := newBackupCluster(t, restored, auditor).Restore(t.Context(), directory, false)
 	require.NoError(t, err)
-	orders := auditSale(t, auditor)
+	orders := auditSale(t, auditor, stockCount)
 	for _, index := range placedBefore {
 		require.Contains(t, orders, strconv.Itoa(index), "an order that was placed before the backup")
 	}
@@ -51,7 +51,7 @@ func TestRestoreFromTheMiddleOfASale(t *testing.T) {
 		})
 	}
 	require.NoError(t, repeats.Wait())
-	require.Equal(t, orders, auditSale(t, auditor))
+	require.Equal(t, orders, auditSale(t, auditor, stockCount))
 }
 
 // backUpDuringSale sells until the backup has ended, while the seats, the orders and the stock move. It

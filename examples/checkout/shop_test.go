@@ -11,8 +11,10 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -41,7 +43,10 @@ func TestCheckout(t *testing.T) {
 	for _, test := range []struct {
 		name string
 		run  func(*testing.T, *localcluster.Cluster, *shop)
-	}{{"program", testProgram}, {"steps", testSteps}, {"unknown outcome", testUnknownOutcome}, {"sale", testSale}} {
+	}{
+		{"program", testProgram}, {"steps", testSteps}, {"unknown outcome", testUnknownOutcome},
+		{"sell-out", testSellOut}, {"sale", testSale},
+	} {
 		t.Run(test.name, func(t *testing.T) { test.run(t, cluster, connectShop(t, cluster, test.name+"/")) })
 	}
 }
@@ -249,6 +254,36 @@ func crashSeller(t *testing.T, cluster *localcluster.Cluster, firstIndex, answer
 	require.ErrorContains(t, seller.Wait(), "killed")
 }
 
+// testSellOut sells until no ticket remains, with holds so short that they race their own expiry.
+func testSellOut(t *testing.T, cluster *localcluster.Cluster, s *shop) {
+	const initialStock = 500
+	s.holdDuration = 10 * time.Millisecond
+	moveSeats(t, cluster, s, "25000")
+	require.NoError(t, s.openStock(t.Context(), initialStock))
+	stopMoving := clustertest.StartMoving(t, cluster, s.getStockKey(), s.getSeatKey("10000"))
+	var isSoldOut atomic.Bool
+	var isPlaced sync.Map
+	require.NoError(t, sell(t.Context(), s, 0, isSoldOut.Load, func(index int, wasPlaced bool) {
+		isPlaced.Store(strconv.Itoa(index), wasPlaced)
+		stock, err := s.store.Get(t.Context(), s.getStockKey())
+		if err == nil && string(stock.Value) == "0" {
+			isSoldOut.Store(true)
+		}
+	}))
+	require.Positive(t, stopMoving())
+	haveHoldsExpired := func() bool {
+		values := slices.Collect(maps.Values(readValues(t, s, s.getSeatKey(""))))
+		return !slices.ContainsFunc(values, func(value string) bool { return strings.HasPrefix(value, "held:") })
+	}
+	require.Eventually(t, haveHoldsExpired, time.Minute, time.Millisecond)
+	orders := auditSale(t, s, initialStock)
+	require.Equal(t, "0", readValues(t, s, s.getStockKey())[""])
+	for id, expected := range isPlaced.Range {
+		_, isStored := orders[id.(string)]
+		require.Equal(t, expected, isStored, "order %s", id)
+	}
+}
+
 // testSale kills the shop again and again with orders in progress, while ranges move and a leader crashes.
 func testSale(t *testing.T, cluster *localcluster.Cluster, s *shop) {
 	const crashCount = 6
@@ -266,7 +301,7 @@ func testSale(t *testing.T, cluster *localcluster.Cluster, s *shop) {
 		}
 	}
 	require.Positive(t, stopMoving())
-	orders := auditSale(t, s)
+	orders := auditSale(t, s, stockCount)
 	for id, expected := range isPlaced {
 		_, isStored := orders[id]
 		require.Equal(t, expected, isStored, "order %s", id)
@@ -275,7 +310,7 @@ func testSale(t *testing.T, cluster *localcluster.Cluster, s *shop) {
 
 // auditSale requires that the sold seats, the buyers' counts and the stock are exactly what the stored orders
 // make them, and that every hold is whole. It returns the orders by ID.
-func auditSale(t *testing.T, s *shop) (orders map[string]string) {
+func auditSale(t *testing.T, s *shop, initialStock int) (orders map[string]string) {
 	// A scan is no snapshot, and the last writes of a killed process may still be in flight.
 	var previous map[string]string
 	values := readValues(t, s, s.prefix)
@@ -286,7 +321,7 @@ func auditSale(t *testing.T, s *shop) (orders map[string]string) {
 	orders = map[string]string{}
 	expected := map[string]string{}
 	ticketCounts := map[string]int{}
-	remainingCount := stockCount
+	remainingCount := initialStock
 	addSeats := func(o order, value []byte) {
 		for _, seat := range o.Seats {
 			require.Contains(t, []string{"", string(value)}, expected["seat/"+seat], "seat %s of order %s", seat, o.ID)
@@ -315,6 +350,6 @@ func auditSale(t *testing.T, s *shop) (orders map[string]string) {
 	}
 	expected["stock"] = strconv.Itoa(remainingCount)
 	require.Equal(t, expected, values)
-	require.Less(t, remainingCount, stockCount)
+	require.Less(t, remainingCount, initialStock)
 	return orders
 }
