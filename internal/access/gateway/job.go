@@ -9,6 +9,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/combiner"
 	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
@@ -168,9 +169,31 @@ func (s clusterStore) Reserve(key []byte, deadline time.Duration) combiner.Reser
 
 func (s clusterStore) Release() { s.reservation.Release() }
 
+// Transact reserves memory before it accepts large results.
 func (s clusterStore) Transact(operations []wire.Operation, deadline time.Duration) (combiner.Outcome, error) {
+	const unreservedSize = 4 * largeValueSize
+	transaction := coordinator.Transaction{Operations: operations, Reservation: s.reservation, Limit: unreservedSize}
+	outcome, err := s.runTransaction(&transaction, deadline)
+	if err != nil || outcome.Status != wire.StatusValueTooLarge {
+		return outcome, err
+	}
+	server := s.connection.server
+	size := min(len(operations)*wire.MaxValueSize, wire.MaxTransactionSize)
+	for !server.budget.Reserve(size, budget.Optional) {
+		if !server.canRetrySubmission(errNoMemory, deadline) {
+			return outcome, &dispatch.Error{Cause: errNoMemory}
+		}
+		time.Sleep(pollInterval)
+	}
+	defer server.budget.Add(-size)
+	transaction.Limit = 0
+	return s.runTransaction(&transaction, deadline)
+}
+
+func (s clusterStore) runTransaction(
+	transaction *coordinator.Transaction, deadline time.Duration,
+) (combiner.Outcome, error) {
 	c := s.connection
-	transaction := coordinator.Transaction{Operations: operations, Reservation: s.reservation}
 	var copied combiner.Outcome
 	failure := make(chan error, 1)
 	callback := func(_ uint64, outcome *coordinator.Outcome, err error) {
@@ -180,7 +203,7 @@ func (s clusterStore) Transact(operations []wire.Operation, deadline time.Durati
 		failure <- err
 	}
 	for {
-		err := c.coordinator.SubmitAs(c.caller, &transaction, deadline, callback, 0)
+		err := c.coordinator.SubmitAs(c.caller, transaction, deadline, callback, 0)
 		if err == nil {
 			err = <-failure
 			return copied, err

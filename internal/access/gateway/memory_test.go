@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"runtime"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -60,6 +62,24 @@ func TestLargeValuesStayWithinTheBudget(t *testing.T) {
 	expected := "*3\r\n$1048576\r\n" + getValue(1) + "\r\n$-1\r\n$1048576\r\n" + getValue(1) + "\r\n"
 	require.True(t, c.runCommand("MGET", keys[1], "absent", keys[1]) == expected)
 
+	var clients sync.WaitGroup
+	for index, key := range keys {
+		other := dial(t, server.Address())
+		clients.Go(func() {
+			defer func() { _ = other.socket.Close() }()
+			command := []string{"EVAL", "return #redis.call('get', KEYS[1])", "1", key}
+			expected := "^:1048576"
+			if index%2 == 0 {
+				command = []string{"MGET", key, "absent"}
+				expected = `^\*2`
+			}
+			reply := other.runCommand(command...)
+			assert.Regexp(t, expected+"|^-ERR not applied: overloaded", reply[:min(len(reply), 100)])
+		})
+	}
+	clients.Wait()
+
 	require.LessOrEqual(t, peakBytes.Load(), int64(MinMemoryBytes))
+	server.scripts.Flush()
 	require.Eventually(t, func() bool { return server.budget.Used() == connectionBytes }, testTimeout, time.Millisecond)
 }
