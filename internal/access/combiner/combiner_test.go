@@ -279,6 +279,21 @@ func TestUnknownOutcomeIsReportedAndNotRepeated(t *testing.T) {
 	require.Equal(t, "1", string(f.store.getRecord("hot").Value))
 }
 
+func TestSlowJobRunsAfterTheCommitOfEarlierOnes(t *testing.T) {
+	f, first, release := newBlockedFixture(t, nil)
+	before := f.submitJob(newIncrement("hot"), "hot")
+	var storedValue string
+	slow := f.submitJob(func(view *View) {
+		if view.LimitRunTime(time.Hour) < time.Hour {
+			view.Fail(errors.New("the run exceeded its time"))
+		}
+		storedValue = string(f.store.getRecord("hot").Value)
+	}, "hot")
+	release()
+	require.NoError(t, errors.Join(<-first, <-before, <-slow))
+	require.Equal(t, "2", storedValue)
+}
+
 func TestExpiredJobDoesNotRun(t *testing.T) {
 	f := newFixture(t, &memoryStore{})
 	job := &testJob{run: newIncrement("hot"), outcome: make(chan error, 1)}

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxRunTime is how long a round may start further jobs.
+	// maxRunTime is how long a round may start further jobs, and how long each of those may run.
 	maxRunTime = 20 * time.Millisecond
 	// maxConflictCount is the number of conflicts in a row after which a queue reserves the key. A reservation
 	// costs all writers of the key a round trip; see journal/scripts.md.
@@ -158,7 +158,7 @@ func (q *queue) runJobs(store Store) (jobCount int) {
 		if jobCount > 0 && (len(q.view.used) > q.view.targetKeyCount || clock.Monotonic()-startTime >= maxRunTime) {
 			break
 		}
-		err := q.view.runJob(q.jobs[jobCount])
+		err := q.view.runJob(q.jobs[jobCount], jobCount == 0)
 		if errors.Is(err, errNotLoaded) {
 			if len(q.view.used) >= q.view.targetKeyCount {
 				break
@@ -177,11 +177,11 @@ func (q *queue) runJobs(store Store) (jobCount int) {
 		switch {
 		case err == nil:
 			jobCount++
-		case jobCount > 0 && errors.Is(err, ErrTooLarge):
-			return jobCount
+		case jobCount > 0:
+			return jobCount // The job may succeed as the first of a round, with all of its limits.
 		default:
-			q.finishJobs(jobCount, jobCount+1, getRefusal(err))
-			return jobCount // The others may have expired meanwhile.
+			q.finishJobs(0, 1, getRefusal(err))
+			return 0 // The others may have expired meanwhile.
 		}
 	}
 	return jobCount

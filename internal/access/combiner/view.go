@@ -73,6 +73,7 @@ type View struct {
 	commitBytes, storedBytes, chargedBytes int
 
 	runNumber  uint64
+	isFirstJob bool
 	undoLog    []undoRecord
 	err        error
 	missingKey []byte
@@ -81,6 +82,15 @@ type View struct {
 
 // Time returns the cluster time in Unix milliseconds. It does not advance during a run.
 func (v *View) Time() int64 { return v.time }
+
+// LimitRunTime returns how long a run may take that would otherwise have timeout. A run that delays the commit of
+// earlier jobs gets little time. If it fails, it is repeated after that commit.
+func (v *View) LimitRunTime(timeout time.Duration) time.Duration {
+	if v.isFirstJob {
+		return timeout
+	}
+	return min(timeout, maxRunTime)
+}
 
 // Err returns the error that has ended the run. From then on, operations have no effect.
 func (v *View) Err() error { return v.err }
@@ -214,7 +224,8 @@ func (v *View) settleMemory() error {
 }
 
 // runJob runs job, and undoes its changes if it returns an error.
-func (v *View) runJob(job Job) error {
+func (v *View) runJob(job Job, isFirst bool) error {
+	v.isFirstJob = isFirst
 	v.runNumber++
 	v.undoLog = v.undoLog[:0]
 	v.err = nil

@@ -121,7 +121,7 @@ func (j *job) Run(view *combiner.View) error {
 	defer run.recycle()
 	run.output.IsRESP3 = j.isRESP3
 	// The jobs that wait behind a script which never ends keep a part of their timeouts.
-	run.timeLimit = min(server.platform.Monotonic()+server.config.Timeout/2, j.startLimit)
+	run.timeLimit = min(server.platform.Monotonic()+view.LimitRunTime(server.config.Timeout/2), j.startLimit)
 	j.command(&run.scope)
 	if !run.canContinue() {
 		return view.Err()

@@ -20,6 +20,8 @@ import (
 // resendClients increment the keys "a:" + suffix and "z:" + suffix once each, with default settings.
 var resendClients = map[string]func(t *testing.T, address string, suffix ...string){
 	"go-redis":   sendWithGoRedis,
+	"script":     sendScriptWithGoRedis,
+	"MULTI":      sendTransactionWithGoRedis,
 	"redis-py":   newScriptRunner("testdata/resend.py", pythonRuntime),
 	"ioredis":    newScriptRunner("testdata/resend.js", nodeRuntime),
 	"node-redis": newScriptRunner("testdata/resend.js", nodeRuntime),
@@ -38,6 +40,33 @@ func sendWithGoRedis(t *testing.T, address string, suffix ...string) {
 	require.EqualValues(t, 1, increment.Val())
 	if values.Err() == nil {
 		require.Equal(t, []any{"1", "1"}, values.Val())
+	}
+}
+
+// atomicClients are the resendClients that increment both keys or neither.
+var atomicClients = []string{"script", "MULTI"}
+
+func sendScriptWithGoRedis(t *testing.T, address string, suffix ...string) {
+	store := redis.NewClient(&redis.Options{Addr: address})
+	defer func() { require.NoError(t, store.Close()) }()
+	script := redis.NewScript(`redis.call("incr", KEYS[1]) return redis.call("incr", KEYS[2])`)
+	requireOutcome(t, script.Run(t.Context(), store, []string{"a:" + suffix[0], "z:" + suffix[0]}).Err())
+}
+
+func sendTransactionWithGoRedis(t *testing.T, address string, suffix ...string) {
+	store := redis.NewClient(&redis.Options{Addr: address})
+	defer func() { require.NoError(t, store.Close()) }()
+	pipeline := store.TxPipeline()
+	pipeline.Incr(t.Context(), "a:"+suffix[0])
+	pipeline.Incr(t.Context(), "z:"+suffix[0])
+	_, err := pipeline.Exec(t.Context())
+	requireOutcome(t, err)
+}
+
+// requireOutcome requires that err is nil or a reply of the gateway, and not a timeout of the client.
+func requireOutcome(t *testing.T, err error) {
+	if err != nil {
+		require.Regexp(t, "^(ERR not applied|UNKNOWN)", err.Error())
 	}
 }
 
@@ -106,6 +135,13 @@ func TestFaultyGroup(t *testing.T) {
 		require.NoError(t, err)
 		if !strings.HasPrefix(entry.Key, "z:load:") && !strings.HasPrefix(entry.Key, "a:order") {
 			require.Equal(t, "1", string(entry.Value), "key %s", entry.Key)
+		}
+	}
+	// A long timeout, because an abandoned transaction may still hold its locks.
+	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})
+	for _, fault := range []string{"overloaded", "stalled", "dead"} {
+		for _, name := range atomicClients {
+			dial(t, server.Address()).requireReplies(fmt.Sprintf("EXISTS a:%s:%s z:%[1]s:%[2]s", fault, name), ":[02]")
 		}
 	}
 }
