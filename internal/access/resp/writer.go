@@ -114,9 +114,14 @@ func (w *Writer) WriteBoolean(value bool) {
 }
 
 // WriteDouble writes the text of a floating-point number: as a double in version 3, else as a bulk string.
-func (w *Writer) WriteDouble(text []byte) {
+func (w *Writer) WriteDouble(text []byte) { w.writeNumber(',', text) }
+
+// WriteBigNumber writes the digits of an integer: as a big number in version 3, else as a bulk string.
+func (w *Writer) WriteBigNumber(digits []byte) { w.writeNumber('(', digits) }
+
+func (w *Writer) writeNumber(kind byte, text []byte) {
 	if w.IsRESP3 {
-		w.Buffer = append(append(append(w.Buffer, ','), text...), '\r', '\n')
+		w.Buffer = append(append(append(w.Buffer, kind), text...), '\r', '\n')
 	} else {
 		w.WriteBulk(text)
 	}

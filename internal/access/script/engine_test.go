@@ -68,7 +68,7 @@ func requireReplies(t *testing.T, replies map[string]string) {
 	}
 }
 
-// gopher-lua alone gets each of these wrong. The gateway's differential test compares many more with a real server.
+// gopher-lua alone gets most of these wrong. The gateway's differential test compares many more with a real server.
 func TestLanguage(t *testing.T) {
 	requireReplies(t, map[string]string{
 		`local a, b = 1, 2 a, b = b, a return a * 10 + b`:                               ":21",
@@ -78,6 +78,9 @@ func TestLanguage(t *testing.T) {
 		`local n = 0 for i = 1, ARGV[1] do n = i end return n`:                          ":10",
 		`return {010, ARGV[1] + 0, tonumber("1e3")}`:                                    `\*3 :10 :10 :1000`,
 		`return #{1, x = math.abs(1)}`:                                                  ":1",
+		`return #{` + strings.Repeat("0, ", 50) + `unpack({1, 2})}`:                     ":52",
+		`return #{` + strings.Repeat("0, ", 50) + `1}`:                                  ":51",
+		`return ({` + strings.Repeat("7, ", 50) + `x = math.abs(1)})[1]`:                ":7",
 		`return 0.1 + 0.2 .. ""`:                                                        `\$3 0.3`,
 		`return ("\255a"):upper() == "\255A"`:                                           ":1",
 	})

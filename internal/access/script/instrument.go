@@ -2,8 +2,10 @@ package script
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 
+	lua "github.com/yuin/gopher-lua"
 	"github.com/yuin/gopher-lua/ast"
 )
 
@@ -14,13 +16,14 @@ const (
 	hookTable       = "(table)"
 	hookTableKey    = "(table key)"
 	hookClosure     = "(closure)"
+	hookArguments   = "(arguments)"
 )
 
 // maxSyntaxDepth bounds the recursion of the compiler.
 const maxSyntaxDepth = 1000
 
 // instrument rewrites a chunk so that concatenations, table constructors, assignments to fields and closures go
-// through the hooks. It panics with an error if the chunk is nested too deeply.
+// through the hooks. It panics with an error if the chunk is malformed or nested too deeply.
 //
 // It also avoids constructs that gopher-lua compiles differently from Lua 5.1; TestLanguage has an example of each.
 func instrument(chunk []ast.Stmt) []ast.Stmt { return new(rewriter).rewriteBlock(chunk) }
@@ -178,9 +181,11 @@ func (r *rewriter) rewriteExpression(expression ast.Expr) ast.Expr {
 	switch e := expression.(type) {
 	case *ast.NumberExpr:
 		// gopher-lua reads a leading zero as the prefix of an octal number.
-		if number, isValid := parseNumber(e.Value); isValid {
-			e.Value = strconv.FormatFloat(number, 'e', -1, 64)
+		number, isValid := parseNumber(e.Value)
+		if !isValid {
+			panic(fmt.Errorf("line %d: malformed number near '%s'", e.Line(), e.Value))
 		}
+		e.Value = strconv.FormatFloat(number, 'e', -1, 64)
 	case *ast.AttrGetExpr:
 		r.rewriteAll(&e.Object, &e.Key)
 	case *ast.FuncCallExpr:
@@ -227,6 +232,29 @@ func (r *rewriter) rewriteTable(table *ast.TableExpr) ast.Expr {
 			field.Key = newHookCall(hookTableKey, table, field.Key)
 		}
 	}
+	avoidFullFlush(table)
 	fieldCount := locate(&ast.NumberExpr{Value: strconv.Itoa(len(table.Fields))}, table)
 	return newHookCall(hookTable, table, table, fieldCount)
+}
+
+// avoidFullFlush rewrites a long constructor. The compiler stores the elements in groups of lua.FieldsPerFlush,
+// and overwrites a full group if a keyed field or a call with several results follows it.
+func avoidFullFlush(table *ast.TableExpr) {
+	hasKey := func(field *ast.Field) bool { return field.Key != nil }
+	elements := slices.DeleteFunc(slices.Clone(table.Fields), hasKey)
+	if len(elements) < lua.FieldsPerFlush {
+		return
+	}
+	last := elements[len(elements)-1]
+	if last != table.Fields[len(table.Fields)-1] {
+		keepFirstValue(last.Value)
+	}
+	if len(elements)%lua.FieldsPerFlush == 1 {
+		previous := elements[len(elements)-2]
+		both := []ast.Expr{previous.Value, last.Value}
+		previous.Value = locate(&ast.FuncCallExpr{Func: newName(hookArguments, table), Args: both}, table)
+		elements = elements[:len(elements)-1]
+	}
+	keyed := slices.DeleteFunc(table.Fields, func(field *ast.Field) bool { return !hasKey(field) })
+	table.Fields = slices.Concat(keyed, elements)
 }

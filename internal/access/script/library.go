@@ -22,12 +22,13 @@ type library struct {
 }
 
 var (
-	baseLibrary = library{lua.OpenBase, "_VERSION getmetatable ipairs next pairs rawequal rawget select type unpack",
+	baseLibrary = library{lua.OpenBase, "_VERSION getmetatable ipairs next pairs rawequal rawget select type",
 		map[string]function{
 			"assert": callAssert, "error": callError, "pcall": callProtected, "xpcall": callProtectedWithHandler,
 			"rawset": callRawSet, "setmetatable": callSetMetatable, "tonumber": callToNumber, "tostring": callToString,
 			hookConcatenate: concatenateOperands, hookSetField: setField, hookTable: chargeTable,
-			hookTableKey: chargeTableKey, hookClosure: chargeClosure,
+			hookTableKey: chargeTableKey, hookClosure: chargeClosure, "unpack": unpackElements,
+			hookArguments: func(_ *sandbox, state *lua.LState) int { return state.GetTop() },
 		}}
 	mathLibrary = library{lua.OpenMath, "abs acos asin atan atan2 ceil cos cosh deg exp floor fmod frexp log log10 " +
 		"max min modf pi pow rad sin sinh sqrt tan tanh",
@@ -43,6 +44,7 @@ var (
 		"ror":     newBitFunction(2, func(x, y uint32) uint32 { return bits.RotateLeft32(x, -int(y%32)) }),
 		"bnot":    newBitFunction(1, func(x, _ uint32) uint32 { return ^x }),
 		"bswap":   newBitFunction(1, func(x, _ uint32) uint32 { return bits.ReverseBytes32(x) }),
+		"tohex":   formatBits,
 		"tobit":   newBitFunction(1, func(x, _ uint32) uint32 { return x }),
 	}}
 	// stringOperators replace gopher-lua's conversion of operands, which reads "010" as an octal number.
@@ -221,16 +223,29 @@ func newOperator(compute func(x, y float64) float64) function {
 	}
 }
 
+func checkBits(state *lua.LState, index int) uint32 {
+	return uint32(truncateNumber(math.RoundToEven(checkNumber(state, index))))
+}
+
+// formatBits is bit.tohex. A negative number of digits selects upper case.
+func formatBits(_ *sandbox, state *lua.LState) int {
+	digits := fmt.Sprintf("%08x", checkBits(state, 1))
+	count := getOptionalInteger(state, 2, len(digits))
+	if count < 0 {
+		digits = strings.ToUpper(digits)
+	}
+	return pushResults(state, lua.LString(digits[max(len(digits)-max(count, -count), 0):]))
+}
+
 // newBitFunction returns a function that folds its 32-bit arguments with compute.
 func newBitFunction(operandCount int, compute func(x, y uint32) uint32) function {
 	return func(_ *sandbox, state *lua.LState) int {
-		getOperand := func(index int) uint32 { return uint32(truncateNumber(math.RoundToEven(checkNumber(state, index)))) }
-		result := getOperand(1)
+		result := checkBits(state, 1)
 		if operandCount == 1 {
 			return pushResults(state, lua.LNumber(int32(compute(result, 0))))
 		}
 		for index := 2; index <= state.GetTop(); index++ {
-			result = compute(result, getOperand(index))
+			result = compute(result, checkBits(state, index))
 		}
 		return pushResults(state, lua.LNumber(int32(result)))
 	}

@@ -229,6 +229,12 @@ func writeTaggedReply(s *sandbox, state *lua.LState, table *lua.LTable, depth in
 		s.output.WriteStatus(lineBreakReplacer.Replace(status))
 	} else if number, isDouble := table.RawGetString("double").(lua.LNumber); isDouble {
 		s.output.WriteDouble(appendDouble(nil, float64(number)))
+	} else if digits, isBig := getStringField(table, "big_number"); isBig {
+		s.charge(state, 2*len(digits))
+		s.output.WriteBigNumber([]byte(lineBreakReplacer.Replace(digits)))
+	} else if text, isVerbatim := getStringField(table.RawGetString("verbatim_string"), "string"); isVerbatim {
+		s.charge(state, 3*len(text))
+		s.output.WriteText(text)
 	} else if pairs, isMap := table.RawGetString("map").(*lua.LTable); isMap {
 		s.output.WriteMapHeader(countFields(pairs))
 		for key, value := pairs.Next(lua.LNil); key != lua.LNil; key, value = pairs.Next(key) {

@@ -146,6 +146,16 @@ func removeElement(s *sandbox, state *lua.LState) int {
 	return pushResults(state, table.Remove(index))
 }
 
+func unpackElements(_ *sandbox, state *lua.LState) int {
+	table := state.CheckTable(1)
+	first := getOptionalInteger(state, 2, 1)
+	last := getOptionalInteger(state, 3, table.Len())
+	for index := first; index <= last; index++ {
+		state.Push(table.RawGet(lua.LNumber(index)))
+	}
+	return max(last-first+1, 0)
+}
+
 func joinElements(s *sandbox, state *lua.LState) int {
 	table := state.CheckTable(1)
 	separator := ""
