@@ -32,22 +32,40 @@ Measured with `scenarios/sales/ramp-during-move.yaml` to 540,000 puts/s: four gr
 **The price.** A cannot receive any of these keys until the old handoff has ended, so the relief has one target less, and on two groups none. There the sweep
 still speeds up after a second of overload. A key that is not imported needs a replica of each origin, of which the catalog allows three.
 
-## Guards
+## The exhaustive search
 
-`TestHandoffsSurviveAnyDeliveryOrder` is the model: the real transitions on four groups, with blind puts, cuts, cancels and a network that may deliver any message again at
-any time. It is a random search, not an exhaustive one; 10,000 runs of 120 steps passed. Each guard below was removed once, and the named test then failed.
+[`ownership/search`](../internal/storage/ownership/search) visits every state of an abstract model. It was written **after** the code, and found no fault in it. It has two keys,
+puts and deletes, cuts, moves, merges and cancels. Any message that was ever sent may arrive at any time, which also covers changes of leader. In each state a key has at most
+one owner, which returns its latest write, and some step other than a cancel is possible until every handoff has ended.
+
+| Groups | Changes | Of which the first that may cut | Writes | States |
+| --- | --- | --- | --- | --- |
+| 3 | 2 | the second | 1; 2 | 282,537 (the default); 1,326,971 |
+| 3 | 2 | the first | 1 | 3,060,548 |
+| 2 | 3 | the second | 1 | 329,656 |
+| 3 | 3 | the third | 1 | 2,462,148 |
+| 3 | 3 | none, so A to B to C to A | 2 | 551,451 |
+| 4 | 4 | none | 1 | 8,207,932 |
+
+`TestEveryGuardIsNeeded` leaves out each of 13 guards, and requires a wrong answer or a dead end. Sessions, expiry, transactions and forgotten routes are not modelled. States that differ
+only in messages which can no longer pass their guards count as one; without that, the smallest search did not end in a minute.
+
+## Guards in the code
+
+`TestHandoffsSurviveAnyDeliveryOrder` is a second model: the real transitions on four groups, with blind puts, cuts, cancels and a network that may deliver any message again at
+any time. It is a random search; 10,000 runs of 120 steps passed. Each guard below was removed once, and the named test then failed.
 
 | Guard | Without it | Test |
 | --- | --- | --- |
-| A deletes only when no span of B has it as origin, released ones included | C reads a deleted copy | the model |
-| That test also needs later routes for all of the span | A deletes before B has acquired | the model |
-| B releases an importing piece only after the route update | The other pieces shrink at their old generation. A fetch for the old span then imports nothing, but proves its keys absent | the model's invariant |
-| A cancelled piece keeps importing | Its missing keys are lost | the model |
+| A deletes only when no span of B has it as origin, released ones included | C reads a deleted copy | that model |
+| That test also needs later routes for all of the span | A deletes before B has acquired | that model |
+| B releases an importing piece only after the route update | The other pieces shrink at their old generation. A fetch for the old span then imports nothing, but proves its keys absent | that model's invariant |
+| A cancelled piece keeps importing | Its missing keys are lost | that model |
 | A fetch request carries its span's generation | Pieces share a generation, so one piece's fetch would prove another's keys absent | `TestFetchRequestFromBeforeACutProvesNothing` |
 | B releases only after it has A's results | A lost reply becomes an unknown outcome | `TestSpanIsReleasedOnlyWithItsResults` |
 | A merged part of one key ends at the lower of two cursors | Idempotency records are lost | `TestSpanMovesOnBeforeItsImportEnds` |
 
-The model first missed the fourth: it read every key through the origin, also where the group claimed to own it.
+That model first missed the fourth: it read every key through the origin, also where the group claimed to own it.
 
 A backup used to take a released copy as the state if no group had acquired its keys. With a chain, A's copy can outlive B's, and would be taken if C had no
 marker. The target must now show that it is still prepared.

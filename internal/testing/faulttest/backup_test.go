@@ -107,40 +107,47 @@ func (c *cluster) startCutWorkload() *cutChecker {
 
 func TestBackupsUnderRandomFaults(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
-		c := startCluster(t, clusterOptions{seed: seed, groupCount: 2 + int(seed%2), logLimits: tinyLogLimits})
-		// A restart of everything under wrong clocks may advance the time by a day, which must expire no record.
-		settings := &pb.UpdateSettingsRequest{RequestId: 1, IdempotencyRetentionMs: new((30 * day).Milliseconds())}
-		invoke(c, c.operator.catalog, api.UpdateSettings, settings)
-		c.runFor(time.Second)
-		c.loadBulkData(randomKeyCount, 1<<(8+seed%8))
-		checker := c.startCutWorkload()
-		events := map[string]int{"finished backups": 0, "repeated attempts": 0, "idempotency records": 0}
-		var last *backup
-		var startNext func()
-		startNext = func() {
-			if checker.isStopped {
-				return
-			}
-			last = c.startBackup(func(b *backup) {
-				events["repeated attempts"] += b.retryCount
-				if b.err == nil { // The faults may destroy both pins of a group.
-					require.NoError(t, checker.check(b), "seed %d: the backup from %s", seed, b.startTime)
-					require.Equal(t, randomKeyCount, b.countBulkKeys(), "seed %d", seed)
-					events["finished backups"]++
-					events["idempotency records"] += len(b.idempotencyRecords)
-				}
-				c.world.After(c.drawDuration(api.MinLogPauseInterval), startNext)
-			})
-		}
-		startNext()
-		c.injectRandomFaults(newRandom(^seed), faults)
-		c.endFaults()
-		checker.isStopped = true
-		c.waitUntil("the writes and the last backup", func() bool { return checker.pendingCount == 0 && last.isDone })
-		c.verify()
-		require.NoError(t, checker.check(c.waitForBackup(c.startBackup(nil))), "seed %d: the final backup", seed)
+		_, events := runRandomBackups(t, seed)
 		return events
 	})
+}
+
+// runRandomBackups runs one seed, and returns its verified cluster and the counts of its events.
+func runRandomBackups(t *testing.T, seed uint64, adjustments ...func(*clusterOptions)) (*cluster, map[string]int) {
+	options := clusterOptions{seed: seed, groupCount: 2 + int(seed%2), logLimits: tinyLogLimits}
+	c := startCluster(t, options.adjust(adjustments))
+	// A restart of everything under wrong clocks may advance the time by a day, which must expire no record.
+	settings := &pb.UpdateSettingsRequest{RequestId: 1, IdempotencyRetentionMs: new((30 * day).Milliseconds())}
+	invoke(c, c.operator.catalog, api.UpdateSettings, settings)
+	c.runFor(time.Second)
+	c.loadBulkData(randomKeyCount, 1<<(8+seed%8))
+	checker := c.startCutWorkload()
+	events := map[string]int{"finished backups": 0, "repeated attempts": 0, "idempotency records": 0}
+	var last *backup
+	var startNext func()
+	startNext = func() {
+		if checker.isStopped {
+			return
+		}
+		last = c.startBackup(func(b *backup) {
+			events["repeated attempts"] += b.retryCount
+			if b.err == nil { // The faults may destroy both pins of a group.
+				require.NoError(t, checker.check(b), "seed %d: the backup from %s", seed, b.startTime)
+				require.Equal(t, randomKeyCount, b.countBulkKeys(), "seed %d", seed)
+				events["finished backups"]++
+				events["idempotency records"] += len(b.idempotencyRecords)
+			}
+			c.world.After(c.drawDuration(api.MinLogPauseInterval), startNext)
+		})
+	}
+	startNext()
+	c.injectRandomFaults(newRandom(^seed), faults)
+	c.endFaults()
+	checker.isStopped = true
+	c.waitUntil("the writes and the last backup", func() bool { return checker.pendingCount == 0 && last.isDone })
+	c.verify()
+	require.NoError(t, checker.check(c.waitForBackup(c.startBackup(nil))), "seed %d: the final backup", seed)
+	return c, events
 }
 
 func (b *backup) countBulkKeys() (count int) {

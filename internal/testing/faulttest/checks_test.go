@@ -36,10 +36,15 @@ type observer struct {
 	latest *handoffRecord
 	// acquired is the handoffs that a later route may supersede.
 	acquired []*handoffRecord
+	// supersedingPhases holds the phases in which a piece of a superseded handoff has depended on its origin.
+	supersedingPhases map[handoffID]map[ownership.Phase]bool
 }
 
 func newObserver(c *cluster) *observer {
-	return &observer{cluster: c, handoffs: map[handoffID]*handoffRecord{}}
+	return &observer{
+		cluster: c, handoffs: map[handoffID]*handoffRecord{},
+		supersedingPhases: map[handoffID]map[ownership.Phase]bool{},
+	}
 }
 
 // requiredPhases maps a phase to one that must have been applied before it.
@@ -70,6 +75,12 @@ func (o *observer) observe() {
 
 func (o *observer) observeSpanState(m *machine, state *ownership.State, spanState *ownership.SpanState) {
 	id := handoffID{spanState.Generation, string(spanState.Start)}
+	if spanState.HasOrigin() && spanState.Origin.Generation != spanState.Generation {
+		if o.supersedingPhases[id] == nil {
+			o.supersedingPhases[id] = map[ownership.Phase]bool{}
+		}
+		o.supersedingPhases[id][spanState.Phase] = true
+	}
 	record := o.handoffs[id]
 	if record == nil {
 		// A known handoff's span may have been cut by a later one, so only these start a record.

@@ -28,7 +28,9 @@ var isTracing = flag.Bool("trace", false, "print faults and the logs of all proc
 const waitTimeout = time.Minute
 
 type clusterOptions struct {
-	seed uint64
+	// cutsImportingSpans adds cuts and stalled sweeps to the random faults.
+	cutsImportingSpans bool
+	seed               uint64
 	// groupCount is the number of storage groups. The default is 2.
 	groupCount int
 	// catalogSize is the number of catalog nodes. The default is 3.

@@ -159,29 +159,35 @@ func (c *cluster) expireSessions() {
 // sessions and a catalog of five nodes.
 func TestOrdersUnderRandomFaults(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
-		c := startCluster(t, clusterOptions{
-			seed: seed, catalogSize: 3 + 2*int(seed%2), logLimits: tinyLogLimits, scrubInterval: shortScrubInterval,
-		})
-		book := &orderBook{cluster: c, orderCounts: map[string]int{}, numbers: map[string]map[string]int64{},
-			events: map[string]int{
-				"repeated orders": 0, "reads in chains": 0, "retries in a forgotten session": 0,
-			}}
-		for range 3 {
-			// Plain increments, which the history checker covers, show a duplicate in a forgotten session.
-			c.newClient().startWorkers(1, 30*time.Millisecond, 3*time.Second, func() wire.Operation {
-				return newIncrement(formatKey(c.random.IntN(randomKeyCount)))
-			})
-			book.repeat(book.startOrder)
-			book.repeat(book.startChain)
-		}
-		c.runFor(100 * time.Millisecond)
-		// A wrong clock may advance log time past the retention of idempotency keys.
-		available := maps.Clone(faults)
-		maps.DeleteFunc(available, func(name string, _ fault) bool { return strings.Contains(name, "clock") })
-		c.expireSessions()
-		c.injectRandomFaults(newRandom(^seed), available)
-		book.verify()
-		c.verify()
-		return book.events
+		_, events := runRandomOrders(t, seed)
+		return events
 	})
+}
+
+// runRandomOrders runs one seed, and returns its verified cluster and the counts of its events.
+func runRandomOrders(t *testing.T, seed uint64, adjustments ...func(*clusterOptions)) (*cluster, map[string]int) {
+	c := startCluster(t, clusterOptions{
+		seed: seed, catalogSize: 3 + 2*int(seed%2), logLimits: tinyLogLimits, scrubInterval: shortScrubInterval,
+	}.adjust(adjustments))
+	book := &orderBook{cluster: c, orderCounts: map[string]int{}, numbers: map[string]map[string]int64{},
+		events: map[string]int{
+			"repeated orders": 0, "reads in chains": 0, "retries in a forgotten session": 0,
+		}}
+	for range 3 {
+		// Plain increments, which the history checker covers, show a duplicate in a forgotten session.
+		c.newClient().startWorkers(1, 30*time.Millisecond, 3*time.Second, func() wire.Operation {
+			return newIncrement(formatKey(c.random.IntN(randomKeyCount)))
+		})
+		book.repeat(book.startOrder)
+		book.repeat(book.startChain)
+	}
+	c.runFor(100 * time.Millisecond)
+	// A wrong clock may advance log time past the retention of idempotency keys.
+	available := maps.Clone(faults)
+	maps.DeleteFunc(available, func(name string, _ fault) bool { return strings.Contains(name, "clock") })
+	c.expireSessions()
+	c.injectRandomFaults(newRandom(^seed), available)
+	book.verify()
+	c.verify()
+	return c, book.events
 }

@@ -41,7 +41,7 @@ var tinyLogLimits = replication.Limits{
 }
 
 // runRandomFaults runs one seed and returns its verified cluster.
-func runRandomFaults(t *testing.T, seed uint64) *cluster {
+func runRandomFaults(t *testing.T, seed uint64, adjustments ...func(*clusterOptions)) *cluster {
 	options := clusterOptions{seed: seed, groupCount: 2 + int(seed%2)}
 	random := newRandom(^seed)
 	options.scrubInterval = shortScrubInterval
@@ -51,7 +51,7 @@ func runRandomFaults(t *testing.T, seed uint64) *cluster {
 	if seed%3 == 0 {
 		options.capacityLimit = 60 // The clients offer about twice as much, so the scheduler acts.
 	}
-	c := startCluster(t, options)
+	c := startCluster(t, options.adjust(adjustments))
 	c.loadBulkData(randomKeyCount, 1<<(8+random.IntN(8)))
 	for range 3 {
 		c.newClient().startWorkers(2, 50*time.Millisecond, 200*time.Millisecond+c.drawDuration(3*time.Second),
@@ -73,6 +73,10 @@ func (c *cluster) injectRandomFaults(random *rand.Rand, available map[string]fau
 	injector := &faultInjector{cluster: c, backups: map[*machine]*vfs.MemFS{}, damaged: map[keyspace.GroupID]*machine{}}
 	for _, m := range c.machines {
 		injector.backups[m] = m.copyDisk(true)
+	}
+	if c.cutsImportingSpans {
+		stopCuts := c.startCutsOfImportingSpans()
+		defer stopCuts()
 	}
 	// Each run uses a subset of the faults, so that rare combinations repeat within it.
 	names := slices.Sorted(maps.Keys(available))

@@ -68,52 +68,69 @@ func TestMovingSpanIsCutAndMovesOn(t *testing.T) {
 	require.Empty(t, client.failures)
 }
 
+// The seeds take the workloads of the other random tests in turn.
 func TestCutsOfMovingSpansUnderRandomFaults(t *testing.T) {
+	adjust := func(options *clusterOptions) {
+		options.groupCount = 4
+		options.cutsImportingSpans = true
+	}
 	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
-		options := clusterOptions{seed: seed, groupCount: 4, logLimits: tinyLogLimits, scrubInterval: shortScrubInterval}
-		c := startCluster(t, options)
-		c.loadBulkData(randomKeyCount, 32<<10)
-		for range 2 {
-			c.newClient().startWorkers(2, 50*time.Millisecond, 2*time.Second, c.newMixedOperations(randomKeyCount))
+		var c *cluster
+		// Each workload derives its own variants from the low bits of its seed.
+		workload := []string{"operations", "transactions", "backups", "orders"}[(seed+seed/4)%4]
+		switch workload {
+		case "operations":
+			c = runRandomFaults(t, seed, adjust)
+		case "transactions":
+			c, _ = runRandomTransactions(t, seed, adjust)
+		case "backups":
+			c, _ = runRandomBackups(t, seed, adjust)
+		default:
+			c, _ = runRandomOrders(t, seed, adjust)
 		}
-		events := map[string]int{"cuts during an import": 0, "releases before the end of an import": 0}
-		isStopped := false
-		var cutImportingSpan func()
-		cutImportingSpan = func() {
-			if isStopped {
-				return
-			}
-			for _, m := range c.machines {
-				events["releases before the end of an import"] += m.countIncompleteReleases()
-			}
-			if span, found := c.findImportingSpan(); found {
-				events["cuts during an import"]++
-				c.requestCutInside(span)
-			}
-			// Stalled sweeps keep imports unfinished while faults arrive.
-			c.setSweepsStalled(c.random.IntN(3) > 0)
-			c.world.After(c.drawDuration(300*time.Millisecond), cutImportingSpan)
+		return map[string]int{
+			workload + ": pieces cut during an import": c.observer.countSupersedingPieces(ownership.Importing),
+			"pieces released during an import":         c.observer.countSupersedingPieces(ownership.Released),
 		}
-		c.operator.commitChange(newMove(formatKey(0), targetGroup))
-		cutImportingSpan()
-		c.injectRandomFaults(newRandom(^seed), faults)
-		isStopped = true
-		c.setSweepsStalled(false)
-		c.verify()
-		require.Equal(t, randomKeyCount, c.waitForBackup(c.startBackup(nil)).countBulkKeys(), "seed %d", seed)
-		return events
 	})
 }
 
-func (m *machine) countIncompleteReleases() (count int) {
-	if state := m.getOwnership(); state != nil {
-		for _, spanState := range state.SpanStates() {
-			if spanState.Phase == ownership.Released && spanState.HasOrigin() {
-				count++
-			}
+func (o clusterOptions) adjust(adjustments []func(*clusterOptions)) clusterOptions {
+	for _, adjust := range adjustments {
+		adjust(&o)
+	}
+	return o
+}
+
+func (o *observer) countSupersedingPieces(phase ownership.Phase) (count int) {
+	for _, phases := range o.supersedingPhases {
+		if phases[phase] {
+			count++
 		}
 	}
 	return count
+}
+
+// startCutsOfImportingSpans keeps cutting spans that are being imported. It also stalls the sweeps for most of the
+// time, so that those imports are unfinished when faults arrive.
+func (c *cluster) startCutsOfImportingSpans() (stop func()) {
+	isStopped := false
+	var cutNext func()
+	cutNext = func() {
+		if isStopped {
+			return
+		}
+		if span, found := c.findImportingSpan(); found && !c.stallsTarget() {
+			c.requestCutInside(span)
+		}
+		c.setSweepsStalled(c.random.IntN(3) > 0 && !c.stallsTarget())
+		c.world.After(c.drawDuration(300*time.Millisecond), cutNext)
+	}
+	cutNext()
+	return func() {
+		isStopped = true
+		c.setSweepsStalled(false)
+	}
 }
 
 // findImportingSpan returns a random span that some replica imports.

@@ -98,7 +98,7 @@ func (b *bank) repeatBackups() (isFinished func() bool) {
 }
 
 // runRandomTransactions runs one seed, and returns its verified cluster and the counts of its events.
-func runRandomTransactions(t *testing.T, seed uint64) (*cluster, map[string]int) {
+func runRandomTransactions(t *testing.T, seed uint64, adjustments ...func(*clusterOptions)) (*cluster, map[string]int) {
 	random := newRandom(^seed)
 	options := clusterOptions{seed: seed, groupCount: 2 + int(seed%2), scrubInterval: shortScrubInterval}
 	if random.IntN(4) > 0 {
@@ -107,7 +107,7 @@ func runRandomTransactions(t *testing.T, seed uint64) (*cluster, map[string]int)
 	if seed%5 == 0 {
 		options.capacityLimit = 400 // The scheduler acts too.
 	}
-	c := startCluster(t, options)
+	c := startCluster(t, options.adjust(adjustments))
 	// A restart of everything under wrong clocks may advance the time by a day, which must expire no record.
 	settings := &pb.UpdateSettingsRequest{RequestId: 1, IdempotencyRetentionMs: new((30 * day).Milliseconds())}
 	invoke(c, c.operator.catalog, api.UpdateSettings, settings)
