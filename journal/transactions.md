@@ -134,3 +134,41 @@ the network and TLS, whose cost did not change.
 
 **Wrong guess:** the cost would be the one branch for "no intents". Most of it was functions that the compiler no longer inlined, and a
 variant of `Decode` that skipped validation for steps. The timed runs are of the first version.
+
+## Speed
+
+Measured on a 32-core EPYC virtual machine that ran nothing else, with one core a node, TLS, one shared disk and the scheduler paused.
+The two scenarios of `scenarios/transactions/` ran at the same time on separate cores, for 10 s. Three alternating runs of each commit are
+listed in their order; in the third, the processors waited for the host for 18% (604a6fa) and 41% (78a5af3) of the time that they ran.
+
+| | Target | 604a6fa, the first version | 78a5af3 |
+| --- | --- | --- | --- |
+| `holds.yaml` offered at 100,000/s: holds served a second | 100,000 | 68,000; 76,000; 71,000 | 83,000; 77,000; 61,000 |
+| Closed loop on seats that never repeat, 2,048 in flight, 3 s | 100,000 | 104,000; 79,000; 72,000 | 99,000; 86,000; 72,000 |
+| `orders.yaml` at 40,000/s: clean seconds of 10. None failed | 10 | 3; 10; 6 | 10; 10; 0 |
+| Its p99 in ms | 50 | 127; 21; 167 | 20; 25; 217 |
+| Median latency in ms at 100/s: a hold | one round | 1.8; 2.0; 1.9 | 1.6; 1.8; 2.4 |
+| The same for an order | two rounds | 2.7; 3.1; 2.8 | 2.6; 2.9; 3.8 |
+
+**The target for holds is missed**, and no second at 100,000/s was clean. The two commits do not differ beyond the noise.
+
+A hold writes four values of 128 bytes under cold keys, so the target amounts to 400,000 conditional puts of such keys a second. In the store alone
+(`BenchmarkHoldAsTransaction`, shared machine, two runs) a hold took 9.5 and 10.0 µs, and the same four puts without atomicity 8.4 and 9.1 µs.
+So the protocol adds about a tenth, and the rest is the price of the keys. A profile of a saturated leader (shared machine, no TLS) agrees:
+
+| Part | Share of the core |
+| --- | --- |
+| Looking up the records in the cache and the tables | 12% |
+| Inserting new keys into the cache | 12% |
+| Writing the cache back | 14% |
+| System calls, for the network and the log | 20% |
+| The copy that etcd/raft makes of each proposal | 9% |
+| Decoding, at the dispatch and again when the entry applies | 5% |
+
+| Tried | Result |
+| --- | --- |
+| Decoding and prefetching the steps of eight holds together, because four lookups do not hide the latency of memory | Kept. The time in the tables' filter summary fell from 13% to 5% of the store's profile. A hold took 9.8 to 10.8 µs against 10.6 to 11.9 (shared machine, three pairs) |
+| Decoding validated steps without validation | Removed (70203fe has it): it cost every single-key operation about 20 instructions |
+| Admitting transactions in runs, as single operations are | Removed: a run held only two holds, and one with a sampled hold was decoded twice |
+
+Not tried: avoiding Raft's copy, which needs a change of the library, and storing the equal values of one transaction once.
