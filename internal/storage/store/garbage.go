@@ -44,6 +44,21 @@ func (r removalRule) canRemove(key []byte, record *cache.Record) bool {
 	return isExpired(record, r.logTime) && r.ownership.Find(getUserKey(key)).Phase == ownership.Owned
 }
 
+// canRemoveAllExpired reports whether span, of storage keys, has only records whose keys do not move. A span
+// that the group stores nothing of has only garbage.
+func (r removalRule) canRemoveAllExpired(span keyspace.Span) bool {
+	if span.Start[0] != namespaceData {
+		return false
+	}
+	keys := keyspace.Span{Start: getUserKey(span.Start)}
+	if span.End[0] == namespaceData {
+		keys.End = getUserKey(span.End)
+	}
+	return !slices.ContainsFunc(r.ownership.FindOverlapping(keys), func(state *ownership.SpanState) bool {
+		return state.Phase != ownership.Owned && state.Phase != ownership.Absent
+	})
+}
+
 func holdsRecords(namespace byte) bool {
 	return namespace == namespaceData || namespace == namespaceIdempotency
 }

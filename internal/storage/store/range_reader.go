@@ -31,6 +31,15 @@ func newRangeReader(disk diskReader, span keyspace.Span, extent lookup.Extent) r
 	return r
 }
 
+// skipExpiredTables omits some tables whose records have all expired at logTime, and estimates those records. It
+// must precede the first seek.
+func (r *rangeReader) skipExpiredTables(logTime int64) (skippedCount int) {
+	if r.indexed == nil {
+		return 0
+	}
+	return r.indexed.SkipExpiredRuns(r.span.Start, logTime)
+}
+
 // seek returns the first key that is not below key, or nil. It is valid until the reader moves.
 func (r *rangeReader) seek(key []byte) []byte {
 	if r.indexed != nil {

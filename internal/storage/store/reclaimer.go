@@ -245,6 +245,9 @@ func (r *reclaimer) copyLiveRecords(
 	defer func() { err = errors.Join(err, disk.close()) }()
 	rule := *e.durableRule.Load()
 	stored := newRangeReader(disk, span, lookup.Extent{RecordCount: math.MaxInt32, ByteCount: regionBytes})
+	if rule.canRemoveAllExpired(span) {
+		expiredCount = uint64(stored.skipExpiredTables(rule.logTime))
+	}
 	readBytes := 0
 	for index, key := 0, stored.seek(span.Start); key != nil && writer.err == nil; index++ {
 		writer.pacer.pauseAt(index)

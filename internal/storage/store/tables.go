@@ -35,9 +35,10 @@ type tableWriter struct {
 	paths              []string
 	err                error
 
-	writer  *sstable.Writer // Nil between tables.
-	size    int
-	lastKey []byte
+	writer   *sstable.Writer // Nil between tables.
+	expiries lookup.ExpiryCollector
+	size     int
+	lastKey  []byte
 }
 
 // newTableWriter returns a writer that does not pause until its pacer is replaced.
@@ -50,12 +51,14 @@ func (e *engine) newTableWriter(deletedSpans []keyspace.Span, maxSize int) *tabl
 
 func (w *tableWriter) set(key, value []byte) {
 	if w.prepareKey(key, len(value)) {
+		w.expiries.AddExpiry(getStoredExpiry(key, value))
 		w.err = w.writer.Set(key, value)
 	}
 }
 
 func (w *tableWriter) delete(key []byte) {
 	if w.prepareKey(key, 0) {
+		w.expiries.AddExpiry(0)
 		w.err = w.writer.Delete(key)
 	}
 }
@@ -106,6 +109,10 @@ func (w *tableWriter) openTable(namespace byte) error {
 	w.size = 0
 	options := d.tableOptions
 	options.FilterPolicy = w.filterPolicy
+	w.expiries = lookup.ExpiryCollector{}
+	options.BlockPropertyCollectors = []func() sstable.BlockPropertyCollector{
+		func() sstable.BlockPropertyCollector { return &w.expiries },
+	}
 	if namespace == namespaceIdempotency {
 		options.BlockSize = idempotencyBlockSize
 	}

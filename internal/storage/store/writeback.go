@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
-	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/lookup"
 )
 
@@ -37,6 +36,8 @@ type writeBackPart struct {
 	tables *tableWriter
 	// removedCount is the keys that expired before they were written.
 	removedCount, writtenCount uint64
+	// value is the buffer of an encoded record.
+	value []byte
 }
 
 // startWriteBack divides c at the previous checkpoint's cuts, into up to one part per core.
@@ -114,26 +115,50 @@ func (w *writeBack) writePart(part *writeBackPart) {
 	tables.pacer = e.newPacer(func() float64 {
 		return w.getShare(float64(iterator.VisitedCount()) / float64(nodeCount+1))
 	})
-	var record cache.Record
-	var value []byte
 	stored := e.database.lookupIndex.NewReader()
 	defer stored.Close()
-	for key := iterator.NextDirty(&record); key != nil && tables.err == nil; key = iterator.NextDirty(&record) {
-		part.writtenCount++
-		if !record.Present || w.rule.canRemove(key, &record) {
-			if stored.MayContain(key) { // A key that lived only in the cache leaves no trace.
-				tables.delete(key)
+	var batch [prefetchCount]keyedRecord
+	for count := len(batch); count == len(batch) && tables.err == nil; {
+		for count = 0; count < len(batch); count++ {
+			next := &batch[count]
+			next.key = iterator.NextDirty(&next.Record)
+			if next.key == nil {
+				break
 			}
-			if record.Present && key[0] == namespaceData {
-				part.removedCount++
-			}
-			continue
 		}
-		value = appendRecordValue(value[:0], &record)
-		tables.set(key, value)
+		w.writeRecords(part, batch[:count], stored)
 	}
 	if _, err := tables.finish(); err != nil {
 		tables.removeTables()
+	}
+}
+
+// writeRecords writes at most prefetchCount records of part. stored is the tables before the checkpoint.
+func (w *writeBack) writeRecords(part *writeBackPart, records []keyedRecord, stored *lookup.Reader) {
+	var isRemoved [prefetchCount]bool
+	removedKeys := make([][]byte, 0, prefetchCount)
+	for index := range records {
+		record := &records[index]
+		isRemoved[index] = !record.Present || w.rule.canRemove(record.key, &record.Record)
+		if isRemoved[index] {
+			removedKeys = append(removedKeys, record.key)
+		}
+	}
+	stored.Screen(removedKeys, nil)
+	part.writtenCount += uint64(len(records))
+	for index := range records {
+		record := &records[index]
+		if !isRemoved[index] {
+			part.value = appendRecordValue(part.value[:0], &record.Record)
+			part.tables.set(record.key, part.value)
+			continue
+		}
+		if stored.MayContain(record.key) { // A key that lived only in the cache leaves no trace.
+			part.tables.delete(record.key)
+		}
+		if record.Present && record.key[0] == namespaceData {
+			part.removedCount++
+		}
 	}
 }
 

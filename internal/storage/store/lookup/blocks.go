@@ -144,6 +144,16 @@ func (x *blockIndex) estimateEnd(buffer, start []byte, extent Extent) []byte {
 	return append(buffer[:size], x.getSuffix(index)...)
 }
 
+// estimatePairCount returns the pairs in span, which is bounded. It counts the block of span's end only if that is
+// the last, so adjacent spans share no block.
+func (x *blockIndex) estimatePairCount(span keyspace.Span) int {
+	last := x.findBlock(span.End)
+	if last == len(x.abbreviations) {
+		last++
+	}
+	return x.pairCount * (last - x.findBlock(span.Start)) / (len(x.abbreviations) + 1)
+}
+
 func (x *blockIndex) getSize() int {
 	return 8*cap(x.abbreviations) + 4*(cap(x.offsets)+cap(x.suffixEnds)) + cap(x.suffixes)
 }

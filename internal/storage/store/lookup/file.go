@@ -60,9 +60,11 @@ type metadata struct {
 	filter       filter
 	filterHandle block.Handle
 	// deletedSpans is the range deletions. Pebble decides which versions they hide.
-	deletedSpans     keyspace.Intervals
-	blocks           *blockIndex
-	fileSize         uint64
+	deletedSpans keyspace.Intervals
+	blocks       *blockIndex
+	fileSize     uint64
+	// lastExpiry is that of the table's [ExpiryCollector].
+	lastExpiry       int64
 	hasForeignFilter bool
 }
 
@@ -256,7 +258,7 @@ type borrowedFile struct{ vfs.File }
 
 func (borrowedFile) Close() error { return nil }
 
-// readLayout also sets deletedSpans and fileSize.
+// readLayout also sets deletedSpans, fileSize and lastExpiry.
 func (m *metadata) readLayout(handle vfs.File) (layout *sstable.Layout, pairCount int, err error) {
 	readable, err := sstable.NewSimpleReadable(borrowedFile{handle})
 	if err != nil {
@@ -269,6 +271,7 @@ func (m *metadata) readLayout(handle vfs.File) (layout *sstable.Layout, pairCoun
 	}
 	layout, err = reader.Layout()
 	properties, propertiesErr := reader.ReadPropertiesBlock(context.Background(), nil)
+	m.lastExpiry = decodeLastExpiry(properties.UserProperties)
 	err = errors.Join(err, propertiesErr, m.readDeletedSpans(reader), reader.Close())
 	return layout, int(properties.NumEntries - properties.NumRangeDeletions), err
 }

@@ -53,6 +53,7 @@ func maxKey(a, b []byte) []byte {
 // that each step takes a bounded time. It reads the adjacent blocks of a table with one system call.
 type Iterator struct {
 	reader *Reader
+	runs   []run
 	end    []byte
 	extent Extent
 	// position is the least key that has been neither yielded nor skipped.
@@ -103,6 +104,7 @@ type cursor struct {
 func (r *Reader) NewIterator(end []byte, extent Extent) *Iterator {
 	i := &r.iterator
 	i.reader = r
+	i.runs = r.version.runs
 	i.end = end
 	i.extent = extent
 	i.openedCount = 0
@@ -126,6 +128,7 @@ func (i *Iterator) release() {
 		}
 	}
 	i.reader = nil
+	i.runs = nil
 	i.end = nil
 	i.prefix = nil
 }
@@ -141,7 +144,7 @@ func (i *Iterator) SeekGE(key []byte) Result {
 	i.positionAbbreviation = i.abbreviate(key)
 	i.endAbbreviation = i.abbreviate(i.end)
 	i.current = nil
-	for age, run := range i.reader.version.runs {
+	for age, run := range i.runs {
 		c := &i.cursors[age]
 		c.setTables(run[run.search(i.position):])
 		i.order = slices.Insert(i.order, 0, orderedCursor{age: age})

@@ -95,6 +95,9 @@ func (r *Reader) MayContain(key []byte) bool {
 		return true
 	}
 	hash := hashKey(key)
+	if k := r.screened.find(key, hash, false); k != nil {
+		return k.mayExist
+	}
 	r.loadCandidates(key, hash)
 	return slices.ContainsFunc(r.candidates, func(c candidate) bool { return c.rows.matches(getCoefficients(hash)) })
 }

@@ -73,7 +73,8 @@ func setBucket(key []byte, bucket int64) {
 }
 
 // Screen asks the filters about keys, which the caller expects to look up in that order: bucket keys by
-// [Reader.SelectBuckets] with buckets, and others by [Reader.Get]. It only saves time, and reads no block.
+// [Reader.SelectBuckets] with buckets, and others by [Reader.Get] or [Reader.MayContain]. It only saves time,
+// and reads no block.
 func (r *Reader) Screen(keys [][]byte, buckets []int64) {
 	if r != nil && len(keys) > 0 {
 		r.screened.reset(keys, buckets)
@@ -209,7 +210,6 @@ func locateRows(candidates []candidate) {
 // removing the loads.
 //
 //go:noinline
-//nolint:unparam // See above.
 func prefetchRows(candidates []candidate) (sum byte) {
 	for index := range candidates {
 		stripes := candidates[index].rows.stripes

@@ -74,15 +74,16 @@ func newVersion(number uint64, runs []run, summaries []*Summary) *version {
 // indexNamespaces sets namespaces. The first and last bounds of one are often those of a whole span, so they
 // do not shorten its prefix.
 func (v *version) indexNamespaces() {
-	for first, last := 0, 0; first < len(v.bounds); first = last {
-		namespace := v.bounds[first][:min(len(v.bounds[first]), 1)]
-		for last = first + 1; last < len(v.bounds) && len(namespace) > 0 && v.bounds[last][0] == namespace[0]; {
-			last++
+	for rest := v.bounds; len(rest) > 0; {
+		count := 1
+		for count < len(rest) && keyspace.MeasureCommonPrefix(rest[0], rest[count]) > 0 {
+			count++
 		}
-		if last-first > 2 {
-			low := v.bounds[first+1]
-			v.namespaces[namespace[0]] = new(v.newBoundIndex(low[:keyspace.MeasureCommonPrefix(low, v.bounds[last-2])]))
+		if count > 2 {
+			prefix := rest[1][:keyspace.MeasureCommonPrefix(rest[1], rest[count-2])]
+			v.namespaces[prefix[0]] = new(v.newBoundIndex(prefix))
 		}
+		rest = rest[count:]
 	}
 }
 
