@@ -141,7 +141,8 @@ func (r *region) getPriority() float64 {
 
 // endsBetween reports whether the region, whose last sample is previous, ends before next.
 func (r *region) endsBetween(previous, next *lookup.Sample) bool {
-	isFull := r.size >= regionBytes || r.fileCount >= maxRegionFileCount
+	// Each rewrite cuts a table of every run, which costs more than passing a few dead records.
+	isFull := r.size-r.deadSize/2 >= regionBytes || r.fileCount >= maxRegionFileCount
 	isMuchSmaller := next.IsFirst && fileSizeRatio*next.Size/next.FileShare < previous.Size/previous.FileShare
 	return (isFull || isMuchSmaller) && !bytes.Equal(previous.Key, next.Key)
 }

@@ -16,7 +16,8 @@ import (
 const (
 	// maxResultBytes is the size at which results are handed to the caller. The last result may
 	// exceed it by a value, or by a scan page.
-	maxResultBytes = 256 << 10
+	// It lets the results stay in the CPU's cache while they are copied, encrypted and sent.
+	maxResultBytes = 64 << 10
 	// maxGetsPerLock bounds the time for which a read delays the log.
 	maxGetsPerLock = 512
 )

@@ -18,9 +18,9 @@ const (
 	// maxReclamationShare is the most of the time for garbage that is not a threat. Records that expire
 	// together after a sale must not take a busy core.
 	maxReclamationShare = 1.0 / 3
-	// Garbage of a few times laxGarbageRatio memory budgets gets little time however small the live data is. Keys
-	// with short lifetimes then mostly expire before a rewrite has copied them.
-	laxGarbageRatio = 8
+	// The share of the time grows with the garbage, relative to the live data and laxGarbageRatio memory budgets.
+	// With little data, keys of a short lifetime then mostly expire before a rewrite has copied them.
+	laxGarbageRatio = 12
 	// Garbage is a threat above maxGarbageRatio times the live data and the memory budget, if it has grown
 	// at each of the last minGrowthCount plans. The store then sheds writes.
 	maxGarbageRatio = 2
@@ -118,8 +118,7 @@ func (r *reclaimer) getShare() float64 {
 	if r.isUrgent() || r.engine.diskWaiterCount.Load() > 0 {
 		return 1
 	}
-	laxPressure := r.plan.garbageSize / (r.plan.liveSize + laxGarbageRatio*float64(r.engine.config.MemoryBudget))
-	share := 2 * laxPressure * laxPressure
+	share := r.plan.garbageSize / (r.plan.liveSize + laxGarbageRatio*float64(r.engine.config.MemoryBudget)) / 2
 	switch {
 	case len(r.plan.regions) == 0:
 	case r.plan.regions[0].needsMerge:

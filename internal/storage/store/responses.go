@@ -3,7 +3,7 @@ package store
 import "github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 
 // maxRetainedResponseBytes bounds the buffers that one entry with large values leaves behind.
-const maxRetainedResponseBytes = 4 * maxResultBytes
+const maxRetainedResponseBytes = 1 << 20
 
 // responses is the outcomes of an entry's operations. It is filled under the store's mutex, and delivered
 // after that is released, so that neither sockets nor the caller's locks delay readers.

@@ -148,9 +148,7 @@ func (c *Cache) Put(key []byte, record *wire.Record, logTime int64) {
 		p.setRecord(key, nil, 0)
 	} else {
 		c.encoded = record.Append(c.encoded[:0])
-		if len(p.data)+len(c.encoded) > min(cap(p.data), maxPageBytes) {
-			p.removeExpired(logTime)
-		}
+		p.removeExpired(logTime) // Each would cost every scan of the page a separate copy.
 		p.setRecord(key, c.encoded, record.ExpiresAt)
 	}
 	c.size += p.getSize()

@@ -102,23 +102,30 @@ func addSlack(size int) int { return size + size/8 }
 
 // removeExpired removes the records that have expired at logTime.
 func (p *page) removeExpired(logTime int64) {
-	kept := p.slots[:0]
-	start := 0
-	size := 0
-	for _, s := range p.slots {
+	first := slices.IndexFunc(p.slots, func(s slot) bool { return s.isExpired(logTime) })
+	if first < 0 {
+		return
+	}
+	// The live records from runStart on are moved together, by removedSize.
+	kept := p.slots[:first]
+	start := p.getOffset(first)
+	runStart := start
+	removedSize := 0
+	for _, s := range p.slots[first:] {
 		end := int(s.end)
-		if !s.isExpired(logTime) {
-			if size != start {
-				copy(p.data[size:], p.data[start:end])
-			}
-			size += end - start
-			s.end = uint32(size)
+		if s.isExpired(logTime) {
+			copy(p.data[runStart-removedSize:], p.data[runStart:start])
+			removedSize += end - start
+			runStart = end
+		} else {
+			s.end -= uint32(removedSize)
 			kept = append(kept, s)
 		}
 		start = end
 	}
+	copy(p.data[runStart-removedSize:], p.data[runStart:])
 	p.slots = kept
-	p.data = p.data[:size]
+	p.data = p.data[:len(p.data)-removedSize]
 }
 
 // split appends copies of the page's parts to parts. Each is within maxPageBytes, or is one record. It does
