@@ -47,6 +47,16 @@ func (e *engine) requestCheckpoint() {
 	}
 }
 
+// startDueCheckpoint starts a checkpoint if the last one is about checkpointInterval old.
+func (e *engine) startDueCheckpoint() {
+	e.mutex.RLock()
+	isDue := e.config.Platform.Monotonic() >= e.checkpointDeadline
+	e.mutex.RUnlock()
+	if isDue {
+		e.requestCheckpoint()
+	}
+}
+
 // maintainCache enforces the cache's budget after a change. The caller holds the mutex.
 func (e *engine) maintainCache() {
 	size := e.cache.ActiveSize()
@@ -65,7 +75,7 @@ func (e *engine) startCheckpoint() {
 	}
 	layer := e.cache.Freeze()
 	logBytes := e.logBytes
-	e.resetLogBytes()
+	e.scheduleCheckpoint()
 	if e.owner.getPosition().Index == e.getDurablePosition().Index {
 		return // Only reads have filled the layer.
 	}
@@ -78,9 +88,14 @@ func (e *engine) startCheckpoint() {
 	e.startWriteBack(started)
 }
 
-func (e *engine) resetLogBytes() {
+// scheduleCheckpoint sets the log size and the time at which the next checkpoint starts. Both are random, so that
+// replicas, and nodes that share a disk, write theirs at different times.
+func (e *engine) scheduleCheckpoint() {
+	fraction := float64(e.config.Platform.Random()%1024) / 1024
 	e.logBytes = 0
-	e.logSizeFactor = 0.75 + float64(e.config.Platform.Random()%1024)/2048
+	e.logSizeFactor = 0.75 + fraction/2
+	advance := maintenanceInterval + time.Duration(fraction*float64(checkpointInterval/10))
+	e.checkpointDeadline = e.config.Platform.Monotonic() + checkpointInterval - advance
 }
 
 // endWriteBack repeats the write-back of c after a failure. Until it succeeds, the cache keeps the

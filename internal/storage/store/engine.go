@@ -5,6 +5,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
@@ -67,9 +68,10 @@ type engine struct {
 	logBytes int
 	// writableBytes is the free disk space beyond the reserve. It is negative while the disk is low.
 	writableBytes int64
-	// logSizeFactor is random, so that nodes which share a disk write their checkpoints at different times.
-	logSizeFactor float64
-	snapshots     map[*snapshotReader]struct{}
+	// logSizeFactor and checkpointDeadline, a monotonic time, are set by scheduleCheckpoint.
+	logSizeFactor      float64
+	checkpointDeadline time.Duration
+	snapshots          map[*snapshotReader]struct{}
 
 	// failure, once set, is returned by every call.
 	failure                   atomic.Pointer[error]
@@ -156,7 +158,7 @@ func (e *engine) loadCheckpoint() error {
 	if e.config.Platform.CoreCount() > 1 {
 		e.cache.SortConcurrently(func(task func()) { e.sorter.Submit(task) })
 	}
-	e.resetLogBytes()
+	e.scheduleCheckpoint()
 	e.durableRule.Store(new(e.owner.getRemovalRule()))
 	e.durablePosition.Store(new(e.owner.getPosition()))
 	e.isCacheFull.Store(false)

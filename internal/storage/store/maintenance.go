@@ -28,8 +28,8 @@ func (e *engine) startMaintenance() {
 	e.reclaimer.executor = e.config.Platform.NewExecutor("store-background")
 	e.reclaimer.request()
 	e.checkDiskSpace()
-	platform.Repeat(e.background, checkpointInterval, e.requestCheckpoint)
 	platform.Repeat(e.background, maintenanceInterval, func() {
+		e.startDueCheckpoint()
 		e.checkDiskSpace()
 		e.pins.expire()
 		e.maintainTables()

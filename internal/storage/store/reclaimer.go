@@ -132,7 +132,8 @@ func (r *reclaimer) getShare() float64 {
 	share *= float64(r.engine.config.Platform.CoreCount())
 	if r.replacesCompaction.Load() {
 		// Level 0 grows for as long as one pass over the keys takes, so a deep one is no emergency here.
-		urgency := float64(r.engine.level0Sublevels.Load()-compactionSublevels) / (maxLevel0Sublevels - compactionSublevels)
+		excessSublevels := max(r.engine.level0Sublevels.Load()-compactionSublevels, 0)
+		urgency := float64(excessSublevels) / (maxLevel0Sublevels - compactionSublevels)
 		return max(share, urgency*urgency*float64(r.engine.config.Platform.CoreCount()))
 	}
 	return share
