@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
 // A compaction that Open started, or that Close did not cancel, would delay a restart by its whole duration.
@@ -56,4 +59,44 @@ func TestRestartReplaysAtMostTheLogOfOneInterval(t *testing.T) {
 		r.world.RunFor(time.Second)
 		require.LessOrEqual(t, len(r.log)-int(r.DurablePosition().Index), maxReplayedSeconds)
 	}
+}
+
+func TestTimedCheckpointCountsFromThePreviousOne(t *testing.T) {
+	r := newTestReplica(t, 1)
+	const roundCount = 5
+	for range roundCount {
+		r.write(newIncrement("k", 1))
+		r.world.RunFor(checkpointInterval * 3 / 4)
+		r.RequestCheckpoint()
+		r.world.RunFor(time.Millisecond)
+		r.write(newIncrement("k", 1))
+	}
+	require.EqualValues(t, roundCount, r.GetStats().CheckpointCount)
+}
+
+// One counter gets idempotency records at a high rate, beside often rewritten keys.
+func TestBurstOfNewKeysIsNotCompactedAndKeepsItsAnswers(t *testing.T) {
+	t.Parallel()
+	const batchSize, batchCount = 500, 400
+	r := newTestReplica(t, 1, func(config *Config) { config.MemoryBudget = 4 << 20 })
+	incrementBatch := func(batch int) {
+		var increments []wire.Operation
+		for index := range batchSize {
+			increments = append(increments, newIdempotentIncrement(1, fmt.Sprint(batch, "/", index), 0))
+		}
+		r.commit(r.encodeNew(increments...))
+	}
+	maxDepth := 0
+	for batch := range batchCount {
+		incrementBatch(batch)
+		r.putInOrder(0, 100, newPut("", strings.Repeat("v", 100)))
+		r.world.RunFor(maintenanceInterval / 4)
+		maxDepth = max(maxDepth, r.engine.database.lookupIndex.GetLevel0Depth().Total)
+	}
+	require.Greater(t, maxDepth, compactionSublevels)
+	require.Zero(t, r.engine.database.Metrics().Total().TableBytesCompacted)
+	for batch := 0; batch < batchCount; batch += 10 {
+		incrementBatch(batch)
+	}
+	require.Equal(t, fmt.Sprint(batchSize*batchCount), r.getValue("stock"))
 }

@@ -92,8 +92,8 @@ func (w *filterWriter) Finish(buffer []byte) []byte {
 		}
 		addEquations(equations, chunk)
 	}
-	if w.policy.DetectsNewKeys && newCount > keyCount*7/8 {
-		w.policy.Summary.newKeyTables.Store(w.firstKey, nil)
+	if w.policy.Summary != nil {
+		w.policy.Summary.newKeyTables.Store(w.firstKey, w.policy.DetectsNewKeys && newCount > keyCount*7/8)
 	}
 	w.hashes = nil
 	return appendSolution(buffer, equations)

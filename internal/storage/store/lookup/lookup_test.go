@@ -71,7 +71,7 @@ func (d *testDatabase) ingestTable(write func(*sstable.Writer)) {
 	file, err := d.options.FS.Create("staged.sst", vfs.WriteCategoryUnspecified)
 	require.NoError(d.t, err)
 	options := d.options.MakeWriterOptions(0, d.TableFormat())
-	options.FilterPolicy = FilterPolicy{Summary: d.summary}
+	options.FilterPolicy = FilterPolicy{Summary: d.summary, DetectsNewKeys: true}
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 	write(writer)
 	require.NoError(d.t, writer.Close())
@@ -120,7 +120,14 @@ func (d *testDatabase) checkLookups(reader *Reader) (counts [3]int) {
 		keys[index] = d.generateKey()
 	}
 	slices.Sort(keys[:len(keys)/2]) // Ascending keys reuse the last block.
-	for _, key := range keys {
+	for index, key := range keys {
+		if index%100 == 0 { // Some keys are screened, and a screening has keys that are not looked up.
+			screened := [][]byte{[]byte(d.generateKey())}
+			for _, later := range keys[index : index+50] {
+				screened = append(screened, []byte(later))
+			}
+			reader.Screen(screened, nil)
+		}
 		value, result := reader.Get([]byte(key))
 		expected, isPresent := d.expected[key]
 		counts[result]++
@@ -406,7 +413,10 @@ func TestSelectedBucketsIncludeTheStoredOne(t *testing.T) {
 		}
 		reader := d.index.NewReader()
 		selectedCount := 0
-		for _, r := range records {
+		for index, r := range records {
+			if index%2 == 0 { // Every other screening is for buckets that have since changed.
+				reader.Screen([][]byte{formatKey(r.userKey, 0, r.digest)}, buckets[:len(buckets)-index%4])
+			}
 			require.Contains(t, reader.SelectBuckets(nil, formatKey(r.userKey, 0, r.digest), buckets), r.bucket)
 			// A false positive of one of the 12 tables selects every bucket of a key with few records.
 			selectedCount += min(len(reader.SelectBuckets(nil, formatKey(r.userKey+"s", 0, r.digest), buckets)), 1)

@@ -28,7 +28,7 @@ type Summary struct {
 	words []atomic.Uint64
 	// freeKeyCount is guarded by the index's summaryMutex.
 	freeKeyCount int
-	// newKeyTables has the first key of each table of new keys, until the table is listed.
+	// newKeyTables tells by its first key whether a table has new keys, until the table is listed.
 	newKeyTables sync.Map
 }
 
@@ -60,7 +60,8 @@ func getSummaryMask(hash uint64) uint64 {
 // takeNewKeyTable reports whether the ingested table that starts with key has new keys.
 func (s *Summary) takeNewKeyTable(key []byte) (hasNewKeys bool) {
 	if s != nil {
-		_, hasNewKeys = s.newKeyTables.LoadAndDelete(string(key))
+		stored, _ := s.newKeyTables.LoadAndDelete(string(key))
+		hasNewKeys, _ = stored.(bool)
 	}
 	return hasNewKeys
 }

@@ -1,0 +1,98 @@
+package store
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+// rewriteRecords rewrites all records once, after a checkpoint.
+func (r *testReplica) rewriteRecords() {
+	r.writeCheckpoint()
+	require.NoError(r.t, r.engine.changeDisk(func() error {
+		_, err := r.engine.reclaimer.rewriteSpan(getDataSpan(keyspace.Span{}))
+		return err
+	}))
+}
+
+func TestRewriteDoesNotReadTheOldestTablesOnceTheyHaveExpired(t *testing.T) {
+	const keyCount, valueSize = 1000, 2000
+	var readCount atomic.Int32
+	r := newTestReplica(t, 1, withLargeBudget, func(config *Config) {
+		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileReadAt && operation.Offset == 0 {
+				readCount.Add(1)
+			}
+			return nil
+		}))
+	})
+	r.engine.reclaimer.executor.Close()
+	for range 5 {
+		r.putInOrder(0, keyCount, withExpiry(newPut("", strings.Repeat("v", valueSize)), time.Minute))
+		r.writeCheckpoint()
+	}
+	r.putInOrder(1, 1, newPut("", "live"))
+	r.advanceTime(2 * time.Minute)
+	r.writeCheckpoint()
+	readCount.Store(0)
+	r.rewriteRecords()
+	require.Less(t, readCount.Load(), int32(5), "reads of a table's first block")
+	require.Equal(t, 1, r.countStoredKeys(namespaceData))
+	require.Equal(t, "live", r.getValue(formatOrderedKey(1)))
+}
+
+// The tables are oldest first. Only the permanent key may survive.
+func TestSkippedTablesRevealAndLoseNoRecord(t *testing.T) {
+	expiring := func(key string) wire.Operation { return withExpiry(newPut(key, "expiring"), time.Minute) }
+	deletion := wire.Operation{Opcode: wire.OpDelete, Key: []byte("a")}
+	permanent := newPut("permanent", "v")
+	for name, tables := range map[string][][]wire.Operation{
+		"above an older version": {{newPut("a", "old"), permanent}, {expiring("a"), expiring("z")}},
+		"with a permanent key":   {{expiring("a"), permanent, expiring("z")}},
+		"with a later expiry":    {{expiring("a"), withExpiry(permanent, time.Hour), expiring("z")}},
+		"around a deletion": {
+			{expiring("a"), expiring("z")}, {newPut("a", "old"), permanent}, {deletion, expiring("z")},
+		},
+	} {
+		r := newTestReplica(t, 1, withLargeBudget)
+		r.engine.reclaimer.executor.Close()
+		for _, operations := range tables {
+			r.commit(r.encodeNew(operations...))
+			r.writeCheckpoint()
+		}
+		r.advanceTime(2 * time.Minute)
+		r.rewriteRecords()
+		r.crash(0)
+		records := r.scanAll()
+		require.Len(t, records, 1, name)
+		require.Equal(t, permanent.Key, records[0].Key, name)
+	}
+}
+
+func TestExpiredTablesOfAMovingSpanAreKept(t *testing.T) {
+	source := newTestReplica(t, 1, withLargeBudget)
+	source.engine.reclaimer.executor.Close()
+	source.write(withExpiry(newPut("key", "v"), time.Minute))
+	source.writeCheckpoint()
+	prepareHandoff(source, newTestReplica(t, 2), newSpan("k", "l"), 2).release()
+	source.advanceTime(2 * time.Minute)
+	source.rewriteRecords()
+	require.Equal(t, 1, source.countStoredKeys(namespaceData), "the target's clock may be behind")
+}
+
+func TestReclaimerHurriesOnlyWhenLevel0IsDeep(t *testing.T) {
+	r := newTestReplica(t, 1, withLargeBudget)
+	reclaimer := &r.engine.reclaimer
+	reclaimer.plan = reclamationPlan{garbageSize: 128 << 20, liveSize: 128 << 20}
+	reclaimer.replacesCompaction.Store(true)
+	require.Less(t, reclaimer.getShare()/float64(r.engine.config.Platform.CoreCount()), 0.1)
+	r.engine.level0Sublevels.Store(maxLevel0Sublevels)
+	require.GreaterOrEqual(t, reclaimer.getShare(), 1.0)
+}

@@ -1,0 +1,58 @@
+package lookup
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/stretchr/testify/require"
+)
+
+func TestScreeningDoesNotOutliveItsVersion(t *testing.T) {
+	d := newTestDatabase(t, 1, 32<<20)
+	key := []byte("key")
+	d.index.Refresh(d.DB)
+	reader := d.index.NewReader()
+	reader.Screen([][]byte{key}, nil)
+	reader.Close()
+	d.ingestTable(func(writer *sstable.Writer) { require.NoError(t, writer.Set(key, nil)) })
+	reader = d.index.NewReader()
+	defer reader.Close()
+	_, result := reader.Get(key)
+	require.Equal(t, Found, result)
+}
+
+func TestCountBelowMatchesABinarySearch(t *testing.T) {
+	var values []uint64
+	for size := range uint64(600) {
+		for target := range size/2 + 2 {
+			expected, _ := slices.BinarySearch(values, target)
+			if count := countBelow(values, target); count != expected {
+				t.Fatalf("%d of %d values are below %d, expected %d", count, size, target, expected)
+			}
+		}
+		values = append(values, size/2)
+	}
+}
+
+func TestTablesOfNewKeysWeighLessInLevel0(t *testing.T) {
+	const tableCount, keyCount = 2 * NewKeyTablesPerSublevel, minSummaryKeyCount
+	d := newTestDatabase(t, 1, 32<<20)
+	ingestKeys := func(suffix int) {
+		d.summary = d.index.ReserveSummary(keyCount)
+		d.ingestTable(func(writer *sstable.Writer) {
+			for number := range keyCount {
+				require.NoError(t, writer.Set(fmt.Appendf(nil, "%05d/%02d", number, suffix), nil))
+			}
+		})
+	}
+	for d.index.GetLevel0Depth().Total < tableCount { // The first tables fill the lower levels.
+		ingestKeys(d.index.GetStats().TableCount)
+	}
+	require.Equal(t, Level0Depth{Total: tableCount, Weighted: 2}, d.index.GetLevel0Depth())
+	for range 3 {
+		ingestKeys(0)
+	}
+	require.Equal(t, Level0Depth{Total: tableCount + 3, Weighted: 2 + 3}, d.index.GetLevel0Depth())
+}
