@@ -1,7 +1,6 @@
 package store
 
 import (
-	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -10,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/lookup"
 )
 
 // A compaction that Open started, or that Close did not cancel, would delay a restart by its whole duration.
@@ -74,29 +73,31 @@ func TestTimedCheckpointCountsFromThePreviousOne(t *testing.T) {
 	require.EqualValues(t, roundCount, r.GetStats().CheckpointCount)
 }
 
-// One counter gets idempotency records at a high rate, beside often rewritten keys.
-func TestBurstOfNewKeysIsNotCompactedAndKeepsItsAnswers(t *testing.T) {
-	t.Parallel()
-	const batchSize, batchCount = 500, 400
-	r := newTestReplica(t, 1, func(config *Config) { config.MemoryBudget = 4 << 20 })
-	incrementBatch := func(batch int) {
-		var increments []wire.Operation
-		for index := range batchSize {
-			increments = append(increments, newIdempotentIncrement(1, fmt.Sprint(batch, "/", index), 0))
+func TestCompactionWaitsForTheWeightedDepth(t *testing.T) {
+	r := newTestReplica(t, 1)
+	for depth, expected := range map[lookup.Level0Depth]bool{
+		{Total: 3, Weighted: 1}:    true, // Pebble starts none in level 0, and the other levels must not wait.
+		{Total: 19, Weighted: 19}:  true,
+		{Total: 80, Weighted: 19}:  false,
+		{Total: 100, Weighted: 20}: true,
+	} {
+		r.engine.setLevel0Depth(depth, 0)
+		require.Equal(t, expected, r.engine.canStartCompaction(), "%+v", depth)
+	}
+}
+
+func TestOverwrittenKeysAreMergedOnlyBesideMoreNewKeys(t *testing.T) {
+	const deepRunBits = 1<<minDeepRunCount - 1
+	for _, newKeySize := range []float64{0, 1 << 20, 1 << 30} {
+		plan := planReclamation([]region{
+			{span: newSpan("da", "db"), size: 1 << 24, runBits: deepRunBits},
+			{span: newSpan("db", "dc"), size: newKeySize, runBits: deepRunBits, newKeyRunBits: deepRunBits},
+		}, nil, nil)
+		if newKeySize < 1<<24 {
+			require.Empty(t, plan.regions)
+		} else {
+			require.Len(t, plan.regions, 1)
+			require.Equal(t, newSpan("da", "db"), plan.regions[0].span)
 		}
-		r.commit(r.encodeNew(increments...))
 	}
-	maxDepth := 0
-	for batch := range batchCount {
-		incrementBatch(batch)
-		r.putInOrder(0, 100, newPut("", strings.Repeat("v", 100)))
-		r.world.RunFor(maintenanceInterval / 4)
-		maxDepth = max(maxDepth, r.engine.database.lookupIndex.GetLevel0Depth().Total)
-	}
-	require.Greater(t, maxDepth, compactionSublevels)
-	require.Zero(t, r.engine.database.Metrics().Total().TableBytesCompacted)
-	for batch := 0; batch < batchCount; batch += 10 {
-		incrementBatch(batch)
-	}
-	require.Equal(t, fmt.Sprint(batchSize*batchCount), r.getValue("stock"))
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/lookup"
 )
 
 const (
@@ -87,12 +88,16 @@ func (e *engine) maintainTables() {
 	metrics := e.database.Metrics()
 	lastLevelSize := metrics.Levels[len(metrics.Levels)-1].TablesSize
 	e.database.skipsLastFilters.Store(lastLevelSize > maxFilteredSizeRatio*GetBlockCacheSize(e.config.MemoryBudget))
-	depth := e.database.lookupIndex.GetLevel0Depth()
+	e.setLevel0Depth(e.database.lookupIndex.GetLevel0Depth(), metrics.Levels[0].TablesSize)
+}
+
+// setLevel0Depth decides about compaction, given the depth and the bytes of level 0.
+func (e *engine) setLevel0Depth(depth lookup.Level0Depth, size int64) {
 	e.level0Sublevels.Store(int32(depth.Weighted))
 	// Pebble does not know the weights, and would soon start a compaction.
 	isDiscounted := depth.Total > depth.Weighted && depth.Total >= minDeepRunCount
 	e.isCompactionDeferred.Store(isDiscounted && depth.Weighted < compactionSublevels)
-	e.isCompactionBehind.Store(depth.Weighted > maxLevel0Sublevels && metrics.Levels[0].TablesSize > maxLevel0Bytes)
+	e.isCompactionBehind.Store(depth.Weighted > maxLevel0Sublevels && size > maxLevel0Bytes)
 }
 
 // getCompactionShare returns the part of the time that a compaction needs.
