@@ -101,3 +101,17 @@ func TestOverwrittenKeysAreMergedOnlyBesideMoreNewKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestDepthFromBeforeARestartShedsNoWrites(t *testing.T) {
+	const inheritedSublevels = 100
+	r := newTestReplica(t, 1)
+	r.engine.inheritedSublevels = inheritedSublevels
+	isShedding := func(sublevels int) bool {
+		r.engine.setLevel0Depth(lookup.Level0Depth{Total: sublevels, Weighted: sublevels}, 2*maxLevel0Bytes)
+		return r.IsOverloaded()
+	}
+	require.False(t, isShedding(inheritedSublevels+1))
+	require.True(t, isShedding(2*inheritedSublevels))
+	require.False(t, isShedding(1))
+	require.True(t, isShedding(maxLevel0Sublevels+1))
+}

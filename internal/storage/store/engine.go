@@ -42,6 +42,8 @@ type engine struct {
 	warmer                            warmer
 	pins                              pinSet
 	reclaimer                         reclaimer
+	// inheritedSublevels is the lowest depth of level 0 since the start. It belongs to background.
+	inheritedSublevels int
 
 	// useMutex is shared by everything that uses the database, and held exclusively by close.
 	useMutex sync.RWMutex

@@ -22,6 +22,7 @@ const (
 )
 
 func (e *engine) startMaintenance() {
+	e.inheritedSublevels = e.database.lookupIndex.GetLevel0Depth().Weighted
 	e.background = e.config.Platform.NewExecutor("store-background")
 	e.writeBackPool = e.config.Platform.NewPool("store-background", e.config.Platform.CoreCount())
 	e.sorter = e.config.Platform.NewExecutor("store-background")
@@ -97,7 +98,10 @@ func (e *engine) setLevel0Depth(depth lookup.Level0Depth, size int64) {
 	// Pebble does not know the weights, and would soon start a compaction.
 	isDiscounted := depth.Total > depth.Weighted && depth.Total >= minDeepRunCount
 	e.isCompactionDeferred.Store(isDiscounted && depth.Weighted < compactionSublevels)
-	e.isCompactionBehind.Store(depth.Weighted > maxLevel0Sublevels && size > maxLevel0Bytes)
+	// A restart forgets the weights. The depth that results is no reason to shed writes, unless it keeps growing.
+	e.inheritedSublevels = min(e.inheritedSublevels, depth.Weighted)
+	maxSublevels := max(maxLevel0Sublevels, e.inheritedSublevels+maxLevel0Sublevels-urgentSublevels)
+	e.isCompactionBehind.Store(depth.Weighted > maxSublevels && size > maxLevel0Bytes)
 }
 
 // getCompactionShare returns the part of the time that a compaction needs.

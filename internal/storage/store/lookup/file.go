@@ -41,7 +41,7 @@ type file struct {
 	// summary has all keys of the file, unless it is nil. The index's mutex guards it and isInLevel0.
 	summary    *Summary
 	isInLevel0 bool
-	// hasNewKeys is set while the file has a summary, if few of its keys were in that before.
+	// hasNewKeys is set while the file is in level 0, if few of its keys were in its summary before.
 	hasNewKeys atomic.Bool
 	// lastUse is the index's tick at the last lookup.
 	lastUse atomic.Uint32

@@ -129,7 +129,6 @@ func (x *Index) listTables(db *pebble.DB, summary *Summary) {
 	x.tables = make(map[uint64]*table, len(previousTables))
 	x.files = make(map[uint64]*file, len(previousFiles))
 	var runs []run
-	var summaries []*Summary
 	for level, infos := range levels {
 		for index := range infos {
 			info := &infos[index]
@@ -142,15 +141,13 @@ func (x *Index) listTables(db *pebble.DB, summary *Summary) {
 				f.hasNewKeys.Store(summary.takeNewKeyTable(t.start))
 			}
 			f.isInLevel0 = level == 0
-			isKept := slices.Contains(summaries, f.summary)
-			if level > 0 || !isKept && len(summaries) == maxSummaryCount {
+			if level > 0 {
 				f.summary = nil
 				f.hasNewKeys.Store(false)
-			} else if !isKept && f.summary != nil {
-				summaries = append(summaries, f.summary)
 			}
 		}
 	}
+	summaries := selectSummaries(slices.Concat(runs...))
 	for number, f := range previousFiles {
 		if x.files[number] == nil {
 			x.obsolete = append(x.obsolete, f)

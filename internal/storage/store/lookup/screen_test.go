@@ -56,3 +56,23 @@ func TestTablesOfNewKeysWeighLessInLevel0(t *testing.T) {
 	}
 	require.Equal(t, Level0Depth{Total: tableCount + 3, Weighted: 2 + 3}, d.index.GetLevel0Depth())
 }
+
+func TestSummaryOfFewRemainingTablesIsDropped(t *testing.T) {
+	d := newTestDatabase(t, 1, 32<<20)
+	for range 2 * minCoverageDivisor {
+		d.summary = d.index.ReserveSummary(minSummaryKeyCount)
+		d.ingestTable(func(writer *sstable.Writer) {
+			for number := range 100 {
+				require.NoError(t, writer.Set(fmt.Appendf(nil, "%03d", number), make([]byte, 100)))
+			}
+		})
+	}
+	require.Len(t, d.index.version.Load().summaries, 1)
+	d.exciseBetween("001", "999")
+	require.Positive(t, d.index.GetLevel0Depth().Total)
+	require.Zero(t, d.index.GetStats().MemoryBytes)
+	reader := d.index.NewReader()
+	defer reader.Close()
+	_, result := reader.Get([]byte("000"))
+	require.Equal(t, Found, result)
+}

@@ -16,6 +16,8 @@ const (
 	summaryIngestionCount = 32
 	// summaryKeysPerWord gives 0.4% false positives.
 	summaryKeysPerWord = 4
+	// A summary is dropped once it covers less than the inverse of minCoverageDivisor of the tables that it once did.
+	minCoverageDivisor = 16
 	// minSummaryKeyCount is the keys of an ingestion below which its own filters stay in the CPU's cache.
 	minSummaryKeyCount = 1 << 10
 )
@@ -28,6 +30,8 @@ type Summary struct {
 	words []atomic.Uint64
 	// freeKeyCount is guarded by the index's summaryMutex.
 	freeKeyCount int
+	// peakSize is the most bytes of tables that the summary has covered. The index's mutex guards it.
+	peakSize uint64
 	// newKeyTables tells by its first key whether a table has new keys, until the table is listed.
 	newKeyTables sync.Map
 }
@@ -55,6 +59,28 @@ func (s *Summary) getWord(hash uint64) *atomic.Uint64 {
 
 func getSummaryMask(hash uint64) uint64 {
 	return 1<<(hash%64) | 1<<(hash>>6%64) | 1<<(hash>>12%64) | 1<<(hash>>18%64) | 1<<(hash>>24%64) | 1<<(hash>>30%64)
+}
+
+// selectSummaries returns the summaries that are worth their memory, and takes the others from their files. A few
+// tables can stay in level 0 for long. Earlier tables take precedence. The caller holds the index's mutex.
+func selectSummaries(tables []*table) (summaries []*Summary) {
+	sizes := map[*Summary]uint64{}
+	for _, t := range tables {
+		sizes[t.file.summary] += t.size
+	}
+	for _, t := range tables {
+		s := t.file.summary
+		if s == nil || slices.Contains(summaries, s) {
+			continue
+		}
+		s.peakSize = max(s.peakSize, sizes[s])
+		if len(summaries) < maxSummaryCount && sizes[s] >= s.peakSize/minCoverageDivisor {
+			summaries = append(summaries, s)
+		} else {
+			t.file.summary = nil
+		}
+	}
+	return summaries
 }
 
 // takeNewKeyTable reports whether the ingested table that starts with key has new keys.
