@@ -257,7 +257,9 @@ func orderRegions(regions []region, cursor []byte) {
 	}
 	getRank := func(r *region) (rank int) {
 		switch {
-		case r.isCheap() || r.isSlowToRead():
+		case r.isCheap():
+			return -1
+		case r.isSlowToRead():
 			return 0
 		case r.getPriority() < maxPriority/2:
 			return 3

@@ -117,16 +117,15 @@ func (w *writeBack) writePart(part *writeBackPart) {
 	})
 	stored := e.database.lookupIndex.NewReader()
 	defer stored.Close()
-	var batch [prefetchCount]keyedRecord
-	for count := len(batch); count == len(batch) && tables.err == nil; {
-		for count = 0; count < len(batch); count++ {
-			next := &batch[count]
-			next.key = iterator.NextDirty(&next.Record)
-			if next.key == nil {
-				break
-			}
+	batch := make([]keyedRecord, 0, prefetchCount)
+	var next keyedRecord
+	for next.key = iterator.NextDirty(&next.Record); next.key != nil && tables.err == nil; {
+		batch = append(batch, next)
+		next.key = iterator.NextDirty(&next.Record)
+		if next.key == nil || len(batch) == prefetchCount {
+			w.writeRecords(part, batch, stored)
+			batch = batch[:0]
 		}
-		w.writeRecords(part, batch[:count], stored)
 	}
 	if _, err := tables.finish(); err != nil {
 		tables.removeTables()

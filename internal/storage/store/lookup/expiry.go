@@ -14,7 +14,10 @@ const lastExpiryProperty = "hollowbrook.last-expiry"
 
 // ExpiryCollector stores in a table the time at which all its pairs have expired, if there is one. Pebble passes
 // no values to a collector, so the table's writer calls AddExpiry. The tables of compactions have no such time.
-type ExpiryCollector struct{ lastExpiry int64 }
+type ExpiryCollector struct {
+	blocklessCollector
+	lastExpiry int64
+}
 
 var _ sstable.BlockPropertyCollector = (*ExpiryCollector)(nil)
 
@@ -34,15 +37,16 @@ func (c *ExpiryCollector) FinishTable(buffer []byte) ([]byte, error) {
 	return binary.BigEndian.AppendUint64(buffer, uint64(c.lastExpiry)), nil
 }
 
-// The collector has no use for the remaining calls of its interface.
+// blocklessCollector is the methods of a [sstable.BlockPropertyCollector] that a table's property has no use for.
+type blocklessCollector struct{}
 
-func (*ExpiryCollector) AddPointKey(sstable.InternalKey, []byte) error  { return nil }
-func (*ExpiryCollector) AddRangeKeys(sstable.Span) error                { return nil }
-func (*ExpiryCollector) FinishDataBlock(buffer []byte) ([]byte, error)  { return buffer, nil }
-func (*ExpiryCollector) AddPrevDataBlockToIndexBlock()                  {}
-func (*ExpiryCollector) FinishIndexBlock(buffer []byte) ([]byte, error) { return buffer, nil }
-func (*ExpiryCollector) SupportsSuffixReplacement() bool                { return false }
-func (*ExpiryCollector) AddCollectedWithSuffixReplacement(_, _, _ []byte) error {
+func (blocklessCollector) AddPointKey(sstable.InternalKey, []byte) error  { return nil }
+func (blocklessCollector) AddRangeKeys(sstable.Span) error                { return nil }
+func (blocklessCollector) FinishDataBlock(buffer []byte) ([]byte, error)  { return buffer, nil }
+func (blocklessCollector) AddPrevDataBlockToIndexBlock()                  {}
+func (blocklessCollector) FinishIndexBlock(buffer []byte) ([]byte, error) { return buffer, nil }
+func (blocklessCollector) SupportsSuffixReplacement() bool                { return false }
+func (blocklessCollector) AddCollectedWithSuffixReplacement(_, _, _ []byte) error {
 	return errors.ErrUnsupported
 }
 
