@@ -105,7 +105,7 @@ func (e *export) callOrigin(keys []byte, merge func(*pb.ImportCommand)) {
 		client = s.priorityClient
 	}
 	source := s.getSource(origin.SourceGroup, s.config.Replica.Ownership().GetAddresses(origin.SourceGroup))
-	source.export(client, request, func(command *pb.ImportCommand, err error) {
+	source.export(client, e.spanState.ID, request, func(command *pb.ImportCommand, err error) {
 		if err != nil {
 			e.finish(Chunk{}, err)
 			return

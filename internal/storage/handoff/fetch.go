@@ -87,7 +87,7 @@ func (t *transfer) fetchRecords(source *source, requests []FetchRequest) {
 	t.fetchCount++
 	message := t.newExportRequest(t.route.Span, maxFetchBytes)
 	message.Keys = keys
-	source.export(t.service.priorityClient, message, func(command *pb.ImportCommand, err error) {
+	source.export(t.service.priorityClient, t.route.ID, message, func(command *pb.ImportCommand, err error) {
 		finish := func(err error) { t.endFetch(requests, command.GetIsTruncated(), err) }
 		switch {
 		case t.isRemoved:

@@ -80,7 +80,7 @@ func (t *transfer) pullInterval(source *source, interval keyspace.Span) {
 		t.service.resume(err)
 	}
 	request := t.newExportRequest(interval, pullBytes)
-	source.export(t.service.priorityClient, request, func(command *pb.ImportCommand, err error) {
+	source.export(t.service.priorityClient, t.route.ID, request, func(command *pb.ImportCommand, err error) {
 		t.pullStarts = slices.DeleteFunc(t.pullStarts, func(start []byte) bool { return bytes.Equal(start, interval.Start) })
 		switch {
 		case err != nil || t.isRemoved:

@@ -26,7 +26,7 @@ func (t *transfer) startResultImport(source *source) {
 	request := t.newExportRequest(t.route.Span, resultChunkBytes)
 	request.Cursor = t.resultCursor
 	request.IsResults = true
-	source.export(t.service.sweepClient, request, func(command *pb.ImportCommand, err error) {
+	source.export(t.service.sweepClient, t.route.ID, request, func(command *pb.ImportCommand, err error) {
 		finish := func(err error) {
 			t.isImportingResults = false
 			if err == nil {

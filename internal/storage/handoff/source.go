@@ -189,10 +189,11 @@ type exportCall struct {
 }
 
 // export runs done once and later, on the service's executor. It waits for no replica that is slow or
-// refuses while another can answer.
-func (s *source) export(client *rpc.Client, request *pb.ExportRequest, done func(*pb.ImportCommand, error)) {
-	call := &exportCall{source: s, client: client, request: request, done: done}
-	call.home = s.findHome(keyspace.RouteID(request.GetRoute().GetId()))
+// refuses while another can answer. id is that of the piece, which may be a part of the request's route.
+func (s *source) export(
+	client *rpc.Client, id keyspace.RouteID, request *pb.ExportRequest, done func(*pb.ImportCommand, error),
+) {
+	call := &exportCall{source: s, client: client, request: request, done: done, home: s.findHome(id)}
 	if !call.startAttempt() {
 		err := rpc.Errorf(rpc.CodeUnavailable, "every replica of the source has just refused an export")
 		s.service.executor.After(retryDelay, func() { done(nil, err) })

@@ -66,7 +66,7 @@ func (t *transfer) startSweep(source *source) {
 	if chunk.part != nil {
 		request.Cursor = chunk.part.cursor
 	}
-	source.export(t.service.sweepClient, request, func(command *pb.ImportCommand, err error) {
+	source.export(t.service.sweepClient, t.route.ID, request, func(command *pb.ImportCommand, err error) {
 		switch {
 		case t.isRemoved:
 		case err != nil:
