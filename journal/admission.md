@@ -80,6 +80,19 @@ With that, an event that is offered twice what three artificially limited groups
 11 ms (`scenarios/sales/oversized.yaml`, one run on reserved cores). An earlier run on shared cores had 7 clean seconds and a p99 of 93 ms, probably
 because the one generator thread serves both streams.
 
+On three real groups the same event left the other keys at a p99 of 55 to 75 ms. The disk was the limit, so syncs were slow, the delay
+was at its 25 ms, and the long queues kept the disk busy. The delay is now 10 ms once a flood has lasted 200 ms beside protected routes.
+Measured with `benchmarks/sales/run.sh oversized 550000 --duration 8s`, two runs each on a quiet host:
+
+| Delay in a flood | Other keys: worst second's p99, ms | Their clean seconds of 8 | The event's successes, millions |
+| --- | --- | --- | --- |
+| Four syncs | 127 (the machine's first run); 63 | 3; 3 | 5.2; 8.7 |
+| **10 ms** | 54; 37 | 7; 8 | 7.4; 7.8 |
+| 6 ms | 39; 47 | 8; 8 | 7.0; 6.8 |
+| 3 ms | 46; 48 | 8; 8 | 3.9; 5.9 |
+
+In the last three rows the worst second is probably the step's own. Keeping the excess on one group was not built: that group's other keys would wait as long.
+
 **A saturated link.** Gets of 32 KiB on links of 100 Mbit/s had failed by 77% at a reported 3% of capacity. Pricing the returned bytes was not enough:
 a read counted as served once its result was queued, and each connection could queue 8 MiB, and about 4 MiB more in the kernel. Now a read that waits
 for its socket counts as unserved, and as shed if it expires. It is not shed at once, because one bulk reader fills its socket all the time without any overload.

@@ -24,6 +24,8 @@ const (
 	minDelay      = 10 * time.Millisecond
 	maxDelay      = 25 * time.Millisecond
 	syncsPerDelay = 4
+	// maxDrainTime is how long the backlog of a split lasts. A longer excess is a flood.
+	maxDrainTime = 200 * time.Millisecond
 	// RetryAfter is how long a client holds back a shed operation.
 	RetryAfter = 5 * time.Millisecond
 
@@ -94,6 +96,8 @@ type Controller struct {
 	urgencyFactor              float64
 
 	syncLatency time.Duration
+	// floodDuration is how long hot routes have been offered more than the leader admits, beside protected ones.
+	floodDuration time.Duration
 
 	capacityLimit, burst, tokens Cost
 	refillTime                   time.Duration
@@ -119,23 +123,30 @@ func (c *Controller) Advance(now time.Duration) {
 	}
 	if elapsed := now - c.rankTime; elapsed >= rankInterval {
 		c.rankTime = now
-		c.rankRoutes(math.Exp2(-float64(elapsed) / float64(rankInterval)))
+		c.floodDuration += elapsed
+		if isFlooded := c.rankRoutes(math.Exp2(-float64(elapsed) / float64(rankInterval))); !isFlooded {
+			c.floodDuration = 0
+		}
 	}
 }
 
 // rankRoutes protects the coldest routes that fit in protectedShare of the admitted load, then
-// multiplies the history by decay and forgets idle routes.
-func (c *Controller) rankRoutes(decay float64) {
+// multiplies the history by decay and forgets idle routes. It reports whether the leader has protected
+// routes, but most of its admitted load is on hot ones that are offered more.
+func (c *Controller) rankRoutes(decay float64) (isFlooded bool) {
 	slices.SortFunc(c.ranking, func(a, b *Route) int {
 		return cmp.Or(cmp.Compare(a.offered, b.offered), cmp.Compare(a.id, b.id))
 	})
-	var total, cumulative Cost
+	var total, cumulative, protected Cost
 	for _, route := range c.ranking {
 		total += route.offered
 	}
 	for _, route := range c.ranking {
 		cumulative += route.offered
 		route.hot = cumulative > protectedShare*c.admitted
+		if !route.hot {
+			protected = cumulative
+		}
 		route.minor = cumulative <= minorShare*total
 		route.offered *= decay
 		if route.offered < idleCost {
@@ -143,8 +154,10 @@ func (c *Controller) rankRoutes(decay float64) {
 		}
 	}
 	c.ranking = slices.DeleteFunc(c.ranking, func(route *Route) bool { return route.offered < idleCost })
+	isFlooded = protectedShare*total > c.admitted && protected > 0 && protected < c.admitted/2
 	c.admitted *= decay
 	c.admittedTimeLeft *= decay
+	return isFlooded
 }
 
 // SetTimeLeft sets the time until the deadline of the following operations.
@@ -219,7 +232,13 @@ func (c *Controller) Limit(class Class) Cost { return c.queues[class].limit }
 // value of InFlight after that admission.
 func (c *Controller) Complete(class Class, cost, backlog Cost, latency time.Duration) {
 	c.queues[class].inFlight -= cost
-	c.queues[class].adaptLimit(cost, backlog, latency, min(max(syncsPerDelay*c.syncLatency, minDelay), maxDelay))
+	delay := min(max(syncsPerDelay*c.syncLatency, minDelay), maxDelay)
+	// Long queues keep the disk busy, which lengthens the syncs and so the queues. That gains the hot routes a
+	// little throughput, but a lasting flood fails anyway, and the protected routes wait in the same queue.
+	if c.floodDuration > maxDrainTime {
+		delay = minDelay
+	}
+	c.queues[class].adaptLimit(cost, backlog, latency, delay)
 }
 
 // Cancel releases cost that was not executed.

@@ -115,8 +115,17 @@ func TestQueueIsShortUnlessSyncsAreSlow(t *testing.T) {
 	require.InEpsilon(t, 400*stepsPerSecond, result.completed[0]+result.completed[1], 0.01)
 
 	server.controller.SetSyncLatency(5 * time.Millisecond)
+	server.run(2000)
+	require.InDelta(t, 22*time.Millisecond, server.run(2000).maxLatency, float64(3*time.Millisecond))
+}
+
+func TestQueueIsShortBesideAFloodEvenIfSyncsAreSlow(t *testing.T) {
+	server := newServer(400, 2*time.Millisecond, Config{})
+	server.controller.SetSyncLatency(10 * time.Millisecond)
 	server.run(2000, 20)
-	require.InDelta(t, 22*time.Millisecond, server.run(2000, 20).maxLatency, float64(3*time.Millisecond))
+	result := server.run(2000, 20)
+	require.Zero(t, result.shed[1])
+	require.Less(t, result.maxLatency, 15*time.Millisecond)
 }
 
 func TestTwoHotRoutesAreBothShedBeforeTheirNeighbors(t *testing.T) {
