@@ -98,6 +98,24 @@ twice a link's capacity would leave a backlog of 1.4% of their load.
 The bounds are one rule each, over four periods of 500 ms: the lowest throughput without congestion, and the highest
 with it. Leaders that share a machine divide its cores and its link by a count from the catalog.
 
+## A link that is full
+
+Gets of 32 KiB ramp to 2.4 times a link of 100 Mbit/s, which is full at second 6.2 and at 1% of the estimate. Four groups, four
+clients, `tc` on each node's port; measured on a shared machine, 11,731 operations a run.
+
+| | First split, s | Failed |
+| --- | --- | --- |
+| A ceiling after 2 s of congestion | 9.2, 9.4, 9.4 | 313, 4,371, 765 |
+| After 1 s, if the throughput stays level under a rising load | 8.0 to 8.5 | 0, 5, 6, 79, 354, 1,546 |
+| **That, and a congested group samples and lists its main routes in full** | 8.4, 8.4, 8.8, 8.8 | 85, 30, 116, 95 |
+
+The bad runs were bad cuts. A route under 2% of the estimate was not listed before the ceiling, so it seemed to have a quarter of
+its load. Socket buffers hide the first second of the overload, so a few operations still fail. One period of evidence would
+gain half a second, but any stall of 150 ms in a ramp would then pass for the limit. That was not built.
+
+Write-backs were also counted for too long: a preload's kept the estimate at 43% for ten seconds, and so a sale that opened at 0.6 C
+was split (measured). They are now forgotten while the group is idle.
+
 ## Still weak
 
 - The prior and the prices come from one machine. A faster one splits earlier than it must. On a slower one a ramp is

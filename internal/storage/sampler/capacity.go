@@ -123,6 +123,8 @@ func (e *capacityEstimator) updateBounds(now time.Duration) {
 	switch {
 	case congestedCount == 0:
 		e.maxUncongestedLoad = lowest
+	case e.hasReachedPlateau() && now >= e.settledAt:
+		e.ceiling = bound{load: e.periods[1].throughput, expiresAt: now + boundLifetime}
 	case congestedCount == boundPeriodCount && now >= e.settledAt:
 		// Refusing a flood costs throughput, so only congestion near the proven load refutes that load.
 		if e.periods[0].offered < surgeFactor*e.maxUncongestedLoad {
@@ -130,6 +132,22 @@ func (e *capacityEstimator) updateBounds(now time.Duration) {
 		}
 		e.ceiling = bound{load: max(highest, e.maxUncongestedLoad), expiresAt: now + boundLifetime}
 	}
+}
+
+func (e *capacityEstimator) isCongested() bool {
+	return e.periods[0].isCongested && e.periods[0].offered > 0
+}
+
+// hasReachedPlateau reports whether the throughput has stopped following a rising load for two periods. A stall
+// would have lowered it instead, and with mere latency it would still rise, so two periods are evidence enough.
+func (e *capacityEstimator) hasReachedPlateau() bool {
+	latest := e.periods[0]
+	previous := e.periods[1]
+	before := e.periods[2]
+	isRising := !before.isCongested && before.throughput > 0 && latest.offered > (1+congestedShare)*before.offered
+	isBehind := previous.isCongested && latest.throughput < (1-congestedShare)*latest.offered
+	isLevel := latest.throughput < (1+congestedShare)*previous.throughput
+	return isRising && isBehind && isLevel && surgeFactor*latest.throughput > before.throughput
 }
 
 // getCoreCapacity returns the work per second that the leader's share of the machine's cores serves.

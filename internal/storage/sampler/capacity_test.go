@@ -92,6 +92,44 @@ func TestCongestionRevealsABottleneckForAWhile(t *testing.T) {
 	require.Greater(t, s.Capacity(), 500_000.0)
 }
 
+func TestRampRevealsABottleneckWithinOneAndAHalfSeconds(t *testing.T) {
+	s := newServer(sampler.Config{})
+	s.limit = 10_000
+	for rate := 0.0; rate < 1.45*s.limit; rate += 0.03 * s.limit {
+		s.serve(rate, sampler.TickInterval)
+	}
+	require.InEpsilon(t, s.limit, s.Capacity(), 0.05)
+}
+
+func TestCongestedGroupListsItsMainRouteAtAnyUtilization(t *testing.T) {
+	s := newServer(sampler.Config{})
+	s.limit = 500
+	s.serve(1000, time.Second)
+	s.now += timing.ColdWindow // The next tick closes the window of that load.
+	s.serve(1000, sampler.TickInterval)
+	recorder := s.StartFrame()
+	for index := range 500 {
+		recorder.RecordHeldBack(&wire.HeldBack{Opcode: wire.OpPut, Key: formatKey(index), Size: 128, Count: 1})
+	}
+	recorder.Finish()
+	s.now += timing.ColdWindow
+	window := s.tick()
+	require.Len(t, window.Routes, 1)
+	require.Greater(t, window.Routes[0].Detail.SampleCount, float32(100))
+}
+
+func TestStallDuringARampIsNoLossOfCapacity(t *testing.T) {
+	s := newServer(sampler.Config{})
+	for tick := range 60 {
+		s.limit = 1e9
+		if tick >= 30 && tick < 44 {
+			s.limit = 2000
+		}
+		s.serve(float64(300*tick), sampler.TickInterval)
+		require.Greater(t, s.Capacity(), 300_000.0)
+	}
+}
+
 func TestStallIsNoLossOfCapacityButASlowDiskIs(t *testing.T) {
 	s := newServer(sampler.Config{})
 	s.serve(100_000, 3*time.Second)

@@ -232,7 +232,11 @@ func (s *Sampler) Tick(now time.Duration) *pb.LoadWindow {
 }
 
 func (s *Sampler) setStride(sampleShare float64) {
-	s.strideBits.Store(math.Float64bits(s.Capacity() * TickInterval.Seconds() / samplesPerTick / sampleShare))
+	cost := s.Capacity() * TickInterval.Seconds() / sampleShare
+	if s.capacity.isCongested() { // The estimate may be far too high for enough samples.
+		cost = min(cost, s.capacity.periods[0].offered*timing.ColdWindow.Seconds())
+	}
+	s.strideBits.Store(math.Float64bits(cost / samplesPerTick))
 }
 
 // takeCounters returns the counters since the previous call, and the open window's number of senders.

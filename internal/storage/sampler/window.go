@@ -65,11 +65,13 @@ func (s *Sampler) closeWindow(now, length time.Duration) *pb.LoadWindow {
 		window.UnlistedLoad = window.OfferedLoad
 	}
 	totalWeight := sumWeights(samples)
+	isCongested := s.capacity.isCongested()
 	for rank, part := range s.groupByRoute(samples) {
 		share := part.weight / totalWeight
 		load := share * window.OfferedLoad
-		isMaterial := load >= minDetailUtilization*window.Capacity
-		isNegligible := load < minDetailUtilization/10*window.Capacity
+		// Congestion may soon lower the capacity, and the scheduler then needs the past of the main routes.
+		isMaterial := load >= minDetailUtilization*window.Capacity || isCongested && share*minQuantileCount >= 1
+		isNegligible := !isMaterial && load < minDetailUtilization/10*window.Capacity
 		if isNegligible || length == timing.ColdWindow && !isMaterial {
 			window.UnlistedLoad += load
 			continue
@@ -79,7 +81,8 @@ func (s *Sampler) closeWindow(now, length time.Duration) *pb.LoadWindow {
 		}
 		if isMaterial && rank < minQuantileCount {
 			listed.Detail = describeRoute(part, load)
-			if length == timing.ColdWindow { // Its quantiles only show where the load was before a rise.
+			// A cold window's quantiles only show where the load was before a rise.
+			if length == timing.ColdWindow && !isCongested {
 				share = 0
 			}
 			s.addQuantiles(listed.Detail, part, max(minQuantileCount, int(quantileCount*share)))
