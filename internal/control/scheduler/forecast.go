@@ -111,11 +111,6 @@ type forecast struct {
 
 func (f *forecast) getRise() float64 { return max(0, f.level-f.baseline) }
 
-// extrapolate returns the load that f's trend adds within horizon. It trusts a trend in proportion to its length.
-func (s *Settings) extrapolate(f *forecast, horizon time.Duration) float64 {
-	return f.slope * horizon.Seconds() * f.trendLength.Seconds() / s.TrendLength.Seconds()
-}
-
 func (s *Settings) computeForecast(windows windowSeries) (f forecast) {
 	length := windows.getDuration()
 	capacity := windows.getLatest().capacity

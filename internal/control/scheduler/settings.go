@@ -57,7 +57,7 @@ func DefaultSettings() Settings {
 		ReactionHorizon: 2 * time.Second, SizingHorizon: 10 * time.Second,
 		TargetUtilization: 0.5, BacklogMargin: 2, MinUtilization: 0.05, HotKeyShare: 0.2, MaxDrift: 0.2,
 		RiseContrast: 4, MoveBytesPerCost: 256 << 10, Cooldown: 5 * time.Second,
-		RouteBurst: 48, RoutesPerSecond: 2, MaxHandoffs: 8,
+		RouteBurst: 48, RoutesPerSecond: 1.5, MaxHandoffs: 8,
 		CutRetention: 5 * time.Minute, QuietPeriod: 30 * time.Second, MaxRouteBytes: keyspace.LargeRouteBytes,
 	}
 }

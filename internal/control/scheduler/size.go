@@ -21,7 +21,7 @@ type demand struct {
 func (r *round) sizeDemand(source *groupState) demand {
 	f := &source.forecast
 	sized := demand{capacity: source.capacity, optimism: 1}
-	sized.extra = r.extrapolate(f, r.SizingHorizon)
+	sized.extra = f.slope * r.SizingHorizon.Seconds()
 	if f.backlog >= r.MaxExcess.Seconds()/2 {
 		// A stall within the evidence must not make the demand infinite.
 		sized.capacity = min(source.capacity, max(f.throughput, f.level/(2*r.BacklogMargin)))

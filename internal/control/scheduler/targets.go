@@ -94,7 +94,9 @@ func (p *reliefPlanner) explainLackOfTargets() Reason {
 
 // getOccupancy returns the target's utilization, with the load that has not left it yet and its own trend.
 func (p *reliefPlanner) getOccupancy(next target) float64 {
-	load := next.load + next.windows.getLatest().leavingLoad + p.extrapolate(&next.forecast, p.ReactionHorizon)
+	// A short trend may be the edge of a step, so it takes room only in proportion to its length.
+	horizon := p.ReactionHorizon.Seconds() * next.forecast.trendLength.Seconds() / p.TrendLength.Seconds()
+	load := next.load + next.windows.getLatest().leavingLoad + next.forecast.slope*horizon
 	occupancy := load / max(next.capacity, min(p.optimism*next.capacity, p.getFullLoad(next.groupState)))
 	if next.hasSimilarLoad {
 		occupancy = max(occupancy, load/p.capacity/p.optimism)

@@ -322,3 +322,16 @@ func TestStormOfCutsSharesTheRouteBudget(t *testing.T) {
 	require.LessOrEqual(t, findLastUncleanSecond(document), 3)
 	require.Zero(t, countFailures(document))
 }
+
+// The ramp overloads its group before it has lasted for TrendLength.
+func TestSteepRampIsSpreadOnce(t *testing.T) {
+	t.Parallel()
+	played, err := scenario.Parse("steep.yaml", []byte(`{duration: 13s,
+  datasets: [{name: seats, key: "seat/{i:06}", count: 200000}],
+  streams: [{name: sale, dataset: seats, operations: {put: 1}, rate: [[2s, 0], [12s, 20]]}]}`),
+		scenario.Scale{Rate: capacity})
+	require.NoError(t, err)
+	require.Equal(t, 1, countReliefs(run(t, simulator.Config{
+		Scenario: played, GroupCount: 60, GroupCapacity: capacity, Settings: scheduler.DefaultSettings(),
+	})))
+}
