@@ -166,6 +166,9 @@ func TestMemoryLimit(t *testing.T) {
 		`local t while true do t = {t} t[200000] = 1 end`,
 		`local t while true do t = {t, [200000] = 1} end`,
 		`local t while true do t = {t} table.insert(t, 200000, 1) end`,
+		`local t while true do t = {t, unpack({}, 1, 15000)} end`,
+		`local function f(...) local t while true do t = {t, ...} end end f(unpack({}, 1, 5000))`,
+		`return #("%q"):format(("\0"):rep(3e7))`,
 		`local f while true do local g = f f = function() return g end end`,
 		`local t = {} for i = 1, 40 do t = {t, t} end return t`,
 		`local t = {} for i = 1, 40 do t = {t, t} end return cjson.encode(t)`,
@@ -186,6 +189,17 @@ func TestMemoryLimit(t *testing.T) {
 	}
 	_, err := runSource(t, newTestEngine(1<<20), testTimeout, large+large)
 	require.ErrorIs(t, err, ErrNoMemory)
+}
+
+// A library function that converts its arguments is not interrupted, so each conversion must be short.
+func TestLongStringsAreNoNumbers(t *testing.T) {
+	const long = `local long = ("0"):rep(1e6) `
+	requireReplies(t, map[string]string{
+		long + `return tonumber(long)`:       `\$-1`,
+		long + `return bit.bor(long, long)`:  "-ERR .*number expected.*",
+		long + `return math.max(long, long)`: "-ERR .*number expected.*",
+		long + `return string.char(long)`:    "-ERR .*number expected.*",
+	})
 }
 
 func TestDepthLimits(t *testing.T) {

@@ -16,7 +16,7 @@ const (
 	hookTable       = "(table)"
 	hookTableKey    = "(table key)"
 	hookClosure     = "(closure)"
-	hookArguments   = "(arguments)"
+	hookElements    = "(elements)"
 )
 
 // maxSyntaxDepth bounds the recursion of the compiler.
@@ -232,9 +232,20 @@ func (r *rewriter) rewriteTable(table *ast.TableExpr) ast.Expr {
 			field.Key = newHookCall(hookTableKey, table, field.Key)
 		}
 	}
+	if count := len(table.Fields); count > 0 && table.Fields[count-1].Key == nil {
+		switch last := table.Fields[count-1]; last.Value.(type) {
+		case *ast.FuncCallExpr, *ast.Comma3Expr:
+			last.Value = newElementsCall(table, last.Value)
+		}
+	}
 	avoidFullFlush(table)
 	fieldCount := locate(&ast.NumberExpr{Value: strconv.Itoa(len(table.Fields))}, table)
 	return newHookCall(hookTable, table, table, fieldCount)
+}
+
+// newElementsCall returns an expression with all the values of elements.
+func newElementsCall(table *ast.TableExpr, elements ...ast.Expr) ast.Expr {
+	return locate(&ast.FuncCallExpr{Func: newName(hookElements, table), Args: elements}, table)
 }
 
 // avoidFullFlush rewrites a long constructor. The compiler stores the elements in groups of lua.FieldsPerFlush,
@@ -251,8 +262,7 @@ func avoidFullFlush(table *ast.TableExpr) {
 	}
 	if len(elements)%lua.FieldsPerFlush == 1 {
 		previous := elements[len(elements)-2]
-		both := []ast.Expr{previous.Value, last.Value}
-		previous.Value = locate(&ast.FuncCallExpr{Func: newName(hookArguments, table), Args: both}, table)
+		previous.Value = newElementsCall(table, previous.Value, last.Value)
 		elements = elements[:len(elements)-1]
 	}
 	keyed := slices.DeleteFunc(table.Fields, func(field *ast.Field) bool { return !hasKey(field) })

@@ -3,8 +3,6 @@ package script
 import (
 	"fmt"
 	"math"
-	"math/bits"
-	"math/rand/v2"
 	"strconv"
 	"strings"
 
@@ -28,35 +26,8 @@ var (
 			"rawset": callRawSet, "setmetatable": callSetMetatable, "tonumber": callToNumber, "tostring": callToString,
 			hookConcatenate: concatenateOperands, hookSetField: setField, hookTable: chargeTable,
 			hookTableKey: chargeTableKey, hookClosure: chargeClosure, "unpack": unpackElements,
-			hookArguments: func(_ *sandbox, state *lua.LState) int { return state.GetTop() },
+			hookElements: chargeElements,
 		}}
-	mathLibrary = library{lua.OpenMath, "abs acos asin atan atan2 ceil cos cosh deg exp floor fmod frexp log log10 " +
-		"max min modf pi pow rad sin sinh sqrt tan tanh",
-		map[string]function{"random": drawRandomNumber, "randomseed": seedRandomNumbers, "ldexp": scaleByPowerOfTwo}}
-	bitLibrary = library{definitions: map[string]function{
-		"band":    newBitFunction(2, func(x, y uint32) uint32 { return x & y }),
-		"bor":     newBitFunction(2, func(x, y uint32) uint32 { return x | y }),
-		"bxor":    newBitFunction(2, func(x, y uint32) uint32 { return x ^ y }),
-		"lshift":  newBitFunction(2, func(x, y uint32) uint32 { return x << (y % 32) }),
-		"rshift":  newBitFunction(2, func(x, y uint32) uint32 { return x >> (y % 32) }),
-		"arshift": newBitFunction(2, func(x, y uint32) uint32 { return uint32(int32(x) >> (y % 32)) }),
-		"rol":     newBitFunction(2, func(x, y uint32) uint32 { return bits.RotateLeft32(x, int(y%32)) }),
-		"ror":     newBitFunction(2, func(x, y uint32) uint32 { return bits.RotateLeft32(x, -int(y%32)) }),
-		"bnot":    newBitFunction(1, func(x, _ uint32) uint32 { return ^x }),
-		"bswap":   newBitFunction(1, func(x, _ uint32) uint32 { return bits.ReverseBytes32(x) }),
-		"tohex":   formatBits,
-		"tobit":   newBitFunction(1, func(x, _ uint32) uint32 { return x }),
-	}}
-	// stringOperators replace gopher-lua's conversion of operands, which reads "010" as an octal number.
-	stringOperators = library{definitions: map[string]function{
-		"__add": newOperator(func(x, y float64) float64 { return x + y }),
-		"__sub": newOperator(func(x, y float64) float64 { return x - y }),
-		"__mul": newOperator(func(x, y float64) float64 { return x * y }),
-		"__div": newOperator(func(x, y float64) float64 { return x / y }),
-		"__mod": newOperator(func(x, y float64) float64 { return x - math.Floor(x/y)*y }),
-		"__pow": newOperator(math.Pow),
-		"__unm": newOperator(func(x, _ float64) float64 { return -x }),
-	}}
 	globalsGuard      = library{definitions: map[string]function{"__index": refuseUnknownGlobal}}
 	readOnlyFunctions = library{definitions: map[string]function{"__newindex": refuseModification}}
 )
@@ -131,8 +102,15 @@ func pushResults(state *lua.LState, values ...lua.LValue) int {
 	return len(values)
 }
 
+// maxNumberSize exceeds the 309 digits of the largest number. It bounds the time of a function that converts
+// thousands of arguments.
+const maxNumberSize = 400
+
 // parseNumber accepts what Lua 5.1 does: a decimal or hexadecimal number between spaces.
 func parseNumber(text string) (number float64, isValid bool) {
+	if len(text) > maxNumberSize {
+		return 0, false
+	}
 	text = strings.Trim(text, " \t\n\v\f\r")
 	if strings.ContainsAny(text, "xX") && !strings.ContainsAny(text, "pP") {
 		text += "p0"
@@ -209,48 +187,6 @@ func truncateNumber(number float64) int64 {
 	return math.MinInt64
 }
 
-func newOperator(compute func(x, y float64) float64) function {
-	return func(_ *sandbox, state *lua.LState) int {
-		var operands [2]float64
-		for index := range state.GetTop() {
-			var isValid bool
-			operands[index], isValid = convertNumber(state.Get(index + 1))
-			if !isValid {
-				state.RaiseError("attempt to perform arithmetic on a %s value", state.Get(index+1).Type())
-			}
-		}
-		return pushResults(state, lua.LNumber(compute(operands[0], operands[1])))
-	}
-}
-
-func checkBits(state *lua.LState, index int) uint32 {
-	return uint32(truncateNumber(math.RoundToEven(checkNumber(state, index))))
-}
-
-// formatBits is bit.tohex. A negative number of digits selects upper case.
-func formatBits(_ *sandbox, state *lua.LState) int {
-	digits := fmt.Sprintf("%08x", checkBits(state, 1))
-	count := getOptionalInteger(state, 2, len(digits))
-	if count < 0 {
-		digits = strings.ToUpper(digits)
-	}
-	return pushResults(state, lua.LString(digits[max(len(digits)-max(count, -count), 0):]))
-}
-
-// newBitFunction returns a function that folds its 32-bit arguments with compute.
-func newBitFunction(operandCount int, compute func(x, y uint32) uint32) function {
-	return func(_ *sandbox, state *lua.LState) int {
-		result := checkBits(state, 1)
-		if operandCount == 1 {
-			return pushResults(state, lua.LNumber(int32(compute(result, 0))))
-		}
-		for index := 2; index <= state.GetTop(); index++ {
-			result = compute(result, checkBits(state, index))
-		}
-		return pushResults(state, lua.LNumber(int32(result)))
-	}
-}
-
 func callAssert(_ *sandbox, state *lua.LState) int {
 	if lua.LVIsFalse(state.CheckAny(1)) {
 		state.RaiseError("%s", state.OptString(2, "assertion failed!"))
@@ -311,31 +247,6 @@ func callToNumber(_ *sandbox, state *lua.LState) int {
 		return pushResults(state, lua.LNil)
 	}
 	return pushResults(state, lua.LNumber(number))
-}
-
-func drawRandomNumber(s *sandbox, state *lua.LState) int {
-	fraction := rand.New(&s.randomSource).Float64()
-	if state.GetTop() == 0 {
-		return pushResults(state, lua.LNumber(fraction))
-	}
-	lowest := 1
-	if state.GetTop() > 1 {
-		lowest = checkInteger(state, 1)
-	}
-	highest := checkInteger(state, state.GetTop())
-	if highest < lowest {
-		state.ArgError(state.GetTop(), "interval is empty")
-	}
-	return pushResults(state, lua.LNumber(lowest+int(fraction*float64(highest-lowest+1))))
-}
-
-func seedRandomNumbers(s *sandbox, state *lua.LState) int {
-	s.randomSource.Seed(math.Float64bits(checkNumber(state, 1)), 0)
-	return 0
-}
-
-func scaleByPowerOfTwo(_ *sandbox, state *lua.LState) int {
-	return pushResults(state, lua.LNumber(math.Ldexp(checkNumber(state, 1), checkInteger(state, 2))))
 }
 
 func chargeClosure(s *sandbox, state *lua.LState) int {

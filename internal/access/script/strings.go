@@ -165,14 +165,14 @@ func formatArguments(s *sandbox, state *lua.LState) int {
 			formatted.addText("%")
 			continue
 		}
-		formatted.addText(formatArgument(state, index, parts[1], parts[2], parts[3]))
+		formatted.addText(formatArgument(s, state, index, parts[1], parts[2], parts[3]))
 		index++
 	}
 	return pushResults(state, formatted.getValue())
 }
 
 // formatArgument gives the conversions of C's printf to package fmt.
-func formatArgument(state *lua.LState, index int, flags, precision, conversion string) string {
+func formatArgument(s *sandbox, state *lua.LState, index int, flags, precision, conversion string) string {
 	switch conversion {
 	case "d", "i":
 		return fmt.Sprintf("%"+flags+precision+"d", truncateNumber(checkNumber(state, index)))
@@ -191,6 +191,7 @@ func formatArgument(state *lua.LState, index int, flags, precision, conversion s
 		}
 		return fmt.Sprintf("%"+flags+precision+conversion, number)
 	case "q":
+		s.charge(state, len(`\000`)*len(checkString(state, index)))
 		return `"` + quoteReplacer.Replace(checkString(state, index)) + `"`
 	case "s":
 		// Package fmt counts code points, so it lays out a placeholder for each byte.

@@ -92,8 +92,14 @@ func setField(s *sandbox, state *lua.LState) int {
 // chargeTable follows a constructor. Its arguments are the table and the number of fields in the source.
 func chargeTable(s *sandbox, state *lua.LState) int {
 	table := state.CheckTable(1)
-	s.charge(state, tableBytes+max(checkInteger(state, 2), 0)*hashSlotBytes+table.Len()*arraySlotBytes)
+	s.charge(state, tableBytes+max(checkInteger(state, 2), 0)*hashSlotBytes)
 	return pushResults(state, table)
+}
+
+// chargeElements returns its arguments, which a constructor is about to store. Those that are nil take memory too.
+func chargeElements(s *sandbox, state *lua.LState) int {
+	s.charge(state, state.GetTop()*arraySlotBytes)
+	return state.GetTop()
 }
 
 // chargeTableKey precedes the use of a computed key in a constructor.
