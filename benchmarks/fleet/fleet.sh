@@ -177,7 +177,8 @@ run_workload() {
     >"$stem.json" 2>"$stem.log" || tail -n 3 "$stem.log" >>"$FLEET_OUTPUT/$host.errors"
   [[ -s $stem.json ]] || return 0
   # The merge hides a slow host, so each also keeps its own figures.
-  nice jq -c '[.streams[] | {name, failed, p50_ms, p99_ms}]' "$stem.json" >"$FLEET_OUTPUT/${stem##*/}.summary"
+  nice jq -c '[.streams[] | {name, failed, p50_ms, p99_ms, worst_p99_ms: ([.seconds[].p99_ms] | max)}]' "$stem.json" \
+    >"$FLEET_OUTPUT/${stem##*/}.summary"
   nice jq -c 'if .part then del(.streams) else . end' "$stem.json" | nice xz -2 >"$stem.json.xz"
   mv "$stem.json.xz" "$FLEET_OUTPUT"
 }

@@ -1,4 +1,4 @@
-# Sales, every operation type and continuous route changes, for a fleet whose machines and network
+# Sales, every operation type, transactions and continuous route changes, for a fleet whose machines and network
 # are made to fail from outside. Play it from one generator with --check.
 name: machine-faults
 seed: 1
@@ -26,7 +26,8 @@ datasets:
     count: 100000
     value_size: 256
     preload: true
-
+  - {name: blocks, key: "event/0001/seat/{i:05}", count: 20000, value_size: 32, presplit: true}
+  - {name: orders, key: "order/{u}", count: 1000, value_size: 32, presplit: true}
   - {name: seats, key: "event/0002/seat/{i:06}", count: 200000, value_size: 128}
 
 streams:
@@ -57,8 +58,16 @@ streams:
     operations: {get: 1, put: 1}
     distribution: {type: window, start: 0, width: 0.1, speed: 0.02}
     rate: 2000
+  - name: transactions
+    dataset: blocks
+    operations: {hold_block: 3, order: 2, get_block: 2}
+    block_size: [2, 6]
+    order_dataset: orders
+    ttl: 1500ms
+    rate: 2000
 
 route_changes:
+  - {every: 800ms, dataset: blocks, actions: [split, move, merge]}
   - {every: 500ms, dataset: items, actions: [split, move, merge]}
   - {every: 900ms, dataset: holds, actions: [split, move, merge]}
   - {every: 700ms, dataset: counters, actions: [split, move, merge]}
