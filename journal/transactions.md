@@ -169,6 +169,7 @@ So the protocol adds about a tenth, and the rest is the price of the keys. A pro
 | --- | --- |
 | Decoding and prefetching the steps of eight holds together, because four lookups do not hide the latency of memory | Kept. The time in the tables' filter summary fell from 13% to 5% of the store's profile. A hold took 9.8 to 10.8 µs against 10.6 to 11.9 (shared machine, three pairs) |
 | Decoding validated steps without validation | Removed (70203fe has it): it cost every single-key operation about 20 instructions |
+| No preload of an entry's records, which repeats lookups once the seats are in tables | Not kept. A hold took 6.4 to 10.7 µs in the store, median 9.7, against 8.9 to 12.8, median 11.0 (shared machine, six runs each, tables in the page cache). That would not reach the target, and gets would wait for the disk reads of a cold entry |
 | Admitting transactions in runs, as single operations are | Removed: a run held only two holds, and one with a sampled hold was decoded twice |
 
 Not tried: avoiding Raft's copy, which needs a change of the library, and storing the equal values of one transaction once.
