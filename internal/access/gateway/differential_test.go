@@ -52,6 +52,10 @@ var commandTemplates = []string{
 	"TTL key", "PTTL key", "EXPIRETIME key", "PEXPIRETIME key",
 	"GET", "SET key", "INCRBY key", "NOSUCH key value", "PING value", "ECHO value", "SELECT badNumber", "EXEC", "DISCARD",
 	"SCAN 0 COUNT badNumber",
+}
+
+// mixedTemplates are used only in mixed pipelines, because most of them end a batch.
+var mixedTemplates = []string{
 	"MSET key value key value", "MSET key value key", "MSETNX key value key value", "TOUCH key key", "UNWATCH",
 	"APPEND key value", "SETRANGE key offset value", "GETRANGE key offset offset", "RENAME key key", "RENAMENX key key",
 	"EVALSHA 0000000000000000000000000000000000000000 0", "EVAL return badNumber", "EVAL return 2 key",
@@ -142,10 +146,14 @@ func testDifferential(t *testing.T, address string) {
 			c.runCommand("HELLO", strconv.Itoa(2+int(seed%2)))
 			c.runCommand(append([]string{"DEL"}, wordChoices["key"]...)...)
 		}
-		for range 100 {
+		for round := range 150 {
 			var pipeline [][]string
-			for range 1 + random.IntN(25) {
-				pipeline = append(pipeline, generateCommands(random, templates)...)
+			for range 1 + random.IntN(40) {
+				if isMixed := round%3 == 0; isMixed {
+					pipeline = append(pipeline, generateCommands(random, slices.Concat(templates, mixedTemplates))...)
+				} else {
+					pipeline = append(pipeline, expandTemplate(random, templates[random.IntN(len(templates))]))
+				}
 			}
 			reference.writeText(encodeCommands(pipeline...))
 			gateway.writeText(encodeCommands(pipeline...))
