@@ -3,7 +3,7 @@
 #
 #   run.sh CASE SCALE [FLAGS OF "workload run"]
 #
-# HOLLOWBROOK is the program to measure; the default is this checkout's bin/hollowbrook.
+# HOLLOWBROOK is the program to measure; the default is this checkout's bin/hollowbrook. RESULT is a file for the whole result.
 set -euo pipefail
 name=$1 scale=$2 && shift 2
 root=$(cd "$(dirname "$0")/../.." && pwd)
@@ -20,13 +20,18 @@ start_cluster() {
 run_workload() { "$hollowbrook" workload "$@" --dir "$directory/cluster"; }
 
 # play_scenario FILE [FLAGS]
-play_scenario() { run_workload run "$@" --rate-scale "$scale" --json 2>/dev/null | "$root/benchmarks/sales/summarize.py"; }
+play_scenario() {
+  run_workload run "$@" --rate-scale "$scale" --json 2>/dev/null | tee "${RESULT:-/dev/null}" |
+    "$root/benchmarks/sales/summarize.py"
+}
 
 sales=$root/scenarios/sales
 echo "$name at $scale"
 case $name in
 puts-step) start_cluster 6 && play_scenario "$root/scenarios/scheduler/step.yaml" "$@" ;;
 sale-step) start_cluster 6 && play_scenario "$sales/step.yaml" "$@" ;;
+ramp) start_cluster 6 && play_scenario "$sales/ramp.yaml" "$@" ;;
+ramp-paused) start_cluster 6 --no-auto-split && play_scenario "$sales/ramp.yaml" "$@" ;;
 capacity) start_cluster 6 && play_scenario "$sales/capacity.yaml" "$@" ;;
 capacity-by-hand)
   sed 's/preload: true/&, presplit: true/' "$sales/capacity.yaml" >"$directory/presplit.yaml"
@@ -39,7 +44,7 @@ oversized) # The other keys have a process of their own, because the event satur
   grep -v '{name: browse,' "$sales/oversized.yaml" >"$directory/sale.yaml"
   start_cluster 3 && run_workload setup "$sales/oversized.yaml" >/dev/null 2>&1
   flags=(--skip-setup --start-at $(($(date +%s) + 3)) "$@")
-  (taskset -p -c 9-10 $BASHPID >/dev/null && play_scenario "$directory/browse.yaml" "${flags[@]}") &
+  (taskset -p -c 9-10 $BASHPID >/dev/null && RESULT= play_scenario "$directory/browse.yaml" "${flags[@]}") &
   (taskset -p -c 11-31 $BASHPID >/dev/null && play_scenario "$directory/sale.yaml" "${flags[@]}")
   wait
   ;;
