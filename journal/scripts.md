@@ -96,7 +96,17 @@ rewrite avoids:
 - `"010" + 0` was 8, and `tonumber("1e3")` was nil.
 - A constructor with a multiple of 50 elements before a call overwrote them.
 
+A review by a second model then exceeded the limits in three ways: one library call that converted thousands of 20 MB strings to numbers ran for 12 s,
+and the trailing nils of a constructor and the expansion of `%q` were not counted in time. Each now has a test. The method's weakness is that every
+library function must count for itself.
+
 15,000 random patterns gave Valkey's results, except 27 with a back-reference to a position capture, which is an error here.
+
+## Faults
+
+24 redis-py clients on two gateways ran scripts and `MULTI` blocks on three keys for 60 s, through 48 faults on real processes: killed nodes and gateways,
+paused groups and moves. 11,968 succeeded, 260 were not applied and 92 unknown. No reply was repeated, no `MGET` saw a part of a transaction, both counters
+equalled the 11,982 that applied, and the slowest error took 1.51 s. That was one run, and the gateway's Redis side is not in the seeded simulation.
 
 ## A repeated key behind a stalled group
 
