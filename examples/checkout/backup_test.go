@@ -30,7 +30,7 @@ func TestRestoreFromTheMiddleOfASale(t *testing.T) {
 	seller := connectShop(t, original, "sale/")
 	auditor := connectShop(t, restored, "sale/")
 	directory := t.TempDir()
-	placedBefore := backUpDuringSale(t, original, seller, directory)
+	placedBefore, lastIndex := backUpDuringSale(t, original, seller, directory)
 	_, err := newBackupCluster(t, restored, auditor).Restore(t.Context(), directory, false)
 	require.NoError(t, err)
 	orders := auditSale(t, auditor, stockCount)
@@ -52,11 +52,28 @@ func TestRestoreFromTheMiddleOfASale(t *testing.T) {
 	}
 	require.NoError(t, repeats.Wait())
 	require.Equal(t, orders, auditSale(t, auditor, stockCount))
+
+	// The other orders were at any step at the backup's instant. Each has its idempotency record if it has its effect.
+	isPlaced := make([]bool, lastIndex+1)
+	for index := 1; index <= lastIndex; index++ {
+		repeats.Go(func() (err error) {
+			isPlaced[index], err = runOrder(t.Context(), auditor, index)
+			return err
+		})
+	}
+	require.NoError(t, repeats.Wait())
+	orders = auditSale(t, auditor, stockCount)
+	for index, expected := range isPlaced {
+		_, isStored := orders[strconv.Itoa(index)]
+		require.Equal(t, expected, isStored, "order %d", index)
+	}
 }
 
 // backUpDuringSale sells until the backup has ended, while the seats, the orders and the stock move. It
-// returns the indexes of the orders that were placed before the backup began.
-func backUpDuringSale(t *testing.T, cluster *localcluster.Cluster, s *shop, directory string) (placedBefore []int) {
+// returns the indexes of the orders that were placed before the backup began, and the highest index of any order.
+func backUpDuringSale(
+	t *testing.T, cluster *localcluster.Cluster, s *shop, directory string,
+) (placedBefore []int, lastIndex int) {
 	require.NoError(t, s.openStock(t.Context(), stockCount))
 	stopMoving := clustertest.StartMoving(t, cluster, s.getSeatKey(""), s.getStockKey(), s.getSeatKey("25000"))
 	const placedCount = 500
@@ -68,6 +85,7 @@ func backUpDuringSale(t *testing.T, cluster *localcluster.Cluster, s *shop, dire
 		saleError <- sell(t.Context(), s, 0, hasEnded.Load, func(index int, isPlaced bool) {
 			mutex.Lock()
 			defer mutex.Unlock()
+			lastIndex = max(lastIndex, index)
 			if isPlaced && len(placedBefore) < placedCount {
 				placedBefore = append(placedBefore, index)
 				if len(placedBefore) == placedCount {
@@ -86,5 +104,5 @@ func backUpDuringSale(t *testing.T, cluster *localcluster.Cluster, s *shop, dire
 	require.NoError(t, <-saleError)
 	require.NoError(t, err)
 	require.Positive(t, stopMoving())
-	return placedBefore
+	return placedBefore, lastIndex
 }

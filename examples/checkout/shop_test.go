@@ -51,13 +51,13 @@ func TestCheckout(t *testing.T) {
 	}
 }
 
-func newShop(endpoints []string, prefix string) (*shop, error) {
-	store, err := client.New(client.Config{Endpoints: endpoints, Timeout: time.Minute})
+func newShop(endpoints []string, prefix string, timeout time.Duration) (*shop, error) {
+	store, err := client.New(client.Config{Endpoints: endpoints, Timeout: timeout})
 	return &shop{store: store, prefix: prefix, holdDuration: time.Hour, purchaseLimit: 12}, err
 }
 
 func connectShop(t *testing.T, cluster *localcluster.Cluster, prefix string) *shop {
-	s, err := newShop(cluster.Endpoints, prefix)
+	s, err := newShop(cluster.Endpoints, prefix, time.Minute)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, s.store.Close()) })
 	return s
@@ -147,7 +147,11 @@ func testUnknownOutcome(t *testing.T, cluster *localcluster.Cluster, s *shop) {
 
 	other := connectShop(t, cluster, s.prefix)
 	require.NoError(t, other.buyAdmission(t.Context(), purchase))
-	require.Equal(t, "7", readValues(t, s, s.getStockKey())[""])
+	_, err = other.store.Increment(t.Context(), s.getStockKey(), 1, client.WithIdempotencyKey("refund"))
+	require.NoError(t, err)
+	_, err = other.store.Increment(t.Context(), s.getStockKey(), 2, client.WithIdempotencyKey("refund"))
+	require.ErrorIs(t, err, client.ErrIdempotencyMismatch)
+	require.Equal(t, "8", readValues(t, s, s.getStockKey())[""], "one purchase of 3 and one refund of 1")
 	old := newSeatOrder("old", "AB")
 	old.CreatedAt = time.Now().Add(-time.Hour)
 	err = other.holdSeats(t.Context(), old)
@@ -227,7 +231,8 @@ func sell(
 // runSeller sells until it is killed, and prints what it tells each buyer.
 func runSeller(firstIndexText, endpoints string) error {
 	firstIndex, indexError := strconv.Atoi(firstIndexText)
-	s, err := newShop(strings.Split(endpoints, ","), "sale/")
+	// A failover can outlast this timeout, so the shop must repeat transactions whose outcome is unknown.
+	s, err := newShop(strings.Split(endpoints, ","), "sale/", 300*time.Millisecond)
 	if err := errors.Join(indexError, err); err != nil {
 		return err
 	}
@@ -235,8 +240,10 @@ func runSeller(firstIndexText, endpoints string) error {
 		func(index int, isPlaced bool) { fmt.Println(index, isPlaced) })
 }
 
-// crashSeller starts a shop's process and kills it after answerCount answers. It adds the answers to isPlaced.
-func crashSeller(t *testing.T, cluster *localcluster.Cluster, firstIndex, answerCount int, isPlaced map[string]bool) {
+// crashSeller starts a shop's process and kills it after 500 answers, which it adds to isPlaced. After half
+// of them it kills the named node, unless that is empty.
+func crashSeller(t *testing.T, cluster *localcluster.Cluster, firstIndex int, node string, isPlaced map[string]bool) {
+	const answerCount = 500
 	seller := exec.CommandContext(t.Context(), os.Args[0])
 	seller.Env = append(os.Environ(),
 		fmt.Sprintf("%s=%d %s", sellerVariable, firstIndex, strings.Join(cluster.Endpoints, ",")))
@@ -244,10 +251,14 @@ func crashSeller(t *testing.T, cluster *localcluster.Cluster, firstIndex, answer
 	output, err := seller.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, seller.Start())
-	for lines := bufio.NewScanner(output); lines.Scan(); answerCount-- {
+	lines := bufio.NewScanner(output)
+	for index := 0; lines.Scan(); index++ {
 		id, answer, _ := strings.Cut(lines.Text(), " ")
 		isPlaced[id] = answer == "true"
-		if answerCount == 0 {
+		if index == answerCount/2 && node != "" {
+			require.NoError(t, cluster.Kill(node))
+		}
+		if index == answerCount {
 			require.NoError(t, seller.Process.Kill())
 		}
 	}
@@ -295,10 +306,11 @@ func testSale(t *testing.T, cluster *localcluster.Cluster, s *shop) {
 		s.getSeatKey("40000"), s.getBuyerKey(""))
 	isPlaced := map[string]bool{}
 	for index := range crashCount {
-		crashSeller(t, cluster, (1+index)*1_000_000, 500, isPlaced)
+		killedNode := ""
 		if index == crashCount/2 {
-			require.NoError(t, cluster.Kill(status.Groups[0].Leader))
+			killedNode = status.Groups[0].Leader
 		}
+		crashSeller(t, cluster, (1+index)*1_000_000, killedNode, isPlaced)
 	}
 	require.Positive(t, stopMoving())
 	orders := auditSale(t, s, stockCount)
