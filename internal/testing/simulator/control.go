@@ -17,9 +17,9 @@ const (
 	// Copying costs, in cost units per byte. An import is a batched write. An export is a scan, which
 	// any replica of the source serves.
 	importCostPerByte, exportCostPerByte = 0.4 / 152, 0.1 / 152 / catalog.GroupSize
-	// sweepShare is the share of a target's capacity that its sweeps may take together. Those that are
-	// neither urgent nor in use also copy at most pacedBytesPerSecond.
-	sweepShare, pacedBytesPerSecond = 0.3, 2 << 20
+	// sweepShare is the share of a target's capacity that its sweeps may take together. They share
+	// pacedBytesPerSecond, and each earns more with the operations on its route.
+	sweepShare, pacedBytesPerSecond, earnedBytesPerOperation = 0.3, 2 << 20, 64
 	// redirectsPerHandoff stands for the clients that learn a route from a redirect, and
 	// redirectCost is what each costs the source.
 	redirectsPerHandoff, redirectCost = 64, 0.2
@@ -193,10 +193,9 @@ func (s *simulation) advanceHandoffs() {
 		if len(target.queues) > 0 { // A sweep backs off while operations wait.
 			allowedSize /= 4
 		}
-		if !moving.route.Urgent && !target.isInUse(moving.route.ID) {
-			allowedSize = min(allowedSize, pacedBytesPerSecond*step.Seconds())
-		}
-		copied := min(moving.remainingSize, allowedSize/sweepCounts[target.id])
+		pacedSize := pacedBytesPerSecond*step.Seconds()/sweepCounts[target.id] +
+			earnedBytesPerOperation*target.countOperations(moving.route.ID)
+		copied := min(moving.remainingSize, allowedSize/sweepCounts[target.id], pacedSize)
 		source.budget = min(source.budget, 0) - copied*exportCostPerByte
 		target.budget = min(target.budget, 0) - copied*importCostPerByte
 		target.isImporting = true

@@ -105,12 +105,15 @@ func (g *group) electLeader(at time.Duration) {
 
 func (g *group) isAvailable() bool { return g.now >= g.electedAt }
 
-// isInUse reports whether a stream sends operations to the route in the current step.
-func (g *group) isInUse(id keyspace.RouteID) bool {
-	return slices.ContainsFunc(g.flows, func(received *flow) bool {
-		return received.Rate.Integrate(g.now, g.now+step) > 0 &&
-			slices.ContainsFunc(received.shares, func(part routeShare) bool { return part.route.ID == id && part.share > 0 })
-	})
+// countOperations returns the operations that the route is expected to receive in the current step.
+func (g *group) countOperations(id keyspace.RouteID) (count float64) {
+	for _, received := range g.flows {
+		index := slices.IndexFunc(received.shares, func(part routeShare) bool { return part.route.ID == id })
+		if index >= 0 {
+			count += received.shares[index].share * received.Rate.Integrate(g.now, g.now+step)
+		}
+	}
+	return count
 }
 
 // setRoutes makes routes the ones that the group serves.
