@@ -84,6 +84,9 @@ func (e *engine) startCheckpoint() {
 		rule: e.owner.getRemovalRule(), logBytes: logBytes, previousCuts: e.tableCuts,
 		isLayerFull: layer.Size() >= e.layerLimit,
 	}
+	if started.isLayerFull {
+		e.burstEndTime.Store(int64(e.config.Platform.Monotonic() + checkpointInterval))
+	}
 	e.checkpoint = started
 	e.startWriteBack(started)
 }

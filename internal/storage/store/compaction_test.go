@@ -73,8 +73,9 @@ func TestTimedCheckpointCountsFromThePreviousOne(t *testing.T) {
 	require.EqualValues(t, roundCount, r.GetStats().CheckpointCount)
 }
 
-func TestCompactionWaitsForTheWeightedDepth(t *testing.T) {
+func TestCompactionWaitsForTheWeightedDepthOnlyDuringABurst(t *testing.T) {
 	r := newTestReplica(t, 1)
+	r.putInOrder(0, r.engine.layerLimit/100_000+1, newPut("", strings.Repeat("v", 100_000))) // It fills the cache.
 	for depth, expected := range map[lookup.Level0Depth]bool{
 		{Total: 3, Weighted: 1}:    true, // Pebble starts none in level 0, and the other levels must not wait.
 		{Total: 19, Weighted: 19}:  true,
@@ -84,6 +85,9 @@ func TestCompactionWaitsForTheWeightedDepth(t *testing.T) {
 		r.engine.setLevel0Depth(depth, 0)
 		require.Equal(t, expected, r.engine.canStartCompaction(), "%+v", depth)
 	}
+	r.world.RunFor(checkpointInterval)
+	r.engine.setLevel0Depth(lookup.Level0Depth{Total: 80, Weighted: 19}, 0)
+	require.True(t, r.engine.canStartCompaction())
 }
 
 func TestOverwrittenKeysAreMergedOnlyBesideMoreNewKeys(t *testing.T) {
@@ -112,6 +116,6 @@ func TestDepthFromBeforeARestartShedsNoWrites(t *testing.T) {
 	}
 	require.False(t, isShedding(inheritedSublevels+1))
 	require.True(t, isShedding(2*inheritedSublevels))
-	require.False(t, isShedding(1))
+	require.False(t, isShedding(0))
 	require.True(t, isShedding(maxLevel0Sublevels+1))
 }

@@ -76,15 +76,17 @@ type engine struct {
 	snapshots          map[*snapshotReader]struct{}
 
 	// failure, once set, is returned by every call.
-	failure                   atomic.Pointer[error]
-	isOpen                    atomic.Bool // start has run.
-	isClosed                  atomic.Bool
-	isCacheFull               atomic.Bool
-	isCompactionBehind        atomic.Bool
-	isCompactionDeferred      atomic.Bool
-	isDiskLow                 atomic.Bool
-	isWriteBackFailing        atomic.Bool
-	level0Sublevels           atomic.Int32
+	failure              atomic.Pointer[error]
+	isOpen               atomic.Bool // start has run.
+	isClosed             atomic.Bool
+	isCacheFull          atomic.Bool
+	isCompactionBehind   atomic.Bool
+	isCompactionDeferred atomic.Bool
+	isDiskLow            atomic.Bool
+	isWriteBackFailing   atomic.Bool
+	level0Sublevels      atomic.Int32
+	// burstEndTime is a monotonic time, until which the cache is expected to fill again.
+	burstEndTime              atomic.Int64
 	stagedTableCount          atomic.Uint64
 	checkpointCount           atomic.Uint64
 	removedExpiredCount       atomic.Uint64

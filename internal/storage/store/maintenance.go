@@ -95,13 +95,14 @@ func (e *engine) maintainTables() {
 // setLevel0Depth decides about compaction, given the depth and the bytes of level 0.
 func (e *engine) setLevel0Depth(depth lookup.Level0Depth, size int64) {
 	e.level0Sublevels.Store(int32(depth.Weighted))
-	// Pebble does not know the weights, and would soon start a compaction.
+	// Pebble does not know the weights, and would soon start a compaction. After a burst it should, because a deep
+	// level 0 slows scans, exports and the next start.
 	isDiscounted := depth.Total > depth.Weighted && depth.Total >= minDeepRunCount
-	e.isCompactionDeferred.Store(isDiscounted && depth.Weighted < compactionSublevels)
+	isInBurst := e.config.Platform.Monotonic() < time.Duration(e.burstEndTime.Load())
+	e.isCompactionDeferred.Store(isDiscounted && isInBurst && depth.Weighted < compactionSublevels)
 	// A restart forgets the weights. The depth that results is no reason to shed writes, unless it keeps growing.
 	e.inheritedSublevels = min(e.inheritedSublevels, depth.Weighted)
-	maxSublevels := max(maxLevel0Sublevels, e.inheritedSublevels+maxLevel0Sublevels-urgentSublevels)
-	e.isCompactionBehind.Store(depth.Weighted > maxSublevels && size > maxLevel0Bytes)
+	e.isCompactionBehind.Store(depth.Weighted-e.inheritedSublevels > maxLevel0Sublevels && size > maxLevel0Bytes)
 }
 
 // getCompactionShare returns the part of the time that a compaction needs.
