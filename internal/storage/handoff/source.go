@@ -27,8 +27,8 @@ const (
 	minLatency = time.Millisecond
 	// leaderWeight multiplies the expected delay of the source's leader, which also serves clients.
 	leaderWeight = 2
-	// homeWeight divides the expected delay of a span's home replica. On cold data each follower then reads only its
-	// own spans from the disk, instead of all.
+	// homeWeight divides the expected delay of a span's home replica. On cold data its fetches then wait for the
+	// read-ahead of one follower, not for that of each.
 	homeWeight = 8
 )
 

@@ -13,10 +13,11 @@ import (
 const (
 	// minDiskReadTime is over ten times a read from the page cache, and below one from a fast disk.
 	minDiskReadTime = 50 * time.Microsecond
-	// bytesPerDiskRead is what a disk reads in sequence in about the time of one random read.
-	bytesPerDiskRead = 256 << 10
-	// diskReadPeriod is the time in which the random reads of a table count together.
-	diskReadPeriod = 2 * time.Second
+	// A table is read ahead after one waiting read for each bytesPerDiskRead of it within diskReadPeriod. At that
+	// rate, two seconds of random reads cost as much as the whole table. The period is shorter because a follower
+	// reads serially, and exports nothing until it has applied the operations before a Release.
+	bytesPerDiskRead = 1 << 20
+	diskReadPeriod   = 400 * time.Millisecond
 	// readAheadInterval bounds the waste if the tables in use do not fit in the page cache.
 	readAheadInterval = time.Minute
 	// maxDemandAge is the time without a waiting read after which a queued table is passed over. The source of a
@@ -29,8 +30,8 @@ const (
 	readAheadWorkerCount    = 2
 )
 
-// readAheadFS reads a whole table into the page cache once its random reads have recently waited for the disk
-// as long as that takes. The keys of a sale are cold when it opens, and a disk delivers records hundreds of
+// readAheadFS reads a whole table into the page cache while its random reads often wait for the disk.
+// The keys of a sale are cold when it opens, and a disk delivers records hundreds of
 // times faster in sequence.
 type readAheadFS struct {
 	vfs.FS

@@ -61,7 +61,7 @@ func TestTableIsReadAheadOnlyWhileManyOfItsReadsWait(t *testing.T) {
 		"in the page cache": {5 * time.Microsecond, 0, 0},
 		"rarely read":       {200 * time.Microsecond, time.Second, 0},
 		"cold and hot":      {200 * time.Microsecond, 0, 1},
-		"evicted again":     {200 * time.Microsecond, readAheadInterval / 700, 2},
+		"evicted again":     {200 * time.Microsecond, readAheadInterval / 800, 2},
 	} {
 		world := simworld.NewWorld(1)
 		process := world.NewProcess("store", transport.RoleNode)
