@@ -66,6 +66,20 @@ Slow syncs keep halving the chunks, and the target's write-back takes only about
 (463,000 failures against 497,000 and 565,000) nor chunks of 256 or 512 KiB while the span's load rises (261,000 to 760,000 against 70,000) helped, so both were
 dropped. The cure is to cut a span while it moves: see [superseded-handoffs.md](superseded-handoffs.md).
 
+## A slower sweep
+
+A hot span was imported unpaced only because it could not be cut meanwhile. Once it could, the sweep had no reason to compete with the sale. Six groups, TLS, three runs of each in turn;
+the first row's first run was the first load on a new machine.
+
+| Pace of a relief's sweep | Sale at 900,000/s: relief, ms | Its highest p99 of 100 ms from 0.4 s on, ms | Cold step at 200,000/s: p99 of its second to fourth second, ms |
+| --- | --- | --- | --- |
+| Unpaced, or 1 KiB an operation | 1,000; 100; 200 | 524; 44; 47 | 47 to 113 |
+| 256 bytes an operation | 200; 200; 100 | 54; 46; 40 | not run |
+| **64 bytes an operation** | 200; 300; 200 | 42; 41; 32 | 24 to 34, once 143 |
+
+The sale's relapses were the sweep's: it held the p99 just below 50 ms, and each crossing counts as a second without relief. The price is a longer import: about 20 s for the cold step (derived).
+An overload that lasts for a second still gets 1 KiB, because the end of the import makes the source a target again.
+
 ## A counter with idempotency keys
 
 Each of its writes needs a fetch until all the old records are imported, because a retry may come from any client. Looking those keys up in the cache, sorting them and

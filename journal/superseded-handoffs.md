@@ -70,6 +70,16 @@ That model first missed the fourth: it read every key through the origin, also w
 A backup used to take a released copy as the state if no group had acquired its keys. With a chain, A's copy can outlive B's, and would be taken if C had no
 marker. The target must now show that it is still prepared.
 
+The other random fault tests cut a moving route only by chance. `TestCutsOfMovingSpansUnderRandomFaults` runs their workloads on four groups, with stalled sweeps and
+forced cuts. 160 seeds passed:
+
+| Workload | Pieces cut during an import | Released before its end |
+| --- | --- | --- |
+| Operations | 655 | 32 |
+| Transactions, mostly with backups | 905 | 26 |
+| Backups with idempotency keys | 558 | 94 |
+| Orders and chains | 270 | 13 |
+
 ## When the scheduler may cut
 
 At once after Acquire, unless the move is itself a relief. Its target looks overloaded while it drains the backlog, and the old rule had hidden that.
