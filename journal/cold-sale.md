@@ -39,6 +39,28 @@ failed 52,005, 0 and 0 operations; the first run was the first load on a new mac
 for the rest of the run. So the target of relief in 1.5 s is **missed**. Letting the sweep also yield to fetches of over 15 ms showed no gain in three alternating pairs on three
 groups (relief after 1.1, 0.7 and 0.2 s against 1.0, 1.6 and 0.2 s; shared machine, data in tmpfs), and was dropped.
 
+## The first second, and the seconds after it
+
+The p99 that stayed at 39 to 82 ms was the sweep's. At 64 bytes an operation ([relief.md](relief.md#a-slower-sweep)) it is 20 to 34 ms. The failures come from the first second, in which
+fetches wait for the source's disk; on four groups, the pieces were acquired within 60 to 110 ms.
+
+Six groups, TLS, a step to 200,000 operations/s. Each pair of rows alternated three times on one machine.
+
+| | Failed | p99 of the first second, ms | First 100 ms with a p99 of at most 50 ms, s |
+| --- | --- | --- | --- |
+| The slower sweep alone | 0, 41, 0 | 422, 696, 582 | 1.3, 1.3, 1.0 |
+| A home follower for each span; queued tables that nothing waits for are passed over | 0, 0, 0 | 324, 582, 485 | 1.1, 1.1, 1.4 |
+| The same again (5b9cc48) | 253, 205, 0 | 786, 676, 397 | 1.4, 1.3, 0.9 |
+| **Read-ahead after 8 waits in 0.4 s instead of 32 in 2 s** (c8142e2) | 0, 0, 0 | 516, 475, 401 | 1.2, 0.9, 0.9 |
+
+**Wrong guess:** that with a home each follower would read only half of the event. Each process's disk reads, sampled on a shared machine, showed that both still read all 437 MB. The likely
+cause is that they must apply the operations that preceded the Release, which touch every table. The home's gain is within the variation between runs.
+
+The same samples showed almost no reads for the first 0.3 s: uniform keys bring all 59 tables to the threshold together, and a follower reads serially. Hence the lower threshold. It needs about the same
+rate of waits, so a large store under uniform reads should rarely reach it (derived). The leader had read its tables before the step in that run; why is not known, and it makes this test milder than a fully cold one.
+
+**Not built:** parallel reads for the entries that a follower applies, which is what now bounds its first export.
+
 ## How to read ahead
 
 400 MiB from the virtual disk with two readers, two runs each on a busy machine:
