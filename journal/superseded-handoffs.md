@@ -27,7 +27,8 @@ Measured with `scenarios/sales/ramp-during-move.yaml` to 540,000 puts/s: four gr
 | Before | 668,870 | 1,000 ms | none |
 | After | 0 | 57 ms | two cuts, the first 5.7 s into the move |
 
-[Performance](../docs/performance.md) has the figures of six groups.
+On six groups with TLS, `step-during-move.yaml` steps to 500,000 operations/s of a real sale on the whole moving route. In three runs the cut came 40 to 50 ms after the step, and
+nothing failed. The p99 of the first 100 ms was 189, 215 and 167 ms, and below 50 ms from 0.2, 0.3 and 0.2 s on. In the first run, on a new machine, it rose again two seconds later, to 162 ms.
 
 **The price.** A cannot receive any of these keys until the old handoff has ended, so the relief has one target less, and on two groups none. There the sweep
 still speeds up after a second of overload. A key that is not imported needs a replica of each origin, of which the catalog allows three.
