@@ -29,6 +29,9 @@ when paused. With both, eight such groups failed 1.07 million in 32 moves.
 - **The floor** that commit 78f67f5 removed is back: a flood does not lower the capacity below the load served just before it. It was the
   first guess, but would not have helped here, because the load had not risen.
 
+On the fleet, the same phase then failed 2,499 of 262 million operations, with 124 changes (measured, one run). That build also had
+cheaper handoffs and gateways, on other machines, so the gain is not this change's alone.
+
 | Tried | Result (simulated) |
 | --- | --- |
 | A batch waits for the end of its handoffs | 40 warm routes of 160 MiB were still unclean after 11 s instead of 4. It now waits 600 ms, and for the measured cost |
