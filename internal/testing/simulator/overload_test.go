@@ -43,6 +43,7 @@ func TestMovesAddAtMostOneBatchToAnEvenOverload(t *testing.T) {
 		maxFailureRatio float64
 	}{
 		{[]float64{0.2, 0.3}, 10 * time.Millisecond, 0.5},
+		{[]float64{0.2, 0.3}, 100 * time.Millisecond, 1},
 		{[]float64{0.3, 0.34}, 400 * time.Millisecond, 1.2}, // No move gains its cost, and one batch shows that.,
 	} {
 		t.Run(test.handoffCost.String(), func(t *testing.T) {
