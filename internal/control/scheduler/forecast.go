@@ -107,8 +107,6 @@ type forecast struct {
 	// isSustained is true if the load has stayed above the high watermark for a quarter of TrendLength, and
 	// isStarved if its backlog has kept growing as long.
 	isSustained, isStarved bool
-	// isSlow is true if the backlog has kept growing twice as long, although the group has not stalled.
-	isSlow bool
 }
 
 func (f *forecast) getRise() float64 { return max(0, f.level-f.baseline) }
@@ -146,12 +144,6 @@ func (s *Settings) computeForecast(windows windowSeries) (f forecast) {
 	for age := time.Duration(0); age < s.TrendLength/4; age += binLength {
 		f.isSustained = f.isSustained && windows.averageBetween(age, age+binLength, getExcess) > 0
 		f.isStarved = f.isStarved && windows.averageBetween(age, age+binLength, getStarvation) > 0
-	}
-	getProgress := func(window *loadWindow) float64 { return window.servedLoad - window.load/s.RiseContrast }
-	f.isSlow = length >= s.TrendLength/2
-	for age := time.Duration(0); age < s.TrendLength/2; age += 2 * binLength {
-		f.isSlow = f.isSlow && windows.averageBetween(age, age+2*binLength, getStarvation) > 0 &&
-			windows.averageBetween(age, age+2*binLength, getProgress) > 0
 	}
 	// A backlog that keeps growing shows that the group serves no more than this load, whatever its estimate.
 	// At a very low utilization, a stall is the likelier cause.

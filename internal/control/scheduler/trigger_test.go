@@ -185,13 +185,3 @@ func TestBackgroundRampWithLatencyAndStallsMovesNothing(t *testing.T) {
 	}
 	require.Empty(t, c.changes)
 }
-
-func TestGroupThatSlowsDownUnderAHotRouteIsRelievedWithinASecond(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 4)
-	c.traffic = []traffic{newUniform(0.4, 0, 100_000)}
-	c.run(5 * time.Second)
-	c.groups[0].limit = 0.25 * capacity
-	require.LessOrEqual(t, c.runUntilChange(5*time.Second), 1100*time.Millisecond)
-	require.Less(t, c.measureLoads()[0], 0.25)
-}
