@@ -103,3 +103,19 @@ The review was by a model that had written none of the code.
 | A repeat with an idempotency key was reported as too large, and so as unapplied, if a value that it reads had grown since its commit | Reading | The anchor's group answers first |
 | An abandoned transaction whose birth was ahead of its anchor's log time kept its locks until then | Reading | A resolve aborts it |
 | An abandoned transaction keeps its locks while the catalog is down, because the resolver has no routes | Reading | None; [a documented limit](../docs/guarantees.md#transactions) |
+
+### Runs
+
+- **Simulated:** 2,500 seeds of `TestTransactionsUnderRandomFaults` pass with the invariants enabled, 300 of them on the suite's first version.
+  Together they have 4.8 million answered transactions, 141,000 transactions of crashed coordinators, 99,700 finished handoffs and
+  31,700 checked backups. All 16 variants of the 408 crash cases pass.
+- **Real processes:** `scenarios/chaos.yaml` passed its check for 240 s on three groups with TLS, on a busy machine: 193 faults, 2,060 route
+  changes, 7.3 million checked operations, 168,000 checked transactions and 41,761 orders. 9% of the operations on seats failed, and 2 to 4% of the others.
+
+## Limits
+
+- A real run checks a sample of the keys, and the violations whose operations lie within 3 s of each other.
+- It does not notice an order that exists without its seats if the outcome was unknown. The seeded suite does.
+- With several shards, a read of an absent key says little, because another shard may have removed it.
+- The checker takes one operation for each key of a transaction. Repeated keys are covered only by the bank, and optional steps not at all.
+- The gateway's `MULTI` and scripts need real sockets, so the seeded suite does not run them.
