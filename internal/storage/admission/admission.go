@@ -219,7 +219,9 @@ func (c *Controller) Readmit(class Class, cost Cost) {
 	c.queues[class].inFlight += cost
 	c.admitted += cost
 	c.admittedTimeLeft += cost * c.timeLeft
-	c.tokens -= cost
+	// A scan of an importing span returns many short pages, each at the cost of a full one. So the debt is
+	// at most one second of the capacity limit.
+	c.tokens = max(c.tokens-cost, -c.capacityLimit)
 }
 
 // InFlight returns the admitted cost of class that is neither complete nor cancelled.

@@ -176,6 +176,14 @@ func TestCapacityLimitBoundsRate(t *testing.T) {
 	require.InDelta(t, 5000, server.run(25).completed[0], 50)
 }
 
+func TestDebtUnderACapacityLimitLastsOneSecond(t *testing.T) {
+	controller := New(Config{MaxCost: 50_000, CapacityLimit: 5000})
+	controller.Readmit(Reads, 60_000)
+	require.False(t, controller.Admit(controller.GetRoute(0), Writes, putCost))
+	controller.Advance(1100 * time.Millisecond)
+	require.True(t, controller.Admit(controller.GetRoute(0), Writes, putCost))
+}
+
 func TestStalledServerHoldsAtMostMaxCost(t *testing.T) {
 	server := newServer(0, 0, Config{MaxCost: 2000})
 	server.run(100, 1)
