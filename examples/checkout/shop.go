@@ -123,9 +123,12 @@ func (s *shop) placeOrder(
 		return err
 	}
 	// The cause may be this order itself, placed by an attempt whose outcome was unknown.
-	switch _, err := s.store.Get(ctx, s.getOrderKey(o.ID)); {
-	case !errors.Is(err, client.ErrNotFound):
-		return err
+	err = s.transact(ctx, []client.Operation{client.Check(s.getOrderKey(o.ID), client.IfAbsent())})
+	switch {
+	case errors.Is(err, client.ErrConditionFailed):
+		return nil
+	case err != nil:
+		return fmt.Errorf("%w: look up order %s: %s", client.ErrUnknownOutcome, o.ID, err.Error())
 	case failure.Index < len(sales):
 		return saleError
 	default:
