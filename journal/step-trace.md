@@ -42,7 +42,7 @@ The highest p99 of 100 ms from 300 ms after the sale's step on, in three or four
 | Finding | Change |
 | --- | --- |
 | A ramp that overloads its group within 0.4 s was sized for a quarter of the horizon, because its trend was short. On 200 groups its pieces overloaded their targets six seconds later (measured) | Size it for the whole horizon. A ramp to 20 C on 60 groups takes one change instead of 24 (simulated) |
-| On 200 groups, a target of a sale slowed to 60% of its load. Without a rise, only the ceiling could trigger, so its relief took 2.5 s and 10,234 operations failed (measured, one run) | Not fixed. Commit 03e03ca also triggers on a backlog that grows for 600 ms without a stall, which took a test's relief from 1.9 s to at most 1.1 s. It was reverted, because no real run has tested it |
+| On 200 groups, a target of a sale slowed to 60% of its load. Without a rise, only the ceiling could trigger, so its relief took 2.5 s and 10,234 operations failed (measured, one run) | Not fixed. Commit 03e03ca also triggers on a backlog that grows for 600 ms without a stall, which took a test's relief from 1.9 s to at most 1.1 s. It is not released, because no real run has tested it |
 | Twice the targets where many groups are idle, as a margin for a wrong estimate | No gain, and the worst second of a sale to 1 million puts/s went from 120 to 336 ms (simulated). Dropped |
 | A burst rose on the source and on its targets, load moved, and the next burst moved it back | A target's short trend takes room too. Of 1,000 generated series of bursts, two exceed four changes instead of five (seeds 420 and 473); both have bursts above the whole cluster's capacity. Levelling at the current load instead left four |
 
