@@ -108,9 +108,35 @@ The review was by a model that had written none of the code.
 
 - **Simulated:** 2,500 seeds of `TestTransactionsUnderRandomFaults` pass with the invariants enabled, 300 of them on the suite's first version.
   Together they have 4.8 million answered transactions, 141,000 transactions of crashed coordinators, 99,700 finished handoffs and
-  31,700 checked backups. All 16 variants of the 408 crash cases pass.
+  31,700 checked backups. All 16 variants of the 408 crash cases pass. At commit 99011d9, another 500 seeds and all variants pass.
 - **Real processes:** `scenarios/chaos.yaml` passed its check for 240 s on three groups with TLS, on a busy machine: 193 faults, 2,060 route
   changes, 7.3 million checked operations, 168,000 checked transactions and 41,761 orders. 9% of the operations on seats failed, and 2 to 4% of the others.
+
+## Speed
+
+Measured at commit 99011d9 on a 32-core virtual machine, with one core a node and TLS; [the manual](../docs/performance.md#transactions) has the
+commands. In the three runs the processors waited for the host for 14%, 66% and 0.3% of the time that they ran.
+
+| Target | Runs | Verdict |
+| --- | --- | --- |
+| 100,000 holds/s on one group | 76,000; 84,000; 89,000 in a closed loop | Missed. [The profile](transactions.md#speed) has no dominant cost |
+| 20 times etcd | 17.0; 21.7; 17.9 within a p99 of 50 ms. Without that bound etcd reached 7,000; 4,600; 5,300 | Missed in two runs |
+| 40,000 orders/s on two groups | Clean; 7 of 10 seconds clean and 3.5% failed; clean | Met, except on the starved host |
+| Two commit rounds when idle | A median of 2.8; 2.6; 2.9 ms, against 2.0; 2.0; 1.8 ms for one round. In the simulation, two rounds within 5% | Met |
+| A ramp to three times one group's rate, every second clean | With 60,000/s as that rate: 11, 3 and 17 of 18 seconds | Missed |
+| Single-key rates within 2% of commit 2bab3cf | See below | Not shown |
+
+On the quiet host, the ramp's one slow second (68 ms) was that of its cut, at about 58,000 holds/s. In the other two runs the generator was late in 5 and 11 seconds.
+One earlier run, of commit 005ee11 on a quiet host, fell behind at a steady 75,000 holds/s from its seventh second. Its ramp to 240,000/s failed
+nothing, with 11 of 16 seconds clean and one cut.
+
+| Thousands a second, in alternating runs | 2bab3cf | 99011d9 |
+| --- | --- | --- |
+| Puts | 685; 324; 545 | 577; 582; 685 |
+| Gets | 2,408; 1,296; 1,948 | 2,375; 1,586; 1,939 |
+| Increments of one key | 1,262; 912; 903 | 1,057; 806; 1,137 |
+
+Runs of one commit differ by up to a factor of two, so these cannot show or exclude a change of 2%. The commits also differ in more than transactions.
 
 ## Limits
 
