@@ -251,10 +251,75 @@ records that. Forgetting it one retention after the raise would refuse fewer rep
 Four assertions that rewrites had loosened or dropped still held, and were restored. One dropped test no longer holds: a leader whose rate falls during a surge
 now lowers its capacity estimate below what it had sustained before.
 
+## Fifth check: transactions, scripts and chains of handoffs
+
+A fifth model that wrote none of the code read the changes from 2bab3cf to 36f6b48 in the handoffs, the store, the coordinator and
+the gateway's scripts. It extended the fourth check's program, whose checks and faults remain, and which is still not in this repository.
+
+- Each key range has 3 MB, so an import takes seconds. Workers move a range, and cut and move its pieces again without waiting, up to four handoffs deep.
+- A new fault pauses a whole group for 4 to 13 s. Redis clients without retries use all three gateways, so a gateway's death abandons their locks.
+
+| Keys | Check |
+| --- | --- |
+| 640 registers with unique values, used by Go transactions, single operations and scans, and by `MGET`, `MSET`, `EXEC`, `WATCH`, `IDEMPOTENT` and scripts with declared and undeclared keys | The graph of write-write, write-read, read-write and real-time edges has no cycle. No value of a "not applied" transaction is read. Concurrent and later repeats get equal results |
+| The same registers in a restored backup | They enter that graph as one read, during the backup command |
+| Sets of keys that one transaction writes and another may delete | Whole or absent, at the end and in backups |
+| Keys with one writer, now also in transactions with conditions, deletes and TTLs | The exact model; equal TTLs give one expiry time |
+| Two counters that scripts on three gateways and Go clients increment | As for the other counters |
+| Metrics at the end | No intent, commit record or released span remains |
+
+### Deliberate defects
+
+Each ran once with 20 s of faults, at commit 005ee11 (measured). All were detected. One defect can close many cycles.
+
+| Deliberate defect | Violations reported |
+| --- | --- |
+| Acquire installs no intents or commit records | 455 |
+| Reads pass a write's lock | 14 |
+| A read across groups skips its second round | 23 |
+| A script's commit does not check the keys that it only read | 8 |
+| A transaction commits after Resolve has aborted it | 954 |
+| A backup ignores committed intents | 10 |
+| A fetch does not read through to the origin | 2,938 |
+| An export prefers the origin's record | 856 |
+
+### Results
+
+**No run found a lost or duplicated write, a partial transaction or a wrong answer** (measured, with TLS, on a shared and overloaded machine).
+
+| Runs | Node; gateway faults | Splits and moves; merges of their pieces | Go; Redis operations | Answered calls in the graph | Restores checked |
+| --- | --- | --- | --- | --- | --- |
+| 5 before commit 3f82b39, one under the race detector | 174; 128 | 673; 335 | 1.1; 0.4 million | 53,786 | 10 |
+| 3 at commit 3f82b39, one without a capacity limit | 307; 144 | 899; 606 | 1.7; 0.9 million | 200,414 | 9 |
+| 2 at commit 36f6b48, after the last fix below | 239; 97 | 586; 333 | 1.2; 0.6 million | 144,142 | 6 |
+
+One run in each row had a store budget of 6 MiB, invariants and two hops. In the second row, 215 transactions of unknown outcome were seen to have committed,
+and 70 of 149 samples found two to four handoffs of one key at once. Two more runs ended before their graph was checked, and are not counted:
+my program took a failed `Check`, which has no value, for an absent key, and a restored cluster's ports were in use.
+412,000 random commands, alone, in `MULTI` and in scripts, did not crash a gateway or misalign a reply. Every write that a reader tried in `EVAL_RO` and `MULTI` was refused.
+
+These defects were found:
+
+| Defect | Found by | State |
+| --- | --- | --- |
+| One library call of a script ran for 14 s, against a limit of 0.75 s, by converting 200 long strings to numbers. The read role sufficed | Reading; reproduced on processes | Fixed: `TestLongStringsAreNoNumbers` |
+| A script exceeded its memory limit with the trailing nils of table constructors, and by 370 MiB with `%q` | Reading; reproduced on processes | Fixed: `TestMemoryLimit` |
+| With `--capacity-limit`, one scan of an importing span made the idle target refuse everything for 10 s | A final scan failed in one run at 3f82b39; reproduced on processes | Fixed by a bound of one second: `TestDebtUnderACapacityLimitLastsOneSecond` |
+
+The last did not occur without the limit, and lasted 1.0 s after the fix. My reading is that each 16 KiB pull answers one page, which is charged for its whole limit of 4,096 keys, and that
+the debt of the token bucket had no bound. My first reproductions failed because the sweep of a small span overtook the scan.
+
+Rewrites had dropped five things from the tests, which were restored: the checkout's failover with orders in progress, its repeats across the instant of a backup, a
+mismatch of a single write's idempotency key, long plain pipelines in the comparison with Valkey, and one case of an even overload. Three other tests expect new behaviour on purpose: a hot
+sweep is paced, congestion counts again four seconds after a route change, and a flood shortens the queue.
+
 ## Not covered
 
 - Wrong clocks: all processes had the same time. The simulated tests cover them. Power loss was tested only on virtual disks, without torn blocks.
 - Five catalog nodes, forced recovery, and the end of the 10 minute retention. One of 10 s was checked, and one run outlasted the 5 minutes of a session.
+- In the fifth check: transactions near their size limits, a full disk, the death of a Go client's process, and a drain during a chain of handoffs. Only two
+  handoffs were cancelled. No deliberate defect tested a late retry whose old session the release record leaves out.
+- Under the race detector and a load average of 110, one probing write took 12 s beside only leader transfers and a gateway's restart. Its cause was not examined.
 - Two hops at their default thresholds. Torn writes in the log's spare files, which exist only on real disks.
 - A writer that crafts frames can still slow its group, by scattered sequences or by failed conditions
   that each return 1 MiB. This is from reading; it was not measured.
