@@ -44,7 +44,7 @@ oversized) # The other keys have a process of their own, because the event satur
   grep -v '{name: browse,' "$sales/oversized.yaml" >"$directory/sale.yaml"
   start_cluster 3 && run_workload setup "$sales/oversized.yaml" >/dev/null 2>&1
   flags=(--skip-setup --start-at $(($(date +%s) + 3)) "$@")
-  (taskset -p -c 9-10 $BASHPID >/dev/null && RESULT= play_scenario "$directory/browse.yaml" "${flags[@]}") &
+  (taskset -p -c 9-10 $BASHPID >/dev/null && RESULT='' play_scenario "$directory/browse.yaml" "${flags[@]}") &
   (taskset -p -c 11-31 $BASHPID >/dev/null && play_scenario "$directory/sale.yaml" "${flags[@]}")
   wait
   ;;
