@@ -83,3 +83,5 @@ carried 140 cost units a second. The measured capacity of those groups fell whil
 a second to between 60 and 490, and failures from about 0.4 million a second to over 1 million in the last five. That fits a feedback loop (inferred, not tested): each Release costs its source
 time, the lower throughput becomes its capacity, and the lower capacity causes more moves. The test is the same phase with the scheduler paused, alternating on one fleet.
 Until 78f67f5, congestion under a surge could not lower the capacity below the load that the group had just served (`TestCongestionUnderASurgeKeepsTheProvenLoad`). That floor is the first thing to try.
+
+[fleet-release.md](fleet-release.md) has the later runs.

@@ -78,3 +78,15 @@ Both ends used to wait a fixed 2 ms while other operations were unanswered, and 
 its executor. Now a lone operation leaves on the caller's goroutine, results run on the connection's goroutine, and the
 linger is a fifth of the latency, or nothing below 1.5 ms. On 200 groups, a fifth instead of an eighth saved 2.3 of 41
 gateway cores and cost 0.6 ms (measured, one run).
+
+## 2,000 clients that know only the catalog
+
+On their first run on 200 groups, these clients served almost nothing: the leaders admitted 4,000 operations/s of 2 million, while the storage
+machines used 80 cores and the catalog answered up to 4,200 lookups a second (measured, one run). The clients' own results were lost, so the cause is
+inferred. All had started together, the first list of gateways took over 150 ms, and each went direct: 200 handshakes, and 49 pages of routes.
+When the load ended, the leaders handed over 352 times, because their followers had had probes and they had had no frame.
+
+A client now waits for the catalog's first answer, without which the direct path has no routes either. From 32 groups on it waits 600 ms for a gateway.
+The next run, with a sale and one gateway killed, failed 6 of 53 million operations: all of that gateway's clients, while a hot group was overloaded.
+
+If every gateway of such a cluster refuses connections, its clients still go direct. That has not been run.
