@@ -20,7 +20,24 @@ could carry, and say nothing about a quiet machine. No run was relieved before i
 The new commit failed more of the puts in three pairs of five. The shorter queue beside a flood ([admission.md](admission.md)) trades the
 event's goodput for the other keys, which may be the reason; that was not tested.
 
-## On a quiet host
+## Steps on a quiet host
+
+Because of that starvation the steps were repeated on another machine, whose processors waited for under 0.5%. Only 99011d9 ran, five times after
+one warm-up; [second-figures.md](second-figures.md) has 20e7920 on a quiet host. Nothing failed, the generator was never late, and every check passed.
+
+| | Puts, 1,160,000/s for 3 s | Sale, 900,000/s for 4 s |
+| --- | --- | --- |
+| Decision, ms after the step | 48, 54, 56, 59, 58 | 38, 33, 42, 30, 26 |
+| First 100 ms with a p99 of at most 50 ms | 100, 200, 100, 200, 100 | 200 in each |
+| `time_to_relief_ms` | not reported, probably because the runs end too soon | 200, 100, 200, 100, 100 |
+| Highest p99 of 100 ms | 99, 110, 100, 116, 97 | 134, 119, 142, 101, 120 |
+| The same for the other keys | 45, 83, 62, 73, 68 | 47, 51, 59, 32, 52 |
+| Later 100 ms above 50 ms | one in the fourth run, at 1.0 s | two in the fifth run, at 0.4 and 0.8 s |
+| Seconds that were not clean | the step's own | the step's own |
+
+The warm-up was the machine's first sale. It **failed 2,521 operations**, and its relief took 1.0 s ([step-trace.md](step-trace.md#causes)).
+
+## The other cases
 
 The processors waited for under 0.3% of their time, except in the three runs marked †, at 19%.
 
@@ -41,6 +58,8 @@ each 100 ms rounded to hundreds.
 
 | Case | Target | Verdict |
 | --- | --- | --- |
+| Step to 2 C, puts | Relief in 150 ms; no 100 ms with a p99 over 120 ms | The p99 is met. Relief is met in three runs; in two it lies between 100 and 200 ms, which ticks of 100 ms cannot resolve |
+| Step to 2 C, a sale | Median 250 ms, worst 500 ms; p99 200 ms; none fails | Met after a warm-up on a quiet host. **Missed** on a new machine and on a starved one |
 | Sale capacity | Every second clean at 90% of a split by hand | **Missed** in two runs of three, by the second of the split and once by another, at 57 to 62 ms. The limit of a split by hand is above 1,800,000/s and was not found, so 90% of it is more than was offered. The peak was held for 10 s, not 60 |
 | Every group saturated | No more failures than paused | The scheduler made no change in any run. The counts overlap, and their differences are noise |
 | An event at twice the capacity | Other keys stay clean | Met in two runs of three. In the third, the step's own second had a p99 of 63 ms |
