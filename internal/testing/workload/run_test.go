@@ -87,6 +87,7 @@ func TestRunOnARealCluster(t *testing.T) {
 	}{
 		{"every operation is counted and checked", testMixedRun},
 		{"transactions are counted and checked", testTransactions},
+		{"a lost order fails the check", testLostOrder},
 		{"shards merge", testShards},
 		{"clients share a gateway", testGatewayRun},
 		{"an outside write fails the check", testOutsideWrite},
@@ -130,6 +131,27 @@ func testTransactions(t *testing.T, target Target) {
 		require.Positive(t, output.Check.OrdersChecked)
 		require.GreaterOrEqual(t, output.Check.OrdersChecked, output.Streams[1].StateChangingWrites)
 	}
+}
+
+func testLostOrder(t *testing.T, target Target) {
+	played := parseScenario(t, strings.Replace(transactionScenario, "order/{u}", "lost/{u}", 1), 0)
+	pool := newClientPool(target, 1, 1)
+	defer pool.close()
+	deleteOrder := func(line string) {
+		if line != "Checking" {
+			return
+		}
+		var lastKey []byte
+		require.NoError(t, pool.scanSpan(t.Context(), played.Streams[0].OrderDataset.NewKeySpan(), func(record *wire.Record) {
+			lastKey = slices.Clone(record.Key)
+		}))
+		require.NoError(t, pool.runBulk(t.Context(), &bulkJob{count: 1, build: func(_ int64, operation *wire.Operation) {
+			*operation = wire.Operation{Opcode: wire.OpDelete, Key: lastKey}
+		}}))
+	}
+	output, err := Run(t.Context(), target, played, Options{Check: true, Progress: deleteOrder})
+	require.NoError(t, err)
+	require.ErrorContains(t, output.Check.Err(), "stored orders")
 }
 
 func testGatewayRun(t *testing.T, target Target) {
