@@ -51,7 +51,7 @@ Six groups, TLS, a step to 200,000 operations/s. Each pair of rows alternated th
 | The slower sweep alone | 0, 41, 0 | 422, 696, 582 | 1.3, 1.3, 1.0 |
 | A home follower for each span; queued tables that nothing waits for are passed over | 0, 0, 0 | 324, 582, 485 | 1.1, 1.1, 1.4 |
 | The same again (5b9cc48) | 253, 205, 0 | 786, 676, 397 | 1.4, 1.3, 0.9 |
-| **Read-ahead after 8 waits in 0.4 s instead of 32 in 2 s** (c8142e2) | 0, 0, 0 | 516, 475, 401 | 1.2, 0.9, 0.9 |
+| **Read-ahead after 8 waits in 0.4 s instead of 32 in 2 s** (f675869) | 0, 0, 0 | 516, 475, 401 | 1.2, 0.9, 0.9 |
 
 **Wrong guess:** that with a home each follower would read only half of the event. Each process's disk reads, sampled on a shared machine, showed that both still read all 437 MB. The likely
 cause is that they must apply the operations that preceded the Release, which touch every table. The home's gain is within the variation between runs.
