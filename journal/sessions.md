@@ -95,6 +95,8 @@ records of all its sessions, and 18 MB of results for pieces that held almost no
 | Release; Acquire | 1.6 to 2.0 ms; 3.7 to 8.3 ms | 0.45 to 0.48 ms; 0.42 to 0.47 ms |
 | What follows: bytes; time to export | 680 kB; 12 to 17 ms | 361 kB; 3 ms |
 
+On 200 groups, the Acquires of that ramp's first cut then took 46 to 85 ms, for 19 pieces (one run). Those of three later cuts, from overloaded sources, still took 113 to 623 ms; the logs do not show why.
+
 The target needs no list of what was left out: its log time is at least the source's, so it can apply the same age. The later export has every session, because
 a follower's time may be behind that of the record. It also has the current floor, which covers sessions that the source has forgotten since.
 

@@ -85,3 +85,21 @@ forced cuts. 160 seeds passed:
 
 At once after Acquire, unless the move is itself a relief. Its target looks overloaded while it drains the backlog, and the old rule had hidden that.
 Such a piece waits for one second.
+
+## Results
+
+Measured at 99011d9: six groups, one core a node, TLS, defaults, a quiet host and no warm-up. [Performance](../docs/performance.md#sales) has the commands. The first ramp during a move was the
+first load on a new machine. Its history checks passed; the other two scenarios ran without one.
+
+| Ramp | Failed | Worst second's p99, ms | First cut for load |
+| --- | --- | --- | --- |
+| To 900,000 puts/s during a move; 6.3 million operations | **81,270**; 0; 0 | 1,000; 25; 28 | 2.4 to 2.5 s into the ramp |
+| To 580,000 puts/s over 5 million keys | 0; 0; 0 | 360; 33; 30 | 3.0 to 3.1 s |
+| To 348,000 holds/s of new UUID keys | 0; 0; 0 | 19; 21; 21 | 5.7 s |
+
+So the target of no failure is **missed** in one run. Its p99 rose at second 12, seven seconds after the cut, and the next cut came at 14.8 s. It was not traced. A cold ramp on four groups of a shared machine
+failed 32,097 operations in what may be the same way: an importing target began to fail them while it reported 17% of its capacity, and the scheduler acted two seconds later. A stall without a rise of the load is
+no evidence for it. The suspect is that target's first large write-back, which the slower sweep has moved to the ramp's peak (inferred, not tested).
+
+A counter with idempotency keys was moved by hand at 140,000 decrements/s, after 12 s of them. The move of 123 MB ended within 17 s, a second began, and nothing failed; seven of those 28 seconds had a p99 of
+59 to 138 ms. That is one run on three groups of a shared machine, with the data in tmpfs, shortly before 99011d9.
