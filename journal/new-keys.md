@@ -30,7 +30,9 @@ CPU time of the store for each write, measured on an idle machine, one core, alt
 
 **These runs flatter the second column**: its deeper level 0 has postponed most compaction beyond their end.
 
-## What remains
+## What remained
+
+[filters.md](filters.md) and [sustained-load.md](sustained-load.md) continue from here.
 
 - **Holds that outlive the run.** With a TTL of ten minutes, Pebble had compacted 4.5 GB when the store held 3.7 GB, and a hold cost 7 µs in the second minute (shared machine, on which the first half minute cost 2.3 µs).
   Pebble has no tiered compaction.

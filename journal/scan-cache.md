@@ -34,3 +34,18 @@ On real processes, with the machine's load average above 100, a leader served ab
 - A write to a cached span moves half a page. A credit for each page would refill it again and again under many puts and few scans (derived: a third of the core). So one rule covers the
   whole cache: it is used while there are 400 scans/s, and one scan for each 16 writes.
 - It takes up to a quarter of the store's memory. A full cache takes no span until pages have been idle for 5 s, so scans of more data keep their hits and cost no refills.
+
+## A second pass
+
+The store was then 32% of a saturated leader, and sending 36%. Four changes, not measured apart:
+
+- A scan's records are copied once within the store instead of three times, and results leave in parts of 64 KiB instead of 256.
+- A page's slots hold four bytes of each key, so its search reads no record. The search of the pages loads the keys of four steps together.
+- A write removes its page's expired holds at once. Each had divided a scan's copy in two.
+- The slots of a scan's next pages are loaded together.
+
+Side by side on a busy shared machine, one run each: offered 60,000 scans/s, 2bab3cf served 31,000 and 4d9461f 38,000. Offered 50,000, 2bab3cf failed 31% and 3f82b39 4%.
+On an otherwise idle machine, with only the first, second and fourth change (but parts of 256 KiB), none of 60,000/s failed for 25 s, but the queue grew from the ninth second on, and 4 seconds were clean.
+
+**The aim is missed.** Scans in the store are now 23% of the leader, mostly waits for memory. Encrypting and sending their 9.5 kB are 41%, on loopback with the receiver's wake-ups.
+A shorter encoding of a page, with the keys' common prefix left out, would save about a seventh of every copy; it was not built.

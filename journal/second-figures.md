@@ -98,7 +98,7 @@ Only the first three rows rest on the runs above. The others are from the linked
 | Ramps: cold keys, new UUID holds, large values | None fails | Met in the last runs; one UUID run on a busy host failed 36,000 ([relief.md](relief.md#results)) |
 | Ramp during a move | None fails | **Missed**: about a third fail ([policy.md](policy.md#on-real-processes)) |
 | Holds of new UUID keys for five minutes | 0.35 of the puts' C | **Not shown**: [new-keys.md](new-keys.md) measures only the store's cost |
-| A counter with idempotency keys for 12 minutes | Clean at 0.4 | **Missed** with the default memory ([new-keys.md](new-keys.md#what-remains)) |
+| A counter with idempotency keys for 12 minutes | Clean at 0.4 | **Missed** with the default memory ([new-keys.md](new-keys.md#what-remained)) |
 | Scans among changing holds | Clean at 60,000/s | **Missed**: not clean at 40,000/s on a busy machine ([scan-cache.md](scan-cache.md)) |
 | Every group saturated | No more failures than with a paused scheduler | The scheduler changes nothing; the noise exceeds any difference ([policy.md](policy.md#on-real-processes)) |
 | An event at twice the cluster's capacity | Other keys stay clean | **Missed**: p99 51 to 66 ms, though none fails ([policy.md](policy.md#on-real-processes)) |
