@@ -37,5 +37,5 @@ The earlier run was stopped at 90 million, at 20 µs a write. The changes were n
 
 ## What remains
 
-Memory is no longer the limit; the core is. In the thirteenth minute of a run whose cores other work shared, 29% of the leader's time went to 13 filter probes a write, 12% to checkpoints, 8% to false positives and 7% to merges.
+The memory now suffices, but the core does not. In the thirteenth minute of a run whose cores other work shared, 29% of the leader's time went to 13 filter probes a write, 12% to checkpoints, 8% to false positives and 7% to merges.
 A false positive reads a block, so the 9 GB of records should be in the page cache, or on a disk that serves tens of thousands of reads a second (derived).

@@ -69,6 +69,30 @@ So a checkpoint adds about 13 ms, and nothing else adds much. After a freeze eve
 The timer started a checkpoint every 10 s however recent the last was, and on all replicas at once. It now counts from the previous one, with a random advance; that gain was not measured.
 At 400,000 puts/s, applying took 26% of the leader's time, and replication, TLS and the kernel most of the rest.
 
+## On real processes
+
+One group with TLS, one core a node and default settings. The product's code is that of 99011d9. The nodes had their CPUs to themselves, but the machine's load average was 20 to 140, and
+three calibrations held for 10 s gave a C of 269,000, 250,000 and 284,000 puts/s, where a quiet host gives 600,000. No run used `--check`. The counter had no other stream and no
+move, and its files were in memory, so its syncs cost nothing.
+
+| Load | Failed | Clean seconds | Largest node |
+| --- | --- | --- | --- |
+| Holds of new keys, 105,000/s for 5 minutes | 0 of 31.5 million | 291 of 300; worst p99 77 ms | 427 MiB; a store of 1.5 GiB |
+| 175,000/s for 4 minutes, at e41179b | 0 of 42.0 million | 142 of 240 | 442 MiB; 2.4 GiB |
+| 192,500/s for 5 minutes | 5.1 of 57.7 million | 62 of 300 | 445 MiB; 2.7 GiB |
+| Counter, 120,000/s for 12 minutes | 672,838 of 86.4 million, all after second 656 | By minute: 59, 60, 60, 57, 58, 58, 59, 59, 57, 47, 27, 11 | 438 MiB; 5.2 GiB |
+| 180,000/s | 17.1 of 129.6 million | 55, 46, 29, 55, 42, 28, 9, 4, 6, 11, 2, 0 | 447 MiB; 6.8 GiB |
+| Scans, 30,000/s for 40 s | 0 and 0 | 37 and 36 | |
+| 40,000/s | 37, 34,307 and 46,069 of 1.6 million | 15, 8 and 10 | |
+| 50,000/s | 85,043 and 37,322 of 2.0 million | 4 and 5 | |
+| 60,000/s | 24 and 43% | 0 | |
+
+**None of the three targets is shown**: holds clean at 0.35 C, the counter at 0.4 C, and 60,000 scans/s. Relative to this machine's C, the holds were nearly clean at 0.37 to 0.42, and the counter at 0.42 to 0.48 for nine minutes.
+But a calibration on a noisy machine understates its capacity, so those shares flatter.
+
+**Open:** both counters were worst from the eleventh minute on, with 76 and 110 million records, so probably not for lack of memory. At 120,000/s the group reported a steady 50% of its capacity until then, and 100 to 180% in
+episodes after it. The first bucket expires at about that time; but other measurements also began on the machine during that run. It was not traced.
+
 ## What did not work
 
 - **Huge pages by periodic advice** gave no gain in four benchmarks of the store, two runs each; they covered at most 100 MB.
