@@ -49,6 +49,20 @@ The next series shows what transactions, and everything else since 2bab3cf, cost
 
 Runs of one commit differ by up to 45%, so this does not show the target of at most 2%, and the medians of puts and gets are outside it.
 
+## Chaos
+
+`scenarios/chaos.yaml` ran on two clusters at once, with invariants, TLS, three groups and two spares, on a machine that also ran the test suite.
+**Neither run lasted the intended hour.** The last full hour is [that of 5df2ad8](promise-check.md#the-hour-of-chaos-and-the-seeds), before transactions. Both checks passed.
+
+| Commit | Seed | Minutes | Faults | Checked operations | Transactions | Catalog versions | Failed operations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 9cea489, with the product code of 99011d9 | 1 | 45 | 2,169 | 79.2 million | 1.9 million | 23,398 | 6.4% |
+| 36f6b48, with that of the release | 2 | 43 | 1,995 | 72.8 million | 1.8 million | 20,223 | 9.9% |
+
+In the second run another program held some of the cluster's ports for 40 s. Killed nodes could not restart, and about a third of the operations failed for
+the next 200 s. In the two runs, 67 transfers of leadership and 3 replacements could not be injected. In the hour of 5df2ad8, each such case had
+met another fault: the catalog had no leader, or the group had no healthy voter to take over.
+
 ## Seeds
 
 At 3f82b39, whose product code is that of 99011d9, these seeds of the simulated suites passed: 3,300 of `TestRandomFaults`, 2,112 with transactions,
