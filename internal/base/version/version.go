@@ -2,7 +2,7 @@
 package version
 
 // Number is the release that this source tree is, or leads to.
-const Number = "0.1.0"
+const Number = "0.2.0"
 
 // The cluster versions that this build supports. A cluster version names a set of log entries and
 // stored formats. The catalog raises it once every member supports the next one, and only then may a
@@ -11,5 +11,8 @@ const (
 	// MinCluster is the version of the formats that this build writes from its start. Data of
 	// version 1 opens, but version 1 has no rolling upgrade.
 	MinCluster uint32 = 2
-	MaxCluster uint32 = 2
+	// Cluster3 is the version of release 0.2.0. A state machine applies an entry by the rules of
+	// release 0.1.0 until its own log has recorded this version.
+	Cluster3   uint32 = 3
+	MaxCluster uint32 = 3
 )
