@@ -47,6 +47,8 @@ type Config struct {
 	ReplicaID uint64
 	// Address is the address that this replica announces to its peers.
 	Address string
+	// Holders defaults to a store without a directory ID, whose replica every peer admits.
+	Holders HolderStore
 	// Members tells the replica where to find its group. It is required if the directories may be
 	// empty; otherwise it only supplies addresses.
 	Members      []*pb.Member

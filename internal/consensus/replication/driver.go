@@ -10,6 +10,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 // This file passes each event on the Raft executor to the parts that it concerns: ticks, frames, closed
@@ -59,6 +60,7 @@ func (r *Replica) tick() {
 	r.sender.tick()
 	r.receiver.tick()
 	r.proposals.tick()
+	r.holders.saveChanges()
 	r.recoverer.tick()
 	r.reporter.waits.tick()
 	if !r.raft.IsStarted() {
@@ -104,8 +106,11 @@ func (r *Replica) handleFrame(conn transport.Conn, f *frame) {
 	peer := r.peers.findOrAdd(f.from)
 	if peer == nil {
 		if f.frameType == frameQuery || f.frameType == frameMessage {
-			r.recoverer.sendReply(conn, f.from, f.report.GetNonce()) // Tells a removed replica.
+			r.recoverer.sendReply(conn, f.from, f.report.GetNonce(), pb.PeerReport_ADMITTED) // Tells a removed replica.
 		}
+		return
+	}
+	if f.report != nil && !r.admitSender(conn, peer, f) {
 		return
 	}
 	r.network.recordFrame(conn, peer, f)
@@ -116,7 +121,12 @@ func (r *Replica) handleFrame(conn transport.Conn, f *frame) {
 	case frameMessage:
 		r.handleMessage(peer, f.message)
 	case frameQuery:
-		r.recoverer.handleQuery(conn, peer, f.report)
+		admission := pb.PeerReport_ADMITTED
+		if !r.holders.isDurable(peer.id) {
+			admission = pb.PeerReport_PENDING
+		}
+		r.recoverer.sendReply(conn, peer.id, f.report.Nonce, admission)
+		r.recoverer.handleQuery(peer, f.report)
 	case frameReply:
 		r.recoverer.handleReply(peer, f.report)
 	case frameSnapshotChunk:
@@ -124,6 +134,20 @@ func (r *Replica) handleFrame(conn transport.Conn, f *frame) {
 	case frameSnapshotAcknowledgement:
 		r.sender.handleAcknowledgement(conn, peer)
 	}
+}
+
+// admitSender reports whether a query or reply is from the process that runs the ID of peer.
+func (r *Replica) admitSender(conn transport.Conn, peer *peer, f *frame) bool {
+	admission := r.holders.judgeSender(peer, f)
+	switch {
+	case admission == pb.PeerReport_ADMITTED:
+		return true
+	case f.frameType == frameQuery:
+		r.recoverer.sendReply(conn, peer.id, f.report.Nonce, admission)
+	case admission == pb.PeerReport_REFUSED:
+		conn.Close() // The next dial tries another address.
+	}
+	return false
 }
 
 func (r *Replica) handleClose(conn transport.Conn) {

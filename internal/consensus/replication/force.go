@@ -7,15 +7,12 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
-const (
-	// forceQueryTimeout is how long a forced recovery waits for the members to answer.
-	forceQueryTimeout = time.Second
-	// forcedTermGap puts the recovered group above any term that the unresponsive members can have.
-	forcedTermGap = 1 << 16
-)
+// forceQueryTimeout is how long a forced recovery waits for the members to answer.
+const forceQueryTimeout = time.Second
 
 // RecoveryReport describes the effect of [Replica.ForceRecover].
 type RecoveryReport struct {
@@ -59,6 +56,8 @@ func (r *recoverer) planForcedRecovery(previous map[uint64]*pb.PeerReport) (Reco
 		return report, fmt.Errorf("replica %d is not a member of group %d", r.id, group)
 	case r.raft.LeaderID != 0:
 		return report, fmt.Errorf("group %d has a leader, replica %d, and needs no recovery", group, r.raft.LeaderID)
+	case r.peers.isSuperseded():
+		return report, fmt.Errorf("another data directory runs replica %d of group %d", r.id, group)
 	case r.health.isStalled():
 		return report, errors.New("the disk of this replica is full or stalled")
 	}
@@ -115,7 +114,7 @@ func (r *recoverer) forceRecovery(report RecoveryReport) {
 	previous := &pb.Membership{Group: r.config.Group, Members: r.listKnownMembers(), RemovedIds: newest.RemovedIds}
 	forced := membership.Derive(previous, report.Kept, membership.Roles{Voters: []uint64{r.id}})
 	forced.Forced = len(previous.Members) > 1 || newest.Forced
-	term := max(r.raft.Term, r.recovery.GetHighestTerm(newest)) + forcedTermGap
+	term := max(r.raft.Term, r.recovery.GetHighestTerm(newest)) + statemachine.ForcedTermGap
 	r.raft.ForceConfiguration(term, membership.EncodeEntry(forced))
 	r.reconfigurer.desired = slices.Clone(report.Kept)
 	r.campaigner.election.ResetBackoff()

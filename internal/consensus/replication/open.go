@@ -89,6 +89,7 @@ func newReplica(c *core, state wal.State, nonce uint64) *Replica {
 	c.runTask = r.executeTask
 	c.processReady = r.dispatchReady
 	r.peers = &peerSet{core: c}
+	r.holders = &holderRegistry{core: c, recorded: c.config.Holders.Saved, saved: c.config.Holders.Saved}
 	r.reach = &reachMonitor{core: c, peers: r.peers}
 	r.network = &network{
 		core: c, peers: r.peers, handler: connectionHandler{r},

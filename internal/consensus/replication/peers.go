@@ -66,8 +66,12 @@ type peer struct {
 	// needsSnapshot is true once this replica, as leader, has stopped keeping its log for the peer.
 	needsSnapshot bool
 
-	// recoverer writes this: the peer's last reply to a query of this start.
-	lastReply *pb.PeerReport
+	// holderRegistry writes this: when another process last took over the peer's ID.
+	holderChangeTime time.Duration
+
+	// recoverer writes these. lastReply is the peer's last reply that admitted this start.
+	lastReply  *pb.PeerReport
+	hasRefused bool
 }
 
 func (p *peer) getAddress() string {

@@ -33,7 +33,7 @@ func getReportedLog(report *pb.PeerReport) statemachine.EntryID {
 func (r *recoverer) newReport(nonce uint64) *pb.PeerReport {
 	return &pb.PeerReport{
 		Nonce: nonce, Address: r.config.Address, Term: r.raft.Term, LastIndex: r.raft.Last.Index,
-		LastTerm:   r.raft.Last.Term,
+		LastTerm: r.raft.Last.Term, DirectoryId: r.config.Holders.DirectoryID,
 		Incomplete: r.recovery.IsIncomplete(), Joined: r.raft.IsStarted(), Leader: r.isLeader(),
 	}
 }
@@ -44,9 +44,10 @@ func (r *recoverer) sendQuery(peer *peer) {
 
 // sendReply includes the newest configuration. Without it, a replica that was restored to a disk from
 // before a promotion would not ask the promoted voter, which may hold the only copy of a write.
-func (r *recoverer) sendReply(conn transport.Conn, to, nonce uint64) {
+func (r *recoverer) sendReply(conn transport.Conn, to, nonce uint64, admission pb.PeerReport_Admission) {
 	r.reconfigurer.learnFromLog()
 	report := r.newReport(nonce)
+	report.Admission = admission
 	if r.newestMembership.Index > 0 {
 		report.Membership = r.newestMembership
 	}
@@ -72,11 +73,10 @@ func (r *recoverer) advance() {
 	}
 }
 
-func (r *recoverer) handleQuery(conn transport.Conn, peer *peer, query *pb.PeerReport) {
+func (r *recoverer) handleQuery(peer *peer, query *pb.PeerReport) {
 	if query.Address != "" && query.Address != peer.getAddress() {
 		peer.preferAddress(addressAnnounced, query.Address)
 	}
-	r.sendReply(conn, peer.id, query.Nonce)
 	if r.recovery.IsSuspect() && peer.lastReply == nil && peer.links[laneControl].dialed == nil {
 		r.sendQuery(peer) // The peer has just started.
 	}
@@ -91,6 +91,10 @@ func (r *recoverer) handleReply(peer *peer, report *pb.PeerReport) {
 		r.reconfigurer.learn(report.Membership)
 	}
 	if report.Nonce != r.nonce {
+		return
+	}
+	peer.hasRefused = report.Admission == pb.PeerReport_REFUSED
+	if report.Admission != pb.PeerReport_ADMITTED {
 		return
 	}
 	peer.lastReply = report

@@ -26,6 +26,7 @@ type Replica struct {
 
 	// The parts. Each refers only to earlier ones.
 	peers        *peerSet
+	holders      *holderRegistry
 	reach        *reachMonitor
 	network      *network
 	clock        groupClock

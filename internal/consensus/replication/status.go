@@ -30,6 +30,8 @@ type Status struct {
 	// behind its leader, and from its demotion until it votes again.
 	Suspect bool
 	Wait    Wait
+	// Superseded is true while the group refuses the replica, because another data directory runs its ID.
+	Superseded bool
 	// Impairment says why the replica should not lead.
 	Impairment Impairment
 	// CanRebuild is true if the other voters are healthy and a quorum, so that erasing this replica
@@ -41,6 +43,10 @@ type Status struct {
 	Members []MemberStatus
 	// ChangingMembers is true while the voters are being swapped.
 	ChangingMembers bool
+	// VoterCount includes the outgoing voters.
+	VoterCount int
+	// Forced is true from a forced recovery until the group has a second voter.
+	Forced bool
 	// RemovedIDs holds the replica IDs that can never be members again. It is empty while a restart
 	// could still forget the latest removal.
 	RemovedIDs []uint64
@@ -140,6 +146,9 @@ func (s *statusReporter) publishStatus() {
 		WallOffset:      time.Duration(s.clock.getMedianWallTime())*time.Millisecond - now,
 		Members:         s.describeMembers(),
 		ChangingMembers: membership.IsJoint(s.newestMembership),
+		VoterCount:      len(membership.ListVoters(s.newestMembership)),
+		Forced:          s.newestMembership.Forced,
+		Superseded:      s.peers.isSuperseded(),
 		FirstIndex:      s.storage.base.Index + 1,
 		LastIndex:       s.raft.Last.Index,
 		CommitIndex:     s.raft.CommitIndex,

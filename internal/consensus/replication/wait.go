@@ -55,6 +55,8 @@ func (w *waitReporter) describeWait() Wait {
 	switch {
 	case w.isRemoved(w.id):
 		return Wait{Reason: "the group has removed this replica"}
+	case w.peers.isSuperseded():
+		return Wait{Reason: "another data directory runs this replica at another address; stop this process"}
 	case w.raft.LeaderID != 0 && w.isCatchingUp():
 		return Wait{Reason: "catching up with the leader"}
 	case w.raft.LeaderID != 0 && membership.AwaitsVote(newest, w.id):

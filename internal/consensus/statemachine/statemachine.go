@@ -10,6 +10,10 @@ import (
 // The call must have had no effect. The replica repeats it a little later.
 var ErrBusy = errors.New("state machine is busy")
 
+// ForcedTermGap is the least by which a forced recovery raises the term. It puts the group above any term
+// that its missing members can have, and shows a state machine that committed entries may have been lost.
+const ForcedTermGap = 1 << 16
+
 // EntryID identifies an entry, and the log that ends with it.
 type EntryID struct{ Index, Term uint64 }
 

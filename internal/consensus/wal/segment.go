@@ -32,6 +32,9 @@ type segment struct {
 // sector, and for a checksum mismatch on btrfs, ZFS and dm-integrity.
 type damageReader struct{ file io.ReaderAt }
 
+// NewDamageReader returns a reader of file that reports a persistent EIO as [ErrDamaged].
+func NewDamageReader(file io.ReaderAt) io.ReaderAt { return damageReader{file} }
+
 func (r damageReader) ReadAt(buffer []byte, offset int64) (size int, err error) {
 	for range readAttemptCount {
 		size, err = r.file.ReadAt(buffer, offset)

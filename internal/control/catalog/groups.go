@@ -50,7 +50,7 @@ func (v *View) IsReplicaRetired(replicaID uint64) bool {
 			return false
 		}
 	}
-	return replicaID != 0 && replicaID <= v.lastReplicaID
+	return replicaID != 0 && replicaID <= v.lastReplicaID && !v.IsReplicaSkipped(replicaID)
 }
 
 func findMember(members []*pb.Member, name string) int {

@@ -20,6 +20,11 @@ func (s *State) Capture() func() *pb.CatalogImage {
 		Nodes: s.ListNodes(), History: slices.Clone(s.history), GroupRouteVersions: map[uint32]uint64{},
 		RemovedNodes: s.ListRemovedNodes(), DrainedHosts: s.ListDrainedHosts(),
 	}
+	if s.detectsForcedRecovery() {
+		image.Term = s.term
+		image.MinNextVersion = s.minNextVersion
+		image.SkippedReplicaIds = s.skippedReplicaIDs
+	}
 	for _, id := range s.groupIDs {
 		image.Groups = append(image.Groups, s.groups[id].record)
 		image.GroupRouteVersions[uint32(id)] = s.groups[id].routeVersion
@@ -69,6 +74,9 @@ func Restore(image *pb.CatalogImage) (*State, error) {
 	s.lastRouteID = keyspace.RouteID(image.GetLastRouteId())
 	s.lastGroupID = keyspace.GroupID(image.GetLastGroupId())
 	s.lastReplicaID = image.GetLastReplicaId()
+	s.term = image.GetTerm()
+	s.minNextVersion = image.GetMinNextVersion()
+	s.skippedReplicaIDs = image.GetSkippedReplicaIds()
 	s.decisions.lastSequence = image.GetLastDecisionSequence()
 	if uint64(len(s.history)) > s.version {
 		return nil, fmt.Errorf("the image has %d deltas, but only %d versions", len(s.history), s.version)

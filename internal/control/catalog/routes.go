@@ -40,7 +40,7 @@ func (s *State) changeRoutes(command *pb.ChangeRoutes) error {
 				s.supersedeHandoff(route)
 			}
 		}
-		pieces := buildPieces(replaced, change.Pieces, keyspace.Generation(s.version+1), s.timeMs)
+		pieces := buildPieces(replaced, change.Pieces, keyspace.Generation(s.getNextVersion()), s.timeMs)
 		next.removed = append(next.removed, replaced...)
 		next.added = append(next.added, pieces...)
 		records = append(records, describeChange(change, replaced, pieces))
@@ -249,7 +249,7 @@ func (s *State) updateHandoffs(updates []*pb.HandoffUpdate) {
 			s.bytesMoved += update.BytesMoved
 		case pb.HandoffUpdate_GIVE_BACK:
 			settled.Group = route.SourceGroup
-			settled.Generation = keyspace.Generation(s.version + 1)
+			settled.Generation = keyspace.Generation(s.getNextVersion())
 			settled.ChangedAtMs = s.timeMs
 			records = append(records, describeCancellation(route))
 		case pb.HandoffUpdate_REQUEST_CANCEL:
@@ -294,7 +294,10 @@ func (s *State) commitVersion(next draft) {
 	if len(next.added) == 0 {
 		return
 	}
-	s.version++
+	if s.MayLackVersions() {
+		s.history = nil // It holds consecutive versions only.
+	}
+	s.version = s.getNextVersion()
 	delta := &pb.VersionDelta{Version: s.version, TimeMs: s.timeMs}
 	for _, route := range next.removed {
 		s.unindexRoute(route)

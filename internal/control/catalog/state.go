@@ -61,6 +61,7 @@ func NewState() *State {
 // which the caller must not modify afterwards.
 func (s *State) Apply(command *pb.CatalogCommand, entryTerm uint64, timeMs int64) (*pb.CommandResult, error) {
 	s.timeMs = max(s.timeMs, timeMs)
+	s.skipLostIDs(entryTerm)
 	s.term = entryTerm
 	if command.Term != entryTerm {
 		return nil, fmt.Errorf("command of term %d in an entry of term %d: %w", command.Term, entryTerm, ErrStaleTerm)
@@ -118,6 +119,8 @@ func (s *State) executeCommand(command *pb.CatalogCommand, result *pb.CommandRes
 		err = s.replaceMember(action.ReplaceMember.GetName(), action.ReplaceMember.GetSpare())
 	case *pb.CatalogCommand_FinishReplacement:
 		err = s.finishReplacement(action.FinishReplacement)
+	case *pb.CatalogCommand_AdoptMembers:
+		err = s.adoptMembers(action.AdoptMembers)
 	default:
 		err = Errorf(ErrInvalid, "the command has no known action")
 	}

@@ -86,6 +86,9 @@ type View struct {
 	decisions     decisionLog
 	requests      map[uint64]*pb.CommandResult
 	lastReplicaID uint64
+	// A forced recovery sets these. skippedReplicaIDs is immutable.
+	skippedReplicaIDs []*pb.ReplicaIDRange
+	minNextVersion    uint64
 }
 
 // ClusterID returns the cluster's ID, or 0 before initialization.

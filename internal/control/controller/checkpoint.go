@@ -16,6 +16,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/durable"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/wal"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -89,8 +90,8 @@ func openStateMachine(controller *Controller, directory string) (*stateMachine, 
 		return nil, err
 	}
 	switch err := m.loadCheckpoint(); {
-	case errors.Is(err, errDamagedCheckpoint):
-		controller.config.Logger.Error("ignoring a damaged checkpoint", "directory", directory)
+	case errors.Is(err, errDamagedCheckpoint), errors.Is(err, wal.ErrDamaged):
+		controller.config.Logger.Error("ignoring a damaged checkpoint", "directory", directory, "error", err)
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("%s: %w", directory, err)
 	}
@@ -103,7 +104,7 @@ func (m *stateMachine) loadCheckpoint() error {
 	if err != nil {
 		return err
 	}
-	encoded, err := io.ReadAll(file)
+	encoded, err := io.ReadAll(io.NewSectionReader(wal.NewDamageReader(file), 0, maxCheckpointSize))
 	err = errors.Join(err, file.Close())
 	if err != nil {
 		return err

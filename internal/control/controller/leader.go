@@ -131,6 +131,9 @@ func (l *leader) propose(command *pb.CatalogCommand, done resultFunc) {
 	if err == nil && l.leader != l {
 		err = replication.ErrNotLeader
 	}
+	if err == nil {
+		err = l.checkRoutesAreCurrent(command)
+	}
 	if err != nil {
 		done(nil, err)
 		return

@@ -28,6 +28,14 @@ type nodeState struct {
 	receivedAt time.Duration
 	// failedStartCount counts the consecutive starts of the replica that ended before it had recovered.
 	failedStartCount int
+	// movingUntil is when the last registration of the replica from a new address expires.
+	movingUntil time.Duration
+}
+
+func (l *leader) recordMove(name string) {
+	node := l.nodes[name]
+	node.movingUntil = l.now() + timing.MaxHeartbeatAge
+	l.nodes[name] = node
 }
 
 func (l *leader) isNodeUp(name string) bool {
@@ -72,12 +80,12 @@ func (l *leader) registerNode(request *pb.RegisterNodeRequest, reply func(*pb.No
 		reply(l.newAssignment(request))
 	}
 	request.Node.DownSinceMs = l.view.GetNode(request.Node.Name).GetDownSinceMs() // updateLiveness clears it.
-	switch _, record := l.view.FindReplica(request.Node.Name); {
+	switch member, record := l.view.FindReplica(request.Node.Name); {
 	case !proto.Equal(l.view.GetNode(request.Node.Name), request.Node):
 		command := &pb.CatalogCommand{Action: &pb.CatalogCommand_RegisterNode{RegisterNode: request.Node}}
 		l.propose(command, func(_ *pb.CommandResult, err error) { finish(err) })
-	case record.GetState() == pb.GroupRecord_CREATING:
-		// A deposed leader must not tell a wiped node to create a group that has since become active.
+	case record.GetState() == pb.GroupRecord_CREATING, member != nil && request.ReplicaId == 0:
+		// A deposed leader must not give a wiped node a retired ID, or tell it to create a group that is active.
 		l.confirmTerm(finish)
 	default:
 		finish(nil)
@@ -93,15 +101,27 @@ func (l *leader) checkRegistration(request *pb.RegisterNodeRequest) error {
 		return rpc.Errorf(rpc.CodeConflict, "node %q belongs to cluster %016x, but this is cluster %016x", name,
 			request.ClusterId, l.view.ClusterID())
 	}
+	member, record := l.view.FindReplica(name)
+	hasReplica := member != nil && request.ReplicaId == member.ReplicaId
+	if hasReplica && request.Superseded {
+		return rpc.Errorf(rpc.CodeConflict, "another data directory runs replica %d of node %q; stop this process",
+			request.ReplicaId, name)
+	}
+	// The group admits one process for each ID, so one that has recovered replaces one that has not.
+	isAdmitted := hasReplica && request.Recovered && !l.nodes[name].heartbeat.GetRecovered()
 	if known := l.view.GetNode(name); known != nil && known.Address != request.Node.Address &&
-		!l.isNodeUnresponsive(name) {
+		!l.isNodeUnresponsive(name) && !isAdmitted {
+		if hasReplica {
+			l.recordMove(name)
+		}
 		return rpc.Errorf(rpc.CodeConflict, "a node named %q may still run at %s; stop it, or give this one another --name",
 			name, known.Address)
 	}
-	// A timeout does not prove that the member has stopped, and two processes with one replica ID
-	// could each be part of a majority.
-	if member, record := l.view.FindReplica(name); member != nil && member.Address != request.Node.Address &&
-		request.ReplicaId != member.ReplicaId {
+	if request.ReplicaId == 0 && l.now() < l.nodes[name].movingUntil {
+		return rpc.Errorf(rpc.CodeConflict, "node %q runs with its data at another address; stop this process", name)
+	}
+	// A timeout does not prove that the member has stopped. A retired replica shows that the node has moved.
+	if member != nil && member.Address != request.Node.Address && !hasReplica && !l.isReplicaRetired(request.ReplicaId) {
 		return rpc.Errorf(rpc.CodeConflict,
 			"%q is a member of %s at %s, and this node lacks its data; give this node another --name, then run "+
 				"\"hollowbrook node replace\"",
@@ -123,7 +143,7 @@ func (l *leader) newAssignment(request *pb.RegisterNodeRequest) (*pb.NodeAssignm
 	member, record := l.view.FindReplica(request.Node.Name)
 	switch {
 	case request.ReplicaId != 0 && request.ReplicaId != member.GetReplicaId():
-		if !l.view.IsReplicaRetired(request.ReplicaId) {
+		if !l.isReplicaRetired(request.ReplicaId) {
 			return nil, rpc.Errorf(rpc.CodeConflict, "the catalog does not list replica %d on node %q", request.ReplicaId,
 				request.Node.Name)
 		}
@@ -165,7 +185,7 @@ func (l *leader) listSpares(forCatalog bool) []*pb.NodeRecord {
 	return slices.DeleteFunc(l.view.ListNodes(), func(node *pb.NodeRecord) bool {
 		member, _ := l.view.FindReplica(node.Name)
 		isUsable := l.isNodeUp(node.Name) && !l.isShortOfDisk(node.Name) && !l.view.IsHostDrained(node.Host)
-		return member != nil || node.Catalog != forCatalog || !isUsable
+		return member != nil || node.Catalog != forCatalog || !isUsable || l.hasUnlistedReplica(node.Name)
 	})
 }
 

@@ -30,6 +30,8 @@ type groupState struct {
 	ledSince time.Duration
 	// handoffProgressAt is when a handoff to this group last advanced.
 	handoffProgressAt time.Duration
+	// lastEarlierReplicaID is the last replica ID that was issued before the first report of the group's term.
+	lastEarlierReplicaID uint64
 
 	pushedRouteVersion, pushedMembershipVersion uint64
 	// pushedRouteCount is the size of the pushes since the latest report.
@@ -72,6 +74,9 @@ func (l *leader) reportGroup(report *pb.GroupReport, reply func(*pb.GroupDirecti
 	l.metrics.reports.Inc()
 	id := keyspace.GroupID(report.Group)
 	record := l.view.GetGroup(id)
+	if id != keyspace.CatalogGroup && record != nil {
+		l.adoptVoters(record, report)
+	}
 	if id == keyspace.CatalogGroup || findReplicaID(catalog.ListReplicas(record), report.LeaderReplicaId) < 0 {
 		reply(nil, rpc.Errorf(rpc.CodeNotFound, "replica %d is no member of storage group %d", report.LeaderReplicaId, id))
 		return
@@ -98,9 +103,11 @@ func (l *leader) reportCatalogGroup() {
 	record := l.view.GetGroup(keyspace.CatalogGroup)
 	l.storeReport(record, &pb.GroupReport{
 		GroupTerm: l.term, LeaderReplicaId: l.process.Directory.Identity().ReplicaID,
-		Replicas: serverconfig.NewReplicaReports(status), RemovedReplicaIds: status.RemovedIDs,
+		Replicas: serverconfig.NewReplicaReports(status), RemovedReplicaIds: status.RemovedIDs, Forced: status.Forced,
 	})
-	l.replica.SetDesiredMembers(listDesiredVoters(record))
+	if voters := l.listDesiredVoters(record); voters != nil {
+		l.replica.SetDesiredMembers(voters)
+	}
 }
 
 // storeReport records the report of a group's newest leader, and commits what follows from it.
@@ -108,6 +115,9 @@ func (l *leader) storeReport(record *pb.GroupRecord, report *pb.GroupReport) {
 	id := keyspace.GroupID(record.Id)
 	group := l.getGroup(id)
 	isNewLeader := l.getRecentReport(id).GetLeaderReplicaId() != report.LeaderReplicaId
+	if report.GroupTerm != group.report.GetGroupTerm() {
+		group.lastEarlierReplicaID = l.view.LastReplicaID()
+	}
 	group.report = report
 	group.reportedAt = l.now()
 	group.pushedRouteCount = 0
@@ -126,7 +136,7 @@ func (l *leader) storeReport(record *pb.GroupRecord, report *pb.GroupReport) {
 			planning.NewGroupStateCommand(id, pb.GroupRecord_ACTIVE))
 	}
 	for _, member := range record.Members {
-		if slices.Contains(report.RemovedReplicaIds, member.ReplicaId) {
+		if l.needsRenewal(group, member) {
 			l.proposeOnce(proposalKey{purpose: "renew replica after forced recovery", group: id, node: member.Name},
 				planning.NewReplaceCommand(member.Name, member.Name))
 		}
@@ -150,7 +160,13 @@ func hasOnlyDesiredVoters(record *pb.GroupRecord, report *pb.GroupReport) bool {
 		})
 }
 
-func listDesiredVoters(record *pb.GroupRecord) []*pb.Member {
+// listDesiredVoters returns nil until the group's report shows that no forced recovery has outdated record.
+func (l *leader) listDesiredVoters(record *pb.GroupRecord) []*pb.Member {
+	group := l.getGroup(keyspace.GroupID(record.Id))
+	needsRenewal := func(member *pb.Member) bool { return l.needsRenewal(group, member) }
+	if group.report == nil || l.hasUnknownVoter(group.report) || slices.ContainsFunc(record.Members, needsRenewal) {
+		return nil
+	}
 	if !isReplacing(record) {
 		return record.Members
 	}
@@ -180,7 +196,7 @@ func (l *leader) newDirective(record *pb.GroupRecord, routeVersion uint64) *pb.G
 		Group: record.Id, SchedulerTerm: l.term, SchedulerNonce: l.scheduler.Nonce(l.readClock()),
 		CatalogLeaderAddress: l.config.AdvertiseAddress,
 		BaseRouteVersion:     update.BaseVersion, RouteVersion: update.Version, Routes: snapshot.newRouteSet(update.Routes),
-		Members: listDesiredVoters(record), MembershipVersion: record.MembershipVersion,
+		Members: l.listDesiredVoters(record), MembershipVersion: record.MembershipVersion,
 		Settings: l.view.Settings(),
 	}
 	if member := l.findLeader(record); member != nil {

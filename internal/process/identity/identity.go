@@ -20,6 +20,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/durable"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/recovery"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -57,6 +58,11 @@ type Identity struct {
 	CatalogAddresses []string         `json:"catalog_addresses"`
 	// MemberHosts holds the host of each of a catalog node's Members by name.
 	MemberHosts map[string]string `json:"member_hosts,omitempty"`
+	// DirectoryID is drawn when the directory gets its replica. Holders has the other replicas by ID.
+	DirectoryID uint64                     `json:"directory_id,string,omitempty"`
+	Holders     map[uint64]recovery.Holder `json:"holders,omitempty"`
+	// RetiredReplicaID is the last replica that the directory has erased.
+	RetiredReplicaID uint64 `json:"retired_replica_id,omitempty"`
 }
 
 type envelope struct {
@@ -159,6 +165,9 @@ func (d *Directory) load() error {
 	}
 	contents, err := io.ReadAll(io.LimitReader(file, maxFileSize))
 	err = errors.Join(err, file.Close())
+	if errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("%w; if that repeats, empty the directory, and the node recovers from its group", err)
+	}
 	if err != nil {
 		return err
 	}

@@ -4,16 +4,19 @@
 //   - A directory that holds a replica starts and serves without the catalog.
 //   - A group is created only on the word of the catalog or of init. An empty directory otherwise joins
 //     as a suspect, and is restored from its group.
-//   - Data is erased only when the catalog says that the replica has left its group permanently.
+//   - Data is erased only when the catalog or its group says that the replica has left its group permanently.
 //   - A replica that fails, for example on corrupt files, is restarted within the process.
 package lifecycle
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
@@ -73,7 +76,6 @@ type Process[Replica any] struct {
 	// isSpare is true once the catalog has said that the process has no replica.
 	isSpare, isShuttingDown atomic.Bool
 	failureCount            atomic.Uint64
-	retiredReplicaID        uint64
 	firstStartID            uint64
 	// lastRegistrationError is the text of the last logged failure, or empty.
 	lastRegistrationError string
@@ -175,8 +177,12 @@ func (p *Process[Replica]) Describe() *pb.ProcessDescription {
 	description.LastIndex = status.LastIndex
 	description.Suspect = status.Suspect
 	description.LeaderReplicaId = status.LeaderID
+	description.VoterCount = uint32(status.VoterCount)
 	for _, member := range status.Members {
-		description.Members = append(description.Members, member.Member)
+		described := proto.CloneOf(member.Member)
+		// The log has a new address only once a leader has heard of it from the catalog.
+		described.Address = cmp.Or(stored.Holders[described.ReplicaId].Address, described.Address)
+		description.Members = append(description.Members, described)
 	}
 	return description
 }

@@ -81,9 +81,7 @@ func (p *Process[Replica]) applyAssignment(assignment *pb.NodeAssignment) error 
 			stored.ClusterID, assignment.GetClusterId())
 	}
 	if assignment.GetDiscard() {
-		p.config.Logger.Info("the replica has left its group, erasing its data",
-			"group", stored.Group, "replica_id", stored.ReplicaID)
-		p.stopReplica(p.discardReplica)
+		p.DiscardReplica()
 		return nil
 	}
 	stored.ClusterID = assignment.GetClusterId()
@@ -123,11 +121,13 @@ func (p *Process[Replica]) saveIdentity(stored identity.Identity) error {
 // crash leaves a process without a replica.
 func (p *Process[Replica]) JoinGroup(assignment *pb.NodeAssignment) error {
 	stored := p.Directory.Identity()
-	if stored.ReplicaID != 0 || assignment.GetReplicaId() <= p.retiredReplicaID || p.isShuttingDown.Load() {
+	if stored.ReplicaID != 0 || assignment.GetReplicaId() <= stored.RetiredReplicaID || p.isShuttingDown.Load() {
 		return nil
 	}
 	stored.ClusterID = assignment.GetClusterId()
 	stored.ReplicaID = assignment.GetReplicaId()
+	stored.DirectoryID = p.drawDirectoryID()
+	stored.Holders = nil
 	stored.Group = keyspace.GroupID(assignment.GetGroup())
 	stored.Members = assignment.GetMembers()
 	p.config.Logger.Info("joining a group", "cluster", fmt.Sprintf("%016x", stored.ClusterID),
@@ -148,20 +148,25 @@ func (p *Process[Replica]) JoinGroup(assignment *pb.NodeAssignment) error {
 	return nil
 }
 
-// HasErasedReplica reports whether the process has left a group since it started.
-func (p *Process[Replica]) HasErasedReplica() bool { return p.retiredReplicaID != 0 }
-
-// discardReplica makes the process a spare. The identity changes first, so a crash cannot leave a
-// replica with a part of its files.
-func (p *Process[Replica]) discardReplica() {
+// DiscardReplica stops and erases a replica that has left its group permanently.
+func (p *Process[Replica]) DiscardReplica() {
 	stored := p.Directory.Identity()
-	p.retiredReplicaID = stored.ReplicaID
+	p.config.Logger.Info("the replica has left its group, erasing its data",
+		"group", stored.Group, "replica_id", stored.ReplicaID)
+	p.stopReplica(p.eraseReplica)
+}
+
+// eraseReplica makes the process a spare. The files go first, because a full disk has no room for the new
+// identity. A crash in between leaves a damaged replica, which is discarded again.
+func (p *Process[Replica]) eraseReplica() {
+	stored := p.Directory.Identity()
+	stored.RetiredReplicaID = stored.ReplicaID
 	stored.ReplicaID = 0
 	stored.Group = 0
 	stored.Members = nil
-	err := p.Directory.Save(stored)
+	err := p.Directory.Erase(LogDirectory, p.role.StateDirectory)
 	if err == nil {
-		err = p.Directory.Erase(LogDirectory, p.role.StateDirectory)
+		err = p.Directory.Save(stored)
 	}
 	if err != nil {
 		p.config.Logger.Error("erasing the replica failed", "error", err)

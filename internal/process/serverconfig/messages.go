@@ -30,6 +30,7 @@ func (c *Config) NewRegistration(stored identity.Identity, replica *replication.
 	if replica != nil {
 		status := replica.Status()
 		request.Recovered = !status.Suspect
+		request.Superseded = status.Superseded
 		request.AppliedIndex = status.AppliedIndex
 		if status.Wait.NeedsOperator() {
 			request.WaitReason = status.Wait.Reason
@@ -59,6 +60,7 @@ func NewReplicaReports(status *replication.Status) (reports []*pb.ReplicaReport)
 	for _, member := range status.Members {
 		reports = append(reports, &pb.ReplicaReport{
 			ReplicaId: member.Member.GetReplicaId(), Learner: member.Member.GetLearner(),
+			Name: member.Member.GetName(), Address: member.Member.GetAddress(),
 			Reachable: member.Reachable, Stalled: member.Stalled, Suspect: member.Suspect, LagEntries: member.Lag,
 		})
 	}

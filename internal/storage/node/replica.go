@@ -72,7 +72,7 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 		Directory: n.process.Directory.Join(lifecycle.LogDirectory),
 		Group:     uint32(r.group), ReplicaID: r.id, Address: config.AdvertiseAddress, Members: stored.Members,
 		StateMachine: timedStore{r.store}, ApplyExecutor: r.applier, Observer: r, Source: r.data,
-		Logger: config.Logger, Limits: config.LogLimits,
+		Logger: config.Logger, Limits: config.LogLimits, Holders: n.process.NewHolderStore(),
 		Clock: n.clock, IsDiskImpaired: r.store.IsDiskFull, CountClientFrames: r.data.CountFrames,
 		GetStateSize: func() int64 { return int64(r.store.GetStats().LiveTableBytes) },
 	})

@@ -210,7 +210,7 @@ func (p *reporter) sendReport() {
 	status := p.replica.log.Status()
 	report := &pb.GroupReport{
 		Group: uint32(r.group), GroupTerm: p.fence.GroupTerm, LeaderReplicaId: r.id, Windows: p.windows,
-		Replicas: serverconfig.NewReplicaReports(status), RemovedReplicaIds: status.RemovedIDs,
+		Replicas: serverconfig.NewReplicaReports(status), RemovedReplicaIds: status.RemovedIDs, Forced: status.Forced,
 	}
 	report.MaxLatencyNanos = r.node.metrics.maxLatency.takeNanos()
 	r.handoff.FillReport(report)

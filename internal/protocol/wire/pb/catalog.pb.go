@@ -157,6 +157,7 @@ type CatalogCommand struct {
 	//	*CatalogCommand_SetNodeRemoved
 	//	*CatalogCommand_SetHostDrained
 	//	*CatalogCommand_ExpireHistory
+	//	*CatalogCommand_AdoptMembers
 	Action        isCatalogCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -339,6 +340,15 @@ func (x *CatalogCommand) GetExpireHistory() *ExpireHistory {
 	return nil
 }
 
+func (x *CatalogCommand) GetAdoptMembers() *AdoptMembers {
+	if x != nil {
+		if x, ok := x.Action.(*CatalogCommand_AdoptMembers); ok {
+			return x.AdoptMembers
+		}
+	}
+	return nil
+}
+
 type isCatalogCommand_Action interface {
 	isCatalogCommand_Action()
 }
@@ -400,6 +410,10 @@ type CatalogCommand_ExpireHistory struct {
 	ExpireHistory *ExpireHistory `protobuf:"bytes,32,opt,name=expire_history,json=expireHistory,proto3,oneof"`
 }
 
+type CatalogCommand_AdoptMembers struct {
+	AdoptMembers *AdoptMembers `protobuf:"bytes,40,opt,name=adopt_members,json=adoptMembers,proto3,oneof"`
+}
+
 func (*CatalogCommand_Initialize) isCatalogCommand_Action() {}
 
 func (*CatalogCommand_ChangeRoutes) isCatalogCommand_Action() {}
@@ -427,6 +441,8 @@ func (*CatalogCommand_SetNodeRemoved) isCatalogCommand_Action() {}
 func (*CatalogCommand_SetHostDrained) isCatalogCommand_Action() {}
 
 func (*CatalogCommand_ExpireHistory) isCatalogCommand_Action() {}
+
+func (*CatalogCommand_AdoptMembers) isCatalogCommand_Action() {}
 
 // Deletes the record of a spare and refuses its name from then on, or accepts the name again.
 type SetNodeRemoved struct {
@@ -2035,6 +2051,113 @@ func (x *FinishReplacement) GetMembershipVersion() uint64 {
 	return 0
 }
 
+// Makes a group's actual voters its members, after a forced recovery of the catalog has lost their
+// replacements. It needs cluster version 3.
+type AdoptMembers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Members       []*Member              `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdoptMembers) Reset() {
+	*x = AdoptMembers{}
+	mi := &file_catalog_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdoptMembers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdoptMembers) ProtoMessage() {}
+
+func (x *AdoptMembers) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdoptMembers.ProtoReflect.Descriptor instead.
+func (*AdoptMembers) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *AdoptMembers) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *AdoptMembers) GetMembers() []*Member {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+// The replica IDs from first to last.
+type ReplicaIDRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaIDRange) Reset() {
+	*x = ReplicaIDRange{}
+	mi := &file_catalog_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaIDRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaIDRange) ProtoMessage() {}
+
+func (x *ReplicaIDRange) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaIDRange.ProtoReflect.Descriptor instead.
+func (*ReplicaIDRange) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ReplicaIDRange) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *ReplicaIDRange) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // What a command did.
 type CommandResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2048,7 +2171,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_catalog_proto_msgTypes[24]
+	mi := &file_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2183,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[24]
+	mi := &file_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2196,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{24}
+	return file_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CommandResult) GetVersion() uint64 {
@@ -2103,7 +2226,7 @@ type VersionDelta struct {
 
 func (x *VersionDelta) Reset() {
 	*x = VersionDelta{}
-	mi := &file_catalog_proto_msgTypes[25]
+	mi := &file_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2115,7 +2238,7 @@ func (x *VersionDelta) String() string {
 func (*VersionDelta) ProtoMessage() {}
 
 func (x *VersionDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[25]
+	mi := &file_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2128,7 +2251,7 @@ func (x *VersionDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionDelta.ProtoReflect.Descriptor instead.
 func (*VersionDelta) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{25}
+	return file_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *VersionDelta) GetVersion() uint64 {
@@ -2173,7 +2296,7 @@ type RouteRecord struct {
 
 func (x *RouteRecord) Reset() {
 	*x = RouteRecord{}
-	mi := &file_catalog_proto_msgTypes[26]
+	mi := &file_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2185,7 +2308,7 @@ func (x *RouteRecord) String() string {
 func (*RouteRecord) ProtoMessage() {}
 
 func (x *RouteRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[26]
+	mi := &file_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2198,7 +2321,7 @@ func (x *RouteRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteRecord.ProtoReflect.Descriptor instead.
 func (*RouteRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{26}
+	return file_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RouteRecord) GetRoute() *Route {
@@ -2253,7 +2376,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_catalog_proto_msgTypes[27]
+	mi := &file_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2265,7 +2388,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[27]
+	mi := &file_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,7 +2401,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{27}
+	return file_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RequestRecord) GetRequestId() uint64 {
@@ -2308,7 +2431,7 @@ type CatalogCheckpoint struct {
 
 func (x *CatalogCheckpoint) Reset() {
 	*x = CatalogCheckpoint{}
-	mi := &file_catalog_proto_msgTypes[28]
+	mi := &file_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2443,7 @@ func (x *CatalogCheckpoint) String() string {
 func (*CatalogCheckpoint) ProtoMessage() {}
 
 func (x *CatalogCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[28]
+	mi := &file_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2456,7 @@ func (x *CatalogCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogCheckpoint.ProtoReflect.Descriptor instead.
 func (*CatalogCheckpoint) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{28}
+	return file_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CatalogCheckpoint) GetIndex() uint64 {
@@ -2387,13 +2510,17 @@ type CatalogImage struct {
 	SupersededHandoffs []*RouteRecord `protobuf:"bytes,17,rep,name=superseded_handoffs,json=supersededHandoffs,proto3" json:"superseded_handoffs,omitempty"`
 	RemovedNodes       []string       `protobuf:"bytes,30,rep,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
 	DrainedHosts       []string       `protobuf:"bytes,31,rep,name=drained_hosts,json=drainedHosts,proto3" json:"drained_hosts,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From cluster version 3: the term of the last command, and the effects of forced recoveries.
+	Term              uint64            `protobuf:"varint,40,opt,name=term,proto3" json:"term,omitempty"`
+	MinNextVersion    uint64            `protobuf:"varint,41,opt,name=min_next_version,json=minNextVersion,proto3" json:"min_next_version,omitempty"`
+	SkippedReplicaIds []*ReplicaIDRange `protobuf:"bytes,42,rep,name=skipped_replica_ids,json=skippedReplicaIds,proto3" json:"skipped_replica_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CatalogImage) Reset() {
 	*x = CatalogImage{}
-	mi := &file_catalog_proto_msgTypes[29]
+	mi := &file_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2405,7 +2532,7 @@ func (x *CatalogImage) String() string {
 func (*CatalogImage) ProtoMessage() {}
 
 func (x *CatalogImage) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[29]
+	mi := &file_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2418,7 +2545,7 @@ func (x *CatalogImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogImage.ProtoReflect.Descriptor instead.
 func (*CatalogImage) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{29}
+	return file_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CatalogImage) GetClusterId() uint64 {
@@ -2554,11 +2681,32 @@ func (x *CatalogImage) GetDrainedHosts() []string {
 	return nil
 }
 
+func (x *CatalogImage) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *CatalogImage) GetMinNextVersion() uint64 {
+	if x != nil {
+		return x.MinNextVersion
+	}
+	return 0
+}
+
+func (x *CatalogImage) GetSkippedReplicaIds() []*ReplicaIDRange {
+	if x != nil {
+		return x.SkippedReplicaIds
+	}
+	return nil
+}
+
 var File_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\rcatalog.proto\x12\vhollowbrook\x1a\froutes.proto\"\x81\b\n" +
+	"\rcatalog.proto\x12\vhollowbrook\x1a\froutes.proto\"\xc3\b\n" +
 	"\x0eCatalogCommand\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
@@ -2580,7 +2728,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\x0fupdate_liveness\x18\x0e \x01(\v2\x1b.hollowbrook.UpdateLivenessH\x00R\x0eupdateLiveness\x12G\n" +
 	"\x10set_node_removed\x18\x1e \x01(\v2\x1b.hollowbrook.SetNodeRemovedH\x00R\x0esetNodeRemoved\x12G\n" +
 	"\x10set_host_drained\x18\x1f \x01(\v2\x1b.hollowbrook.SetHostDrainedH\x00R\x0esetHostDrained\x12C\n" +
-	"\x0eexpire_history\x18  \x01(\v2\x1a.hollowbrook.ExpireHistoryH\x00R\rexpireHistoryB\b\n" +
+	"\x0eexpire_history\x18  \x01(\v2\x1a.hollowbrook.ExpireHistoryH\x00R\rexpireHistory\x12@\n" +
+	"\radopt_members\x18( \x01(\v2\x19.hollowbrook.AdoptMembersH\x00R\fadoptMembersB\b\n" +
 	"\x06action\">\n" +
 	"\x0eSetNodeRemoved\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -2724,7 +2873,13 @@ const file_catalog_proto_rawDesc = "" +
 	"\x05spare\x18\x02 \x01(\tR\x05spare\"X\n" +
 	"\x11FinishReplacement\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12-\n" +
-	"\x12membership_version\x18\x02 \x01(\x04R\x11membershipVersion\"A\n" +
+	"\x12membership_version\x18\x02 \x01(\x04R\x11membershipVersion\"S\n" +
+	"\fAdoptMembers\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12-\n" +
+	"\amembers\x18\x02 \x03(\v2\x13.hollowbrook.MemberR\amembers\":\n" +
+	"\x0eReplicaIDRange\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"A\n" +
 	"\rCommandResult\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\"\x97\x01\n" +
@@ -2752,7 +2907,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x03 \x01(\fR\n" +
 	"membership\x12/\n" +
-	"\x05image\x18\x04 \x01(\v2\x19.hollowbrook.CatalogImageR\x05image\"\xdd\a\n" +
+	"\x05image\x18\x04 \x01(\v2\x19.hollowbrook.CatalogImageR\x05image\"\xe8\b\n" +
 	"\fCatalogImage\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x128\n" +
@@ -2775,7 +2930,10 @@ const file_catalog_proto_rawDesc = "" +
 	"\brequests\x18\x10 \x03(\v2\x1a.hollowbrook.RequestRecordR\brequests\x12I\n" +
 	"\x13superseded_handoffs\x18\x11 \x03(\v2\x18.hollowbrook.RouteRecordR\x12supersededHandoffs\x12#\n" +
 	"\rremoved_nodes\x18\x1e \x03(\tR\fremovedNodes\x12#\n" +
-	"\rdrained_hosts\x18\x1f \x03(\tR\fdrainedHosts\x1aE\n" +
+	"\rdrained_hosts\x18\x1f \x03(\tR\fdrainedHosts\x12\x12\n" +
+	"\x04term\x18( \x01(\x04R\x04term\x12(\n" +
+	"\x10min_next_version\x18) \x01(\x04R\x0eminNextVersion\x12K\n" +
+	"\x13skipped_replica_ids\x18* \x03(\v2\x1b.hollowbrook.ReplicaIDRangeR\x11skippedReplicaIds\x1aE\n" +
 	"\x17GroupRouteVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
@@ -2793,7 +2951,7 @@ func file_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_catalog_proto_goTypes = []any{
 	(HandoffUpdate_Kind)(0),   // 0: hollowbrook.HandoffUpdate.Kind
 	(GroupRecord_State)(0),    // 1: hollowbrook.GroupRecord.State
@@ -2821,16 +2979,18 @@ var file_catalog_proto_goTypes = []any{
 	(*SetGroupState)(nil),     // 23: hollowbrook.SetGroupState
 	(*ReplaceMember)(nil),     // 24: hollowbrook.ReplaceMember
 	(*FinishReplacement)(nil), // 25: hollowbrook.FinishReplacement
-	(*CommandResult)(nil),     // 26: hollowbrook.CommandResult
-	(*VersionDelta)(nil),      // 27: hollowbrook.VersionDelta
-	(*RouteRecord)(nil),       // 28: hollowbrook.RouteRecord
-	(*RequestRecord)(nil),     // 29: hollowbrook.RequestRecord
-	(*CatalogCheckpoint)(nil), // 30: hollowbrook.CatalogCheckpoint
-	(*CatalogImage)(nil),      // 31: hollowbrook.CatalogImage
-	nil,                       // 32: hollowbrook.CatalogImage.GroupRouteVersionsEntry
-	(*Span)(nil),              // 33: hollowbrook.Span
-	(*Route)(nil),             // 34: hollowbrook.Route
-	(*Member)(nil),            // 35: hollowbrook.Member
+	(*AdoptMembers)(nil),      // 26: hollowbrook.AdoptMembers
+	(*ReplicaIDRange)(nil),    // 27: hollowbrook.ReplicaIDRange
+	(*CommandResult)(nil),     // 28: hollowbrook.CommandResult
+	(*VersionDelta)(nil),      // 29: hollowbrook.VersionDelta
+	(*RouteRecord)(nil),       // 30: hollowbrook.RouteRecord
+	(*RequestRecord)(nil),     // 31: hollowbrook.RequestRecord
+	(*CatalogCheckpoint)(nil), // 32: hollowbrook.CatalogCheckpoint
+	(*CatalogImage)(nil),      // 33: hollowbrook.CatalogImage
+	nil,                       // 34: hollowbrook.CatalogImage.GroupRouteVersionsEntry
+	(*Span)(nil),              // 35: hollowbrook.Span
+	(*Route)(nil),             // 36: hollowbrook.Route
+	(*Member)(nil),            // 37: hollowbrook.Member
 }
 var file_catalog_proto_depIdxs = []int32{
 	7,  // 0: hollowbrook.CatalogCommand.initialize:type_name -> hollowbrook.InitializeCatalog
@@ -2846,45 +3006,48 @@ var file_catalog_proto_depIdxs = []int32{
 	3,  // 10: hollowbrook.CatalogCommand.set_node_removed:type_name -> hollowbrook.SetNodeRemoved
 	4,  // 11: hollowbrook.CatalogCommand.set_host_drained:type_name -> hollowbrook.SetHostDrained
 	5,  // 12: hollowbrook.CatalogCommand.expire_history:type_name -> hollowbrook.ExpireHistory
-	8,  // 13: hollowbrook.InitializeCatalog.settings:type_name -> hollowbrook.ClusterSettings
-	19, // 14: hollowbrook.InitializeCatalog.nodes:type_name -> hollowbrook.NodeRecord
-	11, // 15: hollowbrook.ChangeRoutes.changes:type_name -> hollowbrook.RouteChange
-	17, // 16: hollowbrook.ChangeRoutes.skips:type_name -> hollowbrook.DecisionRecord
-	14, // 17: hollowbrook.ChangeRoutes.pins:type_name -> hollowbrook.PinSpan
-	12, // 18: hollowbrook.RouteChange.replaced:type_name -> hollowbrook.RouteReference
-	13, // 19: hollowbrook.RouteChange.pieces:type_name -> hollowbrook.RoutePiece
-	17, // 20: hollowbrook.RouteChange.decision:type_name -> hollowbrook.DecisionRecord
-	33, // 21: hollowbrook.PinSpan.span:type_name -> hollowbrook.Span
-	16, // 22: hollowbrook.UpdateHandoffs.updates:type_name -> hollowbrook.HandoffUpdate
-	0,  // 23: hollowbrook.HandoffUpdate.kind:type_name -> hollowbrook.HandoffUpdate.Kind
-	12, // 24: hollowbrook.HandoffUpdate.route:type_name -> hollowbrook.RouteReference
-	18, // 25: hollowbrook.DecisionRecord.evidence:type_name -> hollowbrook.EvidenceReference
-	33, // 26: hollowbrook.DecisionRecord.span:type_name -> hollowbrook.Span
-	34, // 27: hollowbrook.DecisionRecord.pieces:type_name -> hollowbrook.Route
-	1,  // 28: hollowbrook.GroupRecord.state:type_name -> hollowbrook.GroupRecord.State
-	35, // 29: hollowbrook.GroupRecord.members:type_name -> hollowbrook.Member
-	35, // 30: hollowbrook.GroupRecord.departing:type_name -> hollowbrook.Member
-	22, // 31: hollowbrook.CreateGroups.groups:type_name -> hollowbrook.NodeNames
-	1,  // 32: hollowbrook.SetGroupState.state:type_name -> hollowbrook.GroupRecord.State
-	34, // 33: hollowbrook.VersionDelta.before:type_name -> hollowbrook.Route
-	34, // 34: hollowbrook.VersionDelta.after:type_name -> hollowbrook.Route
-	34, // 35: hollowbrook.RouteRecord.route:type_name -> hollowbrook.Route
-	26, // 36: hollowbrook.RequestRecord.result:type_name -> hollowbrook.CommandResult
-	31, // 37: hollowbrook.CatalogCheckpoint.image:type_name -> hollowbrook.CatalogImage
-	8,  // 38: hollowbrook.CatalogImage.settings:type_name -> hollowbrook.ClusterSettings
-	19, // 39: hollowbrook.CatalogImage.nodes:type_name -> hollowbrook.NodeRecord
-	20, // 40: hollowbrook.CatalogImage.groups:type_name -> hollowbrook.GroupRecord
-	32, // 41: hollowbrook.CatalogImage.group_route_versions:type_name -> hollowbrook.CatalogImage.GroupRouteVersionsEntry
-	28, // 42: hollowbrook.CatalogImage.routes:type_name -> hollowbrook.RouteRecord
-	27, // 43: hollowbrook.CatalogImage.history:type_name -> hollowbrook.VersionDelta
-	17, // 44: hollowbrook.CatalogImage.decisions:type_name -> hollowbrook.DecisionRecord
-	29, // 45: hollowbrook.CatalogImage.requests:type_name -> hollowbrook.RequestRecord
-	28, // 46: hollowbrook.CatalogImage.superseded_handoffs:type_name -> hollowbrook.RouteRecord
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	26, // 13: hollowbrook.CatalogCommand.adopt_members:type_name -> hollowbrook.AdoptMembers
+	8,  // 14: hollowbrook.InitializeCatalog.settings:type_name -> hollowbrook.ClusterSettings
+	19, // 15: hollowbrook.InitializeCatalog.nodes:type_name -> hollowbrook.NodeRecord
+	11, // 16: hollowbrook.ChangeRoutes.changes:type_name -> hollowbrook.RouteChange
+	17, // 17: hollowbrook.ChangeRoutes.skips:type_name -> hollowbrook.DecisionRecord
+	14, // 18: hollowbrook.ChangeRoutes.pins:type_name -> hollowbrook.PinSpan
+	12, // 19: hollowbrook.RouteChange.replaced:type_name -> hollowbrook.RouteReference
+	13, // 20: hollowbrook.RouteChange.pieces:type_name -> hollowbrook.RoutePiece
+	17, // 21: hollowbrook.RouteChange.decision:type_name -> hollowbrook.DecisionRecord
+	35, // 22: hollowbrook.PinSpan.span:type_name -> hollowbrook.Span
+	16, // 23: hollowbrook.UpdateHandoffs.updates:type_name -> hollowbrook.HandoffUpdate
+	0,  // 24: hollowbrook.HandoffUpdate.kind:type_name -> hollowbrook.HandoffUpdate.Kind
+	12, // 25: hollowbrook.HandoffUpdate.route:type_name -> hollowbrook.RouteReference
+	18, // 26: hollowbrook.DecisionRecord.evidence:type_name -> hollowbrook.EvidenceReference
+	35, // 27: hollowbrook.DecisionRecord.span:type_name -> hollowbrook.Span
+	36, // 28: hollowbrook.DecisionRecord.pieces:type_name -> hollowbrook.Route
+	1,  // 29: hollowbrook.GroupRecord.state:type_name -> hollowbrook.GroupRecord.State
+	37, // 30: hollowbrook.GroupRecord.members:type_name -> hollowbrook.Member
+	37, // 31: hollowbrook.GroupRecord.departing:type_name -> hollowbrook.Member
+	22, // 32: hollowbrook.CreateGroups.groups:type_name -> hollowbrook.NodeNames
+	1,  // 33: hollowbrook.SetGroupState.state:type_name -> hollowbrook.GroupRecord.State
+	37, // 34: hollowbrook.AdoptMembers.members:type_name -> hollowbrook.Member
+	36, // 35: hollowbrook.VersionDelta.before:type_name -> hollowbrook.Route
+	36, // 36: hollowbrook.VersionDelta.after:type_name -> hollowbrook.Route
+	36, // 37: hollowbrook.RouteRecord.route:type_name -> hollowbrook.Route
+	28, // 38: hollowbrook.RequestRecord.result:type_name -> hollowbrook.CommandResult
+	33, // 39: hollowbrook.CatalogCheckpoint.image:type_name -> hollowbrook.CatalogImage
+	8,  // 40: hollowbrook.CatalogImage.settings:type_name -> hollowbrook.ClusterSettings
+	19, // 41: hollowbrook.CatalogImage.nodes:type_name -> hollowbrook.NodeRecord
+	20, // 42: hollowbrook.CatalogImage.groups:type_name -> hollowbrook.GroupRecord
+	34, // 43: hollowbrook.CatalogImage.group_route_versions:type_name -> hollowbrook.CatalogImage.GroupRouteVersionsEntry
+	30, // 44: hollowbrook.CatalogImage.routes:type_name -> hollowbrook.RouteRecord
+	29, // 45: hollowbrook.CatalogImage.history:type_name -> hollowbrook.VersionDelta
+	17, // 46: hollowbrook.CatalogImage.decisions:type_name -> hollowbrook.DecisionRecord
+	31, // 47: hollowbrook.CatalogImage.requests:type_name -> hollowbrook.RequestRecord
+	30, // 48: hollowbrook.CatalogImage.superseded_handoffs:type_name -> hollowbrook.RouteRecord
+	27, // 49: hollowbrook.CatalogImage.skipped_replica_ids:type_name -> hollowbrook.ReplicaIDRange
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -2908,6 +3071,7 @@ func file_catalog_proto_init() {
 		(*CatalogCommand_SetNodeRemoved)(nil),
 		(*CatalogCommand_SetHostDrained)(nil),
 		(*CatalogCommand_ExpireHistory)(nil),
+		(*CatalogCommand_AdoptMembers)(nil),
 	}
 	file_catalog_proto_msgTypes[7].OneofWrappers = []any{}
 	file_catalog_proto_msgTypes[15].OneofWrappers = []any{}
@@ -2917,7 +3081,7 @@ func file_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

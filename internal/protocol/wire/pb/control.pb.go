@@ -268,7 +268,9 @@ type RegisterNodeRequest struct {
 	// Changes with each start of the process, and each failure of its replica.
 	StartId uint64 `protobuf:"fixed64,40,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
 	// Set while the replica's group has no leader until a member returns or an operator acts.
-	WaitReason    string `protobuf:"bytes,41,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
+	WaitReason string `protobuf:"bytes,41,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
+	// The group refuses the replica, because another data directory runs its ID.
+	Superseded    bool `protobuf:"varint,42,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -385,6 +387,13 @@ func (x *RegisterNodeRequest) GetWaitReason() string {
 		return x.WaitReason
 	}
 	return ""
+}
+
+func (x *RegisterNodeRequest) GetSuperseded() bool {
+	if x != nil {
+		return x.Superseded
+	}
+	return false
 }
 
 // The reply to RegisterNodeRequest.
@@ -533,8 +542,10 @@ type GroupReport struct {
 	RemovedReplicaIds []uint64 `protobuf:"varint,8,rep,packed,name=removed_replica_ids,json=removedReplicaIds,proto3" json:"removed_replica_ids,omitempty"`
 	// The longest time that an operation took since the last report.
 	MaxLatencyNanos int64 `protobuf:"varint,60,opt,name=max_latency_nanos,json=maxLatencyNanos,proto3" json:"max_latency_nanos,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in Membership.
+	Forced        bool `protobuf:"varint,40,opt,name=forced,proto3" json:"forced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupReport) Reset() {
@@ -630,6 +641,13 @@ func (x *GroupReport) GetMaxLatencyNanos() int64 {
 	return 0
 }
 
+func (x *GroupReport) GetForced() bool {
+	if x != nil {
+		return x.Forced
+	}
+	return false
+}
+
 type HandoffReport struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -709,7 +727,9 @@ type ReplicaReport struct {
 	// The number of committed entries that the replica lacks.
 	LagEntries uint64 `protobuf:"varint,5,opt,name=lag_entries,json=lagEntries,proto3" json:"lag_entries,omitempty"`
 	// The replica's log or state machine makes no progress.
-	Stalled       bool `protobuf:"varint,6,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Stalled       bool   `protobuf:"varint,6,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Name          string `protobuf:"bytes,7,opt,name=name,proto3" json:"name,omitempty"`
+	Address       string `protobuf:"bytes,8,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -784,6 +804,20 @@ func (x *ReplicaReport) GetStalled() bool {
 		return x.Stalled
 	}
 	return false
+}
+
+func (x *ReplicaReport) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ReplicaReport) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
 }
 
 // What the catalog's leader expects of a group. Directives may arrive late, twice or out of order.
@@ -1055,7 +1089,9 @@ type ProcessDescription struct {
 	// Catalog nodes only: a random number drawn at each start.
 	Incarnation uint64 `protobuf:"fixed64,11,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Set by a catalog node that created the catalog group since it started.
-	Bootstrap     *CatalogBootstrap `protobuf:"bytes,12,opt,name=bootstrap,proto3" json:"bootstrap,omitempty"`
+	Bootstrap *CatalogBootstrap `protobuf:"bytes,12,opt,name=bootstrap,proto3" json:"bootstrap,omitempty"`
+	// The number of members that vote.
+	VoterCount    uint32 `protobuf:"varint,40,opt,name=voter_count,json=voterCount,proto3" json:"voter_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1172,6 +1208,13 @@ func (x *ProcessDescription) GetBootstrap() *CatalogBootstrap {
 		return x.Bootstrap
 	}
 	return nil
+}
+
+func (x *ProcessDescription) GetVoterCount() uint32 {
+	if x != nil {
+		return x.VoterCount
+	}
+	return 0
 }
 
 // Creates the catalog group. Only the listed incarnations may create it, so a process that restarts
@@ -1406,7 +1449,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x125\n" +
 	"\fextra_routes\x18\x05 \x03(\v2\x12.hollowbrook.RouteR\vextraRoutes\x12+\n" +
-	"\x11gateway_addresses\x182 \x03(\tR\x10gatewayAddresses\"\xe1\x03\n" +
+	"\x11gateway_addresses\x182 \x03(\tR\x10gatewayAddresses\"\x81\x04\n" +
 	"\x13RegisterNodeRequest\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x17.hollowbrook.NodeRecordR\x04node\x12\x1d\n" +
 	"\n" +
@@ -1422,7 +1465,10 @@ const file_control_proto_rawDesc = "" +
 	"\x19certificate_expires_at_ms\x18\x1f \x01(\x03R\x16certificateExpiresAtMs\x12\x19\n" +
 	"\bstart_id\x18( \x01(\x06R\astartId\x12\x1f\n" +
 	"\vwait_reason\x18) \x01(\tR\n" +
-	"waitReason\"\xde\x03\n" +
+	"waitReason\x12\x1e\n" +
+	"\n" +
+	"superseded\x18* \x01(\bR\n" +
+	"superseded\"\xde\x03\n" +
 	"\x0eNodeAssignment\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +
@@ -1439,7 +1485,7 @@ const file_control_proto_rawDesc = "" +
 	"\fmember_hosts\x18( \x03(\v2,.hollowbrook.NodeAssignment.MemberHostsEntryR\vmemberHosts\x1a>\n" +
 	"\x10MemberHostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x92\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xaa\x03\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1450,7 +1496,8 @@ const file_control_proto_rawDesc = "" +
 	"\breplicas\x18\x06 \x03(\v2\x1a.hollowbrook.ReplicaReportR\breplicas\x121\n" +
 	"\awindows\x18\a \x03(\v2\x17.hollowbrook.LoadWindowR\awindows\x12.\n" +
 	"\x13removed_replica_ids\x18\b \x03(\x04R\x11removedReplicaIds\x12*\n" +
-	"\x11max_latency_nanos\x18< \x01(\x03R\x0fmaxLatencyNanos\"\xa9\x02\n" +
+	"\x11max_latency_nanos\x18< \x01(\x03R\x0fmaxLatencyNanos\x12\x16\n" +
+	"\x06forced\x18( \x01(\bR\x06forced\"\xa9\x02\n" +
 	"\rHandoffReport\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1465,7 +1512,7 @@ const file_control_proto_rawDesc = "" +
 	"\bACQUIRED\x10\x03\x12\f\n" +
 	"\bIMPORTED\x10\x04\x12\v\n" +
 	"\aDELETED\x10\x05\x12\r\n" +
-	"\tCANCELLED\x10\x06\"\xbb\x01\n" +
+	"\tCANCELLED\x10\x06\"\xe9\x01\n" +
 	"\rReplicaReport\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x18\n" +
@@ -1474,7 +1521,9 @@ const file_control_proto_rawDesc = "" +
 	"\asuspect\x18\x04 \x01(\bR\asuspect\x12\x1f\n" +
 	"\vlag_entries\x18\x05 \x01(\x04R\n" +
 	"lagEntries\x12\x18\n" +
-	"\astalled\x18\x06 \x01(\bR\astalled\"\xc7\x05\n" +
+	"\astalled\x18\x06 \x01(\bR\astalled\x12\x12\n" +
+	"\x04name\x18\a \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\b \x01(\tR\aaddress\"\xc7\x05\n" +
 	"\x0eGroupDirective\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12%\n" +
 	"\x0escheduler_term\x18\x02 \x01(\x04R\rschedulerTerm\x12'\n" +
@@ -1495,7 +1544,7 @@ const file_control_proto_rawDesc = "" +
 	"\bsettings\x18\x1e \x01(\v2\x1c.hollowbrook.ClusterSettingsR\bsettings\x12*\n" +
 	"\x11host_leader_count\x18P \x01(\rR\x0fhostLeaderCount\"\x15\n" +
 	"\x13DirectGroupResponse\"\x18\n" +
-	"\x16DescribeProcessRequest\"\xb9\x03\n" +
+	"\x16DescribeProcessRequest\"\xda\x03\n" +
 	"\x12ProcessDescription\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x17.hollowbrook.NodeRecordR\x04node\x12\x1d\n" +
 	"\n" +
@@ -1512,7 +1561,9 @@ const file_control_proto_rawDesc = "" +
 	"\amembers\x18\n" +
 	" \x03(\v2\x13.hollowbrook.MemberR\amembers\x12 \n" +
 	"\vincarnation\x18\v \x01(\x06R\vincarnation\x12;\n" +
-	"\tbootstrap\x18\f \x01(\v2\x1d.hollowbrook.CatalogBootstrapR\tbootstrap\"v\n" +
+	"\tbootstrap\x18\f \x01(\v2\x1d.hollowbrook.CatalogBootstrapR\tbootstrap\x12\x1f\n" +
+	"\vvoter_count\x18( \x01(\rR\n" +
+	"voterCount\"v\n" +
 	"\x10CatalogBootstrap\x12>\n" +
 	"\n" +
 	"initialize\x18\x01 \x01(\v2\x1e.hollowbrook.InitializeCatalogR\n" +

@@ -21,6 +21,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type PeerReport_Admission int32
+
+const (
+	PeerReport_ADMITTED PeerReport_Admission = 0
+	// The querying process must repeat its query.
+	PeerReport_PENDING PeerReport_Admission = 1
+	// Another data directory runs its replica ID.
+	PeerReport_REFUSED PeerReport_Admission = 2
+)
+
+// Enum value maps for PeerReport_Admission.
+var (
+	PeerReport_Admission_name = map[int32]string{
+		0: "ADMITTED",
+		1: "PENDING",
+		2: "REFUSED",
+	}
+	PeerReport_Admission_value = map[string]int32{
+		"ADMITTED": 0,
+		"PENDING":  1,
+		"REFUSED":  2,
+	}
+)
+
+func (x PeerReport_Admission) Enum() *PeerReport_Admission {
+	p := new(PeerReport_Admission)
+	*p = x
+	return p
+}
+
+func (x PeerReport_Admission) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PeerReport_Admission) Descriptor() protoreflect.EnumDescriptor {
+	return file_replication_proto_enumTypes[0].Descriptor()
+}
+
+func (PeerReport_Admission) Type() protoreflect.EnumType {
+	return &file_replication_proto_enumTypes[0]
+}
+
+func (x PeerReport_Admission) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PeerReport_Admission.Descriptor instead.
+func (PeerReport_Admission) EnumDescriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{1, 0}
+}
+
 // The configuration of a Raft group. Each configuration entry holds a complete one.
 type Membership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -151,7 +202,11 @@ type PeerReport struct {
 	Joined bool `protobuf:"varint,7,opt,name=joined,proto3" json:"joined,omitempty"`
 	Leader bool `protobuf:"varint,8,opt,name=leader,proto3" json:"leader,omitempty"`
 	// The newest configuration that the replica knows to be committed. Only in replies.
-	Membership    *Membership `protobuf:"bytes,9,opt,name=membership,proto3" json:"membership,omitempty"`
+	Membership *Membership `protobuf:"bytes,9,opt,name=membership,proto3" json:"membership,omitempty"`
+	// With address, the recovery.Holder that runs the sender's replica ID. Release 0.1.0 sends 0.
+	DirectoryId uint64 `protobuf:"fixed64,10,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	// Only in replies.
+	Admission     PeerReport_Admission `protobuf:"varint,11,opt,name=admission,proto3,enum=hollowbrook.PeerReport_Admission" json:"admission,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,6 +302,20 @@ func (x *PeerReport) GetMembership() *Membership {
 		return x.Membership
 	}
 	return nil
+}
+
+func (x *PeerReport) GetDirectoryId() uint64 {
+	if x != nil {
+		return x.DirectoryId
+	}
+	return 0
+}
+
+func (x *PeerReport) GetAdmission() PeerReport_Admission {
+	if x != nil {
+		return x.Admission
+	}
+	return PeerReport_ADMITTED
 }
 
 // One frame of a snapshot connection. The receiver acknowledges each.
@@ -353,7 +422,7 @@ const file_replication_proto_rawDesc = "" +
 	"removedIds\x12\x16\n" +
 	"\x06forced\x18\b \x01(\bR\x06forced\x12\x1d\n" +
 	"\n" +
-	"demoted_id\x18\t \x01(\x04R\tdemotedId\"\x95\x02\n" +
+	"demoted_id\x18\t \x01(\x04R\tdemotedId\"\xae\x03\n" +
 	"\n" +
 	"PeerReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x18\n" +
@@ -369,7 +438,14 @@ const file_replication_proto_rawDesc = "" +
 	"\x06leader\x18\b \x01(\bR\x06leader\x127\n" +
 	"\n" +
 	"membership\x18\t \x01(\v2\x17.hollowbrook.MembershipR\n" +
-	"membership\"\x9d\x01\n" +
+	"membership\x12!\n" +
+	"\fdirectory_id\x18\n" +
+	" \x01(\x06R\vdirectoryId\x12?\n" +
+	"\tadmission\x18\v \x01(\x0e2!.hollowbrook.PeerReport.AdmissionR\tadmission\"3\n" +
+	"\tAdmission\x12\f\n" +
+	"\bADMITTED\x10\x00\x12\v\n" +
+	"\aPENDING\x10\x01\x12\v\n" +
+	"\aREFUSED\x10\x02\"\x9d\x01\n" +
 	"\rSnapshotChunk\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1e\n" +
@@ -392,21 +468,24 @@ func file_replication_proto_rawDescGZIP() []byte {
 	return file_replication_proto_rawDescData
 }
 
+var file_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_replication_proto_goTypes = []any{
-	(*Membership)(nil),    // 0: hollowbrook.Membership
-	(*PeerReport)(nil),    // 1: hollowbrook.PeerReport
-	(*SnapshotChunk)(nil), // 2: hollowbrook.SnapshotChunk
-	(*Member)(nil),        // 3: hollowbrook.Member
+	(PeerReport_Admission)(0), // 0: hollowbrook.PeerReport.Admission
+	(*Membership)(nil),        // 1: hollowbrook.Membership
+	(*PeerReport)(nil),        // 2: hollowbrook.PeerReport
+	(*SnapshotChunk)(nil),     // 3: hollowbrook.SnapshotChunk
+	(*Member)(nil),            // 4: hollowbrook.Member
 }
 var file_replication_proto_depIdxs = []int32{
-	3, // 0: hollowbrook.Membership.members:type_name -> hollowbrook.Member
-	0, // 1: hollowbrook.PeerReport.membership:type_name -> hollowbrook.Membership
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 0: hollowbrook.Membership.members:type_name -> hollowbrook.Member
+	1, // 1: hollowbrook.PeerReport.membership:type_name -> hollowbrook.Membership
+	0, // 2: hollowbrook.PeerReport.admission:type_name -> hollowbrook.PeerReport.Admission
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -420,13 +499,14 @@ func file_replication_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_replication_proto_goTypes,
 		DependencyIndexes: file_replication_proto_depIdxs,
+		EnumInfos:         file_replication_proto_enumTypes,
 		MessageInfos:      file_replication_proto_msgTypes,
 	}.Build()
 	File_replication_proto = out.File

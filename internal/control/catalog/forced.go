@@ -1,0 +1,97 @@
+package catalog
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+func (v *View) detectsForcedRecovery() bool {
+	return v.settings.GetClusterVersion() >= version.Cluster3
+}
+
+// skipLostIDs raises every counter, if entryTerm shows a forced recovery, above all that the lost entries can have
+// issued. The bounds follow the time, which grows faster than any counter. A fixed step would give two recoveries
+// from equally old disks the same IDs.
+func (s *State) skipLostIDs(entryTerm uint64) {
+	if !s.detectsForcedRecovery() || s.term == 0 || entryTerm < s.term+statemachine.ForcedTermGap {
+		return
+	}
+	timeMs := uint64(s.timeMs)
+	skipped := &pb.ReplicaIDRange{First: s.lastReplicaID + 1, Last: max(s.lastReplicaID, timeMs)}
+	s.skippedReplicaIDs = append(slices.Clone(s.skippedReplicaIDs), skipped)
+	s.lastReplicaID = skipped.Last
+	s.lastGroupID = max(s.lastGroupID, keyspace.GroupID(timeMs/1000))
+	s.lastRouteID = max(s.lastRouteID, keyspace.RouteID(timeMs*1000))
+	if s.version > 0 { // The first version is the same in every history.
+		s.minNextVersion = timeMs
+	}
+	for _, record := range s.ListAllGroups() {
+		record = proto.CloneOf(record)
+		record.MembershipVersion = max(record.MembershipVersion, timeMs)
+		s.storeGroup(record)
+	}
+}
+
+func (v *View) getNextVersion() uint64 { return max(v.version+1, v.minNextVersion) }
+
+// MayLackVersions reports whether no version has been committed since a forced recovery.
+func (v *View) MayLackVersions() bool { return v.version < v.minNextVersion }
+
+// LastReplicaID returns the highest replica ID that may have been issued.
+func (v *View) LastReplicaID() uint64 { return v.lastReplicaID }
+
+// IsReplicaSkipped reports whether only an entry that a forced recovery has lost can have issued replicaID.
+func (v *View) IsReplicaSkipped(replicaID uint64) bool { return v.findSkippedRange(replicaID) >= 0 }
+
+func (v *View) findSkippedRange(replicaID uint64) int {
+	return slices.IndexFunc(v.skippedReplicaIDs, func(skipped *pb.ReplicaIDRange) bool {
+		return skipped.First <= replicaID && replicaID <= skipped.Last
+	})
+}
+
+// CheckAdoption returns an error unless command names a whole storage group, on nodes of no other group.
+func (v *View) CheckAdoption(command *pb.AdoptMembers) error {
+	id := keyspace.GroupID(command.GetGroup())
+	if id == keyspace.CatalogGroup || v.GetGroup(id) == nil || len(command.Members) != GroupSize {
+		return Errorf(ErrInvalid, "group %d cannot adopt %d members", id, len(command.GetMembers()))
+	}
+	for index, member := range command.Members {
+		if err := CheckNode(&pb.NodeRecord{Name: member.Name, Address: member.Address}); err != nil {
+			return err
+		}
+		if other, found := v.nodeGroups[member.Name]; found && other != id || findMember(command.Members, member.Name) < index {
+			return Errorf(ErrConflict, "node %q already has a replica", member.Name)
+		}
+	}
+	return nil
+}
+
+func (s *State) adoptMembers(command *pb.AdoptMembers) error {
+	if err := s.CheckAdoption(command); err != nil {
+		return err
+	}
+	record := proto.CloneOf(s.GetGroup(keyspace.GroupID(command.Group)))
+	record.Members = command.Members
+	record.Departing = nil
+	record.MembershipVersion++
+	for _, member := range record.Members {
+		if s.nodes[member.Name] == nil {
+			s.nodes[member.Name] = &pb.NodeRecord{Name: member.Name, Address: member.Address}
+		}
+		member.Address = s.nodes[member.Name].Address
+		if index := s.findSkippedRange(member.ReplicaId); index >= 0 {
+			skipped := s.skippedReplicaIDs[index]
+			s.skippedReplicaIDs = slices.Replace(slices.Clone(s.skippedReplicaIDs), index, index+1,
+				&pb.ReplicaIDRange{First: skipped.First, Last: member.ReplicaId - 1},
+				&pb.ReplicaIDRange{First: member.ReplicaId + 1, Last: skipped.Last})
+		}
+	}
+	s.storeGroup(record)
+	return nil
+}

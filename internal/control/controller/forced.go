@@ -1,0 +1,91 @@
+package controller
+
+import (
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// This file reconciles the catalog with its groups after a forced recovery of either.
+
+// needsRenewal reports whether a forced recovery of its group has left member out. A member that the survivor
+// did not know is not among the removed IDs, but may hold entries that conflict with the new log too.
+func (l *leader) needsRenewal(group *groupState, member *pb.Member) bool {
+	report := group.report
+	isConfigured := slices.ContainsFunc(report.Replicas, func(replica *pb.ReplicaReport) bool {
+		return replica.ReplicaId == member.ReplicaId
+	})
+	isLeftOut := report.Forced && !isConfigured && member.ReplicaId <= group.lastEarlierReplicaID
+	return (isLeftOut || slices.Contains(report.RemovedReplicaIds, member.ReplicaId)) && !l.hasUnknownVoter(report)
+}
+
+// hasUnknownVoter reports whether a forced recovery of the catalog has lost the addition of a voter.
+func (l *leader) hasUnknownVoter(report *pb.GroupReport) bool {
+	return report.Group != uint32(keyspace.CatalogGroup) &&
+		slices.ContainsFunc(report.Replicas, func(replica *pb.ReplicaReport) bool {
+			return !replica.Learner && l.view.IsReplicaSkipped(replica.ReplicaId)
+		})
+}
+
+// adoptVoters repeats the replacements that a forced recovery of the catalog has lost.
+func (l *leader) adoptVoters(record *pb.GroupRecord, report *pb.GroupReport) {
+	id := keyspace.GroupID(record.Id)
+	if !l.hasUnknownVoter(report) || report.GroupTerm < l.getGroup(id).report.GetGroupTerm() {
+		return
+	}
+	adoption := &pb.AdoptMembers{Group: record.Id}
+	for _, replica := range report.Replicas {
+		if !replica.Learner {
+			adoption.Members = append(adoption.Members,
+				&pb.Member{ReplicaId: replica.ReplicaId, Name: replica.Name, Address: replica.Address})
+		}
+	}
+	if l.view.CheckAdoption(adoption) == nil {
+		l.proposeOnce(proposalKey{purpose: "adopt the voters after a forced recovery", group: id},
+			&pb.CatalogCommand{Action: &pb.CatalogCommand_AdoptMembers{AdoptMembers: adoption}})
+	}
+}
+
+// isReplicaRetired reports whether the catalog or the replica's group has removed replicaID.
+func (l *leader) isReplicaRetired(replicaID uint64) bool {
+	if !l.view.IsReplicaSkipped(replicaID) {
+		return l.view.IsReplicaRetired(replicaID)
+	}
+	for _, group := range l.groups {
+		if slices.Contains(group.report.GetRemovedReplicaIds(), replicaID) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasUnlistedReplica reports whether a node runs a replica whose record a forced recovery has lost.
+func (l *leader) hasUnlistedReplica(name string) bool {
+	return l.view.IsReplicaSkipped(l.nodes[name].heartbeat.GetReplicaId())
+}
+
+// checkRoutesAreCurrent refuses a command that depends on the routes, if a forced recovery may have lost a version
+// that a group has applied. A drain would otherwise erase a group whose routes the catalog does not know.
+func (l *leader) checkRoutesAreCurrent(command *pb.CatalogCommand) error {
+	state := command.GetSetGroupState().GetState()
+	dependsOnRoutes := len(command.GetChangeRoutes().GetChanges()) > 0 || command.GetUpdateHandoffs() != nil ||
+		state == pb.GroupRecord_DRAINING || state == pb.GroupRecord_REMOVED
+	if !dependsOnRoutes || !l.view.MayLackVersions() {
+		return nil
+	}
+	for _, record := range l.view.ListGroups() {
+		switch report := l.getGroup(keyspace.GroupID(record.Id)).report; {
+		case report == nil && record.State != pb.GroupRecord_CREATING:
+			return rpc.Errorf(rpc.CodeUnavailable,
+				"group %d has not reported its route version since the forced recovery of the catalog", record.Id)
+		case report.GetRouteVersion() > l.view.Version():
+			return catalog.Errorf(catalog.ErrConflict, "group %d has applied route version %d, but the forced recovery has "+
+				"left the catalog at version %d; back up, and restore into a new cluster",
+				record.Id, report.RouteVersion, l.view.Version())
+		}
+	}
+	return nil
+}

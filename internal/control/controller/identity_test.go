@@ -1,0 +1,155 @@
+package controller
+
+import (
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// startMoved starts the disk of the stopped node name at another address, and returns that address.
+func (c *testCluster) startMoved(name string, stopped *testProcess) string {
+	address := name + "-moved-" + name[len(name)-1:]
+	c.processes[address] = stopped
+	c.configure = func(config *serverconfig.Config) {
+		if config.Name == address {
+			config.Name = name
+		}
+	}
+	c.start(address)
+	return address
+}
+
+func TestEmptyNodeAtAFormerAddressIsNoSecondReplica(t *testing.T) {
+	for _, names := range [][]string{{"n1a", "n1b", "n1c"}, catalogNames} {
+		t.Run(names[1], func(t *testing.T) {
+			c := newCluster(t, 1, nil)
+			former := names[1]
+			stopped := c.processes[former]
+			c.wipe(former)
+			moved := c.startMoved(former, stopped)
+			for _, name := range catalogNames {
+				c.SetBlocked(moved, name, former == "n1b") // Only its group knows of the move.
+			}
+			c.RunFor(time.Second)
+			c.kill(names[0], names[2])
+			c.start(names...)
+			c.RunFor(8 * time.Second)
+			require.False(t, c.describe(moved).Suspect)
+			require.Zero(t, c.describe(former).Term, "the empty node has joined the group")
+
+			c.Heal()
+			c.RunFor(5 * time.Second)
+			replica, _, _ := c.waitUntilHealthy().FindReplica(former)
+			require.Equal(t, moved, replica.Address)
+		})
+	}
+}
+
+func TestDirectoryIsRefusedAtANewAddressAfterItsReplicaWasRebuilt(t *testing.T) {
+	c := newCluster(t, 1, nil)
+	stopped := c.processes["n1b"]
+	c.wipe("n1b")
+	c.start("n1b")
+	c.waitUntilHealthy()
+	term := c.describe("n1b").Term
+	moved := c.startMoved("n1b", stopped)
+	c.RunFor(8 * time.Second)
+	require.Less(t, c.describe(moved).Term, term)
+	require.Equal(t, term, c.describe("n1b").Term)
+	c.waitUntilHealthy()
+}
+
+func TestOldDiskGivesAReplacedCatalogNodeNoID(t *testing.T) {
+	for _, isWiped := range []bool{false, true} {
+		c := newCluster(t, 1, nil)
+		c.kill("catalog-c")
+		c.RunFor(8 * time.Second)
+		oldDisk := c.processes["catalog-a"].disk.CrashClone(vfs.CrashCloneCfg{})
+		c.start("catalog-c", "catalog-new-b")
+		c.waitUntilHealthy()
+		mustCall(c, api.ReplaceNode, &pb.ReplaceNodeRequest{Name: "catalog-b"})
+		c.waitUntilHealthy()
+		c.RunFor(3 * time.Second)
+		version := c.split(0, "m")
+
+		c.kill("catalog-a", "catalog-b", "catalog-c", "catalog-new-b")
+		c.processes["catalog-a"].disk = oldDisk
+		if isWiped {
+			c.wipe("catalog-b")
+		}
+		c.start("catalog-a", "catalog-b")
+		c.RunFor(5 * time.Second)
+		require.Zero(t, c.describe("catalog-b").ReplicaId)
+		c.start("catalog-c", "catalog-new-b")
+		require.Equal(t, version, c.waitUntilHealthy().Catalog.Version)
+	}
+}
+
+func TestEmptyCatalogVoterRejoinsBesideADeadMember(t *testing.T) {
+	c := newCluster(t, 1, nil)
+	c.kill("catalog-c")
+	c.RunFor(8 * time.Second)
+	c.wipe("catalog-b")
+	c.start("catalog-b")
+	require.Positive(t, c.split(0, "m"))
+}
+
+func TestEmptyCatalogNodeRejoinsAtAnAddressThatNoCheckpointHas(t *testing.T) {
+	c, version := newCheckpointedCluster(t)
+	c.kill("catalog-b")
+	c.addresses = map[string]string{"catalog-b": "moved"}
+	c.start("catalog-b")
+	c.RunFor(8 * time.Second)
+	c.kill(catalogNames...)
+	c.wipe("catalog-b")
+	c.start(catalogNames...)
+	require.Equal(t, version, c.waitUntilHealthy().Catalog.Version)
+}
+
+func TestCatalogNodeRecoversFromAnUnreadableCheckpoint(t *testing.T) {
+	c, version := newCheckpointedCluster(t)
+	c.kill("catalog-a")
+	c.configure = func(config *serverconfig.Config) {
+		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			isRead := slices.Contains([]errorfs.OpKind{errorfs.OpFileRead, errorfs.OpFileReadAt}, operation.Kind)
+			if isRead && strings.HasSuffix(operation.Path, checkpointFile) {
+				return syscall.EIO
+			}
+			return nil
+		}))
+	}
+	c.start("catalog-a")
+	c.waitUntilHealthy()
+	require.Equal(t, version, c.processes["catalog-a"].controller.View().Version())
+}
+
+func TestReplacedNodeErasesItsReplicaOnAFullDisk(t *testing.T) {
+	c := newCluster(t, 1, nil)
+	c.kill("catalog-b")
+	c.start("catalog-new-b")
+	c.RunFor(5 * time.Second)
+	mustCall(c, api.ReplaceNode, &pb.ReplaceNodeRequest{Name: "catalog-b"})
+	c.waitUntilHealthy()
+	c.configure = func(config *serverconfig.Config) {
+		disk := config.FS
+		config.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if _, err := disk.Stat(dataDirectory + "/log"); err == nil && operation.Kind == errorfs.OpCreate {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+	}
+	c.start("catalog-b")
+	c.RunFor(5 * time.Second)
+	require.Zero(t, c.describe("catalog-b").ReplicaId)
+}
