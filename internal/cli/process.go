@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -81,7 +80,8 @@ func (f *processFlags) prepareProcess(command *cobra.Command) (*process, error) 
 	if err != nil {
 		return nil, err
 	}
-	if err := prepared.loadCredentials(); err != nil {
+	prepared.credentials, err = security.LoadServer(f.credentialsFile, f.passwordsFile, prepared.logger)
+	if err != nil {
 		return nil, err
 	}
 	prepared.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
@@ -94,21 +94,6 @@ func (f *processFlags) prepareProcess(command *cobra.Command) (*process, error) 
 		}
 	}
 	return prepared, prepared.credentials.CheckListenAddress(f.listenAddress, f.insecure)
-}
-
-func (p *process) loadCredentials() (err error) {
-	p.credentials, err = security.LoadServer(p.credentialsFile, p.passwordsFile, p.logger)
-	switch {
-	case p.credentials == nil:
-		return err
-	case !p.credentials.IsServer():
-		return fmt.Errorf("%s is a client's credentials file: pass node.pem to a node or catalog, and %s to a gateway",
-			p.credentialsFile, security.GatewayFile)
-	case !p.credentials.HasPasswords():
-		return fmt.Errorf("%s holds no password hashes: pass --passwords with the %s from \"hollowbrook cert\"",
-			cmp.Or(p.passwordsFile, p.credentialsFile), security.PasswordsFile)
-	}
-	return nil
 }
 
 func (p *process) getCertificateExpirySeconds() float64 {

@@ -146,7 +146,7 @@ func loadOrCreateAuthority(directory string) (tls.Certificate, error) {
 		template.KeyUsage = x509.KeyUsageCertSign
 		certificate, key, err := issueCertificate(template, nil)
 		if err == nil {
-			err = errors.Join(writePrivateFile(keyPath, key), os.WriteFile(certificatePath, certificate, 0o644))
+			err = errors.Join(writePrivateFile(keyPath, key), replaceFile(certificatePath, certificate, 0o644))
 		}
 		if err != nil {
 			return tls.Certificate{}, err
@@ -164,18 +164,30 @@ func loadOrCreateAuthority(directory string) (tls.Certificate, error) {
 	return authority, os.Chmod(keyPath, privateFileMode)
 }
 
-// writePrivateFile replaces the file at path atomically, so that a running process never reloads a part
-// of it. Only its owner can read the result, whatever the permissions of the previous file.
+// writePrivateFile writes a file that only its owner can read, whatever the permissions of the previous file.
 func writePrivateFile(path string, contents []byte) error {
+	return replaceFile(path, contents, privateFileMode)
+}
+
+// replaceFile replaces the file at path durably, and atomically so that a running process never reloads a part of it.
+func replaceFile(path string, contents []byte, mode fs.FileMode) error {
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)),
-		renameio.WithStaticPermissions(privateFileMode))
+		renameio.WithStaticPermissions(mode))
 	if err != nil {
 		return err
 	}
 	if _, err := file.Write(contents); err != nil {
 		return errors.Join(err, file.Cleanup())
 	}
-	return errors.Join(file.CloseAtomicallyReplace(), file.Cleanup())
+	if err := errors.Join(file.CloseAtomicallyReplace(), file.Cleanup()); err != nil {
+		return err
+	}
+	// Package durable would link Pebble into the Go client.
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func newTemplate(name string, validityYears int) *x509.Certificate {

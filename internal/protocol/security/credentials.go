@@ -21,13 +21,14 @@ import (
 
 // Credentials are a process's certificate and password hashes. A nil value means that security is off.
 type Credentials struct {
-	role      transport.Role
-	bundle    *watchedFile[*bundle]
-	passwords *watchedFile[passwordHashes]
+	role   transport.Role
+	bundle *watchedFile[*bundle]
 }
 
-// bundle is the certificates and the key of a credentials file.
+// bundle is the certificates and the key of a credentials file, and the password hashes.
 type bundle struct {
+	role        transport.Role
+	passwords   passwordHashes
 	certificate tls.Certificate
 	authorities *x509.CertPool
 	// expiresAt is when the certificate or its authority expires, whichever is first.
@@ -36,29 +37,66 @@ type bundle struct {
 
 // Load reads a credentials file. It returns nil if path is empty.
 func Load(path string) (*Credentials, error) {
-	return LoadServer(path, "", slog.New(slog.DiscardHandler))
+	return credentialFiles{bundlePath: path, passwordsPath: path}.load(slog.New(slog.DiscardHandler))
 }
 
-// LoadServer is like [Load], and reports reloads and refused handshakes to logger. It takes the
-// password hashes from passwordsPath unless that is empty.
+// LoadServer is like [Load], but requires a server's certificate and the password hashes, at each reload too. It
+// reports reloads and refused handshakes to logger. It takes the hashes from passwordsPath unless that is empty.
 func LoadServer(path, passwordsPath string, logger *slog.Logger) (*Credentials, error) {
-	if path == "" {
+	if path == "" && passwordsPath != "" {
+		return nil, errors.New("--passwords needs --credentials: without a certificate, no password is checked")
+	}
+	return credentialFiles{bundlePath: path, passwordsPath: cmp.Or(passwordsPath, path), isServer: true}.load(logger)
+}
+
+// credentialFiles names the files of one holder. Both paths may be equal.
+type credentialFiles struct {
+	bundlePath, passwordsPath string
+	isServer                  bool
+}
+
+// load takes the role from the first bundle, and refuses a later one with another role.
+func (f credentialFiles) load(logger *slog.Logger) (*Credentials, error) {
+	if f.bundlePath == "" {
 		return nil, nil
 	}
 	c := &Credentials{}
-	c.bundle = &watchedFile[*bundle]{path: path, parse: c.parseBundle, logger: logger}
-	c.passwords = &watchedFile[passwordHashes]{path: cmp.Or(passwordsPath, path), parse: parsePasswords, logger: logger}
-	if err := c.bundle.load(); err != nil {
+	c.bundle = &watchedFile[*bundle]{
+		paths: slices.Compact([]string{f.bundlePath, f.passwordsPath}), logger: logger,
+		parse: func(texts map[string]string) (*bundle, error) { return f.parseTexts(texts, c.role) },
+	}
+	if _, err := c.bundle.load(); err != nil {
 		return nil, err
 	}
-	if err := c.passwords.load(); err != nil {
-		return nil, err
-	}
+	c.role = c.bundle.contents.role
 	return c, nil
 }
 
-// parseBundle takes the role from the first bundle, and refuses a later one with another role.
-func (c *Credentials) parseBundle(text []byte) (*bundle, error) {
+// parseTexts makes every check of the files, for a start and for a reload. An expectedRole of 0 accepts any role.
+func (f credentialFiles) parseTexts(texts map[string]string, expectedRole transport.Role) (*bundle, error) {
+	const invalidFormat = "%s is not a valid credentials file (\"hollowbrook cert\" creates them): %w"
+	parsed, err := parseBundle([]byte(texts[f.bundlePath]))
+	if err != nil {
+		return nil, fmt.Errorf(invalidFormat, f.bundlePath, err)
+	}
+	parsed.passwords, err = parsePasswords([]byte(texts[f.passwordsPath]))
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf(invalidFormat, f.passwordsPath, err)
+	case expectedRole != 0 && parsed.role != expectedRole:
+		return nil, fmt.Errorf("%s has role %s, but the process started with role %s",
+			f.bundlePath, parsed.role, expectedRole)
+	case f.isServer && !slices.Contains(parsed.certificate.Leaf.ExtKeyUsage, x509.ExtKeyUsageServerAuth):
+		return nil, fmt.Errorf("%s is a client's credentials file: pass node.pem to a node or catalog, and %s to a gateway",
+			f.bundlePath, GatewayFile)
+	case f.isServer && len(parsed.passwords) == 0:
+		return nil, fmt.Errorf("%s holds no password hashes: pass --passwords with the %s from \"hollowbrook cert\"",
+			f.passwordsPath, PasswordsFile)
+	}
+	return parsed, nil
+}
+
+func parseBundle(text []byte) (*bundle, error) {
 	certificate, err := tls.X509KeyPair(text, text)
 	if err != nil {
 		return nil, err
@@ -81,16 +119,8 @@ func (c *Credentials) parseBundle(text []byte) (*bundle, error) {
 	parsed.expiresAt = slices.MinFunc(chain, func(a, b *x509.Certificate) int {
 		return a.NotAfter.Compare(b.NotAfter)
 	}).NotAfter
-	role, err := transport.GetCertificateRole(certificate.Leaf)
-	switch {
-	case err != nil:
-		return nil, err
-	case c.role == 0:
-		c.role = role
-	case c.role != role:
-		return nil, fmt.Errorf("it has role %s, but the process started with role %s", role, c.role)
-	}
-	return parsed, nil
+	parsed.role, err = transport.GetCertificateRole(certificate.Leaf)
+	return parsed, err
 }
 
 // verifyChain returns a chain from presented[0], through any others of presented, to a trusted authority.
@@ -113,11 +143,6 @@ func (c *Credentials) Role() transport.Role { return c.role }
 
 // GetExpiry returns when the current certificate stops being valid.
 func (c *Credentials) GetExpiry() time.Time { return c.bundle.getContents().expiresAt }
-
-// IsServer reports whether the certificate may identify a node or a gateway.
-func (c *Credentials) IsServer() bool {
-	return slices.Contains(c.bundle.getContents().certificate.Leaf.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
-}
 
 // getCertificate has the signature of both certificate callbacks of [tls.Config].
 func getCertificate[Request any](c *Credentials) func(Request) (*tls.Certificate, error) {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"strings"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
@@ -28,15 +29,26 @@ var passwordRoles = []transport.Role{transport.RoleRead, transport.RoleWrite, tr
 // passwordHashes holds the SHA-256 hash of each password, by role name.
 type passwordHashes map[string][]byte
 
+// parsePasswords returns no hash, or one for each of passwordRoles. It refuses a truncated file.
 func parsePasswords(text []byte) (passwordHashes, error) {
 	hashes := passwordHashes{}
 	block, rest := pem.Decode(text)
 	if block == nil {
 		return nil, errors.New("it has no PEM block")
 	}
+	blockCount := 0
 	for ; block != nil; block, rest = pem.Decode(rest) {
+		blockCount++
 		if block.Type == passwordHashBlockType {
 			hashes[block.Headers["Role"]] = block.Bytes
+		}
+	}
+	if blockCount < strings.Count("\n"+string(text), "\n-----BEGIN ") {
+		return nil, errors.New("it has an incomplete PEM block")
+	}
+	for _, role := range passwordRoles {
+		if len(hashes) > 0 && len(hashes[role.String()]) != sha256.Size {
+			return nil, fmt.Errorf("it lacks the password hash of role %s", role)
 		}
 	}
 	return hashes, nil
@@ -44,11 +56,8 @@ func parsePasswords(text []byte) (passwordHashes, error) {
 
 func (c *Credentials) isPasswordOf(roleName string, password []byte) bool {
 	hash := sha256.Sum256(password)
-	return subtle.ConstantTimeCompare(hash[:], c.passwords.getContents()[roleName]) == 1
+	return subtle.ConstantTimeCompare(hash[:], c.bundle.getContents().passwords[roleName]) == 1
 }
-
-// HasPasswords reports whether the holder can authenticate HTTP and Redis clients.
-func (c *Credentials) HasPasswords() bool { return len(c.passwords.getContents()) > 0 }
 
 // Authenticate returns the role whose password is password. The metrics password has none.
 func (c *Credentials) Authenticate(password []byte) (transport.Role, bool) {

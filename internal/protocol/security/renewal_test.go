@@ -97,6 +97,6 @@ func TestCertificatesOfAnotherAuthorityWorkAndReload(t *testing.T) {
 	require.Equal(t, transport.RoleWrite, connect(t, newClient, node))
 	err, _ = connect(t, oldClient, node).(error)
 	require.ErrorIs(t, err, transport.ErrRejected)
-	require.True(t, node.HasPasswords())
+	require.True(t, acceptsWritePassword(t, node, directory))
 	require.WithinDuration(t, time.Now().AddDate(1, 0, 0), node.GetExpiry(), time.Hour, "the intermediate expires first")
 }

@@ -148,8 +148,8 @@ func TestLoadAcceptsCRLFAndByteOrderMark(t *testing.T) {
 	require.NoError(t, err)
 	contents = append([]byte("\ufeff"), bytes.ReplaceAll(contents, []byte("\n"), []byte("\r\n"))...)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "copy.pem"), contents, 0o600))
-	require.Equal(t, loadFile(t, directory, "node.pem").passwords.contents,
-		loadFile(t, directory, "copy.pem").passwords.contents)
+	require.Equal(t, loadFile(t, directory, "node.pem").bundle.contents.passwords,
+		loadFile(t, directory, "copy.pem").bundle.contents.passwords)
 }
 
 func TestOnlyLoopbackIsAllowedWithoutCredentials(t *testing.T) {

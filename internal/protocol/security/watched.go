@@ -1,9 +1,11 @@
 package security
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"strings"
 	"sync"
@@ -25,37 +27,54 @@ func readText(path string) (string, error) {
 	return strings.TrimSpace(string(contents)), err
 }
 
-// watchedFile holds the parsed contents of a file, and parses it again when it is used after a change.
-// It is safe for concurrent use.
+// watchedFile holds the parsed contents of one or more files, and parses them again when they are used
+// after a change. A reload replaces all of the contents or nothing. It is safe for concurrent use.
 type watchedFile[Contents any] struct {
-	path   string
-	parse  func(text []byte) (Contents, error)
+	paths []string
+	// parse receives the text of each file, by path.
+	parse  func(texts map[string]string) (Contents, error)
 	logger *slog.Logger
 
 	mutex     sync.Mutex
 	contents  Contents
-	info      fs.FileInfo // The file's state before its last read.
+	texts     map[string]string // From which contents was parsed.
 	checkedAt time.Time
+	// lastFailure is the error of the last reload, which is logged only once.
+	lastFailure string
 }
 
-func (f *watchedFile[Contents]) load() (err error) {
-	f.info, err = os.Stat(f.path)
-	if err != nil {
-		return fmt.Errorf("read credentials: %w", err)
+// load parses the files if their texts differ from those of the current contents.
+func (f *watchedFile[Contents]) load() (isChanged bool, err error) {
+	texts := map[string]string{}
+	for _, path := range f.paths {
+		texts[path], err = f.readCurrentText(path)
+		if err != nil {
+			return false, fmt.Errorf("read credentials: %w", err)
+		}
 	}
-	text, err := readText(f.path)
-	if err != nil {
-		return fmt.Errorf("read credentials: %w", err)
+	if maps.Equal(texts, f.texts) {
+		return false, nil
 	}
-	contents, err := f.parse([]byte(text))
+	contents, err := f.parse(texts)
 	if err != nil {
-		return fmt.Errorf("%s is not a valid credentials file (\"hollowbrook cert\" creates them): %w", f.path, err)
+		return false, err
 	}
 	f.contents = contents
-	return nil
+	f.texts = texts
+	return true, nil
 }
 
-// getContents returns the newest valid contents. A file that is missing or half written changes nothing.
+// readCurrentText returns the previous text of a file that was removed, or of a pipe, which can be read only once.
+func (f *watchedFile[Contents]) readCurrentText(path string) (string, error) {
+	if previous, isLoaded := f.texts[path]; isLoaded {
+		if info, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) || err == nil && !info.Mode().IsRegular() {
+			return previous, nil
+		}
+	}
+	return readText(path)
+}
+
+// getContents returns the newest valid contents. A failed reload is repeated after reloadInterval.
 func (f *watchedFile[Contents]) getContents() Contents {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -67,16 +86,16 @@ func (f *watchedFile[Contents]) getContents() Contents {
 }
 
 func (f *watchedFile[Contents]) reloadIfChanged() {
-	info, err := os.Stat(f.path)
-	if err != nil || !info.Mode().IsRegular() {
+	isChanged, err := f.load()
+	if err != nil {
+		if err.Error() != f.lastFailure {
+			f.logger.Error("keeping the previous credentials", "error", err)
+		}
+		f.lastFailure = err.Error()
 		return
 	}
-	if os.SameFile(info, f.info) && info.ModTime().Equal(f.info.ModTime()) && info.Size() == f.info.Size() {
-		return
+	f.lastFailure = ""
+	if isChanged {
+		f.logger.Info("reloaded credentials", "path", f.paths[0])
 	}
-	if err := f.load(); err != nil {
-		f.logger.Error("keeping the previous credentials", "error", err)
-		return
-	}
-	f.logger.Info("reloaded credentials", "path", f.path)
 }
