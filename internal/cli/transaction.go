@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 	"unicode/utf8"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/spf13/cobra"
 
 	"github.com/hollowbrook/hollowbrook/client"
@@ -129,7 +131,30 @@ func parseTransaction(contents []byte) (inputs []operationInput, err error) {
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return nil, errors.New("text follows the transaction")
 	}
-	return inputs, nil
+	return inputs, checkStrictJSON(contents)
+}
+
+// checkStrictJSON refuses what encoding/json silently gives another meaning: a repeated name, a name in another
+// case, a null, and an unpaired surrogate.
+func checkStrictJSON(contents []byte) error {
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(contents))
+	for {
+		token, err := decoder.ReadToken()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		kind, tokenCount := decoder.StackIndex(decoder.StackDepth())
+		pointer := decoder.StackPointer()
+		switch name := pointer.LastToken(); {
+		case kind != '{':
+		case token.Kind() == 'n':
+			return fmt.Errorf("operation %s: %q is null; give it a value or omit it", pointer.Parent().LastToken(), name)
+		case tokenCount%2 == 1 && strings.Trim(name, "abcdefghijklmnopqrstuvwxyz_") != "":
+			return fmt.Errorf("operation %s: unknown field %q", pointer.Parent().LastToken(), name)
+		}
+	}
 }
 
 func expectTokens(decoder *json.Decoder, expectedTokens ...json.Token) error {
