@@ -111,6 +111,9 @@ func (s *shop) buyAdmission(ctx context.Context, o order) error {
 func (s *shop) placeOrder(
 	ctx context.Context, o order, ticketCount int64, sales []client.Operation, saleError error,
 ) error {
+	if ticketCount == 0 {
+		return fmt.Errorf("order %s has 0 tickets, expected at least 1", o.ID)
+	}
 	encoded, err := json.Marshal(o)
 	if err != nil {
 		return err

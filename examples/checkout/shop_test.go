@@ -45,7 +45,7 @@ func TestCheckout(t *testing.T) {
 		run  func(*testing.T, *localcluster.Cluster, *shop)
 	}{
 		{"program", testProgram}, {"steps", testSteps}, {"unknown outcome", testUnknownOutcome},
-		{"sell-out", testSellOut}, {"sale", testSale},
+		{"sell-out", testSellOut}, {"sale", testSale}, {"empty order", testEmptyOrder},
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(t, cluster, connectShop(t, cluster, test.name+"/")) })
 	}
@@ -71,6 +71,13 @@ func readValues(t *testing.T, s *shop, prefix string) map[string]string {
 		values[entry.Key[len(prefix):]] = string(entry.Value)
 	}
 	return values
+}
+
+func testEmptyOrder(t *testing.T, _ *localcluster.Cluster, s *shop) {
+	require.ErrorContains(t, s.buyAdmission(t.Context(), order{ID: "1", Buyer: "alice"}), "0 tickets")
+	require.ErrorContains(t, s.buySeats(t.Context(), order{ID: "2", Buyer: "alice"}), "0 tickets")
+	require.NoError(t, s.openStock(t.Context(), 5))
+	require.NoError(t, s.buyAdmission(t.Context(), order{ID: "3", Buyer: "bob", AdmissionCount: 1}))
 }
 
 func testProgram(t *testing.T, _ *localcluster.Cluster, s *shop) {
