@@ -165,6 +165,7 @@ func (b *inbox) scheduleTask() {
 	}
 }
 
+// addPeerEvent queues a frame that has arrived on conn or, with closeCause, the end of p. conn may then be nil.
 func (b *inbox) addPeerEvent(p *peer, conn transport.Conn, frame []byte, closeCause error) {
 	now := b.engine.platform.Monotonic()
 	b.mutex.Lock()
@@ -175,7 +176,7 @@ func (b *inbox) addPeerEvent(p *peer, conn transport.Conn, frame []byte, closeCa
 	b.events.peerEvents = append(b.events.peerEvents, peerEvent{p, len(frame), now, closeCause})
 	b.events.frames = append(b.events.frames, frame...)
 	b.byteCount.Add(int64(len(frame)))
-	if len(b.events.frames) > maxUnprocessedFrameBytes {
+	if closeCause == nil && len(b.events.frames) > maxUnprocessedFrameBytes {
 		b.pausedConns = append(b.pausedConns, conn)
 		conn.SetReceiving(false)
 	}

@@ -9,6 +9,7 @@ import (
 type ReplicaDialer interface {
 	// DialReplica is like [transport.Network.Dial]. The engine has one open connection for a group and
 	// address. Responses may arrive in any order, on any [transport.Conn] and from several goroutines.
+	// HandleClose may get a nil connection.
 	DialReplica(group keyspace.GroupID, address string, handler transport.Handler) ReplicaConn
 	// IsLingering reports whether the connections delay frames to merge them, so that the engine need not.
 	IsLingering() bool
