@@ -159,7 +159,7 @@ func (l *callList) remove(c *call) {
 	} else {
 		c.next.previous = c.previous
 	}
-	c.list = nil
+	c.list, c.previous, c.next = nil, nil, nil
 	l.count--
 	if l.flow != nil {
 		l.flow.queue.backlog--

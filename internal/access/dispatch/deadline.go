@@ -59,6 +59,7 @@ func (w *deadlineWheel) remove(c *call) {
 	if c.wheelNext != nil {
 		c.wheelNext.wheelPrevious = c.wheelPrevious
 	}
+	c.wheelPrevious, c.wheelNext = nil, nil
 	w.count--
 }
 

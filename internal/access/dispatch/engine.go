@@ -237,6 +237,7 @@ func (e *Engine) runTask(action func()) {
 	e.flushReceivers()
 	e.resolver.startLookup()
 	e.startTimer()
+	e.answeredCall = nil
 	for _, c := range e.finishedCalls {
 		e.factory.recycleCall(c)
 	}

@@ -66,6 +66,7 @@ func (t *forwardedCalls) remove(c *call) {
 		link = &(*link).bucketNext
 	}
 	*link = c.bucketNext
+	c.bucketNext = nil
 	t.count--
 }
 
