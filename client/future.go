@@ -137,7 +137,7 @@ const maxTimeout = 100 * 365 * 24 * time.Hour
 func (c *Client) getDeadline(ctx context.Context) (time.Duration, error) {
 	timeout := c.timeout
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		timeout = min(time.Until(deadline), maxTimeout)
+		timeout = time.Until(deadline)
 	}
 	switch err := ctx.Err(); {
 	case timeout <= 0 || errors.Is(err, context.DeadlineExceeded):
@@ -145,7 +145,7 @@ func (c *Client) getDeadline(ctx context.Context) (time.Duration, error) {
 	case err != nil:
 		return 0, &dispatch.Error{Cause: err}
 	}
-	return c.platform.Monotonic() + timeout, nil
+	return c.platform.Monotonic() + min(timeout, maxTimeout), nil
 }
 
 func (f *Future) complete(_ uint64, result *wire.Result, err error) {
