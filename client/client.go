@@ -54,6 +54,9 @@ type Config struct {
 	// Direct keeps the client from using gateways. Without it, a client with Endpoints uses one whenever
 	// the cluster has too many clients or groups for direct connections.
 	Direct bool
+	// ClusterID, unless it is 0, is the only cluster that the client accepts. By default that is the first
+	// cluster that it reaches at Endpoints or, without those, at Gateway.
+	ClusterID uint64
 	// CredentialsFile is read.pem, write.pem or admin.pem from "hollowbrook cert". If it is empty,
 	// connections use no TLS.
 	CredentialsFile string
@@ -101,7 +104,9 @@ func New(config Config) (*Client, error) {
 	}
 	host := platform.New()
 	c := &Client{platform: host, timeout: cmp.Or(config.Timeout, DefaultTimeout)}
-	c.engine = newEngine(config, host, credentials.NewNetwork(transport.RoleWrite))
+	network := credentials.NewNetwork(transport.RoleWrite)
+	network.SetClusterID(config.ClusterID)
+	c.engine = newEngine(config, host, network)
 	c.coordinator = coordinator.New(coordinator.Config{
 		Platform: host, Submitter: c.engine, MaxPendingBytes: config.MaxPendingBytes,
 	})

@@ -26,6 +26,14 @@ type clusterTarget struct {
 	credentialsFile string // Empty if security is off.
 	// local is non-nil if the cluster was named with --dir.
 	local *localcluster.Cluster
+	// clusterID is that of local. With 0, the endpoints define the cluster.
+	clusterID uint64
+}
+
+func newLocalTarget(local *localcluster.Cluster) clusterTarget {
+	return clusterTarget{
+		endpoints: local.Endpoints, credentialsFile: local.CredentialsFile, local: local, clusterID: local.ReadClusterID(),
+	}
 }
 
 func addTargetFlags(command *cobra.Command) *targetFlags {
@@ -52,7 +60,9 @@ func (f *targetFlags) resolveTarget() (clusterTarget, error) {
 				return clusterTarget{}, err
 			}
 		}
-		return clusterTarget{local.Endpoints, cmp.Or(f.credentialsFile, local.CredentialsFile), local}, nil
+		target := newLocalTarget(local)
+		target.credentialsFile = cmp.Or(f.credentialsFile, target.credentialsFile)
+		return target, local.CheckRunning()
 	}
 	list := cmp.Or(f.endpoints, os.Getenv("HOLLOWBROOK_ENDPOINTS"))
 	if list == "" {
@@ -69,12 +79,16 @@ func (f *targetFlags) resolveTarget() (clusterTarget, error) {
 // newAdminNetwork returns a network with the target's credentials.
 func (t clusterTarget) newAdminNetwork() (*transport.TCP, error) {
 	credentials, err := security.Load(t.credentialsFile)
-	return credentials.NewNetwork(transport.RoleAdmin), err
+	network := credentials.NewNetwork(transport.RoleAdmin)
+	network.SetClusterID(t.clusterID)
+	return network, err
 }
 
 // newDataClient returns a client that retries each request for timeout. The caller closes it.
 func (t clusterTarget) newDataClient(timeout time.Duration) (*client.Client, error) {
-	return client.New(client.Config{Endpoints: t.endpoints, CredentialsFile: t.credentialsFile, Timeout: timeout})
+	return client.New(client.Config{
+		Endpoints: t.endpoints, ClusterID: t.clusterID, CredentialsFile: t.credentialsFile, Timeout: timeout,
+	})
 }
 
 func parseEndpoints(list string) ([]string, error) {

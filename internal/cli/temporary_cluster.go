@@ -53,7 +53,7 @@ func setMeasurementAction(command *cobra.Command, action func(target workload.Ta
 		}
 		printProgress(command, "Starting a temporary cluster")
 		return localcluster.RunTemporary(command.Context(), options, func(cluster *localcluster.Cluster) error {
-			target, err := clusterTarget{cluster.Endpoints, cluster.CredentialsFile, cluster}.newWorkloadTarget()
+			target, err := newLocalTarget(cluster).newWorkloadTarget()
 			if err != nil {
 				return err
 			}

@@ -65,7 +65,6 @@ type resolver struct {
 	inProgress     bool
 	lastError      error
 	attemptTimeout time.Duration
-	clusterID      uint64
 	// prefetchKey is the start of the next page of the route table.
 	prefetchKey    []byte
 	isPrefetchDone atomic.Bool
@@ -234,6 +233,10 @@ func (r *resolver) sendLookup(request *pb.LookupRoutesRequest, isPrefetch bool) 
 	startTime := e.now
 	timeout := r.attemptTimeout * 12 / 5 // Two attempts and the start of a third.
 	rpc.CallGroup(r.catalog, api.LookupRoutes, request, timeout, func(response *pb.LookupRoutesResponse, err error) {
+		// The handshake has compared no clusters if it preceded the node's initialization.
+		if mismatch := e.network.PinCluster(response.GetClusterId()); mismatch != nil {
+			response, err = nil, rpc.Errorf(rpc.CodePermissionDenied, "%v", mismatch)
+		}
 		e.runTask(func() {
 			r.attemptTimeout = max(3*(e.now-startTime), r.attemptTimeout*3/4, minLookupAttemptTimeout)
 			r.attemptTimeout = min(r.attemptTimeout, maxLookupAttemptTimeout)
@@ -262,10 +265,6 @@ func (r *resolver) finishLookup(response *pb.LookupRoutesResponse, err error) {
 	if err != nil {
 		r.addStorageNodes()
 		return
-	}
-	if id := response.GetClusterId(); id != 0 && r.clusterID == 0 {
-		r.clusterID = id
-		e.network.SetClusterID(id)
 	}
 	r.catalogAddresses = response.GetCatalogAddresses()
 	r.setCatalogAddresses(nil)

@@ -86,6 +86,7 @@ func newCluster(t *testing.T, seed uint64, oneWayDelay time.Duration) *cluster {
 		routes.Groups = append(routes.Groups, &pb.GroupAddresses{Group: uint32(group), Addresses: []string{n.process.Name()}})
 	}
 	catalog := c.world.NewProcess("catalog", transport.RoleNode)
+	catalog.SetClusterID(1)
 	mux := &transport.Mux{}
 	rpc.Handle(rpc.NewServer(mux), api.LookupRoutes, catalog.NewExecutor("catalog"),
 		func(_ *pb.LookupRoutesRequest, reply func(*pb.LookupRoutesResponse, error)) {
@@ -101,6 +102,7 @@ func newCluster(t *testing.T, seed uint64, oneWayDelay time.Duration) *cluster {
 
 func (n *node) start(name string) {
 	n.process = n.world.NewProcess(name, transport.RoleNode)
+	n.process.SetClusterID(1)
 	_, err := n.process.Listen(name, n)
 	require.NoError(n.t, err)
 }
@@ -140,6 +142,7 @@ func (n *node) HandleFrame(conn transport.Conn, _ transport.Kind, frame []byte) 
 
 func (c *cluster) startGateway(name string) *gateway {
 	process := c.world.NewProcess(name, transport.RoleWrite)
+	process.SetClusterID(1)
 	hub := New(Config{Platform: process, Network: process, GatewayNetwork: process, PortCount: portCount})
 	g := &gateway{Hub: hub, cluster: c, process: process}
 	for index := range portCount {

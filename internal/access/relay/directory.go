@@ -69,8 +69,12 @@ func (d *directory) initialize(c *Client) {
 	}
 }
 
-// listGateways returns the gateways to use, best first.
+// listGateways returns the gateways to use, best first. Endpoints define the client's cluster, so there are none
+// until one of those has named it.
 func (d *directory) listGateways() []string {
+	if d.catalog != nil && d.client.config.Network.ClusterID() == 0 {
+		return nil
+	}
 	if gateway := d.client.config.Gateway; gateway != "" {
 		return slices.Concat([]string{gateway}, d.list.GetAddresses())
 	}
@@ -154,6 +158,9 @@ func (d *directory) requestListIfDue(now time.Duration) {
 	d.isRequesting = true
 	d.scheduleRequest(now)
 	rpc.CallGroup(d.catalog, api.ListGateways, request, 4*listAttemptTimeout, func(list *pb.GatewayList, err error) {
+		if err == nil {
+			err = c.config.Network.PinCluster(list.ClusterId)
+		}
 		c.runTask(func(now time.Duration) {
 			d.isRequesting = false
 			d.hasAnswered = true

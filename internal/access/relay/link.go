@@ -113,10 +113,6 @@ func (l *link) handleNotice(received notice, receiveTime, now time.Duration) {
 	switch pending := l.findCall(received.number); {
 	case received.kind == noticeDrain:
 		c.selector.retireLink(l, errDraining, now)
-	case received.kind == noticeCluster:
-		if network := c.config.GatewayNetwork; network.ClusterID() == 0 {
-			network.SetClusterID(received.number)
-		}
 	case received.kind == noticeCatalog:
 		c.selector.directory.recordCatalog(strings.Split(string(received.detail), ","))
 	case pending == nil:

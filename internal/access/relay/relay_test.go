@@ -33,7 +33,9 @@ type scriptedGateway struct {
 
 func newScriptedGateway(t testing.TB) *scriptedGateway {
 	g := &scriptedGateway{world: simworld.NewWorld(1)}
-	_, err := g.world.NewProcess("gateway", transport.RoleWrite).Listen("gateway", g)
+	gateway := g.world.NewProcess("gateway", transport.RoleWrite)
+	gateway.SetClusterID(1)
+	_, err := gateway.Listen("gateway", g)
 	require.NoError(t, err)
 	g.process = g.world.NewProcess("client", transport.RoleWrite)
 	g.client = NewClient(ClientConfig{Platform: g.process, GatewayNetwork: g.process, Gateway: "gateway"})
@@ -166,6 +168,7 @@ func TestCredentialsAreCheckedInBothDirections(t *testing.T) {
 	host := platform.New()
 	put := func(gatewayFile, clientFile string) error {
 		network := newNetwork(gatewayFile)
+		network.SetClusterID(1)
 		executor := host.NewExecutor("dispatch")
 		engine := dispatch.New(dispatch.Config{Platform: host, Network: network, Executor: executor})
 		defer engine.Close(executor.Close)

@@ -18,11 +18,13 @@ import (
 func newDiscoveringClient(t *testing.T, listDelay time.Duration) (*scriptedGateway, *simworld.Process) {
 	g := &scriptedGateway{world: simworld.NewWorld(1)}
 	gatewayProcess := g.world.NewProcess("gateway", transport.RoleWrite)
+	gatewayProcess.SetClusterID(1)
 	_, err := gatewayProcess.Listen("gateway", g)
 	require.NoError(t, err)
 	gatewayProcess.Pause()
 
 	catalog := g.world.NewProcess("catalog", transport.RoleNode)
+	catalog.SetClusterID(1)
 	executor := catalog.NewExecutor("catalog")
 	mux := &transport.Mux{}
 	server := rpc.NewServer(mux)

@@ -132,7 +132,7 @@ func TestConnectionToTheWrongProcessIsReplaced(t *testing.T) {
 
 func TestCallRequiresTheMethodsRole(t *testing.T) {
 	world := simworld.NewWorld(1)
-	startServer(t, world, "leader", "leader")
+	startServer(t, world, "leader", "leader").SetClusterID(1)
 	_, err := callGroup(t, world, transport.RoleWrite, "leader")
 	require.Equal(t, CodePermissionDenied, GetCode(err))
 }

@@ -188,6 +188,9 @@ func (r *frameReader) deliverFrames(data []byte) ([]byte, error) {
 		if c.isClosed.Load() {
 			return nil, ErrClosed
 		}
+		if err := c.network.CheckCluster(c.peer.Load()); err != nil {
+			return nil, err
+		}
 		if err := r.handler.HandleFrame(c, Kind(data[frameHeaderSize-1]), data[frameHeaderSize:end:end]); err != nil {
 			return nil, err
 		}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -36,6 +37,8 @@ type Peer struct {
 	IsServer bool
 	// Origin describes an accepted peer for logs: its address, and its certificate's name and serial number.
 	Origin string
+	// isClusterUnchecked is set if the peer had a cluster at the handshake, and this process had none.
+	isClusterUnchecked bool
 }
 
 // Identity is a process's side of the handshake, for real and simulated networks alike. It is safe for
@@ -67,6 +70,23 @@ func (i *Identity) SetClusterID(id uint64) {
 	i.hello.ClusterID = id
 }
 
+// PinCluster implements [Network].
+func (i *Identity) PinCluster(id uint64) error {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.hello.ClusterID = cmp.Or(i.hello.ClusterID, id)
+	return compareClusters(i.hello.ClusterID, id)
+}
+
+// CheckCluster repeats the handshake's comparison of the clusters. A network calls it before it delivers each
+// frame of peer, because this process may have joined a cluster since that handshake.
+func (i *Identity) CheckCluster(peer *Peer) error {
+	if peer == nil || !peer.isClusterUnchecked {
+		return nil
+	}
+	return compareClusters(i.ClusterID(), peer.ClusterID)
+}
+
 // SetName implements [Network].
 func (i *Identity) SetName(name string) {
 	i.mutex.Lock()
@@ -77,7 +97,11 @@ func (i *Identity) SetName(name string) {
 // CheckAccepted checks the hello of a peer that has dialed this process.
 func (i *Identity) CheckAccepted(peer Hello) (Peer, error) { return negotiate(i.Hello(), peer) }
 
-var errGatewayWithoutCluster = errors.New("the gateway has not reached its cluster yet")
+// These errors are temporary: the peer may still join the intended cluster.
+var (
+	errGatewayWithoutCluster = errors.New("the gateway has not reached its cluster yet")
+	errNodeWithoutCluster    = errors.New("the node belongs to no cluster yet")
+)
 
 // CheckDialed checks the hello of a peer that this process has dialed. expectedName may be empty. A
 // process other than a node stays with the first cluster that it reaches.
@@ -90,11 +114,15 @@ func (i *Identity) CheckDialed(peer Hello, expectedName string) (Peer, error) {
 		return Peer{}, err
 	case expectedName != "" && peer.Name != expectedName:
 		return Peer{}, fmt.Errorf("%w: expected node %q, found %q", ErrWrongNode, expectedName, peer.Name)
-	case peer.Role != RoleNode && peer.ClusterID == 0 && i.hello.ClusterID != 0:
-		// A node without a cluster has no data. A gateway without one would serve whichever it reaches later.
+	case peer.ClusterID == 0 && peer.Role != RoleNode:
+		// The connection would serve whichever cluster the peer reaches later.
 		return Peer{}, errGatewayWithoutCluster
+	case peer.ClusterID == 0 && i.hello.ClusterID != 0 && i.hello.Role < RoleAdmin:
+		// Only operators and nodes call such a node, to make it join. CheckCluster guards their connections.
+		return Peer{}, errNodeWithoutCluster
 	case i.hello.Role != RoleNode && i.hello.ClusterID == 0:
 		i.hello.ClusterID = peer.ClusterID
+		negotiated.isClusterUnchecked = false
 	}
 	return negotiated, nil
 }
@@ -105,9 +133,17 @@ func negotiate(local, peer Hello) (Peer, error) {
 		return Peer{}, fmt.Errorf("%w: the peer speaks protocol versions %d to %d, but this build %d to %d",
 			ErrRejected, peer.Versions.Min, peer.Versions.Max, local.Versions.Min, local.Versions.Max)
 	}
-	if local.ClusterID != 0 && peer.ClusterID != 0 && local.ClusterID != peer.ClusterID {
-		return Peer{}, fmt.Errorf("%w: the peer belongs to cluster %016x, but this process to cluster %016x",
-			ErrRejected, peer.ClusterID, local.ClusterID)
+	if err := compareClusters(local.ClusterID, peer.ClusterID); err != nil {
+		return Peer{}, err
 	}
-	return Peer{Hello: peer, Version: version, IsServer: true}, nil
+	isClusterUnchecked := local.ClusterID == 0 && peer.ClusterID != 0
+	return Peer{Hello: peer, Version: version, IsServer: true, isClusterUnchecked: isClusterUnchecked}, nil
+}
+
+func compareClusters(localID, peerID uint64) error {
+	if localID != 0 && peerID != 0 && localID != peerID {
+		return fmt.Errorf("%w: the peer belongs to cluster %016x, but this process to cluster %016x",
+			ErrRejected, peerID, localID)
+	}
+	return nil
 }

@@ -82,6 +82,8 @@ type Network interface {
 	Listen(address string, handler Handler) (io.Closer, error)
 	// SetClusterID makes handshakes fail with peers that have another non-zero ID.
 	SetClusterID(id uint64)
+	// PinCluster is SetClusterID unless the process has a cluster. If that is not id, it fails with [ErrRejected].
+	PinCluster(id uint64) error
 	// ClusterID returns the ID that was set or, except on a node, that of the first peer dialed. It is 0 before.
 	ClusterID() uint64
 	// SetName sets the node name that later handshakes announce.

@@ -26,9 +26,9 @@ func (c *Cluster) NewAdminClient() (*admin.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return admin.New(admin.Config{
-		Endpoints: c.Endpoints, Network: credentials.NewNetwork(transport.RoleAdmin), CallTimeout: servingTimeout / 3,
-	}), nil
+	network := credentials.NewNetwork(transport.RoleAdmin)
+	network.SetClusterID(c.ReadClusterID())
+	return admin.New(admin.Config{Endpoints: c.Endpoints, Network: network, CallTimeout: servingTimeout / 3}), nil
 }
 
 // waitUntilServing initializes a new cluster, and waits until every group has a leader.

@@ -228,6 +228,9 @@ func (c *conn) deliver() {
 	c.inboxBytes -= len(frame.payload)
 	err := errReset
 	if frame.kind != 0 {
+		err = c.process.CheckCluster(&c.negotiated)
+	}
+	if err == nil {
 		err = c.handler.HandleFrame(c, frame.kind, frame.payload)
 		clear(frame.payload) // Exposes a handler that retains the payload.
 	}
