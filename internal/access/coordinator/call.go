@@ -46,6 +46,8 @@ type callState struct {
 	// limit bounds the values in the results.
 	limit       uint32
 	fingerprint uint64
+	timeBounds  wire.TimeBounds
+	isTimeStale bool
 	// encodedSteps is the end of encoded.
 	encodedSteps []byte
 	isReadOnly   bool
@@ -146,6 +148,7 @@ func (c *call) copyTransaction(transaction *Transaction, payloadSize int) {
 	c.idempotencyKey = append(c.idempotencyKey[:0], transaction.IdempotencyKey...)
 	c.limit = min(cmp.Or(transaction.Limit, wire.MaxTransactionSize), wire.MaxTransactionSize)
 	c.attemptAge = transaction.AttemptAge
+	c.timeBounds = transaction.TimeBounds
 	if c.attemptAge != 0 {
 		c.submitTime = c.coordinator.config.Platform.Monotonic()
 	}
@@ -190,6 +193,7 @@ func (c *call) newOperation(opcode wire.Opcode, key, value []byte, limit uint32)
 		return &c.operation
 	}
 	c.operation.IdempotencyKey = c.idempotencyKey
+	c.operation.SetTimeBounds(c.timeBounds)
 	if c.attemptAge != 0 {
 		waitTime := c.coordinator.config.Platform.Monotonic() - c.submitTime
 		c.operation.SetAttemptAge(time.Duration(c.attemptAge)*time.Millisecond + waitTime)
@@ -206,6 +210,7 @@ func (c *call) handleWholeResult(_ uint64, result *wire.Result, err error) {
 		c.continueAcrossGroups(result)
 		return // Such a call is not recycled, because several callbacks refer to it.
 	default:
+		c.isTimeStale = c.isReadOnly && !result.Found
 		c.reportResult(result, nil)
 	}
 	c.recycle()
@@ -254,7 +259,7 @@ func (c *call) reportResult(result *wire.Result, otherResults []byte) {
 func (c *call) decodeOutcome(result *wire.Result, otherResults []byte) error {
 	c.outcome = Outcome{Status: result.Status, FailedIndex: -1}
 	switch result.Status {
-	case wire.StatusIdempotencyMismatch, wire.StatusRetentionExceeded, wire.StatusValueTooLarge:
+	case wire.StatusIdempotencyMismatch, wire.StatusRetentionExceeded, wire.StatusValueTooLarge, wire.StatusConflict:
 		c.outcome.Failure = *result
 		return nil
 	}
@@ -262,6 +267,8 @@ func (c *call) decodeOutcome(result *wire.Result, otherResults []byte) error {
 	if err := decoded.Decode(result.Value); err != nil {
 		return err
 	}
+	c.outcome.Time = decoded.Time
+	c.outcome.IsTimeStale = c.isTimeStale
 	resultCount := 0
 	lastIndex := 0
 	for _, encoded := range [...][]byte{decoded.Steps, otherResults} {

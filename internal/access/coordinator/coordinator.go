@@ -60,6 +60,8 @@ type Transaction struct {
 	AttemptAge     uint32
 	// Limit is 0, or a limit of the values in the results that is below wire.MaxTransactionSize.
 	Limit uint32
+	// TimeBounds restricts the instant of a transaction that writes. Outside them, it ends with wire.StatusConflict.
+	TimeBounds wire.TimeBounds
 	// Reservation, unless nil, is that of the first key of a transaction that writes. The commit releases it.
 	Reservation *Reservation
 }
@@ -73,8 +75,12 @@ func (t *Transaction) IsReadOnly() bool {
 // Outcome is the cluster's answer to a transaction. Unless Status is wire.StatusOK, nothing has changed.
 type Outcome struct {
 	// Status is wire.StatusOK, the failure of an operation, wire.StatusIdempotencyMismatch,
-	// wire.StatusRetentionExceeded or wire.StatusValueTooLarge.
+	// wire.StatusRetentionExceeded, wire.StatusValueTooLarge or wire.StatusConflict.
 	Status wire.Status
+	// Time is the transaction's instant in Unix milliseconds, by the clocks of its groups. With IsTimeStale it may be
+	// seconds older, because a node of release 0.1.0 has answered a read.
+	Time        int64
+	IsTimeStale bool
 	// Results accompanies wire.StatusOK, and has one result for each operation.
 	Results []wire.Result
 	// FailedIndex is the operation that has failed, or -1. If several would fail, it is any of them.

@@ -115,7 +115,8 @@ func TestAFailedStepDiscardsTheIntents(t *testing.T) {
 	prepares[2].answer(wire.StatusConflict)
 	s.accept("discard b")
 	current.Status = wire.StatusConditionFailed
-	require.Equal(t, Outcome{Status: wire.StatusConditionFailed, FailedIndex: 2, Failure: current}, s.outcome)
+	expected := Outcome{Status: wire.StatusConditionFailed, Time: commitTime, FailedIndex: 2, Failure: current}
+	require.Equal(t, expected, s.outcome)
 
 	s = newScript(t)
 	s.start(newPuts("a b"))
@@ -190,11 +191,14 @@ func TestConflictsEndAtTheDeadline(t *testing.T) {
 	s.start(newIdempotentPuts("a b"))
 	attemptCount := 0
 	for ; s.callbackCount == 0; attemptCount++ {
-		require.True(t, s.world.RunUntil(func() bool { return len(s.requests) > 0 }, maxBackoff+time.Millisecond))
-		s.expect("prepare b: b")[0].answer(wire.StatusConflict)
+		hasEvent := func() bool { return len(s.requests)+s.callbackCount > 0 }
+		require.True(t, s.world.RunUntil(hasEvent, maxBackoff+time.Millisecond))
+		if s.callbackCount == 0 {
+			s.expect("prepare b: b")[0].answer(wire.StatusConflict)
+		}
 	}
 	s.requireErrors(dispatch.ErrNotApplied, dispatch.ErrTimeout, ErrConflict)
-	require.InDelta(t, testTimeout-maxBackoff/2, s.process.Monotonic(), float64(maxBackoff/2))
+	require.InDelta(t, testTimeout, s.process.Monotonic(), float64(minBackoff))
 	require.Less(t, attemptCount, 100)
 }
 
@@ -329,4 +333,12 @@ func TestCloseEndsATransactionInItsBackoff(t *testing.T) {
 	s.coordinator.Close(func() { isClosed = true })
 	require.True(t, s.world.RunUntil(func() bool { return isClosed }, maxBackoff))
 	s.requireErrors(dispatch.ErrNotApplied, dispatch.ErrClosed)
+}
+
+func TestAFailureThatMayBeStoredHasAnUnknownOutcome(t *testing.T) {
+	s := newScript(t)
+	s.start(newIdempotentPuts("a b"))
+	s.expect("prepare b: b")[0].answer(wire.StatusConditionFailed, wire.Result{Sequence: 1})
+	s.expect("commit a")[0].fail(dispatch.ErrTimeout, true)
+	s.requireErrors(dispatch.ErrUnknownOutcome, dispatch.ErrTimeout)
 }

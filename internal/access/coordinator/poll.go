@@ -30,6 +30,9 @@ type vote struct {
 	err    error
 	// result is the encoded [wire.TransactionResult], if there is one and the values are within the limit.
 	result []byte
+	// timeEnd is the ExpiresAt of the operation's result, and isTimeCurrent its Found.
+	timeEnd       int64
+	isTimeCurrent bool
 }
 
 // getSteps returns the results of the steps in a vote that has a result.
@@ -72,6 +75,8 @@ func (p *poll) handleVote(index uint64, result *wire.Result, err error) {
 		return
 	}
 	received.status = result.Status
+	received.timeEnd = result.ExpiresAt
+	received.isTimeCurrent = result.Found
 	limit := int64(p.call.limit)
 	switch {
 	case result.Status == wire.StatusValueTooLarge:
@@ -170,6 +175,16 @@ func (p *poll) joinResults() (encoded []byte) {
 		encoded = append(encoded, p.votes[index].getSteps()...)
 	}
 	return encoded
+}
+
+// getTimeBounds returns the instants that the votes permit, which have no objection.
+func (p *poll) getTimeBounds() (bounds wire.TimeBounds) {
+	for index := range p.votes {
+		var decoded wire.TransactionResult
+		_ = decoded.Decode(p.votes[index].result) // measureValues has decoded it.
+		bounds.Intersect(wire.TimeBounds{Min: decoded.Time, End: p.votes[index].timeEnd})
+	}
+	return bounds
 }
 
 // reset discards the votes. Results that were taken from them stay valid.

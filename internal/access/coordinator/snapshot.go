@@ -20,6 +20,8 @@ type snapshotRead struct {
 	poll  poll
 	// encodedResults are those of the first round.
 	encodedResults []byte
+	// bounds has the instants that follow all reads so far, and at which no key that they have found has expired.
+	bounds wire.TimeBounds
 }
 
 // startSnapshotRead continues c, whose steps all have known groups.
@@ -54,6 +56,8 @@ func (r *snapshotRead) handleValues() {
 	if !hasObjection {
 		r.encodedResults = r.poll.joinResults()
 		r.addMemory(len(r.encodedResults))
+		r.bounds = r.poll.getTimeBounds()
+		r.isTimeStale = !slices.ContainsFunc(r.poll.votes, func(v vote) bool { return v.isTimeCurrent })
 	}
 	r.poll.reset()
 	switch {
@@ -65,7 +69,10 @@ func (r *snapshotRead) handleValues() {
 		return
 	}
 	// The poll has decoded these results already.
-	_ = visitResults(r.encodedResults, len(r.results), func(index int, result wire.Result) { r.results[index] = result })
+	_ = visitResults(r.encodedResults, len(r.results), func(index int, result wire.Result) {
+		r.results[index] = result
+		r.bounds.LimitEnd(result.ExpiresAt)
+	})
 	hasAbsentKey := func(part []int) bool {
 		return slices.ContainsFunc(part, func(index int) bool { return !r.results[index].Found })
 	}
@@ -91,11 +98,14 @@ func (r *snapshotRead) checkRevisions(parts [][]int, next func()) {
 	}
 	r.readParts(parts, appendCheck, func() {
 		found, hasObjection := r.poll.findObjection()
+		if !hasObjection {
+			r.bounds.Intersect(r.poll.getTimeBounds())
+		}
 		r.poll.reset()
 		switch {
 		case found.err != nil:
 			r.reportNotApplied(found.err)
-		case hasObjection:
+		case hasObjection || r.bounds.IsEmpty():
 			startTwoPhaseCommit(r.call, r.steps)
 		default:
 			next()
@@ -104,6 +114,6 @@ func (r *snapshotRead) checkRevisions(parts [][]int, next func()) {
 }
 
 func (r *snapshotRead) reportValues() {
-	header := (&wire.TransactionResult{}).Append(nil)
+	header := (&wire.TransactionResult{Time: r.bounds.Min}).Append(nil)
 	r.reportResult(&wire.Result{Status: wire.StatusOK, Value: header}, r.encodedResults)
 }

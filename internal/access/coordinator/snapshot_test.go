@@ -73,3 +73,26 @@ func TestAFailedCheckEndsARead(t *testing.T) {
 	require.Equal(t, wire.StatusConditionFailed, s.outcome.Status)
 	require.Equal(t, 1, s.outcome.FailedIndex)
 }
+
+func TestAKeyThatHasExpiredByTheTimeOfAnotherGroupIsReadAgain(t *testing.T) {
+	s := newScript(t)
+	s.start(newGets("a? b"))
+	present := wire.Result{Sequence: 1, Status: wire.StatusOK, Found: true, Revision: 1, ExpiresAt: commitTime}
+	earlier := wire.TransactionResult{Time: commitTime - 1, Steps: present.Append(nil)}
+	reads := s.expect("multi_get a?: a?", "multi_get b: b")
+	reads[0].succeed()
+	reads[1].answerWith(wire.StatusOK, earlier)
+	s.accept("multi_get a?: a?")
+
+	prepare := s.expect("prepare b: b")[0]
+	prepare.callback(0, &wire.Result{Status: wire.StatusOK, ExpiresAt: commitTime, Value: earlier.Append(nil)}, nil)
+	commit := s.expect("commit a?: a?")[0]
+	require.Equal(t, wire.TimeBounds{Min: commitTime - 1, End: commitTime}, commit.GetTimeBounds())
+	commit.answer(wire.StatusConflict)
+	s.accept("discard b")
+	s.world.RunFor(maxBackoff)
+	s.expect("prepare b: b")[0].answer(wire.StatusOK, wire.Result{Sequence: 1})
+	s.accept("commit a?: a?")
+	s.accept("discard b")
+	s.requireValues("- -")
+}

@@ -14,6 +14,9 @@ import (
 // that return sooner hold locks that they then give up, which starves the others: see journal/coordinator.md.
 const minBackoff, maxBackoff = 4 * time.Millisecond, 512 * time.Millisecond
 
+// minAttemptTime is the least time before the deadline at which another attempt starts.
+const minAttemptTime = 20 * time.Millisecond
+
 // twoPhaseCommit is a call whose keys are on several groups. It makes one attempt at a time.
 type twoPhaseCommit struct {
 	*call
@@ -36,6 +39,7 @@ type twoPhaseCommit struct {
 
 func startTwoPhaseCommit(c *call, steps []step) {
 	t := &twoPhaseCommit{call: c, plan: plan{steps: steps}, prepares: poll{call: c}}
+	c.isTimeStale = false
 	t.planAttempt()
 }
 
@@ -103,9 +107,9 @@ func (t *twoPhaseCommit) reportFailure(found objection) {
 	} else {
 		body.PreparedResults = newTooLargeResult(found.excessSize).Append(nil)
 	}
-	t.submitCommit(body.Append(nil), t.limit, func(_ uint64, result *wire.Result, err error) {
+	t.submitCommit(body.Append(nil), t.limit, wire.TimeBounds{}, func(_ uint64, result *wire.Result, err error) {
 		if err != nil {
-			t.reportNotApplied(err)
+			t.reportError(err) // With an unknown outcome, the failure may yet be stored under the idempotency key.
 		} else {
 			t.reportResult(result, nil)
 		}
@@ -131,12 +135,16 @@ func (t *twoPhaseCommit) commit() {
 	}
 	t.hasSentCommit = true
 	t.commitSendTime = t.coordinator.config.Platform.Monotonic()
-	t.submitCommit(value, limit, t.handleCommitResult)
+	bounds := t.prepares.getTimeBounds()
+	bounds.Intersect(t.timeBounds)
+	t.submitCommit(value, limit, bounds, t.handleCommitResult)
 }
 
-func (t *twoPhaseCommit) submitCommit(value []byte, limit uint32, callback dispatch.Callback) {
+func (t *twoPhaseCommit) submitCommit(value []byte, limit uint32, bounds wire.TimeBounds, callback dispatch.Callback) {
 	t.reservation.Release()
-	if err := t.sender.Submit(t.newOperation(wire.OpCommit, t.anchor, value, limit), t.deadline, callback, 0); err != nil {
+	commit := t.newOperation(wire.OpCommit, t.anchor, value, limit)
+	commit.SetTimeBounds(bounds)
+	if err := t.sender.Submit(commit, t.deadline, callback, 0); err != nil {
 		callback(0, nil, err)
 	}
 }
@@ -152,7 +160,7 @@ func (t *twoPhaseCommit) handleCommitResult(_ uint64, result *wire.Result, err e
 	case err != nil:
 		t.endAttempt(0)
 		t.reportNotApplied(err)
-	case result.Status == wire.StatusConflict, result.Status == wire.StatusAborted:
+	case result.Status == wire.StatusConflict && !t.hasPassedTimeBounds(result), result.Status == wire.StatusAborted:
 		t.isAborted = result.Status == wire.StatusAborted
 		t.endAttempt(0)
 		t.retry(result.Status)
@@ -174,6 +182,12 @@ func (t *twoPhaseCommit) handleCommitResult(_ uint64, result *wire.Result, err e
 		t.endAttempt(0)
 		t.reportResult(result, nil)
 	}
+}
+
+// hasPassedTimeBounds reports whether conflict shows that no further attempt is within the caller's bounds.
+func (t *twoPhaseCommit) hasPassedTimeBounds(conflict *wire.Result) bool {
+	var decoded wire.TransactionResult
+	return t.timeBounds.End != 0 && decoded.Decode(conflict.Value) == nil && decoded.Time >= t.timeBounds.End
 }
 
 // handleCommitted submits the finishes before the callback runs, so that they precede the caller's next operation.
@@ -215,14 +229,16 @@ func (t *twoPhaseCommit) retry(status wire.Status) {
 	if status == wire.StatusAborted {
 		t.id.Birth = 0 // The groups may have refused it. Otherwise it keeps the transaction's priority.
 	}
-	bound := min(minBackoff<<min(t.failureCount, 16), maxBackoff)
-	delay := time.Duration(c.config.Platform.Random() % uint64(bound))
-	t.failureCount++
-	if c.config.Platform.Monotonic()+bound >= t.deadline {
-		t.reportNotApplied(fmt.Errorf("%w: %w", dispatch.ErrTimeout, ErrConflict))
-		return
+	timeLeft := t.deadline - c.config.Platform.Monotonic()
+	delay := max(timeLeft, 0)
+	next := func() { t.reportNotApplied(fmt.Errorf("%w: %w", dispatch.ErrTimeout, ErrConflict)) }
+	if spareTime := timeLeft - minAttemptTime; spareTime >= minBackoff {
+		bound := min(minBackoff<<min(t.failureCount, 16), maxBackoff, max(spareTime/2, minBackoff))
+		delay = time.Duration(c.config.Platform.Random() % uint64(bound))
+		next = t.planAttempt
 	}
-	isScheduled := c.waitAndRun(delay, t.planAttempt)
+	t.failureCount++
+	isScheduled := c.waitAndRun(delay, next)
 	if !isScheduled {
 		t.reportError(errClosedRefusal)
 	}

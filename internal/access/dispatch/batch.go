@@ -49,12 +49,17 @@ func (b *forwardedBatch) takeOperations(encoded []byte, canWrite bool) (rest []b
 		if end > 0 && end+size > maxBatchSize {
 			break
 		}
+		if !canWrite && operation.NeedsReadRoleMark() {
+			operation.MarkReadRole()
+			b.encoded = operation.Append(b.encoded)
+		} else {
+			b.encoded = append(b.encoded, encoded[end:end+size]...)
+		}
 		end += size
 		b.operations = append(b.operations, forwardedOperation{
-			sequence: operation.Sequence, end: int32(end), isDenied: !canWrite && operation.NeedsWriteRole(),
+			sequence: operation.Sequence, end: int32(len(b.encoded)), isDenied: !canWrite && operation.NeedsWriteRole(),
 		})
 	}
-	b.encoded = append(b.encoded, encoded[:end]...)
 	return encoded[end:], nil
 }
 

@@ -199,3 +199,20 @@ func parseCounter(text []byte) (counter int64, isInteger bool) {
 	}
 	return int64(magnitude), magnitude <= limit
 }
+
+// GetComparisonEnd returns the first time after logTime at which the ExpiryCondition of operation compares its
+// relative Expiry differently with the fixed expiry expiresAt, or 0 if there is none.
+func GetComparisonEnd(operation *wire.Operation, expiresAt, logTime int64) int64 {
+	isRelative := operation.Expiry != 0 && operation.Flags&wire.FlagAbsoluteExpiry == 0
+	if !isRelative || operation.ExpiryCondition&(wire.ExpiryIfLater|wire.ExpiryIfEarlier) == 0 {
+		return 0
+	}
+	end := expiresAt - operation.Expiry
+	if operation.ExpiryCondition&wire.ExpiryIfLater != 0 {
+		end++
+	}
+	if end <= logTime {
+		return 0
+	}
+	return end
+}

@@ -60,6 +60,8 @@ const (
 	// FlagYields is set by a leader on an OpPrepare that must give way to waiting operations. Unless an earlier
 	// attempt has applied, the log answers it with StatusConflict.
 	FlagYields = FlagOptional
+	// FlagWatch marks a watch: see [NewWatch]. It makes a get step return the revision of a watched absent key.
+	FlagWatch = FlagKeepExpiry
 
 	allFlags = FlagOptional<<1 - 1
 	// flagExtended exists only in the encoding. It announces the extended mask after the other options.

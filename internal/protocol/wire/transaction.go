@@ -78,6 +78,11 @@ func (r *Reader) TransactionID() TransactionID { return TransactionID(r.SessionI
 // lock waits at the leader, and gets [StatusLocked] after timing.MaxParkTime. An OpPrepare or OpCommit with an ID
 // waits only for younger transactions, or if HoldsNoLock is set, and otherwise gets StatusConflict. So no cycle forms.
 //
+// # Expiry
+//
+// The ExpiresAt of the result of an OpPrepare is 0, or the first time at which its steps would have other results.
+// Pass the earliest of those, and the latest Time, to [Operation.SetTimeBounds] of the OpCommit.
+//
 // # Idempotency
 //
 // The IdempotencyKey and AttemptAge belong to the OpCommit. Its record is stored under the anchor, so the anchor
@@ -217,7 +222,7 @@ func DecodeKeys(encoded []byte) iter.Seq[[]byte] {
 // run transactions whose steps are all gets.
 func (o *Operation) NeedsWriteRole() bool {
 	if !o.Opcode.IsTransactional() {
-		return o.Opcode.IsWrite()
+		return o.Opcode.IsWrite() && !o.IsWatch()
 	}
 	transaction := o.GetTransaction()
 	isDecision := len(transaction.Participants) > 0 || transaction.CommitTime != 0
@@ -256,7 +261,8 @@ func (t *Transaction) HasWriteStep() bool {
 type TransactionResult struct {
 	// IsRepeat is set if this is the result of an earlier OpCommit with the same idempotency key.
 	IsRepeat bool
-	// Time is the log time at which the steps ran, in Unix milliseconds.
+	// Time is the log time at which the steps ran, in Unix milliseconds. If the result of an OpMultiGet has Found
+	// set, it is the log time that an entry would have had instead. Release 0.1.0 reports that of the last entry.
 	Time int64
 	// Steps is a sequence of encoded [Result] records, each with the Sequence of its step. In a result of
 	// OpPrepare, and so in PreparedResults, an ExpiresAt may be relative: see [ResolveExpiry].

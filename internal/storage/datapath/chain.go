@@ -60,6 +60,12 @@ func isChainable(opcode wire.Opcode) bool { return opcode != wire.OpScan && !opc
 // needsWriteRole reports whether a client that may only read is denied the chain.
 func (c *operationChain) needsWriteRole() bool { return c.count > 1 || c.first.NeedsWriteRole() }
 
+// needsDiskSpace reports whether a full disk refuses the chain. A delete is how users free space, and the locks and
+// watches of reads store no record.
+func (c *operationChain) needsDiskSpace() bool {
+	return c.count > 1 || c.first.Opcode != wire.OpDelete && !c.first.Opcode.IsCleanup() && c.first.NeedsWriteRole()
+}
+
 // needsLog reports whether the chain runs in the log, as every chain of several operations does.
 func (c *operationChain) needsLog() bool { return c.hasWrite || c.count > 1 }
 

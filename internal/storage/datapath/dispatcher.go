@@ -206,6 +206,10 @@ func (d *dispatcher) dispatchChain(chain *operationChain) {
 		return
 	}
 	first := &chain.first
+	if !d.canWrite && first.NeedsReadRoleMark() {
+		first.MarkReadRole()
+		chain.encoded = first.Append(nil)
+	}
 	span := d.state.Find(first.Key)
 	switch checkArrival(first, span) {
 	case ownership.Serve:
@@ -245,11 +249,9 @@ func (d *dispatcher) admitChain(chain *operationChain, span *ownership.SpanState
 	if chain.first.Opcode == wire.OpPrepare && d.queuePrepare(chain) {
 		return
 	}
-	// A delete is admitted on a full disk, because it is how users free space.
 	isCleanup := chain.first.Opcode.IsCleanup()
-	needsSpace := chain.count > 1 || chain.hasWrite && chain.first.Opcode != wire.OpDelete && !isCleanup
 	switch {
-	case d.isDiskFull && needsSpace:
+	case d.isDiskFull && chain.needsDiskSpace():
 		d.refuseChain(chain, wire.StatusDiskFull)
 		return
 	case d.context.isRepeated, isCleanup && d.server.hasRoomForCleanup():

@@ -7,10 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -173,4 +176,31 @@ func TestCommitWhoseAnchorIsImportedFetchesItsOtherKeys(t *testing.T) {
 	target.world.RunFor(time.Millisecond)
 	target.serve()
 	require.Equal(t, wire.StatusOK, c.results[first].Status)
+}
+
+func TestReaderEndsOnlyTheIntentsOfReaders(t *testing.T) {
+	l := newOwner(t)
+	settings := store.Settings{Revision: 1, ClusterVersion: version.Cluster3}
+	l.apply(replication.Proposal{Data: store.EncodeSettings(settings)})
+	writer := l.connect("writer", transport.RoleWrite)
+	reader := l.connect("reader", transport.RoleRead)
+	for _, step := range []wire.Operation{newPut(lockedKey, "1"), newGet(lockedKey)} {
+		writer.run(newPrepare(1, step))
+		reader.run(newFinish(1, 0))
+		require.Equal(t, 1, l.store.GetTransactionStats().IntentCount)
+		writer.run(newFinish(1, l.Now()))
+	}
+	require.Equal(t, "1", string(reader.run(newGet(lockedKey)).Value))
+	reader.run(newPrepare(2, newGet(lockedKey)))
+	require.Equal(t, wire.StatusConflict, writer.run(newPrepare(2, newGet(lockedKey))).Status)
+	reader.run(newFinish(2, 0))
+	require.Zero(t, l.store.GetTransactionStats().IntentCount)
+}
+
+func TestFullDiskAdmitsTheLocksOfReads(t *testing.T) {
+	l := newOwner(t)
+	c := l.connect("client", transport.RoleWrite)
+	l.status.LogError = wire.ErrMalformed
+	require.Equal(t, wire.StatusOK, c.run(newPrepare(1, newGet(lockedKey))).Status)
+	require.Equal(t, wire.StatusOK, c.run(newTransactional(wire.OpCommit, "a", newHeader(1), newGet("a"))).Status)
 }

@@ -112,14 +112,17 @@ func (r *Resolver) resolveIntent(intent *transactions.Intent) {
 	if !isNew {
 		return
 	}
-	r.submit(wire.OpResolve, intent.Anchor, wire.Transaction{ID: intent.ID}, func(result *wire.Result) {
+	r.submit(newOperation(wire.OpResolve, intent.Anchor, intent.ID, 0), func(result *wire.Result) {
 		var decision wire.TransactionResult
 		if result == nil || decision.Decode(result.Value) != nil {
 			endWork()
 			return
 		}
-		finish := wire.Transaction{ID: intent.ID, CommitTime: decision.Time}
-		r.submit(wire.OpFinish, intent.Key, finish, func(*wire.Result) { endWork() })
+		finish := newOperation(wire.OpFinish, intent.Key, intent.ID, decision.Time)
+		if intent.HasReadRole {
+			finish.MarkReadRole() // Its anchor decides nothing about a writer's intent with the same ID.
+		}
+		r.submit(finish, func(*wire.Result) { endWork() })
 	})
 }
 
@@ -138,20 +141,23 @@ func (r *Resolver) completeCommit(record *transactions.CommitRecord) {
 		case hasFailure: // Without the record, a remaining intent would be discarded.
 			endWork()
 		default:
-			r.submit(wire.OpForget, record.Anchor, wire.Transaction{ID: record.ID}, func(*wire.Result) { endWork() })
+			r.submit(newOperation(wire.OpForget, record.Anchor, record.ID, 0), func(*wire.Result) { endWork() })
 		}
 	}
 	for key := range wire.DecodeKeys(record.Participants) {
 		unansweredCount++
-		r.submit(wire.OpFinish, key, wire.Transaction{ID: record.ID, CommitTime: record.Time}, handleFinish)
+		r.submit(newOperation(wire.OpFinish, key, record.ID, record.Time), handleFinish)
 	}
 }
 
+func newOperation(opcode wire.Opcode, key []byte, id wire.TransactionID, commitTime int64) *wire.Operation {
+	return &wire.Operation{Opcode: opcode, Key: key, Value: (&wire.Transaction{ID: id, CommitTime: commitTime}).Append(nil)}
+}
+
 // submit calls done with the operation's result, or with nil unless that has StatusOK.
-func (r *Resolver) submit(opcode wire.Opcode, key []byte, transaction wire.Transaction, done func(*wire.Result)) {
-	operation := wire.Operation{Opcode: opcode, Key: key, Value: transaction.Append(nil)}
+func (r *Resolver) submit(operation *wire.Operation, done func(*wire.Result)) {
 	r.pendingCount++
-	r.config.Submit(&operation, r.config.Platform.Monotonic()+operationTimeout, func(result *wire.Result, err error) {
+	r.config.Submit(operation, r.config.Platform.Monotonic()+operationTimeout, func(result *wire.Result, err error) {
 		r.pendingCount--
 		switch now := r.config.Platform.Monotonic(); {
 		case r.isClosed:
@@ -161,7 +167,7 @@ func (r *Resolver) submit(opcode wire.Opcode, key []byte, transaction wire.Trans
 			if now >= r.nextWarningTime {
 				r.nextWarningTime = now + operationTimeout
 				r.config.Logger.Warn("an abandoned transaction cannot be ended yet",
-					"operation", opcode.String(), "key", string(key), "error", err)
+					"operation", operation.Opcode.String(), "key", string(operation.Key), "error", err)
 			}
 			done(nil)
 		}

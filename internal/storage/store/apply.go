@@ -6,6 +6,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/semantics"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -70,6 +71,8 @@ func (a *applier) applyEntry(entry []byte, tag statemachine.Tag) (err error) {
 	a.responses.reset()
 	a.prefetched.count = 0
 	s.trim()
+	s.transactions.HasVersion3 = s.settings.ClusterVersion >= version.Cluster3
+	s.transactions.TrimWatches(s.logTime)
 	if len(entry) == 0 {
 		return nil
 	}
@@ -240,6 +243,10 @@ func (a *applier) applyOperation() (err error) {
 		}
 	}
 	isChanged := a.evaluation.Evaluate(&operation.Operation, &a.current, s.logTime, s.revision+1)
+	if operation.IsWatch() && !a.current.Present && s.transactions.HasVersion3 {
+		a.evaluation.Result.Revision = s.transactions.Watch(operation.Key, operation.HasReadRole(), s.revision+1, s.logTime)
+		s.revision = max(s.revision, a.evaluation.Result.Revision)
+	}
 	// The result may alias the value that the put overwrites.
 	a.appendResult(&a.evaluation.Result)
 	if isChanged {
@@ -260,6 +267,7 @@ func (a *applier) storeRecord(key cache.Key, record *cache.Record) {
 		*record = tombstone
 	}
 	a.engine.cache.Put(key, record)
+	a.store.state.transactions.RemoveWatch(key.Bytes[1:])
 	a.store.updateScanCache(key.Bytes[1:], record)
 }
 

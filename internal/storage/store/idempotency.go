@@ -111,7 +111,7 @@ func (a *applier) applyIdempotent() (isFinal bool, err error) {
 	start := len(a.responses.outcome.Results)
 	if a.operation.Opcode == wire.OpCommit {
 		isFinal, err = a.transactions.runOperation()
-		if err != nil || !isTransactionOutcome(a.responses.outcome.Results[start:]) {
+		if err != nil || !a.transactions.isTransactionOutcome(a.responses.outcome.Results[start:], a.operation.Limit) {
 			return isFinal, err
 		}
 	} else if err := a.applyOperation(); err != nil {
@@ -169,7 +169,7 @@ func (a *applier) appendRecordedResult() {
 		return
 	}
 	if a.operation.Opcode == wire.OpCommit {
-		markAsRepeat(result)
+		a.transactions.markAsRepeat(result)
 	}
 	result.Sequence = a.operation.Sequence
 	a.appendResult(result)

@@ -34,7 +34,7 @@ func (t *transactionApplier) runOperation() (isFinal bool, err error) {
 	switch opcode := t.operation.Opcode; {
 	case opcode == wire.OpPrepare && !transactions.IsBirthAccepted(transaction.ID, s.logTime):
 		return t.refuse(wire.StatusAborted), nil
-	case opcode == wire.OpPrepare && t.operation.Flags&wire.FlagYields != 0:
+	case opcode == wire.OpPrepare && (t.operation.Flags&wire.FlagYields != 0 || t.hasIntentOfOtherRole()):
 		return t.refuse(wire.StatusConflict), nil
 	case opcode == wire.OpPrepare || transaction.ID.IsZero() || transaction.HasFailed:
 	case s.transactions.FindCommit(transaction.ID) != nil:
@@ -44,6 +44,7 @@ func (t *transactionApplier) runOperation() (isFinal bool, err error) {
 	}
 	startReadBytes := t.readBytes
 	t.runner.Begin(&t.operation.Operation, s.logTime, s.revision)
+	t.runner.HasVersion3 = s.transactions.HasVersion3
 	t.runner.AddPreparedResults(transaction)
 	blocker, err := t.runSteps()
 	switch {
@@ -54,7 +55,13 @@ func (t *transactionApplier) runOperation() (isFinal bool, err error) {
 		return false, nil
 	case blocker != nil:
 		return t.refuse(wire.StatusConflict), nil
-	case !t.runner.HasFailed() && !t.storeEffects():
+	case t.runner.HasFailed():
+		if s.transactions.HasVersion3 && t.runner.GetResult().Status.IsStepFailure() {
+			s.revision = t.runner.Revision // The result may have the revision that an earlier step has used.
+		}
+	case t.refuseWithoutInstant():
+		return true, nil
+	case !t.storeEffects():
 		return t.refuse(wire.StatusOverloaded), nil
 	}
 	result := t.runner.GetResult()
@@ -63,6 +70,26 @@ func (t *transactionApplier) runOperation() (isFinal bool, err error) {
 	t.counters.add(t.operation.Opcode, result.Status)
 	t.responses.outcome.Results = result.Append(t.responses.outcome.Results)
 	return true, nil
+}
+
+// hasIntentOfOtherRole reports whether the read role has used the ID of a writer's prepare on its key.
+func (t *transactionApplier) hasIntentOfOtherRole() bool {
+	intent := t.store.state.transactions.FindIntent(t.operation.Key, t.transaction.ID)
+	return intent != nil && intent.HasReadRole && !t.operation.HasReadRole()
+}
+
+// refuseWithoutInstant answers a commit whose steps and [wire.TimeBounds] share no instant, and reports whether it did.
+func (t *transactionApplier) refuseWithoutInstant() bool {
+	bounds := t.operation.GetTimeBounds()
+	bounds.Intersect(t.runner.TimeBounds)
+	if !bounds.IsEmpty() || t.operation.Opcode != wire.OpCommit || !t.runner.HasVersion3 {
+		return false
+	}
+	t.counters.add(wire.OpCommit, wire.StatusConflict)
+	result := wire.Result{Sequence: t.operation.Sequence, Status: wire.StatusConflict}
+	result.Value = (&wire.TransactionResult{Time: bounds.Min}).Append(nil)
+	t.responses.outcome.Results = result.Append(t.responses.outcome.Results)
+	return true
 }
 
 // refuse answers the operation with status alone, and reports whether that is final.
@@ -145,7 +172,11 @@ func (t *transactionApplier) runStep(step *decodedOperation) error {
 		return err
 	}
 	t.missCount += t.disk.lookups.SearchCount()
-	if isChanged := t.runner.RunStep(&step.Operation, nil, &t.current); !isChanged {
+	stored := t.current
+	if !stored.Present {
+		stored.Revision = t.store.state.transactions.GetAbsenceRevision(&step.Operation)
+	}
+	if isChanged := t.runner.RunStep(&step.Operation, nil, &stored); !isChanged {
 		t.fillCache(step.dataKey, source)
 	}
 	return nil
@@ -190,8 +221,12 @@ func (t *transactionApplier) applyCleanup() {
 	result := wire.Result{Sequence: t.operation.Sequence, Status: wire.StatusOK}
 	switch t.operation.Opcode {
 	case wire.OpFinish:
-		intent := s.transactions.RemoveIntent(t.operation.Key, transaction.ID)
-		if intent != nil && intent.IsWrite && transaction.CommitTime != 0 {
+		intent := s.transactions.FindIntent(t.operation.Key, transaction.ID)
+		if intent == nil || s.transactions.HasVersion3 && t.operation.HasReadRole() && !intent.HasReadRole {
+			break
+		}
+		s.transactions.RemoveIntent(t.operation.Key, transaction.ID)
+		if intent.IsWrite && transaction.CommitTime != 0 {
 			t.current = intent.GetCommittedRecord(transaction.CommitTime)
 			t.storeWrite(intent.Key, &t.current)
 		}
@@ -251,15 +286,25 @@ func (t *transactionApplier) preloadSteps(operations []decodedOperation) {
 }
 
 // isTransactionOutcome reports whether an encoded result of a commit is the outcome of its transaction, which a
-// repeat with its idempotency key must get too. Any other only ends one attempt of the coordinator.
-func isTransactionOutcome(encoded []byte) bool {
+// repeat with its idempotency key must get too. Any other only ends one attempt of the coordinator, or asks the
+// caller to raise limit, the commit's Limit.
+func (t *transactionApplier) isTransactionOutcome(encoded []byte, limit uint32) bool {
 	var result wire.Result
 	_, err := result.Decode(encoded)
+	if result.Status == wire.StatusValueTooLarge {
+		return t.store.state.transactions.HasVersion3 && (limit == 0 || limit >= wire.MaxValueSize)
+	}
 	return err == nil && (result.Status == wire.StatusOK || result.Status.IsStepFailure())
 }
 
-// markAsRepeat sets [wire.TransactionResult.IsRepeat] in a copy of the value of result.
-func markAsRepeat(result *wire.Result) {
+// markAsRepeat sets [wire.TransactionResult.IsRepeat] in a copy of the value of result, the recorded one of
+// t.operation. The attempt that has committed is no repeat, because its coordinator would discard its intents.
+func (t *transactionApplier) markAsRepeat(result *wire.Result) {
+	table := t.store.state.transactions
+	hasCommitted := table.HasVersion3 && table.FindCommit(t.operation.GetTransaction().ID) != nil
+	if hasCommitted || result.Status == wire.StatusValueTooLarge {
+		return
+	}
 	var recorded wire.TransactionResult
 	if recorded.Decode(result.Value) != nil {
 		*result = wire.Result{Status: wire.StatusUnknown}

@@ -16,6 +16,8 @@ type multiGet struct {
 	step   wire.Operation
 	// refused is the encoded steps that the group cannot run.
 	refused []byte
+	// absenceRevisions has those that are not 0, by the Sequence of their steps.
+	absenceRevisions map[uint64]uint64
 	// These have the meanings of the fields of [Outcome].
 	isUnserved, isDeferred bool
 	blocker                *transactions.Intent
@@ -48,6 +50,7 @@ func (r *reader) runMultiGet(operations []byte) (remaining []byte, err error) {
 			m.runner.RefuseStep(&m.step)
 		}
 		result := m.runner.GetResult()
+		result.Found = true // See [wire.TransactionResult.Time].
 		r.outcome.Results = result.Append(r.outcome.Results)
 	}
 	return operations[size:], nil
@@ -65,7 +68,8 @@ func (r *reader) readCachedSteps() error {
 	}
 	r.logTime = s.state.logTime
 	r.ownership = s.state.ownership
-	m.runner.Begin(&r.operation, r.logTime, 0)
+	m.runner.Begin(&r.operation, max(r.logTime, r.now), 0) // A key that expires between the two defers the read.
+	m.absenceRevisions = nil
 	m.refused = m.refused[:0]
 	m.isUnserved = !r.ownership.Find(r.operation.Key).IsAcquired()
 	m.isDeferred = false
@@ -78,6 +82,12 @@ func (r *reader) readCachedSteps() error {
 		for index := range steps {
 			step := &steps[index]
 			rest = rest[len(step.encoded):]
+			if revision := s.state.transactions.GetAbsenceRevision(&step.Operation); revision != 0 {
+				if m.absenceRevisions == nil {
+					m.absenceRevisions = map[uint64]uint64{}
+				}
+				m.absenceRevisions[step.Sequence] = revision
+			}
 			switch blocker := s.state.transactions.FindBlocker(step.Key, false, r.logTime); {
 			case !r.ownership.Find(step.Key).IsAcquired():
 				m.refused = append(m.refused, step.encoded...)
@@ -100,8 +110,8 @@ func (r *reader) answerStep(step *wire.Operation, encoded []byte, record *cache.
 		m.isUnserved = true
 	case isMissing: // A fetch covers only the span of the anchor.
 		m.refused = append(m.refused, encoded...)
-	case record.IsExpired(r.logTime):
-		m.runner.RunStep(step, nil, &cache.Record{})
+	case !record.Present || record.IsExpired(r.logTime):
+		m.runner.RunStep(step, nil, &cache.Record{Revision: m.absenceRevisions[step.Sequence]})
 	case record.IsExpired(r.now):
 		m.isDeferred = true
 	default:

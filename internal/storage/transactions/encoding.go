@@ -15,10 +15,14 @@ const (
 	tagReadIntent
 	tagPutIntent
 	tagDeleteIntent
+	// The following exist from cluster version 3. A watch has its time and its revision in place of an ID.
+	tagReadRoleIntent
+	tagWatch
+	tagReadRoleWatch
 )
 
-// AppendSpan appends a table with the intents and commit records of span, and all refused IDs. Equal tables have
-// equal encodings. The enclosing format carries the version.
+// AppendSpan appends a table with the intents, commit records and watches of span, and all refused IDs. Equal
+// tables have equal encodings. The enclosing format carries the version.
 func (t *Table) AppendSpan(buffer []byte, span keyspace.Span) []byte {
 	buffer = binary.AppendVarint(buffer, t.floor)
 	t.aborts.Scan(func(id wire.TransactionID) bool {
@@ -33,6 +37,13 @@ func (t *Table) AppendSpan(buffer []byte, span keyspace.Span) []byte {
 	for _, intent := range t.ListIntents(span) {
 		buffer = intent.append(buffer)
 	}
+	for _, w := range t.listWatches(span) {
+		tag := byte(tagWatch)
+		if w.hasReadRole {
+			tag = tagReadRoleWatch
+		}
+		buffer = wire.AppendBytes(wire.TransactionID{Birth: w.time, Random: w.revision}.Append(append(buffer, tag)), w.key)
+	}
 	return buffer
 }
 
@@ -43,6 +54,8 @@ func (i *Intent) append(buffer []byte) []byte {
 		tag = tagPutIntent
 	case i.IsWrite:
 		tag = tagDeleteIntent
+	case i.HasReadRole:
+		tag = tagReadRoleIntent
 	}
 	buffer = i.ID.Append(append(buffer, tag))
 	buffer = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(buffer, i.Key), i.Anchor), i.Record.Value)
@@ -74,8 +87,13 @@ func (t *Table) decodeEntry(reader *wire.Reader) (isValid bool) {
 		record := CommitRecord{ID: id, Anchor: reader.Bytes(), Participants: reader.Bytes(), Time: reader.Varint()}
 		isValid = len(record.Anchor) <= wire.MaxKeySize && record.Time > 0
 		t.insertCommit(record)
-	case tagReadIntent, tagPutIntent, tagDeleteIntent:
-		intent := Intent{ID: id, Key: reader.Bytes(), Anchor: reader.Bytes(), IsWrite: tag != tagReadIntent}
+	case tagWatch, tagReadRoleWatch:
+		key := reader.Bytes()
+		isValid = len(key) <= wire.MaxKeySize
+		t.insertWatch(watch{key: key, revision: id.Random, time: id.Birth, hasReadRole: tag == tagReadRoleWatch})
+	case tagReadIntent, tagReadRoleIntent, tagPutIntent, tagDeleteIntent:
+		intent := Intent{ID: id, Key: reader.Bytes(), Anchor: reader.Bytes(), HasReadRole: tag == tagReadRoleIntent}
+		intent.IsWrite = tag == tagPutIntent || tag == tagDeleteIntent
 		intent.Record.Present = tag == tagPutIntent
 		intent.Record.Value = reader.Bytes()
 		intent.Record.Revision = reader.Uvarint()

@@ -12,6 +12,8 @@ const (
 	// maxCopiedBytes bounds the stored values that one transaction writes again, as a change of their expiry does.
 	// It is part of the log format.
 	maxCopiedBytes = 2 * wire.MaxTransactionSize
+	// maxResultHeaderSize is what the stored results of a commit may have beyond one value of the maximum size.
+	maxResultHeaderSize = 40
 	// maxRetainedBytes bounds the buffers that a large transaction leaves behind.
 	maxRetainedBytes = 256 << 10
 )
@@ -33,6 +35,10 @@ type Runner struct {
 	Revision uint64
 	// Writes has one element for each changed key. It aliases the steps.
 	Writes []Write
+	// TimeBounds has the instants from the log time on at which the steps have the same results.
+	TimeBounds wire.TimeBounds
+	// HasVersion3 selects the rules of cluster version 3. The caller sets it after Begin.
+	HasVersion3 bool
 
 	evaluation semantics.Evaluation
 	// status is StatusOK, or the reason why the operation has no effect. failedIndex accompanies a step's status.
@@ -54,6 +60,7 @@ func (r *Runner) Begin(operation *wire.Operation, logTime int64, revision uint64
 	r.operation = operation
 	r.logTime = logTime
 	r.Revision = revision
+	r.TimeBounds = wire.TimeBounds{Min: logTime}
 	r.Writes = r.Writes[:0]
 	r.status = wire.StatusOK
 	r.results = (&wire.TransactionResult{Time: logTime}).Append(r.results[:0])
@@ -101,6 +108,10 @@ func (r *Runner) RunStep(step *wire.Operation, earlier *Write, stored *semantics
 		current = *stored
 	case !earlier.Record.IsExpired(r.logTime):
 		current = earlier.Record
+	}
+	if current.ExpiresAt != 0 && (earlier == nil || !earlier.hasRelativeExpiry) {
+		r.TimeBounds.LimitEnd(current.ExpiresAt)
+		r.TimeBounds.LimitEnd(semantics.GetComparisonEnd(step, current.ExpiresAt, r.logTime))
 	}
 	e := &r.evaluation
 	isChanged = e.Evaluate(step, &current, r.logTime, r.Revision+1)
@@ -176,7 +187,11 @@ func (r *Runner) getValueLimit() int {
 }
 
 func (r *Runner) isTooLarge() bool {
-	exceedsRecord := len(r.operation.IdempotencyKey) > 0 && len(r.results) > wire.MaxValueSize
+	maxRecordSize := wire.MaxValueSize
+	if r.HasVersion3 {
+		maxRecordSize += maxResultHeaderSize
+	}
+	exceedsRecord := len(r.operation.IdempotencyKey) > 0 && len(r.results) > maxRecordSize
 	return r.valueBytes > r.getValueLimit() || exceedsRecord || len(r.copies) > maxCopiedBytes
 }
 
@@ -196,6 +211,9 @@ func (r *Runner) GetResult() wire.Result {
 		result.Status = wire.StatusValueTooLarge
 		result.Value = binary.AppendUvarint(nil, uint64(max(r.valueBytes, len(r.results), len(r.copies))))
 	}
+	if r.HasVersion3 && r.operation.Opcode == wire.OpPrepare && result.Status == wire.StatusOK {
+		result.ExpiresAt = r.TimeBounds.End
+	}
 	return result
 }
 
@@ -203,6 +221,7 @@ func (r *Runner) GetResult() wire.Result {
 func (r *Runner) GetIntent(transaction *wire.Transaction, storedExpiry int64) Intent {
 	intent := Intent{ID: transaction.ID, Key: r.operation.Key, Anchor: transaction.Anchor, IsWrite: len(r.Writes) > 0}
 	intent.Record.ExpiresAt = storedExpiry
+	intent.HasReadRole = r.HasVersion3 && !intent.IsWrite && r.operation.HasReadRole()
 	if intent.IsWrite {
 		intent.Record = r.Writes[0].Record
 		intent.Record.ExpiresAt = r.getPublishedExpiry(&r.Writes[0])

@@ -23,6 +23,8 @@ import (
 const (
 	maxIntentBytes = 16 << 20
 	maxCommitBytes = 8 << 20
+	// maxReadRoleIntentBytes is in addition to maxIntentBytes, so that the read role takes no room from writers.
+	maxReadRoleIntentBytes = 3 << 20
 	// maxMovedBytes bounds the state of one span in a release record. With the sessions, that record must fit in one
 	// log entry of 32 MiB, or its span could never be acquired.
 	maxMovedBytes = 20 << 20
@@ -32,6 +34,10 @@ const (
 	entryOverhead = 192
 	// maxAbortCount bounds the aborted IDs. The oldest of more raises the floor.
 	maxAbortCount = 16 << 10
+	// From cluster version 3, the floor stays minFloorAge behind the log time, so that it refuses no new transaction.
+	// Younger IDs are kept up to maxYoungAbortCount, which exceeds the intents of a full table.
+	minFloorAge        = timing.ResolveDelay / 2
+	maxYoungAbortCount = 128 << 10
 )
 
 // Intent is the lock of one transaction on one key. It is immutable.
@@ -42,6 +48,8 @@ type Intent struct {
 	// [wire.ResolveExpiry]. Otherwise Record has only the ExpiresAt that the transaction has read.
 	IsWrite bool
 	Record  semantics.Record
+	// HasReadRole is [wire.Operation.HasReadRole] of the prepare.
+	HasReadRole bool
 
 	serial Serial
 }
@@ -93,6 +101,9 @@ func (l *lock) findIntent(id wire.TransactionID) (index int, found bool) {
 // Table is the intents, commit records and aborted IDs of one group. Only GetOldestHolder may run concurrently
 // with a change.
 type Table struct {
+	// HasVersion3 selects the rules of cluster version 3. It is not encoded: the store sets it for each entry.
+	HasVersion3 bool
+
 	// lockMutex is held for changes of locks and of their intents, and by GetOldestHolder.
 	lockMutex    sync.Mutex
 	locks        map[string]*lock
@@ -102,6 +113,11 @@ type Table struct {
 	aborts *btree.BTreeG[wire.TransactionID]
 	floor  int64
 
+	watches                           map[string]*watch
+	writeRoleWatches, readRoleWatches watchQueue
+
+	// readRoleIntentBytes is a part of intentBytes.
+	readRoleIntentBytes                   int
 	intentCount, intentBytes, commitBytes int
 	lastSerial                            Serial
 }
@@ -113,7 +129,8 @@ func NewTable() *Table {
 		locks:        map[string]*lock{},
 		orderedLocks: btree.NewBTreeGOptions(func(a, b *lock) bool { return bytes.Compare(a.key, b.key) < 0 }, options),
 		commits:      map[wire.TransactionID]*CommitRecord{},
-		aborts:       btree.NewBTreeGOptions(func(a, b wire.TransactionID) bool { return a.Compare(b) < 0 }, options),
+		watches:      map[string]*watch{}, writeRoleWatches: newWatchQueue(), readRoleWatches: newWatchQueue(),
+		aborts: btree.NewBTreeGOptions(func(a, b wire.TransactionID) bool { return a.Compare(b) < 0 }, options),
 	}
 }
 
@@ -165,7 +182,11 @@ func (t *Table) GetOldestHolder(key []byte) wire.TransactionID {
 
 // AddIntent stores a copy of intent, which has no blocker. It returns false if the table is full.
 func (t *Table) AddIntent(intent Intent) bool {
-	if t.intentBytes+intent.getSize() > maxIntentBytes {
+	freeBytes := maxIntentBytes - (t.intentBytes - t.readRoleIntentBytes)
+	if intent.HasReadRole {
+		freeBytes = maxReadRoleIntentBytes - t.readRoleIntentBytes
+	}
+	if intent.getSize() > freeBytes {
 		return false
 	}
 	t.insertIntent(intent)
@@ -186,9 +207,27 @@ func (t *Table) insertIntent(intent Intent) {
 	}
 	if index, found := l.findIntent(intent.ID); !found {
 		l.intents = slices.Insert(l.intents, index, &intent)
-		t.intentCount++
-		t.intentBytes += intent.getSize()
+		t.countIntent(&intent, 1)
 	}
+}
+
+// countIntent adds intent to the sizes if sign is 1, and subtracts it if sign is -1.
+func (t *Table) countIntent(intent *Intent, sign int) {
+	t.intentCount += sign
+	t.intentBytes += sign * intent.getSize()
+	if intent.HasReadRole {
+		t.readRoleIntentBytes += sign * intent.getSize()
+	}
+}
+
+// FindIntent returns the intent of id on key, or nil.
+func (t *Table) FindIntent(key []byte, id wire.TransactionID) *Intent {
+	if l := t.locks[string(key)]; l != nil {
+		if index, found := l.findIntent(id); found {
+			return l.intents[index]
+		}
+	}
+	return nil
 }
 
 // cloneTogether replaces each of fields with a copy, in one allocation.
@@ -223,8 +262,7 @@ func (t *Table) RemoveIntent(key []byte, id wire.TransactionID) *Intent {
 		delete(t.locks, string(key))
 		t.orderedLocks.Delete(l)
 	}
-	t.intentCount--
-	t.intentBytes -= intent.getSize()
+	t.countIntent(intent, -1)
 	return intent
 }
 
@@ -284,7 +322,11 @@ func (t *Table) Resolve(id wire.TransactionID, logTime int64) (commitTime int64,
 		return record.Time, true
 	}
 	t.trimAborts(logTime)
-	if isInFuture(id, logTime) && t.aborts.Len() >= maxAbortCount/2 {
+	maxCount := maxAbortCount / 2
+	if t.HasVersion3 {
+		maxCount = maxYoungAbortCount
+	}
+	if !t.canRaiseFloor(id, logTime) && t.aborts.Len() >= maxCount {
 		return 0, false
 	}
 	t.aborts.Set(id)
@@ -292,11 +334,19 @@ func (t *Table) Resolve(id wire.TransactionID, logTime int64) (commitTime int64,
 	return 0, true
 }
 
+// canRaiseFloor reports whether the floor may replace the aborted id at logTime.
+func (t *Table) canRaiseFloor(id wire.TransactionID, logTime int64) bool {
+	if t.HasVersion3 {
+		return id.Birth <= logTime-minFloorAge.Milliseconds()
+	}
+	return !isInFuture(id, logTime)
+}
+
 // trimAborts replaces the aborted IDs that are too old at logTime, or too many, with a higher floor.
 func (t *Table) trimAborts(logTime int64) {
 	t.floor = max(t.floor, getTimeFloor(logTime))
 	for oldest, found := t.aborts.Min(); found; oldest, found = t.aborts.Min() {
-		isExcess := t.aborts.Len() > maxAbortCount && !isInFuture(oldest, logTime)
+		isExcess := t.aborts.Len() > maxAbortCount && t.canRaiseFloor(oldest, logTime)
 		if oldest.Birth > t.floor && !isExcess {
 			return
 		}
@@ -352,6 +402,9 @@ func (t *Table) ListBacklog(last Serial, isOwned func(key []byte) bool) (backlog
 // CanMove reports whether the state of span is small enough for a release record.
 func (t *Table) CanMove(span keyspace.Span) bool {
 	size := t.aborts.Len() * abortSize
+	for _, w := range t.listWatches(span) {
+		size += w.getSize()
+	}
 	if size+t.intentBytes+t.commitBytes <= maxMovedBytes {
 		return true
 	}
@@ -369,8 +422,11 @@ func (t *Table) CanMove(span keyspace.Span) bool {
 	return size <= maxMovedBytes
 }
 
-// DeleteSpan removes the intents and commit records of span.
+// DeleteSpan removes the intents, commit records and watches of span.
 func (t *Table) DeleteSpan(span keyspace.Span) {
+	for _, w := range t.listWatches(span) {
+		t.RemoveWatch(w.key)
+	}
 	for _, intent := range t.ListIntents(span) {
 		t.RemoveIntent(intent.Key, intent.ID)
 	}
@@ -379,7 +435,7 @@ func (t *Table) DeleteSpan(span keyspace.Span) {
 	}
 }
 
-// Merge replaces the intents and commit records of span with those that source has there, and adds the IDs that
+// Merge replaces the state of span with what source has there, and adds the IDs that
 // source refuses.
 func (t *Table) Merge(source *Table, span keyspace.Span, logTime int64) {
 	t.DeleteSpan(span)
@@ -389,6 +445,10 @@ func (t *Table) Merge(source *Table, span keyspace.Span, logTime int64) {
 	for _, record := range source.ListCommits(span) {
 		t.insertCommit(*record)
 	}
+	for _, w := range source.listWatches(span) {
+		t.insertWatch(*w)
+	}
+	t.TrimWatches(logTime)
 	source.aborts.Scan(func(id wire.TransactionID) bool {
 		t.aborts.Set(id)
 		return true
