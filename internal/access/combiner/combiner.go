@@ -5,7 +5,7 @@
 // on a contended key. So the jobs that share a key wait in one queue. A round runs many of them, each on the state
 // that the previous one left, and commits their net effect as one transaction.
 //
-// A queue whose commits keep failing, because others write its key, reserves that key for its next round.
+// A queue whose commits keep failing, because others write its keys, reserves those keys for its next round.
 //
 // Correctness rests only on the condition of the commit. Queues, cached records and reservations may be wrong or
 // duplicated, at the cost of a repeated round.
@@ -36,6 +36,8 @@ var (
 // Outcome is the result of a transaction.
 type Outcome struct {
 	Status wire.Status
+	// Time is the transaction's instant by the clocks of its groups, in Unix milliseconds.
+	Time int64
 	// Results has an element for each operation if Status is StatusOK. With StatusConditionFailed it has only that
 	// of operation FailedIndex.
 	Results     []wire.Result
@@ -45,17 +47,16 @@ type Outcome struct {
 // Store is the cluster.
 type Store interface {
 	// Transact runs operations as one transaction, and waits for its outcome. An error is a [*dispatch.Error].
-	Transact(operations []wire.Operation, deadline time.Duration) (Outcome, error)
-	// Reserve asks that other writers of key wait, which may have no effect.
-	Reserve(key []byte, deadline time.Duration) Reservation
-	// GetClusterTime returns the time that expires keys, in Unix milliseconds.
-	GetClusterTime() int64
+	// A write outside bounds has StatusConflict.
+	Transact(operations []wire.Operation, bounds wire.TimeBounds, deadline time.Duration) (Outcome, error)
+	// Reserve asks that other writers of keys wait, which may have no effect. keys ascend.
+	Reserve(keys [][]byte, deadline time.Duration) Reservation
 }
 
-// Reservation keeps other writers from a key for a short time.
+// Reservation keeps other writers from some keys for a short time.
 type Reservation interface {
-	// Transact is like that of [Store], for operations that write and whose first has the reserved key.
-	Transact(operations []wire.Operation, deadline time.Duration) (Outcome, error)
+	// Transact is like that of [Store], for operations that write and whose first has a reserved key.
+	Transact(operations []wire.Operation, bounds wire.TimeBounds, deadline time.Duration) (Outcome, error)
 	// Release must be called in any case.
 	Release()
 }

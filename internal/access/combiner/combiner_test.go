@@ -22,7 +22,7 @@ import (
 
 const testTimeout = time.Minute
 
-// memoryStore runs transactions on a map. Its log time is ahead of the time that it reports by storeTimeLead.
+// memoryStore runs transactions on a map. Its log time is startTime plus elapsedTime.
 type memoryStore struct {
 	mutex    sync.Mutex
 	records  map[string]semantics.Record
@@ -31,13 +31,15 @@ type memoryStore struct {
 	beforeTransaction func(number int) error
 	transactionCount  int
 	reservationCount  atomic.Int32
+	reservedKeys      [][]byte
+	elapsedTime       int64
 }
 
-const reportedTime, storeTimeLead = 1_000_000, 500
+const startTime = 1_000_000
 
-func (s *memoryStore) GetClusterTime() int64 { return reportedTime }
-
-func (s *memoryStore) Transact(operations []wire.Operation, _ time.Duration) (outcome Outcome, err error) {
+func (s *memoryStore) Transact(
+	operations []wire.Operation, bounds wire.TimeBounds, _ time.Duration,
+) (outcome Outcome, err error) {
 	s.mutex.Lock()
 	s.transactionCount++
 	number := s.transactionCount
@@ -50,10 +52,16 @@ func (s *memoryStore) Transact(operations []wire.Operation, _ time.Duration) (ou
 	if len(operations) > wire.MaxTransactionKeyCount {
 		return outcome, &dispatch.Error{Cause: wire.ErrInvalidOperation}
 	}
+	if bounds.End != 0 && bounds.End <= startTime+s.elapsedTime {
+		return Outcome{Status: wire.StatusConflict}, nil
+	}
 	return s.applyOperations(operations...), nil
 }
 
-func (s *memoryStore) Reserve([]byte, time.Duration) Reservation {
+func (s *memoryStore) Reserve(keys [][]byte, _ time.Duration) Reservation {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.reservedKeys = keys
 	s.reservationCount.Add(1)
 	return s
 }
@@ -68,7 +76,7 @@ func (s *memoryStore) applyOperations(operations ...wire.Operation) (outcome Out
 		var evaluation semantics.Evaluation
 		current := s.records[string(operation.Key)]
 		s.revision++
-		if evaluation.Evaluate(&operation, &current, reportedTime+storeTimeLead, s.revision) {
+		if evaluation.Evaluate(&operation, &current, startTime+s.elapsedTime, s.revision) {
 			evaluation.Next.Value = bytes.Clone(evaluation.Next.Value)
 			changes[string(operation.Key)] = evaluation.Next
 		}
@@ -79,6 +87,7 @@ func (s *memoryStore) applyOperations(operations ...wire.Operation) (outcome Out
 	}
 	maps.Copy(s.records, changes)
 	outcome.Status = wire.StatusOK
+	outcome.Time = startTime + s.elapsedTime
 	return outcome
 }
 
@@ -311,7 +320,7 @@ func TestTimeToLiveCountsFromTheCommit(t *testing.T) {
 	require.Equal(t, 1, f.store.transactionCount, "a blind put needs no read")
 	increment := &wire.Operation{Opcode: wire.OpIncrement, Key: put.Key, Options: wire.Options{Delta: 1}}
 	require.NoError(t, <-f.submitJob(func(view *View) { view.Apply(increment) }))
-	require.EqualValues(t, reportedTime+storeTimeLead+put.Expiry, f.store.getRecord("lock").ExpiresAt)
+	require.EqualValues(t, startTime+put.Expiry, f.store.getRecord("lock").ExpiresAt)
 }
 
 func TestReservationEndsStarvation(t *testing.T) {
@@ -344,4 +353,39 @@ func TestCombinersShareAKey(t *testing.T) {
 	}
 	clients.Wait()
 	require.Equal(t, "600", string(store.getRecord("hot").Value))
+}
+
+func TestReservationCoversEveryContendedKey(t *testing.T) {
+	store := &memoryStore{}
+	store.beforeTransaction = func(number int) error {
+		if number > 100 {
+			return errors.New("the job is starving")
+		}
+		for _, key := range []string{"a", "b"} {
+			if store.reservationCount.Load() == 0 || !bytes.Contains(bytes.Join(store.reservedKeys, nil), []byte(key)) {
+				store.applyOperations(*newPut(key, "7"))
+			}
+		}
+		return nil
+	}
+	require.NoError(t, <-newFixture(t, store).submitJob(func(view *View) {
+		newIncrement("a")(view)
+		newIncrement("b")(view)
+	}))
+	require.Equal(t, "8", string(store.getRecord("b").Value))
+}
+
+func TestJobThatOnlyReadsHasNoUnknownOutcome(t *testing.T) {
+	f, first, release := newBlockedFixture(t, func(number int) error {
+		if number == 3 {
+			return &dispatch.Error{Cause: dispatch.ErrTimeout, Unknown: true}
+		}
+		return nil
+	})
+	write := f.submitJob(newIncrement("hot"), "hot")
+	read := f.submitJob(func(view *View) { view.GetRecord([]byte("hot")) }, "hot")
+	release()
+	require.NoError(t, <-first)
+	require.ErrorIs(t, <-write, dispatch.ErrUnknownOutcome)
+	require.ErrorIs(t, <-read, dispatch.ErrNotApplied)
 }

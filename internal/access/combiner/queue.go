@@ -23,6 +23,8 @@ const (
 type queuedJob struct {
 	Job
 	request *Request
+	// hasWritten is set if the last run has changed a key.
+	hasWritten bool
 }
 
 // queue runs the jobs that share keys. Its fields belong to its goroutine unless they say otherwise.
@@ -41,7 +43,7 @@ type queue struct {
 }
 
 func newQueue(c *Combiner) *queue {
-	return &queue{combiner: c, view: View{memory: c.memory, targetKeyCount: wire.MaxTransactionKeyCount}}
+	return &queue{combiner: c, view: View{memory: c.memory, clock: c.platform, targetKeyCount: wire.MaxTransactionKeyCount}}
 }
 
 // canAccept reports whether the earlier requests of q end in time for request.
@@ -70,7 +72,7 @@ func (q *queue) takeRequests() bool {
 	for _, request := range q.incoming {
 		request.unfinishedCount = len(request.Jobs)
 		for _, job := range request.Jobs {
-			q.jobs = append(q.jobs, queuedJob{job, request})
+			q.jobs = append(q.jobs, queuedJob{Job: job, request: request})
 		}
 	}
 	clear(q.finished)
@@ -92,6 +94,9 @@ func (q *queue) finishJob(job queuedJob, err error) {
 	job.request.unfinishedCount--
 	if job.request.unfinishedCount == 0 {
 		q.finished = append(q.finished, job.request)
+	}
+	if err != nil && !job.hasWritten {
+		err = getRefusal(err) // The unknown outcome is that of other jobs of its round.
 	}
 	job.Finish(err)
 }
@@ -121,14 +126,14 @@ func getEarliestLimits(jobs []queuedJob) (deadline, startLimit time.Duration) {
 func (q *queue) runRound() {
 	store := q.jobs[0].request.Store
 	var reservation Reservation
-	if q.conflictCount >= maxConflictCount {
+	if q.conflictCount >= maxConflictCount && len(q.view.contendedKeys) > 0 {
 		q.conflictCount = maxConflictCount - 1 // A round that ends without a commit needs no second reservation.
 		deadline, _ := getEarliestLimits(q.jobs)
-		reservation = store.Reserve(q.view.contendedKey, deadline)
+		reservation = store.Reserve(q.view.contendedKeys, deadline)
 		defer reservation.Release()
 		clear(q.view.entries)
 	}
-	q.view.beginRound(store.GetClusterTime())
+	q.view.beginRound()
 	jobCount := q.runJobs(store)
 	deadline, startLimit := getEarliestLimits(q.jobs[:jobCount])
 	if jobCount == 0 || q.combiner.platform.Monotonic() >= startLimit {
@@ -162,7 +167,7 @@ func (q *queue) runJobs(store Store) (jobCount int) {
 		if errors.Is(err, errNotLoaded) {
 			if len(q.view.used) >= q.view.targetKeyCount {
 				break
-			} else if q.followMissingKey(jobCount) {
+			} else if q.view.missingKey != nil && q.followMissingKey(jobCount) {
 				continue
 			}
 			deadline, _ := getEarliestLimits(q.jobs)
@@ -176,6 +181,7 @@ func (q *queue) runJobs(store Store) (jobCount int) {
 		}
 		switch {
 		case err == nil:
+			q.jobs[jobCount].hasWritten = q.view.hasRunWritten
 			jobCount++
 		case jobCount > 0:
 			return jobCount // The job may succeed as the first of a round, with all of its limits.

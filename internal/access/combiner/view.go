@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/semantics"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
@@ -15,6 +16,8 @@ import (
 const (
 	// pendingRevision is the revision of a record that is not committed. It equals no stored one.
 	pendingRevision = math.MaxUint64
+	// pastExpiry is an absolute expiry that precedes every log time.
+	pastExpiry = 1
 	// entryBytes is the memory of an entry without its key and values.
 	entryBytes = 256
 	// smallViewBytes is the size up to which a view is kept whatever the budget says.
@@ -31,6 +34,8 @@ type entry struct {
 	// stored is the record as the store last reported it, if isLoaded is set.
 	stored   semantics.Record
 	isLoaded bool
+	// absenceRevision is 0, or the revision that a watch has given the absent key.
+	absenceRevision uint64
 	// isFresh is set if stored is from the first load of this round.
 	isFresh bool
 	// undoRun is the last run that has saved the entry's change in the undo log.
@@ -43,9 +48,10 @@ type change struct {
 	// isRead is set if the outcome of a job depends on the stored record.
 	isRead, isWritten bool
 	// pending is the record to commit, if isWritten is set.
-	pending semantics.Record
-	// isExpiryRelative is set if the expiry of pending is a duration, which then counts from the commit.
-	isExpiryRelative bool
+	pending      semantics.Record
+	expiryOrigin expiryOrigin
+	// isAbsenceWatched is set if the outcome of a job depends on absenceRevision.
+	isAbsenceWatched bool
 }
 
 func (c *change) isUsed() bool { return c.isRead || c.isWritten }
@@ -58,14 +64,20 @@ type undoRecord struct {
 // View is the state on which the jobs of a round run: stored records, and the writes of the earlier jobs.
 type View struct {
 	memory  *budget.Budget
+	clock   platform.Platform
 	entries map[string]*entry
 	// used has the entries that the commit names, in the order of their first use.
 	used []*entry
-	// time is the cluster time of the round, in Unix milliseconds.
-	time      int64
-	hasLoaded bool
-	// contendedKey is the key of the last conflict.
-	contendedKey []byte
+	// time is the instant of the round's first load in Unix milliseconds, and pastExpiry until hasLoaded is set.
+	// loadTime is the monotonic time of that load.
+	time                  int64
+	loadTime              time.Duration
+	hasLoaded, isTimeUsed bool
+	// lateCommitCount counts the commits that the store has refused for their time.
+	lateCommitCount int
+	// contendedKeys has the keys of the conflicts since the last commit, in ascending order.
+	contendedKeys   [][]byte
+	lastConflictKey []byte
 	// targetKeyCount is the number of keys beyond which a round takes no further job.
 	targetKeyCount int
 	// commitBytes is the size of the commit, storedBytes the memory of the entries without their changes, and
@@ -74,14 +86,14 @@ type View struct {
 
 	runNumber  uint64
 	isFirstJob bool
-	undoLog    []undoRecord
-	err        error
+	// hasRunWritten is set once the current run has changed a key.
+	hasRunWritten bool
+	undoLog       []undoRecord
+	err           error
+	// missingKey accompanies errNotLoaded. It is nil if only the time is missing.
 	missingKey []byte
 	evaluation semantics.Evaluation
 }
-
-// Time returns the cluster time in Unix milliseconds. It does not advance during a run.
-func (v *View) Time() int64 { return v.time }
 
 // LimitRunTime returns how long a run may take that would otherwise have timeout. A run that delays the commit of
 // earlier jobs gets little time. If it fails, it is repeated after that commit.
@@ -110,6 +122,18 @@ func (v *View) GetRecord(key []byte) semantics.Record {
 	}
 }
 
+// HasRevision reports whether key has revision, which a get or a [wire.NewWatch] has returned before the job began.
+func (v *View) HasRevision(key []byte, revision uint64) bool {
+	record := v.GetRecord(key)
+	if v.err != nil || record.Present || revision == 0 {
+		return record.Revision == revision
+	}
+	e := v.getEntry(key)
+	isUnchanged := !e.isWritten && e.absenceRevision == revision
+	e.isAbsenceWatched = e.isAbsenceWatched || isUnchanged
+	return isUnchanged
+}
+
 // Apply runs an operation on one key. The result is valid until the next call, and meaningless if [View.Err] is
 // set. That of a blind put has only its status.
 func (v *View) Apply(operation *wire.Operation) *wire.Result {
@@ -119,11 +143,8 @@ func (v *View) Apply(operation *wire.Operation) *wire.Result {
 	if e == nil {
 		return &v.evaluation.Result
 	}
-	current := e.stored
-	if e.isWritten {
-		current = e.pending
-	}
-	if v.evaluation.Evaluate(operation, &current, v.time, pendingRevision) {
+	current := v.getCurrentRecord(e, operation)
+	if v.err == nil && v.evaluation.Evaluate(operation, &current, v.time, pendingRevision) {
 		v.recordWrite(e, operation, &current)
 	}
 	if len(v.used) > wire.MaxTransactionKeyCount || v.commitBytes > wire.MaxTransactionSize {
@@ -162,7 +183,7 @@ func (v *View) getEntry(key []byte) *entry {
 		if v.entries == nil {
 			v.entries = map[string]*entry{}
 		}
-		e = &entry{key: bytes.Clone(key)}
+		e = &entry{key: append([]byte{}, key...)}
 		v.entries[string(key)] = e
 		v.storedBytes += entryBytes + 2*len(key)
 	}
@@ -174,27 +195,36 @@ func (v *View) recordWrite(e *entry, operation *wire.Operation, previous *semant
 	if operation.Opcode != wire.OpExpire {
 		next.Value = bytes.Clone(next.Value)
 	}
-	// Only the store decides when a stored expiry has passed.
-	isExpirySet := operation.Expiry != 0 && (operation.Opcode != wire.OpIncrement || next.ExpiresAt != previous.ExpiresAt)
-	if isExpirySet {
-		e.isExpiryRelative = operation.Flags&wire.FlagAbsoluteExpiry == 0
-		if next.IsExpired(v.time) {
+	if !next.Present || semantics.SetsExpiry(operation, previous, v.time) {
+		switch {
+		case next.ExpiresAt == 0:
+			e.expiryOrigin = expiryStored
+		case operation.Flags&wire.FlagAbsoluteExpiry == 0:
+			e.expiryOrigin = expiryRelative
+			next.ExpiresAt = operation.Expiry
+		case next.ExpiresAt == pastExpiry:
+			e.expiryOrigin = expiryStored
 			next = semantics.Record{}
+		default:
+			e.expiryOrigin = expiryAbsolute
 		}
 	}
+	v.hasRunWritten = true
 	v.commitBytes += len(next.Value) - len(e.pending.Value)
 	e.pending = next
 	e.isWritten = true
 }
 
-// beginRound keeps only the records that the last round used, which the commit of this one will verify.
-func (v *View) beginRound(clusterTime int64) {
-	v.time = clusterTime
+// beginRound keeps only the records that the last round used, which the commit of this one will verify. It
+// keeps no absence, which a watch may have given a revision since.
+func (v *View) beginRound() {
+	v.time = pastExpiry
+	v.isTimeUsed = false
 	v.hasLoaded = false
 	v.commitBytes = 0
 	v.storedBytes = 0
 	for key, e := range v.entries {
-		if !e.isUsed() || !e.isLoaded || e.stored.IsExpired(clusterTime) {
+		if !e.isUsed() || !e.isLoaded || !e.stored.Present {
 			delete(v.entries, key)
 			continue
 		}
@@ -226,11 +256,13 @@ func (v *View) settleMemory() error {
 // runJob runs job, and undoes its changes if it returns an error.
 func (v *View) runJob(job Job, isFirst bool) error {
 	v.isFirstJob = isFirst
+	v.hasRunWritten = false
 	v.runNumber++
 	v.undoLog = v.undoLog[:0]
 	v.err = nil
 	usedCount := len(v.used)
 	commitBytes := v.commitBytes
+	isTimeUsed := v.isTimeUsed
 	err := job.Run(v)
 	if err == nil {
 		err = v.settleMemory()
@@ -241,13 +273,17 @@ func (v *View) runJob(job Job, isFirst bool) error {
 		}
 		v.used = v.used[:usedCount]
 		v.commitBytes = commitBytes
+		v.isTimeUsed = isTimeUsed
 	}
 	return err
 }
 
 // loadRecords reads the missing key, and with it the listed keys of jobs, as far as the round has room for them.
 func (v *View) loadRecords(store Store, deadline time.Duration, jobs []queuedJob) error {
-	gets := []wire.Operation{{Opcode: wire.OpGet, Key: v.missingKey}}
+	var gets []wire.Operation
+	if v.missingKey != nil {
+		gets = append(gets, wire.Operation{Opcode: wire.OpGet, Flags: wire.FlagWatch, Key: v.missingKey})
+	}
 	maxKeyCount := wire.MaxTransactionKeyCount
 	for _, job := range jobs {
 		for _, key := range job.ListKeys() {
@@ -255,20 +291,31 @@ func (v *View) loadRecords(store Store, deadline time.Duration, jobs []queuedJob
 			isNeeded := len(key) <= wire.MaxKeySize && (e == nil || !e.isLoaded && !e.isWritten)
 			isListed := func(get wire.Operation) bool { return bytes.Equal(get.Key, key) }
 			if isNeeded && len(v.used)+len(gets) < maxKeyCount && !slices.ContainsFunc(gets, isListed) {
-				gets = append(gets, wire.Operation{Opcode: wire.OpGet, Key: key})
+				gets = append(gets, wire.Operation{Opcode: wire.OpGet, Flags: wire.FlagWatch, Key: key})
 			}
 		}
 		maxKeyCount = v.targetKeyCount // It does not apply to the first job.
 	}
-	outcome, err := store.Transact(gets, deadline)
+	isTimeOnly := len(gets) == 0
+	if isTimeOnly {
+		gets = append(gets, wire.Operation{Opcode: wire.OpGet, Flags: wire.FlagOmitValues, Key: v.selectClockKey(jobs[0])})
+	}
+	outcome, err := store.Transact(gets, wire.TimeBounds{}, deadline)
 	if err == nil && outcome.Status == wire.StatusValueTooLarge {
 		gets = gets[:1]
-		outcome, err = store.Transact(gets, deadline)
+		outcome, err = store.Transact(gets, wire.TimeBounds{}, deadline)
 	}
 	if err != nil {
 		return err
 	} else if outcome.Status != wire.StatusOK {
 		return newStatusError(outcome.Status)
+	}
+	if isTimeOnly {
+		gets = nil
+	}
+	if !v.hasLoaded {
+		v.time = outcome.Time
+		v.loadTime = v.clock.Monotonic()
 	}
 	for index := range gets {
 		e := v.getEntry(gets[index].Key)
@@ -280,22 +327,40 @@ func (v *View) loadRecords(store Store, deadline time.Duration, jobs []queuedJob
 	return v.settleMemory()
 }
 
+// selectClockKey returns a key on whose group the round depends anyway, or else the empty key.
+func (v *View) selectClockKey(job Job) []byte {
+	if keys := job.ListKeys(); len(keys) > 0 && len(keys[0]) <= wire.MaxKeySize {
+		return keys[0]
+	} else if len(v.undoLog) > 0 {
+		return v.undoLog[0].entry.key
+	}
+	return nil
+}
+
 func (e *entry) setStored(result *wire.Result) {
 	e.isLoaded = true
+	if !result.Found {
+		e.stored = semantics.Record{}
+		e.absenceRevision = result.Revision
+		return
+	}
 	e.stored = semantics.Record{
 		Present: result.Found, Value: result.Value, Revision: result.Revision, ExpiresAt: result.ExpiresAt,
 	}
 }
 
 // commit applies the round's writes unless a record that it has read has changed, and reports whether it did.
-// reservation is nil or that of contendedKey.
+// reservation is nil or that of contendedKeys.
 func (v *View) commit(store Store, reservation Reservation, deadline time.Duration) (isCommitted bool, err error) {
 	// Jobs that only read the result of one load take effect at that load, which began after they had arrived.
 	if !slices.ContainsFunc(v.used, func(e *entry) bool { return e.isWritten || !e.isFresh }) {
 		return true, nil
 	}
 	transact := store.Transact
-	isContended := func(e *entry) bool { return bytes.Equal(e.key, v.contendedKey) }
+	isContended := func(e *entry) bool {
+		_, found := slices.BinarySearchFunc(v.contendedKeys, e.key, bytes.Compare)
+		return found
+	}
 	if reservation != nil && slices.ContainsFunc(v.used, func(e *entry) bool { return e.isWritten }) {
 		if index := slices.IndexFunc(v.used, isContended); index >= 0 {
 			v.used[0], v.used[index] = v.used[index], v.used[0]
@@ -304,13 +369,14 @@ func (v *View) commit(store Store, reservation Reservation, deadline time.Durati
 	}
 	operations := make([]wire.Operation, len(v.used))
 	for index, e := range v.used {
-		operations[index] = e.getOperation(v.time)
+		operations[index] = v.getOperation(e)
 	}
-	outcome, err := transact(operations, deadline)
+	outcome, err := transact(operations, v.getTimeBounds(), deadline)
 	if err == nil && outcome.Status == wire.StatusOK {
 		for index, e := range v.used {
 			e.recordCommit(&outcome.Results[index])
 		}
+		v.contendedKeys = nil
 		v.targetKeyCount = min(v.targetKeyCount+v.targetKeyCount/2+1, wire.MaxTransactionKeyCount)
 		return true, nil
 	}
@@ -323,32 +389,46 @@ func (v *View) commit(store Store, reservation Reservation, deadline time.Durati
 		return false, nil
 	}
 	clear(v.entries)
-	if err == nil && outcome.Status != wire.StatusConditionFailed {
+	if err == nil && outcome.Status == wire.StatusConflict {
+		v.lateCommitCount++
+	} else if err == nil && outcome.Status != wire.StatusConditionFailed {
 		err = getRefusal(newStatusError(outcome.Status))
 	}
 	return false, err
 }
 
-// recordConflict shortens the rounds if the conflicts are on different keys, which no reservation would end.
+// recordConflict shortens the rounds if the conflicts are on different keys, each of which needs a reservation.
 func (v *View) recordConflict(key []byte) {
-	if v.contendedKey != nil && !bytes.Equal(key, v.contendedKey) {
+	if v.lastConflictKey != nil && !bytes.Equal(key, v.lastConflictKey) {
 		v.targetKeyCount = (len(v.used) + 1) / 2
 	}
-	v.contendedKey = key
+	v.lastConflictKey = key
+	if len(v.contendedKeys) == wire.MaxTransactionKeyCount {
+		v.contendedKeys = nil // Most belong to jobs that have failed.
+	}
+	if index, found := slices.BinarySearchFunc(v.contendedKeys, key, bytes.Compare); !found {
+		v.contendedKeys = slices.Insert(v.contendedKeys, index, key)
+	}
 }
 
 // getOperation returns the entry's part of the commit.
-func (e *entry) getOperation(clusterTime int64) wire.Operation {
+func (v *View) getOperation(e *entry) wire.Operation {
 	operation := wire.Operation{Opcode: wire.OpPut, Key: e.key, Value: e.pending.Value}
 	switch {
 	case !e.isWritten:
 		operation.Opcode = wire.OpGet
 		operation.Flags = wire.FlagOmitValues
-	case !e.pending.Present:
+	case !e.pending.Present && e.isRead && e.stored.Present:
 		operation.Opcode = wire.OpDelete
+	case !e.pending.Present: // The delete of an absent key is no write, so a watch would miss that it has existed.
+		operation.Expiry = pastExpiry
+		operation.Flags = wire.FlagAbsoluteExpiry
 	case e.pending.ExpiresAt == 0:
-	case e.isExpiryRelative:
-		operation.Expiry = e.pending.ExpiresAt - clusterTime
+	case e.expiryOrigin == expiryRelative && !v.isTimeUsed:
+		operation.Expiry = e.pending.ExpiresAt
+	case e.expiryOrigin == expiryRelative:
+		operation.Expiry = wire.AddExpiry(v.time, e.pending.ExpiresAt)
+		operation.Flags = wire.FlagAbsoluteExpiry
 	default:
 		operation.Expiry = e.pending.ExpiresAt
 		operation.Flags = wire.FlagAbsoluteExpiry
@@ -356,6 +436,9 @@ func (e *entry) getOperation(clusterTime int64) wire.Operation {
 	if e.isRead {
 		operation.Condition = wire.ConditionRevision
 		operation.ExpectedRevision = e.stored.Revision
+		if e.isAbsenceWatched {
+			operation.ExpectedRevision = e.absenceRevision
+		}
 	} else {
 		operation.Flags |= wire.FlagOmitValues
 	}

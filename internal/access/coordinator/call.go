@@ -184,10 +184,15 @@ func (c *call) addMemory(size int) {
 func (c *call) releaseMemory() { c.coordinator.pendingBytes.Add(-int64(c.size)) }
 
 // newOperation returns an operation with the encoded transaction value. It is valid until the next one.
+// A prepare takes the place of the reservation of its key, so it must be submitted at once.
 func (c *call) newOperation(opcode wire.Opcode, key, value []byte, limit uint32) *wire.Operation {
 	c.operation = wire.Operation{Opcode: opcode, Key: key, Value: value}
 	if limit < wire.MaxTransactionSize {
 		c.operation.Limit = limit
+	}
+	isSameKey := func(reserved []byte) bool { return slices.Equal(reserved, key) }
+	if opcode == wire.OpPrepare && c.reservation.releaseKeys(isSameKey) {
+		c.operation.MarkReserved()
 	}
 	if opcode != wire.OpCommit {
 		return &c.operation

@@ -62,7 +62,7 @@ type Transaction struct {
 	Limit uint32
 	// TimeBounds restricts the instant of a transaction that writes. Outside them, it ends with wire.StatusConflict.
 	TimeBounds wire.TimeBounds
-	// Reservation, unless nil, is that of the first key of a transaction that writes. The commit releases it.
+	// Reservation, unless nil, includes the first key of a transaction that writes. The commit releases it.
 	Reservation *Reservation
 }
 

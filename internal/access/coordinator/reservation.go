@@ -13,8 +13,8 @@ import (
 // its holder may wait for their locks.
 const reservationAge = time.Minute
 
-// Reservation makes the writers of a key wait, so that its holder can read the key and then commit on the condition
-// that it is unchanged. Without one, a writer that is faster than that round trip makes every such commit fail.
+// Reservation makes the writers of some keys wait, so that its holder can read them and then commit on the condition
+// that they are unchanged. Without one, a writer that is faster than that round trip makes every such commit fail.
 //
 // It is the shared lock of a transaction that never commits. It guarantees nothing: the key's leader ends it after
 // timing.ResolveDelay, and a write may slip between its release and the holder's commit.
@@ -22,22 +22,41 @@ type Reservation struct {
 	coordinator *Coordinator
 	caller      *dispatch.Caller
 	id          wire.TransactionID
-	key         []byte
-	isReleased  atomic.Bool
+	keys        []reservedKey
 }
 
-// Reserve starts to reserve key, and runs done once that has succeeded or failed. In either case the caller must
-// release the result.
-func (c *Coordinator) Reserve(caller *dispatch.Caller, key []byte, deadline time.Duration, done func()) *Reservation {
+type reservedKey struct {
+	key        []byte
+	isReleased atomic.Bool
+}
+
+// Reserve starts to reserve keys, and runs done once that has succeeded or failed. In either case the caller must
+// release the result. keys ascend and are locked one at a time, so that no two reservations wait for each other.
+func (c *Coordinator) Reserve(
+	caller *dispatch.Caller, keys [][]byte, deadline time.Duration, done func(),
+) *Reservation {
 	birth := max(c.config.Submitter.GetClusterTime()-reservationAge.Milliseconds(), 1)
 	id := wire.TransactionID{Birth: birth, Random: c.config.Platform.Random()}
-	r := &Reservation{coordinator: c, caller: caller, id: id, key: bytes.Clone(key)}
-	body := wire.Transaction{ID: id, Anchor: key, HoldsNoLock: true, Steps: appendKeyStep(nil, 0, key)}
+	r := &Reservation{coordinator: c, caller: caller, id: id, keys: make([]reservedKey, len(keys))}
+	for index, key := range keys {
+		r.keys[index].key = bytes.Clone(key)
+	}
+	r.lockKeys(r.keys, deadline, done)
+	return r
+}
+
+func (r *Reservation) lockKeys(keys []reservedKey, deadline time.Duration, done func()) {
+	if len(keys) == 0 {
+		done()
+		return
+	}
+	key := keys[0].key
+	body := wire.Transaction{ID: r.id, Anchor: key, HoldsNoLock: true, Steps: appendKeyStep(nil, 0, key)}
 	prepare := wire.Operation{Opcode: wire.OpPrepare, Key: key, Value: body.Append(nil)}
-	if caller.Submit(&prepare, deadline, func(uint64, *wire.Result, error) { done() }, 0) != nil {
+	lockNext := func(uint64, *wire.Result, error) { r.lockKeys(keys[1:], deadline, done) }
+	if r.caller.Submit(&prepare, deadline, lockNext, 0) != nil {
 		done()
 	}
-	return r
 }
 
 func appendKeyStep(steps []byte, index int, key []byte) []byte {
@@ -45,30 +64,39 @@ func appendKeyStep(steps []byte, index int, key []byte) []byte {
 	return get.Append(steps)
 }
 
-// Release ends the reservation, unless it is nil or has ended. If that fails, the key's leader does it.
-func (r *Reservation) Release() {
-	if r == nil || r.isReleased.Swap(true) {
-		return
+// Release ends the reservation, unless it is nil or has ended. If that fails, the leaders of the keys do it.
+func (r *Reservation) Release() { r.releaseKeys(func([]byte) bool { return true }) }
+
+// releaseKeys ends the reservation of the selected keys, and reports whether any had one. r may be nil.
+func (r *Reservation) releaseKeys(isSelected func(key []byte) bool) (hasReleased bool) {
+	for index := 0; r != nil && index < len(r.keys); index++ {
+		key := r.keys[index].key
+		if !isSelected(key) || r.keys[index].isReleased.Swap(true) {
+			continue
+		}
+		finish := wire.Operation{Opcode: wire.OpFinish, Key: key, Value: (&wire.Transaction{ID: r.id}).Append(nil)}
+		deadline := r.coordinator.config.Platform.Monotonic() + cleanupTimeout
+		_ = r.caller.Submit(&finish, deadline, func(uint64, *wire.Result, error) {}, 0)
+		hasReleased = true
 	}
-	finish := wire.Operation{Opcode: wire.OpFinish, Key: r.key, Value: (&wire.Transaction{ID: r.id}).Append(nil)}
-	deadline := r.coordinator.config.Platform.Monotonic() + cleanupTimeout
-	_ = r.caller.Submit(&finish, deadline, func(uint64, *wire.Result, error) {}, 0)
+	return hasReleased
 }
 
 // submitReserved starts c, whose first key is reserved. The release must directly precede the OpCommit in the log,
 // where the waiting writers then follow both. So a read of the keys first finds out whether prepares come before.
 func (c *call) submitReserved(operations []wire.Operation) error {
+	anchor := bytes.Clone(operations[0].Key)
 	if len(operations) == 1 {
-		return c.releaseAndCommit()
+		return c.releaseAndCommit(anchor)
 	}
 	probe := (&wire.Transaction{}).Append(nil)
 	for index := range operations {
 		probe = appendKeyStep(probe, index, operations[index].Key)
 	}
-	get := c.newOperation(wire.OpMultiGet, c.reservation.key, probe, c.limit)
+	get := c.newOperation(wire.OpMultiGet, anchor, probe, c.limit)
 	return c.sender.Submit(get, c.deadline, func(_ uint64, result *wire.Result, err error) {
 		if err == nil && result.Status == wire.StatusOK {
-			err = c.releaseAndCommit()
+			err = c.releaseAndCommit(anchor)
 			if err == nil {
 				return
 			}
@@ -77,8 +105,8 @@ func (c *call) submitReserved(operations []wire.Operation) error {
 	}, 0)
 }
 
-func (c *call) releaseAndCommit() error {
-	commit := c.newOperation(wire.OpCommit, c.reservation.key, c.encoded, c.limit)
+func (c *call) releaseAndCommit(anchor []byte) error {
+	commit := c.newOperation(wire.OpCommit, anchor, c.encoded, c.limit)
 	c.reservation.Release()
 	return c.sender.Submit(commit, c.deadline, c.handleWhole, 0)
 }

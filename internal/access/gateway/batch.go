@@ -67,6 +67,8 @@ type batchOperation struct {
 	result      wire.Result
 	err         error
 	clusterTime int64
+	// view is set instead of clusterTime for an operation of a job.
+	view *combiner.View
 	// deferredSize, unless 0, is the size of a value that the get must fetch again, with memory reserved.
 	deferredSize int
 }
@@ -247,7 +249,11 @@ func (b *batch) storeResult(token uint64, result *wire.Result, err error) {
 		isDeferred = true
 	} else if err == nil {
 		s.result = *result
-		s.clusterTime = b.connection.engine.GetClusterTime()
+		if b.transaction != nil {
+			s.clusterTime = b.transaction.instant
+		} else {
+			s.clusterTime = b.connection.engine.GetClusterTime()
+		}
 		var isStored bool
 		s.result.Value, isStored = b.storeValue(s, result.Value)
 		switch {

@@ -142,3 +142,15 @@ func newExpireHandler(format expiryFormat) handler {
 		}
 	}
 }
+
+// getExpiryOrigin returns the time from which the reply to s counts the expiry in its result.
+func (s *batchOperation) getExpiryOrigin(format expiryFormat) int64 {
+	switch {
+	case s.view != nil:
+		return s.view.GetExpiryOrigin(s.request.Key, format.isAbsolute)
+	case format.isAbsolute:
+		return 0
+	default:
+		return s.clusterTime
+	}
+}

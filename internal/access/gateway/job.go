@@ -79,7 +79,7 @@ func (r *jobRun) applyOperation(operation *wire.Operation, reply replyFunc) {
 	if r.canContinue() {
 		r.step.request = *operation
 		r.step.result = *result
-		r.step.clusterTime = r.view.Time()
+		r.step.view = r.view
 		reply(&r.output, &r.step)
 	}
 }
@@ -158,11 +158,9 @@ type clusterStore struct {
 	reservation *coordinator.Reservation
 }
 
-func (s clusterStore) GetClusterTime() int64 { return s.connection.engine.GetClusterTime() }
-
-func (s clusterStore) Reserve(key []byte, deadline time.Duration) combiner.Reservation {
+func (s clusterStore) Reserve(keys [][]byte, deadline time.Duration) combiner.Reservation {
 	done := make(chan struct{})
-	s.reservation = s.connection.coordinator.Reserve(s.connection.caller, key, deadline, func() { close(done) })
+	s.reservation = s.connection.coordinator.Reserve(s.connection.caller, keys, deadline, func() { close(done) })
 	<-done
 	return s
 }
@@ -170,9 +168,13 @@ func (s clusterStore) Reserve(key []byte, deadline time.Duration) combiner.Reser
 func (s clusterStore) Release() { s.reservation.Release() }
 
 // Transact reserves memory before it accepts large results.
-func (s clusterStore) Transact(operations []wire.Operation, deadline time.Duration) (combiner.Outcome, error) {
+func (s clusterStore) Transact(
+	operations []wire.Operation, bounds wire.TimeBounds, deadline time.Duration,
+) (combiner.Outcome, error) {
 	const unreservedSize = 4 * largeValueSize
-	transaction := coordinator.Transaction{Operations: operations, Reservation: s.reservation, Limit: unreservedSize}
+	transaction := coordinator.Transaction{
+		Operations: operations, Reservation: s.reservation, Limit: unreservedSize, TimeBounds: bounds,
+	}
 	outcome, err := s.runTransaction(&transaction, deadline)
 	if err != nil || outcome.Status != wire.StatusValueTooLarge {
 		return outcome, err
@@ -199,6 +201,7 @@ func (s clusterStore) runTransaction(
 	callback := func(_ uint64, outcome *coordinator.Outcome, err error) {
 		if err == nil {
 			copied = copyOutcome(outcome)
+			copied.Time = c.getInstant(outcome)
 		}
 		failure <- err
 	}
@@ -212,6 +215,14 @@ func (s clusterStore) runTransaction(
 		}
 		time.Sleep(pollInterval)
 	}
+}
+
+// getInstant returns the time of outcome, in its callback. The engine then has the time of the last response.
+func (c *connection) getInstant(outcome *coordinator.Outcome) int64 {
+	if outcome.IsTimeStale {
+		return max(outcome.Time, c.engine.GetClusterTime())
+	}
+	return outcome.Time
 }
 
 func copyOutcome(outcome *coordinator.Outcome) combiner.Outcome {

@@ -127,13 +127,7 @@ func runRenameIfAbsent(c *scope, arguments [][]byte) {
 }
 
 func moveRecord(c *scope, source, target []byte) {
-	if bytes.Equal(source, target) {
-		return
+	if !bytes.Equal(source, target) {
+		c.getView().MoveRecord(source, target)
 	}
-	record := c.getView().GetRecord(source)
-	put := newPut(target, record.Value)
-	put.Flags |= wire.FlagAbsoluteExpiry
-	put.Expiry = record.ExpiresAt
-	c.queueOperation(&put, replyNothing)
-	c.queueOperation(&wire.Operation{Opcode: wire.OpDelete, Key: source}, replyNothing)
 }

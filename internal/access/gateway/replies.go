@@ -154,9 +154,7 @@ func newExpiryReply(format expiryFormat) replyFunc {
 			output.WriteInteger(countIf(s.result.Found) - 2)
 			return
 		}
-		if !format.isAbsolute {
-			expiry = max(expiry-s.clusterTime, 0)
-		}
+		expiry = max(expiry-s.getExpiryOrigin(format), 0)
 		output.WriteInteger(int64((uint64(expiry) + uint64(format.unit/2)) / uint64(format.unit)))
 	})
 }

@@ -42,13 +42,6 @@ func (c *scope) getRole() transport.Role {
 	return c.connection.role
 }
 
-func (c *scope) getClusterTime() int64 {
-	if c.run != nil {
-		return c.run.view.Time()
-	}
-	return c.connection.engine.GetClusterTime()
-}
-
 // reply returns the writer of replies that depend on no operation.
 func (c *scope) reply() *resp.Writer {
 	if c.run != nil {
@@ -112,6 +105,9 @@ func (c *scope) queueTransaction(keys [][]byte, ownedBytes int, isJoinable bool,
 		}
 		b = c.connection.batch
 		b.transaction = &transaction{idempotencyKey: c.idempotencyKey, isJoinable: isJoinable}
+		if len(keys) > 0 {
+			b.transaction.firstKey = keys[0]
+		}
 	}
 	t := b.transaction
 	t.transactionPart = transactionPart{literalStart: len(b.literals.Buffer)}

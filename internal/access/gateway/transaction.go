@@ -40,6 +40,8 @@ type transaction struct {
 	idempotencyKey []byte
 	keyCount       int
 	hasWatch       bool
+	// firstKey is the first key that the commands name, or the empty key.
+	firstKey []byte
 	// isReserved is set once the budget counts the largest possible results.
 	isReserved bool
 
@@ -47,6 +49,8 @@ type transaction struct {
 	// still busy.
 	err        error
 	isTooLarge bool
+	// instant is the time of the results, in Unix milliseconds.
+	instant int64
 }
 
 func (t *transaction) refuse(cause error) {
@@ -174,6 +178,7 @@ func (b *batch) storeOutcome(_ uint64, outcome *coordinator.Outcome, err error) 
 	if err == nil {
 		switch outcome.Status {
 		case wire.StatusOK:
+			b.transaction.instant = b.connection.getInstant(outcome)
 			for token := range stepCount {
 				b.storeResult(uint64(token), &outcome.Results[token], nil)
 			}

@@ -68,3 +68,10 @@ func NewWatch(key []byte) Operation {
 func (o *Operation) IsWatch() bool {
 	return o.Opcode == OpExpire && o.Flags&FlagWatch != 0 && o.Condition == ConditionAbsent && len(o.IdempotencyKey) == 0
 }
+
+// MarkReserved annotates an OpPrepare that directly follows the OpFinish of its sender's shared lock on the key. It
+// does not queue behind the operations that have waited for that lock.
+func (o *Operation) MarkReserved() { o.HasLowerBound = true }
+
+// IsReserved reports whether [Operation.MarkReserved] has annotated the OpPrepare of a writer.
+func (o *Operation) IsReserved() bool { return o.HasLowerBound && !o.HasReadRole() }

@@ -103,7 +103,7 @@ func (s *Server) parkBehindLock(from *origin, chain *operationChain, key []byte)
 func (d *dispatcher) queuePrepare(chain *operationChain) bool {
 	s := d.server
 	key := chain.first.Key
-	if d.context.isRepeated || s.parked.lockQueues[string(key)] == nil {
+	if d.context.isRepeated || chain.first.IsReserved() || s.parked.lockQueues[string(key)] == nil {
 		return false
 	}
 	transaction := chain.first.GetTransaction()

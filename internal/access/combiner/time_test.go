@@ -1,0 +1,67 @@
+package combiner
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+const stallTime = 1000
+
+// newStalledFixture returns a fixture whose log time advances by stallTime before the transaction with stallNumber.
+func newStalledFixture(t *testing.T, stallNumber int) fixture {
+	store := &memoryStore{}
+	store.beforeTransaction = func(number int) error {
+		if number == stallNumber {
+			store.elapsedTime = stallTime
+		}
+		return nil
+	}
+	return newFixture(t, store)
+}
+
+func newExpiringPut(key string, expiry int64, flags wire.Flags) *wire.Operation {
+	put := newPut(key, "1")
+	put.Expiry = expiry
+	put.Flags = flags
+	return put
+}
+
+func TestMovedTimeToLiveCountsFromTheCommit(t *testing.T) {
+	f := newStalledFixture(t, 1)
+	require.NoError(t, <-f.submitJob(func(view *View) {
+		view.Apply(newExpiringPut("draft", 800, 0))
+		view.MoveRecord([]byte("draft"), []byte("hold"))
+	}))
+	require.EqualValues(t, startTime+stallTime+800, f.store.getRecord("hold").ExpiresAt)
+}
+
+func TestObservedExpiryIsStoredAndALateCommitRunsAgain(t *testing.T) {
+	f := newStalledFixture(t, 2)
+	var observed int64
+	require.NoError(t, <-f.submitJob(func(view *View) {
+		view.Apply(newExpiringPut("k", 800, 0))
+		observed = view.GetRecord([]byte("k")).ExpiresAt - view.GetExpiryOrigin([]byte("k"), true)
+	}))
+	require.EqualValues(t, startTime+stallTime+800, observed)
+	require.Equal(t, observed, f.store.getRecord("k").ExpiresAt)
+}
+
+func TestTimeOfTheStoreDecidesExpiries(t *testing.T) {
+	f := newStalledFixture(t, 1)
+	f.store.applyOperations(*newExpiringPut("lease", stallTime+300, 0))
+	var isPastPresent, isFuturePresent bool
+	require.NoError(t, <-f.submitJob(func(view *View) {
+		options := wire.Options{Expiry: 600, ExpiryCondition: wire.ExpiryIfLater}
+		view.Apply(&wire.Operation{Opcode: wire.OpExpire, Key: []byte("lease"), Options: options})
+		view.Apply(newExpiringPut("past", startTime+stallTime, wire.FlagAbsoluteExpiry))
+		view.Apply(newExpiringPut("future", startTime+stallTime+1, wire.FlagAbsoluteExpiry))
+		isPastPresent = view.GetRecord([]byte("past")).Present
+		isFuturePresent = view.GetRecord([]byte("future")).Present
+	}))
+	require.EqualValues(t, startTime+stallTime+600, f.store.getRecord("lease").ExpiresAt)
+	require.False(t, isPastPresent)
+	require.True(t, isFuturePresent)
+}
