@@ -265,6 +265,10 @@ func (d *dispatcher) admitChain(chain *operationChain, span *ownership.SpanState
 	run := operationRun{span: span, class: class, count: chain.count, cost: chain.cost}
 	run.hasScan = chain.first.Opcode == wire.OpScan
 	d.enqueueRun(&run, chain.encoded)
+	queue := d.server.parked.claimQueues[string(chain.first.Key)]
+	if queue != nil && chain.first.Opcode == wire.OpPrepare {
+		queue.prepareEntry = d.server.writes.lastNumber
+	}
 }
 
 // enqueueRun copies the admitted operations of run into the open entry or read task.

@@ -69,6 +69,10 @@ type parkedQueue struct {
 	oldestFetchTimes map[keyspace.RouteID]time.Duration
 	// lockQueues has the keys that batches of waitsForLock wait for.
 	lockQueues map[string]*lockQueue
+	// claimQueues has the keys that have a [claim].
+	claimQueues map[string]*claimQueue
+	// resumedWait is that of the batch of waitsForLock that is being dispatched, or nil.
+	resumedWait *lockWait
 	// checkCount counts the checks of lists.
 	checkCount uint64
 }
@@ -155,7 +159,9 @@ func (s *Server) checkParked(reason parkReason) {
 		}
 		q.size -= parkedBatchOverhead + len(batch.operations)
 		if canResume {
+			q.resumedWait = batch.lock
 			s.redispatch(&batch.origin, batch.operations, batch.handoff.getCompletedFetch())
+			q.resumedWait = nil
 		} else {
 			s.expireBatch(reason, batch)
 		}

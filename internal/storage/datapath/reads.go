@@ -30,6 +30,8 @@ type readTask struct {
 	batches    []batch
 	// hasScan is true if one of operations is a scan, whose duration its cost does not predict.
 	hasScan bool
+	// claims last until the task has run, because the log does not order its reads before later prepares.
+	claims []*claim
 	admissionRecord
 	logTimes
 }
@@ -62,6 +64,10 @@ func (s *Server) appendReads(from *origin, operations []byte, run *operationRun,
 	}
 	q.open.operations = append(q.open.operations, operations...)
 	q.open.hasScan = q.open.hasScan || run.hasScan
+	if wait := s.parked.resumedWait; wait != nil && wait.claim != nil {
+		q.open.claims = append(q.open.claims, wait.claim)
+		wait.claim = nil
+	}
 	q.openCost += run.cost
 	if q.openCost >= maxTaskCost {
 		s.closeReadBatch(now)
@@ -129,6 +135,7 @@ func (s *Server) finishReadRound(tasks []*readTask, err error) {
 func (s *Server) refuseReadTasks(tasks []*readTask, status wire.Status) {
 	for _, task := range tasks {
 		s.admission.Cancel(admission.Reads, task.cost)
+		s.removeTaskClaims(task)
 		for index := range task.batches {
 			batch := &task.batches[index]
 			_ = s.refuseAll(&batch.origin, task.operations[batch.start:batch.end], status)
@@ -178,8 +185,15 @@ func (s *Server) runReadTask(task *readTask, responses *outbox) {
 	}
 	s.requeueUnserved(runner.unserved, &task.admissionRecord)
 	s.recordCompletion(admission.Reads, &task.admissionRecord)
+	s.removeTaskClaims(task)
 	s.unlockAndSend()
 	task.recycle()
+}
+
+func (s *Server) removeTaskClaims(task *readTask) {
+	for _, removed := range task.claims {
+		s.removeClaim(removed)
+	}
 }
 
 // readRunner is the state of one running task.

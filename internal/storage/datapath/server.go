@@ -30,6 +30,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store"
+	"github.com/hollowbrook/hollowbrook/internal/storage/transactions"
 )
 
 // bytesPerCost bounds the memory of one unit of admitted cost.
@@ -47,7 +48,7 @@ type Log interface {
 type Store interface {
 	Ownership() *ownership.State
 	Read(operations []byte, now int64, outcome *store.Outcome) (remaining []byte, err error)
-	GetOldestHolder(key []byte) wire.TransactionID
+	GetOldestIntent(key []byte) *transactions.Intent
 	SessionTime(now int64) int64
 	IsOverloaded() bool
 	IsDiskFull() bool
@@ -135,6 +136,7 @@ func New(config Config) *Server {
 	server.dispatcher.server = server
 	server.parked.oldestFetchTimes = map[keyspace.RouteID]time.Duration{}
 	server.parked.lockQueues = map[string]*lockQueue{}
+	server.parked.claimQueues = map[string]*claimQueue{}
 	server.readTime.Store(int64(initialReadTime))
 	return server
 }

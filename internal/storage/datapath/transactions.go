@@ -2,6 +2,7 @@ package datapath
 
 import (
 	"bytes"
+	"math"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -61,7 +62,12 @@ type lockWait struct {
 	// transaction has the fields that decide whether the operation may wait.
 	transaction wire.Transaction
 	isShared    bool
+	hasYielded  bool
 	isRead      bool
+	// number orders the waits.
+	number uint64
+	// claim is nil unless the operation is a commit or a multi-get. A read task takes it over.
+	claim *claim
 }
 
 // parkLocked parks an operation or chain that has met the lock of key. The caller holds the mutex.
@@ -88,11 +94,14 @@ func (s *Server) parkBehindLock(from *origin, chain *operationChain, key []byte)
 	}
 	queue.waiterCount++
 	s.stats.LockWaitCount += uint64(chain.count)
-	wait := &lockWait{queue: queue, opcode: chain.first.Opcode, isRead: !chain.needsLog()}
+	wait := &lockWait{queue: queue, opcode: chain.first.Opcode, isRead: !chain.needsLog(), number: s.stats.LockWaitCount}
 	if wait.opcode.IsTransactional() {
 		transaction := chain.first.GetTransaction()
 		wait.transaction = wire.Transaction{ID: transaction.ID, HoldsNoLock: transaction.HoldsNoLock}
 		wait.isShared = wait.opcode == wire.OpPrepare && !transaction.HasWriteStep()
+		if wait.opcode != wire.OpPrepare {
+			wait.claim = s.addClaim(transaction, wait.number)
+		}
 	}
 	s.parkBatch(waitsForLock, from, chain.encoded).lock = wait
 	return true
@@ -103,11 +112,14 @@ func (s *Server) parkBehindLock(from *origin, chain *operationChain, key []byte)
 func (d *dispatcher) queuePrepare(chain *operationChain) bool {
 	s := d.server
 	key := chain.first.Key
-	if d.context.isRepeated || chain.first.IsReserved() || s.parked.lockQueues[string(key)] == nil {
+	if d.context.isRepeated || chain.first.IsReserved() || len(s.parked.lockQueues)+len(s.parked.claimQueues) == 0 {
 		return false
 	}
 	transaction := chain.first.GetTransaction()
-	if holder := s.config.Store.GetOldestHolder(key); !holder.IsZero() && !transaction.MayWaitFor(holder) {
+	if s.parked.lockQueues[string(key)] == nil && s.findClaim(key, !transaction.HasWriteStep(), math.MaxUint64) == nil {
+		return false
+	}
+	if holder := s.getOldestHolder(key); !holder.IsZero() && !transaction.MayWaitFor(holder) {
 		chain.encoded = bytes.Clone(chain.encoded)
 		wire.AddFlags(chain.encoded, wire.FlagYields)
 		return false
@@ -124,7 +136,7 @@ func (s *Server) hasLockWaitEnded(batch *parkedBatch, state *ownership.State, no
 	queue := wait.queue
 	if queue.checkCount != s.parked.checkCount {
 		queue.checkCount = s.parked.checkCount
-		queue.holder = s.config.Store.GetOldestHolder(queue.key)
+		queue.holder = s.getOldestHolder(queue.key)
 	}
 	switch {
 	case !state.Find(queue.key).IsAcquired(): // The lock has moved with its key.
@@ -137,19 +149,38 @@ func (s *Server) hasLockWaitEnded(batch *parkedBatch, state *ownership.State, no
 		return mustYield
 	case s.writes.appliedNumber < queue.prepareEntry:
 		return wait.isShared && queue.sharedCheckCount == s.parked.checkCount
-	default:
-		return wait.opcode != wire.OpPrepare || now >= queue.readDeadline
+	case wait.opcode != wire.OpPrepare:
+		return wait.claim == nil || s.hasClaimEnded(wait)
+	case now < queue.readDeadline:
+		return false
 	}
+	canResume, mustYield := s.checkClaims(wait)
+	if mustYield {
+		wire.AddFlags(batch.operations, wire.FlagYields)
+		wait.hasYielded = true
+	}
+	return canResume
+}
+
+// getOldestHolder returns the oldest transaction with an intent on key, or the zero ID.
+func (s *Server) getOldestHolder(key []byte) wire.TransactionID {
+	if intent := s.config.Store.GetOldestIntent(key); intent != nil {
+		return intent.ID
+	}
+	return wire.TransactionID{}
 }
 
 // endLockWait follows the dispatch or the expiry of a batch.
 func (s *Server) endLockWait(wait *lockWait, hasResumed bool, now time.Duration) {
 	queue := wait.queue
 	queue.waiterCount--
+	if wait.claim != nil {
+		s.removeClaim(wait.claim)
+	}
 	switch {
 	case queue.waiterCount == 0:
 		delete(s.parked.lockQueues, string(queue.key))
-	case !hasResumed || !queue.holder.IsZero():
+	case !hasResumed || wait.hasYielded || !queue.holder.IsZero():
 	case wait.isRead:
 		queue.readDeadline = now + parkTick
 	case wait.opcode == wire.OpPrepare:

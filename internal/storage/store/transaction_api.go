@@ -18,10 +18,10 @@ type LockedOperations struct {
 	Key, Operations []byte
 }
 
-// GetOldestHolder returns the oldest transaction with an intent on key, or the zero ID. It waits neither for an
+// GetOldestIntent returns the intent of the oldest transaction on key, or nil. It waits neither for an
 // entry nor for the disk.
-func (s *Store) GetOldestHolder(key []byte) wire.TransactionID {
-	return s.transactions.Load().GetOldestHolder(key)
+func (s *Store) GetOldestIntent(key []byte) *transactions.Intent {
+	return s.transactions.Load().GetOldestIntent(key)
 }
 
 // ListBacklog returns the intents and commit records of acquired keys that the replica already had at an earlier

@@ -98,13 +98,13 @@ func (l *lock) findIntent(id wire.TransactionID) (index int, found bool) {
 	})
 }
 
-// Table is the intents, commit records and aborted IDs of one group. Only GetOldestHolder may run concurrently
+// Table is the intents, commit records and aborted IDs of one group. Only GetOldestIntent may run concurrently
 // with a change.
 type Table struct {
 	// HasVersion3 selects the rules of cluster version 3. It is not encoded: the store sets it for each entry.
 	HasVersion3 bool
 
-	// lockMutex is held for changes of locks and of their intents, and by GetOldestHolder.
+	// lockMutex is held for changes of locks and of their intents, and by GetOldestIntent.
 	lockMutex    sync.Mutex
 	locks        map[string]*lock
 	orderedLocks *btree.BTreeG[*lock]
@@ -170,14 +170,14 @@ func (t *Table) visitLocks(span keyspace.Span, visit func(*lock) bool) {
 	})
 }
 
-// GetOldestHolder returns the oldest transaction with an intent on key, or the zero ID.
-func (t *Table) GetOldestHolder(key []byte) wire.TransactionID {
+// GetOldestIntent returns the intent of the oldest transaction on key, or nil.
+func (t *Table) GetOldestIntent(key []byte) *Intent {
 	t.lockMutex.Lock()
 	defer t.lockMutex.Unlock()
 	if l := t.locks[string(key)]; l != nil {
-		return l.intents[0].ID
+		return l.intents[0]
 	}
-	return wire.TransactionID{}
+	return nil
 }
 
 // AddIntent stores a copy of intent, which has no blocker. It returns false if the table is full.
