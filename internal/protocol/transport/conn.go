@@ -8,8 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/hollowbrook/hollowbrook/internal/protocol/connlimit"
 )
 
@@ -31,6 +29,8 @@ type tcpConn struct {
 	isClosed atomic.Bool
 	// queuedBytes is the size of earlyFrames and of the socket's backlog.
 	queuedBytes atomic.Int64
+	// receivedBytes is the total that has been read, and progressCount the result of CountProgress.
+	receivedBytes, progressCount atomic.Uint64
 	// resumed is non-nil while delivery is stopped, and is closed when it resumes.
 	resumed atomic.Pointer[chan struct{}]
 	// peer is nil until the handshake has succeeded.
@@ -41,7 +41,7 @@ type tcpConn struct {
 	stream   net.Conn
 	peerRole Role
 	// These are set on the connections that a listener has accepted from clients.
-	largeFrames *semaphore.Weighted
+	largeFrames *frameBudget
 	slot        *connlimit.Slot
 	readSlots   chan struct{}
 

@@ -14,8 +14,6 @@ const (
 	// listener share in order of arrival. The others stay in their sockets, so thousands may each send one.
 	minLargeFrameSize = 256<<10 - frameHeaderSize
 	largeFrameBudget  = 4 * MaxClientFrameSize
-	// largeFrameTimeout closes a connection that occupies the budget without completing its frame.
-	largeFrameTimeout = 10 * time.Second
 )
 
 // frameReader divides a connection's stream into frames. It belongs to the connection's goroutine.
@@ -26,8 +24,11 @@ type frameReader struct {
 	input *pooledBuffer
 	// peakSize is the most that input has held since it was borrowed, and sizes the next buffer.
 	peakSize int
-	// reservedSize is this connection's part of largeFrameBudget.
-	reservedSize int
+	// reservedSize is this connection's part of largeFrameBudget, which endReservation returns.
+	reservedSize   int
+	endReservation func()
+	// progressTime is when the incomplete frame began, or last counted as progress.
+	progressTime time.Time
 	// hasReadSlot is true while the connection holds one of readSlots, in which it has read slotReadSize bytes.
 	hasReadSlot  bool
 	slotReadSize int
@@ -55,6 +56,7 @@ func (r *frameReader) readAvailable() error {
 		}
 		size, readError := c.stream.Read(held[len(held):end])
 		if size > 0 {
+			c.receivedBytes.Add(uint64(size))
 			if err := r.handleInput(held[:len(held)+size]); err != nil {
 				return err
 			}
@@ -112,6 +114,9 @@ func (r *frameReader) handleInput(data []byte) error {
 	if err != nil {
 		return err
 	}
+	if len(rest) > 0 {
+		r.recordProgress(len(rest) < len(data) || len(r.input.bytes) == 0)
+	}
 	frameSize := 0
 	if len(rest) >= frameHeaderSize {
 		frameSize = frameHeaderSize + int(binary.LittleEndian.Uint32(rest))
@@ -143,24 +148,24 @@ func (r *frameReader) replaceInput(size int, rest []byte) {
 }
 
 // reserveBudget waits until the large frame that begins with start may be received.
-func (r *frameReader) reserveBudget(frameSize int, start []byte) error {
+func (r *frameReader) reserveBudget(frameSize int, start []byte) (err error) {
 	c := r.conn
 	r.replaceInput(0, start)
 	r.releaseReadSlot()
 	r.waitUntilDeliverable()
-	if err := c.largeFrames.Acquire(c.lifetime, int64(frameSize-frameHeaderSize)); err != nil {
+	r.endReservation, err = c.largeFrames.reserveBytes(c, int64(frameSize-frameHeaderSize))
+	if err != nil {
 		return err
 	}
 	r.reservedSize = frameSize - frameHeaderSize
 	r.replaceInput(frameSize, r.input.bytes)
-	return c.socket.SetReadDeadline(time.Now().Add(largeFrameTimeout))
+	return nil
 }
 
 func (r *frameReader) releaseBudget() {
 	if r.reservedSize > 0 {
-		r.conn.largeFrames.Release(int64(r.reservedSize))
+		r.endReservation()
 		r.reservedSize = 0
-		_ = r.conn.socket.SetReadDeadline(time.Time{}) // The next read reports a closed socket.
 	}
 }
 
@@ -191,7 +196,9 @@ func (r *frameReader) deliverFrames(data []byte) ([]byte, error) {
 		if err := c.network.CheckCluster(c.peer.Load()); err != nil {
 			return nil, err
 		}
-		if err := r.handler.HandleFrame(c, Kind(data[frameHeaderSize-1]), data[frameHeaderSize:end:end]); err != nil {
+		if kind := Kind(data[frameHeaderSize-1]); kind == kindProgress && size == 0 {
+			c.progressCount.Add(1)
+		} else if err := r.handler.HandleFrame(c, kind, data[frameHeaderSize:end:end]); err != nil {
 			return nil, err
 		}
 		data = data[end:]

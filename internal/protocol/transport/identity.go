@@ -11,7 +11,7 @@ import (
 // both ends speak, so a release that keeps its predecessor's version can be rolled out node by node.
 const (
 	MinProtocolVersion = 2
-	ProtocolVersion    = 2
+	ProtocolVersion    = 3
 )
 
 // VersionRange is the protocol versions from Min to Max inclusive.

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
@@ -42,7 +41,7 @@ func (t *TCP) Listen(address string, handler Handler) (io.Closer, error) {
 		return nil, err
 	}
 	listener := &tcpListener{
-		network: t, socket: socket, handler: handler, largeFrames: semaphore.NewWeighted(largeFrameBudget),
+		network: t, socket: socket, handler: handler, largeFrames: newFrameBudget(),
 		handshakes: connlimit.New(platform.HandshakeDescriptors.Limit(maxHandshakeCount), handshakeEvictionAge),
 		readSlots:  make(chan struct{}, max(platform.GetMaxProcessorCount()-1, 1)),
 		refusals:   rate.Sometimes{Interval: refusalLogInterval},
@@ -62,7 +61,7 @@ type tcpListener struct {
 	cancel      context.CancelFunc
 	accepting   sync.WaitGroup
 	handshakes  *connlimit.Limiter
-	largeFrames *semaphore.Weighted
+	largeFrames *frameBudget
 	// readSlots is a semaphore of the clients that are being read, one fewer than GOMAXPROCS. Otherwise
 	// thousands of them would be runnable at once, and each step of Raft would wait behind all of those.
 	readSlots chan struct{}

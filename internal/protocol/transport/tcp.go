@@ -92,7 +92,7 @@ func (t *TCP) connect(conn *tcpConn, address, name string) (net.Conn, Peer, erro
 	if _, isFull := t.fullAddresses.Load(address); isFull {
 		return nil, Peer{}, ErrTooManyConnections
 	}
-	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(conn.lifetime, "tcp", address)
+	socket, err := systemDialer.dialAddress(conn.lifetime, address)
 	if err == nil {
 		err = conn.attachSocket(socket)
 	}

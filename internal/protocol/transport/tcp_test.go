@@ -113,7 +113,7 @@ func FuzzDeliverFrames(f *testing.F) {
 		reader := frameReader{conn: newTCPConn(newSecureTCP(RoleNode)), handler: handler}
 		rest, err := reader.deliverFrames(stream)
 		close(handler.frames)
-		consumed := 0
+		consumed := frameHeaderSize * int(reader.conn.CountProgress())
 		for frame := range handler.frames {
 			consumed += frameHeaderSize + len(frame)
 		}

@@ -1,0 +1,67 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// A holder of the budget is stalled if it receives less than minCheckBytes in a stallCheckInterval. It
+	// is closed at once if others wait for the budget, and otherwise after largeFrameTimeout.
+	stallCheckInterval = 400 * time.Millisecond
+	minCheckBytes      = 1 << 10
+	largeFrameTimeout  = 10 * time.Second
+)
+
+var errFrameStalled = errors.New("the peer has stopped sending within a large frame")
+
+// frameBudget is the memory for the large frames that the clients of one listener are sending.
+type frameBudget struct {
+	bytes       *semaphore.Weighted
+	waiterCount atomic.Int32
+}
+
+func newFrameBudget() *frameBudget {
+	return &frameBudget{bytes: semaphore.NewWeighted(largeFrameBudget)}
+}
+
+// reserveBytes waits for size bytes. Until release, it closes conn if that stalls.
+func (b *frameBudget) reserveBytes(conn *tcpConn, size int64) (release func(), err error) {
+	if !b.bytes.TryAcquire(size) {
+		b.waiterCount.Add(1)
+		defer b.waiterCount.Add(-1)
+		if err := b.bytes.Acquire(conn.lifetime, size); err != nil {
+			return nil, err
+		}
+	}
+	reservation, endReservation := context.WithCancel(conn.lifetime)
+	go b.watchHolder(reservation, conn)
+	return func() {
+		endReservation()
+		b.bytes.Release(size)
+	}, nil
+}
+
+// watchHolder counts checks and not time, so that a pause of this process closes no connection.
+func (b *frameBudget) watchHolder(reservation context.Context, conn *tcpConn) {
+	const step = stallCheckInterval / 8
+	receivedBytes := conn.receivedBytes.Load()
+	for stallTime := step; ; stallTime += step {
+		select {
+		case <-reservation.Done():
+			return
+		case <-time.After(step):
+		}
+		if total := conn.receivedBytes.Load(); total-receivedBytes >= minCheckBytes {
+			receivedBytes = total
+			stallTime = 0
+		}
+		if stallTime >= largeFrameTimeout || stallTime >= stallCheckInterval && b.waiterCount.Load() > 0 {
+			conn.cancel(errFrameStalled)
+		}
+	}
+}

@@ -1,0 +1,47 @@
+package transport
+
+import "time"
+
+const (
+	// kindProgress is an empty frame that tells the peer that a frame of it is still arriving. No handler gets
+	// it. Its value is part of the wire format, from progressVersion on.
+	kindProgress    Kind = 255
+	progressVersion      = 3
+	// progressInterval is the least time between two steps of a slow frame's progress.
+	progressInterval = 40 * time.Millisecond
+)
+
+// ProgressCounter is a connection on which a frame takes time to transfer.
+type ProgressCounter interface {
+	// CountProgress returns a number that grows while a slow frame is advancing, in either direction.
+	CountProgress() uint64
+}
+
+// ProgressWatch lets a failure detector tell a slow transfer from a silent peer. The zero value is ready for use.
+type ProgressWatch struct{ count uint64 }
+
+// HasAdvanced reports whether conn is a [ProgressCounter] whose count has changed since the last call.
+func (w *ProgressWatch) HasAdvanced(conn interface{ Close() }) bool {
+	previousCount := w.count
+	if counter, isCounter := conn.(ProgressCounter); isCounter {
+		w.count = counter.CountProgress()
+	}
+	return w.count != previousCount
+}
+
+func (c *tcpConn) CountProgress() uint64 { return c.progressCount.Load() }
+
+// recordProgress follows a read that has left a frame incomplete. isFrameStart is set if it began in that read.
+func (r *frameReader) recordProgress(isFrameStart bool) {
+	c := r.conn
+	now := time.Now()
+	if isFrameStart {
+		r.progressTime = now
+	} else if now.Sub(r.progressTime) >= progressInterval {
+		r.progressTime = now
+		c.progressCount.Add(1)
+		if c.Peer().Version >= progressVersion && c.QueuedBytes() == 0 {
+			c.Send(kindProgress, nil)
+		}
+	}
+}

@@ -1,0 +1,53 @@
+package transport
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// startFrame opens a plaintext connection of protocol version, and sends the header of a frame of size bytes.
+func startFrame(t *testing.T, address string, version uint16, size int) net.Conn {
+	socket, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = socket.Close() })
+	require.NoError(t, writeHello(socket, Hello{Role: RoleWrite, Versions: VersionRange{MinProtocolVersion, version}}, 0))
+	_, err = readHello(socket)
+	require.NoError(t, err)
+	_, err = socket.Write(appendFrameHeader(nil, KindData, size))
+	require.NoError(t, err)
+	return socket
+}
+
+func TestSlowFrameIsAcknowledgedOnlyToPeersThatUnderstandIt(t *testing.T) {
+	address := listen(t, NewTCP(RoleNode, nil), newRecorder())
+	isAcknowledged := func(version uint16, writeCount int) bool {
+		socket := startFrame(t, address, version, writeCount+1)
+		for range writeCount {
+			_, err := socket.Write([]byte{0})
+			require.NoError(t, err)
+			require.NoError(t, socket.SetReadDeadline(time.Now().Add(50*time.Millisecond)))
+			if size, _ := socket.Read(make([]byte, frameHeaderSize)); size > 0 {
+				return true
+			}
+		}
+		return false
+	}
+	require.True(t, isAcknowledged(ProtocolVersion, 200))
+	require.False(t, isAcknowledged(2, 5))
+}
+
+func TestStalledFramesYieldTheBudgetToAWaitingOne(t *testing.T) {
+	server := newRecorder()
+	address := listen(t, NewTCP(RoleNode, nil), server)
+	const holderCount = largeFrameBudget / MaxClientFrameSize
+	for range 4 * holderCount {
+		startFrame(t, address, ProtocolVersion, MaxClientFrameSize)
+	}
+	// The timeout alone would take twice as long.
+	require.Eventually(t, func() bool { return len(server.closed) > holderCount }, largeFrameTimeout, time.Millisecond)
+	NewTCP(RoleWrite, nil).Dial(address, newRecorder()).Send(KindData, make([]byte, 1<<20))
+	require.Len(t, receive(t, server.frames), 1<<20)
+}
