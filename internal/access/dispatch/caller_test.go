@@ -216,7 +216,7 @@ func TestOverloadedEngineKeepsItsGoodputAndServesALightCaller(t *testing.T) {
 func TestBurstAboveTheEnginesCapacityFailsNothing(t *testing.T) {
 	c := newFakeCluster(t, 1).newSlowClient()
 	for range 6 { // The first bursts teach the engine its speed.
-		burst := c.offerLoad(c.NewCaller(nil), 3*slowEngineRate, 80)
+		burst := c.offerLoad(c.NewCaller(nil), 3*slowEngineRate, 100)
 		c.waitForOutcomes()
 		require.Zero(t, countFailures(burst))
 	}

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -88,6 +89,9 @@ type peer struct {
 	// awaited is set if a response has been due since awaitedSince and none has arrived.
 	awaited      bool
 	awaitedSince time.Duration
+	// progressTime is when progress last showed a slow frame advancing.
+	progress     transport.ProgressWatch
+	progressTime time.Duration
 	// probeSession identifies the probes on this connection. It is zero when none is unanswered.
 	probeSession wire.SessionID
 	probeTime    time.Duration
@@ -197,6 +201,10 @@ func (g *group) getCheckTime(now time.Duration) time.Duration {
 // checkLeader reacts to missing responses.
 func (e *Engine) checkLeader(g *group) {
 	leader := g.leader
+	if leader != nil && leader.progress.HasAdvanced(leader.conn) {
+		leader.awaitedSince = e.now
+		leader.progressTime = e.now
+	}
 	switch {
 	case leader == nil || g.inFlight.count == 0:
 	case leader.isUnresponsive(e.now, timing.ConnectionTimeout):
@@ -204,8 +212,9 @@ func (e *Engine) checkLeader(g *group) {
 	case leader.isUnresponsive(e.now, g.getProbeDelay()):
 		e.probeReplicas(g)
 	}
-	// While the send buffer is not empty, the original may not have left yet.
-	if g.leader != nil && leader.conn.QueuedBytes() == 0 {
+	// While the send buffer is not empty, the original may not have left yet. During a slow transfer, a copy
+	// would only compete with it.
+	if g.leader != nil && leader.conn.QueuedBytes() == 0 && e.now-leader.progressTime >= timing.ResendDelay {
 		for c := g.inFlight.first; c != nil && e.now-c.sendTime >= timing.ResendDelay; c = g.inFlight.first {
 			e.requeueCall(c)
 		}
@@ -263,10 +272,13 @@ func (e *Engine) probeReplica(g *group, address string) {
 	}
 	p.probeTime = e.now
 	p.awaitResponse(e.now)
+	// A leader parks the read of a locked key, and c may be what unlocks its own. Nothing locks a random neighbor.
+	const suffixSize = 8
 	key := c.getKey()
+	key = slices.Clip(key[:min(len(key), wire.MaxKeySize-suffixSize)])
 	probe := wire.Operation{
 		Sequence: 1, Generation: c.route.Generation, Opcode: wire.OpGet, Flags: wire.FlagCounted | wire.FlagOmitValues,
-		Key: key[:min(len(key), wire.MaxKeySize)],
+		Key: binary.BigEndian.AppendUint64(key, p.probeSession.Random>>8),
 	}
 	request := wire.Request{
 		Group: g.id, Session: p.probeSession, Watermark: 1, Timeout: timing.ConnectionTimeout, Operations: probe.Append(nil),

@@ -117,7 +117,9 @@ func (b *inbox) checkAdmission(caller *Caller, deadline time.Duration) error {
 	workAhead := min(int(b.queued.work), int(caller.queued.work)*callerCount)
 	bytesAhead := min(int(b.queued.bytes), int(caller.queued.bytes)*callerCount)
 	maxBytes := min(b.engine.maxPendingBytes/2, maxInboxBytes)
-	if bytesAhead > maxBytes/2 || int(b.queued.bytes) > maxBytes {
+	// A lone caller displaces nobody, so its burst may take all the memory that is free.
+	isFree := callerCount == 1 && b.engine.GetPendingBytes() < min(b.engine.maxPendingBytes, maxInboxBytes)
+	if !isFree && (bytesAhead > maxBytes/2 || int(b.queued.bytes) > maxBytes) {
 		return errOverloadedRefusal
 	}
 	if workAhead <= 2*maxTaskWork {

@@ -1,6 +1,11 @@
 package dispatch
 
-import "github.com/hollowbrook/hollowbrook/internal/base/invariants"
+import (
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
 
 // trackCall makes c, which comes from the inbox, one of the engine's unfinished calls.
 func (e *Engine) trackCall(c *call) {
@@ -61,6 +66,26 @@ func (e *Engine) findLongestFlow() *flow {
 		}
 	}
 	return e.evictionFlow
+}
+
+// ReturnUnrouted passes the operations that wait for a route to resubmit, on the engine's executor, and reports no
+// outcome for them. None of them was sent. The callback of a forwarded operation is nil. Chains stay.
+func (e *Engine) ReturnUnrouted(
+	resubmit func(operation *wire.Operation, deadline time.Duration, callback Callback, token uint64),
+) {
+	returnCalls := func() {
+		for _, c := range e.resolver.unrouted.takeBacklog(nil) {
+			if len(c.operations) > 1 || c.wasSent {
+				e.routeCall(c)
+				continue
+			}
+			var operation wire.Operation
+			_, _ = operation.Decode(wire.AddAttemptAge(c.encoded, e.now-c.submitTime)) // It was validated at submission.
+			e.finishCall(c)
+			resubmit(&operation, c.deadline, c.callback, c.token)
+		}
+	}
+	e.executor.Submit(func() { e.runTask(returnCalls) })
 }
 
 // routeCall makes c, which is in no list, wait for the next send on the route of its key.

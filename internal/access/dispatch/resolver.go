@@ -57,7 +57,7 @@ type resolver struct {
 	// staleKeys have cached routes or group addresses that do not work.
 	staleKeys       []staleKey
 	nextRefreshTime time.Duration
-	// catalogTimer sets isCatalogRefreshDue. It is nil until a lookup has succeeded.
+	// catalogTimer sets isCatalogRefreshDue. It is nil until the catalog's addresses are known.
 	catalogTimer        platform.Timer
 	isCatalogRefreshDue bool
 	// lookupLimiter counts monotonic time from the Unix epoch.
@@ -65,6 +65,9 @@ type resolver struct {
 	inProgress     bool
 	lastError      error
 	attemptTimeout time.Duration
+	// version is the catalog version of the last answer. crossCheckIndex selects the node of the next cross-check.
+	version         uint64
+	crossCheckIndex int
 	// prefetchKey is the start of the next page of the route table.
 	prefetchKey    []byte
 	isPrefetchDone atomic.Bool
@@ -143,7 +146,35 @@ func (r *resolver) startLookup() {
 	if isPrefetchDue { // Otherwise the prefetches of many engines stay on the nodes that were fast once.
 		r.preferAnyOf(r.endpoints)
 	}
+	if isRefreshDue || r.isCatalogRefreshDue {
+		r.crossCheckLookup(request)
+	}
 	r.sendLookup(request, isPrefetching)
+}
+
+// crossCheckLookup also sends request to another catalog node, and changes to that one if it is ahead. A node
+// that is cut off from its group still answers, with the same stale routes. No lookup waits for the other node.
+func (r *resolver) crossCheckLookup(request *pb.LookupRoutesRequest) {
+	e := r.engine
+	preferred := r.catalog.Preferred()
+	others := slices.DeleteFunc(slices.Concat(r.catalogAddresses, r.endpoints), func(address string) bool {
+		return address == preferred
+	})
+	if len(others) == 0 {
+		return
+	}
+	r.crossCheckIndex++
+	address := others[r.crossCheckIndex%len(others)]
+	handleResponse := func(response *pb.LookupRoutesResponse, err error) {
+		if err != nil || e.network.PinCluster(response.GetClusterId()) != nil || response.GetVersion() < r.version {
+			return
+		}
+		if response.GetVersion() > r.version {
+			r.catalog.Prefer(address)
+		}
+		e.runTask(func() { r.applyResponse(response) })
+	}
+	rpc.Call(r.client, address, api.LookupRoutes, request, maxLookupAttemptTimeout, handleResponse)
 }
 
 // takeStaleKeys removes and returns as many stale keys as one lookup takes.
@@ -188,11 +219,15 @@ func (e *Engine) LoadRoutes() (isLoaded bool) {
 }
 
 // SetCatalogAddresses tells the engine of the catalog's current nodes, which the caller has learned elsewhere.
-// It retains addresses.
+// From then on the engine follows the catalog, even if it never gets an operation.
 func (e *Engine) SetCatalogAddresses(addresses []string) {
 	e.executor.Submit(func() {
-		e.resolver.catalogAddresses = addresses
-		e.resolver.setCatalogAddresses(nil)
+		r := &e.resolver
+		r.catalogAddresses = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.catalogAddresses, addresses))))
+		r.setCatalogAddresses(nil)
+		if r.catalogTimer == nil && !e.isClosed {
+			r.restartCatalogTimer()
+		}
 	})
 }
 
@@ -266,6 +301,12 @@ func (r *resolver) finishLookup(response *pb.LookupRoutesResponse, err error) {
 		r.addStorageNodes()
 		return
 	}
+	r.applyResponse(response)
+}
+
+func (r *resolver) applyResponse(response *pb.LookupRoutesResponse) {
+	e := r.engine
+	r.version = response.GetVersion()
 	r.catalogAddresses = response.GetCatalogAddresses()
 	r.setCatalogAddresses(nil)
 	r.refreshVanishedGroups(e.learnRoutes(&pb.RouteSet{

@@ -39,6 +39,8 @@ type destination struct {
 	// directUntil is when a home may be used again after a failure.
 	directUntil time.Duration
 	traffic     traffic
+	// progressCount grows with the progress of each link in turn.
+	progressCount uint64
 }
 
 // channel is one engine's connection to a destination.
@@ -90,6 +92,17 @@ func (c *channel) QueuedBytes() int {
 		return 0
 	}
 	return d.link.conn.QueuedBytes()
+}
+
+// CountProgress implements [transport.ProgressCounter].
+func (c *channel) CountProgress() uint64 {
+	d := c.destination
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.link != nil && d.link.progress.HasAdvanced(d.link.conn) {
+		d.progressCount++
+	}
+	return d.progressCount
 }
 
 // Close implements [dispatch.ReplicaConn]. An engine closes a connection that does not work, so the

@@ -43,6 +43,9 @@ type gatewayLink struct {
 	// peerTime is the time in the frame that arrived at receiveTime, which starts as the link's
 	// creation time. outbox.mutex guards both.
 	peerTime, receiveTime time.Duration
+	// progressTime is when progress last showed a slow frame advancing. outbox.mutex guards both.
+	progress     transport.ProgressWatch
+	progressTime time.Duration
 
 	// Hub.mutex guards health.
 	health homeHealth
@@ -112,7 +115,10 @@ func (l *gatewayLink) keepAlive(now time.Duration) (silence time.Duration) {
 	if now-l.lastSendTime >= adaptInterval/2 {
 		l.sendFrame(now)
 	}
-	return now - l.receiveTime
+	if l.progress.HasAdvanced(l.conn) {
+		l.progressTime = now
+	}
+	return now - max(l.receiveTime, l.progressTime)
 }
 
 // HandleFrame implements [transport.Handler].

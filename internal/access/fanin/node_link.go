@@ -14,8 +14,9 @@ const sendTimeCount = 64
 type nodeLink struct {
 	outbox
 	destination *destination
-	// origins have had requests forwarded on this link. destination.mutex guards it.
-	origins []*gatewayLink
+	// origins have had requests forwarded on this link. destination.mutex guards it and progress.
+	origins  []*gatewayLink
+	progress transport.ProgressWatch
 	// frameNumber is that of the frame under construction, and sendTimes holds the times of the frames
 	// before it, by their number modulo sendTimeCount. outbox.mutex guards both.
 	frameNumber uint32
