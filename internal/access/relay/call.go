@@ -37,6 +37,8 @@ type call struct {
 
 	// isWaiting is set while the call is in the client's queue.
 	isWaiting bool
+	// isDeferred is set while the call is in sender.deferred.
+	isDeferred bool
 	// link, unless nil, has the attempt in progress. sectionNext is then the next sequence of its section, or 0.
 	link        *link
 	sectionNext uint64

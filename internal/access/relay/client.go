@@ -152,8 +152,8 @@ func (c *Client) Submit(
 	if c.isClosed {
 		return &dispatch.Error{Cause: dispatch.ErrClosed}
 	}
-	isQueueFull := c.sender.isQueueFull(deadline-now, now) && !isTwoPhase(operation)
-	if c.calls.byteCount >= c.config.MaxPendingBytes || isQueueFull {
+	// The coordinator bounds the memory of transactions, and a refused step would leave their locks held.
+	if !isTwoPhase(operation) && (c.sender.isQueueFull(deadline-now, now) || !c.evictBacklog(now)) {
 		return errOverloaded
 	}
 	submitted := callPool.Get().(*call)
@@ -278,10 +278,14 @@ func (c *Client) finishCall(pending *call, result *wire.Result) {
 
 // failCall ends pending with cause. An attempt in progress may still apply.
 func (c *Client) failCall(pending *call, cause error) {
+	c.due.completions = append(c.due.completions, completion{call: pending, err: c.removeFailedCall(pending, cause)})
+}
+
+// removeFailedCall removes pending, and returns the error for its callback.
+func (c *Client) removeFailedCall(pending *call, cause error) error {
 	isUnknown := pending.isWrite && (pending.mayHaveApplied || pending.link != nil)
 	c.removeCall(pending)
-	failure := &dispatch.Error{Cause: cause, Unknown: isUnknown}
-	c.due.completions = append(c.due.completions, completion{call: pending, err: failure})
+	return &dispatch.Error{Cause: cause, Unknown: isUnknown}
 }
 
 func (c *Client) removeCall(pending *call) {
@@ -328,7 +332,7 @@ func (c *Client) expireCalls(now time.Duration) {
 			nextDeadline = min(nextDeadline, pending.deadline)
 		case pending.isWaiting && c.selector.current == nil:
 			c.failCall(pending, fmt.Errorf("%w: %w", dispatch.ErrTimeout, c.selector.describeMissingPath()))
-		case pending.isWaiting && c.sender.isOverloaded(now):
+		case pending.isDeferred, pending.isWaiting && c.sender.isOverloaded(now):
 			c.failCall(pending, dispatch.ErrOverloaded)
 		default:
 			c.failCall(pending, dispatch.ErrTimeout)
@@ -339,8 +343,9 @@ func (c *Client) expireCalls(now time.Duration) {
 	c.scheduleExpiry(max(nextDeadline, now+deadlineResolution), now)
 }
 
-// sendDirectly passes a waiting call to the client's own engine.
-func (c *Client) sendDirectly(pending *call, now time.Duration) {
+// sendDirectly passes a waiting call to the client's own engine. If that is overloaded or closed, it returns
+// false, and the call keeps waiting.
+func (c *Client) sendDirectly(pending *call, now time.Duration) (isTaken bool) {
 	operation := pending.decodeOperation(now)
 	if pending.mayHaveApplied {
 		// Only the same session and sequence make the group drop a duplicate.
@@ -348,17 +353,33 @@ func (c *Client) sendDirectly(pending *call, now time.Duration) {
 			Session: pending.session.id, Watermark: pending.session.first.sequence,
 			Timeout: pending.deadline - now, Operations: operation.Append(nil),
 		}, true)
-		if err != nil {
-			c.failCall(pending, getCause(err))
-		}
-		return
+		pending.isWaiting = err != nil
+		return err == nil
 	}
 	if err := c.engine.Submit(&operation, pending.deadline, pending.callback, pending.token); err != nil {
-		c.failCall(pending, getCause(err))
-		return
+		return false
 	}
 	c.calls.removeCall(pending)
 	pending.recycle()
+	return true
+}
+
+// resubmitCall takes back an operation for which the engine has no route; see [dispatch.Engine.ReturnUnrouted].
+func (c *Client) resubmitCall(
+	operation *wire.Operation, deadline time.Duration, callback dispatch.Callback, token uint64,
+) {
+	if callback != nil {
+		if err := c.Submit(operation, deadline, callback, token); err != nil {
+			callback(token, nil, err)
+		}
+		return
+	}
+	c.runTask(func(now time.Duration) {
+		if pending := c.calls.findCall(operation.Sequence); pending != nil {
+			c.sender.requeueCall(pending)
+			c.sender.scheduleFlush(now)
+		}
+	})
 }
 
 func getCause(err error) error {

@@ -129,7 +129,8 @@ func (d *directory) reviewPath(now time.Duration) {
 	c := d.client
 	operationCount := c.submittedCount.Swap(0)
 	d.rate = float64(operationCount) / (now - d.reviewTime).Seconds()
-	d.isActive = operationCount > 0
+	// Calls that wait in the engine for the catalog can still succeed through a gateway.
+	d.isActive = operationCount > 0 || c.engine.GetPendingBytes() > 0
 	if !d.isActive {
 		return
 	}
@@ -146,6 +147,7 @@ func (d *directory) reviewPath(now time.Duration) {
 	c.selector.selectPath(now)
 }
 
+// requestListIfDue must run on the client's executor.
 func (d *directory) requestListIfDue(now time.Duration) {
 	c := d.client
 	if d.isRequesting || now < d.requestTime {
@@ -155,6 +157,7 @@ func (d *directory) requestListIfDue(now time.Duration) {
 	if d.hasAnswered { // A program that ends after one operation is not counted.
 		request.ClientId = d.clientID
 	}
+	d.addCatalogAddresses(c.engine.GetCatalogAddresses()) // The engine follows the catalog while the client is idle.
 	d.isRequesting = true
 	d.scheduleRequest(now)
 	rpc.CallGroup(d.catalog, api.ListGateways, request, 4*listAttemptTimeout, func(list *pb.GatewayList, err error) {
@@ -173,15 +176,24 @@ func (d *directory) requestListIfDue(now time.Duration) {
 	})
 }
 
-// recordCatalog adds addresses to those of the last list, because a gateway's may be older.
+// recordCatalog passes addresses and those of the last list to the directory's and the engine's requests.
 func (d *directory) recordCatalog(addresses []string) {
-	if d.catalog == nil {
-		return
+	if d.catalog != nil {
+		d.client.engine.SetCatalogAddresses(d.addCatalogAddresses(addresses))
 	}
-	known := slices.Concat(d.client.config.Endpoints, d.list.GetCatalogAddresses(), addresses)
+}
+
+// addCatalogAddresses makes requests use addresses besides those of the last list, which may be newer.
+func (d *directory) addCatalogAddresses(addresses []string) (known []string) {
+	known = slices.Concat(d.client.config.Endpoints, d.list.GetCatalogAddresses(), addresses)
 	known = slices.Compact(slices.Sorted(slices.Values(known)))
-	d.catalog.SetAddresses(slices.Clone(known))
-	d.client.engine.SetCatalogAddresses(known) // It makes no lookups while a gateway is used.
+	d.catalog.SetAddresses(known)
+	return known
+}
+
+// isUnlisted reports whether the catalog answers, and has not recently heard from the gateway at address.
+func (d *directory) isUnlisted(address string) bool {
+	return d.list != nil && !d.isCatalogDown && !slices.Contains(d.list.Addresses, address)
 }
 
 func (d *directory) recordList(list *pb.GatewayList) {

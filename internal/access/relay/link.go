@@ -1,12 +1,14 @@
 package relay
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/stages"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -21,8 +23,11 @@ type link struct {
 	hasReceived atomic.Bool
 	// silentCheckCount is the number of checks in a row at which a frame was due and none had come.
 	silentCheckCount int
-	inFlightCount    int
-	isClosed         bool
+	progress         transport.ProgressWatch
+	// stalledCheckCount is the number of checks with calls in flight since the last answer of a group.
+	stalledCheckCount int
+	inFlightCount     int
+	isClosed          bool
 }
 
 // HandleFrame implements [transport.Handler].
@@ -91,10 +96,12 @@ func (l *link) handleReply(frame []byte, receiveTime, now time.Duration) error {
 		if pending := l.findCall(result.Sequence); pending != nil {
 			resultCount++
 			latency = now - pending.sendTime
+			c.sender.recordSuccess(pending)
 			c.finishCall(pending, &result)
 		}
 	}
 	if resultCount > 0 {
+		l.stalledCheckCount = 0
 		c.sender.recordResults(resultCount, latency)
 	}
 	return nil
@@ -130,7 +137,15 @@ func (l *link) handleNotice(received notice, receiveTime, now time.Duration) {
 	case received.kind == noticeNotApplied, received.kind == noticeUnknown:
 		pending.mayHaveApplied = pending.mayHaveApplied || pending.isWrite && received.kind == noticeUnknown
 		c.sender.endAttempt(pending)
-		c.handleFailure(pending, received.getCause(), now)
+		cause := received.getCause()
+		if !errors.Is(cause, dispatch.ErrTimeout) && !errors.Is(cause, dispatch.ErrOverloaded) {
+			l.stalledCheckCount = 0
+		}
+		if errors.Is(cause, dispatch.ErrOverloaded) && !pending.isPastHalfTimeout(now) {
+			c.sender.deferCall(pending)
+		} else {
+			c.handleFailure(pending, cause, now)
+		}
 	case received.kind == noticeStages:
 		times := received.getStageTimes()
 		times.AddHop(stages.Client, stages.Hop{

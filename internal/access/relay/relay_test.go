@@ -112,7 +112,7 @@ func TestAnUnansweredOperationDelaysNoOther(t *testing.T) {
 	// The later calls take every slot of the table, also that of the slow one.
 	for range 2 * minRingSize {
 		g.submit(t, testPut)
-		g.failLast(errOverloaded)
+		g.failLast(&dispatch.Error{Cause: dispatch.ErrDiskFull})
 	}
 	require.Equal(t, g.operations[0].Sequence, g.requests[len(g.requests)-1].Watermark)
 	require.NotNil(t, g.client.calls.findCall(g.operations[0].Sequence))
@@ -127,6 +127,7 @@ func TestFailuresKeepTheirOutcomeAndCause(t *testing.T) {
 	for _, cause := range causes[:len(causes)-1] {
 		for index, expected := range []error{dispatch.ErrNotApplied, dispatch.ErrUnknownOutcome} {
 			submitted := g.submit(t, testPut)
+			g.world.RunFor(testTimeout / 2) // Until then an overloaded call is sent again.
 			g.failLast(&dispatch.Error{Cause: fmt.Errorf("%w: detail", cause), Unknown: index == 1})
 			require.ErrorIs(t, submitted.err, expected)
 			require.ErrorIs(t, submitted.err, cause)
@@ -252,7 +253,7 @@ func TestAnOperationOfATwoPhaseCommitPassesTheQueue(t *testing.T) {
 	body := wire.Transaction{ID: wire.TransactionID{Birth: 1}}
 	g.submit(t, wire.Operation{Opcode: wire.OpFinish, Value: body.Append(nil)})
 	require.Len(t, g.operations, 1)
-	g.failLast(errOverloaded)
+	g.failLast(&dispatch.Error{Cause: dispatch.ErrDiskFull})
 	require.Len(t, g.operations, 2)
 	require.Equal(t, wire.OpFinish, g.operations[1].Opcode)
 }

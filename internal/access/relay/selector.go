@@ -65,7 +65,11 @@ type pathSelector struct {
 }
 
 // failure says that a gateway is not dialed before retryTime, which is delay after its last failure.
-type failure struct{ retryTime, delay time.Duration }
+type failure struct {
+	retryTime, delay time.Duration
+	// isStalled is set if it answered, but delivered no results.
+	isStalled bool
+}
 
 func (s *pathSelector) initialize(c *Client) {
 	*s = pathSelector{client: c, failures: map[string]failure{}, waitStart: noDeadline}
@@ -144,6 +148,9 @@ func (s *pathSelector) getRetryTime(address string) time.Duration {
 	if s.directory.isCatalogDown && last.delay > minRedialBackoff {
 		return last.retryTime - last.delay + minRedialBackoff
 	}
+	if last.isStalled && s.directory.isUnlisted(address) {
+		return last.retryTime + unlistedRedialDelay
+	}
 	return last.retryTime
 }
 
@@ -160,7 +167,9 @@ func (s *pathSelector) recordReply(l *link) {
 		s.current = l
 		s.candidates = nil
 		s.waitStart = noDeadline
-		s.client.isDirect.Store(false)
+		if c := s.client; c.isDirect.Swap(false) {
+			c.engine.ReturnUnrouted(c.resubmitCall)
+		}
 	case l.inFlightCount == 0:
 		s.closeLink(l)
 	}
@@ -197,7 +206,7 @@ func (s *pathSelector) retireLink(l *link, cause error, now time.Duration) {
 		if s.client.engine != nil {
 			delay = min(max(2*previous.delay, minRedialBackoff), maxRedialBackoff)
 		}
-		s.failures[l.address] = failure{retryTime: now + delay, delay: delay}
+		s.failures[l.address] = failure{retryTime: now + delay, delay: delay, isStalled: errors.Is(cause, errStalled)}
 	}
 	s.lastError = fmt.Errorf("%w at %s: %w", ErrDisconnected, l.address, cause)
 	s.directory.refreshSoon(now)
@@ -256,7 +265,11 @@ func (s *pathSelector) checkLinks(now time.Duration) {
 	for _, l := range slices.Concat(s.listActiveLinks(), s.retired) {
 		isCandidate := slices.Contains(s.candidates, l)
 		l.silentCheckCount++
-		if l.hasReceived.Swap(false) || l.inFlightCount == 0 && !isCandidate {
+		hasAdvanced := l.progress.HasAdvanced(l.conn)
+		if l.inFlightCount > 0 && !hasAdvanced {
+			l.stalledCheckCount++
+		}
+		if l.hasReceived.Swap(false) || hasAdvanced || l.inFlightCount == 0 && !isCandidate {
 			l.silentCheckCount = 0
 		}
 		limit := max(minSilentCheckCount, int(silentLatencyFactor*c.sender.latency/checkInterval))
@@ -270,6 +283,8 @@ func (s *pathSelector) checkLinks(now time.Duration) {
 			l.conn.Send(transport.KindRelay, nil)
 		case l.inFlightCount == 0 && slices.Contains(s.retired, l):
 			s.closeLink(l)
+		case l.stalledCheckCount >= maxStalledCheckCount && c.engine != nil:
+			s.leaveStalledLink(l, now)
 		}
 	}
 	if s.current == nil && c.calls.count > 0 {

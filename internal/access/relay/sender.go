@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
@@ -20,8 +21,9 @@ const (
 
 	// A refusal cuts the in-flight limit to 3/4 of the calls in flight, and each successesPerGrowth results add one.
 	minInFlightLimit   = 4
-	maxInFlightLimit   = 64 << 10
 	successesPerGrowth = 8
+	// maxInFlightLimit is never reached: the backlog of one range would fill any fixed limit, and delay all others.
+	maxInFlightLimit = 1 << 29
 	// refusalDelay is the pause after a refusal, and overloadMemory how long the gateway counts as overloaded.
 	refusalDelay   = 2 * time.Millisecond
 	overloadMemory = 200 * time.Millisecond
@@ -42,6 +44,11 @@ type sender struct {
 	// commits are in twoPhaseQueue and leave first, because leaders abort a transaction that is slow.
 	queue, twoPhaseQueue []uint64
 	inFlightCount        int
+	// deferred has the sequences of the calls that deferCall keeps, and of some that have ended. freedBytes is the
+	// memory of the calls that have succeeded since the last resendDeferred.
+	deferred             []uint64
+	freedBytes           int
+	lastAnsweredSequence uint64
 
 	inFlightLimit, successCount int
 	// refusalTime is when a refusal last cut the in-flight limit, or 0.
@@ -114,11 +121,17 @@ func (s *sender) endAttempt(pending *call) {
 	}
 }
 
-// pruneQueues removes the calls that have ended from the front of the queues.
+// pruneQueues removes the calls that have ended from the front of the queues, and from anywhere once they are
+// the majority.
 func (s *sender) pruneQueues() {
-	for _, queue := range [...]*[]uint64{&s.queue, &s.twoPhaseQueue} {
-		for len(*queue) > 0 && s.client.calls.findCall((*queue)[0]) == nil {
+	calls := &s.client.calls
+	hasEnded := func(sequence uint64) bool { return calls.findCall(sequence) == nil }
+	for _, queue := range [...]*[]uint64{&s.queue, &s.twoPhaseQueue, &s.deferred} {
+		for len(*queue) > 0 && hasEnded((*queue)[0]) {
 			*queue = (*queue)[1:]
+		}
+		if len(*queue) > 2*calls.count {
+			*queue = slices.DeleteFunc(*queue, hasEnded)
 		}
 	}
 }
@@ -154,11 +167,12 @@ func (s *sender) recordResults(resultCount int, latency time.Duration) {
 }
 
 // checkProgress runs periodically. It reopens an in-flight limit that calls on a stalled group have filled, and
-// resumes after a full socket.
+// resumes after a full socket or a refusal by the client's own engine.
 func (s *sender) checkProgress(now time.Duration) {
 	if now-s.refusalTime >= overloadMemory {
 		s.inFlightLimit = min(2*s.inFlightLimit, maxInFlightLimit)
 	}
+	s.resendDeferred(now)
 	s.scheduleFlush(now)
 }
 
@@ -203,7 +217,7 @@ func (s *sender) flush(now time.Duration) {
 	s.isShedding = s.isShedding && s.isOverloaded(now)
 	isEmpty := s.flushQueue(&s.twoPhaseQueue, now) && s.flushQueue(&s.queue, now)
 	s.endFrame(current, now)
-	if !isEmpty && current.conn.QueuedBytes() < maxUnsentBytes {
+	if !isEmpty && current != nil && current.conn.QueuedBytes() < maxUnsentBytes {
 		s.scheduleFlush(now)
 	}
 }
@@ -217,8 +231,10 @@ func (s *sender) flushQueue(queue *[]uint64, now time.Duration) bool {
 		switch {
 		case pending == nil:
 		case current == nil:
-			pending.isWaiting = false
-			c.sendDirectly(pending, now)
+			if !c.sendDirectly(pending, now) {
+				*queue = (*queue)[index:]
+				return false
+			}
 		case s.hasWaitedTooLong(pending, now):
 			s.isShedding = true
 			c.failCall(pending, dispatch.ErrOverloaded)
