@@ -159,7 +159,9 @@ func (l *callList) remove(c *call) {
 	} else {
 		c.next.previous = c.previous
 	}
-	c.list, c.previous, c.next = nil, nil, nil
+	c.list = nil
+	c.previous = nil
+	c.next = nil
 	l.count--
 	if l.flow != nil {
 		l.flow.queue.backlog--

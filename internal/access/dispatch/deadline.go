@@ -59,7 +59,8 @@ func (w *deadlineWheel) remove(c *call) {
 	if c.wheelNext != nil {
 		c.wheelNext.wheelPrevious = c.wheelPrevious
 	}
-	c.wheelPrevious, c.wheelNext = nil, nil
+	c.wheelPrevious = nil
+	c.wheelNext = nil
 	w.count--
 }
 

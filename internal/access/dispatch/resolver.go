@@ -270,7 +270,8 @@ func (r *resolver) sendLookup(request *pb.LookupRoutesRequest, isPrefetch bool) 
 	rpc.CallGroup(r.catalog, api.LookupRoutes, request, timeout, func(response *pb.LookupRoutesResponse, err error) {
 		// The handshake has compared no clusters if it preceded the node's initialization.
 		if mismatch := e.network.PinCluster(response.GetClusterId()); mismatch != nil {
-			response, err = nil, rpc.Errorf(rpc.CodePermissionDenied, "%v", mismatch)
+			response = nil
+			err = rpc.Errorf(rpc.CodePermissionDenied, "%v", mismatch)
 		}
 		e.runTask(func() {
 			r.attemptTimeout = max(3*(e.now-startTime), r.attemptTimeout*3/4, minLookupAttemptTimeout)

@@ -68,8 +68,7 @@ func (c *Client) evictBacklog(now time.Duration) bool {
 		}
 		// The caller of Submit may hold a lock that the callback takes.
 		failure := c.removeFailedCall(evicted, dispatch.ErrOverloaded)
-		callback, token := evicted.callback, evicted.token
-		c.executor.Submit(func() { callback(token, nil, failure) })
+		c.executor.Submit(func() { evicted.callback(evicted.token, nil, failure) })
 	}
 	return true
 }
