@@ -187,6 +187,9 @@ func getName(word []byte) string { return string(new(keyword).fold(word)) }
 // runCommand handles a command that the client has sent.
 func runCommand(c *connection, arguments [][]byte) {
 	entry := findCommand(arguments[0])
+	if entry != nil && (entry.role == transport.RoleWrite || c.multi.isOpen) && c.role >= transport.RoleWrite {
+		c.hasPipelineWrite = true
+	}
 	switch {
 	case entry == nil:
 		refuseUnknownCommand(c, arguments)

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"crypto/tls"
-	"io"
 	"net"
 	"sync/atomic"
 	"time"
@@ -40,8 +39,9 @@ type connection struct {
 	// coordinator runs transactions on engine.
 	coordinator *coordinator.Coordinator
 	// socket is rawSocket, or TLS on top of it.
-	socket, rawSocket net.Conn
-	id                int64
+	socket    net.Conn
+	rawSocket *rawSocket
+	id        int64
 
 	parser   resp.Parser
 	input    input
@@ -73,6 +73,10 @@ type connection struct {
 	name                string
 	multi               multiState
 	scope               scope
+	// isMultiplexed is set for a client library that sends without waiting, and resends no answered command.
+	isMultiplexed bool
+	// hasPipelineWrite is set if the current pipeline has a write, which the client would resend after a close.
+	hasPipelineWrite bool
 	// closeReason, once set, ends the connection after the pending replies.
 	closeReason string
 	// isBroken is set once a write has failed.
@@ -82,9 +86,10 @@ type connection struct {
 func newConnection(s *Server, socket net.Conn, slot *connlimit.Slot, id int64) *connection {
 	backendIndex := id % int64(len(s.backends))
 	engine := s.backends[backendIndex].Engine
+	raw := &rawSocket{Conn: socket, clock: s.platform}
 	c := &connection{
 		server: s, engine: engine, caller: engine.NewCaller(nil), coordinator: s.coordinators[backendIndex],
-		socket: socket, rawSocket: socket, id: id,
+		socket: raw, rawSocket: raw, id: id,
 		role: transport.RoleAdmin, valueLimit: initialValueLimit, slot: slot,
 		input:    input{buffer: make([]byte, 0, initialInputSize), isCaughtUp: true},
 		progress: make(chan struct{}, 1), timer: time.NewTimer(time.Hour),
@@ -94,7 +99,7 @@ func newConnection(s *Server, socket net.Conn, slot *connlimit.Slot, id int64) *
 	c.output.metrics = s.metrics
 	c.batch = newBatch(c)
 	if s.tlsConfig != nil {
-		c.socket = tls.Server(socket, s.tlsConfig)
+		c.socket = tls.Server(raw, s.tlsConfig)
 		requireAuthentication(c)
 		_ = socket.SetWriteDeadline(c.authenticationLimit) // It bounds the handshake.
 	}
@@ -109,12 +114,13 @@ func (c *connection) serve() {
 		c.collectReplies()
 		c.checkBacklog()
 		c.writeOutput()
-		if len(c.queue) == 0 && (c.isBetweenCommands() || c.role == 0) {
+		if len(c.queue) == 0 && !c.multi.isActive() && (c.isBetweenCommands() || c.role == 0) {
 			c.slot.MarkIdle()
 		}
 	}
 	c.finishBatches()
 	c.writeOutput()
+	c.releaseLineFeed()
 	if remainingCount := c.output.array.remainingCount; invariants.Enabled && remainingCount != 0 && !c.isBroken {
 		invariants.Fail("connection %d ends while its reply to MGET lacks %d elements", c.id, remainingCount)
 	}
@@ -122,18 +128,18 @@ func (c *connection) serve() {
 	if c.closeReason != "" {
 		c.server.metrics.disconnects.WithLabelValues(c.closeReason).Inc()
 	}
-	socket, canHalfClose := c.socket.(interface{ CloseWrite() error })
-	if canHalfClose && !c.isBroken && socket.CloseWrite() == nil {
-		_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
-		_, _ = io.Copy(io.Discard, c.socket)
+	if c.multi.isActive() && c.isDrained() {
+		c.server.config.Logger.Warn("the shutdown timeout closed a connection within WATCH or MULTI",
+			"peer", c.socket.RemoteAddr().String())
 	}
-	_ = c.socket.Close()
+	c.closeSocket()
 }
 
 // runCommands handles the complete commands in the input.
 func (c *connection) runCommands() {
 	commandCount := 0
 	for c.closeReason == "" && !c.isBroken {
+		commandCount += c.replySkippedCommands()
 		rest := c.input.getRest()
 		arguments, size, err := c.parser.Parse(rest)
 		isDiscarded := c.parser.IsDiscarding() || err != nil && size > 0
@@ -152,7 +158,7 @@ func (c *connection) runCommands() {
 		c.input.commandStart = 0
 		if err != nil {
 			commandCount++
-			c.multi.abort()
+			c.multi.recordDiscarded(getName([]byte(c.parser.GetDiscardedName())))
 			c.scope.replyNotApplied(err)
 		} else if len(arguments) > 0 {
 			commandCount++
@@ -193,8 +199,11 @@ func (c *connection) releaseBuffers() {
 	if c.parser.IsBetweenCommands() {
 		c.parser = resp.Parser{}
 	}
-	if len(c.input.getRest()) < initialInputSize {
+	switch restSize, capacity := len(c.input.getRest()), cap(c.input.buffer); {
+	case restSize < initialInputSize:
 		c.input.resize(initialInputSize)
+	case restSize < capacity/4 && c.parser.GetRequiredSize() < capacity/2:
+		c.input.resize(2 * restSize)
 	}
 	c.settleMemory()
 }
@@ -203,7 +212,7 @@ func (c *connection) releaseBuffers() {
 // the commands that are waiting.
 func (c *connection) waitForMemory(size int, level budget.Level) bool {
 	clock := c.server.platform
-	deadline := c.arrivals.getDeadline(clock.Monotonic(), c.server.config.Timeout)
+	deadline := c.getDeadline(clock.Monotonic())
 	for !c.server.budget.Reserve(size, level) {
 		if c.isBroken || clock.Monotonic() >= deadline {
 			return false

@@ -83,7 +83,7 @@ func (c *connection) findScanPosition(cursor uint64) (position scanPosition, pro
 			continue
 		}
 		now := s.platform.Monotonic()
-		timeout := (c.arrivals.getDeadline(now, s.config.Timeout) - now) / 2
+		timeout := (c.getDeadline(now) - now) / 2
 		done := make(chan error, 1)
 		rpc.Call(s.peerCalls, address, api.FindCursor, &pb.FindCursorRequest{Cursor: cursor}, timeout,
 			func(found *pb.ScanPosition, err error) {

@@ -2,9 +2,13 @@ package gateway
 
 import (
 	"bufio"
+	"crypto/tls"
+	"crypto/x509"
 	"io"
 	"log/slog"
 	"net"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -14,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
 )
 
 const testTimeout = time.Minute
@@ -123,4 +128,58 @@ func (c *rawClient) requireClosed() {
 	rest, err := io.ReadAll(c.reader)
 	require.NoError(c.t, err)
 	require.Empty(c.t, string(rest))
+}
+
+// testTransport is plain TCP, or TLS with passwords if it has a directory of credentials.
+type testTransport struct{ directory string }
+
+func newTLSTransport(t testing.TB) testTransport {
+	directory := t.TempDir()
+	require.NoError(t, security.Create(directory, nil))
+	return testTransport{directory}
+}
+
+// runOnTransports runs test in parallel with and without TLS.
+func runOnTransports(t *testing.T, test func(t *testing.T, network testTransport)) {
+	t.Parallel()
+	for name, network := range map[string]testTransport{"TCP": {}, "TLS": newTLSTransport(t)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, network)
+		})
+	}
+}
+
+func (n testTransport) readFile(t testing.TB, name string) string {
+	contents, err := os.ReadFile(filepath.Join(n.directory, name))
+	require.NoError(t, err)
+	return strings.TrimSpace(string(contents))
+}
+
+func (n testTransport) addCredentials(t testing.TB, config Config) Config {
+	if n.directory != "" {
+		var err error
+		config.Credentials, err = security.Load(filepath.Join(n.directory, security.GatewayFile))
+		require.NoError(t, err)
+	}
+	return config
+}
+
+func (n testTransport) dial(t testing.TB, address string) *rawClient {
+	if n.directory == "" {
+		return dial(t, address)
+	}
+	authorities := x509.NewCertPool()
+	require.True(t, authorities.AppendCertsFromPEM([]byte(n.readFile(t, security.AuthorityCertificateFile))))
+	socket, err := tls.Dial("tcp", address, &tls.Config{RootCAs: authorities})
+	require.NoError(t, err)
+	return newRawClient(t, socket)
+}
+
+func (n testTransport) dialAs(t testing.TB, address, role string) *rawClient {
+	c := n.dial(t, address)
+	if n.directory != "" {
+		c.requireReplies("AUTH "+n.readFile(t, role+".password"), `\+OK`)
+	}
+	return c
 }

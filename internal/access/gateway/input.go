@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 	"os"
-	"syscall"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
@@ -29,6 +28,9 @@ type input struct {
 	offset int
 	// overflow is input that follows buffer; see readAhead.
 	overflow []byte
+	// skippedCount commands precede the buffer's rest, and leave the transaction in skippedState; see skipCommands.
+	skippedCount int
+	skippedState multiState
 	// readTime is when the last read returned data, and commandStart when the incomplete command was
 	// first seen, or 0.
 	readTime, commandStart time.Duration
@@ -60,21 +62,19 @@ func (i *input) resize(capacity int) {
 	i.offset = 0
 }
 
-// hasUnreadBytes reports whether the operating system has received bytes for socket.
-func hasUnreadBytes(socket net.Conn) bool {
-	descriptor, err := socket.(syscall.Conn).SyscallConn()
-	if err != nil {
+// probeInput reports whether input has arrived, and moves its first byte to the overflow, which must be empty.
+func (c *connection) probeInput() bool {
+	probe := make([]byte, 1)
+	if c.readAvailable(probe) == 0 {
 		return false
 	}
-	size := 0
-	_ = descriptor.Control(func(number uintptr) { // A closed socket has no bytes.
-		size, _, _ = syscall.Recvfrom(int(number), make([]byte, 1), syscall.MSG_PEEK)
-	})
-	return size > 0
+	c.input.overflow = probe
+	return true
 }
 
 func (c *connection) isBetweenCommands() bool {
-	return len(c.input.getRest()) == 0 && len(c.input.overflow) == 0 && !c.parser.IsDiscarding()
+	in := &c.input
+	return len(in.getRest()) == 0 && len(in.overflow) == 0 && in.skippedCount == 0 && !c.parser.IsDiscarding()
 }
 
 // checkBacklog finds out whether commands are waiting. It runs before the last replies are written,
@@ -89,25 +89,15 @@ func (c *connection) checkBacklog() {
 	if in.wasDrained {
 		c.arrivals.restart(in.readTime, now)
 	}
-	wasDrainedRecently := in.wasDrained && now-in.readTime < firstPollInterval && !c.server.draining.Load()
-	in.isCaughtUp = wasDrainedRecently || !hasUnreadBytes(c.rawSocket)
+	wasDrainedRecently := in.wasDrained && now-in.readTime < firstPollInterval
+	in.isCaughtUp = wasDrainedRecently || !c.probeInput()
 }
 
 // readInput adds to the input, which no pending operation may alias, unless a batch finishes first.
 // It returns false at the end of the connection.
 func (c *connection) readInput() bool {
 	in := &c.input
-	if !c.prepareInput() {
-		return true
-	}
-	if len(in.overflow) > 0 {
-		size := copy(in.buffer[len(in.buffer):cap(in.buffer)], in.overflow)
-		in.buffer = in.buffer[:len(in.buffer)+size]
-		in.overflow = in.overflow[size:]
-		if len(in.overflow) == 0 {
-			in.overflow = nil
-		}
-		in.wasDrained = false
+	if in.skippedCount > 0 || !c.prepareInput() {
 		return true
 	}
 	idleLimit := c.authenticationLimit
@@ -121,67 +111,89 @@ func (c *connection) readInput() bool {
 			return true
 		case !errors.Is(err, os.ErrDeadlineExceeded) || c.isDrained():
 			return false
-		case !time.Now().Before(idleLimit):
+		case time.Now().Before(idleLimit):
+		case !c.multi.isActive():
 			c.closeReason = reasonIdle
 			return false
+		default:
+			idleLimit = time.Now().Add(c.server.config.IdleTimeout)
+			if c.multi.size >= largeValueSize {
+				c.multi.invalidate()
+			}
 		}
 		if c.discardOverdueCommand() {
 			return true
 		}
 		c.releaseBuffers()
-		if !isIdle && !c.isBetweenCommands() && c.server.platform.Monotonic()-in.readTime >= maxCommandPause {
+		isPaused := !c.isBetweenCommands() && c.server.platform.Monotonic()-in.readTime >= maxCommandPause
+		if !isIdle && isPaused && c.canInterruptPipeline() {
 			isIdle = true
 			c.slot.MarkIdle()
 		}
 	}
 }
 
-// isDrained reports whether a shutdown may close the connection. Within a pipeline it may not, because
-// the client would resend the commands that have applied.
-func (c *connection) isDrained() bool {
-	if !c.server.draining.Load() {
-		return false
-	}
-	return c.input.isCaughtUp || c.server.platform.Monotonic() >= time.Duration(c.server.drainLimit.Load())
-}
+// canInterruptPipeline reports whether the client could safely resend its current pipeline on a new connection.
+func (c *connection) canInterruptPipeline() bool { return !c.hasPipelineWrite && !c.multi.isActive() }
 
-// readSocket reads once. It times out at idleLimit, or earlier if there is other work.
+// readSocket adds the input that has arrived. Without any, it times out at idleLimit, or earlier if there is other work.
 func (c *connection) readSocket(idleLimit time.Time) (size int, err error) {
 	in := &c.input
-	deadline := idleLimit
-	switch {
-	case c.role == 0: // A timeout would end the TLS handshake.
-	case c.chargedBytes > 0 || c.server.draining.Load():
-		deadline = time.Now().Add(retentionTime)
-	case !c.isBetweenCommands():
-		deadline = time.Now().Add(maxCommandPause)
+	free := in.buffer[len(in.buffer):cap(in.buffer)]
+	mayHaveMore := true
+	if len(in.overflow) > 0 {
+		size = copy(free, in.overflow)
+		in.overflow = in.overflow[size:]
+		if len(in.overflow) == 0 {
+			in.overflow = nil
+		}
+	} else {
+		if size, err = c.waitForInput(free, idleLimit); size == 0 {
+			return 0, err
+		}
+		mayHaveMore = c.server.tlsConfig != nil || size >= initialInputSize
 	}
+	if !c.slot.MarkBusy() {
+		return 0, net.ErrClosed
+	}
+	if mayHaveMore {
+		size += c.readAvailable(free[size:])
+	}
+	in.buffer = in.buffer[:len(in.buffer)+size]
+	in.readTime = c.server.platform.Monotonic()
+	in.wasDrained = size < len(free) || len(in.overflow) == 0 && !c.probeInput()
+	if in.isCaughtUp {
+		c.arrivals.restart(in.readTime, in.readTime)
+		if len(c.queue) == 0 && in.readTime-time.Duration(c.output.writeTime.Load()) >= maxPipelinePause {
+			c.hasPipelineWrite = false
+		}
+	}
+	return size, nil
+}
+
+// waitForInput reads once into buffer.
+func (c *connection) waitForInput(buffer []byte, idleLimit time.Time) (size int, err error) {
+	deadline := idleLimit
 	if len(c.queue) > 0 {
 		c.isReadInterruptible.Store(true)
 		defer c.isReadInterruptible.Store(false)
+	}
+	wasDraining := c.server.draining.Load()
+	switch {
+	case c.role == 0 && !wasDraining: // A timeout would end the TLS handshake.
+	case c.chargedBytes > 0 || wasDraining:
+		deadline = time.Now().Add(retentionTime)
+	case !c.isBetweenCommands():
+		deadline = time.Now().Add(maxCommandPause)
 	}
 	// Others change their state and then the deadline, so in this order one of the two is noticed.
 	if err := c.socket.SetReadDeadline(deadline); err != nil {
 		return 0, err
 	}
-	if c.hasFinishedBatch() || c.isDrained() {
+	if c.hasFinishedBatch() || c.server.draining.Load() != wasDraining || c.isDrained() || len(c.input.overflow) > 0 {
 		return 0, os.ErrDeadlineExceeded
 	}
-	free := in.buffer[len(in.buffer):cap(in.buffer)]
-	size, err = c.socket.Read(free)
-	if size == 0 {
-		return 0, err
-	}
-	if !c.slot.MarkBusy() {
-		return 0, net.ErrClosed
-	}
-	in.buffer = in.buffer[:len(in.buffer)+size]
-	in.readTime = c.server.platform.Monotonic()
-	in.wasDrained = size < min(len(free), initialInputSize) || !hasUnreadBytes(c.rawSocket)
-	if in.isCaughtUp {
-		c.arrivals.restart(in.readTime, in.readTime)
-	}
-	return size, err
+	return c.socket.Read(buffer)
 }
 
 // prepareInput makes room in the input buffer. It returns false if the budget has none, after which
@@ -201,16 +213,13 @@ func (c *connection) prepareInput() bool {
 		if capacity >= largeValueSize {
 			if c.waitForMemory(growth, budget.Large) {
 				c.chargedBytes += growth
-			} else if c.parser.Discard(errNoMemory) {
+			} else if c.parser.Discard(in.getRest(), errNoMemory) {
 				return false
 			}
 		}
 	case c.chargedBytes > 0 && memory.IsShort():
 		c.releaseBuffers()
 		capacity = cap(in.buffer)
-		if restSize < capacity/4 && c.parser.GetRequiredSize() < capacity/2 {
-			capacity = max(2*restSize, initialInputSize)
-		}
 	case len(in.buffer) == capacity && capacity < pipelineInputSize && !memory.IsShort():
 		capacity = min(2*capacity, pipelineInputSize)
 	}
@@ -219,10 +228,11 @@ func (c *connection) prepareInput() bool {
 	return true
 }
 
-// discardOverdueCommand frees the buffer of a command that has been incomplete for longer than its
+// discardOverdueCommand frees the buffer of a large command that has been incomplete for longer than its
 // timeout, if memory is short. It reports whether it did.
 func (c *connection) discardOverdueCommand() bool {
 	in := &c.input
 	isOverdue := in.commandStart > 0 && c.server.platform.Monotonic()-in.commandStart >= c.server.config.Timeout
-	return isOverdue && cap(in.buffer) >= largeValueSize && c.server.budget.IsShort() && c.parser.Discard(errNoMemory)
+	isLarge := max(len(in.getRest()), c.parser.GetRequiredSize()) >= largeValueSize
+	return isOverdue && isLarge && c.server.budget.IsShort() && c.parser.Discard(in.getRest(), errNoMemory)
 }

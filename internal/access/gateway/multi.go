@@ -43,6 +43,27 @@ func (m *multiState) abort() {
 	}
 }
 
+// isActive reports whether the client relies on state that a new connection would lack.
+func (m *multiState) isActive() bool { return m.isOpen || m.hasFailedWatch || len(m.watched) > 0 }
+
+// invalidate frees the watched keys and the queued commands, and makes the next EXEC fail.
+func (m *multiState) invalidate() {
+	*m = multiState{isOpen: m.isOpen, isAborted: m.isOpen, hasFailedWatch: true}
+}
+
+// recordDiscarded follows the client's view of the transaction across the command called name, which has not run.
+func (m *multiState) recordDiscarded(name string) {
+	switch name {
+	case "exec", "discard", "reset":
+		*m = multiState{}
+	case "watch":
+		m.invalidate()
+	case "multi":
+		m.isOpen = true
+	}
+	m.abort()
+}
+
 // cloneArguments returns a deep copy of arguments, and its size in memory.
 func cloneArguments(arguments [][]byte) (clones [][]byte, size int) {
 	joined := bytes.Join(arguments, nil)

@@ -1,29 +1,19 @@
 package gateway
 
 import (
+	"bytes"
 	"errors"
 	"os"
-	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
 )
 
 const (
 	// outputFlushSize is the size at which replies are written although more commands have arrived.
 	outputFlushSize = 128 << 10
-
-	// stallDelay is how long a write may block before the connection reads ahead.
-	stallDelay = 20 * time.Millisecond
-	// writeTimeout is how long the write of maxWriteSize bytes may take, and shortWriteTimeout how long
-	// while memory is short. By then, a client with a timeout of its own has closed the connection.
-	writeTimeout      = 30 * time.Second
-	shortWriteTimeout = 6 * time.Second
-	maxWriteSize      = 256 << 10
-	// maxReadAhead bounds the commands that a client can send before it reads any reply.
-	maxReadAhead = 64 << 20
+	maxWriteSize    = 256 << 10
 )
 
 // output is the replies that are ready to be written: first the chunks, then the writer's buffer.
@@ -37,6 +27,8 @@ type output struct {
 	metrics    *metrics
 	// isContiguous is set if the output has no chunks, because it is the reply of a job.
 	isContiguous bool
+	// isLineFeedWithheld is set if the last byte of the written replies is missing; see mustWithholdLineFeed.
+	isLineFeedWithheld bool
 
 	// While a write blocks, stallTimer runs readAhead, which owns the input until it signals stallDone.
 	stallTimer *time.Timer
@@ -148,10 +140,18 @@ func (c *connection) writeChunks() {
 	}
 	o.writeTime.Store(int64(c.server.platform.Monotonic()))
 	o.stallTimer.Reset(stallDelay)
-	for _, chunk := range o.chunks {
+	c.releaseLineFeed()
+	chunks, last := o.chunks, o.Buffer
+	if len(last) == 0 && len(chunks) > 0 {
+		chunks, last = chunks[:len(chunks)-1], chunks[len(chunks)-1]
+	}
+	if c.mustWithholdLineFeed() {
+		last, o.isLineFeedWithheld = bytes.CutSuffix(last, []byte{'\n'})
+	}
+	for _, chunk := range chunks {
 		c.writeBytes(chunk)
 	}
-	c.writeBytes(o.Buffer)
+	c.writeBytes(last)
 	if !o.stallTimer.Stop() {
 		o.writeEnded.Store(true)
 		_ = c.socket.SetReadDeadline(time.Now())
@@ -159,62 +159,25 @@ func (c *connection) writeChunks() {
 	}
 }
 
+// releaseLineFeed writes the byte that a shutdown has withheld, if any.
+func (c *connection) releaseLineFeed() {
+	if c.output.isLineFeedWithheld {
+		c.output.isLineFeedWithheld = false
+		c.writeBytes([]byte{'\n'})
+	}
+}
+
+// writeBytes has no timeout of its own: readAhead ends a write that blocks for too long.
 func (c *connection) writeBytes(chunk []byte) {
 	for len(chunk) > 0 && !c.isBroken {
 		part := chunk[:min(len(chunk), maxWriteSize)]
 		chunk = chunk[len(part):]
 		c.output.writeTime.Store(int64(c.server.platform.Monotonic()))
-		_ = c.socket.SetWriteDeadline(time.Now().Add(writeTimeout))
+		_ = c.socket.SetWriteDeadline(time.Time{})
 		_, err := c.socket.Write(part)
 		c.isBroken = err != nil
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			c.closeReason = reasonStalled
 		}
 	}
-}
-
-// readAhead buffers input while a write blocks. Most clients write a whole pipeline before they read,
-// and would otherwise deadlock. While memory is short it reads nothing, and shortens the write's timeout.
-func (c *connection) readAhead() {
-	o := &c.output
-	stalledBytes := int64(c.chargedBytes)
-	c.server.stalledBytes.Add(stalledBytes)
-	defer func() {
-		c.server.stalledBytes.Add(-stalledBytes)
-		o.stallDone <- struct{}{}
-	}()
-	for canRead := c.role != 0; ; {
-		// The writer sets writeEnded and then the deadline, so in this order one of the two is noticed.
-		_ = c.socket.SetReadDeadline(time.Now().Add(retentionTime))
-		if o.writeEnded.Load() {
-			return
-		}
-		blockedTime := c.server.platform.Monotonic() - time.Duration(o.writeTime.Load())
-		if blockedTime >= shortWriteTimeout && c.server.budget.IsShort() {
-			_ = c.socket.SetWriteDeadline(time.Now())
-		}
-		if !canRead || !c.growOverflow() {
-			time.Sleep(stallDelay)
-			continue
-		}
-		overflow := c.input.overflow
-		size, err := c.socket.Read(overflow[len(overflow):cap(overflow)])
-		c.input.overflow = overflow[:len(overflow)+size]
-		canRead = err == nil || errors.Is(err, os.ErrDeadlineExceeded)
-	}
-}
-
-// growOverflow makes room for readAhead, and reports whether there is any.
-func (c *connection) growOverflow() bool {
-	overflow := c.input.overflow
-	if len(overflow) < cap(overflow) {
-		return true
-	}
-	growth := max(len(overflow), initialInputSize)
-	if len(overflow) >= maxReadAhead || !c.server.budget.Reserve(growth, budget.Optional) {
-		return false
-	}
-	c.chargedBytes += growth
-	c.input.overflow = slices.Grow(overflow, growth)
-	return true
 }

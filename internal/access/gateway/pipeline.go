@@ -146,7 +146,7 @@ func (b *batch) submit() {
 	}
 	c := b.connection
 	b.submitTime = c.server.platform.Monotonic()
-	deadline := c.arrivals.getDeadline(b.submitTime, c.server.config.Timeout)
+	deadline := c.getDeadline(b.submitTime)
 	// A write with so little time would probably end with an unknown outcome.
 	startLimit := deadline - c.server.config.Timeout/16
 	b.indexByToken = slices.Grow(b.indexByToken[:0], len(b.operations))[:len(b.operations)]
@@ -256,7 +256,7 @@ func (c *connection) waitForKeys(b *batch) {
 			continue
 		}
 		now := c.server.platform.Monotonic()
-		isRecent := blocker.getAge() < timeout/4 && c.arrivals.getDeadline(now, timeout)-now > timeout/4
+		isRecent := blocker.getAge() < timeout/4 && c.getDeadline(now)-now > timeout/4
 		if isRecent || c.queue[0].getAge() < timeout/2 {
 			c.waitForProgress(pollInterval)
 		} else {
@@ -412,7 +412,7 @@ func (b *batch) repeatDeferredGets() {
 		refusal = &dispatch.Error{Cause: errNoMemory}
 	}
 	b.submitTime = c.server.platform.Monotonic()
-	deadline := c.arrivals.getDeadline(b.submitTime, c.server.config.Timeout)
+	deadline := c.getDeadline(b.submitTime)
 	b.pendingCount.Store(1)
 	for token, index := range indexes {
 		s := &b.operations[index]

@@ -50,12 +50,12 @@ func (s *Server) ListGateways() []string {
 	return nil
 }
 
-// stopRelay closes the relay's connections once their operations are answered, or after drainTimeout.
+// stopRelay closes the relay's connections once their operations are answered, or after drainReadTimeout.
 func (s *Server) stopRelay() {
 	if s.relayListener == nil {
 		return
 	}
-	for isDrained, deadline := false, time.Now().Add(drainTimeout); !isDrained && time.Now().Before(deadline); {
+	for isDrained, deadline := false, time.Now().Add(drainReadTimeout); !isDrained && time.Now().Before(deadline); {
 		isDrained = s.relay.Drain()
 		time.Sleep(drainPollInterval) // It also lets the last results reach their sockets.
 	}

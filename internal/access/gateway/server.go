@@ -67,12 +67,6 @@ func GetRuntimeMemoryLimit(memoryBytes int) int64 {
 // caches and for garbage.
 func getBudgetBytes(memoryBytes int) int { return memoryBytes / 8 * 5 }
 
-const (
-	// Shutdown reads the rest of a pipeline for drainReadTimeout, and waits for replies until drainTimeout.
-	drainReadTimeout = 4 * time.Second
-	drainTimeout     = 7 * time.Second
-)
-
 // Config configures a [Server]. A zero limit selects its default.
 type Config struct {
 	ListenAddress string
@@ -123,8 +117,8 @@ type Server struct {
 	peerCalls *rpc.Client
 
 	draining atomic.Bool
-	// drainLimit is the monotonic time at which a shutdown stops reading.
-	drainLimit   atomic.Int64
+	// drainStart is the monotonic time at which the shutdown began.
+	drainStart   atomic.Int64
 	stalledBytes atomic.Int64
 	// goroutines counts the accept loop and the connections.
 	goroutines  sync.WaitGroup
@@ -237,10 +231,10 @@ func (s *Server) loadRoutes() bool {
 	return isLoaded
 }
 
-// Shutdown stops accepting connections, answers the pipelines that have begun, closes the connections
-// and then calls done.
+// Shutdown stops accepting connections, answers the pipelines and transactions that have begun, closes the
+// connections and then calls done.
 func (s *Server) Shutdown(done func()) {
-	s.drainLimit.Store(int64(s.platform.Monotonic() + drainReadTimeout))
+	s.drainStart.Store(int64(s.platform.Monotonic()))
 	s.draining.Store(true)
 	s.registration.withdraw()
 	// These calls fail only for a socket that is closed already.

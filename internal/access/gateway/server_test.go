@@ -1,12 +1,9 @@
 package gateway
 
 import (
-	"crypto/tls"
-	"crypto/x509"
 	"io"
 	"net"
 	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -17,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -251,23 +247,10 @@ func TestShutdownAnswersCommandsInProgress(t *testing.T) {
 }
 
 func TestAuthentication(t *testing.T) {
-	directory := t.TempDir()
-	require.NoError(t, security.Create(directory, nil))
-	readFile := func(name string) string {
-		contents, err := os.ReadFile(filepath.Join(directory, name))
-		require.NoError(t, err)
-		return strings.TrimSpace(string(contents))
-	}
-	credentials, err := security.Load(filepath.Join(directory, security.GatewayFile))
-	require.NoError(t, err)
-	server, _ := startWithoutCluster(t, Config{Credentials: credentials, Timeout: 10 * time.Millisecond})
-	authorities := x509.NewCertPool()
-	require.True(t, authorities.AppendCertsFromPEM([]byte(readFile(security.AuthorityCertificateFile))))
-	dialTLS := func() *rawClient {
-		socket, err := tls.Dial("tcp", server.Address(), &tls.Config{RootCAs: authorities})
-		require.NoError(t, err)
-		return newRawClient(t, socket)
-	}
+	network := newTLSTransport(t)
+	readFile := func(name string) string { return network.readFile(t, name) }
+	server, _ := startWithoutCluster(t, network.addCredentials(t, Config{Timeout: 10 * time.Millisecond}))
+	dialTLS := func() *rawClient { return network.dial(t, server.Address()) }
 	const reachesCluster = notApplied
 	dialTLS().requireReplies(
 		"GET a", "-NOAUTH .*", "INFO", "-NOAUTH .*", "HELLO 3", "-NOAUTH .*", "AUTH wrong", "-WRONGPASS .*",

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
@@ -209,6 +210,8 @@ func setClientInfo(c *connection, attribute, value []byte) {
 	switch getName(attribute) {
 	case "lib-name":
 		c.arrivals.hasPipelineTimeout = bytes.HasPrefix(value, []byte("go-redis"))
+		library, _, _ := bytes.Cut(value, []byte("("))
+		c.isMultiplexed = slices.Contains([]string{"ioredis", "node-redis", "lettuce"}, getName(library))
 	case "lib-ver":
 	default:
 		c.replyError("ERR Unrecognized option '" + truncateArgument(attribute) + "'")

@@ -18,6 +18,8 @@ const (
 	maxArgumentCount = 64 << 10
 	maxInlineSize    = 64 << 10
 	maxLengthLine    = len("$-9223372036854775808\r\n")
+	// maxNameSize exceeds the size of every command name.
+	maxNameSize = 32
 	// maxBulkSize is the limit of Redis, beyond which it too closes the connection.
 	maxBulkSize = 512 << 20
 )
@@ -47,6 +49,8 @@ type Parser struct {
 	// that have not begun, and discardSize the rest of the current one.
 	discardCause error
 	discardSize  int
+	// discardedName is the name of the last discarded command.
+	discardedName string
 }
 
 // GetRequiredSize returns a lower bound of the incomplete command's size.
@@ -61,13 +65,26 @@ func (p *Parser) IsBetweenCommands() bool { return p.offset == 0 && p.discardCau
 // IsDiscarding reports whether a command is being discarded.
 func (p *Parser) IsDiscarding() bool { return p.discardCause != nil }
 
-// Discard makes Parse consume the incomplete command without keeping it, and then return cause. It
-// returns false, and has no effect, unless the header of an array has been parsed.
-func (p *Parser) Discard(cause error) bool {
-	if p.argumentCount == 0 || p.discardCause != nil {
+// GetDiscardedName returns the name of the last discarded command, or "" if it was too long to be valid.
+func (p *Parser) GetDiscardedName() string { return p.discardedName }
+
+// DetachArguments keeps the next call of Parse from reusing the slice that the last one returned.
+func (p *Parser) DetachArguments() { p.arguments = nil }
+
+// Discard makes Parse consume the incomplete command at the start of input without keeping it, and then return
+// cause. It returns false, and has no effect, unless the command is an array whose name is known or invalid.
+func (p *Parser) Discard(input []byte, cause error) bool {
+	isNamePending := len(p.bounds) == 0 && p.requiredSize <= p.offset+maxLengthLine+maxNameSize
+	if p.argumentCount == 0 || p.discardCause != nil || isNamePending {
 		return false
 	}
-	*p = Parser{discardCause: cause, discardSize: p.offset, argumentCount: p.argumentCount - len(p.bounds)}
+	name := ""
+	if len(p.bounds) > 0 && p.bounds[0][1]-p.bounds[0][0] <= maxNameSize {
+		name = string(input[p.bounds[0][0]:p.bounds[0][1]])
+	}
+	*p = Parser{
+		discardCause: cause, discardSize: p.offset, argumentCount: p.argumentCount - len(p.bounds), discardedName: name,
+	}
 	return true
 }
 
@@ -121,14 +138,10 @@ func (p *Parser) Parse(input []byte) (arguments [][]byte, size int, err error) {
 		p.argumentCount = int(count)
 		p.offset = lineSize
 		p.bounds = p.bounds[:0]
-		if count > maxArgumentCount {
-			p.Discard(errArgumentCount)
-			return p.discardInput(input)
-		}
 	}
 	for len(p.bounds) < p.argumentCount {
 		isComplete, err := p.parseBulk(input)
-		if p.discardCause != nil {
+		if p.discardCause != nil || p.argumentCount > maxArgumentCount && p.Discard(input, errArgumentCount) {
 			return p.discardInput(input)
 		}
 		if !isComplete {
@@ -170,7 +183,7 @@ func (p *Parser) parseBulk(input []byte) (isComplete bool, err error) {
 	end := start + length
 	p.requiredSize = end + 2
 	if p.requiredSize > maxCommandSize {
-		p.Discard(errCommandSize)
+		p.Discard(input, errCommandSize)
 		return false, nil
 	}
 	if len(input) < p.requiredSize {

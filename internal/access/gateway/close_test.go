@@ -1,0 +1,181 @@
+package gateway
+
+import (
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+)
+
+func waitForCommands(t *testing.T, server *Server, commandCount float64) {
+	hasParsed := func() bool { return testutil.ToFloat64(server.metrics.commands) >= commandCount }
+	require.Eventually(t, hasParsed, testTimeout, time.Millisecond)
+}
+
+// openTransactions returns a function that requires that a connection within WATCH and one within MULTI are intact.
+func openTransactions(t *testing.T, network testTransport, server *Server) (requireIntact func()) {
+	watching := network.dialAs(t, server.Address(), "write")
+	watching.requireReplies("WATCH seat", notApplied)
+	queueing := network.dialAs(t, server.Address(), "write")
+	queueing.requireReplies("MULTI", `\+OK`)
+	return func() {
+		watching.requireReplies("MULTI", `\+OK`, "SET seat 1", `\+QUEUED`, "EXEC", `\*-1`)
+		queueing.requireReplies("PING", `\+QUEUED`, "EXEC", `\*1 \+PONG`)
+	}
+}
+
+func TestEvictionSparesTransactions(t *testing.T) {
+	runOnTransports(t, func(t *testing.T, network testTransport) {
+		server, _ := startWithoutCluster(t, network.addCredentials(t, Config{MaxConnections: 2, Timeout: time.Millisecond}))
+		requireIntact := openTransactions(t, network, server)
+		time.Sleep(1500 * time.Millisecond)
+		_ = dial(t, server.Address()).socket.Close()
+		isDecided := func() bool {
+			stats := server.limiter.GetStats()
+			return stats.EvictedCount+stats.RefusedCount > 0
+		}
+		require.Eventually(t, isDecided, testTimeout, time.Millisecond)
+		requireIntact()
+	})
+}
+
+func TestIdleTimeoutSparesTransactions(t *testing.T) {
+	t.Parallel()
+	server, _ := startWithoutCluster(t, Config{IdleTimeout: 2 * time.Second, Timeout: time.Millisecond})
+	requireIntact := openTransactions(t, testTransport{}, server)
+	large := dial(t, server.Address())
+	large.requireReplies("MULTI", `\+OK`, "SET a "+strings.Repeat("x", largeValueSize), `\+QUEUED`)
+	for range 2 {
+		dial(t, server.Address()).requireClosed()
+	}
+	requireIntact()
+	large.requireReplies("EXEC", "-EXECABORT .*")
+}
+
+func TestShutdownWaitsForTransactions(t *testing.T) {
+	runOnTransports(t, func(t *testing.T, network testTransport) {
+		server, shutDown := startWithoutCluster(t, network.addCredentials(t, Config{Timeout: time.Millisecond}))
+		requireIntact := openTransactions(t, network, server)
+		idle := network.dialAs(t, server.Address(), "write")
+		idle.requireReplies("PING", `\+PONG`)
+		go shutDown()
+		idle.requireClosed()
+		time.Sleep(2 * retentionTime)
+		requireIntact()
+	})
+}
+
+func TestDiscardedCommandsKeepTheTransactionState(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{Timeout: 10 * time.Millisecond})
+	c := dial(t, server.Address())
+	server.budget.Add(server.budget.Limit() / 8 * 7)
+	for _, operands := range [][]string{
+		{strings.Repeat("k", 5<<20)}, make([]string, 70_000), slices.Repeat([]string{strings.Repeat("k", 1000)}, 100),
+	} {
+		require.Regexp(t, notApplied, c.runCommand(append([]string{"WATCH"}, operands...)...))
+		c.requireReplies("MULTI", `\+OK`, "PING", `\+QUEUED`, "EXEC", `\*-1`, "MULTI", `\+OK`)
+		require.Regexp(t, notApplied, c.runCommand(append([]string{"EXEC"}, operands...)...))
+		c.requireReplies("PING", `\+PONG`)
+	}
+}
+
+func TestSmallIncompleteCommandIsNotDiscarded(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{Timeout: time.Nanosecond})
+	server.budget.Add(server.budget.Limit())
+	for _, prefix := range []string{"*1\r\n$5\r\nMU", "*2\r\n$3\r\nGET\r\n"} {
+		c := &connection{server: server, input: input{buffer: append(make([]byte, 0, 1<<20), prefix...), commandStart: 1}}
+		_, _, err := c.parser.Parse(c.input.getRest())
+		require.NoError(t, err)
+		require.False(t, c.discardOverdueCommand(), prefix)
+	}
+}
+
+// The client writes each pipeline in parts, reads its replies, and starts the next one at once.
+func TestShutdownClosesOnlyBetweenPipelines(t *testing.T) {
+	runOnTransports(t, func(t *testing.T, network testTransport) {
+		server, shutDown := startWithoutCluster(t, network.addCredentials(t, Config{}))
+		c := network.dialAs(t, server.Address(), "write")
+		c.requireReplies("PING", `\+PONG`)
+		const partCount = 20
+		for index := range partCount {
+			c.writeText("PING\r\n")
+			if index == 4 {
+				go shutDown()
+				require.Eventually(t, server.draining.Load, testTimeout, time.Millisecond)
+			}
+			time.Sleep(5 * time.Millisecond)
+		}
+		for range partCount {
+			require.Equal(t, "+PONG\r\n", c.readReply())
+		}
+		commandCount := testutil.ToFloat64(server.metrics.commands)
+		_, _ = io.WriteString(c.socket, "PING\r\n") // The socket may be closed.
+		shutDown()
+		require.Equal(t, commandCount, testutil.ToFloat64(server.metrics.commands), "the next pipeline does not start")
+	})
+}
+
+// With TLS, each write is a record of its own.
+func TestSeparateWritesShareTheirTimeout(t *testing.T) {
+	runOnTransports(t, func(t *testing.T, network testTransport) {
+		server, _ := startWithoutCluster(t, network.addCredentials(t, Config{}))
+		c := network.dialAs(t, server.Address(), "write")
+		const commandCount = 8
+		for range commandCount {
+			c.writeText("APPEND a 1\r\n")
+		}
+		expiredCount := 0
+		for range commandCount {
+			expiredCount += strings.Count(c.readReply(), "waited behind")
+		}
+		require.GreaterOrEqual(t, expiredCount, commandCount/2)
+	})
+}
+
+func TestShutdownAnswersReceivedRecords(t *testing.T) {
+	runOnTransports(t, func(t *testing.T, network testTransport) {
+		server, shutDown := startWithoutCluster(t, network.addCredentials(t, Config{}))
+		c := network.dialAs(t, server.Address(), "write")
+		commandCount := testutil.ToFloat64(server.metrics.commands)
+		c.writeText("APPEND a 1\r\n")
+		waitForCommands(t, server, commandCount+1)
+		for range 3 {
+			c.writeText("PING\r\n")
+		}
+		go shutDown()
+		require.Regexp(t, notApplied, c.readReply())
+		for range 3 {
+			require.Equal(t, "+PONG\r\n", c.readReply())
+		}
+		c.requireClosed()
+	})
+}
+
+// The pipeline exceeds the socket buffers, and the gateway has no memory to read ahead.
+func TestBlockedPipelineWithAWriteIsNotClosed(t *testing.T) {
+	runOnTransports(t, func(t *testing.T, network testTransport) {
+		server, _ := startWithoutCluster(t, network.addCredentials(t, Config{Timeout: time.Millisecond}))
+		c := network.dialAs(t, server.Address(), "write")
+		occupiedBytes := server.budget.Limit() / 8 * 6
+		server.budget.Add(occupiedBytes)
+		const commandCount = 20_000
+		echo := encodeCommands([]string{"ECHO", strings.Repeat("x", 4000)})
+		c.writeText("INCR a\r\n" + strings.Repeat(echo, commandCount) + "MULTI\r\n" + strings.Repeat(echo, commandCount/2))
+		skippedCount := 0
+		for range 2 + commandCount + commandCount/2 {
+			skippedCount += strings.Count(c.readReply(), "until the client reads its replies")
+		}
+		require.Positive(t, skippedCount)
+		c.requireReplies("SET a 1", `\+QUEUED`, "EXEC", "-EXECABORT .*", "PING", `\+PONG`)
+		require.NoError(t, c.socket.SetReadDeadline(time.Now().Add(retentionTime)))
+		_, err := c.reader.ReadByte()
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+		isReleased := func() bool { return server.budget.Used() == occupiedBytes+connectionBytes }
+		require.Eventually(t, isReleased, testTimeout, time.Millisecond)
+	})
+}

@@ -1,0 +1,129 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/budget"
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+)
+
+const (
+	// stallDelay is how long a write may block before the connection reads ahead.
+	stallDelay = 20 * time.Millisecond
+	// writeTimeout is how long the write of maxWriteSize bytes may take, and shortWriteTimeout how long while memory is
+	// short.
+	writeTimeout      = 30 * time.Second
+	shortWriteTimeout = 6 * time.Second
+	// maxReadAhead bounds the commands that a client can send before it reads any reply.
+	maxReadAhead = 64 << 20
+	// skipDelay is how long both directions may be blocked before commands are skipped. It is below the 5 s after which
+	// go-redis resends.
+	skipDelay = 3 * time.Second
+)
+
+var errPipelineTooLong = fmt.Errorf("%w: the gateway has no memory for more commands until the client reads its replies",
+	dispatch.ErrOverloaded)
+
+// readAhead buffers input while a write blocks. Most clients write a whole pipeline before they read, and would
+// otherwise deadlock. If the write stays blocked, it closes the connection where that is safe. Elsewhere it skips the
+// commands that it has no room for.
+func (c *connection) readAhead() {
+	o := &c.output
+	stalledBytes := int64(c.chargedBytes)
+	c.server.stalledBytes.Add(stalledBytes)
+	defer func() {
+		c.server.stalledBytes.Add(-stalledBytes)
+		o.stallDone <- struct{}{}
+	}()
+	for canRead, isSkipping := c.role != 0, false; ; {
+		// The writer sets writeEnded and then the deadline, so in this order one of the two is noticed.
+		_ = c.socket.SetReadDeadline(time.Now().Add(retentionTime))
+		if o.writeEnded.Load() {
+			return
+		}
+		blockedTime := c.server.platform.Monotonic() - time.Duration(o.writeTime.Load())
+		isOverdue := blockedTime >= writeTimeout || blockedTime >= shortWriteTimeout && c.server.budget.IsShort()
+		if isOverdue && c.canInterruptPipeline() {
+			_ = c.socket.SetWriteDeadline(time.Now())
+		}
+		if canRead && isSkipping {
+			canRead = c.skipCommands()
+		}
+		if !canRead || !c.growOverflow() {
+			isSkipping = blockedTime >= skipDelay && !c.canInterruptPipeline()
+			time.Sleep(stallDelay)
+			continue
+		}
+		overflow := c.input.overflow
+		size, err := c.socket.Read(overflow[len(overflow):cap(overflow)])
+		c.input.overflow = overflow[:len(overflow)+size]
+		canRead = err == nil || errors.Is(err, os.ErrDeadlineExceeded)
+	}
+}
+
+// growOverflow makes room for readAhead, and reports whether there is any.
+func (c *connection) growOverflow() bool {
+	overflow := c.input.overflow
+	if len(overflow) < cap(overflow) {
+		return true
+	}
+	growth := max(len(overflow), initialInputSize)
+	if len(overflow) >= maxReadAhead || !c.server.budget.Reserve(growth, budget.Optional) {
+		return false
+	}
+	c.chargedBytes += growth
+	c.input.overflow = slices.Grow(overflow, growth)
+	return true
+}
+
+// skipCommands replaces the commands that have not run by their count, and leaves room in the overflow. It returns
+// false at a protocol error, which stays in the input.
+func (c *connection) skipCommands() (isValid bool) {
+	in := &c.input
+	if in.skippedCount == 0 {
+		in.skippedState = multiState{isOpen: c.multi.isOpen, hasFailedWatch: c.multi.isActive()}
+	}
+	pending := in.overflow
+	if rest := in.getRest(); len(rest) > 0 {
+		pending = slices.Concat(rest, pending)
+		in.buffer = in.buffer[:in.offset]
+	}
+	c.parser.DetachArguments() // The blocked command may still use them.
+	for {
+		arguments, size, err := c.parser.Parse(pending)
+		if size == 0 && (err != nil || !c.parser.Discard(pending, errPipelineTooLong)) {
+			c.parser.DetachArguments()
+			remainder := append(make([]byte, 0, len(pending)+largeValueSize), pending...)
+			growth := max(cap(remainder)-cap(in.overflow), -c.chargedBytes)
+			c.server.budget.Add(growth)
+			c.chargedBytes += growth
+			in.overflow = remainder
+			return err == nil
+		}
+		pending = pending[size:]
+		if err != nil {
+			arguments = [][]byte{[]byte(c.parser.GetDiscardedName())}
+		}
+		if len(arguments) > 0 {
+			in.skippedCount++
+			in.skippedState.recordDiscarded(getName(arguments[0]))
+		}
+	}
+}
+
+// replySkippedCommands refuses the commands that skipCommands has counted, and returns their number.
+func (c *connection) replySkippedCommands() (commandCount int) {
+	for in := &c.input; in.skippedCount > 0; commandCount++ {
+		in.skippedCount--
+		c.multi = in.skippedState
+		c.scope.replyNotApplied(errPipelineTooLong)
+		if len(c.batch.literals.Buffer) >= outputFlushSize {
+			c.runBatch()
+		}
+	}
+	return commandCount
+}

@@ -1,0 +1,80 @@
+package gateway
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+)
+
+// rawSocket is a TCP connection whose reads can be non-blocking. TLS returns one record for each read and buffers
+// the others, so only a read through it shows whether input is waiting.
+type rawSocket struct {
+	net.Conn
+	clock platform.Platform
+	// While isNonblocking is set, Read ignores the deadline, and returns os.ErrDeadlineExceeded instead of waiting.
+	isNonblocking bool
+	// readTime is the monotonic time at which Read last returned data, or 0.
+	readTime time.Duration
+}
+
+func (s *rawSocket) Read(buffer []byte) (size int, err error) {
+	if s.isNonblocking {
+		size, err = s.readNonblocking(buffer)
+	} else {
+		size, err = s.Conn.Read(buffer)
+	}
+	if size > 0 {
+		s.readTime = s.clock.Monotonic()
+	}
+	return size, err
+}
+
+func (s *rawSocket) readNonblocking(buffer []byte) (size int, err error) {
+	descriptor, err := s.Conn.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	controlErr := descriptor.Control(func(number uintptr) { size, err = syscall.Read(int(number), buffer) })
+	switch {
+	case controlErr != nil:
+		return 0, controlErr
+	case errors.Is(err, syscall.EAGAIN):
+		return 0, os.ErrDeadlineExceeded
+	case err != nil:
+		return 0, err
+	case size == 0:
+		return 0, io.EOF
+	}
+	return size, nil
+}
+
+// readAvailable fills buffer with the input that has arrived, without waiting. The TLS handshake must be complete.
+// A failure of the socket is left for the next blocking read.
+func (c *connection) readAvailable(buffer []byte) (size int) {
+	c.rawSocket.isNonblocking = true
+	size, _ = io.ReadFull(c.socket, buffer)
+	c.rawSocket.isNonblocking = false
+	return size
+}
+
+// closeSocket discards input for lingerTimeout before it closes, so that no reset overtakes the replies. During a
+// shutdown, which bounds the wait, each read restarts that time.
+func (c *connection) closeSocket() {
+	socket := c.socket
+	if c.server.tlsConfig == nil {
+		socket = c.rawSocket.Conn
+	}
+	if !c.isBroken && socket.(interface{ CloseWrite() error }).CloseWrite() == nil {
+		for isSending := true; isSending; {
+			_ = socket.SetReadDeadline(time.Now().Add(lingerTimeout))
+			size, _ := io.Copy(io.Discard, socket)
+			isSending = size > 0 && c.server.draining.Load()
+		}
+	}
+	_ = socket.Close()
+}
