@@ -41,7 +41,8 @@ func TestEvictedCallIsSentAgainUntilHalfItsTimeout(t *testing.T) {
 
 func TestBacklogLosesItsOldestAtMaxPendingBytes(t *testing.T) {
 	g := newScriptedGateway(t)
-	oldest, newer := g.submit(t, testPut), g.submit(t, testPut)
+	oldest := g.submit(t, testPut)
+	newer := g.submit(t, testPut)
 	g.submit(t, testPut)
 	g.answerLast()
 	g.world.RunFor(time.Second)

@@ -17,7 +17,8 @@ func TestClientOfAClusterSendsNothingToANodeWithoutOne(t *testing.T) {
 }
 
 func TestNodeThatJoinsAClusterDropsThePeersOfAnother(t *testing.T) {
-	node, operator := newSecureTCP(RoleNode), newSecureTCP(RoleAdmin)
+	node := newSecureTCP(RoleNode)
+	operator := newSecureTCP(RoleAdmin)
 	operator.SetClusterID(1)
 	server := newRecorder()
 	conn := operator.Dial(listen(t, node, server), newRecorder())
