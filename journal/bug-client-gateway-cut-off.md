@@ -9,7 +9,9 @@ direct clients worked.
 writes follow once the catalog no longer lists the gateway: their group may be down instead, and only that gateway can
 report them as not applied.
 
-**Tests.** `TestClientLeavesAGatewayThatIsCutOff`.
+The first version missed a gateway that is cut off from only some groups, because other results kept arriving. So 2.5 s
+of failures for lack of a leader count too.
 
-**Cost.** A client whose only group is down also changes its path. A gateway that reaches some of the groups that a
-client uses is not left.
+**Tests.** `TestClientLeavesAGatewayThatIsCutOff`, `TestClientLeavesAGatewayThatReachesOnlySomeGroups`.
+
+**Cost.** The clients of a group that is down also change their path.

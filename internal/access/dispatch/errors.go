@@ -25,6 +25,9 @@ var (
 	ErrClosed         = errors.New("the client is closed")
 )
 
+// NoLeaderMessage is part of an ErrTimeout if the engine reached no leader. The clients of a gateway match it.
+const NoLeaderMessage = "the key's group has no reachable leader"
+
 // Error is the failure of an operation.
 type Error struct {
 	Cause error

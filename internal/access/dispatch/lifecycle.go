@@ -105,6 +105,9 @@ func (e *Engine) queueOnRoute(c *call, route *cachedRoute) {
 		route.group.hasLockHolder = true
 	}
 	c.route = route
+	if route.queue != nil && route.queue.isOutdated(e.now) {
+		route.queue = nil
+	}
 	if route.queue == nil || c.isExemptFromBacklog() {
 		route.group.ready.pushBack(c)
 	} else {
@@ -130,7 +133,7 @@ func (e *Engine) expireCall(c *call) {
 	case g == nil:
 		cause = describeTimeout(e.resolver.timeoutMessage, e.resolver.lastError)
 	case g.leader == nil:
-		cause = describeTimeout("the key's group has no reachable leader", g.lastError)
+		cause = describeTimeout(NoLeaderMessage, g.lastError)
 	case c.list.flow != nil && c.list.flow.queue.isOverloaded(e.now):
 		e.failOverloadedCall(c)
 		return

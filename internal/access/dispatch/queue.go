@@ -18,6 +18,8 @@ const (
 	fastGrowthDelay = 50 * time.Millisecond
 	// overloadMemory is how long a route counts as overloaded after it was shed.
 	overloadMemory = 500 * time.Millisecond
+	// limitMemory is how long a route without a backlog keeps an in-flight limit after its last retry delay.
+	limitMemory = 5 * time.Second
 	// A call with less time left than these margins is not sent: it would only add load and turn a
 	// certain outcome into an unknown one.
 	sendMargin           = 10 * time.Millisecond
@@ -140,6 +142,12 @@ func (q *routeQueue) takeBacklog(calls []*call) []*call {
 // isUnused reports whether the route would behave the same without its queue.
 func (q *routeQueue) isUnused(now time.Duration) bool {
 	return q.backlog == 0 && q.inFlightLimit == maxInFlightLimit && q.refusedCount == 0 && !q.isOverloaded(now)
+}
+
+// isOutdated reports whether the queue only holds the limit of a past overload. That limit grows with successes,
+// of which a quiet route has few.
+func (q *routeQueue) isOutdated(now time.Duration) bool {
+	return !q.isActive && q.retryTime != 0 && now-q.retryTime > limitMemory
 }
 
 func (q *routeQueue) isOverloaded(now time.Duration) bool {

@@ -151,3 +151,20 @@ func TestBurstWithinMaxPendingBytesSucceeds(t *testing.T) {
 	c.waitForOutcomes()
 	require.Zero(t, countFailures(c.outcomes))
 }
+
+func TestQuietRouteForgetsItsInFlightLimit(t *testing.T) {
+	f := newFakeCluster(t, 1)
+	c := f.newConnectedClient()
+	f.refuse = func(keyspace.GroupID, *wire.Operation) wire.Status {
+		f.refuse = nil
+		return wire.StatusOverloaded
+	}
+	require.NoError(t, c.runIncrement("warm").err)
+	f.world.RunFor(time.Minute)
+	var last *outcome
+	for range 1000 {
+		last = c.submitIncrement("warm")
+	}
+	c.waitForOutcomes()
+	require.Less(t, last.latency, 3*f.world.MaxLatency, "the burst takes one round trip")
+}

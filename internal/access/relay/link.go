@@ -26,6 +26,7 @@ type link struct {
 	progress         transport.ProgressWatch
 	// stalledCheckCount is the number of checks with calls in flight since the last answer of a group.
 	stalledCheckCount int
+	leaderless        leaderlessPeriod
 	inFlightCount     int
 	isClosed          bool
 }
@@ -138,6 +139,7 @@ func (l *link) handleNotice(received notice, receiveTime, now time.Duration) {
 		pending.mayHaveApplied = pending.mayHaveApplied || pending.isWrite && received.kind == noticeUnknown
 		c.sender.endAttempt(pending)
 		cause := received.getCause()
+		l.leaderless.recordFailure(cause, pending.sendTime, now)
 		if !errors.Is(cause, dispatch.ErrTimeout) && !errors.Is(cause, dispatch.ErrOverloaded) {
 			l.stalledCheckCount = 0
 		}

@@ -283,7 +283,7 @@ func (s *pathSelector) checkLinks(now time.Duration) {
 			l.conn.Send(transport.KindRelay, nil)
 		case l.inFlightCount == 0 && slices.Contains(s.retired, l):
 			s.closeLink(l)
-		case l.stalledCheckCount >= maxStalledCheckCount && c.engine != nil:
+		case l.isStalled(now) && c.engine != nil:
 			s.leaveStalledLink(l, now)
 		}
 	}

@@ -1,11 +1,13 @@
 package relay
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
@@ -57,4 +59,26 @@ func TestClientOfALargeClusterGoesDirectIfNoGatewayAnswers(t *testing.T) {
 	g, _ := newDiscoveringClient(t, 0)
 	g.submit(t, testPut)
 	require.True(t, g.world.RunUntil(g.client.IsDirect, 700*time.Millisecond))
+}
+
+func TestClientLeavesAGatewayThatReachesOnlySomeGroups(t *testing.T) {
+	g, gatewayProcess := newDiscoveringClient(t, 0)
+	gatewayProcess.Resume()
+	g.submit(t, testPut)
+	g.world.RunFor(100 * time.Millisecond)
+	g.answerLast()
+	for range 8 {
+		g.client.selector.directory.list.GroupCount = minGroupCount - 1
+		g.client.selector.directory.list.ClientCount = minClientCount
+		g.client.selector.directory.isRequesting = true // That list stays.
+		g.submit(t, testPut)
+		g.answerLast()
+		g.submit(t, testPut)
+		g.failLast(&dispatch.Error{Cause: fmt.Errorf("%w: the key's group has no reachable leader", dispatch.ErrTimeout)})
+		if g.world.RunUntil(g.client.IsDirect, 500*time.Millisecond) {
+			break
+		}
+	}
+	require.True(t, g.client.IsDirect())
+	require.Greater(t, g.world.Now(), 2*time.Second, "an election moves no client")
 }

@@ -3,8 +3,10 @@ package relay
 import (
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 )
 
@@ -16,6 +18,27 @@ const (
 )
 
 var errStalled = errors.New("the gateway answers, but gets no results from the cluster")
+
+// leaderlessPeriod is the latest time span in which a gateway's calls kept failing for lack of a leader.
+type leaderlessPeriod struct{ startTime, endTime time.Duration }
+
+// recordFailure notes that an attempt that was sent at sendTime has failed with cause.
+func (p *leaderlessPeriod) recordFailure(cause error, sendTime, now time.Duration) {
+	if !strings.Contains(cause.Error(), dispatch.NoLeaderMessage) {
+		return
+	}
+	if p.endTime == 0 || sendTime > p.endTime+timing.MaxHeartbeatAge {
+		p.startTime = sendTime
+	}
+	p.endTime = now
+}
+
+// isStalled reports whether the gateway gets no results from any group, or has long reached no leader of one.
+func (l *link) isStalled(now time.Duration) bool {
+	period := l.leaderless
+	isLeaderless := period.endTime-period.startTime >= timing.MaxHeartbeatAge && now-period.endTime < reviewInterval
+	return isLeaderless || l.stalledCheckCount >= maxStalledCheckCount
+}
 
 // leaveStalledLink moves away from a gateway that may be cut off from the cluster. The calls' group may be down
 // instead. So writes stay with a gateway that the catalog still hears, which alone can report them as not applied.

@@ -23,14 +23,25 @@ var errFrameStalled = errors.New("the peer has stopped sending within a large fr
 type frameBudget struct {
 	bytes       *semaphore.Weighted
 	waiterCount atomic.Int32
+	// unreservedBytes is the size of the buffers in which other incomplete frames wait for their sockets.
+	unreservedBytes atomic.Int64
 }
 
 func newFrameBudget() *frameBudget {
 	return &frameBudget{bytes: semaphore.NewWeighted(largeFrameBudget)}
 }
 
-// reserveBytes waits for size bytes. Until release, it closes conn if that stalls.
-func (b *frameBudget) reserveBytes(conn *tcpConn, size int64) (release func(), err error) {
+// getMaxUnreservedSize returns the largest frame that needs no reservation. It shrinks once such frames take as
+// much memory as the budget.
+func (b *frameBudget) getMaxUnreservedSize() int {
+	if b != nil && b.unreservedBytes.Load() > largeFrameBudget {
+		return minBufferSize - frameHeaderSize
+	}
+	return minLargeFrameSize
+}
+
+// reserveBytes waits for size bytes. It then closes conn if that stalls within its next missingSize bytes.
+func (b *frameBudget) reserveBytes(conn *tcpConn, size, missingSize int64) (release func(), err error) {
 	if !b.bytes.TryAcquire(size) {
 		b.waiterCount.Add(1)
 		defer b.waiterCount.Add(-1)
@@ -39,7 +50,7 @@ func (b *frameBudget) reserveBytes(conn *tcpConn, size int64) (release func(), e
 		}
 	}
 	reservation, endReservation := context.WithCancel(conn.lifetime)
-	go b.watchHolder(reservation, conn)
+	go b.watchHolder(reservation, conn, conn.receivedBytes.Load()+uint64(missingSize))
 	return func() {
 		endReservation()
 		b.bytes.Release(size)
@@ -47,7 +58,7 @@ func (b *frameBudget) reserveBytes(conn *tcpConn, size int64) (release func(), e
 }
 
 // watchHolder counts checks and not time, so that a pause of this process closes no connection.
-func (b *frameBudget) watchHolder(reservation context.Context, conn *tcpConn) {
+func (b *frameBudget) watchHolder(reservation context.Context, conn *tcpConn, frameEnd uint64) {
 	const step = stallCheckInterval / 8
 	receivedBytes := conn.receivedBytes.Load()
 	for stallTime := step; ; stallTime += step {
@@ -56,7 +67,7 @@ func (b *frameBudget) watchHolder(reservation context.Context, conn *tcpConn) {
 			return
 		case <-time.After(step):
 		}
-		if total := conn.receivedBytes.Load(); total-receivedBytes >= minCheckBytes {
+		if total := conn.receivedBytes.Load(); total-receivedBytes >= minCheckBytes || total >= frameEnd {
 			receivedBytes = total
 			stallTime = 0
 		}

@@ -27,6 +27,8 @@ type frameReader struct {
 	// reservedSize is this connection's part of largeFrameBudget, which endReservation returns.
 	reservedSize   int
 	endReservation func()
+	// unreservedSize is this connection's part of frameBudget.unreservedBytes.
+	unreservedSize int
 	// progressTime is when the incomplete frame began, or last counted as progress.
 	progressTime time.Time
 	// hasReadSlot is true while the connection holds one of readSlots, in which it has read slotReadSize bytes.
@@ -37,6 +39,7 @@ type frameReader struct {
 // readFrames delivers frames until the connection fails.
 func (r *frameReader) readFrames() error {
 	defer r.releaseBudget()
+	defer r.setUnreservedSize(0)
 	return r.conn.socket.runReadLoop(r.readAvailable)
 }
 
@@ -45,7 +48,7 @@ func (r *frameReader) readAvailable() error {
 	r.acquireReadSlot()
 	defer r.releaseReadSlot()
 	if r.input == nil {
-		r.input = getBuffer(min(r.peakSize, minLargeFrameSize))
+		r.input = getBuffer(min(r.peakSize, c.largeFrames.getMaxUnreservedSize()))
 		r.peakSize = 0
 	}
 	for {
@@ -64,6 +67,9 @@ func (r *frameReader) readAvailable() error {
 		if errors.Is(readError, errWouldBlock) && len(r.input.bytes) == 0 {
 			r.input.release()
 			r.input = nil
+			r.setUnreservedSize(0)
+		} else if readError != nil && r.reservedSize == 0 {
+			r.setUnreservedSize(cap(r.input.bytes))
 		}
 		if readError != nil {
 			return readError
@@ -73,6 +79,13 @@ func (r *frameReader) readAvailable() error {
 			r.releaseReadSlot() // The clients that wait for it go first.
 		}
 		r.acquireReadSlot()
+	}
+}
+
+func (r *frameReader) setUnreservedSize(size int) {
+	if budget := r.conn.largeFrames; budget != nil && size != r.unreservedSize {
+		budget.unreservedBytes.Add(int64(size - r.unreservedSize))
+		r.unreservedSize = size
 	}
 }
 
@@ -126,7 +139,7 @@ func (r *frameReader) handleInput(data []byte) error {
 		r.replaceInput(0, nil)
 		r.releaseBudget()
 		r.peakSize = 0
-	case c.largeFrames != nil && r.reservedSize == 0 && frameSize-frameHeaderSize > minLargeFrameSize:
+	case c.largeFrames != nil && r.reservedSize == 0 && frameSize-frameHeaderSize > c.largeFrames.getMaxUnreservedSize():
 		return r.reserveBudget(frameSize, rest)
 	case len(rest) == cap(data), len(data) == cap(data) && cap(data) < maxReadAheadSize:
 		// Growth follows the bytes received, never the size that a header announces.
@@ -153,7 +166,7 @@ func (r *frameReader) reserveBudget(frameSize int, start []byte) (err error) {
 	r.replaceInput(0, start)
 	r.releaseReadSlot()
 	r.waitUntilDeliverable()
-	r.endReservation, err = c.largeFrames.reserveBytes(c, int64(frameSize-frameHeaderSize))
+	r.endReservation, err = c.largeFrames.reserveBytes(c, int64(frameSize-frameHeaderSize), int64(frameSize-len(start)))
 	if err != nil {
 		return err
 	}

@@ -51,3 +51,14 @@ func TestStalledFramesYieldTheBudgetToAWaitingOne(t *testing.T) {
 	NewTCP(RoleWrite, nil).Dial(address, newRecorder()).Send(KindData, make([]byte, 1<<20))
 	require.Len(t, receive(t, server.frames), 1<<20)
 }
+
+func TestIncompleteSmallFramesShareABudget(t *testing.T) {
+	server := newRecorder()
+	address := listen(t, NewTCP(RoleNode, nil), server)
+	start := make([]byte, minLargeFrameSize-1)
+	for range 3 * largeFrameBudget / minLargeFrameSize {
+		socket := startFrame(t, address, ProtocolVersion, minLargeFrameSize)
+		go func() { _, _ = socket.Write(start) }() // It fails if the listener closes the connection.
+	}
+	require.Error(t, receive(t, server.closed))
+}
