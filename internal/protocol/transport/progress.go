@@ -5,8 +5,8 @@ import "time"
 const (
 	// kindProgress is an empty frame that tells the peer that a frame of it is still arriving. No handler gets
 	// it. Its value is part of the wire format, from progressVersion on.
-	kindProgress    Kind = 255
-	progressVersion      = 3
+	kindProgress    Kind   = 255
+	progressVersion uint16 = 3
 	// progressInterval is the least time between two steps of a slow frame's progress.
 	progressInterval = 40 * time.Millisecond
 )
