@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -25,6 +26,8 @@ func (s *State) changeRoutes(command *pb.ChangeRoutes) error {
 	var next draft
 	var records []*pb.DecisionRecord
 	claimed := map[keyspace.RouteID]bool{}
+	// An entry of an earlier cluster version supersedes a handoff even if a later change refuses the command.
+	supersedesEarly := s.Settings().GetClusterVersion() < version.Cluster3
 	for _, change := range command.GetChanges() {
 		replaced, err := s.checkChange(change, claimed, len(next.added))
 		if err != nil && command.Atomic {
@@ -36,7 +39,7 @@ func (s *State) changeRoutes(command *pb.ChangeRoutes) error {
 		}
 		for _, route := range replaced {
 			claimed[route.ID] = true
-			if route.IsMoving() {
+			if route.IsMoving() && supersedesEarly {
 				s.supersedeHandoff(route)
 			}
 		}
@@ -44,6 +47,11 @@ func (s *State) changeRoutes(command *pb.ChangeRoutes) error {
 		next.removed = append(next.removed, replaced...)
 		next.added = append(next.added, pieces...)
 		records = append(records, describeChange(change, replaced, pieces))
+	}
+	for _, route := range next.removed {
+		if route.IsMoving() && !supersedesEarly {
+			s.supersedeHandoff(route)
+		}
 	}
 	s.commitVersion(next)
 	for _, record := range records {

@@ -51,6 +51,22 @@ func TestSupersededHandoffStaysUntilItsSourceHasDeleted(t *testing.T) {
 	f.change("", newPiece("", 1))
 }
 
+func TestRefusedSplitSupersedesNoHandoff(t *testing.T) {
+	// Entries of cluster version 2 replay with their original effect.
+	for clusterVersion, expectedCount := range map[uint32]int{2: 2, 3: 1} {
+		f := newFixture(t, 2)
+		f.mustApply(&pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateSettings{
+			UpdateSettings: &pb.SettingsUpdate{ClusterVersion: &clusterVersion},
+		}})
+		f.change("", newPiece("", 2), newPiece("m", 0))
+		valid := f.newChange(nil, newPiece("", 0), newPiece("f", 0))
+		valid.Replaced = append(valid.Replaced, f.findRoute("").ReferenceAcquired())
+		_, err := f.apply(newChanges(true, valid, f.newChange([]string{"m"}, newPiece("m", 0), newPiece("a", 0))))
+		require.ErrorIs(t, err, catalog.ErrInvalid)
+		require.Len(t, f.ListHandoffs(), expectedCount)
+	}
+}
+
 func TestKeyHasAtMostThreeOrigins(t *testing.T) {
 	f := newFixture(t, 6)
 	for group := uint32(2); group <= 5; group++ {
