@@ -173,10 +173,13 @@ func (s *Store) addScanFill(fill *scanFill) {
 		return
 	}
 	var record cache.Record
-	for _, layer := range slices.Backward(s.engine.cache.GetDirtyLayers()) {
+	layers := s.engine.cache.GetDirtyLayers()
+	for index, layer := range slices.Backward(layers) {
 		iterator := layer.NewIterator(getDataSpan(fill.span))
 		for key := iterator.Next(&record); key != nil; key = iterator.Next(&record) {
-			s.updateScanCache(getUserKey(key), &record)
+			if index == 0 || !layers[0].IsDeleted(key) {
+				s.updateScanCache(getUserKey(key), &record)
+			}
 		}
 	}
 }

@@ -57,6 +57,23 @@ func TestCachedSpanThatLeavesAndReturnsHasItsNewRecords(t *testing.T) {
 	require.Equal(t, "new", string(first.scanAll()[0].Value))
 }
 
+func TestScanFillOmitsTheFrozenRecordsOfADeletedSpan(t *testing.T) {
+	first := newTestReplica(t, 1)
+	second := newTestReplica(t, 2)
+	first.write(newPut("deleted", "old"))
+	first.RequestCheckpoint()
+	moveSpan(first, second, keyspace.Span{}, 2)
+	second.write(wire.Operation{Opcode: wire.OpDelete, Key: []byte("deleted")})
+	moveSpan(second, first, keyspace.Span{}, 3)
+	first.activateScanCache()
+	fill, err := first.newReader().readScanFill(keyspace.Span{})
+	require.NoError(t, err)
+	first.write(newPut("kept", "new"))
+	first.addScanFill(fill)
+	require.Positive(t, first.engine.scans.Size())
+	require.Len(t, first.scanAll(), 1)
+}
+
 // readingResponder reads the store from within Respond.
 type readingResponder struct {
 	testTag
