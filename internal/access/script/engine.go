@@ -2,9 +2,6 @@
 //
 // A script reaches nothing but its [Host]. It has no files, clock or loader, and it can modify no value that
 // outlives its run. A run is bounded in time, in call depth and in the bytes that it allocates.
-//
-// The interpreter, gopher-lua, has no memory limit. So [instrument] turns each construct that allocates into a
-// call that counts it, and this package has its own version of each library function that allocates or loops.
 package script
 
 import (
@@ -18,20 +15,19 @@ import (
 	"sync"
 	"time"
 
-	lua "github.com/yuin/gopher-lua"
-	"github.com/yuin/gopher-lua/parse"
-
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
+	"github.com/hollowbrook/hollowbrook/internal/access/script/lua"
 )
 
 const (
-	// MaxSourceSize bounds a script's text, because the compiler takes quadratic time and cannot be interrupted.
+	// MaxSourceSize bounds a script's text, because the compiler cannot be interrupted.
 	MaxSourceSize = 64 << 10
 	// MaxAllocatedBytes bounds the sum of the allocations of one run, whether or not they are still reachable.
 	MaxAllocatedBytes = 32 << 20
 
-	chunkName = "user_script"
+	// cacheEntryBytes is the memory of a cached script, besides its code and its strings.
+	cacheEntryBytes = 1 << 10
 )
 
 // The errors with which [Engine.Run] stops a script. The script cannot catch them.
@@ -201,26 +197,12 @@ func compileScript(source string) (compiled *Script, err error) {
 		}
 		source = source[strings.IndexByte(source, '\n'):]
 	}
-	compiled.prototype, err = compileChunk(source)
+	compiled.prototype, compiled.size, err = lua.Compile(source)
 	if err != nil {
 		return nil, errors.New("Error compiling script (new function): " + strings.TrimSpace(err.Error()))
 	}
-	compiled.size = len(source) + measurePrototype(compiled.prototype)
+	compiled.size += len(source) + cacheEntryBytes
 	return compiled, nil
-}
-
-func compileChunk(source string) (prototype *lua.FunctionProto, err error) {
-	// The compiler reports only some of its limits as errors.
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%s: %v", chunkName, cause)
-		}
-	}()
-	statements, err := parse.Parse(strings.NewReader(source), chunkName)
-	if err != nil {
-		return nil, err
-	}
-	return lua.Compile(instrument(statements), chunkName)
 }
 
 // parseShebang checks the first line of source. The flags other than no-writes have no meaning here.
@@ -251,15 +233,4 @@ func parseShebang(source string) (isReadOnly bool, err error) {
 		}
 	}
 	return isReadOnly, nil
-}
-
-// measurePrototype estimates the memory of a compiled function and of the functions within it.
-func measurePrototype(prototype *lua.FunctionProto) int {
-	const fixedBytes = 1 << 10
-	size := fixedBytes + 12*cap(prototype.Code) + 48*cap(prototype.Constants) + 24*cap(prototype.DbgCalls) +
-		40*len(prototype.DbgLocals)
-	for _, inner := range prototype.FunctionPrototypes {
-		size += measurePrototype(inner)
-	}
-	return size
 }

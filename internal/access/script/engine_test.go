@@ -68,7 +68,7 @@ func requireReplies(t *testing.T, replies map[string]string) {
 	}
 }
 
-// gopher-lua alone gets most of these wrong. The gateway's differential test compares many more with a real server.
+// The differential tests compare many more with a real server.
 func TestLanguage(t *testing.T) {
 	requireReplies(t, map[string]string{
 		`local a, b = 1, 2 a, b = b, a return a * 10 + b`:                               ":21",
@@ -211,7 +211,7 @@ func TestDepthLimits(t *testing.T) {
 		`return ("a"):rep(500):find(("a?"):rep(500))`:                   "-ERR .*pattern too complex.*",
 		`return cjson.decode(("["):rep(1e5))`:                           "-ERR .*too many nested.*",
 		`local t = {} t[1] = t return t`:                                `(\*1 )+-ERR reached lua stack limit`,
-		`local t = {} for i = 1, 2^18 + 1 do t[i] = true end return #t`: "-ERR .*at most 262144 elements.*",
+		`local t = {} for i = 1, 2^18 + 1 do t[i] = true end return #t`: ":262145",
 	})
 	engine := newTestEngine(1 << 30)
 	_, err := engine.Load([]byte("return " + strings.Repeat("{", 5000) + strings.Repeat("}", 5000)))
@@ -236,19 +236,16 @@ func TestCacheEvictsTheLeastRecentlyUsed(t *testing.T) {
 	require.Zero(t, engine.config.Budget.Used())
 }
 
-// PCall turns a panic of Go into an error of the script, so the fuzz tests look for its text.
-const goPanicText = "runtime error"
-
 func FuzzPattern(f *testing.F) {
 	for _, pattern := range []string{"(a*)%1", "%b()", "%f[%w]%w+", "[^]a-c%]]-$", "^()(.?)", "[", "%", "(", ")", "%f"} {
 		f.Add("aa(b)c]", pattern, "%1%0%")
 	}
 	engine := newTestEngine(1 << 30)
 	f.Fuzz(func(t *testing.T, subject, pattern, template string) {
-		reply, _ := runSource(t, engine, time.Second, `local subject, pattern, template = unpack(ARGV)
+		_, err := runSource(t, engine, time.Second, `local subject, pattern, template = unpack(ARGV)
 			for _ in subject:gmatch(pattern) do end
 			subject:find(pattern, -3) subject:gsub(pattern, template) template:format(1, subject)`, subject, pattern, template)
-		require.NotContains(t, reply, goPanicText)
+		require.NotErrorIs(t, err, errInterpreterDefect)
 	})
 }
 
@@ -258,9 +255,10 @@ func FuzzJSON(f *testing.F) {
 	}
 	engine := newTestEngine(1 << 30)
 	f.Fuzz(func(t *testing.T, text string) {
-		reply, _ := runSource(t, engine, testTimeout, `assert(cjson.decode(cjson.encode(ARGV[1])) == ARGV[1], "changed")
+		reply, err := runSource(t, engine, testTimeout, `assert(cjson.decode(cjson.encode(ARGV[1])) == ARGV[1], "changed")
 			return {ok = cjson.encode(cjson.decode(ARGV[1]))}`, text)
-		require.NotRegexp(t, "^-.*(changed|"+goPanicText+")", reply)
+		require.NotErrorIs(t, err, errInterpreterDefect)
+		require.NotRegexp(t, "^-.*changed", reply)
 		if encoded, isDecoded := strings.CutPrefix(reply, "+"); isDecoded {
 			require.True(t, json.Valid([]byte(encoded)), encoded)
 		}

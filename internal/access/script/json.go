@@ -7,7 +7,7 @@ import (
 	"strings"
 	"unicode/utf16"
 
-	lua "github.com/yuin/gopher-lua"
+	"github.com/hollowbrook/hollowbrook/internal/access/script/lua"
 )
 
 // jsonLibrary is cjson. Its strings are bytes, which rules out Go's JSON packages: they replace invalid UTF-8.
@@ -41,10 +41,10 @@ func (e *jsonEncoder) addValue(value lua.LValue, depth int) {
 		if math.IsInf(float64(value), 0) || math.IsNaN(float64(value)) {
 			e.state.RaiseError("Cannot serialise number: must not be NaN or Inf")
 		}
-		e.addText(formatValue(value))
+		e.addText(lua.FormatValue(value))
 	case lua.LBool:
-		e.addText(value.String())
-	case *lua.LNilType, *lua.LUserData:
+		e.addText(lua.FormatValue(value))
+	case lua.LNilType, *lua.LUserData:
 		e.addText("null")
 	case *lua.LTable:
 		if depth > maxNestingDepth {
@@ -117,7 +117,7 @@ func (e *jsonEncoder) addTable(table *lua.LTable, depth int) {
 		}
 		e.addText(separator)
 		separator = ","
-		e.addString(formatValue(key))
+		e.addString(lua.FormatValue(key))
 		e.addText(":")
 		e.addValue(value, depth+1)
 	}
@@ -175,7 +175,7 @@ func (d *jsonDecoder) readValue(depth int) lua.LValue {
 		return d.s.jsonNull
 	}
 	rest := strings.TrimLeft(d.rest, "+-.0123456789eE")
-	number, isValid := parseNumber(d.rest[:len(d.rest)-len(rest)])
+	number, isValid := lua.ParseNumber(d.rest[:len(d.rest)-len(rest)])
 	if !isValid {
 		d.raiseError("value")
 	}
@@ -191,19 +191,19 @@ func (d *jsonDecoder) checkDepth(depth int) {
 
 func (d *jsonDecoder) readArray(depth int) lua.LValue {
 	d.checkDepth(depth)
-	array := d.s.newTable(d.state, 1, 0)
+	array := d.state.NewTable()
 	for index := 1; !d.skipToken("]"); index++ {
 		if index > 1 && !d.skipToken(",") {
 			d.raiseError("comma or array end")
 		}
-		d.s.setRawField(d.state, array, lua.LNumber(index), d.readValue(depth+1))
+		array.RawSet(lua.LNumber(index), d.readValue(depth+1))
 	}
 	return array
 }
 
 func (d *jsonDecoder) readObject(depth int) lua.LValue {
 	d.checkDepth(depth)
-	object := d.s.newTable(d.state, 0, 1)
+	object := d.state.NewTable()
 	for isFirst := true; !d.skipToken("}"); isFirst = false {
 		if !isFirst && !d.skipToken(",") {
 			d.raiseError("comma or object end")
@@ -215,7 +215,7 @@ func (d *jsonDecoder) readObject(depth int) lua.LValue {
 		if !d.skipToken(":") {
 			d.raiseError("colon")
 		}
-		d.s.setRawField(d.state, object, key, d.readValue(depth+1))
+		object.RawSet(key, d.readValue(depth+1))
 	}
 	return object
 }

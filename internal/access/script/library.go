@@ -2,96 +2,88 @@ package script
 
 import (
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
-	lua "github.com/yuin/gopher-lua"
+	"github.com/hollowbrook/hollowbrook/internal/access/script/lua"
 )
 
 // function is a library function. It returns the number of results that it pushed.
 type function func(s *sandbox, state *lua.LState) int
 
-// library lists the functions that are taken from gopher-lua, and those that are defined here.
-type library struct {
-	open        lua.LGFunction
-	borrowed    string
-	definitions map[string]function
-}
+// library holds functions by name.
+type library struct{ definitions map[string]function }
 
 var (
-	baseLibrary = library{lua.OpenBase, "_VERSION getmetatable ipairs next pairs rawequal rawget select type",
-		map[string]function{
-			"assert": callAssert, "error": callError, "pcall": callProtected, "xpcall": callProtectedWithHandler,
-			"rawset": callRawSet, "setmetatable": callSetMetatable, "tonumber": callToNumber, "tostring": callToString,
-			hookConcatenate: concatenateOperands, hookSetField: setField, hookTable: chargeTable,
-			hookTableKey: chargeTableKey, hookClosure: chargeClosure, "unpack": unpackElements,
-			hookElements: chargeElements,
-		}}
-	globalsGuard      = library{definitions: map[string]function{"__index": refuseUnknownGlobal}}
-	readOnlyFunctions = library{definitions: map[string]function{"__newindex": refuseModification}}
+	baseLibrary = library{map[string]function{
+		"assert": callAssert, "error": callError, "pcall": callProtected, "xpcall": callProtectedWithHandler,
+		"rawset": callRawSet, "setmetatable": callSetMetatable, "tonumber": callToNumber, "tostring": callToString,
+		"unpack": unpackElements, "getmetatable": callGetMetatable, "ipairs": iterateElements, "next": getNextField,
+		"pairs": iterateFields, "rawequal": callRawEqual, "rawget": callRawGet, "select": selectArguments, "type": getType,
+	}}
+	globalsGuard = library{definitions: map[string]function{"__index": refuseUnknownGlobal}}
 )
 
-const errorReadOnly = "Attempt to modify a readonly table"
+func (s *sandbox) bindFunction(definition function) *lua.LFunction {
+	return s.state.NewFunction(func(state *lua.LState) int { return definition(s, state) })
+}
 
-// newTable returns the library's functions, bound to s.
+// newTable returns the library's functions, bound to s. Every sandbox iterates them in the same order.
 func (l *library) newTable(s *sandbox, state *lua.LState) *lua.LTable {
-	table := state.NewTable()
-	if l.open != nil {
-		state.Push(state.NewFunction(l.open))
-		state.Call(0, 1)
-		for name := range strings.FieldsSeq(l.borrowed) {
-			table.RawSetString(name, state.GetField(state.Get(-1), name))
-		}
-		state.Pop(1)
-	}
-	for name, definition := range l.definitions {
-		table.RawSetString(name, state.NewFunction(func(state *lua.LState) int { return definition(s, state) }))
+	table := state.CreateTable(0, len(l.definitions))
+	table.IsReadOnly = true
+	table.Metatable = newHiddenMetatable(state, lua.LNil)
+	for _, name := range slices.Sorted(maps.Keys(l.definitions)) {
+		table.RawSetString(name, s.bindFunction(l.definitions[name]))
 	}
 	return table
 }
 
-// openLibraries builds the only values that a script can reach. gopher-lua's own globals are not among them.
+// newHiddenMetatable returns a metatable that getmetatable does not reveal.
+func newHiddenMetatable(state *lua.LState, index lua.LValue) *lua.LTable {
+	metatable := state.NewTable()
+	metatable.RawSetString("__index", index)
+	metatable.RawSetString("__metatable", lua.LFalse)
+	return metatable
+}
+
+// openLibraries builds the only values that a script can reach.
 func openLibraries(s *sandbox, state *lua.LState) {
 	s.globals = baseLibrary.newTable(s, state)
 	s.globals.Metatable = globalsGuard.newTable(s, state)
-	s.environment = state.NewTable()
-	s.globals.RawSetString("_G", s.environment)
-	s.readOnlyMetatable = state.NewTable()
-	s.readOnlyMetatable.RawSetString("__metatable", lua.LFalse)
+	state.Globals = state.NewTable()
+	state.Globals.IsReadOnly = true
+	state.Globals.Metatable = newHiddenMetatable(state, s.globals)
+	s.globals.RawSetString("_G", state.Globals)
+	s.globals.RawSetString("_VERSION", lua.LString("Lua 5.1"))
+	s.clearArguments()
+	s.nextField = s.bindFunction(getNextField)
+	s.nextElement = s.bindFunction(getNextElement)
 	addLibrary := func(name string, l *library) *lua.LTable {
 		table := l.newTable(s, state)
-		table.Metatable = s.readOnlyMetatable
 		s.globals.RawSetString(name, table)
 		return table
 	}
-	addMetatable := func(value lua.LValue, l *library, index *lua.LTable) {
-		metatable := l.newTable(s, state)
-		metatable.RawSetString("__index", index)
-		metatable.RawSetString("__metatable", lua.LFalse)
-		state.SetMetatable(value, metatable)
-	}
-	addMetatable(s.environment, &readOnlyFunctions, s.globals)
-	addMetatable(lua.LString(""), &stringOperators, addLibrary("string", &stringLibrary))
+	state.StringMetatable = newHiddenMetatable(state, addLibrary("string", &stringLibrary))
 	addLibrary("table", &tableLibrary)
 	addLibrary("bit", &bitLibrary)
-	addLibrary("math", &mathLibrary).RawSetString("huge", lua.LNumber(math.Inf(1)))
+	mathTable := addLibrary("math", &mathLibrary)
+	mathTable.RawSetString("huge", lua.LNumber(math.Inf(1)))
+	mathTable.RawSetString("pi", lua.LNumber(math.Pi))
 	s.jsonNull = state.NewUserData()
 	addLibrary("cjson", &jsonLibrary).RawSetString("null", s.jsonNull)
 	server := addLibrary("redis", &serverLibrary)
-	for name, value := range serverConstants {
-		server.RawSetString(name, value)
+	for _, name := range slices.Sorted(maps.Keys(serverConstants)) {
+		server.RawSetString(name, serverConstants[name])
 	}
 	s.globals.RawSetString("server", server)
 }
 
 func refuseUnknownGlobal(_ *sandbox, state *lua.LState) int {
-	state.RaiseError("Script attempted to access nonexistent global variable '%.128s'", formatValue(state.Get(2)))
-	return 0
-}
-
-func refuseModification(_ *sandbox, state *lua.LState) int {
-	state.RaiseError(errorReadOnly)
+	state.RaiseError("Script attempted to access nonexistent global variable '%.128s'", lua.FormatValue(state.Get(2)))
 	return 0
 }
 
@@ -102,65 +94,17 @@ func pushResults(state *lua.LState, values ...lua.LValue) int {
 	return len(values)
 }
 
-// maxNumberSize exceeds the 309 digits of the largest number. It bounds the time of a function that converts
-// thousands of arguments.
-const maxNumberSize = 400
-
-// parseNumber accepts what Lua 5.1 does: a decimal or hexadecimal number between spaces.
-func parseNumber(text string) (number float64, isValid bool) {
-	if len(text) > maxNumberSize {
-		return 0, false
-	}
-	text = strings.Trim(text, " \t\n\v\f\r")
-	if strings.ContainsAny(text, "xX") && !strings.ContainsAny(text, "pP") {
-		text += "p0"
-	}
-	number, err := strconv.ParseFloat(text, 64)
-	return number, (err == nil || math.IsInf(number, 0)) && !strings.Contains(text, "_")
-}
-
-func convertNumber(value lua.LValue) (number float64, isValid bool) {
-	switch value := value.(type) {
-	case lua.LNumber:
-		return float64(value), true
-	case lua.LString:
-		return parseNumber(string(value))
-	}
-	return 0, false
-}
-
-// formatNumber is C's "%.14g", which Lua uses.
-func formatNumber(number float64) string {
-	switch {
-	case math.IsNaN(number):
-		return "nan"
-	case math.IsInf(number, 1):
-		return "inf"
-	case math.IsInf(number, -1):
-		return "-inf"
-	}
-	return strconv.FormatFloat(number, 'g', 14, 64)
-}
-
-// formatValue is tostring without metamethods.
-func formatValue(value lua.LValue) string {
-	if number, isNumber := value.(lua.LNumber); isNumber {
-		return formatNumber(float64(number))
-	}
-	return value.String()
-}
-
 // checkString returns argument index, which may also be a number.
 func checkString(state *lua.LState, index int) string {
 	if !lua.LVCanConvToString(state.Get(index)) {
 		state.TypeError(index, lua.LTString)
 	}
-	return formatValue(state.Get(index))
+	return lua.FormatValue(state.Get(index))
 }
 
 // checkNumber returns argument index, which may also be a string.
 func checkNumber(state *lua.LState, index int) float64 {
-	number, isValid := convertNumber(state.Get(index))
+	number, isValid := lua.ConvertNumber(state.Get(index))
 	if !isValid {
 		state.TypeError(index, lua.LTNumber)
 	}
@@ -187,61 +131,96 @@ func truncateNumber(number float64) int64 {
 	return math.MinInt64
 }
 
+func getType(_ *sandbox, state *lua.LState) int {
+	return pushResults(state, lua.LString(state.CheckAny(1).Type()))
+}
+
+func selectArguments(_ *sandbox, state *lua.LState) int {
+	if selector, _ := state.Get(1).(lua.LString); strings.HasPrefix(string(selector), "#") {
+		return pushResults(state, lua.LNumber(state.GetTop()-1))
+	}
+	index := checkInteger(state, 1)
+	if index < 0 {
+		index += state.GetTop()
+	}
+	if index < 1 {
+		state.ArgError(1, "index out of range")
+	}
+	return max(state.GetTop()-index, 0)
+}
+
 func callAssert(_ *sandbox, state *lua.LState) int {
 	if lua.LVIsFalse(state.CheckAny(1)) {
-		state.RaiseError("%s", state.OptString(2, "assertion failed!"))
+		if state.Get(2) == lua.LNil {
+			state.RaiseError("assertion failed!")
+		}
+		state.RaiseError("%s", checkString(state, 2))
 	}
 	return state.GetTop()
 }
 
-func callError(_ *sandbox, state *lua.LState) int {
+func callError(s *sandbox, state *lua.LState) int {
 	value := state.Get(1)
 	if level := getOptionalInteger(state, 2, 1); level > 0 && lua.LVCanConvToString(value) {
-		if line := findLine(state, level); line > 0 {
-			value = lua.LString(fmt.Sprintf("%s:%d: %s", chunkName, line, formatValue(value)))
+		message := lua.FormatValue(value)
+		s.Charge(stringBytes + len(message))
+		if line := state.FindLine(level); line > 0 {
+			message = fmt.Sprintf("%s:%d: %s", lua.ChunkName, line, message)
 		}
+		value = lua.LString(message)
 	}
-	state.Error(value, 0)
+	state.RaiseValue(value)
 	return 0
 }
 
-func callProtected(s *sandbox, state *lua.LState) int {
+// callProtected is Valkey's pcall, which returns the text of an error reply in place of its table.
+func callProtected(_ *sandbox, state *lua.LState) int {
 	state.CheckAny(1)
-	return s.callProtected(state, state.GetTop()-1)
+	failure := state.CallProtected(state.GetTop()-1, lua.MultRet)
+	if failure == nil {
+		state.Insert(lua.LTrue, 1)
+		return state.GetTop()
+	}
+	if message, isReply := getStringField(failure.Value, "err"); isReply {
+		return pushResults(state, lua.LFalse, lua.LString(message))
+	}
+	return pushResults(state, lua.LFalse, failure.Value)
 }
 
-func callProtectedWithHandler(s *sandbox, state *lua.LState) int {
-	handler := state.CheckFunction(2)
-	resultCount := s.callProtected(state, 0)
-	if state.Get(-resultCount) == lua.LFalse {
-		state.Insert(handler, state.GetTop())
-		state.Call(1, 1)
+// callProtectedWithHandler is xpcall. As in Lua, the handler also receives its own errors, up to a depth.
+func callProtectedWithHandler(_ *sandbox, state *lua.LState) int {
+	handler := state.CheckAny(2)
+	state.SetTop(1)
+	failure := state.CallProtected(0, lua.MultRet)
+	if failure == nil {
+		state.Insert(lua.LTrue, 1)
+		return state.GetTop()
 	}
-	return resultCount
+	for depth := 0; depth < lua.MaxGoCallDepth && handler.Type() == lua.LTFunction; depth++ {
+		failure = state.CallProtected(pushResults(state, handler, failure.Value)-1, 1)
+		if failure == nil {
+			return pushResults(state, lua.LFalse, state.Get(-1))
+		}
+	}
+	return pushResults(state, lua.LFalse, lua.LString("error in error handling"))
 }
 
 func callToString(s *sandbox, state *lua.LState) int {
 	value := state.CheckAny(1)
-	if getMetamethod(value, "__tostring") != lua.LNil {
-		return pushResults(state, state.ToStringMeta(value))
+	if handler := state.GetMetamethod(value, "__tostring"); handler != lua.LNil {
+		return pushResults(state, state.CallFunction(handler, value))
 	}
-	s.charge(state, 2*stringBytes)
-	return pushResults(state, lua.LString(formatValue(value)))
+	s.Charge(2 * stringBytes)
+	return pushResults(state, lua.LString(lua.FormatValue(value)))
 }
 
 func callToNumber(_ *sandbox, state *lua.LState) int {
-	number, isValid := convertNumber(state.CheckAny(1))
+	number, isValid := lua.ConvertNumber(state.CheckAny(1))
 	if base := getOptionalInteger(state, 2, 10); base != 10 {
 		if base < 2 || base > 36 {
 			state.ArgError(2, "base out of range")
 		}
-		text := strings.ToLower(strings.TrimSpace(checkString(state, 1)))
-		if base == 16 {
-			text = strings.TrimPrefix(text, "0x")
-		}
-		integer, err := strconv.ParseUint(text, base, 64)
-		number = float64(integer)
-		isValid = err == nil
+		number, isValid = parseUnsigned(checkString(state, 1), base)
 	}
 	if !isValid {
 		return pushResults(state, lua.LNil)
@@ -249,7 +228,18 @@ func callToNumber(_ *sandbox, state *lua.LState) int {
 	return pushResults(state, lua.LNumber(number))
 }
 
-func chargeClosure(s *sandbox, state *lua.LState) int {
-	s.charge(state, closureBytes+upvalueBytes*len(state.CheckFunction(1).Upvalues))
-	return 1
+// parseUnsigned is C's strtoul: an overflow gives the highest value, and a negative number wraps.
+func parseUnsigned(text string, base int) (number float64, isValid bool) {
+	digits, isNegative := strings.CutPrefix(strings.ToLower(strings.Trim(text, " \t\n\v\f\r")), "-")
+	if !isNegative {
+		digits = strings.TrimPrefix(digits, "+")
+	}
+	if base == 16 {
+		digits = strings.TrimPrefix(digits, "0x")
+	}
+	integer, err := strconv.ParseUint(digits, base, 64)
+	if isNegative && err == nil {
+		integer = -integer
+	}
+	return float64(integer), digits != "" && strings.Trim(digits, "0123456789abcdefghijklmnopqrstuvwxyz"[:base]) == ""
 }

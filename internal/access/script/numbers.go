@@ -4,30 +4,32 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
-	"math/rand/v2"
 	"strings"
 
-	lua "github.com/yuin/gopher-lua"
+	"github.com/hollowbrook/hollowbrook/internal/access/script/lua"
 )
 
 var (
-	mathLibrary = library{lua.OpenMath, "pi", map[string]function{
+	mathLibrary = library{map[string]function{
 		"abs": newUnaryFunction(math.Abs), "ceil": newUnaryFunction(math.Ceil), "floor": newUnaryFunction(math.Floor),
 		"sin": newUnaryFunction(math.Sin), "cos": newUnaryFunction(math.Cos), "tan": newUnaryFunction(math.Tan),
 		"asin": newUnaryFunction(math.Asin), "acos": newUnaryFunction(math.Acos), "atan": newUnaryFunction(math.Atan),
 		"sinh": newUnaryFunction(math.Sinh), "cosh": newUnaryFunction(math.Cosh), "tanh": newUnaryFunction(math.Tanh),
-		"exp": newUnaryFunction(math.Exp), "log": newUnaryFunction(math.Log), "log10": newUnaryFunction(math.Log10),
-		"sqrt": newUnaryFunction(math.Sqrt), "modf": splitFraction, "frexp": splitExponent,
+		"exp": newUnaryFunction(lua.ComputeExponential), "log": newUnaryFunction(lua.ComputeLogarithm),
+		"log10": newUnaryFunction(lua.ComputeDecimalLogarithm),
+		"sqrt":  newUnaryFunction(math.Sqrt), "modf": splitFraction, "frexp": splitExponent,
 		"deg":   newUnaryFunction(func(x float64) float64 { return x / (math.Pi / 180) }),
 		"rad":   newUnaryFunction(func(x float64) float64 { return x * (math.Pi / 180) }),
-		"atan2": newBinaryFunction(math.Atan2), "fmod": newBinaryFunction(math.Mod), "pow": newBinaryFunction(math.Pow),
-		"max": newFold(math.Max), "min": newFold(math.Min),
+		"atan2": newBinaryFunction(math.Atan2), "fmod": newBinaryFunction(math.Mod),
+		"pow":    newBinaryFunction(lua.ComputePower),
+		"max":    newSelection(func(x, y float64) bool { return x > y }),
+		"min":    newSelection(func(x, y float64) bool { return x < y }),
 		"random": drawRandomNumber, "randomseed": seedRandomNumbers, "ldexp": scaleByPowerOfTwo,
 	}}
 	bitLibrary = library{definitions: map[string]function{
-		"band":    newBitFunction(2, func(x, y uint32) uint32 { return x & y }),
-		"bor":     newBitFunction(2, func(x, y uint32) uint32 { return x | y }),
-		"bxor":    newBitFunction(2, func(x, y uint32) uint32 { return x ^ y }),
+		"band":    newBitFunction(math.MaxInt, func(x, y uint32) uint32 { return x & y }),
+		"bor":     newBitFunction(math.MaxInt, func(x, y uint32) uint32 { return x | y }),
+		"bxor":    newBitFunction(math.MaxInt, func(x, y uint32) uint32 { return x ^ y }),
 		"lshift":  newBitFunction(2, func(x, y uint32) uint32 { return x << (y % 32) }),
 		"rshift":  newBitFunction(2, func(x, y uint32) uint32 { return x >> (y % 32) }),
 		"arshift": newBitFunction(2, func(x, y uint32) uint32 { return uint32(int32(x) >> (y % 32)) }),
@@ -37,16 +39,6 @@ var (
 		"bswap":   newBitFunction(1, func(x, _ uint32) uint32 { return bits.ReverseBytes32(x) }),
 		"tohex":   formatBits,
 		"tobit":   newBitFunction(1, func(x, _ uint32) uint32 { return x }),
-	}}
-	// stringOperators replace gopher-lua's conversion of operands, which reads "010" as an octal number.
-	stringOperators = library{definitions: map[string]function{
-		"__add": newOperator(func(x, y float64) float64 { return x + y }),
-		"__sub": newOperator(func(x, y float64) float64 { return x - y }),
-		"__mul": newOperator(func(x, y float64) float64 { return x * y }),
-		"__div": newOperator(func(x, y float64) float64 { return x / y }),
-		"__mod": newOperator(func(x, y float64) float64 { return x - math.Floor(x/y)*y }),
-		"__pow": newOperator(math.Pow),
-		"__unm": newOperator(func(x, _ float64) float64 { return -x }),
 	}}
 )
 
@@ -62,12 +54,14 @@ func newBinaryFunction(compute func(x, y float64) float64) function {
 	}
 }
 
-// newFold returns a function that combines all its arguments with compute.
-func newFold(compute func(x, y float64) float64) function {
+// newSelection returns a function that selects one of its arguments.
+func newSelection(isPreferred func(x, y float64) bool) function {
 	return func(_ *sandbox, state *lua.LState) int {
 		result := checkNumber(state, 1)
 		for index := 2; index <= state.GetTop(); index++ {
-			result = compute(result, checkNumber(state, index))
+			if number := checkNumber(state, index); isPreferred(number, result) {
+				result = number
+			}
 		}
 		return pushResults(state, lua.LNumber(result))
 	}
@@ -75,6 +69,9 @@ func newFold(compute func(x, y float64) float64) function {
 
 func splitFraction(_ *sandbox, state *lua.LState) int {
 	integer, fraction := math.Modf(checkNumber(state, 1))
+	if math.IsInf(integer, 0) {
+		fraction = math.Copysign(0, integer)
+	}
 	return pushResults(state, lua.LNumber(integer), lua.LNumber(fraction))
 }
 
@@ -83,22 +80,9 @@ func splitExponent(_ *sandbox, state *lua.LState) int {
 	return pushResults(state, lua.LNumber(mantissa), lua.LNumber(exponent))
 }
 
-func newOperator(compute func(x, y float64) float64) function {
-	return func(_ *sandbox, state *lua.LState) int {
-		var operands [2]float64
-		for index := range state.GetTop() {
-			var isValid bool
-			operands[index], isValid = convertNumber(state.Get(index + 1))
-			if !isValid {
-				state.RaiseError("attempt to perform arithmetic on a %s value", state.Get(index+1).Type())
-			}
-		}
-		return pushResults(state, lua.LNumber(compute(operands[0], operands[1])))
-	}
-}
-
+// checkBits takes the low bits of the mantissa after an addition that aligns the units with them, as LuaBitOp does.
 func checkBits(state *lua.LState, index int) uint32 {
-	return uint32(truncateNumber(math.RoundToEven(checkNumber(state, index))))
+	return uint32(math.Float64bits(checkNumber(state, index) + (1<<52 + 1<<51)))
 }
 
 // formatBits is bit.tohex. A negative number of digits selects upper case.
@@ -111,22 +95,27 @@ func formatBits(_ *sandbox, state *lua.LState) int {
 	return pushResults(state, lua.LString(digits[max(len(digits)-max(count, -count), 0):]))
 }
 
-// newBitFunction returns a function that folds its 32-bit arguments with compute.
+// newBitFunction returns a function that folds up to operandCount 32-bit arguments with compute.
 func newBitFunction(operandCount int, compute func(x, y uint32) uint32) function {
 	return func(_ *sandbox, state *lua.LState) int {
 		result := checkBits(state, 1)
 		if operandCount == 1 {
 			return pushResults(state, lua.LNumber(int32(compute(result, 0))))
 		}
-		for index := 2; index <= state.GetTop(); index++ {
+		for index := 2; index <= min(state.GetTop(), operandCount); index++ {
 			result = compute(result, checkBits(state, index))
 		}
 		return pushResults(state, lua.LNumber(int32(result)))
 	}
 }
 
+// drawRandomNumber uses the generator of POSIX's lrand48, as Valkey does.
 func drawRandomNumber(s *sandbox, state *lua.LState) int {
-	fraction := rand.New(&s.randomSource).Float64()
+	s.randomState = (s.randomState*0x5deece66d + 0xb) % (1 << 48)
+	fraction := float64(s.randomState>>17%math.MaxInt32) / math.MaxInt32
+	if state.GetTop() > 2 {
+		state.RaiseError("wrong number of arguments")
+	}
 	if state.GetTop() == 0 {
 		return pushResults(state, lua.LNumber(fraction))
 	}
@@ -142,7 +131,7 @@ func drawRandomNumber(s *sandbox, state *lua.LState) int {
 }
 
 func seedRandomNumbers(s *sandbox, state *lua.LState) int {
-	s.randomSource.Seed(math.Float64bits(checkNumber(state, 1)), 0)
+	s.randomState = uint64(uint32(truncateNumber(checkNumber(state, 1))))<<16 | 0x330e
 	return 0
 }
 

@@ -3,7 +3,7 @@ package script
 import (
 	"strings"
 
-	lua "github.com/yuin/gopher-lua"
+	"github.com/hollowbrook/hollowbrook/internal/access/script/lua"
 )
 
 const (
@@ -56,7 +56,7 @@ func (m *matcher) matchRest(offset int, pattern string) (end int) {
 		m.state.RaiseError("pattern too complex")
 	}
 	for pattern != "" && offset != noMatch {
-		m.s.checkInterrupt(m.state)
+		m.s.CheckInterrupt()
 		offset, pattern = m.matchItem(offset, pattern)
 	}
 	m.depth--
@@ -115,7 +115,7 @@ func (m *matcher) getByte(offset int) byte {
 }
 
 func (m *matcher) isClassAt(offset int, class string) bool {
-	m.s.checkInterrupt(m.state)
+	m.s.CheckInterrupt()
 	return offset < len(m.subject) && isInClass(m.subject[offset], class)
 }
 
@@ -312,7 +312,8 @@ func matchPattern(s *sandbox, state *lua.LState) int {
 }
 
 func iteratePattern(s *sandbox, state *lua.LState) int {
-	s.charge(state, 4*closureBytes)
+	const matcherBytes = 1 << 10
+	s.Charge(matcherBytes)
 	m := newMatcher(s, state)
 	offset := 0
 	return pushResults(state, state.NewFunction(func(state *lua.LState) int {
@@ -362,7 +363,7 @@ func (m *matcher) addReplacement(replaced *textBuilder, replacement lua.LValue, 
 		replacement = m.state.Get(-1)
 		m.state.Pop(1)
 	default:
-		m.expandTemplate(replaced, formatValue(replacement), start, end)
+		m.expandTemplate(replaced, lua.FormatValue(replacement), start, end)
 		return
 	}
 	if lua.LVIsFalse(replacement) {
@@ -370,7 +371,7 @@ func (m *matcher) addReplacement(replaced *textBuilder, replacement lua.LValue, 
 	} else if !lua.LVCanConvToString(replacement) {
 		m.state.RaiseError("invalid replacement value (a %s)", replacement.Type())
 	}
-	replaced.addText(formatValue(replacement))
+	replaced.addText(lua.FormatValue(replacement))
 }
 
 func (m *matcher) expandTemplate(replaced *textBuilder, template string, start, end int) {
@@ -383,7 +384,7 @@ func (m *matcher) expandTemplate(replaced *textBuilder, template string, start, 
 		case escaped[0] == '0':
 			replaced.addText(m.subject[start:end])
 		case escaped[0]-'0' < 10:
-			replaced.addText(formatValue(m.getCapture(int(escaped[0]-'1'), start, end)))
+			replaced.addText(lua.FormatValue(m.getCapture(int(escaped[0]-'1'), start, end)))
 		default:
 			replaced.addText(escaped[:1])
 		}

@@ -2,13 +2,13 @@ package script
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"strconv"
 	"strings"
 
-	lua "github.com/yuin/gopher-lua"
-
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
+	"github.com/hollowbrook/hollowbrook/internal/access/script/lua"
 )
 
 // CompatibleVersion is the Redis version that clients and scripts see. They select features by it.
@@ -38,8 +38,8 @@ var serverConstants = map[string]lua.LValue{
 
 // newTaggedReply returns a table with one field, such as {ok = "OK"}.
 func newTaggedReply(s *sandbox, state *lua.LState, tag, text string) lua.LValue {
-	s.charge(state, len(text))
-	table := s.newTable(state, 0, 1)
+	s.Charge(len(text))
+	table := state.CreateTable(0, 1)
 	table.RawSetString(tag, lua.LString(text))
 	return table
 }
@@ -47,7 +47,7 @@ func newTaggedReply(s *sandbox, state *lua.LState, tag, text string) lua.LValue 
 func callCommand(s *sandbox, state *lua.LState) int {
 	reply := runCommand(s, state)
 	if _, isError := getStringField(reply, "err"); isError {
-		state.Error(reply, 0)
+		state.RaiseValue(reply)
 	}
 	return pushResults(state, reply)
 }
@@ -68,7 +68,7 @@ func runCommand(s *sandbox, state *lua.LState) lua.LValue {
 		switch argument := state.Get(index + 1).(type) {
 		case lua.LString:
 			if start+len(argument) > maxRetainedSize {
-				s.charge(state, len(argument))
+				s.Charge(len(argument))
 			}
 			buffer = append(buffer, argument...)
 		case lua.LNumber:
@@ -84,23 +84,28 @@ func runCommand(s *sandbox, state *lua.LState) lua.LValue {
 		s.argumentBytes = buffer
 	}
 	if err != nil {
-		s.stop(state, err)
+		stopRun(err)
 	}
 	value, _ := parseReply(s, state, reply)
 	return value
 }
 
-// appendDouble appends the shortest text that identifies number, without an exponent if that is an integer.
+// appendDouble appends the shortest digits that identify number. It uses an exponent where Valkey does.
 func appendDouble(buffer []byte, number float64) []byte {
-	switch magnitude := math.Abs(number); {
+	switch {
 	case math.IsNaN(number) || math.IsInf(number, 0):
-		return append(buffer, formatNumber(number)...)
-	case number == math.Trunc(number) && magnitude <= 1<<62:
+		return append(buffer, lua.FormatNumber(number)...)
+	case number == math.Trunc(number) && math.Abs(number) <= 1<<62:
 		return strconv.AppendInt(buffer, int64(number), 10)
-	case magnitude >= 1e-6 && magnitude < 1e21:
+	}
+	mantissa, exponentText, _ := strings.Cut(strconv.FormatFloat(number, 'e', -1, 64), "e")
+	exponent, _ := strconv.Atoi(exponentText)
+	_, fraction, _ := strings.Cut(mantissa, ".")
+	if lastDigitExponent := exponent - len(fraction); lastDigitExponent > -7 && lastDigitExponent < 8 ||
+		max(exponent, -exponent) < 4 {
 		return strconv.AppendFloat(buffer, number, 'f', -1, 64)
 	}
-	return append(buffer, strings.Replace(strconv.FormatFloat(number, 'e', -1, 64), "e-0", "e-", 1)...)
+	return fmt.Appendf(buffer, "%se%+d", mantissa, exponent)
 }
 
 // parseReply converts the first reply of encoded, which the host wrote.
@@ -121,9 +126,9 @@ func parseReply(s *sandbox, state *lua.LState, encoded []byte) (value lua.LValue
 	case number < 0:
 		return lua.LFalse, rest
 	case encoded[0] == '$':
-		return s.newString(state, rest[:number]), rest[number+2:]
+		return s.newString(rest[:number]), rest[number+2:]
 	}
-	array := s.newTable(state, int(number), 0)
+	array := state.CreateTable(int(number), 0)
 	for index := range int(number) {
 		value, rest = parseReply(s, state, rest)
 		array.RawSetInt(index+1, value)
@@ -133,19 +138,19 @@ func parseReply(s *sandbox, state *lua.LState, encoded []byte) (value lua.LValue
 
 func hashArgument(s *sandbox, state *lua.LState) int {
 	if state.GetTop() != 1 {
-		state.Error(lua.LString("wrong number of arguments"), 0)
+		state.RaiseValue(lua.LString("wrong number of arguments"))
 	}
 	var text string
 	if lua.LVCanConvToString(state.Get(1)) {
 		text = checkString(state, 1)
 	}
-	return pushResults(state, s.newString(state, computeDigest([]byte(text))))
+	return pushResults(state, s.newString(computeDigest([]byte(text))))
 }
 
 func selectProtocol(s *sandbox, state *lua.LState) int {
 	version := checkNumber(state, 1)
 	if version != 2 && version != 3 {
-		state.Error(lua.LString("RESP version must be 2 or 3."), 0)
+		state.RaiseValue(lua.LString("RESP version must be 2 or 3."))
 	}
 	s.isRESP3 = version == 3
 	return 0
@@ -172,12 +177,12 @@ func newStatusReply(s *sandbox, state *lua.LState) int {
 }
 
 // writeReply converts a value that the script returned.
-func writeReply(s *sandbox, state *lua.LState, value lua.LValue, depth int) {
-	s.checkInterrupt(state)
-	s.charge(state, stringBytes)
+func writeReply(s *sandbox, value lua.LValue, depth int) {
+	s.CheckInterrupt()
+	s.Charge(stringBytes)
 	switch value := value.(type) {
 	case lua.LString:
-		writeString(s, state, string(value))
+		writeString(s, string(value))
 	case lua.LNumber:
 		s.output.WriteInteger(truncateNumber(float64(value)))
 	case lua.LBool:
@@ -192,59 +197,56 @@ func writeReply(s *sandbox, state *lua.LState, value lua.LValue, depth int) {
 	case *lua.LTable:
 		if depth >= maxNestingDepth {
 			s.output.WriteError("ERR reached lua stack limit")
-		} else if !writeTaggedReply(s, state, value, depth+1) {
-			writeArray(s, state, value, depth+1)
+		} else if !writeTaggedReply(s, value, depth+1) {
+			writeArray(s, value, depth+1)
 		}
 	default:
 		s.output.WriteNull()
 	}
 }
 
-func writeString(s *sandbox, state *lua.LState, text string) {
-	s.charge(state, 2*len(text)) // The output grows by copying.
+func writeString(s *sandbox, text string) {
+	s.Charge(2 * len(text)) // The output grows by copying.
 	s.output.WriteStrings(text)
 }
 
 // writeArray writes the elements of table before its first nil.
-func writeArray(s *sandbox, state *lua.LState, table *lua.LTable, depth int) {
-	length := 0
-	for table.RawGetInt(length+1) != lua.LNil {
-		length++
-	}
+func writeArray(s *sandbox, table *lua.LTable, depth int) {
+	length := table.CountLeadingElements()
 	s.output.WriteArrayHeader(length)
 	for index := range length {
-		writeReply(s, state, table.RawGetInt(index+1), depth)
+		writeReply(s, table.RawGetInt(index+1), depth)
 	}
 }
 
 var lineBreakReplacer = strings.NewReplacer("\r", " ", "\n", " ")
 
 // writeTaggedReply writes table if one of its fields selects a type of reply, and reports whether one does.
-func writeTaggedReply(s *sandbox, state *lua.LState, table *lua.LTable, depth int) (isWritten bool) {
+func writeTaggedReply(s *sandbox, table *lua.LTable, depth int) (isWritten bool) {
 	if message, isError := getStringField(table, "err"); isError {
-		s.charge(state, 2*len(message))
+		s.Charge(2 * len(message))
 		s.output.WriteError(message)
 	} else if status, isStatus := getStringField(table, "ok"); isStatus {
-		s.charge(state, 2*len(status))
+		s.Charge(2 * len(status))
 		s.output.WriteStatus(lineBreakReplacer.Replace(status))
 	} else if number, isDouble := table.RawGetString("double").(lua.LNumber); isDouble {
 		s.output.WriteDouble(appendDouble(nil, float64(number)))
 	} else if digits, isBig := getStringField(table, "big_number"); isBig {
-		s.charge(state, 2*len(digits))
+		s.Charge(2 * len(digits))
 		s.output.WriteBigNumber([]byte(lineBreakReplacer.Replace(digits)))
 	} else if text, isVerbatim := getStringField(table.RawGetString("verbatim_string"), "string"); isVerbatim {
-		s.charge(state, 3*len(text))
+		s.Charge(3 * len(text))
 		s.output.WriteText(text)
 	} else if pairs, isMap := table.RawGetString("map").(*lua.LTable); isMap {
 		s.output.WriteMapHeader(countFields(pairs))
 		for key, value := pairs.Next(lua.LNil); key != lua.LNil; key, value = pairs.Next(key) {
-			writeReply(s, state, key, depth)
-			writeReply(s, state, value, depth)
+			writeReply(s, key, depth)
+			writeReply(s, value, depth)
 		}
 	} else if members, isSet := table.RawGetString("set").(*lua.LTable); isSet {
 		s.output.WriteSetHeader(countFields(members))
 		for key, _ := members.Next(lua.LNil); key != lua.LNil; key, _ = members.Next(key) {
-			writeReply(s, state, key, depth)
+			writeReply(s, key, depth)
 		}
 	} else {
 		return false

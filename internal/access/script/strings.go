@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	lua "github.com/yuin/gopher-lua"
+	"github.com/hollowbrook/hollowbrook/internal/access/script/lua"
 )
 
 var stringLibrary = library{definitions: map[string]function{
@@ -25,55 +25,15 @@ type textBuilder struct {
 }
 
 func (b *textBuilder) addText(text string) {
-	b.s.checkInterrupt(b.state)
+	b.s.CheckInterrupt()
 	if capacity := b.builder.Cap(); b.builder.Len()+len(text) > capacity {
-		b.s.charge(b.state, stringBytes+capacity+len(text))
+		b.s.Charge(stringBytes + capacity + len(text))
 		b.builder.Grow(len(text))
 	}
 	b.builder.WriteString(text)
 }
 
 func (b *textBuilder) getValue() lua.LValue { return lua.LString(b.builder.String()) }
-
-// concatenateOperands implements a chain of the operator "..", which associates to the right.
-func concatenateOperands(s *sandbox, state *lua.LState) int {
-	var storage [8]string
-	for top := state.GetTop(); top > 1; top = state.GetTop() {
-		first := top + 1
-		for first > 1 && lua.LVCanConvToString(state.Get(first-1)) {
-			first--
-		}
-		if first >= top {
-			callConcatenation(state)
-			continue
-		}
-		parts := storage[:0]
-		for index := first; index <= top; index++ {
-			parts = append(parts, formatValue(state.Get(index)))
-			s.charge(state, stringBytes/2+len(parts[len(parts)-1]))
-		}
-		state.SetTop(first - 1)
-		state.Push(lua.LString(strings.Join(parts, "")))
-	}
-	return 1
-}
-
-// callConcatenation replaces the top two values by the result of their metamethod.
-func callConcatenation(state *lua.LState) {
-	culprit := state.Get(-2)
-	if lua.LVCanConvToString(culprit) {
-		culprit = state.Get(-1)
-	}
-	metamethod := getMetamethod(state.Get(-2), "__concat")
-	if metamethod == lua.LNil {
-		metamethod = getMetamethod(state.Get(-1), "__concat")
-	}
-	if metamethod == lua.LNil {
-		state.RaiseError("attempt to concatenate a %s value", culprit.Type())
-	}
-	state.Insert(metamethod, state.GetTop()-1)
-	state.Call(2, 1)
-}
 
 // resolvePosition converts a position that may count from the end of text to one that counts from 1.
 func resolvePosition(text string, position int) int {
@@ -115,13 +75,13 @@ func joinBytes(s *sandbox, state *lua.LState) int {
 		}
 		joined[index] = byte(code)
 	}
-	return pushResults(state, s.newString(state, joined))
+	return pushResults(state, s.newString(joined))
 }
 
 func repeatString(s *sandbox, state *lua.LState) int {
 	text := checkString(state, 1)
 	count := max(checkInteger(state, 2), 0)
-	s.charge(state, stringBytes+count*len(text))
+	s.Charge(stringBytes + count*len(text))
 	return pushResults(state, lua.LString(strings.Repeat(text, count)))
 }
 
@@ -130,7 +90,7 @@ func newByteMapping(modify func(text []byte)) function {
 	return func(s *sandbox, state *lua.LState) int {
 		text := []byte(checkString(state, 1))
 		modify(text)
-		return pushResults(state, s.newString(state, text))
+		return pushResults(state, s.newString(text))
 	}
 }
 
@@ -178,20 +138,25 @@ func formatArgument(s *sandbox, state *lua.LState, index int, flags, precision, 
 		return fmt.Sprintf("%"+flags+precision+"d", truncateNumber(checkNumber(state, index)))
 	case "o", "u", "x", "X":
 		verb := strings.Replace(conversion, "u", "d", 1)
-		return fmt.Sprintf("%"+flags+precision+verb, uint64(truncateNumber(checkNumber(state, index))))
+		number := checkNumber(state, index)
+		if number >= 1<<63 {
+			number -= 1 << 64
+		}
+		return fmt.Sprintf("%"+flags+precision+verb, uint64(truncateNumber(number)))
 	case "c":
-		return string([]byte{byte(checkInteger(state, index))})
+		character := string([]byte{byte(checkInteger(state, index))})
+		return strings.Replace(fmt.Sprintf("%"+strings.TrimLeft(flags, "0")+"s", "x"), "x", character, 1)
 	case "e", "E", "f", "g", "G":
 		number := checkNumber(state, index)
 		if math.IsInf(number, 0) || math.IsNaN(number) {
-			return formatNumber(number)
+			return lua.FormatNumber(number)
 		}
 		if precision == "" {
 			precision = ".6"
 		}
 		return fmt.Sprintf("%"+flags+precision+conversion, number)
 	case "q":
-		s.charge(state, len(`\000`)*len(checkString(state, index)))
+		s.Charge(len(`\000`) * len(checkString(state, index)))
 		return `"` + quoteReplacer.Replace(checkString(state, index)) + `"`
 	case "s":
 		// Package fmt counts code points, so it lays out a placeholder for each byte.

@@ -1,155 +1,126 @@
 package script
 
-import (
-	"math"
-	"sort"
+import "github.com/hollowbrook/hollowbrook/internal/access/script/lua"
 
-	lua "github.com/yuin/gopher-lua"
-)
-
-var tableLibrary = library{lua.OpenTable, "getn maxn", map[string]function{
+var tableLibrary = library{map[string]function{
 	"concat": joinElements, "insert": insertElement, "remove": removeElement, "sort": sortElements,
+	"getn": getTableLength, "maxn": findHighestIndex,
 }}
 
-// getMetamethod returns the metamethod called name of a table, or nil.
-func getMetamethod(value lua.LValue, name string) lua.LValue {
-	if table, isTable := value.(*lua.LTable); isTable {
-		if metatable, exists := table.Metatable.(*lua.LTable); exists {
-			return metatable.RawGetString(name)
-		}
-	}
-	return lua.LNil
-}
-
-func (s *sandbox) isReadOnly(table *lua.LTable) bool {
-	return table == s.environment || table.Metatable == s.readOnlyMetatable
-}
-
 // checkWritableTable returns the first argument.
-func checkWritableTable(s *sandbox, state *lua.LState) *lua.LTable {
+func checkWritableTable(state *lua.LState) *lua.LTable {
 	table := state.CheckTable(1)
-	if s.isReadOnly(table) {
-		state.Error(lua.LString(errorReadOnly), 0)
+	if table.IsReadOnly {
+		state.RaiseValue(lua.LString(lua.ErrorReadOnly))
 	}
 	return table
 }
 
-// getArrayIndex returns key if it belongs in a table's array part, and otherwise 0.
-func getArrayIndex(key lua.LValue) int {
-	number, isNumber := key.(lua.LNumber)
-	if isNumber && number >= 1 && number <= maxArrayLength && float64(number) == math.Trunc(float64(number)) {
-		return int(number)
-	}
-	return 0
+func getTableLength(_ *sandbox, state *lua.LState) int {
+	return pushResults(state, lua.LNumber(state.CheckTable(1).Len()))
 }
 
-// setRawField is the only way in which a script adds to an existing table.
-func (s *sandbox) setRawField(state *lua.LState, table *lua.LTable, key, value lua.LValue) {
-	if table.RawGet(key) == lua.LNil {
-		switch index := getArrayIndex(key); {
-		case value == lua.LNil && key != lua.LNil:
-			return
-		case index > 0:
-			s.charge(state, max(index-table.Len(), 1)*arraySlotBytes)
-		case key == lua.LNumber(maxArrayLength+1) && table.RawGetInt(maxArrayLength) != lua.LNil:
-			state.RaiseError("an array may have at most %d elements", maxArrayLength) // Its length would be wrong.
-		default:
-			s.charge(state, hashSlotBytes)
-		}
-	}
-	// The interpreter allocates numbers in blocks of 32, of which a stored number would retain one.
-	if number, isNumber := value.(lua.LNumber); isNumber {
-		value = number
-	}
-	state.RawSet(table, key, value)
-}
-
-// setField implements the assignment of argument 3 to the field of argument 1 whose key is argument 2.
-func setField(s *sandbox, state *lua.LState) int {
-	object := state.Get(1)
-	key := state.Get(2)
-	for range lua.MaxTableGetLoop {
-		table, isTable := object.(*lua.LTable)
-		if !isTable {
-			state.RaiseError("attempt to index a %s value", object.Type())
-		} else if s.isReadOnly(table) {
-			state.RaiseError(errorReadOnly)
-		}
-		object = getMetamethod(table, "__newindex")
-		if object == lua.LNil || table.RawGet(key) != lua.LNil {
-			s.setRawField(state, table, key, state.Get(3))
-			return 0
-		}
-		if object.Type() == lua.LTFunction {
-			state.Call(pushResults(state, object, table, key, state.Get(3))-1, 0)
-			return 0
-		}
-	}
-	state.RaiseError("loop in settable")
-	return 0
-}
-
-// chargeTable follows a constructor. Its arguments are the table and the number of fields in the source.
-func chargeTable(s *sandbox, state *lua.LState) int {
+func findHighestIndex(_ *sandbox, state *lua.LState) int {
 	table := state.CheckTable(1)
-	s.charge(state, tableBytes+max(checkInteger(state, 2), 0)*hashSlotBytes)
-	return pushResults(state, table)
+	var highest lua.LNumber
+	for key, _ := table.Next(lua.LNil); key != lua.LNil; key, _ = table.Next(key) {
+		if number, isNumber := key.(lua.LNumber); isNumber {
+			highest = max(highest, number)
+		}
+	}
+	return pushResults(state, highest)
 }
 
-// chargeElements returns its arguments, which a constructor is about to store. Those that are nil take memory too.
-func chargeElements(s *sandbox, state *lua.LState) int {
-	s.charge(state, state.GetTop()*arraySlotBytes)
-	return state.GetTop()
+func iterateFields(s *sandbox, state *lua.LState) int {
+	return pushResults(state, s.nextField, state.CheckTable(1), lua.LNil)
 }
 
-// chargeTableKey precedes the use of a computed key in a constructor.
-func chargeTableKey(s *sandbox, state *lua.LState) int {
-	s.charge(state, getArrayIndex(state.Get(1))*arraySlotBytes)
+func getNextField(_ *sandbox, state *lua.LState) int {
+	key, value := state.CheckTable(1).Next(state.Get(2))
+	if key == lua.LNil {
+		return pushResults(state, key)
+	}
+	return pushResults(state, key, value)
+}
+
+func iterateElements(s *sandbox, state *lua.LState) int {
+	return pushResults(state, s.nextElement, state.CheckTable(1), lua.LNumber(0))
+}
+
+func getNextElement(_ *sandbox, state *lua.LState) int {
+	index := checkInteger(state, 2) + 1
+	if value := state.CheckTable(1).RawGetInt(index); value != lua.LNil {
+		return pushResults(state, lua.LNumber(index), value)
+	}
+	return 0
+}
+
+func callRawEqual(_ *sandbox, state *lua.LState) int {
+	return pushResults(state, lua.LBool(state.CheckAny(1) == state.CheckAny(2)))
+}
+
+func callRawGet(_ *sandbox, state *lua.LState) int {
+	return pushResults(state, state.CheckTable(1).RawGet(state.CheckAny(2)))
+}
+
+func callRawSet(_ *sandbox, state *lua.LState) int {
+	checkWritableTable(state).RawSet(state.CheckAny(2), state.CheckAny(3))
 	return pushResults(state, state.Get(1))
 }
 
-func callRawSet(s *sandbox, state *lua.LState) int {
-	s.setRawField(state, checkWritableTable(s, state), state.CheckAny(2), state.CheckAny(3))
-	return pushResults(state, state.Get(1))
+func callGetMetatable(_ *sandbox, state *lua.LState) int {
+	metatable := state.GetMetatable(state.CheckAny(1))
+	if metatable == nil {
+		return pushResults(state, lua.LNil)
+	}
+	if substitute := metatable.RawGetString("__metatable"); substitute != lua.LNil {
+		return pushResults(state, substitute)
+	}
+	return pushResults(state, metatable)
 }
 
-func callSetMetatable(s *sandbox, state *lua.LState) int {
-	table := checkWritableTable(s, state)
+func callSetMetatable(_ *sandbox, state *lua.LState) int {
+	table := checkWritableTable(state)
 	state.CheckTypes(2, lua.LTNil, lua.LTTable)
-	if getMetamethod(table, "__metatable") != lua.LNil {
+	if state.GetMetamethod(table, "__metatable") != lua.LNil {
 		state.RaiseError("cannot change a protected metatable")
 	}
-	table.Metatable = state.Get(2)
+	table.Metatable, _ = state.Get(2).(*lua.LTable)
 	return pushResults(state, table)
 }
 
 func insertElement(s *sandbox, state *lua.LState) int {
-	table := checkWritableTable(s, state)
+	table := checkWritableTable(state)
 	index := table.Len() + 1
 	switch state.GetTop() {
 	case 2:
 	case 3:
 		position := checkInteger(state, 2)
 		for ; index > position; index-- {
-			s.checkInterrupt(state)
-			s.setRawField(state, table, lua.LNumber(index), table.RawGet(lua.LNumber(index-1)))
+			s.CheckInterrupt()
+			table.RawSetInt(index, table.RawGetInt(index-1))
 		}
 		index = position
 	default:
 		state.RaiseError("wrong number of arguments to 'insert'")
 	}
-	s.setRawField(state, table, lua.LNumber(index), state.Get(-1))
+	table.RawSet(lua.LNumber(index), state.Get(-1))
 	return 0
 }
 
-func removeElement(s *sandbox, state *lua.LState) int {
-	table := checkWritableTable(s, state)
+func removeElement(_ *sandbox, state *lua.LState) int {
+	table := checkWritableTable(state)
 	length := table.Len()
 	index := getOptionalInteger(state, 2, length)
 	if index < 1 || index > length {
 		return 0
 	}
-	return pushResults(state, table.Remove(index))
+	removed := table.RawGetInt(index)
+	for ; index < length; index++ {
+		table.RawSetInt(index, table.RawGetInt(index+1))
+	}
+	table.RawSetInt(length, lua.LNil)
+	return pushResults(state, removed)
 }
 
 func unpackElements(_ *sandbox, state *lua.LState) int {
@@ -175,35 +146,10 @@ func joinElements(s *sandbox, state *lua.LState) int {
 		if !lua.LVCanConvToString(element) {
 			state.RaiseError("invalid value (%s) at index %d in table for 'concat'", element.Type(), index)
 		}
-		joined.addText(formatValue(element))
+		joined.addText(lua.FormatValue(element))
 		if index < last {
 			joined.addText(separator)
 		}
 	}
 	return pushResults(state, joined.getValue())
-}
-
-func sortElements(s *sandbox, state *lua.LState) int {
-	table := checkWritableTable(s, state)
-	comparator := state.OptFunction(2, nil)
-	isLess := func(x, y lua.LValue) bool {
-		s.checkInterrupt(state)
-		if comparator == nil {
-			return state.LessThan(x, y)
-		}
-		state.Call(pushResults(state, comparator, x, y)-1, 1)
-		result := state.ToBool(-1)
-		state.Pop(1)
-		return result
-	}
-	s.charge(state, table.Len()*arraySlotBytes/2)
-	elements := make([]lua.LValue, table.Len())
-	for index := range elements {
-		elements[index] = table.RawGetInt(index + 1)
-	}
-	sort.Slice(elements, func(x, y int) bool { return isLess(elements[x], elements[y]) })
-	for index, element := range elements {
-		table.RawSetInt(index+1, element)
-	}
-	return 0
 }

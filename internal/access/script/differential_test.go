@@ -1,0 +1,147 @@
+package script
+
+import (
+	"bufio"
+	"flag"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/resp"
+)
+
+var programCount = flag.Uint64("programs", 1000, "number of generated programs that are compared with a real server")
+
+// referenceServer is a connection to a real Valkey or Redis.
+type referenceServer struct {
+	socket net.Conn
+	reader *bufio.Reader
+}
+
+func startReferenceServer(t *testing.T) *referenceServer {
+	path, err := exec.LookPath("valkey-server")
+	if err != nil {
+		path, err = exec.LookPath("redis-server")
+	}
+	if err != nil {
+		t.Skip("neither valkey-server nor redis-server is installed")
+	}
+	server := exec.CommandContext(t.Context(), path, "--port", "0", "--unixsocket", "socket", "--save", "")
+	server.Dir = t.TempDir()
+	require.NoError(t, server.Start())
+	t.Cleanup(func() { _ = server.Wait() })
+	var socket net.Conn
+	require.Eventually(t, func() bool {
+		socket, _ = net.Dial("unix", filepath.Join(server.Dir, "socket"))
+		return socket != nil
+	}, testTimeout, 10*time.Millisecond)
+	t.Cleanup(func() { _ = socket.Close() })
+	return &referenceServer{socket, bufio.NewReader(socket)}
+}
+
+// runSource returns the reply in the form of the function runSource.
+func (r *referenceServer) runSource(t *testing.T, source string) string {
+	_, err := fmt.Fprintf(r.socket, "*3\r\n$4\r\nEVAL\r\n$%d\r\n%s\r\n$1\r\n0\r\n", len(source), source)
+	require.NoError(t, err)
+	return strings.TrimSpace(strings.ReplaceAll(string(r.appendReply(t, nil)), "\r\n", " "))
+}
+
+func (r *referenceServer) appendReply(t *testing.T, reply []byte) []byte {
+	line, err := r.reader.ReadString('\n')
+	require.NoError(t, err)
+	reply = append(reply, line...)
+	count, _ := strconv.Atoi(strings.TrimSpace(line[1:]))
+	if line[0] == '$' && count >= 0 {
+		body := make([]byte, count+2)
+		_, err := io.ReadFull(r.reader, body)
+		require.NoError(t, err)
+		return append(reply, body...)
+	}
+	for index := 0; line[0] == '*' && index < count; index++ {
+		reply = r.appendReply(t, reply)
+	}
+	return reply
+}
+
+func TestScriptsMatchARealServer(t *testing.T) {
+	reference := startReferenceServer(t)
+	contents, err := os.ReadFile("testdata/scripts.txt")
+	require.NoError(t, err)
+	engine := newTestEngine(1 << 30)
+	engine.config.CacheBytes = 16 << 20
+	for source := range strings.Lines(string(contents) + "return #{" + strings.Repeat("1,", 26_000) + "}") {
+		actual, err := runSource(t, engine, testTimeout, source)
+		assert.NoError(t, err, "%.200s", source)
+		assert.Equal(t, reference.runSource(t, source), actual, "%.200s", source)
+	}
+}
+
+const (
+	fieldOrderScript = `return cjson.encode({seat = 'A1', buyer = 'alice', price = 10, tags = {1, nil, 3}, [5] = true})`
+	valkeyFieldOrder = `{"seat":"A1","price":10,"tags":[1,null,3],"buyer":"alice","5":true}`
+)
+
+func TestFieldsHaveValkeysOrder(t *testing.T) {
+	requireReplies(t, map[string]string{fieldOrderScript: `\$67 ` + regexp.QuoteMeta(valkeyFieldOrder)})
+}
+
+func TestGeneratedProgramsMatchARealServer(t *testing.T) {
+	reference := startReferenceServer(t)
+	engine := newTestEngine(1 << 30)
+	// Redis hashes strings differently, so it is compared on tables without string keys.
+	hasValkeysHash := strings.HasSuffix(reference.runSource(t, fieldOrderScript), valkeyFieldOrder)
+	stringKeyReplacer := strings.NewReplacer("'3'", "3",
+		"['x']", "[-1]", " x = ", " [-1] = ", " y = ", " [-2] = ", "'key' ..", "-2 -")
+	for seed := range *programCount {
+		source := generateProgram(seed)
+		if !hasValkeysHash {
+			source = stringKeyReplacer.Replace(source)
+		}
+		actual, err := runSource(t, engine, testTimeout, source)
+		require.NoError(t, err, "seed %d", seed)
+		require.True(t, strings.HasPrefix(actual, "*"), "seed %d returned no trace: %s", seed, actual)
+		require.Equal(t, reference.runSource(t, source), actual, "seed %d:\n%s", seed, source)
+	}
+}
+
+// The expected texts are those of Valkey 9.1. Redis 7.0 has others.
+func TestNumberArgumentsHaveValkeysForm(t *testing.T) {
+	requireReplies(t, map[string]string{
+		`return table.concat(redis.call(1.2345678e-5, 1e19, 1e-6, 1e-7, 0.00012345678, 0.0012345678, 2^64, 12345.1234567,
+			1e15, -1.5), " ")`: `\$\d+ 1.2345678e-5 1e\+19 0.000001 1e-7 1.2345678e-4 0.0012345678 18446744073709552000 ` +
+			`1.23451234567e\+4 1000000000000000 -1.5`,
+	})
+}
+
+func TestStackOverflowInATailCallIsAnError(t *testing.T) {
+	requireReplies(t, map[string]string{
+		`local function f(...) return f(` + strings.Repeat("1, ", 20) + `...) end return f()`: "-ERR .*overflow.*",
+	})
+}
+
+type panickingHost struct{}
+
+func (panickingHost) RunCommand([][]byte) ([]byte, error) { panic("defect") }
+
+func TestDefectStopsTheScriptAndDiscardsItsSandbox(t *testing.T) {
+	engine := newTestEngine(1 << 30)
+	compiled, err := engine.Load([]byte(`pcall(redis.call, "GET") return 1`))
+	require.NoError(t, err)
+	var output resp.Writer
+	call := &Call{Script: compiled, Host: panickingHost{}}
+	isReusable, err := newSandbox(engine.config.Budget).run(call, testTimeout, &output)
+	require.ErrorContains(t, err, "defect")
+	require.False(t, isReusable)
+	require.Empty(t, output.Buffer)
+}
