@@ -208,6 +208,8 @@ func (v *View) recordWrite(e *entry, operation *wire.Operation, previous *semant
 		default:
 			e.expiryOrigin = expiryAbsolute
 		}
+	} else if e.expiryOrigin == expiryRelative {
+		next.ExpiresAt = e.pending.ExpiresAt // A TTL that the write keeps stays a duration.
 	}
 	v.hasRunWritten = true
 	v.commitBytes += len(next.Value) - len(e.pending.Value)
