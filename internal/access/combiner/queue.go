@@ -43,7 +43,8 @@ type queue struct {
 }
 
 func newQueue(c *Combiner) *queue {
-	return &queue{combiner: c, view: View{memory: c.memory, clock: c.platform, targetKeyCount: wire.MaxTransactionKeyCount}}
+	view := View{memory: c.memory, clock: c.platform, targetKeyCount: wire.MaxTransactionKeyCount}
+	return &queue{combiner: c, view: view}
 }
 
 // canAccept reports whether the earlier requests of q end in time for request.

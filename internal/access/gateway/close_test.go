@@ -19,9 +19,9 @@ func waitForCommands(t *testing.T, server *Server, commandCount float64) {
 
 // openTransactions returns a function that requires that a connection within WATCH and one within MULTI are intact.
 func openTransactions(t *testing.T, network testTransport, server *Server) (requireIntact func()) {
-	watching := network.dialAs(t, server.Address(), "write")
+	watching := network.dialAsWriter(t, server.Address())
 	watching.requireReplies("WATCH seat", notApplied)
-	queueing := network.dialAs(t, server.Address(), "write")
+	queueing := network.dialAsWriter(t, server.Address())
 	queueing.requireReplies("MULTI", `\+OK`)
 	return func() {
 		watching.requireReplies("MULTI", `\+OK`, "SET seat 1", `\+QUEUED`, "EXEC", `\*-1`)
@@ -61,7 +61,7 @@ func TestShutdownWaitsForTransactions(t *testing.T) {
 	runOnTransports(t, func(t *testing.T, network testTransport) {
 		server, shutDown := startWithoutCluster(t, network.addCredentials(t, Config{Timeout: time.Millisecond}))
 		requireIntact := openTransactions(t, network, server)
-		idle := network.dialAs(t, server.Address(), "write")
+		idle := network.dialAsWriter(t, server.Address())
 		idle.requireReplies("PING", `\+PONG`)
 		go shutDown()
 		idle.requireClosed()
@@ -99,7 +99,7 @@ func TestSmallIncompleteCommandIsNotDiscarded(t *testing.T) {
 func TestShutdownClosesOnlyBetweenPipelines(t *testing.T) {
 	runOnTransports(t, func(t *testing.T, network testTransport) {
 		server, shutDown := startWithoutCluster(t, network.addCredentials(t, Config{}))
-		c := network.dialAs(t, server.Address(), "write")
+		c := network.dialAsWriter(t, server.Address())
 		c.requireReplies("PING", `\+PONG`)
 		const partCount = 20
 		for index := range partCount {
@@ -124,7 +124,7 @@ func TestShutdownClosesOnlyBetweenPipelines(t *testing.T) {
 func TestSeparateWritesShareTheirTimeout(t *testing.T) {
 	runOnTransports(t, func(t *testing.T, network testTransport) {
 		server, _ := startWithoutCluster(t, network.addCredentials(t, Config{}))
-		c := network.dialAs(t, server.Address(), "write")
+		c := network.dialAsWriter(t, server.Address())
 		const commandCount = 8
 		for range commandCount {
 			c.writeText("APPEND a 1\r\n")
@@ -140,7 +140,7 @@ func TestSeparateWritesShareTheirTimeout(t *testing.T) {
 func TestShutdownAnswersReceivedRecords(t *testing.T) {
 	runOnTransports(t, func(t *testing.T, network testTransport) {
 		server, shutDown := startWithoutCluster(t, network.addCredentials(t, Config{}))
-		c := network.dialAs(t, server.Address(), "write")
+		c := network.dialAsWriter(t, server.Address())
 		commandCount := testutil.ToFloat64(server.metrics.commands)
 		c.writeText("APPEND a 1\r\n")
 		waitForCommands(t, server, commandCount+1)
@@ -160,7 +160,7 @@ func TestShutdownAnswersReceivedRecords(t *testing.T) {
 func TestBlockedPipelineWithAWriteIsNotClosed(t *testing.T) {
 	runOnTransports(t, func(t *testing.T, network testTransport) {
 		server, _ := startWithoutCluster(t, network.addCredentials(t, Config{Timeout: time.Millisecond}))
-		c := network.dialAs(t, server.Address(), "write")
+		c := network.dialAsWriter(t, server.Address())
 		occupiedBytes := server.budget.Limit() / 8 * 6
 		server.budget.Add(occupiedBytes)
 		const commandCount = 20_000

@@ -176,10 +176,10 @@ func (n testTransport) dial(t testing.TB, address string) *rawClient {
 	return newRawClient(t, socket)
 }
 
-func (n testTransport) dialAs(t testing.TB, address, role string) *rawClient {
+func (n testTransport) dialAsWriter(t testing.TB, address string) *rawClient {
 	c := n.dial(t, address)
 	if n.directory != "" {
-		c.requireReplies("AUTH "+n.readFile(t, role+".password"), `\+OK`)
+		c.requireReplies("AUTH "+n.readFile(t, "write.password"), `\+OK`)
 	}
 	return c
 }

@@ -136,7 +136,7 @@ func (c *connection) readInput() bool {
 // canInterruptPipeline reports whether the client could safely resend its current pipeline on a new connection.
 func (c *connection) canInterruptPipeline() bool { return !c.hasPipelineWrite && !c.multi.isActive() }
 
-// readSocket adds the input that has arrived. Without any, it times out at idleLimit, or earlier if there is other work.
+// readSocket adds the input that has arrived. Without any, it times out at idleLimit, or earlier for other work.
 func (c *connection) readSocket(idleLimit time.Time) (size int, err error) {
 	in := &c.input
 	free := in.buffer[len(in.buffer):cap(in.buffer)]
@@ -148,7 +148,8 @@ func (c *connection) readSocket(idleLimit time.Time) (size int, err error) {
 			in.overflow = nil
 		}
 	} else {
-		if size, err = c.waitForInput(free, idleLimit); size == 0 {
+		size, err = c.waitForInput(free, idleLimit)
+		if size == 0 {
 			return 0, err
 		}
 		mayHaveMore = c.server.tlsConfig != nil || size >= initialInputSize

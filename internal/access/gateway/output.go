@@ -141,7 +141,8 @@ func (c *connection) writeChunks() {
 	o.writeTime.Store(int64(c.server.platform.Monotonic()))
 	o.stallTimer.Reset(stallDelay)
 	c.releaseLineFeed()
-	chunks, last := o.chunks, o.Buffer
+	chunks := o.chunks
+	last := o.Buffer
 	if len(last) == 0 && len(chunks) > 0 {
 		chunks, last = chunks[:len(chunks)-1], chunks[len(chunks)-1]
 	}

@@ -25,7 +25,8 @@ const (
 	skipDelay = 3 * time.Second
 )
 
-var errPipelineTooLong = fmt.Errorf("%w: the gateway has no memory for more commands until the client reads its replies",
+var errPipelineTooLong = fmt.Errorf(
+	"%w: the gateway has no memory for more commands until the client reads its replies",
 	dispatch.ErrOverloaded)
 
 // readAhead buffers input while a write blocks. Most clients write a whole pipeline before they read, and would

@@ -65,7 +65,8 @@ func (v *View) CheckAdoption(command *pb.AdoptMembers) error {
 		if err := CheckNode(&pb.NodeRecord{Name: member.Name, Address: member.Address}); err != nil {
 			return err
 		}
-		if other, found := v.nodeGroups[member.Name]; found && other != id || findMember(command.Members, member.Name) < index {
+		if other, found := v.nodeGroups[member.Name]; found && other != id ||
+			findMember(command.Members, member.Name) < index {
 			return Errorf(ErrConflict, "node %q already has a replica", member.Name)
 		}
 	}

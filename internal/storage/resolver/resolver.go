@@ -151,7 +151,8 @@ func (r *Resolver) completeCommit(record *transactions.CommitRecord) {
 }
 
 func newOperation(opcode wire.Opcode, key []byte, id wire.TransactionID, commitTime int64) *wire.Operation {
-	return &wire.Operation{Opcode: opcode, Key: key, Value: (&wire.Transaction{ID: id, CommitTime: commitTime}).Append(nil)}
+	body := wire.Transaction{ID: id, CommitTime: commitTime}
+	return &wire.Operation{Opcode: opcode, Key: key, Value: body.Append(nil)}
 }
 
 // submit calls done with the operation's result, or with nil unless that has StatusOK.
