@@ -342,3 +342,16 @@ func TestAFailureThatMayBeStoredHasAnUnknownOutcome(t *testing.T) {
 	s.expect("commit a")[0].fail(dispatch.ErrTimeout, true)
 	s.requireErrors(dispatch.ErrUnknownOutcome, dispatch.ErrTimeout)
 }
+
+func TestPreparesWaitForTheRoomOfEarlierOnes(t *testing.T) {
+	s := newScript(t)
+	s.maxRequestCount = 2
+	s.start(newIdempotentPuts("a b c d"))
+	s.maxRequestCount = 0
+	s.accept("prepare b: b", "prepare c: c")
+	s.accept("prepare d: d")
+	s.accept("commit a: a")
+	s.requireValues("a b c d")
+	s.accept("finish b", "finish c", "finish d")
+	s.accept("forget a")
+}

@@ -47,21 +47,36 @@ func (v *vote) getSteps() []byte {
 func (p *poll) requestVotes(
 	opcode wire.Opcode, voteCount int, getPart func(index int) ([]byte, wire.Transaction), handleVotes func(),
 ) {
-	c := p.call
 	firstIndex := len(p.votes)
 	p.votes = append(p.votes, make([]vote, voteCount-firstIndex)...)
+	p.submitParts(opcode, firstIndex, getPart, handleVotes)
+}
+
+// submitParts submits the parts from firstIndex on. Those for which the earlier ones leave no room follow their votes.
+func (p *poll) submitParts(
+	opcode wire.Opcode, firstIndex int, getPart func(index int) ([]byte, wire.Transaction), handleVotes func(),
+) {
+	c := p.call
 	p.handleVotes = handleVotes
-	// The extra count keeps the last vote from continuing the call during this loop.
-	p.awaitedCount.Store(int32(voteCount-firstIndex) + 1)
+	p.awaitedCount.Store(1) // It keeps the last vote from continuing the call during this loop.
+	hasSubmitted := false
 	handleVote := p.handleVote
 	var value []byte
-	for index := firstIndex; index < voteCount; index++ {
+	for index := firstIndex; index < len(p.votes); index++ {
 		key, body := getPart(index)
 		value = body.Append(slices.Grow(value[:0], maxHeaderSize+len(body.Anchor)+len(body.Steps)))
 		operation := c.newOperation(opcode, key, value, c.limit)
-		if err := c.sender.Submit(operation, c.deadline, handleVote, uint64(index)); err != nil {
+		p.awaitedCount.Add(1)
+		err := c.sender.Submit(operation, c.deadline, handleVote, uint64(index))
+		if hasSubmitted && errors.Is(err, dispatch.ErrOverloaded) {
+			nextIndex := index
+			p.handleVotes = func() { p.submitParts(opcode, nextIndex, getPart, handleVotes) }
+			p.awaitedCount.Add(-1)
+			break
+		} else if err != nil {
 			handleVote(uint64(index), nil, err)
 		}
+		hasSubmitted = hasSubmitted || err == nil
 	}
 	p.countVote()
 }

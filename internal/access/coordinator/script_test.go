@@ -34,6 +34,8 @@ type script struct {
 	// refusal, unless nil, is the error of every submission.
 	refusal  error
 	requests []*request
+	// maxRequestCount, unless 0, is the number of requests from which submissions are refused as overloaded.
+	maxRequestCount int
 
 	callbackCount int
 	outcome       Outcome
@@ -66,6 +68,9 @@ func (s *script) GetClusterTime() int64 { return s.clusterTime }
 func (s *script) Submit(operation *wire.Operation, _ time.Duration, callback dispatch.Callback, token uint64) error {
 	if s.refusal != nil {
 		return s.refusal
+	}
+	if s.maxRequestCount != 0 && len(s.requests) >= s.maxRequestCount {
+		return errOverloadedRefusal
 	}
 	if err := operation.Validate(); err != nil {
 		return &dispatch.Error{Cause: err}

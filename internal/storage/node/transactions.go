@@ -5,6 +5,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/resolver"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store"
@@ -13,18 +14,29 @@ import (
 // resolverClientBytes bounds the memory of the resolver's unanswered operations.
 const resolverClientBytes = 16 << 20
 
+// routeReloadInterval bounds the age of the resolver's routes. Redirects correct those of groups that still exist.
+const routeReloadInterval = time.Minute
+
 // transactionResolver is the resolver of a replica, and the client through which it reaches other groups.
 type transactionResolver struct {
 	node     *Node
 	executor platform.Executor
 	resolver *resolver.Resolver
-	// client is nil until the first abandoned transaction, so most nodes never open its connections.
-	client *dispatch.Engine
+	// client keeps all routes, because the catalog may be down when a transaction is abandoned.
+	client        *dispatch.Engine
+	routeTimer    platform.Timer
+	routeLoadTime time.Duration
 }
 
 func startTransactionResolver(r *replica) *transactionResolver {
 	config := r.node.config
 	t := &transactionResolver{node: r.node, executor: config.Platform.NewExecutor("resolver")}
+	t.client = dispatch.New(dispatch.Config{
+		Platform: t.node.config.Platform, Network: t.node.config.Network, Executor: t.executor,
+		Endpoints: t.node.process.ListCatalogAddresses(), MaxPendingBytes: resolverClientBytes,
+	})
+	t.routeLoadTime = config.Platform.Monotonic()
+	t.executor.Submit(t.loadRoutes)
 	t.resolver = resolver.Start(resolver.Config{
 		Platform: config.Platform, Executor: t.executor, Logger: config.Logger.With("group", r.group),
 		IsLeader: func() bool { return r.leadership.Load().IsLeader }, ListBacklog: r.store.ListBacklog, Submit: t.submit,
@@ -32,15 +44,22 @@ func startTransactionResolver(r *replica) *transactionResolver {
 	return t
 }
 
+// loadRoutes continues to read the route table, or starts again if that is due.
+func (t *transactionResolver) loadRoutes() {
+	t.routeTimer = t.executor.After(timing.ResolveDelay, t.loadRoutes)
+	now := t.node.config.Platform.Monotonic()
+	if now-t.routeLoadTime >= routeReloadInterval {
+		t.routeLoadTime = now
+		t.client.ReloadRoutes()
+	}
+	if isLoaded := t.client.LoadRoutes(); !isLoaded {
+		t.client.SetCatalogAddresses(t.node.process.ListCatalogAddresses())
+	}
+}
+
 func (t *transactionResolver) submit(
 	operation *wire.Operation, deadline time.Duration, done func(*wire.Result, error),
 ) {
-	if t.client == nil {
-		t.client = dispatch.New(dispatch.Config{
-			Platform: t.node.config.Platform, Network: t.node.config.Network, Executor: t.executor,
-			Endpoints: t.node.process.ListCatalogAddresses(), MaxPendingBytes: resolverClientBytes,
-		})
-	}
 	callback := func(_ uint64, result *wire.Result, err error) { done(result, err) }
 	if err := t.client.Submit(operation, deadline, callback, 0); err != nil {
 		t.executor.Submit(func() { done(nil, err) })
@@ -50,11 +69,8 @@ func (t *transactionResolver) submit(
 func (t *transactionResolver) close() {
 	t.executor.Submit(func() {
 		t.resolver.Close()
-		if t.client == nil {
-			t.executor.Close()
-		} else {
-			t.client.Close(t.executor.Close)
-		}
+		t.routeTimer.Stop()
+		t.client.Close(t.executor.Close)
 	})
 }
 

@@ -23,8 +23,9 @@ const (
 	pollInterval  = timing.ResolveDelay / pollsPerDelay
 	// operationTimeout ends an attempt. The next poll repeats it.
 	operationTimeout = 2 * time.Second
-	// maxPendingCount is the number of unanswered operations from which no further work starts.
-	maxPendingCount = 4096
+	// maxStartCount is the number of operations from which a poll starts no further work. Config.Submit bounds the
+	// unanswered ones for each destination: those of an unavailable group would exhaust a common limit.
+	maxStartCount = 4096
 )
 
 // Config is the environment of a [Resolver].
@@ -47,8 +48,11 @@ type Resolver struct {
 	// serials has the last serial of each recent poll, oldest first.
 	serials [pollsPerDelay]transactions.Serial
 	// active has the intents and commit records that have unanswered operations.
-	active       map[any]struct{}
-	pendingCount int
+	active map[any]struct{}
+	// attempted has those of the last poll's backlog for which work has ever started.
+	attempted map[any]bool
+	// startCount counts the operations since the start of the last poll.
+	startCount int
 	// nextWarningTime limits the log to one message for each operationTimeout.
 	nextWarningTime time.Duration
 	isClosed        bool
@@ -84,16 +88,31 @@ func (r *Resolver) poll() {
 	r.serials[pollsPerDelay-1] = lastSerial
 	count := len(backlog.Intents) + len(backlog.Commits)
 	r.abandonedCount.Store(int64(count))
+	attempted := r.attempted
+	r.attempted = nil
 	if count == 0 || !r.config.IsLeader() {
 		return
 	}
-	// A random start keeps the transactions of an unavailable group from taking every turn.
+	r.attempted = make(map[any]bool, len(attempted))
+	r.startCount = 0
+	// First attempts precede the others, and the start is random, so that the transactions of an unavailable group do
+	// not take every turn.
 	start := int(r.config.Platform.Random() % uint64(count))
-	for offset := 0; offset < count && r.pendingCount < maxPendingCount; offset++ {
-		if index := (start + offset) % count; index < len(backlog.Intents) {
-			r.resolveIntent(backlog.Intents[index])
-		} else {
-			r.completeCommit(backlog.Commits[index-len(backlog.Intents)])
+	for _, isRepeat := range [...]bool{false, true} {
+		isSelected := func(item any) bool {
+			if isRepeat && attempted[item] {
+				r.attempted[item] = true
+			}
+			return attempted[item] == isRepeat && r.startCount < maxStartCount
+		}
+		for offset := range count {
+			if index := (start + offset) % count; index < len(backlog.Intents) {
+				if intent := backlog.Intents[index]; isSelected(intent) {
+					r.resolveIntent(intent)
+				}
+			} else if record := backlog.Commits[index-len(backlog.Intents)]; isSelected(record) {
+				r.completeCommit(record)
+			}
 		}
 	}
 }
@@ -104,6 +123,7 @@ func (r *Resolver) beginWork(item any) (endWork func(), isNew bool) {
 		return nil, false
 	}
 	r.active[item] = struct{}{}
+	r.attempted[item] = true
 	return func() { delete(r.active, item) }, true
 }
 
@@ -157,9 +177,8 @@ func newOperation(opcode wire.Opcode, key []byte, id wire.TransactionID, commitT
 
 // submit calls done with the operation's result, or with nil unless that has StatusOK.
 func (r *Resolver) submit(operation *wire.Operation, done func(*wire.Result)) {
-	r.pendingCount++
+	r.startCount++
 	r.config.Submit(operation, r.config.Platform.Monotonic()+operationTimeout, func(result *wire.Result, err error) {
-		r.pendingCount--
 		switch now := r.config.Platform.Monotonic(); {
 		case r.isClosed:
 		case err == nil && result.Status == wire.StatusOK:

@@ -108,7 +108,8 @@ func sortFetchedKeys(keys []fetchedKey) []fetchedKey {
 }
 
 // ListMissingKeys returns an argument for [Store.Fetch]: the records that the encoded operations,
-// which are not scans, depend on and that are not cached. It is empty if there are none.
+// which are not scans, depend on and that the replica lacks. It is empty if there are none. It may block on the disk:
+// a truncated fetch makes progress only if the next one leaves out what it has imported.
 //
 // Each write of a counter that moves has a new idempotency key, and the target is then the limit. So it
 // neither sorts those keys, nor looks them up unless it has imported one.
@@ -120,21 +121,46 @@ func (s *Store) ListMissingKeys(operations ...[]byte) (encodedKeys []byte) {
 	s.engine.mutex.RUnlock()
 	list.collect(operations, s.Ownership(), hasRequestKeys)
 	list.hashKeys()
-	missing := list.required[:0]
-	index := 0
-	s.engine.mutex.RLock()
-	for key := range s.engine.prefetchKeys(list.keys) {
-		if !s.engine.isCached(key) {
-			missing = append(missing, list.required[index])
-		}
-		index++
-	}
-	s.engine.mutex.RUnlock()
+	missing := s.selectMissingKeys(list)
 	encodedKeys = make([]byte, 0, len(list.keyBytes)+2*len(missing)+len(list.newRequestKeys))
 	for _, fetched := range sortFetchedKeys(missing) {
 		encodedKeys = fetched.append(encodedKeys)
 	}
 	return append(encodedKeys, list.newRequestKeys...)
+}
+
+// selectMissingKeys returns those of list.required that have no record, or whose record cannot be read.
+func (s *Store) selectMissingKeys(list *keyList) []fetchedKey {
+	if s.engine.beginUse() != nil {
+		return list.required
+	}
+	defer s.engine.endUse()
+	missing := list.required[:0]
+	var uncached []fetchedKey
+	var record cache.Record
+	var disk diskReader
+	var err error
+	index := 0
+	s.engine.mutex.RLock()
+	for key := range s.engine.prefetchKeys(list.keys) {
+		if s.engine.cache.Get(key, &record) == cache.Miss {
+			uncached = append(uncached, list.required[index])
+		} else if !record.Present {
+			missing = append(missing, list.required[index])
+		}
+		index++
+	}
+	if len(uncached) > 0 {
+		disk, err = s.engine.database.newPointReader()
+	}
+	s.engine.mutex.RUnlock()
+	for _, fetched := range uncached {
+		if err != nil || disk.getRecord(fetched.key, &record) != nil || !record.Present {
+			missing = append(missing, fetched)
+		}
+	}
+	_ = disk.close() // The operation's own read reports a failure.
+	return missing
 }
 
 // keyList is the reusable memory of one fetch's keys.

@@ -315,3 +315,20 @@ func TestOnlyOutcomesAreStoredUnderAnIdempotencyKey(t *testing.T) {
 	require.False(t, r.read(newGet("a")).Found)
 	require.Equal(t, wire.StatusOutOfBounds, r.write(oversized).Status)
 }
+
+func TestTruncatedFetchesMakeProgressWithAnEmptyCache(t *testing.T) {
+	source := newTestReplica(t, 1)
+	target := newTestReplica(t, 2)
+	keys := []string{"a", "b", "c"}
+	for _, key := range keys {
+		source.write(newPut(key, strings.Repeat("v", 100)))
+	}
+	handoff := prepareHandoff(source, target, keyspace.Span{}, 2)
+	handoff.transferOwnership()
+	for range keys {
+		handoff.fetch(50, newMultiGet(keys...))
+		target.writeCheckpoint()
+		target.crash(0)
+	}
+	require.Empty(t, target.readAt(0, newMultiGet(keys...)).Unserved)
+}
