@@ -252,6 +252,10 @@ func (c *call) reportNotApplied(err error) {
 
 // reportResult reports the result that has decided c. otherResults are the results of steps that it lacks.
 func (c *call) reportResult(result *wire.Result, otherResults []byte) {
+	if result.Status == wire.StatusValueTooLarge && result.Found {
+		c.reportNotApplied(errRewriteTooLarge)
+		return
+	}
 	if err := c.decodeOutcome(result, otherResults); err != nil {
 		cause := fmt.Errorf("result of a transaction with status %s: %w", result.Status, err)
 		c.reportError(&dispatch.Error{Cause: cause, Unknown: !c.isReadOnly})

@@ -18,6 +18,7 @@ package coordinator
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -33,6 +34,9 @@ const defaultMaxPendingBytes = 256 << 20
 
 // ErrConflict accompanies dispatch.ErrTimeout if the last attempt of a transaction was aborted.
 var ErrConflict = errors.New("the transaction was aborted by a lock conflict or a slow group")
+
+var errRewriteTooLarge = fmt.Errorf("%w: the transaction changes the expiry of over %d MiB of stored values",
+	wire.ErrInvalidOperation, wire.MaxRewrittenSize>>20)
 
 // Refusals are frequent and all alike, so they are not allocated.
 var (

@@ -355,3 +355,19 @@ func TestPreparesWaitForTheRoomOfEarlierOnes(t *testing.T) {
 	s.accept("finish b", "finish c", "finish d")
 	s.accept("forget a")
 }
+
+func TestTooLargeRewriteIsInvalid(t *testing.T) {
+	s := newScript(t)
+	require.NoError(t, s.submit(newTransaction(wire.OpExpire, "a")))
+	s.expect("commit a: a")[0].callback(0, &wire.Result{Status: wire.StatusValueTooLarge, Found: true}, nil)
+	s.requireErrors(dispatch.ErrNotApplied, wire.ErrInvalidOperation)
+
+	s = newScript(t)
+	s.start(newTransaction(wire.OpExpire, "a b"))
+	prepared := wire.Result{Status: wire.StatusOK, Revision: wire.MaxRewrittenSize + 1}
+	prepared.Value = (&wire.TransactionResult{}).Append(nil)
+	s.expect("prepare b: b")[0].callback(0, &prepared, nil)
+	s.expect("commit a: a")[0].answer(wire.StatusAborted)
+	s.accept("discard b")
+	s.requireErrors(dispatch.ErrNotApplied, wire.ErrInvalidOperation)
+}

@@ -21,6 +21,8 @@ type poll struct {
 	valueSize     atomic.Int64
 	hasFailedVote atomic.Bool
 	handleVotes   func()
+	// rewrittenSize is the size of the stored values that the prepares have copied into their intents.
+	rewrittenSize atomic.Uint64
 }
 
 // vote is the outcome of one part.
@@ -99,6 +101,7 @@ func (p *poll) handleVote(index uint64, result *wire.Result, err error) {
 		p.valueSize.Add(max(int64(uint32(size)), limit+1))
 		return
 	case result.Status == wire.StatusOK:
+		p.rewrittenSize.Add(result.Revision)
 		var size int64
 		size, received.err = measureValues(result.Value, len(p.call.results))
 		if p.valueSize.Add(size) > limit {
@@ -211,5 +214,6 @@ func (p *poll) reset() {
 	p.call.coordinator.pendingBytes.Add(-int64(size))
 	p.votes = nil
 	p.valueSize.Store(0)
+	p.rewrittenSize.Store(0)
 	p.hasFailedVote.Store(false)
 }

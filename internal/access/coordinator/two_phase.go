@@ -35,6 +35,8 @@ type twoPhaseCommit struct {
 	prepares poll
 	// preparedResults has the results of the prepared steps, once all votes are for the commit.
 	preparedResults []byte
+	// isRewriteTooLarge is set if the intents may exceed a group's table, so that another attempt would fail too.
+	isRewriteTooLarge bool
 }
 
 func startTwoPhaseCommit(c *call, steps []step) {
@@ -75,6 +77,7 @@ func (t *twoPhaseCommit) prepareParticipants() {
 
 func (t *twoPhaseCommit) handleVotes() {
 	found, hasObjection := t.prepares.findObjection()
+	t.isRewriteTooLarge = t.prepares.rewrittenSize.Load() > wire.MaxRewrittenSize
 	if !hasObjection {
 		t.commit()
 		return
@@ -88,6 +91,8 @@ func (t *twoPhaseCommit) handleVotes() {
 	switch {
 	case found.retryStatus != 0:
 		t.retry(found.retryStatus)
+	case found.err != nil && t.isRewriteTooLarge:
+		t.reportNotApplied(errRewriteTooLarge)
 	default:
 		t.reportFailure(found)
 	}
@@ -173,7 +178,7 @@ func (t *twoPhaseCommit) handleCommitResult(_ uint64, result *wire.Result, err e
 		t.prepareParticipants()
 	case result.Status == wire.StatusOK:
 		t.handleCommitted(result)
-	case result.Status == wire.StatusValueTooLarge && !t.isIdempotent():
+	case result.Status == wire.StatusValueTooLarge && !result.Found && !t.isIdempotent():
 		size, _ := binary.Uvarint(result.Value)
 		excess := objection{excessSize: int64(uint32(size)) + t.prepares.valueSize.Load()}
 		t.endAttempt(0)
@@ -226,7 +231,10 @@ func (t *twoPhaseCommit) abandonAttempt() {
 func (t *twoPhaseCommit) retry(status wire.Status) {
 	t.reservation.Release() // Its writers must not wait for the backoff.
 	c := t.coordinator
-	if status == wire.StatusAborted {
+	if status == wire.StatusAborted && t.isRewriteTooLarge {
+		t.reportNotApplied(errRewriteTooLarge)
+		return
+	} else if status == wire.StatusAborted {
 		t.id.Birth = 0 // The groups may have refused it. Otherwise it keeps the transaction's priority.
 	}
 	timeLeft := t.deadline - c.config.Platform.Monotonic()

@@ -162,7 +162,7 @@ func (m *multiState) queueChecks(b *batch) {
 
 func (m *multiState) runOnView(c *scope) {
 	for _, watched := range m.watched {
-		if c.getView().GetRecord(watched.key).Revision != watched.revision {
+		if !c.getView().HasRevision(watched.key, watched.revision) {
 			c.reply().WriteNullArray()
 			return
 		}
@@ -188,6 +188,7 @@ func runWatch(c *connection, arguments [][]byte) {
 		return
 	}
 	var failure error
+	firstIndex := len(m.watched)
 	for _, key := range arguments[1:] {
 		if slices.ContainsFunc(m.watched, func(watched watchedKey) bool { return bytes.Equal(watched.key, key) }) {
 			continue
@@ -211,6 +212,9 @@ func runWatch(c *connection, arguments [][]byte) {
 		})
 	}
 	c.finishBatches()
+	if failure == nil {
+		failure = c.watchAbsentKeys(m.watched[firstIndex:])
+	}
 	if failure != nil {
 		m.hasFailedWatch = true
 		c.replyError(c.server.metrics.recordFailure(failure))

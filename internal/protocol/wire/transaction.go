@@ -17,6 +17,9 @@ const (
 	MaxTransactionSize = 4 << 20
 	// MaxEncodedTransactionSize bounds an encoded [Transaction]. The margin covers the other fields of the steps.
 	MaxEncodedTransactionSize = MaxTransactionSize + 256<<10
+	// MaxRewrittenSize bounds the stored values that one transaction writes again, as a change of their expiry does.
+	// It is part of the log format.
+	MaxRewrittenSize = 2 * MaxTransactionSize
 )
 
 // TransactionID identifies one attempt of a two-phase commit. The zero value means that there is only one phase.
@@ -257,7 +260,8 @@ func (t *Transaction) HasWriteStep() bool {
 //   - StatusNotOwned: Steps has a result with that status for each step that the group cannot run.
 //
 // With StatusValueTooLarge nothing has changed: the results exceed MaxTransactionSize or the operation's Limit, and
-// Value is a size that they reach, as an unsigned varint. Other statuses have no Value.
+// Value is a size that they reach, as an unsigned varint. If Found is set, the steps exceed MaxRewrittenSize instead.
+// Other statuses have no Value. The Revision of a successful OpPrepare is the size of the values that it rewrites.
 type TransactionResult struct {
 	// IsRepeat is set if this is the result of an earlier OpCommit with the same idempotency key.
 	IsRepeat bool

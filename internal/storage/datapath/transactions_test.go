@@ -1,6 +1,7 @@
 package datapath
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -203,4 +205,14 @@ func TestFullDiskAdmitsTheLocksOfReads(t *testing.T) {
 	l.status.LogError = wire.ErrMalformed
 	require.Equal(t, wire.StatusOK, c.run(newPrepare(1, newGet(lockedKey))).Status)
 	require.Equal(t, wire.StatusOK, c.run(newTransactional(wire.OpCommit, "a", newHeader(1), newGet("a"))).Status)
+}
+
+func TestLockOfAReaderDelaysNoWrite(t *testing.T) {
+	l := newOwner(t)
+	l.connect("reader", transport.RoleRead).run(newPrepare(1, newGet(lockedKey)))
+	var violation error
+	if l.connect("writer", transport.RoleWrite).run(newPut(lockedKey, "1")).Status == 0 {
+		violation = errors.New("the put waits")
+	}
+	knownbug.ExpectFailure(t, "read-role-locks-delay-writes", "waits", violation)
 }

@@ -44,7 +44,7 @@ func newHarness(t *testing.T) *harness {
 		Submit: func(operation *wire.Operation, _ time.Duration, done func(*wire.Result, error)) {
 			require.NoError(t, operation.Validate())
 			description := fmt.Sprintf("%s %s %d", operation.Opcode, operation.Key, operation.GetTransaction().CommitTime)
-			require.NotContains(t, h.pending, description)
+			require.Nil(t, h.pending[description], description)
 			h.pending[description] = done
 		},
 	})
@@ -95,4 +95,16 @@ func TestCommitRecordIsForgottenOnlyAfterEveryFinish(t *testing.T) {
 	require.Len(t, h.pending, 1)
 	h.answer("finish b 7", success, nil)
 	h.answer("forget anchor 0", success, nil)
+}
+
+func TestIntentsOfAnUnavailableGroupDelayNoOther(t *testing.T) {
+	h := newHarness(t)
+	for index := range 3 * maxStartCount {
+		key := fmt.Append(nil, "unavailable", index)
+		h.table.AddIntent(transactions.Intent{ID: testID, Key: key, Anchor: key})
+	}
+	h.world.RunFor(time.Second)
+	h.table.AddIntent(transactions.Intent{ID: testID, Key: []byte("key"), Anchor: []byte("anchor")})
+	h.world.RunFor(timing.ResolveDelay + 2*pollInterval)
+	require.NotNil(t, h.pending["resolve anchor 0"])
 }

@@ -151,12 +151,6 @@ func (e *engine) canFillCache() bool {
 	return e.cache.ActiveSize() < e.layerLimit
 }
 
-// isCached reports whether the cache has a record of key, even an expired one. The caller holds the mutex.
-func (e *engine) isCached(key cache.Key) bool {
-	var record cache.Record
-	return e.cache.Get(key, &record) != cache.Miss && record.Present
-}
-
 // prefetchKeys yields keys, each after the prefetch of its [prefetchBuffer]. The caller holds the mutex.
 func (e *engine) prefetchKeys(keys []cache.Key) iter.Seq[cache.Key] {
 	return func(yield func(cache.Key) bool) {

@@ -292,7 +292,7 @@ func (t *transactionApplier) isTransactionOutcome(encoded []byte, limit uint32) 
 	var result wire.Result
 	_, err := result.Decode(encoded)
 	if result.Status == wire.StatusValueTooLarge {
-		return t.store.state.transactions.HasVersion3 && (limit == 0 || limit >= wire.MaxValueSize)
+		return t.store.state.transactions.HasVersion3 && !result.Found && (limit == 0 || limit >= wire.MaxValueSize)
 	}
 	return err == nil && (result.Status == wire.StatusOK || result.Status.IsStepFailure())
 }

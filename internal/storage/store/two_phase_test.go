@@ -13,6 +13,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/transactions"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 const anchorKey = "anchor"
@@ -305,7 +306,11 @@ func TestSpanWithTheIntentsOfTwoFullTablesWaitsToMove(t *testing.T) {
 	}
 	moveSpan(target, source, newSpan("m", ""), 3)
 	handoff := prepareHandoff(source, target, keyspace.Span{}, 4)
-	require.Nil(t, handoff.release())
+	var violation error
+	if handoff.release() == nil {
+		violation = errTooManyIntents
+	}
+	knownbug.ExpectFailure(t, "stress-route-with-intents-cannot-move", "too many unfinished transactions", violation)
 	for index := range intentCount {
 		source.requireStatus(wire.StatusOK, newFinish(newID(1), "a"+strconv.Itoa(index), 0))
 	}

@@ -9,9 +9,6 @@ import (
 )
 
 const (
-	// maxCopiedBytes bounds the stored values that one transaction writes again, as a change of their expiry does.
-	// It is part of the log format.
-	maxCopiedBytes = 2 * wire.MaxTransactionSize
 	// maxResultHeaderSize is what the stored results of a commit may have beyond one value of the maximum size.
 	maxResultHeaderSize = 40
 	// maxRetainedBytes bounds the buffers that a large transaction leaves behind.
@@ -192,7 +189,7 @@ func (r *Runner) isTooLarge() bool {
 		maxRecordSize += maxResultHeaderSize
 	}
 	exceedsRecord := len(r.operation.IdempotencyKey) > 0 && len(r.results) > maxRecordSize
-	return r.valueBytes > r.getValueLimit() || exceedsRecord || len(r.copies) > maxCopiedBytes
+	return r.valueBytes > r.getValueLimit() || exceedsRecord || len(r.copies) > wire.MaxRewrittenSize
 }
 
 // RefuseStep makes the result a list of the steps that the group cannot run, and adds step to it.
@@ -210,9 +207,11 @@ func (r *Runner) GetResult() wire.Result {
 	if r.status == wire.StatusValueTooLarge || r.status != wire.StatusNotOwned && r.isTooLarge() {
 		result.Status = wire.StatusValueTooLarge
 		result.Value = binary.AppendUvarint(nil, uint64(max(r.valueBytes, len(r.results), len(r.copies))))
+		result.Found = r.HasVersion3 && len(r.copies) > wire.MaxRewrittenSize
 	}
 	if r.HasVersion3 && r.operation.Opcode == wire.OpPrepare && result.Status == wire.StatusOK {
 		result.ExpiresAt = r.TimeBounds.End
+		result.Revision = uint64(len(r.copies))
 	}
 	return result
 }
