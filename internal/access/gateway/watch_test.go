@@ -2,6 +2,9 @@ package gateway
 
 import (
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
@@ -11,6 +14,11 @@ func TestWatchNoticesAnAbsentKeyThatIsCreatedAndRemoved(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{Groups: 1, NoAutoSplit: true, GatewayTimeout: testTimeout})
 	watcher := dial(t, cluster.RedisAddress)
 	writer := dial(t, cluster.RedisAddress)
+	// A group gives absent keys a revision once its log has cluster version 3.
+	require.Eventually(t, func() bool {
+		watcher.requireReplies("WATCH probe", `\+OK`, "SET probe 1", `\+OK`, "DEL probe", ":1", "MULTI", `\+OK`)
+		return watcher.runCommand("EXEC") == "*-1"
+	}, testTimeout, 50*time.Millisecond)
 	for _, command := range []string{"SET result 1", "APPEND result 1"} {
 		for _, test := range []struct {
 			writes   []string
