@@ -65,3 +65,13 @@ func TestTimeOfTheStoreDecidesExpiries(t *testing.T) {
 	require.False(t, isPastPresent)
 	require.True(t, isFuturePresent)
 }
+
+func TestIncrementKeepsAPendingTimeToLive(t *testing.T) {
+	f := newFixture(t, &memoryStore{})
+	require.NoError(t, <-f.submitJob(func(view *View) {
+		view.GetRecord([]byte("k"))
+		view.Apply(newExpiringPut("k", 800, 0))
+		view.Apply(&wire.Operation{Opcode: wire.OpIncrement, Key: []byte("k")})
+	}))
+	require.EqualValues(t, startTime+800, f.store.getRecord("k").ExpiresAt)
+}

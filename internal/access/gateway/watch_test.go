@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -17,7 +18,7 @@ func TestWatchNoticesAnAbsentKeyThatIsCreatedAndRemoved(t *testing.T) {
 	// A group gives absent keys a revision once its log has cluster version 3.
 	require.Eventually(t, func() bool {
 		watcher.requireReplies("WATCH probe", `\+OK`, "SET probe 1", `\+OK`, "DEL probe", ":1", "MULTI", `\+OK`)
-		return watcher.runCommand("EXEC") == "*-1"
+		return strings.HasPrefix(watcher.runCommand("EXEC"), "*-1")
 	}, testTimeout, 50*time.Millisecond)
 	for _, command := range []string{"SET result 1", "APPEND result 1"} {
 		for _, test := range []struct {

@@ -50,7 +50,7 @@ func (r *reader) runMultiGet(operations []byte) (remaining []byte, err error) {
 			m.runner.RefuseStep(&m.step)
 		}
 		result := m.runner.GetResult()
-		result.Found = true // See [wire.TransactionResult.Time].
+		result.Found = result.Status == wire.StatusOK // See [wire.TransactionResult.Time].
 		r.outcome.Results = result.Append(r.outcome.Results)
 	}
 	return operations[size:], nil
