@@ -26,7 +26,7 @@ func TestWatchNoticesAnAbsentKeyThatIsCreatedAndRemoved(t *testing.T) {
 			expected string
 		}{
 			{[]string{"SET lock 1", `\+OK`, "DEL lock", ":1"}, `\*-1`},
-			{[]string{"EVAL redis.call('SET','lock',1)return(redis.call('DEL','lock')) 0", ":1"}, `\*-1`},
+			{[]string{"EVAL redis.call([[SET]],[[lock]],1)return(redis.call([[DEL]],[[lock]])) 0", ":1"}, `\*-1`},
 			{[]string{"DEL lock", ":0", "SET other 1", `\+OK`, "DEL other", ":1"}, `\*1 .*`},
 		} {
 			watcher.requireReplies("WATCH lock", `\+OK`)
