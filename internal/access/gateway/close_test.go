@@ -179,3 +179,12 @@ func TestBlockedPipelineWithAWriteIsNotClosed(t *testing.T) {
 		require.Eventually(t, isReleased, testTimeout, time.Millisecond)
 	})
 }
+
+// The blocked write leaves a buffer for input, which no later read consumes because it is empty.
+func TestUnusedReadAheadBufferIsReleased(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{})
+	c := &connection{server: server, input: input{overflow: make([]byte, 0, largeValueSize)}}
+	c.releaseBuffers()
+	require.Equal(t, initialInputSize, c.input.getRetainedBytes())
+	require.Zero(t, server.budget.Used())
+}

@@ -196,6 +196,9 @@ func (c *connection) releaseBuffers() {
 	if c.output.array.remainingCount == 0 {
 		c.output.Buffer = nil
 	}
+	if len(c.input.overflow) == 0 {
+		c.input.overflow = nil
+	}
 	if c.parser.IsBetweenCommands() {
 		c.parser = resp.Parser{}
 	}
