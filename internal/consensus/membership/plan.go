@@ -21,7 +21,7 @@ type Situation struct {
 	Desired []*pb.Member
 	// ReadyIDs holds the leader and the members that are healthy and have caught up.
 	ReadyIDs []uint64
-	// HeardIDs holds the members from which some voter has recently had a frame, and SilentIDs those
+	// HeardIDs holds the members from which some voter has recently had an answer, and SilentIDs those
 	// from which none has for that long. A member that is in neither keeps its role.
 	HeardIDs, SilentIDs []uint64
 	// HasDeclaration is true while the leader's quorum consists of the survivors of a declared loss.

@@ -16,6 +16,12 @@ func (s *State) DeclareLost(id uint64) {
 	}
 }
 
+// CanDeclareLost reports whether ids and the members that are already declared lost are a minority of m.
+func (s *State) CanDeclareLost(m *pb.Membership, ids []uint64) bool {
+	isLost := func(id uint64) bool { return s.IsLost(id) || slices.Contains(ids, id) }
+	return !membership.IsMajority(membership.ListFullMembers(m), isLost) && !membership.IsAnyMajority(m, isLost)
+}
+
 // IsLost reports whether a declaration names the member id.
 func (s *State) IsLost(id uint64) bool { return slices.Contains(s.lostIDs, id) }
 

@@ -110,6 +110,14 @@ func (s *State) ListUnanswered(newest *pb.Membership) []uint64 {
 	})
 }
 
+// ListAhead returns the members whose reply keeps a suspect from voting for log.
+func (s *State) ListAhead(newest *pb.Membership, log statemachine.EntryID) []uint64 {
+	return slices.DeleteFunc(s.listWitnesses(newest), func(id uint64) bool {
+		replies, _ := s.getReplies(id)
+		return !log.IsBefore(replies.floor.Log)
+	})
+}
+
 // CanJoin reports whether the replies include the term of every past majority: because all voters have
 // replied, or because those that have not, or are suspect themselves, are no majority.
 func (s *State) CanJoin(newest *pb.Membership) bool {

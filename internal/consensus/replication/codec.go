@@ -72,7 +72,7 @@ type senderState struct {
 	// sendTime is the sender's monotonic time, and echoTime the last one that it has had from the receiver.
 	// The encoding truncates these and quorumRoundTrip to milliseconds.
 	sendTime, echoTime, quorumRoundTrip time.Duration
-	// heardIDs holds the other members of a group of three from which the sender has had a frame within
+	// heardIDs holds the other members of a group of three from which the sender has had an answer within
 	// demotionTicks, and zeros.
 	heardIDs [membership.DemotingVoterCount - 1]uint64
 }

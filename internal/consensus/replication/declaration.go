@@ -3,6 +3,7 @@ package replication
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 )
@@ -12,7 +13,8 @@ import (
 // surviving member must be told, and again after a restart. Repeat the call until done reports that the
 // group has a leader and no longer depends on the declaration.
 //
-// It fails if one of those members answers. done is not called if the replica stops first.
+// It fails, without an effect, if one of those members answers or they are no minority.
+// done is not called if the replica stops first.
 func (r *Replica) DeclareLost(names []string, done func(isSettled bool, err error)) {
 	r.submit(func() {
 		isSettled, err := r.recoverer.declareLost(names)
@@ -21,12 +23,15 @@ func (r *Replica) DeclareLost(names []string, done func(isSettled bool, err erro
 }
 
 func (r *recoverer) declareLost(names []string) (isSettled bool, err error) {
+	if r.isRemoved(r.id) {
+		return true, nil
+	}
 	var lostIDs []uint64
 	for _, member := range r.newestMembership.Members {
 		if !slices.Contains(names, member.Name) || member.Learner {
 			continue
 		}
-		if member.ReplicaId == r.id || r.peers.isReachable(member.ReplicaId) {
+		if r.isRunning(member.ReplicaId) {
 			return false, fmt.Errorf("%s is running", member.Name)
 		}
 		lostIDs = append(lostIDs, member.ReplicaId)
@@ -39,11 +44,17 @@ func (r *recoverer) declareLost(names []string) (isSettled bool, err error) {
 		// Until the lost voter is demoted, a restart would need the declaration again.
 		awaitsDemotion := len(lostIDs) > 0 &&
 			len(membership.ListVoters(r.newestMembership)) == membership.DemotingVoterCount
-		return !r.recovery.HasDeclaration() && !r.recovery.IsSuspect() && !awaitsDemotion, nil
+		isFullMember := slices.Contains(membership.ListFullMembers(r.newestMembership), r.id)
+		awaitsRecovery := isFullMember && r.recovery.IsSuspect()
+		return !r.recovery.HasDeclaration() && !awaitsRecovery && !awaitsDemotion, nil
 	}
 	lostIDs = slices.DeleteFunc(lostIDs, r.recovery.IsLost)
 	if len(lostIDs) == 0 {
 		return false, nil
+	}
+	if !r.recovery.CanDeclareLost(r.newestMembership, lostIDs) {
+		return false, fmt.Errorf("the lost replicas of group %d would not be a minority with %s; \"%s\" says what remains",
+			r.config.Group, strings.Join(r.listMemberNames(lostIDs), " and "), r.formatForceCommand())
 	}
 	r.logger.Warn("an operator has declared replicas lost", "replicas", lostIDs)
 	for _, id := range lostIDs {
@@ -56,6 +67,11 @@ func (r *recoverer) declareLost(names []string) (isSettled bool, err error) {
 		r.campaigner.campaign()
 	}
 	return false, nil
+}
+
+func (r *recoverer) isRunning(id uint64) bool {
+	isLeading := id == r.raft.LeaderID && r.peers.isReachable(id)
+	return id == r.id || isLeading || r.peers.hasAnsweredWithin(id, reachableTicks)
 }
 
 func (r *recoverer) tryEndDeclaration() {

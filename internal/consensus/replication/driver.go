@@ -242,11 +242,6 @@ func (r *Replica) handleRoleChange() {
 	r.proposals.lastLeaderTick = r.tickCount
 	r.leader.handleNewLeader()
 	r.reconfigurer.handleNewLeader()
-	if !r.isLeader() {
-		for _, peer := range r.peers.all {
-			r.sender.close(peer)
-		}
-	}
 }
 
 func (r *Replica) sendMessage(message *raftpb.Message) {

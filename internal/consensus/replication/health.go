@@ -10,6 +10,9 @@ const (
 	applyStallTicks = 50
 )
 
+// probeTicks is the interval of the probes of the apply executor.
+const probeTicks = 5
+
 // A replica that has handed over because of its network avoids leading for minAvoidanceTicks, and for twice
 // as long after each repeat. It cannot tell from a follower's position whether the cause is gone.
 const (
@@ -49,11 +52,21 @@ type health struct {
 	avoidanceEndTick, avoidanceTicks int64
 	// isDisqualified is true once the state machine is known to be wrong.
 	isDisqualified bool
+	probe          latencyMeter
+}
+
+// probeApplyExecutor shows an executor that one of the caller's own tasks blocks while no entry waits for it.
+func (h *health) probeApplyExecutor() {
+	if !h.probe.isBusy && h.tickCount%probeTicks == 0 {
+		h.probe.start(h.now(), h.tickCount)
+		h.offload(h.config.ApplyExecutor, func() error { return nil }, func(error) { h.probe.finish(h.now()) })
+	}
 }
 
 // tick updates the impairment. A wrong wall clock is one because it fails the certificate check of new
 // connections, while the established ones keep the leader's quorum.
 func (h *health) tick() {
+	h.probeApplyExecutor()
 	h.reach.tick()
 	if h.tickCount >= h.avoidanceEndTick && h.reach.isPoorlyConnected() {
 		h.avoidanceTicks = min(max(2*h.avoidanceTicks, minAvoidanceTicks), maxAvoidanceTicks)
@@ -83,7 +96,8 @@ func (h *health) isLogStalled() bool {
 
 // isStalled reports whether this replica cannot lead.
 func (h *health) isStalled() bool {
-	return h.isDisqualified || h.isLogStalled() || h.applier.isBusyFor(applyStallTicks, h.tickCount)
+	return h.isDisqualified || h.isLogStalled() || h.applier.isBusyFor(applyStallTicks, h.tickCount) ||
+		h.probe.isBusyFor(applyStallTicks, h.tickCount)
 }
 
 // describeSender fills the parts of a frame's header that tell a peer about this replica.

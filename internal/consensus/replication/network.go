@@ -181,6 +181,7 @@ func (n *network) recordFrame(conn transport.Conn, peer *peer, f *frame) {
 		link := &peer.links[lane]
 		link.nextDialTime = 0
 		if link.dialed == conn {
+			peer.answerEndTick = n.tickCount + 1
 			link.wasAnswered = true
 			link.waitingSinceTick = 0
 		}

@@ -120,7 +120,7 @@ func newReplica(c *core, state wal.State, nonce uint64) *Replica {
 	}
 	r.recoverer = &recoverer{
 		core: c, peers: r.peers, network: r.network, health: r.health, writer: r.writer, reconfigurer: r.reconfigurer,
-		campaigner: r.campaigner, leader: r.leader, nonce: nonce,
+		campaigner: r.campaigner, leader: r.leader, receiver: r.receiver, nonce: nonce,
 	}
 	r.reporter = &statusReporter{
 		core: c, peers: r.peers, clock: r.clock, applier: r.applier, writer: r.writer, health: r.health,

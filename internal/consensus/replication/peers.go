@@ -16,7 +16,7 @@ const (
 	maxPeerCount = 4 * membership.MaxMemberCount
 	// reachableTicks is the time without a message after which a peer counts as unreachable.
 	reachableTicks = 8
-	// demotionTicks is the time without a message to any other voter after which a voter is demoted.
+	// demotionTicks is the time without an answer to any other voter after which a voter is demoted.
 	demotionTicks = 50
 )
 
@@ -38,6 +38,8 @@ type peer struct {
 	links         [laneCount]link
 	wasHeard      bool
 	lastHeardTick int64
+	// answerEndTick is the tick after the last frame on a connection that this replica dialed, or 0.
+	answerEndTick int64
 	// flags, appliedIndex and state are from the peer's last frame that had them.
 	flags        uint8
 	appliedIndex uint64
@@ -72,6 +74,9 @@ type peer struct {
 	// recoverer writes these. lastReply is the peer's last reply that admitted this start.
 	lastReply  *pb.PeerReport
 	hasRefused bool
+	// lastQuery is the peer's last query, which arrived at lastQueryTick.
+	lastQuery     *pb.PeerReport
+	lastQueryTick int64
 }
 
 func (p *peer) getAddress() string {
@@ -150,6 +155,12 @@ func (s *peerSet) wasHeardWithin(id uint64, tickCount int64) bool {
 
 func (s *peerSet) isReachable(id uint64) bool { return s.wasHeardWithin(id, reachableTicks) }
 
+// hasAnsweredWithin is false for a peer that sends frames but accepts no connection.
+func (s *peerSet) hasAnsweredWithin(id uint64, tickCount int64) bool {
+	peer := s.find(id)
+	return peer != nil && peer.answerEndTick != 0 && s.tickCount-peer.answerEndTick < tickCount
+}
+
 // isConnected reports whether a request to the peer would probably be answered.
 func (s *peerSet) isConnected(id uint64) bool {
 	return s.isReachable(id) && s.find(id).links[laneControl].wasAnswered
@@ -164,7 +175,7 @@ func (s *peerSet) isHealthy(id uint64) bool {
 func (s *peerSet) listHeardIDs() (ids [membership.DemotingVoterCount - 1]uint64) {
 	count := 0
 	for _, member := range s.newestMembership.Members {
-		if count < len(ids) && !member.Learner && s.wasHeardWithin(member.ReplicaId, demotionTicks) {
+		if count < len(ids) && !member.Learner && s.hasAnsweredWithin(member.ReplicaId, demotionTicks) {
 			ids[count] = member.ReplicaId
 			count++
 		}

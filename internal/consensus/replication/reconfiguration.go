@@ -71,13 +71,21 @@ func (r *reconfigurer) describeSituation() membership.Situation {
 	return situation
 }
 
-// isHeard reports whether this leader or a voter has had a frame from id within demotionTicks. A member
+// isHeard reports whether this leader or a voter has had an answer from id within demotionTicks. A member
 // that only the other voter hears keeps its vote: those two would serve if this leader failed.
 func (r *reconfigurer) isHeard(id uint64) bool {
 	isListedBy := func(voter uint64) bool {
 		return r.peers.isReachable(voter) && slices.Contains(r.peers.find(voter).state.heardIDs[:], id)
 	}
-	return r.peers.wasHeardWithin(id, demotionTicks) || slices.ContainsFunc(r.membership.Voters, isListedBy)
+	return r.hasRecentAnswer(id) || slices.ContainsFunc(r.membership.Voters, isListedBy)
+}
+
+// hasRecentAnswer lets any frame count for a voter while the leader is new, because followers request nothing.
+func (r *reconfigurer) hasRecentAnswer(id uint64) bool {
+	if r.tickCount-r.leaderChangeTick <= demotionTicks && membership.IsVoter(r.logged, id) {
+		return r.peers.wasHeardWithin(id, demotionTicks)
+	}
+	return r.peers.hasAnsweredWithin(id, demotionTicks)
 }
 
 func mustDecodeMembership(entry *raftpb.Entry) *pb.Membership {

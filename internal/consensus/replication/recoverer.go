@@ -8,8 +8,9 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
-// leaderlessQueryTicks is how often a replica without a leader asks for the newest membership.
-const leaderlessQueryTicks = 5
+// periodicQueryTicks is how often a replica without a leader asks for the newest membership, and one that is
+// being rebuilt reports its position.
+const periodicQueryTicks = 5
 
 // recoverer exchanges the queries and replies of package recovery, and starts Raft.
 type recoverer struct {
@@ -17,6 +18,7 @@ type recoverer struct {
 	peers        *peerSet
 	network      *network
 	health       *health
+	receiver     *snapshotReceiver
 	writer       *logWriter
 	reconfigurer *reconfigurer
 	campaigner   *campaigner
@@ -35,6 +37,7 @@ func (r *recoverer) newReport(nonce uint64) *pb.PeerReport {
 		Nonce: nonce, Address: r.config.Address, Term: r.raft.Term, LastIndex: r.raft.Last.Index,
 		LastTerm: r.raft.Last.Term, DirectoryId: r.config.Holders.DirectoryID,
 		Incomplete: r.recovery.IsIncomplete(), Joined: r.raft.IsStarted(), Leader: r.isLeader(),
+		RebuildIndex: r.receiver.getRebuildIndex(), ReceivesSnapshot: r.receiver.isReceiving(),
 	}
 }
 
@@ -55,11 +58,24 @@ func (r *recoverer) sendReply(conn transport.Conn, to, nonce uint64, admission p
 }
 
 func (r *recoverer) tick() {
-	seeksMembership := r.raft.LeaderID == 0 && r.tickCount%leaderlessQueryTicks == 0
-	if r.recovery.IsSuspect() || seeksMembership || r.health.reach.isProbing() {
+	isDue := r.tickCount%periodicQueryTicks == 0
+	queriesPeriodically := r.raft.LeaderID == 0 || r.receiver.getRebuildIndex() != 0
+	if r.recovery.IsSuspect() || (isDue && queriesPeriodically) || r.health.reach.isProbing() {
 		r.advance()
+	} else if isDue {
+		r.queryCallers()
 	}
 	r.tryEndDeclaration()
+}
+
+// queryCallers finds out whether the peers that query this replica also answer it.
+func (r *recoverer) queryCallers() {
+	for _, peer := range r.peers.all {
+		isCalling := peer.lastQuery != nil && r.tickCount-peer.lastQueryTick <= periodicQueryTicks
+		if isCalling && !r.peers.hasAnsweredWithin(peer.id, demotionTicks/2) {
+			r.sendQuery(peer)
+		}
+	}
 }
 
 // advance joins if possible, and queries every peer.
@@ -74,6 +90,8 @@ func (r *recoverer) advance() {
 }
 
 func (r *recoverer) handleQuery(peer *peer, query *pb.PeerReport) {
+	peer.lastQuery = query
+	peer.lastQueryTick = r.tickCount
 	if query.Address != "" && query.Address != peer.getAddress() {
 		peer.preferAddress(addressAnnounced, query.Address)
 	}

@@ -18,6 +18,8 @@ const (
 	// retentionTicks is the time without a message after which a follower counts as absent.
 	retentionTicks       = 300
 	diskMeasurementTicks = 10
+	// rebuildReportTicks is how long the position that a rebuilt replica has reported stays valid.
+	rebuildReportTicks = 4 * periodicQueryTicks
 )
 
 // diskState is the latest measurement of the disk.
@@ -81,6 +83,11 @@ func (l *logRetention) tick(isRenewing bool) {
 	for _, peer := range l.peers.all {
 		if member, isFollower := progress[peer.id]; isFollower {
 			target = min(target, l.selectRetainedIndex(peer, member.Match))
+		}
+		// Any replica may lead by the time that a rebuild needs these entries.
+		index := peer.lastQuery.GetRebuildIndex()
+		if index != 0 && l.tickCount-peer.lastQueryTick <= rebuildReportTicks && l.canRetain(index, true, true) {
+			target = min(target, index)
 		}
 	}
 	count := sort.Search(len(storage.endBytes), func(offset int) bool {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -32,6 +33,26 @@ type snapshotReceiver struct {
 	*core
 	network  *network
 	incoming *incomingSnapshot
+	// lacksLog is true from the installation of a snapshot until the log has reached a leader's commit index.
+	lacksLog bool
+}
+
+// isReceiving reports whether a snapshot is making progress.
+func (r *snapshotReceiver) isReceiving() bool {
+	s := r.incoming
+	return s != nil && (s.receivedLast || r.tickCount-s.lastProgressTick <= responseTimeoutTicks[laneAppend])
+}
+
+// getRebuildIndex returns the index after which the other replicas should keep their logs, or 0.
+func (r *snapshotReceiver) getRebuildIndex() uint64 {
+	switch {
+	case r.incoming != nil:
+		return r.incoming.position.Index
+	case r.lacksLog:
+		return r.storage.LastIndex()
+	default:
+		return 0
+	}
 }
 
 func (r *snapshotReceiver) handleChunk(conn transport.Conn, senderID uint64, chunk *pb.SnapshotChunk) {
@@ -55,7 +76,8 @@ func (r *snapshotReceiver) start(conn transport.Conn, senderID uint64, position 
 	isFromLeader := err == nil && decoded.Group == r.config.Group && senderID == r.raft.LeaderID
 	isValid := position.Index <= maxCounter && position.Term > 0 && position.Term <= r.raft.Term
 	isInstalling := r.incoming != nil && r.incoming.isInstalling
-	if !isFromLeader || !isValid || isInstalling {
+	hasOtherSender := r.isReceiving() && r.incoming.senderID != senderID
+	if !isFromLeader || !isValid || isInstalling || hasOtherSender {
 		conn.Close()
 		return
 	}
@@ -86,16 +108,35 @@ func (r *snapshotReceiver) stage(s *incomingSnapshot, isLast bool, work func() e
 			r.abort()
 			return
 		}
-		if isLast && r.raft.LeaderID == s.senderID {
-			r.raft.OfferSnapshot(s.position.ID(), s.membership)
-			r.processReady()
+		if isLast {
+			r.offerSnapshot(s)
+		} else {
+			r.acknowledgeChunk(s)
 		}
-		if isLast && !s.isInstalling {
-			r.abort()
-			return
-		}
-		r.network.sendFrame(s.conn, s.senderID, frame{frameType: frameSnapshotAcknowledgement})
 	})
+}
+
+func (r *snapshotReceiver) acknowledgeChunk(s *incomingSnapshot) {
+	r.network.sendFrame(s.conn, s.senderID, frame{frameType: frameSnapshotAcknowledgement})
+}
+
+// offerSnapshot hands a staged snapshot to Raft, as soon as this replica follows any leader.
+func (r *snapshotReceiver) offerSnapshot(s *incomingSnapshot) {
+	switch {
+	case r.incoming != s:
+		return
+	case r.raft.LeaderID == 0:
+		r.schedule(timing.RaftTick, func() { r.offerSnapshot(s) })
+		return
+	case !r.isLeader():
+		r.raft.OfferSnapshot(s.position.ID(), s.membership)
+		r.processReady()
+	}
+	if s.isInstalling {
+		r.acknowledgeChunk(s)
+	} else {
+		r.abort()
+	}
 }
 
 // startInstallation records that Raft has accepted the snapshot, and returns its configuration.
@@ -109,6 +150,7 @@ func (r *snapshotReceiver) finishInstallation() statemachine.Position {
 	position := r.incoming.position
 	r.logger.Info("installed a snapshot", "index", position.Index, "term", position.Term)
 	r.incoming = nil
+	r.lacksLog = true
 	r.counters.InstalledSnapshotCount++
 	return position
 }
@@ -128,6 +170,9 @@ func (r *snapshotReceiver) handleClose(conn transport.Conn) {
 }
 
 func (r *snapshotReceiver) tick() {
+	if r.storage.LastIndex() >= r.leaderCommitIndex {
+		r.lacksLog = false
+	}
 	if r.incoming != nil && r.tickCount-r.incoming.lastProgressTick > snapshotTimeoutTicks {
 		r.abort()
 	}

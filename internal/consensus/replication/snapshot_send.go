@@ -33,8 +33,8 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// outgoingSnapshot streams the state machine to one peer. It continues across the terms of one
-// leader, because each restart of another follower starts a new term.
+// outgoingSnapshot streams the state machine to one peer. It holds only committed state, so it continues
+// when another replica leads.
 type outgoingSnapshot struct {
 	// The log after index is retained. It is a lower bound of the snapshot's index, and of
 	// announcedIndex, from which Raft continues.
@@ -61,6 +61,10 @@ type snapshotSender struct {
 
 func (n *snapshotSender) start(peer *peer) {
 	if peer.snapshot != nil {
+		return
+	}
+	if peer.lastQuery.GetReceivesSnapshot() && n.tickCount-peer.lastQueryTick <= reachableTicks {
+		n.reportResult(peer, raft.SnapshotFailure) // An earlier leader is still sending one.
 		return
 	}
 	s := &outgoingSnapshot{index: n.storage.base.Index, announcedIndex: n.applied.Index, lastProgressTick: n.tickCount}
@@ -193,7 +197,11 @@ func (n *snapshotSender) finish(peer *peer, err error) {
 		n.logger.Warn("sending a snapshot failed", "peer", peer.id, "error", err)
 	}
 	n.close(peer)
-	// Raft retries after the next heartbeat response, and read rounds make those frequent.
+	n.reportResult(peer, result)
+}
+
+// reportResult waits a tick: Raft retries after the next heartbeat response, and read rounds make those frequent.
+func (n *snapshotSender) reportResult(peer *peer, result raft.SnapshotStatus) {
 	n.schedule(timing.RaftTick, func() {
 		if peer.snapshot == nil {
 			n.raft.ReportSnapshot(peer.id, result)

@@ -32,6 +32,8 @@ type Status struct {
 	Wait    Wait
 	// Superseded is true while the group refuses the replica, because another data directory runs its ID.
 	Superseded bool
+	// Stalled is true if the log or the state machine makes no progress.
+	Stalled bool
 	// Impairment says why the replica should not lead.
 	Impairment Impairment
 	// CanRebuild is true if the other voters are healthy and a quorum, so that erasing this replica
@@ -71,7 +73,7 @@ type Counters struct {
 // MemberStatus describes one member. Only a leader knows more than Member about its peers.
 type MemberStatus struct {
 	Member *pb.Member
-	// Reachable is true if the member sent a message within the last second.
+	// Reachable is true if the member answered within the last second.
 	Reachable bool
 	// Suspect is true while the member is catching up, or is demoted and does not vote again yet.
 	Suspect bool
@@ -149,6 +151,7 @@ func (s *statusReporter) publishStatus() {
 		VoterCount:      len(membership.ListVoters(s.newestMembership)),
 		Forced:          s.newestMembership.Forced,
 		Superseded:      s.peers.isSuperseded(),
+		Stalled:         s.health.isStalled(),
 		FirstIndex:      s.storage.base.Index + 1,
 		LastIndex:       s.raft.Last.Index,
 		CommitIndex:     s.raft.CommitIndex,
@@ -177,6 +180,8 @@ func (s *statusReporter) describeMembers() (members []MemberStatus) {
 			described.Suspect = peer.flags&flagSuspect != 0
 			described.Stalled = peer.flags&flagStalled != 0
 			if s.isLeader() {
+				isNewLeader := s.tickCount-s.leaderChangeTick <= 1
+				described.Reachable = described.Reachable && (isNewLeader || s.peers.hasAnsweredWithin(peer.id, reachableTicks))
 				described.Lag = s.raft.CommitIndex - min(progress[peer.id].Match, s.raft.CommitIndex)
 			}
 		}

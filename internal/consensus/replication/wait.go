@@ -7,6 +7,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/recovery"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 )
 
 // A replica logs a wait that needs an operator once it has lasted firstWaitLogTicks, and then repeatedly.
@@ -79,12 +80,35 @@ func (w *waitReporter) describeWait() Wait {
 	return Wait{Reason: "waiting for a leader"}
 }
 
-func (w *waitReporter) requireForce(reason string) Wait {
+func (c *core) formatForceCommand() string {
 	group := "catalog"
-	if w.config.Group != 0 {
-		group = fmt.Sprint(w.config.Group)
+	if c.config.Group != 0 {
+		group = fmt.Sprint(c.config.Group)
 	}
-	command := "hollowbrook node force-recover " + group
+	return "hollowbrook node force-recover " + group
+}
+
+func (c *core) listMemberNames(ids []uint64) (names []string) {
+	for _, id := range ids {
+		names = append(names, membership.FindMember(c.newestMembership.Members, id).GetName())
+	}
+	return names
+}
+
+// findNewestReachableLog returns the best log that a candidate could have.
+func (w *waitReporter) findNewestReachableLog() statemachine.EntryID {
+	newest := w.raft.Last
+	for _, peer := range w.peers.all {
+		isCandidate := w.peers.isReachable(peer.id) && membership.IsVoter(w.newestMembership, peer.id)
+		if log := getReportedLog(peer.lastReply); isCandidate && newest.IsBefore(log) {
+			newest = log
+		}
+	}
+	return newest
+}
+
+func (w *waitReporter) requireForce(reason string) Wait {
+	command := w.formatForceCommand()
 	reason = fmt.Sprintf(`%s, or force a recovery, which may lose writes: "%s"`, reason, command)
 	return Wait{Reason: reason, Command: command}
 }
@@ -99,6 +123,8 @@ func (w *waitReporter) listMissingIDs() []uint64 {
 	}
 	if w.recovery.IsSuspect() {
 		ids = append(ids, w.recovery.ListUnanswered(w.newestMembership)...)
+		aheadIDs := w.recovery.ListAhead(w.newestMembership, w.findNewestReachableLog())
+		ids = append(ids, slices.DeleteFunc(aheadIDs, isPresent)...)
 	}
 	slices.Sort(ids)
 	return slices.Compact(ids)
@@ -106,10 +132,7 @@ func (w *waitReporter) listMissingIDs() []uint64 {
 
 func (w *waitReporter) describeMissing(ids []uint64) Wait {
 	newest := w.newestMembership
-	var names []string
-	for _, id := range ids {
-		names = append(names, membership.FindMember(newest.Members, id).GetName())
-	}
+	names := w.listMemberNames(ids)
 	reason := fmt.Sprintf("waiting for %s, which may hold acknowledged writes; start it", strings.Join(names, " and "))
 	if len(names) > 1 {
 		reason = strings.TrimSuffix(reason, "it") + "them"

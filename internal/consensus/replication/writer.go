@@ -49,6 +49,8 @@ type writeGroup struct {
 	batch     wal.Batch
 	entries   []*raftpb.Entry
 	responses []*raftpb.Message
+	// hasStart is true if the group holds the state in which Raft started.
+	hasStart bool
 }
 
 // commitsMembership reports whether writing group clears unsyncedMembership.
@@ -119,6 +121,7 @@ func (w *logWriter) takeGroup() *writeGroup {
 // addMessage returns the size of the entries in message. They may replace earlier ones of the group.
 func (g *writeGroup) addMessage(message *raftpb.Message) (size int) {
 	state := &g.batch.State
+	g.hasStart = g.hasStart || message.GetType() != raftpb.MsgStorageAppend
 	if metadata := message.GetSnapshot().GetMetadata(); metadata != nil {
 		g.batch.Reset = true
 		state.BaseIndex = metadata.GetIndex()
@@ -192,8 +195,8 @@ func (w *logWriter) completeWrite(group *writeGroup) {
 func (w *logWriter) checkWrite(group *writeGroup) {
 	state := group.batch.State
 	// A start records the replica's own ID, only so that it grants no further vote in that term.
-	votesForOther := state.Vote != w.durable.Vote && state.Vote != w.id
-	changesVote := state.Term == w.durable.Term && w.durable.Vote != 0 && votesForOther
+	isStartVote := group.hasStart && state.Vote == w.id
+	changesVote := state.Term == w.durable.Term && w.durable.Vote != 0 && state.Vote != w.durable.Vote && !isStartVote
 	if state.Term < w.durable.Term || changesVote {
 		invariants.Fail("log state %+v follows %+v", state, w.durable)
 	}

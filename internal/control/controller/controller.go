@@ -43,6 +43,8 @@ type Controller struct {
 	incarnation uint64
 	// bootstrap is set if this incarnation created the catalog group.
 	bootstrap *pb.CatalogBootstrap
+	// callerAddress is the address of the last catalog member that has looked for its peers here.
+	callerAddress string
 	// machine is nil unless the node has an open replica.
 	machine *stateMachine
 	// leader is nil unless the replica leads.

@@ -29,7 +29,11 @@ func (c *Controller) describePeers(handleReply func(*pb.ProcessDescription)) {
 }
 
 func (c *Controller) describePeer(address string, handleReply func(*pb.ProcessDescription)) {
-	rpc.Call(c.calls, address, api.DescribeProcess, &pb.DescribeProcessRequest{}, callTimeout,
+	request := &pb.DescribeProcessRequest{}
+	if c.process.GetLog() != nil {
+		request.MemberAddress = c.config.AdvertiseAddress
+	}
+	rpc.Call(c.calls, address, api.DescribeProcess, request, callTimeout,
 		func(peer *pb.ProcessDescription, err error) {
 			if err == nil && peer.GetNode().GetCatalog() {
 				handleReply(peer)
@@ -56,6 +60,11 @@ func (c *Controller) discoverGroup() {
 		}
 	}
 	c.describePeers(handleReply)
+	if c.callerAddress != "" && !slices.Contains(askedAddresses, c.callerAddress) {
+		askedAddresses = append(askedAddresses, c.callerAddress)
+		c.describePeer(c.callerAddress, handleReply)
+	}
+	c.callerAddress = ""
 }
 
 func (c *Controller) joinPeers(peers []*pb.ProcessDescription) error {

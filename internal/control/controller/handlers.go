@@ -140,6 +140,13 @@ func handleCommand[Request commandRequest](
 			return
 		}
 		command.RequestId = request.GetRequestId()
-		s.propose(command, reply)
+		lastReplicaID := s.view.LastReplicaID()
+		s.propose(command, func(result *pb.CommandResult, err error) {
+			if errors.Is(err, catalog.ErrConflict) && s.view.LastReplicaID() != lastReplicaID {
+				// The caller's retry is planned from the new state.
+				err = rpc.Errorf(rpc.CodeUnavailable, "a concurrent command has assigned spares: %v", err)
+			}
+			reply(result, err)
+		})
 	})
 }

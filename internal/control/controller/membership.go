@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -103,7 +104,8 @@ func (c *Controller) stopReplica(replica *replication.Replica, done func()) {
 	replica.Shutdown(func() { c.disk.Submit(func() { c.executor.Submit(finish) }) })
 }
 
-func (c *Controller) describeProcess(_ *pb.DescribeProcessRequest, reply func(*pb.ProcessDescription, error)) {
+func (c *Controller) describeProcess(request *pb.DescribeProcessRequest, reply func(*pb.ProcessDescription, error)) {
+	c.callerAddress = cmp.Or(request.MemberAddress, c.callerAddress)
 	description := c.process.Describe()
 	description.Incarnation = c.incarnation
 	if c.process.Directory.Identity().RetiredReplicaID == 0 {

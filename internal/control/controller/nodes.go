@@ -30,6 +30,10 @@ type nodeState struct {
 	failedStartCount int
 	// movingUntil is when the last registration of the replica from a new address expires.
 	movingUntil time.Duration
+	// failingSince is when the group's leader began to report the replica as failing, or 0.
+	failingSince time.Duration
+	// avoidedUntil keeps a process whose replica has failed from being selected as a spare.
+	avoidedUntil time.Duration
 }
 
 func (l *leader) recordMove(name string) {
@@ -166,9 +170,10 @@ func (l *leader) newAssignment(request *pb.RegisterNodeRequest) (*pb.NodeAssignm
 func (l *leader) updateLiveness() {
 	update := &pb.UpdateLiveness{DownSinceMs: l.replica.Now() - timing.MaxHeartbeatAge.Milliseconds()}
 	for _, node := range l.view.ListNodes() {
+		isFailing := l.trackFailure(node.Name)
 		if node.DownSinceMs == 0 && l.isNodeDown(node.Name) {
 			update.DownNodes = append(update.DownNodes, node.Name)
-		} else if node.DownSinceMs != 0 && l.isNodeUp(node.Name) && !l.isRestarting(node.Name) {
+		} else if node.DownSinceMs != 0 && l.isNodeUp(node.Name) && !l.isRestarting(node.Name) && !isFailing {
 			update.UpNodes = append(update.UpNodes, node.Name)
 		}
 	}
@@ -184,7 +189,8 @@ func (l *leader) updateLiveness() {
 func (l *leader) listSpares(forCatalog bool) []*pb.NodeRecord {
 	return slices.DeleteFunc(l.view.ListNodes(), func(node *pb.NodeRecord) bool {
 		member, _ := l.view.FindReplica(node.Name)
-		isUsable := l.isNodeUp(node.Name) && !l.isShortOfDisk(node.Name) && !l.view.IsHostDrained(node.Host)
+		isUsable := l.isNodeUp(node.Name) && !l.isShortOfDisk(node.Name) && !l.view.IsHostDrained(node.Host) &&
+			l.now() >= l.nodes[node.Name].avoidedUntil
 		return member != nil || node.Catalog != forCatalog || !isUsable || l.hasUnlistedReplica(node.Name)
 	})
 }
@@ -211,7 +217,7 @@ func (l *leader) getReplicaState(record *pb.GroupRecord, member *pb.Member) docu
 	isLearner := member.Learner
 	isSuspect := !l.nodes[member.Name].heartbeat.GetRecovered()
 	if report := l.findReplicaReport(record, member); report != nil {
-		isUp = report.Reachable
+		isUp = report.Reachable && !l.hasFailed(member.Name)
 		isLearner = report.Learner
 		isSuspect = report.Suspect
 	}

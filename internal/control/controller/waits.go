@@ -1,17 +1,29 @@
 package controller
 
 import (
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 // maxFailedStartCount is the number of consecutive starts without a recovery from which a replica counts as down.
 const maxFailedStartCount = 3
 
+// spareAvoidancePeriod is how long a process whose replica has failed is not selected as a spare.
+const spareAvoidancePeriod = 10 * time.Minute
+
 // recordHeartbeat also counts the starts of the node's replica that ended before it had recovered.
 func (l *leader) recordHeartbeat(heartbeat *pb.RegisterNodeRequest) {
 	previous := l.nodes[heartbeat.Node.Name]
 	state := nodeState{heartbeat: heartbeat, receivedAt: l.now()}
+	if heartbeat.StartId == previous.heartbeat.GetStartId() && l.isNodeUp(heartbeat.Node.Name) {
+		state.failingSince = previous.failingSince
+		state.avoidedUntil = previous.avoidedUntil
+	}
 	isSameReplica := heartbeat.ReplicaId != 0 && heartbeat.ReplicaId == previous.heartbeat.GetReplicaId()
 	if isSameReplica && !heartbeat.Recovered && !previous.heartbeat.Recovered {
 		state.failedStartCount = previous.failedStartCount
@@ -28,9 +40,45 @@ func (l *leader) isRestarting(name string) bool {
 	return l.nodes[name].failedStartCount >= maxFailedStartCount
 }
 
-// isNodeDown reports whether a node is unresponsive or in a restart loop.
+// isFailing reports whether the leader of a node's group gets no answer from its replica, or finds it stalled,
+// while a majority works. Such a node may send heartbeats.
+func (l *leader) isFailing(name string) bool {
+	member, record := l.view.FindReplica(name)
+	if member == nil {
+		return false
+	}
+	isFaulty := func(report *pb.ReplicaReport) bool { return !report.Reachable || report.Stalled }
+	reports := l.getRecentReport(keyspace.GroupID(record.Id)).GetReplicas()
+	report := l.findReplicaReport(record, member)
+	return report != nil && isFaulty(report) &&
+		2*len(slices.DeleteFunc(slices.Clone(reports), isFaulty)) > len(record.Members)
+}
+
+// trackFailure records how long the replica of a node has been failing, and reports whether it is.
+func (l *leader) trackFailure(name string) bool {
+	node := l.nodes[name]
+	isFailing := l.isFailing(name)
+	switch {
+	case !isFailing:
+		node.failingSince = 0
+	case node.failingSince == 0:
+		node.failingSince = l.now()
+	case node.receivedAt-node.failingSince > timing.MaxHeartbeatAge:
+		node.avoidedUntil = l.now() + spareAvoidancePeriod
+	}
+	l.nodes[name] = node
+	return isFailing
+}
+
+// hasFailed reports whether the replica of a node has been failing for as long as a node may be unresponsive.
+func (l *leader) hasFailed(name string) bool {
+	since := l.nodes[name].failingSince
+	return since != 0 && l.now()-since > timing.MaxHeartbeatAge
+}
+
+// isNodeDown reports whether a node is unresponsive, is in a restart loop or has a failed replica.
 func (l *leader) isNodeDown(name string) bool {
-	return l.isNodeUnresponsive(name) || l.isRestarting(name)
+	return l.isNodeUnresponsive(name) || l.isRestarting(name) || l.hasFailed(name)
 }
 
 // findWaitReason returns what a group without a leader waits for, according to one of its replicas, or "".

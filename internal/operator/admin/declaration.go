@@ -51,7 +51,7 @@ func (c *Client) DeclareLost(ctx context.Context, names []string, host string) (
 		lostNames, addresses := divideReplicas(group, isLost)
 		switch {
 		case len(lostNames) == 0:
-		case group.Leader == "" && len(addresses) <= len(lostNames):
+		case group.Leader == "" && 2*len(addresses) <= countMembers(group):
 			refusals = append(refusals, fmt.Errorf(
 				"group %d has lost %s, which is not a minority; \"hollowbrook node force-recover %d\" says what remains",
 				group.ID, strings.Join(lostNames, " and "), group.ID))
@@ -65,13 +65,22 @@ func (c *Client) DeclareLost(ctx context.Context, names []string, host string) (
 	return declaration, errors.Join(append(refusals, err)...)
 }
 
-// divideReplicas returns the names of a group's lost replicas, and the addresses of the others that may vote.
+func countMembers(group documents.GroupStatus) (count int) {
+	for _, replica := range group.Replicas {
+		if !replica.Departing {
+			count++
+		}
+	}
+	return count
+}
+
+// divideReplicas returns the names of a group's lost replicas, and the addresses of the others. Only the replicas
+// know which of them vote: the catalog may not have recorded the end of a replacement.
 func divideReplicas(group documents.GroupStatus, isLost func(documents.Node) bool) (lostNames, addresses []string) {
 	for _, replica := range group.Replicas {
-		switch {
-		case isLost(replica.Node):
+		if isLost(replica.Node) {
 			lostNames = append(lostNames, replica.Name)
-		case replica.State != documents.ReplicaLearner:
+		} else {
 			addresses = append(addresses, replica.Address)
 		}
 	}
@@ -147,19 +156,18 @@ func (c *Client) sendDeclaration(
 
 // describeWait returns "" once every replica that has answered is settled.
 func (r declarationRound) describeWait() string {
-	if len(r.responses) == 0 {
-		return "no surviving replica answers"
-	}
 	for _, response := range r.responses {
 		if !response.Settled {
 			return cmp.Or(response.WaitReason, "changing its voters")
 		}
 	}
+	if !slices.ContainsFunc(r.responses, (*pb.DeclareLostResponse).GetHasLeader) {
+		return "no surviving replica answers"
+	}
 	return ""
 }
 
-// restoreCatalog returns once the catalog has a leader. It fails if the catalog waits for a member that
-// request does not name.
+// restoreCatalog returns once the catalog has a leader. It fails if that takes the call timeout.
 func (c *Client) restoreCatalog(ctx context.Context, request *pb.DeclareLostRequest) error {
 	addresses := slices.Clone(c.config.Endpoints)
 	descriptions := mapConcurrently(c.config.Endpoints, func(address string) *pb.ProcessDescription {
@@ -186,8 +194,7 @@ func (c *Client) restoreCatalog(ctx context.Context, request *pb.DeclareLostRequ
 			return "", round.err
 		}
 		pending := "the catalog has no leader: " + round.describeWait()
-		lacksOthers := func(response *pb.DeclareLostResponse) bool { return len(response.MissingNames) > 0 }
-		if time.Now().After(deadline) && slices.ContainsFunc(round.responses, lacksOthers) {
+		if time.Now().After(deadline) {
 			return "", errors.New(pending)
 		}
 		return pending, nil
@@ -195,18 +202,30 @@ func (c *Client) restoreCatalog(ctx context.Context, request *pb.DeclareLostRequ
 }
 
 // waitUntilSettled repeats request to the survivors of each of groups. A survivor forgets it at a restart.
+// A group fails if it refuses, or has no leader for the call timeout. The others continue.
 func (c *Client) waitUntilSettled(
 	ctx context.Context, request *pb.DeclareLostRequest, groups []keyspace.GroupID, survivors [][]string,
 ) error {
-	return c.waitUntil(ctx, func() (string, error) {
+	failures := make([]error, len(groups))
+	deadlines := slices.Repeat([]time.Time{time.Now().Add(c.config.CallTimeout)}, len(groups))
+	err := c.waitUntil(ctx, func() (pending string, _ error) {
 		rounds := mapConcurrently(survivors, func(addresses []string) declarationRound {
 			return c.sendDeclaration(ctx, addresses, request)
 		})
 		for index, round := range rounds {
-			if reason := round.describeWait(); round.err != nil || reason != "" {
-				return fmt.Sprintf("group %d: %s", groups[index], reason), round.err
+			if slices.ContainsFunc(round.responses, (*pb.DeclareLostResponse).GetHasLeader) {
+				deadlines[index] = time.Now().Add(c.config.CallTimeout)
+			}
+			switch reason := round.describeWait(); {
+			case failures[index] != nil, round.err == nil && reason == "":
+			case round.err != nil, time.Now().After(deadlines[index]):
+				failures[index] = cmp.Or(round.err, fmt.Errorf("group %d has no leader: %s", groups[index], reason))
+				survivors[index] = nil
+			default:
+				pending = cmp.Or(pending, fmt.Sprintf("group %d: %s", groups[index], reason))
 			}
 		}
-		return "", nil
+		return pending, nil
 	})
+	return errors.Join(append(failures, err)...)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -67,12 +68,17 @@ func (c *Client) listReplicaAddresses(ctx context.Context, id keyspace.GroupID) 
 	if id == keyspace.CatalogGroup {
 		return c.config.Endpoints, nil
 	}
+	group, err := c.getGroupStatus(ctx, id)
+	return group.ListAddresses(), err
+}
+
+func (c *Client) getGroupStatus(ctx context.Context, id keyspace.GroupID) (documents.GroupStatus, error) {
 	status, err := c.GetStatus(ctx)
 	group, found := status.FindGroup(id)
 	if err == nil && !found {
 		err = fmt.Errorf("group %d does not exist; \"hollowbrook status\" lists the groups", id)
 	}
-	return group.ListAddresses(), err
+	return group, err
 }
 
 func listNames(members []*pb.Member) []string {

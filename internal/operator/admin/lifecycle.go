@@ -40,26 +40,51 @@ func (c *Client) Init(ctx context.Context, options InitOptions) error {
 			SchedulerPaused: options.SchedulerPaused, AllowSharedHosts: options.AllowSharedHosts,
 			ReplacementDelayMs: max(options.ReplacementDelay.Milliseconds(), 0),
 		}}}
+	processes, err := c.describeEmptyCatalogNodes(ctx)
+	if err != nil {
+		return err
+	}
+	// Concurrent commands use one order, so the first node decides between them.
+	endpoints := slices.SortedFunc(slices.Values(c.config.Endpoints), func(a, b string) int {
+		return cmp.Compare(processes[a].Node.Name, processes[b].Node.Name)
+	})
+	for _, endpoint := range endpoints {
+		bootstrap.Initialize.Nodes = append(bootstrap.Initialize.Nodes, processes[endpoint].Node)
+		bootstrap.Incarnations = append(bootstrap.Incarnations, processes[endpoint].Incarnation)
+	}
+	for _, endpoint := range endpoints {
+		if _, err := callProcess(ctx, c, endpoint, api.BootstrapCatalog, bootstrap, c.config.CallTimeout); err != nil {
+			_, cause := c.describeEmptyCatalogNodes(ctx)
+			if endpoint == endpoints[0] && errors.Is(cause, ErrAlreadyInitialized) {
+				return cause
+			}
+			return fmt.Errorf("create the catalog on %s: %w", endpoint, err)
+		}
+	}
+	_, err = c.GetStatus(ctx)
+	return err
+}
+
+// describeEmptyCatalogNodes returns the process at each endpoint, or an error unless they can form a new catalog.
+func (c *Client) describeEmptyCatalogNodes(ctx context.Context) (map[string]*pb.ProcessDescription, error) {
+	processes := map[string]*pb.ProcessDescription{}
 	for _, endpoint := range c.config.Endpoints {
 		process, err := callProcess(ctx, c, endpoint, api.DescribeProcess, &pb.DescribeProcessRequest{}, c.config.CallTimeout)
 		switch {
 		case err != nil:
-			return fmt.Errorf("every catalog node must run for init: %w", err)
+			return nil, fmt.Errorf("every catalog node must run for init: %w", err)
 		case process.ClusterId != 0:
-			return fmt.Errorf("%w: %s belongs to cluster %016x", ErrAlreadyInitialized, endpoint, process.ClusterId)
+			return nil, fmt.Errorf("%w: %s belongs to cluster %016x", ErrAlreadyInitialized, endpoint, process.ClusterId)
 		case !process.Node.GetCatalog():
-			return fmt.Errorf("%s is a storage node; the endpoints must be catalog nodes", endpoint)
+			return nil, fmt.Errorf("%s is a storage node; the endpoints must be catalog nodes", endpoint)
+		case len(c.config.Endpoints) == 1 && len(process.Endpoints) > 1:
+			return nil, fmt.Errorf("a catalog of %s alone would tolerate no fault, and cannot grow; "+
+				"name every catalog node, as its configuration does: --endpoints %s",
+				endpoint, strings.Join(process.Endpoints, ","))
 		}
-		bootstrap.Initialize.Nodes = append(bootstrap.Initialize.Nodes, process.Node)
-		bootstrap.Incarnations = append(bootstrap.Incarnations, process.Incarnation)
+		processes[endpoint] = process
 	}
-	for _, endpoint := range c.config.Endpoints {
-		if _, err := callProcess(ctx, c, endpoint, api.BootstrapCatalog, bootstrap, c.config.CallTimeout); err != nil {
-			return fmt.Errorf("create the catalog on %s: %w", endpoint, err)
-		}
-	}
-	_, err := c.GetStatus(ctx)
-	return err
+	return processes, nil
 }
 
 // AddGroups creates count storage groups from spares that the catalog selects, and waits until
@@ -213,7 +238,15 @@ func (c *Client) TransferLeadership(ctx context.Context, id keyspace.GroupID, na
 	ctx, cancel := context.WithTimeout(ctx, c.config.CallTimeout)
 	defer cancel()
 	var requestedAt time.Time
+	noSuccessor := fmt.Sprintf("group %d has no leader, or no healthy voter to take over", id)
 	err := c.waitUntil(ctx, func() (string, error) {
+		if name == "" { // The request names its target, so that a resent one causes no second change.
+			var err error
+			name, err = c.selectSuccessor(ctx, id)
+			if err != nil || name == "" {
+				return noSuccessor, err
+			}
+		}
 		if time.Since(requestedAt) > attemptTimeout {
 			response, err := callCatalog(ctx, c, api.TransferLeadership, &pb.TransferLeadershipRequest{
 				Group: uint32(id), Name: name,
@@ -222,9 +255,8 @@ func (c *Client) TransferLeadership(ctx context.Context, id keyspace.GroupID, na
 				return "", err
 			}
 			if response.Name == "" {
-				return fmt.Sprintf("group %d has no leader, or no healthy voter to take over", id), nil
+				return noSuccessor, nil
 			}
-			name = response.Name
 			requestedAt = time.Now()
 		}
 		status, err := c.GetStatus(ctx)
@@ -234,4 +266,21 @@ func (c *Client) TransferLeadership(ctx context.Context, id keyspace.GroupID, na
 		return "", err
 	})
 	return name, err
+}
+
+// selectSuccessor returns the first voter after the leader, so that repeated transfers visit every member, or "".
+func (c *Client) selectSuccessor(ctx context.Context, id keyspace.GroupID) (string, error) {
+	group, err := c.getGroupStatus(ctx, id)
+	index := slices.IndexFunc(group.Replicas, func(replica documents.ReplicaStatus) bool {
+		return replica.Name == group.Leader
+	})
+	if index < 0 {
+		return "", err
+	}
+	for _, replica := range slices.Concat(group.Replicas[index+1:], group.Replicas[:index]) {
+		if replica.State == documents.ReplicaVoter && !replica.Departing {
+			return replica.Name, nil
+		}
+	}
+	return "", nil
 }

@@ -149,14 +149,14 @@ func (p *Process[Replica]) GetFailureCount() uint64 { return p.failureCount.Load
 // IsShuttingDown reports whether Shutdown has been called.
 func (p *Process[Replica]) IsShuttingDown() bool { return p.isShuttingDown.Load() }
 
-// Ready reports whether the process is a registered spare, or a caught-up replica that knows its leader.
+// Ready reports whether the process is a registered spare, or a working, caught-up replica that knows its leader.
 func (p *Process[Replica]) Ready() bool {
 	if p.isShuttingDown.Load() {
 		return false
 	}
 	if log := p.GetLog(); log != nil {
 		status := log.Status()
-		return !status.Suspect && status.LeaderID != 0
+		return !status.Suspect && !status.Stalled && status.LeaderID != 0
 	}
 	return p.isSpare.Load()
 }
@@ -166,7 +166,7 @@ func (p *Process[Replica]) Describe() *pb.ProcessDescription {
 	stored := p.Directory.Identity()
 	description := &pb.ProcessDescription{
 		Node: p.config.NewNodeRecord(stored.Kind), ClusterId: stored.ClusterID, ReplicaId: stored.ReplicaID,
-		Group: uint32(stored.Group), Suspect: stored.ReplicaID != 0,
+		Group: uint32(stored.Group), Suspect: stored.ReplicaID != 0, Endpoints: p.config.Endpoints,
 	}
 	log := p.GetLog()
 	if log == nil {

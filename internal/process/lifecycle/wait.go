@@ -17,6 +17,8 @@ func (p *Process[Replica]) DescribeWait() string {
 	switch log := p.GetLog(); {
 	case p.isShuttingDown.Load():
 		return "shutting down"
+	case log != nil && log.Status().Stalled:
+		return "the replica stores or applies no entries; check its disk"
 	case log != nil:
 		return log.Status().Wait.Reason
 	case p.failureCount.Load() > 0:

@@ -1036,7 +1036,9 @@ func (*DirectGroupResponse) Descriptor() ([]byte, []int) {
 }
 
 type DescribeProcessRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set by a catalog member without a leader, so that an empty member with outdated endpoints finds it.
+	MemberAddress string `protobuf:"bytes,1,opt,name=member_address,json=memberAddress,proto3" json:"member_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1071,6 +1073,13 @@ func (*DescribeProcessRequest) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{9}
 }
 
+func (x *DescribeProcessRequest) GetMemberAddress() string {
+	if x != nil {
+		return x.MemberAddress
+	}
+	return ""
+}
+
 // A process's identity and its replica's local state, available without a quorum.
 type ProcessDescription struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1091,7 +1100,9 @@ type ProcessDescription struct {
 	// Set by a catalog node that created the catalog group since it started.
 	Bootstrap *CatalogBootstrap `protobuf:"bytes,12,opt,name=bootstrap,proto3" json:"bootstrap,omitempty"`
 	// The number of members that vote.
-	VoterCount    uint32 `protobuf:"varint,40,opt,name=voter_count,json=voterCount,proto3" json:"voter_count,omitempty"`
+	VoterCount uint32 `protobuf:"varint,40,opt,name=voter_count,json=voterCount,proto3" json:"voter_count,omitempty"`
+	// The catalog addresses in the process's configuration.
+	Endpoints     []string `protobuf:"bytes,41,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1215,6 +1226,13 @@ func (x *ProcessDescription) GetVoterCount() uint32 {
 		return x.VoterCount
 	}
 	return 0
+}
+
+func (x *ProcessDescription) GetEndpoints() []string {
+	if x != nil {
+		return x.Endpoints
+	}
+	return nil
 }
 
 // Creates the catalog group. Only the listed incarnations may create it, so a process that restarts
@@ -1543,8 +1561,9 @@ const file_control_proto_rawDesc = "" +
 	"\x16catalog_leader_address\x18\x0e \x01(\tR\x14catalogLeaderAddress\x128\n" +
 	"\bsettings\x18\x1e \x01(\v2\x1c.hollowbrook.ClusterSettingsR\bsettings\x12*\n" +
 	"\x11host_leader_count\x18P \x01(\rR\x0fhostLeaderCount\"\x15\n" +
-	"\x13DirectGroupResponse\"\x18\n" +
-	"\x16DescribeProcessRequest\"\xda\x03\n" +
+	"\x13DirectGroupResponse\"?\n" +
+	"\x16DescribeProcessRequest\x12%\n" +
+	"\x0emember_address\x18\x01 \x01(\tR\rmemberAddress\"\xf8\x03\n" +
 	"\x12ProcessDescription\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x17.hollowbrook.NodeRecordR\x04node\x12\x1d\n" +
 	"\n" +
@@ -1563,7 +1582,8 @@ const file_control_proto_rawDesc = "" +
 	"\vincarnation\x18\v \x01(\x06R\vincarnation\x12;\n" +
 	"\tbootstrap\x18\f \x01(\v2\x1d.hollowbrook.CatalogBootstrapR\tbootstrap\x12\x1f\n" +
 	"\vvoter_count\x18( \x01(\rR\n" +
-	"voterCount\"v\n" +
+	"voterCount\x12\x1c\n" +
+	"\tendpoints\x18) \x03(\tR\tendpoints\"v\n" +
 	"\x10CatalogBootstrap\x12>\n" +
 	"\n" +
 	"initialize\x18\x01 \x01(\v2\x1e.hollowbrook.InitializeCatalogR\n" +

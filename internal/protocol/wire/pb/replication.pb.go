@@ -206,9 +206,12 @@ type PeerReport struct {
 	// With address, the recovery.Holder that runs the sender's replica ID. Release 0.1.0 sends 0.
 	DirectoryId uint64 `protobuf:"fixed64,10,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
 	// Only in replies.
-	Admission     PeerReport_Admission `protobuf:"varint,11,opt,name=admission,proto3,enum=hollowbrook.PeerReport_Admission" json:"admission,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Admission PeerReport_Admission `protobuf:"varint,11,opt,name=admission,proto3,enum=hollowbrook.PeerReport_Admission" json:"admission,omitempty"`
+	// If not zero, the sender is being rebuilt, and needs the entries after this index from any later leader.
+	RebuildIndex     uint64 `protobuf:"varint,12,opt,name=rebuild_index,json=rebuildIndex,proto3" json:"rebuild_index,omitempty"`
+	ReceivesSnapshot bool   `protobuf:"varint,13,opt,name=receives_snapshot,json=receivesSnapshot,proto3" json:"receives_snapshot,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PeerReport) Reset() {
@@ -318,6 +321,20 @@ func (x *PeerReport) GetAdmission() PeerReport_Admission {
 	return PeerReport_ADMITTED
 }
 
+func (x *PeerReport) GetRebuildIndex() uint64 {
+	if x != nil {
+		return x.RebuildIndex
+	}
+	return 0
+}
+
+func (x *PeerReport) GetReceivesSnapshot() bool {
+	if x != nil {
+		return x.ReceivesSnapshot
+	}
+	return false
+}
+
 // One frame of a snapshot connection. The receiver acknowledges each.
 type SnapshotChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -422,7 +439,7 @@ const file_replication_proto_rawDesc = "" +
 	"removedIds\x12\x16\n" +
 	"\x06forced\x18\b \x01(\bR\x06forced\x12\x1d\n" +
 	"\n" +
-	"demoted_id\x18\t \x01(\x04R\tdemotedId\"\xae\x03\n" +
+	"demoted_id\x18\t \x01(\x04R\tdemotedId\"\x80\x04\n" +
 	"\n" +
 	"PeerReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x18\n" +
@@ -441,7 +458,9 @@ const file_replication_proto_rawDesc = "" +
 	"membership\x12!\n" +
 	"\fdirectory_id\x18\n" +
 	" \x01(\x06R\vdirectoryId\x12?\n" +
-	"\tadmission\x18\v \x01(\x0e2!.hollowbrook.PeerReport.AdmissionR\tadmission\"3\n" +
+	"\tadmission\x18\v \x01(\x0e2!.hollowbrook.PeerReport.AdmissionR\tadmission\x12#\n" +
+	"\rrebuild_index\x18\f \x01(\x04R\frebuildIndex\x12+\n" +
+	"\x11receives_snapshot\x18\r \x01(\bR\x10receivesSnapshot\"3\n" +
 	"\tAdmission\x12\f\n" +
 	"\bADMITTED\x10\x00\x12\v\n" +
 	"\aPENDING\x10\x01\x12\v\n" +
