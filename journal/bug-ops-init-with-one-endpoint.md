@@ -1,0 +1,11 @@
+# ops-init-with-one-endpoint
+
+A model that tested the running programs found it. `init` with one endpoint created a catalog of one.
+
+**Cause.** Nothing compared the endpoints with the node's own.
+
+**Fix.** It refuses one endpoint if that node is configured with more.
+
+**Test.** It has no Go test. The original reproduction passes.
+
+**Cost.** None known.

@@ -1,0 +1,11 @@
+# ops-simultaneous-init-splits-catalog
+
+A model that tested the running programs found it. Simultaneous `init` commands stored different cluster IDs.
+
+**Cause.** Each used its own order of nodes.
+
+**Fix.** All use the order of the names, so the first node decides.
+
+**Test.** It has no Go test. The original reproduction passes.
+
+**Cost.** None known.
