@@ -6,12 +6,16 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 // DefaultHistoryRetention applies until an operator sets the history retention.
 const DefaultHistoryRetention = 30 * 24 * time.Hour
+
+// revisionTermShift is the position of the term in a revision of the settings.
+const revisionTermShift = 32
 
 // Settings returns the cluster's settings with their defaults, or nil before initialization.
 func (v *View) Settings() *pb.ClusterSettings { return v.settings }
@@ -39,9 +43,17 @@ func (s *State) updateSettings(update *pb.SettingsUpdate) {
 		settings.ReplacementDelayMs = *update.ReplacementDelayMs
 	}
 	settings.ClusterVersion = max(settings.ClusterVersion, update.GetClusterVersion())
+	if settings.ClusterVersion >= version.Cluster3 {
+		// Replicas that loaded different checkpoints of format 1 have different counts. The term exceeds them all.
+		settings.Revision = max(settings.Revision, s.term<<revisionTermShift)
+	}
 	settings.HistoryRetentionMs = cmp.Or(update.GetHistoryRetentionMs(), settings.HistoryRetentionMs)
-	settings.IdempotencyRetentionMs = cmp.Or(update.GetIdempotencyRetentionMs(), settings.IdempotencyRetentionMs)
-	settings.ShortestIdempotencyRetentionMs = min(settings.ShortestIdempotencyRetentionMs, settings.IdempotencyRetentionMs)
+	retentionMs := cmp.Or(update.GetIdempotencyRetentionMs(), settings.IdempotencyRetentionMs)
+	settings.ShortestIdempotencyRetentionMs = min(settings.ShortestIdempotencyRetentionMs, retentionMs)
+	// The update that begins a restore has the retention of the backup, which later backups must record too.
+	if update.GetBeginRestore() == "" || settings.ClusterVersion < version.Cluster3 {
+		settings.IdempotencyRetentionMs = retentionMs
+	}
 	settings.RestoringBackup = cmp.Or(settings.RestoringBackup, update.GetBeginRestore())
 	if settings.RestoringBackup == update.GetFinishRestore() {
 		settings.RestoringBackup = ""

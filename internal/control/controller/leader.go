@@ -105,6 +105,7 @@ func (l *leader) initializeCatalog() {
 			command.Nodes = append(command.Nodes, &pb.NodeRecord{Name: member.Name, Address: member.Address, Catalog: true})
 		}
 	}
+	command.Settings = l.newInitialSettings(command.GetSettings())
 	l.proposeOnce(proposalKey{purpose: "initialize"}, &pb.CatalogCommand{
 		Action: &pb.CatalogCommand_Initialize{Initialize: command},
 	})

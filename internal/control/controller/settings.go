@@ -4,6 +4,8 @@ import (
 	"math"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -20,6 +22,13 @@ const historyExpiryBatchCount = 100
 
 func newSettingsCommand(update *pb.SettingsUpdate) *pb.CatalogCommand {
 	return &pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateSettings{UpdateSettings: update}}
+}
+
+// newInitialSettings returns requested with this build's cluster version, and a revision that groups accept.
+func (l *leader) newInitialSettings(requested *pb.ClusterSettings) *pb.ClusterSettings {
+	settings := &pb.ClusterSettings{ClusterVersion: l.config.MaxClusterVersion, Revision: 1}
+	proto.Merge(settings, requested)
+	return settings
 }
 
 func (s *operatorService) planSettings(request *pb.UpdateSettingsRequest) (*pb.CatalogCommand, error) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
@@ -21,8 +22,12 @@ func (c *Client) GetConnection() (network transport.Network, endpoints []string)
 }
 
 // BeginRestore records that the backup with manifestHash is being restored. It fails if another one is.
-func (c *Client) BeginRestore(ctx context.Context, manifestHash string) error {
+// The cluster inherits shortestRetention, unless that is 0, as an idempotency retention that it has had.
+func (c *Client) BeginRestore(ctx context.Context, manifestHash string, shortestRetention time.Duration) error {
 	request := &pb.UpdateSettingsRequest{RequestId: c.newRequestID(), BeginRestore: manifestHash}
+	if shortestRetention > 0 {
+		request.IdempotencyRetentionMs = new(shortestRetention.Milliseconds())
+	}
 	if _, err := callCatalog(ctx, c, api.UpdateSettings, request); err != nil {
 		return err
 	}

@@ -16,16 +16,17 @@ import (
 // CreateBackup writes one instant of the cluster to directory, which must be empty or absent.
 func (c *Cluster) CreateBackup(ctx context.Context, directory string) (Totals, error) {
 	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
-		return Totals{}, fmt.Errorf("%s is not empty; name an empty or new directory", directory)
+		return Totals{}, newNotEmptyError(directory)
 	}
 	// This call reports an unreachable catalog in seconds, whereas a capture would retry for minutes.
-	status, err := c.Admin.GetStatus(ctx)
+	if _, err := c.Admin.GetStatus(ctx); err != nil {
+		return Totals{}, err
+	}
+	unlock, err := lockDirectory(directory)
 	if err != nil {
 		return Totals{}, err
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return Totals{}, err
-	}
+	defer unlock()
 	writer := &backupWriter{cluster: c, directory: directory}
 	writer.manifest = manifest{FormatVersion: formatVersion, StartedAt: time.Now().UTC()}
 	result, err := writer.captureInstant(ctx)
@@ -39,10 +40,40 @@ func (c *Cluster) CreateBackup(ctx context.Context, directory string) (Totals, e
 	contents.ClusterID = result.ClusterID
 	contents.Instant = result.LogTime
 	contents.MaxRevision = result.MaxRevision
-	contents.IdempotencyRetentionSeconds = status.ShortestIdempotencyRetentionSeconds
+	contents.IdempotencyRetentionSeconds = result.ShortestRetentionSeconds
 	contents.FinishedAt = time.Now().UTC()
 	contents.Hash = contents.computeHash()
 	return contents.Totals, writeJSON(filepath.Join(directory, manifestFile), contents)
+}
+
+func newNotEmptyError(directory string) error {
+	return fmt.Errorf("%s is not empty; name an empty or new directory", directory)
+}
+
+// lockDirectory makes the caller the only writer of directory, which must be empty or absent.
+func lockDirectory(directory string) (unlock func(), err error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	path := filepath.Join(directory, "backup.lock")
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if os.IsExist(err) {
+		return nil, newNotEmptyError(directory)
+	}
+	if err != nil {
+		return nil, err
+	}
+	_ = file.Close()                        // Nothing was written.
+	unlock = func() { _ = os.Remove(path) } // A restore ignores the file.
+	entries, err := os.ReadDir(directory)
+	if len(entries) > 1 {
+		err = newNotEmptyError(directory)
+	}
+	if err != nil {
+		unlock()
+		return nil, err
+	}
+	return unlock, nil
 }
 
 // backupWriter collects the pages of all groups into data files.

@@ -176,7 +176,7 @@ func TestImportBackupAndRestore(t *testing.T) {
 		require.ErrorContains(t, err, "pass --resume")
 		_, err = target.Restore(t.Context(), otherDirectory, true)
 		require.ErrorContains(t, err, "an unfinished restore of another backup")
-		require.ErrorContains(t, target.Admin.BeginRestore(t.Context(), "other"), "another restore")
+		require.ErrorContains(t, target.Admin.BeginRestore(t.Context(), "other", 0), "another restore")
 		_, err = target.Restore(t.Context(), directory, true)
 		require.NoError(t, err)
 	})

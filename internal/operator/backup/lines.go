@@ -50,10 +50,11 @@ func readLines(
 // lineParser keeps its memory between lines. Unlike encoding/json, its decoder refuses invalid UTF-8 and
 // unpaired surrogates, whose replacement would make distinct keys overwrite each other.
 type lineParser struct {
-	input      bytes.Buffer
-	decoder    jsontext.Decoder
-	name, text []byte
-	key, value bytesField
+	input       bytes.Buffer
+	decoder     jsontext.Decoder
+	name, text  []byte
+	key, value  bytesField
+	expiryCount int
 }
 
 // bytesField is a field that a line gives as text or in hexadecimal.
@@ -68,6 +69,7 @@ func (p *lineParser) parseLine(line []byte) (record wire.Record, err error) {
 	p.decoder.Reset(&p.input, jsontext.AllowDuplicateNames(true)) // The counts below are cheaper.
 	p.key.count = 0
 	p.value.count = 0
+	p.expiryCount = 0
 	if token, err := p.decoder.ReadToken(); err != nil || token.Kind() != '{' {
 		return record, errors.New("the line is not an object")
 	}
@@ -82,6 +84,8 @@ func (p *lineParser) parseLine(line []byte) (record wire.Record, err error) {
 		return record, describeSyntaxError(err)
 	case p.decoder.InputOffset() != int64(len(line)):
 		return record, errors.New("text follows the object")
+	case p.expiryCount > 1:
+		return record, errors.New("expires_at is repeated")
 	case p.key.count != 1:
 		return record, errors.New("exactly one of key and key_hex is required")
 	case p.value.count != 1:
@@ -121,6 +125,7 @@ func (p *lineParser) readField(record *wire.Record) error {
 	}
 	p.text = unquote(p.text[:0], raw)
 	if field == nil {
+		p.expiryCount++
 		record.ExpiresAt, err = parseExpiry(p.text)
 		return err
 	}

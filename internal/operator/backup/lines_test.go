@@ -71,3 +71,9 @@ func FuzzParseLine(f *testing.F) {
 		}
 	})
 }
+
+func TestRepeatedExpiryIsRefused(t *testing.T) {
+	const expiry = `"expires_at": "2030-01-01T00:00:00Z"`
+	_, err := new(lineParser).parseLine([]byte(`{"key": "a", "value": "1", ` + expiry + ", " + expiry + "}"))
+	require.ErrorContains(t, err, "expires_at is repeated")
+}

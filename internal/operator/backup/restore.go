@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -51,10 +52,12 @@ func (c *Cluster) Restore(ctx context.Context, directory string, resume bool) (T
 	if err := c.checkRestorable(ctx, contents, status, resume); err != nil {
 		return Totals{}, err
 	}
-	if err := c.Admin.BeginRestore(ctx, contents.Hash); err != nil {
+	retention := time.Duration(contents.IdempotencyRetentionSeconds * float64(time.Second)).Round(time.Millisecond)
+	if err := c.Admin.BeginRestore(ctx, contents.Hash, retention); err != nil {
 		return Totals{}, err
 	}
-	err = c.inheritBounds(ctx, contents, status)
+	// Without retention, a repeat whose record has expired would count as a first attempt, and apply again.
+	err = c.Admin.SetRestoreBounds(ctx, contents.MaxRevision+revisionGap+rand.Uint64N(revisionGap), retention)
 	if err == nil {
 		err = c.presplit(ctx, sample, status)
 	}
@@ -70,34 +73,14 @@ func (c *Cluster) Restore(ctx context.Context, directory string, resume bool) (T
 	return contents.Totals, nil
 }
 
-// inheritBounds tells the groups which revisions the original cluster has issued, and which idempotency records it
-// may have dropped. Otherwise a repeat whose record has expired would count as a first attempt, and apply again.
-// A group whose retention rises notes that the earlier records had the shorter one. So the backup's retention is
-// set until RaiseRevisions returns, which waits for every group to apply it.
-func (c *Cluster) inheritBounds(ctx context.Context, contents manifest, status documents.Status) error {
-	revision := contents.MaxRevision + revisionGap + rand.Uint64N(revisionGap)
-	seconds := contents.IdempotencyRetentionSeconds
-	if seconds == 0 || seconds >= status.IdempotencyRetentionSeconds {
-		return c.Admin.RaiseRevisions(ctx, revision)
-	}
-	if err := c.setIdempotencyRetention(ctx, seconds); err != nil {
-		return err
-	}
-	err := c.Admin.RaiseRevisions(ctx, revision)
-	return errors.Join(err, c.setIdempotencyRetention(context.WithoutCancel(ctx), status.IdempotencyRetentionSeconds))
-}
-
-func (c *Cluster) setIdempotencyRetention(ctx context.Context, seconds float64) error {
-	retention := time.Duration(seconds * float64(time.Second)).Round(time.Millisecond)
-	c.Progress(fmt.Sprintf("Setting the idempotency retention to %s", retention))
-	return c.Admin.SetRetentions(ctx, &retention, nil)
-}
-
 func (c *Cluster) checkRestorable(ctx context.Context, contents manifest, status documents.Status, resume bool) error {
 	switch {
 	case status.ClusterID == contents.ClusterID:
 		return errors.New("the backup is of this cluster, whose clients would not notice the restore; " +
 			"restore into a new cluster")
+	case status.ClusterVersion < version.Cluster3:
+		return fmt.Errorf("a restore needs cluster version %d, but the cluster has version %d; upgrade every node",
+			version.Cluster3, status.ClusterVersion)
 	case status.RestoringBackup == contents.Hash && resume:
 		return nil
 	case status.RestoringBackup == contents.Hash:

@@ -1,7 +1,10 @@
 package node
 
 import (
+	"time"
+
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
@@ -56,15 +59,20 @@ func (n *Node) raiseRevision(request *pb.RaiseRevisionRequest, reply func(*pb.Ra
 		err = rpc.Errorf(rpc.CodeInvalidArgument, "revision %d exceeds the limit of %d", request.GetRevision(),
 			uint64(store.MaxRaisedRevision))
 	}
-	maxRetentionMs := request.GetMaxIdempotencyRetentionMs()
-	if err == nil && maxRetentionMs > 0 && r.store.Settings().IdempotencyRetention.Milliseconds() > maxRetentionMs {
-		err = rpc.Errorf(rpc.CodeUnavailable, "group %d has not yet applied the idempotency retention", r.group)
+	entry := store.EncodeRaiseRevision(request.GetRevision())
+	if retention := time.Duration(request.GetMaxIdempotencyRetentionMs()) * time.Millisecond; err == nil && retention > 0 {
+		if settings := r.store.Settings(); settings.ClusterVersion >= version.Cluster3 {
+			entry = store.EncodeRestoreBounds(request.GetRevision(), retention)
+		} else if settings.IdempotencyRetention > retention {
+			err = rpc.Errorf(rpc.CodeUnavailable, "group %d needs cluster version %d for a backup with a retention of %s",
+				r.group, version.Cluster3, retention)
+		}
 	}
 	if err != nil {
 		reply(nil, err)
 		return
 	}
-	r.log.Propose(replication.Proposal{Data: store.EncodeRaiseRevision(request.GetRevision()),
+	r.log.Propose(replication.Proposal{Data: entry,
 		Tag: completion(func(_ []byte, err error) {
 			if err != nil {
 				err = rpc.Errorf(rpc.CodeUnavailable, "raise the revision of group %d: %v", r.group, err)

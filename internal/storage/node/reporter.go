@@ -233,8 +233,7 @@ func (p *reporter) sendReport() {
 // applyDirective obeys a directive, which may be late or repeated.
 func (p *reporter) applyDirective(directive *pb.GroupDirective) {
 	r := p.replica
-	r.handoff.HandleDirective(directive)
-	r.proposeSettings(directive.GetSettings())
+	r.runAfterSettings(directive.GetSettings(), func() { r.handoff.HandleDirective(directive) })
 	p.sampler.SetHostLeaderCount(int(directive.GetHostLeaderCount()))
 	term := directive.GetSchedulerTerm()
 	nonce := directive.GetSchedulerNonce()

@@ -8,15 +8,22 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/storage/store"
 )
 
-// proposeSettings copies the catalog's settings into the group's log, so that every replica applies
-// them from the same index. Each directive repeats them, which covers a lost proposal.
-func (r *replica) proposeSettings(cluster *pb.ClusterSettings) {
+// runAfterSettings copies the catalog's settings into the group's log, and runs task, on any executor, once they
+// have applied. A group thus gains no key under older settings. Each directive repeats them, which covers a lost
+// proposal.
+func (r *replica) runAfterSettings(cluster *pb.ClusterSettings, task func()) {
 	applied := r.store.Settings()
 	desired := store.Settings{
 		Revision: cluster.GetRevision(), ClusterVersion: max(cluster.GetClusterVersion(), applied.ClusterVersion),
 		IdempotencyRetention: time.Duration(cluster.GetIdempotencyRetentionMs()) * time.Millisecond,
 	}
-	if desired.Revision > applied.Revision {
-		r.log.Propose(replication.Proposal{Data: store.EncodeSettings(desired), Tag: completion(func([]byte, error) {})})
+	if desired.Revision <= applied.Revision {
+		task()
+		return
 	}
+	r.log.Propose(replication.Proposal{Data: store.EncodeSettings(desired), Tag: completion(func(_ []byte, err error) {
+		if err == nil {
+			task()
+		}
+	})})
 }

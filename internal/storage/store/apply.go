@@ -89,9 +89,7 @@ func (a *applier) applyEntry(entry []byte, tag statemachine.Tag) (err error) {
 	case kindScrub:
 		err = a.applyScrubRound(body)
 	case kindRaiseRevision:
-		reader := wire.NewReader(body)
-		s.revision = max(s.revision, min(reader.Uvarint(), MaxRaisedRevision))
-		err = reader.Err()
+		err = s.applyRestoreBounds(body)
 	case kindSettings:
 		err = s.applySettings(body)
 	case kindMarker: // See [Store.getRequestedPin].
@@ -201,7 +199,7 @@ func (a *applier) applyOnce(clientSession *dedup.Session) (err error) {
 		a.appendStatus(wire.StatusUnknown)
 		return nil
 	case len(operation.IdempotencyKey) > 0 && operation.Opcode.IsWrite():
-		isFinal, err = a.applyIdempotent()
+		isFinal, err = a.applyIdempotent(clientSession.GetBirth())
 	case operation.Opcode.IsTransactional():
 		isFinal, err = a.transactions.runOperation()
 	default:

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
@@ -166,7 +167,11 @@ func (a *applier) restoreIdempotency(records []byte) error {
 		_, err := a.loadRecord(key)
 		if err == nil && !a.current.Present && !isExpired(stored, state.logTime) {
 			a.engine.cache.Put(key, stored)
-			state.idempotency.noteRecord(storageKey, stored.ExpiresAt, state.logTime)
+			writeTime := state.logTime
+			if state.settings.ClusterVersion >= version.Cluster3 { // No record has a shorter lifetime.
+				writeTime = min(writeTime, stored.ExpiresAt-(wire.MinIdempotencyRetention+maxAttemptDelay).Milliseconds())
+			}
+			state.idempotency.noteRecord(storageKey, stored.ExpiresAt, writeTime)
 		}
 		return err
 	})

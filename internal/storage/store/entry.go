@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -16,7 +17,7 @@ type entryKind byte
 const (
 	kindOperations         entryKind = 1 // A sequence of batches.
 	kindOwnership          entryKind = 2 // An encoded ownership command.
-	kindRaiseRevision      entryKind = 3 // A varint.
+	kindRaiseRevision      entryKind = 3 // See [EncodeRestoreBounds].
 	kindSettings           entryKind = 4 // Encoded [Settings].
 	kindMarker             entryKind = 5 // An encoded [Marker].
 	kindScrub              entryKind = 6 // See [EncodeScrubRound].
@@ -118,4 +119,10 @@ const MaxRaisedRevision = 1 << 62
 // must not exceed [MaxRaisedRevision].
 func EncodeRaiseRevision(revision uint64) []byte {
 	return binary.AppendUvarint(appendEntryHeader(nil, kindRaiseRevision), revision)
+}
+
+// EncodeRestoreBounds is [EncodeRaiseRevision], and also notes that the idempotency records of all earlier writes
+// had only retention. It needs cluster version 3.
+func EncodeRestoreBounds(revision uint64, retention time.Duration) []byte {
+	return binary.AppendVarint(EncodeRaiseRevision(revision), int64(retention))
 }

@@ -83,6 +83,9 @@ func (h *transferableState) mergeReleaseRecord(encoded []byte, span keyspace.Spa
 	}
 	h.logTime = max(h.logTime, source.logTime)
 	h.revision = max(h.revision, source.revision)
+	if source.settings != nil { // The span must not return to the rules of an earlier cluster version.
+		h.updateSettings(source.settings, true)
+	}
 	h.idempotency.merge(&source.idempotency)
 	if source.transactions != nil {
 		h.transactions.Merge(source.transactions, span, h.logTime)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
@@ -94,7 +95,7 @@ func hashArguments(operation *wire.Operation) uint64 {
 
 // applyIdempotent applies a.operation, unless a record has the result of an earlier write with its
 // idempotency key, or such a record may have expired. It reports whether it has appended a final result.
-func (a *applier) applyIdempotent() (isFinal bool, err error) {
+func (a *applier) applyIdempotent(sessionBirth int64) (isFinal bool, err error) {
 	if err := a.loadIdempotencyRecord(); err != nil {
 		return false, err
 	}
@@ -107,6 +108,11 @@ func (a *applier) applyIdempotent() (isFinal bool, err error) {
 	if age > 0 && !s.idempotency.isComplete(age, s.logTime, s.settings.IdempotencyRetention) {
 		a.appendStatus(wire.StatusRetentionExceeded)
 		return true, nil
+	}
+	// age omits the time in sockets, which only sessionBirth bounds. A client that still waits starts a new session.
+	if s.settings.ClusterVersion >= version.Cluster3 && sessionBirth-age <= s.idempotency.forgottenTime {
+		a.appendStatus(wire.StatusSessionExpired)
+		return false, nil
 	}
 	start := len(a.responses.outcome.Results)
 	if a.operation.Opcode == wire.OpCommit {

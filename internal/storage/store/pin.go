@@ -99,6 +99,9 @@ func (p *pinSet) create(id PinID) {
 	}
 	err := p.engine.database.Checkpoint(directory + temporaryPinSuffix)
 	if err == nil {
+		err = p.engine.writePinChecksum(directory + temporaryPinSuffix)
+	}
+	if err == nil {
 		err = config.FS.Rename(directory+temporaryPinSuffix, directory)
 	}
 	if err == nil {
@@ -255,6 +258,9 @@ func (p *pin) open(e *engine) error {
 	database, err := pebble.Open(p.directory, options)
 	if err != nil {
 		return err
+	}
+	if err := e.verifyPin(p.directory, database); err != nil {
+		return errors.Join(err, database.Close())
 	}
 	p.database = database
 	return nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -58,13 +59,33 @@ func decodeSettings(encoded []byte) (*Settings, error) {
 // applySettings applies the body of a settings entry.
 func (s *state) applySettings(body []byte) error {
 	next, err := decodeSettings(body)
-	if err != nil || next.Revision <= s.settings.Revision {
+	if err != nil {
 		return err
 	}
-	next.ClusterVersion = max(next.ClusterVersion, s.settings.ClusterVersion)
-	if next.IdempotencyRetention > s.settings.IdempotencyRetention {
-		s.idempotency.endRetention(s.settings.IdempotencyRetention, s.logTime)
-	}
-	s.settings = next
+	isNewGroup := next.ClusterVersion >= version.Cluster3 && s.ownership.RouteVersion() == 0
+	s.updateSettings(next, !isNewGroup)
 	return nil
+}
+
+// updateSettings replaces the settings with next, unless those are older. mayHaveRecords is false if the group has
+// never owned a key.
+func (h *transferableState) updateSettings(next *Settings, mayHaveRecords bool) {
+	if next.Revision <= h.settings.Revision {
+		return
+	}
+	next.ClusterVersion = max(next.ClusterVersion, h.settings.ClusterVersion)
+	if mayHaveRecords && next.IdempotencyRetention > h.settings.IdempotencyRetention {
+		h.idempotency.endRetention(h.settings.IdempotencyRetention, h.logTime)
+	}
+	h.settings = next
+}
+
+// applyRestoreBounds applies the body of an entry of [EncodeRestoreBounds].
+func (s *state) applyRestoreBounds(body []byte) error {
+	reader := wire.NewReader(body)
+	s.revision = max(s.revision, min(reader.Uvarint(), MaxRaisedRevision))
+	if len(reader.Rest()) > 0 {
+		s.idempotency.endRetention(limitRetention(time.Duration(reader.Varint())), s.logTime)
+	}
+	return reader.Err()
 }

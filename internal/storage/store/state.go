@@ -11,6 +11,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -55,6 +56,8 @@ type transferableState struct {
 	revision    uint64
 	sessions    *dedup.Table
 	idempotency idempotencyDirectory
+	// settings is immutable. It is nil only in a release record from before cluster version 3.
+	settings *Settings
 	// transactions is nil only in a release record without its section.
 	transactions *transactions.Table
 }
@@ -68,6 +71,9 @@ func (h *transferableState) appendSections(buffer, encodedSessions []byte) []byt
 
 func (h *transferableState) decodeSection(tag sectionTag, body []byte) (err error) {
 	switch tag {
+	case sectionSettings:
+		h.settings, err = decodeSettings(body)
+		return err
 	case sectionCounters:
 		reader := wire.NewReader(body)
 		h.logTime = reader.Varint()
@@ -101,7 +107,11 @@ func (h *transferableState) decodeVersion1(encoded []byte) (err error) {
 
 // encodeReleaseRecord returns the release record of span.
 func (h *transferableState) encodeReleaseRecord(span keyspace.Span) []byte {
-	record := h.appendSections([]byte{formatVersion}, h.sessions.AppendSpan(nil, span))
+	record := []byte{formatVersion}
+	if h.settings.ClusterVersion >= version.Cluster3 {
+		record = appendSection(record, sectionSettings, h.settings.append(nil))
+	}
+	record = h.appendSections(record, h.sessions.AppendSpan(nil, span))
 	return appendSection(record, sectionTransactions, h.transactions.AppendSpan(nil, span))
 }
 
@@ -138,17 +148,18 @@ func (h *transferableState) trim() {
 type state struct {
 	transferableState
 	position statemachine.Position
-	// ownership and settings are immutable, and replaced as a whole.
+	// ownership is immutable, and replaced as a whole.
 	ownership *ownership.State
-	settings  *Settings
 	// scrubCursor is the start of the last scrub round.
 	scrubCursor []byte
 }
 
 func newState(group keyspace.GroupID) state {
 	return state{
-		transferableState: transferableState{sessions: dedup.NewTable(), transactions: transactions.NewTable()},
-		ownership:         ownership.New(group), settings: &defaultSettings,
+		transferableState: transferableState{
+			sessions: dedup.NewTable(), transactions: transactions.NewTable(), settings: &defaultSettings,
+		},
+		ownership: ownership.New(group),
 	}
 }
 
@@ -203,9 +214,6 @@ func (s *state) decodeSection(tag sectionTag, body []byte) (err error) {
 		return reader.Err()
 	case sectionOwnership:
 		s.ownership, err = decodeOwnership(body)
-		return err
-	case sectionSettings:
-		s.settings, err = decodeSettings(body)
 		return err
 	case sectionSessionMoves:
 		if s.sessions == nil {

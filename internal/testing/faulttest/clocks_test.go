@@ -198,13 +198,18 @@ func TestWrongTimeOfOneGroupReachesNoOther(t *testing.T) {
 	c.verify()
 }
 
-// The source's log time is then a day ahead of the target's, which has no entry with a time.
+// The source's log time is then a day ahead of the clocks, and over a minute ahead of the target's, which was down.
 func TestRefusedMoveIsCancelledAfterTheTimeStepsBack(t *testing.T) {
-	c, _ := startWithValue(t, "")
+	c, client := startWithValue(t, "")
+	forEach(c.groups[targetGroup], (*machine).kill)
+	c.runFor(70 * time.Second)
+	client.execute(newPut(movedKey, "advances the log time"))
 	c.setClockOffsets(c.machines, -day)
 	c.runFor(time.Second)
 	c.operator.acceptClock()
 	c.runFor(time.Second)
+	forEach(c.groups[targetGroup], (*machine).start)
+	c.waitUntilSettled()
 	c.operator.commitChange(newSplit(newCut(movedKey, targetGroup)))
 	c.waitForPhase(pb.HandoffReport_CANCELLED)
 	c.verify()

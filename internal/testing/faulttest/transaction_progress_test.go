@@ -22,7 +22,8 @@ import (
 // A commit round is a round trip from the client to a leader, and one from there to a follower.
 func TestIdleTransactionTakesOneCommitRoundOnOneGroupAndTwoOnSeveral(t *testing.T) {
 	const latency = 5 * time.Millisecond
-	c, k := startTransactionTest(t)
+	t.Parallel()
+	c, k := startThreeGroups(t, clusterOptions{seed: 1, scrubInterval: time.Hour}) // A scrub round delays the next entry.
 	c.world.MinLatency = latency
 	c.world.MaxLatency = latency
 	seats := []string{formatKey(0), formatKey(1), formatKey(2), formatKey(4)}

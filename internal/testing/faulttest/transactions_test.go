@@ -320,33 +320,48 @@ func TestFinishedIntentDoesNotReturnWithItsKey(t *testing.T) {
 }
 
 // A transaction has found a key that then expires under its lock. Whoever sees the key absent must see the commit.
+// It commits only if the anchor's time lags, and so still precedes the expiry.
 func TestKeyThatExpiresUnderALockIsNotSeenAbsentBeforeTheCommit(t *testing.T) {
-	check := newGet(lockedKey)
-	renewal := newPut(lockedKey, "sold")
 	reads := map[string]wire.Operation{
 		"get":  newGet(lockedKey),
 		"scan": {Opcode: wire.OpScan, Key: []byte(lockedKey), Options: wire.Options{Limit: 1}},
 	}
-	for _, operation := range []wire.Operation{check, renewal} {
+	for _, operation := range []wire.Operation{newGet(lockedKey), newPut(lockedKey, "sold")} {
+		operation.Condition = wire.ConditionPresent
 		for name, read := range reads {
 			t.Run(fmt.Sprintf("%s under the lock of a %s", name, operation.Opcode), func(t *testing.T) {
 				c, k := startTransactionTest(t)
-				k.putWithTTL(lockedKey, 100*time.Millisecond)
-				operation := operation
-				operation.Condition = wire.ConditionPresent
-				submitted := k.runToStep(beforeCommit, newPut(anchorKey, "new"), operation)
-				c.runFor(150 * time.Millisecond)
-				reader := c.newTransactionClient("")
-				reader.execute(newPut(formatKey(0), "advances the log time"))
-				reader.submit(read, waitTimeout/2, func(*outcome) { reader.start(newGet(anchorKey)) })
-				reader.startTransaction(newGet(lockedKey), newGet(anchorKey))
-				c.runFor(100 * time.Millisecond)
-				c.endFaults()
-				k.waitForOutcome(submitted, wire.StatusOK)
+				c.restartOnOwnClocks(thirdGroup, -20*time.Second)
+				c.disconnect(c.endpoints, getNames(c.groups[thirdGroup]))
+				k.waitForOutcome(k.expireUnderLock(operation, read), wire.StatusOK)
+				c.verifyTransactions()
+			})
+			t.Run(fmt.Sprintf("%s under the lock of a late %s", name, operation.Opcode), func(t *testing.T) {
+				c, k := startTransactionTest(t)
+				k.waitForOutcome(k.expireUnderLock(operation, read), wire.StatusConditionFailed)
+				require.Equal(t, []string{"old", ""}, k.readValues(anchorKey, lockedKey))
 				c.verifyTransactions()
 			})
 		}
 	}
+}
+
+// expireUnderLock delays the commit of operation, which is on lockedKey, until that key has expired and read has begun.
+func (k *transactionClient) expireUnderLock(operation, read wire.Operation) *transactionOutcome {
+	c := k.cluster
+	k.putWithTTL(lockedKey, 100*time.Millisecond)
+	submitted := k.runToStep(beforeCommit, newPut(anchorKey, "new"), operation)
+	c.runFor(150 * time.Millisecond)
+	reader := c.newTransactionClient("")
+	reader.execute(newPut(formatKey(0), "advances the log time"))
+	reader.submit(read, waitTimeout/2, func(*outcome) { reader.start(newGet(anchorKey)) })
+	reader.startTransaction(newGet(lockedKey), newGet(anchorKey))
+	c.runFor(100 * time.Millisecond)
+	for _, name := range getNames(c.machines) {
+		c.world.SetBlocked(k.name, name, false)
+		c.world.SetBlocked(name, k.name, false)
+	}
+	return submitted
 }
 
 // The groups' log times differ by 20 s, and the keys of a hold must still expire at one log time.

@@ -116,10 +116,24 @@ func (a *attempt) describePins() {
 			g.description = description
 			done(err)
 		})
-	}, a.readPins, c.retry)
+	}, a.readRetention, c.retry)
 }
 
-func (a *attempt) readPins() {
+// readRetention follows the markers, so it sees every retention that a group had applied by then.
+func (a *attempt) readRetention() {
+	c := a.capture
+	c.readStatus(c.config.Timeout/4, func(status documents.Status, err error) {
+		switch {
+		case !a.isCurrent():
+		case err != nil:
+			c.retry(fmt.Errorf("read the settings at the catalog: %w", err))
+		default:
+			a.readPins(status.ShortestIdempotencyRetentionSeconds)
+		}
+	})
+}
+
+func (a *attempt) readPins(shortestRetentionSeconds float64) {
 	pieces, err := selectCopies(a.groups)
 	if err == nil {
 		err = decideIntents(a.groups)
@@ -128,7 +142,7 @@ func (a *attempt) readPins() {
 		a.capture.retry(err)
 		return
 	}
-	result := Result{ClusterID: a.clusterID}
+	result := Result{ClusterID: a.clusterID, ShortestRetentionSeconds: shortestRetentionSeconds}
 	var logTime int64
 	for _, g := range a.groups {
 		logTime = max(logTime, g.description.GetLogTimeMs())

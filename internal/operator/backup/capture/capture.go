@@ -65,6 +65,8 @@ type Result struct {
 	LogTime time.Time
 	// MaxRevision is at least the revision of every write before the instant.
 	MaxRevision uint64
+	// ShortestRetentionSeconds is at most every idempotency retention that the cluster had before the instant.
+	ShortestRetentionSeconds float64
 }
 
 // Capture is a running capture. Its executor owns all fields.
@@ -104,12 +106,18 @@ func Start(config Config, done func(Result, error)) *Capture {
 // Cancel ends the capture with cause, unless it has ended.
 func (c *Capture) Cancel(cause error) { c.executor.Submit(func() { c.finish(Result{}, cause) }) }
 
-func (c *Capture) startAttempt() {
-	rpc.CallGroup(c.catalog, api.GetStatus, &pb.AdminQuery{}, searchTimeout, func(document *pb.AdminDocument, err error) {
+func (c *Capture) readStatus(timeout time.Duration, done func(documents.Status, error)) {
+	rpc.CallGroup(c.catalog, api.GetStatus, &pb.AdminQuery{}, timeout, func(document *pb.AdminDocument, err error) {
 		var status documents.Status
 		if err == nil {
 			err = json.Unmarshal(document.GetJson(), &status)
 		}
+		done(status, err)
+	})
+}
+
+func (c *Capture) startAttempt() {
+	c.readStatus(searchTimeout, func(status documents.Status, err error) {
 		switch {
 		case c.isFinished:
 		case err != nil:

@@ -1,0 +1,72 @@
+package store
+
+import (
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+func newReplicaWithRetention(t *testing.T, group keyspace.GroupID, retention time.Duration) *testReplica {
+	r := newTestReplica(t, group)
+	r.commit(EncodeSettings(Settings{Revision: 1, ClusterVersion: version.Cluster3, IdempotencyRetention: retention}))
+	return r
+}
+
+func TestAcquireAppliesTheSettingsOfTheSource(t *testing.T) {
+	source := newReplicaWithRetention(t, 1, time.Hour)
+	target := newTestReplica(t, 2)
+	prepareHandoff(source, target, keyspace.Span{}, 2).transferOwnership()
+	require.Equal(t, source.Settings(), target.Settings())
+}
+
+func TestNewGroupAcceptsAttemptsFromBeforeItsCreation(t *testing.T) {
+	target := newReplicaWithRetention(t, 2, time.Hour)
+	target.applyRoute(keyspace.Route{Generation: 1, Group: 2})
+	target.advanceTime(15 * time.Minute)
+	require.Equal(t, wire.StatusOK, target.write(newIdempotentIncrement(1, "order", 16*time.Minute)).Status)
+}
+
+func TestDelayedRepeatDoesNotApplyAfterItsRecordExpires(t *testing.T) {
+	for _, age := range []time.Duration{0, time.Millisecond} {
+		r := newReplicaWithRetention(t, 1, 10*time.Second)
+		r.write(newIdempotentIncrement(1, "order", age))
+		delayed := r.encodeNew(newIdempotentIncrement(1, "order", age))
+		r.advanceTime(50 * time.Second)
+		r.commit(delayed)
+		require.Equal(t, "2", string(r.write(newIdempotentIncrement(1, "next order", age)).Value))
+	}
+}
+
+func TestDamagedPinManifestIsRefused(t *testing.T) {
+	r := newTestReplica(t, 1)
+	r.write(newPut("key", "old"))
+	r.writeCheckpoint()
+	r.write(newPut("key", "new"))
+	r.commit(Marker{PinID: 1, PinsOnProposer: true}.Encode())
+	r.runBackground()
+	directory := r.engine.pins.byID[1].directory
+	names, err := r.disk.List(directory)
+	require.NoError(t, err)
+	for _, name := range names {
+		if strings.HasPrefix(name, "MANIFEST") {
+			file, err := r.disk.OpenReadWrite(r.disk.PathJoin(directory, name), vfs.WriteCategoryUnspecified)
+			require.NoError(t, err)
+			contents, err := io.ReadAll(file)
+			require.NoError(t, err)
+			contents[len(contents)-5] ^= 1
+			_, err = file.WriteAt(contents, 0)
+			require.NoError(t, err)
+			require.NoError(t, file.Close())
+		}
+	}
+	_, err = r.DescribePin(1)
+	require.ErrorContains(t, err, "state of its marker")
+}
