@@ -102,7 +102,7 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: No spare runs, so a replica that fails is not replaced.
+          summary: No spare is usable, so a replica that fails is not replaced.
       - alert: HollowbrookMisplacedGroup
         expr: max(hollowbrook_catalog_misplaced_groups) > 0
         for: 10m

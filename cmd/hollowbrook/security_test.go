@@ -48,6 +48,7 @@ func TestSecureClusterRefusesUnauthorizedRequests(t *testing.T) {
 		{read, "get key", ""},
 		{read, "status", ""},
 		{admin, "split key --to-group 2", ""},
+		{admin, "clock accept", ""},
 		{read, "put key 2", "permission denied"},
 		{read, "delete key", "permission denied"},
 		{read, "increment key", "permission denied"},
@@ -82,6 +83,7 @@ func checkLogsNameCallers(t *testing.T, cluster *localcluster.Cluster) {
 	}
 	for _, expected := range []string{
 		`"operator call".*"method":"ChangeManually".*"caller":"127.0.0.1:\d+ \(admin.pem, serial \w+\)","succeeded":true`,
+		`"operator call".*"method":"AcceptClock"`,
 		`"refused a call".*"role":"write","caller":"127.0.0.1:\d+ \(write.pem`,
 		`"refused a connection".*"peer":"127.0.0.1:\d+"`,
 	} {

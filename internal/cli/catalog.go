@@ -3,6 +3,7 @@ package cli
 import (
 	"net/http"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -35,8 +36,13 @@ func newCatalogCommand() *cobra.Command {
 		var page http.Handler
 		if flags.httpAddress != "" {
 			network := prepared.credentials.NewNetwork(transport.RoleRead)
+			// This node names the leader even after all configured endpoints have been replaced.
+			endpoints := prepared.endpointList
+			if !slices.Contains(endpoints, config.AdvertiseAddress) {
+				endpoints = append(slices.Clone(endpoints), config.AdvertiseAddress)
+			}
 			page = dashboard.Start(ctx, dashboard.Config{
-				Source:      admin.New(admin.Config{Endpoints: prepared.endpointList, Network: network}),
+				Source:      admin.New(admin.Config{Endpoints: endpoints, Network: network}),
 				HistoryFile: filepath.Join(config.Directory, dashboardHistoryFile), Logger: config.Logger,
 			})
 		}

@@ -87,3 +87,14 @@ func runDataCommands(t *testing.T, cluster *localcluster.Cluster, steps []comman
 			step.commandLine)
 	}
 }
+
+func TestKeyOrValueThatLooksLikeTheHelpFlagFails(t *testing.T) {
+	for commandLine, expectedCode := range map[string]int{
+		"put a -h": 1, "put -hello a": 1, "delete -h --if-present": 1, "split -h --to-group 2": 1,
+		"put -h": 0, "delete --help": 0, "help put": 0, "status --json -h": 0,
+	} {
+		var output strings.Builder
+		require.Equal(t, expectedCode, Run(strings.Fields(commandLine), &output, &output), commandLine)
+		require.Contains(t, output.String(), "Usage:", commandLine)
+	}
+}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/process/httpserver"
+	"github.com/hollowbrook/hollowbrook/internal/process/logoutput"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
@@ -68,6 +69,9 @@ func (f *processFlags) prepareProcess(command *cobra.Command) (*process, error) 
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(f.logLevel)); err != nil {
 		return nil, fmt.Errorf("--log-level: %w", err)
+	}
+	if output, endsCommand := command.ErrOrStderr().(commandOutput); endsCommand {
+		command.SetErr(logoutput.New(output.stream)) // A process outlives the reader of its log.
 	}
 	prepared := &process{
 		processFlags: f, registry: httpserver.NewRegistry(),

@@ -1,7 +1,7 @@
 // Package cli is the command line of the hollowbrook binary, one file per command family.
 //
 // Results go to stdout, and logs and progress to stderr. With --json a command prints exactly one
-// JSON document. The command's context ends at the first SIGINT or SIGTERM.
+// JSON document. The command's context ends at the first SIGINT, SIGTERM or SIGHUP, or when its output closes.
 package cli
 
 import (
@@ -9,44 +9,67 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"os/signal"
 	"runtime"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/process/logoutput"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
 
 const (
-	exitCodeInterrupted = 130
-	// repeatedSignalDelay is how long after the first signal a second one ends the process at once. It is
-	// not 0 because timeout(1) signals both the process and its group, which must not skip the shutdown.
-	repeatedSignalDelay = 500 * time.Millisecond
+	exitCodeInterrupted  = 130
+	exitCodeOutputClosed = 141
+	// logFlushTimeout bounds how long a blocked log delays the exit of a process.
+	logFlushTimeout = time.Second
 )
 
 // Run executes the command line arguments and returns the exit code.
 func Run(arguments []string, stdout, stderr io.Writer) int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	ctx, stop := handleSignals()
 	defer stop()
-	context.AfterFunc(ctx, func() { time.AfterFunc(repeatedSignalDelay, stop) })
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	root := newRootCommand()
 	root.SetArgs(arguments)
-	root.SetOut(stdout)
-	root.SetErr(stderr)
-	err := root.ExecuteContext(ctx)
+	root.SetOut(commandOutput{stdout, cancel})
+	root.SetErr(commandOutput{stderr, cancel})
+	command, err := root.ExecuteContextC(ctx)
+	stderr = command.ErrOrStderr()
+	if log, isLog := stderr.(*logoutput.Writer); isLog {
+		defer log.Flush(logFlushTimeout)
+	}
+	if err == nil {
+		err = refuseAmbiguousHelp(command, arguments)
+	}
+	isCancelled := ctx.Err() != nil && (errors.Is(err, context.Canceled) || errors.Is(err, context.Cause(ctx)))
 	switch {
+	case errors.Is(context.Cause(ctx), errOutputClosed) && (err == nil || isCancelled || errors.Is(err, syscall.EPIPE)):
+		return exitCodeOutputClosed
 	case err == nil:
 		return 0
-	case ctx.Err() != nil && errors.Is(err, context.Canceled):
+	case isCancelled:
 		fmt.Fprintln(stderr, "hollowbrook: interrupted")
 		return exitCodeInterrupted
 	}
 	fmt.Fprintln(stderr, "hollowbrook:", err)
 	return 1
+}
+
+// refuseAmbiguousHelp fails a command that takes keys if it has printed its help instead of using other
+// arguments, because a script would take exit status 0 for the success of a write of the key or value -h.
+func refuseAmbiguousHelp(command *cobra.Command, arguments []string) error {
+	isHelp, _ := command.Flags().GetBool("help")
+	takesKeys := command.Flags().Lookup("escaped") != nil
+	argumentCount := len(arguments) - strings.Count(command.CommandPath(), " ")
+	if !isHelp || !takesKeys || argumentCount <= 1 {
+		return nil
+	}
+	return errors.New(`printed the help and changed nothing; put "--" before a key or value that begins with "-"`)
 }
 
 func newRootCommand() *cobra.Command {

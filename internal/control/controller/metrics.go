@@ -64,7 +64,7 @@ func newMetrics(registerer prometheus.Registerer, getCommitIndex func() float64)
 		movedBytes:       newGauge("moved_bytes", "Bytes that all finished handoffs have imported."),
 		groups:           newGauge("groups", "Storage groups."),
 		leaderlessGroups: newGauge("groups_without_leader", "Storage groups whose leader does not report."),
-		spares:           newGauge("spare_nodes", "Running storage nodes that belong to no group."),
+		spares:           newGauge("spare_nodes", "Storage nodes that can replace a replica now."),
 		utilization:      newGauge("max_group_utilization", "Highest ratio of a group's offered load to its capacity."),
 		diskUsed:         newGauge("max_disk_used_ratio", "Highest used share of a running node's disk."),
 		misplacedGroups:  newGauge("misplaced_groups", "Groups whose replicas break the host or zone rule."),
@@ -83,7 +83,7 @@ func newMetrics(registerer prometheus.Registerer, getCommitIndex func() float64)
 	}, getCommitIndex)
 	// A vector without a series is not exported.
 	m.decisions.WithLabelValues(catalog.ActionSkip, string(scheduler.SkipNoTarget))
-	m.describeCluster(documents.Status{}, nil)
+	m.describeCluster(documents.Status{}, nil, 0)
 	return m
 }
 
@@ -110,7 +110,7 @@ func (c *Controller) updateMetrics() {
 	l := c.leader
 	if l == nil || l.view.ClusterID() == 0 {
 		m.isLeader.Set(0)
-		m.describeCluster(documents.Status{}, nil)
+		m.describeCluster(documents.Status{}, nil, 0)
 		return
 	}
 	m.isLeader.Set(1)
@@ -119,15 +119,15 @@ func (c *Controller) updateMetrics() {
 		for _, route := range l.view.ListHandoffs() {
 			ages = append(ages, l.getHandoffAge(route))
 		}
-		m.describeCluster(l.operator.getStatus(nil), ages)
+		m.describeCluster(l.operator.getStatus(nil), ages, len(l.listSpares(false)))
 	}
 }
 
-func (m *metrics) describeCluster(status documents.Status, handoffAges []time.Duration) {
+func (m *metrics) describeCluster(status documents.Status, handoffAges []time.Duration, spareCount int) {
 	replicaCounts := map[documents.ReplicaState]int{
 		documents.ReplicaVoter: 0, documents.ReplicaLearner: 0, documents.ReplicaRecovering: 0, documents.ReplicaDown: 0,
 	}
-	var leaderlessCount, spareCount, utilization, diskUsed, handoffAge float64
+	var leaderlessCount, utilization, diskUsed, handoffAge float64
 	var misplacedCount, drainedCount float64
 	for _, group := range status.ListAllGroups() {
 		if group.ID != keyspace.CatalogGroup && group.Leader == "" {
@@ -147,11 +147,6 @@ func (m *metrics) describeCluster(status documents.Status, handoffAges []time.Du
 			}
 		}
 	}
-	for _, spare := range status.Spares {
-		if spare.Up && !spare.Catalog {
-			spareCount++
-		}
-	}
 	for _, age := range handoffAges {
 		handoffAge = max(handoffAge, age.Seconds())
 	}
@@ -163,7 +158,7 @@ func (m *metrics) describeCluster(status documents.Status, handoffAges []time.Du
 	m.leaderlessGroups.Set(leaderlessCount)
 	m.misplacedGroups.Set(misplacedCount)
 	m.drainedReplicas.Set(drainedCount)
-	m.spares.Set(spareCount)
+	m.spares.Set(float64(spareCount))
 	m.utilization.Set(utilization)
 	m.diskUsed.Set(diskUsed)
 	m.handoffs.Set(float64(len(handoffAges)))

@@ -1,8 +1,8 @@
 // Package httpserver is a process's HTTP listener: metrics, health checks, profiles and the dashboard.
 //
 // With credentials it serves HTTPS, and everything but the health checks needs a password through
-// basic authentication. On loopback without credentials it answers only requests that name a
-// loopback host, which defeats DNS rebinding. It refuses requests that another site's page makes.
+// basic authentication. On loopback it answers only requests that name a loopback host or one of its
+// certificate, which defeats DNS rebinding. It refuses requests that another site's page makes.
 package httpserver
 
 import (
@@ -102,7 +102,7 @@ func newHandler(config Config) http.Handler {
 		handle("GET /", readAccess, config.Dashboard)
 	}
 	host, _, _ := net.SplitHostPort(config.Address)
-	return refuseOtherSites(config.Credentials == nil && security.IsLoopbackHost(host), mux)
+	return refuseOtherSites(security.IsLoopbackHost(host), config.Credentials, mux)
 }
 
 // accessRule says which passwords open a page.
@@ -140,13 +140,14 @@ func requirePassword(config Config, access accessRule, next http.Handler) http.H
 	})
 }
 
-func refuseOtherSites(loopbackOnly bool, next http.Handler) http.Handler {
+func refuseOtherSites(loopbackOnly bool, credentials *security.Credentials, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		site := request.Header.Get("Sec-Fetch-Site")
 		isLinkToDashboard := request.URL.Path == "/" && request.Header.Get("Sec-Fetch-Dest") == "document"
+		host := (&url.URL{Host: request.Host}).Hostname()
 		switch {
-		case loopbackOnly && !security.IsLoopbackHost((&url.URL{Host: request.Host}).Hostname()):
-			http.Error(writer, "the Host header must name a loopback address", http.StatusForbidden)
+		case loopbackOnly && !security.IsLoopbackHost(host) && !credentials.IsCertifiedHost(host):
+			http.Error(writer, "the Host header must name a loopback address or a host of the certificate", http.StatusForbidden)
 		case (site == "cross-site" || site == "same-site") && !isLinkToDashboard:
 			http.Error(writer, "requests from other sites are refused", http.StatusForbidden)
 		default:

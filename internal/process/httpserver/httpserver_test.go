@@ -39,7 +39,7 @@ func TestEachPathRequiresItsPassword(t *testing.T) {
 		for index, file := range []string{"ca.crt", "metrics.password", "read.password", "admin.password"} {
 			password, err := os.ReadFile(filepath.Join(directory, file))
 			require.NoError(t, err)
-			require.Equal(t, expected[index], getStatusCode(credentials, path, func(request *http.Request) {
+			require.Equal(t, expected[index], getStatusCode(credentials, "https://localhost"+path, func(request *http.Request) {
 				request.SetBasicAuth("", strings.TrimSpace(string(password)))
 			}), "%s with %s", path, file)
 		}
@@ -62,5 +62,15 @@ func TestLoopbackListenerRefusesOtherSites(t *testing.T) {
 			request.Header.Set("Sec-Fetch-Site", test.site)
 			request.Header.Set("Sec-Fetch-Dest", test.destination)
 		}), "%+v", test)
+	}
+}
+
+func TestLoopbackListenerWithTLSRefusesAForeignHost(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, security.Create(directory, []string{"*.db.example.com"}))
+	credentials, err := security.Load(filepath.Join(directory, "node.pem"))
+	require.NoError(t, err)
+	for host, expected := range map[string]int{"localhost": 200, "a.db.example.com": 200, "rebound.example.com": 403} {
+		require.Equal(t, expected, getStatusCode(credentials, "https://"+host+":8000/livez", func(*http.Request) {}), host)
 	}
 }

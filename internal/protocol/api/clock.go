@@ -11,6 +11,4 @@ import (
 var ExchangeClock = rpc.Method[*pb.ClockReading, *pb.ClockReading]{Name: "ExchangeClock", Role: transport.RoleNode}
 
 // AcceptClock makes the catalog's leader set the cluster time to its voters' median wall time.
-var AcceptClock = rpc.Method[*pb.AcceptClockRequest, *pb.AcceptClockResponse]{
-	Name: "AcceptClock", Role: transport.RoleAdmin,
-}
+var AcceptClock = newOperatorMethod[*pb.AcceptClockRequest, *pb.AcceptClockResponse]("AcceptClock")

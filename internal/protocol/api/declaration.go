@@ -1,12 +1,6 @@
 package api
 
-import (
-	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
-)
+import "github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 
 // DeclareLost makes the replica of a catalog node or storage node stop waiting for lost members.
-var DeclareLost = rpc.Method[*pb.DeclareLostRequest, *pb.DeclareLostResponse]{
-	Name: "DeclareLost", Role: transport.RoleAdmin,
-}
+var DeclareLost = newOperatorMethod[*pb.DeclareLostRequest, *pb.DeclareLostResponse]("DeclareLost")

@@ -1,12 +1,6 @@
 package api
 
-import (
-	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
-)
+import "github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 
 // RaiseRevision makes every revision that a storage group issues afterwards exceed the given one.
-var RaiseRevision = rpc.Method[*pb.RaiseRevisionRequest, *pb.RaiseRevisionResponse]{
-	Name: "RaiseRevision", Role: transport.RoleAdmin,
-}
+var RaiseRevision = newOperatorMethod[*pb.RaiseRevisionRequest, *pb.RaiseRevisionResponse]("RaiseRevision")

@@ -9,6 +9,12 @@ import (
 // certificateWarningPeriod equals the threshold of the alert HollowbrookCertificateExpiresSoon.
 const certificateWarningPeriod = 30 * 24 * time.Hour
 
+// A disk that has less free space than both limits gets a warning. The ratio is that of the alert HollowbrookDiskLow.
+const (
+	minFreeDiskRatio = 0.15
+	minFreeDiskBytes = 4 << 30
+)
+
 // maxClockSkew is the difference between the cluster time and the wall time from which status warns.
 const maxClockSkew = 10 * time.Second
 
@@ -47,6 +53,7 @@ func (s Status) ListWarnings(now time.Time) []string {
 			if replica.ReplacementError != "" {
 				warnings = append(warnings, fmt.Sprintf("%s should be replaced, but %s", replica.Name, replica.ReplacementError))
 			}
+			warnings = append(warnings, s.listReplicaWarnings(replica)...)
 		}
 	}
 	if s.RestoringBackup != "" {
@@ -57,6 +64,20 @@ func (s Status) ListWarnings(now time.Time) []string {
 		warnings = append(warnings, "these hosts are drained and receive no replica: "+strings.Join(s.DrainedHosts, ", "))
 	}
 	return warnings
+}
+
+func (s Status) listReplicaWarnings(replica ReplicaStatus) []string {
+	isDown := replica.State == ReplicaDown
+	switch {
+	case isDown && s.ReplacementDelaySeconds == 0 && !replica.Departing:
+		return []string{fmt.Sprintf("%s is down, and automatic replacement is off; start it, or run \"hollowbrook node "+
+			"replace\"", replica.Name)}
+	case !isDown && replica.DiskFreeBytes < minFreeDiskBytes &&
+		float64(replica.DiskFreeBytes) < minFreeDiskRatio*float64(replica.DiskTotalBytes):
+		return []string{fmt.Sprintf("the disk of %s has %d MiB free; free or add space", replica.Name,
+			replica.DiskFreeBytes>>20)}
+	}
+	return nil
 }
 
 func (s Status) listClockWarnings() []string {
@@ -70,8 +91,17 @@ func (s Status) listClockWarnings() []string {
 
 func (s Status) listWaitWarnings() (warnings []string) {
 	for _, group := range s.Groups {
-		if group.WaitReason != "" {
+		var downNames []string
+		for _, replica := range group.Replicas {
+			if replica.State == ReplicaDown {
+				downNames = append(downNames, replica.Name)
+			}
+		}
+		switch {
+		case group.WaitReason != "":
 			warnings = append(warnings, fmt.Sprintf("group %d has no leader: %s", group.ID, group.WaitReason))
+		case group.Leader == "" && len(downNames) > 0 && 2*len(downNames) >= len(group.Replicas):
+			warnings = append(warnings, fmt.Sprintf("group %d has no leader: start %s", group.ID, strings.Join(downNames, ", ")))
 		}
 	}
 	return warnings

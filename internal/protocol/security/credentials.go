@@ -144,6 +144,11 @@ func (c *Credentials) Role() transport.Role { return c.role }
 // GetExpiry returns when the current certificate stops being valid.
 func (c *Credentials) GetExpiry() time.Time { return c.bundle.getContents().expiresAt }
 
+// IsCertifiedHost reports whether the holder's certificate is valid for host. It is false if c is nil.
+func (c *Credentials) IsCertifiedHost(host string) bool {
+	return c != nil && c.bundle.getContents().certificate.Leaf.VerifyHostname(host) == nil
+}
+
 // getCertificate has the signature of both certificate callbacks of [tls.Config].
 func getCertificate[Request any](c *Credentials) func(Request) (*tls.Certificate, error) {
 	return func(Request) (*tls.Certificate, error) { return &c.bundle.getContents().certificate, nil }

@@ -19,7 +19,7 @@ var simulatedDirectories = []string{"access", "base", "consensus", "control", "p
 // systemPackages are the exceptions: they implement the platform, or serve only real sockets.
 var systemPackages = []string{
 	"access/combiner", "access/gateway", "access/resp", "access/script", "base/platform", "process/httpserver",
-	"protocol/security", "protocol/transport", "protocol/connlimit",
+	"process/logoutput", "protocol/security", "protocol/transport", "protocol/connlimit",
 }
 
 var (

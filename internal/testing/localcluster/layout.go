@@ -3,6 +3,8 @@ package localcluster
 import (
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
@@ -20,7 +22,11 @@ func createCluster(directory string, options Options, registry portRegistry) (*C
 		return nil, fmt.Errorf("%d groups and %d spares: a local cluster has at least 1 group and at most %d nodes",
 			options.Groups, options.Spares, maxNodeCount)
 	}
-	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
+	entries, _ := os.ReadDir(directory)
+	// An interrupted write of the manifest leaves its temporary file.
+	if slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
+		return !strings.HasPrefix(entry.Name(), "."+manifestFile)
+	}) {
 		return nil, fmt.Errorf("%s is not empty and holds no %s; name an empty or new directory", directory, manifestFile)
 	}
 	cluster := &Cluster{
@@ -42,7 +48,7 @@ func createCluster(directory string, options Options, registry portRegistry) (*C
 	return cluster, cluster.saveLayout(options.BasePort)
 }
 
-// saveLayout assigns the addresses, and writes the credentials and the manifest.
+// saveLayout assigns the addresses, and writes the manifest.
 func (c *Cluster) saveLayout(basePort int) error {
 	for index, process := range c.Processes {
 		process.Address = formatAddress(basePort + index)
@@ -58,12 +64,26 @@ func (c *Cluster) saveLayout(basePort int) error {
 	scheme := "http"
 	if c.CredentialsFile != "" {
 		scheme = "https"
-		if err := security.Create(c.GetSecretPath(""), nil); err != nil {
-			return err
-		}
 	}
 	c.DashboardURL = scheme + "://" + c.Processes[0].HTTPAddress + "/"
 	return c.saveManifest()
+}
+
+// createMissingCredentials creates all credentials of a new secure cluster or none, so that a repeat can
+// follow an interruption.
+func (c *Cluster) createMissingCredentials() error {
+	directory := c.GetSecretPath("")
+	if _, err := os.Stat(directory); c.CredentialsFile == "" || c.Initialized || err == nil {
+		return nil
+	}
+	temporaryDirectory := directory + ".partial"
+	if err := os.RemoveAll(temporaryDirectory); err != nil {
+		return err
+	}
+	if err := security.Create(temporaryDirectory, nil); err != nil {
+		return err
+	}
+	return os.Rename(temporaryDirectory, directory)
 }
 
 func listProcesses(options Options) (processes []*Process) {

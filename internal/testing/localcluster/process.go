@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
@@ -44,18 +45,23 @@ func openFile(path string, flags int) (*os.File, error) {
 func (c *Cluster) getRunningPID(process *Process) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	lock, err := c.lockProcess(process, syscall.LOCK_SH)
-	if err != nil {
-		return 0, err
+	for deadline := time.Now().Add(exitTimeout); time.Now().Before(deadline); time.Sleep(exitPollInterval) {
+		lock, err := c.lockProcess(process, syscall.LOCK_SH)
+		if err != nil {
+			return 0, err
+		}
+		if lock != nil {
+			return 0, releaseLock(lock)
+		}
+		contents, err := os.ReadFile(c.getLockPath(process))
+		if err != nil {
+			return 0, err
+		}
+		if len(contents) > 0 { // The file is empty while the process starts.
+			return strconv.Atoi(string(contents))
+		}
 	}
-	if lock != nil {
-		return 0, releaseLock(lock)
-	}
-	contents, err := os.ReadFile(c.getLockPath(process))
-	if err != nil {
-		return 0, err
-	}
-	return strconv.Atoi(string(contents))
+	return 0, fmt.Errorf("%s is locked, but has held no process ID for %s", c.getLockPath(process), exitTimeout)
 }
 
 // hasPendingKill reports whether process pid has received SIGKILL. It is false on systems without /proc.
@@ -79,7 +85,13 @@ func (c *Cluster) startProcess(process *Process) error {
 		return err
 	}
 	defer func() { _ = log.Close() }()
-	command := exec.Command(c.Executable, c.getArguments(process)...)
+	executable, err := exec.LookPath(c.Executable)
+	if err := errors.Join(err, lock.Truncate(0)); err != nil {
+		return fmt.Errorf("start %s: %w", process.Name, err)
+	}
+	// The child records its own ID, because this process may be killed at any point after the fork.
+	command := exec.Command("/bin/sh", append([]string{"-c", `printf %s $$ >&3 && exec "$0" "$@"`, executable},
+		c.getArguments(process)...)...)
 	command.Stdout = log
 	command.Stderr = log
 	command.ExtraFiles = []*os.File{lock}
@@ -93,7 +105,7 @@ func (c *Cluster) startProcess(process *Process) error {
 	}
 	go func() { _ = command.Wait() }() // Reaps the process if it exits before this one.
 	process.PID = command.Process.Pid
-	return os.WriteFile(c.getLockPath(process), []byte(strconv.Itoa(process.PID)), 0o644)
+	return nil
 }
 
 // selectCPUs returns the CPUs that process is pinned to, if any.

@@ -92,6 +92,9 @@ func openOrCreate(options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := cluster.createMissingCredentials(); err != nil {
+		return nil, err
+	}
 	if len(options.CPUs) > 0 {
 		cluster.CPUs = options.CPUs
 		cluster.CoresPerNode = options.CoresPerNode
