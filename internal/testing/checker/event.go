@@ -159,6 +159,11 @@ func (e *Event) canReplace() bool {
 	return e.Opcode.IsWrite() && (e.isUnknown() || e.Status == wire.StatusOK) && !e.findsAbsent()
 }
 
+// canRepeatValue reports whether e can give the value of an earlier put a further revision.
+func (e *Event) canRepeatValue() bool {
+	return e.Opcode == wire.OpExpire || e.Opcode == wire.OpIncrement
+}
+
 // canRemoveWithoutRevision reports whether e can have removed a record, or made it expire, without naming the
 // revision of either that record or its successor.
 func (e *Event) canRemoveWithoutRevision() bool {

@@ -65,10 +65,10 @@ type versionAccess struct {
 // findObservedWrites marks the transactions with unknown outcomes whose values a read has returned.
 func (k *keyOrder) findObservedWrites() {
 	unknownPuts := map[Value]*nodeAccess{}
-	hasExpire := false // An expire gives a value a further revision.
+	canRepeatValue := k.monitor.discardedWrites[k.index].canRepeatValue
 	for index := range k.accesses {
 		access := &k.accesses[index]
-		hasExpire = hasExpire || access.Opcode == wire.OpExpire
+		canRepeatValue = canRepeatValue || access.canRepeatValue()
 		if access.isUnknown() && access.Opcode == wire.OpPut && access.IsUnique {
 			unknownPuts[access.Input] = access
 		}
@@ -80,7 +80,7 @@ func (k *keyOrder) findObservedWrites() {
 		if put := unknownPuts[access.Output]; put != nil {
 			k.monitor.transactions[put.node].IsObserved = true
 			k.graph.addEdge(put.node, access.node, k.index)
-			if !hasExpire && !access.createsRecord() {
+			if !canRepeatValue && !access.createsRecord() {
 				put.revision = access.Revision
 			}
 		}
@@ -252,7 +252,7 @@ func (k *keyOrder) canLieInInterval(access *unversionedAccess, interval int) boo
 // orderBeforeUnseenPut handles a put that has applied although nobody has seen its revision. Its record lasts until it
 // expires or another write replaces it, so whatever found something else until then precedes it.
 func (k *keyOrder) orderBeforeUnseenPut(put *unversionedAccess) {
-	if k.monitor.options.HasOtherWriters || k.monitor.discardedWrites[k.index].canReplace {
+	if k.monitor.options.HasOtherWriters || k.monitor.discardedWrites[k.index].canReplaceFrom(put.Call) {
 		return
 	}
 	nodes := k.graph.nodes

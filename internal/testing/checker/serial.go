@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
 const (
@@ -36,19 +38,40 @@ type SerialMonitor struct {
 	transactions []*Transaction
 	cutoff       time.Duration
 	lastCheck    time.Duration
-	// discardedWrites summarizes, by key index, the unknown writes that are no longer in transactions.
+	// discardedWrites summarizes, by key index, the writes that are no longer in transactions.
 	discardedWrites map[int]writeEffects
+	// discardedUnknown holds the discarded transactions with unknown outcomes by their unique values. A read of such a
+	// value, however late, returns its transaction to the next check.
+	discardedUnknown map[keyValue]*Transaction
+}
+
+type keyValue struct {
+	keyIndex int
+	value    Value
 }
 
 // writeEffects is what writes can do to a record that exists.
-type writeEffects struct{ canReplace, canRemove bool }
+type writeEffects struct {
+	// unknownReplaceCount and canRemove describe the writes with unknown outcomes.
+	unknownReplaceCount int
+	canRemove           bool
+	// replacedUntil is the latest return of the other writes, if hasReplaced.
+	replacedUntil  time.Duration
+	hasReplaced    bool
+	canRepeatValue bool
+}
+
+// canReplaceFrom reports whether one of the writes can take effect at or after instant.
+func (e writeEffects) canReplaceFrom(instant time.Duration) bool {
+	return e.unknownReplaceCount > 0 || e.hasReplaced && e.replacedUntil >= instant
+}
 
 // NewSerialMonitor returns a monitor of keys. It finds the violations whose operations lie within overlap of each
-// other, and holds the operations of about twice that time.
+// other, and holds the operations of about twice that time, and the puts with unknown outcomes.
 func NewSerialMonitor(keys []string, options Options, overlap time.Duration) *SerialMonitor {
 	return &SerialMonitor{
 		options: options, report: NewReport(), keys: keys, overlap: overlap, cutoff: beginning, lastCheck: beginning,
-		discardedWrites: map[int]writeEffects{},
+		discardedWrites: map[int]writeEffects{}, discardedUnknown: map[keyValue]*Transaction{},
 	}
 }
 
@@ -59,6 +82,49 @@ func (m *SerialMonitor) Add(t *Transaction) {
 	}
 	if len(t.Accesses) > 1 {
 		m.report.TransactionsChecked++
+	}
+	for index := range t.Accesses {
+		access := &t.Accesses[index]
+		if observed := m.discardedUnknown[keyValue{access.KeyIndex, access.Output}]; observed != nil {
+			m.restoreTransaction(observed)
+		}
+	}
+}
+
+// discardTransaction summarizes t, which leaves m.transactions.
+func (m *SerialMonitor) discardTransaction(t *Transaction) {
+	for index := range t.Accesses {
+		access := &t.Accesses[index]
+		if t.isUnknown() && access.Opcode == wire.OpPut && access.IsUnique {
+			m.discardedUnknown[keyValue{access.KeyIndex, access.Input}] = t
+		}
+		if !access.canReplace() {
+			continue
+		}
+		effects := m.discardedWrites[access.KeyIndex]
+		effects.canRepeatValue = effects.canRepeatValue || access.canRepeatValue()
+		if t.isUnknown() {
+			effects.unknownReplaceCount++
+			effects.canRemove = effects.canRemove || access.canRemoveWithoutRevision()
+		} else if !effects.hasReplaced || effects.replacedUntil < access.Return {
+			effects.replacedUntil = access.Return
+			effects.hasReplaced = true
+		}
+		m.discardedWrites[access.KeyIndex] = effects
+	}
+}
+
+// restoreTransaction returns a discarded transaction with an unknown outcome to m.transactions.
+func (m *SerialMonitor) restoreTransaction(t *Transaction) {
+	m.transactions = append(m.transactions, t)
+	for index := range t.Accesses {
+		access := &t.Accesses[index]
+		delete(m.discardedUnknown, keyValue{access.KeyIndex, access.Input})
+		if access.canReplace() {
+			effects := m.discardedWrites[access.KeyIndex]
+			effects.unknownReplaceCount--
+			m.discardedWrites[access.KeyIndex] = effects
+		}
 	}
 }
 
@@ -74,17 +140,11 @@ func (m *SerialMonitor) Advance(watermark time.Duration) {
 		m.cutoff = watermark // The next check would report the same violation.
 	}
 	m.transactions = slices.DeleteFunc(m.transactions, func(t *Transaction) bool {
-		if !t.isUnknown() || t.getCall() >= m.cutoff {
-			return t.getReturn() < m.cutoff
+		isOld := t.getReturn() < m.cutoff || t.isUnknown() && t.getCall() < m.cutoff
+		if isOld {
+			m.discardTransaction(t)
 		}
-		for index := range t.Accesses {
-			access := &t.Accesses[index]
-			effects := m.discardedWrites[access.KeyIndex]
-			effects.canReplace = effects.canReplace || access.canReplace()
-			effects.canRemove = effects.canRemove || access.canRemoveWithoutRevision()
-			m.discardedWrites[access.KeyIndex] = effects
-		}
-		return true
+		return isOld
 	})
 }
 

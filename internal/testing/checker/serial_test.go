@@ -362,3 +362,22 @@ func BenchmarkMonitorsOfTransactions(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.N*len(recorded))/b.Elapsed().Seconds(), "transactions/s")
 }
+
+func TestUnknownTransactionIsCheckedHoweverLateItIsRead(t *testing.T) {
+	const unknown, unrelated = "1-?: hold a mine, hold b mine", "10-11: get z;20-21: get z;30-31: get z"
+	for history, isLegal := range map[string]bool{
+		"40-41: get a mine@5;42-43: get b mine@6":                            true,
+		"40-41: get a;42-43: get b":                                          true,
+		"40-41: get a mine@5;42-43: get b":                                   false,
+		"5-6: put b other@7;40-41: get a mine@5;42-43: get b other@7":        true,
+		"15-16: get a mine@5;40-41: get a mine@5;42-43: get b":               false,
+		"5-?: delete b;15-16: get a mine@5;40-41: get a mine@5;42-43: get b": true,
+	} {
+		var recorded []recordedTransaction
+		for text := range strings.SplitSeq(unknown+";"+unrelated+";"+history, ";") {
+			recorded = append(recorded, parseTransaction(t, text))
+		}
+		report := checkWithMonitors(recorded, Options{ExpiryTolerance: 1}, 3*time.Second)
+		require.Equal(t, isLegal, len(report.Violations) == 0, "%s: %v", history, report.Violations)
+	}
+}

@@ -32,15 +32,30 @@ type Counter struct {
 	checker.CounterTotals
 }
 
-// findExactCounters returns for each dataset whether its values follow from its own totals.
+// findExactCounters returns for each dataset whether its values follow from the totals of its increments and takes,
+// and those of the datasets that share keys with it.
 func findExactCounters(played *scenario.Scenario) (isExact []bool) {
 	for _, dataset := range played.Datasets {
-		isExact = append(isExact,
-			dataset.IsCounter && !slices.ContainsFunc(listAliasingStreams(played, dataset), func(stream *scenario.Stream) bool {
-				weights := stream.Weights
-				return stream.Dataset != dataset ||
-					weights[scenario.Put]+weights[scenario.Delete]+weights[scenario.CAS]+getHoldShare(stream) > 0
-			}))
+		isExact = append(isExact, dataset.IsCounter)
+	}
+	for _, stream := range played.Streams {
+		weights := stream.Weights
+		if weights[scenario.Put]+weights[scenario.Delete]+weights[scenario.CAS]+getHoldShare(stream) > 0 {
+			isExact[stream.Dataset.Index] = false
+		}
+	}
+	for hasChanged := true; hasChanged; {
+		hasChanged = false
+		for _, dataset := range played.Datasets {
+			if isExact[dataset.Index] && slices.ContainsFunc(played.Datasets, func(other *scenario.Dataset) bool {
+				canAddTotals := isExact[other.Index] && other.Counter == dataset.Counter &&
+					max(other.KeyCount(), dataset.KeyCount()) <= maxCountersPerDataset
+				return other != dataset && !canAddTotals && dataset.SharesKeys(other)
+			}) {
+				isExact[dataset.Index] = false
+				hasChanged = true
+			}
+		}
 	}
 	return isExact
 }
@@ -80,6 +95,7 @@ func (v *verifier) finishCounters(ctx context.Context) ([]Counter, error) {
 // readCounters returns every exact counter with its preloaded value as Initial, its current value as
 // Final, and the totals so far.
 func (v *verifier) readCounters(ctx context.Context) (all []Counter, err error) {
+	indexesByName := map[string]int{}
 	for _, dataset := range v.run.scenario.Datasets {
 		if !v.isExact[dataset.Index] {
 			continue
@@ -109,13 +125,18 @@ func (v *verifier) readCounters(ctx context.Context) (all []Counter, err error) 
 		if err != nil {
 			return nil, fmt.Errorf("read the counters of dataset %q: %w", dataset.Name, err)
 		}
-		for bucket := range counters {
-			counters[bucket].Name = keyspace.FormatKey(appendKey(nil, int64(bucket)))
+		for bucket, counter := range counters {
+			counter.Name = keyspace.FormatKey(appendKey(nil, int64(bucket)))
+			index, isShared := indexesByName[counter.Name]
+			if !isShared {
+				index = len(all)
+				indexesByName[counter.Name] = index
+				all = append(all, counter)
+			}
 			for _, buffer := range v.buffers {
-				counters[bucket].Add(buffer.totals[counterID{int32(dataset.Index), int32(bucket)}])
+				all[index].Add(buffer.totals[counterID{int32(dataset.Index), int32(bucket)}])
 			}
 		}
-		all = append(all, counters...)
 	}
 	return all, nil
 }

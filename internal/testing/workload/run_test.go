@@ -88,6 +88,7 @@ func TestRunOnARealCluster(t *testing.T) {
 		{"every operation is counted and checked", testMixedRun},
 		{"transactions are counted and checked", testTransactions},
 		{"a lost order fails the check", testLostOrder},
+		{"datasets share some counters", testSharedCounters},
 		{"shards merge", testShards},
 		{"clients share a gateway", testGatewayRun},
 		{"an outside write fails the check", testOutsideWrite},
@@ -131,6 +132,20 @@ func testTransactions(t *testing.T, target Target) {
 		require.Positive(t, output.Check.OrdersChecked)
 		require.GreaterOrEqual(t, output.Check.OrdersChecked, output.Streams[1].StateChangingWrites)
 	}
+}
+
+func testSharedCounters(t *testing.T, target Target) {
+	output := runChecked(t, target, parseScenario(t, `
+duration: 1s
+timeout: 30s
+datasets:
+  - {name: all, key: "shared/{i:02}", count: 20, counter: 0}
+  - {name: some, key: "shared/1{i:01}", count: 5, counter: 0}
+streams:
+  - {name: all, dataset: all, operations: {increment: 1}, rate: 100}
+  - {name: some, dataset: some, operations: {increment: 1}, rate: 100}
+`, 0))
+	require.EqualValues(t, 20, output.Check.CountersChecked)
 }
 
 func testLostOrder(t *testing.T, target Target) {

@@ -37,11 +37,10 @@ func (s *keySample) findKey(key []byte) int {
 	return -1
 }
 
-// listAliasingStreams returns the streams on dataset, or on another dataset with the same keys.
+// listAliasingStreams returns the streams on dataset, or on another dataset that shares a key with it.
 func listAliasingStreams(played *scenario.Scenario, dataset *scenario.Dataset) (streams []*scenario.Stream) {
-	firstKey := dataset.AppendKey(nil, 0, 0)
 	for _, stream := range played.Streams {
-		if slices.Equal(stream.Dataset.AppendKey(nil, 0, 0), firstKey) {
+		if dataset.SharesKeys(stream.Dataset) {
 			streams = append(streams, stream)
 		}
 	}

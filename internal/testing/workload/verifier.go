@@ -22,9 +22,9 @@ const (
 	queuedFlushCount = 40
 	maxMonitorCount  = 4
 	searchTime       = 3 * time.Second
-	// serialOverlap is how far apart the operations of a violation across keys may be. Operations that overlap in time
-	// are at most two timeouts apart, and the default timeout is 1 s.
-	serialOverlap = 3 * time.Second
+	// minSerialOverlap is how far apart the operations of a violation across keys may be at the default timeout of 1 s.
+	// Operations that overlap in time are at most two timeouts apart.
+	minSerialOverlap = 3 * time.Second
 )
 
 // verifier checks the histories of the sampled keys while the run proceeds. Key k belongs to monitor
@@ -68,7 +68,8 @@ func newVerifier(r *run) *verifier {
 		v.monitors = append(v.monitors, checker.NewMonitor(v.sample.keys, options))
 		v.queues = append(v.queues, make(chan *eventBatch, queuedFlushCount*len(r.pool.threads)))
 	}
-	v.serialMonitor = checker.NewSerialMonitor(v.sample.keys, options, serialOverlap)
+	v.serialMonitor = checker.NewSerialMonitor(v.sample.keys, options,
+		max(minSerialOverlap, 2*r.scenario.Timeout+time.Second))
 	v.serialQueue = make(chan transactionBatch, queuedFlushCount*len(r.pool.threads))
 	for index, isRemovable := range v.sample.isRemovable {
 		if isRemovable && options.HasOtherWriters {
