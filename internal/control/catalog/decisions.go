@@ -29,7 +29,6 @@ const (
 // The reason codes that do not come from the scheduler's policy.
 const (
 	ReasonManual         = "manual"
-	ReasonDrain          = "drain"
 	ReasonHandoffStalled = "handoff_stalled"
 	ReasonStaleRoute     = "stale_route"
 	ReasonRejected       = "rejected"

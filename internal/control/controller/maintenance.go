@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
-	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/planning"
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
@@ -46,11 +45,12 @@ func (m *maintainer) drainGroups() {
 }
 
 func (m *maintainer) moveDrainingRoutes(id keyspace.GroupID) {
-	if m.getRecentReport(id) == nil {
+	key := proposalKey{purpose: string(scheduler.ReasonDrain)}
+	if m.getRecentReport(id) == nil || m.pendingProposals[key] {
 		return
 	}
 	placement := m.scheduler.NewPlacement(nil, m.schedulerView, m.readClock())
-	command := &pb.ChangeRoutes{Changes: planning.PlanDrain(m.view, id, placement.PlaceDrained)}
+	command := &pb.ChangeRoutes{Changes: planning.PlanDrain(m.view, id, placement)}
 	isStuck := len(command.Changes) == 0 && m.view.CountGroupHandoffs(id) == 0
 	if group := m.getGroup(id); isStuck && m.now()-max(group.lastDrainSkip, m.startedAt) >= timing.MaxReportAge {
 		group.lastDrainSkip = m.now()
@@ -62,11 +62,17 @@ func (m *maintainer) moveDrainingRoutes(id keyspace.GroupID) {
 			break
 		}
 	}
-	if len(command.Changes)+len(command.Skips) > 0 {
-		m.proposeOnce(proposalKey{purpose: catalog.ReasonDrain}, &pb.CatalogCommand{
-			Action: &pb.CatalogCommand_ChangeRoutes{ChangeRoutes: command},
-		})
+	if len(command.Changes)+len(command.Skips) == 0 {
+		return
 	}
+	// A drain's cuts use this term's evidence, so the term is confirmed as for the scheduler's.
+	m.pendingProposals[key] = true
+	m.confirmTerm(func(err error) {
+		delete(m.pendingProposals, key)
+		if err == nil {
+			m.proposeOnce(key, &pb.CatalogCommand{Action: &pb.CatalogCommand_ChangeRoutes{ChangeRoutes: command}})
+		}
+	})
 }
 
 // balanceLeaders moves one leader to a host or zone that leads fewer groups.

@@ -11,6 +11,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog/catalogtest"
+	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -99,6 +100,16 @@ func newSplitCatalog(t *testing.T, groupCount int, cuts ...*pb.RouteCut) *catalo
 	return state
 }
 
+// singleTargetPlacement moves every route to group 2, unless that is full.
+type singleTargetPlacement struct{ isFull bool }
+
+func (singleTargetPlacement) GetRouteLoad(keyspace.Route) float64 { return 0 }
+
+func (p singleTargetPlacement) PlaceDrained(route keyspace.Route, _ int) (scheduler.Change, bool) {
+	pieces := []scheduler.Piece{{Span: route.Span, Group: 2}}
+	return scheduler.Change{Replaced: []keyspace.Route{route}, Pieces: pieces}, !p.isFull
+}
+
 func TestDrainBoundsItsHandoffs(t *testing.T) {
 	var cuts []*pb.RouteCut
 	for index := range 30 {
@@ -106,7 +117,7 @@ func TestDrainBoundsItsHandoffs(t *testing.T) {
 	}
 	state := newSplitCatalog(t, 7, cuts...)
 	planDrain := func(isFull bool) []*pb.RouteChange {
-		return PlanDrain(&state.View, 1, func(keyspace.Route, int) (keyspace.GroupID, bool) { return 2, !isFull })
+		return PlanDrain(&state.View, 1, singleTargetPlacement{isFull: isFull})
 	}
 	require.Empty(t, planDrain(true))
 	applyChanges(t, state, &pb.ChangeRoutes{Atomic: true, Changes: planDrain(false)})

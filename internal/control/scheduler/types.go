@@ -99,6 +99,7 @@ const (
 	ReasonSize        Reason = "size"
 	ReasonByteBalance Reason = "byte_balance"
 	ReasonQuiet       Reason = "quiet"
+	ReasonDrain       Reason = "drain"
 )
 
 // The reasons for skips.
