@@ -61,8 +61,9 @@ func (l *leader) observeHandoffs(id keyspace.GroupID, reports []*pb.HandoffRepor
 			continue
 		}
 		progress := l.getProgress(route.Route)
-		if report.Phase > max(progress.phase, pb.HandoffReport_PREPARED) || report.ImportedBytes > progress.importedBytes {
-			l.getGroup(route.Group).handoffProgressAt = l.now()
+		if progress.phase < pb.HandoffReport_RELEASED && report.Phase >= pb.HandoffReport_RELEASED &&
+			report.Phase != pb.HandoffReport_CANCELLED {
+			l.getGroup(route.Group).releasedAt[route.SourceGroup] = l.now()
 		}
 		if report.Phase > progress.phase {
 			progress.phase = report.Phase
@@ -127,10 +128,10 @@ func (l *leader) isStalled(route catalog.RouteInfo) bool {
 	if route.Urgent {
 		return l.getHandoffAge(route) >= planning.UrgentStallTimeout
 	}
-	// A bulk change queues many handoffs behind each other.
-	progressAt := l.getGroup(route.Group).handoffProgressAt
-	hasRecentProgress := progressAt != 0 && l.now()-progressAt < planning.StallTimeout
-	return l.getHandoffAge(route) >= planning.StallTimeout && !hasRecentProgress
+	// A bulk change queues many releases behind each other. Imports, and the releases of other sources, delay none.
+	releasedAt, hasRelease := l.getGroup(route.Group).releasedAt[route.SourceGroup]
+	isQueued := hasRelease && l.now()-releasedAt < planning.StallTimeout
+	return l.getHandoffAge(route) >= planning.StallTimeout && !isQueued
 }
 
 // getHandoffAge also counts this leader's own observation, because the catalog's time stands still while it is

@@ -28,8 +28,8 @@ type groupState struct {
 	reportedAt time.Duration
 	// ledSince is when the present leader's uninterrupted reports began.
 	ledSince time.Duration
-	// handoffProgressAt is when a handoff to this group last advanced.
-	handoffProgressAt time.Duration
+	// releasedAt holds when each source last released a route to this group.
+	releasedAt map[keyspace.GroupID]time.Duration
 	// lastEarlierReplicaID is the last replica ID that was issued before the first report of the group's term.
 	lastEarlierReplicaID uint64
 
@@ -48,7 +48,7 @@ type groupState struct {
 
 func (l *leader) getGroup(id keyspace.GroupID) *groupState {
 	if l.groups[id] == nil {
-		l.groups[id] = &groupState{}
+		l.groups[id] = &groupState{releasedAt: map[keyspace.GroupID]time.Duration{}}
 	}
 	return l.groups[id]
 }
