@@ -294,6 +294,25 @@ func TestMiddleKeyIsNoLongerThanNeeded(t *testing.T) {
 	require.Equal(t, "event/0001/seat/0012", string(l.tick().Sizes[0].MiddleKey))
 }
 
+func TestMiddleKeyDividesTheBytesOrBoundsALargeKey(t *testing.T) {
+	for name, test := range map[string]struct{ largeKey, found, expected []byte }{
+		"before a large key":  {formatKey(123_456), formatKey(123_456), formatKey(123_456)},
+		"after a large start": {formatKey(0), keyspace.NextKey(formatKey(0)), keyspace.NextKey(formatKey(0))},
+		"beside a large key":  {formatKey(123_456), formatKey(100), nil},
+	} {
+		l := newLeader(sampler.Config{
+			MeasureRoute: func(span keyspace.Span) uint64 {
+				if span.Contains(test.largeKey) {
+					return 300 << 20
+				}
+				return 1000
+			},
+			FindMiddleKey: func(keyspace.Span) []byte { return test.found },
+		}, 1)
+		require.Equal(t, test.expected, l.tick().Sizes[0].MiddleKey, name)
+	}
+}
+
 func TestReturnedBytesAndDeadRecordsAreLoadOfTheirRoute(t *testing.T) {
 	l := newLeader(sampler.Config{CapacityLimit: 10_000}, 3)
 	for range 100 {

@@ -211,13 +211,32 @@ func (s *Sampler) addSizes(window *pb.LoadWindow, now time.Duration) {
 		window.Sizes = append(window.Sizes, size)
 		isLarge := size.Bytes >= keyspace.LargeRouteBytes && s.config.FindMiddleKey != nil
 		if isLarge {
-			size.MiddleKey = s.shortenMiddleKey(route.Span, s.config.FindMiddleKey(route.Span), size.Bytes)
+			size.MiddleKey = s.selectMiddleKey(route.Span, size.Bytes)
 		}
 		if isLarge || len(window.Sizes) == limit {
 			s.sizeCursor = route.End
 			return
 		}
 	}
+}
+
+// selectMiddleKey returns a cut that divides the bytes of span, or that bounds a key with many of them, such as a
+// counter with idempotency records. It returns nil rather than a cut that would leave the route as large.
+func (s *Sampler) selectMiddleKey(span keyspace.Span, bytes uint64) []byte {
+	key := s.config.FindMiddleKey(span)
+	isLarge := func(part keyspace.Span) bool {
+		return float64(s.config.MeasureRoute(part)) > maxMiddleError*float64(bytes)
+	}
+	below := keyspace.Span{Start: span.Start, End: key}
+	switch {
+	case key == nil:
+		return nil
+	case isLarge(below) && isLarge(keyspace.Span{Start: key, End: span.End}):
+		return s.shortenMiddleKey(span, key, bytes)
+	case isLarge(keyspace.KeySpan(key)), below.IsSingleKey() && isLarge(below):
+		return key
+	}
+	return nil
 }
 
 // shortenMiddleKey returns the shortest prefix of key that divides the bytes of span about as evenly.

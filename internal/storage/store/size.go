@@ -81,11 +81,26 @@ func (e *engine) findMidpoint(span keyspace.Span) ([]byte, error) {
 		return nil, err
 	}
 	defer e.endUse()
-	storageSpan := getDataSpan(span)
+	// The larger of the two namespaces decides, so each side gets about a quarter of the bytes or more.
+	var storageSpan keyspace.Span
 	var samples []keySample
-	diskSize, err := e.estimateDiskSize(storageSpan)
-	cacheSize := e.sampleCache(storageSpan, diskSize, &samples)
+	var diskSize, cacheSize uint64
+	for _, candidate := range [...]keyspace.Span{getDataSpan(span), getIdempotencySpan(span)} {
+		var candidateSamples []keySample
+		candidateDiskSize, err := e.estimateDiskSize(candidate)
+		if err != nil {
+			return nil, e.checkCorruption(err)
+		}
+		candidateCacheSize := e.sampleCache(candidate, candidateDiskSize, &candidateSamples)
+		if max(candidateDiskSize, candidateCacheSize) > max(diskSize, cacheSize) {
+			storageSpan = candidate
+			samples = candidateSamples
+			diskSize = candidateDiskSize
+			cacheSize = candidateCacheSize
+		}
+	}
 	var midpoint []byte
+	var err error
 	if cacheSize > diskSize {
 		midpoint = findMedianSample(samples, cacheSize)
 	} else if diskSize > 0 {
@@ -97,7 +112,14 @@ func (e *engine) findMidpoint(span keyspace.Span) ([]byte, error) {
 	if err != nil || midpoint == nil {
 		return nil, e.checkCorruption(err)
 	}
-	return getUserKey(midpoint), nil
+	key := getUserKey(midpoint)
+	if bytes.Equal(key, span.Start) { // The first key's idempotency records are half of the bytes.
+		key = keyspace.NextKey(key)
+	}
+	if !span.Contains(key) {
+		return nil, nil
+	}
+	return key, nil
 }
 
 // findMedianSample returns the sample, other than the first, with about half of totalSize before it.
