@@ -32,6 +32,8 @@ type traffic struct {
 	drawKey func(random *rand.Rand) []byte
 	opcode  wire.Opcode
 	size    uint32
+	// findLastKey, if it is set, returns the last key that a scan from start returns.
+	findLastKey func(start []byte) []byte
 	// drawKeys, if it is set, makes the traffic transactions of puts of those keys.
 	drawKeys func(random *rand.Rand) [][]byte
 }
@@ -181,6 +183,9 @@ func (c *cluster) offer(duration time.Duration) {
 			recorder := group.sampler.StartFrame()
 			recorder.RecordHeldBack(&wire.HeldBack{Opcode: sent.opcode, Key: key, Size: sent.size, Count: 1})
 			recorder.Finish()
+			if sent.findLastKey != nil {
+				group.sampler.RecordScan(key, cost, func() []byte { return sent.findLastKey(key) })
+			}
 		}
 	}
 	for _, group := range c.groups {

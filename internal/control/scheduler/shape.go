@@ -82,13 +82,30 @@ func (p *reliefPlanner) measureShape(route routeLoad) (measured shape, skipReaso
 	}
 
 	measured.maxPieceCount = math.MaxInt
-	if hasScans && detail.ActiveKeyCount > 0 {
-		measured.maxPieceCount = int(detail.ActiveKeyCount / (2 * max(1, detail.ScanLimit)))
+	if hasScans {
+		measured.maxPieceCount = countScanPieces(route.routeEvidence, episode)
 	}
 	if measured.maxPieceCount < 2 {
 		return measured, SkipScansSpanCut
 	}
 	return measured, ""
+}
+
+// countScanPieces returns the most pieces of route at which about half of its scans would cross a cut.
+func countScanPieces(route *routeEvidence, episode windowSeries) int {
+	latest := episode.getLatest().findPart(route).detail
+	keyCount := cmp.Or(float64(latest.ActiveKeyCount), math.MaxInt32)
+	var overlapSum, sampleCount float64
+	for index := range episode {
+		if detail := episode[index].findPart(route).detail; detail != nil && detail.ScanOverlap != nil {
+			overlapSum += float64(detail.GetScanOverlap() * detail.SampleCount)
+			sampleCount += float64(detail.SampleCount)
+		}
+	}
+	if sampleCount == 0 { // No scan was served, so assume that each passes as many start keys as its limit.
+		return int(keyCount / (2 * max(1, float64(latest.ScanLimit))))
+	}
+	return int(min(keyCount, sampleCount/(2*overlapSum)))
 }
 
 // selectRisenPoints returns the run of points whose load has more than doubled, so that steady load beside it

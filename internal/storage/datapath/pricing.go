@@ -2,6 +2,7 @@ package datapath
 
 import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store"
 )
 
@@ -21,13 +22,29 @@ func (s *Server) priceReads(operations []byte, runSize int, outcome *store.Outco
 	for len(results) > 0 {
 		resultSize, _ := result.Decode(results) // The store has encoded it.
 		results = results[resultSize:]
+		operation := finder.findOperation(result.Sequence)
 		visitedCount := 0
 		if len(scans) > 0 && scans[0].Sequence == result.Sequence {
 			visitedCount = scans[0].VisitedCount
 			scans = scans[1:]
+			s.config.Sampler.RecordScan(operation.Key, sampler.EstimateSingleCost(operation), func() []byte {
+				return findLastKey(result.Value)
+			})
 		}
-		s.config.Sampler.RecordRead(finder.findOperation(result.Sequence), resultSize, visitedCount)
+		s.config.Sampler.RecordRead(operation, resultSize, visitedCount)
 	}
+}
+
+// findLastKey returns the last key of a [wire.ScanPage] that the store has encoded, or nil if it is empty.
+func findLastKey(encodedPage []byte) []byte {
+	var page wire.ScanPage
+	var record wire.Record
+	for err := page.Decode(encodedPage); err == nil && len(page.Records) > 0; {
+		var size int
+		size, err = record.Decode(page.Records)
+		page.Records = page.Records[size:]
+	}
+	return record.Key
 }
 
 // operationFinder finds the operations of results. Those are in the order of their operations, except that

@@ -125,6 +125,7 @@ type Sampler struct {
 	senders     senderSet // Since the open window began.
 	samples     []sample  // Of the open window, in arrival order.
 	sampleBytes int
+	scans       []scanSample // Of the open window.
 
 	fence    Fence
 	sequence uint64
@@ -299,14 +300,16 @@ func (s *Sampler) openWindow(now time.Duration) {
 	clear(s.changedRoutes)
 }
 
-func (s *Sampler) takeSamples() []sample {
+func (s *Sampler) takeSamples() ([]sample, []scanSample) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	samples := s.samples
 	s.samples = make([]sample, 0, len(samples)+len(samples)/4)
 	s.sampleBytes = 0
 	s.senders = senderSet{}
-	return samples
+	scans := s.scans
+	s.scans = nil
+	return samples, scans
 }
 
 func sumWeights(samples []sample) (sum float64) {

@@ -42,7 +42,7 @@ type routeSamples struct {
 // closeWindow returns the open window, which was meant to have length, or nil if a term is unknown.
 func (s *Sampler) closeWindow(now, length time.Duration) *pb.LoadWindow {
 	defer s.openWindow(now)
-	samples := s.takeSamples()
+	samples, scans := s.takeSamples()
 	if s.fence.SchedulerTerm == 0 || s.fence.GroupTerm == 0 {
 		return nil
 	}
@@ -86,6 +86,7 @@ func (s *Sampler) closeWindow(now, length time.Duration) *pb.LoadWindow {
 				share = 0
 			}
 			s.addQuantiles(listed.Detail, part, max(minQuantileCount, int(quantileCount*share)))
+			listed.Detail.ScanOverlap = measureScanOverlap(part.route.Span, part.samples, scans)
 		}
 		window.Routes = append(window.Routes, listed)
 	}

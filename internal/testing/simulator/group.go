@@ -190,9 +190,17 @@ func (g *group) feedSampler() {
 		for _, sent := range load.flow.requests {
 			for remaining := math.Floor(float64(load.count)*sent.weight + g.random.Float64()); remaining > 0; {
 				count := min(remaining, math.Ceil(g.sampler.Stride()/batchesPerSample/sent.cost), math.MaxUint32)
+				data := load.flow.data
+				position := g.drawPosition(load.flow)
+				g.keyBuffer = data.AppendQuantileKey(g.keyBuffer[:0], position)
 				recorder.RecordHeldBack(&wire.HeldBack{
-					Opcode: sent.opcode, Key: g.drawKey(load.flow), Size: sent.size, Count: uint32(count),
+					Opcode: sent.opcode, Key: g.keyBuffer, Size: sent.size, Count: uint32(count),
 				})
+				if sent.opcode == wire.OpScan {
+					g.sampler.RecordScan(g.keyBuffer, count*sent.cost, func() []byte {
+						return data.AppendQuantileKey(nil, min(position+int64(sent.size), data.KeyCount())-1)
+					})
+				}
 				remaining -= count
 			}
 		}
@@ -201,14 +209,13 @@ func (g *group) feedSampler() {
 	g.unsampled = g.unsampled[:0]
 }
 
-func (g *group) drawKey(received *flow) []byte {
+func (g *group) drawPosition(received *flow) int64 {
 	point := g.random.Float64() * received.getShare()
 	part := &received.shares[sort.Search(len(received.shares)-1, func(index int) bool {
 		return received.shares[index].cumulative > point
 	})]
 	position := received.findPosition(part.startMass+max(0, point-part.cumulative+part.share), g.random)
-	g.keyBuffer = received.data.AppendQuantileKey(g.keyBuffer[:0], min(max(position, part.first), part.end-1))
-	return g.keyBuffer
+	return min(max(position, part.first), part.end-1)
 }
 
 // forEachGroup calls visit for every group, concurrently. visit may change only its group.

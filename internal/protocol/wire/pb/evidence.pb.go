@@ -266,8 +266,11 @@ type RouteDetail struct {
 	// The lowest and the highest key of each quantile that is a transaction on several keys, without key_prefix.
 	// A key without that prefix is replaced by one beyond the quantiles.
 	TransactionSuffixes []*Span `protobuf:"bytes,8,rep,name=transaction_suffixes,json=transactionSuffixes,proto3" json:"transaction_suffixes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The mean share of the load whose keys a served scan has passed after its start. It is also the share of the
+	// scans that one cut would divide. Absent if no served scan was sampled.
+	ScanOverlap   *float32 `protobuf:"fixed32,9,opt,name=scan_overlap,json=scanOverlap,proto3,oneof" json:"scan_overlap,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RouteDetail) Reset() {
@@ -354,6 +357,13 @@ func (x *RouteDetail) GetTransactionSuffixes() []*Span {
 		return x.TransactionSuffixes
 	}
 	return nil
+}
+
+func (x *RouteDetail) GetScanOverlap() float32 {
+	if x != nil && x.ScanOverlap != nil {
+		return *x.ScanOverlap
+	}
+	return 0
 }
 
 // A sketch entry. The key's sampled load is in [load - error, load].
@@ -517,7 +527,7 @@ const file_evidence_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04load\x18\x03 \x01(\x02R\x04load\x120\n" +
-	"\x06detail\x18\x04 \x01(\v2\x18.hollowbrook.RouteDetailR\x06detail\"\xdb\x02\n" +
+	"\x06detail\x18\x04 \x01(\v2\x18.hollowbrook.RouteDetailR\x06detail\"\x94\x03\n" +
 	"\vRouteDetail\x12!\n" +
 	"\fsample_count\x18\x01 \x01(\x02R\vsampleCount\x12\x1d\n" +
 	"\n" +
@@ -529,7 +539,9 @@ const file_evidence_proto_rawDesc = "" +
 	"\n" +
 	"scan_limit\x18\x06 \x01(\x02R\tscanLimit\x12(\n" +
 	"\x10active_key_count\x18\a \x01(\x02R\x0eactiveKeyCount\x12D\n" +
-	"\x14transaction_suffixes\x18\b \x03(\v2\x11.hollowbrook.SpanR\x13transactionSuffixes\"E\n" +
+	"\x14transaction_suffixes\x18\b \x03(\v2\x11.hollowbrook.SpanR\x13transactionSuffixes\x12&\n" +
+	"\fscan_overlap\x18\t \x01(\x02H\x00R\vscanOverlap\x88\x01\x01B\x0f\n" +
+	"\r_scan_overlap\"E\n" +
 	"\aKeyLoad\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\x02R\x04load\x12\x14\n" +
@@ -583,6 +595,7 @@ func file_evidence_proto_init() {
 		return
 	}
 	file_routes_proto_init()
+	file_evidence_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
