@@ -253,6 +253,7 @@ func (s *Store) Fetch(
 	defer s.engine.releaseView(view)
 	s.engine.mutex.RLock()
 	spanState := s.state.ownership.Find(span.Start)
+	logTime := s.state.logTime
 	err = s.checkReleased(generation, span)
 	if err == nil {
 		err = view.captureKeys(s, list.keys, maxBytes)
@@ -270,7 +271,9 @@ func (s *Store) Fetch(
 				return FetchResult{}, s.engine.checkCorruption(err)
 			}
 		}
-		if !found.Present && spanState.HasOrigin() && !spanState.Imported.Contains(getUserKey(found.key)) {
+		// An expired idempotency record may belong to a deleted copy of the span, and hide a live one at the origin.
+		isMissing := !found.Present || isRequestKey(found.key) && isExpired(&found.Record, logTime)
+		if isMissing && spanState.HasOrigin() && !spanState.Imported.Contains(getUserKey(found.key)) {
 			result.OriginKeys = list.required[count].append(result.OriginKeys)
 			continue
 		}

@@ -103,3 +103,24 @@ func TestSpanIsReleasedOnlyWithItsResults(t *testing.T) {
 	second.importAll(1)
 	require.Equal(t, expected, second.target.commit(entry).Results)
 }
+
+// The second group's disk still has an expired copy of the record, whose deletion is only in its cache.
+func TestFetchIgnoresAnExpiredRecordOfADeletedCopy(t *testing.T) {
+	first, second, third := newTestReplica(t, 1), newTestReplica(t, 2), newTestReplica(t, 3)
+	order := newIdempotentIncrement(1, "order", 0)
+	first.write(order)
+	handoff := prepareHandoff(first, second, keyspace.Span{}, 2)
+	handoff.transferOwnership()
+	require.Equal(t, "1", string(handoff.writeFetched(order).Value))
+	handoff.importAll(1 << 20)
+	handoff.finish()
+	second.writeCheckpoint()
+	for _, r := range []*testReplica{first, second, third} {
+		r.advanceTime(2 * wire.DefaultIdempotencyRetention)
+	}
+	moveSpan(second, first, keyspace.Span{}, 3)
+	require.Equal(t, "2", string(first.write(order).Value))
+	handoff = prepareHandoff(first, second, keyspace.Span{}, 4)
+	handoff.transferOwnership()
+	require.Equal(t, "2", string(handoff.supersede(third).writeFetched(order).Value))
+}

@@ -219,7 +219,7 @@ func (v *view) getCachedFetch(s *Store, key cache.Key, record *cache.Record) (fo
 }
 
 // readFetch overwrites record with the disk's answer to a fetch of key. An idempotency record never
-// changes while it lives, so the disk's copy is valid whatever the cache holds.
+// changes while it lives, so a live one on the disk is valid whatever the cache holds.
 func (v *view) readFetch(key []byte, record *cache.Record) error {
 	if isRequestKey(key) {
 		v.bucketKey.resetToRequest(key)
