@@ -163,6 +163,27 @@ func (t *Table) Merge(other *Table) {
 	t.mergeSessions(other.Append(nil), nil)
 }
 
+// MergeVersion1 is [Table.Merge] for a log entry of format version 1, which keeps other results.
+func (t *Table) MergeVersion1(other *Table) {
+	t.raiseFloor(other.floor)
+	other.byBirth.Scan(func(source *Session) bool {
+		if source.id.Birth <= t.floor {
+			return true
+		}
+		session := t.getSession(source.id)
+		t.byPrefix.addKey(session, nil)
+		for _, sourcePage := range source.pages {
+			target := session.getPage(sourcePage.number)
+			t.copyResults(target, sourcePage, sourcePage.applied&^target.applied)
+			target.addOperations(sourcePage.applied, nil)
+		}
+		watermark := max(session.watermark, source.watermark)
+		session.watermark = 0 // The merged pages may be obsolete under the earlier watermark too.
+		session.raiseWatermark(watermark)
+		return true
+	})
+}
+
 // mergeSessions adds a validated table whose sessions wrote keys with keyPrefix.
 func (t *Table) mergeSessions(encoded, keyPrefix []byte) {
 	_, _ = visitTable(encoded, func(id wire.SessionID, watermark uint64, pages []page) {

@@ -13,6 +13,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 // encodeVersion1 is encodeNew in the format of version 1.
@@ -130,5 +131,29 @@ func TestVersion1CheckpointAndLogOpenWhole(t *testing.T) {
 			r.writeCheckpoint()
 			r.crash(0)
 		}
+	}
+}
+
+// Format 1 adds the source's results to the target's page, even if they all lie below the target's watermark.
+func TestVersion1AcquireReplaysAsItFirstApplied(t *testing.T) {
+	for entryVersion, expectedCount := range map[byte]int{1: 2, 2: 1} {
+		source := newTestReplica(t, 1)
+		target := newTestReplica(t, 2)
+		resultSize := len(source.commit(source.encodeVersion1(newPut("z", "1"))).Results)
+		moveSpan(newTestReplica(t, 1), target, newSpan("", "m"), 2)
+		target.session = source.session
+		target.sequence = source.sequence
+		target.commit(target.encodeVersion1(newPut("a", "1")))
+
+		route := prepareHandoff(source, target, newSpan("m", ""), 3).route
+		record := source.state.sessions.Append(binary.AppendUvarint(binary.AppendVarint([]byte{1}, source.now), 1))
+		acquire := &pb.AcquireCommand{Route: pb.NewRoute(route), ReleaseRecord: record}
+		entry, err := EncodeOwnershipCommand(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Acquire{Acquire: acquire}})
+		require.NoError(t, err)
+		entry[0] = entryVersion
+		require.NoError(t, target.commit(entry).rejection)
+		counters := wire.NewReader(target.state.sessions.AppendCounters(nil))
+		_, _, _ = counters.Varint(), counters.Varint(), counters.Varint()
+		require.EqualValues(t, expectedCount*resultSize, counters.Varint(), "result bytes after version %d", entryVersion)
 	}
 }

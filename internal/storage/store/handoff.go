@@ -40,7 +40,7 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 		}
 	case ownership.ActionAcquire:
 		var lacksResults bool
-		lacksResults, a.rejection = s.mergeReleaseRecord(effect.Data, effect.Span)
+		lacksResults, a.rejection = s.mergeReleaseRecord(effect.Data, effect.Span, a.version)
 		if lacksResults {
 			next = next.WithMissingResults(effect.Span)
 		}
@@ -68,15 +68,20 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 
 // mergeReleaseRecord reports whether the record leaves out results or sessions. One of format
 // version 1 has all results, and its floor applies to every key.
-func (h *transferableState) mergeReleaseRecord(encoded []byte, span keyspace.Span) (lacksResults bool, err error) {
+func (h *transferableState) mergeReleaseRecord(
+	encoded []byte, span keyspace.Span, entryVersion byte,
+) (lacksResults bool, err error) {
 	source, encodedSessions, err := decodeReleaseRecord(encoded)
 	if err != nil {
 		return false, err
 	}
-	if source.sessions != nil {
-		h.sessions.Merge(source.sessions)
-	} else {
+	switch {
+	case source.sessions == nil:
 		lacksResults, err = h.sessions.MergeSpan(encodedSessions, span)
+	case entryVersion == 1:
+		h.sessions.MergeVersion1(source.sessions)
+	default:
+		h.sessions.Merge(source.sessions)
 	}
 	if err != nil {
 		return false, fmt.Errorf("decode the sessions of a release record: %w", err)
