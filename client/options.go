@@ -183,13 +183,28 @@ func WithIdempotencyKey(idempotencyKey string) Option {
 
 // WithFirstAttempt states when the first write with this idempotency key began, by this machine's clock.
 // A repeat that comes after the retention then fails with [ErrRetentionExceeded] instead of applying
-// again. Store startTime with the idempotency key, and pass it to every attempt.
+// again. Store startTime with the idempotency key, and pass it to every attempt. A startTime that is over 15
+// seconds in the future counts as older than the retention.
 func WithFirstAttempt(startTime time.Time) Option {
 	option := Option{name: "WithFirstAttempt", opcodes: anyWrite | transactionOnly, apply: func(o *wire.Operation) {
-		o.SetAttemptAge(time.Since(startTime))
+		o.SetAttemptAge(getAttemptAge(startTime, time.Now()))
 	}}
 	if startTime.IsZero() {
 		option.problem = "startTime is the zero time"
 	}
 	return option
+}
+
+// maxStartTimeLead is how far a start time from another machine's clock may be ahead. A record outlives its
+// retention by more.
+const maxStartTimeLead = 15 * time.Second
+
+// getAttemptAge returns the highest age that the clocks permit. The monotonic clock omits a suspension of the machine.
+// A startTime in the future shows that the wall clock has stepped back, by an unknown amount.
+func getAttemptAge(startTime, now time.Time) time.Duration {
+	age := max(now.Sub(startTime), now.Round(0).Sub(startTime))
+	if age < -maxStartTimeLead {
+		return wire.MaxAttemptAge
+	}
+	return age
 }

@@ -6,5 +6,4 @@
 - **Fix:** `WATCH` gives the absence a revision in a bounded, replicated table. A write or an eviction removes it. An exhaustive
   model showed that a move must carry the counter and replace the span's watches.
 - **Test:** `TestWatchNoticesAnAbsentKeyThatIsCreatedAndRemoved`.
-- **Cost:** A log round for such a `WATCH`, and up to 4.5 MiB of state. Applies from cluster version 3. A new cluster reaches that
-  version only after its first seconds, and has the bug until then.
+- **Cost:** A log round for such a `WATCH`, and up to 4.5 MiB of state. Applies from cluster version 3.

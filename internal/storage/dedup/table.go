@@ -2,6 +2,7 @@ package dedup
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tidwall/btree"
 
@@ -17,6 +18,9 @@ type limits struct {
 
 // An encoded table has at most about 16 MiB with these limits.
 var defaultLimits = limits{resultBytes: 4 << 20, pageCount: 256 << 10, sessionCount: 100_000}
+
+// maxCurrentBirthLead exceeds the error of a client that has a group's time. It is part of the log format.
+const maxCurrentBirthLead = time.Second
 
 // maxFreePageCount bounds the pages that are kept for reuse.
 const maxFreePageCount = 1024
@@ -76,6 +80,13 @@ func (t *Table) Open(id wire.SessionID, watermark uint64, logTime int64) *Sessio
 	session := t.getSession(id)
 	session.raiseWatermark(watermark)
 	return session
+}
+
+// HasRoomFor reports whether the session id may be opened at logTime. The floor rises in the order of births, so
+// sessions from the future would displace every current one. They get only half of each limit.
+func (t *Table) HasRoomFor(id wire.SessionID, logTime int64) bool {
+	return id.Birth <= logTime+maxCurrentBirthLead.Milliseconds() ||
+		len(t.sessions) < t.limits.sessionCount/2 && t.pageCount < t.limits.pageCount/2
 }
 
 // Prefetch loads the memory that opening ids will read into the CPU cache. The result has no

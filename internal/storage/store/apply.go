@@ -123,7 +123,10 @@ func (a *applier) applyBatches(body []byte) error {
 
 func (a *applier) applyBatch(batch batch, batchIndex int) error {
 	s := &a.store.state
-	clientSession := s.sessions.Open(batch.session, batch.watermark, s.logTime)
+	var clientSession *dedup.Session
+	if s.settings.ClusterVersion < version.Cluster3 || s.sessions.HasRoomFor(batch.session, s.logTime) {
+		clientSession = s.sessions.Open(batch.session, batch.watermark, s.logTime)
+	}
 	a.fetchedGeneration = batch.fetchedGeneration
 	canApply := false
 	var blocker *transactions.Intent

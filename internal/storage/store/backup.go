@@ -168,8 +168,8 @@ func (a *applier) restoreIdempotency(records []byte) error {
 		if err == nil && !a.current.Present && !isExpired(stored, state.logTime) {
 			a.engine.cache.Put(key, stored)
 			writeTime := state.logTime
-			if state.settings.ClusterVersion >= version.Cluster3 { // No record has a shorter lifetime.
-				writeTime = min(writeTime, stored.ExpiresAt-(wire.MinIdempotencyRetention+maxAttemptDelay).Milliseconds())
+			if state.settings.ClusterVersion >= version.Cluster3 {
+				writeTime = 0 // The entry of [EncodeRestoreBounds] has accounted for the original write.
 			}
 			state.idempotency.noteRecord(storageKey, stored.ExpiresAt, writeTime)
 		}

@@ -153,7 +153,9 @@ func TestVersion1AcquireReplaysAsItFirstApplied(t *testing.T) {
 		entry[0] = entryVersion
 		require.NoError(t, target.commit(entry).rejection)
 		counters := wire.NewReader(target.state.sessions.AppendCounters(nil))
-		_, _, _ = counters.Varint(), counters.Varint(), counters.Varint()
+		for range 3 { // The floor, and the counts of sessions and pages.
+			counters.Varint()
+		}
 		require.EqualValues(t, expectedCount*resultSize, counters.Varint(), "result bytes after version %d", entryVersion)
 	}
 }

@@ -106,7 +106,9 @@ func TestSpanIsReleasedOnlyWithItsResults(t *testing.T) {
 
 // The second group's disk still has an expired copy of the record, whose deletion is only in its cache.
 func TestFetchIgnoresAnExpiredRecordOfADeletedCopy(t *testing.T) {
-	first, second, third := newTestReplica(t, 1), newTestReplica(t, 2), newTestReplica(t, 3)
+	first := newTestReplica(t, 1)
+	second := newTestReplica(t, 2)
+	third := newTestReplica(t, 3)
 	order := newIdempotentIncrement(1, "order", 0)
 	first.write(order)
 	handoff := prepareHandoff(first, second, keyspace.Span{}, 2)

@@ -155,3 +155,20 @@ func FuzzRestoreIdempotency(f *testing.F) {
 		require.Empty(t, r.scanAll())
 	})
 }
+
+func TestExpiryOfARestoredRecordRefusesNoLaterWrite(t *testing.T) {
+	source := newReplicaWithRetention(t, 1, wire.DefaultIdempotencyRetention)
+	target := newReplicaWithRetention(t, 1, wire.DefaultIdempotencyRetention)
+	source.write(newIdempotentIncrement(1, "order", 0))
+	source.commitMarker(1)
+	source.runBackground()
+	target.advanceTime(wire.DefaultIdempotencyRetention + maxAttemptDelay - time.Second)
+	target.commit(EncodeRestoreBounds(1, wire.DefaultIdempotencyRetention))
+	records := source.readPinned(1, pb.Section_SECTION_IDEMPOTENCY)
+	require.NoError(t, target.commit(EncodeRestoreIdempotency(records)).rejection)
+	for index := range 100 {
+		target.advanceTime(time.Second)
+		require.Equal(t, wire.StatusOK, target.write(newIdempotentIncrement(1, fmt.Sprint(index), 5*time.Minute)).Status)
+	}
+	require.Equal(t, wire.StatusRetentionExceeded, target.write(newIdempotentIncrement(1, "order", 12*time.Minute)).Status)
+}

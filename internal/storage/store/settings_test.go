@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 func newReplicaWithRetention(t *testing.T, group keyspace.GroupID, retention time.Duration) *testReplica {
@@ -69,4 +71,30 @@ func TestDamagedPinManifestIsRefused(t *testing.T) {
 	}
 	_, err = r.DescribePin(1)
 	require.ErrorContains(t, err, "state of its marker")
+}
+
+func TestSessionsWithFutureBirthsDoNotRaiseTheFloorAboveCurrentOnes(t *testing.T) {
+	r := newReplicaWithRetention(t, 1, time.Hour)
+	var builder EntryBuilder
+	put := newPut("key", "future")
+	put.Sequence = 1
+	for index := range uint64(101_000) {
+		builder.BeginBatch(wire.SessionID{Birth: r.now + 55_000, Random: index}, 1)
+		builder.AppendOperations(put.Append(nil))
+	}
+	r.commit(builder.Bytes())
+	require.Equal(t, wire.StatusOK, r.write(newPut("key", "current")).Status)
+}
+
+// The caller's wall clock has stepped back by 15 minutes since it stored the start time.
+func TestRepeatAfterAClockStepBack(t *testing.T) {
+	r := newReplicaWithRetention(t, 1, wire.DefaultIdempotencyRetention)
+	r.write(newIdempotentIncrement(1, "order", time.Millisecond))
+	r.advanceTime(20 * time.Minute)
+	r.write(newIdempotentIncrement(1, "order", 5*time.Minute))
+	var violation error
+	if value := r.getValue("stock"); value != "1" {
+		violation = fmt.Errorf("the increment applied %s times", value)
+	}
+	knownbug.ExpectFailure(t, "first-attempt-after-clock-step", "applied 2 times", violation)
 }

@@ -28,6 +28,7 @@ type backup struct {
 	// idempotencyRecords holds the distinct records of each key.
 	idempotencyRecords map[string]map[string]bool
 	retryCount         int
+	result             capture.Result
 	isDone             bool
 	err                error
 }
@@ -43,8 +44,9 @@ func (c *cluster) startBackup(done func(*backup)) *backup {
 			c.trace("the backup repeats its attempt: %v", cause)
 			b.retryCount++
 		},
-	}, func(_ capture.Result, err error) {
+	}, func(result capture.Result, err error) {
 		c.trace("the backup has ended, error %v", err)
+		b.result = result
 		b.isDone = true
 		b.err = err
 		if done != nil {

@@ -1,0 +1,11 @@
+# A damaged pin gave a backup old values
+
+- **Found by** a model that tested backups.
+- **Symptom.** After one flipped bit in the manifest of a follower's pin, a backup succeeded, and 128 of 200 overwritten
+  keys had their previous values.
+- **Cause.** Pebble takes a damaged last record of its manifest for a torn write, and opens the previous version.
+  Nothing compared the pin with its marker.
+- **Fix.** A pin has an empty file whose name is the hash of the store's metadata at the marker, which includes the log
+  position. A pin that opens with other metadata is refused, and the command reads the other follower.
+- **Test.** `TestDamagedPinManifestIsRefused`.
+- **Cost.** Pins of release 0.1.0 have no such file, so a backup that runs across the upgrade fails.
