@@ -24,8 +24,6 @@ import (
 )
 
 const (
-	maxManifestSize     = 4 << 20
-	manifestReservation = 2 * maxManifestSize
 	// maxFilteredSizeRatio is the size of the last level, in block caches, up to which its filters are
 	// used. Those of 150-byte records then take a quarter of the cache.
 	maxFilteredSizeRatio = 32
@@ -42,6 +40,7 @@ const (
 type database struct {
 	*pebble.DB
 	fs           vfs.FS
+	manifests    *manifestSpace
 	lookupIndex  *lookup.Index
 	compactions  compactionGate
 	tableOptions sstable.WriterOptions
@@ -112,11 +111,11 @@ func (e *engine) newPebbleOptions(reportCorruption func(error)) *pebble.Options 
 
 func (e *engine) openDatabase() (*database, error) {
 	config := e.config
-	// Pebble starts a new manifest when it opens, and ends the process if that does not fit.
-	if usage, err := config.FS.GetDiskUsage(config.Directory); err == nil && usage.AvailBytes < manifestReservation {
-		return nil, fmt.Errorf("the disk has %d bytes free, and a start needs %d", usage.AvailBytes, manifestReservation)
+	if err := e.manifests.checkStart(); err != nil {
+		return nil, err
 	}
-	d := &database{fs: config.FS, stagingDirectory: config.FS.PathJoin(config.Directory, "staging")}
+	d := &database{fs: config.FS, manifests: &e.manifests}
+	d.stagingDirectory = config.FS.PathJoin(config.Directory, "staging")
 	options := e.newPebbleOptions(e.reportCorruption)
 	d.lookupIndex = lookup.New(lookup.Config{
 		FS:             verifiedFS{FS: config.FS, reportCorruption: e.reportCorruption},
@@ -169,6 +168,9 @@ func (d *database) Close() error {
 func (d *database) ingest(paths []string, summary *lookup.Summary) error {
 	d.ingestionMutex.Lock()
 	defer d.ingestionMutex.Unlock()
+	if err := d.manifests.reserve(len(paths)); err != nil {
+		return err
+	}
 	return d.lookupIndex.Change(d.DB, summary, func() error { return d.Ingest(context.Background(), paths) })
 }
 
@@ -176,6 +178,9 @@ func (d *database) ingest(paths []string, summary *lookup.Summary) error {
 func (d *database) replaceSpan(span keyspace.Span, paths []string) error {
 	d.ingestionMutex.Lock()
 	defer d.ingestionMutex.Unlock()
+	if err := d.manifests.reserve(len(paths)); err != nil {
+		return err
+	}
 	d.excisionCount++
 	previous, err := d.NewIter(nil)
 	if err != nil {

@@ -42,6 +42,7 @@ type engine struct {
 	warmer                            warmer
 	pins                              pinSet
 	reclaimer                         reclaimer
+	manifests                         manifestSpace
 	// inheritedSublevels is the lowest depth of level 0 since the start. It belongs to background.
 	inheritedSublevels int
 
@@ -119,6 +120,7 @@ func openFiles(config Config, owner stateOwner) (*engine, error) {
 	e := &engine{config: config, owner: owner, snapshots: map[*snapshotReader]struct{}{}}
 	e.writableBytes = math.MaxInt64 // Until the first measurement.
 	e.reclaimer.engine = e
+	e.manifests.engine = e
 	e.views.New = func() any { return &view{engine: e} }
 	var err error
 	e.database, err = e.openDatabase()

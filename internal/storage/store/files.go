@@ -21,18 +21,26 @@ type databaseFS struct {
 	engine *engine
 }
 
-func (f databaseFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := f.FS.Create(name, category)
-	switch {
-	case err != nil:
-		return nil, err
-	case strings.HasSuffix(name, ".sst"):
-		return newTableFile(file, f.engine.newPacer(f.engine.getCompactionShare)), nil
-	case strings.HasPrefix(f.PathBase(name), "MANIFEST-"):
-		// Pebble ends the process if it cannot append to its manifest.
-		_ = file.Preallocate(0, manifestReservation) // Without the reservation, the file still works.
+func (f databaseFS) Create(name string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
+	e := f.engine
+	hasPrefix := func(prefix string) bool { // A failure in the directory of a pin is only an error.
+		return strings.HasPrefix(name, f.PathJoin(e.config.getDatabaseDirectory(), prefix))
 	}
-	return file, nil
+	switch {
+	case hasPrefix("MANIFEST-"):
+		return e.manifests.createManifest(name, category)
+	case hasPrefix("marker.manifest."):
+		err = e.waitForSpace(func() error {
+			file, err = f.FS.Create(name, category)
+			return err
+		})
+		return file, err
+	}
+	file, err = f.FS.Create(name, category)
+	if err == nil && strings.HasSuffix(name, ".sst") {
+		file = newTableFile(file, e.newPacer(e.getCompactionShare))
+	}
+	return file, err
 }
 
 // Remove paces the deletion of tables. A file system that discards freed blocks keeps the disk busy

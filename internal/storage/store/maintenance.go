@@ -28,6 +28,7 @@ func (e *engine) startMaintenance() {
 	e.sorter = e.config.Platform.NewExecutor("store-background")
 	e.pins.remover = e.config.Platform.NewExecutor("store-background")
 	e.reclaimer.executor = e.config.Platform.NewExecutor("store-background")
+	_ = e.manifests.reserve(0) // maintainTables repeats it.
 	e.reclaimer.request()
 	e.checkDiskSpace()
 	platform.Repeat(e.background, maintenanceInterval, func() {
@@ -80,6 +81,7 @@ func (e *engine) maintainTables() {
 		return
 	}
 	defer e.endUse()
+	_ = e.manifests.reserve(0) // No compaction starts after a failure, and the next checkpoint reports it.
 	e.database.compactions.startWaitingCompactions()
 	e.database.lookupIndex.Maintain(e.database.DB)
 	e.mutex.Lock()
