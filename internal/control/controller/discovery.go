@@ -79,8 +79,9 @@ func (c *Controller) joinPeers(peers []*pb.ProcessDescription) error {
 		isOwnMember := member.GetAddress() == c.config.AdvertiseAddress || isRenewed
 		isListed := isOwnMember && (clusterID == 0 || clusterID == peer.ClusterId)
 		if isListed && isMemberConfirmed(member, peer, peers) {
-			return c.process.JoinGroup(
-				&pb.NodeAssignment{ClusterId: peer.ClusterId, ReplicaId: member.ReplicaId, Members: peer.Members})
+			return c.process.JoinGroup(&pb.NodeAssignment{
+				ClusterId: peer.ClusterId, ClusterVersion: peer.ClusterVersion, ReplicaId: member.ReplicaId, Members: peer.Members,
+			})
 		}
 	}
 	return nil

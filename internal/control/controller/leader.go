@@ -42,6 +42,8 @@ type leader struct {
 	commits          planning.CommitLimiter
 	lastMaintenance  time.Duration
 	timeRecordedAt   time.Duration
+	// announcedClusterVersion is the version that nodes store before the cluster's rises to it.
+	announcedClusterVersion uint32
 
 	groups   map[keyspace.GroupID]*groupState
 	nodes    map[string]nodeState

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
@@ -137,6 +138,37 @@ func TestClusterVersionRisesOnceEveryMemberSupportsIt(t *testing.T) {
 	old := &pb.RegisterNodeRequest{Node: &pb.NodeRecord{Name: "old", Address: "old"}, MaxClusterVersion: next - 1}
 	_, err := callGroup(c, c.catalog, api.RegisterNode, old)
 	require.ErrorContains(t, err, "upgrade it")
+}
+
+// Otherwise the previous build could open a directory whose log has entries of the new version.
+func TestClusterVersionRisesOnlyOnceEveryRunningNodeHasStoredIt(t *testing.T) {
+	c := newCluster(t, 1, nil)
+	c.start("spare-a", "spare-b")
+	next := version.MaxCluster + 1
+	c.configure = func(config *serverconfig.Config) { config.MaxClusterVersion = next }
+	upgrade := func(name string) {
+		c.kill(name)
+		c.start(name)
+	}
+	for _, name := range slices.Concat(catalogNames, []string{"n1a", "n1b", "n1c"}) {
+		upgrade(name)
+		c.waitUntilHealthy()
+	}
+	c.kill("spare-b")
+	c.RunFor(2 * timing.MaxHeartbeatAge)
+	require.Equal(t, version.MaxCluster, c.getStatus().ClusterVersion, "beside a running spare of the previous build")
+
+	view := c.processes[c.getLeader(keyspace.CatalogGroup)].controller.View()
+	upgrade("spare-a")
+	require.True(t, c.RunUntil(func() bool { return view.Settings().GetClusterVersion() == next }, waitTimeout))
+	names := slices.Sorted(maps.Keys(c.processes))
+	c.kill(names...)
+	c.configure = nil
+	for _, name := range names {
+		if name != "spare-b" {
+			require.ErrorContains(t, c.startProcess(name), "supports cluster version", name)
+		}
+	}
 }
 
 func TestCutKeysLeaveTheHistoryAfterItsRetention(t *testing.T) {

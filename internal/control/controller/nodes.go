@@ -131,7 +131,7 @@ func (l *leader) checkRegistration(request *pb.RegisterNodeRequest) error {
 				"\"hollowbrook node replace\"",
 			name, describeGroup(record), member.Address)
 	}
-	if current := l.view.Settings().GetClusterVersion(); request.MaxClusterVersion < current {
+	if current := l.getRequiredClusterVersion(); request.MaxClusterVersion < current {
 		return rpc.Errorf(rpc.CodeConflict, "node %q supports cluster version %d, but the cluster has version %d; upgrade it",
 			name, request.MaxClusterVersion, current)
 	}
@@ -143,7 +143,7 @@ func (l *leader) newAssignment(request *pb.RegisterNodeRequest) (*pb.NodeAssignm
 		ClusterId:        l.view.ClusterID(),
 		CatalogAddresses: listAddresses(catalog.ListReplicas(l.view.GetGroup(keyspace.CatalogGroup))),
 	}
-	assignment.ClusterVersion = l.view.Settings().GetClusterVersion()
+	assignment.ClusterVersion = l.getRequiredClusterVersion()
 	member, record := l.view.FindReplica(request.Node.Name)
 	switch {
 	case request.ReplicaId != 0 && request.ReplicaId != member.GetReplicaId():

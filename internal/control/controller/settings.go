@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"math"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -56,20 +55,28 @@ func checkRetention(name string, retentionMs *int64, maximum time.Duration) erro
 		name, *retentionMs, minRetention, maximum)
 }
 
-// raiseClusterVersion commits the highest version that every member of every group supports. A member
-// that is down may return with its old build, so it delays the step until it returns or is replaced.
+func (l *leader) getRequiredClusterVersion() uint32 {
+	return max(l.view.Settings().GetClusterVersion(), l.announcedClusterVersion)
+}
+
+// raiseClusterVersion announces the highest version that every member and running spare supports, and commits
+// it once they have stored it. From then on none of them starts or admits an earlier build. A member that is down
+// may return with its old build, so it delays the step until it returns or is replaced.
 func (m *maintainer) raiseClusterVersion() {
-	supported := uint32(math.MaxUint32)
-	for _, record := range m.view.ListAllGroups() {
-		for _, member := range catalog.ListReplicas(record) {
-			if !m.isNodeUp(member.Name) {
-				return
-			}
-			supported = min(supported, m.nodes[member.Name].heartbeat.GetMaxClusterVersion())
+	supported := m.config.MaxClusterVersion
+	stored := supported
+	for _, node := range m.view.ListNodes() {
+		if m.isNodeUp(node.Name) {
+			heartbeat := m.nodes[node.Name].heartbeat
+			supported = min(supported, heartbeat.GetMaxClusterVersion())
+			stored = min(stored, heartbeat.GetStoredClusterVersion())
+		} else if member, _ := m.view.FindReplica(node.Name); member != nil || !m.isNodeUnresponsive(node.Name) {
+			return
 		}
 	}
-	if supported > m.view.Settings().GetClusterVersion() {
-		command := newSettingsCommand(&pb.SettingsUpdate{ClusterVersion: &supported})
+	m.announcedClusterVersion = max(m.announcedClusterVersion, supported)
+	if stored > m.view.Settings().GetClusterVersion() {
+		command := newSettingsCommand(&pb.SettingsUpdate{ClusterVersion: &stored})
 		m.proposeOnce(proposalKey{purpose: "raise the cluster version"}, command)
 	}
 }

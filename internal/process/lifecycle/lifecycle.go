@@ -95,6 +95,7 @@ func Open[Replica any](config serverconfig.Config, role Role[Replica]) (*Process
 	}
 	config.Network.SetName(config.Name)
 	config.Network.SetClusterID(stored.ClusterID)
+	config.Network.SetClusterVersion(stored.ClusterVersion)
 	p := &Process[Replica]{
 		config: config, role: role, Directory: directory, Mux: &transport.Mux{},
 		Executor: config.Platform.NewExecutor("lifecycle"), firstStartID: config.Platform.Random(),
@@ -167,6 +168,7 @@ func (p *Process[Replica]) Describe() *pb.ProcessDescription {
 	description := &pb.ProcessDescription{
 		Node: p.config.NewNodeRecord(stored.Kind), ClusterId: stored.ClusterID, ReplicaId: stored.ReplicaID,
 		Group: uint32(stored.Group), Suspect: stored.ReplicaID != 0, Endpoints: p.config.Endpoints,
+		ClusterVersion: stored.ClusterVersion,
 	}
 	log := p.GetLog()
 	if log == nil {

@@ -112,6 +112,7 @@ func (p *Process[Replica]) saveIdentity(stored identity.Identity) error {
 		return err
 	}
 	p.config.Network.SetClusterID(stored.ClusterID)
+	p.config.Network.SetClusterVersion(stored.ClusterVersion)
 	p.Catalog.SetAddresses(p.ListCatalogAddresses())
 	return nil
 }
@@ -125,6 +126,7 @@ func (p *Process[Replica]) JoinGroup(assignment *pb.NodeAssignment) error {
 		return nil
 	}
 	stored.ClusterID = assignment.GetClusterId()
+	stored.ClusterVersion = max(stored.ClusterVersion, assignment.GetClusterVersion())
 	stored.ReplicaID = assignment.GetReplicaId()
 	stored.DirectoryID = p.drawDirectoryID()
 	stored.Holders = nil

@@ -136,6 +136,8 @@ func (t *TCP) performListenerHandshake(socket net.Conn, admit func(Peer) bool) (
 	case errors.Is(err, errPlaintextPeer):
 		answerStream = socket
 		answer = Hello{Versions: answer.Versions}
+	case errors.Is(err, errOutdatedNode):
+		answer.Versions.Min = answer.Versions.Max
 	case err == nil && !admit(peer):
 		err = ErrTooManyConnections
 		flags = helloIsFull

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 )
 
 // The versions of the wire formats that this build speaks. A connection uses the highest version that
 // both ends speak, so a release that keeps its predecessor's version can be rolled out node by node.
+// ProtocolVersion equals the highest cluster version, so a handshake shows which ones a node supports.
 const (
 	MinProtocolVersion = 2
 	ProtocolVersion    = 3
@@ -46,6 +48,8 @@ type Peer struct {
 type Identity struct {
 	mutex sync.Mutex
 	hello Hello
+	// minNodeVersion is the protocol version that other nodes must speak.
+	minNodeVersion atomic.Uint32
 }
 
 // NewIdentity returns the identity of a process with role, which has no name or cluster yet.
@@ -78,11 +82,31 @@ func (i *Identity) PinCluster(id uint64) error {
 	return compareClusters(i.hello.ClusterID, id)
 }
 
-// CheckCluster repeats the handshake's comparison of the clusters. A network calls it before it delivers each
-// frame of peer, because this process may have joined a cluster since that handshake.
-func (i *Identity) CheckCluster(peer *Peer) error {
-	if peer == nil || !peer.isClusterUnchecked {
+// SetClusterVersion implements [Network].
+func (i *Identity) SetClusterVersion(version uint32) {
+	i.minNodeVersion.Store(min(version, ProtocolVersion))
+}
+
+var errOutdatedNode = fmt.Errorf("%w: a node's build is too old", ErrRejected)
+
+// checkNodeVersion also tests the name, because a client with a node's certificate has that role.
+func (i *Identity) checkNodeVersion(peer *Hello) error {
+	required := i.minNodeVersion.Load()
+	if uint32(peer.Versions.Max) >= required || peer.Role != RoleNode || peer.Name == "" {
 		return nil
+	}
+	return fmt.Errorf("%w: %q supports cluster version %d, but the cluster has version %d; upgrade it",
+		errOutdatedNode, peer.Name, peer.Versions.Max, required)
+}
+
+// CheckCluster repeats the handshake's checks of the cluster's ID and version. A network calls it before it
+// delivers each frame of peer, because either may have changed since that handshake.
+func (i *Identity) CheckCluster(peer *Peer) error {
+	if peer == nil {
+		return nil
+	}
+	if err := i.checkNodeVersion(&peer.Hello); err != nil || !peer.isClusterUnchecked {
+		return err
 	}
 	return compareClusters(i.ClusterID(), peer.ClusterID)
 }
@@ -95,7 +119,7 @@ func (i *Identity) SetName(name string) {
 }
 
 // CheckAccepted checks the hello of a peer that has dialed this process.
-func (i *Identity) CheckAccepted(peer Hello) (Peer, error) { return negotiate(i.Hello(), peer) }
+func (i *Identity) CheckAccepted(peer Hello) (Peer, error) { return i.negotiate(i.Hello(), peer) }
 
 // These errors are temporary: the peer may still join the intended cluster.
 var (
@@ -108,7 +132,7 @@ var (
 func (i *Identity) CheckDialed(peer Hello, expectedName string) (Peer, error) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	negotiated, err := negotiate(i.hello, peer)
+	negotiated, err := i.negotiate(i.hello, peer)
 	switch {
 	case err != nil:
 		return Peer{}, err
@@ -127,13 +151,16 @@ func (i *Identity) CheckDialed(peer Hello, expectedName string) (Peer, error) {
 	return negotiated, nil
 }
 
-func negotiate(local, peer Hello) (Peer, error) {
+func (i *Identity) negotiate(local, peer Hello) (Peer, error) {
 	version := min(local.Versions.Max, peer.Versions.Max)
 	if version < max(local.Versions.Min, peer.Versions.Min) {
 		return Peer{}, fmt.Errorf("%w: the peer speaks protocol versions %d to %d, but this build %d to %d",
 			ErrRejected, peer.Versions.Min, peer.Versions.Max, local.Versions.Min, local.Versions.Max)
 	}
 	if err := compareClusters(local.ClusterID, peer.ClusterID); err != nil {
+		return Peer{}, err
+	}
+	if err := i.checkNodeVersion(&peer); err != nil {
 		return Peer{}, err
 	}
 	isClusterUnchecked := local.ClusterID == 0 && peer.ClusterID != 0

@@ -86,6 +86,9 @@ type Network interface {
 	PinCluster(id uint64) error
 	// ClusterID returns the ID that was set or, except on a node, that of the first peer dialed. It is 0 before.
 	ClusterID() uint64
+	// SetClusterVersion ends all communication with the nodes whose builds lack that cluster version. It does
+	// not affect clients and gateways.
+	SetClusterVersion(version uint32)
 	// SetName sets the node name that later handshakes announce.
 	SetName(name string)
 }

@@ -270,9 +270,11 @@ type RegisterNodeRequest struct {
 	// Set while the replica's group has no leader until a member returns or an operator acts.
 	WaitReason string `protobuf:"bytes,41,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
 	// The group refuses the replica, because another data directory runs its ID.
-	Superseded    bool `protobuf:"varint,42,opt,name=superseded,proto3" json:"superseded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Superseded bool `protobuf:"varint,42,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	// The cluster version in the node's directory. The node refuses the builds that lack it.
+	StoredClusterVersion uint32 `protobuf:"varint,43,opt,name=stored_cluster_version,json=storedClusterVersion,proto3" json:"stored_cluster_version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RegisterNodeRequest) Reset() {
@@ -394,6 +396,13 @@ func (x *RegisterNodeRequest) GetSuperseded() bool {
 		return x.Superseded
 	}
 	return false
+}
+
+func (x *RegisterNodeRequest) GetStoredClusterVersion() uint32 {
+	if x != nil {
+		return x.StoredClusterVersion
+	}
+	return 0
 }
 
 // The reply to RegisterNodeRequest.
@@ -543,9 +552,12 @@ type GroupReport struct {
 	// The longest time that an operation took since the last report.
 	MaxLatencyNanos int64 `protobuf:"varint,60,opt,name=max_latency_nanos,json=maxLatencyNanos,proto3" json:"max_latency_nanos,omitempty"`
 	// As in Membership.
-	Forced        bool `protobuf:"varint,40,opt,name=forced,proto3" json:"forced,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Forced bool `protobuf:"varint,40,opt,name=forced,proto3" json:"forced,omitempty"`
+	// The group may still need a replica that replicas omits: the configuration is joint, or no majority of its
+	// voters has stored that it is committed.
+	ChangingMembers bool `protobuf:"varint,41,opt,name=changing_members,json=changingMembers,proto3" json:"changing_members,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GroupReport) Reset() {
@@ -644,6 +656,13 @@ func (x *GroupReport) GetMaxLatencyNanos() int64 {
 func (x *GroupReport) GetForced() bool {
 	if x != nil {
 		return x.Forced
+	}
+	return false
+}
+
+func (x *GroupReport) GetChangingMembers() bool {
+	if x != nil {
+		return x.ChangingMembers
 	}
 	return false
 }
@@ -1102,9 +1121,11 @@ type ProcessDescription struct {
 	// The number of members that vote.
 	VoterCount uint32 `protobuf:"varint,40,opt,name=voter_count,json=voterCount,proto3" json:"voter_count,omitempty"`
 	// The catalog addresses in the process's configuration.
-	Endpoints     []string `protobuf:"bytes,41,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Endpoints []string `protobuf:"bytes,41,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
+	// The cluster version in the process's directory.
+	ClusterVersion uint32 `protobuf:"varint,42,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ProcessDescription) Reset() {
@@ -1233,6 +1254,13 @@ func (x *ProcessDescription) GetEndpoints() []string {
 		return x.Endpoints
 	}
 	return nil
+}
+
+func (x *ProcessDescription) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // Creates the catalog group. Only the listed incarnations may create it, so a process that restarts
@@ -1467,7 +1495,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x125\n" +
 	"\fextra_routes\x18\x05 \x03(\v2\x12.hollowbrook.RouteR\vextraRoutes\x12+\n" +
-	"\x11gateway_addresses\x182 \x03(\tR\x10gatewayAddresses\"\x81\x04\n" +
+	"\x11gateway_addresses\x182 \x03(\tR\x10gatewayAddresses\"\xb7\x04\n" +
 	"\x13RegisterNodeRequest\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x17.hollowbrook.NodeRecordR\x04node\x12\x1d\n" +
 	"\n" +
@@ -1486,7 +1514,8 @@ const file_control_proto_rawDesc = "" +
 	"waitReason\x12\x1e\n" +
 	"\n" +
 	"superseded\x18* \x01(\bR\n" +
-	"superseded\"\xde\x03\n" +
+	"superseded\x124\n" +
+	"\x16stored_cluster_version\x18+ \x01(\rR\x14storedClusterVersion\"\xde\x03\n" +
 	"\x0eNodeAssignment\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +
@@ -1503,7 +1532,7 @@ const file_control_proto_rawDesc = "" +
 	"\fmember_hosts\x18( \x03(\v2,.hollowbrook.NodeAssignment.MemberHostsEntryR\vmemberHosts\x1a>\n" +
 	"\x10MemberHostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xaa\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd5\x03\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1515,7 +1544,8 @@ const file_control_proto_rawDesc = "" +
 	"\awindows\x18\a \x03(\v2\x17.hollowbrook.LoadWindowR\awindows\x12.\n" +
 	"\x13removed_replica_ids\x18\b \x03(\x04R\x11removedReplicaIds\x12*\n" +
 	"\x11max_latency_nanos\x18< \x01(\x03R\x0fmaxLatencyNanos\x12\x16\n" +
-	"\x06forced\x18( \x01(\bR\x06forced\"\xa9\x02\n" +
+	"\x06forced\x18( \x01(\bR\x06forced\x12)\n" +
+	"\x10changing_members\x18) \x01(\bR\x0fchangingMembers\"\xa9\x02\n" +
 	"\rHandoffReport\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1563,7 +1593,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11host_leader_count\x18P \x01(\rR\x0fhostLeaderCount\"\x15\n" +
 	"\x13DirectGroupResponse\"?\n" +
 	"\x16DescribeProcessRequest\x12%\n" +
-	"\x0emember_address\x18\x01 \x01(\tR\rmemberAddress\"\xf8\x03\n" +
+	"\x0emember_address\x18\x01 \x01(\tR\rmemberAddress\"\xa1\x04\n" +
 	"\x12ProcessDescription\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x17.hollowbrook.NodeRecordR\x04node\x12\x1d\n" +
 	"\n" +
@@ -1583,7 +1613,8 @@ const file_control_proto_rawDesc = "" +
 	"\tbootstrap\x18\f \x01(\v2\x1d.hollowbrook.CatalogBootstrapR\tbootstrap\x12\x1f\n" +
 	"\vvoter_count\x18( \x01(\rR\n" +
 	"voterCount\x12\x1c\n" +
-	"\tendpoints\x18) \x03(\tR\tendpoints\"v\n" +
+	"\tendpoints\x18) \x03(\tR\tendpoints\x12'\n" +
+	"\x0fcluster_version\x18* \x01(\rR\x0eclusterVersion\"v\n" +
 	"\x10CatalogBootstrap\x12>\n" +
 	"\n" +
 	"initialize\x18\x01 \x01(\v2\x1e.hollowbrook.InitializeCatalogR\n" +

@@ -1,0 +1,61 @@
+package upgradetest
+
+import (
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
+)
+
+// previousReleaseCommit is release 0.1.0, whose cluster version is 2.
+const previousReleaseCommit = "b066fc9"
+
+const waitTimeout = 2 * time.Minute
+
+// buildPreviousRelease builds previousReleaseCommit. It skips the test in a source tree without that commit.
+func buildPreviousRelease(t *testing.T) string {
+	if err := exec.Command("git", "cat-file", "-e", previousReleaseCommit+"^{commit}").Run(); err != nil {
+		t.Skipf("the source tree has no Git history with commit %s: %v", previousReleaseCommit, err)
+	}
+	directory := t.TempDir()
+	archive := filepath.Join(directory, "source.tar")
+	executable := filepath.Join(directory, "hollowbrook")
+	for _, command := range [][]string{
+		{"git", "-C", "../../..", "archive", "--output", archive, previousReleaseCommit},
+		{"tar", "-xf", archive, "-C", directory},
+		// With -trimpath the build cache serves every run, although directory differs.
+		{"go", "build", "-C", directory, "-trimpath", "-buildvcs=false", "-ldflags=-w", "-o", executable, "./cmd/hollowbrook"},
+	} {
+		output, err := exec.Command(command[0], command[1:]...).CombinedOutput()
+		require.NoError(t, err, "%v: %s", command, output)
+	}
+	return executable
+}
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(50 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "timeout while waiting for %s", description)
+	}
+}
+
+func getClusterVersion(t *testing.T, cluster *localcluster.Cluster) uint32 {
+	document := runCommand(t, cluster, "settings", "--json", "--timeout", waitTimeout.String())
+	return decodeJSON[documents.ClusterSettings](t, document).ClusterVersion
+}
+
+func getStatus(t *testing.T, cluster *localcluster.Cluster) documents.Status {
+	return decodeJSON[documents.Status](t, runCommand(t, cluster, "status", "--json", "--timeout", waitTimeout.String()))
+}
+
+// restartProcess runs executable in place of the process called name. Later commands use executable too.
+func restartProcess(t *testing.T, cluster *localcluster.Cluster, name, executable string) {
+	require.NoError(t, cluster.Terminate(name))
+	cluster.Executable = executable
+	require.NoError(t, cluster.Restart(name))
+}
