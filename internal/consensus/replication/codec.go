@@ -31,6 +31,8 @@ const (
 	flagStalled
 	// flagReceiverRedundant is set by a leader whose healthy voters are a quorum without the receiver.
 	flagReceiverRedundant
+	// flagUnsyncedMembership is set while a restart could forget that the active configuration is committed.
+	flagUnsyncedMembership
 	// flagSenderState announces a [senderState]. It occurs only in the encoding.
 	flagSenderState = 1 << 7
 )
@@ -52,7 +54,7 @@ type frame struct {
 	flags     uint8
 	group     uint32
 	from, to  uint64
-	// appliedIndex only guides the choice of a leader. Safety does not depend on it.
+	// appliedIndex guides the choice of a leader, and shows which configuration the sender has activated.
 	appliedIndex uint64
 	sender       senderState // Only if hasSenderState.
 

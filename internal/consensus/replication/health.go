@@ -108,6 +108,9 @@ func (h *health) describeSender(f *frame) {
 	if h.shuttingDown || h.isStalled() {
 		f.flags |= flagStalled
 	}
+	if h.writer.unsyncedMembership != 0 {
+		f.flags |= flagUnsyncedMembership
+	}
 	f.sender.impairment = h.impairment
 	f.sender.quorumRoundTrip = h.reach.quorumRoundTrip
 	f.sender.hasSlowLinks = h.isLeader() && h.reach.quorumRoundTrip >= slowRoundTrip

@@ -98,6 +98,32 @@ func TestRemainingVoterLearnsCommitFromRemovedOne(t *testing.T) {
 	g.waitUntilConverged()
 }
 
+// Only the leader has stored the commit. If its disk were lost in a power loss, the others would need the removed one.
+func TestFormerMembersAreNeededUntilAMajorityHasStoredTheCommit(t *testing.T) {
+	g := newGroup(t, 1, 3, Limits{})
+	leader, followers := g.getRoles()
+	spare := g.addNode()
+	spare.start()
+	for _, node := range []*testNode{followers[1], spare} {
+		node.process.TaskDelay = func(executorName string) time.Duration {
+			if executorName == "log" && len(node.replica.membership.RemovedIds) > 0 {
+				return 3 * time.Second
+			}
+			return 0
+		}
+	}
+	leader.replica.SetDesiredMembers(listMembers(leader, followers[1], spare))
+	g.waitUntil("the leader has removed the voter", time.Second, func() bool {
+		return len(leader.replica.membership.RemovedIds) > 0
+	})
+	g.world.RunFor(2 * time.Second)
+	require.True(t, leader.replica.Status().NeedsFormerMembers)
+	require.Empty(t, leader.replica.Status().RemovedIDs)
+	g.world.RunFor(2 * time.Second)
+	require.False(t, leader.replica.Status().NeedsFormerMembers)
+	require.Equal(t, []uint64{followers[0].id}, leader.replica.Status().RemovedIDs)
+}
+
 func TestReadCompletesWhileTheGroupShrinksToOneVoter(t *testing.T) {
 	g := newGroup(t, 1, 3, Limits{})
 	leader, _ := g.getRoles()

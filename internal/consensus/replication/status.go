@@ -45,12 +45,15 @@ type Status struct {
 	Members []MemberStatus
 	// ChangingMembers is true while the voters are being swapped.
 	ChangingMembers bool
+	// NeedsFormerMembers is true until no tolerated fault could make the group wait for a replica that has left.
+	// Only a leader hears from enough voters to tell.
+	NeedsFormerMembers bool
 	// VoterCount includes the outgoing voters.
 	VoterCount int
 	// Forced is true from a forced recovery until the group has a second voter.
 	Forced bool
-	// RemovedIDs holds the replica IDs that can never be members again. It is empty while a restart
-	// could still forget the latest removal.
+	// RemovedIDs holds the replica IDs that can never be members again. It is empty while a fault
+	// could still make the group forget the latest removal.
 	RemovedIDs []uint64
 
 	FirstIndex, LastIndex, CommitIndex, AppliedIndex uint64
@@ -162,11 +165,22 @@ func (s *statusReporter) publishStatus() {
 		LogError:        s.writer.err,
 		Counters:        s.counters,
 	}
-	if s.writer.unsyncedMembership == 0 {
+	isStored := membership.IsQuorum(s.newestMembership, s.hasStoredMembership)
+	status.NeedsFormerMembers = status.ChangingMembers || !isStored
+	if isStored {
 		status.RemovedIDs = s.newestMembership.RemovedIds
 	}
 	s.status.Store(status)
 	s.statusChanged = false
+}
+
+// hasStoredMembership reports whether the member id knows, also after a restart, that the newest configuration
+// is committed. A member that does not would wait for the voters of the previous one.
+func (s *statusReporter) hasStoredMembership(id uint64) bool {
+	if peer := s.peers.find(id); peer != nil {
+		return peer.appliedIndex >= s.newestMembership.Index && peer.flags&flagUnsyncedMembership == 0
+	}
+	return s.applied.Index >= s.newestMembership.Index && s.writer.unsyncedMembership == 0
 }
 
 func (s *statusReporter) describeMembers() (members []MemberStatus) {

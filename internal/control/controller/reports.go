@@ -104,6 +104,7 @@ func (l *leader) reportCatalogGroup() {
 	l.storeReport(record, &pb.GroupReport{
 		GroupTerm: l.term, LeaderReplicaId: l.process.Directory.Identity().ReplicaID,
 		Replicas: serverconfig.NewReplicaReports(status), RemovedReplicaIds: status.RemovedIDs, Forced: status.Forced,
+		NeedsFormerMembers: status.NeedsFormerMembers,
 	})
 	if voters := l.listDesiredVoters(record); voters != nil {
 		l.replica.SetDesiredMembers(voters)
@@ -153,8 +154,9 @@ func isReplacing(record *pb.GroupRecord) bool {
 	return slices.ContainsFunc(record.Members, (*pb.Member).GetLearner)
 }
 
+// hasOnlyDesiredVoters reports whether the departing replicas may be erased.
 func hasOnlyDesiredVoters(record *pb.GroupRecord, report *pb.GroupReport) bool {
-	return len(report.Replicas) == len(record.Members) &&
+	return !report.NeedsFormerMembers && len(report.Replicas) == len(record.Members) &&
 		!slices.ContainsFunc(report.Replicas, func(replica *pb.ReplicaReport) bool {
 			return replica.Learner || findReplicaID(record.Members, replica.ReplicaId) < 0
 		})

@@ -211,6 +211,7 @@ func (p *reporter) sendReport() {
 	report := &pb.GroupReport{
 		Group: uint32(r.group), GroupTerm: p.fence.GroupTerm, LeaderReplicaId: r.id, Windows: p.windows,
 		Replicas: serverconfig.NewReplicaReports(status), RemovedReplicaIds: status.RemovedIDs, Forced: status.Forced,
+		NeedsFormerMembers: status.NeedsFormerMembers,
 	}
 	report.MaxLatencyNanos = r.node.metrics.maxLatency.takeNanos()
 	r.handoff.FillReport(report)

@@ -555,9 +555,9 @@ type GroupReport struct {
 	Forced bool `protobuf:"varint,40,opt,name=forced,proto3" json:"forced,omitempty"`
 	// The group may still need a replica that replicas omits: the configuration is joint, or no majority of its
 	// voters has stored that it is committed.
-	ChangingMembers bool `protobuf:"varint,41,opt,name=changing_members,json=changingMembers,proto3" json:"changing_members,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	NeedsFormerMembers bool `protobuf:"varint,41,opt,name=needs_former_members,json=needsFormerMembers,proto3" json:"needs_former_members,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GroupReport) Reset() {
@@ -660,9 +660,9 @@ func (x *GroupReport) GetForced() bool {
 	return false
 }
 
-func (x *GroupReport) GetChangingMembers() bool {
+func (x *GroupReport) GetNeedsFormerMembers() bool {
 	if x != nil {
-		return x.ChangingMembers
+		return x.NeedsFormerMembers
 	}
 	return false
 }
@@ -1532,7 +1532,7 @@ const file_control_proto_rawDesc = "" +
 	"\fmember_hosts\x18( \x03(\v2,.hollowbrook.NodeAssignment.MemberHostsEntryR\vmemberHosts\x1a>\n" +
 	"\x10MemberHostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd5\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdc\x03\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1544,8 +1544,8 @@ const file_control_proto_rawDesc = "" +
 	"\awindows\x18\a \x03(\v2\x17.hollowbrook.LoadWindowR\awindows\x12.\n" +
 	"\x13removed_replica_ids\x18\b \x03(\x04R\x11removedReplicaIds\x12*\n" +
 	"\x11max_latency_nanos\x18< \x01(\x03R\x0fmaxLatencyNanos\x12\x16\n" +
-	"\x06forced\x18( \x01(\bR\x06forced\x12)\n" +
-	"\x10changing_members\x18) \x01(\bR\x0fchangingMembers\"\xa9\x02\n" +
+	"\x06forced\x18( \x01(\bR\x06forced\x120\n" +
+	"\x14needs_former_members\x18) \x01(\bR\x12needsFormerMembers\"\xa9\x02\n" +
 	"\rHandoffReport\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
