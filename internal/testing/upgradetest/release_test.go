@@ -29,7 +29,7 @@ func buildPreviousRelease(t *testing.T) string {
 		{"git", "-C", "../../..", "archive", "--output", archive, previousReleaseCommit},
 		{"tar", "-xf", archive, "-C", directory},
 		// With -trimpath the build cache serves every run, although directory differs.
-		{"go", "build", "-C", directory, "-trimpath", "-buildvcs=false", "-ldflags=-w", "-o", executable, "./cmd/hollowbrook"},
+		{"go", "build", "-C", directory, "-trimpath", "-buildvcs=false", "-o", executable, "./cmd/hollowbrook"},
 	} {
 		output, err := exec.Command(command[0], command[1:]...).CombinedOutput()
 		require.NoError(t, err, "%v: %s", command, output)
