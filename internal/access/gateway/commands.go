@@ -26,8 +26,8 @@ const (
 	hasPairs
 	// hasKeyCount marks a command whose second argument counts the keys that follow it.
 	hasKeyCount
-	// hasScriptSubcommands marks SCRIPT, whose subcommand is checked before it is queued.
-	hasScriptSubcommands
+	// hasSubcommands marks a command whose subcommand is checked before it is queued.
+	hasSubcommands
 	hasIdempotencyKey
 )
 
@@ -59,7 +59,8 @@ func init() {
 
 		"ping": {-1, read, 0, 0, runPing}, "echo": {2, read, 0, 0, runPing}, "select": {2, read, 0, 0, runSelect},
 		"info": {-1, read, 0, 0, runInfo}, "time": {1, read, 0, 0, runTime}, "role": {1, read, 0, notInScript, runRole},
-		"command": {-1, read, 0, 0, runCommandInfo}, "config": {-2, read, 0, notInScript, runConfig},
+		"command": {-1, read, 0, hasSubcommands, runCommandInfo},
+		"config":  {-2, read, 0, notInScript | hasSubcommands, runConfig},
 
 		"multi":   newConnectionCommand(1, read, notInMulti, runMulti),
 		"exec":    newConnectionCommand(1, read, notQueued, runExec),
@@ -73,7 +74,7 @@ func init() {
 		"eval_ro":    {-3, read, 0, scriptFlags, newEvalHandler(loadScript, true)},
 		"evalsha":    {-3, write, 0, scriptFlags, newEvalHandler(findScript, false)},
 		"evalsha_ro": {-3, read, 0, scriptFlags, newEvalHandler(findScript, true)},
-		"script":     {-2, read, 0, notInScript | hasScriptSubcommands, runScriptAdministration},
+		"script":     {-2, read, 0, notInScript | hasSubcommands, runScriptAdministration},
 
 		"get": {2, read, 1, 0, newKeyHandler(getValue, replyValue)}, "mget": {-2, read, -1, 0, runMultiGet},
 		"strlen": {2, read, 1, 0, newKeyHandler(getValue, replyLength)}, "getrange": {4, read, 1, 0, runGetRange},
@@ -198,7 +199,7 @@ func runCommand(c *connection, arguments [][]byte) {
 		c.replyError("EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command")
 	case !entry.acceptsArgumentCount(len(arguments)):
 		c.scope.replyArityError(getName(arguments[0]))
-	case entry.flags&hasScriptSubcommands != 0 && !checkScriptSubcommand(&c.scope, arguments):
+	case entry.flags&hasSubcommands != 0 && len(arguments) > 1 && !checkSubcommand(&c.scope, arguments):
 	case c.role == 0 && entry.role != 0:
 		c.replyError(errorNoAuth)
 	case c.role < entry.role:
@@ -213,6 +214,26 @@ func runCommand(c *connection, arguments [][]byte) {
 		return
 	}
 	c.multi.abort()
+}
+
+// subcommands has the arities of the subcommands of the commands with hasSubcommands.
+var subcommands = map[string]*command{
+	"script|load": {arity: 3}, "script|exists": {arity: -3}, "script|flush": {arity: -2}, "script|kill": {arity: 2},
+	"command|count": {arity: 2}, "command|list": {arity: -2}, "command|docs": {arity: -2}, "command|info": {arity: -2},
+	"config|get": {arity: -3},
+}
+
+// checkSubcommand returns false if it has replied with an error.
+func checkSubcommand(c *scope, arguments [][]byte) bool {
+	switch name := getName(arguments[0]) + "|" + getName(arguments[1]); {
+	case subcommands[name] == nil:
+		c.replyUnknownSubcommand(arguments)
+	case !subcommands[name].acceptsArgumentCount(len(arguments)):
+		c.replyArityError(name)
+	default:
+		return true
+	}
+	return false
 }
 
 func refuseUnknownCommand(c *connection, arguments [][]byte) {

@@ -3,12 +3,14 @@ package gateway
 import (
 	"cmp"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -78,8 +80,17 @@ func (c *connection) findScanPosition(cursor uint64) (position scanPosition, pro
 	s := c.server
 	position = s.cursors.findPosition(cursor)
 	problem = "ERR invalid cursor: it has expired, or the gateway that issued it has stopped; restart the scan"
+	isIssuer := func(address string) bool {
+		return address != s.advertisedAddress && getIssuerHash(address) == cursor>>cursorRandomBits
+	}
+	if position.resumeKey == "" && !slices.ContainsFunc(s.ListGateways(), isIssuer) {
+		// The issuer may have registered since the last heartbeat.
+		now := s.platform.Monotonic()
+		s.registration.refreshGateways(min((c.getDeadline(now)-now)/2, timing.GatewayHeartbeatInterval))
+		c.arrivals.advance(s.platform.Monotonic(), true)
+	}
 	for _, address := range s.ListGateways() {
-		if position.resumeKey != "" || getIssuerHash(address) != cursor>>cursorRandomBits {
+		if position.resumeKey != "" || !isIssuer(address) {
 			continue
 		}
 		now := s.platform.Monotonic()

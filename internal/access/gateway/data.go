@@ -33,7 +33,8 @@ func (c *scope) checkKeys(keys [][]byte) bool {
 
 // queueKeys calls queue with keys, or a copy of them. Its operations are one transaction if that has room for them.
 func (c *scope) queueKeys(keys [][]byte, queue func(keys [][]byte)) {
-	if len(keys) > 1 && len(keys) <= wire.MaxTransactionKeyCount {
+	// Only a transaction has one idempotency record for all keys, so it refuses a larger command with IDEMPOTENT.
+	if len(keys) > 1 && (len(keys) <= wire.MaxTransactionKeyCount || c.idempotencyKey != nil) {
 		c.queueAtomically(keys, 1, queue)
 	} else {
 		queue(keys)

@@ -1,15 +1,14 @@
 package gateway
 
 import (
+	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
 	"github.com/hollowbrook/hollowbrook/internal/access/script"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
-
-// scriptCacheDivisor is the ratio of the gateway's memory to that of its compiled scripts.
-const scriptCacheDivisor = 32
 
 // splitScriptArguments returns KEYS and ARGV of an EVAL, or the text of an error reply.
 func splitScriptArguments(arguments [][]byte) (keys, values [][]byte, problem string) {
@@ -28,7 +27,7 @@ func splitScriptArguments(arguments [][]byte) (keys, values [][]byte, problem st
 
 // loadScript and findScript return nil if they have replied with an error.
 func loadScript(c *scope, source []byte) *script.Script {
-	compiled, err := c.server.scripts.Load(source)
+	compiled, err := c.server.getScriptPool(c.getRole()).Load(source)
 	if err != nil {
 		c.replyError("ERR " + err.Error())
 	}
@@ -36,7 +35,7 @@ func loadScript(c *scope, source []byte) *script.Script {
 }
 
 func findScript(c *scope, digest []byte) *script.Script {
-	compiled := c.server.scripts.Find(digest)
+	compiled := c.server.findScript(digest)
 	if compiled == nil {
 		c.replyError("NOSCRIPT No matching script.")
 	}
@@ -50,21 +49,48 @@ func newEvalHandler(getScript func(c *scope, argument []byte) *script.Script, is
 			c.replyError(problem)
 			return
 		}
-		compiled := getScript(c, arguments[1])
-		if compiled == nil {
-			return
-		}
+		sourceOrDigest := arguments[1]
+		// The job gets its script when it runs. So it sees the cache as the earlier commands have left it, holds no
+		// compiled script while it waits, and compiles nothing once it has expired.
 		c.queueJob(keys, func(c *scope) {
 			outer := c.run
+			pool := c.acquireScriptSlot()
+			if pool == nil {
+				return
+			}
+			defer pool.releaseSlot()
+			compiled := getScript(c, sourceOrDigest)
+			if compiled == nil {
+				return
+			}
 			host := newJobRun(outer.job, outer.view)
 			defer host.recycle()
 			host.isReadOnly = isReadOnly || compiled.IsReadOnly
-			outer.view.Fail(c.server.scripts.Run(&script.Call{
-				Script: compiled, Keys: keys, Arguments: values, Host: host, Seed: outer.job.seed,
+			c.scriptCount++
+			outer.view.Fail(pool.Run(&script.Call{
+				Script: compiled, Keys: keys, Arguments: values, Host: host,
+				Seed:    rand.NewPCG(outer.job.seed, c.scriptCount).Uint64(),
 				Timeout: outer.timeLimit - c.server.platform.Monotonic(),
 			}, c.reply()))
 		})
 	}
+}
+
+// acquireScriptSlot returns the pool in which it has acquired a slot, or nil if it has refused the command.
+func (c *scope) acquireScriptSlot() *scriptPool {
+	pool := c.server.getScriptPool(c.getRole())
+	now := c.server.platform.Monotonic()
+	var deadline time.Duration
+	if c.run != nil {
+		deadline = c.run.timeLimit
+	} else {
+		deadline = c.connection.getDeadline(now)
+	}
+	if !pool.acquireSlot(deadline - now) {
+		c.replyNotApplied(script.ErrTimeLimit)
+		return nil
+	}
+	return pool
 }
 
 // RunCommand implements [script.Host].
@@ -85,35 +111,25 @@ func (r *jobRun) RunCommand(arguments [][]byte) (reply []byte, err error) {
 	return r.output.Buffer, r.view.Err()
 }
 
-// scriptSubcommands has the arities of the subcommands of SCRIPT.
-var scriptSubcommands = map[string]*command{
-	"load": {arity: 3}, "exists": {arity: -3}, "flush": {arity: -2}, "kill": {arity: 2},
-}
-
-// checkScriptSubcommand returns false if it has replied with an error.
-func checkScriptSubcommand(c *scope, arguments [][]byte) bool {
-	switch name := getName(arguments[1]); {
-	case scriptSubcommands[name] == nil:
-		c.replyUnknownSubcommand(arguments)
-	case !scriptSubcommands[name].acceptsArgumentCount(len(arguments)):
-		c.replyArityError("script|" + name)
-	default:
-		return true
-	}
-	return false
-}
-
 func runScriptAdministration(c *scope, arguments [][]byte) {
+	if c.run == nil && len(c.connection.batch.jobs) > 0 {
+		c.connection.runBatch() // The earlier scripts use the cache first.
+	}
 	operands := arguments[2:]
 	switch getName(arguments[1]) {
 	case "load":
+		pool := c.acquireScriptSlot()
+		if pool == nil {
+			return
+		}
+		defer pool.releaseSlot()
 		if compiled := loadScript(c, operands[0]); compiled != nil {
 			c.reply().WriteStrings(compiled.Digest)
 		}
 	case "exists":
 		c.reply().WriteArrayHeader(len(operands))
 		for _, digest := range operands {
-			c.reply().WriteInteger(countIf(c.server.scripts.Find(digest) != nil))
+			c.reply().WriteInteger(countIf(c.server.findScript(digest) != nil))
 		}
 	case "flush":
 		flushScripts(c, operands)
@@ -130,6 +146,7 @@ func flushScripts(c *scope, options [][]byte) {
 		c.replyError("ERR SCRIPT FLUSH only support SYNC|ASYNC option")
 	default:
 		c.server.scripts.Flush()
+		c.server.readerScripts.Flush()
 		c.reply().WriteStatus("OK")
 	}
 }

@@ -112,6 +112,9 @@ func runGetExpiring(c *scope, arguments [][]byte) {
 		operation.Flags = wire.FlagReturnPrevious
 		options = options[size:]
 	}
+	if expiry.isKeyword {
+		operation.ExpiryCondition = wire.ExpiryIfSet
+	}
 	if expiry.format.unit == 0 || c.setPositiveExpiry(&operation, arguments[0], expiry.format, expiry.amount) {
 		c.queueOperation(&operation, replyValue)
 	}

@@ -45,14 +45,6 @@ func runInfo(c *scope, arguments [][]byte) {
 }
 
 func runConfig(c *scope, arguments [][]byte) {
-	if getName(arguments[1]) != "get" {
-		c.replyUnknownSubcommand(arguments)
-		return
-	}
-	if len(arguments) < 3 {
-		c.replyArityError("config|get")
-		return
-	}
 	config := &c.server.config
 	var selected []string
 	for _, setting := range [][2]string{

@@ -108,7 +108,7 @@ func (b *batch) submitJobs(deadline, startLimit time.Duration) {
 		queued.(*job).startLimit = startLimit
 	}
 	b.pendingCount.Add(int32(len(b.jobs)))
-	b.connection.server.combiner.Submit(&combiner.Request{
+	b.connection.server.getScriptPool(b.jobs[0].(*job).role).combiner.Submit(&combiner.Request{
 		Jobs: b.jobs, Store: clusterStore{connection: b.connection}, Deadline: deadline, StartLimit: startLimit,
 	})
 }

@@ -47,10 +47,14 @@ func newMetrics(s *Server, registerer prometheus.Registerer) *metrics {
 	}
 	addCounter("relayed_total", "Operations accepted from Go clients.", s.relay.CountOperations)
 	addCounter("relay_refusals_total", "Requests of Go clients that were refused as a whole.", s.relay.CountRefusals)
-	jobCounters := &s.combiner.Counters
-	addCounter("script_jobs_total", "Scripts and other read-modify-write commands that committed.", jobCounters.Jobs.Load)
-	addCounter("script_commits_total", "Rounds in which they committed.", jobCounters.Rounds.Load)
-	addCounter("script_conflicts_total", "Rounds that ran again because a key had changed.", jobCounters.Conflicts.Load)
+	writers := &s.scripts.combiner.Counters
+	readers := &s.readerScripts.combiner.Counters
+	addCounter("script_jobs_total", "Scripts and other read-modify-write commands that committed.",
+		func() uint64 { return writers.Jobs.Load() + readers.Jobs.Load() })
+	addCounter("script_commits_total", "Rounds in which they committed.",
+		func() uint64 { return writers.Rounds.Load() + readers.Rounds.Load() })
+	addCounter("script_conflicts_total", "Rounds that ran again because a key had changed.",
+		func() uint64 { return writers.Conflicts.Load() + readers.Conflicts.Load() })
 	addEngineCounter := func(name, help string, selectCounter func(dispatch.Counters) uint64) {
 		addCounter(name, help, func() uint64 { return s.sumCounters(selectCounter) })
 	}

@@ -67,18 +67,38 @@ func (r *registration) repeatHeartbeats() {
 		return
 	}
 	r.isLoaded.Store(true)
-	r.sendHeartbeats()
+	r.sendHeartbeats(func() {})
 	r.executor.After(timing.GatewayHeartbeatInterval, r.repeatHeartbeats)
 }
 
-func (r *registration) sendHeartbeats() {
-	for _, address := range mergeAddresses(r.endpoints, r.catalogAddresses) {
+// sendHeartbeats calls done once each catalog node has answered or failed.
+func (r *registration) sendHeartbeats(done func()) {
+	addresses := mergeAddresses(r.endpoints, r.catalogAddresses)
+	pendingCount := len(addresses)
+	for _, address := range addresses {
 		rpc.Call(r.calls, address, api.RegisterGateway, r.request, timing.MaxHeartbeatAge,
 			func(list *pb.GatewayList, err error) {
 				if err == nil { // The next heartbeat is the retry.
 					r.recordReply(address, list)
 				}
+				pendingCount--
+				if pendingCount == 0 {
+					done()
+				}
 			})
+	}
+}
+
+// refreshGateways asks the catalog nodes for the live gateways, and waits for their answers for at most timeout.
+func (r *registration) refreshGateways(timeout time.Duration) {
+	if timeout <= 0 || !r.isLoaded.Load() {
+		return
+	}
+	done := make(chan struct{})
+	r.executor.Submit(func() { r.sendHeartbeats(func() { close(done) }) })
+	select {
+	case <-done:
+	case <-time.After(timeout):
 	}
 }
 
@@ -109,7 +129,7 @@ func (r *registration) recordReply(catalogAddress string, list *pb.GatewayList) 
 func (r *registration) withdraw() {
 	r.executor.Submit(func() {
 		r.request.IsDraining = true
-		r.sendHeartbeats()
+		r.sendHeartbeats(func() {})
 	})
 }
 

@@ -25,7 +25,7 @@ func (s *Server) startRelay(network *transport.TCP) (err error) {
 	mux := &transport.Mux{}
 	mux.Register(transport.KindRelay, transport.RoleRead, s.relay)
 	mux.Register(transport.KindForward, transport.RoleWrite, s.hub)
-	rpc.Handle(rpc.NewServer(mux), api.FindCursor, executor, s.cursors.serveCursor)
+	rpc.Handle(rpc.NewAuditedServer(mux, s.config.Logger), api.FindCursor, executor, s.cursors.serveCursor)
 	s.relayListener, err = network.Listen(s.config.RelayAddress, mux)
 	if err != nil {
 		return err

@@ -139,6 +139,9 @@ func getLiteralPrefix(pattern []byte) (prefix []byte) {
 // matchGlob reports whether text matches a Redis glob pattern, in O(len(pattern)*len(text)). Unlike
 // path.Match, it works on bytes, gives "/" no meaning, and accepts every pattern.
 func matchGlob(pattern, text []byte) bool {
+	if len(text) == 0 { // Valkey matches the empty key with no other pattern, not even "**".
+		return len(pattern) == 0 || string(pattern) == "*"
+	}
 	var starPattern, starText []byte // What follows the last star, and the text that it is tried on.
 	hasStar := false
 	for len(text) > 0 {
@@ -173,19 +176,19 @@ func matchByte(pattern []byte, character byte) (rest []byte, isMatch bool) {
 	}
 	class, isNegated := bytes.CutPrefix(pattern[1:], []byte("^"))
 	for len(class) > 0 && class[0] != ']' {
-		low := class[0]
-		high := class[0]
+		low := int8(class[0]) // Valkey on x86-64 compares signed bytes.
+		high := low
 		size := 1
 		if class[0] == '\\' && len(class) > 1 {
-			low = class[1]
-			high = class[1]
+			low = int8(class[1])
+			high = low
 			size = 2
 		} else if len(class) > 2 && class[1] == '-' {
-			low = min(class[0], class[2])
-			high = max(class[0], class[2])
+			low = min(int8(class[0]), int8(class[2]))
+			high = max(int8(class[0]), int8(class[2]))
 			size = 3
 		}
-		isMatch = isMatch || low <= character && character <= high
+		isMatch = isMatch || low <= int8(character) && int8(character) <= high
 		class = class[size:]
 	}
 	return bytes.TrimPrefix(class, []byte("]")), isMatch != isNegated

@@ -30,6 +30,8 @@ type scope struct {
 	isInTransaction bool
 	// idempotencyKey is set within IDEMPOTENT.
 	idempotencyKey []byte
+	// scriptCount counts the scripts of run, each of which has its own random seed.
+	scriptCount uint64
 }
 
 // isAtomic reports whether the operations of the current command apply together with those of others.
@@ -57,6 +59,14 @@ func (c *scope) replyArityError(name string) {
 }
 
 func (c *scope) replyNoPermission(name string) {
+	c.server.commandRefusals.Do(func() {
+		origin := c.connection
+		if c.run != nil {
+			origin = c.run.job.batch.connection
+		}
+		c.server.config.Logger.Warn("refused a Redis command", "command", name, "role", c.getRole().String(),
+			"peer", origin.socket.RemoteAddr().String())
+	})
 	c.replyError(fmt.Sprintf("NOPERM User %s has no permissions to run the '%s' command", c.getRole(), name))
 }
 

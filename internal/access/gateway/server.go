@@ -29,14 +29,13 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
-	"github.com/hollowbrook/hollowbrook/internal/access/combiner"
 	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/fanin"
 	"github.com/hollowbrook/hollowbrook/internal/access/relay"
-	"github.com/hollowbrook/hollowbrook/internal/access/script"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/connlimit"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
@@ -101,20 +100,22 @@ type Server struct {
 	backends  []relay.Backend
 	// coordinators has an element for each backend.
 	coordinators []*coordinator.Coordinator
-	combiner     *combiner.Combiner
-	scripts      *script.Engine
-	hub          *fanin.Hub
-	budget       *budget.Budget
-	cursors      cursorTable
-	metrics      *metrics
-	stageTimes   stages.Recorder
-	relay        *relay.Server
+	// scripts belongs to the write and admin roles.
+	scripts, readerScripts *scriptPool
+	hub                    *fanin.Hub
+	budget                 *budget.Budget
+	cursors                cursorTable
+	metrics                *metrics
+	stageTimes             stages.Recorder
+	relay                  *relay.Server
 	// relayListener is nil without Config.RelayAddress.
 	relayListener     io.Closer
 	advertisedAddress string
 	registration      *registration
 	// peerCalls reaches other gateways.
 	peerCalls *rpc.Client
+	// passwordRefusals and commandRefusals limit the log lines of each kind.
+	passwordRefusals, commandRefusals rate.Sometimes
 
 	draining atomic.Bool
 	// drainStart is the monotonic time at which the shutdown began.
@@ -157,10 +158,10 @@ func Start(config Config) (*Server, error) {
 	network := config.Credentials.NewNetwork(transport.RoleWrite)
 	network.SetClientLimiter(limiter)
 	s.budget = budget.New(budgetBytes, s.getExternalBytes)
-	s.combiner = combiner.New(s.platform, s.budget)
-	s.scripts = script.NewEngine(script.Config{
-		Budget: s.budget, CacheBytes: config.MemoryBytes / scriptCacheDivisor, Concurrency: 2 * s.platform.CoreCount(),
-	})
+	s.scripts = s.newScriptPool(2 * s.platform.CoreCount())
+	s.readerScripts = s.newScriptPool(max(s.platform.CoreCount()/2, 2))
+	s.passwordRefusals.Interval = refusalLogInterval
+	s.commandRefusals.Interval = refusalLogInterval
 	s.startEngines(network)
 	if err := s.startRelay(network); err != nil {
 		_ = listener.Close()

@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	maxFailedLogins   = 10
-	maxClientNameSize = 1 << 10
-	errorNoAuth       = "NOAUTH Authentication required."
+	refusalLogInterval = time.Second
+	maxFailedLogins    = 10
+	maxClientNameSize  = 1 << 10
+	errorNoAuth        = "NOAUTH Authentication required."
 )
 
 func runPing(c *scope, arguments [][]byte) {
@@ -101,6 +102,9 @@ func (c *connection) authenticate(username string, password []byte) bool {
 		return true
 	}
 	c.replyError("WRONGPASS invalid username-password pair or user is disabled.")
+	c.server.passwordRefusals.Do(func() {
+		c.server.config.Logger.Warn("refused a Redis password", "peer", c.socket.RemoteAddr().String())
+	})
 	c.failedLoginCount++
 	if c.failedLoginCount >= maxFailedLogins {
 		c.closeReason = reasonAuthentication

@@ -1,0 +1,63 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/combiner"
+	"github.com/hollowbrook/hollowbrook/internal/access/script"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+)
+
+// scriptCacheDivisor is the ratio of the gateway's memory to that of one pool's compiled scripts.
+const scriptCacheDivisor = 32
+
+// scriptPool has what the jobs of one role compete for. The read role has its own, so that its scripts neither delay
+// nor evict those of writers.
+type scriptPool struct {
+	*script.Engine
+	combiner *combiner.Combiner
+	// slots has an element for each script in use. Only those can occupy memory after their eviction.
+	slots chan struct{}
+}
+
+func (s *Server) newScriptPool(concurrency int) *scriptPool {
+	config := script.Config{
+		Budget: s.budget, CacheBytes: s.config.MemoryBytes / scriptCacheDivisor, Concurrency: concurrency,
+	}
+	return &scriptPool{script.NewEngine(config), combiner.New(s.platform, s.budget), make(chan struct{}, concurrency)}
+}
+
+func (s *Server) getScriptPool(role transport.Role) *scriptPool {
+	if role < transport.RoleWrite {
+		return s.readerScripts
+	}
+	return s.scripts
+}
+
+// acquireSlot reports whether it got a slot within timeout. The caller then calls releaseSlot.
+func (p *scriptPool) acquireSlot(timeout time.Duration) bool {
+	if timeout <= 0 {
+		return false
+	}
+	select {
+	case p.slots <- struct{}{}:
+		return true
+	default:
+	}
+	select {
+	case p.slots <- struct{}{}:
+		return true
+	case <-time.After(timeout):
+		return false
+	}
+}
+
+func (p *scriptPool) releaseSlot() { <-p.slots }
+
+// findScript returns the script with digest from the cache of either pool, or nil.
+func (s *Server) findScript(digest []byte) *script.Script {
+	if compiled := s.scripts.Find(digest); compiled != nil {
+		return compiled
+	}
+	return s.readerScripts.Find(digest)
+}
