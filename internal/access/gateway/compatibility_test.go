@@ -46,10 +46,26 @@ func TestExecOutcomes(t *testing.T) {
 			for index := range 200 {
 				command = append(command, fmt.Sprint("key", index))
 			}
-			c.requireReplies("SET other 1", ok)
-			c.runCommand(command...)
+			command = append(command, "key150")
+			for range 2 {
+				c.requireReplies("MSET other 1 key0 1 key150 1", ok)
+				require.Equal(c.t, ":2\r\n", c.runCommand(command...))
+			}
 			require.Regexp(c.t, notApplied, c.runCommand(append(command, "other")...))
-			c.requireReplies("EXISTS other", ":1")
+			c.requireReplies("EXISTS other key0 key150", ":3")
+			command[3] = "other" // With another first key, the ID names another command.
+			require.Equal(c.t, ":2\r\n", c.runCommand(command...))
+			c.requireReplies("EXISTS other key150", ":0", "IDEMPOTENT third DEL"+strings.Repeat(" key0", 200), ":1")
+		},
+		"range of INCRBYFLOAT": func(c *rawClient) {
+			const invalid = "-ERR value is not a valid float"
+			c.requireReplies("INCRBYFLOAT f 1e308", `\$308 9+.*`, "INCRBYFLOAT f 1e308", `\$309 19+.*`,
+				"INCRBYFLOAT f -1e308", `\$308 9+.*`, "INCRBYFLOAT f -1e308", `\$1 0`, "INCRBYFLOAT f 1e-4940", `\$1 0`,
+				"INCRBYFLOAT f 0x1p3", `\$1 8`, "INCRBYFLOAT f 0X.8", `\$3 8.5`, "INCRBYFLOAT f 010", `\$4 18.5`,
+				"INCRBYFLOAT f 0e99999999999", `\$4 18.5`, "INCRBYFLOAT f 1.2e4932", invalid, "INCRBYFLOAT f 1e-4960", invalid,
+				"INCRBYFLOAT f 1e999999999", invalid, "INCRBYFLOAT f 0b1", invalid, "INCRBYFLOAT f 1p3", invalid,
+				"INCRBYFLOAT f -Infinity", "-ERR increment would .*", "INCRBYFLOAT f 1e4932", `\$4933 10+601894938.*`,
+				"INCRBYFLOAT f 1e4932", "-ERR increment would .*")
 		},
 		"repeated PTTL": func(c *rawClient) {
 			var replies [2]string

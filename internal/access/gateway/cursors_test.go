@@ -47,6 +47,12 @@ func testCursorsOnOtherGateways(t *testing.T, cluster *localcluster.Cluster) {
 	}
 	require.Equal(t, keys, scanned)
 	require.Less(t, pageCount, 20, "the pages grow")
+
+	_, cursor, err := clients[0].Scan(ctx, 0, "pages:*", 10).Result()
+	require.NoError(t, err)
+	servers[1].registration.latest.Store(&[]string{}) // Its last heartbeat preceded the issuer's first.
+	require.NoError(t, clients[1].Scan(ctx, cursor, "pages:*", 10).Err())
+
 	unknownCursor := getIssuerHash(servers[0].RelayAddress()) << cursorRandomBits
 	require.ErrorContains(t, clients[1].Scan(ctx, unknownCursor+1, "", 0).Err(), "invalid cursor")
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"crypto/sha256"
 	"math"
 	"slices"
 
@@ -33,8 +34,7 @@ func (c *scope) checkKeys(keys [][]byte) bool {
 
 // queueKeys calls queue with keys, or a copy of them. Its operations are one transaction if that has room for them.
 func (c *scope) queueKeys(keys [][]byte, queue func(keys [][]byte)) {
-	// Only a transaction has one idempotency record for all keys, so it refuses a larger command with IDEMPOTENT.
-	if len(keys) > 1 && (len(keys) <= wire.MaxTransactionKeyCount || c.idempotencyKey != nil) {
+	if len(keys) > 1 && len(keys) <= wire.MaxTransactionKeyCount {
 		c.queueAtomically(keys, 1, queue)
 	} else {
 		queue(keys)
@@ -72,15 +72,57 @@ func newKeyCountHandler(opcode wire.Opcode) handler {
 		if !c.checkKeys(keys) {
 			return
 		}
-		c.queueKeys(keys, func(keys [][]byte) {
-			for index, key := range keys {
-				reply := addToKeyCount
-				if index == len(keys)-1 {
-					reply = replyKeyCount
-				}
-				c.queueOperation(&wire.Operation{Opcode: opcode, Flags: wire.FlagOmitValues, Key: key}, reply)
-			}
-		})
+		if c.idempotencyKey != nil && len(keys) > wire.MaxTransactionKeyCount && !c.isAtomic() {
+			c.deleteKeysIdempotently(keys)
+			return
+		}
+		c.queueKeys(keys, func(keys [][]byte) { c.queueKeyCount(opcode, keys) })
+	}
+}
+
+// queueKeyCount queues opcode for each of keys, and one reply that counts those that it finds.
+func (c *scope) queueKeyCount(opcode wire.Opcode, keys [][]byte) {
+	for index, key := range keys {
+		reply := addToKeyCount
+		if index == len(keys)-1 {
+			reply = replyKeyCount
+		}
+		c.queueOperation(&wire.Operation{Opcode: opcode, Flags: wire.FlagOmitValues, Key: key}, reply)
+	}
+}
+
+// deleteKeysIdempotently runs an IDEMPOTENT DEL that exceeds a transaction. The record of the first key covers a
+// digest of all keys, so a repeat with other arguments fails there, before it deletes any.
+func (c *scope) deleteKeysIdempotently(keys [][]byte) {
+	hash := sha256.New()
+	hash.Write(wire.AppendBytes(nil, c.idempotencyKey))
+	var distinctKeys [][]byte
+	isListed := map[string]bool{}
+	for _, key := range keys {
+		hash.Write(wire.AppendBytes(nil, key))
+		if !isListed[string(key)] {
+			isListed[string(key)] = true
+			distinctKeys = append(distinctKeys, key)
+		}
+	}
+	digest := hash.Sum(nil)
+	isAccepted := false
+	c.queueTransaction(keys[:1], 0, false, func() {
+		check := getMetadata
+		check.Key = keys[0]
+		check.Condition = wire.ConditionValue
+		check.ExpectedValue = digest
+		c.queueOperation(&check, func(*output, *batchOperation) { isAccepted = true })
+		reply := addToKeyCount
+		if len(distinctKeys) == 1 {
+			reply = replyKeyCount
+		}
+		c.queueOperation(&wire.Operation{Opcode: wire.OpDelete, Flags: wire.FlagOmitValues, Key: keys[0]}, reply)
+	})
+	c.connection.finishBatches()
+	if isAccepted {
+		c.idempotencyKey = digest // The client's ID belongs to the first key alone.
+		c.queueKeyCount(wire.OpDelete, distinctKeys[1:])
 	}
 }
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"io"
@@ -26,7 +27,7 @@ const testTimeout = time.Minute
 // startServer starts a gateway in this process. shutDown also runs when the test ends.
 func startServer(t testing.TB, config Config) (server *Server, shutDown func()) {
 	config.ListenAddress = "127.0.0.1:0"
-	config.Logger = slog.New(slog.DiscardHandler)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	server, err := Start(config)
 	require.NoError(t, err)
 	shutDown = sync.OnceFunc(func() {

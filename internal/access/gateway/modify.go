@@ -3,10 +3,9 @@ package gateway
 import (
 	"bytes"
 	"fmt"
-	"math"
 	"math/big"
+	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
@@ -65,23 +64,40 @@ func runSetRange(c *scope, arguments [][]byte) {
 	}
 }
 
-// longDoubleBits is the precision with which Redis adds on x86-64.
-const longDoubleBits = 64
+// Redis adds the long doubles of x86-64. The exponents are those of [big.Float.MantExp].
+const (
+	longDoubleBits        = 64
+	minLongDoubleExponent = -16445
+	maxLongDoubleExponent = 16384
+)
 
-// parseLongDouble returns nil unless text is a decimal number within the range of a float64, or an infinity.
+// floatSyntax matches what strtold accepts, except NaN. Its groups are a decimal and a hexadecimal mantissa.
+var floatSyntax = regexp.MustCompile(
+	`^[+-]?(?:inf(?:inity)?|(\d+\.?\d*|\.\d+)(?:e[+-]?\d+)?|0x([\da-f]+\.?[\da-f]*|\.[\da-f]+)(?:p[+-]?\d+)?)$`)
+
+// parseLongDouble returns nil unless text is a number within the range of a long double, or an infinity.
 func parseLongDouble(text []byte) *big.Float {
 	const maxSize = 5 << 10
-	if len(text) > maxSize || bytes.ContainsAny(text, "_xX") {
+	if len(text) >= maxSize {
 		return nil
 	}
-	approximation, err := strconv.ParseFloat(string(text), 64)
-	switch {
-	case err != nil || math.IsNaN(approximation):
+	groups := floatSyntax.FindStringSubmatch(strings.ToLower(string(text)))
+	if groups == nil {
 		return nil
-	case approximation == 0 || math.IsInf(approximation, 0):
-		return big.NewFloat(approximation).SetPrec(longDoubleBits)
 	}
-	number, _, _ := big.ParseFloat(string(text), 10, longDoubleBits, big.ToNearestEven)
+	number := new(big.Float).SetPrec(longDoubleBits)
+	switch mantissa := groups[1] + groups[2]; {
+	case mantissa == "":
+		return number.SetInf(text[0] == '-')
+	case strings.Trim(mantissa, "0.") == "":
+		return number
+	}
+	if _, _, err := number.Parse(groups[0], 0); err != nil || number.IsInf() || number.Sign() == 0 {
+		return nil
+	}
+	if exponent := number.MantExp(nil); exponent < minLongDoubleExponent || exponent > maxLongDoubleExponent {
+		return nil
+	}
 	return number
 }
 
@@ -93,10 +109,10 @@ func runIncrementByFloat(c *scope, arguments [][]byte) {
 	switch sum, delta := parseLongDouble(current), parseLongDouble(arguments[2]); {
 	case sum == nil || delta == nil:
 		c.replyError("ERR value is not a valid float")
-	case sum.IsInf() || delta.IsInf():
+	case sum.IsInf() || delta.IsInf() || sum.Add(sum, delta).MantExp(nil) > maxLongDoubleExponent:
 		c.replyError("ERR increment would produce NaN or Infinity")
 	default:
-		text := strings.TrimSuffix(strings.TrimRight(sum.Add(sum, delta).Text('f', 17), "0"), ".")
+		text := strings.TrimSuffix(strings.TrimRight(sum.Text('f', 17), "0"), ".")
 		if text == "-0" {
 			text = "0"
 		}

@@ -15,7 +15,7 @@ const drainPollInterval = 20 * time.Millisecond
 // startRelay serves Go clients on the engines, if the configuration has an address for them.
 func (s *Server) startRelay(network *transport.TCP) (err error) {
 	s.relay = relay.NewServer(relay.ServerConfig{
-		Platform: s.platform, Network: network, Backends: s.backends, Budget: s.budget,
+		Platform: s.platform, Network: network, Backends: s.backends, Budget: s.budget, Logger: s.config.Logger,
 	})
 	executor := s.backends[0].Executor
 	s.peerCalls = rpc.NewClient(s.platform, network.NewGatewayNetwork(), executor)

@@ -2,8 +2,10 @@ package relay
 
 import (
 	"fmt"
+	"log/slog"
 	"net"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -167,6 +169,7 @@ func TestCredentialsAreCheckedInBothDirections(t *testing.T) {
 		return credentials.NewNetwork(transport.RoleWrite)
 	}
 	host := platform.New()
+	var log strings.Builder
 	put := func(gatewayFile, clientFile string) error {
 		network := newNetwork(gatewayFile)
 		network.SetClusterID(1)
@@ -175,7 +178,7 @@ func TestCredentialsAreCheckedInBothDirections(t *testing.T) {
 		defer engine.Close(executor.Close)
 		listener, err := network.Listen("127.0.0.1:0", NewServer(ServerConfig{
 			Platform: host, Network: network, Backends: []Backend{{engine, executor}},
-			Budget: budget.New(1<<20, engine.GetPendingBytes),
+			Budget: budget.New(1<<20, engine.GetPendingBytes), Logger: slog.New(slog.NewTextHandler(&log, nil)),
 		}))
 		require.NoError(t, err)
 		defer func() { require.NoError(t, listener.Close()) }()
@@ -191,6 +194,7 @@ func TestCredentialsAreCheckedInBothDirections(t *testing.T) {
 	err := put(security.GatewayFile, "read.pem")
 	require.ErrorIs(t, err, dispatch.ErrNotApplied)
 	require.ErrorIs(t, err, dispatch.ErrPermissionDenied)
+	require.Contains(t, log.String(), `"refused a write" role=read caller=`)
 	err = put("write.pem", "write.pem")
 	require.ErrorIs(t, err, dispatch.ErrPermissionDenied)
 	require.ErrorIs(t, err, transport.ErrRejected)

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"errors"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync"
@@ -40,6 +41,8 @@ type ServerConfig struct {
 	Backends []Backend
 	// Budget must count the engines' pending bytes and [Server.GetUnsentBytes].
 	Budget *budget.Budget
+	// Logger may be nil.
+	Logger *slog.Logger
 }
 
 // Server handles a gateway's frames of [transport.KindRelay]. It decodes requests on their
@@ -51,6 +54,7 @@ type Server struct {
 
 	operationCount, refusalCount atomic.Uint64
 	isDraining                   atomic.Bool
+	refusedWrites                transport.RefusedWriteLog
 
 	mutex       sync.RWMutex
 	connections map[transport.Conn]*connection
@@ -238,6 +242,9 @@ func (c *connection) HandleOutcome(_ wire.SessionID, sequence uint64, result *wi
 	pending := &c.pending
 	switch {
 	case err != nil:
+		if !c.canWrite && errors.Is(err, dispatch.ErrPermissionDenied) {
+			c.server.refusedWrites.Record(c.server.config.Logger, c.conn)
+		}
 		pending.notices = newFailureNotice(sequence, err).appendTo(pending.notices)
 	case len(result.Value) > smallResultSize && !c.hasRoom(len(result.Value), c.worker.Engine.IsOutcomeOfWrite()):
 		pending.notices = notice{kind: noticeDropped, number: sequence}.appendTo(pending.notices)

@@ -202,6 +202,7 @@ func (d *dispatcher) dispatchChains(operations []byte) error {
 
 func (d *dispatcher) dispatchChain(chain *operationChain) {
 	if !d.canWrite && chain.needsWriteRole() {
+		d.server.refusedWrites.Record(d.server.config.Logger, d.context.conn)
 		d.refuseChain(chain, wire.StatusPermissionDenied)
 		return
 	}

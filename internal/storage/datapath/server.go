@@ -104,7 +104,8 @@ type Server struct {
 	readers platform.Executor
 	output  *sendlimit.Limiter
 	// readTime is the moving average of the nanoseconds that gets take for one unit of cost.
-	readTime atomic.Int64
+	readTime      atomic.Int64
+	refusedWrites transport.RefusedWriteLog
 
 	// mutex guards the fields below. It is never held together with a lock of the store. A caller
 	// that may have refused operations releases it with unlockAndSend.

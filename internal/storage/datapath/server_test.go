@@ -3,6 +3,7 @@ package datapath
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -129,12 +130,14 @@ func TestInvalidRequestClosesConnection(t *testing.T) {
 }
 
 func TestReadRoleCannotWrite(t *testing.T) {
-	l := newOwner(t)
+	var log strings.Builder
+	l := newOwner(t, func(config *Config) { config.Logger = slog.New(slog.NewTextHandler(&log, nil)) })
 	c := l.connect("client", transport.RoleRead)
 	c.send(1, newPut("a", "1"), newGet("b"), newGet("c"), chain(newPut("c", "1")))
 	l.serve()
 	denied := wire.StatusPermissionDenied
 	require.Equal(t, []wire.Status{denied, wire.StatusOK, denied, denied}, c.getStatuses(1))
+	require.Contains(t, log.String(), `"refused a write" role=read caller=`)
 }
 
 func TestReadRoleCannotAppendAChainToTheLog(t *testing.T) {
