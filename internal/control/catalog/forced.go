@@ -8,8 +8,12 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
+
+// revisionTimeShift puts a time in milliseconds above the revisions that derive from a term.
+const revisionTimeShift = 20
 
 func (v *View) detectsForcedRecovery() bool {
 	return v.settings.GetClusterVersion() >= version.Cluster3
@@ -31,6 +35,10 @@ func (s *State) skipLostIDs(entryTerm uint64) {
 	if s.version > 0 { // The first version is the same in every history.
 		s.minNextVersion = timeMs
 	}
+	// Groups may have lost settings, such as a shorter retention, which only a higher revision replaces.
+	s.settings = proto.CloneOf(s.settings)
+	s.settings.Revision = max(s.settings.Revision+1, timeMs<<revisionTimeShift)
+	s.settings.ShortestIdempotencyRetentionMs = wire.MinIdempotencyRetention.Milliseconds()
 	for _, record := range s.ListAllGroups() {
 		record = proto.CloneOf(record)
 		record.MembershipVersion = max(record.MembershipVersion, timeMs)

@@ -123,3 +123,17 @@ func TestForcedCatalogResumesAfterARestartOfItsSurvivor(t *testing.T) {
 		c.waitUntilHealthy()
 	}
 }
+
+func TestGroupsTakeTheSettingsOfAForcedCatalog(t *testing.T) {
+	c := newCluster(t, 1, nil)
+	c.loseCatalogChanges(func() {
+		mustCall(c, api.UpdateSettings, &pb.UpdateSettingsRequest{IdempotencyRetentionMs: new(int64(1000))})
+	})
+	lostRevision := c.processes["catalog-b"].controller.View().Settings().GetRevision()
+	settings := c.processes["catalog-a"].controller.View().Settings()
+	require.Greater(t, settings.GetRevision(), lostRevision, "groups keep the lost retention until a higher revision")
+	require.LessOrEqual(t, settings.GetShortestIdempotencyRetentionMs(), int64(1000))
+
+	mustCall(c, api.UpdateSettings, &pb.UpdateSettingsRequest{IdempotencyRetentionMs: new(int64(5000))})
+	require.Greater(t, c.processes["catalog-a"].controller.View().Settings().GetRevision(), settings.GetRevision())
+}
