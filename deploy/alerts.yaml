@@ -61,7 +61,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: A route has been moving for over ten minutes, and cannot be split meanwhile.
+          summary: A route has been moving for over ten minutes.
       - alert: HollowbrookTransactionStuck
         expr: hollowbrook_node_abandoned_transactions > 0 and hollowbrook_node_is_leader == 1
         for: 1m

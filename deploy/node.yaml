@@ -1,6 +1,6 @@
 # A storage node. The settings are the flags of "hollowbrook node --help".
 # Flags override HOLLOWBROOK_* environment variables, which override this file.
-name: store-a1 # Unique. Keep it when the disk or the address changes.
+name: store-a1 # Unique. Keep it when the disk or the address changes; if both do, choose a new one.
 zone: a
 # host: rack-7-machine-2 # Defaults to the host name. Set it where virtual machines share a host.
 listen: 0.0.0.0:7200

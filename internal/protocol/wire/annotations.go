@@ -56,6 +56,13 @@ func (o *Operation) NeedsReadRoleMark() bool {
 	return (o.Opcode == OpPrepare || o.Opcode == OpFinish || o.IsWatch()) && !o.HasReadRole()
 }
 
+// NeedsSession reports whether the log must deduplicate o. That is false for all that the read role can append to
+// it, which is harmless to repeat, so that readers cannot displace the sessions of writers.
+func (o *Operation) NeedsSession() bool {
+	isMarked := o.HasReadRole() && (o.Opcode == OpPrepare || o.Opcode == OpFinish || o.IsWatch())
+	return !isMarked && o.Opcode != OpCommit || o.NeedsWriteRole()
+}
+
 // NewWatch returns an operation that changes no record, and returns the revision of key. It gives an absent key a
 // revision, which ConditionRevision of a step matches, as it does 0, until the key is written or the group drops it.
 func NewWatch(key []byte) Operation {

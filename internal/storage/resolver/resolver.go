@@ -187,7 +187,7 @@ func (r *Resolver) submit(operation *wire.Operation, done func(*wire.Result)) {
 			if now >= r.nextWarningTime {
 				r.nextWarningTime = now + operationTimeout
 				r.config.Logger.Warn("an abandoned transaction cannot be ended yet",
-					"operation", operation.Opcode.String(), "key", string(operation.Key), "error", err)
+					"operation", operation.Opcode.String(), "transaction", operation.GetTransaction().ID, "error", err)
 			}
 			done(nil)
 		}

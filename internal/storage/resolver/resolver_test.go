@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,6 +26,7 @@ type harness struct {
 	table    *transactions.Table
 	resolver *Resolver
 	isLeader bool
+	log      strings.Builder
 	// pending has the unanswered operations by their description.
 	pending map[string]func(*wire.Result, error)
 }
@@ -36,7 +38,7 @@ func newHarness(t *testing.T) *harness {
 	}
 	process := h.world.NewProcess("node", transport.RoleNode)
 	h.resolver = Start(Config{
-		Platform: process, Executor: process.NewExecutor("resolver"), Logger: slog.New(slog.DiscardHandler),
+		Platform: process, Executor: process.NewExecutor("resolver"), Logger: slog.New(slog.NewTextHandler(&h.log, nil)),
 		IsLeader: func() bool { return h.isLeader },
 		ListBacklog: func(last transactions.Serial) (transactions.Backlog, transactions.Serial) {
 			return h.table.ListBacklog(last, func([]byte) bool { return true }), h.table.LastSerial()
@@ -107,4 +109,13 @@ func TestIntentsOfAnUnavailableGroupDelayNoOther(t *testing.T) {
 	h.table.AddIntent(transactions.Intent{ID: testID, Key: []byte("key"), Anchor: []byte("anchor")})
 	h.world.RunFor(timing.ResolveDelay + 2*pollInterval)
 	require.NotNil(t, h.pending["resolve anchor 0"])
+}
+
+func TestWarningHoldsNoKey(t *testing.T) {
+	h := newHarness(t)
+	h.table.AddIntent(transactions.Intent{ID: testID, Key: []byte("secret-key"), Anchor: []byte("secret-anchor")})
+	h.world.RunFor(time.Second)
+	h.answer("resolve secret-anchor 0", nil, errors.New("group 2 has no leader"))
+	require.Contains(t, h.log.String(), "group 2 has no leader")
+	require.NotContains(t, h.log.String(), "secret")
 }

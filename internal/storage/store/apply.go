@@ -124,7 +124,9 @@ func (a *applier) applyBatches(body []byte) error {
 func (a *applier) applyBatch(batch batch, batchIndex int) error {
 	s := &a.store.state
 	var clientSession *dedup.Session
-	if s.settings.ClusterVersion < version.Cluster3 || s.sessions.HasRoomFor(batch.session, s.logTime) {
+	hasVersion3 := s.settings.ClusterVersion >= version.Cluster3
+	hasOpenedSession := !hasVersion3 // From version 3 on, only an operation that needs the session opens it.
+	if hasOpenedSession {
 		clientSession = s.sessions.Open(batch.session, batch.watermark, s.logTime)
 	}
 	a.fetchedGeneration = batch.fetchedGeneration
@@ -152,8 +154,15 @@ func (a *applier) applyBatch(batch batch, batchIndex int) error {
 				}
 			}
 			rest = rest[len(a.operation.encoded):]
+			needsSession := !hasVersion3 || a.operation.NeedsSession()
+			if needsSession && !hasOpenedSession {
+				hasOpenedSession = true
+				if s.sessions.HasRoomFor(batch.session, s.logTime) {
+					clientSession = s.sessions.Open(batch.session, batch.watermark, s.logTime)
+				}
+			}
 			switch {
-			case clientSession == nil && !a.operation.Opcode.IsCleanup():
+			case needsSession && clientSession == nil && !a.operation.Opcode.IsCleanup():
 				a.appendStatus(wire.StatusSessionExpired)
 			case !canApply:
 				a.responses.outcome.Unserved = append(a.responses.outcome.Unserved, a.operation.encoded...)
@@ -161,10 +170,15 @@ func (a *applier) applyBatch(batch batch, batchIndex int) error {
 				a.responses.addLocked(blocker.Key, a.operation)
 			case a.operation.Opcode.IsCleanup():
 				a.transactions.applyCleanup()
+			case needsSession:
+				err = a.applyOnce(clientSession)
+			case a.operation.Opcode.IsTransactional():
+				_, err = a.transactions.runOperation()
 			default:
-				if err := a.applyOnce(clientSession); err != nil {
-					return err
-				}
+				err = a.applyOperation()
+			}
+			if err != nil {
+				return err
 			}
 			if a.responses.isPartFull() && len(rest) > 0 {
 				a.responses.endPart(batchIndex)

@@ -127,3 +127,24 @@ func TestReadRoleTakesNoRoomFromWriters(t *testing.T) {
 	r.requireStatus(wire.StatusOK, commit)
 	r.requireStatus(wire.StatusOK, newPrepare(newID(2), newPut(padding, padding)))
 }
+
+func TestReadRoleOpensNoSession(t *testing.T) {
+	r := newTransactionReplica(t, 1)
+	r.write(newPut("k", "1"))
+	sessionCount := r.state.sessions.Len()
+	for _, operation := range []wire.Operation{
+		newPrepare(newID(1), newGet("k")), newPrepare(newID(1), newGet("k")), wire.NewWatch([]byte("absent")),
+		newTransactional(wire.OpCommit, anchorKey, wire.Transaction{ID: newID(1)}, newGet(anchorKey)),
+		newFinish(newID(1), "k", 0),
+	} {
+		require.False(t, operation.NeedsWriteRole())
+		if operation.NeedsReadRoleMark() {
+			operation.MarkReadRole()
+		}
+		r.session.Random++
+		r.requireStatus(wire.StatusOK, operation)
+	}
+	require.Equal(t, sessionCount, r.state.sessions.Len())
+	r.requireStatus(wire.StatusOK, newPut("k", "2"))
+	require.Equal(t, sessionCount+1, r.state.sessions.Len())
+}

@@ -38,6 +38,10 @@ type Part struct {
 	Lag           *result.Series    `json:"lag"`
 	Stages        stages.Histograms `json:"stages"`
 	Counters      []Counter         `json:"counters"`
+	// StartAt, PeakRates and KeyCounts tell the shards of one run from those of another.
+	StartAt   time.Time `json:"start_at"`
+	PeakRates []float64 `json:"peak_rates"`
+	KeyCounts []int64   `json:"key_counts"`
 }
 
 // summarize computes the document's figures from the part, and drops the part of a whole run.
@@ -116,7 +120,8 @@ func Merge(outputs []*Output) (*Output, error) {
 				len(outputs))
 		}
 		if !merged.isSameRun(output) {
-			return nil, fmt.Errorf("shard %d differs from shard 0 in its scenario, streams, duration, timeout or --check", index)
+			return nil, fmt.Errorf(
+				"shard %d differs from shard 0 in its scenario, streams, scales, start, duration, timeout or --check", index)
 		}
 	}
 	for _, output := range outputs[1:] {
@@ -129,6 +134,8 @@ func Merge(outputs []*Output) (*Output, error) {
 
 func (o *Output) isSameRun(other *Output) bool {
 	return o.Scenario == other.Scenario && (o.Check == nil) == (other.Check == nil) &&
+		o.Part.StartAt.Sub(other.Part.StartAt).Abs() < time.Second &&
+		slices.Equal(o.Part.PeakRates, other.Part.PeakRates) && slices.Equal(o.Part.KeyCounts, other.Part.KeyCounts) &&
 		slices.EqualFunc(o.Part.listSeries(), other.Part.listSeries(), func(a, b *result.Series) bool {
 			return a.Name == b.Name && a.Timeout == b.Timeout && len(a.Ticks) == len(b.Ticks)
 		})

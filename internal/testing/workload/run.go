@@ -295,6 +295,11 @@ func (r *run) play(ctx context.Context) *Output {
 	}
 	output.Part = &Part{
 		FormatVersion: partFormatVersion, Shard: r.options.Shard, Streams: r.totals.streams, Lag: r.totals.lag,
+		StartAt: r.options.StartAt,
+	}
+	for _, stream := range r.scenario.Streams {
+		output.Part.PeakRates = append(output.Part.PeakRates, stream.Rate.Peak())
+		output.Part.KeyCounts = append(output.Part.KeyCounts, stream.Dataset.KeyCount())
 	}
 	for _, generator := range r.generators {
 		output.writeGaps = append(output.writeGaps, generator.writeGaps...)

@@ -232,6 +232,16 @@ func testShards(t *testing.T, target Target) {
 
 	_, err = Merge([]*Output{reread(0), reread(0)})
 	require.ErrorContains(t, err, "each shard exactly once")
+	for _, change := range []func(*Part){
+		func(part *Part) { part.StartAt = part.StartAt.Add(time.Minute) },
+		func(part *Part) { part.PeakRates[0] *= 2 },
+		func(part *Part) { part.KeyCounts[0] *= 2 },
+	} {
+		other := reread(1)
+		change(other.Part)
+		_, err = Merge([]*Output{reread(0), other})
+		require.ErrorContains(t, err, "differs from shard 0")
+	}
 	outputs[1].Part.Counters[0].Acknowledged++
 	merged, err = Merge([]*Output{reread(0), reread(1)})
 	require.NoError(t, err)
