@@ -44,19 +44,25 @@ type Outcome struct {
 	FailedIndex int
 }
 
-// Store is the cluster.
-type Store interface {
+// Transactor runs transactions.
+type Transactor interface {
 	// Transact runs operations as one transaction, and waits for its outcome. An error is a [*dispatch.Error].
 	// A write outside bounds has StatusConflict.
 	Transact(operations []wire.Operation, bounds wire.TimeBounds, deadline time.Duration) (Outcome, error)
+}
+
+// Store is the cluster.
+type Store interface {
+	Transactor
 	// Reserve asks that other writers of keys wait, which may have no effect. keys ascend.
 	Reserve(keys [][]byte, deadline time.Duration) Reservation
 }
 
 // Reservation keeps other writers from some keys for a short time.
 type Reservation interface {
-	// Transact is like that of [Store], for operations that write and whose first has a reserved key.
-	Transact(operations []wire.Operation, bounds wire.TimeBounds, deadline time.Duration) (Outcome, error)
+	// Transactor takes reads, which would otherwise queue behind the writers that wait for the reservation, and
+	// writes whose first operation has a reserved key.
+	Transactor
 	// Release must be called in any case.
 	Release()
 }

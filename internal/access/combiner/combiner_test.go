@@ -28,11 +28,12 @@ type memoryStore struct {
 	records  map[string]semantics.Record
 	revision uint64
 	// beforeTransaction, unless nil, runs first in each transaction, and may fail it.
-	beforeTransaction func(number int) error
-	transactionCount  int
-	reservationCount  atomic.Int32
-	reservedKeys      [][]byte
-	elapsedTime       int64
+	beforeTransaction        func(number int) error
+	transactionCount         int
+	reservationCount         atomic.Int32
+	reservedTransactionCount atomic.Int32
+	reservedKeys             [][]byte
+	elapsedTime              int64
 }
 
 const startTime = 1_000_000
@@ -63,7 +64,16 @@ func (s *memoryStore) Reserve(keys [][]byte, _ time.Duration) Reservation {
 	defer s.mutex.Unlock()
 	s.reservedKeys = keys
 	s.reservationCount.Add(1)
-	return s
+	return memoryReservation{s}
+}
+
+type memoryReservation struct{ *memoryStore }
+
+func (r memoryReservation) Transact(
+	operations []wire.Operation, bounds wire.TimeBounds, deadline time.Duration,
+) (Outcome, error) {
+	r.reservedTransactionCount.Add(1)
+	return r.memoryStore.Transact(operations, bounds, deadline)
 }
 
 func (s *memoryStore) Release() { s.reservationCount.Add(-1) }
@@ -388,4 +398,16 @@ func TestJobThatOnlyReadsHasNoUnknownOutcome(t *testing.T) {
 	require.NoError(t, <-first)
 	require.ErrorIs(t, <-write, dispatch.ErrUnknownOutcome)
 	require.ErrorIs(t, <-read, dispatch.ErrNotApplied)
+}
+
+func TestReservedRoundLoadsThroughItsReservation(t *testing.T) {
+	store := &memoryStore{}
+	store.beforeTransaction = func(int) error {
+		if store.reservationCount.Load() == 0 {
+			store.applyOperations(*newPut("a", "7"))
+		}
+		return nil
+	}
+	require.NoError(t, <-newFixture(t, store).submitJob(newIncrement("a")))
+	require.EqualValues(t, 2, store.reservedTransactionCount.Load(), "one load and one commit")
 }

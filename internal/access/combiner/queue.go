@@ -127,15 +127,17 @@ func getEarliestLimits(jobs []queuedJob) (deadline, startLimit time.Duration) {
 func (q *queue) runRound() {
 	store := q.jobs[0].request.Store
 	var reservation Reservation
+	var reader Transactor = store
 	if q.conflictCount >= maxConflictCount && len(q.view.contendedKeys) > 0 {
 		q.conflictCount = maxConflictCount - 1 // A round that ends without a commit needs no second reservation.
 		deadline, _ := getEarliestLimits(q.jobs)
 		reservation = store.Reserve(q.view.contendedKeys, deadline)
 		defer reservation.Release()
+		reader = reservation
 		clear(q.view.entries)
 	}
 	q.view.beginRound()
-	jobCount := q.runJobs(store)
+	jobCount := q.runJobs(reader)
 	deadline, startLimit := getEarliestLimits(q.jobs[:jobCount])
 	if jobCount == 0 || q.combiner.platform.Monotonic() >= startLimit {
 		return
@@ -157,7 +159,7 @@ func (q *queue) runRound() {
 }
 
 // runJobs returns the number of jobs, at the front of the queue, whose effects the view has.
-func (q *queue) runJobs(store Store) (jobCount int) {
+func (q *queue) runJobs(store Transactor) (jobCount int) {
 	clock := q.combiner.platform
 	startTime := clock.Monotonic()
 	for jobCount < len(q.jobs) {

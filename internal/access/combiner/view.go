@@ -281,7 +281,7 @@ func (v *View) runJob(job Job, isFirst bool) error {
 }
 
 // loadRecords reads the missing key, and with it the listed keys of jobs, as far as the round has room for them.
-func (v *View) loadRecords(store Store, deadline time.Duration, jobs []queuedJob) error {
+func (v *View) loadRecords(store Transactor, deadline time.Duration, jobs []queuedJob) error {
 	var gets []wire.Operation
 	if v.missingKey != nil {
 		gets = append(gets, wire.Operation{Opcode: wire.OpGet, Flags: wire.FlagWatch, Key: v.missingKey})
@@ -368,6 +368,8 @@ func (v *View) commit(store Store, reservation Reservation, deadline time.Durati
 			v.used[0], v.used[index] = v.used[index], v.used[0]
 			transact = reservation.Transact
 		}
+	} else if reservation != nil {
+		transact = reservation.Transact
 	}
 	operations := make([]wire.Operation, len(v.used))
 	for index, e := range v.used {

@@ -51,7 +51,9 @@ type callState struct {
 	// encodedSteps is the end of encoded.
 	encodedSteps []byte
 	isReadOnly   bool
-	reservation  *Reservation
+	// reservation is nil for a read. hasReservedKeys is set for a read whose caller holds one, and keeps it.
+	reservation     *Reservation
+	hasReservedKeys bool
 	// size is what the call has added to Coordinator.pendingBytes.
 	size int
 	// operation and outcome are fields because a pointer to either escapes.
@@ -127,7 +129,11 @@ func (c *Coordinator) startCall(
 	if started.isReadOnly {
 		opcode = wire.OpMultiGet
 	}
-	started.reservation = transaction.Reservation
+	if started.isReadOnly {
+		started.hasReservedKeys = transaction.Reservation != nil
+	} else {
+		started.reservation = transaction.Reservation
+	}
 	if started.reservation != nil {
 		err = started.submitReserved(transaction.Operations)
 	} else {
@@ -191,7 +197,7 @@ func (c *call) newOperation(opcode wire.Opcode, key, value []byte, limit uint32)
 		c.operation.Limit = limit
 	}
 	isSameKey := func(reserved []byte) bool { return slices.Equal(reserved, key) }
-	if opcode == wire.OpPrepare && c.reservation.releaseKeys(isSameKey) {
+	if opcode == wire.OpPrepare && (c.hasReservedKeys || c.reservation.releaseKeys(isSameKey)) {
 		c.operation.MarkReserved()
 	}
 	if opcode != wire.OpCommit {

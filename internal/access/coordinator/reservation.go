@@ -53,6 +53,9 @@ func (r *Reservation) lockKeys(keys []reservedKey, deadline time.Duration, done 
 	key := keys[0].key
 	body := wire.Transaction{ID: r.id, Anchor: key, HoldsNoLock: true, Steps: appendKeyStep(nil, 0, key)}
 	prepare := wire.Operation{Opcode: wire.OpPrepare, Key: key, Value: body.Append(nil)}
+	if len(keys) < len(r.keys) {
+		prepare.MarkReserved() // The operations that wait for this key may also wait for an earlier one.
+	}
 	lockNext := func(uint64, *wire.Result, error) { r.lockKeys(keys[1:], deadline, done) }
 	if r.caller.Submit(&prepare, deadline, lockNext, 0) != nil {
 		done()

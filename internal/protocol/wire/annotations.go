@@ -76,8 +76,8 @@ func (o *Operation) IsWatch() bool {
 	return o.Opcode == OpExpire && o.Flags&FlagWatch != 0 && o.Condition == ConditionAbsent && len(o.IdempotencyKey) == 0
 }
 
-// MarkReserved annotates an OpPrepare that directly follows the OpFinish of its sender's shared lock on the key. It
-// does not queue behind the operations that have waited for that lock.
+// MarkReserved annotates an OpPrepare whose sender holds a reservation, or has released it by the preceding
+// OpFinish. It does not queue behind other operations, because they may wait for that reservation.
 func (o *Operation) MarkReserved() { o.HasLowerBound = true }
 
 // IsReserved reports whether [Operation.MarkReserved] has annotated the OpPrepare of a writer.
