@@ -93,6 +93,7 @@ var failureCauses = [wire.StatusCount]error{
 	wire.StatusIdempotencyMismatch: ErrIdempotencyMismatch,
 	wire.StatusRetentionExceeded:   ErrRetentionExceeded,
 	wire.StatusValueTooLarge:       ErrResultTooLarge,
+	wire.StatusFenced:              wire.ErrFenced,
 }
 
 // convertStatus returns the error that a final status stands for, or nil.

@@ -195,6 +195,11 @@ func WithFirstAttempt(startTime time.Time) Option {
 	return option
 }
 
+// WithFencingToken is for the restore and import commands of this module. Other programs cannot name its argument.
+func WithFencingToken(token wire.FencingToken) Option {
+	return Option{name: "WithFencingToken", opcodes: putOnly, apply: func(o *wire.Operation) { o.Fence = token }}
+}
+
 // maxStartTimeLead is how far a start time from another machine's clock may be ahead. A record outlives its
 // retention by more.
 const maxStartTimeLead = 15 * time.Second

@@ -38,6 +38,7 @@ func (s *State) skipLostIDs(entryTerm uint64) {
 	// Groups may have lost settings, such as a shorter retention, which only a higher revision replaces.
 	s.settings = proto.CloneOf(s.settings)
 	s.settings.Revision = max(s.settings.Revision+1, timeMs<<revisionTimeShift)
+	s.settings.RestoreEpoch = max(s.settings.RestoreEpoch, timeMs)
 	s.settings.ShortestIdempotencyRetentionMs = wire.MinIdempotencyRetention.Milliseconds()
 	for _, record := range s.ListAllGroups() {
 		record = proto.CloneOf(record)

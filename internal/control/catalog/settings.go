@@ -33,7 +33,10 @@ func addDefaults(settings *pb.ClusterSettings) *pb.ClusterSettings {
 	return completed
 }
 
-func (s *State) updateSettings(update *pb.SettingsUpdate) {
+func (s *State) updateSettings(update *pb.SettingsUpdate) error {
+	if expected := update.ExpectedRestoreEpoch; expected != nil && *expected != s.settings.GetRestoreEpoch() {
+		return Errorf(ErrConflict, "another restore into this cluster has begun or finished meanwhile")
+	}
 	settings := proto.CloneOf(s.settings)
 	settings.Revision++
 	if update.SchedulerPaused != nil {
@@ -58,5 +61,9 @@ func (s *State) updateSettings(update *pb.SettingsUpdate) {
 	if settings.RestoringBackup == update.GetFinishRestore() {
 		settings.RestoringBackup = ""
 	}
+	if settings.ClusterVersion >= version.Cluster3 && update.GetBeginRestore()+update.GetFinishRestore() != "" {
+		settings.RestoreEpoch++
+	}
 	s.settings = settings
+	return nil
 }

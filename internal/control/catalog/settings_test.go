@@ -39,3 +39,16 @@ func TestRestoreInheritsTheShortestRetentionAndKeepsTheCurrentOne(t *testing.T) 
 	require.Equal(t, retentionMs, f.Settings().GetShortestIdempotencyRetentionMs())
 	require.Equal(t, wire.DefaultIdempotencyRetention.Milliseconds(), f.Settings().GetIdempotencyRetentionMs())
 }
+
+func TestOnlyTheLatestRunFinishesARestore(t *testing.T) {
+	f := newFixture(t, 1)
+	require.NoError(t, f.updateSettings(&pb.SettingsUpdate{ClusterVersion: new(version.Cluster3)}))
+	for epoch := range uint64(2) {
+		require.NoError(t, f.updateSettings(&pb.SettingsUpdate{BeginRestore: "hash", ExpectedRestoreEpoch: &epoch}))
+	}
+	require.Error(t, f.updateSettings(&pb.SettingsUpdate{FinishRestore: "hash", ExpectedRestoreEpoch: new(uint64(1))}))
+	require.Equal(t, "hash", f.Settings().GetRestoringBackup())
+	require.NoError(t, f.updateSettings(&pb.SettingsUpdate{FinishRestore: "hash", ExpectedRestoreEpoch: new(uint64(2))}))
+	require.Error(t, f.updateSettings(&pb.SettingsUpdate{BeginRestore: "hash", ExpectedRestoreEpoch: new(uint64(2))}))
+	require.Empty(t, f.Settings().GetRestoringBackup())
+}

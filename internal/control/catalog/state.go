@@ -97,7 +97,7 @@ func (s *State) executeCommand(command *pb.CatalogCommand, result *pb.CommandRes
 	case *pb.CatalogCommand_UpdateHandoffs:
 		s.updateHandoffs(action.UpdateHandoffs.GetUpdates())
 	case *pb.CatalogCommand_UpdateSettings:
-		s.updateSettings(action.UpdateSettings)
+		err = s.updateSettings(action.UpdateSettings)
 	case *pb.CatalogCommand_RegisterNode:
 		err = s.registerNode(action.RegisterNode)
 	case *pb.CatalogCommand_UpdateLiveness:

@@ -64,6 +64,7 @@ func (s *operatorService) describeGroupStatus(record *pb.GroupRecord) documents.
 		Utilization: load.Utilization, Load: load.Load, Capacity: load.Capacity, SizeBytes: load.Bytes,
 		RouteCount: s.view.CountGroupRoutes(id), Replicas: s.describeReplicas(record),
 		PlacementViolation: s.placementViolations[record.Id], WaitReason: s.findWaitReason(record),
+		LacksSettings: s.lacksSettings(id),
 	}
 }
 

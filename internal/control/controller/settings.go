@@ -5,6 +5,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -40,11 +42,22 @@ func (s *operatorService) planSettings(request *pb.UpdateSettingsRequest) (*pb.C
 	if err := checkRetention("history", request.HistoryRetentionMs, maxHistoryRetention); err != nil {
 		return nil, err
 	}
+	if request.ExpectedRestoreEpoch != nil && s.view.Settings().GetClusterVersion() < version.Cluster3 {
+		return nil, catalog.Errorf(catalog.ErrInvalid, "the epoch of a restore needs cluster version %d", version.Cluster3)
+	}
 	return newSettingsCommand(&pb.SettingsUpdate{
 		SchedulerPaused: request.SchedulerPaused, ReplacementDelayMs: request.ReplacementDelayMs,
 		IdempotencyRetentionMs: request.IdempotencyRetentionMs, HistoryRetentionMs: request.HistoryRetentionMs,
 		BeginRestore: request.GetBeginRestore(), FinishRestore: request.GetFinishRestore(),
+		ExpectedRestoreEpoch: request.ExpectedRestoreEpoch,
 	}), nil
+}
+
+// lacksSettings reports whether group is not known to have applied the current settings.
+func (l *leader) lacksSettings(group keyspace.GroupID) bool {
+	settings := l.view.Settings()
+	return settings.GetClusterVersion() >= version.Cluster3 &&
+		l.getGroup(group).report.GetSettingsRevision() < settings.GetRevision()
 }
 
 func checkRetention(name string, retentionMs *int64, maximum time.Duration) error {

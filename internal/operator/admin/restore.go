@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -21,27 +20,31 @@ func (c *Client) GetConnection() (network transport.Network, endpoints []string)
 	return c.config.Network, c.config.Endpoints
 }
 
-// BeginRestore records that the backup with manifestHash is being restored. It fails if another one is.
-// The cluster inherits shortestRetention, unless that is 0, as an idempotency retention that it has had.
-func (c *Client) BeginRestore(ctx context.Context, manifestHash string, shortestRetention time.Duration) error {
-	request := &pb.UpdateSettingsRequest{RequestId: c.newRequestID(), BeginRestore: manifestHash}
+// BeginRestore records a run of the restore of the backup with manifestHash, and returns its epoch. It fails unless
+// previousEpoch is still the cluster's. The cluster inherits shortestRetention, unless that is 0, as an idempotency
+// retention that it has had.
+func (c *Client) BeginRestore(
+	ctx context.Context, manifestHash string, previousEpoch uint64, shortestRetention time.Duration,
+) (epoch uint64, err error) {
+	request := &pb.UpdateSettingsRequest{
+		RequestId: c.newRequestID(), BeginRestore: manifestHash, ExpectedRestoreEpoch: &previousEpoch,
+	}
 	if shortestRetention > 0 {
 		request.IdempotencyRetentionMs = new(shortestRetention.Milliseconds())
 	}
-	if _, err := callCatalog(ctx, c, api.UpdateSettings, request); err != nil {
-		return err
-	}
-	status, err := c.GetStatus(ctx)
-	if err == nil && status.RestoringBackup != manifestHash {
-		return errors.New("another restore into this cluster began meanwhile")
-	}
-	return err
+	_, err = callCatalog(ctx, c, api.UpdateSettings, request)
+	return previousEpoch + 1, err
 }
 
-// FinishRestore reverses [Client.BeginRestore].
-func (c *Client) FinishRestore(ctx context.Context, manifestHash string) error {
-	request := &pb.UpdateSettingsRequest{RequestId: c.newRequestID(), FinishRestore: manifestHash}
+// FinishRestore reverses [Client.BeginRestore]. It fails if a later run has begun.
+func (c *Client) FinishRestore(ctx context.Context, manifestHash string, epoch uint64) error {
+	request := &pb.UpdateSettingsRequest{
+		RequestId: c.newRequestID(), FinishRestore: manifestHash, ExpectedRestoreEpoch: &epoch,
+	}
 	_, err := callCatalog(ctx, c, api.UpdateSettings, request)
+	if rpc.GetCode(err) == rpc.CodeConflict {
+		return wire.ErrFenced
+	}
 	return err
 }
 

@@ -10,14 +10,9 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
-// RaiseRevisions makes every revision that the cluster issues afterwards exceed revision. A group
-// that is added later inherits the bound with its first handoff.
-func (c *Client) RaiseRevisions(ctx context.Context, revision uint64) error {
-	return c.SetRestoreBounds(ctx, revision, 0)
-}
-
-// SetRestoreBounds is [Client.RaiseRevisions], and also tells the groups that the idempotency records of all earlier
-// writes had only retention, unless that is 0.
+// SetRestoreBounds makes every revision that the cluster issues afterwards exceed revision. It also tells the groups
+// that the idempotency records of all earlier writes had only retention, unless that is 0. A group that is added later
+// inherits both with its first handoff.
 func (c *Client) SetRestoreBounds(ctx context.Context, revision uint64, retention time.Duration) error {
 	status, err := c.GetStatus(ctx)
 	for _, group := range status.Groups {

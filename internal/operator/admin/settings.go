@@ -2,14 +2,16 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 // SetRetentions changes the retentions that are not nil: of idempotency records, and of decisions and old
-// route versions.
+// route versions. It waits until the former applies to every key.
 func (c *Client) SetRetentions(ctx context.Context, idempotency, history *time.Duration) error {
 	request := &pb.UpdateSettingsRequest{RequestId: c.newRequestID()}
 	if idempotency != nil {
@@ -18,6 +20,16 @@ func (c *Client) SetRetentions(ctx context.Context, idempotency, history *time.D
 	if history != nil {
 		request.HistoryRetentionMs = new(history.Milliseconds())
 	}
-	_, err := callCatalog(ctx, c, api.UpdateSettings, request)
-	return err
+	if _, err := callCatalog(ctx, c, api.UpdateSettings, request); err != nil || idempotency == nil {
+		return err
+	}
+	// Any other group gets the settings with its first keys.
+	return c.waitForStatus(ctx, func(status documents.Status) string {
+		for _, group := range status.Groups {
+			if group.LacksSettings && status.MayStoreKeys(group) {
+				return fmt.Sprintf("the retention is stored, but group %d has not applied it", group.ID)
+			}
+		}
+		return ""
+	})
 }

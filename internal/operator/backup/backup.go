@@ -19,8 +19,12 @@ func (c *Cluster) CreateBackup(ctx context.Context, directory string) (Totals, e
 		return Totals{}, newNotEmptyError(directory)
 	}
 	// This call reports an unreachable catalog in seconds, whereas a capture would retry for minutes.
-	if _, err := c.Admin.GetStatus(ctx); err != nil {
+	status, err := c.Admin.GetStatus(ctx)
+	if err != nil {
 		return Totals{}, err
+	}
+	if status.RestoringBackup != "" {
+		return Totals{}, capture.ErrRestoring
 	}
 	unlock, err := lockDirectory(directory)
 	if err != nil {
@@ -29,7 +33,7 @@ func (c *Cluster) CreateBackup(ctx context.Context, directory string) (Totals, e
 	defer unlock()
 	writer := &backupWriter{cluster: c, directory: directory}
 	writer.manifest = manifest{FormatVersion: formatVersion, StartedAt: time.Now().UTC()}
-	result, err := writer.captureInstant(ctx)
+	result, err := c.captureInstant(ctx, writer.addSection)
 	if err == nil {
 		err = writer.writeFile(writer.openFile)
 	}
@@ -76,25 +80,18 @@ func lockDirectory(directory string) (unlock func(), err error) {
 	return unlock, nil
 }
 
-// backupWriter collects the pages of all groups into data files.
-type backupWriter struct {
-	cluster   *Cluster
-	directory string
-
-	mutex    sync.Mutex
-	manifest manifest
-	openFile []byte
-}
-
-func (w *backupWriter) captureInstant(ctx context.Context) (result capture.Result, err error) {
+// captureInstant passes all records of one instant to visit, concurrently.
+func (c *Cluster) captureInstant(
+	ctx context.Context, visit func(context.Context, section) error,
+) (result capture.Result, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	config := capture.Config{
 		Platform:  platform.New(),
-		WritePage: func(tag pb.Section, records []byte) error { return w.addSection(ctx, section{tag, records}) },
-		OnRetry:   func(cause error) { w.cluster.Progress(fmt.Sprintf("Repeating the attempt: %v", cause)) },
+		WritePage: func(tag pb.Section, records []byte) error { return visit(ctx, section{tag, records}) },
+		OnRetry:   func(cause error) { c.Progress(fmt.Sprintf("Repeating the attempt: %v", cause)) },
 	}
-	config.Network, config.Endpoints = w.cluster.Admin.GetConnection()
+	config.Network, config.Endpoints = c.Admin.GetConnection()
 	finished := make(chan error, 1)
 	running := capture.Start(config, func(captured capture.Result, err error) {
 		result = captured
@@ -103,6 +100,16 @@ func (w *backupWriter) captureInstant(ctx context.Context) (result capture.Resul
 	context.AfterFunc(ctx, func() { running.Cancel(context.Cause(ctx)) })
 	err = <-finished
 	return result, err
+}
+
+// backupWriter collects the pages of all groups into data files.
+type backupWriter struct {
+	cluster   *Cluster
+	directory string
+
+	mutex    sync.Mutex
+	manifest manifest
+	openFile []byte
 }
 
 func (w *backupWriter) addSection(ctx context.Context, added section) error {

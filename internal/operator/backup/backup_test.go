@@ -176,7 +176,8 @@ func TestImportBackupAndRestore(t *testing.T) {
 		require.ErrorContains(t, err, "pass --resume")
 		_, err = target.Restore(t.Context(), otherDirectory, true)
 		require.ErrorContains(t, err, "an unfinished restore of another backup")
-		require.ErrorContains(t, target.Admin.BeginRestore(t.Context(), "other", 0), "another restore")
+		_, err = target.Admin.BeginRestore(t.Context(), "other", 0, 0)
+		require.ErrorContains(t, err, "another restore")
 		_, err = target.Restore(t.Context(), directory, true)
 		require.NoError(t, err)
 	})
@@ -244,12 +245,7 @@ func writeBackup(t *testing.T, contents []byte, keyCount int64) string {
 func TestRestoreWaitsForASlowCluster(t *testing.T) {
 	local := clustertest.Start(t, localcluster.Options{NoAutoSplit: true})
 	target := connectCluster(t, local, client.Config{MaxPendingBytes: 256 << 10})
-	var records []byte
-	for index := range keyCount {
-		records = (&wire.Record{Key: []byte(formatKey(index)), Value: []byte("free")}).Append(records)
-	}
-	directory := writeBackup(t, section{pb.Section_SECTION_DATA, records}.append(nil), keyCount)
-	_, err := target.Restore(t.Context(), directory, false)
+	_, err := target.Restore(t.Context(), writeSeatBackup(t), false)
 	require.NoError(t, err)
 	require.Len(t, readAll(t, target), keyCount)
 }

@@ -4,25 +4,21 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
+	"math/rand/v2"
 	"os"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/hollowbrook/hollowbrook/internal/base/inputfile"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-const (
-	// A batch ends at either of these.
-	maxBatchKeys, maxBatchBytes = 32 << 10, 8 << 20
-	progressVersion             = 1
-	maxProgressSize             = 4 << 10
-)
+// A batch ends at either of these.
+const maxBatchKeys, maxBatchBytes = 32 << 10, 8 << 20
 
 // ImportOptions describes an import.
 type ImportOptions struct {
@@ -30,16 +26,6 @@ type ImportOptions struct {
 	ProgressFile string
 	// IfAbsent leaves existing keys as they are, so the first line of a key wins. Otherwise the last does.
 	IfAbsent bool
-}
-
-// importProgress is the contents of an import's progress file.
-type importProgress struct {
-	FormatVersion int    `json:"format_version"`
-	ClusterID     string `json:"cluster_id"`
-	FileHash      string `json:"file_sha256"`
-	IfAbsent      bool   `json:"if_absent,omitempty"`
-	// LineCount is the number of leading lines that are stored.
-	LineCount int64 `json:"line_count"`
 }
 
 // Import writes the records of the JSON Lines file at path, after validating all of them. It resumes
@@ -57,72 +43,93 @@ func (c *Cluster) Import(ctx context.Context, path string, options ImportOptions
 		return Totals{}, err
 	}
 	defer func() { _ = file.Close() }()
-	sample, fileHash, err := c.validateFile(ctx, file)
+	importer := &importer{cluster: c, options: options, path: path, input: newVerifiedInput(file)}
+	sample, fileHash, err := importer.validateFile(ctx)
 	if err != nil {
 		return Totals{}, err
 	}
-	importer := &importer{cluster: c, options: options, writer: c.newRecordWriter(options.IfAbsent)}
-	importer.progress = importProgress{
-		FormatVersion: progressVersion, ClusterID: status.ClusterID, FileHash: fileHash, IfAbsent: options.IfAbsent,
+	unlock, err := lockProgress(options.ProgressFile)
+	if err != nil {
+		return Totals{}, err
 	}
-	if err := importer.loadProgress(); err != nil {
+	defer unlock()
+	if err := importer.loadProgress(status, fileHash); err != nil {
 		return Totals{}, err
 	}
 	if err := c.presplit(ctx, sample, status); err != nil {
 		return Totals{}, err
 	}
-	if err := importer.writeFile(ctx, file); err != nil {
-		lineCount := importer.progress.LineCount
-		return Totals{}, fmt.Errorf("the import stopped after line %d; run it again to resume: %w", lineCount, err)
+	if err := importer.writeFile(ctx); err != nil {
+		return Totals{}, importer.reportFailure(err)
 	}
 	totals := sample.Totals
 	totals.SkippedCount = importer.writer.skippedCount
 	return totals, os.Remove(options.ProgressFile)
 }
 
-// validateFile parses and hashes file, and leaves it at its start.
-func (c *Cluster) validateFile(ctx context.Context, file *os.File) (sample *keySample, fileHash string, err error) {
-	sample = &keySample{}
-	hash := sha256.New()
-	err = readLines(io.TeeReader(file, hash), file.Name(), 0, func(_ int64, record wire.Record) error {
-		sample.addRecord(&record)
-		if sample.KeyCount%maxBatchKeys != 0 {
-			return nil
-		}
-		c.reportProgress("Validated %s", sample.Totals)
-		return ctx.Err()
-	})
-	if err == nil {
-		_, err = file.Seek(0, io.SeekStart)
-	}
-	return sample, hex.EncodeToString(hash.Sum(nil)), err
-}
-
 type importer struct {
 	cluster  *Cluster
 	options  ImportOptions
+	path     string
+	input    *verifiedInput
 	writer   *recordWriter
 	progress importProgress
 }
 
-func (i *importer) loadProgress() error {
-	path := i.options.ProgressFile
-	contents, err := inputfile.Read(path, maxProgressSize)
-	if errors.Is(err, fs.ErrNotExist) {
-		return writeJSON(path, i.progress)
+// validateFile parses and hashes the input, and leaves it at its start.
+func (i *importer) validateFile(ctx context.Context) (sample *keySample, fileHash string, err error) {
+	sample = &keySample{}
+	hash := sha256.New()
+	err = readLines(io.TeeReader(i.input, hash), i.path, 0, func(_ int64, record wire.Record) error {
+		sample.addRecord(&record)
+		if sample.KeyCount%maxBatchKeys != 0 {
+			return nil
+		}
+		i.cluster.reportProgress("Validated %s", sample.Totals)
+		return ctx.Err()
+	})
+	if err == nil {
+		err = i.input.startSecondPass()
 	}
+	return sample, hex.EncodeToString(hash.Sum(nil)), err
+}
+
+// loadProgress begins a run. That repeats every put that an earlier one may have left unfinished, and so fences it.
+func (i *importer) loadProgress(status documents.Status, fileHash string) error {
+	progress, isResumed, err := beginRun(i.options.ProgressFile, importIdentity{
+		FormatVersion: progressVersion, ClusterID: status.ClusterID, FileHash: fileHash, IfAbsent: i.options.IfAbsent,
+	})
 	if err != nil {
 		return err
 	}
-	var stored importProgress
-	err = json.Unmarshal(contents, &stored)
-	i.progress.LineCount = stored.LineCount
-	if err != nil || stored != i.progress {
-		return fmt.Errorf("%s is not the progress of this file and cluster with these flags; "+
-			"remove it to start from the first line", path)
+	if isResumed {
+		i.cluster.Progress(fmt.Sprintf("Resuming after line %d", progress.LineCount))
 	}
-	i.cluster.Progress(fmt.Sprintf("Resuming after line %d", stored.LineCount))
+	var token wire.FencingToken
+	if status.ClusterVersion >= version.Cluster3 {
+		token = wire.FencingToken{Job: progress.Job, Epoch: progress.Epoch}
+	} else if isResumed {
+		return fmt.Errorf("resuming an import needs cluster version %d, but the cluster has version %d; upgrade every node",
+			version.Cluster3, status.ClusterVersion)
+	}
+	i.progress = progress
+	i.writer = i.cluster.newRecordWriter(token, i.options.IfAbsent)
 	return nil
+}
+
+// reportFailure adds to cause, which has stopped the writes, how to continue.
+func (i *importer) reportFailure(cause error) error {
+	advice := "run it again to resume"
+	switch {
+	case errors.Is(cause, errInputChanged):
+		advice = fmt.Sprintf("remove %s to import the new contents of %s", i.options.ProgressFile, i.path)
+	case errors.Is(cause, wire.ErrFenced):
+		// The epoch follows the local clock, which may have stepped back. The next run then needs another job.
+		i.progress.Job = max(rand.Uint64(), wire.RestoreJob+1)
+		cause = errors.Join(cause, writeJSON(i.options.ProgressFile, i.progress))
+		advice = "unless it has been resumed elsewhere, " + advice
+	}
+	return fmt.Errorf("the import stopped after line %d; %s: %w", i.progress.LineCount, advice, cause)
 }
 
 // importBatch is the records of consecutive lines. Concurrent puts have no order, so it holds each key once.
@@ -134,13 +141,13 @@ type importBatch struct {
 }
 
 // writeFile parses the next batch while it writes one.
-func (i *importer) writeFile(ctx context.Context, file *os.File) error {
+func (i *importer) writeFile(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	batches := make(chan importBatch)
 	skippedLines := i.progress.LineCount
 	tasks.Go(func() error {
 		defer close(batches)
-		return readBatches(file, skippedLines, i.options.IfAbsent, func(batch importBatch) error {
+		return i.readBatches(skippedLines, func(batch importBatch) error {
 			select {
 			case batches <- batch:
 				return nil
@@ -160,11 +167,11 @@ func (i *importer) writeFile(ctx context.Context, file *os.File) error {
 	return tasks.Wait()
 }
 
-func readBatches(file *os.File, skippedLines int64, keepsFirst bool, emit func(importBatch) error) error {
+func (i *importer) readBatches(skippedLines int64, emit func(importBatch) error) error {
 	var batch importBatch
 	var memory []byte
 	indexByKey := map[string]int{}
-	err := readLines(file, file.Name(), skippedLines, func(lineNumber int64, record wire.Record) error {
+	err := readLines(i.input, i.path, skippedLines, func(lineNumber int64, record wire.Record) error {
 		keyStart := len(memory)
 		valueStart := len(memory) + len(record.Key)
 		memory = append(append(memory, record.Key...), record.Value...)
@@ -174,7 +181,7 @@ func readBatches(file *os.File, skippedLines int64, keepsFirst bool, emit func(i
 		if index, isRepeat := indexByKey[string(record.Key)]; !isRepeat {
 			indexByKey[string(record.Key)] = len(batch.records)
 			batch.records = append(batch.records, record)
-		} else if keepsFirst {
+		} else if i.options.IfAbsent {
 			batch.repeatCount++
 		} else {
 			batch.records[index] = record

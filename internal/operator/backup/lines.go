@@ -32,6 +32,9 @@ func readLines(
 		if lineNumber <= skippedLines || len(line) == 0 {
 			continue
 		}
+		if scanner.Err() != nil { // The line ends at the failed read.
+			break
+		}
 		record, err := parser.parseLine(line)
 		if err != nil {
 			return fmt.Errorf(`%s:%d: %w; each line must be a JSON object such as {"key": "a", "value": "1"}`,

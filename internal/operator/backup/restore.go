@@ -26,8 +26,11 @@ const (
 	restoredFileCount = 8
 )
 
+var errNotEmpty = errors.New("the cluster is not empty, and has no interrupted restore; restore into a new cluster")
+
 // Restore writes the backup in directory to an empty cluster, after verifying all of it. The catalog
 // records an unfinished restore. With resume, one of the same backup continues with the absent keys.
+// It puts every key again, which fences the earlier runs wherever they could write.
 func (c *Cluster) Restore(ctx context.Context, directory string, resume bool) (Totals, error) {
 	contents, err := readManifest(directory)
 	if err != nil {
@@ -52,8 +55,15 @@ func (c *Cluster) Restore(ctx context.Context, directory string, resume bool) (T
 	if err := c.checkRestorable(ctx, contents, status, resume); err != nil {
 		return Totals{}, err
 	}
+	if status.RestoringBackup == "" {
+		if err := c.checkHasNoRecords(ctx); err != nil {
+			return Totals{}, err
+		}
+	}
 	retention := time.Duration(contents.IdempotencyRetentionSeconds * float64(time.Second)).Round(time.Millisecond)
-	if err := c.Admin.BeginRestore(ctx, contents.Hash, retention); err != nil {
+	token := wire.FencingToken{Job: wire.RestoreJob}
+	token.Epoch, err = c.Admin.BeginRestore(ctx, contents.Hash, status.RestoreEpoch, retention)
+	if err != nil {
 		return Totals{}, err
 	}
 	// Without retention, a repeat whose record has expired would count as a first attempt, and apply again.
@@ -62,10 +72,13 @@ func (c *Cluster) Restore(ctx context.Context, directory string, resume bool) (T
 		err = c.presplit(ctx, sample, status)
 	}
 	if err == nil {
-		err = c.restoreFiles(ctx, directory, contents, resume)
+		err = c.restoreFiles(ctx, directory, contents, token, resume)
 	}
 	if err == nil {
-		err = c.Admin.FinishRestore(ctx, contents.Hash)
+		err = c.Admin.FinishRestore(ctx, contents.Hash, token.Epoch)
+	}
+	if errors.Is(err, wire.ErrFenced) {
+		return Totals{}, fmt.Errorf("the restore has stopped: %w", wire.ErrFenced)
 	}
 	if err != nil {
 		return Totals{}, fmt.Errorf("the restore is incomplete; run it again with --resume: %w", err)
@@ -91,8 +104,21 @@ func (c *Cluster) checkRestorable(ctx context.Context, contents manifest, status
 	}
 	isEmpty, err := c.isEmpty(ctx, keyspace.Span{})
 	if err == nil && !isEmpty {
-		return errors.New("the cluster is not empty, and has no interrupted restore; restore into a new cluster")
+		return errNotEmpty
 	}
+	return err
+}
+
+// checkHasNoRecords also finds the idempotency records of absent keys, which no scan shows. They would answer
+// writes that the restored data does not have.
+func (c *Cluster) checkHasNoRecords(ctx context.Context) error {
+	_, err := c.captureInstant(ctx, func(_ context.Context, found section) error {
+		if found.tag == pb.Section_SECTION_DATA {
+			return errNotEmpty
+		}
+		return errors.New("the cluster is not empty: it has idempotency records of earlier writes; " +
+			"wait until their retention has passed, or restore into a new cluster")
+	})
 	return err
 }
 
@@ -123,7 +149,9 @@ func (c *Cluster) verifyBackup(ctx context.Context, directory string, contents m
 	return sample, nil
 }
 
-func (c *Cluster) restoreFiles(ctx context.Context, directory string, contents manifest, onlyIfAbsent bool) error {
+func (c *Cluster) restoreFiles(
+	ctx context.Context, directory string, contents manifest, token wire.FencingToken, onlyIfAbsent bool,
+) error {
 	writes, writeContext := errgroup.WithContext(ctx)
 	writes.SetLimit(restoredFileCount)
 	var writtenCount atomic.Int64
@@ -137,7 +165,7 @@ func (c *Cluster) restoreFiles(ctx context.Context, directory string, contents m
 			if err != nil {
 				return err
 			}
-			writer := c.newRecordWriter(onlyIfAbsent)
+			writer := c.newRecordWriter(token, onlyIfAbsent)
 			for _, restored := range sections {
 				keyCount, err := c.restoreSection(writeContext, writer, restored)
 				if err != nil {

@@ -18,6 +18,7 @@ const (
 // recordWriter puts records at the rate that the cluster accepts. Puts between two flushes have no order.
 type recordWriter struct {
 	cluster      *Cluster
+	token        wire.FencingToken
 	onlyIfAbsent bool
 	pending      []pendingPut // Oldest first.
 	pendingBytes int
@@ -30,8 +31,8 @@ type pendingPut struct {
 	future *client.Future
 }
 
-func (c *Cluster) newRecordWriter(onlyIfAbsent bool) *recordWriter {
-	return &recordWriter{cluster: c, onlyIfAbsent: onlyIfAbsent}
+func (c *Cluster) newRecordWriter(token wire.FencingToken, onlyIfAbsent bool) *recordWriter {
+	return &recordWriter{cluster: c, token: token, onlyIfAbsent: onlyIfAbsent}
 }
 
 // put starts to write record, whose memory it keeps until the next flush.
@@ -61,7 +62,7 @@ func (w *recordWriter) flush(ctx context.Context) error {
 }
 
 func (w *recordWriter) startPut(ctx context.Context, record wire.Record) *client.Future {
-	options := make([]client.Option, 0, 2)
+	options := append(make([]client.Option, 0, 3), client.WithFencingToken(w.token))
 	if w.onlyIfAbsent {
 		options = append(options, client.IfAbsent())
 	}

@@ -225,6 +225,8 @@ type GroupStatus struct {
 	Replicas    []ReplicaStatus `json:"replicas"`
 	// SizeBytes is the size of the group's routes, as far as it has reported them to this catalog leader.
 	SizeBytes uint64 `json:"size_bytes"`
+	// LacksSettings is set until the group has reported that it applies the current [ClusterSettings].
+	LacksSettings bool `json:"lacks_settings,omitempty"`
 	// PlacementViolation says which host or zone rule the replicas break, if any.
 	PlacementViolation string `json:"placement_violation,omitempty"`
 }

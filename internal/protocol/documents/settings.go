@@ -19,6 +19,8 @@ type ClusterSettings struct {
 	ShortestIdempotencyRetentionSeconds float64 `json:"shortest_idempotency_retention_seconds"`
 	// RestoringBackup is the manifest hash of the backup whose restore has not finished.
 	RestoringBackup string `json:"restoring_backup,omitempty"`
+	// RestoreEpoch increases when a restore begins, resumes or finishes.
+	RestoreEpoch uint64 `json:"restore_epoch,omitempty"`
 }
 
 // NewClusterSettings returns the JSON form of settings.
@@ -28,6 +30,7 @@ func NewClusterSettings(settings *pb.ClusterSettings) ClusterSettings {
 		IdempotencyRetentionSeconds: float64(settings.GetIdempotencyRetentionMs()) / 1000,
 		HistoryRetentionSeconds:     float64(settings.GetHistoryRetentionMs()) / 1000,
 		RestoringBackup:             settings.GetRestoringBackup(),
+		RestoreEpoch:                settings.GetRestoreEpoch(),
 
 		ShortestIdempotencyRetentionSeconds: float64(settings.GetShortestIdempotencyRetentionMs()) / 1000,
 	}

@@ -51,6 +51,11 @@ func (g GroupStatus) ListAddresses() (addresses []string) {
 	return addresses
 }
 
+// MayStoreKeys reports whether group owns a route, or may be the source of a handoff.
+func (s Status) MayStoreKeys(group GroupStatus) bool {
+	return group.State != GroupCreating && (group.RouteCount > 0 || s.PendingHandoffs > 0)
+}
+
 // CountServingGroups returns the number of active groups that have a leader.
 func (s Status) CountServingGroups() (count int) {
 	for _, group := range s.Groups {

@@ -128,6 +128,8 @@ type Options struct {
 	// if the caller has not stated it. It is an age because the caller's clock may differ from log time.
 	AttemptAge     uint32
 	IdempotencyKey []byte
+	// Fence is only for a put without an idempotency key, outside chains and transactions.
+	Fence FencingToken
 }
 
 // MaxAttemptAge is the largest age that [Options.AttemptAge] represents, about 49 days.
@@ -154,8 +156,9 @@ const (
 // The bits of the extended mask, a variable-length integer. The options that it selects follow it in this order.
 const (
 	hasAttemptAge = 1 << iota
+	hasFence
 
-	allExtendedOptions = hasAttemptAge<<1 - 1
+	allExtendedOptions = hasFence<<1 - 1
 )
 
 // IsBlindPut reports whether the operation's effect and result are independent of the key's state.
@@ -186,6 +189,9 @@ func (o *Operation) Validate() error {
 			int64(len(o.IdempotencyKey)), MaxIdempotencyKeySize)
 	case o.Expiry < 0:
 		return newInvalidError("expiry %d ms is negative", o.Expiry)
+	case o.Fence.Job != 0 && (o.Opcode != OpPut || o.Flags&FlagChained != 0 || len(o.IdempotencyKey) > 0):
+		return newInvalidError("opcode %d has a fencing token, which needs a single put without an idempotency key",
+			int64(o.Opcode))
 	case o.Opcode == OpScan && (o.Limit == 0 || o.Limit > MaxScanLimit):
 		return newInvalidError("scan limit %d is outside [1, %d]", int64(o.Limit), MaxScanLimit)
 	case properties.isTransactional:
@@ -219,12 +225,17 @@ func (o *Operation) Append(buffer []byte) []byte {
 	return buffer
 }
 
-func (o *Options) getExtendedMask() uint64 { return uint64(bitIf(o.AttemptAge != 0, hasAttemptAge)) }
+func (o *Options) getExtendedMask() uint64 {
+	return uint64(bitIf(o.AttemptAge != 0, hasAttemptAge) | bitIf(o.Fence.Job != 0, hasFence))
+}
 
 func (o *Options) appendExtendedOptions(buffer []byte, mask uint64) []byte {
 	buffer = binary.AppendUvarint(buffer, mask)
 	if mask&hasAttemptAge != 0 {
 		buffer = binary.AppendUvarint(buffer, uint64(o.AttemptAge))
+	}
+	if mask&hasFence != 0 {
+		buffer = o.Fence.Append(buffer)
 	}
 	return buffer
 }
@@ -233,6 +244,10 @@ func (o *Options) decodeExtendedOptions(reader *Reader) {
 	mask := reader.readMask(allExtendedOptions)
 	if mask&hasAttemptAge != 0 {
 		o.AttemptAge = reader.Uint32()
+	}
+	if mask&hasFence != 0 {
+		o.Fence = reader.FencingToken()
+		reader.failed = reader.failed || o.Fence.Job == 0
 	}
 }
 

@@ -56,6 +56,8 @@ const (
 	// StatusLocked: the operation has waited in vain for a transaction's lock. The route is healthy, and the next
 	// attempt needs no delay.
 	StatusLocked
+	// StatusFenced: nothing changed, because a later run of the [FencingToken]'s job has written.
+	StatusFenced
 
 	// StatusCount exceeds every status. A result's encoding has room for 32.
 	StatusCount
@@ -86,6 +88,7 @@ var statusTable = [StatusCount]struct {
 	StatusConflict:            {"conflict", true},
 	StatusAborted:             {"aborted", true},
 	StatusLocked:              {"locked", false},
+	StatusFenced:              {"fenced", true},
 }
 
 // IsKnown reports whether this build defines the status.

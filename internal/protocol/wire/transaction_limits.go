@@ -95,6 +95,8 @@ func validateSteps(steps []byte, opcode Opcode, key []byte) error {
 				int64(count), int64(step.Sequence), MaxTransactionStepCount)
 		case step.Flags&(FlagCounted|FlagChained) != 0 || len(step.IdempotencyKey) > 0 || step.Limit != 0:
 			return newInvalidError("step %d has an idempotency key, a limit or a flag of an attempt", int64(count))
+		case step.Fence.Job != 0:
+			return newInvalidError("step %d has a fencing token", int64(count))
 		case opcode == OpPrepare && !bytes.Equal(step.Key, key):
 			return newInvalidError("step %d has another key than its prepare", int64(count))
 		}

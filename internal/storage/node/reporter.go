@@ -214,6 +214,7 @@ func (p *reporter) sendReport() {
 		NeedsFormerMembers: status.NeedsFormerMembers,
 	}
 	report.MaxLatencyNanos = r.node.metrics.maxLatency.takeNanos()
+	report.SettingsRevision = r.store.Settings().Revision
 	r.handoff.FillReport(report)
 	p.windows = nil
 	p.isRequested = false

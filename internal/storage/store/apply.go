@@ -215,6 +215,8 @@ func (a *applier) applyOnce(clientSession *dedup.Session) (err error) {
 	case isDuplicate || operation.Opcode == wire.OpScan || operation.Opcode == wire.OpMultiGet: // Never in the log.
 		a.appendStatus(wire.StatusUnknown)
 		return nil
+	case operation.Fence.Job != 0 && !a.store.state.fences.Admit(operation.Fence):
+		a.appendStatus(wire.StatusFenced)
 	case len(operation.IdempotencyKey) > 0 && operation.Opcode.IsWrite():
 		isFinal, err = a.applyIdempotent(clientSession.GetBirth())
 	case operation.Opcode.IsTransactional():

@@ -92,6 +92,7 @@ func (h *transferableState) mergeReleaseRecord(
 		h.updateSettings(source.settings, true)
 	}
 	h.idempotency.merge(&source.idempotency)
+	h.fences.Merge(&source.fences)
 	if source.transactions != nil {
 		h.transactions.Merge(source.transactions, span, h.logTime)
 	}

@@ -64,6 +64,7 @@ func (a *applier) applyScrubRound(body []byte) error {
 	c.counters = s.state.settings.append(c.counters)
 	c.counters = s.state.sessions.AppendCounters(c.counters)
 	c.counters = s.state.transactions.AppendSpan(c.counters, keyspace.Span{})
+	c.counters = s.state.fences.Append(c.counters)
 	c.span = c.span.Intersect(allStorageKeys)
 	if bytes.Compare(c.span.Start, metadataKey) < 0 {
 		c.span = c.span.Intersect(keyspace.Span{End: metadataKey})

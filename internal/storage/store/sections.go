@@ -22,6 +22,7 @@ const (
 	sectionScrubCursor
 	sectionSessionMoves
 	sectionTransactions
+	sectionFences // Omitted if it is empty, as it is before cluster version 3.
 )
 
 // appendSection appends tag and body. The tags of one format ascend.

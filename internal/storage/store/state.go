@@ -56,6 +56,7 @@ type transferableState struct {
 	revision    uint64
 	sessions    *dedup.Table
 	idempotency idempotencyDirectory
+	fences      dedup.Fences
 	// settings is immutable. It is nil only in a release record from before cluster version 3.
 	settings *Settings
 	// transactions is nil only in a release record without its section.
@@ -67,6 +68,15 @@ func (h *transferableState) appendSections(buffer, encodedSessions []byte) []byt
 	buffer = appendSection(buffer, sectionCounters, binary.AppendUvarint(binary.AppendVarint(nil, h.logTime), h.revision))
 	buffer = appendSection(buffer, sectionSessions, encodedSessions)
 	return appendSection(buffer, sectionIdempotency, h.idempotency.append(nil))
+}
+
+// appendLastSections appends the sections of h that follow those of a checkpoint, with the transactions of span.
+func (h *transferableState) appendLastSections(buffer []byte, span keyspace.Span) []byte {
+	buffer = appendSection(buffer, sectionTransactions, h.transactions.AppendSpan(nil, span))
+	if h.fences.IsEmpty() {
+		return buffer
+	}
+	return appendSection(buffer, sectionFences, h.fences.Append(nil))
 }
 
 func (h *transferableState) decodeSection(tag sectionTag, body []byte) (err error) {
@@ -84,6 +94,8 @@ func (h *transferableState) decodeSection(tag sectionTag, body []byte) (err erro
 		return err
 	case sectionIdempotency:
 		return h.idempotency.decode(body)
+	case sectionFences:
+		return h.fences.Decode(body)
 	case sectionTransactions:
 		h.transactions, err = transactions.Decode(body)
 		return err
@@ -112,7 +124,7 @@ func (h *transferableState) encodeReleaseRecord(span keyspace.Span) []byte {
 		record = appendSection(record, sectionSettings, h.settings.append(nil))
 	}
 	record = h.appendSections(record, h.sessions.AppendSpan(nil, span))
-	return appendSection(record, sectionTransactions, h.transactions.AppendSpan(nil, span))
+	return h.appendLastSections(record, span)
 }
 
 // decodeReleaseRecord leaves the sessions of format version 2 encoded, and h.sessions nil.
@@ -181,7 +193,7 @@ func (s *state) encode() []byte {
 	buffer = s.appendSections(buffer, s.sessions.Append(nil))
 	buffer = appendSection(buffer, sectionScrubCursor, s.scrubCursor)
 	buffer = appendSection(buffer, sectionSessionMoves, s.sessions.AppendMoveState(nil))
-	return appendSection(buffer, sectionTransactions, s.transactions.AppendSpan(nil, keyspace.Span{}))
+	return s.appendLastSections(buffer, keyspace.Span{})
 }
 
 // decodeState returns a state that does not alias encoded.

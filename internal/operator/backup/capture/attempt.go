@@ -25,16 +25,18 @@ const (
 type attempt struct {
 	capture   *Capture
 	clusterID string
-	groups    []*group
+	// restoreEpoch is the cluster's before the markers.
+	restoreEpoch uint64
+	groups       []*group
 }
 
 // newAttempt leaves out the groups that store nothing, so that they may be down. If one has acquired
 // a span meanwhile, the pinned ownership shows that.
 func newAttempt(c *Capture, status documents.Status) *attempt {
-	a := &attempt{capture: c, clusterID: status.ClusterID}
+	a := &attempt{capture: c, clusterID: status.ClusterID, restoreEpoch: status.RestoreEpoch}
 	pinID := c.config.Platform.Random() | 1
 	for _, described := range status.Groups {
-		if described.State == documents.GroupCreating || described.RouteCount == 0 && status.PendingHandoffs == 0 {
+		if !status.MayStoreKeys(described) {
 			continue
 		}
 		g := &group{id: described.ID, pin: &pb.PinName{Group: uint32(described.ID), Id: pinID}}
@@ -127,6 +129,8 @@ func (a *attempt) readRetention() {
 		case !a.isCurrent():
 		case err != nil:
 			c.retry(fmt.Errorf("read the settings at the catalog: %w", err))
+		case status.RestoreEpoch != a.restoreEpoch:
+			c.retry(errors.New("a restore has begun meanwhile"))
 		default:
 			a.readPins(status.ShortestIdempotencyRetentionSeconds)
 		}

@@ -18,6 +18,7 @@ package capture
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
@@ -40,6 +41,9 @@ const (
 	// A pause lasts about one round trip. Its timeout grows after each barrier that failed, up to api.MaxLogPause.
 	initialPauseTimeout, pauseTimeoutStep = 25 * time.Millisecond, 10 * time.Millisecond
 )
+
+// ErrRestoring reports a cluster that holds only a part of a backup.
+var ErrRestoring = errors.New("the cluster holds an unfinished restore; finish that first")
 
 // Config describes one capture.
 type Config struct {
@@ -122,6 +126,8 @@ func (c *Capture) startAttempt() {
 		case c.isFinished:
 		case err != nil:
 			c.retry(fmt.Errorf("list the groups at the catalog: %w", err))
+		case status.RestoringBackup != "":
+			c.finish(Result{}, ErrRestoring)
 		default:
 			c.attempt = newAttempt(c, status)
 			c.attempt.findLeaders()

@@ -939,10 +939,11 @@ type UpdateSettingsRequest struct {
 	IdempotencyRetentionMs *int64                 `protobuf:"varint,4,opt,name=idempotency_retention_ms,json=idempotencyRetentionMs,proto3,oneof" json:"idempotency_retention_ms,omitempty"`
 	HistoryRetentionMs     *int64                 `protobuf:"varint,5,opt,name=history_retention_ms,json=historyRetentionMs,proto3,oneof" json:"history_retention_ms,omitempty"`
 	// As in SettingsUpdate.
-	BeginRestore  string `protobuf:"bytes,60,opt,name=begin_restore,json=beginRestore,proto3" json:"begin_restore,omitempty"`
-	FinishRestore string `protobuf:"bytes,61,opt,name=finish_restore,json=finishRestore,proto3" json:"finish_restore,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BeginRestore         string  `protobuf:"bytes,60,opt,name=begin_restore,json=beginRestore,proto3" json:"begin_restore,omitempty"`
+	FinishRestore        string  `protobuf:"bytes,61,opt,name=finish_restore,json=finishRestore,proto3" json:"finish_restore,omitempty"`
+	ExpectedRestoreEpoch *uint64 `protobuf:"varint,62,opt,name=expected_restore_epoch,json=expectedRestoreEpoch,proto3,oneof" json:"expected_restore_epoch,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *UpdateSettingsRequest) Reset() {
@@ -1022,6 +1023,13 @@ func (x *UpdateSettingsRequest) GetFinishRestore() string {
 		return x.FinishRestore
 	}
 	return ""
+}
+
+func (x *UpdateSettingsRequest) GetExpectedRestoreEpoch() uint64 {
+	if x != nil && x.ExpectedRestoreEpoch != nil {
+		return *x.ExpectedRestoreEpoch
+	}
+	return 0
 }
 
 type AddGroupsRequest struct {
@@ -1498,7 +1506,7 @@ const file_admin_proto_rawDesc = "" +
 	"\rhandoff_count\x18\x01 \x01(\rR\fhandoffCount\x12#\n" +
 	"\rpending_count\x18\x02 \x01(\rR\fpendingCount\x120\n" +
 	"\tcancelled\x18\x03 \x03(\v2\x12.hollowbrook.RouteR\tcancelled\x12%\n" +
-	"\x0eimported_bytes\x18\x04 \x01(\x04R\rimportedBytes\"\xc3\x03\n" +
+	"\x0eimported_bytes\x18\x04 \x01(\x04R\rimportedBytes\"\x99\x04\n" +
 	"\x15UpdateSettingsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12.\n" +
@@ -1507,11 +1515,13 @@ const file_admin_proto_rawDesc = "" +
 	"\x18idempotency_retention_ms\x18\x04 \x01(\x03H\x02R\x16idempotencyRetentionMs\x88\x01\x01\x125\n" +
 	"\x14history_retention_ms\x18\x05 \x01(\x03H\x03R\x12historyRetentionMs\x88\x01\x01\x12#\n" +
 	"\rbegin_restore\x18< \x01(\tR\fbeginRestore\x12%\n" +
-	"\x0efinish_restore\x18= \x01(\tR\rfinishRestoreB\x13\n" +
+	"\x0efinish_restore\x18= \x01(\tR\rfinishRestore\x129\n" +
+	"\x16expected_restore_epoch\x18> \x01(\x04H\x04R\x14expectedRestoreEpoch\x88\x01\x01B\x13\n" +
 	"\x11_scheduler_pausedB\x17\n" +
 	"\x15_replacement_delay_msB\x1b\n" +
 	"\x19_idempotency_retention_msB\x17\n" +
-	"\x15_history_retention_ms\"\x92\x01\n" +
+	"\x15_history_retention_msB\x19\n" +
+	"\x17_expected_restore_epoch\"\x92\x01\n" +
 	"\x10AddGroupsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x14\n" +

@@ -746,8 +746,10 @@ type ClusterSettings struct {
 	ShortestIdempotencyRetentionMs int64 `protobuf:"varint,8,opt,name=shortest_idempotency_retention_ms,json=shortestIdempotencyRetentionMs,proto3" json:"shortest_idempotency_retention_ms,omitempty"`
 	// The manifest hash of the backup whose restore has begun and not finished, or empty.
 	RestoringBackup string `protobuf:"bytes,60,opt,name=restoring_backup,json=restoringBackup,proto3" json:"restoring_backup,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Increases when a restore begins, resumes or finishes.
+	RestoreEpoch  uint64 `protobuf:"varint,61,opt,name=restore_epoch,json=restoreEpoch,proto3" json:"restore_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterSettings) Reset() {
@@ -843,6 +845,13 @@ func (x *ClusterSettings) GetRestoringBackup() string {
 	return ""
 }
 
+func (x *ClusterSettings) GetRestoreEpoch() uint64 {
+	if x != nil {
+		return x.RestoreEpoch
+	}
+	return 0
+}
+
 // Changes the settings that are present.
 type SettingsUpdate struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
@@ -855,8 +864,10 @@ type SettingsUpdate struct {
 	BeginRestore string `protobuf:"bytes,60,opt,name=begin_restore,json=beginRestore,proto3" json:"begin_restore,omitempty"`
 	// Clears restoring_backup if it has this value.
 	FinishRestore string `protobuf:"bytes,61,opt,name=finish_restore,json=finishRestore,proto3" json:"finish_restore,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Refuses the update unless restore_epoch has this value. It needs cluster version 3.
+	ExpectedRestoreEpoch *uint64 `protobuf:"varint,62,opt,name=expected_restore_epoch,json=expectedRestoreEpoch,proto3,oneof" json:"expected_restore_epoch,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SettingsUpdate) Reset() {
@@ -936,6 +947,13 @@ func (x *SettingsUpdate) GetFinishRestore() string {
 		return x.FinishRestore
 	}
 	return ""
+}
+
+func (x *SettingsUpdate) GetExpectedRestoreEpoch() uint64 {
+	if x != nil && x.ExpectedRestoreEpoch != nil {
+		return *x.ExpectedRestoreEpoch
+	}
+	return 0
 }
 
 // Commits route changes as one catalog version, and logs skips. Skips alone create no version.
@@ -2749,7 +2767,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x128\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1c.hollowbrook.ClusterSettingsR\bsettings\x12-\n" +
-	"\x05nodes\x18\x03 \x03(\v2\x17.hollowbrook.NodeRecordR\x05nodes\"\xc3\x03\n" +
+	"\x05nodes\x18\x03 \x03(\v2\x17.hollowbrook.NodeRecordR\x05nodes\"\xe8\x03\n" +
 	"\x0fClusterSettings\x12)\n" +
 	"\x10scheduler_paused\x18\x01 \x01(\bR\x0fschedulerPaused\x12,\n" +
 	"\x12allow_shared_hosts\x18\x02 \x01(\bR\x10allowSharedHosts\x120\n" +
@@ -2759,7 +2777,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\x14history_retention_ms\x18\x06 \x01(\x03R\x12historyRetentionMs\x12\x1a\n" +
 	"\brevision\x18\a \x01(\x04R\brevision\x12I\n" +
 	"!shortest_idempotency_retention_ms\x18\b \x01(\x03R\x1eshortestIdempotencyRetentionMs\x12)\n" +
-	"\x10restoring_backup\x18< \x01(\tR\x0frestoringBackup\"\xdf\x03\n" +
+	"\x10restoring_backup\x18< \x01(\tR\x0frestoringBackup\x12#\n" +
+	"\rrestore_epoch\x18= \x01(\x04R\frestoreEpoch\"\xb5\x04\n" +
 	"\x0eSettingsUpdate\x12.\n" +
 	"\x10scheduler_paused\x18\x01 \x01(\bH\x00R\x0fschedulerPaused\x88\x01\x01\x125\n" +
 	"\x14replacement_delay_ms\x18\x02 \x01(\x03H\x01R\x12replacementDelayMs\x88\x01\x01\x12,\n" +
@@ -2767,12 +2786,14 @@ const file_catalog_proto_rawDesc = "" +
 	"\x18idempotency_retention_ms\x18\x04 \x01(\x03H\x03R\x16idempotencyRetentionMs\x88\x01\x01\x125\n" +
 	"\x14history_retention_ms\x18\x05 \x01(\x03H\x04R\x12historyRetentionMs\x88\x01\x01\x12#\n" +
 	"\rbegin_restore\x18< \x01(\tR\fbeginRestore\x12%\n" +
-	"\x0efinish_restore\x18= \x01(\tR\rfinishRestoreB\x13\n" +
+	"\x0efinish_restore\x18= \x01(\tR\rfinishRestore\x129\n" +
+	"\x16expected_restore_epoch\x18> \x01(\x04H\x05R\x14expectedRestoreEpoch\x88\x01\x01B\x13\n" +
 	"\x11_scheduler_pausedB\x17\n" +
 	"\x15_replacement_delay_msB\x12\n" +
 	"\x10_cluster_versionB\x1b\n" +
 	"\x19_idempotency_retention_msB\x17\n" +
-	"\x15_history_retention_ms\"\xb7\x01\n" +
+	"\x15_history_retention_msB\x19\n" +
+	"\x17_expected_restore_epoch\"\xb7\x01\n" +
 	"\fChangeRoutes\x122\n" +
 	"\achanges\x18\x01 \x03(\v2\x18.hollowbrook.RouteChangeR\achanges\x121\n" +
 	"\x05skips\x18\x02 \x03(\v2\x1b.hollowbrook.DecisionRecordR\x05skips\x12\x16\n" +

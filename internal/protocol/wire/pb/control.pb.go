@@ -551,6 +551,8 @@ type GroupReport struct {
 	RemovedReplicaIds []uint64 `protobuf:"varint,8,rep,packed,name=removed_replica_ids,json=removedReplicaIds,proto3" json:"removed_replica_ids,omitempty"`
 	// The longest time that an operation took since the last report.
 	MaxLatencyNanos int64 `protobuf:"varint,60,opt,name=max_latency_nanos,json=maxLatencyNanos,proto3" json:"max_latency_nanos,omitempty"`
+	// The ClusterSettings.revision that the group has applied. A leader that lacks cluster version 3 omits it.
+	SettingsRevision uint64 `protobuf:"varint,61,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
 	// As in Membership.
 	Forced bool `protobuf:"varint,40,opt,name=forced,proto3" json:"forced,omitempty"`
 	// The group may still need a replica that replicas omits: the configuration is joint, or no majority of its
@@ -649,6 +651,13 @@ func (x *GroupReport) GetRemovedReplicaIds() []uint64 {
 func (x *GroupReport) GetMaxLatencyNanos() int64 {
 	if x != nil {
 		return x.MaxLatencyNanos
+	}
+	return 0
+}
+
+func (x *GroupReport) GetSettingsRevision() uint64 {
+	if x != nil {
+		return x.SettingsRevision
 	}
 	return 0
 }
@@ -1532,7 +1541,7 @@ const file_control_proto_rawDesc = "" +
 	"\fmember_hosts\x18( \x03(\v2,.hollowbrook.NodeAssignment.MemberHostsEntryR\vmemberHosts\x1a>\n" +
 	"\x10MemberHostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdc\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x89\x04\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1543,7 +1552,8 @@ const file_control_proto_rawDesc = "" +
 	"\breplicas\x18\x06 \x03(\v2\x1a.hollowbrook.ReplicaReportR\breplicas\x121\n" +
 	"\awindows\x18\a \x03(\v2\x17.hollowbrook.LoadWindowR\awindows\x12.\n" +
 	"\x13removed_replica_ids\x18\b \x03(\x04R\x11removedReplicaIds\x12*\n" +
-	"\x11max_latency_nanos\x18< \x01(\x03R\x0fmaxLatencyNanos\x12\x16\n" +
+	"\x11max_latency_nanos\x18< \x01(\x03R\x0fmaxLatencyNanos\x12+\n" +
+	"\x11settings_revision\x18= \x01(\x04R\x10settingsRevision\x12\x16\n" +
 	"\x06forced\x18( \x01(\bR\x06forced\x120\n" +
 	"\x14needs_former_members\x18) \x01(\bR\x12needsFormerMembers\"\xa9\x02\n" +
 	"\rHandoffReport\x12\x1e\n" +

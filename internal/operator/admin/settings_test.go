@@ -1,0 +1,32 @@
+package admin_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+)
+
+func TestChangeOfTheRetentionWaitsForTheGroups(t *testing.T) {
+	local := clustertest.Start(t, localcluster.Options{Groups: 1, NoAutoSplit: true})
+	client := clustertest.NewAdmin(t, local)
+	status, err := client.GetStatus(t.Context())
+	require.NoError(t, err)
+	for _, replica := range status.Groups[0].Replicas {
+		require.NoError(t, local.Pause(replica.Name))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	require.Error(t, client.SetRetentions(ctx, new(time.Hour), nil), "the group cannot have applied it")
+	for _, replica := range status.Groups[0].Replicas {
+		require.NoError(t, local.Resume(replica.Name))
+	}
+	require.NoError(t, client.SetRetentions(t.Context(), new(time.Hour), nil))
+	status, err = client.GetStatus(t.Context())
+	require.NoError(t, err)
+	require.False(t, status.Groups[0].LacksSettings)
+}

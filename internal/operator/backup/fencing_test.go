@@ -1,0 +1,122 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/client"
+	"github.com/hollowbrook/hollowbrook/internal/operator/backup/capture"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+)
+
+// withPause returns a copy of c whose command runs task before its presplit, and so before its first put.
+func (c *Cluster) withPause(task func()) *Cluster {
+	return &Cluster{Data: c.Data, Admin: c.Admin, Limiter: c.Limiter, Progress: func(line string) {
+		if strings.HasPrefix(line, "Splitting") {
+			task()
+		}
+	}}
+}
+
+// writeSeatBackup returns the directory of a backup of keyCount keys with the value "free".
+func writeSeatBackup(t *testing.T) string {
+	var records []byte
+	for index := range keyCount {
+		records = (&wire.Record{Key: []byte(formatKey(index)), Value: []byte("free")}).Append(records)
+	}
+	return writeBackup(t, section{pb.Section_SECTION_DATA, records}.append(nil), keyCount)
+}
+
+func TestSuspendedRestoreWritesNothingAfterItsResumption(t *testing.T) {
+	target := startCluster(t, clustertest.BuildExecutable(t), 2)
+	directory := writeSeatBackup(t)
+	var expected map[string]string
+	_, err := target.withPause(func() {
+		_, err := target.CreateBackup(t.Context(), t.TempDir())
+		require.ErrorIs(t, err, capture.ErrRestoring)
+		_, err = target.Restore(t.Context(), directory, true)
+		require.NoError(t, err)
+		for _, index := range []int{0, keyCount - 2} {
+			_, err = target.Data.Put(t.Context(), formatKey(index), []byte("sold"))
+			require.NoError(t, err)
+			_, err = target.Data.Delete(t.Context(), formatKey(index+1))
+			require.NoError(t, err)
+		}
+		expected = readAll(t, target)
+	}).Restore(t.Context(), directory, false)
+	require.ErrorIs(t, err, wire.ErrFenced)
+	require.Len(t, expected, keyCount-2)
+	require.Equal(t, expected, readAll(t, target))
+}
+
+func TestRestoreRefusesAClusterWithIdempotencyRecords(t *testing.T) {
+	target := startCluster(t, clustertest.BuildExecutable(t), 1)
+	_, err := target.Data.Increment(t.Context(), "stock", 1, client.WithIdempotencyKey("order"))
+	require.NoError(t, err)
+	_, err = target.Data.Delete(t.Context(), "stock")
+	require.NoError(t, err)
+	_, err = target.Restore(t.Context(), writeSeatBackup(t), false)
+	require.ErrorContains(t, err, "idempotency records of earlier writes")
+	require.Empty(t, readAll(t, target))
+}
+
+func TestLatePutOfAnInterruptedImportIsRefused(t *testing.T) {
+	executable := clustertest.BuildExecutable(t)
+	for _, keepsProgress := range []bool{true, false} {
+		target := startCluster(t, executable, 2)
+		path, expected := writeImportFile(t)
+		options := ImportOptions{ProgressFile: path + ".progress"}
+		ctx, interrupt := context.WithCancel(t.Context())
+		_, err := target.withPause(func() {
+			_, err := target.Import(t.Context(), path, options)
+			require.ErrorContains(t, err, "a running or suspended import uses")
+			interrupt()
+		}).Import(ctx, path, options)
+		require.ErrorIs(t, err, context.Canceled)
+		contents, err := os.ReadFile(options.ProgressFile)
+		require.NoError(t, err)
+		var first importProgress
+		require.NoError(t, json.Unmarshal(contents, &first))
+		if !keepsProgress {
+			require.NoError(t, os.Remove(options.ProgressFile))
+		}
+
+		_, err = target.Import(t.Context(), path, options)
+		require.NoError(t, err)
+		late := target.newRecordWriter(wire.FencingToken{Job: first.Job, Epoch: first.Epoch}, false)
+		require.NoError(t, late.put(t.Context(), wire.Record{Key: []byte(formatKey(0)), Value: []byte("0")}))
+		require.ErrorIs(t, late.flush(t.Context()), wire.ErrFenced)
+		require.Equal(t, expected, readAll(t, target))
+		entries, err := os.ReadDir(filepath.Dir(path))
+		require.NoError(t, err)
+		require.Len(t, entries, 1, "only the input remains")
+	}
+}
+
+func TestImportStopsAtAChangeOfItsFile(t *testing.T) {
+	executable := clustertest.BuildExecutable(t)
+	for name, change := range map[string]func([]byte) []byte{
+		"truncated": func(lines []byte) []byte { return lines[:bytes.LastIndexByte(lines[:len(lines)-1], '\n')+1] },
+		"extended":  func(lines []byte) []byte { return append(lines, `{"key": "other", "value": "other"}`...) },
+		"rewritten": func(lines []byte) []byte { return bytes.Replace(lines, []byte("key/039999"), []byte("other"), 1) },
+	} {
+		target := startCluster(t, executable, 2)
+		path, _ := writeImportFile(t)
+		_, err := target.withPause(func() {
+			lines, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(path, change(lines), 0o600))
+		}).Import(t.Context(), path, ImportOptions{ProgressFile: path + ".progress"})
+		require.ErrorIs(t, err, errInputChanged, name)
+		require.NotContains(t, readAll(t, target), "other", name)
+	}
+}

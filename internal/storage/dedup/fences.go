@@ -1,0 +1,65 @@
+package dedup
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+// maxImportFenceCount bounds the imports that [Fences] remembers. It is part of the log format.
+const maxImportFenceCount = 1024
+
+// Fences is the latest run of each job that has written to a group's keys. The zero value is empty.
+type Fences struct {
+	// tokens is ordered by job, so that of restores is first.
+	tokens []wire.FencingToken
+}
+
+// Admit records token, and returns false if a later run of its job has written.
+func (f *Fences) Admit(token wire.FencingToken) bool {
+	index, found := slices.BinarySearchFunc(f.tokens, token.Job, func(known wire.FencingToken, job uint64) int {
+		return cmp.Compare(known.Job, job)
+	})
+	if found {
+		f.tokens[index].Epoch = max(f.tokens[index].Epoch, token.Epoch)
+		return f.tokens[index].Epoch == token.Epoch
+	}
+	f.tokens = slices.Insert(f.tokens, index, token)
+	imports := f.tokens
+	if imports[0].Job == wire.RestoreJob {
+		imports = imports[1:]
+	}
+	if len(imports) > maxImportFenceCount { // The epoch of an import is its start time.
+		oldest := slices.MinFunc(imports, func(a, b wire.FencingToken) int { return cmp.Compare(a.Epoch, b.Epoch) })
+		f.tokens = slices.DeleteFunc(f.tokens, func(known wire.FencingToken) bool { return known == oldest })
+	}
+	return true
+}
+
+// Merge adds the runs of other.
+func (f *Fences) Merge(other *Fences) {
+	for _, token := range other.tokens {
+		f.Admit(token)
+	}
+}
+
+// IsEmpty reports whether no run has written.
+func (f *Fences) IsEmpty() bool { return len(f.tokens) == 0 }
+
+// Append appends the encoded runs to buffer. Equal values have equal encodings.
+func (f *Fences) Append(buffer []byte) []byte {
+	for _, token := range f.tokens {
+		buffer = token.Append(buffer)
+	}
+	return buffer
+}
+
+// Decode adds the runs that [Fences.Append] has encoded.
+func (f *Fences) Decode(encoded []byte) error {
+	reader := wire.NewReader(encoded)
+	for len(reader.Rest()) > 0 {
+		f.Admit(reader.FencingToken())
+	}
+	return reader.Err()
+}
