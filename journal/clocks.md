@@ -44,6 +44,8 @@ written was refused. The floor is now the time of the *last* entry, which a pass
 
 ## What remains
 
+[bug-restart-under-fast-clocks.md](bug-restart-under-fast-clocks.md) later narrowed the first two cases to reboots and to paused virtual machines.
+
 | Case | Effect |
 | --- | --- |
 | Everything restarts under clocks that are ahead; or a group does, while it reaches no catalog | It looks like an outage: keys expire early. Once the time is right again, none expires until log time is reached. A move between groups whose times differ by over a minute is refused |

@@ -10,6 +10,10 @@ import "time"
 type Platform interface {
 	// Monotonic returns the time since the process started. It advances while the process is paused.
 	Monotonic() time.Duration
+	// Uptime returns the time since the machine booted. Unlike Monotonic, it advances while the machine is suspended.
+	Uptime() time.Duration
+	// BootID is equal for processes whose results of Uptime are comparable. It is empty if that is unknown.
+	BootID() string
 	// WallTime returns the calendar time, which may be wrong and may move backwards.
 	WallTime() time.Time
 	// CPUTime returns the CPU time that the process has used, on all cores together.

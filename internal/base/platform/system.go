@@ -12,9 +12,15 @@ import (
 )
 
 // New returns the platform of the operating system.
-func New() Platform { return system{start: time.Now()} }
+func New() Platform {
+	start := time.Now()
+	return system{start: start, uptime: &uptimeClock{start: start, readBootClock: readBootClock}}
+}
 
-type system struct{ start time.Time }
+type system struct {
+	start  time.Time
+	uptime *uptimeClock
+}
 
 func (s system) Monotonic() time.Duration { return time.Since(s.start) }
 func (system) WallTime() time.Time        { return time.Now() }

@@ -1,6 +1,7 @@
-// Package clusterclock keeps the time that expires keys: a process's monotonic clock plus an offset.
+// Package clusterclock keeps the time that expires keys: a machine's uptime plus an offset.
 //
-// The wall clocks matter only when a timeline starts, which happens if no running process has one.
+// The wall clocks matter only when a timeline starts, which happens if no running process has one, and then
+// only on the machines that have rebooted.
 // Every other process takes its offset from a reading of that timeline, so a wall clock that jumps
 // changes nothing. Afterwards each process slews towards its source: a follower towards its leader, a
 // group's leader towards the catalog, and the catalog's leader towards its voters' median wall clock.
@@ -35,7 +36,7 @@ const (
 	maxSlewInterval = 2 * ExchangeInterval
 
 	// A reading is never ahead of its sender, but it may be late. So a clock that is more than maxLag
-	// behind a reading was set from a late one, or its machine was suspended.
+	// behind a reading was set from a late one, or its virtual machine was paused.
 	maxLag = 20 * time.Millisecond
 	// settlingPeriod is how long after it was set a clock accepts that correction from any process.
 	settlingPeriod = 3 * time.Second
@@ -98,31 +99,38 @@ const (
 type Clock struct {
 	platform platform.Platform
 	role     Role
-	// offset is the cluster time minus Platform.Monotonic, or 0 while the clock is not set. It changes
+	// offset is the cluster time minus Platform.Uptime, or 0 while the clock is not set. It changes
 	// only under mutex.
 	offset atomic.Int64
+	// anchorOffset is the offset that an earlier process of this boot has stored, or 0.
+	anchorOffset atomic.Int64
+	bootID       string
 
 	mutex    sync.Mutex
 	rank     uint64
 	origin   int64
 	setTime  time.Duration
 	slewTime time.Duration
+	// estimates holds those of the storage nodes by name, until the clock is set.
+	estimates map[string]estimate
 }
 
 // New returns a clock that is not set.
-func New(host platform.Platform, role Role) *Clock { return &Clock{platform: host, role: role} }
+func New(host platform.Platform, role Role) *Clock {
+	return &Clock{platform: host, role: role, bootID: host.BootID(), estimates: map[string]estimate{}}
+}
 
 // IsSet reports whether the clock is on a timeline.
 func (c *Clock) IsSet() bool { return c.offset.Load() != 0 }
 
-// Now returns the cluster time in Unix milliseconds, or the wall time while the clock is not set. It
-// takes no lock.
+// Now returns the cluster time in Unix milliseconds, or [Clock.EstimateWallTime] while the clock is not
+// set. It takes no lock.
 func (c *Clock) Now() int64 {
 	offset := time.Duration(c.offset.Load())
 	if offset == 0 {
-		return c.platform.WallTime().UnixMilli()
+		return c.EstimateWallTime()
 	}
-	return (c.platform.Monotonic() + offset).Milliseconds()
+	return (c.platform.Uptime() + offset).Milliseconds()
 }
 
 // GetSkew returns the cluster time minus this machine's wall time.
@@ -180,7 +188,7 @@ func (c *Clock) getLowestRank() uint64 {
 func (c *Clock) Observe(reading Reading) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.observeLocked(reading, c.platform.Monotonic()-c.setTime < settlingPeriod)
+	c.observeLocked(reading, c.platform.Uptime()-c.setTime < settlingPeriod)
 }
 
 // Follow takes the reading of this process's source.
@@ -214,19 +222,20 @@ func (c *Clock) observeLocked(reading Reading, correctsLag bool) {
 }
 
 func (c *Clock) getOffset(now int64) time.Duration {
-	return time.Duration(now)*time.Millisecond - c.platform.Monotonic()
+	return time.Duration(now)*time.Millisecond - c.platform.Uptime()
 }
 
 func (c *Clock) setLocked(reading Reading) {
 	c.rank = reading.Rank
 	c.origin = reading.Origin
-	c.setTime = c.platform.Monotonic()
+	c.estimates = nil
+	c.setTime = c.platform.Uptime()
 	c.slewTime = c.setTime
 	c.offset.Store(int64(c.getOffset(reading.Time)))
 }
 
 func (c *Clock) slewLocked(targetTime int64, divisor time.Duration) {
-	now := c.platform.Monotonic()
+	now := c.platform.Uptime()
 	limit := min(now-c.slewTime, maxSlewInterval) / divisor
 	difference := c.getOffset(targetTime) - time.Duration(c.offset.Load())
 	c.offset.Add(int64(min(max(difference, -limit), limit)))

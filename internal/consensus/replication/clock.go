@@ -30,7 +30,7 @@ func (c groupClock) observePeer(peer *peer) {
 // never moves the result forward.
 func (c groupClock) getMedianWallTime() int64 {
 	now := c.now()
-	times := []int64{c.config.Platform.WallTime().UnixMilli()}
+	times := []int64{c.config.Clock.EstimateWallTime()}
 	for _, peer := range c.peers.all {
 		if c.peers.isReachable(peer.id) && membership.IsVoter(c.membership, peer.id) {
 			times = append(times, (now + peer.wallOffset).Milliseconds())
@@ -51,8 +51,7 @@ func (c groupClock) awaitsSource() bool {
 // startLeading runs before a leader's first proposal.
 func (c groupClock) startLeading() {
 	if clock := c.config.Clock; !clock.IsSet() {
-		// Wall clocks that are behind the log are certainly wrong, and would stop expiry until they reach it.
-		clock.Start(max(c.getMedianWallTime(), c.findLastEntryTime()))
+		clock.Start(clock.SelectStartTime(c.getMedianWallTime(), c.findLastEntryTime()))
 		c.logger.Info("took the cluster time from the voters' wall clocks", "skew", clock.GetSkew())
 	}
 }

@@ -84,7 +84,7 @@ func (n *network) sendFrame(conn transport.Conn, to uint64, body frame) bool {
 	}
 	if f.hasSenderState() {
 		f.sender.clock = n.config.Clock.Read()
-		f.sender.wallTime = n.config.Platform.WallTime().UnixMilli()
+		f.sender.wallTime = n.config.Clock.EstimateWallTime()
 		f.sender.sendTime = n.now()
 		f.sender.heardIDs = n.peers.listHeardIDs()
 	}

@@ -35,7 +35,9 @@ func newClock(config serverconfig.Config) *clusterclock.Clock {
 func (c *Controller) exchangeClock(request *pb.ClockReading, reply func(*pb.ClockReading, error)) {
 	isMember := c.process.GetOpenedReplica() != nil
 	if isMember {
-		c.clock.Observe(serverconfig.DecodeClockReading(request))
+		reading := serverconfig.DecodeClockReading(request)
+		c.clock.Observe(reading)
+		c.clock.RecordEstimate(request.NodeName, request.EstimateMs, reading)
 	}
 	if !isMember || !c.clock.IsSet() {
 		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "%s does not know the cluster time", c.config.Name))

@@ -76,7 +76,7 @@ func Start(config serverconfig.Config) (*Controller, error) {
 		return nil, err
 	}
 	c.process, err = lifecycle.Open(config, lifecycle.Role[replication.Replica]{
-		Kind: identity.KindCatalog, StateDirectory: stateDirectory,
+		Kind: identity.KindCatalog, StateDirectory: stateDirectory, Clock: c.clock,
 		OpenReplica: c.openReplica, StartReplica: c.startReplica, StopReplica: c.stopReplica,
 		GetLog: func(replica *replication.Replica) *replication.Replica { return replica },
 	})

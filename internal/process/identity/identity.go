@@ -20,6 +20,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/durable"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/recovery"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -63,6 +64,8 @@ type Identity struct {
 	Holders     map[uint64]recovery.Holder `json:"holders,omitempty"`
 	// RetiredReplicaID is the last replica that the directory has erased.
 	RetiredReplicaID uint64 `json:"retired_replica_id,omitempty"`
+	// ClockAnchor gives the cluster time to a process that restarts without a reboot.
+	ClockAnchor clusterclock.Anchor `json:"clock_anchor,omitzero"`
 }
 
 type envelope struct {

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/process/identity"
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
@@ -41,7 +42,8 @@ const (
 // Role is what distinguishes a storage node from a catalog node. Its functions run on [Process.Executor],
 // or before [Process.Start] returns.
 type Role[Replica any] struct {
-	Kind identity.Kind
+	Kind  identity.Kind
+	Clock *clusterclock.Clock
 	// StateDirectory is the subdirectory of the replica's state machine.
 	StateDirectory string
 	// OpenReplica opens the files of the replica that stored names. Nothing runs until StartReplica.
@@ -93,6 +95,7 @@ func Open[Replica any](config serverconfig.Config, role Role[Replica]) (*Process
 			config.Directory, stored.ClusterVersion, config.MaxClusterVersion)
 		return nil, errors.Join(err, directory.Close())
 	}
+	role.Clock.RestoreAnchor(stored.ClockAnchor)
 	config.Network.SetName(config.Name)
 	config.Network.SetClusterID(stored.ClusterID)
 	config.Network.SetClusterVersion(stored.ClusterVersion)

@@ -47,6 +47,7 @@ func (p *Process[Replica]) register() {
 			err = p.applyAssignment(assignment)
 		}
 		p.logRegistration(err)
+		p.saveClockAnchor()
 		interval := WaitingInterval
 		if request.GetRecovered() {
 			interval = timing.HeartbeatInterval
@@ -54,6 +55,15 @@ func (p *Process[Replica]) register() {
 		p.Executor.After(interval, p.register)
 	}
 	rpc.CallGroupHedged(p.Catalog, api.RegisterNode, request, registrationTimeout, handleReply)
+}
+
+// saveClockAnchor writes only if the anchor has changed. The next call repeats a failed write.
+func (p *Process[Replica]) saveClockAnchor() {
+	stored := p.Directory.Identity()
+	stored.ClockAnchor = p.role.Clock.UpdateAnchor(stored.ClockAnchor)
+	if err := p.Directory.Save(stored); err != nil {
+		p.config.Logger.Debug("cannot store the cluster time", "error", err)
+	}
 }
 
 // logRegistration logs the start and the end of a run of failures.

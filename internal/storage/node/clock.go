@@ -19,6 +19,8 @@ func (n *Node) exchangeClock() {
 		return
 	}
 	request := serverconfig.EncodeClockReading(n.clock.Read())
+	request.NodeName = n.config.Name
+	request.EstimateMs = n.clock.Now()
 	handleReply := func(reading *pb.ClockReading, err error) {
 		delay := lifecycle.WaitingInterval
 		if err == nil {

@@ -32,7 +32,7 @@ func Start(config Config) (*Node, error) {
 	}
 	n := &Node{config: config, clock: clusterclock.New(config.Platform, clusterclock.Storage)}
 	n.process, err = lifecycle.Open(config.Config, lifecycle.Role[replica]{
-		Kind: identity.KindStorage, StateDirectory: storeDirectory,
+		Kind: identity.KindStorage, StateDirectory: storeDirectory, Clock: n.clock,
 		OpenReplica:      func(stored identity.Identity) (*replica, error) { return openReplica(n, stored) },
 		StartReplica:     (*replica).start,
 		StopReplica:      (*replica).stop,

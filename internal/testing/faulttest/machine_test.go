@@ -34,11 +34,13 @@ type machine struct {
 	cluster *cluster
 	name    string
 	// nodeName, if set, is the name under which a storage node registers.
-	nodeName       string
-	group          keyspace.GroupID
-	disk           *vfs.MemFS
-	readFaults     readFaults
-	clockOffset    time.Duration
+	nodeName    string
+	group       keyspace.GroupID
+	disk        *vfs.MemFS
+	readFaults  readFaults
+	clockOffset time.Duration
+	// bootID, if set, makes a restart of the process differ from a reboot.
+	bootID         string
 	process        *simworld.Process
 	server         service // nil while the machine is down.
 	isPaused       bool
@@ -56,6 +58,7 @@ func (m *machine) start() {
 	m.process = c.world.NewProcess(m.name, transport.RoleNode)
 	m.isPaused = false
 	m.process.ClockOffset = m.clockOffset
+	m.process.MachineBootID = m.bootID
 	config := serverconfig.Config{
 		Platform: m.process, Network: m.process, Directory: "/data",
 		FS:   lowSpaceFS{m.readFaults.wrap(m.disk), &m.isShortOfSpace},

@@ -14,6 +14,10 @@ type Process struct {
 	*transport.Identity
 	// ClockOffset is added to the wall time.
 	ClockOffset time.Duration
+	// MachineBootID is the result of BootID. If it is empty, each restart counts as a reboot.
+	MachineBootID string
+	// SuspendedTime is added to the uptime.
+	SuspendedTime time.Duration
 	// TaskDelay, if set, returns an extra delay before each task of the named executor. It models a
 	// slow disk or a slow core.
 	TaskDelay func(executorName string) time.Duration
@@ -99,6 +103,12 @@ func (p *Process) schedule(delay time.Duration, executorName string, action func
 
 // Monotonic implements [platform.Platform].
 func (p *Process) Monotonic() time.Duration { return p.world.Now() - p.start }
+
+// Uptime implements [platform.Platform].
+func (p *Process) Uptime() time.Duration { return p.world.Now() + p.SuspendedTime }
+
+// BootID implements [platform.Platform].
+func (p *Process) BootID() string { return p.MachineBootID }
 
 // WallTime implements [platform.Platform].
 func (p *Process) WallTime() time.Time { return Epoch.Add(p.world.Now() + p.ClockOffset) }

@@ -23,10 +23,13 @@ const (
 
 // The encoded form of clusterclock.Reading. Storage nodes and catalog nodes exchange theirs.
 type ClockReading struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rank          uint64                 `protobuf:"varint,1,opt,name=rank,proto3" json:"rank,omitempty"`
-	OriginMs      uint64                 `protobuf:"varint,2,opt,name=origin_ms,json=originMs,proto3" json:"origin_ms,omitempty"`
-	TimeMs        uint64                 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Rank     uint64                 `protobuf:"varint,1,opt,name=rank,proto3" json:"rank,omitempty"`
+	OriginMs uint64                 `protobuf:"varint,2,opt,name=origin_ms,json=originMs,proto3" json:"origin_ms,omitempty"`
+	TimeMs   uint64                 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// In a request, the sender and its best estimate of the cluster time, also if its clock is not set.
+	NodeName      string `protobuf:"bytes,4,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	EstimateMs    int64  `protobuf:"varint,5,opt,name=estimate_ms,json=estimateMs,proto3" json:"estimate_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -78,6 +81,20 @@ func (x *ClockReading) GetOriginMs() uint64 {
 func (x *ClockReading) GetTimeMs() uint64 {
 	if x != nil {
 		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *ClockReading) GetNodeName() string {
+	if x != nil {
+		return x.NodeName
+	}
+	return ""
+}
+
+func (x *ClockReading) GetEstimateMs() int64 {
+	if x != nil {
+		return x.EstimateMs
 	}
 	return 0
 }
@@ -185,11 +202,14 @@ var File_clock_proto protoreflect.FileDescriptor
 
 const file_clock_proto_rawDesc = "" +
 	"\n" +
-	"\vclock.proto\x12\vhollowbrook\"X\n" +
+	"\vclock.proto\x12\vhollowbrook\"\x96\x01\n" +
 	"\fClockReading\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x04R\x04rank\x12\x1b\n" +
 	"\torigin_ms\x18\x02 \x01(\x04R\boriginMs\x12\x17\n" +
-	"\atime_ms\x18\x03 \x01(\x04R\x06timeMs\"-\n" +
+	"\atime_ms\x18\x03 \x01(\x04R\x06timeMs\x12\x1b\n" +
+	"\tnode_name\x18\x04 \x01(\tR\bnodeName\x12\x1f\n" +
+	"\vestimate_ms\x18\x05 \x01(\x03R\n" +
+	"estimateMs\"-\n" +
 	"\x12AcceptClockRequest\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\"_\n" +
 	"\x13AcceptClockResponse\x12&\n" +

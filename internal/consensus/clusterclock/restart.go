@@ -1,0 +1,83 @@
+package clusterclock
+
+import (
+	"slices"
+	"time"
+)
+
+// This file selects the first time of a timeline, from better evidence than the leader's wall clocks.
+
+// maxAnchorError is how far a clock may slew from its stored anchor.
+const maxAnchorError = 50 * time.Millisecond
+
+// Anchor ties the cluster time to a machine's uptime, which continues while no process runs.
+type Anchor struct {
+	BootID string `json:"boot_id"`
+	// Offset is the cluster time minus the uptime.
+	Offset time.Duration `json:"offset_ns,string"`
+}
+
+// RestoreAnchor makes stored replace the wall clock until the clock is set, unless the machine has rebooted since.
+func (c *Clock) RestoreAnchor(stored Anchor) {
+	if c.bootID != "" && stored.BootID == c.bootID {
+		c.anchorOffset.Store(int64(stored.Offset))
+	}
+}
+
+// UpdateAnchor returns the anchor to store, which is stored itself while that is accurate.
+func (c *Clock) UpdateAnchor(stored Anchor) Anchor {
+	offset := time.Duration(c.offset.Load())
+	isAccurate := stored.BootID == c.bootID && (stored.Offset-offset).Abs() <= maxAnchorError
+	if offset == 0 || c.bootID == "" || isAccurate {
+		return stored
+	}
+	return Anchor{BootID: c.bootID, Offset: offset}
+}
+
+// EstimateWallTime returns what the process contributes to its group's median, in Unix milliseconds. That is the
+// wall time, unless the clock is not set and has an anchor.
+func (c *Clock) EstimateWallTime() int64 {
+	if offset := time.Duration(c.anchorOffset.Load()); offset != 0 && !c.IsSet() {
+		return (c.platform.Uptime() + offset).Milliseconds()
+	}
+	return c.platform.WallTime().UnixMilli()
+}
+
+// estimate is a storage node's opinion of the cluster time.
+type estimate struct {
+	offset time.Duration
+	// isOfGroup is true if the node is on a timeline, which began at the median of several clocks.
+	isOfGroup bool
+}
+
+// RecordEstimate records the result of [Clock.Now] on the storage node called name, whose clock had reading.
+func (c *Clock) RecordEstimate(name string, now int64, reading Reading) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.rank == rankUnset && name != "" {
+		c.estimates[name] = estimate{offset: c.getOffset(min(now, MaxTime)), isOfGroup: reading.Rank != rankUnset}
+	}
+}
+
+// SelectStartTime returns the first time of a timeline: medianTime, or the time of most storage nodes if that is
+// earlier, because a late expiry loses nothing. No time before lastEntryTime can be right. That is 0 for a new
+// cluster, which has nothing to expire.
+func (c *Clock) SelectStartTime(medianTime, lastEntryTime int64) int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	uptime := c.platform.Uptime()
+	var times []int64
+	for _, estimate := range c.estimates {
+		if now := (uptime + estimate.offset).Milliseconds(); now >= lastEntryTime {
+			times = append(times, now)
+			if estimate.isOfGroup {
+				times = append(times, now)
+			}
+		}
+	}
+	if len(times) >= 2 && lastEntryTime != 0 { // One wrong clock decides nothing.
+		slices.Sort(times)
+		medianTime = min(medianTime, times[len(times)/2])
+	}
+	return max(medianTime, lastEntryTime)
+}

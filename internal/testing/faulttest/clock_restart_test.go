@@ -1,0 +1,119 @@
+//go:build !race
+
+package faulttest
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
+)
+
+// enableBootIDs makes later restarts those of a process on a machine that keeps running.
+func (c *cluster) enableBootIDs() {
+	forEach(c.machines, func(m *machine) { m.bootID = m.name })
+	c.restartUnderClockOffset(c.machines, 0)
+	c.runFor(2 * time.Second)
+}
+
+// incrementOnce returns the result of an increment that always has the same idempotency key.
+func (k *client) incrementOnce() string {
+	increment := newIncrement("a/counter")
+	increment.IdempotencyKey = []byte("order")
+	return string(k.execute(increment).Value)
+}
+
+func TestRestartWithoutARebootIgnoresFastWallClocks(t *testing.T) {
+	t.Parallel()
+	for name, restart := range map[string]func(c *cluster){
+		"everything": func(c *cluster) { c.restartUnderClockOffset(c.machines, day) },
+		"everything, and one machine of each group reboots": func(c *cluster) {
+			for _, group := range c.groups {
+				group[0].bootID = "next"
+			}
+			c.restartUnderClockOffset(c.machines, day)
+		},
+		"everything, and the catalog reboots": func(c *cluster) {
+			forEach(c.groups[keyspace.CatalogGroup], func(m *machine) { m.bootID = "next" })
+			c.restartUnderClockOffset(c.machines, day)
+		},
+		"a group that reaches no catalog": func(c *cluster) { c.restartOnOwnClocks(sourceGroup, day) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, client := startWithHolds(t)
+			c.enableBootIDs()
+			require.Equal(t, "1", client.incrementOnce())
+			restart(c)
+			client.requireTimelyExpiry()
+			require.Equal(t, "1", client.incrementOnce())
+		})
+	}
+}
+
+func TestTimeContinuesWhileNoProcessRuns(t *testing.T) {
+	c, client := startWithHolds(t)
+	c.enableBootIDs()
+	client.putWithTTL("a/short", 20*time.Second)
+	forEach(c.machines, (*machine).kill)
+	c.runFor(21 * time.Second)
+	c.restartUnderClockOffset(c.machines, -day)
+	require.False(t, client.isFound("a/short"))
+	client.requireTimelyExpiry()
+}
+
+func TestCatalogThatRebootsUnderFastClocksTakesTheTimeOfTheStorageNodes(t *testing.T) {
+	t.Parallel()
+	for name, catalogDelay := range map[string]time.Duration{"with the groups": 0, "after the groups": 5 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			c, client := startWithHolds(t)
+			forEach(c.machines, (*machine).kill)
+			forEach(c.machines[len(c.endpoints):], (*machine).start)
+			c.runFor(catalogDelay)
+			c.restartUnderClockOffset(c.groups[keyspace.CatalogGroup], day)
+			c.runFor(time.Second)
+			client.requireTimelyExpiry()
+			c.verify()
+		})
+	}
+}
+
+func TestKeysExpireDuringASuspensionOfEverything(t *testing.T) {
+	c, client := startWithHolds(t)
+	c.setClockOffsets(c.machines, day)
+	forEach(c.machines, func(m *machine) { m.process.SuspendedTime = day })
+	for _, key := range heldKeys {
+		require.False(t, client.execute(newGet(key)).Found, key)
+		client.putWithTTL(key, time.Hour)
+	}
+	client.requireTimelyExpiry()
+	c.verify()
+}
+
+// The processes have the same inputs as in TestOutageOfADayExpiresKeys, which requires the opposite.
+func TestRebootOfEverythingUnderFastClocksExpiresNothingEarly(t *testing.T) {
+	c, client := startWithHolds(t)
+	require.Equal(t, "1", client.incrementOnce())
+	c.restartUnderClockOffset(c.machines, day)
+	var violation error
+	if !client.isFound(heldKeys[0]) && client.incrementOnce() == "2" {
+		violation = errors.New("a key and an idempotency record expired early")
+	}
+	knownbug.ExpectFailure(t, "reboot-under-fast-clocks", "expired early", violation)
+}
+
+// A hypervisor's pause stops the uptime too. The processes have the same inputs as in the case "all jump" of
+// TestWrongClocksExpireNothingEarlyAndDoNotStopExpiry, which requires the opposite.
+func TestKeysExpireDuringAPauseOfAllVirtualMachines(t *testing.T) {
+	c, client := startWithHolds(t)
+	c.setClockOffsets(c.machines, day)
+	c.runFor(time.Second)
+	var violation error
+	if client.isFound(heldKeys[0]) {
+		violation = errors.New("a key outlived its TTL")
+	}
+	knownbug.ExpectFailure(t, "paused-machines-expire-late", "outlived its TTL", violation)
+}
