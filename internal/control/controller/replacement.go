@@ -3,6 +3,7 @@ package controller
 import (
 	"slices"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -20,7 +21,8 @@ func (m *maintainer) replaceReplicas() {
 	replacementErrors := map[string]string{}
 	placementViolations := map[uint32]string{}
 	for _, record := range records {
-		misplaced, violation := placement.FindMisplaced(m.listMemberNodes(record))
+		isCatalog := keyspace.GroupID(record.Id) == keyspace.CatalogGroup
+		misplaced, violation := placement.FindMisplaced(m.listMemberNodes(record), spares[isCatalog])
 		if violation != nil {
 			placementViolations[record.Id] = violation.Error()
 		}
@@ -30,7 +32,7 @@ func (m *maintainer) replaceReplicas() {
 			if purpose == "" {
 				continue
 			}
-			command, err := placement.PlanReplacement(m.view, node.Name, spares[node.Catalog])
+			command, err := placement.PlanReplacement(m.view, node.Name, spares[isCatalog])
 			if err != nil {
 				replacementErrors[node.Name] = err.Error()
 				if m.replacementErrors[node.Name] != err.Error() {
@@ -46,10 +48,16 @@ func (m *maintainer) replaceReplicas() {
 	m.placementViolations = placementViolations
 }
 
+// countCopyingGroups omits the learners that copy nothing: those without a leader, and those that have caught up
+// and wait for another replacement.
 func (m *maintainer) countCopyingGroups(records []*pb.GroupRecord) (count int) {
 	for _, record := range records {
-		isCopying := func(member *pb.Member) bool { return m.getReplicaState(record, member) == documents.ReplicaLearner }
-		if slices.ContainsFunc(record.Members, isCopying) {
+		isCopying := func(member *pb.Member) bool {
+			report := m.findReplicaReport(record, member)
+			hasCaughtUp := report != nil && !report.Suspect && report.LagEntries <= maxHealthyLag
+			return m.getReplicaState(record, member) == documents.ReplicaLearner && !hasCaughtUp
+		}
+		if m.findLeader(record) != nil && slices.ContainsFunc(record.Members, isCopying) {
 			count++
 		}
 	}

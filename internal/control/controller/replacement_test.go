@@ -1,12 +1,14 @@
 package controller
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -37,4 +39,36 @@ func TestEmptyCatalogVoterWithOutdatedEndpointsRejoins(t *testing.T) {
 	c.configure = func(config *serverconfig.Config) { config.Endpoints = []string{"catalog-c"} }
 	c.start("catalog-b")
 	require.Positive(t, c.split(0, "m"))
+}
+
+func TestPlacementIsRepairedByReplacingEitherReplicaOfAHost(t *testing.T) {
+	for spare, expected := range map[string][]string{
+		"spare-a": {"spare-a", "n1b", "n1c"}, "spare-c": {"n1a", "n1b", "spare-c"},
+	} {
+		c := newCluster(t, 1, &pb.ClusterSettings{ReplacementDelayMs: time.Hour.Milliseconds()})
+		c.startOnHost("host-"+spare, spare)
+		c.kill("n1a")
+		c.startOnHost("host-c", "n1a")
+		c.RunFor(5 * time.Second)
+		status := c.waitUntilHealthy()
+		require.ElementsMatch(t, expected, listMemberNames(status, 1))
+		require.Empty(t, status.ListWarnings(time.Now()))
+	}
+}
+
+func TestLearnersOfGroupsWithoutALeaderDelayNoOtherReplacement(t *testing.T) {
+	const lastGroup = maxConcurrentReplacements + 1
+	c := newCluster(t, lastGroup, &pb.ClusterSettings{ReplacementDelayMs: 5000})
+	for group := 1; group < lastGroup; group++ {
+		name := fmt.Sprint("n", group)
+		c.start("spare-" + name + "a")
+		c.RunFor(200 * time.Millisecond)
+		c.kill(name+"a", name+"b")
+		mustCall(c, api.ReplaceNode, &pb.ReplaceNodeRequest{Name: name + "a", Spare: "spare-" + name + "a"})
+	}
+	name := fmt.Sprint("n", lastGroup)
+	c.start("spare-a")
+	c.kill(name + "a")
+	c.RunFor(12 * time.Second)
+	require.ElementsMatch(t, []string{"spare-a", name + "b", name + "c"}, listMemberNames(c.getStatus(), lastGroup))
 }
