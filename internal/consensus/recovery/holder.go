@@ -28,3 +28,7 @@ func (c Claim) Replaces(recorded Holder) bool {
 func (s *State) IsOutdatedBy(claim Claim, term uint64) bool {
 	return s.isSuspect && claim.LastTerm > term
 }
+
+// CoversUnstoredAdmission reports whether a voter that has stored its admission of a process in storedTerm makes up
+// for one in unstoredTerm that could not. In a lower term it might defer to that voter on an earlier holder's claim.
+func CoversUnstoredAdmission(storedTerm, unstoredTerm uint64) bool { return storedTerm >= unstoredTerm }

@@ -12,6 +12,8 @@ type modelDirectory struct {
 	isGranted [2]bool
 	hasJoined bool
 	lastTerm  uint64
+	// grantTerm is the second voter's term at its last grant. Only the search with an unwritable voter sets it.
+	grantTerm uint64
 }
 
 // modelVoter is one of the two other voters.
@@ -25,6 +27,8 @@ type holderModel struct {
 	directories [3]modelDirectory
 	voters      [2]modelVoter
 	hasLostDisk bool
+	// isUnwritable is true if the first voter stores no holder, so that each restart restores its first one.
+	isUnwritable bool
 }
 
 const maxModelTerm = 3
@@ -56,8 +60,13 @@ func (m holderModel) listSuccessors(replaces func(Claim, Holder) bool) (successo
 		for voterIndex, voter := range m.voters {
 			isReplacement := replaces(claim, voter.recorded)
 			isOutdated := (&State{isSuspect: voter.isSuspect}).IsOutdatedBy(claim, voter.term)
+			isUnstored := m.isUnwritable && voterIndex == 0 && isReplacement && claim.Holder != firstModelVoter.recorded
+			isCovered := directory.isGranted[1] && CoversUnstoredAdmission(directory.grantTerm, voter.term)
 			addStep(isRunning && (isReplacement || isOutdated), func(next *holderModel) {
-				next.directories[index].isGranted[voterIndex] = true
+				next.directories[index].isGranted[voterIndex] = directory.isGranted[voterIndex] || !isUnstored || isCovered
+				if m.isUnwritable && voterIndex == 1 {
+					next.directories[index].grantTerm = voter.term
+				}
 				if isReplacement {
 					next.voters[voterIndex].recorded = claim.Holder
 				}
@@ -69,7 +78,12 @@ func (m holderModel) listSuccessors(replaces func(Claim, Holder) bool) (successo
 		}
 	}
 	for index := range m.voters {
-		addStep(true, func(next *holderModel) { next.voters[index].isSuspect = true })
+		addStep(true, func(next *holderModel) {
+			next.voters[index].isSuspect = true
+			if index == 0 && m.isUnwritable {
+				next.voters[index].recorded = firstModelVoter.recorded
+			}
+		})
 		// A directory that has not caught up is the one lost disk that a group of three tolerates.
 		for _, disk := range []modelVoter{{}, firstModelVoter} {
 			addStep(!m.hasLostDisk && m.hasCurrentHolder(), func(next *holderModel) {
@@ -91,12 +105,16 @@ func (m holderModel) hasCurrentHolder() bool {
 	return false
 }
 
-// searchHolders visits every order of starts, moves, queries and restarts, with one empty or rolled-back voter.
+// searchHolders visits every order of starts, moves, queries and restarts, with one empty, rolled-back or
+// unwritable voter.
 func searchHolders(replaces func(Claim, Holder) bool) (stateCount int, hasTwoHolders bool) {
 	first := holderModel{voters: [2]modelVoter{firstModelVoter, firstModelVoter}}
 	first.directories[0].lastTerm = 1
-	visited := map[holderModel]bool{first: true}
-	for queue := []holderModel{first}; len(queue) > 0; queue = queue[1:] {
+	unwritable := first
+	unwritable.isUnwritable = true
+	unwritable.hasLostDisk = true
+	visited := map[holderModel]bool{first: true, unwritable: true}
+	for queue := []holderModel{first, unwritable}; len(queue) > 0; queue = queue[1:] {
 		joinedCount := 0
 		for _, directory := range queue[0].directories {
 			if directory.hasJoined {

@@ -121,11 +121,7 @@ func (r *Replica) handleFrame(conn transport.Conn, f *frame) {
 	case frameMessage:
 		r.handleMessage(peer, f.message)
 	case frameQuery:
-		admission := pb.PeerReport_ADMITTED
-		if !r.holders.isDurable(peer.id) {
-			admission = pb.PeerReport_PENDING
-		}
-		r.recoverer.sendReply(conn, peer.id, f.report.Nonce, admission)
+		r.recoverer.sendReply(conn, peer.id, f.report.Nonce, r.holders.getAdmission(peer))
 		r.recoverer.handleQuery(peer, f.report)
 	case frameReply:
 		r.recoverer.handleReply(peer, f.report)

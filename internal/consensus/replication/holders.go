@@ -2,10 +2,15 @@ package replication
 
 import (
 	"maps"
+	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/recovery"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
+
+// holderSaveTimeout is how long a peer that has moved waits for this replica's disk.
+const holderSaveTimeout = time.Second
 
 // HolderStore keeps, across restarts, which process runs each other replica ID of the group.
 type HolderStore struct {
@@ -61,9 +66,31 @@ func (h *holderRegistry) recordHolder(peer *peer, holder recovery.Holder) {
 	h.saveChanges()
 }
 
-// isDurable reports whether no restart of this replica could restore an earlier holder of id.
-func (h *holderRegistry) isDurable(id uint64) bool {
-	return h.saved[id].DirectoryID == 0 || h.saved[id] == h.recorded[id]
+// getAdmission admits the recorded holder of peer once no restart of this replica could restore an earlier one.
+func (h *holderRegistry) getAdmission(peer *peer) pb.PeerReport_Admission {
+	switch saved := h.saved[peer.id]; {
+	case saved.DirectoryID == 0 || saved == h.recorded[peer.id]:
+		return pb.PeerReport_ADMITTED
+	case h.now()-peer.holderChangeTime < holderSaveTimeout:
+		return pb.PeerReport_PENDING
+	}
+	return pb.PeerReport_UNSTORED
+}
+
+// isAdmittedBy reports whether reply counts. If its sender cannot store this process's address, the voters that
+// have stored it must be a quorum.
+func (s *peerSet) isAdmittedBy(reply *pb.PeerReport) bool {
+	if reply.Admission != pb.PeerReport_UNSTORED {
+		return reply.Admission == pb.PeerReport_ADMITTED
+	}
+	return membership.IsQuorum(s.newestMembership, func(id uint64) bool {
+		peer := s.find(id)
+		if peer == nil || peer.lastReply == nil {
+			return id == s.id
+		}
+		isStored := peer.lastReply.Admission == pb.PeerReport_ADMITTED
+		return isStored && recovery.CoversUnstoredAdmission(peer.lastReply.Term, reply.Term)
+	})
 }
 
 // saveChanges also runs at each tick, which repeats a failed write.

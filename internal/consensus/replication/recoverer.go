@@ -112,7 +112,7 @@ func (r *recoverer) handleReply(peer *peer, report *pb.PeerReport) {
 		return
 	}
 	peer.hasRefused = report.Admission == pb.PeerReport_REFUSED
-	if report.Admission != pb.PeerReport_ADMITTED {
+	if !r.peers.isAdmittedBy(report) {
 		return
 	}
 	peer.lastReply = report

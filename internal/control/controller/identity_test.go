@@ -55,6 +55,36 @@ func TestEmptyNodeAtAFormerAddressIsNoSecondReplica(t *testing.T) {
 	}
 }
 
+func TestReplicaMovesBesideAVoterThatCannotStoreItsAddress(t *testing.T) {
+	for _, names := range [][]string{{"n1a", "n1b", "n1c"}, catalogNames} {
+		c := newCluster(t, 1, nil)
+		isFull := false
+		c.configure = func(config *serverconfig.Config) {
+			config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if isFull && operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, "identity") {
+					return syscall.ENOSPC
+				}
+				return nil
+			}))
+		}
+		c.restart(names[0])
+		c.waitUntilHealthy()
+		isFull = true
+		former := names[1]
+		stopped := c.processes[former]
+		c.wipe(former)
+		moved := c.startMoved(former, stopped)
+		c.RunFor(3 * time.Second)
+		require.False(t, c.describe(moved).Suspect, moved)
+
+		c.restart(names[0]) // It forgets the move, so only the third voter refuses an empty node.
+		c.SetBlocked(moved, names[0], true)
+		c.start(former)
+		c.RunFor(8 * time.Second)
+		require.Zero(t, c.describe(former).Term, "the empty node has joined the group")
+	}
+}
+
 func TestDirectoryIsRefusedAtANewAddressAfterItsReplicaWasRebuilt(t *testing.T) {
 	c := newCluster(t, 1, nil)
 	stopped := c.processes["n1b"]

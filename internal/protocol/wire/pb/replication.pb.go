@@ -29,6 +29,8 @@ const (
 	PeerReport_PENDING PeerReport_Admission = 1
 	// Another data directory runs its replica ID.
 	PeerReport_REFUSED PeerReport_Admission = 2
+	// The sender admits the querying process, but cannot store that, so it would forget it in a restart.
+	PeerReport_UNSTORED PeerReport_Admission = 3
 )
 
 // Enum value maps for PeerReport_Admission.
@@ -37,11 +39,13 @@ var (
 		0: "ADMITTED",
 		1: "PENDING",
 		2: "REFUSED",
+		3: "UNSTORED",
 	}
 	PeerReport_Admission_value = map[string]int32{
 		"ADMITTED": 0,
 		"PENDING":  1,
 		"REFUSED":  2,
+		"UNSTORED": 3,
 	}
 )
 
@@ -439,7 +443,7 @@ const file_replication_proto_rawDesc = "" +
 	"removedIds\x12\x16\n" +
 	"\x06forced\x18\b \x01(\bR\x06forced\x12\x1d\n" +
 	"\n" +
-	"demoted_id\x18\t \x01(\x04R\tdemotedId\"\x80\x04\n" +
+	"demoted_id\x18\t \x01(\x04R\tdemotedId\"\x8e\x04\n" +
 	"\n" +
 	"PeerReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x18\n" +
@@ -460,11 +464,12 @@ const file_replication_proto_rawDesc = "" +
 	" \x01(\x06R\vdirectoryId\x12?\n" +
 	"\tadmission\x18\v \x01(\x0e2!.hollowbrook.PeerReport.AdmissionR\tadmission\x12#\n" +
 	"\rrebuild_index\x18\f \x01(\x04R\frebuildIndex\x12+\n" +
-	"\x11receives_snapshot\x18\r \x01(\bR\x10receivesSnapshot\"3\n" +
+	"\x11receives_snapshot\x18\r \x01(\bR\x10receivesSnapshot\"A\n" +
 	"\tAdmission\x12\f\n" +
 	"\bADMITTED\x10\x00\x12\v\n" +
 	"\aPENDING\x10\x01\x12\v\n" +
-	"\aREFUSED\x10\x02\"\x9d\x01\n" +
+	"\aREFUSED\x10\x02\x12\f\n" +
+	"\bUNSTORED\x10\x03\"\x9d\x01\n" +
 	"\rSnapshotChunk\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1e\n" +
