@@ -83,6 +83,16 @@ func (h windowSeries) findEpisode(base float64) windowSeries {
 	return h[first:]
 }
 
+// measureNetSurplus returns the work above base of the latest windowCount windows, less the work that the windows
+// just before them have lacked.
+func (h windowSeries) measureNetSurplus(windowCount int, base float64) (surplus float64) {
+	first := len(h) - windowCount
+	for _, window := range h[first:] {
+		surplus += (window.load - base) * window.duration.Seconds()
+	}
+	return surplus - h[:first].accumulate(func(window *loadWindow) float64 { return base - window.load })
+}
+
 func getLoad(window *loadWindow) float64 { return window.load }
 
 func getUnservedLoad(window *loadWindow) float64 { return window.load - window.servedLoad }
@@ -102,7 +112,7 @@ type forecast struct {
 	// in seconds of the capacity.
 	excess, backlog float64
 	// isRising is true if the load is above the baseline. The burst that follows a stall only makes up for
-	// the gap before it, so it is no rise.
+	// the gap before it, so it is no rise, whatever surplus the rest of the history has.
 	isRising bool
 	// isSustained is true if the load has stayed above the high watermark for a quarter of TrendLength, and
 	// isStarved if its backlog has kept growing as long.
@@ -158,6 +168,9 @@ func (s *Settings) computeForecast(windows windowSeries) (f forecast) {
 			break
 		}
 	}
+	// A slow ramp has little surplus within current, but a stall has no trend.
+	netSurplus := windows.getRecent(f.current.getDuration()+s.TrendLength/2).measureNetSurplus(len(f.current), f.baseline)
+	f.isRising = f.isRising && (f.slope > 0 || netSurplus/capacity >= s.MaxExcess.Seconds())
 	return f
 }
 

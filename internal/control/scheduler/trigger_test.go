@@ -64,6 +64,21 @@ func TestStallIsNoEvidence(t *testing.T) {
 	}
 }
 
+// The gap of the first stall lowers the baseline, and its burst is a surplus, at the time of the second stall.
+func TestRepeatedStallsAreNoRise(t *testing.T) {
+	t.Parallel()
+	for interval := 700 * time.Millisecond; interval < 1300*time.Millisecond; interval += 30 * time.Millisecond {
+		c := newCluster(t, 3)
+		c.traffic = []traffic{newUniform(0.4, 0, 100_000)}
+		c.run(3 * time.Second)
+		for range 4 {
+			c.delayTraffic(200*time.Millisecond, func() {})
+			c.run(interval)
+		}
+		require.Empty(t, c.changes, "interval %s", interval)
+	}
+}
+
 // delayTraffic withholds the first traffic for delay, calls resume, and then sends all of it within 50 ms.
 func (c *cluster) delayTraffic(delay time.Duration, resume func()) {
 	const burstDuration = 50 * time.Millisecond
