@@ -67,6 +67,20 @@ func (h windowSeries) accumulate(rate func(*loadWindow) float64) (seconds float6
 	return seconds
 }
 
+// getAfterOnset returns the latest windows that began with work in the queue that rate fills. It omits the window in
+// which the queue last started to fill, which may have happened at its very end.
+func (h windowSeries) getAfterOnset(rate func(*loadWindow) float64) windowSeries {
+	first := 0
+	queued := 0.0
+	for index := range h {
+		if queued == 0 {
+			first = index + 1
+		}
+		queued = max(0, queued+rate(&h[index])*h[index].duration.Seconds())
+	}
+	return h[first:]
+}
+
 // findEpisode returns the latest windows since the load's last step up. That is the suffix which a step
 // from base explains best: each earlier window joins it if it has half of the suffix's mean rise.
 func (h windowSeries) findEpisode(base float64) windowSeries {
@@ -117,6 +131,8 @@ type forecast struct {
 	// isSustained is true if the load has stayed above the high watermark for a quarter of TrendLength, and
 	// isStarved if its backlog has kept growing as long.
 	isSustained, isStarved bool
+	// isSlow is true if the backlog has kept growing twice as long, although the group has not stalled.
+	isSlow bool
 }
 
 func (f *forecast) getRise() float64 { return max(0, f.level-f.baseline) }
@@ -154,6 +170,12 @@ func (s *Settings) computeForecast(windows windowSeries) (f forecast) {
 	for age := time.Duration(0); age < s.TrendLength/4; age += binLength {
 		f.isSustained = f.isSustained && windows.averageBetween(age, age+binLength, getExcess) > 0
 		f.isStarved = f.isStarved && windows.averageBetween(age, age+binLength, getStarvation) > 0
+	}
+	getProgress := func(window *loadWindow) float64 { return window.servedLoad - s.MinUtilization*window.load }
+	f.isSlow = windows.getAfterOnset(getStarvation).getDuration() >= s.TrendLength/2
+	for age := time.Duration(0); age < s.TrendLength/2; age += 2 * binLength {
+		f.isSlow = f.isSlow && windows.averageBetween(age, age+2*binLength, getStarvation) > 0 &&
+			windows.averageBetween(age, age+2*binLength, getProgress) > 0
 	}
 	// A backlog that keeps growing shows that the group serves no more than this load, whatever its estimate.
 	// At a very low utilization, a stall is the likelier cause.

@@ -12,9 +12,9 @@ func (s *Settings) findTrigger(group *groupEvidence) Reason {
 		return ""
 	}
 	// Unserved work needs no estimate of the capacity, but a stall causes it too. So it counts only if the load
-	// has risen, or if the history is too short to know.
+	// has risen, if the group keeps serving only a part of it, or if the history is too short to know.
 	hasNoBaseline := group.windows.getDuration() < s.TrendLength
-	hasBacklog := f.backlog >= s.MaxExcess.Seconds() && (f.isRising || f.isStarved && hasNoBaseline)
+	hasBacklog := f.backlog >= s.MaxExcess.Seconds() && (f.isRising || f.isSlow || f.isStarved && hasNoBaseline)
 	hasBacklog = hasBacklog && f.level >= s.getTolerance()*latest.capacity
 	hasExcess := f.excess >= s.MaxExcess.Seconds() && (f.isRising || f.isSustained)
 	if hasBacklog || hasExcess {

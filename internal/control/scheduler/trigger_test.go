@@ -200,3 +200,32 @@ func TestBackgroundRampWithLatencyAndStallsMovesNothing(t *testing.T) {
 	}
 	require.Empty(t, c.changes)
 }
+
+func TestGroupThatSlowsUnderSteadyLoadIsRelievedWithinASecond(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ load, limit float64 }{{0.4, 0.25}, {0.7, 0.33}, {0.7, 0.1}} {
+		for phase := range 5 {
+			c := newCluster(t, 4)
+			c.traffic = []traffic{newUniform(test.load, 0, 100_000)}
+			c.run(3*time.Second + time.Duration(phase)*sampler.TickInterval)
+			c.groups[0].limit = test.limit * capacity
+			require.LessOrEqual(t, c.runUntilChange(5*time.Second), time.Second, "%+v, phase %d", test, phase)
+		}
+	}
+}
+
+func TestStallOfAnyPhaseIsNoSlowdown(t *testing.T) {
+	t.Parallel()
+	for _, length := range []time.Duration{300 * time.Millisecond, 500 * time.Millisecond, 900 * time.Millisecond} {
+		for phase := range 10 {
+			c := newCluster(t, 3)
+			c.traffic = []traffic{newUniform(0.3, 0, 100_000)}
+			c.run(3*time.Second + time.Duration(phase)*5*sampler.SurgeWindow)
+			c.groups[0].limit = 0
+			c.run(length)
+			c.groups[0].limit = capacity
+			c.run(2 * time.Second)
+			require.Empty(t, c.changes, "length %s, phase %d", length, phase)
+		}
+	}
+}

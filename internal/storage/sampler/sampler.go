@@ -112,6 +112,12 @@ func (c *counters) getOffered() float64 { return c.offered + c.surcharge*c.getSu
 
 func (c *counters) getServed() float64 { return c.served + c.surcharge }
 
+// isBehind reports whether a material part of the offered work is unserved, but not all. Only short windows can tell a stall
+// from a group that has slowed down.
+func (c *counters) isBehind(capacity float64) bool {
+	return c.served > 0 && c.offered-c.served > max(congestedShare*c.offered, surgeWork.Seconds()*capacity)
+}
+
 // Sampler measures one group's load on its leader.
 type Sampler struct {
 	config      Config
@@ -217,7 +223,8 @@ func (s *Sampler) Tick(now time.Duration) *pb.LoadWindow {
 		sampleShare = 1
 	// A new scheduler needs to know the idle groups at once: they are its targets.
 	case !s.hasReported || len(s.changedRoutes) > 0,
-		s.surge.average >= warmUtilization*capacity || s.surge.isClimbing(capacity):
+		s.surge.average >= warmUtilization*capacity || s.surge.isClimbing(capacity),
+		s.window.isBehind(capacity):
 		length = TickInterval
 		sampleShare = 1
 	}
