@@ -46,6 +46,8 @@ type loadWindow struct {
 	// servedLoad includes the routes that load excludes, so they are the first to account for unserved work.
 	servedLoad float64
 	parts      []routePart
+	// isPartial is true if load excludes most of what the group was offered.
+	isPartial bool
 }
 
 // findPart returns route's part of the window, which is zero if the route had no load.
@@ -224,7 +226,13 @@ func (s *Scheduler) decodeWindow(group *groupEvidence, window *pb.LoadWindow, vi
 		decoded.load += load
 		decoded.parts = append(decoded.parts, routePart{route: route, load: load, detail: listed.Detail})
 	}
+	decoded.isPartial = s.omitsMostLoad(decoded.load, window.OfferedLoad, window.Capacity)
 	return decoded
+}
+
+// omitsMostLoad reports whether what load lacks of totalLoad is material, and more than load itself.
+func (s *Settings) omitsMostLoad(load, totalLoad, capacity float64) bool {
+	return totalLoad-load > max(load, s.MinUtilization*capacity)
 }
 
 // trackRoute returns group's evidence of a route, or nil unless the route is the group's at generation.
@@ -306,8 +314,9 @@ func (s *Scheduler) dropStaleParts(group *groupEvidence, view View) {
 		})
 	}
 	// The new routes have no past, so their load would look like a rise. The history starts again instead.
-	if load := group.windows.getLatest().load; previousLoad-load > max(load, s.MinUtilization*group.capacity) {
+	if s.omitsMostLoad(group.windows.getLatest().load, previousLoad, group.capacity) {
 		group.windows = slices.Delete(group.windows, 0, len(group.windows)-1)
+		group.windows[0].isPartial = true
 		group.followsTermChange = false
 	}
 	group.forecast = s.computeForecast(group.windows)

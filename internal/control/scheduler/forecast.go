@@ -142,6 +142,10 @@ func (s *Settings) computeForecast(windows windowSeries) (f forecast) {
 	capacity := windows.getLatest().capacity
 	recent := windows.getRecent(length / 2)
 	f.earlier = windows[:len(windows)-len(recent)]
+	// As a baseline, the windows of a change would make the load of the new routes look like a rise.
+	for len(f.earlier) > 0 && f.earlier[0].isPartial {
+		f.earlier = f.earlier[1:]
+	}
 	f.baseline = f.earlier.average(getLoad)
 	// Without a rise, a step from the baseline would fit the noise.
 	base := 0.0
@@ -157,9 +161,9 @@ func (s *Settings) computeForecast(windows windowSeries) (f forecast) {
 	getExcess := func(window *loadWindow) float64 { return window.load/window.capacity - s.HighWatermark }
 	f.excess = windows.accumulate(getExcess)
 	f.backlog = recent.accumulate(getUnservedLoad) / capacity
-	surplus := (recent.average(getLoad) - f.baseline) * recent.getDuration().Seconds() / capacity
+	surplus := (recent.average(getLoad) - f.baseline) * recent.getDuration().Seconds()
 	// A new leader first receives what the clients held back for it, so its short history shows no rise.
-	f.isRising = length >= s.TrendLength/2 && surplus >= s.MaxExcess.Seconds() &&
+	f.isRising = length >= s.TrendLength/2 && len(f.earlier) > 0 && surplus >= s.getMinSurplus(&f, recent) &&
 		f.level >= (1+s.getTolerance())*f.baseline
 
 	f.isSustained = length >= s.TrendLength/4
@@ -173,9 +177,9 @@ func (s *Settings) computeForecast(windows windowSeries) (f forecast) {
 	}
 	getProgress := func(window *loadWindow) float64 { return window.servedLoad - s.MinUtilization*window.load }
 	f.isSlow = windows.getAfterOnset(getStarvation).getDuration() >= s.TrendLength/2
-	for age := time.Duration(0); age < s.TrendLength/2; age += 2 * binLength {
-		f.isSlow = f.isSlow && windows.averageBetween(age, age+2*binLength, getStarvation) > 0 &&
-			windows.averageBetween(age, age+2*binLength, getProgress) > 0
+	for age := time.Duration(0); age < s.TrendLength/2; age += s.TrendLength / 4 {
+		f.isSlow = f.isSlow && windows.averageBetween(age, age+s.TrendLength/4, getStarvation) > 0 &&
+			windows.averageBetween(age, age+s.TrendLength/4, getProgress) > 0
 	}
 	// A backlog that keeps growing shows that the group serves no more than this load, whatever its estimate.
 	// At a very low utilization, a stall is the likelier cause.
@@ -192,8 +196,16 @@ func (s *Settings) computeForecast(windows windowSeries) (f forecast) {
 	}
 	// A slow ramp has little surplus within current, but a stall has no trend.
 	netSurplus := windows.getRecent(f.current.getDuration()+s.TrendLength/2).measureNetSurplus(len(f.current), f.baseline)
-	f.isRising = f.isRising && (f.slope > 0 || netSurplus/capacity >= s.MaxExcess.Seconds())
+	f.isRising = f.isRising && (f.slope > 0 || netSurplus >= s.getMinSurplus(&f, f.current))
 	return f
+}
+
+// getMinSurplus returns the least work above the baseline of f that is a rise during windows. At a low capacity, the
+// counting error of random arrivals exceeds MaxExcess.
+func (s *Settings) getMinSurplus(f *forecast, windows windowSeries) float64 {
+	duration := windows.getDuration()
+	variance := f.baseline * duration.Seconds() * (1 + float64(duration)/float64(max(f.earlier.getDuration(), 1)))
+	return max(s.MaxExcess.Seconds()*windows.getLatest().capacity, marginDeviations*math.Sqrt(variance))
 }
 
 // fitTrend returns the least-squares slope of the load over length, or 0 unless the load is close to that line.
@@ -210,7 +222,8 @@ func (s *Settings) fitTrend(windows windowSeries, length time.Duration) float64 
 	}
 	slope := moment / spread
 	meanError := math.Sqrt(max(0, squares-sum*sum/trendBinCount-slope*moment) / trendBinCount)
-	if slope*length.Seconds() < s.MinTrendFit*meanError {
+	// Bins within one window are equal, and fit a line whose slope is a rounding error.
+	if slope*length.Seconds() < s.MinTrendFit*meanError || windows.getLatest().duration > length-binLength/2 {
 		return 0
 	}
 	return slope

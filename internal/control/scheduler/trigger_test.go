@@ -1,6 +1,7 @@
 package scheduler_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -221,11 +222,55 @@ func TestStallOfAnyPhaseIsNoSlowdown(t *testing.T) {
 			c := newCluster(t, 3)
 			c.traffic = []traffic{newUniform(0.3, 0, 100_000)}
 			c.run(3*time.Second + time.Duration(phase)*5*sampler.SurgeWindow)
-			c.groups[0].limit = 0
-			c.run(length)
-			c.groups[0].limit = capacity
+			c.stallDisk(length)
 			c.run(2 * time.Second)
 			require.Empty(t, c.changes, "length %s, phase %d", length, phase)
 		}
 	}
+}
+
+// stallDisk lets the first group serve nothing for duration.
+func (c *cluster) stallDisk(duration time.Duration) {
+	c.groups[0].limit = 0
+	c.run(duration)
+	c.groups[0].limit = capacity
+}
+
+func TestStallAfterACutIsNoRise(t *testing.T) {
+	t.Parallel()
+	for delay := 1300 * time.Millisecond; delay < 2300*time.Millisecond; delay += 200 * time.Millisecond {
+		c := newCluster(t, 3)
+		c.traffic = []traffic{newUniform(0.6, 0, 100_000)}
+		c.run(3 * time.Second)
+		c.splitManually(&pb.RouteCut{Key: formatKey(50_000)})
+		c.run(delay)
+		c.stallDisk(200 * time.Millisecond)
+		c.run(time.Second)
+		require.Empty(t, c.changes, "delay %s", delay)
+	}
+}
+
+// At a low capacity, the counting error of random arrivals is more work than triggers a relief.
+func TestNoiseBesideStallsIsNoRise(t *testing.T) {
+	t.Parallel()
+	const lowCapacity = 1000.0
+	c := newCluster(t, 3)
+	for index, group := range c.groups {
+		group.sampler = c.newSampler(index+1, lowCapacity)
+		group.term++
+	}
+	c.publishRoutes()
+	c.sendFences()
+	c.traffic = []traffic{newUniform(0, 0, 100_000)}
+	const meanLoad = 0.4 * lowCapacity
+	deviation := math.Sqrt(meanLoad / sampler.SurgeWindow.Seconds())
+	for step := range 10_000 {
+		c.traffic[0].load = max(0, meanLoad+deviation*c.random.NormFloat64()) / capacity
+		c.groups[0].limit = lowCapacity
+		if step > 300 && step%170 < 15 {
+			c.groups[0].limit = 0
+		}
+		c.run(sampler.SurgeWindow)
+	}
+	require.Empty(t, c.changes)
 }

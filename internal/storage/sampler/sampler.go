@@ -112,12 +112,6 @@ func (c *counters) getOffered() float64 { return c.offered + c.surcharge*c.getSu
 
 func (c *counters) getServed() float64 { return c.served + c.surcharge }
 
-// isBehind reports whether a material part of the offered work is unserved, but not all. Only short windows can tell a stall
-// from a group that has slowed down.
-func (c *counters) isBehind(capacity float64) bool {
-	return c.served > 0 && c.offered-c.served > max(congestedShare*c.offered, surgeWork.Seconds()*capacity)
-}
-
 // Sampler measures one group's load on its leader.
 type Sampler struct {
 	config      Config
@@ -224,7 +218,7 @@ func (s *Sampler) Tick(now time.Duration) *pb.LoadWindow {
 	// A new scheduler needs to know the idle groups at once: they are its targets.
 	case !s.hasReported || len(s.changedRoutes) > 0,
 		s.surge.average >= warmUtilization*capacity || s.surge.isClimbing(capacity),
-		s.window.isBehind(capacity):
+		s.isFallingBehind(capacity):
 		length = TickInterval
 		sampleShare = 1
 	}
@@ -237,6 +231,13 @@ func (s *Sampler) Tick(now time.Duration) *pb.LoadWindow {
 	}
 	s.setStride(sampleShare)
 	return s.closeWindow(now, length)
+}
+
+// isFallingBehind reports whether a group that has been serving leaves a material part of the open window's work
+// unserved. Only short windows can tell a stall from a group that has slowed down.
+func (s *Sampler) isFallingBehind(capacity float64) bool {
+	unserved := s.window.offered - s.window.served
+	return s.capacity.served > 0 && unserved > max(congestedShare*s.window.offered, surgeWork.Seconds()*capacity)
 }
 
 func (s *Sampler) setStride(sampleShare float64) {
