@@ -14,6 +14,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -74,12 +75,12 @@ type envelope struct {
 	Identity      json.RawMessage `json:"identity"`
 }
 
-// Directory is a locked data directory. It is not safe for concurrent use.
+// Directory is a locked data directory. Only Identity and Join are safe for concurrent use.
 type Directory struct {
 	fs       vfs.FS
 	path     string
 	lock     io.Closer
-	identity Identity
+	identity atomic.Pointer[Identity]
 	encoded  []byte
 }
 
@@ -94,14 +95,16 @@ func Open(fileSystem vfs.FS, path string, kind Kind, name string) (*Directory, e
 	if err != nil {
 		return nil, fmt.Errorf("data directory %s is in use by another process: %w", path, err)
 	}
-	err = d.load()
+	var stored Identity
+	err = d.load(&stored)
+	d.identity.Store(&stored)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		err = d.Save(Identity{Kind: kind, Name: name})
-	case err == nil && d.identity.Kind == kind && d.identity.Name == name:
-		err = d.Save(d.identity) // Rewrites an older format.
+	case err == nil && stored.Kind == kind && stored.Name == name:
+		err = d.Save(stored) // Rewrites an older format.
 	case err == nil:
-		err = fmt.Errorf("it belongs to %s node %q, not to %s node %q", d.identity.Kind, d.identity.Name, kind, name)
+		err = fmt.Errorf("it belongs to %s node %q, not to %s node %q", stored.Kind, stored.Name, kind, name)
 	}
 	if err == nil {
 		err = d.restrictAccess()
@@ -161,7 +164,7 @@ func restrictFile(path string) error {
 	return os.Chmod(path, info.Mode()&^0o077)
 }
 
-func (d *Directory) load() error {
+func (d *Directory) load(identity *Identity) error {
 	file, err := d.fs.Open(d.Join(identityFile))
 	if err != nil {
 		return err
@@ -181,7 +184,7 @@ func (d *Directory) load() error {
 			formatVersion)
 	}
 	if err != nil || crc32.ChecksumIEEE(stored.Identity) != stored.Checksum ||
-		json.Unmarshal(stored.Identity, &d.identity) != nil {
+		json.Unmarshal(stored.Identity, identity) != nil {
 		return fmt.Errorf("%s is damaged; empty the directory, and the node recovers from its group", identityFile)
 	}
 	if stored.FormatVersion == formatVersion {
@@ -191,7 +194,7 @@ func (d *Directory) load() error {
 }
 
 // Identity returns the stored identity. The caller must not modify its slices.
-func (d *Directory) Identity() Identity { return d.identity }
+func (d *Directory) Identity() Identity { return *d.identity.Load() }
 
 // Save stores identity durably. It writes nothing if identity is unchanged.
 func (d *Directory) Save(identity Identity) error {
@@ -206,7 +209,7 @@ func (d *Directory) Save(identity Identity) error {
 	if err != nil {
 		return fmt.Errorf("write %s: %w", identityFile, err)
 	}
-	d.identity = identity
+	d.identity.Store(&identity)
 	d.encoded = encoded
 	return nil
 }

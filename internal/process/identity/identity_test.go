@@ -85,3 +85,13 @@ func TestOpenClosesAnExistingDirectoryToOtherUsers(t *testing.T) {
 		require.Zero(t, info.Mode()&0o077, restricted)
 	}
 }
+
+// The resolver of transactions reads the catalog's addresses on its own executor. The race detector shows the bug.
+func TestIdentityIsReadableDuringASave(t *testing.T) {
+	directory, err := Open(vfs.NewMem(), "/data", KindStorage, "node")
+	require.NoError(t, err)
+	read := make(chan Identity)
+	go func() { read <- directory.Identity() }()
+	require.NoError(t, directory.Save(Identity{Kind: KindStorage, Name: "node", ClusterID: 1}))
+	require.Equal(t, "node", (<-read).Name)
+}
