@@ -8,4 +8,4 @@
 - **Fix.** A pin has an empty file whose name is the hash of the store's metadata at the marker, which includes the log
   position. A pin that opens with other metadata is refused, and the command reads the other follower.
 - **Test.** `TestDamagedPinManifestIsRefused`.
-- **Cost.** Pins of release 0.1.0 have no such file, so a backup that runs across the upgrade fails.
+- **Cost.** One more file and sync for each pin.

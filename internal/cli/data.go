@@ -34,12 +34,22 @@ type recordDocument struct {
 	Counter   *int64    `json:"counter,omitempty"`
 	Revision  uint64    `json:"revision"`
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	// ExpiresAtMs is the Unix time of an expiry after maxDocumentTime, which ExpiresAt then has.
+	ExpiresAtMs int64 `json:"expires_at_ms,omitempty"`
 }
 
+// maxDocumentTime is the last time of RFC 3339.
+var maxDocumentTime = time.Date(9999, time.December, 31, 23, 59, 59, 999_000_000, time.UTC)
+
 func newRecordDocument(key []byte, revision uint64, expiresAt time.Time) recordDocument {
-	return recordDocument{
+	document := recordDocument{
 		Key: keyspace.FormatKey(key), KeyHex: hex.EncodeToString(key), Revision: revision, ExpiresAt: expiresAt.UTC(),
 	}
+	if expiresAt.After(maxDocumentTime) {
+		document.ExpiresAt = maxDocumentTime
+		document.ExpiresAtMs = expiresAt.UnixMilli()
+	}
+	return document
 }
 
 func (d *recordDocument) setValue(value []byte) {

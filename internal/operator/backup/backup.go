@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -34,6 +35,13 @@ func (c *Cluster) CreateBackup(ctx context.Context, directory string) (Totals, e
 	writer := &backupWriter{cluster: c, directory: directory}
 	writer.manifest = manifest{FormatVersion: formatVersion, StartedAt: time.Now().UTC()}
 	result, err := c.captureInstant(ctx, writer.addSection)
+	for errors.Is(err, capture.ErrPinsErased) {
+		c.Progress(fmt.Sprintf("Starting again at a new instant: %v", err))
+		err = writer.discardFiles()
+		if err == nil {
+			result, err = c.captureInstant(ctx, writer.addSection)
+		}
+	}
 	if err == nil {
 		err = writer.writeFile(writer.openFile)
 	}
@@ -110,6 +118,17 @@ type backupWriter struct {
 	mutex    sync.Mutex
 	manifest manifest
 	openFile []byte
+}
+
+// discardFiles forgets all sections. No capture may be running.
+func (w *backupWriter) discardFiles() (err error) {
+	for index := range w.manifest.FileHashes {
+		err = errors.Join(err, os.Remove(getDataPath(w.directory, index)))
+	}
+	w.manifest.FileHashes = nil
+	w.manifest.Totals = Totals{}
+	w.openFile = nil
+	return err
 }
 
 func (w *backupWriter) addSection(ctx context.Context, added section) error {

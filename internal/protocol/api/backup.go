@@ -12,6 +12,9 @@ import (
 const (
 	MaxLogPause         = 100 * time.Millisecond
 	MinLogPauseInterval = 500 * time.Millisecond
+	// Beyond ReadPauseBurst, the timeouts of the read role's pauses are at most 1/ReadPauseDivisor of the time.
+	ReadPauseBurst   = 2 * time.Second
+	ReadPauseDivisor = 100
 )
 
 // The calls of a backup to storage nodes.

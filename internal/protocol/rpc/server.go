@@ -48,6 +48,16 @@ func Handle[Request, Response proto.Message](
 	server *Server, method Method[Request, Response], executor platform.Executor,
 	handler func(request Request, reply func(Response, error)),
 ) {
+	HandleWithRole(server, method, executor, func(_ transport.Role, request Request, reply func(Response, error)) {
+		handler(request, reply)
+	})
+}
+
+// HandleWithRole is [Handle] for a handler that needs the role of its caller.
+func HandleWithRole[Request, Response proto.Message](
+	server *Server, method Method[Request, Response], executor platform.Executor,
+	handler func(role transport.Role, request Request, reply func(Response, error)),
+) {
 	serve := func(peer transport.Peer, encoded []byte, reply func(proto.Message, error)) {
 		if peer.Role < method.Role {
 			server.audit.logRefusal(peer, method.Name)
@@ -61,7 +71,7 @@ func Handle[Request, Response proto.Message](
 			return
 		}
 		executor.Submit(func() {
-			handler(request, func(response Response, err error) {
+			handler(peer.Role, request, func(response Response, err error) {
 				if method.IsAudited {
 					server.audit.logCall(peer, method.Name, request, err)
 				}

@@ -33,6 +33,7 @@ func (s *Store) DescribePin(id PinID) (*pb.PinDescription, error) {
 		}
 		description.LogTimeMs = pinned.logTime
 		description.Revision = pinned.revision
+		description.Peers = pinned.ownership.Encode().GetGroups()
 		describeTransactions(pinned.transactions, description)
 		for _, spanState := range pinned.ownership.SpanStates() {
 			description.Spans = append(description.Spans, describeSpanState(spanState)...)

@@ -20,8 +20,6 @@ const (
 	PinLease = 10 * time.Minute
 	// maxPinCount bounds the old versions that stay on the disk. One more displaces the least recently used.
 	maxPinCount = 4
-	// maxReleasedPinCount is how many releases are remembered, for markers that apply after them.
-	maxReleasedPinCount = 64
 	// A pin is read sequentially, so it needs almost no cache.
 	pinCacheSize, maxPinOpenFiles = 1 << 20, 64
 	// temporaryPinSuffix marks a directory that is being created or removed.
@@ -74,10 +72,11 @@ func (p *pinSet) load(e *engine) error {
 	if err := errors.Join(fs.MkdirAll(p.getRoot(), 0o700), durable.SyncDirectory(fs, e.config.Directory)); err != nil {
 		return err
 	}
+	p.loadReleases()
 	names, err := fs.List(p.getRoot())
 	for _, name := range names {
 		directory := fs.PathJoin(p.getRoot(), name)
-		if id, parseErr := strconv.ParseUint(name, 16, 64); parseErr == nil {
+		if id, parseErr := strconv.ParseUint(name, 16, 64); parseErr == nil && !p.isReleased(PinID(id)) {
 			p.byID[PinID(id)] = &pin{directory: directory, lastUse: e.config.Platform.Monotonic()}
 		} else {
 			err = errors.Join(err, fs.RemoveAll(directory))
@@ -123,23 +122,6 @@ func (p *pinSet) create(id PinID) {
 }
 
 func (p *pinSet) listIDs() []PinID { return slices.Sorted(maps.Keys(p.byID)) }
-
-func (p *pinSet) isReleased(id PinID) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return slices.Contains(p.released, id)
-}
-
-// releasePin is [Store.ReleasePin].
-func (e *engine) releasePin(id PinID) {
-	p := &e.pins
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if !slices.Contains(p.released, id) {
-		p.released = append(p.released[max(len(p.released)+1-maxReleasedPinCount, 0):], id)
-	}
-	p.discard(id)
-}
 
 // expire discards the pins whose lease has ended, or all if the disk is low: a backup must fail
 // before the group's writes do.

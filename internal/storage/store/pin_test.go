@@ -172,3 +172,15 @@ func TestExpiryOfARestoredRecordRefusesNoLaterWrite(t *testing.T) {
 	}
 	require.Equal(t, wire.StatusRetentionExceeded, target.write(newIdempotentIncrement(1, "order", 12*time.Minute)).Status)
 }
+
+func TestReplayedMarkerDoesNotRecreateAReleasedPin(t *testing.T) {
+	r := newTestReplica(t, 1)
+	r.commit(Marker{PinID: 1}.Encode())
+	r.ReleasePin(1)
+	r.runBackground()
+	r.crash(0)
+	require.Less(t, int(r.DurablePosition().Index), len(r.log))
+	r.replayLog()
+	r.runBackground()
+	require.Empty(t, r.listPinDirectories())
+}

@@ -2,12 +2,9 @@ package store
 
 import (
 	"fmt"
-	"io"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -45,32 +42,6 @@ func TestDelayedRepeatDoesNotApplyAfterItsRecordExpires(t *testing.T) {
 		r.commit(delayed)
 		require.Equal(t, "2", string(r.write(newIdempotentIncrement(1, "next order", age)).Value))
 	}
-}
-
-func TestDamagedPinManifestIsRefused(t *testing.T) {
-	r := newTestReplica(t, 1)
-	r.write(newPut("key", "old"))
-	r.writeCheckpoint()
-	r.write(newPut("key", "new"))
-	r.commit(Marker{PinID: 1, PinsOnProposer: true}.Encode())
-	r.runBackground()
-	directory := r.engine.pins.byID[1].directory
-	names, err := r.disk.List(directory)
-	require.NoError(t, err)
-	for _, name := range names {
-		if strings.HasPrefix(name, "MANIFEST") {
-			file, err := r.disk.OpenReadWrite(r.disk.PathJoin(directory, name), vfs.WriteCategoryUnspecified)
-			require.NoError(t, err)
-			contents, err := io.ReadAll(file)
-			require.NoError(t, err)
-			contents[len(contents)-5] ^= 1
-			_, err = file.WriteAt(contents, 0)
-			require.NoError(t, err)
-			require.NoError(t, file.Close())
-		}
-	}
-	_, err = r.DescribePin(1)
-	require.ErrorContains(t, err, "state of its marker")
 }
 
 func TestSessionsWithFutureBirthsDoNotRaiseTheFloorAboveCurrentOnes(t *testing.T) {

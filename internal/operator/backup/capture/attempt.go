@@ -3,6 +3,7 @@ package capture
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -31,25 +32,24 @@ type attempt struct {
 }
 
 // newAttempt leaves out the groups that store nothing, so that they may be down. If one has acquired
-// a span meanwhile, the pinned ownership shows that.
+// a span, the pinned ownership shows that, and the next attempt includes it.
 func newAttempt(c *Capture, status documents.Status) *attempt {
 	a := &attempt{capture: c, clusterID: status.ClusterID, restoreEpoch: status.RestoreEpoch}
 	pinID := c.config.Platform.Random() | 1
 	for _, described := range status.Groups {
-		if !status.MayStoreKeys(described) {
-			continue
+		if status.MayStoreKeys(described) || c.peers != nil {
+			g := c.newGroup(described.ID, listLeaderFirst(described), pinID)
+			g.members = described.Replicas
+			g.isOptional = !status.MayStoreKeys(described)
+			a.groups = append(a.groups, g)
 		}
-		g := &group{id: described.ID, pin: &pb.PinName{Group: uint32(described.ID), Id: pinID}}
-		for _, replica := range described.Replicas {
-			if replica.Name == described.Leader {
-				g.addresses = slices.Insert(g.addresses, 0, replica.Address)
-			} else {
-				g.addresses = append(g.addresses, replica.Address)
-			}
+	}
+	for _, id := range slices.Sorted(maps.Keys(c.peers)) {
+		if _, isListed := status.FindGroup(id); !isListed {
+			g := c.newGroup(id, c.peers[id], pinID)
+			g.isOptional = true
+			a.groups = append(a.groups, g)
 		}
-		g.leader = rpc.NewGroup(c.calls, g.addresses, attemptTimeout)
-		g.replicas = rpc.NewGroup(c.calls, g.addresses, pageAttemptTimeout)
-		a.groups = append(a.groups, g)
 	}
 	return a
 }
@@ -80,12 +80,19 @@ func (a *attempt) runStep(name string, step func(g *group, done func(error)), ne
 func (a *attempt) findLeaders() {
 	a.runStep("find the leader", func(g *group, done func(error)) {
 		request := &pb.PauseLogRequest{Pin: g.pin}
-		rpc.CallGroup(g.leader, api.PauseLog, request, searchTimeout, func(_ *pb.LogPosition, err error) { done(err) })
+		rpc.CallGroup(g.leader, api.PauseLog, request, searchTimeout, func(_ *pb.LogPosition, err error) {
+			g.isDown = err != nil
+			if g.isOptional {
+				err = nil
+			}
+			done(err)
+		})
 	}, a.pauseLogs, a.capture.retry)
 }
 
 func (a *attempt) pauseLogs() {
 	c := a.capture
+	a.groups = slices.DeleteFunc(a.groups, func(g *group) bool { return g.isDown })
 	a.runStep("pause the log", func(g *group, done func(error)) {
 		request := &pb.PauseLogRequest{Pin: g.pin, TimeoutNanos: int64(c.pauseTimeout)}
 		// The log of an idle group does not advance after its pause, so a late reply can still succeed.
@@ -143,6 +150,7 @@ func (a *attempt) readPins(shortestRetentionSeconds float64) {
 		err = decideIntents(a.groups)
 	}
 	if err != nil {
+		a.widenSearch()
 		a.capture.retry(err)
 		return
 	}
@@ -154,6 +162,7 @@ func (a *attempt) readPins(shortestRetentionSeconds float64) {
 	}
 	result.LogTime = time.UnixMilli(logTime).UTC()
 	a.capture.executor.After(renewalInterval, a.renewPins)
+	a.capture.executor.After(refreshInterval, a.refreshGroups)
 	a.readPieces(pieces, func(err error) { a.capture.finish(result, err) })
 }
 

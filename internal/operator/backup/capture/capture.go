@@ -28,7 +28,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -84,6 +83,8 @@ type Capture struct {
 
 	deadline     time.Duration
 	pauseTimeout time.Duration
+	// peers is nil until an attempt has found no owner of some key. It then has the groups that pins have named.
+	peers map[keyspace.GroupID][]string
 	// attempt is nil between attempts.
 	attempt    *attempt
 	isFinished bool
@@ -180,18 +181,4 @@ func (c *Capture) finish(result Result, err error) {
 		c.done(result, err)
 	}
 	c.endAttempt(closeWhenIdle)
-}
-
-// group is one storage group within an attempt.
-type group struct {
-	id        keyspace.GroupID
-	addresses []string
-	// leader calls the leader, and replicas any replica that has the pin.
-	leader, replicas *rpc.Group
-	pin              *pb.PinName
-	// last is the entry that the leader reported, and description the state at the marker after it.
-	last        *pb.LogPosition
-	description *pb.PinDescription
-	// committed is what the intents of committed transactions write, in key order.
-	committed []wire.Record
 }

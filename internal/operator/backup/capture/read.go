@@ -92,9 +92,14 @@ func (a *attempt) readPage(holder *group, s stream, fail func(error), done func(
 	request := &pb.ReadPinRequest{
 		Pin: holder.pin, Section: s.section, Span: pb.NewSpan(s.Span), Cursor: s.cursor, MaxBytes: uint32(config.PageBytes),
 	}
+	holder.pendingReadCount++
 	rpc.CallGroup(holder.replicas, api.ReadPin, request, config.Timeout, func(page *pb.PinPage, err error) {
+		holder.pendingReadCount--
+		holder.isStalled = false
 		switch {
 		case !a.isCurrent():
+		case err != nil && holder.hasLostMember:
+			fail(holder.newErasedError())
 		case err != nil:
 			fail(fmt.Errorf("no replica of group %d returned its pinned records within %s: %w", holder.id, config.Timeout, err))
 		default:

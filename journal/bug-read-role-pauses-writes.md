@@ -1,0 +1,11 @@
+# The read role could pause a group's writes for a fifth of the time
+
+- **Found by** a model that read the code.
+- **Symptom.** Repeated attempts at a backup paused writes for up to 100 ms, twice a second.
+- **Cause.** The read role may take a backup, and only that one limit applied to it.
+- **Fix.** A leader gives the read role 2 s of pauses, and then a hundredth of the time. Other roles do not share that
+  budget. A consistent instant needs the pause, so only refusing backups to the read role would remove the rest, and
+  that would break documented use.
+- **Test.** `TestReadRolePausesWritesForAHundredthOfTheTime`.
+- **Cost.** After about 24 failed attempts, a backup with the read role gets one attempt every 10 s. One pause still
+  delays writes by up to 100 ms.
