@@ -41,7 +41,11 @@ func (a *arrivalClock) advance(now time.Duration, wasStalled bool) {
 // getDeadline returns the deadline of the commands that are parsed at now.
 func (a *arrivalClock) getDeadline(now, timeout time.Duration) time.Duration {
 	a.advance(now, false)
-	deadline := now + timeout - a.delay
+	return a.limitDeadline(now+timeout-a.delay, timeout)
+}
+
+// limitDeadline applies maxPipelineTime to deadline.
+func (a *arrivalClock) limitDeadline(deadline, timeout time.Duration) time.Duration {
 	if a.hasPipelineTimeout && timeout <= maxPipelineTime {
 		return min(deadline, a.backlogStart+maxPipelineTime)
 	}

@@ -122,6 +122,17 @@ func (b *batch) getRetainedBytes() int {
 	return operationBytes + cap(b.literals.Buffer) + b.ownedBytes
 }
 
+// addValueBytes records size bytes of values that the budget counts.
+func (b *batch) addValueBytes(size int) {
+	b.valueBytes.Add(int64(size))
+	b.connection.valueBytes.Add(int64(size))
+}
+
+func (b *batch) releaseValueBytes(size int) {
+	b.addValueBytes(-size)
+	b.connection.server.budget.Add(-size)
+}
+
 func (b *batch) isEmpty() bool {
 	return len(b.operations) == 0 && len(b.literals.Buffer) == 0 && b.transaction == nil
 }
@@ -135,7 +146,7 @@ func (b *batch) reset() {
 		invariants.Fail("a batch is reused with %d pending operations and %d bytes of values",
 			b.pendingCount.Load(), b.valueBytes.Load())
 	}
-	b.connection.server.budget.Add(-int(b.valueBytes.Load()))
+	b.releaseValueBytes(int(b.valueBytes.Load()))
 	clear(b.operations)
 	values := b.values[:0]
 	if cap(values) > smallValueSize {
@@ -316,7 +327,7 @@ func (b *batch) reserveValueBytes(s *batchOperation, valueSize, size int) bool {
 		isReserved = memory.Reserve(size, getLevel(valueSize))
 	}
 	if isReserved {
-		b.valueBytes.Add(int64(size))
+		b.addValueBytes(size)
 	}
 	return isReserved
 }

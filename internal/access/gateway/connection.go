@@ -11,7 +11,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
-	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/connlimit"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -51,6 +50,8 @@ type connection struct {
 	// batch collects commands. queue has the submitted batches whose replies are not in the output.
 	batch, spareBatch *batch
 	queue             []*batch
+	// valueBytes is the sum of that of the batches.
+	valueBytes atomic.Int64
 	// busyKeys has the last operation on each key that was unfinished when its batch stalled, by key hash.
 	busyKeys   map[uint64]busyKey
 	valueLimit int
@@ -121,9 +122,6 @@ func (c *connection) serve() {
 	c.finishBatches()
 	c.writeOutput()
 	c.releaseLineFeed()
-	if remainingCount := c.output.array.remainingCount; invariants.Enabled && remainingCount != 0 && !c.isBroken {
-		invariants.Fail("connection %d ends while its reply to MGET lacks %d elements", c.id, remainingCount)
-	}
 	c.server.budget.Add(-connectionBytes - c.chargedBytes)
 	if c.closeReason != "" {
 		c.server.metrics.disconnects.WithLabelValues(c.closeReason).Inc()
@@ -193,9 +191,7 @@ func (c *connection) releaseBuffers() {
 	c.spareBatch = nil
 	c.chain = nil
 	c.valueLimit = min(c.valueLimit, initialValueLimit)
-	if c.output.array.remainingCount == 0 {
-		c.output.Buffer = nil
-	}
+	c.output.Buffer = nil
 	if len(c.input.overflow) == 0 {
 		c.input.overflow = nil
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"math"
 	"slices"
+	"unsafe"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -32,35 +33,59 @@ func (c *scope) checkKeys(keys [][]byte) bool {
 	return true
 }
 
-// queueKeys calls queue with keys, or a copy of them. Its operations are one transaction if that has room for them.
-func (c *scope) queueKeys(keys [][]byte, queue func(keys [][]byte)) {
-	if len(keys) > 1 && len(keys) <= wire.MaxTransactionKeyCount {
+// queueKeys calls queue with keys, or a copy of them, for operations with opcode. Those apply at one instant, except
+// for more deletes than a transaction has room for.
+func (c *scope) queueKeys(opcode wire.Opcode, keys [][]byte, queue func(keys [][]byte)) {
+	switch {
+	case len(keys) == 1 || c.isAtomic():
+		queue(keys)
+	case len(keys) <= wire.MaxTransactionKeyCount:
 		c.queueAtomically(keys, 1, queue)
-	} else {
+	case opcode == wire.OpGet:
+		c.queueLargeRead(keys, queue)
+	case c.idempotencyKey != nil:
+		c.deleteKeysIdempotently(keys)
+	default:
 		queue(keys)
 	}
 }
 
+// queueLargeRead calls queue with a copy of keys, and makes its gets a [largeRead].
+func (c *scope) queueLargeRead(keys [][]byte, queue func(keys [][]byte)) {
+	keys, ownedBytes := cloneArguments(keys)
+	recordBytes := len(keys) * (int(unsafe.Sizeof(readRecord{})) + 4*int(unsafe.Sizeof(&readRecord{})))
+	size := ownedBytes + recordBytes + len(keys)*int(unsafe.Sizeof(batchOperation{}))
+	if !c.connection.waitForMemory(size, getLevel(ownedBytes)) {
+		c.replyNotApplied(errNoMemory)
+		return
+	}
+	defer c.server.budget.Add(-size)
+	c.queueTransaction(keys, ownedBytes+recordBytes, false, func() {
+		b := c.connection.batch
+		b.transaction.isLargeRead = true
+		b.operations = slices.Grow(b.operations, len(keys))
+		queue(keys)
+	})
+	c.connection.settleMemory()
+}
+
 func runMultiGet(c *scope, arguments [][]byte) {
 	keys := arguments[1:]
-	keyCount := len(keys)
 	if !c.checkKeys(keys) {
 		return
 	}
-	if c.isAtomic() {
-		c.reply().WriteArrayHeader(keyCount)
-		for _, key := range keys {
-			c.queueOperation(&wire.Operation{Opcode: wire.OpGet, Key: key}, replyValue)
-		}
+	isWholeScope := !c.isAtomic()
+	if isWholeScope && len(keys) == 1 {
+		c.queueOperation(&wire.Operation{Opcode: wire.OpGet, Key: keys[0]}, replyArrayOfValue)
 		return
 	}
-	reply := func(_ *output, s *batchOperation) { c.connection.replyArrayElement(s, keyCount) }
-	c.queueKeys(keys, func(keys [][]byte) {
-		if c.isAtomic() {
+	c.queueKeys(wire.OpGet, keys, func(keys [][]byte) {
+		if isWholeScope {
 			c.connection.batch.transaction.isDivisible = true
 		}
+		c.reply().WriteArrayHeader(len(keys))
 		for _, key := range keys {
-			c.queueOperation(&wire.Operation{Opcode: wire.OpGet, Key: key}, reply)
+			c.queueOperation(&wire.Operation{Opcode: wire.OpGet, Key: key}, replyValue)
 		}
 	})
 }
@@ -72,11 +97,7 @@ func newKeyCountHandler(opcode wire.Opcode) handler {
 		if !c.checkKeys(keys) {
 			return
 		}
-		if c.idempotencyKey != nil && len(keys) > wire.MaxTransactionKeyCount && !c.isAtomic() {
-			c.deleteKeysIdempotently(keys)
-			return
-		}
-		c.queueKeys(keys, func(keys [][]byte) { c.queueKeyCount(opcode, keys) })
+		c.queueKeys(opcode, keys, func(keys [][]byte) { c.queueKeyCount(opcode, keys) })
 	}
 }
 

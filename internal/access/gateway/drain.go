@@ -1,6 +1,9 @@
 package gateway
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // A shutdown closes a connection only between two pipelines, and outside WATCH and MULTI. Otherwise its client would
 // resend commands that have applied, or send EXEC on a new connection without the conditions.
@@ -41,8 +44,13 @@ func (c *connection) isDrained() bool {
 
 // getDeadline returns the deadline of the commands that the connection parses at now.
 func (c *connection) getDeadline(now time.Duration) time.Duration {
+	return min(c.arrivals.getDeadline(now, c.server.config.Timeout), c.getMaxDeadline())
+}
+
+// getMaxDeadline returns the time at which the connection's backlog expires even on a healthy cluster.
+func (c *connection) getMaxDeadline() time.Duration {
 	s := c.server
-	deadline := c.arrivals.getDeadline(now, s.config.Timeout)
+	deadline := c.arrivals.limitDeadline(math.MaxInt64, s.config.Timeout)
 	if s.draining.Load() {
 		runLimit := time.Duration(s.drainStart.Load()) + drainRunTimeout
 		return min(deadline, max(runLimit, c.arrivals.backlogStart+s.config.Timeout))

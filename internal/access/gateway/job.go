@@ -135,7 +135,7 @@ func (j *job) Run(view *combiner.View) error {
 		} else if !server.budget.Reserve(growth, getLevel(size)) {
 			return errNoMemory
 		}
-		j.batch.valueBytes.Add(int64(growth))
+		j.batch.addValueBytes(growth)
 		*reply = make([]byte, 0, size)
 	}
 	*reply = append((*reply)[:0], run.output.Buffer...)

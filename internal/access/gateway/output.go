@@ -22,7 +22,6 @@ type output struct {
 	chunks [][]byte
 	// chunkBytes is the memory of the chunks, without the values that a batch still holds.
 	chunkBytes int
-	array      openArray
 	keyCounter keyCounter
 	metrics    *metrics
 	// isContiguous is set if the output has no chunks, because it is the reply of a job.
@@ -36,15 +35,6 @@ type output struct {
 	writeEnded atomic.Bool
 	// writeTime is the monotonic time at which the write of the current bytes began.
 	writeTime atomic.Int64
-}
-
-// openArray is the reply of MGET, of which nothing is written until all its elements are known.
-type openArray struct {
-	// remainingCount is 0 if there is no such reply.
-	remainingCount int
-	// start is the reply's offset in the first chunk, or in the buffer if there is none.
-	start     int
-	hasFailed bool
 }
 
 func (o *output) getRetainedBytes() int { return o.chunkBytes + cap(o.Buffer) }
@@ -77,45 +67,17 @@ func (o *output) writeEncoded(encoded []byte) {
 	o.chunks = append(o.chunks, encoded)
 }
 
-func (c *connection) beginArray(elementCount int) {
-	if len(c.output.chunks) > 0 {
-		c.writeOutput()
-	}
-	c.output.array = openArray{remainingCount: elementCount, start: len(c.output.Buffer)}
-	c.output.WriteArrayHeader(elementCount)
-}
-
-// failArray replaces the open array by the reply for err.
-func (c *connection) failArray(err error) {
-	o := &c.output
-	if len(o.chunks) > 0 {
-		o.Buffer = o.chunks[0]
-	}
-	o.Buffer = o.Buffer[:o.array.start]
-	o.chunks = nil
-	o.chunkBytes = 0
-	o.array.hasFailed = true
-	o.writeFailure(err)
-	c.settleMemory()
-}
-
 // limitOutput writes the output if it is large. It runs between replies.
 func (c *connection) limitOutput() {
-	o := &c.output
-	switch {
-	case len(o.Buffer)+o.chunkBytes < outputFlushSize:
-	case o.array.remainingCount == 0:
+	if len(c.output.Buffer)+c.output.chunkBytes >= outputFlushSize {
 		c.writeOutput()
-	case len(o.Buffer) >= outputFlushSize && !o.array.hasFailed:
-		o.endChunk()
-		c.settleMemory()
 	}
 }
 
 // writeOutput writes the replies that are ready.
 func (c *connection) writeOutput() {
 	o := &c.output
-	if len(o.Buffer)+o.chunkBytes == 0 || o.array.remainingCount > 0 && !c.isBroken {
+	if len(o.Buffer)+o.chunkBytes == 0 {
 		return
 	}
 	c.settleMemory()

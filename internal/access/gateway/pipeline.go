@@ -44,6 +44,9 @@ var (
 	}
 )
 
+// getSlowAge returns the age up to which an operation may only be slow, because its group is busy.
+func (s *Server) getSlowAge() time.Duration { return min(s.config.Timeout, DefaultTimeout) / 4 }
+
 // reply returns the writer of replies that depend on no operation.
 func (c *connection) reply() *resp.Writer {
 	c.batch.literals.IsRESP3 = c.output.IsRESP3
@@ -380,7 +383,7 @@ func (b *batch) releaseValue(s *batchOperation) {
 	s.sharedCount--
 	if s.sharedCount < 0 && size >= largeValueSize {
 		s.result.Value = nil
-		b.valueBytes.Add(-int64(size))
+		b.addValueBytes(-size)
 		c.chargedBytes += size
 		c.output.chunkBytes += size
 	}
@@ -394,7 +397,7 @@ func (b *batch) repeatDeferredGets() {
 	first := b.operations[b.replyIndex].source
 	indexes := []int{first}
 	var refusal error
-	if size := b.operations[first].deferredSize; c.reserveDeferredValue(size) {
+	if size := b.operations[first].deferredSize; c.waitForMemory(size, getLevel(size)) {
 		for index := first + 1; index < len(b.operations) && size < targetValueBytes; index++ {
 			deferredSize := b.operations[index].deferredSize
 			if deferredSize == 0 {
@@ -406,7 +409,7 @@ func (b *batch) repeatDeferredGets() {
 			size += deferredSize
 			indexes = append(indexes, index)
 		}
-		b.valueBytes.Add(int64(size))
+		b.addValueBytes(size)
 		b.reservedBytes += size
 	} else {
 		refusal = &dispatch.Error{Cause: errNoMemory}
@@ -422,20 +425,6 @@ func (b *batch) repeatDeferredGets() {
 		b.submitChain(index, deadline, refusal, token)
 	}
 	b.pendingCount.Add(-1)
-}
-
-func (c *connection) reserveDeferredValue(size int) bool {
-	switch array := &c.output.array; {
-	case array.remainingCount == 0:
-		return c.waitForMemory(size, getLevel(size))
-	case array.hasFailed:
-		return false
-	case c.output.chunkBytes < targetValueBytes:
-		return c.waitForMemory(size, getLevel(size))
-	default:
-		// Several large replies of MGET would wait for each other. One that fails frees its memory.
-		return c.server.budget.Reserve(size, getLevel(size))
-	}
 }
 
 func (c *connection) retireBatch(b *batch) {

@@ -3,7 +3,6 @@ package gateway
 import (
 	"errors"
 
-	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -70,23 +69,12 @@ func replyValue(o *output, s *batchOperation) {
 // replyNothing is the reply of a transaction's step whose result the client does not see.
 func replyNothing(*output, *batchOperation) {}
 
-// replyArrayElement adds a value to the reply of MGET, whose keys may be in several batches. If one
-// key fails, the whole reply is its error: clients read an error within an array as a value.
-func (c *connection) replyArrayElement(s *batchOperation, elementCount int) {
-	array := &c.output.array
-	if array.remainingCount == 0 {
-		c.beginArray(elementCount)
+// replyArrayOfValue is the reply of an MGET of one key. Clients would read an error within an array as a value.
+func replyArrayOfValue(o *output, s *batchOperation) {
+	if s.err == nil {
+		o.WriteArrayHeader(1)
 	}
-	array.remainingCount--
-	switch {
-	case array.hasFailed:
-	case s.err != nil:
-		c.failArray(s.err)
-	case len(c.output.chunks) > 0 && !c.server.budget.HasRoom(0, budget.Large):
-		c.failArray(&dispatch.Error{Cause: errNoMemory})
-	default:
-		replyValue(&c.output, s)
-	}
+	replyValue(o, s)
 }
 
 var (

@@ -29,6 +29,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
@@ -102,12 +103,15 @@ type Server struct {
 	coordinators []*coordinator.Coordinator
 	// scripts belongs to the write and admin roles.
 	scripts, readerScripts *scriptPool
-	hub                    *fanin.Hub
-	budget                 *budget.Budget
-	cursors                cursorTable
-	metrics                *metrics
-	stageTimes             stages.Recorder
-	relay                  *relay.Server
+	// lockCapacity and readerLockCapacity admit the locks of large reads, likewise by role.
+	lockCapacity, readerLockCapacity *semaphore.Weighted
+
+	hub        *fanin.Hub
+	budget     *budget.Budget
+	cursors    cursorTable
+	metrics    *metrics
+	stageTimes stages.Recorder
+	relay      *relay.Server
 	// relayListener is nil without Config.RelayAddress.
 	relayListener     io.Closer
 	advertisedAddress string
@@ -160,6 +164,8 @@ func Start(config Config) (*Server, error) {
 	s.budget = budget.New(budgetBytes, s.getExternalBytes)
 	s.scripts = s.newScriptPool(2 * s.platform.CoreCount())
 	s.readerScripts = s.newScriptPool(max(s.platform.CoreCount()/2, 2))
+	s.lockCapacity = semaphore.NewWeighted(maxLockBytes)
+	s.readerLockCapacity = semaphore.NewWeighted(maxLockBytes)
 	s.passwordRefusals.Interval = refusalLogInterval
 	s.commandRefusals.Interval = refusalLogInterval
 	s.startEngines(network)

@@ -58,11 +58,13 @@ func TestUnreachableClusterGivesNotApplied(t *testing.T) {
 func TestBatchesGrowBehindAStall(t *testing.T) {
 	registry := prometheus.NewRegistry()
 	server, _ := startWithoutCluster(t, Config{Timeout: time.Second, Registerer: registry})
-	command := []string{"MGET"}
+	var script []string
 	for index := range 4 * maxValueLimit {
-		command = append(command, strconv.Itoa(index))
+		script = append(script, "GET "+strconv.Itoa(index), notApplied)
 	}
-	require.Regexp(t, "^-ERR not applied", dial(t, server.Address()).runCommand(command...))
+	c := dial(t, server.Address())
+	c.requireReplies("ECHO "+strings.Repeat("x", largeValueSize), `\$\d+ x+`) // The input buffer grows.
+	c.requireReplies(script...)
 
 	families, err := registry.Gather()
 	require.NoError(t, err)

@@ -26,7 +26,7 @@ type transactionPart struct {
 	// literalStart and literalEnd delimit the batch's literal replies that belong to the part.
 	literalStart, literalEnd int
 	operationEnd             int
-	// isDivisible is set for MGET, which reads its keys one by one if their values exceed a transaction.
+	// isDivisible is set for MGET, which becomes a large read if its values exceed a transaction.
 	isDivisible bool
 }
 
@@ -44,6 +44,8 @@ type transaction struct {
 	firstKey []byte
 	// isReserved is set once the budget counts the largest possible results.
 	isReserved bool
+	// isLargeRead is set if the operations are gets that run as a [largeRead], without the limits of a transaction.
+	isLargeRead bool
 
 	// The outcome: err, unless nil, replaces all replies. With isTooLarge, nothing has changed, and the keys are
 	// still busy.
@@ -131,7 +133,8 @@ func (b *batch) addStep(operation *wire.Operation, reply replyFunc) {
 	b.addOperation(operation, reply)
 	t.keyCount += int(countIf(b.operations[len(b.operations)-1].isChainStart))
 	hasTooManySteps := len(b.operations) > wire.MaxTransactionStepCount
-	if hasTooManySteps || t.keyCount > wire.MaxTransactionKeyCount || b.payloadSize > wire.MaxTransactionSize {
+	isTooLarge := hasTooManySteps || t.keyCount > wire.MaxTransactionKeyCount || b.payloadSize > wire.MaxTransactionSize
+	if isTooLarge && !t.isLargeRead {
 		t.refuse(combiner.ErrTooLarge)
 	}
 }
@@ -140,14 +143,18 @@ func (b *batch) submitTransaction(deadline time.Duration, isExpired bool) {
 	c := b.connection
 	t := b.transaction
 	refusal := t.err
+	for index := 0; index < len(b.operations) && refusal == nil; index++ {
+		refusal = b.findRefusal(&b.operations[index], isExpired)
+	}
+	if t.isLargeRead {
+		b.startLargeRead(deadline, refusal)
+		return
+	}
 	c.chain = c.chain[:0]
 	for index := range b.operations {
 		if s := &b.operations[index]; s.source == index {
 			b.indexByToken[len(c.chain)] = int32(index)
 			c.chain = append(c.chain, s.request)
-			if refusal == nil {
-				refusal = b.findRefusal(s, isExpired)
-			}
 		}
 	}
 	b.indexByToken = b.indexByToken[:len(c.chain)]
@@ -170,6 +177,17 @@ func (b *batch) submitTransaction(deadline time.Duration, isExpired bool) {
 		b.storeOutcome(0, nil, refusal)
 	}
 	clear(c.chain)
+}
+
+// startLargeRead runs b, unless refusal fails it.
+func (b *batch) startLargeRead(deadline time.Duration, refusal error) {
+	read := newLargeRead(b, deadline)
+	b.pendingCount.Add(1)
+	if refusal != nil {
+		read.finishBatch(refusal)
+		return
+	}
+	go func() { read.finishBatch(read.readSnapshot()) }()
 }
 
 // storeOutcome is the coordinator's callback.
@@ -212,13 +230,15 @@ func (b *batch) repeatTransaction() {
 	c.writeOutput()
 	switch {
 	case t.isReserved && t.isDivisible:
-		b.transaction = nil
+		t.isLargeRead = true
+		b.releaseValueBytes(b.reservedBytes)
+		b.reservedBytes = 0
 	case b.valueCount == 0 && t.idempotencyKey == nil: // Another part was too large.
 	case t.isReserved || b.valueCount == 0:
 		t.refuse(errResultsTooLarge)
 	case c.waitForMemory(wire.MaxTransactionSize, budget.Large):
 		t.isReserved = true
-		b.valueBytes.Add(wire.MaxTransactionSize)
+		b.addValueBytes(wire.MaxTransactionSize)
 		b.reservedBytes += wire.MaxTransactionSize
 	default:
 		t.refuse(errNoMemory)

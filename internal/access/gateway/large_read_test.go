@@ -1,0 +1,223 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+)
+
+// startTwoGroups starts a cluster whose group 2 has the keys from "z" on.
+func startTwoGroups(t *testing.T) *localcluster.Cluster {
+	cluster := clustertest.Start(t, localcluster.Options{Groups: 2, NoAutoSplit: true})
+	_, err := clustertest.NewAdmin(t, cluster).Split(t.Context(), []admin.Cut{{Key: []byte("z"), Group: 2}})
+	require.NoError(t, err)
+	return cluster
+}
+
+func listKeys(prefix string, count int) (keys []string) {
+	for index := range count {
+		keys = append(keys, fmt.Sprint(prefix, index))
+	}
+	return keys
+}
+
+// serialSender runs each operation to its end, after beforeOperation.
+type serialSender struct {
+	operationSender
+	beforeOperation func(operation *wire.Operation)
+}
+
+func (s serialSender) Submit(
+	operation *wire.Operation, deadline time.Duration, callback dispatch.Callback, token uint64,
+) error {
+	s.beforeOperation(operation)
+	done := make(chan struct{})
+	err := s.operationSender.Submit(operation, deadline, func(token uint64, result *wire.Result, err error) {
+		callback(token, result, err)
+		close(done)
+	}, token)
+	if err == nil {
+		<-done
+	}
+	return err
+}
+
+// readSerially returns the values of a large read of keys, with "-" for an absent one.
+func readSerially(
+	t *testing.T, server *Server, keys []string, beforeOperation func(*wire.Operation),
+) (values []string) {
+	b := newConnection(server, nil, nil, 0).batch
+	b.transaction = &transaction{isLargeRead: true}
+	for _, key := range keys {
+		b.addStep(&wire.Operation{Opcode: wire.OpGet, Key: []byte(key)}, replyValue)
+	}
+	read := newLargeRead(b, server.platform.Monotonic()+testTimeout)
+	read.sender = serialSender{read.sender, beforeOperation}
+	require.NoError(t, read.readSnapshot())
+	for _, record := range read.records {
+		values = append(values, "-")
+		if record.result.Found {
+			values[len(values)-1] = string(record.result.Value)
+		}
+	}
+	b.reset()
+	return values
+}
+
+func TestLargeRead(t *testing.T) {
+	t.Parallel()
+	cluster := startTwoGroups(t)
+	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})
+	for name, test := range map[string]func(*testing.T, *Server){
+		"beside MSET": testLargeReadBesideWrites, "a write before each get": testWriteBeforeEachGet,
+		"a key that moves": testKeyThatMoves, "lost locks": testLostLocks, "equal expiries": testEqualExpiries,
+		"more keys than locks": testMoreKeysThanLocks, "a key that moves among too many": testKeyThatMovesAmongTooMany,
+	} {
+		t.Run(name, func(t *testing.T) { test(t, server) })
+	}
+	require.Eventually(t, func() bool { return server.budget.Used() == 0 }, testTimeout, time.Millisecond)
+}
+
+func testLargeReadBesideWrites(t *testing.T, server *Server) {
+	reader := dial(t, server.Address())
+	writer := dial(t, server.Address())
+	largeKeys := listKeys("large", 5)
+	for _, key := range largeKeys {
+		require.Equal(t, "+OK\r\n", writer.runCommand("SET", key, strings.Repeat("x", wire.MaxValueSize)))
+	}
+	writer.requireReplies("MSET a 0 z 0", ok)
+	var isDone atomic.Bool
+	var writing sync.WaitGroup
+	defer writing.Wait()
+	defer isDone.Store(true)
+	writing.Go(func() {
+		for value := 0; !isDone.Load(); value++ {
+			writer.requireReplies(fmt.Sprint("MSET a ", value, " z ", value, " b 1 zb 1"), ok, "DEL b zb", ":2")
+		}
+	})
+	for round := range 60 {
+		others := listKeys("absent", 2*wire.MaxTransactionKeyCount+round)
+		require.Regexp(t, "^:[02]\r", reader.runCommand(slices.Concat([]string{"EXISTS", "b"}, others, []string{"zb"})...))
+		if round%10 == 0 {
+			others = largeKeys
+		}
+		lines := strings.Fields(reader.runCommand(slices.Concat([]string{"MGET", "a"}, others, []string{"z"})...))
+		require.Equal(t, lines[2], lines[len(lines)-1])
+	}
+}
+
+// The writes go on for as long as the keys are not locked.
+func testWriteBeforeEachGet(t *testing.T, server *Server) {
+	writer := dial(t, server.Address())
+	writer.requireReplies("MSET c 0 d 0 zc 0", ok)
+	isLocked := false
+	writeCount := 0
+	values := readSerially(t, server, []string{"c", "d", "zc"}, func(operation *wire.Operation) {
+		isLocked = isLocked || operation.Opcode == wire.OpPrepare
+		if !isLocked {
+			writeCount++
+			writer.requireReplies(fmt.Sprintf("MSET c %d d %[1]d zc %[1]d", writeCount), ok)
+		}
+	})
+	require.Equal(t, slices.Repeat([]string{fmt.Sprint(writeCount)}, 3), values)
+}
+
+// readMovingKey reads two keys, of which one exists at any time, and absentKeys. Each get finds its key absent.
+func readMovingKey(t *testing.T, server *Server, key string, absentKeys []string) (values []string) {
+	writer := dial(t, server.Address())
+	writer.requireReplies("SET "+key+" ticket", ok)
+	others := map[string]string{key: "z" + key, "z" + key: key}
+	isLocked := false
+	return readSerially(t, server, append([]string{key, "z" + key}, absentKeys...), func(operation *wire.Operation) {
+		isLocked = isLocked || operation.Opcode == wire.OpPrepare
+		if other := others[string(operation.Key)]; other != "" && !isLocked {
+			writer.requireReplies("RENAME "+string(operation.Key)+" "+other, ok)
+		}
+	})
+}
+
+func testKeyThatMoves(t *testing.T, server *Server) {
+	require.Contains(t, readMovingKey(t, server, "e", nil), "ticket")
+}
+
+func testKeyThatMovesAmongTooMany(t *testing.T, server *Server) {
+	const keySize = 4000
+	var violation error
+	absentKeys := listKeys(strings.Repeat("k", keySize), maxLockBytes/keySize/2)
+	if !slices.Contains(readMovingKey(t, server, "h", absentKeys), "ticket") {
+		violation = errors.New("neither key was found")
+	}
+	knownbug.ExpectFailure(t, "redis-mget-beyond-locks-not-atomic", "neither key was found", violation)
+}
+
+// The write waits until the leader has ended the lock of the first key.
+func testLostLocks(t *testing.T, server *Server) {
+	writer := dial(t, server.Address())
+	write := sync.OnceFunc(func() { writer.requireReplies("MSET f 1 zf 1", ok) })
+	values := readSerially(t, server, []string{"f", "zf"}, func(operation *wire.Operation) {
+		if operation.Opcode == wire.OpPrepare && string(operation.Key) == "zf" {
+			write()
+		}
+	})
+	require.Equal(t, []string{"1", "1"}, values)
+}
+
+// The keys expire between their locks, unless the machine is so slow that they do before.
+func testEqualExpiries(t *testing.T, server *Server) {
+	writer := dial(t, server.Address())
+	isWritten := false
+	values := readSerially(t, server, []string{"g", "zg"}, func(operation *wire.Operation) {
+		if operation.Opcode == wire.OpPrepare && !isWritten {
+			isWritten = true
+			writer.requireReplies("MULTI", ok, "SET g 1 PX 100", queued, "SET zg 1 PX 100", queued, "EXEC", `\*2 .*`)
+		}
+		for operation.Opcode == wire.OpGet && isWritten && string(operation.Key) == "zg" &&
+			writer.runCommand("EXISTS", "zg") != ":0\r\n" {
+			time.Sleep(time.Millisecond)
+		}
+	})
+	require.Equal(t, []string{"-", "-"}, values)
+}
+
+func testMoreKeysThanLocks(t *testing.T, server *Server) {
+	c := dial(t, server.Address())
+	keys := listKeys("many", 2*maxLockBytes/lockOverhead)
+	c.requireReplies("SET many0 1", ok)
+	expected := fmt.Sprintf("*%d\r\n$1\r\n1\r\n%s", len(keys), strings.Repeat("$-1\r\n", len(keys)-1))
+	requireLargeReply(t, expected, c.runCommand(append([]string{"MGET"}, keys...)...))
+}
+
+func TestLargeDeleteIsAtomic(t *testing.T) {
+	t.Parallel()
+	cluster := startTwoGroups(t)
+	observerServer, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})
+	observer := dial(t, observerServer.Address())
+	observer.requireReplies("MSET a0 1 z 1", ok, "MGET a0 z", `\*2 .*`, "GET z", `\$1 1`)
+	applyToGroup(t, cluster, cluster.Kill)
+	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints})
+	command := slices.Concat([]string{"DEL", "z"}, listKeys("a", wire.MaxTransactionKeyCount))
+	c := dial(t, server.Address())
+	for attempt := 0; attempt < 10 && observer.runCommand("EXISTS", "a0") == ":1\r\n"; attempt++ {
+		c.runCommand(command...)
+	}
+	applyToGroup(t, cluster, cluster.Restart)
+	var violation error
+	if observer.runCommand("EXISTS", "a0", "z") == ":1\r\n" {
+		violation = errors.New("DEL removed one of two keys")
+	}
+	knownbug.ExpectFailure(t, "redis-large-del-not-atomic", "removed one of two keys", violation)
+}
