@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/gateway"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/process/httpserver"
 	"github.com/hollowbrook/hollowbrook/internal/process/logoutput"
@@ -141,6 +142,10 @@ func (p *process) serveUntilDone(ctx context.Context, running service, dashboard
 func shutDown(running service) error {
 	done := make(chan struct{})
 	running.Shutdown(func() { close(done) })
+	if _, isGateway := running.(*gateway.Server); isGateway {
+		<-done // An exit would drop the WATCH of a client.
+		return nil
+	}
 	select {
 	case <-done:
 		return nil

@@ -10,6 +10,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
 
 func waitForCommands(t *testing.T, server *Server, commandCount float64) {
@@ -65,7 +67,8 @@ func TestShutdownWaitsForTransactions(t *testing.T) {
 		idle.requireReplies("PING", `\+PONG`)
 		go shutDown()
 		idle.requireClosed()
-		time.Sleep(2 * retentionTime)
+		server.drainStart.Add(-int64(time.Hour))
+		time.Sleep(3 * retentionTime)
 		requireIntact()
 	})
 }
@@ -187,4 +190,53 @@ func TestUnusedReadAheadBufferIsReleased(t *testing.T) {
 	c.releaseBuffers()
 	require.Equal(t, initialInputSize, c.input.getRetainedBytes())
 	require.Zero(t, server.budget.Used())
+}
+
+func TestShutdownWaitsForAPausedPipelineWithAWrite(t *testing.T) {
+	runOnTransports(t, func(t *testing.T, network testTransport) {
+		server, shutDown := startWithoutCluster(t, network.addCredentials(t, Config{Timeout: 10 * time.Millisecond}))
+		c := network.dialAsWriter(t, server.Address())
+		c.requireReplies("INCR a", notApplied)
+		go shutDown()
+		require.Eventually(t, server.draining.Load, testTimeout, time.Millisecond)
+		server.drainStart.Add(int64(time.Hour)) // The limits of the shutdown do not depend on the machine's speed.
+		for range 2 {
+			time.Sleep(lineFeedDelay + retentionTime)
+			c.requireReplies("PING", `\+PONG`)
+		}
+		// A client that sends as soon as it has its replies starts a pipeline, which then does not run.
+		for err := error(nil); err == nil; {
+			commandCount := testutil.ToFloat64(server.metrics.commands)
+			c.writeText("PING\r\n")
+			_, err = readReply(c.reader)
+			if err != nil {
+				require.Equal(t, commandCount, testutil.ToFloat64(server.metrics.commands))
+				require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+			}
+		}
+	})
+}
+
+func TestBlockedWriteEndsOnEveryConnection(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{})
+	c := &connection{server: server, role: transport.RoleWrite, hasPipelineWrite: true}
+	require.False(t, c.isWriteOverdue(time.Hour, time.Second), "the client is still sending its pipeline")
+	require.False(t, c.isWriteOverdue(shortSilenceTimeout, shortSilenceTimeout))
+	require.True(t, c.isWriteOverdue(silenceTimeout, silenceTimeout))
+	server.budget.Add(server.budget.Limit())
+	require.False(t, c.isWriteOverdue(shortWriteTimeout, shortWriteTimeout))
+	require.True(t, c.isWriteOverdue(shortSilenceTimeout, shortSilenceTimeout))
+	c.multi.isOpen = true
+	require.False(t, c.isWriteOverdue(silenceTimeout, silenceTimeout))
+	require.True(t, c.isWriteOverdue(DefaultIdleTimeout, DefaultIdleTimeout))
+	c.role = transport.RoleRead
+	require.True(t, c.isWriteOverdue(shortSilenceTimeout, shortSilenceTimeout))
+}
+
+func TestFailedWatchOfRedisPyWatchesNothing(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{Timeout: time.Millisecond})
+	for library, expected := range map[string]string{"redis-py(django)": `\*1 \+PONG`, "ioredis": `\*-1`} {
+		dial(t, server.Address()).requireReplies("CLIENT SETINFO LIB-NAME "+library, ok, "WATCH seat", notApplied,
+			"MULTI", ok, "PING", queued, "EXEC", expected)
+	}
 }

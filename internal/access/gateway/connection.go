@@ -46,6 +46,7 @@ type connection struct {
 	input    input
 	arrivals arrivalClock
 	output   output
+	drain    drainState
 
 	// batch collects commands. queue has the submitted batches whose replies are not in the output.
 	batch, spareBatch *batch
@@ -76,6 +77,8 @@ type connection struct {
 	scope               scope
 	// isMultiplexed is set for a client library that sends without waiting, and resends no answered command.
 	isMultiplexed bool
+	// raisesErrors is set for a client library whose application cannot overlook the error reply of a WATCH.
+	raisesErrors bool
 	// hasPipelineWrite is set if the current pipeline has a write, which the client would resend after a close.
 	hasPipelineWrite bool
 	// closeReason, once set, ends the connection after the pending replies.
@@ -121,14 +124,12 @@ func (c *connection) serve() {
 	}
 	c.finishBatches()
 	c.writeOutput()
-	c.releaseLineFeed()
+	if c.output.isLineFeedWithheld {
+		c.writeChunks()
+	}
 	c.server.budget.Add(-connectionBytes - c.chargedBytes)
 	if c.closeReason != "" {
 		c.server.metrics.disconnects.WithLabelValues(c.closeReason).Inc()
-	}
-	if c.multi.isActive() && c.isDrained() {
-		c.server.config.Logger.Warn("the shutdown timeout closed a connection within WATCH or MULTI",
-			"peer", c.socket.RemoteAddr().String())
 	}
 	c.closeSocket()
 }

@@ -3,43 +3,122 @@ package gateway
 import (
 	"math"
 	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
 
 // A shutdown closes a connection only between two pipelines, and outside WATCH and MULTI. Otherwise its client would
 // resend commands that have applied, or send EXEC on a new connection without the conditions.
 //
-// The protocol does not mark the end of a pipeline. So the gateway withholds the last byte of its replies, which
-// keeps the client from starting the next pipeline, and takes a pause of the input for the end of this one.
+// The protocol does not mark the end of a pipeline. So the gateway withholds the last byte of its replies, which keeps
+// the client from starting the next pipeline, until the input pauses. If the pipeline has no write, it then closes.
+// Otherwise it releases the byte. Input that follows at once, twice in a row, is from a client that was waiting for it,
+// and so begins a pipeline. Other input may continue one, and runs.
 const (
-	maxPipelinePause = 750 * time.Millisecond
+	// lineFeedDelay is the pause that ends a pipeline without a write, and maxPipelinePause one with a write.
+	lineFeedDelay    = 750 * time.Millisecond
+	maxPipelinePause = 6 * time.Second
+	// promptInputDelay is the time after a release within which input counts as following at once.
+	promptInputDelay    = 100 * time.Millisecond
+	maxPromptInputCount = 2
 
 	// From the start of a shutdown, a backlog runs for drainRunTimeout and then expires, so that it is answered in
-	// time. Input is read until drainReadTimeout, and replies are written until drainTimeout.
-	drainRunTimeout  = 4 * time.Second
-	drainReadTimeout = 7 * time.Second
-	drainTimeout     = 9 * time.Second
+	// time. Input without a pause is read for drainReadTimeout. From then on, a write may block for drainWriteTimeout.
+	drainRunTimeout   = 4 * time.Second
+	drainReadTimeout  = 7 * time.Second
+	drainWriteTimeout = 2 * time.Second
 )
 
-// getPipelinePause returns the pause of the input that ends a pipeline.
-func (s *Server) getPipelinePause() time.Duration { return min(maxPipelinePause, s.config.Timeout/2) }
+// drainState is what a connection has observed during a shutdown.
+type drainState struct {
+	// releaseTime is when the withheld byte was released, or 0 if input has followed.
+	releaseTime time.Duration
+	// promptInputCount counts the releases in a row that input has followed at once.
+	promptInputCount int
+	// isPaused is set while the input pauses between commands. readLimit is drainReadTimeout after the last pause.
+	isPaused  bool
+	readLimit time.Duration
+	hasWarned bool
+}
+
+// getPipelinePause returns how long the last byte is withheld after the last input.
+func (s *Server) getPipelinePause() time.Duration { return min(lineFeedDelay, s.config.Timeout/2) }
 
 // mustWithholdLineFeed reports whether the last byte of the output waits for the next write or the close.
 func (c *connection) mustWithholdLineFeed() bool {
 	return c.server.draining.Load() && !c.isMultiplexed && !c.multi.isActive()
 }
 
+// holdsWriteTransaction reports whether a close could make the client commit a write without its conditions.
+func (c *connection) holdsWriteTransaction() bool {
+	return c.multi.isActive() && c.role >= transport.RoleWrite
+}
+
+// isPastReadLimit reports whether a shutdown has waited long enough for a pause of the input.
+func (c *connection) isPastReadLimit() bool {
+	s := c.server
+	limit := max(time.Duration(s.drainStart.Load())+drainReadTimeout, c.drain.readLimit)
+	return s.draining.Load() && s.platform.Monotonic() >= limit
+}
+
 // isDrained reports whether a shutdown closes the connection now.
 func (c *connection) isDrained() bool {
 	s := c.server
-	if !s.draining.Load() {
+	if !s.draining.Load() || c.holdsWriteTransaction() {
 		return false
 	}
-	now := s.platform.Monotonic()
-	if c.input.readTime == 0 || now >= time.Duration(s.drainStart.Load())+drainReadTimeout {
+	if c.input.readTime == 0 || c.isPastReadLimit() {
 		return true
 	}
-	hasPipelineEnded := c.isMultiplexed || now-c.rawSocket.readTime >= s.getPipelinePause()
+	now := s.platform.Monotonic()
+	pause := s.getPipelinePause()
+	if c.hasPipelineWrite && now < time.Duration(s.drainStart.Load())+maxPipelinePause {
+		pause = maxPipelinePause
+	}
+	hasPipelineEnded := c.isMultiplexed || now-c.rawSocket.readTime >= pause
 	return hasPipelineEnded && !c.multi.isActive() && c.isBetweenCommands() && !c.probeInput()
+}
+
+// recordInputPause runs while a connection that is not drained waits for input. Its output must be empty.
+func (c *connection) recordInputPause() {
+	s := c.server
+	d := &c.drain
+	if !s.draining.Load() {
+		return
+	}
+	if c.isPastReadLimit() && !d.hasWarned {
+		d.hasWarned = true
+		s.config.Logger.Warn("the shutdown waits for a connection within WATCH or MULTI; a second signal ends it",
+			"peer", c.socket.RemoteAddr().String())
+	}
+	// The pause differs from release to release, so that a client's regular pauses cannot match each.
+	pause := s.getPipelinePause() >> d.promptInputCount
+	if !c.isBetweenCommands() || len(c.queue) > 0 || s.platform.Monotonic()-c.rawSocket.readTime < pause {
+		return
+	}
+	d.isPaused = true
+	if c.output.isLineFeedWithheld {
+		c.writeChunks()
+		d.releaseTime = s.platform.Monotonic()
+	}
+}
+
+// recordInput reports whether the input that has just arrived begins a pipeline that a shutdown does not run.
+func (c *connection) recordInput() (isRefused bool) {
+	d := &c.drain
+	if !d.isPaused {
+		return false
+	}
+	now := c.server.platform.Monotonic()
+	if d.releaseTime != 0 && now-d.releaseTime < promptInputDelay {
+		d.promptInputCount++
+	} else {
+		d.promptInputCount = 0
+	}
+	d.isPaused = false
+	d.releaseTime = 0
+	d.readLimit = now + drainReadTimeout
+	return d.promptInputCount == maxPromptInputCount
 }
 
 // getDeadline returns the deadline of the commands that the connection parses at now.

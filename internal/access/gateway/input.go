@@ -124,6 +124,7 @@ func (c *connection) readInput() bool {
 		if c.discardOverdueCommand() {
 			return true
 		}
+		c.recordInputPause()
 		c.releaseBuffers()
 		isPaused := !c.isBetweenCommands() && c.server.platform.Monotonic()-in.readTime >= maxCommandPause
 		if !isIdle && isPaused && c.canInterruptPipeline() {
@@ -154,7 +155,7 @@ func (c *connection) readSocket(idleLimit time.Time) (size int, err error) {
 		}
 		mayHaveMore = c.server.tlsConfig != nil || size >= initialInputSize
 	}
-	if !c.slot.MarkBusy() {
+	if c.recordInput() || !c.slot.MarkBusy() {
 		return 0, net.ErrClosed
 	}
 	if mayHaveMore {

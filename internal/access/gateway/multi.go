@@ -182,23 +182,34 @@ func (m *multiState) runCommands(c *scope) {
 
 // runWatch reads the revisions of keys before any later command runs, which may rely on them.
 func runWatch(c *connection, arguments [][]byte) {
+	previous := c.multi
+	switch {
+	case c.watchKeys(arguments[1:]):
+		c.reply().WriteStatus("OK")
+	case c.raisesErrors: // It sends no UNWATCH, and returns the connection to its pool.
+		c.multi = previous
+	default:
+		c.multi.hasFailedWatch = true
+	}
+}
+
+// watchKeys returns false if it has replied with an error.
+func (c *connection) watchKeys(keys [][]byte) bool {
 	m := &c.multi
-	if !c.scope.checkKeys(arguments[1:]) {
-		m.hasFailedWatch = true
-		return
+	if !c.scope.checkKeys(keys) {
+		return false
 	}
 	var failure error
 	firstIndex := len(m.watched)
-	for _, key := range arguments[1:] {
+	for _, key := range keys {
 		if slices.ContainsFunc(m.watched, func(watched watchedKey) bool { return bytes.Equal(watched.key, key) }) {
 			continue
 		}
 		index := len(m.watched)
 		if index == wire.MaxTransactionKeyCount {
-			m.hasFailedWatch = true
 			c.scope.replyNotApplied(combiner.ErrTooLarge)
 			c.finishBatches()
-			return
+			return false
 		}
 		m.watched = append(m.watched, watchedKey{key: bytes.Clone(key)})
 		m.size += len(key) + int(unsafe.Sizeof(watchedKey{}))
@@ -216,11 +227,9 @@ func runWatch(c *connection, arguments [][]byte) {
 		failure = c.watchAbsentKeys(m.watched[firstIndex:])
 	}
 	if failure != nil {
-		m.hasFailedWatch = true
 		c.replyError(c.server.metrics.recordFailure(failure))
-		return
 	}
-	c.reply().WriteStatus("OK")
+	return failure == nil
 }
 
 // runUnwatch has no effect within EXEC, which has taken the watched keys.

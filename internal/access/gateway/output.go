@@ -93,6 +93,7 @@ func (c *connection) writeOutput() {
 	c.settleMemory()
 }
 
+// writeChunks writes the byte that a shutdown has withheld, if any, and then the output.
 func (c *connection) writeChunks() {
 	o := &c.output
 	o.writeEnded.Store(false)
@@ -102,7 +103,10 @@ func (c *connection) writeChunks() {
 	}
 	o.writeTime.Store(int64(c.server.platform.Monotonic()))
 	o.stallTimer.Reset(stallDelay)
-	c.releaseLineFeed()
+	if o.isLineFeedWithheld {
+		o.isLineFeedWithheld = false
+		c.writeBytes([]byte{'\n'})
+	}
 	chunks := o.chunks
 	last := o.Buffer
 	if len(last) == 0 && len(chunks) > 0 {
@@ -119,14 +123,6 @@ func (c *connection) writeChunks() {
 		o.writeEnded.Store(true)
 		_ = c.socket.SetReadDeadline(time.Now())
 		<-o.stallDone
-	}
-}
-
-// releaseLineFeed writes the byte that a shutdown has withheld, if any.
-func (c *connection) releaseLineFeed() {
-	if c.output.isLineFeedWithheld {
-		c.output.isLineFeedWithheld = false
-		c.writeBytes([]byte{'\n'})
 	}
 }
 

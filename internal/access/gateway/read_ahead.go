@@ -18,6 +18,10 @@ const (
 	// short.
 	writeTimeout      = 30 * time.Second
 	shortWriteTimeout = 6 * time.Second
+	// silenceTimeout and shortSilenceTimeout replace them for a pipeline with a write, which a client that resumes would
+	// resend. They also require that it has sent nothing.
+	silenceTimeout      = 90 * time.Second
+	shortSilenceTimeout = 30 * time.Second
 	// maxReadAhead bounds the commands that a client can send before it reads any reply.
 	maxReadAhead = 64 << 20
 	// skipDelay is how long both directions may be blocked before commands are skipped. It is below the 5 s after which
@@ -30,7 +34,7 @@ var errPipelineTooLong = fmt.Errorf(
 	dispatch.ErrOverloaded)
 
 // readAhead buffers input while a write blocks. Most clients write a whole pipeline before they read, and would
-// otherwise deadlock. If the write stays blocked, it closes the connection where that is safe. Elsewhere it skips the
+// otherwise deadlock. If the write stays blocked, it closes the connection. Where that must wait, it skips the
 // commands that it has no room for.
 func (c *connection) readAhead() {
 	o := &c.output
@@ -46,9 +50,9 @@ func (c *connection) readAhead() {
 		if o.writeEnded.Load() {
 			return
 		}
-		blockedTime := c.server.platform.Monotonic() - time.Duration(o.writeTime.Load())
-		isOverdue := blockedTime >= writeTimeout || blockedTime >= shortWriteTimeout && c.server.budget.IsShort()
-		if isOverdue && c.canInterruptPipeline() {
+		now := c.server.platform.Monotonic()
+		blockedTime := now - time.Duration(o.writeTime.Load())
+		if c.isWriteOverdue(blockedTime, min(blockedTime, now-c.rawSocket.readTime)) {
 			_ = c.socket.SetWriteDeadline(time.Now())
 		}
 		if canRead && isSkipping {
@@ -63,6 +67,22 @@ func (c *connection) readAhead() {
 		size, err := c.socket.Read(overflow[len(overflow):cap(overflow)])
 		c.input.overflow = overflow[:len(overflow)+size]
 		canRead = err == nil || errors.Is(err, os.ErrDeadlineExceeded)
+	}
+}
+
+// isWriteOverdue reports whether to close a connection whose write has blocked for blockedTime, and whose client has
+// also sent nothing for silentTime.
+func (c *connection) isWriteOverdue(blockedTime, silentTime time.Duration) bool {
+	isShort := c.server.budget.IsShort()
+	switch {
+	case c.holdsWriteTransaction():
+		return silentTime >= max(c.server.config.IdleTimeout, silenceTimeout)
+	case c.isPastReadLimit():
+		return blockedTime >= drainWriteTimeout
+	case c.canInterruptPipeline():
+		return blockedTime >= writeTimeout || isShort && blockedTime >= shortWriteTimeout
+	default:
+		return silentTime >= silenceTimeout || isShort && silentTime >= shortSilenceTimeout
 	}
 }
 

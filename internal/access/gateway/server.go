@@ -239,7 +239,7 @@ func (s *Server) loadRoutes() bool {
 }
 
 // Shutdown stops accepting connections, answers the pipelines and transactions that have begun, closes the
-// connections and then calls done.
+// connections and then calls done. It waits without a limit for a writer's connection within WATCH or MULTI.
 func (s *Server) Shutdown(done func()) {
 	s.drainStart.Store(int64(s.platform.Monotonic()))
 	s.draining.Store(true)
@@ -247,13 +247,9 @@ func (s *Server) Shutdown(done func()) {
 	// These calls fail only for a socket that is closed already.
 	_ = s.listener.Close()
 	s.visitConnections(func(c *connection) { _ = c.rawSocket.SetReadDeadline(time.Now()) })
-	timer := time.AfterFunc(drainTimeout, func() {
-		s.visitConnections(func(c *connection) { _ = c.rawSocket.Close() })
-	})
 	go func() {
 		s.stopRelay()
 		s.goroutines.Wait()
-		timer.Stop()
 		s.registration.close()
 		s.closeEngines()
 		done()

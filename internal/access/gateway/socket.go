@@ -63,14 +63,14 @@ func (c *connection) readAvailable(buffer []byte) (size int) {
 }
 
 // closeSocket discards input for lingerTimeout before it closes, so that no reset overtakes the replies. During a
-// shutdown, which bounds the wait, each read restarts that time.
+// shutdown, each read restarts that time, for up to drainWriteTimeout.
 func (c *connection) closeSocket() {
 	socket := c.socket
 	if c.server.tlsConfig == nil {
 		socket = c.rawSocket.Conn
 	}
 	if !c.isBroken && socket.(interface{ CloseWrite() error }).CloseWrite() == nil {
-		for isSending := true; isSending; {
+		for isSending, limit := true, time.Now().Add(drainWriteTimeout); isSending && time.Now().Before(limit); {
 			_ = socket.SetReadDeadline(time.Now().Add(lingerTimeout))
 			size, _ := io.Copy(io.Discard, socket)
 			isSending = size > 0 && c.server.draining.Load()
