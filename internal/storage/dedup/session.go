@@ -102,9 +102,6 @@ func (s *Session) Lookup(sequence uint64) (result []byte, isDuplicate bool) {
 	return result, true
 }
 
-// GetBirth returns the cluster time at which the session began.
-func (s *Session) GetBirth() int64 { return s.id.Birth }
-
 // IsAnswered reports whether the client no longer waits for the operation with sequence.
 func (s *Session) IsAnswered(sequence uint64) bool { return sequence < s.watermark }
 

@@ -48,6 +48,8 @@ type applier struct {
 	fetchedGeneration keyspace.Generation
 	// isImported is false if the key of operation is outside the imported intervals of its span.
 	isImported bool
+	// needsNewerSession refuses the current chain, unless its session has applied it.
+	needsNewerSession bool
 	// missCount is the blocks that the last entry read for the records of keys.
 	missCount int
 	// operationCount is the operations of the last entry.
@@ -148,6 +150,7 @@ func (a *applier) applyBatch(batch batch, batchIndex int) error {
 				}
 				canApply = canApply && a.readBytes < maxEntryReadBytes
 				a.chainValueBytes = 0
+				a.needsNewerSession = hasVersion3 && a.mayRepeatForgottenWrite(batch.session, rest)
 				blocker = nil
 				if s.transactions.HasIntents() && !a.operation.Opcode.IsTransactional() {
 					blocker = s.transactions.FindBlocker(a.operation.Key, true, s.logTime)
@@ -209,7 +212,7 @@ func (a *applier) applyOnce(clientSession *dedup.Session) (err error) {
 		!clientSession.IsAnswered(operation.Sequence) && a.store.state.ownership.Find(operation.Key).LacksResults:
 		a.appendStatus(wire.StatusRetry) // The result or the session is on its way from the source of a handoff.
 		return nil
-	case !isDuplicate && clientSession.IsForgotten(operation.Key):
+	case !isDuplicate && (a.needsNewerSession || clientSession.IsForgotten(operation.Key)):
 		a.appendStatus(wire.StatusSessionExpired)
 		return nil
 	case isDuplicate || operation.Opcode == wire.OpScan || operation.Opcode == wire.OpMultiGet: // Never in the log.
@@ -218,7 +221,7 @@ func (a *applier) applyOnce(clientSession *dedup.Session) (err error) {
 	case operation.Fence.Job != 0 && !a.store.state.fences.Admit(operation.Fence):
 		a.appendStatus(wire.StatusFenced)
 	case len(operation.IdempotencyKey) > 0 && operation.Opcode.IsWrite():
-		isFinal, err = a.applyIdempotent(clientSession.GetBirth())
+		isFinal, err = a.applyIdempotent()
 	case operation.Opcode.IsTransactional():
 		isFinal, err = a.transactions.runOperation()
 	default:

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
@@ -93,9 +92,42 @@ func hashArguments(operation *wire.Operation) uint64 {
 	return xxhash.Sum64(buffer)
 }
 
+// mayRepeatForgottenWrite reports whether the chain of a.operation, the first of operations, has a write that would
+// count as new, although its record may have expired. An age omits the time in sockets, which only the birth of
+// session bounds. A client that still waits sends the chain again in a new session.
+func (a *applier) mayRepeatForgottenWrite(session wire.SessionID, operations []byte) bool {
+	s := &a.store.state
+	isAmbiguous := func(operation *wire.Operation) bool {
+		age := int64(operation.AttemptAge)
+		return len(operation.IdempotencyKey) > 0 && operation.Opcode.IsWrite() &&
+			session.Birth-age <= s.idempotency.forgottenTime && !s.exceedsRetention(operation)
+	}
+	if isAmbiguous(&a.operation.Operation) {
+		return true
+	}
+	for rest := operations[len(a.operation.encoded):]; wire.IsChained(rest); {
+		var chained wire.Operation
+		size, err := chained.Decode(rest)
+		if err != nil { // The caller reports it.
+			return false
+		}
+		if isAmbiguous(&chained) {
+			return true
+		}
+		rest = rest[size:]
+	}
+	return false
+}
+
+// exceedsRetention reports whether operation states a first attempt whose record may have expired.
+func (s *state) exceedsRetention(operation *wire.Operation) bool {
+	age := int64(operation.AttemptAge)
+	return age > 0 && !s.idempotency.isComplete(age, s.logTime, s.settings.IdempotencyRetention)
+}
+
 // applyIdempotent applies a.operation, unless a record has the result of an earlier write with its
 // idempotency key, or such a record may have expired. It reports whether it has appended a final result.
-func (a *applier) applyIdempotent(sessionBirth int64) (isFinal bool, err error) {
+func (a *applier) applyIdempotent() (isFinal bool, err error) {
 	if err := a.loadIdempotencyRecord(); err != nil {
 		return false, err
 	}
@@ -103,16 +135,9 @@ func (a *applier) applyIdempotent(sessionBirth int64) (isFinal bool, err error) 
 		a.appendRecordedResult()
 		return true, nil
 	}
-	s := &a.store.state
-	age := int64(a.operation.AttemptAge)
-	if age > 0 && !s.idempotency.isComplete(age, s.logTime, s.settings.IdempotencyRetention) {
+	if a.store.state.exceedsRetention(&a.operation.Operation) {
 		a.appendStatus(wire.StatusRetentionExceeded)
 		return true, nil
-	}
-	// age omits the time in sockets, which only sessionBirth bounds. A client that still waits starts a new session.
-	if s.settings.ClusterVersion >= version.Cluster3 && sessionBirth-age <= s.idempotency.forgottenTime {
-		a.appendStatus(wire.StatusSessionExpired)
-		return false, nil
 	}
 	start := len(a.responses.outcome.Results)
 	if a.operation.Opcode == wire.OpCommit {

@@ -69,3 +69,23 @@ func TestRepeatAfterAClockStepBack(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "first-attempt-after-clock-step", "applied 2 times", violation)
 }
+
+// A client sends a refused chain again in a new session, where nothing would deduplicate a part that had applied.
+func TestSessionThatIsTooOldForOneOperationRefusesItsWholeChain(t *testing.T) {
+	for index := range 3 {
+		r := newReplicaWithRetention(t, 1, 5*time.Second)
+		r.write(newIdempotentIncrement(1, "first order", 0))
+		chain := []wire.Operation{newIncrement("stock", 1), newIncrement("stock", 1), newIncrement("stock", 1)}
+		chain[index].IdempotencyKey = []byte("second order")
+		delayed := r.encodeNew(newChain(chain...)...)
+		r.advanceTime(50 * time.Second)
+		for _, result := range decodeResults(t, r.commit(delayed).Results) {
+			require.Equal(t, wire.StatusSessionExpired, result.Status)
+		}
+		repeated := r.encodeNew(chain...)
+		for range 2 { // The session is too old again at the second time, but has the results.
+			require.Equal(t, "4", string(decodeResults(t, r.commit(repeated).Results)[2].Value))
+			r.advanceTime(50 * time.Second)
+		}
+	}
+}
