@@ -98,28 +98,65 @@ func TestSmallIncompleteCommandIsNotDiscarded(t *testing.T) {
 	}
 }
 
-// The client writes each pipeline in parts, reads its replies, and starts the next one at once.
+// startShutdown starts a shutdown whose limits do not depend on the machine's speed.
+func startShutdown(t *testing.T, server *Server, shutDown func()) {
+	go shutDown()
+	require.Eventually(t, server.draining.Load, testTimeout, time.Millisecond)
+	server.drainStart.Add(int64(time.Hour))
+}
+
+// The client writes a pipeline in parts, each of which ends with a whole command.
 func TestShutdownClosesOnlyBetweenPipelines(t *testing.T) {
 	runOnTransports(t, func(t *testing.T, network testTransport) {
-		server, shutDown := startWithoutCluster(t, network.addCredentials(t, Config{}))
+		server, shutDown := startWithoutCluster(t, network.addCredentials(t, Config{Timeout: 10 * time.Millisecond}))
 		c := network.dialAsWriter(t, server.Address())
-		c.requireReplies("PING", `\+PONG`)
+		commandCount := testutil.ToFloat64(server.metrics.commands)
+		c.writeText("INCR a\r\n")
+		waitForCommands(t, server, commandCount+1)
 		const partCount = 20
 		for index := range partCount {
 			c.writeText("PING\r\n")
 			if index == 4 {
-				go shutDown()
-				require.Eventually(t, server.draining.Load, testTimeout, time.Millisecond)
+				startShutdown(t, server, shutDown)
 			}
 			time.Sleep(5 * time.Millisecond)
 		}
+		require.Regexp(t, notApplied, c.readReply())
 		for range partCount {
 			require.Equal(t, "+PONG\r\n", c.readReply())
 		}
-		commandCount := testutil.ToFloat64(server.metrics.commands)
-		_, _ = io.WriteString(c.socket, "PING\r\n") // The socket may be closed.
+	})
+}
+
+// The client starts its next pipeline as soon as it has the replies.
+func TestShutdownStartsNoPipelineAfterOneWithoutAWrite(t *testing.T) {
+	runOnTransports(t, func(t *testing.T, network testTransport) {
+		server, shutDown := startWithoutCluster(t, network.addCredentials(t, Config{}))
+		c := network.dialAsWriter(t, server.Address())
+		c.writeText("PING\r\nPI")
+		require.Equal(t, "+PONG\r\n", c.readReply())
+		startShutdown(t, server, shutDown)
+		c.requireReplies("NG", `\+PONG`)
+		_, _ = io.WriteString(c.socket, "ECHO next\r\n") // The socket may be closed.
 		shutDown()
-		require.Equal(t, commandCount, testutil.ToFloat64(server.metrics.commands), "the next pipeline does not start")
+		_, err := readReply(c.reader)
+		require.Error(t, err)
+	})
+}
+
+// The client's event loop is busy. It then sends more commands before it reads its reply.
+func TestShutdownResetsNoMultiplexedClient(t *testing.T) {
+	runOnTransports(t, func(t *testing.T, network testTransport) {
+		server, shutDown := startWithoutCluster(t, network.addCredentials(t, Config{Timeout: time.Millisecond}))
+		c := network.dialAsWriter(t, server.Address())
+		c.writeText("CLIENT SETINFO LIB-NAME ioredis\r\nINCR a\r\n")
+		require.Equal(t, "+OK\r\n", c.readReply())
+		startShutdown(t, server, shutDown)
+		for range 3 {
+			time.Sleep(2 * lingerTimeout)
+			c.writeText("PING\r\n")
+		}
+		require.Regexp(t, notApplied, c.readReply())
 	})
 }
 
@@ -197,9 +234,7 @@ func TestShutdownWaitsForAPausedPipelineWithAWrite(t *testing.T) {
 		server, shutDown := startWithoutCluster(t, network.addCredentials(t, Config{Timeout: 10 * time.Millisecond}))
 		c := network.dialAsWriter(t, server.Address())
 		c.requireReplies("INCR a", notApplied)
-		go shutDown()
-		require.Eventually(t, server.draining.Load, testTimeout, time.Millisecond)
-		server.drainStart.Add(int64(time.Hour)) // The limits of the shutdown do not depend on the machine's speed.
+		startShutdown(t, server, shutDown)
 		for range 2 {
 			time.Sleep(lineFeedDelay + retentionTime)
 			c.requireReplies("PING", `\+PONG`)

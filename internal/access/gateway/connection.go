@@ -28,6 +28,8 @@ const (
 
 	// lingerTimeout is how long input is discarded before a close, so that no reset overtakes the replies.
 	lingerTimeout = 250 * time.Millisecond
+	// multiplexedLingerTimeout replaces it in a shutdown. Such a client closes as soon as its event loop runs.
+	multiplexedLingerTimeout = 30 * time.Second
 )
 
 // connection is one client. Its fields belong to its goroutine unless they are atomic or channels.

@@ -62,18 +62,34 @@ func (c *connection) readAvailable(buffer []byte) (size int) {
 	return size
 }
 
-// closeSocket discards input for lingerTimeout before it closes, so that no reset overtakes the replies. During a
-// shutdown, each read restarts that time, for up to drainWriteTimeout.
+// getLingerTime returns how long to wait for the client's close. Input on a closed socket causes a reset, with which a
+// client loses the replies that it has not read, and then resends their commands.
+func (c *connection) getLingerTime() time.Duration {
+	replyAge := c.server.platform.Monotonic() - time.Duration(c.output.writeTime.Load())
+	switch isDraining := c.server.draining.Load(); {
+	case isDraining && c.isMultiplexed:
+		return max(multiplexedLingerTimeout-replyAge, lingerTimeout)
+	case isDraining && c.hasPipelineWrite:
+		return max(maxPipelinePause-replyAge, lingerTimeout)
+	default:
+		return lingerTimeout
+	}
+}
+
+// closeSocket ends the output, and discards input until the client closes too or the linger time has passed. During a
+// shutdown, input extends that time by up to drainWriteTimeout.
 func (c *connection) closeSocket() {
 	socket := c.socket
 	if c.server.tlsConfig == nil {
 		socket = c.rawSocket.Conn
 	}
 	if !c.isBroken && socket.(interface{ CloseWrite() error }).CloseWrite() == nil {
-		for isSending, limit := true, time.Now().Add(drainWriteTimeout); isSending && time.Now().Before(limit); {
-			_ = socket.SetReadDeadline(time.Now().Add(lingerTimeout))
+		deadline := time.Now().Add(c.getLingerTime())
+		for isSending, limit := true, deadline.Add(drainWriteTimeout); isSending && time.Now().Before(limit); {
+			_ = socket.SetReadDeadline(deadline)
 			size, _ := io.Copy(io.Discard, socket)
 			isSending = size > 0 && c.server.draining.Load()
+			deadline = time.Now().Add(lingerTimeout)
 		}
 	}
 	_ = socket.Close()

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -169,7 +169,9 @@ func TestCredentialsAreCheckedInBothDirections(t *testing.T) {
 		return credentials.NewNetwork(transport.RoleWrite)
 	}
 	host := platform.New()
-	var log strings.Builder
+	logFile, err := os.Create(filepath.Join(directory, "log"))
+	require.NoError(t, err)
+	defer func() { require.NoError(t, logFile.Close()) }()
 	put := func(gatewayFile, clientFile string) error {
 		network := newNetwork(gatewayFile)
 		network.SetClusterID(1)
@@ -178,7 +180,7 @@ func TestCredentialsAreCheckedInBothDirections(t *testing.T) {
 		defer engine.Close(executor.Close)
 		listener, err := network.Listen("127.0.0.1:0", NewServer(ServerConfig{
 			Platform: host, Network: network, Backends: []Backend{{engine, executor}},
-			Budget: budget.New(1<<20, engine.GetPendingBytes), Logger: slog.New(slog.NewTextHandler(&log, nil)),
+			Budget: budget.New(1<<20, engine.GetPendingBytes), Logger: slog.New(slog.NewTextHandler(logFile, nil)),
 		}))
 		require.NoError(t, err)
 		defer func() { require.NoError(t, listener.Close()) }()
@@ -191,10 +193,12 @@ func TestCredentialsAreCheckedInBothDirections(t *testing.T) {
 		require.NoError(t, client.Submit(&testPut, host.Monotonic()+testTimeout, callback, 0))
 		return <-done
 	}
-	err := put(security.GatewayFile, "read.pem")
+	err = put(security.GatewayFile, "read.pem")
 	require.ErrorIs(t, err, dispatch.ErrNotApplied)
 	require.ErrorIs(t, err, dispatch.ErrPermissionDenied)
-	require.Contains(t, log.String(), `"refused a write" role=read caller=`)
+	log, err := os.ReadFile(logFile.Name())
+	require.NoError(t, err)
+	require.Contains(t, string(log), `"refused a write" role=read caller=`)
 	err = put("write.pem", "write.pem")
 	require.ErrorIs(t, err, dispatch.ErrPermissionDenied)
 	require.ErrorIs(t, err, transport.ErrRejected)
