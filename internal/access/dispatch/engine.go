@@ -89,7 +89,8 @@ type Engine struct {
 	defaultCaller   *Caller
 	counters        struct{ redirects, retries, shed, frames, lookups atomic.Uint64 }
 	// published holds copies for other goroutines, as of the end of the last task.
-	published struct{ pendingBytes, latency, clockOffset atomic.Int64 }
+	published      struct{ pendingBytes, latency, clockOffset atomic.Int64 }
+	hasClusterTime atomic.Bool
 
 	// now is the monotonic time at which the current task started.
 	now        time.Duration

@@ -308,6 +308,9 @@ func (r *resolver) finishLookup(response *pb.LookupRoutesResponse, err error) {
 func (r *resolver) applyResponse(response *pb.LookupRoutesResponse) {
 	e := r.engine
 	r.version = response.GetVersion()
+	if response.GetClusterTimeMs() > 0 && !e.HasClusterTime() {
+		e.setClusterTime(response.GetClusterTimeMs())
+	}
 	r.catalogAddresses = response.GetCatalogAddresses()
 	r.setCatalogAddresses(nil)
 	r.refreshVanishedGroups(e.learnRoutes(&pb.RouteSet{

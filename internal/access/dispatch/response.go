@@ -59,9 +59,8 @@ func (p *peer) handleResponses(frame []byte) error {
 
 func (p *peer) handleResponse(response *wire.Response, summary *frameSummary) error {
 	e := p.engine
-	if offset := time.Duration(response.Time)*time.Millisecond - e.now; response.Time > 0 && !summary.hasLatencySample {
-		e.sessions.clockOffset = offset
-		e.published.clockOffset.Store(int64(offset))
+	if response.Time > 0 && !summary.hasLatencySample {
+		e.setClusterTime(response.Time)
 	}
 	if len(response.Routes) > 0 {
 		var routes pb.RouteSet

@@ -67,8 +67,8 @@ func (c *call) releaseSequence() {
 // sessionSet is the current session, and the earlier ones that still have calls.
 type sessionSet struct {
 	sessions []*session // The last one is current.
-	// clockOffset is Unix time minus monotonic time. It follows the groups' time, so a wrong local
-	// clock costs one refused attempt.
+	// clockOffset is Unix time minus monotonic time. It comes with the first routes, and then follows the groups' time.
+	// A group takes the birth of a session as a time before all its attempts, so no local wall clock may supply it.
 	clockOffset time.Duration
 }
 
@@ -102,3 +102,15 @@ func (e *Engine) getCurrentSession() *session {
 }
 
 func (e *Engine) getSessionTime() int64 { return (e.now + e.sessions.clockOffset).Milliseconds() }
+
+// setClusterTime takes timeMs, in Unix milliseconds, from a response that has just arrived.
+func (e *Engine) setClusterTime(timeMs int64) {
+	e.sessions.clockOffset = time.Duration(timeMs)*time.Millisecond - e.now
+	e.published.clockOffset.Store(int64(e.sessions.clockOffset))
+	if !e.HasClusterTime() {
+		e.hasClusterTime.Store(true)
+	}
+}
+
+// HasClusterTime reports whether [Engine.GetClusterTime] has come from the cluster, and not from the wall clock.
+func (e *Engine) HasClusterTime() bool { return e.hasClusterTime.Load() }

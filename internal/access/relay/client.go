@@ -12,6 +12,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/stages"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
@@ -72,8 +73,9 @@ type Client struct {
 	calls    callTable
 	sender   sender
 	selector pathSelector
-	// clockOffset is the cluster's time minus monotonic time.
+	// clockOffset is the cluster's time minus monotonic time. It follows the wall clock until hasReply is set.
 	clockOffset time.Duration
+	hasReply    bool
 	due         dueWork
 	// expiryTime is when expireCalls runs next.
 	expiryTime  time.Duration
@@ -268,6 +270,22 @@ func (c *Client) getSession(now time.Duration) *session {
 	}
 	id := wire.SessionID{Birth: (now + c.clockOffset).Milliseconds(), Random: c.config.Platform.Random()}
 	return c.calls.startSession(id, now)
+}
+
+// setClockOffset takes the time of a gateway's reply. A group takes the birth of a session as a time before all its
+// attempts, so the sessions that have waited for the first reply get new births.
+func (c *Client) setClockOffset(offset, now time.Duration) {
+	if !c.hasReply || offset-c.clockOffset > timing.SessionRetention {
+		for _, s := range c.calls.sessions {
+			if c.hasReply { // The groups refuse the session, but it may have been sent.
+				s.rotationTime = now
+			} else {
+				s.id.Birth = (now + offset).Milliseconds()
+			}
+		}
+	}
+	c.hasReply = true
+	c.clockOffset = offset
 }
 
 // finishCall ends pending with result, whose value must stay valid until the mutex is released.

@@ -74,7 +74,7 @@ func (l *link) handleReply(frame []byte, receiveTime, now time.Duration) error {
 	if err != nil {
 		return err
 	}
-	c.clockOffset = time.Duration(decoded.clusterTime)*time.Millisecond - receiveTime
+	c.setClockOffset(time.Duration(decoded.clusterTime)*time.Millisecond-receiveTime, now)
 	for reader := wire.NewReader(decoded.notices); len(reader.Rest()) > 0; {
 		received := readNotice(&reader)
 		if err := reader.Err(); err != nil {

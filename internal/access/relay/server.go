@@ -215,12 +215,21 @@ func (c *connection) forwardRequest(request *wire.Request) (isAccepted bool, err
 	return true, err
 }
 
+// getSessionTime returns the time for the births of clients' sessions, which must not be ahead of the cluster's.
+// Until engine knows that, it is one that every group refuses.
+func getSessionTime(engine *dispatch.Engine) int64 {
+	if !engine.HasClusterTime() {
+		return 1
+	}
+	return engine.GetClusterTime()
+}
+
 // sendNotices sends a reply without results at once. Any goroutine may call it.
 func (c *connection) sendNotices(notices []byte) {
 	if c.server.isDraining.Load() {
 		notices = append(notice{kind: noticeDrain}.appendTo(nil), notices...)
 	}
-	immediate := reply{clusterTime: c.worker.Engine.GetClusterTime(), notices: notices}
+	immediate := reply{clusterTime: getSessionTime(c.worker.Engine), notices: notices}
 	c.server.output.Send(c.conn, transport.KindRelay, immediate.appendTo(nil))
 }
 
@@ -331,7 +340,7 @@ func (c *connection) sendPending() {
 			pending.notices = encoded.appendTo(pending.notices)
 		}
 		c.samples = c.samples[:0]
-		pending.clusterTime = w.Engine.GetClusterTime()
+		pending.clusterTime = getSessionTime(w.Engine)
 		w.frame = pending.appendTo(w.frame[:0])
 		s.output.Send(c.conn, transport.KindRelay, w.frame) // On failure, the client sees the connection end.
 	}

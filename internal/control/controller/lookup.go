@@ -100,6 +100,9 @@ func (c *Controller) lookupRoutes(request *pb.LookupRoutesRequest, reply func(*p
 	default:
 		response := snapshot.lookUp(request)
 		response.GatewayAddresses = c.gateways.listAddresses(c.config.Platform.Monotonic())
+		if c.clock.IsSet() {
+			response.ClusterTimeMs = c.clock.Now()
+		}
 		reply(response, nil)
 	}
 }

@@ -27,11 +27,12 @@ import (
 
 // gateway is the relay of a gateway process, without the Redis protocol, which needs real sockets.
 type gateway struct {
-	cluster *cluster
-	name    string
-	process *simworld.Process
-	server  *relay.Server
-	budget  *budget.Budget
+	clockOffset time.Duration
+	cluster     *cluster
+	name        string
+	process     *simworld.Process
+	server      *relay.Server
+	budget      *budget.Budget
 }
 
 func (c *cluster) startGateways(count int) (gateways []*gateway) {
@@ -47,6 +48,7 @@ func (c *cluster) startGateways(count int) (gateways []*gateway) {
 func (g *gateway) start() {
 	c := g.cluster
 	process := c.world.NewProcess(g.name, transport.RoleWrite)
+	process.ClockOffset = g.clockOffset
 	executor := process.NewExecutor("dispatch")
 	engine := dispatch.New(dispatch.Config{
 		Platform: process, Network: process, Endpoints: c.endpoints, Executor: executor,

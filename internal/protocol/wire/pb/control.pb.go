@@ -172,8 +172,10 @@ type LookupRoutesResponse struct {
 	ExtraRoutes []*Route `protobuf:"bytes,5,rep,name=extra_routes,json=extraRoutes,proto3" json:"extra_routes,omitempty"`
 	// The relay addresses of the live gateways, in ascending order.
 	GatewayAddresses []string `protobuf:"bytes,50,rep,name=gateway_addresses,json=gatewayAddresses,proto3" json:"gateway_addresses,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The cluster time in Unix milliseconds, or 0 if the node does not know it.
+	ClusterTimeMs int64 `protobuf:"varint,60,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupRoutesResponse) Reset() {
@@ -246,6 +248,13 @@ func (x *LookupRoutesResponse) GetGatewayAddresses() []string {
 		return x.GatewayAddresses
 	}
 	return nil
+}
+
+func (x *LookupRoutesResponse) GetClusterTimeMs() int64 {
+	if x != nil {
+		return x.ClusterTimeMs
+	}
+	return 0
 }
 
 // Sent by every process once a second, and every 100 ms while it has no replica.
@@ -1496,7 +1505,7 @@ const file_control_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"extra_keys\x18\x04 \x03(\fR\textraKeys\"\x8f\x02\n" +
+	"extra_keys\x18\x04 \x03(\fR\textraKeys\"\xb7\x02\n" +
 	"\x14LookupRoutesResponse\x12-\n" +
 	"\x06routes\x18\x01 \x01(\v2\x15.hollowbrook.RouteSetR\x06routes\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12+\n" +
@@ -1504,7 +1513,8 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x125\n" +
 	"\fextra_routes\x18\x05 \x03(\v2\x12.hollowbrook.RouteR\vextraRoutes\x12+\n" +
-	"\x11gateway_addresses\x182 \x03(\tR\x10gatewayAddresses\"\xb7\x04\n" +
+	"\x11gateway_addresses\x182 \x03(\tR\x10gatewayAddresses\x12&\n" +
+	"\x0fcluster_time_ms\x18< \x01(\x03R\rclusterTimeMs\"\xb7\x04\n" +
 	"\x13RegisterNodeRequest\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x17.hollowbrook.NodeRecordR\x04node\x12\x1d\n" +
 	"\n" +
