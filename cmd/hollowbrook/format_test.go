@@ -17,11 +17,7 @@ import (
 // Every later release must open this archive: after a format change, add another one.
 const storedCluster = "testdata/cluster-0.1.0.tar.gz"
 
-const (
-	storedKeyCount = 300
-	// storedBasePort is outside the ranges from which free and ephemeral ports are drawn.
-	storedBasePort = 19640
-)
+const storedKeyCount = 300
 
 var writeStoredCluster = flag.Bool("write-stored-cluster", false, "create "+storedCluster)
 
@@ -38,7 +34,7 @@ func connect(t *testing.T, cluster *localcluster.Cluster) *client.Client {
 
 // createStoredCluster leaves data in checkpoints and, after the final kill, in the logs.
 func createStoredCluster(t *testing.T) {
-	options := localcluster.Options{Directory: t.TempDir(), Groups: 2, BasePort: storedBasePort, NoAutoSplit: true}
+	options := localcluster.Options{Directory: t.TempDir(), Groups: 2, NoAutoSplit: true}
 	for half := range 2 {
 		cluster := clustertest.Start(t, options)
 		data := connect(t, cluster)
@@ -61,6 +57,7 @@ func TestDataOfVersion010Opens(t *testing.T) {
 	}
 	directory := t.TempDir()
 	require.NoError(t, exec.Command("tar", "-xzf", storedCluster, "-C", directory).Run())
+	require.NoError(t, localcluster.ReassignPorts(directory))
 	index := 0
 	for entry, err := range connect(t, clustertest.Start(t, localcluster.Options{Directory: directory})).Scan(t.Context(),
 		"", "") {

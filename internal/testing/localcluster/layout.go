@@ -38,7 +38,7 @@ func createCluster(directory string, options Options, registry portRegistry) (*C
 		cluster.CredentialsFile = security.GetCredentialsFile(transport.RoleAdmin)
 	}
 	cluster.assignPaths()
-	portCount := 2*len(cluster.Processes) + 1 // The last port is the gateway's relay.
+	portCount := cluster.countPorts()
 	if options.BasePort == 0 {
 		return cluster, registry.reservePorts(directory, portCount, cluster.saveLayout)
 	}
@@ -48,8 +48,21 @@ func createCluster(directory string, options Options, registry portRegistry) (*C
 	return cluster, cluster.saveLayout(options.BasePort)
 }
 
+// ReassignPorts gives free ports to the stopped cluster in directory, such as one from an archive.
+func ReassignPorts(directory string) error {
+	cluster, err := Open(directory)
+	if err != nil {
+		return err
+	}
+	return newPortRegistry().reservePorts(cluster.directory, cluster.countPorts(), cluster.saveLayout)
+}
+
+// countPorts includes the last port, which is the gateway's relay.
+func (c *Cluster) countPorts() int { return 2*len(c.Processes) + 1 }
+
 // saveLayout assigns the addresses, and writes the manifest.
 func (c *Cluster) saveLayout(basePort int) error {
+	c.Endpoints = nil
 	for index, process := range c.Processes {
 		process.Address = formatAddress(basePort + index)
 		process.HTTPAddress = formatAddress(basePort + len(c.Processes) + index)

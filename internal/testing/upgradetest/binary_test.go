@@ -2,11 +2,8 @@ package upgradetest
 
 import (
 	"bytes"
-	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -56,24 +53,14 @@ func (d scanDocument) withoutRevisions() scanDocument {
 	return d
 }
 
-// lockArchivedPorts excludes other runs of the test, because the archive fixes the cluster's addresses.
-func lockArchivedPorts(t *testing.T) {
-	path := filepath.Join(os.TempDir(), "hollowbrook-upgradetest-"+strconv.Itoa(os.Getuid()))
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
-	require.NoError(t, err)
-	unlock, err := localcluster.WaitForLock(t.Context(), file)
-	require.NoError(t, err)
-	t.Cleanup(unlock)
-}
-
 func TestVersion1(t *testing.T) {
 	executable := clustertest.BuildExecutable(t)
 	archive := extractArchive(t)
 
 	t.Run("data directories", func(t *testing.T) {
-		lockArchivedPorts(t)
 		options := localcluster.Options{Executable: executable, Directory: filepath.Join(archive, "cluster")}
 		options.NoAutoSplit = true
+		require.NoError(t, localcluster.ReassignPorts(options.Directory))
 		cluster := clustertest.Start(t, options)
 		expected := readJSON[scanDocument](t, archive, "scan.json")
 		require.Greater(t, len(expected.Records), 3000)

@@ -8,13 +8,13 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
@@ -55,23 +55,24 @@ func buildNextRelease(t *testing.T) string {
 	return executable
 }
 
-// playCheckedLoad repeats a checked workload with the old build's clients, until stop has been called.
-func playCheckedLoad(t *testing.T, cluster *localcluster.Cluster) (stop func()) {
+// playCheckedLoad repeats and checks scenario with the clients of executables in turn, until stop has been called.
+func playCheckedLoad(
+	t *testing.T, cluster *localcluster.Cluster, scenario string, executables ...string,
+) (stop func()) {
 	scenarioPath := filepath.Join(t.TempDir(), "rolling.yaml")
-	require.NoError(t, os.WriteFile(scenarioPath, []byte(rollingScenario), 0o600))
+	require.NoError(t, os.WriteFile(scenarioPath, []byte(scenario), 0o600))
 	runCommand(t, cluster, "workload", "setup", scenarioPath)
-	executable := cluster.Executable
 	stopping := make(chan struct{})
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		for isLast := false; !isLast; {
+		for round, isLast := 0, false; !isLast; round++ {
 			select {
 			case <-stopping:
 				isLast = true
 			default:
 			}
-			output, err := exec.CommandContext(t.Context(), executable,
+			output, err := exec.Command(executables[round%len(executables)],
 				"workload", "run", scenarioPath, "--dir", cluster.Directory(), "--skip-setup", "--check").CombinedOutput()
 			if err != nil || !bytes.Contains(output, []byte("Check passed")) {
 				t.Errorf("the checked workload failed: %v: %s", err, output)
@@ -79,33 +80,27 @@ func playCheckedLoad(t *testing.T, cluster *localcluster.Cluster) (stop func()) 
 			}
 		}
 	}()
-	return func() {
+	stop = sync.OnceFunc(func() {
 		close(stopping)
 		<-stopped
-	}
+	})
+	t.Cleanup(stop)
+	return stop
 }
 
 func TestRollingUpgradeAcrossAVersionStep(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{Groups: 2})
 	oldExecutable := cluster.Executable
 	nextExecutable := buildNextRelease(t)
-	getClusterVersion := func() uint32 {
-		return decodeJSON[documents.ClusterSettings](t, runCommand(t, cluster, "settings", "--json")).ClusterVersion
-	}
-	restart := func(name, executable string) {
-		require.NoError(t, cluster.Terminate(name))
-		cluster.Executable = executable
-		require.NoError(t, cluster.Restart(name))
-	}
-	stopLoad := playCheckedLoad(t, cluster)
+	stopLoad := playCheckedLoad(t, cluster, rollingScenario, oldExecutable)
 	for _, process := range cluster.Processes {
 		if process.Role != localcluster.RoleGateway {
 			runCommand(t, cluster, "node", "safe-to-stop", "--wait", process.Name)
-			require.LessOrEqual(t, getClusterVersion(), version.MaxCluster, "before the upgrade of %s", process.Name)
-			restart(process.Name, nextExecutable)
+			require.LessOrEqual(t, getClusterVersion(t, cluster), version.MaxCluster, "before the upgrade of %s", process.Name)
+			restartProcess(t, cluster, process.Name, nextExecutable)
 		}
 	}
-	for deadline := time.Now().Add(time.Minute); getClusterVersion() <= version.MaxCluster; {
+	for deadline := time.Now().Add(time.Minute); getClusterVersion(t, cluster) <= version.MaxCluster; {
 		require.True(t, time.Now().Before(deadline), "the cluster version has not risen")
 		time.Sleep(100 * time.Millisecond)
 	}
@@ -113,7 +108,7 @@ func TestRollingUpgradeAcrossAVersionStep(t *testing.T) {
 
 	downgraded, err := cluster.FindProcess("node-1-1")
 	require.NoError(t, err)
-	restart(downgraded.Name, oldExecutable)
+	restartProcess(t, cluster, downgraded.Name, oldExecutable)
 	require.Eventually(t, func() bool {
 		log, _ := os.ReadFile(downgraded.LogFile)
 		isRunning, _ := cluster.IsRunning(downgraded.Name)

@@ -29,8 +29,7 @@ cp -r "$source" source
 grep -rl 'CheckpointBytes, 8<<20' source | xargs sed -i 's/CheckpointBytes, 8<<20/CheckpointBytes, 1/'
 go build -C source -buildvcs=false -o ../checkpointing ./cmd/hollowbrook
 
-# The ports are outside the range from which other local clusters select theirs.
-run cluster start --groups 2 --base-port 19400 --no-auto-split
+run cluster start --groups 2 --base-port 0 --no-auto-split
 seq -w 1 3000 | sed 's|.*|{"key": "m/&", "value": "seat &"}|' > seats.jsonl
 run import seats.jsonl
 run split z --to-group 2
