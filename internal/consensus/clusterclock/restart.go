@@ -10,6 +10,10 @@ import (
 // maxAnchorError is how far a clock may slew from its stored anchor.
 const maxAnchorError = 50 * time.Millisecond
 
+// maxUnconfirmedStep bounds the error of a timeline that a storage group starts. Transactions and moves
+// tolerate twice as much between two groups.
+const maxUnconfirmedStep = MaxSkew / 2
+
 // Anchor ties the cluster time to a machine's uptime, which continues while no process runs.
 type Anchor struct {
 	BootID string `json:"boot_id"`
@@ -57,6 +61,16 @@ func (c *Clock) RecordEstimate(name string, now int64, reading Reading) {
 	if c.rank == rankUnset && name != "" {
 		c.estimates[name] = estimate{offset: c.getOffset(min(now, MaxTime)), isOfGroup: reading.Rank != rankUnset}
 	}
+}
+
+// CanStartAt reports whether the process may start a timeline at medianTime. A storage node requires that its
+// anchor, or else the time of its last entry, confirms that time. Otherwise only the catalog can.
+func (c *Clock) CanStartAt(medianTime, lastEntryTime int64) bool {
+	reference := lastEntryTime
+	if c.anchorOffset.Load() != 0 {
+		reference = c.EstimateWallTime()
+	}
+	return c.IsRoot() || max(medianTime-reference, reference-medianTime) <= maxUnconfirmedStep.Milliseconds()
 }
 
 // SelectStartTime returns the first time of a timeline: medianTime, or the time of most storage nodes if that is

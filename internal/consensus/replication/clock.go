@@ -40,12 +40,15 @@ func (c groupClock) getMedianWallTime() int64 {
 	return min(max(times[(len(times)-1)/2], 1), clusterclock.MaxTime)
 }
 
-// awaitsSource reports whether a running process may yet tell this replica the cluster time. It does
-// not campaign meanwhile, because a leader without that time takes it from the wall clocks.
+// awaitsSource reports whether a running process may yet, or must, tell this replica the cluster time. It
+// does not campaign meanwhile, because a leader without that time takes it from the wall clocks.
 func (c groupClock) awaitsSource() bool {
 	clock := c.config.Clock
-	isNewCluster := clock.IsRoot() && c.raft.Last.Index <= 1
-	return !clock.IsSet() && !isNewCluster && time.Duration(c.tickCount)*timing.RaftTick < clock.GetSourceTimeout()
+	if isNewCluster := clock.IsRoot() && c.raft.Last.Index <= 1; isNewCluster || clock.IsSet() {
+		return false
+	}
+	return time.Duration(c.tickCount)*timing.RaftTick < clock.GetSourceTimeout() ||
+		!clock.CanStartAt(c.getMedianWallTime(), c.findLastEntryTime())
 }
 
 // startLeading runs before a leader's first proposal.

@@ -75,7 +75,7 @@ func (w *waitReporter) describeWait() Wait {
 		return w.describeMissing(missingIDs)
 	}
 	if w.clock.awaitsSource() {
-		return Wait{Reason: "waiting for the cluster time"}
+		return Wait{Reason: "waiting for the cluster time from the catalog or a running node"}
 	}
 	return Wait{Reason: "waiting for a leader"}
 }

@@ -118,10 +118,6 @@ func TestBackupsUnderRandomFaults(t *testing.T) {
 func runRandomBackups(t *testing.T, seed uint64, adjustments ...func(*clusterOptions)) (*cluster, map[string]int) {
 	options := clusterOptions{seed: seed, groupCount: 2 + int(seed%2), logLimits: tinyLogLimits}
 	c := startCluster(t, options.adjust(adjustments))
-	// A restart of everything under wrong clocks may advance the time by a day, which must expire no record.
-	settings := &pb.UpdateSettingsRequest{RequestId: 1, IdempotencyRetentionMs: new((30 * day).Milliseconds())}
-	invoke(c, c.operator.catalog, api.UpdateSettings, settings)
-	c.runFor(time.Second)
 	c.loadBulkData(randomKeyCount, 1<<(8+seed%8))
 	checker := c.startCutWorkload()
 	events := map[string]int{"finished backups": 0, "repeated attempts": 0, "idempotency records": 0}

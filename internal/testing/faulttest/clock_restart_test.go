@@ -81,6 +81,35 @@ func TestCatalogThatRebootsUnderFastClocksTakesTheTimeOfTheStorageNodes(t *testi
 	}
 }
 
+func TestRebootedGroupWithWrongClocksWaitsForTheCatalog(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []time.Duration{day, -day} {
+		t.Run(offset.String(), func(t *testing.T) {
+			c, client := startWithHolds(t)
+			forEach(c.machines, (*machine).powerOff)
+			c.setClockOffsets(c.groups[sourceGroup], offset)
+			forEach(c.machines[len(c.endpoints):], (*machine).start)
+			c.runFor(5 * time.Second)
+			require.Nil(t, c.findLeader(sourceGroup))
+			require.NotNil(t, c.findLeader(targetGroup), "its wall clocks continue its log")
+			forEach(c.machines, (*machine).start)
+			c.waitUntilSettled()
+			client.requireTimelyExpiry()
+			c.verify()
+		})
+	}
+}
+
+func TestIdleGroupRestartsWithoutTheCatalogAfterALongTime(t *testing.T) {
+	c, client := startWithHolds(t)
+	c.enableBootIDs()
+	require.True(t, client.isFound(heldKeys[0]))
+	forEach(c.machines, (*machine).kill)
+	c.runFor(10 * time.Minute)
+	forEach(c.groups[sourceGroup], (*machine).start)
+	require.True(t, client.isFound(heldKeys[0]))
+}
+
 func TestKeysExpireDuringASuspensionOfEverything(t *testing.T) {
 	c, client := startWithHolds(t)
 	c.setClockOffsets(c.machines, day)

@@ -26,13 +26,11 @@ func (c *cluster) setClockOffsets(machines []*machine, offset time.Duration) {
 	forEach(machines, func(m *machine) { m.setClockOffset(offset) })
 }
 
-// jumpClocks moves the wall clocks of machines by a day, for up to two seconds. A group that starts under
-// wrong clocks may take them for an outage, so each group must have a leader, and with it the time.
+// jumpClocks moves the wall clocks of machines by a day, for up to two seconds. A catalog that starts
+// under wrong clocks may take them for an outage, so it must have a leader, and with it the time.
 func (f *faultInjector) jumpClocks(machines []*machine) {
-	for group := range keyspace.GroupID(len(f.groups)) {
-		if f.findLeader(group) == nil {
-			return
-		}
+	if f.findLeader(keyspace.CatalogGroup) == nil {
+		return
 	}
 	offset := drawElement(f.cluster, []time.Duration{day, -day})
 	f.trace("clock jump of %s on %v", offset, getNames(machines))
@@ -54,6 +52,13 @@ func (c *cluster) restartOnOwnClocks(group keyspace.GroupID, offset time.Duratio
 		return simworld.Fate{Drop: c.isMember(frame.From, group) && matchCall(api.ExchangeClock.Name)(c, frame)}
 	}
 	c.restartUnderClockOffset(c.groups[group], offset)
+}
+
+// restartOnWrongBootClocks is restartOnOwnClocks for an offset that a group takes only if its boot clocks have it too.
+func (c *cluster) restartOnWrongBootClocks(group keyspace.GroupID, offset time.Duration) {
+	c.enableBootIDs()
+	forEach(c.groups[group], func(m *machine) { m.uptimeOffset = offset })
+	c.restartOnOwnClocks(group, offset)
 }
 
 func (c *cluster) restartUnderClockOffset(machines []*machine, offset time.Duration) {
@@ -186,7 +191,7 @@ func TestAcceptedJumpExpiresKeysInEveryGroup(t *testing.T) {
 // The group restarts under wrong clocks while it reaches no catalog, which looks like an outage to it.
 func TestWrongTimeOfOneGroupReachesNoOther(t *testing.T) {
 	c, client := startWithHolds(t)
-	c.restartOnOwnClocks(sourceGroup, day)
+	c.restartOnWrongBootClocks(sourceGroup, day)
 	require.False(t, client.isFound(heldKeys[0]))
 	c.world.Intercept = nil
 	c.restartUnderClockOffset(slices.Concat(c.groups[keyspace.CatalogGroup], c.groups[targetGroup]), 0)
@@ -234,7 +239,7 @@ func TestClientsWithWrongClocksFailNoOperation(t *testing.T) {
 
 func TestClientOfGroupsWhoseTimesDifferFailsNoOperation(t *testing.T) {
 	c, client := startWithHolds(t)
-	c.restartOnOwnClocks(sourceGroup, day)
+	c.restartOnWrongBootClocks(sourceGroup, day)
 	client.startWorkers(20, 10*time.Millisecond, clientTimeout, func() wire.Operation {
 		return newIncrement(drawElement(c, heldKeys) + "/counter")
 	})

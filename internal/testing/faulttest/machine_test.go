@@ -34,11 +34,12 @@ type machine struct {
 	cluster *cluster
 	name    string
 	// nodeName, if set, is the name under which a storage node registers.
-	nodeName    string
-	group       keyspace.GroupID
-	disk        *vfs.MemFS
-	readFaults  readFaults
-	clockOffset time.Duration
+	nodeName     string
+	group        keyspace.GroupID
+	disk         *vfs.MemFS
+	readFaults   readFaults
+	clockOffset  time.Duration
+	uptimeOffset time.Duration
 	// bootID, if set, makes a restart of the process differ from a reboot.
 	bootID         string
 	process        *simworld.Process
@@ -59,6 +60,7 @@ func (m *machine) start() {
 	m.isPaused = false
 	m.process.ClockOffset = m.clockOffset
 	m.process.MachineBootID = m.bootID
+	m.process.SuspendedTime = m.uptimeOffset
 	config := serverconfig.Config{
 		Platform: m.process, Network: m.process, Directory: "/data",
 		FS:   lowSpaceFS{m.readFaults.wrap(m.disk), &m.isShortOfSpace},

@@ -15,7 +15,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -108,10 +107,6 @@ func runRandomTransactions(t *testing.T, seed uint64, adjustments ...func(*clust
 		options.capacityLimit = 400 // The scheduler acts too.
 	}
 	c := startCluster(t, options.adjust(adjustments))
-	// A restart of everything under wrong clocks may advance the time by a day, which must expire no record.
-	settings := &pb.UpdateSettingsRequest{RequestId: 1, IdempotencyRetentionMs: new((30 * day).Milliseconds())}
-	invoke(c, c.operator.catalog, api.UpdateSettings, settings)
-	c.runFor(time.Second)
 	c.loadBulkData(randomKeyCount, 1<<(8+random.IntN(8)))
 	c.operator.commitChange(newSplit(newCut(formatKey(1+random.IntN(randomKeyCount-1)), targetGroup)))
 
