@@ -6,6 +6,6 @@ A model that tested the running programs found it. `declare-lost` refused the lo
 
 **Fix.** It counts the survivors, and the replicas check the voters.
 
-**Test.** It has no Go test. The original reproduction passes.
+**Test.** `TestLostLearnerIsNoLostVoter`, which runs the command against fake processes and fails without the fix. The original reproduction passes.
 
 **Cost.** None known.

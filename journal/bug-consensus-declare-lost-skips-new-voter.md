@@ -6,6 +6,6 @@ A model that tested the running programs found it. `declare-lost` never returned
 
 **Fix.** It tells every survivor, and fails after the call timeout without a leader.
 
-**Test.** It has no Go test. The original reproduction passes.
+**Test.** `TestDeclarationReachesAVoterThatTheCatalogListsAsALearner`, which runs the command against fake processes and fails without the fix. The original reproduction passes.
 
 **Cost.** None known.

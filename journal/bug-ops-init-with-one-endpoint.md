@@ -6,6 +6,6 @@ A model that tested the running programs found it. `init` with one endpoint crea
 
 **Fix.** It refuses one endpoint if that node is configured with more.
 
-**Test.** It has no Go test. The original reproduction passes.
+**Test.** `TestInitRefusesOneEndpointOfSeveral`, which runs the command against fake processes and fails without the fix. The original reproduction passes.
 
 **Cost.** None known.

@@ -6,6 +6,6 @@ A model that tested the running programs found it. Simultaneous `init` commands 
 
 **Fix.** All use the order of the names, so the first node decides.
 
-**Test.** It has no Go test. The original reproduction passes.
+**Test.** `TestInitBootstrapsInTheSameOrderForAnyOrderOfEndpoints`, which runs the command against fake processes and fails without the fix. The original reproduction passes.
 
 **Cost.** None known.

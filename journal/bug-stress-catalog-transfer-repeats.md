@@ -6,6 +6,6 @@ A model that tested the running programs found it. One command changed the catal
 
 **Fix.** The caller selects the successor, and names it.
 
-**Test.** It has no Go test. The original reproduction passes.
+**Test.** `TestResentTransferChangesTheLeaderOnce`, which runs the command against fake processes and fails without the fix. The original reproduction passes.
 
 **Cost.** None known.
