@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"regexp"
 	"strconv"
 	"testing"
@@ -50,6 +51,11 @@ func (c mixedCluster) restart(executable string, stop func(name string) error, n
 	}
 }
 
+// requestLeader reports whether name leads group. On a loaded machine a transfer may time out.
+func (c mixedCluster) requestLeader(group, name string) bool {
+	return exec.Command(c.Executable, "group", "transfer-leader", group, name, "--dir", c.Directory()).Run() == nil
+}
+
 // readPage returns the page at path of the process called name, or "" after an error.
 func (c mixedCluster) readPage(name, path string) string {
 	process, err := c.FindProcess(name)
@@ -82,9 +88,6 @@ func (c mixedCluster) requireEqualReplicas(leaders ...string) {
 	for index, name := range leaders {
 		earlierCounts[index] = c.countAgreedRounds(name)
 	}
-	for index, name := range leaders {
-		c.run("group", "transfer-leader", strconv.Itoa(index+1), name)
-	}
 	waitUntil(c.t, "the scrub to find the replicas equal", func() bool {
 		c.requireNoMismatch()
 		isAgreed := true
@@ -93,9 +96,7 @@ func (c mixedCluster) requireEqualReplicas(leaders ...string) {
 				continue
 			}
 			isAgreed = false
-			if getStatus(c.t, c.Cluster).Groups[index].Leader != name { // A loaded machine causes elections.
-				c.run("group", "transfer-leader", strconv.Itoa(index+1), name)
-			}
+			c.requestLeader(strconv.Itoa(index+1), name)
 		}
 		return isAgreed
 	})
@@ -123,7 +124,7 @@ func TestRollingUpgradeFromThePreviousReleaseKeepsReplicasEqual(t *testing.T) {
 	c.requireEqualReplicas("node-1-2", "node-2-1")
 	c.restart(current, c.Wipe, "node-1-1", "catalog-1")
 	c.restart(previous, c.Wipe, "node-2-3", "catalog-3")
-	c.run("group", "transfer-leader", "catalog", "catalog-1")
+	waitUntil(t, "catalog-1 to lead", func() bool { return c.requestLeader("catalog", "catalog-1") })
 	c.run("node", "replace", "node-2-2", "--with", "spare-1")
 	c.restart(previous, c.Kill, "node-2-1") // The way back is still open.
 	c.restart(current, c.Kill, "node-2-1")
