@@ -47,8 +47,12 @@ func (c groupClock) awaitsSource() bool {
 	if isNewCluster := clock.IsRoot() && c.raft.Last.Index <= 1; isNewCluster || clock.IsSet() {
 		return false
 	}
-	return time.Duration(c.tickCount)*timing.RaftTick < clock.GetSourceTimeout() ||
-		!clock.CanStartAt(c.getMedianWallTime(), c.findLastEntryTime())
+	if time.Duration(c.tickCount)*timing.RaftTick < clock.GetSourceTimeout() {
+		return true
+	}
+	lastEntryTime := c.findLastEntryTime()
+	isNewGroup := lastEntryTime == 0 && c.storage.base.Index == 0
+	return !isNewGroup && !clock.CanStartAt(c.getMedianWallTime(), lastEntryTime)
 }
 
 // startLeading runs before a leader's first proposal.
