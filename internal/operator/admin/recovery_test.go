@@ -113,7 +113,8 @@ func testDeclarationDuringAReplacement(t *testing.T, lostNames, voters []string)
 				reply(&pb.DeclareLostResponse{HasLeader: hasLeader, Settled: hasLeader}, nil)
 			})
 		replica := documents.ReplicaStatus{
-			Node: documents.Node{Name: name, Address: address}, State: documents.ReplicaRecovering, Departing: name == "replaced",
+			Node: documents.Node{Name: name, Address: address}, State: documents.ReplicaRecovering,
+			Departing: name == "replaced",
 		}
 		if name == "spare" {
 			replica.State = documents.ReplicaLearner
