@@ -255,6 +255,9 @@ func (d *dispatcher) admitChain(chain *operationChain, span *ownership.SpanState
 	case d.isDiskFull && chain.needsDiskSpace():
 		d.refuseChain(chain, wire.StatusDiskFull)
 		return
+	case d.isDiskFull && chain.first.Opcode == wire.OpDelete && d.server.config.Store.DelaysDeletes():
+		d.refuseChain(chain, wire.StatusOverloaded) // The client repeats it. No split would help, so it is not sampled.
+		return
 	case d.context.isRepeated, isCleanup && d.server.hasRoomForCleanup():
 		controller.Readmit(class, chain.cost)
 	case !controller.Admit(d.getRoute(span), class, chain.cost):

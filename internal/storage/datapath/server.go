@@ -52,6 +52,7 @@ type Store interface {
 	SessionTime(now int64) int64
 	IsOverloaded() bool
 	IsDiskFull() bool
+	DelaysDeletes() bool
 }
 
 // Config is the environment of a [Server]. Its functions must not block or call the server.

@@ -220,6 +220,30 @@ func TestFullDiskRefusesWritesUntilSpaceReturns(t *testing.T) {
 	require.Equal(t, wire.StatusOK, c.run(newPut("a", "1")).Status)
 }
 
+// criticalDiskStore is a store whose disk is low, and whose reclaimer is behind while delaysDeletes is set.
+type criticalDiskStore struct {
+	Store
+	delaysDeletes bool
+}
+
+func (*criticalDiskStore) IsDiskFull() bool      { return true }
+func (s *criticalDiskStore) DelaysDeletes() bool { return s.delaysDeletes }
+
+func TestDeletesAreShedWhileTheStoreDelaysThem(t *testing.T) {
+	critical := &criticalDiskStore{delaysDeletes: true}
+	l := newOwner(t, func(config *Config) {
+		critical.Store = config.Store
+		config.Store = critical
+	})
+	c := l.connect("client", transport.RoleWrite)
+	deletion := newGet("a")
+	deletion.Opcode = wire.OpDelete
+	require.Equal(t, wire.StatusOverloaded, c.run(deletion).Status)
+	require.Equal(t, wire.StatusOK, c.run(newGet("a")).Status)
+	critical.delaysDeletes = false
+	require.Equal(t, wire.StatusOK, c.run(deletion).Status)
+}
+
 func TestOverloadShedsOnlyTheHotRoute(t *testing.T) {
 	l := newOwner(t, func(config *Config) { config.CapacityLimit = 5000 })
 	l.applyRoutes(

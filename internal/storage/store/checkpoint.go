@@ -61,7 +61,8 @@ func (e *engine) startDueCheckpoint() {
 func (e *engine) maintainCache() {
 	size := e.cache.ActiveSize()
 	isLogLong := float64(e.logBytes) >= e.logSizeFactor*float64(max(minCheckpointLogBytes, logSizeRatio*size))
-	if size >= e.layerLimit || isLogLong {
+	hasDelayedDeletes := e.delaysDeletes.Load() && e.logBytes >= minDeleteAllowance/2
+	if size >= e.layerLimit || isLogLong || hasDelayedDeletes {
 		e.startCheckpoint()
 	}
 	e.cache.Trim()

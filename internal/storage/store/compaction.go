@@ -12,7 +12,8 @@ import (
 func (e *engine) canStartCompaction() bool {
 	isRunning := e.isOpen.Load() && !e.isClosed.Load() && e.failure.Load() == nil
 	isDeferred := e.reclaimer.replacesCompaction.Load() || e.isCompactionDeferred.Load()
-	return isRunning && e.manifests.isReserved.Load() && (!isDeferred || e.level0Sublevels.Load() >= maxLevel0Sublevels)
+	hasSpace := e.manifests.isReserved.Load() && !e.diskSpace.Load().lacksCompactionSpace
+	return isRunning && hasSpace && (!isDeferred || e.level0Sublevels.Load() >= maxLevel0Sublevels)
 }
 
 // compactionGate is Pebble's own concurrency limit, with a condition of the store's.

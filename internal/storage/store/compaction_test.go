@@ -96,7 +96,7 @@ func TestOverwrittenKeysAreMergedOnlyBesideMoreNewKeys(t *testing.T) {
 		plan := planReclamation([]region{
 			{span: newSpan("da", "db"), size: 1 << 24, runBits: deepRunBits},
 			{span: newSpan("db", "dc"), size: newKeySize, runBits: deepRunBits, newKeyRunBits: deepRunBits},
-		}, nil, nil)
+		}, nil, nil, planPolicy{})
 		if newKeySize < 1<<24 {
 			require.Empty(t, plan.regions)
 		} else {

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,8 +68,10 @@ type engine struct {
 	tableCuts [][]byte
 	// logBytes is the size of the entries applied since the last checkpoint began.
 	logBytes int
-	// writableBytes is the free disk space beyond the reserve. It is negative while the disk is low.
+	// writableBytes is that of diskSpace, less the entries since its measurement.
 	writableBytes int64
+	// unreclaimedBytes is the entries on a critical disk whose garbage the reclaimer has yet to examine.
+	unreclaimedBytes int64
 	// logSizeFactor and checkpointDeadline, a monotonic time, are set by scheduleCheckpoint.
 	logSizeFactor      float64
 	checkpointDeadline time.Duration
@@ -83,7 +84,10 @@ type engine struct {
 	isCacheFull          atomic.Bool
 	isCompactionBehind   atomic.Bool
 	isCompactionDeferred atomic.Bool
+	diskSpace            atomic.Pointer[diskSpace]
 	isDiskLow            atomic.Bool
+	isDiskCritical       atomic.Bool
+	delaysDeletes        atomic.Bool
 	isWriteBackFailing   atomic.Bool
 	level0Sublevels      atomic.Int32
 	// burstEndTime is a monotonic time, until which the cache is expected to fill again.
@@ -118,7 +122,8 @@ func openFiles(config Config, owner stateOwner) (*engine, error) {
 		return nil, err
 	}
 	e := &engine{config: config, owner: owner, snapshots: map[*snapshotReader]struct{}{}}
-	e.writableBytes = math.MaxInt64 // Until the first measurement.
+	e.diskSpace.Store(&unmeasuredDisk)
+	e.writableBytes = unmeasuredDisk.writableBytes
 	e.reclaimer.engine = e
 	e.manifests.engine = e
 	e.views.New = func() any { return &view{engine: e} }

@@ -62,6 +62,9 @@ func (s *Store) IsOverloaded() bool { return s.engine.isOverloaded() }
 // IsDiskFull reports whether the disk is nearly full or write-back is failing. It never blocks.
 func (s *Store) IsDiskFull() bool { return s.engine.isDiskFull() }
 
+// DelaysDeletes reports whether deletes must wait until the disk space of earlier ones is reclaimed. It never blocks.
+func (s *Store) DelaysDeletes() bool { return s.engine.delaysDeletes.Load() }
+
 // CountWork returns the blocks that client operations have searched in tables, and the records that
 // checkpoints have written because the cache was full. It never blocks.
 func (s *Store) CountWork() (lookupCount, writtenCount uint64) {

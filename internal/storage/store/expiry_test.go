@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -17,7 +18,7 @@ import (
 func (r *testReplica) rewriteRecords() {
 	r.writeCheckpoint()
 	require.NoError(r.t, r.engine.changeDisk(func() error {
-		_, err := r.engine.reclaimer.rewriteSpan(getDataSpan(keyspace.Span{}))
+		_, err := r.engine.reclaimer.rewriteSpan(getDataSpan(keyspace.Span{}), math.MaxInt64)
 		return err
 	}))
 }

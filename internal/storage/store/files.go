@@ -38,7 +38,9 @@ func (f databaseFS) Create(name string, category vfs.DiskWriteCategory) (file vf
 	}
 	file, err = f.FS.Create(name, category)
 	if err == nil && strings.HasSuffix(name, ".sst") {
-		file = newTableFile(file, e.newPacer(e.getCompactionShare))
+		pacer := e.newPacer(e.getCompactionShare)
+		pacer.isCancelled = func() bool { return e.isClosed.Load() || e.isDiskCritical.Load() }
+		file = newTableFile(file, pacer)
 	}
 	return file, err
 }
@@ -46,7 +48,7 @@ func (f databaseFS) Create(name string, category vfs.DiskWriteCategory) (file vf
 // Remove paces the deletion of tables. A file system that discards freed blocks keeps the disk busy
 // for milliseconds per table, and a compaction ends with dozens.
 func (f databaseFS) Remove(name string) error {
-	if strings.HasSuffix(name, ".sst") && f.engine.isOpen.Load() {
+	if strings.HasSuffix(name, ".sst") && f.engine.isOpen.Load() && !f.engine.isDiskLow.Load() {
 		defer f.engine.newPacer(func() float64 { return minShare }).pause()
 	}
 	return f.FS.Remove(name)

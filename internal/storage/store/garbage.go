@@ -16,9 +16,16 @@ const (
 	// regionBytes and maxRegionFileCount bound what one rewrite reads.
 	regionBytes        = 2 * maxTableSize
 	maxRegionFileCount = 256
+	// On a low disk, a region ends at the first table that starts after minLowDiskRegionBytes.
+	minLowDiskRegionBytes = maxTableSize / 2
 	// minGarbageShare is the part of a region that must be garbage. It bounds the wasted disk space, and its
 	// inverse bounds the bytes that are rewritten for each byte of garbage.
 	minGarbageShare = 1.0 / 8
+	// minCriticalGarbageShare replaces it on a critical disk. The deletions of scattered keys would otherwise use up
+	// the reserve of a large store before any region has enough garbage.
+	minCriticalGarbageShare = 1.0 / 256
+	// Overwritten versions count from minOverwrittenBytes in total on, so a small hot set is left to compactions.
+	minOverwrittenBytes = maxTableSize
 	// Each file of a region beyond freeFileCount counts as fileGarbageBytes, so small tables are merged.
 	freeFileCount    = 4
 	fileGarbageBytes = 512 << 10
@@ -75,8 +82,9 @@ func getStoredExpiry(key, value []byte) int64 {
 // region is a span of one namespace, with an estimate of what its tables hold. Sizes are in bytes.
 type region struct {
 	span keyspace.Span
-	// size is that of all pairs, of which deadSize is expired, hidden by a range deletion or a deletion itself.
-	size, deadSize float64
+	// size is that of all pairs, of which deadSize is expired, overwritten, hidden by a range deletion or a
+	// deletion itself. overwrittenSize is the part of deadSize that is only overwritten.
+	size, deadSize, overwrittenSize float64
 	// recordSize and recordCount describe the pairs that are not deletions.
 	recordSize, recordCount  float64
 	deletionCount, fileCount float64
@@ -93,6 +101,8 @@ type region struct {
 	newKeyRunBits uint64
 	// needsMerge is set for overlapping tables that Pebble would merge at a higher cost, or never.
 	needsMerge bool
+	// isStarted is set once a rewrite has replaced the start of the region.
+	isStarted bool
 }
 
 func (r *region) addSample(sample *lookup.Sample, rule removalRule) {
@@ -117,6 +127,9 @@ func (r *region) addSample(sample *lookup.Sample, rule removalRule) {
 	isObsolete := sample.IsDeletion || sample.IsHidden || sample.Key[0] == namespaceExpiry
 	if isObsolete || rule.canRemove(sample.Key, &cache.Record{ExpiresAt: sample.ExpiresAt}) {
 		r.deadSize += size
+	} else if sample.IsOverwritten {
+		r.deadSize += size
+		r.overwrittenSize += size
 	}
 }
 
@@ -126,6 +139,9 @@ func (r *region) countRuns() int { return bits.OnesCount64(r.runBits) }
 func (r *region) getGarbageSize() float64 {
 	return min(r.deadSize+r.deletionCount*r.recordSize/max(r.recordCount, 1), r.size) + r.excisedSize
 }
+
+// getLiveSize estimates the output of a rewrite.
+func (r *region) getLiveSize() float64 { return r.size + r.excisedSize - r.getGarbageSize() }
 
 // isSlowToRead reports whether reads have wasted as much time as a rewrite takes, or soon will.
 func (r *region) isSlowToRead() bool { return r.needsMerge || r.scanWaste >= max(r.size, 1) }
@@ -140,7 +156,12 @@ func (r *region) getPriority() float64 {
 }
 
 // endsBetween reports whether the region, whose last sample is previous, ends before next.
-func (r *region) endsBetween(previous, next *lookup.Sample) bool {
+func (r *region) endsBetween(previous, next *lookup.Sample, policy planPolicy) bool {
+	if policy.isDiskLow {
+		// The remainder of a cut file is a region of its own, which needs little space and frees much.
+		isBesideRemainder := next.ExcisedSize > next.Size || previous.ExcisedSize > previous.Size
+		return next.IsFirst && (r.size >= minLowDiskRegionBytes || isBesideRemainder) && !bytes.Equal(previous.Key, next.Key)
+	}
 	// Each rewrite cuts a table of every run, which costs more than passing a few dead records.
 	isFull := r.size-r.deadSize/2 >= regionBytes || r.fileCount >= maxRegionFileCount
 	isMuchSmaller := next.IsFirst && fileSizeRatio*next.Size/next.FileShare < previous.Size/previous.FileShare
@@ -155,8 +176,48 @@ func startRegion(regions []region, start []byte) []region {
 	return append(regions, next)
 }
 
+// planPolicy is what a plan depends on, apart from the tables.
+type planPolicy struct {
+	// On a low disk the plan is one pass in key order that leaves no file cut, because only whole files free space.
+	isDiskLow, isDiskCritical bool
+	// mergedRunCount is the overlapping tables from which a region is merged, or 0 if compactions do that.
+	mergedRunCount int
+}
+
+// adjustSamples changes samples to what counts under p.
+func (p planPolicy) adjustSamples(samples []lookup.Sample) {
+	var overwrittenSize float64
+	for index := range samples {
+		if samples[index].IsOverwritten {
+			overwrittenSize += float64(samples[index].Size)
+		}
+	}
+	for index := range samples {
+		sample := &samples[index]
+		if !p.isDiskLow {
+			sample.IsOverwritten = sample.IsOverwritten && overwrittenSize >= minOverwrittenBytes
+			continue
+		}
+		sample.ExcisedSize += sample.MinorExcisedSize
+		if sample.IsFirst { // Regions then end between tables. Otherwise each rewrite would make garbage for the next.
+			sample.Key = sample.TableStart
+		}
+	}
+}
+
+func (p planPolicy) selectsRegion(r *region) bool {
+	switch {
+	case p.isDiskCritical:
+		return r.needsMerge || r.getGarbageSize() >= minCriticalGarbageShare*r.size
+	case p.isDiskLow: // Rewrites with little space make small tables, which they would otherwise merge without end.
+		return r.needsMerge || r.getGarbageSize() >= minGarbageShare*r.size
+	default:
+		return r.getPriority() >= minGarbageShare
+	}
+}
+
 // divideIntoRegions returns regions that contain all samples, which are in key order. cursor is a bound.
-func divideIntoRegions(samples []lookup.Sample, rule removalRule, cursor []byte) (regions []region) {
+func divideIntoRegions(samples []lookup.Sample, rule removalRule, cursor []byte, policy planPolicy) (regions []region) {
 	for index := range samples {
 		key := samples[index].Key
 		switch {
@@ -164,7 +225,7 @@ func divideIntoRegions(samples []lookup.Sample, rule removalRule, cursor []byte)
 			regions = append(regions, region{span: keyspace.PrefixSpan(key[:1])})
 		case bytes.Compare(samples[index-1].Key, cursor) < 0 && bytes.Compare(cursor, key) <= 0:
 			regions = startRegion(regions, cursor)
-		case regions[len(regions)-1].endsBetween(&samples[index-1], &samples[index]):
+		case regions[len(regions)-1].endsBetween(&samples[index-1], &samples[index], policy):
 			regions = startRegion(regions, key)
 		}
 		regions[len(regions)-1].addSample(&samples[index], rule)
@@ -177,13 +238,15 @@ type reclamationPlan struct {
 	regions []region
 	// garbageSize is that of regions, and liveSize is the rest of the database.
 	garbageSize, liveSize float64
+	// overwrittenSize is the part of garbageSize that a compaction would remove as well.
+	overwrittenSize float64
 	// mergeSize is that of the regions that need a merge, and newKeySize that of the others with tables of new keys.
 	mergeSize, newKeySize float64
 }
 
 // planReclamation selects among regions, which are in key order. Each of wastedKeys stands for scanWasteUnit.
 // cursor is where the last rewrite has ended.
-func planReclamation(regions []region, wastedKeys [][]byte, cursor []byte) (plan reclamationPlan) {
+func planReclamation(regions []region, wastedKeys [][]byte, cursor []byte, policy planPolicy) (plan reclamationPlan) {
 	for _, key := range wastedKeys {
 		index, _ := slices.BinarySearchFunc(regions, key, func(r region, key []byte) int {
 			return cmp.Or(bytes.Compare(r.span.End, key), -1)
@@ -195,19 +258,21 @@ func planReclamation(regions []region, wastedKeys [][]byte, cursor []byte) (plan
 	markFinishedBuckets(regions)
 	markOverwrittenRegions(regions)
 	for _, r := range regions {
+		r.needsMerge = r.needsMerge || policy.mergedRunCount > 0 && r.countRuns() >= policy.mergedRunCount
 		plan.liveSize += r.size + r.excisedSize
 		if r.needsMerge {
 			plan.mergeSize += r.size
 		} else if r.newKeyRunBits != 0 {
 			plan.newKeySize += r.size
 		}
-		if r.getPriority() >= minGarbageShare {
+		if policy.selectsRegion(&r) {
 			plan.regions = append(plan.regions, r)
+			plan.overwrittenSize += r.overwrittenSize
 			plan.garbageSize += r.getGarbageSize()
 		}
 	}
 	plan.liveSize -= plan.garbageSize
-	orderRegions(plan.regions, cursor)
+	orderRegions(plan.regions, cursor, policy)
 	return plan
 }
 
@@ -250,18 +315,18 @@ func (r *region) isCheap() bool { return r.getPriority() >= minCheapPriority }
 // orderRegions puts first the regions that are cheap or slow to read, then those with at least half of the highest
 // priority. Equals continue in key order from cursor: a strict order by priority would follow the noise of the
 // samples, and leave slivers between the rewritten regions that keep whole files on the disk.
-func orderRegions(regions []region, cursor []byte) {
+func orderRegions(regions []region, cursor []byte, policy planPolicy) {
 	var maxPriority float64
 	for _, r := range regions {
 		maxPriority = max(maxPriority, min(r.getPriority(), 1))
 	}
 	getRank := func(r *region) (rank int) {
 		switch {
-		case r.isCheap():
+		case r.isCheap(), policy.isDiskLow && r.excisedSize > r.size:
 			return -1
-		case r.isSlowToRead():
+		case r.isSlowToRead() && !policy.isDiskLow:
 			return 0
-		case r.getPriority() < maxPriority/2:
+		case r.getPriority() < maxPriority/2 && !policy.isDiskLow:
 			return 3
 		case bytes.Compare(r.span.End, cursor) > 0:
 			return 1

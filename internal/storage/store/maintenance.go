@@ -9,9 +9,6 @@ import (
 
 const (
 	maintenanceInterval = 500 * time.Millisecond
-	// Writes are refused below minFreeDiskBytes plus the cache's budget, so that the cache can still be
-	// written back. On a small disk, the limit is a tenth of it plus what the cache has yet to write.
-	minFreeDiskBytes = 256 << 20
 	// Compaction starts at compactionSublevels, and stops pausing at urgentSublevels. The sublevels are weighted
 	// as [lookup.Level0Depth] describes.
 	compactionSublevels = 20
@@ -29,51 +26,17 @@ func (e *engine) startMaintenance() {
 	e.pins.remover = e.config.Platform.NewExecutor("store-background")
 	e.reclaimer.executor = e.config.Platform.NewExecutor("store-background")
 	_ = e.manifests.reserve(0) // maintainTables repeats it.
-	e.reclaimer.request()
 	e.checkDiskSpace()
+	e.reclaimer.request()
 	platform.Repeat(e.background, maintenanceInterval, func() {
 		e.startDueCheckpoint()
 		e.checkDiskSpace()
 		e.pins.expire()
 		e.maintainTables()
-		if e.reclaimer.scanWaste.hasNewKeys.Load() {
+		if e.reclaimer.scanWaste.hasNewKeys.Load() || e.reclaimer.needsNewPlan() {
 			e.reclaimer.request()
 		}
 	})
-}
-
-func (e *engine) checkDiskSpace() {
-	usage, err := e.config.FS.GetDiskUsage(e.config.Directory)
-	if err != nil {
-		return // A file system that reports no usage is found full only by a failed checkpoint.
-	}
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	reservedBytes := min(
-		minFreeDiskBytes+getMaxCacheSize(e.config.MemoryBudget),
-		int64(usage.TotalBytes/10)+int64(e.estimateUnwrittenBytes()))
-	e.writableBytes = int64(usage.AvailBytes) - reservedBytes
-	e.isDiskLow.Store(e.writableBytes < 0)
-}
-
-// estimateUnwrittenBytes returns the disk space that the changes since the last durable checkpoint need. A
-// layer also holds records that were only read, and the log also those that were overwritten, so the smaller
-// size counts. The caller holds the mutex.
-func (e *engine) estimateUnwrittenBytes() int {
-	size := min(e.cache.ActiveSize(), e.logBytes)
-	if c := e.checkpoint; c != nil {
-		size += min(c.layer.Size(), c.logBytes)
-	}
-	return size
-}
-
-// chargeDiskSpace counts an entry of size bytes, once for the log and once for its table. Writes can fill a
-// small disk between two measurements. The caller holds the mutex.
-func (e *engine) chargeDiskSpace(size int) {
-	e.writableBytes -= 2 * int64(size)
-	if e.writableBytes < 0 {
-		e.isDiskLow.Store(true)
-	}
 }
 
 func (e *engine) maintainTables() {

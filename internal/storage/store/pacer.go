@@ -29,7 +29,7 @@ type pacer struct {
 	// earnedWorkTime is the work that the last pause has paid for. A timer can be a millisecond late, which
 	// would otherwise leave a job a fraction of its share.
 	earnedWorkTime time.Duration
-	// isCancelled reports that the store is closing, which waits for the job.
+	// isCancelled reports that the job must end, for example because the store is closing.
 	isCancelled func() bool
 }
 

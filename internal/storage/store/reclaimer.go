@@ -34,11 +34,13 @@ const (
 	minRewritesPerPlan = 4
 	// maxPlansPerRequest bounds the work between two checkpoints if the estimates stay wrong.
 	maxPlansPerRequest = 32
+	// minOutputBytes is the free space below which a rewrite copies no record.
+	minOutputBytes = 256 << 10
 )
 
-// reclaimer keeps the files in proportion to the live data. It finds the regions with many expired or
-// deleted records, or with many small tables, and replaces each by its live records in one change of the
-// database. That changes no logical state, so each replica does it alone.
+// reclaimer keeps the files in proportion to the live data. It finds the regions with many expired,
+// overwritten or deleted records, or with many small tables, and replaces each by its live records in one change of
+// the database. That changes no logical state, so each replica does it alone.
 //
 // Pebble's compactions cannot do this: they do not know expiry, they start only when a level grows, and they
 // never merge the tables of the last level.
@@ -54,6 +56,10 @@ type reclaimer struct {
 	// replacesCompaction is true while rewrites reach most of level 0. A compaction would copy the same
 	// records, expired ones too, until a rewrite cancelled it.
 	replacesCompaction atomic.Bool
+	// policy is that of the last plan.
+	policy atomic.Pointer[planPolicy]
+	// isUnfinished is true if the last run has left garbage, for lack of disk space or of plans.
+	isUnfinished atomic.Bool
 
 	// The remaining fields belong to the executor.
 	plan reclamationPlan
@@ -74,33 +80,72 @@ func (r *reclaimer) request() {
 	}
 }
 
+// selectPolicy returns the policy for the current state of the disk.
+func (r *reclaimer) selectPolicy() planPolicy {
+	e := r.engine
+	policy := planPolicy{isDiskLow: e.isDiskLow.Load(), isDiskCritical: e.isDiskCritical.Load()}
+	if space := e.diskSpace.Load(); space.needsFewerRuns {
+		policy.isDiskLow = true // Merges that left files cut would make it so.
+		policy.mergedRunCount = minMergedRunCount
+	} else if space.lacksCompactionSpace {
+		policy.mergedRunCount = minDeepRunCount
+	}
+	return policy
+}
+
+// needsNewPlan reports whether the reclaimer may have work that no checkpoint has announced. It never blocks.
+func (r *reclaimer) needsNewPlan() bool {
+	policy := r.policy.Load()
+	return policy != nil && *policy != r.selectPolicy() || r.isUnfinished.Swap(false) || r.engine.delaysDeletes.Load()
+}
+
 // run is one task however much it finds, because that depends on Pebble's goroutines, and the tasks of a
 // simulation must not.
 func (r *reclaimer) run() {
 	e := r.engine
 	r.isRequested.Store(false)
-	for range maxPlansPerRequest {
-		err := r.makePlan()
-		rewriteCount := 0
-		for err == nil && r.hasWork() && (rewriteCount < minRewritesPerPlan || !r.isRequested.Load()) {
-			err = r.rewriteNextRegion()
-			rewriteCount++
-		}
+	for planCount := range maxPlansPerRequest {
+		rewriteCount, err := r.runPlan()
 		if err != nil && !errors.Is(err, ErrClosed) && e.failure.Load() == nil {
 			e.config.Logger.Warn("reclaiming disk space failed", "error", err)
+		}
+		// Pebble deletes the files of the last rewrite later, so their space may yet allow another.
+		if rewriteCount == 0 && (planCount == 0 || !r.isUnfinished.Load()) {
+			e.renewDeleteAllowance()
 		}
 		if err != nil || rewriteCount == 0 || r.isRequested.Load() {
 			return
 		}
 	}
+	r.isUnfinished.Store(e.isDiskLow.Load())
+}
+
+// runPlan makes a plan and carries it out, until a request supersedes it.
+func (r *reclaimer) runPlan() (rewriteCount int, err error) {
+	err = r.makePlan()
+	for err == nil && r.hasWork() && (rewriteCount < minRewritesPerPlan || !r.isRequested.Load()) {
+		var isRewritten bool
+		isRewritten, err = r.rewriteNextRegion()
+		if isRewritten {
+			rewriteCount++
+		}
+	}
+	return rewriteCount, err
 }
 
 // getPressure returns the size of the garbage relative to the live data.
-func (r *reclaimer) getPressure() float64 {
-	return r.plan.garbageSize / (r.plan.liveSize + float64(r.engine.config.MemoryBudget))
+func (r *reclaimer) getPressure() float64 { return r.getRelativeSize(r.plan.garbageSize) }
+
+func (r *reclaimer) getRelativeSize(size float64) float64 {
+	return size / (r.plan.liveSize + float64(r.engine.config.MemoryBudget))
 }
 
-func (r *reclaimer) isUrgent() bool { return r.isBehind.Load() || r.engine.isDiskLow.Load() }
+// isUrgent is true from the time at which the garbage exceeds the space that is left for writes.
+func (r *reclaimer) isUrgent() bool {
+	space := r.engine.diskSpace.Load()
+	isShortOfSpace := r.engine.isDiskLow.Load() || space.needsFewerRuns || r.plan.garbageSize > float64(space.writableBytes)
+	return r.isBehind.Load() || isShortOfSpace
+}
 
 // hasWork is false for little garbage while a snapshot is open. A rewrite would keep that snapshot from
 // releasing any obsolete table.
@@ -151,13 +196,17 @@ func (r *reclaimer) makePlan() error {
 		pacer.pause()
 		return !e.isClosed.Load()
 	})
+	policy := r.selectPolicy()
+	r.policy.Store(&policy)
+	policy.adjustSamples(samples)
 	comparisonCount := 0
 	slices.SortFunc(samples, func(a, b lookup.Sample) int {
 		comparisonCount++
 		pacer.pauseAt(comparisonCount)
 		return bytes.Compare(a.Key, b.Key)
 	})
-	r.plan = planReclamation(divideIntoRegions(samples, rule, r.cursor), r.scanWaste.listKeys(), r.cursor)
+	regions := divideIntoRegions(samples, rule, r.cursor, policy)
+	r.plan = planReclamation(regions, r.scanWaste.listKeys(), r.cursor, policy)
 	r.growthCount++
 	if r.plan.garbageSize <= r.previousGarbageSize {
 		r.growthCount = 0
@@ -176,50 +225,74 @@ func (r *reclaimer) publishPlan() {
 	isMerging := slices.ContainsFunc(r.plan.regions, func(planned region) bool { return planned.needsMerge })
 	r.replacesCompaction.Store(isMerging || r.getPressure() >= minGarbageShare)
 	isGrowing := r.growthCount >= minGrowthCount || r.isBehind.Load()
-	r.isBehind.Store(isGrowing && r.getPressure() > maxGarbageRatio)
+	// The depth of level 0 bounds the overwritten versions.
+	r.isBehind.Store(isGrowing && r.getRelativeSize(r.plan.garbageSize-r.plan.overwrittenSize) > maxGarbageRatio)
 }
 
-func (r *reclaimer) rewriteNextRegion() error {
+// rewriteNextRegion rewrites the start of the plan's first region, or drops the region if the disk has no space for that.
+func (r *reclaimer) rewriteNextRegion() (isRewritten bool, err error) {
 	next := r.plan.regions[0]
 	for r.engine.diskWaiterCount.Load() > 0 {
 		time.Sleep(minWorkTime) // A mutex lets its last holder overtake a waiter.
 	}
 	var end []byte
-	err := r.engine.changeDisk(func() (err error) {
-		end, err = r.rewriteSpan(next.span)
+	err = r.engine.changeDisk(func() (err error) {
+		end, err = r.rewriteSpan(next.span, r.getMaxOutputBytes(&next))
 		return err
 	})
 	if err != nil {
 		r.replacesCompaction.Store(false)
 		r.isBehind.Store(false) // Shedding would also stop the deletions that free a full disk.
-		return err
+		return false, err
+	}
+	if bytes.Equal(end, next.span.Start) { // A later region may have no live records to copy.
+		r.isUnfinished.Store(true)
+		r.removeNextRegion()
+		return false, nil
 	}
 	if holdsRecords(next.span.Start[0]) && !next.isCheap() {
 		r.cursor = end
 	}
 	r.scanWaste.forgetSpan(keyspace.Span{Start: next.span.Start, End: end})
 	if bytes.Equal(end, next.span.End) {
-		r.plan.regions = r.plan.regions[1:]
-		r.plan.garbageSize -= next.getGarbageSize()
-		r.publishPlan()
+		r.removeNextRegion()
 	} else {
 		r.plan.regions[0].span.Start = end
+		r.plan.regions[0].isStarted = true
 	}
-	return nil
+	return true, nil
 }
 
-// rewriteSpan replaces the start of span by its live records, and returns the end of that part. The caller
-// holds diskMutex, so no key of the span changes on the disk meanwhile.
-func (r *reclaimer) rewriteSpan(span keyspace.Span) (end []byte, err error) {
+// getMaxOutputBytes returns the disk space for the next rewrite of next. It is 0 if the region is unlikely to
+// be finished, because the files that a rewrite only cuts keep their space.
+func (r *reclaimer) getMaxOutputBytes(next *region) int64 {
+	r.engine.checkDiskSpace()
+	size := r.engine.diskSpace.Load().rewritableBytes
+	if size < minOutputBytes || !next.isStarted && next.getLiveSize() > float64(size) {
+		return 0
+	}
+	return size
+}
+
+func (r *reclaimer) removeNextRegion() {
+	r.plan.garbageSize -= r.plan.regions[0].getGarbageSize()
+	r.plan.overwrittenSize -= r.plan.regions[0].overwrittenSize
+	r.plan.regions = r.plan.regions[1:]
+	r.publishPlan()
+}
+
+// rewriteSpan replaces the start of span by its live records, and returns the end of that part, which is
+// empty if the first record exceeds maxOutputBytes. The caller holds diskMutex, so the span does not change meanwhile.
+func (r *reclaimer) rewriteSpan(span keyspace.Span, maxOutputBytes int64) (end []byte, err error) {
 	e := r.engine
 	writer := e.newTableWriter(nil, maxTableSize)
 	defer writer.removeTables()
 	writer.pacer = e.newPacer(r.getShare)
 	var expiredCount uint64
 	if span.Start[0] != namespaceExpiry {
-		span.End, expiredCount, err = r.copyLiveRecords(span, writer)
-		if err != nil {
-			return nil, err
+		span.End, expiredCount, err = r.copyLiveRecords(span, writer, maxOutputBytes)
+		if err != nil || span.IsEmpty() {
+			return span.End, err
 		}
 	}
 	paths, err := writer.finish()
@@ -229,13 +302,17 @@ func (r *reclaimer) rewriteSpan(span keyspace.Span) (end []byte, err error) {
 	if err := e.database.replaceSpan(span, paths); err != nil {
 		return nil, classifyError(err)
 	}
+	if r.isUrgent() {
+		e.database.lookupIndex.CloseObsoleteFiles()
+	}
 	e.removedExpiredCount.Add(expiredCount)
 	return span.End, nil
 }
 
-// copyLiveRecords copies from the start of span, until its end or until another change of the disk waits.
+// copyLiveRecords copies from the start of span, until its end, until another change of the disk waits, or until it
+// has written maxOutputBytes.
 func (r *reclaimer) copyLiveRecords(
-	span keyspace.Span, writer *tableWriter,
+	span keyspace.Span, writer *tableWriter, maxOutputBytes int64,
 ) (end []byte, expiredCount uint64, err error) {
 	e := r.engine
 	disk, err := e.database.newPointReader()
@@ -249,6 +326,7 @@ func (r *reclaimer) copyLiveRecords(
 		expiredCount = uint64(stored.skipExpiredTables(rule.logTime))
 	}
 	readBytes := 0
+	var outputBytes int64
 	for index, key := 0, stored.seek(span.Start); key != nil && writer.err == nil; index++ {
 		writer.pacer.pauseAt(index)
 		if readBytes >= minRewriteBytes && (e.diskWaiterCount.Load() > 0 || e.isClosed.Load()) {
@@ -262,7 +340,14 @@ func (r *reclaimer) copyLiveRecords(
 		switch record := (cache.Record{ExpiresAt: getStoredExpiry(key, value)}); {
 		case !isPresent:
 		case !rule.canRemove(key, &record):
-			writer.set(key, value)
+			outputBytes += int64(len(key) + len(value) + 2*recordOverhead) // With its index and filter.
+			if outputBytes <= maxOutputBytes {
+				writer.set(key, value)
+			} else if index == 0 {
+				return span.Start, 0, nil
+			} else {
+				return bytes.Clone(key), expiredCount, writer.err
+			}
 		case key[0] == namespaceData:
 			expiredCount++
 		case index%bucketSkipInterval == 0 && isBucketKey(key, record.ExpiresAt):

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -213,7 +214,7 @@ func TestRewriteEndsEarlyForAWaitingCheckpointAndLosesNothing(t *testing.T) {
 	r.writeCheckpoint()
 	r.engine.diskWaiterCount.Add(1)
 	span := getDataSpan(keyspace.Span{})
-	end, err := r.engine.reclaimer.rewriteSpan(span)
+	end, err := r.engine.reclaimer.rewriteSpan(span, math.MaxInt64)
 	r.engine.diskWaiterCount.Add(-1)
 	require.NoError(t, err)
 	require.True(t, span.Contains(end))
@@ -373,7 +374,7 @@ func TestReaderThatOpensDuringARewriteSeesTheRecords(t *testing.T) {
 		})
 	}
 	for range 500 {
-		_, err := r.engine.reclaimer.rewriteSpan(getDataSpan(keyspace.Span{}))
+		_, err := r.engine.reclaimer.rewriteSpan(getDataSpan(keyspace.Span{}), math.MaxInt64)
 		require.NoError(t, err)
 	}
 	isDone.Store(true)

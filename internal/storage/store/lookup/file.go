@@ -204,6 +204,14 @@ func (f *file) close() {
 	f.unload()
 }
 
+// borrowMetadata returns the file's metadata without loading the file. If it is not loaded, that is [readMetadata].
+func (f *file) borrowMetadata(handle vfs.File, includesFilter bool) (*metadata, error) {
+	if loaded := f.metadata.Load(); loaded != nil {
+		return loaded, nil
+	}
+	return readMetadata(handle, includesFilter)
+}
+
 // readMetadata leaves out the filter, unless includesFilter.
 func readMetadata(handle vfs.File, includesFilter bool) (*metadata, error) {
 	m := &metadata{}

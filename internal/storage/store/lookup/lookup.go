@@ -196,19 +196,26 @@ func (x *Index) Maintain(db *pebble.DB) {
 	if x.isStale.Load() {
 		x.Refresh(db)
 	}
+	x.CloseObsoleteFiles()
 	x.mutex.Lock()
-	obsolete := x.obsolete
-	x.obsolete = nil
 	isStarved := x.unloadedCount.Load() > x.maintainedUnloadedCount
 	x.maintainedUnloadedCount = x.unloadedCount.Load()
 	files := slices.Collect(maps.Values(x.files))
 	x.mutex.Unlock()
-	for _, f := range obsolete {
-		f.close()
-	}
 	x.resizeFilters(files)
 	x.evictFiles(files, isStarved)
 	x.tick.Add(1)
+}
+
+// CloseObsoleteFiles closes the files that no listed table uses. A deleted file keeps its disk space until then.
+func (x *Index) CloseObsoleteFiles() {
+	x.mutex.Lock()
+	obsolete := x.obsolete
+	x.obsolete = nil
+	x.mutex.Unlock()
+	for _, f := range obsolete {
+		f.close()
+	}
 }
 
 func (x *Index) evictFiles(files []*file, isStarved bool) {

@@ -29,6 +29,10 @@ type Sample struct {
 	// ExcisedSize is the bytes of the table's file that no table uses, in proportion to the part. It is 0
 	// while most of the file is in use.
 	ExcisedSize float32
+	// MinorExcisedSize replaces ExcisedSize while most of the file is in use.
+	MinorExcisedSize float32
+	// TableStart is the first key of the table's span.
+	TableStart []byte
 	// ExpiresAt is the result of the survey's getExpiry for the sampled pair.
 	ExpiresAt int64
 	// RunIndex is equal only for samples of tables that do not overlap.
@@ -42,6 +46,8 @@ type Sample struct {
 	IsFirst bool
 	// IsHidden is set if a range deletion of a newer table contains Key.
 	IsHidden bool
+	// IsOverwritten is set if the database has a newer value of Key.
+	IsOverwritten bool
 }
 
 // ExpiryDecoder returns the time at which a pair expires, or 0.
@@ -52,6 +58,8 @@ type tableSurvey struct {
 	deletedSpans     keyspace.Intervals
 	fileSize         uint64
 	hasForeignFilter bool
+	// isCompared is set once the samples have been compared with all tables that overlapped theirs.
+	isCompared bool
 }
 
 // Survey appends samples of all tables to samples, in no particular order. It reads each table only once,
@@ -64,16 +72,19 @@ func (x *Index) Survey(samples []Sample, getExpiry ExpiryDecoder, pause func() b
 	usedSizes := map[*file]uint64{}
 	for _, t := range slices.Concat(v.runs...) {
 		usedSizes[t.file] += t.size
+		if !pause() {
+			return nil
+		}
+		if t.survey == nil {
+			t.survey, _ = t.takeSamples(getExpiry) // Damage is found by other reads, and a deleted table needs none.
+		}
+	}
+	if !v.markOverwrittenSamples(pause) {
+		return nil
 	}
 	var deletedSpans keyspace.Intervals
 	for runIndex, tables := range v.runs {
 		for _, t := range tables {
-			if !pause() {
-				return nil
-			}
-			if t.survey == nil {
-				t.survey, _ = t.takeSamples(getExpiry) // Damage is found by other reads, and a deleted table needs none.
-			}
 			if t.survey != nil {
 				samples = t.appendSamples(samples, runIndex, usedSizes[t.file], deletedSpans)
 				for _, span := range t.survey.deletedSpans {
@@ -89,11 +100,8 @@ func (x *Index) Survey(samples []Sample, getExpiry ExpiryDecoder, pause func() b
 func (t *table) appendSamples(
 	samples []Sample, runIndex int, usedSize uint64, deletedSpans keyspace.Intervals,
 ) []Sample {
-	var excisedSize float32
-	// A rewrite of the table cuts its neighbors' files. Counting each cut would rewrite the whole database.
-	if fileSize := t.survey.fileSize; 2*usedSize < fileSize {
-		excisedSize = float32(fileSize-usedSize) * float32(t.size+1) / float32(usedSize+1)
-	}
+	fileSize := t.survey.fileSize
+	excisedSize := float32(fileSize-min(usedSize, fileSize)) * float32(t.size+1) / float32(usedSize+1)
 	sampleShare := 1 / float32(len(t.survey.samples))
 	tableShare := min(float32(t.size+1)/float32(t.survey.fileSize), 1)
 	for index, sample := range t.survey.samples {
@@ -102,7 +110,13 @@ func (t *table) appendSamples(
 		sample.RunIndex = runIndex
 		sample.IsFirst = index == 0
 		sample.FileShare = tableShare * sampleShare
-		sample.ExcisedSize = excisedSize * sampleShare
+		sample.TableStart = t.start
+		// A rewrite of the table cuts its neighbors' files. Counting each cut would rewrite the whole database.
+		if 2*usedSize < fileSize {
+			sample.ExcisedSize = excisedSize * sampleShare
+		} else {
+			sample.MinorExcisedSize = excisedSize * sampleShare
+		}
 		sample.IsHidden = sample.IsHidden || deletedSpans.Contains(sample.Key)
 		samples = append(samples, sample)
 	}
@@ -116,12 +130,9 @@ func (t *table) takeSamples(getExpiry ExpiryDecoder) (_ *tableSurvey, err error)
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, handle.Close()) }()
-	m := t.file.metadata.Load()
-	if m == nil {
-		m, err = readMetadata(handle, false)
-		if err != nil {
-			return nil, err
-		}
+	m, err := t.file.borrowMetadata(handle, false)
+	if err != nil {
+		return nil, err
 	}
 	survey := &tableSurvey{fileSize: m.fileSize, hasForeignFilter: m.hasForeignFilter}
 	for _, span := range m.deletedSpans {

@@ -25,6 +25,7 @@ type version struct {
 	offsets     []int32
 	summaries   []*Summary
 	level0Depth Level0Depth
+	sizes       TableSizes
 }
 
 type member struct {
@@ -39,6 +40,7 @@ func newVersion(number uint64, runs []run, summaries []*Summary) *version {
 	v := &version{number: number, runs: runs, summaries: summaries}
 	for _, t := range slices.Concat(runs...) {
 		v.bounds = append(v.bounds, t.start, t.end)
+		v.sizes.addTable(t)
 	}
 	slices.SortFunc(v.bounds, bytes.Compare)
 	v.bounds = slices.CompactFunc(v.bounds, bytes.Equal)
@@ -51,6 +53,7 @@ func newVersion(number uint64, runs []run, summaries []*Summary) *version {
 	remaining := slices.Clone(runs)
 	v.offsets = make([]int32, 2, len(v.bounds)+2) // No table contains interval 0.
 	for _, start := range v.bounds {
+		var overlapSize int64
 		for runIndex := range remaining {
 			if len(remaining[runIndex]) > 0 && bytes.Equal(remaining[runIndex][0].end, start) {
 				remaining[runIndex] = remaining[runIndex][1:]
@@ -61,10 +64,12 @@ func newVersion(number uint64, runs []run, summaries []*Summary) *version {
 					m.summary = 1 << index
 				}
 				v.members = append(v.members, m)
+				overlapSize += int64(tables[0].size)
 			}
 		}
 		members := v.members[v.offsets[len(v.offsets)-1]:]
 		countSameSummaries(members)
+		v.sizes.MaxOverlap = max(v.sizes.MaxOverlap, overlapSize)
 		v.level0Depth.addInterval(members)
 		v.offsets = append(v.offsets, int32(len(v.members)))
 	}

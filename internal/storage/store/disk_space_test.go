@@ -1,0 +1,135 @@
+package store
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+func TestSpaceOfOverwrittenValuesReturnsOnAnIdleGroup(t *testing.T) {
+	t.Parallel()
+	const keyCount, valueSize = 120, 100_000
+	for _, newValueSize := range []int{valueSize, 10} {
+		r := newTestReplica(t, 1, withLargeBudget)
+		r.putInOrder(0, keyCount, newPut("", strings.Repeat("o", valueSize)))
+		r.writeCheckpoint()
+		r.putInOrder(0, keyCount, newPut("", strings.Repeat("n", newValueSize)))
+		r.writeCheckpoint()
+		_, size := r.measureTables()
+		require.Less(t, int(size), keyCount*(newValueSize+valueSize/8))
+		require.Equal(t, strings.Repeat("n", newValueSize), r.getValue(formatOrderedKey(keyCount/2)))
+	}
+}
+
+const scatteredBatchSize = 100
+
+// commitScattered applies template to scatteredBatchSize keys from number first on, which lie all over one range.
+func (r *testReplica) commitScattered(first int, template wire.Operation) {
+	operations := make([]wire.Operation, scatteredBatchSize)
+	for index := range operations {
+		operations[index] = template
+		operations[index].Key = fmt.Appendf(nil, "session/%016x/%0900d", uint64(first+index)*0x9e3779b97f4a7c15, 0)
+	}
+	r.commit(r.encodeNew(operations...))
+	clear(r.log[len(r.log)-1:])
+}
+
+func TestOverlappingTablesOfDistinctKeysAreNoGarbage(t *testing.T) {
+	t.Parallel()
+	r := newTestReplica(t, 1, withLargeBudget)
+	r.engine.reclaimer.executor.Close()
+	for step := range 10 {
+		r.commitScattered(step*scatteredBatchSize, newPut("", "v"))
+		r.writeCheckpoint()
+	}
+	for _, sample := range r.engine.database.lookupIndex.Survey(nil, getStoredExpiry, func() bool { return true }) {
+		require.False(t, sample.IsOverwritten && holdsRecords(sample.Key[0]), "key %q", sample.Key)
+	}
+}
+
+// waitForTableRemoval waits until Pebble's goroutines have deleted the obsolete files.
+func (r *testReplica) waitForTableRemoval() {
+	require.Eventually(r.t, func() bool { return r.engine.database.Metrics().Table.ObsoleteCount == 0 },
+		time.Minute, time.Millisecond)
+}
+
+// fillDisk writes scattered keys until the store refuses writes although it has no work left.
+func (r *testReplica) fillDisk(puts ...wire.Operation) (keyCount int) {
+	for ; ; keyCount += scatteredBatchSize {
+		for range 3 {
+			if r.IsDiskFull() {
+				r.writeCheckpoint()
+				r.waitForTableRemoval()
+			}
+		}
+		if r.IsDiskFull() {
+			return keyCount
+		}
+		r.commitScattered(keyCount, puts[keyCount/scatteredBatchSize%len(puts)])
+		r.world.RunFor(100 * time.Millisecond)
+	}
+}
+
+func withSmallBudget(config *Config) { config.MemoryBudget = 8 << 20 }
+
+func TestDeletesOfScatteredKeysFreeALowDisk(t *testing.T) {
+	t.Parallel()
+	disk := newSmallDisk(100 << 20)
+	disk.usedBytes = 35 << 20
+	r := newTestReplica(t, 1, disk.mount, withSmallBudget)
+	keyCount := r.fillDisk(newPut("", strings.Repeat("v", 200)))
+	for first := 0; first < keyCount; first += scatteredBatchSize {
+		for waitCount := 0; r.DelaysDeletes(); waitCount++ {
+			require.Less(t, waitCount, 100, "deletes stay delayed after %d of %d keys", first, keyCount)
+			r.waitForTableRemoval()
+			r.runBackground()
+		}
+		r.commitScattered(first, wire.Operation{Opcode: wire.OpDelete})
+		r.world.RunFor(100 * time.Millisecond)
+	}
+	r.writeCheckpoint()
+	r.waitForTableRemoval()
+	r.runBackground()
+	require.False(t, r.IsDiskFull())
+	require.Zero(t, disk.failureCount.Load(), "the disk was completely full")
+	require.Empty(t, r.scanAll())
+}
+
+func TestExpiryOfScatteredKeysFreesALowDisk(t *testing.T) {
+	t.Parallel()
+	disk := newSmallDisk(64 << 20)
+	r := newTestReplica(t, 1, disk.mount, withSmallBudget)
+	put := newPut("", strings.Repeat("v", 5000))
+	keyCount := r.fillDisk(put, withExpiry(put, time.Hour))
+	r.advanceTime(2 * time.Hour)
+	for waitCount := 0; waitCount == 0 || r.IsDiskFull(); waitCount++ {
+		require.Less(t, waitCount, 100, "the disk stays low")
+		r.writeCheckpoint()
+		r.waitForTableRemoval()
+	}
+	require.Zero(t, disk.failureCount.Load(), "the disk was completely full")
+	require.InDelta(t, keyCount/2, len(r.scanAll()), scatteredBatchSize/2)
+}
+
+func TestCriticalDiskAdmitsDeletesInPortions(t *testing.T) {
+	t.Parallel()
+	r := newTestReplica(t, 1)
+	r.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 8 << 20, TotalBytes: 1 << 30})
+	r.runBackground()
+	require.False(t, r.engine.canStartCompaction())
+	for range 3 {
+		batchCount := 0
+		for ; !r.DelaysDeletes(); batchCount++ {
+			r.commitScattered(0, wire.Operation{Opcode: wire.OpDelete})
+			require.LessOrEqual(t, batchCount, (8<<20)/deleteAllowanceDivisor/(scatteredBatchSize*900))
+		}
+		require.Greater(t, batchCount, 2, "deletes are the only way out, even if the reclaimer has freed nothing")
+		r.runBackground()
+	}
+}

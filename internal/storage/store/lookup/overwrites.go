@@ -1,0 +1,91 @@
+package lookup
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+)
+
+// markOverwrittenSamples sets [Sample.IsOverwritten] in the surveys of v. Each pair of overlapping tables is
+// compared once, in the survey that first sees both. It returns false once pause has.
+func (v *version) markOverwrittenSamples(pause func() bool) bool {
+	for runIndex, tables := range v.runs {
+		for _, t := range tables {
+			samples := t.listUncomparedSamples(v.runs[runIndex+1:])
+			if len(samples) == 0 {
+				continue
+			}
+			if !pause() {
+				return false
+			}
+			_ = t.markSamples(samples) // Damage is found by other reads, and a deleted table needs no marks.
+		}
+	}
+	for _, tables := range v.runs {
+		for _, t := range tables {
+			if t.survey != nil {
+				t.survey.isCompared = true
+			}
+		}
+	}
+	return true
+}
+
+// listUncomparedSamples returns the samples of olderRuns that t may overwrite, and was not yet searched for.
+func (t *table) listUncomparedSamples(olderRuns []run) (samples []*Sample) {
+	if t.survey == nil {
+		return nil
+	}
+	span := keyspace.Span{Start: t.start, End: t.end}
+	for _, tables := range olderRuns {
+		for _, older := range tables[tables.search(t.start):] {
+			if bytes.Compare(older.start, t.end) >= 0 {
+				break
+			}
+			if older.survey == nil || older.survey.isCompared && t.survey.isCompared {
+				continue
+			}
+			for index := range older.survey.samples {
+				sample := &older.survey.samples[index]
+				if !sample.IsOverwritten && !sample.IsDeletion && span.Contains(sample.Key) {
+					samples = append(samples, sample)
+				}
+			}
+		}
+	}
+	return samples
+}
+
+// markSamples marks those of samples for whose keys t has a value. It reads a block for each match of the filter,
+// because the false positives of many overlapping tables would add up.
+func (t *table) markSamples(samples []*Sample) (err error) {
+	handle, err := t.file.open()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, handle.Close()) }()
+	m, err := t.file.borrowMetadata(handle, true)
+	if err != nil {
+		return err
+	}
+	var buffer []byte
+	var pairs rowblk.Iter
+	for _, sample := range samples {
+		if hash := hashKey(sample.Key); !m.filter.locate(hash).matches(getCoefficients(hash)) {
+			continue
+		}
+		extent := m.blocks.getHandle(m.blocks.findBlock(sample.Key))
+		if err := readExtent(handle, extent, &buffer); err != nil {
+			return err
+		}
+		if err := initPairs(&pairs, buffer, extent); err != nil {
+			return err
+		}
+		pair := pairs.SeekGE(sample.Key, 0)
+		sample.IsOverwritten = pair != nil && bytes.Equal(pair.K.UserKey, sample.Key) && classifyKind(pair.Kind()) == Found
+	}
+	return nil
+}

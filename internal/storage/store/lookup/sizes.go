@@ -1,0 +1,23 @@
+package lookup
+
+// TableSizes describes the tables of the database, in bytes.
+type TableSizes struct {
+	Total, Level0 int64
+	// MaxOverlap is the highest total size of the tables that contain one key.
+	MaxOverlap int64
+}
+
+func (s *TableSizes) addTable(t *table) {
+	s.Total += int64(t.size)
+	if t.file.isInLevel0 {
+		s.Level0 += int64(t.size)
+	}
+}
+
+// GetTableSizes returns the sizes at the last listing, or zeros if that has failed. It never blocks.
+func (x *Index) GetTableSizes() TableSizes {
+	if v := x.version.Load(); v != nil {
+		return v.sizes
+	}
+	return TableSizes{}
+}
