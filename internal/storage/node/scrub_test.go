@@ -16,6 +16,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 const (
@@ -137,6 +138,32 @@ func TestMismatchWithoutAMajorityErasesNothing(t *testing.T) {
 		c.waitForPasses(2)
 		require.EqualValues(t, 1, c.getMetric(c.getLeader(), "scrub_mismatch"))
 		require.Empty(t, c.failures)
+	}
+}
+
+// The digests decide by majority, and say nothing about which data is right.
+func TestTwoReplicasWithTheSameWrongDataOutvoteTheThird(t *testing.T) {
+	c := startScrubCluster(t, replication.Limits{})
+	c.plantDivergence(map[*machine]string{c.machines[0]: "wrong", c.machines[1]: "wrong"})
+	c.waitUntil(func() bool { return len(c.failures) > 0 })
+	var violation error
+	if c.getMetric(c.machines[2], "scrub_divergences_total") > 0 {
+		violation = fmt.Errorf("the correct replica is erased: %w", c.failures[0])
+	}
+	knownbug.ExpectFailure(t, "scrub-majority-of-wrong-replicas", "the correct replica is erased", violation)
+}
+
+func TestScrubPassEndsWhileAscendingKeysAreWritten(t *testing.T) {
+	c := &scrubCluster{cluster: startCluster(t, func(*Config) {})}
+	put := wire.Operation{Opcode: wire.OpPut, Value: make([]byte, 100_000)}
+	put.Expiry = 5000
+	passCount := c.getMetric(c.getLeader(), "scrub_passes_total")
+	for index := 0; c.getMetric(c.getLeader(), "scrub_passes_total") < passCount+2; index++ {
+		require.Less(t, index, 500, "two passes have not ended after 250 s")
+		operation := put
+		operation.Key = fmt.Appendf(nil, "hold/%06d", index)
+		c.execute(&operation)
+		c.world.RunFor(500 * time.Millisecond)
 	}
 }
 

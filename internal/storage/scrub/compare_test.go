@@ -49,7 +49,13 @@ func TestOnlyASingleOutlierBesideTwoHealthyVotersIsErased(t *testing.T) {
 
 func TestLargeStoreIsReadInADay(t *testing.T) {
 	const storeBytes = 60 << 30
-	passTime := getRoundInterval(storeBytes) * (storeBytes / store.ScrubBytes)
-	require.InEpsilon(t, 24*time.Hour, passTime, 0.01)
+	for _, roundFactor := range []int{1, 2, 3} { // Rounds are repeated, and tables are smaller than their records.
+		var passTime time.Duration
+		for count := range roundFactor * storeBytes / store.ScrubBytes {
+			passTime += shortenInterval(getRoundInterval(storeBytes), storeBytes, count)
+		}
+		require.Less(t, passTime, 24*time.Hour)
+		require.Greater(t, passTime, 15*time.Hour)
+	}
 	require.Equal(t, maxRoundInterval, getRoundInterval(0))
 }

@@ -11,15 +11,10 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/storage/store"
 )
 
-const (
-	// A pass takes passDuration, or less if rounds would otherwise be over maxRoundInterval apart.
-	passDuration     = 24 * time.Hour
-	maxRoundInterval = 5 * time.Second
-	callTimeout      = time.Second
-)
+const callTimeout = time.Second
 
 // coordinator runs a leader's rounds, on the service's executor. It collects the digests of a round
-// just before it proposes the next, so it never waits for a replica that is behind.
+// just before it proposes the next, so it waits at most one regular interval for a replica that is behind.
 type coordinator struct {
 	service *Service
 	// term is the one in which the fields below were set.
@@ -30,6 +25,8 @@ type coordinator struct {
 	disputed *keyspace.Span
 	// pending is the proposed round, or nil.
 	pending *round
+	// interval is the time between two attempts to collect its digests, until answerDeadline, a monotonic time.
+	interval, answerDeadline time.Duration
 }
 
 type round struct {
@@ -41,15 +38,15 @@ type round struct {
 
 func (c *coordinator) scheduleRound() {
 	config := &c.service.config
-	interval := config.RoundInterval
-	if interval == 0 {
-		interval = getRoundInterval(config.Store.GetStats().LiveTableBytes)
+	c.interval = config.RoundInterval
+	regularInterval := config.RoundInterval
+	if c.interval == 0 {
+		storeBytes := config.Store.GetStats().LiveTableBytes
+		regularInterval = getRoundInterval(storeBytes)
+		c.interval = shortenInterval(regularInterval, storeBytes, c.service.passRoundCount)
 	}
-	c.service.executor.After(interval, c.collectDigests)
-}
-
-func getRoundInterval(storeBytes uint64) time.Duration {
-	return min(passDuration/time.Duration(storeBytes/store.ScrubBytes+1), maxRoundInterval)
+	c.answerDeadline = config.Platform.Monotonic() + regularInterval
+	c.service.executor.After(c.interval, c.collectDigests)
 }
 
 func (c *coordinator) collectDigests() {
@@ -61,15 +58,21 @@ func (c *coordinator) collectDigests() {
 	}
 	var answers []answer
 	remainingCount := len(status.Members)
+	isAnswerLate := false
 	for _, member := range status.Members {
 		request := &pb.GetDigestRequest{ReplicaId: member.Member.GetReplicaId(), RoundId: c.pending.id}
 		done := func(digest *pb.Digest, err error) {
+			isHealthyVoter := !member.Member.GetLearner() && !member.Suspect && !member.Stalled
+			isAnswerLate = isAnswerLate || err != nil && isHealthyVoter
 			if err == nil {
-				isHealthyVoter := !member.Member.GetLearner() && !member.Suspect && !member.Stalled
 				answers = append(answers, answer{member: member.Member, isHealthyVoter: isHealthyVoter, digest: digest})
 			}
 			remainingCount--
-			if remainingCount == 0 {
+			switch {
+			case remainingCount > 0:
+			case isAnswerLate && service.config.Platform.Monotonic() < c.answerDeadline:
+				service.executor.After(c.interval, c.collectDigests)
+			default:
 				c.endRound(answers, len(status.Members))
 			}
 		}

@@ -51,6 +51,9 @@ type Service struct {
 	client   *rpc.Client
 	// digest is that of the last round that the replica has read, or nil.
 	digest *pb.Digest
+	// passRoundCount is the rounds that the replica has read since the end of a pass. Followers count too, so
+	// that a change of leader does not slow a late pass.
+	passRoundCount int
 	// isRejected is set while the replica waits for its rebuild, which may take several rounds.
 	isRejected bool
 }
@@ -83,11 +86,19 @@ func (s *Service) NotifyRound() {
 		switch {
 		case err == nil:
 			s.config.Metrics.readBytes.Add(float64(digest.GetReadBytes()))
-			s.executor.Submit(func() { s.digest = digest })
+			s.executor.Submit(func() { s.recordDigest(digest) })
 		case !errors.Is(err, store.ErrNoCapture) && !errors.Is(err, store.ErrClosed):
 			s.config.Logger.Warn("the scrub could not read the store", "error", err)
 		}
 	})
+}
+
+func (s *Service) recordDigest(digest *pb.Digest) {
+	s.digest = digest
+	s.passRoundCount++
+	if len(digest.GetEnd()) == 0 {
+		s.passRoundCount = 0
+	}
 }
 
 func (s *Service) handleGetDigest(request *pb.GetDigestRequest, reply func(*pb.Digest, error)) {

@@ -186,3 +186,16 @@ func TestNoSnapshotBeginsDuringAnIngestion(t *testing.T) {
 	position, _ := r.readSnapshot()
 	require.Equal(t, r.DurablePosition(), position)
 }
+
+func TestLargeReadOfSeveralBlocksIsNoDamage(t *testing.T) {
+	r := newTestReplica(t, 1)
+	r.putKeys(500, newPut("", strings.Repeat("precious", 10)))
+	r.writeCheckpoint()
+	path, _ := r.findFile("precious")
+	fs := verifiedFS{FS: r.disk, reportCorruption: r.engine.reportCorruption, readsBlocks: true}
+	file, err := fs.Open(path)
+	require.NoError(t, err)
+	_, err = file.ReadAt(make([]byte, 2*minPreverifiedSize), 1)
+	require.NoError(t, errors.Join(err, file.Close()))
+	require.Len(t, r.scanAll(), 500)
+}

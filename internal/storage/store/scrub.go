@@ -118,6 +118,9 @@ func (s *Store) ComputeDigest() (*pb.Digest, error) {
 	} else {
 		err = s.readLocalKeys(c, digest)
 	}
+	if err == nil {
+		err = s.engine.verifyTables(c.span.Intersect(keyspace.Span{End: digest.End}))
+	}
 	if err != nil {
 		return nil, s.engine.checkCorruption(err)
 	}
@@ -160,4 +163,15 @@ func (s *Store) readLocalKeys(c *capture, digest *pb.Digest) error {
 		digest.ReadBytes += uint64(len(disk.Key()))
 	}
 	return disk.close()
+}
+
+// verifyTables checks the files of span. A read of its records needs no filter, and may take blocks from memory.
+func (e *engine) verifyTables(span keyspace.Span) error {
+	if span.IsEmpty() {
+		return nil
+	}
+	if err := e.database.lookupIndex.FindDamage(span); err != nil {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return nil
 }

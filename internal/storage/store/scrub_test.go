@@ -1,11 +1,13 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -99,4 +101,41 @@ func TestScrubCursorSurvivesARestart(t *testing.T) {
 	r.writeCheckpoint()
 	r.crash(0)
 	require.Equal(t, "dkey", string(r.GetScrubCursor()))
+}
+
+// runScrubPass returns the error that ends a pass early.
+func (r *testReplica) runScrubPass() error {
+	for span := (keyspace.Span{}); ; {
+		r.commit(EncodeScrubRound(1, span))
+		digest, err := r.ComputeDigest()
+		if err != nil || len(digest.GetEnd()) == 0 {
+			return err
+		}
+		span.Start = digest.GetEnd()
+	}
+}
+
+func TestScrubFindsDamageInEveryBlockOfATableThatIsInMemory(t *testing.T) {
+	t.Parallel()
+	const footerSize = 53
+	r := newTestReplica(t, 1)
+	r.putKeys(300, newPut("", "precious"))
+	r.writeCheckpoint()
+	path, _ := r.findFile("precious")
+	disk := cloneCrashed(r.disk, 0)
+	log := r.log
+	for offset := getFileSize(t, disk, path) - footerSize - 1; offset >= 0; offset -= 97 {
+		r.log = log
+		r.restartOn(cloneCrashed(disk, 0))
+		require.NoError(t, r.runScrubPass())
+		require.Equal(t, 300, r.countStoredKeys(namespaceData)) // Pebble now caches the blocks.
+		file, err := r.disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		var damaged [1]byte
+		_, readErr := file.ReadAt(damaged[:], int64(offset))
+		damaged[0] ^= 1
+		_, err = file.WriteAt(damaged[:], int64(offset))
+		require.NoError(t, errors.Join(readErr, err, file.Close()))
+		require.ErrorIs(t, r.runScrubPass(), ErrCorrupt, "offset %d", offset)
+	}
 }

@@ -32,7 +32,7 @@ type verifiedFS struct {
 	vfs.FS
 	// reportCorruption receives each error that wraps [ErrCorrupt]. Pebble would retry a compaction forever.
 	reportCorruption func(error)
-	// readsBlocks is set if each large read of a table is exactly one block.
+	// readsBlocks is set if a large read of a table is expected to be exactly one block.
 	readsBlocks bool
 }
 
@@ -93,7 +93,9 @@ func (f *verifiedFile) ReadAt(buffer []byte, offset int64) (count int, err error
 		count, err = f.File.ReadAt(buffer, offset)
 		return err
 	})
-	if err == nil && f.verifiesBlocks && count >= minPreverifiedSize && !lookup.HasValidChecksum(buffer) {
+	isSuspect := err == nil && f.verifiesBlocks && count >= minPreverifiedSize && !lookup.HasValidChecksum(buffer)
+	// A read that is not exactly one block fails that check too, and would do so on every replica.
+	if isSuspect && lookup.FindFileDamage(f.File) != nil {
 		return 0, f.fs.reportDamage(f.name, fmt.Errorf("block of %d bytes at offset %d fails its checksum", count, offset))
 	}
 	return count, err

@@ -130,11 +130,11 @@ func readExtent(handle vfs.File, extent block.Handle, buffer *[]byte) error {
 
 // verifyBlock returns the contents of the block of handle, with which data begins.
 func verifyBlock(data []byte, handle block.Handle) ([]byte, error) {
+	if !HasValidChecksum(data[:handle.Length+block.TrailerLen]) {
+		return nil, fmt.Errorf("offset %d: %w", handle.Offset, errChecksum)
+	}
 	if block.CompressionIndicator(data[handle.Length]) != block.NoCompressionIndicator {
 		return nil, errUnsupported
-	}
-	if !HasValidChecksum(data[:handle.Length+block.TrailerLen]) {
-		return nil, errChecksum
 	}
 	return data[:handle.Length], nil
 }

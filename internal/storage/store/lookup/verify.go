@@ -1,0 +1,82 @@
+package lookup
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+)
+
+// ErrDamaged reports a table that fails a checksum or cannot be decoded.
+var ErrDamaged = errors.New("table is damaged")
+
+// FindDamage reads from the files, past all caches, the data blocks of span in every table, and all other blocks
+// of the tables that start in span. span is bounded. The result is nil or wraps [ErrDamaged]: any other error, such
+// as that of a file which a compaction has just deleted, says nothing about the data.
+func (x *Index) FindDamage(span keyspace.Span) error {
+	v := x.version.Load()
+	if v == nil {
+		return nil
+	}
+	for _, tables := range v.runs {
+		for _, t := range tables[tables.search(span.Start):] {
+			if bytes.Compare(t.start, span.End) >= 0 {
+				break
+			}
+			if err := classifyDamage(t.verifySpan(span)); err != nil {
+				return fmt.Errorf("%s: %w", t.file.name, err)
+			}
+		}
+	}
+	return nil
+}
+
+// FindFileDamage is [Index.FindDamage] for all blocks of one file.
+func FindFileDamage(handle vfs.File) error {
+	m, err := readMetadata(handle, true)
+	if err == nil {
+		err = m.blocks.verifyBlocks(handle, 0, len(m.blocks.abbreviations))
+	}
+	return classifyDamage(err)
+}
+
+func classifyDamage(err error) error {
+	if errors.Is(err, errChecksum) || err != nil && pebble.IsCorruptionError(err) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return nil
+}
+
+func (t *table) verifySpan(span keyspace.Span) (err error) {
+	handle, err := t.file.open()
+	if err != nil {
+		return err
+	}
+	defer func() { _ = handle.Close() }() // It was only read.
+	var m *metadata
+	if span.Contains(t.start) {
+		m, err = readMetadata(handle, true)
+	} else {
+		m, err = t.file.borrowMetadata(handle, false)
+	}
+	if err != nil {
+		return err
+	}
+	span = span.Intersect(keyspace.Span{Start: t.start, End: t.end})
+	return m.blocks.verifyBlocks(handle, m.blocks.findBlock(span.Start), m.blocks.findBlock(span.End))
+}
+
+// verifyBlocks checks the checksums of the blocks from first to last, inclusive.
+func (x *blockIndex) verifyBlocks(handle vfs.File, first, last int) error {
+	var buffer []byte
+	for index := first; index <= last; index++ {
+		if _, err := readBlock(handle, x.getHandle(index), &buffer); err != nil {
+			return err
+		}
+	}
+	return nil
+}
