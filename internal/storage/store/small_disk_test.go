@@ -133,3 +133,6 @@ func (f *smallDiskFile) Write(data []byte) (int, error) {
 	f.offset += int64(len(data))
 	return f.File.Write(data)
 }
+
+// SyncTo only starts a write-back. The file in memory would copy all of its contents.
+func (*smallDiskFile) SyncTo(int64) (isFullSync bool, err error) { return false, nil }
