@@ -143,8 +143,8 @@ func (r *reclaimer) getRelativeSize(size float64) float64 {
 // isUrgent is true from the time at which the garbage exceeds the space that is left for writes.
 func (r *reclaimer) isUrgent() bool {
 	space := r.engine.diskSpace.Load()
-	isShortOfSpace := r.engine.isDiskLow.Load() || space.needsFewerRuns || r.plan.garbageSize > float64(space.writableBytes)
-	return r.isBehind.Load() || isShortOfSpace
+	isShortOfSpace := space.needsFewerRuns || r.plan.garbageSize > float64(space.writableBytes)
+	return r.isBehind.Load() || r.engine.isDiskLow.Load() || isShortOfSpace
 }
 
 // hasWork is false for little garbage while a snapshot is open. A rewrite would keep that snapshot from
@@ -229,7 +229,7 @@ func (r *reclaimer) publishPlan() {
 	r.isBehind.Store(isGrowing && r.getRelativeSize(r.plan.garbageSize-r.plan.overwrittenSize) > maxGarbageRatio)
 }
 
-// rewriteNextRegion rewrites the start of the plan's first region, or drops the region if the disk has no space for that.
+// rewriteNextRegion rewrites the start of the plan's first region, or drops the region if the disk lacks the space.
 func (r *reclaimer) rewriteNextRegion() (isRewritten bool, err error) {
 	next := r.plan.regions[0]
 	for r.engine.diskWaiterCount.Load() > 0 {
@@ -341,13 +341,13 @@ func (r *reclaimer) copyLiveRecords(
 		case !isPresent:
 		case !rule.canRemove(key, &record):
 			outputBytes += int64(len(key) + len(value) + 2*recordOverhead) // With its index and filter.
-			if outputBytes <= maxOutputBytes {
-				writer.set(key, value)
-			} else if index == 0 {
+			if outputBytes > maxOutputBytes && index == 0 {
 				return span.Start, 0, nil
-			} else {
+			}
+			if outputBytes > maxOutputBytes {
 				return bytes.Clone(key), expiredCount, writer.err
 			}
+			writer.set(key, value)
 		case key[0] == namespaceData:
 			expiredCount++
 		case index%bucketSkipInterval == 0 && isBucketKey(key, record.ExpiresAt):
