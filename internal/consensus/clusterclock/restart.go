@@ -10,6 +10,13 @@ import (
 // maxAnchorError is how far a clock may slew from its stored anchor.
 const maxAnchorError = 50 * time.Millisecond
 
+// Anchors and estimates replace the wall clocks only beyond these differences. Both are a little late, and that
+// error would otherwise add up over restarts.
+const (
+	maxAnchorDifference   = time.Second
+	maxEstimateDifference = 10 * ExchangeInterval
+)
+
 // maxUnconfirmedStep bounds the error of a timeline that a storage group starts. Transactions and moves
 // tolerate twice as much between two groups.
 const maxUnconfirmedStep = MaxSkew / 2
@@ -39,12 +46,14 @@ func (c *Clock) UpdateAnchor(stored Anchor) Anchor {
 }
 
 // EstimateWallTime returns what the process contributes to its group's median, in Unix milliseconds. That is the
-// wall time, unless the clock is not set and has an anchor.
+// wall time, unless the clock is not set and has an anchor that contradicts it.
 func (c *Clock) EstimateWallTime() int64 {
-	if offset := time.Duration(c.anchorOffset.Load()); offset != 0 && !c.IsSet() {
-		return (c.platform.Uptime() + offset).Milliseconds()
+	wallTime := c.platform.WallTime().UnixMilli()
+	offset := time.Duration(c.anchorOffset.Load())
+	if offset == 0 || c.IsSet() || (c.getOffset(wallTime)-offset).Abs() <= maxAnchorDifference {
+		return wallTime
 	}
-	return c.platform.WallTime().UnixMilli()
+	return (c.platform.Uptime() + offset).Milliseconds()
 }
 
 // estimate is a storage node's opinion of the cluster time.
@@ -74,7 +83,7 @@ func (c *Clock) CanStartAt(medianTime, lastEntryTime int64) bool {
 }
 
 // SelectStartTime returns the first time of a timeline: medianTime, or the time of most storage nodes if that is
-// earlier, because a late expiry loses nothing. No time before lastEntryTime can be right. That is 0 for a new
+// clearly earlier, because a late expiry loses nothing. No time before lastEntryTime can be right. That is 0 for a new
 // cluster, which has nothing to expire.
 func (c *Clock) SelectStartTime(medianTime, lastEntryTime int64) int64 {
 	c.mutex.Lock()
@@ -91,7 +100,9 @@ func (c *Clock) SelectStartTime(medianTime, lastEntryTime int64) int64 {
 	}
 	if len(times) >= 2 && lastEntryTime != 0 { // One wrong clock decides nothing.
 		slices.Sort(times)
-		medianTime = min(medianTime, times[len(times)/2])
+		if nodesTime := times[len(times)/2]; medianTime-nodesTime > maxEstimateDifference.Milliseconds() {
+			medianTime = nodesTime
+		}
 	}
 	return max(medianTime, lastEntryTime)
 }

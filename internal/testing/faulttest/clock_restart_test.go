@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
@@ -108,6 +110,18 @@ func TestIdleGroupRestartsWithoutTheCatalogAfterALongTime(t *testing.T) {
 	c.runFor(10 * time.Minute)
 	forEach(c.groups[sourceGroup], (*machine).start)
 	require.True(t, client.isFound(heldKeys[0]))
+}
+
+func TestRestartsUnderCorrectClocksDoNotSetTheTimeBack(t *testing.T) {
+	c, _ := startWithHolds(t)
+	c.enableBootIDs()
+	c.world.MaxLatency = 20 * time.Millisecond
+	for range 8 {
+		c.restartUnderClockOffset(c.machines, 0)
+		c.runFor(2 * time.Second)
+	}
+	times := invoke(c, c.operator.catalog, api.AcceptClock, &pb.AcceptClockRequest{DryRun: true})
+	require.InDelta(t, times.WallTimeMs, times.ClusterTimeMs, 2*float64(c.world.MaxLatency.Milliseconds()))
 }
 
 func TestKeysExpireDuringASuspensionOfEverything(t *testing.T) {
