@@ -3,6 +3,7 @@ package datapath
 import (
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/admission"
@@ -172,7 +173,7 @@ func (d *dispatcher) getRoute(span *ownership.SpanState) *admission.Route {
 // admitRun has the effect of admitting each chain of run. It returns false, and has no effect, if one
 // might be sampled, parked or refused.
 func (d *dispatcher) admitRun(run *operationRun, encoded []byte) bool {
-	mayRefuseWrites := !d.canWrite || d.isDiskFull
+	mayRefuseWrites := !d.canWrite || d.isDiskFull || run.hasFence && !d.canLogFences()
 	if run.span == nil || run.class == admission.Writes && mayRefuseWrites {
 		return false
 	}
@@ -187,6 +188,11 @@ func (d *dispatcher) admitRun(run *operationRun, encoded []byte) bool {
 		d.enqueueRun(run, encoded)
 	}
 	return isRecorded
+}
+
+// canLogFences reports whether every replica can decode a [wire.FencingToken].
+func (d *dispatcher) canLogFences() bool {
+	return d.server.config.Store.Settings().ClusterVersion >= version.Cluster3
 }
 
 func (d *dispatcher) dispatchChains(operations []byte) error {
@@ -207,6 +213,10 @@ func (d *dispatcher) dispatchChain(chain *operationChain) {
 		return
 	}
 	first := &chain.first
+	if first.Fence.Job != 0 && !d.canLogFences() {
+		d.refuseChain(chain, wire.StatusRetry)
+		return
+	}
 	if !d.canWrite && first.NeedsReadRoleMark() {
 		first.MarkReadRole()
 		chain.encoded = first.Append(nil)

@@ -41,10 +41,10 @@ type origin struct {
 // all of them, and each is a single operation that was not counted before, so the dispatcher may admit
 // them without decoding them.
 type operationRun struct {
-	span        *ownership.SpanState
-	class       admission.Class
-	size, count int
-	hasScan     bool
+	span              *ownership.SpanState
+	class             admission.Class
+	size, count       int
+	hasScan, hasFence bool
 	// cost is the sum of the chains' costs for admission, and sampledCost that for the sampler.
 	cost, sampledCost admission.Cost
 }
@@ -123,6 +123,7 @@ func (f *decodedFrame) appendRuns(operations []byte) []operationRun {
 		last.size += len(chain.encoded)
 		last.count++
 		last.hasScan = last.hasScan || first.Opcode == wire.OpScan
+		last.hasFence = last.hasFence || first.Fence.Job != 0
 		last.cost += chain.addMemoryCost(cost)
 		last.sampledCost += cost
 	}

@@ -53,6 +53,7 @@ type Store interface {
 	IsOverloaded() bool
 	IsDiskFull() bool
 	DelaysDeletes() bool
+	Settings() store.Settings
 }
 
 // Config is the environment of a [Server]. Its functions must not block or call the server.

@@ -40,6 +40,8 @@ type pin struct {
 	directory string
 	// lastUse is in monotonic time. The mutex of the pinSet guards it.
 	lastUse time.Duration
+	// initialWritableBytes is that of the disk when the store made or found the pin.
+	initialWritableBytes int64
 
 	// mutex is held to use the fields below.
 	mutex    sync.Mutex
@@ -60,6 +62,13 @@ type pinSet struct {
 	closing []*pin
 }
 
+func (p *pinSet) newPin(directory string) *pin {
+	return &pin{
+		directory: directory, lastUse: p.engine.config.Platform.Monotonic(),
+		initialWritableBytes: p.engine.diskSpace.Load().writableBytes,
+	}
+}
+
 func (p *pinSet) getRoot() string {
 	return p.engine.config.FS.PathJoin(p.engine.config.Directory, "pins")
 }
@@ -77,7 +86,7 @@ func (p *pinSet) load(e *engine) error {
 	for _, name := range names {
 		directory := fs.PathJoin(p.getRoot(), name)
 		if id, parseErr := strconv.ParseUint(name, 16, 64); parseErr == nil && !p.isReleased(PinID(id)) {
-			p.byID[PinID(id)] = &pin{directory: directory, lastUse: e.config.Platform.Monotonic()}
+			p.byID[PinID(id)] = p.newPin(directory)
 		} else {
 			err = errors.Join(err, fs.RemoveAll(directory))
 		}
@@ -115,7 +124,7 @@ func (p *pinSet) create(id PinID) {
 	if len(p.byID) >= maxPinCount {
 		p.discard(slices.MinFunc(p.listIDs(), func(a, b PinID) int { return int(p.byID[a].lastUse - p.byID[b].lastUse) }))
 	}
-	p.byID[id] = &pin{directory: directory, lastUse: config.Platform.Monotonic()}
+	p.byID[id] = p.newPin(directory)
 	if slices.Contains(p.released, id) {
 		p.discard(id)
 	}
@@ -123,16 +132,18 @@ func (p *pinSet) create(id PinID) {
 
 func (p *pinSet) listIDs() []PinID { return slices.Sorted(maps.Keys(p.byID)) }
 
-// expire discards the pins whose lease has ended, or all if the disk is low: a backup must fail
-// before the group's writes do.
+// expire discards the pins whose lease has ended, or for which the disk will soon be low: a backup must fail
+// before the group's writes do. The margin is the base reserve, or half of what was writable if that is less.
 func (p *pinSet) expire() {
 	config := p.engine.config
-	isDiskFull := p.engine.isDiskFull()
+	space := p.engine.diskSpace.Load()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, id := range p.listIDs() {
-		if isDiskFull || config.Platform.Monotonic()-p.byID[id].lastUse > PinLease {
-			config.Logger.Warn("removing a pin that was not released", "pin", id, "disk_full", isDiskFull)
+		margin := min(2*space.deleteReserve, p.byID[id].initialWritableBytes/2)
+		lacksSpace := space.writableBytes < margin || p.engine.isDiskFull()
+		if lacksSpace || config.Platform.Monotonic()-p.byID[id].lastUse > PinLease {
+			config.Logger.Warn("removing a pin that was not released", "pin", id, "disk_full", lacksSpace)
 			p.discard(id)
 		}
 	}

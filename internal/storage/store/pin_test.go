@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -182,5 +183,27 @@ func TestReplayedMarkerDoesNotRecreateAReleasedPin(t *testing.T) {
 	require.Less(t, int(r.DurablePosition().Index), len(r.log))
 	r.replayLog()
 	r.runBackground()
+	require.Empty(t, r.listPinDirectories())
+}
+
+func TestPinIsDroppedBeforeWritesAreRefused(t *testing.T) {
+	r := newTestReplica(t, 1)
+	setFreeSpace := func(mebibytes uint64) {
+		r.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: mebibytes << 20, TotalBytes: 1000 << 20})
+		r.runBackground()
+		require.False(t, r.IsDiskFull())
+	}
+	setFreeSpace(600)
+	r.commitMarker(1)
+	setFreeSpace(600)
+	setFreeSpace(250)
+	require.Len(t, r.listPinDirectories(), 1)
+	setFreeSpace(180)
+	require.Empty(t, r.listPinDirectories())
+
+	r.commitMarker(2)
+	setFreeSpace(180)
+	require.Len(t, r.listPinDirectories(), 1, "a disk that does not fill further can still be backed up")
+	setFreeSpace(130)
 	require.Empty(t, r.listPinDirectories())
 }
