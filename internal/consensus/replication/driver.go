@@ -98,8 +98,8 @@ func (h connectionHandler) HandleFrame(conn transport.Conn, kind transport.Kind,
 	return nil
 }
 
-func (h connectionHandler) HandleClose(conn transport.Conn, _ error) {
-	h.replica.submit(func() { h.replica.handleClose(conn) })
+func (h connectionHandler) HandleClose(conn transport.Conn, cause error) {
+	h.replica.submit(func() { h.replica.handleClose(conn, cause) })
 }
 
 func (r *Replica) handleFrame(conn transport.Conn, f *frame) {
@@ -146,11 +146,11 @@ func (r *Replica) admitSender(conn transport.Conn, peer *peer, f *frame) bool {
 	return false
 }
 
-func (r *Replica) handleClose(conn transport.Conn) {
+func (r *Replica) handleClose(conn transport.Conn, cause error) {
 	r.receiver.handleClose(conn)
 	for _, peer := range r.peers.all {
 		r.sender.handleClose(peer, conn)
-		hasLostRequest := r.network.handleClose(peer, conn)
+		hasLostRequest := r.network.handleClose(peer, conn, cause)
 		if hasLostRequest {
 			r.reads.repeatRound() // The round may have left out the voter that is needed now.
 		}

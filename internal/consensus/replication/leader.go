@@ -15,6 +15,10 @@ const (
 	// ahead of its own, in slowDiskTicks more ticks than not.
 	slowSyncLatency = 40 * time.Millisecond
 	slowDiskTicks   = 10
+	// Syncs of moderateSyncLatency suffice once a follower has been ahead at moderateDiskTicks consecutive
+	// ticks, which jitter between equal disks does not give.
+	moderateSyncLatency = 10 * time.Millisecond
+	moderateDiskTicks   = 30
 	// firstCommitTicks is how long a new leader tries to commit in its term before it renews the term.
 	firstCommitTicks = 3
 	// minRenewalInterval keeps a crash-looping replica from starving its group.
@@ -45,6 +49,8 @@ type leader struct {
 	renewalDeadline, nextRenewalTime time.Duration
 	// slowDiskTickCount rises to slowDiskTicks while this leader's disk is slower than a follower's.
 	slowDiskTickCount int
+	// moderateDiskTickCount is the number of consecutive ticks for moderateDiskTicks.
+	moderateDiskTickCount int
 }
 
 func (l *leader) isTransferring() bool { return l.transfer.target != 0 }
@@ -64,6 +70,7 @@ func (l *leader) handleNewLeader() {
 	l.isRenewing = l.isRenewing && l.isLeader()
 	l.transfer = transfer{}
 	l.slowDiskTickCount = 0
+	l.moderateDiskTickCount = 0
 	if !l.isLeader() {
 		return
 	}
@@ -90,7 +97,7 @@ func (l *leader) tick() {
 	l.clock.tickLeader()
 	l.raft.SendHeartbeats()
 	l.measureFollowers()
-	isSlow := l.hasApplyBacklog() || l.slowDiskTickCount == slowDiskTicks
+	isSlow := l.hasApplyBacklog() || l.slowDiskTickCount == slowDiskTicks || l.moderateDiskTickCount >= moderateDiskTicks
 	switch {
 	case l.health.isStalled() || isSlow:
 		l.startTransfer(0)
@@ -127,11 +134,14 @@ func (l *leader) measureFollowers() {
 		peer.isLagging = matchIndex < peer.tickCommitIndex
 		peer.tickCommitIndex = l.raft.CommitIndex
 		peer.isRedundant = l.isRedundant(peer.id)
-		if l.writer.average >= slowSyncLatency && matchIndex > l.storage.LastIndex() {
-			hasFasterFollower = true
-		}
+		hasFasterFollower = hasFasterFollower || matchIndex > l.storage.LastIndex()
 	}
-	l.slowDiskTickCount = stepCounter(l.slowDiskTickCount, hasFasterFollower, slowDiskTicks)
+	isSlow := hasFasterFollower && l.writer.average >= slowSyncLatency
+	l.slowDiskTickCount = stepCounter(l.slowDiskTickCount, isSlow, slowDiskTicks)
+	l.moderateDiskTickCount++
+	if !hasFasterFollower || l.writer.average < moderateSyncLatency {
+		l.moderateDiskTickCount = 0
+	}
 }
 
 // isRedundant reports whether the healthy voters other than id are a quorum.

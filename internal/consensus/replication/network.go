@@ -2,6 +2,8 @@ package replication
 
 import (
 	"cmp"
+	"errors"
+	"syscall"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -167,6 +169,7 @@ func (n *network) transmitMessage(peer *peer, message *raftpb.Message) {
 func (n *network) recordFrame(conn transport.Conn, peer *peer, f *frame) {
 	peer.wasHeard = true
 	peer.lastHeardTick = n.tickCount
+	peer.isRefusing = false
 	peer.flags = f.flags
 	peer.appliedIndex = f.appliedIndex
 	if f.hasSenderState() {
@@ -192,12 +195,13 @@ func (n *network) recordFrame(conn transport.Conn, peer *peer, f *frame) {
 }
 
 // handleClose forgets conn if it belongs to peer. It reports whether a control request may have been lost.
-func (n *network) handleClose(peer *peer, conn transport.Conn) (hasLostRequest bool) {
+func (n *network) handleClose(peer *peer, conn transport.Conn, cause error) (hasLostRequest bool) {
 	for lane := range laneCount {
 		link := &peer.links[lane]
 		switch conn {
 		case link.dialed:
 			hasLostRequest = lane == laneControl && link.wasAnswered
+			peer.isRefusing = peer.isRefusing || errors.Is(cause, syscall.ECONNREFUSED)
 			n.handleDialedClose(peer, lane)
 		case link.accepted:
 			link.accepted = nil

@@ -18,6 +18,9 @@ const (
 	reachableTicks = 8
 	// demotionTicks is the time without an answer to any other voter after which a voter is demoted.
 	demotionTicks = 50
+	// stoppedTicks replaces it for a voter whose host refuses connections. That process has ended, and after its
+	// start it needs both other voters anyway, so its vote helps nobody.
+	stoppedTicks = 5
 )
 
 // The sources of a peer's address, in the order in which they are tried.
@@ -38,6 +41,8 @@ type peer struct {
 	links         [laneCount]link
 	wasHeard      bool
 	lastHeardTick int64
+	// isRefusing is true if a dial has been refused since the last frame.
+	isRefusing bool
 	// answerEndTick is the tick after the last frame on a connection that this replica dialed, or 0.
 	answerEndTick int64
 	// flags, appliedIndex and state are from the peer's last frame that had them.
@@ -161,6 +166,12 @@ func (s *peerSet) hasAnsweredWithin(id uint64, tickCount int64) bool {
 	return peer != nil && peer.answerEndTick != 0 && s.tickCount-peer.answerEndTick < tickCount
 }
 
+// hasStopped reports whether the peer's process has probably ended. A wrong guess only demotes it sooner.
+func (s *peerSet) hasStopped(id uint64) bool {
+	peer := s.find(id)
+	return peer != nil && peer.isRefusing && peer.wasHeard && !s.wasHeardWithin(id, stoppedTicks)
+}
+
 // isConnected reports whether a request to the peer would probably be answered.
 func (s *peerSet) isConnected(id uint64) bool {
 	return s.isReachable(id) && s.find(id).links[laneControl].wasAnswered
@@ -175,7 +186,8 @@ func (s *peerSet) isHealthy(id uint64) bool {
 func (s *peerSet) listHeardIDs() (ids [membership.DemotingVoterCount - 1]uint64) {
 	count := 0
 	for _, member := range s.newestMembership.Members {
-		if count < len(ids) && !member.Learner && s.hasAnsweredWithin(member.ReplicaId, demotionTicks) {
+		isHeard := s.hasAnsweredWithin(member.ReplicaId, demotionTicks) && !s.hasStopped(member.ReplicaId)
+		if count < len(ids) && !member.Learner && isHeard {
 			ids[count] = member.ReplicaId
 			count++
 		}

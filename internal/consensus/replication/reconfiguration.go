@@ -64,7 +64,7 @@ func (r *reconfigurer) describeSituation() membership.Situation {
 		switch {
 		case r.isHeard(peer.id):
 			situation.HeardIDs = append(situation.HeardIDs, peer.id)
-		case r.tickCount > demotionTicks:
+		case r.tickCount > demotionTicks || r.peers.hasStopped(peer.id):
 			situation.SilentIDs = append(situation.SilentIDs, peer.id)
 		}
 	}
@@ -77,7 +77,7 @@ func (r *reconfigurer) isHeard(id uint64) bool {
 	isListedBy := func(voter uint64) bool {
 		return r.peers.isReachable(voter) && slices.Contains(r.peers.find(voter).state.heardIDs[:], id)
 	}
-	return r.hasRecentAnswer(id) || slices.ContainsFunc(r.membership.Voters, isListedBy)
+	return r.hasRecentAnswer(id) && !r.peers.hasStopped(id) || slices.ContainsFunc(r.membership.Voters, isListedBy)
 }
 
 // hasRecentAnswer lets any frame count for a voter while the leader is new, because followers request nothing.

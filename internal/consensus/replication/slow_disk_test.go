@@ -41,7 +41,9 @@ func TestOnlyAPersistentlySlowDiskCausesATransfer(t *testing.T) {
 		syncLatency           time.Duration
 		expectedTransferCount uint64
 	}{
-		"leader at 30 ms":  {selectLeader, 30 * time.Millisecond, 0},
+		"leader at 30 ms":  {selectLeader, 30 * time.Millisecond, 1},
+		"leader at 5 ms":   {selectLeader, 5 * time.Millisecond, 0},
+		"all at 30 ms":     {func(bool, uint64, time.Duration) bool { return true }, 30 * time.Millisecond, 0},
 		"leader at 60 ms":  {selectLeader, 60 * time.Millisecond, 1},
 		"leader at 150 ms": {selectLeader, slowSync, 1},
 		"all at 150 ms":    {func(bool, uint64, time.Duration) bool { return true }, slowSync, 0},
@@ -66,5 +68,17 @@ func TestOnlyAPersistentlySlowDiskCausesATransfer(t *testing.T) {
 				require.Equal(t, test.expectedTransferCount, lastLeader.leadership.Term-term, "seed %d", seed)
 			}
 		})
+	}
+}
+
+func TestEqualDisksWithJitterCauseNoTransfer(t *testing.T) {
+	for seed := range uint64(10) {
+		g := newGroup(t, seed, 3, Limits{})
+		leader, _ := g.getRoles()
+		term := leader.leadership.Term
+		g.measureSlowWrites(func(*testNode, time.Duration) time.Duration {
+			return time.Duration(5+g.world.Rand().IntN(30)) * time.Millisecond
+		})
+		require.Equal(t, term, g.findLeader().leadership.Term, "seed %d", seed)
 	}
 }

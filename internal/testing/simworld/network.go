@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
@@ -140,7 +141,7 @@ func (c *conn) connect(deadline time.Duration) {
 	case unresponsive:
 		c.closeWithCause(errors.New("i/o timeout"))
 	case target == nil || target.closed || target.process.killed:
-		c.closeWithCause(errors.New("connection refused"))
+		c.closeWithCause(syscall.ECONNREFUSED)
 	default:
 		c.establish(target)
 	}

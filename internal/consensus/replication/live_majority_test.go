@@ -1,0 +1,56 @@
+package replication
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
+)
+
+func TestVoterRestartsASecondAfterAnotherProcessHasEnded(t *testing.T) {
+	for seed := range uint64(12) {
+		g := newGroup(t, seed, 3, Limits{})
+		g.world.RunFor(2 * demotionDelay)
+		g.nodes[seed%3].kill()
+		g.world.RunFor(time.Second)
+		restarted := g.nodes[(seed+1+seed/3%2)%3]
+		require.Less(t, g.measureOutage(restarted.restart), time.Second, "seed %d", seed)
+	}
+}
+
+// journal/bug-history-live-majority-waits.md pairs each case with one in which serving would lose a write.
+func TestTwoIntactReplicasServe(t *testing.T) {
+	for name, injectFaults := range map[string]func(g *testGroup, first, second, third *testNode){
+		"a voter restarts before the third is demoted": func(g *testGroup, _, second, third *testNode) {
+			third.cutPower()
+			g.world.RunFor(time.Second)
+			second.restart()
+		},
+		"a voter fails while the third is demoted": func(g *testGroup, _, second, third *testNode) {
+			third.kill()
+			g.waitForVoterCount(2)
+			second.kill()
+			third.start()
+		},
+		"all lose power and one does not return": func(_ *testGroup, first, second, third *testNode) {
+			third.cutPower()
+			first.restart()
+			second.restart()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t, 1, 3, Limits{})
+			leader, followers := g.getRoles()
+			injectFaults(g, leader, followers[0], followers[1])
+			g.world.RunFor(2 * time.Second)
+			var violation error
+			if !g.world.RunUntil(func() bool { return g.findLeader() != nil }, 2*demotionDelay) {
+				violation = errors.New("the group has no leader")
+			}
+			knownbug.ExpectFailure(t, "history-live-majority-waits", "no leader", violation)
+		})
+	}
+}
