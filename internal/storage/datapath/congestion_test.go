@@ -2,6 +2,7 @@ package datapath
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -34,4 +35,24 @@ func TestOperationsAreFoundInTheOrderOfTheirResults(t *testing.T) {
 	require.Equal(t, "b", string(finder.findOperation(2).Key))
 	require.Equal(t, "c", string(finder.findOperation(3).Key))
 	require.Equal(t, "a", string(finder.findOperation(1).Key), "a cache miss is answered last")
+}
+
+func TestOutboxOfManyConnectionsHoldsFewBytes(t *testing.T) {
+	const connectionCount = 64
+	for _, valueSize := range []int{fullFrameSize - 1024, wire.MaxValueSize} {
+		l := newOwner(t, func(config *Config) { config.QueueBytes = 1 << 30 })
+		responses := l.server.newOutbox()
+		result := wire.Result{Sequence: 1, Status: wire.StatusOK, Found: true, Value: make([]byte, valueSize)}
+		for index := range connectionCount {
+			c := l.connect(strconv.Itoa(index), transport.RoleRead)
+			c.conn.Close()
+			responses.addResponse(&origin{conn: c.conn}, &wire.Response{Results: result.Append(nil)})
+			heldBytes := 0
+			for _, frame := range responses.frames {
+				heldBytes += cap(frame.payload)
+			}
+			require.Less(t, heldBytes, 2*maxRetainedFrameSize)
+		}
+		responses.flush()
+	}
 }

@@ -11,7 +11,8 @@ import (
 const (
 	// fullFrameSize is the size at which a frame leaves before the flush, so that the send limit sees it.
 	fullFrameSize = 128 << 10
-	// maxRetainedFrameSize lets reads of the largest values reuse their buffer.
+	// maxRetainedFrameSize lets reads of the largest values reuse their buffer. It also bounds the buffers of an
+	// outbox that is in use, which the send limit does not see.
 	maxRetainedFrameSize = 2 * wire.MaxValueSize
 )
 
@@ -24,6 +25,8 @@ type outbox struct {
 	// frames has the buffers of earlier uses between its length and its capacity.
 	frames     []outgoingFrame
 	frameIndex map[transport.Conn]int
+	// addedBytes is the responses since the last call of sendFrames.
+	addedBytes int
 }
 
 type outgoingFrame struct {
@@ -55,7 +58,10 @@ func (o *outbox) addResponse(to *origin, response *wire.Response) {
 	}
 	frame := o.getFrame(to.conn)
 	frame.payload = response.Append(frame.payload)
-	if len(frame.payload) >= fullFrameSize {
+	o.addedBytes += len(response.Results)
+	if o.addedBytes >= maxRetainedFrameSize/2 {
+		o.sendFrames()
+	} else if len(frame.payload) >= fullFrameSize {
 		o.sendFrame(frame)
 	}
 }
@@ -83,6 +89,13 @@ func (o *outbox) sendFrame(frame *outgoingFrame) {
 
 // flush sends the frames and releases the outbox.
 func (o *outbox) flush() {
+	o.sendFrames()
+	o.server = nil
+	outboxPool.Put(o)
+}
+
+// sendFrames sends the frames and leaves the outbox empty.
+func (o *outbox) sendFrames() {
 	retainedSize := 0
 	for index := range o.frames {
 		frame := &o.frames[index]
@@ -95,6 +108,5 @@ func (o *outbox) flush() {
 	}
 	clear(o.frameIndex)
 	o.frames = o.frames[:0]
-	o.server = nil
-	outboxPool.Put(o)
+	o.addedBytes = 0
 }
