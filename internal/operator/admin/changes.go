@@ -102,7 +102,7 @@ func (c *Client) applyChange(
 	if cancelled := progress.GetCancelled(); err == nil && len(cancelled) > 0 {
 		route := cancelled[0].Decode()
 		err = fmt.Errorf("the handoff was cancelled: group %d did not take over %s in time, so it stays on group %d; "+
-			"check the group with \"hollowbrook status\"",
+			"check the group and its free disk space with \"hollowbrook status\"",
 			route.Group, route.Span, route.SourceGroup)
 	}
 	return change, err

@@ -59,7 +59,7 @@ func (t *transfer) startFetches(source *source) {
 	for len(t.fetchRequests) > 0 && now-t.fetchRequests[0].arrivalTime > timing.FetchTimeout {
 		t.fetchRequests = t.fetchRequests[1:]
 	}
-	for len(t.fetchRequests) > 0 && t.fetchCount < maxFullFetchCount {
+	for len(t.fetchRequests) > 0 && t.fetchCount < maxFullFetchCount && t.budgets.fetches.hasRoom() {
 		requestCount := 0
 		operationCount := 0
 		for ; requestCount < len(t.fetchRequests) && operationCount < fullFetchOperationCount; requestCount++ {
@@ -85,9 +85,11 @@ func (t *transfer) fetchRecords(source *source, requests []FetchRequest) {
 		return
 	}
 	t.fetchCount++
+	t.budgets.fetches.callCount++
 	message := t.newExportRequest(t.route.Span, maxFetchBytes)
 	message.Keys = keys
 	source.export(t.service.priorityClient, t.route.ID, message, func(command *pb.ImportCommand, err error) {
+		t.budgets.fetches.recordAnswer(len(command.GetData()))
 		finish := func(err error) { t.endFetch(requests, command.GetIsTruncated(), err) }
 		switch {
 		case t.isRemoved:

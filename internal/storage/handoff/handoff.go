@@ -25,6 +25,12 @@ type Replica interface {
 	GetLeader() (isLeader bool, address string)
 	// IsOverloaded reports whether storage is behind with its writes. Sweeps then pause.
 	IsOverloaded() bool
+	// GetWritableBytes returns the free disk space beyond the reserves. Sweeps pause while it is negative.
+	GetWritableBytes() int64
+	// GetMaxDataBytes returns an upper bound of the size of all spans.
+	GetMaxDataBytes() uint64
+	// EstimateSize returns the approximate size of span. It runs on a worker pool and may block on the disk.
+	EstimateSize(span keyspace.Span) (uint64, error)
 	CountOperations() OperationCounts
 	// Propose appends command to the log, ahead of queued client operations or, for an import, with
 	// the next ones. It calls done exactly once, on any executor: with an error, or after Ownership

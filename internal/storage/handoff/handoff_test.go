@@ -47,6 +47,13 @@ type fakeGroup struct {
 	releaseCount      int
 	// fetchCounts holds the fetches that each replica has served.
 	fetchCounts [3]int
+	// diskBytes is the writable disk space without any record.
+	diskBytes int64
+	// recordSize is that of an exported value, and releaseRecord is the answer to each Release.
+	recordSize    int
+	releaseRecord []byte
+	// proposedBytes is the data of the imports and acquisitions that await their commit, and maxProposedBytes its peak.
+	proposedBytes, maxProposedBytes int
 }
 
 type fakeReplica struct {
@@ -57,6 +64,7 @@ type fakeReplica struct {
 func newFakeGroup(t *testing.T, world *simworld.World, id keyspace.GroupID) *fakeGroup {
 	group := &fakeGroup{
 		world: world, state: ownership.New(id), parts: map[string][]byte{}, commitDelay: 2 * time.Millisecond,
+		diskBytes: 1 << 40, recordSize: valueSize, releaseRecord: []byte("record"),
 	}
 	for index := range 3 {
 		address := fmt.Sprintf("group%d-%d", id, index)
@@ -79,12 +87,28 @@ func (fakeReplica) IsOverloaded() bool                         { return false }
 func (r fakeReplica) CountOperations() handoff.OperationCounts { return r.counts }
 func (r fakeReplica) GetLeader() (bool, string)                { return r.index == 0, r.addresses[0] }
 
+func (r fakeReplica) GetWritableBytes() int64 { return r.diskBytes - int64(r.GetMaxDataBytes()) }
+func (r fakeReplica) GetMaxDataBytes() uint64 { return uint64(len(r.parts) * valueSize) }
+
+func (r fakeReplica) EstimateSize(span keyspace.Span) (size uint64, _ error) {
+	for key := range r.parts {
+		if span.Contains([]byte(key)) {
+			size += valueSize
+		}
+	}
+	return size, nil
+}
+
 func (r fakeReplica) Propose(command *pb.OwnershipCommand, done func([]byte, error)) {
 	size := len(command.GetImport().GetData())
 	if command.GetImport() != nil {
 		r.importedSizes = append(r.importedSizes, size)
 	}
+	proposedBytes := size + len(command.GetAcquire().GetReleaseRecord())
+	r.proposedBytes += proposedBytes
+	r.maxProposedBytes = max(r.maxProposedBytes, r.proposedBytes)
 	r.world.After(r.commitDelay+r.commitDelayPerMiB*time.Duration(size)>>20, func() {
+		r.proposedBytes -= proposedBytes
 		if r.world.Rand().Float64() < r.failureRate {
 			done(nil, errors.New("proposal lost"))
 			return
@@ -95,12 +119,12 @@ func (r fakeReplica) Propose(command *pb.OwnershipCommand, done func([]byte, err
 		switch effect.Action {
 		case ownership.ActionRelease:
 			r.releaseCount++
-			done([]byte("record"), nil)
+			done(r.releaseRecord, nil)
 			return
 		case ownership.ActionImport:
 			r.importRecords(effect)
 		case ownership.ActionDelete:
-			clear(r.parts)
+			maps.DeleteFunc(r.parts, func(key string, _ []byte) bool { return effect.Span.Contains([]byte(key)) })
 		}
 		done(nil, nil)
 	})
@@ -130,7 +154,7 @@ func (r fakeReplica) Export(
 			chunk.Covered.End = []byte(key)
 			break
 		}
-		record := wire.Record{Key: []byte(key), Value: make([]byte, valueSize), Revision: uint64(len(cursor))}
+		record := wire.Record{Key: []byte(key), Value: make([]byte, r.recordSize), Revision: uint64(len(cursor))}
 		chunk.Data = record.Append(chunk.Data)
 		if r.hasParts && len(cursor) < partCount-1 {
 			return handoff.Chunk{Data: chunk.Data, Cursor: append(cursor, 0)}, nil

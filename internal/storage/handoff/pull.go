@@ -45,10 +45,11 @@ func (t *transfer) addWaitingKey(key []byte) {
 func (t *transfer) hasPullBacklog() bool { return len(t.waitingKeys) > maxPullCount }
 
 func (t *transfer) startPulls(source *source) {
-	for ; len(t.waitingKeys) > 0 && t.pullCount < maxPullCount; t.waitingKeys = t.waitingKeys[1:] {
+	for len(t.waitingKeys) > 0 && t.pullCount < maxPullCount && t.budgets.pulls.hasRoom() {
 		if interval, isNeeded := t.planPull(t.waitingKeys[0]); isNeeded {
 			t.pullInterval(source, interval)
 		}
+		t.waitingKeys = t.waitingKeys[1:]
 	}
 }
 
@@ -71,6 +72,7 @@ func (t *transfer) planPull(key []byte) (interval keyspace.Span, isNeeded bool) 
 
 func (t *transfer) pullInterval(source *source, interval keyspace.Span) {
 	t.pullCount++
+	t.budgets.pulls.callCount++
 	t.pullStarts = append(t.pullStarts, interval.Start)
 	finish := func(err error) {
 		t.pullCount--
@@ -81,6 +83,7 @@ func (t *transfer) pullInterval(source *source, interval keyspace.Span) {
 	}
 	request := t.newExportRequest(interval, pullBytes)
 	source.export(t.service.priorityClient, t.route.ID, request, func(command *pb.ImportCommand, err error) {
+		t.budgets.pulls.recordAnswer(len(command.GetData()))
 		t.pullStarts = slices.DeleteFunc(t.pullStarts, func(start []byte) bool { return bytes.Equal(start, interval.Start) })
 		switch {
 		case err != nil || t.isRemoved:

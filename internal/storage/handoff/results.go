@@ -14,7 +14,7 @@ type resultState struct {
 
 // startResultImport imports one chunk at a time, because the last one says that all have been imported.
 func (t *transfer) startResultImport(source *source) {
-	if !t.spanState.LacksResults || t.isImportingResults {
+	if !t.spanState.LacksResults || t.isImportingResults || !t.budgets.results.hasRoom() {
 		return
 	}
 	// A piece of a superseded handoff may have to be released, which needs the results.
@@ -23,10 +23,12 @@ func (t *transfer) startResultImport(source *source) {
 		return
 	}
 	t.isImportingResults = true
+	t.budgets.results.callCount++
 	request := t.newExportRequest(t.route.Span, resultChunkBytes)
 	request.Cursor = t.resultCursor
 	request.IsResults = true
 	source.export(t.service.sweepClient, t.route.ID, request, func(command *pb.ImportCommand, err error) {
+		t.budgets.results.recordAnswer(len(command.GetData()))
 		finish := func(err error) {
 			t.isImportingResults = false
 			if err == nil {

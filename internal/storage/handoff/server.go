@@ -40,14 +40,18 @@ func (s *Service) proposeAsSource(
 	})
 }
 
+// isNewRelease reports whether this replica leads the source of route, and has yet to release or refuse it.
+func (s *Service) isNewRelease(route keyspace.Route) bool {
+	isLeader, _ := s.config.Replica.GetLeader()
+	state := s.config.Replica.Ownership()
+	return isLeader && state.Group() == route.SourceGroup && !state.IsReleased(route) && !state.HasRefused(route)
+}
+
 // checkTargetTime refuses a new release between groups whose times disagree. The target would take over
 // the later time, and expire keys early or refuse the sessions of its clients.
 func (s *Service) checkTargetTime(route keyspace.Route, targetTime int64) error {
-	replica := s.config.Replica
-	isLeader, _ := replica.GetLeader()
-	state := replica.Ownership()
-	isNew := isLeader && state.Group() == route.SourceGroup && !state.IsReleased(route) && !state.HasRefused(route)
-	if now := replica.Now(); isNew && max(now-targetTime, targetTime-now) > maxTimeDifference.Milliseconds() {
+	now := s.config.Replica.Now()
+	if s.isNewRelease(route) && max(now-targetTime, targetTime-now) > maxTimeDifference.Milliseconds() {
 		return rpc.Errorf(rpc.CodeConflict, "the source's time %s and the target's time %s differ by over %s",
 			time.UnixMilli(now).UTC(), time.UnixMilli(targetTime).UTC(), maxTimeDifference)
 	}
@@ -60,6 +64,10 @@ type releaseID struct {
 	start      string
 }
 
+func newReleaseID(route keyspace.Route) releaseID {
+	return releaseID{route.Generation, string(route.Start)}
+}
+
 type releaseReply func(*pb.ReleaseResponse, error)
 
 // handleRelease proposes one Release of a piece at a time, and answers the newest call for it. Each Release
@@ -70,21 +78,24 @@ func (s *Service) handleRelease(request *pb.ReleaseRequest, reply func(*pb.Relea
 		reply(nil, err)
 		return
 	}
-	id := releaseID{route.Generation, string(route.Start)}
+	id := newReleaseID(route)
 	earlierReply := s.pendingReleases[id]
 	s.pendingReleases[id] = reply
 	if earlierReply != nil {
 		earlierReply(nil, rpc.Errorf(rpc.CodeUnavailable, "a later call has taken over the release of %s", route))
 		return
 	}
-	command := &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Release{Release: request}}
-	s.proposeAsSource(route, command, func(releaseRecord []byte, err error) {
+	finish := func(releaseRecord []byte, err error) {
 		response, err := s.getReleaseOutcome(route, releaseRecord, err)
 		s.executor.Submit(func() {
 			newestReply := s.pendingReleases[id]
 			delete(s.pendingReleases, id)
 			newestReply(response, err)
 		})
+	}
+	command := &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Release{Release: request}}
+	s.checkTargetSpace(request, func() { s.proposeAsSource(route, command, finish) }, func(err error) {
+		finish(nil, rpc.Errorf(rpc.CodeUnavailable, "compare the size of %s with the target's disk: %v", route, err))
 	})
 }
 

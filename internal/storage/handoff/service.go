@@ -44,6 +44,7 @@ type Service struct {
 	// transferByStart indexes transfers by the first key of their spans.
 	transferByStart map[string]*transfer
 	sources         map[keyspace.GroupID]*source
+	budgets         map[keyspace.GroupID]*sourceBudgets
 	pace            targetPace
 	// directiveProposalCount is the number of unfinished proposals for directives.
 	directiveProposalCount int
@@ -59,6 +60,7 @@ type Service struct {
 	isRetryScheduled bool
 	// pendingReleases has the reply of each Release that this replica has proposed as the source.
 	pendingReleases map[releaseID]releaseReply
+	outgoingSpans   map[releaseID]outgoingSpan
 }
 
 // Start registers the source's methods and resumes the group's handoffs whenever the replica leads.
@@ -73,6 +75,8 @@ func Start(config Config) *Service {
 		importedBytes:  map[keyspace.RouteID]uint64{}, sources: map[keyspace.GroupID]*source{},
 		transferByStart: map[string]*transfer{},
 		pendingReleases: map[releaseID]releaseReply{},
+		outgoingSpans:   map[releaseID]outgoingSpan{},
+		budgets:         map[keyspace.GroupID]*sourceBudgets{},
 		deleteRequests:  map[keyspace.RouteID]bool{},
 	}
 	service.registerMethods()
@@ -131,6 +135,7 @@ func (s *Service) reconcile() {
 		}
 	}
 	s.updateLoad()
+	s.countCalls()
 	for _, transfer := range s.transfers {
 		transfer.advance(state)
 	}
@@ -170,6 +175,7 @@ func (s *Service) addTransfers(state *ownership.State) {
 			if spanState.HasOrigin() {
 				added.origin = spanState.Origin
 			}
+			added.budgets = s.getBudgets(added.origin.SourceGroup)
 			s.transfers = append(s.transfers, added)
 			s.transferByStart[string(spanState.Start)] = added
 		}

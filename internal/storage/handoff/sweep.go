@@ -40,13 +40,15 @@ type sweepChunk struct {
 	part      *keyPart // Nil unless the chunk continues one.
 	size      int
 	startTime time.Duration
+	// isPaced is set if the target's pace allowed the chunk.
+	isPaced bool
 }
 
 func (t *transfer) startSweep(source *source) {
 	now := t.service.config.Platform.Monotonic()
 	t.sizer.recordOverload(t.getLastWaitTime(now))
 	gap, found := t.claimed.FindFirstGap(t.route.Span)
-	if !found || t.isSweepBlocked || t.sweepCount == maxSweepCount {
+	if !found || t.isSweepBlocked || t.sweepCount == maxSweepCount || !t.budgets.sweeps.hasRoom() {
 		return
 	}
 	// The sweep reads across the intervals that pulls have covered. Limited to the gaps between them,
@@ -57,10 +59,12 @@ func (t *transfer) startSweep(source *source) {
 		chunk.interval.Start = chunk.part.key
 	}
 	chunk.size = t.selectChunkSize(chunk)
+	chunk.isPaced = chunk.size == minChunkBytes && now >= t.service.pace.nextChunkTime
 	if chunk.size == 0 {
 		return
 	}
 	t.sweepCount++
+	t.budgets.sweeps.callCount++
 	t.isSweepBlocked = true
 	request := t.newExportRequest(chunk.interval, chunk.size)
 	if chunk.part != nil {
@@ -101,6 +105,9 @@ func (t *transfer) selectChunkSize(chunk sweepChunk) int {
 	now := chunk.startTime
 	size := t.sizer.size
 	switch {
+	case service.config.Replica.GetWritableBytes() < 0: // The reserve is left to the records that operations wait for.
+		service.scheduleRetry(retryDelay)
+		return 0
 	case t.sizer.isOverloadLasting(now) && chunk.part == nil: // No cut can divide the key of a part.
 		size = maxChunkBytes
 	case service.config.Replica.IsOverloaded():
@@ -126,10 +133,15 @@ func (t *transfer) selectChunkSize(chunk sweepChunk) int {
 // importChunk lets the next export start while command commits. After a part of a key it waits, because
 // the last part marks the key as imported.
 func (t *transfer) importChunk(chunk sweepChunk, command *pb.ImportCommand) {
-	earned := min(t.earnedBytes, len(command.GetData()))
+	size := len(command.GetData())
+	t.budgets.sweeps.recordAnswer(size)
+	earned := min(t.earnedBytes, size)
 	t.earnedBytes -= earned
-	// An unpaced chunk would otherwise delay the other sweeps long after its end.
-	t.service.pace.charge(chunk.startTime, min(len(command.GetData())-earned, 2*minChunkBytes))
+	chargedBytes := size - earned
+	if !chunk.isPaced { // An unpaced chunk would otherwise delay the other sweeps long after its end.
+		chargedBytes = min(chargedBytes, 2*minChunkBytes)
+	}
+	t.service.pace.charge(chunk.startTime, chargedBytes)
 	if len(command.GetCursor()) == 0 {
 		t.isSweepBlocked = false
 		t.importInterval(command, func(err error) { t.endChunk(chunk, err) })

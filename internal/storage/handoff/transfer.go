@@ -19,6 +19,9 @@ type transfer struct {
 	isRemoved     bool
 	// isStepPending is set during Release with Acquire or Abort, and during Delete with Finish.
 	isStepPending bool
+	// isReleasing is set from the request of Release until its outcome has been committed, or has failed.
+	isReleasing bool
+	budgets     *sourceBudgets
 	sweepState
 	pullState
 	fetchState
@@ -52,14 +55,21 @@ func (t *transfer) advance(state *ownership.State) {
 }
 
 func (t *transfer) requestRelease(state *ownership.State, source *source) {
+	if !t.budgets.releases.hasRoom() && !t.isUrgent() {
+		return
+	}
+	t.budgets.releases.callCount++
+	t.isReleasing = true
 	t.isStepPending = true
 	route := pb.NewRoute(t.route)
 	target := &pb.GroupAddresses{Group: uint32(t.route.Group), Addresses: state.GetAddresses(t.route.Group)}
 	request := &pb.ReleaseRequest{Route: route, Target: target, TargetTimeMs: t.service.config.Replica.Now()}
+	request.TargetFreeBytes = t.service.getOfferedBytes()
 	source.release(request, func(response *pb.ReleaseResponse, err error) {
 		command := &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Abort{Abort: route}}
 		event := "handoff aborted"
 		if response.GetReleased() {
+			t.budgets.releases.recordAnswer(len(response.GetReleaseRecord()))
 			command.Step = &pb.OwnershipCommand_Acquire{
 				Acquire: &pb.AcquireCommand{Route: route, ReleaseRecord: response.GetReleaseRecord()},
 			}
@@ -94,7 +104,12 @@ func (t *transfer) commitStep(command *pb.OwnershipCommand, event string, callEr
 }
 
 func (t *transfer) endStep(err error) {
+	wasReleasing := t.isReleasing
+	t.isReleasing = false
 	if err != nil {
+		if wasReleasing {
+			t.service.Notify() // Another handoff may have its turn meanwhile.
+		}
 		t.service.config.Logger.Debug("handoff step failed", "route", t.route.ID, "error", err)
 		t.service.executor.After(retryDelay, func() { t.endStep(nil) })
 		return

@@ -179,6 +179,15 @@ func (r *replica) GetLeader() (isLeader bool, address string) {
 // IsOverloaded implements [handoff.Replica].
 func (r *replica) IsOverloaded() bool { return r.store.IsOverloaded() }
 
+// GetWritableBytes implements [handoff.Replica].
+func (r *replica) GetWritableBytes() int64 { return r.store.GetWritableBytes() }
+
+// GetMaxDataBytes implements [handoff.Replica].
+func (r *replica) GetMaxDataBytes() uint64 { return r.store.GetMaxDataBytes() }
+
+// EstimateSize implements [handoff.Replica].
+func (r *replica) EstimateSize(span keyspace.Span) (uint64, error) { return r.store.EstimateSize(span) }
+
 // CountOperations implements [handoff.Replica].
 func (r *replica) CountOperations() handoff.OperationCounts {
 	stats := r.data.GetStats()

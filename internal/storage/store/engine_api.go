@@ -62,6 +62,20 @@ func (s *Store) IsOverloaded() bool { return s.engine.isOverloaded() }
 // IsDiskFull reports whether the disk is nearly full or write-back is failing. It never blocks.
 func (s *Store) IsDiskFull() bool { return s.engine.isDiskFull() }
 
+// GetWritableBytes returns the free disk space beyond the reserves, at the last measurement. It is negative while
+// [Store.IsDiskFull]. It never blocks.
+func (s *Store) GetWritableBytes() int64 {
+	if s.IsDiskFull() {
+		return -1
+	}
+	return s.engine.diskSpace.Load().writableBytes
+}
+
+// GetMaxDataBytes returns an upper bound of the size of all records. It never blocks.
+func (s *Store) GetMaxDataBytes() uint64 {
+	return uint64(s.engine.database.lookupIndex.GetTableSizes().Total + getMaxCacheSize(s.config.MemoryBudget))
+}
+
 // DelaysDeletes reports whether deletes must wait until the disk space of earlier ones is reclaimed. It never blocks.
 func (s *Store) DelaysDeletes() bool { return s.engine.delaysDeletes.Load() }
 

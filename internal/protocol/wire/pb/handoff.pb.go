@@ -279,9 +279,12 @@ type ReleaseRequest struct {
 	Target *GroupAddresses `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
 	// The target's time in Unix milliseconds. The source's leader refuses a new release if its own is far
 	// from it. It has no effect in the log.
-	TargetTimeMs  int64 `protobuf:"varint,3,opt,name=target_time_ms,json=targetTimeMs,proto3" json:"target_time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TargetTimeMs int64 `protobuf:"varint,3,opt,name=target_time_ms,json=targetTimeMs,proto3" json:"target_time_ms,omitempty"`
+	// The disk space that the target has for imports, or 0 from a build that does not state it. The source's
+	// leader cancels a new handoff that does not fit. It has no effect in the log.
+	TargetFreeBytes uint64 `protobuf:"varint,4,opt,name=target_free_bytes,json=targetFreeBytes,proto3" json:"target_free_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReleaseRequest) Reset() {
@@ -331,6 +334,13 @@ func (x *ReleaseRequest) GetTarget() *GroupAddresses {
 func (x *ReleaseRequest) GetTargetTimeMs() int64 {
 	if x != nil {
 		return x.TargetTimeMs
+	}
+	return 0
+}
+
+func (x *ReleaseRequest) GetTargetFreeBytes() uint64 {
+	if x != nil {
+		return x.TargetFreeBytes
 	}
 	return 0
 }
@@ -845,11 +855,12 @@ const file_handoff_proto_rawDesc = "" +
 	"\x06delete\x18\x06 \x01(\v2\x12.hollowbrook.RouteH\x00R\x06delete\x12,\n" +
 	"\x06finish\x18\a \x01(\v2\x12.hollowbrook.RouteH\x00R\x06finish\x12*\n" +
 	"\x05abort\x18\b \x01(\v2\x12.hollowbrook.RouteH\x00R\x05abortB\x06\n" +
-	"\x04step\"\x95\x01\n" +
+	"\x04step\"\xc1\x01\n" +
 	"\x0eReleaseRequest\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x123\n" +
 	"\x06target\x18\x02 \x01(\v2\x1b.hollowbrook.GroupAddressesR\x06target\x12$\n" +
-	"\x0etarget_time_ms\x18\x03 \x01(\x03R\ftargetTimeMs\"T\n" +
+	"\x0etarget_time_ms\x18\x03 \x01(\x03R\ftargetTimeMs\x12*\n" +
+	"\x11target_free_bytes\x18\x04 \x01(\x04R\x0ftargetFreeBytes\"T\n" +
 	"\x0fReleaseResponse\x12\x1a\n" +
 	"\breleased\x18\x01 \x01(\bR\breleased\x12%\n" +
 	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\"a\n" +

@@ -1,0 +1,80 @@
+package handoff_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+)
+
+// cutIntoPieces replaces the handoff by pieceCount, each of keysPerPiece keys.
+func (m *move) cutIntoPieces(pieceCount, keysPerPiece int) {
+	routes := make([]keyspace.Route, pieceCount)
+	for index := range routes {
+		routes[index] = keyspace.Route{ID: keyspace.RouteID(7 + index), Generation: 2, Group: 2, SourceGroup: 1}
+		if index > 0 {
+			routes[index].Start = formatKey(index * keysPerPiece)
+			routes[index-1].End = routes[index].Start
+		}
+	}
+	m.directive.Routes.Routes = pb.NewRoutes(routes)
+}
+
+func TestManyPiecesOfLargeValuesAreImportedFewAtATimeAndAtThePace(t *testing.T) {
+	const pieceCount = 64
+	m := newMove(t, 1, pieceCount)
+	m.cutIntoPieces(pieceCount, 1)
+	m.source.recordSize = 1 << 20
+	m.target.commitDelay = 100 * time.Millisecond
+	m.sendDirective()
+	require.True(t, m.world.RunUntil(func() bool { return len(m.target.parts) == pieceCount }, time.Minute))
+	require.Less(t, m.target.maxProposedBytes, 10<<20)
+	require.Greater(t, m.world.Now(), 3*time.Second, "an idle target imports 16 MiB a second")
+}
+
+func TestManyLargeReleaseRecordsAreAcquiredFewAtATime(t *testing.T) {
+	const pieceCount = 200
+	m := newMove(t, 1, pieceCount)
+	m.cutIntoPieces(pieceCount, 1)
+	m.source.releaseRecord = make([]byte, 256<<10)
+	m.target.commitDelay = 100 * time.Millisecond
+	m.sendDirective()
+	require.True(t, m.world.RunUntil(func() bool { return len(m.target.parts) == pieceCount }, time.Minute))
+	require.Less(t, m.target.maxProposedBytes, 10<<20)
+}
+
+func TestPiecesThatDoNotFitOnTheTargetStayOnTheSource(t *testing.T) {
+	const pieceCount, keysPerPiece = 4, 128 // 2 MiB each.
+	m := newMove(t, 1, pieceCount*keysPerPiece)
+	m.cutIntoPieces(pieceCount, keysPerPiece)
+	m.target.diskBytes = 10 << 20
+	m.sendDirective()
+	m.world.RunFor(10 * time.Second)
+	require.Len(t, m.target.parts, 2*keysPerPiece)
+	require.Len(t, m.source.parts, 2*keysPerPiece)
+	for key := range m.source.parts {
+		require.True(t, m.source.state.Find([]byte(key)).Cancelled)
+		require.Equal(t, ownership.Absent, m.target.state.Find([]byte(key)).Phase)
+	}
+}
+
+func TestSweepPausesAtTheDiskReserve(t *testing.T) {
+	const keyCount = 1024 // 16 MiB.
+	m := newMove(t, 1, keyCount)
+	m.sendDirective()
+	m.world.RunFor(100 * time.Millisecond)
+	m.target.diskBytes = 4 << 20
+	m.world.RunFor(10 * time.Second)
+	require.InDelta(t, 4<<20, len(m.target.parts)*valueSize, 256<<10)
+
+	key := formatKey(keyCount - 1)
+	m.target.services[0].Pull(key)
+	m.world.RunFor(time.Second)
+	require.True(t, m.target.state.Find(key).CanServe(key), "reads continue")
+	m.target.diskBytes = 1 << 30
+	m.waitForSourceReport(t, pb.HandoffReport_DELETED)
+}
