@@ -36,6 +36,10 @@ const (
 	minMergedRunCount = 4
 	// From minDeepRunCount overlapping tables on, a region will soon start a compaction of level 0.
 	minDeepRunCount = compactionSublevels * 3 / 4
+	// A compaction writes blocks of one size, whose index exceeds the data for long keys. Regions in which keys of
+	// minLongKeySize take minLongKeyShare are merged before one starts.
+	minLongKeySize  = 1 << 10
+	minLongKeyShare = 1.0 / 4
 	// A rewrite whose priority is at least minCheapPriority merges a few tiny tables, and waits for no other.
 	minCheapPriority = 8
 )
@@ -88,7 +92,10 @@ type region struct {
 	// recordSize and recordCount describe the pairs that are not deletions.
 	recordSize, recordCount  float64
 	deletionCount, fileCount float64
-	excisedSize              float64
+	// excisedSize is the bytes of the files that a rewrite would not write again, apart from dead pairs.
+	excisedSize float64
+	// longKeySize is that of the pairs whose keys have at least minLongKeySize bytes.
+	longKeySize float64
 	// foreignSize is that of the pairs in tables whose filters the lookup index cannot use.
 	foreignSize float64
 	// scanWaste is the cost that scans have paid for the region's garbage and overlapping tables, in the
@@ -114,7 +121,10 @@ func (r *region) addSample(sample *lookup.Sample, rule removalRule) {
 	}
 	r.lastExpiry = max(r.lastExpiry, sample.ExpiresAt)
 	r.fileCount += float64(sample.FileShare)
-	r.excisedSize += float64(sample.ExcisedSize)
+	r.excisedSize += float64(sample.ExcisedSize + sample.ExcessIndexSize)
+	if len(sample.Key) >= minLongKeySize {
+		r.longKeySize += size
+	}
 	if sample.HasForeignFilter {
 		r.foreignSize += size
 	}
@@ -205,6 +215,12 @@ func (p planPolicy) adjustSamples(samples []lookup.Sample) {
 	}
 }
 
+// needsMerge reports whether r has overlapping tables that no compaction should merge.
+func (p planPolicy) needsMerge(r *region) bool {
+	hasLongKeys := r.longKeySize > minLongKeyShare*r.size
+	return p.mergedRunCount > 0 && r.countRuns() >= p.mergedRunCount || hasLongKeys && r.countRuns() >= minDeepRunCount
+}
+
 func (p planPolicy) selectsRegion(r *region) bool {
 	switch {
 	case p.isDiskCritical:
@@ -258,7 +274,7 @@ func planReclamation(regions []region, wastedKeys [][]byte, cursor []byte, polic
 	markFinishedBuckets(regions)
 	markOverwrittenRegions(regions)
 	for _, r := range regions {
-		r.needsMerge = r.needsMerge || policy.mergedRunCount > 0 && r.countRuns() >= policy.mergedRunCount
+		r.needsMerge = r.needsMerge || policy.needsMerge(&r)
 		plan.liveSize += r.size + r.excisedSize
 		if r.needsMerge {
 			plan.mergeSize += r.size

@@ -16,6 +16,11 @@ const (
 	maxTableSize = 8 << 20
 	// Idempotency records are small, many and hardly ever read, so larger blocks halve their part of the index.
 	idempotencyBlockSize = 8 << 10
+	// A block has room for minKeysPerBlock keys. The index has an entry for each block, which is as long as the common
+	// prefix of the adjacent keys, so the index of smaller blocks could exceed the data.
+	minKeysPerBlock = 16
+	// A table ends after maxOversizedKeyBytes of keys that are over twice too long for its blocks.
+	maxOversizedKeyBytes = 256 << 10
 )
 
 // tableWriter writes ascending storage keys into staged sstables that do not overlap. After an
@@ -39,6 +44,8 @@ type tableWriter struct {
 	expiries lookup.ExpiryCollector
 	size     int
 	lastKey  []byte
+	// blockSize is that of the open table, and oversizedKeyBytes is its keys that are too long for it.
+	blockSize, oversizedKeyBytes int
 }
 
 // newTableWriter returns a writer that does not pause until its pacer is replaced.
@@ -73,7 +80,10 @@ func (w *tableWriter) prepareKey(key []byte, valueSize int) bool {
 		w.err = w.closeTable(bytes.Clone(key))
 	}
 	if w.err == nil && w.writer == nil {
-		w.err = w.openTable(key[0])
+		w.err = w.openTable(key)
+	}
+	if w.isOversized(key) {
+		w.oversizedKeyBytes += len(key)
 	}
 	w.size += len(key) + valueSize
 	w.lastKey = append(w.lastKey[:0], key...)
@@ -93,12 +103,14 @@ func (w *tableWriter) shouldEndTable(key []byte) bool {
 	case w.size >= 2*w.maxSize, w.size >= w.maxSize && len(w.previousCuts) == 0:
 		w.cuts = append(w.cuts, bytes.Clone(key))
 	default:
-		return key[0] != w.lastKey[0]
+		return key[0] != w.lastKey[0] || w.isOversized(key) && w.oversizedKeyBytes >= maxOversizedKeyBytes
 	}
 	return true
 }
 
-func (w *tableWriter) openTable(namespace byte) error {
+func (w *tableWriter) isOversized(key []byte) bool { return minKeysPerBlock*len(key) > 2*w.blockSize }
+
+func (w *tableWriter) openTable(firstKey []byte) error {
 	d := w.engine.database
 	path := d.fs.PathJoin(d.stagingDirectory, fmt.Sprintf("%d.sst", w.engine.stagedTableCount.Add(1)))
 	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
@@ -113,9 +125,13 @@ func (w *tableWriter) openTable(namespace byte) error {
 	options.BlockPropertyCollectors = []func() sstable.BlockPropertyCollector{
 		func() sstable.BlockPropertyCollector { return &w.expiries },
 	}
-	if namespace == namespaceIdempotency {
+	if firstKey[0] == namespaceIdempotency {
 		options.BlockSize = idempotencyBlockSize
 	}
+	options.BlockSize = max(options.BlockSize, minKeysPerBlock*len(firstKey))
+	options.IndexBlockSize = max(options.IndexBlockSize, minKeysPerBlock*len(firstKey))
+	w.blockSize = options.BlockSize
+	w.oversizedKeyBytes = 0
 	w.writer = sstable.NewWriter(tableWritable{newTableFile(file, w.pacer)}, options)
 	return nil
 }
@@ -137,7 +153,7 @@ func (w *tableWriter) closeTable(end []byte) (err error) {
 // finish returns the paths of the synced tables.
 func (w *tableWriter) finish() ([]string, error) {
 	if w.err == nil && w.writer == nil && len(w.deletedSpans) > 0 {
-		w.err = w.openTable(w.deletedSpans[0].Start[0])
+		w.err = w.openTable(w.deletedSpans[0].Start)
 	}
 	if w.err == nil && w.writer != nil {
 		w.err = w.closeTable(w.span.End)

@@ -17,6 +17,9 @@ const (
 	maxSampledBytes = 128 << 10
 	// pairOverhead is what a pair occupies beyond its key and value.
 	pairOverhead = 8
+	// The blocks of a file other than its data may take maxIndexBytes plus the inverse of maxIndexDivisor of the file.
+	maxIndexBytes   = 1 << 20
+	maxIndexDivisor = 4
 )
 
 // Sample stands for a part of a table that lies around Key.
@@ -31,6 +34,8 @@ type Sample struct {
 	ExcisedSize float32
 	// MinorExcisedSize replaces ExcisedSize while most of the file is in use.
 	MinorExcisedSize float32
+	// ExcessIndexSize is the bytes by which the file's index is too large for its data, in proportion to the part.
+	ExcessIndexSize float32
 	// TableStart is the first key of the table's span.
 	TableStart []byte
 	// ExpiresAt is the result of the survey's getExpiry for the sampled pair.
@@ -57,6 +62,7 @@ type tableSurvey struct {
 	samples          []Sample
 	deletedSpans     keyspace.Intervals
 	fileSize         uint64
+	excessIndexSize  int64
 	hasForeignFilter bool
 	// isCompared is set once the samples have been compared with all tables that overlapped theirs.
 	isCompared bool
@@ -110,6 +116,7 @@ func (t *table) appendSamples(
 		sample.RunIndex = runIndex
 		sample.IsFirst = index == 0
 		sample.FileShare = tableShare * sampleShare
+		sample.ExcessIndexSize = float32(t.survey.excessIndexSize) * sample.FileShare
 		sample.TableStart = t.start
 		// A rewrite of the table cuts its neighbors' files. Counting each cut would rewrite the whole database.
 		if 2*usedSize < fileSize {
@@ -135,6 +142,8 @@ func (t *table) takeSamples(getExpiry ExpiryDecoder) (_ *tableSurvey, err error)
 		return nil, err
 	}
 	survey := &tableSurvey{fileSize: m.fileSize, hasForeignFilter: m.hasForeignFilter}
+	indexSize := int64(m.fileSize) - int64(m.blocks.offsets[len(m.blocks.offsets)-1])
+	survey.excessIndexSize = max(indexSize-maxIndexBytes-int64(m.fileSize)/maxIndexDivisor, 0)
 	for _, span := range m.deletedSpans {
 		span = span.Intersect(keyspace.Span{Start: t.start, End: t.end})
 		if !span.IsEmpty() {
