@@ -119,6 +119,8 @@ type forecast struct {
 	earlier, episode, current windowSeries
 	// level, throughput and baseline are the offered and the served load of current, and the offered of earlier.
 	level, throughput, baseline float64
+	// latestLoad is the offered load of the last MaxExcess, or of the latest window if that is longer.
+	latestLoad float64
 	// slope is the rise of the load per second during the last trendLength. Both are 0 without a trend.
 	slope       float64
 	trendLength time.Duration
@@ -156,6 +158,7 @@ func (s *Settings) computeForecast(windows windowSeries) (f forecast) {
 	f.episode = recent.findEpisode(base)
 	f.current = f.episode.getRecent(s.TrendLength / 4)
 	f.level = f.current.average(getLoad)
+	f.latestLoad = windows.getRecent(s.MaxExcess).average(getLoad)
 	f.throughput = f.level - f.current.average(getUnservedLoad)
 
 	getExcess := func(window *loadWindow) float64 { return window.load/window.capacity - s.HighWatermark }

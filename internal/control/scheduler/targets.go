@@ -44,7 +44,7 @@ func (p *reliefPlanner) selectTargets(movable float64, isRising bool) {
 			groupState: state, speed: min(1, state.nominalCapacity/p.source.nominalCapacity),
 			hasSimilarLoad: (sharesRise || !isRising) && !isFaster && p.isCongested(p.source),
 		}
-		if p.hasRoom(next) {
+		if p.hasRoom(next) && !(sharesRise && p.isFilledByBurst(next)) {
 			p.targets = append(p.targets, next)
 		}
 	}
@@ -54,6 +54,13 @@ func (p *reliefPlanner) selectTargets(movable float64, isRising bool) {
 	if len(healthy) > 0 && p.findLevel(healthy, movable, 0) <= p.HighWatermark {
 		p.targets = healthy
 	}
+}
+
+// isFilledByBurst reports whether a rise has taken next above the target utilization, and may still be a short burst.
+// Cuts for the little room that is left would follow every such burst, and serve none.
+func (p *reliefPlanner) isFilledByBurst(next target) bool {
+	isYoung := p.now.Monotonic-p.source.overloadedSince < p.TrendLength/2
+	return isYoung && next.forecast.getRise() > p.getTolerance()*next.capacity && p.getOccupancy(next) > p.TargetUtilization
 }
 
 func (p *reliefPlanner) compareTargets(a, b target) int {
@@ -96,7 +103,9 @@ func (p *reliefPlanner) explainLackOfTargets() Reason {
 func (p *reliefPlanner) getOccupancy(next target) float64 {
 	// A short trend may be the edge of a step, so it takes room only in proportion to its length.
 	horizon := p.ReactionHorizon.Seconds() * next.forecast.trendLength.Seconds() / p.TrendLength.Seconds()
-	load := next.load + next.windows.getLatest().leavingLoad + next.forecast.slope*horizon
+	// The level lags behind a burst that has just begun.
+	lag := max(0, next.forecast.latestLoad-next.forecast.level)
+	load := next.load + lag + next.windows.getLatest().leavingLoad + next.forecast.slope*horizon
 	occupancy := load / max(next.capacity, min(p.optimism*next.capacity, p.getFullLoad(next.groupState)))
 	if next.hasSimilarLoad {
 		occupancy = max(occupancy, load/p.capacity/p.optimism)

@@ -17,6 +17,8 @@ func (s *Settings) findTrigger(group *groupEvidence) Reason {
 	hasBacklog := f.backlog >= s.MaxExcess.Seconds() && (f.isRising || f.isSlow || f.isStarved && hasNoBaseline)
 	hasBacklog = hasBacklog && f.level >= s.getTolerance()*latest.capacity
 	hasExcess := f.excess >= s.MaxExcess.Seconds() && (f.isRising || f.isSustained)
+	// Excess that is not unserved does no harm once its burst has ended.
+	hasExcess = hasExcess && f.latestLoad >= s.HighWatermark*latest.capacity
 	if hasBacklog || hasExcess {
 		return ReasonOverload
 	}

@@ -110,7 +110,8 @@ func generateBursts(seed uint64) string {
 }
 
 func TestRandomBurstsCauseFewChangesAndNoReversal(t *testing.T) {
-	seeds := []uint64{154} // A burst rises on the source and on all its targets.
+	// In these, a burst rises on the source and on all its targets.
+	seeds := []uint64{101, 154, 420, 473, 596, 927, 1348}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		seeds = append(seeds, seed)
 	}
