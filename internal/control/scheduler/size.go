@@ -113,6 +113,9 @@ func (p *reliefPlanner) selectCauses(routes []routeLoad) (rising, steady []route
 	return rising, steady
 }
 
+// isMinor reports whether route has a small share of the capacity, or of an overload. A flood does not make
+// routes minor of which a few would fill a group.
 func (p *reliefPlanner) isMinor(route routeLoad) bool {
-	return route.load < p.MinUtilization*max(p.source.capacity, p.source.forecast.level)
+	overload := min(p.source.forecast.level, p.RiseContrast*p.source.capacity)
+	return route.load < p.MinUtilization*max(p.source.capacity, overload)
 }

@@ -58,3 +58,19 @@ func TestMovesAddAtMostOneBatchToAnEvenOverload(t *testing.T) {
 		})
 	}
 }
+
+// Each hot route is under 5% of its group's load. With the margin for the backlog, it fits on no target whole.
+func TestFloodOnManyRoutesOfOneGroupIsRelieved(t *testing.T) {
+	t.Parallel()
+	const groupCount = 100
+	played, err := scenario.Parse("flood.yaml", fmt.Appendf(nil, `{duration: 5s, timeout: 1s,
+  datasets: [{name: seats, key: "event/{n:04}/seat/{i:04}", instances: %d, count: 1000, presplit: true}],
+  streams: [{name: sale, dataset: seats, instances: [0, 29], operations: {put: 1}, rate: [[2s, 0], [2s, 0.4]]}]}`,
+		30*groupCount), scenario.Scale{Rate: capacity})
+	require.NoError(t, err)
+	document := run(t, simulator.Config{
+		Scenario: played, GroupCount: groupCount, RouteCount: 30 * groupCount, HasNoColdBytes: true,
+		GroupCapacity: capacity, Settings: scheduler.DefaultSettings(),
+	})
+	require.Zero(t, countFailures(document), "%v", document.Describe())
+}
