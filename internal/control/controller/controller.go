@@ -182,6 +182,7 @@ type observer struct{ *Controller }
 func (o observer) HandleLeadership(leadership replication.Leadership) {
 	if o.leader != nil && (!leadership.IsLeader || leadership.Term != o.leader.term) {
 		o.config.Logger.Info("catalog term ended", "term", o.leader.term)
+		o.leader.logUncommittedSkips()
 		o.leader = nil
 	}
 	if leadership.LeaderAddress != "" {

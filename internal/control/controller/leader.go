@@ -229,10 +229,15 @@ func (l *leader) runScheduler() {
 	}
 	l.countCommit()
 	finish := func(_ *pb.CommandResult, err error) {
-		if err != nil {
-			for _, change := range plan.Changes {
-				l.scheduler.Abandon(change)
-			}
+		if err == nil {
+			return
+		}
+		for _, change := range plan.Changes {
+			l.scheduler.Abandon(change)
+		}
+		l.scheduler.AbandonSkips(plan.Skips)
+		if l.leader != l {
+			l.logUncommittedSkips()
 		}
 	}
 	l.confirmTerm(func(err error) {
@@ -242,4 +247,12 @@ func (l *leader) runScheduler() {
 		}
 		l.propose(planning.EncodePlan(plan, l.term), finish)
 	})
+}
+
+// logUncommittedSkips writes the skips that the ended term can no longer commit to the process's log.
+func (l *leader) logUncommittedSkips() {
+	for _, skip := range l.scheduler.TakeSkips() {
+		l.config.Logger.Info("the term ended before a skip was committed", "term", l.term, "route", skip.Route.ID,
+			"reason", skip.Reason, "count", skip.Count, "detail", skip.Detail)
+	}
 }

@@ -43,7 +43,7 @@ func New(settings Settings, term uint64, now Clock) *Scheduler {
 		Settings: settings, term: term, startedAt: now.Monotonic, plannedAt: now.Monotonic,
 		groups: map[keyspace.GroupID]*groupEvidence{}, pending: map[keyspace.RouteID]pendingChange{},
 		recentReliefs: map[string]recentRelief{},
-		skips:         skipLog{indexes: map[skipKey]int{}},
+		skips:         newSkipLog(),
 		maintenance:   maintenanceState{histories: map[string]quietHistory{}},
 	}
 }

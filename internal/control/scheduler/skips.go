@@ -9,7 +9,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 )
 
-// skipInterval is the least time between two plans with skips, which leaves the catalog's commits to changes.
+// skipInterval is the least time between two plans that only repeat skips, which leaves the catalog's commits to
+// changes.
 const skipInterval = 5 * RoundInterval
 
 var skipDetails = map[Reason]string{
@@ -35,29 +36,75 @@ type skipKey struct {
 	reason  Reason
 }
 
-// skipLog folds the skips that no plan has returned yet.
+func newSkipKey(skip Skip) skipKey { return skipKey{routeID: skip.Route.ID, reason: skip.Reason} }
+
+// skipLog folds the skips that no plan has returned yet. A skip is returned by the round that decides it, so the end
+// of a term loses none. Only its repeats wait.
 type skipLog struct {
 	skips   []Skip
 	indexes map[skipKey]int
 	dueAt   time.Duration
+	// returnedAt holds when the recent skips were last returned.
+	returnedAt map[skipKey]time.Duration
 }
 
-// takeDue returns the skips, unless some were returned recently.
+func newSkipLog() skipLog {
+	return skipLog{indexes: map[skipKey]int{}, returnedAt: map[skipKey]time.Duration{}}
+}
+
+// fold adds count to the waiting skip with key, and reports whether there is one.
+func (l *skipLog) fold(key skipKey, count uint64) bool {
+	index, found := l.indexes[key]
+	if found {
+		l.skips[index].Count += count
+	}
+	return found
+}
+
+func (l *skipLog) add(skip Skip) {
+	l.indexes[newSkipKey(skip)] = len(l.skips)
+	l.skips = append(l.skips, skip)
+}
+
+// takeDue returns the skips, unless all are repeats and some were returned recently.
 func (l *skipLog) takeDue(now time.Duration) []Skip {
-	if len(l.skips) == 0 || now < l.dueAt {
+	maps.DeleteFunc(l.returnedAt, func(_ skipKey, returnedAt time.Duration) bool { return now-returnedAt > 2*skipInterval })
+	hasNewSkip := slices.ContainsFunc(l.skips, func(skip Skip) bool {
+		_, isRepeat := l.returnedAt[newSkipKey(skip)]
+		return !isRepeat
+	})
+	if len(l.skips) == 0 || now < l.dueAt && !hasNewSkip {
 		return nil
 	}
+	for key := range l.indexes {
+		l.returnedAt[key] = now
+	}
+	l.dueAt = now + skipInterval
+	return l.takeAll()
+}
+
+func (l *skipLog) takeAll() []Skip {
 	skips := l.skips
-	*l = skipLog{indexes: map[skipKey]int{}, dueAt: now + skipInterval}
+	l.skips = nil
+	clear(l.indexes)
 	return skips
 }
 
+// AbandonSkips tells the scheduler that skips were not committed. A later plan returns them again.
+func (s *Scheduler) AbandonSkips(skips []Skip) {
+	for _, skip := range skips {
+		if !s.skips.fold(newSkipKey(skip), skip.Count) {
+			s.skips.add(skip)
+		}
+	}
+}
+
+// TakeSkips returns the skips that wait for a plan. It is for a term that has ended.
+func (s *Scheduler) TakeSkips() []Skip { return s.skips.takeAll() }
+
 // addSkip records that route got no action.
 func (r *round) addSkip(source *groupState, route routeLoad, reason Reason) {
-	log := &r.skips
-	key := skipKey{routeID: route.ID, reason: reason}
-	if index, found := log.indexes[key]; found {
-		log.skips[index].Count++
+	if r.skips.fold(skipKey{routeID: route.ID, reason: reason}, 1) {
 		return
 	}
 	rationale := Rationale{
@@ -69,8 +116,7 @@ func (r *round) addSkip(source *groupState, route routeLoad, reason Reason) {
 	if reason == SkipNoTarget {
 		rationale.Detail += r.describeExclusions(source.id)
 	}
-	log.indexes[key] = len(log.skips)
-	log.skips = append(log.skips, Skip{Route: r.getCurrent(route.ID), Count: 1, Rationale: rationale})
+	r.skips.add(Skip{Route: r.getCurrent(route.ID), Count: 1, Rationale: rationale})
 }
 
 // describeExclusions counts the groups, other than source, that are no target for a reason other than their load.

@@ -13,7 +13,8 @@
 //  4. For each change: confirm the term by a quorum round that starts after Plan, then propose the
 //     change with the term. Call Abandon if it is refused. Until the view shows the change, Plan
 //     counts it as made and leaves its routes alone, so Plan may run while proposals are pending.
-//  5. Record the skips, folding repeats of one (route, reason) into a count.
+//  5. Record the skips, folding repeats of one (route, reason) into a count. Call AbandonSkips if that fails,
+//     and TakeSkips when the term has ended.
 package scheduler
 
 import (
@@ -152,8 +153,7 @@ type Change struct {
 // Skip records that a candidate route got no action.
 type Skip struct {
 	Route keyspace.Route
-	// Count is the number of rounds that the record stands for. Skips are returned at most
-	// twice a second.
+	// Count is the number of rounds that the record stands for. Repeats of a skip are returned about twice a second.
 	Count uint64
 	Rationale
 }
