@@ -49,14 +49,14 @@ func (s *State) Capture() func() *pb.CatalogImage {
 func encodeRouteInfo(route *RouteInfo) *pb.RouteRecord {
 	return &pb.RouteRecord{
 		Route: pb.NewRoute(route.Route), ChangedAtMs: route.ChangedAtMs, PinnedUntilMs: route.PinnedUntilMs,
-		ManualStart: route.ManualStart, Urgent: route.Urgent, Cancelling: route.Cancelling,
+		ManualStart: route.ManualStart, Urgent: route.Urgent, Cancelling: route.Cancelling, BusyAtMs: route.BusyAtMs,
 	}
 }
 
 func decodeRouteInfo(record *pb.RouteRecord) *RouteInfo {
 	return &RouteInfo{
 		Route: record.Route.Decode(), ChangedAtMs: record.ChangedAtMs, PinnedUntilMs: record.PinnedUntilMs,
-		ManualStart: record.ManualStart, Urgent: record.Urgent, Cancelling: record.Cancelling,
+		ManualStart: record.ManualStart, Urgent: record.Urgent, Cancelling: record.Cancelling, BusyAtMs: record.BusyAtMs,
 	}
 }
 

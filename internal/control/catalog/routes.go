@@ -65,8 +65,16 @@ func (s *State) changeRoutes(command *pb.ChangeRoutes) error {
 	for _, pin := range command.GetPins() {
 		s.pinSpan(pin)
 	}
+	for _, reference := range command.GetBusyRoutes() {
+		if route := s.findReferencedRoute(reference); route != nil && s.StoresBusyTimes() {
+			s.updateRoute(route, func(route *RouteInfo) { route.BusyAtMs = s.timeMs })
+		}
+	}
 	return nil
 }
+
+// StoresBusyTimes reports whether the cluster version has [RouteInfo.BusyAtMs].
+func (v *View) StoresBusyTimes() bool { return v.Settings().GetClusterVersion() >= version.Cluster3 }
 
 // checkChange returns the routes that change replaces. claimed holds the routes of the version's
 // earlier changes, which have addedCount pieces.

@@ -27,6 +27,8 @@ type RouteInfo struct {
 	keyspace.Route
 	// ChangedAtMs is when the route got its generation. Cooldowns count from it.
 	ChangedAtMs int64
+	// BusyAtMs is when a scheduler last recorded that the route has load, or 0.
+	BusyAtMs int64
 	// PinnedUntilMs is the time before which the scheduler does not merge the route.
 	PinnedUntilMs int64
 	// ManualStart marks a route whose start is an operator's cut.

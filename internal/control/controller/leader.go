@@ -224,7 +224,7 @@ func (l *leader) runScheduler() {
 	duration := l.now() - startedAt
 	l.nextRoundAt = l.now() + max(minRoundInterval, roundPauseFactor*duration)
 	l.metrics.roundSeconds.Observe(duration.Seconds())
-	if len(plan.Changes)+len(plan.Skips) == 0 {
+	if plan.IsEmpty() {
 		return
 	}
 	l.countCommit()

@@ -41,11 +41,14 @@ func (v SchedulerView) Table() keyspace.Table { return v.Catalog.Routes() }
 // IsPaused implements [scheduler.View].
 func (v SchedulerView) IsPaused() bool { return v.Catalog.Settings().GetSchedulerPaused() }
 
+// StoresBusyTimes implements [scheduler.View].
+func (v SchedulerView) StoresBusyTimes() bool { return v.Catalog.StoresBusyTimes() }
+
 // FindRoute implements [scheduler.View].
 func (v SchedulerView) FindRoute(id keyspace.RouteID) (scheduler.Route, bool) {
 	route, found := v.Catalog.GetRoute(id)
 	return scheduler.Route{
-		Route: route.Route, ChangedAt: time.UnixMilli(route.ChangedAtMs),
+		Route: route.Route, ChangedAt: time.UnixMilli(route.ChangedAtMs), BusyAt: time.UnixMilli(route.BusyAtMs),
 		PinnedUntil: time.UnixMilli(route.PinnedUntilMs), HasManualStart: route.ManualStart,
 		CanSupersede: v.canSupersede(route.Route), IsUrgent: route.Urgent,
 	}, found
@@ -109,6 +112,9 @@ func EncodePlan(plan scheduler.Plan, term uint64) *pb.CatalogCommand {
 		record := encodeRationale(skip.Rationale, skip.Route)
 		record.Count = skip.Count
 		command.Skips = append(command.Skips, record)
+	}
+	for _, route := range plan.BusyRoutes {
+		command.BusyRoutes = append(command.BusyRoutes, catalog.RouteInfo{Route: route}.Reference())
 	}
 	return &pb.CatalogCommand{Term: term, Action: &pb.CatalogCommand_ChangeRoutes{ChangeRoutes: command}}
 }

@@ -22,7 +22,7 @@ type routeEvidence struct {
 	checkedEpoch uint64
 	// firstSequence is the first window that could have listed the route.
 	firstSequence uint64
-	// quietSince is when the route last had load or, if this term has seen none, when it was made.
+	// quietSince is when the route last had load or, if this term has seen none, may have had it.
 	quietSince time.Duration
 	hasSize    bool
 	bytes      uint64
@@ -222,6 +222,7 @@ func (s *Scheduler) decodeWindow(group *groupEvidence, window *pb.LoadWindow, vi
 		}
 		if load >= s.MinUtilization*window.Capacity {
 			route.quietSince = now.Monotonic
+			s.busy.routes[route.ID] = true
 		}
 		decoded.load += load
 		decoded.parts = append(decoded.parts, routePart{route: route, load: load, detail: listed.Detail})
@@ -252,7 +253,7 @@ func (s *Scheduler) trackRoute(
 	}
 	tracked = &routeEvidence{
 		Route: route.Route, checkedEpoch: group.epoch, firstSequence: sequence,
-		quietSince: now.Monotonic - s.getAge(route, now),
+		quietSince: s.inferQuietSince(route, now),
 	}
 	if inherited, found := s.maintenance.findHistory(route.Span); found {
 		tracked.quietSince = inherited.quietSince

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog/catalogtest"
 	"github.com/hollowbrook/hollowbrook/internal/control/planning"
@@ -85,6 +86,8 @@ func newCluster(t testing.TB, groupCount int) *cluster {
 	var err error
 	c.catalog, err = catalogtest.NewState(groupCount, c.getClock().Wall)
 	require.NoError(t, err)
+	upgrade := &pb.SettingsUpdate{ClusterVersion: new(version.MaxCluster)}
+	c.apply(&pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateSettings{UpdateSettings: upgrade}})
 	var cuts []*pb.RouteCut
 	for index := range groupCount {
 		c.groups = append(c.groups, &testGroup{term: 1, limit: capacity, sampler: c.newSampler(index+1, capacity)})
@@ -220,10 +223,12 @@ func (c *cluster) tick(isPeriodic bool) {
 	plan := c.scheduler.Plan(c.getView(), c.getClock())
 	c.changes = append(c.changes, plan.Changes...)
 	c.skips = append(c.skips, plan.Skips...)
-	if len(plan.Changes) > 0 {
+	if len(plan.Changes)+len(plan.BusyRoutes) > 0 {
 		command := planning.EncodePlan(plan, c.term)
 		command.GetChangeRoutes().Atomic = true
 		c.apply(command)
+	}
+	if len(plan.Changes) > 0 {
 		c.publishRoutes()
 		for _, group := range c.groups { // Redirects are not modelled.
 			group.backlog = 0

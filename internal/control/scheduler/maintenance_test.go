@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -41,6 +42,36 @@ func TestCutsOutlastALullThatFollowsALongSale(t *testing.T) {
 	c.run(50 * time.Second)
 	c.traffic = []traffic{newUniform(1.8, 1000, 100_000)}
 	require.Less(t, slices.Max(c.measureLoads()), 0.6)
+}
+
+func TestCutsOutlastALullInWhichTheCatalogLeaderChanges(t *testing.T) {
+	t.Parallel()
+	c := newClusterAfterSale(t)
+	c.settings.CutRetention = time.Minute
+	c.traffic[0].load = 0.6
+	for range 7 { // No term is as long as the interval at which load is recorded.
+		c.electScheduler()
+		c.run(10 * time.Second)
+	}
+	c.traffic = nil
+	c.changes = nil
+	restored, err := catalog.Restore(c.catalog.Capture()())
+	require.NoError(t, err)
+	c.catalog = restored
+	c.electScheduler()
+	c.run(c.settings.CutRetention - time.Second)
+	require.Greater(t, len(c.listLoadedGroups(newUniform(1, 1000, 100_000))), 3)
+	c.electScheduler()
+	c.run(c.settings.QuietPeriod + 20*time.Second)
+	require.InDelta(t, 4, c.catalog.Routes().Len(), 1)
+}
+
+// listLoadedGroups returns the loads of the groups that would receive a part of sent.
+func (c *cluster) listLoadedGroups(sent traffic) []float64 {
+	previous := c.traffic
+	defer func() { c.traffic = previous }()
+	c.traffic = []traffic{sent}
+	return slices.DeleteFunc(c.measureLoads(), func(load float64) bool { return load == 0 })
 }
 
 func TestRoutesMergeUnderLeaderChurnButOnlyAfterAFullyObservedQuietPeriod(t *testing.T) {

@@ -26,6 +26,7 @@ type Scheduler struct {
 	pinCounts   map[keyspace.GroupID]int
 	pinnedAt    time.Duration
 	skips       skipLog
+	busy        busyLog
 	maintenance maintenanceState
 	roundCount  int
 }
@@ -44,6 +45,7 @@ func New(settings Settings, term uint64, now Clock) *Scheduler {
 		groups: map[keyspace.GroupID]*groupEvidence{}, pending: map[keyspace.RouteID]pendingChange{},
 		recentReliefs: map[string]recentRelief{},
 		skips:         newSkipLog(),
+		busy:          busyLog{routes: map[keyspace.RouteID]bool{}},
 		maintenance:   maintenanceState{histories: map[string]quietHistory{}},
 	}
 }
@@ -95,7 +97,7 @@ func (s *Scheduler) Plan(view View, now Clock) Plan {
 	}
 	r.maintainRoutes()
 	r.forgetOldState()
-	return Plan{Changes: r.changes, Skips: s.skips.takeDue(now.Monotonic)}
+	return Plan{Changes: r.changes, Skips: s.skips.takeDue(now.Monotonic), BusyRoutes: r.takeBusyRoutes()}
 }
 
 func (s *Scheduler) startRound(view View, now Clock) *round {

@@ -52,6 +52,8 @@ type View interface {
 	CountPinnedRoutes(now time.Time, excluded *keyspace.Span) map[keyspace.GroupID]int
 	// IsPaused reports whether an operator has paused automatic changes.
 	IsPaused() bool
+	// StoresBusyTimes reports whether [Plan.BusyRoutes] has an effect.
+	StoresBusyTimes() bool
 }
 
 // Route is a route with the state that the catalog stores for the policy.
@@ -59,6 +61,8 @@ type Route struct {
 	keyspace.Route
 	// ChangedAt is the time of the change that made this generation. Cooldowns count from it.
 	ChangedAt time.Time
+	// BusyAt is when the route was last among [Plan.BusyRoutes].
+	BusyAt time.Time
 	// PinnedUntil forbids merging the route, and moving it for its bytes, before that time.
 	PinnedUntil time.Time
 	// HasManualStart is true if an operator cut at Start without a pin. The cut keeps the flag through
@@ -163,7 +167,12 @@ type Skip struct {
 type Plan struct {
 	Changes []Change
 	Skips   []Skip
+	// BusyRoutes have load. The catalog stores that, so that the scheduler of a later term does not merge them early.
+	BusyRoutes []keyspace.Route
 }
+
+// IsEmpty reports whether the plan needs no commit.
+func (p Plan) IsEmpty() bool { return len(p.Changes)+len(p.Skips)+len(p.BusyRoutes) == 0 }
 
 // GroupLoad is a group's recent load in cost units per second.
 type GroupLoad struct {

@@ -93,7 +93,7 @@ func (s *simulation) runRound(windows []*pb.LoadWindow, isPeriodic bool) {
 	if !control.commits.IsAvailable(s.now) {
 		return
 	}
-	if plan := control.scheduler.Plan(view, clock); len(plan.Changes)+len(plan.Skips) > 0 {
+	if plan := control.scheduler.Plan(view, clock); !plan.IsEmpty() {
 		control.commits.Count(s.now)
 		control.proposal = &plan
 	}

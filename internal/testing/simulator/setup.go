@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog/catalogtest"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -56,9 +57,8 @@ func (s *simulation) setUp() error {
 	if len(routes) < s.RouteCount {
 		routes = s.subdivide(routes)
 	}
-	commands := []*pb.CatalogCommand{
-		{Action: &pb.CatalogCommand_UpdateSettings{UpdateSettings: &pb.SettingsUpdate{SchedulerPaused: new(s.NoAutoSplit)}}},
-	}
+	settings := &pb.SettingsUpdate{SchedulerPaused: new(s.NoAutoSplit), ClusterVersion: new(version.MaxCluster)}
+	commands := []*pb.CatalogCommand{{Action: &pb.CatalogCommand_UpdateSettings{UpdateSettings: settings}}}
 	if len(routes) > 1 {
 		first, _ := state.FindRoute(nil)
 		change := &pb.RouteChange{Replaced: []*pb.RouteReference{first.Reference()}}

@@ -964,7 +964,9 @@ type ChangeRoutes struct {
 	// If set, one invalid change rejects the command. Otherwise it is logged as a skip.
 	Atomic bool `protobuf:"varint,3,opt,name=atomic,proto3" json:"atomic,omitempty"`
 	// Applied after changes. Pins alone create no version.
-	Pins          []*PinSpan `protobuf:"bytes,4,rep,name=pins,proto3" json:"pins,omitempty"`
+	Pins []*PinSpan `protobuf:"bytes,4,rep,name=pins,proto3" json:"pins,omitempty"`
+	// Routes that have had load just now. From cluster version 3, this sets their busy_at_ms, and creates no version.
+	BusyRoutes    []*RouteReference `protobuf:"bytes,5,rep,name=busy_routes,json=busyRoutes,proto3" json:"busy_routes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1023,6 +1025,13 @@ func (x *ChangeRoutes) GetAtomic() bool {
 func (x *ChangeRoutes) GetPins() []*PinSpan {
 	if x != nil {
 		return x.Pins
+	}
+	return nil
+}
+
+func (x *ChangeRoutes) GetBusyRoutes() []*RouteReference {
+	if x != nil {
+		return x.BusyRoutes
 	}
 	return nil
 }
@@ -2308,6 +2317,7 @@ type RouteRecord struct {
 	Cancelling    bool                   `protobuf:"varint,4,opt,name=cancelling,proto3" json:"cancelling,omitempty"`
 	Urgent        bool                   `protobuf:"varint,5,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	ManualStart   bool                   `protobuf:"varint,6,opt,name=manual_start,json=manualStart,proto3" json:"manual_start,omitempty"`
+	BusyAtMs      int64                  `protobuf:"varint,7,opt,name=busy_at_ms,json=busyAtMs,proto3" json:"busy_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2382,6 +2392,13 @@ func (x *RouteRecord) GetManualStart() bool {
 		return x.ManualStart
 	}
 	return false
+}
+
+func (x *RouteRecord) GetBusyAtMs() int64 {
+	if x != nil {
+		return x.BusyAtMs
+	}
+	return 0
 }
 
 type RequestRecord struct {
@@ -2793,12 +2810,14 @@ const file_catalog_proto_rawDesc = "" +
 	"\x10_cluster_versionB\x1b\n" +
 	"\x19_idempotency_retention_msB\x17\n" +
 	"\x15_history_retention_msB\x19\n" +
-	"\x17_expected_restore_epoch\"\xb7\x01\n" +
+	"\x17_expected_restore_epoch\"\xf5\x01\n" +
 	"\fChangeRoutes\x122\n" +
 	"\achanges\x18\x01 \x03(\v2\x18.hollowbrook.RouteChangeR\achanges\x121\n" +
 	"\x05skips\x18\x02 \x03(\v2\x1b.hollowbrook.DecisionRecordR\x05skips\x12\x16\n" +
 	"\x06atomic\x18\x03 \x01(\bR\x06atomic\x12(\n" +
-	"\x04pins\x18\x04 \x03(\v2\x14.hollowbrook.PinSpanR\x04pins\"\xb0\x01\n" +
+	"\x04pins\x18\x04 \x03(\v2\x14.hollowbrook.PinSpanR\x04pins\x12<\n" +
+	"\vbusy_routes\x18\x05 \x03(\v2\x1b.hollowbrook.RouteReferenceR\n" +
+	"busyRoutes\"\xb0\x01\n" +
 	"\vRouteChange\x127\n" +
 	"\breplaced\x18\x01 \x03(\v2\x1b.hollowbrook.RouteReferenceR\breplaced\x12/\n" +
 	"\x06pieces\x18\x02 \x03(\v2\x17.hollowbrook.RoutePieceR\x06pieces\x127\n" +
@@ -2908,7 +2927,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
 	"\x06before\x18\x02 \x03(\v2\x12.hollowbrook.RouteR\x06before\x12(\n" +
 	"\x05after\x18\x03 \x03(\v2\x12.hollowbrook.RouteR\x05after\x12\x17\n" +
-	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"\xde\x01\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"\xfc\x01\n" +
 	"\vRouteRecord\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12&\n" +
 	"\x0fpinned_until_ms\x18\x02 \x01(\x03R\rpinnedUntilMs\x12\"\n" +
@@ -2917,7 +2936,9 @@ const file_catalog_proto_rawDesc = "" +
 	"cancelling\x18\x04 \x01(\bR\n" +
 	"cancelling\x12\x16\n" +
 	"\x06urgent\x18\x05 \x01(\bR\x06urgent\x12!\n" +
-	"\fmanual_start\x18\x06 \x01(\bR\vmanualStart\"b\n" +
+	"\fmanual_start\x18\x06 \x01(\bR\vmanualStart\x12\x1c\n" +
+	"\n" +
+	"busy_at_ms\x18\a \x01(\x03R\bbusyAtMs\"b\n" +
 	"\rRequestRecord\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x122\n" +
@@ -3033,42 +3054,43 @@ var file_catalog_proto_depIdxs = []int32{
 	11, // 16: hollowbrook.ChangeRoutes.changes:type_name -> hollowbrook.RouteChange
 	17, // 17: hollowbrook.ChangeRoutes.skips:type_name -> hollowbrook.DecisionRecord
 	14, // 18: hollowbrook.ChangeRoutes.pins:type_name -> hollowbrook.PinSpan
-	12, // 19: hollowbrook.RouteChange.replaced:type_name -> hollowbrook.RouteReference
-	13, // 20: hollowbrook.RouteChange.pieces:type_name -> hollowbrook.RoutePiece
-	17, // 21: hollowbrook.RouteChange.decision:type_name -> hollowbrook.DecisionRecord
-	35, // 22: hollowbrook.PinSpan.span:type_name -> hollowbrook.Span
-	16, // 23: hollowbrook.UpdateHandoffs.updates:type_name -> hollowbrook.HandoffUpdate
-	0,  // 24: hollowbrook.HandoffUpdate.kind:type_name -> hollowbrook.HandoffUpdate.Kind
-	12, // 25: hollowbrook.HandoffUpdate.route:type_name -> hollowbrook.RouteReference
-	18, // 26: hollowbrook.DecisionRecord.evidence:type_name -> hollowbrook.EvidenceReference
-	35, // 27: hollowbrook.DecisionRecord.span:type_name -> hollowbrook.Span
-	36, // 28: hollowbrook.DecisionRecord.pieces:type_name -> hollowbrook.Route
-	1,  // 29: hollowbrook.GroupRecord.state:type_name -> hollowbrook.GroupRecord.State
-	37, // 30: hollowbrook.GroupRecord.members:type_name -> hollowbrook.Member
-	37, // 31: hollowbrook.GroupRecord.departing:type_name -> hollowbrook.Member
-	22, // 32: hollowbrook.CreateGroups.groups:type_name -> hollowbrook.NodeNames
-	1,  // 33: hollowbrook.SetGroupState.state:type_name -> hollowbrook.GroupRecord.State
-	37, // 34: hollowbrook.AdoptMembers.members:type_name -> hollowbrook.Member
-	36, // 35: hollowbrook.VersionDelta.before:type_name -> hollowbrook.Route
-	36, // 36: hollowbrook.VersionDelta.after:type_name -> hollowbrook.Route
-	36, // 37: hollowbrook.RouteRecord.route:type_name -> hollowbrook.Route
-	28, // 38: hollowbrook.RequestRecord.result:type_name -> hollowbrook.CommandResult
-	33, // 39: hollowbrook.CatalogCheckpoint.image:type_name -> hollowbrook.CatalogImage
-	8,  // 40: hollowbrook.CatalogImage.settings:type_name -> hollowbrook.ClusterSettings
-	19, // 41: hollowbrook.CatalogImage.nodes:type_name -> hollowbrook.NodeRecord
-	20, // 42: hollowbrook.CatalogImage.groups:type_name -> hollowbrook.GroupRecord
-	34, // 43: hollowbrook.CatalogImage.group_route_versions:type_name -> hollowbrook.CatalogImage.GroupRouteVersionsEntry
-	30, // 44: hollowbrook.CatalogImage.routes:type_name -> hollowbrook.RouteRecord
-	29, // 45: hollowbrook.CatalogImage.history:type_name -> hollowbrook.VersionDelta
-	17, // 46: hollowbrook.CatalogImage.decisions:type_name -> hollowbrook.DecisionRecord
-	31, // 47: hollowbrook.CatalogImage.requests:type_name -> hollowbrook.RequestRecord
-	30, // 48: hollowbrook.CatalogImage.superseded_handoffs:type_name -> hollowbrook.RouteRecord
-	27, // 49: hollowbrook.CatalogImage.skipped_replica_ids:type_name -> hollowbrook.ReplicaIDRange
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	12, // 19: hollowbrook.ChangeRoutes.busy_routes:type_name -> hollowbrook.RouteReference
+	12, // 20: hollowbrook.RouteChange.replaced:type_name -> hollowbrook.RouteReference
+	13, // 21: hollowbrook.RouteChange.pieces:type_name -> hollowbrook.RoutePiece
+	17, // 22: hollowbrook.RouteChange.decision:type_name -> hollowbrook.DecisionRecord
+	35, // 23: hollowbrook.PinSpan.span:type_name -> hollowbrook.Span
+	16, // 24: hollowbrook.UpdateHandoffs.updates:type_name -> hollowbrook.HandoffUpdate
+	0,  // 25: hollowbrook.HandoffUpdate.kind:type_name -> hollowbrook.HandoffUpdate.Kind
+	12, // 26: hollowbrook.HandoffUpdate.route:type_name -> hollowbrook.RouteReference
+	18, // 27: hollowbrook.DecisionRecord.evidence:type_name -> hollowbrook.EvidenceReference
+	35, // 28: hollowbrook.DecisionRecord.span:type_name -> hollowbrook.Span
+	36, // 29: hollowbrook.DecisionRecord.pieces:type_name -> hollowbrook.Route
+	1,  // 30: hollowbrook.GroupRecord.state:type_name -> hollowbrook.GroupRecord.State
+	37, // 31: hollowbrook.GroupRecord.members:type_name -> hollowbrook.Member
+	37, // 32: hollowbrook.GroupRecord.departing:type_name -> hollowbrook.Member
+	22, // 33: hollowbrook.CreateGroups.groups:type_name -> hollowbrook.NodeNames
+	1,  // 34: hollowbrook.SetGroupState.state:type_name -> hollowbrook.GroupRecord.State
+	37, // 35: hollowbrook.AdoptMembers.members:type_name -> hollowbrook.Member
+	36, // 36: hollowbrook.VersionDelta.before:type_name -> hollowbrook.Route
+	36, // 37: hollowbrook.VersionDelta.after:type_name -> hollowbrook.Route
+	36, // 38: hollowbrook.RouteRecord.route:type_name -> hollowbrook.Route
+	28, // 39: hollowbrook.RequestRecord.result:type_name -> hollowbrook.CommandResult
+	33, // 40: hollowbrook.CatalogCheckpoint.image:type_name -> hollowbrook.CatalogImage
+	8,  // 41: hollowbrook.CatalogImage.settings:type_name -> hollowbrook.ClusterSettings
+	19, // 42: hollowbrook.CatalogImage.nodes:type_name -> hollowbrook.NodeRecord
+	20, // 43: hollowbrook.CatalogImage.groups:type_name -> hollowbrook.GroupRecord
+	34, // 44: hollowbrook.CatalogImage.group_route_versions:type_name -> hollowbrook.CatalogImage.GroupRouteVersionsEntry
+	30, // 45: hollowbrook.CatalogImage.routes:type_name -> hollowbrook.RouteRecord
+	29, // 46: hollowbrook.CatalogImage.history:type_name -> hollowbrook.VersionDelta
+	17, // 47: hollowbrook.CatalogImage.decisions:type_name -> hollowbrook.DecisionRecord
+	31, // 48: hollowbrook.CatalogImage.requests:type_name -> hollowbrook.RequestRecord
+	30, // 49: hollowbrook.CatalogImage.superseded_handoffs:type_name -> hollowbrook.RouteRecord
+	27, // 50: hollowbrook.CatalogImage.skipped_replica_ids:type_name -> hollowbrook.ReplicaIDRange
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
