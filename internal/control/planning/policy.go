@@ -54,6 +54,17 @@ func (v SchedulerView) FindRoute(id keyspace.RouteID) (scheduler.Route, bool) {
 	}, found
 }
 
+// ListNeighbors implements [scheduler.View].
+func (v SchedulerView) ListNeighbors(route keyspace.Route) (neighbors []keyspace.Route) {
+	if previous, found := v.Catalog.FindPreviousRoute(route); found {
+		neighbors = append(neighbors, previous.Route)
+	}
+	if next, found := v.Catalog.FindRoute(route.End); found && len(route.End) > 0 {
+		neighbors = append(neighbors, next.Route)
+	}
+	return neighbors
+}
+
 // Groups implements [scheduler.View].
 func (v SchedulerView) Groups() []scheduler.Group {
 	records := v.Catalog.ListGroups()

@@ -64,6 +64,7 @@ func (r *round) maintainRoutes() {
 		current := r.findPlacedRoute(route)
 		switch {
 		case current.routeEvidence == nil:
+			r.skipIfOversized(route)
 		case current.bytes >= r.MaxRouteBytes:
 			r.splitBySize(current)
 		case previous.routeEvidence != nil && r.tryMerge(previous, current):
@@ -162,31 +163,72 @@ func (r *round) splitBySize(route placedRoute) {
 	})
 }
 
+// skipIfOversized records that route, which cannot be split yet, has already imported MaxRouteBytes.
+func (r *round) skipIfOversized(route keyspace.Route) {
+	owner := r.stateByID[route.Group]
+	if owner == nil || !r.isImporting(route) {
+		return
+	}
+	evidence := owner.routes[route.ID]
+	if evidence != nil && evidence.Generation == route.Generation && evidence.bytes >= r.MaxRouteBytes {
+		r.addSkip(owner, routeLoad{routeEvidence: evidence}, SkipHandoffInProgress)
+	}
+}
+
 func (r *round) getMaxMergedBytes() uint64 { return uint64(maxMergedShare * float64(r.MaxRouteBytes)) }
 
-// tryMerge merges adjacent routes, or moves one to the other's group, and reports whether it did. Two
-// routes that both have load never merge, so no merge undoes a spread that is in use.
-func (r *round) tryMerge(left, right placedRoute) bool {
+// selectMergeSource returns the one of two adjacent routes that may join the other, if they may merge. Two routes
+// that both have load never do, so no merge undoes a spread that is in use.
+func (r *round) selectMergeSource(left, right placedRoute) (source, target placedRoute, canMerge bool) {
 	if left.bytes+right.bytes > r.getMaxMergedBytes() || r.isPinned(left) || r.isPinned(right) {
-		return false
+		return source, target, false
 	}
 	// The source is the quiet side, or the smaller of two quiet ones.
-	source := right
-	target := left
+	source = right
+	target = left
 	if r.isQuietFor(left, r.CutRetention) && (left.bytes < right.bytes || !r.isQuietFor(right, r.CutRetention)) {
 		source = left
 		target = right
 	}
 	if !r.isQuietFor(source, r.CutRetention) || !r.isFullyObserved(target.owner) || r.findLimit(source.owner) != "" {
-		return false
+		return source, target, false
 	}
-	if !r.isQuietFor(target, r.CutRetention) && !r.canAbsorb(target, right) {
+	return source, target, r.isQuietFor(target, r.CutRetention) || r.canAbsorb(target, right)
+}
+
+// mayMergeInPlace reports whether route can merge with a neighbor on its own group, or may once that has arrived.
+// A move would then be wasted, or would undo the one that brought them together.
+func (r *round) mayMergeInPlace(route placedRoute) bool {
+	for _, neighbor := range r.view.ListNeighbors(route.Route) {
+		if neighbor.Group != route.Group {
+			continue
+		}
+		left := r.findPlacedRoute(neighbor)
+		right := route
+		if left.routeEvidence == nil {
+			return true
+		}
+		if bytes.Compare(neighbor.Start, route.Start) > 0 {
+			left, right = right, left
+		}
+		if _, _, canMerge := r.selectMergeSource(left, right); canMerge {
+			return true
+		}
+	}
+	return false
+}
+
+// tryMerge merges adjacent routes, or moves one to the other's group, and reports whether it did.
+func (r *round) tryMerge(left, right placedRoute) bool {
+	source, target, canMerge := r.selectMergeSource(left, right)
+	if !canMerge {
 		return false
 	}
 	detail := fmt.Sprintf("the load has been low for %s", r.CutRetention)
 	if left.owner != right.owner {
 		cut, _ := r.view.FindRoute(right.ID)
-		if cut.HasManualStart || source.bytes > r.getMaxMergedBytes()/2 || !r.canReceiveQuietRoute(target.owner) {
+		if cut.HasManualStart || source.bytes > r.getMaxMergedBytes()/2 || !r.canReceiveQuietRoute(target.owner) ||
+			r.mayMergeInPlace(source) {
 			return false
 		}
 		detail += "; the route joins its neighbor's group"

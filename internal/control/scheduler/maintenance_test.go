@@ -2,6 +2,7 @@ package scheduler_test
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -185,4 +186,57 @@ func TestManualCutLastsForTheRetention(t *testing.T) {
 	c.run(c.settings.CutRetention - time.Second)
 	require.Empty(t, c.changes)
 	c.runUntilChange(5 * time.Second)
+}
+
+// Each route is on another group than both of its neighbors.
+func TestQuietRouteMovesOnceBeforeItMerges(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		c := newCluster(t, 4)
+		c.settings.CutRetention = 2 * time.Second
+		c.settings.QuietPeriod = 2 * time.Second
+		c.electScheduler()
+		random := rand.New(rand.NewPCG(seed, 0))
+		var cuts []*pb.RouteCut
+		var sizes []uint64
+		for index := range 24 {
+			cuts = append(cuts, &pb.RouteCut{Key: formatKey(1 + index), Group: uint32(1 + index%4), Temporary: true})
+			sizes = append(sizes, 1000+random.Uint64N(1000))
+		}
+		c.measure = func(span keyspace.Span) (size uint64) {
+			for index, cut := range cuts {
+				if span.Contains(cut.Key) {
+					size += sizes[index]
+				}
+			}
+			return size
+		}
+		c.splitManually(cuts...)
+		c.run(time.Minute)
+		require.LessOrEqual(t, c.catalog.Routes().Len(), 4)
+		moved := map[keyspace.RouteID]bool{}
+		for _, change := range c.changes {
+			if route := change.Replaced[0]; change.Action == scheduler.ActionMove {
+				require.False(t, moved[route.ID], "seed %d: %s moved again", seed, route)
+				moved[route.ID] = true
+			}
+		}
+	}
+}
+
+func TestOversizedRouteIsSkippedWhileItIsImported(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	c.holdHandoff = true
+	c.areHandoffsAcquired = true
+	c.splitManually(&pb.RouteCut{Key: formatKey(1000), Group: 2})
+	c.measure = func(span keyspace.Span) uint64 {
+		if span.Contains(formatKey(1000)) {
+			return 300 << 20
+		}
+		return 0
+	}
+	c.run(2 * time.Second)
+	require.Empty(t, c.changes)
+	require.Contains(t, c.listSkipReasons(), scheduler.SkipHandoffInProgress)
 }

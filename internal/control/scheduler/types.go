@@ -42,6 +42,8 @@ type View interface {
 	Table() keyspace.Table
 	// FindRoute returns the current route with the given ID, in constant time.
 	FindRoute(id keyspace.RouteID) (Route, bool)
+	// ListNeighbors returns the routes that adjoin route.
+	ListNeighbors(route keyspace.Route) []keyspace.Route
 	// Groups returns the active storage groups in ID order.
 	Groups() []Group
 	// MovingRoutes returns the routes that have an unfinished handoff, in a deterministic order.
