@@ -68,7 +68,9 @@ func (l *skipLog) add(skip Skip) {
 
 // takeDue returns the skips, unless all are repeats and some were returned recently.
 func (l *skipLog) takeDue(now time.Duration) []Skip {
-	maps.DeleteFunc(l.returnedAt, func(_ skipKey, returnedAt time.Duration) bool { return now-returnedAt > 2*skipInterval })
+	maps.DeleteFunc(l.returnedAt, func(_ skipKey, returnedAt time.Duration) bool {
+		return now-returnedAt > 2*skipInterval
+	})
 	hasNewSkip := slices.ContainsFunc(l.skips, func(skip Skip) bool {
 		_, isRepeat := l.returnedAt[newSkipKey(skip)]
 		return !isRepeat

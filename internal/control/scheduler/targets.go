@@ -44,7 +44,7 @@ func (p *reliefPlanner) selectTargets(movable float64, isRising bool) {
 			groupState: state, speed: min(1, state.nominalCapacity/p.source.nominalCapacity),
 			hasSimilarLoad: (sharesRise || !isRising) && !isFaster && p.isCongested(p.source),
 		}
-		if p.hasRoom(next) && !(sharesRise && p.isFilledByBurst(next)) {
+		if p.hasRoom(next) && (!sharesRise || !p.isFilledByBurst(next)) {
 			p.targets = append(p.targets, next)
 		}
 	}
@@ -60,7 +60,8 @@ func (p *reliefPlanner) selectTargets(movable float64, isRising bool) {
 // Cuts for the little room that is left would follow every such burst, and serve none.
 func (p *reliefPlanner) isFilledByBurst(next target) bool {
 	isYoung := p.now.Monotonic-p.source.overloadedSince < p.TrendLength/2
-	return isYoung && next.forecast.getRise() > p.getTolerance()*next.capacity && p.getOccupancy(next) > p.TargetUtilization
+	hasRisen := next.forecast.getRise() > p.getTolerance()*next.capacity
+	return isYoung && hasRisen && p.getOccupancy(next) > p.TargetUtilization
 }
 
 func (p *reliefPlanner) compareTargets(a, b target) int {
