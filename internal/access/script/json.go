@@ -83,6 +83,9 @@ func (e *jsonEncoder) addString(text string) {
 
 // getArrayLength returns the highest key of table if all its keys are positive integers, and otherwise 0.
 func (e *jsonEncoder) getArrayLength(table *lua.LTable) int {
+	if length, isDense := table.GetDenseLength(); isDense {
+		return length
+	}
 	var length, count float64
 	for key, _ := table.Next(lua.LNil); key != lua.LNil; key, _ = table.Next(key) {
 		number, isNumber := key.(lua.LNumber)
@@ -105,7 +108,7 @@ func (e *jsonEncoder) addTable(table *lua.LTable, depth int) {
 		for index := range length {
 			e.addText(separator)
 			separator = ","
-			e.addValue(table.RawGet(lua.LNumber(index+1)), depth+1)
+			e.addValue(table.RawGetInt(index+1), depth+1)
 		}
 		e.addText("]")
 		return

@@ -313,6 +313,11 @@ func (t *LTable) CountLeadingElements() (count int) {
 	return count
 }
 
+// GetDenseLength returns n and true if the keys are 1 to n, all in the array part. Unlike Next, it allocates nothing.
+func (t *LTable) GetDenseLength() (length int, isDense bool) {
+	return len(t.array), len(t.nodes) == 0 && !slices.Contains(t.array, LNil)
+}
+
 // Next returns the entry after that of key, or the first if key is [LNil]. After the last it returns [LNil].
 func (t *LTable) Next(key LValue) (nextKey, value LValue) {
 	position := getArrayIndex(key)
