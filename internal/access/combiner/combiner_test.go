@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -410,4 +411,76 @@ func TestReservedRoundLoadsThroughItsReservation(t *testing.T) {
 	}
 	require.NoError(t, <-newFixture(t, store).submitJob(newIncrement("a")))
 	require.EqualValues(t, 2, store.reservedTransactionCount.Load(), "one load and one commit")
+}
+
+// stalledStore fails each transaction with a key that starts with "z", at its deadline.
+type stalledStore struct {
+	*memoryStore
+	clock platform.Platform
+	// isEnded ends the waits early.
+	isEnded chan struct{}
+}
+
+func (s stalledStore) Transact(
+	operations []wire.Operation, bounds wire.TimeBounds, deadline time.Duration,
+) (Outcome, error) {
+	if !slices.ContainsFunc(operations, func(operation wire.Operation) bool { return operation.Key[0] == 'z' }) {
+		return s.memoryStore.Transact(operations, bounds, deadline)
+	}
+	select {
+	case <-s.isEnded:
+	case <-time.After(deadline - s.clock.Monotonic()):
+	}
+	return Outcome{}, &dispatch.Error{Cause: dispatch.ErrTimeout}
+}
+
+// submitRequest submits a job for each of keys, in one request.
+func (f fixture) submitRequest(
+	store Store, timeout time.Duration, newRun func(key string) func(*View), keys ...string,
+) (outcomes []chan error) {
+	deadline := f.platform.Monotonic() + timeout
+	request := &Request{Store: store, Deadline: deadline, StartLimit: deadline}
+	for _, key := range keys {
+		job := &testJob{keys: [][]byte{[]byte(key)}, run: newRun(key), outcome: make(chan error, 1)}
+		request.Jobs = append(request.Jobs, job)
+		outcomes = append(outcomes, job.outcome)
+	}
+	f.Submit(request)
+	return outcomes
+}
+
+func TestLaterStalledJobFailsNoEarlierOne(t *testing.T) {
+	for name, newRun := range map[string]func(key string) func(*View){
+		"increment": newIncrement,
+		"blind put": func(key string) func(*View) { return func(view *View) { view.Apply(newPut(key, "1")) } },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, &memoryStore{})
+			store := stalledStore{f.store, f.platform, make(chan struct{})}
+			outcomes := f.submitRequest(store, 10*time.Second, newRun, "a", "b", "c", "z")
+			require.NoError(t, errors.Join(<-outcomes[0], <-outcomes[1], <-outcomes[2]))
+			close(store.isEnded)
+			require.ErrorIs(t, <-outcomes[3], dispatch.ErrNotApplied)
+		})
+	}
+}
+
+func TestSmallJobsRunWhileLargeCommandsHoldTheMemory(t *testing.T) {
+	f := newFixture(t, &memoryStore{})
+	f.store.applyOperations(*newPut("large", string(make([]byte, wire.MaxValueSize))))
+	heldBytes := f.memory.Limit() / 8 * int(budget.Large)
+	f.memory.Add(heldBytes)
+	defer f.memory.Add(-heldBytes)
+	keys := []string{"first", "large"}
+	for index := range wire.MaxTransactionKeyCount {
+		keys = append(keys, fmt.Sprint("order:", index))
+	}
+	for index, outcome := range f.submitRequest(f.store, time.Hour, newIncrement, keys...) {
+		if keys[index] == "large" {
+			require.ErrorIs(t, <-outcome, ErrNoMemory)
+		} else {
+			require.NoError(t, <-outcome, keys[index])
+		}
+	}
 }

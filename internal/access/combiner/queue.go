@@ -25,6 +25,8 @@ type queuedJob struct {
 	request *Request
 	// hasWritten is set if the last run has changed a key.
 	hasWritten bool
+	// isStalled is set if a key of the job has not answered. It then joins no earlier job's round.
+	isStalled bool
 }
 
 // queue runs the jobs that share keys. Its fields belong to its goroutine unless they say otherwise.
@@ -166,15 +168,23 @@ func (q *queue) runJobs(store Transactor) (jobCount int) {
 		if jobCount > 0 && (len(q.view.used) > q.view.targetKeyCount || clock.Monotonic()-startTime >= maxRunTime) {
 			break
 		}
-		err := q.view.runJob(q.jobs[jobCount], jobCount == 0)
+		var err error
+		switch job := q.jobs[jobCount]; {
+		case jobCount > 0 && job.isStalled:
+			return jobCount
+		case jobCount > 0 && q.view.needsProbe(job):
+			q.view.missingKey = nil
+			err = errNotLoaded
+		default:
+			err = q.view.runJob(job, jobCount == 0)
+		}
 		if errors.Is(err, errNotLoaded) {
 			if len(q.view.used) >= q.view.targetKeyCount {
 				break
 			} else if q.view.missingKey != nil && q.followMissingKey(jobCount) {
 				continue
 			}
-			deadline, _ := getEarliestLimits(q.jobs)
-			err = q.view.loadRecords(store, deadline, q.jobs[jobCount:])
+			err = q.loadRecords(store, jobCount)
 			if jobCount == 0 {
 				startTime = clock.Monotonic() // Otherwise a slow network would leave each round one job.
 			}

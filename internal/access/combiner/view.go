@@ -22,6 +22,8 @@ const (
 	entryBytes = 256
 	// smallViewBytes is the size up to which a view is kept whatever the budget says.
 	smallViewBytes = 4 << 10
+	// largeViewBytes is the size from which a view counts as a large command. A full round of small records is below it.
+	largeViewBytes = 4 * entryBytes * wire.MaxTransactionKeyCount
 )
 
 // errNotLoaded ends a run that needs a record which the view lacks. The job runs again once it is loaded, so
@@ -243,12 +245,16 @@ func (v *View) dropRecords() {
 	*v = View{memory: v.memory}
 }
 
-// settleMemory makes the budget count the view as it is now, unless it has no room for that.
-func (v *View) settleMemory() error {
-	size := v.storedBytes + v.commitBytes
+// settleMemory makes the budget count the view as it is now and addedBytes more, unless it has no room for that.
+func (v *View) settleMemory(addedBytes int) error {
+	size := v.storedBytes + v.commitBytes + addedBytes
+	level := budget.Essential
+	if size >= largeViewBytes {
+		level = budget.Large
+	}
 	if growth := size - v.chargedBytes; growth <= 0 || size <= smallViewBytes {
 		v.memory.Add(growth)
-	} else if !v.memory.Reserve(growth, budget.Large) {
+	} else if !v.memory.Reserve(growth, level) {
 		return ErrNoMemory
 	}
 	v.chargedBytes = size
@@ -267,7 +273,7 @@ func (v *View) runJob(job Job, isFirst bool) error {
 	isTimeUsed := v.isTimeUsed
 	err := job.Run(v)
 	if err == nil {
-		err = v.settleMemory()
+		err = v.settleMemory(0)
 	}
 	if err != nil {
 		for _, record := range v.undoLog {
@@ -315,6 +321,13 @@ func (v *View) loadRecords(store Transactor, deadline time.Duration, jobs []queu
 	if isTimeOnly {
 		gets = nil
 	}
+	addedBytes := 0
+	for index := range gets {
+		addedBytes += entryBytes + 2*len(gets[index].Key) + len(outcome.Results[index].Value)
+	}
+	if err := v.settleMemory(addedBytes); err != nil {
+		return err
+	}
 	if !v.hasLoaded {
 		v.time = outcome.Time
 		v.loadTime = v.clock.Monotonic()
@@ -326,7 +339,7 @@ func (v *View) loadRecords(store Transactor, deadline time.Duration, jobs []queu
 		v.storedBytes += len(e.stored.Value)
 	}
 	v.hasLoaded = true
-	return v.settleMemory()
+	return v.settleMemory(0)
 }
 
 // selectClockKey returns a key on whose group the round depends anyway, or else the empty key.

@@ -38,6 +38,9 @@ func (a *arrivalClock) advance(now time.Duration, wasStalled bool) {
 	}
 }
 
+// refundStall takes back a time that advance has counted as a stall.
+func (a *arrivalClock) refundStall(duration time.Duration) { a.delay = max(a.delay-duration, 0) }
+
 // getDeadline returns the deadline of the commands that are parsed at now.
 func (a *arrivalClock) getDeadline(now, timeout time.Duration) time.Duration {
 	a.advance(now, false)

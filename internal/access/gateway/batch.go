@@ -70,7 +70,7 @@ type batchOperation struct {
 	// view is set instead of clusterTime for an operation of a job.
 	view *combiner.View
 	// deferredSize, unless 0, is the size of a value that the get must fetch again, with memory reserved.
-	deferredSize int
+	deferredSize atomic.Int32
 }
 
 // batch is the commands of a connection that run together. Its bounds are those of one chain.
@@ -92,6 +92,11 @@ type batch struct {
 	// indexByToken maps the tokens of the engine to indexes of operations.
 	indexByToken []int32
 	submitTime   time.Duration
+	// stallTime is what the arrival clock has counted while the batch was the first of the queue.
+	stallTime  time.Duration
+	hasFailure bool
+	// queuedBytes is the batch's part of that of the connection.
+	queuedBytes int
 	// replyIndex and literalStart are the first operation and the first literal that are not in the output.
 	replyIndex, literalStart int
 	largestValueSize         int
@@ -248,16 +253,18 @@ func (b *batch) submitChain(first int, deadline time.Duration, refusal error, to
 
 // storeResult is the engine's callback.
 func (b *batch) storeResult(token uint64, result *wire.Result, err error) {
-	s := &b.operations[b.indexByToken[token]]
+	b.storeOperationResult(&b.operations[b.indexByToken[token]], result, err)
+}
+
+func (b *batch) storeOperationResult(s *batchOperation, result *wire.Result, err error) {
 	if err == nil && result.Status == wire.StatusIdempotencyMismatch {
 		err = errIdempotencyMismatch
 	}
 	s.err = err
-	isDeferred := false
+	deferredSize := 0
 	if err == nil && result.Status == wire.StatusValueTooLarge {
 		size, _ := binary.Uvarint(result.Value)
-		s.deferredSize = max(int(size), 1)
-		isDeferred = true
+		deferredSize = max(int(size), 1)
 	} else if err == nil {
 		s.result = *result
 		if b.transaction != nil {
@@ -270,15 +277,15 @@ func (b *batch) storeResult(token uint64, result *wire.Result, err error) {
 		switch {
 		case isStored:
 		case s.isDeferrable:
-			s.deferredSize = len(result.Value)
-			isDeferred = true
+			deferredSize = len(result.Value)
 		case s.isWrite:
 			s.err = &dispatch.Error{Cause: errValueLost, Unknown: true}
 		default:
 			s.err = &dispatch.Error{Cause: errNoMemory}
 		}
 	}
-	s.isFinished.Store(!isDeferred)
+	s.isFinished.Store(deferredSize == 0)
+	s.deferredSize.Store(int32(deferredSize))
 	b.finishOperation()
 }
 

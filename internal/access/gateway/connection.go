@@ -53,8 +53,11 @@ type connection struct {
 	// batch collects commands. queue has the submitted batches whose replies are not in the output.
 	batch, spareBatch *batch
 	queue             []*batch
-	// valueBytes is the sum of that of the batches.
-	valueBytes atomic.Int64
+	// running has the batches of queue that may be unfinished, and are not known to be stalled.
+	running []*batch
+	// These are sums over the batches.
+	queuedBytes, queuedPayloadSize int
+	valueBytes                     atomic.Int64
 	// busyKeys has the last operation on each key that was unfinished when its batch stalled, by key hash.
 	busyKeys   map[uint64]busyKey
 	valueLimit int
@@ -179,10 +182,7 @@ func (c *connection) settleMemory() {
 	if c.spareBatch != nil {
 		size += c.spareBatch.getRetainedBytes()
 	}
-	for _, b := range c.queue {
-		size += b.getRetainedBytes()
-	}
-	size = max(size-includedBufferBytes, 0)
+	size = max(size+c.queuedBytes-includedBufferBytes, 0)
 	c.server.budget.Add(size - c.chargedBytes)
 	c.chargedBytes = size
 }

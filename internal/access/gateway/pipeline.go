@@ -31,8 +31,9 @@ const (
 	stallAge          = 100 * time.Millisecond
 	// maxQueuedBytes bounds the batches that wait behind a stalled one.
 	maxQueuedBytes = 32 << 20
-	// maxRunningBatches bounds the batches that start without a wait for the earlier ones.
-	maxRunningBatches = 128
+	// maxRunningCount is the number of unfinished operations from which a batch waits for the earlier ones. Stalled
+	// operations do not count.
+	maxRunningCount = 256
 )
 
 var (
@@ -83,11 +84,9 @@ func (b *batch) isFull(next *wire.Operation) bool {
 // stall, it returns early, so that later commands on healthy groups run within their own timeouts.
 func (c *connection) runBatch() { c.enqueueBatch(true) }
 
-// startBatch submits the queued operations. Unless many batches are running, it does not wait for them, so that
-// the transactions of a pipeline run side by side.
-func (c *connection) startBatch() {
-	c.enqueueBatch(len(c.queue) >= maxRunningBatches || c.server.budget.IsShort())
-}
+// startBatch submits the queued operations. Unless many are running, it does not wait for them, so that the
+// transactions of a pipeline run side by side.
+func (c *connection) startBatch() { c.enqueueBatch(false) }
 
 func (c *connection) enqueueBatch(mustWait bool) {
 	b := c.batch
@@ -102,19 +101,18 @@ func (c *connection) enqueueBatch(mustWait bool) {
 	c.waitForKeys(b)
 	b.submit()
 	c.queue = append(c.queue, b)
+	c.running = append(c.running, b)
+	c.countQueued(b)
 	c.batch = c.spareBatch
 	c.spareBatch = nil
 	if c.batch == nil {
 		c.batch = newBatch(c)
 	}
 	c.settleMemory()
-	switch {
-	case hasJobs:
+	if hasJobs {
 		c.drainQueue()
-	case mustWait:
-		c.waitUntilStalled(b)
-	default:
-		c.collectReplies()
+	} else {
+		c.waitForCapacity(b, mustWait)
 	}
 	if len(c.queue) > 0 {
 		b.detachInput()
@@ -221,64 +219,23 @@ func (b *batch) getValueSizeLimit() uint32 {
 	return uint32(max(wire.MaxValueSize/max(b.valueCount, 1), 2*c.largestValueSize))
 }
 
-// busyKey is an operation that was unfinished when a later batch began.
-type busyKey struct {
-	batch     *batch
-	operation *batchOperation
-}
-
-// findBlocker returns the earlier batch that has an unfinished operation on the key of s, or nil.
-func (b *batch) findBlocker(s *batchOperation) *batch {
-	earlier := b.connection.busyKeys[s.keyHash]
-	if earlier.batch == nil || b.isRepeated || earlier.operation.isFinished.Load() {
-		return nil
-	}
-	return earlier.batch
-}
-
-func (c *connection) recordBusyKeys(b *batch) {
-	if c.busyKeys == nil {
-		c.busyKeys = map[uint64]busyKey{}
-	}
-	for index := range b.operations {
-		if s := &b.operations[index]; s.source == index && !s.isFinished.Load() {
-			c.busyKeys[s.keyHash] = busyKey{b, s}
-		}
-	}
-}
-
-// waitForKeys waits for the earlier operations on the keys of b, until the oldest batch has used half of its
-// timeout. The other half is left to the operations of b on other keys. An operation that began only recently is
-// probably on a healthy group, so it is awaited for longer, while b has a quarter of its timeout left.
-func (c *connection) waitForKeys(b *batch) {
-	timeout := c.server.config.Timeout
-	for index := 0; index < len(b.operations) && len(c.queue) > 0; {
-		blocker := b.findBlocker(&b.operations[index])
-		if blocker == nil {
-			index++
-			continue
-		}
-		now := c.server.platform.Monotonic()
-		isRecent := blocker.getAge() < timeout/4 && c.getDeadline(now)-now > timeout/4
-		if isRecent || c.queue[0].getAge() < timeout/2 {
-			c.waitForProgress(pollInterval)
-		} else {
-			index++
-		}
-	}
-}
-
 func (b *batch) getAge() time.Duration {
 	return b.connection.server.platform.Monotonic() - b.submitTime
 }
 
-// waitUntilStalled waits until all batches have finished, or until another batch may start because
-// the results that will come soon have come. newest is the last batch of the queue.
-func (c *connection) waitUntilStalled(newest *batch) {
-	isStalled := newest.pendingCount.Load() == 0
+// waitForCapacity waits until another batch may start. newest is the last batch of the queue. With mustWait, the
+// results that will come soon must have come too.
+//
+// Only silence behind a batch that is more than slow shows a stall. Otherwise a busy cluster would get more batches,
+// become slower, and get more still.
+func (c *connection) waitForCapacity(newest *batch, mustWait bool) {
+	isTransaction := newest.transaction != nil
+	isSilent := newest.pendingCount.Load() == 0
 	for c.collectReplies(); len(c.queue) > 0; {
-		pendingCount, queuedBytes := c.measureQueue()
-		if isStalled && queuedBytes < maxQueuedBytes && !c.server.budget.IsShort() {
+		hasStall := c.queue[0].getAge() >= c.server.getSlowAge()
+		runningCount := c.countRunning()
+		isFull := runningCount >= maxRunningCount && (isTransaction || hasStall)
+		if !isFull && (!mustWait || isSilent || hasStall) && c.hasQueueRoom(0) && !c.server.budget.IsShort() {
 			return
 		}
 		interval := firstPollInterval
@@ -286,24 +243,44 @@ func (c *connection) waitUntilStalled(newest *batch) {
 			interval = pollInterval
 		}
 		if isSignalled := c.waitForProgress(interval); !isSignalled && len(c.queue) > 0 {
-			remainingCount, _ := c.measureQueue()
-			isStalled = remainingCount == pendingCount || newest.getAge() >= c.server.config.Timeout/4
+			isSilent = c.countRunning() == runningCount || newest.getAge() >= c.server.config.Timeout/4
+			if isSilent && hasStall {
+				c.running = nil
+			}
 		}
 	}
 }
 
-func (c *connection) measureQueue() (pendingCount, size int) {
-	for _, b := range c.queue {
-		pendingCount += int(b.pendingCount.Load())
-		size += b.getRetainedBytes() + b.payloadSize + int(b.valueBytes.Load())
+// countRunning returns the number of unfinished operations that are not known to be stalled.
+func (c *connection) countRunning() (operationCount int) {
+	c.running = slices.DeleteFunc(c.running, func(b *batch) bool { return b.pendingCount.Load() == 0 })
+	for _, b := range c.running {
+		if b.transaction != nil {
+			operationCount += len(b.operations)
+		} else {
+			operationCount += int(b.pendingCount.Load())
+		}
 	}
-	return pendingCount, size
+	return operationCount
+}
+
+// countQueued adds b, which has entered the queue, to the queue's totals.
+func (c *connection) countQueued(b *batch) {
+	b.queuedBytes = b.getRetainedBytes()
+	c.queuedBytes += b.queuedBytes
+	c.queuedPayloadSize += b.payloadSize
+}
+
+// hasQueueRoom reports whether the queue may grow by size bytes.
+func (c *connection) hasQueueRoom(size int) bool {
+	return c.queuedBytes+c.queuedPayloadSize+int(c.valueBytes.Load())+size < maxQueuedBytes
 }
 
 // waitForProgress waits until a batch finishes or timeout elapses, and then collects replies. The queue
 // must not be empty.
 func (c *connection) waitForProgress(timeout time.Duration) (isSignalled bool) {
-	c.arrivals.advance(c.server.platform.Monotonic(), false)
+	startTime := c.server.platform.Monotonic()
+	c.arrivals.advance(startTime, false)
 	c.timer.Reset(timeout)
 	select {
 	case <-c.progress:
@@ -312,7 +289,11 @@ func (c *connection) waitForProgress(timeout time.Duration) (isSignalled bool) {
 	}
 	c.timer.Stop()
 	now := c.server.platform.Monotonic()
-	c.arrivals.advance(now, now-c.queue[0].submitTime >= stallAge)
+	isStalled := now-c.queue[0].submitTime >= stallAge
+	c.arrivals.advance(now, isStalled)
+	if isStalled {
+		c.queue[0].stallTime += now - startTime
+	}
 	c.collectReplies()
 	return isSignalled
 }
@@ -344,7 +325,12 @@ func (c *connection) collectReplies() {
 		case !b.writeReplies():
 			b.repeatDeferredGets()
 		default:
-			c.queue = slices.Delete(c.queue, 0, 1)
+			c.queue[0] = nil
+			if len(c.queue) == 1 {
+				c.queue = c.queue[:0]
+			} else {
+				c.queue = c.queue[1:]
+			}
 			c.retireBatch(b)
 		}
 	}
@@ -359,9 +345,10 @@ func (b *batch) writeReplies() (isComplete bool) {
 	for ; b.replyIndex < len(b.operations) && !c.isBroken; b.replyIndex++ {
 		s := &b.operations[b.replyIndex]
 		source := &b.operations[s.source]
-		if source.deferredSize > 0 {
+		if source.deferredSize.Load() > 0 {
 			return false
 		}
+		b.hasFailure = b.hasFailure || source.err != nil
 		c.limitOutput()
 		c.output.Buffer = append(c.output.Buffer, b.literals.Buffer[b.literalStart:s.literalEnd]...)
 		b.literalStart = s.literalEnd
@@ -397,9 +384,9 @@ func (b *batch) repeatDeferredGets() {
 	first := b.operations[b.replyIndex].source
 	indexes := []int{first}
 	var refusal error
-	if size := b.operations[first].deferredSize; c.waitForMemory(size, getLevel(size)) {
+	if size := int(b.operations[first].deferredSize.Load()); c.waitForMemory(size, getLevel(size)) {
 		for index := first + 1; index < len(b.operations) && size < targetValueBytes; index++ {
-			deferredSize := b.operations[index].deferredSize
+			deferredSize := int(b.operations[index].deferredSize.Load())
 			if deferredSize == 0 {
 				continue
 			}
@@ -419,7 +406,7 @@ func (b *batch) repeatDeferredGets() {
 	b.pendingCount.Store(1)
 	for token, index := range indexes {
 		s := &b.operations[index]
-		s.deferredSize = 0
+		s.deferredSize.Store(0)
 		s.isDeferrable = false
 		s.request.Limit = 0
 		b.submitChain(index, deadline, refusal, token)
@@ -428,6 +415,12 @@ func (b *batch) repeatDeferredGets() {
 }
 
 func (c *connection) retireBatch(b *batch) {
+	c.running = slices.DeleteFunc(c.running, func(other *batch) bool { return other == b })
+	c.queuedBytes -= b.queuedBytes
+	c.queuedPayloadSize -= b.payloadSize
+	if !b.hasFailure && b.getAge() < c.server.config.Timeout/2 {
+		c.arrivals.refundStall(b.stallTime) // The cluster was only busy, as it is during a bulk load.
+	}
 	for index := 0; b.isDetached && index < len(b.operations); index++ {
 		if s := &b.operations[index]; c.busyKeys[s.keyHash].operation == s {
 			delete(c.busyKeys, s.keyHash)

@@ -46,6 +46,8 @@ type transaction struct {
 	isReserved bool
 	// isLargeRead is set if the operations are gets that run as a [largeRead], without the limits of a transaction.
 	isLargeRead bool
+	// isPart is set for a result of splitParts.
+	isPart bool
 
 	// The outcome: err, unless nil, replaces all replies. With isTooLarge, nothing has changed, and the keys are
 	// still busy.
@@ -112,6 +114,7 @@ func (b *batch) splitParts() {
 		if failure, isFailure := errors.AsType[*dispatch.Error](t.err); isFailure && !hasWrite {
 			added.transaction.err = &dispatch.Error{Cause: failure.Cause} // A read has no unknown outcome.
 		}
+		added.transaction.isPart = true
 		added.isDetached = true
 		c.recordBusyKeys(added)
 		batches = append(batches, added)
@@ -120,7 +123,11 @@ func (b *batch) splitParts() {
 	last := batches[len(batches)-1]
 	last.literals.Buffer = append(last.literals.Buffer, b.literals.Buffer[t.literalEnd:]...)
 	last.ownedBytes = b.ownedBytes
+	for _, added := range batches {
+		c.countQueued(added)
+	}
 	c.queue = slices.Replace(c.queue, 0, 1, batches...)
+	b.hasFailure = t.err != nil
 	c.retireBatch(b)
 }
 
@@ -197,9 +204,13 @@ func (b *batch) storeOutcome(_ uint64, outcome *coordinator.Outcome, err error) 
 		switch outcome.Status {
 		case wire.StatusOK:
 			b.transaction.instant = b.connection.getInstant(outcome)
+			b.pendingCount.Add(1)
 			for token := range stepCount {
 				b.storeResult(uint64(token), &outcome.Results[token], nil)
 			}
+			b.releaseValueBytes(b.reservedBytes)
+			b.reservedBytes = 0
+			b.finishOperation()
 			return
 		case wire.StatusValueTooLarge:
 			b.transaction.isTooLarge = true
@@ -258,4 +269,5 @@ func (b *batch) writeTransactionFailure() {
 	}
 	b.literalStart = t.literalEnd
 	b.replyIndex = len(b.operations)
+	b.hasFailure = !errors.Is(t.err, errWatchFailed)
 }

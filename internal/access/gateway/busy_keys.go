@@ -1,0 +1,102 @@
+package gateway
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/budget"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+// busyKey is an operation that was unfinished when a later batch began.
+type busyKey struct {
+	batch     *batch
+	operation *batchOperation
+	// repeatTime is when repeatEarly submitted the operation again, or 0.
+	repeatTime time.Duration
+}
+
+// findBlocker returns the earlier batch that has an unfinished operation on the key of s, or nil.
+func (b *batch) findBlocker(s *batchOperation) *batch {
+	earlier := b.connection.busyKeys[s.keyHash]
+	if earlier.batch == nil || b.isRepeated || earlier.operation.isFinished.Load() {
+		return nil
+	}
+	return earlier.batch
+}
+
+func (c *connection) recordBusyKeys(b *batch) {
+	if c.busyKeys == nil {
+		c.busyKeys = map[uint64]busyKey{}
+	}
+	for index := range b.operations {
+		if s := &b.operations[index]; s.source == index && !s.isFinished.Load() {
+			c.busyKeys[s.keyHash] = busyKey{batch: b, operation: s}
+		}
+	}
+}
+
+// waitForKeys waits for the earlier operations on the keys of b, until the oldest batch has used half of its
+// timeout. The other half is left to the operations of b on other keys. An operation that began only recently is
+// probably on a healthy group, so it is awaited for longer, while b has a quarter of its timeout left.
+func (c *connection) waitForKeys(b *batch) {
+	timeout := c.server.config.Timeout
+	for index := 0; index < len(b.operations) && len(c.queue) > 0; {
+		blocker := b.findBlocker(&b.operations[index])
+		if blocker == nil {
+			index++
+			continue
+		}
+		keyHash := b.operations[index].keyHash
+		c.repeatEarly(keyHash)
+		now := c.server.platform.Monotonic()
+		age := now - cmp.Or(c.busyKeys[keyHash].repeatTime, blocker.submitTime)
+		switch {
+		case age < timeout/4 && c.getDeadline(now)-now > timeout/4:
+			// Nothing signals the end of one operation in a batch that has a stalled one.
+			c.waitForProgress(min(age+time.Millisecond, pollInterval))
+		case c.queue[0].getAge() < timeout/2:
+			c.waitForProgress(pollInterval)
+		default:
+			index++
+		}
+	}
+}
+
+// repeatEarly submits the operation on a busy key again if it only lacks the memory for its values. It would get that
+// at the front of the queue, and so keep its key busy for as long as an earlier batch stalls.
+func (c *connection) repeatEarly(keyHash uint64) {
+	busy := c.busyKeys[keyHash]
+	b := busy.batch
+	if t := b.transaction; t != nil {
+		// A part of a joined transaction runs after the earlier parts, and only the front of the queue divides one.
+		isRepeatable := b.pendingCount.Load() == 0 && t.isTooLarge && !t.isPart &&
+			(!t.isReserved || len(t.earlierParts) == 0)
+		if isRepeatable && c.hasQueueRoom(wire.MaxTransactionSize) &&
+			c.server.budget.HasRoom(wire.MaxTransactionSize, budget.Optional) {
+			b.repeatTransaction()
+		}
+		return
+	}
+	s := busy.operation
+	size := int(s.deferredSize.Load())
+	if size == 0 || !c.hasQueueRoom(size) || !c.server.budget.Reserve(size, getLevel(size)) {
+		return
+	}
+	busy.repeatTime = c.server.platform.Monotonic()
+	c.busyKeys[keyHash] = busy
+	s.deferredSize.Store(0)
+	s.isDeferrable = false
+	s.request.Limit = 0
+	b.addValueBytes(size)
+	b.pendingCount.Add(1)
+	storeResult := func(_ uint64, result *wire.Result, err error) {
+		b.reservedBytes += size // The engine's executor owns it.
+		b.storeOperationResult(s, result, err)
+	}
+	if c.caller.Submit(&s.request, c.getDeadline(busy.repeatTime), storeResult, 0) != nil {
+		s.deferredSize.Store(int32(size))
+		b.releaseValueBytes(size)
+		b.pendingCount.Add(-1)
+	}
+}

@@ -1,0 +1,99 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+// Each pipeline starts with a get on a paused group, which ends only when the others have applied.
+func TestHealthyCommandsApplyBehindAStall(t *testing.T) {
+	t.Parallel()
+	cluster := startTwoGroups(t)
+	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: time.Hour})
+	observer := dial(t, server.Address())
+	largeKeys := listKeys("large", 20)
+	value := strings.Repeat("x", 60_000)
+	for _, key := range largeKeys {
+		require.Equal(t, "+OK\r\n", observer.runCommand("SET", key, value))
+	}
+	observer.requireReplies("GET z", `\$-1`)
+	applyToGroup(t, cluster, cluster.Pause)
+	defer applyToGroup(t, cluster, cluster.Resume) // The shutdown waits for the stalled gets.
+
+	// Without a wait for each, these take a second. With one poll interval for each, they exceed testTimeout.
+	const transactionCount = 2 * int(testTimeout/pollInterval)
+	transactions := dial(t, server.Address())
+	var pipeline strings.Builder
+	for index := range transactionCount {
+		fmt.Fprintf(&pipeline, "MSET a%d 1 b%[1]d 1\r\n", index)
+	}
+	transactions.writeText("GET z\r\n" + pipeline.String())
+	gets := dial(t, server.Address())
+	gets.writeText("GET z\r\nGET " + strings.Join(largeKeys[1:], "\r\nGET ") + "\r\nDEL large1 c\r\n")
+	multiGet := dial(t, server.Address())
+	multiGet.writeText("GET z\r\nMGET large0 large0 " + strings.Join(largeKeys[2:], " ") + "\r\nSET large0 new\r\n")
+	for command, expected := range map[string]string{
+		fmt.Sprint("EXISTS a", transactionCount-1): ":1\r\n", "EXISTS large1": ":0\r\n", "STRLEN large0": ":3\r\n",
+	} {
+		hasApplied := func() bool { return observer.runCommand(strings.Fields(command)...) == expected }
+		require.Eventually(t, hasApplied, testTimeout, pollInterval, command)
+	}
+
+	applyToGroup(t, cluster, cluster.Resume)
+	bulk := fmt.Sprintf("$%d\r\n%s\r\n", len(value), value)
+	for _, c := range []*rawClient{transactions, gets, multiGet} {
+		c.writeText("") // It starts a new timeout.
+		require.Equal(t, "$-1\r\n", c.readReply())
+	}
+	for range transactionCount {
+		require.Equal(t, "+OK\r\n", transactions.readReply())
+	}
+	for range largeKeys[1:] {
+		requireLargeReply(t, bulk, gets.readReply())
+	}
+	requireLargeReply(t, "*20\r\n"+strings.Repeat(bulk, 20), multiGet.readReply())
+}
+
+func newUnfinishedTransaction(c *connection, keyCount int) *batch {
+	b := newBatch(c)
+	b.transaction = &transaction{}
+	for _, key := range listKeys("key", keyCount) {
+		b.addStep(&wire.Operation{Opcode: wire.OpDelete, Key: []byte(key)}, replyNothing)
+	}
+	b.pendingCount.Store(1)
+	return b
+}
+
+// A bulk load keeps the cluster busy, so that each transaction takes longer than stallAge.
+func TestBusyClusterGetsFewKeysAndExpiresNoBacklog(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{Timeout: time.Hour})
+	c := newConnection(server, nil, nil, 0)
+	now := server.platform.Monotonic()
+	c.arrivals.restart(now, now)
+	for range maxRunningCount / wire.MaxTransactionKeyCount {
+		c.queue = append(c.queue, newUnfinishedTransaction(c, wire.MaxTransactionKeyCount))
+	}
+	c.running = slices.Clone(c.queue)
+	first := c.queue[0]
+	first.submitTime = now + time.Minute // It is never more than slow, whatever the machine's speed.
+	time.AfterFunc(3*firstPollInterval, first.finishOperation)
+	c.waitForCapacity(c.queue[len(c.queue)-1], false)
+	require.Zero(t, first.pendingCount.Load(), "the next transaction starts only after the first")
+	c.collectReplies()
+
+	second := c.queue[0]
+	second.submitTime = now - stallAge
+	c.waitForProgress(pollInterval)
+	c.waitForProgress(pollInterval)
+	require.Positive(t, c.arrivals.delay)
+	second.finishOperation()
+	c.drainQueue()
+	require.Zero(t, c.arrivals.delay)
+}
