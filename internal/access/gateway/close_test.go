@@ -275,3 +275,13 @@ func TestFailedWatchOfRedisPyWatchesNothing(t *testing.T) {
 			"MULTI", ok, "PING", queued, "EXEC", expected)
 	}
 }
+
+func TestPooledConnectionDelaysNoExitBeyondTheDrainTimeouts(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{})
+	now := server.platform.Monotonic()
+	c := &connection{server: server, hasPipelineWrite: true, drain: drainState{readLimit: now + time.Hour}}
+	c.output.writeTime.Store(int64(now))
+	server.drainStart.Store(int64(now - maxPipelinePause))
+	server.draining.Store(true)
+	require.LessOrEqual(t, maxPipelinePause+c.getLingerTime(), drainReadTimeout+drainWriteTimeout)
+}

@@ -56,10 +56,8 @@ func (s serialSender) Submit(
 	return err
 }
 
-// readSerially returns the values of a large read of keys, with "-" for an absent one.
-func readSerially(
-	t *testing.T, server *Server, keys []string, beforeOperation func(*wire.Operation),
-) (values []string) {
+// newSerialRead returns a large read of keys that has a serialSender.
+func newSerialRead(server *Server, keys []string, beforeOperation func(*wire.Operation)) *largeRead {
 	b := newConnection(server, nil, nil, 0).batch
 	b.transaction = &transaction{isLargeRead: true}
 	for _, key := range keys {
@@ -67,6 +65,15 @@ func readSerially(
 	}
 	read := newLargeRead(b, server.platform.Monotonic()+testTimeout)
 	read.sender = serialSender{read.sender, beforeOperation}
+	return read
+}
+
+func readSerially(t *testing.T, server *Server, keys []string, beforeOperation func(*wire.Operation)) []string {
+	return readValues(t, newSerialRead(server, keys, beforeOperation))
+}
+
+// readValues runs read, and returns its values, with "-" for an absent one.
+func readValues(t *testing.T, read *largeRead) (values []string) {
 	require.NoError(t, read.readSnapshot())
 	for _, record := range read.records {
 		values = append(values, "-")
@@ -74,7 +81,7 @@ func readSerially(
 			values[len(values)-1] = string(record.result.Value)
 		}
 	}
-	b.reset()
+	read.batch.reset()
 	return values
 }
 
@@ -85,7 +92,9 @@ func TestLargeRead(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *Server){
 		"beside MSET": testLargeReadBesideWrites, "a write before each get": testWriteBeforeEachGet,
 		"a key that moves": testKeyThatMoves, "lost locks": testLostLocks, "equal expiries": testEqualExpiries,
-		"more keys than locks": testMoreKeysThanLocks, "a key that moves among too many": testKeyThatMovesAmongTooMany,
+		"a key that is saved from its expiry": testKeySavedFromExpiry,
+		"more keys than locks":                testMoreKeysThanLocks,
+		"a key that moves among too many":     testKeyThatMovesAmongTooMany,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, server) })
 	}
@@ -191,6 +200,42 @@ func testEqualExpiries(t *testing.T, server *Server) {
 		}
 	})
 	require.Equal(t, []string{"-", "-"}, values)
+}
+
+// aheadSender reports the prepares of key with a time that is an hour ahead.
+type aheadSender struct {
+	operationSender
+	key string
+}
+
+func (s aheadSender) Submit(
+	operation *wire.Operation, deadline time.Duration, callback dispatch.Callback, token uint64,
+) error {
+	isAhead := operation.Opcode == wire.OpPrepare && string(operation.Key) == s.key
+	return s.operationSender.Submit(operation, deadline, func(token uint64, result *wire.Result, err error) {
+		var prepared wire.TransactionResult
+		if isAhead && err == nil && result.Status == wire.StatusOK && prepared.Decode(result.Value) == nil {
+			prepared.Time += time.Hour.Milliseconds()
+			result = &wire.Result{Status: result.Status, Value: prepared.Append(nil)}
+		}
+		callback(token, result, err)
+	}, token)
+}
+
+// The key is due by the time of the other group, but not by that of its own. It is saved once its lock has ended.
+func testKeySavedFromExpiry(t *testing.T, server *Server) {
+	writer := dial(t, server.Address())
+	writer.requireReplies("SET i alice EX 1800", ok)
+	save := sync.OnceFunc(func() { writer.requireReplies("PERSIST i", ":1") })
+	isReleased := false
+	read := newSerialRead(server, []string{"i", "zi"}, func(operation *wire.Operation) {
+		if isReleased {
+			save()
+		}
+		isReleased = isReleased || operation.Opcode == wire.OpFinish && string(operation.Key) == "i"
+	})
+	read.sender = aheadSender{read.sender, "zi"}
+	require.Equal(t, []string{"alice", "-"}, readValues(t, read))
 }
 
 func testMoreKeysThanLocks(t *testing.T, server *Server) {

@@ -19,6 +19,8 @@ const (
 	maxLockBytes = 2560 << 10
 	// lockOverhead is the size of a lock in that table, without its key and anchor.
 	lockOverhead = 192
+	// maxExpiryWait is how long an attempt keeps its locks for a group whose time is behind that of another.
+	maxExpiryWait = 50 * time.Millisecond
 )
 
 // errLockLost ends an attempt that a lock conflict or a leader has aborted.
@@ -65,10 +67,8 @@ func (r *largeRead) readUnderLocks(records []*readRecord) (instant int64, err er
 	locks.release(func() { capacity.Release(size) })
 	if errors.Is(err, dispatch.ErrResultExpired) {
 		return 0, errLockLost
-	} else if err != nil {
-		return 0, err
 	}
-	return instant, r.removeExpiredRecords(records, instant)
+	return instant, err
 }
 
 func (l *readLocks) readRecords(records []*readRecord) (instant int64, err error) {
@@ -103,6 +103,9 @@ func (l *readLocks) readRecords(records []*readRecord) (instant int64, err error
 		if !record.result.Found {
 			instant = max(instant, expiries[index])
 		}
+	}
+	if err := l.removeExpiredRecords(records, instant); err != nil {
+		return 0, err
 	}
 	// A leader that discards a lock aborts its ID first, so the commit shows that all locks have held.
 	newCommit := func(*readRecord) wire.Operation { return l.newOperation(wire.OpCommit, l.anchor) }
@@ -153,19 +156,22 @@ func (l *readLocks) release(done func()) {
 	}()
 }
 
-// removeExpiredRecords makes those of records absent that had expired at instant, while they were locked. It waits
-// until their own groups agree, so that no later read finds them.
-func (r *largeRead) removeExpiredRecords(records []*readRecord, instant int64) error {
-	for {
+// removeExpiredRecords makes those of records absent that have expired at instant. It waits until their own groups
+// agree, so that no later read finds them. Under a lock, only the expiry changes a revision.
+func (l *readLocks) removeExpiredRecords(records []*readRecord, instant int64) error {
+	clock := l.server.platform
+	for startTime := clock.Monotonic(); ; {
 		records = slices.DeleteFunc(slices.Clone(records), func(record *readRecord) bool {
 			return !record.hasExpired(instant)
 		})
 		if len(records) == 0 {
 			return nil
+		} else if clock.Monotonic()-startTime >= maxExpiryWait {
+			return errLockLost
 		}
-		err := r.runOperations(records, newMetadataGet, func(record *readRecord, result *wire.Result) error {
+		err := l.runOperations(records, newMetadataGet, func(record *readRecord, result *wire.Result) error {
 			if result.Revision != record.result.Revision {
-				r.setResult(record, &wire.Result{Status: wire.StatusOK})
+				l.setResult(record, &wire.Result{Status: wire.StatusOK})
 			}
 			return nil
 		})

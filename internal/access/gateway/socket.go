@@ -70,7 +70,12 @@ func (c *connection) getLingerTime() time.Duration {
 	case isDraining && c.isMultiplexed:
 		return max(multiplexedLingerTimeout-replyAge, lingerTimeout)
 	case isDraining && c.hasPipelineWrite:
-		return max(maxPipelinePause-replyAge, lingerTimeout)
+		lingerTime := maxPipelinePause - replyAge
+		if !c.isPastReadLimit() { // The client has paused, and so has probably read its replies.
+			drainTime := c.server.platform.Monotonic() - time.Duration(c.server.drainStart.Load())
+			lingerTime = min(lingerTime, drainReadTimeout+drainWriteTimeout-drainTime)
+		}
+		return max(lingerTime, lingerTimeout)
 	default:
 		return lingerTimeout
 	}
