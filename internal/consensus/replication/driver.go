@@ -286,6 +286,7 @@ func (r *Replica) setApplied(position statemachine.Position) {
 	}
 	r.storage.evictEntries(position.Index, r.config.Limits.CacheBytes)
 	r.recoverer.handleApplied()
+	r.leader.advancePromotion()
 }
 
 // handleJobEnd tells the observer and the readers of a job of the applier before the next one starts.

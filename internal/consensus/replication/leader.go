@@ -116,6 +116,17 @@ func (l *leader) tick() {
 	l.reconfigurer.caughtUpIndex = l.raft.CommitIndex
 }
 
+// advancePromotion takes the next step of a promotion without waiting for a tick. Until its end the group cannot
+// do without either other voter.
+func (l *leader) advancePromotion() {
+	logged := l.reconfigurer.logged
+	isPromoting := len(logged.OutgoingVoters) == membership.DemotingVoterCount-1 ||
+		!membership.IsJoint(logged) && logged.DemotedId != 0 && l.reconfigurer.isHeard(logged.DemotedId)
+	if isPromoting && l.isEstablishedLeader() && !l.isTransferring() && !l.isOutgoingVoter() {
+		l.reconfigurer.proposeNext()
+	}
+}
+
 func (l *leader) isOutgoingVoter() bool { return !slices.Contains(l.membership.Voters, l.id) }
 
 func (l *leader) isResponsive(id uint64) bool {

@@ -13,7 +13,7 @@ import (
 func TestVoterRestartsASecondAfterAnotherProcessHasEnded(t *testing.T) {
 	for seed := range uint64(12) {
 		g := newGroup(t, seed, 3, Limits{})
-		g.world.RunFor(2 * demotionDelay)
+		g.world.RunFor(time.Duration(seed/6) * 2 * demotionDelay) // Followers answer each other only at their start.
 		g.nodes[seed%3].kill()
 		g.world.RunFor(time.Second)
 		restarted := g.nodes[(seed+1+seed/3%2)%3]
@@ -52,5 +52,15 @@ func TestTwoIntactReplicasServe(t *testing.T) {
 			}
 			knownbug.ExpectFailure(t, "history-live-majority-waits", "no leader", violation)
 		})
+	}
+}
+
+// Otherwise the early demotion of an ended process would open another wait at each restart.
+func TestRestartedReplicaVotesWithinMilliseconds(t *testing.T) {
+	for seed := range uint64(12) {
+		g, leader, follower, demoted := startDemotedGroup(t, seed)
+		demoted.start()
+		g.world.RunFor(25 * time.Millisecond)
+		require.Less(t, g.measureOutage([]*testNode{leader, follower}[seed%2].kill), time.Second, "seed %d", seed)
 	}
 }

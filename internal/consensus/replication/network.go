@@ -170,6 +170,7 @@ func (n *network) recordFrame(conn transport.Conn, peer *peer, f *frame) {
 	peer.wasHeard = true
 	peer.lastHeardTick = n.tickCount
 	peer.isRefusing = false
+	peer.hasDisconnected = false
 	peer.flags = f.flags
 	peer.appliedIndex = f.appliedIndex
 	if f.hasSenderState() {
@@ -202,6 +203,7 @@ func (n *network) handleClose(peer *peer, conn transport.Conn, cause error) (has
 		case link.dialed:
 			hasLostRequest = lane == laneControl && link.wasAnswered
 			peer.isRefusing = peer.isRefusing || errors.Is(cause, syscall.ECONNREFUSED)
+			peer.hasDisconnected = peer.hasDisconnected || hasLostRequest && !errors.Is(cause, transport.ErrClosed)
 			n.handleDialedClose(peer, lane)
 		case link.accepted:
 			link.accepted = nil

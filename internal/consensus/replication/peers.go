@@ -19,7 +19,7 @@ const (
 	// demotionTicks is the time without an answer to any other voter after which a voter is demoted.
 	demotionTicks = 50
 	// stoppedTicks replaces it for a voter whose host refuses connections. That process has ended, and after its
-	// start it needs both other voters anyway, so its vote helps nobody.
+	// start it needs both other voters anyway, and gets its vote back within a few syncs.
 	stoppedTicks = 5
 )
 
@@ -41,8 +41,8 @@ type peer struct {
 	links         [laneCount]link
 	wasHeard      bool
 	lastHeardTick int64
-	// isRefusing is true if a dial has been refused since the last frame.
-	isRefusing bool
+	// Since the last frame, the peer has closed an answered connection, and a dial has been refused.
+	hasDisconnected, isRefusing bool
 	// answerEndTick is the tick after the last frame on a connection that this replica dialed, or 0.
 	answerEndTick int64
 	// flags, appliedIndex and state are from the peer's last frame that had them.

@@ -65,7 +65,17 @@ func (r *recoverer) tick() {
 	} else if isDue {
 		r.queryCallers()
 	}
+	r.queryDisconnectedPeers()
 	r.tryEndDeclaration()
+}
+
+// queryDisconnectedPeers finds out whether a peer that this replica still reports as heard has stopped.
+func (r *recoverer) queryDisconnectedPeers() {
+	for _, peer := range r.peers.all {
+		if peer.hasDisconnected && !peer.isRefusing && r.peers.hasAnsweredWithin(peer.id, demotionTicks) {
+			r.sendQuery(peer)
+		}
+	}
 }
 
 // queryCallers finds out whether the peers that query this replica also answer it.
@@ -95,7 +105,8 @@ func (r *recoverer) handleQuery(peer *peer, query *pb.PeerReport) {
 	if query.Address != "" && query.Address != peer.getAddress() {
 		peer.preferAddress(addressAnnounced, query.Address)
 	}
-	if r.recovery.IsSuspect() && peer.lastReply == nil && peer.links[laneControl].dialed == nil {
+	needsAnswer := r.recovery.IsSuspect() && peer.lastReply == nil || r.isLeader() && peer.id == r.membership.DemotedId
+	if needsAnswer && peer.links[laneControl].dialed == nil {
 		r.sendQuery(peer) // The peer has just started.
 	}
 	if query.Joined && membership.FindMember(r.membership.Members, peer.id) != nil {
@@ -121,6 +132,7 @@ func (r *recoverer) handleReply(peer *peer, report *pb.PeerReport) {
 		IsSuspect: peer.flags&flagSuspect != 0,
 	})
 	if r.raft.IsStarted() {
+		r.leader.advancePromotion()
 		return
 	}
 	r.tryJoin()
