@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -88,4 +89,23 @@ func (l *leader) checkRoutesAreCurrent(command *pb.CatalogCommand) error {
 		}
 	}
 	return nil
+}
+
+// listAllRoutes returns nil before cluster version 3, which introduces the log entries that follow from the result.
+func (l *leader) listAllRoutes(id keyspace.GroupID) *pb.AllRoutes {
+	if l.view.Settings().GetClusterVersion() < version.Cluster3 {
+		return nil
+	}
+	all := &pb.AllRoutes{Version: l.view.Version()}
+	for route := range l.view.GroupRoutes(id) {
+		all.Routes = append(all.Routes, pb.NewRoute(route.Route))
+	}
+	for route := range l.view.GroupHandoffs(id) {
+		if route.SourceGroup == id {
+			all.Progress = append(all.Progress, &pb.HandoffReport{
+				Generation: uint64(route.Generation), Span: pb.NewSpan(route.Span), Phase: l.getProgress(route.Route).phase,
+			})
+		}
+	}
+	return all
 }

@@ -94,7 +94,11 @@ func (l *leader) reportGroup(report *pb.GroupReport, reply func(*pb.GroupDirecti
 		}
 	}
 	l.observeHandoffs(id, report.Handoffs)
-	reply(l.newDirective(record, report.RouteVersion), nil)
+	directive := l.newDirective(record, report.RouteVersion)
+	if report.RequestsAllRoutes {
+		directive.AllRoutes = l.listAllRoutes(id)
+	}
+	reply(directive, nil)
 }
 
 // reportCatalogGroup lets the catalog's own group share the code of storage groups.

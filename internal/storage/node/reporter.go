@@ -10,6 +10,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/process/lifecycle"
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
@@ -58,6 +59,8 @@ type reporter struct {
 	isSending, isRequested bool
 	lastReport             time.Duration
 	membershipVersion      uint64
+	// restoredTerm is the last term in which the ownership has agreed with all of the catalog's routes.
+	restoredTerm uint64
 }
 
 func newReporter(r *replica, catalogAddresses []string) *reporter {
@@ -215,6 +218,7 @@ func (p *reporter) sendReport() {
 	}
 	report.MaxLatencyNanos = r.node.metrics.maxLatency.takeNanos()
 	report.SettingsRevision = r.store.Settings().Revision
+	report.RequestsAllRoutes = report.GroupTerm >= statemachine.ForcedTermGap && report.GroupTerm != p.restoredTerm
 	r.handoff.FillReport(report)
 	p.windows = nil
 	p.isRequested = false
@@ -224,12 +228,28 @@ func (p *reporter) sendReport() {
 		p.isSending = false
 		if err == nil {
 			p.applyDirective(directive)
+			p.restoreOwnership(directive, report.GroupTerm)
 		} else {
 			r.node.config.Logger.Debug("report failed", "error", err)
 		}
 		p.sendReport()
 	}
 	rpc.CallGroupHedged(p.catalog, api.ReportGroup, report, reportTimeout, handleReply)
+}
+
+// restoreOwnership repairs what a forced recovery has lost. The reply to the next report repeats a lost proposal.
+func (p *reporter) restoreOwnership(directive *pb.GroupDirective, term uint64) {
+	r := p.replica
+	commands, isComplete := r.store.Ownership().PlanRestore(directive)
+	if isComplete {
+		p.restoredTerm = term
+	}
+	if len(commands) > 0 {
+		r.node.config.Logger.Warn("adjusting the ownership to the catalog after a forced recovery", "steps", len(commands))
+	}
+	for _, command := range commands {
+		r.Propose(command, func([]byte, error) {})
+	}
 }
 
 // applyDirective obeys a directive, which may be late or repeated.

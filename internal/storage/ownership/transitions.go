@@ -91,6 +91,8 @@ func (s *State) applyStep(command *pb.OwnershipCommand) (*State, Effect) {
 		return s.applyFinish(step.Finish.Decode()), Effect{}
 	case *pb.OwnershipCommand_Abort:
 		return s.applyAbort(step.Abort.Decode()), Effect{}
+	case *pb.OwnershipCommand_Restore:
+		return s.applyRestore(step.Restore)
 	default:
 		return s, Effect{}
 	}

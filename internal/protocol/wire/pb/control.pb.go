@@ -567,8 +567,10 @@ type GroupReport struct {
 	// The group may still need a replica that replicas omits: the configuration is joint, or no majority of its
 	// voters has stored that it is committed.
 	NeedsFormerMembers bool `protobuf:"varint,41,opt,name=needs_former_members,json=needsFormerMembers,proto3" json:"needs_former_members,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The group's log may have lost steps of handoffs, so the reply should have all_routes.
+	RequestsAllRoutes bool `protobuf:"varint,42,opt,name=requests_all_routes,json=requestsAllRoutes,proto3" json:"requests_all_routes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GroupReport) Reset() {
@@ -681,6 +683,13 @@ func (x *GroupReport) GetForced() bool {
 func (x *GroupReport) GetNeedsFormerMembers() bool {
 	if x != nil {
 		return x.NeedsFormerMembers
+	}
+	return false
+}
+
+func (x *GroupReport) GetRequestsAllRoutes() bool {
+	if x != nil {
+		return x.RequestsAllRoutes
 	}
 	return false
 }
@@ -890,8 +899,10 @@ type GroupDirective struct {
 	Settings *ClusterSettings `protobuf:"bytes,30,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The number of storage leaders on the host of the group's leader, or 0 if it is unknown.
 	HostLeaderCount uint32 `protobuf:"varint,80,opt,name=host_leader_count,json=hostLeaderCount,proto3" json:"host_leader_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Only on request, and from cluster version 3.
+	AllRoutes     *AllRoutes `protobuf:"bytes,40,opt,name=all_routes,json=allRoutes,proto3" json:"all_routes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupDirective) Reset() {
@@ -1036,6 +1047,77 @@ func (x *GroupDirective) GetHostLeaderCount() uint32 {
 	return 0
 }
 
+func (x *GroupDirective) GetAllRoutes() *AllRoutes {
+	if x != nil {
+		return x.AllRoutes
+	}
+	return nil
+}
+
+// What a group compares its ownership with after a forced recovery.
+type AllRoutes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The catalog's version.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Every route whose group is this one.
+	Routes []*Route `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
+	// The furthest reported phase of each unfinished handoff from this group.
+	Progress      []*HandoffReport `protobuf:"bytes,3,rep,name=progress,proto3" json:"progress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AllRoutes) Reset() {
+	*x = AllRoutes{}
+	mi := &file_control_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AllRoutes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AllRoutes) ProtoMessage() {}
+
+func (x *AllRoutes) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AllRoutes.ProtoReflect.Descriptor instead.
+func (*AllRoutes) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AllRoutes) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *AllRoutes) GetRoutes() []*Route {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
+}
+
+func (x *AllRoutes) GetProgress() []*HandoffReport {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
 type DirectGroupResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1044,7 +1126,7 @@ type DirectGroupResponse struct {
 
 func (x *DirectGroupResponse) Reset() {
 	*x = DirectGroupResponse{}
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1138,7 @@ func (x *DirectGroupResponse) String() string {
 func (*DirectGroupResponse) ProtoMessage() {}
 
 func (x *DirectGroupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1151,7 @@ func (x *DirectGroupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectGroupResponse.ProtoReflect.Descriptor instead.
 func (*DirectGroupResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{8}
+	return file_control_proto_rawDescGZIP(), []int{9}
 }
 
 type DescribeProcessRequest struct {
@@ -1082,7 +1164,7 @@ type DescribeProcessRequest struct {
 
 func (x *DescribeProcessRequest) Reset() {
 	*x = DescribeProcessRequest{}
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1176,7 @@ func (x *DescribeProcessRequest) String() string {
 func (*DescribeProcessRequest) ProtoMessage() {}
 
 func (x *DescribeProcessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1189,7 @@ func (x *DescribeProcessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeProcessRequest.ProtoReflect.Descriptor instead.
 func (*DescribeProcessRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{9}
+	return file_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DescribeProcessRequest) GetMemberAddress() string {
@@ -1148,7 +1230,7 @@ type ProcessDescription struct {
 
 func (x *ProcessDescription) Reset() {
 	*x = ProcessDescription{}
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1242,7 @@ func (x *ProcessDescription) String() string {
 func (*ProcessDescription) ProtoMessage() {}
 
 func (x *ProcessDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1255,7 @@ func (x *ProcessDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessDescription.ProtoReflect.Descriptor instead.
 func (*ProcessDescription) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{10}
+	return file_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProcessDescription) GetNode() *NodeRecord {
@@ -1294,7 +1376,7 @@ type CatalogBootstrap struct {
 
 func (x *CatalogBootstrap) Reset() {
 	*x = CatalogBootstrap{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1388,7 @@ func (x *CatalogBootstrap) String() string {
 func (*CatalogBootstrap) ProtoMessage() {}
 
 func (x *CatalogBootstrap) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1401,7 @@ func (x *CatalogBootstrap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogBootstrap.ProtoReflect.Descriptor instead.
 func (*CatalogBootstrap) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CatalogBootstrap) GetInitialize() *InitializeCatalog {
@@ -1344,7 +1426,7 @@ type BootstrapCatalogResponse struct {
 
 func (x *BootstrapCatalogResponse) Reset() {
 	*x = BootstrapCatalogResponse{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1438,7 @@ func (x *BootstrapCatalogResponse) String() string {
 func (*BootstrapCatalogResponse) ProtoMessage() {}
 
 func (x *BootstrapCatalogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1451,7 @@ func (x *BootstrapCatalogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapCatalogResponse.ProtoReflect.Descriptor instead.
 func (*BootstrapCatalogResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
 // Makes a replica proceed without the members that are missing. Acknowledged writes may be lost.
@@ -1383,7 +1465,7 @@ type ForceReplicaRequest struct {
 
 func (x *ForceReplicaRequest) Reset() {
 	*x = ForceReplicaRequest{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1477,7 @@ func (x *ForceReplicaRequest) String() string {
 func (*ForceReplicaRequest) ProtoMessage() {}
 
 func (x *ForceReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1490,7 @@ func (x *ForceReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceReplicaRequest.ProtoReflect.Descriptor instead.
 func (*ForceReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ForceReplicaRequest) GetDryRun() bool {
@@ -1432,7 +1514,7 @@ type ForceReplicaResponse struct {
 
 func (x *ForceReplicaResponse) Reset() {
 	*x = ForceReplicaResponse{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1526,7 @@ func (x *ForceReplicaResponse) String() string {
 func (*ForceReplicaResponse) ProtoMessage() {}
 
 func (x *ForceReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1539,7 @@ func (x *ForceReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceReplicaResponse.ProtoReflect.Descriptor instead.
 func (*ForceReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ForceReplicaResponse) GetLastIndex() uint64 {
@@ -1551,7 +1633,7 @@ const file_control_proto_rawDesc = "" +
 	"\fmember_hosts\x18( \x03(\v2,.hollowbrook.NodeAssignment.MemberHostsEntryR\vmemberHosts\x1a>\n" +
 	"\x10MemberHostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x89\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb9\x04\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1565,7 +1647,8 @@ const file_control_proto_rawDesc = "" +
 	"\x11max_latency_nanos\x18< \x01(\x03R\x0fmaxLatencyNanos\x12+\n" +
 	"\x11settings_revision\x18= \x01(\x04R\x10settingsRevision\x12\x16\n" +
 	"\x06forced\x18( \x01(\bR\x06forced\x120\n" +
-	"\x14needs_former_members\x18) \x01(\bR\x12needsFormerMembers\"\xa9\x02\n" +
+	"\x14needs_former_members\x18) \x01(\bR\x12needsFormerMembers\x12.\n" +
+	"\x13requests_all_routes\x18* \x01(\bR\x11requestsAllRoutes\"\xa9\x02\n" +
 	"\rHandoffReport\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1591,7 +1674,7 @@ const file_control_proto_rawDesc = "" +
 	"lagEntries\x12\x18\n" +
 	"\astalled\x18\x06 \x01(\bR\astalled\x12\x12\n" +
 	"\x04name\x18\a \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\b \x01(\tR\aaddress\"\xc7\x05\n" +
+	"\aaddress\x18\b \x01(\tR\aaddress\"\xfe\x05\n" +
 	"\x0eGroupDirective\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12%\n" +
 	"\x0escheduler_term\x18\x02 \x01(\x04R\rschedulerTerm\x12'\n" +
@@ -1610,7 +1693,13 @@ const file_control_proto_rawDesc = "" +
 	"group_term\x18\r \x01(\x04R\tgroupTerm\x124\n" +
 	"\x16catalog_leader_address\x18\x0e \x01(\tR\x14catalogLeaderAddress\x128\n" +
 	"\bsettings\x18\x1e \x01(\v2\x1c.hollowbrook.ClusterSettingsR\bsettings\x12*\n" +
-	"\x11host_leader_count\x18P \x01(\rR\x0fhostLeaderCount\"\x15\n" +
+	"\x11host_leader_count\x18P \x01(\rR\x0fhostLeaderCount\x125\n" +
+	"\n" +
+	"all_routes\x18( \x01(\v2\x16.hollowbrook.AllRoutesR\tallRoutes\"\x89\x01\n" +
+	"\tAllRoutes\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
+	"\x06routes\x18\x02 \x03(\v2\x12.hollowbrook.RouteR\x06routes\x126\n" +
+	"\bprogress\x18\x03 \x03(\v2\x1a.hollowbrook.HandoffReportR\bprogress\"\x15\n" +
 	"\x13DirectGroupResponse\"?\n" +
 	"\x16DescribeProcessRequest\x12%\n" +
 	"\x0emember_address\x18\x01 \x01(\tR\rmemberAddress\"\xa1\x04\n" +
@@ -1664,7 +1753,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_control_proto_goTypes = []any{
 	(HandoffReport_Phase)(0),         // 0: hollowbrook.HandoffReport.Phase
 	(*LookupRoutesRequest)(nil),      // 1: hollowbrook.LookupRoutesRequest
@@ -1675,51 +1764,55 @@ var file_control_proto_goTypes = []any{
 	(*HandoffReport)(nil),            // 6: hollowbrook.HandoffReport
 	(*ReplicaReport)(nil),            // 7: hollowbrook.ReplicaReport
 	(*GroupDirective)(nil),           // 8: hollowbrook.GroupDirective
-	(*DirectGroupResponse)(nil),      // 9: hollowbrook.DirectGroupResponse
-	(*DescribeProcessRequest)(nil),   // 10: hollowbrook.DescribeProcessRequest
-	(*ProcessDescription)(nil),       // 11: hollowbrook.ProcessDescription
-	(*CatalogBootstrap)(nil),         // 12: hollowbrook.CatalogBootstrap
-	(*BootstrapCatalogResponse)(nil), // 13: hollowbrook.BootstrapCatalogResponse
-	(*ForceReplicaRequest)(nil),      // 14: hollowbrook.ForceReplicaRequest
-	(*ForceReplicaResponse)(nil),     // 15: hollowbrook.ForceReplicaResponse
-	nil,                              // 16: hollowbrook.NodeAssignment.MemberHostsEntry
-	(*RouteSet)(nil),                 // 17: hollowbrook.RouteSet
-	(*Route)(nil),                    // 18: hollowbrook.Route
-	(*NodeRecord)(nil),               // 19: hollowbrook.NodeRecord
-	(*Member)(nil),                   // 20: hollowbrook.Member
-	(*Span)(nil),                     // 21: hollowbrook.Span
-	(*LoadWindow)(nil),               // 22: hollowbrook.LoadWindow
-	(*ClusterSettings)(nil),          // 23: hollowbrook.ClusterSettings
-	(*InitializeCatalog)(nil),        // 24: hollowbrook.InitializeCatalog
+	(*AllRoutes)(nil),                // 9: hollowbrook.AllRoutes
+	(*DirectGroupResponse)(nil),      // 10: hollowbrook.DirectGroupResponse
+	(*DescribeProcessRequest)(nil),   // 11: hollowbrook.DescribeProcessRequest
+	(*ProcessDescription)(nil),       // 12: hollowbrook.ProcessDescription
+	(*CatalogBootstrap)(nil),         // 13: hollowbrook.CatalogBootstrap
+	(*BootstrapCatalogResponse)(nil), // 14: hollowbrook.BootstrapCatalogResponse
+	(*ForceReplicaRequest)(nil),      // 15: hollowbrook.ForceReplicaRequest
+	(*ForceReplicaResponse)(nil),     // 16: hollowbrook.ForceReplicaResponse
+	nil,                              // 17: hollowbrook.NodeAssignment.MemberHostsEntry
+	(*RouteSet)(nil),                 // 18: hollowbrook.RouteSet
+	(*Route)(nil),                    // 19: hollowbrook.Route
+	(*NodeRecord)(nil),               // 20: hollowbrook.NodeRecord
+	(*Member)(nil),                   // 21: hollowbrook.Member
+	(*Span)(nil),                     // 22: hollowbrook.Span
+	(*LoadWindow)(nil),               // 23: hollowbrook.LoadWindow
+	(*ClusterSettings)(nil),          // 24: hollowbrook.ClusterSettings
+	(*InitializeCatalog)(nil),        // 25: hollowbrook.InitializeCatalog
 }
 var file_control_proto_depIdxs = []int32{
-	17, // 0: hollowbrook.LookupRoutesResponse.routes:type_name -> hollowbrook.RouteSet
-	18, // 1: hollowbrook.LookupRoutesResponse.extra_routes:type_name -> hollowbrook.Route
-	19, // 2: hollowbrook.RegisterNodeRequest.node:type_name -> hollowbrook.NodeRecord
-	20, // 3: hollowbrook.NodeAssignment.members:type_name -> hollowbrook.Member
-	21, // 4: hollowbrook.NodeAssignment.warm_spans:type_name -> hollowbrook.Span
-	16, // 5: hollowbrook.NodeAssignment.member_hosts:type_name -> hollowbrook.NodeAssignment.MemberHostsEntry
+	18, // 0: hollowbrook.LookupRoutesResponse.routes:type_name -> hollowbrook.RouteSet
+	19, // 1: hollowbrook.LookupRoutesResponse.extra_routes:type_name -> hollowbrook.Route
+	20, // 2: hollowbrook.RegisterNodeRequest.node:type_name -> hollowbrook.NodeRecord
+	21, // 3: hollowbrook.NodeAssignment.members:type_name -> hollowbrook.Member
+	22, // 4: hollowbrook.NodeAssignment.warm_spans:type_name -> hollowbrook.Span
+	17, // 5: hollowbrook.NodeAssignment.member_hosts:type_name -> hollowbrook.NodeAssignment.MemberHostsEntry
 	6,  // 6: hollowbrook.GroupReport.handoffs:type_name -> hollowbrook.HandoffReport
 	7,  // 7: hollowbrook.GroupReport.replicas:type_name -> hollowbrook.ReplicaReport
-	22, // 8: hollowbrook.GroupReport.windows:type_name -> hollowbrook.LoadWindow
-	21, // 9: hollowbrook.HandoffReport.span:type_name -> hollowbrook.Span
+	23, // 8: hollowbrook.GroupReport.windows:type_name -> hollowbrook.LoadWindow
+	22, // 9: hollowbrook.HandoffReport.span:type_name -> hollowbrook.Span
 	0,  // 10: hollowbrook.HandoffReport.phase:type_name -> hollowbrook.HandoffReport.Phase
-	17, // 11: hollowbrook.GroupDirective.routes:type_name -> hollowbrook.RouteSet
-	17, // 12: hollowbrook.GroupDirective.handoffs:type_name -> hollowbrook.RouteSet
-	18, // 13: hollowbrook.GroupDirective.cancels:type_name -> hollowbrook.Route
-	20, // 14: hollowbrook.GroupDirective.members:type_name -> hollowbrook.Member
-	23, // 15: hollowbrook.GroupDirective.settings:type_name -> hollowbrook.ClusterSettings
-	19, // 16: hollowbrook.ProcessDescription.node:type_name -> hollowbrook.NodeRecord
-	20, // 17: hollowbrook.ProcessDescription.members:type_name -> hollowbrook.Member
-	12, // 18: hollowbrook.ProcessDescription.bootstrap:type_name -> hollowbrook.CatalogBootstrap
-	24, // 19: hollowbrook.CatalogBootstrap.initialize:type_name -> hollowbrook.InitializeCatalog
-	20, // 20: hollowbrook.ForceReplicaResponse.kept:type_name -> hollowbrook.Member
-	20, // 21: hollowbrook.ForceReplicaResponse.removed:type_name -> hollowbrook.Member
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	18, // 11: hollowbrook.GroupDirective.routes:type_name -> hollowbrook.RouteSet
+	18, // 12: hollowbrook.GroupDirective.handoffs:type_name -> hollowbrook.RouteSet
+	19, // 13: hollowbrook.GroupDirective.cancels:type_name -> hollowbrook.Route
+	21, // 14: hollowbrook.GroupDirective.members:type_name -> hollowbrook.Member
+	24, // 15: hollowbrook.GroupDirective.settings:type_name -> hollowbrook.ClusterSettings
+	9,  // 16: hollowbrook.GroupDirective.all_routes:type_name -> hollowbrook.AllRoutes
+	19, // 17: hollowbrook.AllRoutes.routes:type_name -> hollowbrook.Route
+	6,  // 18: hollowbrook.AllRoutes.progress:type_name -> hollowbrook.HandoffReport
+	20, // 19: hollowbrook.ProcessDescription.node:type_name -> hollowbrook.NodeRecord
+	21, // 20: hollowbrook.ProcessDescription.members:type_name -> hollowbrook.Member
+	13, // 21: hollowbrook.ProcessDescription.bootstrap:type_name -> hollowbrook.CatalogBootstrap
+	25, // 22: hollowbrook.CatalogBootstrap.initialize:type_name -> hollowbrook.InitializeCatalog
+	21, // 23: hollowbrook.ForceReplicaResponse.kept:type_name -> hollowbrook.Member
+	21, // 24: hollowbrook.ForceReplicaResponse.removed:type_name -> hollowbrook.Member
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -1736,7 +1829,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -104,6 +104,7 @@ type OwnershipCommand struct {
 	//	*OwnershipCommand_Delete
 	//	*OwnershipCommand_Finish
 	//	*OwnershipCommand_Abort
+	//	*OwnershipCommand_Restore
 	Step          isOwnershipCommand_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -218,6 +219,15 @@ func (x *OwnershipCommand) GetAbort() *Route {
 	return nil
 }
 
+func (x *OwnershipCommand) GetRestore() *RestoreCommand {
+	if x != nil {
+		if x, ok := x.Step.(*OwnershipCommand_Restore); ok {
+			return x.Restore
+		}
+	}
+	return nil
+}
+
 type isOwnershipCommand_Step interface {
 	isOwnershipCommand_Step()
 }
@@ -256,6 +266,11 @@ type OwnershipCommand_Abort struct {
 	Abort *Route `protobuf:"bytes,8,opt,name=abort,proto3,oneof"`
 }
 
+type OwnershipCommand_Restore struct {
+	// From cluster version 3.
+	Restore *RestoreCommand `protobuf:"bytes,9,opt,name=restore,proto3,oneof"`
+}
+
 func (*OwnershipCommand_Update) isOwnershipCommand_Step() {}
 
 func (*OwnershipCommand_Release) isOwnershipCommand_Step() {}
@@ -271,6 +286,63 @@ func (*OwnershipCommand_Delete) isOwnershipCommand_Step() {}
 func (*OwnershipCommand_Finish) isOwnershipCommand_Step() {}
 
 func (*OwnershipCommand_Abort) isOwnershipCommand_Step() {}
+
+func (*OwnershipCommand_Restore) isOwnershipCommand_Step() {}
+
+// Makes a span agree with the catalog after a forced recovery of the group.
+type RestoreCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The command has no effect at another route version.
+	RouteVersion uint64 `protobuf:"varint,1,opt,name=route_version,json=routeVersion,proto3" json:"route_version,omitempty"`
+	// A route that the group must serve. Without a group, a span that it must delete, with its generation there.
+	Route         *Route `protobuf:"bytes,2,opt,name=route,proto3" json:"route,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreCommand) Reset() {
+	*x = RestoreCommand{}
+	mi := &file_handoff_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreCommand) ProtoMessage() {}
+
+func (x *RestoreCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_handoff_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreCommand.ProtoReflect.Descriptor instead.
+func (*RestoreCommand) Descriptor() ([]byte, []int) {
+	return file_handoff_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RestoreCommand) GetRouteVersion() uint64 {
+	if x != nil {
+		return x.RouteVersion
+	}
+	return 0
+}
+
+func (x *RestoreCommand) GetRoute() *Route {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
 
 type ReleaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -289,7 +361,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_handoff_proto_msgTypes[2]
+	mi := &file_handoff_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +373,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_handoff_proto_msgTypes[2]
+	mi := &file_handoff_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +386,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_handoff_proto_rawDescGZIP(), []int{2}
+	return file_handoff_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReleaseRequest) GetRoute() *Route {
@@ -357,7 +429,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_handoff_proto_msgTypes[3]
+	mi := &file_handoff_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +441,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_handoff_proto_msgTypes[3]
+	mi := &file_handoff_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +454,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_handoff_proto_rawDescGZIP(), []int{3}
+	return file_handoff_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReleaseResponse) GetReleased() bool {
@@ -409,7 +481,7 @@ type AcquireCommand struct {
 
 func (x *AcquireCommand) Reset() {
 	*x = AcquireCommand{}
-	mi := &file_handoff_proto_msgTypes[4]
+	mi := &file_handoff_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +493,7 @@ func (x *AcquireCommand) String() string {
 func (*AcquireCommand) ProtoMessage() {}
 
 func (x *AcquireCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_handoff_proto_msgTypes[4]
+	mi := &file_handoff_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +506,7 @@ func (x *AcquireCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireCommand.ProtoReflect.Descriptor instead.
 func (*AcquireCommand) Descriptor() ([]byte, []int) {
-	return file_handoff_proto_rawDescGZIP(), []int{4}
+	return file_handoff_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AcquireCommand) GetRoute() *Route {
@@ -473,7 +545,7 @@ type ImportCommand struct {
 
 func (x *ImportCommand) Reset() {
 	*x = ImportCommand{}
-	mi := &file_handoff_proto_msgTypes[5]
+	mi := &file_handoff_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +557,7 @@ func (x *ImportCommand) String() string {
 func (*ImportCommand) ProtoMessage() {}
 
 func (x *ImportCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_handoff_proto_msgTypes[5]
+	mi := &file_handoff_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +570,7 @@ func (x *ImportCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportCommand.ProtoReflect.Descriptor instead.
 func (*ImportCommand) Descriptor() ([]byte, []int) {
-	return file_handoff_proto_rawDescGZIP(), []int{5}
+	return file_handoff_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ImportCommand) GetGeneration() uint64 {
@@ -568,7 +640,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_handoff_proto_msgTypes[6]
+	mi := &file_handoff_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +652,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_handoff_proto_msgTypes[6]
+	mi := &file_handoff_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +665,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_handoff_proto_rawDescGZIP(), []int{6}
+	return file_handoff_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ExportRequest) GetRoute() *Route {
@@ -646,7 +718,7 @@ type DeleteResponse struct {
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_handoff_proto_msgTypes[7]
+	mi := &file_handoff_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +730,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_handoff_proto_msgTypes[7]
+	mi := &file_handoff_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +743,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_handoff_proto_rawDescGZIP(), []int{7}
+	return file_handoff_proto_rawDescGZIP(), []int{8}
 }
 
 // The encoded form of ownership.State.
@@ -688,7 +760,7 @@ type OwnershipState struct {
 
 func (x *OwnershipState) Reset() {
 	*x = OwnershipState{}
-	mi := &file_handoff_proto_msgTypes[8]
+	mi := &file_handoff_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +772,7 @@ func (x *OwnershipState) String() string {
 func (*OwnershipState) ProtoMessage() {}
 
 func (x *OwnershipState) ProtoReflect() protoreflect.Message {
-	mi := &file_handoff_proto_msgTypes[8]
+	mi := &file_handoff_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +785,7 @@ func (x *OwnershipState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnershipState.ProtoReflect.Descriptor instead.
 func (*OwnershipState) Descriptor() ([]byte, []int) {
-	return file_handoff_proto_rawDescGZIP(), []int{8}
+	return file_handoff_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OwnershipState) GetFormatVersion() uint32 {
@@ -766,7 +838,7 @@ type OwnershipSpanState struct {
 
 func (x *OwnershipSpanState) Reset() {
 	*x = OwnershipSpanState{}
-	mi := &file_handoff_proto_msgTypes[9]
+	mi := &file_handoff_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +850,7 @@ func (x *OwnershipSpanState) String() string {
 func (*OwnershipSpanState) ProtoMessage() {}
 
 func (x *OwnershipSpanState) ProtoReflect() protoreflect.Message {
-	mi := &file_handoff_proto_msgTypes[9]
+	mi := &file_handoff_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +863,7 @@ func (x *OwnershipSpanState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnershipSpanState.ProtoReflect.Descriptor instead.
 func (*OwnershipSpanState) Descriptor() ([]byte, []int) {
-	return file_handoff_proto_rawDescGZIP(), []int{9}
+	return file_handoff_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OwnershipSpanState) GetRoute() *Route {
@@ -845,7 +917,7 @@ const file_handoff_proto_rawDesc = "" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12*\n" +
 	"\x06routes\x18\x03 \x03(\v2\x12.hollowbrook.RouteR\x06routes\x123\n" +
-	"\x06groups\x18\x04 \x03(\v2\x1b.hollowbrook.GroupAddressesR\x06groups\"\xac\x03\n" +
+	"\x06groups\x18\x04 \x03(\v2\x1b.hollowbrook.GroupAddressesR\x06groups\"\xe5\x03\n" +
 	"\x10OwnershipCommand\x122\n" +
 	"\x06update\x18\x01 \x01(\v2\x18.hollowbrook.RouteUpdateH\x00R\x06update\x127\n" +
 	"\arelease\x18\x02 \x01(\v2\x1b.hollowbrook.ReleaseRequestH\x00R\arelease\x12,\n" +
@@ -854,8 +926,12 @@ const file_handoff_proto_rawDesc = "" +
 	"\x06import\x18\x05 \x01(\v2\x1a.hollowbrook.ImportCommandH\x00R\x06import\x12,\n" +
 	"\x06delete\x18\x06 \x01(\v2\x12.hollowbrook.RouteH\x00R\x06delete\x12,\n" +
 	"\x06finish\x18\a \x01(\v2\x12.hollowbrook.RouteH\x00R\x06finish\x12*\n" +
-	"\x05abort\x18\b \x01(\v2\x12.hollowbrook.RouteH\x00R\x05abortB\x06\n" +
-	"\x04step\"\xc1\x01\n" +
+	"\x05abort\x18\b \x01(\v2\x12.hollowbrook.RouteH\x00R\x05abort\x127\n" +
+	"\arestore\x18\t \x01(\v2\x1b.hollowbrook.RestoreCommandH\x00R\arestoreB\x06\n" +
+	"\x04step\"_\n" +
+	"\x0eRestoreCommand\x12#\n" +
+	"\rroute_version\x18\x01 \x01(\x04R\frouteVersion\x12(\n" +
+	"\x05route\x18\x02 \x01(\v2\x12.hollowbrook.RouteR\x05route\"\xc1\x01\n" +
 	"\x0eReleaseRequest\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x123\n" +
 	"\x06target\x18\x02 \x01(\v2\x1b.hollowbrook.GroupAddressesR\x06target\x12$\n" +
@@ -914,49 +990,52 @@ func file_handoff_proto_rawDescGZIP() []byte {
 	return file_handoff_proto_rawDescData
 }
 
-var file_handoff_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_handoff_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_handoff_proto_goTypes = []any{
 	(*RouteUpdate)(nil),        // 0: hollowbrook.RouteUpdate
 	(*OwnershipCommand)(nil),   // 1: hollowbrook.OwnershipCommand
-	(*ReleaseRequest)(nil),     // 2: hollowbrook.ReleaseRequest
-	(*ReleaseResponse)(nil),    // 3: hollowbrook.ReleaseResponse
-	(*AcquireCommand)(nil),     // 4: hollowbrook.AcquireCommand
-	(*ImportCommand)(nil),      // 5: hollowbrook.ImportCommand
-	(*ExportRequest)(nil),      // 6: hollowbrook.ExportRequest
-	(*DeleteResponse)(nil),     // 7: hollowbrook.DeleteResponse
-	(*OwnershipState)(nil),     // 8: hollowbrook.OwnershipState
-	(*OwnershipSpanState)(nil), // 9: hollowbrook.OwnershipSpanState
-	(*Route)(nil),              // 10: hollowbrook.Route
-	(*GroupAddresses)(nil),     // 11: hollowbrook.GroupAddresses
-	(*Span)(nil),               // 12: hollowbrook.Span
+	(*RestoreCommand)(nil),     // 2: hollowbrook.RestoreCommand
+	(*ReleaseRequest)(nil),     // 3: hollowbrook.ReleaseRequest
+	(*ReleaseResponse)(nil),    // 4: hollowbrook.ReleaseResponse
+	(*AcquireCommand)(nil),     // 5: hollowbrook.AcquireCommand
+	(*ImportCommand)(nil),      // 6: hollowbrook.ImportCommand
+	(*ExportRequest)(nil),      // 7: hollowbrook.ExportRequest
+	(*DeleteResponse)(nil),     // 8: hollowbrook.DeleteResponse
+	(*OwnershipState)(nil),     // 9: hollowbrook.OwnershipState
+	(*OwnershipSpanState)(nil), // 10: hollowbrook.OwnershipSpanState
+	(*Route)(nil),              // 11: hollowbrook.Route
+	(*GroupAddresses)(nil),     // 12: hollowbrook.GroupAddresses
+	(*Span)(nil),               // 13: hollowbrook.Span
 }
 var file_handoff_proto_depIdxs = []int32{
-	10, // 0: hollowbrook.RouteUpdate.routes:type_name -> hollowbrook.Route
-	11, // 1: hollowbrook.RouteUpdate.groups:type_name -> hollowbrook.GroupAddresses
+	11, // 0: hollowbrook.RouteUpdate.routes:type_name -> hollowbrook.Route
+	12, // 1: hollowbrook.RouteUpdate.groups:type_name -> hollowbrook.GroupAddresses
 	0,  // 2: hollowbrook.OwnershipCommand.update:type_name -> hollowbrook.RouteUpdate
-	2,  // 3: hollowbrook.OwnershipCommand.release:type_name -> hollowbrook.ReleaseRequest
-	10, // 4: hollowbrook.OwnershipCommand.cancel:type_name -> hollowbrook.Route
-	4,  // 5: hollowbrook.OwnershipCommand.acquire:type_name -> hollowbrook.AcquireCommand
-	5,  // 6: hollowbrook.OwnershipCommand.import:type_name -> hollowbrook.ImportCommand
-	10, // 7: hollowbrook.OwnershipCommand.delete:type_name -> hollowbrook.Route
-	10, // 8: hollowbrook.OwnershipCommand.finish:type_name -> hollowbrook.Route
-	10, // 9: hollowbrook.OwnershipCommand.abort:type_name -> hollowbrook.Route
-	10, // 10: hollowbrook.ReleaseRequest.route:type_name -> hollowbrook.Route
-	11, // 11: hollowbrook.ReleaseRequest.target:type_name -> hollowbrook.GroupAddresses
-	10, // 12: hollowbrook.AcquireCommand.route:type_name -> hollowbrook.Route
-	12, // 13: hollowbrook.ImportCommand.interval:type_name -> hollowbrook.Span
-	10, // 14: hollowbrook.ExportRequest.route:type_name -> hollowbrook.Route
-	12, // 15: hollowbrook.ExportRequest.interval:type_name -> hollowbrook.Span
-	9,  // 16: hollowbrook.OwnershipState.span_states:type_name -> hollowbrook.OwnershipSpanState
-	11, // 17: hollowbrook.OwnershipState.groups:type_name -> hollowbrook.GroupAddresses
-	10, // 18: hollowbrook.OwnershipSpanState.route:type_name -> hollowbrook.Route
-	12, // 19: hollowbrook.OwnershipSpanState.imported:type_name -> hollowbrook.Span
-	10, // 20: hollowbrook.OwnershipSpanState.origin:type_name -> hollowbrook.Route
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	3,  // 3: hollowbrook.OwnershipCommand.release:type_name -> hollowbrook.ReleaseRequest
+	11, // 4: hollowbrook.OwnershipCommand.cancel:type_name -> hollowbrook.Route
+	5,  // 5: hollowbrook.OwnershipCommand.acquire:type_name -> hollowbrook.AcquireCommand
+	6,  // 6: hollowbrook.OwnershipCommand.import:type_name -> hollowbrook.ImportCommand
+	11, // 7: hollowbrook.OwnershipCommand.delete:type_name -> hollowbrook.Route
+	11, // 8: hollowbrook.OwnershipCommand.finish:type_name -> hollowbrook.Route
+	11, // 9: hollowbrook.OwnershipCommand.abort:type_name -> hollowbrook.Route
+	2,  // 10: hollowbrook.OwnershipCommand.restore:type_name -> hollowbrook.RestoreCommand
+	11, // 11: hollowbrook.RestoreCommand.route:type_name -> hollowbrook.Route
+	11, // 12: hollowbrook.ReleaseRequest.route:type_name -> hollowbrook.Route
+	12, // 13: hollowbrook.ReleaseRequest.target:type_name -> hollowbrook.GroupAddresses
+	11, // 14: hollowbrook.AcquireCommand.route:type_name -> hollowbrook.Route
+	13, // 15: hollowbrook.ImportCommand.interval:type_name -> hollowbrook.Span
+	11, // 16: hollowbrook.ExportRequest.route:type_name -> hollowbrook.Route
+	13, // 17: hollowbrook.ExportRequest.interval:type_name -> hollowbrook.Span
+	10, // 18: hollowbrook.OwnershipState.span_states:type_name -> hollowbrook.OwnershipSpanState
+	12, // 19: hollowbrook.OwnershipState.groups:type_name -> hollowbrook.GroupAddresses
+	11, // 20: hollowbrook.OwnershipSpanState.route:type_name -> hollowbrook.Route
+	13, // 21: hollowbrook.OwnershipSpanState.imported:type_name -> hollowbrook.Span
+	11, // 22: hollowbrook.OwnershipSpanState.origin:type_name -> hollowbrook.Route
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_handoff_proto_init() }
@@ -974,6 +1053,7 @@ func file_handoff_proto_init() {
 		(*OwnershipCommand_Delete)(nil),
 		(*OwnershipCommand_Finish)(nil),
 		(*OwnershipCommand_Abort)(nil),
+		(*OwnershipCommand_Restore)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -981,7 +1061,7 @@ func file_handoff_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_handoff_proto_rawDesc), len(file_handoff_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,59 @@
+package ownership_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+)
+
+func newAllRoutesDirective(version uint64, routes ...keyspace.Route) *pb.GroupDirective {
+	return &pb.GroupDirective{
+		RouteVersion: version, AllRoutes: &pb.AllRoutes{Version: version, Routes: pb.NewRoutes(routes)},
+	}
+}
+
+func TestRestoreHasNoEffectOnAGroupThatHasLostNothing(t *testing.T) {
+	routes := cutRoutes(2, "m")
+	state := applyAll(ownership.New(1), newUpdate(2, routes...))
+	commands, isComplete := state.PlanRestore(newAllRoutesDirective(2, routes...))
+	require.Empty(t, commands)
+	require.True(t, isComplete)
+
+	commands, _ = state.PlanRestore(newAllRoutesDirective(1))
+	require.Empty(t, commands, "the catalog is behind the group")
+
+	moving := routes[1]
+	moving.Generation = 3
+	moving.Group = 2
+	moving.SourceGroup = 1
+	commands, _ = applyAll(state, newRelease(moving)).PlanRestore(newAllRoutesDirective(2, routes...))
+	require.Empty(t, commands, "the release is later than the directive")
+}
+
+func TestLateRestoreHasNoEffect(t *testing.T) {
+	routes := cutRoutes(2, "m")
+	state := applyAll(ownership.New(1), newUpdate(2, routes...))
+	deletions, _ := state.PlanRestore(newAllRoutesDirective(2, routes[0]))
+	require.Len(t, deletions, 1)
+	updated := applyAll(state, newUpdate(3))
+	require.Same(t, updated, applyAll(updated, deletions...))
+
+	state, effect := state.Apply(deletions[0])
+	require.Equal(t, ownership.Effect{Action: ownership.ActionDelete, Span: effect.Span}, effect)
+	require.True(t, effect.Span.Equal(routes[1].Span))
+	additions, _ := state.PlanRestore(newAllRoutesDirective(2, routes...))
+	state = applyAll(state, additions...)
+	require.Equal(t, ownership.Owned, state.Find([]byte("m")).Phase)
+
+	moving := routes[1]
+	moving.Generation = 3
+	moving.Group = 2
+	moving.SourceGroup = 1
+	released := applyAll(state, newRelease(moving))
+	require.True(t, released.IsReleased(moving))
+	require.Same(t, released, applyAll(released, append(additions, deletions...)...))
+}
