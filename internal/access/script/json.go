@@ -5,6 +5,7 @@ import (
 	"math"
 	"strconv"
 	"strings"
+	"unicode"
 	"unicode/utf16"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/script/lua"
@@ -245,6 +246,9 @@ func (d *jsonDecoder) readString() lua.LValue {
 		codePoint := d.readCodeUnit()
 		if utf16.IsSurrogate(codePoint) {
 			codePoint = utf16.DecodeRune(codePoint, d.readCodeUnit())
+			if codePoint == unicode.ReplacementChar {
+				d.raiseError("a surrogate pair")
+			}
 		}
 		decoded.addText(string(codePoint))
 	}

@@ -149,12 +149,15 @@ func selectArguments(_ *sandbox, state *lua.LState) int {
 	return max(state.GetTop()-index, 0)
 }
 
-func callAssert(_ *sandbox, state *lua.LState) int {
+func callAssert(s *sandbox, state *lua.LState) int {
 	if lua.LVIsFalse(state.CheckAny(1)) {
-		if state.Get(2) == lua.LNil {
-			state.RaiseError("assertion failed!")
+		message := "assertion failed!"
+		if state.Get(2) != lua.LNil {
+			message = checkString(state, 2)
 		}
-		state.RaiseError("%s", checkString(state, 2))
+		state.SetTop(0)
+		state.Push(lua.LString(message))
+		return callError(s, state)
 	}
 	return state.GetTop()
 }

@@ -21,7 +21,7 @@ var (
 		"deg":   newUnaryFunction(func(x float64) float64 { return x / (math.Pi / 180) }),
 		"rad":   newUnaryFunction(func(x float64) float64 { return x * (math.Pi / 180) }),
 		"atan2": newBinaryFunction(math.Atan2), "fmod": newBinaryFunction(math.Mod),
-		"pow":    newBinaryFunction(lua.ComputePower),
+		"pow": newBinaryFunction(lua.ComputePower), "mod": newBinaryFunction(math.Mod),
 		"max":    newSelection(func(x, y float64) bool { return x > y }),
 		"min":    newSelection(func(x, y float64) bool { return x < y }),
 		"random": drawRandomNumber, "randomseed": seedRandomNumbers, "ldexp": scaleByPowerOfTwo,
@@ -119,15 +119,15 @@ func drawRandomNumber(s *sandbox, state *lua.LState) int {
 	if state.GetTop() == 0 {
 		return pushResults(state, lua.LNumber(fraction))
 	}
-	lowest := 1
+	lowest := int32(1) // The bounds wrap, as C's int does.
 	if state.GetTop() > 1 {
-		lowest = checkInteger(state, 1)
+		lowest = int32(truncateNumber(checkNumber(state, 1)))
 	}
-	highest := checkInteger(state, state.GetTop())
+	highest := int32(truncateNumber(checkNumber(state, state.GetTop())))
 	if highest < lowest {
 		state.ArgError(state.GetTop(), "interval is empty")
 	}
-	return pushResults(state, lua.LNumber(lowest+int(fraction*float64(highest-lowest+1))))
+	return pushResults(state, lua.LNumber(math.Floor(fraction*float64(highest-lowest+1))+float64(lowest)))
 }
 
 func seedRandomNumbers(s *sandbox, state *lua.LState) int {

@@ -15,6 +15,7 @@ var stringLibrary = library{definitions: map[string]function{
 	"sub": getSubstring, "reverse": newByteMapping(slices.Reverse[[]byte]),
 	"lower": newCaseMapping('A', 'a'), "upper": newCaseMapping('a', 'A'),
 	"find": findPattern, "match": matchPattern, "gmatch": iteratePattern, "gsub": replacePattern,
+	"gfind": iteratePattern,
 }}
 
 // textBuilder is a string whose growth is charged.
@@ -131,6 +132,28 @@ func formatArguments(s *sandbox, state *lua.LState) int {
 	return pushResults(state, formatted.getValue())
 }
 
+var signFlagRemover = strings.NewReplacer("+", "", " ", "")
+
+// formatNonFinite formats an infinity or a NaN, which has a sign and a width, but no zeros.
+func formatNonFinite(number float64, flagsAndWidth, conversion string) string {
+	text := lua.FormatNumber(number)
+	if conversion == strings.ToUpper(conversion) {
+		text = strings.ToUpper(text)
+	}
+	switch {
+	case text[0] == '-':
+	case strings.Contains(flagsAndWidth, "+"):
+		text = "+" + text
+	case strings.Contains(flagsAndWidth, " "):
+		text = " " + text
+	}
+	width := strings.TrimLeft(flagsAndWidth, "-+ #0")
+	if strings.Contains(flagsAndWidth, "-") {
+		width = "-" + width
+	}
+	return fmt.Sprintf("%"+width+"s", text)
+}
+
 // formatArgument gives the conversions of C's printf to package fmt.
 func formatArgument(s *sandbox, state *lua.LState, index int, flags, precision, conversion string) string {
 	switch conversion {
@@ -142,14 +165,14 @@ func formatArgument(s *sandbox, state *lua.LState, index int, flags, precision, 
 		if number >= 1<<63 {
 			number -= 1 << 64
 		}
-		return fmt.Sprintf("%"+flags+precision+verb, uint64(truncateNumber(number)))
+		return fmt.Sprintf("%"+signFlagRemover.Replace(flags)+precision+verb, uint64(truncateNumber(number)))
 	case "c":
 		character := string([]byte{byte(checkInteger(state, index))})
 		return strings.Replace(fmt.Sprintf("%"+strings.TrimLeft(flags, "0")+"s", "x"), "x", character, 1)
 	case "e", "E", "f", "g", "G":
 		number := checkNumber(state, index)
 		if math.IsInf(number, 0) || math.IsNaN(number) {
-			return lua.FormatNumber(number)
+			return formatNonFinite(number, flags, conversion)
 		}
 		if precision == "" {
 			precision = ".6"

@@ -4,7 +4,7 @@ import "github.com/hollowbrook/hollowbrook/internal/access/script/lua"
 
 var tableLibrary = library{map[string]function{
 	"concat": joinElements, "insert": insertElement, "remove": removeElement, "sort": sortElements,
-	"getn": getTableLength, "maxn": findHighestIndex,
+	"getn": getTableLength, "maxn": findHighestIndex, "foreach": visitFields, "foreachi": visitElements,
 }}
 
 // checkWritableTable returns the first argument.
@@ -29,6 +29,32 @@ func findHighestIndex(_ *sandbox, state *lua.LState) int {
 		}
 	}
 	return pushResults(state, highest)
+}
+
+// visitFields is table.foreach, which returns the first result that is not nil.
+func visitFields(s *sandbox, state *lua.LState) int {
+	table := state.CheckTable(1)
+	state.CheckTypes(2, lua.LTFunction)
+	for key, value := table.Next(lua.LNil); key != lua.LNil; key, value = table.Next(key) {
+		s.CheckInterrupt()
+		if result := state.CallFunction(state.Get(2), key, value); result != lua.LNil {
+			return pushResults(state, result)
+		}
+	}
+	return 0
+}
+
+// visitElements is table.foreachi.
+func visitElements(s *sandbox, state *lua.LState) int {
+	table := state.CheckTable(1)
+	state.CheckTypes(2, lua.LTFunction)
+	for offset := range table.Len() {
+		s.CheckInterrupt()
+		if result := state.CallFunction(state.Get(2), lua.LNumber(offset+1), table.RawGetInt(offset+1)); result != lua.LNil {
+			return pushResults(state, result)
+		}
+	}
+	return 0
 }
 
 func iterateFields(s *sandbox, state *lua.LState) int {
@@ -59,8 +85,12 @@ func callRawEqual(_ *sandbox, state *lua.LState) int {
 	return pushResults(state, lua.LBool(state.CheckAny(1) == state.CheckAny(2)))
 }
 
-func callRawGet(_ *sandbox, state *lua.LState) int {
-	return pushResults(state, state.CheckTable(1).RawGet(state.CheckAny(2)))
+func callRawGet(s *sandbox, state *lua.LState) int {
+	table := state.CheckTable(1)
+	if table == state.Globals {
+		table = s.globals // The script's table is an empty proxy.
+	}
+	return pushResults(state, table.RawGet(state.CheckAny(2)))
 }
 
 func callRawSet(_ *sandbox, state *lua.LState) int {

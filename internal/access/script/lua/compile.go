@@ -51,6 +51,8 @@ type compiler struct {
 	depth, outerDepth int
 	loopDepth         int
 	nodeCount         int
+	// gotoAlias is the argument of adaptSource.
+	gotoAlias string
 }
 
 // Compile returns the function of a chunk, and an estimate of its memory in bytes.
@@ -60,11 +62,11 @@ func Compile(source string) (prototype *FunctionProto, size int, err error) {
 			err = fmt.Errorf("%s: %v", ChunkName, cause)
 		}
 	}()
-	statements, err := parse.Parse(strings.NewReader(source), ChunkName)
+	root := compiler{gotoAlias: getGotoAlias(source)}
+	statements, err := parse.Parse(strings.NewReader(adaptSource(source, root.gotoAlias)), ChunkName)
 	if err != nil {
 		return nil, 0, err
 	}
-	var root compiler
 	prototype = root.compileFunction(&ast.FunctionExpr{ParList: &ast.ParList{HasVargs: true}, Stmts: statements})
 	return prototype, root.nodeCount * syntaxNodeBytes, nil
 }
@@ -89,6 +91,7 @@ func (c *compiler) compileFunction(node *ast.FunctionExpr) *FunctionProto {
 	prototype := &FunctionProto{}
 	inner := &compiler{
 		enclosing: c, prototype: prototype, hasVarargs: node.ParList.HasVargs, outerDepth: c.outerDepth + c.depth,
+		gotoAlias: c.gotoAlias,
 	}
 	prototype.parameters = inner.addLocals(node, node.ParList.Names...)
 	prototype.body = inner.compileBlock(node.Stmts)

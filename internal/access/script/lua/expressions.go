@@ -30,7 +30,7 @@ func (c *compiler) compileExpression(node ast.Expr) expression {
 	case *ast.FalseExpr:
 		return newConstant(LFalse)
 	case *ast.StringExpr:
-		return newConstant(LString(node.Value))
+		return newConstant(c.restoreName(node.Value))
 	case *ast.NumberExpr:
 		number, isValid := ParseNumber(node.Value)
 		if !isValid {
@@ -201,7 +201,7 @@ func (c *compiler) compileCallOperands(node *ast.FuncCallExpr) func(s *LState) i
 	var method LValue
 	calleeNode := node.Func
 	if node.Receiver != nil {
-		method = LString(node.Method)
+		method = c.restoreName(node.Method)
 		calleeNode = node.Receiver
 	}
 	callee := c.compileExpression(calleeNode)

@@ -90,7 +90,7 @@ func (c *compiler) compileStatement(node ast.Stmt) statement {
 		}
 		return func(*LState) controlFlow { return flowBreak }
 	}
-	refuseNode(node, "Lua 5.1 has no goto and no labels")
+	refuseNode(node, "Lua 5.1 has no labels")
 	return nil
 }
 
