@@ -50,6 +50,8 @@ type directory struct {
 	// list is the last answer, with its addresses ordered best first. It may be nil.
 	list           *pb.GatewayList
 	prefersGateway bool
+	// wasConfiguredListed is set once a list has had Config.Gateway. None has a DNS name or a remote loopback address.
+	wasConfiguredListed bool
 
 	// isActive is set while reviews are scheduled. rate is the operations a second before reviewTime.
 	isActive   bool
@@ -196,6 +198,11 @@ func (d *directory) isUnlisted(address string) bool {
 	return d.list != nil && !d.isCatalogDown && !slices.Contains(d.list.Addresses, address)
 }
 
+// wasListed reports whether any list has had the gateway at address.
+func (d *directory) wasListed(address string) bool {
+	return address != d.client.config.Gateway || d.wasConfiguredListed
+}
+
 func (d *directory) recordList(list *pb.GatewayList) {
 	// Each client has its own stable order, so the clients of a failed gateway spread over the others.
 	getRank := func(address string) uint64 {
@@ -206,6 +213,7 @@ func (d *directory) recordList(list *pb.GatewayList) {
 	}
 	slices.SortFunc(list.Addresses, func(a, b string) int { return cmp.Compare(getRank(a), getRank(b)) })
 	d.list = list
+	d.wasConfiguredListed = d.wasConfiguredListed || slices.Contains(list.Addresses, d.client.config.Gateway)
 	d.recordCatalog(nil)
 	d.prefersGateway = isGatewayBetter(list, d.rate, d.prefersGateway)
 }

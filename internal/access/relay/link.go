@@ -27,8 +27,13 @@ type link struct {
 	// stalledCheckCount is the number of checks with calls in flight since the last answer of a group.
 	stalledCheckCount int
 	leaderless        leaderlessPeriod
-	inFlightCount     int
-	isClosed          bool
+	// resultTime is when the last result arrived.
+	resultTime time.Duration
+	// isExemptFromListing is set for a gateway that the catalog has never listed under its address, once it has
+	// delivered results during a stall. Its absence from the list then does not show that it is cut off.
+	isExemptFromListing bool
+	inFlightCount       int
+	isClosed            bool
 }
 
 // HandleFrame implements [transport.Handler].
@@ -103,6 +108,7 @@ func (l *link) handleReply(frame []byte, receiveTime, now time.Duration) error {
 	}
 	if resultCount > 0 {
 		l.stalledCheckCount = 0
+		l.resultTime = now
 		c.sender.recordResults(resultCount, latency)
 	}
 	return nil

@@ -206,7 +206,8 @@ func (s *pathSelector) retireLink(l *link, cause error, now time.Duration) {
 		if s.client.engine != nil {
 			delay = min(max(2*previous.delay, minRedialBackoff), maxRedialBackoff)
 		}
-		s.failures[l.address] = failure{retryTime: now + delay, delay: delay, isStalled: errors.Is(cause, errStalled)}
+		isStalled := errors.Is(cause, errStalled) && !l.isExemptFromListing
+		s.failures[l.address] = failure{retryTime: now + delay, delay: delay, isStalled: isStalled}
 	}
 	s.lastError = fmt.Errorf("%w at %s: %w", ErrDisconnected, l.address, cause)
 	s.directory.refreshSoon(now)

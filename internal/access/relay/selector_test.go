@@ -82,3 +82,31 @@ func TestClientLeavesAGatewayThatReachesOnlySomeGroups(t *testing.T) {
 	require.True(t, g.client.IsDirect())
 	require.Greater(t, g.world.Now(), 2*time.Second, "an election moves no client")
 }
+
+func TestGroupOutageDropsNoGatewayThatWasNeverListed(t *testing.T) {
+	g, gatewayProcess := newDiscoveringClient(t, 0)
+	_, err := gatewayProcess.Listen("alias", g)
+	require.NoError(t, err)
+	gatewayProcess.Resume()
+	g.client = NewClient(ClientConfig{
+		Platform: g.process, Network: g.process, GatewayNetwork: g.process, Endpoints: []string{"catalog"}, Gateway: "alias",
+	})
+	g.submit(t, testPut)
+	g.world.RunFor(100 * time.Millisecond)
+	g.answerLast()
+	first := g.client.selector.current
+	require.Equal(t, "alias", first.address)
+	// This write waits at the gateway for the group that is down.
+	g.submitMany(t, 1, time.Minute)
+	for g.client.selector.current == first {
+		g.submit(t, testPut)
+		g.answerLast()
+		g.submit(t, testPut)
+		g.failLast(&dispatch.Error{Cause: fmt.Errorf("%w: %s", dispatch.ErrTimeout, dispatch.NoLeaderMessage)})
+		g.world.RunFor(300 * time.Millisecond)
+		require.Less(t, g.world.Now(), 10*time.Second)
+	}
+	g.world.RunFor(3 * time.Second)
+	require.False(t, first.isClosed, "only this gateway can report the write as not applied")
+	require.Less(t, g.client.selector.getRetryTime("alias"), g.process.Monotonic()+maxRedialBackoff)
+}

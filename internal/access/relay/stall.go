@@ -47,7 +47,10 @@ func (s *pathSelector) leaveStalledLink(l *link, now time.Duration) {
 	d := &s.directory
 	d.refreshSoon(now)
 	d.requestListIfDue(now)
-	if d.isUnlisted(l.address) {
+	if !d.wasListed(l.address) && l.resultTime != 0 && now-l.resultTime < timing.MaxHeartbeatAge/2 {
+		l.isExemptFromListing = true
+	}
+	if d.isUnlisted(l.address) && !l.isExemptFromListing {
 		s.dropLink(l, errStalled, now)
 		return
 	}
