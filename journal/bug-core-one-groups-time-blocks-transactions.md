@@ -7,7 +7,7 @@ every transaction that spanned it failed until that time was reached, also with 
 must be within a minute of each group's log time. The same start expired the group's keys early.
 
 **Fix.** A storage replica without the cluster time campaigns only if its group's wall clocks agree, within 30 s, with its
-[anchor](bug-restart-under-fast-clocks.md), or after a reboot with its last entry. Otherwise it waits for the catalog or a running peer. Wall clocks that are behind wait
+[anchor](bug-restart-under-fast-clocks.md), or after a reboot with its last entry ([which was wrong](bug-core-rebooted-group-with-stopped-clock-expires-early.md)). Otherwise it waits for the catalog or a running peer. Wall clocks that are behind wait
 too: keys that were written under them would expire when the right time arrives.
 
 **Tests.** `TestRebootedGroupWithWrongClocksWaitsForTheCatalog`, which fails without the fix, and `TestIdleGroupRestartsWithoutTheCatalogAfterALongTime`.

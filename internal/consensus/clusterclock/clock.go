@@ -104,6 +104,7 @@ type Clock struct {
 	offset atomic.Int64
 	// anchorOffset is the offset that an earlier process of this boot has stored, or 0.
 	anchorOffset atomic.Int64
+	hasRebooted  atomic.Bool
 	bootID       string
 
 	mutex    sync.Mutex

@@ -30,8 +30,12 @@ type Anchor struct {
 
 // RestoreAnchor makes stored replace the wall clock until the clock is set, unless the machine has rebooted since.
 func (c *Clock) RestoreAnchor(stored Anchor) {
-	if c.bootID != "" && stored.BootID == c.bootID {
+	switch {
+	case c.bootID == "" || stored.BootID == "":
+	case stored.BootID == c.bootID:
 		c.anchorOffset.Store(int64(stored.Offset))
+	default:
+		c.hasRebooted.Store(true)
 	}
 }
 
@@ -73,13 +77,15 @@ func (c *Clock) RecordEstimate(name string, now int64, reading Reading) {
 }
 
 // CanStartAt reports whether the process may start a timeline at medianTime. A storage node requires that its
-// anchor, or else the time of its last entry, confirms that time. Otherwise only the catalog can.
+// anchor confirms that time, so after a reboot it needs the catalog. One that cannot tell a reboot from a restart
+// uses the time of its last entry.
 func (c *Clock) CanStartAt(medianTime, lastEntryTime int64) bool {
 	reference := lastEntryTime
 	if c.anchorOffset.Load() != 0 {
 		reference = c.EstimateWallTime()
 	}
-	return c.IsRoot() || max(medianTime-reference, reference-medianTime) <= maxUnconfirmedStep.Milliseconds()
+	isConfirmed := max(medianTime-reference, reference-medianTime) <= maxUnconfirmedStep.Milliseconds()
+	return c.IsRoot() || isConfirmed && !c.hasRebooted.Load()
 }
 
 // SelectStartTime returns the first time of a timeline: medianTime, or the time of most storage nodes if that is

@@ -102,6 +102,25 @@ func TestRebootedGroupWithWrongClocksWaitsForTheCatalog(t *testing.T) {
 	}
 }
 
+// The wall clocks continue from the last entry, as on machines that restore their last saved time.
+func TestRebootedGroupWhoseClocksStoodStillExpiresNothingEarly(t *testing.T) {
+	const outage = 2 * time.Minute
+	c, client := startWithHolds(t)
+	c.enableBootIDs()
+	require.True(t, client.isFound(heldKeys[0]))
+	rebooted := c.groups[sourceGroup]
+	forEach(rebooted, func(m *machine) { m.powerOff(); m.bootID = "next" })
+	c.runFor(outage)
+	c.disconnect(getNames(rebooted), c.endpoints)
+	c.world.After(5*time.Second, c.world.Heal)
+	c.setClockOffsets(rebooted, -outage)
+	forEach(rebooted, (*machine).start)
+	c.waitForLeader(sourceGroup)
+	client.putWithTTL("a/new", time.Minute)
+	c.runFor(10 * time.Second)
+	require.True(t, client.isFound("a/new"))
+}
+
 func TestIdleGroupRestartsWithoutTheCatalogAfterALongTime(t *testing.T) {
 	c, client := startWithHolds(t)
 	c.enableBootIDs()
