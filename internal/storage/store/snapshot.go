@@ -17,8 +17,9 @@ import (
 // A snapshot is a version byte, then each storage key and its value with length prefixes, in key
 // order. The last pair has an empty key, and the checksum of all earlier pairs as its value.
 const (
-	// maxSnapshotPairSize exceeds the metadata record, which is the largest.
-	maxSnapshotPairSize = 64 << 20
+	// maxSnapshotPairSize only stops a damaged stream. The metadata record, which is the largest, has the group's
+	// routes, sessions and transactions, and an acquired span may take each beyond its own limit.
+	maxSnapshotPairSize = 1 << 30
 	// snapshotTableSize keeps a 60 GB snapshot to about a thousand files.
 	snapshotTableSize = 64 << 20
 	// snapshotIteratorBytes is how much one iterator reads of a snapshot.

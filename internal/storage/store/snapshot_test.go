@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
 func TestLongSnapshotReleasesObsoleteTablesAndStaysStable(t *testing.T) {
@@ -40,4 +42,15 @@ func TestLongSnapshotReleasesObsoleteTablesAndStaysStable(t *testing.T) {
 		require.Equal(t, installsSnapshot, r.engine.database.Metrics().Table.ZombieCount > 0)
 		require.NoError(t, snapshot.Close())
 	}
+}
+
+func TestSnapshotMayHaveARecordOfOver64MiB(t *testing.T) {
+	t.Parallel()
+	r := newTestReplica(t, 1)
+	writer, err := r.BeginRestore(r.newEntry(nil).Position)
+	require.NoError(t, err)
+	defer writer.Abort()
+	pair := wire.AppendBytes(wire.AppendBytes([]byte{snapshotVersion}, metadataKey), make([]byte, 65<<20))
+	_, err = writer.Write(pair[:len(pair)-1])
+	require.NoError(t, err)
 }
