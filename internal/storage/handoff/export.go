@@ -38,6 +38,10 @@ func (s *Service) handleExport(request *pb.ExportRequest, reply func(*pb.ImportC
 		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "this replica has not applied the release of %s", route))
 	case len(request.GetKeys()) > 0:
 		s.fetchPool.Submit(e.fetchRecords)
+	case request.GetIsTransactions():
+		s.fetchPool.Submit(func() {
+			e.finish(s.config.Replica.ExportTransactions(route.Generation, e.interval, request.GetCursor(), e.maxBytes))
+		})
 	case request.GetIsResults():
 		s.exportPool.Submit(func() {
 			e.finish(s.config.Replica.ExportResults(route.Generation, e.interval, request.GetCursor(), e.maxBytes))
@@ -126,6 +130,7 @@ func (e *export) finish(chunk Chunk, err error) {
 	}
 	e.sendReply(&pb.ImportCommand{
 		Interval: pb.NewSpan(chunk.Covered), Data: chunk.Data, Cursor: chunk.Cursor, IsResults: e.request.GetIsResults(),
+		IsTransactions: e.request.GetIsTransactions(),
 	}, err)
 }
 

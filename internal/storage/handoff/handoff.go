@@ -47,6 +47,10 @@ type Replica interface {
 	// ExportResults is like Export for the results of the operations on span. The chunk's cursor is set
 	// unless they are the last ones.
 	ExportResults(generation keyspace.Generation, span keyspace.Span, cursor []byte, maxBytes int) (Chunk, error)
+	// OmitsTransactions reports whether Acquire must follow the import of all results of ExportTransactions.
+	OmitsTransactions(releaseRecord []byte) bool
+	// ExportTransactions is like ExportResults for the intents and commit records of span.
+	ExportTransactions(generation keyspace.Generation, span keyspace.Span, cursor []byte, maxBytes int) (Chunk, error)
 	// Now returns the group's time in Unix milliseconds, which is not below its log time.
 	Now() int64
 	// ListMissingKeys returns the keys of the records that the encoded operations depend on and that

@@ -52,6 +52,8 @@ type fakeGroup struct {
 	// recordSize is that of an exported value, and releaseRecord is the answer to each Release.
 	recordSize    int
 	releaseRecord []byte
+	// transactionParts has the numbers of the imported parts of the transactions.
+	transactionParts []byte
 	// proposedBytes is the data of the imports and acquisitions that await their commit, and maxProposedBytes its peak.
 	proposedBytes, maxProposedBytes int
 }
@@ -121,6 +123,11 @@ func (r fakeReplica) Propose(command *pb.OwnershipCommand, done func([]byte, err
 			r.releaseCount++
 			done(r.releaseRecord, nil)
 			return
+		case ownership.ActionImportTransactions:
+			if effect.Data[0] == 0 {
+				r.transactionParts = nil
+			}
+			r.transactionParts = append(r.transactionParts, effect.Data...)
 		case ownership.ActionImport:
 			r.importRecords(effect)
 		case ownership.ActionDelete:
@@ -165,6 +172,23 @@ func (r fakeReplica) Export(
 
 func (fakeReplica) ExportResults(_ keyspace.Generation, span keyspace.Span, _ []byte, _ int) (handoff.Chunk, error) {
 	return handoff.Chunk{Covered: span}, nil
+}
+
+// omittingRecord is a release record whose transactions take partCount exports.
+const omittingRecord = "record without transactions"
+
+func (fakeReplica) OmitsTransactions(releaseRecord []byte) bool {
+	return string(releaseRecord) == omittingRecord
+}
+
+func (fakeReplica) ExportTransactions(
+	_ keyspace.Generation, span keyspace.Span, cursor []byte, _ int,
+) (handoff.Chunk, error) {
+	chunk := handoff.Chunk{Covered: span, Data: []byte{byte(len(cursor))}}
+	if len(cursor) < partCount-1 {
+		chunk.Cursor = append(cursor, 0)
+	}
+	return chunk, nil
 }
 
 func (r fakeReplica) Now() int64 { return (r.world.Now() + r.timeOffset).Milliseconds() }

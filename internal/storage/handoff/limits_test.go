@@ -78,3 +78,16 @@ func TestSweepPausesAtTheDiskReserve(t *testing.T) {
 	m.target.diskBytes = 1 << 30
 	m.waitForSourceReport(t, pb.HandoffReport_DELETED)
 }
+
+func TestOmittedTransactionsAreImportedBeforeAcquire(t *testing.T) {
+	for seed := range uint64(20) {
+		m := newMove(t, seed, 1)
+		m.source.releaseRecord = []byte(omittingRecord)
+		m.source.failureRate = 0.2
+		m.target.failureRate = 0.2
+		m.source.processes[2].Kill()
+		m.sendDirective()
+		require.True(t, m.world.RunUntil(func() bool { return m.target.state.Find(nil).IsAcquired() }, time.Minute))
+		require.Equal(t, []byte{0, 1, 2}, m.target.transactionParts, "seed %d", seed)
+	}
+}

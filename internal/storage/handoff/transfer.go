@@ -75,6 +75,10 @@ func (t *transfer) requestRelease(state *ownership.State, source *source) {
 			}
 			event = "handoff acquired"
 		}
+		if t.service.config.Replica.OmitsTransactions(response.GetReleaseRecord()) {
+			t.importTransactions(source, nil, func(err error) { t.commitStep(command, event, err) })
+			return
+		}
 		t.commitStep(command, event, err)
 	})
 }

@@ -262,5 +262,21 @@ func (r *replica) ExportResults(
 	return handoff.Chunk(chunk), err
 }
 
+// OmitsTransactions implements [handoff.Replica].
+func (*replica) OmitsTransactions(releaseRecord []byte) bool {
+	return store.OmitsTransactions(releaseRecord)
+}
+
+// ExportTransactions implements [handoff.Replica].
+func (r *replica) ExportTransactions(
+	generation keyspace.Generation, span keyspace.Span, cursor []byte, maxBytes int,
+) (handoff.Chunk, error) {
+	if r.awaitsRebuild.Load() {
+		return handoff.Chunk{}, errAwaitsRebuild
+	}
+	chunk, err := r.store.ExportTransactions(generation, span, cursor, maxBytes)
+	return handoff.Chunk(chunk), err
+}
+
 // Now implements [handoff.Replica].
 func (r *replica) Now() int64 { return max(r.log.Now(), r.store.LogTime()) }

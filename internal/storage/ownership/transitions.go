@@ -25,6 +25,8 @@ const (
 	ActionImport
 	// ActionImportResults: merge Data, results of the operations that the release record lists.
 	ActionImportResults
+	// ActionImportTransactions: merge Data, a part of the transactions that the release record of Span omits.
+	ActionImportTransactions
 	// ActionDelete: remove everything in Span.
 	ActionDelete
 )
@@ -176,6 +178,12 @@ func (s *State) withImport(spanState SpanState) *State {
 func (s *State) applyImport(command *pb.ImportCommand) (*State, Effect) {
 	interval := command.GetInterval().Decode()
 	spanState := *s.Find(interval.Start)
+	if command.GetIsTransactions() {
+		if spanState.Phase != Prepared || uint64(spanState.Generation) != command.GetGeneration() {
+			return s, Effect{}
+		}
+		return s, Effect{Action: ActionImportTransactions, Span: spanState.Span, Data: command.GetData()}
+	}
 	if spanState.Phase != Importing || uint64(spanState.Generation) != command.GetGeneration() ||
 		!spanState.Covers(interval) {
 		return s, Effect{}

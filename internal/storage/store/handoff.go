@@ -33,7 +33,8 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 	next, effect := s.ownership.Apply(&command)
 	switch effect.Action {
 	case ownership.ActionRelease:
-		if isFence := next != s.ownership; isFence && !s.transactions.CanMove(effect.Span) {
+		isFence := next != s.ownership
+		if isFence && !s.transactions.HasVersion3 && !s.transactions.CanMove(effect.Span) {
 			a.rejection = errTooManyIntents
 		} else if isProposer {
 			a.releaseRecord = s.encodeReleaseRecord(effect.Span)
@@ -47,6 +48,8 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 	case ownership.ActionImportResults:
 		a.rejection = s.sessions.MergeResults(effect.Data, effect.Span)
 		s.sessions.Trim(s.logTime)
+	case ownership.ActionImportTransactions:
+		a.rejection = s.transactions.MergePart(effect.Data, effect.Span)
 	case ownership.ActionImport:
 		a.rejection = visitExport(effect.Data, func(*wire.Record) error { return nil })
 		if a.rejection == nil {
@@ -75,6 +78,10 @@ func (h *transferableState) mergeReleaseRecord(
 	if err != nil {
 		return false, err
 	}
+	if source.omittedCount > 0 && uint64(h.transactions.CountItems(span)) != source.omittedCount {
+		return false, fmt.Errorf("the release record omits %d intents and commit records, but %d are imported",
+			source.omittedCount, h.transactions.CountItems(span))
+	}
 	switch {
 	case source.sessions == nil:
 		lacksResults, err = h.sessions.MergeSpan(encodedSessions, span)
@@ -93,7 +100,11 @@ func (h *transferableState) mergeReleaseRecord(
 	}
 	h.idempotency.merge(&source.idempotency)
 	h.fences.Merge(&source.fences)
-	if source.transactions != nil {
+	switch {
+	case source.transactions == nil:
+	case source.omittedCount > 0:
+		h.transactions.MergeWithoutItems(source.transactions, span, h.logTime)
+	default:
 		h.transactions.Merge(source.transactions, span, h.logTime)
 	}
 	h.trim()

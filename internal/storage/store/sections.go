@@ -23,6 +23,8 @@ const (
 	sectionSessionMoves
 	sectionTransactions
 	sectionFences // Omitted if it is empty, as it is before cluster version 3.
+	// sectionOmittedTransactions is the number of intents and commit records that a release record leaves out.
+	sectionOmittedTransactions
 )
 
 // appendSection appends tag and body. The tags of one format ascend.

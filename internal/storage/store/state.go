@@ -61,6 +61,8 @@ type transferableState struct {
 	settings *Settings
 	// transactions is nil only in a release record without its section.
 	transactions *transactions.Table
+	// omittedCount is set only in a release record. See [sectionOmittedTransactions].
+	omittedCount uint64
 }
 
 // appendSections appends the sections of h, with encodedSessions for its sessions.
@@ -70,9 +72,9 @@ func (h *transferableState) appendSections(buffer, encodedSessions []byte) []byt
 	return appendSection(buffer, sectionIdempotency, h.idempotency.append(nil))
 }
 
-// appendLastSections appends the sections of h that follow those of a checkpoint, with the transactions of span.
-func (h *transferableState) appendLastSections(buffer []byte, span keyspace.Span) []byte {
-	buffer = appendSection(buffer, sectionTransactions, h.transactions.AppendSpan(nil, span))
+// appendLastSections appends the sections of h that follow those of a checkpoint, with encodedTransactions.
+func (h *transferableState) appendLastSections(buffer, encodedTransactions []byte) []byte {
+	buffer = appendSection(buffer, sectionTransactions, encodedTransactions)
 	if h.fences.IsEmpty() {
 		return buffer
 	}
@@ -94,6 +96,10 @@ func (h *transferableState) decodeSection(tag sectionTag, body []byte) (err erro
 		return err
 	case sectionIdempotency:
 		return h.idempotency.decode(body)
+	case sectionOmittedTransactions:
+		reader := wire.NewReader(body)
+		h.omittedCount = reader.Uvarint()
+		return reader.Err()
 	case sectionFences:
 		return h.fences.Decode(body)
 	case sectionTransactions:
@@ -124,7 +130,12 @@ func (h *transferableState) encodeReleaseRecord(span keyspace.Span) []byte {
 		record = appendSection(record, sectionSettings, h.settings.append(nil))
 	}
 	record = h.appendSections(record, h.sessions.AppendSpan(nil, span))
-	return h.appendLastSections(record, span)
+	if !h.transactions.HasVersion3 || h.transactions.CanMove(span) {
+		return h.appendLastSections(record, h.transactions.AppendSpan(nil, span))
+	}
+	record = h.appendLastSections(record, h.transactions.AppendWithoutItems(nil, span))
+	omittedCount := uint64(h.transactions.CountItems(span))
+	return appendSection(record, sectionOmittedTransactions, binary.AppendUvarint(nil, omittedCount))
 }
 
 // decodeReleaseRecord leaves the sessions of format version 2 encoded, and h.sessions nil.
@@ -193,7 +204,7 @@ func (s *state) encode() []byte {
 	buffer = s.appendSections(buffer, s.sessions.Append(nil))
 	buffer = appendSection(buffer, sectionScrubCursor, s.scrubCursor)
 	buffer = appendSection(buffer, sectionSessionMoves, s.sessions.AppendMoveState(nil))
-	return s.appendLastSections(buffer, keyspace.Span{})
+	return s.appendLastSections(buffer, s.transactions.AppendSpan(nil, keyspace.Span{}))
 }
 
 // decodeState returns a state that does not alias encoded.

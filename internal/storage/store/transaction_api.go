@@ -9,7 +9,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/storage/transactions"
 )
 
-// errTooManyIntents rejects a release. The span stays with its source, where its transactions can still end.
+// errTooManyIntents rejects a release before cluster version 3. The span stays with its source.
 var errTooManyIntents = errors.New("the span has too many unfinished transactions to move")
 
 // LockedOperations is an encoded operation or chain that did not run because Key has an intent.

@@ -24,17 +24,24 @@ const (
 // AppendSpan appends a table with the intents, commit records and watches of span, and all refused IDs. Equal
 // tables have equal encodings. The enclosing format carries the version.
 func (t *Table) AppendSpan(buffer []byte, span keyspace.Span) []byte {
+	return t.appendTable(buffer, span, t.ListCommits(span), t.ListIntents(span))
+}
+
+// AppendWithoutItems is [Table.AppendSpan] without what [Table.AppendPart] encodes.
+func (t *Table) AppendWithoutItems(buffer []byte, span keyspace.Span) []byte {
+	return t.appendTable(buffer, span, nil, nil)
+}
+
+func (t *Table) appendTable(buffer []byte, span keyspace.Span, commits []*CommitRecord, intents []*Intent) []byte {
 	buffer = binary.AppendVarint(buffer, t.floor)
 	t.aborts.Scan(func(id wire.TransactionID) bool {
 		buffer = id.Append(append(buffer, tagAbort))
 		return true
 	})
-	for _, record := range t.ListCommits(span) {
-		buffer = record.ID.Append(append(buffer, tagCommit))
-		buffer = wire.AppendBytes(wire.AppendBytes(buffer, record.Anchor), record.Participants)
-		buffer = binary.AppendVarint(buffer, record.Time)
+	for _, record := range commits {
+		buffer = record.append(buffer)
 	}
-	for _, intent := range t.ListIntents(span) {
+	for _, intent := range intents {
 		buffer = intent.append(buffer)
 	}
 	for _, w := range t.listWatches(span) {
@@ -45,6 +52,12 @@ func (t *Table) AppendSpan(buffer []byte, span keyspace.Span) []byte {
 		buffer = wire.AppendBytes(wire.TransactionID{Birth: w.time, Random: w.revision}.Append(append(buffer, tag)), w.key)
 	}
 	return buffer
+}
+
+func (r *CommitRecord) append(buffer []byte) []byte {
+	buffer = r.ID.Append(append(buffer, tagCommit))
+	buffer = wire.AppendBytes(wire.AppendBytes(buffer, r.Anchor), r.Participants)
+	return binary.AppendVarint(buffer, r.Time)
 }
 
 func (i *Intent) append(buffer []byte) []byte {

@@ -26,7 +26,7 @@ const (
 	// maxReadRoleIntentBytes is in addition to maxIntentBytes, so that the read role takes no room from writers.
 	maxReadRoleIntentBytes = 3 << 20
 	// maxMovedBytes bounds the state of one span in a release record. With the sessions, that record must fit in one
-	// log entry of 32 MiB, or its span could never be acquired.
+	// log entry of 32 MiB. From cluster version 3, a larger state travels in parts.
 	maxMovedBytes = 20 << 20
 	// abortSize is the most that an aborted ID adds to an encoding.
 	abortSize = 19
@@ -439,12 +439,12 @@ func (t *Table) DeleteSpan(span keyspace.Span) {
 // source refuses.
 func (t *Table) Merge(source *Table, span keyspace.Span, logTime int64) {
 	t.DeleteSpan(span)
-	for _, intent := range source.ListIntents(span) {
-		t.insertIntent(*intent)
-	}
-	for _, record := range source.ListCommits(span) {
-		t.insertCommit(*record)
-	}
+	t.insertItems(source, span)
+	t.MergeWithoutItems(source, span, logTime)
+}
+
+// MergeWithoutItems is [Table.Merge] for a span whose intents and commit records have come from [Table.MergePart].
+func (t *Table) MergeWithoutItems(source *Table, span keyspace.Span, logTime int64) {
 	for _, w := range source.listWatches(span) {
 		t.insertWatch(*w)
 	}

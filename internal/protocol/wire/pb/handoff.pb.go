@@ -538,9 +538,12 @@ type ImportCommand struct {
 	// the last ones unless cursor is set.
 	IsResults bool `protobuf:"varint,7,opt,name=is_results,json=isResults,proto3" json:"is_results,omitempty"`
 	// Set on a sparse import that lacks some of the requested keys. It has no effect in the log.
-	IsTruncated   bool `protobuf:"varint,8,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsTruncated bool `protobuf:"varint,8,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	// If set, data holds a part of the intents and commit records that the release record of interval omits. It
+	// applies only while interval is prepared. A source omits them only from cluster version 3 on.
+	IsTransactions bool `protobuf:"varint,9,opt,name=is_transactions,json=isTransactions,proto3" json:"is_transactions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ImportCommand) Reset() {
@@ -622,6 +625,13 @@ func (x *ImportCommand) GetIsTruncated() bool {
 	return false
 }
 
+func (x *ImportCommand) GetIsTransactions() bool {
+	if x != nil {
+		return x.IsTransactions
+	}
+	return false
+}
+
 type ExportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Route *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
@@ -633,9 +643,11 @@ type ExportRequest struct {
 	// If set, the response is sparse and holds these keys of interval. They are in the store's encoding.
 	Keys []byte `protobuf:"bytes,5,opt,name=keys,proto3" json:"keys,omitempty"`
 	// If set, the response holds results instead of records, from cursor on.
-	IsResults     bool `protobuf:"varint,6,opt,name=is_results,json=isResults,proto3" json:"is_results,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsResults bool `protobuf:"varint,6,opt,name=is_results,json=isResults,proto3" json:"is_results,omitempty"`
+	// If set, the response holds intents and commit records instead, from cursor on.
+	IsTransactions bool `protobuf:"varint,7,opt,name=is_transactions,json=isTransactions,proto3" json:"is_transactions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExportRequest) Reset() {
@@ -706,6 +718,13 @@ func (x *ExportRequest) GetKeys() []byte {
 func (x *ExportRequest) GetIsResults() bool {
 	if x != nil {
 		return x.IsResults
+	}
+	return false
+}
+
+func (x *ExportRequest) GetIsTransactions() bool {
+	if x != nil {
+		return x.IsTransactions
 	}
 	return false
 }
@@ -942,7 +961,7 @@ const file_handoff_proto_rawDesc = "" +
 	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\"a\n" +
 	"\x0eAcquireCommand\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12%\n" +
-	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\"\xef\x01\n" +
+	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\"\x98\x02\n" +
 	"\rImportCommand\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -953,7 +972,8 @@ const file_handoff_proto_rawDesc = "" +
 	"\tis_sparse\x18\x05 \x01(\bR\bisSparse\x12\x1d\n" +
 	"\n" +
 	"is_results\x18\a \x01(\bR\tisResults\x12!\n" +
-	"\fis_truncated\x18\b \x01(\bR\visTruncatedJ\x04\b\x06\x10\a\"\xd0\x01\n" +
+	"\fis_truncated\x18\b \x01(\bR\visTruncated\x12'\n" +
+	"\x0fis_transactions\x18\t \x01(\bR\x0eisTransactionsJ\x04\b\x06\x10\a\"\xf9\x01\n" +
 	"\rExportRequest\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12-\n" +
 	"\binterval\x18\x02 \x01(\v2\x11.hollowbrook.SpanR\binterval\x12\x1b\n" +
@@ -961,7 +981,8 @@ const file_handoff_proto_rawDesc = "" +
 	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12\x12\n" +
 	"\x04keys\x18\x05 \x01(\fR\x04keys\x12\x1d\n" +
 	"\n" +
-	"is_results\x18\x06 \x01(\bR\tisResults\"\x10\n" +
+	"is_results\x18\x06 \x01(\bR\tisResults\x12'\n" +
+	"\x0fis_transactions\x18\a \x01(\bR\x0eisTransactions\"\x10\n" +
 	"\x0eDeleteResponse\"\xe9\x01\n" +
 	"\x0eOwnershipState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
