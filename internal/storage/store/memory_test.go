@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 	"weak"
 
 	"github.com/stretchr/testify/require"
@@ -53,4 +54,19 @@ func TestClosedStoreReleasesItsCache(t *testing.T) {
 	runtime.GC()
 	runtime.GC() // A sync.Pool keeps its readers for one more collection.
 	require.True(t, filledCache.Value() == nil, "the cache is reachable after Close")
+}
+
+func TestEmptyLayerShedsNoWritesAfterItsLimitHasShrunk(t *testing.T) {
+	r := newTestReplica(t, 1)
+	r.putInOrder(0, 10_000, newPut("", "v"))
+	r.runBackground()
+	r.RequestCheckpoint()
+	r.world.RunFor(time.Millisecond)
+	e := r.engine
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	require.Nil(t, e.checkpoint)
+	e.layerLimit = e.cache.ActiveSize() // The lookup index has taken the memory.
+	e.maintainCache()
+	require.False(t, r.IsOverloaded())
 }

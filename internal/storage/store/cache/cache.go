@@ -141,6 +141,8 @@ func (c *Cache) Freeze() *Layer {
 		invariants.Fail("a layer is frozen while the previous one, with %d records, is dirty", c.older[0].NodeCount())
 	}
 	if frozen.arena.nodeCount == 0 && !frozen.isDirty {
+		// The slots were sized for the previous layer, and may alone exceed a limit that has shrunk since.
+		frozen.slots = make([]uint64, minSlotCount)
 		return newLayer(&c.pool, 0) // An idle group keeps its read cache.
 	}
 	c.active = newLayer(&c.pool, frozen.arena.nodeCount)
