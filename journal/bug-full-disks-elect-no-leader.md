@@ -1,0 +1,12 @@
+# With a majority of unwritable logs, reads last only while the leader stays
+
+- **Found by** a model that wrote the guarantees.
+- **Symptom.** If the leader fails while the other logs cannot be written, the group serves no reads until there is space. Reads across
+  groups that need shared locks fail even under the same leader.
+- **Cause.** A linearizable read needs a leader that has committed an entry of its term, and an election needs stored votes. A lock is a log entry.
+- **Status.** Open, because any fix gives up safety. A vote that is only in memory can be given again after a restart, which elects two leaders,
+  and a lock that is only in memory is lost with its leader.
+- **What narrows it.** The log's current file is allocated in advance and old ones are reused. Writes,
+  [deletes](bug-store-deletes-exhaust-disk-reserve.md) and [sweeps](bug-handoff-import-fills-disk.md) stop short of the log's
+  reserve, so it mostly takes another program that fills two disks of a group.
+- **Test.** `TestUnwritableLogsElectNoLeaderForReads`, marked as expected to fail.
