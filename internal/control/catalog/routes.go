@@ -26,10 +26,16 @@ func (s *State) changeRoutes(command *pb.ChangeRoutes) error {
 	var next draft
 	var records []*pb.DecisionRecord
 	claimed := map[keyspace.RouteID]bool{}
+	routeBytes := groupRouteBytes{}
 	// An entry of an earlier cluster version supersedes a handoff even if a later change refuses the command.
 	supersedesEarly := s.Settings().GetClusterVersion() < version.Cluster3
 	for _, change := range command.GetChanges() {
 		replaced, err := s.checkChange(change, claimed, len(next.added))
+		var pieces []*RouteInfo
+		if err == nil {
+			pieces = buildPieces(replaced, change.Pieces, keyspace.Generation(s.getNextVersion()), s.timeMs)
+			err = routeBytes.addChange(s, replaced, pieces)
+		}
 		if err != nil && command.Atomic {
 			return err
 		}
@@ -43,7 +49,6 @@ func (s *State) changeRoutes(command *pb.ChangeRoutes) error {
 				s.supersedeHandoff(route)
 			}
 		}
-		pieces := buildPieces(replaced, change.Pieces, keyspace.Generation(s.getNextVersion()), s.timeMs)
 		next.removed = append(next.removed, replaced...)
 		next.added = append(next.added, pieces...)
 		records = append(records, describeChange(change, replaced, pieces))
