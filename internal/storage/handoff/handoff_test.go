@@ -186,7 +186,7 @@ func (fakeReplica) ExportTransactions(
 ) (handoff.Chunk, error) {
 	chunk := handoff.Chunk{Covered: span, Data: []byte{byte(len(cursor))}}
 	if len(cursor) < partCount-1 {
-		chunk.Cursor = append(cursor, 0)
+		chunk.Cursor = make([]byte, len(cursor)+1)
 	}
 	return chunk, nil
 }
