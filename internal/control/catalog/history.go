@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -43,19 +44,54 @@ func (v *View) GetRoutesAt(version uint64) (keyspace.Table, error) {
 type HandoffOutcomes struct{ Pending, Finished, Cancelled []keyspace.Route }
 
 // GetHandoffOutcomes returns the outcomes of the handoffs that version started.
-func (v *View) GetHandoffOutcomes(version uint64) (outcomes HandoffOutcomes, err error) {
+func (v *View) GetHandoffOutcomes(version uint64) (HandoffOutcomes, error) {
 	deltas, err := v.ListDeltasFrom(version)
 	if err != nil {
-		return outcomes, err
+		return HandoffOutcomes{}, err
 	}
+	return v.divideHandoffs(version, deltas[0].After, deltas[1:]), nil
+}
+
+// GetLaterHandoffOutcomes is [View.GetHandoffOutcomes] for the handoffs that had not ended at knownVersion. It needs
+// only the deltas after that version.
+func (v *View) GetLaterHandoffOutcomes(version, knownVersion uint64) (HandoffOutcomes, error) {
+	var deltas []*pb.VersionDelta
+	if knownVersion != v.version {
+		var err error
+		deltas, err = v.ListDeltasFrom(knownVersion + 1)
+		if err != nil {
+			return HandoffOutcomes{}, err
+		}
+	}
+	routes := map[uint64]*pb.Route{}
+	for _, route := range v.ListHandoffs() {
+		if uint64(route.Generation) == version {
+			routes[uint64(route.ID)] = pb.NewRoute(route.Route)
+		}
+	}
+	for _, delta := range deltas {
+		for _, route := range delta.Before {
+			if route.Generation == version && route.SourceGroup != 0 {
+				routes[route.Id] = route
+			}
+		}
+	}
+	compareStarts := func(a, b *pb.Route) int { return bytes.Compare(a.Decode().Start, b.Decode().Start) }
+	return v.divideHandoffs(version, slices.SortedFunc(maps.Values(routes), compareStarts), deltas), nil
+}
+
+// divideHandoffs returns the outcomes of the moving ones of routes, which version made and laterDeltas follow.
+func (v *View) divideHandoffs(
+	version uint64, routes []*pb.Route, laterDeltas []*pb.VersionDelta,
+) (outcomes HandoffOutcomes) {
 	// A moving route keeps its ID, and its next change is the end of its handoff. A superseded one has none.
 	nextGenerations := map[uint64]uint64{}
-	for _, delta := range slices.Backward(deltas[1:]) {
+	for _, delta := range slices.Backward(laterDeltas) {
 		for _, route := range delta.After {
 			nextGenerations[route.Id] = route.Generation
 		}
 	}
-	for _, route := range deltas[0].After {
+	for _, route := range routes {
 		switch next := nextGenerations[route.Id]; {
 		case route.SourceGroup == 0:
 		case next == 0 && v.IsHandoffUnfinished(keyspace.RouteID(route.Id)):
@@ -66,7 +102,7 @@ func (v *View) GetHandoffOutcomes(version uint64) (outcomes HandoffOutcomes, err
 			outcomes.Cancelled = append(outcomes.Cancelled, route.Decode())
 		}
 	}
-	return outcomes, nil
+	return outcomes
 }
 
 // GetGroupRouteVersion returns the latest version that changed a route which names the group.

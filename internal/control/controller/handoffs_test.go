@@ -33,3 +33,23 @@ func TestStalledHandoffIsCancelledWhileItsTargetReceivesOtherRoutes(t *testing.T
 	}
 	require.Len(t, mustCall(c, api.GetChangeProgress, &pb.GetChangeProgressRequest{Version: version}).Cancelled, 1)
 }
+
+func TestChangeProgressOutlastsTheHistoryRetention(t *testing.T) {
+	for _, isCancelled := range []bool{false, true} {
+		c := newCluster(t, 2, &pb.ClusterSettings{SchedulerPaused: true, HistoryRetentionMs: 1000})
+		c.blockGroups("2", "1")
+		request := &pb.GetChangeProgressRequest{Version: c.split(2, "m")}
+		progress := mustCall(c, api.GetChangeProgress, request)
+		for pollCount := 0; progress.PendingCount > 0; pollCount++ {
+			require.Less(t, pollCount, 100)
+			if pollCount == 20 && !isCancelled {
+				c.Heal()
+			}
+			c.RunFor(200 * time.Millisecond)
+			request.KnownVersion = progress.CatalogVersion
+			progress = mustCall(c, api.GetChangeProgress, request)
+		}
+		require.Equal(t, isCancelled, len(progress.Cancelled) == 1)
+		require.EqualValues(t, 1, progress.HandoffCount)
+	}
+}

@@ -209,10 +209,17 @@ func (s *operatorService) listDecisions(request *pb.ListDecisionsRequest) (*pb.L
 }
 
 func (s *operatorService) getChangeProgress(request *pb.GetChangeProgressRequest) (*pb.ChangeProgress, error) {
-	outcomes, err := s.view.GetHandoffOutcomes(request.Version)
+	var outcomes catalog.HandoffOutcomes
+	var err error
+	if request.KnownVersion == 0 {
+		outcomes, err = s.view.GetHandoffOutcomes(request.Version)
+	} else {
+		outcomes, err = s.view.GetLaterHandoffOutcomes(request.Version, request.KnownVersion)
+	}
 	progress := &pb.ChangeProgress{
-		HandoffCount: uint32(len(outcomes.Pending) + len(outcomes.Finished) + len(outcomes.Cancelled)),
-		PendingCount: uint32(len(outcomes.Pending)), Cancelled: pb.NewRoutes(outcomes.Cancelled),
+		CatalogVersion: s.view.Version(),
+		HandoffCount:   uint32(len(outcomes.Pending) + len(outcomes.Finished) + len(outcomes.Cancelled)),
+		PendingCount:   uint32(len(outcomes.Pending)), Cancelled: pb.NewRoutes(outcomes.Cancelled),
 	}
 	for _, route := range outcomes.Pending {
 		progress.ImportedBytes += s.getProgress(route).importedBytes

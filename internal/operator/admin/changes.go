@@ -89,17 +89,20 @@ func (c *Client) applyChange(
 	if err != nil || change.Version == 0 {
 		return change, err
 	}
-	var progress *pb.ChangeProgress
+	query := &pb.GetChangeProgressRequest{Version: change.Version}
+	var cancelled []*pb.Route
 	err = c.waitUntil(ctx, func() (string, error) {
-		progress, err = callCatalog(ctx, c, api.GetChangeProgress, &pb.GetChangeProgressRequest{Version: change.Version})
+		progress, err := callCatalog(ctx, c, api.GetChangeProgress, query)
+		change.HandoffCount = max(change.HandoffCount, int(progress.GetHandoffCount()))
+		cancelled = append(cancelled, progress.GetCancelled()...)
 		if progress.GetPendingCount() == 0 {
 			return "", err
 		}
+		query = &pb.GetChangeProgressRequest{Version: change.Version, KnownVersion: progress.CatalogVersion}
 		return fmt.Sprintf("version %d is committed; %d of its %d handoffs are in progress and have copied %d bytes",
-			change.Version, progress.PendingCount, progress.HandoffCount, progress.ImportedBytes), nil
+			change.Version, progress.PendingCount, change.HandoffCount, progress.ImportedBytes), nil
 	})
-	change.HandoffCount = int(progress.GetHandoffCount())
-	if cancelled := progress.GetCancelled(); err == nil && len(cancelled) > 0 {
+	if err == nil && len(cancelled) > 0 {
 		route := cancelled[0].Decode()
 		err = fmt.Errorf("the handoff was cancelled: group %d did not take over %s in time, so it stays on group %d; "+
 			"check the group and its free disk space with \"hollowbrook status\"",

@@ -818,8 +818,11 @@ func (x *ManualChangeResponse) GetBlockedBy() string {
 }
 
 type GetChangeProgressRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The catalog_version of the previous response, or 0. The response then omits the handoffs that had ended by
+	// that version, so it needs no history that may have expired.
+	KnownVersion  uint64 `protobuf:"varint,2,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -861,6 +864,13 @@ func (x *GetChangeProgressRequest) GetVersion() uint64 {
 	return 0
 }
 
+func (x *GetChangeProgressRequest) GetKnownVersion() uint64 {
+	if x != nil {
+		return x.KnownVersion
+	}
+	return 0
+}
+
 // The state of the handoffs that one version started.
 type ChangeProgress struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -868,9 +878,10 @@ type ChangeProgress struct {
 	PendingCount uint32                 `protobuf:"varint,2,opt,name=pending_count,json=pendingCount,proto3" json:"pending_count,omitempty"`
 	Cancelled    []*Route               `protobuf:"bytes,3,rep,name=cancelled,proto3" json:"cancelled,omitempty"`
 	// The bytes that the pending handoffs have imported.
-	ImportedBytes uint64 `protobuf:"varint,4,opt,name=imported_bytes,json=importedBytes,proto3" json:"imported_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ImportedBytes  uint64 `protobuf:"varint,4,opt,name=imported_bytes,json=importedBytes,proto3" json:"imported_bytes,omitempty"`
+	CatalogVersion uint64 `protobuf:"varint,5,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ChangeProgress) Reset() {
@@ -927,6 +938,13 @@ func (x *ChangeProgress) GetCancelled() []*Route {
 func (x *ChangeProgress) GetImportedBytes() uint64 {
 	if x != nil {
 		return x.ImportedBytes
+	}
+	return 0
+}
+
+func (x *ChangeProgress) GetCatalogVersion() uint64 {
+	if x != nil {
+		return x.CatalogVersion
 	}
 	return 0
 }
@@ -1499,14 +1517,16 @@ const file_admin_proto_rawDesc = "" +
 	"\x14ManualChangeResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
-	"blocked_by\x18\x02 \x01(\tR\tblockedBy\"4\n" +
+	"blocked_by\x18\x02 \x01(\tR\tblockedBy\"Y\n" +
 	"\x18GetChangeProgressRequest\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\xb3\x01\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
+	"\rknown_version\x18\x02 \x01(\x04R\fknownVersion\"\xdc\x01\n" +
 	"\x0eChangeProgress\x12#\n" +
 	"\rhandoff_count\x18\x01 \x01(\rR\fhandoffCount\x12#\n" +
 	"\rpending_count\x18\x02 \x01(\rR\fpendingCount\x120\n" +
 	"\tcancelled\x18\x03 \x03(\v2\x12.hollowbrook.RouteR\tcancelled\x12%\n" +
-	"\x0eimported_bytes\x18\x04 \x01(\x04R\rimportedBytes\"\x99\x04\n" +
+	"\x0eimported_bytes\x18\x04 \x01(\x04R\rimportedBytes\x12'\n" +
+	"\x0fcatalog_version\x18\x05 \x01(\x04R\x0ecatalogVersion\"\x99\x04\n" +
 	"\x15UpdateSettingsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12.\n" +
