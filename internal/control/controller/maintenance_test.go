@@ -178,6 +178,7 @@ func TestCutKeysLeaveTheHistoryAfterItsRetention(t *testing.T) {
 	require.ErrorContains(t, err, "outside")
 	mustCall(c, api.UpdateSettings, &pb.UpdateSettingsRequest{HistoryRetentionMs: new(int64(10_000))})
 	cutVersion := c.split(0, key)
+	require.Len(t, mustCall(c, api.ListRoutes, &pb.ListRoutesRequest{}).Routes, 2) // The leader caches a listing.
 	mustCall(c, api.ChangeManually, &pb.ManualChangeRequest{Action: &pb.ManualChangeRequest_Merge{Merge: []byte(key)}})
 	isKeyStored := func() bool {
 		image := c.processes[catalogNames[0]].controller.machine.state.Capture()()
@@ -190,6 +191,8 @@ func TestCutKeysLeaveTheHistoryAfterItsRetention(t *testing.T) {
 	c.RunFor(2 * time.Second)
 	require.False(t, isKeyStored())
 	_, err = callGroup(c, c.catalog, api.ListRoutes, &pb.ListRoutesRequest{Version: cutVersion})
+	require.ErrorContains(t, err, "not available")
+	_, err = callGroup(c, c.catalog, api.ListRoutes, &pb.ListRoutesRequest{Version: cutVersion, Start: []byte("a")})
 	require.ErrorContains(t, err, "not available")
 	require.Len(t, mustCall(c, api.ListRoutes, &pb.ListRoutesRequest{}).Routes, 1)
 

@@ -164,7 +164,11 @@ func concernsKey(record *pb.DecisionRecord, key []byte) bool {
 }
 
 func (s *operatorService) listRoutes(request *pb.ListRoutesRequest) (*pb.ListRoutesResponse, error) {
-	if version := cmp.Or(request.Version, s.view.Version()); version != s.listedVersion {
+	version := cmp.Or(request.Version, s.view.Version())
+	// A listing may continue while the retained deltas still hold every bound of its version.
+	oldestVersion := s.view.OldestVersion()
+	isRetained := version >= oldestVersion || version+1 == oldestVersion && len(request.Start) > 0
+	if version != s.listedVersion || !isRetained {
 		table, err := s.view.GetRoutesAt(version)
 		if err != nil {
 			return nil, err
