@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 )
@@ -50,12 +51,32 @@ func divideSpan(span keyspace.Span, pieceCount int, sampleKeys [][]byte) ([][]by
 	return starts, nil
 }
 
+// splitBounds returns the common prefix of the bounds of span, and the field of each that follows it. A field of
+// text ends at a separator: keys do not lie evenly on the bytes around one, so what follows it adds no cuts.
+func splitBounds(span keyspace.Span) (prefix, low, high []byte) {
+	prefixLength := keyspace.MeasureCommonPrefix(span.Start, span.End)
+	low = span.Start[prefixLength:]
+	high = span.End[prefixLength:]
+	isBinary := func(character rune) bool { return character < ' ' || character > '~' }
+	if !bytes.ContainsFunc(low, isBinary) && !bytes.ContainsFunc(high, isBinary) {
+		low = cutAtSeparator(low)
+		high = cutAtSeparator(high)
+	}
+	return span.Start[:prefixLength], low, high
+}
+
+func cutAtSeparator(text []byte) []byte {
+	isSeparator := func(character rune) bool { return !unicode.IsLetter(character) && !unicode.IsDigit(character) }
+	if index := bytes.IndexFunc(text, isSeparator); index >= 0 {
+		return text[:index]
+	}
+	return text
+}
+
 // areBoundsKeys reports whether the bounds of span look like keys with at least pieceCount others of their
 // length between them. The bounds of a prefix do not: cuts between those would be at bytes that no key has.
 func areBoundsKeys(span keyspace.Span, pieceCount int) bool {
-	prefixLength := keyspace.MeasureCommonPrefix(span.Start, span.End)
-	low := span.Start[prefixLength:]
-	high := span.End[prefixLength:]
+	_, low, high := splitBounds(span)
 	if len(low) == 0 || len(high) == 0 {
 		return false
 	}
@@ -69,9 +90,7 @@ func areBoundsKeys(span keyspace.Span, pieceCount int) bool {
 // interpolateKey returns the key at numerator/denominator of span. It reads the bounds as fractions
 // in the smallest alphabet that holds them, so decimal bounds give decimal cuts.
 func interpolateKey(span keyspace.Span, numerator, denominator int) []byte {
-	prefixLength := keyspace.MeasureCommonPrefix(span.Start, span.End)
-	low := span.Start[prefixLength:]
-	high := span.End[prefixLength:]
+	prefix, low, high := splitBounds(span)
 	alphabet := selectAlphabet(low, high)
 	base := big.NewInt(int64(len(alphabet)))
 	lowValue := parseFraction(low, alphabet)
@@ -86,7 +105,7 @@ func interpolateKey(span keyspace.Span, numerator, denominator int) []byte {
 	for len(digits) > max(len(low), 1) && digits[len(digits)-1] == alphabet[0] {
 		digits = digits[:len(digits)-1]
 	}
-	return slices.Concat(span.Start[:prefixLength], digits)
+	return slices.Concat(prefix, digits)
 }
 
 func selectAlphabet(low, high []byte) string {

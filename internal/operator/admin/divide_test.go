@@ -22,6 +22,8 @@ func TestDivideSpan(t *testing.T) {
 		{"seat/0000", "seat/8000", nil, "[seat/0000 seat/2000 seat/4000 seat/6000]"},
 		{"id/00", "id/c0", nil, "[id/00 id/30 id/60 id/90]"},
 		{"\x00", "\x80", nil, "[\x00   @ `]"},
+		{"e/10/seat/000", "e/90/seat/500", nil, "[e/10/seat/000 e/30 e/50 e/70]"},
+		{"id/0000-0000", "id/c000-ffff", nil, "[id/0000-0000 id/3000 id/6000 id/9000]"},
 		{"e/", "e0", samples, "[e/ e/2 e/3 e/9]"},
 	} {
 		starts, err := divideSpan(keyspace.Span{Start: []byte(test.start), End: []byte(test.end)}, 4, test.samples)
@@ -30,6 +32,7 @@ func TestDivideSpan(t *testing.T) {
 	}
 	for start, end := range map[string]string{
 		"k": "k\x00", "": "", "event/43/": "event/430", "event/43": "event/44", "e/": "e/\xff", "e/1": "",
+		"event/42/": "event/43/", "event/7/1/00000": "event/7/2/50000", "user:a:": "user:b:",
 	} {
 		_, err := divideSpan(keyspace.Span{Start: []byte(start), End: []byte(end)}, 3, nil)
 		require.ErrorIs(t, err, ErrUnknownKeys, start)
