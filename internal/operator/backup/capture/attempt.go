@@ -20,6 +20,9 @@ const (
 	pageAttemptTimeout = 5 * time.Second
 	// renewalInterval is a small part of the lease of a pin.
 	renewalInterval = time.Minute
+	// maxIncompleteAttempts bounds the barriers that are tried without a group that should have keys. The first
+	// may only find the groups that have them instead.
+	maxIncompleteAttempts = 2
 )
 
 // attempt is one barrier, and the reading of its pins if it succeeds.
@@ -40,7 +43,9 @@ func newAttempt(c *Capture, status documents.Status) *attempt {
 		if status.MayStoreKeys(described) || c.peers != nil {
 			g := c.newGroup(described.ID, listLeaderFirst(described), pinID)
 			g.members = described.Replicas
-			g.isOptional = !status.MayStoreKeys(described)
+			// A forced recovery of the catalog can restore the record of a group that was drained and erased.
+			mayBeErased := c.leaderless[g.id] && c.incompleteCount < maxIncompleteAttempts
+			g.isOptional = !status.MayStoreKeys(described) || mayBeErased
 			a.groups = append(a.groups, g)
 		}
 	}
@@ -84,6 +89,8 @@ func (a *attempt) findLeaders() {
 			g.isDown = err != nil
 			if g.isOptional {
 				err = nil
+			} else if g.isDown {
+				a.capture.leaderless[g.id] = true
 			}
 			done(err)
 		})
@@ -93,6 +100,11 @@ func (a *attempt) findLeaders() {
 func (a *attempt) pauseLogs() {
 	c := a.capture
 	a.groups = slices.DeleteFunc(a.groups, func(g *group) bool { return g.isDown })
+	if len(a.groups) == 0 && len(c.leaderless) > 0 {
+		c.incompleteCount = maxIncompleteAttempts
+		c.retry(errors.New("no storage group has a leader"))
+		return
+	}
 	a.runStep("pause the log", func(g *group, done func(error)) {
 		request := &pb.PauseLogRequest{Pin: g.pin, TimeoutNanos: int64(c.pauseTimeout)}
 		// The log of an idle group does not advance after its pause, so a late reply can still succeed.
@@ -150,6 +162,9 @@ func (a *attempt) readPins(shortestRetentionSeconds float64) {
 		err = decideIntents(a.groups)
 	}
 	if err != nil {
+		if len(a.capture.leaderless) > 0 {
+			a.capture.incompleteCount++
+		}
 		a.widenSearch()
 		a.capture.retry(err)
 		return

@@ -85,6 +85,10 @@ type Capture struct {
 	pauseTimeout time.Duration
 	// peers is nil until an attempt has found no owner of some key. It then has the groups that pins have named.
 	peers map[keyspace.GroupID][]string
+	// leaderless holds the groups with keys for which an attempt has found no leader, and incompleteCount the
+	// attempts that have found no owner of some key since.
+	leaderless      map[keyspace.GroupID]bool
+	incompleteCount int
 	// attempt is nil between attempts.
 	attempt    *attempt
 	isFinished bool
@@ -101,6 +105,7 @@ func Start(config Config, done func(Result, error)) *Capture {
 	c := &Capture{
 		config: config, done: done, deadline: host.Monotonic() + config.Timeout, pauseTimeout: initialPauseTimeout,
 		executor: host.NewExecutor("capture"), writers: host.NewPool("capture-write", readerCount),
+		leaderless: map[keyspace.GroupID]bool{},
 	}
 	c.calls = rpc.NewClient(host, config.Network, c.executor)
 	c.catalog = rpc.NewGroup(c.calls, config.Endpoints, attemptTimeout)
