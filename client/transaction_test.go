@@ -232,7 +232,7 @@ func testTransactionLimits(t *transactionTest) {
 // testTransfers moves units between a few accounts while their ranges move and the gateway is killed. No error may
 // reach a caller, every snapshot has the same sum, and each transfer applies exactly once.
 func testTransfers(t *testing.T, cluster *localcluster.Cluster, gateway *localcluster.Process) {
-	const accountCount, workerCount, transfersPerPhase = 16, 8, 200
+	const accountCount, workerCount, transfersPerPhase = 16, 16, 500
 	getKey := func(account int) string { return fmt.Sprintf("transfer/%02d", account) }
 	var gets []client.Operation
 	for account := range accountCount {

@@ -46,6 +46,7 @@ func TestCheckout(t *testing.T) {
 	}{
 		{"program", testProgram}, {"steps", testSteps}, {"unknown outcome", testUnknownOutcome},
 		{"sell-out", testSellOut}, {"sale", testSale}, {"empty order", testEmptyOrder},
+		{"failed lookup", testFailedLookup},
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(t, cluster, connectShop(t, cluster, test.name+"/")) })
 	}
@@ -164,6 +165,32 @@ func testUnknownOutcome(t *testing.T, cluster *localcluster.Cluster, s *shop) {
 	err = other.holdSeats(t.Context(), old)
 	require.ErrorIs(t, err, client.ErrRetentionExceeded)
 	require.ErrorIs(t, err, client.ErrUnknownOutcome)
+}
+
+// An order takes the last ticket. Its repeat is refused by the stock, while the group of the order does not answer.
+func testFailedLookup(t *testing.T, cluster *localcluster.Cluster, s *shop) {
+	cuts := []admin.Cut{{Key: []byte(s.prefix), Group: 1}, {Key: []byte(s.getStockKey()), Group: 2}}
+	_, err := clustertest.NewAdmin(t, cluster).Split(t.Context(), cuts)
+	require.NoError(t, err)
+	require.NoError(t, s.openStock(t.Context(), 1))
+	purchase := order{ID: "order", Buyer: "alice", AdmissionCount: 1}
+	require.NoError(t, s.buyAdmission(t.Context(), purchase))
+	require.Equal(t, "0", readValues(t, s, s.getStockKey())[""], "the lock of the stock has ended")
+	for _, process := range cluster.Processes {
+		if process.Role == localcluster.RoleStorage && process.Group == 1 {
+			require.NoError(t, cluster.Pause(process.Name))
+			t.Cleanup(func() { require.NoError(t, cluster.Resume(process.Name)) })
+		}
+	}
+	// On a slow machine, the deadline may pass before the stock has answered.
+	err = client.ErrNotApplied
+	for timeout := time.Second; errors.Is(err, client.ErrNotApplied) && timeout < 20*time.Second; timeout *= 2 {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		err = s.buyAdmission(ctx, purchase)
+		cancel()
+	}
+	require.ErrorIs(t, err, client.ErrUnknownOutcome)
+	require.ErrorContains(t, err, "look up order")
 }
 
 const (

@@ -29,6 +29,8 @@ type Receiver interface {
 type Caller struct {
 	engine   *Engine
 	receiver Receiver
+	// hasReadRole is set if the operations are those of a client that may only read.
+	hasReadRole bool
 
 	// The calls in the inbox and their totals. inbox.mutex guards these.
 	submissions fifo[submission]
@@ -40,6 +42,10 @@ type Caller struct {
 
 // NewCaller returns a caller. receiver may be nil unless [Caller.Forward] is used.
 func (e *Engine) NewCaller(receiver Receiver) *Caller { return &Caller{engine: e, receiver: receiver} }
+
+// NewReadRoleCaller returns a caller for a client that may only read, on an engine whose own role may write. Its locks
+// and watches take no room from those of writers.
+func (e *Engine) NewReadRoleCaller() *Caller { return &Caller{engine: e, hasReadRole: true} }
 
 // GetPayloadSize returns the total size of the byte strings of operation.
 func GetPayloadSize(operation *wire.Operation) int {
@@ -77,8 +83,14 @@ func (c *Caller) SubmitChain(
 	submitted.callback = callback
 	submitted.token = firstToken
 	for index := range operations {
-		submitted.encoded = operations[index].Append(submitted.encoded)
-		submitted.endOperation(operations[index].Opcode)
+		operation := &operations[index]
+		if c.hasReadRole && operation.NeedsReadRoleMark() {
+			marked := *operation
+			marked.MarkReadRole()
+			operation = &marked
+		}
+		submitted.encoded = operation.Append(submitted.encoded)
+		submitted.endOperation(operation.Opcode)
 	}
 	box := &c.engine.inbox
 	box.mutex.Lock()

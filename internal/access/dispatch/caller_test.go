@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
@@ -248,4 +249,20 @@ func TestUnprocessedResponsesAreBounded(t *testing.T) {
 	c.process.SetStalled("dispatch", false)
 	c.waitForOutcomes()
 	require.Zero(t, countFailures(c.outcomes))
+}
+
+func TestReadRoleCallerMarksItsLocksAndWatches(t *testing.T) {
+	f := newFakeCluster(t, 1)
+	c := f.newConnectedClient()
+	var marks []bool
+	f.refuse = func(_ keyspace.GroupID, operation *wire.Operation) wire.Status {
+		marks = append(marks, operation.HasReadRole())
+		return wire.StatusPermissionDenied
+	}
+	watch := wire.NewWatch([]byte("a"))
+	for _, caller := range []*Caller{c.NewReadRoleCaller(), c.NewCaller(nil)} {
+		require.NoError(t, caller.Submit(&watch, c.process.Monotonic()+time.Second, func(uint64, *wire.Result, error) {}, 0))
+		f.world.RunFor(time.Second)
+	}
+	require.Equal(t, []bool{true, false}, marks)
 }

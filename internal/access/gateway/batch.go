@@ -239,7 +239,7 @@ func (b *batch) submitChain(first int, deadline time.Duration, refusal error, to
 	b.pendingCount.Add(int32(len(c.chain)))
 	if refusal == nil {
 		refusal = c.submitWithBackpressure(deadline, func() error {
-			return c.caller.SubmitChain(c.chain, deadline, b.callback, uint64(token))
+			return c.getCaller(c.role).SubmitChain(c.chain, deadline, b.callback, uint64(token))
 		})
 	}
 	if refusal != nil {

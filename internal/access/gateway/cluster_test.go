@@ -21,20 +21,25 @@ import (
 
 // TestWhileRangesMove runs against a gateway process while the keys that it uses change groups.
 func TestWhileRangesMove(t *testing.T) {
-	// Under the race detector on a busy machine, a pipeline of large values takes longer than the default timeout.
-	cluster := clustertest.Start(t, localcluster.Options{Groups: 2, NoAutoSplit: true, GatewayTimeout: testTimeout})
+	cluster := clustertest.Start(t, localcluster.Options{Groups: 2, NoAutoSplit: true})
 	stopMoving := clustertest.StartMoving(t, cluster, "c", "differential:", "differential:2", "key:", "node-redis",
 		"order", "python", "scan:0500")
 	second, stopSecond := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})
+	third, stopThird := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})
 	var longest sync.WaitGroup
 	longest.Go(func() { t.Run("differential", func(t *testing.T) { testDifferential(t, cluster.RedisAddress) }) })
+	// Under the race detector on a busy machine, megabytes of values and contended keys exceed the default timeout.
+	useLongTimeout := func(test func(*testing.T, string)) func(*testing.T, string) {
+		return func(t *testing.T, _ string) { test(t, third.Address()) }
+	}
 	useBothGateways := func(test func(*testing.T, ...string)) func(*testing.T, string) {
-		return func(t *testing.T, address string) { test(t, address, second.Address()) }
+		return useLongTimeout(func(t *testing.T, address string) { test(t, address, second.Address()) })
 	}
 	for name, test := range map[string]func(*testing.T, string){
 		"commands beyond Valkey": testOwnCommands, "same-key order": testSameKeyOrder,
-		"large values": testLargeValues, "go-redis": testGoRedis, "command-line clients": testCommandLineClients,
-		"transaction limits": testTransactionLimits, "transaction commands": testTransactionCommands,
+		"large values": useLongTimeout(testLargeValues), "go-redis": testGoRedis,
+		"command-line clients": testCommandLineClients,
+		"transaction limits":   useLongTimeout(testTransactionLimits), "transaction commands": testTransactionCommands,
 		"transfers": useBothGateways(testTransfers), "contended script": useBothGateways(testContendedScript),
 		"script beside plain writes": useBothGateways(testScriptBesidePlainWrites),
 
@@ -52,6 +57,7 @@ func TestWhileRangesMove(t *testing.T) {
 	require.Eventually(t, func() bool { return second.budget.Used() == 0 }, testTimeout,
 		time.Millisecond, "the gateway still counts memory")
 	stopSecond()
+	stopThird()
 
 	t.Run("shutdown under Go clients", func(t *testing.T) { testShutdownUnderGoClients(t, cluster) })
 	t.Run("cursors", func(t *testing.T) { testCursorsOnOtherGateways(t, cluster) })

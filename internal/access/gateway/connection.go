@@ -36,7 +36,8 @@ const (
 type connection struct {
 	server *Server
 	engine *dispatch.Engine
-	caller *dispatch.Caller
+	// readerCaller replaces caller for the read role; see getCaller.
+	caller, readerCaller *dispatch.Caller
 	// coordinator runs transactions on engine.
 	coordinator *coordinator.Coordinator
 	// socket is rawSocket, or TLS on top of it.
@@ -98,7 +99,7 @@ func newConnection(s *Server, socket net.Conn, slot *connlimit.Slot, id int64) *
 	raw := &rawSocket{Conn: socket, clock: s.platform}
 	c := &connection{
 		server: s, engine: engine, caller: engine.NewCaller(nil), coordinator: s.coordinators[backendIndex],
-		socket: raw, rawSocket: raw, id: id,
+		readerCaller: engine.NewReadRoleCaller(), socket: raw, rawSocket: raw, id: id,
 		role: transport.RoleAdmin, valueLimit: initialValueLimit, slot: slot,
 		input:    input{buffer: make([]byte, 0, initialInputSize), isCaughtUp: true},
 		progress: make(chan struct{}, 1), timer: time.NewTimer(time.Hour),
@@ -113,6 +114,13 @@ func newConnection(s *Server, socket net.Conn, slot *connlimit.Slot, id int64) *
 		_ = socket.SetWriteDeadline(c.authenticationLimit) // It bounds the handshake.
 	}
 	return c
+}
+
+func (c *connection) getCaller(role transport.Role) *dispatch.Caller {
+	if role < transport.RoleWrite {
+		return c.readerCaller
+	}
+	return c.caller
 }
 
 func (c *connection) serve() {

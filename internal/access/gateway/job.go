@@ -108,8 +108,10 @@ func (b *batch) submitJobs(deadline, startLimit time.Duration) {
 		queued.(*job).startLimit = startLimit
 	}
 	b.pendingCount.Add(int32(len(b.jobs)))
-	b.connection.server.getScriptPool(b.jobs[0].(*job).role).combiner.Submit(&combiner.Request{
-		Jobs: b.jobs, Store: clusterStore{connection: b.connection}, Deadline: deadline, StartLimit: startLimit,
+	role := b.jobs[0].(*job).role
+	store := clusterStore{connection: b.connection, caller: b.connection.getCaller(role)}
+	b.connection.server.getScriptPool(role).combiner.Submit(&combiner.Request{
+		Jobs: b.jobs, Store: store, Deadline: deadline, StartLimit: startLimit,
 	})
 }
 
@@ -155,12 +157,13 @@ func (j *job) Finish(err error) {
 // With a reservation it is a [combiner.Reservation].
 type clusterStore struct {
 	connection  *connection
+	caller      *dispatch.Caller
 	reservation *coordinator.Reservation
 }
 
 func (s clusterStore) Reserve(keys [][]byte, deadline time.Duration) combiner.Reservation {
 	done := make(chan struct{})
-	s.reservation = s.connection.coordinator.Reserve(s.connection.caller, keys, deadline, func() { close(done) })
+	s.reservation = s.connection.coordinator.Reserve(s.caller, keys, deadline, func() { close(done) })
 	<-done
 	return s
 }
@@ -206,7 +209,7 @@ func (s clusterStore) runTransaction(
 		failure <- err
 	}
 	for {
-		err := c.coordinator.SubmitAs(c.caller, transaction, deadline, callback, 0)
+		err := c.coordinator.SubmitAs(s.caller, transaction, deadline, callback, 0)
 		if err == nil {
 			err = <-failure
 			return copied, err

@@ -64,7 +64,7 @@ type readRecord struct {
 func newLargeRead(b *batch, deadline time.Duration) *largeRead {
 	c := b.connection
 	r := &largeRead{
-		batch: b, server: c.server, sender: c.caller, role: c.role, birth: max(c.engine.GetClusterTime(), 1),
+		batch: b, server: c.server, sender: c.getCaller(c.role), role: c.role, birth: max(c.engine.GetClusterTime(), 1),
 		deadline: deadline, maxDeadline: max(deadline, c.getMaxDeadline()),
 	}
 	for index := range b.operations {
@@ -280,9 +280,6 @@ func (r *largeRead) runOperations(
 func (r *largeRead) submitOperation(
 	operation *wire.Operation, deadline time.Duration, callback dispatch.Callback, token uint64,
 ) error {
-	if r.role < transport.RoleWrite && operation.NeedsReadRoleMark() {
-		operation.MarkReadRole()
-	}
 	for {
 		err := r.sender.Submit(operation, deadline, callback, token)
 		if err == nil || !r.server.canRetrySubmission(err, deadline) {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -204,11 +205,17 @@ func TestIncompleteCommandsAreDiscardedAtTheMemoryLimit(t *testing.T) {
 	server, _ := startWithoutCluster(t, Config{MemoryBytes: MinMemoryBytes, Timeout: 100 * time.Millisecond})
 	command := encodeCommands([]string{"ECHO", strings.Repeat("x", 1<<20)})
 	clients := make([]*rawClient, 100)
+	var sending sync.WaitGroup
 	for index := range clients {
 		clients[index] = dial(t, server.Address())
-		clients[index].writeText(command[:len(command)-10])
-		require.LessOrEqual(t, server.budget.Used(), server.budget.Limit())
+		// With small socket buffers, the write ends only once the gateway has kept the command or begun to discard it.
+		require.NoError(t, clients[index].socket.(*net.TCPConn).SetWriteBuffer(largeValueSize))
+		sending.Go(func() {
+			clients[index].writeText(command[:len(command)-10])
+			require.LessOrEqual(t, server.budget.Used(), server.budget.Limit())
+		})
 	}
+	sending.Wait()
 	discardedCount := 0
 	for _, c := range clients {
 		c.writeText(command[len(command)-10:])
@@ -218,7 +225,7 @@ func TestIncompleteCommandsAreDiscardedAtTheMemoryLimit(t *testing.T) {
 		}
 		c.requireReplies("PING", `\+PONG`)
 	}
-	require.Positive(t, discardedCount)
+	require.Greater(t, discardedCount, len(clients)/2)
 }
 
 // A client resends a pipeline whose connection closes, although its first commands have applied.

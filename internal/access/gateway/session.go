@@ -98,6 +98,9 @@ func (c *connection) authenticate(username string, password []byte) bool {
 		role, isValid = credentials.Authenticate(password)
 	}
 	if isValid && (username == "default" || username == role.String()) {
+		if role != c.role {
+			c.runBatch() // The earlier commands run with the earlier role.
+		}
 		c.role = role
 		return true
 	}

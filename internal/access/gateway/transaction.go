@@ -177,7 +177,7 @@ func (b *batch) submitTransaction(deadline time.Duration, isExpired bool) {
 	}
 	if refusal == nil {
 		refusal = c.submitWithBackpressure(deadline, func() error {
-			return c.coordinator.SubmitAs(c.caller, &request, deadline, b.storeOutcome, 0)
+			return c.coordinator.SubmitAs(c.getCaller(c.role), &request, deadline, b.storeOutcome, 0)
 		})
 	}
 	if refusal != nil {

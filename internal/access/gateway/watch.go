@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -16,9 +15,6 @@ func (c *connection) watchAbsentKeys(keys []watchedKey) (err error) {
 			continue
 		}
 		watch := wire.NewWatch(keys[index].key)
-		if c.role < transport.RoleWrite {
-			watch.MarkReadRole()
-		}
 		c.queueOperation(&watch, func(_ *output, s *batchOperation) {
 			keys[index].revision = s.result.Revision
 			if s.err != nil {
