@@ -116,21 +116,21 @@ type RouteUpdate struct {
 }
 
 // GetRouteUpdate returns the current routes of each span that the group has owned, gained or lost
-// after knownVersion. If that is 0 or too old, it returns all routes that name the group.
+// after knownVersion. If that is 0 or too old, or those routes exceed [MaxGroupRouteBytes], it returns all routes
+// that name the group.
 func (v *View) GetRouteUpdate(id keyspace.GroupID, knownVersion uint64) RouteUpdate {
 	update := RouteUpdate{BaseVersion: knownVersion, Version: max(v.GetGroupRouteVersion(id), knownVersion)}
 	if update.Version == knownVersion {
 		return update
 	}
-	if deltas, err := v.ListDeltasFrom(knownVersion + 1); err == nil && knownVersion > 0 {
+	deltas, err := v.ListDeltasFrom(knownVersion + 1)
+	hasDeltas := err == nil && knownVersion > 0
+	if hasDeltas {
 		update.Routes = v.listChangedRoutes(id, deltas)
-	} else {
+	}
+	if !hasDeltas || measureRoutes(update.Routes) > MaxGroupRouteBytes {
 		update.BaseVersion = 0
-		for _, routes := range []*routeSet{&v.getGroup(id).routes, &v.getGroup(id).handoffs} {
-			for route := range iterateRoutes(routes) {
-				update.Routes = append(update.Routes, route.Route)
-			}
-		}
+		update.Routes = v.listGroupRoutes(id)
 	}
 	slices.SortFunc(update.Routes, func(a, b keyspace.Route) int { return bytes.Compare(a.Start, b.Start) })
 	update.Routes = slices.CompactFunc(update.Routes, func(a, b keyspace.Route) bool { return a.ID == b.ID })

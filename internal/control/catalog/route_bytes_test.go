@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -48,4 +49,19 @@ func TestRoutesOfOneGroupAreLimitedFromClusterVersion3(t *testing.T) {
 	require.ErrorIs(t, err, catalog.ErrConflict)
 	f.change("c", newPiece("c", 2))
 	f.mustApply(newChanges(true, f.newChange([]string{"a", formatLongCut("a", 0)}, newPiece("a", 0))))
+}
+
+func TestRouteUpdateOmitsManyCutsOfSpansThatHaveLeftTheGroup(t *testing.T) {
+	f := newFixture(t, 3)
+	knownVersion := f.Version()
+	f.change("", newPiece("", 0), newPiece("a", 2), newPiece("b", 3))
+	for _, prefix := range []string{"a", "b"} {
+		f.updateHandoff(prefix, pb.HandoffUpdate_FINISH)
+		f.mustApply(newChanges(true, f.newLongCuts(prefix)))
+	}
+	update := f.GetRouteUpdate(1, knownVersion)
+	routeCount := len(update.Routes) // A failure of require.Len would print them all.
+	require.Equal(t, 1, routeCount)
+	require.Equal(t, keyspace.GroupID(1), update.Routes[0].Group)
+	require.Zero(t, update.BaseVersion)
 }
