@@ -196,8 +196,12 @@ func WithFirstAttempt(startTime time.Time) Option {
 }
 
 // WithFencingToken is for the restore and import commands of this module. Other programs cannot name its argument.
+// A failed condition then returns no value.
 func WithFencingToken(token wire.FencingToken) Option {
-	return Option{name: "WithFencingToken", opcodes: putOnly, apply: func(o *wire.Operation) { o.Fence = token }}
+	return Option{name: "WithFencingToken", opcodes: putOnly, apply: func(o *wire.Operation) {
+		o.Fence = token
+		o.Flags |= wire.FlagOmitValues
+	}}
 }
 
 // maxStartTimeLead is how far a start time from another machine's clock may be ahead. A record outlives its

@@ -275,3 +275,14 @@ func FuzzDecodeSections(f *testing.F) {
 		}
 	})
 }
+
+// A writer has thousands of puts in progress, and bounds only the size of their own values.
+func TestSkippedPutReturnsNoExistingValue(t *testing.T) {
+	target := startCluster(t, clustertest.BuildExecutable(t), 1)
+	_, err := target.Data.Put(t.Context(), "key", make([]byte, client.MaxValueSize))
+	require.NoError(t, err)
+	writer := target.newRecordWriter(wire.FencingToken{}, true)
+	result, err := writer.startPut(t.Context(), wire.Record{Key: []byte("key")}).Wait()
+	require.ErrorIs(t, err, client.ErrConditionFailed)
+	require.Zero(t, len(result.Value))
+}
