@@ -53,8 +53,9 @@ func (r Route) IsNewerThan(other Route) bool {
 	return other.IsMoving() && !r.IsMoving()
 }
 
+// String omits the span: its bounds are users' keys, and errors that name a route reach the logs.
 func (r Route) String() string {
-	return fmt.Sprintf("route %d %s generation %d group %d source %d", r.ID, r.Span, r.Generation, r.Group, r.SourceGroup)
+	return fmt.Sprintf("route %d generation %d group %d source %d", r.ID, r.Generation, r.Group, r.SourceGroup)
 }
 
 // Table is an immutable, ordered set of disjoint routes, possibly with gaps. An update takes

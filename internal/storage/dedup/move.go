@@ -121,7 +121,7 @@ func (t *Table) AppendResults(
 // follow. After an error it has changed nothing.
 func (t *Table) MergeSpan(encoded []byte, span keyspace.Span) (hasMore bool, err error) {
 	if len(encoded) == 0 {
-		return false, fmt.Errorf("the sessions of span %s are empty: %w", span, wire.ErrMalformed)
+		return false, fmt.Errorf("the sessions of a moved span are empty: %w", wire.ErrMalformed)
 	}
 	return encoded[0] != 0, t.mergeSpanTable(encoded[1:], span)
 }

@@ -33,7 +33,7 @@ func (s *Service) handleExport(request *pb.ExportRequest, reply func(*pb.ImportC
 	}
 	switch {
 	case e.interval.IsEmpty() || !route.Covers(e.interval):
-		reply(nil, rpc.Errorf(rpc.CodeInvalidArgument, "interval %s is empty or outside %s", e.interval, route))
+		reply(nil, rpc.Errorf(rpc.CodeInvalidArgument, "the interval is empty or outside %s", route))
 	case !state.IsReleased(route):
 		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "this replica has not applied the release of %s", route))
 	case len(request.GetKeys()) > 0:
@@ -136,7 +136,7 @@ func (e *export) finish(chunk Chunk, err error) {
 
 func (e *export) sendReply(command *pb.ImportCommand, err error) {
 	if err != nil {
-		e.reply(nil, rpc.Errorf(rpc.CodeUnavailable, "export %s: %v", e.interval, err))
+		e.reply(nil, rpc.Errorf(rpc.CodeUnavailable, "export %s: %v", e.request.GetRoute().Decode(), err))
 		return
 	}
 	e.reply(command, nil)

@@ -142,7 +142,7 @@ func visitIdempotencyRecords(records []byte, visit func(storageKey []byte, store
 		isTerminated := len(suffix) > 2 && suffix[0] == 0 && suffix[1] != escapedZero
 		isValid := reader.Err() == nil && isTerminated && stored.ExpiresAt > 0
 		if !isValid || !isStorable(&wire.Record{Key: storageKey, Value: stored.Value}) {
-			return fmt.Errorf("idempotency record of key %.64q: %w", record.Key, wire.ErrMalformed)
+			return fmt.Errorf("idempotency record of a key of %d bytes: %w", len(record.Key), wire.ErrMalformed)
 		}
 		if err := visit(storageKey, &stored); err != nil {
 			return err

@@ -216,7 +216,7 @@ func (l *keyList) decode(encodedKeys []byte, span keyspace.Span) error {
 		key := reader.Bytes()
 		needsTombstone := reader.Byte() != 0
 		if reader.Err() != nil || len(key) == 0 || !isStorable(&wire.Record{Key: key}) || !span.Contains(getUserKey(key)) {
-			return fmt.Errorf("fetched key %q is not a storage key of %s: %w", key, span, wire.ErrMalformed)
+			return fmt.Errorf("a fetched key of %d bytes is not a storage key of its span: %w", len(key), wire.ErrMalformed)
 		}
 		l.required = append(l.required, fetchedKey{key: key, needsTombstone: needsTombstone})
 	}

@@ -290,7 +290,7 @@ func (s *Store) checkReleased(generation keyspace.Generation, interval keyspace.
 	spanState := s.state.ownership.Find(interval.Start)
 	if spanState.Phase != ownership.Released || spanState.Generation != generation || interval.IsEmpty() ||
 		!spanState.Covers(interval) {
-		return fmt.Errorf("export %s at generation %d: %w", interval, generation, ErrNotReleased)
+		return fmt.Errorf("export at generation %d: %w", generation, ErrNotReleased)
 	}
 	return nil
 }

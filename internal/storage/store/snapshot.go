@@ -243,7 +243,7 @@ func (w *snapshotWriter) writePair(key, value []byte) error {
 		w.hasChecksum = true
 		return nil
 	case bytes.Compare(key, w.tables.lastKey) <= 0 || !allStorageKeys.Contains(key):
-		return fmt.Errorf("snapshot key %q is out of order: %w", key, wire.ErrMalformed)
+		return fmt.Errorf("a snapshot key of %d bytes is out of order: %w", len(key), wire.ErrMalformed)
 	case bytes.Equal(key, metadataKey):
 		if err := w.checkState(value); err != nil {
 			return err
