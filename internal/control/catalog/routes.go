@@ -272,7 +272,7 @@ func (s *State) updateHandoffs(updates []*pb.HandoffUpdate) {
 			settled.Group = route.SourceGroup
 			settled.Generation = keyspace.Generation(s.getNextVersion())
 			settled.ChangedAtMs = s.timeMs
-			records = append(records, describeCancellation(route))
+			records = append(records, s.describeCancellation(route))
 		case pb.HandoffUpdate_REQUEST_CANCEL:
 			s.updateRoute(route, func(route *RouteInfo) { route.Cancelling = true })
 			continue
@@ -289,11 +289,15 @@ func (s *State) updateHandoffs(updates []*pb.HandoffUpdate) {
 	}
 }
 
-func describeCancellation(route *RouteInfo) *pb.DecisionRecord {
+func (s *State) describeCancellation(route *RouteInfo) *pb.DecisionRecord {
+	detail := "the target did not take over in time, so the route stays on its source"
+	if !route.Cancelling && s.Settings().GetClusterVersion() >= version.Cluster3 {
+		detail = "the route does not fit on the target's disk, so it stays on its source"
+	}
 	return &pb.DecisionRecord{
 		Action: ActionCancel, Reason: ReasonHandoffStalled, RouteId: uint64(route.ID), Span: pb.NewSpan(route.Span),
 		Group: uint32(route.SourceGroup), PieceCount: 1, TargetGroups: []uint32{uint32(route.Group)},
-		Detail: "the target did not take over in time, so the route stays on its source",
+		Detail: detail,
 	}
 }
 

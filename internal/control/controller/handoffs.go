@@ -17,6 +17,9 @@ const (
 	minObservation = 1500 * time.Millisecond
 	// maxByteCountWait is how long a finished handoff waits for the target's final byte count.
 	maxByteCountWait = 500 * time.Millisecond
+	// refusedTargetDelay is how long a group counts as short of disk after a route did not fit there. A source
+	// cancels a handoff unasked for no other reason, and the same target would otherwise be selected again at once.
+	refusedTargetDelay = time.Minute
 )
 
 type handoffTracker struct {
@@ -64,6 +67,9 @@ func (l *leader) observeHandoffs(id keyspace.GroupID, reports []*pb.HandoffRepor
 		if progress.phase < pb.HandoffReport_RELEASED && report.Phase >= pb.HandoffReport_RELEASED &&
 			report.Phase != pb.HandoffReport_CANCELLED {
 			l.getGroup(route.Group).releasedAt[route.SourceGroup] = l.now()
+		}
+		if report.Phase == pb.HandoffReport_CANCELLED && !route.Cancelling {
+			l.getGroup(route.Group).shortOfDiskUntil = l.now() + refusedTargetDelay
 		}
 		if report.Phase > progress.phase {
 			progress.phase = report.Phase

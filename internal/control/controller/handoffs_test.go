@@ -4,10 +4,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/planning"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -52,4 +58,34 @@ func TestChangeProgressOutlastsTheHistoryRetention(t *testing.T) {
 		require.Equal(t, isCancelled, len(progress.Cancelled) == 1)
 		require.EqualValues(t, 1, progress.HandoffCount)
 	}
+}
+
+func TestDrainPassesOverATargetOnWhichItsRouteDoesNotFit(t *testing.T) {
+	c := newCluster(t, 3, &pb.ClusterSettings{SchedulerPaused: true})
+	c.split(3, "w", "x", "y", "z") // Group 2 is the emptier target.
+	process := c.NewProcess("client", transport.RoleWrite)
+	client := dispatch.New(dispatch.Config{Platform: process, Network: process, Endpoints: catalogNames})
+	answerCount := 0
+	for _, key := range []string{"a", "b", "c"} {
+		put := &wire.Operation{Opcode: wire.OpPut, Key: []byte(key), Value: make([]byte, wire.MaxValueSize)}
+		require.NoError(t, client.Submit(put, process.Monotonic()+waitTimeout, func(_ uint64, _ *wire.Result, err error) {
+			require.NoError(t, err)
+			answerCount++
+		}, 0))
+	}
+	require.True(t, c.RunUntil(func() bool { return answerCount == 3 }, waitTimeout))
+	for _, name := range []string{"n2a", "n2b", "n2c"} {
+		c.processes[name].disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 62 << 20, TotalBytes: 600 << 20})
+	}
+	c.RunFor(15 * time.Second)
+	mustCall(c, api.DrainGroup, &pb.DrainGroupRequest{Group: 1})
+	status := c.waitForStatus(func(status documents.Status) bool { return len(status.Groups) == 2 })
+	require.Zero(t, status.Groups[0].RouteCount)
+	var cancellations []string
+	for _, decision := range mustCall(c, api.ListDecisions, &pb.ListDecisionsRequest{}).Decisions {
+		if decision.Action == catalog.ActionCancel {
+			cancellations = append(cancellations, decision.Detail)
+		}
+	}
+	require.Equal(t, []string{"the route does not fit on the target's disk, so it stays on its source"}, cancellations)
 }

@@ -240,6 +240,7 @@ func (l *leader) isReplicaHealthy(record *pb.GroupRecord, member *pb.Member) boo
 }
 
 func (l *leader) checkHealth(record *pb.GroupRecord) (isDegraded, isShortOfDisk bool) {
+	isShortOfDisk = l.now() < l.getGroup(keyspace.GroupID(record.Id)).shortOfDiskUntil
 	for _, member := range record.Members {
 		isDegraded = isDegraded || !l.isReplicaHealthy(record, member)
 		isShortOfDisk = isShortOfDisk || l.isShortOfDisk(member.Name)

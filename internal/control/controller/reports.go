@@ -30,6 +30,8 @@ type groupState struct {
 	ledSince time.Duration
 	// releasedAt holds when each source last released a route to this group.
 	releasedAt map[keyspace.GroupID]time.Duration
+	// shortOfDiskUntil is set when a source has cancelled a handoff because it did not fit on this group's disk.
+	shortOfDiskUntil time.Duration
 	// lastEarlierReplicaID is the last replica ID that was issued before the first report of the group's term.
 	lastEarlierReplicaID uint64
 
