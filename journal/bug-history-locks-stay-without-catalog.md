@@ -4,5 +4,5 @@
 - **Symptom:** A dead gateway's lock stayed while the catalog was down.
 - **Cause:** The resolver first asked for routes when it needed them.
 - **Fix:** Every node reads the routes at its start and each minute. A node that starts during the outage still has none.
-- **Test:** No Go test yet. On real processes the key was readable after 0.6 s.
+- **Test:** `TestAbandonedLocksEndWithoutTheCatalog`. On real processes the key was readable after 0.6 s.
 - **Cost:** A route table and a catalog connection in each node.

@@ -6,7 +6,7 @@ package wire
 // TimeBounds restricts the instant at which an OpCommit decides expiries. Both are in Unix milliseconds, or 0.
 type TimeBounds struct {
 	// Min is the latest time at which another part of the transaction has run. The instant is that or the log time,
-	// whichever is later. It changes no state.
+	// whichever is later. Relative expiries count from it, and it does not advance the log time.
 	Min int64
 	// End is the first instant at which the results of the other parts would differ.
 	End int64

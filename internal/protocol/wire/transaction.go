@@ -96,7 +96,7 @@ type Transaction struct {
 	// Steps is a sequence of encoded [Operation] records: OpGet, OpPut, OpDelete, OpIncrement and OpExpire, with
 	// the meaning that they have alone. A get may have a Condition too, which makes it a check. Sequence is the
 	// step's index in the whole transaction, and ascends. A step has no Generation, Limit or IdempotencyKey. A
-	// relative Expiry counts from the log time of the commit, on all groups.
+	// relative Expiry counts from the instant of the commit, on all groups: see [TimeBounds].
 	Steps []byte
 	// Anchor is the Key of the OpCommit, for OpPrepare.
 	Anchor []byte
@@ -267,6 +267,7 @@ type TransactionResult struct {
 	IsRepeat bool
 	// Time is the log time at which the steps ran, in Unix milliseconds. If the result of an OpMultiGet has Found
 	// set, it is the log time that an entry would have had instead. Release 0.1.0 reports that of the last entry.
+	// For an OpCommit it is at least [TimeBounds.Min].
 	Time int64
 	// Steps is a sequence of encoded [Result] records, each with the Sequence of its step. In a result of
 	// OpPrepare, and so in PreparedResults, an ExpiresAt may be relative: see [ResolveExpiry].

@@ -43,7 +43,7 @@ func (t *transactionApplier) runOperation() (isFinal bool, err error) {
 		return t.refuse(wire.StatusAborted), nil
 	}
 	startReadBytes := t.readBytes
-	t.runner.Begin(&t.operation.Operation, s.logTime, s.revision)
+	t.runner.Begin(&t.operation.Operation, t.getInstant(), s.revision)
 	t.runner.HasVersion3 = s.transactions.HasVersion3
 	t.runner.AddPreparedResults(transaction)
 	blocker, err := t.runSteps()
@@ -70,6 +70,16 @@ func (t *transactionApplier) runOperation() (isFinal bool, err error) {
 	t.counters.add(t.operation.Opcode, result.Status)
 	t.responses.outcome.Results = result.Append(t.responses.outcome.Results)
 	return true, nil
+}
+
+// getInstant returns the time at which the steps of t.operation run. That of a commit follows its prepares, because
+// a TTL that counted from a lagging log time would end early on their groups.
+func (t *transactionApplier) getInstant() int64 {
+	s := &t.store.state
+	if t.operation.Opcode != wire.OpCommit || !s.transactions.HasVersion3 {
+		return s.logTime
+	}
+	return max(s.logTime, t.operation.GetTimeBounds().Min)
 }
 
 // hasIntentOfOtherRole reports whether the read role has used the ID of a writer's prepare on its key.
@@ -196,7 +206,7 @@ func (t *transactionApplier) storeEffects() bool {
 		return true
 	}
 	record := transactions.CommitRecord{
-		ID: transaction.ID, Anchor: t.operation.Key, Participants: transaction.Participants, Time: s.logTime,
+		ID: transaction.ID, Anchor: t.operation.Key, Participants: transaction.Participants, Time: t.getInstant(),
 	}
 	if len(record.Participants) > 0 && !s.transactions.AddCommit(record) {
 		return false

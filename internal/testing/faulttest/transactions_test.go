@@ -400,3 +400,42 @@ func TestRepeatWithAnIdempotencyKeyGetsTheFirstOutcomeAfterMoves(t *testing.T) {
 	c.pollUntil(c.describeTransactionState)
 	require.Equal(t, []string{"1", "1"}, k.readValues("z/count", formatKey(9)))
 }
+
+// The anchor's log time lags by more than the TTL, which must not have passed at once for the other group.
+func TestLaggingAnchorShortensNoTimeToLive(t *testing.T) {
+	const ttl = 10 * time.Second
+	c, k := startTransactionTest(t)
+	c.restartOnOwnClocks(thirdGroup, -2*ttl)
+	c.disconnect(c.endpoints, getNames(c.groups[thirdGroup]))
+	holds := []wire.Operation{newPut(anchorKey, "held"), newPut(lockedKey, "held")}
+	for index := range holds {
+		holds[index].Expiry = ttl.Milliseconds()
+	}
+	results := k.waitForOutcome(k.startTransaction(holds...), wire.StatusOK).Results
+	require.Equal(t, results[0].ExpiresAt, results[1].ExpiresAt)
+	c.runFor(ttl - time.Second)
+	for _, key := range []string{anchorKey, lockedKey} {
+		require.Equal(t, results[0].ExpiresAt, k.execute(newGet(key)).ExpiresAt, key)
+	}
+	c.runFor(2 * time.Second)
+	require.False(t, k.isFound(lockedKey))
+}
+
+// No leader has needed the route of the anchor before the catalog stops.
+func TestAbandonedLocksEndWithoutTheCatalog(t *testing.T) {
+	for step, expected := range map[transactionStep]string{beforeCommit: "old", afterCommit: "new"} {
+		t.Run(expected, func(t *testing.T) {
+			c, k := startTransactionTest(t)
+			reader := c.newClient()
+			reader.execute(newGet(lockedKey))
+			forEach(c.groups[keyspace.CatalogGroup], (*machine).kill)
+			k.runPutsToStep(step)
+			k.crash((*simworld.Process).PowerOff)
+			read := reader.start(newGet(lockedKey))
+			c.runFor(4 * timing.ResolveDelay)
+			require.True(t, read.isDone, "the key is still locked")
+			require.Equal(t, expected, string(read.result.Value))
+			c.pollUntil(c.describeTransactionState)
+		})
+	}
+}
