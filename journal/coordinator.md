@@ -45,7 +45,7 @@ The gate halves its limit when a commit takes over 125 ms. A plain limit on atte
 fill it for a whole timeout, so a slot also ends after at most 250 ms. A longer lease for slow attempts was not built: it
 would keep the locks of a dead client for as long.
 
-The backlog at a gate is not reported as held-back load, so the scheduler sees a saturated group, but not by how much.
+The backlog at a gate was at first not reported as load; see [the fix](bug-sale-transaction-backlog-unreported.md).
 
 ## Contention
 

@@ -54,6 +54,8 @@ type callState struct {
 	// reservation is nil for a read. hasReservedKeys is set for a read whose caller holds one, and keeps it.
 	reservation     *Reservation
 	hasReservedKeys bool
+	// loadWeight is the number of transactions that the current operations count as; see [gate].
+	loadWeight int
 	// size is what the call has added to Coordinator.pendingBytes.
 	size int
 	// operation and outcome are fields because a pointer to either escapes.
@@ -124,6 +126,7 @@ func (c *Coordinator) startCall(
 	started.callback = callback
 	started.token = token
 	started.deadline = deadline
+	started.loadWeight = 1
 	started.copyTransaction(transaction, payloadSize)
 	opcode := wire.OpCommit
 	if started.isReadOnly {
@@ -195,6 +198,9 @@ func (c *call) newOperation(opcode wire.Opcode, key, value []byte, limit uint32)
 	c.operation = wire.Operation{Opcode: opcode, Key: key, Value: value}
 	if limit < wire.MaxTransactionSize {
 		c.operation.Limit = limit
+	}
+	if opcode.HasSteps() {
+		c.operation.SetLoadWeight(c.loadWeight)
 	}
 	isSameKey := func(reserved []byte) bool { return slices.Equal(reserved, key) }
 	if opcode == wire.OpPrepare && (c.hasReservedKeys || c.reservation.releaseKeys(isSameKey)) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
 const (
@@ -30,7 +31,10 @@ type gate struct {
 	slotCounts [2]int
 	period     int64
 
-	waiting                      []*twoPhaseCommit
+	waiting []*twoPhaseCommit
+	// uncountedCount is the transactions that have been held back, and that no started attempt has stood for as
+	// offered load. Without that the scheduler would see a saturated group, but not by how much.
+	uncountedCount               int
 	isReleaseScheduled, hasTimer bool
 }
 
@@ -76,13 +80,17 @@ func (c *Coordinator) admitAttempt(t *twoPhaseCommit) {
 		defer t.reportError(errClosedRefusal)
 	case len(g.waiting) == 0 && g.hasFreeSlot():
 		g.occupySlot(t)
+		t.loadWeight = 1
+		g.uncountedCount = 0
 		defer t.startAttempt()
 	case t.deadline-now <= gatePeriod:
+		g.uncountedCount++
 		defer t.reportError(errOverloadedRefusal)
 	default:
 		// An attempt that starts with less time left would probably end with an unknown outcome.
 		t.lastStartTime = t.deadline - max((t.deadline-now)/2, gatePeriod)
 		g.waiting = append(g.waiting, t)
+		g.uncountedCount++
 		c.waitingCount++
 		g.startTimer(now)
 	}
@@ -155,6 +163,10 @@ func (g *gate) releaseWaiting(isTimer bool) {
 		started = append(started, g.waiting[0])
 		g.waiting[0] = nil
 		g.waiting = g.waiting[1:]
+	}
+	for index, t := range started {
+		t.loadWeight = min(g.uncountedCount/(len(started)-index), wire.MaxLoadWeight)
+		g.uncountedCount -= t.loadWeight
 	}
 	g.isReleaseScheduled = g.isReleaseScheduled && isTimer
 	g.hasTimer = g.hasTimer && !isTimer

@@ -27,10 +27,13 @@ type queueModel struct {
 	idleTime time.Duration
 	// outcomeCounts counts the transactions by the cause of their failure, or nil.
 	outcomeCounts map[error]int
+	// loadWeights sums the load weights of the operations of two-phase commits, by opcode.
+	loadWeights map[wire.Opcode]int
 }
 
 func newQueueModel(t *testing.T, serviceTime time.Duration) *queueModel {
 	m := &queueModel{t: t, world: simworld.NewWorld(1), serviceTime: serviceTime, outcomeCounts: map[error]int{}}
+	m.loadWeights = map[wire.Opcode]int{}
 	m.process = m.world.NewProcess("client", transport.RoleWrite)
 	m.coordinator = New(Config{Platform: m.process, Submitter: m})
 	return m
@@ -43,6 +46,9 @@ func (m *queueModel) Submit(
 ) error {
 	r := newRequest(m.t, operation, callback, token)
 	now := m.world.Now()
+	if !r.body.ID.IsZero() {
+		m.loadWeights[r.Opcode] += r.GetLoadWeight()
+	}
 	switch {
 	case r.Key[0] == 'x':
 		m.world.After(deadline-now, func() { r.fail(dispatch.ErrTimeout, false) })
@@ -92,6 +98,20 @@ func TestGoodputSurvivesAnOverload(t *testing.T) {
 	m.world.RunFor(testTimeout)
 	require.Equal(t, 2*capacity*secondCount, m.outcomeCounts[nil]+m.outcomeCounts[dispatch.ErrOverloaded])
 	m.requireIdle()
+}
+
+func TestTransactionsAtAGateCountOnceAsOfferedLoad(t *testing.T) {
+	const capacity, rate = 500, 10_000
+	m := newQueueModel(t, time.Second/capacity)
+	for step := range 500 {
+		if step == 300 { // The gate has found its limit, so no attempt is repeated.
+			clear(m.loadWeights)
+		}
+		m.submit("a b", rate/100)
+		m.world.RunFor(10 * time.Millisecond)
+	}
+	require.InEpsilon(t, 2*rate, m.loadWeights[wire.OpPrepare], 0.1)
+	require.InEpsilon(t, 2*rate, m.loadWeights[wire.OpCommit], 0.1)
 }
 
 func TestASilentParticipantDelaysOtherTransactionsOnlyBriefly(t *testing.T) {

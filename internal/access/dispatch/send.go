@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -247,13 +248,13 @@ func (e *Engine) reportHeldBack(q *routeQueue) {
 			c.isCounted = true
 			flows[0].pushCall(c)
 		}
-		sample.Count *= stepCount
+		sample.Count = uint32(min(uint64(sample.Count)*uint64(stepCount), math.MaxUint32))
 		e.builder.heldBack = sample.Append(e.builder.heldBack)
 	}
 }
 
 // describeHeldBack sets all fields of sample but its count. A transaction is described by its mean step, and
-// counts stepCount times.
+// counts stepCount times: its steps times its load weight.
 func describeHeldBack(c *call, sample *wire.HeldBack) (stepCount uint32) {
 	var operation wire.Operation
 	_, _ = operation.Decode(c.encoded) // It was validated at submission.
@@ -277,7 +278,7 @@ func describeHeldBack(c *call, sample *wire.HeldBack) (stepCount uint32) {
 	}
 	stepCount = max(stepCount, 1)
 	sample.Size = valueSize / stepCount
-	return stepCount
+	return stepCount * uint32(operation.GetLoadWeight())
 }
 
 // endRequest adds the request under construction to the frame, unless it is empty.

@@ -82,12 +82,12 @@ func (s *Sampler) StartFrame() Recorder {
 // A recorder without a sender counts no frame.
 func (r *Recorder) SetSender(id uint64) { r.sender = id }
 
-// Record counts operation as offered load, unless it has FlagCounted, and returns its cost in
-// either case. Call it for admitted and for shed operations, not for redirected ones.
+// Record counts operation as offered load by its weight, unless it has FlagCounted, and returns its
+// own cost in either case. Call it for admitted and for shed operations, not for redirected ones.
 func (r *Recorder) Record(operation *wire.Operation) (cost float64) {
 	cost = EstimateOperationCost(operation)
 	if operation.Flags&wire.FlagCounted == 0 {
-		if r.add(cost) {
+		if r.add(cost * float64(operation.GetLoadWeight())) {
 			r.takeSample(r.sampler.describeOperation(operation))
 		}
 	}

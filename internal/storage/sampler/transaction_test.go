@@ -37,3 +37,15 @@ func TestEveryKeyOfATransactionIsSampledByItsCost(t *testing.T) {
 		require.InDelta(t, cost/totalCost, shares[key], 0.02, "key %q", key)
 	}
 }
+
+func TestOnlyATransactionThatWritesCountsByItsLoadWeight(t *testing.T) {
+	for opcode, expectedWeight := range map[wire.Opcode]float64{wire.OpPut: 30, wire.OpGet: 1} {
+		transaction := wire.Transaction{Steps: (&wire.Operation{Opcode: opcode, Key: []byte("a")}).Append(nil)}
+		commit := &wire.Operation{Opcode: wire.OpCommit, Key: []byte("a"), Value: transaction.Append(nil)}
+		commit.SetLoadWeight(30)
+		recorder := New(Config{}).StartFrame()
+		cost := recorder.Record(commit)
+		require.InEpsilon(t, EstimateOperationCost(commit), cost, 1e-9)
+		require.InEpsilon(t, expectedWeight*cost, recorder.offered, 1e-9)
+	}
+}
