@@ -18,6 +18,8 @@ type dispatchContext struct {
 	isRepeated bool
 	// completedFetch is set if the operations have waited for it.
 	completedFetch *fetch
+	// credit is set if the request has just arrived from the read role.
+	credit *reportCredit
 }
 
 // dispatcher admits, parks or refuses operations. Its caller holds Server.mutex, and brackets the requests
@@ -95,6 +97,9 @@ func (d *dispatcher) dispatchFrame(frame *decodedFrame, now time.Duration) error
 func (d *dispatcher) dispatchRequest(request *decodedRequest, areRunsCurrent bool) error {
 	d.beginRequest(dispatchContext{origin: request.origin})
 	defer d.finishRequest()
+	if !d.canWrite {
+		d.context.credit = d.server.getReportCredit(request.conn, d.now)
+	}
 	if request.clientLatency > 0 {
 		d.server.config.ObserveClientLatency(request.clientLatency)
 	}
@@ -146,22 +151,6 @@ func (d *dispatcher) finishRequest() {
 	d.sendRefusals(&d.context.origin)
 }
 
-func (d *dispatcher) countHeldBack(encoded []byte) error {
-	for len(encoded) > 0 {
-		var held wire.HeldBack
-		size, err := held.Decode(encoded)
-		if err != nil {
-			return err
-		}
-		encoded = encoded[size:]
-		if span := d.state.Find(held.Key); span.IsAcquired() {
-			d.recorder.RecordHeldBack(&held)
-			d.getRoute(span).Offer(sampler.EstimateCost(held.Opcode, len(held.Key), int(held.Size)) * float64(held.Count))
-		}
-	}
-	return nil
-}
-
 func (d *dispatcher) getRoute(span *ownership.SpanState) *admission.Route {
 	if span != d.span {
 		d.span = span
@@ -184,6 +173,7 @@ func (d *dispatcher) admitRun(run *operationRun, encoded []byte) bool {
 	}
 	isRecorded := d.recorder.RecordUnlessSampled(run.sampledCost)
 	if isRecorded {
+		d.context.credit.earn(run.sampledCost)
 		controller.Admit(route, run.class, run.cost)
 		d.enqueueRun(run, encoded)
 	}
@@ -249,6 +239,9 @@ func (d *dispatcher) countOffered(chain *operationChain) {
 func (d *dispatcher) countOperation(operation *wire.Operation) admission.Cost {
 	if d.context.isRepeated {
 		operation.Flags |= wire.FlagCounted
+	}
+	if d.context.credit != nil {
+		return d.countReaderOperation(operation)
 	}
 	return d.recorder.Record(operation)
 }

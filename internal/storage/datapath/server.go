@@ -121,6 +121,8 @@ type Server struct {
 	reads       readQueue
 	parked      parkedQueue
 	fetchedKeys keyFilter
+	// reportCredits has an entry for each connection of the read role that has sent a request.
+	reportCredits map[transport.Conn]*reportCredit
 	// refusals is nil, or the responses of the current critical section.
 	refusals *outbox
 }
@@ -137,6 +139,7 @@ func New(config Config) *Server {
 	}
 	server.output = sendlimit.NewLimiter(server.timers, config.QueueBytes)
 	server.dispatcher.server = server
+	server.reportCredits = map[transport.Conn]*reportCredit{}
 	server.parked.oldestFetchTimes = map[keyspace.RouteID]time.Duration{}
 	server.parked.lockQueues = map[string]*lockQueue{}
 	server.parked.claimQueues = map[string]*claimQueue{}
@@ -188,7 +191,12 @@ func (s *Server) unlockAndSend() {
 }
 
 // HandleClose implements [transport.Handler]. Admitted operations still run.
-func (s *Server) HandleClose(conn transport.Conn, _ error) { s.output.Forget(conn) }
+func (s *Server) HandleClose(conn transport.Conn, _ error) {
+	s.output.Forget(conn)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.reportCredits, conn)
+}
 
 func (s *Server) isServing() bool { return s.leadership.IsLeader && !s.closed }
 

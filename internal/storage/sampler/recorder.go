@@ -99,8 +99,11 @@ func (r *Recorder) Record(operation *wire.Operation) (cost float64) {
 func (r *Recorder) RecordUnlessSampled(cost float64) bool { return cost <= r.gap && !r.add(cost) }
 
 // RecordHeldBack counts operations that a client has not sent.
-func (r *Recorder) RecordHeldBack(held *wire.HeldBack) {
-	cost := EstimateCost(held.Opcode, len(held.Key), int(held.Size)) * float64(held.Count)
+func (r *Recorder) RecordHeldBack(held *wire.HeldBack) { r.RecordHeldBackShare(held, 1) }
+
+// RecordHeldBackShare is RecordHeldBack for share of the operations.
+func (r *Recorder) RecordHeldBackShare(held *wire.HeldBack, share float64) {
+	cost := share * EstimateCost(held.Opcode, len(held.Key), int(held.Size)) * float64(held.Count)
 	if r.add(cost) {
 		r.takeSample(newSample(held.Opcode, held.Key, int(held.Size)))
 	}
