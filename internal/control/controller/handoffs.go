@@ -17,6 +17,8 @@ const (
 	minObservation = 1500 * time.Millisecond
 	// maxByteCountWait is how long a finished handoff waits for the target's final byte count.
 	maxByteCountWait = 500 * time.Millisecond
+	// avoidancePeriod is how long the target of a cancelled handoff counts as degraded for placement.
+	avoidancePeriod = 3 * planning.StallTimeout
 	// refusedTargetDelay is how long a group counts as short of disk after a route did not fit there. A source
 	// cancels a handoff unasked for no other reason, and the same target would otherwise be selected again at once.
 	refusedTargetDelay = time.Minute
@@ -54,6 +56,13 @@ func (l *leader) isAcquired(route keyspace.Route) bool {
 	return phase >= pb.HandoffReport_ACQUIRED && phase != pb.HandoffReport_CANCELLED
 }
 
+// checkTargetHealth is checkHealth for placement. A group that its source cannot reach, or whose disk is too small,
+// looks healthy and stays the emptiest, so it would otherwise be selected again at once.
+func (l *leader) checkTargetHealth(record *pb.GroupRecord) (isDegraded, isShortOfDisk bool) {
+	isDegraded, isShortOfDisk = l.checkHealth(record)
+	return isDegraded || l.now() < l.getGroup(keyspace.GroupID(record.Id)).avoidedUntil, isShortOfDisk
+}
+
 // observeHandoffs records facts from a group's log, which hold whichever term reports them.
 func (l *leader) observeHandoffs(id keyspace.GroupID, reports []*pb.HandoffReport) {
 	hasEnded := false
@@ -70,6 +79,9 @@ func (l *leader) observeHandoffs(id keyspace.GroupID, reports []*pb.HandoffRepor
 		}
 		if report.Phase == pb.HandoffReport_CANCELLED && !route.Cancelling {
 			l.getGroup(route.Group).shortOfDiskUntil = l.now() + refusedTargetDelay
+		}
+		if report.Phase == pb.HandoffReport_CANCELLED && progress.phase != report.Phase {
+			l.getGroup(route.Group).avoidedUntil = l.now() + avoidancePeriod
 		}
 		if report.Phase > progress.phase {
 			progress.phase = report.Phase

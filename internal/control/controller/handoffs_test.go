@@ -89,3 +89,14 @@ func TestDrainPassesOverATargetOnWhichItsRouteDoesNotFit(t *testing.T) {
 	}
 	require.Equal(t, []string{"the route does not fit on the target's disk, so it stays on its source"}, cancellations)
 }
+
+func TestDrainAvoidsTheTargetOfACancelledHandoff(t *testing.T) {
+	c := newCluster(t, 3, &pb.ClusterSettings{SchedulerPaused: true})
+	c.split(3, formatKeys(5)...)
+	c.waitUntilHealthy()
+	c.blockGroups("2", "1")
+	mustCall(c, api.DrainGroup, &pb.DrainGroupRequest{Group: 1})
+	c.RunFor(2 * planning.StallTimeout)
+	_, isListed := c.getStatus().FindGroup(1)
+	require.False(t, isListed, "the drain has not ended")
+}

@@ -78,7 +78,7 @@ func (c *Controller) startTerm(term uint64) {
 	l.maintainer = &maintainer{leader: l}
 	l.commits = planning.NewCommitLimiter()
 	l.scheduler = scheduler.New(scheduler.DefaultSettings(), term, l.readClock())
-	l.schedulerView = planning.SchedulerView{Catalog: l.view, CheckHealth: l.checkHealth, IsAcquired: l.isAcquired}
+	l.schedulerView = planning.SchedulerView{Catalog: l.view, CheckHealth: l.checkTargetHealth, IsAcquired: l.isAcquired}
 	c.leader = l
 	l.initializeCatalog()
 	l.pushChanges()

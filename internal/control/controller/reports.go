@@ -28,6 +28,8 @@ type groupState struct {
 	reportedAt time.Duration
 	// ledSince is when the present leader's uninterrupted reports began.
 	ledSince time.Duration
+	// avoidedUntil is set when a handoff to this group is cancelled.
+	avoidedUntil time.Duration
 	// releasedAt holds when each source last released a route to this group.
 	releasedAt map[keyspace.GroupID]time.Duration
 	// shortOfDiskUntil is set when a source has cancelled a handoff because it did not fit on this group's disk.
