@@ -15,9 +15,12 @@ import (
 )
 
 // startOverload offers about twice capacityLimit, in increments of 200 keys.
-func (c *cluster) startOverload() {
+func (c *cluster) startOverload() { c.startLoad(2) }
+
+// startLoad offers about utilization times capacityLimit, in increments of 200 keys.
+func (c *cluster) startLoad(utilization float64) {
 	const workerCount = 32
-	maxInterval := workerCount * time.Second / time.Duration(c.capacityLimit)
+	maxInterval := time.Duration(float64(workerCount*time.Second/time.Duration(c.capacityLimit)) * 2 / utilization)
 	c.newClient().startWorkers(workerCount, maxInterval, time.Second, func() wire.Operation {
 		return newIncrement(formatKey(c.random.IntN(200)))
 	})
@@ -48,8 +51,20 @@ func TestOverloadIsRelievedDuringAHundredCatalogTransfers(t *testing.T) {
 
 func TestGroupWithAStalledDiskIsNoTargetWhileOthersHaveRoom(t *testing.T) {
 	t.Parallel()
+	requireStalledGroupIsNoTarget(t, 8, func(c *cluster) {
+		c.startOverload()
+		c.startOverload() // The sizing asks for every group, and the healthy ones are just enough.
+	})
+}
+
+func TestGroupWithAStalledDiskIsNoTargetBesideOneHealthyGroup(t *testing.T) {
+	t.Parallel()
+	requireStalledGroupIsNoTarget(t, 3, func(c *cluster) { c.startLoad(1.5) })
+}
+
+func requireStalledGroupIsNoTarget(t *testing.T, groupCount int, startLoad func(*cluster)) {
 	const healthyGroup = 3
-	c := startCluster(t, clusterOptions{seed: 1, groupCount: 8, capacityLimit: 200})
+	c := startCluster(t, clusterOptions{seed: 1, groupCount: groupCount, capacityLimit: 200})
 	c.operator.finishChange(newSplit(newCut(formatKey(1000), targetGroup)))
 	stalled := c.getFollowers(targetGroup)[0].process
 	stalled.SetStalled("log", true)
@@ -57,8 +72,7 @@ func TestGroupWithAStalledDiskIsNoTargetWhileOthersHaveRoom(t *testing.T) {
 		return newIncrement(formatKey(1000))
 	})
 	c.runFor(2 * time.Second)
-	c.startOverload()
-	c.startOverload() // The sizing asks for every group, and the healthy ones are just enough.
+	startLoad(c)
 	c.runFor(3 * time.Second)
 	require.Positive(t, c.findView().CountGroupRoutes(healthyGroup))
 	require.Equal(t, 1, c.findView().CountGroupRoutes(targetGroup), "the group with the stalled replica received a route")
