@@ -20,6 +20,8 @@ type routeEvidence struct {
 	// isStale is set once the route has been replaced. checkedEpoch is when that was last checked.
 	isStale      bool
 	checkedEpoch uint64
+	// isKept is true if the route is stale, and all of its keys stay on the group.
+	isKept bool
 	// firstSequence is the first window that could have listed the route.
 	firstSequence uint64
 	// quietSince is when the route last had load or, if this term has seen none, may have had it.
@@ -42,7 +44,9 @@ type loadWindow struct {
 	duration time.Duration
 	// load excludes the routes that have been replaced or are leaving. leavingLoad is the latter's.
 	load, leavingLoad float64
-	capacity          float64
+	// keptLoad is that of the replaced routes whose keys stay on the group.
+	keptLoad float64
+	capacity float64
 	// servedLoad includes the routes that load excludes, so they are the first to account for unserved work.
 	servedLoad float64
 	parts      []routePart
@@ -292,8 +296,19 @@ func (s *Scheduler) isCurrent(group *groupEvidence, route *routeEvidence, view V
 		current, found := view.FindRoute(route.ID)
 		route.checkedEpoch = group.epoch
 		route.isStale = !found || current.Generation != route.Generation || s.isPending(route.ID)
+		route.isKept = route.isStale && s.staysOnGroup(route.Route, view)
 	}
 	return !route.isStale
+}
+
+// staysOnGroup reports whether the change that replaces route moves none of its keys.
+func (s *Scheduler) staysOnGroup(route keyspace.Route, view View) bool {
+	for piece := range view.Table().Overlapping(route.Span) {
+		if piece.Group != route.Group {
+			return false
+		}
+	}
+	return len(s.pending[route.ID].targets) == 0
 }
 
 // dropStaleParts removes the load of replaced routes, and so their part of the backlog, from group's history.
@@ -310,6 +325,9 @@ func (s *Scheduler) dropStaleParts(group *groupEvidence, view View) {
 			isStale := !s.isCurrent(group, part.route, view)
 			if isStale {
 				window.load = max(0, window.load-part.load)
+			}
+			if part.route.isKept {
+				window.keptLoad += part.load
 			}
 			return isStale
 		})

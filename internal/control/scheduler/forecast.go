@@ -109,6 +109,8 @@ func (h windowSeries) measureNetSurplus(windowCount int, base float64) (surplus 
 
 func getLoad(window *loadWindow) float64 { return window.load }
 
+func getLoadWithKept(window *loadWindow) float64 { return window.load + window.keptLoad }
+
 func getUnservedLoad(window *loadWindow) float64 { return window.load - window.servedLoad }
 
 // forecast is all that the policy derives from a group's history. Loads are in cost units per second, and
@@ -168,6 +170,9 @@ func (s *Settings) computeForecast(windows windowSeries) (f forecast) {
 	// A new leader first receives what the clients held back for it, so its short history shows no rise.
 	f.isRising = length >= s.TrendLength/2 && len(f.earlier) > 0 && surplus >= s.getMinSurplus(&f, recent) &&
 		f.level >= (1+s.getTolerance())*f.baseline
+	// The pieces of a route that was cut in place have no past, but their load is not new.
+	baselineWithKept := f.earlier.average(getLoadWithKept)
+	f.isRising = f.isRising && f.current.average(getLoadWithKept) >= (1+s.getTolerance())*baselineWithKept
 
 	f.isSustained = length >= s.TrendLength/4
 	f.isStarved = f.isSustained

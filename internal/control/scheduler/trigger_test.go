@@ -274,3 +274,23 @@ func TestNoiseBesideStallsIsNoRise(t *testing.T) {
 	}
 	require.Empty(t, c.changes)
 }
+
+// Each cut takes a quarter of the load out of the history, which leaves a staircase.
+func TestSuccessiveCutsOfASteadyLoadAreNoRamp(t *testing.T) {
+	t.Parallel()
+	for interval := 100 * time.Millisecond; interval <= 400*time.Millisecond; interval += 50 * time.Millisecond {
+		c := newCluster(t, 3)
+		for quarter := 1; quarter < 4; quarter++ {
+			c.splitManually(&pb.RouteCut{Key: formatKey(quarter * 25_000)})
+		}
+		c.traffic = []traffic{newUniform(0.6, 0, 100_000)}
+		c.run(3 * time.Second)
+		for quarter := range 4 {
+			c.splitManually(&pb.RouteCut{Key: formatKey(quarter*25_000 + 12_500)})
+			c.run(interval)
+		}
+		c.stallDisk(100 * time.Millisecond)
+		c.run(2 * time.Second)
+		require.Empty(t, c.changes, "interval %s", interval)
+	}
+}
