@@ -37,7 +37,8 @@ type operationSender interface {
 // It reads all keys. Each attempt then locks some of them, reads again those whose revision the lock does not confirm,
 // and releases the locks. The instant is the time at which it held them all. Afterwards it checks that the other keys
 // still have the revisions that they had before. A key that has changed is locked in the next attempt. An absent key
-// has no revision, and may have existed between two reads, so it is locked from the first.
+// has no revision, and may have existed between two reads. Its [wire.Absence] rules that out, and without one it is
+// locked.
 //
 // Only a read whose keys exceed maxLockBytes can lack the locks that it needs. It then has no single instant.
 type largeRead struct {
@@ -56,6 +57,9 @@ type largeRead struct {
 type readRecord struct {
 	*batchOperation
 	hasChanged bool
+	absence    wire.Absence
+	// isValueMissing is set while the result is that of a lock. hasChanged is then set too.
+	isValueMissing bool
 	// withheldSize is the size of a value that has to be read again, or 0.
 	withheldSize int
 }
@@ -95,8 +99,13 @@ func (r *largeRead) readSnapshot() error {
 	}
 	r.maxDeadline = r.deadline
 	for changeCount := 0; r.server.platform.Monotonic() < r.deadline; {
+		startTime := r.server.platform.Monotonic()
 		locked, unlocked := r.selectLockedRecords(changeCount >= maxChangeCount)
-		instant, err := r.readUnderLocks(locked)
+		instant := int64(0)
+		for _, record := range unlocked {
+			instant = max(instant, record.absence.Time)
+		}
+		instant, err := r.readUnderLocks(locked, instant)
 		if errors.Is(err, errLockLost) {
 			time.Sleep(time.Duration(r.server.platform.Random() % uint64(pollInterval)))
 			continue
@@ -108,19 +117,21 @@ func (r *largeRead) readSnapshot() error {
 			return err
 		}
 		changeCount++
-		if changeCount > maxChangeCount {
-			return nil // The keys are too many to lock.
+		now := r.server.platform.Monotonic()
+		isLastAttempt := changeCount > maxChangeCount || r.deadline-now < 2*(now-startTime)
+		if isLastAttempt && measureLocks(r.records) > maxLockBytes {
+			return nil
 		}
 	}
 	return errKeysKeepChanging
 }
 
-// selectLockedRecords selects the first that fits in maxLockBytes of: all records if prefersAll is set, the changed and
-// the absent ones, the changed ones, and none.
+// selectLockedRecords selects the first that fits in maxLockBytes of: all records if prefersAll is set, those that need
+// a lock, the changed ones, and none.
 func (r *largeRead) selectLockedRecords(prefersAll bool) (locked, unlocked []*readRecord) {
 	for _, isSelected := range []func(*readRecord) bool{
-		func(record *readRecord) bool { return prefersAll || record.hasChanged || !record.result.Found },
-		func(record *readRecord) bool { return record.hasChanged || !record.result.Found },
+		func(record *readRecord) bool { return prefersAll || record.needsLock() },
+		(*readRecord).needsLock,
 		func(record *readRecord) bool { return record.hasChanged },
 	} {
 		locked = slices.DeleteFunc(slices.Clone(r.records), func(record *readRecord) bool { return !isSelected(record) })
@@ -135,7 +146,9 @@ func (r *largeRead) selectLockedRecords(prefersAll bool) (locked, unlocked []*re
 func (r *largeRead) checkRevisions(records []*readRecord, instant int64) (isUnchanged bool, err error) {
 	isUnchanged = true
 	err = r.runOperations(records, newMetadataGet, func(record *readRecord, result *wire.Result) error {
-		if result.Revision != record.result.Revision || record.hasExpired(instant) {
+		absence := wire.DecodeAbsence(result)
+		mayHaveExisted := record.absence.Sequence != 0 && !absence.Continues(record.absence)
+		if result.Revision != record.result.Revision || mayHaveExisted || record.hasExpired(instant) {
 			record.hasChanged = true
 			isUnchanged = false
 		}
@@ -147,7 +160,12 @@ func (r *largeRead) checkRevisions(records []*readRecord, instant int64) (isUnch
 func newMetadataGet(record *readRecord) wire.Operation {
 	get := getMetadata
 	get.Key = record.request.Key
+	get.RequestAbsence()
 	return get
+}
+
+func (r *readRecord) needsLock() bool {
+	return r.hasChanged || !r.result.Found && r.absence.Sequence == 0
 }
 
 func (r *readRecord) hasExpired(instant int64) bool {
@@ -218,6 +236,7 @@ func (r *largeRead) fetchValues(records []*readRecord, limit int) error {
 	newGet := func(record *readRecord) wire.Operation {
 		get := wire.Operation{Opcode: wire.OpGet, Flags: record.request.Flags & wire.FlagOmitValues, Key: record.request.Key}
 		get.Limit = uint32(limit)
+		get.RequestAbsence()
 		return get
 	}
 	return r.runOperations(records, newGet, func(record *readRecord, result *wire.Result) error {
@@ -233,6 +252,11 @@ func (r *largeRead) fetchValues(records []*readRecord, limit int) error {
 }
 
 func (r *largeRead) setResult(record *readRecord, result *wire.Result) {
+	record.absence = wire.DecodeAbsence(result)
+	record.isValueMissing = false
+	if !result.Found {
+		result = &wire.Result{Status: wire.StatusOK}
+	}
 	growth := len(result.Value) - len(record.result.Value)
 	r.server.budget.Add(growth)
 	r.batch.addValueBytes(growth)

@@ -35,7 +35,8 @@ func listKeys(prefix string, count int) (keys []string) {
 	return keys
 }
 
-// serialSender runs each operation to its end, after beforeOperation.
+// serialSender runs each operation to its end, after beforeOperation. The get of a key that ends with "!" returns no
+// absence, as on a node of release 0.1.0, so such a key is locked if it is absent.
 type serialSender struct {
 	operationSender
 	beforeOperation func(operation *wire.Operation)
@@ -45,6 +46,9 @@ func (s serialSender) Submit(
 	operation *wire.Operation, deadline time.Duration, callback dispatch.Callback, token uint64,
 ) error {
 	s.beforeOperation(operation)
+	if operation.Opcode == wire.OpGet && strings.HasSuffix(string(operation.Key), "!") {
+		operation.Delta = 0
+	}
 	done := make(chan struct{})
 	err := s.operationSender.Submit(operation, deadline, func(token uint64, result *wire.Result, err error) {
 		callback(token, result, err)
@@ -94,7 +98,8 @@ func TestLargeRead(t *testing.T) {
 		"a key that moves": testKeyThatMoves, "lost locks": testLostLocks, "equal expiries": testEqualExpiries,
 		"a key that is saved from its expiry": testKeySavedFromExpiry,
 		"more keys than locks":                testMoreKeysThanLocks,
-		"a key that moves among too many":     testKeyThatMovesAmongTooMany,
+		"absent keys":                         testAbsentKeysNeedNoLock,
+		"writes among too many":               testWritesAmongTooManyKeys,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, server) })
 	}
@@ -159,26 +164,58 @@ func readMovingKey(t *testing.T, server *Server, key string, absentKeys []string
 	})
 }
 
-func testKeyThatMoves(t *testing.T, server *Server) {
-	require.Contains(t, readMovingKey(t, server, "e", nil), "ticket")
+// listUnlockableKeys returns absent keys whose locks exceed maxLockBytes.
+func listUnlockableKeys() []string {
+	const keySize = 4000
+	return listKeys(strings.Repeat("k", keySize), maxLockBytes/keySize/2)
 }
 
-func testKeyThatMovesAmongTooMany(t *testing.T, server *Server) {
-	const keySize = 4000
-	var violation error
-	absentKeys := listKeys(strings.Repeat("k", keySize), maxLockBytes/keySize/2)
-	if !slices.Contains(readMovingKey(t, server, "h", absentKeys), "ticket") {
-		violation = errors.New("neither key was found")
+func testKeyThatMoves(t *testing.T, server *Server) {
+	require.Contains(t, readMovingKey(t, server, "e", nil), "ticket")
+	require.Contains(t, readMovingKey(t, server, "e!", nil), "ticket")
+	require.Contains(t, readMovingKey(t, server, "h", listUnlockableKeys()), "ticket")
+}
+
+// Other keys are deleted meanwhile. A change of leader or routes does cause locks, so a few attempts may have them.
+func testAbsentKeysNeedNoLock(t *testing.T, server *Server) {
+	writer := dial(t, server.Address())
+	hasLocked := true
+	for attempt := 0; attempt < 5 && hasLocked; attempt++ {
+		hasLocked = false
+		readSerially(t, server, []string{"absent", "zabsent"}, func(operation *wire.Operation) {
+			hasLocked = hasLocked || operation.Opcode != wire.OpGet
+			writer.requireReplies("MSET other 1 zother 1", ok, "DEL other zother", ":2")
+		})
 	}
-	knownbug.ExpectFailure(t, "redis-mget-beyond-locks-not-atomic", "neither key was found", violation)
+	require.False(t, hasLocked)
+}
+
+// Before each lock of the key "j", a write changes it together with a key that has not changed so far.
+func testWritesAmongTooManyKeys(t *testing.T, server *Server) {
+	writer := dial(t, server.Address())
+	partners := listKeys("partner", 100)
+	writeCount := 0
+	values := readSerially(t, server, slices.Concat([]string{"j"}, partners, listUnlockableKeys()),
+		func(operation *wire.Operation) {
+			isFirstRead := writeCount == 0 && string(operation.Key) == partners[1]
+			if isFirstRead || operation.Opcode == wire.OpPrepare && string(operation.Key) == "j" {
+				writer.requireReplies(fmt.Sprintf("MSET j %d %s %[1]d", writeCount, partners[writeCount]), ok)
+				writeCount++
+			}
+		})
+	var violation error
+	if !slices.Contains(values[1:], values[0]) {
+		violation = errors.New("the reply has half of an MSET")
+	}
+	knownbug.ExpectFailure(t, "redis-mget-beyond-locks-not-atomic", "half of an MSET", violation)
 }
 
 // The write waits until the leader has ended the lock of the first key.
 func testLostLocks(t *testing.T, server *Server) {
 	writer := dial(t, server.Address())
-	write := sync.OnceFunc(func() { writer.requireReplies("MSET f 1 zf 1", ok) })
-	values := readSerially(t, server, []string{"f", "zf"}, func(operation *wire.Operation) {
-		if operation.Opcode == wire.OpPrepare && string(operation.Key) == "zf" {
+	write := sync.OnceFunc(func() { writer.requireReplies("MSET f! 1 zf! 1", ok) })
+	values := readSerially(t, server, []string{"f!", "zf!"}, func(operation *wire.Operation) {
+		if operation.Opcode == wire.OpPrepare && string(operation.Key) == "zf!" {
 			write()
 		}
 	})
@@ -188,14 +225,15 @@ func testLostLocks(t *testing.T, server *Server) {
 // The keys expire between their locks, unless the machine is so slow that they do before.
 func testEqualExpiries(t *testing.T, server *Server) {
 	writer := dial(t, server.Address())
-	isWritten := false
-	values := readSerially(t, server, []string{"g", "zg"}, func(operation *wire.Operation) {
-		if operation.Opcode == wire.OpPrepare && !isWritten {
-			isWritten = true
-			writer.requireReplies("MULTI", ok, "SET g 1 PX 100", queued, "SET zg 1 PX 100", queued, "EXEC", `\*2 .*`)
+	write := sync.OnceFunc(func() {
+		writer.requireReplies("MULTI", ok, "SET g! 1 PX 100", queued, "SET zg! 1 PX 100", queued, "EXEC", `\*2 .*`)
+	})
+	values := readSerially(t, server, []string{"g!", "zg!"}, func(operation *wire.Operation) {
+		if operation.Opcode == wire.OpPrepare {
+			write()
 		}
-		for operation.Opcode == wire.OpGet && isWritten && string(operation.Key) == "zg" &&
-			writer.runCommand("EXISTS", "zg") != ":0\r\n" {
+		isLast := operation.Opcode == wire.OpPrepare && string(operation.Key) == "zg!"
+		for isLast && writer.runCommand("EXISTS", "zg!") != ":0\r\n" {
 			time.Sleep(time.Millisecond)
 		}
 	})
@@ -228,13 +266,13 @@ func testKeySavedFromExpiry(t *testing.T, server *Server) {
 	writer.requireReplies("SET i alice EX 1800", ok)
 	save := sync.OnceFunc(func() { writer.requireReplies("PERSIST i", ":1") })
 	isReleased := false
-	read := newSerialRead(server, []string{"i", "zi"}, func(operation *wire.Operation) {
+	read := newSerialRead(server, []string{"i", "zi!"}, func(operation *wire.Operation) {
 		if isReleased {
 			save()
 		}
 		isReleased = isReleased || operation.Opcode == wire.OpFinish && string(operation.Key) == "i"
 	})
-	read.sender = aheadSender{read.sender, "zi"}
+	read.sender = aheadSender{read.sender, "zi!"}
 	require.Equal(t, []string{"alice", "-"}, readValues(t, read))
 }
 

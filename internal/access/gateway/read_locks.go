@@ -19,8 +19,6 @@ const (
 	maxLockBytes = 2560 << 10
 	// lockOverhead is the size of a lock in that table, without its key and anchor.
 	lockOverhead = 192
-	// maxExpiryWait is how long an attempt keeps its locks for a group whose time is behind that of another.
-	maxExpiryWait = 50 * time.Millisecond
 )
 
 // errLockLost ends an attempt that a lock conflict or a leader has aborted.
@@ -44,17 +42,19 @@ type readLocks struct {
 	requested []*readRecord
 }
 
-// readUnderLocks gives records the results that they have at one instant, and returns a log time of that instant.
-func (r *largeRead) readUnderLocks(records []*readRecord) (instant int64, err error) {
+// readUnderLocks gives records the results that they have at one instant, and returns a log time of that instant,
+// which is at least minInstant.
+func (r *largeRead) readUnderLocks(records []*readRecord, minInstant int64) (instant int64, err error) {
 	if len(records) == 0 {
-		return 0, nil
+		return minInstant, nil
 	}
 	capacity := r.server.lockCapacity
 	if r.role < transport.RoleWrite {
 		capacity = r.server.readerLockCapacity
 	}
 	size := int64(measureLocks(records))
-	ctx, cancel := context.WithTimeout(context.Background(), r.deadline-r.server.platform.Monotonic())
+	// An attempt that starts just before its deadline would only delay the others.
+	ctx, cancel := context.WithTimeout(context.Background(), (r.deadline-r.server.platform.Monotonic())/4*3)
 	defer cancel()
 	if capacity.Acquire(ctx, size) != nil {
 		return 0, dispatch.ErrOverloaded
@@ -63,18 +63,19 @@ func (r *largeRead) readUnderLocks(records []*readRecord) (instant int64, err er
 		largeRead: r, id: wire.TransactionID{Birth: r.birth, Random: r.server.platform.Random()},
 		anchor: slices.MinFunc(records, func(a, b *readRecord) int { return len(a.request.Key) - len(b.request.Key) }),
 	}
-	instant, err = locks.readRecords(records)
+	instant, err = locks.readRecords(records, minInstant)
 	locks.release(func() { capacity.Release(size) })
 	if errors.Is(err, dispatch.ErrResultExpired) {
 		return 0, errLockLost
+	} else if err != nil {
+		return 0, err
 	}
-	return instant, err
+	return instant, r.removeExpiredRecords(records, instant)
 }
 
-func (l *readLocks) readRecords(records []*readRecord) (instant int64, err error) {
+func (l *readLocks) readRecords(records []*readRecord, minInstant int64) (instant int64, err error) {
+	instant = minInstant
 	var outdated []*readRecord
-	// expiries has the expiry that each of outdated had when it was locked.
-	var expiries []int64
 	err = l.runOperations(records, l.newPrepare, func(record *readRecord, result *wire.Result) error {
 		var prepared wire.TransactionResult
 		var step wire.Result
@@ -87,25 +88,27 @@ func (l *readLocks) readRecords(records []*readRecord) (instant int64, err error
 		}
 		instant = max(instant, prepared.Time)
 		if step.Revision != record.result.Revision {
+			l.setResult(record, &step)
+			record.hasChanged = true
+			record.isValueMissing = step.Found && returnsValue(&record.request)
+		}
+		if record.isValueMissing {
 			outdated = append(outdated, record)
-			expiries = append(expiries, step.ExpiresAt)
 		}
 		return nil
 	})
 	if err != nil {
 		return 0, err
 	}
+	// The get of an expired key would wait for its lock.
+	outdated = slices.DeleteFunc(outdated, func(record *readRecord) bool { return record.hasExpired(instant) })
 	if err := l.fetchRecords(outdated); err != nil {
 		return 0, err
 	}
-	for index, record := range outdated {
-		record.hasChanged = true
-		if !record.result.Found {
-			instant = max(instant, expiries[index])
+	for _, record := range outdated {
+		if !record.result.Found { // Its lock has ended, or release 0.1.0 has let it expire.
+			return 0, errLockLost
 		}
-	}
-	if err := l.removeExpiredRecords(records, instant); err != nil {
-		return 0, err
 	}
 	// A leader that discards a lock aborts its ID first, so the commit shows that all locks have held.
 	newCommit := func(*readRecord) wire.Operation { return l.newOperation(wire.OpCommit, l.anchor) }
@@ -122,7 +125,8 @@ func (l *readLocks) newPrepare(record *readRecord) wire.Operation {
 func (l *readLocks) newOperation(opcode wire.Opcode, record *readRecord) wire.Operation {
 	body := wire.Transaction{ID: l.id}
 	if opcode == wire.OpPrepare {
-		get := newMetadataGet(record)
+		get := getMetadata
+		get.Key = record.request.Key
 		body.Anchor = l.anchor.request.Key
 		body.Steps = get.Append(nil)
 	}
@@ -156,22 +160,21 @@ func (l *readLocks) release(done func()) {
 	}()
 }
 
-// removeExpiredRecords makes those of records absent that have expired at instant. It waits until their own groups
-// agree, so that no later read finds them. Under a lock, only the expiry changes a revision.
-func (l *readLocks) removeExpiredRecords(records []*readRecord, instant int64) error {
-	clock := l.server.platform
-	for startTime := clock.Monotonic(); ; {
+// removeExpiredRecords makes those of records absent that have expired at instant, at which they were locked. It waits
+// until their own groups have let the same revisions expire, so that no later read finds them.
+func (r *largeRead) removeExpiredRecords(records []*readRecord, instant int64) error {
+	for {
 		records = slices.DeleteFunc(slices.Clone(records), func(record *readRecord) bool {
 			return !record.hasExpired(instant)
 		})
 		if len(records) == 0 {
 			return nil
-		} else if clock.Monotonic()-startTime >= maxExpiryWait {
-			return errLockLost
 		}
-		err := l.runOperations(records, newMetadataGet, func(record *readRecord, result *wire.Result) error {
-			if result.Revision != record.result.Revision {
-				l.setResult(record, &wire.Result{Status: wire.StatusOK})
+		err := r.runOperations(records, newMetadataGet, func(record *readRecord, result *wire.Result) error {
+			if wire.DecodeAbsence(result).ExpiredRevision == record.result.Revision {
+				r.setResult(record, &wire.Result{})
+			} else if result.Revision != record.result.Revision {
+				return errLockLost // A write may have saved it.
 			}
 			return nil
 		})

@@ -87,6 +87,7 @@ func (a *applier) applyEntry(entry []byte, tag statemachine.Tag) (err error) {
 	case kindOperations:
 		err = a.applyBatches(body)
 	case kindOwnership:
+		a.store.removals.reset() // Another group may have written the keys.
 		err = a.applyOwnership(body, tag != nil)
 	case kindScrub:
 		err = a.applyScrubRound(body)
@@ -285,6 +286,9 @@ func (a *applier) applyOperation() (err error) {
 func (a *applier) storeRecord(key cache.Key, record *cache.Record) {
 	if !a.isImported && !record.Present {
 		*record = tombstone
+	}
+	if !record.Present || record.ExpiresAt != 0 {
+		a.store.removals.addRemoval(key.Bytes[1:])
 	}
 	a.engine.cache.Put(key, record)
 	a.store.state.transactions.RemoveWatch(key.Bytes[1:])

@@ -29,10 +29,12 @@ type reader struct {
 	outcome *Outcome
 	// now is the caller's clock, and logTime the log time at which the operations run.
 	now, logTime int64
-	ownership    *ownership.State
-	prefetched   prefetchBuffer
-	operation    wire.Operation
-	multiGet     multiGet
+	// removalSequence is that of the state which the gets see.
+	removalSequence uint64
+	ownership       *ownership.State
+	prefetched      prefetchBuffer
+	operation       wire.Operation
+	multiGet        multiGet
 	// records and cachedScan are buffers of a scan.
 	records    []byte
 	cachedScan scancache.Result
@@ -95,6 +97,7 @@ func (r *reader) readCache(operations []byte) (remaining []byte, err error) {
 		return nil, *err
 	}
 	r.logTime = s.state.logTime
+	r.removalSequence = s.removals.sequence // Its writers hold the engine's mutex too.
 	r.ownership = s.state.ownership
 	hasIntents := s.state.transactions.HasIntents()
 	for count := 0; count < maxGetsPerLock && len(operations) > 0; count += prefetchCount {
@@ -137,6 +140,16 @@ func (r *reader) answerGet(get *wire.Operation, encoded []byte, record *cache.Re
 	if size := len(result.Value); get.Limit != 0 && size > int(get.Limit) {
 		result.Status = wire.StatusValueTooLarge
 		result.Value = binary.AppendUvarint(nil, uint64(size))
+	} else if !result.Found && get.RequestsAbsence() {
+		removals := &r.store.removals
+		origin := removals.getOrigin()
+		absence := wire.Absence{
+			Sequence: origin + r.removalSequence, LastRemoval: origin + removals.findLastRemoval(get.Key), Time: r.logTime,
+		}
+		if record.Present {
+			absence.ExpiredRevision = record.Revision
+		}
+		result.Value = absence.Append(nil)
 	}
 	r.outcome.Results = result.Append(r.outcome.Results)
 }

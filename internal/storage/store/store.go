@@ -131,6 +131,8 @@ type Store struct {
 	// The engine's mutex guards state and applier, so that they change together with the records.
 	state   state
 	applier applier
+	// removals changes with them.
+	removals removalLog
 
 	// Copies of the state for the methods that never block.
 	ownership    atomic.Pointer[ownership.State]
@@ -154,6 +156,7 @@ func Open(config Config) (*Store, error) {
 			config.MemoryBudget, MinMemoryBudget)
 	}
 	s := &Store{config: config}
+	s.removals.getOrigin = sync.OnceValue(func() uint64 { return config.Platform.Random()>>1 + 1 })
 	opened, err := openEngine(config, s)
 	if err != nil {
 		return nil, fmt.Errorf("open store in %s: %w", config.Directory, err)
@@ -248,6 +251,7 @@ func (s *Store) loadMetadata(encoded []byte) (err error) {
 		}
 	}
 	s.state = loaded
+	s.removals.reset()
 	s.transactions.Store(loaded.transactions)
 	s.publishState()
 	return nil
