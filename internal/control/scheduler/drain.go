@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 )
 
 // GetRouteLoad returns the recent load of route, or 0 if its group has not listed it.
@@ -23,14 +24,17 @@ func (p Placement) findRouteLoad(route keyspace.Route) routeLoad {
 }
 
 // PlaceDrained returns the change that takes route off its draining group: a move, or a split if no single group
-// has room for its load. It returns false if the groups with fewer than maxHandoffs unfinished handoffs cannot
-// carry it below the high watermark.
+// has room for its load. It returns false while that load is unknown, or if the groups with fewer than maxHandoffs
+// unfinished handoffs cannot carry it below the high watermark.
 func (p Placement) PlaceDrained(route keyspace.Route, maxHandoffs int) (Change, bool) {
 	r := p.round
+	if !r.isLoadKnown(route) {
+		return Change{}, false
+	}
 	// A drain is not urgent, so its data never goes to fewer replicas.
 	targets := slices.DeleteFunc(slices.Clone(r.states), func(state *groupState) bool {
 		return state.id == route.Group || r.findExclusion(state) != "" || state.IsDegraded ||
-			state.incomingCount >= maxHandoffs
+			state.incomingCount >= maxHandoffs || !r.hasSettled(state)
 	})
 	drained := p.findRouteLoad(route)
 	change := Change{
@@ -58,6 +62,25 @@ func (p Placement) PlaceDrained(route keyspace.Route, maxHandoffs int) (Change, 
 		}
 	}
 	return change, len(change.Pieces) > 0
+}
+
+// hasSettled reports whether group has reported for long enough to show its load. After an election, clients
+// first have to find its leader.
+func (r *round) hasSettled(group *groupState) bool {
+	return group != nil && r.now.Monotonic-group.observedSince >= r.TrendLength
+}
+
+// isLoadKnown reports whether the windows of the group of route would have listed it if it had load.
+func (r *round) isLoadKnown(route keyspace.Route) bool {
+	source := r.stateByID[route.Group]
+	if !r.hasSettled(source) {
+		return false
+	}
+	evidence := source.routes[route.ID]
+	isMeasured := evidence != nil && evidence.Generation == route.Generation &&
+		evidence.firstSequence < source.windows.getLatest().sequence
+	current, _ := r.view.FindRoute(route.ID)
+	return isMeasured || r.getAge(current, r.now) >= timing.MaxReportAge
 }
 
 // CheckDrain returns an error if the other groups could not carry the load of group id below the high watermark.

@@ -57,3 +57,40 @@ func TestDrainIsRefusedIfIndivisibleLoadFitsOnNoGroup(t *testing.T) {
 		require.ErrorContains(t, c.newPlacement(nil).CheckDrain(1), "no cut divides that load", name)
 	}
 }
+
+// The three groups are at 70%, so no part of the route fits anywhere.
+func TestDrainTakesNoUnknownLoadForNone(t *testing.T) {
+	t.Parallel()
+	restartGroup := func(c *cluster, index int) {
+		c.groups[index].term++
+		c.sendFences()
+		load := c.traffic[index].load
+		c.traffic[index].load = 0 // The clients have not found the new leader yet.
+		c.run(200 * time.Millisecond)
+		c.traffic[index].load = load
+	}
+	for name, disturb := range map[string]func(*cluster){
+		"new scheduler": func(c *cluster) {
+			c.groups[0].isUnreported = true
+			c.electScheduler()
+			c.run(2 * time.Second)
+		},
+		"new leader of the source": func(c *cluster) { restartGroup(c, 0) },
+		"new leader of a target":   func(c *cluster) { restartGroup(c, 1) },
+		"new route":                func(c *cluster) { c.splitManually(&pb.RouteCut{Key: formatKey(keysPerGroup / 2)}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3)
+			c.setPaused(true)
+			for index := range 3 {
+				c.traffic = append(c.traffic, newUniform(0.7, index*keysPerGroup, keysPerGroup))
+			}
+			c.run(3 * time.Second)
+			disturb(c)
+			for range 30 {
+				require.Empty(t, planning.PlanDrain(&c.catalog.View, 1, c.newPlacement(nil)))
+				c.run(100 * time.Millisecond)
+			}
+		})
+	}
+}
