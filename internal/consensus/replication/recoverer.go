@@ -62,11 +62,24 @@ func (r *recoverer) tick() {
 	queriesPeriodically := r.raft.LeaderID == 0 || r.receiver.getRebuildIndex() != 0
 	if r.recovery.IsSuspect() || (isDue && queriesPeriodically) || r.health.reach.isProbing() {
 		r.advance()
-	} else if isDue {
-		r.queryCallers()
+	} else {
+		r.queryUnansweredMembers()
+		if isDue {
+			r.queryCallers()
+		}
 	}
 	r.queryDisconnectedPeers()
 	r.tryEndDeclaration()
+}
+
+// queryUnansweredMembers lets each member record this process as the holder of its ID, and the reverse. Two
+// followers exchange nothing else, and one with an outdated record would refuse the other at its next start.
+func (r *recoverer) queryUnansweredMembers() {
+	for _, member := range r.newestMembership.Members {
+		if peer := r.peers.find(member.ReplicaId); peer != nil && peer.lastReply == nil && !r.isRemoved(r.id) {
+			r.sendQuery(peer)
+		}
+	}
 }
 
 // queryDisconnectedPeers finds out whether a peer that this replica still reports as heard has stopped.

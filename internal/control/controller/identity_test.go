@@ -85,6 +85,37 @@ func TestReplicaMovesBesideAVoterThatCannotStoreItsAddress(t *testing.T) {
 	}
 }
 
+func TestReplicaThatWasAwayLearnsThatAPeerWasRebuiltAndMoved(t *testing.T) {
+	for name, isPaused := range map[string]bool{"killed": false, "paused": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, &pb.ClusterSettings{SchedulerPaused: true})
+			if isPaused {
+				c.processes["n1c"].Pause()
+			} else {
+				c.kill("n1c")
+			}
+			c.RunFor(7 * time.Second)
+			c.wipe("n1a")
+			c.start("n1a")
+			c.RunFor(3 * time.Second)
+			c.addresses = map[string]string{"n1a": "moved"}
+			c.restart("n1a")
+			c.RunFor(6 * time.Second)
+			mustCall(c, api.TransferLeadership, &pb.TransferLeadershipRequest{Group: 1, Name: "n1b"})
+			c.RunFor(time.Second)
+			if isPaused {
+				c.processes["n1c"].Resume()
+			} else {
+				c.start("n1c")
+			}
+			c.waitUntilHealthy()
+
+			c.restart("n1a", "n1b", "n1c")
+			c.waitUntilHealthy()
+		})
+	}
+}
+
 func TestDirectoryIsRefusedAtANewAddressAfterItsReplicaWasRebuilt(t *testing.T) {
 	c := newCluster(t, 1, nil)
 	stopped := c.processes["n1b"]
