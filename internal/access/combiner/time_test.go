@@ -75,3 +75,16 @@ func TestIncrementKeepsAPendingTimeToLive(t *testing.T) {
 	}))
 	require.EqualValues(t, startTime+800, f.store.getRecord("k").ExpiresAt)
 }
+
+func TestObservedExpiryIsStoredByACommitWithinItsBounds(t *testing.T) {
+	store := &memoryStore{}
+	store.beforeTransaction = func(number int) error {
+		store.elapsedTime = int64(number-1) * initialCommitDelay.Milliseconds() / 2
+		return nil
+	}
+	require.NoError(t, <-newFixture(t, store).submitJob(func(view *View) {
+		view.Apply(newExpiringPut("k", 800, 0))
+		view.GetExpiryOrigin([]byte("k"), true)
+	}))
+	require.EqualValues(t, startTime+800, store.getRecord("k").ExpiresAt)
+}

@@ -51,11 +51,10 @@ type callState struct {
 	// encodedSteps is the end of encoded.
 	encodedSteps []byte
 	isReadOnly   bool
-	// reservation is nil for a read. hasReservedKeys is set for a read whose caller holds one, and keeps it.
-	reservation     *Reservation
-	hasReservedKeys bool
 	// loadWeight is the number of transactions that the current operations count as; see [gate].
 	loadWeight int
+	// reservation may be nil. A write releases it with its commit, and a read only after a conflict.
+	reservation *Reservation
 	// size is what the call has added to Coordinator.pendingBytes.
 	size int
 	// operation and outcome are fields because a pointer to either escapes.
@@ -132,12 +131,8 @@ func (c *Coordinator) startCall(
 	if started.isReadOnly {
 		opcode = wire.OpMultiGet
 	}
-	if started.isReadOnly {
-		started.hasReservedKeys = transaction.Reservation != nil
-	} else {
-		started.reservation = transaction.Reservation
-	}
-	if started.reservation != nil {
+	started.reservation = transaction.Reservation
+	if started.reservation != nil && !started.isReadOnly {
 		err = started.submitReserved(transaction.Operations)
 	} else {
 		operation := started.newOperation(opcode, transaction.Operations[0].Key, started.encoded, started.limit)
@@ -203,8 +198,14 @@ func (c *call) newOperation(opcode wire.Opcode, key, value []byte, limit uint32)
 		c.operation.SetLoadWeight(c.loadWeight)
 	}
 	isSameKey := func(reserved []byte) bool { return slices.Equal(reserved, key) }
-	if opcode == wire.OpPrepare && (c.hasReservedKeys || c.reservation.releaseKeys(isSameKey)) {
+	switch {
+	case c.reservation == nil:
+	case opcode == wire.OpPrepare && (c.isReadOnly || c.reservation.releaseKeys(isSameKey)):
 		c.operation.MarkReserved()
+	case opcode == wire.OpMultiGet:
+		body := c.operation.GetTransaction()
+		body.ID = c.reservation.id
+		c.operation.Value = body.Append(nil)
 	}
 	if opcode != wire.OpCommit {
 		return &c.operation
@@ -226,6 +227,11 @@ func (c *call) handleWholeResult(_ uint64, result *wire.Result, err error) {
 	case result.Status == wire.StatusNotOwned:
 		c.continueAcrossGroups(result)
 		return // Such a call is not recycled, because several callbacks refer to it.
+	case result.Status == wire.StatusConflict && c.isReadOnly && c.reservation != nil:
+		if err = c.repeatUnreserved(); err == nil {
+			return
+		}
+		c.reportError(err)
 	default:
 		c.isTimeStale = c.isReadOnly && !result.Found
 		c.reportResult(result, nil)

@@ -67,7 +67,7 @@ type Transaction struct {
 	// TimeBounds restricts the instant of a transaction that writes. Outside them, it ends with wire.StatusConflict.
 	TimeBounds wire.TimeBounds
 	// Reservation, unless nil, includes the first key of a transaction that writes. The commit releases it.
-	// A read leaves it in place, and passes the writers that wait for it.
+	// A read passes the writers that wait for it, and releases it only if it meets the lock of an older transaction.
 	Reservation *Reservation
 }
 

@@ -371,3 +371,21 @@ func TestTooLargeRewriteIsInvalid(t *testing.T) {
 	s.accept("discard b")
 	s.requireErrors(dispatch.ErrNotApplied, wire.ErrInvalidOperation)
 }
+
+func TestCommitCarriesTheTimeBoundsOfItsCaller(t *testing.T) {
+	bounded := newPuts("a1 a2")
+	bounded.TimeBounds = wire.TimeBounds{Min: 1, End: commitTime + 5}
+	s := newScript(t)
+	require.NoError(t, s.submit(bounded))
+	require.Equal(t, bounded.TimeBounds, s.accept("commit a1: a1 a2")[0].GetTimeBounds())
+
+	s = newScript(t)
+	bounded.Operations = newPuts("a b").Operations
+	s.start(bounded)
+	s.accept("prepare b: b")
+	commit := s.expect("commit a: a")[0]
+	require.Equal(t, wire.TimeBounds{Min: commitTime, End: commitTime + 5}, commit.GetTimeBounds())
+	commit.answerWith(wire.StatusConflict, wire.TransactionResult{Time: commitTime + 5})
+	s.accept("discard b")
+	require.Equal(t, wire.StatusConflict, s.outcome.Status, "no further attempt is within the bounds")
+}

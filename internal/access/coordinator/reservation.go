@@ -5,22 +5,22 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-// reservationAge makes a reservation older than any transaction that holds a lock. None of those waits for it, so
-// its holder may wait for their locks.
-const reservationAge = time.Minute
+// reservationAge makes a reservation older than most transactions, so that its holder may wait for their locks. A
+// transaction that has conflicted for longer is older, and waits for the reservation in turn. So neither starves.
+const reservationAge = 50 * time.Millisecond
 
 // Reservation makes the writers of some keys wait, so that its holder can read them and then commit on the condition
 // that they are unchanged. Without one, a writer that is faster than that round trip makes every such commit fail.
 //
 // It is the shared lock of a transaction that never commits. It guarantees nothing: the key's leader ends it after
-// timing.ResolveDelay, and a write may slip between its release and the holder's commit.
+// timing.ResolveDelay, and a write may slip between its release and the holder's commit. Like any holder of a lock,
+// its holder waits only for younger transactions, and releases it when it meets an older one.
 type Reservation struct {
 	coordinator *Coordinator
-	caller      *dispatch.Caller
+	caller      sender
 	id          wire.TransactionID
 	keys        []reservedKey
 }
@@ -31,10 +31,8 @@ type reservedKey struct {
 }
 
 // Reserve starts to reserve keys, and runs done once that has succeeded or failed. In either case the caller must
-// release the result. keys ascend and are locked one at a time, so that no two reservations wait for each other.
-func (c *Coordinator) Reserve(
-	caller *dispatch.Caller, keys [][]byte, deadline time.Duration, done func(),
-) *Reservation {
+// release the result. keys are locked one at a time, so that the first may wait for any transaction.
+func (c *Coordinator) Reserve(caller sender, keys [][]byte, deadline time.Duration, done func()) *Reservation {
 	birth := max(c.config.Submitter.GetClusterTime()-reservationAge.Milliseconds(), 1)
 	id := wire.TransactionID{Birth: birth, Random: c.config.Platform.Random()}
 	r := &Reservation{coordinator: c, caller: caller, id: id, keys: make([]reservedKey, len(keys))}
@@ -51,12 +49,20 @@ func (r *Reservation) lockKeys(keys []reservedKey, deadline time.Duration, done 
 		return
 	}
 	key := keys[0].key
-	body := wire.Transaction{ID: r.id, Anchor: key, HoldsNoLock: true, Steps: appendKeyStep(nil, 0, key)}
+	isFirst := len(keys) == len(r.keys)
+	body := wire.Transaction{ID: r.id, Anchor: key, HoldsNoLock: isFirst, Steps: appendKeyStep(nil, 0, key)}
 	prepare := wire.Operation{Opcode: wire.OpPrepare, Key: key, Value: body.Append(nil)}
-	if len(keys) < len(r.keys) {
+	if !isFirst {
 		prepare.MarkReserved() // The operations that wait for this key may also wait for an earlier one.
 	}
-	lockNext := func(uint64, *wire.Result, error) { r.lockKeys(keys[1:], deadline, done) }
+	lockNext := func(_ uint64, result *wire.Result, err error) {
+		if err == nil && result.Status == wire.StatusConflict {
+			r.Release()
+			done()
+			return
+		}
+		r.lockKeys(keys[1:], deadline, done)
+	}
 	if r.caller.Submit(&prepare, deadline, lockNext, 0) != nil {
 		done()
 	}
@@ -98,7 +104,7 @@ func (c *call) submitReserved(operations []wire.Operation) error {
 	}
 	get := c.newOperation(wire.OpMultiGet, anchor, probe, c.limit)
 	return c.sender.Submit(get, c.deadline, func(_ uint64, result *wire.Result, err error) {
-		if err == nil && result.Status == wire.StatusOK {
+		if err == nil && (result.Status == wire.StatusOK || result.Status == wire.StatusConflict) {
 			err = c.releaseAndCommit(anchor)
 			if err == nil {
 				return
@@ -106,6 +112,22 @@ func (c *call) submitReserved(operations []wire.Operation) error {
 		}
 		c.handleWholeResult(0, result, err)
 	}, 0)
+}
+
+// repeatUnreserved repeats the read of c, which has met the lock of an older transaction, without its reservation.
+func (c *call) repeatUnreserved() error {
+	c.releaseReservation()
+	var first wire.Operation
+	(&wire.Transaction{Steps: c.encodedSteps}).NextStep(&first)
+	return c.sender.Submit(c.newOperation(wire.OpMultiGet, first.Key, c.encoded, c.limit), c.deadline, c.handleWhole, 0)
+}
+
+// releaseReservation lets c continue as a call that has had no reservation.
+func (c *call) releaseReservation() {
+	c.reservation.Release()
+	if c.isReadOnly {
+		c.reservation = nil
+	}
 }
 
 func (c *call) releaseAndCommit(anchor []byte) error {

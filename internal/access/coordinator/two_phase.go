@@ -42,13 +42,16 @@ type twoPhaseCommit struct {
 func startTwoPhaseCommit(c *call, steps []step) {
 	t := &twoPhaseCommit{call: c, plan: plan{steps: steps}, prepares: poll{call: c}}
 	c.isTimeStale = false
+	if c.reservation != nil {
+		t.id.Birth = c.reservation.id.Birth + 1 // It waits for no transaction that may wait for the reservation.
+	}
 	t.planAttempt()
 }
 
 // planAttempt selects the anchor of the next attempt, and passes that to its gate.
 func (t *twoPhaseCommit) planAttempt() {
 	anchor := &t.steps[0] // An idempotency record is under the anchor, so that must not depend on routes.
-	if !t.isIdempotent() && t.reservation == nil {
+	if !t.isIdempotent() && (t.reservation == nil || t.isReadOnly) {
 		anchor = t.coordinator.contendedKeys.selectAnchor(t.steps)
 	}
 	t.plan = newPlan(t.steps, anchor)
@@ -146,7 +149,9 @@ func (t *twoPhaseCommit) commit() {
 }
 
 func (t *twoPhaseCommit) submitCommit(value []byte, limit uint32, bounds wire.TimeBounds, callback dispatch.Callback) {
-	t.reservation.Release()
+	if !t.isReadOnly {
+		t.reservation.Release()
+	}
 	commit := t.newOperation(wire.OpCommit, t.anchor, value, limit)
 	commit.SetTimeBounds(bounds)
 	if err := t.sender.Submit(commit, t.deadline, callback, 0); err != nil {
@@ -229,7 +234,7 @@ func (t *twoPhaseCommit) abandonAttempt() {
 
 // retry starts another attempt after a backoff. status has ended the last one.
 func (t *twoPhaseCommit) retry(status wire.Status) {
-	t.reservation.Release() // Its writers must not wait for the backoff.
+	t.releaseReservation() // Its writers must not wait for the backoff.
 	c := t.coordinator
 	if status == wire.StatusAborted && t.isRewriteTooLarge {
 		t.reportNotApplied(errRewriteTooLarge)

@@ -1,6 +1,7 @@
 package datapath
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -23,6 +24,12 @@ type claim struct {
 type claimedKey struct {
 	queue   *claimQueue
 	isWrite bool
+}
+
+func (c *claim) writesKey(key []byte) bool {
+	return slices.ContainsFunc(c.keys, func(claimed claimedKey) bool {
+		return claimed.isWrite && bytes.Equal(claimed.queue.key, key)
+	})
 }
 
 // claimQueue is the claims on one key, oldest first. writeClaims is those of claims that write the key.
@@ -97,7 +104,7 @@ func (s *Server) findClaim(key []byte, isShared bool, maxNumber uint64) *claim {
 func (s *Server) findOldestBlocker(c *claim) (oldest wire.TransactionID) {
 	for _, claimed := range c.keys {
 		intent := s.config.Store.GetOldestIntent(claimed.queue.key)
-		isBlocker := intent != nil && (intent.IsWrite || claimed.isWrite) &&
+		isBlocker := intent != nil && (claimed.isWrite || intent.BlocksReads(s.log.Now())) &&
 			s.config.Store.Ownership().Find(intent.Key).IsAcquired()
 		if isBlocker && (oldest.IsZero() || intent.ID.Compare(oldest) < 0) {
 			oldest = intent.ID

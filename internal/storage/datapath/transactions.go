@@ -48,6 +48,8 @@ type lockQueue struct {
 	// holder is the oldest transaction with an intent on key, as of the check with the number checkCount.
 	holder     wire.TransactionID
 	checkCount uint64
+	// blocksReads is set if reads must wait for holder.
+	blocksReads bool
 	// prepareEntry is the number of the entry with the last prepare that has resumed. If that takes a shared lock,
 	// sharedCheckCount is the check in which the other such prepares resume with it.
 	prepareEntry, sharedCheckCount uint64
@@ -64,6 +66,9 @@ type lockWait struct {
 	isShared    bool
 	hasYielded  bool
 	isRead      bool
+	// passesSharedLocks is set unless the operation writes the key or is a prepare. If it waited for a lock that does
+	// not block it, the prepares behind its claim would do so too, whatever their age.
+	passesSharedLocks bool
 	// number orders the waits.
 	number uint64
 	// claim is nil unless the operation is a commit or a multi-get. A read task takes it over.
@@ -103,6 +108,7 @@ func (s *Server) parkBehindLock(from *origin, chain *operationChain, key []byte)
 			wait.claim = s.addClaim(transaction, wait.number)
 		}
 	}
+	wait.passesSharedLocks = wait.isRead || wait.claim != nil && !wait.claim.writesKey(key)
 	s.parkBatch(waitsForLock, from, chain.encoded).lock = wait
 	return true
 }
@@ -136,12 +142,16 @@ func (s *Server) hasLockWaitEnded(batch *parkedBatch, state *ownership.State, no
 	queue := wait.queue
 	if queue.checkCount != s.parked.checkCount {
 		queue.checkCount = s.parked.checkCount
-		queue.holder = s.getOldestHolder(queue.key)
+		queue.holder = wire.TransactionID{}
+		if intent := s.config.Store.GetOldestIntent(queue.key); intent != nil {
+			queue.holder = intent.ID
+			queue.blocksReads = intent.BlocksReads(s.log.Now())
+		}
 	}
 	switch {
 	case !state.Find(queue.key).IsAcquired(): // The lock has moved with its key.
 		return true
-	case !queue.holder.IsZero():
+	case !queue.holder.IsZero() && (queue.blocksReads || !wait.passesSharedLocks):
 		mustYield := !wait.transaction.MayWaitFor(queue.holder)
 		if mustYield && wait.opcode == wire.OpPrepare {
 			wire.AddFlags(batch.operations, wire.FlagYields)

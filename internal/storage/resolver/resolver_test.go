@@ -46,6 +46,9 @@ func newHarness(t *testing.T) *harness {
 		Submit: func(operation *wire.Operation, _ time.Duration, done func(*wire.Result, error)) {
 			require.NoError(t, operation.Validate())
 			description := fmt.Sprintf("%s %s %d", operation.Opcode, operation.Key, operation.GetTransaction().CommitTime)
+			if operation.HasReadRole() {
+				description += " as a reader"
+			}
 			require.Nil(t, h.pending[description], description)
 			h.pending[description] = done
 		},
@@ -118,4 +121,13 @@ func TestWarningHoldsNoKey(t *testing.T) {
 	h.answer("resolve secret-anchor 0", nil, errors.New("group 2 has no leader"))
 	require.Contains(t, h.log.String(), "group 2 has no leader")
 	require.NotContains(t, h.log.String(), "secret")
+}
+
+// A reader names the anchor of its intent, whose answer must not end a writer's intent with the same ID.
+func TestIntentOfAReaderIsFinishedWithItsRole(t *testing.T) {
+	h := newHarness(t)
+	h.table.AddIntent(transactions.Intent{ID: testID, Key: []byte("key"), Anchor: []byte("anchor"), HasReadRole: true})
+	h.world.RunFor(time.Second)
+	h.answer("resolve anchor 0", &wire.Result{Status: wire.StatusOK, Value: (&wire.TransactionResult{}).Append(nil)}, nil)
+	require.NotNil(t, h.pending["finish key 0 as a reader"])
 }

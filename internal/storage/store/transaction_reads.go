@@ -20,7 +20,8 @@ type multiGet struct {
 	absenceRevisions map[uint64]uint64
 	// These have the meanings of the fields of [Outcome].
 	isUnserved, isDeferred bool
-	blocker                *transactions.Intent
+	// blocker is the oldest of the intents for which a step must wait.
+	blocker *transactions.Intent
 }
 
 // runMultiGet runs the first operation of operations, which is a multi-get.
@@ -36,11 +37,14 @@ func (r *reader) runMultiGet(operations []byte) (remaining []byte, err error) {
 		r.answerStep(&m.step, encoded, record)
 	})
 	encoded := operations[:size]
-	switch {
+	switch transaction := r.operation.GetTransaction(); {
 	case err != nil || loadErr != nil:
 		return nil, errors.Join(err, loadErr)
 	case m.isUnserved:
 		r.outcome.Unserved = append(r.outcome.Unserved, encoded...)
+	case m.blocker != nil && !transaction.MayWaitFor(m.blocker.ID):
+		conflict := wire.Result{Sequence: r.operation.Sequence, Status: wire.StatusConflict}
+		r.outcome.Results = conflict.Append(r.outcome.Results)
 	case m.blocker != nil:
 		r.outcome.Locked = append(r.outcome.Locked, LockedOperations{Key: m.blocker.Key, Operations: encoded})
 	case m.isDeferred:
@@ -92,7 +96,9 @@ func (r *reader) readCachedSteps() error {
 			case !r.ownership.Find(step.Key).IsAcquired():
 				m.refused = append(m.refused, step.encoded...)
 			case blocker != nil:
-				m.blocker = blocker
+				if m.blocker == nil || blocker.ID.Compare(m.blocker.ID) < 0 {
+					m.blocker = blocker
+				}
 			case r.lookUp(step):
 				r.answerStep(&step.Operation, step.encoded, &r.record)
 			}

@@ -148,3 +148,25 @@ func TestReadRoleOpensNoSession(t *testing.T) {
 	r.requireStatus(wire.StatusOK, newPut("k", "2"))
 	require.Equal(t, sessionCount+1, r.state.sessions.Len())
 }
+
+func TestWatchMissesNoWriteOnAnotherGroupAfterItsKeyHasReturned(t *testing.T) {
+	source := newTransactionReplica(t, 1)
+	target := newTransactionReplica(t, 2)
+	commit := newWatchedCommit("k", source.write(wire.NewWatch([]byte("k"))).Revision)
+	moveSpan(source, target, keyspace.Span{}, 2)
+	target.write(newCommit(newPut("k", "1"), newStepDelete("k")))
+	moveSpan(target, source, keyspace.Span{}, 3)
+	source.requireStatus(wire.StatusConditionFailed, commit)
+}
+
+func TestResultsReportTheSizeOfRewrittenValues(t *testing.T) {
+	r := newTransactionReplica(t, 1)
+	var steps []wire.Operation
+	for index := range wire.MaxRewrittenSize/wire.MaxValueSize + 1 {
+		key := strconv.Itoa(index)
+		r.write(newPut(key, strings.Repeat("v", wire.MaxValueSize)))
+		steps = append(steps, wire.Operation{Opcode: wire.OpExpire, Key: []byte(key), Options: wire.Options{Expiry: 1000}})
+	}
+	require.True(t, r.requireStatus(wire.StatusValueTooLarge, newCommit(steps...)).Found)
+	require.EqualValues(t, wire.MaxValueSize, r.requireStatus(wire.StatusOK, newPrepare(newID(1), steps[0])).Revision)
+}

@@ -65,9 +65,9 @@ func (i *Intent) GetCommittedRecord(commitTime int64) semantics.Record {
 	return record
 }
 
-// blocksReads reports whether a read at logTime must wait. A write may already be acknowledged. A shared lock
+// BlocksReads reports whether a read at logTime must wait. A write may already be acknowledged. A shared lock
 // blocks once its key is due, because a transaction that has seen the key may still commit.
-func (i *Intent) blocksReads(logTime int64) bool { return i.IsWrite || i.Record.IsExpired(logTime) }
+func (i *Intent) BlocksReads(logTime int64) bool { return i.IsWrite || i.Record.IsExpired(logTime) }
 
 // CommitRecord shows that a transaction has committed, until all its intents are written. It is immutable.
 type CommitRecord struct {
@@ -146,7 +146,7 @@ func (t *Table) FindBlocker(key []byte, isWrite bool, logTime int64) *Intent {
 }
 
 func (l *lock) getBlocker(isWrite bool, logTime int64) *Intent {
-	if l != nil && (isWrite || l.intents[0].blocksReads(logTime)) {
+	if l != nil && (isWrite || l.intents[0].BlocksReads(logTime)) {
 		return l.intents[0]
 	}
 	return nil
