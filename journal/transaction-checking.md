@@ -43,7 +43,7 @@ Orders are too many to sample: the run keeps the count and a sum of hashes of th
 | 4,000 histories of a store without isolation, against an exhaustive search | 1,892 are illegal. Without deletes the verdicts are equal. With deletes, 41 illegal ones are accepted, and no legal one is reported |
 
 The 41 are presumably reads that two absent intervals could explain, of which neither fits the other keys; they were not
-examined one by one. Deciding those needs a search.
+examined one by one. Deciding those needs a search, which [was added later](bug-check-accepts-illegal-transactions.md).
 
 ## The seeded suite
 
@@ -143,5 +143,5 @@ Runs of one commit differ by up to a factor of two, so these cannot show or excl
 - A real run checks a sample of the keys, and the violations whose operations lie within 3 s of each other.
 - It does not notice an order that exists without its seats if the outcome was unknown. The seeded suite does.
 - With several shards, a read of an absent key says little, because another shard may have removed it.
-- The checker takes one operation for each key of a transaction. Repeated keys are covered only by the bank, and optional steps not at all.
+- The checker takes one operation for each key of a transaction. Repeated keys are covered only by the bank. Optional steps [were added later](bug-check-accepts-illegal-transactions.md).
 - The gateway's `MULTI` and scripts need real sockets, so the seeded suite does not run them.

@@ -136,6 +136,12 @@ func (e *Event) Complete(result *wire.Result, returned time.Duration) {
 
 func (e *Event) isUnknown() bool { return e.Status == wire.StatusUnknown }
 
+// canFailAlone reports whether e is a step that can fail although its transaction commits.
+func (e *Event) canFailAlone() bool {
+	canFail := e.Condition != wire.ConditionNone || e.Opcode == wire.OpIncrement || e.Opcode == wire.OpExpire
+	return canFail && e.Flags&wire.FlagOptional != 0
+}
+
 // createsRecord reports whether e is known to have written the record with e.Revision.
 func (e *Event) createsRecord() bool {
 	return e.Status == wire.StatusOK && (e.Opcode == wire.OpPut || e.Opcode == wire.OpIncrement)

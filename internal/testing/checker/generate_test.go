@@ -16,6 +16,8 @@ type historyShape struct {
 	maxLatency   time.Duration
 	unknownShare float64
 	kinds        []string
+	// hasOptionalSteps is for generateTransactions.
+	hasOptionalSteps bool
 }
 
 var allKinds = []string{"get", "put", "delete", "hold", "cas", "put_ttl", "increment", "take"}

@@ -165,7 +165,7 @@ func analyzePuts(transactions []*Transaction) {
 				continue
 			}
 			access.IsUnique = !access.Input.IsNumber && putCounts[keyValue{access.KeyIndex, access.Input}] == 1
-			if access.isUnknown() && access.TTL == 0 && writeCounts[access.KeyIndex] == 1 {
+			if access.isUnknown() && !access.canFailAlone() && access.TTL == 0 && writeCounts[access.KeyIndex] == 1 {
 				call = max(call, lastAbsences[access.KeyIndex])
 			}
 		}

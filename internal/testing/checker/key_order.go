@@ -87,10 +87,17 @@ func (k *keyOrder) findObservedWrites() {
 	}
 }
 
+// hasTakenEffect reports whether access has a result, or is known to have succeeded. The commit of its transaction
+// does not show that for an optional step.
+func (k *keyOrder) hasTakenEffect(access nodeAccess) bool {
+	isCommitted := k.monitor.transactions[access.node].IsObserved
+	return !access.isUnknown() || isCommitted && (!access.canFailAlone() || access.revision != 0)
+}
+
 // listVersionAccesses returns the accesses that name a revision, in order, and sets k.unversioned.
 func (k *keyOrder) listVersionAccesses() (list []versionAccess) {
 	for _, access := range k.accesses {
-		if access.isUnknown() && !k.monitor.transactions[access.node].IsObserved {
+		if !k.hasTakenEffect(access) {
 			continue
 		}
 		isApplied := access.isUnknown() || access.Status == wire.StatusOK
@@ -216,6 +223,11 @@ func (k *keyOrder) confineToIntervals(access *unversionedAccess) {
 		k.addContradiction(access, max(min(first, last+1)-1, 0))
 		return
 	}
+	k.restrictIntervals(access, first, last)
+}
+
+// restrictIntervals adds the edges that confine access to the intervals from first to last, which it can lie in so far.
+func (k *keyOrder) restrictIntervals(access *unversionedAccess, first, last int) {
 	if first > access.first {
 		k.graph.addEdge(k.versions[first-1].end, access.node, k.index)
 	}
@@ -267,10 +279,9 @@ func (k *keyOrder) orderBeforeUnseenPut(put *unversionedAccess) {
 	}
 	put.exclusiveUntil = until
 	for _, other := range k.accesses {
-		isApplied := !other.isUnknown() || k.monitor.transactions[other.node].IsObserved
 		findsOther := other.findsAbsent() || other.Output.contradicts(put.Input)
 		latest := nodes[other.node].latest
-		if isApplied && findsOther && latest < until && latest >= nodes[put.node].earliest {
+		if k.hasTakenEffect(other) && findsOther && latest < until && latest >= nodes[put.node].earliest {
 			k.graph.addEdge(other.node, put.node, k.index)
 		}
 	}

@@ -78,11 +78,13 @@ func (o Options) appendOutcomes(after []state, before state, event *Event) []sta
 	if mayFail && event.Status == wire.StatusConditionFailed {
 		return before.appendIfObserved(after, event, event.Output)
 	}
-	if !mayHold {
-		return after
-	}
 	next, status := o.applyOperation(before, event)
+	if event.isApplied && event.canFailAlone() && (mayFail || status != wire.StatusOK) {
+		after = append(after, before)
+	}
 	switch {
+	case !mayHold:
+		return after
 	case event.isApplied && status != wire.StatusOK:
 		return after
 	case event.isUnknown():

@@ -10,11 +10,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-const (
-	beginning = time.Duration(math.MinInt64)
-	// maxRoundCount bounds the rounds in which narrower bounds give further edges.
-	maxRoundCount = 8
-)
+const beginning = time.Duration(math.MinInt64)
 
 // SerialMonitor checks that transactions and single-key operations are atomic and strictly serializable across keys.
 // It complements the check of each key by itself, to which the caller passes the same accesses.
@@ -24,7 +20,7 @@ const (
 // return. A transaction with an unknown outcome takes part once a read has returned one of its values.
 //
 // It reports no violation in a correct history. Where several orders of one key's accesses remain possible, as for a
-// read of an absent key, it uses only the constraints that they share.
+// read of an absent key, it tries them within maxSearchWork. Beyond that it uses only the constraints that they share.
 //
 // A SerialMonitor is not safe for concurrent use.
 type SerialMonitor struct {
@@ -178,18 +174,15 @@ func (m *SerialMonitor) check(watermark time.Duration) bool {
 	for _, key := range keys {
 		key.orderVersions()
 	}
-	for range maxRoundCount {
-		if contradiction := graph.narrowBounds(); contradiction != nil {
-			m.report.AddViolation(CheckSerializable, "%s", m.describeContradiction(contradiction))
-			return false
-		}
-		edgeCount := len(graph.edges)
-		for _, key := range keys {
-			key.orderAccessesWithoutRevision()
-		}
-		if len(graph.edges) == edgeCount {
-			break
-		}
+	search := &intervalSearch{graph: graph, keys: keys, remainingWork: maxSearchWork}
+	if contradiction := search.propagateEdges(); contradiction != nil {
+		m.report.AddViolation(CheckSerializable, "%s", m.describeContradiction(contradiction))
+		return false
+	}
+	if contradiction := search.refuteAllIntervals(); contradiction != nil {
+		m.report.AddViolation(CheckSerializable, "every order of the accesses without a revision fails, and in one %s",
+			m.describeContradiction(contradiction))
+		return false
 	}
 	for index, t := range m.transactions {
 		if t.IsObserved {

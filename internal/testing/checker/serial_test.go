@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 // recordedTransaction is a transaction as its client saw it.
@@ -26,6 +28,7 @@ type recordedTransaction struct {
 
 // parseTransaction reads "CALL-RETURN: OPERATION, ..." with times in seconds. RETURN is "?" for an unknown outcome and
 // "!" for one that was not applied. An operation is "KIND KEY [VALUE@REVISION]"; revision 0 is an absent key.
+// The prefix "try-" makes KIND optional.
 func parseTransaction(t *testing.T, text string) (parsed recordedTransaction) {
 	times, operations, _ := strings.Cut(text, ": ")
 	call, returned, _ := strings.Cut(times, "-")
@@ -37,6 +40,10 @@ func parseTransaction(t *testing.T, text string) (parsed recordedTransaction) {
 		revision, _ := strconv.ParseUint(revisionText, 10, 64)
 		operation := wire.Operation{Opcode: wire.OpGet, Key: []byte(fields[1])}
 		result := wire.Result{Status: wire.StatusOK, Found: revision != 0, Revision: revision, Value: []byte(value)}
+		if kind, isOptional := strings.CutPrefix(fields[0], "try-"); isOptional {
+			fields[0] = kind
+			operation.Flags = wire.FlagOptional
+		}
 		switch fields[0] {
 		case "put", "hold":
 			operation.Opcode = wire.OpPut
@@ -122,6 +129,9 @@ func TestPlantedDefectsOfTransactionsAreReported(t *testing.T) {
 		"reads in turn during a commit": {
 			[]string{initial, "2-9: put a x@2, put b x@2", "3-4: get a old@1", "5-6: get b x@2"}, "",
 		},
+		"optional hold that has failed": {
+			[]string{"0-1: put b old@1", "2-?: hold a x, try-hold b x", "3-4: get a x@1", "5-6: get b old@1"}, "",
+		},
 
 		"partial commit": {[]string{initial, "2-3: put a x@2, put b x@2", "4-5: get b old@1"}, CheckLinearizable},
 		"partial commit with an unknown outcome": {
@@ -132,6 +142,12 @@ func TestPlantedDefectsOfTransactionsAreReported(t *testing.T) {
 		},
 		"seat held twice after an unknown outcome": {
 			[]string{"2-?: hold a x, hold b x", "3-4: get a x@1", "5-6: hold b y@1, hold c y@1"}, CheckSerializable,
+		},
+		"partial commit of an optional put": {
+			[]string{initial, "2-?: put a x, try-put b x", "3-4: get a x@2", "5-6: get b old@1"}, CheckSerializable,
+		},
+		"optional hold without the rest of its transaction": {
+			[]string{"2-?: hold a x, try-hold b x", "3-4: get b x@1", "5-6: get a"}, CheckSerializable,
 		},
 		"fractured read": {
 			[]string{initial, "2-9: put a x@2, put b x@2", "3-8: get a x@2, get b old@1"}, CheckSerializable,
@@ -189,6 +205,7 @@ func TestHistoryReportsAPartialCommitOfWritesWithoutValues(t *testing.T) {
 		{"0-1: put a 5@1", "2-?: increment a, put b x", "3-4: get b x@1", "5-6: get a 5@1"},
 		{"0-1: put a 5@1", "2-?: increment a, put b x", "3-4: get a 6@2", "5-6: get b"},
 		{"0-1: put a old@1", "2-?: delete a, put b x", "3-4: get a", "5-6: get b"},
+		{"0-1: get a", "2-?: try-hold a x, put b x", "3-4: get b x@1", "5-6: get a"},
 	} {
 		var recorded []recordedTransaction
 		for _, text := range history {
@@ -208,7 +225,7 @@ func (s transactionStore) apply(operations []wire.Operation, now time.Duration) 
 		key := string(operations[index].Key)
 		record := s[key]
 		result := record.apply(&operations[index], now)
-		if result.Status != wire.StatusOK {
+		if result.Status != wire.StatusOK && operations[index].Flags&wire.FlagOptional == 0 {
 			return TransactionOutcome{Failure: &result, FailedIndex: index}
 		}
 		changed[key] = record
@@ -229,6 +246,9 @@ func generateTransactions(random *rand.Rand, shape historyShape, keyCount int) (
 			key := string(rune('a' + keyIndex))
 			operation := buildOperation(shape.kinds[random.IntN(len(shape.kinds))], index, store[key].revision)
 			operation.Key = []byte(key)
+			if shape.hasOptionalSteps && random.IntN(2) == 0 {
+				operation.Flags |= wire.FlagOptional
+			}
 			if operation.Opcode == wire.OpPut && !slices.Contains(shape.kinds, "increment") &&
 				!slices.Contains(shape.kinds, "take") {
 				operation.Value = fmt.Appendf(nil, "v%d", index)
@@ -249,9 +269,10 @@ func generateTransactions(random *rand.Rand, shape historyShape, keyCount int) (
 }
 
 func TestMonitorsAcceptSerializableHistories(t *testing.T) {
-	for seed := range uint64(3000) {
+	for seed := range uint64(4000) {
 		random := rand.New(rand.NewPCG(seed, 7))
 		shape := drawShape(random, 10+random.IntN(100), 20*time.Millisecond)
+		shape.hasOptionalSteps = seed >= 3000
 		recorded := generateTransactions(random, shape, 2+random.IntN(8))
 		options := Options{ExpiryTolerance: time.Duration(random.IntN(2)), HasOtherWriters: seed%4 == 0}
 		if options.HasOtherWriters {
@@ -263,9 +284,11 @@ func TestMonitorsAcceptSerializableHistories(t *testing.T) {
 }
 
 func TestHistoryAcceptsSerializableHistories(t *testing.T) {
-	for seed := range uint64(1500) {
+	for seed := range uint64(3000) {
 		random := rand.New(rand.NewPCG(seed, 8))
-		recorded := generateTransactions(random, drawShape(random, 20, 4*time.Millisecond), 2+random.IntN(4))
+		shape := drawShape(random, 20, 4*time.Millisecond)
+		shape.hasOptionalSteps = seed >= 1500
+		recorded := generateTransactions(random, shape, 2+random.IntN(4))
 		require.NoError(t, checkWithHistory(recorded).Err(), "seed %d", seed)
 	}
 }
@@ -294,12 +317,10 @@ func TestMonitorsAgreeWithAnExhaustiveSearchOnAStoreWithoutIsolation(t *testing.
 		index, operation int
 	}
 	illegalCount := 0
-	missedCount := 0
 	for seed := range uint64(4000) {
 		random := rand.New(rand.NewPCG(seed, 9))
 		shape := historyShape{length: 7, maxLatency: 3 * time.Millisecond, kinds: []string{"get", "get", "put", "put"}}
-		hasDeletes := seed%2 == 0
-		if hasDeletes {
+		if seed%2 == 0 {
 			shape.kinds = append(shape.kinds, "delete")
 		}
 		recorded := generateTransactions(random, shape, 3)
@@ -318,19 +339,61 @@ func TestMonitorsAgreeWithAnExhaustiveSearchOnAStoreWithoutIsolation(t *testing.
 		}
 		isLegal := hasSerialOrder(transactionStore{}, recorded)
 		report := checkWithMonitors(recorded, Options{}, time.Second)
-		if isLegal || !hasDeletes {
-			require.Equal(t, isLegal, report.Passed, "seed %d: %v", seed, report.Err())
-		}
+		require.Equal(t, isLegal, report.Passed, "seed %d: %v", seed, report.Err())
 		if !isLegal {
 			illegalCount++
-			if report.Passed {
-				missedCount++
-			}
 		}
 	}
-	t.Logf("%d of %d illegal histories were accepted", missedCount, illegalCount)
 	require.Greater(t, illegalCount, 1000)
-	require.Less(t, missedCount, illegalCount/20, "only a read of a key that was absent twice is ambiguous")
+}
+
+// newAmbiguousReads returns count reads of an absent key, each of which may precede or follow a put and its delete.
+func newAmbiguousReads(count int) (history []string) {
+	for index := range count {
+		times := fmt.Sprintf("%d-%d: ", 10*index, 10*index+9)
+		history = append(history, times+fmt.Sprintf("put z v%d@%[1]d", index+1),
+			times+fmt.Sprintf("delete z @%d", index+1), times+"get z")
+	}
+	return history
+}
+
+// The read of a and b follows the put of a, and precedes its delete.
+func TestReadThatFitsNeitherAbsenceOfItsKeyIsReported(t *testing.T) {
+	checkAfterReads := func(count int) error {
+		var recorded []recordedTransaction
+		for _, text := range newAmbiguousReads(count) {
+			recorded = append(recorded, parseTransaction(t, text))
+		}
+		for _, text := range []string{"put a x@1, put b x@1", "get a, get b x@1", "delete a @1, put b y@2"} {
+			recorded = append(recorded, parseTransaction(t, "100000-100009: "+text))
+		}
+		if checkWithMonitors(recorded, Options{}, 100*time.Hour).Passed {
+			return errors.New("the illegal history was accepted")
+		}
+		return nil
+	}
+	require.NoError(t, checkAfterReads(0))
+	require.NoError(t, checkAfterReads(100))
+	knownbug.ExpectFailure(t, "check-search-is-bounded", "accepted", checkAfterReads(2000))
+}
+
+// Porcupine reports both, but a workload gives it only the start of each key's history.
+func TestMonitorReportsAnUnknownWriteThatAppliedTwice(t *testing.T) {
+	for _, history := range [][]string{
+		{"0-1: put a 5@1", "2-?: put a 100", "2-?: increment a", "3-4: get a 7@3"},
+		{"0-1: put a x@1", "2-?: delete a", "3-9: get a", "4-8: put a y@2", "5-7: get a", "10-11: get a y@2", "12-13: get a"},
+	} {
+		var recorded []recordedTransaction
+		for _, text := range history {
+			recorded = append(recorded, parseTransaction(t, text))
+		}
+		require.False(t, checkWithHistory(recorded).Passed, history)
+		var violation error
+		if checkWithMonitors(recorded, Options{}, time.Hour).Passed {
+			violation = errors.New("the illegal history was accepted")
+		}
+		knownbug.ExpectFailure(t, "check-misses-repeated-unknown-write", "accepted", violation)
+	}
 }
 
 func TestSerialMonitorChecksALongHistoryInBoundedMemory(t *testing.T) {
