@@ -228,7 +228,8 @@ func (c *call) handleWholeResult(_ uint64, result *wire.Result, err error) {
 		c.continueAcrossGroups(result)
 		return // Such a call is not recycled, because several callbacks refer to it.
 	case result.Status == wire.StatusConflict && c.isReadOnly && c.reservation != nil:
-		if err = c.repeatUnreserved(); err == nil {
+		err = c.repeatUnreserved()
+		if err == nil {
 			return
 		}
 		c.reportError(err)
