@@ -170,7 +170,7 @@ func WithUpperBound(bound int64) Option {
 // WithIdempotencyKey makes a write safe to repeat. For the cluster's idempotency retention, 10 minutes
 // by default, a write to the same key with the same idempotencyKey, from any client, has no effect. It
 // returns the first write's result, or [ErrIdempotencyMismatch] if its arguments differ. Add
-// [WithFirstAttempt], or a later repeat applies again. For a transaction, the key is that of its first operation.
+// [WithFirstAttempt], or a later repeat may apply again. For a transaction, the key is that of its first operation.
 func WithIdempotencyKey(idempotencyKey string) Option {
 	option := Option{name: "WithIdempotencyKey", opcodes: anyWrite | transactionOnly, apply: func(o *wire.Operation) {
 		o.IdempotencyKey = []byte(idempotencyKey)

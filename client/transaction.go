@@ -79,6 +79,7 @@ func Persist(key string, options ...Option) Operation {
 //
 // The options are [WithIdempotencyKey] and [WithFirstAttempt]. With them, list the most contended key first,
 // because keys outside the first key's group are locked for a moment. Without them the client selects that group.
+// An idempotency key makes any transaction a write, because its result is stored.
 func (c *Client) Transact(ctx context.Context, operations []Operation, options ...Option) ([]Result, error) {
 	return c.TransactAsync(ctx, operations, options...).Wait()
 }

@@ -15,5 +15,5 @@
   steps.
 - **Cost.** Medians of eight `MGET`s on four cores of a busy machine, before and after: 1,000 keys 5 and 7 ms, 8,000 keys 28 and
   38 ms, 8,000 keys under writes 51 and 185 ms. A writer of a locked key waited up to 350 ms. Beside 16 such readers of 2,000
-  keys, a tester's writers waited up to 1.25 s and made a seventeenth of their writes. The read needs about 400 bytes of the
+  keys, writers waited up to 1.25 s and made a seventeenth of their writes. The read needs about 400 bytes of the
   budget for each key.

@@ -9,7 +9,7 @@ served the range, and a write through an old route was lost. If the move had bee
 deletes a span that no route or unfinished handoff of the group names, or takes a route that it lacks, with whatever data it has. A source repeats a lost Release, and then Delete,
 where the target's progress proves them. The entry names the route version and checks the generations, so a late copy has no effect. A group that is ahead of the catalog changes nothing.
 
-**What the simulation added.** The report had two cases, both after the end of the move. Losing each step in turn also showed three handoffs that never ended, because the source had lost its Release.
+**What the simulation added.** The real programs had shown two cases, both after the end of the move. Losing each step in turn also showed three handoffs that never ended, because the source had lost its Release.
 
 **Tests.** `TestForcedGroupOwnsTheCatalogsRoutesWhicheverStepOfAMoveItHasLost` failed in 6 of its 12 cases before the fix. `TestLateRestoreHasNoEffect` and
 `TestRestoreHasNoEffectOnAGroupThatHasLostNothing` cover the guards. The exhaustive model of handoffs has no forced recovery. The original reproduction passes in both directions.

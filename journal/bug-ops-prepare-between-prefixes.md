@@ -5,5 +5,5 @@
 - **Cause.** The bounds `2/` and `3/` were read as numbers. The slash selected the alphabet of all bytes, which has 256 keys between them.
 - **Fix.** Bounds that are text count only up to the first separator after their common prefix. These are then one apart, and the command asks
   for `--pattern` or `--like`. UUIDs and bounds with further fields get cuts in their own alphabet.
-- **Test.** `TestDivideSpan` has both cases of the report.
+- **Test.** `TestDivideSpan` has both cases that were found.
 - **Cost.** Bounds such as `event/7/1/00000 event/7/2/50000` are refused for more than one piece; they gave empty pieces before.

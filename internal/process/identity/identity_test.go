@@ -86,7 +86,7 @@ func TestOpenClosesAnExistingDirectoryToOtherUsers(t *testing.T) {
 	}
 }
 
-// The resolver of transactions reads the catalog's addresses on its own executor. The race detector shows the bug.
+// The resolver of transactions reads the catalog's addresses on its own executor. This test needs -race to fail.
 func TestIdentityIsReadableDuringASave(t *testing.T) {
 	directory, err := Open(vfs.NewMem(), "/data", KindStorage, "node")
 	require.NoError(t, err)

@@ -68,5 +68,5 @@ func TestEmptyScanCountsAsLittleLoad(t *testing.T) {
 	if cost > 100*getCost {
 		violation = fmt.Errorf("a scan that returned nothing counted as %.0f gets", cost/getCost)
 	}
-	knownbug.ExpectFailure(t, "a scan counts by its limit", "returned nothing counted as", violation)
+	knownbug.ExpectFailure(t, "read-role-reports-false-load", "returned nothing counted as", violation)
 }
