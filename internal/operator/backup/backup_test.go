@@ -250,6 +250,27 @@ func TestRestoreWaitsForASlowCluster(t *testing.T) {
 	require.Len(t, readAll(t, target), keyCount)
 }
 
+func TestRestoreCountsIdempotencyRecordsTowardItsRate(t *testing.T) {
+	const recordCount = 10
+	executable := clustertest.BuildExecutable(t)
+	source := startCluster(t, executable, 1)
+	key := strings.Repeat("k", 1000)
+	for index := range recordCount {
+		_, err := source.Data.Increment(t.Context(), key, 1, client.WithIdempotencyKey(fmt.Sprint(index)))
+		require.NoError(t, err)
+	}
+	directory := t.TempDir()
+	_, err := source.CreateBackup(t.Context(), directory)
+	require.NoError(t, err)
+
+	target := startCluster(t, executable, 1)
+	target.Limiter = NewLimiter(1e-12) // It regains less than one byte during the test.
+	initialTokens := target.Limiter.Tokens()
+	_, err = target.Restore(t.Context(), directory, false)
+	require.NoError(t, err)
+	require.Greater(t, initialTokens-target.Limiter.Tokens(), float64(recordCount*len(key)))
+}
+
 func TestBackupFilesHaveLimits(t *testing.T) {
 	directory := writeBackup(t, section{tag: 99}.append(nil), 0)
 	contents, err := readManifest(directory)

@@ -190,6 +190,9 @@ func (c *Cluster) restoreSection(ctx context.Context, writer *recordWriter, rest
 			return 0, err
 		}
 		if restored.tag == pb.Section_SECTION_IDEMPOTENCY {
+			if err := c.waitForLimiter(ctx, len(record.Key)+len(record.Value)); err != nil {
+				return 0, err
+			}
 			idempotencyRecords = append(idempotencyRecords, record)
 			continue
 		}
