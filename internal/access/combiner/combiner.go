@@ -54,8 +54,9 @@ type Transactor interface {
 // Store is the cluster.
 type Store interface {
 	Transactor
-	// Reserve asks that other writers of keys wait, which may have no effect. keys ascend.
-	Reserve(keys [][]byte, deadline time.Duration) Reservation
+	// Reserve asks that other writers of keys wait, which may have no effect. keys ascend. A longer conflictTime,
+	// the time since the first of the failed commits, gives it precedence over more transactions.
+	Reserve(keys [][]byte, conflictTime, deadline time.Duration) Reservation
 }
 
 // Reservation keeps other writers from some keys for a short time.

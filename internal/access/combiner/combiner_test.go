@@ -34,6 +34,7 @@ type memoryStore struct {
 	reservationCount         atomic.Int32
 	reservedTransactionCount atomic.Int32
 	reservedKeys             [][]byte
+	conflictTime             time.Duration
 	elapsedTime              int64
 }
 
@@ -60,10 +61,11 @@ func (s *memoryStore) Transact(
 	return s.applyOperations(operations...), nil
 }
 
-func (s *memoryStore) Reserve(keys [][]byte, _ time.Duration) Reservation {
+func (s *memoryStore) Reserve(keys [][]byte, conflictTime, _ time.Duration) Reservation {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.reservedKeys = keys
+	s.conflictTime = conflictTime
 	s.reservationCount.Add(1)
 	return memoryReservation{s}
 }
@@ -364,6 +366,23 @@ func TestCombinersShareAKey(t *testing.T) {
 	}
 	clients.Wait()
 	require.Equal(t, "600", string(store.getRecord("hot").Value))
+}
+
+func TestReservationIsAsOldAsTheFirstConflict(t *testing.T) {
+	const latency = 5 * time.Millisecond
+	store := &memoryStore{}
+	store.beforeTransaction = func(int) error {
+		if store.reservationCount.Load() == 0 {
+			time.Sleep(latency)
+			store.applyOperations(*newPut("a", "7"))
+		}
+		return nil
+	}
+	f := newFixture(t, store)
+	submitTime := f.platform.Monotonic()
+	require.NoError(t, <-f.submitJob(newIncrement("a")))
+	require.GreaterOrEqual(t, store.conflictTime, (maxConflictCount-1)*latency)
+	require.Less(t, store.conflictTime, f.platform.Monotonic()-submitTime)
 }
 
 func TestReservationCoversEveryContendedKey(t *testing.T) {

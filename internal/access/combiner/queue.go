@@ -40,8 +40,9 @@ type queue struct {
 	// finished has the requests whose keys are not released yet.
 	finished []*Request
 	view     View
-	// conflictCount counts the conflicts since the last commit.
-	conflictCount int
+	// conflictCount counts the conflicts since the last commit, and firstConflictTime is the time of the first.
+	conflictCount     int
+	firstConflictTime time.Duration
 }
 
 func newQueue(c *Combiner) *queue {
@@ -133,7 +134,7 @@ func (q *queue) runRound() {
 	if q.conflictCount >= maxConflictCount && len(q.view.contendedKeys) > 0 {
 		q.conflictCount = maxConflictCount - 1 // A round that ends without a commit needs no second reservation.
 		deadline, _ := getEarliestLimits(q.jobs)
-		reservation = store.Reserve(q.view.contendedKeys, deadline)
+		reservation = store.Reserve(q.view.contendedKeys, q.combiner.platform.Monotonic()-q.firstConflictTime, deadline)
 		defer reservation.Release()
 		reader = reservation
 		clear(q.view.entries)
@@ -156,6 +157,9 @@ func (q *queue) runRound() {
 		q.conflictCount = 0
 	default:
 		counters.Conflicts.Add(1)
+		if q.conflictCount == 0 {
+			q.firstConflictTime = q.combiner.platform.Monotonic()
+		}
 		q.conflictCount++
 	}
 }

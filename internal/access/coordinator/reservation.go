@@ -12,6 +12,9 @@ import (
 // transaction that has conflicted for longer is older, and waits for the reservation in turn. So neither starves.
 const reservationAge = 50 * time.Millisecond
 
+// maxReservationAge keeps the birth of a reservation within the interval that groups accept.
+const maxReservationAge = time.Minute
+
 // Reservation makes the writers of some keys wait, so that its holder can read them and then commit on the condition
 // that they are unchanged. Without one, a writer that is faster than that round trip makes every such commit fail.
 //
@@ -32,8 +35,12 @@ type reservedKey struct {
 
 // Reserve starts to reserve keys, and runs done once that has succeeded or failed. In either case the caller must
 // release the result. keys are locked one at a time, so that the first may wait for any transaction.
-func (c *Coordinator) Reserve(caller sender, keys [][]byte, deadline time.Duration, done func()) *Reservation {
-	birth := max(c.config.Submitter.GetClusterTime()-reservationAge.Milliseconds(), 1)
+// conflictTime is how long the caller's commits have failed, which makes the reservation that much older.
+func (c *Coordinator) Reserve(
+	caller sender, keys [][]byte, conflictTime, deadline time.Duration, done func(),
+) *Reservation {
+	age := min(reservationAge+conflictTime, maxReservationAge)
+	birth := max(c.config.Submitter.GetClusterTime()-age.Milliseconds(), 1)
 	id := wire.TransactionID{Birth: birth, Random: c.config.Platform.Random()}
 	r := &Reservation{coordinator: c, caller: caller, id: id, keys: make([]reservedKey, len(keys))}
 	for index, key := range keys {

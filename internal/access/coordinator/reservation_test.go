@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -22,13 +23,15 @@ func TestReadPassesTheWaitersOfItsReservationAndKeepsIt(t *testing.T) {
 	require.False(t, read.Reservation.keys[0].isReleased.Load())
 }
 
+const conflictTime = 100 * time.Millisecond
+
 func (s *script) reserveKeys(keys ...string) (reservation *Reservation, isDone *bool) {
 	var encoded [][]byte
 	for _, key := range keys {
 		encoded = append(encoded, []byte(key))
 	}
 	isDone = new(false)
-	return s.coordinator.Reserve(s, encoded, testTimeout, func() { *isDone = true }), isDone
+	return s.coordinator.Reserve(s, encoded, conflictTime, testTimeout, func() { *isDone = true }), isDone
 }
 
 func TestReservationWithALockWaitsOnlyForYoungerTransactions(t *testing.T) {
@@ -36,7 +39,7 @@ func TestReservationWithALockWaitsOnlyForYoungerTransactions(t *testing.T) {
 	_, isDone := s.reserveKeys("a", "b", "c", "d")
 	first := s.accept("prepare a: a")[0]
 	require.True(t, first.body.HoldsNoLock)
-	require.Equal(t, s.clusterTime-reservationAge.Milliseconds(), first.body.ID.Birth)
+	require.Equal(t, s.clusterTime-(reservationAge+conflictTime).Milliseconds(), first.body.ID.Birth)
 	require.False(t, s.accept("prepare b: b")[0].body.HoldsNoLock)
 	require.False(t, *isDone)
 	s.expect("prepare c: c")[0].answer(wire.StatusConflict)

@@ -161,9 +161,9 @@ type clusterStore struct {
 	reservation *coordinator.Reservation
 }
 
-func (s clusterStore) Reserve(keys [][]byte, deadline time.Duration) combiner.Reservation {
+func (s clusterStore) Reserve(keys [][]byte, conflictTime, deadline time.Duration) combiner.Reservation {
 	done := make(chan struct{})
-	s.reservation = s.connection.coordinator.Reserve(s.caller, keys, deadline, func() { close(done) })
+	s.reservation = s.connection.coordinator.Reserve(s.caller, keys, conflictTime, deadline, func() { close(done) })
 	<-done
 	return s
 }

@@ -4,6 +4,7 @@ package faulttest
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -122,6 +123,7 @@ func (k *contender) incrementFirstKey(keys []string, done func()) {
 func (k *contender) runScript(keys []string, done func()) {
 	var contendedKeys [][]byte
 	conflictCount := 0
+	var firstConflictTime time.Duration
 	var reservation *coordinator.Reservation
 	var startRound func()
 	handleOutcome := func(outcome *coordinator.Outcome) {
@@ -130,6 +132,7 @@ func (k *contender) runScript(keys []string, done func()) {
 			done()
 			return
 		}
+		firstConflictTime = cmp.Or(firstConflictTime, k.world.Now())
 		conflictCount++
 		failedKey := []byte(keys[outcome.FailedIndex])
 		if index, found := slices.BinarySearchFunc(contendedKeys, failedKey, bytes.Compare); !found {
@@ -153,7 +156,8 @@ func (k *contender) runScript(keys []string, done func()) {
 			return
 		}
 		k.counts["reservations"]++
-		reservation = k.client.coordinator.Reserve(k.caller, contendedKeys, k.getDeadline(), loadKeys)
+		conflictTime := k.world.Now() - firstConflictTime
+		reservation = k.client.coordinator.Reserve(k.caller, contendedKeys, conflictTime, k.getDeadline(), loadKeys)
 	}
 	startRound()
 }
@@ -195,8 +199,8 @@ func runContention(t *testing.T, seed uint64) map[string]int {
 	}
 	// A starved operation ends only with the other loops. A script takes several rounds, and each may conflict.
 	for kind, limit := range map[string]time.Duration{
-		"single-key writes": timing.MaxParkTime / 2, "reads": contentionDuration / 3,
-		"transactions": contentionDuration / 3, "scripts": contentionDuration * 3 / 4,
+		"single-key writes": timing.MaxParkTime / 2, "reads": contentionDuration / 2,
+		"transactions": contentionDuration / 2, "scripts": contentionDuration * 3 / 4,
 	} {
 		require.Less(t, c.maxLatencies[kind], limit, "seed %d: %s", seed, kind)
 	}
