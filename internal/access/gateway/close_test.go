@@ -285,3 +285,18 @@ func TestPooledConnectionDelaysNoExitBeyondTheDrainTimeouts(t *testing.T) {
 	server.draining.Store(true)
 	require.LessOrEqual(t, maxPipelinePause+c.getLingerTime(), drainReadTimeout+drainWriteTimeout)
 }
+
+// The client may only have paused, and would resend its pipeline on a new connection.
+func TestEvictionWaitsForAPipelineWithAWrite(t *testing.T) {
+	t.Parallel()
+	server, _ := startWithoutCluster(t, Config{MaxConnections: 1, Timeout: time.Millisecond})
+	writer := dial(t, server.Address())
+	startTime := time.Now()
+	writer.requireReplies("INCR a", notApplied)
+	hasEvicted := func() bool {
+		_ = dial(t, server.Address()).socket.Close()
+		return server.limiter.GetStats().EvictedCount > 0
+	}
+	require.Eventually(t, hasEvicted, testTimeout, 100*time.Millisecond)
+	require.GreaterOrEqual(t, time.Since(startTime), maxPipelinePause)
+}

@@ -131,9 +131,7 @@ func (c *connection) serve() {
 		c.collectReplies()
 		c.checkBacklog()
 		c.writeOutput()
-		if len(c.queue) == 0 && !c.multi.isActive() && (c.isBetweenCommands() || c.role == 0) {
-			c.slot.MarkIdle()
-		}
+		c.permitEviction()
 	}
 	c.finishBatches()
 	c.writeOutput()
@@ -145,6 +143,13 @@ func (c *connection) serve() {
 		c.server.metrics.disconnects.WithLabelValues(c.closeReason).Inc()
 	}
 	c.closeSocket()
+}
+
+// permitEviction marks the connection as idle, if its client would lose nothing by a close.
+func (c *connection) permitEviction() {
+	if len(c.queue) == 0 && c.canInterruptPipeline() && (c.isBetweenCommands() || c.role == 0) {
+		c.slot.MarkIdle()
+	}
 }
 
 // runCommands handles the complete commands in the input.

@@ -125,6 +125,10 @@ func (c *connection) readInput() bool {
 			return true
 		}
 		c.recordInputPause()
+		if c.hasPipelineWrite && c.isBetweenCommands() && c.hasPipelineEnded() {
+			c.hasPipelineWrite = false
+			c.permitEviction()
+		}
 		c.releaseBuffers()
 		isPaused := !c.isBetweenCommands() && c.server.platform.Monotonic()-in.readTime >= maxCommandPause
 		if !isIdle && isPaused && c.canInterruptPipeline() {
@@ -132,6 +136,11 @@ func (c *connection) readInput() bool {
 			c.slot.MarkIdle()
 		}
 	}
+}
+
+// hasPipelineEnded reports whether all replies were written so long ago that the client is taken to have them.
+func (c *connection) hasPipelineEnded() bool {
+	return len(c.queue) == 0 && c.server.platform.Monotonic()-time.Duration(c.output.writeTime.Load()) >= maxPipelinePause
 }
 
 // canInterruptPipeline reports whether the client could safely resend its current pipeline on a new connection.
@@ -166,9 +175,6 @@ func (c *connection) readSocket(idleLimit time.Time) (size int, err error) {
 	in.wasDrained = size < len(free) || len(in.overflow) == 0 && !c.probeInput()
 	if in.isCaughtUp {
 		c.arrivals.restart(in.readTime, in.readTime)
-		if len(c.queue) == 0 && in.readTime-time.Duration(c.output.writeTime.Load()) >= maxPipelinePause {
-			c.hasPipelineWrite = false
-		}
 	}
 	return size, nil
 }
@@ -187,6 +193,8 @@ func (c *connection) waitForInput(buffer []byte, idleLimit time.Time) (size int,
 		deadline = time.Now().Add(retentionTime)
 	case !c.isBetweenCommands():
 		deadline = time.Now().Add(maxCommandPause)
+	case c.hasPipelineWrite:
+		deadline = time.Now().Add(min(maxPipelinePause, time.Until(idleLimit)))
 	}
 	// Others change their state and then the deadline, so in this order one of the two is noticed.
 	if err := c.socket.SetReadDeadline(deadline); err != nil {
