@@ -27,6 +27,25 @@ func TestSpaceOfOverwrittenValuesReturnsOnAnIdleGroup(t *testing.T) {
 	}
 }
 
+func TestSpaceOfLargeValuesBetweenSmallRecordsReturns(t *testing.T) {
+	t.Parallel()
+	const userCount, fieldCount, largeSize = 30, 400, 400_000
+	for _, removal := range []wire.Operation{{Opcode: wire.OpDelete}, newPut("", "none")} {
+		r := newTestReplica(t, 1, withLargeBudget)
+		for user := range userCount {
+			r.putInOrder(user*(fieldCount+1), fieldCount, newPut("", strings.Repeat("v", 100)))
+			r.putInOrder(user*(fieldCount+1)+fieldCount, 1, newPut("", strings.Repeat("v", largeSize)))
+		}
+		r.writeCheckpoint()
+		for user := range userCount {
+			r.putInOrder(user*(fieldCount+1)+fieldCount, 1, removal)
+		}
+		r.writeCheckpoint()
+		_, size := r.measureTables()
+		require.Less(t, int(size), 2*userCount*fieldCount*100, "opcode %d", removal.Opcode)
+	}
+}
+
 const scatteredBatchSize = 100
 
 // commitScattered applies template to scatteredBatchSize keys from number first on, which lie all over one range.

@@ -89,6 +89,8 @@ type region struct {
 	// size is that of all pairs, of which deadSize is expired, overwritten, hidden by a range deletion or a
 	// deletion itself. overwrittenSize is the part of deadSize that is only overwritten.
 	size, deadSize, overwrittenSize float64
+	// deletedSize is that of the other pairs that a newer deletion hides.
+	deletedSize float64
 	// recordSize and recordCount describe the pairs that are not deletions.
 	recordSize, recordCount  float64
 	deletionCount, fileCount float64
@@ -140,14 +142,18 @@ func (r *region) addSample(sample *lookup.Sample, rule removalRule) {
 	} else if sample.IsOverwritten {
 		r.deadSize += size
 		r.overwrittenSize += size
+	} else if sample.IsDeleted {
+		r.deletedSize += size
 	}
 }
 
 func (r *region) countRuns() int { return bits.OnesCount64(r.runBits) }
 
-// getGarbageSize assumes that each deletion hides one record of the average size.
+// getGarbageSize assumes that each deletion hides at least a record of the average size, because the samples miss
+// a small share of deleted records.
 func (r *region) getGarbageSize() float64 {
-	return min(r.deadSize+r.deletionCount*r.recordSize/max(r.recordCount, 1), r.size) + r.excisedSize
+	deletedSize := max(r.deletedSize, r.deletionCount*r.recordSize/max(r.recordCount, 1))
+	return min(r.deadSize+deletedSize, r.size) + r.excisedSize
 }
 
 // getLiveSize estimates the output of a rewrite.

@@ -9,8 +9,9 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 )
 
-// markOverwrittenSamples sets [Sample.IsOverwritten] in the surveys of v. Each pair of overlapping tables is
-// compared once, in the survey that first sees both. It returns false once pause has.
+// markOverwrittenSamples sets [Sample.IsOverwritten] and [Sample.IsDeleted] in the surveys of v. Each pair of
+// overlapping tables is compared once, in the survey that first sees both.
+// It returns false once pause has.
 func (v *version) markOverwrittenSamples(pause func() bool) bool {
 	for runIndex, tables := range v.runs {
 		for _, t := range tables {
@@ -50,7 +51,7 @@ func (t *table) listUncomparedSamples(olderRuns []run) (samples []*Sample) {
 			}
 			for index := range older.survey.samples {
 				sample := &older.survey.samples[index]
-				if !sample.IsOverwritten && !sample.IsDeletion && span.Contains(sample.Key) {
+				if !sample.IsOverwritten && !sample.IsDeleted && !sample.IsDeletion && span.Contains(sample.Key) {
 					samples = append(samples, sample)
 				}
 			}
@@ -59,7 +60,7 @@ func (t *table) listUncomparedSamples(olderRuns []run) (samples []*Sample) {
 	return samples
 }
 
-// markSamples marks those of samples for whose keys t has a value. It reads a block for each match of the filter,
+// markSamples marks those of samples for whose keys t has a pair. It reads a block for each match of the filter,
 // because the false positives of many overlapping tables would add up.
 func (t *table) markSamples(samples []*Sample) (err error) {
 	handle, err := t.file.open()
@@ -84,8 +85,10 @@ func (t *table) markSamples(samples []*Sample) (err error) {
 		if err := initPairs(&pairs, buffer, extent); err != nil {
 			return err
 		}
-		pair := pairs.SeekGE(sample.Key, 0)
-		sample.IsOverwritten = pair != nil && bytes.Equal(pair.K.UserKey, sample.Key) && classifyKind(pair.Kind()) == Found
+		if pair := pairs.SeekGE(sample.Key, 0); pair != nil && bytes.Equal(pair.K.UserKey, sample.Key) {
+			sample.IsOverwritten = classifyKind(pair.Kind()) == Found
+			sample.IsDeleted = classifyKind(pair.Kind()) == Deleted
+		}
 	}
 	return nil
 }

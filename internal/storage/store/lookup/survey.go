@@ -51,8 +51,8 @@ type Sample struct {
 	IsFirst bool
 	// IsHidden is set if a range deletion of a newer table contains Key.
 	IsHidden bool
-	// IsOverwritten is set if the database has a newer value of Key.
-	IsOverwritten bool
+	// IsOverwritten is set if the database has a newer value of Key, and IsDeleted if it has a newer deletion.
+	IsOverwritten, IsDeleted bool
 }
 
 // ExpiryDecoder returns the time at which a pair expires, or 0.
@@ -167,18 +167,34 @@ func (t *table) sampleBlocks(handle vfs.File, blocks *blockIndex, getExpiry Expi
 	var samples []Sample
 	var buffer []byte
 	var pairs rowblk.Iter
+	offsets := blocks.offsets[first : first+blockCount+1]
 	for index := range readCount {
-		extent := blocks.getHandle(first + (2*index+1)*blockCount/(2*readCount))
+		blockIndex, scale := selectBlock(offsets, index, readCount)
+		extent := blocks.getHandle(first + blockIndex)
 		if err := readExtent(handle, extent, &buffer); err != nil {
 			return nil, err
 		}
 		if err := initPairs(&pairs, buffer, extent); err != nil {
 			return nil, err
 		}
-		scale := float32(blockCount) / float32(readCount)
 		samples = t.samplePairs(samples, &pairs, samplesPerTable/readCount, scale, getExpiry)
 	}
 	return samples, nil
+}
+
+// selectBlock returns the block for read index of readCount, and the number of such blocks that it stands for. offsets
+// has the bounds of the blocks. Even byte offsets find a few large values among many small blocks.
+func selectBlock(offsets []uint32, index, readCount int) (blockIndex int, scale float32) {
+	blockCount := len(offsets) - 1
+	if readCount == blockCount {
+		return index, 1
+	}
+	stride := float64(offsets[blockCount]-offsets[0]) / float64(readCount)
+	blockIndex, isStart := slices.BinarySearch(offsets, offsets[0]+uint32((float64(index)+0.5)*stride))
+	if !isStart {
+		blockIndex--
+	}
+	return blockIndex, float32(stride) / float32(offsets[blockIndex+1]-offsets[blockIndex])
 }
 
 // samplePairs appends up to count samples at even byte offsets of a block, which stands for scale blocks.
