@@ -13,4 +13,4 @@
 - **Tests.** `TestPiecesThatDoNotFitOnTheTargetStayOnTheSource`, `TestSweepPausesAtTheDiskReserve`,
   `TestDrainPassesOverATargetOnWhichItsRouteDoesNotFit`.
 - **Cost.** An estimate of the size before Release, unless the source's whole store fits. A move that would barely fit is cancelled.
-  Only the target leader's disk counts. If another program fills a disk completely during an import, the remaining keys still wait for space.
+  Only the target leader's disk counts. [Several sources](bug-storage-concurrent-imports-fill-disk.md) needed a second fix.

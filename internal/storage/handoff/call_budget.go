@@ -23,7 +23,11 @@ func (b *callBudget) hasRoom() bool {
 func (b *callBudget) recordAnswer(size int) { b.expectedBytes = max(size, b.expectedBytes*3/4) }
 
 // sourceBudgets is separate for each source, so that one which does not answer delays no other.
-type sourceBudgets struct{ releases, sweeps, results, pulls, fetches callBudget }
+type sourceBudgets struct {
+	releases, sweeps, results, pulls, fetches callBudget
+	// incomingBytes is the source's part of [Service.GetIncomingBytes].
+	incomingBytes int64
+}
 
 func (s *Service) getBudgets(source keyspace.GroupID) *sourceBudgets {
 	if s.budgets[source] == nil {

@@ -2,23 +2,65 @@ package handoff
 
 import (
 	"maps"
+	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 )
 
 const (
 	// A target offers half of its writable disk space, or all but maxImportSlack. The rest is for the log of the
-	// imports, for its own writes and for other sources.
+	// imports and for its own writes.
 	maxImportSlack = 1 << 30
 	// minOfferedBytes exceeds the estimate of an empty span, which may move to any disk.
 	minOfferedBytes = 1 << 20
+	// A source estimates no span while the offer is negligibleRatio times all of its data.
+	negligibleRatio = 16
+	// Below minSharedOfferBytes, a target makes an offer to one source at a time, because each might use all of it. It
+	// waits up to maxOfferWait for that source's answer.
+	minSharedOfferBytes = 16 << 30
+	maxOfferWait        = 500 * time.Millisecond
 )
 
-// getOfferedBytes returns the value of [pb.ReleaseRequest.TargetFreeBytes].
-func (s *Service) getOfferedBytes() uint64 {
-	size := max(s.config.Replica.GetWritableBytes(), 0)
+// GetIncomingBytes returns the estimated size of what this leader's acquired spans have yet to import. The group
+// must keep that much disk space from its clients' writes.
+func (s *Service) GetIncomingBytes() int64 { return s.incomingBytes.Load() }
+
+// countIncomingBytes sums the remaining imports, in total and for each source.
+func (s *Service) countIncomingBytes() {
+	for _, t := range s.transfers {
+		t.budgets.incomingBytes = 0
+	}
+	var size int64
+	for _, t := range s.transfers {
+		if t.spanState.Phase != ownership.Owned {
+			t.budgets.incomingBytes += t.remainingBytes
+			size += t.remainingBytes
+		}
+	}
+	s.incomingBytes.Store(size)
+}
+
+// getOfferedBytes returns the value of [pb.ReleaseRequest.TargetFreeBytes]. The source adds up its own spans.
+func (t *transfer) getOfferedBytes() uint64 {
+	s := t.service
+	size := max(s.config.Replica.GetWritableBytes()-(s.GetIncomingBytes()-t.budgets.incomingBytes), 0)
 	return uint64(max(size-min(size/2, maxImportSlack), minOfferedBytes))
+}
+
+// awaitsOtherOffer reports whether the space of a small disk is on offer to another source. It then arranges for
+// another call.
+func (t *transfer) awaitsOtherOffer() bool {
+	s := t.service
+	other := s.lastOffered
+	isOffered := other != nil && other.isReleasing && !other.isRemoved && other.budgets != t.budgets &&
+		s.config.Platform.Monotonic()-other.offerTime < maxOfferWait
+	if !isOffered || t.getOfferedBytes() >= minSharedOfferBytes {
+		return false
+	}
+	s.scheduleRetry(retryDelay)
+	return true
 }
 
 // outgoingSpan is a span that this leader has found to fit on the disk of its target.
@@ -34,7 +76,7 @@ func (s *Service) checkTargetSpace(request *pb.ReleaseRequest, done func(), fail
 	replica := s.config.Replica
 	route := request.GetRoute().Decode()
 	offeredBytes := request.GetTargetFreeBytes()
-	if offeredBytes == 0 || offeredBytes >= replica.GetMaxDataBytes() || !s.isNewRelease(route) {
+	if offeredBytes == 0 || offeredBytes/negligibleRatio >= replica.GetMaxDataBytes() || !s.isNewRelease(route) {
 		done()
 		return
 	}

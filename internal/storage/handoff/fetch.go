@@ -54,11 +54,15 @@ func (s *Service) Fetch(request FetchRequest) {
 // hasFetchBacklog reports whether operations arrive faster than the usual fetches take them.
 func (t *transfer) hasFetchBacklog() bool { return t.fetchCount > maxFetchCount }
 
-func (t *transfer) startFetches(source *source) {
+func (t *transfer) dropExpiredFetches() {
 	now := t.service.config.Platform.Monotonic()
 	for len(t.fetchRequests) > 0 && now-t.fetchRequests[0].arrivalTime > timing.FetchTimeout {
 		t.fetchRequests = t.fetchRequests[1:]
 	}
+}
+
+func (t *transfer) startFetches(source *source) {
+	t.dropExpiredFetches()
 	for len(t.fetchRequests) > 0 && t.fetchCount < maxFullFetchCount && t.budgets.fetches.hasRoom() {
 		requestCount := 0
 		operationCount := 0

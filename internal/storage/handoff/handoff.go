@@ -27,6 +27,8 @@ type Replica interface {
 	IsOverloaded() bool
 	// GetWritableBytes returns the free disk space beyond the reserves. Sweeps pause while it is negative.
 	GetWritableBytes() int64
+	// IsDiskExhausted reports whether only the reserve of the log is left. All imports then pause.
+	IsDiskExhausted() bool
 	// GetMaxDataBytes returns an upper bound of the size of all spans.
 	GetMaxDataBytes() uint64
 	// EstimateSize returns the approximate size of span. It runs on a worker pool and may block on the disk.

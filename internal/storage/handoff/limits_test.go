@@ -91,3 +91,42 @@ func TestOmittedTransactionsAreImportedBeforeAcquire(t *testing.T) {
 		require.Equal(t, []byte{0, 1, 2}, m.target.transactionParts, "seed %d", seed)
 	}
 }
+
+func TestRoutesOfSeveralSourcesShareTheSpaceOfTheirTarget(t *testing.T) {
+	const sourceCount, keysPerSource = 3, 256 // 4 MiB each.
+	m := newMove(t, 1, 0)
+	m.cutIntoPieces(sourceCount, keysPerSource)
+	m.target.diskBytes = 9 << 20
+	routes := m.directive.GetRoutes()
+	for index, route := range routes.GetRoutes() {
+		route.SourceGroup = uint32(3 + index)
+		source := newFakeGroup(t, m.world, keyspace.GroupID(route.GetSourceGroup()))
+		for number := range keysPerSource {
+			source.parts[string(formatKey(index*keysPerSource+number))] = []byte{0}
+		}
+		routes.Groups = append(routes.Groups, &pb.GroupAddresses{Group: route.GetSourceGroup(), Addresses: source.addresses})
+		source.services[0].HandleDirective(m.directive)
+	}
+	target := m.target.services[0]
+	target.HandleDirective(m.directive)
+	m.world.RunFor(100 * time.Millisecond)
+	require.InDelta(t, (keysPerSource-len(m.target.parts))*valueSize, target.GetIncomingBytes(), 256<<10)
+	m.world.RunFor(10 * time.Second)
+	importedCount := len(m.target.parts)
+	require.Equal(t, keysPerSource, importedCount)
+	require.Zero(t, target.GetIncomingBytes())
+}
+
+func TestPullsLeaveTheLastReserveToTheLog(t *testing.T) {
+	const keyCount = 1024
+	m := newMove(t, 1, keyCount)
+	m.sendDirective()
+	m.world.RunFor(100 * time.Millisecond)
+	m.target.diskBytes = 0
+	key := formatKey(keyCount - 1)
+	m.target.services[0].Pull(key)
+	m.world.RunFor(time.Second)
+	require.False(t, m.target.state.Find(key).CanServe(key))
+	m.target.diskBytes = 1 << 30
+	m.waitForSourceReport(t, pb.HandoffReport_DELETED)
+}

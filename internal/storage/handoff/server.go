@@ -90,6 +90,9 @@ func (s *Service) handleRelease(request *pb.ReleaseRequest, reply func(*pb.Relea
 		s.executor.Submit(func() {
 			newestReply := s.pendingReleases[id]
 			delete(s.pendingReleases, id)
+			if response.GetReleased() {
+				response.SpanBytes = s.outgoingSpans[id].size
+			}
 			newestReply(response, err)
 		})
 	}

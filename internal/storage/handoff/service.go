@@ -31,8 +31,9 @@ type Service struct {
 	// Sweeps have their own connections, so that they do not delay fences and priority pulls.
 	priorityClient, sweepClient *rpc.Client
 
-	isScheduled atomic.Bool
-	directive   atomic.Pointer[pb.GroupDirective]
+	isScheduled   atomic.Bool
+	directive     atomic.Pointer[pb.GroupDirective]
+	incomingBytes atomic.Int64
 
 	mutex         sync.Mutex
 	waitingKeys   [][]byte
@@ -46,6 +47,8 @@ type Service struct {
 	sources         map[keyspace.GroupID]*source
 	budgets         map[keyspace.GroupID]*sourceBudgets
 	pace            targetPace
+	// lastOffered is the transfer that has last requested a Release, or nil.
+	lastOffered *transfer
 	// directiveProposalCount is the number of unfinished proposals for directives.
 	directiveProposalCount int
 	// appliedDirective needs no further proposal.
@@ -118,6 +121,7 @@ func (s *Service) reconcile() {
 	s.removeTransfers(func(t *transfer) bool { return !isLeader || !t.updateSpanState(state) })
 	if !isLeader {
 		s.scannedState = nil
+		s.incomingBytes.Store(0)
 		return
 	}
 	s.proposeDirective(state)
@@ -136,6 +140,7 @@ func (s *Service) reconcile() {
 	}
 	s.updateLoad()
 	s.countCalls()
+	s.countIncomingBytes()
 	for _, transfer := range s.transfers {
 		transfer.advance(state)
 	}

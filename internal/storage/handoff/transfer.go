@@ -22,6 +22,10 @@ type transfer struct {
 	// isReleasing is set from the request of Release until its outcome has been committed, or has failed.
 	isReleasing bool
 	budgets     *sourceBudgets
+	// offerTime is when Release was last requested. remainingBytes is the source's estimate of the span, less the
+	// imports since. It is 0 if an earlier leader has acquired the span.
+	offerTime      time.Duration
+	remainingBytes int64
 	sweepState
 	pullState
 	fetchState
@@ -43,6 +47,11 @@ func (t *transfer) advance(state *ownership.State) {
 	source := t.service.getSource(t.origin.SourceGroup, state.GetAddresses(t.origin.SourceGroup))
 	switch t.spanState.Phase {
 	case ownership.Importing:
+		if t.service.config.Replica.IsDiskExhausted() { // The group's other keys need the rest for their log.
+			t.dropExpiredFetches()
+			t.service.scheduleRetry(retryDelay)
+			return
+		}
 		t.startFetches(source)
 		t.startPulls(source)
 		t.startSweep(source)
@@ -55,20 +64,23 @@ func (t *transfer) advance(state *ownership.State) {
 }
 
 func (t *transfer) requestRelease(state *ownership.State, source *source) {
-	if !t.budgets.releases.hasRoom() && !t.isUrgent() {
+	if !t.budgets.releases.hasRoom() && !t.isUrgent() || t.awaitsOtherOffer() {
 		return
 	}
+	t.service.lastOffered = t
+	t.offerTime = t.service.config.Platform.Monotonic()
 	t.budgets.releases.callCount++
 	t.isReleasing = true
 	t.isStepPending = true
 	route := pb.NewRoute(t.route)
 	target := &pb.GroupAddresses{Group: uint32(t.route.Group), Addresses: state.GetAddresses(t.route.Group)}
 	request := &pb.ReleaseRequest{Route: route, Target: target, TargetTimeMs: t.service.config.Replica.Now()}
-	request.TargetFreeBytes = t.service.getOfferedBytes()
+	request.TargetFreeBytes = t.getOfferedBytes()
 	source.release(request, func(response *pb.ReleaseResponse, err error) {
 		command := &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Abort{Abort: route}}
 		event := "handoff aborted"
 		if response.GetReleased() {
+			t.remainingBytes = int64(response.GetSpanBytes())
 			t.budgets.releases.recordAnswer(len(response.GetReleaseRecord()))
 			command.Step = &pb.OwnershipCommand_Acquire{
 				Acquire: &pb.AcquireCommand{Route: route, ReleaseRecord: response.GetReleaseRecord()},
@@ -129,6 +141,7 @@ func (t *transfer) newExportRequest(interval keyspace.Span, maxBytes int) *pb.Ex
 func (t *transfer) proposeImport(command *pb.ImportCommand, done func(error)) {
 	service := t.service
 	command.Generation = uint64(t.route.Generation)
+	t.remainingBytes = max(t.remainingBytes-int64(len(command.GetData())), 0)
 	service.mutex.Lock()
 	service.importedBytes[t.origin.ID] += uint64(len(command.GetData()))
 	service.mutex.Unlock()

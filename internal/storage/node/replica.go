@@ -60,7 +60,8 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 	r.applier = config.Platform.NewExecutor("apply")
 	r.reporter = newReporter(r, n.process.ListCatalogAddresses())
 	r.data = datapath.New(datapath.Config{
-		Platform: config.Platform, Group: r.group, Store: r.store, Sampler: r.reporter.sampler, Logger: logger,
+		Platform: config.Platform, Group: r.group, Store: servingStore{r.store, r}, Sampler: r.reporter.sampler,
+		Logger:         logger,
 		Pull:           func(key []byte) { r.handoff.Pull(key) },
 		Fetch:          func(request handoff.FetchRequest) { r.handoff.Fetch(request) },
 		ObserveLatency: n.metrics.observeLatency, ObserveClientLatency: n.metrics.maxLatency.record,
@@ -144,6 +145,17 @@ func (r *replica) HandleLeadership(leadership replication.Leadership) {
 	r.reporter.setLeadership(leadership)
 }
 
+// servingStore is the store as the data path sees it.
+type servingStore struct {
+	*store.Store
+	replica *replica
+}
+
+// IsDiskFull keeps the clients' writes from the space that running imports need.
+func (s servingStore) IsDiskFull() bool {
+	return s.GetWritableBytes() < s.replica.handoff.GetIncomingBytes()
+}
+
 // timedStore tells an entry of client operations when its application begins.
 type timedStore struct{ *store.Store }
 
@@ -181,6 +193,9 @@ func (r *replica) IsOverloaded() bool { return r.store.IsOverloaded() }
 
 // GetWritableBytes implements [handoff.Replica].
 func (r *replica) GetWritableBytes() int64 { return r.store.GetWritableBytes() }
+
+// IsDiskExhausted implements [handoff.Replica].
+func (r *replica) IsDiskExhausted() bool { return r.store.IsDiskExhausted() }
 
 // GetMaxDataBytes implements [handoff.Replica].
 func (r *replica) GetMaxDataBytes() uint64 { return r.store.GetMaxDataBytes() }

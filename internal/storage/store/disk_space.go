@@ -59,12 +59,13 @@ func (e *engine) checkDiskSpace() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	unwrittenBytes := int64(e.estimateUnwrittenBytes())
-	e.writableBytes = freeBytes - min(maxReserve, totalBytes/10+unwrittenBytes) - extraOverlapReserve
+	writableBytes := freeBytes - min(maxReserve, totalBytes/10+unwrittenBytes) - extraOverlapReserve
+	e.writableBytes.Store(writableBytes)
 	e.diskSpace.Store(&diskSpace{
-		freeBytes: freeBytes, writableBytes: e.writableBytes, deleteReserve: 2 * quarter,
+		freeBytes: freeBytes, writableBytes: writableBytes, deleteReserve: 2 * quarter,
 		rewritableBytes:      freeBytes - unwrittenBytes - quarter,
-		lacksCompactionSpace: e.writableBytes < min(tables.Total, tables.Level0+maxCompactionOverlap),
-		needsFewerRuns:       e.writableBytes < extraOverlapReserve && maxMergeCostRatio*extraOverlapReserve > tables.Total,
+		lacksCompactionSpace: writableBytes < min(tables.Total, tables.Level0+maxCompactionOverlap),
+		needsFewerRuns:       writableBytes < extraOverlapReserve && maxMergeCostRatio*extraOverlapReserve > tables.Total,
 	})
 	e.publishDiskState()
 }
@@ -83,8 +84,7 @@ func (e *engine) estimateUnwrittenBytes() int {
 // chargeDiskSpace counts an entry of size bytes, once for the log and once for its table. Writes can fill a
 // small disk between two measurements. The caller holds the mutex.
 func (e *engine) chargeDiskSpace(size int) {
-	e.writableBytes -= 2 * int64(size)
-	if e.writableBytes < 0 {
+	if e.writableBytes.Add(-2*int64(size)) < 0 {
 		e.unreclaimedBytes += int64(size)
 		e.publishDiskState()
 	}
@@ -93,11 +93,11 @@ func (e *engine) chargeDiskSpace(size int) {
 // publishDiskState derives the flags of the disk from writableBytes. The caller holds the mutex.
 func (e *engine) publishDiskState() {
 	space := e.diskSpace.Load()
-	isCritical := e.writableBytes < -space.deleteReserve
+	isCritical := e.writableBytes.Load() < -space.deleteReserve
 	if !isCritical {
 		e.unreclaimedBytes = 0
 	}
-	e.isDiskLow.Store(e.writableBytes < 0)
+	e.isDiskLow.Store(e.writableBytes.Load() < 0)
 	e.isDiskCritical.Store(isCritical)
 	e.delaysDeletes.Store(e.unreclaimedBytes > max(minDeleteAllowance, space.freeBytes/deleteAllowanceDivisor))
 }

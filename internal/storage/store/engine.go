@@ -69,7 +69,7 @@ type engine struct {
 	// logBytes is the size of the entries applied since the last checkpoint began.
 	logBytes int
 	// writableBytes is that of diskSpace, less the entries since its measurement.
-	writableBytes int64
+	writableBytes atomic.Int64
 	// unreclaimedBytes is the entries on a critical disk whose garbage the reclaimer has yet to examine.
 	unreclaimedBytes int64
 	// logSizeFactor and checkpointDeadline, a monotonic time, are set by scheduleCheckpoint.
@@ -123,7 +123,7 @@ func openFiles(config Config, owner stateOwner) (*engine, error) {
 	}
 	e := &engine{config: config, owner: owner, snapshots: map[*snapshotReader]struct{}{}}
 	e.diskSpace.Store(&unmeasuredDisk)
-	e.writableBytes = unmeasuredDisk.writableBytes
+	e.writableBytes.Store(unmeasuredDisk.writableBytes)
 	e.reclaimer.engine = e
 	e.manifests.engine = e
 	e.views.New = func() any { return &view{engine: e} }

@@ -62,14 +62,17 @@ func (s *Store) IsOverloaded() bool { return s.engine.isOverloaded() }
 // IsDiskFull reports whether the disk is nearly full or write-back is failing. It never blocks.
 func (s *Store) IsDiskFull() bool { return s.engine.isDiskFull() }
 
-// GetWritableBytes returns the free disk space beyond the reserves, at the last measurement. It is negative while
+// GetWritableBytes returns the free disk space beyond the reserves. It is negative while
 // [Store.IsDiskFull]. It never blocks.
 func (s *Store) GetWritableBytes() int64 {
 	if s.IsDiskFull() {
 		return -1
 	}
-	return s.engine.diskSpace.Load().writableBytes
+	return s.engine.writableBytes.Load()
 }
+
+// IsDiskExhausted reports whether only the reserve of the log is free. It never blocks.
+func (s *Store) IsDiskExhausted() bool { return s.engine.diskSpace.Load().rewritableBytes < 0 }
 
 // GetMaxDataBytes returns an upper bound of the size of all records. It never blocks.
 func (s *Store) GetMaxDataBytes() uint64 {

@@ -423,6 +423,8 @@ type ReleaseResponse struct {
 	Released bool `protobuf:"varint,1,opt,name=released,proto3" json:"released,omitempty"`
 	// The source's deduplication state and high-water marks, in the store's encoding.
 	ReleaseRecord []byte `protobuf:"bytes,2,opt,name=release_record,json=releaseRecord,proto3" json:"release_record,omitempty"`
+	// The estimated size of the span, or 0 if it is unknown or negligible beside target_free_bytes.
+	SpanBytes     uint64 `protobuf:"varint,3,opt,name=span_bytes,json=spanBytes,proto3" json:"span_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -469,6 +471,13 @@ func (x *ReleaseResponse) GetReleaseRecord() []byte {
 		return x.ReleaseRecord
 	}
 	return nil
+}
+
+func (x *ReleaseResponse) GetSpanBytes() uint64 {
+	if x != nil {
+		return x.SpanBytes
+	}
+	return 0
 }
 
 type AcquireCommand struct {
@@ -955,10 +964,12 @@ const file_handoff_proto_rawDesc = "" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x123\n" +
 	"\x06target\x18\x02 \x01(\v2\x1b.hollowbrook.GroupAddressesR\x06target\x12$\n" +
 	"\x0etarget_time_ms\x18\x03 \x01(\x03R\ftargetTimeMs\x12*\n" +
-	"\x11target_free_bytes\x18\x04 \x01(\x04R\x0ftargetFreeBytes\"T\n" +
+	"\x11target_free_bytes\x18\x04 \x01(\x04R\x0ftargetFreeBytes\"s\n" +
 	"\x0fReleaseResponse\x12\x1a\n" +
 	"\breleased\x18\x01 \x01(\bR\breleased\x12%\n" +
-	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\"a\n" +
+	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\x12\x1d\n" +
+	"\n" +
+	"span_bytes\x18\x03 \x01(\x04R\tspanBytes\"a\n" +
 	"\x0eAcquireCommand\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12%\n" +
 	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\"\x98\x02\n" +
