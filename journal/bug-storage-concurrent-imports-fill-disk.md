@@ -7,7 +7,8 @@
 - **Fix.** The answer to Release states the span's size. The target subtracts what other sources have yet to send from its offer, makes
   one offer at a time while it has under 16 GiB, and refuses writes that would take the space of running imports. Fetches and pulls
   pause at the log's reserve, so the group's other keys and its deletes keep working.
-- **Tests.** `TestRoutesOfSeveralSourcesShareTheSpaceOfTheirTarget`, `TestPullsLeaveTheLastReserveToTheLog`.
+- **Tests.** `TestRoutesOfSeveralSourcesShareTheSpaceOfTheirTarget`, `TestPullsLeaveTheLastReserveToTheLog`,
+  `TestTargetRefusesWritesThatWouldTakeTheSpaceOfAnImport`.
 - **Cost.** Most Releases of a large store now follow an estimate of the span's size. On a small disk, one may wait for another source's answer.
 - **What remains.** Only the leader that acquired a span knows its size, and only until the span is cut. If the disk fills after that, or another
   program fills it, the keys that are not imported wait for space. Serving them without an import would end that, and was not tried.

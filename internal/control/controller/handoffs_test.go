@@ -60,23 +60,57 @@ func TestChangeProgressOutlastsTheHistoryRetention(t *testing.T) {
 	}
 }
 
+// newWriter returns a function that stores the largest value under a key.
+func (c *testCluster) newWriter() func(key string) error {
+	process := c.NewProcess("client", transport.RoleWrite)
+	client := dispatch.New(dispatch.Config{Platform: process, Network: process, Endpoints: catalogNames})
+	return func(key string) (putErr error) {
+		isDone := false
+		put := &wire.Operation{Opcode: wire.OpPut, Key: []byte(key), Value: make([]byte, wire.MaxValueSize)}
+		require.NoError(c.t, client.Submit(put, process.Monotonic()+5*time.Second, func(_ uint64, _ *wire.Result, err error) {
+			putErr = err
+			isDone = true
+		}, 0))
+		require.True(c.t, c.RunUntil(func() bool { return isDone }, waitTimeout))
+		return putErr
+	}
+}
+
+// setFreeDiskBytes gives each node of group a disk of 600 MiB, whose base reserve is 60 MiB.
+func (c *testCluster) setFreeDiskBytes(group string, size uint64) {
+	for _, zone := range "abc" {
+		c.processes["n"+group+string(zone)].disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: size, TotalBytes: 600 << 20})
+	}
+}
+
+func TestTargetRefusesWritesThatWouldTakeTheSpaceOfAnImport(t *testing.T) {
+	c := newCluster(t, 2, &pb.ClusterSettings{SchedulerPaused: true})
+	put := c.newWriter()
+	for _, key := range formatKeys(10) {
+		require.NoError(t, put("m"+key))
+	}
+	c.setFreeDiskBytes("2", 100<<20)
+	c.RunFor(15 * time.Second)
+	c.split(2, "m")
+	c.RunFor(100 * time.Millisecond)
+	c.blockGroups("1", "2")
+	require.NoError(t, put("y"))
+	c.setFreeDiskBytes("2", 65<<20)
+	c.RunFor(15 * time.Second)
+	require.ErrorContains(t, put("z"), "disk")
+	c.Heal()
+	c.RunFor(40 * time.Second)
+	require.NoError(t, put("z"))
+}
+
 func TestDrainPassesOverATargetOnWhichItsRouteDoesNotFit(t *testing.T) {
 	c := newCluster(t, 3, &pb.ClusterSettings{SchedulerPaused: true})
 	c.split(3, "w", "x", "y", "z") // Group 2 is the emptier target.
-	process := c.NewProcess("client", transport.RoleWrite)
-	client := dispatch.New(dispatch.Config{Platform: process, Network: process, Endpoints: catalogNames})
-	answerCount := 0
+	put := c.newWriter()
 	for _, key := range []string{"a", "b", "c"} {
-		put := &wire.Operation{Opcode: wire.OpPut, Key: []byte(key), Value: make([]byte, wire.MaxValueSize)}
-		require.NoError(t, client.Submit(put, process.Monotonic()+waitTimeout, func(_ uint64, _ *wire.Result, err error) {
-			require.NoError(t, err)
-			answerCount++
-		}, 0))
+		require.NoError(t, put(key))
 	}
-	require.True(t, c.RunUntil(func() bool { return answerCount == 3 }, waitTimeout))
-	for _, name := range []string{"n2a", "n2b", "n2c"} {
-		c.processes[name].disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 62 << 20, TotalBytes: 600 << 20})
-	}
+	c.setFreeDiskBytes("2", 62<<20)
 	c.RunFor(15 * time.Second)
 	mustCall(c, api.DrainGroup, &pb.DrainGroupRequest{Group: 1})
 	status := c.waitForStatus(func(status documents.Status) bool { return len(status.Groups) == 2 })

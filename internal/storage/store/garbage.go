@@ -137,12 +137,13 @@ func (r *region) addSample(sample *lookup.Sample, rule removalRule) {
 		r.recordCount += float64(sample.PairCount)
 	}
 	isObsolete := sample.IsDeletion || sample.IsHidden || sample.Key[0] == namespaceExpiry
-	if isObsolete || rule.canRemove(sample.Key, &cache.Record{ExpiresAt: sample.ExpiresAt}) {
+	switch {
+	case isObsolete || rule.canRemove(sample.Key, &cache.Record{ExpiresAt: sample.ExpiresAt}):
 		r.deadSize += size
-	} else if sample.IsOverwritten {
+	case sample.IsOverwritten:
 		r.deadSize += size
 		r.overwrittenSize += size
-	} else if sample.IsDeleted {
+	case sample.IsDeleted:
 		r.deletedSize += size
 	}
 }
