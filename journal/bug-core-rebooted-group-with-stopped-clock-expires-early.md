@@ -9,5 +9,5 @@ then stored expired early, by the length of the outage, when the catalog returne
 
 **Test.** `TestRebootedGroupWhoseClocksStoodStillExpiresNothingEarly`, which fails without the fix. The original reproduction passes.
 
-**Cost.** Also a quick reboot of a whole group now needs the catalog, and so does a restart of all its processes if the one with the newest log has rebooted. The old rule remains where a node cannot
+**Cost.** Also a quick reboot of a whole group now needs the catalog. The old rule remains where a node cannot
 tell a reboot from a restart: outside Linux, and at the first start on a directory of release 0.1.0.

@@ -39,6 +39,9 @@ func (c *Clock) RestoreAnchor(stored Anchor) {
 	}
 }
 
+// HasAnchor reports whether [Clock.RestoreAnchor] has had an anchor of this boot.
+func (c *Clock) HasAnchor() bool { return c.anchorOffset.Load() != 0 }
+
 // UpdateAnchor returns the anchor to store, which is stored itself while that is accurate.
 func (c *Clock) UpdateAnchor(stored Anchor) Anchor {
 	offset := time.Duration(c.offset.Load())
@@ -81,7 +84,7 @@ func (c *Clock) RecordEstimate(name string, now int64, reading Reading) {
 // uses the time of its last entry.
 func (c *Clock) CanStartAt(medianTime, lastEntryTime int64) bool {
 	reference := lastEntryTime
-	if c.anchorOffset.Load() != 0 {
+	if c.HasAnchor() {
 		reference = c.EstimateWallTime()
 	}
 	isConfirmed := max(medianTime-reference, reference-medianTime) <= maxUnconfirmedStep.Milliseconds()

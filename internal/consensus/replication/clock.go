@@ -55,11 +55,24 @@ func (c groupClock) awaitsSource() bool {
 	return !isNewGroup && !clock.CanStartAt(c.getMedianWallTime(), lastEntryTime)
 }
 
-// startLeading runs before a leader's first proposal.
+// startLeading sets the clock. It runs at the latest before a leader's first proposal.
 func (c groupClock) startLeading() {
 	if clock := c.config.Clock; !clock.IsSet() {
 		clock.Start(clock.SelectStartTime(c.getMedianWallTime(), c.findLastEntryTime()))
 		c.logger.Info("took the cluster time from the voters' wall clocks", "skew", clock.GetSkew())
+	}
+}
+
+// tickFollower passes on the time of an anchor, because only a peer that has rebooted may be electable.
+func (c groupClock) tickFollower() {
+	clock := c.config.Clock
+	if clock.IsSet() || clock.IsRoot() || !clock.HasAnchor() {
+		return
+	}
+	isPresent := func(id uint64) bool { return id == c.id || c.peers.isReachable(id) }
+	isOverdue := time.Duration(c.tickCount)*timing.RaftTick >= 2*clock.GetSourceTimeout()
+	if isOverdue && membership.IsQuorum(c.membership, isPresent) && !c.awaitsSource() {
+		c.startLeading()
 	}
 }
 

@@ -74,6 +74,7 @@ func (r *Replica) tick() {
 		r.network.sendDeferredAppends()
 		r.leader.tick()
 	} else {
+		r.clock.tickFollower()
 		r.campaigner.tickFollower()
 	}
 }

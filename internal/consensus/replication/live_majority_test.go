@@ -64,3 +64,19 @@ func TestRestartedReplicaVotesWithinMilliseconds(t *testing.T) {
 		require.Less(t, g.measureOutage([]*testNode{leader, follower}[seed%2].kill), time.Second, "seed %d", seed)
 	}
 }
+
+func TestFollowerThatCrashesRepeatedlyIsDemotedWithinASecond(t *testing.T) {
+	for crashCount := 2; crashCount <= 4; crashCount++ {
+		g := newGroup(t, 1, 3, Limits{})
+		_, followers := g.getRoles()
+		for range crashCount - 1 {
+			followers[0].kill()
+			g.world.RunFor(300 * time.Millisecond)
+			followers[0].start()
+			g.world.RunFor(700 * time.Millisecond)
+		}
+		followers[0].kill()
+		g.world.RunFor(time.Second)
+		require.Less(t, g.measureOutage(followers[1].restart), time.Second, "%d crashes", crashCount)
+	}
+}

@@ -170,7 +170,6 @@ func (n *network) recordFrame(conn transport.Conn, peer *peer, f *frame) {
 	peer.wasHeard = true
 	peer.lastHeardTick = n.tickCount
 	peer.isRefusing = false
-	peer.hasDisconnected = false
 	peer.flags = f.flags
 	peer.appliedIndex = f.appliedIndex
 	if f.hasSenderState() {
@@ -186,6 +185,7 @@ func (n *network) recordFrame(conn transport.Conn, peer *peer, f *frame) {
 		link.nextDialTime = 0
 		if link.dialed == conn {
 			peer.answerEndTick = n.tickCount + 1
+			peer.hasDisconnected = peer.hasDisconnected && lane != int(laneControl)
 			link.wasAnswered = true
 			link.waitingSinceTick = 0
 		}

@@ -41,7 +41,8 @@ type peer struct {
 	links         [laneCount]link
 	wasHeard      bool
 	lastHeardTick int64
-	// Since the last frame, the peer has closed an answered connection, and a dial has been refused.
+	// hasDisconnected is true if the peer has closed an answered control connection, and answered none since.
+	// isRefusing is true if a dial has been refused since the last frame.
 	hasDisconnected, isRefusing bool
 	// answerEndTick is the tick after the last frame on a connection that this replica dialed, or 0.
 	answerEndTick int64

@@ -121,6 +121,23 @@ func TestRebootedGroupWhoseClocksStoodStillExpiresNothingEarly(t *testing.T) {
 	require.True(t, client.isFound("a/new"))
 }
 
+func TestGroupRestartsWithoutTheCatalogAlthoughItsNewestLogHasRebooted(t *testing.T) {
+	c, client := startWithHolds(t)
+	c.enableBootIDs()
+	require.True(t, client.isFound(heldKeys[0]))
+	leader := c.waitForLeader(sourceGroup)
+	forEach(c.groups[keyspace.CatalogGroup], (*machine).kill)
+	forEach(c.listPeers(leader), (*machine).kill)
+	client.start(newPut("a/unacknowledged", "value"))
+	c.runFor(100 * time.Millisecond)
+	leader.bootID = "next"
+	leader.powerOff()
+	leader.setClockOffset(day)
+	forEach(c.groups[sourceGroup], (*machine).start)
+	c.waitForLeader(sourceGroup)
+	require.True(t, client.isFound(heldKeys[0]))
+}
+
 func TestIdleGroupRestartsWithoutTheCatalogAfterALongTime(t *testing.T) {
 	c, client := startWithHolds(t)
 	c.enableBootIDs()
