@@ -1,6 +1,6 @@
 # Bug: txn-reservations-starve-transactions
 
-- **Found by:** a model that wrote a seeded test of the locks, after a tester had seen scripts take 1.2 s beside `EXEC`s on several groups.
+- **Found by:** a model that wrote a seeded test of the locks, after another had seen scripts take 1.2 s beside `EXEC`s on several groups.
 - **Symptom:** Beside four or more gateways with contended scripts, a transaction on several groups waited for as long as the scripts ran.
 - **Cause:** A reservation was a minute older than every transaction, so a transaction that met one always yielded, whatever its age.
 - **Fix:** A reservation is 50 ms older than the first conflict of its script, and obeys the same rule as one. Its later keys, and its holder's reads
