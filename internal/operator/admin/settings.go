@@ -25,8 +25,10 @@ func (c *Client) SetRetentions(ctx context.Context, idempotency, history *time.D
 	}
 	// Any other group gets the settings with its first keys.
 	return c.waitForStatus(ctx, func(status documents.Status) string {
+		// No earlier retention is shorter than such a one, so a group that is down already keeps its records long enough.
+		isShortest := status.IdempotencyRetentionSeconds <= status.ShortestIdempotencyRetentionSeconds
 		for _, group := range status.Groups {
-			if group.LacksSettings && status.MayStoreKeys(group) {
+			if group.LacksSettings && status.MayStoreKeys(group) && (group.Leader != "" || !isShortest) {
 				return fmt.Sprintf("the retention is stored, but group %d has not applied it", group.ID)
 			}
 		}

@@ -22,6 +22,9 @@ func TestChangeOfTheRetentionWaitsForTheGroups(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	require.Error(t, client.SetRetentions(ctx, new(time.Hour), nil), "the group cannot have applied it")
+	loweringCtx, cancelLowering := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancelLowering()
+	require.NoError(t, client.SetRetentions(loweringCtx, new(time.Minute), nil), "the group's retention is longer")
 	for _, replica := range status.Groups[0].Replicas {
 		require.NoError(t, local.Resume(replica.Name))
 	}
