@@ -13,3 +13,6 @@
   and `TestReservationIsAsOldAsTheFirstConflict` the age.
 - **Cost:** A script repeats its round when it yields. Reservations of several gateways still share a key, and all but one of their commits
   then fail: the slowest script of those seeds took 1.5 s. A node of release 0.1.0 lets the read wait, so a cycle there lasts up to 500 ms.
+- **On real processes** the gain is small. Six gateways looped on one script of two keys on two groups, beside `INCR`s and one `EXEC` loop, for
+  20 s on four shared cores. In two runs before the fix, the slowest `EXEC` took 1.5 and 1.4 s, and 1 and 2 scripts timed out. In two runs
+  after it, the slowest took 0.8 and 1.1 s, and no command failed. The slowest script still took 1.1 and 1.4 s, close to the timeout of 1.5 s.
