@@ -134,3 +134,21 @@ func TestDrainAvoidsTheTargetOfACancelledHandoff(t *testing.T) {
 	_, isListed := c.getStatus().FindGroup(1)
 	require.False(t, isListed, "the drain has not ended")
 }
+
+func TestPieceOfAnImportingRouteCountsTheBytesAtItsOrigin(t *testing.T) {
+	c := newCluster(t, 3, &pb.ClusterSettings{SchedulerPaused: true})
+	put := c.newWriter()
+	for _, key := range formatKeys(20) {
+		require.NoError(t, put("m"+key))
+	}
+	c.setFreeDiskBytes("3", 84<<20) // It offers 12 MiB.
+	c.RunFor(15 * time.Second)
+	c.split(2, "l")
+	c.RunFor(50 * time.Millisecond)
+	c.setFreeDiskBytes("2", 30<<20) // The sweep pauses at the next measurement.
+	c.RunFor(3 * time.Second)
+	request := &pb.GetChangeProgressRequest{Version: c.split(3, "m")}
+	require.NotZero(t, request.Version)
+	c.RunFor(3 * time.Second)
+	require.Len(t, mustCall(c, api.GetChangeProgress, request).Cancelled, 1)
+}

@@ -76,21 +76,53 @@ func (s *Service) checkTargetSpace(request *pb.ReleaseRequest, done func(), fail
 	replica := s.config.Replica
 	route := request.GetRoute().Decode()
 	offeredBytes := request.GetTargetFreeBytes()
-	if offeredBytes == 0 || offeredBytes/negligibleRatio >= replica.GetMaxDataBytes() || !s.isNewRelease(route) {
+	// The relief of an overload would wait for the origin, so a large disk is taken to have room for what is still there.
+	asksOrigin := replica.Ownership().Find(route.Start).HasOrigin() && offeredBytes < minSharedOfferBytes
+	isNegligible := !asksOrigin && offeredBytes/negligibleRatio >= replica.GetMaxDataBytes()
+	if offeredBytes == 0 || isNegligible || !s.isNewRelease(route) {
 		done()
 		return
 	}
+	estimate := s.estimateLocally
+	if asksOrigin {
+		estimate = s.estimateWithOrigins
+	}
+	estimate(route.Span, func(size uint64, err error) {
+		switch {
+		case err != nil:
+			fail(err)
+		case s.addOutgoingSpan(outgoingSpan{route, size}, offeredBytes):
+			done()
+		default:
+			s.cancelOversizedHandoff(route, size, offeredBytes, done, fail)
+		}
+	})
+}
+
+// estimateLocally passes the size of this replica's records of span to done, on the executor.
+func (s *Service) estimateLocally(span keyspace.Span, done func(size uint64, err error)) {
 	s.fetchPool.Submit(func() {
-		size, err := replica.EstimateSize(route.Span)
-		s.executor.Submit(func() {
-			switch {
-			case err != nil:
-				fail(err)
-			case s.addOutgoingSpan(outgoingSpan{route, size}, offeredBytes):
-				done()
-			default:
-				s.cancelOversizedHandoff(route, size, offeredBytes, done, fail)
-			}
+		size, err := s.config.Replica.EstimateSize(span)
+		s.executor.Submit(func() { done(size, err) })
+	})
+}
+
+// estimateWithOrigins is [Service.estimateLocally], plus the part of span that the group has not imported.
+func (s *Service) estimateWithOrigins(span keyspace.Span, done func(size uint64, err error)) {
+	state := s.config.Replica.Ownership()
+	spanState := state.Find(span.Start)
+	gaps := spanState.Imported.FindGaps(span.Intersect(spanState.Span))
+	s.estimateLocally(span, func(localSize uint64, err error) {
+		if err != nil || !spanState.HasOrigin() || len(gaps) == 0 {
+			done(localSize, err)
+			return
+		}
+		origin := spanState.Origin
+		missing := keyspace.Span{Start: gaps[0].Start, End: gaps[len(gaps)-1].End}
+		request := &pb.ExportRequest{Route: pb.NewRoute(origin), Interval: pb.NewSpan(missing), IsSize: true}
+		source := s.getSource(origin.SourceGroup, state.GetAddresses(origin.SourceGroup))
+		source.export(s.priorityClient, spanState.ID, request, func(answer *pb.ImportCommand, err error) {
+			done(localSize+answer.GetIntervalBytes(), err)
 		})
 	})
 }

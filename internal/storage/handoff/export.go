@@ -38,6 +38,10 @@ func (s *Service) handleExport(request *pb.ExportRequest, reply func(*pb.ImportC
 		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "this replica has not applied the release of %s", route))
 	case len(request.GetKeys()) > 0:
 		s.fetchPool.Submit(e.fetchRecords)
+	case request.GetIsSize():
+		s.estimateWithOrigins(e.interval, func(size uint64, err error) {
+			e.sendReply(&pb.ImportCommand{IntervalBytes: size}, err)
+		})
 	case request.GetIsTransactions():
 		s.fetchPool.Submit(func() {
 			e.finish(s.config.Replica.ExportTransactions(route.Generation, e.interval, request.GetCursor(), e.maxBytes))

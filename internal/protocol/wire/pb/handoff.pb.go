@@ -551,8 +551,10 @@ type ImportCommand struct {
 	// If set, data holds a part of the intents and commit records that the release record of interval omits. It
 	// applies only while interval is prepared. A source omits them only from cluster version 3 on.
 	IsTransactions bool `protobuf:"varint,9,opt,name=is_transactions,json=isTransactions,proto3" json:"is_transactions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The answer to a request with is_size. It is never in the log.
+	IntervalBytes uint64 `protobuf:"varint,10,opt,name=interval_bytes,json=intervalBytes,proto3" json:"interval_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportCommand) Reset() {
@@ -641,6 +643,13 @@ func (x *ImportCommand) GetIsTransactions() bool {
 	return false
 }
 
+func (x *ImportCommand) GetIntervalBytes() uint64 {
+	if x != nil {
+		return x.IntervalBytes
+	}
+	return 0
+}
+
 type ExportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Route *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
@@ -655,8 +664,10 @@ type ExportRequest struct {
 	IsResults bool `protobuf:"varint,6,opt,name=is_results,json=isResults,proto3" json:"is_results,omitempty"`
 	// If set, the response holds intents and commit records instead, from cursor on.
 	IsTransactions bool `protobuf:"varint,7,opt,name=is_transactions,json=isTransactions,proto3" json:"is_transactions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If set, the response holds only the estimated size of interval.
+	IsSize        bool `protobuf:"varint,8,opt,name=is_size,json=isSize,proto3" json:"is_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportRequest) Reset() {
@@ -734,6 +745,13 @@ func (x *ExportRequest) GetIsResults() bool {
 func (x *ExportRequest) GetIsTransactions() bool {
 	if x != nil {
 		return x.IsTransactions
+	}
+	return false
+}
+
+func (x *ExportRequest) GetIsSize() bool {
+	if x != nil {
+		return x.IsSize
 	}
 	return false
 }
@@ -972,7 +990,7 @@ const file_handoff_proto_rawDesc = "" +
 	"span_bytes\x18\x03 \x01(\x04R\tspanBytes\"a\n" +
 	"\x0eAcquireCommand\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12%\n" +
-	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\"\x98\x02\n" +
+	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\"\xbf\x02\n" +
 	"\rImportCommand\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -984,7 +1002,9 @@ const file_handoff_proto_rawDesc = "" +
 	"\n" +
 	"is_results\x18\a \x01(\bR\tisResults\x12!\n" +
 	"\fis_truncated\x18\b \x01(\bR\visTruncated\x12'\n" +
-	"\x0fis_transactions\x18\t \x01(\bR\x0eisTransactionsJ\x04\b\x06\x10\a\"\xf9\x01\n" +
+	"\x0fis_transactions\x18\t \x01(\bR\x0eisTransactions\x12%\n" +
+	"\x0einterval_bytes\x18\n" +
+	" \x01(\x04R\rintervalBytesJ\x04\b\x06\x10\a\"\x92\x02\n" +
 	"\rExportRequest\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12-\n" +
 	"\binterval\x18\x02 \x01(\v2\x11.hollowbrook.SpanR\binterval\x12\x1b\n" +
@@ -993,7 +1013,8 @@ const file_handoff_proto_rawDesc = "" +
 	"\x04keys\x18\x05 \x01(\fR\x04keys\x12\x1d\n" +
 	"\n" +
 	"is_results\x18\x06 \x01(\bR\tisResults\x12'\n" +
-	"\x0fis_transactions\x18\a \x01(\bR\x0eisTransactions\"\x10\n" +
+	"\x0fis_transactions\x18\a \x01(\bR\x0eisTransactions\x12\x17\n" +
+	"\ais_size\x18\b \x01(\bR\x06isSize\"\x10\n" +
 	"\x0eDeleteResponse\"\xe9\x01\n" +
 	"\x0eOwnershipState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
