@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// maxLIFOTimeouts bounds a LIFO period, in timeouts of the failing calls.
+const maxLIFOTimeouts = 8
+
 // flowKey separates the operations of two-phase commits from their caller's others. Behind a long backlog of those,
 // each would wait until leaders had aborted its transaction.
 type flowKey struct {
@@ -19,8 +22,11 @@ type flow struct {
 	// The waiting calls, in the order in which they are sent: those that were sent before, the others
 	// that the group has counted as offered load, and the rest.
 	retried, counted, uncounted callList
-	// isLIFO is set when a call fails on an overloaded route, until the backlog is recent again.
-	isLIFO bool
+	// isLIFO is set when a call fails on an overloaded route, until the backlog is recent again or until lifoEndTime.
+	isLIFO      bool
+	lifoEndTime time.Duration
+	// fifoStartTime is when a LIFO period last ended by its limit.
+	fifoStartTime time.Duration
 }
 
 func newFlow(queue *routeQueue, key flowKey) *flow {
@@ -48,6 +54,19 @@ func (f *flow) getBacklog() int { return f.retried.count + f.counted.count + f.u
 
 // getOldest returns the call at the front of the backlog, or nil.
 func (f *flow) getOldest() *call { return cmp.Or(f.retried.first, f.counted.first, f.uncounted.first) }
+
+// recordFailure notes that c failed for overload. LIFO itself fails the oldest calls of a closed loop that FIFO would
+// serve in time, so each LIFO period ends, and only a call that has waited in FIFO order throughout starts the next.
+func (f *flow) recordFailure(c *call, now time.Duration) {
+	switch {
+	case f.isLIFO && now >= f.lifoEndTime:
+		f.isLIFO = false
+		f.fifoStartTime = now
+	case !f.isLIFO && c.submitTime >= f.fifoStartTime:
+		f.isLIFO = true
+		f.lifoEndTime = now + maxLIFOTimeouts*(c.deadline-c.submitTime)
+	}
+}
 
 // selectNext returns the next call of a flow that is not empty. The order is FIFO, so no call fails while
 // the group can serve the backlog in time. Once an overload has failed a call, some fail in any order, and

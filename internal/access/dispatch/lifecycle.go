@@ -143,7 +143,7 @@ func (e *Engine) expireCall(c *call) {
 
 // failOverloadedCall fails c, which waits in the backlog of an overloaded route.
 func (e *Engine) failOverloadedCall(c *call) {
-	c.list.flow.isLIFO = true
+	c.list.flow.recordFailure(c, e.now)
 	e.failCall(c, ErrOverloaded)
 }
 
