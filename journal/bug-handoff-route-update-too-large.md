@@ -2,11 +2,14 @@
 
 - **Found by** a model that tested handoffs.
 - **Symptom.** After 6,000 cuts of 4 KiB while a group was paused, every move to it was cancelled, also after a restart.
-- **Cause.** All missed routes form one directive and one log entry, and nothing bounded the routes of a group.
-- **Fix.** From cluster version 3, the catalog refuses a change that takes the routes naming one group beyond 8 MiB. An update that
-  would be larger, because of cuts in spans that have left the group, lists the group's own routes instead.
-- **Rejected.** Dividing the update. The group would then hold routes that [take gigabytes of memory](bug-stress-large-metadata-blocks-rebuild.md).
-- **Reproduction.** Its sixth `split` is now refused, which the script counts as a failure of its own. A copy that stops cutting at the refusal passes.
-- **Tests.** `TestRoutesOfOneGroupAreLimitedFromClusterVersion3`, `TestRouteUpdateOmitsManyCutsOfSpansThatHaveLeftTheGroup`.
-- **Cost.** A group has at most about 1,000 routes with bounds of 4 KiB, or 80,000 with bounds of 20 bytes. One that an earlier
-  build has let grow beyond 32 MiB must have routes merged before it can catch up.
+- **Cause.** All missed routes formed one directive and one log entry.
+- **Fix.** From cluster version 3, the catalog divides an update of over 4 MiB into steps by generation. A step has every current route
+  up to its version, which is all that a group's route version promises, so neither side stores other progress, and the log entry is
+  the one that existed. Each step has all pieces of a superseded handoff, because an importing span must not shrink without a new
+  generation. The catalog limits the two parts that no step can divide: the routes of one version, and those in handoffs.
+- **Failed attempt.** A limit of 8 MiB for a group's routes, without steps. It refused splits that release 0.1.0 had served well,
+  and did not help a group that was already beyond 32 MiB.
+- **Tests.** `TestGroupAppliesMoreMissedRoutesThanFitInALogEntry`, `TestLargeRouteUpdateIsDividedFromClusterVersion3`,
+  `TestIndivisiblePartsOfARouteUpdateAreLimited`, `TestRouteUpdateOmitsManyCutsOfSpansThatHaveLeftTheGroup`, and the model
+  `TestHandoffsSurviveDividedRouteUpdates`, which delivers steps of one generation in any order.
+- **Cost.** A field in the directive, one report for each step, and the two limits.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -111,13 +112,15 @@ func (v *View) GetGroupRouteVersion(id keyspace.GroupID) uint64 { return v.getGr
 // RouteUpdate brings a group from BaseVersion, or any later version, to Version.
 type RouteUpdate struct {
 	BaseVersion, Version uint64
+	// StepVersion, unless it is 0, is the version below Version to which Routes bring the group. See [SelectRouteStep].
+	StepVersion uint64
 	// Routes is in key order. No generation in it exceeds Version.
 	Routes []keyspace.Route
 }
 
 // GetRouteUpdate returns the current routes of each span that the group has owned, gained or lost
-// after knownVersion. If that is 0 or too old, or those routes exceed [MaxGroupRouteBytes], it returns all routes
-// that name the group.
+// after knownVersion. If that is 0 or too old, or those routes exceed routeStepBytes, it returns all routes
+// that name the group. If these exceed it too, it returns their first step, from cluster version 3.
 func (v *View) GetRouteUpdate(id keyspace.GroupID, knownVersion uint64) RouteUpdate {
 	update := RouteUpdate{BaseVersion: knownVersion, Version: max(v.GetGroupRouteVersion(id), knownVersion)}
 	if update.Version == knownVersion {
@@ -128,7 +131,7 @@ func (v *View) GetRouteUpdate(id keyspace.GroupID, knownVersion uint64) RouteUpd
 	if hasDeltas {
 		update.Routes = v.listChangedRoutes(id, deltas)
 	}
-	if !hasDeltas || measureRoutes(update.Routes) > MaxGroupRouteBytes {
+	if !hasDeltas || measureRoutes(update.Routes) > routeStepBytes {
 		update.BaseVersion = 0
 		update.Routes = v.listGroupRoutes(id)
 	}
@@ -136,6 +139,12 @@ func (v *View) GetRouteUpdate(id keyspace.GroupID, knownVersion uint64) RouteUpd
 	update.Routes = slices.CompactFunc(update.Routes, func(a, b keyspace.Route) bool { return a.ID == b.ID })
 	for _, route := range update.Routes {
 		update.Version = max(update.Version, uint64(route.Generation))
+	}
+	if measureRoutes(update.Routes) > routeStepBytes && v.Settings().GetClusterVersion() >= version.Cluster3 {
+		isApplied := func(route keyspace.Route) bool { return uint64(route.Generation) <= knownVersion }
+		update.BaseVersion = knownVersion
+		update.Routes, update.StepVersion = SelectRouteStep(
+			slices.DeleteFunc(update.Routes, isApplied), v.listSupersededHandoffs(id), routeStepBytes)
 	}
 	return update
 }

@@ -1,14 +1,20 @@
 package catalog
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 )
 
 const (
-	// MaxGroupRouteBytes bounds the routes that name one group. They must fit in one directive and one log entry of
-	// that group, whose replicas also encode them for each checkpoint.
-	MaxGroupRouteBytes = 8 << 20
+	// MaxGroupRouteBytes bounds the routes that name one group. After a forced recovery the group needs them in one
+	// frame of 64 MiB. Each checkpoint and snapshot holds an encoded copy in memory.
+	MaxGroupRouteBytes = 56 << 20
+	// A step of a route update cannot divide the routes of one version, nor the pieces of superseded handoffs. Both
+	// must fit in one log entry of 32 MiB. Its directive also lists the handoffs, twice if they are being cancelled.
+	maxVersionRouteBytes, maxHandoffRouteBytes = 16 << 20, 15 << 20
 	// routeOverhead exceeds the encoding of a route apart from its bounds.
 	routeOverhead = 64
 )
@@ -35,44 +41,90 @@ func (v *View) listGroupRoutes(id keyspace.GroupID) (routes []keyspace.Route) {
 	return routes
 }
 
-// groupRouteBytes is the size of the routes of each group that the changes of one command have named so far.
-type groupRouteBytes map[keyspace.GroupID]int
+// routeBytes holds the three limited sizes of one group.
+type routeBytes struct{ total, version, handoffs int }
 
-// addChange counts the replacement of routes by pieces, unless that takes a group beyond [MaxGroupRouteBytes]. A
-// change that enlarges no group is never refused, so a group above the limit can merge its routes or give them away.
+// measureGroup returns the sizes of the group before the next version.
+func (v *View) measureGroup(id keyspace.GroupID) routeBytes {
+	size := routeBytes{total: measureRoutes(v.listGroupRoutes(id))}
+	for handoff := range v.GroupHandoffs(id) {
+		size.handoffs += measureRoute(handoff.Route)
+		if handoff.IsSuperseded && handoff.Group == id {
+			size.handoffs += measureRoutes(slices.Collect(v.table.Overlapping(handoff.Span)))
+		}
+	}
+	return size
+}
+
+// groupRouteBytes has the sizes of each group that the changes of one command have named so far.
+type groupRouteBytes map[keyspace.GroupID]routeBytes
+
+// addChange counts the replacement of routes by pieces, unless that takes a size of a group beyond its limit. A size
+// that does not grow refuses nothing, so a group above [MaxGroupRouteBytes] can merge its routes or give them away.
 func (b groupRouteBytes) addChange(s *State, replaced, pieces []*RouteInfo) error {
 	if s.Settings().GetClusterVersion() < version.Cluster3 {
 		return nil
 	}
-	growth := groupRouteBytes{}
-	growth.addRoutes(replaced, -1)
-	growth.addRoutes(pieces, 1)
-	for _, piece := range pieces {
-		for _, id := range [...]keyspace.GroupID{piece.Group, piece.ServingGroup()} {
-			if _, isMeasured := b[id]; !isMeasured {
-				b[id] = measureRoutes(s.listGroupRoutes(id))
-			}
-			if growth[id] > 0 && b[id]+growth[id] > MaxGroupRouteBytes {
-				return Errorf(ErrConflict, "the routes of group %d would take %d bytes, the limit is %d; "+
-					"use fewer or shorter cuts, or merge or move some routes first", id, b[id]+growth[id], MaxGroupRouteBytes)
-			}
+	growths := s.measureGrowth(replaced, pieces)
+	for _, id := range slices.Sorted(maps.Keys(growths)) {
+		if _, isMeasured := b[id]; !isMeasured {
+			b[id] = s.measureGroup(id)
+		}
+		if err := b[id].checkGrowth(id, growths[id]); err != nil {
+			return err
 		}
 	}
-	for _, piece := range pieces {
-		for _, id := range [...]keyspace.GroupID{piece.Group, piece.ServingGroup()} {
-			b[id] += growth[id]
-			growth[id] = 0
-		}
+	for id, growth := range growths {
+		b[id] = b[id].add(growth)
 	}
 	return nil
 }
 
-// addRoutes adds sign times the size of each of routes to the groups that it names.
-func (b groupRouteBytes) addRoutes(routes []*RouteInfo, sign int) {
-	for _, route := range routes {
-		b[route.Group] += sign * measureRoute(route.Route)
+// measureGrowth returns what the replacement of routes by pieces adds to the sizes of each group that they name.
+func (v *View) measureGrowth(replaced, pieces []*RouteInfo) groupRouteBytes {
+	growths := groupRouteBytes{}
+	addGrowth := func(route *RouteInfo, growth routeBytes) {
+		growths[route.Group] = growths[route.Group].add(growth)
 		if route.IsMoving() {
-			b[route.SourceGroup] += sign * measureRoute(route.Route)
+			growths[route.SourceGroup] = growths[route.SourceGroup].add(growth)
 		}
 	}
+	for _, route := range replaced {
+		addGrowth(route, routeBytes{total: -measureRoute(route.Route)})
+	}
+	for _, piece := range pieces {
+		growth := routeBytes{total: measureRoute(piece.Route), version: measureRoute(piece.Route)}
+		if piece.IsMoving() {
+			growth.handoffs = growth.total
+		}
+		addGrowth(piece, growth)
+	}
+	// Only a change of one route can cut a span that is being imported.
+	for _, handoff := range slices.Concat(v.superseded, replaced[:1]) {
+		if handoff.IsMoving() && handoff.Overlaps(replaced[0].Span) {
+			for _, piece := range pieces {
+				growths[handoff.Group] = growths[handoff.Group].add(routeBytes{handoffs: measureRoute(piece.Route)})
+			}
+		}
+	}
+	return growths
+}
+
+func (b routeBytes) add(other routeBytes) routeBytes {
+	return routeBytes{b.total + other.total, b.version + other.version, b.handoffs + other.handoffs}
+}
+
+func (b routeBytes) checkGrowth(id keyspace.GroupID, growth routeBytes) error {
+	switch next := b.add(growth); {
+	case growth.total > 0 && next.total > MaxGroupRouteBytes:
+		return Errorf(ErrConflict, "the routes of group %d would take %d bytes, the limit is %d; "+
+			"use fewer or shorter cuts, or merge or move some routes first", id, next.total, MaxGroupRouteBytes)
+	case next.version > maxVersionRouteBytes:
+		return Errorf(ErrConflict, "one command would give group %d new routes of %d bytes, the limit is %d; "+
+			"divide the cuts among several commands", id, next.version, maxVersionRouteBytes)
+	case growth.handoffs > 0 && next.handoffs > maxHandoffRouteBytes:
+		return Errorf(ErrConflict, "the routes in unfinished handoffs of group %d would take %d bytes, the limit is %d; "+
+			"move fewer routes at once, or wait until handoffs have ended", id, next.handoffs, maxHandoffRouteBytes)
+	}
+	return nil
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/planning"
@@ -11,6 +13,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -20,6 +23,8 @@ const (
 	// maxPushedRouteCount stops the pushes to a group until its next report. Each push repeats all
 	// that is unacknowledged, so a bulk change would otherwise cost quadratic time.
 	maxPushedRouteCount = 1000
+	// maxDirectiveBytes leaves room in a frame for the envelope of the reply.
+	maxDirectiveBytes = transport.MaxFrameSize - 1<<20
 )
 
 // groupState is what a group's leader has reported in this term.
@@ -99,8 +104,11 @@ func (l *leader) reportGroup(report *pb.GroupReport, reply func(*pb.GroupDirecti
 	}
 	l.observeHandoffs(id, report.Handoffs)
 	directive := l.newDirective(record, report.RouteVersion)
-	if report.RequestsAllRoutes {
+	if report.RequestsAllRoutes && directive.StepRouteVersion == 0 {
 		directive.AllRoutes = l.listAllRoutes(id)
+		if proto.Size(directive) > maxDirectiveBytes {
+			directive.AllRoutes = nil // They fit once the group has applied its routes and its handoffs have ended.
+		}
 	}
 	reply(directive, nil)
 }
@@ -207,7 +215,7 @@ func (l *leader) newDirective(record *pb.GroupRecord, routeVersion uint64) *pb.G
 		CatalogLeaderAddress: l.config.AdvertiseAddress,
 		BaseRouteVersion:     update.BaseVersion, RouteVersion: update.Version, Routes: snapshot.newRouteSet(update.Routes),
 		Members: l.listDesiredVoters(record), MembershipVersion: record.MembershipVersion,
-		Settings: l.view.Settings(),
+		Settings: l.view.Settings(), StepRouteVersion: update.StepVersion,
 	}
 	if member := l.findLeader(record); member != nil {
 		directive.HostLeaderCount = l.hostLeaderCounts[l.view.GetNode(member.Name).GetHost()]

@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -103,9 +104,10 @@ func (s *Service) proposeDirective(state *ownership.State) {
 		return
 	}
 	commands := []*pb.OwnershipCommand{{Step: &pb.OwnershipCommand_Update{Update: &pb.RouteUpdate{
-		BaseVersion: directive.GetBaseRouteVersion(), Version: directive.GetRouteVersion(),
-		Routes: directive.GetRoutes().GetRoutes(),
-		Groups: slices.Concat(directive.GetRoutes().GetGroups(), directive.GetHandoffs().GetGroups()),
+		BaseVersion: directive.GetBaseRouteVersion(),
+		Version:     cmp.Or(directive.GetStepRouteVersion(), directive.GetRouteVersion()),
+		Routes:      directive.GetRoutes().GetRoutes(),
+		Groups:      slices.Concat(directive.GetRoutes().GetGroups(), directive.GetHandoffs().GetGroups()),
 	}}}}
 	for _, route := range directive.GetCancels() {
 		commands = append(commands, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Cancel{Cancel: route}})

@@ -1,15 +1,24 @@
 package ownership
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
+	"hash"
 	"maps"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
-const formatVersion = 1
+const (
+	formatVersion = 1
+	// compactFormatVersion omits the end of each span state, which is the start of the next one.
+	compactFormatVersion = 2
+)
 
 // Encode returns the state as a message, for checkpoints and snapshots.
 func (s *State) Encode() *pb.OwnershipState {
@@ -33,6 +42,35 @@ func (s *State) Encode() *pb.OwnershipState {
 	return encoded
 }
 
+// EncodeCompact is [State.Encode] with each bound only once. Builds that lack cluster version 3 cannot decode it.
+func (s *State) EncodeCompact() *pb.OwnershipState {
+	encoded := s.Encode()
+	encoded.FormatVersion = compactFormatVersion
+	for _, message := range encoded.SpanStates {
+		message.Route.End = nil
+	}
+	return encoded
+}
+
+// WriteHash adds to hash the length and the bytes of the marshalled [State.Encode], one span state at a time.
+func (s *State) WriteHash(hash hash.Hash) (err error) {
+	whole := s.Encode()
+	buffer := binary.AppendUvarint(nil, uint64(proto.Size(whole)))
+	writePart := func(part *pb.OwnershipState) {
+		if err == nil {
+			buffer, err = proto.MarshalOptions{Deterministic: true}.MarshalAppend(buffer, part)
+			_, _ = hash.Write(buffer) // Never fails.
+			buffer = buffer[:0]
+		}
+	}
+	writePart(&pb.OwnershipState{FormatVersion: whole.FormatVersion, Group: whole.Group, RouteVersion: whole.RouteVersion})
+	for spanStates := range slices.Chunk(whole.SpanStates, 1) {
+		writePart(&pb.OwnershipState{SpanStates: spanStates})
+	}
+	writePart(&pb.OwnershipState{Groups: whole.Groups})
+	return err
+}
+
 // encodeAddresses omits the groups whose addresses are unknown.
 func (s *State) encodeAddresses(groups []keyspace.GroupID) (encoded []*pb.GroupAddresses) {
 	for _, group := range groups {
@@ -43,17 +81,24 @@ func (s *State) encodeAddresses(groups []keyspace.GroupID) (encoded []*pb.GroupA
 	return encoded
 }
 
-// Decode reverses [State.Encode].
+// Decode reverses [State.Encode] and [State.EncodeCompact].
 func Decode(encoded *pb.OwnershipState) (*State, error) {
-	if encoded.GetFormatVersion() != formatVersion {
-		return nil, fmt.Errorf("ownership state has format version %d, this program reads version %d",
-			encoded.GetFormatVersion(), formatVersion)
+	isCompact := encoded.GetFormatVersion() == compactFormatVersion
+	if encoded.GetFormatVersion() != formatVersion && !isCompact {
+		return nil, fmt.Errorf("ownership state has format version %d, this program reads versions %d and %d",
+			encoded.GetFormatVersion(), formatVersion, compactFormatVersion)
 	}
 	var spanStates []*SpanState
 	var routes []keyspace.Route
-	for _, message := range encoded.GetSpanStates() {
+	messages := encoded.GetSpanStates()
+	for index, message := range messages {
 		spanState := &SpanState{
 			Route: message.GetRoute().Decode(), Phase: Phase(message.GetPhase()), Cancelled: message.GetCancelled(),
+		}
+		if index+1 < len(messages) { // Adjacent span states share the memory of their bound.
+			if next := messages[index+1].GetRoute().GetStart(); isCompact || bytes.Equal(spanState.End, next) {
+				spanState.End = next
+			}
 		}
 		spanState.LacksResults = message.GetLacksResults()
 		if message.GetOrigin() != nil {

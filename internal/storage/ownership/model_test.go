@@ -1,7 +1,9 @@
 package ownership_test
 
 import (
+	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"testing"
 
@@ -10,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 )
@@ -31,6 +34,8 @@ type model struct {
 	data       [groupCount + 1]map[byte]byte
 	expected   map[byte]byte
 	messages   []func()
+	// maxStepBytes is the size of a step of a route update. At 0, each step has one generation.
+	maxStepBytes int
 }
 
 func newModel(t *rapid.T) *model {
@@ -60,6 +65,15 @@ func (m *model) apply(group keyspace.GroupID, command *pb.OwnershipCommand) owne
 	require.True(m.t, proto.Equal(before, m.states[group].Encode()), "Apply modified its receiver")
 	decoded, err := ownership.Decode(next.Encode())
 	require.NoError(m.t, err)
+	compact, err := ownership.Decode(next.EncodeCompact())
+	require.NoError(m.t, err)
+	require.True(m.t, proto.Equal(decoded.Encode(), compact.Encode()), "the two encodings differ")
+	for _, spanState := range next.SpanStates() {
+		earlier := m.states[group].Find(spanState.Start)
+		if spanState.Phase == ownership.Importing && spanState.Generation == earlier.Generation {
+			require.True(m.t, spanState.Equal(earlier.Span), "%s has shrunk during its import", spanState.Route)
+		}
+	}
 	m.states[group] = decoded
 	switch effect.Action {
 	case ownership.ActionImport:
@@ -174,12 +188,18 @@ func (m *model) drawGroup() keyspace.GroupID {
 	return keyspace.GroupID(rapid.IntRange(1, groupCount).Draw(m.t, "group"))
 }
 
+// sendUpdate sends the first step of the group's update.
 func (m *model) sendUpdate(group keyspace.GroupID) {
-	update := &pb.RouteUpdate{BaseVersion: uint64(m.states[group].RouteVersion()), Version: uint64(m.version)}
-	for route := range m.routes.All() {
-		if uint64(route.Generation) > update.GetBaseVersion() {
-			update.Routes = append(update.Routes, pb.NewRoute(route))
-		}
+	knownVersion := m.states[group].RouteVersion()
+	routes := slices.DeleteFunc(slices.Collect(m.routes.All()), func(route keyspace.Route) bool {
+		return route.Generation <= knownVersion
+	})
+	superseded := slices.DeleteFunc(slices.Clone(m.superseded), func(route keyspace.Route) bool {
+		return route.Group != group
+	})
+	step, stepVersion := catalog.SelectRouteStep(routes, superseded, m.maxStepBytes)
+	update := &pb.RouteUpdate{
+		BaseVersion: uint64(knownVersion), Version: cmp.Or(stepVersion, uint64(m.version)), Routes: pb.NewRoutes(step),
 	}
 	m.sendCommand(group, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Update{Update: update}})
 }
@@ -320,7 +340,11 @@ func (m *model) sendRandomMessages() {
 }
 
 func (m *model) requireConvergence() {
-	for range 6 + groupCount {
+	roundCount := 6 + groupCount
+	if m.maxStepBytes == 0 {
+		roundCount += len(modelKeys) + 1 // One step for each route.
+	}
+	for range roundCount {
 		m.runRound()
 	}
 	require.Empty(m.t, m.superseded)
@@ -342,9 +366,14 @@ func (m *model) requireConvergence() {
 
 // Under any delivery order, with any repetition, each key has at most one owner, which has its
 // latest value; and every handoff ends once messages are delivered.
-func TestHandoffsSurviveAnyDeliveryOrder(t *testing.T) {
+func TestHandoffsSurviveAnyDeliveryOrder(t *testing.T) { checkRandomDeliveries(t, math.MaxInt) }
+
+func TestHandoffsSurviveDividedRouteUpdates(t *testing.T) { checkRandomDeliveries(t, 0) }
+
+func checkRandomDeliveries(t *testing.T, maxStepBytes int) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := newModel(t)
+		m.maxStepBytes = maxStepBytes
 		for range 120 {
 			switch action := rapid.IntRange(0, 11).Draw(t, "action"); {
 			case action == 0:

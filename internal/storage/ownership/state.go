@@ -166,6 +166,7 @@ func (s *State) clone() *State {
 // withReplacement returns the state after replace.
 func (s *State) withReplacement(replacement SpanState) *State {
 	if index := s.FindIndex(replacement.Start); s.spanStates[index].Equal(replacement.Span) {
+		replacement.Span = s.spanStates[index].Span
 		next := *s
 		next.spanStates = slices.Clone(s.spanStates)
 		next.spanStates[index] = &replacement
@@ -183,6 +184,13 @@ func (s *State) replace(replacement SpanState) {
 	first := s.FindIndex(replacement.Start)
 	left := overlapped[0]
 	right := overlapped[len(overlapped)-1]
+	// Adjacent span states share the memory of their bound.
+	if bytes.Equal(left.Start, replacement.Start) {
+		replacement.Start = left.Start
+	}
+	if bytes.Equal(right.End, replacement.End) {
+		replacement.End = right.End
+	}
 	inserted := []*SpanState{&replacement}
 	if bytes.Compare(left.Start, replacement.Start) < 0 {
 		inserted = slices.Insert(inserted, 0, left.limitTo(keyspace.Span{Start: left.Start, End: replacement.Start}))

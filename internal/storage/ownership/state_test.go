@@ -123,9 +123,9 @@ func TestForwardingRoutesAreBoundedAndStayFenced(t *testing.T) {
 
 func TestDecodeRefusesAnUnknownFormatVersion(t *testing.T) {
 	encoded := ownership.New(1).Encode()
-	encoded.FormatVersion++
+	encoded.FormatVersion = 3
 	_, err := ownership.Decode(encoded)
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 3")
 }
 
 func FuzzApply(f *testing.F) {

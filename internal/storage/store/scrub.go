@@ -7,7 +7,6 @@ import (
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -106,12 +105,12 @@ func (s *Store) ComputeDigest() (*pb.Digest, error) {
 		return nil, ErrNoCapture
 	}
 	defer s.releaseCapture(c)
-	encodedOwnership, err := proto.MarshalOptions{Deterministic: true}.Marshal(c.ownership.Encode())
+	hash := xxhash.New()
+	_, _ = hash.Write(c.counters) // Never fails.
+	err := c.ownership.WriteHash(hash)
 	if err != nil {
 		return nil, err
 	}
-	hash := xxhash.New()
-	_, _ = hash.Write(wire.AppendBytes(c.counters, encodedOwnership)) // Never fails.
 	digest := &pb.Digest{Version: digestVersion, RoundId: c.roundID}
 	if c.view != nil {
 		err = c.hashRecords(hash, digest)

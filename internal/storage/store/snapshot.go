@@ -155,6 +155,7 @@ func (r *snapshotReader) bufferPair() (err error) {
 	if err != nil {
 		return err
 	}
+	r.buffer.Grow(len(key) + len(value) + 2*binary.MaxVarintLen64) // The pair is then built in place.
 	pair := wire.AppendBytes(wire.AppendBytes(r.buffer.AvailableBuffer(), key), value)
 	_, _ = r.checksum.Write(pair) // Never fails.
 	r.buffer.Write(pair)

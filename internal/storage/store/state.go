@@ -197,14 +197,22 @@ func (s *state) checkInvariants() {
 func (s *state) encode() []byte {
 	position := binary.AppendUvarint(binary.AppendUvarint(nil, s.position.Index), s.position.Term)
 	buffer := appendSection([]byte{formatVersion}, sectionPosition, wire.AppendBytes(position, s.position.Membership))
+	suffix := appendSection(nil, sectionSettings, s.settings.append(nil))
+	suffix = s.appendSections(suffix, s.sessions.Append(nil))
+	suffix = appendSection(suffix, sectionScrubCursor, s.scrubCursor)
+	suffix = appendSection(suffix, sectionSessionMoves, s.sessions.AppendMoveState(nil))
+	suffix = s.appendLastSections(suffix, s.transactions.AppendSpan(nil, keyspace.Span{}))
+	// The routes can be most of the result, so they are written once, into a buffer of the final size.
+	encodeOwnership := s.ownership.Encode
+	if s.settings.ClusterVersion >= version.Cluster3 {
+		encodeOwnership = s.ownership.EncodeCompact
+	}
+	message := encodeOwnership()
+	size := proto.Size(message)
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(sectionOwnership)), uint64(size))
 	// Marshal fails only for an address that is not UTF-8, and each was decoded from a message.
-	encodedOwnership, _ := proto.Marshal(s.ownership.Encode())
-	buffer = appendSection(buffer, sectionOwnership, encodedOwnership)
-	buffer = appendSection(buffer, sectionSettings, s.settings.append(nil))
-	buffer = s.appendSections(buffer, s.sessions.Append(nil))
-	buffer = appendSection(buffer, sectionScrubCursor, s.scrubCursor)
-	buffer = appendSection(buffer, sectionSessionMoves, s.sessions.AppendMoveState(nil))
-	return s.appendLastSections(buffer, s.transactions.AppendSpan(nil, keyspace.Span{}))
+	buffer, _ = proto.MarshalOptions{}.MarshalAppend(slices.Grow(buffer, size+len(suffix)), message)
+	return append(buffer, suffix...)
 }
 
 // decodeState returns a state that does not alias encoded.

@@ -900,9 +900,12 @@ type GroupDirective struct {
 	// The number of storage leaders on the host of the group's leader, or 0 if it is unknown.
 	HostLeaderCount uint32 `protobuf:"varint,80,opt,name=host_leader_count,json=hostLeaderCount,proto3" json:"host_leader_count,omitempty"`
 	// Only on request, and from cluster version 3.
-	AllRoutes     *AllRoutes `protobuf:"bytes,40,opt,name=all_routes,json=allRoutes,proto3" json:"all_routes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AllRoutes *AllRoutes `protobuf:"bytes,40,opt,name=all_routes,json=allRoutes,proto3" json:"all_routes,omitempty"`
+	// From cluster version 3. If not zero, routes is one step of a divided update, and brings the group only to this
+	// version. The reply to the report of that version has the next step.
+	StepRouteVersion uint64 `protobuf:"varint,41,opt,name=step_route_version,json=stepRouteVersion,proto3" json:"step_route_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GroupDirective) Reset() {
@@ -1052,6 +1055,13 @@ func (x *GroupDirective) GetAllRoutes() *AllRoutes {
 		return x.AllRoutes
 	}
 	return nil
+}
+
+func (x *GroupDirective) GetStepRouteVersion() uint64 {
+	if x != nil {
+		return x.StepRouteVersion
+	}
+	return 0
 }
 
 // What a group compares its ownership with after a forced recovery.
@@ -1674,7 +1684,7 @@ const file_control_proto_rawDesc = "" +
 	"lagEntries\x12\x18\n" +
 	"\astalled\x18\x06 \x01(\bR\astalled\x12\x12\n" +
 	"\x04name\x18\a \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\b \x01(\tR\aaddress\"\xfe\x05\n" +
+	"\aaddress\x18\b \x01(\tR\aaddress\"\xac\x06\n" +
 	"\x0eGroupDirective\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12%\n" +
 	"\x0escheduler_term\x18\x02 \x01(\x04R\rschedulerTerm\x12'\n" +
@@ -1695,7 +1705,8 @@ const file_control_proto_rawDesc = "" +
 	"\bsettings\x18\x1e \x01(\v2\x1c.hollowbrook.ClusterSettingsR\bsettings\x12*\n" +
 	"\x11host_leader_count\x18P \x01(\rR\x0fhostLeaderCount\x125\n" +
 	"\n" +
-	"all_routes\x18( \x01(\v2\x16.hollowbrook.AllRoutesR\tallRoutes\"\x89\x01\n" +
+	"all_routes\x18( \x01(\v2\x16.hollowbrook.AllRoutesR\tallRoutes\x12,\n" +
+	"\x12step_route_version\x18) \x01(\x04R\x10stepRouteVersion\"\x89\x01\n" +
 	"\tAllRoutes\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.hollowbrook.RouteR\x06routes\x126\n" +
