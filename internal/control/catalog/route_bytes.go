@@ -41,12 +41,15 @@ func (v *View) listGroupRoutes(id keyspace.GroupID) (routes []keyspace.Route) {
 	return routes
 }
 
+// GetGroupRouteBytes returns the size of the routes that name the group, as [MaxGroupRouteBytes] counts it.
+func (v *View) GetGroupRouteBytes(id keyspace.GroupID) int { return v.getGroup(id).routeBytes }
+
 // routeBytes holds the three limited sizes of one group.
 type routeBytes struct{ total, version, handoffs int }
 
 // measureGroup returns the sizes of the group before the next version.
 func (v *View) measureGroup(id keyspace.GroupID) routeBytes {
-	size := routeBytes{total: measureRoutes(v.listGroupRoutes(id))}
+	size := routeBytes{total: v.GetGroupRouteBytes(id)}
 	for handoff := range v.GroupHandoffs(id) {
 		size.handoffs += measureRoute(handoff.Route)
 		if handoff.IsSuperseded && handoff.Group == id {

@@ -146,3 +146,20 @@ func TestRouteUpdateOmitsManyCutsOfSpansThatHaveLeftTheGroup(t *testing.T) {
 	require.Equal(t, keyspace.GroupID(1), update.Routes[0].Group)
 	require.Zero(t, update.BaseVersion)
 }
+
+func TestGroupRouteBytesEqualThoseOfARestoredCatalog(t *testing.T) {
+	f := newPrefixFixture(t, "abc")
+	for _, start := range []string{"a", "b", "c"} {
+		f.change(start, newPiece(start, 0), newPiece(start+"2", 2))
+	}
+	f.updateHandoff("a2", pb.HandoffUpdate_FINISH)
+	f.updateHandoff("b2", pb.HandoffUpdate_GIVE_BACK)
+	f.updateHandoff("c2", pb.HandoffUpdate_REQUEST_CANCEL)
+	f.mustApply(newChanges(true, f.newChange([]string{"b", "b2"}, newPiece("b", 0))))
+	restored, err := catalog.Restore(f.Capture()())
+	require.NoError(t, err)
+	for _, id := range []keyspace.GroupID{1, 2} {
+		require.Equal(t, restored.GetGroupRouteBytes(id), f.GetGroupRouteBytes(id))
+	}
+	require.Equal(t, 2*64+len("a2"+"b"+"c2"), f.GetGroupRouteBytes(2))
+}

@@ -349,7 +349,19 @@ func (s *State) markGroupsChanged(route *RouteInfo) {
 	s.groups[route.ServingGroup()].routeVersion = s.version
 }
 
+// addRouteBytes adds size to each group that route names.
+func (s *State) addRouteBytes(route *RouteInfo, size int) {
+	s.groups[route.Group].routeBytes += size
+	if route.IsMoving() {
+		s.groups[route.SourceGroup].routeBytes += size
+	}
+}
+
+// indexRoute adds route, or replaces its scheduling state.
 func (s *State) indexRoute(route *RouteInfo) {
+	if s.routes[route.ID] == nil {
+		s.addRouteBytes(route, measureRoute(route.Route))
+	}
 	s.routes[route.ID] = route
 	s.groups[route.Group].routes.Set(string(route.Start), route)
 	if route.IsMoving() {
@@ -359,6 +371,7 @@ func (s *State) indexRoute(route *RouteInfo) {
 }
 
 func (s *State) unindexRoute(route *RouteInfo) {
+	s.addRouteBytes(route, -measureRoute(route.Route))
 	delete(s.routes, route.ID)
 	s.groups[route.Group].routes.Delete(string(route.Start))
 	if route.IsMoving() {

@@ -63,6 +63,8 @@ type group struct {
 	routeVersion uint64
 	routes       routeSet // The routes whose Group is this group.
 	handoffs     routeSet // The moving routes whose Group or SourceGroup is this group.
+	// routeBytes is the size of the routes that name the group, as [MaxGroupRouteBytes] counts it.
+	routeBytes int
 }
 
 // View is the read-only part of a [State]. It always shows the state's latest command.

@@ -3,6 +3,7 @@ package controller
 import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
+	"github.com/hollowbrook/hollowbrook/internal/control/planning"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -50,8 +51,11 @@ func (s *operatorService) checkLoadsAreKnown() error {
 	return nil
 }
 
-// checkDrainHeadroom returns an error if the other groups could not carry the load of group id.
+// checkDrainHeadroom returns an error if the other groups could not carry the routes or the load of group id.
 func (s *operatorService) checkDrainHeadroom(id keyspace.GroupID) error {
+	if err := planning.CheckDrainedRouteBytes(s.view, id); err != nil {
+		return err
+	}
 	if err := s.checkLoadsAreKnown(); err != nil {
 		return err
 	}

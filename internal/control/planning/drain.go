@@ -16,6 +16,33 @@ const (
 	maxHandoffsPerTarget = 2
 )
 
+// routeBytesMargin exceeds the routes that one round of the scheduler or of a drain moves to a group.
+const routeBytesMargin = 1 << 20
+
+// getFreeRouteBytes returns the size of the routes that placement may still move to a group.
+func getFreeRouteBytes(view *catalog.View, id keyspace.GroupID) int {
+	return max(catalog.MaxGroupRouteBytes-routeBytesMargin-view.GetGroupRouteBytes(id), 0)
+}
+
+// CheckDrainedRouteBytes returns an error if the routes of group id and of the draining groups exceed what the other
+// groups may still receive. The catalog itself refuses a drain without a target.
+func CheckDrainedRouteBytes(view *catalog.View, id keyspace.GroupID) error {
+	var drainedBytes, freeBytes, targetCount int
+	for _, record := range view.ListGroups() {
+		if other := keyspace.GroupID(record.Id); other == id || record.State == pb.GroupRecord_DRAINING {
+			drainedBytes += view.GetGroupRouteBytes(other)
+		} else if record.State == pb.GroupRecord_ACTIVE {
+			freeBytes += getFreeRouteBytes(view, other)
+			targetCount++
+		}
+	}
+	if targetCount > 0 && drainedBytes > freeBytes {
+		return catalog.Errorf(catalog.ErrConflict, "the routes to drain take %d bytes, but the other groups reach the "+
+			"route limit after %d; add a group, or merge routes first", drainedBytes, freeBytes)
+	}
+	return nil
+}
+
 // DrainPlacement is the part of [scheduler.Placement] that a drain uses.
 type DrainPlacement interface {
 	GetRouteLoad(route keyspace.Route) float64
@@ -40,6 +67,9 @@ func PlanDrain(view *catalog.View, id keyspace.GroupID, placement DrainPlacement
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.load, a.load) })
+	if getFreeRouteBytes(view, id) == 0 { // The catalog may refuse to cut a heavy route until others have left.
+		slices.Reverse(candidates)
+	}
 	for _, next := range candidates {
 		if handoffCount >= maxDrainHandoffs {
 			break

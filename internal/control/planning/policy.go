@@ -76,6 +76,7 @@ func (v SchedulerView) Groups() []scheduler.Group {
 		id := keyspace.GroupID(record.Id)
 		group := scheduler.Group{
 			ID: id, IsDraining: record.State == pb.GroupRecord_DRAINING, RouteCount: v.Catalog.CountGroupRoutes(id),
+			IsAtRouteLimit: getFreeRouteBytes(v.Catalog, id) == 0,
 		}
 		if v.CheckHealth != nil {
 			group.IsDegraded, group.IsShortOfDisk = v.CheckHealth(record)

@@ -15,6 +15,8 @@ func (r *round) findExclusion(group *groupState) string {
 		return "short of disk"
 	case group.IsDraining:
 		return "draining"
+	case group.IsAtRouteLimit:
+		return "at the route limit"
 	case r.isCongested(group):
 		// Where groups share the bottleneck, moving load among them only adds to it.
 		return "congested"
@@ -83,7 +85,7 @@ func (s *Scheduler) NewPlacement(span *keyspace.Span, view View, now Clock) Plac
 // congested group may too.
 func (p Placement) listEligible() []*groupState {
 	return slices.DeleteFunc(slices.Clone(p.round.states), func(state *groupState) bool {
-		return state.IsShortOfDisk || state.IsDraining
+		return state.IsShortOfDisk || state.IsDraining || state.IsAtRouteLimit
 	})
 }
 

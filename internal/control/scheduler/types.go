@@ -83,6 +83,8 @@ type Group struct {
 	IsShortOfDisk bool
 	IsDraining    bool
 	RouteCount    int
+	// IsAtRouteLimit is true if the catalog may refuse to add a route to the group.
+	IsAtRouteLimit bool
 }
 
 // Action is the kind of a change.
