@@ -29,8 +29,7 @@ has no time yet, and it takes that of their majority if it is earlier than its o
 | `reboot-under-fast-clocks` | Most machines of the catalog, and of the storage nodes that it hears, reboot under fast clocks | Every disk and clock reads exactly as after an outage of that length, in which the keys must expire. No rule can satisfy both |
 | `paused-machines-expire-late` | A hypervisor pauses all machines and their boot clocks | Every clock reads exactly as after a jump of all wall clocks, in which nothing may expire |
 
-The argument does not cover idempotency records, which may be kept for longer. They are stored with an expiry in log time, which compactions and
-handoffs read, so keeping them needs a second time in the store. I did not attempt that. [A group without a catalog](bug-core-one-groups-time-blocks-transactions.md) now waits instead.
+The argument does not cover idempotency records, which may be kept for longer, and [now are](bug-reboot-under-fast-clocks.md). [A group without a catalog](bug-core-one-groups-time-blocks-transactions.md) now waits instead.
 
 **Tests.** `TestRestartWithoutARebootIgnoresFastWallClocks`, `TestTimeContinuesWhileNoProcessRuns`,
 `TestCatalogThatRebootsUnderFastClocksTakesTheTimeOfTheStorageNodes` and `TestKeysExpireDuringASuspensionOfEverything` fail without the fix. No test suspends a real machine.

@@ -305,7 +305,7 @@ func (a *applier) fillCache(key cache.Key, source cache.Source) {
 // loadRecord sets a.current to the record of a storage key. An expired record is absent.
 func (a *applier) loadRecord(key cache.Key) (source cache.Source, err error) {
 	source, err = a.loadStoredRecord(key)
-	if isExpired(&a.current, a.store.state.logTime) {
+	if a.store.state.getExpiryRule().hasExpired(key.Bytes, &a.current) {
 		a.current = cache.Record{}
 	}
 	a.readBytes += len(a.current.Value)

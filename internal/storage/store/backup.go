@@ -22,12 +22,8 @@ var ErrNotServed = errors.New("the group does not serve every key of the records
 // DescribePin returns the state at a marker, or [ErrNoPin]. It may block on the disk.
 func (s *Store) DescribePin(id PinID) (*pb.PinDescription, error) {
 	description := &pb.PinDescription{}
-	err := s.engine.readPin(id, func(disk diskReader) error {
-		metadata, err := disk.readMetadata()
-		if err != nil {
-			return err
-		}
-		pinned, err := decodeState(metadata)
+	err := s.engine.readPin(id, func(_ *pin, disk diskReader) error {
+		pinned, err := readPinnedState(disk)
 		if err != nil {
 			return err
 		}
@@ -93,7 +89,11 @@ func (s *Store) ReadPin(
 	if storageSpan.IsEmpty() {
 		return page, nil
 	}
-	err := s.engine.readPin(id, func(disk diskReader) error {
+	err := s.engine.readPin(id, func(p *pin, disk diskReader) error {
+		pinned, err := p.getExtensionState(disk)
+		if err != nil {
+			return err
+		}
 		pacer := s.engine.newPacer(func() float64 { return pinReadShare })
 		var record cache.Record
 		var value []byte
@@ -109,7 +109,16 @@ func (s *Store) ReadPin(
 			}
 			if namespace == namespaceIdempotency {
 				suffix := disk.Key()[findUserKeyEnd(disk.Key()):]
-				value = append(wire.AppendBytes(value[:0], suffix), record.Value...)
+				value = wire.AppendBytes(value[:0], suffix)
+				if delay := pinned.idempotency.extensions.getDelay(disk.Key(), record.ExpiresAt); delay > 0 {
+					// A backup has no extensions, so the record moves to the first bucket that outlives it.
+					width := getBucketWidth(pinned.settings.IdempotencyRetention)
+					record.ExpiresAt = ((record.ExpiresAt+delay)/width + 1) * width
+					if !isRequestKey(disk.Key()) {
+						bucketKey(value).selectBucket(record.ExpiresAt)
+					}
+				}
+				value = append(value, record.Value...)
 				record.Value = value
 			}
 			page.Records = appendExportedRecord(page.Records, getUserKey(disk.Key()), &record)
@@ -119,6 +128,26 @@ func (s *Store) ReadPin(
 		return nil
 	})
 	return page, err
+}
+
+// getExtensionState returns the idempotency directory and the settings of p, whose mutex the caller holds.
+func (p *pin) getExtensionState(disk diskReader) (*transferableState, error) {
+	if p.extensionState == nil {
+		pinned, err := readPinnedState(disk)
+		if err != nil {
+			return nil, err
+		}
+		p.extensionState = &transferableState{idempotency: pinned.idempotency, settings: pinned.settings}
+	}
+	return p.extensionState, nil
+}
+
+func readPinnedState(disk diskReader) (state, error) {
+	metadata, err := disk.readMetadata()
+	if err != nil {
+		return state{}, err
+	}
+	return decodeState(metadata)
 }
 
 // EncodeRestoreIdempotency returns a log entry that stores the idempotency records of [Store.ReadPin].

@@ -253,7 +253,7 @@ func (s *Store) Fetch(
 	defer s.engine.releaseView(view)
 	s.engine.mutex.RLock()
 	spanState := s.state.ownership.Find(span.Start)
-	logTime := s.state.logTime
+	view.expiry = s.state.getExpiryRule()
 	err = s.checkReleased(generation, span)
 	if err == nil {
 		err = view.captureKeys(s, list.keys, maxBytes)
@@ -272,7 +272,7 @@ func (s *Store) Fetch(
 			}
 		}
 		// An expired idempotency record may belong to a deleted copy of the span, and hide a live one at the origin.
-		isMissing := !found.Present || isRequestKey(found.key) && isExpired(&found.Record, logTime)
+		isMissing := !found.Present || isRequestKey(found.key) && view.expiry.hasExpired(found.key, &found.Record)
 		if isMissing && spanState.HasOrigin() && !spanState.Imported.Contains(getUserKey(found.key)) {
 			result.OriginKeys = list.required[count].append(result.OriginKeys)
 			continue

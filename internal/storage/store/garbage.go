@@ -46,13 +46,13 @@ const (
 
 // removalRule decides, from the state at a checkpoint, which records that checkpoint can omit.
 type removalRule struct {
-	logTime   int64
+	expiryRule
 	ownership *ownership.State
 }
 
 // canRemove is false in a span that moves: an expired record there may have to hide an import.
 func (r removalRule) canRemove(key []byte, record *cache.Record) bool {
-	return isExpired(record, r.logTime) && r.ownership.Find(getUserKey(key)).Phase == ownership.Owned
+	return r.hasExpired(key, record) && r.ownership.Find(getUserKey(key)).Phase == ownership.Owned
 }
 
 // canRemoveAllExpired reports whether span, of storage keys, has only records whose keys do not move. A span

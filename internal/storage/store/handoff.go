@@ -93,12 +93,13 @@ func (h *transferableState) mergeReleaseRecord(
 	if err != nil {
 		return false, fmt.Errorf("decode the sessions of a release record: %w", err)
 	}
-	h.logTime = max(h.logTime, source.logTime)
+	h.advanceLogTime(source.logTime)
+	source.advanceLogTime(h.logTime)
 	h.revision = max(h.revision, source.revision)
 	if source.settings != nil { // The span must not return to the rules of an earlier cluster version.
 		h.updateSettings(source.settings, true)
 	}
-	h.idempotency.merge(&source.idempotency)
+	h.idempotency.merge(&source.idempotency, span)
 	h.fences.Merge(&source.fences)
 	switch {
 	case source.transactions == nil:
@@ -144,7 +145,7 @@ func (a *applier) importRecords(effect *ownership.Effect) error {
 		record := cache.Record{
 			Present: true, Value: imported.Value, Revision: imported.Revision, ExpiresAt: imported.ExpiresAt,
 		}
-		isObsolete := !effect.IsSparse && isExpired(&record, a.store.state.logTime)
+		isObsolete := !effect.IsSparse && a.store.state.getExpiryRule().hasExpired(imported.Key, &record)
 		if isObsolete || !effect.Missing.Contains(getUserKey(imported.Key)) {
 			return nil
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -148,7 +149,16 @@ func (r *testReplica) commit(data []byte) *testTag {
 	return tag
 }
 
+// advanceTime lets duration pass under an idle leader. From cluster version 3 on, the intervals of its entries matter.
 func (r *testReplica) advanceTime(duration time.Duration) {
+	for ; duration > maxObservedStep && r.Settings().ClusterVersion >= version.Cluster3; duration -= maxObservedStep {
+		r.stepTime(maxObservedStep)
+	}
+	r.stepTime(duration)
+}
+
+// stepTime advances the log time by duration in one entry.
+func (r *testReplica) stepTime(duration time.Duration) {
 	r.now += duration.Milliseconds()
 	r.session.Birth = r.now
 	r.commit(nil)

@@ -235,12 +235,16 @@ func (v *view) getCachedFetch(s *Store, key cache.Key, record *cache.Record) (fo
 	if inBucket := cache.NewKey(v.bucketKey); s.engine.cache.MayHaveChanged(inBucket) {
 		for _, expiresAt := range slices.Backward(v.buckets) {
 			v.bucketKey.selectBucket(expiresAt)
-			if s.engine.cache.Get(inBucket, record) != cache.Miss && record.Present {
+			if s.engine.cache.Get(inBucket, record) != cache.Miss && v.isLive(key.Bytes, record) {
 				return true
 			}
 		}
 	}
-	return s.engine.cache.Get(key, record) != cache.Miss && record.Present && !isExpired(record, s.state.logTime)
+	return s.engine.cache.Get(key, record) != cache.Miss && v.isLive(key.Bytes, record)
+}
+
+func (v *view) isLive(storageKey []byte, record *cache.Record) bool {
+	return record.Present && !v.expiry.hasExpired(storageKey, record)
 }
 
 // readFetch overwrites record with the disk's answer to a fetch of key. An idempotency record never
@@ -250,7 +254,7 @@ func (v *view) readFetch(key []byte, record *cache.Record) error {
 		v.bucketKey.resetToRequest(key)
 		var memory [4]int64
 		for _, expiresAt := range slices.Backward(v.disk.lookups.SelectBuckets(memory[:0], v.bucketKey, v.buckets)) {
-			if err := v.disk.getRecord(v.bucketKey.selectBucket(expiresAt), record); err != nil || record.Present {
+			if err := v.disk.getRecord(v.bucketKey.selectBucket(expiresAt), record); err != nil || v.isLive(key, record) {
 				return err
 			}
 		}

@@ -1,11 +1,13 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -17,6 +19,8 @@ const (
 	maxAttemptDelay = 30 * time.Second
 	// version1Retention is the lifetime of the records that version 1 entries write.
 	version1Retention = 10 * time.Minute
+	// extensionsMarker follows the last bucket of an encoded directory that has extensions.
+	extensionsMarker = -1
 )
 
 // idempotencyDirectory tells where the idempotency records of a group's keys can be, and from which
@@ -33,6 +37,8 @@ type idempotencyDirectory struct {
 	// and fetched ones. It depends on the checkpoint from which a replica started, so it may only
 	// save lookups.
 	requestKeyExpiry int64
+	// extensions is empty before cluster version 3.
+	extensions extensions
 }
 
 // getBucketWidth returns the milliseconds between two buckets.
@@ -59,11 +65,12 @@ func (d *idempotencyDirectory) addBucket(expiresAt, writeTime int64) {
 // noteRecord makes lookups find a record that is stored under storageKey at logTime, and that neither
 // an operation nor a release record has announced.
 func (d *idempotencyDirectory) noteRecord(storageKey []byte, expiresAt, logTime int64) {
-	if storageKey[0] != namespaceIdempotency || expiresAt <= logTime {
+	endTime := expiresAt + d.extensions.getDelay(storageKey, expiresAt)
+	if storageKey[0] != namespaceIdempotency || endTime <= logTime {
 		return
 	}
 	if isRequestKey(storageKey) {
-		d.requestKeyExpiry = max(d.requestKeyExpiry, expiresAt)
+		d.requestKeyExpiry = max(d.requestKeyExpiry, endTime)
 	} else {
 		d.addBucket(expiresAt, logTime)
 	}
@@ -87,16 +94,41 @@ func (d *idempotencyDirectory) isComplete(age, logTime int64, retention time.Dur
 	return age < retention.Milliseconds() && logTime-age-maxAttemptDelay.Milliseconds() > d.forgottenTime
 }
 
-// trim removes the buckets that have expired at logTime.
+// trim removes the buckets that have expired for every key at logTime.
 func (d *idempotencyDirectory) trim(logTime int64) {
-	for len(d.expiries) > 0 && d.expiries[0] <= logTime {
-		d.forgottenTime = max(d.forgottenTime, d.lastWriteTimes[0])
-		d.expiries = d.expiries[1:]
-		d.lastWriteTimes = d.lastWriteTimes[1:]
+	for index := 0; index < len(d.expiries) && d.expiries[index] <= logTime; {
+		d.forgottenTime = max(d.forgottenTime, d.lastWriteTimes[index])
+		isExtended := false
+		for _, e := range d.extensions {
+			switch {
+			case !e.hasBucket(d.expiries[index]):
+			case d.expiries[index]+e.delay > logTime:
+				isExtended = true
+			default:
+				d.forgottenTime = max(d.forgottenTime, d.lastWriteTimes[index]+e.delay)
+			}
+		}
+		if isExtended {
+			index++
+			continue
+		}
+		d.expiries = slices.Delete(d.expiries, index, index+1)
+		d.lastWriteTimes = slices.Delete(d.lastWriteTimes, index, index+1)
+	}
+	for len(d.extensions) > 0 && d.extensions[0].getEndTime() <= logTime {
+		d.extensions = d.extensions[1:]
 	}
 }
 
-func (d *idempotencyDirectory) merge(other *idempotencyDirectory) {
+// merge adds the directory of the group that span comes from.
+func (d *idempotencyDirectory) merge(other *idempotencyDirectory, span keyspace.Span) {
+	span = keyspace.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)}
+	for _, e := range other.extensions {
+		e.span = e.span.Intersect(span)
+		if !e.span.IsEmpty() {
+			d.extensions = d.extensions.withAdded(e)
+		}
+	}
 	d.forgottenTime = max(d.forgottenTime, other.forgottenTime)
 	d.requestKeyExpiry = max(d.requestKeyExpiry, other.requestKeyExpiry)
 	for index, expiresAt := range other.expiries {
@@ -109,15 +141,22 @@ func (d *idempotencyDirectory) append(buffer []byte) []byte {
 	for index, expiresAt := range d.expiries {
 		buffer = binary.AppendVarint(binary.AppendVarint(buffer, expiresAt), d.lastWriteTimes[index])
 	}
-	return buffer
+	if len(d.extensions) == 0 {
+		return buffer
+	}
+	return d.extensions.append(binary.AppendVarint(buffer, extensionsMarker))
 }
 
-func (d *idempotencyDirectory) decode(encoded []byte) error {
+func (d *idempotencyDirectory) decode(encoded []byte) (err error) {
 	reader := wire.NewReader(encoded)
 	d.forgottenTime = reader.Varint()
 	d.requestKeyExpiry = reader.Varint()
 	for len(reader.Rest()) > 0 {
 		expiresAt := reader.Varint()
+		if expiresAt == extensionsMarker {
+			d.extensions, err = decodeExtensions(reader.Rest())
+			return err
+		}
 		if count := len(d.expiries); count > 0 && expiresAt <= d.expiries[count-1] {
 			return fmt.Errorf("idempotency bucket %d is out of order: %w", expiresAt, wire.ErrMalformed)
 		}

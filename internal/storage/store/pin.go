@@ -47,6 +47,8 @@ type pin struct {
 	mutex    sync.Mutex
 	database *pebble.DB // Opened at the first use.
 	isClosed bool
+	// extensionState is nil before the first call of getExtensionState.
+	extensionState *transferableState
 }
 
 // pinSet is the pins of a store. Its mutex is never held while another is taken.
@@ -210,7 +212,7 @@ func (p *pin) close() {
 
 // readPin renews the lease of the pin id, and calls read with a reader of all its storage keys. Damage
 // in a pin does not stop the store, whose current version may no longer have that file.
-func (e *engine) readPin(id PinID, read func(disk diskReader) error) error {
+func (e *engine) readPin(id PinID, read func(p *pin, disk diskReader) error) error {
 	if err := e.beginUse(); err != nil {
 		return err
 	}
@@ -239,7 +241,7 @@ func (e *engine) readPin(id PinID, read func(disk diskReader) error) error {
 		return err
 	}
 	disk := diskReader{Iterator: iterator}
-	return errors.Join(read(disk), disk.close())
+	return errors.Join(read(p, disk), disk.close())
 }
 
 func (p *pin) open(e *engine) error {

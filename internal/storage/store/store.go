@@ -43,6 +43,7 @@ const (
 )
 
 // maxIdleLogTimeLag is how far the log time of an idle group may lag. Only log time expires a record.
+// It must stay below maxObservedStep.
 const maxIdleLogTimeLag = 10 * time.Second
 
 var (
@@ -212,7 +213,7 @@ func (s *Store) applyLocked(entry statemachine.Entry) error {
 	if err != nil {
 		return err
 	}
-	s.state.logTime = max(s.state.logTime, entry.Time)
+	s.state.advanceLogTime(entry.Time)
 	if err := s.applier.applyEntry(entry.Data, entry.Tag); err != nil {
 		return e.fail(fmt.Errorf("apply entry %d: %w", entry.Index, err))
 	}
@@ -236,7 +237,9 @@ func (s *Store) publishState() {
 func (s *Store) getPosition() statemachine.Position { return s.state.position }
 
 // getRemovalRule implements [stateOwner].
-func (s *Store) getRemovalRule() removalRule { return removalRule{s.state.logTime, s.state.ownership} }
+func (s *Store) getRemovalRule() removalRule {
+	return removalRule{s.state.getExpiryRule(), s.state.ownership}
+}
 
 // encodeMetadata implements [stateOwner].
 func (s *Store) encodeMetadata() []byte { return s.state.encode() }

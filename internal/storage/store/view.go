@@ -62,9 +62,10 @@ type view struct {
 	stored       rangeReader
 	// buffer is reusable memory for the caller's encoding of the records.
 	buffer []byte
-	// bucketKey and buckets serve the fetch of an idempotency record.
+	// bucketKey, buckets and expiry serve the fetch of an idempotency record.
 	bucketKey bucketKey
 	buckets   []int64
+	expiry    expiryRule
 }
 
 // viewWork counts the records that a read of a view has passed.

@@ -172,14 +172,23 @@ func TestKeysExpireDuringASuspensionOfEverything(t *testing.T) {
 	c.verify()
 }
 
-// The processes have the same inputs as in TestOutageOfADayExpiresKeys, which requires the opposite.
-func TestRebootOfEverythingUnderFastClocksExpiresNothingEarly(t *testing.T) {
+func TestRepeatAppliesOnceAfterARebootUnderFastClocks(t *testing.T) {
 	c, client := startWithHolds(t)
 	require.Equal(t, "1", client.incrementOnce())
 	c.restartUnderClockOffset(c.machines, day)
+	require.Equal(t, "1", client.incrementOnce())
+	c.operator.finishChange(newSplit(newCut("a", targetGroup)))
+	c.operator.requireOwner("a/counter", targetGroup)
+	require.Equal(t, "1", client.incrementOnce())
+}
+
+// The processes have the same inputs as in TestOutageOfADayExpiresKeys, which requires the opposite.
+func TestRebootOfEverythingUnderFastClocksExpiresNothingEarly(t *testing.T) {
+	c, client := startWithHolds(t)
+	c.restartUnderClockOffset(c.machines, day)
 	var violation error
-	if !client.isFound(heldKeys[0]) && client.incrementOnce() == "2" {
-		violation = errors.New("a key and an idempotency record expired early")
+	if !client.isFound(heldKeys[0]) {
+		violation = errors.New("a key expired early")
 	}
 	knownbug.ExpectFailure(t, "reboot-under-fast-clocks", "expired early", violation)
 }

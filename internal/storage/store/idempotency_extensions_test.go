@@ -1,0 +1,172 @@
+package store
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+func TestStepOfLogTimeAgesNoIdempotencyRecord(t *testing.T) {
+	r := newReplicaWithRetention(t, 1, wire.DefaultIdempotencyRetention)
+	order := newIdempotentIncrement(1, "order", 0)
+	r.write(order)
+	for range 2 {
+		r.stepTime(24 * time.Hour)
+		r.writeCheckpoint()
+		r.crash(0)
+		r.advanceTime(5 * time.Minute)
+		require.Equal(t, "1", string(r.write(order).Value))
+	}
+	r.advanceTime(2 * time.Minute)
+	require.Empty(t, r.state.idempotency.extensions)
+	require.Empty(t, r.state.idempotency.expiries)
+	require.Equal(t, "2", string(r.write(order).Value))
+}
+
+// The record has had a retention of a minute, so a repeat must be refused although the step hides its true age.
+func TestStepOfLogTimeHidesNoForgottenRecord(t *testing.T) {
+	for _, timeBeforeStep := range []time.Duration{0, 5 * time.Minute} {
+		r := newReplicaWithRetention(t, 1, time.Minute)
+		r.write(newIdempotentIncrement(1, "order", 0))
+		r.commit(EncodeSettings(Settings{Revision: 2, IdempotencyRetention: time.Hour}))
+		r.advanceTime(timeBeforeStep)
+		r.stepTime(24 * time.Hour)
+		r.advanceTime(5*time.Minute - timeBeforeStep)
+		require.Equal(t, wire.StatusRetentionExceeded, r.write(newIdempotentIncrement(1, "order", 5*time.Minute)).Status)
+		require.Equal(t, "2", string(r.write(newIdempotentIncrement(1, "next order", time.Minute)).Value))
+	}
+}
+
+func TestStepOfLogTimeExpiresRecordsBeforeClusterVersion3(t *testing.T) {
+	r := newTestReplica(t, 1)
+	r.write(newIdempotentIncrement(1, "order", 0))
+	r.stepTime(time.Hour)
+	require.Equal(t, "2", string(r.write(newIdempotentIncrement(1, "order", 0)).Value))
+}
+
+func TestNumberOfExtensionsIsBounded(t *testing.T) {
+	r := newReplicaWithRetention(t, 1, time.Minute)
+	for index := range maxExtensionCount + 1 {
+		r.write(newIdempotentIncrement(1, strconv.Itoa(index), 0))
+		r.stepTime(time.Hour)
+	}
+	require.Len(t, r.state.idempotency.extensions, maxExtensionCount)
+	require.Equal(t, "2", string(r.write(newIdempotentIncrement(1, "1", 0)).Value))
+}
+
+func TestBackupHoldsExtendedIdempotencyRecords(t *testing.T) {
+	r := newReplicaWithRetention(t, 1, time.Minute)
+	order := newIdempotentIncrement(1, "order", 0)
+	r.write(order)
+	r.stepTime(time.Hour)
+	r.commitMarker(1)
+	r.writeCheckpoint()
+	records := r.readPinned(1, pb.Section_SECTION_IDEMPOTENCY)
+	restored := newReplicaWithRetention(t, 1, time.Minute)
+	restored.stepTime(time.Hour)
+	require.NoError(t, restored.commit(EncodeRestoreIdempotency(records)).rejection)
+	require.Equal(t, "1", string(restored.write(order).Value))
+	require.Empty(t, restored.getValue("stock"))
+}
+
+// Two keys move between two groups, whose log times step at any point of a move. A repeat within the retention of real
+// time must get its first result. Each group has a second replica that removes no expired record, and must agree.
+func TestRecordsSurviveStepsOfLogTimeDuringMoves(t *testing.T) {
+	const retention = time.Minute
+	type order struct {
+		operation wire.Operation
+		keyIndex  int
+		time      time.Duration
+		result    string
+	}
+	spans := []keyspace.Span{newSpan("a", "b"), newSpan("b", "c")}
+	rapid.Check(t, func(t *rapid.T) {
+		groups := []*testReplica{newTestReplica(t, 1), newTestReplica(t, 2)}
+		for _, group := range groups {
+			settings := Settings{Revision: 1, ClusterVersion: version.Cluster3, IdempotencyRetention: retention}
+			group.commit(EncodeSettings(settings))
+		}
+		var owners [2]int
+		var orders []order
+		var realTime time.Duration
+		generation := keyspace.Generation(1)
+		stepClocks := func(t *rapid.T) {
+			step := rapid.SampledFrom([]time.Duration{0, 20 * time.Second, time.Hour}).Draw(t, "step")
+			for _, group := range groups {
+				group.stepTime(step)
+			}
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"step the clocks": stepClocks,
+			"let time pass": func(t *rapid.T) {
+				const duration = 25 * time.Second
+				realTime += duration
+				for _, group := range groups {
+					if rapid.Bool().Draw(t, "is down") {
+						group.stepTime(duration)
+					} else {
+						group.advanceTime(duration)
+					}
+				}
+			},
+			"write": func(t *rapid.T) {
+				added := order{keyIndex: rapid.IntRange(0, 1).Draw(t, "key"), time: realTime}
+				added.operation = newIdempotentIncrement(1, strconv.Itoa(len(orders)), retention/2)
+				added.operation.Key = spans[added.keyIndex].Start
+				result := groups[owners[added.keyIndex]].write(added.operation)
+				require.Equal(t, wire.StatusOK, result.Status)
+				added.result = string(result.Value)
+				orders = append(orders, added)
+			},
+			"restart": func(t *rapid.T) {
+				group := groups[rapid.IntRange(0, 1).Draw(t, "group")]
+				group.writeCheckpoint()
+				group.crash(0)
+			},
+			"move": func(t *rapid.T) {
+				keyIndex := rapid.IntRange(0, 1).Draw(t, "key")
+				generation++
+				handoff := prepareHandoff(groups[owners[keyIndex]], groups[1-owners[keyIndex]], spans[keyIndex], generation)
+				owners[keyIndex] = 1 - owners[keyIndex]
+				releaseRecord := handoff.release()
+				stepClocks(t)
+				require.NoError(t, handoff.acquire(releaseRecord))
+				stepClocks(t)
+				handoff.importResults(1 << 20)
+				for _, repeated := range orders {
+					if repeated.keyIndex == keyIndex && realTime-repeated.time < retention {
+						handoff.fetch(1<<20, repeated.operation)
+						require.Equal(t, repeated.result, string(handoff.target.write(repeated.operation).Value))
+					}
+				}
+				handoff.importAll(1 << 20)
+				handoff.finish()
+			},
+			"": func(t *rapid.T) {
+				for _, repeated := range orders {
+					age := realTime - repeated.time
+					repeated.operation.SetAttemptAge(age)
+					result := groups[owners[repeated.keyIndex]].write(repeated.operation)
+					if age < retention || result.Status != wire.StatusRetentionExceeded {
+						require.Equal(t, repeated.result, string(result.Value))
+					}
+				}
+			},
+		})
+		for _, group := range groups {
+			follower := newTestReplica(t, group.config.Group)
+			for _, entry := range group.log[len(follower.log):] {
+				follower.applyEntry(entry)
+			}
+			require.Equal(t, group.state.encode(), follower.state.encode()) // The sessions hold the results.
+		}
+	})
+}
