@@ -47,12 +47,19 @@ func (s *State) listSurvivors(m *pb.Membership) []uint64 {
 // GetActingMembership returns the configuration that Raft must use while applied is the last one that
 // the replica has applied. The two survivors of a declaration act as the voters, also if one of them is
 // demoted: they include a member of every quorum of every configuration of the three.
+//
+// A swap of one of two voters has four members. The surviving outgoing voter then acts for both: it is in every quorum
+// of the preceding configuration, and the incoming voters' majority meets every quorum of the next.
 func (s *State) GetActingMembership(applied *pb.Membership) *pb.Membership {
-	survivors := s.listSurvivors(applied)
-	if survivors == nil {
-		return applied
+	roles := membership.Roles{Voters: s.listSurvivors(applied)}
+	if roles.Voters == nil {
+		outgoing := slices.DeleteFunc(slices.Clone(applied.OutgoingVoters), s.IsLost)
+		if len(applied.OutgoingVoters) != 2 || len(outgoing) != 1 {
+			return applied
+		}
+		roles = membership.Roles{Voters: applied.Voters, OutgoingVoters: outgoing}
 	}
-	acting := membership.Derive(applied, applied.Members, membership.Roles{Voters: survivors})
+	acting := membership.Derive(applied, applied.Members, roles)
 	acting.Index = applied.Index
 	acting.Term = applied.Term
 	return acting
