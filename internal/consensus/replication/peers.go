@@ -125,7 +125,9 @@ func (s *peerSet) findOrAdd(id uint64) *peer {
 		if id == s.id || !membership.IsValidID(id) || s.isRemoved(id) || !hasRoom {
 			return nil
 		}
-		s.all = slices.Insert(s.all, index, &peer{id: id})
+		added := &peer{id: id}
+		added.addresses[addressAnnounced] = s.config.Holders.Saved[id].Address // A follower does not announce it again.
+		s.all = slices.Insert(s.all, index, added)
 	}
 	return s.all[index]
 }

@@ -214,3 +214,17 @@ func TestReplacedNodeErasesItsReplicaOnAFullDisk(t *testing.T) {
 	c.RunFor(5 * time.Second)
 	require.Zero(t, c.describe("catalog-b").ReplicaId)
 }
+
+// No catalog puts the new address into the log, and the peer that has moved queries a member only until it is admitted.
+func TestRestartedReplicaFindsAMovedPeerWithoutTheCatalog(t *testing.T) {
+	c := newCluster(t, 1, &pb.ClusterSettings{SchedulerPaused: true})
+	mustCall(c, api.TransferLeadership, &pb.TransferLeadershipRequest{Group: 1, Name: "n1b"})
+	c.RunFor(time.Second)
+	c.kill(catalogNames...)
+	c.addresses = map[string]string{"n1a": "moved"}
+	for _, name := range []string{"n1a", "n1c"} {
+		c.restart(name)
+		c.RunFor(8 * time.Second)
+	}
+	require.False(t, c.describe("n1c").Suspect)
+}
