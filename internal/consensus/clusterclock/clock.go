@@ -144,6 +144,13 @@ func (c *Clock) GetSourceTimeout() time.Duration {
 	return [...]time.Duration{Standalone: 0, Catalog: catalogSourceTimeout, Storage: storageSourceTimeout}[c.role]
 }
 
+// HasJoinedCatalogWithin reports whether a storage node has taken a timeline of the catalog within the last duration.
+func (c *Clock) HasJoinedCatalogWithin(duration time.Duration) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return !c.IsRoot() && c.rank >= rankCatalog && c.platform.Uptime()-c.setTime < duration
+}
+
 // IsRoot reports whether the process follows the wall clocks while it leads.
 func (c *Clock) IsRoot() bool { return c.role != Storage }
 

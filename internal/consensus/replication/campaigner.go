@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -14,6 +15,9 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 )
 
+// confirmationTimeout is how long a catalog that has supplied the cluster time may take to confirm a member.
+const confirmationTimeout = time.Second
+
 // campaigner runs the decisions of package election.
 type campaigner struct {
 	*core
@@ -21,7 +25,10 @@ type campaigner struct {
 	health   *health
 	writer   *logWriter
 	clock    groupClock
+	peers    *peerSet
 
+	// isConfirmed is set by [Replica.ConfirmMembership].
+	isConfirmed     bool
 	lastContactTick int64 // Of the last message from a leader.
 	// timer starts the campaign that is due at timerDeadline.
 	timer         platform.Timer
@@ -88,7 +95,20 @@ func (c *campaigner) commitNewestMembership() {
 func (c *campaigner) canCampaign() bool {
 	isEligible := membership.IsVoter(c.membership, c.id) && !c.isRemoved(c.id)
 	canLead := !c.shuttingDown && !c.health.isStalled() && !c.clock.awaitsSource()
-	return isEligible && canLead && c.recovery.CanVoteFor(c.newestMembership, c.raft.Last)
+	return isEligible && canLead && c.canVoteFor(c.raft.Last)
+}
+
+func (c *campaigner) canVoteFor(log statemachine.EntryID) bool {
+	return c.recovery.CanVoteFor(c.newestMembership, log) && !c.awaitsConfirmation()
+}
+
+// awaitsConfirmation reports whether the catalog may yet say that this replica has been replaced. Replicas that have
+// all restarted cannot tell that themselves, if their disks are old copies. They do not wait for a catalog that is
+// down.
+func (c *campaigner) awaitsConfirmation() bool {
+	hasRecovered := func(p *peer) bool { return p.lastReply != nil && p.flags&flagSuspect == 0 }
+	return !c.isConfirmed && c.recovery.IsSuspect() && !slices.ContainsFunc(c.peers.all, hasRecovered) &&
+		c.config.Clock.HasJoinedCatalogWithin(confirmationTimeout)
 }
 
 // admitVoteRequest reports whether Raft may see request, which it then judges by its own rule.
@@ -102,7 +122,7 @@ func (c *campaigner) admitVoteRequest(candidate *peer, request *raftpb.Message) 
 		c.processReady()
 	}
 	log := statemachine.EntryID{Index: request.GetIndex(), Term: request.GetLogTerm()}
-	if !c.recovery.CanVoteFor(c.newestMembership, log) {
+	if !c.canVoteFor(log) {
 		return false
 	}
 	if raftadapter.IsTransferRequest(request) && request.GetTerm() > c.raft.Term {

@@ -112,7 +112,7 @@ func newReplica(c *core, state wal.State, nonce uint64) *Replica {
 	r.reconfigurer = &reconfigurer{core: c, peers: r.peers, reads: r.reads, writer: r.writer, sender: r.sender}
 	r.campaigner = &campaigner{
 		core: c, election: election.New(c.id, c.config.Platform.Random), health: r.health, writer: r.writer,
-		clock: r.clock,
+		clock: r.clock, peers: r.peers,
 	}
 	r.leader = &leader{
 		core: c, peers: r.peers, health: r.health, writer: r.writer, clock: r.clock, campaigner: r.campaigner,

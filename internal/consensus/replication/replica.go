@@ -101,6 +101,9 @@ func (r *Replica) UpdateAddresses(members []*pb.Member) {
 	r.submit(func() { r.peers.addAddressHints(members) })
 }
 
+// ConfirmMembership states that the catalog still lists this replica.
+func (r *Replica) ConfirmMembership() { r.submit(func() { r.campaigner.isConfirmed = true }) }
+
 // SetDesiredMembers makes a leader move the group towards the voters members: it updates addresses,
 // adds learners, waits until they have caught up, and swaps the voters atomically. Other replicas
 // only use the addresses, so repeat the call on each new leader until Status shows the result.

@@ -110,6 +110,7 @@ func (p *Process[Replica]) applyAssignment(assignment *pb.NodeAssignment) error 
 	}
 	if replica := p.running.Load(); replica != nil {
 		p.role.GetLog(replica).UpdateAddresses(stored.Members)
+		p.role.GetLog(replica).ConfirmMembership()
 		if p.role.HandleAssignment != nil {
 			p.role.HandleAssignment(replica, assignment)
 		}

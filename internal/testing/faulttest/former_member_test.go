@@ -1,0 +1,58 @@
+//go:build !race
+
+package faulttest
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+)
+
+// The two voters of an old configuration start from copies of that time. One has since been replaced, which only the
+// catalog can tell them. It answers their registrations later than their requests for the time.
+func TestRolledBackFormerMemberAsksTheCatalogBeforeItVotes(t *testing.T) {
+	t.Parallel()
+	for name, restartsCatalog := range map[string]bool{"the catalog runs": false, "the catalog starts too": true} {
+		t.Run(name, func(t *testing.T) {
+			c, client := startWithValue(t, "old")
+			members := c.groups[sourceGroup]
+			replaced := members[0]
+			kept := members[1]
+			demoted := members[2]
+			demoted.kill()
+			c.runFor(demotionTime)
+			replacedDisk := replaced.copyDisk(true)
+			keptDisk := kept.copyDisk(true)
+			demoted.start()
+			spare := c.operator.startReplacement(replaced)
+			c.operator.finishReplacement(replaced, spare)
+			client.execute(newPut(movedKey, "new"))
+
+			forEach([]*machine{demoted, spare}, (*machine).kill)
+			replaced.replaceDisk(replacedDisk)
+			kept.replaceDisk(keptDisk)
+			c.world.Intercept = func(frame simworld.Frame) (fate simworld.Fate) {
+				if matchCall(api.RegisterNode.Name)(c, frame) {
+					fate = simworld.Fate{Drop: true, Copies: []time.Duration{200 * time.Millisecond}}
+				}
+				return fate
+			}
+			if restartsCatalog {
+				forEach(c.groups[keyspace.CatalogGroup], func(m *machine) { m.kill(); m.start() })
+			}
+			forEach([]*machine{replaced, kept}, (*machine).start)
+			hasLeader := func() bool { return replaced.server.IsLeader() || kept.server.IsLeader() }
+			require.False(t, c.world.RunUntil(hasLeader, 5*time.Second), "two old disks elected a leader")
+
+			c.world.Intercept = nil
+			replaced.kill()
+			forEach([]*machine{demoted, spare}, (*machine).start)
+			client.requireValue(movedKey, "new")
+		})
+	}
+}
